@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/lab/load"
 	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
 	"github.com/kestrel-bridge/kestrel/internal/replica"
+	"github.com/kestrel-bridge/kestrel/internal/replica/echo"
 	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
 
@@ -24,6 +25,7 @@ type initCmd struct {
 	Replicas   []string `required:"" env:"-" aliases:"replica" placeholder:"HOST:PORT" help:"Where clients will reach each replica."`
 	Peers      []string `aliases:"peer" placeholder:"HOST:PORT" help:"Where the replicas will reach each other. By default, 100 ports higher."`
 	SeatPorts  []string `placeholder:"HOST:PORT" help:"Where seats will reach each replica. By default, 300 ports higher."`
+	Beacons    []string `env:"-" placeholder:"HOST:PORT" help:"Hosts at other sites that will run kestrel beacon. Replicas that share a site make no tick without one."`
 	Validators []string `aliases:"validator" placeholder:"HOST:PORT" help:"Where each validator will serve its status. Each gets a seat and one bond."`
 	Watchers   []string `aliases:"watcher" env:"-" placeholder:"HOST:PORT" help:"Where each watcher will serve balances, verdicts and the explorer."`
 	Providers  []string `aliases:"provider" env:"-" placeholder:"HOST:PORT" help:"Where each provider will serve its quotes. Each gets an account with the capital."`
@@ -71,9 +73,14 @@ func (c *initCmd) Run(context.Context) error {
 	if err != nil {
 		return err
 	}
+	err = echo.CheckBeacons(c.Beacons)
+	if err != nil {
+		return fmt.Errorf("--beacons: %w", err)
+	}
 	plan.Brought = setup.Brought{Authority: c.Authority, Treasury: c.Treasury, Validators: c.ValidatorKeys, Owners: c.Owners, Providers: c.ProviderKeys}
 	id, written, err := setup.Init(c.Dir, plan, setup.Layout{
-		Replicas: c.Replicas, Peers: c.Peers, SeatPorts: c.SeatPorts, Validators: c.Validators, Watchers: c.Watchers, Providers: c.Providers, TLS: tls,
+		Replicas: c.Replicas, Peers: c.Peers, SeatPorts: c.SeatPorts, Beacons: c.Beacons,
+		Validators: c.Validators, Watchers: c.Watchers, Providers: c.Providers, TLS: tls,
 	})
 	if err != nil {
 		return err
@@ -81,6 +88,9 @@ func (c *initCmd) Run(context.Context) error {
 	fmt.Printf("Chain %s is in %s.\nCopy each directory to its machine, and start the daemon there:\n\n", id, c.Dir)
 	for _, d := range slices.Concat(written.Replicas, written.Validators, written.Watchers, written.Providers) {
 		fmt.Printf("  %-24s kestrel %s --config %s\n", d.API, d.Command, filepath.Join(d.Name, setup.ConfigFile))
+	}
+	for _, beacon := range c.Beacons {
+		fmt.Printf("  %-24s kestrel beacon --listen %s\n", beacon, beacon[strings.LastIndex(beacon, ":"):])
 	}
 	fmt.Printf("\nEach replica's %s/ holds its word to found the chain, which it spends at its first start. Those words count only on this machine.\n"+
 		"On any other, run this once before the chain's first block, as the replica's user: kestrel found --config %s\n", replica.FoundingDir, setup.ConfigFile)

@@ -30,6 +30,7 @@ type commands struct {
 
 	Init        initCmd        `cmd:"" group:"operators" help:"Write the genesis, keys and certificates for daemons on separate machines."`
 	Replica     replicaCmd     `cmd:"" group:"operators" aliases:"ledger" help:"Run a replica of the ledger."`
+	Beacon      beaconCmd      `cmd:"" group:"operators" help:"Echo replicas' probes from another site, so that they see a flood of their uplink."`
 	Found       foundCmd       `cmd:"" group:"operators" help:"Let a replica on this machine found its chain, before the first block."`
 	SafeToStop  safeToStopCmd  `cmd:"" group:"operators" help:"Say whether the ledger can do without a replica and its disk."`
 	Backup      backupCmd      `cmd:"" group:"operators" help:"Bring a backup of a replica up to date, and check it."`

@@ -103,7 +103,7 @@ func (r *Replica) checkMachine(cfg Config) error {
 		err = fmt.Errorf("it may open only %d files, which strangers can use up; raise the limit to 65536", files.Cur)
 	}
 	r.defences.Report(r.log, defence.Files, err)
-	if len(cfg.Peers) == 1 {
+	if len(cfg.Peers) == 1 && len(cfg.Beacons) == 0 {
 		alone := errors.New("a ledger of one replica has nobody to probe, so it sees no flood that its interface does not count")
 		return r.defences.Require(r.log, defence.Probes, alone, cfg.Without)
 	}

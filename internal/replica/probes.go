@@ -4,8 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
+	"os"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
@@ -28,6 +32,8 @@ func (r *Replica) giveProbes(cfg Config, own consensus.ID, at net.Addr) error {
 	const patience = 5 * time.Second
 	r.seats.Probes = echo.New(echo.Config{
 		Own: int(own) - 1, Peers: cfg.Peers, Address: cmp.Or(cfg.SeatAddress, at.String()), LinkRate: r.seats.LinkRate, Defences: &r.defences, Log: r.log,
+		Beacons: cfg.Beacons, Machine: bootID(), WithoutUplink: slices.Contains(cfg.Without, string(defence.Uplink)),
+		Exit: func() echo.Exit { return exitOf(cfg) },
 		Get: func(ctx context.Context, peer int, path string, read func(io.Reader) error) error {
 			return r.member.Peers().Get(ctx, consensus.ID(peer+1), path, patience, read)
 		},
@@ -35,17 +41,53 @@ func (r *Replica) giveProbes(cfg Config, own consensus.ID, at net.Addr) error {
 	return nil
 }
 
-// keepLeavingJams has a leader whose link stays jammed give the lead to a replica that may do better.
+// bootID is the same for all processes under one kernel, and for no others. It is empty if the kernel does not say.
+func bootID() string {
+	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // The replica is then taken to have a machine of its own.
+	return strings.TrimSpace(string(boot))
+}
+
+// exitOf finds the interface that has the address at which seats reach the replica. One without
+// multicast is passed over, since it may be a dummy that only holds the address and sends nothing.
+func exitOf(cfg Config) echo.Exit {
+	for _, address := range []string{cfg.SeatListen, cfg.SeatAddress} {
+		ip := resolve(address)
+		holder, err := net.InterfaceByName(holderOf(ip))
+		if err == nil && holder.Flags&net.FlagMulticast != 0 {
+			return echo.Exit{Interface: holder.Index, From: ip}
+		}
+	}
+	return echo.Exit{}
+}
+
+// readyForTicks is ready, and also fails while the probes allow no tick. The replica still answers
+// its clients then, but no withdrawal will be paid, and whoever asks whether all is well must hear of it.
+func (r *Replica) readyForTicks() error {
+	err := r.ready()
+	if err != nil {
+		return err
+	}
+	stall := r.stall.Load()
+	if stall != nil && *stall != nil {
+		return fmt.Errorf("it serves, but no block can be a tick, so withdrawals wait: %w", *stall)
+	}
+	return nil
+}
+
+// keepLeavingJams has a leader whose link stays jammed give the lead to a replica that may do better. It also notes when no tick can be made.
 func (r *Replica) keepLeavingJams(ctx context.Context) error {
 	probes := r.seats.Probes
 	var f echo.Forbearance
+	var stall echo.Stall
 	for probes != nil && wait.For(ctx, 100*time.Millisecond) {
 		view, _ := r.member.View()
+		link := probes.Verdict()
+		r.stall.Store(new(stall.Look(time.Now(), link, view.Leading, probes.AnotherIsPrompt())))
 		if !view.Leading {
 			f.Follow()
 			continue
 		}
-		jammed := probes.Verdict().Jammed() || r.seats.Counts.TableFull.Load()
+		jammed := link.Jammed() || r.seats.Counts.TableFull.Load()
 		if f.Spent(time.Now(), jammed, r.blockTime) && probes.AnotherIsPrompt() {
 			r.member.HandOver("its seats' link is jammed")
 		}

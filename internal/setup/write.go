@@ -32,6 +32,7 @@ type Layout struct {
 	Replicas   []string // their APIs
 	Peers      []string // where they reach each other, in the same order
 	SeatPorts  []string // where seats reach them, likewise
+	Beacons    []string // hosts beyond the replicas' uplinks that echo their probes
 	Validators []string
 	Owners     []chain.Key // of their seats, in the same order
 	Watchers   []string
@@ -178,7 +179,7 @@ func (w *writer) writeReplica(i int, d Listing) {
 	config := replica.Config{
 		Chain: chain.Hash(w.genesis.ID()), Genesis: w.copyGenesis(d), Credentials: CredentialsDir, DataDir: DataDir, Retention: w.Retention,
 		Listen: listenAddr(d.API), PeerListen: listenAddr(d.Peer), SeatListen: listenAddr(d.SeatPort),
-		Public: w.public(), WalletConfig: w.wallet(),
+		Beacons: w.Beacons, Public: w.public(), WalletConfig: w.wallet(),
 	}
 	for _, peer := range w.daemons.Replicas {
 		config.Peers = append(config.Peers, w.route(d, peer, peer.Peer))
@@ -186,7 +187,7 @@ func (w *writer) writeReplica(i int, d Listing) {
 	if config.SeatListen != d.SeatPort {
 		config.SeatAddress = d.SeatPort
 	}
-	if len(config.Peers) == 1 { // Whoever asks for one replica has chosen to have nobody to probe.
+	if len(config.Peers) == 1 && len(w.Beacons) == 0 { // Whoever asks for one replica has chosen to have nobody to probe.
 		config.Without = []string{string(defence.Probes)}
 	}
 	w.writeDaemon(d, config)

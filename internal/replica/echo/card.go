@@ -21,11 +21,15 @@ const Path = "/echo/1"
 // askEvery is how often a replica reads each peer's card.
 const askEvery = time.Second
 
+// lookEvery is how often it looks again for the route to a peer or a beacon.
+const lookEvery = 10 * time.Second
+
 // card is what a replica tells the others.
 type card struct {
 	Key     key    `json:"key"`
 	Address string `json:"address"` // Seats reach it there. The host may be missing.
 	Prompt  bool   `json:"prompt"`  // Its own link would let the clock run at full speed.
+	Machine string `json:"machine,omitempty"`
 }
 
 // ServeHTTP gives the card. A caller that has just started says so, and its own is then read at once.
@@ -35,7 +39,7 @@ func (p *Prober) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			wait.Wake(peer.stale)
 		}
 	}
-	_ = json.NewEncoder(w).Encode(card{Key: p.key, Address: p.Address, Prompt: p.Verdict().Pace == 1}) // The peer asks again.
+	_ = json.NewEncoder(w).Encode(card{Key: p.key, Address: p.Address, Prompt: p.Verdict().Pace == 1, Machine: p.Machine}) // The peer asks again.
 }
 
 // AnotherIsPrompt reports whether some peer has lately said that its link is sound and prompt.
@@ -53,7 +57,6 @@ func (p *Prober) AnotherIsPrompt() bool {
 
 // keepKnowing follows a peer that restarts or moves. While that cannot be asked, its last route is kept.
 func (p *Prober) keepKnowing(ctx context.Context, peer *peer) {
-	const lookEvery = 10 * time.Second
 	path, pause, warned := Path+"?new", askEvery/16, false
 	var routed card // The route was found for this card, at the time looked.
 	var looked time.Time
@@ -85,12 +88,13 @@ func (p *Prober) keepKnowing(ctx context.Context, peer *peer) {
 }
 
 func (p *Prober) reroute(ctx context.Context, peer *peer, c card) error {
-	r, err := findRoute(ctx, addressOf(c.Address, p.Peers[peer.index]))
+	r, err := p.routeTo(ctx, addressOf(c.Address, p.Peers[peer.index]))
 	peer.mu.Lock()
 	if err != nil { // A peer that has restarted is most likely where it was.
 		r = peer.route
 	}
 	r.key, r.token = c.Key, c.Key.token(p.Own)
+	r.sameMachine = r.local || c.Machine != "" && c.Machine == p.Machine
 	if r.key != peer.route.key || r.to != peer.route.to {
 		peer.forget()
 	}
@@ -107,6 +111,15 @@ func addressOf(told, asPeer string) string {
 		host, _, _ = net.SplitHostPort(asPeer)
 	}
 	return net.JoinHostPort(host, port)
+}
+
+// routeTo finds a route that leaves by the seats' interface, unless it leads to this machine's own address.
+func (p *Prober) routeTo(ctx context.Context, address string) (route, error) {
+	r, err := findRoute(ctx, address)
+	if err == nil && !r.local && p.Exit != nil {
+		r.exit = p.Exit()
+	}
+	return r, err
 }
 
 // findRoute takes the first of a name's addresses that this machine has a route to, and tries IPv4 first. It sends nothing there.
@@ -129,21 +142,27 @@ func findRoute(ctx context.Context, address string) (route, error) {
 
 var (
 	errNeighbours = errors.New("most replicas are on this machine, so their probes cross no link, and only floods that its interface counts are seen")
-	errOneUplink  = errors.New("most replicas are within 2 ms of this one; if they share its uplink, a flood of that which its interface does not count can let a lie win")
+	errOneUplink  = errors.New("most replicas are within 2 ms of this one; if they share its uplink, a flood of that which its interface does not count can let a lie win; name a beacon")
 )
 
 // reportNeighbours says so if peers that are close by are enough to vouch for its link. Seats that come over loopback cross no link either.
 func (p *Prober) reportNeighbours() {
-	host, _, _ := net.SplitHostPort(p.Address)
-	if net.ParseIP(host).IsLoopback() {
+	if p.onLoopback() || len(p.beacons) > 0 {
 		return
 	}
 	var neighbours, oneUplink error
 	if p.majority(func(other *peer) bool { return other.route.local }) {
 		neighbours = errNeighbours
+	} else if p.needsBeacon() {
+		oneUplink = ErrNoBeacon
 	} else if p.Blind() {
 		oneUplink = errOneUplink
 	}
 	p.Defences.Report(p.Log, defence.Probes, neighbours)
 	p.Defences.Report(p.Log, defence.Uplink, oneUplink)
+}
+
+func (p *Prober) onLoopback() bool {
+	host, _, _ := net.SplitHostPort(p.Address) // A bad address leaves no host.
+	return net.ParseIP(host).IsLoopback()
 }

@@ -7,6 +7,8 @@
 // The leader probes each follower a hundred times a second, at random times, so that no flood can keep to
 // the gaps. It spares a follower whose link is crowded, if it can do without that one's word (rest.go).
 // The others probe now and then, so that each knows whether it would do better.
+//
+// Replicas that share an uplink reach each other without crossing it. They must also probe a beacon beyond it (beacon.go).
 package echo
 
 import (
@@ -34,6 +36,14 @@ type Config struct {
 	// Address is where seats reach this replica. It may lack the host.
 	Address  string
 	LinkRate float64 // This is the speed of the link in bytes a second.
+	// Beacons has the addresses of hosts beyond the uplink that send probes back. If there are any, one of them must do so.
+	Beacons []string
+	// Machine tells this machine from every other. It is empty if that is not known.
+	Machine string
+	// WithoutUplink says that the operator wants ticks even if no probe crosses the uplink.
+	WithoutUplink bool
+	// Exit finds the way by which seats come, or returns the zero value. It may be nil, and may take a few seconds.
+	Exit func() Exit
 	// Get reads a path from the replica with an index, which has proved who it is.
 	Get      func(ctx context.Context, peer int, path string, read func(io.Reader) error) error
 	Defences *defence.List
@@ -45,12 +55,15 @@ type Prober struct {
 	Config
 	key     key
 	peers   []*peer
+	beacons []*peer
+	targets []*peer // These are the peers and then the beacons.
 	leading atomic.Bool
 	led     chan struct{} // It holds a token if the replica has just begun to lead.
 
 	reviewed time.Time // The rests were last planned then. Only the goroutine that probes uses it.
 }
 
+// peer is another replica, or a beacon. A beacon has no card, and never rests.
 type peer struct {
 	index  int
 	token  token         // What it sends begins with this.
@@ -72,9 +85,19 @@ type peer struct {
 type route struct {
 	to    netip.AddrPort
 	size  int  // Each datagram has this size.
-	local bool // The peer is on this machine, so its probes cross no link.
-	key   key
-	token token
+	local bool // The peer has an address of this machine's, so its probes cross no link.
+	// The peer runs on this machine, though perhaps in a network namespace of its own.
+	sameMachine bool
+	exit        Exit
+	key         key
+	token       token
+}
+
+// Exit is the interface by which seats come, and the replica's address on it. Probes and echoes leave that way, whatever the
+// routes say, since a private network between the replicas would carry them past a flood. The zero value leaves it to the routes.
+type Exit struct {
+	Interface int
+	From      netip.Addr
 }
 
 // New returns a prober that has yet to run.
@@ -86,6 +109,10 @@ func New(c Config) *Prober {
 			p.peers = append(p.peers, &peer{index: i, token: p.key.token(i), stale: make(chan struct{}, 1)})
 		}
 	}
+	for i := range c.Beacons {
+		p.beacons = append(p.beacons, &peer{index: i, token: p.key.token(len(c.Peers) + i)})
+	}
+	p.targets = slices.Concat(p.peers, p.beacons)
 	return p
 }
 
@@ -97,8 +124,18 @@ func (p *Prober) Lead(leading bool) {
 
 // Verdict judges the link as it is now. A peer that has not been probed yet counts as lost.
 func (p *Prober) Verdict() Verdict {
-	now := time.Now()
-	return judgeRested(readAll(p.peers, now), now)
+	return p.verdictAt(time.Now())
+}
+
+func (p *Prober) verdictAt(now time.Time) Verdict {
+	v := judgeRested(readAll(p.peers, now), now)
+	switch {
+	case len(p.beacons) > 0:
+		v = withBeacons(v, readAll(p.beacons, now))
+	case p.needsBeacon():
+		v.Pace, v.Lacks = 0, ErrNoBeacon
+	}
+	return v
 }
 
 func readAll(peers []*peer, now time.Time) []reading {
@@ -108,6 +145,7 @@ func readAll(peers []*peer, now time.Time) []reading {
 		readings[i] = reading{trip: lostAfter, crowded: true, rest: peer.rest}
 		if peer.route.to.IsValid() {
 			readings[i].trip, readings[i].crowded = peer.tally.trip(now), peer.tally.crowded(now)
+			readings[i].near = peer.isNear()
 		}
 		peer.mu.Unlock()
 	}
@@ -127,11 +165,14 @@ func (p *Prober) review(now time.Time) {
 	}
 }
 
-// Blind reports whether peers that are close by make a majority with this replica. Their
+// Blind reports whether there is no beacon, and peers that are close by make a majority with this replica. Their
 // probes need not cross the link by which seats come, so the verdict then says nothing of that.
 func (p *Prober) Blind() bool {
-	return p.majority(func(other *peer) bool { return other.route.local || other.tally.near() })
+	return len(p.beacons) == 0 && p.majority((*peer).isNear)
 }
+
+// isNear reports whether probes to the peer may stay within the building. The caller holds its lock.
+func (p *peer) isNear() bool { return p.route.local || p.tally.near() }
 
 // majority reports whether this replica and the peers that pass a test are one. The test holds the peer's lock.
 func (p *Prober) majority(test func(*peer) bool) bool {
@@ -150,7 +191,7 @@ func (p *Prober) majority(test func(*peer) bool) bool {
 // The port's other datagrams go to one more socket, which the caller may open with Share, close, and open again.
 func (p *Prober) Open(at netip.AddrPort) (serve func(ctx context.Context), err error) {
 	var tokens []token
-	for _, peer := range p.peers {
+	for _, peer := range p.targets {
 		tokens = append(tokens, peer.token)
 	}
 	sockets, err := openSorted(at, tokens)
@@ -158,7 +199,7 @@ func (p *Prober) Open(at netip.AddrPort) (serve func(ctx context.Context), err e
 		return nil, err
 	}
 	for i, socket := range sockets {
-		p.peers[i].socket = socket
+		p.targets[i].socket = socket
 	}
 	return p.serve, nil
 }
@@ -167,10 +208,15 @@ func (p *Prober) serve(ctx context.Context) {
 	var tasks sync.WaitGroup
 	for _, peer := range p.peers {
 		tasks.Go(func() { p.keepKnowing(ctx, peer) })
+	}
+	for _, beacon := range p.beacons {
+		tasks.Go(func() { p.keepFinding(ctx, beacon) })
+	}
+	for _, peer := range p.targets {
 		tasks.Go(func() { p.listen(ctx, peer) })
 	}
 	p.keepProbing(ctx)
-	for _, peer := range p.peers {
+	for _, peer := range p.targets {
 		_ = peer.socket.Close() // It only has to end the read.
 	}
 	tasks.Wait()
@@ -191,10 +237,10 @@ func (p *Prober) every(peer *peer) time.Duration {
 func (p *Prober) gap() time.Duration {
 	const frame = 1538
 	perSecond := 0.0
-	for _, peer := range p.peers {
+	for _, peer := range p.targets {
 		perSecond += 1 / p.every(peer).Seconds()
 	}
-	// That is at most a two-hundredth of a gigabit. Of a slower link they take at most a tenth.
+	// That is a thousandth of a gigabit for each peer. Of a slower link they take at most a tenth.
 	return time.Duration(max(1/perSecond, 10*frame/p.LinkRate) * float64(time.Second))
 }
 
@@ -205,7 +251,7 @@ func (p *Prober) nextProbe(now time.Time) (*peer, uint64) {
 		p.review(now)
 	}
 	due := func(peer *peer) time.Time { return peer.probed.Add(p.every(peer)) }
-	next := slices.MinFunc(p.peers, func(a, b *peer) int { return due(a).Compare(due(b)) })
+	next := slices.MinFunc(p.targets, func(a, b *peer) int { return due(a).Compare(due(b)) })
 	next.probed = now
 	next.mu.Lock()
 	defer next.mu.Unlock()
@@ -213,7 +259,7 @@ func (p *Prober) nextProbe(now time.Time) (*peer, uint64) {
 }
 
 func (p *Prober) keepProbing(ctx context.Context) {
-	if len(p.peers) == 0 {
+	if len(p.targets) == 0 {
 		<-ctx.Done()
 		return
 	}
@@ -233,7 +279,8 @@ func (p *Prober) keepProbing(ctx context.Context) {
 		peer.mu.Lock()
 		route := peer.route
 		peer.mu.Unlock()
-		peer.send(datagram, route, message{number: number})
+		// A beacon knows no key, so it is sent the very echo that it is to return.
+		peer.send(datagram, route, message{number: number, echo: slices.Contains(p.beacons, peer)})
 
 		gap := p.gap()
 		if now.Sub(next) > 4*gap { // Those that a pause has missed are not made up.
@@ -248,7 +295,7 @@ func (p *Prober) keepProbing(ctx context.Context) {
 func (p *peer) send(buffer []byte, r route, m message) {
 	if r.to.IsValid() {
 		r.key.seal(buffer[:r.size], r.token, m)
-		sendNow(p.socket, buffer[:r.size], r.to)
+		sendNow(p.socket, buffer[:r.size], r.to, r.exit)
 	}
 }
 

@@ -1,6 +1,10 @@
 package echo
 
-import "time"
+import (
+	"cmp"
+	"errors"
+	"time"
+)
 
 const (
 	// leastBorne is longer than memory, so that one burst never moves the lead.
@@ -11,6 +15,40 @@ const (
 
 // Jammed reports whether rounds are void, or too slow for each block to be a tick.
 func (v Verdict) Jammed() bool { return v.Pace < 0.75 }
+
+var errLost = errors.New("probes to most replicas are lost; is the link flooded, or is UDP between the seats' ports dropped?")
+
+// Halt says why a leader with this verdict makes no tick at all. It is nil if it does make some.
+func (v Verdict) Halt() error {
+	if v.Pace > 0 {
+		return nil
+	}
+	return cmp.Or(v.Lacks, errLost)
+}
+
+// Stall decides when a replica is to say that the game stands still. It reads no clock.
+type Stall struct {
+	since time.Time // It has seemed so since then. It is zero if it does not.
+}
+
+// stallLasts leaves a replica that has just started the time to read its peers' cards, and a leader's successor the time to say that it is prompt.
+const stallLasts = 3 * askEvery
+
+// Look takes one look at the link, and returns why no tick can be made, or nil. A follower's
+// own link stops nothing, unless no other replica could do better, so that its leader cannot either.
+func (s *Stall) Look(now time.Time, v Verdict, leading, anotherIsPrompt bool) error {
+	if v.Halt() == nil || !leading && anotherIsPrompt {
+		s.since = time.Time{}
+		return nil
+	}
+	if s.since.IsZero() {
+		s.since = now
+	}
+	if now.Sub(s.since) < stallLasts {
+		return nil
+	}
+	return v.Halt()
+}
 
 // Forbearance decides when a leader has borne a jam for long enough. A flood can follow each
 // leader, so one that has lately had to leave bears it for twice as long. It reads no clock.

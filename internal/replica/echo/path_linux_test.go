@@ -45,3 +45,37 @@ func TestWhatAStrangerTellsTheKernelOfAPathNeitherShrinksNorSplitsAProbe(t *test
 		}
 	}
 }
+
+// The routes lead to the peer over a private network. Its datagram must still leave by the seats' interface.
+func TestAProbeLeavesByTheSeatsInterfaceWhateverTheRoutesSay(t *testing.T) {
+	ip, nft := needs.Program(t, "ip"), needs.Program(t, "nft")
+	needs.OwnNetwork(t)
+	run := func(program, args string) string {
+		t.Helper()
+		output, err := exec.Command(program, strings.Fields(args)...).CombinedOutput()
+		if err != nil {
+			t.Fatalf("%v: %s", err, output)
+		}
+		return string(output)
+	}
+	for _, args := range []string{
+		"link add seats index 10 type veth peer name private", "link set seats up", "link set private up",
+		"addr add 10.77.1.2/24 dev seats", "route add default via 10.77.1.1", "route add 10.77.2.2 dev private",
+	} {
+		run(ip, args)
+	}
+	run(nft, "add table ip t; add chain ip t out { type filter hook output priority 0; }; add rule ip t out oif seats udp dport 7701 counter")
+	p := New(Config{Exit: func() Exit { return Exit{Interface: 10, From: netip.MustParseAddr("10.77.1.2")} }})
+	r, err := p.routeTo(t.Context(), "10.77.2.2:7701")
+	must(t, err)
+	for _, at := range []string{"10.77.1.2:7701", "[::]:7702"} {
+		sockets, err := openSorted(netip.MustParseAddrPort(at), []token{{}})
+		must(t, err)
+		defer sockets[0].Close()
+		(&peer{socket: sockets[0]}).send(make([]byte, largest), r, message{})
+	}
+	counted := run(nft, "list table ip t")
+	if !strings.Contains(counted, "packets 2 ") {
+		t.Errorf("not both probes left that way: %s", counted)
+	}
+}

@@ -36,6 +36,7 @@ func (r rest) counts(now time.Time) bool { return !r.resting && now.Sub(r.since)
 type reading struct {
 	trip    time.Duration
 	crowded bool
+	near    bool
 	rest    rest
 }
 

@@ -81,14 +81,21 @@ func control(raw syscall.RawConn, f func(fd int) error) error {
 }
 
 // sendNow sends a datagram if the socket has room for it. The kernel takes an address of IPv4 at a socket of either family.
-func sendNow(socket *net.UDPConn, datagram []byte, to netip.AddrPort) {
+func sendNow(socket *net.UDPConn, datagram []byte, to netip.AddrPort, exit Exit) {
 	var address unix.Sockaddr = &unix.SockaddrInet6{Addr: to.Addr().As16(), Port: int(to.Port())}
 	if to.Addr().Is4() {
 		address = &unix.SockaddrInet4{Addr: to.Addr().As4(), Port: int(to.Port())}
 	}
+	var way []byte
+	switch {
+	case to.Addr().Is4() && exit.From.Is4():
+		way = unix.PktInfo4(&unix.Inet4Pktinfo{Ifindex: int32(exit.Interface), Spec_dst: exit.From.As4()})
+	case to.Addr().Is6() && exit.From.Is6():
+		way = unix.PktInfo6(&unix.Inet6Pktinfo{Ifindex: uint32(exit.Interface), Addr: exit.From.As16()})
+	}
 	raw, err := socket.SyscallConn()
 	if err == nil {
-		_ = control(raw, func(fd int) error { return unix.Sendto(fd, datagram, unix.MSG_DONTWAIT, address) }) // It then counts as lost.
+		_ = control(raw, func(fd int) error { return unix.Sendmsg(fd, datagram, way, address, unix.MSG_DONTWAIT) }) // It then counts as lost.
 	}
 }
 
@@ -99,4 +106,19 @@ func waitedSince(note []byte, now time.Time) time.Duration {
 	}
 	stamp := note[unix.CmsgLen(0):]
 	return max(now.Sub(time.Unix(int64(binary.NativeEndian.Uint64(stamp)), int64(binary.NativeEndian.Uint64(stamp[8:])))), 0)
+}
+
+// ignorePathErrors keeps a stranger's forged errors from having a beacon's echoes split. A kernel that refuses still echoes.
+func ignorePathErrors(socket *net.UDPConn) {
+	raw, err := socket.SyscallConn()
+	if err == nil {
+		_ = control(raw, func(fd int) error {
+			return unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_OMIT)
+		})
+	}
+}
+
+// sendBack never waits, so an echo for a forged address that cannot be reached holds up no other.
+func sendBack(socket *net.UDPConn, datagram []byte, to netip.AddrPort) {
+	sendNow(socket, datagram, netip.AddrPortFrom(to.Addr().Unmap(), to.Port()), Exit{})
 }

@@ -30,6 +30,8 @@ type Verdict struct {
 	Pace float64
 	// Sound counts the other replicas whose probes are not being lost.
 	Sound int
+	// Lacks is set if the pace is 0 for want of an echo from beyond the uplink.
+	Lacks error
 }
 
 // tally is the recent probes to one peer. It does no I/O and reads no clock.

@@ -5,6 +5,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/internal/replica/echo"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
@@ -35,11 +36,11 @@ func (p *Port) serveDatagrams(ctx context.Context, at net.Addr) {
 // keepTime moves the round's clock on after a sweep, as far as the link allows. Three things can
 // show that an honest answer may have been kept out: the probes, the interface's counter and the firewall's table.
 func (l *loop) keepTime(gap time.Duration) {
-	now, pace := time.Now(), 1.0
+	now, link := time.Now(), echo.Verdict{Pace: 1}
 	if l.leading && l.Probes != nil {
-		pace = l.Probes.Verdict().Pace
+		link = l.Probes.Verdict()
 	}
-	l.rounds.SetPace(pace)
+	l.rounds.SetPace(link.Pace)
 	l.rounds.Swept(gap, l.answerBytes)
 	if l.Counts.TableFull.Load() {
 		l.rounds.Withhold()
@@ -51,20 +52,20 @@ func (l *loop) keepTime(gap time.Duration) {
 		}
 		l.Counts.Jams.Add(1)
 	}
-	if pace < 1 {
-		l.noteBadProbes(now, pace)
+	if link.Pace < 1 {
+		l.noteBadProbes(now, link)
 	}
 }
 
 // noteBadProbes counts a jam five times a second, and warns of it once a minute.
-func (l *loop) noteBadProbes(now time.Time, pace float64) {
+func (l *loop) noteBadProbes(now time.Time, link echo.Verdict) {
 	if now.Sub(l.jamCounted) >= 200*time.Millisecond {
 		l.jamCounted = now
 		l.Counts.Jams.Add(1)
 	}
-	if pace == 0 && now.Sub(l.jamLogged) >= time.Minute {
+	if link.Pace == 0 && now.Sub(l.jamLogged) >= time.Minute {
 		l.jamLogged = now
-		l.Log.Warn("probes to most replicas are lost, so no block is a tick; is the link flooded, or is UDP between the seats' ports dropped?")
+		l.Log.Warn("no block is a tick", "why", link.Halt())
 	}
 }
 

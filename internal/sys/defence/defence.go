@@ -20,7 +20,8 @@ type Name string
 const (
 	Counter   Name = "counter"   // A replica watches the count of bytes that reach its interface.
 	Probes    Name = "probes"    // A leader measures its link, by probes to replicas on other machines.
-	Uplink    Name = "uplink"    // Most of those are far enough away for the probes to cross its uplink.
+	Uplink    Name = "uplink"    // Some of those probes cross its uplink, to replicas that are far enough away or to a beacon.
+	Beacons   Name = "beacons"   // Each beacon that a replica names is far enough away, and echoes.
 	Badges    Name = "badges"    // A seat's call passes any crowd of strangers.
 	Untracked Name = "untracked" // No table of flows, which a stranger can fill, stands before the seats' port.
 	BBR       Name = "bbr"       // Answers keep their rate though other seats cause losses.

@@ -1,0 +1,130 @@
+package echo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/sys/defence"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+)
+
+// If most replicas share an uplink, their probes to each other say nothing of it. To the leader, a flood of it then looks just
+// like a seat that keeps silent, as any liar may. Only something beyond the uplink can tell the two apart, and it
+// cannot be a seat: a liar could vouch for his own flood, or stop the clock by not echoing.
+//
+// A beacon is a host there, which the operator names. It holds no key and no state, and returns each probe as it came.
+// Nobody can make an echo without having been sent its probe. One beacon that echoes is enough, so the others are spares.
+
+// mostBeacons bounds the probes, which take a megabit a second for each.
+const mostBeacons = 4
+
+var (
+	// ErrNoBeacon is why a replica makes no tick if it could not see a flood of its uplink.
+	ErrNoBeacon = errors.New(`most replicas are within 2 ms of this one, so no probe may cross its uplink, and a flood of that could let a lie win; ` +
+		`set beacons to hosts at other sites that run kestrel beacon, or without = ["uplink"] to run without that defence`)
+	errBeaconsLost = errors.New("no beacon that is over 2 ms away echoes its probes; is the uplink flooded, or are the beacons down?")
+)
+
+// CheckBeacons refuses a list that a prober cannot use.
+func CheckBeacons(addresses []string) error {
+	if len(addresses) > mostBeacons {
+		return fmt.Errorf("lists %d; name at most %d", len(addresses), mostBeacons)
+	}
+	for _, address := range addresses {
+		_, _, err := net.SplitHostPort(address)
+		if err != nil {
+			return fmt.Errorf("%w; write each as host:port", err)
+		}
+	}
+	return nil
+}
+
+// withBeacons slows the peers' verdict to the pace of the best beacon. One that is close by may be behind the same uplink, and does not count.
+func withBeacons(v Verdict, beacons []reading) Verdict {
+	best := lostAfter
+	for _, b := range beacons {
+		if !b.near {
+			best = min(best, b.trip)
+		}
+	}
+	pace := judge([]time.Duration{best}).Pace
+	if pace == 0 && v.Pace > 0 {
+		v.Lacks = errBeaconsLost
+	}
+	v.Pace = min(v.Pace, pace)
+	return v
+}
+
+// needsBeacon reports whether the replica must make no tick because its probes are blind. A ledger that
+// has most of its replicas on one machine is taken for a trial, since it would not outlive that machine. It is only warned.
+func (p *Prober) needsBeacon() bool {
+	if p.WithoutUplink || p.onLoopback() || !p.Blind() {
+		return false
+	}
+	return !p.majority(func(other *peer) bool { return other.route.sameMachine })
+}
+
+// keepFinding follows a beacon whose name moves. While that cannot be looked up, its last route is kept.
+func (p *Prober) keepFinding(ctx context.Context, beacon *peer) {
+	for ctx.Err() == nil {
+		r, err := p.routeTo(ctx, p.Beacons[beacon.index])
+		if err != nil {
+			wait.For(ctx, askEvery)
+			p.reportBeacons()
+			continue
+		}
+		r.key, r.token = p.key, beacon.token
+		beacon.mu.Lock()
+		if !beacon.route.to.IsValid() { // The probes until now were never sent. Later losses are kept, though a name may have several addresses.
+			beacon.forget()
+		}
+		beacon.route = r
+		beacon.mu.Unlock()
+		if wait.For(ctx, lookEvery) {
+			p.reportBeacons()
+		}
+	}
+}
+
+// reportBeacons says so if some beacon is of no use, so that a spare which has died is noticed before it is needed.
+func (p *Prober) reportBeacons() {
+	var faults []error
+	for i, b := range readAll(p.beacons, time.Now()) {
+		switch {
+		case b.near:
+			faults = append(faults, fmt.Errorf("the beacon %s is within 2 ms, so it may share the uplink", p.Beacons[i]))
+		case b.trip >= lostAfter:
+			faults = append(faults, fmt.Errorf("the beacon %s cannot be found, or does not echo", p.Beacons[i]))
+		}
+	}
+	p.Defences.Report(p.Log, defence.Beacons, errors.Join(faults...))
+}
+
+// reflect turns a probe into its echo, and reports whether the datagram was one. The echo is
+// marked in its padding, so that no forged source can set two beacons echoing each other for ever.
+func reflect(datagram []byte) bool {
+	size := len(datagram)
+	if size != sizeFor(netip.IPv4Unspecified()) && size != sizeFor(netip.IPv6Unspecified()) || datagram[size-1] != 0 {
+		return false
+	}
+	datagram[size-1] = 1
+	return true
+}
+
+// ServeBeacon returns each probe to its sender until ctx ends, and then closes the socket. It never sends more than it was sent.
+func ServeBeacon(ctx context.Context, socket *net.UDPConn) {
+	defer socket.Close()
+	defer context.AfterFunc(ctx, func() { socket.Close() })()
+	ignorePathErrors(socket)
+	datagram := make([]byte, largest+1)
+	for ctx.Err() == nil {
+		n, from, err := socket.ReadFromUDPAddrPort(datagram)
+		if err == nil && reflect(datagram[:n]) {
+			sendBack(socket, datagram[:n], from)
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package echo
+
+import (
+	"errors"
+	"net/netip"
+	"testing"
+	"time"
+)
+
+// probed is a leader that has just probed four followers and some beacons for a while, and had echoes after the given times.
+func probed(c Config, followers []time.Duration, beacons ...time.Duration) (*Prober, time.Time) {
+	c.Peers, c.Beacons = make([]string, 5), make([]string, len(beacons))
+	p, now := New(c), time.Unix(1, 0)
+	for i, trip := range append(followers[:4:4], beacons...) {
+		target := p.targets[i]
+		target.route.to = netip.MustParseAddrPort("192.0.2.1:7701")
+		for range 100 {
+			number := target.tally.send(now)
+			if trip != never {
+				target.tally.echoed(number, now.Add(trip), 0)
+			}
+		}
+	}
+	return p, now.Add(2 * time.Second)
+}
+
+func TestReplicasThatShareAnUplinkTickOnlyWhileSomethingBeyondItEchoes(t *testing.T) {
+	const near, far = ms / 2, 20 * ms
+	type trips = []time.Duration
+	oneSite := trips{near, near, near, near}
+	for name, c := range map[string]struct {
+		config             Config
+		followers, beacons trips
+		pace               float64
+		why                error
+	}{
+		"there is no beacon":                   {followers: oneSite, why: ErrNoBeacon},
+		"three share the site":                 {followers: trips{near, near, far, far}, why: ErrNoBeacon},
+		"only two do":                          {followers: trips{near, far, far, far}, pace: 1},
+		"the operator names the exception":     {config: Config{WithoutUplink: true}, followers: oneSite, pace: 1},
+		"seats come over loopback":             {config: Config{Address: "127.0.0.1:7701"}, followers: oneSite, pace: 1},
+		"a beacon echoes":                      {followers: oneSite, beacons: trips{far}, pace: 1},
+		"its spare is dead":                    {followers: oneSite, beacons: trips{never, far}, pace: 1},
+		"the uplink is flooded":                {followers: oneSite, beacons: trips{never, never}, why: errBeaconsLost},
+		"it is so, with a beacon at the site":  {followers: oneSite, beacons: trips{near, never}, why: errBeaconsLost},
+		"it is so, and the replicas are apart": {followers: trips{far, far, far, far}, beacons: trips{never}, why: errBeaconsLost},
+		"the uplink only delays":               {followers: oneSite, beacons: trips{800 * ms}, pace: 0.25},
+		"only the beacon echoes":               {followers: trips{never, never, never, never}, beacons: trips{far}, why: errLost},
+	} {
+		p, now := probed(c.config, c.followers, c.beacons...)
+		v := p.verdictAt(now)
+		if v.Pace != c.pace || !errors.Is(v.Halt(), c.why) {
+			t.Errorf("%s: the pace is %v, because of %v", name, v.Pace, v.Halt())
+		}
+	}
+}
+
+func TestABeaconReturnsAProbeWholeAndNeverAnEcho(t *testing.T) {
+	k, sent := key{1}, message{echo: true, number: 7}
+	datagram := make([]byte, largest)
+	k.seal(datagram, k.token(5), sent)
+	if reflect(datagram[:largest-1]) || reflect(nil) || !reflect(datagram) {
+		t.Fatal("it does not return just what has a probe's size")
+	}
+	got, ok := k.open(datagram, k.token(5))
+	if !ok || got != sent {
+		t.Errorf("the echo reads as %+v", got)
+	}
+	if reflect(datagram) {
+		t.Error("it returns another beacon's echo")
+	}
+}
+
+func TestAReplicaSaysThatNoTickCanBeMadeOnlyIfThatLastsAndNoOtherCouldMakeOne(t *testing.T) {
+	for name, c := range map[string]struct{ leading, anotherIsPrompt, says bool }{
+		"it leads":                      {leading: true, anotherIsPrompt: true, says: true},
+		"no replica's probes return":    {says: true},
+		"only this follower's are lost": {anotherIsPrompt: true},
+	} {
+		var s Stall
+		began := time.Unix(1, 0)
+		early := s.Look(began, Verdict{}, c.leading, c.anotherIsPrompt)
+		later := s.Look(began.Add(stallLasts), Verdict{}, c.leading, c.anotherIsPrompt)
+		mended := s.Look(began.Add(stallLasts+ms), Verdict{Pace: 0.5}, c.leading, c.anotherIsPrompt)
+		if early != nil || (later != nil) != c.says || mended != nil {
+			t.Errorf("%s: it says %v, then %v, and then %v", name, early, later, mended)
+		}
+	}
+}
