@@ -63,7 +63,7 @@ func TestABurstThatNoProbeCrossedMakesATickOnlyIfEverySeatWasHeard(t *testing.T)
 	}
 }
 
-// The bursts are too short for the counter, and lose each answer. On real processes that is NEAR=1 in tools/repro/flooded-link.sh.
+// The bursts are too short for the counter, and lose each answer. On real processes that is SITE=1, without BEACON, in tools/repro/flooded-link.sh.
 func TestAFloodOfOneUplinkBeforeMostReplicasHelpsNoLie(t *testing.T) {
 	bug := known.Bug(t, 112)
 	b := newTable(t, chain.KindProve, 1)
