@@ -1,14 +1,33 @@
 # Bug 112: one uplink before most replicas
 
-This bug is open. It is what remains of [bug 5](bug-05-floods-that-no-counter-showed.md).
+**Part of this bug is open.** It is what remains of [bug 5](bug-05-floods-that-no-counter-showed.md).
 
-**How it shows.** Five real replicas reach each other without crossing their flooded links. The flood is for a neighbour, so no interface counts it, and the lie wins.
+**How it showed.** Five real replicas reach each other without crossing their flooded links. The flood is for a neighbour, so no interface counts it, and the liar took half the escrow.
 
-    PRIVATE=1 ALL=1 NEAR=1 MBIT=10 RATE=14 SIZE=500 tools/repro/flooded-link.sh upstream
+    PRIVATE=1 ALL=1 SITE=1 MBIT=10 RATE=14 SIZE=500 tools/repro/flooded-link.sh upstream
 
-**The cause.** Nothing that the leader trusts lies beyond the link. It sees only that one seat does not answer, and any liar can look like that.
+It first showed with `NEAR=1` in place of `SITE=1`. That gets past the links by the replicas' own routes, which is [bug 170](bug-170-probes-took-a-private-route.md), and the honest validator now wins it as it stands.
 
-**Why it stays.** If a silent seat alone stopped the clock, one liar could stop every withdrawal. If the replicas outside a majority's site had to echo, two dead ones would stop it.
-A fix needs something outside the uplink that echoes probes, which no deployment has today. The replica reports the defence `uplink` as off, which fixes nothing.
+**The cause.** Nothing that the leader trusted lay beyond the link. It saw only that one seat did not answer, and any liar can look like that.
 
-**The test.** `TestAFloodOfOneUplinkBeforeMostReplicasHelpsNoLie`, which is marked as expected to fail. It plays pulses that are too short for the counter, on the rounds alone.
+**The fix.** The operator names *beacons*: hosts at other sites that run `kestrel beacon`, which returns each probe as it came. The leader makes no tick unless one that is over 2 ms away is sound.
+A beacon needs no key, since the leader seals each probe for itself. The runbook's first start names two.
+
+A replica that names none, and finds most of the ledger within 2 ms on other machines, makes no tick and is not ready, unless `without` lists `uplink`. It does not exit, since it learns this only
+from its running peers, and the ledger can still save moves. If some replica is at another site, the lead passes to that one.
+
+**The tests.** With `BEACON=1` the command above made no tick for the lie, and the honest validator won. `TestReplicasThatShareAnUplinkTickOnlyWhileSomethingBeyondItEchoes` has the rule, and `tools/peerfaults/no-ticks` the refusal.
+
+**What it cost.** Replicas at one site need two more hosts, and a megabit a second to each. A flood of all the beacons stops the ticks. Replicas in the zones of one region need a beacon or the exception, though their uplinks may differ.
+A card has one more field, so among replicas of an older release, one machine is not known as one.
+
+**What we did not do.** Seats cannot be the beacons: a liar could echo in the gaps of his own flood, and if every seat had to echo, one liar could stop every withdrawal.
+Nor can the replicas at other sites be required, since two dead ones would then stop the clock.
+
+**What is open.** Two kinds of ledger still tick without a beacon, and can be robbed as before:
+
+- One that has most of its replicas under one kernel. Every trial in network namespaces looks like that, so it is only warned. The command above, without `BEACON=1`, is one.
+- One whose replicas are over 2 ms apart behind one uplink, which they cannot tell from separate sites.
+
+To refuse every ledger without a beacon would close both, and would also stop each sound one that is spread over three sites.
+`TestAFloodOfOneUplinkBeforeMostReplicasHelpsNoLie` plays the rounds with nothing beyond the uplink, and is still marked as expected to fail.

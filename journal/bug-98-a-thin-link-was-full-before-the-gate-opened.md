@@ -1,19 +1,25 @@
 # Bug 98: a thin link was full before the gate opened
 
-**Part of this bug is open.**
-
 **How it showed.** In the outside check, a wiped replica behind 2 Mbit/s had copied the state, and then waited for reports until the link was mended.
 
 **The causes** are two. Each query at any replica makes a heartbeat, which holds the roster. Those queued without end before the leader's reports.
-And the leader's [probes](bug-05-floods-that-no-counter-showed.md) take over 1 Mbit/s of each follower's link, whether or not they come back.
+And the leader's [probes](bug-05-floods-that-no-counter-showed.md) took over 1 Mbit/s of each follower's link, whether or not they came back.
 
-**The fix** is for the first. A peer that does not answer is sent one heartbeat in each tick. Of the heartbeats that wait in a stream, only the newest is sent. Its answer confirms all the barriers before it.
+**The fix.** Both a barrier and a tick need only a majority, so a follower that cannot keep up is spared while enough others can.
 
-**The tests.** `TestQueriesElsewhereDoNotFillTheLinkToAReplicaWhoseGateIsShut` and `TestOnlyTheNewestOfTheHeartbeatsThatWaitIsSent`. On real processes, with 2 Mbit/s, 630 queries a second elsewhere
-and a state to copy, the gate was still shut after 55 s before the fix, and opened in 5 s after it. That is one run of each. The outside check was not run again.
+- A peer that does not answer is sent one heartbeat in each tick. So is one that has fallen 16 barriers behind, for the next 8 s. Of the heartbeats that wait in a stream, only the newest is sent.
+- A follower whose probes are lost, or wait 50 ms in a queue, *rests*: it is probed four times a second. It is tried again after 6 s, then 24 s, and so on up to 2 minutes, and at once if the clock slows.
 
-**What it cost.** A barrier that needs a follower which has just come back can wait one tick longer.
+**Why no flood gains a tick.** A follower that rests counts as lost, and goes on doing so until it has been probed at the full rate for the whole 6 s that a verdict looks back.
+So each follower that counts is judged on as many probes as before, and there are no more of them. One that has restarted or was paused is judged afresh, as it was before.
 
-**What is open.** The probes fill a link of 1 Mbit/s, on which a gate took 14 and 28 s to open with almost nothing to fetch. `TestProbesLeaveRoomOnAFollowersThinLink` is marked as expected to fail.
-To probe a lossy peer less would let a flood hide between the probes, so that needs an argument of its own.
-Once its gate is open, a replica answers heartbeats, and so is sent as many as its link will take. In these runs it then did not serve, and with a log of two entries it had to copy a state again.
+**The tests.** `TestProbesLeaveRoomOnAFollowersThinLink` passes unchanged, but only because a peer whose card has not been read is now probed seldom. `TestFollowersOnThinLinksAreSparedAndCostNoTick`
+shows the rest itself, and `TestNoFloodHidesBetweenTheProbesOfFollowersThatRest` its safety. For heartbeats there are `TestQueriesElsewhereDoNotFillTheLinkToAFollowerThatIsSlowToAnswer`,
+`TestQueriesElsewhereDoNotFillTheLinkToAReplicaWhoseGateIsShut` and `TestOnlyTheNewestOfTheHeartbeatsThatWaitIsSent`.
+`tools/peerfaults/thin-link` wipes a real replica behind 1 Mbit/s. Before the fix its gate was still shut after 45 s. After it the replica was sound in 4 s, and then answered every query.
+
+**What it cost.** If a follower fails while another rests, and the rest are too few, there is no tick for 6 s. A barrier that needs a follower which was spared can wait up to three ticks of Raft's. No format changed.
+
+**What failed.** One heartbeat at a time, each sent when the last was answered, still filled a thin link that was short. Rests of a fixed 6 s left a link of 1 Mbit/s full for a quarter of the time.
+
+**What is left.** The slow probes between all pairs, and the streams' pulses, still take about 0.6 Mbit/s. A thin follower that a majority cannot do without is not spared.
