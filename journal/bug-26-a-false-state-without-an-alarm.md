@@ -18,7 +18,7 @@ A validator that was restarted after the record, or returned once the next epoch
 It deletes the older state only afterwards, so a restart begins the check again.
 A watcher keeps the last state that it has checked, and executes every epoch that it missed from the replicas' old blocks (`provider/audit.go`). It holds the messages to the inbox's root, so a restore raises no false alarm.
 
-**Its tests.** `TestSaysSoHoweverLateItReturnsAfterAFalseStateWasRecorded`, `TestARestartDoesNotEndTheCheckOfARecordedState` and `TestAWatcherRaisesTheAlarmForALieThatWonWhileItWasDown`. No lie was run against it on real processes.
+**Its tests.** `TestSaysSoHoweverLateItReturnsAfterAFalseStateWasRecorded`, `TestARestartDoesNotEndTheCheckOfARecordedState`, `TestReplicasServeTheRecordedEpochsMessagesThoughTheNextHasClosed` and `TestAWatcherRaisesTheAlarmForALieThatWonWhileItWasDown`. No lie was run against it on real processes.
 
 **What it cost.** A replica holds up to 72 MiB more. A validator that was away executes one more epoch, and holds a third state meanwhile. A watcher writes its state once in each epoch. Both say `ready` while they check, since they do serve.
 

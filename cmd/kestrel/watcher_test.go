@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/guest/guesttest"
+	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
 	"github.com/kestrel-bridge/kestrel/internal/lab/cluster"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/setup"
@@ -80,6 +81,29 @@ func TestAWatcherWorksOutAgainTheVerdictsThatItLostOrMissed(t *testing.T) {
 		// It may be unavailable meanwhile, but must never say that it will never know.
 		term.run(`until said=$(kestrel status `+id+` 2>&1); grep -qE 'held less|was running then' <<<"$said"; do sleep 0.1; done; echo "$said"`,
 			"held less than the amount", "is confirmed")
+	}
+}
+
+// A validator that was away needs them to check the recorded state (bug 26).
+func TestReplicasServeTheRecordedEpochsMessagesThoughTheNextHasClosed(t *testing.T) {
+	term := startChain(t)
+	term.run("kestrel deposit 1 --watchers=")
+	term.awaitRecord(1)
+	term.chain.Validators[0].Kill()
+	term.run("kestrel deposit 2 --watchers=; until (( $(kestrel status --json | jq -r .open_epoch) == 3 )); do sleep 0.1; done")
+	term.run("kestrel deposit 3 --watchers=")
+	answer, err := term.ledger().Epoch(term.ctx, 1)
+	must(t, err)
+	inbox := chain.Inbox{Epoch: 1, Messages: answer.Epoch.Messages}
+	must(t, inbox.Root.UnmarshalText([]byte(answer.Epoch.Inbox)))
+
+	term.chain.Replicas[0].Kill()
+	must(t, term.chain.Start(term.ctx, term.chain.Replicas[:1]))
+	for _, replica := range term.chain.Replicas[:2] {
+		one, err := client.Dial([]string{replica.API})
+		must(t, err)
+		defer one.Close()
+		must(t, partclient.Over(one.Parts()).Inbox(term.ctx, inbox, 0, func([]chain.Hash) error { return nil }))
 	}
 }
 
