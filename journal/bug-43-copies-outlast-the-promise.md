@@ -17,7 +17,7 @@ so once the commit has used up the half second that a block leaves, every copy i
 
 | the wait, in blocks | commits | before | after |
 |---|---|---|---|
-| the attack, on real processes, with parked calls | 315 ms | 671 | not yet run |
+| the attack, on real processes, with parked calls | 315 ms | 671 | 540, or 1,081 s |
 | the attack, simulated with the real rules, without part 3 | 300 ms | 594 | 528 |
 | the same | 480 ms | 659 | 611 |
 | the same, with part 3 | 500 ms | | 599 |

@@ -9,7 +9,7 @@
 **The test.** `TestParkedCallsAreNotAllTriedInEveryBlock`: 201 ms and 524,378 allocations before, and 4 ms after.
 The search that found this bug also left `TestTheBooksBalanceWhateverTheConstantsAndTheMoves`, which holds the real pool and rules to exact books under random constants.
 
-**The first case,** rerun on real processes with 65,000 parked calls, built its blocks in 11 to 16 ms on average, where it had taken 190.
+**The first case,** rerun on real processes with 65,000 parked calls, built its blocks in 11 to 21 ms on average, where it had taken 190.
 
 **What it cost.** A parked call that has become invalid is told so only when there is room for it, or when it expires.
 
