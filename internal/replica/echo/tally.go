@@ -75,6 +75,7 @@ func (t *tally) near() bool {
 }
 
 // crowded reports whether more than the allowed share of the probes were lost, were late, or waited in a queue.
+// A peer that has only just fallen silent may be waiting for a processor, which says nothing of its link.
 func (t *tally) crowded(now time.Time) bool {
 	limit := prompt
 	for _, p := range t.probes {
@@ -82,11 +83,13 @@ func (t *tally) crowded(now time.Time) bool {
 			limit = min(limit, p.trip+queued)
 		}
 	}
-	slow := 0
-	for _, p := range t.probes {
-		if p.echoes == 0 && now.Sub(p.sent) > limit || p.trip > limit {
+	slow, overtaken := 0, false
+	for _, p := range slices.Backward(t.probes) {
+		lost := p.echoes == 0 && (overtaken || now.Sub(p.sent) >= lostAfter)
+		if lost || p.trip > limit {
 			slow++
 		}
+		overtaken = overtaken || p.echoes > 0
 	}
 	return slow > t.allowed()
 }

@@ -118,3 +118,21 @@ func TestAFollowerThatRestsTakesThePlaceOfOneThatDiesBeforeTheLeaderGivesUp(t *t
 		}
 	})
 }
+
+func TestAFollowerThatWaitsForAProcessorDoesNotSeemCrowded(t *testing.T) {
+	var probes tally
+	began := time.Unix(1, 0)
+	for i := range time.Duration(200) {
+		sent := began.Add(i * 10 * ms)
+		number := probes.send(sent)
+		if i < 100 {
+			probes.echoed(number, sent.Add(20*ms), 0)
+		}
+	}
+	if probes.crowded(began.Add(2 * time.Second)) {
+		t.Error("it does after a second of silence")
+	}
+	if !probes.crowded(began.Add(4 * time.Second)) {
+		t.Error("it does not once those probes are lost")
+	}
+}
