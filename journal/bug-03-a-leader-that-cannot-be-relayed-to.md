@@ -36,5 +36,5 @@ Now only tunnels to the term's leader count, and only a new failure can stop the
 - A relay carried a whole dispute between real replicas under a filter like their unit's. systemd's manual says that `socketpair` is not filtered. systemd itself was not run.
 - One tunnel echoed 260 MB a second in a test, on four crowded cores.
 - In the same test, four followers each opened 200 tunnels at once, four times. All five replicas shared those cores. In the first wave 85 took over 2 s, which stopped the ticks, and in the others none did.
-  So liars can depose a leader that is starved. That was not tried on a leader with cores of its own.
+  So liars can depose a leader that is starved, which is [bug 175](bug-175-liars-depose-a-starved-leader.md). That was not tried on a leader with cores of its own.
 - These were only read, and no way was found: filling a tunnel until a write times out, racing the goodbyes, and using up the knocks of the peers' port.

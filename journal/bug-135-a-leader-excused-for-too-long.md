@@ -1,12 +1,24 @@
-# Bug 135: a slow leader stays after the others' links have recovered
-
-**This bug is open.**
+# Bug 135: a slow leader stayed after the others' links had recovered
 
 **How it showed.** In simulation every link took 0.48 s each way for two minutes, and then only the leader's did. It kept the lead, and made 50 ticks in the time of 60 blocks.
 Four sound replicas could have been on schedule within 15 s.
 
-**The cause.** [A leader is excused](bug-29-a-leader-that-cannot-commit.md) by the records of those that were slow before it. Only a trial tells how good a follower's links are, so the records last 21 minutes.
+**The cause.** [A leader is excused](bug-29-a-leader-that-cannot-commit.md) by the records of those that were slow before it. Only leading told how good a follower's links were, so the records lasted 21 minutes.
+Shorter records would make equally slow replicas hold elections all the time.
 
-**Why it is not fixed.** Shorter records would make equally slow replicas hold elections all the time. The followers must time their links to each other, with messages as large as entries, and drop their records when those are quick. That is a new protocol, and was not tried.
+**The fix** is [trial.go](../internal/replica/consensus/trial.go). Followers time their links to each other with trials, which travel as entries do and are not stored.
 
-**The test.** `TestALeaderGivesWayOnceTheOthersLinksHaveRecovered` is marked as expected to fail.
+- Every 4.8 s a follower that has a record sends a series of trials. Each is four times as large as the last, up to the size of the recent entries, and the series ends at the first that is slow.
+- If a majority answers the last in time, and an entry with its storing and applying would be clearly quicker than the record, the follower drops the record.
+- The leader has been adding up its lateness as if there were no records. So it gives way at its next overdue entry.
+- A path may let trials pass and hold back entries. So each record that is dropped, with no prompt leader since, makes the next wait four times as long, up to 20 minutes.
+
+All this only chooses when to hold an election, which the model in `proofs/gate.pml` allows at any time.
+
+**The tests.** `TestALeaderGivesWayOnceTheOthersLinksHaveRecovered` is the reproduction. [trial_test.go](../internal/replica/consensus/trial_test.go) allows no late block after 15 s, on links that are far and on links that are thin, and has trials that mislead.
+
+**What it cost.** Two kinds of message between replicas. While every link is too thin for the blocks, the trials of all followers together took about a third of one link in simulation.
+
+**What failed.** With a series every 3.2 s, they took over half of one.
+
+**Where it is weakest.** After trials have misled, a real recovery is noticed only when that wait ends. A follower whose recent entries are small tries only small ones.

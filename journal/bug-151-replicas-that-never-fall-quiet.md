@@ -1,10 +1,17 @@
-# Bug 151: after a storm of new keys, replicas never fall quiet (open)
+# Bug 151: after a storm of new keys, replicas never fell quiet
 
-**How it shows.** In `TestSimulationWithKeysReplaced`, two of 4,000 storms end with replicas that still exchange messages after 1,000 rounds in which no time passes: seed 1985 with three replicas, and 1803 with five.
-CI plays only the first 666 seeds. No entry was lost, and nothing forked. It has not been seen on real processes.
+**How it showed.** In `TestSimulationWithKeysReplaced`, two of 4,000 storms ended with replicas that still exchanged messages after 1,000 rounds in which no time passed: seed 1985 with three replicas, and 1803 with five.
+No entry was lost, and nothing forked. It was not seen on real processes.
 
-**The cause.** It is not traced. Both seeds pass at `a70a977`, so a fix since then may have caused it, though a seed does not replay the same storm on other code.
+**The cause** has nothing to do with keys, and is in `a70a977` too. A leader proposed a booting peer's Rejoin once in a term, and named that entry in every later report.
+If it had since compacted the entry away, it answered the peer's fetch with "my log no longer holds that". The peer probed again at once, and was given the same goal.
 
-**The fix.** None was tried yet.
+A peer is usually told to copy a state instead, because its own log ends before the leader's begins. Here its log was long with entries that were never committed.
+So its gate stayed shut, and it sent messages as fast as they were answered, until the leader had compacted beyond the end of that log.
 
-**The test.** `TestReplicasFallQuietAfterAStormOfNewKeys`, marked as expected to fail.
+**The fix.** A leader proposes the Rejoin again once it has compacted the last one. Any committed Rejoin with the boot's nonce is a sound goal, and `proofs/gate.pml` already lets a replica ask for another.
+
+**The tests.** `TestReplicasFallQuietAfterAStormOfNewKeys` has the two seeds. But a seed replays its storm only while the messages stay the same,
+so `TestAGateOpensThoughItsRejoinHasBeenCompacted` tells the story step by step. It fails without the fix, and at `a70a977`.
+
+**What it cost.** One more entry of 17 bytes, in that case alone.

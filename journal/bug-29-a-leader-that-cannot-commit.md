@@ -25,12 +25,12 @@ All of this only chooses when to hold an election. No rule of voting, of committ
 with `tools/peerfaults/heartbeats-only entries` and `far-leader` on real processes. [yield_test.go](../internal/replica/consensus/yield_test.go) adds nine ways of being equally slow, and gives each leader in turn 15 s to be gone.
 
 **What it cost.** Each heartbeat and each answer is 26 bytes longer. Links that are all slow cost two elections before a leader is kept, and more if an entry takes over 4 s.
-With two replicas dead and one slow disk, the simulation held up to seven before it settled.
+With two replicas dead and one slow disk, the simulation held up to seven before it settled, which was [bug 176](bug-176-elections-that-could-not-help.md).
 
-**Where it is weakest.** If every link is slow, and then all but the leader's recover, the leader stays until the records run out. A leader can be half as slow again as its equally slow heirs.
+**Where it is weakest.** A leader can be half as slow again as its equally slow heirs.
 
 **What failed.** At first a leader was excused only when every heir had a record. A follower with a short log can win no election, so it never got one, and when each entry took 10 s to send,
 the others passed the lead round for ever. Now a majority is enough, and a leader's own record excuses the first entry of its term.
 
 **The attack on the fix.** Someone else read it for Raft's safety, and found nothing: the forced offer only starts an election. In simulation they found that equally slow links could halt the ledger ([138](bug-138-no-heir-could-lead-on-slow-links.md)),
-that slow flushes gave way too late ([137](bug-137-a-slow-log-gave-way-too-late.md)), and that the first weakness above breaks the 15 s ([135](bug-135-a-leader-excused-for-too-long.md), which is open).
+that slow flushes gave way too late ([137](bug-137-a-slow-log-gave-way-too-late.md)), and that a leader was still excused after the others' links had recovered ([135](bug-135-a-leader-excused-for-too-long.md)).

@@ -10,4 +10,10 @@ Any rule that goes on in the second case goes on in the first, and loses a saved
 
 A fix needs knowledge from outside: a counter that no restore of a disk can turn back, or an operator's word that the fifth is gone. Starting an empty fifth is that word, and `/readyz` asks for it.
 
+A second reader checked this argument, and agrees. Nothing that the four hold can differ between the two cases, since the block left traces only on the two disks that were turned back, and at replica 5.
+Waiting for some time first does not help, because 5 may be cut off for any time.
+
+The argument does assume that 1, 2 and 5 may save a block by themselves. The four could instead record that 5 is out, and not count it again until three of them had recorded its return. Then four reports would be enough.
+But if 5 had only been cut off, and came back after 3 and 4 had died, three running replicas that reach each other would make no block. That is promised too, so this would only move the halt.
+
 **The test.** `TestFourReplicasGoOnWithoutOneThatIsGoneForGood` is marked as expected to fail.

@@ -9,19 +9,20 @@
 
 **The fix.**
 
-- A replica that tells a peer to copy a state keeps its log until that peer has caught up, for at most an hour and 256 MiB.
+- From the start of a copy until it has caught up, a replica keeps asking every peer to keep the entries that it lacks ([copying.go](../internal/replica/consensus/copying.go)). So a new leader has them too.
+  Each keeps 256 MiB, and as much more as has arrived of the state, which is enough on any link that is quicker than the chain grows. A request that is not repeated lapses after an hour.
 - A gate's deadline moves while bytes arrive from its source. Each fetch that is given up halves the next.
 
 The gate's goals and exits are as they were. Its model has no sizes or times, so it did not change.
 
 **The tests.** `TestAWipedReplicaCatchesUpThoughAStateTakesLongerToCopyThanTheLogLasts` and `TestAGateFetchesOverASlowLink` are the reproductions. [slowcopy_test.go](../internal/replica/consensus/slowcopy_test.go) has one for each cause.
 
-**What it cost.** A source's log can take 256 MiB of memory and of disk, where it took 64, and can hold blocks for an hour beyond the retention. A fetch is 8 bytes longer.
+**What it cost.** During a copy every peer's log can take 256 MiB and the size of the state beyond its usual 64, in memory and on disk, and can hold blocks beyond the retention. There is one more kind of message, and a fetch is 8 bytes longer.
 
-**Where it is weakest.** A copy during which the chain grows by more than 256 MiB, or which takes over an hour, still starts again. So may one during which the leader changes.
-To close that, the newcomer would have to replay archived blocks in place of the log. That was not tried.
+**Where it is weakest.** A copy starts again if its source stops or its connection breaks, since a state is sent in one piece. A peer that restarts forgets the request until it is repeated, within a second.
 
 **What failed.** On a link of 2 Mbit/s and 250 ms, two copies once broke off with "client connection lost" before a third got through. We guessed that HTTP/2's frames were too long to count as signs of life,
 but a test of that passed without any change. That case has no reproduction, and was not changed.
 
-**The attack on the fix.** The outside check found [bug 98](bug-98-a-thin-link-was-full-before-the-gate-opened.md), in which other traffic fills the link. What is left of the bug is open, and `TestTheLogIsKeptHoweverLongACopyTakes` shows the hour's limit as an expected failure. No test shows the other two ways.
+**The attack on the fix.** The outside check found [bug 98](bug-98-a-thin-link-was-full-before-the-gate-opened.md), in which other traffic fills the link.
+The first fix also kept the log only at the source, and for at most an hour and 256 MiB. `TestTheLogIsKeptHoweverLongACopyTakes`, `TestEveryPeerKeepsTheLogForACopyUntilTheReplicaHasCaughtUp` and `TestTheLogIsKeptAsFarAsACopyOutrunsTheChain` hold what replaced that.

@@ -211,8 +211,7 @@ A second person compared the reproductions with their originals. They are **as s
 Two changes were made to `yield_test.go` after it failed, before it was committed.
 
 - A leader whose flushes take 3 s was dropped. That **hid [bug 137](bug-137-a-slow-log-gave-way-too-late.md)**. The case is back with the same limits, and the system is mended.
-- "Two are dead and one is slow" was allowed 10 elections for 2. That is **weaker**, and stays so. Two seeds showed two and three changes of leader, with more terms between them, since a vote takes 2 s to store. They settled within 70 s.
-  Only two replicas are sound there, so no promise of time applies, and the test still wants no election afterwards.
+- "Two are dead and one is slow" was allowed 10 elections for 2. That was **weaker**, and **hid [bug 176](bug-176-elections-that-could-not-help.md)**. The limit is 2 again, and the system is mended.
 
 ## A leader's duties (bugs 3, 31, 130 and 131)
 

@@ -110,7 +110,7 @@ type Config struct {
 	// longer hands over, unless no heir would do better. It is at least 0.4 election timeouts, and zero means 0.6.
 	Leeway time.Duration
 	// RetainEntries is how many saved entries are kept for peers that lag, so
-	// long as they fit in 64 MiB. Zero means 4,096. Up to 256 MiB are kept while a peer copies a state.
+	// long as they fit in 64 MiB. Zero means 4,096. More are kept while a peer copies a state; see copying.go.
 	RetainEntries int
 	// AcceptLossAfter is an operator's decision that the ledger may go on although
 	// a majority has lost its logs. It counts, for all the replicas, only while

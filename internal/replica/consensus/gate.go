@@ -383,9 +383,10 @@ func (c *core) waiting() string {
 // prober is what a replica remembers of a peer's probes.
 type prober struct {
 	recoveringUntil uint64
-	// Until copyingUntil it may be copying a state, and will then need the entries that follow that.
+	// Until copyingUntil it may be copying a state, and will then need the entries that keep names.
 	copyingUntil uint64
 	beats        beats
+	keep         keep
 	// rejoin is where this replica, as leader, put the Rejoin for nonce.
 	nonce  nonce
 	rejoin Position
@@ -421,9 +422,11 @@ func (c *core) report(p probe) report {
 
 // rejoin proposes a peer's Rejoin, once a term. It returns the position once
 // that is committed, and zero until then.
+//
+// A Rejoin that has been compacted away can no longer be fetched, so it is proposed again.
 func (c *core) rejoin(peer ID, n nonce) Position {
 	p, s := c.probers[peer], c.raft.BasicStatus()
-	if p.nonce != n || p.rejoin.Term != s.GetTerm() {
+	if p.nonce != n || p.rejoin.Term != s.GetTerm() || p.rejoin.Index < c.log.base.Index {
 		entry := binary.BigEndian.AppendUint64([]byte{entryRejoin}, uint64(peer))
 		if at, err := c.extend(binary.BigEndian.AppendUint64(entry, uint64(n))); err == nil {
 			p.nonce, p.rejoin = n, at
@@ -441,17 +444,13 @@ func (c *core) answerFetch(from ID, f fetch) {
 	switch {
 	case f.After.Index < c.log.base.Index:
 		answer.Supply = supplyCompacted
-		c.keepLogFor(from)
+		c.expectCopy(from)
 	case !c.log.holds(f.Target):
 		answer.Supply = supplyLost
 	case !c.log.holds(f.After):
 		answer.Supply = supplyDiverged
 	default:
 		answer.entries = fitting(c.log.between(f.After.Index, f.Target.Index), min(f.Most, maxBatchBytes))
-	}
-	// A leader keeps its log until the peer has also fetched what was committed meanwhile.
-	if len(answer.entries) > 0 && c.view().Leader != c.id && positionOf(answer.entries[len(answer.entries)-1]) == f.Target {
-		c.probers[from].copyingUntil = 0
 	}
 	c.send(from, answer)
 }

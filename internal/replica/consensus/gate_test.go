@@ -376,3 +376,32 @@ func TestTwoRoundsOfDifferentBootsLoseNoEntry(t *testing.T) {
 		w.recover()
 	}))
 }
+
+// The replica's log is long with entries that were never committed. While it is cut off, the leader compacts its Rejoin away.
+func TestAGateOpensThoughItsRejoinHasBeenCompacted(t *testing.T) {
+	must(t, play(t, 5, 1, func(w *world) {
+		w.retain = 4
+		w.found()
+		old := w.at(1)
+		for range 40 {
+			w.propose(old, 8)
+		}
+		w.sync(old, len(old.writes))
+		w.crash(old, 0)
+		w.network = nil
+		w.pass(5*electionTicks, everything)
+		w.boot(old)
+		w.pass(1, func(p packet) bool { return p.to != old.id })
+		for range 20 {
+			for _, r := range w.replicas[1:] {
+				w.propose(r, 8)
+			}
+			w.settle(func(p packet) bool { return p.to != old.id })
+		}
+		w.network = nil
+		w.pass(electionTicks, everything)
+		if !old.core.view().Open {
+			t.Errorf("it is still %s", old.core.waiting())
+		}
+	}))
+}

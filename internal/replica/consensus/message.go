@@ -12,7 +12,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
-// A message is one of *pb.Message, probe, report, fetch, fetched, account and hearsay. Any of
+// A message is one of *pb.Message, probe, report, fetch, fetched, keep, trialAnswer, account and hearsay. Any of
 // them may be lost, repeated or overtaken, and may outlive its sender.
 type message any
 
@@ -115,6 +115,8 @@ const (
 	kindReport
 	kindFetch
 	kindFetched
+	kindKeep
+	kindTrialAnswer
 	kindAccount byte = 16
 	kindHearsay byte = 24
 )
@@ -162,6 +164,10 @@ func appendMessage(b []byte, m message) ([]byte, error) {
 		return binary.Append(append(b, kindFetch), binary.BigEndian, m)
 	case hearsay:
 		return binary.Append(append(b, kindHearsay), binary.BigEndian, m)
+	case keep:
+		return binary.Append(append(b, kindKeep), binary.BigEndian, m)
+	case trialAnswer:
+		return binary.Append(append(b, kindTrialAnswer), binary.BigEndian, m)
 	case account:
 		b, err := binary.Append(append(b, kindAccount), binary.BigEndian, m.accountHeader)
 		if err != nil {
@@ -197,6 +203,10 @@ func parseMessage(b []byte) (message, error) {
 		return parseFetched(body)
 	case kindHearsay:
 		return parseFixed[hearsay](body)
+	case kindKeep:
+		return parseFixed[keep](body)
+	case kindTrialAnswer:
+		return parseFixed[trialAnswer](body)
 	case kindAccount:
 		return parseAccount(body)
 	default:

@@ -12,7 +12,6 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/sys/frame"
 )
 
@@ -346,12 +345,9 @@ func TestANewKeyBringsBackAHaltedLedgerAndShutsOutTheOld(t *testing.T) {
 
 // These seeds lie beyond those of the long simulation.
 func TestReplicasFallQuietAfterAStormOfNewKeys(t *testing.T) {
-	bug := known.Bug(t, 151)
 	for n, seed := range map[int]uint64{3: 1985, 5: 1803} {
 		err := play(t, n, seed, func(w *world) { rekeyingStorm(w, seed) })
-		if errors.Is(err, errStuck) {
-			bug.Errorf("%d replicas: %v", n, err)
-		} else if err != nil {
+		if err != nil {
 			t.Errorf("%d replicas: %v", n, err)
 		}
 	}

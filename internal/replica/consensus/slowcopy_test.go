@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	pb "go.etcd.io/raft/v3/raftpb"
-
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 )
 
 // One entry cannot be asked for in smaller parts.
@@ -61,7 +59,6 @@ func TestTheLogIsKeptForAFollowerThatCopiesAStateAndOnlyUntilItHasCaughtUp(t *te
 
 // A replica that lacks the entries after the state that it has copied must copy another, which takes as long.
 func TestTheLogIsKeptHoweverLongACopyTakes(t *testing.T) {
-	bug := known.Bug(t, 38)
 	must(t, play(t, 5, 1, func(w *world) {
 		w.retain = 4
 		newLasting(w).run(20 * blockTicks)
@@ -83,7 +80,7 @@ func TestTheLogIsKeptHoweverLongACopyTakes(t *testing.T) {
 		}
 		leader.core.now += copyTicks
 		if !keptAfterMoreBlocks() {
-			bug.Errorf("after an hour the log starts after %v, and the state that is on its way ends at %v", leader.core.log.base, copied)
+			t.Errorf("after an hour the log starts after %v, and the state that is on its way ends at %v", leader.core.log.base, copied)
 		}
 	}))
 }
@@ -119,5 +116,75 @@ func TestOnlyTheNewestOfTheHeartbeatsThatWaitIsSent(t *testing.T) {
 	sent := s.take()
 	if len(sent) != 3 || sent[0].m != (report{}) || sent[1].m != newer || sent[2].m != (probe{}) || s.queued.Load() != 0 {
 		t.Errorf("it sends %v, and counts %d bytes as waiting", sent, s.queued.Load())
+	}
+}
+
+// copyingSlowly wipes replica 5, and leaves it in the middle of a copy. It returns where that state ends.
+func (w *world) copyingSlowly() Position {
+	w.retain = 4
+	newLasting(w).run(20 * blockTicks)
+	slow := w.at(5)
+	w.swapDisk(slow, blankDisk())
+	w.boot(slow)
+	slow.machineHangs = true
+	w.pass(2*electionTicks, everything)
+	return w.at(1).core.saved
+}
+
+// moreBlocks has whoever leads propose some entries.
+func (w *world) moreBlocks(n int) {
+	for range n {
+		for _, r := range w.replicas {
+			if r.core != nil {
+				w.propose(r, 8)
+			}
+		}
+		w.pass(1, everything)
+	}
+}
+
+func TestEveryPeerKeepsTheLogForACopyUntilTheReplicaHasCaughtUp(t *testing.T) {
+	must(t, play(t, 5, 1, func(w *world) {
+		copied := w.copyingSlowly()
+		w.moreBlocks(20)
+		w.crash(w.at(1), 0)
+		w.moreBlocks(5 * electionTicks)
+		for _, r := range w.replicas[1:4] {
+			if !r.core.log.holds(copied) {
+				t.Errorf("replica %d, whose leader is %d, has dropped %v", r.id, r.core.view().Leader, copied)
+			}
+		}
+		w.at(5).machineHangs = false
+		w.recover()
+		w.moreBlocks(2 * electionTicks)
+		for _, r := range w.replicas {
+			if kept := len(r.core.log.entries); kept > 3*w.retain {
+				t.Errorf("replica %d still keeps %d entries", r.id, kept)
+			}
+		}
+	}))
+}
+
+func TestTheLogIsKeptAsFarAsACopyOutrunsTheChain(t *testing.T) {
+	const entries, each = 400, 1 << 20
+	for name, c := range map[string]struct {
+		request keep
+		through uint64
+	}{
+		"the copy has stalled":               {keep{}, entries},
+		"the copy is quicker than the chain": {keep{Copied: entries * each}, 0},
+		"it has the state, and some entries": {keep{After: 300}, 300},
+		"it has caught up":                   {keep{CaughtUp: true}, entries},
+	} {
+		last := Position{Term: 1, Index: entries}
+		keeper := &core{saved: last, done: last, probers: map[ID]*prober{2: {}}}
+		data := make([]byte, each)
+		for i := range uint64(entries) {
+			keeper.log.entries = append(keeper.log.entries, &pb.Entry{Term: new(last.Term), Index: new(i + 1), Data: data})
+		}
+		keeper.receive(2, c.request)
+		if got := keeper.unneeded(); got != c.through {
+			t.Errorf("%s: it may drop the entries up to %d, want %d", name, got, c.through)
+		}
 	}
 }

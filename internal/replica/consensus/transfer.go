@@ -90,8 +90,9 @@ const (
 // importState replaces the machine's state with that of source.
 func (m *Member) importState(ctx context.Context, source ID) error {
 	var state []byte
+	m.copied.Store(0)
 	err := m.Peers().Get(ctx, source, fmt.Sprint(statePath, "?after=", m.applier.at.Index), statePatience, func(from io.Reader) (err error) {
-		state, err = frame.Read(from, nil, maxState)
+		state, err = frame.Read(countingReader{from, &m.copied}, nil, maxState)
 		return err
 	})
 	if err != nil {

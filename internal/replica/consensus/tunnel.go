@@ -300,7 +300,7 @@ func (t *tunnel) pumpIn(fail func(why error)) error {
 }
 
 type countingReader struct {
-	from  net.Conn
+	from  io.Reader
 	count *atomic.Uint64
 }
 

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -16,7 +17,7 @@ import (
 // save: the time that the quickest follower takes to apply, and that a majority takes to store. Followers say
 // that with each answer to a heartbeat. They cannot know how good their own links would be, so those are tried.
 // A replica that has given way says how slow it was, and once a majority has been slow, the leader is allowed
-// as much as the best of those. Those records are dropped as soon as any leader proves prompt.
+// as much as the best of those. Those records are dropped as soon as any leader proves prompt, or once a trial refutes them; see trial.go.
 
 const (
 	// A leader is late once it has taken promptTicks to apply what is committed. That is less than
@@ -25,6 +26,9 @@ const (
 	// An entry is overdue once it has taken the leeway since its proposal. The leeway then counts too.
 	// One tick of that is forgiven in each overdueForgiveTicks, so that a lost packet now and then costs no election.
 	defaultLeeway, overdueForgiveTicks = 6, 25
+	// More than chanceEntries in a row are not overdue by chance, so the leeway of each further one counts twice.
+	// Otherwise a leader that is always just too slow would stay for longer than 15 s.
+	chanceEntries = 2
 	// leewaysInABlock is about how many of those one block lasts.
 	leewaysInABlock = 4
 	// promptEntries in a row show that not every leader is slow.
@@ -50,9 +54,12 @@ type fitness struct {
 	// Record is how long an entry took when it last gave way, or zero.
 	Record uint32
 	// Unfit counts down from when it last gave way for failing in a duty; see duties.go.
-	Unfit  uint32
-	Hangs  bool
-	Prompt bool // It leads, and has lately needed no record's excuse.
+	Unfit uint32
+	// Reach is how soon a majority answers its trials, and Unreached has a bit for each peer that does not answer them.
+	Reach     uint32
+	Unreached uint64
+	Hangs     bool
+	Prompt    bool // It leads, and has lately needed no record's excuse.
 }
 
 // peak is the greatest of some recent values.
@@ -71,7 +78,9 @@ func (p peak) value() int { return max(p.newer, p.older) }
 type pace struct {
 	behind            int      // It last had nothing to apply so long ago.
 	queuedAt          []uint64 // This is when each write that is under way was asked for.
+	storedAt          uint64   // The last flush ended then.
 	storing, applying peak
+	flushing          peak // This is storing, less the wait for an earlier flush.
 	record            int
 	recordUntil       uint64
 	unfitUntil        uint64
@@ -90,9 +99,13 @@ type reign struct {
 	waited          int
 	waiting         peak
 	charged         bool // Its leeway has been added to overdue.
+	overdueRun      int  // So many entries in a row have been overdue.
 	// late and overdue are the ticks of each kind that are not forgiven, and never more than stallTicks.
 	late, overdue int
-	promptRun     int
+	// excused is what overdue would be if there were no records. It counts in its place once a follower has dropped one.
+	excused   int
+	refuted   bool
+	promptRun int
 	// The last offer of the lead went to heir, at offeredAt.
 	heir      ID
 	offeredAt uint64
@@ -136,10 +149,11 @@ func (c *core) tickPace() {
 	if c.done.Index < c.raft.BasicStatus().GetCommit() {
 		p.behind++
 	}
-	storing := 0
+	storing, flushing := 0, 0
 	if len(p.queuedAt) > 0 {
-		storing = int(c.now - p.queuedAt[0])
+		storing, flushing = int(c.now-p.queuedAt[0]), int(c.now-max(p.queuedAt[0], p.storedAt))
 	}
+	p.flushing.add(c.now, flushing)
 	p.storing.add(c.now, storing)
 	p.applying.add(c.now, p.behind)
 	if c.now >= p.recordUntil {
@@ -169,6 +183,7 @@ func (c *core) tellFitness(m *pb.Message) {
 		Last: c.log.last().Index, Storing: uint32(c.pace.storing.value()), Applying: uint32(c.pace.applying.value()),
 		Record: uint32(c.pace.record), Unfit: uint32(max(c.pace.unfitUntil, c.now) - c.now),
 		Hangs: c.hang != nil, Prompt: c.leads() && c.reign.promptRun >= promptEntries,
+		Unreached: c.unreached(), Reach: uint32(c.reach()),
 	})}}
 }
 
@@ -184,10 +199,15 @@ func (c *core) hearFitness(m *pb.Message) {
 	case m.GetType() == pb.MsgHeartbeat:
 		c.pace.shyUntil = 0
 		if told.Prompt {
-			c.pace.record = 0
+			c.dropRecord()
+		}
+		if last := c.log.last(); last.Term == m.GetTerm() && last.Index >= told.Last {
+			c.caughtUp()
 		}
 	case c.leads():
+		c.caughtUp()
 		f := cmp.Or(c.reign.followers[from], &follower{id: from})
+		c.reign.refuted = c.reign.refuted || f.Record > 0 && told.Record == 0
 		f.fitness, f.heardAt = told, c.now
 		c.reign.followers[from] = f
 	}
@@ -208,7 +228,7 @@ func (c *core) heard() (followers []*follower) {
 type par struct{ storing, applying, record int }
 
 // parOf needs how long the leader itself takes to store, how far it has committed, and how many replicas there are.
-func parOf(followers []*follower, ownStoring int, commit uint64, replicas int) (p par) {
+func parOf(followers []*follower, leader ID, ownStoring int, commit uint64, replicas int) (p par) {
 	storing := []int{ownStoring}
 	var applying, records []int
 	for _, f := range followers {
@@ -219,12 +239,28 @@ func parOf(followers []*follower, ownStoring int, commit uint64, replicas int) (
 	}
 	// A silent follower may be quick, and only cut off from this leader. So time is excused only as far as every
 	// majority has a member that is known to be that slow. For the records, this leader is one such.
+	// One that no follower reaches either would store nothing for any heir.
+	for range unreachedByAll(followers, leader) {
+		storing = append(storing, mostLeeway)
+	}
 	blocking := (replicas + 1) / 2
 	p.storing, p.record = nthGreatest(storing, blocking), nthGreatest(records, max(blocking-1, 1))
 	if len(applying) > 0 {
 		p.applying = slices.Min(applying)
 	}
 	return p
+}
+
+// unreachedByAll counts the replicas, other than the leader and these followers, that answer the trials of none of the followers.
+func unreachedByAll(followers []*follower, leader ID) int {
+	if len(followers) == 0 {
+		return 0
+	}
+	unreached := ^uint64(1 << leader)
+	for _, f := range followers {
+		unreached &= f.Unreached
+	}
+	return bits.OnesCount64(unreached)
 }
 
 // nthGreatest counts from 1. It returns zero if there are too few values.
@@ -245,7 +281,7 @@ func (c *core) yieldIfLate() {
 	}
 	r := &c.reign
 	c.watchEntries()
-	p := parOf(c.heard(), c.pace.storing.value(), c.raft.BasicStatus().GetCommit(), len(c.peers)+1)
+	p := parOf(c.heard(), c.id, c.pace.storing.value(), c.raft.BasicStatus().GetCommit(), len(c.peers)+1)
 	toApply := max(promptTicks, aboutAs(p.applying))
 	leeway := cmp.Or(c.leeway, defaultLeeway)
 	inAll := max(leeway, aboutAs(p.storing+p.applying)+1)
@@ -253,7 +289,8 @@ func (c *core) yieldIfLate() {
 		r.promptRun = 0
 	}
 	if r.promptRun >= promptEntries {
-		c.pace.record = 0
+		c.dropRecord()
+		r.excused, r.refuted = 0, false
 	}
 	if c.done.Term != r.term {
 		// The lead may have come back to it because no other can win. It is more patient each time, so a backlog gets through in the end.
@@ -262,18 +299,23 @@ func (c *core) yieldIfLate() {
 	late := c.pace.behind > max(toApply, min(aboutAs(p.record), stallTicks))
 	overdue := r.waited > min(max(inAll, aboutAs(p.record)), mostLeeway)
 	if overdue && !r.charged {
-		r.charged, r.overdue = true, r.overdue+leeway
+		r.charged, r.overdueRun, r.overdue = true, r.overdueRun+1, r.overdue+leeway
+		if r.overdueRun > chanceEntries {
+			r.overdue += leeway
+		}
 	}
-	// A log that takes longer over a flush than a block lasts holds up only some entries, since a leader runs
+	// A write may wait for two flushes. If those outlast a block, the log holds up only some entries, since a leader runs
 	// a little ahead of it. Those would add up too slowly, so all the time for which such a log is busy counts.
-	outrun := len(c.unstored) > 0 && c.pace.storing.value() > max(leewaysInABlock*leeway, aboutAs(max(p.storing, p.record)))
+	outrun := len(c.unstored) > 0 && 2*c.pace.flushing.value() > leewaysInABlock*leeway &&
+		c.pace.storing.value() > aboutAs(max(p.storing, p.record))
 	r.late, r.overdue = addUp(r.late, late, c.now%forgiveTicks == 0), addUp(r.overdue, overdue || outrun, c.now%overdueForgiveTicks == 0)
+	r.excused = addUp(r.excused, r.waited > inAll, c.now%overdueForgiveTicks == 0)
 	switch {
 	case c.hang != nil:
 		c.handOver("its disk hangs")
 	case late && r.late == stallTicks:
 		c.giveWay("it is slow to apply what is committed")
-	case overdue && r.overdue == stallTicks:
+	case overdue && (r.overdue == stallTicks || r.refuted && r.excused == stallTicks):
 		c.giveWay("its entries take too long to be committed and applied")
 	case outrun && r.overdue == stallTicks:
 		c.giveWay("its log is slower than the blocks come")
@@ -301,6 +343,9 @@ func (c *core) watchEntries() {
 	if c.done.Index >= r.watched {
 		if c.done.Index > r.passed {
 			r.promptRun++
+		}
+		if c.done.Index > r.passed && !r.charged {
+			r.overdueRun = 0
 		}
 		r.passed, r.watched, r.waited, r.charged = c.done.Index, c.log.last().Index, 0, false
 	}
@@ -338,7 +383,7 @@ func bestHeir(followers []*follower, commit uint64) *follower {
 	if len(followers) == 0 {
 		return nil
 	}
-	slowness := func(f *follower) uint32 { return (f.Storing + f.Applying) / promptTicks }
+	slowness := func(f *follower) uint32 { return (f.Storing + f.Applying + f.Reach) / promptTicks }
 	return slices.MinFunc(followers, func(f, g *follower) int {
 		return cmp.Or(cmp.Compare(min(g.Last, commit), min(f.Last, commit)), cmp.Compare(f.offers, g.offers),
 			cmp.Compare(f.Unfit, g.Unfit), cmp.Compare(f.Record, g.Record), cmp.Compare(slowness(f), slowness(g)), cmp.Compare(g.Last, f.Last))

@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	pb "go.etcd.io/raft/v3/raftpb"
-
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 )
 
 // fifteenSeconds is in ticks at the reference constants.
@@ -54,7 +52,7 @@ func TestReplicasThatAreEquallySlowKeepTheirLeader(t *testing.T) {
 		"links take 0.3 s each way":    {func(l *lasting) { l.lag = func(packet) int { return 4 } }, 2},
 		"an entry takes 2 s to send":   {func(l *lasting) { entries(l, 25) }, 2},
 		"an entry takes 10 s to send":  {func(l *lasting) { entries(l, 125) }, 12},
-		"two are dead and one is slow": {func(l *lasting) { l.flush[3] = 25; l.crash(l.at(4), 0); l.crash(l.at(5), 0) }, 10},
+		"two are dead and one is slow": {func(l *lasting) { l.flush[3] = 25; l.crash(l.at(4), 0); l.crash(l.at(5), 0) }, 2},
 	} {
 		for seed := range uint64(2) {
 			err := play(t, 5, seed, func(w *world) {
@@ -126,7 +124,6 @@ func TestOneSlowFlushCostsNoElection(t *testing.T) {
 
 // Every link is slow for long enough that a leader is excused, and then only that leader's stay so.
 func TestALeaderGivesWayOnceTheOthersLinksHaveRecovered(t *testing.T) {
-	bug := known.Bug(t, 135)
 	must(t, play(t, 5, 1, func(w *world) {
 		l := newLasting(w)
 		l.lag = func(packet) int { return 6 }
@@ -136,7 +133,7 @@ func TestALeaderGivesWayOnceTheOthersLinksHaveRecovered(t *testing.T) {
 		l.run(fifteenSeconds)
 		const blocks = 60
 		if made := l.run(blocks * blockTicks); made < blocks*93/100 {
-			bug.Errorf("after 15 s, %d ticks in the time of %d blocks", made, blocks)
+			t.Errorf("after 15 s, %d ticks in the time of %d blocks", made, blocks)
 		}
 	}))
 }
