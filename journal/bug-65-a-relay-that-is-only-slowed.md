@@ -1,6 +1,7 @@
 # Bug 65: a relay that was only slowed was not reported
 
-**How it showed.** By reading the fix for [bug 3](bug-03-a-leader-that-cannot-be-relayed-to.md).
+**How it showed.** By reading the fix for [bug 3](bug-03-a-leader-that-cannot-be-relayed-to.md). Later, on real processes with blocks of 250 ms, relays were slowed to 150 KB a second beside 1,000 lies (`tools/peerfaults/deaf-leader slow`).
+The leader noticed nothing, and a lie gained 76 ticks. With the fix the best lie gained 6, and the leader handed over. No theft was shown: our three cores could not play 3,000 lies. The script only prints those totals, and is not in CI.
 
 **The cause.** A tunnel counted as held up only if for 480 ms it brought neither what was announced nor 30 KB. So whoever held the leader's link could drop the validator's own packets, and slow each relay to 64 KB a second, or delay it by almost half a second.
 That still carries the answers to a few lies. Thousands need megabytes in each round. Any such floor leaves a gap, because the round's clock ran on whatever the tunnel did.
