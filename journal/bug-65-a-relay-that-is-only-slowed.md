@@ -18,6 +18,7 @@ the claim came after 55 ticks without the fix, and after 1 with it. `TestASilent
 
 **What it cost.** Two frames of five bytes in each sweep of a relayed turn, in `kestrel-tunnel/4`.
 A liar who plays through a follower and stays silent lengthens a round by twice that follower's round trip to the leader, so by 0.2 s at 100 ms. One who spends real moves, at a follower that is just within the limit, adds up to 2 s, and 160 ms for each MB of answers.
+The allowance for slow blocks in the promised wait does not count any of this. It is nothing where a marker is back within a sweep, and was not measured on distant replicas.
 A follower more than 520 ms from its leader fails at any relayed turn that is left unfinished. One more than about 170 ms away can fail at a turn that carries most of a lane. Where three are that far, liars can spend moves to have the leader hand over.
 
 **What failed,** on paper.
