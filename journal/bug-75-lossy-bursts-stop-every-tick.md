@@ -6,7 +6,21 @@ This bug is open. It is what remains of [bug 33](bug-33-short-bursts-stopped-eve
 
 **The cause.** A round is void if more than a twentieth of the last 6 s's probes were lost.
 
-**Why it stays.** A clock that slows in proportion to the loss would be safe only if the harm to a seat were in proportion too. It is not: TCP doubles its pause after each loss of one packet, and a call that
-fails is repeated only after seconds, so pulses that are timed to those cost a seat far more than their own time. That is reasoned, and such a clock has not been tried. A late withdrawal can still be paid, and a stolen one cannot.
+**What we tried.** We built a clock that runs at the share of the probes which come back, and voids a round only once a fifth are lost. It passes this bug's test. It was played on real processes against 320 lies, once for each row:
+
+    PRIVATE=1 ALL=1 MBIT=20 RATE=45 SIZE=750 MEMBERS=20 LIES=320 BITS=32 LIE_AT=spread FLOOD=90 GAPS=1 \
+      QUEUE="bfifo limit 8000" ON=60ms PERIOD=400ms tools/repro/flooded-link.sh pulsed-upstream
+
+| the flood | the best lie's total | ticks that the truth lost, of 28 or 29 |
+|---|---|---|
+| none | 0 | 4 |
+| 200 ms in every 2 s | 0 | 4 |
+| 60 ms in every 400 | 1 | 6 |
+| 10 ms in every 70 | 2 | 5 |
+
+**Why it stays.** Two of three floods gained a lie ticks, though none was aimed, so that clock was not kept. The harm to a seat is not in proportion to the loss: TCP doubles its pause after each loss of one packet, and a call that
+fails is repeated only after seconds. A late withdrawal can still be paid, and a stolen one cannot.
+
+**What is left to try.** A rule that forgives only one burst in each round would spare the second row, and void the last two. But an attacker would aim that burst at the honest seat's answers or calls, and only one phase was played.
 
 **The test.** `TestBurstsThatLosePacketsCostOnlyTheirOwnTime`, which is marked as expected to fail.

@@ -16,10 +16,11 @@ So each follower that counts is judged on as many probes as before, and there ar
 **The tests.** `TestProbesLeaveRoomOnAFollowersThinLink` passes unchanged, but only because a peer whose card has not been read is now probed seldom. `TestFollowersOnThinLinksAreSparedAndCostNoTick`
 shows the rest itself, and `TestNoFloodHidesBetweenTheProbesOfFollowersThatRest` its safety. For heartbeats there are `TestQueriesElsewhereDoNotFillTheLinkToAFollowerThatIsSlowToAnswer`,
 `TestQueriesElsewhereDoNotFillTheLinkToAReplicaWhoseGateIsShut` and `TestOnlyTheNewestOfTheHeartbeatsThatWaitIsSent`.
-`tools/peerfaults/thin-link` wipes a real replica behind 1 Mbit/s. Before the fix its gate was still shut after 45 s. After it the replica was sound in 4 s, and then answered every query.
+`tools/peerfaults/thin-link` wipes a real replica behind 1 Mbit/s. Before the fix its gate was still shut after 45 s. After it the replica was sound in 4 s, or in 9 to 17 s on crowded cores, and then answered every query.
+In the outside check's `slow_refill`, behind 2 Mbit/s, the gate opened after 5 s and 27 s, and every rule held. An earlier run, whose three cores also played two floods, broke P4.
 
 **What it cost.** If a follower fails while another rests, and the rest are too few, there is no tick for 6 s. A barrier that needs a follower which was spared can wait up to three ticks of Raft's. No format changed.
 
 **What failed.** One heartbeat at a time, each sent when the last was answered, still filled a thin link that was short. Rests of a fixed 6 s left a link of 1 Mbit/s full for a quarter of the time.
 
-**What is left.** The slow probes between all pairs, and the streams' pulses, still take about 0.6 Mbit/s. A thin follower that a majority cannot do without is not spared.
+**What is left.** The slow probes between all pairs still take 0.35 Mbit/s, and in that script the link carries 0.85 in all. A thin follower that a majority cannot do without is not spared.
