@@ -3,28 +3,16 @@ package seatwire
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"math/rand/v2"
 	"net"
 	"os"
 	"time"
-
-	"github.com/kestrel-bridge/kestrel/chain"
 )
 
-// Badge lets a replica's kernel tell one seat's calls from all others before it puts them in any queue. It is a MAC
-// of the replica's salt, which changes every few seconds, so whoever overhears a badge cannot use it for long.
-//
 // A seat that has just started knows neither the salt nor the replica's key. So before each call it sends a hail,
 // which is a datagram to the same port, and is answered with a notice. Anyone can hail. But a hail is so long that one core
 // answers about as many as a gigabit carries, and one that is lost is soon sent again.
-type Badge [8]byte
-
-func (p *pair) badge(owner chain.Key, salt uint64) Badge {
-	return Badge(p.mac(binary.LittleEndian.AppendUint64(owner[:], salt)))
-}
-
 const (
 	// HailSize is the length of a hail: a knock's fields, and then padding. Any path carries this much in one packet.
 	HailSize = 1200
@@ -37,22 +25,7 @@ const (
 // echo is what the reply to a hail begins with. It is the hail's ticket, which is random, so that only someone on the path can reply.
 func echo(hail []byte) []byte { return hail[BadgeOffset-8 : BadgeOffset : BadgeOffset] }
 
-// Badges returns the badges of some seats under a salt, which the notices carry from now on. One that cannot call gets a random one.
-func (h *Host) Badges(seats []Seat, salt uint64) []Badge {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.salt = salt
-	badges := make([]Badge, len(seats))
-	for i, s := range seats {
-		binary.LittleEndian.PutUint64(badges[i][:], rand.Uint64())
-		if c := h.callers[s.Owner]; c != nil && c.pair != nil {
-			badges[i] = c.pair.badge(s.Owner, salt)
-		}
-	}
-	return badges
-}
-
-// Hailed returns the reply to a datagram, or nil if that is no hail. It changes nothing.
+// Hailed returns the reply to a datagram, or nil if that is no hail. It changes nothing, unless the hail asks for a lobby.
 func (h *Host) Hailed(datagram []byte) []byte {
 	k, ok := readKnock(datagram)
 	if !ok || len(datagram) != HailSize {
@@ -70,19 +43,41 @@ func (h *Host) Hailed(datagram []byte) []byte {
 
 // hail takes in a replica's notice, and returns the way to call it. It fails only if the notice shows that no call would do.
 func (c *Caller) hail(ctx context.Context, address string, purpose Purpose) (dialer, error) {
-	hail := make([]byte, HailSize)
-	copy(hail, knock{purpose: purpose, seat: c.Owner, origin: Origin{Process: c.process}, ticket: rand.Uint64()}.encode())
-	body, from, answered := exchange(ctx, address, hail)
-	if !answered {
-		return DialTCP, nil
-	}
-	if err := c.learn(address, body, false); !errors.Is(err, Unproved) {
-		return nil, err
+	// A process that is new to the replica needs the first notice to make its request for a lobby, and the second brings the grant.
+	var from net.Addr
+	for range 2 {
+		k := knock{purpose: purpose, seat: c.Owner, origin: Origin{Process: c.process}, ticket: rand.Uint64()}
+		k.badge, _ = c.request(address)
+		hail := make([]byte, HailSize)
+		copy(hail, k.encode())
+		body, sender, answered := exchange(ctx, address, hail)
+		if !answered {
+			return DialTCP, nil
+		}
+		if err := c.learn(address, body, false); !errors.Is(err, Unproved) {
+			return nil, err
+		}
+		from = sender
+		if _, granted := c.request(address); granted {
+			break
+		}
 	}
 	// This dial sends nothing until the first write, so it could not try each of a name's addresses.
 	return func(ctx context.Context, _ string) (net.Conn, error) {
 		return (&net.Dialer{Control: tuneBadgedCall}).DialContext(ctx, "tcp", from.String())
 	}, nil
+}
+
+// request returns the request for a lobby at an address, and whether the last notice from there granted one.
+func (c *Caller) request(address string) (_ Badge, granted bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	h := c.hosts[door{address, false}]
+	if h == nil {
+		return Badge{}, false
+	}
+	_, granted = h.show(c.Owner, c.process)
+	return h.pair.request(h.salt, c.process), granted
 }
 
 // exchange sends a hail until it is answered, or refused, or has been sent often enough.

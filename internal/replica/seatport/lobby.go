@@ -19,12 +19,12 @@ import (
 // New connections wait in a queue of the kernel's, which drops those that do not fit. Strangers can fill
 // that with a fifth of a gigabit, which is no jam, and so can the other seats.
 //
-// So each seat has a lobby: a listener on the same port, with a queue of its own. The kernel sends a call there
-// if its very first packet shows the seat's badge, wherever it comes from. Any other call waits at the common
+// So each of a seat's two validators has a lobby: a listener on the same port, with a queue of its own. The kernel sends a call there
+// if its very first packet shows that lobby's badge, wherever it comes from. Any other call waits at the common
 // listener. They all take turns to have a knock judged.
 
 const (
-	// lobbyQueue is how many connections may wait in a lobby. Two validators that share a key make six calls at once.
+	// lobbyQueue is how many connections may wait in a lobby. A validator makes three calls at once.
 	lobbyQueue = 16
 	// saltLife is how long a badge is good. A call that is on its way at the change goes to the common listener.
 	saltLife = 10 * time.Second

@@ -54,12 +54,21 @@ func steer(common net.Listener, badges []seatwire.Badge) error {
 		{Code: unix.BPF_LD | unix.BPF_ABS, K: seatwire.BadgeOffset}, {Code: store, K: 0},
 		{Code: unix.BPF_LD | unix.BPF_ABS, K: seatwire.BadgeOffset + 4}, {Code: store, K: 1},
 	}
-	for i, badge := range badges {
+	// A seat's two badges have the same first word, which is tested once. Otherwise the program for 200 seats would be too long for an older kernel.
+	for i := 0; i < len(badges); {
+		first, sharing := [4]byte(badges[i][:]), 1
+		if i+1 < len(badges) && [4]byte(badges[i+1][:]) == first {
+			sharing = 2
+		}
 		program = append(program, []unix.SockFilter{
-			{Code: recall, K: 0}, {Code: ifEqual, K: binary.BigEndian.Uint32(badge[:]), Jf: 3},
-			{Code: recall, K: 1}, {Code: ifEqual, K: binary.BigEndian.Uint32(badge[4:]), Jf: 1},
-			{Code: unix.BPF_RET, K: uint32(1 + i)},
+			{Code: recall, K: 0}, {Code: ifEqual, K: binary.BigEndian.Uint32(first[:]), Jf: uint8(1 + 2*sharing)}, {Code: recall, K: 1},
 		}...)
+		for range sharing {
+			program = append(program, []unix.SockFilter{
+				{Code: ifEqual, K: binary.BigEndian.Uint32(badges[i][4:]), Jf: 1}, {Code: unix.BPF_RET, K: uint32(1 + i)},
+			}...)
+			i++
+		}
 	}
 	return attach(common, unix.SO_ATTACH_REUSEPORT_CBPF, append(program, unix.SockFilter{Code: unix.BPF_RET, K: 0}))
 }

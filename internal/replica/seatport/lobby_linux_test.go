@@ -16,7 +16,6 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
@@ -87,7 +86,6 @@ func TestASeatGetsInWhileStrangersAndOtherSeatsFillTheirQueues(t *testing.T) {
 
 // He reads the knocks of one validator, and repeats them. Its twin calls on a path that he does not hold.
 func TestTheBadgeOfOneValidatorCannotKeepItsTwinOut(t *testing.T) {
-	bug := known.Bug(t, 127)
 	r := newRig(t, 125e6, nil)
 	const tries = 3 // A change of the salt can hide the bug in one try.
 	for range tries {
@@ -96,7 +94,7 @@ func TestTheBadgeOfOneValidatorCannotKeepItsTwinOut(t *testing.T) {
 		err := say(t, r.addresses[0], twins, 500*time.Millisecond)
 		resume()
 		if err != nil {
-			bug.Errorf("the twin finds no room: %v", err)
+			t.Errorf("the twin finds no room: %v", err)
 			return
 		}
 	}

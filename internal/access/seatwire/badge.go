@@ -1,0 +1,102 @@
+package seatwire
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+// Badge lets a replica's kernel tell one validator's calls from all others before it puts them in any queue. It is a MAC
+// of the replica's salt, which changes every few seconds, so whoever overhears a badge cannot use it for long.
+//
+// A seat has a lobby and a badge for each of two validators that share its key, and whoever holds the paths of one must not be able
+// to draw the other's badge from it. So a process shows a badge only if a notice has brought it a grant of that lobby, which is a MAC
+// too. Until then it shows a request in the badge's place, and the replica gives it the lobby that has been unused for longer.
+type Badge [8]byte
+
+// badge has the same first half for both of a seat's lobbies, which keeps the kernel's program short.
+func (p *pair) badge(owner chain.Key, salt uint64, lobby int) Badge {
+	mac := p.mac(binary.LittleEndian.AppendUint64(owner[:], salt))
+	return Badge(slices.Concat(mac[:4], mac[4+4*lobby:][:4]))
+}
+
+// grant says that a process has a lobby. Its input has a length that no other MAC's has.
+func (p *pair) grant(salt uint64, process uint32, lobby int) uint64 {
+	input := binary.LittleEndian.AppendUint64([]byte{'g', byte(lobby)}, salt)
+	return binary.LittleEndian.Uint64(p.mac(binary.LittleEndian.AppendUint32(append(input, "rant"...), process)))
+}
+
+// request asks for a lobby. It is good only for one process, and while the salt lasts.
+func (p *pair) request(salt uint64, process uint32) Badge {
+	return Badge(p.mac(binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64([]byte("request"), salt), process)))
+}
+
+// show returns what a process puts in a badge's place, and whether that is a badge.
+func (h *acquaintance) show(owner chain.Key, process uint32) (_ Badge, granted bool) {
+	for lobby := range twins {
+		if h.grant == h.pair.grant(h.salt, process, lobby) {
+			return h.pair.badge(owner, h.salt, lobby), true
+		}
+	}
+	return h.pair.request(h.salt, process), false
+}
+
+// tenant is a process that has one of its seat's lobbies.
+type tenant struct {
+	process uint32
+	lobby   int
+}
+
+// tenants holds at most twins. The one that was last given its lobby, or last proved a knock, is first.
+type tenants []tenant
+
+func (t tenants) find(process uint32) int {
+	return slices.IndexFunc(t, func(other tenant) bool { return other.process == process })
+}
+
+// with puts a process first. If it has no lobby, it gets a free one, or else that of the last.
+func (t tenants) with(process uint32) tenants {
+	i := t.find(process)
+	if i < 0 && len(t) < twins {
+		return slices.Insert(t, 0, tenant{process, len(t)})
+	}
+	if i < 0 {
+		i = len(t) - 1
+	}
+	first := tenant{process, t[i].lobby}
+	return slices.Insert(slices.Delete(t, i, i+1), 0, first)
+}
+
+// grantFor heeds any request in a hail or a knock, and returns the grant for its process. That is zero if it has no lobby.
+func (c *knocker) grantFor(k knock, salt uint64) uint64 {
+	process := k.origin.Process
+	if c.pair == nil || k.purpose == Relayed {
+		return 0
+	}
+	if c.tenants.find(process) < 0 {
+		if k.badge != c.pair.request(salt, process) {
+			return 0
+		}
+		c.tenants = c.tenants.with(process)
+	}
+	return c.pair.grant(salt, process, c.tenants[c.tenants.find(process)].lobby)
+}
+
+// Badges returns the badges of some seats' lobbies under a salt, which the notices carry from now on. A seat that cannot call gets random ones.
+func (h *Host) Badges(seats []Seat, salt uint64) []Badge {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.salt = salt
+	badges := make([]Badge, twins*len(seats))
+	for i := range badges {
+		binary.LittleEndian.PutUint64(badges[i][:], rand.Uint64())
+		owner := seats[i/twins].Owner
+		c := h.callers[owner]
+		if c != nil && c.pair != nil {
+			badges[i] = c.pair.badge(owner, salt, i%twins)
+		}
+	}
+	return badges
+}
