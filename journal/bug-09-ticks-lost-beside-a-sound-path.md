@@ -43,6 +43,11 @@ could stop all later epochs, a liar could make a sound relay fail, and it failed
 
 Even then 60 breaks would do, against a budget of 90. A leader that asks on one way at a time cannot tell the broken path from the held ones, and asking on all five does not fit the link.
 
+**A second attempt** had the seat open every way once a turn was slow or a link had failed, for as long as ticks count. The leader asked on the way that had lost an applied tick longest ago, and pinged the lines to pass over dead ones.
+Four held paths then cost at most 4 ticks, four breaks at most 24, and eight new leaders 13 or 14 where they cost 38 to 40. The two attacks that broke the prototype failed on real processes.
+But it has not been shown to be no worse when cores are short. On three cores `chaos` failed twice in two runs with a `slow_move` in epoch 7, where the code without it failed once in one run for another reason.
+In repeats of that epoch, 3 of 19 failed against 1 of 19, and 30 of 128 turns missed their tick against 14 of 105. Most of those misses were on direct lines, just after a restart. The extra calls may be the cause, or chance. So it was not kept.
+
 `TestWhoeverHoldsFourPathsAndActsAtRandomTakesFewTicks` lost up to 8 ticks where 4 are allowed. Its seeds do not replay the timing, so it cannot carry a mark, and runs only when `SEEDS` is set.
 
 **The attack on the fix.** The 16 ticks are no loss against the old 12. We ran that test with the sound path at each follower in turn, on real sockets:

@@ -1,11 +1,16 @@
 # Bug 127: twins share a badge, and so a lobby
 
-**This bug is open.**
-
-**How it shows.** A [badge](badges.md) belongs to a seat. Whoever reads one twin's knocks at a replica can flood the seat's lobby there, in which the other twin must wait too.
+**How it shows.** A [badge](badges.md) belonged to a seat. Whoever read one twin's knocks at a replica could flood the seat's lobby there, in which the other twin had to wait too.
 On real processes, the twin's first call failed from 1 to 6 times in 10, over four runs, while another seat's never did. A stronger flood would turn away more. Connections that are already made are not touched, and no theft was run.
 
-**The test.** `TestTheBadgeOfOneValidatorCannotKeepItsTwinOut`, which is marked as expected to fail. It stops the lobby being served, since a real flood on two cores does not show the bug every time.
+**The test.** `TestTheBadgeOfOneValidatorCannotKeepItsTwinOut`. It stops the lobby being served, since a real flood on two cores does not show the bug every time.
 
-**Why it is not fixed.** The kernel must know a badge before the call comes, and a replica learns of a process only from its first knock. So newcomers need a common badge, and a false notice can make any process show that one.
-A fix probably needs a number for each twin in its settings, with a lobby for each. That was not tried.
+**The cause.** The kernel must know a badge before the call comes, and a replica learned of a process only from its first knock. Any badge for newcomers could be drawn from the held twin, by a false notice.
+
+**The fix.** A seat has two lobbies, and no badge for newcomers. A process asks for a lobby in its hail, with a MAC of the salt and its own number. The notice brings a **grant**, a MAC that names the process and the lobby,
+and a process shows no badge without one. A third process takes the lobby that has been unused for longer. See [badge.go](../internal/access/seatwire/badge.go), and `TestNoNoticeDrawsATwinsBadgeFromAValidator`.
+
+**What it cost.** A process's first call at a replica takes one more round trip. A replica has one more listener for each seat, and a hail or a refused knock that names a seat costs it one more MAC. A notice has 8 more bytes, and the knock's version is 6.
+The kernel's program has 7 instructions for each seat, where it had 5, so it has room for 584 seats and not 818.
+
+**What is left.** A twin that restarts may be given the lobby of the held one, whose badge the attacker then knows until the salt changes. That is at most 10 s for each restart.

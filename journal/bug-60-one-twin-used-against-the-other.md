@@ -20,4 +20,4 @@ Two validators may share a key, and either is meant to protect against the other
 He cannot see those tries, so he must guess their times, at every replica and for every call. Only one failed validator is remembered, so with three on one key he could alternate two.
 
 **The attack on the fix.** It broke. A lie was confirmed on real processes, since the longer wait ended before the sound twin came back to that follower.
-[Bug 125](bug-125-a-twin-was-always-too-soon.md) replaces that wait, and gives each twin a ticket. They still [share a badge](bug-127-twins-share-a-badge.md). The rule for turns held, by reading.
+[Bug 125](bug-125-a-twin-was-always-too-soon.md) replaces that wait, and gives each twin a ticket. [Bug 127](bug-127-twins-share-a-badge.md) gives each a badge. The rule for turns held, by reading.
