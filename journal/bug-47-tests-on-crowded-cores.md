@@ -13,3 +13,13 @@
 **The test.** There is no steady one. A test that is marked as expected to fail must fail every time, and none of these is known to.
 
 A test of rot also failed now and then, for a reason in the system. That was [bug 152](bug-152-damage-that-was-miscounted.md).
+
+## A search for more
+
+We made about 100 runs of packages' quick tests on five cores, several at a time, at `244a7c3` and some later commits. `internal/replica` passed five whole runs, and one under the race detector. `cmd/kestrel` and `scenarios` passed five each.
+In 14 packages, the tests that take under 0.7 s also passed 40 times each. **No test failed for a race of its own.** So few runs cannot rule out one that fails once in twenty.
+
+Six tests of `internal/replica` did reach their two minutes, when we ran that package three times at once, with 20 tests in parallel, of which three had the detector. The logs that we read show about one block a second where 20 were due,
+and leaders that kept handing over for lateness. That is starvation, and nothing was changed for it. A whole run takes about 220 s of processor time, and no one part of the system stands out in its profile.
+
+We did not repeat the long tests, but for those of the seats' port, or any script in `.ci/attacks.txt`.

@@ -15,7 +15,7 @@ A fault on the leader was excused for only one failover, but afresh each time th
 **A slow link is never excused.** No fault of a scenario slows a replica's link, so the drills do not test it either. The scripts in `tools/peerfaults` do.
 
 **The tests.** `TestElectionsThatNoFaultExplainsAreNotAllExcused` has lost its mark. `TestAReplicaThatLeadsAgainWithTheSameFaultIsNotExcusedAgain` and `TestEveryElectionThatAFaultExplainsIsExcused` are new.
-With the new rules `chaos`, `smoke`, `starved` and `rekey` each passed once on five cores. Their 17 elections were all explained.
+With the new rules `chaos`, `rot`, `smoke`, `starved`, `rekey` and `market` each passed once on five cores. Their 36 new terms had no unexplained election among them. The other drills were not played.
 
 **What it cost.** Nothing in the system, which did not change.
 

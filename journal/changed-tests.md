@@ -261,13 +261,26 @@ A second person found it **as strict**, by reading alone. Its three new lines ar
 
 ## Tests that were given more room in CI (bug 47)
 
-No limit, timing, workload or seed of a test changed, only what runs beside it. Nobody else has checked these yet.
+No limit, timing, workload or seed of a test changed, only what runs beside it. A second person's verdicts follow the list.
 
 - Under the race detector, `TestASeatFindsAWayToTheLeaderThatCarriesItsMovesInTime` failed while three other packages shared its eight cores. It takes about seven cores by itself, as it did at `a70a977`. Its package now runs apart, three tests at a time.
 - Under the detector, `TestReplicasWithDifferentRetentionsRefillEachOther` twice reached its two minutes beside other tests, at different points. Alone it takes 57 s, and took 55 at `a70a977`. It now runs alone.
 - `TestANewLeaderMakesNoTickBeforeASeatCanHaveARelayToIt` lost 7 ticks once, while simulations filled every core. On a quiet machine it passed 12 runs of 12 on two cores. Its line now has four.
 - The four longest simulations of consensus run side by side, on the same seeds. One after another they had not ended after 22 minutes.
 - The replica's tests under the detector take up to eight minutes, so `go test` may now run them for 30, where its default is 10.
+
+The second person read `3d45002` and `2c0550d`, which change no existing test, and ran the first three on five cores. **Those three are weaker in one way,** like the earlier cases above:
+each is a lighter load after a failure, and not a fix. Every assertion is kept, and no promise of time holds for a starved node.
+
+| change | verdict | why |
+|---|---|---|
+| the seats' port apart under the detector | **weaker in one way** | Its tests have fewer neighbours, and none is left out. The package passed in 39 s. The figure of seven cores was not checked. |
+| the refill test alone | **weaker in one way** | The name that is skipped is the name that is run. Alone it passed in 62 s, and used 156 s of processor time, so it cannot share few cores within its limit. Without the detector it still runs beside all the others. |
+| four cores for the new leader's test | **weaker in one way** | The line's six tests passed twice beside other packages, and this one lost no tick. Nobody has shown that starvation was what lost the seven. |
+| the simulations side by side | as strict | Each name is matched whole, both where it is run and where it is skipped, and each line has `KESTREL_LONG`. |
+| 30 minutes for the package | no test's limit | Each cluster still has its two minutes. The package passed in 375 s. |
+
+The port that the replica's tests keep across restarts (`newPort`) now goes on accepting after an error ([bug 148](bug-148-tests-ran-out-of-files.md)). No limit or assertion changed. Nobody else has checked this.
 
 ## `TestFollowersThatTheSeatCannotReachDoNotLetALeaderTickWithoutIt` (bug 143)
 
