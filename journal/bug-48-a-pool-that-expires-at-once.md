@@ -1,5 +1,7 @@
 # Bug 48: a full pool that expired at once made one block slow, and `sybils` failed
 
+**The pool is fixed. `sybils` still fails at times.**
+
 ## The pool
 
 **How it showed.** [An attack on the pool](stealing-turns.md) made one block take 0.96 s to build, with half a million moves. The game's clock stands meanwhile, so it cost time and helped no lie.
@@ -31,3 +33,6 @@ of the time that it was away, and at most a quarter of a block (`TestABlockAfter
 
 **What is not fixed.** With a full pool each of the leader's garbage collections takes over a second of processor time. On too few cores that alone can still make a bid late.
 
+**After both changes** the unchanged scenario was run once, on seven cores of a busy machine, and **failed**: one bid took two blocks. Block 55 was missed by 250 ms and block 53 by 207, and no other by more than 63.
+Those are blocks in which single replicas scrub for the second time, and write their second snapshot. So the staggering moved the stalls, and did not remove them. That points to one replica's own scrub or snapshot holding up the moves that pass through it.
+Which step does so has not been traced. The next thing to try is to pace the reading of a snapshot and the writing of the next.
