@@ -60,6 +60,10 @@ func TestSeatsThatAllAskForRelaysAtOnceDoNotDeposeAStarvedLeader(t *testing.T) {
 	var leader *incarnation
 	var term uint64
 	c.eventually("a leader", func() bool { leader, term = c.leading(); return leader != nil })
+	// A follower holds a failure only against a leader that it knows.
+	for _, id := range c.others(leader.ID()) {
+		c.eventually("a follower knows its leader", func() bool { return c.node(id).LeaderOf(term) == leader.ID() })
+	}
 	var asking sync.WaitGroup
 	var failed atomic.Bool
 	for _, id := range c.others(leader.ID()) {
