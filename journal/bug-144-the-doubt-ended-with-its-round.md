@@ -20,3 +20,6 @@ The gap is older than that fix. At a70a977 a full link voided only its own round
 
 **The attack on the fix** was only read, and found no new way. The doubt outlasts a block, a new stage and a new term, and a turn whose line is lost stays unfinished.
 Its margin is under a second: a call that begins as the flood ends may be repeated only 5.1 s later, and must then connect and send its backing.
+
+**A second attack** ran the test's model with sweeps of 5 to 100 ms, and floods of 0.5 to 9 s. No tick came early for a seat that was back within 5.9 s, and some did for one that took 9 s.
+A flood of 0.2 s was not always noticed. The gauge leaves those to TCP, while the model has any flood cut the seat off. No real process was run.

@@ -15,3 +15,6 @@ So before Linux 6.15, a script that runs `timeout ... kestrel pay ... &`, and en
 A script that was killed before the command began to watch is not seen either. Both are part of [bug 108](bug-108-a-caller-that-leaves-no-trace.md).
 
 **The attack on the fix** was only read, and found no way beyond those above.
+
+**A second attack,** on real processes, killed the script from 3 to 80 ms after its start, and ran it again. Under `timeout`, alone or below `flock`, `nice` or `xargs`, 33 of 56 such tries paid twice, all of them killed within 60 ms.
+That fits the limit above: the command had yet to begin watching. Taking an orphaned `timeout` for a caller that gave up would swallow payments that are left in the background, since `timeout` hides the signs of `&`. `--reference` needs no guess.

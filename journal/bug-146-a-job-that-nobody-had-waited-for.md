@@ -19,3 +19,5 @@ Older kernels fill in `wchan` in other ways, and none was tried.
 The keeper of [bug 105](bug-105-timeout-fails-a-command-that-is-exiting.md) inherits its pidfds without their numbers, so it cannot read `/proc` for them.
 A program starts `timeout 5 kestrel pay ...`, and waits for it only half a minute later. The time runs out as the command exits, and `timeout` ends with 124.
 After 20 s the keeper sees only that it has ended, and leaves the order deleted. The program then reads 124, tries again, and pays again. Giving the keeper the number of `timeout` would close it.
+
+That twin was fixed as bug 149. A second reading found no other.

@@ -21,3 +21,5 @@ The same held for a first word that was replaced before it was spent.
 - A list that was cut short ends in part of a word. `retire` writes the next word behind that part, so it lies across two entries, and no copy of it is ever recognised.
 
 Those are [bug 150](bug-150-a-damaged-list-of-spent-words.md), whose fix replaced the list.
+
+**A second attack,** on real processes, found [bug 200](bug-200-a-copy-brought-back-the-stub.md).

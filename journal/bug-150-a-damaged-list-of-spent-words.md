@@ -14,3 +14,5 @@ So damage can only void a word, and `kestrel found` then gives one that works, w
 **What it cost.** Words have version 2, and are 64 bytes longer.
 
 **What it cannot do.** If the file is deleted, a copy of the very first word counts again within its week, on the machine where it was given. That is exactly the state of a first start.
+
+**The attack on the fix.** On real processes, a copy of the whole directory brought back the stub with the word, and the chain was founded again. That is [bug 200](bug-200-a-copy-brought-back-the-stub.md). Since its fix, deleting the stub alone brings no word back.

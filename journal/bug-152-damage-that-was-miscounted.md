@@ -18,3 +18,5 @@ No answer was wrong, and all the damage was mended.
 The log's part was found by reading, and has no test of its own. The test that first showed the bug is unchanged.
 
 **What it cost.** Saving a snapshot reads one more, in the background. The scrubber already reads both in every round.
+
+**The attack on the fix.** It was only read, for a way to delete a good snapshot or to count nothing, and none was found.

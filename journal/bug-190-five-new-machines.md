@@ -15,3 +15,6 @@ For any other, the operator runs `kestrel found` on each machine, and no copy of
 Tying it to the boot would make a power cut during the first start need an operator.
 
 **What it cannot do.** Images of all five machines, taken between `kestrel found` and the first start and run within the week, are the first start in every byte. So are machines that share one id and are given fresh copies of `founding/`.
+
+**The attack on the fix.** On real processes, clones with one id founded the chain again, which is [bug 201](bug-201-clones-shared-a-machine-id.md). A word now names the host as well as the id.
+After that fix, the runbook's first start, its restore of five lost disks and the README's devnet all worked for a user without privileges, both with no machine id and with one that could not be read.

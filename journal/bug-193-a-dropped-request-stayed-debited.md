@@ -9,3 +9,5 @@
 **The test.** `TestAnOrderIsFollowedThoughItsRequestIsGone` checks the new decision. The run on real processes was repeated, and the debits then equalled the payments.
 
 **What it cost.** Dropping a request does not cancel its order, just as amending one does not change it. An order in older books, which name no debtor, is followed only while its request is listed.
+
+**The attack on the fix.** It was only read. A debtor and an order are saved and deleted together, so a dropped request can lead to no new order.

@@ -7,3 +7,5 @@
 **The fix.** That one error counts as "not yet". The new page must still give the answer, within the same 30 s.
 
 **The test.** It has none of its own, since the moment cannot be chosen. It was seen once.
+
+A second person has [checked the change](changed-tests.md#a-question-to-a-page-that-reloads-bug-194).

@@ -17,3 +17,5 @@ At the reference constants 30 days need 6,083 GB, and the runbook asks for 6,500
 **What was rejected.** Pruning by bytes would break the retention that clients rely on, and a fee by size changes the rules. A replica does not refuse to start on a small disk, since that would be the very outage that this is to prevent.
 
 **What is not proved.** No disk of that size was filled. Half as much again for the index's compactions, and 20 GB for the log, the snapshots and the states, are allowances. Nothing is pruned while no epoch is recorded.
+
+**The attack on the fix.** The sum was read against the encoding and the index. A block whose accounts all differ is allowed the same 4.0 MB as the sample, whose accounts are zero. Real replicas on a small disk gave the warning, and served. It held, but no disk was filled.

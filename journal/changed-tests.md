@@ -288,7 +288,14 @@ It passed with only its mark taken off. But it waits for four refused tunnels, a
 A leader that was deposed used to skip the test, and now passes it. The attacker, the 20 ticks and the assertion are the same. Not yet checked by someone else.
 ## A question to a page that reloads (bug 194)
 
-`browser.holds`, which every test of a page uses, no longer fails if the page's own reload cuts a question short. It asks again, within the same 30 s. No assertion changed. Nobody else has checked this yet.
+`browser.holds`, which every test of a page uses, no longer fails if the page's own reload cuts a question short. It asks again, within the same 30 s. No assertion changed.
+A second person has checked it by reading, and found it **as strict**. It still returns only on a true answer, and any other error still fails. What a test has planted in the old page, such as the list of requests, is undefined in the new one, so no check of it passes there.
+A question that clicks could click again in the new page. That can only add a move, which the tests count.
+
+## The error that the outside check plants for P6 (bug 204)
+
+It was planted in the middle one of all answers about any game, and is now planted in the middle one of those about a game that has a theme. The error and the rule are the same. **Nobody else has checked this yet.**
+
 ## A test that worked out a quote's expiry by itself (bug 58)
 
 `TestNoQuoteIsAliveWhenALieWins` took every quote to last `quoteLife`, so no fix that shortens quotes could pass it. It now asks the provider's own handler for a quote after each block, and takes the latest expiry of all, where it took the last.

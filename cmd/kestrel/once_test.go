@@ -159,3 +159,17 @@ func TestTheExampleExchangeGivesBackToWhomItDebited(t *testing.T) {
 		t.Errorf("nothing was paid, and the debits are %s", term.run("jq -c .Debited books.json"))
 	}
 }
+
+// A key is often unpacked into memory at each boot, or into a new directory at each release, and named by a link that lasts (bug 202).
+func TestACommandPaysOnceThoughTheTargetOfItsKeysLinkWasMadeAnew(t *testing.T) {
+	term := startChain(t)
+	shop := term.run("kestrel key new shop.key")
+	const unpack = `rm -rf memory; mkdir memory; cp "$KESTREL_KEY" memory/key`
+	term.run(unpack + "; ln -s memory/key link.key")
+	pay := "kestrel pay " + shop + " 10 --key link.key --reference invoice-1"
+	term.run(pay)
+	term.run(unpack)
+	term.run(pay)
+	term.run(pay + " --key memory/key")
+	term.run("kestrel balance "+shop, "Ledger   $10.00")
+}

@@ -53,15 +53,37 @@ var errNoKey = errors.New("name your key file with --key or KESTREL_KEY; kestrel
 // ProvideWallet is kong's hook for the wallet that a command's Run takes. This one can only read.
 func (f walletFlags) ProvideWallet() (*wallet.Wallet, error) { return f.open(ordersBeside(f.Key)) }
 
-// ordersBeside is the directory for a key file's orders and its chain. It follows links, or each name of one file would
-// have its own. It stays beside a link that has one already, and beside one whose target lies where nothing can be written.
+const ordersSuffix = ".orders"
+
+// ordersBeside is the directory for a key file's orders and its chain. A link shares its target's, unless it has its own.
 func ordersBeside(keyFile string) string {
-	const suffix = ".orders"
 	target, err := filepath.EvalSymlinks(keyFile)
-	if err != nil || exists(keyFile+suffix) || !exists(target+suffix) && unix.Access(filepath.Dir(target), unix.W_OK) != nil {
-		return keyFile + suffix
+	if err != nil || exists(keyFile+ordersSuffix) {
+		return keyFile + ordersSuffix
 	}
-	return target + suffix
+	if exists(target+ordersSuffix) || unix.Access(filepath.Dir(keyFile), unix.W_OK) != nil {
+		return target + ordersSuffix
+	}
+	return keyFile + ordersSuffix
+}
+
+// shareOrders lets the target of a link find the orders that are kept beside the link. They are not kept
+// beside the target, since that may be in memory, or be made anew at each release, and would take them with it.
+func shareOrders(keyFile string) error {
+	if _, err := os.Readlink(keyFile + ordersSuffix); err == nil && !exists(keyFile+ordersSuffix) {
+		return fmt.Errorf("%s leads to this key's orders, which have gone; put them back, or delete that link if no payment may be tried again", keyFile+ordersSuffix)
+	}
+	target, err1 := filepath.EvalSymlinks(keyFile)
+	parent, err2 := filepath.EvalSymlinks(filepath.Dir(keyFile))
+	own := filepath.Join(parent, filepath.Base(keyFile))
+	if errors.Join(err1, err2) != nil || own == target || unix.Access(parent, unix.W_OK) != nil {
+		return nil //nolint:nilerr // Reading the key says what is wrong with its name.
+	}
+	// This fails if the target has orders already, which are then used, or if nothing can be written there, where it can have none.
+	if os.Symlink(own+ordersSuffix, target+ordersSuffix) == nil {
+		return os.MkdirAll(own+ordersSuffix, 0o700)
+	}
+	return nil
 }
 
 func (f walletFlags) open(ordersDir string, options ...client.Option) (*wallet.Wallet, error) {
@@ -94,6 +116,11 @@ func (f signFlags) ProvideWallet() (*wallet.Wallet, error) {
 	}
 	if f.Print && f.Reference != "" {
 		return nil, errors.New("--print keeps no order, so it cannot honour --reference; keep its output instead")
+	}
+	if f.OrdersDir == "" {
+		if err := shareOrders(f.Key); err != nil {
+			return nil, err
+		}
 	}
 	w, err := f.open(cmp.Or(f.OrdersDir, ordersBeside(f.Key)), client.WithMaxTip(f.MaxTip))
 	if err != nil {

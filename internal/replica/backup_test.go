@@ -26,6 +26,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/rules/judge"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
@@ -559,4 +560,27 @@ func TestABackupSaysSoIfTheReplicasArchiveIsCutShort(t *testing.T) {
 	must(t, errors.Join(empty.Do(r.disk, "/data"+firstBlocks), storagetest.Trim.Do(r.disk, "/data"+secondBlocks)))
 	r.mustBackUp("/data")
 	r.wantRestores(1, 1050)
+}
+
+// A replica notes how far it has pruned before it deletes a file, so one that has gone from above the note is lost (bug 203).
+func TestABackupSaysSoIfTheReplicasOldestFileIsGoneUnpruned(t *testing.T) {
+	r := newBackupRig(t)
+	s := r.open("/data")
+	s.grow(1400)
+	s.close()
+	for floor, want := range map[uint64]error{0: errLeftOut, 1023: errLeftOut, 1024: nil, 1100: nil} {
+		pruned := r.clone()
+		must(t, pruned.disk.Remove("/data"+firstBlocks))
+		if floor > 0 {
+			var note wire.Writer
+			note.U8(1)
+			note.U64(floor)
+			must(t, storage.Write(pruned.disk, "/data/archive/floor", note))
+		}
+		report, err := pruned.backUp("/data", nil)
+		if !errors.Is(err, want) {
+			t.Errorf("with a floor of %d the backup gave %+v, %v", floor, report, err)
+		}
+		pruned.wantRestores(1024, 1400)
+	}
 }

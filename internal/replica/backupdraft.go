@@ -251,6 +251,9 @@ func (d *backupDraft) checkEnds(ctx context.Context) error {
 	if d.leftOut == 0 && d.reached > d.report.Last {
 		d.leftOut = d.report.Last + 1
 	}
+	if d.leftOut == 0 && d.source.LostFileBefore(d.report.First) {
+		d.leftOut = d.report.First - 1
+	}
 	ends := []archive.Range{{First: d.report.Last + 1, Last: math.MaxUint64}, {First: d.source.Pruned(), Last: d.report.First - 1}}
 	for _, end := range ends {
 		spoilt, err := d.source.Spoilt(end)

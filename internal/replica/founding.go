@@ -27,8 +27,11 @@ import (
 const FoundingDir = "founding"
 
 // An operator's word must found a chain once, however it is copied. So it names the machine on which it was given, and the
-// stub that then lay beside it. Spending a word changes the stub, and so does giving another, and the stub never changes back.
+// stub that then lay beside it. Spending a word changes the stub, and so does giving another.
 // A copy therefore counts neither on another machine nor later on this one, and damage to the stub can only void a word.
+//
+// A copy of the whole directory would bring back the old stub too. So spending a word also leaves
+// an empty file, a mark, under a name that no earlier copy has. A word names the marks along with the stub.
 const (
 	// A word starts with its format, the chain's id and the time, which take wordSize bytes. One of wordFormat
 	// ends there, and counts only where there is no stub. One of tiedWordFormat goes on to name its machine and its stub.
@@ -52,7 +55,10 @@ func wordIn(dir string, replica uint8) wordFile {
 // stub is the path of the file that earlier words have left behind.
 func (w wordFile) stub() string { return string(w) + ".spent" }
 
-// whereabouts is what a word is tied to. Each field is a hash, and that of the stub is zero if there is no stub.
+// markPrefix begins the path of each mark. The rest is from the spent word's hash, so a word that keeps coming back leaves only one.
+func (w wordFile) markPrefix() string { return w.stub() + "-" }
+
+// whereabouts is what a word is tied to. Each field is a hash, and that of the stub is zero if there is no stub and no mark.
 type whereabouts struct{ machine, stub chain.Hash }
 
 func (w wordFile) whereabouts() (whereabouts, error) {
@@ -61,26 +67,41 @@ func (w wordFile) whereabouts() (whereabouts, error) {
 		return whereabouts{}, fmt.Errorf("finding out which machine this is: %w", err)
 	}
 	here := whereabouts{machine: sha256.Sum256([]byte("kestrel founding\x00" + name))}
+	marks, err := w.marks()
+	if err != nil {
+		return whereabouts{}, fmt.Errorf("listing what earlier words left: %w", err)
+	}
 	stub, err := os.ReadFile(w.stub())
-	switch {
-	case err == nil:
-		here.stub = sha256.Sum256(stub)
-	case !errors.Is(err, fs.ErrNotExist):
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return whereabouts{}, fmt.Errorf("reading what earlier words left: %w", err)
+	}
+	if err == nil || marks != "" {
+		here.stub = sha256.Sum256(append(stub, marks...))
 	}
 	return here, nil
 }
 
-// machineName is the machine's id, or the name of a host that has none, as many containers have not.
-func machineName() (string, error) {
-	id, err := os.ReadFile(machineIDFile)
+// marks joins the names of all the marks, in order.
+func (w wordFile) marks() (string, error) {
+	files, err := os.ReadDir(filepath.Dir(string(w)))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return "", err
 	}
-	if name := strings.TrimSpace(string(id)); name != "" {
-		return name, nil
+	var names strings.Builder
+	for _, file := range files {
+		if strings.HasPrefix(file.Name(), filepath.Base(w.markPrefix())) {
+			names.WriteString(file.Name())
+		}
 	}
-	return os.Hostname()
+	return names.String(), nil
+}
+
+// machineName is the machine's id and its host name. Neither is enough, since all that are
+// made from one image may share an id, and a new machine often takes the name of the one that it replaces.
+func machineName() (string, error) {
+	id, _ := os.ReadFile(machineIDFile) // Many containers have none, and some may not read theirs.
+	host, err := os.Hostname()
+	return strings.TrimSpace(string(id)) + "\x00" + host, err
 }
 
 // voidEarlier gives the stub bytes that it has never had. The very first word needs
@@ -174,17 +195,17 @@ func checkWord(word []byte, here whereabouts, id chain.ID, now time.Time) error 
 	case named != id:
 		return fmt.Errorf("it is for chain %s", named)
 	case tied.machine != here.machine:
-		return errors.New("it was given on another machine; only if the chain has never begun, run kestrel found on this one")
+		return errors.New("it was given on another machine, or under another host name; only if the chain has never begun, run kestrel found on this one")
 	case tied.stub != here.stub:
-		return errors.New("it is a copy of one that has been spent or replaced, or the .spent file beside it is damaged; delete the word wherever it is kept")
+		return errors.New("it is a copy of one that has been spent or replaced, or the .spent files beside it are damaged; delete the word wherever it is kept")
 	case now.Sub(given).Abs() > wordLifetime:
 		return fmt.Errorf("it was given on %s, and has lapsed", given.Format(time.DateOnly))
 	}
 	return r.Done()
 }
 
-// spend makes the word the stub, whether or not it counts, so that no power cut brings it back. That is one step, and
-// it writes no bytes, so a full disk allows it. No word is tied to such a stub, since giving one first replaces it.
+// spend leaves a mark and makes the word the stub, whether or not it counts, so that no power cut brings it back. Either step is
+// enough to void it, and neither writes any bytes. No word is tied to such a stub, since giving one first replaces it.
 func (w wordFile) spend() error {
 	path := string(w)
 	info, err := os.Lstat(path)
@@ -193,11 +214,19 @@ func (w wordFile) spend() error {
 		_ = storage.SyncDir(vfs.Default, filepath.Dir(path))
 		return nil //nolint:nilerr // A word that cannot be seen cannot be used either.
 	}
-	if info.Mode().IsRegular() {
-		err = os.Rename(path, w.stub())
-	} else {
+	word, _ := os.ReadFile(path) // One that cannot be read still leaves a mark.
+	hash := sha256.Sum256(word)
+	mark := fmt.Sprintf("%s%x", w.markPrefix(), hash[:8])
+	noMark := os.WriteFile(mark, nil, 0o600)
+	switch {
+	case !info.Mode().IsRegular():
 		// A link would lead to whatever is put in its target's place, or to nothing, so it makes no stub.
 		err = errors.Join(w.voidEarlier(vfs.Default), os.Remove(path))
+	case noMark != nil:
+		// A disk that has no room for another file can still rename one.
+		err = os.Rename(path, mark)
+	default:
+		err = os.Rename(path, w.stub())
 	}
 	if err == nil {
 		err = storage.SyncDir(vfs.Default, filepath.Dir(path))

@@ -173,3 +173,32 @@ func TestAWordCountsOnlyOnTheMachineWhereItWasGiven(t *testing.T) { // bug 190
 		t.Error("it counts on another machine")
 	}
 }
+
+// The runbook gives a word in place of init's, so a copy of the directory holds the stub that the word names (bug 200).
+func TestNoCopyOfTheWholeDirectoryBringsAWordBack(t *testing.T) {
+	dir, id, log := t.TempDir(), chain.ID{1}, slog.New(slog.DiscardHandler)
+	word := wordIn(dir, 2)
+	var copies []string
+	for range 2 {
+		for range 2 {
+			must(t, GiveWord(dir, id, 2))
+			if !word.holds(id, time.Now(), log) {
+				t.Fatal("a new word does not count")
+			}
+			kept := t.TempDir()
+			must(t, os.CopyFS(kept, os.DirFS(dir)))
+			copies = append(copies, kept)
+		}
+		must(t, word.spend())
+		for i, kept := range copies {
+			files, err := os.ReadDir(kept)
+			must(t, err)
+			for _, file := range files {
+				must(t, vfs.Copy(vfs.Default, filepath.Join(kept, file.Name()), filepath.Join(dir, file.Name())))
+			}
+			if word.holds(id, time.Now(), log) {
+				t.Errorf("after copy %d was put back, its word counts again", i)
+			}
+		}
+	}
+}

@@ -413,11 +413,12 @@ class Judge:
 def answer(call, fits=lambda c: True): return lambda c: c.get('call') == call and 'error' not in c['got'] and fits(c)
 def add(table, key, amount): table[key] += amount
 def is_paid(c): return c['got'].get('move', {}).get('withdrawal', {}).get('stage') == 'STAGE_PAID'
+def is_of_a_theme(c): return c['got'].get('game', {}).get('claims') and c['got']['game']['epoch'] in {theme['epoch'] for theme in JUDGE.events['theme']}
 
 
 DOCTORINGS = [
     ('P2', answer('Ledger/Move', is_paid), lambda c: c['got']['move']['withdrawal'].update(stage='STAGE_REJECTED')),
-    ('P6', answer('Ledger/Game', lambda c: c['got'].get('game', {}).get('claims')), lambda c: c['got']['game']['claims'].append(dict(span='lie', total=99))),
+    ('P6', answer('Ledger/Game', is_of_a_theme), lambda c: c['got']['game']['claims'].append(dict(span='lie', total=99))),
     ('P11', answer('Ledger/Submit', lambda c: c['ask'].get('flaw') == 'unbonded'), lambda c: c['got'].update(receipts=[dict(reason='ok', height=9)])),
     ('P16', answer('Ledger/Move', lambda c: 'audit' in c['ask'] and 'move' in c['got']), lambda c: c['got'].pop('move')),
     ('P17', answer('Ledger/Account', lambda c: c['got']['account']['balance'] < 10**7 and 'seat' not in c['got']['account']), lambda c: add(c['got']['account'], 'balance', 777)),

@@ -217,6 +217,12 @@ func (f Files) Spoilt(within Range) (uint64, error) {
 	return 0, nil
 }
 
+// LostFileBefore reports whether a block is the first of its file, though those before it have not all been pruned.
+// A replica notes its floor before it deletes a file, so if it has no earlier block, it has lost one whole or has yet to fetch it.
+func (f Files) LostFileBefore(height uint64) bool {
+	return height%segmentBlocks == 0 && f.Pruned() < height
+}
+
 // Pruned is the highest floor that the archive has noted, or 0 if it has no good note.
 func (f Files) Pruned() uint64 {
 	note, err := storage.Read(f.fs, f.fs.PathJoin(f.dir, floorFile))

@@ -1,0 +1,13 @@
+# Bug 203: a backup succeeded though the replica's oldest file had gone
+
+**How it showed.** [Bug 191's fix](bug-191-a-backup-of-a-cut-archive.md) left it. With the oldest file of blocks deleted, `kestrel backup` exited with 0 and reported that it lacked none, though the retention still covered them.
+
+**The cause.** The loss looked like pruning.
+
+**The fix.** A replica notes its floor before it deletes a file. So a run fails if the backup begins with the first block of a file, and the replica's floor lies below that. It still writes what it could copy.
+
+**The test.** `TestABackupSaysSoIfTheReplicasOldestFileIsGoneUnpruned` failed before. On real processes the run went from status 0 to 1, and to 0 again once the replica had mended itself. A replica that had pruned that file still gave 0.
+
+**What it cost.** A run also fails if the replica has lost its note of the floor, or is being refilled and has come to the edge of a file. Both pass once the replica is whole.
+
+**What is left.** A replica that is being refilled, or whose newest file has gone with no snapshot in it, still gives a backup with status 0. That restores, and its first block, its last and the last one's time are printed truly.
