@@ -83,7 +83,8 @@ func holdBack(piece []byte) ([]byte, bool) {
 }
 
 // startMeddled starts five replicas, and returns once an epoch has closed. The function has a path meddle with the tunnels between some of them.
-func startMeddled(t *testing.T) (*cluster, func(m meddling, to *member, from ...*member)) {
+// Any preparations come just before the start.
+func startMeddled(t *testing.T, preparations ...func(*cluster)) (*cluster, func(m meddling, to *member, from ...*member)) {
 	t.Parallel()
 	constants := testConstants()
 	constants.BlockTime, constants.EpochBlocks = chain.Duration(200*time.Millisecond), 1
@@ -95,6 +96,9 @@ func startMeddled(t *testing.T) (*cluster, func(m meddling, to *member, from ...
 			paths[[2]*member{m, to}] = new(atomic.Pointer[meddling])
 			m.cfg.Peers[i] = meddler(t, m.cfg.Peers[i], paths[[2]*member{m, to}])
 		}
+	}
+	for _, prepare := range preparations {
+		prepare(c)
 	}
 	c.startAll()
 	_, err := c.dial().Deliver(c.ctx, c.sign(1, chain.Withdraw{To: account(1), Amount: 1}))
@@ -410,4 +414,39 @@ func TestALeaderWaitsForARelayThatIsOnlyDelayed(t *testing.T) {
 	if ticks := c.ticksUntilClaimed(followers[0]); ticks > most {
 		t.Errorf("%d ticks have left out the honest claim", ticks)
 	}
+}
+
+// Only the leader's link is held. It lets each tunnel open at the last moment, and then holds the knock for less than the accounts would notice.
+// The leader has by then been waiting for that knock for over 2 s.
+func TestATunnelThatOpensAtTheLastMomentDoesNotLetALeaderTickWithoutTheSeat(t *testing.T) {
+	c, setMeddling := startMeddled(t)
+	leader, followers := c.roles()
+	c.network.SetRule(func(from, to string) bool { return from != "seat" || to != leader.name })
+	setMeddling(func(turn int64, _ bool, piece []byte) ([]byte, bool) {
+		time.Sleep(map[int64]time.Duration{4: 1900 * time.Millisecond, 5: 150 * time.Millisecond}[turn])
+		return piece, true
+	}, leader, followers...)
+	c.ticksUntilClaimed(followers[0])
+}
+
+// The seat is told of one follower, whose tunnels the leader's link refuses. Its first detour is through a follower that has restarted, and that
+// the link never lets hear of the leader. No accounts pass between those two, so neither can see that the link swallows the backing.
+func TestADetourThroughAFollowerThatNeverHeardItsLeaderIsGivenUp(t *testing.T) {
+	c, setMeddling := startMeddled(t, func(c *cluster) {
+		for _, m := range c.members {
+			for i, to := range c.members {
+				var err error
+				m.cfg.Peers[i], err = c.network.Link("the calls of "+m.name, to.name, m.cfg.Peers[i])
+				must(t, err)
+			}
+		}
+	})
+	leader, followers := c.roles()
+	known, deaf := followers[0], followers[1]
+	deaf.stop()
+	c.network.SetRule(func(from, to string) bool { return from != "the calls of "+leader.name || to != deaf.name })
+	c.start(deaf)
+	setMeddling(from(1, true, cutOff), leader, known)
+	setMeddling(from(7, true, swallow), leader, deaf)
+	c.ticksUntilClaimed(known, known)
 }

@@ -94,6 +94,9 @@ type Config struct {
 	// Tunnel, if set, serves a connection that a peer opened with [Member.Tunnel].
 	// It must return when the context ends.
 	Tunnel func(context.Context, net.Conn)
+	// TunnelAnswer, if set, says that whoever opens a tunnel speaks at once, and that Tunnel answers or hangs up at once.
+	// A tunnel has then failed unless that comes back within this time of its being dialled. Both users must wait for longer.
+	TunnelAnswer time.Duration
 	// LinkRate is the speed of the link that tunnels share, in bytes a second. If it is zero, any speed will do for a tunnel.
 	LinkRate float64
 

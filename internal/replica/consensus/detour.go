@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"maps"
@@ -88,6 +89,9 @@ func (r *route) tick() {
 	}
 }
 
+// detourAnswer is how much longer a detour may take to be answered, so that the follower in the middle gives up first.
+const detourAnswer = time.Second
+
 // serveDetour joins a follower's tunnel to one of this replica's own. That one is judged like any other, and its failure is passed back.
 //
 // The caller is answered before the leader is dialled. Otherwise a leader's link could delay that call until the
@@ -99,13 +103,35 @@ func (m *Member) serveDetour(from place.Certificate, conn net.Conn) {
 	}
 	_ = conn.SetDeadline(time.Time{}) // The next write sees any failure.
 	m.acceptTunnel(from, conn, func(t *tunnel, near net.Conn) {
-		ctx, cancel := context.WithTimeout(m.life, m.transport.patience)
-		defer cancel()
-		far, err := m.dialTunnel(ctx, ID(to[0]), ID(to[0]), func() { t.owe(&t.owesFailed) })
-		if err == nil {
-			join(near, far)
-		}
+		m.passOn(near, ID(to[0]), func() { t.owe(&t.owesFailed) })
 	})
+}
+
+// passOn is the second leg of a detour.
+func (m *Member) passOn(near net.Conn, leader ID, onFailure func()) {
+	m.mu.Lock()
+	heard := m.currentDuties().leader == leader
+	m.mu.Unlock()
+	if !heard {
+		// No accounts pass between the two, so a tunnel could lose everything and never fail. Nor does this replica vouch, so it may be passed over.
+		onFailure()
+		return
+	}
+	// The second leg is timed from its dial. That waits for the first bytes, so that a slow first leg cannot count against this follower.
+	first := make([]byte, 4<<10)
+	_ = near.SetReadDeadline(time.Now().Add(tunnelPatiences * m.transport.patience)) // The read sees any failure.
+	n, err := near.Read(first)
+	if err != nil {
+		return
+	}
+	_ = near.SetReadDeadline(time.Time{}) // The next read sees any failure.
+	ctx, cancel := context.WithTimeout(m.life, cmp.Or(m.tunnelAnswer, m.transport.patience))
+	defer cancel()
+	far, err := m.dialTunnel(ctx, leader, leader, onFailure)
+	if err == nil {
+		_, _ = far.Write(first[:n]) // The copy sees any failure.
+		join(near, far)
+	}
 }
 
 // join copies each of two connections to the other until either hangs up, and closes both.

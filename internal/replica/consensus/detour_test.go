@@ -2,7 +2,9 @@ package consensus
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 )
 
 func TestARouteTriesEveryFollowerHoweverOldTunnelsFail(t *testing.T) {
@@ -60,4 +62,20 @@ func TestHearsayCountsOnlyWhileItIsNewsAndIsRepeated(t *testing.T) {
 	if d.news().Leader != 0 {
 		t.Error("hearsay is believed for ever")
 	}
+}
+
+// The far user says nothing, so no account shows anything. To the follower that is just like a path which uses up each of its other limits.
+func TestATunnelThatIsNotAnsweredInTimeHasFailed(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, DefaultElectionTimeout)
+	var leader *incarnation
+	c.eventually("a leader", func() bool { leader, _ = c.leading(); return leader != nil })
+	follower := c.node(leader.ID()%3 + 1)
+	follower.tunnelAnswer = 100 * time.Millisecond
+	var failed atomic.Bool
+	conn, err := follower.dialTunnel(t.Context(), leader.ID(), leader.ID(), func() { failed.Store(true) })
+	must(t, err)
+	defer conn.Close()
+	_, _ = conn.Write([]byte{readLate}) // The tunnel may have failed already.
+	c.eventually("the tunnel's failure", failed.Load)
 }

@@ -108,6 +108,7 @@ var (
 	errUnforwardable = errors.New("too few followers can forward moves to it")
 	errHeldUp        = errors.New("bytes that the peer put into a tunnel have not come out of it in time")
 	errUnaccounted   = errors.New("the leader's accounts of a tunnel do not come in time")
+	errUnanswered    = errors.New("a new tunnel has not been answered in time")
 	errToldOfFailure = errors.New("the other end says that a tunnel has failed")
 	errCannotFetch   = errors.New("too few peers answer its requests")
 )

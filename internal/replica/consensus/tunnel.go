@@ -53,6 +53,7 @@ type tunnel struct {
 
 	sent, received atomic.Uint64 // These count bytes of frames.
 	delivering     atomic.Bool   // The pump waits for its user, and not for the peer.
+	answered       atomic.Bool   // Something has come from the peer's user.
 	owesFailed     atomic.Bool   // A frameFailed is to be sent.
 	owesMarker     atomic.Bool   // A frameMarker is to be sent.
 	markerAway     atomic.Bool   // The leader's last marker has not come back.
@@ -83,10 +84,14 @@ func (m *Member) Tunnel(ctx context.Context, to ID) (net.Conn, error) {
 // dialTunnel opens a tunnel to via. If that is another peer than to, the tunnel is a detour.
 func (m *Member) dialTunnel(ctx context.Context, via, to ID, onFailure func()) (net.Conn, error) {
 	before, _ := m.View()
+	due := time.Now().Add(m.tunnelAnswer)
+	if via != to {
+		due = due.Add(detourAnswer)
+	}
 	t, user, err := m.openTunnel(ctx, via, to)
 	if err == nil {
 		t.dialled, t.onFailure = true, onFailure
-		go m.carry(t)
+		go m.carryAnswered(t, due)
 		return user, nil
 	}
 	err = fmt.Errorf("opening a tunnel: %w", err)
@@ -169,6 +174,24 @@ func newTunnel(peer ID, remote *tls.Conn) (t *tunnel, user net.Conn, err error) 
 	t = &tunnel{id: tunnelID(binary.LittleEndian.Uint64(secret)), peer: peer, remote: remote}
 	t.local, user, err = socketPair()
 	return t, user, err
+}
+
+// carryAnswered is carry for the end that dialled, and has the tunnel fail unless it is answered when that is due.
+//
+// The dial and each piece that follows have a limit of their own, but a path can use most of each. It would so
+// outlast the patience of a user, who would hang up in good order, and nobody would have a failure to tell of.
+func (m *Member) carryAnswered(t *tunnel, due time.Time) {
+	if m.tunnelAnswer > 0 {
+		timer := time.AfterFunc(time.Until(due), func() {
+			m.mu.Lock()
+			defer m.mu.Unlock()
+			if !t.answered.Load() {
+				m.fail(t, errUnanswered)
+			}
+		})
+		defer timer.Stop()
+	}
+	m.carry(t)
 }
 
 // carry pumps until both users have hung up, the tunnel breaks or the member stops.
@@ -282,6 +305,7 @@ func (t *tunnel) pumpIn(fail func(why error)) error {
 		}
 		switch body[0] {
 		case frameData:
+			t.answered.Store(true)
 			t.delivering.Store(true)
 			_, _ = t.local.Write(body[1:]) // If the user has hung up, the rest is dropped, and pumpOut tells the peer.
 			t.delivering.Store(false)

@@ -60,10 +60,14 @@ func (p *Port) judge(ctx context.Context, conn net.Conn, packet []byte) error {
 	return nil
 }
 
+// TunnelAnswer is how long a follower may take to open a tunnel and have its knock answered. After that the tunnel has failed.
+// The seat and the leader must each wait longer, or a path could have one of them hang up first, which is no failure.
+const TunnelAnswer = 2500 * time.Millisecond
+
 // ServeTunnel takes a connection that a follower relays for a seat.
 func (p *Port) ServeTunnel(ctx context.Context, conn net.Conn) {
 	packet := make([]byte, seatwire.KnockSize)
-	_ = conn.SetReadDeadline(time.Now().Add(tunnelPatience)) // The read sees any failure.
+	_ = conn.SetReadDeadline(time.Now().Add(2 * TunnelAnswer)) // The read sees any failure.
 	if _, err := io.ReadFull(conn, packet); err != nil {
 		return
 	}
