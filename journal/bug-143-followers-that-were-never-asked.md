@@ -49,3 +49,6 @@ A pause of 1.6 s in the leader's accounts now counts against each follower that 
 - A standing tunnel from each follower. Those of the two that the seat cannot reach would work, and they would vouch as before.
 
 **What is left.** Whoever holds the leader's link, and also a link of every follower that the validator reaches, holds all of its paths. That is censorship, which the ledger cannot see.
+
+**The attack on the fix** found two holes, which are both fixed: [bug 210](bug-210-a-tunnel-that-opens-at-the-last-moment.md), with a theft on real processes, and [bug 211](bug-211-a-detour-that-nobody-judged.md), in a test.
+One doubt was only read. A follower's accounts may be 1.6 s old before its tunnels fail, but it stops vouching at 480 ms. If a seat reaches only that follower, and each new relay is dropped for the next within that time, its route might not move on.

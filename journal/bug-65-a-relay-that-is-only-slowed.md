@@ -17,7 +17,7 @@ That still carries the answers to a few lies. Thousands need megabytes in each r
 the claim came after 55 ticks without the fix, and after 1 with it. `TestASilentLiarGainsLittleFromItsTunnel` and `TestLiarsWhoFillAFollowersLinkCannotHaveItsTunnelsFail` are the bounds.
 
 **What it cost.** Two frames of five bytes in each sweep of a relayed turn, in `kestrel-tunnel/4`.
-A liar who plays through a follower and stays silent lengthens a round by twice that follower's round trip to the leader, so by 0.2 s at 100 ms. One who spends real moves, at a follower that is just within the limit, adds up to 2 s, and 160 ms for each MB of answers.
+A liar who plays through a follower and stays silent lengthens a round by twice that follower's round trip to the leader, less [the turn's spare time](bug-180-a-silent-liar-at-a-far-follower.md). One who spends real moves, at a follower that is just within the limit, adds up to 2 s, and 160 ms for each MB of answers.
 The allowance for slow blocks in the promised wait does not count any of this. It is nothing where a marker is back within a sweep, and was not measured on distant replicas.
 A follower more than 520 ms from its leader fails at any relayed turn that is left unfinished. One more than about 170 ms away can fail at a turn that carries most of a lane. Where three are that far, liars can spend moves to have the leader hand over.
 
@@ -29,3 +29,6 @@ A follower more than 520 ms from its leader fails at any relayed turn that is le
 - Stopping the clock whenever a marker is away. One always is, so a silent liar at any distant follower would all but stop the ticks.
 
 **What is left.** A marker that is back within a sweep counts as no lag, so a path can take 20 ms from each trip. The first leg of a detour is not timed, since one slow follower could then have every other's way fail. Nor is a follower's own loop.
+
+**The attack on the fix.** By reading, no way was found to slow a turn's bytes and not its markers. The costs above were then simulated, and did break the promised wait: see bug 180, which is fixed,
+and [bug 212](bug-212-liars-who-spend-moves-at-a-far-follower.md) and [bug 213](bug-213-moves-that-fail-a-long-tunnel.md), which are open.

@@ -285,7 +285,10 @@ The port that the replica's tests keep across restarts (`newPort`) now goes on a
 ## `TestFollowersThatTheSeatCannotReachDoNotLetALeaderTickWithoutIt` (bug 143)
 
 It passed with only its mark taken off. But it waits for four refused tunnels, and on a crowded machine a detour may get the seat through after three. That wait now also ends once the claim is in.
-A leader that was deposed used to skip the test, and now passes it. The attacker, the 20 ticks and the assertion are the same. Not yet checked by someone else.
+A leader that was deposed used to skip the test, and now passes it. The attacker, the 20 ticks and the assertion are the same.
+A second person found it **as strict**, by reading. The wait ends early only on the claim, which passed the test before too. A deposed leader makes no more ticks, and a skip never failed either.
+`ticksUntilClaimed` keeps its limit, and `deaf-leader` its old modes.
+
 ## A question to a page that reloads (bug 194)
 
 `browser.holds`, which every test of a page uses, no longer fails if the page's own reload cuts a question short. It asks again, within the same 30 s. No assertion changed.
@@ -313,4 +316,6 @@ Nobody else has checked these yet.
 ## `TestATunnelThatCannotCarryALaneIsHeldUp` (bug 65)
 
 It fed the rule of the accounts a tunnel with 100 KB a second, and wanted a report within a minute. That rule cannot know when a move is due, so [the fix](bug-65-a-relay-that-is-only-slowed.md) is in the round, and the test has moved there under the same name.
-It plays that rate and six others, with 24 kinds of delay, and wants the whole turn or a report within one round. Not yet checked by someone else.
+It plays that rate and six others, with 24 kinds of delay, and wants the whole turn or a report within one round.
+A second person found it **stricter** about the rule, by reading: the old rate is among its cases, and one round is less than a minute. But its tunnel is a model, so it does not show that a report reaches the accounts.
+No Go test was seen to assert that step. Its path has since gained a time for the seat to think, which is zero in this test.

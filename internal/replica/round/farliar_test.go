@@ -5,14 +5,13 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 )
 
 // The replicas are 400 ms apart, so a commit takes that long. One liar plays through a follower, and never answers.
 // Every round then waits for its tunnel, and the round's clock runs only between commits.
 func TestASilentLiarAtAFarFollowerCannotOutlastThePromise(t *testing.T) {
 	const apart = 400 * time.Millisecond
-	bug, c := known.Bug(t, 180), chain.Reference()
+	c := chain.Reference()
 	round, _, failed := relayPath{rate: 125e6, down: steady(apart / 2), up: steady(apart / 2)}.play(newTable(t, chain.KindProve, 1))
 	if failed {
 		t.Fatal("the tunnel has failed, so this shows nothing")
@@ -20,6 +19,6 @@ func TestASilentLiarAtAFarFollowerCannotOutlastThePromise(t *testing.T) {
 	b := c.Bounds()
 	ticks := time.Duration(c.Window + b.StallTicks + b.SendTicks)
 	if wait := uint64(ticks * round / (time.Duration(c.BlockTime) - apart)); wait > c.Window+b.DisputeBound {
-		bug.Errorf("each round takes %v, so the wait can be %d blocks", round, wait)
+		t.Errorf("each round takes %v, so the wait can be %d blocks", round, wait)
 	}
 }

@@ -15,6 +15,8 @@ const (
 	// seatRate is the link of an honest seat, in bytes a second. The limit grows by the time that it would
 	// need for all answers that come meanwhile, so liars who fill one follower's link cannot have its tunnels fail.
 	seatRate = 12.5e6
+	// tripTime is an honest seat's round trip of 100 ms, and as much again for the sweeps at the follower and the leader, which no marker times.
+	tripTime = 200 * time.Millisecond
 )
 
 // lag is what a turn's tunnel has cost it.
@@ -75,8 +77,16 @@ func (t *turn) trips() int {
 func (r *Rounds) longestLag(seats []*Seat) (longest time.Duration) {
 	for _, s := range seats {
 		if t := &s.turn; r.waitsFor(t) {
-			longest = max(longest, t.lag.over(2*t.trips()))
+			longest = max(longest, t.lag.over(2*t.trips())-r.spare(t))
 		}
 	}
 	return longest
+}
+
+// spare is the lag that a turn can bear without a longer round. A round has room for a lane, and a turn that has been asked for less needs
+// only its trips and its share of that time. Half of the rest is spare, and the other half is left to the seat. So silence gains a liar little.
+func (r *Rounds) spare(t *turn) time.Duration {
+	share := float64(t.asked) / float64(r.constants.LaneBytes)
+	needed := time.Duration(t.trips())*tripTime + time.Duration(share*float64(r.timing.Round))
+	return max(r.timing.Round-needed, 0) / 2
 }

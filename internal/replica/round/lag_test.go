@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 )
 
 // relayPath is a seat with 100 Mbit/s and 100 ms to its follower, and a tunnel from there to the leader.
@@ -13,7 +14,8 @@ type relayPath struct {
 	rate float64 // The tunnel carries so many bytes a second to the leader.
 	// down and up say how long the path holds what enters it at some time.
 	down, up func(now time.Duration) time.Duration
-	answer   int // Each answer takes so many bytes. If it is zero, the seat is a liar and gives none.
+	thinks   time.Duration // The seat needs this long for its first answer.
+	answer   int           // Each answer takes so many bytes. If it is zero, the seat is a liar and gives none.
 }
 
 func steady(d time.Duration) func(time.Duration) time.Duration {
@@ -64,6 +66,9 @@ func (p relayPath) play(b *table) (took time.Duration, finished, failed bool) {
 		b.BeginTurns(b.seats)
 		for range b.Ask(l).Questions {
 			if p.answer > 0 {
+				if seatFree == 0 {
+					seatFree = goDown(now) + 100*time.Millisecond + p.thinks
+				}
 				seatFree = max(seatFree, goDown(now)+100*time.Millisecond) + carry(seatRate)
 				sent = append(sent, seatFree)
 			}
@@ -113,6 +118,24 @@ func TestATunnelThatCannotCarryALaneIsHeldUp(t *testing.T) {
 	}
 }
 
+// A small turn gets less than its lag back. It must still be heard, though its seat is slow to work out an answer.
+func TestASmallTurnThatIsDelayedStillHasTimeToThink(t *testing.T) {
+	const ms = time.Millisecond
+	for delay := 10 * ms; delay <= 600*ms; delay += 10 * ms {
+		for _, path := range []relayPath{
+			{down: steady(delay), up: steady(0)}, {down: steady(0), up: steady(delay)}, {down: steady(delay), up: steady(delay)},
+			{down: pulsed(delay, 0), up: pulsed(delay, delay/2)},
+		} {
+			for _, moves := range []int{1, 2, 5, 6, 21, 22, 40} {
+				path.rate, path.answer, path.thinks = 125e6, 38_000, 500*ms
+				if _, finished, failed := path.play(newTable(t, chain.KindProve, moves)); !finished && !failed {
+					t.Errorf("with %d moves and a delay of %v, a tick leaves out moves and nobody notices", moves, delay)
+				}
+			}
+		}
+	}
+}
+
 func TestASilentLiarGainsLittleFromItsTunnel(t *testing.T) {
 	const ms = time.Millisecond
 	for delay, want := range map[time.Duration]struct {
@@ -137,5 +160,17 @@ func TestLiarsWhoFillAFollowersLinkCannotHaveItsTunnelsFail(t *testing.T) {
 			t.Fatal("the tunnel has failed")
 		}
 		b.Swept(20*time.Millisecond, read)
+	}
+}
+
+// The path is sound, and only long. Three such failures in a term have the leader hand over.
+func TestASeatsMovesCannotHaveADistantFollowersTunnelFail(t *testing.T) {
+	bug := known.Bug(t, 213)
+	path := relayPath{rate: 125e6, down: steady(150 * time.Millisecond), up: steady(150 * time.Millisecond), answer: 38_000}
+	if _, _, failed := path.play(newTable(t, chain.KindProve, 6)); failed {
+		t.Error("even six proofs have the tunnel fail")
+	}
+	if _, _, failed := path.play(newTable(t, chain.KindProve, 22)); failed {
+		bug.Errorf("22 proofs have the tunnel fail")
 	}
 }
