@@ -318,4 +318,4 @@ Nobody else has checked these yet.
 It fed the rule of the accounts a tunnel with 100 KB a second, and wanted a report within a minute. That rule cannot know when a move is due, so [the fix](bug-65-a-relay-that-is-only-slowed.md) is in the round, and the test has moved there under the same name.
 It plays that rate and six others, with 24 kinds of delay, and wants the whole turn or a report within one round.
 A second person found it **stricter** about the rule, by reading: the old rate is among its cases, and one round is less than a minute. But its tunnel is a model, so it does not show that a report reaches the accounts.
-No Go test was seen to assert that step. Its path has since gained a time for the seat to think, which is zero in this test.
+`TestATunnelThatItsLeaderFindsTooSlowCountsAtBothEnds` was added for that. Its path has since gained a time for the seat to think, which is zero in this test.

@@ -79,3 +79,23 @@ func TestATunnelThatIsNotAnsweredInTimeHasFailed(t *testing.T) {
 	_, _ = conn.Write([]byte{readLate}) // The tunnel may have failed already.
 	c.eventually("the tunnel's failure", failed.Load)
 }
+
+func TestATunnelThatItsLeaderFindsTooSlowCountsAtBothEnds(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, DefaultElectionTimeout)
+	var leader *incarnation
+	c.eventually("a leader", func() bool { leader, _ = c.leading(); return leader != nil })
+	follower := c.node(leader.ID()%3 + 1)
+	var told atomic.Bool
+	conn, err := follower.dialTunnel(t.Context(), leader.ID(), leader.ID(), func() { told.Store(true) })
+	must(t, err)
+	defer conn.Close()
+	c.eventually("the tunnel's failure", func() bool {
+		leader.mu.Lock()
+		defer leader.mu.Unlock()
+		for _, open := range leader.tunnels {
+			timedConn{tunnel: open}.TooSlow()
+		}
+		return told.Load() && leader.currentDuties().peers[follower.ID()].failed > 0
+	})
+}
