@@ -22,3 +22,18 @@ All this only chooses when to hold an election, which the model in `proofs/gate.
 **What failed.** With a series every 3.2 s, they took over half of one.
 
 **Where it is weakest.** After trials have misled, a real recovery is noticed only when that wait ends. A follower whose recent entries are small tries only small ones.
+
+**The attack on the fix.** It held on real processes. In `tools/peerfaults/excused-leader`, another replica led within 15 s of the others' recovery, and kept the lead. Before the fix the slow one still led after 35 s.
+Trials, answers and requests to keep the log, with wild values, were thrown into 60 simulated storms and broke nothing.
+
+Links whose delay swings, all together, from block to block still send the lead round, and the fixes of this bug and of bug 177 together made that more frequent. In a simulation of 640 blocks:
+
+| Delay each way | Elections before | After | Ticks before | After |
+|---|---|---|---|---|
+| 0 to 0.32 s | 5 | 5 | 633 | 634 |
+| 0.16 to 0.32 s | 19 | 18 | 619 | 620 |
+| 0.24 to 0.32 s | 32 | 35 | 605 | 602 |
+| 0.24 to 0.48 s | 10 | 25 | 581 | 565 |
+| 0.08 to 0.56 s | 35 | 53 | 562 | 549 |
+
+A quick spell looks like a recovery. Such links are far beyond the runbook's rule that the election timeout be five round trips, so this was left as a cost.

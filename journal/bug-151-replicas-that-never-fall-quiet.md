@@ -15,3 +15,5 @@ So its gate stayed shut, and it sent messages as fast as they were answered, unt
 so `TestAGateOpensThoughItsRejoinHasBeenCompacted` tells the story step by step. It fails without the fix, and at `a70a977`.
 
 **What it cost.** One more entry of 17 bytes, in that case alone.
+
+**The attack on the fix.** It was read, and its story was played with 40 other seeds. A Rejoin is proposed again at most once for each compaction, so a gate cannot fill the log with them.

@@ -13,3 +13,4 @@ It was [first seen](bug-03-a-leader-that-cannot-be-relayed-to.md) with 800 tunne
 Both trade a late withdrawal for a way to censor. The cause would go if a seat kept one tunnel through each follower for the whole term, and could not make it shake hands again.
 
 **The test.** `TestSeatsThatAllAskForRelaysAtOnceDoNotDeposeAStarvedLeader` is marked as expected to fail. Its replicas take 40 ms over each handshake.
+It waits until both followers know one leader, whichever that is by then.

@@ -11,3 +11,5 @@ If three sound replicas reach each other, a leader with a majority hears at leas
 **The tests.** The limit is two again. `TestReplicasThatAnswerNobodyCostNoElection` allows none.
 
 **What it cost.** Each follower sends four small messages in 0.8 s, and each is answered. A heartbeat and its answer are 12 bytes longer.
+
+**The attack on the fix.** In simulation one or two replicas died, and every flush of the rest took a random time, of up to 3.8 s. Once there was a leader, no run of 100 blocks had more than one election. Before the fix one had four.

@@ -18,3 +18,6 @@ With the same faults, 15 s and no late block allowed, 50 of 6,000 seeds failed. 
 **The test.** `TestSimulationOfTheFifteenSecondsAfterAFault`.
 
 **What it cost.** A leader whose flushes take 1 to 1.2 s now hands over, though its blocks might have stayed on time. A run of five overdue blocks costs an election, where it took seven.
+
+**The attack on the fix.** In simulation, 640 blocks had no election though 2%, 10% or 30% of each replica's flushes took 1.2 s.
+With 5% of each replica's flushes taking 1.9 s there were 4 elections and 637 ticks, where there had been none and 640. [Links that swing](bug-135-a-leader-excused-for-too-long.md) also cost more elections than they did.

@@ -12,3 +12,4 @@
 A replica that is only cut off starts no term, so its timeout does not grow.
 
 **The attack on the fix.** It was read together with the jump of terms after an accepted loss, which only slows the ticks until a leader is heard. In simulation, elections on links of up to 0.72 s each way did end, but [their winners were deposed](bug-138-no-heir-could-lead-on-slow-links.md).
+Later it was attacked in 60 simulated runs, in which each flush took a random time and one or two replicas died. Every election ended. The longest time without a block was 10 s with flushes of up to 1.6 s, 24 s with 2 s, and 48 s with 3.8 s.

@@ -19,3 +19,4 @@ A leader hands over after 4 s in which no majority can forward to it, or answers
 **What is left.** A follower that cannot fetch from the other followers, and can reach its leader, stays ready. It gets all that it needs from the leader.
 
 **The attack on the fix.** It was only read. Followers that are behind, or heard late, still count among those that can forward. That can keep a leader which two followers cannot forward to, but callers can still bring their moves to the leader itself.
+Later two half-working paths were tried on real processes: a follower's forwarding passed for 0.3 s in each 5 s, or at two packets a second. Both times it said that it could not forward, and 20 callers that were given it first, and the leader next, were answered within 4 s.

@@ -26,3 +26,5 @@ but a test of that passed without any change. That case has no reproduction, and
 
 **The attack on the fix.** The outside check found [bug 98](bug-98-a-thin-link-was-full-before-the-gate-opened.md), in which other traffic fills the link.
 The first fix also kept the log only at the source, and for at most an hour and 256 MiB. `TestTheLogIsKeptHoweverLongACopyTakes`, `TestEveryPeerKeepsTheLogForACopyUntilTheReplicaHasCaughtUp` and `TestTheLogIsKeptAsFarAsACopyOutrunsTheChain` hold what replaced that.
+That was attacked in turn. A copy that had stalled at 100 MiB kept asking while a core took 4,000 MiB of entries, and its log never held more than 352 MiB. Requests with wild values lost no entry in 60 simulated storms,
+since a request can only put off a compaction. The new cases were not played on real processes.

@@ -319,3 +319,13 @@ It fed the rule of the accounts a tunnel with 100 KB a second, and wanted a repo
 It plays that rate and six others, with 24 kinds of delay, and wants the whole turn or a report within one round.
 A second person found it **stricter** about the rule, by reading: the old rate is among its cases, and one round is less than a minute. But its tunnel is a model, so it does not show that a report reaches the accounts.
 `TestATunnelThatItsLeaderFindsTooSlowCountsAtBothEnds` was added for that. Its path has since gained a time for the seat to think, which is zero in this test.
+It plays that rate and six others, with 24 kinds of delay, and wants the whole turn or a report within one round. Not yet checked by someone else.
+
+## The tests of copies, trials and a starved leader (bugs 38, 135, 151 and 175 to 177)
+
+A second person has checked these. The three tests that lost their marks are otherwise the same. The limit of 2 elections for 10 is stricter, and `extraBytes` is zero in every older test.
+The wait that was added to bug 175's test is sound, since a follower that knows no leader reports no failure. They made two more changes, which nobody else has checked yet.
+
+- That wait named the first leader's term, so it could never end if an election came during it. It now takes whichever leader both followers know. The seats, the limits and the assertion are the same.
+- In `TestALeaderThatNeverMetTheNewcomerHearsOfIt`, the newcomer could reach the leader while the old holder was meant to be replica 2. The test was deterministic, but with one phase of trials in ten its control did not fork.
+  The newcomer's own packets are now lost for those three ticks, so the leader can learn of it only from others, which is stricter. Both halves then passed with all 100 pairs of phases.

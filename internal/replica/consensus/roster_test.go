@@ -169,7 +169,10 @@ func TestALeaderThatNeverMetTheNewcomerHearsOfIt(t *testing.T) {
 		w.stand(5)
 		w.pass(3, among(1, 3, 4, 5))
 		w.reachOusted = true
-		w.commitAmong(5, 2, 3)
+		w.network = nil
+		w.propose(w.at(5), 8)
+		// Here replica 2 is the old holder. A trial from the newcomer would tell the leader of it at first hand.
+		w.pass(3, func(p packet) bool { return among(5, 2, 3)(p) && p.sender != w.at(2).own })
 		w.reachOusted = false
 		w.crash(w.ousted[0], 0)
 		w.pass(10*electionTicks, among(1, 2, 4))

@@ -5,6 +5,7 @@ import (
 	"io"
 	"maps"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -59,11 +60,11 @@ func TestSeatsThatAllAskForRelaysAtOnceDoNotDeposeAStarvedLeader(t *testing.T) {
 	}
 	var leader *incarnation
 	var term uint64
-	c.eventually("a leader", func() bool { leader, term = c.leading(); return leader != nil })
-	// A follower holds a failure only against a leader that it knows.
-	for _, id := range c.others(leader.ID()) {
-		c.eventually("a follower knows its leader", func() bool { return c.node(id).LeaderOf(term) == leader.ID() })
-	}
+	// A follower holds a failure only against a leader that it knows. The lead may still change while they wait for that.
+	c.eventually("a leader that both followers know", func() bool {
+		leader, term = c.leading()
+		return leader != nil && !slices.ContainsFunc(c.others(leader.ID()), func(id ID) bool { return c.node(id).LeaderOf(term) != leader.ID() })
+	})
 	var asking sync.WaitGroup
 	var failed atomic.Bool
 	for _, id := range c.others(leader.ID()) {

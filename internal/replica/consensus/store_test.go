@@ -59,7 +59,10 @@ func TestTheStoreEqualsTheLogAfterEveryPowerCut(t *testing.T) {
 
 func FuzzParseMessage(f *testing.F) {
 	entries := []*pb.Entry{{Term: new(uint64(1)), Data: []byte("data")}}
-	for _, m := range []message{probe{1, 2}, report{Term: 3}, fetch{After: Position{4, 5}}, fetched{entries: entries}, &pb.Message{Entries: entries}} {
+	for _, m := range []message{
+		probe{1, 2}, report{Term: 3}, fetch{After: Position{4, 5}}, fetched{entries: entries}, &pb.Message{Entries: entries},
+		keep{After: 6, Copied: 7}, trialAnswer{8, 9}, newTrial(10, []byte("padding")), hearsay{11, 1},
+	} {
 		encoded, err := appendMessage(nil, m)
 		must(f, err)
 		f.Add(encoded)
