@@ -5,7 +5,7 @@
 **The cause.** A start begins from the recorded state, and nothing older could be worked out again.
 
 **The fix** (`provider/audit.go` and `checkpoint.go`). A watcher keeps the last state that it has checked, and writes a newer one only once the verdicts up to there are safe. Its next start executes the epochs since, from the replicas' old blocks, beside its other work.
-Until it gets to an epoch it says `unavailable`, which is not final. So it also gains the verdicts of epochs during which it was down.
+Until [it is done](bug-205-ready-on-a-state-that-was-not-checked.md) it says `unavailable`, which is not final. So it also gains the verdicts of epochs during which it was down.
 
 **The test.** `TestAWatcherWorksOutAgainTheVerdictsThatItLostOrMissed`, on real processes.
 

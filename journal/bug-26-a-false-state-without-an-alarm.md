@@ -18,9 +18,9 @@ A validator that was restarted after the record, or returned once the next epoch
 It deletes the older state only afterwards, so a restart begins the check again.
 A watcher keeps the last state that it has checked, and executes every epoch that it missed from the replicas' old blocks (`provider/audit.go`). It holds the messages to the inbox's root, so a restore raises no false alarm.
 
-**Its tests.** `TestSaysSoHoweverLateItReturnsAfterAFalseStateWasRecorded`, `TestARestartDoesNotEndTheCheckOfARecordedState`, `TestReplicasServeTheRecordedEpochsMessagesThoughTheNextHasClosed` and `TestAWatcherRaisesTheAlarmForALieThatWonWhileItWasDown`. No lie was run against it on real processes.
+**Its tests.** `TestSaysSoHoweverLateItReturnsAfterAFalseStateWasRecorded`, `TestARestartDoesNotEndTheCheckOfARecordedState`, `TestReplicasServeTheRecordedEpochsMessagesThoughTheNextHasClosed` and `TestAWatcherRaisesTheAlarmForALieThatWonWhileItWasDown`.
 
-**What it cost.** A replica holds up to 72 MiB more. A validator that was away executes one more epoch, and holds a third state meanwhile. A watcher writes its state once in each epoch. Both say `ready` while they check, since they do serve.
+**What it cost.** A replica holds up to 72 MiB more. A validator that was away executes one more epoch, and holds a third state meanwhile. A watcher writes its state once in each epoch. A validator says `ready` while it checks, since it does defend. A watcher [no longer does](bug-205-ready-on-a-state-that-was-not-checked.md).
 
 **What is left (open).** A validator that is away until a later epoch has been recorded too cannot check the false one. `TestSaysSoThoughAnotherEpochWasRecordedSinceTheFalseOne` is marked for that.
 It gets no blocks, so heads would have to name older epochs, and replicas serve their messages from the archive. That has not been built. Any watcher with its disk raises the alarm in that case.

@@ -13,18 +13,31 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
-// A session begins from the recorded state, on the ledger's word, so that it soon serves. That leaves a gap if the watcher
+// A session begins from the recorded state, on the ledger's word, since the replicas keep no older one. That leaves a gap if the watcher
 // was away: it has no verdicts for those epochs, and would not know if a lie had won one. So it keeps the last state that it
 // has checked, and executes the epochs of any gap from there, out of the replicas' old blocks and beside the session.
+// Until the gap is closed the session's state may be a lie's, so it answers for no state and buys nothing.
 
 // audit is how far the epochs have been checked without a gap. It is safe for concurrent use.
 type audit struct {
 	file    checkpointFile
 	checked wait.Latest[epoch] // Its end is nil until there is one.
 	// owed is the first epoch whose verdicts the audit may yet work out, or 0 if there is none.
-	owed  atomic.Uint64
-	found atomic.Pointer[error] // It is set once a false claim has been found.
-	over  atomic.Bool           // An alarm is safe on the disk, and no checkpoint may be.
+	owed    atomic.Uint64
+	stalled atomic.Bool           // The disk is taking too long to give the checkpoint, and nothing waits for it meanwhile.
+	found   atomic.Pointer[error] // It is set once a false claim has been found.
+	over    atomic.Bool           // An alarm is safe on the disk, and no checkpoint may be.
+}
+
+var errUnchecked = errors.New("it is checking the epochs that it missed, since a lie may have won one")
+
+// doubt says why the state after an epoch, which a session took on the ledger's word, cannot be believed yet.
+func (a *audit) doubt(epoch uint64) error {
+	owed := a.owed.Load()
+	if owed == 0 || owed > epoch || a.stalled.Load() {
+		return nil
+	}
+	return fmt.Errorf("%w: %d to %d", errUnchecked, owed, epoch)
 }
 
 func (a *audit) mayYetJudge(epoch uint64) bool {

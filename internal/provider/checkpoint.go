@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -49,16 +50,25 @@ func (f checkpointFile) write(e epoch) error {
 	return storage.Write(vfs.Default, f.path, w)
 }
 
-// decode takes what storage.Read gives of the file.
-func (f checkpointFile) decode(data []byte) (e epoch, err error) {
+// open takes what storage.Read gives of the file, and reads as far as its epoch.
+func (f checkpointFile) open(data []byte) (number uint64, rest *wire.Reader, err error) {
 	if err := wire.CheckFirstByte(f.path, data, checkpointVersion); err != nil {
-		return e, err
+		return 0, nil, err
 	}
 	r := wire.NewReader(data[1:])
 	if r.B32() != f.chain {
-		return e, errors.New("it is of another chain")
+		return 0, nil, errors.New("it is of another chain")
 	}
-	number, root := r.U64(), chain.StateRoot(r.B32())
+	return r.U64(), r, nil
+}
+
+// decode takes what storage.Read gives of the file.
+func (f checkpointFile) decode(data []byte) (e epoch, err error) {
+	number, r, err := f.open(data)
+	if err != nil {
+		return e, err
+	}
+	root := chain.StateRoot(r.B32())
 	next := func(id parts.ID) ([]byte, error) {
 		packed := make([]byte, min(int(r.U32()), len(data)))
 		r.Raw(packed)
@@ -86,22 +96,46 @@ func (f checkpointFile) decode(data []byte) (e epoch, err error) {
 	return epoch{number: number, end: end}, nil
 }
 
-// recallCheckpoint returns what an earlier process had checked. Its end is nil if there is none.
-func (p *provider) recallCheckpoint(ctx context.Context) (last epoch) {
+// readPatience is how long a start waits for a disk that hangs or refuses, before it serves on the ledger's word.
+const readPatience = 2 * time.Second
+
+// readCheckpoint tries until the disk gives the file, or shows that it is lost.
+func (p *provider) readCheckpoint(ctx context.Context) ([]byte, error) {
+	fired := make(chan struct{})
+	late := time.AfterFunc(readPatience, func() {
+		p.audit.stalled.Store(true)
+		close(fired)
+		p.log.Warn("the disk has yet to give the last state that it checked, so it serves on the ledger's word meanwhile")
+	})
+	defer func() {
+		if !late.Stop() {
+			<-fired
+		}
+	}()
 	data, err := storage.Read(vfs.Default, p.audit.file.path)
 	for err != nil && !storage.IsDamage(err) && wait.For(ctx, restartPause) {
 		p.log.Warn("cannot read the last state that it checked, and will try again", "error", err)
 		data, err = storage.Read(vfs.Default, p.audit.file.path)
 	}
+	return data, err
+}
+
+// recallCheckpoint returns what an earlier process had checked. Its end is nil if there is none.
+func (p *provider) recallCheckpoint(ctx context.Context) (last epoch) {
+	defer p.audit.stalled.Store(false)
+	data, err := p.readCheckpoint(ctx)
 	if err == nil {
-		// Putting a state together must not slow the first session's start.
+		last.number, _, err = p.audit.file.open(data)
+	}
+	if err == nil {
+		// Putting a state together must not slow the first session's start, which needs only to know if there is a gap.
+		p.audit.owed.Store(last.number + 1)
 		err = p.view.Await(ctx, func(v view) bool { return v.confirmed.end != nil })
 	}
 	if err == nil {
 		last, err = p.audit.file.decode(data)
 	}
 	if err == nil {
-		p.audit.owed.Store(last.number + 1)
 		return last
 	}
 	if !errors.Is(err, fs.ErrNotExist) && ctx.Err() == nil {

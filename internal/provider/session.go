@@ -164,7 +164,7 @@ func (s *session) nearHead() bool { return s.executor.height+s.life/2 >= s.head 
 func (s *session) publish() {
 	k := s.executor.kestrel
 	s.trail = s.trail.to(k.height, k.hash)
-	v := view{heard: time.Now(), unready: s.alarm, kestrel: k, ends: &s.ends, from: s.from, trail: s.trail, claims: s.claims, funds: s.book.funds, totals: s.book.totals}
+	v := view{heard: time.Now(), unready: cmp.Or(s.alarm, s.audit.doubt(s.from)), kestrel: k, ends: &s.ends, from: s.from, trail: s.trail, claims: s.claims, funds: s.book.funds, totals: s.book.totals}
 	if v.unready == nil && (!s.nearHead() || s.buys() && s.book.fundsAt == 0) {
 		v.unready = errCatchingUp
 	}

@@ -126,7 +126,8 @@ func (w watcher) await(ctx context.Context, enough func(view, ledgerHead) bool) 
 	var head ledgerHead
 	// After a long silence its blocks may be ones that a restore has undone. The next block will show that.
 	vouched := func() bool { return time.Since(v.heard) <= w.longestSilence() || v.hash.String() == head.hash }
-	current := func() bool { return !unusable() && vouched() && v.confirmed.number >= head.confirmed }
+	unchecked := func() bool { return errors.Is(v.unready, errUnchecked) }
+	current := func() bool { return !unusable() && !unchecked() && vouched() && v.confirmed.number >= head.confirmed }
 	stands := false
 	err = daemon.Aside(ctx, func() (err error) {
 		patient, cancel := context.WithTimeout(ctx, w.callPatience())
@@ -144,7 +145,7 @@ func (w watcher) await(ctx context.Context, enough func(view, ledgerHead) bool) 
 	switch {
 	case err != nil:
 		err = errors.New("it cannot reach the ledger")
-	case unusable():
+	case unusable(), unchecked():
 		err = v.unready
 	case v.confirmed.number < head.confirmed:
 		err = fmt.Errorf("it has yet to see epoch %d confirmed", head.confirmed)
