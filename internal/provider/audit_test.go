@@ -60,6 +60,9 @@ func (w *world) watch(dir string, recorded *machine.State) error {
 	}
 	stop()
 	tasks.Wait()
+	if v, _ := p.view.Get(); errors.Is(v.unready, errUnchecked) {
+		w.Errorf("after a minute, %v", v.unready)
+	}
 	return s.alarm
 }
 
@@ -103,4 +106,17 @@ func TestACheckpointThatIsDamagedOrOfAnotherHistoryRaisesNoAlarm(t *testing.T) {
 			w.must(w.watch(dir, w.recordEpoch(w.recordEpoch(w.recordEpoch(w.start, false), false), false)))
 		})
 	}
+}
+
+// It is not ready until it has checked what it missed, but must not wait for blocks that nobody keeps (bug 205).
+func TestAWatcherGoesOnIfTheEpochsThatItMissedArePruned(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute)
+		w := newWorld(t)
+		w.must(w.watch(dir, w.start))
+		state := w.recordEpoch(w.start, false)
+		w.floor = w.ledger.Height()
+		w.must(w.watch(dir, w.recordEpoch(state, false)))
+	})
 }

@@ -28,6 +28,7 @@ type world struct {
 	start   *machine.State
 	blocks  []*chain.Block
 	record  uint64 // The next blocks record this epoch.
+	floor   uint64 // A stand-in for a replica says that the blocks below this are pruned.
 }
 
 func newWorld(t *testing.T) *world { return newWorldOf(t, guest.ELF()) }

@@ -2,6 +2,7 @@ package provider
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -31,6 +32,9 @@ func (servedWorld) Replica(context.Context, *api.ReplicaRequest) (*api.ReplicaRe
 }
 
 func (s servedWorld) Follow(_ context.Context, r *api.FollowRequest, stream *connect.ServerStream[api.FollowResponse]) error {
+	if r.From < s.world.floor {
+		return connect.NewError(connect.CodeOutOfRange, errors.New("pruned"))
+	}
 	for _, b := range s.world.blocks[r.From-1:] {
 		if err := stream.Send(&api.FollowResponse{Head: s.world.ledger.Height(), BlockTimeMs: 2000, Block: b.Encode()}); err != nil {
 			return err
