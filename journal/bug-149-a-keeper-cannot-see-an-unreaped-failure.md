@@ -10,3 +10,5 @@ The [keeper](bug-105-timeout-fails-a-command-that-is-exiting.md) has given up by
 **The tests.** `TestAnInheritedPidfdShowsAFailureThatNobodyHasWaitedFor`, and on real processes `TestACommandWhoseTimeRunsOutUnwaitedForPaysOnce`, which paid twice before the fix.
 
 **What it cost.** One more read of `/proc`.
+
+**The attack on the fix.** Only read. Nothing was found.

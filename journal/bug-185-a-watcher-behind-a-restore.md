@@ -9,3 +9,5 @@
 **The test.** `TestAWatcherThatIsBehindGivesNoVerdictThatARestoreHasUndone`, with the ledger's own rules behind a stand-in for a replica. It was not run on real processes.
 
 **What it cost.** While a watcher is behind, a call waits 25 ms more, and the watcher fetches one old block at a time. Calls that began together share that.
+
+**The attack on the fix.** Only read, and nothing was found. Both forms of `tools/repro/restore-with-watchers-running.sh` pass, but neither has a watcher that is still executing undone blocks.

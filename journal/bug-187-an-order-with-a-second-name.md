@@ -11,3 +11,5 @@ When a later try deleted the order, [its keeper](bug-105-timeout-fails-a-command
 **The test.** `TestACommandWhoseTimeRunsOutPaysOnceThoughItsOrderHasASecondName`, which paid $20 before the fix.
 
 **What it cost.** Nothing.
+
+**The attack on the fix.** Not tried beyond its own test.

@@ -13,3 +13,6 @@
 **What failed.** The new state alone leaves a race with a user who signs before the page has asked about the old order.
 
 **The attack on the fix.** Only read, for a refused order that is saved, expires or is pruned while its user signs again. Nothing was found.
+
+Later, in Chromium against real processes: the page stayed open, and could not look up its refused order until that had been pruned and the user had signed an equal payment.
+With the lookup let through a second later, the payment was made once. With it cut for good, the page said that nothing was sent, and a later signing paid once. It held.

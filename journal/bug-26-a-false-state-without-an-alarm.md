@@ -25,3 +25,6 @@ A watcher keeps the last state that it has checked, and executes every epoch tha
 **What is left (open).** A validator that is away until a later epoch has been recorded too cannot check the false one. `TestSaysSoThoughAnotherEpochWasRecordedSinceTheFalseOne` is marked for that.
 It gets no blocks, so heads would have to name older epochs, and replicas serve their messages from the archive. That has not been built. Any watcher with its disk raises the alarm in that case.
 A node with an empty disk, or one that was away for longer than the retention, has nothing to check from: the replicas keep no older state but the first, and prune the blocks that lead on from that.
+
+**The attack on the second fix.** On real processes a liar won and supplied his state while a provider and a watcher were down. Both raised the alarm once started, but first [bought and answered from the lie](bug-205-ready-on-a-state-that-was-not-checked.md).
+[The watcher's file](bug-186-verdicts-died-with-a-watcher.md) raised no false alarm. The validator's check was only read.

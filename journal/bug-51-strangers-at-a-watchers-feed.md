@@ -13,3 +13,5 @@ A search that runs out of time in the queue of a replica which is answering othe
 **What it cost.** A watcher may have four calls under way at each replica, where it had four in all.
 
 **What was not taken.** A second set of desks for searches would have left strangers able to hold up an honest cursor that only a later replica keeps.
+
+**The attack on the fix.** On real processes, with one of three replicas paused, 64 strangers kept asking for a pruned cursor. None of 240 honest feeds failed, and the slowest took 19 ms. The old program was not run as a control.

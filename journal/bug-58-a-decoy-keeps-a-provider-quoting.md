@@ -18,3 +18,7 @@ In one with rivals, quotes stop two blocks before the window is over, until it i
 A provider that hashed the history would need a validator's cores.
 
 Nothing saves what a provider has bought before, which a lie that wins can take in any case.
+
+**The attack on the fix.** In a test on the ledger's rules, the lie entered at each of 2 to 13, 40 and 100 ticks before entry closed. It never won within the last safe block of any earlier tally, so a stale tally is safe too. No decoy was run on real processes.
+Of the drills in CI only `market` sells while a disputed game ends. It sold every valid withdrawal, also with liars who move at the last moment. A Go client gives up after five tries, so the pause costs a sale only if it lasts some 8 s, or 40 of that drill's blocks.
+At the reference's 2 s, five tries take about 12 s. So a pause of more than six blocks does leave some withdrawals unsold, to be tried again or to go the free way.

@@ -302,7 +302,8 @@ It was planted in the middle one of all answers about any game, and is now plant
 ## A test that worked out a quote's expiry by itself (bug 58)
 
 `TestNoQuoteIsAliveWhenALieWins` took every quote to last `quoteLife`, so no fix that shortens quotes could pass it. It now asks the provider's own handler for a quote after each block, and takes the latest expiry of all, where it took the last.
-Its attacker, its constants and its assertion are the same. It has two more moments at which the lie enters, and fails if no quote was ever given. **Nobody else has checked this yet.**
+Its attacker, its constants and its assertion are the same. It has two more moments at which the lie enters, and fails if no quote was ever given.
+A second person has checked it, and found it stricter. The old attack is one of its cases, and still gives blocks 303 and 328 without the fix. It also fails if the last safe block is one too late, or if a lie is thought to need one move more.
 
 ## Tests that changed with the bound on the wait (bug 43)
 
