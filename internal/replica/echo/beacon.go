@@ -26,7 +26,7 @@ var (
 	// ErrNoBeacon is why a replica makes no tick if it could not see a flood of its uplink.
 	ErrNoBeacon = errors.New(`most replicas are within 2 ms of this one, so no probe may cross its uplink, and a flood of that could let a lie win; ` +
 		`set beacons to hosts at other sites that run kestrel beacon, or without = ["uplink"] to run without that defence`)
-	errBeaconsLost = errors.New("no beacon that is over 2 ms away echoes its probes; is the uplink flooded, or are the beacons down?")
+	errBeaconsLost = errors.New("no beacon that is over 2 ms away echoes its probes by the seats' interface; is the uplink flooded, or are the beacons down?")
 )
 
 // CheckBeacons refuses a list that a prober cannot use.
@@ -78,6 +78,7 @@ func (p *Prober) keepFinding(ctx context.Context, beacon *peer) {
 			continue
 		}
 		r.key, r.token = p.key, beacon.token
+		r.entry = r.exit.Interface // The beacon follows its own routes, which may lead over a private network.
 		beacon.mu.Lock()
 		if !beacon.route.to.IsValid() { // The probes until now were never sent. Later losses are kept, though a name may have several addresses.
 			beacon.forget()

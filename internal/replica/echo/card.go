@@ -1,6 +1,7 @@
 package echo
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -30,6 +31,7 @@ type card struct {
 	Address string `json:"address"` // Seats reach it there. The host may be missing.
 	Prompt  bool   `json:"prompt"`  // Its own link would let the clock run at full speed.
 	Machine string `json:"machine,omitempty"`
+	Beacons bool   `json:"beacons,omitempty"` // It names some, so the echoes of its probes may take any way.
 }
 
 // ServeHTTP gives the card. A caller that has just started says so, and its own is then read at once.
@@ -39,7 +41,8 @@ func (p *Prober) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			wait.Wake(peer.stale)
 		}
 	}
-	_ = json.NewEncoder(w).Encode(card{Key: p.key, Address: p.Address, Prompt: p.Verdict().Pace == 1, Machine: p.Machine}) // The peer asks again.
+	own := card{Key: p.key, Address: p.Address, Prompt: p.Verdict().Pace == 1, Machine: p.Machine, Beacons: len(p.beacons) > 0}
+	_ = json.NewEncoder(w).Encode(own) // The peer asks again.
 }
 
 // AnotherIsPrompt reports whether some peer has lately said that its link is sound and prompt.
@@ -94,6 +97,13 @@ func (p *Prober) reroute(ctx context.Context, peer *peer, c card) error {
 		r = peer.route
 	}
 	r.key, r.token = c.Key, c.Key.token(p.Own)
+	// A beacon vouches for the seats' link, so a replica that has one may reach its peers over a private network.
+	if len(p.beacons) > 0 {
+		r.exit, r.entry = Exit{}, 0
+	}
+	if c.Beacons {
+		r.echoExit = Exit{}
+	}
 	r.sameMachine = r.local || c.Machine != "" && c.Machine == p.Machine
 	if r.key != peer.route.key || r.to != peer.route.to {
 		peer.forget()
@@ -116,10 +126,24 @@ func addressOf(told, asPeer string) string {
 // routeTo finds a route that leaves by the seats' interface, unless it leads to this machine's own address.
 func (p *Prober) routeTo(ctx context.Context, address string) (route, error) {
 	r, err := findRoute(ctx, address)
-	if err == nil && !r.local && p.Exit != nil {
-		r.exit = p.Exit()
+	if err != nil || r.local || p.Exit == nil {
+		return r, err
 	}
-	return r, err
+	r.exit = p.findExit()
+	r.echoExit = r.exit
+	if r.to.Addr().Is6() { // A socket that is bound to one address of IPv6 follows its routes all the same.
+		r.entry = r.exit.Interface
+	}
+	return r, nil
+}
+
+// findExit keeps the last exit while none is found, since the flood itself can make the look-up of the replica's own name fail.
+func (p *Prober) findExit() Exit {
+	found := p.Exit()
+	if found != (Exit{}) {
+		p.lastExit.Store(&found)
+	}
+	return *cmp.Or(p.lastExit.Load(), &found)
 }
 
 // findRoute takes the first of a name's addresses that this machine has a route to, and tries IPv4 first. It sends nothing there.

@@ -60,6 +60,8 @@ type Prober struct {
 	leading atomic.Bool
 	led     chan struct{} // It holds a token if the replica has just begun to lead.
 
+	lastExit atomic.Pointer[Exit] // It is nil until Exit has found one.
+
 	reviewed time.Time // The rests were last planned then. Only the goroutine that probes uses it.
 }
 
@@ -88,9 +90,11 @@ type route struct {
 	local bool // The peer has an address of this machine's, so its probes cross no link.
 	// The peer runs on this machine, though perhaps in a network namespace of its own.
 	sameMachine bool
-	exit        Exit
-	key         key
-	token       token
+	// Probes leave by exit, and the echoes of the peer's probes by echoExit.
+	exit, echoExit Exit
+	entry          int // If this is not 0, an echo counts only if it comes in by the interface with that index.
+	key            key
+	token          token
 }
 
 // Exit is the interface by which seats come, and the replica's address on it. Probes and echoes leave that way, whatever the
@@ -216,10 +220,14 @@ func (p *Prober) serve(ctx context.Context) {
 		tasks.Go(func() { p.listen(ctx, peer) })
 	}
 	p.keepProbing(ctx)
+	p.close()
+	tasks.Wait()
+}
+
+func (p *Prober) close() {
 	for _, peer := range p.targets {
 		_ = peer.socket.Close() // It only has to end the read.
 	}
-	tasks.Wait()
 }
 
 // every is the average time between two probes to a peer, if the replica's own link allows so many.
@@ -293,16 +301,21 @@ func (p *Prober) keepProbing(ctx context.Context) {
 
 // send never waits, so a peer whose datagrams cannot leave holds up no other. What cannot be sent is lost.
 func (p *peer) send(buffer []byte, r route, m message) {
-	if r.to.IsValid() {
-		r.key.seal(buffer[:r.size], r.token, m)
-		sendNow(p.socket, buffer[:r.size], r.to, r.exit)
+	if !r.to.IsValid() {
+		return
 	}
+	exit := r.exit
+	if m.echo {
+		exit = r.echoExit
+	}
+	r.key.seal(buffer[:r.size], r.token, m)
+	sendNow(p.socket, buffer[:r.size], r.to, exit)
 }
 
 // listen reads one peer's datagrams. An echo goes to the address on the peer's card and
 // not to the probe's source, so that it comes in by the seats' link whatever the routes are.
 func (p *Prober) listen(ctx context.Context, peer *peer) {
-	datagram, note := make([]byte, largest), make([]byte, 64)
+	datagram, note := make([]byte, largest), make([]byte, 128)
 	for ctx.Err() == nil {
 		n, noted, _, _, err := peer.socket.ReadMsgUDPAddrPort(datagram, note)
 		if err != nil {
@@ -314,14 +327,15 @@ func (p *Prober) listen(ctx context.Context, peer *peer) {
 		}
 		now := time.Now()
 		waited := waitedSince(note[:noted], now)
-		if m.echo {
-			peer.echoed(m, now.Add(-waited))
-			continue
-		}
 		peer.mu.Lock()
 		route := peer.route
 		peer.mu.Unlock()
-		peer.send(datagram, route, message{echo: true, number: m.number, held: waited})
+		switch {
+		case !m.echo:
+			peer.send(datagram, route, message{echo: true, number: m.number, held: waited})
+		case route.entry == 0 || route.entry == cameBy(note[:noted]):
+			peer.echoed(m, now.Add(-waited))
+		}
 	}
 }
 

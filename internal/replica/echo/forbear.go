@@ -16,7 +16,8 @@ const (
 // Jammed reports whether rounds are void, or too slow for each block to be a tick.
 func (v Verdict) Jammed() bool { return v.Pace < 0.75 }
 
-var errLost = errors.New("probes to most replicas are lost; is the link flooded, or is UDP between the seats' ports dropped?")
+var errLost = errors.New("probes to most replicas are lost; is the link flooded, or is UDP between the seats' ports dropped? " +
+	"If only a private network joins those, set beacons")
 
 // Halt says why a leader with this verdict makes no tick at all. It is nil if it does make some.
 func (v Verdict) Halt() error {

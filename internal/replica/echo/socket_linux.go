@@ -66,7 +66,9 @@ func tune(socket *net.UDPConn, program []unix.SockFilter) error {
 	}
 	const buffer = 1 << 20 // Even what a kernel allows by default holds the probes of lostAfter.
 	return errors.Join(socket.SetReadBuffer(buffer), control(raw, func(fd int) error {
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO, 1) // A socket of IPv4 refuses it.
 		return errors.Join(
+			unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_PKTINFO, 1),
 			// The kernel then disregards what it has been told of a path, and a router on a narrower one may split the packet.
 			unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_OMIT),
 			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW, 1),
@@ -88,10 +90,13 @@ func sendNow(socket *net.UDPConn, datagram []byte, to netip.AddrPort, exit Exit)
 	}
 	var way []byte
 	switch {
-	case to.Addr().Is4() && exit.From.Is4():
+	case exit == Exit{}:
+	case to.Addr().Is6(): // If it were given a source too, the kernel would take the interface only as a hint.
+		way = unix.PktInfo6(&unix.Inet6Pktinfo{Ifindex: uint32(exit.Interface)})
+	case exit.From.Is4():
 		way = unix.PktInfo4(&unix.Inet4Pktinfo{Ifindex: int32(exit.Interface), Spec_dst: exit.From.As4()})
-	case to.Addr().Is6() && exit.From.Is6():
-		way = unix.PktInfo6(&unix.Inet6Pktinfo{Ifindex: uint32(exit.Interface), Addr: exit.From.As16()})
+	default:
+		way = unix.PktInfo4(&unix.Inet4Pktinfo{Ifindex: int32(exit.Interface)})
 	}
 	raw, err := socket.SyscallConn()
 	if err == nil {
@@ -106,6 +111,20 @@ func waitedSince(note []byte, now time.Time) time.Duration {
 	}
 	stamp := note[unix.CmsgLen(0):]
 	return max(now.Sub(time.Unix(int64(binary.NativeEndian.Uint64(stamp)), int64(binary.NativeEndian.Uint64(stamp[8:])))), 0)
+}
+
+// cameBy is the index of the interface by which a datagram came in, or 0 if the kernel did not note it.
+func cameBy(note []byte) int {
+	messages, _ := unix.ParseSocketControlMessage(note) // There are then none.
+	for _, m := range messages {
+		switch {
+		case m.Header.Level == unix.IPPROTO_IP && m.Header.Type == unix.IP_PKTINFO && len(m.Data) == unix.SizeofInet4Pktinfo:
+			return int(binary.NativeEndian.Uint32(m.Data))
+		case m.Header.Level == unix.IPPROTO_IPV6 && m.Header.Type == unix.IPV6_PKTINFO && len(m.Data) == unix.SizeofInet6Pktinfo:
+			return int(binary.NativeEndian.Uint32(m.Data[net.IPv6len:]))
+		}
+	}
+	return 0
 }
 
 // ignorePathErrors keeps a stranger's forged errors from having a beacon's echoes split. A kernel that refuses still echoes.

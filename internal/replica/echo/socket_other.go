@@ -20,6 +20,7 @@ func Share(at netip.AddrPort) (*net.UDPConn, error) {
 func openSorted(netip.AddrPort, []token) ([]*net.UDPConn, error) { return nil, errors.ErrUnsupported }
 func sendNow(*net.UDPConn, []byte, netip.AddrPort, Exit)         {}
 func waitedSince([]byte, time.Time) time.Duration                { return 0 }
+func cameBy([]byte) int                                          { return 0 }
 func ignorePathErrors(*net.UDPConn)                              {}
 
 func sendBack(socket *net.UDPConn, datagram []byte, to netip.AddrPort) {
