@@ -120,7 +120,7 @@ func reflect(datagram []byte) bool {
 func ServeBeacon(ctx context.Context, socket *net.UDPConn) {
 	defer socket.Close()
 	defer context.AfterFunc(ctx, func() { socket.Close() })()
-	ignorePathErrors(socket)
+	guardBeacon(socket)
 	datagram := make([]byte, largest+1)
 	for ctx.Err() == nil {
 		n, from, err := socket.ReadFromUDPAddrPort(datagram)

@@ -166,6 +166,26 @@ func TestAnEchoCountsOnlyIfItComesByTheInterfaceThatItMust(t *testing.T) {
 	}
 }
 
+func TestAStrangersSmallDatagramsTakeNoRoomAtABeacon(t *testing.T) {
+	beacon, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.MustParseAddrPort("127.0.0.1:0")))
+	must(t, err)
+	defer beacon.Close()
+	guardBeacon(beacon)
+	caller, err := net.Dial("udp", beacon.LocalAddr().String())
+	must(t, err)
+	defer caller.Close()
+	least := sizeFor(netip.IPv6Unspecified())
+	for size := range least + 1 {
+		_, err = caller.Write(make([]byte, size))
+		must(t, err)
+	}
+	must(t, beacon.SetReadDeadline(time.Now().Add(time.Minute)))
+	n, err := beacon.Read(make([]byte, largest))
+	if n != least {
+		t.Errorf("the first in its queue has %d bytes: %v", n, err)
+	}
+}
+
 // What a beacon has returned it does not return again, and without the key nothing passes for an echo.
 func FuzzNothingMakesABeaconLoopOrPassesForItsEcho(f *testing.F) {
 	f.Add(make([]byte, largest))

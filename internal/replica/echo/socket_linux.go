@@ -127,12 +127,20 @@ func cameBy(note []byte) int {
 	return 0
 }
 
-// ignorePathErrors keeps a stranger's forged errors from having a beacon's echoes split. A kernel that refuses still echoes.
-func ignorePathErrors(socket *net.UDPConn) {
+// guardBeacon has the kernel drop what is too small for a probe, so that a stranger cannot fill the beacon's queue with few bytes.
+// It also keeps his forged errors from having the echoes split. A kernel that refuses either still echoes.
+func guardBeacon(socket *net.UDPConn) {
+	const udpHeader, whole = 8, 1 << 16
+	program := []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_LEN}, {Code: unix.BPF_JMP | unix.BPF_JGE, K: uint32(udpHeader + sizeFor(netip.IPv6Unspecified())), Jt: 1},
+		{Code: unix.BPF_RET, K: 0}, {Code: unix.BPF_RET, K: whole},
+	}
 	raw, err := socket.SyscallConn()
 	if err == nil {
 		_ = control(raw, func(fd int) error {
-			return unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_OMIT)
+			return errors.Join(
+				unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_OMIT),
+				unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]}))
 		})
 	}
 }

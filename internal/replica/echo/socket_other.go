@@ -21,7 +21,7 @@ func openSorted(netip.AddrPort, []token) ([]*net.UDPConn, error) { return nil, e
 func sendNow(*net.UDPConn, []byte, netip.AddrPort, Exit)         {}
 func waitedSince([]byte, time.Time) time.Duration                { return 0 }
 func cameBy([]byte) int                                          { return 0 }
-func ignorePathErrors(*net.UDPConn)                              {}
+func guardBeacon(*net.UDPConn)                                   {}
 
 func sendBack(socket *net.UDPConn, datagram []byte, to netip.AddrPort) {
 	_, _ = socket.WriteToUDPAddrPort(datagram, to) // It then counts as lost.
