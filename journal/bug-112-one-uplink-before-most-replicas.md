@@ -31,3 +31,8 @@ Nor can the replicas at other sites be required, since two dead ones would then 
 
 To refuse every ledger without a beacon would close both, and would also stop each sound one that is spread over three sites.
 `TestAFloodOfOneUplinkBeforeMostReplicasHelpsNoLie` plays the rounds with nothing beyond the uplink, and is still marked as expected to fail.
+
+**The attack on the fix.** On real processes, a beacon whose echoes came back over a private network let a lie win: [bug 225](bug-225-a-beacon-that-answered-by-a-private-network.md). Small datagrams filled a beacon's queue: [bug 228](bug-228-small-datagrams-filled-a-beacon.md). Both are fixed.
+A real beacon was sent each size up to 1,499 bytes, in both families. It returned only the two sizes of a probe, once each and no larger, and did not return an echo. So it reflects, but cannot amplify or loop.
+Forged and repeated echoes were only read about in the code, and briefly fuzzed: each needs the leader's key, and a second copy counts as a loss.
+Also only read: nearness is judged by the last 6 s, so whoever can delay every probe within the site by 2 ms, and lose few, makes a beacon or a peer there seem far.

@@ -14,4 +14,7 @@ Sites that are far apart and joined by a tunnel would be robbed in the same way,
 **What it cost.** Replicas that cannot reach each other by that interface make no tick, and `/readyz` says that their probes are lost. A strict `rp_filter` beside such private routes should do the same.
 
 **What is left.** A replica behind a NAT that listens on every address, or whose address is on loopback or on an interface without multicast, still goes by its routes. A router beyond the machine may also
-take a private way. A beacon covers both. IPv6 was not tried.
+take a private way. A beacon covers both.
+
+**The attack on the fix.** Real datagrams still left by the private route over IPv6, between families, and after a failed look-up: [bug 226](bug-226-probes-still-took-a-private-route.md).
+On real processes, replicas that only a private network joins made no tick even with a beacon: [bug 227](bug-227-a-beacon-did-not-help-private-peers.md). Both are fixed.

@@ -24,3 +24,6 @@ In the outside check's `slow_refill`, behind 2 Mbit/s, the gate opened after 5 s
 **What failed.** One heartbeat at a time, each sent when the last was answered, still filled a thin link that was short. Rests of a fixed 6 s left a link of 1 Mbit/s full for a quarter of the time.
 
 **What is left.** The slow probes between all pairs still take 0.35 Mbit/s, and in that script the link carries 0.85 in all. A thin follower that a majority cannot do without is not spared.
+
+**The attack on the fix.** This was only read, and no way to gain a tick was found. A follower that rests counts as lost, and is judged afresh only if it restarts, moves, or says under its peer's key that it was paused.
+The reproduction is as strict as it was. The tests of heartbeats and of probes passed three times under the race detector.

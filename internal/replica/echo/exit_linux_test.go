@@ -123,6 +123,22 @@ func TestOnlyAReplicaWithABeaconIsAnsweredOverAPrivateNetwork(t *testing.T) {
 	}
 }
 
+func TestABeaconsEchoMustComeByTheSeatsInterface(t *testing.T) {
+	twoNetworks(t)
+	ctx, foundOnce := context.WithCancel(t.Context())
+	defer foundOnce()
+	p := New(Config{Beacons: []string{"10.77.2.2:7702"}, Exit: func() Exit {
+		foundOnce()
+		return exit4
+	}, Defences: new(defence.List), Log: slog.New(slog.DiscardHandler)})
+	time.AfterFunc(time.Minute, foundOnce)
+	p.keepFinding(ctx, p.beacons[0])
+	r := p.beacons[0].route
+	if r.entry != exit4.Interface || r.echoExit != exit4 {
+		t.Errorf("its probes leave by %v, and must return by %d", r.echoExit, r.entry)
+	}
+}
+
 // Each echo comes over loopback. A probe follows it, whose own echo shows that the first has been read.
 func TestAnEchoCountsOnlyIfItComesByTheInterfaceThatItMust(t *testing.T) {
 	twoNetworks(t)
