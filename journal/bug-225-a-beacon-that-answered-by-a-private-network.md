@@ -8,7 +8,7 @@
 
 **The fix.** A beacon's echo counts only if the kernel says that it came in by the interface that has the seats' address.
 
-**The tests** are `TestABeaconsEchoMustComeByTheSeatsInterface` and `TestAnEchoCountsOnlyIfItComesByTheInterfaceThatItMust`. With the fix the command above makes no tick, during the flood or after it, and so it runs until its time limit. The leader says that no beacon echoes by the seats' interface.
+**The tests** are `TestABeaconsEchoMustComeByTheSeatsInterface` and `TestAnEchoCountsOnlyIfItComesByTheInterfaceThatItMust`. With the fix the command above makes no tick, during the flood or after it, and was stopped by hand. The leader says that no beacon echoes by the seats' interface.
 
 **What it cost.** Such a beacon is of no use until its routes are mended. No format changed.
 
