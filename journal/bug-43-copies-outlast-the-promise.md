@@ -41,3 +41,11 @@ and a slow seat then loses idle time that it was never promised. A chain with qu
 - A spare tick between rounds would give a lie more ticks. Forgiving some of the answers' bytes would give a slow seat less time. Both are ruled out.
 
 **What is left to try** is to overlap the commit that *ends* a round with the next round. That would give every round 500 ms more, and 100 are enough. But the leader would have to ask and judge against a block that it has built and not yet applied.
+
+**The attack on the fix.** Someone else found no way to gain a tick by it. No attack was played on real processes.
+
+- *Read:* each refusal that makes a question moot follows from the committed game and the move's name, so no answer of a liar's can settle an open question. The honest validator backs one claim, which has no two rivals under it.
+  It passes one move among others only when it doubts its history. A block is early only after its round has ended, and the schedule does not move.
+- *Tested:* in `TestLiarsWhoAnswerPassOrBackRivalsCostTheHonestSeatNoRoundTrip`, up to 30 liars answer, pass and offer false rivals, over 200 seeds. The honest seat never needed more round trips than it does alone.
+  The simulation of a leader that catches up passed 400 seeds.
+- *Found:* the looser bound had two side effects, which are [bug 230](bug-230-the-looser-bound-reached-two-checks.md).

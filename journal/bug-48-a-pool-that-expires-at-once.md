@@ -36,3 +36,13 @@ of the time that it was away, and at most a quarter of a block (`TestABlockAfter
 **After both changes** the unchanged scenario was run once, on seven cores of a busy machine, and **failed**: one bid took two blocks. Block 55 was missed by 250 ms and block 53 by 207, and no other by more than 63.
 Those are blocks in which single replicas scrub for the second time, and write their second snapshot. So the staggering moved the stalls, and did not remove them. That points to one replica's own scrub or snapshot holding up the moves that pass through it.
 Which step does so has not been traced. The next thing to try is to pace the reading of a snapshot and the writing of the next.
+
+**The steady test,** `TestAScrubPausesWhileItReadsLargeSnapshots`, is marked as expected to fail. It shows that a scrub reads and hashes both snapshots without a pause. It does not show a late bid,
+so only the drill can show a fix. Someone else read the scrub and the snapshot for a lock that a bid waits for while a file is read or written, and found none. That leaves the processors and the collector, and is not a trace.
+
+## The attack on the fix
+
+Someone else tried to have a move lost, answered twice, saved twice or wrongly called expired. In `TestEveryMoveOfACrowdGetsOneTrueAnswerHoweverFarTheClearingGets`, crowds expire and become void while
+copies and other bids for their moves arrive, and the clearing stops part of the way. The pool held. It was not tried on real processes.
+
+From reading only: the limit on void moves is kept for each sender. So a block still tries a whole queue of them if each has another sender, such as 65,536 stakes for the last seat.

@@ -21,3 +21,6 @@ With the new rules `chaos`, `rot`, `smoke`, `starved`, `rekey` and `market` each
 
 **Only read, or not looked at.** An unexplained election does not fail a drill by itself, only the delay that it causes. Starvation is taken from whichever thread waited longest, which may be one that nothing needed.
 We did not look again at whether `starved` passes a clock that counts its pauses, or at `burst` and `mob`.
+
+**The attack on the fix.** Someone else only read it, and found no time that it newly excuses. One gap remains: any change of the faults forgets who was deposed.
+So a slow replica that keeps taking the lead back is excused once more whenever another fault begins or ends.

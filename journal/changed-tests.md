@@ -280,7 +280,8 @@ each is a lighter load after a failure, and not a fix. Every assertion is kept, 
 | the simulations side by side | as strict | Each name is matched whole, both where it is run and where it is skipped, and each line has `KESTREL_LONG`. |
 | 30 minutes for the package | no test's limit | Each cluster still has its two minutes. The package passed in 375 s. |
 
-The port that the replica's tests keep across restarts (`newPort`) now goes on accepting after an error ([bug 148](bug-148-tests-ran-out-of-files.md)). No limit or assertion changed. Nobody else has checked this.
+The port that the replica's tests keep across restarts (`newPort`) now goes on accepting after an error ([bug 148](bug-148-tests-ran-out-of-files.md)). No limit or assertion changed.
+A second person found it **as strict**, by reading alone: the loop ends when the listener closes, and hands over each connection as before.
 
 ## `TestFollowersThatTheSeatCannotReachDoNotLetALeaderTickWithoutIt` (bug 143)
 
@@ -307,13 +308,24 @@ A second person has checked it, and found it stricter. The old attack is one of 
 
 ## Tests that changed with the bound on the wait (bug 43)
 
-Nobody else has checked these yet.
+A second person's verdicts follow the list.
 
 - `TestEachSeatIsAskedEverythingOnceInAnOrderOfItsOwn` expected the 12 beginnings that a start and a stride can make. It now wants at least 25 of a shuffle's 30.
 - `TestReferenceBoundsAreThoseOfTheProtocol` has the derived 48 slow blocks, and 320 in all, for 45 and 317. The 340 is the same. `TestLiarsCannotMakeMoreSlowBlocksThanTheBoundAllows` reads the 48, and finds 13.
 - `TestTheBoundsAreTheProtocolsSumsAtOtherConstants` and `TestTheBridgePromisesWhatTheCheckerHoldsItTo` compare the old sum with `DrillBound`. The second also checks that no chain promises less.
 - The drills, their tests and `tools/outside` read `DisputeBound`, which is now looser for quick blocks. They now use the old sum, so their limits are the same numbers as before.
 - The simulation of rounds is as it was, and fails on any early block. The real leader may now build one early, so a second simulation plays that, and allows a quarter of a block.
+
+| change | verdict | why |
+|---|---|---|
+| 25 of 30 beginnings | as strict | It wants more variety than before, and still that each question is asked once. |
+| 48 slow blocks for 45 | **weaker, and mended** | That test and `TestLiarsWhoRationEveryMoveForCopiesStayWithinTheBound` had gained three blocks. Both allow 45 again. |
+| `DrillBound` in the drills and checks | as strict, **but for `tools/probe`, which is mended** | It is the old sum. The probe still read the stated bound ([bug 230](bug-230-the-looser-bound-reached-two-checks.md)). |
+| the second simulation | **weaker, and mended** | Only it plays what the port calls, but it had 12 of the 40 seeds, and never checked that it showed anything. It now has all 40 and the first one's checks. It also wants some early tick (there are 30), and none before its round's end. |
+| `TestLiarsCannotOutlastThePromiseOfAChainWithMoreSeats` | unchanged, but its limit moved | It reads the stated bound, which is now true of that chain. Its 668 blocks would break the old 640. |
+
+`TestAnOverdueWithdrawalSaysSoAndWhy` now has 25 seats for 200, so that it waits for the same 120 blocks as before bug 43's fix. It uses one seat, and its assertions and its two minutes are the same. Nobody else has checked that.
+
 ## `TestATunnelThatCannotCarryALaneIsHeldUp` (bug 65)
 
 It fed the rule of the accounts a tunnel with 100 KB a second, and wanted a report within a minute. That rule cannot know when a move is due, so [the fix](bug-65-a-relay-that-is-only-slowed.md) is in the round, and the test has moved there under the same name.

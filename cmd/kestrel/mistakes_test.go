@@ -155,7 +155,8 @@ func TestOnATerminalACommandShowsItsTermsAndAsks(t *testing.T) {
 }
 
 func TestAnOverdueWithdrawalSaysSoAndWhy(t *testing.T) {
-	term := startChainWith(t, func(p *setup.Plan) { p.Constants.BlockTime /= 2 })
+	// The test waits out the promise. With blocks this quick that is 120 of them for 25 seats, and 1,380 for 200.
+	term := startChainWith(t, func(p *setup.Plan) { p.Constants.BlockTime, p.Constants.Seats = p.Constants.BlockTime/2, 25 })
 	term.chain.Validators[0].Kill()
 	id := anID.FindString(term.run("kestrel withdraw 25 --watchers="))
 	term.run("until kestrel status --watchers= "+id+" | grep -A1 ^overdue; do sleep 0.2; done", "No validator has claimed", "no telling")

@@ -108,7 +108,7 @@ func (v *verdict) receipts(calls []call) book {
 
 // settlements judges what became of each request.
 func (v *verdict) settlements(calls []call, b book, chain answer, seen timeline, outages []outage) {
-	bound, block := chain.Constants.Window+chain.Bound, time.Duration(chain.Constants.BlockTime)
+	bound, block := chain.allowedWait(), time.Duration(chain.Constants.BlockTime)
 	for _, c := range calls {
 		if c.Method != "Ledger/Withdrawal" {
 			continue

@@ -170,7 +170,7 @@ func (p *probe) awaitAll(sent context.Context, u *user) {
 		}
 		a, ok := p.find(pick(p.replicas), u, next)
 		w := a.Withdrawal
-		overdue := w.Closed.Height > 0 && a.Height > w.Closed.Height+p.status.Constants.Window+p.status.Bound
+		overdue := w.Closed.Height > 0 && a.Height > w.Closed.Height+p.status.allowedWait()
 		if a.Pruned || ok && (w.Stage == "" || w.Settled.Height > 0 || overdue) {
 			next++
 		} else {

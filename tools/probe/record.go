@@ -51,6 +51,19 @@ type answer struct {
 		Fee       uint64 `json:"move_fee,string"`
 		Unbond    uint64 `json:"unbond_blocks,string"`
 		BlockTime int64  `json:"block_time_ns,string"`
+
+		// The wait that is allowed follows from these.
+		BlockMoves   uint64 `json:"block_moves,string"`
+		LaneMoves    uint64 `json:"lane_moves,string"`
+		LaneBytes    uint64 `json:"lane_bytes,string"`
+		EpochBlocks  uint64 `json:"epoch_blocks,string"`
+		TraceBits    uint64 `json:"trace_bits"`
+		SplitLevels  uint64 `json:"split_levels"`
+		Seats        uint64 `json:"seats,string"`
+		ClaimQuota   uint64 `json:"claim_quota,string"`
+		TicksPerMove uint64 `json:"ticks_per_move,string"`
+		Censorship   uint64 `json:"censorship_budget,string"`
+		Absence      uint64 `json:"absence_budget,string"`
 	} `json:"constants,omitzero"`
 	Refusal  string `json:"refusal,omitzero"`
 	Receipts []struct {
