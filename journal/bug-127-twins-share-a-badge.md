@@ -14,3 +14,6 @@ and a process shows no badge without one. A third process takes the lobby that h
 The kernel's program has 7 instructions for each seat, where it had 5, so it has room for 584 seats and not 818.
 
 **What is left.** A twin that restarts may be given the lobby of the held one, whose badge the attacker then knows until the salt changes. That is at most 10 s for each restart.
+
+**The attack on the fix** was by reading, and found no way to hold a twin out for long. A request or a grant is good for one process, one replica and one salt, so the tenants can be turned over only while a third process has a fresh request.
+That takes a restart, of either twin, and ends with the salt. The two badges share their first half, so whoever reads one must guess 32 bits of the other. A gigabit of guesses hits in under one salt of 200.

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"sync"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
@@ -31,12 +32,12 @@ func Open(c Config, log *slog.Logger) (*Validator, error) {
 	return New(Options{Seat: seat, Disk: cache.Dir(c.DataDir), Cores: cores, Log: log}), nil
 }
 
-// LimitProcess keeps this process to some cores, and its garbage collector to
-// some memory. The heap is large, long-lived and almost free of pointers, so
-// collecting often costs little.
+var pacing sync.Once
+
+// LimitProcess keeps this process to some cores, and its garbage collector to some memory.
 func LimitProcess(cores, memoryMiB int) {
 	runtime.GOMAXPROCS(cores)
-	debug.SetGCPercent(25)
+	pacing.Do(func() { paceCollector(0) })
 	if memoryMiB > 0 {
 		debug.SetMemoryLimit(int64(memoryMiB) << 20)
 	}

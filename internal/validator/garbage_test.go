@@ -1,0 +1,47 @@
+package validator
+
+import (
+	"os"
+	"os/exec"
+	"runtime"
+	"runtime/metrics"
+	"testing"
+	"time"
+)
+
+var garbage []byte
+
+func gcMetric(name string) uint64 {
+	sample := []metrics.Sample{{Name: name}}
+	metrics.Read(sample)
+	return sample[0].Value.Uint64()
+}
+
+// It runs in a process of its own, since it changes the collector's settings for good.
+func TestASmallHeapIsSeldomCollectedAndALargeOneGrowsLittle(t *testing.T) {
+	const child = "KESTREL_TEST_COLLECTOR"
+	if os.Getenv(child) == "" {
+		command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$", "-test.timeout=2m")
+		command.Env = append(os.Environ(), child+"=1")
+		out, err := command.CombinedOutput()
+		if err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+		return
+	}
+	LimitProcess(2, 0)
+	before := gcMetric("/gc/cycles/total:gc-cycles")
+	for range 128 {
+		garbage = make([]byte, 1<<20)
+	}
+	cycles := gcMetric("/gc/cycles/total:gc-cycles") - before
+	if cycles > 4 {
+		t.Errorf("128 MiB of garbage took %d collections", cycles)
+	}
+
+	garbage = make([]byte, 256<<20)
+	for gcMetric("/gc/gogc:percent") != leastGCPercent { // The process's time limit ends this if nothing else does.
+		runtime.GC()
+		time.Sleep(time.Millisecond)
+	}
+}
