@@ -342,3 +342,5 @@ The wait that was added to bug 175's test is sound, since a follower that knows 
 - That wait named the first leader's term, so it could never end if an election came during it. It now takes whichever leader both followers know. The seats, the limits and the assertion are the same.
 - In `TestALeaderThatNeverMetTheNewcomerHearsOfIt`, the newcomer could reach the leader while the old holder was meant to be replica 2. The test was deterministic, but with one phase of trials in ten its control did not fork.
   The newcomer's own packets are now lost for those three ticks, so the leader can learn of it only from others, which is stricter. Both halves then passed with all 100 pairs of phases.
+
+They also had the simulation of lasting faults reuse its list of packets in flight. The packets and their order are the same. On two busy cores the package had taken seven of the ten minutes that `go test` allows.
