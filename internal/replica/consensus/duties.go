@@ -329,6 +329,9 @@ func (m *Member) tickDuties(c *core) {
 		if !t.delivering.Load() && t.arrivals.tick(t.received.Load(), enough) {
 			m.fail(t, errHeldUp)
 		}
+		if p := d.peers[t.peer]; p != nil {
+			t.echoAge.Store(int64(d.now-min(p.last.Echo, d.now)) * int64(m.tickEvery))
+		}
 		if t.tooSlow.Swap(false) {
 			m.fail(t, errTooSlow)
 		}

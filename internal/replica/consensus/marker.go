@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"syscall"
+	"time"
 )
 
 // The accounts find a tunnel that has all but stopped. One that is only slowed is found by the leader's user, who alone knows when a move
@@ -11,7 +12,7 @@ import (
 
 var errTooSlow = errors.New("a tunnel is too slow to carry a seat's turn")
 
-// timedConn is what [Config.Tunnel] is given. Its two methods never wait, and may be called after it has been closed.
+// timedConn is what [Config.Tunnel] is given. Its own methods never wait, and may be called after it has been closed.
 type timedConn struct {
 	*net.UnixConn
 	tunnel *tunnel
@@ -25,6 +26,9 @@ func (c timedConn) Mark() (wasAway bool) {
 	}
 	return wasAway
 }
+
+// EchoAge is how old the follower's last echo was at the last tick of Raft.
+func (c timedConn) EchoAge() time.Duration { return time.Duration(c.tunnel.echoAge.Load()) }
 
 // TooSlow has the tunnel count as failed, from the next tick of Raft.
 func (c timedConn) TooSlow() { c.tunnel.tooSlow.Store(true) }

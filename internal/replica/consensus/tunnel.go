@@ -58,6 +58,7 @@ type tunnel struct {
 	owesMarker     atomic.Bool   // A frameMarker is to be sent.
 	markerAway     atomic.Bool   // The leader's last marker has not come back.
 	tooSlow        atomic.Bool   // The leader's user has said so.
+	echoAge        atomic.Int64  // See [timedConn.EchoAge].
 
 	// The member's lock guards the rest.
 	arrivals arrivals

@@ -58,6 +58,16 @@ func (r *Rounds) Lagged(l *Line, away bool, answerBytes int) (failed bool) {
 	return g.failed
 }
 
+// Unheard follows Lagged, and is told how old the last word is that the tunnel's follower has echoed. It reports whether the tunnel has now failed.
+//
+// Where blocks are quick, the limit on lag is many blocks long, and a follower that has been cut off would stop the ticks for all of them.
+// So two blocks are enough if the follower answers neither the marker nor anything else. That is reported like any other failure.
+func (r *Rounds) Unheard(l *Line, age time.Duration) (failed bool) {
+	g := &l.seat.turn.lag
+	g.failed = g.failed || min(g.waited-g.excused, age) >= 2*r.timing.Block
+	return g.failed
+}
+
 // over is the most that the tunnel has cost in so many crossings.
 func (g *lag) over(crossings int) time.Duration {
 	return min(g.total, time.Duration(crossings)*g.longest)

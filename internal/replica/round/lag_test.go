@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 )
 
@@ -172,5 +173,32 @@ func TestASeatsMovesCannotHaveADistantFollowersTunnelFail(t *testing.T) {
 	}
 	if _, _, failed := path.play(newTable(t, chain.KindProve, 22)); failed {
 		bug.Errorf("22 proofs have the tunnel fail")
+	}
+}
+
+// Blocks take 100 ms, and a marker never comes back. Only a follower that still echoes the accounts gets the whole limit.
+func TestARoundWaitsOnlyTwoBlocksForAFollowerThatIsCutOff(t *testing.T) {
+	const ms = time.Millisecond
+	for echoes, want := range map[bool]time.Duration{false: 200 * ms, true: 1004 * ms} {
+		b := newTable(t, chain.KindProve, 1)
+		b.timing = seatwire.TimingOf(100 * ms)
+		l := b.newSeat()
+		b.asks(l, 1)
+		failed := false
+		for {
+			age := b.clock
+			if echoes {
+				age = 160 * ms
+			}
+			failed = b.Lagged(l, true, 0) || b.Unheard(l, age)
+			b.BeginTurns(b.seats)
+			if b.ended() {
+				break
+			}
+			b.Swept(4*ms, 0)
+		}
+		if b.clock != want || !failed {
+			t.Errorf("if echoes is %v, the round takes %v, and failed is %v", echoes, b.clock, failed)
+		}
 	}
 }
