@@ -80,17 +80,27 @@ func TestATunnelThatIsNotAnsweredInTimeHasFailed(t *testing.T) {
 	c.eventually("the tunnel's failure", failed.Load)
 }
 
+// A failure counts only within a term, so each new leader gets a tunnel of its own.
 func TestATunnelThatItsLeaderFindsTooSlowCountsAtBothEnds(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, DefaultElectionTimeout)
-	var leader *incarnation
-	c.eventually("a leader", func() bool { leader, _ = c.leading(); return leader != nil })
-	follower := c.node(leader.ID()%3 + 1)
-	var told atomic.Bool
-	conn, err := follower.dialTunnel(t.Context(), leader.ID(), leader.ID(), func() { told.Store(true) })
-	must(t, err)
-	defer conn.Close()
+	var dialledIn uint64
+	var told *atomic.Bool
 	c.eventually("the tunnel's failure", func() bool {
+		leader, term := c.leading()
+		if leader == nil {
+			return false
+		}
+		follower := c.node(leader.ID()%3 + 1)
+		if term != dialledIn {
+			flag := new(atomic.Bool)
+			conn, err := follower.dialTunnel(t.Context(), leader.ID(), leader.ID(), func() { flag.Store(true) })
+			if err != nil {
+				return false
+			}
+			t.Cleanup(func() { conn.Close() })
+			dialledIn, told = term, flag
+		}
 		leader.mu.Lock()
 		defer leader.mu.Unlock()
 		for _, open := range leader.tunnels {

@@ -184,7 +184,7 @@ func TestARoundWaitsOnlyTwoBlocksForAFollowerThatIsCutOff(t *testing.T) {
 		b.timing = seatwire.TimingOf(100 * ms)
 		l := b.newSeat()
 		b.asks(l, 1)
-		failed := false
+		var failed bool
 		for {
 			age := b.clock
 			if echoes {
