@@ -134,7 +134,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [35](bug-35-lost-call.md): one lost call silenced a watcher.
 - [36](bug-36-a-stranger-filled-the-outward-link.md): one stranger filled a replica's outward link.
 - [37](bug-37-four-replicas-wait-for-the-fifth.md): with one replica gone, two restarts leave four sound ones waiting. **Open,** at least in part.
-- [38](bug-38-catching-up-on-a-slow-link.md): on a slow link a replica never caught up. **Open,** at least in part.
+- [38](bug-38-catching-up-on-a-slow-link.md): on a slow link a replica never caught up.
 - [39](bug-39-writes-behind-a-hung-log.md): a follower whose log hung queued writes without bound.
 - [40](bug-40-a-retraction-guessed.md): a retraction kept false messages, and dropped true work.
 - [41](bug-41-a-published-key-and-escape-codes.md): `init` published a key, and `kestrel game` printed a stranger's escape codes.
@@ -144,21 +144,21 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [45](bug-45-init-and-the-runbook-left-replicas-that-could-not-start.md): `init` and the runbook each left a replica that could not start.
 - [46](bug-46-a-test-moved-the-main-thread.md): a test moved the main thread into another network.
 - [47](bug-47-tests-on-crowded-cores.md): some tests fail on crowded cores. **Open,** at least in part.
-- [48](bug-48-a-pool-that-expires-at-once.md): a full pool that expires at once makes one block slow. **Open,** at least in part.
+- [48](bug-48-a-pool-that-expires-at-once.md): a full pool that expired at once made one block slow, and `sybils` failed. **Open,** at least in part.
 - [49](bug-49-a-flood-and-no-badge.md): a flood of calls keeps out a seat that can show no badge. **Open,** at least in part.
-- [50](bug-50-full-blocks-fill-the-disk.md): hostile full blocks fill the runbook's disk. **Open,** at least in part.
-- [51](bug-51-strangers-at-a-watchers-feed.md): strangers make a watcher's feeds unavailable while a replica hangs. **Open,** at least in part.
+- [50](bug-50-full-blocks-fill-the-disk.md): hostile full blocks filled the runbook's disk.
+- [51](bug-51-strangers-at-a-watchers-feed.md): strangers make a watcher's feeds unavailable while a replica hangs.
 - [52](bug-52-a-refused-move-counted-as-answered.md): a move that the lane took and a block refused counted as answered.
 - [53](bug-53-manifest-write-panics.md): a failed write of a manifest ended the replica with a panic.
-- [54](bug-54-what-the-checker-excuses.md): the checker excuses too much. **Open,** at least in part.
+- [54](bug-54-what-the-checker-excuses.md): the checker excused too much.
 - [55](bug-55-a-limit-left-the-readme.md): a limit had left the README.
 - [56](bug-56-heads-and-turns-on-trust.md): a seat believed a head's sender, and dated a turn by its arrival.
 - [57](bug-57-an-alarm-was-cleared.md): a restart, or any replaced key, cleared a true alarm.
-- [58](bug-58-a-decoy-keeps-a-provider-quoting.md): a decoy keeps a provider quoting until a lie has won. **Open,** at least in part.
+- [58](bug-58-a-decoy-keeps-a-provider-quoting.md): a decoy keeps a provider quoting until a lie has won.
 - [60](bug-60-one-twin-used-against-the-other.md): whoever held one twin's paths could use it against the other.
-- [65](bug-65-a-relay-that-is-only-slowed.md): a relay that is only slowed is not reported. **Open,** at least in part.
+- [65](bug-65-a-relay-that-is-only-slowed.md): a relay that was only slowed was not reported.
 - [75](bug-75-lossy-bursts-stop-every-tick.md): bursts that lose packets stop every tick. **Open,** at least in part.
-- [98](bug-98-a-thin-link-was-full-before-the-gate-opened.md): a thin link was full before the gate opened. **Open,** at least in part.
+- [98](bug-98-a-thin-link-was-full-before-the-gate-opened.md): a thin link was full before the gate opened.
 - [105](bug-105-timeout-fails-a-command-that-is-exiting.md): `timeout` failed a command that was exiting, and the retry paid again.
 - [106](bug-106-a-callers-caller-was-killed.md): a command paid again when its caller's caller was killed.
 - [107](bug-107-background-payments-were-swallowed.md): payments that were left to run in the background were swallowed.
@@ -173,24 +173,56 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [121](bug-121-a-wiped-replica-vouched-for-a-thief.md): a replica that did not serve took up an old key's word.
 - [125](bug-125-a-twin-was-always-too-soon.md): whoever held one twin could still keep the other from its sound path.
 - [126](bug-126-ports-out-of-order.md): a validator lost paths to ports that were out of order, and said that it was ready.
-- [127](bug-127-twins-share-a-badge.md): twins share a badge, and so a lobby. **Open,** at least in part.
+- [127](bug-127-twins-share-a-badge.md): twins share a badge, and so a lobby.
 - [130](bug-130-followers-that-were-kept-behind.md): followers that were kept behind vouched for a leader that nobody could reach.
 - [131](bug-131-accounts-that-were-held-back.md): a follower's word counted however old it was.
-- [135](bug-135-a-leader-excused-for-too-long.md): a slow leader stays after the others' links have recovered. **Open,** at least in part.
+- [135](bug-135-a-leader-excused-for-too-long.md): a slow leader stayed after the others' links had recovered.
 - [136](bug-136-false-hope-kept-a-user-out-of-the-draws.md): false hope kept a user out of the draws.
 - [137](bug-137-a-slow-log-gave-way-too-late.md): a leader with slow flushes gave way too late.
 - [138](bug-138-no-heir-could-lead-on-slow-links.md): on slow links no heir could lead.
 - [139](bug-139-repeated-segments-shut-the-port.md): one stranger's repeated segments shut a public port.
 - [140](bug-140-a-slow-start-lost-the-alarm.md): a disk that was slow or failed at a start lost the alarm.
-- [143](bug-143-followers-that-were-never-asked.md): followers that were never asked for a relay vouched for their leader. **Open,** at least in part.
+- [143](bug-143-followers-that-were-never-asked.md): followers that were never asked for a relay vouched for their leader.
 - [144](bug-144-the-doubt-ended-with-its-round.md): the doubt after a flood ended with its round.
 - [145](bug-145-the-script-above-timeout.md): a command paid again when the script above `timeout` was killed.
 - [146](bug-146-a-job-that-nobody-had-waited-for.md): a job that nobody had waited for was taken to have given up.
 - [147](bug-147-an-earlier-word-came-back.md): a second word made copies of the first good again.
 - [148](bug-148-tests-ran-out-of-files.md): the replica's tests ran out of open files.
-- [149](bug-149-a-keeper-cannot-see-an-unreaped-failure.md): a keeper cannot see a failure that nobody has waited for. **Open,** at least in part.
-- [150](bug-150-a-damaged-list-of-spent-words.md): a damaged list of spent words is taken for an empty one. **Open,** at least in part.
-- [151](bug-151-replicas-that-never-fall-quiet.md): after a storm of new keys, replicas never fall quiet. **Open,** at least in part.
+- [149](bug-149-a-keeper-cannot-see-an-unreaped-failure.md): a keeper cannot see a failure that nobody has waited for.
+- [150](bug-150-a-damaged-list-of-spent-words.md): a damaged list of spent words was taken for an empty one.
+- [151](bug-151-replicas-that-never-fall-quiet.md): after a storm of new keys, replicas never fell quiet.
+- [152](bug-152-damage-that-was-miscounted.md): damage went uncounted, or was counted twice.
+- [170](bug-170-probes-took-a-private-route.md): probes took a private route.
+- [171](bug-171-ready-with-no-ticks.md): ready, with no ticks.
+- [175](bug-175-liars-depose-a-starved-leader.md): liars can depose a leader that is starved. **Open,** at least in part.
+- [176](bug-176-elections-that-could-not-help.md): with two replicas dead and one slow, the lead went round for nothing.
+- [177](bug-177-a-block-late-after-fifteen-seconds.md): a block was still late 15 s after a fault.
+- [180](bug-180-a-silent-liar-at-a-far-follower.md): a silent liar at a far follower outlasted the promise.
+- [185](bug-185-a-watcher-behind-a-restore.md): a watcher that was behind gave verdicts that a restore had undone.
+- [186](bug-186-verdicts-died-with-a-watcher.md): verdicts that the disk had not taken died with a watcher.
+- [187](bug-187-an-order-with-a-second-name.md): a keeper did not put back an order whose file had a second name.
+- [190](bug-190-five-new-machines.md): five new machines founded the chain again.
+- [191](bug-191-a-backup-of-a-cut-archive.md): the backup of an archive that was cut short said that all was well.
+- [192](bug-192-a-link-to-a-key.md): a key paid on another chain under the name of a link.
+- [193](bug-193-a-dropped-request-stayed-debited.md): the example exchange kept the debit of a dropped request.
+- [194](bug-194-a-question-to-a-page-that-reloads.md): a test asked a page that was reloading.
+- [200](bug-200-a-copy-brought-back-the-stub.md): a copy of `founding/` brought back a spent word.
+- [201](bug-201-clones-shared-a-machine-id.md): clones that shared a machine id founded the chain again.
+- [202](bug-202-orders-went-with-a-links-target.md): a key's orders were lost with the target of its link.
+- [203](bug-203-a-backup-without-the-oldest-file.md): a backup succeeded though the replica's oldest file had gone.
+- [204](bug-204-a-planted-error-that-no-rule-read.md): the outside check failed a sound run of few themes.
+- [205](bug-205-ready-on-a-state-that-was-not-checked.md): a node that had missed a lie bought and answered until its check found it.
+- [210](bug-210-a-tunnel-that-opens-at-the-last-moment.md): a tunnel that opened at the last moment never failed.
+- [211](bug-211-a-detour-that-nobody-judged.md): nobody judged a detour through a follower that had never heard its leader.
+- [212](bug-212-liars-who-spend-moves-at-a-far-follower.md): liars who spend moves at a far follower outlast the promise. **Open,** at least in part.
+- [213](bug-213-moves-that-fail-a-long-tunnel.md): a seat's moves can have a long tunnel fail. **Open,** at least in part.
+- [214](bug-214-ticks-waited-for-a-follower-that-was-cut-off.md): ticks waited a second for a follower that was cut off.
+- [215](bug-215-a-collection-in-every-round.md): a validator that had just started collected its garbage in every round.
+- [225](bug-225-a-beacon-that-answered-by-a-private-network.md): a beacon that answered by a private network.
+- [226](bug-226-probes-still-took-a-private-route.md): probes still took a private route.
+- [227](bug-227-a-beacon-did-not-help-private-peers.md): a beacon did not help replicas that only a private network joins.
+- [228](bug-228-small-datagrams-filled-a-beacon.md): small datagrams filled a beacon's queue.
+- [230](bug-230-the-looser-bound-reached-two-checks.md): the looser bound of a chain with quick blocks reached a checker and a test.
 
 **About code that has been replaced**
 

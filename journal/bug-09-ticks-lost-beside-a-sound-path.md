@@ -48,6 +48,11 @@ Four held paths then cost at most 4 ticks, four breaks at most 24, and eight new
 But it has not been shown to be no worse when cores are short. On three cores `chaos` failed twice in two runs with a `slow_move` in epoch 7, where the code without it failed once in one run for another reason.
 In repeats of that epoch, 3 of 19 failed against 1 of 19, and 30 of 128 turns missed their tick against 14 of 105. Most of those misses were on direct lines, just after a restart. The extra calls may be the cause, or chance. So it was not kept.
 
+A second person then found a theft in it: whoever holds the leader's link delays the idle relays' answers to the pings, and the held direct way keeps the turn for 20 ticks of 20.
+With that mended it passed `chaos` and `rotation` once each on eight cores, and [bug 215](bug-215-a-collection-in-every-round.md) explained some of the slow moves. But it is still worse in one case.
+With four paths held and the fifth broken four times, it lost 20 ticks of 40 instead of 14 if the fifth led to the leader, though 22 to 24 instead of all 40 if it led to a follower.
+One of its tests also ended exactly at its limit in two runs of nine, and nobody has attacked the mended form. So that is not merged either.
+
 `TestWhoeverHoldsFourPathsAndActsAtRandomTakesFewTicks` lost up to 8 ticks where 4 are allowed. Its seeds do not replay the timing, so it cannot carry a mark, and runs only when `SEEDS` is set.
 
 **The attack on the fix.** The 16 ticks are no loss against the old 12. We ran that test with the sound path at each follower in turn, on real sockets:
