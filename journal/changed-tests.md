@@ -344,3 +344,8 @@ The wait that was added to bug 175's test is sound, since a follower that knows 
   The newcomer's own packets are now lost for those three ticks, so the leader can learn of it only from others, which is stricter. Both halves then passed with all 100 pairs of phases.
 
 They also had the simulation of lasting faults reuse its list of packets in flight. The packets and their order are the same. On two busy cores the package had taken seven of the ten minutes that `go test` allows.
+
+## Where the outside check plants its error for P6 (bug 204)
+
+A second person has checked it, and found it **as strict**. No rule or limit changed. The error is still a total of 99, which is more than any theme allows, and it now always falls in a game that is judged.
+A record of two themes, in which the old judge missed it, was judged again, and all thirteen errors were caught.
