@@ -147,14 +147,14 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [48](bug-48-a-pool-that-expires-at-once.md): a full pool that expired at once made one block slow, and `sybils` failed. **Open,** at least in part.
 - [49](bug-49-a-flood-and-no-badge.md): a flood of calls keeps out a seat that can show no badge. **Open,** at least in part.
 - [50](bug-50-full-blocks-fill-the-disk.md): hostile full blocks filled the runbook's disk.
-- [51](bug-51-strangers-at-a-watchers-feed.md): strangers make a watcher's feeds unavailable while a replica hangs.
+- [51](bug-51-strangers-at-a-watchers-feed.md): strangers made a watcher's feeds unavailable while a replica hung.
 - [52](bug-52-a-refused-move-counted-as-answered.md): a move that the lane took and a block refused counted as answered.
 - [53](bug-53-manifest-write-panics.md): a failed write of a manifest ended the replica with a panic.
 - [54](bug-54-what-the-checker-excuses.md): the checker excused too much.
 - [55](bug-55-a-limit-left-the-readme.md): a limit had left the README.
 - [56](bug-56-heads-and-turns-on-trust.md): a seat believed a head's sender, and dated a turn by its arrival.
 - [57](bug-57-an-alarm-was-cleared.md): a restart, or any replaced key, cleared a true alarm.
-- [58](bug-58-a-decoy-keeps-a-provider-quoting.md): a decoy keeps a provider quoting until a lie has won.
+- [58](bug-58-a-decoy-keeps-a-provider-quoting.md): a decoy kept a provider quoting until a lie had won.
 - [60](bug-60-one-twin-used-against-the-other.md): whoever held one twin's paths could use it against the other.
 - [65](bug-65-a-relay-that-is-only-slowed.md): a relay that was only slowed was not reported.
 - [75](bug-75-lossy-bursts-stop-every-tick.md): bursts that lose packets stop every tick. **Open,** at least in part.
@@ -173,7 +173,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [121](bug-121-a-wiped-replica-vouched-for-a-thief.md): a replica that did not serve took up an old key's word.
 - [125](bug-125-a-twin-was-always-too-soon.md): whoever held one twin could still keep the other from its sound path.
 - [126](bug-126-ports-out-of-order.md): a validator lost paths to ports that were out of order, and said that it was ready.
-- [127](bug-127-twins-share-a-badge.md): twins share a badge, and so a lobby.
+- [127](bug-127-twins-share-a-badge.md): twins shared a badge, and so a lobby.
 - [130](bug-130-followers-that-were-kept-behind.md): followers that were kept behind vouched for a leader that nobody could reach.
 - [131](bug-131-accounts-that-were-held-back.md): a follower's word counted however old it was.
 - [135](bug-135-a-leader-excused-for-too-long.md): a slow leader stayed after the others' links had recovered.
@@ -188,7 +188,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [146](bug-146-a-job-that-nobody-had-waited-for.md): a job that nobody had waited for was taken to have given up.
 - [147](bug-147-an-earlier-word-came-back.md): a second word made copies of the first good again.
 - [148](bug-148-tests-ran-out-of-files.md): the replica's tests ran out of open files.
-- [149](bug-149-a-keeper-cannot-see-an-unreaped-failure.md): a keeper cannot see a failure that nobody has waited for.
+- [149](bug-149-a-keeper-cannot-see-an-unreaped-failure.md): a keeper could not see a failure that nobody had waited for.
 - [150](bug-150-a-damaged-list-of-spent-words.md): a damaged list of spent words was taken for an empty one.
 - [151](bug-151-replicas-that-never-fall-quiet.md): after a storm of new keys, replicas never fell quiet.
 - [152](bug-152-damage-that-was-miscounted.md): damage went uncounted, or was counted twice.
@@ -218,6 +218,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [213](bug-213-moves-that-fail-a-long-tunnel.md): a seat's moves can have a long tunnel fail. **Open,** at least in part.
 - [214](bug-214-ticks-waited-for-a-follower-that-was-cut-off.md): ticks waited a second for a follower that was cut off.
 - [215](bug-215-a-collection-in-every-round.md): a validator that had just started collected its garbage in every round.
+- [220](bug-220-the-checks-crowd-delays-its-own-bids.md): the outside check's crowd delays its own bids. **Open.**
 - [225](bug-225-a-beacon-that-answered-by-a-private-network.md): a beacon that answered by a private network.
 - [226](bug-226-probes-still-took-a-private-route.md): probes still took a private route.
 - [227](bug-227-a-beacon-did-not-help-private-peers.md): a beacon did not help replicas that only a private network joins.

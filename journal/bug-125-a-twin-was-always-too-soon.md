@@ -18,6 +18,6 @@ So a validator is admitted whenever two redials have passed since its own last c
 
 **What it cost.** A seat that names two processes can make two calls at once for each purpose, and no more than before on average. No format changed.
 
-**What is left.** Twins [share a badge](bug-127-twins-share-a-badge.md). Only two validators on a key are kept apart, so whoever holds two of three can still keep the third out.
+**What is left.** Twins [shared a badge](bug-127-twins-share-a-badge.md), which is now fixed. Only two validators on a key are kept apart, so whoever holds two of three can still keep the third out.
 
 **The attack on the fix** was only read. No way was found through the pace, the tickets, or the places for lines, relays and downloads, even when either twin restarts.

@@ -1,6 +1,6 @@
-# Bug 127: twins share a badge, and so a lobby
+# Bug 127: twins shared a badge, and so a lobby
 
-**How it shows.** A [badge](badges.md) belonged to a seat. Whoever read one twin's knocks at a replica could flood the seat's lobby there, in which the other twin had to wait too.
+**How it showed.** A [badge](badges.md) belonged to a seat. Whoever read one twin's knocks at a replica could flood the seat's lobby there, in which the other twin had to wait too.
 On real processes, the twin's first call failed from 1 to 6 times in 10, over four runs, while another seat's never did. A stronger flood would turn away more. Connections that are already made are not touched, and no theft was run.
 
 **The test.** `TestTheBadgeOfOneValidatorCannotKeepItsTwinOut`. It stops the lobby being served, since a real flood on two cores does not show the bug every time.

@@ -1,6 +1,6 @@
-# Bug 149: a keeper cannot see a failure that nobody has waited for
+# Bug 149: a keeper could not see a failure that nobody had waited for
 
-**How it shows.** It was found by reading the fix of bug 146. `timeout` runs out just as a command that has succeeded is exiting, and the program above waits for `timeout` only 20 s later or more.
+**How it showed.** It was found by reading the fix of bug 146. `timeout` runs out just as a command that has succeeded is exiting, and the program above waits for `timeout` only 20 s later or more.
 The [keeper](bug-105-timeout-fails-a-command-that-is-exiting.md) has given up by then, and leaves the order deleted. The retry pays again.
 
 **The cause.** The keeper inherits a pidfd without its process's number, and so cannot read from `/proc` how that ended.

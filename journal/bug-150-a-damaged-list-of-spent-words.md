@@ -1,6 +1,6 @@
 # Bug 150: a damaged list of spent words was taken for an empty one
 
-**How it shows.** It was found by reading the fix of bug 147. If the list of a replica's spent founding words is cut short, or cannot be read, a copy of such a word counts again for the rest of its week.
+**How it showed.** It was found by reading the fix of bug 147. If the list of a replica's spent founding words is cut short, or cannot be read, a copy of such a word counts again for the rest of its week.
 To found the chain twice, that must happen at enough replicas, whose disks must also be empty and whose words must be copied back.
 
 **The cause.** The list is read without looking at the error, since there is none before the first start. The next word that is spent then replaces it.

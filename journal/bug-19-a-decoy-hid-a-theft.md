@@ -13,6 +13,6 @@ A watcher counts in the same way, and a provider stops buying by that count.
 
 **What it cost.** A head is 4 bytes longer. A validator that returns from a long cut is ready only once a tick has passed that its claim did not lose.
 
-**What is left.** A watcher keeps no history, so it takes any claim that ends in the true state for the true one. That is bug 58.
+**What is left.** A watcher keeps no history, so it takes any claim that ends in the true state for the true one. That was bug 58, whose fix ends a provider's quotes in time.
 
 **The attack on the fix.** `TestAWatcherCountsTheTicksThatTheTrueClaimHasLost` fails if a watcher counts only the rivals' totals, as it used to. A decoy that loses no tick still fools it, which is [bug 58](bug-58-a-decoy-keeps-a-provider-quoting.md).

@@ -1,4 +1,4 @@
-# Bug 51: strangers make a watcher's feeds unavailable while a replica hangs
+# Bug 51: strangers made a watcher's feeds unavailable while a replica hung
 
 **How it showed.** [On a devnet](stealing-quotes.md), 95 of 240 feeds were answered `unavailable`. No answer was wrong.
 

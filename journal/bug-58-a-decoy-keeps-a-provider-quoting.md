@@ -1,6 +1,6 @@
-# Bug 58: a decoy keeps a provider quoting until a lie has won
+# Bug 58: a decoy kept a provider quoting until a lie had won
 
-**How it shows.** No honest validator plays. A liar claims a history that is false in its first step, but ends in the true state. Near the end of the window he enters a lie that is true but for its end, and refutes the decoy with it.
+**How it showed.** No honest validator plays. A liar claims a history that is false in its first step, but ends in the true state. Near the end of the window he enters a lie that is true but for its end, and refutes the decoy with it.
 On the ledger's own rules, at the reference's window, the lie won in block 303, and the provider's last quote was good until block 328. The runbook promises that it stops in time.
 
 **The cause.** A provider keeps no history, so it takes the decoy for the true claim. Until the lie enters, the game looks like any quiet one. A quote lasts 30 blocks, and the lie needs only a few.

@@ -239,7 +239,7 @@ Someone who wrote none of these compared them with their originals at `39de0b4`,
 
 Where `attacks.txt` names one case of a test, CI runs none of its other cases.
 
-**No scenario or rule of the drills' checker has changed since `a70a977`, and no test was deleted.** These changes were not listed above, and each is as strict.
+**From `a70a977` to `39de0b4` no scenario or rule of the drills' checker changed, and no test was deleted.** These changes were not listed above, and each is as strict.
 
 - Four vectors in `sdk/test/vectors.jsonl` have the order's new format and its `maxAccountFee`. Their envelopes are the same.
 - The sparring ledger fills in a head's new fields, and works out `Rival` with the replica's own function.
@@ -298,7 +298,9 @@ A question that clicks could click again in the new page. That can only add a mo
 
 ## The error that the outside check plants for P6 (bug 204)
 
-It was planted in the middle one of all answers about any game, and is now planted in the middle one of those about a game that has a theme. The error and the rule are the same. **Nobody else has checked this yet.**
+It was planted in the middle one of all answers about any game, and is now planted in the middle one of those about a game that has a theme. The error and the rule are the same.
+A second person has checked it, and found it **as strict**. No rule or limit changed. The error is still a total of 99, which is more than any theme allows, and it now always falls in a game that is judged.
+A record of two themes, in which the old judge missed it, was judged again, and all thirteen errors were caught.
 
 ## A test that worked out a quote's expiry by itself (bug 58)
 
@@ -322,9 +324,9 @@ A second person's verdicts follow the list.
 | 48 slow blocks for 45 | **weaker, and mended** | That test and `TestLiarsWhoRationEveryMoveForCopiesStayWithinTheBound` had gained three blocks. Both allow 45 again. |
 | `DrillBound` in the drills and checks | as strict, **but for `tools/probe`, which is mended** | It is the old sum. The probe still read the stated bound ([bug 230](bug-230-the-looser-bound-reached-two-checks.md)). |
 | the second simulation | **weaker, and mended** | Only it plays what the port calls, but it had 12 of the 40 seeds, and never checked that it showed anything. It now has all 40 and the first one's checks. It also wants some early tick (there are 30), and none before its round's end. |
-| `TestLiarsCannotOutlastThePromiseOfAChainWithMoreSeats` | unchanged, but its limit moved | It reads the stated bound, which is now true of that chain. Its 668 blocks would break the old 640. |
+| `TestLiarsCannotOutlastThePromiseOfAChainWithMoreSeats` | **weaker:** unchanged, but its limit moved | It reads the stated bound, which is now true of that chain. Its 668 blocks would break the old 640. |
 
-`TestAnOverdueWithdrawalSaysSoAndWhy` now has 25 seats for 200, so that it waits for the same 120 blocks as before bug 43's fix. It uses one seat, and its assertions and its two minutes are the same. Nobody else has checked that.
+`TestAnOverdueWithdrawalSaysSoAndWhy` now has 25 seats for 200, so that it waits for the same 120 blocks as before bug 43's fix. It uses one seat, and its assertions and its two minutes are the same. A second person has [checked it](#a-reading-at-8b7373a).
 
 ## `TestATunnelThatCannotCarryALaneIsHeldUp` (bug 65)
 
@@ -332,12 +334,11 @@ It fed the rule of the accounts a tunnel with 100 KB a second, and wanted a repo
 It plays that rate and six others, with 24 kinds of delay, and wants the whole turn or a report within one round.
 A second person found it **stricter** about the rule, by reading: the old rate is among its cases, and one round is less than a minute. But its tunnel is a model, so it does not show that a report reaches the accounts.
 `TestATunnelThatItsLeaderFindsTooSlowCountsAtBothEnds` was added for that. Its path has since gained a time for the seat to think, which is zero in this test.
-It plays that rate and six others, with 24 kinds of delay, and wants the whole turn or a report within one round. Not yet checked by someone else.
 
 ## The tests of copies, trials and a starved leader (bugs 38, 135, 151 and 175 to 177)
 
 A second person has checked these. The three tests that lost their marks are otherwise the same. The limit of 2 elections for 10 is stricter, and `extraBytes` is zero in every older test.
-The wait that was added to bug 175's test is sound, since a follower that knows no leader reports no failure. They made two more changes, which nobody else has checked yet.
+The wait that was added to bug 175's test is sound, since a follower that knows no leader reports no failure. They made two more changes, which [a third has checked](#a-reading-at-8b7373a).
 
 - That wait named the first leader's term, so it could never end if an election came during it. It now takes whichever leader both followers know. The seats, the limits and the assertion are the same.
 - In `TestALeaderThatNeverMetTheNewcomerHearsOfIt`, the newcomer could reach the leader while the old holder was meant to be replica 2. The test was deterministic, but with one phase of trials in ten its control did not fork.
@@ -345,7 +346,27 @@ The wait that was added to bug 175's test is sound, since a follower that knows 
 
 They also had the simulation of lasting faults reuse its list of packets in flight. The packets and their order are the same. On two busy cores the package had taken seven of the ten minutes that `go test` allows.
 
-## Where the outside check plants its error for P6 (bug 204)
+## A reading at 8b7373a
 
-A second person has checked it, and found it **as strict**. No rule or limit changed. The error is still a total of 99, which is more than any theme allows, and it now always falls in a game that is judged.
-A record of two themes, in which the old judge missed it, was judged again, and all thirteen errors were caught.
+Someone who wrote none of these checked them **by reading alone.** Nothing was run.
+
+| change | verdict | why |
+|---|---|---|
+| the wait in bug 175's test | as strict | It still ends only when both followers know the leader of one term, and the test goes on with that leader and term. |
+| `TestALeaderThatNeverMetTheNewcomerHearsOfIt` | stricter | The new lines are the body of `commitAmong`, less the newcomer's packets. The leader has one way fewer to hear of it, and the control must still fork. |
+| the list of packets in flight | as strict | Two arrays take turns, so the one that is read is never the one that is written. No packet, order or random draw changes. |
+| `TestATunnelThatItsLeaderFindsTooSlowCountsAtBothEnds` | as strict | It still wants both ends to count the failure, within the same 60 s. Each term's tunnel has a flag of its own, so neither a failed dial nor an old leader's tunnel can pass it. A failed dial is now tried again, which was not its subject. |
+| 25 seats in `TestAnOverdueWithdrawalSaysSoAndWhy` | as strict | Only one seat ever played, and every assertion and the two minutes are kept. It no longer shows that with 200 seats such a chain says `overdue` only after 1,380 blocks. |
+| `watch` in `audit_test.go` | stricter | Every test that uses it now also fails if the watcher is still checking after a minute. |
+
+They also read every other change to an existing test, scenario or tool since `244a7c3`. No scenario's file and no seed changed, and no line left `.ci/attacks.txt`. These were not listed above.
+
+| change | verdict | why |
+|---|---|---|
+| the drills' excuses for elections ([bug 54](bug-54-what-the-checker-excuses.md)) | stricter | Each case excuses what it did before, or less. |
+| new modes of `deaf-leader` and `flooded-link.sh`, and of the program that delays links | as strict | Each is off unless it is named. The old modes have the same liars, rules and limits. |
+| the greedy model's seed | as strict | It became a constant, with the value that every caller gave it. |
+| `startMeddled`, the sparring ledger's withheld inbox, and more seeds for `FuzzParseMessage` | as strict | They only add, and do nothing in the older tests. |
+| `TestProbesLeaveRoomOnAFollowersThinLink` | unchanged, but **it shows little** | It passes for a reason beside the fix, as [bug 98](bug-98-a-thin-link-was-full-before-the-gate-opened.md) says. Newer tests hold the fix. |
+
+**One test is still weaker.** `TestLiarsCannotOutlastThePromiseOfAChainWithMoreSeats` failed at 767 blocks of 640, and passes at 668 only because its chain now states 890. A looser promise is not a fix, so that case belongs to what is open of [bug 43](bug-43-copies-outlast-the-promise.md).
