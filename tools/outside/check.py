@@ -1,7 +1,7 @@
 """One run: found a chain, play its users and its faults, and keep the record. `run` starts this in namespaces of its own."""
 import argparse, json, os, random, signal, subprocess, sys, time, traceback
 from cluster import ACCOUNTS, CONSTANTS, PATH_MOVES, RETENTION_S, Cluster, allowed_delay, listed
-from faults import FIRST_THEMES, THEMES, Faults, until
+from faults import FIRST_THEMES, LATEST_THEMES, THEMES, Faults, until
 from record import Record
 from users import Users, spawn
 
@@ -13,7 +13,7 @@ def tool(name, *command):
 
 def deal(seed, half, rest):
     """Shuffles the themes. Two chains whose seeds are 2n - 1 and 2n play one half each of the first ones."""
-    themes = sorted(THEMES.keys() - FIRST_THEMES if rest else FIRST_THEMES if half else THEMES)
+    themes = sorted(THEMES.keys() - FIRST_THEMES - LATEST_THEMES.keys() if rest else FIRST_THEMES if half else THEMES)
     random.Random((seed + 1) // 2).shuffle(themes)
     themes.sort(key=lambda name: THEMES[name][3])  # Each half gets its share of those with volleys.
     themes = themes[seed % 2::2] if half else themes
@@ -30,7 +30,7 @@ def play(c, args):
     if not until(lambda: u.height > 0, 30):
         sys.exit('the chain did not start: see logs/')
     record.event('chain', seed=args.seed, control=args.control, path_moves=PATH_MOVES, bound=allowed_delay(u.status), constants=u.status['constants'],
-                 retention={n.name: RETENTION_S for n in c.pruning}, capital=u.ask('Ledger/Account', {'key': u.provider.address})['account']['balance'])
+                 stated_bound=u.status['dispute_bound'], retention={n.name: RETENTION_S for n in c.pruning}, capital=u.ask('Ledger/Account', {'key': u.provider.address})['account']['balance'])
     tools = []
     if not args.control:
         tools.append(tool('load', 'bin/kestrel', 'load', '--genesis=cluster/genesis', '--record=lab', f'--seed={args.seed}', f'--accounts={ACCOUNTS}', '--epochs=100',

@@ -174,11 +174,11 @@ class Cluster:
             sh(f'nft flush chain ip cuts {chain}; nft delete chain ip cuts {chain}')
 
     @contextlib.contextmanager
-    def slowed(self, pairs, ms, kbit, ramp):
+    def slowed(self, pairs, ms, kbit, ramp, which=''):
         n = next(self.serial) + 1000
         line = subprocess.Popen([sys.executable, f'{HERE}/delay.py', f'slow{n}', str(ms), str(kbit), str(ramp)], stdout=subprocess.PIPE)
         line.stdout.readline()
-        rules = [f'from {a.host} to {b.host} iif n{a.number} lookup {n}' for a, b in pairs]
+        rules = [f'from {a.host} to {b.host} iif n{a.number} {which} lookup {n}' for a, b in pairs]
         sh('ip -batch -', f'link set slow{n} up\nroute add default dev slow{n} table {n}\n' + ''.join(f'rule add {r}\n' for r in rules))
         try:
             yield

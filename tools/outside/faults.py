@@ -488,6 +488,42 @@ class Faults:
             yield
         self.mend()
 
+    def theme_unreached(self):
+        """The validator reaches only two followers, and the leader takes no new call from just those. The watcher is dead until the epoch is recorded."""
+        leader, watcher = self.users.leader(), self.c.watchers[0]
+        reached = self.rng.sample([n for n in self.c.replicas if n is not leader], 2)
+        with self.fault('cut_from', self.validator, [n for n in self.c.replicas if n not in reached]), self.fault('refuses', leader, reached), self.fault('kill', watcher):
+            yield
+        self.ask_what_it_missed(watcher)
+        self.mend()
+
+    def refuses(self, node, callers): yield from self.drop([(n, node) for n in callers], NEW_CALL + ' tcp dport 7501')
+
+    def ask_what_it_missed(self, watcher):
+        """The answers are in the record, where the judge compares them with its own."""
+        missed = [o for o in self.users.saved if o.found.get('message', {}).get('epoch') == self.epoch]
+        def answered(): return all('error' not in self.users.call(watcher, 'Watcher/Verdict', o.found['message'], id=o.id) for o in missed[::10])
+        self.record.event('missed', epoch=self.epoch, asked=len(missed[::10]), answered=until(answered, 30))
+
+    def theme_slow_relay(self):
+        """The leader loses the validator's packets, and what followers send it on new connections crawls. The watcher has no power until the epoch is recorded."""
+        leader, watcher = self.users.leader(), self.c.watchers[0]
+        with self.fault('slow_calls', leader, *self.rng.choice([(300, 100_000), (20, 600)])), self.fault('cut_from', self.validator, [leader]), self.fault('power', watcher):
+            yield
+        self.ask_what_it_missed(watcher)
+        self.mend()
+
+    def slow_calls(self, node, ms, kbit):
+        """New calls come from the highest ports, which tells relays from Raft's old streams."""
+        def ports(these):
+            for n in peers:
+                sh(f'nsenter --net=ram/{n.name}.net sysctl -w net.ipv4.ip_local_port_range="{these}"')
+        peers = [n for n in self.c.replicas if n is not node]
+        with self.c.slowed([(n, node) for n in peers], ms, kbit, 0, 'ipproto 6 sport 61440-65534 dport 7501'):
+            ports('61440 65534')
+            yield
+            ports('32768 60999')
+
     def theme_dumb_leader(self):
         """The leader's followers restart one by one, and it can then dial none of them."""
         leader = self.users.leader()
@@ -621,3 +657,5 @@ THEMES |= dict(
     heartbeats_only=('P51', 'soonest', 'trickle', False), peer_flood=('P62', 'soonest', 'trickle', False), public_flood=('P62', 'soonest', 'trickle', False),
     forged=('P55', 'soonest', 'trickle', False), backup=('P7', 'soonest', 'at_once', False), hung_log=('P52', 'soonest', 'trickle', False),
     page=('P51', 'soonest', 'at_once', False))
+LATEST_THEMES = dict(unreached=('P55', 'soonest', 'trickle', False), slow_relay=('P55', 'soonest', 'trickle', False))  # A short fourth chain plays these.
+THEMES |= LATEST_THEMES

@@ -147,6 +147,7 @@ class Judge:
         self.must('P28 a sale is there from the block that saves it, for good', w.get('sale') == o['move']['withdrawal'].get('sale'), c)
         if w.get('closed') and 'latest' in w:
             self.must('P34 latest is the promised block', w['latest'] == w['closed'] + self.promised, c)
+            self.must('P34 and the one that the chain itself states', w['latest'] == w['closed'] + self.constants['window'] + self.chain.get('stated_bound', self.chain['bound']), c)
 
     def sales(self):
         def usable(quotes, height):
@@ -342,6 +343,8 @@ class Judge:
             self.most('longest time to mend, s', e['took'])
         for e in self.events['refilled']:
             self.must('P43 P47 a wiped replica passes its gate over a slow link, in 100 s', e.get('passed', True), e)
+        for e in self.events['missed']:
+            self.must('P31 P59 a watcher works out the verdicts of an epoch that it missed, in 30 s', e['asked'] and e['answered'], e)
         for e in self.events['old_key']:
             self.must('P49 a replaced key is shut out, and its process stops', e['known'] and e['stopped'], e)
         for e in self.events['exit']:
@@ -376,7 +379,7 @@ class Judge:
 
     def other_clients(self):
         sinks = {name: key for key, name in self.cast['sinks'].items()}
-        promises = dict(command='P35', sdk='P36', exchange='P37', script='P35', page='P38')
+        promises = dict(command='P35', sdk='P36', exchange='P37', script='P35', reference='P35', page='P38')
         for name, key in sinks.items():
             for amount, count in self.payments[key].items():
                 self.must(f'{promises[name]} the {name} never pays twice', count == 1, amount, count)
@@ -387,6 +390,7 @@ class Judge:
             self.must('P38 after a reload the page says what became of a stored order', e['result'] != 'unknown', e)
         if any(t['name'] == 'page' for t in self.events['theme']):
             self.must('P0 the page made some payments', len(self.payments[sinks['page']]) >= 3)
+        self.must('P0 some payments were made by reference', 'reference' not in sinks or len(self.payments[sinks['reference']]) >= 3)
         for e in self.events['books']:
             for key, credited in e['credited'].items():
                 self.must('P37 the exchange credits all real money, once', credited == self.received[key].at(10**9), e, self.received[key].at(10**9))

@@ -30,7 +30,7 @@ class Users:
         self.treasury, self.owner = Key('cluster/treasury.key'), Key('cluster/owner1.key')
         self.people, self.crowd, self.customers = [Key() for _ in range(6)], [Key() for _ in range(16)], [Key(), Key()]
         self.rival, self.penniless, self.bidder, self.staker = Key(), Key(), Key(), Key()
-        self.payers, self.sinks = ({name: Key() for name in ('command', 'sdk', 'exchange', 'script', 'page')} for _ in range(2))
+        self.payers, self.sinks = ({name: Key() for name in ('command', 'sdk', 'exchange', 'script', 'page', 'reference')} for _ in range(2))
         self.provider = Key('cluster/provider2/provider.key')  # Only these users sell to it, so its balance can be worked out.
         self.modelled = self.people + self.customers + [self.rival, self.penniless, self.bidder, self.staker, self.provider]
         self.copies = concurrent.futures.ThreadPoolExecutor(48)
@@ -288,6 +288,25 @@ class Users:
             p.stdout.close()
         self.record.event('client', name='script', amount=amount, result=result, how=how, codes=[p.returncode for p in tries], said=said[-300:])
 
+    def pay_by_reference(self, amounts):
+        """A caller that never hears: it repeats a named payment after kills, beside itself, after a success, and long afterwards."""
+        def attempt(amount):
+            return subprocess.Popen(['bin/kestrel', 'pay', self.sinks['reference'].address, f'{amount / 100:.2f}', '--key', 'reference.key', '--yes', '--timeout=15s',
+                                     '--reference', f'invoice {amount}'], stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+        amount, heard = next(amounts), []
+        def hear(*tries): heard.extend((p.communicate()[0], p.returncode) for p in tries)
+        doomed, twin = attempt(amount), attempt(amount)
+        time.sleep(random.uniform(0.02, 0.6))
+        doomed.kill()
+        hear(doomed, twin)
+        while not any(code == 0 or 'expired' in said or 'pruned' in said for said, code in heard):
+            time.sleep(0.2)
+            hear(attempt(amount))
+        hear(attempt(amount))
+        attempt(random.randint(2, amount)).communicate()
+        result = 'saved' if any(code == 0 for _, code in heard) else 'expired' if 'expired' in heard[-1][0] else 'unknown'
+        self.record.event('client', name='reference', amount=amount, result=result, codes=[code for _, code in heard], said=heard[-1][0][-300:])
+
     def pay_by_sdk(self):
         self.sdk = subprocess.Popen(['node', 'sdk/sdk_user.mjs', 'sdk.key', self.sinks['sdk'].address], stdout=subprocess.PIPE, text=True)
         for line in self.sdk.stdout:
@@ -340,6 +359,7 @@ class Users:
         self.repeat('sending', 0.1, self.run_exchange, self.requests)
         self.repeat('sending', 0.5, self.pay_by_command, iter(range(2, 10**6)))
         self.repeat('sending', 0.5, self.pay_by_script, iter(range(2, 10**6)))
+        self.repeat('sending', 2, self.pay_by_reference, iter(range(2, 10**6)))
         if os.path.isdir('sdk/dist'):
             self.senders.append(spawn(self.pay_by_sdk))
 
