@@ -509,6 +509,7 @@ class Faults:
         """The leader loses the validator's packets, and what followers send it on new connections crawls. The watcher has no power until the epoch is recorded."""
         leader, watcher = self.users.leader(), self.c.watchers[0]
         with self.fault('slow_calls', leader, *self.rng.choice([(300, 100_000), (20, 600)])), self.fault('cut_from', self.validator, [leader]), self.fault('power', watcher):
+            self.hold('kill', self.validator, 0.1)  # Otherwise it could keep a relay from before, which is not slowed.
             yield
         self.ask_what_it_missed(watcher)
         self.mend()
