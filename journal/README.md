@@ -192,6 +192,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [150](bug-150-a-damaged-list-of-spent-words.md): a damaged list of spent words was taken for an empty one.
 - [151](bug-151-replicas-that-never-fall-quiet.md): after a storm of new keys, replicas never fell quiet.
 - [152](bug-152-damage-that-was-miscounted.md): damage went uncounted, or was counted twice.
+- [153](bug-153-a-second-link-to-a-key.md): a second link to a key lost the way to its orders.
 - [170](bug-170-probes-took-a-private-route.md): probes took a private route.
 - [171](bug-171-ready-with-no-ticks.md): ready, with no ticks.
 - [175](bug-175-liars-depose-a-starved-leader.md): liars can depose a leader that is starved. **Open,** at least in part.
@@ -218,7 +219,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [213](bug-213-moves-that-fail-a-long-tunnel.md): a seat's moves can have a long tunnel fail. **Open,** at least in part.
 - [214](bug-214-ticks-waited-for-a-follower-that-was-cut-off.md): ticks waited a second for a follower that was cut off.
 - [215](bug-215-a-collection-in-every-round.md): a validator that had just started collected its garbage in every round.
-- [220](bug-220-the-checks-crowd-delays-its-own-bids.md): the outside check's crowd delays its own bids. **Open.**
+- [220](bug-220-the-checks-crowd-delays-its-own-bids.md): the outside check's crowd delays its own bids. **Open,** at least in part.
 - [225](bug-225-a-beacon-that-answered-by-a-private-network.md): a beacon that answered by a private network.
 - [226](bug-226-probes-still-took-a-private-route.md): probes still took a private route.
 - [227](bug-227-a-beacon-did-not-help-private-peers.md): a beacon did not help replicas that only a private network joins.

@@ -13,7 +13,4 @@ If the orders have gone from the end of such a link, a command refuses to sign, 
 
 **What it cannot do.** The orders still lie beside a target that was used first under its own name, or whose link is where nothing can be written. If that does not last, give `--orders-dir`.
 
-**The attack on the fix** was only read, and found two ways in which a command with the same `--reference` would still pay again. Both need a second link to one key, and `--orders-dir` avoids both.
-
-- The key lasts, and each release has a link to it. The orders lie in the first release. Once that is deleted, a command that names a later link does not refuse: it looks for a broken link only beside its own name, and starts an empty directory.
-- Two lasting links name a key that is made anew. The second found the first one's orders only through the target, so if it is the first to be used afterwards, it starts an empty directory.
+**The attack on the fix** found two ways in which a second link to one key still paid again. They are [bug 153](bug-153-a-second-link-to-a-key.md).

@@ -173,3 +173,29 @@ func TestACommandPaysOnceThoughTheTargetOfItsKeysLinkWasMadeAnew(t *testing.T) {
 	term.run(pay + " --key memory/key")
 	term.run("kestrel balance "+shop, "Ledger   $10.00")
 }
+
+// The key lasts, and each release has a link to it, so the orders lie in the first release (bug 153).
+func TestACommandRefusesOnceTheOrdersHaveGoneWithAnEarlierLinkToItsKey(t *testing.T) {
+	term := startChain(t)
+	shop := term.run("kestrel key new shop.key")
+	term.run(`cp "$KESTREL_KEY" lasting.key; for release in one two; do mkdir $release; ln -s ../lasting.key $release/key; done`)
+	pay := "kestrel pay " + shop + " 10 --reference invoice-1 --key "
+	term.run(pay + "one/key")
+	term.run("rm -r one")
+	term.fail(pay+"two/key", "orders, which have gone")
+	term.run("kestrel balance "+shop, "Ledger   $10.00")
+}
+
+func TestACommandPaysOnceUnderTheSecondLinkToAKeyThatWasMadeAnew(t *testing.T) {
+	term := startChain(t)
+	shop := term.run("kestrel key new shop.key")
+	const unpack = `rm -rf memory; mkdir memory; cp "$KESTREL_KEY" memory/key`
+	term.run(unpack + "; ln -s memory/key first.key; ln -s memory/key second.key")
+	pay := "kestrel pay " + shop + " 10 --key "
+	term.run(pay + "first.key --reference invoice-1")
+	term.run(pay + "second.key --reference invoice-2")
+	term.run(unpack)
+	term.run(pay + "second.key --reference invoice-2")
+	term.run(pay + "memory/key --reference invoice-1")
+	term.run("kestrel balance "+shop, "Ledger   $20.00")
+}
