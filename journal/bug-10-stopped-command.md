@@ -10,7 +10,7 @@ Now the sync comes first, and is of a name under which the order counts only unt
 **The test.** `TestAScriptThatStopsAndRetriesACommandPaysOnce`, `tools/repro/stopped-command.sh`, and `TestAnOrderOutlivesACommandThatIsStoppedWhileDeletingIt`.
 
 **What it cost.** Nothing in time. No file can be deleted in the same instant as its process exits, so a kill in the moment between the two, or a power cut at the very end, still loses the order.
-That is part of [bug 108](bug-108-a-caller-that-leaves-no-trace.md), which is open.
+The kill is [bug 303](bug-303-a-kill-in-the-last-instant.md). The power cut is part of [bug 108](bug-108-a-caller-that-leaves-no-trace.md), which is open.
 
 **What failed.** Deleting without a sync closes the same gap, but a power cut could then bring back an order that had been reported, and the next equal payment would not be made.
 

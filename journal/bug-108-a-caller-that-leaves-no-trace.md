@@ -1,7 +1,7 @@
 # Bug 108: a caller that leaves no trace (open)
 
 **How it shows.** A script on another machine gives up on a command, and no word of that arrives. The command succeeds and deletes its order, and the retry pays again.
-The same follows a kill or a power cut in a command's last instant, or a timer that runs out then, unless [bug 105's keeper](bug-105-timeout-fails-a-command-that-is-exiting.md) is there.
+The same follows a power cut in a command's last instant, or a timer other than `timeout` that runs out then. So does a kill then, unless [the keeper](bug-303-a-kill-in-the-last-instant.md) is there.
 The other way round, a program that starts a command and ends at once is taken to have been killed, unless [it used `&` or `nohup`](bug-107-background-payments-were-swallowed.md). Each later equal command then reports the first payment, says so, and makes none.
 
 **The tests.** `TestACommandWhoseRemoteCallerGaveUpPaysOnce` and `TestEachPaymentOfAProgramThatDoesNotWaitIsMade`, both marked as expected to fail.
@@ -25,3 +25,11 @@ Likewise, two runs whose callers had gone before they began are either two payme
 
 **The attack on `--reference`.** On real processes, each of 40 references was run by three loops at once, killed at random moments, with and without `--anew`. Each paid once.
 After its block was pruned, the same command sent nothing, with `--anew` or without. It then fails, and says that the move may have been made.
+A later attack had a reference paid twice in two ways, now fixed: bugs [300](bug-300-a-liars-word-outlived-its-correction.md) and [304](bug-304-orders-were-found-by-a-files-name.md).
+
+**The attack on the argument.** Someone else tried to refute it. It holds for the two marked tests, but it had been stretched over one case that it does not cover.
+
+- A kill in the last instant does leave a trace, in the command's own exit status. That is [bug 303](bug-303-a-kill-in-the-last-instant.md), now fixed.
+- The first marked test could be passed by keeping the order while the output lies unread in its pipe. That was not built. `sshd` does read it, so it would mend the test and not the bug, and it would swallow the payments of a caller that reads only after it has waited.
+- The ledger cannot help, since it too sees the same calls in both histories.
+- The argument rests on a choice: that an equal command, with no new word from its caller, is a new payment. Demanding a reference for every repeat would never pay twice, but would fail the second marked test, and each script that repeats a payment today.

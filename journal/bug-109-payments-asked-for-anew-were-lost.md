@@ -13,4 +13,4 @@ Looking also gave up the looker's own lock for an instant, and an order that had
 
 **What failed.** Nothing else was tried.
 
-**The attack on the fix** was only read, and found no new way.
+**The attack on the fix** was only read, and found no new way. A later one, on real processes, had retries with `--anew` pay again: [bug 301](bug-301-one-retry-held-every-order.md).

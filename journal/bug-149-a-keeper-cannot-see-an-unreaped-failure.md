@@ -11,4 +11,4 @@ The [keeper](bug-105-timeout-fails-a-command-that-is-exiting.md) has given up by
 
 **What it cost.** One more read of `/proc`.
 
-**The attack on the fix.** Only read. Nothing was found.
+**The attack on the fix.** On real processes, a keeper that was sent SIGTERM while it waited swallowed the next payment. That is [bug 302](bug-302-a-keeper-that-was-told-to-stop.md).

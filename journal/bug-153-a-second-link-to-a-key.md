@@ -13,4 +13,6 @@
 
 **What it cost.** Whoever deletes the release that holds the orders must put them back, or delete the broken link, before the key signs again. `--orders-dir` avoids that.
 
-**What it cannot do.** A link that has never signed knows nothing of orders whose target has been made anew. It is then like a copy of the key, and needs `--orders-dir`.
+**What it cannot do.** A link that has never signed knows nothing of orders whose target has been made anew. It is then like a copy of the key.
+
+**The attack on the fix.** On real processes, such a link paid twice. That is [bug 304](bug-304-orders-were-found-by-a-files-name.md), whose fix finds the orders by the key's address and chain.

@@ -10,6 +10,6 @@
 
 **What it cost.** Whoever points a link at another copy of the same key must move the `.orders` directory with it.
 
-**What it cannot do.** A copy of a key, or a hard link, is another file. Give such copies one `--orders-dir`.
+**What it cannot do.** A copy of a key, or a hard link, is another file. It finds the orders only since [bug 304](bug-304-orders-were-found-by-a-files-name.md).
 
 **The attack on the fix.** On real processes, the orders were lost with a target that did not last, and a command paid twice. That is [bug 202](bug-202-orders-went-with-a-links-target.md), whose fix keeps them beside the name that is used first.

@@ -14,3 +14,4 @@ If the orders have gone from the end of such a link, a command refuses to sign, 
 **What it cannot do.** The orders still lie beside a target that was used first under its own name, or whose link is where nothing can be written. If that does not last, give `--orders-dir`.
 
 **The attack on the fix** found two ways in which a second link to one key still paid again. They are [bug 153](bug-153-a-second-link-to-a-key.md).
+A later one, on real processes, led to [bug 304](bug-304-orders-were-found-by-a-files-name.md). Since that, a command refuses to sign once the orders have gone with such a target.

@@ -14,3 +14,4 @@
 
 **The attack on the fix.** Only read, for a withdrawal that is sold, paid or pruned, with `--anew` and without. Nothing was found.
 On real processes, five withdrawals that a liar had called overdrafts were paid, and then retried under `timeout` with random limits: with the honest watcher or the liar, with `--anew` and without, and with `--wait`. None was called rejected or made again. A sold or pruned one was not run.
+A transfer with a reference and `--anew` was made again on the liar's word, which is [bug 300](bug-300-a-liars-word-outlived-its-correction.md).

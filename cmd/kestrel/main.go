@@ -56,7 +56,7 @@ type commands struct {
 	Bench  benchCmd  `cmd:"" group:"lab" help:"Measure the costly parts."`
 	Sim    simCmd    `cmd:"" group:"lab" help:"Play random disputes in memory, and check each against the bounds."`
 
-	KeepOrder keepOrderCmd `cmd:"" hidden:"" help:"Put a command's order back if its time ran out as it was exiting."`
+	KeepOrder keepOrderCmd `cmd:"" hidden:"" help:"Put a command's order back if it was killed, or its time ran out, as it was exiting."`
 }
 
 func main() {

@@ -83,7 +83,7 @@ func startChainOver(t *testing.T, layout setup.Layout, change func(*setup.Plan))
 	must(t, err)
 	must(t, os.Symlink(program, filepath.Join(dir, "kestrel")))
 	return &terminal{t, ctx, dir, append(os.Environ(),
-		"PATH="+dir+string(os.PathListSeparator)+os.Getenv("PATH"),
+		"PATH="+dir+string(os.PathListSeparator)+os.Getenv("PATH"), "XDG_STATE_HOME="+filepath.Join(dir, "state"),
 		"KESTREL_REPLICAS="+strings.Join(addrs[:3], ","), "KESTREL_WATCHERS="+addrs[10], "KESTREL_KEY="+setup.TreasuryKey,
 		"KESTREL_SEAT_PORTS="+strings.Join(addrs[6:9], ","), "KESTREL_PROVIDERS="+strings.Join(addrs[11:], ","),
 	), nodes}

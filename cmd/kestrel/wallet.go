@@ -152,6 +152,9 @@ func (f signFlags) ProvideWallet() (*wallet.Wallet, error) {
 	if err != nil {
 		return nil, err
 	}
+	if f.OrdersDir == "" {
+		w.Signposts = wallet.UsersSignposts()
+	}
 	w.PrintOnly, w.Anew, w.Reference = f.Print, f.Anew, f.Reference
 	w.Callers, w.Succeed = caller.Watch(), func() { os.Exit(0) }
 	if f.Print {

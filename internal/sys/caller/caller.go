@@ -94,6 +94,11 @@ func endIn(stat []byte) State {
 	return Succeeded
 }
 
+// EndMayBeTold is false on a system that will never say how a process ended, once its parent has waited for it.
+func (p Process) EndMayBeTold() bool {
+	return unix.IoctlPidfdInfo(int(p.Fd()), new(unix.PidfdInfo)) == nil
+}
+
 // FinalState is State, and whether that is all that will ever be known of how the process ended.
 func (p Process) FinalState() (state State, final bool) {
 	// This is asked first, since for a moment while its parent is waiting for it, neither source says how a process ended.
@@ -191,7 +196,7 @@ func (c Callers) GaveUp() bool {
 
 // Timer returns the parent if that is the program timeout, and the system may say how it ends.
 func (c Callers) Timer() (Process, bool) {
-	if !c.timed || unix.IoctlPidfdInfo(int(c.watched[0].Fd()), new(unix.PidfdInfo)) != nil {
+	if !c.timed || !c.watched[0].EndMayBeTold() {
 		return Process{}, false
 	}
 	return c.watched[0], true

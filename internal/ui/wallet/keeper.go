@@ -18,9 +18,9 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
-// The program timeout reports a failure if its time runs out while a command that has succeeded is exiting.
-// By then the command has deleted its order, and can do nothing more. So it leaves a process behind, the
-// keeper, which sees how timeout ends, and puts the order back if that was a failure. An equal command waits for it.
+// A command may be killed between deleting its order and exiting. And the program timeout reports a failure if its time runs out
+// while a command that has succeeded is exiting. By then the command can do nothing more. So it leaves a process behind, the keeper,
+// which sees how timeout ends, or else the command, and puts the order back if that was a failure. An equal command waits for it.
 //
 // The keeper does not do the deleting. A container that stops with its command kills the keeper,
 // and an order that was left there would pass for the next payment each time.
@@ -36,7 +36,7 @@ const (
 
 // A keeper inherits these files.
 const (
-	timerFile = 3 + iota
+	timerFile = 3 + iota // It is the command itself, unless that runs under timeout.
 	commandFile
 	orderFile
 	directoryFile // It only holds the lock that keeperLock describes.
@@ -48,11 +48,19 @@ func (w *Wallet) keeperLock(j *job, kind int16) *unix.Flock_t {
 	return &unix.Flock_t{Type: kind, Start: int64(binary.BigEndian.Uint64(name[:]) >> 2), Len: 1}
 }
 
-// leaveKeeper starts a keeper for an order that is about to be deleted, if the command runs under timeout.
+// leaveKeeper starts a keeper for an order that is about to be deleted, if the system can tell it how a process ended.
 func (w *Wallet) leaveKeeper(j *job) error {
+	self, err := caller.Open(os.Getpid())
+	if err != nil {
+		return nil //nolint:nilerr // The system has no pidfds.
+	}
+	defer self.Close()
+	if !self.EndMayBeTold() {
+		return nil
+	}
 	timer, timed := w.Callers.Timer()
 	if !timed {
-		return nil
+		timer = self
 	}
 	dir, err := os.Open(w.OrdersDir)
 	if err != nil {
@@ -62,11 +70,6 @@ func (w *Wallet) leaveKeeper(j *job) error {
 	if err := unix.FcntlFlock(dir.Fd(), unix.F_OFD_SETLK, w.keeperLock(j, unix.F_RDLCK)); err != nil {
 		return fmt.Errorf("locking %s: %w", w.OrdersDir, err)
 	}
-	self, err := caller.Open(os.Getpid())
-	if err != nil {
-		return err
-	}
-	defer self.Close()
 	order, err := os.Open(j.order.path) // This one has no lock, so the keeper does not pass for a command.
 	if err != nil {
 		return err
@@ -105,7 +108,7 @@ func (w *Wallet) awaitKeeper(ctx context.Context, j *job) error {
 			return nil
 		}
 		if !wait.For(ctx, keeperPause) {
-			return fmt.Errorf("waiting to learn whether an equal command ran out of time: %w", ctx.Err())
+			return fmt.Errorf("waiting to learn how an equal command ended: %w", ctx.Err())
 		}
 	}
 }
@@ -113,13 +116,17 @@ func (w *Wallet) awaitKeeper(ctx context.Context, j *job) error {
 // Keep is the whole life of a keeper, whose order was at path.
 func Keep(ctx context.Context, path string) error {
 	timer, command := caller.Process{File: os.NewFile(timerFile, "timeout")}, caller.Process{File: os.NewFile(commandFile, "command")}
-	ctx, cancel := context.WithTimeout(ctx, keeperPatience)
+	// A keeper that heeded a signal would have to guess, and it ends soon in any case.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), keeperPatience)
 	defer cancel()
 	state, final := timer.FinalState()
 	for (command.State() == caller.Running || !final) && wait.For(ctx, keeperPause) {
 		if !final {
 			state, final = timer.FinalState()
 		}
+	}
+	if !final {
+		state = timer.State() // The keeper itself may have been held up.
 	}
 	// If the system does not say how timeout ended, the order stays deleted, or every second payment would be lost.
 	if state == caller.Succeeded || state == caller.Ended {

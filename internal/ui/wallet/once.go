@@ -31,17 +31,18 @@ func (w *Wallet) join(ctx context.Context, j *job) error {
 	err = p.amend(func(m *minutes) error {
 		m.Joined, m.Told = m.Joined+1, fate{}
 		p.number = m.Joined
+		if alone {
+			return w.takeOne(ctx, j, m)
+		}
+		j.seen = len(m.Orders)
 		if err := w.awaitKeeper(ctx, j); err != nil {
 			return err
 		}
-		err := w.takeUp(j, func(k *kept) bool { return alone || slices.Contains(m.Orders, k.ID()) })
-		for _, k := range j.found {
-			if alone {
-				m.Orders = append(m.Orders, k.ID())
-			}
+		err := w.takeUp(j, func(k *kept) bool { return slices.Contains(m.Orders, k.ID()) })
+		if err != nil || len(m.Orders) > 0 {
+			return err
 		}
-		j.seen = len(m.Orders)
-		return err
+		return w.takeOne(ctx, j, m) // The first member may have failed before it could look.
 	})
 	p.endTurn()
 	if err != nil {
@@ -69,36 +70,102 @@ func (w *Wallet) partyName(j *job) chain.MoveID {
 	return name.ID()
 }
 
+// candidates lists the orders on the disk that may be for the job's move, and that it does not hold. The newest
+// is first, and those that are marked as rejected are last.
+func (w *Wallet) candidates(j *job) ([]*kept, error) {
+	orders, err := listKept(w.shelf())
+	if err != nil {
+		return nil, err
+	}
+	var live, rejected []*kept
+	slices.SortStableFunc(orders, func(a, b *kept) int { return cmp.Compare(b.Expiry, a.Expiry) })
+	for _, k := range orders {
+		held := slices.ContainsFunc(j.found, func(other *kept) bool { return other.ID() == k.ID() })
+		switch {
+		case w.Reference != "" && !j.mayBeFor(k, w.ChainID):
+			return nil, w.errReferenceTaken(k)
+		case held || k.Sender != w.Key() || !j.mayBeFor(k, w.ChainID):
+		case k.rejected():
+			rejected = append(rejected, k)
+		default:
+			live = append(live, k)
+		}
+	}
+	return append(live, rejected...), nil
+}
+
 // takeUp adds to the job each wanted order on the disk that may be for its move.
 func (w *Wallet) takeUp(j *job, wanted func(*kept) bool) error {
-	orders, err := listKept(w.shelf())
+	orders, err := w.candidates(j)
 	if err != nil {
 		return err
 	}
 	for _, k := range orders {
-		if w.Reference != "" && !j.mayBeFor(k, w.ChainID) {
-			return w.errReferenceTaken(k)
-		}
-		if k.Sender != w.Key() || !j.mayBeFor(k, w.ChainID) || !wanted(k) {
+		if !wanted(k) {
 			continue
 		}
-		taken, err := w.take(k)
-		if err != nil {
-			return err
-		} else if !taken {
-			continue
-		}
-		j.found = append(j.found, k)
-		if err := k.revive(); err != nil {
+		if _, err := j.take(k, w.makesASecond()); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// take shares the lock on an order. A command that asks for a new payment takes only one that was left behind.
-// It looks before it locks, or the order's own command would take it for an heir, and leave the order to it.
-func (w *Wallet) take(k *kept) (taken bool, err error) {
+// takeOne adds at most one order to the job and its party. Equal payments that were made side by side leave an order each, and
+// their retries may overlap. One that held them all would have the others pay again. So each takes one that was left,
+// and they choose one at a time. If none was left, a command that asks for no new payment joins one that is in use.
+func (w *Wallet) takeOne(ctx context.Context, j *job, m *minutes) error {
+	if err := w.awaitKeeper(ctx, j); err != nil {
+		return err
+	}
+	k, err := w.choose(ctx, j)
+	if k == nil {
+		return err
+	}
+	m.Orders = append(m.Orders, k.ID())
+	j.seen = len(m.Orders)
+	// The command that left the order may have done so just now. Its keeper must look before this command can delete it.
+	return cmp.Or(err, w.awaitKeeper(ctx, j))
+}
+
+// choose returns the order that it has added to the job, or nil.
+func (w *Wallet) choose(ctx context.Context, j *job) (*kept, error) {
+	dir, err := lockDir(ctx, w.shelf(), w.Timeout)
+	if err != nil {
+		return nil, err
+	}
+	defer dir.Close()
+	orders, err := w.candidates(j)
+	if err != nil {
+		return nil, err
+	}
+	for _, onlyIfLeft := range []bool{true, w.makesASecond()} {
+		for _, k := range orders {
+			taken, err := j.take(k, onlyIfLeft)
+			if taken {
+				return k, err
+			} else if err != nil {
+				return nil, err
+			}
+		}
+	}
+	if len(orders) > 0 && len(j.found) == 0 && w.makesASecond() {
+		w.note("Another command is making the same move, as %s. This one makes a second.", orders[0].ID())
+	}
+	return nil, nil //nolint:nilnil // There is no order to take.
+}
+
+// takeAnother is for a job whose orders have all proved to be of no use.
+func (w *Wallet) takeAnother(ctx context.Context, j *job, m *minutes) error {
+	if err := w.adopt(j, m); err != nil || j.order != nil {
+		return err
+	}
+	return w.takeOne(ctx, j, m)
+}
+
+// take shares the lock on an order, and adds it to the job. With onlyIfLeft it looks before
+// it locks, or the order's own command would take this one for an heir, and leave the order to it.
+func (j *job) take(k *kept, onlyIfLeft bool) (taken bool, err error) {
 	opened, err := k.open()
 	if !opened {
 		return false, err
@@ -108,19 +175,21 @@ func (w *Wallet) take(k *kept) (taken bool, err error) {
 			k.release()
 		}
 	}()
-	if w.makesASecond() && k.inUse() {
-		w.note("Another command is making the same move, as %s. This one makes a second.", k.ID())
+	if onlyIfLeft && k.inUse() {
 		return false, nil
 	}
 	if err := lock(k.file); err != nil {
 		return false, fmt.Errorf("locking %s: %w", k.path, err)
 	}
-	if !w.makesASecond() {
-		return true, nil
+	if onlyIfLeft {
+		// Its command may have ended since it was opened, or another may have taken it up in the same instant.
+		finished, err := deleted(k.file)
+		if err != nil || finished || k.inUse() {
+			return false, err
+		}
 	}
-	// Its command may have ended since it was opened, or another may have taken it up in the same instant.
-	finished, err := deleted(k.file)
-	return err == nil && !finished && !k.inUse(), err
+	j.found = append(j.found, k)
+	return true, k.revive()
 }
 
 func (j *job) wholeStake() bool { return j.asked == chain.Unstake{} }
@@ -217,7 +286,7 @@ func (w *Wallet) leave(ctx context.Context, j *job, outcome error) error {
 		case reported:
 			return w.finish(j, fate{j.order.ID(), rejected || told.Rejected}, func() error {
 				if err := w.leaveKeeper(j); err != nil {
-					w.note("The move is made, even if timeout says that it failed. Nothing could be started to watch for that: %v", err)
+					w.note("The move is made, even if this command is said to have failed. Nothing could be started to watch for that: %v", err)
 				}
 				if w.Callers.GaveUp() {
 					return errStillWanted
@@ -267,7 +336,7 @@ func (w *Wallet) finish(j *job, told fate, stopped func() error) error {
 		return j.found[at].mark(rejectedMark)
 	}
 	if w.Reference != "" {
-		return nil
+		return j.found[at].unmark(rejectedMark) // Whoever called it rejected has been overruled.
 	}
 	return j.found[at].forget(stopped)
 }

@@ -1,12 +1,14 @@
 package wallet
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -15,6 +17,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // kept is an order that is on disk, from before it is first signed until its owner
@@ -64,6 +67,31 @@ func (k *kept) mark(mark string) error {
 		return nil
 	}
 	return k.rename(strings.TrimSuffix(k.path, orderSuffix) + mark + orderSuffix)
+}
+
+func (k *kept) unmark(mark string) error {
+	if !k.marked(mark) {
+		return nil
+	}
+	dir, name := filepath.Split(k.path)
+	return k.rename(dir + strings.Replace(name, mark, "", 1))
+}
+
+// lockDir returns once no other command is choosing among the orders in dir. Closing the file lets the next one choose.
+func lockDir(ctx context.Context, dir string, patience time.Duration) (*os.File, error) {
+	f, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	// Any other error means that the file system cannot lock a directory, and that must not stop all payments.
+	for errors.Is(unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK) {
+		if !wait.For(ctx, time.Millisecond) {
+			return nil, errors.Join(fmt.Errorf("waiting for another command to let go of %s: %w", dir, ctx.Err()), f.Close())
+		}
+	}
+	return f, nil
 }
 
 // bootID differs each time that the machine starts. It is empty if the system does not say.
