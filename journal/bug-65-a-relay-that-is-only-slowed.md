@@ -31,4 +31,5 @@ A follower more than 520 ms from its leader fails at any relayed turn that is le
 **What is left.** A marker that is back within a sweep counts as no lag, so a path can take 20 ms from each trip. The first leg of a detour is not timed, since one slow follower could then have every other's way fail. Nor is a follower's own loop.
 
 **The attack on the fix.** By reading, no way was found to slow a turn's bytes and not its markers. The costs above were then simulated, and did break the promised wait: see bug 180, which is fixed,
-and [bug 212](bug-212-liars-who-spend-moves-at-a-far-follower.md) and [bug 213](bug-213-moves-that-fail-a-long-tunnel.md), which are open.
+and [bug 212](bug-212-liars-who-spend-moves-at-a-far-follower.md), which is open. The fix for [bug 213](bug-213-moves-that-fail-a-long-tunnel.md) has since changed the limit and how trips are counted.
+A later attack found that a path could hide delay between two markers, which is [bug 250](bug-250-delay-hidden-between-markers.md).

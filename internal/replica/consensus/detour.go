@@ -103,7 +103,7 @@ func (m *Member) serveDetour(from place.Certificate, conn net.Conn) {
 	}
 	_ = conn.SetDeadline(time.Time{}) // The next write sees any failure.
 	m.acceptTunnel(from, conn, func(t *tunnel, near net.Conn) {
-		m.passOn(near, ID(to[0]), func() { t.owe(&t.owesFailed) })
+		m.passOn(near, ID(to[0]), t.oweFailed)
 	})
 }
 

@@ -18,13 +18,16 @@ type timedConn struct {
 	tunnel *tunnel
 }
 
-// Mark sends a marker, unless the last one is still away. The follower sends it back once it has sent all that its user has written.
-func (c timedConn) Mark() (wasAway bool) {
-	wasAway = c.tunnel.markerAway.Swap(true)
-	if !wasAway {
-		c.tunnel.owe(&c.tunnel.owesMarker)
-	}
-	return wasAway
+// Mark sends a marker, and returns how many earlier ones are away. The follower sends it back once it has sent all that its user has written.
+func (c timedConn) Mark() (away int) {
+	away = int(c.tunnel.markersAway.Add(1)) - 1
+	c.tunnel.oweMarker()
+	return away
+}
+
+func (t *tunnel) oweMarker() {
+	t.markersOwed.Add(1)
+	t.wake()
 }
 
 // EchoAge is how old the follower's last echo was at the last tick of Raft.

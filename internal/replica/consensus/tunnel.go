@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -55,8 +56,8 @@ type tunnel struct {
 	delivering     atomic.Bool   // The pump waits for its user, and not for the peer.
 	answered       atomic.Bool   // Something has come from the peer's user.
 	owesFailed     atomic.Bool   // A frameFailed is to be sent.
-	owesMarker     atomic.Bool   // A frameMarker is to be sent.
-	markerAway     atomic.Bool   // The leader's last marker has not come back.
+	markersOwed    atomic.Int64  // So many of frameMarker are to be sent.
+	markersAway    atomic.Int64  // So many of the leader's markers have not come back.
 	tooSlow        atomic.Bool   // The leader's user has said so.
 	echoAge        atomic.Int64  // See [timedConn.EchoAge].
 
@@ -241,14 +242,18 @@ func (m *Member) fail(t *tunnel, why error) {
 			_ = t.local.Close() // The seat still waits to be admitted, and does better to call again.
 		}
 	default:
-		t.owe(&t.owesFailed)
+		t.oweFailed()
 	}
 	t.failed = true
 }
 
-// owe sets one of the flags that stand for a frame, and wakes pumpOut to send it. It never waits.
-func (t *tunnel) owe(flag *atomic.Bool) {
-	flag.Store(true)
+func (t *tunnel) oweFailed() {
+	t.owesFailed.Store(true)
+	t.wake()
+}
+
+// wake has pumpOut send the frames that are owed. It never waits.
+func (t *tunnel) wake() {
 	_ = t.local.SetReadDeadline(time.Now()) // It fails only if pumpOut is ending anyway.
 }
 
@@ -288,8 +293,11 @@ func (t *tunnel) owed() (kinds []byte) {
 	if t.owesFailed.Swap(false) {
 		kinds = append(kinds, frameFailed)
 	}
-	if t.owesMarker.Load() && t.drained() && t.owesMarker.Swap(false) {
-		kinds = append(kinds, frameMarker)
+	// They are counted first, since one that comes later must wait for what the user has written meanwhile.
+	markers := t.markersOwed.Load()
+	if markers > 0 && t.drained() {
+		t.markersOwed.Add(-markers)
+		kinds = append(kinds, bytes.Repeat([]byte{frameMarker}, int(markers))...)
 	}
 	return kinds
 }
@@ -312,9 +320,9 @@ func (t *tunnel) pumpIn(fail func(why error)) error {
 			t.delivering.Store(false)
 		case frameMarker:
 			if t.dialled {
-				t.owe(&t.owesMarker)
+				t.oweMarker()
 			} else {
-				t.markerAway.Store(false)
+				t.markersAway.Add(-1)
 			}
 		case frameFailed:
 			fail(errToldOfFailure)

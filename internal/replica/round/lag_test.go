@@ -7,7 +7,6 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 )
 
 // relayPath is a seat with 100 Mbit/s and 100 ms to its follower, and a tunnel from there to the leader.
@@ -166,13 +165,12 @@ func TestLiarsWhoFillAFollowersLinkCannotHaveItsTunnelsFail(t *testing.T) {
 
 // The path is sound, and only long. Three such failures in a term have the leader hand over.
 func TestASeatsMovesCannotHaveADistantFollowersTunnelFail(t *testing.T) {
-	bug := known.Bug(t, 213)
 	path := relayPath{rate: 125e6, down: steady(150 * time.Millisecond), up: steady(150 * time.Millisecond), answer: 38_000}
 	if _, _, failed := path.play(newTable(t, chain.KindProve, 6)); failed {
 		t.Error("even six proofs have the tunnel fail")
 	}
 	if _, _, failed := path.play(newTable(t, chain.KindProve, 22)); failed {
-		bug.Errorf("22 proofs have the tunnel fail")
+		t.Errorf("22 proofs have the tunnel fail")
 	}
 }
 
