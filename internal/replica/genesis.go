@@ -85,7 +85,7 @@ func (c genesisCopies) load(ctx context.Context, peers consensus.Peers) (g *gene
 // scrubGenesis sees to it that a start would find a good copy.
 func (r *Replica) scrubGenesis(ctx context.Context) {
 	c := r.genesis
-	if storage.Check(c.fs, c.sparePath()) == nil {
+	if storage.CheckPaced(c.fs, c.sparePath()) == nil {
 		return
 	}
 	damage := genesisdir.Check(c.cfg.Genesis)

@@ -22,6 +22,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 const (
@@ -151,7 +152,7 @@ func Unzip(zipped []byte, id chain.ID) (*genesis.Genesis, error) {
 	return g, err
 }
 
-// Check is Read for a caller that does not want the accounts in memory.
+// Check is Read for a caller that does not want the accounts in memory, and is in no hurry.
 func Check(dir string) error {
 	g, err := ReadManifest(dir)
 	if err != nil {
@@ -163,7 +164,7 @@ func Check(dir string) error {
 	}
 	defer f.Close()
 	digest := sha256.New()
-	_, err = io.Copy(digest, f)
+	_, err = io.Copy(io.MultiWriter(digest, new(wait.Pace)), f)
 	if err == nil && chain.Hash(digest.Sum(nil)) != g.AccountsDigest {
 		return mismatch(accountsFile)
 	}

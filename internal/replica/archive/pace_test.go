@@ -7,14 +7,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 )
 
 // In the drill sybils, bids are late in the blocks in which a replica scrubs. Whether one is depends on the
 // machine, so this shows only the burst of work: the simulated clock moves only if the scrub pauses.
 func TestAScrubPausesWhileItReadsLargeSnapshots(t *testing.T) {
-	bug := known.Bug(t, 48)
 	const size = 44 << 20 // The drill's snapshots are this large.
 	a := &Archive{fs: vfs.NewMem(), dir: "/"}
 	for i, name := range snapshotFiles {
@@ -29,7 +27,7 @@ func TestAScrubPausesWhileItReadsLargeSnapshots(t *testing.T) {
 			t.Fatal("a sound snapshot was found damaged")
 		}
 		if time.Since(start) == 0 {
-			bug.Errorf("the scrub read and hashed %d MB without a pause", 2*size>>20)
+			t.Errorf("the scrub read and hashed %d MB without a pause", 2*size>>20)
 		}
 	})
 }

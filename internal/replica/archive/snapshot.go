@@ -36,7 +36,7 @@ func (a *Archive) SaveSnapshot(s Marked) error {
 	a.checkSnapshot(older) // Damage that is written over unseen would hide a failing disk.
 	var mark wire.Writer
 	s.write(&mark)
-	if err := storage.Write(a.fs, a.fs.PathJoin(a.dir, snapshotFiles[older]), mark, s.Encoded); err != nil {
+	if err := storage.WritePaced(a.fs, a.fs.PathJoin(a.dir, snapshotFiles[older]), mark, s.Encoded); err != nil {
 		return fmt.Errorf("writing %s: %w", snapshotFiles[older], err)
 	}
 	heights[older] = s.Height
@@ -105,7 +105,7 @@ func (a *Archive) checkSnapshot(i int) {
 		return
 	}
 	path := a.fs.PathJoin(a.dir, snapshotFiles[i])
-	damage := storage.Check(a.fs, path)
+	damage := storage.CheckPaced(a.fs, path)
 	if !storage.IsDamage(damage) {
 		return
 	}

@@ -28,6 +28,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/vm/batchhash"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
@@ -262,13 +263,16 @@ func (s *Store) Scrub(ctx context.Context) {
 	s.mu.Lock()
 	ids := slices.Collect(maps.Keys(s.held))
 	s.mu.Unlock()
+	var pace wait.Pace
 	for _, id := range ids {
 		packed, ok := s.Get(id)
 		if ctx.Err() != nil {
 			return
 		}
-		if _, err := partclient.Unpack(id, packed); ok && err != nil {
+		data, err := partclient.Unpack(id, packed)
+		if ok && err != nil {
 			s.forget(id, err)
 		}
+		pace.Did(len(data))
 	}
 }

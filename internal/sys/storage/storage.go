@@ -16,6 +16,8 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // IsDamage reports whether a failure to read a store is the fault of the
@@ -46,6 +48,15 @@ func digestFor(disk vfs.FS, path string) hash.Hash {
 
 // Write replaces a file with the parts and their digest. A crash leaves the old file or the new.
 func Write(disk vfs.FS, path string, parts ...[]byte) error {
+	return write(disk, path, func(int) {}, parts)
+}
+
+// WritePaced is Write for a large file that nobody is waiting for.
+func WritePaced(disk vfs.FS, path string, parts ...[]byte) error {
+	return write(disk, path, new(wait.Pace).Did, parts)
+}
+
+func write(disk vfs.FS, path string, did func(bytes int), parts [][]byte) error {
 	f, err := disk.Create(path+".new", vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -54,11 +65,15 @@ func Write(disk vfs.FS, path string, parts ...[]byte) error {
 	const step = 1 << 20
 	f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: step})
 	digest := digestFor(disk, path)
+	// A file's Write may change its argument. One copy serves every chunk, since a new one for each would soon start a collection.
+	var copied []byte
 	for _, part := range parts {
 		for chunk := range slices.Chunk(part, step) {
 			digest.Write(chunk)
 			if err == nil {
-				_, err = f.Write(bytes.Clone(chunk)) // Write is allowed to change its argument
+				copied = append(copied[:0], chunk...)
+				_, err = f.Write(copied)
+				did(len(chunk))
 			}
 		}
 	}
@@ -84,6 +99,11 @@ func Read(disk vfs.FS, path string) ([]byte, error) {
 // Check is Read for a caller that does not want the file in memory.
 func Check(disk vfs.FS, path string) error {
 	return copyChecked(disk, path, func(int) io.Writer { return io.Discard })
+}
+
+// CheckPaced is Check for a large file that nobody is waiting for.
+func CheckPaced(disk vfs.FS, path string) error {
+	return copyChecked(disk, path, func(int) io.Writer { return new(wait.Pace) })
 }
 
 func copyChecked(disk vfs.FS, path string, to func(size int) io.Writer) error {
