@@ -1,6 +1,6 @@
 # Bug 48: a full pool that expired at once made one block slow, and `sybils` failed
 
-**The pool is fixed. `sybils` still fails at times.**
+**The pool is fixed, and the scrub is paced.** Only runs of `sybils` can show whether a bid is still late.
 
 ## The pool
 
@@ -35,10 +35,18 @@ of the time that it was away, and at most a quarter of a block (`TestABlockAfter
 
 **After both changes** the unchanged scenario was run once, on seven cores of a busy machine, and **failed**: one bid took two blocks. Block 55 was missed by 250 ms and block 53 by 207, and no other by more than 63.
 Those are blocks in which single replicas scrub for the second time, and write their second snapshot. So the staggering moved the stalls, and did not remove them. That points to one replica's own scrub or snapshot holding up the moves that pass through it.
-Which step does so has not been traced. The next thing to try is to pace the reading of a snapshot and the writing of the next.
 
-**The steady test,** `TestAScrubPausesWhileItReadsLargeSnapshots`, is marked as expected to fail. It shows that a scrub reads and hashes both snapshots without a pause. It does not show a late bid,
-so only the drill can show a fix. Someone else read the scrub and the snapshot for a lock that a bid waits for while a file is read or written, and found none. That leaves the processors and the collector, and is not a trace.
+**The third cause.** Each step was then timed in the drill. A round of scrubbing hashed the genesis (110 ms of processor time) on one core and both snapshots (100 ms) on another, without a pause.
+Encoding and saving the next snapshot took 110 to 500 ms more. Saving also copied each megabyte afresh, which doubled its garbage, and most snapshots started a collection.
+
+**The fix** ([pace.go](../internal/sys/wait/pace.go)). Whatever reads or writes snapshots, the genesis, blocks, tables or states in the background rests for 5 ms after each megabyte. One buffer serves a whole file.
+`TestAScrubPausesWhileItReadsLargeSnapshots` failed before. It shows the pause, and not the bid. Encoding a snapshot, and reading the log, are not paced: a longer read of the log would more often meet a change of its files, and prove nothing.
+
+**What it cost.** A round takes 5 s longer for each gigabyte, and rounds that take over 3 s are further apart, up to the five minutes that were always the limit. A replica that stops or copies a state can wait about a second for a snapshot of 44 MB.
+
+**Another suspect is the drill itself,** as in [bug 220](bug-220-the-checks-crowd-delays-its-own-bids.md). Its users and its sybils share one process, with some 80 MB of stacks. In one run its collections came at blocks 32, 54 and 80,
+close to the blocks that were missed above, and each took 3 to 22 s of processor time. In another, calls that had been timed as sent waited in that process for as long as a collection lasted.
+Both runs were on four crowded cores, where calls were late between collections too, so they prove nothing about seven. `GODEBUG=gctrace=1` shows those collections beside the drill's progress.
 
 ## The attack on the fix
 
