@@ -13,3 +13,5 @@
 **What it cost.** Such a beacon is of no use until its routes are mended. No format changed.
 
 **What is left.** A private way that joins the public one before the replica's interface cannot be seen. Nor is anything checked if no interface has the seats' address.
+
+**The attack on the fix.** On real processes, that last gap let a lie win behind a NAT. It is [bug 281](bug-281-no-interface-was-checked-behind-a-nat.md), and is fixed.

@@ -9,3 +9,5 @@
 **The test** is `TestAStrangersSmallDatagramsTakeNoRoomAtABeacon`. The fix cost nothing.
 
 **What is left.** A flood of full-sized datagrams at every beacon still delays withdrawals, as one of the leader's link does.
+
+**The attack on the fix.** A real beacon lost a quarter of its probes to 1 Mbit/s of full-sized datagrams from forged neighbours. That is [bug 282](bug-282-echoes-that-could-not-leave.md), and is fixed.

@@ -370,3 +370,8 @@ They also read every other change to an existing test, scenario or tool since `2
 | `TestProbesLeaveRoomOnAFollowersThinLink` | unchanged, but **it shows little** | It passes for a reason beside the fix, as [bug 98](bug-98-a-thin-link-was-full-before-the-gate-opened.md) says. Newer tests hold the fix. |
 
 **One test is still weaker.** `TestLiarsCannotOutlastThePromiseOfAChainWithMoreSeats` failed at 767 blocks of 640, and passes at 668 only because its chain now states 890. A looser promise is not a fix, so that case belongs to what is open of [bug 43](bug-43-copies-outlast-the-promise.md).
+
+## Not yet checked by someone else: the rule on beacons
+
+- In `TestReplicasThatShareAnUplinkTickOnlyWhileSomethingBeyondItEchoes`, the case "only two do" wanted ticks with no beacon, and now wants the refusal ([bug 112](bug-112-one-uplink-before-most-replicas.md)). Its old assertion is kept in a new case that names the exception.
+- `flooded-link.sh` has four more settings, which are off unless named. It now starts each replica with a copy of the machine's boot id. `no-ticks` has one more step.

@@ -18,6 +18,5 @@ func (c *beaconCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("--listen: %w; choose a free address of this machine", err)
 	}
 	fmt.Printf("Echoing probes at %s.\n", socket.LocalAddr())
-	echo.ServeBeacon(ctx, socket.(*net.UDPConn))
-	return nil
+	return echo.ServeBeacon(ctx, socket.(*net.UDPConn))
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"os"
 	"slices"
 	"strings"
@@ -49,6 +50,9 @@ func bootID() string {
 
 // exitOf finds the interface that has the address at which seats reach the replica. One without
 // multicast is passed over, since it may be a dummy that only holds the address and sends nothing.
+//
+// Behind a NAT no interface has that address. The operator may then have named one. If he has not, a beacon's echoes must come
+// by the one that leads to the Internet, as seats do. That guess is not made for peers, whose probes a beacon must then back.
 func exitOf(cfg Config) echo.Exit {
 	for _, address := range []string{cfg.SeatListen, cfg.SeatAddress} {
 		ip := resolve(address)
@@ -57,7 +61,27 @@ func exitOf(cfg Config) echo.Exit {
 			return echo.Exit{Interface: holder.Index, From: ip}
 		}
 	}
-	return echo.Exit{}
+	name := cfg.SeatInterface
+	if (name == "" || name == noInterface) && len(cfg.Beacons) > 0 {
+		name = holderOf(outwardAddress())
+	}
+	named, err := net.InterfaceByName(name)
+	if err != nil {
+		return echo.Exit{}
+	}
+	return echo.Exit{Interface: named.Index}
+}
+
+// outwardAddress is the one from which this machine would call the Internet, or zero if it has no route there. Nothing is sent.
+func outwardAddress() netip.Addr {
+	for _, nowhere := range []string{"203.0.113.1:9", "[2001:db8::1]:9"} { // These are kept for examples, so only a default route leads to them.
+		socket, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(netip.MustParseAddrPort(nowhere)))
+		if err == nil {
+			_ = socket.Close() // It has sent nothing.
+			return socket.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap()
+		}
+	}
+	return netip.Addr{}
 }
 
 // readyForTicks is ready, and also fails while the probes allow no tick. The replica still answers

@@ -2,11 +2,14 @@ package replica
 
 import (
 	"net"
+	"os/exec"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
 // uplink passes datagrams on to a replica's seats' port, and loses every third while its flag is set.
@@ -28,6 +31,30 @@ func (c *cluster) uplink(m *member) *atomic.Bool {
 		}
 	}()
 	return flooded
+}
+
+// No interface has the address at which seats reach the replica.
+func TestAReplicaBehindANATFindsTheInterfaceByWhichEchoesMustCome(t *testing.T) {
+	ip := needs.Program(t, "ip")
+	needs.OwnNetwork(t)
+	const outward, private = 10, 11
+	for _, args := range []string{
+		"link add private index 11 type veth peer name outward index 10", "link set outward up", "link set private up",
+		"addr add 10.77.1.2/24 dev outward", "route add default via 10.77.1.1", "addr add 10.78.0.1/24 dev private",
+	} {
+		must(t, exec.Command(ip, strings.Fields(args)...).Run())
+	}
+	beacons := []string{"192.0.2.1:7702"}
+	for _, c := range []struct {
+		named   string
+		beacons []string
+		want    int
+	}{{"", nil, 0}, {"", beacons, outward}, {noInterface, beacons, outward}, {"private", nil, private}, {"private", beacons, private}} {
+		got := exitOf(Config{SeatListen: ":7701", SeatAddress: "10.76.0.1:7701", SeatInterface: c.named, Beacons: c.beacons})
+		if got.Interface != c.want {
+			t.Errorf("with %+v, it finds interface %d", c, got.Interface)
+		}
+	}
 }
 
 // The flood is upstream, so no interface counts it, and Raft has another network.

@@ -262,3 +262,9 @@ func linkFiles(from, to string) error {
 	}
 	return nil
 }
+
+// SeatsCrossALink reports whether a replica's seats' port is anywhere but on loopback.
+func (d Listing) SeatsCrossALink() bool {
+	host, _, _ := splitAddr(d.SeatPort) // A layout's addresses have been checked.
+	return !client.IsLoopback(host)
+}

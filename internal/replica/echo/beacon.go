@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/internal/sys/defence"
@@ -18,15 +19,18 @@ import (
 //
 // A beacon is a host there, which the operator names. It holds no key and no state, and returns each probe as it came.
 // Nobody can make an echo without having been sent its probe. One beacon that echoes is enough, so the others are spares.
+//
+// Replicas cannot find out whether they share an uplink. A short round trip shows that they do, but a long one may be
+// a large site, a private line, or a queue that the attacker keeps. So every ledger needs a beacon, or the operator's word.
 
 // mostBeacons bounds the probes, which take a megabit a second for each.
 const mostBeacons = 4
 
 var (
 	// ErrNoBeacon is why a replica makes no tick if it could not see a flood of its uplink.
-	ErrNoBeacon = errors.New(`most replicas are within 2 ms of this one, so no probe may cross its uplink, and a flood of that could let a lie win; ` +
-		`set beacons to hosts at other sites that run kestrel beacon, or without = ["uplink"] to run without that defence`)
-	errBeaconsLost = errors.New("no beacon that is over 2 ms away echoes its probes by the seats' interface; is the uplink flooded, or are the beacons down?")
+	ErrNoBeacon = errors.New(`it names no beacon, so nothing shows that its probes cross its uplink, and a flood of that could let a lie win; ` +
+		`set beacons to hosts at other sites that run kestrel beacon, or without = ["uplink"] if no three replicas share an uplink`)
+	errBeaconsLost = errors.New("no beacon that has always been over 2 ms away echoes its probes by the seats' interface; is the uplink flooded, or are the beacons down?")
 )
 
 // CheckBeacons refuses a list that a prober cannot use.
@@ -59,13 +63,35 @@ func withBeacons(v Verdict, beacons []reading) Verdict {
 	return v
 }
 
-// needsBeacon reports whether the replica must make no tick because its probes are blind. A ledger that
-// has most of its replicas on one machine is taken for a trial, since it would not outlive that machine. It is only warned.
+// needsBeacon reports whether a replica that names no beacon must make no tick. A trial is only warned. That is
+// a ledger which has most of its replicas on one machine, and which no seat has called from the Internet.
 func (p *Prober) needsBeacon() bool {
-	if p.WithoutUplink || p.onLoopback() || !p.Blind() {
+	if p.WithoutUplink || p.onLoopback() || len(p.peers) == 0 { // A lone replica starts only if it has named its exception.
 		return false
 	}
-	return !p.majority(func(other *peer) bool { return other.route.sameMachine })
+	// A peer whose card has not been read counts as lost, and so allows no tick either way.
+	oneMachine := p.majority(func(other *peer) bool { return other.route.sameMachine })
+	known := p.majority(func(other *peer) bool { return other.route.to.IsValid() })
+	return known && (!oneMachine || p.calledFromInternet.Load())
+}
+
+// SeatCalled notes the address from which a seat has proved its key. A call from the Internet is never forgotten.
+func (p *Prober) SeatCalled(from netip.Addr) {
+	if onInternet(from) {
+		p.calledFromInternet.Store(true)
+	}
+}
+
+// unrouted has the ranges, besides the private ones, that the Internet does not carry. They are for carriers, examples and tests.
+var unrouted = []netip.Prefix{
+	netip.MustParsePrefix("100.64.0.0/10"), netip.MustParsePrefix("192.0.0.0/24"), netip.MustParsePrefix("192.0.2.0/24"),
+	netip.MustParsePrefix("198.18.0.0/15"), netip.MustParsePrefix("198.51.100.0/24"), netip.MustParsePrefix("203.0.113.0/24"),
+	netip.MustParsePrefix("240.0.0.0/4"), netip.MustParsePrefix("2001:2::/48"), netip.MustParsePrefix("2001:db8::/32"),
+}
+
+func onInternet(address netip.Addr) bool {
+	isUnrouted := slices.ContainsFunc(unrouted, func(r netip.Prefix) bool { return r.Contains(address) })
+	return address.IsGlobalUnicast() && !address.IsPrivate() && !isUnrouted
 }
 
 // keepFinding follows a beacon whose name moves. While that cannot be looked up, its last route is kept.
@@ -78,7 +104,6 @@ func (p *Prober) keepFinding(ctx context.Context, beacon *peer) {
 			continue
 		}
 		r.key, r.token = p.key, beacon.token
-		r.entry = r.exit.Interface // The beacon follows its own routes, which may lead over a private network.
 		beacon.mu.Lock()
 		if !beacon.route.to.IsValid() { // The probes until now were never sent. Later losses are kept, though a name may have several addresses.
 			beacon.forget()
@@ -97,7 +122,7 @@ func (p *Prober) reportBeacons() {
 	for i, b := range readAll(p.beacons, time.Now()) {
 		switch {
 		case b.near:
-			faults = append(faults, fmt.Errorf("the beacon %s is within 2 ms, so it may share the uplink", p.Beacons[i]))
+			faults = append(faults, fmt.Errorf("the beacon %s has echoed within 2 ms, so it may share the uplink", p.Beacons[i]))
 		case b.trip >= lostAfter:
 			faults = append(faults, fmt.Errorf("the beacon %s cannot be found, or does not echo", p.Beacons[i]))
 		}
@@ -117,15 +142,37 @@ func reflect(datagram []byte) bool {
 }
 
 // ServeBeacon returns each probe to its sender until ctx ends, and then closes the socket. It never sends more than it was sent.
-func ServeBeacon(ctx context.Context, socket *net.UDPConn) {
+//
+// An echo for a forged address on the beacon's own network stays in the socket for seconds, while the kernel
+// looks for that host. A hundred of those leave no room for any other, so a socket that is full is replaced.
+func ServeBeacon(ctx context.Context, socket *net.UDPConn) error {
+	at := socket.LocalAddr().(*net.UDPAddr)
+	for {
+		echoUntilFull(ctx, socket)
+		if ctx.Err() != nil {
+			return nil
+		}
+		var err error
+		socket, err = net.ListenUDP("udp", at)
+		if err != nil {
+			return fmt.Errorf("opening the beacon's port again: %w", err)
+		}
+	}
+}
+
+// echoUntilFull closes the socket when ctx ends, or when it has no room for an echo.
+func echoUntilFull(ctx context.Context, socket *net.UDPConn) {
 	defer socket.Close()
 	defer context.AfterFunc(ctx, func() { socket.Close() })()
 	guardBeacon(socket)
+	// Each new socket loses the probes that waited in the old one. The more room it has, the more seldom that happens.
+	const buffer = 2 << 20
+	_ = socket.SetWriteBuffer(buffer) // A smaller one works too.
 	datagram := make([]byte, largest+1)
-	for ctx.Err() == nil {
+	for full := false; !full && ctx.Err() == nil; {
 		n, from, err := socket.ReadFromUDPAddrPort(datagram)
 		if err == nil && reflect(datagram[:n]) {
-			sendBack(socket, datagram[:n], from)
+			full = sendBack(socket, datagram[:n], from)
 		}
 	}
 }

@@ -36,7 +36,9 @@ func TestReplicasThatShareAnUplinkTickOnlyWhileSomethingBeyondItEchoes(t *testin
 	}{
 		"there is no beacon":                   {followers: oneSite, why: ErrNoBeacon},
 		"three share the site":                 {followers: trips{near, near, far, far}, why: ErrNoBeacon},
-		"only two do":                          {followers: trips{near, far, far, far}, pace: 1},
+		"only two do":                          {followers: trips{near, far, far, far}, why: ErrNoBeacon},
+		"only two do, as the operator says":    {config: Config{WithoutUplink: true}, followers: trips{near, far, far, far}, pace: 1},
+		"all seem to be apart":                 {followers: trips{far, far, far, far}, why: ErrNoBeacon},
 		"the operator names the exception":     {config: Config{WithoutUplink: true}, followers: oneSite, pace: 1},
 		"seats come over loopback":             {config: Config{Address: "127.0.0.1:7701"}, followers: oneSite, pace: 1},
 		"a beacon echoes":                      {followers: oneSite, beacons: trips{far}, pace: 1},
@@ -52,6 +54,64 @@ func TestReplicasThatShareAnUplinkTickOnlyWhileSomethingBeyondItEchoes(t *testin
 		if v.Pace != c.pace || !errors.Is(v.Halt(), c.why) {
 			t.Errorf("%s: the pace is %v, because of %v", name, v.Pace, v.Halt())
 		}
+	}
+}
+
+func TestALedgerOnOneMachineIsATrialOnlyUntilASeatCallsFromTheInternet(t *testing.T) {
+	for from, want := range map[string]error{
+		"127.0.0.1": nil, "10.77.0.6": nil, "100.64.0.1": nil, "198.18.0.1": nil, "fd77::6": nil, "fe80::6": nil, "2001:db8::6": nil,
+		"11.0.0.6": ErrNoBeacon, "2a00::6": ErrNoBeacon,
+	} {
+		p, now := probed(Config{}, []time.Duration{ms, ms, ms, ms})
+		for _, peer := range p.peers {
+			peer.route.sameMachine = true
+		}
+		p.SeatCalled(netip.MustParseAddr(from))
+		p.SeatCalled(netip.MustParseAddr("10.0.0.1"))
+		got := p.verdictAt(now).Halt()
+		if !errors.Is(got, want) {
+			t.Errorf("after a call from %s, it makes no tick because of %v", from, got)
+		}
+	}
+}
+
+// echoFor has a target return each probe after the same time, for longer than a probe is remembered. It returns the time at which that ends.
+func echoFor(target *peer, now time.Time, trip time.Duration) time.Time {
+	for end := now.Add(2 * memory); now.Before(end); now = now.Add(10 * ms) {
+		target.echoed(message{echo: true, number: target.tally.send(now)}, now.Add(trip))
+	}
+	return now
+}
+
+// The far beacon's probes are lost in a flood, while a queue within the site delays all the others.
+func TestAQueueWithinTheSiteMakesNothingThereSeemFar(t *testing.T) {
+	p, now := probed(Config{}, []time.Duration{ms, ms, ms, ms}, ms, never)
+	var end time.Time
+	for _, neighbour := range p.targets[:5] {
+		queued := echoFor(neighbour, now, ms)
+		neighbour.forget()
+		end = echoFor(neighbour, queued, 3*ms)
+	}
+	v := p.verdictAt(end)
+	if !errors.Is(v.Halt(), errBeaconsLost) || !p.majority((*peer).isNear) {
+		t.Errorf("the pace is %v, and most replicas seem near: %v", v.Pace, p.majority((*peer).isNear))
+	}
+	p.beacons[0].route.to = netip.MustParseAddrPort("192.0.2.2:7702")
+	v = p.verdictAt(end)
+	if v.Pace != 1 {
+		t.Errorf("a beacon that has moved away does not count: %v", v.Halt())
+	}
+}
+
+func TestAStepOfTheClockDoesNotMakeABeaconNearForGood(t *testing.T) {
+	p, now := probed(Config{}, []time.Duration{ms, ms, ms, ms}, 20*ms)
+	beacon := p.beacons[0]
+	for trip := -time.Second; trip < 20*ms; trip += ms {
+		beacon.echoed(message{echo: true, number: beacon.tally.send(now)}, now.Add(trip))
+	}
+	echoFor(beacon, now, 20*ms)
+	if beacon.isNear() {
+		t.Error("it does")
 	}
 }
 

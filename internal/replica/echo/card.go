@@ -131,9 +131,8 @@ func (p *Prober) routeTo(ctx context.Context, address string) (route, error) {
 	}
 	r.exit = p.findExit()
 	r.echoExit = r.exit
-	if r.to.Addr().Is6() { // A socket that is bound to one address of IPv6 follows its routes all the same.
-		r.entry = r.exit.Interface
-	}
+	// A flood fills the way in, and the other end chooses that. It may follow its routes, over a private network.
+	r.entry = r.exit.Interface
 	return r, nil
 }
 
@@ -177,9 +176,10 @@ func (p *Prober) reportNeighbours() {
 	var neighbours, oneUplink error
 	if p.majority(func(other *peer) bool { return other.route.local }) {
 		neighbours = errNeighbours
-	} else if p.needsBeacon() {
+	}
+	if p.needsBeacon() {
 		oneUplink = ErrNoBeacon
-	} else if p.Blind() {
+	} else if neighbours == nil && p.Blind() {
 		oneUplink = errOneUplink
 	}
 	p.Defences.Report(p.Log, defence.Probes, neighbours)

@@ -8,7 +8,7 @@
 // the gaps. It spares a follower whose link is crowded, if it can do without that one's word (rest.go).
 // The others probe now and then, so that each knows whether it would do better.
 //
-// Replicas that share an uplink reach each other without crossing it. They must also probe a beacon beyond it (beacon.go).
+// Replicas that share an uplink reach each other without crossing it. So they must also probe a beacon beyond it (beacon.go).
 package echo
 
 import (
@@ -62,6 +62,8 @@ type Prober struct {
 
 	lastExit atomic.Pointer[Exit] // It is nil until Exit has found one.
 
+	calledFromInternet atomic.Bool // A seat has, so the ledger is no trial.
+
 	reviewed time.Time // The rests were last planned then. Only the goroutine that probes uses it.
 }
 
@@ -79,6 +81,8 @@ type peer struct {
 	route route     // It is zero until the card has been read.
 	tally tally
 	rest  rest
+	// Unlike the tally, this outlasts any flood, and the peer's restarts.
+	closeness closeness
 	// An echo of a probe with a lower number cannot show again that the peer was away.
 	awayUntil uint64
 }
@@ -176,7 +180,9 @@ func (p *Prober) Blind() bool {
 }
 
 // isNear reports whether probes to the peer may stay within the building. The caller holds its lock.
-func (p *peer) isNear() bool { return p.route.local || p.tally.near() }
+func (p *peer) isNear() bool {
+	return p.route.local || p.tally.near() || p.closeness.shown(p.route.to.Addr())
+}
 
 // majority reports whether this replica and the peers that pass a test are one. The test holds the peer's lock.
 func (p *Prober) majority(test func(*peer) bool) bool {
@@ -342,7 +348,10 @@ func (p *Prober) listen(ctx context.Context, peer *peer) {
 func (p *peer) echoed(m message, arrived time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.tally.echoed(m.number, arrived, m.held)
+	trip, known := p.tally.echoed(m.number, arrived, m.held)
+	if known {
+		p.closeness = p.closeness.after(p.route.to.Addr(), trip)
+	}
 	// A peer that was paused may have had no room for the probes that came meanwhile.
 	if m.held >= lostAfter && m.number >= p.awayUntil {
 		p.forget()

@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/sys/defence"
 )
@@ -120,6 +122,58 @@ func TestOnlyAReplicaWithABeaconIsAnsweredOverAPrivateNetwork(t *testing.T) {
 		if probe != want[c.here] || echo != want[c.there] {
 			t.Errorf("with beacons %+v, a probe left by %s and an echo by %s", c, probe, echo)
 		}
+	}
+}
+
+// A peer that does not know its own seats' interface echoes by its routes.
+func TestAPeersEchoMustComeByTheSeatsInterface(t *testing.T) {
+	twoNetworks(t)
+	p := New(Config{Peers: make([]string, 2), Exit: func() Exit { return exit4 }, Defences: new(defence.List), Log: slog.New(slog.DiscardHandler)})
+	must(t, p.reroute(t.Context(), p.peers[0], card{Address: "10.77.2.2:7701"}))
+	if p.peers[0].route.entry != exit4.Interface {
+		t.Error("it would count though it came by a private network")
+	}
+}
+
+// The stranger's datagrams seem to come from hosts on the beacon's network that do not exist. The kernel is told to look for them for minutes.
+func TestEchoesThatCannotLeaveDoNotFillABeacon(t *testing.T) {
+	twoNetworks(t)
+	must(t, exec.Command(needs.Program(t, "ip"), "ntable", "change", "name", "arp_cache", "dev", "seats", "retrans", "100000").Run())
+	at := &net.UDPAddr{IP: exit4.From.AsSlice(), Port: 7702}
+	socket, err := net.ListenUDP("udp", at)
+	must(t, err)
+	replica, err := net.DialUDP("udp", nil, at)
+	must(t, err)
+	defer replica.Close()
+	stranger, err := net.ListenUDP("udp4", nil)
+	must(t, err)
+	defer stranger.Close()
+	raw, err := stranger.SyscallConn()
+	must(t, err)
+	must(t, control(raw, func(fd int) error { return unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_TRANSPARENT, 1) }))
+
+	// The beacon opens its port again, so it must run on the test's own thread, which alone is in this network.
+	ctx, stop := context.WithCancel(t.Context())
+	const probes, forgedForEach, mayBeLost = 400, 10, 100
+	lost := 0
+	go func() {
+		defer stop()
+		for i := 0; i < probes && lost <= mayBeLost; i++ {
+			forged := unix.PktInfo4(&unix.Inet4Pktinfo{Spec_dst: [4]byte{10, 77, 1, byte(10 + i%100)}})
+			for range forgedForEach {
+				_, _, _ = stranger.WriteMsgUDP(make([]byte, largest), forged, at) // One that meets no socket is lost.
+			}
+			_, _ = replica.Write(make([]byte, largest)) // The read sees any failure.
+			_ = replica.SetReadDeadline(time.Now().Add(100 * ms))
+			_, err := replica.Read(make([]byte, largest))
+			if err != nil {
+				lost++
+			}
+		}
+	}()
+	must(t, ServeBeacon(ctx, socket))
+	if lost > mayBeLost {
+		t.Errorf("more than %d of %d probes were lost", mayBeLost, probes)
 	}
 }
 

@@ -82,8 +82,9 @@ func control(raw syscall.RawConn, f func(fd int) error) error {
 	return errors.Join(err, failure)
 }
 
-// sendNow sends a datagram if the socket has room for it. The kernel takes an address of IPv4 at a socket of either family.
-func sendNow(socket *net.UDPConn, datagram []byte, to netip.AddrPort, exit Exit) {
+// sendNow sends a datagram, or reports that the socket has no room for it. After any
+// other failure it is lost, like any datagram. The kernel takes an address of IPv4 at a socket of either family.
+func sendNow(socket *net.UDPConn, datagram []byte, to netip.AddrPort, exit Exit) (full bool) {
 	var address unix.Sockaddr = &unix.SockaddrInet6{Addr: to.Addr().As16(), Port: int(to.Port())}
 	if to.Addr().Is4() {
 		address = &unix.SockaddrInet4{Addr: to.Addr().As4(), Port: int(to.Port())}
@@ -100,8 +101,9 @@ func sendNow(socket *net.UDPConn, datagram []byte, to netip.AddrPort, exit Exit)
 	}
 	raw, err := socket.SyscallConn()
 	if err == nil {
-		_ = control(raw, func(fd int) error { return unix.Sendmsg(fd, datagram, way, address, unix.MSG_DONTWAIT) }) // It then counts as lost.
+		err = control(raw, func(fd int) error { return unix.Sendmsg(fd, datagram, way, address, unix.MSG_DONTWAIT) })
 	}
+	return errors.Is(err, unix.EAGAIN)
 }
 
 // waitedSince is how long a datagram lay in the kernel, by the time that the kernel noted for it.
@@ -145,7 +147,7 @@ func guardBeacon(socket *net.UDPConn) {
 	}
 }
 
-// sendBack never waits, so an echo for a forged address that cannot be reached holds up no other.
-func sendBack(socket *net.UDPConn, datagram []byte, to netip.AddrPort) {
-	sendNow(socket, datagram, netip.AddrPortFrom(to.Addr().Unmap(), to.Port()), Exit{})
+// sendBack never waits. It reports whether the socket had no room for the echo.
+func sendBack(socket *net.UDPConn, datagram []byte, to netip.AddrPort) (full bool) {
+	return sendNow(socket, datagram, netip.AddrPortFrom(to.Addr().Unmap(), to.Port()), Exit{})
 }

@@ -18,11 +18,12 @@ func Share(at netip.AddrPort) (*net.UDPConn, error) {
 }
 
 func openSorted(netip.AddrPort, []token) ([]*net.UDPConn, error) { return nil, errors.ErrUnsupported }
-func sendNow(*net.UDPConn, []byte, netip.AddrPort, Exit)         {}
+func sendNow(*net.UDPConn, []byte, netip.AddrPort, Exit) bool    { return false }
 func waitedSince([]byte, time.Time) time.Duration                { return 0 }
 func cameBy([]byte) int                                          { return 0 }
 func guardBeacon(*net.UDPConn)                                   {}
 
-func sendBack(socket *net.UDPConn, datagram []byte, to netip.AddrPort) {
+func sendBack(socket *net.UDPConn, datagram []byte, to netip.AddrPort) (full bool) {
 	_, _ = socket.WriteToUDPAddrPort(datagram, to) // It then counts as lost.
+	return false
 }

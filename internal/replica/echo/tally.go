@@ -1,6 +1,7 @@
 package echo
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 )
@@ -57,13 +58,15 @@ func (t *tally) send(now time.Time) uint64 {
 
 // echoed notes an echo that reached the kernel at some time. The peer says how long it held
 // the probe. Neither replica's wait for a processor is then counted, so a busy machine is no jam.
-func (t *tally) echoed(number uint64, arrived time.Time, held time.Duration) {
+// It returns the probe's round trip, unless the probe is forgotten.
+func (t *tally) echoed(number uint64, arrived time.Time, held time.Duration) (trip time.Duration, known bool) {
 	if number < t.first || number-t.first >= uint64(len(t.probes)) {
-		return
+		return 0, false
 	}
 	p := &t.probes[number-t.first]
 	p.echoes++
 	p.trip = arrived.Sub(p.sent) - held
+	return p.trip, true
 }
 
 // forget drops what is known of a peer that was away, since those losses say nothing of the link.
@@ -72,6 +75,32 @@ func (t *tally) forget() { t.first, t.probes = t.first+uint64(len(t.probes)), ni
 // near reports whether some probe came back too soon to have left the building. No flood can hasten a probe.
 func (t *tally) near() bool {
 	return slices.ContainsFunc(t.probes, func(p probe) bool { return p.echoes > 0 && p.trip < nearby })
+}
+
+// closeness remembers that an address is close by. Whoever keeps a queue within the site can make a neighbour
+// seem far for as long as he likes, and it would then vouch for the uplink that he floods. But nothing moves it away.
+type closeness struct {
+	address netip.Addr
+	echoes  int // So many came from it within nearby, up to proofOfCloseness.
+}
+
+// proofOfCloseness is more than one echo, since a step of either machine's clock can shorten the few trips that it falls in.
+const proofOfCloseness = 8
+
+// after takes in the round trip of one probe to an address.
+func (c closeness) after(address netip.Addr, trip time.Duration) closeness {
+	if trip < 0 || trip >= nearby {
+		return c
+	}
+	if address != c.address {
+		c = closeness{address: address}
+	}
+	c.echoes = min(c.echoes+1, proofOfCloseness)
+	return c
+}
+
+func (c closeness) shown(address netip.Addr) bool {
+	return c == closeness{address: address, echoes: proofOfCloseness}
 }
 
 // crowded reports whether more than the allowed share of the probes were lost, were late, or waited in a queue.

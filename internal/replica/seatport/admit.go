@@ -82,6 +82,7 @@ func (p *Port) admit(ctx context.Context, s *socket, packet []byte, fromFollower
 	a := arrival{Guest: guest, near: s}
 	if refusal == nil && !fromFollower {
 		p.noteTracking(s)
+		p.noteCaller(s)
 	}
 	switch err := s.write(reply); {
 	case refusal != nil || err != nil:

@@ -13,14 +13,7 @@ import (
 // for such a connection can the kernel say where it was first sent, and to ask takes no privilege.
 // A connection over loopback does not count, since it says nothing of those that cross the link.
 func (s *socket) tracked() bool {
-	var caller netip.Addr
-	peer, _ := unix.Getpeername(s.fd) // A connection that has gone says nothing.
-	switch peer := peer.(type) {
-	case *unix.SockaddrInet4:
-		caller = netip.AddrFrom4(peer.Addr)
-	case *unix.SockaddrInet6:
-		caller = netip.AddrFrom16(peer.Addr).Unmap()
-	}
+	caller, _ := s.ends()
 	if !caller.IsValid() || caller.IsLoopback() {
 		return false
 	}
@@ -31,6 +24,23 @@ func (s *socket) tracked() bool {
 	// The option has one number for both families. This call is used only because its buffer holds either's address.
 	_, err := unix.GetsockoptIPv6MTUInfo(s.fd, level, unix.SO_ORIGINAL_DST)
 	return err == nil
+}
+
+// ends returns the addresses of a connection's two ends. The caller's is zero if the connection has gone.
+func (s *socket) ends() (caller, own netip.Addr) {
+	far, _ := unix.Getpeername(s.fd)
+	near, _ := unix.Getsockname(s.fd)
+	return addressOf(far), addressOf(near)
+}
+
+func addressOf(end unix.Sockaddr) netip.Addr {
+	switch end := end.(type) {
+	case *unix.SockaddrInet4:
+		return netip.AddrFrom4(end.Addr)
+	case *unix.SockaddrInet6:
+		return netip.AddrFrom16(end.Addr).Unmap()
+	}
+	return netip.Addr{}
 }
 
 // flows reads how many flows the firewall tracks, and how many it can. Both are 0 if it tracks none.

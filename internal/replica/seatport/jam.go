@@ -33,6 +33,14 @@ func (p *Port) serveDatagrams(ctx context.Context, at net.Addr) {
 	p.answerHails(ctx, at)
 }
 
+// noteCaller tells the probes where a seat has called from. A call from the replica's own address has not left the machine.
+func (p *Port) noteCaller(s *socket) {
+	caller, own := s.ends()
+	if p.Probes != nil && caller != own {
+		p.Probes.SeatCalled(caller)
+	}
+}
+
 // keepTime moves the round's clock on after a sweep, as far as the link allows. Three things can
 // show that an honest answer may have been kept out: the probes, the interface's counter and the firewall's table.
 func (l *loop) keepTime(gap time.Duration) {

@@ -5,6 +5,7 @@ package seatport
 import (
 	"errors"
 	"net"
+	"net/netip"
 
 	"golang.org/x/sys/unix"
 
@@ -46,5 +47,6 @@ func InterfaceCounter(string) (func() uint64, error) {
 // CheckBuffers fails, since only Linux's are set.
 func CheckBuffers() error { return errUndefended }
 
-func (*socket) tracked() bool  { return false }
-func flows() (count, most int) { return 0, 0 }
+func (*socket) tracked() bool                  { return false }
+func (*socket) ends() (caller, own netip.Addr) { return }
+func flows() (count, most int)                 { return 0, 0 }
