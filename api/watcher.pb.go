@@ -93,6 +93,9 @@ type WatcherStatus struct {
 	// Since this start, the most confirmed epochs that it executed in one recovery
 	// because neither its disk nor the replicas had the state.
 	ReplayedEpochs uint32 `protobuf:"varint,30,opt,name=replayed_epochs,json=replayedEpochs,proto3" json:"replayed_epochs,omitempty"`
+	// The newest epoch whose end state it has only the ledger's word for. `alarm` says nothing about
+	// that epoch or older ones. It is 0 once it has executed them all, as it does unless they are pruned.
+	TrustedEpoch uint64 `protobuf:"varint,31,opt,name=trusted_epoch,json=trustedEpoch,proto3" json:"trusted_epoch,omitempty"`
 	// The build that it runs, as `kestrel --version` prints it.
 	Version       string `protobuf:"bytes,40,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -237,6 +240,13 @@ func (x *WatcherStatus) GetRecoveredHeight() uint64 {
 func (x *WatcherStatus) GetReplayedEpochs() uint32 {
 	if x != nil {
 		return x.ReplayedEpochs
+	}
+	return 0
+}
+
+func (x *WatcherStatus) GetTrustedEpoch() uint64 {
+	if x != nil {
+		return x.TrustedEpoch
 	}
 	return 0
 }
@@ -538,7 +548,7 @@ const file_watcher_proto_rawDesc = "" +
 	"\n" +
 	"\rwatcher.proto\x12\n" +
 	"kestrel.v1\x1a\fledger.proto\"\x16\n" +
-	"\x14WatcherStatusRequest\"\xfa\x03\n" +
+	"\x14WatcherStatusRequest\"\x9f\x04\n" +
 	"\rWatcherStatus\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12'\n" +
@@ -558,7 +568,8 @@ const file_watcher_proto_rawDesc = "" +
 	"moves_sent\x18\x0e \x01(\x04R\tmovesSent\x12\x18\n" +
 	"\arebuild\x18\x10 \x01(\x01R\arebuild\x12)\n" +
 	"\x10recovered_height\x18\x11 \x01(\x04R\x0frecoveredHeight\x12'\n" +
-	"\x0freplayed_epochs\x18\x1e \x01(\rR\x0ereplayedEpochs\x12\x18\n" +
+	"\x0freplayed_epochs\x18\x1e \x01(\rR\x0ereplayedEpochs\x12#\n" +
+	"\rtrusted_epoch\x18\x1f \x01(\x04R\ftrustedEpoch\x12\x18\n" +
 	"\aversion\x18( \x01(\tR\aversionJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10J\x04\b\x12\x10\x13\"b\n" +
 	"\x0eBalanceRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x14\n" +

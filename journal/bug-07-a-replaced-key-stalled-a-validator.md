@@ -17,3 +17,5 @@ but stayed at "fetching the state". On real processes it used 1,147 MiB, and the
 
 **The attack on the fix.** By reading only: a huge block time, a task that never returns, and a played restore that deletes the validator's files. The first two are bounded. The third works, but costs only what an empty disk does.
 It held on real processes at the reference's block time, window and budgets (`-full-window`). After 1,765 false heads the true claim came 2 blocks after the start, in 59 MiB, and won.
+
+In a test he also gave a starting validator 120 random states, with wild registers, changed code, and bytes in the missing first page, to make it exit for a history that it cannot prove. It proved each, and then made the true claim.

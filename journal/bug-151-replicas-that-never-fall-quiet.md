@@ -17,3 +17,4 @@ so `TestAGateOpensThoughItsRejoinHasBeenCompacted` tells the story step by step.
 **What it cost.** One more entry of 17 bytes, in that case alone.
 
 **The attack on the fix.** It was read, and its story was played with 40 other seeds. A Rejoin is proposed again at most once for each compaction, so a gate cannot fill the log with them.
+A second reader played the story 1,200 times: with logs that keep 1 to 8 entries, 0 to 24 entries after the Rejoin, so that it lies before, at and after the log's base, 0 to 40 uncommitted entries, and its reports lost once or three times. The gate always opened.

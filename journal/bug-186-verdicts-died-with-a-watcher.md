@@ -11,7 +11,7 @@ Until [it is done](bug-205-ready-on-a-state-that-was-not-checked.md) it says `un
 
 **What it cost.** One compressed copy of the state on the disk, written and synced once in each epoch, which no answer waits for. After an absence, one core until the missed epochs are executed.
 
-**What it cannot do.** A disk that never took a state, or lost it, is an empty disk. Epochs that the replicas have pruned are gone too. For those a watcher says that it has no verdict, which is true.
+**What it cannot do.** A disk that never took a state, or lost it, is an empty disk, from which it [begins at the genesis](bug-26-a-false-state-without-an-alarm.md). Epochs that the replicas have pruned are gone. For those a watcher says that it has no verdict, which is true.
 
 **The attack on the fix.** On real processes a watcher was killed, missed an epoch, and was started with its file cut short, emptied, changed in one byte, taken from another chain, replaced by an older one, a directory or a pipe, or beside half a draft.
 It raised no false alarm and gave the true balance each time. With the older file or the draft it checked what it had missed, and with a bad file it took the ledger's word, and logged that. A power cut was only read: the file is synced and then renamed.

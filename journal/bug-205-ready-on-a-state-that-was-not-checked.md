@@ -14,5 +14,5 @@ It gives no quote, and answers `unavailable` for balances, verdicts, pages and f
 **What it cost.** After an absence a node serves only once it has executed what it missed, and has heard one more block. For small epochs that was 10 to 100 ms each.
 While no replica gives it those blocks, and none says that they are pruned, it stays unready. An operator who prefers the ledger's word deletes `checked-state`.
 
-**What it leaves.** A disk that has not given the file after 2 s counts as empty until it does, since a watcher must not wait for its disk. A damaged file is an empty disk too. Both belong to what is left of bug 26.
+**What it leaves.** A disk that has not given the file after 2 s counts as empty until it does, since a watcher must not wait for its disk. A damaged file is an empty disk too. The node then serves while it [checks the chain from its genesis](bug-26-a-false-state-without-an-alarm.md), and its status says what it has taken on trust.
 A validator still says `ready` while it checks. That means only that it would answer what is due, which is true, and it pays out nothing on the strength of a state.

@@ -14,3 +14,5 @@ In repeats of that epoch on three cores, 14 of 63 direct turns missed their tick
 **What it cost.** Up to 64 MiB more memory, in a validator whose heap is small.
 
 **What is left.** A validator that gets no core still misses its round. `chaos` needs the eight cores that CI gives it.
+
+**The attack on the fix.** In a test, a heap that grew quickly kept the pace of a small one. That is [bug 260](bug-260-a-pace-that-came-too-late.md), now fixed.

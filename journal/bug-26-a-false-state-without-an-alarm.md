@@ -22,9 +22,31 @@ A watcher keeps the last state that it has checked, and executes every epoch tha
 
 **What it cost.** A replica holds up to 72 MiB more. A validator that was away executes one more epoch, and holds a third state meanwhile. A watcher writes its state once in each epoch. A validator says `ready` while it checks, since it does defend. A watcher [no longer does](bug-205-ready-on-a-state-that-was-not-checked.md).
 
-**What is left (open).** A validator that is away until a later epoch has been recorded too cannot check the false one. `TestSaysSoThoughAnotherEpochWasRecordedSinceTheFalseOne` is marked for that.
-It gets no blocks, so heads would have to name older epochs, and replicas serve their messages from the archive. That has not been built. Any watcher with its disk raises the alarm in that case.
-A node with an empty disk, or one that was away for longer than the retention, has nothing to check from: the replicas keep no older state but the first, and prune the blocks that lead on from that.
+**What that left.** A validator that was away until a later epoch had been recorded too could not check the false one. Nor could a node with an empty or damaged disk, or a watcher whose last checked state a restore had undone.
 
 **The attack on the second fix.** On real processes a liar won and supplied his state while a provider and a watcher were down. Both raised the alarm once started, but first [bought and answered from the lie](bug-205-ready-on-a-state-that-was-not-checked.md).
 [The watcher's file](bug-186-verdicts-died-with-a-watcher.md) raised no false alarm. The validator's check was only read.
+
+**The third fix.** Every node now executes every epoch that it missed, as far as the replicas keep the blocks.
+
+- The inputs of each recorded epoch are a part, its *annal*, which holds the hash of the one before. A head names the newest, so the holder of an old key cannot forge one for a true head.
+- A validator walks back through the annals to the newest state that it has and that the ledger agrees with, or else to the first state, which replicas make again when asked. It executes from there on one core, with no history (`validator/check.go`).
+  It wants one part at a time, and none while it owes a game its history or is answering a turn. This replaces the late run of the first two fixes.
+- A replica reads an old epoch's messages from its archive when a seat asks, one epoch at a time and in turn, and rests three times as long as it reads (`replica/past.go`). No question waits for that.
+- A watcher with no checked state that leads to the recorded one executes the chain from its genesis (`provider/replay.go`). So it also gets back the verdicts that it lost with its disk.
+- Each status has `trusted_epoch`: the newest epoch whose end the node has only the ledger's word for. It is kept with the state, so a restart cannot make that pass for checked.
+- A node remembers the false end whose alarm an operator has cleared, so that a check does not raise it again.
+
+**Its tests.** `TestSaysSoThoughAnotherEpochWasRecordedSinceTheFalseOne`, unchanged but for its mark. Those in `validator/check_test.go`, and `TestAWatcherWithNothingToGoOnFromChecksTheChainFromItsGenesis`.
+On real processes, `TestNodesWithEmptyDisksFindALieThatWonLongAgo` and `TestNodesWithEmptyDisksEndUpTakingNothingOnTrust`.
+
+**What it cost.** A head is 40 bytes longer, the seats' port has version 7, and `checked-state` has version 2. A replica may hold one more inbox, and the first state until the first block is pruned.
+A node with an empty disk spends one core on the whole chain, if that is younger than the retention, and holds one more state meanwhile. A restart begins that again. It was not run at the reference's size.
+Meanwhile a watcher says `unavailable` for old verdicts, where it said `not_found`. It serves all else, and a provider buys, since both must recover by being started. Hostile seats can slow a validator's check, by asking for many other old epochs.
+
+**What cannot be fixed.** Whether a state is the true end of an epoch depends on that epoch's start and messages. Once the replicas have pruned those, a node that has neither is left with their hashes, and nobody else that it may trust.
+So a lie in a pruned epoch cannot be found, nor one in a later epoch by a node that has no state from before it and cannot compute one. Such a node says so in `trusted_epoch` and in its log, and checks all that follows.
+Replicas whose `retention` is `forever` leave no such case.
+
+**The attack on the third fix,** by its author, in tests. The holder of an old key told the truth about a lie, so that its alarm became void and passed for cleared. He also gave a lie's end as the first state. Both worked, and both are mended:
+`TestAnOldKeyCannotPassALieOffAsOneThatWasCleared` and `TestAnOldKeyCannotPassALieOffAsTheFirstState`. He can still have a validator delete its older states, which costs what an empty disk does.

@@ -375,3 +375,11 @@ They also read every other change to an existing test, scenario or tool since `2
 
 - In `TestReplicasThatShareAnUplinkTickOnlyWhileSomethingBeyondItEchoes`, the case "only two do" wanted ticks with no beacon, and now wants the refusal ([bug 112](bug-112-one-uplink-before-most-replicas.md)). Its old assertion is kept in a new case that names the exception.
 - `flooded-link.sh` has four more settings, which are off unless named. It now starts each replica with a copy of the machine's boot id. `no-ticks` has one more step.
+## With the third fix of bug 26
+
+None of these has yet been checked by someone else.
+
+- `TestAnOldKeysReplacementDoesNotRestartADownload` failed if any index was asked for after the replacement. A validator now asks for the first state's, to check the chain, so that one alone is not counted.
+- `TestAWatcherThatHasLostItsDiskCatchesUpThoughAReplicaHangs` wanted "ask a watcher that was running then" for the oldest move. It now wants the true verdict, and fails on those words.
+- `TestTheExampleExchangeMovesMoneyOnceHoweverItIsKilled` needs a watcher that cannot judge old deposits. The wiped one now loses its genesis's accounts too, and the test waits until it says so. Every assertion is kept.
+- The sparring ledger serves older inboxes, annals and the first state, as replicas now do.

@@ -67,7 +67,10 @@ func TestTheExampleExchangeMovesMoneyOnceHoweverItIsKilled(t *testing.T) {
 		until (( $(kestrel status --json | jq -r .recorded_epoch) > e )); do kestrel deposit 1; done`) // An empty epoch would never close.
 	x.chain.Watchers[0].Kill()
 	must(t, os.RemoveAll(x.chain.Watchers[0].Data()))
+	// Without the first accounts it cannot execute the chain again, just as if the first blocks were pruned.
+	must(t, os.Remove(filepath.Join(x.chain.Watchers[0].Data(), "..", setup.GenesisDir, "accounts.bin")))
 	must(t, x.chain.Start(x.ctx, x.chain.Watchers))
+	x.run("until kestrel feed " + x.requests.Addresses["ann"].String() + " 2>&1 | grep -c 'was running then'; (( PIPESTATUS[1] == 0 )); do sleep 0.1; done")
 	x.fail("kestrel feed "+x.requests.Addresses["ann"].String(), "is not known", "ask a watcher that was running then")
 	x.chain.Replicas[0].Kill()
 	x.trade(12)

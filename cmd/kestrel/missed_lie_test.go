@@ -2,11 +2,13 @@ package main
 
 import (
 	"context"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
@@ -119,4 +121,73 @@ func TestAWatcherServesThoughItsCheckedStateCannotBeRead(t *testing.T) {
 	term.awaitRecord(1)
 	must(t, term.chain.Start(term.ctx, term.chain.Watchers))
 	term.run("kestrel balance", "$1,000,005.00")
+}
+
+// A lie wins the first epoch, and the bridge goes on from it for two more. Then a validator and a watcher start on
+// empty disks, and every replica has been restarted, so that all which they need must come from the archives (bug 26).
+func TestNodesWithEmptyDisksFindALieThatWonLongAgo(t *testing.T) {
+	term := startChain(t)
+	validator, watcher := term.chain.Validators[0], term.chain.Watchers[0]
+	validator.Kill()
+	watcher.Kill()
+	g, err := genesisdir.Read(filepath.Join(term.dir, setup.GenesisDir))
+	must(t, err)
+	start, _, err := machine.Genesis(g.Guest, g.Balances())
+	must(t, err)
+	lie := start.Clone()
+	lie.Write(abi.Balances+8*100, []byte{200})
+	term.run("kestrel deposit 5 --watchers=")
+	term.recordFalsely(g, lie)
+	must(t, validator.Start())
+	for epoch := 2; epoch <= 3; epoch++ {
+		term.run("kestrel deposit 1 --watchers=")
+		term.awaitRecord(epoch)
+	}
+	validator.Kill()
+	for _, r := range term.chain.Replicas {
+		r.Kill()
+	}
+	must(t, term.chain.Start(term.ctx, term.chain.Replicas))
+
+	for d, alarmFile := range map[*cluster.Daemon]string{validator: "alarm", watcher: "false-claim"} {
+		must(t, os.RemoveAll(d.Data()))
+		must(t, d.Start())
+		term.awaitStatus(d, func(s *api.WatcherStatus) bool { return strings.Contains(s.GetAlarm(), "epoch 1 ends in") })
+
+		// Its operator can clear that alarm for good, and it then says that it has not checked all.
+		term.awaitFile(filepath.Join(d.Data(), alarmFile))
+		must(t, d.Stop())
+		must(t, os.Remove(filepath.Join(d.Data(), alarmFile)))
+		must(t, d.Start())
+		term.run(`until grep -q "takes a state on the ledger's word" ` + d.Log + `; do sleep 0.1; done`)
+		term.awaitStatus(d, func(s *api.WatcherStatus) bool { return s.GetReady() && s.GetTrustedEpoch() == 3 })
+	}
+}
+
+func TestNodesWithEmptyDisksEndUpTakingNothingOnTrust(t *testing.T) {
+	term := startChain(t)
+	for epoch := 1; epoch <= 3; epoch++ {
+		term.run("kestrel deposit 1 --watchers=")
+		term.awaitRecord(epoch)
+	}
+	for _, d := range []*cluster.Daemon{term.chain.Validators[0], term.chain.Watchers[0]} {
+		d.Kill()
+		must(t, os.RemoveAll(d.Data()))
+		must(t, d.Start())
+		term.awaitStatus(d, func(s *api.WatcherStatus) bool { return s.GetReady() && s.GetTrustedEpoch() == 0 })
+	}
+}
+
+func (term *terminal) awaitStatus(d *cluster.Daemon, wanted func(*api.WatcherStatus) bool) {
+	node := client.DialWatcher(d.API)
+	defer node.Close()
+	for ; ; time.Sleep(20 * time.Millisecond) {
+		status, _ := node.Status(term.ctx) // It may not be listening yet.
+		if wanted(status) {
+			return
+		}
+		if term.ctx.Err() != nil {
+			term.t.Fatalf("%s never said what was awaited", d.Name)
+		}
+	}
 }

@@ -52,7 +52,7 @@ func TestAWatcherThatHasLostItsDiskCatchesUpThoughAReplicaHangs(t *testing.T) {
 	must(t, term.chain.Start(term.ctx, term.chain.Watchers))
 	term.run("kestrel status "+last+" || true", "held less than the amount", "unconfirmed")
 	term.run("kestrel status "+second+" || true", "held less than the amount")
-	term.run("kestrel status "+first, "ask a watcher that was running then")
+	term.awaitVerdict(first, "held less than the amount", "is confirmed") // It has executed the chain again from the genesis.
 	term.run("kestrel balance", "$999,970.00", "$1,000,000.00")
 }
 
@@ -78,10 +78,13 @@ func TestAWatcherWorksOutAgainTheVerdictsThatItLostOrMissed(t *testing.T) {
 	must(t, os.Remove(obstacle))
 	must(t, term.chain.Start(term.ctx, term.chain.Watchers))
 	for _, id := range ids {
-		// It may be unavailable meanwhile, but must never say that it will never know.
-		term.run(`until said=$(kestrel status `+id+` 2>&1); grep -qE 'held less|was running then' <<<"$said"; do sleep 0.1; done; echo "$said"`,
-			"held less than the amount", "is confirmed")
+		term.awaitVerdict(id, "held less than the amount", "is confirmed")
 	}
+}
+
+// awaitVerdict waits while the watcher is unavailable, and then wants some words in its last word on an overdraft.
+func (term *terminal) awaitVerdict(id string, want ...string) {
+	term.run(`until said=$(kestrel status `+id+` 2>&1); grep -qE 'held less|was running then' <<<"$said"; do sleep 0.1; done; echo "$said"`, want...)
 }
 
 // A validator that was away needs them to check the recorded state (bug 26).

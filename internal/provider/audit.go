@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 
 	"github.com/kestrel-bridge/kestrel/api"
@@ -25,8 +26,14 @@ type audit struct {
 	// owed is the first epoch whose verdicts the audit may yet work out, or 0 if there is none.
 	owed    atomic.Uint64
 	stalled atomic.Bool           // The disk is taking too long to give the checkpoint, and nothing waits for it meanwhile.
+	lost    atomic.Bool           // There was no checkpoint, and the audit has yet to begin afresh.
 	found   atomic.Pointer[error] // It is set once a false claim has been found.
 	over    atomic.Bool           // An alarm is safe on the disk, and no checkpoint may be.
+
+	// trusted is nil unless the checked epochs began from a state that was taken on the ledger's word. It
+	// is set before checked. It equals hopeless once the replay has given up; see replay.go.
+	trusted, hopeless atomic.Pointer[trust]
+	joined            atomic.Pointer[sync.Map] // The checked epochs reach the start of the session that has these ends.
 }
 
 var errUnchecked = errors.New("it is checking the epochs that it missed, since a lie may have won one")
@@ -34,7 +41,7 @@ var errUnchecked = errors.New("it is checking the epochs that it missed, since a
 // doubt says why the state after an epoch, which a session took on the ledger's word, cannot be believed yet.
 func (a *audit) doubt(epoch uint64) error {
 	owed := a.owed.Load()
-	if owed == 0 || owed > epoch || a.stalled.Load() {
+	if owed == 0 || owed > epoch || a.stalled.Load() || a.lost.Load() {
 		return nil
 	}
 	return fmt.Errorf("%w: %d to %d", errUnchecked, owed, epoch)
@@ -42,7 +49,8 @@ func (a *audit) doubt(epoch uint64) error {
 
 func (a *audit) mayYetJudge(epoch uint64) bool {
 	owed := a.owed.Load()
-	return owed > 0 && epoch >= owed
+	gap := a.trusted.Load()
+	return owed > 0 && epoch >= owed || epoch <= gap.upTo() && gap != a.hopeless.Load()
 }
 
 func (a *audit) alarm() error {
@@ -54,6 +62,7 @@ func (a *audit) alarm() error {
 
 func (a *audit) reach(e epoch) {
 	a.owed.Store(e.number + 1)
+	a.lost.Store(false)
 	a.checked.Set(e)
 }
 
@@ -65,7 +74,7 @@ func (p *provider) keepAuditing(ctx context.Context, ledger *client.Client) {
 		err := p.view.Await(ctx, func(next view) bool {
 			v = next
 			sound := v.confirmed.end != nil && !errors.Is(v.unready, errFalseConfirmed)
-			return sound && (last.end == nil || v.confirmed.number != last.number || v.confirmed.end.Root() != last.end.Root())
+			return sound && (last.end == nil || p.audit.joined.Load() != v.ends || v.confirmed.number != last.number || v.confirmed.end.Root() != last.end.Root())
 		})
 		if err != nil {
 			return
@@ -78,7 +87,7 @@ func (p *provider) keepAuditing(ctx context.Context, ledger *client.Client) {
 			return
 		case errors.Is(err, client.ErrPruned):
 			p.log.Error("the replicas have pruned epochs that it missed, so it takes them on the ledger's word", "after", last.number, "up_to", v.confirmed.number)
-			next = v.confirmed
+			next = p.audit.beginAfresh(v)
 		case err != nil:
 			p.log.Warn("cannot check an epoch that it missed, and will try again", "epoch", last.number+1, "error", err)
 			wait.For(ctx, max(p.blockTime(), restartPause))
@@ -86,15 +95,40 @@ func (p *provider) keepAuditing(ctx context.Context, ledger *client.Client) {
 		}
 		last = next
 		p.audit.reach(last)
+		if last.number >= v.from {
+			p.audit.joined.Store(v.ends)
+		}
 	}
+}
+
+// beginAfresh returns the epoch to go on from when nothing that has been checked leads to a session's start.
+func (a *audit) beginAfresh(v view) epoch {
+	a.takeOnTrust(v.from)
+	return v.confirmed
 }
 
 // auditNext returns a later epoch than last that has been checked, or else the one to begin from afresh.
 func (p *provider) auditNext(ctx context.Context, ledger *client.Client, last epoch, v view) (epoch, error) {
-	// There is nothing to check from after a restore to before last, and nothing to check if the session has executed all since.
-	if last.end == nil || last.number >= v.confirmed.number || last.number >= v.from {
+	if last.end == nil || last.number > v.confirmed.number {
+		return p.audit.beginAfresh(v), nil
+	}
+	if last.number >= v.from {
+		// The session has executed all since last, unless a restore has undone that.
+		if end, ok := v.ends.Load(last.number); !ok || end != last.end.Root() {
+			return p.audit.beginAfresh(v), nil
+		}
 		return v.confirmed, nil
 	}
+	next, err := p.checkNext(ctx, ledger, last, v)
+	if errors.Is(err, errOtherStart) {
+		p.log.Warn("the last state that it checked is not the ledger's, as after a restore", "epoch", last.number)
+		return p.audit.beginAfresh(v), nil
+	}
+	return next, err
+}
+
+// checkNext executes the epoch after last, keeps its verdicts, and fails unless it ends as the ledger says.
+func (p *provider) checkNext(ctx context.Context, ledger *client.Client, last epoch, v view) (epoch, error) {
 	// A restore ends the session, and could leave this waiting for blocks that never come.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -111,8 +145,7 @@ func (p *provider) auditNext(ctx context.Context, ledger *client.Client, last ep
 		return epoch{}, errRestored
 	}
 	if said.Start != last.end.Root().String() {
-		p.log.Warn("the last state that it checked is not the ledger's, as after a restore", "epoch", last.number)
-		return v.confirmed, nil
+		return epoch{}, errOtherStart
 	}
 	own, err := p.executeAgain(ctx, ledger, last, said)
 	if err != nil {

@@ -1,8 +1,10 @@
 package provider
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"os"
@@ -12,10 +14,13 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
+	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
@@ -53,6 +58,10 @@ func (w *world) watch(dir string, recorded *machine.State) error {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { p.keepAuditing(ctx, ledger) })
 	tasks.Go(func() { p.keepCheckpoint(ctx) })
+	if w.replays {
+		p.firstState = func() (*machine.State, error) { return w.start, nil }
+		tasks.Go(func() { p.keepReplaying(ctx, ledger.Fork(0)) })
+	}
 	s := &session{provider: p, book: newBook(0), from: w.ledger.RecordedEpoch(), executor: w.executor(w.block(alice), recorded)}
 	for range 60 {
 		w.must(s.conclude(ctx))
@@ -63,6 +72,7 @@ func (w *world) watch(dir string, recorded *machine.State) error {
 	if v, _ := p.view.Get(); errors.Is(v.unready, errUnchecked) {
 		w.Errorf("after a minute, %v", v.unready)
 	}
+	w.trusted = p.audit.trustedEpoch(p.current())
 	return s.alarm
 }
 
@@ -118,5 +128,109 @@ func TestAWatcherGoesOnIfTheEpochsThatItMissedArePruned(t *testing.T) {
 		state := w.recordEpoch(w.start, false)
 		w.floor = w.ledger.Height()
 		w.must(w.watch(dir, w.recordEpoch(state, false)))
+	})
+}
+
+// replay is watch for a watcher that can also make the first state. It returns the epoch that it is left taking on trust, too.
+func (w *world) replay(dir string, recorded *machine.State) (trusted uint64, alarm error) {
+	w.replays = true
+	alarm = w.watch(dir, recorded)
+	return w.trusted, alarm
+}
+
+// The watcher has no checked state that leads to the recorded one (bug 26).
+func TestAWatcherWithNothingToGoOnFromChecksTheChainFromItsGenesis(t *testing.T) {
+	seen := func(epochs int) func(*testing.T, string) {
+		return func(t *testing.T, dir string) {
+			undone := newWorld(t)
+			state := undone.start
+			for range epochs {
+				state = undone.recordEpoch(state, true) // Any other state will do for one that a restore has undone.
+			}
+			undone.must(undone.watch(dir, state))
+			undone.must(undone.trustAll(dir))
+		}
+	}
+	for name, before := range map[string]func(t *testing.T, dir string){
+		"its disk is empty": func(*testing.T, string) {},
+		"its file is damaged": func(t *testing.T, dir string) {
+			seen(0)(t, dir)
+			newWorld(t).must(os.Truncate(filepath.Join(dir, checkpointName), 100))
+		},
+		"a restore has undone an older epoch": seen(1),
+		"a restore has undone the same epoch": seen(3),
+		"a restore has undone a later epoch":  seen(4),
+	} {
+		for _, lieIn := range []int{0, 2, 3} {
+			t.Run(fmt.Sprint(name, ", lie in ", lieIn), func(t *testing.T) {
+				dir := t.TempDir()
+				synctest.Test(t, func(t *testing.T) {
+					defer time.Sleep(time.Minute)
+					before(t, dir)
+					w := newWorld(t)
+					state := w.start
+					for epoch := 1; epoch <= 3; epoch++ {
+						state = w.recordEpoch(state, epoch == lieIn)
+					}
+					trusted, alarm := w.replay(dir, state)
+					if errors.Is(alarm, errFalseConfirmed) != (lieIn > 0) || (trusted == 0) != (lieIn == 0) {
+						t.Fatalf("it takes epoch %d on trust, and its alarm is: %v", trusted, alarm)
+					}
+					if lieIn > 0 {
+						w.must(os.Remove(filepath.Join(dir, alarmFile)))
+					} else {
+						w.floor = 3 // It must not need the first block again.
+					}
+					if again, alarm := w.replay(dir, state); alarm != nil || again != trusted {
+						t.Errorf("after a restart it takes epoch %d on trust, and its alarm is: %v", again, alarm)
+					}
+				})
+			})
+		}
+	}
+}
+
+// trustAll rewrites a checkpoint as one of a watcher that had executed every epoch.
+func (w *world) trustAll(dir string) error {
+	file := checkpointFile{path: filepath.Join(dir, checkpointName)}
+	data, err := storage.Read(vfs.Default, file.path)
+	w.must(err)
+	e, err := file.decode(data)
+	w.must(err)
+	return file.write(e, 0)
+}
+
+func TestAWatcherSaysWhichEpochItTookOnTrustOnceThatIsPruned(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute)
+		w := newWorld(t)
+		w.must(w.watch(dir, w.start))
+		state := w.recordEpoch(w.recordEpoch(w.start, true), false)
+		w.floor = w.ledger.Height() - 1
+		for range 2 {
+			if trusted, alarm := w.replay(dir, state); trusted != 2 || alarm != nil {
+				t.Errorf("it takes epoch %d on trust, and its alarm is: %v", trusted, alarm)
+			}
+		}
+	})
+}
+
+func FuzzACheckpoint(f *testing.F) {
+	file := checkpointFile{path: filepath.Join(f.TempDir(), checkpointName)}
+	state := new(machine.State)
+	state.Write(abi.Balances, []byte{1, 2, 3})
+	if err := file.write(epoch{number: 3, end: state}, 2); err != nil {
+		f.Fatal(err)
+	}
+	good, err := storage.Read(vfs.Default, file.path)
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Add(good)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if e, err := file.decode(data); err == nil && e.end.Root() != state.Root() && bytes.Contains(data, good[49:81]) {
+			t.Errorf("it read the state %s", e.end.Root())
+		}
 	})
 }

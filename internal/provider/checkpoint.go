@@ -21,7 +21,7 @@ import (
 
 // checkpointFile holds the last state that the audit has reached. A crash leaves the old file or the new.
 //
-//	version (1) | chain (32) | epoch (8) | root (32) | the index and then each part, packed, after its length (4) | digest (32)
+//	version (1) | chain (32) | epoch (8) | the epoch taken on trust (8) | root (32) | the index and then each part, packed, after its length (4) | digest (32)
 type checkpointFile struct {
 	path  string
 	chain chain.ID
@@ -29,14 +29,15 @@ type checkpointFile struct {
 
 const (
 	checkpointName    = "checked-state"
-	checkpointVersion = 1
+	checkpointVersion = 2
 )
 
-func (f checkpointFile) write(e epoch) error {
+func (f checkpointFile) write(e epoch, trusted uint64) error {
 	root, index := e.end.Root(), e.end.Index()
 	w := wire.Writer{checkpointVersion}
 	w.B32(f.chain)
 	w.U64(e.number)
+	w.U64(trusted)
 	w.B32(root)
 	add := func(id parts.ID, data []byte) {
 		packed := partclient.Pack(id, data)
@@ -50,21 +51,21 @@ func (f checkpointFile) write(e epoch) error {
 	return storage.Write(vfs.Default, f.path, w)
 }
 
-// open takes what storage.Read gives of the file, and reads as far as its epoch.
-func (f checkpointFile) open(data []byte) (number uint64, rest *wire.Reader, err error) {
+// open takes what storage.Read gives of the file, and reads as far as its epochs.
+func (f checkpointFile) open(data []byte) (number, trusted uint64, rest *wire.Reader, err error) {
 	if err := wire.CheckFirstByte(f.path, data, checkpointVersion); err != nil {
-		return 0, nil, err
+		return 0, 0, nil, err
 	}
 	r := wire.NewReader(data[1:])
 	if r.B32() != f.chain {
-		return 0, nil, errors.New("it is of another chain")
+		return 0, 0, nil, errors.New("it is of another chain")
 	}
-	return r.U64(), r, nil
+	return r.U64(), r.U64(), r, nil
 }
 
 // decode takes what storage.Read gives of the file.
 func (f checkpointFile) decode(data []byte) (e epoch, err error) {
-	number, r, err := f.open(data)
+	number, _, r, err := f.open(data)
 	if err != nil {
 		return e, err
 	}
@@ -124,8 +125,9 @@ func (p *provider) readCheckpoint(ctx context.Context) ([]byte, error) {
 func (p *provider) recallCheckpoint(ctx context.Context) (last epoch) {
 	defer p.audit.stalled.Store(false)
 	data, err := p.readCheckpoint(ctx)
+	var trusted uint64
 	if err == nil {
-		last.number, _, err = p.audit.file.open(data)
+		last.number, trusted, _, err = p.audit.file.open(data)
 	}
 	if err == nil {
 		// Putting a state together must not slow the first session's start, which needs only to know if there is a gap.
@@ -136,23 +138,34 @@ func (p *provider) recallCheckpoint(ctx context.Context) (last epoch) {
 		last, err = p.audit.file.decode(data)
 	}
 	if err == nil {
+		p.audit.takeOnTrust(min(trusted, last.number))
 		return last
 	}
 	if !errors.Is(err, fs.ErrNotExist) && ctx.Err() == nil {
 		p.log.Warn("has lost the last state that it checked, so it takes the recorded one on the ledger's word", "error", err)
 	}
-	p.audit.owed.Store(0)
+	p.audit.lost.Store(true)
+	p.audit.owed.Store(1)
 	return epoch{}
 }
 
 // keepCheckpoint writes each state that the audit reaches, but only after the verdicts up to there.
 // So whichever of those a crash loses, the next start works out again.
 func (p *provider) keepCheckpoint(ctx context.Context) {
-	var written *machine.State
+	type contents struct {
+		end     chain.StateRoot
+		trusted uint64
+	}
+	var written contents
 	for warned := false; ctx.Err() == nil && !p.audit.over.Load(); {
 		e, reached := p.audit.checked.Get()
-		if e.end == written {
+		var wanted contents
+		if e.end != nil {
+			wanted = contents{e.end.Root(), p.audit.trusted.Load().upTo()}
+		}
+		if wanted == written {
 			select {
+			case <-time.After(max(p.blockTime(), restartPause)): // A replay may have ended.
 			case <-reached:
 			case <-ctx.Done():
 			}
@@ -162,9 +175,9 @@ func (p *provider) keepCheckpoint(ctx context.Context) {
 			wait.For(ctx, p.blockTime()/4)
 			continue
 		}
-		err := p.audit.file.write(e)
+		err := p.audit.file.write(e, wanted.trusted)
 		if err == nil {
-			written, warned = e.end, false
+			written, warned = wanted, false
 			continue
 		}
 		if !warned {

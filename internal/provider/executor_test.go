@@ -29,6 +29,8 @@ type world struct {
 	blocks  []*chain.Block
 	record  uint64 // The next blocks record this epoch.
 	floor   uint64 // A stand-in for a replica says that the blocks below this are pruned.
+	replays bool   // A watcher can make the first state.
+	trusted uint64 // The last watcher was left taking this epoch on trust.
 }
 
 func newWorld(t *testing.T) *world { return newWorldOf(t, guest.ELF()) }

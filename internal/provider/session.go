@@ -80,6 +80,7 @@ func (p *provider) start(ctx context.Context) (*session, *chain.Block, error) {
 	}
 	standing := b.Outcome.Standing
 	s.from = standing.RecordedEpoch()
+	s.ends.Store(s.from, standing.State)
 	if standing.Stage == chain.Disputing {
 		answer, err := p.ledger.Epoch(ctx, standing.Closed.Epoch)
 		if err != nil {

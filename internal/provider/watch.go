@@ -99,7 +99,7 @@ func (w watcher) Status(context.Context, *api.WatcherStatusRequest) (*api.Watche
 	v, window := w.current(), w.genesis.Constants.Window
 	status := &api.WatcherStatus{
 		Height: v.height, Epoch: cmp.Or(v.claims.epoch, v.open.number), ConfirmedEpoch: v.confirmed.number, Version: daemon.Version(),
-		Ready: v.unready == nil, Agrees: v.claims.truthLeads(), FalseClaims: v.claims.tally.GetRivals(), TicksLeft: less(window, v.claims.lieTicks()),
+		TrustedEpoch: w.audit.trustedEpoch(v), Ready: v.unready == nil, Agrees: v.claims.truthLeads(), FalseClaims: v.claims.tally.GetRivals(), TicksLeft: less(window, v.claims.lieTicks()),
 	}
 	if v.unready != nil {
 		status.Why = v.unready.Error()

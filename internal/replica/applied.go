@@ -53,6 +53,7 @@ type appliedChain struct {
 	unread  [3]uint64 // Each inbox, at its epoch modulo 3, has all the messages before this block.
 
 	inboxes    partstore.Inboxes
+	annals     partstore.Annals
 	summaries  summaries
 	head       wait.Latest[lastBlock]
 	saved      atomic.Pointer[consensus.Position]

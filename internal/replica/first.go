@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"sync/atomic"
 
 	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
@@ -18,20 +19,25 @@ type firstState struct {
 
 // keepFirstState only warns of a genesis that contradicts itself, since the ledger's own money does not depend on it.
 func (r *Replica) keepFirstState(g *genesis.Genesis) {
+	if err := r.first.make(g); err != nil {
+		r.log.Warn("cannot make the first state", "error", err)
+	}
+}
+
+func (f *firstState) make(g *genesis.Genesis) error {
 	m, err := image.Genesis(g.Guest, g.Balances())
 	if err != nil {
-		r.log.Warn("cannot make the first state", "error", err)
-		return
+		return fmt.Errorf("loading the guest: %w", err)
 	}
 	root, all := m.Parts()
 	if root != g.Start {
-		r.log.Warn("the guest and the accounts do not give the first state", "start", g.Start, "root", root)
-		return
+		return fmt.Errorf("the guest and the accounts do not give the first state: they give %s, and not %s", root, g.Start)
 	}
 	for id, data := range all {
 		all[id] = partclient.Pack(id, data)
 	}
-	r.first.packed.Store(&all)
+	f.packed.Store(&all)
+	return nil
 }
 
 func (f *firstState) get(id parts.ID) (packed []byte, ok bool) {

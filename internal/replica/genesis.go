@@ -82,6 +82,20 @@ func (c genesisCopies) load(ctx context.Context, peers consensus.Peers) (g *gene
 	return nil, nil, ctx.Err()
 }
 
+// read returns whichever copy is good, and asks no peer.
+func (c genesisCopies) read(id chain.ID) (*genesis.Genesis, error) {
+	g, err := genesisdir.Read(c.cfg.Genesis)
+	if err == nil && g.ID() == id {
+		return g, nil
+	}
+	zipped, _ := storage.Read(c.fs, c.sparePath()) // Unzip refuses anything but the genesis.
+	g, spareErr := genesisdir.Unzip(zipped, id)
+	if spareErr != nil {
+		return nil, fmt.Errorf("reading the genesis: %w", errors.Join(err, spareErr))
+	}
+	return g, nil
+}
+
 // scrubGenesis sees to it that a start would find a good copy.
 func (r *Replica) scrubGenesis(ctx context.Context) {
 	c := r.genesis

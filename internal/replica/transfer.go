@@ -83,6 +83,7 @@ func (a *appliedChain) adopt(next *ledger.Ledger, mark archive.Mark) {
 	defer a.advancing.Unlock()
 	a.mu.Lock()
 	*a.ledger = *next
+	a.annals.Clear() // After a loss the past may be another.
 	a.mu.Unlock()
 	a.mark = mark
 	a.archive.Reach(mark.Height)

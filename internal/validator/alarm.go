@@ -88,6 +88,16 @@ func (d dossier) alarm() error {
 	return nil
 }
 
+// lie returns the false end that the alarm is about, if one stands.
+func (d dossier) lie() (confirmed chain.StateRoot, stands bool) {
+	for _, e := range d {
+		if e.alarm() != nil {
+			return e.confirmed, true
+		}
+	}
+	return confirmed, false
+}
+
 // after returns the dossier in the light of some news, whose newest head serves.
 func (d dossier) after(news seat.News) (kept dossier) {
 	for _, e := range d {
@@ -119,6 +129,7 @@ func (d dossier) records() (records [][]byte) {
 func (f *follower) raiseAlarm(epoch uint64, own, confirmed chain.StateRoot) {
 	found := evidence{epoch: epoch, own: own, confirmed: confirmed, raisedBy: slices.Clone(f.news.Believed)}
 	f.log.Error("ALARM: the bridge's promises no longer hold; see the runbook", "error", found.alarm())
+	f.uncleared = true
 	f.keepEvidence(f.evidence.with(found))
 }
 
@@ -134,7 +145,8 @@ func (f *follower) keepEvidence(d dossier) {
 func (f *follower) recallAlarm() {
 	f.tasks.Go(func() {
 		var saved dossier
-		for _, record := range f.alarmNote.Read(f.ctx) {
+		records, exists := f.alarmNote.Read(f.ctx)
+		for _, record := range records {
 			r := wire.NewReader(record)
 			read := evidence{r.U64(), r.B32(), r.B32(), place.ReadRoster(r), place.ReadRoster(r)}
 			if r.Done() == nil && len(read.raisedBy) > 0 && len(saved) < mostEvidence {
@@ -147,6 +159,7 @@ func (f *follower) recallAlarm() {
 		recall := func() error {
 			all := slices.Concat(saved, f.evidence)
 			f.evidence, f.recalled = saved, true
+			f.uncleared = f.uncleared || exists
 			f.keepEvidence(all)
 			return nil
 		}

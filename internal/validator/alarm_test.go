@@ -14,7 +14,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/lab/sparring"
 	"github.com/kestrel-bridge/kestrel/internal/sys/cache"
@@ -218,7 +217,6 @@ func TestSaysSoHoweverLateItReturnsAfterAFalseStateWasRecorded(t *testing.T) {
 
 // As above, but the lie is in epoch 1, and it returns only once epoch 2 is recorded too.
 func TestSaysSoThoughAnotherEpochWasRecordedSinceTheFalseOne(t *testing.T) {
-	bug := known.Bug(t, 26)
 	play(t, func(w *world) {
 		o, _ := w.options()
 		p := w.start(o)
@@ -240,7 +238,7 @@ func TestSaysSoThoughAnotherEpochWasRecordedSinceTheFalseOne(t *testing.T) {
 		p = w.start(o)
 		time.Sleep(time.Minute)
 		if s := p.Status(); s.Alarm == "" {
-			bug.Errorf("a false state was confirmed, and it says: %v", s)
+			w.Errorf("a false state was confirmed, and it says: %v", s)
 		}
 	})
 }

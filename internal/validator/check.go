@@ -1,67 +1,309 @@
 package validator
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"maps"
+	"slices"
+	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
 // A validator that was away takes the recorded state on the ledger's word, so that it can defend the next epoch at once.
-// If it still has the state before that one, in memory or on its disk, it then executes the recorded epoch too, only to
-// raise the alarm if the two ends differ. The older state stays on the disk until then, so a restart begins the check again.
+// Beside that work it then executes the epochs that it missed, only to raise the alarm if the ledger has another end for one.
+// It begins from the newest older state that it has, in memory or on its disk, or else from the first state of all. Older
+// states stay on the disk until then, so a restart begins the check again. Only pruned epochs cannot be checked.
 
-// owesACheck reports whether it holds the recorded state on the ledger's word alone, and may yet be able to check it.
-func (f *follower) owesACheck() bool {
-	computed := f.states[f.recorded].start != chain.StateRoot{}
-	return f.recorded > 0 && !computed && !f.checked && f.alarm == nil
+// basis says how far back a state rests on the validator's own execution. A state passes it on to those that are computed from it.
+type basis struct {
+	// trusted is the newest epoch whose end was taken on the ledger's word. It is 0 if every epoch has been executed.
+	trusted uint64
+	// lie is a false end for which the alarm has stood. So no check raises that alarm again once an operator has cleared it.
+	lie chain.StateRoot
 }
 
-// startCheck starts whichever step of the check comes next, unless one is under way.
-func (f *follower) startCheck() {
-	epoch, inputs := f.recorded, f.news.Newest.Recorded
-	maps.DeleteFunc(f.states, func(e uint64, _ *state) bool { return e+1 < epoch })
-	if f.runs[epoch] != nil || f.stopSearch != nil || f.searching.Load() || !f.maySpawn() {
-		return
+// check names one attempt to close a gap. It is of no more use once the newest head or the holdings name another.
+type check struct {
+	trusted     uint64
+	retractions int
+}
+
+// keepChecking starts or stops the check of the recorded state, which is held. It reports whether that has yet to end.
+func (f *follower) keepChecking() (owed bool) {
+	if lie, stands := f.evidence.lie(); stands {
+		f.rebase(func(b basis) basis { return basis{b.trusted, lie} })
 	}
-	f.prune(func(e uint64, _ string) bool { return e+1 < epoch })
-	if start := f.states[epoch-1]; start != nil && start.Root() == inputs.Start {
-		f.startRun(epoch, tidings{inputs.Inbox, true, 0, f.news.Retractions}, false)
-		return
+	wanted := check{f.states[f.recorded].trusted, f.news.Retractions}
+	// An alarm that an old key's retraction has made void was not cleared by an operator.
+	if lie := f.excused; lie != nil && f.uncleared && wanted == f.hopeless {
+		f.excused = nil
+		f.raiseAlarm(lie.epoch, lie.own, lie.confirmed)
 	}
-	f.searching.Store(true)
-	f.stopSearch = f.spawn(func(ctx context.Context) func() error {
-		defer f.searching.Store(false)
-		start := f.readState(ctx, epoch-1, inputs.Start)
-		return func() error {
-			f.stopSearch, f.checked = nil, start == nil
-			if start == nil {
-				f.log.Info("lacks the state before the recorded one, so it takes that on the ledger's word", "epoch", epoch)
-			} else {
-				f.states[epoch-1] = start
-			}
+	owed = wanted.trusted > 0 && wanted != f.hopeless && f.alarm == nil
+	if f.stopCheck != nil && (!owed || wanted != f.check) {
+		f.endCheck()
+	}
+	// A check takes no place among the mostTasks, so that a defence never waits for one.
+	if !owed || f.stopCheck != nil || f.checking.Load() {
+		return owed
+	}
+	head, older, manifest := f.news.Newest, maps.Clone(f.states), f.manifest
+	ctx, stop := context.WithCancel(f.ctx)
+	f.check, f.stopCheck = wanted, stop
+	f.checking.Store(true)
+	f.tasks.Go(func() {
+		found, err := f.checkUpTo(ctx, manifest, head, wanted.trusted, older)
+		f.checking.Store(false)
+		wait.Wake(f.returned)
+		f.deliver(ctx, func() error {
+			f.endCheck()
+			f.checked(wanted, found, err)
 			return nil
-		}
+		})
 	})
+	return true
+}
+
+func (f *follower) endCheck() {
+	if f.stopCheck != nil {
+		f.stopCheck()
+		f.stopCheck = nil
+	}
+}
+
+// checked takes the result of a check.
+func (f *follower) checked(c check, found finding, err error) {
+	switch {
+	case errors.Is(err, errNoAnnal): // The next check begins from the newest head.
+	case err != nil:
+		f.hopeless, f.excused = c, nil
+		f.log.Warn("cannot check all that it missed, so it takes a state on the ledger's word", "epoch", c.trusted, "error", err)
+	case found.own == found.confirmed:
+		f.log.Info("checked the epochs that it had missed", "up_to", c.trusted)
+		f.rebase(func(b basis) basis {
+			if b.trusted != c.trusted {
+				return b
+			}
+			return basis{found.from.trusted, cmp.Or(b.lie, found.from.lie)}
+		})
+	case found.confirmed == found.from.lie:
+		f.hopeless, f.excused = c, &found
+		f.log.Warn("has found a false end that it had reported before; if that alarm was cleared, it takes a state on the ledger's word", "false_epoch", found.epoch)
+	default:
+		f.raiseAlarm(found.epoch, found.own, found.confirmed)
+	}
+}
+
+// rebase changes the basis of the recorded state and of those after it, in memory and on the disk.
+func (f *follower) rebase(change func(basis) basis) {
+	for epoch, held := range f.states {
+		next := *held
+		next.basis = change(held.basis)
+		if epoch >= f.recorded && next.basis != held.basis {
+			f.states[epoch] = &next
+			f.file(epoch, stateFile).Save(next.records)
+		}
+	}
+}
+
+// finding is the last epoch that a check has executed, which is the first whose ends differ if any do.
+type finding struct {
+	epoch          uint64
+	own, confirmed chain.StateRoot
+	from           basis // This is that of the state from which the check began.
+}
+
+var (
+	errNoOlderState = errors.New("the replicas have pruned the epochs that lead on from every older state that it has")
+	errNoAnnal      = errors.New("no replica has supplied it, perhaps since a restore has undone its epoch")
+)
+
+// checkUpTo executes the epochs up to one that a head has recorded. It waits for messages for as long as it takes.
+func (v *Validator) checkUpTo(ctx context.Context, manifest *genesis.Genesis, head seatwire.Head, last uint64, held map[uint64]*state) (finding, error) {
+	c := &checker{Validator: v, manifest: manifest, head: head, annals: []parts.Annal{{Start: head.Recorded.Start, Inbox: head.Recorded.Inbox, Before: head.Earlier}}}
+	recorded := head.Standing.RecordedEpoch()
+	if head.Recorded.Inbox.Epoch != recorded || last > recorded {
+		return finding{}, errors.New("the head does not name the epochs")
+	}
+	epoch, start, err := c.findStart(ctx, last, held)
+	if err != nil {
+		return finding{}, err
+	}
+	found := finding{epoch: epoch, from: start.basis}
+	found.from.lie = cmp.Or(held[recorded].lie, start.lie)
+	clear(held) // A long check must not keep states that the loop has let go of.
+	for at := start.State; found.epoch < last && found.own == found.confirmed; {
+		found.epoch++
+		at, err = c.execute(ctx, at, c.annals[recorded-found.epoch].Inbox)
+		if err != nil {
+			return finding{}, fmt.Errorf("executing epoch %d: %w", found.epoch, err)
+		}
+		found.own, found.confirmed = at.Root(), head.Standing.State
+		if found.epoch < recorded {
+			found.confirmed = c.annals[recorded-found.epoch-1].Start
+		}
+	}
+	return found, nil
+}
+
+// checker is the work of one check.
+type checker struct {
+	*Validator
+	manifest *genesis.Genesis
+	head     seatwire.Head
+	annals   []parts.Annal // They go back from the head's recorded epoch, with no gap.
+}
+
+// mostAnnals bounds what a thief's head can have it hold. With epochs of an hour it is over a century.
+const mostAnnals = 1 << 20
+
+// findStart returns the newest state before that of epoch last which it has, and which the ledger agrees with. The replicas have the first.
+func (c *checker) findStart(ctx context.Context, last uint64, held map[uint64]*state) (epoch uint64, _ *state, _ error) {
+	for {
+		annal := c.annals[len(c.annals)-1]
+		epoch = annal.Inbox.Epoch - 1
+		if annal.Inbox.Epoch < c.head.OldestKept || len(c.annals) > mostAnnals {
+			return 0, nil, errNoOlderState
+		}
+		if epoch < last {
+			start := held[epoch]
+			if start == nil || start.Root() != annal.Start {
+				start = c.readState(ctx, epoch, annal.Start)
+			}
+			if start != nil {
+				return epoch, start, nil
+			}
+		}
+		if epoch == 0 {
+			start, err := c.fetchFirstState(ctx, held)
+			return 0, start, err
+		}
+		data, err := c.fetch(ctx, annal.Previous())
+		if err == nil {
+			annal, err = parts.DecodeAnnal(annal.Previous(), data)
+		}
+		if err != nil {
+			return 0, nil, fmt.Errorf("fetching the annal of epoch %d: %w", epoch, err)
+		}
+		c.annals = append(c.annals, annal)
+	}
+}
+
+// giveWay returns once the defence has no need of the cores or the link.
+func (c *checker) giveWay(ctx context.Context) error {
+	blockTime := time.Duration(c.manifest.Constants.BlockTime)
+	for c.look().owesAHistory() && wait.For(ctx, blockTime/10) {
+	}
+	c.yield(ctx, blockTime)
+	return ctx.Err()
+}
+
+// fetch downloads one part. A check never wants more at once, so it takes at most one of the calls to each replica.
+// It fails if the replicas have meanwhile pruned the epoch that it needs next.
+func (c *checker) fetch(ctx context.Context, id parts.ID) (part []byte, err error) {
+	const patience = time.Minute
+	for part == nil {
+		if err := c.giveWay(ctx); err != nil {
+			return nil, err
+		}
+		if max(id.Epoch, 1) < c.look().Newest.OldestKept {
+			return nil, errNoOlderState
+		}
+		waiting, cancel := context.WithTimeout(ctx, patience)
+		_ = c.downloads.Parts(waiting, []parts.ID{id}, func(_ parts.ID, data []byte) error { // It fails only once waiting has ended.
+			part = data
+			return nil
+		})
+		cancel()
+		if part == nil && id.Kind == parts.OfAnnal {
+			return nil, errNoAnnal
+		}
+	}
+	return part, nil
+}
+
+func (c *checker) fetchFirstState(ctx context.Context, held map[uint64]*state) (*state, error) {
+	root := c.manifest.Start
+	data, err := c.fetch(ctx, parts.IndexOf(root))
+	if err != nil {
+		return nil, fmt.Errorf("fetching the first state's index: %w", err)
+	}
+	index, err := parts.DecodeIndex(root, data)
+	if err != nil {
+		return nil, fmt.Errorf("reading the first state's index: %w", err)
+	}
+	got := map[parts.ID][]byte{}
+	for _, id := range index.IDs() {
+		got[id] = partOf(held, id)
+		if got[id] == nil {
+			got[id], err = c.fetch(ctx, id)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("fetching the first state: %w", err)
+		}
+	}
+	return c.assemble(ctx, index, got)
+}
+
+func (c *checker) assemble(ctx context.Context, index *parts.Index, got map[parts.ID][]byte) (*state, error) {
+	if err := c.giveWay(ctx); err != nil {
+		return nil, err
+	}
+	assembled, err := machine.Assemble(index, func(id parts.ID) []byte { return got[id] })
+	if err != nil {
+		return nil, fmt.Errorf("putting a state together: %w", err)
+	}
+	return newState(assembled), nil
 }
 
 // readState returns nil unless the disk holds all of a state.
-func (v *Validator) readState(ctx context.Context, epoch uint64, root chain.StateRoot) *state {
-	saved := v.readParts(ctx, epoch)
+func (c *checker) readState(ctx context.Context, epoch uint64, root chain.StateRoot) *state {
+	saved, basis := c.readParts(ctx, epoch)
 	index, err := parts.DecodeIndex(root, saved[parts.IndexOf(root)])
+	if err != nil || slices.ContainsFunc(index.IDs(), func(id parts.ID) bool { return saved[id] == nil }) {
+		return nil
+	}
+	read, err := c.assemble(ctx, index, saved)
 	if err != nil {
 		return nil
 	}
-	for _, id := range index.IDs() {
-		if saved[id] == nil {
-			return nil
+	read.basis = basis
+	return read
+}
+
+// execute runs a past epoch on one core. It keeps no history, since nobody will ask about one.
+func (c *checker) execute(ctx context.Context, start *machine.State, inbox chain.Inbox) (*machine.State, error) {
+	live, err := machine.NewLive(start, c.manifest.Program, c.manifest.Constants.TraceBits)
+	if err != nil {
+		return nil, err
+	}
+	if inbox.Messages > abi.MaxMessages {
+		return nil, errors.New("its inbox is too long")
+	}
+	for _, id := range parts.InboxIDs(inbox, 0) {
+		data, err := c.fetch(ctx, id)
+		if err != nil {
+			return nil, err
+		}
+		live.Append(parts.Messages(id, data)...)
+	}
+	live.CloseInbox()
+	const slice = 1 << 20 // So many steps take a few milliseconds.
+	for ended := false; ; ended = live.Run(slice) {
+		if err := c.giveWay(ctx); err != nil {
+			return nil, err
+		}
+		if ended {
+			return live.End(), nil
 		}
 	}
-	assembled, err := machine.Assemble(index, func(id parts.ID) []byte { return saved[id] })
-	if err != nil {
-		return nil
-	}
-	return newState(assembled)
 }

@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 )
 
 // A collection holds up every answer that is being worked out. On crowded cores that can last a whole round,
@@ -22,14 +23,39 @@ func gcPercent(live uint64) int {
 	return max(leastGCPercent, int(100*leastGarbage/max(live, leastHeap)))
 }
 
+// smallHeapLimit is the memory within which it stays while its pace is that for a small heap. The pace is set only some
+// time after each collection. A heap that grows meanwhile, as when a state arrives, could otherwise grow sixteenfold again.
+const smallHeapLimit = 512 << 20
+
+// memoryLimit is the operator's, in bytes.
+var memoryLimit atomic.Int64
+
+// pace is the collector's settings.
+type pace struct {
+	percent int
+	limit   int64
+}
+
+// paceFor takes the bytes that are live, and the operator's limit.
+func paceFor(live uint64, limit int64) pace {
+	percent := gcPercent(live)
+	if percent > leastGCPercent {
+		limit = min(limit, smallHeapLimit)
+	}
+	return pace{percent, limit}
+}
+
 // paceCollector sets the collector's pace, if that differs from the last, and is called again after the next collection.
-func paceCollector(last int) {
+func paceCollector(last pace) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(live)
-	percent := gcPercent(live[0].Value.Uint64())
-	if percent != last {
-		debug.SetGCPercent(percent)
+	next := paceFor(live[0].Value.Uint64(), memoryLimit.Load())
+	if next.limit != last.limit {
+		debug.SetMemoryLimit(next.limit)
+	}
+	if next.percent != last.percent {
+		debug.SetGCPercent(next.percent)
 	}
 	// An object with a pointer is never packed together with others, which could keep it alive.
-	runtime.AddCleanup(new(*byte), paceCollector, percent)
+	runtime.AddCleanup(new(*byte), paceCollector, next)
 }

@@ -45,3 +45,30 @@ func TestASmallHeapIsSeldomCollectedAndALargeOneGrowsLittle(t *testing.T) {
 		time.Sleep(time.Millisecond)
 	}
 }
+
+// The pace is set by a goroutine that runs some time after each collection. Here it never does, while 300 MiB become live (bug 260).
+func TestAHeapThatGrowsBeforeItsPaceIsSetAgainStaysSmall(t *testing.T) {
+	const child = "KESTREL_TEST_COLLECTOR"
+	if os.Getenv(child) == "" {
+		command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$", "-test.timeout=2m")
+		command.Env = append(os.Environ(), child+"=1", "GOMAXPROCS=2")
+		out, err := command.CombinedOutput()
+		if err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+		return
+	}
+	stuck := make(chan struct{})
+	runtime.AddCleanup(new(*byte), func(struct{}) {
+		close(stuck)
+		time.Sleep(time.Hour)
+	}, struct{}{})
+	runtime.GC()
+	<-stuck
+	LimitProcess(2, 1900)
+	garbage = make([]byte, 300<<20)
+	runtime.GC()
+	if goal := gcMetric("/gc/heap/goal:bytes") >> 20; goal > 600 {
+		t.Errorf("with 300 MiB live, the heap may grow to %d MiB", goal)
+	}
+}

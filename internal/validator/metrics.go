@@ -20,6 +20,7 @@ func (v *Validator) scrape(s *scrape.Readings) {
 	s.Flag("seatless", "1 if the replicas say that its key has no seat.", o.seatless())
 	s.Gauge("height", "The last block that it has heard of.", float64(status.Height))
 	s.Gauge("confirmed_epoch", "The last confirmed epoch that it has heard of.", float64(status.ConfirmedEpoch))
+	s.Gauge("trusted_epoch", "The newest epoch whose end it has only the ledger's word for, or 0.", float64(status.TrustedEpoch))
 	s.Gauge("rebuild_ratio", "How much of the work of catching up is done.", status.Rebuild)
 	s.Flag("false_confirmed", "1 once the ledger has confirmed another state than the true one.", status.Alarm != "")
 	s.Gauge("ticks_left", "The fewest ticks after which another claim could be confirmed.", float64(status.TicksLeft))

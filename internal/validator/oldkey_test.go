@@ -197,13 +197,17 @@ func TestAnOldKeysReplacementDoesNotRestartADownload(t *testing.T) {
 			time.Sleep(100 * time.Millisecond)
 		}
 		time.Sleep(1500 * time.Millisecond) // Some parts have come.
-		before := len(w.wanted(parts.OfIndex))
+		// Once it has the recorded state it asks for the first one too, to check the chain from there.
+		indexes := func() int {
+			return len(slices.DeleteFunc(w.wanted(parts.OfIndex), func(id parts.ID) bool { return id == parts.IndexOf(w.genesis.Start) }))
+		}
+		before := indexes()
 		if why := p.Status().Why; why != "fetching the state after epoch 1" {
 			w.Fatalf("it says %q", why)
 		}
 		release()
 		time.Sleep(time.Minute)
-		if len(w.wanted(parts.OfIndex)) > before {
+		if indexes() > before {
 			w.Error("it threw away the parts that it had checked, and fetched the same state from the start")
 		}
 	})

@@ -37,10 +37,13 @@ var pacing sync.Once
 // LimitProcess keeps this process to some cores, and its garbage collector to some memory.
 func LimitProcess(cores, memoryMiB int) {
 	runtime.GOMAXPROCS(cores)
-	pacing.Do(func() { paceCollector(0) })
-	if memoryMiB > 0 {
-		debug.SetMemoryLimit(int64(memoryMiB) << 20)
-	}
+	pacing.Do(func() {
+		memoryLimit.Store(debug.SetMemoryLimit(-1)) // That only reads the limit, which the environment may have set.
+		if memoryMiB > 0 {
+			memoryLimit.Store(int64(memoryMiB) << 20)
+		}
+		paceCollector(pace{})
+	})
 }
 
 // strangersRate is the bytes a second that callers of the status and the metrics share.

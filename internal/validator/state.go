@@ -20,6 +20,7 @@ type state struct {
 	// The validator computed it from the state and the inbox with these roots. They are zero if it was only fetched.
 	start chain.StateRoot
 	inbox chain.Hash
+	basis
 }
 
 func newState(s *machine.State) *state {
@@ -41,7 +42,7 @@ func (s *state) part(id parts.ID) []byte {
 	return nil
 }
 
-// records yields what the state's file holds: each part after its id, and the index first.
+// records yields what the state's file holds: each part after its id, with the index first, and then the basis.
 func (s *state) records(yield func([]byte) bool) {
 	for _, id := range append([]parts.ID{parts.IndexOf(s.Root())}, s.index.IDs()...) {
 		var w wire.Writer
@@ -50,6 +51,10 @@ func (s *state) records(yield func([]byte) bool) {
 			return
 		}
 	}
+	var w wire.Writer
+	w.U64(s.trusted)
+	w.B32(s.lie)
+	yield(w)
 }
 
 // findState returns the recorded state after an epoch. It fails only when ctx ends. The
@@ -57,9 +62,12 @@ func (s *state) records(yield func([]byte) bool) {
 // an older state that shares it, or from the replicas.
 func (v *Validator) findState(ctx context.Context, epoch uint64, root chain.StateRoot, older map[uint64]*state) (*state, error) {
 	began := time.Now()
-	saved := v.readParts(ctx, epoch)
+	saved, known := v.readParts(ctx, epoch)
+	if saved[parts.IndexOf(root)] == nil {
+		known = basis{trusted: epoch}
+	}
 	if len(saved) == 0 && len(older) == 0 && epoch > 0 {
-		saved = v.readParts(ctx, epoch-1)
+		saved, _ = v.readParts(ctx, epoch-1)
 	}
 	downloaded, got := false, map[parts.ID][]byte{}
 	index, err := v.downloads.State(ctx, root, func(id parts.ID) []byte {
@@ -77,6 +85,7 @@ func (v *Validator) findState(ctx context.Context, epoch uint64, root chain.Stat
 		return nil, err
 	}
 	found := newState(assembled)
+	found.basis = known
 	if downloaded {
 		v.file(epoch, stateFile).Save(found.records)
 	}
@@ -85,10 +94,16 @@ func (v *Validator) findState(ctx context.Context, epoch uint64, root chain.Stat
 }
 
 // readParts returns the parts that the disk holds of the state after an epoch, all checked.
-func (v *Validator) readParts(ctx context.Context, epoch uint64) map[parts.ID][]byte {
+// A file that is cut short has lost its basis, and so counts as taken on the ledger's word.
+func (v *Validator) readParts(ctx context.Context, epoch uint64) (map[parts.ID][]byte, basis) {
 	saved := map[parts.ID][]byte{}
 	for record := range v.file(epoch, stateFile).Records(ctx) {
 		if len(record) < parts.IDSize {
+			r := wire.NewReader(record)
+			read := basis{r.U64(), r.B32()}
+			if r.Done() == nil && read.trusted <= epoch {
+				return saved, read
+			}
 			break
 		}
 		id, data := parts.ReadID(wire.NewReader(record[:parts.IDSize])), record[parts.IDSize:]
@@ -97,7 +112,7 @@ func (v *Validator) readParts(ctx context.Context, epoch uint64) map[parts.ID][]
 		}
 		saved[id] = append([]byte(nil), data...)
 	}
-	return saved
+	return saved, basis{trusted: epoch}
 }
 
 // partOf returns nil unless one of the states has the part.

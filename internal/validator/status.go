@@ -141,7 +141,10 @@ func (v *Validator) status(o outlook) *api.WatcherStatus {
 		if o.gameOpen() {
 			status.ConfirmedEpoch--
 		}
-		status.Epoch = status.ConfirmedEpoch + 1
+		status.Epoch, status.TrustedEpoch = status.ConfirmedEpoch+1, s.RecordedEpoch()
+		if held, ok := o.confirmed(s, s.RecordedEpoch()); ok {
+			status.TrustedEpoch = held.trusted
+		}
 	}
 	if o.fresh(o.LeaderAt) {
 		status.MovesDue = o.Leader.Due

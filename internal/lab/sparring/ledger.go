@@ -27,7 +27,9 @@ import (
 type Ledger struct {
 	ports
 	manifest []byte
-	inboxes  partstore.Inboxes
+	annals   partstore.Annals
+	start    chain.StateRoot
+	oldest   atomic.Uint64         // The epochs before this one are pruned.
 	withheld atomic.Uint64         // No message of this epoch is served.
 	changed  wait.Latest[struct{}] // It is set whenever a head would say something new.
 
@@ -39,6 +41,9 @@ type Ledger struct {
 	pooled map[chain.Name]bool
 	// parts holds what has been supplied of the recorded state and the confirmed one, and of no others.
 	parts map[parts.ID][]byte
+	// past holds what a replica would read from its disk: each epoch's messages, and the parts of the first state.
+	past  map[uint64]*partstore.Inboxes
+	first map[parts.ID][]byte
 	lines []*line // These are the playing connections.
 }
 
@@ -51,6 +56,7 @@ func New(g *genesis.Genesis) (*Ledger, error) {
 	l := &Ledger{
 		manifest: g.Manifest(), rules: rules, pool: instant.New[chain.Name](),
 		pooled: map[chain.Name]bool{}, parts: map[parts.ID][]byte{},
+		start: g.Start, past: map[uint64]*partstore.Inboxes{},
 	}
 	return l, l.open(g)
 }
@@ -93,6 +99,9 @@ func (l *Ledger) Supply(s *machine.State) {
 	for _, e := range index.Entries {
 		l.parts[e.ID()] = s.Part(e.Place)
 	}
+	if s.Root() == l.start {
+		l.first = maps.Clone(l.parts)
+	}
 }
 
 // Commit makes the next block. It fails if a seat has given a wrong answer.
@@ -107,8 +116,10 @@ func (l *Ledger) Commit() (*chain.Block, error) {
 	if err := l.rules.Apply(b); err != nil {
 		return nil, err
 	}
-	l.inboxes.KeepRecorded(b.Recorded)
-	l.inboxes.Extend(b.Outcome.Epoch, b.Outcome.FirstMessage, b.Outcome.Messages)
+	if l.past[b.Outcome.Epoch] == nil {
+		l.past[b.Outcome.Epoch] = new(partstore.Inboxes)
+	}
+	l.past[b.Outcome.Epoch].Extend(b.Outcome.Epoch, b.Outcome.FirstMessage, b.Outcome.Messages)
 	kept := map[parts.ID]bool{}
 	for _, id := range l.wanted() {
 		kept[id] = true
@@ -152,16 +163,23 @@ func (l *Ledger) lacking(ids []parts.ID) []parts.ID {
 
 // readPart returns a part, packed, or nothing.
 func (l *Ledger) readPart(id parts.ID) []byte {
-	if id.Kind == parts.OfInbox {
-		if id.Epoch == l.withheld.Load() {
-			return nil
-		}
-		packed, _ := l.inboxes.Get(id)
+	if id.Kind == parts.OfAnnal {
+		packed, _ := l.annals.Get(id)
 		return packed
 	}
 	l.mu.Lock()
-	data := l.parts[id]
+	data, inbox := l.parts[id], l.past[id.Epoch]
+	if data == nil && l.oldest.Load() <= 1 {
+		data = l.first[id]
+	}
 	l.mu.Unlock()
+	if id.Kind == parts.OfInbox {
+		if inbox == nil || id.Epoch == l.withheld.Load() || id.Epoch < l.oldest.Load() {
+			return nil
+		}
+		packed, _ := inbox.Get(id)
+		return packed
+	}
 	switch {
 	case id == parts.ManifestOf(l.chain):
 		return l.manifest
@@ -173,6 +191,9 @@ func (l *Ledger) readPart(id parts.ID) []byte {
 
 // WithholdInbox has the replicas lack one epoch's messages, or with 0 none.
 func (l *Ledger) WithholdInbox(epoch uint64) { l.withheld.Store(epoch) }
+
+// Prune has the replicas let go of the epochs before one.
+func (l *Ledger) Prune(oldestKept uint64) { l.oldest.Store(oldestKept) }
 
 // Drain empties the pool.
 func (l *Ledger) Drain() {

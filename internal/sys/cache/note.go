@@ -35,16 +35,16 @@ func (c *Cache) Note(name string) *Note {
 }
 
 // Read returns the records up to the first that is damaged. A slow or failing disk must not pass
-// for an empty one, so it waits and tries again until ctx ends, and then returns none.
-func (n *Note) Read(ctx context.Context) (records [][]byte) {
+// for an empty one, so it waits and tries again until ctx ends, and then returns none. It also says whether there is a file at all.
+func (n *Note) Read(ctx context.Context) (records [][]byte, exists bool) {
 	loaded := make(chan []byte, 1)
 	go func() { loaded <- n.load(ctx) }()
 	var from *bytes.Reader
 	select {
 	case data := <-loaded:
-		from = bytes.NewReader(data)
+		from, exists = bytes.NewReader(data), data != nil
 	case <-ctx.Done():
-		return nil
+		return nil, false
 	}
 	for checksum := n.cache.File(n.name).checksum; from.Len() > 0; {
 		var record bytes.Buffer
@@ -55,7 +55,7 @@ func (n *Note) Read(ctx context.Context) (records [][]byte) {
 		}
 		records, checksum = append(records, record.Bytes()[4:record.Len()-4]), next
 	}
-	return records
+	return records, exists
 }
 
 func (n *Note) load(ctx context.Context) []byte {

@@ -20,6 +20,7 @@ const (
 	OfIndex
 	OfInbox
 	OfManifest // It holds the text of a chain's genesis, whose hash is the chain's id.
+	OfAnnal    // It says what a recorded epoch was computed from; see annal.go.
 )
 
 // ID names a part, and is all that is needed to check it. It is comparable.
@@ -27,7 +28,7 @@ type ID struct {
 	Kind Kind
 	Hash merkle.Hash // This is the root of the memory's subtree, of the state or of the inbox, or the chain's id.
 
-	// The rest is zero unless the kind is OfInbox. Hash is then the root of the
+	// An annal has an Epoch. Otherwise the rest is zero unless the kind is OfInbox. Hash is then the root of the
 	// epoch's inbox when it held Messages, and the part starts at message First.
 	Epoch           uint64
 	Messages, First uint32
@@ -48,6 +49,8 @@ func (id ID) String() string {
 		return "index " + id.Hash.String()
 	case OfManifest:
 		return "the manifest of chain " + id.Hash.String()
+	case OfAnnal:
+		return fmt.Sprintf("the annal of epoch %d", id.Epoch)
 	case OfInbox:
 		return fmt.Sprintf("messages %d to %d of epoch %d", id.First, id.End()-1, id.Epoch)
 	}
@@ -77,6 +80,9 @@ func (id ID) Valid() bool {
 	if id.Kind == OfInbox {
 		return id.First < id.Messages && id.Messages <= 1<<trace.InboxHeight
 	}
+	if id.Kind == OfAnnal {
+		return id.Epoch > 0 && id.Messages == 0 && id.First == 0
+	}
 	return id.Kind <= OfManifest && id == ID{Kind: id.Kind, Hash: id.Hash}
 }
 
@@ -91,6 +97,9 @@ func (id ID) Check(data []byte, root func([]merkle.Hash, int) merkle.Hash) error
 		return err
 	case id.Kind == OfInbox:
 		return checkInbox(id, data, root)
+	case id.Kind == OfAnnal:
+		_, err := DecodeAnnal(id, data)
+		return err
 	case id.Kind == OfManifest:
 		return checkManifest(id.Hash, data)
 	}

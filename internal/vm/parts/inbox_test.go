@@ -1,6 +1,7 @@
 package parts_test
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -117,6 +118,17 @@ func FuzzInboxPart(f *testing.F) {
 		// The ledger vouches for the root and the length together.
 		if id.Check(data, merkle.Root) == nil && ok && id.Hash == inbox.Root && id.Messages == inbox.Messages && !slices.Equal(data, slices.Concat(proof, body)) {
 			t.Fatalf("%s passed as something else", id)
+		}
+	})
+}
+
+func FuzzAnAnnal(f *testing.F) {
+	annal := parts.Annal{Start: chain.StateRoot{1}, Inbox: chain.Inbox{Epoch: 7, Messages: 3, Root: chain.Hash{2}}, Before: chain.Hash{3}}
+	f.Add(annal.Encode())
+	f.Add(annal.Encode()[:40])
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if err := annal.ID().Check(data, merkle.Root); (err == nil) != bytes.Equal(data, annal.Encode()) {
+			t.Errorf("%x: %v", data, err)
 		}
 	})
 }

@@ -1,0 +1,176 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/replica/partstore"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
+)
+
+// past serves a validator that checks the epochs which it missed: their messages, and the first state if it has no later one.
+//
+// Any seat may ask, so a question costs nothing and waits for nothing. It is answered "lacking", and noted. One goroutine
+// then reads the epochs that were asked for, one at a time and in turn. So seats can delay each other's checks, and nothing else.
+type past struct {
+	first  firstState
+	inbox  atomic.Pointer[partstore.Inboxes] // It has at most one epoch.
+	served atomic.Bool                       // A part of that has been asked for of late.
+
+	mu    sync.Mutex
+	asked map[uint64]bool // These are recorded epochs, and 0 for the first state.
+}
+
+const (
+	// An epoch's messages stay while they are being asked for, but no longer than heldBlocks if another's are wanted.
+	heldBlocks = 10
+	// pastRest is how many times as long as a block took to read the reader then rests.
+	pastRest = 3
+)
+
+// readSeatsPart is ReadPart, and also serves the past. The public port does not, since a watcher reads the blocks themselves.
+func (r *Replica) readSeatsPart(id parts.ID) (packed []byte, ok bool) {
+	if id.Kind == parts.OfAnnal {
+		return r.applied.annals.Get(id)
+	}
+	packed, ok = r.ReadPart(id)
+	if !ok {
+		packed, ok = r.past.get(id)
+	}
+	if !ok {
+		r.applied.mu.RLock()
+		l := r.applied.ledger
+		first, _ := l.Epoch(1)
+		old := id.Kind == parts.OfInbox && id.Epoch > 0 && id.Epoch < l.RecordedEpoch() || id == parts.IndexOf(first.Start)
+		r.applied.mu.RUnlock()
+		if old {
+			r.past.note(id.Epoch)
+		}
+	}
+	return packed, ok
+}
+
+func (p *past) get(id parts.ID) (packed []byte, ok bool) {
+	if id.Kind != parts.OfInbox {
+		return p.first.get(id)
+	}
+	if held := p.inbox.Load(); held != nil {
+		packed, ok = held.Get(id)
+	}
+	if ok {
+		p.served.Store(true)
+	}
+	return packed, ok
+}
+
+func (p *past) note(epoch uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.asked == nil {
+		p.asked = map[uint64]bool{}
+	}
+	p.asked[epoch] = true
+}
+
+// take returns the epoch whose turn comes after that of last, if any has been asked for.
+func (p *past) take(last uint64) (epoch uint64, wanted bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	delete(p.asked, last) // It was asked for again while it was being read.
+	if len(p.asked) == 0 {
+		return 0, false
+	}
+	all := slices.Sorted(maps.Keys(p.asked))
+	next, _ := slices.BinarySearch(all, last)
+	return all[next%len(all)], true
+}
+
+// keepPast reads what seats have asked for.
+func (r *Replica) keepPast(ctx context.Context) error {
+	const none = ^uint64(0)
+	for last := none; wait.For(ctx, r.blockTime/4); {
+		var oldest uint64
+		r.applied.look(func(l *ledger.Ledger) { oldest = oldestKeptEpoch(l, r.applied.retention) })
+		if oldest > 1 {
+			r.past.first.drop()
+		}
+		epoch, wanted := r.past.take(last)
+		if !wanted {
+			last = none
+			continue
+		}
+		last = epoch
+		switch {
+		case max(epoch, 1) < oldest:
+		case epoch == 0:
+			r.remakeFirstState(ctx)
+		default:
+			r.lendInbox(ctx, epoch)
+		}
+	}
+	return nil
+}
+
+// remakeFirstState is needed only once, since the result is kept for as long as the first block.
+func (r *Replica) remakeFirstState(ctx context.Context) {
+	if r.past.first.packed.Load() != nil {
+		return
+	}
+	g, err := r.genesis.read(r.chain)
+	if err == nil {
+		err = r.past.first.make(g)
+	}
+	if err != nil {
+		r.log.Warn("cannot make the first state for a validator that asks for it", "error", err)
+		wait.For(ctx, heldBlocks*r.blockTime)
+	}
+}
+
+// lendInbox serves an epoch's messages for a while.
+func (r *Replica) lendInbox(ctx context.Context, epoch uint64) {
+	held, err := r.applied.readInbox(ctx, epoch)
+	if err != nil {
+		r.log.Debug("cannot read an old inbox from the archive", "epoch", epoch, "error", err)
+		return
+	}
+	r.past.inbox.Store(held)
+	defer r.past.inbox.Store(nil)
+	// A downloader asks again within a little over 100 ms, however quick the blocks are.
+	quiet := max(r.blockTime, 300*time.Millisecond)
+	for blocks := 1; wait.For(ctx, quiet) && r.past.served.Swap(false); blocks++ {
+		if _, others := r.past.take(epoch); others && blocks >= heldBlocks {
+			return
+		}
+	}
+}
+
+func (a *appliedChain) readInbox(ctx context.Context, epoch uint64) (*partstore.Inboxes, error) {
+	var e ledger.Epoch
+	a.look(func(l *ledger.Ledger) { e, _ = l.Epoch(epoch) })
+	held := new(partstore.Inboxes)
+	for height := e.OpenedAt; held.Len(epoch) < e.Messages; height++ {
+		began := time.Now()
+		b, err := a.archive.Block(height)
+		if err != nil {
+			return nil, fmt.Errorf("reading block %d: %w", height, err)
+		}
+		if height > e.ClosedAt {
+			return nil, fmt.Errorf("its blocks up to %d lack some of its messages", e.ClosedAt)
+		}
+		held.Extend(b.Outcome.Epoch, b.Outcome.FirstMessage, b.Outcome.Messages)
+		if !wait.For(ctx, pastRest*time.Since(began)) {
+			return nil, ctx.Err()
+		}
+	}
+	return held, nil
+}
+
+// oldestKeptEpoch is the first epoch whose blocks are all within the retention.
+func oldestKeptEpoch(l timeline, r Retention) uint64 { return epochAt(l, firstKept(l, r)).Number }

@@ -1,0 +1,225 @@
+package validator_test
+
+import (
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
+	"github.com/kestrel-bridge/kestrel/internal/lab/sparring"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
+)
+
+// recordEpochs has another seat see some epochs through to their records. The one with a certain number ends falsely.
+func (w *world) recordEpochs(count int, lieIn uint64) {
+	for range count {
+		if w.Standing().Stage != chain.Disputing {
+			w.closeEpoch()
+		}
+		if w.closed.Epoch == lieIn {
+			w.state = w.state.Clone()
+			w.state.Write(abi.Balances, []byte{byte(lieIn), 0xff, 0xff, 0xff, 0xff, 0xff})
+		}
+		w.offer(firstLiar, overlay.BlankClaim(w.genesis.Constants, w.closed.Epoch, w.state.Root()))
+		w.decide()
+		w.payAsAStranger()
+		w.Supply(w.state)
+		w.until(chain.Resting)
+	}
+}
+
+func (w *world) expectTrusted(p *sparring.Player, epoch uint64, when string) {
+	w.Helper()
+	time.Sleep(2 * time.Minute)
+	if s := p.Status(); s.TrustedEpoch != epoch || !s.Ready {
+		w.Fatalf("%s it should take only epoch %d on trust, and says %v", when, epoch, s)
+	}
+}
+
+// It sees epoch 1 through, and misses the next three (bug 26).
+func TestFindsALieInAnyEpochThatItMissedWithAnyDisk(t *testing.T) {
+	for disk, spoil := range map[string]func(w *world, dir string){
+		"intact": func(w *world, _ string) { w.Prune(2) }, // It must not need the first state.
+		"empty":  func(w *world, dir string) { w.must(os.RemoveAll(dir)) },
+		"torn":   func(w *world, dir string) { w.damage(dir, func(b []byte) []byte { return b[:len(b)/2] }) },
+	} {
+		for lieIn, alarm := range map[uint64]string{0: "", 2: "epoch 2 ", 3: "epoch 3 ", 4: "epoch 4 "} {
+			t.Run(disk+", "+alarm, func(t *testing.T) {
+				play(t, func(w *world) {
+					o, dir := w.options()
+					p := w.start(o)
+					w.recordEpochs(1, 0)
+					w.must(p.Stop())
+					w.recordEpochs(3, lieIn)
+					spoil(w, dir)
+					p = w.start(o)
+					w.expectAlarm(p, alarm, "after its return")
+					if alarm == "" {
+						w.expectTrusted(p, 0, "after its check")
+						w.holds(dir, "4.state")
+					}
+				})
+			})
+		}
+	}
+}
+
+// The replicas lack an old epoch's messages, through a game, a second absence and two restarts.
+func TestACheckThatCannotGoOnHoldsUpNoDefenceAndIsNotForgotten(t *testing.T) {
+	play(t, func(w *world) {
+		o, _ := w.options()
+		p := w.start(o)
+		w.recordEpochs(1, 0)
+		w.must(p.Stop())
+		w.recordEpochs(2, 2)
+		w.Prune(2)
+		w.WithholdInbox(2)
+		w.closeEpoch()
+		p = w.start(o)
+		w.blockHoldsTheClaim()
+		w.lieEverywhere()
+		w.win()
+		w.until(chain.Resting)
+		w.expectTrusted(p, 3, "after a game")
+		w.must(p.Stop())
+		w.recordEpochs(2, 0)
+		p = w.start(o)
+		w.expectTrusted(p, 3, "after a second absence")
+		w.must(p.Stop())
+		w.WithholdInbox(0)
+		w.expectAlarm(w.start(o), "epoch 2 ", "once the messages are there")
+	})
+}
+
+func TestACheckWhoseCallsHangHoldsUpNoDefence(t *testing.T) {
+	for name, hangs := range map[string]func(*world, parts.ID) bool{
+		"an annal":        func(_ *world, id parts.ID) bool { return id.Kind == parts.OfAnnal },
+		"the first state": func(w *world, id parts.ID) bool { return id == parts.IndexOf(w.genesis.Start) },
+		"an old inbox":    func(_ *world, id parts.ID) bool { return id.Kind == parts.OfInbox && id.Epoch == 1 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(w *world) {
+				w.recordEpochs(2, 0)
+				w.intercept(func(s sparring.Step) {
+					if want, ok := s.Message.(seatwire.Want); ok && hangs(w, parts.ID(want)) {
+						<-w.over
+					}
+				})
+				w.closeEpoch()
+				p := w.startAfresh()
+				w.blockHoldsTheClaim()
+				for range 2 {
+					w.lieEverywhere()
+					w.win()
+					w.closeEpoch()
+				}
+				if s := p.Status(); s.TrustedEpoch != 2 {
+					w.Errorf("it says %v", s)
+				}
+			})
+		})
+	}
+}
+
+// Nothing can show a lie in an epoch whose messages are gone. The validator says how far its word goes, also after a restart.
+func TestSaysWhichEpochItTookOnTrustOnceThatIsPruned(t *testing.T) {
+	play(t, func(w *world) {
+		w.recordEpochs(3, 1)
+		w.Prune(2)
+		o, dir := w.options()
+		p := w.start(o)
+		w.expectTrusted(p, 3, "on an empty disk")
+		w.recordEpochs(1, 0)
+		w.must(p.Stop())
+		w.recordEpochs(2, 0)
+		p = w.start(o)
+		w.expectTrusted(p, 3, "after it has checked a later gap")
+		w.holds(dir, "6.state")
+		w.must(p.Stop())
+		w.recordEpochs(2, 7)
+		w.expectAlarm(w.start(o), "epoch 7 ", "after a later lie")
+	})
+}
+
+// The old holder's false alarm, or his tale of a pruned past, must not end the search for a true lie.
+func TestAnOldKeyCannotEndTheCheck(t *testing.T) {
+	for name, change := range map[string]func(*world, *seatwire.Head){
+		"he says that all is pruned": func(_ *world, h *seatwire.Head) { h.OldestKept = 3 },
+		"he raises a false alarm":    func(w *world, h *seatwire.Head) { *h = w.falseEnd(3) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(w *world) {
+				stolen, err := w.Rekey(3)
+				w.must(err)
+				o, _ := w.options()
+				p := w.start(o)
+				w.block()
+				w.must(p.Stop())
+				w.recordEpochs(2, 1)
+				head := seatwire.Head{Replica: 3, BlockTime: w.timing.Block, Serving: true, Standing: w.Standing()}
+				change(w, &head)
+				p = w.meetOldHolder(o, stolen, head, false, func(*sparring.Player) { time.Sleep(10 * time.Second) })
+				time.Sleep(time.Minute)
+				if s := p.Status(); !strings.Contains(s.Alarm, "epoch 1 ") {
+					w.Errorf("it says %v", s)
+				}
+			})
+		})
+	}
+}
+
+// The old holder tells the truth about the lie, so the alarm that he raises is void once he is known. No operator has cleared it.
+func TestAnOldKeyCannotPassALieOffAsOneThatWasCleared(t *testing.T) {
+	for name, restarted := range map[string]bool{"it runs on": false, "it is restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(w *world) {
+				stolen, err := w.Rekey(3)
+				w.must(err)
+				o, _ := w.options()
+				w.closeEpoch()
+				p := w.start(o) // It executes the epoch, and is stopped before it is asked for its claim.
+				time.Sleep(10 * time.Second)
+				w.must(p.Stop())
+				head := seatwire.Head{Replica: 3, BlockTime: w.timing.Block, Serving: true, Standing: w.Standing()}
+				w.recordEpochs(2, 1)
+				w.Look(func(l *ledger.Ledger) {
+					lie, _ := l.Epoch(1)
+					head.Standing.Stage, head.Standing.End = chain.Paying, lie.End
+				})
+				w.WithholdInbox(1)
+				p = w.meetOldHolder(o, stolen, head, false, func(p *sparring.Player) {
+					w.expectAlarm(p, "epoch 1 ", "while it hears only the old holder")
+				})
+				w.expectAlarm(p, "", "once it knows of the new key")
+				if restarted {
+					w.must(p.Stop())
+					p = w.start(o)
+				}
+				w.WithholdInbox(0)
+				w.expectAlarm(p, "epoch 1 ", "once it can check the epoch")
+			})
+		})
+	}
+}
+
+// The old holder gives the lie's end as the first state, and then leads it through an epoch to the state that is recorded.
+func TestAnOldKeyCannotPassALieOffAsTheFirstState(t *testing.T) {
+	play(t, func(w *world) {
+		stolen, err := w.Rekey(3)
+		w.must(err)
+		w.recordEpochs(1, 1)
+		head := seatwire.Head{Replica: 3, BlockTime: w.timing.Block, Serving: true, Standing: chain.Standing{State: w.state.Root(), Open: falseInbox(1)}}
+		o, _ := w.options()
+		w.meetOldHolder(o, stolen, head, false, func(p *sparring.Player) {
+			time.Sleep(10 * time.Second)
+			if s := p.Status(); s.TrustedEpoch == 0 {
+				w.Errorf("it says %v", s)
+			}
+		})
+	})
+}
