@@ -383,3 +383,9 @@ None of these has yet been checked by someone else.
 - `TestAWatcherThatHasLostItsDiskCatchesUpThoughAReplicaHangs` wanted "ask a watcher that was running then" for the oldest move. It now wants the true verdict, and fails on those words.
 - `TestTheExampleExchangeMovesMoneyOnceHoweverItIsKilled` needs a watcher that cannot judge old deposits. The wiped one now loses its genesis's accounts too, and the test waits until it says so. Every assertion is kept.
 - The sparring ledger serves older inboxes, annals and the first state, as replicas now do.
+## The outside check's crowd
+
+**Someone else has not yet checked these.**
+
+- The crowd of `tools/outside` moved into a process of its own ([bug 220](bug-220-the-checks-crowd-delays-its-own-bids.md)). Its threads, hosts, keys, tip, pauses and the rules' limits are the same. It learns the height up to 50 ms later, and starts once Python has.
+  A new rule demands that it kept the going rate above its tip. The check's other changes only add themes, clients and rules. The new clients run in every theme, and the old themes draw the same faults from a seed.

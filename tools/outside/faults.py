@@ -642,6 +642,83 @@ class Faults:
         going = False
         thread.join(90)
 
+    # Followers that are far or slow, paths that swallow answers, and what happens while someone is away
+
+    def only_through(self, reached): return self.fault('cut_from', self.validator, [n for n in self.c.replicas if n not in reached])
+
+    def theme_far_followers(self):
+        """The validator reaches only three followers, which are far from the leader. A provider's disk is bad throughout."""
+        leader, provider = self.users.leader(), self.c.providers[0]
+        far = self.rng.sample([n for n in self.c.replicas if n is not leader], 3)
+        with self.fault('slow_link', leader, far, self.rng.choice([40, 80, 100]), 100_000), self.only_through(far):
+            yield from self.throughout(self.rng.choice(['hang_writes', 'hang_reads', 'fill_disk']), provider)
+        self.mend()
+
+    def theme_slow_follower(self):
+        """The validator plays through a follower that then runs only in fits. From then on it also reaches a sound one, which it must find."""
+        slow, sound = self.rng.sample([n for n in self.c.replicas if n is not self.users.leader()], 2)
+        with self.only_through([slow, sound]):
+            with self.fault('cut_from', self.validator, [sound]):
+                self.hold('kill', self.validator, 0.1)
+                until(lambda: self.reached(3), 150)
+            yield from self.throughout('stutter', slow, *self.rng.choice([(0.25, 0.05), (0.45, 0.1), (0.9, 0.3)]))
+        self.mend()
+
+    def stutter(self, node, stopped, running):
+        def once():
+            node.tell(signal.SIGSTOP)
+            time.sleep(stopped)
+            node.tell(signal.SIGCONT)
+            time.sleep(running)
+        yield from self.meanwhile(once)
+
+    def theme_swallowed(self):
+        """Four paths pass handshakes, backings and heads, but no answer. The fifth leads to a follower, and is broken for one block, four times."""
+        sound = self.rng.choice([n for n in self.c.replicas if n is not self.users.leader()])
+        with self.fault('small_only', self.validator, [n for n in self.c.replicas if n is not sound], 900):
+            for ticks in 20, 40, 60, 80:
+                until(lambda: self.reached(WINDOW * ticks // 100), 150)
+                self.hold('small_only', self.validator, self.block, [sound], 900)
+            yield
+
+    def theme_seats_flood(self): yield from self.flood_of(7701)
+
+    def theme_jam(self):
+        """For longer than a lie may gain, up to twice what it carries is sent to the leader's link. The leader thinks that link fifty times as fast, so its counter shows nothing."""
+        until(lambda: self.reached(0), 150)
+        leader = self.users.leader()
+        with self.fault('narrow', leader, 20_000):
+            self.hold('stranger', [], 40 * self.block, 'jam', 40_000, leader.host)
+        self.mend()
+        yield
+
+    def narrow(self, node, kbit):
+        sh(f'tc qdisc add dev n{node.number} root tbf rate {kbit}kbit burst 3000 limit 25000')
+        yield
+        self.record.event('narrowed', dropped=json.loads(sh(f'tc -s -j qdisc show dev n{node.number}'))[0]['drops'])
+        sh(f'tc qdisc del dev n{node.number} root')
+
+    def theme_restore_unseen(self):
+        """The ledger is restored from a backup while the watcher is dead, and a provider is paused. Both missed the epoch's record too."""
+        node = self.rng.choice([n for n in self.c.replicas if n not in self.c.pruning] or self.c.replicas)
+        until(lambda: self.reached(WINDOW * 3 // 4), 150)
+        with self.fault(self.rng.choice(['kill', 'power']), self.c.watchers[0]), self.fault('pause', self.c.providers[0]):
+            yield
+            self.hold('lose_all', self.c.replicas, 0, self.c.replicas, node, f'ram/backup{self.epoch}')
+            self.mend()
+        self.ask_what_it_missed(self.c.watchers[0])
+
+    def theme_halted_rekey(self):
+        """Two replicas are dead, and the key of a third is replaced. The old process must stop before the ledger goes on."""
+        until(lambda: self.reached(5), 150)
+        replaced, *dead = self.rng.sample(self.c.replicas, 3)
+        with self.fault('kill', dead[0]), self.fault('kill', dead[1]):
+            self.hold('rekey', replaced, 2)
+            gone = until(lambda: self.c.ghost.process.poll() is not None, 20)
+            self.record.event('old_key_while_halted', stopped=gone and 'key has been replaced' in self.c.ghost.last_words())
+        self.mend()
+        yield
+
 
 # For each theme: the promise that keeps a lie's timer short, when the liars start, how they move, and whether volleys hit the replicas meanwhile.
 THEMES = dict(
@@ -658,5 +735,8 @@ THEMES |= dict(
     heartbeats_only=('P51', 'soonest', 'trickle', False), peer_flood=('P62', 'soonest', 'trickle', False), public_flood=('P62', 'soonest', 'trickle', False),
     forged=('P55', 'soonest', 'trickle', False), backup=('P7', 'soonest', 'at_once', False), hung_log=('P52', 'soonest', 'trickle', False),
     page=('P51', 'soonest', 'at_once', False))
-LATEST_THEMES = dict(unreached=('P55', 'soonest', 'trickle', False), slow_relay=('P55', 'soonest', 'trickle', False))  # A short fourth chain plays these.
+LATEST_THEMES = dict(  # Three short chains play these: see `run`.
+    unreached=('P55', 'soonest', 'trickle', False), slow_relay=('P55', 'soonest', 'trickle', False), jam=('P8', 'soonest', 'trickle', False),
+    far_followers=('P55', 'soonest', 'trickle', False), slow_follower=('P55', 'soonest', 'trickle', False), swallowed=('P55', 'soonest', 'trickle', False),
+    seats_flood=('P62', 'soonest', 'trickle', False), restore_unseen=('P7', 'soonest', 'at_once', False), halted_rekey=('P51', 'soonest', 'trickle', False))
 THEMES |= LATEST_THEMES

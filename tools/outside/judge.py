@@ -12,6 +12,7 @@ SECOND_MODEL = dict(false_claim='P1', true_refuted='P1', wrong_payout='P2', paid
                     conservation='P14', deadline='P3', wrong_refusal='P25', lost='P16', paid_twice='P17', applied_twice='P17', fork='P18 P40',
                     unbonded_move='P11', late_move='P12', illegal_move='P13', refusal_applied='P13', stale_read='P20', wrong_read='P21')
 BACKUP_EXCUSES = 'lacks what the backup needs', 'leaves out some of the replica', 'nothing shows that its chain continues'  # from the runbook
+CROWD_TIP = 5
 STALL_S, MEND_S = 8, 45  # what "within seconds" is taken to mean, for a new leader and for five sound replicas
 
 
@@ -52,7 +53,7 @@ class Judge:
         self.heard = rising((c['t'], c['got']['height']) for m in QUERIES | {'Ledger/Submit', 'Ledger/Replica'} for c in self.calls[m])
         self.epochs = {e['number']: e for c in sorted(self.calls['Ledger/Epoch'], key=lambda c: c['got']['height']) if (e := c['got'].get('epoch'))}
         for step in (self.receipts, self.replay, self.moves, self.sales, self.balances, self.feeds, self.freshness, self.pruning,
-                     self.games, self.waits, self.bids, self.stalls, self.nodes, self.other_clients):
+                     self.games, self.waits, self.bids, self.stalls, self.nodes, self.streams, self.readiness, self.other_clients):
             step()
 
     def must(self, rule, held, *evidence):
@@ -302,6 +303,8 @@ class Judge:
         asked = sorted((c['began'], c['got']['height']) for m in QUERIES for c in self.calls[m])
         rules = dict(bid='P26 in crowded blocks the going rate gets into the next', free='P27 and so does a free withdrawal', rekey='P57 and a new playing key')
         for crowd in (f for f in self.faults if f['name'] == 'crowd'):
+            rates = [c['got']['slot'] for c in self.calls['Ledger/Rates'] if crowd['t'] + 5 < c['began'] < crowd['over']]
+            self.must('P0 the crowd kept the going rate above its tip', sum(rate > CROWD_TIP for rate in rates) > len(rates) / 2, crowd, collections.Counter(rates))
             for c in self.calls['Ledger/Submit']:
                 for kind in rules.keys() & c['ask'].keys():
                     if crowd['t'] + 5 < c['began'] < crowd['over'] and not self.faults_on('replica', c['began'] - 5, c['t']):
@@ -347,6 +350,8 @@ class Judge:
             self.must('P31 P59 a watcher works out the verdicts of an epoch that it missed, in 30 s', e['asked'] and e['answered'], e)
         for e in self.events['old_key']:
             self.must('P49 a replaced key is shut out, and its process stops', e['known'] and e['stopped'], e)
+        for e in self.events['old_key_while_halted']:
+            self.must('P49 and does so while the ledger is halted', e['stopped'], e)
         for e in self.events['exit']:
             full = e['node'].startswith('replica') and any(f['name'] == 'fill_disk' for f in self.faults_on(e['node'], e['t'] - 3, e['t']))
             damaged = e['node'].startswith('replica') and 'storing the log' in e['log'] and any(f['name'] == 'rot' for f in self.faults_on(e['node'], e['t'] - 3, e['t']))
@@ -364,22 +369,50 @@ class Judge:
                     self.must(f'{"P53" if n == "validator1" else "P59"} a {n[:-1]} is ready again within the absence budget', blocks <= self.constants['absence_budget'], f, blocks)
                     self.most(f'most blocks until a {n[:-1]} was ready again', blocks)
         for f in self.faults:
-            if f['who'] == ['watcher1'] and f['name'] in ('hang_writes', 'hang_reads', 'fill_disk') and f['over'] - f['t'] > 30:
-                late = [c for c in self.calls['Watcher/Balance'] if c['node'] == 'watcher1' and f['over'] - 15 < c['began'] < c['t'] < f['over']]
-                last = [c['got'] for c in self.calls['Watcher/Status'] if c['node'] == 'watcher1' and f['t'] < c['t'] < f['over']][-1:]
-                self.must('P66 a watcher carries on without its disk', late and last[0]['height'] >= self.heard.at(f['over']) - 5, f, last)
+            if f['who'] in (['watcher1'], ['provider1']) and f['name'] in ('hang_writes', 'hang_reads', 'fill_disk') and f['over'] - f['t'] > 30:
+                node = f['who'][0]
+                late = [c for c in self.calls['Watcher/Balance'] if c['node'] == node and f['over'] - 15 < c['began'] < c['t'] < f['over']]
+                last = [c['got'] for c in self.calls['Watcher/Status'] if c['node'] == node and f['t'] < c['t'] < f['over']][-1:]
+                self.must(f'P66 a {node[:-1]} carries on without its disk', late and last[0]['height'] >= self.heard.at(f['over']) - 5, f, last)
         for e in self.events['backup']:
             self.must('P47 a backup succeeds, or gives a reason that the runbook lists', e['code'] == 0 or e['killed'] or any(why in e['said'] for why in BACKUP_EXCUSES), e)
         for source, figure in ('backup', 'restores from a backup'), ('old', 'restores from a plain copy, since the backup was refused'):
             self.figures[figure] = sum(e['source'] == source for e in self.events['restored'])
         for e in self.events['stranger']:
             self.must('P0 each stranger attacked to the end', e['lasted'] and sum(e['done'].values()) > 1000, e)
+        for e in self.events['narrowed']:
+            self.must('P0 the jam overflowed its link', e['dropped'] > 1000, e)
         for e in self.events['tls']:
             self.must('P63 only TLS 1.3, and only with the chain\'s authority', e['sound'] and all(e['refused']), e)
 
+    def streams(self):
+        heads, hashes = {c['got']['height']: c['got']['head'] for c in self.calls['Ledger/Status']}, {}
+        for e in self.events['stream']:
+            for due, (height, parent, digest) in enumerate(e['blocks'], e['start']):
+                self.must('P40 a stream sends every block, in order', height == due, e['node'], e['t'], due, height)
+                self.must('P18 P40 and each is the one block of its height', hashes.setdefault(height, digest) == digest and heads.get(height - 1, parent) == parent, e['node'], e['t'], height)
+            stale = [t for t, head in e['beats'] if head < self.heard.at(t - 2)]  # A replica that was paused may still send what it had made sure of before.
+            self.must('P40 a replica that is behind sends no heartbeats', not any(1 < b - a < 3 for a, b in itertools.combinations(stale, 2)), e['node'], stale)
+        self.must('P0 the streams brought blocks and heartbeats', len(hashes) > self.heard.sums[-1] / 2 and any(e['beats'] for e in self.events['stream']))
+
+    def readiness(self):
+        shut = [(a['t'], b['t']) for a, b in zip(self.events['gates_must_be_shut'], self.events['gates_may_open'])]
+        def serves(e): return e['status'] == 200 or e['said'].startswith('it serves')
+        for node in {e['node'] for e in self.events['readyz']}:
+            said, views = [e for e in self.events['readyz'] if e['node'] == node], [c for c in self.calls['Ledger/Replica'] if c['node'] == node]
+            cut = [(f['t'] + 4, f['over']) for f in self.faults if f['name'] == 'cut_off' and node in f['who']]
+            for e in said:
+                if any(a < e['began'] and e['t'] < b for a, b in shut + cut):
+                    self.must('P64 /readyz fails at a replica that is cut off, or behind its gate', not serves(e), e)
+            for three in zip(said, said[1:], said[2:]):  # A replica may serve, or not, for only an instant. So one answer proves nothing.
+                first, last = (bisect.bisect(views, t, key=lambda c: c['t']) for t in (three[0]['began'], three[-1]['t']))
+                serving = {c['got']['serving'] for c in views[max(0, first - 1):last + 1]}
+                if len(serving) == 1 and last - first >= 3:
+                    self.must('P64 /readyz agrees with what the replica says of itself', serving & set(map(serves, three)), three)
+
     def other_clients(self):
         sinks = {name: key for key, name in self.cast['sinks'].items()}
-        promises = dict(command='P35', sdk='P36', exchange='P37', script='P35', reference='P35', page='P38')
+        promises = dict(command='P35', sdk='P36', exchange='P37', script='P35', reference='P35', link='P35', page='P38')
         for name, key in sinks.items():
             for amount, count in self.payments[key].items():
                 self.must(f'{promises[name]} the {name} never pays twice', count == 1, amount, count)
@@ -391,6 +424,7 @@ class Judge:
         if any(t['name'] == 'page' for t in self.events['theme']):
             self.must('P0 the page made some payments', len(self.payments[sinks['page']]) >= 3)
         self.must('P0 some payments were made by reference', 'reference' not in sinks or len(self.payments[sinks['reference']]) >= 3)
+        self.must('P0 some payments were made through links to a key', len(self.payments[sinks['link']]) >= 3)
         for e in self.events['books']:
             for key, credited in e['credited'].items():
                 self.must('P37 the exchange credits all real money, once', credited == self.received[key].at(10**9), e, self.received[key].at(10**9))
@@ -434,6 +468,7 @@ DOCTORINGS = [
     ('P32', answer('Watcher/Balance', lambda c: 'unconfirmed' in c['got']), lambda c: add(c['got']['unconfirmed'], 'balance', 1)),
     ('P35', lambda e: e.get('name') == 'script' and e.get('result') == 'saved', lambda e: e.update(result='expired')),
     ('P37', lambda e: e.get('event') == 'books', lambda e: add(e['credited'], next(iter(e['credited'])), 1)),
+    ('P40', lambda e: e.get('event') == 'stream' and len(e['blocks']) > 2, lambda e: e['blocks'].pop(1)),
 ]
 
 

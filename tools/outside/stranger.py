@@ -1,6 +1,7 @@
 """Strangers, who hold no key of the chain. Each runs until it is killed, and prints once a second how much it has done.
 
     stranger.py flood SEED PORT HOST...                 calls to a port of each host, from 30,000 addresses
+    stranger.py jam SEED KBIT_PER_S HOST                datagrams to a port of that host on which nothing listens
     stranger.py forge SEED DEVICE VALIDATOR HOST...     someone who reads the validator's link, and holds its paths to those hosts"""
 import collections, contextlib, itertools, json, os, random, resource, socket, ssl, struct, sys, time
 
@@ -63,6 +64,18 @@ def flood(port, *hosts):
             way = rng.choice([*ways, 'hello', 'hello', 'silent'])
             call(rng.choice(hosts), int(port), ways[way]())
             done[way] += 1
+            if int(port) == SEATS:  # That port takes hails and probes too.
+                with contextlib.suppress(OSError), from_anywhere(socket.SOCK_DGRAM) as s:
+                    s.sendto(os.urandom(rng.choice([16, 100, 1280])), (rng.choice(hosts), SEATS))
+
+
+def jam(kbit, host):
+    s, junk = from_anywhere(socket.SOCK_DGRAM), os.urandom(1200)
+    for _ in paced(200):
+        for _ in range(int(kbit) * 125 // 200 // len(junk)):
+            with contextlib.suppress(OSError):
+                s.sendto(junk, (host, 9))
+            done['datagram'] += 1
 
 
 def checksum(data):
@@ -129,4 +142,4 @@ def forge(device, validator, *paths):
 
 
 resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-dict(flood=flood, forge=forge)[sys.argv[1]](*sys.argv[3:])
+dict(flood=flood, jam=jam, forge=forge)[sys.argv[1]](*sys.argv[3:])

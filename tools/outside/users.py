@@ -1,7 +1,7 @@
 """The clients. They only send, ask and write down; judge.py decides what was right."""
-import base64, concurrent.futures, contextlib, json, os, random, signal, ssl, subprocess, threading, time, traceback
-from cluster import CONSTANTS, listed
-from sign import Key, Order, sign_quote, u32, u64
+import base64, concurrent.futures, contextlib, http.client, json, os, random, shutil, signal, struct, subprocess, sys, threading, time, traceback
+from cluster import CONSTANTS, HERE, listed
+from sign import Key, Order, sha, sign_quote, u32, u64
 
 CROWD_TIP = 5
 
@@ -21,29 +21,43 @@ def spawn(f, *args):
 spawn.failures = []
 
 
-class Users:
-    def __init__(self, cluster):
-        self.c, self.record, self.call, self.chain = cluster, cluster.record, cluster.record.call, cluster.genesis['chain']
-        self.sending, self.reading, self.crowded = True, True, False
-        self.status, self.game, self.views = {'height': 0}, {}, {}  # the newest of each that was heard; views are by node
-        self.saved, self.unsettled, self.expired, self.senders = [], [], [], []
-        self.treasury, self.owner = Key('cluster/treasury.key'), Key('cluster/owner1.key')
-        self.people, self.crowd, self.customers = [Key() for _ in range(6)], [Key() for _ in range(16)], [Key(), Key()]
-        self.rival, self.penniless, self.bidder, self.staker = Key(), Key(), Key(), Key()
-        self.payers, self.sinks = ({name: Key() for name in ('command', 'sdk', 'exchange', 'script', 'page', 'reference')} for _ in range(2))
-        self.provider = Key('cluster/provider2/provider.key')  # Only these users sell to it, so its balance can be worked out.
-        self.modelled = self.people + self.customers + [self.rival, self.penniless, self.bidder, self.staker, self.provider]
-        self.copies = concurrent.futures.ThreadPoolExecutor(48)
+class Client:
+    """What the check's users and the crowd both do."""
+
+    def __init__(self, record, replicas):
+        self.record, self.call, self.replicas = record, record.call, replicas
+        self.status, self.views = {'height': 0}, {}  # the newest of each that was heard; views are by node
 
     @property
     def height(self): return self.status['height']
 
+    def some_replica(self):
+        return random.choice([r for r in self.replicas if self.views.get(r.name, {}).get('serving') or random.random() < 0.15] or self.replicas)
+
+    def submit(self, o, tip=0, quotes=(), node=None, envelope=None, **about):
+        about |= {'quotes': [[q['provider'], q['price'], q['height'], q.get('is', 'honest')] for q in quotes]} if quotes else {}
+        request = {'envelope': base64.b64encode(envelope or o.envelope(tip, quotes)).decode()}
+        a = self.call(node or self.some_replica(), 'Ledger/Submit', request, id=o.id, tip=tip, **about)
+        return (a.get('receipts') or [{'reason': a.get('refusal') or a['error'], 'height': 0}])[0]
+
+
+class Users(Client):
+    def __init__(self, cluster):
+        super().__init__(cluster.record, cluster.replicas)
+        self.c, self.chain = cluster, cluster.genesis['chain']
+        self.sending, self.reading, self.game = True, True, {}
+        self.saved, self.unsettled, self.expired, self.senders = [], [], [], []
+        self.treasury, self.owner = Key('cluster/treasury.key'), Key('cluster/owner1.key')
+        self.people, self.crowd, self.customers = [Key() for _ in range(6)], [Key() for _ in range(16)], [Key(), Key()]
+        self.rival, self.penniless, self.bidder, self.staker = Key(), Key(), Key(), Key()
+        self.payers, self.sinks = ({name: Key() for name in ('command', 'sdk', 'exchange', 'script', 'page', 'reference', 'link')} for _ in range(2))
+        self.provider = Key('cluster/provider2/provider.key')  # Only these users sell to it, so its balance can be worked out.
+        self.modelled = self.people + self.customers + [self.rival, self.penniless, self.bidder, self.staker, self.provider]
+        self.copies = concurrent.futures.ThreadPoolExecutor(48)
+
     def leader(self):
         views = [self.views.get(r.name, {}) for r in self.c.replicas]
         return self.c.replicas[max(((v['term'], v['leader']) for v in views if v.get('leader')), default=(0, 1))[1] - 1]
-
-    def some_replica(self):
-        return random.choice([r for r in self.c.replicas if self.views.get(r.name, {}).get('serving') or random.random() < 0.15] or self.c.replicas)
 
     def ask(self, method, request=None, **about):
         """Asks one replica after another, until one answers or all may have pruned the answer."""
@@ -70,12 +84,6 @@ class Users:
         o = Order(self.chain, key, self.height + life, kind, to, amount)
         self.record.event('order', id=o.id, sender=key.address, kind=kind, to=to, amount=amount, expiry=o.expiry)
         return o
-
-    def submit(self, o, tip=0, quotes=(), node=None, envelope=None, **about):
-        about |= {'quotes': [[q['provider'], q['price'], q['height'], q.get('is', 'honest')] for q in quotes]} if quotes else {}
-        request = {'envelope': base64.b64encode(envelope or o.envelope(tip, quotes)).decode()}
-        a = self.call(node or self.some_replica(), 'Ledger/Submit', request, id=o.id, tip=tip, **about)
-        return (a.get('receipts') or [{'reason': a.get('refusal') or a['error'], 'height': 0}])[0]
 
     def deliver(self, o, first=lambda: [], tips=(0, 0, 1, 2)):
         """Races copies of an order at several replicas and tips, until it is saved or has expired."""
@@ -144,16 +152,30 @@ class Users:
 
     @contextlib.contextmanager
     def crowding(self):
-        """More bids than the blocks hold, at a tip that the people do not pay."""
-        def push(key, until):
-            while self.crowded and time.monotonic() < until:
-                if not self.submit(Order(self.chain, key, self.height + 20, 'pay', key.address, 1), CROWD_TIP, crowd=True)['height']:
-                    time.sleep(0.2)
-        self.crowded = True
-        for key in self.crowd * 12:
-            spawn(push, key, time.monotonic() + 180)
-        yield
-        self.crowded = False
+        """More bids than the blocks hold, at a tip that the people do not pay. See crowd.py."""
+        p = subprocess.Popen([sys.executable, '-B', f'{HERE}/crowd.py'], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        def tell(**news): print(json.dumps(news), file=p.stdin, flush=True)
+        def keep_telling():
+            while not over.is_set():
+                tell(height=self.height, views={r.name: {'serving': self.views.get(r.name, {}).get('serving')} for r in self.replicas})
+                over.wait(0.05)
+        def keep_lines():
+            for line in p.stdout:
+                self.record.lines.put(line)
+        r, seeds, over = self.record, [key.seed.hex() for key in self.crowd * 12], threading.Event()
+        tell(chain=self.chain, ca=r.ca, network=r.network, zero=r.zero, seeds=seeds, hosts=[next(r.hosts) for _ in seeds],
+             replicas=[dict(name=n.name, host=n.host, port=n.port) for n in self.replicas])
+        teller, keeper = spawn(keep_telling), spawn(keep_lines)
+        with p:
+            try:
+                yield
+            finally:
+                over.set()
+                teller.join()
+                p.stdin.close()
+                keeper.join()
+        if p.returncode:
+            raise RuntimeError('the crowd failed')
 
     def misbehave(self):
         key, epoch = random.choice(self.people), self.status['confirmed_epoch']
@@ -218,6 +240,36 @@ class Users:
         o = random.choice(self.saved[-random.choice([1, 300, 10**6]):])
         if 'message' in o.found:
             self.call(node, 'Watcher/Verdict', o.found['message'], id=o.id)
+
+    def read_readyz(self, node):
+        began, c = self.record.now(), self.record.connection(node)
+        try:
+            c.request('GET', '/readyz')
+            response = c.getresponse()
+            self.record.event('readyz', node=node.name, began=began, status=response.status, said=response.read().decode()[:100])
+        except (OSError, http.client.HTTPException):
+            c.close()
+
+    def read_stream(self):
+        """Follows any replica for up to ten seconds. Of each block it keeps the height, the parent and a hash, and of each heartbeat the time and the head."""
+        node, start, began = random.choice(self.replicas), max(1, self.height - 3), self.record.now()
+        c, request, blocks, beats, block = self.record.connection(node), json.dumps({'from': start}).encode(), [], [], b''
+        with contextlib.suppress(OSError, http.client.HTTPException, struct.error, json.JSONDecodeError):
+            c.request('POST', '/kestrel.v1.Ledger/Follow', struct.pack('>BI', 0, len(request)) + request, {'Content-Type': 'application/connect+json'})
+            response = c.getresponse()
+            while response.status == 200 and self.record.now() < began + 10:
+                last, size = struct.unpack('>BI', response.read(5))
+                if last:
+                    break
+                message = json.loads(response.read(size))
+                block += base64.b64decode(message.get('block', ''))
+                if not block:
+                    beats.append([self.record.now(), int(message.get('head', 0))])
+                elif not message.get('rest'):
+                    blocks.append([int.from_bytes(block[1:9], 'little'), block[17:49].hex(), sha(block).hex()[:16]])
+                    block = b''
+        c.close()
+        self.record.event('stream', node=node.name, start=start, blocks=blocks, beats=beats)
 
     def see_settled(self):
         while self.unsettled and self.unsettled[0].found['withdrawal']['epoch'] <= self.status['confirmed_epoch']:
@@ -288,10 +340,10 @@ class Users:
             p.stdout.close()
         self.record.event('client', name='script', amount=amount, result=result, how=how, codes=[p.returncode for p in tries], said=said[-300:])
 
-    def pay_by_reference(self, amounts):
+    def pay_by_reference(self, amounts, name='reference', key=lambda: 'reference.key'):
         """A caller that never hears: it repeats a named payment after kills, beside itself, after a success, and long afterwards."""
         def attempt(amount):
-            return subprocess.Popen(['bin/kestrel', 'pay', self.sinks['reference'].address, f'{amount / 100:.2f}', '--key', 'reference.key', '--yes', '--timeout=15s',
+            return subprocess.Popen(['bin/kestrel', 'pay', self.sinks[name].address, f'{amount / 100:.2f}', '--key', key(), '--yes', '--timeout=15s',
                                      '--reference', f'invoice {amount}'], stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
         amount, heard = next(amounts), []
         def hear(*tries): heard.extend((p.communicate()[0], p.returncode) for p in tries)
@@ -305,7 +357,22 @@ class Users:
         hear(attempt(amount))
         attempt(random.randint(2, amount)).communicate()
         result = 'saved' if any(code == 0 for _, code in heard) else 'expired' if 'expired' in heard[-1][0] else 'unknown'
-        self.record.event('client', name='reference', amount=amount, result=result, codes=[code for _, code in heard], said=heard[-1][0][-300:])
+        self.record.event('client', name=name, amount=amount, result=result, codes=[code for _, code in heard], said=heard[-1][0][-300:])
+
+    def pay_through_links(self, amounts):
+        """The same caller, who names his key anew for each try: by its file, a link, a link to a link, a linked directory, or the link of a release that is soon deleted."""
+        def key():
+            release = f'releases/{random.getrandbits(32)}'
+            os.makedirs(release)
+            os.symlink(random.choice(['../../link.key', os.path.abspath('links/near.key')]), release + '/key')
+            return random.choice(['link.key', 'links/near.key', 'links/far.key', 'links/up/link.key'] + [release + '/key'] * 2 * used)
+        used = os.path.exists('links')  # The orders lie beside the name that is used first, so that one must last.
+        if not used:
+            os.mkdir('links')
+            for name, target in ('near.key', '../link.key'), ('far.key', 'near.key'), ('up', '..'):
+                os.symlink(target, 'links/' + name)
+        self.pay_by_reference(amounts, 'link', key)
+        shutil.rmtree('releases')
 
     def pay_by_sdk(self):
         self.sdk = subprocess.Popen(['node', 'sdk/sdk_user.mjs', 'sdk.key', self.sinks['sdk'].address], stdout=subprocess.PIPE, text=True)
@@ -346,6 +413,9 @@ class Users:
             self.repeat('sending', 1, f)
         for node in self.c.replicas:
             self.repeat('reading', 0.05, self.read_replica, node)
+            self.repeat('reading', 1, self.read_readyz, node)
+        for _ in range(2):
+            self.repeat('reading', 0.5, self.read_stream)
         for node in self.c.executors:
             self.repeat('reading', 0.2, self.read_executor, node)
         self.repeat('reading', 0.5, self.see_settled)
@@ -360,6 +430,7 @@ class Users:
         self.repeat('sending', 0.5, self.pay_by_command, iter(range(2, 10**6)))
         self.repeat('sending', 0.5, self.pay_by_script, iter(range(2, 10**6)))
         self.repeat('sending', 2, self.pay_by_reference, iter(range(2, 10**6)))
+        self.repeat('sending', 4, self.pay_through_links, iter(range(2, 10**6)))
         if os.path.isdir('sdk/dist'):
             self.senders.append(spawn(self.pay_by_sdk))
 
