@@ -15,7 +15,7 @@ No answer was wrong, and all the damage was mended.
 **The fix.** Building an index counts a block that fails its digest. A snapshot is checked before it is replaced, and one that fails its digest is deleted at once. A log is counted once its move would outlast a power cut.
 
 **The tests.** `TestADamagedBlockIsCountedThoughANewIndexMeetsItFirst`, `TestADamagedSnapshotIsCountedThoughItIsReplacedBeforeTheNextScrub` and `TestASnapshotThatWasFoundDamagedIsNotCountedAgainAfterAPowerCut` each failed before the fix.
-The log's part was found by reading, and has no test of its own. The test that first showed the bug is unchanged.
+The log's part was found by reading. `TestALogThatWasCountedAsDamagedIsNotCountedAgainAfterAPowerCut` came later, cuts the power before each call to the disk, and fails if that part is undone. The test that first showed the bug is unchanged.
 
 **What it cost.** Saving a snapshot reads one more, in the background. The scrubber already reads both in every round.
 
