@@ -19,7 +19,7 @@ The gate's goals and exits are as they were. Its model has no sizes or times, so
 
 **What it cost.** During a copy every peer's log can take 256 MiB and the size of the state beyond its usual 64, in memory and on disk, and can hold blocks beyond the retention. There is one more kind of message, and a fetch is 8 bytes longer.
 
-**Where it is weakest.** A copy starts again if its source stops or its connection breaks, since a state is sent in one piece. A peer that restarts forgets the request until it is repeated, within a second.
+**Where it is weakest.** A copy starts again if its source stops. It used to if its connection broke too, which is [bug 295](bug-295-a-copy-started-again.md). A peer that restarts forgets the request until it is repeated, within a second.
 
 **What failed.** On a link of 2 Mbit/s and 250 ms, two copies once broke off with "client connection lost" before a third got through. We guessed that HTTP/2's frames were too long to count as signs of life,
 but a test of that passed without any change. That case has no reproduction, and was not changed.

@@ -44,6 +44,8 @@ type member struct {
 	running atomic.Pointer[incarnation]
 	// mute and deaf stop the bytes that leave and reach this member.
 	mute, deaf atomic.Bool
+	// breakAfter, unless it is 0, closes each connection that would bring this member more bytes.
+	breakAfter atomic.Int64
 	// full fails each write to the log's disk, and drag, if set, runs before it.
 	full atomic.Bool
 	drag atomic.Pointer[func()]
@@ -158,9 +160,10 @@ func (c *cluster) relay(dst, src net.Conn, sender, receiver *member) {
 		}
 	}()
 	buffer := make([]byte, 64<<10)
-	for cut := false; ; {
+	for cut, carried := false, int64(0); ; {
 		n, err := src.Read(buffer)
-		if err != nil {
+		carried += int64(n)
+		if most := receiver.breakAfter.Load(); err != nil || most > 0 && carried > most {
 			return
 		}
 		if cut = cut || sender.mute.Load() || receiver.deaf.Load(); !cut {
