@@ -12,6 +12,6 @@ It still writes what it could copy, and says that it left blocks out. Blocks bel
 **What it cost.** A run that finds such a block looks again after half a second, since a running replica may be writing it.
 
 **What it cannot do.** If the newest file is deleted whole and no snapshot lies in it, or the oldest is deleted whole, the files are those of a replica that lags or is being refilled.
-The backup then restores, and ends or begins where its report says.
+Both have since been told apart: see [bug 290](bug-290-a-backup-without-the-newest-file.md).
 
 **The attack on the fix.** An oldest file that is deleted whole can be told from pruning after all, and is [bug 203](bug-203-a-backup-without-the-oldest-file.md). The outside check's theme `backup` ran 69 backups of live replicas, and none failed without a listed reason.

@@ -10,4 +10,4 @@
 
 **What it cost.** A run also fails if the replica has lost its note of the floor, or is being refilled and has come to the edge of a file. Both pass once the replica is whole.
 
-**What is left.** A replica that is being refilled, or whose newest file has gone with no snapshot in it, still gives a backup with status 0. That restores, and its first block, its last and the last one's time are printed truly.
+**What is left.** A replica that is being refilled, or whose newest file has gone with no snapshot in it, still gave a backup with status 0. That is [bug 290](bug-290-a-backup-without-the-newest-file.md).

@@ -41,6 +41,7 @@ var (
 	errOtherHistory = errors.New("the replica has another history than the backup, as it would after a restore: keep this backup, and give the new history a new directory")
 	errSourceLacks  = errors.New("the replica lacks what the backup needs")
 	errLeftOut      = errors.New("the backup was written, and restores, but leaves out some of the replica's blocks")
+	errBackupLost   = errors.New("the backup was written, and restores, but has lost old blocks that this replica cannot supply")
 )
 
 // BackupConfig names the directories of a backup.
@@ -106,6 +107,9 @@ func backUpOn(ctx context.Context, disk vfs.FS, cfg BackupConfig) (BackupReport,
 	}
 	if d.leftOut > 0 {
 		return d.report, fmt.Errorf("%w, since block %d is missing or damaged there: run this again once the replica is whole", errLeftOut, d.leftOut)
+	}
+	if lost := d.report.Lacking + d.report.First - d.everFirst; lost > 0 {
+		return d.report, fmt.Errorf("%w, %d in all: run this on a replica that still has them, or else keep this backup and start another on a sound disk", errBackupLost, lost)
 	}
 	return d.report, nil
 }

@@ -197,6 +197,7 @@ func (r *backupRig) refill(dir string, from *stores, floor uint64) {
 	fetchFrom(r.t, s.appliedChain, peerOf(from.appliedChain))
 	must(r.t, s.Import(from.Export()))
 	must(r.t, s.fetch(archive.Range{First: floor, Last: from.height()}))
+	r.noteFloor(dir, floor)
 	s.fork = from.fork
 	s.grow(0)
 }

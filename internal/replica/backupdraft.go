@@ -42,6 +42,8 @@ type backupDraft struct {
 	report BackupReport
 	// leftOut is a block that the replica could not supply, and beyond which it has others, or which it once had. It is 0 if there is none.
 	leftOut uint64
+	// everFirst is the oldest block that the backup has ever held.
+	everFirst uint64
 }
 
 // replayed is a ledger, with the mark of its last block.
@@ -77,7 +79,8 @@ func (d *backupDraft) write(ctx context.Context) error {
 		return err
 	}
 	snapshot := archive.Marked{Mark: tip.mark, Encoded: tip.Snapshot()}
-	return errors.Join(d.draft.Sync(), d.draft.PutLabel(), d.draft.PutFloorOf(d.source), d.draft.PutSnapshot(snapshot))
+	d.everFirst = min(d.report.First, cmp.Or(d.held.First(), d.report.First))
+	return errors.Join(d.draft.Sync(), d.draft.PutLabel(), d.draft.PutFirst(d.everFirst), d.draft.PutFloorOf(d.source), d.draft.PutSnapshot(snapshot))
 }
 
 // survey finds what each side holds. It returns the snapshots to replay from, the backup's first.
@@ -251,22 +254,24 @@ func (d *backupDraft) checkEnds(ctx context.Context) error {
 	if d.leftOut == 0 && d.reached > d.report.Last {
 		d.leftOut = d.report.Last + 1
 	}
-	if d.leftOut == 0 && d.source.LostFileBefore(d.report.First) {
+	// A replica notes its floor before it deletes a file. So it has lost any block from there on that it lacks, or has yet to fetch it.
+	if d.leftOut == 0 && d.report.First > max(d.source.Pruned(), 1) {
 		d.leftOut = d.report.First - 1
 	}
-	ends := []archive.Range{{First: d.report.Last + 1, Last: math.MaxUint64}, {First: d.source.Pruned(), Last: d.report.First - 1}}
-	for _, end := range ends {
-		spoilt, err := d.source.Spoilt(end)
-		if spoilt > 0 && wait.For(ctx, backupPause) {
-			// A running replica may have been writing that very block.
-			spoilt, err = d.source.Spoilt(end)
-		}
-		if err != nil {
-			return err
-		}
-		d.leftOut = cmp.Or(d.leftOut, spoilt)
+	lost, err := d.lostEnd()
+	if lost > 0 && wait.For(ctx, backupPause) {
+		// A running replica may have been writing that very block.
+		lost, err = d.lostEnd()
 	}
-	return ctx.Err()
+	d.leftOut = cmp.Or(d.leftOut, lost)
+	return errors.Join(err, ctx.Err())
+}
+
+// lostEnd is a block after the backup's last that the replica once had, or 0 if there is no trace of one.
+func (d *backupDraft) lostEnd() (uint64, error) {
+	spoilt, err1 := d.source.Spoilt(archive.Range{First: d.report.Last + 1, Last: math.MaxUint64})
+	gone, err2 := d.source.LostEnd()
+	return cmp.Or(spoilt, gone), errors.Join(err1, err2)
 }
 
 // checkReplicaBehind compares the last block of a replica that has nothing new with the backup's. Otherwise

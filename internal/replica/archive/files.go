@@ -217,15 +217,47 @@ func (f Files) Spoilt(within Range) (uint64, error) {
 	return 0, nil
 }
 
-// LostFileBefore reports whether a block is the first of its file, though those before it have not all been pruned.
-// A replica notes its floor before it deletes a file, so if it has no earlier block, it has lost one whole or has yet to fetch it.
-func (f Files) LostFileBefore(height uint64) bool {
-	return height%segmentBlocks == 0 && f.Pruned() < height
+// LostEnd returns the block after the last that the files hold, if they show that it was once there or was due to be. Otherwise it
+// returns 0. They show it if the newest file is full, or ends in bytes that no slot names. A running replica can seem so for a moment.
+func (f Files) LostEnd() (uint64, error) {
+	files, err := f.blocks.files()
+	if err != nil || len(files) == 0 {
+		return 0, err
+	}
+	last := files[len(files)-1].Last
+	empty, unnamed, err := f.blocks.readSlots(last + 1 - segmentBlocks)
+	switch {
+	case storage.IsDamage(err): // That is for Spoilt to find.
+		return 0, nil
+	case err != nil:
+		return 0, fmt.Errorf("reading the newest file of blocks: %w", err)
+	case !empty.covers(only(last)):
+		return last + 1, nil
+	case unnamed:
+		return max(empty[len(empty)-1].First, 1), nil
+	}
+	return 0, nil
 }
 
+// firstFile is a note that only a backup has. It names the oldest block that the backup has ever held.
+const firstFile = "first"
+
+// PutFirst writes that note, durably.
+func (f Files) PutFirst(height uint64) error {
+	var note wire.Writer
+	note.U8(notesFormat)
+	note.U64(height)
+	return storage.Write(f.fs, f.fs.PathJoin(f.dir, firstFile), note)
+}
+
+// First is what PutFirst noted, or 0 if there is no good note.
+func (f Files) First() uint64 { return f.noted(firstFile) }
+
 // Pruned is the highest floor that the archive has noted, or 0 if it has no good note.
-func (f Files) Pruned() uint64 {
-	note, err := storage.Read(f.fs, f.fs.PathJoin(f.dir, floorFile))
+func (f Files) Pruned() uint64 { return f.noted(floorFile) }
+
+func (f Files) noted(name string) uint64 {
+	note, err := storage.Read(f.fs, f.fs.PathJoin(f.dir, name))
 	r := wire.NewReader(note)
 	if err != nil || r.U8() != notesFormat {
 		return 0

@@ -1,0 +1,13 @@
+# Bug 291: a backup that had lost the last copy of some blocks said that all was well
+
+**How it showed.** A backup lost a file of blocks that the replicas had pruned. Every later run exited with 0, and the runbook says to watch that status. A gap got a line in the report. The loss of the oldest file only changed the first block that was printed.
+
+**The cause.** The status said only whether the replica had supplied all that it should. And a backup did not know what it had once held.
+
+**The fix.** A backup notes its oldest block in `archive/first`. A run fails, after it has added the new blocks, for as long as any block from there on is missing.
+
+**The test.** `TestABackupSaysSoUntilItHasAgainTheBlocksThatItLost` failed before.
+
+**What it cost.** One small file, which an older backup gains at its next run. If no replica has the blocks, the runs fail until the operator starts another backup.
+
+**What it cannot do.** If the note is lost together with the oldest files, nothing shows that they were there.
