@@ -14,7 +14,7 @@ For any other, the operator runs `kestrel found` on each machine, and no copy of
 **What was rejected.** Tying a word to its file's inode would also stop a copy to another directory of the same machine. But a chain on one machine could then not be moved before its first start.
 Tying it to the boot would make a power cut during the first start need an operator.
 
-**What it cannot do.** Images of all five machines, taken between `kestrel found` and the first start and run within the week, are the first start in every byte. So are machines that share one id and are given fresh copies of `founding/`.
+**What it cannot do.** Images of all five machines, taken between `kestrel found` and the first start and run within the week, are the first start in every byte. So are machines that share one id and are given fresh copies of `founding/`. [Bug 292](bug-292-an-exact-copy-of-a-word.md) has since taken up both of the ties that were rejected here.
 
 **The attack on the fix.** On real processes, clones with one id founded the chain again, which is [bug 201](bug-201-clones-shared-a-machine-id.md). A word now names the host as well as the id.
 After that fix, the runbook's first start, its restore of five lost disks and the README's devnet all worked for a user without privileges, both with no machine id and with one that could not be read.

@@ -11,4 +11,6 @@ and five replicas whose disks were not mounted began again at block 1. That is [
 
 **What it cost.** One empty file for each word that is spent. If the disk has no room for it, the word itself takes its name; no test fills a disk for that.
 
-**What it cannot do.** A copy that also deletes what it lacks, as `rsync --delete` does, restores the state of the first start in every byte. Its word counts on that machine until its week is over.
+**What it cannot do.** A copy that also deletes what it lacks, as `rsync --delete` does, restores the state of the first start in every byte. That is [bug 292](bug-292-an-exact-copy-of-a-word.md).
+
+**The attack on the fix.** On real processes, a copy that was laid over the directory brought no word back, and one that replaced it did. Running `kestrel found` again left a good word too, which is [bug 294](bug-294-a-word-for-a-running-chain.md).

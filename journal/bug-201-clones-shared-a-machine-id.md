@@ -11,4 +11,6 @@ They took the words of `init`, and began a chain again that had already saved a 
 
 **What it cost.** A machine that is renamed between `kestrel found` and its first start needs a new word, and its log says so.
 
-**What it cannot do.** A clone with the same id and the same name is the same machine.
+**What it cannot do.** A clone with the same id and the same name is the same machine. A word from `kestrel found` now tells it by its boot ([bug 292](bug-292-an-exact-copy-of-a-word.md)).
+
+**The attack on the fix.** On real processes, clones with names of their own stayed shut. Those with the same name, and the words of `init`, are [bug 293](bug-293-the-words-of-init.md).

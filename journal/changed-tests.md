@@ -389,3 +389,5 @@ None of these has yet been checked by someone else.
 
 - The crowd of `tools/outside` moved into a process of its own ([bug 220](bug-220-the-checks-crowd-delays-its-own-bids.md)). Its threads, hosts, keys, tip, pauses and the rules' limits are the same. It learns the height up to 50 ms later, and starts once Python has.
   A new rule demands that it kept the going rate above its tip. The check's other changes only add themes, clients and rules. The new clients run in every theme, and the old themes draw the same faults from a seed.
+**Not yet checked by someone else,** for bugs 290 to 295. The rig's `refill` in `backup_test.go` now notes its floor, as a whole replica does. Without the note it is a replica that is still being refilled, which a backup now reports. No assertion changed.
+`tools/repro/founding-from-copies.sh` gained two cases, and the relay in consensus's `cluster_test.go` a fault that is off unless it is set.

@@ -19,7 +19,7 @@ func (c *foundCmd) Run(context.Context) error {
 	if err != nil {
 		return err
 	}
-	fmt.Printf("The word is in %s. Start the replica, or restart it, on this machine and within a week.\n"+
+	fmt.Printf("The word is in %s. Start the replica, or restart it, on this machine, before that is next booted and within a week.\n"+
 		"If this chain has ever made a block, delete the word instead: founding it again would let old orders be paid twice.\n", path)
 	return nil
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
@@ -32,16 +33,23 @@ const FoundingDir = "founding"
 //
 // A copy of the whole directory would bring back the old stub too. So spending a word also leaves
 // an empty file, a mark, under a name that no earlier copy has. A word names the marks along with the stub.
+//
+// A copy that deletes what it lacks takes the marks away too, and a clone of the machine never had them. So a word from kestrel found
+// also names the stub's origin, which no copy shares, and the boot, which no clone does.
+// One from kestrel init cannot, since it may be copied before the first start.
 const (
 	// A word starts with its format, the chain's id and the time, which take wordSize bytes. One of wordFormat
-	// ends there, and counts only where there is no stub. One of tiedWordFormat goes on to name its machine and its stub.
-	wordFormat     = 1
-	tiedWordFormat = 2
-	wordSize       = 1 + 32 + 8
-	// wordLifetime limits the use of an image of a whole machine, which nothing can tell from the machine itself.
+	// ends there, and counts only where there is no stub. One of tiedWordFormat goes on to name its machine and its stub,
+	// and one of pinnedWordFormat the stub's origin and the boot as well.
+	wordFormat       = 1
+	tiedWordFormat   = 2
+	pinnedWordFormat = 3
+	wordSize         = 1 + 32 + 8
+	// wordLifetime limits the use of a copy that nothing can tell from the word itself.
 	wordLifetime = 7 * 24 * time.Hour
 
 	machineIDFile = "/etc/machine-id"
+	bootIDFile    = "/proc/sys/kernel/random/boot_id"
 )
 
 // wordFile is the path of an operator's word that one replica may found the chain. It is not in the
@@ -59,7 +67,8 @@ func (w wordFile) stub() string { return string(w) + ".spent" }
 func (w wordFile) markPrefix() string { return w.stub() + "-" }
 
 // whereabouts is what a word is tied to. Each field is a hash, and that of the stub is zero if there is no stub and no mark.
-type whereabouts struct{ machine, stub chain.Hash }
+// The origin is zero if there is no stub, or if the word is not to be tied to it. The boot is zero where it cannot be read.
+type whereabouts struct{ machine, stub, origin, boot chain.Hash }
 
 func (w wordFile) whereabouts() (whereabouts, error) {
 	name, err := machineName()
@@ -77,6 +86,12 @@ func (w wordFile) whereabouts() (whereabouts, error) {
 	}
 	if err == nil || marks != "" {
 		here.stub = sha256.Sum256(append(stub, marks...))
+	}
+	if made, err := origin(w.stub()); err == nil {
+		here.origin = sha256.Sum256([]byte(made))
+	}
+	if boot, err := os.ReadFile(bootIDFile); err == nil {
+		here.boot = sha256.Sum256(boot)
 	}
 	return here, nil
 }
@@ -112,16 +127,28 @@ func (w wordFile) voidEarlier(disk vfs.FS) error {
 	if errors.Is(noWord, fs.ErrNotExist) && errors.Is(noStub, fs.ErrNotExist) {
 		return nil
 	}
+	return w.renewStub(disk)
+}
+
+func (w wordFile) renewStub(disk vfs.FS) error {
 	return storage.Write(disk, w.stub(), []byte(rand.Text()))
 }
 
 func newWord(id chain.ID, now time.Time, here whereabouts) []byte {
+	format := uint8(pinnedWordFormat)
+	if here.origin == (chain.Hash{}) {
+		format = tiedWordFormat
+	}
 	var word wire.Writer
-	word.U8(tiedWordFormat)
+	word.U8(format)
 	word.B32(id)
 	word.U64(uint64(now.Unix()))
 	word.B32(here.machine)
 	word.B32(here.stub)
+	if format == pinnedWordFormat {
+		word.B32(here.origin)
+		word.B32(here.boot)
+	}
 	return word
 }
 
@@ -131,13 +158,23 @@ func (c Config) foundingDir() string {
 
 func (c Config) word(own place.Credentials) wordFile { return wordIn(c.foundingDir(), own.Place) }
 
-// GiveWord lets a replica on this machine found a chain once. The directory must be the one that its settings lead to.
-func GiveWord(dir string, id chain.ID, replica uint8) error {
+// GiveWord lets a replica on this machine found a chain once. The directory must be the one that its settings lead to, or be copied there.
+func GiveWord(dir string, id chain.ID, replica uint8) error { return giveWord(dir, id, replica, false) }
+
+// giveWord writes a word. One that is pinned counts only where it was written, and only until the machine is booted again.
+func giveWord(dir string, id chain.ID, replica uint8, pinned bool) error {
 	disk, file := storage.Forgiving{FS: vfs.Default}, wordIn(dir, replica)
-	if err := file.voidEarlier(disk); err != nil {
+	void := file.voidEarlier
+	if pinned {
+		void = file.renewStub
+	}
+	if err := void(disk); err != nil {
 		return fmt.Errorf("voiding the earlier words of replica %d: %w", replica, err)
 	}
 	here, err := file.whereabouts()
+	if !pinned {
+		here.origin = chain.Hash{}
+	}
 	if err == nil {
 		err = storage.Write(disk, string(file), newWord(id, time.Now(), here))
 	}
@@ -147,7 +184,7 @@ func GiveWord(dir string, id chain.ID, replica uint8) error {
 	return nil
 }
 
-// Found is [GiveWord] for the replica that some settings describe. It returns the path of the word.
+// Found gives a word to the replica that some settings describe, and returns its path. No copy of that word counts.
 func Found(cfg Config) (string, error) {
 	if err := cfg.validate(); err != nil {
 		return "", err
@@ -160,7 +197,26 @@ func Found(cfg Config) (string, error) {
 	if err != nil {
 		return "", daemon.BadKey("genesis", "%v; name the genesis directory that kestrel init wrote", err)
 	}
-	return string(cfg.word(own)), GiveWord(cfg.foundingDir(), g.ID(), own.Place)
+	// Such a word would be of use only at a start on which the disk is not mounted.
+	held, _, err := archiveIn(vfs.Default, cfg.DataDir, g.ID()).Span()
+	if err != nil {
+		return "", fmt.Errorf("finding out whether the chain has begun: %w", err)
+	}
+	if held.Last > 0 {
+		return "", fmt.Errorf("the chain has begun, since %s holds its block %d, so no word was given: founding it again would let old orders be paid twice", cfg.DataDir, held.Last)
+	}
+	return string(cfg.word(own)), giveWord(cfg.foundingDir(), g.ID(), own.Place, true)
+}
+
+// spendLateWord spends a word that was given while the replica was past its gate. Otherwise it would count at the next start.
+func (r *Replica) spendLateWord(context.Context) {
+	if _, absent := os.Lstat(string(r.word)); absent != nil || !r.gateOpen.Load() {
+		return
+	}
+	r.log.Warn("spending a word to found the chain, which has already begun", "file", r.word)
+	if err := r.word.spend(); err != nil {
+		r.log.Error("a word to found the chain is still there", "error", err)
+	}
 }
 
 // holds reports whether the file has a word for a chain, and logs why one that is there does not count.
@@ -185,19 +241,26 @@ func (w wordFile) holds(id chain.ID, now time.Time, log *slog.Logger) bool {
 func checkWord(word []byte, here whereabouts, id chain.ID, now time.Time) error {
 	r := wire.NewReader(word)
 	format, named, given := r.U8(), chain.ID(r.B32()), time.Unix(int64(r.U64()), 0)
-	tied := whereabouts{machine: here.machine}
-	if format != wordFormat {
-		tied = whereabouts{r.B32(), r.B32()}
+	tied := whereabouts{machine: here.machine, origin: here.origin}
+	if format >= tiedWordFormat {
+		tied.machine, tied.stub = r.B32(), r.B32()
+	}
+	if format >= pinnedWordFormat {
+		tied.origin, tied.boot = r.B32(), r.B32()
 	}
 	switch {
-	case format != wordFormat && format != tiedWordFormat:
-		return wire.CheckVersion("the word", format, tiedWordFormat)
+	case format < wordFormat || format > pinnedWordFormat:
+		return wire.CheckVersion("the word", format, pinnedWordFormat)
 	case named != id:
 		return fmt.Errorf("it is for chain %s", named)
 	case tied.machine != here.machine:
 		return errors.New("it was given on another machine, or under another host name; only if the chain has never begun, run kestrel found on this one")
 	case tied.stub != here.stub:
 		return errors.New("it is a copy of one that has been spent or replaced, or the .spent files beside it are damaged; delete the word wherever it is kept")
+	case tied.origin != here.origin:
+		return errors.New("it is a copy; only if the chain has never begun, run kestrel found where it is to be used")
+	case tied.boot != here.boot && tied.boot != chain.Hash{} && here.boot != chain.Hash{}:
+		return errors.New("it was given before the machine was last booted; only if the chain has never begun, run kestrel found again")
 	case now.Sub(given).Abs() > wordLifetime:
 		return fmt.Errorf("it was given on %s, and has lapsed", given.Format(time.DateOnly))
 	}

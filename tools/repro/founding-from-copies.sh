@@ -21,10 +21,19 @@ judge() {
   fi
 }
 
+# A tool that sets up machines is run again. It does not know where the data is (bug 294).
+for name in $replicas; do kestrel found --config "cluster/$name/config.toml" --data-dir elsewhere >>found.log || exit 2; done
+await "the running replicas to spend those words" 20 '! ls cluster/replica?/founding/replica-?' || failed=1
+
 stop $replicas
 tar xf words.tar || exit 2
 for name in $replicas; do start $name --data-dir "unmounted/$name"; done
 judge "with the directories copied back"
+
+stop $replicas
+rm -rf unmounted cluster/replica?/founding && tar xf words.tar || exit 2
+for name in $replicas; do start $name --data-dir "unmounted/$name"; done
+judge "with the directories replaced by their copies" # bug 292
 
 stop $replicas
 rm -rf cluster/replica? && tar xf from-init.tar || exit 2
