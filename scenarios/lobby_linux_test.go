@@ -2,9 +2,11 @@ package scenarios_test
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"net/netip"
 	"os"
+	"regexp"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -16,7 +18,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
@@ -115,6 +116,22 @@ func (x *target) admitted(what string, fresh func() *seatwire.Caller) (times int
 	return times
 }
 
+// awaitFullQueue checks that the flood is strong enough to show anything. The kernel must find
+// at least 128 calls waiting at one of the first replica's listeners, five times. No lobby holds so many.
+func (x *target) awaitFullQueue() {
+	listening := regexp.MustCompile(fmt.Sprintf(`:%04X 0+:0000 0A \w+:(\w+)`, netip.MustParseAddrPort(x.seatPorts[0]).Port()))
+	for seen := 0; seen < 5; {
+		if !wait.For(x.ctx, 50*time.Millisecond) {
+			x.Fatal("the flood is too weak to show anything")
+		}
+		for _, match := range listening.FindAllSubmatch(must(os.ReadFile("/proc/net/tcp")), -1) {
+			if must(strconv.ParseUint(string(match[1]), 16, 32)) >= 128 {
+				seen++
+			}
+		}
+	}
+}
+
 // No replica has seen the honest seat before, and it shares its address with all the others.
 func TestAFloodOfCallsCannotKeepASeatOut(t *testing.T) {
 	needs.Time(t)
@@ -128,13 +145,7 @@ func TestAFloodOfCallsCannotKeepASeatOut(t *testing.T) {
 		}
 	}
 	getsIn("a seat that has never called", func() *seatwire.Caller { return x.caller(0) })
-	if x.admitted("a seat that shows no badge", func() *seatwire.Caller {
-		caller := x.caller(0)
-		caller.Dial = seatwire.DialTCP
-		return caller
-	}) > 5 {
-		t.Error("the flood is too weak to show anything")
-	}
+	x.awaitFullQueue()
 
 	// The second seat's key has been in the attacker's hands, and its lobby is full.
 	owner, next := attack.Secret(1, 1), attack.Secret(1, seats)
@@ -158,7 +169,6 @@ func TestAFloodOfCallsCannotKeepASeatOut(t *testing.T) {
 // The seat's path drops its hails, so it has no badge to show. It is held to the same limit as the seats that have one.
 func TestAFloodOfCallsCannotKeepOutASeatWhoseHailsAreDropped(t *testing.T) {
 	needs.Time(t)
-	bug := known.Bug(t, 49)
 	const seats = 20
 	x := newTarget(t, "--dishonest="+strconv.Itoa(seats), "--providers=0", "--set=block_time=250ms", "--set=trace_bits=18")
 	x.flood(seats)
@@ -169,6 +179,6 @@ func TestAFloodOfCallsCannotKeepOutASeatWhoseHailsAreDropped(t *testing.T) {
 		return caller
 	})
 	if times < 9 {
-		bug.Errorf("the seat was kept out %d times of 10", 10-times)
+		t.Errorf("the seat was kept out %d times of 10", 10-times)
 	}
 }

@@ -3,7 +3,9 @@ package seatwire
 import (
 	"errors"
 	"fmt"
+	"net"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -30,6 +32,36 @@ func tuneBadgedCall(network, address string, c syscall.RawConn) error {
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_FASTOPEN_CONNECT, 1)
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_FASTOPEN_NO_COOKIE, 1)
 	}))
+}
+
+// knockArrived reports whether the other end's kernel has acknowledged some of what a connection has sent. The SYN counts as one byte.
+func knockArrived(conn net.Conn) bool { return stateOf(conn).Bytes_acked > 1 }
+
+// knockOverdue reports whether a connection is made, and its knock should have been acknowledged by now.
+func knockOverdue(conn net.Conn) bool {
+	const established, slack = 1, 10 * time.Millisecond
+	state := stateOf(conn)
+	roundTrip, silence := time.Duration(state.Rtt)*time.Microsecond, time.Duration(state.Last_ack_recv)*time.Millisecond
+	return state.State == established && state.Bytes_acked <= 1 && silence > roundTrip*3/2+slack
+}
+
+// stateOf returns what the kernel knows of a connection. That is nothing if it is closed, or is not one of TCP.
+func stateOf(conn net.Conn) (state unix.TCPInfo) {
+	tcp, ok := conn.(*net.TCPConn)
+	if !ok {
+		return state
+	}
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return state
+	}
+	_ = raw.Control(func(fd uintptr) {
+		info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err == nil {
+			state = *info
+		}
+	})
+	return state
 }
 
 // Other seats can overflow the queue before the leader's link with answers that were asked

@@ -4,6 +4,7 @@ package seatwire
 
 import (
 	"errors"
+	"net"
 	"syscall"
 )
 
@@ -11,6 +12,8 @@ import (
 
 func tuneCall(_, _ string, _ syscall.RawConn) error       { return nil }
 func tuneBadgedCall(_, _ string, _ syscall.RawConn) error { return nil }
+func knockArrived(net.Conn) bool                          { return false }
+func knockOverdue(net.Conn) bool                          { return false }
 
 // CheckBBR returns an error, since only Linux is asked for BBR.
 func CheckBBR() error { return errors.New("only Linux can be asked for BBR") }

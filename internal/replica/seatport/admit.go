@@ -30,20 +30,37 @@ func (a arrival) reset() {
 
 // accept keeps nothing for a stranger. The kernel holds each connection until it has sent something,
 // and if that is not a good knock, it is reset at once. It waits for no caller.
-func (p *Port) accept(ctx context.Context, listener net.Listener) {
+//
+// A lobby is busy if it has had a turn within busyFor. The busy ones wait in a line of their own, and only the first of
+// that line waits with the rest. So however many lobbies the liars flood, they hold up neither a quiet one nor the common listener for long.
+func (p *Port) accept(ctx context.Context, listener net.Listener, isLobby bool) {
+	const busyFor = 200 * time.Millisecond
 	packet := make([]byte, 2*seatwire.KnockSize+1)
+	var lastTurn time.Time
 	for {
 		conn, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
 		if err == nil {
-			err = p.judge(ctx, conn, packet)
+			judge := p.judge
+			if isLobby && time.Since(lastTurn) < busyFor {
+				judge = p.judgeBehindBusy
+			}
+			err = judge(ctx, conn, packet)
+			lastTurn = time.Now()
 		}
 		if err != nil {
 			wait.For(ctx, p.timing.Sweep) // The process may be out of descriptors.
 		}
 	}
+}
+
+// judgeBehindBusy is judge, once the busy lobbies that were waiting have had their turns.
+func (p *Port) judgeBehindBusy(ctx context.Context, conn net.Conn, packet []byte) error {
+	p.busy <- struct{}{}
+	defer func() { <-p.busy }()
+	return p.judge(ctx, conn, packet)
 }
 
 // judge waits for its listener's turn, and reads a connection's first packet into a buffer.

@@ -22,46 +22,103 @@ import (
 // So each of a seat's two validators has a lobby: a listener on the same port, with a queue of its own. The kernel sends a call there
 // if its very first packet shows that lobby's badge, wherever it comes from. Any other call waits at the common
 // listener. They all take turns to have a knock judged.
+//
+// Some paths drop hails, or SYNs that carry data, and a seat's SYN is then bare. The kernel would drop that too if the common queue were full.
+// So while that queue is crowded, bare SYNs go to the porch: a listener with no queue, which answers each with a SYN cookie and keeps nothing.
+// The kernel then picks a listener afresh for the packet that holds the knock. With a badge, that reaches its lobby.
+// Without one, it has the same chance of a place in the common queue as a stranger's packet, and the seat sends copies until one gets in.
 
 const (
 	// lobbyQueue is how many connections may wait in a lobby. A validator makes three calls at once.
 	lobbyQueue = 16
 	// saltLife is how long a badge is good. A call that is on its way at the change goes to the common listener.
 	saltLife = 10 * time.Second
+
+	// The common queue is crowded once so many calls wait in it. It is then cut to this length, so that a call which gets in is soon judged.
+	crowd = 128
+	// It is looked at every crowdWatch, and counts as crowded for crowdLife after it was last seen so.
+	crowdWatch, crowdLife = 20 * time.Millisecond, 10 * time.Second
 )
 
-// keepLobbies has the kernel know the seats' badges until ctx ends. The kernel knows a lobby
-// by its place in the order of their opening, so none is closed until then.
+// lobbies is the listeners that share the common one's port. The kernel knows each
+// by its place in the order of their opening, so none is closed until the port is. The porch is first.
+type lobbies struct {
+	*Port
+	common    net.Listener
+	accepting sync.WaitGroup
+	opened    int // This counts the porch too.
+	badges    []seatwire.Badge
+
+	crowdedAt time.Time // The common queue was last seen crowded then. It is zero once that no longer counts.
+	usualRoom int       // The common queue had this length before it was cut.
+	cookies   bool      // The kernel sent SYN cookies when that was last checked. Without them the porch would answer nobody.
+}
+
+// keepLobbies has the kernel know the seats' badges, and whether the porch is in use, until ctx ends.
 func (p *Port) keepLobbies(ctx context.Context, common net.Listener) {
-	var accepting sync.WaitGroup
-	defer accepting.Wait()
-	opened := 0
-	open := func(badges []seatwire.Badge) error {
-		for ; opened < max(len(badges), 1); opened++ { // The kernel sorts nothing for a port with one listener.
-			lobby, err := openLobby(common)
-			if err != nil {
-				return err
-			}
-			context.AfterFunc(ctx, func() { lobby.Close() })
-			accepting.Go(func() { p.accept(ctx, lobby) })
-		}
-		return steer(common, badges)
-	}
-	stale := time.NewTicker(saltLife)
+	l := &lobbies{Port: p, common: common}
+	defer l.accepting.Wait()
+	stale, watch := time.NewTicker(saltLife), time.NewTicker(crowdWatch)
 	defer stale.Stop()
+	defer watch.Stop()
 	for salt := rand.Uint64(); ; {
+		var err error
 		select {
 		case <-p.reseated:
+			err = l.renew(ctx, salt)
 		case <-stale.C:
 			salt = rand.Uint64()
+			err = l.renew(ctx, salt)
+		case <-watch.C:
+			err = l.watchCrowd(time.Now())
 		case <-ctx.Done():
 			return
 		}
-		err := open(p.Host.Badges(p.told.Load().Seats, salt))
 		if ctx.Err() == nil {
 			p.reportBadges(err)
 		}
 	}
+}
+
+// renew makes the seats' badges under a salt, and opens any listener that is missing.
+func (l *lobbies) renew(ctx context.Context, salt uint64) error {
+	badges := l.Host.Badges(l.told.Load().Seats, salt)
+	for ; l.opened < 1+len(badges); l.opened++ {
+		open := openLobby
+		if l.opened == 0 {
+			open = openPorch
+		}
+		listener, err := open(l.common)
+		if err != nil {
+			return err
+		}
+		context.AfterFunc(ctx, func() { listener.Close() })
+		l.accepting.Go(func() { l.accept(ctx, listener, true) })
+	}
+	noCookies := checkCookies()
+	l.badges, l.cookies = badges, noCookies == nil
+	return errors.Join(l.steer(), noCookies)
+}
+
+func (l *lobbies) steer() error { return steer(l.common, l.badges, l.cookies && !l.crowdedAt.IsZero()) }
+
+// watchCrowd begins or ends the use of the porch. It is not always in use, since a connection
+// that is made by a cookie loses some of TCP's options, and the porch loses one call in a minute.
+func (l *lobbies) watchCrowd(now time.Time) error {
+	waiting, room := queueOf(l.common)
+	crowded := !l.crowdedAt.IsZero()
+	switch {
+	case waiting >= crowd && crowded:
+		l.crowdedAt = now
+	case waiting >= crowd && l.opened > 0:
+		l.crowdedAt, l.usualRoom = now, room
+		l.Log.Info("strangers crowd the seats' port, so a seat that can show no badge has to send copies of its knock")
+		return errors.Join(setQueue(l.common, crowd), l.steer())
+	case crowded && now.Sub(l.crowdedAt) > crowdLife:
+		l.crowdedAt = time.Time{}
+		return errors.Join(setQueue(l.common, l.usualRoom), l.steer())
+	}
+	return nil
 }
 
 // reportBadges notes that a part of that defence has failed. It has several, so the success of one takes nothing back.

@@ -12,9 +12,58 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 )
 
-// openLobby adds a listener to the common one's port. That is made shareable only
+func openLobby(common net.Listener) (net.Listener, error) { return openBeside(common, lobbyQueue) }
+
+// openPorch adds a listener that has no room for half-made connections, and so answers SYNs with cookies. It drops all other
+// packets, so nothing can fill its queue. Some kernels still make room for one, and that call is lost.
+func openPorch(common net.Listener) (net.Listener, error) {
+	porch, err := openBeside(common, 0)
+	if err != nil {
+		return nil, err
+	}
+	const flagsOffset, syn, rst, ack, whole = 13, 0x02, 0x04, 0x10, 1 << 16
+	err = attach(porch, unix.SO_ATTACH_FILTER, []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: flagsOffset}, {Code: unix.BPF_ALU | unix.BPF_AND, K: syn | rst | ack},
+		{Code: unix.BPF_JMP | unix.BPF_JEQ, K: syn, Jf: 1}, {Code: unix.BPF_RET, K: whole}, {Code: unix.BPF_RET, K: 0},
+	})
+	if err != nil {
+		return nil, errors.Join(err, porch.Close())
+	}
+	return porch, nil
+}
+
+// checkCookies returns an error unless the kernel is known to send SYN cookies.
+func checkCookies() error {
+	setting, err := os.ReadFile("/proc/sys/net/ipv4/tcp_syncookies")
+	if err != nil || string(setting) == "0\n" {
+		return errors.Join(errors.New("the kernel may send no SYN cookies; set net.ipv4.tcp_syncookies to 1"), err)
+	}
+	return nil
+}
+
+// queueOf returns how many connections wait at a listener, and how many may. Both are 0 if it has been closed.
+func queueOf(listener net.Listener) (waiting, room int) {
+	_ = control(listener, func(fd int) error {
+		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err == nil {
+			waiting, room = int(info.Unacked), int(info.Sacked) // For a listener, the kernel reuses these fields.
+		}
+		return err
+	})
+	return waiting, room
+}
+
+func setQueue(listener net.Listener, room int) error {
+	err := control(listener, func(fd int) error { return unix.Listen(fd, room) })
+	if err != nil {
+		return fmt.Errorf("changing the length of the common queue: %w", err)
+	}
+	return nil
+}
+
+// openBeside adds a listener to the common one's port. That is made shareable only
 // now, so that a second replica with the same address still fails to start.
-func openLobby(common net.Listener) (lobby net.Listener, err error) {
+func openBeside(common net.Listener, queue int) (lobby net.Listener, err error) {
 	err = control(common, func(first int) error {
 		address, badAddress := unix.Getsockname(first)
 		family, badFamily := unix.GetsockoptInt(first, unix.SOL_SOCKET, unix.SO_DOMAIN)
@@ -33,7 +82,7 @@ func openLobby(common net.Listener) (lobby net.Listener, err error) {
 		_ = tuneListener(file) // The same was said of the common listener.
 		err = errors.Join(unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1), unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1), unix.Bind(fd, address))
 		if err == nil {
-			err = unix.Listen(fd, lobbyQueue)
+			err = unix.Listen(fd, queue)
 		}
 		if err == nil {
 			lobby, err = net.FileListener(file)
@@ -48,9 +97,16 @@ func openLobby(common net.Listener) (lobby net.Listener, err error) {
 
 // steer has the kernel send a call to the lobby of the badge in its first packet, and all others to the common listener.
 // The program reads the packet's payload. If that is too short, it stops with 0, which is the common listener too.
-func steer(common net.Listener, badges []seatwire.Badge) error {
+// If the porch is in use, it gets the packets that have no payload.
+func steer(common net.Listener, badges []seatwire.Badge, usePorch bool) error {
+	const porch, firstLobby = 1, 2
 	const store, recall, ifEqual = unix.BPF_ST, unix.BPF_LD | unix.BPF_MEM, unix.BPF_JMP | unix.BPF_JEQ
+	bare := unix.SockFilter{Code: unix.BPF_RET, K: 0}
+	if usePorch {
+		bare.K = porch
+	}
 	program := []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_LEN}, {Code: ifEqual, K: 0, Jf: 1}, bare,
 		{Code: unix.BPF_LD | unix.BPF_ABS, K: seatwire.BadgeOffset}, {Code: store, K: 0},
 		{Code: unix.BPF_LD | unix.BPF_ABS, K: seatwire.BadgeOffset + 4}, {Code: store, K: 1},
 	}
@@ -65,7 +121,7 @@ func steer(common net.Listener, badges []seatwire.Badge) error {
 		}...)
 		for range sharing {
 			program = append(program, []unix.SockFilter{
-				{Code: ifEqual, K: binary.BigEndian.Uint32(badges[i][4:]), Jf: 1}, {Code: unix.BPF_RET, K: uint32(1 + i)},
+				{Code: ifEqual, K: binary.BigEndian.Uint32(badges[i][4:]), Jf: 1}, {Code: unix.BPF_RET, K: uint32(firstLobby + i)},
 			}...)
 			i++
 		}

@@ -131,6 +131,9 @@ func TestAnOverheardBadgeIsSoonOfNoUse(t *testing.T) {
 func TestEachBadgeReachesItsOwnLobby(t *testing.T) {
 	common, err := net.Listen("tcp", ":0")
 	must(t, err)
+	porch, err := openPorch(common)
+	must(t, err)
+	defer porch.Close()
 	listeners, badges := []net.Listener{common}, make([]seatwire.Badge, 400)
 	for i := range badges {
 		lobby, err := openLobby(common)
@@ -142,7 +145,7 @@ func TestEachBadgeReachesItsOwnLobby(t *testing.T) {
 	for _, l := range listeners {
 		defer l.Close()
 	}
-	must(t, steer(common, badges))
+	must(t, steer(common, badges, true))
 	hosts := []string{"127.0.0.1"}
 	if six, err := net.Listen("tcp", "[::1]:0"); err == nil {
 		six.Close()
@@ -247,4 +250,41 @@ func TestHailsFromHostsThatDoNotExistHoldUpNoOther(t *testing.T) {
 		}
 	}()
 	p.answerHails(ctx, at)
+}
+
+// Its path drops SYNs that carry data, so its badge comes only with the knock. Nothing is judged, and the common queue stays full.
+func TestABadgeThatComesAfterABareSYNStillReachesItsLobby(t *testing.T) {
+	r := newRig(t, 125e6, nil)
+	caller := r.caller(0)
+	r.knockOf(caller)
+	r.ports[0].judging <- struct{}{}
+	defer func() { <-r.ports[0].judging }()
+	for waiting := 0; waiting <= crowd; waiting, _ = queueOf(r.listeners[0]) {
+		_ = say(t, r.addresses[0], []byte{0}, 500*time.Millisecond) // The queue's length says whether it got in.
+	}
+	acknowledged := func(packet []byte) (yes bool) {
+		conn, err := net.DialTimeout("tcp", r.addresses[0], 500*time.Millisecond)
+		if err != nil {
+			return false
+		}
+		defer conn.Close()
+		_, _ = conn.Write(packet) // After a failure nothing is acknowledged.
+		time.Sleep(250 * time.Millisecond)
+		must(t, control(conn, func(fd int) error {
+			info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+			yes = err == nil && info.Bytes_acked > 1
+			return err
+		}))
+		return yes
+	}
+	r.await("room for the seat", func() bool {
+		brief, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+		defer cancel()
+		_, _ = caller.Call(brief, r.addresses[0], seatwire.Play) // Nothing is judged, so this only learns the salt.
+		packet, _ := caller.Knock(r.addresses[0], seatwire.Play)
+		return acknowledged(packet)
+	})
+	if acknowledged([]byte{0}) {
+		t.Error("a stranger has found room too")
+	}
 }

@@ -18,12 +18,16 @@ type tuning struct{}
 
 var errUndefended = errors.New("the seats' port is defended only on Linux")
 
-func tuneListener(net.Listener) error              { return errUndefended }
-func openLobby(net.Listener) (net.Listener, error) { return nil, errUndefended }
-func steer(net.Listener, []seatwire.Badge) error   { return errUndefended }
-func dropShortHails(*net.UDPConn) error            { return nil }
-func noteAddressees(*net.UDPConn) error            { return nil }
-func fromAddressee([]byte) []byte                  { return nil }
+func tuneListener(net.Listener) error                  { return errUndefended }
+func openLobby(net.Listener) (net.Listener, error)     { return nil, errUndefended }
+func openPorch(net.Listener) (net.Listener, error)     { return nil, errUndefended }
+func steer(net.Listener, []seatwire.Badge, bool) error { return errUndefended }
+func checkCookies() error                              { return errUndefended }
+func queueOf(net.Listener) (waiting, room int)         { return 0, 0 }
+func setQueue(net.Listener, int) error                 { return errUndefended }
+func dropShortHails(*net.UDPConn) error                { return nil }
+func noteAddressees(*net.UDPConn) error                { return nil }
+func fromAddressee([]byte) []byte                      { return nil }
 
 // awaitKnock waits a moment, since a connection is accepted before it has sent anything.
 func awaitKnock(s *socket) {

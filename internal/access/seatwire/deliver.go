@@ -1,0 +1,118 @@
+package seatwire
+
+import (
+	"context"
+	"net"
+	"time"
+)
+
+// A call that shows no badge shares a queue with strangers. While they crowd it, the replica's kernel still answers every SYN, but it drops
+// each knock that finds the queue full. TCP would repeat that knock only a few times in a call. So a seat whose knock has been
+// lost sends copies on new connections, until one finds room. A ticket is good once, so at most one of the copies is admitted.
+const (
+	copyPause = 5 * time.Millisecond
+	// mostCopies bounds the connections of one knock. Only a replica that answers SYNs is sent any, so one that is down costs none.
+	mostCopies = 400
+)
+
+// outcome is how one connection that carried a knock was answered.
+type outcome struct {
+	conn  *Conn
+	reply []byte
+	err   error
+}
+
+func (o outcome) welcomed() bool {
+	return o.err == nil && len(o.reply) > HeaderSize && Refusal(o.reply[HeaderSize]) == welcome
+}
+
+// delivery is one knock on its way. Only the goroutine in deliver touches its map.
+type delivery struct {
+	packet   []byte
+	waiting  map[*Conn]bool // These have been sent the knock, and have had no reply.
+	outcomes chan outcome   // It has room for that of every connection.
+}
+
+// deliver sends a knock on a connection, and if that loses it, on more that redial makes. It returns the welcome if any
+// of them gets one, and otherwise a refusal or an error. It closes all but the connection that it returns, which may be nil.
+func deliver(ctx context.Context, first net.Conn, packet []byte, redial func(context.Context) (net.Conn, error)) outcome {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	d := delivery{packet: packet, waiting: map[*Conn]bool{}, outcomes: make(chan outcome, 1+mostCopies)}
+	defer d.hangUp(func(*Conn) bool { return true })
+	d.send(first)
+
+	var due <-chan time.Time
+	if _, ok := first.(*net.TCPConn); ok { // No other kind of connection can tell that it has lost something.
+		ticker := time.NewTicker(copyPause)
+		defer ticker.Stop()
+		due = ticker.C
+	}
+	dialled := make(chan net.Conn)
+	for copies := 0; ; {
+		select {
+		case <-due:
+			if copies < mostCopies && knockOverdue(first) {
+				copies++
+				go dialInto(ctx, redial, dialled)
+			}
+		case raw := <-dialled:
+			d.send(raw)
+		case o := <-d.outcomes:
+			return d.settle(ctx, o)
+		case <-ctx.Done():
+			return outcome{err: ctx.Err()}
+		}
+	}
+}
+
+func dialInto(ctx context.Context, dial func(context.Context) (net.Conn, error), dialled chan<- net.Conn) {
+	raw, err := dial(ctx)
+	if err != nil {
+		return // It was only one more chance.
+	}
+	select {
+	case dialled <- raw:
+	case <-ctx.Done():
+		NewConn(raw, Cipher{}).Close()
+	}
+}
+
+func (d *delivery) send(raw net.Conn) {
+	conn := NewConn(raw, Cipher{})
+	d.waiting[conn] = true
+	go func() {
+		_, _ = raw.Write(d.packet) // The read sees any failure, and a notice that came before it.
+		reply, err := conn.readFrame(0)
+		d.outcomes <- outcome{conn, reply, err}
+	}()
+}
+
+// settle takes the first outcome. A refusal may only mean that another copy has spent the ticket, and
+// that one's welcome may come much later if it is for a relay. So it waits for each copy that has reached the replica.
+func (d *delivery) settle(ctx context.Context, best outcome) outcome {
+	delete(d.waiting, best.conn)
+	d.hangUp(func(conn *Conn) bool { return !knockArrived(conn.Conn) })
+	for len(d.waiting) > 0 && !best.welcomed() {
+		select {
+		case o := <-d.outcomes:
+			delete(d.waiting, o.conn)
+			if o.welcomed() || best.err != nil {
+				best, o = o, best
+			}
+			o.conn.Close()
+		case <-ctx.Done():
+			return best
+		}
+	}
+	return best
+}
+
+func (d *delivery) hangUp(on func(*Conn) bool) {
+	for conn := range d.waiting {
+		if on(conn) {
+			conn.Close()
+			delete(d.waiting, conn)
+		}
+	}
+}
