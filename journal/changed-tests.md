@@ -391,3 +391,11 @@ None of these has yet been checked by someone else.
   A new rule demands that it kept the going rate above its tip. The check's other changes only add themes, clients and rules. The new clients run in every theme, and the old themes draw the same faults from a seed.
 **Not yet checked by someone else,** for bugs 290 to 295. The rig's `refill` in `backup_test.go` now notes its floor, as a whole replica does. Without the note it is a replica that is still being refilled, which a backup now reports. No assertion changed.
 `tools/repro/founding-from-copies.sh` gained two cases, and the relay in consensus's `cluster_test.go` a fault that is off unless it is set.
+## The control of the flood of calls
+
+These are **not yet checked by someone else.** Both follow from the fix of [bug 49](bug-49-a-flood-and-no-badge.md).
+
+| test | change | why |
+|---|---|---|
+| `TestAFloodOfCallsCannotKeepASeatOut` | Its control wanted a seat with no badge to be kept out in five calls of ten. It now wants the kernel to show 128 calls waiting in the common queue, five times. The flood, the three seats and their limits are unchanged. | The old control asserted bug 49 itself, with the very caller that bug 49's test wants let in. A seat whose badge failed might now pass by its copies. `TestASeatGetsInWhileStrangersAndOtherSeatsFillTheirQueues` still fails in that case, since there nothing is served. |
+| `TestEachBadgeReachesItsOwnLobby` | It opens a porch before the lobbies, and has it in use. | That is the port's new order of listeners. No assertion changed. |
