@@ -95,7 +95,7 @@ func exchange(ctx context.Context, address string, hail []byte) (body []byte, fr
 func exchangeAmong(ctx context.Context, addresses []string, hail []byte) (body []byte, from net.Addr, answered bool) {
 	var conns []net.Conn
 	for _, address := range addresses {
-		conn, err := new(net.Dialer).DialContext(ctx, "udp", address)
+		conn, err := (&net.Dialer{Control: tuneHail}).DialContext(ctx, "udp", address)
 		if err == nil {
 			defer conn.Close()
 			conns = append(conns, conn)

@@ -34,6 +34,14 @@ func tuneBadgedCall(network, address string, c syscall.RawConn) error {
 	}))
 }
 
+// tuneHail has the kernel disregard what it has been told of a path. A stranger's forged error would otherwise have each hail sent
+// in fragments, and he can fill a replica's room for those. No such error can split a hail over IPv6, where every path carries one.
+func tuneHail(_, _ string, c syscall.RawConn) error {
+	return c.Control(func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_OMIT)
+	})
+}
+
 // knockArrived reports whether the other end's kernel has acknowledged some of what a connection has sent. The SYN counts as one byte.
 func knockArrived(conn net.Conn) bool { return stateOf(conn).Bytes_acked > 1 }
 

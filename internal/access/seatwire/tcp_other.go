@@ -11,6 +11,7 @@ import (
 // Other systems run without the rules in tcp_linux.go.
 
 func tuneCall(_, _ string, _ syscall.RawConn) error       { return nil }
+func tuneHail(_, _ string, _ syscall.RawConn) error       { return nil }
 func tuneBadgedCall(_, _ string, _ syscall.RawConn) error { return nil }
 func knockArrived(net.Conn) bool                          { return false }
 func knockOverdue(net.Conn) bool                          { return false }
