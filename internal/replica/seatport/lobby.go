@@ -44,7 +44,9 @@ const (
 // by its place in the order of their opening, so none is closed until the port is. The porch is first.
 type lobbies struct {
 	*Port
-	common    net.Listener
+	common net.Listener
+	// porch is an ordinary lobby until it is first needed, since the kernel sends calls to any listener until it has a program.
+	porch     net.Listener
 	accepting sync.WaitGroup
 	opened    int // This counts the porch too.
 	badges    []seatwire.Badge
@@ -84,13 +86,12 @@ func (p *Port) keepLobbies(ctx context.Context, common net.Listener) {
 func (l *lobbies) renew(ctx context.Context, salt uint64) error {
 	badges := l.Host.Badges(l.told.Load().Seats, salt)
 	for ; l.opened < 1+len(badges); l.opened++ {
-		open := openLobby
-		if l.opened == 0 {
-			open = openPorch
-		}
-		listener, err := open(l.common)
+		listener, err := openLobby(l.common)
 		if err != nil {
 			return err
+		}
+		if l.opened == 0 {
+			l.porch = listener
 		}
 		context.AfterFunc(ctx, func() { listener.Close() })
 		l.accepting.Go(func() { l.accept(ctx, listener, true) })
@@ -110,10 +111,10 @@ func (l *lobbies) watchCrowd(now time.Time) error {
 	switch {
 	case waiting >= crowd && crowded:
 		l.crowdedAt = now
-	case waiting >= crowd && l.opened > 0:
+	case waiting >= crowd && l.porch != nil:
 		l.crowdedAt, l.usualRoom = now, room
 		l.Log.Info("strangers crowd the seats' port, so a seat that can show no badge has to send copies of its knock")
-		return errors.Join(setQueue(l.common, crowd), l.steer())
+		return errors.Join(makePorch(l.porch), setQueue(l.common, crowd), l.steer())
 	case crowded && now.Sub(l.crowdedAt) > crowdLife:
 		l.crowdedAt = time.Time{}
 		return errors.Join(setQueue(l.common, l.usualRoom), l.steer())

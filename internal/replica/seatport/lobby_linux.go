@@ -12,24 +12,14 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 )
 
-func openLobby(common net.Listener) (net.Listener, error) { return openBeside(common, lobbyQueue) }
-
-// openPorch adds a listener that has no room for half-made connections, and so answers SYNs with cookies. It drops all other
+// makePorch leaves a lobby no room for half-made connections, so that it answers SYNs with cookies. It drops all other
 // packets, so nothing can fill its queue. Some kernels still make room for one, and that call is lost.
-func openPorch(common net.Listener) (net.Listener, error) {
-	porch, err := openBeside(common, 0)
-	if err != nil {
-		return nil, err
-	}
+func makePorch(lobby net.Listener) error {
 	const flagsOffset, syn, rst, ack, whole = 13, 0x02, 0x04, 0x10, 1 << 16
-	err = attach(porch, unix.SO_ATTACH_FILTER, []unix.SockFilter{
+	return errors.Join(setQueue(lobby, 0), attach(lobby, unix.SO_ATTACH_FILTER, []unix.SockFilter{
 		{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: flagsOffset}, {Code: unix.BPF_ALU | unix.BPF_AND, K: syn | rst | ack},
 		{Code: unix.BPF_JMP | unix.BPF_JEQ, K: syn, Jf: 1}, {Code: unix.BPF_RET, K: whole}, {Code: unix.BPF_RET, K: 0},
-	})
-	if err != nil {
-		return nil, errors.Join(err, porch.Close())
-	}
-	return porch, nil
+	}))
 }
 
 // checkCookies returns an error unless the kernel is known to send SYN cookies.
@@ -56,14 +46,14 @@ func queueOf(listener net.Listener) (waiting, room int) {
 func setQueue(listener net.Listener, room int) error {
 	err := control(listener, func(fd int) error { return unix.Listen(fd, room) })
 	if err != nil {
-		return fmt.Errorf("changing the length of the common queue: %w", err)
+		return fmt.Errorf("changing the length of a queue of calls: %w", err)
 	}
 	return nil
 }
 
-// openBeside adds a listener to the common one's port. That is made shareable only
+// openLobby adds a listener to the common one's port. That is made shareable only
 // now, so that a second replica with the same address still fails to start.
-func openBeside(common net.Listener, queue int) (lobby net.Listener, err error) {
+func openLobby(common net.Listener) (lobby net.Listener, err error) {
 	err = control(common, func(first int) error {
 		address, badAddress := unix.Getsockname(first)
 		family, badFamily := unix.GetsockoptInt(first, unix.SOL_SOCKET, unix.SO_DOMAIN)
@@ -82,7 +72,7 @@ func openBeside(common net.Listener, queue int) (lobby net.Listener, err error) 
 		_ = tuneListener(file) // The same was said of the common listener.
 		err = errors.Join(unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1), unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1), unix.Bind(fd, address))
 		if err == nil {
-			err = unix.Listen(fd, queue)
+			err = unix.Listen(fd, lobbyQueue)
 		}
 		if err == nil {
 			lobby, err = net.FileListener(file)

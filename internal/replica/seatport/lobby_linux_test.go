@@ -131,8 +131,9 @@ func TestAnOverheardBadgeIsSoonOfNoUse(t *testing.T) {
 func TestEachBadgeReachesItsOwnLobby(t *testing.T) {
 	common, err := net.Listen("tcp", ":0")
 	must(t, err)
-	porch, err := openPorch(common)
+	porch, err := openLobby(common)
 	must(t, err)
+	must(t, makePorch(porch))
 	defer porch.Close()
 	listeners, badges := []net.Listener{common}, make([]seatwire.Badge, 400)
 	for i := range badges {

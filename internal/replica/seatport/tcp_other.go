@@ -20,7 +20,7 @@ var errUndefended = errors.New("the seats' port is defended only on Linux")
 
 func tuneListener(net.Listener) error                  { return errUndefended }
 func openLobby(net.Listener) (net.Listener, error)     { return nil, errUndefended }
-func openPorch(net.Listener) (net.Listener, error)     { return nil, errUndefended }
+func makePorch(net.Listener) error                     { return errUndefended }
 func steer(net.Listener, []seatwire.Badge, bool) error { return errUndefended }
 func checkCookies() error                              { return errUndefended }
 func queueOf(net.Listener) (waiting, room int)         { return 0, 0 }
