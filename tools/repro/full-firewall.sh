@@ -3,6 +3,7 @@
 # table with hails, and keeps it full. One liar then claims the escrow. It exits 1 if the lie wins. It needs root, and sends only within its own namespaces.
 #
 #   full-firewall.sh tracked     the firewall tracks every port
+#   full-firewall.sh late        the same, but it is loaded only once the seats have connected
 #   full-firewall.sh untracked   the control: it does not track the seats' ports
 #   full-firewall.sh shipped     it is deploy/firewall-replica.nft, and the validator's machine has deploy/firewall-validator.nft
 #
@@ -30,16 +31,18 @@ ip -n outside addr add 10.77.0.2/24 dev uplink && ip -n outside link set uplink 
 ip -n outside route add local 10.80.0.0/20 dev lo && ip route add 10.80.0.0/20 via 10.77.0.2
 shipped() { sed -E 's/^(define [a-z]+_port = )(7[0-9]0)1$/\1\21-\25/' "$root/deploy/firewall-$1.nft"; } # One machine has the ports of all five.
 [ "$mode" != shipped ] || { shipped replica | nft -f - && shipped validator | ip netns exec outside nft -f -; } || exit 2
-[ "$mode" = shipped ] || nft -f - <<END || exit 2
+usual() { nft -f - <<END || exit 2
 table inet firewall {
   chain in {
     type filter hook input priority 0; policy drop;
     iif lo accept; ct state established,related accept; tcp dport 7701-7705 accept; udp dport 7701-7705 accept
   }
-  chain early_in { type filter hook prerouting priority raw; iif lo notrack; $([ "$mode" = tracked ] || echo 'th dport 7701-7705 notrack;') }
-  chain early_out { type filter hook output priority raw; oif lo notrack; $([ "$mode" = tracked ] || echo 'th sport 7701-7705 notrack;') }
+  chain early_in { type filter hook prerouting priority raw; iif lo notrack; $([ "$mode" != untracked ] || echo 'th dport 7701-7705 notrack;') }
+  chain early_out { type filter hook output priority raw; oif lo notrack; $([ "$mode" != untracked ] || echo 'th sport 7701-7705 notrack;') }
 }
 END
+}
+[ "$mode" = shipped ] || [ "$mode" = late ] || usual
 
 export KESTREL_REPLICAS=$(echo 127.0.0.1:740{1..5} | tr ' ' ,) KESTREL_SEAT_PORTS=$(echo 10.77.0.1:770{1..5} | tr ' ' ,) KESTREL_KEY=cluster/treasury.key
 kestrel init --replicas "$KESTREL_REPLICAS" --validators 127.0.0.1:7601 --accounts 100 --dishonest 1 \
@@ -50,8 +53,9 @@ validator
 await "the validator" 60 'ip netns exec outside curl -s -m 2 127.0.0.1:7601/readyz | grep -x ready'
 before=$(ledger Status | jq -r .escrow)
 # The liar has connected beforehand. An epoch closes only once it has a message.
-ip netns exec outside wire -target 10.77.0.1 -flows "$(sysctl -n net.netfilter.nf_conntrack_max)" -for 240s 2>wire.log &
 kestrel attack --genesis cluster/genesis --epoch "$(ledger Status | jq -r .open_epoch)" --members 1 --claims 1 --lies 1 --lie-at withdrawal --lie-kind steal --cores 1 >attack.log 2>&1 &
+[ "$mode" != late ] || { sleep 10; usual; }
+ip netns exec outside wire -target 10.77.0.1 -flows "$(sysctl -n net.netfilter.nf_conntrack_max)" -for 240s 2>wire.log &
 await "the flows" 90 'grep made wire.log'
 sleep 5
 say "the table holds $(sysctl -n net.netfilter.nf_conntrack_count) of $(sysctl -n net.netfilter.nf_conntrack_max) flows, and $(grep -c ASSURED /proc/net/nf_conntrack) are assured"

@@ -23,17 +23,40 @@ func (p *Port) noteTracking(s *socket) {
 	}
 }
 
+// recheckTracking looks again at the seats' direct connections, once a second. A firewall can be
+// loaded at any time, and if its table is then filled, no new call is admitted that would show it.
+func (l *loop) recheckTracking(now time.Time) {
+	if now.Sub(l.trackingChecked) < time.Second || l.Defences.Off(defence.Untracked) {
+		return
+	}
+	l.trackingChecked = now
+	witnessed := false
+	l.eachPlaying(func(p *playing) error {
+		if p.tunnel == nil {
+			witnessed = true
+			l.noteTracking(p.socket)
+		}
+		return nil
+	})
+	l.witnessed.Store(witnessed)
+}
+
+// shutsOut reports whether a table of flows may be keeping seats out. A replica that no seat has
+// reached directly, as after a restart, cannot tell whether its port is tracked, and assumes that it is.
+func shutsOut(full, tracked, witnessed bool) bool { return full && (tracked || !witnessed) }
+
 // watchFlows keeps Counts.TableFull true until ctx ends.
 func (p *Port) watchFlows(ctx context.Context) {
+	wasFull := false
 	for wait.For(ctx, 200*time.Millisecond) {
-		if !p.Defences.Off(defence.Untracked) {
-			continue
-		}
-		full := nearlyFull(flows())
-		if full && !p.Counts.TableFull.Load() {
+		full := shutsOut(nearlyFull(flows()), p.Defences.Off(defence.Untracked), p.witnessed.Load())
+		if full && !wasFull {
 			p.Log.Warn("the firewall's table of flows is full, so no seat can connect, and this replica makes no tick")
 		}
-		p.Counts.TableFull.Store(full)
+		if full != wasFull {
+			p.Counts.TableFull.Store(full)
+		}
+		wasFull = full
 	}
 }
 

@@ -1,11 +1,14 @@
 package seatport
 
 import (
+	"math/rand/v2"
 	"net"
 	"os/exec"
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
+	"github.com/kestrel-bridge/kestrel/internal/replica/round"
+	"github.com/kestrel-bridge/kestrel/internal/sys/defence"
 )
 
 func TestAReplicaCanTellThatItsPortIsTrackedAndTheShippedFirewallEndsThat(t *testing.T) {
@@ -62,4 +65,38 @@ func TestNoTickIsMadeWhileTheFirewallHasNoRoomForASeat(t *testing.T) {
 	}
 	r.ports[0].Counts.TableFull.Store(false)
 	r.endRound()
+}
+
+// No seat calls after the firewall is loaded, so only a connection that was made before can show it.
+func TestAReplicaNoticesAFirewallThatIsLoadedAfterItsSeatsHaveConnected(t *testing.T) {
+	nft, ip := needs.Program(t, "nft"), needs.Program(t, "ip")
+	needs.OwnNetwork(t)
+	must(t, exec.Command("sh", "-c", ip+" link set lo up && "+ip+" addr add 10.77.0.1/32 dev lo").Run())
+	listener, err := net.Listen("tcp", "10.77.0.1:7701")
+	must(t, err)
+	defer listener.Close()
+	caller, err := net.Dial("tcp", listener.Addr().String())
+	must(t, err)
+	defer caller.Close()
+	conn, err := listener.Accept()
+	must(t, err)
+	s, err := detach(conn)
+	must(t, err)
+	defer s.reset()
+
+	p, _ := hailedPort(t)
+	l := &loop{Port: p, rounds: round.New(p.Constants, 125e6, rand.New(rand.NewPCG(1, 1))), seats: []*seat{{playing: []*playing{{socket: s}}}}}
+	p.noteTracking(s)
+	must(t, exec.Command(nft, "add table inet usual; add chain inet usual in { type filter hook input priority 0; }; add rule inet usual in ct state established accept").Run())
+	must(t, s.write([]byte("a head")))
+	l.keepTime(0)
+	if !p.Defences.Off(defence.Untracked) {
+		t.Error("the replica takes its port to be untracked")
+	}
+}
+
+func TestAFullTableStopsTheTicksUnlessASeatsConnectionShowsThePortUntracked(t *testing.T) {
+	if !shutsOut(true, true, true) || !shutsOut(true, false, false) || shutsOut(true, false, true) || shutsOut(false, true, false) {
+		t.Error("it decides otherwise")
+	}
 }

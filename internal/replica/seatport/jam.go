@@ -50,6 +50,7 @@ func (l *loop) keepTime(gap time.Duration) {
 	}
 	l.rounds.SetPace(link.Pace)
 	l.rounds.Swept(gap, l.answerBytes)
+	l.recheckTracking(now)
 	if l.Counts.TableFull.Load() {
 		l.rounds.Withhold()
 	}
