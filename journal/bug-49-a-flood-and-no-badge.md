@@ -1,20 +1,34 @@
-# Bug 49: a flood of calls keeps out a seat that can show no badge
+# Bug 49: a flood of calls kept out a seat that could show no badge
 
-**This bug is open.**
+**How it showed.** If a path dropped UDP, or SYNs that carry data, the seat had no [badge](badges.md) to show, and waited in the queue that strangers fill. Under the flood of the tests it got in within 0.9 s once in 40 tries.
+On real processes, with a window of 35 ticks and one path, to the leader, **a lie was confirmed** with either kind of packet dropped. With neither dropped the truth won. The flood was 198 seats' badges and strangers' calls, of which some had bare SYNs.
 
-**How it shows.** If a path drops UDP, or SYNs that carry data, the seat has no [badge](badges.md) to show, and waits in the queue that strangers fill. Under the flood of the tests, on two cores,
-it got in within 0.9 s once in 40 tries. Calling as a validator does, it needed from 1.5 s to 8.2 s in eight tries. A connection that is already made is not touched, so this adds to each restart and each new dial.
-No theft was run, and a stronger flood would keep it out for longer. The test leaves out the hail; no path that drops SYNs with data was run.
+**The cause.** Four things multiplied.
 
-**The cause.** The kernel picks a queue by the first packet. A plain SYN has no field that a process may set and that no router rewrites.
+| a call with no badge | now |
+|---|---|
+| had one turn in 200 to be judged, beside the liars' lobbies | Lobbies that have just had a turn wait in a line of their own, so the common listener has about every second turn. A quiet lobby passes that line too. |
+| had to find room in the full queue twice, for its SYN and for its knock | While that queue is crowded, a bare SYN goes to the **porch**, a listener that answers with a cookie and keeps nothing. The kernel picks a listener afresh for the knock, so a badge works there too. |
+| then waited behind 4,096 others | A crowded queue is cut to 128. |
+| tried a few times in 4 s | When the kernel shows that a knock was lost, the seat sends a copy on a new connection every 5 ms, up to 400. |
 
-**The test.** `TestAFloodOfCallsCannotKeepOutASeatWhoseHailsAreDropped`, which is marked as expected to fail.
+So a seat whose hails pass reaches its lobby whatever happens to data in SYNs. One whose hails are dropped draws lots with the strangers, as a hail does. Each copy's chance is what the replica judges over what the flood sends.
+By arithmetic that is 15,000 in a million a second just short of a jam, which gives a third of a second for each knock, and a call needs two. No flood of that strength was run: ours made 20,000 to 45,000 calls a second.
+The copies are all one knock, so whoever holds the path gains nothing by drawing them.
 
-**What failed.** We had the seat begin a new call every 20 ms, as it does with hails. It then needed from 1.1 s to 2.7 s, which is better but still no bound. It would also hand whoever holds one twin's path
-fifty knocks a second, enough to change the ticket under the other twin's every call ([bug 60](bug-60-one-twin-used-against-the-other.md)). So it was not kept.
+**The tests.** `TestAFloodOfCallsCannotKeepOutASeatWhoseHailsAreDropped` lost its mark, and is otherwise unchanged. Also `TestABadgeThatComesAfterABareSYNStillReachesItsLobby`,
+`TestTheRefusalOfOneCopyOfAKnockDoesNotLoseTheWelcomeOfAnother` and `TestNoCopyIsSentOfAKnockThatArrived`. In the theft above, the true claim now comes about 2 s after the validator's start, with UDP dropped, SYNs with data, or both.
+The control of another test asserted this bug, and [was replaced](changed-tests.md#the-control-of-the-flood-of-calls).
 
-**A second attempt** sorted calls by their first data instead. A plain SYN goes to a listener with no room, which answers it with a SYN cookie and drops all else. The kernel then picks a listener again for the packet that holds the knock.
-In a trial with bare sockets, 10 calls of 10 reached their lobby while the common queue was full. But the first call at an idle port got no cookie and was lost, as was every call once cookies were turned off.
-And it does not mend the case in the test. A validator that has just started knows no salt and no replica's key, so it has no badge to put in any packet, and without UDP it can learn them only through the common queue. So it was not built.
+**What it cost.** No format changed. A replica has one more listener, and needs SYN cookies, without which it reports the defence `badges`. A call whose knock is lost opens 200 connections a second for up to 2 s, which a NAT before the validator must hold.
+While the porch is in use, newer kernels keep one half-made connection there, and that call is lost unless it sends copies. A second call within 200 ms at one lobby waits up to twice as long for its turn.
+
+**What is left.** It is a chance, and not a queue of the seat's own. A starved replica judges fewer calls, and the wait grows in proportion. A proxy that acknowledges the knock itself hides its loss, and no copy is then sent.
+
+**What failed before.** Beginning a new call every 20 ms, with the replica unchanged, took from 1.1 s to 2.7 s, and gave whoever held the path a new knock each time.
+A porch that was always in use lost the first call at an idle port, and every call without cookies.
+
+**What we did not take.** A secret in the SYN's source port is rewritten by NAT, and a stranger can try all 65,536 in a second. An address that has proved itself [is the wrong thing to go by](badges.md).
+Neither helps a validator that has just started, which shares no secret with a replica until it has had a notice, and holds no connection.
 
 **An overheard knock** can still be spent by someone nearer to the replica. He could as well reset the connection, so he holds that path. Since [bug 2](bug-02-relays-shared-one-ticket.md) the knock is of no use against any other.

@@ -399,3 +399,5 @@ These are **not yet checked by someone else.** Both follow from the fix of [bug 
 |---|---|---|
 | `TestAFloodOfCallsCannotKeepASeatOut` | Its control wanted a seat with no badge to be kept out in five calls of ten. It now wants the kernel to show 128 calls waiting in the common queue, five times. The flood, the three seats and their limits are unchanged. | The old control asserted bug 49 itself, with the very caller that bug 49's test wants let in. A seat whose badge failed might now pass by its copies. `TestASeatGetsInWhileStrangersAndOtherSeatsFillTheirQueues` still fails in that case, since there nothing is served. |
 | `TestEachBadgeReachesItsOwnLobby` | It opens a porch before the lobbies, and has it in use. | That is the port's new order of listeners. No assertion changed. |
+
+The stranger of `tools/repro/full-firewall.sh` now sends hails that are answered ([bug 272](bug-272-a-stranger-whose-hails-were-too-old.md)), and the script has a mode `late`. In the old modes the liar now starts just before the stranger, and not just after. That is **not yet checked by someone else.**
