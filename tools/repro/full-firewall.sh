@@ -55,7 +55,8 @@ before=$(ledger Status | jq -r .escrow)
 # The liar has connected beforehand. An epoch closes only once it has a message.
 kestrel attack --genesis cluster/genesis --epoch "$(ledger Status | jq -r .open_epoch)" --members 1 --claims 1 --lies 1 --lie-at withdrawal --lie-kind steal --cores 1 >attack.log 2>&1 &
 [ "$mode" != late ] || { sleep 10; usual; }
-ip netns exec outside wire -target 10.77.0.1 -flows "$(sysctl -n net.netfilter.nf_conntrack_max)" -for 240s 2>wire.log &
+version=$(grep -oP '^\tversion = \K[0-9]+' "$root/internal/access/seatwire/knock.go") || exit 2
+ip netns exec outside wire -target 10.77.0.1 -version "$version" -flows "$(sysctl -n net.netfilter.nf_conntrack_max)" -for 240s 2>wire.log &
 await "the flows" 90 'grep made wire.log'
 sleep 5
 say "the table holds $(sysctl -n net.netfilter.nf_conntrack_count) of $(sysctl -n net.netfilter.nf_conntrack_max) flows, and $(grep -c ASSURED /proc/net/nf_conntrack) are assured"
