@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -154,6 +155,37 @@ func TestTheWalletSellsForNoLessThanItShowed(t *testing.T) {
 	b.click("Send it the free way")
 	b.see(`\$30\.00 reached your ledger balance at .*, in full`, `In Kestrel\s+\$999,945\.00`)
 	b.holds(`document.querySelectorAll('#activity li').length === 2`)
+}
+
+// While one tab shows a new price for a withdrawal that was not sold, another sends it the free way (bug 305).
+func TestANewPriceMakesNoSecondWithdrawalOnceAnotherTabHasSentTheFirst(t *testing.T) {
+	term, b := openWallet(t)
+	b.loadTreasury(term)
+	const review = `(e => !e.disabled && e.innerText === 'Withdraw $25.00 fast' && (e.click(), true))(document.querySelector('#sign'))`
+	const confirm = `(e => !e.disabled && (e.click(), true))(document.querySelector('#confirm'))`
+	b.fill("withdraw", "25.00", "")
+	b.holds(review)
+	b.holds(`(window.cut = true, window.fetch = (real => (url, init) =>
+		cut && url.endsWith('/Quote') ? Promise.reject(new Error('cut')) : real(url, init))(window.fetch), true)`)
+	b.holds(confirm)
+	b.holds(`document.querySelector('#amount').value === ''`)
+	b.see(`Withdrawal of \$25\.00\s+not sold`)
+	b.holds("(window.cut = false, true)")
+	b.click("Get a new price")
+	b.holds(review)
+
+	b.holds("!!(window.second = open('wallet'))")
+	b.holds(`(e => (e?.click(), !!e))(second.document.querySelector('[data-resend]'))`)
+	term.run(`until kestrel status --mine | grep -F '$25.00'; do sleep 0.05; done`)
+	b.holds("(second.close(), true)")
+	b.holds(`!document.querySelector('[data-resend]')`)
+	b.holds(confirm)
+	b.holds(`document.querySelector('#amount').value === '' || /Nothing was sent/.test(document.body.innerText)`)
+	b.holds(`!/not yet in a block/.test(document.body.innerText)`)
+	if made := term.run("kestrel status --mine"); strings.Count(made, "$25.00") != 1 {
+		t.Fatalf("one withdrawal was meant, and these were made:\n%s", made)
+	}
+	b.see("Nothing was sent")
 }
 
 // TestTheWalletMakesAMoveOnceAcrossAReload reloads the page at each moment when it cannot know a move's fate.

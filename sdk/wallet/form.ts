@@ -5,7 +5,7 @@ import { facts, h, show } from './dom.js';
 import { element, on } from './page.js';
 import { preview, usualWait, type Known } from './preview.js';
 import { review, type Proposal } from './review.js';
-import type { Payment } from './store.js';
+import { sameMove, type Entry, type Payment } from './store.js';
 import { duration, sentence } from './words.js';
 
 const KINDS = {
@@ -33,17 +33,19 @@ export class Form {
   #asked = { about: '', at: 0, pending: false };
   #drawn?: Proposal; // set only while it may be signed
   #last?: { amount: bigint; arrives: bigint };
+  #again?: Entry; // The form was filled in from this, and the user has typed no other move since.
   #restUntil = 0;
   #signing = false;
 
   constructor(
     private readonly client: Client,
     private readonly me: string,
-    private readonly sign: (move: Payment, least?: bigint) => Promise<void>,
+    private readonly sign: (move: Payment, least?: bigint, again?: Entry) => Promise<void>,
   ) {
     on('move', 'input', 'move-failure', ({ target }) => {
       const { name } = target as HTMLInputElement;
       if (name !== 'anyway') this.#fields.anyway.checked = false;
+      if (name !== 'anyway' && name !== 'speed') this.#again = undefined;
       if (name === 'kind') this.#fields.to.value = '';
       this.#last = undefined;
       this.#draw();
@@ -63,8 +65,10 @@ export class Form {
     this.#draw();
   }
 
-  /** Types a fast withdrawal in, so that its price is shown afresh. */
-  fill({ kind, to, amount }: Payment) {
+  /** Types a fast withdrawal in, so that its price is shown afresh. Signing it then makes no second order. */
+  fill(entry: Entry) {
+    const { kind, to, amount } = entry.order.move;
+    this.#again = entry;
     const fields = this.#fields;
     [fields.kind.value, fields.speed.value, fields.to.value, fields.amount.value] = [kind, 'fast', to, dollars(amount).slice(1)];
     fields.amount.focus();
@@ -94,8 +98,9 @@ export class Form {
     this.#signing = true;
     this.#draw();
     try {
-      await this.sign(drawn.move, drawn.least);
-      this.#quote = undefined;
+      const again = this.#again && sameMove(this.#again.order.move, drawn.move) ? this.#again : undefined;
+      await this.sign(drawn.move, drawn.least, again);
+      this.#quote = this.#again = undefined;
       this.#asked.about = '';
       this.#fields.amount.value = this.#fields.to.value = '';
       this.#fields.anyway.checked = false;

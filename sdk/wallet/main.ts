@@ -67,7 +67,7 @@ class Wallet {
       () => void this.#draw(),
     );
     this.#history = new History(this.#client, key.address);
-    this.#form = new Form(this.#client, key.address, (move, least) => this.#start(key, move, least));
+    this.#form = new Form(this.#client, key.address, (move, least, again) => this.#start(key, move, least, again));
   }
 
   async run() {
@@ -84,10 +84,10 @@ class Wallet {
     ]);
   }
 
-  async #start(signer: Key, move: Payment, least?: bigint) {
+  async #start(signer: Key, move: Payment, least?: bigint, again?: Entry) {
     // The limit follows from the price that the user was shown, and is stored so that no later try raises it.
     const limited = this.#standing ? (limitAccountFee(move, this.#standing.status.accountPrice) as Payment) : move;
-    await this.#outbox.start(signer.address, limited, { maxTip: this.#maxTip, least });
+    await this.#outbox.start(signer.address, limited, { maxTip: this.#maxTip, least }, again);
     await this.#draw().catch(() => {}); // the move is on its way, so no failure may say that it is not
     element('activity').querySelector('li')?.scrollIntoView({ block: 'nearest', behavior: 'smooth' });
   }
@@ -101,7 +101,7 @@ class Wallet {
       const { resend, requote, turn } = (target as HTMLElement).dataset;
       if (turn) return this.#history.turn(turn === 'older');
       const entry = this.#entries.find((e) => String(e.serial) === (resend ?? requote));
-      if (entry && requote) return this.#form.fill(entry.order.move);
+      if (entry && requote) return this.#form.fill(entry);
       return entry && this.#outbox.retry(entry, { maxTip: this.#maxTip });
     });
     on('copy', 'click', 'key-failure', async () => {
