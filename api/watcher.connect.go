@@ -52,8 +52,8 @@ type WatcherClient interface {
 	// the newest block.
 	Balance(context.Context, *BalanceRequest) (*BalanceResponse, error)
 	// Verdict says what Kestrel made of a message, within a block of its saving.
-	// It fails with "not_found" if the epoch was already old when this watcher
-	// started, or if it has lost its disk since.
+	// It fails with "not_found" if this watcher missed the epoch, or has lost its
+	// disk since, and cannot execute it again, as when the replicas have pruned the blocks.
 	Verdict(context.Context, *MessageID) (*VerdictResponse, error)
 	// Feed is the ledger's Feed, with Kestrel's verdicts. Oldest first, it never passes
 	// a message whose verdict it lacks. The answer ends before that one, and a call that
@@ -171,8 +171,8 @@ type WatcherHandler interface {
 	// the newest block.
 	Balance(context.Context, *BalanceRequest) (*BalanceResponse, error)
 	// Verdict says what Kestrel made of a message, within a block of its saving.
-	// It fails with "not_found" if the epoch was already old when this watcher
-	// started, or if it has lost its disk since.
+	// It fails with "not_found" if this watcher missed the epoch, or has lost its
+	// disk since, and cannot execute it again, as when the replicas have pruned the blocks.
 	Verdict(context.Context, *MessageID) (*VerdictResponse, error)
 	// Feed is the ledger's Feed, with Kestrel's verdicts. Oldest first, it never passes
 	// a message whose verdict it lacks. The answer ends before that one, and a call that

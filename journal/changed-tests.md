@@ -382,6 +382,7 @@ None of these has yet been checked by someone else.
 - `TestAnOldKeysReplacementDoesNotRestartADownload` failed if any index was asked for after the replacement. A validator now asks for the first state's, to check the chain, so that one alone is not counted.
 - `TestAWatcherThatHasLostItsDiskCatchesUpThoughAReplicaHangs` wanted "ask a watcher that was running then" for the oldest move. It now wants the true verdict, and fails on those words.
 - `TestTheExampleExchangeMovesMoneyOnceHoweverItIsKilled` needs a watcher that cannot judge old deposits. The wiped one now loses its genesis's accounts too, and the test waits until it says so. Every assertion is kept.
+- `restore-with-watchers-running.sh past` wanted `not_found` for the new epoch 2, which the watcher now works out. That epoch now begins with an overdraft, and the script wants that verdict. The undone one fails it, as before.
 - The sparring ledger serves older inboxes, annals and the first state, as replicas now do.
 ## The outside check's crowd
 

@@ -19,7 +19,8 @@ paused="${pid[validator1]} ${pid[watcher1]} ${pid[provider1]}"
 lose_every_disk_and_restore
 if [ "${1:-}" = past ]; then
   start validator2
-  await "a second validator" 30 'ready 7602' && epoch && epoch && await "block $old" 60 '[ $(status height) -gt $old ]' || exit 2
+  # The undone epoch 2 began with a withdrawal that was accepted, and the new one begins with an overdraft.
+  await "a second validator" 30 'ready 7602' && kestrel transfer "$key" 900000000 --watchers= >>withdraw.log 2>&1 && epoch && epoch && await "block $old" 60 '[ $(status height) -gt $old ]' || exit 2
   stop validator2
   kill -CONT $paused
 fi
@@ -31,8 +32,8 @@ await "the daemons to follow" 10 'follows 7601 && follows 7901 && follows 7801 &
   fail "the validator says: $(validator); the watcher: $(curl -s 127.0.0.1:7901/readyz); the provider: $(curl -s 127.0.0.1:7801/readyz)"
 say "all three follow, $(($(status height) - height)) blocks later"
 if [ "${1:-}" = past ]; then
-  verdict=$(ask 7901 Verdict "$message")
-  grep -q not_found <<<"$verdict" || fail "the watcher never executed the new epoch 2, and says of it: $verdict"
+  await "the watcher's last word" 10 'verdict=$(ask 7901 Verdict "$message") && ! grep -q unavailable <<<"$verdict"'
+  jq -e '.confirmed and (.accepted | not)' >/dev/null <<<"$verdict" || fail "the new epoch 2 began with an overdraft, and the watcher says: $verdict"
 fi
 attack || exit 1
 await "the three to be ready, with no alarm" 10 'ready 7601 && ready 7901 && ready 7801'

@@ -333,8 +333,8 @@ export const Watcher: GenService<{
   },
   /**
    * Verdict says what Kestrel made of a message, within a block of its saving.
-   * It fails with "not_found" if the epoch was already old when this watcher
-   * started, or if it has lost its disk since.
+   * It fails with "not_found" if this watcher missed the epoch, or has lost its
+   * disk since, and cannot execute it again, as when the replicas have pruned the blocks.
    *
    * @generated from rpc kestrel.v1.Watcher.Verdict
    */
