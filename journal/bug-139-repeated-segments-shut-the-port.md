@@ -10,6 +10,7 @@
 
 **What it cost.** Those acknowledgements are outside the strangers' share.
 
-**What is left.** Data that the kernel repeats is still charged to all, after it is sent. A caller who forges acknowledgements to draw many repeats might shut the port in the same way. That was not tried.
+**What is left.** Data that the kernel repeats is still charged to all, after it is sent. A caller who forges acknowledgements to draw many repeats might shut the port in the same way. One way was tried, below.
 
-**The attack on the fix** was only read, and found no new way.
+**The attack on the fix** On a real port and kernel, a stranger with a handmade TCP reported a loss, and then acknowledged an answer of 12 kB one byte at a time.
+With BBR, CUBIC and Reno alike, Linux 7.3 sent 22 kB in all, and the next user was answered at once. Forged selective acknowledgements were not tried.

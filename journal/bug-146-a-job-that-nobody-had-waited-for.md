@@ -21,3 +21,6 @@ A program starts `timeout 5 kestrel pay ...`, and waits for it only half a minut
 After 20 s the keeper sees only that it has ended, and leaves the order deleted. The program then reads 124, tries again, and pays again. Giving the keeper the number of `timeout` would close it.
 
 That twin was fixed as bug 149. A second reading found no other.
+
+**On real processes,** 50 payments were left in the background by jobs that ended well, failed or were killed, and were run again unless they had ended well. Half were under `timeout`. One of those was made twice.
+That run did not record whether the job outlived its command, which is then bug 108. When the ledger was paused until each job had ended, 14 payments under `timeout` took 25 runs, and each was made once.

@@ -10,3 +10,5 @@ Equal orders stand for each other, so it does not matter which retry gets which.
 **The test.** `TestEqualPaymentsThatAreRetriedSideBySideAreEachMadeOnce`. Both its cases made a third payment before the fix.
 
 **What it cost.** A command that is suspended while it chooses makes the key's other commands wait, and fail after their timeout. It makes no call meanwhile.
+
+**A run on real processes.** Eight scripts made 240 equal payments with `--anew`, each retried under random kills, and as many again under `timeout`. Each was made once. The program before the fix passed that run too.

@@ -25,3 +25,5 @@ One run over IPv6 saved nobody because its namespace did not let the users bind 
 IPv6 is still charged only by 56 bits: charging a whole provider's prefix would let one of its customers make all the others heavy.
 
 **The attack on the fix.** In the schedule's simulation, two floods kept a user out of the draws: [bug 136](bug-136-false-hope-kept-a-user-out-of-the-draws.md). One that let the queue drain in every second did not, since each drain gave him a turn.
+A flood from endless IPv6 prefixes was only reasoned about. Its hosts are all light, so it may hold every place without swamping the port, and there are then no draws.
+But no place is held for much over 3 s, and a user's call is as likely as any other to get one that falls free. No promise was seen to break.

@@ -54,3 +54,5 @@ Someone else tried to have a move lost, answered twice, saved twice or wrongly c
 copies and other bids for their moves arrive, and the clearing stops part of the way. The pool held. It was not tried on real processes.
 
 From reading only: the limit on void moves is kept for each sender. So a block still tries a whole queue of them if each has another sender, such as 65,536 stakes for the last seat.
+That was later measured, in the pool alone and on crowded cores. 65,535 senders' payments became void as the price of an account rose, and the block took 0.3 to 0.56 s to build.
+That is within the second by which a block may be held up. It needs over five million accounts, or a bond from each sender, and the crowd must be sent anew for each such block.
