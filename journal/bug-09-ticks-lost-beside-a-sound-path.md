@@ -30,7 +30,7 @@ A pass is the validator's own word, so it no longer moves the turn from a direct
 The seat looks for a sound way by trying the direct one and the next follower by turns. Each try costs two ticks, since the next line sends its backing only once the following round has begun.
 So the search costs four ticks for each follower that comes before the sound one. The worst case was 16 before too, if the sound follower was the first: the call that failed made the seat skip it, and now it skips none.
 
-Each miss begins the search afresh. By arithmetic, someone who holds four paths throughout and breaks the fifth in 19 chosen rounds outlasts a window of 300. That was not run on real processes.
+Each miss begins the search afresh. By arithmetic, someone who holds four paths throughout and breaks the fifth in 19 chosen rounds outlasts a window of 300. On real processes, with a window of 35 and a budget of 10, two breaks had a lie confirmed, in the one run that was made.
 
 **What was tried.** A prototype kept all five ways open, and had the leader ask on the one that failed longest ago. It lost 4 ticks, and 5 for each break. But cutting leaders off then confirmed a lie, one lost answer
 could stop all later epochs, a liar could make a sound relay fail, and it failed `chaos`. It needs all of these before it is safe:
@@ -52,6 +52,24 @@ A second person then found a theft in it: whoever holds the leader's link delays
 With that mended it passed `chaos` and `rotation` once each on eight cores, and [bug 215](bug-215-a-collection-in-every-round.md) explained some of the slow moves. But it is still worse in one case.
 With four paths held and the fifth broken four times, it lost 20 ticks of 40 instead of 14 if the fifth led to the leader, though 22 to 24 instead of all 40 if it led to a follower.
 One of its tests also ended exactly at its limit in two runs of nine, and nobody has attacked the mended form. So that is not merged either.
+
+**A third attempt** left the search as it is, and ranked no ways. After trouble in a game the seat kept a spare relay through every follower. When a turn's line had kept a question for a quarter of a round,
+or had ended, the leader repeated the open questions on all other ways, and the first answer counted. Those answers did not hold the clock back.
+
+| he holds four paths, and | without it | with it |
+|---|---|---|
+| does no more | 16 ticks | 1, and once 5 on overloaded cores |
+| breaks the fifth four times, if it leads to a follower | all | 4 to 9 |
+| the same, if it leads to the leader | 14 | 4 to 7 |
+| the leader changes at every fifth tick | 29 of 30 | 0 to 2, and once 5 on overloaded cores |
+| breaks the fifth up to five times, on real processes | the lie is confirmed | the truth is |
+
+It passed `chaos` once. **But it is worse when cores are short, so it was not merged.** Under the race detector on crowded cores, `TestASeatFindsAWayToTheLeaderThatCarriesItsMovesInTime` finished none of its cases in 40 s, and then two in 36 s.
+Without it five finished in 40 s. The likely cause is that a line which is only slow counts as stalled, and four more copies of its answers keep it slow. Counting only a silent line as stalled finished three in 36 s.
+Each figure is from one noisy run. What is left to try is that the seat sends repeated answers only while the turn's own line has none to send.
+
+It would not have closed the bug either. A held line can let each trip through just in time, and swallow the last. Each such tick costs him at least 21 proofs, and in a model the proofs of 199 seats bought 152 ticks.
+And a liar could have each of its answers read up to eleven times, which counts as a jam if it fills the link.
 
 `TestWhoeverHoldsFourPathsAndActsAtRandomTakesFewTicks` lost up to 8 ticks where 4 are allowed. Its seeds do not replay the timing, so it cannot carry a mark, and runs only when `SEEDS` is set.
 
