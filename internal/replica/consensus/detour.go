@@ -102,7 +102,7 @@ func (m *Member) serveDetour(from place.Certificate, conn net.Conn) {
 		return
 	}
 	_ = conn.SetDeadline(time.Time{}) // The next write sees any failure.
-	m.acceptTunnel(from, conn, func(t *tunnel, near net.Conn) {
+	m.acceptCall(from, conn, func(t *tunnel, near net.Conn) {
 		m.passOn(near, ID(to[0]), t.oweFailed)
 	})
 }

@@ -10,8 +10,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 )
 
 // starve passes calls on to an address one at a time, as a machine would that needs so long for each handshake.
@@ -46,7 +44,6 @@ func starve(t *testing.T, address string, processor *sync.Mutex, each time.Durat
 
 // Each replica can shake 25 hands in a second, and 100 seats ask both followers for a relay at once. No path is at fault.
 func TestSeatsThatAllAskForRelaysAtOnceDoNotDeposeAStarvedLeader(t *testing.T) {
-	bug := known.Bug(t, 175)
 	const seats, seatPatience = 100, 2 * time.Second
 	c := newCluster(t, 3, DefaultElectionTimeout)
 	c.cutPower(1, 2, 3)
@@ -84,6 +81,6 @@ func TestSeatsThatAllAskForRelaysAtOnceDoNotDeposeAStarvedLeader(t *testing.T) {
 	asking.Wait()
 	if failed.Load() {
 		c.eventually("the end of its ticks", func() bool { return !leader.Relayable() || leader.Status().Term > term })
-		bug.Errorf("the leader of term %d makes no more ticks", term)
+		t.Errorf("the leader of term %d makes no more ticks", term)
 	}
 }

@@ -19,7 +19,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/frame"
 )
 
-// A tunnel is a TLS connection of its own, so it shares no queue with the log or with another tunnel.
+// A tunnel is a TLS connection of its own, so it shares no queue with the log or with another tunnel. See trunk.go for the exception.
 // Its user at either end holds one of a pair of local sockets, and two goroutines pump between the other and the peer.
 //
 // Bytes travel in frames, and an empty frame says that the sender's user has hung up. So each end can tell
@@ -49,7 +49,7 @@ type tunnel struct {
 	id      tunnelID
 	peer    ID
 	dialled bool // This end is the nearer to the seat.
-	remote  *tls.Conn
+	remote  net.Conn
 	local   net.Conn
 
 	sent, received atomic.Uint64 // These count bytes of frames.
@@ -109,50 +109,102 @@ func (m *Member) dialTunnel(ctx context.Context, via, to ID, onFailure func()) (
 func (m *Member) openTunnel(ctx context.Context, via, to ID) (t *tunnel, user net.Conn, err error) {
 	ctx, cancel := context.WithTimeout(ctx, tunnelPatiences*m.transport.patience)
 	defer cancel()
+	var id tunnelID
+	var remote net.Conn
+	if via == to {
+		id, remote, err = m.reach(ctx, to)
+	} else {
+		id, remote, err = m.call(ctx, via, to)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	t, user, err = newTunnel(via, id, remote)
+	if err != nil {
+		sever(remote)
+	}
+	return t, user, err
+}
+
+// call returns a new connection that via has taken for a tunnel.
+func (m *Member) call(ctx context.Context, via, to ID) (tunnelID, net.Conn, error) {
 	protocol := protocolTunnel
 	if via != to {
 		protocol = protocolDetour
 	}
 	conn, err := m.transport.dial(ctx, via, protocol)
 	if err != nil {
-		return nil, nil, err
+		return 0, nil, err
 	}
 	remote := conn.(*tls.Conn)
-	hangUp := func() { _ = remote.NetConn().Close() } // The first error says more.
-	keep := context.AfterFunc(ctx, hangUp)
 	if via != to {
-		_, _ = remote.Write([]byte{byte(to)}) // The read sees any failure.
+		_, _ = remote.Write([]byte{byte(to)}) // A new socket has room for it, and the read sees any failure.
 	}
-	// A caller's handshake ends before the peer's does. The peer's first byte shows that it knows of the tunnel, and so will account for it.
-	_, err = io.ReadFull(remote, make([]byte, 1))
-	if !keep() {
-		return nil, nil, ctx.Err()
-	}
+	id, err := nameOf(remote)
 	if err == nil {
-		t, user, err = newTunnel(via, remote)
+		err = awaitTaken(ctx, remote)
 	}
 	if err != nil {
-		hangUp()
-		return nil, nil, err
+		sever(remote)
+		return 0, nil, err
 	}
 	sendWithBBR(remote.NetConn().(*peerConn).Conn)
-	return t, user, nil
+	return id, remote, nil
+}
+
+// awaitTaken reads the peer's first byte, which shows that it knows of the tunnel, and so will account for it.
+// A handshake does not, since the caller's ends before the peer's.
+func awaitTaken(ctx context.Context, remote net.Conn) error {
+	keep := context.AfterFunc(ctx, func() { sever(remote) })
+	_, err := io.ReadFull(remote, make([]byte, 1))
+	if !keep() {
+		return ctx.Err()
+	}
+	return err
+}
+
+// sever closes a connection without a word of TLS's, which might have to wait.
+func sever(conn net.Conn) {
+	if secured, ok := conn.(*tls.Conn); ok {
+		conn = secured.NetConn()
+	}
+	_ = conn.Close() // It may be closed already.
+}
+
+// nameOf gives both ends of a connection the same name for it.
+func nameOf(conn *tls.Conn) (tunnelID, error) {
+	state := conn.ConnectionState()
+	secret, err := state.ExportKeyingMaterial("EXPORTER-kestrel-tunnel", nil, 8)
+	if err != nil {
+		return 0, fmt.Errorf("naming a tunnel: %w", err)
+	}
+	return tunnelID(binary.LittleEndian.Uint64(secret)), nil
 }
 
 func (m *Member) serveTunnel(from place.Certificate, conn net.Conn) {
-	m.acceptTunnel(from, conn, func(t *tunnel, user net.Conn) {
-		if m.tunnel != nil {
-			m.tunnel(m.life, timedConn{user.(*net.UnixConn), t})
-		}
-	})
+	m.acceptCall(from, conn, m.giveToUser)
+}
+
+func (m *Member) giveToUser(t *tunnel, user net.Conn) {
+	if m.tunnel != nil {
+		m.tunnel(m.life, timedConn{user.(*net.UnixConn), t})
+	}
+}
+
+// acceptCall is acceptTunnel for one that has a connection of its own.
+func (m *Member) acceptCall(from place.Certificate, conn net.Conn, use func(t *tunnel, user net.Conn)) {
+	id, err := nameOf(conn.(*tls.Conn))
+	if err == nil {
+		m.acceptTunnel(from, id, conn, use)
+	}
 }
 
 // acceptTunnel returns once the tunnel has ended.
-func (m *Member) acceptTunnel(from place.Certificate, conn net.Conn, use func(t *tunnel, user net.Conn)) {
-	if _, err := conn.Write([]byte{1}); err != nil {
+func (m *Member) acceptTunnel(from place.Certificate, id tunnelID, remote net.Conn, use func(t *tunnel, user net.Conn)) {
+	if _, err := remote.Write([]byte{1}); err != nil {
 		return
 	}
-	t, user, err := newTunnel(ID(from.Place), conn.(*tls.Conn))
+	t, user, err := newTunnel(ID(from.Place), id, remote)
 	if err != nil {
 		return // The caller finds that the tunnel has broken.
 	}
@@ -167,13 +219,8 @@ func (m *Member) acceptTunnel(from place.Certificate, conn net.Conn, use func(t 
 }
 
 // newTunnel returns an end of a tunnel, and the socket for its user.
-func newTunnel(peer ID, remote *tls.Conn) (t *tunnel, user net.Conn, err error) {
-	state := remote.ConnectionState()
-	secret, err := state.ExportKeyingMaterial("EXPORTER-kestrel-tunnel", nil, 8)
-	if err != nil {
-		return nil, nil, fmt.Errorf("naming a tunnel: %w", err)
-	}
-	t = &tunnel{id: tunnelID(binary.LittleEndian.Uint64(secret)), peer: peer, remote: remote}
+func newTunnel(peer ID, id tunnelID, remote net.Conn) (t *tunnel, user net.Conn, err error) {
+	t = &tunnel{id: id, peer: peer, remote: remote}
 	t.local, user, err = socketPair()
 	return t, user, err
 }
@@ -214,7 +261,10 @@ func (m *Member) carry(t *tunnel) {
 		m.fail(t, why)
 	}
 	if err := t.pumpIn(fail); err != nil {
-		fail(fmt.Errorf("a tunnel broke: %w", err))
+		// If the caller has sent nothing, it may have given this connection up for a strand. Otherwise it gets no answer, and tells of that itself.
+		if t.dialled || t.received.Load() > 0 {
+			fail(fmt.Errorf("a tunnel broke: %w", err))
+		}
 		t.abort()
 	}
 	_ = t.local.Close() // This tells the user, and has pumpOut say goodbye.
@@ -227,7 +277,8 @@ func (m *Member) carry(t *tunnel) {
 
 // abort closes both sockets, which ends both pumps.
 func (t *tunnel) abort() {
-	_, _ = t.remote.NetConn().Close(), t.local.Close() // Either may be closed already.
+	sever(t.remote)
+	sever(t.local)
 }
 
 // fail notes a failure of a tunnel that is open, and sees to it that the replica which chose its route hears of that.
