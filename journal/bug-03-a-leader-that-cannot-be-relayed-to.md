@@ -29,12 +29,12 @@ Now only tunnels to the term's leader count, and only a new failure can stop the
 - Counting the bytes of a bare tunnel. A path can change a byte and leave the count alone, and the leader then hangs up as it would on a liar.
 - Excusing a break once either end has hung up. The path could then swallow each refusal, and the notice in it, unseen.
 
-**What was left** was [bug 65](bug-65-a-relay-that-is-only-slowed.md), which is now fixed. Liars still make the replicas shake hands once for each relay that they open. On a machine too slow for that, tunnels really fail, and the leader hands over.
+**What was left** was [bug 65](bug-65-a-relay-that-is-only-slowed.md), which is now fixed. So is [bug 175](bug-175-liars-depose-a-starved-leader.md), in which liars asked for more handshakes than a slow machine could make.
 
 **The attack on the fix.** It fell once on real processes, to [bug 130](bug-130-followers-that-were-kept-behind.md), and once in a test of its rule, to [bug 131](bug-131-accounts-that-were-held-back.md). Both are fixed.
 
 - A relay carried a whole dispute between real replicas under a filter like their unit's. systemd's manual says that `socketpair` is not filtered. systemd itself was not run.
 - One tunnel echoed 260 MB a second in a test, on four crowded cores.
 - In the same test, four followers each opened 200 tunnels at once, four times. All five replicas shared those cores. In the first wave 85 took over 2 s, which stopped the ticks, and in the others none did.
-  So liars can depose a leader that is starved, which is [bug 175](bug-175-liars-depose-a-starved-leader.md). That was not tried on a leader with cores of its own.
+  So liars could depose a leader that is starved, which is [bug 175](bug-175-liars-depose-a-starved-leader.md). That was not tried on a leader with cores of its own.
 - These were only read, and no way was found: filling a tunnel until a write times out, racing the goodbyes, and using up the knocks of the peers' port.

@@ -1,16 +1,30 @@
-# Bug 175: liars can depose a leader that is starved (open)
+# Bug 175: liars could depose a leader that was starved
 
-**How it shows.** Each relay costs the leader a handshake. If seats ask for more at once than it can finish in 2 s, the followers report that their tunnels failed. The leader then makes no tick, and hands over.
-It was [first seen](bug-03-a-leader-that-cannot-be-relayed-to.md) with 800 tunnels, and five replicas on four crowded cores. No lie gains a tick by it, and blocks go on, but the wait for a withdrawal grows.
+**How it showed.** Each relay cost the leader a handshake. If seats asked for more at once than it could finish in 2 s, the followers reported that their tunnels had failed. The leader then made no tick, and handed over.
+It was [first seen](bug-03-a-leader-that-cannot-be-relayed-to.md) with 800 tunnels, and five replicas on four crowded cores. No lie gained a tick by it, and blocks went on, but the wait for a withdrawal grew.
 
-**The cause.** A follower cannot tell a leader that is busy with liars' handshakes from a path that holds back the honest validator's.
+**The cause.** A relay could not open without a handshake, seats chose how many were made, and a follower cannot tell a leader that is busy with them from a path that holds back the honest validator's.
+
+**The fix** is in `consensus/trunk.go`. A relay no longer needs a handshake, so nobody has to tell.
+
+- Each replica keeps a *trunk* to each peer: one standing connection, which can carry any number of tunnels as *strands*. Each strand has its own window, so one that is not read holds up no other.
+- A tunnel still gets a connection of its own if that opens within 1.25 s. Otherwise it takes a strand, and so does each new tunnel to that peer for a minute. The follower logs that.
+- Nothing is excused. The 2 s for opening, the 2.5 s for the answer, the accounts and the markers all apply to a strand, from end to end. A call that is refused is a failure as before.
+- The leader no longer counts a tunnel that breaks before its follower has sent anything, since that may be a handshake which was given up. If it was not, the follower gets no answer, and reports that.
+
+**The tests.** `TestSeatsThatAllAskForRelaysAtOnceDoNotDeposeAStarvedLeader` lost its mark, and passes unchanged. Its replicas take 40 ms over each handshake.
+In `TestSeatsThatKeepTheirRelaysAndAskForMoreDoNotDeposeAStarvedLeader` the seats keep and use 300 relays, and no end counts a failure. `trunk_test.go` also has users who misbehave, a trunk that breaks, and a fuzz test of the frames.
+The paths of `TestNoHarmToItsRelaysLetsALeaderTickWithoutTheSeat` harm trunks as they do tunnels, and that test passes unchanged.
+
+**What it cost.** The protocol `kestrel-tunnels/1`, and eight more connections at each of five replicas. A strand's bytes are copied twice more at each end. While a trunk is missing, a tunnel waits up to 500 ms for it.
+A path that only drops new calls no longer deposes a leader, since the validator gets through on a trunk. So the modes of `tools/peerfaults/deaf-leader` that do so now try the trunk more than the hand-over.
+
+**What is left.** Liars can still have each follower begin 1.25 s of handshakes once a minute. Strands share one window of TCP's, so on a distant trunk that is new, liars who all answer at once may hold each other's tunnels up for long enough to fail.
+That needs a slow handshake first, which used to come close to failing by itself. It was not tried, and nor was a starved leader on real processes.
 
 **What was weighed, and not built.**
 
 - Waiting longer for a tunnel. The path could then hold back each of the validator's relays for that long while the ticks go on.
-- Opening only a few tunnels at a time, and not counting the wait for a turn. The liars would fill that queue, the path would slow each handshake to just under its limit, and the validator would wait with no report at all.
-
-Both trade a late withdrawal for a way to censor. The cause would go if a seat kept one tunnel through each follower for the whole term, and could not make it shake hands again.
-
-**The test.** `TestSeatsThatAllAskForRelaysAtOnceDoNotDeposeAStarvedLeader` is marked as expected to fail. Its replicas take 40 ms over each handshake.
-It waits until both followers know one leader, whichever that is by then.
+- Opening only a few tunnels at a time, and not counting the wait for a turn. The liars would fill that queue, and the validator would wait with no report at all.
+- Using a tunnel's connection again once it has ended. That would pass the first test, but not against liars who keep their relays.
+- Putting every relay on the trunk. Liars would then always share the validator's queue.

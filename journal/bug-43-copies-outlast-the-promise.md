@@ -38,9 +38,13 @@ and a slow seat then loses idle time that it was never promised. A chain with qu
 
 - Part 1 alone left the greedy model at 693, and parts 1 and 2 at 684.
 - *Letting the clock run during a commit in mid-round,* in the greedy model only, gave 660 for 662. Allowing blocks half a block early as well gave 659. The time that it saves lies idle, since blocks keep their schedule. So it was not built.
+- *Sending the block that is no tick at the start of a late round,* so that the round's clock can run through the whole of its commit. That was built into the greedy model's leader, with commits of 500 ms.
+  It gave 656 where a block may be a quarter of a block early, as now, and **634** where it may be half a block early.
+  It was not built into the replica. The model lets answers be judged during that commit, which is not safe today: a lane's entries expire with the next block, and a liar's unstake in that block could displace an honest move.
 - A spare tick between rounds would give a lie more ticks. Forgiving some of the answers' bytes would give a slow seat less time. Both are ruled out.
 
 **What is left to try** is to overlap the commit that *ends* a round with the next round. That would give every round 500 ms more, and 100 are enough. But the leader would have to ask and judge against a block that it has built and not yet applied.
+The plan that gave 634 needs less: a lane that outlives a block with none of the game's moves and no unstake in it, and blocks that may be half a block early. It leaves only six blocks to spare, and only one plan of the liars' was tried on it.
 
 **The attack on the fix.** Someone else found no way to gain a tick by it. No attack was played on real processes.
 
