@@ -273,11 +273,12 @@ func (m *Member) reach(ctx context.Context, to ID) (tunnelID, net.Conn, error) {
 	if k == nil || !crowded {
 		own, giveUp := context.WithCancel(ctx)
 		defer giveUp()
-		defer time.AfterFunc(handshakeTime-time.Since(began), func() {
+		timer := time.AfterFunc(handshakeTime-time.Since(began), func() {
 			if k, _ := m.standby(to, true); k != nil {
 				giveUp()
 			}
-		}).Stop()
+		})
+		defer timer.Stop()
 		id, remote, err := m.call(own, to, to)
 		k, _ = m.standby(to, false)
 		if err == nil || own.Err() == nil || ctx.Err() != nil || k == nil {
