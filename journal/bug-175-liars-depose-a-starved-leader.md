@@ -8,7 +8,7 @@ It was [first seen](bug-03-a-leader-that-cannot-be-relayed-to.md) with 800 tunne
 **The fix** is in `consensus/trunk.go`. A relay no longer needs a handshake, so nobody has to tell.
 
 - Each replica keeps a *trunk* to each peer: one standing connection, which can carry any number of tunnels as *strands*. Each strand has its own window, so one that is not read holds up no other.
-- A tunnel still gets a connection of its own if that opens within 1.25 s. Otherwise it takes a strand, and so does each new tunnel to that peer for a minute. The follower logs that.
+- A tunnel still gets a connection of its own if that opens in time: 400 ms, and one and a half times what the trunk's dial took, up to 1.25 s. Otherwise it takes a strand, and so does each new tunnel to that peer for a minute. The follower logs that.
 - Nothing is excused. The 2 s for opening, the 2.5 s for the answer, the accounts and the markers all apply to a strand, from end to end. A call that is refused is a failure as before.
 - The leader no longer counts a tunnel that breaks before its follower has sent anything, since that may be a handshake which was given up. If it was not, the follower gets no answer, and reports that.
 
@@ -16,11 +16,15 @@ It was [first seen](bug-03-a-leader-that-cannot-be-relayed-to.md) with 800 tunne
 In `TestSeatsThatKeepTheirRelaysAndAskForMoreDoNotDeposeAStarvedLeader` the seats keep and use 300 relays, and no end counts a failure. `trunk_test.go` also has users who misbehave, a trunk that breaks, and a fuzz test of the frames.
 The paths of `TestNoHarmToItsRelaysLetsALeaderTickWithoutTheSeat` harm trunks as they do tunnels, and that test passes unchanged.
 
+On real processes, `tools/peerfaults/deaf-leader path` had a trunk carry the validator through a whole dispute, and the lie gained no tick.
+
 **What it cost.** The protocol `kestrel-tunnels/1`, and eight more connections at each of five replicas. A strand's bytes are copied twice more at each end. While a trunk is missing, a tunnel waits up to 500 ms for it.
 A path that only drops new calls no longer deposes a leader, since the validator gets through on a trunk. So the modes of `tools/peerfaults/deaf-leader` that do so now try the trunk more than the hand-over.
 
-**What is left.** Liars can still have each follower begin 1.25 s of handshakes once a minute. Strands share one window of TCP's, so on a distant trunk that is new, liars who all answer at once may hold each other's tunnels up for long enough to fail.
-That needs a slow handshake first, which used to come close to failing by itself. It was not tried, and nor was a starved leader on real processes.
+**What is left.** Liars can still have each follower begin that much time's handshakes once a minute. Strands share one window of TCP's, so on a distant trunk that is new, liars who all answer at once may hold each other's tunnels up for long enough to fail.
+That needs a slow handshake first, which liars can cause only on a busy leader. It was not tried, and nor was a starved leader on real processes.
+
+**What failed.** At first every tunnel waited 1.25 s. On two crowded cores, the strands then missed the rest of the 2 s in one run of ten.
 
 **What was weighed, and not built.**
 

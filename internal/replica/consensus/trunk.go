@@ -22,9 +22,10 @@ import (
 //
 // A tunnel on a strand is judged like any other, from end to end. So a path gains nothing by driving a seat onto the trunk.
 const (
-	// handshakeTime is how long a tunnel waits for its own connection. That leaves a strand time to open within a seat's patience.
-	handshakeTime = 1250 * time.Millisecond
-	// trunkTime of that may be spent waiting for a trunk that is not yet there. A crowd of handshakes would otherwise keep it from opening.
+	// A tunnel waits for its own connection for handshakeLeeway more than one and a half times what the trunk's took, and at most for mostHandshakeTime.
+	// The rest of a seat's patience is left for a strand, since a machine that is slow with handshakes is slow with those too.
+	handshakeLeeway, mostHandshakeTime = 400 * time.Millisecond, 1250 * time.Millisecond
+	// trunkTime may be spent waiting for a trunk that is not yet there. A crowd of handshakes would otherwise keep it from opening.
 	trunkTime = 500 * time.Millisecond
 	// crowdedTime is how long tunnels go straight to the trunk after that.
 	crowdedTime = time.Minute
@@ -47,8 +48,9 @@ const strandHeader = 9
 
 // trunk is one end of a trunk.
 type trunk struct {
-	name tunnelID    // A strand's tunnel is named by the sum of this and its number.
-	out  chan []byte // Frames wait here for their turns, in order.
+	name tunnelID      // A strand's tunnel is named by the sum of this and its number.
+	out  chan []byte   // Frames wait here for their turns, in order.
+	took time.Duration // Its dial took so long, at the end that dialled.
 	life context.Context
 	end  context.CancelFunc
 
@@ -224,6 +226,7 @@ func (m *Member) keepTrunk(to ID) {
 }
 
 func (m *Member) holdTrunk(to ID) error {
+	began := time.Now()
 	dialled, err := m.transport.dial(m.life, to, protocolTrunk)
 	if err != nil {
 		return err
@@ -235,6 +238,7 @@ func (m *Member) holdTrunk(to ID) error {
 		return err
 	}
 	k := newTrunk(m.life, name)
+	k.took = time.Since(began)
 	sendWithBBR(conn.NetConn().(*peerConn).Conn)
 	set := func(k *trunk) {
 		m.mu.Lock()
@@ -273,7 +277,7 @@ func (m *Member) reach(ctx context.Context, to ID) (tunnelID, net.Conn, error) {
 	if k == nil || !crowded {
 		own, giveUp := context.WithCancel(ctx)
 		defer giveUp()
-		timer := time.AfterFunc(handshakeTime-time.Since(began), func() {
+		timer := time.AfterFunc(handshakeTime(k)-time.Since(began), func() {
 			if k, _ := m.standby(to, true); k != nil {
 				giveUp()
 			}
@@ -294,6 +298,14 @@ func (m *Member) reach(ctx context.Context, to ID) (tunnelID, net.Conn, error) {
 		return 0, nil, fmt.Errorf("using the trunk, since handshakes are slow: %w", err)
 	}
 	return id, remote, nil
+}
+
+// handshakeTime is how long a tunnel waits for its own connection, beside a trunk that may be nil. The trunk's dial shows the peer's distance.
+func handshakeTime(k *trunk) time.Duration {
+	if k == nil {
+		return mostHandshakeTime
+	}
+	return min(k.took*3/2+handshakeLeeway, mostHandshakeTime)
 }
 
 // standby returns the trunk to a peer, or nil, and whether a handshake with it has lately been slow. It is told if one is slow now.
