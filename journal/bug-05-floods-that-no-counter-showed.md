@@ -27,3 +27,4 @@ while it starves a lane; the counter stays for that.
 **The attack on the fix.** On real processes, forged errors and fragments stopped the ticks, which is [bug 111](bug-111-forged-errors-stopped-the-probes.md). A flood of one uplink before all five replicas still steals, which is
 [bug 112](bug-112-one-uplink-before-most-replicas.md). These failed: 170,000 keyless datagrams a second at the leader's seats' port counted no jam, and an epoch was paid with one follower stopped and another deaf to probes.
 With UDP dropped between all five, the leader warned and its metrics showed it, though it still said `ready`. Repeating probes, or filling a queue with a token that was seen on a path, was only thought through.
+Later a fair queue gave a lie three ticks, on real processes. That is [bug 283](bug-283-a-fair-queue-passes-the-probes.md).

@@ -14,3 +14,5 @@ A socket that is bound to one address of IPv6 still follows its routes, so an ec
 **What it cost.** Replicas that are bound to addresses of IPv6, and routed to each other over a private network, make no tick without a beacon. A probe over IPv6 may come from any address of the seats' interface.
 
 **What is left.** A replica whose own name has never been found, or stands for loopback on its machine, goes by its routes. A whole ledger was not run over IPv6.
+
+**The attack on the fix.** It was only read. Over IPv4 a peer's echo still counted by any interface, which is part of [bug 281](bug-281-no-interface-was-checked-behind-a-nat.md).

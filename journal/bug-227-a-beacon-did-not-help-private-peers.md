@@ -13,3 +13,5 @@
 **What it cost.** A card has one more field. Replicas with private routes to each other now rely on their beacons alone, as those at one site do.
 
 **What is left.** They still need some route to each other's seats' addresses. Without one they make no tick, and `/readyz` says so.
+
+**The attack on the fix.** It leaves all to the beacons, so it was attacked through them, on real processes: see bugs [280](bug-280-a-queue-made-neighbours-seem-far.md) and [281](bug-281-no-interface-was-checked-behind-a-nat.md).

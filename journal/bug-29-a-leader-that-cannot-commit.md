@@ -34,3 +34,4 @@ the others passed the lead round for ever. Now a majority is enough, and a leade
 
 **The attack on the fix.** Someone else read it for Raft's safety, and found nothing: the forced offer only starts an election. In simulation they found that equally slow links could halt the ledger ([138](bug-138-no-heir-could-lead-on-slow-links.md)),
 that slow flushes gave way too late ([137](bug-137-a-slow-log-gave-way-too-late.md)), and that a leader was still excused after the others' links had recovered ([135](bug-135-a-leader-excused-for-too-long.md)).
+Faults that come and go were simulated later, and found [a leader that was deaf in spells](bug-284-a-leader-that-was-deaf-in-spells.md).

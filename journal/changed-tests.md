@@ -374,7 +374,7 @@ They also read every other change to an existing test, scenario or tool since `2
 ## Not yet checked by someone else: the rule on beacons
 
 - In `TestReplicasThatShareAnUplinkTickOnlyWhileSomethingBeyondItEchoes`, the case "only two do" wanted ticks with no beacon, and now wants the refusal ([bug 112](bug-112-one-uplink-before-most-replicas.md)). Its old assertion is kept in a new case that names the exception.
-- `flooded-link.sh` has four more settings, which are off unless named. It now starts each replica with a copy of the machine's boot id. `no-ticks` has one more step.
+- `flooded-link.sh` has five more settings, which are off unless named. It now starts each replica with a copy of the machine's boot id, and at its unchanged time limit it now ends, where it used to go on for ever. `no-ticks` has one more step.
 ## With the third fix of bug 26
 
 None of these has yet been checked by someone else.

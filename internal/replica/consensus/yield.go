@@ -214,10 +214,12 @@ func (c *core) hearFitness(m *pb.Message) {
 }
 
 // heard lists the followers that have lately answered, in order.
-func (c *core) heard() (followers []*follower) {
+func (c *core) heard() []*follower { return c.heardWithin(electionTicks) }
+
+func (c *core) heardWithin(ticks uint64) (followers []*follower) {
 	for _, id := range c.peers {
 		f := c.reign.followers[id]
-		if f != nil && c.now <= f.heardAt+electionTicks {
+		if f != nil && c.now <= f.heardAt+ticks {
 			followers = append(followers, f)
 		}
 	}
@@ -367,7 +369,12 @@ func (c *core) handOver(why string) {
 	if !c.leads() || r.heir != 0 && c.now < r.offeredAt+electionTicks {
 		return
 	}
-	heir := bestHeir(c.heard(), c.raft.BasicStatus().GetCommit())
+	followers := c.heard()
+	if len(followers) == 0 {
+		// A leader that is deaf in spells may be late only while it hears nobody. Raft deposes it only if a spell lasts for up to twice the timeout.
+		followers = c.heardWithin(2 * electionTicks)
+	}
+	heir := bestHeir(followers, c.raft.BasicStatus().GetCommit())
 	if heir == nil {
 		return
 	}

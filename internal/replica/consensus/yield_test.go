@@ -198,3 +198,20 @@ func TestReplicasWhoseLinksAreAllSlowerThanTheTimeoutKeepALeader(t *testing.T) {
 		}
 	}
 }
+
+// Replica 1 leads, and hears nobody for over a second in each spell. Raft keeps it if some answer arrives in each of its own periods of counting.
+func TestALeaderThatIsDeafInSpellsGivesWay(t *testing.T) {
+	const period = 3 * electionTicks
+	for _, deaf := range []int{16, 18} {
+		for phase := range electionTicks {
+			err := play(t, 5, 1, func(w *world) {
+				l := newLasting(w)
+				l.lag = func(p packet) int { return map[bool]int{true: forever}[p.to == 1 && (l.now+phase)%period < deaf] }
+				l.keepsUp()
+			})
+			if err != nil {
+				t.Errorf("deaf for %d ticks in %d, at phase %d: %v", deaf, period, phase, err)
+			}
+		}
+	}
+}

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 )
 
 // A replica must be able to catch up over 1 Mbit/s. No probe to it has come back, and the leader's own link is a gigabit.
@@ -74,6 +76,20 @@ func TestFollowersOnThinLinksAreSparedAndCostNoTick(t *testing.T) {
 	})
 	if sent[0] > 0.2e6 || sent[1] > 0.1e6 || sent[2] < 0.95e6 || sent[3] < 0.95e6 {
 		t.Errorf("the followers are sent %.0f bits a second", sent)
+	}
+}
+
+// The link gives each flow an equal share, and a flood of many flows has left each 2 Mbit/s. A seat needs a hundred.
+// On real processes that is FAIR=34 in tools/repro/flooded-link.sh.
+func TestALinkThatLeavesEachFlowLittleMoreThanItsProbesSlowsTheClock(t *testing.T) {
+	bug := known.Bug(t, 283)
+	flows := []func(time.Duration) time.Duration{thinLink(2e6), thinLink(2e6), thinLink(2e6), thinLink(2e6)}
+	slowest := 1.0
+	lead(2*memory, func(f int, at time.Duration) time.Duration { return flows[f](at) }, func(p *Prober, _ int, _ time.Duration, now time.Time) {
+		slowest = min(slowest, paceAt(p, now))
+	})
+	if slowest == 1 {
+		bug.Errorf("the clock runs at full speed")
 	}
 }
 
