@@ -18,7 +18,7 @@ The replica does not exit, since it learns this only from its running peers and 
 
 At first only replicas within 2 ms of each other were refused, and any ledger on one machine was a trial. But distance proves nothing, and [an attacker can make it](bug-280-a-queue-made-neighbours-seem-far.md).
 
-**The tests.** With `BEACON=1` the command above made no tick for the lie, and the honest validator won. `TestReplicasThatShareAnUplinkTickOnlyWhileSomethingBeyondItEchoes` and `TestALedgerOnOneMachineIsATrialOnlyUntilASeatCallsFromTheInternet` have the rule, and `tools/peerfaults/no-ticks` the refusals.
+**The tests.** With `BEACON=1` the command above made no tick for the lie, and the honest validator won. With `INTERNET=1` and no beacon it made no tick at all. `TestReplicasThatShareAnUplinkTickOnlyWhileSomethingBeyondItEchoes` and `TestALedgerOnOneMachineIsATrialOnlyUntilASeatCallsFromTheInternet` have the rule, and `tools/peerfaults/no-ticks` the refusals.
 
 **What it cost.** A ledger needs two more hosts, and a megabit a second to each. A flood of all the beacons stops the ticks. Even a sound ledger at five sites makes no tick until it has a beacon or the exception.
 A card has one more field, so among replicas of an older release, one machine is not known as one.
