@@ -11,3 +11,5 @@
 **What it cost.** While a watcher is behind, a call waits 25 ms more, and the watcher fetches one old block at a time. Calls that began together share that.
 
 **The attack on the fix.** Only read, and nothing was found. Both forms of `tools/repro/restore-with-watchers-running.sh` pass, but neither has a watcher that is still executing undone blocks.
+Later, on real processes and once, a watcher was paused while the ledger accepted a withdrawal, and until a restore had put an overdraft in its place. The undone blocks waited in its socket, and 30 calls at its port.
+Of 90 calls after it woke, 38 failed and 52 got the new verdict. None got the undone one. There was no control without the fix.

@@ -16,3 +16,4 @@ Until [it is done](bug-205-ready-on-a-state-that-was-not-checked.md) it says `un
 **The attack on the fix.** On real processes a watcher was killed, missed an epoch, and was started with its file cut short, emptied, changed in one byte, taken from another chain, replaced by an older one, a directory or a pipe, or beside half a draft.
 It raised no false alarm and gave the true balance each time. With the older file or the draft it checked what it had missed, and with a bad file it took the ledger's word, and logged that. A power cut was only read: the file is synced and then renamed.
 With all 8,388,608 balances random, in a test, the file had 37 MB, and took 2.0 s to write, 0.04 s to read and 0.4 s to put together.
+The decoder of the file now has `FuzzACheckpoint`.

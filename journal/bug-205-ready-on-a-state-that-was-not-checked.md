@@ -16,3 +16,6 @@ While no replica gives it those blocks, and none says that they are pruned, it s
 
 **What it leaves.** A disk that has not given the file after 2 s counts as empty until it does, since a watcher must not wait for its disk. A damaged file is an empty disk too. The node then serves while it [checks the chain from its genesis](bug-26-a-false-state-without-an-alarm.md), and its status says what it has taken on trust.
 A validator still says `ready` while it checks. That means only that it would answer what is due, which is true, and it pays out nothing on the strength of a state.
+
+**The attack on the fix.** By reading, a restore could leave a watcher with a checked epoch of the same number as the new ledger's, or a later one. It then took the new state for checked.
+It now compares the roots, and `TestAWatcherWithNothingToGoOnFromChecksTheChainFromItsGenesis` has both cases. No other way to serve before the check was found.

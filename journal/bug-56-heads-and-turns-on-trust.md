@@ -13,3 +13,4 @@ No highest height is remembered, so a ledger that has been restored is still ans
 **What it cost.** Nothing. A thief whose key has not been replaced can still lie about who leads, which [SECURITY.md](../SECURITY.md#what-is-not-defended) leaves out.
 
 **The attack on the fix.** It held, by reading alone. A question is outdated only by a turn that the same replica began at a later block, and nobody on a path can forge either.
+A second reader found nothing either, also by reading alone.
