@@ -19,4 +19,4 @@ The log's part was found by reading. `TestALogThatWasCountedAsDamagedIsNotCounte
 
 **What it cost.** Saving a snapshot reads one more, in the background. The scrubber already reads both in every round.
 
-**The attack on the fix.** It was only read, for a way to delete a good snapshot or to count nothing, and none was found.
+**The attack on the fix.** It was only read, for a way to delete a good snapshot or to count nothing, and none was found. A second reader looked for a snapshot that is saved while another is imported or checked, and found none either.

@@ -9,6 +9,7 @@
 and if the backup begins above the floor that the replica has noted. It still writes what it could copy.
 
 **The tests.** `TestABackupSaysSoIfTheReplicasNewestBlocksAreGoneWithoutATrace` and `TestABackupSaysSoIfTheReplicaIsStillBeingRefilled` failed before. `TestASoundReplicaIsBackedUpWhereverItStopsBetweenTwoFiles` guards against a false alarm.
+On real processes, with the newest file and both snapshots deleted, the status went from 0 to 1. Thirty backups of a running replica, up to its second file, all gave 0.
 
 **What it cost.** No format changed. A run fails needlessly on a source that stands just at the end of a file and did not append that block itself, such as another backup. It also fails on one that was killed
 while it wrote a block. Both pass after the source's next block.

@@ -6,7 +6,7 @@
 
 **The fix.** A backup notes its oldest block in `archive/first`. A run fails, after it has added the new blocks, for as long as any block from there on is missing.
 
-**The test.** `TestABackupSaysSoUntilItHasAgainTheBlocksThatItLost` failed before.
+**The test.** `TestABackupSaysSoUntilItHasAgainTheBlocksThatItLost` failed before. On real processes, with the backup's oldest file deleted, the status went from 0 to 1.
 
 **What it cost.** One small file, which an older backup gains at its next run. If no replica has the blocks, the runs fail until the operator starts another backup.
 
