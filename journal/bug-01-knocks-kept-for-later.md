@@ -28,3 +28,6 @@ So he is left with one knock for each purpose, at the one replica whose path he 
 
 **The attack on the fix.** It held. We read it for a way to learn the next ticket, from another purpose, process or replica, and found none. Its reproduction passes on real processes.
 But a list that was only partly out of order lost paths while the validator said `ready`, which is [bug 126](bug-126-ports-out-of-order.md).
+
+**A second attack, on real processes,** was on bugs 1, 2, 60 and 125 together. He held all five paths of one twin, through three restarts, and four of the other's. He answered their calls with notices for other purposes and from other replicas,
+some with the sound replica's ticket, salt and grant under the held one's certificate. He kept 2,077 knocks, and replayed them 7,215 times at the leader and the sound follower, as calls and as hails. The truth won, in one run with a window of 35 ticks.

@@ -21,3 +21,5 @@ Where no hail is answered, each call for a relay takes one more try, to fetch th
 
 **The attack on the fix.** It held for a lone validator. We read it for a relayed knock that is good twice or at another follower, and found none. Its reproduction passes on real processes.
 With a twin, a lie was confirmed beside a sound path: [bug 125](bug-125-a-twin-was-always-too-soon.md). The cost of twice the handshakes was not measured.
+
+It also held on real processes in [the second attack on bug 1](bug-01-knocks-kept-for-later.md), whose knocks for relays were replayed at the one sound follower. Its own reproduction still passes after the fix of bug 49, with no knock to spend.

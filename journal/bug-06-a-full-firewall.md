@@ -15,3 +15,6 @@ and the script gives up waiting, since its stranger outlasts it. `TestAReplicaCa
 **What it does not see.** A table on another machine, or outside the replica's container. The runbook says to have none. A validator does not check its own machine's table.
 
 **The attack on the fix.** The firewalls and the code were only read. They let in the ICMP errors that [bug 111](bug-111-forged-errors-stopped-the-probes.md) forges, as they must. No way was found to add a tracked flow.
+
+**A second attack, on real processes,** loaded a tracking firewall after the seats had connected. No replica noticed, which is [bug 271](bug-271-a-firewall-that-came-later.md).
+The script's own stranger had stopped drawing replies, which is [bug 272](bug-272-a-stranger-whose-hails-were-too-old.md). With him mended, the shipped firewalls kept the table empty, and the truth won.

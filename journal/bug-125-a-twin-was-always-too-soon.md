@@ -21,3 +21,5 @@ So a validator is admitted whenever two redials have passed since its own last c
 **What is left.** Twins [shared a badge](bug-127-twins-share-a-badge.md), which is now fixed. Only two validators on a key are kept apart, so whoever holds two of three can still keep the third out.
 
 **The attack on the fix** was only read. No way was found through the pace, the tickets, or the places for lines, relays and downloads, even when either twin restarts.
+
+It has since held on real processes, in [the second attack on bug 1](bug-01-knocks-kept-for-later.md), in which the held twin restarted three times. Its own reproduction still passes after the fix of bug 49.

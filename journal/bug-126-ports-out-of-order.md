@@ -10,3 +10,5 @@ Its log warned once, and not at all if that replica had been down at the call be
 **The test.** `TestAValidatorWithTwoPortsOutOfOrderSaysThatADefenceIsOff`, on real processes. It failed before.
 
 **What it cost.** Someone on a path can fire the alert, by answering with another replica's notice. That is why the validator does not stop, and does not put the list in order by itself.
+
+**The attack on the fix** was only read, and its test was rerun. A port that leads to the wrong replica is reported whether a hail or a knock finds that out.

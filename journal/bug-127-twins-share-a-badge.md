@@ -17,3 +17,7 @@ The kernel's program has 7 instructions for each seat, where it had 5, so it has
 
 **The attack on the fix** was by reading, and found no way to hold a twin out for long. A request or a grant is good for one process, one replica and one salt, so the tenants can be turned over only while a third process has a fresh request.
 That takes a restart, of either twin, and ends with the salt. The two badges share their first half, so whoever reads one must guess 32 bits of the other. A gigabit of guesses hits in under one salt of 200.
+
+**The first case was rerun** on real processes, under a flood that showed one twin's badge, renewed each second, on crowded cores. The other twin's call got in within 0.9 s in 30 tries of 30, and another seat's in 29 of 30.
+A twin that restarted before every call got in 13 times of 20, which fits what is left, above. After the fix of [bug 49](bug-49-a-flood-and-no-badge.md) the three figures were 30, 30 and 17.
+Replayed knocks and hails from four processes did not keep a twin out, in [the second attack on bug 1](bug-01-knocks-kept-for-later.md).

@@ -12,7 +12,7 @@ Most kernels believe it down to 552, so we set the validator's route to that by 
 
 **The fix.** A hail's socket does too.
 
-**The test.** `TestWhatAStrangerTellsTheKernelOfAPathDoesNotSplitAHail`, which failed before.
+**The test.** `TestWhatAStrangerTellsTheKernelOfAPathDoesNotSplitAHail`, which failed before. In the staged theft the true claim now comes 1 s after the validator's start.
 
 **What it cost.** On a path that really carries less than 1,228 bytes, a router splits the hail, and not the validator.
 

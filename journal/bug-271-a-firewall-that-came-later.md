@@ -11,5 +11,6 @@ A stranger who leaves no place free would not be noticed at all.
 **The fix.** It asks again of every direct connection, once a second. If it has none, a full table stops its ticks as though the port were tracked.
 
 **The tests.** `TestAReplicaNoticesAFirewallThatIsLoadedAfterItsSeatsHaveConnected`, which failed before, and `TestAFullTableStopsTheTicksUnlessASeatsConnectionShowsThePortUntracked`.
+In the script all five replicas now warn before the table is full, and it gives up waiting for the epoch, as it does with `tracked`.
 
 **What it cost.** Two system calls a second for each connection. A leader whose table is full for another reason, and which no seat reaches directly, makes no tick.

@@ -13,3 +13,8 @@ The alerts `DefenceOff`, `ProbesLost` and `LinkJammed` are new. Hails go to up t
 without it defends better than one that does not run.
 
 **The attack on the fix.** It was only read. Replicas on several machines behind one uplink were blind with no word, and now report the defence `uplink`.
+
+**A second attack, on real processes,** looked for ways to turn badges off that no check sees. A validator behind its shipped firewall had one path, to the leader, under a flood of calls. With nothing else done, the truth won.
+A lie won if the path dropped UDP or SYNs with data ([bug 49](bug-49-a-flood-and-no-badge.md)), or if its hails were split ([bug 270](bug-270-forged-errors-split-the-hails.md)). Both are fixed.
+Older kernels stop putting data in SYNs for an hour after a few calls have failed, which one held path could cause. That was not run, and should now cost no more than a path that drops such SYNs.
+The fix of bug 49 rests on SYN cookies. Real replicas that had those turned off reported the defence `badges`.

@@ -21,3 +21,5 @@ He cannot see those tries, so he must guess their times, at every replica and fo
 
 **The attack on the fix.** It broke. A lie was confirmed on real processes, since the longer wait ended before the sound twin came back to that follower.
 [Bug 125](bug-125-a-twin-was-always-too-soon.md) replaces that wait, and gives each twin a ticket. [Bug 127](bug-127-twins-share-a-badge.md) gives each a badge. The rule for turns held, by reading.
+
+With those fixes it held on real processes, in [the second attack on bug 1](bug-01-knocks-kept-for-later.md). That attacker did not swallow answers, so the rule for turns has still only been read.
