@@ -32,3 +32,6 @@ A porch that was always in use lost the first call at an idle port, and every ca
 Neither helps a validator that has just started, which shares no secret with a replica until it has had a notice, and holds no connection.
 
 **An overheard knock** can still be spent by someone nearer to the replica. He could as well reset the connection, so he holds that path. Since [bug 2](bug-02-relays-shared-one-ticket.md) the knock is of no use against any other.
+
+**On crowded cores** `TestAFloodOfCallsCannotKeepASeatOut` failed once in eight runs with this fix, and once in two without it, because a seat with a badge took over 0.9 s. That is [bug 47](bug-47-tests-on-crowded-cores.md).
+In 120 such calls the hails took 359 ms on average, and the knock 61 ms. This fix does not change how hails are served.
