@@ -161,7 +161,7 @@ class Cluster:
         for node in self.replicas:
             node.settings |= dict(retain_entries=32, retention=f'{RETENTION_S}s' if node in self.pruning else 'forever')
         os.environ.update(KESTREL_REPLICAS=listed(self.replicas), KESTREL_CA='ca.pem', KESTREL_CHAIN=self.genesis['chain'],
-                          SSL_CERT_FILE=os.path.abspath('ca.pem'), NODE_EXTRA_CA_CERTS='ca.pem')
+                          SSL_CERT_FILE=os.path.abspath('ca.pem'), NODE_EXTRA_CA_CERTS='ca.pem', XDG_STATE_HOME=os.path.abspath('state'))
 
     @contextlib.contextmanager
     def dropped(self, pairs, which=''):
