@@ -542,7 +542,8 @@ class Faults:
         self.mend()
 
     def stranger(self, _, how, *args):
-        p = subprocess.Popen(['nice', sys.executable, f'{HERE}/stranger.py', how, str(self.rng.getrandbits(32)), *map(str, args)], stdout=subprocess.PIPE, text=True)
+        nice = ['nice'] * (how != 'jam')  # A jam that waits for a core is none.
+        p = subprocess.Popen([*nice, sys.executable, f'{HERE}/stranger.py', how, str(self.rng.getrandbits(32)), *map(str, args)], stdout=subprocess.PIPE, text=True)
         yield
         lasted = p.poll() is None
         p.kill()

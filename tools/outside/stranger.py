@@ -70,9 +70,9 @@ def flood(port, *hosts):
 
 
 def jam(kbit, host):
-    s, junk = from_anywhere(socket.SOCK_DGRAM), os.urandom(1200)
+    s, junk, began = from_anywhere(socket.SOCK_DGRAM), os.urandom(1200), time.monotonic()
     for _ in paced(200):
-        for _ in range(int(kbit) * 125 // 200 // len(junk)):
+        for _ in range(int((time.monotonic() - began) * int(kbit) * 125 / len(junk)) - done['datagram']):
             with contextlib.suppress(OSError):
                 s.sendto(junk, (host, 9))
             done['datagram'] += 1
