@@ -384,7 +384,7 @@ None of these has yet been checked by someone else.
 - `TestTheExampleExchangeMovesMoneyOnceHoweverItIsKilled` needs a watcher that cannot judge old deposits. The wiped one now loses its genesis's accounts too, and the test waits until it says so. Every assertion is kept.
 - `restore-with-watchers-running.sh past` wanted `not_found` for the new epoch 2, which the watcher now works out. That epoch now begins with an overdraft, and the script wants that verdict. The undone one fails it, as before.
 - The sparring ledger serves older inboxes, annals and the first state, as replicas now do.
-## The outside check's crowd
+## The outside check's crowd, and what a drill excuses
 
 **Someone else has not yet checked these.**
 
@@ -402,3 +402,4 @@ These are **not yet checked by someone else.** Both follow from the fix of [bug 
 | `TestEachBadgeReachesItsOwnLobby` | It opens a porch before the lobbies, and has it in use. | That is the port's new order of listeners. No assertion changed. |
 
 The stranger of `tools/repro/full-firewall.sh` now sends hails that are answered ([bug 272](bug-272-a-stranger-whose-hails-were-too-old.md)), and the script has a mode `late`. In the old modes the liar now starts just before the stranger, and not just after. That is **not yet checked by someone else.**
+- A drill forgets which leaders were deposed in fewer cases ([bug 54](bug-54-what-the-checker-excuses.md)), so it excuses what it did before, or less.

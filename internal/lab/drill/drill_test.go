@@ -385,3 +385,28 @@ func TestElectionsThatNoFaultExplainsAreNotAllExcused(t *testing.T) {
 		t.Errorf("five sound replicas had no leader for 20 s of 600, and %d ms are excused", excused)
 	}
 }
+
+// The first replica has a slow disk, and has been replaced once. Another fault begins, and it then leads again.
+func TestOnlyAFaultThatMayLeaveNoBetterLeaderExcusesASlowOneAgain(t *testing.T) {
+	for _, c := range []struct {
+		struck string
+		want   hindrance
+	}{
+		{"v1", unhindered},
+		{"r3", unhindered},
+		{"r1", leaderLost},    // It has a new fault of its own.
+		{"r2", leaderLost},    // The leader is lost, and the slow one may have the longest log.
+		{"r3 r4", leaderLost}, // For a while there was no sound majority.
+	} {
+		slow, h := outageOf(scenario.SlowDisk, "r1"), hindrances{blockTime: 2 * time.Second}
+		h.depose("r1")
+		worse := slow
+		worse.harms = append(slices.Clone(slow.harms), &harm{scenario.Pause, strings.Fields(c.struck)})
+		h.changed(slow, worse, "r2")
+		h.changed(worse, slow, "r2")
+		h.follow(slow, "r1", time.Unix(100, 0))
+		if h.state != c.want {
+			t.Errorf("after a pause of %s, the hindrance is %d, and should be %d", c.struck, h.state, c.want)
+		}
+	}
+}

@@ -204,7 +204,9 @@ func names(victims []*victim) []string {
 
 // setHarms replaces the list, which the network's rule may still be reading.
 func (in *injector) setHarms(harms []*harm) {
-	in.outage.harms, in.hindrances.deposed = harms, nil
+	before := in.outage
+	in.outage.harms = harms
+	in.hindrances.changed(before, in.outage, in.replicas[in.leader].Name)
 	in.faulting = in.faulting || in.outage.troublesHonest()
 	in.noteHindrance()
 	in.network.SetRule(in.outage.passes)

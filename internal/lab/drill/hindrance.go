@@ -38,7 +38,7 @@ type hindrances struct {
 	// eased is when the faults last ceased to hinder the ledger.
 	eased time.Time
 
-	// deposed lists the replicas whose term as leader has ended since the faults last changed.
+	// deposed lists the replicas whose term as leader has ended, and that have had no reason since to lead again.
 	deposed []string
 	// unexplained counts the elections that no fault called for.
 	unexplained uint64
@@ -59,6 +59,14 @@ func (h *hindrances) depose(leader string) {
 	if !slices.Contains(h.deposed, leader) {
 		h.deposed = append(h.deposed, leader)
 	}
+}
+
+// changed notes that a fault has begun or ended. A deposed replica is excused afresh if its own faults have changed.
+// All are if the leader's have, or if there was or is no sound majority, since any may then be the only one fit to stand.
+func (h *hindrances) changed(before, after outage, leader string) {
+	struck := func(node string) bool { return !slices.Equal(before.harmsOf(node), after.harmsOf(node)) }
+	open := struck(leader) || !before.hasMajority(before.replicas) || !after.hasMajority(after.replicas)
+	h.deposed = slices.DeleteFunc(h.deposed, func(replica string) bool { return open || struck(replica) })
 }
 
 // set says what the faults do from now on.

@@ -50,6 +50,10 @@ func (o outage) suffers(node string, is func(scenario.Action) bool) bool {
 	return slices.ContainsFunc(o.harms, func(h *harm) bool { return is(h.action) && slices.Contains(h.nodes, node) })
 }
 
+func (o outage) harmsOf(node string) []*harm {
+	return slices.DeleteFunc(slices.Clone(o.harms), func(h *harm) bool { return !slices.Contains(h.nodes, node) })
+}
+
 // runs reports whether the node's process exists and is not frozen.
 func (o outage) runs(node string) bool {
 	return !o.suffers(node, func(a scenario.Action) bool { return a.Restarts() || a == scenario.Pause || a == scenario.Destroy })
