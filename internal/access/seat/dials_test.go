@@ -256,3 +256,35 @@ func TestARelayIsCalledAfterALinkToTheLeaderFallsSilentThoughTheNextIsHeard(t *t
 	e.after(10, links)
 	e.after(250, links, through(1))
 }
+
+// run has the seat wake so many times, each some milliseconds later than it meant to, while no head comes. It returns what is dialled.
+func (e *exchange) run(wakes, lateMs int) (routes []route) {
+	for range wakes {
+		pause := e.wake(e.now)
+		routes = append(routes, e.start(e.now)...)
+		e.now = e.now.Add(pause + time.Duration(lateMs)*time.Millisecond)
+	}
+	return routes
+}
+
+func TestASeatDoesNotBlameItsLinksForItsOwnStall(t *testing.T) {
+	e, links := newExchange(t)
+	e.run(1, 5000)
+	// One link's head is read before the seat wakes, and the others' after.
+	if !e.sound(links[1], e.now) {
+		t.Error("a link was given up before the seat had woken")
+	}
+	e.heard(links[0], links[0].head, e.now)
+	if routes := e.run(2, 0); len(routes) > 0 {
+		t.Errorf("it dials %v, though it has had no time to read its heads", routes)
+	}
+}
+
+func TestASilentLinkIsGivenUpAfterTenPausesHoweverLateTheyEnd(t *testing.T) {
+	for _, lateMs := range []int{0, 20, 21, 100, 5000} {
+		e, _ := newExchange(t)
+		if routes := e.run(11, lateMs); len(routes) != 3 {
+			t.Errorf("waking %d ms late, it dials %v, and not all three ports", lateMs, routes)
+		}
+	}
+}
