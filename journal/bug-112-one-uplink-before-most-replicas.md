@@ -13,14 +13,14 @@ It first showed with `NEAR=1` in place of `SITE=1`. That gets past the links by 
 **The fix.** The operator names *beacons*: hosts at other sites that run `kestrel beacon`, which returns each probe as it came. The leader makes no tick unless one that is over 2 ms away is sound.
 A beacon needs no key, since the leader seals each probe for itself. The runbook's first start names two.
 
-A replica that names none makes no tick and is not ready, unless `without` lists `uplink` or the ledger is a trial. A trial has most of its replicas under one kernel, and no seat has called it from an address of the Internet.
+A replica that names none is not ready, and [ticks only while every seat is heard](bug-330-a-sound-ledger-paid-nobody.md), unless `without` lists `uplink` or the ledger is a trial. A trial has most of its replicas under one kernel, and no seat has called it from an address of the Internet, [beyond its own networks](bug-331-a-neighbour-ended-the-trial.md).
 The replica does not exit, since it learns this only from its running peers and seats, and the ledger can still save moves.
 
 At first only replicas within 2 ms of each other were refused, and any ledger on one machine was a trial. But distance proves nothing, and [an attacker can make it](bug-280-a-queue-made-neighbours-seem-far.md).
 
-**The tests.** With `BEACON=1` the command above made no tick for the lie, and the honest validator won. With `INTERNET=1` and no beacon it made no tick at all. `TestReplicasThatShareAnUplinkTickOnlyWhileSomethingBeyondItEchoes` and `TestALedgerOnOneMachineIsATrialOnlyUntilASeatCallsFromTheInternet` have the rule, and `tools/peerfaults/no-ticks` the refusals.
+**The tests.** With `BEACON=1` the command above made no tick for the lie, and the honest validator won. With `INTERNET=1` and no beacon it made no tick at all, as the rule then stood. `TestReplicasThatShareAnUplinkTickOnlyWhileSomethingBeyondItEchoes` and `TestALedgerOnOneMachineIsATrialOnlyUntilASeatCallsFromTheInternet` have the rule, and `tools/peerfaults/no-ticks` the refusals.
 
-**What it cost.** A ledger needs two more hosts, and a megabit a second to each. A flood of all the beacons stops the ticks. Even a sound ledger at five sites makes no tick until it has a beacon or the exception.
+**What it cost.** A ledger needs two more hosts, and a megabit a second to each. A flood of all the beacons stops the ticks. Even a sound ledger at five sites can be held up by one silent seat until it has a beacon or the exception.
 A card has one more field, so among replicas of an older release, one machine is not known as one.
 
 **What we did not do.** Seats cannot be the beacons: a liar could echo in the gaps of his own flood, and if every seat had to echo, one liar could stop every withdrawal.

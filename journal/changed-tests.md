@@ -371,10 +371,14 @@ They also read every other change to an existing test, scenario or tool since `2
 
 **One test is still weaker.** `TestLiarsCannotOutlastThePromiseOfAChainWithMoreSeats` failed at 767 blocks of 640, and passes at 668 only because its chain now states 890. A looser promise is not a fix, so that case belongs to what is open of [bug 43](bug-43-copies-outlast-the-promise.md).
 
-## Not yet checked by someone else: the rule on beacons
+## The rule on beacons
 
 - In `TestReplicasThatShareAnUplinkTickOnlyWhileSomethingBeyondItEchoes`, the case "only two do" wanted ticks with no beacon, and now wants the refusal ([bug 112](bug-112-one-uplink-before-most-replicas.md)). Its old assertion is kept in a new case that names the exception.
 - `flooded-link.sh` has five more settings, which are off unless named. It now starts each replica with a copy of the machine's boot id, and at its unchanged time limit it now ends, where it used to go on for ever. `no-ticks` has one more step.
+
+A second person has checked these three. The case "only two do" guarded a sound ledger against a halt, so to turn it round **was weaker on that side**, though stricter against theft. The halt became [bug 330](bug-330-a-sound-ledger-paid-nobody.md), and
+`tools/peerfaults/no-beacon` now demands that such a ledger pays. With its new settings off, `flooded-link.sh` builds the same network and flood, and gives the same verdicts. A run that reaches its limit fails. `no-ticks` lost no step, and no limit changed.
+
 ## With the third fix of bug 26
 
 None of these has yet been checked by someone else.

@@ -25,7 +25,7 @@ type initCmd struct {
 	Replicas   []string `required:"" env:"-" aliases:"replica" placeholder:"HOST:PORT" help:"Where clients will reach each replica."`
 	Peers      []string `aliases:"peer" placeholder:"HOST:PORT" help:"Where the replicas will reach each other. By default, 100 ports higher."`
 	SeatPorts  []string `placeholder:"HOST:PORT" help:"Where seats will reach each replica. By default, 300 ports higher."`
-	Beacons    []string `env:"-" placeholder:"HOST:PORT" help:"Hosts at other sites that will run kestrel beacon. Replicas make no tick without one, except in a trial on one machine."`
+	Beacons    []string `env:"-" placeholder:"HOST:PORT" help:"Hosts at other sites that will run kestrel beacon. Without one, any silent seat stops the ticks, except in a trial on one machine."`
 	Validators []string `aliases:"validator" placeholder:"HOST:PORT" help:"Where each validator will serve its status. Each gets a seat and one bond."`
 	Watchers   []string `aliases:"watcher" env:"-" placeholder:"HOST:PORT" help:"Where each watcher will serve balances, verdicts and the explorer."`
 	Providers  []string `aliases:"provider" env:"-" placeholder:"HOST:PORT" help:"Where each provider will serve its quotes. Each gets an account with the capital."`
@@ -93,7 +93,7 @@ func (c *initCmd) Run(context.Context) error {
 		fmt.Printf("  %-24s kestrel beacon --listen %s\n", beacon, beacon[strings.LastIndex(beacon, ":"):])
 	}
 	if len(c.Beacons) == 0 && len(written.Replicas) > 1 && slices.ContainsFunc(written.Replicas, setup.Listing.SeatsCrossALink) {
-		fmt.Println("\nNo beacon is named, which will do only for a trial on one machine. Otherwise no withdrawal is paid until\n" +
+		fmt.Println("\nNo beacon is named, which will do only for a trial on one machine. Otherwise no replica is ready, and any silent seat stops all withdrawals, until\n" +
 			`each replica's settings have beacons, or without = ["uplink"] if no three replicas share an uplink.`)
 	}
 	fmt.Printf("\nEach replica's %s/ holds its word to found the chain, which it spends at its first start. Those words count only on this machine.\n"+

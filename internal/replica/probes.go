@@ -92,10 +92,13 @@ func (r *Replica) readyForTicks() error {
 		return err
 	}
 	stall := r.stall.Load()
-	if stall != nil && *stall != nil {
-		return fmt.Errorf("it serves, but no block can be a tick, so withdrawals wait: %w", *stall)
+	switch {
+	case stall == nil || *stall == nil:
+		return nil
+	case errors.Is(*stall, echo.ErrNoBeacon):
+		return fmt.Errorf("it serves, but no block can be a tick while any seat is silent, and withdrawals then wait: %w", *stall)
 	}
-	return nil
+	return fmt.Errorf("it serves, but no block can be a tick, so withdrawals wait: %w", *stall)
 }
 
 // keepLeavingJams has a leader whose link stays jammed give the lead to a replica that may do better. It also notes when no tick can be made.

@@ -22,12 +22,13 @@ import (
 //
 // Replicas cannot find out whether they share an uplink. A short round trip shows that they do, but a long one may be
 // a large site, a private line, or a queue that the attacker keeps. So every ledger needs a beacon, or the operator's word.
+// Until it has one, it ticks only in rounds in which every seat was heard, and so any seat can hold up its withdrawals.
 
 // mostBeacons bounds the probes, which take a megabit a second for each.
 const mostBeacons = 4
 
 var (
-	// ErrNoBeacon is why a replica makes no tick if it could not see a flood of its uplink.
+	// ErrNoBeacon is why the probes allow no tick if they could not see a flood of its uplink.
 	ErrNoBeacon = errors.New(`it names no beacon, so nothing shows that its probes cross its uplink, and a flood of that could let a lie win; ` +
 		`set beacons to hosts at other sites that run kestrel beacon, or without = ["uplink"] if no three replicas share an uplink`)
 	errBeaconsLost = errors.New("no beacon that has always been over 2 ms away echoes its probes by the seats' interface; is the uplink flooded, or are the beacons down?")
@@ -63,7 +64,7 @@ func withBeacons(v Verdict, beacons []reading) Verdict {
 	return v
 }
 
-// needsBeacon reports whether a replica that names no beacon must make no tick. A trial is only warned. That is
+// needsBeacon reports whether the probes of a replica that names no beacon can allow no tick. A trial is only warned. That is
 // a ledger which has most of its replicas on one machine, and which no seat has called from the Internet.
 func (p *Prober) needsBeacon() bool {
 	if p.WithoutUplink || p.onLoopback() || len(p.peers) == 0 { // A lone replica starts only if it has named its exception.
@@ -77,9 +78,21 @@ func (p *Prober) needsBeacon() bool {
 
 // SeatCalled notes the address from which a seat has proved its key. A call from the Internet is never forgotten.
 func (p *Prober) SeatCalled(from netip.Addr) {
-	if onInternet(from) {
+	if len(p.beacons) > 0 || p.WithoutUplink || p.calledFromInternet.Load() || !onInternet(from) {
+		return
+	}
+	networks, _ := net.InterfaceAddrs() // Without the list, the caller is taken to be on none of them.
+	if !isNeighbour(from, networks) {
 		p.calledFromInternet.Store(true)
 	}
+}
+
+// isNeighbour reports whether a caller is on one of this machine's own networks. No router lies between, and so no uplink, however its address looks.
+func isNeighbour(caller netip.Addr, networks []net.Addr) bool {
+	return slices.ContainsFunc(networks, func(a net.Addr) bool {
+		network, ok := a.(*net.IPNet)
+		return ok && network.Contains(caller.AsSlice())
+	})
 }
 
 // unrouted has the ranges, besides the private ones, that the Internet does not carry. They are for carriers, examples and tests.

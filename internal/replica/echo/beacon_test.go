@@ -2,6 +2,7 @@ package echo
 
 import (
 	"errors"
+	"net"
 	"net/netip"
 	"testing"
 	"time"
@@ -144,6 +145,18 @@ func TestAReplicaSaysThatNoTickCanBeMadeOnlyIfThatLastsAndNoOtherCouldMakeOne(t 
 		mended := s.Look(began.Add(stallLasts+ms), Verdict{Pace: 0.5}, c.leading, c.anotherIsPrompt)
 		if early != nil || (later != nil) != c.says || mended != nil {
 			t.Errorf("%s: it says %v, then %v, and then %v", name, early, later, mended)
+		}
+	}
+}
+
+func TestACallerOnOneOfTheMachinesOwnNetworksHasCrossedNoUplink(t *testing.T) {
+	networks := []net.Addr{
+		&net.IPNet{IP: net.ParseIP("11.0.0.1"), Mask: net.CIDRMask(24, 32)},
+		&net.IPNet{IP: net.ParseIP("2a00::1"), Mask: net.CIDRMask(64, 128)},
+	}
+	for from, want := range map[string]bool{"11.0.0.6": true, "2a00::6": true, "11.0.1.6": false, "2a00:0:0:1::6": false} {
+		if isNeighbour(netip.MustParseAddr(from), networks) != want {
+			t.Errorf("%s is a neighbour: %v", from, !want)
 		}
 	}
 }

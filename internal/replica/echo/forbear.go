@@ -19,7 +19,10 @@ func (v Verdict) Jammed() bool { return v.Pace < 0.75 }
 var errLost = errors.New("probes to most replicas are lost; is the link flooded, or is UDP between the seats' ports dropped? " +
 	"If only a private network joins those, set beacons")
 
-// Halt says why a leader with this verdict makes no tick at all. It is nil if it does make some.
+// NeedsEverySeat reports whether the pace is 0 only because no beacon is named. The seats can then vouch for a round, but only all together.
+func (v Verdict) NeedsEverySeat() bool { return errors.Is(v.Lacks, ErrNoBeacon) }
+
+// Halt says why the probes allow a leader with this verdict no tick at all. It is nil if they do allow some.
 func (v Verdict) Halt() error {
 	if v.Pace > 0 {
 		return nil

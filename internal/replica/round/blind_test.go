@@ -116,3 +116,39 @@ func TestNoTickLeavesOutASeatThatIsStillRecoveringFromAFloodThatNoProbeCrossed(t
 		}
 	}
 }
+
+// Nothing beyond the uplink is probed, and no counter shows a flood. Another seat always plays its turn.
+func TestWithNoBeaconARoundIsATickOnlyIfEverySeatWasHeard(t *testing.T) {
+	answerAll := func(b *table, l *Line) {
+		for range b.Ask(l).Questions {
+			b.answer(l, nil, nil)
+		}
+	}
+	for name, c := range map[string]struct {
+		seat   func(*table, *Line)
+		absent bool
+		ticks  bool
+	}{
+		"its answers arrive":       {seat: answerAll, ticks: true},
+		"its answers are lost":     {seat: func(b *table, l *Line) { b.Ask(l) }},
+		"it has lost its line":     {seat: func(_ *table, l *Line) { l.Disconnect() }},
+		"its backing is lost":      {seat: func(_ *table, l *Line) { l.backing.Epoch++ }},
+		"a third has never called": {seat: answerAll, absent: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newTable(t, chain.KindProve, 1)
+			other, line := b.newSeat(), b.newSeat()
+			if c.absent {
+				b.seats = append(b.seats, new(Seat))
+			}
+			ticks := b.ticksUnderBursts(0, func() {
+				answerAll(b, other)
+				c.seat(b, line)
+				b.CallRoll()
+			})
+			if c.ticks && ticks < 99 || !c.ticks && ticks > 0 {
+				t.Errorf("%d ticks were made", ticks)
+			}
+		})
+	}
+}

@@ -48,7 +48,11 @@ func (l *loop) keepTime(gap time.Duration) {
 	if l.leading && l.Probes != nil {
 		link = l.Probes.Verdict()
 	}
-	l.rounds.SetPace(link.Pace)
+	if link.NeedsEverySeat() {
+		l.rounds.CallRoll()
+	} else {
+		l.rounds.SetPace(link.Pace)
+	}
 	l.rounds.Swept(gap, l.answerBytes)
 	l.recheckTracking(now)
 	if l.Counts.TableFull.Load() {
@@ -74,7 +78,11 @@ func (l *loop) noteBadProbes(now time.Time, link echo.Verdict) {
 	}
 	if link.Pace == 0 && now.Sub(l.jamLogged) >= time.Minute {
 		l.jamLogged = now
-		l.Log.Warn("no block is a tick", "why", link.Halt())
+		message := "no block is a tick"
+		if link.NeedsEverySeat() {
+			message += " unless every seat has had its turn"
+		}
+		l.Log.Warn(message, "why", link.Halt())
 	}
 }
 
