@@ -2,6 +2,7 @@ package seatwire
 
 import (
 	"context"
+	"errors"
 	"net"
 	"time"
 )
@@ -14,6 +15,31 @@ const (
 	// mostCopies bounds the connections of one knock. Only a replica that answers SYNs is sent any, so one that is down costs none.
 	mostCopies = 400
 )
+
+// Whoever holds a path can lose every knock on purpose, and a NAT before the seat remembers each copy for minutes. He could so
+// fill its table, and close the other paths too. So each address has an allowance, which grows by one every copyCost up to savedCopies.
+const savedCopies, copyCost = 5 * mostCopies, 50 * time.Millisecond
+
+var errNoMoreCopies = errors.New("too many knocks have been copied to this address")
+
+// allowance is the time at which an address will have all its savedCopies again.
+type allowance time.Time
+
+// take returns what is left after one more copy, and whether there was one to take.
+func (a allowance) take(now time.Time) (allowance, bool) {
+	owed := max(time.Time(a).Sub(now), 0) + copyCost
+	if owed > savedCopies*copyCost {
+		return a, false
+	}
+	return allowance(now.Add(owed)), true
+}
+
+func (c *Caller) mayCopy(address string, now time.Time) (ok bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.copied[address], ok = c.copied[address].take(now)
+	return ok
+}
 
 // outcome is how one connection that carried a knock was answered.
 type outcome struct {

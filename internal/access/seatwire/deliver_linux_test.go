@@ -2,11 +2,16 @@ package seatwire
 
 import (
 	"context"
+	"crypto/ed25519"
 	"net"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-bridge/kestrel/chain"
 )
 
 func must[T any](v T, err error) T {
@@ -77,3 +82,44 @@ func TestNoCopyIsSentOfAKnockThatArrived(t *testing.T) {
 		return nil, net.ErrClosed
 	})
 }
+
+// Whoever holds one path answers each SYN and drops each knock. That must cost the other paths none of their copies (bug 340).
+func TestOnePathCannotDrawCopiesWithoutEnd(t *testing.T) {
+	held, other := deafListener(t).Addr().String(), deafListener(t).Addr().String()
+	caller := NewCaller(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), chain.ID{}, chain.Key{})
+	var dials atomic.Int64
+	caller.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+		if ctx.Value(firstOf{}).(*atomic.Bool).Swap(true) {
+			dials.Add(1)
+			return nil, net.ErrClosed // A copy is only counted, so that the test needs few files.
+		}
+		return DialTCP(context.WithoutCancel(ctx), address)
+	}
+	call := func(ctx context.Context, address string) {
+		_, _ = caller.Call(context.WithValue(ctx, firstOf{}, new(atomic.Bool)), address, Play) // Nothing answers.
+	}
+
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	var calls sync.WaitGroup
+	for range 20 {
+		calls.Go(func() { call(ctx, held) })
+	}
+	calls.Wait()
+	drawn := dials.Load()
+	if most := savedCopies + int64(time.Since(began)/copyCost); drawn > most {
+		t.Errorf("he drew %d copies, and may have %d", drawn, most)
+	}
+	for range savedCopies {
+		if !caller.mayCopy(other, began) {
+			t.Fatal("the other path has lost some of its allowance")
+		}
+	}
+	if caller.mayCopy(other, began) || !caller.mayCopy(other, began.Add(copyCost)) {
+		t.Error("an allowance that is used up should grow by one copy, and only after a pause")
+	}
+}
+
+// firstOf is the key of a flag that says whether a call has made its first connection.
+type firstOf struct{}
