@@ -88,14 +88,14 @@ func (d dossier) alarm() error {
 	return nil
 }
 
-// lie returns the false end that the alarm is about, if one stands.
-func (d dossier) lie() (confirmed chain.StateRoot, stands bool) {
+// lie names the false end that the alarm is about, if one stands.
+func (d dossier) lie() (name chain.Hash, stands bool) {
 	for _, e := range d {
 		if e.alarm() != nil {
-			return e.confirmed, true
+			return nameLie(e.epoch, e.own, e.confirmed), true
 		}
 	}
-	return confirmed, false
+	return name, false
 }
 
 // after returns the dossier in the light of some news, whose newest head serves.

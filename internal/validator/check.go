@@ -3,6 +3,7 @@ package validator
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
@@ -27,8 +28,13 @@ import (
 type basis struct {
 	// trusted is the newest epoch whose end was taken on the ledger's word. It is 0 if every epoch has been executed.
 	trusted uint64
-	// lie is a false end for which the alarm has stood. So no check raises that alarm again once an operator has cleared it.
-	lie chain.StateRoot
+	// lie names a false end for which the alarm has stood. So no check raises that alarm again once an operator has cleared it.
+	lie chain.Hash
+}
+
+// nameLie covers the true end too, since a liar can claim the same false one for another epoch, or for other messages after a restore.
+func nameLie(epoch uint64, own, confirmed chain.StateRoot) chain.Hash {
+	return sha256.Sum256(evidence{epoch: epoch, own: own, confirmed: confirmed}.encode())
 }
 
 // check names one attempt to close a gap. It is of no more use once the newest head or the holdings name another.
@@ -95,7 +101,7 @@ func (f *follower) checked(c check, found finding, err error) {
 			}
 			return basis{found.from.trusted, cmp.Or(b.lie, found.from.lie)}
 		})
-	case found.confirmed == found.from.lie:
+	case nameLie(found.epoch, found.own, found.confirmed) == found.from.lie:
 		f.hopeless, f.excused = c, &found
 		f.log.Warn("has found a false end that it had reported before; if that alarm was cleared, it takes a state on the ledger's word", "false_epoch", found.epoch)
 	default:
@@ -171,7 +177,7 @@ func (c *checker) findStart(ctx context.Context, last uint64, held map[uint64]*s
 	for {
 		annal := c.annals[len(c.annals)-1]
 		epoch = annal.Inbox.Epoch - 1
-		if annal.Inbox.Epoch < c.head.OldestKept || len(c.annals) > mostAnnals {
+		if c.pruned(ctx, annal.Inbox.Epoch) || len(c.annals) > mostAnnals {
 			return 0, nil, errNoOlderState
 		}
 		if epoch < last {
@@ -198,6 +204,14 @@ func (c *checker) findStart(ctx context.Context, last uint64, held map[uint64]*s
 	}
 }
 
+// pruned reports whether no replica that is heard keeps an epoch. The check then ends for good, and a validator
+// that has just started may so far have heard only one with a short retention. So the others get time to answer.
+func (c *checker) pruned(ctx context.Context, epoch uint64) bool {
+	const patience = 5 * time.Second
+	gone := func() bool { return epoch < c.look().Newest.OldestKept }
+	return gone() && (!wait.For(ctx, patience) || gone())
+}
+
 // giveWay returns once the defence has no need of the cores or the link.
 func (c *checker) giveWay(ctx context.Context) error {
 	blockTime := time.Duration(c.manifest.Constants.BlockTime)
@@ -215,7 +229,7 @@ func (c *checker) fetch(ctx context.Context, id parts.ID) (part []byte, err erro
 		if err := c.giveWay(ctx); err != nil {
 			return nil, err
 		}
-		if max(id.Epoch, 1) < c.look().Newest.OldestKept {
+		if c.pruned(ctx, max(id.Epoch, 1)) {
 			return nil, errNoOlderState
 		}
 		waiting, cancel := context.WithTimeout(ctx, patience)

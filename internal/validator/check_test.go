@@ -2,6 +2,8 @@ package validator_test
 
 import (
 	"os"
+	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -222,4 +224,46 @@ func TestAnOldKeyCannotPassALieOffAsTheFirstState(t *testing.T) {
 			}
 		})
 	})
+}
+
+// An operator has cleared the alarm for one lie. While the validator is away, a later epoch is said to end in that same state (bug 341).
+func TestAClearedLieDoesNotExcuseTheSameEndOfAnotherEpoch(t *testing.T) {
+	play(t, func(w *world) {
+		w.recordEpochs(1, 1)
+		lie := w.state.Clone()
+		o, dir := w.options()
+		p := w.start(o)
+		w.expectAlarm(p, "epoch 1 ", "after the first lie")
+		w.must(p.Stop())
+		w.must(os.Remove(filepath.Join(dir, "alarm")))
+		p = w.start(o)
+		w.recordEpochs(1, 0)
+		w.expectAlarm(p, "", "after the operator has cleared it")
+		w.must(p.Stop())
+
+		w.closeEpoch()
+		w.state = lie
+		w.recordEpochs(2, 0)
+		w.expectAlarm(w.start(o), "epoch 3 ", "after the second lie")
+	})
+}
+
+// The other replicas still have the epoch of the lie, whichever head came last (bug 342).
+func TestOneReplicaWithAShortRetentionDoesNotEndTheCheck(t *testing.T) {
+	for replica := 1; replica <= 5; replica++ {
+		t.Run(strconv.Itoa(replica), func(t *testing.T) {
+			play(t, func(w *world) {
+				w.recordEpochs(3, 2)
+				w.PruneAt(replica)
+				w.WithholdInbox(2)
+				p := w.startAfresh()
+				for range 200 {
+					w.block()
+				}
+				time.Sleep(2 * time.Minute)
+				w.WithholdInbox(0)
+				w.expectAlarm(p, "epoch 2 ", "once the messages are there")
+			})
+		})
+	}
 }

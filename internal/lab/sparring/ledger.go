@@ -26,12 +26,13 @@ import (
 // Ledger is safe for concurrent use, but only one goroutine may call Ask and Commit.
 type Ledger struct {
 	ports
-	manifest []byte
-	annals   partstore.Annals
-	start    chain.StateRoot
-	oldest   atomic.Uint64         // The epochs before this one are pruned.
-	withheld atomic.Uint64         // No message of this epoch is served.
-	changed  wait.Latest[struct{}] // It is set whenever a head would say something new.
+	manifest  []byte
+	annals    partstore.Annals
+	start     chain.StateRoot
+	oldest    atomic.Uint64         // The epochs before this one are pruned.
+	forgetful atomic.Int64          // This replica says that it has pruned every closed epoch.
+	withheld  atomic.Uint64         // No message of this epoch is served.
+	changed   wait.Latest[struct{}] // It is set whenever a head would say something new.
 
 	mu    sync.Mutex
 	rules *ledger.Ledger
@@ -194,6 +195,9 @@ func (l *Ledger) WithholdInbox(epoch uint64) { l.withheld.Store(epoch) }
 
 // Prune has the replicas let go of the epochs before one.
 func (l *Ledger) Prune(oldestKept uint64) { l.oldest.Store(oldestKept) }
+
+// PruneAt has one replica say that it keeps no closed epoch, as with a shorter retention than the others have.
+func (l *Ledger) PruneAt(replica int) { l.forgetful.Store(int64(replica)) }
 
 // Drain empties the pool.
 func (l *Ledger) Drain() {
