@@ -45,11 +45,17 @@ func (l *loop) recheckTracking(now time.Time) {
 // reached directly, as after a restart, cannot tell whether its port is tracked, and assumes that it is.
 func shutsOut(full, tracked, witnessed bool) bool { return full && (tracked || !witnessed) }
 
+// wouldShutOut reports whether a full table may keep seats out of this port. A firewall that does not take up
+// connections which are older than it is leaves them untracked whatever its rules, so they then show nothing.
+func (p *Port) wouldShutOut(full bool) bool {
+	return shutsOut(full, p.Defences.Off(defence.Untracked), p.witnessed.Load() && takesUpOldFlows())
+}
+
 // watchFlows keeps Counts.TableFull true until ctx ends.
 func (p *Port) watchFlows(ctx context.Context) {
 	wasFull := false
 	for wait.For(ctx, 200*time.Millisecond) {
-		full := shutsOut(nearlyFull(flows()), p.Defences.Off(defence.Untracked), p.witnessed.Load())
+		full := p.wouldShutOut(nearlyFull(flows()))
 		if full && !wasFull {
 			p.Log.Warn("the firewall's table of flows is full, so no seat can connect, and this replica makes no tick")
 		}

@@ -52,3 +52,9 @@ func flows() (count, most int) {
 	}
 	return read("count"), read("max")
 }
+
+// takesUpOldFlows reports whether the firewall begins to track a connection whose start it has not seen. It does by default.
+func takesUpOldFlows() bool {
+	text, _ := os.ReadFile("/proc/sys/net/netfilter/nf_conntrack_tcp_loose") // Without the file it tracks nothing.
+	return string(text) != "0\n"
+}

@@ -3,8 +3,10 @@ package seatport
 import (
 	"math/rand/v2"
 	"net"
+	"os"
 	"os/exec"
 	"testing"
+	"time"
 
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/replica/round"
@@ -98,5 +100,38 @@ func TestAReplicaNoticesAFirewallThatIsLoadedAfterItsSeatsHaveConnected(t *testi
 func TestAFullTableStopsTheTicksUnlessASeatsConnectionShowsThePortUntracked(t *testing.T) {
 	if !shutsOut(true, true, true) || !shutsOut(true, false, false) || shutsOut(true, false, true) || shutsOut(false, true, false) {
 		t.Error("it decides otherwise")
+	}
+}
+
+// This firewall tracks every new connection, and leaves the seat's old one alone (bug 343). The setting is that of the test's own network.
+func TestAConnectionThatAStrictFirewallNeverTookUpDoesNotShowThePortUntracked(t *testing.T) {
+	nft, ip := needs.Program(t, "nft"), needs.Program(t, "ip")
+	needs.OwnNetwork(t)
+	must(t, exec.Command("sh", "-c", ip+" link set lo up && "+ip+" addr add 10.77.0.1/32 dev lo").Run())
+	listener, err := net.Listen("tcp", "10.77.0.1:7701")
+	must(t, err)
+	defer listener.Close()
+	caller, err := net.Dial("tcp", listener.Addr().String())
+	must(t, err)
+	defer caller.Close()
+	conn, err := listener.Accept()
+	must(t, err)
+	s, err := detach(conn)
+	must(t, err)
+	defer s.reset()
+
+	p, _ := hailedPort(t)
+	l := &loop{Port: p, rounds: round.New(p.Constants, 125e6, rand.New(rand.NewPCG(1, 1))), seats: []*seat{{playing: []*playing{{socket: s}}}}}
+	l.keepTime(0)
+	if p.wouldShutOut(true) {
+		t.Error("with the default setting, a seat's connection should show that the port is untracked")
+	}
+	must(t, exec.Command(nft, "add table inet usual; add chain inet usual in { type filter hook input priority 0; }; add rule inet usual in ct state established accept").Run())
+	must(t, os.WriteFile("/proc/sys/net/netfilter/nf_conntrack_tcp_loose", []byte("0"), 0))
+	must(t, s.write([]byte("a head")))
+	l.trackingChecked = time.Time{}
+	l.keepTime(0)
+	if !p.wouldShutOut(true) {
+		t.Error("the replica would go on ticking behind a full table")
 	}
 }

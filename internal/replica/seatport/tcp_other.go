@@ -54,3 +54,5 @@ func CheckBuffers() error { return errUndefended }
 func (*socket) tracked() bool                  { return false }
 func (*socket) ends() (caller, own netip.Addr) { return }
 func flows() (count, most int)                 { return 0, 0 }
+
+func takesUpOldFlows() bool { return true }
