@@ -398,12 +398,24 @@ None of these has yet been checked by someone else.
 `tools/repro/founding-from-copies.sh` gained two cases, and the relay in consensus's `cluster_test.go` a fault that is off unless it is set.
 ## The control of the flood of calls
 
-These are **not yet checked by someone else.** Both follow from the fix of [bug 49](bug-49-a-flood-and-no-badge.md).
+Both of these follow from the fix of [bug 49](bug-49-a-flood-and-no-badge.md).
 
 | test | change | why |
 |---|---|---|
 | `TestAFloodOfCallsCannotKeepASeatOut` | Its control wanted a seat with no badge to be kept out in five calls of ten. It now wants the kernel to show 128 calls waiting in the common queue, five times. The flood, the three seats and their limits are unchanged. | The old control asserted bug 49 itself, with the very caller that bug 49's test wants let in. A seat whose badge failed might now pass by its copies. `TestASeatGetsInWhileStrangersAndOtherSeatsFillTheirQueues` still fails in that case, since there nothing is served. |
 | `TestEachBadgeReachesItsOwnLobby` | It opens a porch before the lobbies, and has it in use. | That is the port's new order of listeners. No assertion changed. |
 
-The stranger of `tools/repro/full-firewall.sh` now sends hails that are answered ([bug 272](bug-272-a-stranger-whose-hails-were-too-old.md)), and the script has a mode `late`. In the old modes the liar now starts just before the stranger, and not just after. That is **not yet checked by someone else.**
+The stranger of `tools/repro/full-firewall.sh` now sends hails that are answered ([bug 272](bug-272-a-stranger-whose-hails-were-too-old.md)), and the script has a mode `late`. In the old modes the liar now starts just before the stranger, and not just after.
+
+Someone who wrote none of the three has checked them.
+
+| change | verdict | why |
+|---|---|---|
+| the control of the flood | **was weaker, and is mended** | A full queue does not show that a badge is needed. Under this flood, on four shared cores, a seat with neither badge nor copies now gets in 8 to 10 times of 10, so the old control cannot come back. See below. |
+| `TestEachBadgeReachesItsOwnLobby` | as strict | It fails when the kernel is made to send every badge to the common listener. |
+| `full-firewall.sh` | stricter, by reading | The old modes have the same firewalls and limits, and the stranger's flows are now answered. |
+
+In the flood, a call now counts only if it got in on the connection whose SYN showed its badge, so no copy can hide anything. The control also waits until five calls of ten with a false badge in their SYNs are dropped.
+It may try several tens, where the old one had one. With every badge sent to the common listener, the three seats got in 3, 6 and 7 times, and the test failed. So it did before this mending, with 6, 5 and 7. The mending only adds conditions.
+
 - A drill forgets which leaders were deposed in fewer cases ([bug 54](bug-54-what-the-checker-excuses.md)), so it excuses what it did before, or less.

@@ -101,19 +101,61 @@ func (x *target) flood(seats int) *callFlood {
 // admitted has a seat start afresh ten times, and counts how often its first call gets in. It waits
 // for less than the second after which TCP would try again.
 func (x *target) admitted(what string, fresh func() *seatwire.Caller) (times int) {
+	return x.admittedOn(what, fresh, func(*seatwire.Conn) bool { return true })
+}
+
+// admittedOn is admitted, but counts only some of the connections.
+func (x *target) admittedOn(what string, fresh func() *seatwire.Caller, counts func(*seatwire.Conn) bool) (times int) {
 	var longest time.Duration
 	for range 10 {
 		wait.For(x.ctx, 250*time.Millisecond) // A seat may not call more often.
 		ctx, cancel := context.WithTimeout(x.ctx, 900*time.Millisecond)
 		began := time.Now()
 		if conn, err := fresh().Call(ctx, x.seatPorts[0], seatwire.Play); err == nil {
+			if counts(conn) {
+				times, longest = times+1, max(longest, time.Since(began))
+			}
 			conn.Close()
-			times, longest = times+1, max(longest, time.Since(began))
 		}
 		cancel()
 	}
 	x.Logf("%s got in %d times of 10, within %v", what, times, longest)
 	return times
+}
+
+// knockedInSYN reports whether a connection is the one that showed its badge in its SYN. One that carried a copy of the knock is not.
+func knockedInSYN(conn *seatwire.Conn) (yes bool) {
+	_ = must(conn.Conn.(*net.TCPConn).SyscallConn()).Control(func(fd uintptr) { // After a failure the call does not count.
+		yes = must(unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_FASTOPEN_CONNECT)) == 1
+	})
+	return yes
+}
+
+// dropsFalseBadge puts a false badge in a SYN, and reports whether the replica's kernel has left that unanswered. TCP repeats it only after a second.
+func (f *callFlood) dropsFalseBadge(ctx context.Context) bool {
+	fd := must(unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0))
+	defer unix.Close(fd)
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_FASTOPEN_NO_COOKIE, 1)
+	to := f.to
+	_ = unix.Sendto(fd, make([]byte, seatwire.KnockSize), unix.MSG_FASTOPEN, &to) // After a failure no SYN is waiting.
+	wait.For(ctx, 50*time.Millisecond)
+	return must(unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)).State == unix.BPF_TCP_SYN_SENT
+}
+
+// awaitBadgesNeeded is the control. It returns once the flood has kept out five calls of ten whose badge was false.
+func (x *target) awaitBadgesNeeded(f *callFlood) {
+	for keptOut := 0; keptOut < 5; {
+		if x.ctx.Err() != nil {
+			x.Fatal("the flood is too weak to show anything")
+		}
+		keptOut = 0
+		for range 10 {
+			if f.dropsFalseBadge(x.ctx) {
+				keptOut++
+			}
+		}
+		x.Logf("a call with a false badge was kept out %d times of 10", keptOut)
+	}
 }
 
 // awaitFullQueue checks that the flood is strong enough to show anything. The kernel must find
@@ -139,13 +181,14 @@ func TestAFloodOfCallsCannotKeepASeatOut(t *testing.T) {
 	x := newTarget(t, "--dishonest="+strconv.Itoa(seats), "--providers=0", "--set=block_time=250ms", "--set=trace_bits=18")
 	f, began := x.flood(seats), time.Now()
 	getsIn := func(what string, fresh func() *seatwire.Caller) {
-		// One call may meet a change of the salt.
-		if x.admitted(what, fresh) < 9 {
+		// One call may meet a change of the salt. Copies of a knock could hide a badge that does not work, so they do not count.
+		if x.admittedOn(what, fresh, knockedInSYN) < 9 {
 			t.Errorf("%s was kept out", what)
 		}
 	}
 	getsIn("a seat that has never called", func() *seatwire.Caller { return x.caller(0) })
 	x.awaitFullQueue()
+	x.awaitBadgesNeeded(f)
 
 	// The second seat's key has been in the attacker's hands, and its lobby is full.
 	owner, next := attack.Secret(1, 1), attack.Secret(1, seats)
