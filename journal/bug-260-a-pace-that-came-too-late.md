@@ -11,3 +11,5 @@ Only `memory_mib` bounded that, and a validator with less memory than it says, o
 **The test.** `TestAHeapThatGrowsBeforeItsPaceIsSetAgainStaysSmall`. Without the fix the heap could grow to 1,836 MiB. The trial above then peaked at 479 to 995 MiB in six runs, since it also allocates during each collection.
 
 **What it cost.** One or two more collections, if over 512 MiB become live before the pace is set again.
+
+**The attack on the fix.** It was only read, and nothing was found.

@@ -17,3 +17,5 @@ Most kernels believe it down to 552, so we set the validator's route to that by 
 **What it cost.** On a path that really carries less than 1,228 bytes, a router splits the hail, and not the validator.
 
 **What is left.** The same error shrinks TCP's packets, for which no socket has such an option. With 552 bytes, headers take 15% of a validator's link, and not 6%.
+
+**The attack on the fix.** It was only read, and nothing was found.

@@ -14,3 +14,5 @@ A stranger who leaves no place free would not be noticed at all.
 In the script all five replicas now warn before the table is full, and it gives up waiting for the epoch, as it does with `tracked`.
 
 **What it cost.** Two system calls a second for each connection. A leader whose table is full for another reason, and which no seat reaches directly, makes no tick.
+
+**The attack on the fix.** In a test with a real firewall, one that does not take up old connections still went unnoticed. That was [bug 343](bug-343-a-firewall-that-left-old-connections-alone.md).

@@ -20,7 +20,7 @@ The copies are all one knock, so whoever holds the path gains nothing by drawing
 `TestTheRefusalOfOneCopyOfAKnockDoesNotLoseTheWelcomeOfAnother` and `TestNoCopyIsSentOfAKnockThatArrived`. In the theft above, the true claim now comes about 2 s after the validator's start, with UDP dropped, SYNs with data, or both.
 The control of another test asserted this bug, and [was replaced](changed-tests.md#the-control-of-the-flood-of-calls).
 
-**What it cost.** No format changed. A replica has one more listener, and needs SYN cookies, without which it reports the defence `badges`. A call whose knock is lost opens 200 connections a second for up to 2 s, which a NAT before the validator must hold.
+**What it cost.** No format changed. A replica has one more listener, and needs SYN cookies, without which it reports the defence `badges`. A call whose knock is lost opens 200 connections a second for up to 2 s, which a NAT before the validator must hold. Each address has [an allowance](bug-340-copies-without-end.md) of them.
 While the porch is in use, newer kernels keep one half-made connection there, and that call is lost unless it sends copies. A second call within 200 ms at one lobby waits up to twice as long for its turn.
 
 **What is left.** It is a chance, and not a queue of the seat's own. A starved replica judges fewer calls, and the wait grows in proportion. A proxy that acknowledges the knock itself hides its loss, and no copy is then sent.
@@ -35,3 +35,7 @@ Neither helps a validator that has just started, which shares no secret with a r
 
 **On crowded cores** `TestAFloodOfCallsCannotKeepASeatOut` failed once in eight runs with this fix, and once in two without it, because a seat with a badge took over 0.9 s. That is [bug 47](bug-47-tests-on-crowded-cores.md).
 In 120 such calls the hails took 359 ms on average, and the knock 61 ms. This fix does not change how hails are served.
+
+**The attack on the fix.** A real replica was stopped for 400 ms in every 420, while 199 seats with no badge made two calls each. With copies all got in, after 19 s and 22 s, on about 50,000 connections.
+Without copies they made about 2,000, and all got in after 16 s in one run, and two thirds within 25 s in the other. So copies cost a starved replica more, but the storm ended by itself.
+Whoever holds a path could draw them without end, which was [bug 340](bug-340-copies-without-end.md). Four such paths have a validator hold 3,200 files at once, of the 65,536 that its unit allows.
