@@ -17,3 +17,5 @@ With both fixes it ended within nine seconds, and `stuffing` itself passed.
 **What it cost.** A validator whose process is starved finds a silent link later, by as long as it was starved. No format changed.
 
 **What was tried.** The markers of [bug 250](bug-250-delay-hidden-between-markers.md) were suspected first, but the storm also came before they did.
+
+**The attack on the fix.** Only read. No wait for the network counts as a stall, so a path cannot stretch a link's silence. Liars who load a validator's cores can, by as long as its loop is late, but a missed tick or the other replicas' heights still end the link.

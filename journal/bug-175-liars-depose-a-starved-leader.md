@@ -19,10 +19,9 @@ The paths of `TestNoHarmToItsRelaysLetsALeaderTickWithoutTheSeat` harm trunks as
 On real processes, `tools/peerfaults/deaf-leader path` had a trunk carry the validator through a whole dispute, and the lie gained no tick.
 
 **What it cost.** The protocol `kestrel-tunnels/1`, and eight more connections at each of five replicas. A strand's bytes are copied twice more at each end. While a trunk is missing, a tunnel waits up to 500 ms for it.
-A path that only drops new calls no longer deposes a leader, since the validator gets through on a trunk. So the modes of `tools/peerfaults/deaf-leader` that do so now try the trunk more than the hand-over.
+A path that only drops new calls no longer deposes a leader, since the validator gets through on a trunk. So the modes of `tools/peerfaults/deaf-leader` that do so now try the trunk, unless they are told to lose the trunks too.
 
-**What is left.** Liars can still have each follower begin that much time's handshakes once a minute. Strands share one window of TCP's, so on a distant trunk that is new, liars who all answer at once may hold each other's tunnels up for long enough to fail.
-That needs a slow handshake first, which liars can cause only on a busy leader. It was not tried, and nor was a starved leader on real processes.
+**What is left.** Liars can still have each distant follower begin that much time's handshakes once a minute. Strands share one window of TCP's, which is [bug 321](bug-321-liars-on-a-cold-trunk.md). A starved leader was not tried on real processes.
 
 **What failed.** At first every tunnel waited 1.25 s. On two crowded cores, the strands then missed the rest of the 2 s in one run of ten.
 
@@ -32,3 +31,12 @@ That needs a slow handshake first, which liars can cause only on a busy leader. 
 - Opening only a few tunnels at a time, and not counting the wait for a turn. The liars would fill that queue, and the validator would wait with no report at all.
 - Using a tunnel's connection again once it has ended. That would pass the first test, but not against liars who keep their relays.
 - Putting every relay on the trunk. Liars would then always share the validator's queue.
+
+**The attack on the fix.**
+
+- On crowded cores the test failed, since a follower still began every handshake that it was asked for. That is [bug 320](bug-320-handshakes-that-were-begun-in-vain.md).
+- Liars on a new and distant trunk had tunnels fail, over the kernel's own TCP. That is [bug 321](bug-321-liars-on-a-cold-trunk.md).
+- A path that drives the seat onto the trunks, and then breaks them at its knock or swallows its backing, deposes the leader as before (`TestNoHarmToItsTrunksLetsALeaderTickWithoutTheSeat`).
+  In the first case the tunnel breaks before its first frame, so only the follower reports it. By reading, nothing can have a follower forget such a tunnel: its 2.5 s run on even if its user hangs up, and the leader says no goodbye.
+- On real processes, `deaf-leader` held in the modes `path`, `full`, `behind` and `unreached`. In the last two the leader no longer had to give way, or a follower to take a detour.
+  With the new argument `trunks` it must: in `behind` the lead moved and the lie gained 9 ticks, and in `unreached` the leader stayed and the lie gained 35, on very crowded cores. After bug 320's fix, under more load still, the lead moved in both, and the lie gained at most one tick. CI now plays those two so.

@@ -21,3 +21,5 @@ A liar behind a distant follower can have a round wait for up to twice the limit
 
 **What is left.** Beyond 300 ms, a new connection may really need more than 4 s for most of a lane, and it then fails like any slow path.
 The accounts' own floor, of 30 KB in 480 ms, was not simulated at a distance, and no real processes had distant replicas.
+
+**The attack on the fix.** Only read. A larger turn or a backlog raises only the limit at which a tunnel is reported, and what is not reported is given back, so no way to gain a tick was found. The accounts' floor does fail on a [shared, distant trunk](bug-321-liars-on-a-cold-trunk.md).

@@ -11,3 +11,5 @@ With the question that made three for each trip, and the round gave back two.
 **The test.** `TestAPathThatHidesItsDelayBetweenMarkersIsWaitedFor`. With one marker at a time it fails, under the old limit and under that of [bug 213](bug-213-moves-that-fail-a-long-tunnel.md).
 
 **What it cost.** The protocol is `kestrel-tunnel/5`, since a follower must now send back as many markers as it gets. A distant tunnel carries as many of them as a near one did.
+
+**The attack on the fix.** Only read. A marker keeps its place behind its own tunnel's bytes on a trunk too, so a queue that liars make there is timed like any other delay. No hole was found.

@@ -13,3 +13,5 @@ At 4 of 20 phases it stayed, and made 50 ticks in the time of 60 blocks. Promise
 
 **What else was tried.** In 150 simulated runs, two replicas each had one of ten faults that came and went. All but this and two more made at least 75 ticks in the time of 80 blocks.
 Those two made 68 and 73, with 8 and 19 elections. In each, one replica crashed again and again while another hung or lost entries in spells. They were not looked into.
+
+**The attack on the fix.** Only read. The wider choice is made only by a leader that already has a reason to hand over and hears nobody, so it cannot depose a sound one. No hole was found.

@@ -419,3 +419,12 @@ In the flood, a call now counts only if it got in on the connection whose SYN sh
 It may try several tens, where the old one had one. With every badge sent to the common listener, the three seats got in 3, 6 and 7 times, and the test failed. So it did before this mending, with 6, 5 and 7. The mending only adds conditions.
 
 - A drill forgets which leaders were deposed in fewer cases ([bug 54](bug-54-what-the-checker-excuses.md)), so it excuses what it did before, or less.
+
+## The trunks in `deaf-leader`
+
+Since [bug 175's fix](bug-175-liars-depose-a-starved-leader.md), a link that loses only new calls lets the validator through on a trunk, so no line of CI made a real leader hand over or a real follower take a detour.
+CI's lines for `behind` and `unreached` now add `trunks`, which loses those connections too. All the old rules, the liar and the limits are kept, and `path` and `full` are played as before. That is **not yet checked by someone else.**
+
+`.ci/race` runs the two tests of a starved leader before the other packages, and not beside them ([bug 320](bug-320-handshakes-that-were-begun-in-vain.md)). The tests themselves are unchanged. That is **not yet checked by someone else** either.
+
+A second person has checked the tests of bugs 175, 212 and 213. They only lost their marks, and the greedy model's new field is off unless it is set.

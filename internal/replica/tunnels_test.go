@@ -450,3 +450,25 @@ func TestADetourThroughAFollowerThatNeverHeardItsLeaderIsGivenUp(t *testing.T) {
 	setMeddling(from(7, true, swallow), leader, deaf)
 	c.ticksUntilClaimed(known, known)
 }
+
+// The leader's link swallows each tunnel's own call, which drives the seat onto the trunks. It then harms those, as it could the tunnels.
+func TestNoHarmToItsTrunksLetsALeaderTickWithoutTheSeat(t *testing.T) {
+	for name, meddle := range map[string]meddling{
+		"knocks end the trunk":   from(5, true, cutOff),
+		"backings are swallowed": from(7, true, swallow),
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, setMeddling := startMeddled(t)
+			leader, followers := c.roles()
+			c.network.SetRule(func(from, to string) bool { return from != "seat" || to != leader.name })
+			setMeddling(func(turn int64, up bool, piece []byte) ([]byte, bool) {
+				if bytes.Contains(piece, []byte("kestrel-tunnel/")) {
+					return swallow(piece)
+				}
+				return meddle(turn, up, piece)
+			}, leader, followers...)
+			c.ticksUntilClaimed(followers[0])
+			c.await("another leader", func() bool { now, _ := c.roles(); return now != leader })
+		})
+	}
+}

@@ -27,6 +27,9 @@ const (
 	handshakeLeeway, mostHandshakeTime = 400 * time.Millisecond, 1250 * time.Millisecond
 	// trunkTime may be spent waiting for a trunk that is not yet there. A crowd of handshakes would otherwise keep it from opening.
 	trunkTime = 500 * time.Millisecond
+	// Only mostHandshakes are under way with a near peer at once, so that little work is wasted, and no trunk's dial waits behind a crowd.
+	// A peer is far if its round trip takes over nearTrip. So few at a time would then be slow even if it were idle.
+	mostHandshakes, nearTrip = 8, 20 * time.Millisecond
 	// crowdedTime is how long tunnels go straight to the trunk after that.
 	crowdedTime = time.Minute
 	// maxStrands is more than all seats may have through one follower.
@@ -208,6 +211,8 @@ func (k *trunk) pumpIn(s *strand) {
 type standby struct {
 	trunk        *trunk // It is nil while there is none.
 	crowdedUntil time.Time
+	far          bool          // The last trunk showed that.
+	turns        chan struct{} // It holds a token for each handshake that is under way, unless the peer is far.
 }
 
 // keepTrunk keeps a trunk to a peer open until the member stops. It is made beforehand, since nobody knows who will lead.
@@ -239,11 +244,15 @@ func (m *Member) holdTrunk(to ID) error {
 	}
 	k := newTrunk(m.life, name)
 	k.took = time.Since(began)
-	sendWithBBR(conn.NetConn().(*peerConn).Conn)
+	socket := conn.NetConn().(*peerConn).Conn
+	sendWithBBR(socket)
+	far := leastTrip(socket) > nearTrip
 	set := func(k *trunk) {
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		m.standbys[to] = standby{k, m.standbys[to].crowdedUntil}
+		s := m.standbys[to]
+		s.trunk, s.far = k, far
+		m.standbys[to] = s
 	}
 	set(k)
 	defer set(nil)
@@ -277,15 +286,22 @@ func (m *Member) reach(ctx context.Context, to ID) (tunnelID, net.Conn, error) {
 	if k == nil || !crowded {
 		own, giveUp := context.WithCancel(ctx)
 		defer giveUp()
-		timer := time.AfterFunc(handshakeTime(k)-time.Since(began), func() {
-			if k, _ := m.standby(to, true); k != nil {
-				giveUp()
+		turns := m.turnsWith(to)
+		patience := handshakeTime(k)
+		if len(turns) == cap(turns) {
+			patience = handshakeLeeway // The peer is near and has a queue, so a longer wait would only use up the seat's patience.
+		}
+		go func() {
+			for pause := patience - time.Since(began); wait.For(own, pause); pause = trunkTime / 25 {
+				if k, _ := m.standby(to, true); k != nil {
+					giveUp()
+				}
 			}
-		})
-		defer timer.Stop()
-		id, remote, err := m.call(own, to, to)
+		}()
+		id, remote, err := m.callInTurn(own, to, turns)
 		k, _ = m.standby(to, false)
-		if err == nil || own.Err() == nil || ctx.Err() != nil || k == nil {
+		gaveUp := own.Err() != nil || errors.Is(err, errCrowded)
+		if err == nil || !gaveUp || ctx.Err() != nil || k == nil {
 			return id, remote, err
 		}
 	}
@@ -298,6 +314,37 @@ func (m *Member) reach(ctx context.Context, to ID) (tunnelID, net.Conn, error) {
 		return 0, nil, fmt.Errorf("using the trunk, since handshakes are slow: %w", err)
 	}
 	return id, remote, nil
+}
+
+// turnsWith returns the tokens for handshakes with a peer. For a far one, each caller gets a place of its own.
+func (m *Member) turnsWith(to ID) chan struct{} {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	s := m.standbys[to]
+	if s.far {
+		return make(chan struct{}, 1)
+	}
+	if s.turns == nil {
+		s.turns = make(chan struct{}, mostHandshakes)
+		m.standbys[to] = s
+	}
+	return s.turns
+}
+
+var errCrowded = errors.New("handshakes have become slow meanwhile")
+
+// callInTurn is call, once there is room for a handshake. The wait is not excused, so liars who fill the queue cannot keep a seat out unreported.
+func (m *Member) callInTurn(ctx context.Context, to ID, turns chan struct{}) (tunnelID, net.Conn, error) {
+	select {
+	case turns <- struct{}{}:
+		defer func() { <-turns }()
+		if k, crowded := m.standby(to, false); crowded && k != nil {
+			return 0, nil, errCrowded
+		}
+		return m.call(ctx, to, to)
+	case <-ctx.Done():
+		return 0, nil, fmt.Errorf("waiting for other handshakes: %w", ctx.Err())
+	}
 }
 
 // handshakeTime is how long a tunnel waits for its own connection, beside a trunk that may be nil. The trunk's dial shows the peer's distance.
@@ -316,7 +363,8 @@ func (m *Member) standby(to ID, slow bool) (k *trunk, crowded bool) {
 	crowded = now.Before(s.crowdedUntil)
 	if slow && !crowded {
 		m.logger.Warn("a handshake with a peer is slow, so relays to it share one connection for a while", "peer", to)
-		m.standbys[to] = standby{s.trunk, now.Add(crowdedTime)}
+		s.crowdedUntil = now.Add(crowdedTime)
+		m.standbys[to] = s
 	}
 	return s.trunk, crowded
 }

@@ -3,6 +3,7 @@ package consensus
 import (
 	"net"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -25,4 +26,20 @@ func sendWithBBR(conn net.Conn) {
 	if raw, err := socket.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") })
 	}
+}
+
+// leastTrip is the shortest round trip that the kernel has seen on a connection, or zero. The peer's load does not show in it.
+func leastTrip(conn net.Conn) (trip time.Duration) {
+	socket, ok := conn.(syscall.Conn)
+	if !ok {
+		return 0
+	}
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { // It fails only if the connection has ended.
+			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				trip = time.Duration(info.Min_rtt) * time.Microsecond
+			}
+		})
+	}
+	return trip
 }

@@ -12,3 +12,5 @@ func enlargeSending(fd, bytes int) {
 }
 
 func sendWithBBR(net.Conn) {}
+
+func leastTrip(net.Conn) time.Duration { return 0 }
