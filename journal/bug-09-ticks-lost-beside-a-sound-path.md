@@ -1,6 +1,6 @@
 # Bug 9: ticks were lost though a path was sound
 
-Four of its five parts are fixed. **The fifth is open.** The figures are from real sockets, with blocks of 0.4 s and a stand-in for the game.
+All five of its parts are fixed. An attacker who also burns many bonds still gains ticks, which is [bug 240](bug-240-a-held-line-that-keeps-pace.md). The figures are from real sockets, with blocks of 0.4 s and a stand-in for the game.
 
 | fault | before | now | test |
 |---|---|---|---|
@@ -8,10 +8,10 @@ Four of its five parts are fixed. **The fifth is open.** The figures are from re
 | It plays through a relay, and the leader stalls four times. | 4 | 0 | `TestALeaderThatStallsDoesNotCostARelayItsTurn` |
 | Its twin hangs. | one in three | 1 | `TestAValidatorThatHangsCostsItsTwinOneTickForEachPath` |
 | Twins each have two short silences. | 54 calls in ten ticks | none | `TestTwoValidatorsThatShareAKeyStopDialling` |
-| Answers are swallowed on four paths. | 12 or 16 | **16** | `TestWhoeverSwallowsAnswersOnFourPathsTakesOneTickForEach` |
-| The fifth is also broken for a round, four times. | all 60 | **all 60** | `TestEachBreakOfTheLastSoundPathCostsOneTickForEachPath` |
+| Answers are swallowed on four paths. | 12 or 16 | 1 | `TestWhoeverSwallowsAnswersOnFourPathsTakesOneTickForEach` |
+| The fifth is also broken for a round, four times. | all 60 | 5 to 9 | `TestEachBreakOfTheLastSoundPathCostsOneTickForEachPath` |
 
-## What is fixed
+## The first four parts
 
 - **A new leader.** The first call for a relay only fetched the leader's notice. The seat now takes the certificate from its roster, so that call succeeds. The leader still does not wait,
   so a new one can cost a tick if a whole lane is due at once. We did not take the first rounds of a term out of the clock, since a leader that changed every three blocks would then stop it.
@@ -25,64 +25,39 @@ A pass is the validator's own word, so it no longer moves the turn from a direct
 
 **What it cost.** A seat can hold two relays at each follower, and four while the leader stalls. Each holds at most 256 KiB.
 
-## What is open
+## Four held paths
 
-The seat looks for a sound way by trying the direct one and the next follower by turns. Each try costs two ticks, since the next line sends its backing only once the following round has begun.
-So the search costs four ticks for each follower that comes before the sound one. The worst case was 16 before too, if the sound follower was the first: the call that failed made the seat skip it, and now it skips none.
+**The cause.** A turn was asked on one way, and nobody could know beforehand whether that one was sound. The seat tried the direct way and the next follower by turns, at two ticks a try, so the search cost up to 16 ticks.
+Each miss began it afresh. So 19 breaks of the sound path outlasted a window of 300, against a budget of 90.
 
-Each miss begins the search afresh. By arithmetic, someone who holds four paths throughout and breaks the fifth in 19 chosen rounds outlasts a window of 300. On real processes, with a window of 35 and a budget of 10, two breaks had a lie confirmed, in the one run that was made.
+**The fix** leaves that search as it was, and makes it harmless. After trouble in a game the seat keeps a [spare](../internal/access/seat/spares.go) relay through every follower.
+When a turn's line stalls for a quarter of a round, or ends, or its backing never comes, the leader [repeats the open questions](../internal/replica/round/help.go) on all other ways, and the first answer counts. [The protocol](../docs/protocol.md#the-seats-port) has the rules.
+No way is blamed or ranked, so there is no order for an attacker to spoil by cutting off a leader, and none that a new leader must learn again.
 
-**What was tried.** A prototype kept all five ways open, and had the leader ask on the one that failed longest ago. It lost 4 ticks, and 5 for each break. But cutting leaders off then confirmed a lie, one lost answer
-could stop all later epochs, a liar could make a sound relay fail, and it failed `chaos`. It needs all of these before it is safe:
+| he holds four paths, and | before | now | test |
+|---|---|---|---|
+| breaks the fifth four times, if it leads to the leader | 14 | 5 to 8 | `TestABreakOfTheLastSoundPathCostsOnlyTheRoundsThatItTouches` |
+| the same, if it leads to a follower | all | 5 to 9 | the same |
+| the leader changes at every fifth tick | 29 of 30 | 1 or 2 of 30 | `TestANewLeaderDoesNotPayForTheHeldPathsAgain` |
+| acts at random, in 40 ticks | up to 8 | 0 to 2 | `TestWhoeverHoldsFourPathsAndActsAtRandomTakesFewTicks` |
+| breaks the fifth five times, on real processes, with a window of 35 | the lie is confirmed | the truth is | `TestWhoeverHoldsFourPathsAndBreaksTheFifthCannotHaveALieConfirmed` |
 
-- A way is blamed only when the tick is applied, and only if another way shows that the seat was there.
-- Parts are asked for only on direct lines.
-- A relay whose follower the leader does not hear is passed over within the round.
-- Each relay is served outside the follower's loop.
-- The order of the ways is kept by place, and survives a change of leader.
+Helpers' tunnels are not timed, so no round waits for them. A break of one block's time may touch two rounds. The first trouble in a game still costs a tick, or about three if backings are swallowed, since no spare is open until then.
 
-Even then 60 breaks would do, against a budget of 90. A leader that asks on one way at a time cannot tell the broken path from the held ones, and asking on all five does not fit the link.
+**What it cost.**
 
-**A second attempt** had the seat open every way once a turn was slow or a link had failed, for as long as ticks count. The leader asked on the way that had lost an applied tick longest ago, and pinged the lines to pass over dead ones.
-Four held paths then cost at most 4 ticks, four breaks at most 24, and eight new leaders 13 or 14 where they cost 38 to 40. The two attacks that broke the prototype failed on real processes.
-But it has not been shown to be no worse when cores are short. On three cores `chaos` failed twice in two runs with a `slow_move` in epoch 7, where the code without it failed once in one run for another reason.
-In repeats of that epoch, 3 of 19 failed against 1 of 19, and 30 of 128 turns missed their tick against 14 of 105. Most of those misses were on direct lines, just after a restart. The extra calls may be the cause, or chance. So it was not kept.
+- The knock's version is 7. A seat that has had trouble holds four tunnels in place of one, until that game is over. The liars of the drills keep one (`NoSpares`), since they share a machine with the replicas.
+  A follower that hangs meanwhile has a tunnel to fail, and that counts against it for ten minutes, so a leader may hand over sooner.
+- A sound line that stalls for 375 ms shares the validator's link with its helpers. When it recovers they may still owe 3.4 MB, and as much more as they were the first to bring. That could cost a tick to a nearly full lane which would just have made it.
+- A liar can have the leader read each question's answer up to eleven times, where it read one. Those bytes do not hold the clock back, so no round is longer for them. They can fill the link, and are then a jam like any flood that he might have sent unasked.
+  The simulations give each liar one line, so they do not show this.
 
-A second person then found a theft in it: whoever holds the leader's link delays the idle relays' answers to the pings, and the held direct way keeps the turn for 20 ticks of 20.
-With that mended it passed `chaos` and `rotation` once each on eight cores, and [bug 215](bug-215-a-collection-in-every-round.md) explained some of the slow moves. But it is still worse in one case.
-With four paths held and the fifth broken four times, it lost 20 ticks of 40 instead of 14 if the fifth led to the leader, though 22 to 24 instead of all 40 if it led to a follower.
-One of its tests also ended exactly at its limit in two runs of nine, and nobody has attacked the mended form. So that is not merged either.
+**What was tried first.** Two attempts kept every way open, and had the leader ask on the one that had lost a tick longest ago. In the first, cutting leaders off confirmed a lie, and one lost answer stopped all later epochs.
+In the second, whoever delayed the idle relays' answers to pings kept the turn on a held way for 20 ticks of 20. With that mended, each break still cost five ticks, so 60 outlasted the window, and it was worse than no fix if the fifth path led to the leader.
+A leader that asks on one way at a time cannot tell the broken path from the held ones.
 
-**A third attempt** left the search as it is, and ranked no ways. After trouble in a game the seat kept a spare relay through every follower. When a turn's line had kept a question for a quarter of a round,
-or had ended, the leader repeated the open questions on all other ways, and the first answer counted. Those answers did not hold the clock back.
+**What was weighed.** Moving the turn to the first helper that answers would let a held way take it from a sound line that was late once. A turn for every way would give each liar five, and five copies of a lane do not fit a validator's link.
+Paying for help out of a seat's saved credit would bound a liar's bytes, but one break of the sound path could then empty its account.
 
-| he holds four paths, and | without it | with it |
-|---|---|---|
-| does no more | 16 ticks | 1, and once 5 on overloaded cores |
-| breaks the fifth four times, if it leads to a follower | all | 4 to 9 |
-| the same, if it leads to the leader | 14 | 4 to 7 |
-| the leader changes at every fifth tick | 29 of 30 | 0 to 2, and once 5 on overloaded cores |
-| breaks the fifth up to five times, on real processes | the lie is confirmed | the truth is |
-
-It passed `chaos` once. **But it is worse when cores are short, so it was not merged.** Under the race detector on crowded cores, `TestASeatFindsAWayToTheLeaderThatCarriesItsMovesInTime` finished none of its cases in 40 s, and then two in 36 s.
-Without it five finished in 40 s. The likely cause is that a line which is only slow counts as stalled, and four more copies of its answers keep it slow. Counting only a silent line as stalled finished three in 36 s.
-Each figure is from one noisy run. What is left to try is that the seat sends repeated answers only while the turn's own line has none to send.
-
-It would not have closed the bug either. A held line can let each trip through just in time, and swallow the last. Each such tick costs him at least 21 proofs, and in a model the proofs of 199 seats bought 152 ticks.
-And a liar could have each of its answers read up to eleven times, which counts as a jam if it fills the link.
-
-`TestWhoeverHoldsFourPathsAndActsAtRandomTakesFewTicks` lost up to 8 ticks where 4 are allowed. Its seeds do not replay the timing, so it cannot carry a mark, and runs only when `SEEDS` is set.
-
-**The attack on the fix.** The 16 ticks are no loss against the old 12. We ran that test with the sound path at each follower in turn, on real sockets:
-
-| sound path to replica | 2 | 3 | 4 | 5 |
-|---|---|---|---|---|
-| `a70a977` | 16 | 4 | 8 | 12 |
-| now | 4 | 8 | 12 | 16 |
-
-Beginning one port later would give the test its 12 back, and the attacker would choose another follower. So we left it.
-
-By reading, a lone validator's stale lines cannot be renewed. A line takes the turn only with a backing that was held back, a validator sends one for each game, and no new line sends any while an older one is sound.
-So they cost at most 11 ticks in each game and term, on top of the search. On real sockets, someone who kept all 8 backings of a search and let one through in each round took 5 more ticks, and then none in 27.
-
-The two attacks that broke the prototype, cutting off leaders and holding the paths to the followers, both fail against this code on real processes.
+**Wrong guesses.** The random test found them all. A helper's credit was at first spent for good, so a held way that was quicker for three trips left the sound one with none. A late backing began the turn afresh, and dropped what helpers had on their way.
+And at first only a link that had failed opened the spares. In one of 30 random seeds five ticks were then lost at the start. A seat that cannot call the leader at all has no link to fail, so looking for a relay now counts as trouble too.

@@ -198,6 +198,7 @@ func messages() []seatwire.Message {
 		seatwire.Head{Replica: 1, Leader: 2, Term: 3, BlockTime: 4, Roster: place.Roster{{Place: 9}}, Serving: true, Height: 5, Standing: standing, Backed: true, Rival: 6, Due: 7, Refusal: 8},
 		seatwire.Ask{Begins: true, Questions: []seatwire.Question{{Move: chain.Name{Kind: chain.KindSplit, Node: node}}, {Part: part}}},
 		seatwire.Backing{Epoch: 1, Start: chain.StateRoot{2}, Inbox: chain.Hash{3}, Nodes: slices.Repeat([]chain.Node{node}, seatwire.MaxNodes)},
+		seatwire.Ask{Repeats: true, Questions: []seatwire.Question{{Part: part}}}, seatwire.Backing{Epoch: 1, Nodes: []chain.Node{node}, Reserve: true},
 		seatwire.Backing{}, seatwire.Want(part), seatwire.Answer{1}, seatwire.Part{2},
 	}
 }

@@ -18,7 +18,7 @@ func (l *loop) timeTunnel(p *playing) error {
 	if p.tunnel == nil || !l.rounds.Timed(p.line) {
 		return nil
 	}
-	if l.rounds.Marked(p.line, p.tunnel.Mark(), l.answerBytes) || l.rounds.Unheard(p.line, p.tunnel.EchoAge()) {
+	if l.rounds.Marked(p.line, p.tunnel.Mark(), l.answerBytes+l.helpBytes) || l.rounds.Unheard(p.line, p.tunnel.EchoAge()) {
 		p.tunnel.TooSlow()
 	}
 	return nil
