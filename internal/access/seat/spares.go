@@ -4,11 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 )
 
-// After trouble in a game, a seat keeps a relay through every follower until that game is over. The leader repeats
+// Once ticks are at stake in a game, a seat keeps a relay through every follower until that game is over. The leader repeats
 // a stalled turn's questions on those, so one sound path is enough whichever it is; see round/help.go.
 //
 // Such a relay is a spare. It never asks for the turn, and the search for a way that is fit to have the turn takes no
@@ -16,36 +15,23 @@ import (
 
 // spares is what dials knows of them.
 type spares struct {
-	off bool // See Config.NoSpares.
-	// game is the epoch that the highest head showed in dispute, or 0. troubled is the last such in which the seat was in trouble.
-	game, troubled uint64
-	calls          []attempt   // There is one for each port. It covers the search's calls too, since a follower limits them together.
-	lost           []time.Time // A relay through each port last ended then.
+	off      bool // See Config.NoSpares.
+	stake    stake
+	calls    []attempt   // There is one for each port. It covers the search's calls too, since a follower limits them together.
+	lost     []time.Time // A relay through each port last ended then.
+	calledAt []moment    // A spare was last dialled through each port at this.
 }
 
-func (s *spares) follow(standing chain.Standing) {
-	s.game = 0
-	if standing.Stage == chain.Disputing {
-		s.game = standing.Closed.Epoch
-	}
-}
-
-// inTrouble reports whether a link to the leader has failed, or the seat has had to look for a relay.
-// It must not wait for that relay to fail, since whoever holds the path can keep the call waiting for seconds.
-func (d *dials) inTrouble(now time.Time) bool {
-	searching := !d.leaderLost.IsZero() && now.Sub(d.leaderLost) >= d.timing.Head/2
-	relayed := func(l *link) bool { return l.purpose == seatwire.Relay && !l.spare && l.head.Replica == d.leader }
-	return d.suspect || searching || d.anySound(now, relayed)
-}
+// moment is how far the chain has come.
+type moment struct{ term, height uint64 }
 
 // tendSpares returns the routes on which to dial spares now, and hangs up on those that are no longer wanted.
-// Trouble outlasts a leader, since the paths that someone holds do.
+//
+// It dials through each follower at most once for each block or term. So replicas that are
+// too busy to build blocks are not kept busy by calls for spares, and no tick is lost by that.
 func (d *dials) tendSpares(now time.Time) (routes []route) {
-	s := &d.spares
-	if s.game != 0 && d.inTrouble(now) {
-		s.troubled = s.game
-	}
-	if s.off || s.game == 0 || s.troubled != s.game {
+	s, at := &d.spares, moment{d.term, d.height}
+	if s.off || !s.stake.shown {
 		for _, l := range d.links {
 			if l.spare {
 				l.hangUp()
@@ -58,7 +44,8 @@ func (d *dials) tendSpares(now time.Time) (routes []route) {
 		relays := func(l *link) bool { return l.route == r && (l.head.Replica == d.leader || l.head.Replica == 0) }
 		// A relay also ends when its leader is deposed. A call at once would name the old one, and use up the turn to call.
 		settled := now.Sub(s.lost[port]) >= d.timing.Head/2
-		if settled && d.follows(port, now) && !d.anySound(now, relays) && d.begin(&s.calls[port], now) {
+		if settled && s.calledAt[port] != at && d.follows(port, now) && !d.anySound(now, relays) && d.begin(&s.calls[port], now) {
+			s.calledAt[port] = at
 			routes = append(routes, r)
 		}
 	}

@@ -6,15 +6,14 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 )
 
 // inTroubledGame has the direct link to the leader end in a game, and be replaced. It returns the direct links, and the spares.
 func inTroubledGame(t *testing.T) (e *exchange, links, spares []*link) {
 	e, links = newExchange(t)
-	e.spares.follow(chain.Standing{Stage: chain.Disputing, Closed: chain.Inbox{Epoch: 1}})
 	e.after(1000, links)
+	e.spares.stake.shown = true
 	e.forget(links[0])
 	e.after(0, links[1:], direct(0), through(1), through(2))
 	links[0] = e.succeed(direct(0))
@@ -38,17 +37,19 @@ func TestTheSearchForAWayPromotesOneSpareAtATime(t *testing.T) {
 	}
 }
 
-func TestSparesAreReplacedWhileTheGameLastsAndThenHungUp(t *testing.T) {
+func TestSparesAreReplacedOnceABlockWhileTicksAreAtStakeAndThenHungUp(t *testing.T) {
 	e, links, spares := inTroubledGame(t)
 	all := append(spares[:2:2], links...)
 	e.after(250, all)
 	e.after(750, all)
 	e.giveUp(spares[1])
+	e.after(0, all)
+	e.height++
 	e.after(0, all, through(2))
 	hungUp := false
 	e.succeed(through(2)).hangUp = func() { hungUp = true }
 	spares[0].hangUp = func() { t.Error("the search's own relay is hung up") }
-	e.spares.follow(chain.Standing{Stage: chain.Paying, Closed: chain.Inbox{Epoch: 1}})
+	e.spares.stake.shown = false
 	e.after(0, all)
 	if !hungUp {
 		t.Error("a spare outlasts its game")

@@ -164,5 +164,12 @@ func (r *Rounds) failedToHelp(l *Line) bool {
 	return h != nil && !h.spoke && len(l.debts) > 0 && r.listened-l.debts[0].since >= r.patience()
 }
 
+// LeftOut is called at a tick. It reports whether a game is open, and a seat has had no turn in this round or has not finished it.
+// A turn that was held up only by the seat's own passes does not count, since no other way would have done better.
+func (r *Rounds) LeftOut(s *Seat) bool {
+	t := &s.turn
+	return r.standing.Stage == chain.Disputing && (t.round != r.number || t.owed > 0 || t.left > 0 && !t.passed)
+}
+
 // Helping reports whether the answer that a line is to send next is to a repeated question. Its bytes must not be told to Swept.
 func (l *Line) Helping() bool { return len(l.debts) > 0 && l.debts[0].helper != nil }

@@ -228,3 +228,16 @@ func TestAHeldLineThatKeepsPaceCannotLeaveOutMovesForLong(t *testing.T) {
 		bug.Errorf("%d ticks left out a move", lost)
 	}
 }
+
+func TestATickLeavesOutASeatThatHadNoTurnOrOwesAnAnswerButNotOneThatPassed(t *testing.T) {
+	b := newTable(t, chain.KindProve, 5)
+	own := b.newSeat()
+	b.asks(own, 1)
+	if !b.LeftOut(own.seat) || !b.LeftOut(new(Seat)) {
+		t.Error("a seat that owes an answer is not left out, or one without a line is not")
+	}
+	b.answer(own, nil, nil)
+	if b.LeftOut(own.seat) {
+		t.Error("a seat that passed is left out")
+	}
+}
