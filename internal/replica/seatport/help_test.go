@@ -29,6 +29,16 @@ func (m *muted) Write(packet []byte) (int, error) {
 	return m.Conn.Write(packet)
 }
 
+// severed is a connection that ends at its first answer.
+type severed struct{ net.Conn }
+
+func (s severed) Write(frame []byte) (int, error) {
+	if len(frame) > 900 {
+		return len(frame), s.Close()
+	}
+	return s.Conn.Write(frame)
+}
+
 // He holds four paths, and cuts the fifth for a block's time whenever it is asked, four times. A cut may touch two rounds.
 // Before questions were repeated that cost 14 ticks if the fifth led to the leader, and otherwise all of them.
 func TestABreakOfTheLastSoundPathCostsOnlyTheRoundsThatItTouches(t *testing.T) {
@@ -37,7 +47,7 @@ func TestABreakOfTheLastSoundPathCostsOnlyTheRoundsThatItTouches(t *testing.T) {
 	for name, hold := range map[string]func(net.Conn) net.Conn{
 		"answers":  func(conn net.Conn) net.Conn { return &censored{Conn: conn, censors: func() bool { return true }} },
 		"backings": func(conn net.Conn) net.Conn { return &muted{Conn: conn} },
-		"resets":   func(conn net.Conn) net.Conn { return &sabotaged{Conn: conn, strike: net.Conn.Close} },
+		"resets":   func(conn net.Conn) net.Conn { return severed{conn} },
 	} {
 		for _, sound := range []int{0, 4} {
 			t.Run(fmt.Sprintf("%s, with a path to replica %d", name, sound+1), func(t *testing.T) {
