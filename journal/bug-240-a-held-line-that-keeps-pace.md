@@ -15,4 +15,4 @@ The seat's search reaches the sound way within 16 ticks, so he must also break t
 
 **The test.** `TestAHeldLineThatKeepsPaceCannotLeaveOutMovesForLong` is marked as expected to fail. It also checks that no such round takes fewer than 21 proofs.
 
-**What is left to try.** The seat knows when its own link is idle. It could send helpers' answers only then, and the leader could ask on all ways at once.
+**What is left to try.** The seat knows when its own link is idle. It could send helpers' answers only then, and the leader could ask on all ways at once. But whoever holds a path can keep that connection's writes waiting, so the seat would have to measure its own link, and not any one connection.
