@@ -53,7 +53,7 @@ A spare is dialled through each follower at most once for each block or term, so
 - A head is eight bytes longer, and a backing and a list of questions one each, under version 7 of the knock. A seat whose ticks are at stake holds four tunnels in place of one, until that game is over. The liars of the drills keep one (`NoSpares`), since they share a machine with the replicas.
   A follower that hangs meanwhile has a tunnel to fail, and that counts against it for ten minutes, so a leader may hand over sooner.
 - A line that is only slow also counts as stalled, so the copies take processor time when it is scarce. Under the race detector on two shared cores, `TestASeatFindsAWayToTheLeaderThatCarriesItsMovesInTime` took 24, 28, 33, 56 and 61 s,
-  and 25, 36, 35, 56 and 50 s beside it without the fix. **The run of 56 s failed,** in two of its nine cases, and its log was not kept. None failed there without the fix. With several cases on one core, both run out of time.
+  and 25, 36, 35, 50 and 56 s beside it without the fix. **The run of 56 s failed,** in two of its nine cases, and its log was not kept. None failed there without the fix. With several cases on one core, both run out of time.
   On four cores the fix took 9 s against 13, before the spares waited for evidence.
 - A sound line that stalls for 375 ms shares the validator's link with its helpers. When it recovers they may still owe 3.4 MB, and as much more as they were the first to bring. That could cost a tick to a nearly full lane which would just have made it.
 - A liar can have the leader read each question's answer up to eleven times, where it read one. Those bytes do not hold the clock back, so no round is longer for them. They can fill the link, and are then a jam like any flood that he might have sent unasked.
