@@ -46,7 +46,8 @@ Helpers' tunnels are not timed, so no round waits for them. A break of one block
 
 **When the spares open.** At first any failed link opened them. But all seats lose their links together when a machine stalls, and their calls [can keep it stalled](bug-154-a-storm-of-calls-that-fed-itself.md).
 So the seat now waits for evidence. Every head of a leader gives its last tick that left out the seat's turn. Whoever hides those heads cannot hide that a follower has a block of which no leader has told.
-A spare is dialled through each follower at most once for each block or term, so calls for spares stop when the blocks do.
+A spare is dialled through each follower at most once for each block or term, so calls for spares stop when the blocks do. In `stuffing`, with the replicas stopped three times for 400 ms, 30 of the first 71 blocks were ticks.
+With spares allowed to all 199 liars it was 23 of 70, and 45 of 101, so they cost ticks but did not keep a storm going. That is one run each.
 
 **What it cost.**
 
