@@ -39,3 +39,6 @@ In 120 such calls the hails took 359 ms on average, and the knock 61 ms. This fi
 **The attack on the fix.** A real replica was stopped for 400 ms in every 420, while 199 seats with no badge made two calls each. With copies all got in, after 19 s and 22 s, on about 50,000 connections.
 Without copies they made about 2,000, and all got in after 16 s in one run, and two thirds within 25 s in the other. So copies cost a starved replica more, but the storm ended by itself.
 Whoever holds a path could draw them without end, which was [bug 340](bug-340-copies-without-end.md). Four such paths have a validator hold 3,200 files at once, of the 65,536 that its unit allows.
+
+On four shared cores, with the eight threads that CI gives it, `TestAFloodOfCallsCannotKeepASeatOut` then passed 18 runs of 18, and this bug's test 10 of 10. Eight of the former's 540 calls missed, of which it allows one in each ten.
+Six of those were at the replica that had just started, and we did not find why. The three whose reason was logged had run out of time.

@@ -111,10 +111,16 @@ func (x *target) admittedOn(what string, fresh func() *seatwire.Caller, counts f
 		wait.For(x.ctx, 250*time.Millisecond) // A seat may not call more often.
 		ctx, cancel := context.WithTimeout(x.ctx, 900*time.Millisecond)
 		began := time.Now()
-		if conn, err := fresh().Call(ctx, x.seatPorts[0], seatwire.Play); err == nil {
-			if counts(conn) {
-				times, longest = times+1, max(longest, time.Since(began))
-			}
+		conn, err := fresh().Call(ctx, x.seatPorts[0], seatwire.Play)
+		switch {
+		case err != nil:
+			x.Logf("%s failed after %v: %v", what, time.Since(began), err)
+		case counts(conn):
+			times, longest = times+1, max(longest, time.Since(began))
+		default:
+			x.Logf("%s got in only by a copy, after %v", what, time.Since(began))
+		}
+		if err == nil {
 			conn.Close()
 		}
 		cancel()
