@@ -107,6 +107,45 @@ func onInternet(address netip.Addr) bool {
 	return address.IsGlobalUnicast() && !address.IsPrivate() && !isUnrouted
 }
 
+// neighbours is what a replica has itself found to be close by. One that restarts while an attacker
+// keeps a queue within the site cannot find that out again, so the others tell it on their cards.
+type neighbours struct {
+	Peers   []int        `json:"peers,omitempty"`   // These are indices in Config.Peers.
+	Beacons []netip.Addr `json:"beacons,omitempty"` // A beacon is known by its address, since a name may move.
+}
+
+// site leaves out what the replica was only told, so that a mistake ends when those who made it restart.
+func (p *Prober) site() (s neighbours) {
+	for _, target := range p.targets {
+		target.mu.Lock()
+		known := target.closeness
+		target.mu.Unlock()
+		switch {
+		case known.echoes < proofOfCloseness:
+		case slices.Contains(p.beacons, target):
+			s.Beacons = append(s.Beacons, known.address)
+		default:
+			s.Peers = append(s.Peers, target.index)
+		}
+	}
+	return s
+}
+
+// learnSite takes a peer's word for which beacons are close by, if that peer is at this replica's own site.
+func (p *Prober) learnSite(s neighbours) {
+	if !slices.Contains(s.Peers, p.Own) {
+		return
+	}
+	for _, beacon := range p.beacons {
+		beacon.mu.Lock()
+		at := beacon.route.to.Addr()
+		if slices.Contains(s.Beacons, at) {
+			beacon.toldClose = at
+		}
+		beacon.mu.Unlock()
+	}
+}
+
 // keepFinding follows a beacon whose name moves. While that cannot be looked up, its last route is kept.
 func (p *Prober) keepFinding(ctx context.Context, beacon *peer) {
 	for ctx.Err() == nil {

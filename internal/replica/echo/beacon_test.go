@@ -1,8 +1,11 @@
 package echo
 
 import (
+	"encoding/json"
 	"errors"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"net/netip"
 	"testing"
 	"time"
@@ -157,6 +160,31 @@ func TestACallerOnOneOfTheMachinesOwnNetworksHasCrossedNoUplink(t *testing.T) {
 	for from, want := range map[string]bool{"11.0.0.6": true, "2a00::6": true, "11.0.1.6": false, "2a00:0:0:1::6": false} {
 		if isNeighbour(netip.MustParseAddr(from), networks) != want {
 			t.Errorf("%s is a neighbour: %v", from, !want)
+		}
+	}
+}
+
+// One beacon is at the site, and the other's probes are lost in a flood. A queue within the site has delayed everything since the replica started.
+func TestAReplicaThatRestartsBehindAQueueIsToldWhichBeaconIsNear(t *testing.T) {
+	for name, c := range map[string]struct {
+		apart time.Duration // The replica that tells it was this far away before the queue.
+		want  error
+	}{"by a neighbour": {ms, errBeaconsLost}, "by a replica at another site": {20 * ms, nil}} {
+		restarted, now := probed(Config{Own: 0}, []time.Duration{3 * ms, 3 * ms, 3 * ms, 3 * ms}, 3*ms, never)
+		other, then := probed(Config{Own: 1}, []time.Duration{ms, ms, ms, ms}, ms, never)
+		echoFor(other.peers[0], then, c.apart)
+		echoFor(other.beacons[0], then, ms)
+		reply := httptest.NewRecorder()
+		other.ServeHTTP(reply, httptest.NewRequestWithContext(t.Context(), http.MethodGet, Path, nil))
+		var told card
+		err := json.Unmarshal(reply.Body.Bytes(), &told)
+		if err != nil {
+			t.Fatal(err)
+		}
+		restarted.learnSite(told.Site)
+		got := restarted.verdictAt(now).Halt()
+		if !errors.Is(got, c.want) || len(restarted.site().Beacons) > 0 {
+			t.Errorf("%s: it makes no tick because of %v, and tells others %v", name, got, restarted.site())
 		}
 	}
 }

@@ -27,11 +27,12 @@ const lookEvery = 10 * time.Second
 
 // card is what a replica tells the others.
 type card struct {
-	Key     key    `json:"key"`
-	Address string `json:"address"` // Seats reach it there. The host may be missing.
-	Prompt  bool   `json:"prompt"`  // Its own link would let the clock run at full speed.
-	Machine string `json:"machine,omitempty"`
-	Beacons bool   `json:"beacons,omitempty"` // It names some, so the echoes of its probes may take any way.
+	Key     key        `json:"key"`
+	Address string     `json:"address"` // Seats reach it there. The host may be missing.
+	Prompt  bool       `json:"prompt"`  // Its own link would let the clock run at full speed.
+	Machine string     `json:"machine,omitempty"`
+	Beacons bool       `json:"beacons,omitempty"` // It names some, so the echoes of its probes may take any way.
+	Site    neighbours `json:"site,omitzero"`
 }
 
 // ServeHTTP gives the card. A caller that has just started says so, and its own is then read at once.
@@ -41,7 +42,7 @@ func (p *Prober) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			wait.Wake(peer.stale)
 		}
 	}
-	own := card{Key: p.key, Address: p.Address, Prompt: p.Verdict().Pace == 1, Machine: p.Machine, Beacons: len(p.beacons) > 0}
+	own := card{Key: p.key, Address: p.Address, Prompt: p.Verdict().Pace == 1, Machine: p.Machine, Beacons: len(p.beacons) > 0, Site: p.site()}
 	_ = json.NewEncoder(w).Encode(own) // The peer asks again.
 }
 
@@ -72,6 +73,7 @@ func (p *Prober) keepKnowing(ctx context.Context, peer *peer) {
 			peer.mu.Lock()
 			peer.card, peer.heard = c, time.Now()
 			peer.mu.Unlock()
+			p.learnSite(c.Site)
 		}
 		if err == nil && (c.Key != routed.Key || time.Since(looked) > lookEvery) {
 			err = p.reroute(ctx, peer, c)

@@ -83,6 +83,8 @@ type peer struct {
 	rest  rest
 	// Unlike the tally, this outlasts any flood, and the peer's restarts.
 	closeness closeness
+	// A replica at this site has found that this address of a beacon's is close by.
+	toldClose netip.Addr
 	// An echo of a probe with a lower number cannot show again that the peer was away.
 	awayUntil uint64
 }
@@ -181,7 +183,8 @@ func (p *Prober) Blind() bool {
 
 // isNear reports whether probes to the peer may stay within the building. The caller holds its lock.
 func (p *peer) isNear() bool {
-	return p.route.local || p.tally.near() || p.closeness.shown(p.route.to.Addr())
+	at := p.route.to.Addr()
+	return p.route.local || p.tally.near() || p.closeness.shown(at) || at.IsValid() && at == p.toldClose
 }
 
 // majority reports whether this replica and the peers that pass a test are one. The test holds the peer's lock.
