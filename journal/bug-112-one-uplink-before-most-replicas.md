@@ -27,7 +27,7 @@ A card has one more field, so among replicas of an older release, one machine is
 Nor can the replicas at other sites be required, since two dead ones would then stop the clock.
 
 **What is open.** A trial still ticks without a beacon, and can be robbed as before. The command above, without `BEACON=1`, is one. So is a real ledger on one machine whose seats all come from
-private addresses, as they do behind a proxy. A ledger whose operator names the exception wrongly can be robbed too.
+private addresses, as they do behind a proxy. A ledger whose operator names the exception wrongly, or a beacon that is behind its uplink and has never been within 2 ms, can be robbed too.
 
 **Why no rule can mend that.** Take two runs in which seats A and B back rival claims, and every packet that the replicas get is the same. In the first, A is honest and a flood upstream drops its packets.
 In the second, B is honest, and A is a liar who leaves those packets unsent. No replica's probe crosses the uplink, and the judge cannot check a claim whose rival makes no move. So the replicas do the same in both.
@@ -40,3 +40,4 @@ What is left is a choice of whom to refuse. Nothing that a replica sees tells ne
 A real beacon was sent each size up to 1,499 bytes, in both families. It returned only the two sizes of a probe, once each and no larger, and did not return an echo. So it reflects, but cannot amplify or loop.
 Forged and repeated echoes were only read about in the code, and briefly fuzzed: each needs the leader's key, and a second copy counts as a loss.
 A later attack stole twice more, on real processes: by delaying the probes within the site ([bug 280](bug-280-a-queue-made-neighbours-seem-far.md)), and behind a NAT ([bug 281](bug-281-no-interface-was-checked-behind-a-nat.md)).
+The refusals themselves halted sound ledgers: bugs [330](bug-330-a-sound-ledger-paid-nobody.md) and [331](bug-331-a-neighbour-ended-the-trial.md).

@@ -16,6 +16,7 @@ A delay line stood in for the queue. We did not build a flood that keeps one wit
 **The tests.** `TestAQueueWithinTheSiteMakesNothingThereSeemFar`, and the case "all seem to be apart" of `TestReplicasThatShareAnUplinkTickOnlyWhileSomethingBeyondItEchoes`.
 With the fix the honest validator won the first run. The second, with `SLOW=always`, made no tick until the script gave up.
 
-**What it cost.** See bug 112. A beacon that moves away and keeps its address counts again only after the replicas restart. So does one whose probes were once turned round by someone within 2 ms of them.
+**What it cost.** See bug 112. A beacon that moves away and keeps its address counts again only after the replicas at its site restart. So does one whose probes were once turned round by someone within 2 ms of them.
 
-**What is left.** A replica that starts while the queue is kept never sees that a beacon is near. That takes an operator who has named a beacon at the site beside a far one, and has left its alert unanswered.
+**The attack on the fix.** On real processes, one follower was restarted during the delay, and the liar took half the escrow: [bug 332](bug-332-a-restart-forgot-a-near-beacon.md), which is fixed.
+With `BEACON=near SLOW=always` he did so too, and still can. No replica has then ever seen that beacon within 2 ms, so only its operator can know that it is behind the uplink. That is [bug 112](bug-112-one-uplink-before-most-replicas.md)'s limit.

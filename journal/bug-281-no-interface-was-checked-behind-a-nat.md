@@ -16,3 +16,5 @@ It had a twin, which was only read. Over IPv4 a peer's echo counted by whichever
 **What it cost.** A replica behind a NAT whose beacons are not reached by its default route makes no tick until `seat_interface` is set.
 
 **What is left.** The guess is wrong if the default route leads over a private network and seats come another way. Nothing is checked where the address is on loopback or a dummy, and the default route uses it as its source, unless `seat_interface` is set.
+
+**The attack on the fix.** On real processes, a default route over the private network gave a lie 22 ticks: [bug 333](bug-333-the-default-route-led-astray.md).

@@ -10,3 +10,5 @@ At 100 a second, which is 1 Mbit/s, it returned 459 of 600 probes. At 2,000 it r
 **The test** is `TestEchoesThatCannotLeaveDoNotFillABeacon`.
 
 **What it cost.** The probes that wait in a socket when it is replaced are lost, so a flood that almost outruns the process does a little more harm. A beacon that cannot open its port again exits, and its unit restarts it.
+
+**The attack on the fix.** It was only read, and nothing was found. Whoever can reach a beacon's port can still flood it, so the runbook has it admit only the replicas.

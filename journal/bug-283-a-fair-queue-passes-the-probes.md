@@ -11,8 +11,20 @@ Classes of equal weight stood in for a fair queue. The honest validator won both
 
 **The cause.** The probes show that a flow can have a megabit a second, and a round is made for a seat that has a hundred.
 
-**What is left to try.** Nothing has been built yet. A train of probes that are sent back to back would come back spread out by the flow's share, and the clock could run in proportion.
-But a short queue drops such a train on an idle link, and each beacon's path would have to be as wide as a validator's. To wait for a seat whose answers are still arriving would let any liar slow the clock.
+**What we built, and why it failed.** Four of every sixteen probes went back to back, at the same average rate. Such a train comes back spread out by a flow's share. The clock slowed in proportion
+to the median spread on the widest sound way, once that passed a limit. The marked test passed, and on real processes the trains measured the share well: 13 ms for each probe, which is 0.8 Mbit/s. But the command above, run once with each, gave this:
+
+| the clock slows below | pace in the flood | the best lie gained |
+|---|---|---|
+| never, as now | 1 | 3 ticks |
+| 10 Mbit/s | 0.08 | 1 |
+| 5 Mbit/s | 0.165 | 5 |
+
+The machine was crowded, so these are rough. A slower clock also gives the liars more time in each round to make their moves, which may be why the gain grew. Whatever the limit, a seat is given only that rate, and the attacker can leave it just so much.
+So the limit must be the 100 Mbit/s for which a round is made. That means timing gaps of 0.1 ms through a beacon's process, and a sound ledger whose beacons or followers have narrower paths would be slowed for good.
+Followers sent no trains and so seemed prompt, and the lead changed ten times in each run. We did not keep a change that could delay sound ledgers and had not been shown to help.
+
+**What is left to try.** Have the beacon stamp each probe with its kernel's time of arrival, and have the operator state each beacon's rate. Or wait for a seat whose answers are still arriving, but only while the trains are spread, so that no liar can do it alone.
 
 Until then, an uplink that is shared with other hosts should queue in the order of arrival.
 

@@ -9,6 +9,7 @@ Nothing was flooded, their only seat played each turn, and no withdrawal was pai
 Such a replica is still not ready, and says from its start what to set, because any seat can now hold up its withdrawals.
 
 **The tests.** `tools/peerfaults/no-beacon` and `TestWithNoBeaconARoundIsATickOnlyIfEverySeatWasHeard`.
+Bug 280's theft with `MACHINES=1 SLOW=always` was run again. The lie gained no tick. After the flood the game made two ticks, and then stood until the script gave up, as it does when a liar falls silent.
 
 **What it cost.** Nothing beyond bug 112's own cost, of which this takes back a part. A ledger with many seats will seldom hear them all, and needs its beacons as before.
 

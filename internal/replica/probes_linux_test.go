@@ -2,6 +2,7 @@ package replica
 
 import (
 	"net"
+	"net/netip"
 	"os/exec"
 	"strings"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
+	"github.com/kestrel-bridge/kestrel/internal/replica/echo"
 )
 
 // uplink passes datagrams on to a replica's seats' port, and loses every third while its flag is set.
@@ -106,5 +108,30 @@ func TestALeaderWhoseLinkLosesPacketsMakesNoTickAndHandsOver(t *testing.T) {
 	await(true, 1)
 	if now, _ := c.roles(); now == leader {
 		t.Error("the leader made a tick, though its link still loses a third")
+	}
+}
+
+func TestASeatsCallFromTheInternetCorrectsTheGuessBehindANAT(t *testing.T) {
+	ip := needs.Program(t, "ip")
+	needs.OwnNetwork(t)
+	const outward, private = 10, 11
+	for _, args := range []string{
+		"link add private index 11 type veth peer name outward index 10", "link set outward up", "link set private up",
+		"addr add 10.77.1.2/24 dev outward", "addr add 10.78.0.1/24 dev private", "route add default via 10.78.0.100",
+	} {
+		must(t, exec.Command(ip, strings.Fields(args)...).Run())
+	}
+	for _, c := range []struct {
+		caller, named string
+		want          int
+	}{{"11.0.0.2", "", outward}, {"10.77.1.9", "", private}, {"11.0.0.2", "private", private}} {
+		probes := echo.New(echo.Config{})
+		probes.SeatReached(netip.MustParseAddr(c.caller), netip.MustParseAddr("10.77.1.2"))
+		probes.SeatReached(netip.MustParseAddr("11.0.0.3"), netip.MustParseAddr("10.78.0.1"))
+		cfg := Config{SeatListen: ":7701", SeatAddress: "10.76.0.1:7701", SeatInterface: c.named, Beacons: []string{"192.0.2.1:7702"}}
+		got := exitAfterCall(cfg, probes.ReachedAt())
+		if got.Interface != c.want {
+			t.Errorf("with %+v, it finds interface %d", c, got.Interface)
+		}
 	}
 }

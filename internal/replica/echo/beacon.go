@@ -1,6 +1,7 @@
 package echo
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -86,6 +87,17 @@ func (p *Prober) SeatCalled(from netip.Addr) {
 		p.calledFromInternet.Store(true)
 	}
 }
+
+// SeatReached notes the machine's own address in a seat's call. Behind a NAT, nothing else shows by which interface seats come.
+// Only a call from the Internet counts, since a validator at the site may come another way. The first stays, so no liar can swing it.
+func (p *Prober) SeatReached(from, own netip.Addr) {
+	if onInternet(from) {
+		p.reachedAt.CompareAndSwap(nil, &own)
+	}
+}
+
+// ReachedAt is the address that SeatReached has noted, or the zero address.
+func (p *Prober) ReachedAt() netip.Addr { return *cmp.Or(p.reachedAt.Load(), new(netip.Addr)) }
 
 // isNeighbour reports whether a caller is on one of this machine's own networks. No router lies between, and so no uplink, however its address looks.
 func isNeighbour(caller netip.Addr, networks []net.Addr) bool {

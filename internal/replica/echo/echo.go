@@ -63,6 +63,8 @@ type Prober struct {
 	lastExit atomic.Pointer[Exit] // It is nil until Exit has found one.
 
 	calledFromInternet atomic.Bool // A seat has, so the ledger is no trial.
+	// The first seat that called from the Internet reached the machine at this address. It is nil until one has.
+	reachedAt atomic.Pointer[netip.Addr]
 
 	reviewed time.Time // The rests were last planned then. Only the goroutine that probes uses it.
 }

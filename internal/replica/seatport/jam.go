@@ -38,6 +38,7 @@ func (p *Port) noteCaller(s *socket) {
 	caller, own := s.ends()
 	if p.Probes != nil && caller != own {
 		p.Probes.SeatCalled(caller)
+		p.Probes.SeatReached(caller, own)
 	}
 }
 
