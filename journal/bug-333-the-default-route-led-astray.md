@@ -9,7 +9,7 @@ The beacon was probed past the flooded uplink, and no replica saw a jam. The lie
 
 **The fix.** The first call of a seat from the Internet names the interface, in place of the default route. `seat_interface` still comes first.
 
-**The test** is `TestASeatsCallFromTheInternetCorrectsTheGuessBehindANAT`.
+**The test** is `TestASeatsCallFromTheInternetCorrectsTheGuessBehindANAT`. With the fix the command above made no tick until the script gave up, since that beacon never echoes by the seats' interface.
 
 **What it cost.** Behind a NAT, with two ways in from the Internet, the first seat to call chooses between them. If no beacon echoes by that one, there is no tick until `seat_interface` is set, and `/readyz` says that no beacon echoes.
 
