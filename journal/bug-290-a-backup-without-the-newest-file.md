@@ -17,3 +17,5 @@ while it wrote a block. Both pass after the source's next block.
 **What was rejected.** A note of the newest height can be lost along with the file. The log says how long the chain was, but cannot be read steadily while its replica runs.
 
 **What it cannot do.** A file that is replaced by an earlier copy of itself is, in every byte, that of a replica which stopped earlier. Only the time of the last block, which each run prints, shows that.
+
+**The attack on the fix.** It was only read, for false alarms from a replica that has pruned, has been refilled, or stands at the end of a file. None was found beyond those under its cost.

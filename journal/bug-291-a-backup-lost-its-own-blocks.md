@@ -11,3 +11,5 @@
 **What it cost.** One small file, which an older backup gains at its next run. If no replica has the blocks, the runs fail until the operator starts another backup.
 
 **What it cannot do.** If the note is lost together with the oldest files, nothing shows that they were there.
+
+**The attack on the fix.** On real processes, a backup whose whole disk was not mounted began again and exited with 0. That is [bug 353](bug-353-a-backup-whose-disk-was-not-mounted.md).

@@ -13,3 +13,5 @@ before the first start, as `rsync --delete` does. Five replicas whose disks were
 On a file system that keeps no time of birth, a `chown` voids the word too.
 
 **What it cannot do.** A file system that is rolled back without a boot, a hard link that is moved back, or an image of the memory, is the first start in all that a process can see. The words of `kestrel init` are [bug 293](bug-293-the-words-of-init.md).
+
+**The attack on the fix.** It was read, and `founding-from-copies.sh` was run again. Nothing new was found.

@@ -12,3 +12,5 @@ At a start on disks that were not mounted they would have founded the chain agai
 **What it cost.** Nothing that can be measured.
 
 **What it cannot do.** A word that is given to a stopped replica whose data is out of sight is just what a first start needs. That is the operator's word, and the command warns of it.
+
+**The attack on the fix.** It was read, and `founding-from-copies.sh` was run again. Nothing new was found.

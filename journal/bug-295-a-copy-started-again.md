@@ -12,3 +12,5 @@ It gives up after five tries that bring nothing, after one that meets only silen
 **What it cost.** A source holds up to four states in memory. If it dies during a copy, the next source is asked 5 s later than before, or 21 s if it falls silent. `/state-rest/1` is new, and a release without it is simply asked afresh.
 
 **What it cannot do.** A copy still starts again if its source restarts.
+
+**The attack on the fix.** It was only read. The rest of one state cannot be joined to the start of another, since each copy has its own ticket and a source that has restarted knows none.

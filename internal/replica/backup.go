@@ -68,6 +68,9 @@ type BackupReport struct {
 // Backup brings a backup up to date from the data directory of a replica, which may be running.
 // It returns both a report and an error if it wrote the backup, but had to leave blocks out.
 func Backup(ctx context.Context, cfg BackupConfig) (BackupReport, error) {
+	if err := readMountTables().checkMounted(cfg.To); err != nil {
+		return BackupReport{}, err
+	}
 	return backUpOn(ctx, vfs.Default, cfg)
 }
 
