@@ -29,6 +29,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/setup"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 const capital = 100_00
@@ -331,8 +332,12 @@ func (term *terminal) forger(favourite chain.Account, hides *atomic.Bool) string
 	status := func(ctx context.Context, _ *api.StatusRequest) (*api.StatusResponse, error) {
 		answer, err := ledger.Status(ctx)
 		if err == nil && hides.Load() {
-			hash, _ := hashes.Load(answer.Height)
-			answer.Head, _ = hash.(string) // The provider looks at this only if it has that block.
+			// The block may reach the provider before this answer does, so the answer waits until the block is forged.
+			hash, forged := hashes.Load(answer.Height)
+			for !forged && wait.For(ctx, time.Millisecond) {
+				hash, forged = hashes.Load(answer.Height)
+			}
+			answer.Head, _ = hash.(string)
 		}
 		return answer, err
 	}

@@ -2,11 +2,14 @@
 
 import assert from 'node:assert/strict';
 import { execFileSync, spawn } from 'node:child_process';
+import { createPrivateKey, sign } from 'node:crypto';
 import { once } from 'node:events';
 import { mkdtempSync, readdirSync, readFileSync, rmSync } from 'node:fs';
+import { request as httpRequest } from 'node:http';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { createInterface } from 'node:readline';
+import { json } from 'node:stream/consumers';
 import { after, before, describe, test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 
@@ -77,6 +80,27 @@ async function newUser(inKestrel) {
   await client.send(treasury, pay(key, 1_00n));
   await client.send(treasury, { kind: 'deposit', to: key.address, amount: inKestrel });
   return key;
+}
+
+// It returns a way to pay a cent from the treasury, with no tip, for a small part of the work that Client.send does.
+// With Client.send alone, a thread that has less than a whole core cannot make the 320 payments a second that fill the blocks.
+async function lightPayer(to) {
+  const signer = Key.import(treasury.export());
+  const pkcs8 = Buffer.from(`302e020100300506032b657004220420${treasury.export().trim()}`, 'hex');
+  const secret = createPrivateKey({ key: pkcs8, format: 'der', type: 'pkcs8' });
+  signer.sign = async (message) => sign(null, message, secret);
+  const first = await client.prepare(treasury.address, pay(to, 1n));
+  let { expiry, salt } = first;
+  return async () => {
+    const { envelope } = await new Order({ ...first, expiry, salt: (salt = BigInt.asUintN(64, salt + 1n)) }).sign(signer, 0n);
+    const options = { method: 'POST', headers: { 'Content-Type': 'application/json' } };
+    const call = httpRequest(`http://${nodes.replicas[0]}/kestrel.v1.Ledger/Submit`, options);
+    const [response] = await once(call.end(JSON.stringify({ envelope: Buffer.from(envelope).toString('base64') })), 'response');
+    if (response.statusCode === 503) return response.resume(); // There is no leader just now.
+    const answer = await json(response);
+    assert.match(answer.receipts?.[0]?.reason ?? JSON.stringify(answer), /^(ok|duplicate|busy|expired)$/);
+    if (BigInt(answer.height) + 31n > expiry) expiry = BigInt(answer.height) + 31n;
+  };
 }
 
 const PROTO = { 'Content-Type': 'application/proto' };
@@ -195,28 +219,6 @@ describe('a devnet', { timeout: 300_000 }, () => {
       assert.equal(await sell(), 24_53n);
       broke = false;
       assert.equal(await sell(), least);
-    });
-
-    const refusal = (answer) => new Response(toBinary(QuoteResponseSchema, create(QuoteResponseSchema, answer)), { headers: PROTO });
-
-    test("does not take one provider's word for an overdraft while another is silent", async () => {
-      const hostile = async (url, init) => (url.includes('.example') ? refusal({ overdraft: true, height: 1n << 40n }) : fetch(url, init));
-      const c = new Client({ ...options, providers: ['liar.example', '127.0.0.1:1'], fetch: hostile });
-      const order = await c.prepare(treasury.address, withdraw(treasury, 25_00n));
-      await assert.rejects(c.sell(treasury, order), { name: 'Unsold', overdraft: false });
-    });
-
-    test('is not kept waiting by providers that take turns to say that they are behind', async () => {
-      const providers = fourOf('relay');
-      const asked = providers.map(() => 0);
-      const hostile = async (url, init) => {
-        const i = providers.indexOf(new URL(url).host);
-        if (i < 0) return fetch(url, init);
-        return refusal({ height: asked[i]++ >= 4 * i ? 0n : 1n << 40n });
-      };
-      const c = new Client({ ...options, providers, fetch: hostile });
-      await assert.rejects(c.sell(treasury, await c.prepare(treasury.address, withdraw(treasury, 25_00n))), { name: 'Unsold' });
-      assert.deepEqual(asked, [5, 5, 5, 5]);
     });
 
     test("reads no more of a provider's or a watcher's answer than a true one could hold", async () => {
@@ -394,6 +396,29 @@ describe('a devnet', { timeout: 300_000 }, () => {
     });
   });
 
+  const refusal = (answer) => new Response(toBinary(QuoteResponseSchema, create(QuoteResponseSchema, answer)), { headers: PROTO });
+
+  // These two must make five tries within the three seconds for which an order lasts, so they do not share the thread with the others.
+  test("does not take one provider's word for an overdraft while another is silent", async () => {
+    const hostile = async (url, init) => (url.includes('.example') ? refusal({ overdraft: true, height: 1n << 40n }) : fetch(url, init));
+    const c = new Client({ ...options, providers: ['liar.example', '127.0.0.1:1'], fetch: hostile });
+    const order = await c.prepare(treasury.address, withdraw(treasury, 25_00n));
+    await assert.rejects(c.sell(treasury, order), { name: 'Unsold', overdraft: false });
+  });
+
+  test('is not kept waiting by providers that take turns to say that they are behind', async () => {
+    const providers = fourOf('relay');
+    const asked = providers.map(() => 0);
+    const hostile = async (url, init) => {
+      const i = providers.indexOf(new URL(url).host);
+      if (i < 0) return fetch(url, init);
+      return refusal({ height: asked[i]++ >= 4 * i ? 0n : 1n << 40n });
+    };
+    const c = new Client({ ...options, providers, fetch: hostile });
+    await assert.rejects(c.sell(treasury, await c.prepare(treasury.address, withdraw(treasury, 25_00n))), { name: 'Unsold' });
+    assert.deepEqual(asked, [5, 5, 5, 5]);
+  });
+
   test('raises its tip for an order that waits, and pays for one bid', async () => {
     const [key, tips, rates] = [await newUser(1n), [], [0n, 7n]];
     const outbid = async (url, init) => {
@@ -414,7 +439,11 @@ describe('a devnet', { timeout: 300_000 }, () => {
     const queue = async () => {
       while (!done) await client.send(treasury, pay(key, 1n), { maxTip: 0n }).catch((error) => assert.equal(error.reason, 'expired'));
     };
-    const queues = Array.from({ length: 200 }, queue);
+    const payLightly = await lightPayer(key);
+    const lightQueue = async () => {
+      while (!done) await payLightly();
+    };
+    const queues = [...Array.from({ length: 8 }, queue), ...Array.from({ length: 192 }, lightQueue)];
     const tips = [];
     await until(async () => {
       if ((await client.ledger.rates({})).slot === 0n) return false;
