@@ -9,3 +9,5 @@
 **The test.** `TestAReferenceIsPaidOnceThoughALiarOnceCalledItRejected`, which made a second transfer before the fix.
 
 **What it cost.** With no watcher to confirm a rejection, a new payment needs a new reference. Whoever names only a liar, and always gives `--anew`, still pays each time.
+
+**The attack on the fix.** It was read, and its test was run again. The only new refusal is the one under its cost, without which it would pay twice.

@@ -12,3 +12,5 @@ Equal orders stand for each other, so it does not matter which retry gets which.
 **What it cost.** A command that is suspended while it chooses makes the key's other commands wait, and fail after their timeout. It makes no call meanwhile.
 
 **A run on real processes.** Eight scripts made 240 equal payments with `--anew`, each retried under random kills, and as many again under `timeout`. Each was made once. The program before the fix passed that run too.
+
+**The attack on the fix.** On real processes, the lock on the directory met a script's own, which is [bug 352](bug-352-a-script-locked-the-directory-of-orders.md).

@@ -10,3 +10,5 @@ It put the order back, though `timeout` then ended well. The next equal command 
 **The test.** `TestAKeeperThatIsToldToStopSwallowsNoPayment`, which paid $10 of $20 before the fix.
 
 **What it cost.** Whoever stops a keeper waits until `timeout` or the command has ended, and for at most 20 s.
+
+**The attack on the fix.** It was read, and its test was run again. Nothing was found.

@@ -11,3 +11,7 @@
 **What it cost.** One more short process for each move without `--reference`, which the next equal command waits for. It is an orphan, so a container needs a first process that reaps, or it gains a zombie with each such move.
 
 **What it cannot do.** It needs Linux 6.15, and a keeper that is not killed too. A caller that reports a timeout though the command exited with 0 leaves no trace. Those stay part of bug 108.
+
+**The attack on the fix.** On real processes, a keeper held its caller's open files, which is [bug 351](bug-351-a-keeper-held-its-callers-lock.md). Its output was never the caller's pipe.
+Older kernels were only read: before Linux 6.13 no keeper is started, and on 6.13 and 6.14 one that cannot learn the status leaves the order deleted.
+The zombies stay. A keeper must outlive its command, so only another process can reap it, and going without one would pay twice. A command with `--reference` leaves none.

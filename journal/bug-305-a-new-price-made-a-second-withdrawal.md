@@ -10,3 +10,5 @@ The user signed, and $50 was withdrawn for $25. A copy that a paused replica had
 **The test.** `TestANewPriceMakesNoSecondWithdrawalOnceAnotherTabHasSentTheFirst`, which made two withdrawals before the fix.
 
 **What it cost.** If the order expires while the new price is shown, the user must type the amount again.
+
+**The attack on the fix.** It was read, and the two older tests of the page were run in Chromium. Nothing was found.

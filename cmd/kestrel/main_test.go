@@ -23,6 +23,15 @@ func TestMain(m *testing.M) {
 		main()
 		return
 	}
+	// A command that signs would otherwise write to the user's home.
+	state, err := os.MkdirTemp("", "kestrel-state")
+	if err == nil {
+		defer os.RemoveAll(state)
+		err = os.Setenv("XDG_STATE_HOME", state)
+	}
+	if err != nil {
+		panic(err)
+	}
 	m.Run()
 }
 

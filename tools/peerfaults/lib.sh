@@ -20,6 +20,7 @@ for n in 1 2 3 4 5 6; do # The sixth is the validator's.
   ip -n r$n addr add 10.77.0.$n/24 dev eth0 && ip -n r$n link set eth0 up && ip -n r$n link set lo up
 done
 C=$RUN/cluster
+export XDG_STATE_HOME=$(realpath "$RUN")/state # A command that signs would otherwise write to the user's home.
 ALL=10.77.0.1:7401,10.77.0.2:7401,10.77.0.3:7401,10.77.0.4:7401,10.77.0.5:7401
 say() { printf '%4ds  %s\n' $SECONDS "$*"; }
 flags() { :; }

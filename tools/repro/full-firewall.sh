@@ -22,6 +22,7 @@ if [ -z "${INSIDE:-}" ]; then
   rm -rf "$work"
   exit $status
 fi
+export XDG_STATE_HOME=$INSIDE/state
 cd "$INSIDE" && PATH=$INSIDE:$PATH && unset KESTREL && mkdir -p /run/netns && mount -t tmpfs none /run/netns && ip netns add outside && ip link set lo up || exit 2
 say() { echo "== $*"; }
 await() { local end=$((SECONDS + $2)); until eval "$3" >/dev/null 2>&1; do [ $SECONDS -lt $end ] || { say "gave up on $1"; exit 2; }; sleep 1; done; }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"os/exec"
 	"syscall"
@@ -75,6 +76,8 @@ func (w *Wallet) leaveKeeper(j *job) error {
 		return err
 	}
 	defer order.Close()
+	// A file that the caller left open, such as a script's lock, must not outlive the command. If this fails, it does so only briefly.
+	_ = unix.CloseRange(3, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC)
 	// The signal of timeout goes to its whole group, once. It kills a keeper that has yet to
 	// leave the group, and Start does not say so. But a process that has died has no program.
 	for range 2 {

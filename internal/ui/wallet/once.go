@@ -249,6 +249,7 @@ func (w *Wallet) keepNew(j *job, m *minutes, o client.Order) error {
 		if err := old.discard(); err != nil {
 			return fmt.Errorf("deleting the earlier order: %w", err)
 		}
+		w.wipeTrace(j, old)
 	}
 	marks := ""
 	if j.wholeStake() {
@@ -264,6 +265,7 @@ func (w *Wallet) keepNew(j *job, m *minutes, o client.Order) error {
 	j.order, j.found = k, append(j.found, k)
 	m.Orders = append(m.Orders, k.ID())
 	j.seen = len(m.Orders)
+	w.leaveTrace(j, k)
 	return nil
 }
 
@@ -338,7 +340,13 @@ func (w *Wallet) finish(j *job, told fate, stopped func() error) error {
 	if w.Reference != "" {
 		return j.found[at].unmark(rejectedMark) // Whoever called it rejected has been overruled.
 	}
-	return j.found[at].forget(stopped)
+	// Nothing slow may come after the deletion, so the trace goes first.
+	w.wipeTrace(j, j.found[at])
+	err := j.found[at].forget(stopped)
+	if err != nil {
+		w.leaveTrace(j, j.found[at])
+	}
+	return err
 }
 
 func (j *job) release() {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -77,7 +78,13 @@ func (k *kept) unmark(mark string) error {
 	return k.rename(dir + strings.Replace(name, mark, "", 1))
 }
 
+// choosingByte lies beyond every place that keeperLock can name.
+const choosingByte = 1 << 62
+
 // lockDir returns once no other command is choosing among the orders in dir. Closing the file lets the next one choose.
+//
+// It does not use flock, since the caller's own script may hold that on the directory. The other kind of lock can only be
+// shared on a directory. So a command takes its share, and lets go again for a while if it then sees another's.
 func lockDir(ctx context.Context, dir string, patience time.Duration) (*os.File, error) {
 	f, err := os.Open(dir)
 	if err != nil {
@@ -85,13 +92,23 @@ func lockDir(ctx context.Context, dir string, patience time.Duration) (*os.File,
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	// Any other error means that the file system cannot lock a directory, and that must not stop all payments.
-	for errors.Is(unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK) {
-		if !wait.For(ctx, time.Millisecond) {
+	share := func(kind int16) error {
+		return unix.FcntlFlock(f.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: kind, Start: choosingByte, Len: 1})
+	}
+	for {
+		other := unix.Flock_t{Type: unix.F_WRLCK, Start: choosingByte, Len: 1}
+		// An error means that the file system cannot lock a directory, and that must not stop all payments.
+		noLocks := share(unix.F_RDLCK) != nil || unix.FcntlFlock(f.Fd(), unix.F_OFD_GETLK, &other) != nil
+		if noLocks || other.Type == unix.F_UNLCK {
+			return f, nil
+		}
+		if err := share(unix.F_UNLCK); err != nil {
+			return nil, errors.Join(fmt.Errorf("unlocking %s: %w", dir, err), f.Close())
+		}
+		if !wait.For(ctx, time.Millisecond+rand.N(4*time.Millisecond)) {
 			return nil, errors.Join(fmt.Errorf("waiting for another command to let go of %s: %w", dir, ctx.Err()), f.Close())
 		}
 	}
-	return f, nil
 }
 
 // bootID differs each time that the machine starts. It is empty if the system does not say.

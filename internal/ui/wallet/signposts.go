@@ -62,7 +62,10 @@ func (w *Wallet) followSignpost(ctx context.Context, j *job) error {
 		return nil //nolint:nilerr // The key has been used only on other chains.
 	}
 	if unused(dir) {
-		return fmt.Errorf("%s leads to this key's orders, which have gone; put them back, or delete that link if no payment may be tried again", post)
+		if err := w.loseTraces(status.ChainID()); err != nil {
+			return fmt.Errorf("%s leads to this key's orders, which have gone; put them back, or delete that link if no payment may be tried again: %w", post, err)
+		}
+		return w.refuseIfTraced(j, status.ChainID()) // A refusal here leaves the file's own directory unused.
 	}
 	linkTo(dir, w.OrdersDir)
 	w.OrdersDir, w.ChainID, j.firstUse = dir, status.ChainID(), false

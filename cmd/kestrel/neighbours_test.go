@@ -1,0 +1,64 @@
+package main
+
+import (
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
+)
+
+// These tests are of what a command's defences against paying twice do to the honest scripts around it.
+
+// Each job unpacks the key into a directory of its own, and deletes that when it ends (bug 350).
+func TestAKeyThatIsUnpackedForEachJobIsRefusedOnlyWhatItMayRepeat(t *testing.T) {
+	term := startChain(t)
+	shop := term.run("kestrel key new shop.key")
+	job := func(amount string) string {
+		return `dir=$(mktemp -dp .); trap 'rm -r $dir' EXIT; cp "$KESTREL_KEY" $dir/key; export KESTREL_KEY=$dir/key; kestrel pay ` + shop + " " + amount
+	}
+	for _, amount := range []string{"1", "1", "10 --reference one", "10 --reference two", "1"} {
+		term.run(job(amount), "Saved in block")
+	}
+	term.run(job("100 --replicas "+term.lossyLink(true)) + ` >said &
+		until id=$(grep -soP 'with id \K\w+' said) && kestrel status $id >/dev/null; do sleep 0.05; done
+		kill -9 $!; wait`)
+	for range 2 {
+		for _, amount := range []string{"100", "100 --anew", "10 --reference one"} {
+			term.fail(job(amount), "orders, which have gone")
+		}
+		term.run(job("1"), "Saved in block") // Another payment in between lifts no refusal.
+	}
+	term.run("kestrel balance "+shop, "Ledger   $125.00")
+	term.run(`rm "$( (` + job("100") + ` 2>&1 || true) | grep -oP 'delete \K\S+')"`)
+	term.run(job("100"), "Saved in block")
+}
+
+func TestAKeySignsWithoutAHomeThatItCanWriteTo(t *testing.T) {
+	term := startChain(t)
+	shop := term.run("kestrel key new shop.key")
+	for _, home := range []string{"-u HOME", "HOME=/dev/null", "HOME=/proc"} {
+		term.run(`rm -rf job; mkdir job; cp "$KESTREL_KEY" job/key
+			for _ in 1 2; do env -u XDG_STATE_HOME ` + home + " kestrel pay " + shop + " 1 --json --key job/key | jq -e .id; done")
+	}
+	term.run("kestrel balance "+shop, "Ledger   $6.00")
+}
+
+// The script's lock must be free once its command has ended. Here the keeper lives on, since timeout is suspended (bug 351).
+func TestAKeeperHoldsNoFileOfItsCallers(t *testing.T) {
+	needs.ExitStatuses(t)
+	term := startChain(t)
+	shop := term.run("kestrel key new shop.key")
+	first := term.startHeld("exec 9>lock; echo $$ >pid; exec timeout 100 kestrel pay "+shop+" 10", "/Submit")
+	term.run(`kill -STOP $(cat pid); until grep -q '^State:.T' /proc/$(cat pid)/status; do sleep 0.01; done`)
+	first.release()
+	term.run(`trap 'kill -CONT $(cat pid)' EXIT
+		until keeper=$(grep -lsaP "^/proc/self/exe.keep-order.--.$PWD/" /proc/[0-9]*/cmdline | cut -d/ -f3; true); [ -n "$keeper" ]; do sleep 0.01; done
+		test ! /proc/$keeper/fd/9 -ef lock`)
+	first.finish("Saved in block")
+}
+
+// The script keeps its jobs apart by locking the directory that it also names for the orders (bug 352).
+func TestACommandPaysWhileItsCallerLocksTheDirectoryOfOrders(t *testing.T) {
+	term := startChain(t)
+	shop := term.run("kestrel key new shop.key")
+	term.run("mkdir jobs; flock jobs kestrel pay "+shop+" 10 --orders-dir jobs", "Saved in block")
+}
