@@ -438,12 +438,13 @@ Someone who wrote none of these has checked them.
 | two more cases in `founding-from-copies.sh` | stricter | They only add. The older cases have the same steps and limits. |
 | `breakAfter` in the relay | as strict | At 0, as in every older test, the relay returns exactly when it did. |
 
-## Four tests that depended on the speed of the machine
+## Tests that depended on the speed of the machine
 
 These are **not yet checked by someone else.** Each failed on crowded cores, for a fault of its own.
 
 | test | change | why |
 |---|---|---|
 | "does not take one provider's word for an overdraft while another is silent" and "is not kept waiting by providers that take turns to say that they are behind", in `sdk/test/devnet.test.js` | They run by themselves. Their text is unchanged. | They shared one thread with 19 others, and took 4 s where their order lasts 3. The client then rightly said `expired`. Alone they take 0.3 s. |
+| the other 19 of that group | Four run at a time, and not all. Their text is unchanged. | Beside a compiler, twelve let an order expire. A machine with twenty times more work than cores still fails them, since its blocks are 100 ms. |
 | "takes a tip within the limit while a crowd fills its blocks" | The crowd is still 200 queues of one cent with no tip, but 192 of them sign with Node's own Ed25519 and make one call for a payment. The user and the assertions are the same. | The crowd's thread could not fill a block, so no tip was ever needed. It passed once after 268 s. |
 | `TestAProviderThatIsFedFalseBlocksBuysNoOverdraftAndRecovers` | Its forger waits until it has forged a block before it names that block's hash. | It could name an empty hash, and the provider then saw through it before the test's overdraft. That cause was found by reading, after one failure. The forger is now only better at hiding. |

@@ -135,7 +135,8 @@ describe('a devnet', { timeout: 300_000 }, () => {
   before(start);
   after(stop);
 
-  describe('that is well', { concurrency: true }, () => {
+  // An order lasts three seconds here. If all these shared the one thread at once, a busy machine would let some expire.
+  describe('that is well', { concurrency: 4 }, () => {
     test('pays a fast withdrawal in the block that saves it, and once', async () => {
       const key = await newUser(100_00n);
       const { least, tip } = await until(() => client.quote(key.address, 100_00n));
