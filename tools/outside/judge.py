@@ -462,7 +462,7 @@ DOCTORINGS = [
     ('P17', answer('Ledger/Account', lambda c: c['got']['account']['balance'] < 10**7 and 'seat' not in c['got']['account']), lambda c: add(c['got']['account'], 'balance', 777)),
     ('P18', answer('Ledger/Status'), lambda c: c['got'].update(head='fork')),
     ('P19', answer('Ledger/Submit', lambda c: 'bid' in c['ask'] and c['got']['receipts'][0]['height']), lambda c: c['got']['receipts'][0].update(reason='expired', height=0)),
-    ('P20', answer('Ledger/Rates'), lambda c: add(c['got'], 'height', -5)),
+    ('P20', answer('Ledger/Rates'), lambda c: c['got'].update(height=JUDGE.heard.at(c['began'] - 0.001) - 1)),
     ('P24', answer('Ledger/Feed', lambda c: any(e['ledger_out'] for e in c['got']['events'])), lambda c: c['got']['events'].clear()),
     ('P31', answer('Watcher/Verdict'), lambda c: c['got'].update(accepted=not c['got']['accepted'])),
     ('P32', answer('Watcher/Balance', lambda c: 'unconfirmed' in c['got']), lambda c: add(c['got']['unconfirmed'], 'balance', 1)),

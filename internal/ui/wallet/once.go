@@ -242,6 +242,13 @@ func (w *Wallet) adopt(j *job, m *minutes) error {
 
 // keepNew makes an order the job's and its party's, in place of any that has failed or is spent.
 func (w *Wallet) keepNew(j *job, m *minutes, o client.Order) error {
+	// The party hears of the order before it exists. If this command were killed with the order
+	// on the disk and not in the minutes, another member would make a second, and a retry might send the first.
+	m.Orders = append(m.Orders, o.ID())
+	j.seen = len(m.Orders)
+	if err := j.party.write(m); err != nil {
+		return fmt.Errorf("telling equal commands of the order: %w; name another directory with --orders-dir", err)
+	}
 	for _, old := range []*kept{j.replaces, j.spent} {
 		if old == nil {
 			continue
@@ -263,8 +270,6 @@ func (w *Wallet) keepNew(j *job, m *minutes, o client.Order) error {
 		return fmt.Errorf("keeping the order: %w; name another directory with --orders-dir", err)
 	}
 	j.order, j.found = k, append(j.found, k)
-	m.Orders = append(m.Orders, k.ID())
-	j.seen = len(m.Orders)
 	w.leaveTrace(j, k)
 	return nil
 }

@@ -44,7 +44,7 @@ const (
 // minutes is what the members of a party tell each other.
 type minutes struct {
 	Joined int            // It counts the commands.
-	Orders []chain.MoveID // They are those that a member has found or made, oldest first.
+	Orders []chain.MoveID // They are those that a member has found or set out to make, oldest first.
 	// Told is what the newest member has told its caller of the move.
 	// An older member's word counts for nothing, since its caller may have given up on it.
 	Told fate
@@ -137,12 +137,22 @@ func (p *party) amend(change func(*minutes) error) error {
 		return fmt.Errorf("reading %s: %w", p.path, err)
 	}
 	failure := change(&m)
+	return errors.Join(failure, p.write(&m))
+}
+
+// write replaces the minutes. The caller has the turn.
+func (p *party) write(m *minutes) error {
 	text, err := json.Marshal(m)
-	if err == nil {
-		// One write covers all of the old text, so no kill can leave a mixture.
-		_, err = p.file.WriteAt(append(text, bytes.Repeat([]byte(" "), max(len(old)-len(text), 0))...), 0)
+	if err != nil {
+		return err
 	}
-	return errors.Join(failure, err)
+	old, err := p.file.Stat()
+	if err != nil {
+		return err
+	}
+	// One write covers all of the old text, so no kill can leave a mixture.
+	_, err = p.file.WriteAt(append(text, bytes.Repeat([]byte(" "), max(int(old.Size())-len(text), 0))...), 0)
+	return err
 }
 
 // inTurn is amend for a caller that lacks the turn.
