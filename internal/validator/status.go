@@ -149,7 +149,8 @@ func (v *Validator) status(o outlook) *api.WatcherStatus {
 	if o.fresh(o.LeaderAt) {
 		status.MovesDue = o.Leader.Due
 	}
-	if o.truth != nil {
+	// The heads name the next epoch a moment before the last one's history is dropped.
+	if o.truth != nil && (status.Epoch == 0 || o.truth.claim.Epoch == status.Epoch) {
 		status.Span = o.truth.claim.Span.String()
 	}
 	if o.alarm != nil {

@@ -159,3 +159,19 @@ func TestTheTimedLoopRunsToItsEnd(t *testing.T) {
 		t.Errorf("it ran %d steps: %v", steps, err)
 	}
 }
+
+// Bug 313: the heads show that epoch 1 is confirmed, and its history has yet to be dropped.
+func TestTheStatusNeverGivesOneEpochsSpanForTheNext(t *testing.T) {
+	h, _ := smallHistory(t)
+	sound := faulty{h, nowhere, nowhere, h.End()}.truth()
+	sound.claim.Epoch = 1
+	v := &Validator{}
+	v.options.Seat.Secret = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	for open, want := range map[uint64]string{1: sound.claim.Span.String(), 2: ""} {
+		head := seatwire.Head{Serving: true, Standing: chain.Standing{Open: chain.Inbox{Epoch: open}}}
+		status := v.status(outlook{News: seat.News{Newest: head}, holdings: holdings{truth: sound}})
+		if status.Epoch != open || status.Span != want {
+			t.Errorf("in epoch %d it gives epoch %d, and the span %q", open, status.Epoch, status.Span)
+		}
+	}
+}
