@@ -39,6 +39,8 @@ type follower struct {
 	next   uint64
 	parent chain.Hash // zero before the first block
 	pieces []byte     // of the block that is arriving
+
+	unanswered int // It counts the streams that timed out with no message, since one last began promptly.
 }
 
 var errStopped = errors.New("the caller stopped following")
@@ -80,12 +82,25 @@ func (f *follower) run(ctx context.Context) error {
 	}
 }
 
+// patience doubles each time that every replica has let a stream time out before its first message. A replica must hear
+// from a majority before it sends one, which is slow if they are far apart. The client's own patience does not grow then, since its other calls are answered.
+func (f *follower) patience() time.Duration {
+	usual := f.client.patience()
+	return min(usual<<min(f.unanswered/len(f.client.replicas), 3), max(usual, mostPatience))
+}
+
 // stream follows one replica until it fails or its heartbeats stop. It sends
 // no probes, so it goes on while the client can hear but cannot be heard.
 func (f *follower) stream(ctx context.Context, r replica) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	silence := time.AfterFunc(f.client.patience(), func() { cancel(errSilent) })
+	began, answered := time.Now(), false
+	defer func() {
+		if !answered && errors.Is(context.Cause(ctx), errSilent) {
+			f.unanswered++
+		}
+	}()
+	silence := time.AfterFunc(f.patience(), func() { cancel(errSilent) })
 	defer silence.Stop()
 
 	f.pieces = f.pieces[:0]
@@ -97,10 +112,14 @@ func (f *follower) stream(ctx context.Context, r replica) error {
 	defer cancel(nil) // before Close, which would wait for the stream's end
 	for stream.Receive() {
 		silence.Stop() // the caller's time is not the replica's silence
+		if !answered && time.Since(began) < f.client.patience() {
+			f.unanswered = 0
+		}
+		answered = true
 		if err := f.receive(stream.Msg()); err != nil {
 			return err
 		}
-		silence.Reset(f.client.patience() * 5 / 4)
+		silence.Reset(f.patience() * 5 / 4)
 	}
 	return cmp.Or(context.Cause(ctx), stream.Err(), io.ErrUnexpectedEOF)
 }
