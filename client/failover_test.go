@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"net/http"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // mute is a replica that stops answering after its first probes.
@@ -256,6 +258,55 @@ func TestACallerWhoGivesUpOnEachCallBeforeItIsLateStillHasTheReplicaProbed(t *te
 		}
 		if u.probes.Load() == 0 {
 			t.Error("the client would stay at a silent replica for ever")
+		}
+	})
+}
+
+// distant is a replica that answers probes at once, but needs 0.7 s to hear from a majority before anything else.
+type distant struct{ api.UnimplementedLedgerHandler }
+
+func (distant) Replica(context.Context, *api.ReplicaRequest) (*api.ReplicaResponse, error) {
+	return &api.ReplicaResponse{Serving: true, BlockTimeMs: 400}, nil
+}
+
+func (distant) Status(ctx context.Context, _ *api.StatusRequest) (*api.StatusResponse, error) {
+	wait.For(ctx, 700*time.Millisecond)
+	return &api.StatusResponse{}, ctx.Err()
+}
+
+func (distant) Follow(ctx context.Context, _ *api.FollowRequest, stream *connect.ServerStream[api.FollowResponse]) error {
+	if !wait.For(ctx, 700*time.Millisecond) {
+		return ctx.Err()
+	}
+	block := &chain.Block{Header: chain.Header{Height: 7}}
+	return stream.Send(&api.FollowResponse{Block: block.Encode(), Head: 7, BlockTimeMs: 400})
+}
+
+// Bug 312: the probes for other calls were answered, so the patience for a stream never grew.
+func TestAStreamBeginsThoughEveryReplicaIsSlowToHearFromAMajority(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, handler := api.NewLedgerHandler(distant{})
+		c, err := client.Dial([]string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"}, client.WithHTTPClient(&http.Client{Transport: direct{handler}}))
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() {
+			c.Close()
+			time.Sleep(time.Minute) // The client stops watching its replica.
+		})
+		go func() {
+			for wait.For(ctx, time.Millisecond) {
+				_, _ = c.Status(ctx) // It only keeps the probes going.
+			}
+		}()
+		time.Sleep(5 * time.Second)
+		for _, err := range c.Follow(ctx, 7) {
+			if err != nil {
+				t.Errorf("no block came: %v", err)
+			}
+			break
 		}
 	})
 }

@@ -448,3 +448,4 @@ These are **not yet checked by someone else.** Each failed on crowded cores, for
 | the other 19 of that group | Four run at a time, and not all. Their text is unchanged. | Beside a compiler, twelve let an order expire. A machine with twenty times more work than cores still fails them, since its blocks are 100 ms. |
 | "takes a tip within the limit while a crowd fills its blocks" | The crowd is still 200 queues of one cent with no tip, but 192 of them sign with Node's own Ed25519 and make one call for a payment. The user and the assertions are the same. | The crowd's thread could not fill a block, so no tip was ever needed. It passed once after 268 s. |
 | `TestAProviderThatIsFedFalseBlocksBuysNoOverdraftAndRecovers` | Its forger waits until it has forged a block before it names that block's hash. | It could name an empty hash, and the provider then saw through it before the test's overdraft. That cause was found by reading, after one failure. The forger is now only better at hiding. |
+- The error that the outside check plants for P20 is now an answer that is stale by one block, where it was one lowered by five, which might not be stale ([bug 311](bug-311-a-planted-error-that-was-none.md)).
