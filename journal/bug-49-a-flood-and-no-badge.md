@@ -42,3 +42,4 @@ Whoever holds a path could draw them without end, which was [bug 340](bug-340-co
 
 On four shared cores, with the eight threads that CI gives it, `TestAFloodOfCallsCannotKeepASeatOut` then passed 18 runs of 18, and this bug's test 10 of 10. Eight of the former's 540 calls missed, of which it allows one in each ten.
 Six of those were at the replica that had just started, and we did not find why. The three whose reason was logged had run out of time.
+Under the race detector, which CI does not use for it, it failed its one run on those cores: the first seat got in 5 times of 10, and the other calls ran out of time.
