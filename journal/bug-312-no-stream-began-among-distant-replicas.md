@@ -8,7 +8,7 @@ The client's patience doubles when all replicas are silent, but any answered pro
 
 **The fix.** A follower has a patience of its own. It doubles each time that every replica has let a stream time out with no message, to at most eight times the usual or 10 s. It is reset when a stream begins promptly.
 
-**The test.** `TestAStreamBeginsThoughEveryReplicaIsSlowToHearFromAMajority`, on a simulated clock, got no block in a minute before the fix. With the theme played again on the same seed, all four were ready and following half a minute into the fault.
+**The test.** `TestAStreamBeginsThoughEveryReplicaIsSlowToHearFromAMajority`, on a simulated clock, got no block in a minute before the fix. With the theme played again on the same seed, all four kept following, and all 90 rules held.
 
 **What it cost.** While streams begin slowly, a replica that falls silent is left later.
 
