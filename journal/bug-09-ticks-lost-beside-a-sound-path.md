@@ -36,8 +36,8 @@ No way is blamed or ranked, so there is no order for an attacker to spoil by cut
 
 | he holds four paths, and | before | now | test |
 |---|---|---|---|
-| breaks the fifth four times, if it leads to the leader | 14 | 4 to 7 | `TestABreakOfTheLastSoundPathCostsOnlyTheRoundsThatItTouches` |
-| the same, if it leads to a follower | all | 5 to 8 | the same |
+| breaks the fifth four times, if it leads to the leader | 14 | 4 to 8 | `TestABreakOfTheLastSoundPathCostsOnlyTheRoundsThatItTouches` |
+| the same, if it leads to a follower | all | 4 to 8 | the same |
 | the leader changes at every fifth tick | 29 of 30 | 1 or 2 of 30 | `TestANewLeaderDoesNotPayForTheHeldPathsAgain` |
 | acts at random, in 40 ticks | up to 8 | 0 to 2 | `TestWhoeverHoldsFourPathsAndActsAtRandomTakesFewTicks` |
 | breaks the fifth five times, on real processes, with a window of 35 | the lie is confirmed | the truth is, in 11 runs of 11 | `TestWhoeverHoldsFourPathsAndBreaksTheFifthCannotHaveALieConfirmed` |
@@ -73,4 +73,4 @@ The case of resets at first struck no answer, since it waited for larger ones th
 
 The fix was once held back because it seemed much slower under the race detector. Those were single runs on overloaded cores, and runs side by side did not bear them out.
 
-**The attack on the fix.** Its second author read it, and ran the tests above. Nobody else has attacked it yet, and the rule for opening spares has been attacked only by its author.
+**The attack on the fix.** Its second author read it, and ran the tests above. Under the outside check's theme `swallowed` the truth lost 6 ticks, where it had lost 50, in one run each. Nobody else has attacked it yet, and the rule for opening spares has been attacked only by its author.
