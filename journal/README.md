@@ -105,7 +105,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [6](bug-06-a-full-firewall.md): a stranger filled the firewall's table.
 - [7](bug-07-a-replaced-key-stalled-a-validator.md): a replaced key stalled a starting validator for a whole window.
 - [8](bug-08-blind-after-a-restore.md): after a restore, those who kept running were blind.
-- [9](bug-09-ticks-lost-beside-a-sound-path.md): ticks were lost though a path was sound. **Open,** at least in part.
+- [9](bug-09-ticks-lost-beside-a-sound-path.md): ticks were lost though a path was sound.
 - [10](bug-10-stopped-command.md): a command that was stopped paid again.
 - [11](bug-11-first-try-lives.md): a command paid again while its first try lived.
 - [12](bug-12-a-backup-that-never-paid-again.md): a backup restored a chain that never paid again.
@@ -122,7 +122,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [23](bug-23-paid-called-rejected.md): the command called a paid withdrawal rejected.
 - [24](bug-24-stored-limit.md): a stored payment lost its limit on an account's price.
 - [25](bug-25-safe-to-stop-and-links.md): safe-to-stop agreed to stop the only replica that joined the others.
-- [26](bug-26-a-false-state-without-an-alarm.md): a validator that was cut off took a false state without an alarm. **Open,** at least in part.
+- [26](bug-26-a-false-state-without-an-alarm.md): a validator that was cut off took a false state without an alarm.
 - [27](bug-27-unbond-again.md): `kestrel unbond` missed its order when it was run again.
 - [28](bug-28-strangers-at-the-peers-port.md): a stranger at the peers' port ended replicas, or stopped the blocks.
 - [29](bug-29-a-leader-that-cannot-commit.md): a leader that could not commit kept the lead.
@@ -144,8 +144,8 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [45](bug-45-init-and-the-runbook-left-replicas-that-could-not-start.md): `init` and the runbook each left a replica that could not start.
 - [46](bug-46-a-test-moved-the-main-thread.md): a test moved the main thread into another network.
 - [47](bug-47-tests-on-crowded-cores.md): some tests fail on crowded cores. **Open,** at least in part.
-- [48](bug-48-a-pool-that-expires-at-once.md): a full pool that expired at once made one block slow, and `sybils` failed. **Open,** at least in part.
-- [49](bug-49-a-flood-and-no-badge.md): a flood of calls keeps out a seat that can show no badge. **Open,** at least in part.
+- [48](bug-48-a-pool-that-expires-at-once.md): a full pool that expired at once made one block slow, and `sybils` failed.
+- [49](bug-49-a-flood-and-no-badge.md): a flood of calls kept out a seat that could show no badge.
 - [50](bug-50-full-blocks-fill-the-disk.md): hostile full blocks filled the runbook's disk.
 - [51](bug-51-strangers-at-a-watchers-feed.md): strangers made a watcher's feeds unavailable while a replica hung.
 - [52](bug-52-a-refused-move-counted-as-answered.md): a move that the lane took and a block refused counted as answered.
@@ -193,9 +193,10 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [151](bug-151-replicas-that-never-fall-quiet.md): after a storm of new keys, replicas never fell quiet.
 - [152](bug-152-damage-that-was-miscounted.md): damage went uncounted, or was counted twice.
 - [153](bug-153-a-second-link-to-a-key.md): a second link to a key lost the way to its orders.
+- [154](bug-154-a-storm-of-calls-that-fed-itself.md): a storm of calls that fed itself.
 - [170](bug-170-probes-took-a-private-route.md): probes took a private route.
 - [171](bug-171-ready-with-no-ticks.md): ready, with no ticks.
-- [175](bug-175-liars-depose-a-starved-leader.md): liars can depose a leader that is starved. **Open,** at least in part.
+- [175](bug-175-liars-depose-a-starved-leader.md): liars could depose a leader that was starved.
 - [176](bug-176-elections-that-could-not-help.md): with two replicas dead and one slow, the lead went round for nothing.
 - [177](bug-177-a-block-late-after-fifteen-seconds.md): a block was still late 15 s after a fault.
 - [180](bug-180-a-silent-liar-at-a-far-follower.md): a silent liar at a far follower outlasted the promise.
@@ -216,15 +217,56 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [210](bug-210-a-tunnel-that-opens-at-the-last-moment.md): a tunnel that opened at the last moment never failed.
 - [211](bug-211-a-detour-that-nobody-judged.md): nobody judged a detour through a follower that had never heard its leader.
 - [212](bug-212-liars-who-spend-moves-at-a-far-follower.md): liars who spend moves at a far follower outlast the promise. **Open,** at least in part.
-- [213](bug-213-moves-that-fail-a-long-tunnel.md): a seat's moves can have a long tunnel fail. **Open,** at least in part.
+- [213](bug-213-moves-that-fail-a-long-tunnel.md): a seat's moves could have a long tunnel fail.
 - [214](bug-214-ticks-waited-for-a-follower-that-was-cut-off.md): ticks waited a second for a follower that was cut off.
 - [215](bug-215-a-collection-in-every-round.md): a validator that had just started collected its garbage in every round.
-- [220](bug-220-the-checks-crowd-delays-its-own-bids.md): the outside check's crowd delays its own bids. **Open,** at least in part.
+- [220](bug-220-the-checks-crowd-delays-its-own-bids.md): the outside check's crowd delays its own bids.
 - [225](bug-225-a-beacon-that-answered-by-a-private-network.md): a beacon that answered by a private network.
 - [226](bug-226-probes-still-took-a-private-route.md): probes still took a private route.
 - [227](bug-227-a-beacon-did-not-help-private-peers.md): a beacon did not help replicas that only a private network joins.
 - [228](bug-228-small-datagrams-filled-a-beacon.md): small datagrams filled a beacon's queue.
 - [230](bug-230-the-looser-bound-reached-two-checks.md): the looser bound of a chain with quick blocks reached a checker and a test.
+- [240](bug-240-a-held-line-that-keeps-pace.md): a held line that keeps pace leaves out the end of a large turn. **Open,** at least in part.
+- [250](bug-250-delay-hidden-between-markers.md): a path could hide delay between two markers.
+- [260](bug-260-a-pace-that-came-too-late.md): a heap that grew quickly kept the pace of a small one.
+- [270](bug-270-forged-errors-split-the-hails.md): a stranger could have every hail lost.
+- [271](bug-271-a-firewall-that-came-later.md): a replica did not notice a firewall that was loaded after its seats had connected.
+- [272](bug-272-a-stranger-whose-hails-were-too-old.md): the stranger in the firewall's reproduction had lost his teeth.
+- [280](bug-280-a-queue-made-neighbours-seem-far.md): a queue within the site made its neighbours seem far.
+- [281](bug-281-no-interface-was-checked-behind-a-nat.md): behind a NAT, an echo could come by any interface.
+- [282](bug-282-echoes-that-could-not-leave.md): echoes that could not leave filled a beacon.
+- [283](bug-283-a-fair-queue-passes-the-probes.md): a fair queue passes the probes, and starves a seat. **Open,** at least in part.
+- [284](bug-284-a-leader-that-was-deaf-in-spells.md): a leader that was deaf in spells kept the lead.
+- [290](bug-290-a-backup-without-the-newest-file.md): a backup succeeded though the replica's newest file had gone.
+- [291](bug-291-a-backup-lost-its-own-blocks.md): a backup that had lost the last copy of some blocks said that all was well.
+- [292](bug-292-an-exact-copy-of-a-word.md): an exact copy of `founding/`, or a clone, founded the chain again.
+- [293](bug-293-the-words-of-init.md): the words of `kestrel init` can found a chain twice. **Open,** at least in part.
+- [294](bug-294-a-word-for-a-running-chain.md): a word that was given to a running replica stayed good.
+- [295](bug-295-a-copy-started-again.md): a copy of a state started again whenever its connection broke.
+- [300](bug-300-a-liars-word-outlived-its-correction.md): a reference was paid again on a liar's old word.
+- [301](bug-301-one-retry-held-every-order.md): one retry held the orders of all equal payments.
+- [302](bug-302-a-keeper-that-was-told-to-stop.md): a keeper that was told to stop swallowed the next payment.
+- [303](bug-303-a-kill-in-the-last-instant.md): a command that was killed in its last instant paid again.
+- [304](bug-304-orders-were-found-by-a-files-name.md): a key's orders were found only by the name of its file.
+- [305](bug-305-a-new-price-made-a-second-withdrawal.md): a new price made a second withdrawal.
+- [310](bug-310-killed-between-an-order-and-its-minutes.md): a command was killed between its order and the minutes.
+- [311](bug-311-a-planted-error-that-was-none.md): a planted error that was none.
+- [312](bug-312-no-stream-began-among-distant-replicas.md): no stream began among distant replicas.
+- [313](bug-313-a-span-of-the-epoch-before.md): a validator's status gave the span of the epoch before.
+- [320](bug-320-handshakes-that-were-begun-in-vain.md): handshakes that were begun in vain still starved a leader.
+- [321](bug-321-liars-on-a-cold-trunk.md): liars on a new and distant trunk can have its tunnels fail. **Open,** at least in part.
+- [330](bug-330-a-sound-ledger-paid-nobody.md): a sound ledger without a beacon paid nobody.
+- [331](bug-331-a-neighbour-ended-the-trial.md): a seat on the replicas' own network ended their trial.
+- [332](bug-332-a-restart-forgot-a-near-beacon.md): a replica that restarted forgot which beacon was near.
+- [333](bug-333-the-default-route-led-astray.md): behind a NAT, the default route led away from the seats.
+- [340](bug-340-copies-without-end.md): whoever held a path could draw copies of knocks without end.
+- [341](bug-341-one-cleared-lie-excused-another.md): a cleared alarm excused the same false end in another epoch.
+- [342](bug-342-one-short-retention-ended-a-check.md): one replica with a short retention ended a validator's check.
+- [343](bug-343-a-firewall-that-left-old-connections-alone.md): a strict firewall that was loaded late still went unnoticed.
+- [350](bug-350-a-key-that-is-unpacked-for-each-job.md): a key that is unpacked for each job could pay only once.
+- [351](bug-351-a-keeper-held-its-callers-lock.md): a keeper held its caller's lock.
+- [352](bug-352-a-script-locked-the-directory-of-orders.md): a command waited for its own script's lock.
+- [353](bug-353-a-backup-whose-disk-was-not-mounted.md): a backup whose disk was not mounted began again, and succeeded.
 
 **About code that has been replaced**
 
