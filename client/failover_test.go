@@ -310,3 +310,38 @@ func TestAStreamBeginsThoughEveryReplicaIsSlowToHearFromAMajority(t *testing.T) 
 		}
 	})
 }
+
+// Bug 157: the search for a replica that keeps more never waited longer, and so said that nobody did.
+func TestAReplicaThatKeepsMoreIsHeardThoughItIsSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, near := api.NewLedgerHandler(quickAndForgetful{})
+		_, far := api.NewLedgerHandler(distant{})
+		both := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Port() == "1" {
+				near.ServeHTTP(w, r)
+			} else {
+				far.ServeHTTP(w, r)
+			}
+		})
+		c, err := client.Dial([]string{"127.0.0.1:1", "127.0.0.1:2"}, client.InOrder(), client.WithHTTPClient(&http.Client{Transport: direct{both}}))
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() {
+			c.Close()
+			time.Sleep(time.Minute) // The client stops watching its replica.
+		})
+		for range 2 { // It learns the block time during the first.
+			_, err = c.Status(t.Context())
+			if err != nil {
+				t.Error(err)
+			}
+		}
+	})
+}
+
+type quickAndForgetful struct{ distant }
+
+func (quickAndForgetful) Status(context.Context, *api.StatusRequest) (*api.StatusResponse, error) {
+	return nil, errOutOfRange
+}

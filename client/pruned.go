@@ -29,8 +29,9 @@ const keeperPatience = 4 * time.Second
 // askEach puts a call that one replica answered "pruned" to the others in turn, since each has its
 // own retention. The replica in use stays so, since nothing is wrong with it.
 func (c *Client) askEach(ctx context.Context, v *visit, call func(context.Context, replica) error, said error) error {
-	return c.findKeeper(ctx, v, said, func(r replica) (bool, error) {
-		brief, cancel := context.WithTimeout(ctx, c.patience())
+	return c.findKeeper(ctx, v, said, func(r replica, pass int) (bool, error) {
+		// A replica that is far from the others is slow to answer, so each pass waits twice as long.
+		brief, cancel := context.WithTimeout(ctx, c.patience()<<min(pass, 3))
 		defer cancel()
 		served := r.desks.servedSoFar()
 		err := call(brief, r)
@@ -49,7 +50,7 @@ func (c *Client) askEach(ctx context.Context, v *visit, call func(context.Contex
 
 // streamFromAny is askEach for a stream of blocks. It returns how the first stream ended that got anywhere.
 func (f *follower) streamFromAny(ctx context.Context, v *visit, said error) error {
-	return f.client.findKeeper(ctx, v, said, func(r replica) (bool, error) {
+	return f.client.findKeeper(ctx, v, said, func(r replica, _ int) (bool, error) {
 		from := f.next
 		err := f.stream(ctx, r)
 		return f.next != from || errors.Is(err, ErrFork), err
@@ -57,13 +58,14 @@ func (f *follower) streamFromAny(ctx context.Context, v *visit, said error) erro
 }
 
 // findKeeper tries every replica but that of v, which said "pruned", until one settles the matter. It tries again
-// those that were silent or said that they could not serve. If ctx ends first, nothing is known, and the error is that of ctx.
-func (c *Client) findKeeper(ctx context.Context, v *visit, said error, try func(replica) (settled bool, err error)) error {
+// those that were silent or said that they could not serve, at least once. If ctx ends first, nothing is known, and the error is that of ctx.
+func (c *Client) findKeeper(ctx context.Context, v *visit, said error, try func(r replica, pass int) (settled bool, err error)) error {
 	left := slices.Concat(c.replicas[v.replica+1:], c.replicas[:v.replica])
-	for giveUp := time.Now().Add(keeperPatience); ; wait.For(ctx, leastPatience/4) {
+	giveUp := time.Now().Add(keeperPatience)
+	for pass := 0; ; pass++ {
 		var again []replica
 		for _, r := range left {
-			settled, err := try(r)
+			settled, err := try(r, pass)
 			if settled {
 				return err
 			}
@@ -76,8 +78,9 @@ func (c *Client) findKeeper(ctx context.Context, v *visit, said error, try func(
 			}
 		}
 		left = again
-		if len(left) == 0 || time.Now().After(giveUp) {
+		if len(left) == 0 || pass > 0 && time.Now().After(giveUp) {
 			return explainPruned(said)
 		}
+		wait.For(ctx, leastPatience/4)
 	}
 }

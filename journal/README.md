@@ -194,6 +194,10 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [152](bug-152-damage-that-was-miscounted.md): damage went uncounted, or was counted twice.
 - [153](bug-153-a-second-link-to-a-key.md): a second link to a key lost the way to its orders.
 - [154](bug-154-a-storm-of-calls-that-fed-itself.md): a storm of calls that fed itself.
+- [155](bug-155-a-liar-chose-the-way-of-the-probes.md): a liar chose the way of the probes.
+- [156](bug-156-an-older-copy-of-the-orders.md): a key that came with an older copy of its orders paid twice.
+- [157](bug-157-a-slow-replica-was-taken-to-have-pruned.md): a slow replica was taken to have pruned.
+- [158](bug-158-junk-excuses-a-delayed-tunnel.md): junk from helpers excuses a delayed tunnel. **Open,** at least in part.
 - [170](bug-170-probes-took-a-private-route.md): probes took a private route.
 - [171](bug-171-ready-with-no-ticks.md): ready, with no ticks.
 - [175](bug-175-liars-depose-a-starved-leader.md): liars could depose a leader that was starved.

@@ -57,7 +57,7 @@ With spares allowed to all 199 liars it was 23 of 70, and 45 of 101, so they cos
   and 25, 36, 35, 50 and 56 s beside it without the fix. **The run of 56 s failed,** in two of its nine cases, and its log was not kept. None failed there without the fix. With several cases on one core, both run out of time.
   On four cores the fix took 9 s against 13, before the spares waited for evidence.
 - A sound line that stalls for 375 ms shares the validator's link with its helpers. When it recovers they may still owe 3.4 MB, and as much more as they were the first to bring. That could cost a tick to a nearly full lane which would just have made it.
-- A liar can have the leader read each question's answer up to eleven times, where it read one. Those bytes do not hold the clock back, so no round is longer for them. They can fill the link, and are then a jam like any flood that he might have sent unasked.
+- A liar can have the leader read each question's answer up to eleven times, where it read one. Those bytes do not hold the clock back, but they [excuse a delayed tunnel](bug-158-junk-excuses-a-delayed-tunnel.md). They can fill the link, and are then a jam like any flood that he might have sent unasked.
   The simulations give each liar one line, so they do not show this.
 
 **What was tried first.** Two attempts kept every way open, and had the leader ask on the one that had lost a tick longest ago. In the first, cutting leaders off confirmed a lie, and one lost answer stopped all later epochs.

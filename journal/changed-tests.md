@@ -449,3 +449,18 @@ These are **not yet checked by someone else.** Each failed on crowded cores, for
 | "takes a tip within the limit while a crowd fills its blocks" | The crowd is still 200 queues of one cent with no tip, but 192 of them sign with Node's own Ed25519 and make one call for a payment. The user and the assertions are the same. | The crowd's thread could not fill a block, so no tip was ever needed. It passed once after 268 s. |
 | `TestAProviderThatIsFedFalseBlocksBuysNoOverdraftAndRecovers` | Its forger waits until it has forged a block before it names that block's hash. | It could name an empty hash, and the provider then saw through it before the test's overdraft. That cause was found by reading, after one failure. The forger is now only better at hiding. |
 - The error that the outside check plants for P20 is now an answer that is stale by one block, where it was one lowered by five, which might not be stale ([bug 311](bug-311-a-planted-error-that-was-none.md)).
+
+## A review of the changes since 42e5bfa
+
+Someone who wrote none of them compared each change above that had no second check with what it replaced, by reading. These verdicts supersede each "not yet checked".
+
+| change | verdict |
+|---|---|
+| the wiped watcher, `restore-with-watchers-running.sh past`, the outside check's crowd, the error planted for P20, bug 54's rule, the provider's forger, and the `trunks` of `deaf-leader` | Stricter. But `deaf-leader` goes on if it finds no idle trunk to lose. |
+| the old key's download, the example exchange, the sparring ledger's past and its ignoring of reserves, and `RESTART` and `NAT=astray` | As strict. The last two are not in CI. |
+| the drills' liars keep no spare relays | As strict, but no drill plays liars who do. |
+| `.ci/race` runs two tests alone | As strict as at `42e5bfa`, but load was taken away after failures. On overloaded cores bug 175's test still failed 8 runs of 28, which is [bug 47](bug-47-tests-on-crowded-cores.md). |
+| the tests of the TypeScript package | **Weaker in load,** with the same assertions. Fewer run at once, and 200 calls of `Client.send` at a time became 8. This has not been mended. |
+| the control of the flood of calls | **Was weaker,** since it could try again until it passed. It now takes one sample of 40, as the reviewer proposed. |
+
+Nobody else has checked that [bug 155](bug-155-a-liar-chose-the-way-of-the-probes.md)'s test is as strict as bug 333's, which it replaces.

@@ -148,19 +148,18 @@ func (f *callFlood) dropsFalseBadge(ctx context.Context) bool {
 	return must(unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)).State == unix.BPF_TCP_SYN_SENT
 }
 
-// awaitBadgesNeeded is the control. It returns once the flood has kept out five calls of ten whose badge was false.
-func (x *target) awaitBadgesNeeded(f *callFlood) {
-	for keptOut := 0; keptOut < 5; {
-		if x.ctx.Err() != nil {
-			x.Fatal("the flood is too weak to show anything")
+// checkBadgesNeeded is the control. The flood must keep out half of the calls whose badge is false.
+func (x *target) checkBadgesNeeded(f *callFlood) {
+	const calls = 40
+	keptOut := 0
+	for range calls {
+		if f.dropsFalseBadge(x.ctx) {
+			keptOut++
 		}
-		keptOut = 0
-		for range 10 {
-			if f.dropsFalseBadge(x.ctx) {
-				keptOut++
-			}
-		}
-		x.Logf("a call with a false badge was kept out %d times of 10", keptOut)
+	}
+	x.Logf("a call with a false badge was kept out %d times of %d", keptOut, calls)
+	if keptOut < calls/2 {
+		x.Fatal("the flood is too weak to show anything")
 	}
 }
 
@@ -194,7 +193,7 @@ func TestAFloodOfCallsCannotKeepASeatOut(t *testing.T) {
 	}
 	getsIn("a seat that has never called", func() *seatwire.Caller { return x.caller(0) })
 	x.awaitFullQueue()
-	x.awaitBadgesNeeded(f)
+	x.checkBadgesNeeded(f)
 
 	// The second seat's key has been in the attacker's hands, and its lobby is full.
 	owner, next := attack.Secret(1, 1), attack.Secret(1, seats)

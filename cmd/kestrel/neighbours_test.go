@@ -32,6 +32,23 @@ func TestAKeyThatIsUnpackedForEachJobIsRefusedOnlyWhatItMayRepeat(t *testing.T) 
 	term.run(job("100"), "Saved in block")
 }
 
+// Each job also unpacks a directory of orders, which holds only the chain's id (bug 156).
+func TestAKeyThatIsUnpackedWithItsOldOrdersDoesNotPayTwice(t *testing.T) {
+	term := startChain(t)
+	shop := term.run("kestrel key new shop.key")
+	term.run(`mkdir first; cp "$KESTREL_KEY" first/key; kestrel pay `+shop+` 1 --key first/key
+		mkdir -p image/key.orders; cp first/key image; cp first/key.orders/chain image/key.orders; rm -r first`, "Saved in block")
+	job := func(amount string) string {
+		return `dir=$(mktemp -dp .); trap 'rm -r $dir' EXIT; cp -a image/. $dir; export KESTREL_KEY=$dir/key; kestrel pay ` + shop + " " + amount
+	}
+	term.run(job("100 --replicas "+term.lossyLink(true)) + ` >said &
+		until id=$(grep -soP 'with id \K\w+' said) && kestrel status $id >/dev/null; do sleep 0.05; done
+		kill -9 $!; wait`)
+	term.fail(job("100"), "orders, which have gone")
+	term.run(job("1"), "Saved in block")
+	term.run("kestrel balance "+shop, "Ledger   $102.00")
+}
+
 func TestAKeySignsWithoutAHomeThatItCanWriteTo(t *testing.T) {
 	term := startChain(t)
 	shop := term.run("kestrel key new shop.key")

@@ -34,7 +34,7 @@ func (r *Replica) giveProbes(cfg Config, own consensus.ID, at net.Addr) error {
 	r.seats.Probes = echo.New(echo.Config{
 		Own: int(own) - 1, Peers: cfg.Peers, Address: cmp.Or(cfg.SeatAddress, at.String()), LinkRate: r.seats.LinkRate, Defences: &r.defences, Log: r.log,
 		Beacons: cfg.Beacons, Machine: bootID(), WithoutUplink: slices.Contains(cfg.Without, string(defence.Uplink)),
-		Exit: func() echo.Exit { return exitAfterCall(cfg, r.seats.Probes.ReachedAt()) },
+		Exit: func() echo.Exit { return exitAfterCalls(cfg, r.seats.Probes.ReachedAt()) },
 		Get: func(ctx context.Context, peer int, path string, read func(io.Reader) error) error {
 			return r.member.Peers().Get(ctx, consensus.ID(peer+1), path, patience, read)
 		},
@@ -72,15 +72,16 @@ func exitOf(cfg Config) echo.Exit {
 	return echo.Exit{Interface: named.Index}
 }
 
-// exitAfterCall is exitOf, unless that has only the default route to go by, and a seat has come in at an address of another interface.
-func exitAfterCall(cfg Config, reachedAt netip.Addr) echo.Exit {
+// exitAfterCalls is exitOf, and says so if that has only the default route to go by, and a seat has come in at an address of another
+// interface. The seat may be honest, and the guess wrong. Or it may be a liar's, who wants the probes to go that way. Only the operator can tell.
+func exitAfterCalls(cfg Config, reachedAt []netip.Addr) echo.Exit {
 	exit := exitOf(cfg)
 	guessed := !exit.From.IsValid() && len(cfg.Beacons) > 0 && (cfg.SeatInterface == "" || cfg.SeatInterface == noInterface)
-	holder, err := net.InterfaceByName(holderOf(reachedAt))
-	if !guessed || err != nil || holder.Flags&net.FlagMulticast == 0 || holder.Index == exit.Interface {
-		return exit
-	}
-	return echo.Exit{Interface: holder.Index, From: reachedAt}
+	exit.Disputed = guessed && slices.ContainsFunc(reachedAt, func(own netip.Addr) bool {
+		holder, err := net.InterfaceByName(holderOf(own))
+		return err == nil && holder.Flags&net.FlagMulticast != 0 && holder.Index != exit.Interface
+	})
+	return exit
 }
 
 // outwardAddress is the one from which this machine would call the Internet, or zero if it has no route there. Nothing is sent.

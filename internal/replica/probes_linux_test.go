@@ -111,10 +111,11 @@ func TestALeaderWhoseLinkLosesPacketsMakesNoTickAndHandsOver(t *testing.T) {
 	}
 }
 
-func TestASeatsCallFromTheInternetCorrectsTheGuessBehindANAT(t *testing.T) {
+// No call may move the probes (bug 155), and none may be passed over (bug 333).
+func TestASeatsCallFromTheInternetDisputesTheGuessBehindANAT(t *testing.T) {
 	ip := needs.Program(t, "ip")
 	needs.OwnNetwork(t)
-	const outward, private = 10, 11
+	const private = 11
 	for _, args := range []string{
 		"link add private index 11 type veth peer name outward index 10", "link set outward up", "link set private up",
 		"addr add 10.77.1.2/24 dev outward", "addr add 10.78.0.1/24 dev private", "route add default via 10.78.0.100",
@@ -122,16 +123,20 @@ func TestASeatsCallFromTheInternetCorrectsTheGuessBehindANAT(t *testing.T) {
 		must(t, exec.Command(ip, strings.Fields(args)...).Run())
 	}
 	for _, c := range []struct {
-		caller, named string
-		want          int
-	}{{"11.0.0.2", "", outward}, {"10.77.1.9", "", private}, {"11.0.0.2", "private", private}} {
+		caller, named  string
+		late, disputed bool
+	}{{"11.0.0.2", "", false, true}, {"11.0.0.2", "", true, true}, {"10.77.1.9", "", false, false}, {"11.0.0.2", "private", false, false}} {
 		probes := echo.New(echo.Config{})
+		byDefaultRoute := func() { probes.SeatReached(netip.MustParseAddr("11.0.0.3"), netip.MustParseAddr("10.78.0.1")) }
+		if c.late {
+			byDefaultRoute()
+		}
 		probes.SeatReached(netip.MustParseAddr(c.caller), netip.MustParseAddr("10.77.1.2"))
-		probes.SeatReached(netip.MustParseAddr("11.0.0.3"), netip.MustParseAddr("10.78.0.1"))
+		byDefaultRoute()
 		cfg := Config{SeatListen: ":7701", SeatAddress: "10.76.0.1:7701", SeatInterface: c.named, Beacons: []string{"192.0.2.1:7702"}}
-		got := exitAfterCall(cfg, probes.ReachedAt())
-		if got.Interface != c.want {
-			t.Errorf("with %+v, it finds interface %d", c, got.Interface)
+		got := exitAfterCalls(cfg, probes.ReachedAt())
+		if got != (echo.Exit{Interface: private, Disputed: c.disputed}) {
+			t.Errorf("with %+v, it finds %+v", c, got)
 		}
 	}
 }

@@ -41,3 +41,11 @@ test('says so in the end, though one replica never answers', async () => {
   const stuck = async (url) => (new URL(url).port === '3' ? Response.json({ code: 'unavailable' }, { status: 503 }) : fetch(url));
   await assert.rejects(askWith(stuck, 1, 3), Pruned);
 });
+
+test('hears a replica that keeps more though it is slower than a block', async () => {
+  const slow = async (url, init) => {
+    if (new URL(url).port === '3') await sleep(2500, undefined, { signal: init.signal });
+    return fetch(url);
+  };
+  assert.equal((await askWith(slow, 1, 3)).move.saved.height, 7n);
+});

@@ -1,7 +1,6 @@
 package echo
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,6 +31,7 @@ var (
 	// ErrNoBeacon is why the probes allow no tick if they could not see a flood of its uplink.
 	ErrNoBeacon = errors.New(`it names no beacon, so nothing shows that its probes cross its uplink, and a flood of that could let a lie win; ` +
 		`set beacons to hosts at other sites that run kestrel beacon, or without = ["uplink"] if no three replicas share an uplink`)
+	errTwoWaysIn   = errors.New("it is behind a NAT, and a seat has come by another interface than that of the default route; set seat_interface to the one that validators use")
 	errBeaconsLost = errors.New("no beacon that has always been over 2 ms away echoes its probes by the seats' interface; is the uplink flooded, or are the beacons down?")
 )
 
@@ -88,16 +88,25 @@ func (p *Prober) SeatCalled(from netip.Addr) {
 	}
 }
 
+// mostReached is far more addresses than a replica's machine has.
+const mostReached = 1024
+
 // SeatReached notes the machine's own address in a seat's call. Behind a NAT, nothing else shows by which interface seats come.
-// Only a call from the Internet counts, since a validator at the site may come another way. The first stays, so no liar can swing it.
+// Only a call from the Internet counts, since a validator at the site may come another way.
 func (p *Prober) SeatReached(from, own netip.Addr) {
-	if onInternet(from) {
-		p.reachedAt.CompareAndSwap(nil, &own)
+	p.reachedMu.Lock()
+	defer p.reachedMu.Unlock()
+	if onInternet(from) && len(p.reachedAt) < mostReached && !slices.Contains(p.reachedAt, own) {
+		p.reachedAt = append(p.reachedAt, own)
 	}
 }
 
-// ReachedAt is the address that SeatReached has noted, or the zero address.
-func (p *Prober) ReachedAt() netip.Addr { return *cmp.Or(p.reachedAt.Load(), new(netip.Addr)) }
+// ReachedAt is the addresses that SeatReached has noted.
+func (p *Prober) ReachedAt() []netip.Addr {
+	p.reachedMu.Lock()
+	defer p.reachedMu.Unlock()
+	return slices.Clone(p.reachedAt)
+}
 
 // isNeighbour reports whether a caller is on one of this machine's own networks. No router lies between, and so no uplink, however its address looks.
 func isNeighbour(caller netip.Addr, networks []net.Addr) bool {
@@ -126,7 +135,7 @@ type neighbours struct {
 	Beacons []netip.Addr `json:"beacons,omitempty"` // A beacon is known by its address, since a name may move.
 }
 
-// site leaves out what the replica was only told, so that a mistake ends when those who made it restart.
+// site leaves out what the replica was only told, so that a mistake ends once those who made it have restarted, and then those whom they told.
 func (p *Prober) site() (s neighbours) {
 	for _, target := range p.targets {
 		target.mu.Lock()

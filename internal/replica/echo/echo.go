@@ -63,8 +63,9 @@ type Prober struct {
 	lastExit atomic.Pointer[Exit] // It is nil until Exit has found one.
 
 	calledFromInternet atomic.Bool // A seat has, so the ledger is no trial.
-	// The first seat that called from the Internet reached the machine at this address. It is nil until one has.
-	reachedAt atomic.Pointer[netip.Addr]
+
+	reachedMu sync.Mutex
+	reachedAt []netip.Addr // Seats from the Internet have reached the machine at these addresses. There are at most mostReached.
 
 	reviewed time.Time // The rests were last planned then. Only the goroutine that probes uses it.
 }
@@ -110,6 +111,8 @@ type route struct {
 type Exit struct {
 	Interface int
 	From      netip.Addr
+	// Disputed says that the interface is only a guess, and that some seat has come by another. The probes then allow no tick.
+	Disputed bool
 }
 
 // New returns a prober that has yet to run.
@@ -141,7 +144,10 @@ func (p *Prober) Verdict() Verdict {
 
 func (p *Prober) verdictAt(now time.Time) Verdict {
 	v := judgeRested(readAll(p.peers, now), now)
+	exit := p.lastExit.Load()
 	switch {
+	case exit != nil && exit.Disputed:
+		v.Pace, v.Lacks = 0, errTwoWaysIn
 	case len(p.beacons) > 0:
 		v = withBeacons(v, readAll(p.beacons, now))
 	case p.needsBeacon():

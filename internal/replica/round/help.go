@@ -14,7 +14,7 @@ import (
 // Help only adds. The turn's own line is asked what it would have been asked, and is judged by what it brought. So nobody can take
 // a turn from a sound line by being quicker once, and the seat goes on looking for a way that needs no help.
 //
-// Help gains liars no time. The answers to repeated questions never hold the clock back, so they
+// Help gains liars no time, unless someone also delays a tunnel (bug 158). The answers to repeated questions never hold the clock back, so they
 // count like bytes that nobody asked for, which anyone can send. Nor is any question judged for more than one helper.
 const (
 	// helpCredit is how much a helper may owe at first. It covers a turn's first three trips. What four helpers owe when

@@ -241,3 +241,44 @@ func TestATickLeavesOutASeatThatHadNoTurnOrOwesAnAnswerButNotOneThatPassed(t *te
 		t.Error("a seat that passed is left out")
 	}
 }
+
+// Each liar keeps one proof due, stalls his line, and has his spares send junk. Someone holds up the markers of one tunnel.
+// The bytes of help are told to Marked, as the seats' port tells them.
+func TestJunkFromHelpersDoesNotExcuseATunnelThatIsHeldUp(t *testing.T) {
+	failsInTwoSeconds := func(withJunk bool) (failed bool) {
+		b := newTable(t, chain.KindProve, 1)
+		var lines, spares []*Line
+		for range 199 {
+			own, more := b.fiveWays()
+			lines, spares = append(lines, own), append(spares, more...)
+		}
+		b.BeginTurns(b.seats)
+		for _, l := range lines {
+			b.Ask(l)
+		}
+		b.sweeps(patientSweeps + 1)
+		for _, l := range spares {
+			b.Ask(l)
+		}
+		junk := 0
+		for _, l := range spares {
+			if withJunk {
+				junk += l.Expects()
+				b.answer(l, late, nil)
+			}
+		}
+		b.Marked(lines[0], 0, junk)
+		for away := 1; away <= 100 && !failed; away++ {
+			b.sweeps(1)
+			failed = b.Marked(lines[0], away, 0)
+		}
+		return failed
+	}
+	bug := known.Bug(t, 158)
+	if !failsInTwoSeconds(false) {
+		t.Fatal("the tunnel does not fail even without junk")
+	}
+	if !failsInTwoSeconds(true) {
+		bug.Errorf("the tunnel has been held up for two seconds, and has not failed")
+	}
+}

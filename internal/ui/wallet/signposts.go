@@ -90,6 +90,11 @@ func (w *Wallet) placeSignpost(j *job, id chain.ID) error {
 		return nil
 	}
 	post := w.signpost(id)
+	// The orders may have moved, or this may be an older copy of them. A trace refuses only a payment whose order is not found.
+	old, err := os.Readlink(post)
+	if err == nil && unused(old) {
+		_ = w.loseTraces(id) // A home that cannot be written must not stop all payments. The signpost then stays as it is.
+	}
 	own, dir, err := place(post, w.OrdersDir)
 	switch {
 	case err != nil && j.firstUse:
