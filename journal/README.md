@@ -198,6 +198,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [156](bug-156-an-older-copy-of-the-orders.md): a key that came with an older copy of its orders paid twice.
 - [157](bug-157-a-slow-replica-was-taken-to-have-pruned.md): a slow replica was taken to have pruned.
 - [158](bug-158-junk-excuses-a-delayed-tunnel.md): junk from helpers excuses a delayed tunnel. **Open,** at least in part.
+- [159](bug-159-older-orders-in-the-same-place.md): older orders in the place of lost ones. **Open,** at least in part.
 - [170](bug-170-probes-took-a-private-route.md): probes took a private route.
 - [171](bug-171-ready-with-no-ticks.md): ready, with no ticks.
 - [175](bug-175-liars-depose-a-starved-leader.md): liars could depose a leader that was starved.

@@ -2,12 +2,14 @@
 
 **How it showed.** By reading the fix of [bug 350](bug-350-a-key-that-is-unpacked-for-each-job.md), and then on real processes. Each job unpacked a key together with its directory of orders. One was killed after it had sent a payment, and was deleted. The next paid again.
 
-**The cause.** Lost orders were noticed only by a command whose own directory was empty. Any other took them to have moved.
+**The cause.** Orders were taken to be lost only if the key's one signpost led nowhere, and only by a command whose own directory was empty.
 
-**The fix.** Whenever a signpost leads to no orders, the open traces begin to refuse their payments. If the orders have only moved, they are found, and a trace refuses nothing.
+**The fix.** Each trace names the directory of its order. If that has gone, and no order is found, the trace refuses its payment.
 
-**The test** is `TestAKeyThatIsUnpackedWithItsOldOrdersDoesNotPayTwice`.
+**The tests.** `TestAKeyThatIsUnpackedWithItsOldOrdersDoesNotPayTwice` fails without the fix. `TestOrdersThatMoveWithTheirKeyRefuseNoLaterPayment` guards against a false refusal.
 
-**What it cost.** One more link is read for each move.
+**What it cost.** A move without a reference lists its key's traces. A trace's text is not synced, so a loss of power can leave it empty.
 
-**What is left.** If the older copy is unpacked in the very place of the lost orders, nothing shows that they have gone, and a retry without `--reference` pays again. It looks the same as an order that its owner has deleted on purpose.
+**What was tried.** The first fix closed every trace whenever the signpost led nowhere. A reviewer found that it missed a copy whose first orders still existed, and refused later payments once orders had been moved. Nobody has attacked the present one.
+
+**What is left** is [bug 159](bug-159-older-orders-in-the-same-place.md).

@@ -8,4 +8,4 @@
 
 **The tests** are `TestAReplicaThatKeepsMoreIsHeardThoughItIsSlow`, and "hears a replica that keeps more though it is slower than a block" in `sdk/test/pruned.test.js`. It was not run on real processes.
 
-**What it cost.** If replicas are silent, a true "pruned" comes later: after three blocks' time for each, where it was one or two.
+**What it cost.** If replicas are silent, a true "pruned" comes later. With blocks of 2 s that is after 6 s for each, where it was 2 or 4. The search still begins no pass after 4 s, but for its second.

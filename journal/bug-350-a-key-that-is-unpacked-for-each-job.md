@@ -4,7 +4,7 @@
 
 **The cause.** A signpost said only where the orders had been, and not what they were.
 
-**The fix** (`internal/ui/wallet/traces.go`). Each order has an empty file beside the signpost, its trace, from before it is signed until it is deleted. If the orders have gone, only a payment that has a trace is refused, and the error names the file to delete.
+**The fix** (`internal/ui/wallet/traces.go`). Each order has a small file beside the signpost, its trace, from before it is signed until it is deleted. If the orders have gone, only a payment that has a trace is refused, and the error names the file to delete.
 Any other begins a new directory of orders, and lifts no refusal. If the home can no longer be written, every payment is refused as before.
 
 **The test.** `TestAKeyThatIsUnpackedForEachJobIsRefusedOnlyWhatItMayRepeat` failed at its second job before the fix. Bug 304's tests are unchanged.

@@ -463,4 +463,4 @@ Someone who wrote none of them compared each change above that had no second che
 | the tests of the TypeScript package | **Weaker in load,** with the same assertions. Fewer run at once, and 200 calls of `Client.send` at a time became 8. This has not been mended. |
 | the control of the flood of calls | **Was weaker,** since it could try again until it passed. It now takes one sample of 40, as the reviewer proposed. |
 
-Nobody else has checked that [bug 155](bug-155-a-liar-chose-the-way-of-the-probes.md)'s test is as strict as bug 333's, which it replaces.
+A second reviewer found that sample as strict as the first control, and [bug 155](bug-155-a-liar-chose-the-way-of-the-probes.md)'s test as strict as bug 333's, which it replaces. Its other test lacked a beacon, and now has one.

@@ -1,8 +1,10 @@
 package main
 
 import (
+	"strings"
 	"testing"
 
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
@@ -32,21 +34,56 @@ func TestAKeyThatIsUnpackedForEachJobIsRefusedOnlyWhatItMayRepeat(t *testing.T) 
 	term.run(job("100"), "Saved in block")
 }
 
-// Each job also unpacks a directory of orders, which holds only the chain's id (bug 156).
-func TestAKeyThatIsUnpackedWithItsOldOrdersDoesNotPayTwice(t *testing.T) {
-	term := startChain(t)
-	shop := term.run("kestrel key new shop.key")
+// killUnpackedJob has a job send $100, and kills it. Each job unpacks the key with a directory of
+// orders that holds only the chain's id, in a place that a command names. The key has paid $1 from elsewhere, and then some command has run.
+func killUnpackedJob(term *terminal, shop, then, place string) (job func(amount string) string) {
 	term.run(`mkdir first; cp "$KESTREL_KEY" first/key; kestrel pay `+shop+` 1 --key first/key
-		mkdir -p image/key.orders; cp first/key image; cp first/key.orders/chain image/key.orders; rm -r first`, "Saved in block")
-	job := func(amount string) string {
-		return `dir=$(mktemp -dp .); trap 'rm -r $dir' EXIT; cp -a image/. $dir; export KESTREL_KEY=$dir/key; kestrel pay ` + shop + " " + amount
+		mkdir -p image/key.orders; cp first/key image; cp first/key.orders/chain image/key.orders; `+then, "Saved in block")
+	job = func(amount string) string {
+		return `dir=$(` + place + `); trap 'rm -r $dir' EXIT; cp -a image/. $dir; export KESTREL_KEY=$dir/key; kestrel pay ` + shop + " " + amount
 	}
 	term.run(job("100 --replicas "+term.lossyLink(true)) + ` >said &
 		until id=$(grep -soP 'with id \K\w+' said) && kestrel status $id >/dev/null; do sleep 0.05; done
 		kill -9 $!; wait`)
-	term.fail(job("100"), "orders, which have gone")
-	term.run(job("1"), "Saved in block")
-	term.run("kestrel balance "+shop, "Ledger   $102.00")
+	return job
+}
+
+func TestAKeyThatIsUnpackedWithItsOldOrdersDoesNotPayTwice(t *testing.T) {
+	for name, then := range map[string]string{"the first orders have gone": "rm -r first", "they are still there": "true"} {
+		t.Run(name, func(t *testing.T) {
+			term := startChain(t)
+			shop := term.run("kestrel key new shop.key")
+			job := killUnpackedJob(term, shop, then, "mktemp -dp .")
+			term.fail(job("100"), "orders, which have gone")
+			term.run(job("1"), "Saved in block")
+			term.run("kestrel balance "+shop, "Ledger   $102.00")
+		})
+	}
+}
+
+func TestOlderOrdersInThePlaceOfLostOnesDoNotPayTwice(t *testing.T) {
+	bug, term := known.Bug(t, 159), startChain(t)
+	shop := term.run("kestrel key new shop.key")
+	job := killUnpackedJob(term, shop, "true", "mkdir job; echo job")
+	term.run(job("100") + " || true")
+	balance := term.run("kestrel balance " + shop)
+	if strings.Contains(balance, "Ledger   $201.00") {
+		bug.Errorf("it paid twice")
+	} else if !strings.Contains(balance, "Ledger   $101.00") {
+		t.Error(balance)
+	}
+}
+
+func TestOrdersThatMoveWithTheirKeyRefuseNoLaterPayment(t *testing.T) {
+	term := startChain(t)
+	shop := term.run("kestrel key new shop.key")
+	pay := "kestrel pay " + shop + " 100 --key "
+	term.run(`mkdir here; cp "$KESTREL_KEY" here/key; ` + pay + "here/key --replicas " + term.lossyLink(false) + ` >said &
+		until grep -qs 'with id' said; do sleep 0.05; done
+		kill -9 $!; wait; mv here there`)
+	term.run(pay+"there/key", "Saved in block")
+	term.run(pay+"there/key", "Saved in block")
+	term.run("kestrel balance "+shop, "Ledger   $200.00")
 }
 
 func TestAKeySignsWithoutAHomeThatItCanWriteTo(t *testing.T) {

@@ -191,7 +191,7 @@ func TestAReplicaThatRestartsBehindAQueueIsToldWhichBeaconIsNear(t *testing.T) {
 
 func TestNoTickIsAllowedWhileTheWayInIsDisputed(t *testing.T) {
 	for _, disputed := range []bool{false, true} {
-		p := New(Config{Peers: make([]string, 1), Exit: func() Exit { return Exit{Interface: 10, Disputed: disputed} }})
+		p := New(Config{Peers: make([]string, 1), Beacons: make([]string, 1), Exit: func() Exit { return Exit{Interface: 10, Disputed: disputed} }})
 		p.findExit()
 		v := p.Verdict()
 		if errors.Is(v.Halt(), errTwoWaysIn) != disputed || v.NeedsEverySeat() {

@@ -90,11 +90,6 @@ func (w *Wallet) placeSignpost(j *job, id chain.ID) error {
 		return nil
 	}
 	post := w.signpost(id)
-	// The orders may have moved, or this may be an older copy of them. A trace refuses only a payment whose order is not found.
-	old, err := os.Readlink(post)
-	if err == nil && unused(old) {
-		_ = w.loseTraces(id) // A home that cannot be written must not stop all payments. The signpost then stays as it is.
-	}
 	own, dir, err := place(post, w.OrdersDir)
 	switch {
 	case err != nil && j.firstUse:
@@ -109,12 +104,18 @@ func (w *Wallet) placeSignpost(j *job, id chain.ID) error {
 	return nil
 }
 
+// realPath is absolute, and has no links.
+func realPath(path string) (string, error) {
+	resolved, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return "", err
+	}
+	return filepath.Abs(resolved)
+}
+
 // place makes a signpost lead to some orders, unless it leads to others. It returns where those orders really are, and where it leads.
 func place(post, orders string) (own, dir string, err error) {
-	own, err = filepath.EvalSymlinks(orders)
-	if err == nil {
-		own, err = filepath.Abs(own)
-	}
+	own, err = realPath(orders)
 	if err != nil {
 		return "", "", err
 	}

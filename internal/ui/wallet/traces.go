@@ -15,10 +15,10 @@ import (
 )
 
 // A key's orders may be deleted along with its file, as when each job unpacks the key afresh. Only a command that might
-// then repeat a payment is refused. To tell which, each order has a trace beside the signpost, which is an empty file.
+// then repeat a payment is refused. To tell which, each order has a trace beside the signpost, which is a file that names the order's directory.
 //
 // A trace that has only a payment's name refuses that payment, unless its order is found. A reference has one for good.
-// Any other order has an open trace until it is deleted, which refuses nothing until the orders are seen to have gone.
+// Any other order has an open trace until it is deleted, which refuses nothing until that directory is seen to have gone.
 // So a trace does no harm if its order was finished by hand, or by a user with another home.
 
 const openSuffix = ".open"
@@ -46,16 +46,17 @@ func (w *Wallet) leaveTrace(j *job, k *kept) {
 	if w.Reference != "" {
 		path = w.trace(j, k.Chain)
 	}
+	orders, _ := realPath(w.OrdersDir) // A trace that names none still counts once the signpost leads nowhere.
 	dir := filepath.Dir(path)
-	if os.MkdirAll(dir, 0o700) == nil && os.WriteFile(path, nil, 0o600) == nil {
+	if os.MkdirAll(dir, 0o700) == nil && os.WriteFile(path, []byte(orders), 0o600) == nil {
 		_ = errors.Join(syncDir(dir), syncDir(filepath.Dir(dir)))
 	}
 }
 
 // wipeTrace is for an order that is being deleted. If that had been lost for a while, its payment is no longer refused.
 func (w *Wallet) wipeTrace(j *job, k *kept) {
-	if w.Signposts != "" && w.Reference == "" && os.Remove(w.openTrace(j, k)) != nil {
-		_ = os.Remove(w.trace(j, k.Chain))
+	if w.Signposts != "" && w.Reference == "" {
+		_, _ = os.Remove(w.openTrace(j, k)), os.Remove(w.trace(j, k.Chain)) // It may have either, or both.
 	}
 }
 
@@ -99,9 +100,34 @@ func (w *Wallet) checkTraces(ctx context.Context, j *job) error {
 }
 
 func (w *Wallet) refuseIfTraced(j *job, id chain.ID) error {
-	trace := w.trace(j, id)
-	if _, absent := os.Lstat(trace); absent != nil || w.PrintOnly {
-		return nil //nolint:nilerr // There is no trace, or nothing will be sent.
+	trace := w.traceOfLostOrder(j, id)
+	if trace == "" || w.PrintOnly {
+		return nil
 	}
 	return fmt.Errorf("this payment may have been made, for it was among this key's orders, which have gone; put them back, or delete %s to make another", trace)
+}
+
+// traceOfLostOrder returns a trace that refuses a job's payment, or nothing. The signpost leads to only one
+// directory, and a copy of the key may have had another. So each open trace is asked for its own.
+func (w *Wallet) traceOfLostOrder(j *job, id chain.ID) string {
+	trace := w.trace(j, id)
+	_, err := os.Lstat(trace)
+	if err == nil {
+		return trace
+	}
+	if w.Reference != "" {
+		return ""
+	}
+	entries, _ := os.ReadDir(w.traces(id)) // A home that cannot be read must not stop all payments.
+	for _, entry := range entries {
+		if !strings.HasPrefix(entry.Name(), filepath.Base(trace)+".") {
+			continue
+		}
+		open := filepath.Join(w.traces(id), entry.Name())
+		orders, _ := os.ReadFile(open) // It may just have been wiped.
+		if len(orders) > 0 && unused(string(orders)) {
+			return open
+		}
+	}
+	return ""
 }
