@@ -54,3 +54,5 @@ Replicas whose `retention` is `forever` leave no such case.
 **The attack on the third fix, by someone else.** On real processes a wiped validator checked twelve small epochs while a hostile seat asked every replica for all of them in turn. It saw the open epoch recorded in 3.6 s, against 3.5 s with no such seat.
 It raised no alarm, and ended with one state on its disk. Its check took 38 s, against 6.5 s. That delay grows with the epochs that are kept, for each that was missed, so a very long check can be made to lose its race with pruning. That was only reasoned.
 Tests found two ways to lose a true alarm: [bug 341](bug-341-one-cleared-lie-excused-another.md) and [bug 342](bug-342-one-short-retention-ended-a-check.md). Reading found no way to a false one, since every input is held to a hash that a head names. The watcher's replay was only read.
+
+**A race in this fix** failed `TestTheAlarmOutlastsAFaultOfTheDiskAtTheStart` under the detector. A state's basis was changed while the state was being saved. A copy is now changed.
