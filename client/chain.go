@@ -17,9 +17,15 @@ var ErrOtherChain = errors.New("the chains differ")
 
 // WithChain names a chain in every call, so that no node of another answers. Without it,
 // or with the zero id, a Client keeps to the first chain that it meets in a status or an order.
+//
+// It protects the first call too, which a foreign node could otherwise answer. The gain was not measured. It is off by default
+// because only the caller knows the id, so use it whenever you do. It costs a header of 81 bytes. See
+// journal/bug-18-other-chain.md.
 func WithChain(id chain.ID) Option { return func(l *link) { l.chain = &ownChain{given: id} } }
 
 // WithChainOf is WithChain for the chain that a Client keeps to, from whenever it knows that.
+//
+// It is off by default for the same reason. Use it to dial a watcher or a provider beside that Client.
 func WithChainOf(c *Client) Option { return func(l *link) { l.chain = c.chain } }
 
 // KnowsChain reports whether the client was made WithChain.

@@ -24,6 +24,8 @@ type FastExit struct {
 	// MostCost is the most by which what arrives may fall short of the amount. With 0 it is DefaultMostCost.
 	MostCost uint64
 	// LeastTip is bid even if the going rate, or the client's limit on tips, is lower.
+	// It is 0 by default, so that the limit on tips holds. Set it to bid a fixed amount at the least, as the lab's load does. The gain
+	// was not measured, and no journal entry covers it.
 	LeastTip uint64
 }
 

@@ -23,6 +23,9 @@ type FollowOption func(*follower)
 
 // GameOnly leaves the entries out of each block. The
 // outcome stays whole, but the block no longer passes Verify.
+//
+// It saves the bytes of the entries, and is off by default because such a block cannot be verified. Use it if you need only the
+// outcomes. The gain was not measured, and no journal entry covers it.
 func GameOnly() FollowOption { return func(f *follower) { f.gameOnly = true } }
 
 // OnHead calls report with the replica's newest height, before each block and

@@ -20,6 +20,9 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 )
 
+// -update rewrites the vectors that keep the two clients the same. It is off by default because the test must fail when they are
+// out of date. Turn it on after a deliberate change to the Go client. No gain was measured. See "Keeping two clients the same" in
+// journal/wallet-page.md.
 var update = flag.Bool("update", false, "write the test vectors of the TypeScript package")
 
 const vectorsFile = "../sdk/test/vectors.jsonl"

@@ -3,7 +3,9 @@
    Five replicas start with empty disks, and each has an operator's word, which is not on its disk. Any number of them
    lose power or their disks, at any time. A gate sees all the others at one moment, which its two rounds of probes provide.
 
-   Each WITHOUT_ name takes out one rule. */
+   Each WITHOUT_ name takes out one rule.
+   Each such name is off by default, since the model must hold. proofs/check turns them on one at a time, to show that it can
+   fail. They have no gain to measure. See journal/proofs.md. */
 
 #define COUNT(s) ((s & 1) + (s >> 1 & 1) + (s >> 2 & 1) + (s >> 3 & 1) + (s >> 4 & 1))
 #define ALL 31

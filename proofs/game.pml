@@ -5,7 +5,10 @@
    or none. The honest side is not a player but a duty: a tick that leaves out an overdue true move is
    charged to the budget, and nothing is promised once that is overspent.
 
-   Each WITHOUT_ name takes out one rule. ONLY_THEFT asserts only that no lie wins. */
+   Each WITHOUT_ name takes out one rule. ONLY_THEFT asserts only that no lie wins.
+   Each such name is off by default, since the model must hold. proofs/check turns them on one at a time, to show that it can
+   fail. They have no gain to measure. See journal/proofs.md.
+   That script also sets the names that narrow or split a search. */
 
 #ifndef WRONG
 #define WRONG 1 /* A lie has at most this many wrong leaves. */

@@ -9,7 +9,10 @@
 
    The chain has been founded already; founding.pml shows that it is founded only once.
 
-   Each WITHOUT_ name takes out one rule. */
+   Each WITHOUT_ name takes out one rule.
+   Each such name is off by default, since the model must hold. proofs/check turns them on one at a time, to show that it can
+   fail. They have no gain to measure. See journal/proofs.md.
+   That script also sets the names that narrow or split a search. */
 
 #ifndef PLACES
 #define PLACES 3

@@ -5,7 +5,9 @@
    and be part of no quorum. Replicas restart and lose their disks without number, but those that have lost
    one and not yet passed the gate are a minority. Logs are left to gate.pml.
 
-   Each WITHOUT_ name takes out one rule. Sets of replicas are masks of bits. */
+   Each WITHOUT_ name takes out one rule. Sets of replicas are masks of bits.
+   Each such name is off by default, since the model must hold. proofs/check turns them on one at a time, to show that it can
+   fail. They have no gain to measure. See journal/proofs.md. */
 
 #define NEWCOMER 16 /* The thief has the same place, and so the same bit. */
 #define ALL 31

@@ -5,7 +5,9 @@
    seats, fill the lane, and hold or jam the link. The leader may be slow, and may be deposed at any moment,
    in which case the block that it has proposed may commit or not. Blocks and terms are without number.
 
-   Each WITHOUT_ name takes out one rule. Sets of moves are masks of bits. */
+   Each WITHOUT_ name takes out one rule. Sets of moves are masks of bits.
+   Each such name is off by default, since the model must hold. proofs/check turns them on one at a time, to show that it can
+   fail. They have no gain to measure. See journal/proofs.md. */
 
 #define MOVES 3
 #define GROWTH 2 /* An answer earns credit for this many questions. */

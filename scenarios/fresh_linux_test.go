@@ -32,7 +32,11 @@ var (
 	floodHow   = flag.String("flood-how", "upload", "upload, which takes little processor time, or unread, which takes little bandwidth")
 	floodAt    = flag.Int("flood-at", 5, "how many replicas are flooded; the users know only those")
 	userTries  = flag.Duration("user-tries", 2*time.Minute, "for how long each user keeps trying")
-	overIPv6   = flag.Bool("ipv6", false, "come from one network of IPv6; this needs: ip -6 route add local fd00::/8 dev lo, and net.ipv6.ip_nonlocal_bind=1")
+
+	// -ipv6 plays the flood from one network of IPv6, under which all 40 users were saved, the slowest in 17 s. It is off by default
+	// because the machine must first be set up as its help says. Turn it on after a change to how hosts are told apart. See
+	// journal/bug-32-cheaper-hosts-kept-every-user-out.md.
+	overIPv6 = flag.Bool("ipv6", false, "come from one network of IPv6; this needs: ip -6 route add local fd00::/8 dev lo, and net.ipv6.ip_nonlocal_bind=1")
 )
 
 // hostOf is the address of the i'th host of a kind. In IPv6 all of one kind lie in one /32.

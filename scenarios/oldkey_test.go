@@ -32,7 +32,11 @@ import (
 )
 
 var (
-	heldBack   = flag.Duration("held-back", 2*time.Second, "how long the holder of an old key delays a starting validator's calls to the true replicas")
+	heldBack = flag.Duration("held-back", 2*time.Second, "how long the holder of an old key delays a starting validator's calls to the true replicas")
+
+	// -full-window shows that the defence holds at full size: after 1,765 false heads the true claim came 2 blocks after the start,
+	// and won. It is off by default because the reference's window alone lasts ten minutes. Turn it on after a change to how a
+	// validator starts. See journal/bug-07-a-replaced-key-stalled-a-validator.md.
 	fullWindow = flag.Bool("full-window", false, "play the holder of an old key at the reference's block time, window and budgets")
 )
 

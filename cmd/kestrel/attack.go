@@ -17,16 +17,25 @@ import (
 )
 
 type attackCmd struct {
-	Genesis   string       `required:"" type:"path" placeholder:"DIR" help:"The chain's genesis."`
-	Replicas  []string     `required:"" placeholder:"ADDR" help:"The ledger's replicas."`
-	SeatPorts []string     `placeholder:"ADDR" help:"Their ports for seats. By default, 300 higher."`
-	Record    string       `type:"path" placeholder:"DIR" help:"A record to start or to add to, for kestrel check."`
-	Seed      uint64       `default:"1" help:"The seed from which the genesis drew its dishonest validators."`
-	Group     attack.Group `embed:""`
-	Fill      bool         `help:"Meanwhile, fill the blocks with the cheapest legal traffic."`
-	Garbage   bool         `help:"Meanwhile, flood the API with garbage."`
-	Leech     bool         `help:"Have every liar back the largest of the others' moves too, to be asked for copies."`
-	Cores     int          `help:"Cores for the true history. The default is all."`
+	Genesis   string   `required:"" type:"path" placeholder:"DIR" help:"The chain's genesis."`
+	Replicas  []string `required:"" placeholder:"ADDR" help:"The ledger's replicas."`
+	SeatPorts []string `placeholder:"ADDR" help:"Their ports for seats. By default, 300 higher."`
+
+	// Record lets kestrel check judge the attack afterwards. It is off by default because it needs a directory; give that of kestrel
+	// load. No gain was measured. There is such a run in journal/old/scale.md.
+	Record string `type:"path" placeholder:"DIR" help:"A record to start or to add to, for kestrel check."`
+
+	Seed  uint64       `default:"1" help:"The seed from which the genesis drew its dishonest validators."`
+	Group attack.Group `embed:""`
+
+	// Fill, Garbage and Leech each add a hardship to the lies. They are off so that the plain attack is only the lies; turn one on to
+	// test the ledger under it. What each adds alone was not measured. With full blocks and garbage, stuffing.toml waited 183 blocks
+	// with a window of 100 (journal/drill.md). For leeches, see journal/full-blocks.md.
+	Fill    bool `help:"Meanwhile, fill the blocks with the cheapest legal traffic."`
+	Garbage bool `help:"Meanwhile, flood the API with garbage."`
+	Leech   bool `help:"Have every liar back the largest of the others' moves too, to be asked for copies."`
+
+	Cores int `help:"Cores for the true history. The default is all."`
 	jsonFlag
 }
 

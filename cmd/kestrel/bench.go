@@ -13,11 +13,15 @@ type benchCmd struct {
 }
 
 type benchCommitCmd struct {
-	StepsLog2 int    `name:"steps-log2" default:"28" help:"The history has 2^this leaves; 32 is a real epoch."`
-	Cores     int    `default:"8" help:"Cores to use."`
-	Accounts  int    `default:"3000000" help:"Funded accounts."`
-	Worst     bool   `help:"Use the epoch that costs the most to hash."`
-	Seed      uint64 `default:"1" help:"Seed of the accounts and messages."`
+	StepsLog2 int `name:"steps-log2" default:"28" help:"The history has 2^this leaves; 32 is a real epoch."`
+	Cores     int `default:"8" help:"Cores to use."`
+	Accounts  int `default:"3000000" help:"Funded accounts."`
+
+	// Worst measures the costliest epoch, whose history kept 776 MiB where an ordinary one kept 181. It is off by default so that the
+	// figures are an ordinary epoch's. Turn it on to size a validator's machine. See journal/history.md and journal/guest.md.
+	Worst bool `help:"Use the epoch that costs the most to hash."`
+
+	Seed uint64 `default:"1" help:"Seed of the accounts and messages."`
 	jsonFlag
 }
 
@@ -39,10 +43,15 @@ func (c *benchCommitCmd) Run(ctx context.Context) error {
 }
 
 type benchDefendCmd struct {
-	Lies      int    `default:"3184" help:"False claims, each wrong at a step of its own."`
-	Cores     int    `default:"8" help:"The validator's cores. Setting up uses all."`
-	Cold      bool   `help:"Start from an empty disk."`
-	Worst     bool   `help:"Use the epoch that costs the most to hash."`
+	Lies  int `default:"3184" help:"False claims, each wrong at a step of its own."`
+	Cores int `default:"8" help:"The validator's cores. Setting up uses all."`
+
+	// Cold and Worst measure a harder return. An earlier validator was ready in 1.3 and 1.7 s with its disk, in 35.5 s with Cold, and
+	// in 67.3 s with both and another setting of the collector. They are off by default so that the figures are an ordinary restart's.
+	// Turn them on to check a machine against the absence budget. See journal/old/validator.md.
+	Cold  bool `help:"Start from an empty disk."`
+	Worst bool `help:"Use the epoch that costs the most to hash."`
+
 	StepsLog2 int    `name:"steps-log2" default:"32" help:"The history has 2^this leaves."`
 	Accounts  int    `default:"3000000" help:"Funded accounts."`
 	Seed      uint64 `default:"1" help:"Seed of the accounts, messages and lies."`

@@ -11,8 +11,12 @@ import (
 )
 
 type checkCmd struct {
-	Dir  string `arg:"" type:"existingdir" help:"The record, or the output of a drill."`
-	Dump bool   `help:"Print the record as lines of JSON, and judge nothing."`
+	Dir string `arg:"" type:"existingdir" help:"The record, or the output of a drill."`
+
+	// Dump chooses only the output. It is off because nothing is then judged; turn it on to read the record behind a violation. No
+	// gain was measured, and no journal entry covers it.
+	Dump bool `help:"Print the record as lines of JSON, and judge nothing."`
+
 	jsonFlag
 }
 

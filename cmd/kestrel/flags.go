@@ -13,6 +13,8 @@ import (
 
 // jsonFlag gives a command --json.
 type jsonFlag struct {
+	// JSON changes only the form of the output. It is off because the usual reader is a person; turn it on in scripts. No gain was
+	// measured, and no journal entry covers it.
 	JSON bool `help:"Print JSON."`
 }
 
@@ -28,6 +30,9 @@ func (f jsonFlag) narration() io.Writer {
 
 // caFlag gives a command --ca.
 type caFlag struct {
+	// CA lets a command trust daemons whose certificates come from a private authority. The gain was not measured. It is empty by
+	// default because each chain has its own file. Set it if kestrel init issued the certificates, or if the system's roots do not
+	// vouch for them. See "TLS" in journal/paid-once.md.
 	CA string `type:"path" placeholder:"FILE" help:"The certificate, in PEM, that vouches for the daemons. Without it, the system's roots must, unless they are on loopback."`
 }
 

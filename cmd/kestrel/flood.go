@@ -16,13 +16,16 @@ import (
 )
 
 type floodCmd struct {
-	Genesis   string        `required:"" type:"path" placeholder:"DIR" help:"The chain's genesis."`
-	Replicas  []string      `required:"" placeholder:"ADDR" help:"The replicas' public ports."`
-	SeatPorts []string      `placeholder:"ADDR" help:"Their seats' ports, in the same order. By default, where kestrel init puts them."`
-	Seed      uint64        `default:"1" help:"The seed from which the genesis drew its dishonest validators."`
-	Plan      flood.Plan    `embed:""`
-	At        int           `placeholder:"N" help:"Flood the public port of only the Nth replica."`
-	For       time.Duration `help:"How long to flood. By default, until it is interrupted."`
+	Genesis   string     `required:"" type:"path" placeholder:"DIR" help:"The chain's genesis."`
+	Replicas  []string   `required:"" placeholder:"ADDR" help:"The replicas' public ports."`
+	SeatPorts []string   `placeholder:"ADDR" help:"Their seats' ports, in the same order. By default, where kestrel init puts them."`
+	Seed      uint64     `default:"1" help:"The seed from which the genesis drew its dishonest validators."`
+	Plan      flood.Plan `embed:""`
+	// At, For, Lying, Except and Record describe the flood; see flood.Options. Unset, it hits every replica with every seat until it
+	// is interrupted, and records nothing. Set them to narrow it, or to run it beside an attack or a check. No gain was measured. See
+	// journal/floods.md, and journal/old/scale.md for a run from several machines.
+	At  int           `placeholder:"N" help:"Flood the public port of only the Nth replica."`
+	For time.Duration `help:"How long to flood. By default, until it is interrupted."`
 
 	Machines int          `default:"1" help:"How many machines flood together, and share out the seats."`
 	Machine  int          `default:"1" help:"Which of them this is, counting from 1."`

@@ -11,12 +11,18 @@ import (
 )
 
 type gameCmd struct {
-	Epoch    uint64        `arg:"" optional:"" help:"The epoch. By default, the last that closed."`
-	Wait     bool          `help:"Go on showing it until it is decided."`
-	Replicas []string      `default:"127.0.0.1:7401" placeholder:"ADDR" help:"The ledger's replicas; any of them will do. By default, ${default}."`
-	Watchers []string      `placeholder:"ADDR" help:"Validators or watchers, each of which is asked how it is doing."`
-	Chain    chain.ID      `placeholder:"ID" help:"The chain's id. Without it, that of the first replica to answer."`
-	Timeout  time.Duration `default:"30s" help:"How long to try for an answer."`
+	Epoch uint64 `arg:"" optional:"" help:"The epoch. By default, the last that closed."`
+	// Wait and Watchers choose only what is shown. They are off so that the plain command answers at once, from the replicas alone.
+	// Use them to follow a dispute, and your validators in it. No gain was measured, and no journal entry covers them.
+	Wait     bool     `help:"Go on showing it until it is decided."`
+	Replicas []string `default:"127.0.0.1:7401" placeholder:"ADDR" help:"The ledger's replicas; any of them will do. By default, ${default}."`
+	Watchers []string `placeholder:"ADDR" help:"Validators or watchers, each of which is asked how it is doing."`
+
+	// Chain keeps a replica of another chain from answering. The gain was not measured. It is empty by default because each chain has
+	// its own id. Set it whenever you know the id. See journal/bug-18-other-chain.md.
+	Chain chain.ID `placeholder:"ID" help:"The chain's id. Without it, that of the first replica to answer."`
+
+	Timeout time.Duration `default:"30s" help:"How long to try for an answer."`
 	caFlag
 	jsonFlag
 }

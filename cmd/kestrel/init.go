@@ -21,26 +21,45 @@ import (
 )
 
 type initCmd struct {
-	Dir        string   `type:"path" default:"cluster" help:"Where to write a directory for each daemon."`
-	Replicas   []string `required:"" env:"-" aliases:"replica" placeholder:"HOST:PORT" help:"Where clients will reach each replica."`
-	Peers      []string `aliases:"peer" placeholder:"HOST:PORT" help:"Where the replicas will reach each other. By default, 100 ports higher."`
-	SeatPorts  []string `placeholder:"HOST:PORT" help:"Where seats will reach each replica. By default, 300 ports higher."`
-	Beacons    []string `env:"-" placeholder:"HOST:PORT" help:"Hosts at other sites that will run kestrel beacon. Without one, any silent seat stops the ticks, except in a trial on one machine."`
+	Dir       string   `type:"path" default:"cluster" help:"Where to write a directory for each daemon."`
+	Replicas  []string `required:"" env:"-" aliases:"replica" placeholder:"HOST:PORT" help:"Where clients will reach each replica."`
+	Peers     []string `aliases:"peer" placeholder:"HOST:PORT" help:"Where the replicas will reach each other. By default, 100 ports higher."`
+	SeatPorts []string `placeholder:"HOST:PORT" help:"Where seats will reach each replica. By default, 300 ports higher."`
+
+	// Beacons becomes each replica's setting of that name. In a flood of a shared uplink a liar took half the escrow, and with a
+	// beacon the lie gained no tick. There are none by default because the operator must supply the hosts. Name two for any ledger but
+	// a trial. See journal/bug-112-one-uplink-before-most-replicas.md.
+	Beacons []string `env:"-" placeholder:"HOST:PORT" help:"Hosts at other sites that will run kestrel beacon. Without one, any silent seat stops the ticks, except in a trial on one machine."`
+
+	// These say which daemons the chain starts with. There are none by default because each needs an address. A chain needs an honest
+	// validator to be safe, watchers for balances and verdicts (journal/verdicts.md), and providers for fast withdrawals, whose gain
+	// is given beside withdrawCmd.Fast (journal/quotes.md). The other gains were not measured.
 	Validators []string `aliases:"validator" placeholder:"HOST:PORT" help:"Where each validator will serve its status. Each gets a seat and one bond."`
 	Watchers   []string `aliases:"watcher" env:"-" placeholder:"HOST:PORT" help:"Where each watcher will serve balances, verdicts and the explorer."`
 	Providers  []string `aliases:"provider" env:"-" placeholder:"HOST:PORT" help:"Where each provider will serve its quotes. Each gets an account with the capital."`
 
 	Owners []chain.Key `aliases:"owner" env:"-" placeholder:"ADDRESS" help:"Who owns each validator's seat and holds its stake. Without them, init draws owner1.key and so on."`
 
-	TLS     bool     `name:"tls" env:"-" help:"Use TLS even if every daemon is on loopback. On any other address it is always used."`
+	// TLS lets a cluster on one machine be tried as a real one would run. The gain was not measured. It is off by default because
+	// loopback has no path on which to forge an answer, and with it clients need the authority's certificate. Turn it on to rehearse a
+	// deployment. See "TLS" in journal/paid-once.md.
+	TLS bool `name:"tls" env:"-" help:"Use TLS even if every daemon is on loopback. On any other address it is always used."`
+
+	// Certificates of your own let browsers open the wallet page, since they do not know the authority that init makes. The gain was
+	// not measured. There are none by default because they must come from elsewhere. Give them if users will come with browsers. See
+	// "TLS" in journal/paid-once.md.
 	TLSCert []string `name:"tls-cert" env:"-" type:"existingfile" placeholder:"FILE" help:"Your own certificate chains, in PEM, which browsers need. Each daemon gets one that names its host. Without them, init issues its own."`
 	TLSKey  []string `name:"tls-key" env:"-" type:"existingfile" placeholder:"FILE" help:"Their private keys, in the same order."`
 	CA      []byte   `env:"-" type:"filecontent" placeholder:"FILE" help:"The certificate that vouches for those, if the system's roots do not."`
 
+	// These, and Owners, keep secret keys off the machine that runs init. They are empty by default, and init then draws every key, so
+	// that one command founds a chain. Give them if the operators do not all trust that machine. The gain was not measured, and no
+	// journal entry covers these flags; journal/places.md and journal/owner.md say what the authority's key and an owner's can do.
 	Authority     chain.Key   `group:"Keys made elsewhere, with kestrel key new:" env:"-" placeholder:"ADDRESS" help:"The key that certifies the replicas. Each replica's operator then makes a key, and gets a certificate from kestrel certify."`
 	Treasury      chain.Key   `group:"Keys made elsewhere, with kestrel key new:" env:"-" placeholder:"ADDRESS" help:"The key that holds the funds."`
 	ValidatorKeys []chain.Key `group:"Keys made elsewhere, with kestrel key new:" env:"-" placeholder:"ADDRESS" help:"The validators' keys, in their order."`
 	ProviderKeys  []chain.Key `group:"Keys made elsewhere, with kestrel key new:" env:"-" placeholder:"ADDRESS" help:"The providers' keys, in their order."`
+
 	chainFlags
 }
 
@@ -147,6 +166,9 @@ type chainFlags struct {
 	Capital    uint64            `type:"dollars" default:"1000000.00" help:"The dollars that each provider holds on the ledger."`
 	guestFlag
 
+	// These give a chain the users and liars that kestrel load and kestrel attack play. They are off by default because anyone can
+	// work out those keys, so use them only for tests. No gain was measured. There is a run with Seed, Accounts and Dishonest in
+	// journal/old/scale.md.
 	Scenario  string `group:"For tests; anyone can work out these keys:" type:"existingfile" help:"Take the constants, the users and the dishonest validators from this scenario."`
 	Seed      uint64 `group:"For tests; anyone can work out these keys:" default:"1" help:"The seed of the keys, for kestrel load and kestrel attack."`
 	Accounts  int    `group:"For tests; anyone can work out these keys:" help:"Funded users."`

@@ -15,11 +15,15 @@ import (
 )
 
 type loadCmd struct {
-	Genesis   string    `required:"" type:"path" placeholder:"DIR" help:"The chain's genesis."`
-	Replicas  []string  `required:"" placeholder:"ADDR" help:"The ledger's replicas."`
-	Providers []string  `placeholder:"ADDR" help:"Whom the users ask for quotes."`
-	Record    string    `required:"" type:"path" placeholder:"DIR" help:"The record to start or to add to, for kestrel check."`
-	Plan      load.Plan `embed:""`
+	Genesis  string   `required:"" type:"path" placeholder:"DIR" help:"The chain's genesis."`
+	Replicas []string `required:"" placeholder:"ADDR" help:"The ledger's replicas."`
+
+	// Providers is empty by default, since a cluster may have none, and all withdrawals then go the usual way. Name some to play fast
+	// ones. No gain was measured, and no journal entry covers this flag.
+	Providers []string `placeholder:"ADDR" help:"Whom the users ask for quotes."`
+
+	Record string    `required:"" type:"path" placeholder:"DIR" help:"The record to start or to add to, for kestrel check."`
+	Plan   load.Plan `embed:""`
 	jsonFlag
 }
 

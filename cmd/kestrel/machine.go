@@ -13,9 +13,14 @@ type machineCmd struct {
 }
 
 type machineRunCmd struct {
-	File      string `arg:"" type:"existingfile" help:"A static ELF file; docs/machine.md has the memory map."`
-	ProveAll  bool   `help:"Put every leaf of the program's history before the judge."`
-	StepsLog2 int    `name:"steps-log2" default:"32" help:"Give up after 2^this leaves."`
+	File string `arg:"" type:"existingfile" help:"A static ELF file; docs/machine.md has the memory map."`
+
+	// ProveAll shows that the judge accepts every leaf of the program's history. It is off by default because it makes and checks a
+	// witness for each. Turn it on for a short program, after a change to the machine or the judge. The gain was not measured, and no
+	// journal entry covers it.
+	ProveAll bool `help:"Put every leaf of the program's history before the judge."`
+
+	StepsLog2 int `name:"steps-log2" default:"32" help:"Give up after 2^this leaves."`
 	jsonFlag
 }
 

@@ -12,8 +12,16 @@ import (
 type safeToStopCmd struct {
 	Replica  uint64   `arg:"" help:"The replica's number, as in the name of the directory that kestrel init wrote for it."`
 	Replicas []string `required:"" placeholder:"ADDR" help:"The public ports of all the replicas."`
-	Despite  []uint64 `env:"-" placeholder:"NUMBER" help:"Another replica that is lost or down, and that you will do without. A majority must still be sound."`
-	Wait     bool     `help:"Ask again until it is safe."`
+
+	// Despite lets upkeep go on while another replica is lost or down. The gain was not measured. It is empty by default because a
+	// rolling restart would otherwise stop the next replica before the last was back, and run with no margin. Name a replica only if
+	// you will do without it. See journal/safe-to-stop.md.
+	Despite []uint64 `env:"-" placeholder:"NUMBER" help:"Another replica that is lost or down, and that you will do without. A majority must still be sound."`
+
+	// Wait saves a script its own loop. It is off by default because the answer may never become yes. Turn it on in a rolling restart.
+	// The gain was not measured, and no journal entry covers this flag.
+	Wait bool `help:"Ask again until it is safe."`
+
 	caFlag
 	jsonFlag
 }

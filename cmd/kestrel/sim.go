@@ -11,13 +11,25 @@ import (
 )
 
 type simCmd struct {
-	Games          int     `default:"10000" help:"How many games to play."`
-	Seed           uint64  `default:"1" help:"Seed of the games."`
-	Replay         *uint64 `placeholder:"GAME" help:"Play only this game of the seed, and print its scenario and its blocks."`
-	Longest        bool    `help:"Search for the attack that makes the wait longest, at the reference constants with a fiftieth of the claims and of the lane."`
-	Lag            uint64  `default:"1" help:"With --longest, the blocks that the honest validator takes over a move: 1 or 2."`
-	Overspend      bool    `help:"Censor beyond the budget, to see a lie win."`
-	FullBlocksTick bool    `help:"Let full blocks tick, to see a lie win."`
+	Games int    `default:"10000" help:"How many games to play."`
+	Seed  uint64 `default:"1" help:"Seed of the games."`
+
+	// Replay shows one game block by block. It is off because the other games are then not played; give it the number of one that
+	// failed. The gain was not measured, and no journal entry covers it.
+	Replay *uint64 `placeholder:"GAME" help:"Play only this game of the seed, and print its scenario and its blocks."`
+
+	// Longest looks for a worse attack than worst.toml. In 4,096 games a seed it found none: both waited 546 blocks, or 553 with a Lag
+	// of 2. It is off by default because it takes the place of the random games. Turn it on after a change to the game or its
+	// constants. See journal/worst-attack.md.
+	Longest bool   `help:"Search for the attack that makes the wait longest, at the reference constants with a fiftieth of the claims and of the lane."`
+	Lag     uint64 `default:"1" help:"With --longest, the blocks that the honest validator takes over a move: 1 or 2."`
+
+	// Overspend and FullBlocksTick show that the simulator can fail: with either it finds a winning lie. There is no other gain to
+	// measure. They are off by default because each breaks an assumption. Turn one on to check the simulator after changing it. See
+	// journal/simulator.md.
+	Overspend      bool `help:"Censor beyond the budget, to see a lie win."`
+	FullBlocksTick bool `help:"Let full blocks tick, to see a lie win."`
+
 	jsonFlag
 }
 

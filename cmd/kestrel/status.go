@@ -10,10 +10,15 @@ import (
 )
 
 type statusCmd struct {
-	Subject string     `arg:"" optional:"" name:"id" help:"The id of any move, or an address, whose withdrawals are listed. Without it, or a flag below, the chain is shown."`
+	Subject string `arg:"" optional:"" name:"id" help:"The id of any move, or an address, whose withdrawals are listed. Without it, or a flag below, the chain is shown."`
+
+	// Wait, Account and Mine choose only what is shown. They are off so that the plain command answers at once, about its subject or
+	// the chain. Use Wait to follow a move to its end, and the others to list withdrawals. No gain was measured, and no journal entry
+	// covers the choice.
 	Wait    bool       `help:"Follow it to its end: a withdrawal until it is paid or rejected, another message until its epoch is confirmed."`
 	Account *chain.Key `xor:"list" help:"List the withdrawals of this account."`
 	Mine    bool       `xor:"list" help:"List your own withdrawals."`
+
 	walletFlags
 }
 

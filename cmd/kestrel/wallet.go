@@ -21,11 +21,19 @@ import (
 
 // walletFlags are shared by the users' commands.
 type walletFlags struct {
-	Replicas []string      `default:"127.0.0.1:7401" placeholder:"ADDR" help:"The ledger's replicas; any of them will do. By default, ${default}."`
-	Watchers []string      `placeholder:"ADDR" help:"Watchers, which know Kestrel's balances and what it made of a move."`
-	Chain    chain.ID      `placeholder:"ID" help:"The chain's id. Without it, a key keeps to the first chain that it is used on."`
-	Key      string        `type:"path" placeholder:"FILE" help:"Your key file."`
-	Timeout  time.Duration `default:"30s" help:"How long to try for an answer."`
+	Replicas []string `default:"127.0.0.1:7401" placeholder:"ADDR" help:"The ledger's replicas; any of them will do. By default, ${default}."`
+
+	// Watchers tell a command what Kestrel made of a move; without them an overdrawn transfer is only said to be saved. The gain was
+	// not measured. There are none by default because the user must choose whose word to take. Name some to see balances and verdicts.
+	// See journal/verdicts.md.
+	Watchers []string `placeholder:"ADDR" help:"Watchers, which know Kestrel's balances and what it made of a move."`
+
+	// Chain keeps even a key's first command from being answered by another chain. The gain was not measured. It is empty by default
+	// because each chain has its own id. Set it whenever you know the id. See journal/bug-18-other-chain.md.
+	Chain chain.ID `placeholder:"ID" help:"The chain's id. Without it, a key keeps to the first chain that it is used on."`
+
+	Key     string        `type:"path" placeholder:"FILE" help:"Your key file."`
+	Timeout time.Duration `default:"30s" help:"How long to try for an answer."`
 	caFlag
 	jsonFlag
 }
@@ -33,11 +41,29 @@ type walletFlags struct {
 // signFlags are for the commands that make a move.
 type signFlags struct {
 	walletFlags
-	Print     bool   `help:"Print the signed request, as a body for curl, and do not send it."`
+
+	// Print gives a signed request that can be sent any number of times, by any program, and pays once. The gain was not measured. It
+	// is off by default because nothing is then sent. Turn it on to send the move yourself. See
+	// journal/bug-108-a-caller-that-leaves-no-trace.md.
+	Print bool `help:"Print the signed request, as a body for curl, and do not send it."`
+
 	MaxTip    uint64 `type:"dollars" default:"1.00" help:"The most dollars to bid for a place in a crowded block."`
 	OrdersDir string `type:"path" placeholder:"DIR" help:"Where to keep an order until its fate is known. By default, beside the key file."`
-	Yes       bool   `short:"y" help:"Sign without asking. A command asks only on a terminal."`
-	Anew      bool   `env:"-" help:"Make a new payment, though the same command is running, or its earlier order has expired or was rejected."`
+
+	// Yes saves the question before signing. It is off by default so that a person sees the terms first. Turn it on in a script whose
+	// input is a terminal. The gain was not measured, and no journal entry covers it.
+	Yes bool `short:"y" help:"Sign without asking. A command asks only on a terminal."`
+
+	// Anew lets equal payments be made side by side, or again after one has failed. With it, sixteen scripts made 2,400 equal payments
+	// of $1, and $2,400 arrived. It is off by default because an equal command may be a retry, and a payment that is made twice cannot
+	// be taken back. Turn it on only if you mean another payment. See journal/bug-109-payments-asked-for-anew-were-lost.md and
+	// journal/mistakes.md.
+	Anew bool `env:"-" help:"Make a new payment, though the same command is running, or its earlier order has expired or was rejected."`
+
+	// Reference makes a retry safe whatever became of the first try. On real processes each of 40 references was run by three loops at
+	// once and killed at random, and each paid once. It is empty by default because only the caller can tell a retry from a second
+	// payment, and to demand a name would stop scripts that work today. Give one in every script that may retry. It costs a small file
+	// for each payment, for good. See journal/bug-108-a-caller-that-leaves-no-trace.md.
 	Reference string `env:"-" placeholder:"TEXT" help:"Your own name for this payment. However often and whenever a command with it is run, the payment is made once."`
 }
 

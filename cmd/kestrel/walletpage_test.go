@@ -284,6 +284,9 @@ func (b browser) sign(label string) {
 }
 
 // shoot saves a picture of the page, if KESTREL_SCREENSHOTS names a directory for it.
+//
+// That is off by default because each picture adds half a second and checks nothing. Set it to look at the page after changing it.
+// No gain was measured, and no journal entry covers it.
 func (b browser) shoot(name string) {
 	b.t.Helper()
 	if dir := os.Getenv("KESTREL_SCREENSHOTS"); dir != "" {

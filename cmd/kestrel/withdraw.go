@@ -11,9 +11,17 @@ import (
 type withdrawCmd struct {
 	Amount uint64     `arg:"" type:"amount" help:"In dollars, such as 25.00."`
 	To     *chain.Key `placeholder:"ADDRESS" env:"-" help:"Whom to pay on the ledger, if not yourself."`
-	Wait   bool       `help:"Show each stage until it is paid or rejected."`
 
-	Fast      bool     `help:"Sell it to the provider who quotes the best price, and have the money in the next block."`
+	// Wait follows the withdrawal to its end, and makes it no quicker. It is off by default because a payout comes at least 302 blocks
+	// after the epoch's close, at the reference constants, unless the withdrawal is sold. Turn it on if your next step needs the
+	// money. No gain was measured. For a wait that is interrupted, see journal/mistakes.md.
+	Wait bool `help:"Show each stage until it is paid or rejected."`
+
+	// Fast brings the money in a block. In the drill fast.toml that took 1,182 ms at the median and 1,969 ms at the 99th percentile,
+	// where the usual way takes at least 302 blocks, or 604 s, after the epoch's close (docs/results.md). It is off by default because
+	// the provider takes a fee, of at most MaxCost. Turn it on when the time is worth that. See journal/quotes.md.
+	Fast bool `help:"Sell it to the provider who quotes the best price, and have the money in the next block."`
+
 	Providers []string `default:"127.0.0.1:7801" placeholder:"ADDR" help:"Whom --fast asks for quotes. By default, ${default}."`
 	MaxCost   uint64   `type:"amount" placeholder:"DOLLARS" help:"The most that --fast gives up, fee and tip included. By default 0.25 and 1% of the amount."`
 	signFlags

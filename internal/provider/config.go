@@ -10,7 +10,11 @@ type Watching struct {
 	Genesis  string   `toml:"genesis" type:"path" placeholder:"DIR" help:"The chain's genesis."`
 	DataDir  string   `toml:"data_dir" type:"path" placeholder:"DIR" help:"Where it keeps past epochs' verdicts and the last state that it checked, and notes that a false claim was confirmed."`
 	Replicas []string `toml:"replicas" placeholder:"ADDR" help:"The replicas' public ports, in order of preference."`
-	CA       string   `toml:"ca,omitempty" type:"path" placeholder:"FILE" help:"The certificate, in PEM, that vouches for those ports. With it, they are dialled with TLS."`
+
+	// CA lets the daemon trust replicas whose certificates come from a private authority, such as kestrel init's. The gain was not
+	// measured. It is empty by default, and the system's roots are then trusted for any host but loopback. Set it if those do not
+	// vouch for the replicas, or if the replicas speak TLS on loopback. See "TLS" in journal/paid-once.md.
+	CA string `toml:"ca,omitempty" type:"path" placeholder:"FILE" help:"The certificate, in PEM, that vouches for those ports. With it, they are dialled with TLS."`
 
 	daemon.Public
 	daemon.Logging
@@ -45,6 +49,9 @@ type Config struct {
 	FeeBps    uint64 `toml:"-" default:"10" help:"The rest of its fee, in ten-thousandths of the amount, while it has all its capital."`
 	DryFeeBps uint64 `toml:"-" default:"100" help:"What fee_bps rises to as its money runs out, if that is more."`
 
+	// MaxWithdrawal keeps one large withdrawal from taking much of the capital. It is off by default, so the balance is the only
+	// limit; no reason for that is recorded. Set it to keep the money for smaller sales. The gain was not measured, and no journal
+	// entry covers it.
 	MaxWithdrawal uint64 `toml:"-" type:"dollars" default:"0" help:"The largest withdrawal that it buys; 0 means any."`
 }
 

@@ -407,6 +407,8 @@ func TestAGenesisOfAnotherChainIsTakenFromNobody(t *testing.T) {
 	c.expectRefusal(m, "without the setting chain")
 }
 
+// -hours turns on a measurement. On a chain of 24 hours an emptied replica voted after 0.51 s, and was whole after 10 s. It is off
+// by default because it must first make that chain. Set it after a change to how a replica refills. See journal/damage.md.
 var rejoinHours = flag.Uint64("hours", 0, "the age of the chain in TestTimeToRejoin")
 
 // TestTimeToRejoin is a measurement, on real disks, of a chain with the reference constants and 40,000 withdrawals an hour.

@@ -23,6 +23,8 @@ import (
 // docs/runbook.md says when it may be made afresh.
 const keptRelease = "testdata/kept-release.zip"
 
+// -renew is off by default because the test is there to read what an earlier build wrote. Turn it on only after a deliberate change
+// of format, as CONTRIBUTING.md describes. No gain was measured, and no journal entry covers it.
 var renew = flag.Bool("renew", false, "write "+keptRelease+" afresh")
 
 // The kept chain has one withdrawal, which was paid before its snapshot, and one payment after it.

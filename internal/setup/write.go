@@ -51,6 +51,7 @@ type Layout struct {
 	// Retention is every replica's setting of that name.
 	Retention replica.Retention
 	// Faucet, if set, is a key that the wallet page gives to everyone, for play money.
+	// It becomes WalletFaucet in explorer.WalletConfig, which says what it gains and why it is off.
 	Faucet ed25519.PrivateKey
 
 	// Route, if set, gives the address that one daemon dials to reach another at addr.

@@ -15,11 +15,30 @@ import { Order, type Move, type Signed } from './move.js';
 /** Each address is a host:port or a URL, and any host but loopback needs TLS. The watchers are in order of preference. */
 export interface ClientOptions {
   replicas: string[];
-  /** Starts with the first of them, and not with a random one, for a caller that lists the nearest first. */
+  /**
+   * Starts with the first of them, and not with a random one, for a caller that lists the nearest first.
+   *
+   * It lets calls go to the nearest replica. It is off by default so that clients spread over the replicas. The gain was not
+   * measured, and no journal entry covers it.
+   */
   inOrder?: boolean;
+  /**
+   * Watchers give balances in Kestrel, and verdicts. The gain was not measured. There are none by default because the caller must
+   * choose whose word to take. Name some if you need either. See journal/verdicts.md.
+   */
   watchers?: string[];
+  /**
+   * Providers buy withdrawals. With the Go client, the drill fast.toml had the money in 1,182 ms at the median, where the usual way
+   * takes at least 604 s (docs/results.md). There are none by default because the caller must know their addresses. Name some to
+   * sell a withdrawal, for a fee. See journal/quotes.md.
+   */
   providers?: string[];
-  /** The chain's id, which every call names. Without it, the client keeps to the first chain that it meets in a status or an order. */
+  /**
+   * The chain's id, which every call names. Without it, the client keeps to the first chain that it meets in a status or an order.
+   *
+   * It protects the first call too, which a foreign node could otherwise answer. The gain was not measured. It is off by default
+   * because only the caller knows the id, so give it whenever you do. See journal/bug-18-other-chain.md.
+   */
   chain?: string;
   /** Stands in for the global fetch. */
   fetch?: typeof globalThis.fetch;

@@ -68,6 +68,9 @@ func main() {
 	o := options{only: regexp.MustCompile(""), shard: 1, shards: 1}
 	flag.StringVar(&o.root, "root", "..", "the `folder` of the module to edit")
 	flag.IntVar(&o.jobs, "jobs", runtime.NumCPU(), "how many edits to try at once")
+	// -sample, -list, -only, -again and -shard each save time by trying fewer edits, or none. How much was not measured. They are off
+	// by default because only a whole run shows every survivor: a sample's shares were uncertain by up to ten points. Use them for a
+	// large package, or while mending one test. journal/mutation.md has the runs with -sample.
 	flag.IntVar(&o.sample, "sample", 0, "try only `n` edits of each package, drawn by the hash of their names")
 	flag.BoolVar(&o.list, "list", false, "print the edits, and try none")
 	flag.Func("only", "try only the edits whose names match this `regexp`", func(s string) (err error) {

@@ -79,6 +79,9 @@ def play(c, args):
 if __name__ == '__main__':
     parser = argparse.ArgumentParser()
     parser.add_argument('--seed', type=int, default=1)
+    # --themes, --half and --rest choose a share of the themes, so that several chains can play side by side, or one theme again.
+    # --control shows that the check can fail, and is off because a lie must then win. The script run sets each where it is needed.
+    # No gain was measured. journal/changed-tests.md reviews how the chains and the control are run.
     parser.add_argument('--themes', help='play these, in this order: ' + ', '.join(THEMES))
     parser.add_argument('--half', action='store_true', help='play half of the first themes')
     parser.add_argument('--rest', action='store_true', help='play the themes that neither half has')

@@ -5,6 +5,8 @@ import contextlib, ctypes, fcntl, itertools, json, os, shutil, signal, struct, s
 CONSTANTS = dict(block_time='400ms', epoch_blocks=120, trace_bits=24, block_steps=1 << 21, block_moves=64, lane_moves=32,
                  reserved_withdrawals=32, seats=16, claim_quota=8, window=100, censorship_budget=30, absence_budget=50,
                  move_lifetime=100, unbond_blocks=40)
+# SET is empty by default, so that every run has the constants above. Set it to try others, such as block_time=2s. No gain was
+# measured, and no journal entry covers it.
 CONSTANTS |= {k: int(v) if v.isdigit() else v for k, v in (s.split('=') for s in os.environ.get('SET', '').split())}
 PATH_MOVES = 5  # of the honest side, for these constants: see kestrel params
 RETENTION_S = 60

@@ -1,6 +1,11 @@
 # Five real replicas and one validator, each in a network namespace of its own.
 # The scripts beside this file source it. They need root, iproute2, nftables, curl and jq.
 # KESTREL names the program, and RUN a directory for the nodes and their logs.
+#
+# A script's optional arguments choose a variant or a control, which its first lines describe. They are off so that the plain run
+# plays the fault itself; give "control" to see that the fault is what causes a failure. They have no gain to measure. The scripts
+# are named in their bugs' journal entries, such as journal/bug-28-strangers-at-the-peers-port.md and
+# journal/bug-29-a-leader-that-cannot-commit.md.
 set -eu
 if [ -z "${INSIDE:-}" ]; then
   export RUN=${RUN:-$(mktemp -d)}

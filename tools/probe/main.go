@@ -32,6 +32,8 @@ func main() {
 	var p plan
 	flag.StringVar(&p.record, "record", "probe.jsonl", "the record, a line of JSON for each call")
 	flag.StringVar(&p.key, "key", "", "a key with money on the ledger and in Kestrel")
+	// -ca, -replicas, -watchers, -providers and -outages describe the cluster and its faults, so they have no defaults. Give each that
+	// the cluster has, to check the promises about it. No gain was measured, and no journal entry covers these flags.
 	flag.StringVar(&p.ca, "ca", "", "the certificate that vouches for the nodes; without it they are called in the clear")
 	flag.Func("replicas", "the replicas' addresses; without them the record is only judged", list(&p.replicas))
 	flag.Func("watchers", "the addresses of honest watchers", list(&p.watchers))

@@ -42,6 +42,9 @@ type Plan struct {
 // claims as lies, as many lies as claims, and as few members as can make them.
 // Without either, each member lies once, unless tactics are all that is given.
 // An epoch of 0 is taken for the first.
+//
+// There are no tactics by default, so that an attack has only those that it names. Name one to test the rules against it. They have
+// no gain to measure. See journal/attacker.md for how the attacker is built.
 type Group struct {
 	Epoch   uint64 `toml:"epoch" placeholder:"N" help:"The epoch to attack. The default is the one that is open."`
 	Members int    `toml:"members" help:"Validators who collude."`

@@ -55,6 +55,8 @@ func NewNarrator(w io.Writer, every time.Duration) *Narrator {
 }
 
 func (n *Narrator) paint(colour, text string) string {
+	// NO_COLOR changes only the look of the output, and is for a reader who wants no colour. No gain was measured, and no journal
+	// entry covers it.
 	if n.width == 0 || os.Getenv("NO_COLOR") != "" {
 		return text
 	}

@@ -29,6 +29,8 @@ type Crowd struct {
 	// Send puts a message on a line, in the order of the calls. The seats are in the order of their accounts.
 	Send func(seat, line int, m seatwire.Message)
 	// Unpadded makes this a control: the same moves are made in the same rounds, and no copy is sent.
+	// It is off by default because the copies are the attack. Turn it on to see how much of a wait they cause. No figure for the
+	// control is recorded; the attack is in journal/bug-43-copies-outlast-the-promise.md.
 	Unpadded bool
 
 	constants chain.Constants

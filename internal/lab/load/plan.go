@@ -31,6 +31,9 @@ type Plan struct {
 }
 
 // Config is the [load] table of a scenario. Shares run from 0 to 1.
+//
+// Each share, rate and count is 0 by default, so that the load has only what a scenario names. Set one to test against that
+// traffic. They have no gain to measure. For the pace, the bursts and the overdrafts, see journal/load.md.
 type Config struct {
 	Withdrawals []int   `toml:"withdrawals" placeholder:"N" help:"For each epoch, the requests, the invalid ones included."`
 	Zipf        float64 `toml:"zipf" placeholder:"SKEW" help:"The skew over accounts; 0 is uniform."`
@@ -43,6 +46,9 @@ type Config struct {
 	PerS   float64 `toml:"per_s" placeholder:"RATE" help:"Send each epoch's requests at this rate, whatever became of the earlier ones."`
 	AfterS float64 `toml:"after_s" placeholder:"SECONDS" help:"With per-s, how long after an epoch opens they begin."`
 
+	// OwnConnections puts the public port's limits to the test. It showed that an earlier port saved 14% of 900 withdrawals a second.
+	// It is off by default, and a drill's users then come through one exempt proxy and try again until they are answered. Turn it on
+	// to measure the port, and Spread too to measure all the replicas' ports. See journal/turns.md.
 	OwnConnections bool `toml:"own_connections" help:"Send each request once, on a new connection, to the first replica. On loopback each has its own source address."`
 	Spread         bool `toml:"spread" help:"With own-connections, send as many to each of the replicas."`
 

@@ -10,6 +10,10 @@ import (
 )
 
 // Long reports whether the long tests were asked for, with KESTREL_LONG=1. Searches then go further.
+//
+// The simulator then plays 100,000 random games, which alone took 15 minutes of processor time with GOGC=400
+// (journal/simulator.md). How many more bugs the long tests find was not measured. They are off by default so that tools/test stays
+// quick. CI turns them on; do so too after changing what they cover.
 func Long() bool { return os.Getenv("KESTREL_LONG") != "" }
 
 // Time skips a test unless the long tests were asked for. Its package must be among those that .ci/run asks.
@@ -34,6 +38,9 @@ func TimeOrCores(t testing.TB) {
 // Program returns the path of an installed program. Without it the test is
 // skipped. Under CI=true the test fails instead, since nobody reads the output
 // of a run that passed.
+//
+// CI is unset by default, so that a developer need not install every program. Set it for any run that nobody reads, as .ci/run
+// does. The gain was not measured, and no journal entry covers it.
 func Program(t testing.TB, name string) string {
 	t.Helper()
 	path, err := exec.LookPath(name)

@@ -35,14 +35,18 @@ type Scenario struct {
 	Chain      chain.Constants `toml:"chain"`
 	Ledger     Ledger          `toml:"ledger"`
 	Validators Validators      `toml:"validators"`
-	Providers  Providers       `toml:"providers"`
-	Load       load.Config     `toml:"load"`
-	Attacks    []attack.Group  `toml:"attack"`
-	Censors    []Censor        `toml:"censor"`
-	Faults     []Fault         `toml:"fault"`
-	Floods     []Flood         `toml:"flood"`
-	Stuffing   Stuffing        `toml:"stuffing"`
-	Expect     Expect          `toml:"expect"`
+
+	// These tables describe what a drill meets and demands. Each is empty by default, so that a scenario plays only what it names;
+	// fill one in to test against it. They have no gain to measure, and docs/results.md has the drills' figures. See journal/load.md,
+	// journal/attacker.md, journal/drill.md and journal/floods.md.
+	Providers Providers      `toml:"providers"`
+	Load      load.Config    `toml:"load"`
+	Attacks   []attack.Group `toml:"attack"`
+	Censors   []Censor       `toml:"censor"`
+	Faults    []Fault        `toml:"fault"`
+	Floods    []Flood        `toml:"flood"`
+	Stuffing  Stuffing       `toml:"stuffing"`
+	Expect    Expect         `toml:"expect"`
 
 	// Derived says which constants are neither stated nor the reference's, and why.
 	Derived []string
@@ -51,7 +55,10 @@ type Scenario struct {
 // Ledger is the [ledger] table.
 type Ledger struct {
 	// LeaderCores are kept for the replica that leads at the start. With 0 it shares the drill's.
+	// It keeps the load's own work out of the leader's figures. It is 0 by default because it takes cores from all the rest. Set it to
+	// measure the public port, as rush.toml does. The gain was not measured, and no journal entry covers it.
 	LeaderCores int `toml:"leader_cores"`
+
 	// PublicCores is each replica's setting of that name, which is its number of turns.
 	PublicCores int `toml:"public_cores"`
 	// Retention is each replica's setting of that name.
@@ -102,6 +109,8 @@ type Fault struct {
 	// Flush is how long each flush of a slow disk waits. If it is 0, that is half a block time.
 	Flush chain.Duration `toml:"flush_s"`
 	// UntilPaid ends the fault once every epoch is paid. The run fails if its time is up first.
+	// It is off by default, and the fault then lasts for its stated time. Turn it on to show that payouts do not wait for the fault to
+	// end. No gain was measured, and no journal entry covers it.
 	UntilPaid bool `toml:"until_paid"`
 }
 
@@ -133,6 +142,9 @@ type Flood struct {
 
 // Stuffing is the [stuffing] table: traffic that lasts the whole run, while
 // nothing is held back.
+//
+// All of it is off by default, so that a drill meets only what it names. Turn it on to test the users' lane and the game in full
+// blocks. It has no gain to measure; journal/drill.md has a run with Blocks and Garbage, and journal/bids.md one with sybils.
 type Stuffing struct {
 	Blocks  bool `toml:"blocks"`  // fill them with the cheapest legal moves
 	Garbage bool `toml:"garbage"` // send junk to the API

@@ -28,6 +28,8 @@ type Scenario struct {
 }
 
 // Flaws break an assumption on purpose, to show that the simulator can fail.
+//
+// Both are off by default. The flags of kestrel sim say when to turn them on; see also journal/simulator.md.
 type Flaws struct {
 	Overspend      bool // censor for up to a window beyond the budget
 	FullBlocksTick bool // count time as if a block held any number of moves

@@ -16,6 +16,9 @@ import (
 )
 
 var (
+	// -seeds widens the search, from the seed -first. One stall that the usual 100 seeds missed showed in 12 of 1,500 at three
+	// replicas, and in 28 at five. It is off by default so that the tests stay quick. Set it after a change to the gate. See
+	// journal/lost-logs.md.
 	firstSeed = flag.Uint64("first", 0, "the first seed to simulate")
 	seedCount = flag.Uint64("seeds", 0, "how many seeds to simulate at each size")
 )

@@ -41,6 +41,7 @@ type Config struct {
 	// Machine tells this machine from every other. It is empty if that is not known.
 	Machine string
 	// WithoutUplink says that the operator wants ticks even if no probe crosses the uplink.
+	// It is "uplink" in the setting Without of replica.Config, which says what it gains and why it is off.
 	WithoutUplink bool
 	// Exit finds the way by which seats come, or returns the zero value. It may be nil, and may take a few seconds.
 	Exit func() Exit

@@ -26,6 +26,8 @@ import (
 // Hostile users and liars play on random constants, with the real pool, lane, guest and judge.
 // A follower gets each block as bytes, and now and then restarts from a snapshot. SEEDS sets how many runs.
 func TestTheBooksBalanceWhateverTheConstantsAndTheMoves(t *testing.T) {
+	// SEEDS is unset by default, so that the test stays quick. Set it to search further after a change to the pool or the rules. The
+	// gain was not measured, and no journal entry covers the variable.
 	seeds, _ := strconv.Atoi(os.Getenv("SEEDS"))
 	counts := map[string]int{}
 	for seed := range uint64(max(seeds, 10)) {

@@ -20,6 +20,8 @@ const (
 // TestTheGameAgreesWithSpinsRuns ties proofs/game.pml to the code. After every step of each run, the
 // game must allow exactly the moves that the model does, and have the same totals and winner.
 func TestTheGameAgreesWithSpinsRuns(t *testing.T) {
+	// The variable names a file of runs, and is unset by default because it takes Spin to make one. proofs/check sets it, for about
+	// 200 runs; run that after a change to the game. The gain was not measured, and no journal entry covers the replay.
 	name := os.Getenv("KESTREL_SPIN_RUNS")
 	if name == "" {
 		t.Skip("proofs/check runs this")

@@ -29,6 +29,8 @@ var droppedLines atomic.Uint64
 
 // Logging is the part of a daemon's settings that concerns its log.
 type Logging struct {
+	// These choose only what is logged, and in which form. The level debug is off by default, and is for tracing a fault. The format
+	// json is off because text is for people; the units in deploy/ choose it. No gain was measured, and no journal entry covers them.
 	LogLevel  string `toml:"log_level,omitempty" enum:"debug,info,warn,error" default:"info" help:"The least level to log: ${enum}."`
 	LogFormat string `toml:"log_format,omitempty" enum:"text,json" default:"text" help:"The log's format: ${enum}."`
 }
