@@ -199,6 +199,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [157](bug-157-a-slow-replica-was-taken-to-have-pruned.md): a slow replica was taken to have pruned.
 - [158](bug-158-junk-excuses-a-delayed-tunnel.md): junk from helpers excuses a delayed tunnel. **Open,** at least in part.
 - [159](bug-159-older-orders-in-the-same-place.md): older orders in the place of lost ones. **Open,** at least in part.
+- [160](bug-160-a-flood-that-waited-for-its-victim.md): a flood that waited for its victim.
 - [170](bug-170-probes-took-a-private-route.md): probes took a private route.
 - [171](bug-171-ready-with-no-ticks.md): ready, with no ticks.
 - [175](bug-175-liars-depose-a-starved-leader.md): liars could depose a leader that was starved.

@@ -27,5 +27,9 @@ func TestUsersWithConnectionsOfTheirOwnAreSavedDuringAFlood(t *testing.T) {
 		if o.Hosts != 10 || o.Connections < 100 || (o.Sent == 0) != (o.How == flood.Silent) {
 			t.Errorf("it did too little: %s", o.Describe())
 		}
+		// The hellos that are abandoned make enough connections by themselves, but only about 200 calls.
+		if o.How == flood.Burn && o.Calls < 1000 {
+			t.Errorf("it burnt too little: %s", o.Describe())
+		}
 	}
 }

@@ -45,6 +45,7 @@ var hostTactics = map[Kind][]tactic{
 	Burn: {
 		{Public, eachHost, later, (*line).burnTurns},
 		{Public, eachHost, soon, (*line).repeatHello},
+		{Public, 16, later, (*line).abandonHello},
 	},
 	Hoard: {
 		{Public, many, later, (*line).hoardAnswers},
@@ -106,6 +107,14 @@ func (l *line) repeatHello(ctx context.Context) error {
 		return err
 	}
 	return l.sendAndAwait(conn, helloForHTTP1())
+}
+
+// abandonHello is like repeatHello, but hangs up when its next connection is due. So a replica that
+// makes its host wait for a turn cannot slow it down.
+func (l *line) abandonHello(ctx context.Context) error {
+	ctx, hangUp := context.WithTimeout(ctx, later)
+	defer hangUp()
+	return l.repeatHello(ctx)
 }
 
 // stopGreeting holds a connection on which it has said nothing, or only its first words.
