@@ -1,6 +1,7 @@
 package seatport
 
 import (
+	"context"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -17,13 +18,16 @@ const (
 	// leastPiece keeps a small share from being spent on the headers of frames and packets.
 	leastPiece = 4 << 10
 	wantSize   = seatwire.Overhead + parts.IDSize
+	// stillAtIt is how often a seat that waits for a part is sent an empty piece of it.
+	stillAtIt = time.Second
 )
 
 // downloads is one seat's.
 type downloads struct {
 	fetching  []*fetching // There are at most seatwire.MaxFetching, oldest first.
+	loans     []*loan     // There are at most mostLoans, oldest first.
 	allowance round.Allowance
-	// reading counts the calls of ReadPart that have not returned. It is the seat's and not
+	// reading counts the calls of ReadPart that have not returned, and is at most mostReads. It is the seat's and not
 	// a connection's, so that dialling again cannot pile up calls on a disk that hangs.
 	reading atomic.Int32
 	sweeps  int // The seat's connections take turns to go first.
@@ -36,12 +40,14 @@ type fetching struct {
 	process uint32      // See seatwire.Origin.
 	inHand  []*outgoing // There are at most partsInHand, in the order in which they were wanted.
 	busy    bool        // It has a part in hand, or bytes that have not arrived.
+	spoke   time.Time   // It was last sent a frame then, or had nothing in hand.
 }
 
 // outgoing is a part that has been wanted.
 type outgoing struct {
-	packed atomic.Pointer[[]byte] // It is nil until the read returns.
+	packed atomic.Pointer[[]byte] // It is nil until the search for it has ended.
 	sent   int
+	giveUp context.CancelFunc // It ends that search.
 }
 
 // addFetching makes room by ending the caller's own older connection, or if it has none, the oldest.
@@ -58,21 +64,32 @@ func (d *downloads) addFetching(a arrival) {
 
 func (d *downloads) dropFetching(f *fetching) {
 	f.reset()
+	for _, part := range f.inHand {
+		part.giveUp()
+	}
 	d.fetching = slices.DeleteFunc(d.fetching, func(other *fetching) bool { return other == f })
 }
 
 // serveDownloads gives equal shares to the seats that have anything to come.
 func (l *loop) serveDownloads(gap time.Duration) {
-	downloading := 0
+	downloading, borrowing := 0, map[uint8]int{}
 	for _, s := range l.seats {
 		l.eachFetching(s, func(f *fetching) error { return l.hearWants(s, f) })
-		if s.busyConnections() > 0 {
+		owing := s.owingLoans()
+		for _, o := range owing {
+			borrowing[o.borrower]++
+		}
+		if s.busyConnections() > 0 || len(owing) > 0 {
 			downloading++
 		}
 	}
 	share := l.rounds.Share(gap, l.sentBytes, max(downloading, 1))
+	perBorrower := share.Bytes * downloading / max(l.Peers, 1)
 	for _, s := range l.seats {
 		s.allowance.Grant(share)
+		if s.sweeps%loansFirstEvery == 0 {
+			s.payLoans(perBorrower, borrowing)
+		}
 		busy := s.busyConnections()
 		l.eachFetching(s, func(f *fetching) error {
 			if !f.busy {
@@ -81,6 +98,9 @@ func (l *loop) serveDownloads(gap time.Duration) {
 			f.pace(share.Pace / busy)
 			return l.sendParts(s, f)
 		})
+		if s.sweeps%loansFirstEvery != 0 {
+			s.payLoans(perBorrower, borrowing)
+		}
 		s.sweeps++
 	}
 }
@@ -107,7 +127,7 @@ func (l *loop) eachFetching(s *seat, serve func(*fetching) error) {
 }
 
 func (l *loop) hearWants(s *seat, f *fetching) error {
-	room := min(partsInHand-len(f.inHand), partsInHand*seatwire.MaxFetching-int(s.reading.Load()))
+	room := partsInHand - len(f.inHand)
 	if room == 0 {
 		return nil
 	}
@@ -121,12 +141,15 @@ func (l *loop) hearWants(s *seat, f *fetching) error {
 		if err != nil || !ok {
 			return round.ErrUnasked
 		}
-		part := new(outgoing)
+		if len(f.inHand) == 0 {
+			f.spoke = l.swept
+		}
+		ctx, giveUp := context.WithCancel(context.Background())
+		part := &outgoing{giveUp: giveUp}
 		f.inHand, f.busy = append(f.inHand, part), true
-		s.reading.Add(1)
 		go func() {
-			defer s.reading.Add(-1)
-			packed, _ := l.ReadPart(parts.ID(want)) // An empty part says that it is lacking.
+			defer giveUp()
+			packed := l.find(ctx, &s.reading, Loan{Seat: s.Key, Part: parts.ID(want)}) // An empty part says that it is lacking.
 			part.packed.Store(&packed)
 		}()
 		return nil
@@ -149,7 +172,16 @@ func (l *loop) sendParts(s *seat, f *fetching) error {
 	for len(f.inHand) > 0 && s.allowance > 0 && len(f.unsent) == 0 {
 		part := f.inHand[0]
 		packed := part.packed.Load()
+		if packed == nil && l.swept.Sub(f.spoke) < stillAtIt {
+			break
+		}
+		f.spoke = l.swept
 		if packed == nil {
+			// A seat hangs up on silence, and a slow loan would then begin again for ever.
+			l.sealed = f.cipher.SealFrame(l.sealed[:0], 0, seatwire.TagPiece, nil)
+			if err := l.send(f.socket, l.sealed); err != nil {
+				return err
+			}
 			break
 		}
 		size := min(len(*packed)-part.sent, max(int(s.allowance), leastPiece), seatwire.PieceSize)

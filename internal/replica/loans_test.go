@@ -1,0 +1,84 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
+	"github.com/kestrel-bridge/kestrel/internal/access/seat"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/lab/partstoretest"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
+	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
+)
+
+// cut parts each of some pairs of replicas.
+func (c *cluster) cut(pairs ...[2]*member) {
+	c.network.SetRule(func(from, to string) bool {
+		return !slices.ContainsFunc(pairs, func(p [2]*member) bool {
+			return p[0].name == from && p[1].name == to || p[1].name == from && p[0].name == to
+		})
+	})
+}
+
+// waysToFallBehind leave the first follower out of date, and yet able to relay a seat.
+var waysToFallBehind = map[string]func(c *cluster, leader *member, f []*member){
+	"it is cut from the leader": func(c *cluster, leader *member, f []*member) {
+		c.cut([2]*member{f[0], leader}, [2]*member{f[1], leader})
+		c.awaitServing(f[0], false)
+	},
+	"its disk hangs": func(c *cluster, _ *member, f []*member) { c.keepBehind(f[0]) },
+	"it reaches only a follower whose disk hangs": func(c *cluster, leader *member, f []*member) {
+		c.keepBehind(f[1])
+		c.cut([2]*member{f[0], leader}, [2]*member{f[0], f[2]}, [2]*member{f[0], f[3]})
+		c.awaitServing(f[0], false)
+	},
+}
+
+// The seat has nothing, and is told of one follower. That one holds an older state, and none of the newest messages. See bug 380.
+func TestASeatGetsEveryPartThroughAFollowerThatIsBehind(t *testing.T) {
+	for name, fallBehind := range waysToFallBehind {
+		t.Run(name, func(t *testing.T) {
+			c := startQuickEpochs(t, 1<<10)
+			leader, followers := c.roles()
+			older, newer := partstoretest.Noise(1, 6), partstoretest.Noise(2, 6)
+			cl := c.dial(leader)
+			closeEpoch := func() {
+				_, err := cl.Deliver(c.ctx, c.sign(1, chain.Deposit{To: account(1), Amount: 1}))
+				must(t, err)
+			}
+			record := func(epoch uint64, end *machine.State) {
+				closeEpoch()
+				p := c.newPlayer(seated, leader)
+				defer p.stop()
+				_, data := partstoretest.Parts(end)
+				for id, part := range data {
+					p.answers.Store(seatwire.Question{Part: id}, seatwire.Answer(part))
+				}
+				p.claim(epoch, end.Root())
+				p.await("the record", func(n seat.News) bool { return n.Newest.Standing.RecordedEpoch() == epoch })
+			}
+			record(1, older)
+			c.await("the older state to spread", func() bool { return c.serves(followers[0], older) })
+			fallBehind(c, leader, followers)
+
+			p := c.newPlayer(seated, followers[0])
+			downloads := partclient.New(p.Sources()...)
+			// A disk that hangs holds this state, and its reads must not keep anything from coming.
+			_, err := downloads.State(c.ctx, older.Root(), nil, map[parts.ID][]byte{})
+			must(t, err)
+			p.stop()
+			record(2, newer)
+			closeEpoch()
+
+			p = c.newPlayer(seated, followers[0])
+			downloads = partclient.New(p.Sources()...)
+			news := p.await("the third epoch's close", func(n seat.News) bool { return n.Newest.Standing.Closed.Epoch == 3 })
+			must(t, downloads.Parts(c.ctx, []parts.ID{parts.ManifestOf(c.genesis.ID())}, func(parts.ID, []byte) error { return nil }))
+			must(t, downloads.Inbox(c.ctx, news.Newest.Standing.Closed, 0, func([]chain.Hash) error { return nil }))
+			_, err = downloads.State(c.ctx, newer.Root(), nil, map[parts.ID][]byte{})
+			must(t, err)
+		})
+	}
+}
