@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
@@ -80,5 +81,43 @@ func TestASeatGetsEveryPartThroughAFollowerThatIsBehind(t *testing.T) {
 			_, err = downloads.State(c.ctx, newer.Root(), nil, map[parts.ID][]byte{})
 			must(t, err)
 		})
+	}
+}
+
+// One seat is taken, and another gets a new playing key, after the follower's last block. See bug 381.
+func TestAFollowerThatIsBehindRelaysSeatsThatItsLedgerDoesNotKnow(t *testing.T) {
+	for name, fallBehind := range waysToFallBehind {
+		t.Run(name, func(t *testing.T) {
+			const newcomer, next = 5, 99
+			c := startGame(t, 5)
+			leader, followers := c.roles()
+			fallBehind(c, leader, followers)
+			for sender, move := range map[int]chain.Move{newcomer: chain.Stake{Amount: c.genesis.Constants.Bond}, seated: chain.Rekey{Key: account(next)}} {
+				_, err := c.dial(leader).Deliver(c.ctx, c.sign(sender, move))
+				must(t, err)
+			}
+			for i, p := range []*player{c.newPlayer(newcomer, followers[0]), c.newPlayerFor(seated, next, followers[0])} {
+				p.claim(1, chain.StateRoot{byte(1 + i)})
+				p.awaitClaimed()
+			}
+		})
+	}
+}
+
+func TestAListOfSeatsGivesWayToAHigherOneOrOnceNobodyRepeatsIt(t *testing.T) {
+	var heard heardSeats
+	start := time.Now()
+	for i, step := range []struct {
+		seconds int
+		list    seatList
+		height  uint64
+	}{
+		{0, seatList{height: 5, passedOn: true}, 5}, {1, seatList{height: 4}, 5}, {1, seatList{height: 6}, 6},
+		{2, seatList{height: 7, passedOn: true}, 6}, {4, seatList{height: 6}, 6}, {8, seatList{height: 2}, 6}, {10, seatList{height: 2}, 2},
+	} {
+		heard.hear(step.list, start.Add(time.Duration(step.seconds)*time.Second))
+		if l, _ := heard.get(); l.height != step.height {
+			t.Errorf("after step %d the list is of block %d", i, l.height)
+		}
 	}
 }
