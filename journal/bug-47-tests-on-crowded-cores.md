@@ -6,9 +6,9 @@
 - Two wallet tests failed at a load average of 130. The packages with timed tests have since run apart.
 - `overload` stopped in one of its two [published runs](../docs/results.md), because its generator fell behind.
 
-**The cause.** In the first and the last, the test's own load fell short. That this came of starvation is inferred. Nobody found why the wallet tests failed.
+**The cause.** In the first and the last, the test's own load fell short. That this came of starvation was only inferred. Nobody found why the wallet tests failed.
 
-**The fix.** There is none, and no limit was changed. We did not run these again for this entry.
+**The fix.** The first later failed on idle cores too. Its cause was not starvation, and it is mended as [bug 160](bug-160-a-flood-that-waited-for-its-victim.md). The others have no fix, and no limit was changed.
 
 **The test.** There is no steady one. A test that is marked as expected to fail must fail every time, and none of these is known to.
 
