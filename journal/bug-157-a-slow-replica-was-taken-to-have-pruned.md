@@ -9,3 +9,6 @@
 **The tests** are `TestAReplicaThatKeepsMoreIsHeardThoughItIsSlow`, and "hears a replica that keeps more though it is slower than a block" in `sdk/test/pruned.test.js`. It was not run on real processes.
 
 **What it cost.** If replicas are silent, a true "pruned" comes later. With blocks of 2 s that is after 6 s for each, where it was 2 or 4. The search still begins no pass after 4 s, but for its second.
+
+**What the fix broke.** A watcher gave up on a feed before that longer search had ended, so with two hung replicas it never said that a cursor was pruned. `TestAWatcherTellsOfAPrunedCursorThoughTwoReplicasHang` showed it.
+A watcher now waits 10 s and six block times, where it waited 5 s and two.

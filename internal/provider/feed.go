@@ -45,8 +45,9 @@ func (w watcher) Feed(ctx context.Context, r *api.FeedRequest) (*api.FeedRespons
 
 func (w watcher) fetchFeed(ctx context.Context, r *api.FeedRequest) (feed *api.FeedResponse, err error) {
 	err = daemon.Aside(ctx, func() error {
-		// To learn that a cursor is pruned, the client may wait a block time more for each of two replicas that hang.
-		ctx, cancel := context.WithTimeout(ctx, feedPatience+2*w.blockTime())
+		// To learn that a cursor is pruned, the client waits one block time and then two for each of two replicas that hang.
+		// With quick blocks it asks them more often, but is done within twice feedPatience.
+		ctx, cancel := context.WithTimeout(ctx, 2*feedPatience+6*w.blockTime())
 		defer cancel()
 		feed, err = w.feeds.Feed(ctx, r)
 		return err

@@ -98,7 +98,7 @@ func (p prunedOrHung) RoundTrip(r *http.Request) (*http.Response, error) {
 
 // An exchange gets past a gap only once it is told of it.
 func TestAWatcherTellsOfAPrunedCursorThoughTwoReplicasHang(t *testing.T) {
-	for _, blockTime := range []time.Duration{100 * time.Millisecond, 1900 * time.Millisecond, 2 * time.Second, 5 * time.Second} {
+	for _, blockTime := range []time.Duration{100 * time.Millisecond, 400 * time.Millisecond, 640 * time.Millisecond, 1900 * time.Millisecond, 2 * time.Second, 5 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			ledger, err := client.Dial([]string{"pruned", "hung1", "hung2"}, client.WithHTTPClient(&http.Client{Transport: prunedOrHung{blockTime: blockTime}}))
 			if err != nil {
