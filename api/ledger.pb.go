@@ -273,7 +273,7 @@ type Receipt struct {
 	// "ok", or a refusal such as "late". A refused move changed nothing.
 	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The block that holds the move: set with "ok", and with "duplicate" when
-	// this very user move was applied before.
+	// this very move was applied before.
 	Height        uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

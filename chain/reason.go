@@ -112,7 +112,7 @@ type Receipt struct {
 	ID     MoveID `json:"id"`
 	Reason Reason `json:"reason"`
 	// Height is the committed block that holds the move. It is set with OK,
-	// and with Duplicate when this very user move was applied before.
+	// and with Duplicate when this very move was applied before.
 	Height uint64 `json:"height,omitempty"`
 }
 

@@ -200,6 +200,10 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [158](bug-158-junk-excuses-a-delayed-tunnel.md): junk from helpers excuses a delayed tunnel. **Open,** at least in part.
 - [159](bug-159-older-orders-in-the-same-place.md): older orders in the place of lost ones. **Open,** at least in part.
 - [160](bug-160-a-flood-that-waited-for-its-victim.md): a flood that waited for its victim.
+- [161](bug-161-a-feed-that-ended-early.md): a feed that was paged newest first ended early.
+- [162](bug-162-a-saved-page-was-called-expired.md): a saved page of the outbox was called expired.
+- [163](bug-163-states-of-a-lost-history.md): replicas kept the states of a lost history.
+- [164](bug-164-a-refusal-that-outran-its-block.md): a refusal that outran its block held the call.
 - [170](bug-170-probes-took-a-private-route.md): probes took a private route.
 - [171](bug-171-ready-with-no-ticks.md): ready, with no ticks.
 - [175](bug-175-liars-depose-a-starved-leader.md): liars could depose a leader that was starved.

@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/lab/partstoretest"
 )
 
 func TestEveryReplicaRefusesWithTheReason(t *testing.T) {
@@ -95,6 +96,33 @@ func TestARetryLearnsItsBlockEvenAfterExpiry(t *testing.T) {
 			if want := (chain.Receipt{ID: first.ID, Reason: chain.Duplicate, Height: first.Height}); err != nil || again[0] != want {
 				t.Errorf("after block %d, %s answered %v, %v; want %v", height, m.name, again, err, want)
 			}
+		}
+	}
+}
+
+// The page comes second in its envelope, behind a move that is refused.
+func TestARetryOfAGameMoveLearnsItsBlockEvenAfterExpiry(t *testing.T) {
+	constants := quickEpochs()
+	constants.MoveLifetime = 30
+	c := startCluster(t, 1, constants)
+	cl, end := c.dial(), partstoretest.Noise(1, 0)
+	_, err := cl.Deliver(c.ctx, c.sign(1, chain.Withdraw{To: account(1), Amount: 5}))
+	must(t, err)
+	c.newPlayer(seated).claim(1, end.Root())
+	c.await("the confirmation", func() bool { return c.status().ConfirmedEpoch == 1 })
+	page, path := end.Page(0)
+	moves := []chain.Move{chain.PayPage{Epoch: 9, Page: &page}, chain.PayPage{Epoch: 1, Page: &page, Path: path}}
+	e := chain.Envelope{Chain: c.genesis.ID(), Expiry: c.status().Height + constants.MoveLifetime, Moves: moves}.Sign(secret(2))
+	first, err := cl.Submit(c.ctx, e)
+	must(t, err)
+	if first[0].Saved() || !first[1].Saved() {
+		t.Fatalf("it was first answered %v", first)
+	}
+	for _, height := range []uint64{first[1].Height, e.Expiry + 1} {
+		c.blocks(cl, height)
+		again, err := cl.Submit(c.ctx, e)
+		if want := (chain.Receipt{ID: first[1].ID, Reason: chain.Duplicate, Height: first[1].Height}); err != nil || again[0].Saved() || again[1] != want {
+			t.Errorf("after block %d it was answered %v, %v; want %v", height, again, err, want)
 		}
 	}
 }

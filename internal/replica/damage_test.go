@@ -228,7 +228,7 @@ func TestAnExpiredMoveIsRefusedOnlyByAReplicaThatHoldsItsWholeLifetime(t *testin
 	r := &Replica{applied: s, constants: g.Constants}
 	for expiry, want := range map[uint64]error{100 + g.Constants.MoveLifetime: archive.ErrIncomplete, 101 + g.Constants.MoveLifetime: nil} {
 		move := submission{entries: []chain.Entry{{Expiry: expiry, Move: chain.Pay{}}}, ids: []chain.MoveID{{1}}}
-		if _, err := r.recall(move); !errors.Is(err, want) {
+		if _, err := r.recall(move, 0); !errors.Is(err, want) {
 			t.Errorf("a move that expires at %d gave %v, not %v", expiry, err, want)
 		}
 	}

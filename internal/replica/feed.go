@@ -74,10 +74,10 @@ func feedQuery(request *api.FeedRequest, floor, head uint64) (archive.FeedQuery,
 		before, after = archive.EventID{Height: height, Index: index}, archive.EventID{Height: height, Index: index + 1}
 	}
 	switch {
-	case request.NewestFirst:
-		query.Until = before
 	case after.Height < floor:
 		return query, archive.Pruned{Floor: floor}
+	case request.NewestFirst:
+		query.Until = before
 	default:
 		query.From = after
 	}

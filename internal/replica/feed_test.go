@@ -26,8 +26,10 @@ func TestACursorLeavesOutWhatItHasPassedAndNothingElse(t *testing.T) {
 		}
 	}
 	for _, cursor := range []string{"0", "3", "4-9"} {
-		if _, err := feedQuery(&api.FeedRequest{Cursor: cursor}, floor, head); !errors.Is(err, archive.Pruned{Floor: floor}) {
-			t.Errorf("%q lies below the floor, and is answered %v", cursor, err)
+		for _, newestFirst := range []bool{false, true} {
+			if _, err := feedQuery(&api.FeedRequest{Cursor: cursor, NewestFirst: newestFirst}, floor, head); !errors.Is(err, archive.Pruned{Floor: floor}) {
+				t.Errorf("%q lies below the floor, and with newest first %t is answered %v", cursor, newestFirst, err)
+			}
 		}
 	}
 	for _, cursor := range []string{"10", "x", "7-", "-1", "0-0", "7-4294967296", "18446744073709551615"} {

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -22,8 +23,16 @@ func (r *Replica) read(ctx context.Context, look func(*ledger.Ledger)) error {
 	if err := r.barrier(ctx); err != nil {
 		return err
 	}
-	if r.applied.reach(ctx, r.applied.look(look)) != nil {
-		return r.unavailable()
+	return r.reach(ctx, r.applied.look(look))
+}
+
+// reach waits for a block that is known to be committed. It gives up like a barrier, since the
+// replica may be cut off before it hears of that block, or its disk may hang.
+func (r *Replica) reach(ctx context.Context, height uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, r.callTimeout())
+	defer cancel()
+	if r.applied.reach(ctx, height) != nil {
+		return connect.NewError(connect.CodeUnavailable, errors.New("the replica has fallen behind its leader, or its disk hangs"))
 	}
 	return nil
 }

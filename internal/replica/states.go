@@ -41,8 +41,9 @@ type keptStates struct {
 	parts   *partclient.Downloader // from the peers
 	held    atomic.Uint64          // see heldByMajority
 
-	// ahead lists the states that the peers kept when this replica started. The store
-	// keeps those instead, until this replica's ledger has recorded as new a state.
+	// ahead lists the states that the peers kept when this replica started. The store keeps
+	// those instead, until this replica's ledger has recorded as new a state, or has passed a barrier.
+	// They are only hearsay: a peer's disk may be from before an accepted loss.
 	ahead    atomic.Pointer[[]partstore.State]
 	updating sync.Mutex // so that an older list cannot overtake a newer one
 }
@@ -70,12 +71,14 @@ func (k *keptStates) run(ctx context.Context) error {
 func (k *keptStates) update() []partstore.State {
 	k.updating.Lock()
 	defer k.updating.Unlock()
+	// No barrier passes until catchUp has ended. So after one, the ledger knows all that a peer truly said.
+	barriersPassed, _ := k.replica.barriers.passed.Get()
 	states := k.replica.applied.statesToKeep()
-	if ahead := k.ahead.Load(); ahead != nil && lastRecorded(*ahead) > lastRecorded(states) {
-		states = *ahead
-	}
-	if lastRecorded(states) > 0 {
+	if lastRecorded(states) > 0 && barriersPassed > 0 {
 		k.replica.first.drop()
+	}
+	if ahead := k.ahead.Load(); barriersPassed == 0 && ahead != nil && lastRecorded(*ahead) > lastRecorded(states) {
+		states = *ahead
 	}
 	k.store.Keep(states)
 	return states

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -18,6 +19,10 @@ import (
 type decision struct {
 	height   uint64
 	receipts []chain.Receipt // without their ids
+}
+
+func (d decision) allSaved() bool {
+	return !slices.ContainsFunc(d.receipts, func(r chain.Receipt) bool { return !r.Saved() })
 }
 
 // submission is an envelope whose signature is good.
@@ -82,7 +87,7 @@ func (r *Replica) decide(ctx context.Context, s submission) (decision, error) {
 	// Moves that are sure to be refused stop here, and never reach the leader. But the
 	// ledger that refused them may have been old, so they are screened again after a barrier.
 	d, decided := r.screen(s)
-	if decided && !d.receipts[0].Saved() {
+	if decided && !d.allSaved() {
 		if err := r.barrier(ctx); err != nil {
 			return decision{}, err
 		}
@@ -92,25 +97,33 @@ func (r *Replica) decide(ctx context.Context, s submission) (decision, error) {
 	if !decided {
 		d, err = r.sendToLeader(ctx, s, d.height)
 	}
-	if err != nil || d.receipts[0].Saved() || s.entries[0].Move.Kind().Game() {
+	if err != nil || d.allSaved() {
 		return d, err
 	}
 
 	// An earlier copy may have been applied meanwhile, and the ledger forgets
 	// a move once it has expired.
-	if err := r.applied.reach(ctx, d.height); err != nil {
+	if err := r.reach(ctx, d.height); err != nil {
 		return decision{}, err
 	}
-	height, err := r.recall(s)
-	if height > 0 {
-		d.receipts[0] = chain.Receipt{Reason: chain.Duplicate, Height: height}
+	for i, receipt := range d.receipts {
+		if receipt.Saved() {
+			continue
+		}
+		height, err := r.recall(s, i)
+		if err != nil {
+			return decision{}, err
+		}
+		if height > 0 {
+			d.receipts[i] = chain.Receipt{Reason: chain.Duplicate, Height: height}
+		}
 	}
-	return d, err
+	return d, nil
 }
 
-// recall is the height of the committed block that holds a user's move, or 0 if none does.
-func (r *Replica) recall(s submission) (uint64, error) {
-	return r.applied.archive.HeightOf(s.ids[0], r.earliest(s.entries[0].Expiry))
+// recall is the height of the committed block that holds one of a submission's moves, or 0 if none does.
+func (r *Replica) recall(s submission, move int) (uint64, error) {
+	return r.applied.archive.HeightOf(s.ids[move], r.earliest(s.entries[move].Expiry))
 }
 
 // screen is what this replica's own ledger makes of a submission. That decides

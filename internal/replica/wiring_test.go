@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/replica/partstore"
 	"github.com/kestrel-bridge/kestrel/internal/replica/round"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
 // unplugged is a replica that has a ledger, and no log, disk or port.
@@ -103,18 +105,63 @@ func TestAPeersSnapshotSurvivesAPowerCutOnceItIsAdopted(t *testing.T) {
 	expectSame(t, openOn(t, crash(disk), g), source)
 }
 
+// The leader's refusal and the block that it names come by different streams, so the block may never come.
+func TestARefusalThatOutrunsItsBlockDoesNotHoldTheCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, arrivals := unplugged(t, testConstants()), make(chan *pending)
+		r.intake.Set(intake{arrivals: arrivals})
+		go func() { (<-arrivals).done(decision{1, []chain.Receipt{{Reason: chain.NoFunds}}}) }()
+		s := submission{entries: []chain.Entry{{Sender: account(1), Expiry: 5, Move: chain.Pay{To: account(2), Amount: 1}}}, ids: []chain.MoveID{{1}}}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		began := time.Now()
+		if _, err := r.decide(ctx, s); err == nil || time.Since(began) != r.callTimeout() {
+			t.Errorf("after %s it answers %v", time.Since(began), err)
+		}
+	})
+}
+
+// unpluggedAfter is an unplugged replica whose ledger has confirmed the first epoch's end, and has not recorded it.
+func unpluggedAfter(t *testing.T, end chain.StateRoot) *Replica {
+	constants := testConstants()
+	constants.EpochBlocks = 1
+	r := unplugged(t, constants)
+	playUntil(t, r.applied.ledger, chain.Disputing, account(1), chain.Withdraw{To: account(1), Amount: 1})
+	playUntil(t, r.applied.ledger, chain.Paying, account(seated), overlay.BlankClaim(constants, 1, end))
+	return r
+}
+
+// A peer whose disk is from before an accepted loss lists a recorded state that this ledger will never reach.
+func TestWhatThePeersKeepCountsOnlyUntilABarrierHasPassed(t *testing.T) {
+	own := partstore.State{Epoch: 1, Root: chain.StateRoot{1}}
+	lost := []partstore.State{{Epoch: 5, Root: chain.StateRoot{5}, Recorded: true}}
+	r := unpluggedAfter(t, own.Root)
+	r.first.packed.Store(&map[parts.ID][]byte{})
+	k := newKeptStates(r, partstoretest.Open(t, vfs.NewMem()), consensus.Peers{})
+	k.ahead.Store(&lost)
+	if kept := k.update(); !slices.Equal(kept, lost) {
+		t.Errorf("behind its gate it keeps %v", kept)
+	}
+	r.barriers.passed.Set(1)
+	if kept := k.update(); !slices.Equal(kept, []partstore.State{own}) {
+		t.Errorf("with its ledger up to date it keeps %v", kept)
+	}
+	if r.first.packed.Load() == nil {
+		t.Error("it has dropped the first state, though its ledger has recorded no other")
+	}
+}
+
 // After a crash the ledger may be behind, and not know of a state that this replica has said that it holds.
 func TestNoStateIsDeletedUntilABarrierHasPassed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r, disk := unplugged(t, testConstants()), vfs.NewMem()
+		known, unknown := partstoretest.Noise(1, 1), partstoretest.Noise(2, 1)
+		r, disk := unpluggedAfter(t, known.Root()), vfs.NewMem()
 		r.gateOpen.Store(true)
 		k := newKeptStates(r, partstoretest.Open(t, disk), consensus.Peers{})
-		known, unknown := partstoretest.Noise(1, 1), partstoretest.Noise(2, 1)
 		states := []partstore.State{{Epoch: 1, Root: known.Root(), Recorded: true}, {Epoch: 2, Root: unknown.Root()}}
 		k.store.Keep(states)
 		partstoretest.Fill(t, k.store, known)
 		partstoretest.Fill(t, k.store, unknown)
-		k.ahead.Store(new(states[:1]))
 
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()

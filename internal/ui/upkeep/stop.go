@@ -64,10 +64,7 @@ func Advise(ctx context.Context, ledger *client.Client, stop Stop) (Advice, erro
 		}
 		return advice, err
 	}
-	var newest uint64
-	for _, a := range answers {
-		newest = max(newest, a.Height)
-	}
+	newest := newestBlock(answers)
 	// Whoever stores a newer block holds all that any replica did, and has a disk that still writes.
 	deadline := time.Now().Add(callPatience + patientBlocks*time.Duration(answers[0].BlockTimeMs)*time.Millisecond)
 	behind := func(a *api.ReplicaResponse) bool { return a.Id != stop.Replica && a.Serving && a.Height <= newest }
@@ -77,6 +74,18 @@ func Advise(ctx context.Context, ledger *client.Client, stop Stop) (Advice, erro
 		answers, _ = survey(ctx, ledger)
 	}
 	return stop.judge(answers, newest)
+}
+
+// newestBlock is the highest block that any of the replicas has. One behind its gate counts only
+// if all are, since its disk may be from before an accepted loss, and far ahead of the ledger.
+func newestBlock(answers []*api.ReplicaResponse) (newest uint64) {
+	anyOpen := slices.ContainsFunc(answers, (*api.ReplicaResponse).GetGateOpen)
+	for _, a := range answers {
+		if a.GateOpen || !anyOpen {
+			newest = max(newest, a.Height)
+		}
+	}
+	return newest
 }
 
 // survey asks at every address at once, and returns the answers that came, and for each address why none did.

@@ -46,3 +46,13 @@ func TestWhenAReplicaIsSafeToStop(t *testing.T) {
 		}
 	}
 }
+
+func TestTheBlocksOfALostHistoryAreNotAwaited(t *testing.T) {
+	answers := []*api.ReplicaResponse{{Height: 900}, {Height: 100, GateOpen: true, Serving: true}, {Height: 101, GateOpen: true}}
+	if got := newestBlock(answers); got != 101 {
+		t.Errorf("the others must pass block %d, which only a disk behind its gate has", got)
+	}
+	if got := newestBlock(answers[:1]); got != 900 {
+		t.Errorf("with every gate shut, the newest block is %d", got)
+	}
+}

@@ -82,7 +82,7 @@ export type Receipt = Message<"kestrel.v1.Receipt"> & {
 
   /**
    * The block that holds the move: set with "ok", and with "duplicate" when
-   * this very user move was applied before.
+   * this very move was applied before.
    *
    * @generated from field: uint64 height = 3;
    */
