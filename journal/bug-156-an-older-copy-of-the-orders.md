@@ -12,4 +12,4 @@
 
 **What was tried.** The first fix closed every trace whenever the signpost led nowhere. A reviewer found that it missed a copy whose first orders still existed, and refused later payments once orders had been moved. Nobody has attacked the present one.
 
-**What is left** is [bug 159](bug-159-older-orders-in-the-same-place.md).
+**What was left** was [bug 159](bug-159-older-orders-in-the-same-place.md), whose fix has taken the place of this one.

@@ -1,10 +1,8 @@
 package main
 
 import (
-	"strings"
 	"testing"
 
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
@@ -61,17 +59,52 @@ func TestAKeyThatIsUnpackedWithItsOldOrdersDoesNotPayTwice(t *testing.T) {
 	}
 }
 
-func TestOlderOrdersInThePlaceOfLostOnesDoNotPayTwice(t *testing.T) {
-	bug, term := known.Bug(t, 159), startChain(t)
+func TestOlderOrdersInThePlaceOfLostOnesDoNotPayTwice(t *testing.T) { // bug 159
+	term := startChain(t)
 	shop := term.run("kestrel key new shop.key")
 	job := killUnpackedJob(term, shop, "true", "mkdir job; echo job")
-	term.run(job("100") + " || true")
-	balance := term.run("kestrel balance " + shop)
-	if strings.Contains(balance, "Ledger   $201.00") {
-		bug.Errorf("it paid twice")
-	} else if !strings.Contains(balance, "Ledger   $101.00") {
-		t.Error(balance)
-	}
+	term.fail(job("100"), "orders, which have gone")
+	term.run("kestrel balance "+shop, "Ledger   $101.00")
+	term.run(`rm "$( (` + job("100") + ` 2>&1 || true) | grep -oP 'delete \K\S+')"`)
+	term.run(job("100"), "Saved in block")
+	term.run(job("100"), "Saved in block")
+	term.run("kestrel balance "+shop, "Ledger   $301.00")
+}
+
+// killOnceSaved runs a command whose answers are lost, and kills it when its move is in a block.
+func killOnceSaved(term *terminal, command string) {
+	term.run("rm -f said; " + command + " --replicas " + term.lossyLink(true) + ` >said &
+		until id=$(grep -soP 'with id \K\w+' said) && kestrel status $id >/dev/null; do sleep 0.05; done
+		kill -9 $!; wait`)
+}
+
+func TestOlderOrdersInADirectoryThatWasNamedDoNotPayTwice(t *testing.T) { // bug 159
+	term := startChain(t)
+	shop := term.run("kestrel key new shop.key")
+	pay := "kestrel pay " + shop + " --orders-dir named "
+	term.run(pay + "1; cp -a named older")
+	term.run(pay + "10 --reference one")
+	killOnceSaved(term, pay+"100")
+	term.run("mv named newer; mv older named")
+	term.fail(pay+"100", "orders, which have gone")
+	term.fail(pay+"10 --reference one", "orders, which have gone")
+	term.run("rm -r named; mv newer named; "+pay+"100", "already made this move")
+	term.run(pay+"100", "Saved in block")
+	term.run("kestrel balance "+shop, "Ledger   $211.00")
+}
+
+// The first job is killed before it can delete its directory, and the retry is unpacked beside it (bug 159).
+func TestAnOrderThatIsLeftInAnotherCopyOfTheOrdersIsNotPaidAgain(t *testing.T) {
+	term := startChain(t)
+	shop := term.run("kestrel key new shop.key")
+	pay := "kestrel pay " + shop + " 100 --key "
+	term.run(`mkdir one; cp "$KESTREL_KEY" one/key; ` + pay + "one/key; cp -a one two")
+	killOnceSaved(term, pay+"one/key")
+	term.fail(pay+"two/key", "a copy of this key has ordered it")
+	term.fail(pay+"two/key --anew", "a copy of this key has ordered it")
+	term.run(pay+"two/key --orders-dir one/key.orders", "already made this move")
+	term.run(pay+"two/key", "Saved in block")
+	term.run("kestrel balance "+shop, "Ledger   $300.00")
 }
 
 func TestOrdersThatMoveWithTheirKeyRefuseNoLaterPayment(t *testing.T) {

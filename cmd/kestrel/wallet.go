@@ -69,10 +69,11 @@ type signFlags struct {
 
 // keepOrderCmd is started only by a command that has made a move.
 type keepOrderCmd struct {
-	Path string `arg:"" help:"Where the order was."`
+	Path  string `arg:"" help:"Where the order was."`
+	Trace string `arg:"" optional:"" help:"Where its trace was."`
 }
 
-func (c keepOrderCmd) Run(ctx context.Context) error { return wallet.Keep(ctx, c.Path) }
+func (c keepOrderCmd) Run(ctx context.Context) error { return wallet.Keep(ctx, c.Path, c.Trace) }
 
 var errNoKey = errors.New("name your key file with --key or KESTREL_KEY; kestrel key new makes one")
 
@@ -178,9 +179,7 @@ func (f signFlags) ProvideWallet() (*wallet.Wallet, error) {
 	if err != nil {
 		return nil, err
 	}
-	if f.OrdersDir == "" {
-		w.Signposts = wallet.UsersSignposts()
-	}
+	w.Signposts, w.OrdersNamed = wallet.UsersSignposts(), f.OrdersDir != ""
 	w.PrintOnly, w.Anew, w.Reference = f.Print, f.Anew, f.Reference
 	w.Callers, w.Succeed = caller.Watch(), func() { os.Exit(0) }
 	if f.Print {

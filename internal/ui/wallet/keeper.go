@@ -9,6 +9,7 @@ import (
 	"math"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"syscall"
 	"time"
 
@@ -81,7 +82,7 @@ func (w *Wallet) leaveKeeper(j *job) error {
 	// The signal of timeout goes to its whole group, once. It kills a keeper that has yet to
 	// leave the group, and Start does not say so. But a process that has died has no program.
 	for range 2 {
-		keeper := exec.Command("/proc/self/exe", KeeperCommand, "--", j.order.path)
+		keeper := exec.Command("/proc/self/exe", KeeperCommand, "--", j.order.path, w.trace(j, j.order))
 		keeper.Env, keeper.ExtraFiles = []string{}, []*os.File{timer.File, self.File, order, dir}
 		keeper.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 		err = keeper.Start()
@@ -116,8 +117,8 @@ func (w *Wallet) awaitKeeper(ctx context.Context, j *job) error {
 	}
 }
 
-// Keep is the whole life of a keeper, whose order was at path.
-func Keep(ctx context.Context, path string) error {
+// Keep is the whole life of a keeper, whose order was at path. It puts the order's trace back too.
+func Keep(ctx context.Context, path, trace string) error {
 	timer, command := caller.Process{File: os.NewFile(timerFile, "timeout")}, caller.Process{File: os.NewFile(commandFile, "command")}
 	// A keeper that heeded a signal would have to guess, and it ends soon in any case.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), keeperPatience)
@@ -135,6 +136,7 @@ func Keep(ctx context.Context, path string) error {
 	if state == caller.Succeeded || state == caller.Ended {
 		return nil
 	}
+	defer writeTrace(trace, filepath.Dir(path)) // It comes last, and is needed most if the order's directory has gone.
 	// Its count of links would not do, since a draft or a backup may be another name for the same file.
 	for _, name := range []string{path, withoutEnding(path)} {
 		if _, err := os.Lstat(name); !errors.Is(err, os.ErrNotExist) {

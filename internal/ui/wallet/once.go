@@ -253,10 +253,10 @@ func (w *Wallet) keepNew(j *job, m *minutes, o client.Order) error {
 		if old == nil {
 			continue
 		}
+		w.wipeTraces(old)
 		if err := old.discard(); err != nil {
 			return fmt.Errorf("deleting the earlier order: %w", err)
 		}
-		w.wipeTrace(j, old)
 	}
 	marks := ""
 	if j.wholeStake() {
@@ -291,10 +291,8 @@ func (w *Wallet) leave(ctx context.Context, j *job, outcome error) error {
 		case abandoned: // Nobody hears how this command ends, and a later one has been heard.
 			return w.finish(j, told, j.awaited)
 		case reported:
+			j.heard = true
 			return w.finish(j, fate{j.order.ID(), rejected || told.Rejected}, func() error {
-				if err := w.leaveKeeper(j); err != nil {
-					w.note("The move is made, even if this command is said to have failed. Nothing could be started to watch for that: %v", err)
-				}
 				if w.Callers.GaveUp() {
 					return errStillWanted
 				}
@@ -310,7 +308,7 @@ func (w *Wallet) leave(ctx context.Context, j *job, outcome error) error {
 	case reported && ctx.Err() != nil && errors.Is(err, ctx.Err()):
 		return errGoesOn(j.order, err)
 	case reported && err != nil && !errors.Is(err, os.ErrNotExist):
-		w.note("Delete %s, or the same command will report this move again and make no new one: %v", j.order.path, err)
+		w.note("Delete %s, or the same command will report this move again and make no new one: %v", w.filesOf(j, j.order), err)
 	case reported && abandoned:
 		w.note("Whoever started this command has gone. If they run it again, it reports this move and makes no second.")
 	}
@@ -345,11 +343,20 @@ func (w *Wallet) finish(j *job, told fate, stopped func() error) error {
 	if w.Reference != "" {
 		return j.found[at].unmark(rejectedMark) // Whoever called it rejected has been overruled.
 	}
-	// Nothing slow may come after the deletion, so the trace goes first.
-	w.wipeTrace(j, j.found[at])
-	err := j.found[at].forget(stopped)
-	if err != nil {
-		w.leaveTrace(j, j.found[at])
+	k := j.found[at]
+	err := k.forget(func() error {
+		if j.heard {
+			if err := w.leaveKeeper(j); err != nil {
+				w.note("The move is made, even if this command is said to have failed. Nothing could be started to watch for that: %v", err)
+			}
+		}
+		w.wipeTraces(k) // Nothing slow may come after the deletion.
+		return stopped()
+	})
+	if errors.Is(err, os.ErrNotExist) {
+		w.wipeTraces(k) // The order was lost while this command ran, but its fate has been told.
+	} else if err != nil {
+		w.leaveTrace(j, k)
 	}
 	return err
 }

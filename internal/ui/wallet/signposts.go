@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 )
 
 // A key's orders lie beside its file, but one key may have many files: copies, hard links, and links whose target
@@ -18,17 +19,7 @@ import (
 // A file that has no orders of its own follows it. The orders are not kept there, since a home may not last as a key does.
 
 // UsersSignposts is the directory for this user's signposts. It is empty if the user has no home.
-func UsersSignposts() string {
-	state := os.Getenv("XDG_STATE_HOME")
-	if !filepath.IsAbs(state) {
-		home, err := os.UserHomeDir()
-		if err != nil {
-			return ""
-		}
-		state = filepath.Join(home, ".local", "state")
-	}
-	return filepath.Join(state, "kestrel", "orders")
-}
+func UsersSignposts() string { return storage.UsersState("orders") }
 
 func (w *Wallet) keysSignposts() string { return filepath.Join(w.Signposts, w.Key().String()) }
 
@@ -45,7 +36,7 @@ func unused(dir string) bool {
 
 // followSignpost changes OrdersDir, if that is unused and the key has orders elsewhere. Only a key that has a signpost needs a call.
 func (w *Wallet) followSignpost(ctx context.Context, j *job) error {
-	if w.Signposts == "" || !unused(w.OrdersDir) {
+	if w.Signposts == "" || w.OrdersNamed || !unused(w.OrdersDir) {
 		return nil
 	}
 	j.firstUse = true
@@ -62,10 +53,10 @@ func (w *Wallet) followSignpost(ctx context.Context, j *job) error {
 		return nil //nolint:nilerr // The key has been used only on other chains.
 	}
 	if unused(dir) {
-		if err := w.loseTraces(status.ChainID()); err != nil {
+		if err := unix.Access(w.keysSignposts(), unix.W_OK); err != nil { // Some of the orders may then have left no trace.
 			return fmt.Errorf("%s leads to this key's orders, which have gone; put them back, or delete that link if no payment may be tried again: %w", post, err)
 		}
-		return w.refuseIfTraced(j, status.ChainID()) // A refusal here leaves the file's own directory unused.
+		return w.checkTraces(j, status.ChainID()) // A refusal here leaves the file's own directory unused.
 	}
 	linkTo(dir, w.OrdersDir)
 	w.OrdersDir, w.ChainID, j.firstUse = dir, status.ChainID(), false
@@ -86,7 +77,7 @@ func linkTo(orders, own string) {
 
 // placeSignpost comes once the chain is pinned, and before anything is signed. It fails only if another file of the key has just come first.
 func (w *Wallet) placeSignpost(j *job, id chain.ID) error {
-	if w.Signposts == "" {
+	if w.Signposts == "" || w.OrdersNamed {
 		return nil
 	}
 	post := w.signpost(id)
