@@ -204,6 +204,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [162](bug-162-a-saved-page-was-called-expired.md): a saved page of the outbox was called expired.
 - [163](bug-163-states-of-a-lost-history.md): replicas kept the states of a lost history.
 - [164](bug-164-a-refusal-that-outran-its-block.md): a refusal that outran its block held the call.
+- [159](bug-159-older-orders-in-the-same-place.md): older orders in the place of lost ones.
 - [170](bug-170-probes-took-a-private-route.md): probes took a private route.
 - [171](bug-171-ready-with-no-ticks.md): ready, with no ticks.
 - [175](bug-175-liars-depose-a-starved-leader.md): liars could depose a leader that was starved.
@@ -250,7 +251,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [290](bug-290-a-backup-without-the-newest-file.md): a backup succeeded though the replica's newest file had gone.
 - [291](bug-291-a-backup-lost-its-own-blocks.md): a backup that had lost the last copy of some blocks said that all was well.
 - [292](bug-292-an-exact-copy-of-a-word.md): an exact copy of `founding/`, or a clone, founded the chain again.
-- [293](bug-293-the-words-of-init.md): the words of `kestrel init` can found a chain twice. **Open,** at least in part.
+- [293](bug-293-the-words-of-init.md): the words of `kestrel init` could found a chain twice.
 - [294](bug-294-a-word-for-a-running-chain.md): a word that was given to a running replica stayed good.
 - [295](bug-295-a-copy-started-again.md): a copy of a state started again whenever its connection broke.
 - [300](bug-300-a-liars-word-outlived-its-correction.md): a reference was paid again on a liar's old word.

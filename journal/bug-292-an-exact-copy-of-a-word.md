@@ -9,7 +9,7 @@ before the first start, as `rsync --delete` does. Five replicas whose disks were
 
 **The tests.** `TestAnExactCopyOfTheDirectoryDoesNotBringBackAWordFromFound` and the second case of `tools/repro/founding-from-copies.sh` failed before. `TestAWordFromFoundCountsOnlyInTheBootInWhichItWasGiven` is the decision alone: no machine was really cloned or booted.
 
-**What it cost.** Such words have version 3. A machine that is booted between `kestrel found` and the first block needs a new one, and its log says so. [Bug 190](bug-190-five-new-machines.md) had rejected that price, but an operator is at hand at a first start. So the model's claim that power cuts never hold up a first start is now true only of the words of `init`.
+**What it cost.** Such words have version 3. A machine that is booted between `kestrel found` and the first block needs a new one, and its log says so. [Bug 190](bug-190-five-new-machines.md) had rejected that price, but an operator is at hand at a first start. So the model's claim that power cuts never hold up a first start is no longer true of these words.
 On a file system that keeps no time of birth, a `chown` voids the word too.
 
 **What it cannot do.** A file system that is rolled back without a boot, a hard link that is moved back, or an image of the memory, is the first start in all that a process can see. The words of `kestrel init` are [bug 293](bug-293-the-words-of-init.md).

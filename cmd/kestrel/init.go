@@ -115,8 +115,8 @@ func (c *initCmd) Run(context.Context) error {
 		fmt.Println("\nNo beacon is named, which will do only for a trial on one machine. Otherwise no replica is ready, and any silent seat stops all withdrawals, until\n" +
 			`each replica's settings have beacons, or without = ["uplink"] if no three replicas share an uplink.`)
 	}
-	fmt.Printf("\nEach replica's %s/ holds its word to found the chain, which it spends at its first start. Those words count only on this machine.\n"+
-		"On any other, run this once before the chain's first block, as the replica's user: kestrel found --config %s\n", replica.FoundingDir, setup.ConfigFile)
+	fmt.Printf("\nEach replica's %s/ holds its word to found the chain, which it spends at its first start. Those words count only on this machine, until it is booted.\n"+
+		"Otherwise, run this once before the chain's first block, as the replica's user: kestrel found --config %s\n", replica.FoundingDir, setup.ConfigFile)
 	fmt.Printf("With links of a gigabit, a withdrawal is paid within %d blocks of its epoch's close. kestrel params shows the arithmetic, and what else it assumes.\n",
 		plan.Constants.Window+plan.Constants.Bounds().DisputeBound)
 	c.explainKeys()

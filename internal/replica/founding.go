@@ -36,15 +36,18 @@ const FoundingDir = "founding"
 //
 // A copy that deletes what it lacks takes the marks away too, and a clone of the machine never had them. So a word from kestrel found
 // also names the stub's origin, which no copy shares, and the boot, which no clone does.
-// One from kestrel init cannot, since it may be copied before the first start.
+// One from kestrel init may be copied before the first start, so it names the boot but no origin. Instead, spending it
+// leaves a record elsewhere on the machine (foundingrecord.go).
 const (
 	// A word starts with its format, the chain's id and the time, which take wordSize bytes. One of wordFormat
 	// ends there, and counts only where there is no stub. One of tiedWordFormat goes on to name its machine and its stub,
-	// and one of pinnedWordFormat the stub's origin and the boot as well.
-	wordFormat       = 1
-	tiedWordFormat   = 2
-	pinnedWordFormat = 3
-	wordSize         = 1 + 32 + 8
+	// and one of pinnedWordFormat the stub's origin and the boot as well. One of recordedWordFormat
+	// has random bytes in place of the origin, so that no two have the same record.
+	wordFormat         = 1
+	tiedWordFormat     = 2
+	pinnedWordFormat   = 3
+	recordedWordFormat = 4
+	wordSize           = 1 + 32 + 8
 	// wordLifetime limits the use of a copy that nothing can tell from the word itself.
 	wordLifetime = 7 * 24 * time.Hour
 
@@ -137,7 +140,8 @@ func (w wordFile) renewStub(disk vfs.FS) error {
 func newWord(id chain.ID, now time.Time, here whereabouts) []byte {
 	format := uint8(pinnedWordFormat)
 	if here.origin == (chain.Hash{}) {
-		format = tiedWordFormat
+		format = recordedWordFormat
+		here.origin = sha256.Sum256([]byte(rand.Text()))
 	}
 	var word wire.Writer
 	word.U8(format)
@@ -145,10 +149,8 @@ func newWord(id chain.ID, now time.Time, here whereabouts) []byte {
 	word.U64(uint64(now.Unix()))
 	word.B32(here.machine)
 	word.B32(here.stub)
-	if format == pinnedWordFormat {
-		word.B32(here.origin)
-		word.B32(here.boot)
-	}
+	word.B32(here.origin)
+	word.B32(here.boot)
 	return word
 }
 
@@ -161,7 +163,7 @@ func (c Config) word(own place.Credentials) wordFile { return wordIn(c.foundingD
 // GiveWord lets a replica on this machine found a chain once. The directory must be the one that its settings lead to, or be copied there.
 func GiveWord(dir string, id chain.ID, replica uint8) error { return giveWord(dir, id, replica, false) }
 
-// giveWord writes a word. One that is pinned counts only where it was written, and only until the machine is booted again.
+// giveWord writes a word. One that is pinned counts only where it was written. None counts once the machine is booted again.
 func giveWord(dir string, id chain.ID, replica uint8, pinned bool) error {
 	disk, file := storage.Forgiving{FS: vfs.Default}, wordIn(dir, replica)
 	void := file.voidEarlier
@@ -232,6 +234,9 @@ func (w wordFile) holds(id chain.ID, now time.Time, log *slog.Logger) bool {
 	if err == nil {
 		err = checkWord(word, here, id, now)
 	}
+	if err == nil {
+		err = checkRecords(word, recordDirs())
+	}
 	if err != nil {
 		log.Warn("ignoring the word to found the chain", "file", w, "error", err)
 	}
@@ -249,18 +254,18 @@ func checkWord(word []byte, here whereabouts, id chain.ID, now time.Time) error 
 		tied.origin, tied.boot = r.B32(), r.B32()
 	}
 	switch {
-	case format < wordFormat || format > pinnedWordFormat:
-		return wire.CheckVersion("the word", format, pinnedWordFormat)
+	case format < wordFormat || format > recordedWordFormat:
+		return wire.CheckVersion("the word", format, recordedWordFormat)
 	case named != id:
 		return fmt.Errorf("it is for chain %s", named)
 	case tied.machine != here.machine:
 		return errors.New("it was given on another machine, or under another host name; only if the chain has never begun, run kestrel found on this one")
 	case tied.stub != here.stub:
 		return errors.New("it is a copy of one that has been spent or replaced, or the .spent files beside it are damaged; delete the word wherever it is kept")
-	case tied.origin != here.origin:
+	case format == pinnedWordFormat && tied.origin != here.origin:
 		return errors.New("it is a copy; only if the chain has never begun, run kestrel found where it is to be used")
 	case tied.boot != here.boot && tied.boot != chain.Hash{} && here.boot != chain.Hash{}:
-		return errors.New("it was given before the machine was last booted; only if the chain has never begun, run kestrel found again")
+		return errors.New("it was given before the machine was last booted; only if the chain has never begun, run kestrel found")
 	case now.Sub(given).Abs() > wordLifetime:
 		return fmt.Errorf("it was given on %s, and has lapsed", given.Format(time.DateOnly))
 	}
@@ -276,6 +281,9 @@ func (w wordFile) spend() error {
 		// An earlier process may have died between renaming and syncing. A directory that is missing or read-only needs no sync.
 		_ = storage.SyncDir(vfs.Default, filepath.Dir(path))
 		return nil //nolint:nilerr // A word that cannot be seen cannot be used either.
+	}
+	if word, err := storage.Read(vfs.Default, path); err == nil {
+		recordSpent(word, recordDirs())
 	}
 	word, _ := os.ReadFile(path) // One that cannot be read still leaves a mark.
 	hash := sha256.Sum256(word)

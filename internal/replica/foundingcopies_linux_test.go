@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 )
 
 // idleReplica is the settings of a replica that has never run, and whose data directory is on the real disk.
@@ -46,12 +45,48 @@ func TestAnExactCopyOfTheDirectoryDoesNotBringBackAWordFromFound(t *testing.T) {
 	}
 }
 
-func TestAnExactCopyOfTheDirectoryDoesNotBringBackAWordFromInit(t *testing.T) {
-	bug := known.Bug(t, 293)
+func TestAnExactCopyOfTheDirectoryDoesNotBringBackAWordFromInit(t *testing.T) { // bug 293
 	c, cfg := idleReplica(t)
 	must(t, GiveWord(cfg.FoundingDir, c.genesis.ID(), 1))
 	if countsOnceMirrored(t, c, wordIn(cfg.FoundingDir, 1)) {
-		bug.Errorf("it counts again")
+		t.Error("it counts again")
+	}
+}
+
+func TestOfAllTheCopiesOfAWordFromInitOnlyTheFirstToBeUsedCounts(t *testing.T) { // bug 293
+	written, id, log := t.TempDir(), chain.ID{1}, slog.New(slog.DiscardHandler)
+	for replica := range uint8(2) { // These are given in one second, and yet spending one must leave the other.
+		must(t, GiveWord(written, id, replica))
+	}
+	for i := range 2 {
+		dir := t.TempDir()
+		must(t, os.CopyFS(dir, os.DirFS(written)))
+		t.Setenv("XDG_STATE_HOME", t.TempDir()) // Each is started by another user.
+		for replica := range uint8(2) {
+			word := wordIn(dir, replica)
+			if counts := word.holds(id, time.Now(), log); counts != (i == 0) {
+				t.Errorf("in copy %d, that word %d counts is %t", i, replica, counts)
+			}
+			must(t, word.spend())
+		}
+	}
+}
+
+func TestAWordFromInitCountsOnlyInItsBootAndWhereItsUseCanBeRecorded(t *testing.T) { // bug 293
+	id, now := chain.ID{1}, time.Now()
+	word := newWord(id, now, whereabouts{boot: chain.Hash{1}})
+	must(t, checkWord(word, whereabouts{boot: chain.Hash{1}}, id, now))
+	if checkWord(word, whereabouts{boot: chain.Hash{2}}, id, now) == nil {
+		t.Error("it counts on a clone")
+	}
+	if checkRecords(word, []string{"/proc"}) == nil {
+		t.Error("it counts where no record can be made")
+	}
+	dirs := []string{"/proc", t.TempDir()}
+	must(t, checkRecords(word, dirs))
+	recordSpent(word, dirs)
+	if checkRecords(word, dirs) == nil {
+		t.Error("it counts though it has a record")
 	}
 }
 

@@ -1,0 +1,86 @@
+package replica
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
+)
+
+// Nothing in a word's directory can tell the copy that is made for a first start from one that is made afterwards. So spending a word
+// from kestrel init leaves a record outside it, which is an empty file that is named after the word's hash.
+// A record need not outlast the boot, since the word does not.
+
+const recordPrefix = "kestrel-spent-word-"
+
+// recordDirs has a directory that all the machine's users share, and one that stays when a service is given temporary directories of its own.
+func recordDirs() []string {
+	dirs := []string{"/var/tmp"}
+	if own := storage.UsersState("words"); own != "" {
+		dirs = append(dirs, own)
+	}
+	return dirs
+}
+
+func needsRecord(word []byte) bool { return len(word) > 0 && word[0] == recordedWordFormat }
+
+func recordOf(word []byte, dir string) string {
+	return filepath.Join(dir, fmt.Sprintf("%s%x", recordPrefix, sha256.Sum256(word)))
+}
+
+// checkRecords fails if a word has been spent, or if there is nowhere to record that it has.
+func checkRecords(word []byte, dirs []string) error {
+	if !needsRecord(word) {
+		return nil
+	}
+	for _, dir := range dirs {
+		if _, err := os.Lstat(recordOf(word, dir)); err == nil {
+			return errors.New("it or a copy of it has been spent on this machine; only if the chain has never begun, run kestrel found")
+		}
+	}
+	var failures error
+	for _, dir := range dirs {
+		_ = os.MkdirAll(dir, 0o700) // If this fails, so does the next step.
+		trial, err := os.CreateTemp(dir, recordPrefix)
+		if err == nil {
+			_, _ = trial.Close(), os.Remove(trial.Name())
+			return nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return fmt.Errorf("its use could not be recorded; only if the chain has never begun, run kestrel found: %w", failures)
+}
+
+// recordSpent leaves a record wherever it can. It reports no error, since a word counts only where checkRecords has just made
+// such a file, and one that does not count must not keep a replica from starting.
+func recordSpent(word []byte, dirs []string) {
+	if !needsRecord(word) {
+		return
+	}
+	for _, dir := range dirs {
+		_ = os.MkdirAll(dir, 0o700) // If this fails, so does the next step.
+		// O_EXCL follows no link, which another user might have put there.
+		if record, err := os.OpenFile(recordOf(word, dir), os.O_CREATE|os.O_EXCL, 0o600); err == nil {
+			_ = record.Close() // Nothing was written.
+		}
+		sweepRecords(dir)
+	}
+}
+
+// sweepRecords deletes the records of words that have lapsed. A word counts for a lifetime on either side of its date.
+func sweepRecords(dir string) {
+	files, _ := os.ReadDir(dir) // A record that stays does no harm.
+	for _, file := range files {
+		if !strings.HasPrefix(file.Name(), recordPrefix) {
+			continue
+		}
+		if info, err := file.Info(); err == nil && time.Since(info.ModTime()) > 2*wordLifetime {
+			_ = os.Remove(filepath.Join(dir, file.Name()))
+		}
+	}
+}
