@@ -229,6 +229,30 @@ func TestAHeldLineThatKeepsPaceCannotLeaveOutMovesForLong(t *testing.T) {
 	}
 }
 
+// He stops in the third trip, as soon as the line owes enough to pass for a long queue. That gives it its patience afresh.
+func TestAHeldLineThatStopsInItsThirdTripCannotLeaveOutMoves(t *testing.T) {
+	const trip = 5
+	bug, b := known.Bug(t, 240), newTable(t, chain.KindProve, 85)
+	own, spares := b.fiveWays()
+	b.BeginTurns(b.seats)
+	for _, answers := range []int{1, 4, 9} {
+		b.Ask(own)
+		b.sweeps(patientSweeps)
+		for range answers {
+			b.answer(own, good, nil)
+		}
+	}
+	for !b.ended() {
+		b.carry(spares[0])
+		b.Ask(own)
+		b.Ask(spares[0])
+		b.sweeps(trip)
+	}
+	if b.moves < 85 {
+		bug.Errorf("a tick leaves out moves, and the round has taken only %d proofs", b.moves)
+	}
+}
+
 func TestATickLeavesOutASeatThatHadNoTurnOrOwesAnAnswerButNotOneThatPassed(t *testing.T) {
 	b := newTable(t, chain.KindProve, 5)
 	own := b.newSeat()
