@@ -6,6 +6,6 @@
 
 **The fix.** All three such waits go through one function, which gives up when a barrier would.
 
-**The test.** `TestARefusalThatOutrunsItsBlockDoesNotHoldTheCall` failed before the fix.
+**The test.** `TestARefusalThatOutrunsItsBlockDoesNotHoldTheCall` failed before the fix. The tester's script passes with it.
 
 **What it cost.** A replica that is over 4 s behind now sends such a caller to another.

@@ -124,6 +124,16 @@ func TestTheWalletNeedsNoStorageToShowMoneyInFlight(t *testing.T) {
 	b.see(`Transfer of \$9,000\.00\s+no verdict`)
 }
 
+func TestTheWalletPromisesNoOverdraftThatOthersHaveCrowdedOutOfItsFeed(t *testing.T) {
+	term, b := openWallet(t)
+	term.chain.Validators[0].Kill() // The overdraft is never settled.
+	me, friend := term.run("kestrel key show $KESTREL_KEY"), term.run("kestrel key new friend.key >/dev/null; kestrel key show friend.key")
+	term.run("kestrel pay " + friend + " 5; kestrel withdraw 2000000 --yes --watchers=")
+	term.run("for i in $(seq 13); do kestrel pay " + me + " 0.01 --key friend.key; done")
+	b.loadTreasury(term)
+	b.see(`Withdrawal of \$2,000,000\.00\s+will be rejected`)
+}
+
 // TestTheWalletSellsForNoLessThanItShowed raises the price just after the user has seen it.
 func TestTheWalletSellsForNoLessThanItShowed(t *testing.T) {
 	term, b := openWallet(t)

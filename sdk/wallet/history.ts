@@ -44,7 +44,7 @@ export class History {
     const feed = await this.client.feed({ key: this.key, cursor, limit: PAGE_EVENTS, newestFirst: true });
     const items = new Map<string, Item>();
     // A crowd of other people's small payments must not push the account's own money out of sight.
-    if (feed.more && !cursor) for (const w of await this.#inFlight()) items.set(w.id, { move: { ...w, kind: 'withdraw', withdrawal: w } });
+    if (feed.more && !cursor) for (const item of await this.#inFlight()) items.set(item.move.id, item);
     for (const e of feed.events) {
       const move = e.move ?? { id: e.cursor, kind: 'return', sender: this.key, to: '', amount: e.received, saved: e.at };
       items.set(move.id, { move, verdict: e.verdict ?? items.get(move.id)?.verdict });
@@ -54,8 +54,22 @@ export class History {
     return true;
   }
 
-  async #inFlight(): Promise<Withdrawal[]> {
+  async #inFlight(): Promise<Item[]> {
     const { withdrawals } = await this.client.ledger.withdrawals({ key: this.key, limit: 2 * PAGE_EVENTS });
-    return withdrawals.filter((w) => !w.settled && !w.sale);
+    const waiting = withdrawals.filter((w) => !w.settled && !w.sale);
+    return Promise.all(
+      waiting.map(async (w) => ({
+        move: { ...w, kind: 'withdraw', withdrawal: w },
+        verdict: await this.#verdictOn(w).catch(() => undefined),
+      })),
+    );
+  }
+
+  /** A verdict that the page already shows is not asked for again. */
+  async #verdictOn({ id }: Withdrawal): Promise<Item['verdict']> {
+    const shown = this.page?.items.find((item) => item.move.id === id)?.verdict;
+    if (shown) return shown;
+    const { move } = await this.client.ledger.move({ id });
+    return move?.message && this.client.verdict(move.message);
   }
 }

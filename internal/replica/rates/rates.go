@@ -9,6 +9,7 @@
 package rates
 
 import (
+	"math"
 	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -41,6 +42,8 @@ type Block struct {
 func Summarize(c chain.Constants, b *chain.Block) Block {
 	s := Block{full: uint64(len(b.Entries)) >= c.BlockMoves, messages: uint64(len(b.Outcome.Messages))}
 	var bids []uint64
+	// A rekey may have been free, and gone before all the bids. So it says nothing of those that were left waiting.
+	lowest, anyBid := uint64(math.MaxUint64), false
 	untipped := 0 // withdrawals, which are free unless their senders have had their free ones
 	for _, e := range b.Entries {
 		if e.Move.Kind().Game() {
@@ -52,6 +55,9 @@ func Summarize(c chain.Constants, b *chain.Block) Block {
 		}
 		bid := e.Tip / chain.Units(e.Move)
 		bids = append(bids, bid)
+		if e.Move.Kind() != chain.KindRekey {
+			lowest, anyBid = min(lowest, bid), true
+		}
 		if call, ok := e.Move.(chain.Call); ok {
 			if s.callSteps == 0 || bid < s.callUnit {
 				s.callUnit = bid + 1
@@ -62,8 +68,8 @@ func Summarize(c chain.Constants, b *chain.Block) Block {
 	slices.Sort(bids)
 	// Free withdrawals get more than their half only when no bidder is left.
 	s.slot = 1
-	if len(bids) > 0 && untipped <= len(bids)+1 {
-		s.slot = bids[0] + 1
+	if anyBid && untipped <= len(bids)+1 {
+		s.slot = lowest + 1
 	}
 	if least := max(int(c.BlockMoves-c.LaneMoves)/2, 1); len(bids) >= least {
 		s.urgent = bids[len(bids)-least] + 1

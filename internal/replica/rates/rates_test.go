@@ -118,6 +118,20 @@ func TestTheRateStaysJustAboveTheStuffersAndFallsWhenTheyStop(t *testing.T) {
 	}
 }
 
+func TestAFreeRekeyDoesNotHideWhatTheCrowdBids(t *testing.T) {
+	c := chain.Reference()
+	c.BlockMoves, c.LaneMoves = 16, 8
+	for _, tip := range []uint64{0, 1} {
+		b := &chain.Block{Entries: []chain.Entry{{Tip: tip, Move: chain.Rekey{}}}}
+		for range 15 {
+			b.Entries = append(b.Entries, chain.Entry{Tip: 50, Move: payment})
+		}
+		if got := rates.Going(c, []rates.Block{rates.Summarize(c, b)}, rates.Room{}).Slot; got != 51 {
+			t.Errorf("beside a rekey that tips %d, the rate is %d", tip, got)
+		}
+	}
+}
+
 func TestFreeWithdrawalsDoNotMakeOthersMatchOneHighBid(t *testing.T) {
 	m := newMarket(t, func(*chain.Constants) {})
 	for range 30 {
