@@ -40,7 +40,7 @@ func TestAnAddressWithoutAnAccountMeetsAGapOnlyOnce(t *testing.T) {
 		t.Fatal(err)
 	}
 
-	x := exchange{books: books{Cursor: map[string]string{}}, ledger: ledger, watcher: client.DialWatcher(server.URL)}
+	x := exchange{books: books{Address: map[string]chain.Key{}, Cursor: map[string]string{}}, ledger: ledger, watcher: client.DialWatcher(server.URL)}
 	for range 2 {
 		if err := x.credit(t.Context(), "ann", chain.Key{1}); err != nil {
 			t.Fatal(err)
@@ -48,6 +48,26 @@ func TestAnAddressWithoutAnAccountMeetsAGapOnlyOnce(t *testing.T) {
 	}
 	if asked := []string{<-cursors, <-cursors}; !slices.Equal(asked, []string{"0", "900"}) {
 		t.Errorf("it asked from the cursors %q", asked)
+	}
+}
+
+func TestACustomerAndAnAddressKeepToEachOther(t *testing.T) {
+	t.Chdir(t.TempDir())
+	feed := func(context.Context, *api.FeedRequest) (*api.FeedResponse, error) {
+		return &api.FeedResponse{Cursor: "9", Events: []*api.Event{{Received: 5}}}, nil
+	}
+	server := httptest.NewServer(connect.NewUnaryHandlerSimple(api.WatcherFeedProcedure, feed))
+	defer server.Close()
+	x := exchange{watcher: client.DialWatcher(server.URL)}
+	x.Address, x.Cursor, x.Credited = map[string]chain.Key{}, map[string]string{}, map[string]uint64{}
+	if err := x.credit(t.Context(), "ann", chain.Key{1}); err != nil {
+		t.Fatal(err)
+	}
+	if err := x.credit(t.Context(), "bob", chain.Key{1}); err == nil || x.Credited["bob"] > 0 {
+		t.Error("one deposit was credited to two customers")
+	}
+	if err := x.credit(t.Context(), "ann", chain.Key{2}); err == nil {
+		t.Error("a new address was read from the old one's cursor")
 	}
 }
 
