@@ -71,7 +71,8 @@ type WatcherStatus struct {
 	Key string `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
 	// The span of the true history, once the epoch is closed and executed.
 	Span string `protobuf:"bytes,7,opt,name=span,proto3" json:"span,omitempty"`
-	// False while it knows of a false claim that is ahead of the true one.
+	// False while it knows of a false claim that is ahead of the true one, and
+	// while the replicas turn a validator away, since it then cannot tell.
 	Agrees bool `protobuf:"varint,8,opt,name=agrees,proto3" json:"agrees,omitempty"`
 	// Only a watcher counts these. A validator is told of no claim but the best.
 	FalseClaims uint32 `protobuf:"varint,9,opt,name=false_claims,json=falseClaims,proto3" json:"false_claims,omitempty"`

@@ -43,7 +43,7 @@ groups:
         expr: kestrel_validator_seatless == 1
         labels: {severity: page}
         annotations:
-          summary: The key of {{ $labels.instance }} has no seat, so all its moves will be refused.
+          summary: The key of {{ $labels.instance }} has no seat, so all its moves will be refused. Its /readyz gives the cure.
 
       # While every answer arrives, no lie gains more than 12 ticks in a whole game.
       - alert: MovesNotLanding

@@ -39,7 +39,7 @@ func TestAUserDepositsWithdrawsAndIsPaid(t *testing.T) {
 
 func TestAPageIsPaidByHand(t *testing.T) {
 	term := startChainWith(t, func(p *setup.Plan) { p.Constants.UnbondBlocks = 10 })
-	term.run("kestrel bond", "Saved")
+	term.run("kestrel bond 2>&1", "Saved", "kestrel playing-key")
 	term.run("kestrel balance --json", `"stake":10000000`)
 	term.run(`kestrel unbond; while kestrel balance --json | grep unbonding >/dev/null; do sleep 0.1; done`)
 	term.run("kestrel balance --json", `"stake":0`, fmt.Sprintf(`"ledger":%d`, treasury-2))

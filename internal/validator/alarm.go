@@ -31,6 +31,9 @@ func (e evidence) alarm() error {
 	return fmt.Errorf("%w: epoch %d ends in %s, not in %s", ErrFalseConfirmed, e.epoch, e.own, e.confirmed)
 }
 
+// lie names the false end that the evidence is about.
+func (e evidence) lie() chain.Hash { return nameLie(e.epoch, e.own, e.confirmed) }
+
 // after returns the evidence in the light of some news, whose newest head serves. It is void if nobody is left in raisedBy.
 func (e evidence) after(news seat.News) evidence {
 	unreplaced := func(r place.Roster) place.Roster { return slices.DeleteFunc(slices.Clone(r), news.Roster.Refuses) }
@@ -92,7 +95,7 @@ func (d dossier) alarm() error {
 func (d dossier) lie() (name chain.Hash, stands bool) {
 	for _, e := range d {
 		if e.alarm() != nil {
-			return nameLie(e.epoch, e.own, e.confirmed), true
+			return e.lie(), true
 		}
 	}
 	return name, false
@@ -126,8 +129,12 @@ func (d dossier) records() (records [][]byte) {
 	return records
 }
 
+// raiseAlarm raises it on the word of those who have sent heads.
 func (f *follower) raiseAlarm(epoch uint64, own, confirmed chain.StateRoot) {
-	found := evidence{epoch: epoch, own: own, confirmed: confirmed, raisedBy: slices.Clone(f.news.Believed)}
+	f.raise(evidence{epoch: epoch, own: own, confirmed: confirmed, raisedBy: slices.Clone(f.news.Believed)})
+}
+
+func (f *follower) raise(found evidence) {
 	f.log.Error("ALARM: the bridge's promises no longer hold; see the runbook", "error", found.alarm())
 	f.uncleared = true
 	f.keepEvidence(f.evidence.with(found))

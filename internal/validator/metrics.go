@@ -15,9 +15,9 @@ func (v *Validator) scrape(s *scrape.Readings) {
 		window = o.manifest.Constants.Window
 	}
 	s.Flag("ready", "1 if it hears the ledger, and would answer whatever is due.", status.Ready)
-	s.Flag("game_open", "1 if the newest head shows an epoch that is closed and not confirmed.", o.gameOpen())
+	s.Flag("game_open", "1 if the newest head shows an epoch that is closed and not confirmed, and it has not been turned away since.", o.gameOpen())
 	s.Flag("defending", "1 if a game is open, and a fresh head from the leader shows this seat's backing.", o.gameOpen() && o.defence() == nil)
-	s.Flag("seatless", "1 if the replicas say that its key has no seat.", o.seatless())
+	s.Flag("seatless", "1 if the replicas turn it away, since its owner has no seat or the seat has another playing key.", o.seatless())
 	s.Gauge("height", "The last block that it has heard of.", float64(status.Height))
 	s.Gauge("confirmed_epoch", "The last confirmed epoch that it has heard of.", float64(status.ConfirmedEpoch))
 	s.Gauge("trusted_epoch", "The newest epoch whose end it has only the ledger's word for, or 0.", float64(status.TrustedEpoch))

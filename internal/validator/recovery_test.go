@@ -41,9 +41,12 @@ func (w *world) forge(dir, name string, change func(record []byte)) {
 	}
 }
 
+// holds wants exactly some files, besides the note of the last claim, which belongs to no one epoch.
 func (w *world) holds(dir string, want ...string) {
 	w.Helper()
-	if names, _ := cache.Dir(dir).List(); !slices.Equal(names, want) {
+	names, _ := cache.Dir(dir).List()
+	names = slices.DeleteFunc(names, func(name string) bool { return name == "claim" })
+	if !slices.Equal(names, want) {
 		w.Fatalf("the disk holds %q, want %q", names, want)
 	}
 }

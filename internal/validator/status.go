@@ -14,20 +14,19 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
 
-var errSeatless = errors.New("its owner has no seat; check the setting owner, or take one with kestrel bond")
-
 // outlook is the newest heads and the holdings at one moment. Everything that the
 // validator says of itself is a function of one, so nothing can go on saying "ready".
 type outlook struct {
 	seat.News
 	holdings
-	now time.Time
+	now            time.Time
+	owner, playing chain.Key
 }
 
 func (v *Validator) look() outlook {
 	news, _ := v.seat.News()
 	held, _ := v.held.Get()
-	return outlook{news, held, time.Now()}
+	return outlook{news, held, time.Now(), v.options.Seat.Seat(), v.playing}
 }
 
 // fresh allows for three heads to be lost, and on a chain with quick blocks for a busy machine too.
@@ -35,10 +34,20 @@ func (o outlook) fresh(heard time.Time) bool {
 	return !heard.IsZero() && o.now.Sub(heard) <= max(4*seatwire.TimingOf(o.Newest.BlockTime).Head, time.Second)
 }
 
-func (o outlook) gameOpen() bool { return o.Newest.Standing.Stage == chain.Disputing }
+func (o outlook) gameOpen() bool { return o.Newest.Standing.Stage == chain.Disputing && !o.seatless() }
 
-func (o outlook) seatless() bool {
-	return !o.fresh(o.NewestAt) && errors.Is(o.Trouble, seatwire.Unseated)
+// seatless reports whether the replicas turn its key away. No newer head will then come, so it says nothing of any game.
+func (o outlook) seatless() bool { return !o.fresh(o.NewestAt) && o.Refusal != nil }
+
+// whySeatless gives every step of the cure. A new seat is played by its owner's key, whichever played the last one.
+func (o outlook) whySeatless() error {
+	switch {
+	case errors.Is(o.Refusal, seatwire.Unproved):
+		return fmt.Errorf("%w If this key should play, have its owner run kestrel playing-key %s", o.Refusal, o.playing)
+	case o.owner == o.playing:
+		return errors.New("its owner has no seat; check the setting owner, or take one with kestrel bond")
+	}
+	return fmt.Errorf("its owner has no seat; check the setting owner, or take one with kestrel bond, and then run kestrel playing-key %s", o.playing)
 }
 
 // readiness returns nil if the validator would answer whatever is due.
@@ -48,7 +57,7 @@ func (o outlook) readiness() error {
 	case o.alarm != nil:
 		return ErrFalseConfirmed
 	case o.seatless():
-		return errSeatless
+		return o.whySeatless()
 	case !o.fresh(o.NewestAt) && o.Trouble != nil:
 		return fmt.Errorf("waiting for the ledger: %w", o.Trouble)
 	case !o.fresh(o.NewestAt):
@@ -86,7 +95,10 @@ func (o outlook) showsBacking() bool {
 
 // game is the head that best tells how the game stands. One from a replica that lacks the backing takes the true claim for a rival.
 func (o outlook) game() seatwire.Head {
-	if !o.showsBacking() {
+	switch {
+	case o.seatless():
+		return seatwire.Head{}
+	case !o.showsBacking():
 		return o.Newest
 	}
 	return o.Backed
@@ -133,12 +145,12 @@ func (v *Validator) Status() *api.WatcherStatus { return v.status(v.look()) }
 func (v *Validator) status(o outlook) *api.WatcherStatus {
 	status := &api.WatcherStatus{
 		Height: o.Newest.Height, Ready: true, Key: v.options.Seat.Seat().String(), Version: daemon.Version(),
-		Agrees: o.alarm == nil && !o.lieAhead(), TicksLeft: o.ticksLeft(),
+		Agrees: o.alarm == nil && !o.lieAhead() && !o.seatless(), TicksLeft: o.ticksLeft(),
 		MovesSent: v.movesSent.Load(), Rebuild: 1, RecoveredHeight: v.recoveredAt.Load(), ReplayedEpochs: o.mostReplayed,
 	}
 	if s := o.Newest.Standing; o.Newest.Serving {
 		status.ConfirmedEpoch = s.Open.Epoch - 1
-		if o.gameOpen() {
+		if s.Stage == chain.Disputing {
 			status.ConfirmedEpoch--
 		}
 		status.Epoch, status.TrustedEpoch = status.ConfirmedEpoch+1, s.RecordedEpoch()
@@ -152,6 +164,12 @@ func (v *Validator) status(o outlook) *api.WatcherStatus {
 	// The heads name the next epoch a moment before the last one's history is dropped.
 	if o.truth != nil && (status.Epoch == 0 || o.truth.claim.Epoch == status.Epoch) {
 		status.Span = o.truth.claim.Span.String()
+	}
+	for _, r := range o.Rulings {
+		status.ConfirmedEpoch = max(status.ConfirmedEpoch, r.Inbox.Epoch)
+	}
+	if o.seatless() {
+		status.Epoch, status.Span = 0, ""
 	}
 	if o.alarm != nil {
 		status.Alarm = o.alarm.Error()
@@ -187,7 +205,7 @@ func (v *Validator) narrate(ctx context.Context) {
 			v.log.Info("caught up", "height", o.Newest.Height, "since_start", since(v.started))
 		}
 		if o.seatless() && !seatless {
-			v.log.Error(errSeatless.Error())
+			v.log.Error(o.whySeatless().Error())
 		}
 		seatless = o.seatless()
 		if epoch := o.Newest.Standing.Closed.Epoch; o.game().Backed && o.game().Rival > 0 && epoch > disputed {

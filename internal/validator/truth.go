@@ -47,13 +47,14 @@ type truth struct {
 	constants chain.Constants
 	history   finished
 	inputs    trace.EpochInputs
+	inbox     chain.Inbox
 	end       *machine.State
 	claim     chain.Claim
 	backing   seatwire.Backing // It names the history's own inputs, whatever any head says.
 }
 
 func newTruth(c chain.Constants, closed chain.Inbox, h finished) *truth {
-	t := &truth{constants: c, history: h, inputs: h.Inputs(), end: h.End(), claim: strategy.Claim(c, closed.Epoch, h)}
+	t := &truth{constants: c, history: h, inputs: h.Inputs(), inbox: closed, end: h.End(), claim: strategy.Claim(c, closed.Epoch, h)}
 	t.backing = seatwire.BackClaim(chain.Standing{State: t.inputs.Start, Closed: closed}, c.TraceBits, t.claim.Span)
 	return t
 }

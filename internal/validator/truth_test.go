@@ -146,7 +146,7 @@ func TestItIsNotDefendingUntilTheLeaderShowsItsBackingOfThisGame(t *testing.T) {
 		"the leader's game is older": func(o *outlook) { o.Leader.Standing.Closed.Epoch-- },
 		"the game has other inputs":  func(o *outlook) { o.Newest.Standing.Closed.Root[0]++ },
 	} {
-		o := outlook{seat.News{Newest: head, NewestAt: now, Leader: head, LeaderAt: now}, holdings{truth: sound}, now}
+		o := outlook{News: seat.News{Newest: head, NewestAt: now, Leader: head, LeaderAt: now}, holdings: holdings{truth: sound}, now: now}
 		change(&o)
 		if err := o.defence(); (err == nil) != (name == "sound") {
 			t.Errorf("%s: %v", name, err)

@@ -23,6 +23,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
 	"github.com/kestrel-bridge/kestrel/internal/access/seat"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
@@ -46,6 +47,7 @@ type Validator struct {
 	options   Options
 	log       *slog.Logger
 	started   time.Time
+	playing   chain.Key // This is its own.
 	seat      *seat.Client
 	downloads *partclient.Downloader
 	cache     *cache.Cache
@@ -65,7 +67,7 @@ type Validator struct {
 // New returns a validator that has yet to run.
 func New(o Options) *Validator {
 	v := &Validator{
-		options: o, log: o.Log, started: time.Now(),
+		options: o, log: o.Log, started: time.Now(), playing: chain.KeyOf(o.Seat.Secret),
 		doubts: make(chan *UnprovableError, 1), cores: make(chan struct{}, o.Cores),
 	}
 	o.Seat.Oracle, o.Seat.Log = v.answer, o.Log
@@ -87,10 +89,7 @@ func (v *Validator) Run(ctx context.Context) error {
 
 	tasks.Go(func() { v.seat.Run(running) })
 	tasks.Go(func() { v.narrate(running) })
-	manifest, err := v.fetchManifest(running)
-	if err == nil {
-		err = newFollower(running, v, manifest, &tasks).run()
-	}
+	err := newFollower(running, v, nil, &tasks).run()
 	if ctx.Err() != nil {
 		return nil
 	}

@@ -31,6 +31,9 @@ func (h *Host) Hailed(datagram []byte) []byte {
 	if !ok || len(datagram) != HailSize {
 		return nil
 	}
+	if k.purpose == Inquire {
+		return append(echo(datagram), h.answerInquiry(k)...)
+	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	why := Unproved

@@ -117,6 +117,7 @@ func (l *Ledger) Commit() (*chain.Block, error) {
 	if err := l.rules.Apply(b); err != nil {
 		return nil, err
 	}
+	l.reseat()
 	if l.past[b.Outcome.Epoch] == nil {
 		l.past[b.Outcome.Epoch] = new(partstore.Inboxes)
 	}

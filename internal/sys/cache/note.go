@@ -99,6 +99,13 @@ func (n *Note) Retry() {
 	}
 }
 
+// Saved reports whether the disk holds what was last set.
+func (n *Note) Saved() bool {
+	n.cache.mu.Lock()
+	defer n.cache.mu.Unlock()
+	return !n.unsaved
+}
+
 // Flush gives the disk a moment to finish the writes, and reports whether it did.
 func (n *Note) Flush() bool { return n.writes.Flush(patience) }
 

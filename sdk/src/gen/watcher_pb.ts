@@ -77,7 +77,8 @@ export type WatcherStatus = Message<"kestrel.v1.WatcherStatus"> & {
   span: string;
 
   /**
-   * False while it knows of a false claim that is ahead of the true one.
+   * False while it knows of a false claim that is ahead of the true one, and
+   * while the replicas turn a validator away, since it then cannot tell.
    *
    * @generated from field: bool agrees = 8;
    */

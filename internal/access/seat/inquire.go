@@ -1,0 +1,69 @@
+package seat
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+)
+
+// Ruling is a ruling, and the replica that signed it.
+type Ruling struct {
+	seatwire.Ruling
+	By place.Certificate
+}
+
+// door is how one port has been treating the seat.
+type door struct {
+	refusal  error     // It is seatwire.Unseated or seatwire.Unproved if the last direct call met that, and otherwise nil.
+	inquired time.Time // The last inquiry began then.
+}
+
+// Stand names the epoch of the seat's last claim. Each replica that turns the seat away is then asked for its ruling on that.
+func (c *Client) Stand(epoch uint64) { c.stood.Store(epoch) }
+
+// noteRefusal takes the result of a direct call, with the lock held, and returns News.Refusal.
+func (c *Client) noteRefusal(port int, err error) (refusal error) {
+	c.doors[port].refusal = nil
+	for _, why := range []error{seatwire.Unproved, seatwire.Unseated} {
+		if errors.Is(err, why) {
+			c.doors[port].refusal = why
+		}
+		if slices.ContainsFunc(c.doors, func(d door) bool { return errors.Is(d.refusal, why) }) {
+			refusal = why
+		}
+	}
+	return refusal
+}
+
+// inquire asks for a ruling, if the port has turned the seat away. It goes on doing so after
+// every refusal, though seldom, since an earlier answer may have come from the thief of an old key.
+func (c *Client) inquire(ctx context.Context, port int) {
+	c.mu.Lock()
+	d, epoch := &c.doors[port], c.stood.Load()
+	due := epoch > 0 && d.refusal != nil && time.Since(d.inquired) >= callPatience
+	if due {
+		d.inquired = time.Now()
+	}
+	c.mu.Unlock()
+	if !due {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, callPatience)
+	defer cancel()
+	ruling, by, err := c.caller.Inquire(ctx, c.config.Ports[port], epoch)
+	if err != nil {
+		c.log.Debug("an inquiry brought no ruling", "replica", c.config.Ports[port], "error", err)
+		return
+	}
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	news, _ := c.news.Get()
+	others := slices.DeleteFunc(slices.Clone(news.Rulings), func(r Ruling) bool { return r.By.Place == by.Place })
+	news.Rulings = append(others, Ruling{ruling, by})
+	c.news.Set(news)
+}

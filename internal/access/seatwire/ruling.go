@@ -1,0 +1,147 @@
+package seatwire
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+)
+
+// The block that confirms a lie also burns the true claim's bond, and a validator that has no other is then turned away. So it
+// cannot learn of its defeat from a head. It inquires instead, with a hail or a knock that has an epoch in the badge's place.
+//
+// Anyone may inquire, since no replica remembers who once had a seat. The reply is the same for all, is shorter than a
+// hail, and opens no connection. Each ruling is signed only once, so a stranger costs less than with any other knock.
+
+// Ruling says which end was confirmed for an epoch, and what that epoch is computed from.
+type Ruling struct {
+	Inputs
+	End chain.StateRoot
+}
+
+// Write encodes r in a fixed number of bytes.
+func (r Ruling) Write(w *wire.Writer) {
+	w.B32(r.Start)
+	w.U64(r.Inbox.Epoch)
+	w.U32(r.Inbox.Messages)
+	w.B32(r.Inbox.Root)
+	w.B32(r.End)
+}
+
+// ReadRuling reads what Ruling.Write wrote.
+func ReadRuling(r *wire.Reader) Ruling {
+	return Ruling{Inputs{r.B32(), chain.Inbox{Epoch: r.U64(), Messages: r.U32(), Root: r.B32()}}, r.B32()}
+}
+
+// signed is what a replica signs.
+func (r Ruling) signed(id chain.ID) []byte {
+	w := wire.Writer("kestrel ruling\x00")
+	w.B32(id)
+	r.Write(&w)
+	return w
+}
+
+// rulings is what a Host can tell an inquirer. It has a lock of its own, so that nobody waits for a handshake.
+type rulings struct {
+	secret ed25519.PrivateKey
+
+	mu  sync.Mutex
+	all []signedRuling // That of epoch 1 comes first.
+}
+
+type signedRuling struct {
+	Ruling
+	signature []byte // It is nil until someone has inquired.
+}
+
+// Rule brings the rulings into line with a ledger, of which some epochs are confirmed. That may have another past than the last.
+func (h *Host) Rule(confirmed uint64, on func(epoch uint64) Ruling) {
+	r := &h.rulings
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	last := uint64(len(r.all))
+	if last > confirmed || last > 0 && r.all[last-1].Ruling != on(last) {
+		r.all = nil
+	}
+	for epoch := uint64(len(r.all)) + 1; epoch <= confirmed; epoch++ {
+		r.all = append(r.all, signedRuling{Ruling: on(epoch)})
+	}
+}
+
+// answerInquiry returns the body of the reply. That is a single byte unless the epoch has been confirmed.
+func (h *Host) answerInquiry(k knock) []byte {
+	r, epoch := &h.rulings, binary.LittleEndian.Uint64(k.badge[:])
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	w := wire.Writer{byte(inquired)}
+	if epoch == 0 || epoch > uint64(len(r.all)) {
+		return w
+	}
+	found := &r.all[epoch-1]
+	if found.signature == nil {
+		found.signature = ed25519.Sign(r.secret, found.signed(h.chain))
+	}
+	w.Raw(found.signature)
+	h.certificate.Write(&w)
+	found.Write(&w)
+	return w
+}
+
+// ErrNoRuling means that a replica does not know the epoch to be confirmed. Nothing vouches for that.
+var ErrNoRuling = errors.New("the replica has no ruling on that epoch")
+
+// Inquire asks the replica at an address how an epoch was decided, and returns the answer and whose word it is. It needs no seat.
+func (c *Caller) Inquire(ctx context.Context, address string, epoch uint64) (Ruling, place.Certificate, error) {
+	k := knock{purpose: Inquire, ticket: rand.Uint64()}
+	binary.LittleEndian.PutUint64(k.badge[:], epoch)
+	packet := make([]byte, HailSize)
+	copy(packet, k.encode())
+	body, err := c.sendInquiry(ctx, address, packet)
+	if err != nil {
+		return Ruling{}, place.Certificate{}, fmt.Errorf("inquiring at %s: %w", address, err)
+	}
+	return c.readRuling(body, epoch)
+}
+
+// sendInquiry hails, and knocks if the path carries no hails.
+func (c *Caller) sendInquiry(ctx context.Context, address string, hail []byte) (body []byte, err error) {
+	dial := dialer(c.Dial)
+	if dial == nil {
+		body, _, answered := exchange(ctx, address, hail)
+		if answered {
+			return body, nil
+		}
+		dial = DialTCP
+	}
+	raw, err := dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	o := deliver(ctx, raw, hail[:KnockSize], c.copier(address, raw))
+	if o.conn != nil {
+		o.conn.Close()
+	}
+	return o.reply[min(HeaderSize, len(o.reply)):], o.err
+}
+
+// readRuling believes only a holder whom the authority vouches for, and who is not known to have been replaced.
+func (c *Caller) readRuling(body []byte, epoch uint64) (Ruling, place.Certificate, error) {
+	const signatureEnd = 1 + ed25519.SignatureSize
+	if len(body) < signatureEnd || Refusal(body[0]) != inquired {
+		return Ruling{}, place.Certificate{}, ErrNoRuling
+	}
+	r := wire.NewReader(body[signatureEnd:])
+	holder, ruling := place.ReadCertificate(r), ReadRuling(r)
+	vouched := r.Done() == nil && holder.Place != 0 && c.Learn(place.Roster{holder}).Holder(holder.Place) == holder
+	if !vouched || ruling.Inbox.Epoch != epoch || !ed25519.Verify(holder.Key[:], ruling.signed(c.chain), body[1:signatureEnd]) {
+		return Ruling{}, place.Certificate{}, errors.New("no replica of this chain has signed that ruling on the epoch")
+	}
+	return ruling, holder, nil
+}

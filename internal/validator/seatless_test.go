@@ -1,0 +1,148 @@
+package validator_test
+
+import (
+	"context"
+	"errors"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
+	"github.com/kestrel-bridge/kestrel/internal/lab/sparring"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/validator"
+	"github.com/kestrel-bridge/kestrel/internal/validator/strategy"
+)
+
+// beatTheClaim has a lie win against the claim of validator 0, which is asked for no other move, and so loses its only bond.
+func (w *world) beatTheClaim() {
+	w.Helper()
+	w.state = w.state.Clone()
+	w.state.Write(abi.Balances, []byte{0xff, 0xff, 0xff, 0xff, 0xff, 0xff})
+	c, lie := w.genesis.Constants, overlay.Leaf(w.truth, bits, 1<<bits-1, w.state.Root().Seal())
+	claim := strategy.Claim(c, w.closed.Epoch, lie)
+	commit := func() {
+		time.Sleep(w.timing.Block)
+		_, err := w.Commit()
+		w.must(err)
+	}
+	w.offer(firstLiar, claim)
+	commit()
+	root := chain.Node{Epoch: claim.Epoch, Height: bits, Base: w.closed.Start.Base(), Span: claim.Span}
+	w.offer(firstLiar, strategy.Answer(c, strategy.Path(c, root, lie, 1<<bits-1)[0], lie))
+	for range 2 * c.Window {
+		commit()
+	}
+	w.Look(func(l *ledger.Ledger) {
+		if l.Seated(w.key(0)) {
+			w.Fatalf("the validator has kept its seat, and the ledger is %s", l.Standing().Stage)
+		}
+	})
+}
+
+// expectSeatless wants a validator to give a cure, and to say nothing of any game.
+func (w *world) expectSeatless(p *sparring.Player, cure string) {
+	w.Helper()
+	time.Sleep(10 * time.Second)
+	if s := p.Status(); s.Ready || s.Agrees || s.Epoch != 0 || s.Span != "" || !strings.Contains(s.Why, cure) {
+		w.Fatalf("with no seat it says %v", s)
+	}
+}
+
+// The block that confirms the lie takes the seat too, so no head tells of it (bug 390).
+func TestAValidatorRaisesTheAlarmThoughTheLieHasTakenItsSeat(t *testing.T) {
+	for _, was := range []string{"connected", "cut off", "dead"} {
+		t.Run(was, func(t *testing.T) {
+			play(t, func(w *world) {
+				o, dir := w.options()
+				var down atomic.Bool
+				dial := o.Seat.Dial
+				o.Seat.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+					if down.Load() {
+						return nil, errors.New("no route")
+					}
+					return dial(ctx, address)
+				}
+				p := w.start(o)
+				w.closeEpoch()
+				w.blockHoldsTheClaim()
+				down.Store(was == "cut off")
+				if was == "dead" {
+					w.must(p.Stop())
+				}
+				w.beatTheClaim()
+				down.Store(false)
+				if was == "dead" {
+					p = w.start(o)
+				}
+				w.expectAlarm(p, "epoch 1 ", "after the lie")
+				if s := p.Status(); s.Agrees || s.ConfirmedEpoch != 1 || !errors.Is(p.Ready(), validator.ErrFalseConfirmed) {
+					w.Fatalf("beside the alarm it says %v", s)
+				}
+
+				down.Store(true)
+				w.expectAlarm(p, "epoch 1 ", "once the replicas have been stopped")
+				w.must(p.Stop())
+				p = w.start(o)
+				w.expectAlarm(p, "epoch 1 ", "after a restart, with no replica to ask")
+				w.must(p.Stop())
+
+				down.Store(false)
+				w.must(os.Remove(filepath.Join(dir, "alarm")))
+				p = w.start(o)
+				w.expectAlarm(p, "", "after the operator has cleared it")
+				w.expectSeatless(p, "no seat")
+			})
+		})
+	}
+}
+
+// The replicas no longer have the epoch in any head, nor its messages.
+func TestAValidatorWithNoSeatLearnsOfItsDefeatManyEpochsLater(t *testing.T) {
+	play(t, func(w *world) {
+		o, _ := w.options()
+		p := w.start(o)
+		w.closeEpoch()
+		w.blockHoldsTheClaim()
+		w.must(p.Stop())
+		w.beatTheClaim()
+		w.payAsAStranger()
+		w.Supply(w.state)
+		w.until(chain.Resting)
+		w.recordEpochs(3, 0)
+		w.Prune(4)
+		w.expectAlarm(w.start(o), "epoch 1 ", "three epochs after the lie")
+	})
+}
+
+// A new seat is played by its owner's key, so kestrel bond is only half of the cure (bug 391).
+func TestAValidatorThatIsTurnedAwayGivesTheWholeCureAndRaisesNoFalseAlarm(t *testing.T) {
+	play(t, func(w *world) {
+		playing, bond := w.key(firstUser), w.genesis.Constants.Bond
+		w.offer(0, chain.Rekey{Key: playing})
+		w.block()
+		o, _ := w.options()
+		o.Seat.Secret, o.Seat.Owner = w.secrets[firstUser], w.key(0)
+		p := w.start(o)
+		w.closeEpoch()
+		w.win()
+
+		w.offer(0, chain.Unstake{Amount: bond})
+		w.block()
+		w.expectSeatless(p, "kestrel bond, and then run kestrel playing-key "+playing.String())
+		w.offer(0, chain.Stake{Amount: bond})
+		w.block()
+		w.expectSeatless(p, "have its owner run kestrel playing-key "+playing.String())
+		w.expectAlarm(p, "", "though its claim won")
+		w.offer(0, chain.Rekey{Key: playing})
+		w.block()
+		time.Sleep(10 * time.Second)
+		w.must(p.Ready())
+	})
+}

@@ -1,0 +1,28 @@
+# Bug 390: a lie took the validator's seat, and with it the alarm
+
+**How it showed.** A tester of the game found it, on real processes. A validator with one bond made the true claim, and was paused or killed until a lie had won.
+Back up, it said `agrees`, raised no alarm, and advised its operator to stake again. The paused one showed the game as open for ever.
+
+**The cause.** All that a validator knew came from heads, and only a seat gets those. The block that confirms the lie burns the bond and vacates the seat, so not even a connected validator heard of it.
+Its status was then worked out from the last head, however old. It also read its alarm's file only after it had fetched the manifest, which takes a seat too, so a restart hid an earlier alarm.
+No test saw this, since the replicas of package `sparring` never changed their seats.
+
+**The fix.**
+
+- A validator keeps its last claim in a synced file. It asks each replica that turns it away for a signed [ruling](../docs/protocol.md) on that epoch, and raises the alarm if the same inputs have another end.
+  The replicas keep every epoch's roots, so it does not matter how long it was away.
+- Its loop runs without the manifest, so the alarm's file is always read.
+- While it is turned away, it says nothing of any game, and `agrees` is false. One replica that is down no longer hides the others' refusals.
+
+**What was rejected.** A last head before the hang-up would reach only a validator that is connected. Admitting former seats needs a list of them in the ledger, which liars could fill, and gives them a share of the link.
+
+**The tests.** `TestAValidatorRaisesTheAlarmThoughTheLieHasTakenItsSeat` and `TestAValidatorWithNoSeatLearnsOfItsDefeatManyEpochsLater` failed before, once `sparring` followed the ledger's seats.
+`TestAnyoneGetsARulingAndNobodyElseCanMakeOne` covers the wire. The tester's script now passes, with a pause and with a kill.
+
+**What it cost.** The seats' port goes from version 7 to 8. A replica keeps about 200 bytes for each epoch, and signs each ruling at most once. A validator syncs one small file in each epoch.
+
+**What is left,** by reading.
+
+- A validator that has lost its disk as well as its seat has no claim to compare. It says only that it has no seat, and its check finds the lie once it has one again.
+- The thief of a replica's replaced key can raise a false alarm in a validator that has no seat, as he can in one that has just started. It lasts until a head tells of the new key.
+  His false heads can also make a validator execute an epoch that is made up, which then takes the place of its last claim.
