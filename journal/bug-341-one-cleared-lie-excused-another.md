@@ -14,3 +14,4 @@ The validator's check found it, took it for the lie that had been cleared, and s
 **What it cost.** The field has the same size. A check may raise once more an alarm that was cleared under the earlier program.
 
 **What is left,** by reading. If two lies win during one absence, the check reports the first. Once an operator has cleared that alarm, the check ends there, and only `trusted_epoch` shows that the later epochs were not checked.
+It cannot go on, since the next epoch starts from the false state, which the validator cannot compute and the replicas no longer keep.

@@ -12,4 +12,6 @@ This is a hole in the third fix of [bug 26](bug-26-a-false-state-without-an-alar
 
 **What it cost.** A check that cannot be done ends five seconds later.
 
-**What is left.** If every replica that keeps the epoch is out of reach for those seconds, the check still ends. The validator then says so in `trusted_epoch`.
+**The second fix.** The fix's author saw, by reading, that the check still ended if every replica that keeps the epoch was out of reach for those seconds. So the wait is gone, and a replica that is not heard counts as keeping everything.
+`TestACheckWaitsForTheReplicasThatItHasNotHeard` failed before. It was not run on real processes.
+While a replica stays away, a check that cannot be done goes on asking for one part, and the validator keeps its older state. `trusted_epoch` shows that, as it did.

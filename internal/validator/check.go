@@ -177,7 +177,7 @@ func (c *checker) findStart(ctx context.Context, last uint64, held map[uint64]*s
 	for {
 		annal := c.annals[len(c.annals)-1]
 		epoch = annal.Inbox.Epoch - 1
-		if c.pruned(ctx, annal.Inbox.Epoch) || len(c.annals) > mostAnnals {
+		if c.pruned(annal.Inbox.Epoch) || len(c.annals) > mostAnnals {
 			return 0, nil, errNoOlderState
 		}
 		if epoch < last {
@@ -204,13 +204,9 @@ func (c *checker) findStart(ctx context.Context, last uint64, held map[uint64]*s
 	}
 }
 
-// pruned reports whether no replica that is heard keeps an epoch. The check then ends for good, and a validator
-// that has just started may so far have heard only one with a short retention. So the others get time to answer.
-func (c *checker) pruned(ctx context.Context, epoch uint64) bool {
-	const patience = 5 * time.Second
-	gone := func() bool { return epoch < c.look().Newest.OldestKept }
-	return gone() && (!wait.For(ctx, patience) || gone())
-}
+// pruned reports whether every replica has said that it no longer keeps an epoch. The check then ends for good.
+// While one is not heard the check goes on asking, which holds up nothing else.
+func (c *checker) pruned(epoch uint64) bool { return epoch < c.look().Newest.OldestKept }
 
 // giveWay returns once the defence has no need of the cores or the link.
 func (c *checker) giveWay(ctx context.Context) error {
@@ -229,7 +225,7 @@ func (c *checker) fetch(ctx context.Context, id parts.ID) (part []byte, err erro
 		if err := c.giveWay(ctx); err != nil {
 			return nil, err
 		}
-		if c.pruned(ctx, max(id.Epoch, 1)) {
+		if c.pruned(max(id.Epoch, 1)) {
 			return nil, errNoOlderState
 		}
 		waiting, cancel := context.WithTimeout(ctx, patience)

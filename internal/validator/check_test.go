@@ -267,3 +267,24 @@ func TestOneReplicaWithAShortRetentionDoesNotEndTheCheck(t *testing.T) {
 		})
 	}
 }
+
+// The replicas that keep the epoch of the lie are out of reach for a while (bug 342).
+func TestACheckWaitsForTheReplicasThatItHasNotHeard(t *testing.T) {
+	play(t, func(w *world) {
+		w.recordEpochs(3, 2)
+		w.PruneAt(sparring.Leader)
+		healed := make(chan struct{})
+		w.intercept(func(s sparring.Step) {
+			if s.Replica != sparring.Leader {
+				<-healed
+			}
+		})
+		w.WithholdInbox(2)
+		p := w.startAfresh()
+		time.Sleep(5 * time.Minute)
+		close(healed)
+		w.WithholdInbox(0)
+		time.Sleep(time.Minute)
+		w.expectAlarm(p, "epoch 2 ", "once it reaches the others")
+	})
+}
