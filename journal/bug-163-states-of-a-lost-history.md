@@ -2,6 +2,7 @@
 
 **How it showed.** A tester of the operator's tools found it, on real processes. After an accepted loss, an old disk was put back, and waited behind its gate. Three other replicas restarted meanwhile.
 They deleted the ledger's recorded state, and would store no later one, so withdrawals stopped. All said `ready`. A replica that started after the old disk had gone caught it from them.
+A tester of the game found it too, and went on to wipe the validator. It could fetch no state, and **a lie took half of the escrow.**
 While the old disk was in, `safe-to-stop` also refused every replica, since none had reached that disk's height.
 
 **The cause.** A starting replica asks its peers which states to keep, since its own ledger may be behind. It believed the highest epoch that any named until its own ledger reached that epoch, which here it never could.
