@@ -208,6 +208,8 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [165](bug-165-a-free-rekey-hid-the-rate.md): a free rekey hid the going rate.
 - [166](bug-166-the-page-promised-an-overdraft.md): the wallet's page promised an overdraft.
 - [167](bug-167-an-address-that-changed-hands.md): the example exchange miscounted when an address changed hands.
+- [168](bug-168-a-firewall-that-blinded-the-tools.md): the shipped firewall blinded an operator's commands.
+- [169](bug-169-a-restart-hid-a-stalled-ledger.md): a replica that kept restarting hid a stalled ledger.
 - [170](bug-170-probes-took-a-private-route.md): probes took a private route.
 - [171](bug-171-ready-with-no-ticks.md): ready, with no ticks.
 - [175](bug-175-liars-depose-a-starved-leader.md): liars could depose a leader that was starved.

@@ -64,6 +64,19 @@ type appliedChain struct {
 type lastBlock struct {
 	height    uint64
 	appliedAt time.Time
+	// restarted says that it was read from the disk at a start, so that appliedAt is only the time of that start.
+	restarted bool
+}
+
+// blockAge is the time since a new block was applied. After a start it goes by the block's own
+// time, or a replica that keeps restarting would hide that the ledger has stalled.
+func (a *appliedChain) blockAge() time.Duration {
+	head, _ := a.head.Get()
+	age := time.Since(head.appliedAt)
+	if head.restarted && head.height > 0 {
+		a.look(func(l *ledger.Ledger) { age = max(age, time.Since(time.UnixMilli(l.Head().Time))) })
+	}
+	return age
 }
 
 // openAppliedChain brings a ledger at its genesis as far as the archive can take it:
@@ -92,7 +105,7 @@ func openAppliedChain(ctx context.Context, l *ledger.Ledger, onDisk *archive.Arc
 	a.prune()
 	log.Info("read the disk", "floor", onDisk.Floor(), "height", l.Height(), "replayed", l.Height()-from)
 	a.saved.Store(new(a.mark.Position))
-	a.head.Set(lastBlock{a.mark.Height, time.Now()})
+	a.head.Set(lastBlock{height: a.mark.Height, appliedAt: time.Now(), restarted: true})
 	return a, nil
 }
 
@@ -124,7 +137,7 @@ func (a *appliedChain) Apply(at consensus.Position, data []byte) error {
 	if err != nil {
 		return fmt.Errorf("applying block %d: %w", proposed.Height, err)
 	}
-	a.head.Set(lastBlock{b.Height, time.Now()})
+	a.head.Set(lastBlock{height: b.Height, appliedAt: time.Now()})
 	a.metrics.applied(b, time.Since(start))
 	if c := b.Outcome.Confirmed; c != nil {
 		a.log.Info("confirmed", "epoch", c.Epoch, "height", b.Height, "end", c.End)

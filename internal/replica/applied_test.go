@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -180,6 +181,20 @@ func TestAnotherChainIsRefused(t *testing.T) {
 	}
 	if fetchFrom(t, openOn(t, vfs.NewMem(), &other), peerOf(s)).Import(s.Export()) == nil {
 		t.Error("its state was imported")
+	}
+}
+
+func TestARestartDoesNotMakeTheLastBlockYoung(t *testing.T) {
+	disk, g := vfs.NewCrashableMem(), testGenesis(t, testConstants())
+	s := openOn(t, disk, g)
+	b := s.ledger.Draft().BuildAndUndo(time.Now().Add(-time.Hour).UnixMilli())
+	must(t, s.Apply(consensus.Position{Term: 1, Index: 1}, proposal(b)))
+	must(t, s.archive.Sync())
+	if age := s.blockAge(); age >= time.Hour {
+		t.Errorf("a block that has just been applied is %s old", age)
+	}
+	if age := openOn(t, crash(disk), g).blockAge(); age < time.Hour {
+		t.Errorf("after a restart, a block that was made an hour ago is %s old", age)
 	}
 }
 

@@ -89,7 +89,7 @@ func (a *appliedChain) adopt(next *ledger.Ledger, mark archive.Mark) {
 	a.archive.Reach(mark.Height)
 	a.markSaved(mark.Position)
 	a.replayCost.Store(alwaysWorthwhile) // The other snapshot is old, or missing.
-	a.head.Set(lastBlock{mark.Height, time.Now()})
+	a.head.Set(lastBlock{height: mark.Height, appliedAt: time.Now()})
 }
 
 func (a *appliedChain) serveBlocks(w http.ResponseWriter, request *http.Request) {

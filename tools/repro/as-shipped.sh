@@ -27,6 +27,7 @@ done
 WRAP="ip netns exec v1" start validator1
 await "the validator" 60 'validator | grep -x ready' || exit 2
 await "every probe to come back" 30 '[ $(metrics | grep -cx "kestrel_ledger_probed_peers 2") = 3 ]' || exit 1
+await "an operator's command on a replica's machine" 30 'ip netns exec r1 kestrel safe-to-stop 1' || exit 1
 attack || exit 1
 [ "$(grep -l 'watching for floods.*interface=eth0' replica?.log | wc -l)" = 3 ] || { say "a replica does not watch its interface"; exit 1; }
 # The others rest on settings of the whole machine.
