@@ -287,6 +287,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [381](bug-381-a-follower-that-did-not-know-the-seat.md): a follower that was behind turned away a seat that it did not know.
 - [390](bug-390-a-lie-took-the-seat-and-the-alarm.md): a validator whose seat a lie had taken raised no alarm, and said that it agreed.
 - [391](bug-391-half-a-cure-for-a-lost-seat.md): the cure for a lost seat cleared the alert, and left the validator shut out.
+- [420](bug-420-a-wait-that-gave-up-early.md): a wait of the outside check gave up early.
 
 **About code that has been replaced**
 

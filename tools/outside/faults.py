@@ -12,8 +12,11 @@ NEW_CALL = 'tcp flags & (syn | ack) == syn'
 
 
 def until(holds, seconds):
+    """Waits for something to hold twice in a row. If it lapses in between, the wait goes on."""
     deadline = time.monotonic() + seconds
-    while not holds() and time.monotonic() < deadline:
+    while time.monotonic() < deadline:
+        if holds() and holds():
+            return True
         time.sleep(0.1)
     return holds()
 

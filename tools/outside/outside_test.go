@@ -6,8 +6,12 @@ import (
 	"testing"
 )
 
-func TestTheCrowdTakesNoTimeFromTheTimedClient(t *testing.T) {
-	said, err := exec.CommandContext(t.Context(), "python3", "-B", "crowd_test.py").CombinedOutput()
+func TestTheCrowdTakesNoTimeFromTheTimedClient(t *testing.T) { python(t, "crowd_test.py") }
+
+func TestAWaitGoesOnAfterALapse(t *testing.T) { python(t, "faults_test.py") }
+
+func python(t *testing.T, file string) {
+	said, err := exec.CommandContext(t.Context(), "python3", "-B", file).CombinedOutput()
 	if err != nil {
 		t.Fatalf("%v\n%s", err, said)
 	}
