@@ -10,18 +10,22 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 )
 
-// The archive keeps two facts about its past that do not follow from its blocks. Each has
+// The archive keeps three facts about its past that do not follow from its blocks. Each has
 // a small file, which starts with notesFormat, and which is absent until there is something to say.
 const (
 	notesFormat = 1
-	floorFile   = "floor"  // the highest floor that the archive has had; see prune.go
-	anchorFile  = "anchor" // see tie.go
+	floorFile   = "floor"   // the archive may have let go of any block below this; see prune.go
+	settledFile = "settled" // every peer has answered without the block below this; see forgo.go
+	anchorFile  = "anchor"  // see tie.go
 )
 
 type notes struct {
-	writing  sync.Mutex
-	pruned   atomic.Uint64
-	anchored atomic.Pointer[anchor]
+	writing sync.Mutex
+	pruned  atomic.Uint64
+	settled atomic.Uint64
+	// settledOnDisk is what settled was when it was last read or written.
+	settledOnDisk atomic.Uint64
+	anchored      atomic.Pointer[anchor]
 }
 
 func (n *notes) anchor() anchor { return *n.anchored.Load() }
@@ -29,9 +33,12 @@ func (n *notes) anchor() anchor { return *n.anchored.Load() }
 func (a *Archive) loadNotes() error {
 	floor, err1 := a.readNote(floorFile)
 	at, err2 := a.readNote(anchorFile)
+	settled, err3 := a.readNote(settledFile)
 	a.notes.pruned.Store(floor.U64())
+	a.notes.settled.Store(settled.U64())
+	a.notes.settledOnDisk.Store(a.notes.settled.Load())
 	a.notes.anchored.Store(&anchor{at.U64(), at.B32()})
-	return errors.Join(err1, err2)
+	return errors.Join(err1, err2, err3)
 }
 
 // readNote returns a reader that gives zeros if the note is missing or damaged.
@@ -58,14 +65,22 @@ func (a *Archive) writeNote(name string) error {
 	defer a.notes.writing.Unlock()
 	var note wire.Writer
 	note.U8(notesFormat)
-	if name == floorFile {
+	settled := a.notes.settled.Load()
+	switch name {
+	case floorFile:
 		note.U64(a.notes.pruned.Load())
-	} else {
+	case settledFile:
+		note.U64(settled)
+	default:
 		at := a.notes.anchor()
 		note.U64(at.height)
 		note.B32(at.hash)
 	}
-	return storage.Write(a.fs, a.fs.PathJoin(a.dir, name), note)
+	err := storage.Write(a.fs, a.fs.PathJoin(a.dir, name), note)
+	if err == nil && name == settledFile {
+		a.notes.settledOnDisk.Store(settled)
+	}
+	return err
 }
 
 // notePruned is called before any block below a floor is deleted. Pruning goes on even if it fails, since the disk may be short of room.
@@ -81,6 +96,30 @@ func (a *Archive) notePruned(floor uint64) {
 	}
 }
 
+// noteRefilled is called when the archive is whole. If it has got back blocks that it had
+// let go of, it lowers its note, lest damage to those should later pass for pruning.
+func (a *Archive) noteRefilled() {
+	floor := a.Floor()
+	a.unnotedFloor.Store(min(a.unnotedFloor.Load(), floor))
+	if floor >= a.notes.pruned.Load() {
+		return
+	}
+	a.notes.pruned.Store(floor)
+	if err := a.writeNote(floorFile); err != nil {
+		a.log.Warn("cannot note what has been fetched again", "error", err)
+	}
+}
+
+// noteSettled writes that note if it has changed. If that fails, the next sweep tries again.
+func (a *Archive) noteSettled() {
+	if a.notes.settled.Load() == a.notes.settledOnDisk.Load() {
+		return
+	}
+	if err := a.writeNote(settledFile); err != nil {
+		a.log.Warn("cannot note what no peer has", "error", err)
+	}
+}
+
 func (a *Archive) noteAnchor(at anchor) error {
 	a.notes.anchored.Store(&at)
 	return a.writeNote(anchorFile)
@@ -88,7 +127,7 @@ func (a *Archive) noteAnchor(at anchor) error {
 
 // checkNotes writes again each note that a restart would not find.
 func (a *Archive) checkNotes() {
-	due := map[string]bool{floorFile: a.notes.pruned.Load() > 0, anchorFile: a.notes.anchor().height > 0}
+	due := map[string]bool{floorFile: a.notes.pruned.Load() > 0, settledFile: a.notes.settledOnDisk.Load() > 0, anchorFile: a.notes.anchor().height > 0}
 	for name, due := range due {
 		a.notes.writing.Lock() // A note that is being written for the first time is not missing.
 		damage := storage.Check(a.fs, a.fs.PathJoin(a.dir, name))

@@ -196,21 +196,19 @@ func TestABlockThatNobodyHasAnyMoreCostsNoOtherBlock(t *testing.T) {
 	a := open(t, disk)
 	defer a.Close()
 	const lost = 600
-	must(t, a.blocks.write(Marked{Mark: Mark{Height: lost}}))
-	if _, err := a.Read(lost); !errors.Is(err, ErrIncomplete) {
-		t.Fatal(err)
-	}
-	stop := keep(t, a, h.prunedPeer(1000))
-	awaitLacking(t, a, 0)
-	stop()
+	h.loseAndAskInVain(t, a, lost)
 	sweepAll(t, a)
 	for height := range uint64(historyBlocks) {
-		if _, err := a.Read(height + 1); isPruned(err) != (height+1 == lost) || err != nil && !isPruned(err) {
+		if _, err := a.Read(height + 1); errors.Is(err, ErrIncomplete) != (height+1 == lost) || err != nil && !errors.Is(err, ErrIncomplete) {
 			t.Fatalf("block %d gave %v", height+1, err)
 		}
 	}
 	h.expectKeys(t, a, 1)
 	if !slices.Contains(storagetest.Files(disk, "/archive/blocks"), firstSegment) {
 		t.Error("it deleted the blocks below the lost one")
+	}
+	must(t, a.Mend(t.Context(), Range{1, historyBlocks}, []Peer{h.prunedPeer(1)}))
+	if n := h.question(t, a); n > 0 {
+		t.Errorf("%d questions go unanswered once a peer has the block", n)
 	}
 }

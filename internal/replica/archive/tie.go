@@ -136,6 +136,8 @@ func (a *Archive) foundOffChain(at anchor) {
 func (a *Archive) Untie(head chain.Header) error {
 	a.tying.Lock()
 	defer a.tying.Unlock()
+	a.notes.settled.Store(0) // The peers were asked about another history.
+	a.noteSettled()
 	listed, _ := a.blocks.files() // Files that cannot be listed are checked against the next block all the same.
 	if len(listed) == 0 && len(a.index.current.Load().coverage()) == 0 {
 		return nil

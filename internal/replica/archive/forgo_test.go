@@ -1,0 +1,140 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+var wholeHistory = Range{1, historyBlocks}
+
+func deadPeer(context.Context, Range, func(Marked) error) error { return errors.New("it is down") }
+
+// loseAndAskInVain damages a block that the peers have pruned, and fails if the archive then takes it for pruned (bug 400).
+func (h history) loseAndAskInVain(t *testing.T, a *Archive, lost uint64) {
+	t.Helper()
+	must(t, a.blocks.write(Marked{Mark: Mark{Height: lost}}))
+	if _, err := a.Read(lost); !errors.Is(err, ErrIncomplete) {
+		t.Fatal(err)
+	}
+	err := a.Mend(t.Context(), wholeHistory, []Peer{h.prunedPeer(segmentBlocks)})
+	if err == nil || a.Floor() != 1 || a.Health().Lacking != 1 {
+		t.Fatalf("mending gave %v, the floor is %d, and it says %+v", err, a.Floor(), a.Health())
+	}
+}
+
+// prunedDisk holds the history from its second file on.
+func (h history) prunedDisk(t *testing.T) *vfs.MemFS {
+	disk := h.stored(t, 100)
+	a := open(t, disk)
+	a.Prune(testFloor)
+	sweepAll(t, a)
+	must(t, a.Close())
+	return disk
+}
+
+// settledDisk is a pruned one that has been given a longer retention, and has found that no peer keeps more.
+func (h history) settledDisk(t *testing.T) *vfs.MemFS {
+	disk := h.prunedDisk(t)
+	a := open(t, disk)
+	defer a.Close()
+	must(t, a.Mend(t.Context(), wholeHistory, []Peer{h.prunedPeer(segmentBlocks)}))
+	return clone(disk)
+}
+
+type onMessage struct {
+	slog.Handler
+	message string
+	do      func()
+}
+
+func (o onMessage) Enabled(context.Context, slog.Level) bool { return true }
+
+func (o onMessage) Handle(_ context.Context, r slog.Record) error {
+	if r.Message == o.message {
+		o.do()
+	}
+	return nil
+}
+
+func TestDamageToABlockThatWasPrunedAndFetchedAgainIsNotTakenForPruning(t *testing.T) {
+	h := newHistory()
+	disk := h.settledDisk(t)
+	a := open(t, disk)
+	ctx, whole := context.WithCancel(t.Context())
+	a.log = slog.New(onMessage{slog.DiscardHandler, "the archive is whole", whole})
+	must(t, errors.Join(a.Keep(ctx, []Peer{h.prunedPeer(1)}), a.Close()))
+	a = open(t, disk)
+	defer a.Close()
+	h.loseAndAskInVain(t, a, segmentBlocks-1)
+}
+
+func TestDamageBelowAGapThatNoPeerFillsIsForgoneWithIt(t *testing.T) {
+	h := newHistory()
+	a := open(t, h[:500].stored(t, 100))
+	defer a.Close()
+	must(t, a.blocks.write(Marked{Mark: Mark{Height: 500}}))
+	if _, err := a.Read(500); !errors.Is(err, ErrIncomplete) {
+		t.Fatal(err)
+	}
+	a.Reach(historyBlocks)
+	must(t, a.Mend(t.Context(), wholeHistory, []Peer{h.prunedPeer(900)}))
+	h.questionAround(t, a, 900)
+}
+
+// Bug 401.
+func TestWhatWasForgoneIsNotAwaitedFromADeadPeerAfterARestart(t *testing.T) {
+	h := newHistory()
+	short, long := h.prunedPeer(segmentBlocks), h.prunedPeer(300)
+	for name, c := range map[string]struct {
+		disk           *vfs.MemFS
+		peers          []Peer
+		floor, lacking uint64
+	}{
+		"one peer is down":                 {h.settledDisk(t), []Peer{short, deadPeer, short, short}, segmentBlocks, 0},
+		"two are":                          {h.settledDisk(t), []Peer{short, deadPeer, deadPeer, short}, segmentBlocks, 0},
+		"most have yet to start":           {h.settledDisk(t), []Peer{short, deadPeer, deadPeer, deadPeer}, 1, segmentBlocks - 1},
+		"it has never heard all":           {h.prunedDisk(t), []Peer{short, deadPeer, short, short}, 1, segmentBlocks - 1},
+		"one has been restored":            {h.settledDisk(t), []Peer{short, long, short, short}, 300, 0},
+		"so another may have been as well": {h.settledDisk(t), []Peer{short, long, deadPeer, short}, 1, 299},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a := open(t, c.disk)
+			defer a.Close()
+			// One stretch must settle all, since a peer that hangs holds up each.
+			_ = a.Mend(t.Context(), Range{200, historyBlocks}, c.peers)
+			if c.floor == 300 {
+				must(t, a.Mend(t.Context(), wholeHistory, c.peers))
+			}
+			if a.Floor() != c.floor || a.Health().Lacking != c.lacking {
+				t.Fatalf("its floor is %d, and it says %+v", a.Floor(), a.Health())
+			}
+			if c.lacking == 0 {
+				h.questionAround(t, a, c.floor)
+			}
+		})
+	}
+}
+
+// Bug 402. The peer is in the same plight, so it names no floor.
+func TestAnArchiveWithNoNoteTellsFromItsFilesWhatItHasPruned(t *testing.T) {
+	h := newHistory()
+	peers := []Peer{h.peer(Range{1, segmentBlocks - 1})}
+	pruned := h.prunedDisk(t)
+	must(t, pruned.Remove("/archive/floor"))
+	a := open(t, pruned)
+	defer a.Close()
+	must(t, a.Mend(t.Context(), wholeHistory, peers))
+	h.questionAround(t, a, segmentBlocks)
+
+	damaged := h.stored(t, 100)
+	must(t, damaged.Remove(firstSegment))
+	b := open(t, damaged)
+	defer b.Close()
+	if err := b.Mend(t.Context(), wholeHistory, peers); err == nil || b.Floor() != 1 {
+		t.Errorf("with a file lost, mending gave %v, and the floor is %d", err, b.Floor())
+	}
+}
