@@ -61,6 +61,7 @@ func (f *follower) streamFromAny(ctx context.Context, v *visit, said error) erro
 // those that were silent or said that they could not serve, at least once. If ctx ends first, nothing is known, and the error is that of ctx.
 func (c *Client) findKeeper(ctx context.Context, v *visit, said error, try func(r replica, pass int) (settled bool, err error)) error {
 	left := slices.Concat(c.replicas[v.replica+1:], c.replicas[:v.replica])
+	slices.SortStableFunc(left, byFloor)
 	giveUp := time.Now().Add(keeperPatience)
 	for pass := 0; ; pass++ {
 		var again []replica

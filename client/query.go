@@ -15,8 +15,16 @@ func query[Request any, Answer interface{ GetHeight() uint64 }](
 	ctx context.Context, c *Client, method func(api.LedgerClient, context.Context, Request) (Answer, error), request Request,
 ) (Answer, error) {
 	var answer Answer
+	err := c.retry(ctx, c.pace()/4, asking(c, method, request, func(a Answer, _ replica) { answer = a }))
+	return answer, err
+}
+
+// asking returns a call that hands take an answer, if that is no older than any seen so far.
+func asking[Request any, Answer interface{ GetHeight() uint64 }](
+	c *Client, method func(api.LedgerClient, context.Context, Request) (Answer, error), request Request, take func(Answer, replica),
+) func(context.Context, replica) error {
 	floor := c.Height()
-	err := c.retry(ctx, c.pace()/4, func(ctx context.Context, r replica) error {
+	return func(ctx context.Context, r replica) error {
 		var a Answer
 		err := r.desks.holding(ctx, func() (err error) {
 			a, err = method(r.LedgerClient, ctx, request)
@@ -29,10 +37,9 @@ func query[Request any, Answer interface{ GetHeight() uint64 }](
 			return errBehind
 		}
 		c.saw(a.GetHeight())
-		answer = a
+		take(a, r)
 		return nil
-	})
-	return answer, err
+	}
 }
 
 // Status describes the chain: its id, constants, head and totals.
@@ -121,13 +128,18 @@ func (c *Client) Withdrawals(ctx context.Context, key chain.Key, before chain.Mo
 	if before != (chain.MoveID{}) {
 		request.Before = before.String()
 	}
-	return query(ctx, c, api.LedgerClient.Withdrawals, request)
+	return list(ctx, c, api.LedgerClient.Withdrawals, request, func(a *api.WithdrawalsResponse) bool { return !a.More })
 }
 
 // Feed lists a page of all that has touched an account. To go on, pass the answer's Cursor.
 // It lacks the verdicts on deposits and transfers, so whoever credits those calls Watcher.Feed.
 func (c *Client) Feed(ctx context.Context, request *api.FeedRequest) (*api.FeedResponse, error) {
-	return query(ctx, c, api.LedgerClient.Feed, request)
+	return list(ctx, c, api.LedgerClient.Feed, request, func(a *api.FeedResponse) bool {
+		if request.GetNewestFirst() {
+			return !a.More
+		}
+		return request.GetCursor() == ""
+	})
 }
 
 // Rates says what to bid for a place in the next block.

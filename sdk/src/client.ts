@@ -6,7 +6,16 @@ import { dial, Failover, naming, pause, type CallOptions } from './failover.js';
 import { Selling, WORTH_ANOTHER_TRY, type Known, type Terms } from './fast.js';
 import { judge } from './feed.js';
 import { Ledger, Stage } from './gen/ledger_pb.js';
-import type { Constants, FeedResponse, MessageID, Receipt, StatusResponse, VerdictResponse, Withdrawal } from './gen/ledger_pb.js';
+import type {
+  Constants,
+  FeedResponse,
+  MessageID,
+  Receipt,
+  StatusResponse,
+  VerdictResponse,
+  Withdrawal,
+  WithdrawalsResponse,
+} from './gen/ledger_pb.js';
 import { Provider } from './gen/provider_pb.js';
 import { Watcher, type BalanceResponse } from './gen/watcher_pb.js';
 import type { Signer } from './key.js';
@@ -129,13 +138,20 @@ export class Client {
 
   #query(name: keyof Queries, request: object, options?: CallOptions) {
     const floor = this.#height;
-    return this.#replicas.retry(async (replica, options) => {
+    const call = async (replica: Rpc<typeof Ledger>, options: CallOptions) => {
       const answer = await replica[name](request, options);
       if (answer.$typeName === 'kestrel.v1.StatusResponse') this.#learn(answer);
       if (answer.height < floor) throw new Error('the replica is behind an earlier answer');
       this.#saw(answer.height);
       return answer;
-    }, options);
+    };
+    if (name !== 'feed' && name !== 'withdrawals') return this.#replicas.retry(call, options);
+    const { cursor, newestFirst } = request as FeedQuery;
+    return this.#replicas.list(
+      async (replica, options) => (await call(replica, options)) as FeedResponse | WithdrawalsResponse,
+      (page) => (name === 'feed' && !newestFirst ? !cursor : !page.more),
+      options,
+    );
   }
 
   #learn(status: StatusResponse) {
