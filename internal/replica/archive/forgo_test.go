@@ -138,3 +138,15 @@ func TestAnArchiveWithNoNoteTellsFromItsFilesWhatItHasPruned(t *testing.T) {
 		t.Errorf("with a file lost, mending gave %v, and the floor is %d", err, b.Floor())
 	}
 }
+
+func TestAnOperatorGivesUpALostBlockByRemovingItsFileAndTheIndex(t *testing.T) {
+	h := newHistory()
+	disk := h.stored(t, 100)
+	a := open(t, disk)
+	h.loseAndAskInVain(t, a, 600)
+	must(t, errors.Join(a.Close(), disk.Remove(firstSegment), disk.RemoveAll("/archive/index")))
+	a = open(t, disk)
+	defer a.Close()
+	must(t, a.Mend(t.Context(), wholeHistory, []Peer{h.prunedPeer(segmentBlocks)}))
+	h.questionAround(t, a, segmentBlocks)
+}
