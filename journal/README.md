@@ -283,6 +283,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [351](bug-351-a-keeper-held-its-callers-lock.md): a keeper held its caller's lock.
 - [352](bug-352-a-script-locked-the-directory-of-orders.md): a command waited for its own script's lock.
 - [353](bug-353-a-backup-whose-disk-was-not-mounted.md): a backup whose disk was not mounted began again, and succeeded.
+- [360](bug-360-a-busy-client-blamed-its-replica.md): a busy TypeScript client took its replica for silent.
 - [380](bug-380-a-seat-that-was-heard-and-had-no-parts.md): a seat was heard through a follower that had no parts to give it, and a lie was paid.
 - [381](bug-381-a-follower-that-did-not-know-the-seat.md): a follower that was behind turned away a seat that it did not know.
 - [390](bug-390-a-lie-took-the-seat-and-the-alarm.md): a validator whose seat a lie had taken raised no alarm, and said that it agreed.

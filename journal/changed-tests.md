@@ -460,7 +460,20 @@ Someone who wrote none of them compared each change above that had no second che
 | the old key's download, the example exchange, the sparring ledger's past and its ignoring of reserves, and `RESTART` and `NAT=astray` | As strict. The last two are not in CI. |
 | the drills' liars keep no spare relays | As strict, but no drill plays liars who do. |
 | `.ci/race` runs two tests alone | As strict as at `42e5bfa`, but load was taken away after failures. On overloaded cores bug 175's test still failed 8 runs of 28, which is [bug 47](bug-47-tests-on-crowded-cores.md). |
-| the tests of the TypeScript package | **Weaker in load,** with the same assertions. Fewer run at once, and 200 calls of `Client.send` at a time became 8. This has not been mended. |
+| the tests of the TypeScript package | **Weaker in load,** with the same assertions. Fewer run at once, and 200 calls of `Client.send` at a time became 8. It has [since been mended](#the-load-of-the-typescript-tests). |
 | the control of the flood of calls | **Was weaker,** since it could try again until it passed. It now takes one sample of 40, as the reviewer proposed. |
 
 A second reviewer found that sample as strict as the first control, and [bug 155](bug-155-a-liar-chose-the-way-of-the-probes.md)'s test as strict as bug 333's, which it replaces. Its other test lacked a beacon, and now has one.
+
+## The load of the TypeScript tests
+
+This is **not yet checked by someone else.** All 21 tests of a sound devnet run at once again, with the text that they had at `42e5bfa`, and the crowd again makes 200 calls of `Client.send` at a time. No constant of the chain changed.
+A log of every call, on one crowded core, showed three causes of the old failures.
+
+| cause | what was done |
+|---|---|
+| A busy client took its replica for silent, and made all its calls again. | That was [bug 360](bug-360-a-busy-client-blamed-its-replica.md), and is fixed in the client. |
+| Node loads and compiles much at first use, while the first orders' three seconds run. | One payment and one quote now come before the tests. |
+| Each of the user's calls waited for the crowd's 200, on one thread. With 2 s for a call, every order expired before it was sent. | The 200 have a thread and a client of their own. The 8 that share the user's client stay, and so do the 192 light payers, without whom a slow machine fills no block. |
+
+If the tests and the whole devnet share one crowded core, four of the 21 still outlast their orders. That is [bug 47](bug-47-tests-on-crowded-cores.md).

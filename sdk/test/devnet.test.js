@@ -12,6 +12,7 @@ import { createInterface } from 'node:readline';
 import { json } from 'node:stream/consumers';
 import { after, before, describe, test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
+import { Worker } from 'node:worker_threads';
 
 import { create, toBinary } from '@bufbuild/protobuf';
 import {
@@ -45,6 +46,9 @@ async function start() {
   options = { replicas: nodes.replicas, watchers: nodes.watchers, providers: nodes.providers };
   client = new Client(options);
   treasury = Key.import(readFileSync(nodes.key, 'utf8'));
+  // Node compiles its HTTP parser, and the signatures build their tables, at first use. The tests' orders last three seconds, and must not wait for that.
+  await until(() => client.send(treasury, pay(Key.generate(), 1n)));
+  await until(() => client.quote(treasury.address, 25_00n).catch((error) => error.overdraft));
 }
 
 async function stop() {
@@ -84,6 +88,7 @@ async function newUser(inKestrel) {
 
 // It returns a way to pay a cent from the treasury, with no tip, for a small part of the work that Client.send does.
 // With Client.send alone, a thread that has less than a whole core cannot make the 320 payments a second that fill the blocks.
+// So these payments come on top of the crowd's.
 async function lightPayer(to) {
   const signer = Key.import(treasury.export());
   const pkcs8 = Buffer.from(`302e020100300506032b657004220420${treasury.export().trim()}`, 'hex');
@@ -135,8 +140,7 @@ describe('a devnet', { timeout: 300_000 }, () => {
   before(start);
   after(stop);
 
-  // An order lasts three seconds here. If all these shared the one thread at once, a busy machine would let some expire.
-  describe('that is well', { concurrency: 4 }, () => {
+  describe('that is well', { concurrency: true }, () => {
     test('pays a fast withdrawal in the block that saves it, and once', async () => {
       const key = await newUser(100_00n);
       const { least, tip } = await until(() => client.quote(key.address, 100_00n));
@@ -220,6 +224,28 @@ describe('a devnet', { timeout: 300_000 }, () => {
       assert.equal(await sell(), 24_53n);
       broke = false;
       assert.equal(await sell(), least);
+    });
+
+    const refusal = (answer) => new Response(toBinary(QuoteResponseSchema, create(QuoteResponseSchema, answer)), { headers: PROTO });
+
+    test("does not take one provider's word for an overdraft while another is silent", async () => {
+      const hostile = async (url, init) => (url.includes('.example') ? refusal({ overdraft: true, height: 1n << 40n }) : fetch(url, init));
+      const c = new Client({ ...options, providers: ['liar.example', '127.0.0.1:1'], fetch: hostile });
+      const order = await c.prepare(treasury.address, withdraw(treasury, 25_00n));
+      await assert.rejects(c.sell(treasury, order), { name: 'Unsold', overdraft: false });
+    });
+
+    test('is not kept waiting by providers that take turns to say that they are behind', async () => {
+      const providers = fourOf('relay');
+      const asked = providers.map(() => 0);
+      const hostile = async (url, init) => {
+        const i = providers.indexOf(new URL(url).host);
+        if (i < 0) return fetch(url, init);
+        return refusal({ height: asked[i]++ >= 4 * i ? 0n : 1n << 40n });
+      };
+      const c = new Client({ ...options, providers, fetch: hostile });
+      await assert.rejects(c.sell(treasury, await c.prepare(treasury.address, withdraw(treasury, 25_00n))), { name: 'Unsold' });
+      assert.deepEqual(asked, [5, 5, 5, 5]);
     });
 
     test("reads no more of a provider's or a watcher's answer than a true one could hold", async () => {
@@ -397,29 +423,6 @@ describe('a devnet', { timeout: 300_000 }, () => {
     });
   });
 
-  const refusal = (answer) => new Response(toBinary(QuoteResponseSchema, create(QuoteResponseSchema, answer)), { headers: PROTO });
-
-  // These two must make five tries within the three seconds for which an order lasts, so they do not share the thread with the others.
-  test("does not take one provider's word for an overdraft while another is silent", async () => {
-    const hostile = async (url, init) => (url.includes('.example') ? refusal({ overdraft: true, height: 1n << 40n }) : fetch(url, init));
-    const c = new Client({ ...options, providers: ['liar.example', '127.0.0.1:1'], fetch: hostile });
-    const order = await c.prepare(treasury.address, withdraw(treasury, 25_00n));
-    await assert.rejects(c.sell(treasury, order), { name: 'Unsold', overdraft: false });
-  });
-
-  test('is not kept waiting by providers that take turns to say that they are behind', async () => {
-    const providers = fourOf('relay');
-    const asked = providers.map(() => 0);
-    const hostile = async (url, init) => {
-      const i = providers.indexOf(new URL(url).host);
-      if (i < 0) return fetch(url, init);
-      return refusal({ height: asked[i]++ >= 4 * i ? 0n : 1n << 40n });
-    };
-    const c = new Client({ ...options, providers, fetch: hostile });
-    await assert.rejects(c.sell(treasury, await c.prepare(treasury.address, withdraw(treasury, 25_00n))), { name: 'Unsold' });
-    assert.deepEqual(asked, [5, 5, 5, 5]);
-  });
-
   test('raises its tip for an order that waits, and pays for one bid', async () => {
     const [key, tips, rates] = [await newUser(1n), [], [0n, 7n]];
     const outbid = async (url, init) => {
@@ -434,8 +437,14 @@ describe('a devnet', { timeout: 300_000 }, () => {
     assert.deepEqual([tips, (await account(key)).balance], [[0n, 7n], 1_00n - 1n - 1n - 7n]);
   });
 
-  test('takes a tip within the limit while a crowd fills its blocks', async () => {
+  test('takes a tip within the limit while a crowd fills its blocks', async (t) => {
     const key = await newUser(1n);
+    // On this thread, each of the user's calls would wait for 200 others, and the order could expire before it was sent.
+    const workerData = { options, payer: treasury.export(), move: pay(key, 1n) };
+    const crowd = new Worker(new URL('crowd.js', import.meta.url), { workerData });
+    t.after(() => crowd.terminate());
+    await once(crowd, 'message');
+    const gone = once(crowd, 'exit'); // It rejects if one of the crowd fails.
     let done = false;
     const queue = async () => {
       while (!done) await client.send(treasury, pay(key, 1n), { maxTip: 0n }).catch((error) => assert.equal(error.reason, 'expired'));
@@ -452,7 +461,8 @@ describe('a devnet', { timeout: 300_000 }, () => {
       return tips.at(-1) > 0n;
     });
     done = true;
-    await Promise.all(queues);
+    crowd.postMessage('stop');
+    await Promise.all([gone, ...queues]);
     assert.ok(tips.every((tip) => tip <= 10n));
   });
 
