@@ -284,6 +284,12 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [352](bug-352-a-script-locked-the-directory-of-orders.md): a command waited for its own script's lock.
 - [353](bug-353-a-backup-whose-disk-was-not-mounted.md): a backup whose disk was not mounted began again, and succeeded.
 - [360](bug-360-a-busy-client-blamed-its-replica.md): a busy TypeScript client took its replica for silent.
+- [361](bug-361-orders-deleted-under-a-command.md): a job whose orders were deleted under it paid beside its retry.
+- [362](bug-362-a-call-before-the-party.md): a new copy of a key made a call before it joined its party.
+- [363](bug-363-two-parties-held-one-order.md): two parties held one order.
+- [364](bug-364-a-retry-beside-another-keys-orders.md): a retry beside another key's orders paid again.
+- [365](bug-365-an-unbond-of-an-older-stake.md): `kestrel unbond` succeeded and left a stake.
+- [366](bug-366-an-empty-reference.md): an empty `--reference` was no reference.
 - [380](bug-380-a-seat-that-was-heard-and-had-no-parts.md): a seat was heard through a follower that had no parts to give it, and a lie was paid.
 - [381](bug-381-a-follower-that-did-not-know-the-seat.md): a follower that was behind turned away a seat that it did not know.
 - [390](bug-390-a-lie-took-the-seat-and-the-alarm.md): a validator whose seat a lie had taken raised no alarm, and said that it agreed.

@@ -64,7 +64,18 @@ type signFlags struct {
 	// once and killed at random, and each paid once. It is empty by default because only the caller can tell a retry from a second
 	// payment, and to demand a name would stop scripts that work today. Give one in every script that may retry. It costs a small file
 	// for each payment, for good. See journal/bug-108-a-caller-that-leaves-no-trace.md.
-	Reference string `env:"-" placeholder:"TEXT" help:"Your own name for this payment. However often and whenever a command with it is run, the payment is made once."`
+	Reference reference `env:"-" placeholder:"TEXT" help:"Your own name for this payment. However often and whenever a command with it is run, the payment is made once."`
+}
+
+// reference is never given empty. A shell variable that is not set would otherwise take its protection away in silence.
+type reference string
+
+func (r *reference) UnmarshalText(text []byte) error {
+	if len(text) == 0 {
+		return errors.New("it is empty; name the payment, or leave the flag out")
+	}
+	*r = reference(text)
+	return nil
 }
 
 // keepOrderCmd is started only by a command that has made a move.
@@ -180,7 +191,7 @@ func (f signFlags) ProvideWallet() (*wallet.Wallet, error) {
 		return nil, err
 	}
 	w.Signposts, w.OrdersNamed = wallet.UsersSignposts(), f.OrdersDir != ""
-	w.PrintOnly, w.Anew, w.Reference = f.Print, f.Anew, f.Reference
+	w.PrintOnly, w.Anew, w.Reference = f.Print, f.Anew, string(f.Reference)
 	w.Callers, w.Succeed = caller.Watch(), func() { os.Exit(0) }
 	if f.Print {
 		w.Notes = os.Stderr // so that the output is only the request

@@ -28,6 +28,7 @@ func (w *Wallet) join(ctx context.Context, j *job) error {
 		return fmt.Errorf("looking for an equal command: %w; name another directory with --orders-dir", err)
 	}
 	j.party = p
+	j.endArrival()
 	err = p.amend(func(m *minutes) error {
 		m.Joined, m.Told = m.Joined+1, fate{}
 		p.number = m.Joined
@@ -85,6 +86,7 @@ func (w *Wallet) candidates(j *job) ([]*kept, error) {
 		case w.Reference != "" && !j.mayBeFor(k, w.ChainID):
 			return nil, w.errReferenceTaken(k)
 		case held || k.Sender != w.Key() || !j.mayBeFor(k, w.ChainID):
+		case w.Reference == "" && !j.knownToBeFor(k):
 		case k.rejected():
 			rejected = append(rejected, k)
 		default:
@@ -143,7 +145,7 @@ func (w *Wallet) choose(ctx context.Context, j *job) (*kept, error) {
 		for _, k := range orders {
 			taken, err := j.take(k, onlyIfLeft)
 			if taken {
-				return k, err
+				return k, cmp.Or(err, j.signIn(k))
 			} else if err != nil {
 				return nil, err
 			}
@@ -194,12 +196,20 @@ func (j *job) take(k *kept, onlyIfLeft bool) (taken bool, err error) {
 
 func (j *job) wholeStake() bool { return j.asked == chain.Unstake{} }
 
+func (j *job) usualAmount() bool { return j.wholeStake() || j.asked == (chain.Stake{}) }
+
+// knownToBeFor narrows mayBeFor for a job that asks for the usual amount. An order for another amount
+// must not be held even for a moment, or its own command would leave it to this one.
+func (j *job) knownToBeFor(k *kept) bool {
+	return !j.usualAmount() || k.marked(wholeMark) || j.status != nil && k.asksFor(j.move)
+}
+
 // mayBeFor is isFor as far as can be told without the ledger, which may have yet to give the chain and the amount.
 func (j *job) mayBeFor(k *kept, id chain.ID) bool {
 	if id != (chain.ID{}) && k.Chain != id {
 		return false
 	}
-	if j.wholeStake() || j.asked == (chain.Stake{}) {
+	if j.usualAmount() {
 		return k.Move.Kind() == j.asked.Kind()
 	}
 	return k.asksFor(j.asked)
@@ -242,6 +252,9 @@ func (w *Wallet) adopt(j *job, m *minutes) error {
 
 // keepNew makes an order the job's and its party's, in place of any that has failed or is spent.
 func (w *Wallet) keepNew(j *job, m *minutes, o client.Order) error {
+	if gone, _ := deleted(j.party.file); gone && w.Reference == "" { // An equal command could then neither join this one nor see it.
+		return fmt.Errorf("%s was deleted while this command ran, and an equal one may have made the move meanwhile", w.OrdersDir)
+	}
 	// The party hears of the order before it exists. If this command were killed with the order
 	// on the disk and not in the minutes, another member would make a second, and a retry might send the first.
 	m.Orders = append(m.Orders, o.ID())
@@ -254,12 +267,13 @@ func (w *Wallet) keepNew(j *job, m *minutes, o client.Order) error {
 			continue
 		}
 		w.wipeTraces(old)
+		old.dismissGuests()
 		if err := old.discard(); err != nil {
 			return fmt.Errorf("deleting the earlier order: %w", err)
 		}
 	}
 	marks := ""
-	if j.wholeStake() {
+	if j.usualAmount() {
 		marks = wholeMark
 	}
 	k, err := keep(w.shelf(), o, marks)
@@ -269,8 +283,17 @@ func (w *Wallet) keepNew(j *job, m *minutes, o client.Order) error {
 	if err != nil {
 		return fmt.Errorf("keeping the order: %w; name another directory with --orders-dir", err)
 	}
-	j.order, j.found = k, append(j.found, k)
+	// Commands that have different directories meet only in their traces. Each leaves its own and then looks, so no two can both go on.
 	w.leaveTrace(j, k)
+	if err := w.checkTraces(j, k.Chain); err != nil {
+		defer k.release()
+		if k.inUse() {
+			return err // A guest has taken it up, and may have signed it.
+		}
+		w.wipeTraces(k)
+		return errors.Join(err, k.discard())
+	}
+	j.order, j.found = k, append(j.found, k)
 	return nil
 }
 
@@ -334,16 +357,19 @@ func (w *Wallet) finish(j *job, told fate, stopped func() error) error {
 		}
 	}
 	at := slices.IndexFunc(j.found, isIt)
-	if at < 0 || j.found[at].inUse() { // A command of another party has taken it up, and will finish it.
+	if at < 0 {
 		return nil
 	}
+	k := j.found[at]
+	if left, err := w.handOver(context.Background(), j, k); left || err != nil { // The wait has a limit of its own.
+		return err
+	}
 	if told.Rejected {
-		return j.found[at].mark(rejectedMark)
+		return k.mark(rejectedMark)
 	}
 	if w.Reference != "" {
-		return j.found[at].unmark(rejectedMark) // Whoever called it rejected has been overruled.
+		return k.unmark(rejectedMark) // Whoever called it rejected has been overruled.
 	}
-	k := j.found[at]
 	err := k.forget(func() error {
 		if j.heard {
 			if err := w.leaveKeeper(j); err != nil {
@@ -351,7 +377,7 @@ func (w *Wallet) finish(j *job, told fate, stopped func() error) error {
 			}
 		}
 		w.wipeTraces(k) // Nothing slow may come after the deletion.
-		return stopped()
+		return cmp.Or(stopped(), w.wantedOutside(j, k))
 	})
 	if errors.Is(err, os.ErrNotExist) {
 		w.wipeTraces(k) // The order was lost while this command ran, but its fate has been told.
@@ -362,6 +388,7 @@ func (w *Wallet) finish(j *job, told fate, stopped func() error) error {
 }
 
 func (j *job) release() {
+	j.endArrival()
 	for _, k := range j.found {
 		k.release()
 	}

@@ -39,7 +39,7 @@ type kept struct {
 
 // A file's name is the id, then any of these marks, and then orderSuffix.
 const (
-	wholeMark    = ".whole"    // It was made for the whole stake, whatever that was.
+	wholeMark    = ".whole"    // It was made for the whole stake, whatever that was, or for one bond.
 	rejectedMark = ".rejected" // Its owner has been told that Kestrel rejected it.
 	endingMark   = ".ending-"  // See forget. The boot's id follows.
 

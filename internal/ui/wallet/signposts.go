@@ -43,6 +43,7 @@ func (w *Wallet) followSignpost(ctx context.Context, j *job) error {
 	if posts, _ := os.ReadDir(w.keysSignposts()); len(posts) == 0 { // If none can be read, placeSignpost says so.
 		return nil
 	}
+	w.arrive(j)
 	status, err := ask(ctx, w, w.Ledger.Status)
 	if err != nil {
 		return err

@@ -1,0 +1,110 @@
+package main
+
+import (
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+// These tests are of commands that want one payment, and do not meet in one party.
+
+// The first job follows the signpost to another job's orders, which are deleted before it has made its own (bug 361).
+func TestAJobWhoseOrdersAreDeletedUnderItDoesNotPayBesideItsRetry(t *testing.T) {
+	for name, flag := range map[string]string{"with a reference": " --reference one", "without": ""} {
+		t.Run(name, func(t *testing.T) {
+			term := startChain(t)
+			shop := term.run("kestrel key new shop.key")
+			term.run(`for job in other first retry; do mkdir $job; cp "$KESTREL_KEY" $job/key; done; kestrel pay ` + shop + " 1 --key other/key")
+			pay := "kestrel pay " + shop + " 10" + flag + " --key "
+			var calls atomic.Int32
+			retry := sync.OnceFunc(func() { _, _, _ = term.try("rm -r other; " + pay + "retry/key") }) // The balance shows whether it paid.
+			link := term.link("/Status", func(w http.ResponseWriter, r *http.Request, replica http.Handler) {
+				if calls.Add(1) >= 3 { // The first two find the orders and check the chain. The third prepares the order.
+					retry()
+				}
+				replica.ServeHTTP(w, r)
+			})
+			term.fail(pay+"first/key --replicas "+link, "sent nothing")
+			term.run("kestrel balance "+shop, "Ledger   $11.00")
+		})
+	}
+}
+
+func TestACommandThatIsStillLookingForItsOrdersJoinsAnEqualOne(t *testing.T) { // bug 362
+	term := startChain(t)
+	shop := term.run("kestrel key new shop.key")
+	pay := "kestrel pay " + shop + " 10"
+	term.run(`cp "$KESTREL_KEY" copy.key; kestrel pay ` + shop + " 1")
+	first := term.startHeld(pay+" --key copy.key", "/Status")
+	term.run(pay, "Saved in block")
+	first.finish("already made this move")
+	term.run(pay)
+	term.run("kestrel balance "+shop, "Ledger   $21.00")
+}
+
+func TestAnOrderStaysForARetryThatJoinedItFromAnotherPartyAndWasKilled(t *testing.T) { // bug 363
+	term := startChain(t)
+	shop := term.run("kestrel key new shop.key")
+	pay := "kestrel pay " + shop + " 10"
+	first := term.startHeld(pay+" --anew", "/Submit")
+	term.run(pay + " --replicas " + term.lossyLink(false) + ` >said &
+		until grep -qs 'with id' said; do sleep 0.05; done
+		kill -9 $!; wait`)
+	first.finish("Saved in block")
+	term.run(pay, "already made this move")
+	term.run(pay + "; test $(ls treasury.key.orders) = chain")
+	term.run("kestrel balance "+shop, "Ledger   $20.00")
+}
+
+func TestTwoPartiesThatEndTogetherDeleteTheirOrder(t *testing.T) { // bug 363
+	term := startChain(t)
+	pay := "kestrel pay " + term.run("kestrel key new shop.key") + " 10"
+	for range 5 {
+		first := term.startHeld(pay+" --anew", "/Submit")
+		second := term.startHeld(pay, "/Submit")
+		first.release()
+		second.finish("This one joins it")
+		first.finish("Saved in block")
+		term.run("test $(ls treasury.key.orders) = chain")
+	}
+}
+
+func TestABondOfTheUsualAmountHoldsNoOrderForAnother(t *testing.T) { // bug 363
+	term := startChain(t)
+	term.run("kestrel bond")
+	small := term.startHeld("kestrel bond 5", "/Submit")
+	usual := term.startHeld("kestrel bond", "/Submit")
+	small.finish("Saved in block")
+	usual.finish("Saved in block")
+	term.run("test $(ls treasury.key.orders) = chain")
+}
+
+func TestARetryBesideAnotherKeysOrdersDoesNotPayAgain(t *testing.T) { // bug 364
+	term := startChain(t)
+	shop := term.run("kestrel key new shop.key")
+	term.run("kestrel pay " + shop + ` 5; mkdir two; cp shop.key two/key; kestrel pay ` + shop + ` 1 --key two/key; cp "$KESTREL_KEY" two/key`)
+	pay := "kestrel pay " + term.run("kestrel key new other.key") + " 100"
+	killOnceSaved(term, pay)
+	term.fail(pay+" --key two/key", "a copy of this key has ordered it")
+}
+
+func TestAnUnbondTakesWhatWasStakedSinceItsFirstTry(t *testing.T) { // bug 365
+	term := startChain(t)
+	term.run("kestrel bond")
+	term.run("kestrel unbond --replicas " + term.lossyLink(false) + ` >said &
+		until grep -qs 'with id' said; do sleep 0.05; done
+		kill -9 $!; wait; kestrel bond 200000`)
+	if out := term.run("kestrel unbond; kestrel balance"); strings.Contains(out, "Stake ") {
+		t.Errorf("it succeeded, and left some stake:\n%s", out)
+	}
+	term.run("test $(ls treasury.key.orders) = chain")
+}
+
+func TestAnEmptyReferenceIsRefused(t *testing.T) { // bug 366
+	term := startChain(t)
+	pay := "kestrel pay " + term.run("kestrel key new shop.key") + " 10 "
+	term.fail(pay+`--reference ""`, "it is empty")
+	term.fail(pay+"--reference=", "it is empty")
+}
