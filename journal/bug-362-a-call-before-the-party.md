@@ -9,3 +9,5 @@
 **The test** is `TestACommandThatIsStillLookingForItsOrdersJoinsAnEqualOne`.
 
 **What it cost.** The lock cannot name a chain. If an equal command for another chain ends in that moment, it leaves its order too, and the next one there reports that move and makes no new one.
+
+**On real processes** none of 30 rounds then paid twice, where 6 of 26 had. On one overloaded core 2 of 27 did, and so did 2 of 29 that named the same key file. We infer that those second commands had yet to run at all when the first ended, which no command can see.
