@@ -19,6 +19,11 @@ A disk that hung was worse. After four reads of it, the seat got nothing more fr
 **The tests.** `tools/peerfaults/stale-followers` is the tester's case. `TestASeatGetsEveryPartThroughAFollowerThatIsBehind` gives an empty seat one follower, which is cut off, or whose disk hangs, or which reaches only another whose disk hangs.
 The limits are tested in `seatport/loan_test.go`.
 
+On real processes, 198 liars also asked both such followers without a pause for parts that nobody has. The leader kept its lead, and the true claim lost two ticks, as it does without them.
+Each borrower then took two thirds of a core, and each lender a third.
+
+The test's first form cut the follower from one leader only. When the lead moved it caught up, and the test either hung or proved nothing. It is now cut from each leader in turn.
+
 **What it cost.** Peers have a new request, `/loan/1`. The seats' protocol is as it was. A part may cross the peers' links up to four times, or more if several are behind.
 Such a follower says "lacking" only once every peer has failed, which takes 2 s if one is silent, and 30 s if a path holds an answer open. A seat that reaches other replicas does not wait for that.
 

@@ -28,8 +28,8 @@ const (
 	lenderPatience = 2 * time.Second
 	// loanPatience ends a loan that a path holds open while no other peer has the part.
 	loanPatience = 30 * time.Second
-	// loanPause spaces the requests to a peer that has not supplied the part.
-	loanPause = 100 * time.Millisecond
+	// A peer that has not supplied the part is asked again after a pause. That doubles, since liars can name parts which nobody has.
+	leastLoanPause, mostLoanPause = 100 * time.Millisecond, 800 * time.Millisecond
 )
 
 // borrow asks every peer at once, so none can hold it up. It returns the first part that is right, or nil once each peer has failed.
@@ -47,12 +47,12 @@ func (r *Replica) borrow(ctx context.Context, what seatport.Loan) []byte {
 	answers := make(chan []byte, 2*len(lenders)) // Each peer's first failure is told as nil.
 	for _, lender := range lenders {
 		asking.Go(func() {
-			for first := true; ; first = false {
+			for pause := leastLoanPause; ; pause = min(2*pause, mostLoanPause) {
 				packed, err := r.borrowFrom(ctx, lender, what)
-				if err == nil || first {
+				if err == nil || pause == leastLoanPause {
 					answers <- packed
 				}
-				if err == nil || !wait.For(ctx, loanPause) {
+				if err == nil || !wait.For(ctx, pause) {
 					return
 				}
 			}

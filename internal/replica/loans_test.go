@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/access/seat"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/lab/partstoretest"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
@@ -23,10 +25,35 @@ func (c *cluster) cut(pairs ...[2]*member) {
 	})
 }
 
+// keepFromLeaders cuts two replicas from whoever a witness says leads, until the test ends.
+// A cut from one leader would leave them current once the lead had moved. If the first of them leads, it is cut from all.
+func (c *cluster) keepFromLeaders(first, second, witness *member) {
+	cl := c.dial(witness)
+	var watching sync.WaitGroup
+	c.t.Cleanup(watching.Wait)
+	watching.Go(func() {
+		for last := first; wait.For(c.ctx, 20*time.Millisecond); {
+			status, err := cl.Replica(c.ctx)
+			if err != nil || status.Leader == 0 {
+				continue
+			}
+			leader := c.members[status.Leader-1]
+			switch leader {
+			case first:
+				c.isolate(first)
+			case last:
+			default:
+				c.cut([2]*member{first, leader}, [2]*member{second, leader})
+			}
+			last = leader
+		}
+	})
+}
+
 // waysToFallBehind leave the first follower out of date, and yet able to relay a seat.
 var waysToFallBehind = map[string]func(c *cluster, leader *member, f []*member){
-	"it is cut from the leader": func(c *cluster, leader *member, f []*member) {
-		c.cut([2]*member{f[0], leader}, [2]*member{f[1], leader})
+	"it is cut from the leader": func(c *cluster, _ *member, f []*member) {
+		c.keepFromLeaders(f[0], f[1], f[2])
 		c.awaitServing(f[0], false)
 	},
 	"its disk hangs": func(c *cluster, _ *member, f []*member) { c.keepBehind(f[0]) },
