@@ -476,4 +476,4 @@ A log of every call, on one crowded core, showed three causes of the old failure
 | Node loads and compiles much at first use, while the first orders' three seconds run. | One payment and one quote now come before the tests. |
 | Each of the user's calls waited for the crowd's 200, on one thread. With 2 s for a call, every order expired before it was sent. | The 200 have a thread and a client of their own. The 8 that share the user's client stay, and so do the 192 light payers, without whom a slow machine fills no block. |
 
-If the tests and the whole devnet share one crowded core, four of the 21 still outlast their orders. That is [bug 47](bug-47-tests-on-crowded-cores.md).
+They are **not yet steady on an overloaded machine.** With the whole devnet on one core, four of the 21 outlasted their orders. On two cores, at a load average of about 200, all passed in three runs, and five failed in the fourth. That is [bug 47](bug-47-tests-on-crowded-cores.md).
