@@ -204,7 +204,23 @@ inline checkHeld() {
 	role[me] == shut && TALK(me, r) && role[r] == leader && LAST_TERM(rejoin[me]) == term[r] && REJOINED(r) -> \
 	meet(me, r); heard[me] = ALL; goal[me] = rejoin[me]; goalTerm[me] = term[r] }
 
-#define WITH(r) GET_VOTE(r) REPLICATE(r) GET_REPORT(r) ASK_TO_REJOIN(r) WARM_EXIT(r)
+/* A follower f may carry both steps. Rosters then pass through it, and it supplies the log. */
+#define CARRIES(f, r) (role[me] == shut && TALK(me, f) && role[f] == follower && TALK(f, r) && \
+	role[r] == leader && term[f] == term[r] && PLACE(me) != PLACE(r) && !REFUSES(me, r))
+#define PLEAD(f, r) :: d_step { \
+	CARRIES(f, r) && LENGTH(log[r]) < ENTRIES -> \
+	meet(me, f); tell(f, r); append(r); rejoin[me] = log[r] }
+#define GRANT(f, r) :: d_step { \
+	CARRIES(f, r) && !REFUSES(r, me) && LAST_TERM(rejoin[me]) == term[r] && REJOINED(r) && HOLDS(log[f], rejoin[me]) -> \
+	meet(me, f); meet(f, r); tell(f, me); heard[me] = ALL; goal[me] = rejoin[me]; goalTerm[me] = LAST_TERM(rejoin[me]) }
+#define THROUGH(f, r) PLEAD(f, r) GRANT(f, r)
+#if PLACES == 5
+#define CARRIED(r) THROUGH(0, r) THROUGH(1, r) THROUGH(2, r) THROUGH(3, r) THROUGH(4, r) THROUGH(5, r)
+#else
+#define CARRIED(r) THROUGH(0, r) THROUGH(1, r) THROUGH(2, r) THROUGH(3, r)
+#endif
+
+#define WITH(r) GET_VOTE(r) REPLICATE(r) GET_REPORT(r) ASK_TO_REJOIN(r) WARM_EXIT(r) CARRIED(r)
 
 proctype replica(byte me) {
 end:

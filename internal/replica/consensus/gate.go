@@ -21,6 +21,7 @@ import (
 // it without this replica. So it lies beyond every old acknowledgement that
 // can still count, and no candidate that got an old vote can still win. A quorum of
 // running replicas must also have reported, for the sake of their rosters.
+// If the leader cannot be reached, a follower carries the exchange; see plea.go.
 //
 // Cold: every other replica reports twice under one nonce, so there was a
 // moment between the rounds when each was in the boot that reported. The
@@ -125,6 +126,7 @@ func (c *core) tickGate() {
 	switch g := c.gate; {
 	case g.phase == phaseProbing:
 		c.probeAll()
+		c.plead()
 	case g.phase == phaseFetching && c.now >= g.deadline:
 		g.patience = min(2*g.patience, maxPatience)
 		c.probeAfresh()
@@ -138,22 +140,23 @@ func (c *core) takeReport(from ID, r report) {
 	}
 	g.reports[from], g.heardAt[from] = r, c.now
 	var warm goal
-	running := 0
 	for _, id := range c.peers {
 		r := g.reports[id]
-		if r.Open {
-			running++
-		}
 		if r.Rejoin != (Position{}) {
 			warm = goal{exit: "warm", source: id, last: r.Rejoin, term: r.Term}
 		}
 	}
 	switch {
-	case warm.source != 0 && running >= c.quorum():
+	case warm.source != 0 && len(c.running()) >= c.quorum():
 		c.pursue(warm)
 	case len(g.reports) == len(c.peers):
 		c.endRound()
 	}
+}
+
+// running lists the peers that have reported in this round from past their own gates.
+func (c *core) running() []ID {
+	return slices.DeleteFunc(slices.Clone(c.peers), func(id ID) bool { return !c.gate.reports[id].Open })
 }
 
 // quorum is a majority of all the places.
@@ -368,14 +371,16 @@ func (c *core) waiting() string {
 			"restore a disk, or else start one replica with --accept-loss-after %[2]d", g.lost, g.goal.last.Index)
 	}
 	quorum, running := c.quorum(), len(c.peers)-len(silent)-len(recovering)
-	if running >= quorum || len(silent) == 0 {
-		if c.held {
-			return "fetching what it must hold besides its log"
-		}
-		return "waiting for the other replicas to vouch for its log"
+	switch {
+	case running < quorum && len(silent) > 0:
+		return fmt.Sprintf("needs %d other replicas running, or an answer from all; %d are running and replicas %v do not answer: "+
+			"start them, with an empty disk if theirs is lost", quorum, running, silent)
+	case c.held && c.acquainted:
+		return "fetching what it must hold besides its log"
+	case len(silent) > 0:
+		return fmt.Sprintf("waiting for the other replicas to vouch for its log, which takes a leader while replicas %v do not answer", silent)
 	}
-	return fmt.Sprintf("needs %d other replicas running, or an answer from all; %d are running and replicas %v do not answer: "+
-		"start them, with an empty disk if theirs is lost", quorum, running, silent)
+	return "waiting for the other replicas to vouch for its log"
 }
 
 // The rest of this file is how a replica answers a peer whose gate is shut.

@@ -12,7 +12,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
-// A message is one of *pb.Message, probe, report, fetch, fetched, keep, trialAnswer, account and hearsay. Any of
+// A message is one of *pb.Message, probe, report, plea, grant, fetch, fetched, keep, trialAnswer, account and hearsay. Any of
 // them may be lost, repeated or overtaken, and may outlive its sender.
 type message any
 
@@ -117,6 +117,8 @@ const (
 	kindFetched
 	kindKeep
 	kindTrialAnswer
+	kindPlea
+	kindGrant
 	kindAccount byte = 16
 	kindHearsay byte = 24
 )
@@ -160,6 +162,10 @@ func appendMessage(b []byte, m message) ([]byte, error) {
 		return binary.Append(append(b, kindProbe), binary.BigEndian, m)
 	case report:
 		return binary.Append(append(b, kindReport), binary.BigEndian, m)
+	case plea:
+		return binary.Append(append(b, kindPlea), binary.BigEndian, m)
+	case grant:
+		return binary.Append(append(b, kindGrant), binary.BigEndian, m)
 	case fetch:
 		return binary.Append(append(b, kindFetch), binary.BigEndian, m)
 	case hearsay:
@@ -197,6 +203,10 @@ func parseMessage(b []byte) (message, error) {
 		return parseFixed[probe](body)
 	case kindReport:
 		return parseFixed[report](body)
+	case kindPlea:
+		return parseFixed[plea](body)
+	case kindGrant:
+		return parseFixed[grant](body)
 	case kindFetch:
 		return parseFixed[fetch](body)
 	case kindFetched:
