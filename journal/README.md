@@ -295,6 +295,10 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [390](bug-390-a-lie-took-the-seat-and-the-alarm.md): a validator whose seat a lie had taken raised no alarm, and said that it agreed.
 - [391](bug-391-half-a-cure-for-a-lost-seat.md): the cure for a lost seat cleared the alert, and left the validator shut out.
 - [420](bug-420-a-wait-that-gave-up-early.md): a wait of the outside check gave up early.
+- [421](bug-421-paid-rekeys-set-the-rate.md): paid rekeys set the going rate.
+- [422](bug-422-all-agreed-on-the-old-key.md): `kestrel generations` succeeded while all agreed on the old key.
+- [423](bug-423-a-forgotten-consent.md): a forgotten consent excused a second restore.
+- [424](bug-424-a-restore-brings-back-a-playing-key.md): the runbook did not say that a restore brings back a playing key.
 - [400](bug-400-damage-passed-for-pruning.md): a damaged block passed for a pruned one, and took all older history with it.
 - [401](bug-401-a-restart-forgot-what-was-forgone.md): a restart forgot what had been forgone, and waited for a dead peer.
 - [402](bug-402-an-upgrade-with-no-note-of-the-floor.md): an upgrade that made the retention longer left all five replicas lost.

@@ -4,10 +4,10 @@
 
 **The cause.** The rate is one cent above the lowest bid that a full block took. A free rekey goes before all bids, so its tip says nothing of those that were left waiting.
 
-**The fix.** No rekey counts as the lowest bid.
+**The fix.** A rekey that paid no fee does not count as the lowest bid. The first fix left out every rekey, which was [bug 421](bug-421-paid-rekeys-set-the-rate.md).
 
-**The test.** `TestAFreeRekeyDoesNotHideWhatTheCrowdBids` failed before the fix. The tester's script passes with it.
+**The test.** `TestOnlyARekeyThatPaysCountsAsABid` failed before the fix. The tester's script passes with it.
 
-**What it cost.** If a paid rekey was the lowest bid, the rate is above the next lowest instead.
+**What it cost.** Nothing.
 
-**What it cannot do.** A block that holds nothing but rekeys says nothing of the crowd. Each seat has one free rekey in an epoch, so that needs blocks far smaller than the reference's.
+**What it cannot do.** A block that holds nothing but free rekeys says nothing of the crowd. Each seat has one free rekey in an epoch, so that needs blocks far smaller than the reference's.

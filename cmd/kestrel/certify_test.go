@@ -63,6 +63,8 @@ func TestOperatorsMakeTheirOwnKeysAndReplaceALostOne(t *testing.T) {
 	term.run("$kestrel safe-to-stop 1 --wait")
 	term.run(pay)
 	term.run("$kestrel generations | grep 'replica 5'", "generation 2", "known to [1 2 3 4 5]")
+	term.run("$kestrel generations $($kestrel key show cluster/replica5/credentials/replica.key)")
+	term.fail("$kestrel generations $($kestrel key new unheard.key)", "holds no place")
 	term.fail("$kestrel replica --config cluster/replica5/config.toml --credentials thief --data-dir thief/data "+
 		"--listen 127.0.0.1:0 --peer-listen 127.0.0.1:0 --seat-listen 127.0.0.1:0", "key has been replaced", "generation above 2")
 	term.run(pay)

@@ -42,20 +42,23 @@ type Block struct {
 func Summarize(c chain.Constants, b *chain.Block) Block {
 	s := Block{full: uint64(len(b.Entries)) >= c.BlockMoves, messages: uint64(len(b.Outcome.Messages))}
 	var bids []uint64
-	// A rekey may have been free, and gone before all the bids. So it says nothing of those that were left waiting.
+	// A free rekey goes before all the bids, so it says nothing of those that were left waiting.
 	lowest, anyBid := uint64(math.MaxUint64), false
-	untipped := 0 // withdrawals, which are free unless their senders have had their free ones
+	untipped := 0                // withdrawals, which are free unless their senders have had their free ones
+	charges := b.Outcome.Charges // There is one for each user's move.
 	for _, e := range b.Entries {
 		if e.Move.Kind().Game() {
 			continue
 		}
+		feeless := charges[0].Fee <= e.Tip
+		charges = charges[1:]
 		if e.Move.Kind() == chain.KindWithdraw && e.Tip == 0 && !chain.Quoted(e.Move) {
 			untipped++
 			continue
 		}
 		bid := e.Tip / chain.Units(e.Move)
 		bids = append(bids, bid)
-		if e.Move.Kind() != chain.KindRekey {
+		if e.Move.Kind() != chain.KindRekey || !feeless {
 			lowest, anyBid = min(lowest, bid), true
 		}
 		if call, ok := e.Move.(chain.Call); ok {

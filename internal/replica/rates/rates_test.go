@@ -118,16 +118,18 @@ func TestTheRateStaysJustAboveTheStuffersAndFallsWhenTheyStop(t *testing.T) {
 	}
 }
 
-func TestAFreeRekeyDoesNotHideWhatTheCrowdBids(t *testing.T) {
+func TestOnlyARekeyThatPaysCountsAsABid(t *testing.T) {
 	c := chain.Reference()
 	c.BlockMoves, c.LaneMoves = 16, 8
-	for _, tip := range []uint64{0, 1} {
-		b := &chain.Block{Entries: []chain.Entry{{Tip: tip, Move: chain.Rekey{}}}}
+	for _, rekey := range []struct{ tip, fee, rate uint64 }{{0, 0, 51}, {1, 0, 51}, {1, c.MoveFee, 2}} {
+		b := &chain.Block{Entries: []chain.Entry{{Tip: rekey.tip, Move: chain.Rekey{}}}}
+		b.Outcome.Charges = []chain.Charge{{Fee: rekey.fee + rekey.tip}}
 		for range 15 {
 			b.Entries = append(b.Entries, chain.Entry{Tip: 50, Move: payment})
+			b.Outcome.Charges = append(b.Outcome.Charges, chain.Charge{Fee: c.MoveFee + 50})
 		}
-		if got := rates.Going(c, []rates.Block{rates.Summarize(c, b)}, rates.Room{}).Slot; got != 51 {
-			t.Errorf("beside a rekey that tips %d, the rate is %d", tip, got)
+		if got := rates.Going(c, []rates.Block{rates.Summarize(c, b)}, rates.Room{}).Slot; got != rekey.rate {
+			t.Errorf("beside the rekey %+v, the rate is %d", rekey, got)
 		}
 	}
 }

@@ -1,0 +1,14 @@
+# Bug 423: a forgotten consent excused a second restore
+
+**How it showed.** One tester of the operator's tools suspected it, and another showed it on real processes. `accept_loss_after` stayed in a replica's file after a restore. Later that replica got the same backup again, while the other four disks were not mounted.
+The gates opened without asking, and a saved payment was gone.
+
+**The cause.** The setting names an entry so that it fits only one loss. But one backup always ends at the same entry.
+
+**The fix** (`internal/replica/losses.go`). Once the ledger has gone on, the replica records outside its data directory that the setting was used, and ignores it from then on. A start without it deletes the record.
+
+**The tests.** `tools/repro/forgotten-consent.sh` failed before the fix. `TestConsentToALossCountsOnceUntilItIsTakenOutAndGivenAgain` is the records alone.
+
+**What it cost.** Whoever means to restore one backup twice must start the replica once without the setting in between, as the runbook has him do anyway.
+
+**What it cannot do.** A new machine or container that is given the old file has no record. It cannot be told from one whose operator has just consented.
