@@ -299,6 +299,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [422](bug-422-all-agreed-on-the-old-key.md): `kestrel generations` succeeded while all agreed on the old key.
 - [423](bug-423-a-forgotten-consent.md): a forgotten consent excused a second restore.
 - [424](bug-424-a-restore-brings-back-a-playing-key.md): the runbook did not say that a restore brings back a playing key.
+- [425](bug-425-a-payment-hid-the-rate.md): a payment hid what was bid for room in the inbox.
 - [400](bug-400-damage-passed-for-pruning.md): a damaged block passed for a pruned one, and took all older history with it.
 - [401](bug-401-a-restart-forgot-what-was-forgone.md): a restart forgot what had been forgone, and waited for a dead peer.
 - [402](bug-402-an-upgrade-with-no-note-of-the-floor.md): an upgrade that made the retention longer left all five replicas lost.

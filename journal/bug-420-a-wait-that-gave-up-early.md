@@ -8,4 +8,6 @@
 
 **The test,** `TestAWaitGoesOnAfterALapse`, failed before the fix.
 
+**What failed.** The first fix returned only the truth of the answer, which one caller reads. The tester who checked it saw that.
+
 **What it cost.** Nothing in the system.

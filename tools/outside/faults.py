@@ -12,11 +12,11 @@ NEW_CALL = 'tcp flags & (syn | ack) == syn'
 
 
 def until(holds, seconds):
-    """Waits for something to hold twice in a row. If it lapses in between, the wait goes on."""
+    """Waits for something to hold twice in a row, and returns its last answer. If it lapses in between, the wait goes on."""
     deadline = time.monotonic() + seconds
     while time.monotonic() < deadline:
-        if holds() and holds():
-            return True
+        if holds() and (again := holds()):
+            return again
         time.sleep(0.1)
     return holds()
 

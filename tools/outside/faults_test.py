@@ -5,8 +5,8 @@ import faults
 
 class UntilTest(unittest.TestCase):
     def test_it_wants_two_successes_in_a_row(self):
-        answers = iter([True, False, True, True, 'unasked'])
-        self.assertTrue(faults.until(lambda: next(answers), 600))
+        answers = iter([True, False, True, 'last', 'unasked'])
+        self.assertEqual(faults.until(lambda: next(answers), 600), 'last')
         self.assertEqual(list(answers), ['unasked'])
 
     def test_it_keeps_its_limit(self):

@@ -9,7 +9,6 @@
 package rates
 
 import (
-	"math"
 	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -32,6 +31,7 @@ type Block struct {
 	full     bool   // it had no slot left
 	messages uint64 // that it put in the inbox
 	slot     uint64 // the rate that outbids whatever it may have left waiting
+	inbox    uint64 // the same, for what may have been left waiting for room in the inbox
 	urgent   uint64 // the rate that would have done with the least room
 
 	callSteps uint64
@@ -42,8 +42,7 @@ type Block struct {
 func Summarize(c chain.Constants, b *chain.Block) Block {
 	s := Block{full: uint64(len(b.Entries)) >= c.BlockMoves, messages: uint64(len(b.Outcome.Messages))}
 	var bids []uint64
-	// A free rekey goes before all the bids, so it says nothing of those that were left waiting.
-	lowest, anyBid := uint64(math.MaxUint64), false
+	var forSlots, forInbox []uint64 // These had to beat the others that wanted the same.
 	untipped := 0                // withdrawals, which are free unless their senders have had their free ones
 	charges := b.Outcome.Charges // There is one for each user's move.
 	for _, e := range b.Entries {
@@ -58,8 +57,11 @@ func Summarize(c chain.Constants, b *chain.Block) Block {
 		}
 		bid := e.Tip / chain.Units(e.Move)
 		bids = append(bids, bid)
-		if e.Move.Kind() != chain.KindRekey || !feeless {
-			lowest, anyBid = min(lowest, bid), true
+		if e.Move.Kind() != chain.KindRekey || !feeless { // A free rekey goes before all the bids.
+			forSlots = append(forSlots, bid)
+		}
+		if e.Move.Kind().Message() {
+			forInbox = append(forInbox, bid)
 		}
 		if call, ok := e.Move.(chain.Call); ok {
 			if s.callSteps == 0 || bid < s.callUnit {
@@ -69,15 +71,20 @@ func Summarize(c chain.Constants, b *chain.Block) Block {
 		}
 	}
 	slices.Sort(bids)
-	// Free withdrawals get more than their half only when no bidder is left.
-	s.slot = 1
-	if anyBid && untipped <= len(bids)+1 {
-		s.slot = lowest + 1
-	}
+	s.slot, s.inbox = outbid(forSlots, untipped), outbid(forInbox, untipped)
 	if least := max(int(c.BlockMoves-c.LaneMoves)/2, 1); len(bids) >= least {
 		s.urgent = bids[len(bids)-least] + 1
 	}
 	return s
+}
+
+// outbid is the rate that beats whatever lost to some bids, and to so many withdrawals with no tip.
+func outbid(bids []uint64, untipped int) uint64 {
+	// Free withdrawals get more than their half only when no bidder is left.
+	if len(bids) == 0 || untipped > len(bids)+1 {
+		return 1
+	}
+	return slices.Min(bids) + 1
 }
 
 // Room is what the open epoch's steps leave for the next block.
@@ -89,8 +96,11 @@ type Room struct {
 // Going gives the rates after some blocks, which come oldest first.
 func Going(c chain.Constants, blocks []Block, room Room) (r Rates) {
 	for _, b := range blocks[max(len(blocks)-slotLookback, 0):] {
-		if b.full || b.messages > 0 && b.messages >= room.Withdrawals {
+		if b.full {
 			r.Slot = max(r.Slot, b.slot)
+		}
+		if b.messages > 0 && b.messages >= room.Withdrawals {
+			r.Slot = max(r.Slot, b.inbox)
 		}
 		r.UrgentSlot = max(r.UrgentSlot, r.Slot, b.urgent)
 	}

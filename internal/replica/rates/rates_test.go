@@ -1,6 +1,7 @@
 package rates_test
 
 import (
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -131,6 +132,15 @@ func TestOnlyARekeyThatPaysCountsAsABid(t *testing.T) {
 		if got := rates.Going(c, []rates.Block{rates.Summarize(c, b)}, rates.Room{}).Slot; got != rekey.rate {
 			t.Errorf("beside the rekey %+v, the rate is %d", rekey, got)
 		}
+	}
+}
+
+func TestAPaymentDoesNotHideWhatIsBidForRoomInTheInbox(t *testing.T) {
+	c := chain.Reference()
+	b := &chain.Block{Entries: []chain.Entry{{Tip: 50, Move: withdrawal}, {Move: payment}}}
+	b.Outcome.Charges, b.Outcome.Messages = make([]chain.Charge, 2), slices.Grow(b.Outcome.Messages, 1)[:1]
+	if got := rates.Going(c, []rates.Block{rates.Summarize(c, b)}, rates.Room{Withdrawals: 1}).Slot; got != 51 {
+		t.Errorf("the rate is %d", got)
 	}
 }
 
