@@ -43,8 +43,8 @@ func Summarize(c chain.Constants, b *chain.Block) Block {
 	s := Block{full: uint64(len(b.Entries)) >= c.BlockMoves, messages: uint64(len(b.Outcome.Messages))}
 	var bids []uint64
 	var forSlots, forInbox []uint64 // These had to beat the others that wanted the same.
-	untipped := 0                // withdrawals, which are free unless their senders have had their free ones
-	charges := b.Outcome.Charges // There is one for each user's move.
+	untipped := 0                   // withdrawals, which are free unless their senders have had their free ones
+	charges := b.Outcome.Charges    // There is one for each user's move.
 	for _, e := range b.Entries {
 		if e.Move.Kind().Game() {
 			continue
