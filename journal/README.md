@@ -304,6 +304,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [401](bug-401-a-restart-forgot-what-was-forgone.md): a restart forgot what had been forgone, and waited for a dead peer.
 - [402](bug-402-an-upgrade-with-no-note-of-the-floor.md): an upgrade that made the retention longer left all five replicas lost.
 - [403](bug-403-lists-ended-at-the-shortest-floor.md): feeds and lists ended at the floor of whichever replica was asked.
+- [410](bug-410-two-names-for-the-data-directory.md): under systemd, `kestrel found` looked for blocks in the wrong directory.
 - [411](bug-411-a-gate-that-needed-the-leaders-link.md): a replica that could not reach the leader never passed its gate.
 
 **About code that has been replaced**

@@ -5,7 +5,7 @@ At a start on disks that were not mounted they would have founded the chain agai
 
 **The cause.** A word was spent only as a gate opened, and `kestrel found` did not look at the data.
 
-**The fix.** `kestrel found` refuses if the data directory holds a block of the chain. It may not be told where that is, since the shipped unit names it by a flag. So a replica that is past its gate also spends any word that it finds, every 30 blocks.
+**The fix.** `kestrel found` refuses if the data directory holds a block of the chain. It may not be told where that is, if a flag names it, as the shipped unit did until [bug 410](bug-410-two-names-for-the-data-directory.md). So a replica that is past its gate also spends any word that it finds, every 30 blocks.
 
 **The tests.** `TestAReplicaThatHoldsBlocksIsGivenNoWord` and `tools/repro/founding-from-copies.sh` failed before. `TestARunningReplicaSpendsAWordThatComesLate` is the second half alone.
 
