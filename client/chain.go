@@ -69,9 +69,13 @@ func ofOtherChain(err error) bool {
 	return errors.Is(err, ErrOtherChain) || connect.CodeOf(err) == connect.CodeFailedPrecondition
 }
 
-func asOtherChain(err error) error {
+// refusal explains a call that every replica has refused for being of another chain.
+func (o *ownChain) refusal(err error) error {
 	if errors.Is(err, ErrOtherChain) {
 		return err
+	}
+	if o.met.Load() != nil {
+		return fmt.Errorf("%w: two chains have been named, first %s, and now a replica says: %w", ErrOtherChain, o.id(), err)
 	}
 	return fmt.Errorf("%w: %w", ErrOtherChain, err)
 }

@@ -78,6 +78,11 @@ func (f *follower) weighRulings(rulings []seat.Ruling) {
 
 // noteReported marks the claim once an alarm about it would outlast a power cut.
 func (f *follower) noteReported() {
+	// After a restore the epoch is played again, and the same lie may win it a second time. That is not the defeat that was cleared.
+	if s := f.news.Newest.Standing; s.Stage == chain.Disputing && s.Closed.Epoch == f.claim.Inbox.Epoch && len(f.news.Rulings) == 0 {
+		f.keepClaim(claim{Ruling: f.claim.Ruling})
+		return
+	}
 	if !f.recalled || !f.alarmNote.Saved() {
 		return
 	}

@@ -103,6 +103,33 @@ func TestAValidatorRaisesTheAlarmThoughTheLieHasTakenItsSeat(t *testing.T) {
 	}
 }
 
+// The restored ledger's epoch has the same messages, so the claim and the lie are the same too (bug 427).
+func TestAClearedAlarmDoesNotExcuseTheSameLieAfterARestore(t *testing.T) {
+	play(t, func(w *world) {
+		var board switchboard
+		o, dir := w.options()
+		o.Seat.Dial = board.dial
+		for _, when := range []string{"after the lie", "after the same lie on the restored ledger"} {
+			board.connect(w)
+			p := w.start(o)
+			w.closeEpoch()
+			w.blockHoldsTheClaim()
+			w.beatTheClaim()
+			w.expectAlarm(p, "epoch 1 ", when)
+			w.must(p.Stop())
+			w.must(os.Remove(filepath.Join(dir, "alarm")))
+
+			next := newWorld(w.T, func(c *chain.Constants) { *c = w.genesis.Constants })
+			var err error
+			next.Ledger, err = w.Restored(next.genesis)
+			w.must(err)
+			next.Supply(next.state)
+			next.Before = next.step
+			w = next
+		}
+	})
+}
+
 // The replicas no longer have the epoch in any head, nor its messages.
 func TestAValidatorWithNoSeatLearnsOfItsDefeatManyEpochsLater(t *testing.T) {
 	play(t, func(w *world) {
