@@ -29,6 +29,7 @@ func TestTheRatesAreTheSameFromBlocksAsFromSummaries(t *testing.T) {
 	const height = 3 * rates.Lookback
 	for h := uint64(1); h <= height; h++ {
 		b := &chain.Block{Header: chain.Header{Height: h}, Entries: []chain.Entry{{Tip: h, Move: chain.Pay{}}}}
+		b.Outcome.Charges = []chain.Charge{{Fee: h}}
 		blocks.applied.add(h, b.Encode())
 		running.add(c, b)
 	}
