@@ -9,4 +9,7 @@ The better the defence worked, the fewer the connections.
 **The fix.** `burn` has 16 more lines, which hang up after a second whether or not they were answered. The old lines and all the limits are as they were, so the replica bears more than it did.
 Since the new lines alone reach the 100 connections, the test now also wants 1,000 calls, which only the old ones can make.
 
+**The check of the change.** Someone else found it as strict for the system, though nothing now shows that the ten old lines did their part. On four cores that he shared with other work the test still failed, three times in three, with as few as 3 connections.
+The flood seems to starve itself there, which is [bug 47](bug-47-tests-on-crowded-cores.md).
+
 **What it cost.** Nothing in the system. Every scenario that aims `burn` at the public port has the 16 lines too.

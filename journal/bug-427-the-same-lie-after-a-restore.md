@@ -6,6 +6,6 @@
 
 **The fix.** A head that shows the epoch in dispute takes it back.
 
-**The test.** `TestAClearedAlarmDoesNotExcuseTheSameLieAfterARestore` failed before the fix.
+**The test.** `TestAClearedAlarmDoesNotExcuseTheSameLieAfterARestore` failed before the fix. The tester's script passes with it.
 
 **What it cost.** A stale head can make a validator raise a cleared alarm once more.

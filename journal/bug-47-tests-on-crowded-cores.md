@@ -23,3 +23,13 @@ Six tests of `internal/replica` did reach their two minutes, when we ran that pa
 and leaders that kept handing over for lateness. That is starvation, and nothing was changed for it. A whole run takes about 220 s of processor time, and no one part of the system stands out in its profile.
 
 We did not repeat the long tests, but for those of the seats' port, or any script in `.ci/attacks.txt`.
+
+## Later failures
+
+All of these came while several programs shared each core, or while the host withheld a quarter of the machine's time. No limit was changed for them.
+
+- Most of the TypeScript package's tests on real processes failed as `expired`, and several of the wallet page's missed their times.
+- With every package's tests at once on eight cores, `TestSmoke`, `TestNoTheftThroughAHang` and `TestASeatFindsAWayToTheLeaderThatCarriesItsMovesInTime` failed, and `internal/replica/consensus` took over ten minutes.
+- `TestFullBlocksTakeNoMoreRoomThanIsAllowedForThem` gave up on a flush after 3 s. That wait was no part of what it tests, so it now waits longer.
+
+**The TypeScript tests are still lighter on the client than at `42e5bfa`,** as someone who did not change them judged. No assertion is looser, and all run at once again. But the 200 sends now have a thread of their own, and a warm-up comes before the timed orders.
