@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
 	"github.com/kestrel-bridge/kestrel/internal/access/seat"
@@ -146,5 +148,33 @@ func TestAListOfSeatsGivesWayToAHigherOneOrOnceNobodyRepeatsIt(t *testing.T) {
 		if l, _ := heard.get(); l.height != step.height {
 			t.Errorf("after step %d the list is of block %d", i, l.height)
 		}
+	}
+}
+
+// The two followers that are cut off leave too few running for any gate to open. The seat is told of the first. See bug 430.
+func TestAFollowerBehindItsGateRelaysSeats(t *testing.T) {
+	for name, disk := range map[string]func(own, old *vfs.MemFS) *vfs.MemFS{
+		"its own disk":  func(own, _ *vfs.MemFS) *vfs.MemFS { return own },
+		"an old disk":   func(_, old *vfs.MemFS) *vfs.MemFS { return old },
+		"an empty disk": func(_, _ *vfs.MemFS) *vfs.MemFS { return vfs.NewCrashableMem() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			const next = 99
+			c := startGame(t, 5)
+			leader, f := c.roles()
+			old := f[0].disk.CrashClone(vfs.CrashCloneCfg{})
+			_, err := c.dial(leader).Deliver(c.ctx, c.sign(seated, chain.Rekey{Key: account(next)}))
+			must(t, err)
+			c.keepFromLeaders(f[0], f[1], f[2])
+			c.awaitServing(f[0], false)
+			f[0].stop()
+			f[1].stop()
+			f[0].disk = disk(f[0].disk, old)
+			c.start(f[0])
+			c.start(f[1])
+			p := c.newPlayerFor(seated, next, f[0])
+			p.claim(1, chain.StateRoot{1})
+			p.awaitClaimed()
+		})
 	}
 }

@@ -288,3 +288,21 @@ func TestASilentLinkIsGivenUpAfterTenPausesHoweverLateTheyEnd(t *testing.T) {
 		}
 	}
 }
+
+// A follower that has lost its roster passes on what the thief of a replaced key says. Its own key is sound, so nothing is retracted.
+func TestALeaderThatAReplacedKeyMayHaveNamedGivesWay(t *testing.T) {
+	stolen, next := place.Roster{{Place: 3, Generation: 1}}, place.Roster{{Place: 3, Generation: 2}}
+	misled := seatwire.Head{Replica: 2, Leader: 3, Term: 1 << 60, Roster: stolen}
+	for _, serving := range []bool{false, true} {
+		sound := seatwire.Head{Replica: 2, Leader: 1, Term: 1, Roster: next, Serving: serving}
+		for _, heads := range [][]seatwire.Head{{misled, sound}, {sound, misled}} {
+			d := newDials(3)
+			for _, h := range heads {
+				d.heard(new(link), h, time.Unix(1, 0))
+			}
+			if d.leader != 1 || d.term != 1 {
+				t.Errorf("after %+v, it takes %d for the leader of term %d", heads, d.leader, d.term)
+			}
+		}
+	}
+}

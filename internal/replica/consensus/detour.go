@@ -22,6 +22,9 @@ import (
 
 // hearsay is what a follower tells the other followers once in each election's timeout. The leader's link may keep
 // one of them from ever hearing of that leader, and it must still be able to take a detour there.
+//
+// It counts behind the gate too, since that link can also keep a gate shut. The roster may then be old, and the teller a thief.
+// But any true hearsay brings a roster which refuses that teller, and what it said is then forgotten.
 type hearsay struct {
 	Term   uint64
 	Leader ID
@@ -30,27 +33,29 @@ type hearsay struct {
 // hearsayTicks is how long hearsay is believed unless it is repeated.
 const hearsayTicks = 3 * electionTicks
 
-func (d *duties) hearOfLeader(h hearsay) {
-	if d.peers[h.Leader] != nil && (d.hearsayLeft == 0 || h.Term >= d.hearsay.Term) {
+func (d *duties) hearOfLeader(h hearsay) (believed bool) {
+	believed = d.peers[h.Leader] != nil && (d.hearsayLeft == 0 || h.Term >= d.hearsay.Term)
+	if believed {
 		d.hearsay, d.hearsayLeft = h, hearsayTicks
 	}
+	return believed
 }
 
 // news returns what other followers say of the leader, or zero unless that is more than this replica knows.
 func (d *duties) news() hearsay {
-	if d.hearsayLeft > 0 && (d.hearsay.Term > d.term || d.hearsay.Term == d.term && d.leader == 0) {
+	if d.hearsayLeft > 0 && (d.hearsay.Term > d.term || d.leader == 0) {
 		return d.hearsay
 	}
 	return hearsay{}
 }
 
 // Hearsay returns a leader that only other followers have heard, and its term. They are zero if there is none.
-// It is good for relaying seats to, and for nothing else.
-func (m *Member) Hearsay() (leader ID, term uint64) {
+// It is good for relaying seats to, and for nothing else. The roster is of the same moment, so it shows a seat whether the teller may be a thief.
+func (m *Member) Hearsay() (leader ID, term uint64, roster place.Roster) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	h := m.currentDuties().news()
-	return h.Leader, h.Term
+	return h.Leader, h.Term, m.core.log.roster
 }
 
 // via returns the peer to dial for a tunnel to the leader. Each follower begins its detours at the place after its own, which spreads them.

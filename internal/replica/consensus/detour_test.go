@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
 )
 
 func TestARouteTriesEveryFollowerHoweverOldTunnelsFail(t *testing.T) {
@@ -108,4 +110,42 @@ func TestATunnelThatItsLeaderFindsTooSlowCountsAtBothEnds(t *testing.T) {
 		}
 		return told.Load() && leader.currentDuties().peers[follower.ID()].failed > 0
 	})
+}
+
+// Its stored term may be higher than the leader's, after an election that nobody else took part in, or from before a restore.
+func TestAReplicaThatKnowsNoLeaderTakesHearsayOfAnEarlierTerm(t *testing.T) {
+	d := newDuties(9, []ID{2, 3, 4, 5})
+	d.hearOfLeader(hearsay{4, 3})
+	if d.news() != (hearsay{4, 3}) {
+		t.Errorf("the news is %+v", d.news())
+	}
+}
+
+// The replica is alone, so its gate has no goal. The thief names a term that no true hearsay will reach.
+func TestHearsayCountsBehindTheGateUntilItsTellerIsKnownToBeReplaced(t *testing.T) {
+	c := newCluster(t, 5, time.Hour)
+	holder := func(at uint8, generation uint32) place.Certificate {
+		drawn, err := place.Draw(c.authority, 5, at, generation)
+		must(t, err)
+		return drawn.Certificate
+	}
+	for id := ID(2); id <= 5; id++ {
+		c.cutPower(id)
+	}
+	c.cutPower(1)
+	c.start(1)
+	m := c.node(1)
+	thief, newcomer, honest := holder(2, 2), holder(2, 3), holder(3, 2)
+	believes := func(want hearsay, about place.Certificate) {
+		t.Helper()
+		if leader, term, roster := m.Hearsay(); (hearsay{term, leader}) != want || roster.Holder(2) != about {
+			t.Fatalf("it believes that %d leads term %d, and that %v holds place 2", leader, term, roster.Holder(2))
+		}
+	}
+	m.hear(thief, letter{m: hearsay{1 << 60, 2}})
+	believes(hearsay{1 << 60, 2}, thief)
+	m.hear(honest, letter{place.Roster{newcomer}, hearsay{7, 4}})
+	believes(hearsay{7, 4}, newcomer)
+	m.hear(thief, letter{m: hearsay{1 << 60, 2}})
+	believes(hearsay{7, 4}, newcomer)
 }

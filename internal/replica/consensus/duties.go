@@ -3,6 +3,8 @@ package consensus
 import (
 	"errors"
 	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
 )
 
 // Raft asks of a leader only that its heartbeats arrive. But followers must also be able to relay seats to it
@@ -86,6 +88,7 @@ type duties struct {
 	// hearsay tells of a leader that this replica has not heard itself. It is believed for so many more ticks.
 	hearsay     hearsay
 	hearsayLeft int
+	teller      place.Certificate // The hearsay is this holder's word.
 	// alarmed says that a tunnel to this leader has failed, and that no majority has been able to relay since. Old failures do not
 	// raise it, even if other followers then die: a seat that is kept out calls again and again, and so brings new ones.
 	alarmed bool
@@ -297,6 +300,9 @@ func (m *Member) currentDuties() *duties {
 	}
 	if m.duties.leader == 0 {
 		m.duties.leader, m.duties.ledSince = m.seen.view.Leader, m.duties.now
+	}
+	if m.core.log.roster.Refuses(m.duties.teller) {
+		m.duties.hearsayLeft = 0
 	}
 	return &m.duties
 }

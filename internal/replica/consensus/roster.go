@@ -23,7 +23,7 @@ import (
 // A replica that loses its disk loses its roster, and regains it as it does its log. It takes
 // no goal until all the others have reported, or a majority that are past their own gates. One of
 // those knows of each newcomer, so a thief with a replaced key cannot give it a goal. Until
-// then it asks its peers for nothing else either; see [Member.Peers].
+// then it asks its peers for nothing else that it would keep; see [Member.Peers].
 
 // hear takes a message from the holder of a certificate.
 func (c *core) hear(from place.Certificate, told place.Roster, m message) {
