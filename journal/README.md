@@ -310,6 +310,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [410](bug-410-two-names-for-the-data-directory.md): under systemd, `kestrel found` looked for blocks in the wrong directory.
 - [411](bug-411-a-gate-that-needed-the-leaders-link.md): a replica that could not reach the leader never passed its gate.
 - [430](bug-430-a-follower-behind-its-gate-relayed-nobody.md): a follower behind its gate relayed no seat, and the ticks went on.
+- [431](bug-431-a-high-disk-kept-its-own-seats.md): a follower whose disk was from before an accepted loss turned away new seats.
 
 **About code that has been replaced**
 

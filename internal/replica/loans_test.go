@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"net/http"
 	"slices"
 	"sync"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
 	"github.com/kestrel-bridge/kestrel/internal/access/seat"
@@ -177,4 +179,25 @@ func TestAFollowerBehindItsGateRelaysSeats(t *testing.T) {
 			p.awaitClaimed()
 		})
 	}
+}
+
+// A disk from before an accepted loss is higher than the chain, and its gate stays shut until the chain has passed it.
+// Here the one peer that runs stands for that chain, on which the seat has a new playing key. See bug 431.
+func TestAFollowerBehindItsGateAdmitsByALowerListOfSeats(t *testing.T) {
+	const next = 99
+	c := startGame(t, 5)
+	gated := c.members[0]
+	c.await("a second block", func() bool {
+		status, _ := once(gated).Replica(c.ctx, &api.ReplicaRequest{})
+		return status.GetHeight() >= 2
+	})
+	for _, m := range c.members {
+		m.stop()
+	}
+	credentials, err := LoadCredentials(c.members[1].cfg.Credentials)
+	must(t, err)
+	lower := seatList{height: 1, seats: []seatwire.Seat{{Owner: account(seated), Playing: account(next)}}}
+	gated.cfg.Peers[1] = c.poseAs(credentials, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(lower.encode()) }))
+	c.start(gated)
+	c.newPlayerFor(seated, next, gated).await("a head", func(n seat.News) bool { return len(n.Roster) > 0 })
 }

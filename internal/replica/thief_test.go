@@ -44,9 +44,8 @@ func (c *cluster) stealKey() place.Credentials {
 	return stolen
 }
 
-// waylay starts a replica that has lost its log, and with it its roster. For a moment it
-// can reach only the holder of a stolen key, who answers it with a handler.
-func (c *cluster) waylay(victim *member, stolen place.Credentials, lies http.Handler) {
+// poseAs returns the address of a peer that answers every request with a handler.
+func (c *cluster) poseAs(stolen place.Credentials, lies http.Handler) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(c.t, err)
 	thief, err := consensus.Open(consensus.Config{
@@ -57,9 +56,14 @@ func (c *cluster) waylay(victim *member, stolen place.Credentials, lies http.Han
 	var running sync.WaitGroup
 	running.Go(func() { _ = thief.Run(c.t.Context()) }) // It stops if it learns that it was replaced.
 	c.t.Cleanup(running.Wait)
+	return listener.Addr().String()
+}
 
+// waylay starts a replica that has lost its log, and with it its roster. For a moment it
+// can reach only the holder of a stolen key, who answers it with a handler.
+func (c *cluster) waylay(victim *member, stolen place.Credentials, lies http.Handler) {
 	must(c.t, victim.disk.RemoveAll("/data/log"))
-	victim.cfg.Peers[1] = listener.Addr().String()
+	victim.cfg.Peers[1] = c.poseAs(stolen, lies)
 	c.isolate(victim)
 	c.start(victim)
 	c.diskOf(victim)
