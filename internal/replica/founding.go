@@ -170,6 +170,9 @@ func giveWord(dir string, id chain.ID, replica uint8, pinned bool) error {
 	if pinned {
 		void = file.renewStub
 	}
+	if err := file.setAside(disk); err != nil {
+		return fmt.Errorf("keeping the earlier word of replica %d: %w", replica, err)
+	}
 	if err := void(disk); err != nil {
 		return fmt.Errorf("voiding the earlier words of replica %d: %w", replica, err)
 	}
@@ -282,8 +285,10 @@ func (w wordFile) spend() error {
 		_ = storage.SyncDir(vfs.Default, filepath.Dir(path))
 		return nil //nolint:nilerr // A word that cannot be seen cannot be used either.
 	}
-	if word, err := storage.Read(vfs.Default, path); err == nil {
-		recordSpent(word, recordDirs())
+	for _, file := range []string{path, w.replaced()} {
+		if word, err := storage.Read(vfs.Default, file); err == nil {
+			recordSpent(word, recordDirs())
+		}
 	}
 	word, _ := os.ReadFile(path) // One that cannot be read still leaves a mark.
 	hash := sha256.Sum256(word)

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 )
 
 // idleReplica is the settings of a replica that has never run, and whose data directory is on the real disk.
@@ -50,6 +51,28 @@ func TestAnExactCopyOfTheDirectoryDoesNotBringBackAWordFromInit(t *testing.T) { 
 	must(t, GiveWord(cfg.FoundingDir, c.genesis.ID(), 1))
 	if countsOnceMirrored(t, c, wordIn(cfg.FoundingDir, 1)) {
 		t.Error("it counts again")
+	}
+}
+
+func TestAWordFromInitIsSpentWithTheWordThatReplacedIt(t *testing.T) { // bug 441
+	c, cfg := idleReplica(t)
+	word, written := wordIn(cfg.FoundingDir, 1), t.TempDir()
+	must(t, GiveWord(cfg.FoundingDir, c.genesis.ID(), 1))
+	must(t, os.CopyFS(written, os.DirFS(cfg.FoundingDir)))
+	first, err := storage.Read(vfs.Default, string(word))
+	must(t, err)
+	for range 2 { // The second replaces a word that is not from init.
+		_, err := Found(cfg)
+		must(t, err)
+	}
+	for _, dir := range recordDirs() { // A replica under systemd sees none of the places that kestrel found does.
+		_ = os.Remove(recordOf(first, dir))
+	}
+	must(t, word.spend())
+	must(t, os.RemoveAll(cfg.FoundingDir))
+	must(t, os.CopyFS(cfg.FoundingDir, os.DirFS(written)))
+	if word.holds(c.genesis.ID(), time.Now(), slog.New(slog.DiscardHandler)) {
+		t.Error("it counts, though the chain has been founded")
 	}
 }
 

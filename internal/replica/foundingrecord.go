@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 )
 
@@ -70,6 +72,20 @@ func recordSpent(word []byte, dirs []string) {
 		}
 		sweepRecords(dir)
 	}
+}
+
+// replaced is the path of a word from kestrel init that another has replaced. It never counts there.
+func (w wordFile) replaced() string { return string(w) + ".replaced" }
+
+// setAside records a word that is about to be replaced, since its copies live on. It also keeps the word, for
+// the replica to record when it spends the new one. A service may see none of the records that this process can make.
+func (w wordFile) setAside(disk vfs.FS) error {
+	word, err := storage.Read(vfs.Default, string(w))
+	if err != nil || !needsRecord(word) {
+		return nil //nolint:nilerr // A damaged word must not stop the giving of a sound one.
+	}
+	recordSpent(word, recordDirs())
+	return storage.Write(disk, w.replaced(), word)
 }
 
 // sweepRecords deletes the records of words that have lapsed. A word counts for a lifetime on either side of its date.
