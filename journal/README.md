@@ -308,6 +308,9 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [402](bug-402-an-upgrade-with-no-note-of-the-floor.md): an upgrade that made the retention longer left all five replicas lost.
 - [403](bug-403-lists-ended-at-the-shortest-floor.md): feeds and lists ended at the floor of whichever replica was asked.
 - [410](bug-410-two-names-for-the-data-directory.md): under systemd, `kestrel found` looked for blocks in the wrong directory.
+- [440](bug-440-anew-left-its-order-to-an-older-command.md): payments with `--anew` were swallowed while a new copy of the key looked for its orders.
+- [441](bug-441-a-replaced-word-left-no-record.md): a word from `kestrel init` that `kestrel found` replaced could still found the chain.
+- [442](bug-442-two-directories-of-one-key-overlapped.md): equal commands that overlapped paid twice if their key had two directories.
 - [411](bug-411-a-gate-that-needed-the-leaders-link.md): a replica that could not reach the leader never passed its gate.
 - [430](bug-430-a-follower-behind-its-gate-relayed-nobody.md): a follower behind its gate relayed no seat, and the ticks went on.
 - [431](bug-431-a-high-disk-kept-its-own-seats.md): a follower whose disk was from before an accepted loss turned away new seats.

@@ -4,7 +4,7 @@
 
 **The cause.** To follow a signpost, a command must ask which chain it is on. So since bug 304's fix it could wait for a call while no party knew of it.
 
-**The fix** (`internal/ui/wallet/outsiders.go`). Such a command first shares a lock on the key's signposts, until it has joined. An equal command that sees the lock leaves its order.
+**The fix** (`internal/ui/wallet/outsiders.go`). Such a command first shares a lock on the key's signposts, until it has joined. An equal command that sees the lock leaves its order. Bugs [440](bug-440-anew-left-its-order-to-an-older-command.md) and [442](bug-442-two-directories-of-one-key-overlapped.md) have since changed who holds that lock, and who heeds it.
 
 **The test** is `TestACommandThatIsStillLookingForItsOrdersJoinsAnEqualOne`.
 

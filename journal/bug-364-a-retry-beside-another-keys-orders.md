@@ -8,4 +8,4 @@
 
 **The test** is `TestARetryBesideAnotherKeysOrdersDoesNotPayAgain`.
 
-**What it cannot do.** The two directories still do not share their orders, and each command says so. If the first command has ended well before the second has an order, the second is another payment, though they overlapped.
+**What it left.** The two directories still do not share their orders, and the copy's commands say so. If the first command ended before the second had an order, both paid, though they overlapped. That was [bug 442](bug-442-two-directories-of-one-key-overlapped.md).

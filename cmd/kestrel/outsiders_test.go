@@ -44,6 +44,56 @@ func TestACommandThatIsStillLookingForItsOrdersJoinsAnEqualOne(t *testing.T) { /
 	term.run("kestrel balance "+shop, "Ledger   $21.00")
 }
 
+func TestPaymentsWithAnewAreMadeWhileACommandLooksForItsOrders(t *testing.T) { // bug 440
+	term := startChain(t)
+	shop := term.run("kestrel key new shop.key")
+	pay := "kestrel pay " + shop + " 10"
+	term.run(`cp "$KESTREL_KEY" copy.key; kestrel pay ` + shop + " 1")
+	plain := term.startHeld(pay+" --key copy.key", "/Status")
+	for range 3 {
+		term.run(pay + " --anew")
+	}
+	plain.finish("Saved in block")
+	term.run("test $(ls treasury.key.orders) = chain; kestrel balance "+shop, "Ledger   $41.00")
+}
+
+func TestACommandThatLooksForItsOrdersJoinsJustOneThatWasRunningWithAnew(t *testing.T) { // bug 440
+	term := startChain(t)
+	shop := term.run("kestrel key new shop.key")
+	pay := "kestrel pay " + shop + " 10"
+	term.run(`cp "$KESTREL_KEY" copy.key; kestrel pay ` + shop + " 1")
+	first, second := term.startHeld(pay+" --anew", "/Submit"), term.startHeld(pay+" --anew", "/Submit")
+	plain := term.startHeld(pay+" --key copy.key", "/Status")
+	first.finish("Saved in block")
+	second.finish("Saved in block")
+	third := term.startHeld(pay+" --anew", "/Submit")
+	plain.finish("already made this move")
+	third.finish("Saved in block")
+	term.run("test $(ls treasury.key.orders) = chain; kestrel balance "+shop, "Ledger   $31.00")
+}
+
+func TestCommandsThatOverlapWithTwoDirectoriesOfOneKeyPayOnce(t *testing.T) { // bug 442
+	for name, keys := range map[string][2]string{"the copy is slow": {" --key two/key", ""}, "the copy is quick": {"", " --key two/key"}} {
+		t.Run(name, func(t *testing.T) {
+			term := startChain(t)
+			shop := term.run("kestrel key new shop.key")
+			term.run("kestrel pay " + shop + ` 5; mkdir two; cp shop.key two/key; kestrel pay ` + shop + ` 1 --key two/key; cp "$KESTREL_KEY" two/key`)
+			other := term.run("kestrel key new other.key")
+			pay := "kestrel pay " + other + " 10"
+			term.run("kestrel pay " + other + " 1")
+			quick := sync.OnceFunc(func() { _, _, _ = term.try(pay + keys[1]) }) // The balance shows whether it paid.
+			link := term.link("/Status", func(w http.ResponseWriter, r *http.Request, replica http.Handler) {
+				quick()
+				replica.ServeHTTP(w, r)
+			})
+			term.fail(pay+keys[0]+" --replicas "+link, "a copy of this key has ordered it")
+			term.run(pay+keys[1], "already made this move")
+			term.run("kestrel balance "+other, "Ledger   $11.00")
+			term.run(pay+keys[0]+"; kestrel balance "+other, "Ledger   $21.00")
+		})
+	}
+}
+
 func TestAnOrderStaysForARetryThatJoinedItFromAnotherPartyAndWasKilled(t *testing.T) { // bug 363
 	term := startChain(t)
 	shop := term.run("kestrel key new shop.key")

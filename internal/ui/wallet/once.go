@@ -28,7 +28,6 @@ func (w *Wallet) join(ctx context.Context, j *job) error {
 		return fmt.Errorf("looking for an equal command: %w; name another directory with --orders-dir", err)
 	}
 	j.party = p
-	j.endArrival()
 	err = p.amend(func(m *minutes) error {
 		m.Joined, m.Told = m.Joined+1, fate{}
 		p.number = m.Joined
@@ -45,6 +44,7 @@ func (w *Wallet) join(ctx context.Context, j *job) error {
 		}
 		return w.takeOne(ctx, j, m) // The first member may have failed before it could look.
 	})
+	j.endReservations()
 	p.endTurn()
 	if err != nil {
 		return errors.Join(fmt.Errorf("reading the orders that were made earlier: %w", err), p.leave(ctx, fate{}, func(fate) error { return nil }))
@@ -140,6 +140,9 @@ func (w *Wallet) choose(ctx context.Context, j *job) (*kept, error) {
 	orders, err := w.candidates(j)
 	if err != nil {
 		return nil, err
+	}
+	if at := slices.IndexFunc(orders, (*kept).isReserved); at >= 0 && !w.makesASecond() {
+		orders = orders[at : at+1] // It is being kept for this party, and would pass for the next payment if another were chosen.
 	}
 	for _, onlyIfLeft := range []bool{true, w.makesASecond()} {
 		for _, k := range orders {
@@ -388,7 +391,8 @@ func (w *Wallet) finish(j *job, told fate, stopped func() error) error {
 }
 
 func (j *job) release() {
-	j.endArrival()
+	j.endNotice()
+	j.endReservations()
 	for _, k := range j.found {
 		k.release()
 	}

@@ -199,8 +199,14 @@ func create(path string, text []byte) (*os.File, error) {
 	return f, nil
 }
 
+// A lock on either of these bytes of an order's file means that it is in use.
+const (
+	takenByte    = 0
+	reservedByte = 1
+)
+
 func lock(f *os.File) error {
-	return unix.FcntlFlock(f.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK})
+	return unix.FcntlFlock(f.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK, Start: takenByte, Len: 1})
 }
 
 func syncDir(path string) error { return storage.SyncDir(vfs.Default, path) }

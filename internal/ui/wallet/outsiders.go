@@ -2,52 +2,110 @@ package wallet
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
 )
 
-// A party's minutes say when its order may be deleted, but they know only of its members. Two kinds of command may need the order too.
-// One is still asking where the key's orders are. The other is a guest: it has taken up an order that another party was using, as the
-// plain retry of a command with --anew does. Each makes itself known before it makes any call, and the order stays for it.
+// A party's minutes say when its order may be deleted, but they know only of its members. Other commands may need the order too.
+// One is still asking where the key's orders are. Another has a copy of the key with a directory of its own. The third is a guest:
+// it has taken up an order that another party was using, as the plain retry of a command with --anew does.
+// Each makes itself known before it makes any call, and the order stays for it.
 
 const guestSuffix = ".guest"
 
-// arrive announces a command that must make a call before it can join its party. It shares a lock on the key's signposts, until it has joined.
-func (w *Wallet) arrive(j *job) {
-	if w.Anew || w.PrintOnly || w.Reference != "" {
-		return // It wants no running command's order, or one that is never deleted.
+// sharesOrders reports whether the command makes one move with any equal one of this user that it overlaps, wherever their key files are.
+// The others ask for a second payment, or have an order that is never deleted, or a directory that is to be kept apart.
+func (w *Wallet) sharesOrders() bool {
+	return w.Signposts != "" && !w.OrdersNamed && !w.Anew && !w.PrintOnly && w.Reference == ""
+}
+
+// noticeLock is a place in the directory of the key's signposts. The chain is zero for a command that has yet to learn it.
+func (w *Wallet) noticeLock(j *job, id chain.ID, kind int16) *unix.Flock_t {
+	name := client.Order{Chain: id, Sender: w.Key(), Move: j.asked}.ID()
+	return &unix.Flock_t{Type: kind, Start: int64(binary.BigEndian.Uint64(name[:]) >> 2), Len: 1}
+}
+
+// postNotice shares a lock that all equal commands can see, until this one ends. It is called again once the chain is certain.
+func (w *Wallet) postNotice(j *job, id chain.ID) {
+	if !w.sharesOrders() {
+		return
 	}
 	dir, err := os.Open(w.keysSignposts())
 	if err != nil {
 		return // A home that cannot be read must not stop all payments, and nor must one that has no locks.
 	}
-	_ = unix.FcntlFlock(dir.Fd(), unix.F_OFD_SETLK, w.keeperLock(j, unix.F_RDLCK))
-	j.arrival = dir
+	_ = unix.FcntlFlock(dir.Fd(), unix.F_OFD_SETLK, w.noticeLock(j, id, unix.F_RDLCK))
+	j.endNotice()
+	j.notice = dir
 }
 
-func (j *job) endArrival() {
-	if j.arrival != nil {
-		_ = j.arrival.Close() // Nothing was written.
-		j.arrival = nil
+func (j *job) endNotice() {
+	if j.notice == nil {
+		return
+	}
+	// Closing would not do, since a keeper that is just starting may still have the file open.
+	_ = unix.FcntlFlock(j.notice.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_UNLCK})
+	_ = j.notice.Close() // Nothing was written.
+	j.notice = nil
+}
+
+// overlaps reports whether this command has posted a notice, and so has an equal one that may be for the chain.
+func (w *Wallet) overlaps(j *job, id chain.ID) bool {
+	if j.notice == nil {
+		return false
+	}
+	// A command takes the second of these before it lets go of the first, so none is missed in this order.
+	return slices.ContainsFunc([]chain.ID{{}, id}, func(id chain.ID) bool {
+		held := w.noticeLock(j, id, unix.F_WRLCK)
+		return unix.FcntlFlock(j.notice.Fd(), unix.F_OFD_GETLK, held) == nil && held.Type != unix.F_UNLCK
+	})
+}
+
+// reserve holds the order that the command would join, if it knew that a signpost is for its chain. A command with --anew
+// heeds no notice, or it would leave its order to one that began before it. So only this keeps such an order.
+func (w *Wallet) reserve(j *job, post string) {
+	if !w.sharesOrders() {
+		return
+	}
+	orders, _ := listKept(post) // If these are the command's orders, joining reports the error.
+	orders = slices.DeleteFunc(orders, func(k *kept) bool {
+		return k.Sender != w.Key() || !j.mayBeFor(k, w.ChainID) || !j.knownToBeFor(k) || k.rejected()
+	})
+	// An order that was left comes first, and so does whatever an equal command has chosen. Those stay without help.
+	if len(orders) == 0 || w.overlaps(j, orders[0].Chain) || slices.ContainsFunc(orders, func(k *kept) bool { return !k.held() }) {
+		return
+	}
+	k := orders[0]
+	if opened, _ := k.open(); opened {
+		_ = unix.FcntlFlock(k.file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK, Start: reservedByte, Len: 1})
+		j.reserved = append(j.reserved, k)
 	}
 }
 
-// arriving reports whether an equal command has yet to find the key's orders.
-func (w *Wallet) arriving(j *job) bool {
-	if w.Signposts == "" || w.OrdersNamed {
+// isReserved reports whether some command has reserved an order.
+func (k *kept) isReserved() bool {
+	if opened, _ := k.open(); !opened {
 		return false
 	}
-	dir, err := os.Open(w.keysSignposts())
-	if err != nil {
-		return false
+	defer k.release()
+	held := unix.Flock_t{Type: unix.F_WRLCK, Start: reservedByte, Len: 1}
+	return unix.FcntlFlock(k.file.Fd(), unix.F_OFD_GETLK, &held) == nil && held.Type != unix.F_UNLCK
+}
+
+func (j *job) endReservations() {
+	for _, k := range j.reserved {
+		k.release()
 	}
-	defer dir.Close()
-	held := w.keeperLock(j, unix.F_WRLCK)
-	return unix.FcntlFlock(dir.Fd(), unix.F_OFD_GETLK, held) == nil && held.Type != unix.F_UNLCK
+	j.reserved = nil
 }
 
 // guestFile says that a job's party has taken up another's order, and has yet to tell its caller. It outlasts a guest that is killed.
@@ -106,7 +164,7 @@ func (w *Wallet) handOver(ctx context.Context, j *job, k *kept) (bool, error) {
 
 // wantedOutside stops the deletion of an order that a command outside the party may need.
 func (w *Wallet) wantedOutside(j *job, k *kept) error {
-	if w.arriving(j) || len(k.guests()) > 0 {
+	if w.overlaps(j, k.Chain) || len(k.guests()) > 0 {
 		return errStillWanted
 	}
 	return nil

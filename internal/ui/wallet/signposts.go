@@ -40,10 +40,15 @@ func (w *Wallet) followSignpost(ctx context.Context, j *job) error {
 		return nil
 	}
 	j.firstUse = true
-	if posts, _ := os.ReadDir(w.keysSignposts()); len(posts) == 0 { // If none can be read, placeSignpost says so.
+	posts, _ := os.ReadDir(w.keysSignposts()) // If none can be read, placeSignpost says so.
+	if len(posts) == 0 {
 		return nil
 	}
-	w.arrive(j)
+	for _, post := range posts {
+		if post.Type() == os.ModeSymlink {
+			w.reserve(j, filepath.Join(w.keysSignposts(), post.Name()))
+		}
+	}
 	status, err := ask(ctx, w, w.Ledger.Status)
 	if err != nil {
 		return err
