@@ -311,6 +311,10 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [440](bug-440-anew-left-its-order-to-an-older-command.md): payments with `--anew` were swallowed while a new copy of the key looked for its orders.
 - [441](bug-441-a-replaced-word-left-no-record.md): a word from `kestrel init` that `kestrel found` replaced could still found the chain.
 - [442](bug-442-two-directories-of-one-key-overlapped.md): equal commands that overlapped paid twice if their key had two directories.
+- [443](bug-443-jobs-that-had-yet-to-place-a-signpost.md): two jobs that each unpacked the key overlapped, and both paid.
+- [444](bug-444-an-order-left-in-a-directory-that-was-deleted.md): an order that was left for another job was deleted with its directory, and its payment was refused from then on.
+- [445](bug-445-a-trace-in-another-home.md): a command left its trace behind when one with another home deleted their order.
+- [446](bug-446-references-that-are-not-utf-8.md): two references that were not UTF-8 counted as one.
 - [411](bug-411-a-gate-that-needed-the-leaders-link.md): a replica that could not reach the leader never passed its gate.
 - [430](bug-430-a-follower-behind-its-gate-relayed-nobody.md): a follower behind its gate relayed no seat, and the ticks went on.
 - [431](bug-431-a-high-disk-kept-its-own-seats.md): a follower whose disk was from before an accepted loss turned away new seats.

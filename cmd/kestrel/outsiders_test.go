@@ -158,3 +158,37 @@ func TestAnEmptyReferenceIsRefused(t *testing.T) { // bug 366
 	term.fail(pay+`--reference ""`, "it is empty")
 	term.fail(pay+"--reference=", "it is empty")
 }
+
+func TestJobsThatOverlapAndDeleteTheirKeysPayOnceAndRefuseNoLaterOne(t *testing.T) { // bugs 443 and 444
+	term := startChain(t)
+	shop := term.run("kestrel key new shop.key")
+	pay := "kestrel pay " + shop + " 10 --key "
+	job := `mkdir job; cp "$KESTREL_KEY" job/key; ` + pay + "job/key; rm -r job"
+	for _, paid := range []string{"$10.00", "$20.00"} { // The first round has no signpost, and the second has one that leads nowhere.
+		term.run(`mkdir slow; cp "$KESTREL_KEY" slow/key`)
+		slow := term.startHeld(pay+"slow/key", "/Status")
+		term.run(job, "Saved in block")
+		slow.finish("already made this move")
+		term.run("rm -r slow; kestrel balance "+shop, "Ledger   "+paid)
+	}
+	term.run(job+"; kestrel balance "+shop, "Ledger   $30.00")
+}
+
+func TestCommandsWithTwoHomesThatShareAnOrderLeaveNoTrace(t *testing.T) { // bug 445
+	term := startChain(t)
+	shop := term.run("kestrel key new shop.key")
+	pay := "kestrel pay " + shop + " 10 --orders-dir shared"
+	elsewhere := "env XDG_STATE_HOME=$PWD/elsewhere " + pay
+	first := term.startHeld(pay, "/Submit")
+	second := term.startHeld(elsewhere, "/Submit")
+	first.finish("Saved in block")
+	second.finish("This one joins it")
+	term.run(pay+"; "+elsewhere+"; kestrel balance "+shop, "Ledger   $30.00")
+}
+
+func TestAReferenceThatIsNotUTF8IsRefused(t *testing.T) { // bug 446
+	term := startChain(t)
+	pay := "kestrel pay " + term.run("kestrel key new shop.key") + " 10 --reference "
+	term.fail(pay+`"$(printf 'M\374ller')"`, "not UTF-8")
+	term.run(pay+"Müller", "Saved in block")
+}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"golang.org/x/sys/unix"
 	"golang.org/x/term"
@@ -73,6 +75,9 @@ type reference string
 func (r *reference) UnmarshalText(text []byte) error {
 	if len(text) == 0 {
 		return errors.New("it is empty; name the payment, or leave the flag out")
+	}
+	if bytes.ContainsRune(text, utf8.RuneError) { // The parser of flags has put that in place of each bad byte, so two texts may have become one.
+		return errors.New("it is not UTF-8, or has U+FFFD in it; spell it another way")
 	}
 	*r = reference(text)
 	return nil

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -31,6 +32,9 @@ func (w *Wallet) join(ctx context.Context, j *job) error {
 	err = p.amend(func(m *minutes) error {
 		m.Joined, m.Told = m.Joined+1, fate{}
 		p.number = m.Joined
+		if home, err := filepath.Abs(w.keysSignposts()); err == nil && w.Signposts != "" && !slices.Contains(m.Homes, home) {
+			m.Homes = append(m.Homes, home)
+		}
 		if alone {
 			return w.takeOne(ctx, j, m)
 		}
@@ -201,6 +205,14 @@ func (j *job) wholeStake() bool { return j.asked == chain.Unstake{} }
 
 func (j *job) usualAmount() bool { return j.wholeStake() || j.asked == (chain.Stake{}) }
 
+// marks are those that the job's order begins with.
+func (j *job) marks() string {
+	if j.usualAmount() {
+		return wholeMark
+	}
+	return ""
+}
+
 // knownToBeFor narrows mayBeFor for a job that asks for the usual amount. An order for another amount
 // must not be held even for a moment, or its own command would leave it to this one.
 func (j *job) knownToBeFor(k *kept) bool {
@@ -275,11 +287,7 @@ func (w *Wallet) keepNew(j *job, m *minutes, o client.Order) error {
 			return fmt.Errorf("deleting the earlier order: %w", err)
 		}
 	}
-	marks := ""
-	if j.usualAmount() {
-		marks = wholeMark
-	}
-	k, err := keep(w.shelf(), o, marks)
+	k, err := keep(w.shelf(), o, j.marks())
 	if err == nil && w.Reference != "" {
 		err = syncDir(w.OrdersDir) // The shelf lies one level deeper than keep makes safe.
 	}
@@ -327,6 +335,9 @@ func (w *Wallet) leave(ctx context.Context, j *job, outcome error) error {
 		}
 		return nil
 	})
+	if outcome == nil && !abandoned {
+		w.bequeath(j)
+	}
 	switch {
 	case outcome == nil && err == nil && !abandoned:
 		w.Succeed()
@@ -379,7 +390,14 @@ func (w *Wallet) finish(j *job, told fate, stopped func() error) error {
 				w.note("The move is made, even if this command is said to have failed. Nothing could be started to watch for that: %v", err)
 			}
 		}
-		w.wipeTraces(k) // Nothing slow may come after the deletion.
+		if err := w.wantedOutside(j, k); err != nil {
+			return err // A command in another directory must not find the trace missing, even for a moment.
+		}
+		// Nothing slow may come after the deletion.
+		for _, home := range j.party.homes {
+			wipeTracesIn(tracesIn(home, k.Chain), k)
+		}
+		w.wipeTraces(k)
 		return cmp.Or(stopped(), w.wantedOutside(j, k))
 	})
 	if errors.Is(err, os.ErrNotExist) {

@@ -39,6 +39,7 @@ func (w *Wallet) postNotice(j *job, id chain.ID) {
 	if !w.sharesOrders() {
 		return
 	}
+	_ = os.MkdirAll(w.keysSignposts(), 0o700) // If this fails, so does the next step.
 	dir, err := os.Open(w.keysSignposts())
 	if err != nil {
 		return // A home that cannot be read must not stop all payments, and nor must one that has no locks.

@@ -30,6 +30,7 @@ type party struct {
 	file     *os.File
 	number   int // This command was the number'th to join.
 	patience time.Duration
+	homes    []string // They are those of the minutes, as this command left.
 }
 
 const (
@@ -45,6 +46,7 @@ const (
 type minutes struct {
 	Joined int            // It counts the commands.
 	Orders []chain.MoveID // They are those that a member has found or set out to make, oldest first.
+	Homes  []string       // They are where the members keep this key's signposts and traces.
 	// Told is what the newest member has told its caller of the move.
 	// An older member's word counts for nothing, since its caller may have given up on it.
 	Told fate
@@ -178,7 +180,7 @@ func (p *party) leave(ctx context.Context, said fate, finish func(told fate) err
 		if m.Joined == p.number {
 			m.Told = said
 		}
-		told = m.Told
+		told, p.homes = m.Told, m.Homes
 		return nil
 	})
 	last, aloneErr := p.alone()

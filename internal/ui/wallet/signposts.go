@@ -62,6 +62,9 @@ func (w *Wallet) followSignpost(ctx context.Context, j *job) error {
 		if err := unix.Access(w.keysSignposts(), unix.W_OK); err != nil { // Some of the orders may then have left no trace.
 			return fmt.Errorf("%s leads to this key's orders, which have gone; put them back, or delete that link if no payment may be tried again: %w", post, err)
 		}
+		if _, found := w.bequest(j, status.ChainID()); found {
+			return nil // The traces are checked again before any new order is made.
+		}
 		return w.checkTraces(j, status.ChainID()) // A refusal here leaves the file's own directory unused.
 	}
 	linkTo(dir, w.OrdersDir)

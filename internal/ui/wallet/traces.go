@@ -1,7 +1,9 @@
 package wallet
 
 import (
+	"context"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -14,14 +16,18 @@ import (
 
 // A key's orders may be deleted along with its file, or be replaced by an older copy, and nothing in a directory can say what it lacks.
 // So each order has a trace beside the signpost, from before it is signed until a command deletes the order. A trace is a
-// file that is named after the payment and the order's id. It holds the path of the order's directory.
+// file that is named after the payment and the order's id. It holds the path of the order's directory, and perhaps the order (see bequeath).
 //
 // There is one rule: a command makes no new order while its payment has a trace whose order it does not have. How the order went makes no
 // difference. So one that was deleted by hand, or finished by a user with another home, refuses its payment until the trace is deleted too.
 
 const openSuffix = ".open"
 
-func (w *Wallet) traces(id chain.ID) string { return w.signpost(id) + ".traces" }
+func (w *Wallet) traces(id chain.ID) string { return tracesIn(w.keysSignposts(), id) }
+
+func tracesIn(signposts string, id chain.ID) string {
+	return filepath.Join(signposts, id.String()+".traces")
+}
 
 // payment begins the name of a trace. It is the same for equal commands, with --anew or without.
 // Directories that the owner has named are kept apart, so each has payments of its own.
@@ -77,12 +83,82 @@ func (w *Wallet) listTraces(id chain.ID) []string {
 // wipeTraces comes just before an order is deleted. Commands that word a payment differently may each have left one.
 // A trace that is not wiped, or that a power cut brought back, would refuse the next payment.
 func (w *Wallet) wipeTraces(k *kept) {
-	dir, suffix := w.traces(k.Chain), "."+k.ID().String()+openSuffix
-	for _, name := range w.listTraces(k.Chain) {
-		if strings.HasSuffix(name, suffix) && os.Remove(filepath.Join(dir, name)) == nil {
+	if w.Signposts != "" {
+		wipeTracesIn(w.traces(k.Chain), k)
+	}
+}
+
+func wipeTracesIn(dir string, k *kept) {
+	entries, _ := os.ReadDir(dir) // A home that cannot be read must not stop all payments.
+	for _, entry := range entries {
+		if strings.HasSuffix(entry.Name(), "."+k.ID().String()+openSuffix) && os.Remove(filepath.Join(dir, entry.Name())) == nil {
 			_ = syncDir(dir)
 		}
 	}
+}
+
+// readTrace returns the directory that a trace names, and the order that was bequeathed in it, if any.
+func readTrace(path string) (shelf, order string) {
+	text, _ := os.ReadFile(path) // A trace that names no directory refuses all the same.
+	shelf, order, _ = strings.Cut(string(text), "\x00")
+	return shelf, order
+}
+
+// bequeath is for a command that has succeeded. If its order is still there, that is for the sake of an equal command. But its caller
+// may now delete the directory, so it adds the order to the trace. If that fails, the trace only refuses.
+func (w *Wallet) bequeath(j *job) {
+	if !w.sharesOrders() {
+		return
+	}
+	trace, err := os.OpenFile(w.trace(j, j.order), os.O_WRONLY, 0)
+	if err != nil {
+		return // As a rule it has just been wiped.
+	}
+	defer trace.Close()
+	shelf, _ := readTrace(trace.Name())
+	if text, err := json.Marshal(j.order.Order); err == nil {
+		_, _ = trace.WriteAt(append([]byte{0}, text...), int64(len(shelf)))
+	}
+}
+
+// bequest finds an order that was bequeathed, if its whole directory has gone. If only the order has, someone may have finished it.
+func (w *Wallet) bequest(j *job, id chain.ID) (order client.Order, found bool) {
+	for _, name := range w.listTraces(id) {
+		if !strings.HasPrefix(name, w.payment(j)+".") {
+			continue
+		}
+		shelf, text := readTrace(filepath.Join(w.traces(id), name))
+		own, _ := realPath(w.shelf())
+		gone := unused(shelf) || j.firstUse && shelf == own
+		if gone && json.Unmarshal([]byte(text), &order) == nil {
+			return order, true
+		}
+	}
+	return client.Order{}, false
+}
+
+// inherit puts a bequest among the orders of a job that has found none, and takes it up.
+func (w *Wallet) inherit(ctx context.Context, j *job) error {
+	if j.party == nil || len(j.found) > 0 {
+		return nil
+	}
+	order, found := w.bequest(j, j.status.ChainID())
+	if !found {
+		return nil
+	}
+	return j.party.inTurn(ctx, func(m *minutes) error {
+		if len(m.Orders) > j.seen { // Another member has come first.
+			return nil
+		}
+		k, err := keep(w.shelf(), order, j.marks())
+		if err != nil {
+			return fmt.Errorf("keeping the order that an equal command left: %w", err)
+		}
+		w.leaveTrace(j, k)
+		m.Orders = append(m.Orders, k.ID())
+		j.seen, j.found = len(m.Orders), append(j.found, k)
+		return nil
+	})
 }
 
 // checkTraces refuses a job that is about to make a new order, if an earlier one for its payment is missing.
@@ -101,8 +177,8 @@ func (w *Wallet) checkTraces(j *job, id chain.ID) error {
 			continue
 		}
 		trace := filepath.Join(w.traces(id), name)
-		shelf, _ := os.ReadFile(trace)
-		elsewhere := findKept(string(shelf), order)
+		shelf, _ := readTrace(trace)
+		elsewhere := findKept(shelf, order)
 		if elsewhere != nil && w.makesASecond() && elsewhere.held() {
 			continue
 		}

@@ -1,0 +1,11 @@
+# Bug 443: two jobs that each unpacked the key overlapped, and both paid
+
+**How it showed.** A tester who tried to break the fixes of bugs 361 and 362 found it, on real processes. One job was held up in a call, while an equal one paid and deleted its directory. Then the first paid too.
+
+**The cause.** With no signpost, or one that led nowhere, a command had a party in its own directory, which nobody could find until one call later.
+
+**The fix** is the lock of [bug 442](bug-442-two-directories-of-one-key-overlapped.md), which lasts as long as the command. A key's first command makes the directory that it is taken on.
+
+**The test** is `TestJobsThatOverlapAndDeleteTheirKeysPayOnceAndRefuseNoLaterOne`.
+
+**What it cost.** By itself it would have made [bug 444](bug-444-an-order-left-in-a-directory-that-was-deleted.md) more common.
