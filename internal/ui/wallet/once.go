@@ -321,6 +321,7 @@ func (w *Wallet) leave(ctx context.Context, j *job, outcome error) error {
 		said = fate{j.order.ID(), rejected}
 	}
 	err := j.party.leave(ctx, said, func(told fate) error {
+		j.homes = j.party.homes
 		switch {
 		case abandoned: // Nobody hears how this command ends, and a later one has been heard.
 			return w.finish(j, told, j.awaited)
@@ -394,7 +395,7 @@ func (w *Wallet) finish(j *job, told fate, stopped func() error) error {
 			return err // A command in another directory must not find the trace missing, even for a moment.
 		}
 		// Nothing slow may come after the deletion.
-		for _, home := range j.party.homes {
+		for _, home := range j.homes {
 			wipeTracesIn(tracesIn(home, k.Chain), k)
 		}
 		w.wipeTraces(k)
