@@ -81,6 +81,7 @@ type member struct {
 	api, peer, seatPort *port
 	addr                string // where clients reach it
 	seatAddr            string
+	consents            []string   // its own, since every test's replicas have the same settings
 	disk                *vfs.MemFS // nil for the real one
 	refusesParts        atomic.Bool
 	refusesOldBlocks    atomic.Bool
@@ -117,6 +118,7 @@ func newCluster(t *testing.T, g *genesis.Genesis, credentials []place.Credential
 	must(t, genesisdir.Write(dir, g))
 	for i, own := range credentials {
 		m := &member{name: fmt.Sprint("replica", i+1), api: newPort(t), peer: newPort(t), seatPort: newPort(t), disk: vfs.NewCrashableMem()}
+		m.consents = []string{t.TempDir()}
 		m.cfg = Config{
 			Chain: chain.Hash(g.ID()), Genesis: dir, Credentials: filepath.Join(dir, m.name), DataDir: "/data", Listen: "api", PeerListen: "peer", SeatListen: "seats",
 			ElectionTimeout: chain.Duration(400 * time.Millisecond), RetainEntries: 4,
@@ -156,7 +158,7 @@ func (m *member) listen(_, addr string) (net.Listener, error) {
 
 func (c *cluster) start(m *member) {
 	ctx, cancel := context.WithCancel(context.Background())
-	env := environment{hangWhileLocked(m.choosyDisk(), &m.hung), m.listen}
+	env := environment{hangWhileLocked(m.choosyDisk(), &m.hung), m.listen, m.consents}
 	if m.disk == nil {
 		env.fs = vfs.Default
 	}

@@ -44,7 +44,7 @@ func (c *cluster) runUntilFull(m *member, writes int64) {
 		context.AfterFunc(process, func() { l.Close() })
 		return l, err
 	}
-	err := run(process, m.cfg, environment{disk, listen}, log)
+	err := run(process, m.cfg, environment{disk, listen, m.consents}, log)
 	ports.Lock()
 	exit()
 	ports.Unlock()

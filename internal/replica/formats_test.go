@@ -46,7 +46,7 @@ func contents(t *testing.T, disk vfs.FS, dir string) map[string]string {
 // refusal starts a replica that can open no port, and returns why it stopped.
 func (c *cluster) refusal(m *member) error {
 	noPorts := func(_, _ string) (net.Listener, error) { return nil, errors.New("it got as far as opening its ports") }
-	return run(c.ctx, m.cfg, environment{m.disk, noPorts}, slog.New(slog.DiscardHandler))
+	return run(c.ctx, m.cfg, environment{m.disk, noPorts, m.consents}, slog.New(slog.DiscardHandler))
 }
 
 // expectRefusal starts a replica, which must stop by itself, name the format and leave its disk as it was.
