@@ -9,3 +9,5 @@
 **The test** is `TestJobsThatOverlapAndDeleteTheirKeysPayOnceAndRefuseNoLaterOne`.
 
 **What it cost.** By itself it would have made [bug 444](bug-444-an-order-left-in-a-directory-that-was-deleted.md) more common.
+
+**On real processes** none of 11 rounds in which one job ran within the other then paid twice, where all 13 had. Jobs that start 0.2 s apart on crowded cores still paid twice in 7 of 108 rounds. In the three that we timed, the second had yet to take its lock when the first looked for the last time.

@@ -11,3 +11,5 @@
 **What it cost.** A trace may now hold an order after its path. An earlier release takes that for a lost order, and refuses. The slower job is still refused if it looks while the directory is there, and then the next equal command is taken for its retry.
 
 **What we did not do.** To let such a trace lapse once both commands have ended would have the refused job's retry pay again.
+
+**What is left.** On crowded cores, 1 of 108 rounds on real processes still ended with every later job refused. We suspect that the slower job had followed the signpost, and made the deleted directory again, so that it did not count as gone. That is neither confirmed nor fixed.
