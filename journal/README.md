@@ -303,6 +303,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [426](bug-426-rounds-shorter-than-the-round-trip.md): rounds that are shorter than the promised round trip. **Open,** at least in part.
 - [427](bug-427-the-same-lie-after-a-restore.md): a cleared alarm excused the same lie after a restore.
 - [428](bug-428-two-wordings-of-one-refusal.md): one refusal had two wordings.
+- [429](bug-429-a-refill-passed-for-pruning.md): a refill that was cut short passed for pruning.
 - [400](bug-400-damage-passed-for-pruning.md): a damaged block passed for a pruned one, and took all older history with it.
 - [401](bug-401-a-restart-forgot-what-was-forgone.md): a restart forgot what had been forgone, and waited for a dead peer.
 - [402](bug-402-an-upgrade-with-no-note-of-the-floor.md): an upgrade that made the retention longer left all five replicas lost.

@@ -9,4 +9,4 @@ As before, a block is forgone only once every peer has answered without it.
 
 **The test.** `TestAnArchiveWithNoNoteTellsFromItsFilesWhatItHasPruned` failed before. The tester's script passes.
 
-**What it cost.** If all five replicas lose their oldest file, one that has no index of it either, as after a refill, takes it for pruned at its next start. The others go on reporting the loss.
+**What it cost.** It caused [bug 429](bug-429-a-refill-passed-for-pruning.md). If all five replicas lose their oldest file, one that has neither a note nor an index of it still takes it for pruned at its next start. The others go on reporting the loss.

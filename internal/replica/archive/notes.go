@@ -96,6 +96,18 @@ func (a *Archive) notePruned(floor uint64) {
 	}
 }
 
+// noteIfEmpty has a new archive note that it has pruned nothing. It is refilled from the newest block
+// down, so a later start that found no note would take what it had yet to fetch for pruned.
+func (a *Archive) noteIfEmpty() {
+	if listed, err := a.blocks.files(); err != nil || len(listed) > 0 {
+		return
+	}
+	a.notes.pruned.Store(1)
+	if err := a.writeNote(floorFile); err != nil {
+		a.log.Warn("cannot note that nothing has been pruned", "error", err)
+	}
+}
+
 // noteRefilled is called when the archive is whole. If it has got back blocks that it had
 // let go of, it lowers its note, lest damage to those should later pass for pruning.
 func (a *Archive) noteRefilled() {
