@@ -23,6 +23,7 @@ On real processes, 198 liars also asked both such followers without a pause for 
 Each borrower then took two thirds of a core, and each lender a third.
 
 The test's first form cut the follower from one leader only. When the lead moved it caught up, and the test either hung or proved nothing. It is now cut from each leader in turn.
+`.ci/race` runs the test's three cases one at a time, since they starved together, which lightens the test's load.
 
 **What it cost.** Peers have a new request, `/loan/1`. The seats' protocol is as it was. A part may cross the peers' links up to four times, or more if several are behind.
 Such a follower says "lacking" only once every peer has failed, which takes 2 s if one is silent, and 30 s if a path holds an answer open. A seat that reaches other replicas does not wait for that.

@@ -3,7 +3,9 @@ package archive
 import (
 	"context"
 	"errors"
+	"io"
 	"log/slog"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -149,4 +151,91 @@ func TestAnOperatorGivesUpALostBlockByRemovingItsFileAndTheIndex(t *testing.T) {
 	defer a.Close()
 	must(t, a.Mend(t.Context(), wholeHistory, []Peer{h.prunedPeer(segmentBlocks)}))
 	h.questionAround(t, a, segmentBlocks)
+}
+
+// rewrite replaces a file by what change makes of its bytes.
+func rewrite(t *testing.T, disk vfs.FS, path string, change func([]byte) []byte) {
+	t.Helper()
+	f, err := disk.Open(path)
+	must(t, err)
+	data, err := io.ReadAll(f)
+	must(t, errors.Join(err, f.Close()))
+	f, err = disk.Create(path, vfs.WriteCategoryUnspecified)
+	must(t, err)
+	_, err = f.Write(change(data))
+	must(t, errors.Join(err, f.Sync(), f.Close()))
+}
+
+func zeroed(from, to int) func([]byte) []byte {
+	return func(data []byte) []byte {
+		clear(data[from:to])
+		return data
+	}
+}
+
+// Bug 460.
+func TestDamageIsNotTakenForPruningWhenThereIsNoIndex(t *testing.T) {
+	h := newHistory()
+	whole := h.stored(t, 100)
+	for name, harm := range map[string]func([]byte) []byte{
+		"cut by 40 bytes":       func(data []byte) []byte { return data[:len(data)-40] },
+		"cut in half":           func(data []byte) []byte { return data[:len(data)/2] },
+		"cut among its slots":   func(data []byte) []byte { return data[:4096] },
+		"its first page zeroed": zeroed(0, 4096),
+		"one slot zeroed":       zeroed(600*slotSize, 601*slotSize),
+		"every slot zeroed":     zeroed(0, segmentBlocks*slotSize),
+	} {
+		t.Run(name, func(t *testing.T) {
+			disk := clone(whole)
+			must(t, disk.RemoveAll("/archive/index"))
+			rewrite(t, disk, firstSegment, harm)
+			a := open(t, disk)
+			defer a.Close()
+			err := a.Mend(t.Context(), wholeHistory, []Peer{h.prunedPeer(segmentBlocks)})
+			if health := a.Health(); err == nil || a.Floor() != 1 || health.Lacking == 0 || health.Damage == 0 {
+				t.Fatalf("mending gave %v, the floor is %d, and it says %+v", err, a.Floor(), health)
+			}
+			must(t, a.Mend(t.Context(), wholeHistory, []Peer{h.prunedPeer(1)}))
+			if n := h.question(t, a); n > 0 {
+				t.Errorf("%d questions go unanswered once a peer has the blocks", n)
+			}
+		})
+	}
+}
+
+func TestWhatAPowerCutLeavesDoesNotKeepAGapFromBeingForgone(t *testing.T) {
+	h := newHistory()
+	for name, tear := range map[string]func([]byte) []byte{
+		"a block without its slot": zeroed(500*slotSize, 501*slotSize),
+		"a slot without its block": func(data []byte) []byte { return data[:len(data)-40] },
+		"an empty file":            func([]byte) []byte { return nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			disk := h[:500].stored(t, 100)
+			must(t, disk.RemoveAll("/archive/index"))
+			rewrite(t, disk, firstSegment, tear)
+			a := open(t, disk)
+			defer a.Close()
+			a.Reach(historyBlocks)
+			must(t, a.Mend(t.Context(), wholeHistory, []Peer{h.prunedPeer(900)}))
+			h.questionAround(t, a, 900)
+		})
+	}
+}
+
+func TestASweepSparesWhatLiesBelowAForgoneGap(t *testing.T) {
+	h := newHistory()
+	disk := h[:500].stored(t, 100)
+	a := open(t, disk)
+	defer a.Close()
+	a.Reach(historyBlocks)
+	must(t, a.Mend(t.Context(), wholeHistory, []Peer{h.prunedPeer(testFloor)}))
+	sweepAll(t, a)
+	h.questionAround(t, a, testFloor)
+	slices.Concat(h[:500], h[testFloor-1:]).expectKeys(t, a, 1)
+	for height := uint64(1); height <= 500; height++ {
+		if _, err := a.Read(height); err != nil {
+			t.Fatalf("block %d gave %v", height, err)
+		}
+	}
 }

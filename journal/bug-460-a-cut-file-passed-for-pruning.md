@@ -1,0 +1,23 @@
+# Bug 460: with no index, a file of blocks that was cut short still passed for pruning
+
+**How it showed.** A tester who attacked the fix of [bug 400](bug-400-damage-passed-for-pruning.md) found it, on real processes. The one replica that kept every block was restored from a backup, which has no index.
+One file had lost its last 40 bytes. The replica raised its floor above the lost block, reported no damage, and said that it was whole. Zeroing a file's first 4 KiB did the same.
+
+**The cause.** Without an index, a block was in doubt only if it failed its digest. One whose slot pointed past the end of the file, or had been zeroed, looked like one that was never held.
+
+**The fix.** `archive/traces.go` looks for both traces that a lost block can leave. Any slot that leads to no good block puts that block in doubt.
+And before blocks are forgone, the bytes that no slot names are searched for their headers.
+
+**The tests.** `TestDamageIsNotTakenForPruningWhenThereIsNoIndex` has three cuts and three ways to zero slots, and all six failed before.
+`TestWhatAPowerCutLeavesDoesNotKeepAGapFromBeingForgone` checks that a replica which was long away can still settle for less.
+
+The same tester saw that bug 400's change to `TestABlockThatNobodyHasAnyMoreCostsNoOtherBlock` had lost a check: that a sweep spares what lies below a forgone gap.
+`TestASweepSparesWhatLiesBelowAForgoneGap` has it now, and fails if `sweep` takes the floor for what is kept.
+
+**What it cost.** A block that a power cut tore looks like one that was damaged. If it lies just below what the peers keep by the time of the restart, the replica counts as a lost disk until the operator supplies it or gives it up.
+That was already so for a torn block that failed its digest. Each try at a gap also reads the slots of its files.
+
+**What was weighed.** Doubting every empty slot of a file that has unnamed bytes would be simpler. But one torn block before a long absence would then leave a replica lost for good.
+
+**What is left.** With no index, a block that leaves neither trace is still forgone. That is so if its file is gone or has no bytes at all, or if its slot and its header are both destroyed.
+A lone block without a slot is also missed if it follows other unnamed bytes, none of which are its parent's or its child's.
