@@ -6,6 +6,8 @@
 
 **The fix.** An archive that starts with no blocks notes at once that it has pruned nothing.
 
-**The test** is that one, unchanged.
+The first form of the fix wrote no note, since it gave up when there was no directory of blocks, and a new archive has none. That test then still hung in 4 runs of 14.
+
+**The tests** are that one, unchanged, and `TestARefillThatIsCutShortIsNotTakenForPruning`, which does not depend on timing.
 
 **What it cost.** One small file, which a backup copies too.

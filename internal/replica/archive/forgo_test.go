@@ -239,3 +239,22 @@ func TestASweepSparesWhatLiesBelowAForgoneGap(t *testing.T) {
 		}
 	}
 }
+
+// Bug 429. The peer has lost its oldest file, so it names no floor.
+func TestARefillThatIsCutShortIsNotTakenForPruning(t *testing.T) {
+	h := newHistory()
+	peers := []Peer{h.peer(Range{1, segmentBlocks - 1})}
+	disk := vfs.NewCrashableMem()
+	a := open(t, disk)
+	defer a.Close()
+	a.Reach(historyBlocks)
+	must(t, a.Mend(t.Context(), Range{segmentBlocks, historyBlocks}, peers))
+	for _, height := range []uint64{1100, historyBlocks} {
+		must(t, a.SaveSnapshot(Marked{h.record(height).Mark, []byte("a ledger")}))
+	}
+	b := open(t, clone(disk))
+	defer b.Close()
+	if err := b.Mend(t.Context(), wholeHistory, peers); err == nil || b.Floor() != 1 {
+		t.Errorf("after a power cut, mending gave %v, and the floor is %d", err, b.Floor())
+	}
+}

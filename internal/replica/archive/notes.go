@@ -99,7 +99,8 @@ func (a *Archive) notePruned(floor uint64) {
 // noteIfEmpty has a new archive note that it has pruned nothing. It is refilled from the newest block
 // down, so a later start that found no note would take what it had yet to fetch for pruned.
 func (a *Archive) noteIfEmpty() {
-	if listed, err := a.blocks.files(); err != nil || len(listed) > 0 {
+	listed, err := a.blocks.files() // A new archive has no directory of blocks yet.
+	if len(listed) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return
 	}
 	a.notes.pruned.Store(1)
