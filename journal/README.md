@@ -319,6 +319,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [430](bug-430-a-follower-behind-its-gate-relayed-nobody.md): a follower behind its gate relayed no seat, and the ticks went on.
 - [431](bug-431-a-high-disk-kept-its-own-seats.md): a follower whose disk was from before an accepted loss turned away new seats.
 - [460](bug-460-a-cut-file-passed-for-pruning.md): with no index, a file of blocks that was cut short still passed for pruning.
+- [470](bug-470-an-order-that-expired-in-earnest.md): a test's order expired in earnest.
 
 **About code that has been replaced**
 

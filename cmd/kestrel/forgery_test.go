@@ -32,7 +32,7 @@ import (
 
 // forgeExpiry is the address of a replica as seen through someone who delivers every move,
 // answers that it has expired, and denies that any block holds it.
-func (term *terminal) forgeExpiry() string {
+func (term *terminal) forgeExpiry(lifetime uint64) string {
 	ledger := term.ledger()
 	forged := map[string]http.Handler{
 		api.LedgerSubmitProcedure: connect.NewUnaryHandlerSimple(api.LedgerSubmitProcedure, func(ctx context.Context, r *api.SubmitRequest) (*api.SubmitResponse, error) {
@@ -53,7 +53,7 @@ func (term *terminal) forgeExpiry() string {
 		api.LedgerStatusProcedure: connect.NewUnaryHandlerSimple(api.LedgerStatusProcedure, func(ctx context.Context, _ *api.StatusRequest) (*api.StatusResponse, error) {
 			status, err := ledger.Status(ctx)
 			if err == nil {
-				status.Constants.MoveLifetime = 40 // Its victim's orders then expire soon.
+				status.Constants.MoveLifetime = lifetime // Its victim's orders then expire soon.
 			}
 			return status, err
 		}),
@@ -75,7 +75,7 @@ func (term *terminal) awaitBlocks(n int) {
 func TestAForgedExpiryDoesNotMakeACommandPayTwiceHoweverOftenItIsRun(t *testing.T) {
 	term := startChain(t)
 	thief := term.run("kestrel key new thief.key")
-	pay, forger := "kestrel pay "+thief+" 10", " --replicas "+term.forgeExpiry()
+	pay, forger := "kestrel pay "+thief+" 10", " --replicas "+term.forgeExpiry(40)
 	term.fail(pay+forger, "expired unsaved")
 	term.fail(pay+forger, "expired unsaved") // This run sends the order again.
 	term.awaitBlocks(21)
@@ -122,7 +122,7 @@ func TestAStoredOrderIsPaidOnceHoweverItIsSent(t *testing.T) {
 	var o client.Order
 	must(t, json.Unmarshal(stored, &o))
 
-	forged, err := client.Dial([]string{term.forgeExpiry()})
+	forged, err := client.Dial([]string{term.forgeExpiry(40)})
 	must(t, err)
 	if _, err := forged.SendOrder(term.ctx, secret, o); !errors.Is(err, chain.Expired) {
 		t.Fatalf("through the forger: %v", err)
@@ -189,7 +189,9 @@ func TestAForgedExpiryDoesNotMakeThePagePayTwice(t *testing.T) {
 	thief := term.run("kestrel key new thief.key")
 	v := term.chain.Watchers[0]
 	v.Kill()
-	term.run(fmt.Sprintf(`sed -i "s|^wallet_replicas = .*|wallet_replicas = ['http://%s']|" watcher1/config.toml`, term.forgeExpiry()))
+	// An order lasts half of this. If a slow browser let it expire in earnest, there would be no forgery to test.
+	const lifetime = 200
+	term.run(fmt.Sprintf(`sed -i "s|^wallet_replicas = .*|wallet_replicas = ['http://%s']|" watcher1/config.toml`, term.forgeExpiry(lifetime)))
 	must(t, term.chain.Start(term.ctx, term.chain.Watchers))
 
 	b := openBrowser(term, program)
@@ -198,6 +200,7 @@ func TestAForgedExpiryDoesNotMakeThePagePayTwice(t *testing.T) {
 	b.fill("pay", "10", thief)
 	b.sign("Pay $10.00")
 	b.see(`Payment of \$10\.00\s+not made`)
+	term.awaitBlocks(lifetime/2 + 1)
 	b.do(chromedp.Reload())
 	b.see(`Payment of \$10\.00\s+not made`)
 	term.awaitBlocks(10)
