@@ -320,6 +320,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [431](bug-431-a-high-disk-kept-its-own-seats.md): a follower whose disk was from before an accepted loss turned away new seats.
 - [460](bug-460-a-cut-file-passed-for-pruning.md): with no index, a file of blocks that was cut short still passed for pruning.
 - [470](bug-470-an-order-that-expired-in-earnest.md): a test's order expired in earnest.
+- [471](bug-471-the-messages-of-a-lost-chain.md): a follower gave a seat the messages of a lost chain.
 
 **About code that has been replaced**
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
@@ -52,7 +53,7 @@ func (p *Port) find(ctx context.Context, reading *atomic.Int32, what Loan) []byt
 	}
 	read := make(chan []byte, 1)
 	go func() {
-		packed, _ := p.ReadPart(what.Part)
+		packed := p.readOwn(what.Part)
 		reading.Add(-1)
 		read <- packed
 	}()
@@ -72,6 +73,18 @@ func (p *Port) find(ctx context.Context, reading *atomic.Int32, what Loan) []byt
 			return nil
 		}
 	}
+}
+
+// readOwn returns this replica's copy of a part, or nil. Messages are kept by their numbers, and a disk from before
+// an accepted loss has others under the same ones. So a replica that is wanting checks them against the root that was asked for.
+func (p *Port) readOwn(id parts.ID) []byte {
+	packed, _ := p.ReadPart(id)
+	if len(packed) > 0 && id.Kind == parts.OfInbox && p.told.Load().Wanting {
+		if _, err := partclient.Unpack(id, packed); err != nil {
+			return nil
+		}
+	}
+	return packed
 }
 
 // borrow does nothing at a leader. Bytes that its link takes in unasked count as a jam, so liars could stop its clock.

@@ -77,6 +77,19 @@ func TestLoansOfPartsThatAreMissingArePaidForToo(t *testing.T) {
 	}
 }
 
+func TestAFollowerThatIsBehindBorrowsMessagesThatAreNotThoseAskedFor(t *testing.T) {
+	p := &Port{Config: Config{
+		ReadPart: func(parts.ID) ([]byte, bool) { return []byte("of the lost chain"), true },
+		Borrow:   func(context.Context, Loan) []byte { return []byte("borrowed") },
+	}}
+	behind := new(View)
+	behind.Replica, behind.Wanting = 2, true
+	p.told.Store(behind)
+	if got := p.find(t.Context(), new(atomic.Int32), Loan{Part: parts.ID{Kind: parts.OfInbox, Epoch: 1}}); string(got) != "borrowed" {
+		t.Errorf("it gives the part %q", got)
+	}
+}
+
 // A seat replaces a connection on which no frame comes, so it would never get a part whose loan is slow.
 func TestASeatThatWaitsForALoanIsNotLeftInSilence(t *testing.T) {
 	lent := make(chan []byte, 1)
