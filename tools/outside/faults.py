@@ -676,6 +676,17 @@ class Faults:
             time.sleep(running)
         yield from self.meanwhile(once)
 
+    def theme_stale_followers(self):
+        """The validator reaches only two followers, and the leader's link loses the packets of all three. Those two fall behind the users' orders, and are then restarted."""
+        leader = self.users.leader()
+        stale = self.rng.sample([n for n in self.c.replicas if n is not leader], 2)
+        with self.only_through(stale), self.fault('cut_from', stale[0], [leader]), self.fault('cut_from', stale[1], [leader]):
+            time.sleep(3)
+            for node in stale:
+                self.hold(self.rng.choice(['kill', 'restart']), node, 0.1)
+            yield
+        self.mend()
+
     def theme_swallowed(self):
         """Four paths pass handshakes, backings and heads, but no answer. The fifth leads to a follower, and is broken for one block, four times."""
         sound = self.rng.choice([n for n in self.c.replicas if n is not self.users.leader()])
@@ -739,8 +750,9 @@ THEMES |= dict(
     heartbeats_only=('P51', 'soonest', 'trickle', False), peer_flood=('P62', 'soonest', 'trickle', False), public_flood=('P62', 'soonest', 'trickle', False),
     forged=('P55', 'soonest', 'trickle', False), backup=('P7', 'soonest', 'at_once', False), hung_log=('P52', 'soonest', 'trickle', False),
     page=('P51', 'soonest', 'at_once', False))
-LATEST_THEMES = dict(  # Three short chains play these: see `run`.
+LATEST_THEMES = dict(  # Four short chains play these: see `run`.
     unreached=('P55', 'soonest', 'trickle', False), slow_relay=('P55', 'soonest', 'trickle', False), jam=('P8', 'soonest', 'trickle', False),
     far_followers=('P55', 'soonest', 'trickle', False), slow_follower=('P55', 'soonest', 'trickle', False), swallowed=('P55', 'soonest', 'trickle', False),
-    seats_flood=('P62', 'soonest', 'trickle', False), restore_unseen=('P7', 'soonest', 'at_once', False), halted_rekey=('P51', 'soonest', 'trickle', False))
+    seats_flood=('P62', 'soonest', 'trickle', False), restore_unseen=('P7', 'soonest', 'at_once', False), halted_rekey=('P51', 'soonest', 'trickle', False),
+    stale_followers=('P55', 'soonest', 'trickle', False))
 THEMES |= LATEST_THEMES
