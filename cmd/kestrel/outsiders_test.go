@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 )
 
 // These tests are of commands that want one payment, and do not meet in one party.
@@ -191,4 +193,51 @@ func TestAReferenceThatIsNotUTF8IsRefused(t *testing.T) { // bug 446
 	pay := "kestrel pay " + term.run("kestrel key new shop.key") + " 10 --reference "
 	term.fail(pay+`"$(printf 'M\374ller')"`, "not UTF-8")
 	term.run(pay+"Müller", "Saved in block")
+}
+
+func TestJobsThatOverlapPayOnceThoughAThirdDeletesTheirOrder(t *testing.T) { // bug 480
+	term := startChain(t)
+	shop := term.run("kestrel key new shop.key")
+	pay := "kestrel pay " + shop + " 10 --key "
+	term.run(`for job in other first second later; do mkdir $job; cp "$KESTREL_KEY" $job/key; done; kestrel pay ` + shop + " 1 --key other/key")
+	first := term.startHeld(pay+"first/key", "/Submit") // It follows the signpost to the other job's directory.
+	term.run("rm -r other")
+	second := term.startHeld(pay+"second/key", "/Status")
+	first.finish("Saved in block")
+	term.run("rm -r first")
+	second.finish("already made this move")
+	term.run("rm -r second; kestrel balance "+shop, "Ledger   $11.00")
+	term.run(pay+"later/key; kestrel balance "+shop, "Ledger   $21.00")
+}
+
+func TestTheRetryOfACommandThatWasRefusedForACopysOrderDoesNotPayAgain(t *testing.T) {
+	bug := known.Bug(t, 481)
+	term := startChain(t)
+	shop := term.run("kestrel key new shop.key")
+	pay := "kestrel pay " + shop + " 10"
+	term.run("kestrel pay " + shop + ` 1; mkdir two; cp "$KESTREL_KEY" two/key; cp -r treasury.key.orders two/key.orders`)
+	first := term.startHeld(pay, "/Submit")
+	term.fail(pay+" --key two/key", "a copy of this key has ordered it")
+	first.finish("Saved in block")
+	_, _, _ = term.try(pay + " --key two/key") // The balance shows whether it paid.
+	if out := term.run("kestrel balance " + shop); !strings.Contains(out, "Ledger   $11.00") {
+		bug.Errorf("the retry paid again:\n%s", out)
+	}
+}
+
+func TestAJobWithAnewThatDeletesItsKeyLeavesNoPaymentRefused(t *testing.T) {
+	bug := known.Bug(t, 482)
+	term := startChain(t)
+	pay := "kestrel pay " + term.run("kestrel key new shop.key") + " 10 --key "
+	term.run(`for job in first second later; do mkdir $job; cp "$KESTREL_KEY" $job/key; done`)
+	first := term.startHeld(pay+"first/key --anew", "/Submit")
+	second := term.startHeld(pay+"second/key || true", "/Status") // The later job shows whether it was refused.
+	first.finish("Saved in block")
+	term.run("rm -r first")
+	second.finish()
+	term.run("rm -r second")
+	if _, said, err := term.try(pay + "later/key"); err != nil {
+		term.expect("the later job", said, []string{"this payment may have been made"})
+		bug.Errorf("a later job is refused:\n%s", said)
+	}
 }

@@ -402,7 +402,10 @@ func (w *Wallet) finish(j *job, told fate, stopped func() error) error {
 		return cmp.Or(stopped(), w.wantedOutside(j, k))
 	})
 	if errors.Is(err, os.ErrNotExist) {
-		w.wipeTraces(k) // The order was lost while this command ran, but its fate has been told.
+		// The order was lost while this command ran, but its fate has been told. Only an equal command still needs the trace.
+		if !w.overlaps(j, k.Chain) {
+			w.wipeTraces(k)
+		}
 	} else if err != nil {
 		w.leaveTrace(j, k)
 	}
