@@ -31,5 +31,7 @@ All of these came while several programs shared each core, or while the host wit
 - Most of the TypeScript package's tests on real processes failed as `expired`, and several of the wallet page's missed their times.
 - With every package's tests at once on eight cores, `TestSmoke`, `TestNoTheftThroughAHang` and `TestASeatFindsAWayToTheLeaderThatCarriesItsMovesInTime` failed, and `internal/replica/consensus` took over ten minutes.
 - `TestFullBlocksTakeNoMoreRoomThanIsAllowedForThem` gave up on a flush after 3 s. That wait was no part of what it tests, so it now waits longer.
+- CI's first stage failed once, with every package at once on 32 cores, of which the host withheld 42%. The tests were `TestSmoke`, `TestTheExplorerInABrowser`, `TestThePublicPortsCanSpeakTLS` and `TestSeatsHaveEqualSharesOfTheLinkWhateverTheOthersDo`.
+  That stage now runs the timed packages apart, with fewer tests at once, and leaves out five packages whose tests a later stage runs anyway. No test was changed. So CI no longer shows that `tools/test` passes with everything at once.
 
 **The TypeScript tests are still lighter on the client than at `42e5bfa`,** as someone who did not change them judged. No assertion is looser, and all run at once again. But the 200 sends now have a thread of their own, and a warm-up comes before the timed orders.
