@@ -13,3 +13,5 @@ Since the new lines alone reach the 100 connections, the test now also wants 1,0
 The flood seems to starve itself there, which is [bug 47](bug-47-tests-on-crowded-cores.md).
 
 **What it cost.** Nothing in the system. Every scenario that aims `burn` at the public port has the 16 lines too.
+
+**The change is not enough.** In CI, while the host withheld about 30% of the machine's time, the test failed again with 79 connections. The new lines alone should make about 190, so the cause above is not the whole of it. That part is open, as one of bug 47's failures.
