@@ -33,6 +33,6 @@ All of these came while several programs shared each core, or while the host wit
 - `TestFullBlocksTakeNoMoreRoomThanIsAllowedForThem` gave up on a flush after 3 s. That wait was no part of what it tests, so it now waits longer.
 - CI's first stage failed once, with every package at once on 32 cores, of which the host withheld 42%. The tests were `TestSmoke`, `TestTheExplorerInABrowser`, `TestThePublicPortsCanSpeakTLS` and `TestSeatsHaveEqualSharesOfTheLinkWhateverTheOthersDo`.
   That stage now runs the timed packages apart, with fewer tests at once, and leaves out five packages whose tests a later stage runs anyway. No test was changed. So CI no longer shows that `tools/test` passes with everything at once.
-- Under the race detector, one case of `TestASeatFindsAWayToTheLeaderThatCarriesItsMovesInTime` then failed, while the host withheld about 30%. `.ci/race` now runs its cases one at a time. Each keeps its own crowd and limits, but no longer has two others beside it.
+- Under the race detector, one case of `TestASeatFindsAWayToTheLeaderThatCarriesItsMovesInTime` then failed, while the host withheld about 30%. It passed once with its cases run one at a time, but that lightens it, so `.ci/race` is as it was.
 
 **The TypeScript tests are still lighter on the client than at `42e5bfa`,** as someone who did not change them judged. No assertion is looser, and all run at once again. But the 200 sends now have a thread of their own, and a warm-up comes before the timed orders.
