@@ -20,7 +20,7 @@ With the new rules `chaos`, `rot`, `smoke`, `starved`, `rekey` and `market` each
 **What it cost.** Nothing in the system, which did not change.
 
 **Only read, or not looked at.** An unexplained election does not fail a drill by itself, only the delay that it causes. Starvation is taken from whichever thread waited longest, which may be one that nothing needed.
-We did not look again at whether `starved` passes a clock that counts its pauses, or at `burst` and `mob`.
+`starved`, `burst` and `mob` are as they were, and other tests catch what they miss. A clock that counts its pauses fails three tests of package `round`, such as `TestTheClockCountsOnlyTimeInWhichASeatCouldBeHeard`. Fresh hosts have [bug 32's test](bug-32-cheaper-hosts-kept-every-user-out.md).
 
 **The attack on the fix.** Someone else only read it, and found no time that it newly excuses. One gap remained: any change of the faults forgot who was deposed.
 So a slow replica that kept taking the lead back was excused once more whenever another fault began or ended.

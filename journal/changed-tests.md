@@ -477,3 +477,12 @@ A log of every call, on one crowded core, showed three causes of the old failure
 | Each of the user's calls waited for the crowd's 200, on one thread. With 2 s for a call, every order expired before it was sent. | The 200 have a thread and a client of their own. The 8 that share the user's client stay, and so do the 192 light payers, without whom a slow machine fills no block. |
 
 They are **not yet steady on an overloaded machine.** With the whole devnet on one core, four of the 21 outlasted their orders. On two cores, at a load average of about 200, all passed in three runs, and five failed in the fourth. That is [bug 47](bug-47-tests-on-crowded-cores.md).
+
+## A review of CI's first stage, and of the test of a sweep
+
+Someone who wrote neither change checked both.
+
+| change | verdict |
+|---|---|
+| CI's first stage leaves out five packages, and runs two apart (`3ae86bd6`) | **The same tests, under a lighter load.** Each test of those five still runs in a later stage, with the same seeds and more. Each name that the long runs skip has its own line in `.ci/attacks.txt`. But the timed tests have fewer neighbours than when they failed, which does not mend [bug 47](bug-47-tests-on-crowded-cores.md). Six lines there play an attack without its control, as they did before. |
+| `TestASweepSparesWhatLiesBelowAForgoneGap`, for the check that [bug 400](bug-400-damage-passed-for-pruning.md) took from another test | Stricter. It fails if the sweep takes the floor for what is kept, in the index, in the files, or in both. The changed test passes all three. The old one's floor lay within the first file, so no file could have gone. |
