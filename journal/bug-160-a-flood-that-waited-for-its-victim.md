@@ -14,4 +14,7 @@ The flood seems to starve itself there, which is [bug 47](bug-47-tests-on-crowde
 
 **What it cost.** Nothing in the system. Every scenario that aims `burn` at the public port has the 16 lines too.
 
-**The change is not enough.** In CI, while the host withheld about 30% of the machine's time, the test failed again with 79 connections. The new lines alone should make about 190, so the cause above is not the whole of it. That part is open, as one of bug 47's failures.
+**That change was not enough.** In CI, while the host withheld about 30% of the machine's time, the test failed again with 79 connections. On two cores it made 29 and 5.
+
+**The second cause** was in the flood too. Its 12,000 other lines share one process with these 16, which waited up to 5 s for each turn on a core. So their one second ran out while they were still dialling: in one run, all 32 times.
+Now that second starts with the connection, and a line that wakes late makes every connection that was due. The rate is still 16 a second, and no limit changed. On the same two cores the test then passed twice, with 221 and 242.

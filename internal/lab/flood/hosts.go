@@ -10,6 +10,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -45,7 +46,7 @@ var hostTactics = map[Kind][]tactic{
 	Burn: {
 		{Public, eachHost, later, (*line).burnTurns},
 		{Public, eachHost, soon, (*line).repeatHello},
-		{Public, 16, later, (*line).abandonHello},
+		{Public, 16, later, (*line).abandonHellos},
 	},
 	Hoard: {
 		{Public, many, later, (*line).hoardAnswers},
@@ -109,12 +110,37 @@ func (l *line) repeatHello(ctx context.Context) error {
 	return l.sendAndAwait(conn, helloForHTTP1())
 }
 
-// abandonHello is like repeatHello, but hangs up when its next connection is due. So a replica that
-// makes its host wait for a turn cannot slow it down.
+// abandonHellos makes one connection for each second that has passed. So neither a replica that makes its host
+// wait for a turn can slow it down, nor thousands of other lines that keep it waiting for a core.
+func (l *line) abandonHellos(ctx context.Context) error {
+	var open sync.WaitGroup
+	defer open.Wait()
+	for due := time.Now(); ctx.Err() == nil; wait.For(ctx, time.Until(due)) {
+		for ; !due.After(time.Now()); due, l.number = due.Add(later), l.number+l.stride {
+			own := *l
+			open.Go(func() { _ = own.abandonHello(ctx) }) // being turned away is no failure
+		}
+	}
+	return nil
+}
+
+// abandonHello sends a connection's first words, and hangs up a second later if they have had no answer.
 func (l *line) abandonHello(ctx context.Context) error {
-	ctx, hangUp := context.WithTimeout(ctx, later)
+	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
-	return l.repeatHello(ctx)
+	conn, err := l.dial(ctx)
+	if err != nil {
+		return err
+	}
+	defer time.AfterFunc(later, hangUp).Stop()
+	return l.sendAndAwait(conn, l.firstWords())
+}
+
+func (l *line) firstWords() []byte {
+	if l.usesTLS() {
+		return helloForHTTP1()
+	}
+	return call{path: "/healthz"}.http1()
 }
 
 // stopGreeting holds a connection on which it has said nothing, or only its first words.
@@ -123,10 +149,7 @@ func (l *line) stopGreeting(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	first := call{path: "/healthz"}.http1()
-	if l.usesTLS() {
-		first = helloForHTTP1()
-	}
+	first := l.firstWords()
 	return sendAndHold(conn, first[:len(first)*rand.N(3)/2])
 }
 
