@@ -198,7 +198,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [156](bug-156-an-older-copy-of-the-orders.md): a key that came with an older copy of its orders paid twice.
 - [157](bug-157-a-slow-replica-was-taken-to-have-pruned.md): a slow replica was taken to have pruned.
 - [158](bug-158-junk-excuses-a-delayed-tunnel.md): junk from helpers excuses a delayed tunnel. **Open,** at least in part.
-- [160](bug-160-a-flood-that-waited-for-its-victim.md): a flood that waited for its victim. **Open,** at least in part.
+- [160](bug-160-a-flood-that-waited-for-its-victim.md): a flood that waited for its victim.
 - [161](bug-161-a-feed-that-ended-early.md): a feed that was paged newest first ended early.
 - [162](bug-162-a-saved-page-was-called-expired.md): a saved page of the outbox was called expired.
 - [163](bug-163-states-of-a-lost-history.md): replicas kept the states of a lost history.

@@ -8,7 +8,7 @@
 
 **The cause.** In the first and the last, the test's own load fell short. That this came of starvation was only inferred. Nobody found why the wallet tests failed.
 
-**The fix.** The first later failed on idle cores too. Its cause was not starvation, and it is mended as [bug 160](bug-160-a-flood-that-waited-for-its-victim.md). The others have no fix, and no limit was changed.
+**The fix.** The first later failed on idle cores too. It had two causes in its own flood, and is mended as [bug 160](bug-160-a-flood-that-waited-for-its-victim.md). The others have no fix, and no limit was changed.
 
 **The test.** There is no steady one. A test that is marked as expected to fail must fail every time, and none of these is known to.
 
@@ -32,7 +32,7 @@ All of these came while several programs shared each core, or while the host wit
 - With every package's tests at once on eight cores, `TestSmoke`, `TestNoTheftThroughAHang` and `TestASeatFindsAWayToTheLeaderThatCarriesItsMovesInTime` failed, and `internal/replica/consensus` took over ten minutes.
 - `TestFullBlocksTakeNoMoreRoomThanIsAllowedForThem` gave up on a flush after 3 s. That wait was no part of what it tests, so it now waits longer.
 - CI's first stage failed once, with every package at once on 32 cores, of which the host withheld 42%. The tests were `TestSmoke`, `TestTheExplorerInABrowser`, `TestThePublicPortsCanSpeakTLS` and `TestSeatsHaveEqualSharesOfTheLinkWhateverTheOthersDo`.
-  That stage now runs the timed packages apart, with fewer tests at once, and leaves out five packages whose tests a later stage runs anyway. No test was changed. So CI no longer shows that `tools/test` passes with everything at once.
+  For a while that stage ran the timed packages apart, with fewer tests at once. A reviewer judged that a lighter load and no fix, so it runs everything at once again.
 - Under the race detector, one case of `TestASeatFindsAWayToTheLeaderThatCarriesItsMovesInTime` then failed, while the host withheld about 30%. It passed once with its cases run one at a time, but that lightens it, so `.ci/race` is as it was.
 
 **The TypeScript tests are still lighter on the client than at `42e5bfa`,** as someone who did not change them judged. No assertion is looser, and all run at once again. But the 200 sends now have a thread of their own, and a warm-up comes before the timed orders.

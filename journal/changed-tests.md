@@ -484,5 +484,5 @@ Someone who wrote neither change checked both.
 
 | change | verdict |
 |---|---|
-| CI's first stage leaves out five packages, and runs two apart (`3ae86bd6`) | **The same tests, under a lighter load.** Each test of those five still runs in a later stage, with the same seeds and more. Each name that the long runs skip has its own line in `.ci/attacks.txt`. But the timed tests have fewer neighbours than when they failed, which does not mend [bug 47](bug-47-tests-on-crowded-cores.md). Six lines there play an attack without its control, as they did before. |
+| CI's first stage leaves out five packages, and runs two apart (`3ae86bd6`) | **The same tests, under a lighter load.** Each test of those five still runs in a later stage, with the same seeds and more. Each name that the long runs skip has its own line in `.ci/attacks.txt`. But the timed tests have fewer neighbours than when they failed, which does not mend [bug 47](bug-47-tests-on-crowded-cores.md). Six lines there play an attack without its control, as they did before. **The change has been undone.** |
 | `TestASweepSparesWhatLiesBelowAForgoneGap`, for the check that [bug 400](bug-400-damage-passed-for-pruning.md) took from another test | Stricter. It fails if the sweep takes the floor for what is kept, in the index, in the files, or in both. The changed test passes all three. The old one's floor lay within the first file, so no file could have gone. |
