@@ -381,7 +381,7 @@ A second person has checked these three. The case "only two do" guarded a sound 
 
 ## With the third fix of bug 26
 
-None of these has yet been checked by someone else.
+Someone else has [checked these](#a-review-of-the-changes-since-42e5bfa).
 
 - `TestAnOldKeysReplacementDoesNotRestartADownload` failed if any index was asked for after the replacement. A validator now asks for the first state's, to check the chain, so that one alone is not counted.
 - `TestAWatcherThatHasLostItsDiskCatchesUpThoughAReplicaHangs` wanted "ask a watcher that was running then" for the oldest move. It now wants the true verdict, and fails on those words.
@@ -390,11 +390,11 @@ None of these has yet been checked by someone else.
 - The sparring ledger serves older inboxes, annals and the first state, as replicas now do.
 ## The outside check's crowd, and what a drill excuses
 
-**Someone else has not yet checked these.**
+Someone else has [checked these](#a-review-of-the-changes-since-42e5bfa).
 
 - The crowd of `tools/outside` moved into a process of its own ([bug 220](bug-220-the-checks-crowd-delays-its-own-bids.md)). Its threads, hosts, keys, tip, pauses and the rules' limits are the same. It learns the height up to 50 ms later, and starts once Python has.
   A new rule demands that it kept the going rate above its tip. The check's other changes only add themes, clients and rules. The new clients run in every theme, and the old themes draw the same faults from a seed.
-**Not yet checked by someone else,** for bugs 290 to 295. The rig's `refill` in `backup_test.go` now notes its floor, as a whole replica does. Without the note it is a replica that is still being refilled, which a backup now reports. No assertion changed.
+The next changes are for bugs 290 to 295, and [have been checked](#the-tests-of-bugs-290-to-295-checked). The rig's `refill` in `backup_test.go` now notes its floor, as a whole replica does. Without the note it is a replica that is still being refilled, which a backup now reports. No assertion changed.
 `tools/repro/founding-from-copies.sh` gained two cases, and the relay in consensus's `cluster_test.go` a fault that is off unless it is set.
 ## The control of the flood of calls
 
@@ -423,9 +423,9 @@ It may try several tens, where the old one had one. With every badge sent to the
 ## The trunks in `deaf-leader`
 
 Since [bug 175's fix](bug-175-liars-depose-a-starved-leader.md), a link that loses only new calls lets the validator through on a trunk, so no line of CI made a real leader hand over or a real follower take a detour.
-CI's lines for `behind` and `unreached` now add `trunks`, which loses those connections too. All the old rules, the liar and the limits are kept, and `path` and `full` are played as before. That is **not yet checked by someone else.**
+CI's lines for `behind` and `unreached` now add `trunks`, which loses those connections too. All the old rules, the liar and the limits are kept, and `path` and `full` are played as before. Someone else has [checked that](#a-review-of-the-changes-since-42e5bfa).
 
-`.ci/race` runs the two tests of a starved leader before the other packages, and not beside them ([bug 320](bug-320-handshakes-that-were-begun-in-vain.md)). The tests themselves are unchanged. That is **not yet checked by someone else** either.
+`.ci/race` runs the two tests of a starved leader before the other packages, and not beside them ([bug 320](bug-320-handshakes-that-were-begun-in-vain.md)). The tests themselves are unchanged. The same review covers that.
 
 A second person has checked the tests of bugs 175, 212 and 213. They only lost their marks, and the greedy model's new field is off unless it is set.
 ## The tests of bugs 290 to 295, checked
@@ -440,7 +440,7 @@ Someone who wrote none of these has checked them.
 
 ## Tests that depended on the speed of the machine
 
-These are **not yet checked by someone else.** Each failed on crowded cores, for a fault of its own.
+Someone else has [checked these](#a-review-of-the-changes-since-42e5bfa). Each failed on crowded cores, for a fault of its own.
 
 | test | change | why |
 |---|---|---|
@@ -452,7 +452,7 @@ These are **not yet checked by someone else.** Each failed on crowded cores, for
 
 ## A review of the changes since 42e5bfa
 
-Someone who wrote none of them compared each change above that had no second check with what it replaced, by reading. These verdicts supersede each "not yet checked".
+Someone who wrote none of them compared each change above that had no second check with what it replaced, by reading.
 
 | change | verdict |
 |---|---|
@@ -460,14 +460,14 @@ Someone who wrote none of them compared each change above that had no second che
 | the old key's download, the example exchange, the sparring ledger's past and its ignoring of reserves, and `RESTART` and `NAT=astray` | As strict. The last two are not in CI. |
 | the drills' liars keep no spare relays | As strict, but no drill plays liars who do. |
 | `.ci/race` runs two tests alone | As strict as at `42e5bfa`, but load was taken away after failures. On overloaded cores bug 175's test still failed 8 runs of 28, which is [bug 47](bug-47-tests-on-crowded-cores.md). |
-| the tests of the TypeScript package | **Weaker in load,** with the same assertions. Fewer run at once, and 200 calls of `Client.send` at a time became 8. It has [since been mended](#the-load-of-the-typescript-tests). |
+| the tests of the TypeScript package | **Weaker in load,** with the same assertions. Fewer run at once, and 200 calls of `Client.send` at a time became 8. Most of that has [since been mended](#the-load-of-the-typescript-tests). |
 | the control of the flood of calls | **Was weaker,** since it could try again until it passed. It now takes one sample of 40, as the reviewer proposed. |
 
 A second reviewer found that sample as strict as the first control, and [bug 155](bug-155-a-liar-chose-the-way-of-the-probes.md)'s test as strict as bug 333's, which it replaces. Its other test lacked a beacon, and now has one.
 
 ## The load of the TypeScript tests
 
-This is **not yet checked by someone else.** All 21 tests of a sound devnet run at once again, with the text that they had at `42e5bfa`, and the crowd again makes 200 calls of `Client.send` at a time. No constant of the chain changed.
+Someone else has [checked this](#a-review-of-the-typescript-tests-and-of-the-abandoned-hellos). All 21 tests of a sound devnet run at once again, with the text that they had at `42e5bfa`, and the crowd again makes 200 calls of `Client.send` at a time. No constant of the chain changed.
 A log of every call, on one crowded core, showed three causes of the old failures.
 
 | cause | what was done |
@@ -486,3 +486,16 @@ Someone who wrote neither change checked both.
 |---|---|
 | CI's first stage leaves out five packages, and runs two apart (`3ae86bd6`) | **The same tests, under a lighter load.** Each test of those five still runs in a later stage, with the same seeds and more. Each name that the long runs skip has its own line in `.ci/attacks.txt`. But the timed tests have fewer neighbours than when they failed, which does not mend [bug 47](bug-47-tests-on-crowded-cores.md). Six lines there play an attack without its control, as they did before. **The change has been undone.** |
 | `TestASweepSparesWhatLiesBelowAForgoneGap`, for the check that [bug 400](bug-400-damage-passed-for-pruning.md) took from another test | Stricter. It fails if the sweep takes the floor for what is kept, in the index, in the files, or in both. The changed test passes all three. The old one's floor lay within the first file, so no file could have gone. |
+
+## A review of the TypeScript tests, and of the abandoned hellos
+
+Someone who wrote none of these checked them **by reading alone.** The TypeScript tests were compared with `42e5bfa` and `a70a977`. None has lost an assertion, and no limit or constant of the chain has changed.
+
+| change | verdict |
+|---|---|
+| the 21 tests of a sound devnet | The same text, and all at once, but **weaker in one way.** The payment and the quote that now come first are tried again after any error. So these tests no longer meet a cold client or a devnet that has only just started. |
+| the tip in a crowd | Heavier for the ledger, with 400 payers for 200, and one client still makes 200 calls at a time. But **weaker in one way:** the user who must bid shares a client with 8 of them, where it was 200. The old case failed on a crowded core, and is no longer played. |
+| the rest of `sdk/test` | Stricter. Tests were only added, and four vectors now want a stored payment to keep its limit on an account's price. |
+| the flood's abandoned hellos ([bug 160](bug-160-a-flood-that-waited-for-its-victim.md)) | As strict in its assertions, and no lighter. It sends the same words from the same hosts in turn, at least as often, and holds each connection at least as long. Each connection has its own copy of the line, and all end with the flood. No bug was found. |
+
+Those hellos now meet the floor of 100 connections even in a starved flood, and one batch of idle requests meets the floor of 1,000 calls. So a pass shows that `burn` ran, and not that it ran at full strength.
