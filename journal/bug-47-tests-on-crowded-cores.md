@@ -35,4 +35,4 @@ All of these came while several programs shared each core, or while the host wit
   For a while that stage ran the timed packages apart, with fewer tests at once. A reviewer judged that a lighter load and no fix, so it runs everything at once again.
 - Under the race detector, one case of `TestASeatFindsAWayToTheLeaderThatCarriesItsMovesInTime` then failed, while the host withheld about 30%. It passed once with its cases run one at a time, but that lightens it, so `.ci/race` is as it was.
 
-**The TypeScript tests are still lighter on the client than at `42e5bfa`,** as someone who did not change them judged. No assertion is looser, and all run at once again. But the 200 sends now have a thread of their own, and a warm-up comes before the timed orders.
+**One TypeScript test is still lighter on the client than at `42e5bfa`,** as someone who did not change it judged. In the test of a tip, the 200 sends have a thread of their own. No assertion is looser.

@@ -473,7 +473,7 @@ A log of every call, on one crowded core, showed three causes of the old failure
 | cause | what was done |
 |---|---|
 | A busy client took its replica for silent, and made all its calls again. | That was [bug 360](bug-360-a-busy-client-blamed-its-replica.md), and is fixed in the client. |
-| Node loads and compiles much at first use, while the first orders' three seconds run. | One payment and one quote now come before the tests. |
+| Node loads and compiles much at first use, while the first orders' three seconds run. | For a while one payment and one quote came before the tests. That lightened them, and has been undone. |
 | Each of the user's calls waited for the crowd's 200, on one thread. With 2 s for a call, every order expired before it was sent. | The 200 have a thread and a client of their own. The 8 that share the user's client stay, and so do the 192 light payers, without whom a slow machine fills no block. |
 
 They are **not yet steady on an overloaded machine.** With the whole devnet on one core, four of the 21 outlasted their orders. On two cores, at a load average of about 200, all passed in three runs, and five failed in the fourth. That is [bug 47](bug-47-tests-on-crowded-cores.md).
@@ -493,7 +493,7 @@ Someone who wrote none of these checked them **by reading alone.** The TypeScrip
 
 | change | verdict |
 |---|---|
-| the 21 tests of a sound devnet | The same text, and all at once, but **weaker in one way.** The payment and the quote that now come first are tried again after any error. So these tests no longer meet a cold client or a devnet that has only just started. |
+| the 21 tests of a sound devnet | The same text, and all at once, but **weaker in one way.** The payment and the quote that now come first are tried again after any error. So these tests no longer meet a cold client or a devnet that has only just started. **That has been undone.** |
 | the tip in a crowd | Heavier for the ledger, with 400 payers for 200, and one client still makes 200 calls at a time. But **weaker in one way:** the user who must bid shares a client with 8 of them, where it was 200. The old case failed on a crowded core, and is no longer played. |
 | the rest of `sdk/test` | Stricter. Tests were only added, and four vectors now want a stored payment to keep its limit on an account's price. |
 | the flood's abandoned hellos ([bug 160](bug-160-a-flood-that-waited-for-its-victim.md)) | As strict in its assertions, and no lighter. It sends the same words from the same hosts in turn, at least as often, and holds each connection at least as long. Each connection has its own copy of the line, and all end with the flood. No bug was found. |

@@ -46,9 +46,6 @@ async function start() {
   options = { replicas: nodes.replicas, watchers: nodes.watchers, providers: nodes.providers };
   client = new Client(options);
   treasury = Key.import(readFileSync(nodes.key, 'utf8'));
-  // Node compiles its HTTP parser, and the signatures build their tables, at first use. The tests' orders last three seconds, and must not wait for that.
-  await until(() => client.send(treasury, pay(Key.generate(), 1n)));
-  await until(() => client.quote(treasury.address, 25_00n).catch((error) => error.overdraft));
 }
 
 async function stop() {
