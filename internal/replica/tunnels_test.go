@@ -17,8 +17,8 @@ import (
 // The two ends speak in turns, and the caller has the odd ones. The knock is turn 5, its reply 6, and the backing 7.
 type meddling func(turn int64, up bool, piece []byte) ([]byte, bool)
 
-// meddler returns an address that leads to another. It leaves all but tunnels alone.
-func meddler(t *testing.T, to string, meddle *atomic.Pointer[meddling]) string {
+// meddler returns an address that leads to another. It leaves alone each connection that does not name the protocol.
+func meddler(t *testing.T, protocol, to string, meddle *atomic.Pointer[meddling]) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	t.Cleanup(func() { listener.Close() })
@@ -36,7 +36,7 @@ func meddler(t *testing.T, to string, meddle *atomic.Pointer[meddling]) string {
 				buffer := make([]byte, 64<<10)
 				for n, err := from.Read(buffer); err == nil; n, err = from.Read(buffer) {
 					piece, goOn := buffer[:n], true
-					if bytes.Contains(piece, []byte("kestrel-tunnel")) {
+					if bytes.Contains(piece, []byte(protocol)) {
 						isTunnel.Store(true)
 					}
 					if last := turn.Load(); (last%2 == 1) != up {
@@ -94,7 +94,7 @@ func startMeddled(t *testing.T, preparations ...func(*cluster)) (*cluster, func(
 	for _, m := range c.members {
 		for i, to := range c.members {
 			paths[[2]*member{m, to}] = new(atomic.Pointer[meddling])
-			m.cfg.Peers[i] = meddler(t, m.cfg.Peers[i], paths[[2]*member{m, to}])
+			m.cfg.Peers[i] = meddler(t, "kestrel-tunnel", m.cfg.Peers[i], paths[[2]*member{m, to}])
 		}
 	}
 	for _, prepare := range preparations {

@@ -22,6 +22,7 @@ import (
 
 // hearsay is what a follower tells the other followers once in each election's timeout. The leader's link may keep
 // one of them from ever hearing of that leader, and it must still be able to take a detour there.
+// The leader tells it too, to a follower that sends no accounts. That one may reach nobody else, and behind its gate it takes no word of Raft's.
 //
 // It counts behind the gate too, since that link can also keep a gate shut. The roster may then be old, and the teller a thief.
 // But any true hearsay brings a roster which refuses that teller, and what it said is then forgotten.
@@ -41,7 +42,7 @@ func (d *duties) hearOfLeader(h hearsay) (believed bool) {
 	return believed
 }
 
-// news returns what other followers say of the leader, or zero unless that is more than this replica knows.
+// news returns what other replicas say of the leader, or zero unless that is more than this replica knows.
 func (d *duties) news() hearsay {
 	if d.hearsayLeft > 0 && (d.hearsay.Term > d.term || d.leader == 0) {
 		return d.hearsay
@@ -49,7 +50,7 @@ func (d *duties) news() hearsay {
 	return hearsay{}
 }
 
-// Hearsay returns a leader that only other followers have heard, and its term. They are zero if there is none.
+// Hearsay returns a leader that this replica has only been told of, and its term. They are zero if there is none.
 // It is good for relaying seats to, and for nothing else. The roster is of the same moment, so it shows a seat whether the teller may be a thief.
 func (m *Member) Hearsay() (leader ID, term uint64, roster place.Roster) {
 	m.mu.Lock()
@@ -59,12 +60,14 @@ func (m *Member) Hearsay() (leader ID, term uint64, roster place.Roster) {
 }
 
 // via returns the peer to dial for a tunnel to the leader. Each follower begins its detours at the place after its own, which spreads them.
-// A leader that is known only by hearsay sends no accounts by which to judge a tunnel, so every way to it is a detour.
+// If the leader is known only by hearsay, its link is the likely cause, so the follower's own way comes last.
 func (d *duties) via(own, leader ID) ID {
 	others := slices.DeleteFunc(slices.Sorted(maps.Keys(d.peers)), func(id ID) bool { return id == leader })
 	next, _ := slices.BinarySearch(others, own)
 	ways := slices.Concat(others[next:], others[:next])
-	if d.news().Leader != leader || len(ways) == 0 {
+	if d.news().Leader == leader {
+		ways = append(ways, leader)
+	} else {
 		ways = append(slices.Repeat([]ID{leader}, ownTries), ways...)
 	}
 	return ways[d.route.step%len(ways)]
@@ -118,7 +121,7 @@ func (m *Member) passOn(near net.Conn, leader ID, onFailure func()) {
 	heard := m.currentDuties().leader == leader
 	m.mu.Unlock()
 	if !heard {
-		// No accounts pass between the two, so a tunnel could lose everything and never fail. Nor does this replica vouch, so it may be passed over.
+		// No accounts pass between the two, so this replica does not vouch, and may be passed over.
 		onFailure()
 		return
 	}

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"io"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -148,4 +149,30 @@ func TestHearsayCountsBehindTheGateUntilItsTellerIsKnownToBeReplaced(t *testing.
 	believes(hearsay{7, 4}, newcomer)
 	m.hear(thief, letter{m: hearsay{1 << 60, 2}})
 	believes(hearsay{7, 4}, newcomer)
+}
+
+// The leader's user hangs up on a seat that seems silent, before the accounts have shown that the path is to blame. See bug 473.
+func TestAGoodbyeDoesNotHideThatATunnelLostBytes(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, DefaultElectionTimeout)
+	var leader *incarnation
+	c.eventually("a leader", func() bool { leader, _ = c.leading(); return leader != nil })
+	var failed atomic.Bool
+	conn, err := c.node(leader.ID()%3+1).dialTunnel(t.Context(), leader.ID(), leader.ID(), func() { failed.Store(true) })
+	must(t, err)
+	defer conn.Close()
+	c.eventually("the tunnel's far end", func() bool {
+		leader.mu.Lock()
+		defer leader.mu.Unlock()
+		for _, open := range leader.tunnels {
+			open.arrivals.told = 1 << 20
+		}
+		return len(leader.tunnels) > 0
+	})
+	_, err = conn.Write([]byte{answerAndHangUp})
+	must(t, err)
+	_, _ = io.Copy(io.Discard, conn) // It ends with the goodbye.
+	if !failed.Load() {
+		t.Error("the follower was not told of the failure, and so keeps to this way")
+	}
 }

@@ -110,7 +110,7 @@ var (
 	errUnrelayable   = errors.New("too few followers can relay seats to it")
 	errUnforwardable = errors.New("too few followers can forward moves to it")
 	errHeldUp        = errors.New("bytes that the peer put into a tunnel have not come out of it in time")
-	errUnaccounted   = errors.New("the leader's accounts of a tunnel do not come in time")
+	errUnaccounted   = errors.New("the peer's accounts of a tunnel do not come in time")
 	errUnanswered    = errors.New("a new tunnel has not been answered in time")
 	errToldOfFailure = errors.New("the other end says that a tunnel has failed")
 	errCannotFetch   = errors.New("too few peers answer its requests")
@@ -317,7 +317,11 @@ func (m *Member) tunnelFailed(peer ID, dialled bool, why error) {
 
 // takeAccount is called with the lock held.
 func (m *Member) takeAccount(from ID, a account) {
-	m.currentDuties().hear(from, a.accountHeader)
+	if a.Term == 0 {
+		m.takeAside(from, a)
+	} else {
+		m.currentDuties().hear(from, a.accountHeader)
+	}
 	for _, told := range a.tunnels {
 		if t := m.tunnels[told.ID]; t != nil && t.peer == from {
 			t.arrivals.told = max(t.arrivals.told, told.Sent)
@@ -329,6 +333,8 @@ func (m *Member) takeAccount(from ID, a account) {
 func (m *Member) tickDuties(c *core) {
 	view, d := m.seen.view, m.currentDuties()
 	enough := leastShare(m.linkRate, m.tickEvery)
+	leading := view.Leader == m.id
+	accounted := func(peer ID) bool { return leading || peer == d.leader }
 	sent := make(map[ID][]tunnelAccount)
 	for _, t := range m.tunnels {
 		sent[t.peer] = append(sent[t.peer], tunnelAccount{t.id, t.sent.Load()})
@@ -336,23 +342,28 @@ func (m *Member) tickDuties(c *core) {
 			m.fail(t, errHeldUp)
 		}
 		if p := d.peers[t.peer]; p != nil {
-			t.echoAge.Store(int64(d.now-min(p.last.Echo, d.now)) * int64(m.tickEvery))
+			age := min(d.now-min(p.last.Echo, d.now), c.now-m.asides[t.peer].echo)
+			t.echoAge.Store(int64(age) * int64(m.tickEvery))
 		}
 		if t.tooSlow.Swap(false) {
 			m.fail(t, errTooSlow)
 		}
-		if !t.failed && t.dialled && d.unaccounted(t.peer) {
+		if !t.failed && t.dialled && (d.unaccounted(t.peer) || !accounted(t.peer) && m.unechoed(t)) {
 			m.fail(t, errUnaccounted)
 		}
 	}
-	leading := view.Leader == m.id
 	for _, id := range c.peers {
 		if leading || id == view.Leader {
 			c.send(id, account{accountHeader{
 				Term: d.term, Nonce: c.nonce, Stamp: d.now, Echo: d.peers[id].last.Stamp,
 				Failures: d.failures, CannotForward: d.cannotForward, Behind: m.behind,
 			}, sent[id]})
-		} else if view.Leader != 0 && d.now%electionTicks == 0 {
+		}
+		if accounted(id) {
+			sent[id] = nil
+		}
+		m.sendAside(id, sent[id])
+		if view.Leader != 0 && id != view.Leader && d.now%electionTicks == 0 && (!leading || d.peers[id].silent >= electionTicks) {
 			c.send(id, hearsay{d.term, view.Leader})
 		}
 	}

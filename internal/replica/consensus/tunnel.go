@@ -17,6 +17,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/sys/frame"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // A tunnel is a TLS connection of its own, so it shares no queue with the log or with another tunnel. See trunk.go for the exception.
@@ -64,6 +65,7 @@ type tunnel struct {
 	// The member's lock guards the rest.
 	arrivals arrivals
 	failed   bool
+	opened   uint64 // It was opened so many ticks after this replica started.
 	// onFailure is set at the end that dialled. It is called with the lock held, at the tunnel's first failure.
 	onFailure func()
 }
@@ -246,14 +248,16 @@ func (m *Member) carryAnswered(t *tunnel, due time.Time) {
 // carry pumps until both users have hung up, the tunnel breaks or the member stops.
 func (m *Member) carry(t *tunnel) {
 	m.mu.Lock()
-	m.tunnels[t.id] = t
+	m.tunnels[t.id], t.opened = t, m.core.now
 	m.mu.Unlock()
 	patience := tunnelPatiences * m.transport.patience
 	defer context.AfterFunc(m.life, t.abort)()
+	listening, stopListening := context.WithCancel(m.life)
+	defer stopListening()
 	sentAll := make(chan struct{})
 	go func() {
 		defer close(sentAll)
-		t.pumpOut(patience)
+		t.pumpOut(patience, func() { m.awaitVerdict(listening, t, patience) })
 	}()
 	fail := func(why error) {
 		m.mu.Lock()
@@ -267,12 +271,31 @@ func (m *Member) carry(t *tunnel) {
 		}
 		t.abort()
 	}
+	stopListening()
 	_ = t.local.Close() // This tells the user, and has pumpOut say goodbye.
 	<-sentAll
 	t.abort()
 	m.mu.Lock()
 	delete(m.tunnels, t.id)
 	m.mu.Unlock()
+}
+
+// awaitVerdict holds back the goodbye of the end that took a tunnel, until all that the peer has announced has come, or the tunnel has failed.
+// A user hangs up on a seat that seems silent, and may do so before the accounts have shown that the path lost its moves. After a goodbye, nothing could tell the peer.
+func (m *Member) awaitVerdict(ctx context.Context, t *tunnel, patience time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	m.mu.Lock()
+	due := t.arrivals.told
+	m.mu.Unlock()
+	inDoubt := func() bool {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		return !t.dialled && !t.failed && (t.received.Load() < due || t.tooSlow.Load())
+	}
+	for ctx.Err() == nil && inDoubt() {
+		wait.For(ctx, m.tickEvery/4)
+	}
 }
 
 // abort closes both sockets, which ends both pumps.
@@ -308,8 +331,8 @@ func (t *tunnel) wake() {
 	_ = t.local.SetReadDeadline(time.Now()) // It fails only if pumpOut is ending anyway.
 }
 
-// pumpOut sends what the user writes, and an empty frame once it hangs up. The peer then has a while to do the same.
-func (t *tunnel) pumpOut(patience time.Duration) {
+// pumpOut sends what the user writes, and an empty frame once it has hung up and linger has returned. The peer then has a while to do the same.
+func (t *tunnel) pumpOut(patience time.Duration, linger func()) {
 	const header = 4
 	send := func(whole []byte) {
 		binary.LittleEndian.PutUint32(whole, uint32(len(whole)-header))
@@ -330,6 +353,9 @@ func (t *tunnel) pumpOut(patience time.Duration) {
 		}
 		if n > 0 {
 			send(buffer[:header+1+n])
+		}
+		if hungUp {
+			linger()
 		}
 		for _, kind := range t.owed() {
 			send([]byte{header: kind})
