@@ -323,6 +323,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [471](bug-471-the-messages-of-a-lost-chain.md): a follower gave a seat the messages of a lost chain.
 - [472](bug-472-a-follower-that-reached-only-its-leader.md): a restarted follower that reached only its leader relayed no seat.
 - [473](bug-473-nobody-judged-a-detours-first-leg.md): nobody judged the first leg of a detour.
+- [474](bug-474-a-backup-noted-its-sources-floor.md): in a backup of a replica that prunes, damage passed for pruning.
 - [480](bug-480-a-lost-order-took-its-trace-along.md): jobs that overlapped both paid, if a third had deleted the first one's order.
 - [481](bug-481-a-refusal-that-nothing-records.md): the retry of a command that was refused for a copy's order pays again. Open.
 - [482](bug-482-anew-bequeaths-nothing.md): a job with `--anew` that deletes its directory can leave its payment refused. Open.

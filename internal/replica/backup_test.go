@@ -506,6 +506,21 @@ func TestABackupKeepsTheNoteOfWhatWasPruned(t *testing.T) {
 	}
 }
 
+// A restored replica takes whatever it lacks below that note for pruned, and with it gives up every older block. See bug 474.
+func TestABackupDoesNotNoteAsPrunedTheBlocksThatItHolds(t *testing.T) {
+	r := newBackupRig(t)
+	s := r.open("/data")
+	s.grow(200)
+	r.mustBackUp("/data")
+	s.grow(300)
+	r.refill("/pruned", s, 150)
+	r.mustBackUp("/pruned")
+	r.wantRestores(1, 300)
+	if floor := archive.FilesIn(r.disk, backupDir+"/archive", r.genesis.ID()).Pruned(); floor != 1 {
+		t.Errorf("the backup holds every block, and notes that those below %d were pruned", floor)
+	}
+}
+
 func TestABackupHoldsTheGenesisAndNothingOfTheReplicasOwn(t *testing.T) {
 	r := newBackupRig(t)
 	r.open("/data").grow(100)

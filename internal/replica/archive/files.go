@@ -59,7 +59,11 @@ func (f Files) PutLabel() error {
 
 // PutFloorOf copies another archive's note of how far it has pruned, if it has a good one. Without it, replicas
 // that are all restored with a longer retention would wait for ever for blocks that nobody has.
-func (f Files) PutFloorOf(source Files) error {
+// The note goes no higher than the oldest block that this copy has held, or damage to such blocks would pass for pruning.
+func (f Files) PutFloorOf(source Files, oldest uint64) error {
+	if source.Pruned() > oldest {
+		return f.putNote(floorFile, oldest)
+	}
 	note, err := storage.Read(source.fs, source.fs.PathJoin(source.dir, floorFile))
 	if storage.IsDamage(err) {
 		return nil
@@ -243,11 +247,13 @@ func (f Files) LostEnd() (uint64, error) {
 const firstFile = "first"
 
 // PutFirst writes that note, durably.
-func (f Files) PutFirst(height uint64) error {
+func (f Files) PutFirst(height uint64) error { return f.putNote(firstFile, height) }
+
+func (f Files) putNote(name string, height uint64) error {
 	var note wire.Writer
 	note.U8(notesFormat)
 	note.U64(height)
-	return storage.Write(f.fs, f.fs.PathJoin(f.dir, firstFile), note)
+	return storage.Write(f.fs, f.fs.PathJoin(f.dir, name), note)
 }
 
 // First is what PutFirst noted, or 0 if there is no good note.
