@@ -325,8 +325,13 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [473](bug-473-nobody-judged-a-detours-first-leg.md): nobody judged the first leg of a detour.
 - [474](bug-474-a-backup-noted-its-sources-floor.md): in a backup of a replica that prunes, damage passed for pruning.
 - [480](bug-480-a-lost-order-took-its-trace-along.md): jobs that overlapped both paid, if a third had deleted the first one's order.
-- [481](bug-481-a-refusal-that-nothing-records.md): the retry of a command that was refused for a copy's order pays again. Open.
-- [482](bug-482-anew-bequeaths-nothing.md): a job with `--anew` that deletes its directory can leave its payment refused. Open.
+- [481](bug-481-a-refusal-that-nothing-records.md): the retry of a command that was refused for a copy's order paid again.
+- [482](bug-482-anew-bequeaths-nothing.md): a job with `--anew` that deletes its directory could leave its payment refused.
+- [490](bug-490-an-order-kept-for-another-chain.md): an order that is kept for a command on another chain passes for the next payment. Open.
+- [491](bug-491-anew-and-a-second-directory.md): a plain command in another directory paid beside one with `--anew`.
+- [492](bug-492-two-heirs-of-one-order.md): two jobs with `--anew` could inherit one order.
+- [493](bug-493-a-lost-order-and-two-homes.md): an order that was deleted under two commands left a trace in one of their homes.
+- [494](bug-494-an-order-kept-for-a-command-that-was-exiting.md): an order was kept for a command that was exiting, and passed for the next payment.
 
 **About code that has been replaced**
 

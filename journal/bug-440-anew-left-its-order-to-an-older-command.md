@@ -8,4 +8,4 @@
 
 **The tests** are `TestPaymentsWithAnewAreMadeWhileACommandLooksForItsOrders` and `TestACommandThatLooksForItsOrdersJoinsJustOneThatWasRunningWithAnew`.
 
-**What it cost.** The first command with a new copy reads the orders behind each of the key's signposts. If it reserves one for another chain, and that order's command ends before the call is answered, the next equal command there reports that move and makes no new one.
+**What it cost.** The first command with a new copy reads the orders behind each of the key's signposts. If it reserves one for another chain, and that order's command ends before the call is answered, the next equal command there reports that move and makes no new one. That is [bug 490](bug-490-an-order-kept-for-another-chain.md), which is open.

@@ -12,4 +12,8 @@
 
 **What we did not do.** To let such a trace lapse once both commands have ended would have the refused job's retry pay again.
 
-**What is left.** On crowded cores, 1 of 108 rounds on real processes still ended with every later job refused. We suspect that the slower job had followed the signpost, and made the deleted directory again, so that it did not count as gone. That is neither confirmed nor fixed.
+**The rest of it.** On crowded cores, 1 of 108 rounds on real processes still ended with every later job refused. By reading, there were two ways to that.
+A directory that had been made again did not count as gone. So a bequest now says which directory held it, by the inode and the time of its `chain` file. And a command that sent the order again wrote over the bequest, which it now leaves.
+
+`TestAnOrderThatWasLeftIsReportedThoughItsDirectoryHasBeenMadeAgain` shows the first way. The second has no test of its own. On crowded cores, none of 347 such rounds on real processes then left a payment refused.
+A job that *fails* and deletes its order still has that payment refused, and is meant to ([bug 350](bug-350-a-key-that-is-unpacked-for-each-job.md)).

@@ -8,6 +8,6 @@
 
 **The test** is `TestJobsThatOverlapPayOnceThoughAThirdDeletesTheirOrder`.
 
-**What it cost.** If the order has gone and its directory is there, or has been made again, the payment is refused until the trace is deleted. If the slower job fails, the next equal command is taken for its retry.
+**What it cost.** If only the order has gone, and its directory has not, the payment is refused until the trace is deleted. If the slower job fails, the next equal command is taken for its retry.
 
-**What is left.** By the tester's reading, a command whose order has gone wipes only the trace in its own home, so [bug 445](bug-445-a-trace-in-another-home.md) may remain in that case. We have not tried it.
+**What was left.** A command whose order had gone wiped only the trace in its own home. That was [bug 493](bug-493-a-lost-order-and-two-homes.md), and is fixed.

@@ -6,8 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 )
 
 // These tests are of commands that want one payment, and do not meet in one party.
@@ -210,8 +208,7 @@ func TestJobsThatOverlapPayOnceThoughAThirdDeletesTheirOrder(t *testing.T) { // 
 	term.run(pay+"later/key; kestrel balance "+shop, "Ledger   $21.00")
 }
 
-func TestTheRetryOfACommandThatWasRefusedForACopysOrderDoesNotPayAgain(t *testing.T) {
-	bug := known.Bug(t, 481)
+func TestTheRetryOfACommandThatWasRefusedForACopysOrderDoesNotPayAgain(t *testing.T) { // bug 481
 	term := startChain(t)
 	shop := term.run("kestrel key new shop.key")
 	pay := "kestrel pay " + shop + " 10"
@@ -221,12 +218,11 @@ func TestTheRetryOfACommandThatWasRefusedForACopysOrderDoesNotPayAgain(t *testin
 	first.finish("Saved in block")
 	_, _, _ = term.try(pay + " --key two/key") // The balance shows whether it paid.
 	if out := term.run("kestrel balance " + shop); !strings.Contains(out, "Ledger   $11.00") {
-		bug.Errorf("the retry paid again:\n%s", out)
+		t.Errorf("the retry paid again:\n%s", out)
 	}
 }
 
-func TestAJobWithAnewThatDeletesItsKeyLeavesNoPaymentRefused(t *testing.T) {
-	bug := known.Bug(t, 482)
+func TestAJobWithAnewThatDeletesItsKeyLeavesNoPaymentRefused(t *testing.T) { // bug 482
 	term := startChain(t)
 	pay := "kestrel pay " + term.run("kestrel key new shop.key") + " 10 --key "
 	term.run(`for job in first second later; do mkdir $job; cp "$KESTREL_KEY" $job/key; done`)
@@ -238,6 +234,6 @@ func TestAJobWithAnewThatDeletesItsKeyLeavesNoPaymentRefused(t *testing.T) {
 	term.run("rm -r second")
 	if _, said, err := term.try(pay + "later/key"); err != nil {
 		term.expect("the later job", said, []string{"this payment may have been made"})
-		bug.Errorf("a later job is refused:\n%s", said)
+		t.Errorf("a later job is refused:\n%s", said)
 	}
 }

@@ -14,7 +14,13 @@ import (
 	"github.com/kestrel-bridge/kestrel/client"
 )
 
-// This file decides which order a command takes up, and when that order is deleted.
+// This file decides which order a command takes up, and when that order is deleted. It and its neighbours keep four rules:
+//
+//  1. An order has a trace from before it is signed until it is deleted.
+//  2. No command makes a new order while its payment has a trace, unless it has that order, or has --anew and the order is another's.
+//  3. An order and its trace go only once its fate has been told, no equal command is alive, and the newest of them has not failed.
+//     Each command therefore leaves word of itself before its first call, in a form that outlasts it.
+//  4. An order that stays after a success can be reported by the next equal command, even if its directory has been deleted.
 
 // join enters the party of equal commands, and takes up the orders that may be for the move.
 // It makes no call, so an equal command that was alive as this one began cannot end unnoticed meanwhile.
@@ -319,6 +325,7 @@ func (w *Wallet) leave(ctx context.Context, j *job, outcome error) error {
 	var said fate
 	if reported && !abandoned {
 		said = fate{j.order.ID(), rejected}
+		w.dropClaim(j)
 	}
 	err := j.party.leave(ctx, said, func(told fate) error {
 		j.homes = j.party.homes
@@ -337,10 +344,11 @@ func (w *Wallet) leave(ctx context.Context, j *job, outcome error) error {
 		return nil
 	})
 	if outcome == nil && !abandoned {
-		w.bequeath(j)
+		w.bequeath(j, j.order)
 	}
 	switch {
 	case outcome == nil && err == nil && !abandoned:
+		j.letGo()
 		w.Succeed()
 	case errors.Is(err, errStillWanted):
 	case reported && ctx.Err() != nil && errors.Is(err, ctx.Err()):
@@ -395,16 +403,15 @@ func (w *Wallet) finish(j *job, told fate, stopped func() error) error {
 			return err // A command in another directory must not find the trace missing, even for a moment.
 		}
 		// Nothing slow may come after the deletion.
-		for _, home := range j.homes {
-			wipeTracesIn(tracesIn(home, k.Chain), k)
-		}
-		w.wipeTraces(k)
+		w.wipeTracesInAllHomes(j, k)
 		return cmp.Or(stopped(), w.wantedOutside(j, k))
 	})
 	if errors.Is(err, os.ErrNotExist) {
 		// The order was lost while this command ran, but its fate has been told. Only an equal command still needs the trace.
-		if !w.overlaps(j, k.Chain) {
-			w.wipeTraces(k)
+		// It had no order to reserve, so here even a command with --anew heeds its claim, unless another trace will stop its retry.
+		onlyTrace := len(w.tracesOfPayment(j, w.traces(k.Chain))) == 1
+		if wanted := w.owedToAnEqual(j, k.Chain) || onlyTrace && w.claimed(j, k.Chain); !wanted {
+			w.wipeTracesInAllHomes(j, k)
 		}
 	} else if err != nil {
 		w.leaveTrace(j, k)
@@ -412,12 +419,18 @@ func (w *Wallet) finish(j *job, told fate, stopped func() error) error {
 	return err
 }
 
-func (j *job) release() {
+// letGo must come before the last turn ends, or the next member to leave would keep the order for this one.
+// An exit will not do, since it ends a process's locks one by one, and may end the turn first.
+func (j *job) letGo() {
 	j.endNotice()
 	j.endReservations()
 	for _, k := range j.found {
 		k.release()
 	}
+}
+
+func (j *job) release() {
+	j.letGo()
 	if j.party != nil {
 		j.party.close()
 	}

@@ -41,18 +41,15 @@ func (w *Wallet) followSignpost(ctx context.Context, j *job) error {
 	}
 	j.firstUse = true
 	posts, _ := os.ReadDir(w.keysSignposts()) // If none can be read, placeSignpost says so.
-	if len(posts) == 0 {
+	if !slices.ContainsFunc(posts, func(post os.DirEntry) bool { return post.Name() != claimsName }) {
 		return nil
-	}
-	for _, post := range posts {
-		if post.Type() == os.ModeSymlink {
-			w.reserve(j, filepath.Join(w.keysSignposts(), post.Name()))
-		}
 	}
 	status, err := ask(ctx, w, w.Ledger.Status)
 	if err != nil {
 		return err
 	}
+	w.settleClaim(j, status.ChainID())
+	j.signOutOfOtherChains(status.ChainID())
 	post := w.signpost(status.ChainID())
 	dir, err := os.Readlink(post)
 	if err != nil {

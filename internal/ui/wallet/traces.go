@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"strings"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 )
@@ -21,12 +23,15 @@ import (
 // There is one rule: a command makes no new order while its payment has a trace whose order it does not have. How the order went makes no
 // difference. So one that was deleted by hand, or finished by a user with another home, refuses its payment until the trace is deleted too.
 
-const openSuffix = ".open"
+const (
+	openSuffix   = ".open"
+	tracesSuffix = ".traces"
+)
 
 func (w *Wallet) traces(id chain.ID) string { return tracesIn(w.keysSignposts(), id) }
 
 func tracesIn(signposts string, id chain.ID) string {
-	return filepath.Join(signposts, id.String()+".traces")
+	return filepath.Join(signposts, id.String()+tracesSuffix)
 }
 
 // payment begins the name of a trace. It is the same for equal commands, with --anew or without.
@@ -52,7 +57,14 @@ func (w *Wallet) trace(j *job, k *kept) string {
 }
 
 // leaveTrace comes after an order is kept, and before it is signed.
-func (w *Wallet) leaveTrace(j *job, k *kept) { writeTrace(w.trace(j, k), w.shelf()) }
+func (w *Wallet) leaveTrace(j *job, k *kept) {
+	trace := w.trace(j, k)
+	old := readTrace(trace)
+	if shelf, err := realPath(w.shelf()); old.order != "" && (err != nil || shelf == old.shelf) {
+		return // It holds a bequest, which must not be lost.
+	}
+	writeTrace(trace, w.shelf())
+}
 
 // writeTrace reports no error, since a home that cannot be written must not stop all payments.
 func writeTrace(path, shelf string) {
@@ -97,40 +109,89 @@ func wipeTracesIn(dir string, k *kept) {
 	}
 }
 
-// readTrace returns the directory that a trace names, and the order that was bequeathed in it, if any.
-func readTrace(path string) (shelf, order string) {
+func (w *Wallet) wipeTracesInAllHomes(j *job, k *kept) {
+	for _, home := range j.homes {
+		wipeTracesIn(tracesIn(home, k.Chain), k)
+	}
+	w.wipeTraces(k)
+}
+
+// traceText is what a trace holds. A zero byte comes between the fields.
+type traceText struct {
+	shelf string
+	order string // It is empty unless the order has been bequeathed.
+	stamp string // It comes with the order, and is that of the directory which then held it.
+}
+
+func readTrace(path string) (t traceText) {
 	text, _ := os.ReadFile(path) // A trace that names no directory refuses all the same.
-	shelf, order, _ = strings.Cut(string(text), "\x00")
-	return shelf, order
+	shelf, rest, _ := strings.Cut(string(text), "\x00")
+	t.shelf = shelf
+	t.order, t.stamp, _ = strings.Cut(rest, "\x00")
+	return t
+}
+
+// stampOf tells a directory of orders from a later one in the same place, by when its chain was pinned. It is empty if none is.
+func stampOf(dir string) string {
+	var stat unix.Stat_t
+	if unix.Stat(filepath.Join(dir, chainFile), &stat) != nil {
+		return ""
+	}
+	return fmt.Sprintf("%d-%d", stat.Ino, stat.Ctim.Nano())
+}
+
+// orphan returns the order that was bequeathed, if its whole directory has gone, though
+// another may have taken its place. If only the order has gone, someone may have finished it.
+func (t traceText) orphan() (order client.Order, found bool) {
+	if json.Unmarshal([]byte(t.order), &order) != nil || findKept(t.shelf, order.ID().String()) != nil {
+		return client.Order{}, false
+	}
+	return order, unused(t.shelf) || t.stamp != "" && t.stamp != stampOf(t.shelf)
 }
 
 // bequeath is for a command that has succeeded. If its order is still there, that is for the sake of an equal command. But its caller
 // may now delete the directory, so it adds the order to the trace. If that fails, the trace only refuses.
-func (w *Wallet) bequeath(j *job) {
-	if !w.sharesOrders() {
+func (w *Wallet) bequeath(j *job, k *kept) {
+	if !w.heedsClaims() || w.OrdersNamed {
 		return
 	}
-	trace, err := os.OpenFile(w.trace(j, j.order), os.O_WRONLY, 0)
+	trace, err := os.OpenFile(w.trace(j, k), os.O_WRONLY, 0)
 	if err != nil {
 		return // As a rule it has just been wiped.
 	}
 	defer trace.Close()
-	shelf, _ := readTrace(trace.Name())
-	if text, err := json.Marshal(j.order.Order); err == nil {
-		_, _ = trace.WriteAt(append([]byte{0}, text...), int64(len(shelf)))
+	old := readTrace(trace.Name())
+	if text, err := json.Marshal(k.Order); err == nil && old.order == "" {
+		_, _ = trace.WriteAt(fmt.Appendf(nil, "\x00%s\x00%s", text, j.stamp), int64(len(old.shelf)))
 	}
 }
 
-// bequest finds an order that was bequeathed, if its whole directory has gone. If only the order has, someone may have finished it.
-func (w *Wallet) bequest(j *job, id chain.ID) (order client.Order, found bool) {
-	for _, name := range w.listTraces(id) {
-		if !strings.HasPrefix(name, w.payment(j)+".") {
-			continue
+// tracesOfPayment gives the paths of the traces in a directory that are for the job's payment.
+func (w *Wallet) tracesOfPayment(j *job, dir string) (paths []string) {
+	if w.Signposts == "" {
+		return nil
+	}
+	entries, _ := os.ReadDir(dir) // A home that cannot be read must not stop all payments.
+	prefix := w.payment(j) + "."
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), prefix) {
+			paths = append(paths, filepath.Join(dir, entry.Name()))
 		}
-		shelf, text := readTrace(filepath.Join(w.traces(id), name))
-		own, _ := realPath(w.shelf())
-		gone := unused(shelf) || j.firstUse && shelf == own
-		if gone && json.Unmarshal([]byte(text), &order) == nil {
+	}
+	return paths
+}
+
+// anothers reports whether a command with --anew must pass an orphan by, as it would an order that is in use.
+func (w *Wallet) anothers(j *job, t traceText) bool {
+	order, found := t.orphan()
+	return found && w.makesASecond() && w.awaitedByAPlainCommand(j, order.Chain)
+}
+
+// bequest finds an orphan that the job may take up.
+func (w *Wallet) bequest(j *job, id chain.ID) (order client.Order, found bool) {
+	for _, trace := range w.tracesOfPayment(j, w.traces(id)) {
+		t := readTrace(trace)
+		if order, found := t.orphan(); found && !w.anothers(j, t) {
 			return order, true
 		}
 	}
@@ -139,22 +200,33 @@ func (w *Wallet) bequest(j *job, id chain.ID) (order client.Order, found bool) {
 
 // inherit puts a bequest among the orders of a job that has found none, and takes it up.
 func (w *Wallet) inherit(ctx context.Context, j *job) error {
+	id := j.status.ChainID()
 	if j.party == nil || len(j.found) > 0 {
 		return nil
 	}
-	order, found := w.bequest(j, j.status.ChainID())
-	if !found {
+	if _, found := w.bequest(j, id); !found {
 		return nil
 	}
 	return j.party.inTurn(ctx, func(m *minutes) error {
 		if len(m.Orders) > j.seen { // Another member has come first.
 			return nil
 		}
+		// Heirs choose one at a time, and the trace then leads to the first one's directory. So no two have one order.
+		traces, err := lockDir(ctx, w.traces(id), w.Timeout)
+		if err != nil {
+			return fmt.Errorf("taking the order that an equal command left: %w", err)
+		}
+		defer traces.Close()
+		order, found := w.bequest(j, id)
+		if !found {
+			return nil
+		}
 		k, err := keep(w.shelf(), order, j.marks())
 		if err != nil {
 			return fmt.Errorf("keeping the order that an equal command left: %w", err)
 		}
-		w.leaveTrace(j, k)
+		writeTrace(w.trace(j, k), w.shelf())
+		w.bequeath(j, k) // This command's directory may be deleted too.
 		m.Orders = append(m.Orders, k.ID())
 		j.seen, j.found = len(m.Orders), append(j.found, k)
 		return nil
@@ -177,9 +249,9 @@ func (w *Wallet) checkTraces(j *job, id chain.ID) error {
 			continue
 		}
 		trace := filepath.Join(w.traces(id), name)
-		shelf, _ := readTrace(trace)
-		elsewhere := findKept(shelf, order)
-		if elsewhere != nil && w.makesASecond() && elsewhere.held() {
+		text := readTrace(trace)
+		elsewhere := findKept(text.shelf, order)
+		if elsewhere != nil && w.makesASecond() && elsewhere.held() || w.anothers(j, text) {
 			continue
 		}
 		if _, err := os.Lstat(trace); errors.Is(err, os.ErrNotExist) {
