@@ -332,6 +332,9 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [492](bug-492-two-heirs-of-one-order.md): two jobs with `--anew` could inherit one order.
 - [493](bug-493-a-lost-order-and-two-homes.md): an order that was deleted under two commands left a trace in one of their homes.
 - [494](bug-494-an-order-kept-for-a-command-that-was-exiting.md): an order was kept for a command that was exiting, and passed for the next payment.
+- [481](bug-481-a-refusal-that-nothing-records.md): the retry of a command that was refused for a copy's order pays again. Open.
+- [482](bug-482-anew-bequeaths-nothing.md): a job with `--anew` that deletes its directory can leave its payment refused. Open.
+- [505](bug-505-a-seat-refused-a-leader-in-silence.md): a validator refused a leader whose key had been replaced, told nobody, and lost the game.
 
 **About code that has been replaced**
 

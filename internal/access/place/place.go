@@ -29,8 +29,8 @@ type Certificate struct {
 	Signature  [ed25519.SignatureSize]byte
 }
 
-// certificateSize is the length of an encoded Certificate.
-const certificateSize = 1 + 1 + 4 + len(chain.Key{}) + ed25519.SignatureSize
+// CertificateSize is the length of an encoded Certificate.
+const CertificateSize = 1 + 1 + 4 + len(chain.Key{}) + ed25519.SignatureSize
 
 // Sign returns the certificate with the authority's signature.
 func (c Certificate) Sign(authority ed25519.PrivateKey) (Certificate, error) {
@@ -116,9 +116,9 @@ func (r Roster) With(authority chain.Key, told ...Certificate) (_ Roster, change
 
 // Write encodes the roster.
 func (r Roster) Write(w *wire.Writer) {
-	*w = slices.Grow(*w, 4+len(r)*certificateSize)
+	*w = slices.Grow(*w, 4+len(r)*CertificateSize)
 	wire.WriteList(w, r, Certificate.Write)
 }
 
 // ReadRoster is the inverse of Write. Nothing in the result is checked until it is passed to With.
-func ReadRoster(r *wire.Reader) Roster { return wire.ReadList(r, certificateSize, ReadCertificate) }
+func ReadRoster(r *wire.Reader) Roster { return wire.ReadList(r, CertificateSize, ReadCertificate) }

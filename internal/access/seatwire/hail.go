@@ -25,7 +25,7 @@ const (
 // echo is what the reply to a hail begins with. It is the hail's ticket, which is random, so that only someone on the path can reply.
 func echo(hail []byte) []byte { return hail[BadgeOffset-8 : BadgeOffset : BadgeOffset] }
 
-// Hailed returns the reply to a datagram, or nil if that is no hail. It changes nothing, unless the hail asks for a lobby.
+// Hailed returns the reply to a datagram, or nil if that is no hail. It changes nothing, unless the hail asks for a lobby or informs.
 func (h *Host) Hailed(datagram []byte) []byte {
 	k, ok := readKnock(datagram)
 	if !ok || len(datagram) != HailSize {
@@ -33,6 +33,9 @@ func (h *Host) Hailed(datagram []byte) []byte {
 	}
 	if k.purpose == Inquire {
 		return append(echo(datagram), h.answerInquiry(k)...)
+	}
+	if k.purpose == Inform {
+		return append(echo(datagram), h.takeInformation(k, datagram)...)
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()

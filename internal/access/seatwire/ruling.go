@@ -103,15 +103,15 @@ func (c *Caller) Inquire(ctx context.Context, address string, epoch uint64) (Rul
 	binary.LittleEndian.PutUint64(k.badge[:], epoch)
 	packet := make([]byte, HailSize)
 	copy(packet, k.encode())
-	body, err := c.sendInquiry(ctx, address, packet)
+	body, err := c.hailOrKnock(ctx, address, packet, KnockSize)
 	if err != nil {
 		return Ruling{}, place.Certificate{}, fmt.Errorf("inquiring at %s: %w", address, err)
 	}
 	return c.readRuling(body, epoch)
 }
 
-// sendInquiry hails, and knocks if the path carries no hails.
-func (c *Caller) sendInquiry(ctx context.Context, address string, hail []byte) (body []byte, err error) {
+// hailOrKnock hails. If the path carries no hails, it knocks with so many of the first bytes.
+func (c *Caller) hailOrKnock(ctx context.Context, address string, hail []byte, knockSize int) (body []byte, err error) {
 	dial := dialer(c.Dial)
 	if dial == nil {
 		body, _, answered := exchange(ctx, address, hail)
@@ -124,7 +124,7 @@ func (c *Caller) sendInquiry(ctx context.Context, address string, hail []byte) (
 	if err != nil {
 		return nil, err
 	}
-	o := deliver(ctx, raw, hail[:KnockSize], c.copier(address, raw))
+	o := deliver(ctx, raw, hail[:knockSize], c.copier(address, raw))
 	if o.conn != nil {
 		o.conn.Close()
 	}
