@@ -1,13 +1,21 @@
-# Bug 426: rounds that are shorter than the promised round trip (open)
+# Bug 426: a chain could have rounds that were shorter than the promised round trip
 
 **How it showed.** A tester of the game found it, on real processes. With blocks of 25 ms, `split_levels = 1`, a window of 150 and a validator 90 ms away and back, a lie won three times in three, with no fault. With no delay it lost.
 With those blocks and the reference's window and splits, the lie gained up to 19 ticks, and lost. The reference's blocks are eighty times as long.
 
-**The cause.** A round is three quarters of a block, and at least 24 ms. The promises assume a round trip of 100 ms whatever the block time, so on a quick chain ticks pass while an honest answer is on its way.
+**The cause.** A round is three quarters of a block, and at least 24 ms. The promises assume a round trip of 100 ms and 100 Mbit/s whatever the block time, and nothing refused a chain that was too quick for those.
 
-**The test,** `TestNoRoundIsShorterThanThePromisedRoundTrip`, is expected to fail. It shows the cause, and not the theft.
+**The fix.** `seatwire.CheckTiming` wants blocks of 2 s or more, since a lane takes that validator 1.7 s. It also wants a window that allows two ticks for each move, whatever `ticks_per_move` says. That hole was found by reading.
 
-**What was tried.** We raised the least round to 150 ms. The truth then won the tester's script twice in two, but so it did once without the change, on the same crowded cores. So that shows nothing yet.
-It also gives a round only one trip, where a lane needs seven, and slows every quick chain that has a silent seat. It was not kept.
+- `kestrel init` founds no chain that fails it, unless it is given `--unsafe-timing`. Loopback is no excuse: the tester's validator reached loopback through a proxy.
+- A replica of such a chain does not start with a seats' port that other machines can reach, unless `without` lists `timing`. That covers chains which were founded earlier. If it does list it, `DefenceOff` fires.
+- `kestrel params` says that its argument does not hold.
 
-**What is left to try.** That floor, on quiet cores. Or `kestrel init` could refuse quick blocks unless every node is on one machine. To refuse them everywhere would end the drills and most tests, whose links are quick enough.
+**The tests.** `TestAChainThatIsTooQuickForADistantValidatorTakesTheOperatorsWord` runs the real commands, and failed before. The tester's script now ends at `kestrel init`.
+`TestOnlyARoundThatIsLongEnoughForALanePassesTheCheckOfTiming` replaces the marked test, which asked for a round of only one trip, and asked that of every valid chain.
+
+**What it cost.** No real chain has blocks of under 2 s, though one with small lanes might be safe with less. Scripts that found a quick chain need the flag.
+Rounds are as they were, so a lie can still beat a distant validator in a drill, a devnet, or a chain that was founded with the flag.
+
+**What was tried.** We raised the least round to 150 ms. A run on crowded cores showed nothing either way, but it cannot be enough: a lane needs seven trips.
+A floor that is enough is the reference's whole round. Any silent seat would then hold a quick chain to one tick in 1.5 s, so its quick blocks would bring no quicker withdrawal, and the drills would take up to thirty times as long.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
 	"github.com/kestrel-bridge/kestrel/internal/lab/load"
 	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
@@ -60,6 +61,11 @@ type initCmd struct {
 	ValidatorKeys []chain.Key `group:"Keys made elsewhere, with kestrel key new:" env:"-" placeholder:"ADDRESS" help:"The validators' keys, in their order."`
 	ProviderKeys  []chain.Key `group:"Keys made elsewhere, with kestrel key new:" env:"-" placeholder:"ADDRESS" help:"The providers' keys, in their order."`
 
+	// UnsafeTiming lets a trial have quick blocks, so that an epoch and its window take seconds. It is off by default because with
+	// blocks of 25 ms a lie beat a validator that was 90 ms away. Addresses on loopback do not excuse it, since a tunnel may lead
+	// to those. Turn it on only for play money. See journal/bug-426-rounds-shorter-than-the-round-trip.md.
+	UnsafeTiming bool `help:"Found a trial whose blocks are too quick for a distant validator, though a lie can then win."`
+
 	chainFlags
 }
 
@@ -87,6 +93,10 @@ func (c *initCmd) Run(context.Context) error {
 	plan, err := c.plan("kestrel", chain.Reference())
 	if err != nil {
 		return err
+	}
+	tooQuick := seatwire.CheckTiming(plan.Constants)
+	if tooQuick != nil && !c.UnsafeTiming {
+		return fmt.Errorf("no chain was founded: %w. For a trial with play money, add --unsafe-timing", tooQuick)
 	}
 	tls, err := c.tls()
 	if err != nil {
@@ -119,6 +129,9 @@ func (c *initCmd) Run(context.Context) error {
 		"Otherwise, run this once before the chain's first block, as the replica's user: kestrel found --config %s\n", replica.FoundingDir, setup.ConfigFile)
 	fmt.Printf("With links of a gigabit, a withdrawal is paid within %d blocks of its epoch's close. kestrel params shows the arithmetic, and what else it assumes.\n",
 		plan.Constants.Window+plan.Constants.Bounds().DisputeBound)
+	if tooQuick != nil {
+		fmt.Printf("\nThis chain is only for a trial, and the promises do not hold on it: %v.\n", tooQuick)
+	}
 	c.explainKeys()
 	fmt.Printf("Users' commands need:\n\n  export KESTREL_CHAIN=%s KESTREL_REPLICAS=%s", id, strings.Join(setup.URLs(written.Replicas), ","))
 	if ca := filepath.Join(c.Dir, setup.GenesisDir, setup.CAFile); exists(ca) {

@@ -95,6 +95,9 @@ func (r *Replica) checkMachine(cfg Config) error {
 	if !crossesALink(cfg.SeatListen) {
 		return nil
 	}
+	if err := r.defences.Require(r.log, defence.Timing, seatwire.CheckTiming(r.constants), cfg.Without); err != nil {
+		return err
+	}
 	r.defences.Report(r.log, defence.BBR, seatwire.CheckBBR())
 	r.defences.Report(r.log, defence.Buffers, seatport.CheckBuffers())
 	var files syscall.Rlimit

@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/provider"
 	"github.com/kestrel-bridge/kestrel/internal/replica"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
@@ -190,6 +191,9 @@ func (w *writer) writeReplica(i int, d Listing) {
 	}
 	if len(config.Peers) == 1 && len(w.Beacons) == 0 { // Whoever asks for one replica has chosen to have nobody to probe.
 		config.Without = []string{string(defence.Probes)}
+	}
+	if seatwire.CheckTiming(w.genesis.Constants) != nil { // This is a drill or a devnet, or kestrel init has had the operator's word.
+		config.Without = append(config.Without, string(defence.Timing))
 	}
 	w.writeDaemon(d, config)
 	w.note(replica.GiveWord(filepath.Join(w.dir, d.Name, replica.FoundingDir), w.genesis.ID(), uint8(i+1)))

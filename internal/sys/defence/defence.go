@@ -27,6 +27,7 @@ const (
 	BBR       Name = "bbr"       // Answers keep their rate though other seats cause losses.
 	Buffers   Name = "buffers"   // The kernel allows buffers that fill a lane in time.
 	Paths     Name = "paths"     // Each of a validator's addresses leads to the replica that its settings say.
+	Timing    Name = "timing"    // The chain's constants leave a distant validator time for its moves.
 	Files     Name = "files"     // A replica may open a file for each caller that it admits.
 )
 

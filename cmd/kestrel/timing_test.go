@@ -1,0 +1,24 @@
+package main
+
+import (
+	"os"
+	"testing"
+)
+
+// With such blocks a lie beat a validator that was 90 ms away (bug 426).
+func TestAChainThatIsTooQuickForADistantValidatorTakesTheOperatorsWord(t *testing.T) {
+	kestrel, err := os.Executable()
+	must(t, err)
+	term := &terminal{t: t, ctx: t.Context(), dir: t.TempDir(), env: append(os.Environ(), "kestrel="+kestrel)}
+	const quick = "$kestrel init --replicas 127.0.0.1:7401,127.0.0.1:7402,127.0.0.1:7403 --set block_time=25ms"
+	term.fail(quick, "no chain was founded", "block_time is 25ms", "--unsafe-timing")
+	term.run("test ! -e cluster")
+	term.run(quick+" --unsafe-timing; cat cluster/replica1/config.toml", "only for a trial", "without = ['timing']")
+
+	// An earlier release wrote no such exception.
+	term.fail(`sed -i /^without/d cluster/replica1/config.toml
+		timeout 20 $kestrel replica --config cluster/replica1/config.toml --listen 127.0.0.1:0 --peer-listen 127.0.0.1:0 --seat-listen :0`,
+		"block_time is 25ms", `without = ["timing"]`)
+
+	term.run("$kestrel init --dir sound --replicas 127.0.0.1:7401,127.0.0.1:7402,127.0.0.1:7403; ! grep timing sound/replica1/config.toml")
+}

@@ -1,0 +1,29 @@
+package seatwire
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+// LeastBlockTime is the quickest block whose round is long enough for the validator that the promises assume. The port's times scale with
+// the block's, but a round trip of 100 ms and a link of 100 Mbit/s do not. With those a lane takes 1.7 s, of the 1.94 that such a round has.
+const LeastBlockTime = 2 * time.Second
+
+// leastTicksPerMove is what a move can cost: one that falls due in mid-round is asked for in the next.
+const leastTicksPerMove = 2
+
+// CheckTiming says why a lie could beat that validator within its budgets, or returns nil. Constants
+// that fail it are still valid, since they serve for drills and trials, whose validators are close by.
+func CheckTiming(c chain.Constants) error {
+	if block := time.Duration(c.BlockTime); block < LeastBlockTime {
+		return fmt.Errorf("block_time is %s, so ticks can pass while the answers of a validator 100 ms away are on their way, and a lie can win; it must be %s or more",
+			block, LeastBlockTime)
+	}
+	if stall := c.PathMoves()*leastTicksPerMove + c.CensorshipBudget + c.AbsenceBudget; stall >= c.Window {
+		return fmt.Errorf("ticks_per_move is %d, but a move can take %d, and a lie can then win; window must be more than %d",
+			c.TicksPerMove, leastTicksPerMove, stall)
+	}
+	return nil
+}
