@@ -11,4 +11,6 @@ It was relayed, so every block was a tick. But it never finished executing the e
 
 **What it cost.** Such a follower hashes each part of an inbox that it serves.
 
-**Not looked into.** The same tester suspects that a validator's check of older epochs can be given a lost chain's messages in the same way, and that an old disk's height makes a seat's other links seem to lag.
+**Two more suspicions** of the same tester. A validator's check of older epochs could be given a lost chain's messages too, which is [bug 495](bug-495-old-messages-that-were-kept-by-asking.md).
+But an old disk's height does not make a seat's other links seem to lag, since a replica that does not serve puts no height in its heads. `TestAReplicaThatDoesNotServeTellsNoHeight` keeps that so.
+On real processes, with an old disk 260 blocks above the ledger, the validator replaced no link, and the truth won.

@@ -135,7 +135,8 @@ func (r *Replica) remakeFirstState(ctx context.Context) {
 
 // lendInbox serves an epoch's messages for a while.
 func (r *Replica) lendInbox(ctx context.Context, epoch uint64) {
-	held, err := r.applied.readInbox(ctx, epoch)
+	read := r.applied.pastEpoch(epoch)
+	held, err := r.applied.readInbox(ctx, read)
 	if err != nil {
 		r.log.Debug("cannot read an old inbox from the archive", "epoch", epoch, "error", err)
 		return
@@ -145,17 +146,24 @@ func (r *Replica) lendInbox(ctx context.Context, epoch uint64) {
 	// A downloader asks again within a little over 100 ms, however quick the blocks are.
 	quiet := max(r.blockTime, 300*time.Millisecond)
 	for blocks := 1; wait.For(ctx, quiet) && r.past.served.Swap(false); blocks++ {
+		// A disk from before an accepted loss has caught up. A seat would refuse these messages and ask again, and so keep them here for ever.
+		if r.applied.pastEpoch(epoch).Inbox != read.Inbox {
+			return
+		}
 		if _, others := r.past.take(epoch); others && blocks >= heldBlocks {
 			return
 		}
 	}
 }
 
-func (a *appliedChain) readInbox(ctx context.Context, epoch uint64) (*partstore.Inboxes, error) {
-	var e ledger.Epoch
-	a.look(func(l *ledger.Ledger) { e, _ = l.Epoch(epoch) })
+func (a *appliedChain) pastEpoch(number uint64) (e ledger.Epoch) {
+	a.look(func(l *ledger.Ledger) { e, _ = l.Epoch(number) })
+	return e
+}
+
+func (a *appliedChain) readInbox(ctx context.Context, e ledger.Epoch) (*partstore.Inboxes, error) {
 	held := new(partstore.Inboxes)
-	for height := e.OpenedAt; held.Len(epoch) < e.Messages; height++ {
+	for height := e.OpenedAt; held.Len(e.Number) < e.Messages; height++ {
 		began := time.Now()
 		b, err := a.archive.Block(height)
 		if err != nil {

@@ -3,6 +3,16 @@ package replica
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
+	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
+	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
 // Seats that keep asking for some old epochs must not keep another seat's from being read.
@@ -20,4 +30,54 @@ func TestOldEpochsAreReadInTurn(t *testing.T) {
 	if want := []uint64{0, 4, 9, 0, 4, 9}; !slices.Equal(read, want) {
 		t.Errorf("it read %v, want %v", read, want)
 	}
+}
+
+// closeWithOneWithdrawal returns a chain whose first epoch is closed, and the only part of its inbox.
+func closeWithOneWithdrawal(t *testing.T, g *genesis.Genesis, term, amount uint64) (*appliedChain, parts.ID) {
+	a := openOn(t, vfs.NewMem(), g)
+	for height := uint64(1); a.ledger.OpenEpoch() == 1; height++ {
+		d := a.ledger.Draft()
+		if height == 1 {
+			withdrawal := chain.Entry{Sender: account(1), Expiry: height, Move: chain.Withdraw{To: account(1), Amount: amount}}
+			if reason := d.Try(withdrawal); reason != chain.OK {
+				t.Fatal(reason)
+			}
+		}
+		must(t, a.Apply(consensus.Position{Term: term, Index: height}, proposal(d.BuildAndUndo(int64(height)))))
+	}
+	must(t, a.sync())
+	return a, parts.InboxIDs(a.ledger.Standing().Closed, 0)[0]
+}
+
+// A replica with a disk from before an accepted loss catches up, while a seat keeps asking for an old epoch (bug 495).
+func TestTheMessagesOfALostChainAreNotLentOnceTheReplicaHasCaughtUp(t *testing.T) {
+	c := testConstants()
+	c.EpochBlocks = 2
+	g := testGenesis(t, c)
+	lost, _ := closeWithOneWithdrawal(t, g, 1, 5)
+	current, id := closeWithOneWithdrawal(t, g, 1<<30, 6)
+	next, err := lost.ledger.Load(current.ledger.Snapshot())
+	must(t, err)
+	synctest.Test(t, func(t *testing.T) {
+		r := &Replica{applied: lost, log: lost.log, blockTime: time.Second}
+		go r.lendInbox(t.Context(), 1)
+		givesWrongMessages := func() (wrong bool) {
+			for range 50 {
+				time.Sleep(100 * time.Millisecond)
+				packed, ok := r.past.get(id)
+				_, err := partclient.Unpack(id, packed)
+				wrong = ok && err != nil
+			}
+			return wrong
+		}
+		if !givesWrongMessages() {
+			t.Error("the old disk's messages are not held, so the test shows nothing")
+		}
+		lost.mu.Lock()
+		*lost.ledger = *next
+		lost.mu.Unlock()
+		if givesWrongMessages() {
+			t.Error("it still gives the lost chain's messages")
+		}
+	})
 }
