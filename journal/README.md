@@ -289,14 +289,14 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [364](bug-364-a-retry-beside-another-keys-orders.md): a retry beside another key's orders paid again.
 - [365](bug-365-an-unbond-of-an-older-stake.md): `kestrel unbond` succeeded and left a stake.
 - [366](bug-366-an-empty-reference.md): an empty `--reference` was no reference.
-- [380](bug-380-a-seat-that-was-heard-and-had-no-parts.md): a seat was heard through a follower that had no parts to give it, and a lie was paid.
+- [380](bug-380-a-seat-that-was-heard-and-had-no-parts.md): a seat was heard through a follower that had no parts to give it, and a lie was paid. **Open,** at least in part.
 - [381](bug-381-a-follower-that-did-not-know-the-seat.md): a follower that was behind turned away a seat that it did not know.
-- [390](bug-390-a-lie-took-the-seat-and-the-alarm.md): a validator whose seat a lie had taken raised no alarm, and said that it agreed.
+- [390](bug-390-a-lie-took-the-seat-and-the-alarm.md): a validator whose seat a lie had taken raised no alarm, and said that it agreed. **Open,** at least in part.
 - [391](bug-391-half-a-cure-for-a-lost-seat.md): the cure for a lost seat cleared the alert, and left the validator shut out.
 - [420](bug-420-a-wait-that-gave-up-early.md): a wait of the outside check gave up early.
 - [421](bug-421-paid-rekeys-set-the-rate.md): paid rekeys set the going rate.
 - [422](bug-422-all-agreed-on-the-old-key.md): `kestrel generations` succeeded while all agreed on the old key.
-- [423](bug-423-a-forgotten-consent.md): a forgotten consent excused a second restore.
+- [423](bug-423-a-forgotten-consent.md): a forgotten consent excused a second restore. **Open,** at least in part.
 - [424](bug-424-a-restore-brings-back-a-playing-key.md): the runbook did not say that a restore brings back a playing key.
 - [425](bug-425-a-payment-hid-the-rate.md): a payment hid what was bid for room in the inbox.
 - [426](bug-426-rounds-shorter-than-the-round-trip.md): a chain could have rounds that were shorter than the promised round trip.
@@ -318,7 +318,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [411](bug-411-a-gate-that-needed-the-leaders-link.md): a replica that could not reach the leader never passed its gate.
 - [430](bug-430-a-follower-behind-its-gate-relayed-nobody.md): a follower behind its gate relayed no seat, and the ticks went on.
 - [431](bug-431-a-high-disk-kept-its-own-seats.md): a follower whose disk was from before an accepted loss turned away new seats.
-- [460](bug-460-a-cut-file-passed-for-pruning.md): with no index, a file of blocks that was cut short still passed for pruning.
+- [460](bug-460-a-cut-file-passed-for-pruning.md): with no index, a file of blocks that was cut short still passed for pruning. **Open,** at least in part.
 - [470](bug-470-an-order-that-expired-in-earnest.md): a test's order expired in earnest.
 - [471](bug-471-the-messages-of-a-lost-chain.md): a follower gave a seat the messages of a lost chain.
 - [472](bug-472-a-follower-that-reached-only-its-leader.md): a restarted follower that reached only its leader relayed no seat.
@@ -335,6 +335,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [481](bug-481-a-refusal-that-nothing-records.md): the retry of a command that was refused for a copy's order pays again. Open.
 - [482](bug-482-anew-bequeaths-nothing.md): a job with `--anew` that deletes its directory can leave its payment refused. Open.
 - [505](bug-505-a-seat-refused-a-leader-in-silence.md): a validator refused a leader whose key had been replaced, told nobody, and lost the game.
+- [495](bug-495-old-messages-that-were-kept-by-asking.md): a seat that kept asking kept a lost chain's old messages in service.
 
 **About code that has been replaced**
 

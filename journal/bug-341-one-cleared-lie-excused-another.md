@@ -13,5 +13,7 @@ The validator's check found it, took it for the lie that had been cleared, and s
 
 **What it cost.** The field has the same size. A check may raise once more an alarm that was cleared under the earlier program.
 
-**What is left,** by reading. If two lies win during one absence, the check reports the first. Once an operator has cleared that alarm, the check ends there, and only `trusted_epoch` shows that the later epochs were not checked.
+**A limit, which is no bug.** If two lies win during one absence, the check reports the first. Once an operator has cleared that alarm, the check ends there, and only `trusted_epoch` shows that the later epochs were not checked.
 It cannot go on, since the next epoch starts from the false state, which the validator cannot compute and the replicas no longer keep.
+No promise is broken. The first two hold only while an honest validator is there, the alarm has said that they no longer do, and the status claims no check that was not made.
+`TestSaysThatItHasNotCheckedTheEpochsAfterALieThatWasCleared` keeps that true, and the runbook says it.

@@ -28,8 +28,12 @@ The test's first form cut the follower from one leader only. When the lead moved
 **What it cost.** Peers have a new request, `/loan/1`. The seats' protocol is as it was. A part may cross the peers' links up to four times, or more if several are behind.
 Such a follower says "lacking" only once every peer has failed, which takes 2 s if one is silent, and 30 s if a path holds an answer open. A seat that reaches other replicas does not wait for that.
 
-**What is left.** Borrowing is slower than a current follower. With links of 1 Gbit/s it brings at most 175 Mbit/s, which is more than a validator's link. But the seats that borrow through one follower share that.
-Beside 199 liars who all do, a seat gets 110 KB a second, where a current follower would give it 440. Those figures are worked out, and not measured. A validator that must fetch a large state or inbox in that way may be absent for longer than its budget.
+**What is still open.** Borrowing is slower than a current follower. With links of 1 Gbit/s it brings at most 175 Mbit/s, which is more than a validator's link. But the seats that borrow through one follower share that.
+Beside 199 liars who all do, a seat gets 110 KB a second, where a current follower would give it 440. A validator that must fetch a large state or inbox in that way may be absent for longer than its budget.
+`TestASeatThatBorrowsBesideLiarsGetsWhatACurrentFollowerWouldGiveIt` gets those two figures from the lender's loop, and is expected to fail. They were not measured on a real link.
+
+We found no small fix. All four lenders send the same part, so each may use only a quarter of the borrower's link. With more, liars could fill that link, and so hold up its relays and depose the leader.
+The cure is for each lender to send another piece of the part. That needs a new request, and a way to tell a slowed lender from a busy one, which is the last point below.
 
 **What was weighed.**
 

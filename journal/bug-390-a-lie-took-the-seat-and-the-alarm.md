@@ -21,8 +21,12 @@ No test saw this, since the replicas of package `sparring` never changed their s
 
 **What it cost.** The seats' port goes from version 7 to 8. A replica keeps about 200 bytes for each epoch, and signs each ruling at most once. A validator syncs one small file in each epoch.
 
-**What is left,** by reading.
+**A limit, which is no bug.** A validator that has lost its disk as well as its seat has no claim to compare. It says only that it has no seat, and its check finds the lie once it has one again.
+It does not say that it agrees, and without a seat it can fetch nothing to execute. A watcher needs no seat, so the runbook asks for one.
 
-- A validator that has lost its disk as well as its seat has no claim to compare. It says only that it has no seat, and its check finds the lie once it has one again.
-- The thief of a replica's replaced key can raise a false alarm in a validator that has no seat, as he can in one that has just started. It lasts until a head tells of the new key.
-  His false heads can also make a validator execute an epoch that is made up, which then takes the place of its last claim.
+**What is still open.** The thief of a replica's replaced key can raise a false alarm in a validator that has no seat, as he can in one that has just started. It lasts until a head tells of the new key.
+`TestAnOldKeyCannotRaiseALastingAlarmInAValidatorWithNoSeat` shows that, and is expected to fail.
+By reading, his false heads can also make such a validator execute an epoch that is made up. That takes the place of its last claim, so a true alarm can be missed if he holds every path until then.
+
+We found no small fix. A validator learns of new keys only from heads, and one with no seat gets none. To let true rulings outvote the thief's would let a thief deny a true alarm, or an old ruling do so after a restore.
+The cure is to put the roster into each ruling, and to note whose word each claim rests on. That changes the seats' port and the validator's disk. A ruling must also stay shorter than a hail, or strangers could use it to multiply a flood.

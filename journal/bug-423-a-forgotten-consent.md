@@ -11,4 +11,8 @@ The gates opened without asking, and a saved payment was gone.
 
 **What it cost.** Whoever means to restore one backup twice must start the replica once without the setting in between, as the runbook has him do anyway.
 
-**What it cannot do.** A new machine or container that is given the old file has no record. It cannot be told from one whose operator has just consented.
+**What is still open.** A new machine or container that is given the old file has no record. If the same backup is then restored with most disks missing, the gates open without asking.
+`TestConsentToALossCountsOnceThoughTheMachineIsReplaced` shows the cause, and is expected to fail. The runbook tells the operator to take the setting out.
+
+No record can mend that: with the same file and the same backup, that start is in every byte the one to which the operator consented. The consent would have to name something that is drawn anew for each loss,
+and that outlasts the restart by which it is given. That changes the setting and what the gates tell each other, so it was not tried.

@@ -19,5 +19,9 @@ That was already so for a torn block that failed its digest. Each try at a gap a
 
 **What was weighed.** Doubting every empty slot of a file that has unnamed bytes would be simpler. But one torn block before a long absence would then leave a replica lost for good.
 
-**What is left.** With no index, a block that leaves neither trace is still forgone. That is so if its file is gone or has no bytes at all, or if its slot and its header are both destroyed.
+**What is still open.** With no index, a block that leaves neither trace is still forgone. That is so if its file is gone or has no bytes at all, or if its slot and its header are both destroyed.
 A lone block without a slot is also missed if it follows other unnamed bytes, none of which are its parent's or its child's.
+The replica then calls that block and all older ones pruned, and says that it is whole. It takes a replica that keeps more than its peers, and damage beside a lost index. `TestAFileThatIsLostWithTheIndexIsNotTakenForPruning` is expected to fail.
+
+We found no small fix. Such a disk looks just like one that has pruned, or was long away, and those must be able to settle for less. To move a file and the index away is also how an operator gives up a block.
+The cure is a second list of the blocks that were held, which backups carry too, and a command to give one up. That is a new format on the disk.

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 )
 
 func TestConsentToALossCountsOnceUntilItIsTakenOutAndGivenAgain(t *testing.T) {
@@ -26,4 +27,13 @@ func TestConsentToALossCountsOnceUntilItIsTakenOutAndGivenAgain(t *testing.T) {
 	start("a", 0, 0)
 	must(t, start("a", 7, 7).spend())
 	start("a", 70, 70)
+}
+
+// The file still has the setting, and the same backup is restored in a container that has none of the first one's records.
+func TestConsentToALossCountsOnceThoughTheMachineIsReplaced(t *testing.T) {
+	bug, cfg := known.Bug(t, 423), Config{DataDir: "a", AcceptLossAfter: 7}
+	must(t, newLossConsent(cfg, chain.ID{1}, []string{t.TempDir()}).spend())
+	if after := newLossConsent(cfg, chain.ID{1}, []string{t.TempDir()}).unused(slog.New(slog.DiscardHandler)); after != 0 {
+		bug.Errorf("it accepts a second loss after entry %d", after)
+	}
 }

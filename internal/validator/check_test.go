@@ -248,6 +248,20 @@ func TestAClearedLieDoesNotExcuseTheSameEndOfAnotherEpoch(t *testing.T) {
 	})
 }
 
+// The epochs after a lie start from a state that nobody keeps. It must not say that it has checked them (bug 341).
+func TestSaysThatItHasNotCheckedTheEpochsAfterALieThatWasCleared(t *testing.T) {
+	play(t, func(w *world) {
+		w.recordEpochs(2, 1)
+		w.recordEpochs(2, 3)
+		o, dir := w.options()
+		p := w.start(o)
+		w.expectAlarm(p, "epoch 1 ", "after two lies")
+		w.must(p.Stop())
+		w.must(os.Remove(filepath.Join(dir, "alarm")))
+		w.expectTrusted(w.start(o), 4, "after the operator has cleared the first")
+	})
+}
+
 // The other replicas still have the epoch of the lie, whichever head came last (bug 342).
 func TestOneReplicaWithAShortRetentionDoesNotEndTheCheck(t *testing.T) {
 	for replica := 1; replica <= 5; replica++ {

@@ -13,6 +13,8 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/lab/sparring"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
@@ -171,5 +173,44 @@ func TestAValidatorThatIsTurnedAwayGivesTheWholeCureAndRaisesNoFalseAlarm(t *tes
 		w.block()
 		time.Sleep(10 * time.Second)
 		w.must(p.Ready())
+	})
+}
+
+// The true claim has won, and the validator has given up its seat. The four other replicas turn it away, and tell the truth.
+func TestAnOldKeyCannotRaiseALastingAlarmInAValidatorWithNoSeat(t *testing.T) {
+	bug := known.Bug(t, 390)
+	play(t, func(w *world) {
+		stolen, err := w.Rekey(3)
+		w.must(err)
+		o, _ := w.options()
+		p := w.start(o)
+		w.closeEpoch()
+		forged := seatwire.Ruling{Inputs: seatwire.Inputs{Start: w.Standing().State, Inbox: w.Standing().Closed}, End: chain.StateRoot{1}}
+		w.win()
+		w.offer(0, chain.Unstake{Amount: w.genesis.Constants.Bond})
+		w.block()
+		w.must(p.Stop())
+
+		host, dial := seatwire.NewHost(w.genesis.ID(), stolen, seatwire.Timing{}), o.Seat.Dial
+		host.Rule(1, func(uint64) seatwire.Ruling { return forged })
+		o.Seat.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			if address != "3" {
+				return dial(ctx, address)
+			}
+			near, far := net.Pipe()
+			go func() {
+				defer far.Close()
+				packet := make([]byte, 2*seatwire.KnockSize)
+				size, _ := far.Read(packet)
+				_, reply, _ := host.Admit(packet[:size], false, time.Now())
+				_, _ = far.Write(reply) // The validator asks again if this fails.
+			}()
+			return near, nil
+		}
+		p = w.start(o)
+		time.Sleep(30 * time.Second)
+		if alarm := p.Status().Alarm; alarm != "" {
+			bug.Errorf("it says that %s", alarm)
+		}
 	})
 }

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 )
 
 var wholeHistory = Range{1, historyBlocks}
@@ -200,6 +202,18 @@ func TestDamageIsNotTakenForPruningWhenThereIsNoIndex(t *testing.T) {
 				t.Errorf("%d questions go unanswered once a peer has the blocks", n)
 			}
 		})
+	}
+}
+
+func TestAFileThatIsLostWithTheIndexIsNotTakenForPruning(t *testing.T) {
+	bug, h := known.Bug(t, 460), newHistory()
+	disk := h.stored(t, 100)
+	must(t, errors.Join(disk.RemoveAll("/archive/index"), disk.Remove(firstSegment)))
+	a := open(t, disk)
+	defer a.Close()
+	err := a.Mend(t.Context(), wholeHistory, []Peer{h.prunedPeer(segmentBlocks)})
+	if err == nil || a.Floor() != 1 {
+		bug.Errorf("mending gave %v, the floor is %d, and it says %+v", err, a.Floor(), a.Health())
 	}
 }
 

@@ -8,6 +8,8 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
+	"github.com/kestrel-bridge/kestrel/internal/replica/round"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
@@ -60,6 +62,28 @@ func TestOnePeerLendsABorrowerAtMostItsPartOfTheLink(t *testing.T) {
 	}
 }
 
+// Every seat borrows through one follower. Its lenders all send the same parts, so a seat gets what one of them gives it.
+func TestASeatThatBorrowsBesideLiarsGetsWhatACurrentFollowerWouldGiveIt(t *testing.T) {
+	const sweep, sweeps, wanted = 20 * time.Millisecond, 50, 1 << 30
+	bug, c := known.Bug(t, 380), chain.Reference()
+	l := &loop{Port: &Port{Config: Config{Peers: 4}}, rounds: round.New(c, chain.LinkRate, nil)}
+	for range c.Seats {
+		s, o := new(seat), &loan{borrower: 2, opened: true, paid: make(chan struct{}, 1)}
+		o.owed.Store(wanted)
+		s.loans, l.seats = []*loan{o}, append(l.seats, s)
+	}
+	for range sweeps {
+		l.serveDownloads(sweep)
+	}
+	lent, direct := wanted-int(l.seats[0].loans[0].owed.Load()), sweeps*l.rounds.Share(sweep, 0, len(l.seats)).Bytes
+	if lent == 0 {
+		t.Fatal("nothing was lent")
+	}
+	if lent < direct*9/10 {
+		bug.Errorf("it is lent %d bytes in a second, and would be given %d", lent, direct)
+	}
+}
+
 func TestLoansOfPartsThatAreMissingArePaidForToo(t *testing.T) {
 	const linkRate = 1e6
 	var reads atomic.Int64
@@ -87,6 +111,29 @@ func TestAFollowerThatIsBehindBorrowsMessagesThatAreNotThoseAskedFor(t *testing.
 	p.told.Store(behind)
 	if got := p.find(t.Context(), new(atomic.Int32), Loan{Part: parts.ID{Kind: parts.OfInbox, Epoch: 1}}); string(got) != "borrowed" {
 		t.Errorf("it gives the part %q", got)
+	}
+}
+
+// A disk from before an accepted loss stands above the ledger. A seat that heard its height would give up each link to the leader as lagging.
+func TestAReplicaThatDoesNotServeTellsNoHeight(t *testing.T) {
+	r := newRigOf(t, 2, 100*time.Millisecond, func(*rig, int, *Config) {})
+	old := r.view
+	old.Replica, old.Serving, old.Height = 2, false, 900
+	r.ports[1].Tell(old)
+	var conn *seatwire.Conn
+	caller := r.caller(0)
+	r.await("a connection", func() bool {
+		conn, _ = caller.Call(t.Context(), r.addresses[1], seatwire.Play)
+		return conn != nil
+	})
+	defer conn.Close()
+	for head := (seatwire.Head{Serving: true}); head.Serving; {
+		m, err := conn.Receive(patience)
+		must(t, err)
+		head = m.(seatwire.Head)
+		if !head.Serving && head.Height != 0 {
+			t.Errorf("it tells of height %d", head.Height)
+		}
 	}
 }
 
