@@ -4,7 +4,7 @@ package archive
 // count as a lost disk for ever. To forgo a block raises the floor above it, and so above all
 // older ones. Three rules say when that is right.
 //
-// A block is forgone if some replica has pruned it, and every peer has answered without it.
+// A block is forgone if some replica has pruned it, and every peer has answered without it. One that has stored it, and cannot read it, has not answered.
 //
 // A block that this archive has lost to damage was not pruned. It stays lacking, so that
 // the older ones are still answered for, and the operator is told to supply it from a backup.

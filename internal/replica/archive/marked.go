@@ -49,12 +49,19 @@ func DecodeMarked(data []byte) (Marked, error) {
 }
 
 // Send writes the floor, and then a frame for each block of a range that can be read, the newest first.
+// It ends with an empty frame if it has left out a block that it may yet read or mend, lest the receiver take that for pruned.
 func (a *Archive) Send(ctx context.Context, to io.Writer, want Range) error {
 	err := binary.Write(to, binary.LittleEndian, a.Floor())
+	withheld := false
 	for height := min(want.Last, a.Height()); height >= max(want.First, 1) && err == nil && ctx.Err() == nil; height-- {
-		if r, lacking := a.Read(height); lacking == nil {
+		r, unreadable, lacking := a.read(height)
+		if lacking == nil {
 			err = frame.Write(to, r.Encode())
 		}
+		withheld = withheld || unreadable
+	}
+	if withheld && err == nil {
+		err = frame.Write(to, nil)
 	}
 	return errors.Join(err, ctx.Err())
 }
@@ -74,6 +81,8 @@ func Receive(from io.Reader, want Range, take func(Marked) error) error {
 			return nil
 		case err != nil:
 			return fmt.Errorf("reading a peer's block: %w", err)
+		case len(data) == 0:
+			return errWithheld
 		}
 		r, err := DecodeMarked(data)
 		if err == nil {

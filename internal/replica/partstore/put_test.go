@@ -38,3 +38,27 @@ func TestAPartIsLackingUntilItsWriteHasSucceeded(t *testing.T) {
 		}
 	}
 }
+
+// A replica that calls itself whole borrows nothing for its seats, and counts as a copy. See bug 475.
+func TestAPartIsLackingForAsLongAsItCannotBeRead(t *testing.T) {
+	state := partstoretest.Noise(1, 1)
+	ids, data := partstoretest.Parts(state)
+	var failure error
+	s := partstoretest.Open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(errorfs.Op) error { return failure })))
+	s.Keep(recorded(state))
+	partstoretest.Fill(t, s, state)
+	for name, mend := range map[string]func(){
+		"a read":  func() { s.Get(ids[1]) },
+		"a scrub": func() { s.Scrub(t.Context()) },
+		"a peer":  func() { must(t, s.Put(ids[1], data[ids[1]])) },
+	} {
+		failure = syscall.EACCES
+		if _, ok := s.Get(ids[1]); ok || s.Whole() {
+			t.Fatal("the store is whole, though it cannot read a part")
+		}
+		failure = nil
+		if mend(); !s.Whole() || s.Damaged() > 0 {
+			t.Fatalf("after %s it lacks %v, and has counted damage %d times", name, s.Lacking(true), s.Damaged())
+		}
+	}
+}

@@ -65,12 +65,15 @@ type Store struct {
 	kept  []State
 	held  map[parts.ID]bool              // synced, and not found damaged since
 	lists map[trace.StateRoot][]parts.ID // by root, what each index that was seen lists
+	// These were held, but their last read failed for a reason other than damage. They count as lacking until one succeeds.
+	unreadable map[parts.ID]bool
 }
 
 // Open checks every file in a directory, which it makes if need be. The store
 // takes and deletes nothing until Keep has told it what the ledger wants.
 func Open(fs vfs.FS, dir string, log *slog.Logger) (*Store, error) {
 	s := &Store{files: files{storage.Forgiving{FS: fs}, dir}, log: log, held: map[parts.ID]bool{}, lists: map[trace.StateRoot][]parts.ID{}}
+	s.unreadable = map[parts.ID]bool{}
 	if err := storage.MakeDir(fs, dir); err != nil {
 		return nil, fmt.Errorf("making the directory for states: %w", err)
 	}
@@ -135,10 +138,10 @@ func (s *Store) Whole() bool { return len(s.Lacking(true)) == 0 }
 // Damaged counts the times that a file was found damaged or gone.
 func (s *Store) Damaged() uint64 { return s.damaged.Load() }
 
-func (s *Store) holds(id parts.ID) bool {
+func (s *Store) hasFile(id parts.ID) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.held[id]
+	return s.held[id] || s.unreadable[id]
 }
 
 func (s *Store) lacks(id parts.ID) bool {
@@ -148,30 +151,42 @@ func (s *Store) lacks(id parts.ID) bool {
 }
 
 // Get reads a part, packed, and checks it against the digest that it was stored
-// with. One that fails is lacking from then on.
+// with. One that fails is lacking from then on, or until it can be read if it is not damaged.
 func (s *Store) Get(id parts.ID) (packed []byte, ok bool) {
-	if !s.holds(id) {
+	if !s.hasFile(id) {
 		return nil, false
 	}
 	packed, err := s.files.read(id)
 	if err != nil {
 		s.forget(id, err)
+		return nil, false
 	}
-	return packed, err == nil
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.unreadable[id] {
+		delete(s.unreadable, id)
+		s.held[id] = true
+	}
+	return packed, true
 }
 
 // forget stops holding a part that could not be read, unless it was pruned meanwhile.
 func (s *Store) forget(id parts.ID, why error) {
-	if !storage.IsDamage(why) {
-		s.log.Warn("cannot read a part of a state just now", "error", why)
-		return
-	}
+	damaged := storage.IsDamage(why)
 	s.mu.Lock()
-	held := s.held[id]
+	held, unreadable := s.held[id], s.unreadable[id]
 	delete(s.held, id)
+	if damaged {
+		delete(s.unreadable, id)
+	} else if held {
+		s.unreadable[id] = true
+	}
 	s.mu.Unlock()
-	if held {
+	switch {
+	case damaged && (held || unreadable):
 		s.report(id, why)
+	case held:
+		s.log.Warn("cannot read a part of a state just now", "error", why)
 	}
 }
 
@@ -218,6 +233,7 @@ func (s *Store) add(id parts.ID, packed []byte) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.held[id] = true
+	delete(s.unreadable, id)
 	if id.Kind == parts.OfIndex {
 		s.lists[trace.StateRoot(id.Hash)] = list
 	}
@@ -253,6 +269,7 @@ func (s *Store) release() (needed map[parts.ID]bool, ok bool) {
 		}
 	}
 	maps.DeleteFunc(s.held, func(id parts.ID, _ bool) bool { return !needed[id] })
+	maps.DeleteFunc(s.unreadable, func(id parts.ID, _ bool) bool { return !needed[id] })
 	maps.DeleteFunc(s.lists, func(root trace.StateRoot, _ []parts.ID) bool { return !needed[parts.IndexOf(root)] })
 	return needed, true
 }
@@ -261,7 +278,7 @@ func (s *Store) release() (needed map[parts.ID]bool, ok bool) {
 // It also checks each against its hash, which Get leaves to whoever receives it.
 func (s *Store) Scrub(ctx context.Context) {
 	s.mu.Lock()
-	ids := slices.Collect(maps.Keys(s.held))
+	ids := slices.AppendSeq(slices.Collect(maps.Keys(s.held)), maps.Keys(s.unreadable))
 	s.mu.Unlock()
 	var pace wait.Pace
 	for _, id := range ids {

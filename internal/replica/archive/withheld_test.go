@@ -1,0 +1,75 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// asPeer is an archive as its peers see it, without the network.
+func (a *Archive) asPeer(ctx context.Context, want Range, take func(Marked) error) error {
+	var stream bytes.Buffer
+	return errors.Join(a.Send(ctx, &stream, want), Receive(&stream, want, take))
+}
+
+func emptied(t *testing.T) *Archive {
+	a, err := Open(vfs.NewMem(), "/archive", testChain, slog.New(slog.DiscardHandler))
+	must(t, err)
+	t.Cleanup(func() { must(t, a.Close()) })
+	a.Reach(historyBlocks)
+	return a
+}
+
+// Only one peer keeps the old blocks, and for a moment it cannot read them. See bug 476.
+func TestBlocksThatAPeerCannotReadJustNowAreNotTakenForPruned(t *testing.T) {
+	h := newHistory()
+	for _, fault := range []error{syscall.EIO, syscall.EACCES, syscall.EMFILE} {
+		var failing atomic.Bool
+		keeper := open(t, errorfs.Wrap(h.stored(t, 300), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if failing.Load() && strings.HasSuffix(op.Path, "000000000000.blocks") {
+				return fault
+			}
+			return nil
+		})))
+		a, peers := emptied(t), []Peer{keeper.asPeer, h.prunedPeer(segmentBlocks)}
+		failing.Store(true)
+		if err := a.Mend(t.Context(), wholeHistory, peers); err == nil || a.Floor() != 1 {
+			t.Errorf("after %v, mending gave %v and the floor is %d", fault, err, a.Floor())
+		}
+		failing.Store(false)
+		must(t, a.Mend(t.Context(), wholeHistory, peers))
+		_, err := a.Read(1)
+		must(t, errors.Join(err, keeper.Close()))
+	}
+}
+
+func TestAPeerThatHasLostABlockStillSuppliesTheOlderOnes(t *testing.T) {
+	h := newHistory()
+	keeper := open(t, h.stored(t, 300))
+	defer keeper.Close()
+	must(t, keeper.blocks.write(Marked{Mark: Mark{Height: 900}}))
+	a := emptied(t)
+	_ = a.Mend(t.Context(), wholeHistory, []Peer{func(ctx context.Context, want Range, take func(Marked) error) error {
+		return h.peer(only(900))(ctx, Range{500, want.Last}, take)
+	}})
+	if err := a.Mend(t.Context(), wholeHistory, []Peer{keeper.asPeer}); err == nil || a.Health().Lacking != 1 {
+		t.Errorf("mending gave %v, and it says %+v", err, a.Health())
+	}
+}
+
+func TestTwoEmptiedArchivesDoNotWaitForEachOther(t *testing.T) {
+	h := newHistory()
+	a := emptied(t)
+	must(t, a.Mend(t.Context(), wholeHistory, []Peer{emptied(t).asPeer, h.prunedPeer(300)}))
+	if a.Floor() != 300 {
+		t.Errorf("its floor is %d", a.Floor())
+	}
+}
