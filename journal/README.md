@@ -299,7 +299,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [423](bug-423-a-forgotten-consent.md): a forgotten consent excused a second restore. **Open,** at least in part.
 - [424](bug-424-a-restore-brings-back-a-playing-key.md): the runbook did not say that a restore brings back a playing key.
 - [425](bug-425-a-payment-hid-the-rate.md): a payment hid what was bid for room in the inbox.
-- [426](bug-426-rounds-shorter-than-the-round-trip.md): a chain could have rounds that were shorter than the promised round trip.
+- [426](bug-426-rounds-shorter-than-the-round-trip.md): a chain could have rounds that were shorter than the promised round trip. **Open,** for trials.
 - [427](bug-427-the-same-lie-after-a-restore.md): a cleared alarm excused the same lie after a restore.
 - [428](bug-428-two-wordings-of-one-refusal.md): one refusal had two wordings.
 - [429](bug-429-a-refill-passed-for-pruning.md): a refill that was cut short passed for pruning.

@@ -61,10 +61,10 @@ type initCmd struct {
 	ValidatorKeys []chain.Key `group:"Keys made elsewhere, with kestrel key new:" env:"-" placeholder:"ADDRESS" help:"The validators' keys, in their order."`
 	ProviderKeys  []chain.Key `group:"Keys made elsewhere, with kestrel key new:" env:"-" placeholder:"ADDRESS" help:"The providers' keys, in their order."`
 
-	// UnsafeTiming lets a trial have quick blocks, so that an epoch and its window take seconds. It is off by default because with
-	// blocks of 25 ms a lie beat a validator that was 90 ms away. Addresses on loopback do not excuse it, since a tunnel may lead
-	// to those. Turn it on only for play money. See journal/bug-426-rounds-shorter-than-the-round-trip.md.
-	UnsafeTiming bool `help:"Found a trial whose blocks are too quick for a distant validator, though a lie can then win."`
+	// UnsafeTiming lets a trial on the Internet have quick blocks, so that an epoch and its window take seconds. One on private
+	// addresses is only warned. It is off by default because with blocks of 25 ms a lie beat a validator that was 90 ms away.
+	// Turn it on only for play money. See journal/bug-426-rounds-shorter-than-the-round-trip.md.
+	UnsafeTiming bool `help:"Found a trial on the Internet whose blocks are too quick for a distant validator, though a lie can then win."`
 
 	chainFlags
 }
@@ -95,7 +95,7 @@ func (c *initCmd) Run(context.Context) error {
 		return err
 	}
 	tooQuick := seatwire.CheckTiming(plan.Constants)
-	if tooQuick != nil && !c.UnsafeTiming {
+	if tooQuick != nil && !c.UnsafeTiming && slices.ContainsFunc(slices.Concat(c.Replicas, c.SeatPorts), echo.NamesTheInternet) {
 		return fmt.Errorf("no chain was founded: %w. For a trial with play money, add --unsafe-timing", tooQuick)
 	}
 	tls, err := c.tls()

@@ -10,9 +10,11 @@ func TestAChainThatIsTooQuickForADistantValidatorTakesTheOperatorsWord(t *testin
 	kestrel, err := os.Executable()
 	must(t, err)
 	term := &terminal{t: t, ctx: t.Context(), dir: t.TempDir(), env: append(os.Environ(), "kestrel="+kestrel)}
-	const quick = "$kestrel init --replicas 127.0.0.1:7401,127.0.0.1:7402,127.0.0.1:7403 --set block_time=25ms"
+	const quick = "$kestrel init --replicas r1.example:7401,r2.example:7401,r3.example:7401 --set block_time=25ms"
 	term.fail(quick, "no chain was founded", "block_time is 25ms", "--unsafe-timing")
+	term.fail("$kestrel init --replicas 10.0.0.1:7401 --seat-ports 11.0.0.1:7701 --set block_time=25ms", "no chain was founded")
 	term.run("test ! -e cluster")
+	term.run("$kestrel init --dir trial --replicas 10.0.0.1:7401,r2:7401,127.0.0.1:7401 --set block_time=25ms", "only for a trial")
 	term.run(quick+" --unsafe-timing; cat cluster/replica1/config.toml", "only for a trial", "without = ['timing']")
 
 	// An earlier release wrote no such exception.

@@ -192,7 +192,7 @@ func (w *writer) writeReplica(i int, d Listing) {
 	if len(config.Peers) == 1 && len(w.Beacons) == 0 { // Whoever asks for one replica has chosen to have nobody to probe.
 		config.Without = []string{string(defence.Probes)}
 	}
-	if seatwire.CheckTiming(w.genesis.Constants) != nil { // This is a drill or a devnet, or kestrel init has had the operator's word.
+	if seatwire.CheckTiming(w.genesis.Constants) != nil { // This is a drill, a devnet or a trial.
 		config.Without = append(config.Without, string(defence.Timing))
 	}
 	w.writeDaemon(d, config)

@@ -41,7 +41,7 @@ show() { for n in 1 2 3 4 5; do say "replica $n: leader $(leader $n), height $(h
 withdraw() { "$KESTREL" withdraw "$@" -y --key "$C/treasury.key" --ca "$C/genesis/ca.pem" --replicas $ALL; }
 # found takes more flags for kestrel init. The constants are the reference's unless those change them.
 found() {
-  "$KESTREL" init --unsafe-timing --dir "$C" --replicas $ALL --validators 10.77.0.6:7601 "$@" >"$RUN/init.log"
+  "$KESTREL" init --dir "$C" --replicas $ALL --validators 10.77.0.6:7601 "$@" >"$RUN/init.log"
   for n in 1 2 3 4 5; do start $n; done
   validator
   for n in 1 2 3 4 5; do

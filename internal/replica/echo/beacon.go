@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/internal/sys/defence"
@@ -121,6 +122,15 @@ var unrouted = []netip.Prefix{
 	netip.MustParsePrefix("100.64.0.0/10"), netip.MustParsePrefix("192.0.0.0/24"), netip.MustParsePrefix("192.0.2.0/24"),
 	netip.MustParsePrefix("198.18.0.0/15"), netip.MustParsePrefix("198.51.100.0/24"), netip.MustParsePrefix("203.0.113.0/24"),
 	netip.MustParsePrefix("240.0.0.0/4"), netip.MustParsePrefix("2001:2::/48"), netip.MustParsePrefix("2001:db8::/32"),
+}
+
+// NamesTheInternet reports whether a HOST:PORT is one of the Internet's, by its look alone. A name is if it has a dot.
+func NamesTheInternet(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	if ip, err := netip.ParseAddr(host); err == nil {
+		return onInternet(ip.Unmap())
+	}
+	return strings.Contains(host, ".")
 }
 
 func onInternet(address netip.Addr) bool {
