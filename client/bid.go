@@ -108,6 +108,7 @@ func LimitAccountFee(move chain.Move, price uint64) chain.Move {
 type auction struct {
 	client    *Client
 	constants chain.Constants
+	price     uint64 // of an account, as the bidding began
 	order     Order
 	tip       uint64 // of the newest bid
 	outbid    int    // how many bids have been replaced
@@ -125,7 +126,7 @@ func (c *Client) openAuction(ctx context.Context, o Order) (*auction, error) {
 	if !o.NoAccountFee {
 		o.Move = LimitAccountFee(o.Move, status.AccountPrice)
 	}
-	a := &auction{client: c, constants: status.Constants.Chain(), order: o}
+	a := &auction{client: c, constants: status.Constants.Chain(), price: status.AccountPrice, order: o}
 	a.tip, _, err = a.currentTip(ctx)
 	return a, err
 }
@@ -143,7 +144,24 @@ func (a *auction) currentTip(ctx context.Context) (tip, rate uint64, err error) 
 	if err != nil {
 		return 0, 0, err
 	}
-	return chooseTip(a.constants, rates, account.Account, a.order.Move, a.client.maxTip, a.outbid), rates.Slot, nil
+	move := a.order.Move
+	if pay, ok := move.(chain.Pay); ok && rates.Slot > 0 {
+		if move, err = a.asCharged(ctx, pay); err != nil {
+			return 0, 0, err
+		}
+	}
+	return chooseTip(a.constants, rates, account.Account, move, a.client.maxTip, a.outbid), rates.Slot, nil
+}
+
+// asCharged lowers a payment's limit on the price of an account to what the ledger would charge,
+// since the rest may go to the tip. The result is for choosing the tip, and is never signed.
+func (a *auction) asCharged(ctx context.Context, pay chain.Pay) (chain.Pay, error) {
+	recipient, err := a.client.Account(ctx, pay.To)
+	pay.MaxAccountFee = min(pay.MaxAccountFee, a.price)
+	if recipient.GetAccount() != nil {
+		pay.MaxAccountFee = 0
+	}
+	return pay, err
 }
 
 // awaitBetterTip reports false if ctx ends first. A higher tip is better. So is none at

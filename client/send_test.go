@@ -119,3 +119,45 @@ func TestHalfABlockFromAFailedReplicaDoesNotSpoilTheNextReplicas(t *testing.T) {
 		t.Error("it left a replica that had sent the block")
 	}
 }
+
+// thrifty is a crowded ledger at which the payer holds $10, and an account costs $1.
+type thrifty struct {
+	reticent
+	recipient *api.Account
+}
+
+func (*thrifty) Status(context.Context, *api.StatusRequest) (*api.StatusResponse, error) {
+	return &api.StatusResponse{Constants: &api.Constants{MoveFee: 1}, AccountPrice: 1_00}, nil
+}
+
+func (l *thrifty) Account(_ context.Context, request *api.AccountRequest) (*api.AccountResponse, error) {
+	if request.GetKey() == chain.KeyOf(payer).String() {
+		return &api.AccountResponse{Account: &api.Account{Balance: 10_00}}, nil
+	}
+	return &api.AccountResponse{Account: l.recipient}, nil
+}
+
+func TestAPaymentMayTipAllThatTheLedgerWouldLeaveItsSender(t *testing.T) {
+	for name, c := range map[string]struct {
+		recipient   *api.Account
+		amount, tip uint64
+	}{
+		"to an account":                 {&api.Account{}, 9_93, 6},
+		"to an account, a cent short":   {&api.Account{}, 9_94, 5},
+		"to a new address":              {nil, 8_93, 6},
+		"to a new address, a cent less": {nil, 8_94, 5},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ledger := &thrifty{recipient: c.recipient}
+			ledger.rate.Store(6)
+			o := client.Order{Sender: chain.KeyOf(payer), Move: chain.Pay{To: chain.Key{1}, Amount: c.amount}}
+			bid, err := dialDirect(t, ledger).Bid(t.Context(), payer, o)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if limit := bid.Entries()[0].Move.(chain.Pay).MaxAccountFee; bid.Tip != c.tip || limit != 1_25 {
+				t.Errorf("%s: it tips %d, and limits an account's price to %d", name, bid.Tip, limit)
+			}
+		})
+	}
+}

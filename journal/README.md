@@ -338,6 +338,10 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [482](bug-482-anew-bequeaths-nothing.md): a job with `--anew` that deletes its directory can leave its payment refused. Open.
 - [505](bug-505-a-seat-refused-a-leader-in-silence.md): a validator refused a leader whose key had been replaced, told nobody, and lost the game.
 - [495](bug-495-old-messages-that-were-kept-by-asking.md): a seat that kept asking kept a lost chain's old messages in service.
+- [510](bug-510-the-rate-missed-a-crowd-at-the-inbox.md): the rate was 0 while a crowd waited for the inbox.
+- [511](bug-511-a-payment-kept-its-tip-for-an-account.md): a payment that could afford the rate bid nothing.
+- [512](bug-512-two-tabs-left-the-page-dead.md): two tabs and a hung provider left the wallet's page dead.
+- [513](bug-513-room-that-the-blocks-do-not-show.md): the rate misses a wait for room that the last blocks do not show. Open.
 
 **About code that has been replaced**
 

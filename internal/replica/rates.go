@@ -18,6 +18,7 @@ func (r *Replica) Rates(ctx context.Context, _ *api.RatesRequest) (*api.RatesRes
 	err := r.read(ctx, func(l *ledger.Ledger) {
 		height = l.Height()
 		room.Withdrawals, room.CallSteps = l.Room()
+		room.Transfers = l.RoomForTransfers()
 	})
 	if err != nil {
 		return nil, err

@@ -1,13 +1,12 @@
 import type { Client as Rpc } from '@connectrpc/connect';
 import { bytesToHex, randomBytes } from '@noble/hashes/utils.js';
 
-import { chooseTip, DEFAULT_MAX_TIP, limitAccountFee, rebidMs } from './bid.js';
+import { chooseTip, DEFAULT_MAX_TIP, limitAccountFee, rebidMs, type Market } from './bid.js';
 import { dial, Failover, naming, pause, type CallOptions } from './failover.js';
 import { Selling, WORTH_ANOTHER_TRY, type Known, type Terms } from './fast.js';
 import { judge } from './feed.js';
 import { Ledger, Stage } from './gen/ledger_pb.js';
 import type {
-  Constants,
   FeedResponse,
   MessageID,
   Receipt,
@@ -194,20 +193,19 @@ export class Client {
   async sendOrder(signer: Signer, order: Order, options: SendOptions = {}): Promise<Saved> {
     this.#keepTo(order);
     const status = await this.ledger.status({}, options);
-    const constants = status.constants!;
     order = new Order({ ...order, move: limitAccountFee(order.move, status.accountPrice) });
     const bid = (signed: Signed, signal = options.signal) => {
       options.onBid?.(signed.tip);
       return this.deliver(signed, { signal });
     };
-    const first = await order.sign(signer, (await this.#tip(constants, order, 0, options)).tip);
+    const first = await order.sign(signer, (await this.#tip(status, order, 0, options)).tip);
     for (let [signed, outbid] = [first, 0]; ; outbid++) {
       const round = new AbortController();
       const signal = options.signal ? AbortSignal.any([options.signal, round.signal]) : round.signal;
       try {
         const next = await Promise.race([
           bid(signed, signal),
-          this.#awaitBetterTip(constants, order, signed.tip, outbid, { ...options, signal }),
+          this.#awaitBetterTip(status, order, signed.tip, outbid, { ...options, signal }),
         ]);
         if (typeof next !== 'bigint') return next;
         round.abort();
@@ -221,19 +219,24 @@ export class Client {
     }
   }
 
-  async #tip(constants: Constants, order: Order, outbid: number, options: SendOptions) {
+  async #tip(status: StatusResponse, order: Order, outbid: number, options: SendOptions) {
     const [{ account: sender }, rates] = await Promise.all([
       this.ledger.account({ by: { case: 'key', value: order.sender } }, options),
       this.ledger.rates({}, options),
     ]);
-    return { tip: chooseTip({ constants, rates, sender }, order.move, options.maxTip ?? DEFAULT_MAX_TIP, outbid), rate: rates.slot };
+    const market: Market = { constants: status.constants!, rates, sender };
+    if (order.move.kind === 'pay' && rates.slot > 0n) {
+      const { account: recipient } = await this.ledger.account({ by: { case: 'key', value: order.move.to } }, options);
+      market.accountFee = recipient ? 0n : status.accountPrice;
+    }
+    return { tip: chooseTip(market, order.move, options.maxTip ?? DEFAULT_MAX_TIP, outbid), rate: rates.slot };
   }
 
   // A higher tip is better. So is none at all for a withdrawal that can no longer meet the rate, since it then joins the free queue.
-  async #awaitBetterTip(constants: Constants, order: Order, tip: bigint, outbid: number, options: SendOptions): Promise<bigint> {
+  async #awaitBetterTip(status: StatusResponse, order: Order, tip: bigint, outbid: number, options: SendOptions): Promise<bigint> {
     for (;;) {
-      await pause(rebidMs(constants, order.move), options.signal);
-      const { tip: next, rate } = await this.#tip(constants, order, outbid, options);
+      await pause(rebidMs(status.constants!, order.move), options.signal);
+      const { tip: next, rate } = await this.#tip(status, order, outbid, options);
       const goesFree = order.move.kind === 'withdraw' && next === 0n && 0n < tip && tip < rate;
       if (next > tip || goesFree) return next;
     }

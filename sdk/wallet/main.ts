@@ -88,7 +88,7 @@ class Wallet {
     // The limit follows from the price that the user was shown, and is stored so that no later try raises it.
     const limited = this.#standing ? (limitAccountFee(move, this.#standing.status.accountPrice) as Payment) : move;
     await this.#outbox.start(signer.address, limited, { maxTip: this.#maxTip, least }, again);
-    await this.#draw().catch(() => {}); // the move is on its way, so no failure may say that it is not
+    await this.#draw();
     element('activity').querySelector('li')?.scrollIntoView({ block: 'nearest', behavior: 'smooth' });
   }
 
@@ -172,7 +172,13 @@ class Wallet {
     if (this.#standing && (await this.#history.refresh(this.#standing.status.height).catch(() => false))) await this.#draw();
   }
 
+  // A failure to draw must not end the loops, which send the stored orders, nor hide the button that saves the key.
   async #draw() {
+    const notice = await this.#drawAll().catch((error) => h('p.notice.bad', 'Some of this page may be out of date. ', sentence(error)));
+    if (!element('wallet').hidden) show(element('failure'), notice); // Otherwise it tells of a worse failure.
+  }
+
+  async #drawAll() {
     if (!this.#standing) return;
     this.#entries = await this.#outbox.list(this.#standing.status.chain);
     const [standing, inKestrel] = [this.#standing, this.#inKestrel];

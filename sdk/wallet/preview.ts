@@ -39,10 +39,11 @@ export interface Preview {
 export function preview(move: Payment, known: Known, fast = false): Preview {
   if (fast) return { fee: 0n, tip: 0n, problem: problem(move, known, 0n), warnings: warnings(move, known), notes: [] };
   const { status, constants, rates, account } = known.standing;
-  const tip = chooseTip({ constants, rates, sender: account }, limitAccountFee(move, status.accountPrice), known.maxTip);
   const opens = move.kind === 'pay' && !known.recipientExists;
+  const accountFee = opens ? status.accountPrice : 0n;
+  const tip = chooseTip({ constants, rates, sender: account, accountFee }, limitAccountFee(move, status.accountPrice), known.maxTip);
   const free = move.kind === 'withdraw' && tip === 0n && account?.freeWithdrawal;
-  const fee = free ? 0n : constants.moveFee + (opens ? status.accountPrice : 0n);
+  const fee = free ? 0n : constants.moveFee + accountFee;
   const notes = [
     opens && `Nobody has paid this address before, so the fee includes ${dollars(status.accountPrice)} to open its account.`,
     opens && status.accountPrice > constants.accountFee && 'That price rises with each new account. You will pay at most a quarter more.',

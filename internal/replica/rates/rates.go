@@ -34,6 +34,13 @@ type Block struct {
 	inbox    uint64 // the same, for what may have been left waiting for room in the inbox
 	urgent   uint64 // the rate that would have done with the least room
 
+	// Transfers and deposits have less room than withdrawals, so they may be left waiting when those are not.
+	transfer     uint64 // the rate that outbids the lowest of them, or 0 if it has none
+	lastTransfer uint64 // how many of its messages came up to and with the last of them
+
+	closes   bool   // it closed an epoch
+	leftOver uint64 // at most so many more messages would have fitted in that epoch
+
 	callSteps uint64
 	callUnit  uint64 // the rate that outbids its lowest call
 }
@@ -41,6 +48,9 @@ type Block struct {
 // Summarize reads a whole block.
 func Summarize(c chain.Constants, b *chain.Block) Block {
 	s := Block{full: uint64(len(b.Entries)) >= c.BlockMoves, messages: uint64(len(b.Outcome.Messages))}
+	if closed := b.Outcome.Closed; closed != nil {
+		s.closes, s.leftOver = true, left(c.EpochMessages(), uint64(closed.Messages))
+	}
 	var bids []uint64
 	var forSlots, forInbox []uint64 // These had to beat the others that wanted the same.
 	untipped := 0                   // withdrawals, which are free unless their senders have had their free ones
@@ -62,6 +72,12 @@ func Summarize(c chain.Constants, b *chain.Block) Block {
 		}
 		if e.Move.Kind().Message() {
 			forInbox = append(forInbox, bid)
+		}
+		if kind := e.Move.Kind(); kind == chain.KindTransfer || kind == chain.KindDeposit {
+			if s.transfer == 0 || bid < s.transfer {
+				s.transfer = bid + 1
+			}
+			s.lastTransfer = uint64(len(forInbox) + untipped)
 		}
 		if call, ok := e.Move.(chain.Call); ok {
 			if s.callSteps == 0 || bid < s.callUnit {
@@ -90,23 +106,35 @@ func outbid(bids []uint64, untipped int) uint64 {
 // Room is what the open epoch's steps leave for the next block.
 type Room struct {
 	Withdrawals uint64 // how many would fit
+	Transfers   uint64 // the same, of transfers and deposits
 	CallSteps   uint64 // released, and not yet used
 }
 
 // Going gives the rates after some blocks, which come oldest first.
 func Going(c chain.Constants, blocks []Block, room Room) (r Rates) {
-	for _, b := range blocks[max(len(blocks)-slotLookback, 0):] {
+	inbox := room // Each block is judged by what is left of its own epoch.
+	for _, b := range slices.Backward(blocks[max(len(blocks)-slotLookback, 0):]) {
+		if b.closes {
+			inbox = Room{Withdrawals: b.leftOver, Transfers: left(b.leftOver, c.PlacesReserve())}
+		}
 		if b.full {
 			r.Slot = max(r.Slot, b.slot)
 		}
-		if b.messages > 0 && b.messages >= room.Withdrawals {
+		if b.messages > 0 && b.messages >= inbox.Withdrawals {
 			r.Slot = max(r.Slot, b.inbox)
+		}
+		// A block that ran out of room for transfers leaves the next only one block's
+		// reserve for them, less the withdrawals that it went on to take.
+		if inbox.Transfers <= max(b.lastTransfer, left(c.PlacesReserve(), b.messages-b.lastTransfer)) {
+			r.Slot = max(r.Slot, b.transfer)
 		}
 		r.UrgentSlot = max(r.UrgentSlot, r.Slot, b.urgent)
 	}
 	r.CallUnit = max(r.Slot, callRate(c, blocks, room))
 	return r
 }
+
+func left(all, taken uint64) uint64 { return all - min(all, taken) }
 
 // callRate is 0 unless calls may be waiting for steps. One call can be alone in
 // its block, so it goes by the lowest bid in several, or every caller would raise

@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/lab/instant"
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/replica/rates"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
@@ -71,6 +72,7 @@ func (m *market) commit() (taken int) {
 func (m *market) going() rates.Rates {
 	var room rates.Room
 	room.Withdrawals, room.CallSteps = m.Room()
+	room.Transfers = m.RoomForTransfers()
 	return rates.Going(m.Constants(), m.blocks, room)
 }
 
@@ -212,5 +214,81 @@ func TestCallsNeedNoTipWhileStepsAreToSpare(t *testing.T) {
 	}
 	if m.going() != (rates.Rates{}) {
 		t.Errorf("the rates are %+v", m.going())
+	}
+}
+
+var transfer = chain.Transfer{To: key(0), Amount: 1}
+
+// shortTrace has 124 messages to an epoch, and keeps 3 of them back for each block to come.
+func shortTrace(c *chain.Constants) { c.TraceBits, c.EpochBlocks = 14, 20 }
+
+func TestTheRateOutbidsTransfersThatWaitForRoomInTheInbox(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		m := newMarket(t, shortTrace)
+		for range 300 {
+			m.send(rapid.SampledFrom([]chain.Move{transfer, chain.Deposit{To: key(0), Amount: 1}}).Draw(t, "move"), 50, false)
+		}
+		for range rapid.IntRange(1, 20).Draw(t, "blocks") {
+			for range rapid.IntRange(0, 1).Draw(t, "withdrawals") {
+				m.send(withdrawal, rapid.SampledFrom([]uint64{0, 1, 60}).Draw(t, "tip"), false)
+			}
+			m.commit()
+		}
+		rate := m.going().Slot
+		if m.send(transfer, rate, true); m.commit() != 1 || rate != 51 {
+			t.Fatalf("the rate was %d", rate)
+		}
+	})
+}
+
+func TestATransferSetsNoRateWhileTheInboxHasRoom(t *testing.T) {
+	m := newMarket(t, shortTrace)
+	for range 25 {
+		m.send(transfer, 50, false)
+		if m.commit(); m.going().Slot != 0 {
+			t.Fatalf("after block %d the rate is %d", m.Height(), m.going().Slot)
+		}
+	}
+}
+
+// rateAtTheClose has a crowd bid 50 cents for the rest of the first epoch.
+func (m *market) rateAtTheClose() uint64 {
+	for range 300 {
+		m.send(withdrawal, 50, false)
+	}
+	for m.OpenEpoch() == 1 {
+		m.commit()
+	}
+	return m.going().Slot
+}
+
+func TestTheCloseOfAnEpochDoesNotHideThoseWhoWaitedForItsRoom(t *testing.T) {
+	if rate := newMarket(t, shortTrace).rateAtTheClose(); rate != 51 {
+		t.Errorf("the rate is %d", rate)
+	}
+}
+
+func TestTheRateAtTheCloseOfAnEpochThatCallsHelpedToFill(t *testing.T) {
+	m, bug := newMarket(t, shortTrace), known.Bug(t, 513)
+	m.send(chain.Call{Allowance: 10 * abi.BasicAllowance}, 0, true)
+	if m.commit()+m.commit() != 1 {
+		t.Fatal("the call waited")
+	}
+	if rate := m.rateAtTheClose(); rate != 51 {
+		bug.Errorf("the rate is %d", rate)
+	}
+}
+
+func TestTheRateWhileAnOverdueEpochHasNoRoom(t *testing.T) {
+	m, bug := newMarket(t, shortTrace), known.Bug(t, 513)
+	m.rateAtTheClose()
+	for range 30 { // Nobody claims the first epoch, so the second cannot close.
+		m.commit()
+	}
+	if m.pool.Len() == 0 {
+		t.Fatal("no bid is left waiting")
+	}
+	if rate := m.going().Slot; rate != 51 {
+		bug.Errorf("the rate is %d", rate)
 	}
 }

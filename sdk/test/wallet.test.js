@@ -1,0 +1,82 @@
+// Parts of the wallet page, with stand-ins for the browser. The tests in cmd/kestrel drive the whole page.
+
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { setImmediate as settle } from 'node:timers/promises';
+import { fileURLToPath } from 'node:url';
+
+import { build } from 'esbuild';
+
+const dom = 'export const h = (...parts) => parts, tag = h, meter = h, capital = String, clock = String, number = String;';
+const { outputFiles } = await build({
+  stdin: {
+    contents: ['../src/index', './activity', './outbox', './preview', './store'].map((name) => `export * from '${name}.js';`).join(''),
+    resolveDir: fileURLToPath(new URL('../wallet', import.meta.url)),
+  },
+  bundle: true,
+  format: 'esm',
+  write: false,
+  plugins: [
+    {
+      name: 'dom',
+      setup(b) {
+        b.onResolve({ filter: /^\.\/dom\.js$/ }, () => ({ path: `data:text/javascript,${encodeURIComponent(dom)}`, external: true }));
+      },
+    },
+  ],
+});
+const page = await import(`data:text/javascript,${encodeURIComponent(outputFiles[0].text)}`);
+const { activity, Key, Order, Outbox, preview, Refusal, Store, Unsold } = page;
+
+const key = Key.generate();
+const move = { kind: 'withdraw', to: key.address, amount: 25_00n };
+const order = { ...new Order({ chain: '11'.repeat(32), sender: key.address, expiry: 500n, salt: 1n, move }) };
+const fast = { serial: 1, owner: key.address, time: 0, order, maxTip: 1_00n, least: 24_00n, state: 'sending' };
+
+// It stands in for IndexedDB, and holds one entry.
+function database(entry) {
+  const db = {
+    entry,
+    transaction() {
+      const request = { result: db.entry };
+      const transaction = { objectStore: () => ({ get: () => request, put: (changed) => (db.entry = changed) }) };
+      queueMicrotask(() => (request.onsuccess(), transaction.oncomplete()));
+      return transaction;
+    },
+  };
+  return db;
+}
+
+test("a tab's late failure to sell does not overwrite what the user has asked for since", async () => {
+  const db = database(fast);
+  const tab = (client) => new Outbox(client, new Store(db), key.address, [key], () => {});
+  let giveUp;
+  tab({ sell: () => new Promise((_, reject) => (giveUp = reject)) }).follow([fast]);
+  await tab({ sendOrder: () => Promise.reject(new Refusal('no_funds', order)) }).retry(fast, { maxTip: 1_00n });
+  await settle();
+  const refused = db.entry;
+  assert.equal(refused.refusal, 'no_funds');
+  giveUp(Object.assign(Object.create(Unsold.prototype), { why: ['It did not answer.'] }));
+  await settle();
+  assert.deepEqual(db.entry, refused);
+});
+
+test('draws an entry that an older page left unsold, with no price', () => {
+  for (const state of ['refused', 'expired']) {
+    for (const refusal of ['no_funds', undefined]) {
+      const entry = { ...fast, least: undefined, unsold: ['It did not answer.'], state, refusal };
+      const drawn = JSON.stringify(activity(key.address, [entry], undefined, { status: { height: 1n } }));
+      assert.match(drawn, refusal ? /The ledger refused it/ : /No provider bought it\. It did not answer/);
+    }
+  }
+});
+
+test('shows the going tip for a payment of all that the balance allows', () => {
+  const constants = { moveFee: 1n, accountFee: 1_00n };
+  const standing = { status: { accountPrice: 1_00n }, constants, rates: { slot: 6n }, account: { balance: 10_00n } };
+  for (const recipientExists of [true, false]) {
+    const pay = { kind: 'pay', to: key.address, amount: recipientExists ? 9_93n : 8_93n };
+    const { tip, problem } = preview(pay, { standing, recipientExists, entries: [], maxTip: 1_00n });
+    assert.deepEqual([tip, problem], [6n, undefined]);
+  }
+});
