@@ -342,6 +342,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [511](bug-511-a-payment-kept-its-tip-for-an-account.md): a payment that could afford the rate bid nothing.
 - [512](bug-512-two-tabs-left-the-page-dead.md): two tabs and a hung provider left the wallet's page dead.
 - [513](bug-513-room-that-the-blocks-do-not-show.md): the rate misses a wait for room that the last blocks do not show. Open.
+- [514](bug-514-an-expired-order-vanished.md): the page dropped an order as it expired.
 
 **About code that has been replaced**
 

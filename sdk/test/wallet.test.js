@@ -80,3 +80,9 @@ test('shows the going tip for a payment of all that the balance allows', () => {
     assert.deepEqual([tip, problem], [6n, undefined]);
   }
 });
+
+test('lists an order that was not made, however many came after it', async () => {
+  const entries = [...Array(20).fill('saved'), ...Array(10).fill('expired'), 'forgotten'].map((state) => ({ ...fast, state }));
+  const listed = await new Outbox({}, { list: async () => entries }, key.address, [key], () => {}).list(order.chain);
+  assert.deepEqual(listed, [...entries.slice(0, 8), ...entries.slice(20)]);
+});
