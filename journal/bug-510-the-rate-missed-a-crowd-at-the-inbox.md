@@ -9,3 +9,5 @@
 **The tests.** `TestTheRateOutbidsTransfersThatWaitForRoomInTheInbox` and `TestTheCloseOfAnEpochDoesNotHideThoseWhoWaitedForItsRoom` failed before the fix. The tester's three cases pass with it.
 
 **What it cost.** There is one rate for all moves, so payments and withdrawals are quoted the transfers' rate while those are short of room. A full epoch's rate lasts for up to eight blocks of the next. [Bug 513](bug-513-room-that-the-blocks-do-not-show.md) is what remains.
+
+**What failed.** The first test at first asked for the very next block. Now and then withdrawals take a whole block's reserve, and the rules then let no transfer into the next. It now asks for the first block that has room for one.

@@ -235,7 +235,11 @@ func TestTheRateOutbidsTransfersThatWaitForRoomInTheInbox(t *testing.T) {
 			m.commit()
 		}
 		rate := m.going().Slot
-		if m.send(transfer, rate, true); m.commit() != 1 || rate != 51 {
+		m.send(transfer, rate, true)
+		if m.RoomForTransfers() == 0 { // Withdrawals took a whole block's reserve, so the next has no transfer at any tip.
+			m.commit()
+		}
+		if m.commit() != 1 || rate != 51 {
 			t.Fatalf("the rate was %d", rate)
 		}
 	})
