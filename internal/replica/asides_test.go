@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"strings"
 	"sync/atomic"
 	"testing"
 )
@@ -38,4 +39,39 @@ func TestADetourWhoseFirstLegLosesMovesIsGivenUp(t *testing.T) {
 			c.ticksUntilClaimed(f[0], f[0])
 		})
 	}
+}
+
+// It can call every peer, and none can call it. So it is told nothing, and must ask. See bug 477.
+func TestARestartedFollowerThatTakesNoCallsRelaysSeats(t *testing.T) {
+	c, _ := startMeddled(t, nameTheCalls)
+	leader, f := c.roles()
+	f[0].stop()
+	c.network.SetRule(func(from, to string) bool { return !strings.HasPrefix(from, callsOf) || to != f[0].name })
+	c.start(f[0])
+	c.ticksUntilClaimed(leader, f[0])
+}
+
+const callsOf = "the calls of "
+
+// nameTheCalls lets a rule tell the calls that a replica makes to its peers from those that it takes.
+func nameTheCalls(c *cluster) {
+	for _, m := range c.members {
+		for i, to := range c.members {
+			var err error
+			m.cfg.Peers[i], err = c.network.Link(callsOf+m.name, to.name, m.cfg.Peers[i])
+			must(c.t, err)
+		}
+	}
+}
+
+// The seat reaches one follower, that one reaches a second, and only the second reaches the leader. Both are behind their gates. See bug 477.
+func TestAFollowerThatWasOnlyToldOfItsLeaderPassesThatOnAndCarriesDetours(t *testing.T) {
+	c, _ := startMeddled(t)
+	leader, f := c.roles()
+	f[0].stop()
+	f[1].stop()
+	c.cut([2]*member{f[0], leader}, [2]*member{f[0], f[2]}, [2]*member{f[0], f[3]}, [2]*member{f[1], f[2]}, [2]*member{f[1], f[3]})
+	c.start(f[0])
+	c.start(f[1])
+	c.ticksUntilClaimed(leader, f[0])
 }

@@ -34,10 +34,14 @@ type hearsay struct {
 // hearsayTicks is how long hearsay is believed unless it is repeated.
 const hearsayTicks = 3 * electionTicks
 
-func (d *duties) hearOfLeader(h hearsay) (believed bool) {
-	believed = d.peers[h.Leader] != nil && (d.hearsayLeft == 0 || h.Term >= d.hearsay.Term)
+func (d *duties) hearOfLeader(h hearsay) (believed bool) { return d.believe(h, hearsayTicks) }
+
+// believe takes hearsay for so many ticks, unless what it holds is of a later term, or of the same and will last longer.
+func (d *duties) believe(h hearsay, ticks int) (believed bool) {
+	outranks := d.hearsayLeft == 0 || h.Term > d.hearsay.Term || h.Term == d.hearsay.Term && ticks >= d.hearsayLeft
+	believed = d.peers[h.Leader] != nil && ticks > 0 && outranks
 	if believed {
-		d.hearsay, d.hearsayLeft = h, hearsayTicks
+		d.hearsay, d.hearsayLeft = h, ticks
 	}
 	return believed
 }
@@ -118,10 +122,11 @@ func (m *Member) serveDetour(from place.Certificate, conn net.Conn) {
 // passOn is the second leg of a detour.
 func (m *Member) passOn(near net.Conn, leader ID, onFailure func()) {
 	m.mu.Lock()
-	heard := m.currentDuties().leader == leader
+	d := m.currentDuties()
+	known := leader != 0 && (d.leader == leader || d.news().Leader == leader)
 	m.mu.Unlock()
-	if !heard {
-		// No accounts pass between the two, so this replica does not vouch, and may be passed over.
+	if !known {
+		// This replica does not vouch, and may be passed over.
 		onFailure()
 		return
 	}

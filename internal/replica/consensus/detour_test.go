@@ -176,3 +176,20 @@ func TestAGoodbyeDoesNotHideThatATunnelLostBytes(t *testing.T) {
 		t.Error("the follower was not told of the failure, and so keeps to this way")
 	}
 }
+
+func TestReplicasThatPassHearsayToAndFroDoNotKeepItAlive(t *testing.T) {
+	a, b := newDuties(1, []ID{2, 3}), newDuties(1, []ID{1, 3})
+	a.hearOfLeader(hearsay{4, 3})
+	if !b.believe(a.word(0)) {
+		t.Fatal("fresh hearsay is not passed on")
+	}
+	for range hearsayTicks {
+		a.believe(b.word(0))
+		b.believe(a.word(0))
+		a.play(1)
+		b.play(1)
+	}
+	if a.news().Leader != 0 || b.news().Leader != 0 {
+		t.Errorf("they still believe %+v and %+v", a.news(), b.news())
+	}
+}
