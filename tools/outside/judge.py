@@ -2,7 +2,7 @@
 
 It shares nothing with the bridge. From the orders that the record shows as saved it works out every verdict
 and every balance at every height, and compares each answer with those."""
-import argparse, bisect, collections, datetime, itertools, json, multiprocessing, sys
+import argparse, bisect, collections, datetime, itertools, json, math, multiprocessing, sys
 
 QUERIES = {'Ledger/' + m for m in 'Status Account Epoch Game Move Withdrawals Feed Rates'.split()}
 QUOTE_FAILED = {'bad_quote', 'stale_quote', 'provider_dry', 'uncovered'}
@@ -52,7 +52,7 @@ class Judge:
         self.faults = [f | {'over': over.get(f['number'], 1e9)} for f in self.events['fault']]
         self.heard = rising((c['t'], c['got']['height']) for m in QUERIES | {'Ledger/Submit', 'Ledger/Replica'} for c in self.calls[m])
         self.epochs = {e['number']: e for c in sorted(self.calls['Ledger/Epoch'], key=lambda c: c['got']['height']) if (e := c['got'].get('epoch'))}
-        for step in (self.receipts, self.replay, self.moves, self.sales, self.balances, self.feeds, self.freshness, self.pruning,
+        for step in (self.receipts, self.replay, self.moves, self.sales, self.balances, self.feeds, self.histories, self.freshness, self.pruning,
                      self.games, self.waits, self.bids, self.stalls, self.nodes, self.streams, self.readiness, self.other_clients):
             step()
 
@@ -137,8 +137,11 @@ class Judge:
             sent[o['sender']].append(o)
         for c in self.calls['Ledger/Withdrawals']:
             mine, a = sent[c['ask']['key']], c['got']
-            due = [o for o in reversed(mine[:bisect.bisect_right(mine, a['height'], key=lambda o: o['height'])][-c['ask']['limit']:]) if o['height'] >= a['floor']]
+            end = [o['id'] for o in mine].index(c['ask']['before']) if 'before' in c['ask'] else bisect.bisect_right(mine, a['height'], key=lambda o: o['height'])
+            due = [o for o in reversed(mine[:end][-c['ask']['limit']:]) if o['height'] >= a['floor']]
             self.must('P21 a list of withdrawals has the newest, in order', a['height'] >= self.complete or [w['id'] for w in a['withdrawals']] == [o['id'] for o in due], c)
+            older = end - c['ask']['limit'] - 1
+            self.must('P21 and says truly whether there are more', a['height'] >= self.complete or a['more'] == (older >= 0 and mine[older]['height'] >= a['floor']), c)
 
     def withdrawal(self, o, w, c):
         height, final = c['got']['height'], 'STAGE_PAID' if o['valid'] else 'STAGE_REJECTED'
@@ -199,7 +202,7 @@ class Judge:
         self.payments, self.gaps = collections.defaultdict(collections.Counter), set()
         for method, promise in ('Ledger/Feed', 'P24'), ('Watcher/Feed', 'P33'):
             chains = {}
-            for c in self.calls[method]:
+            for c in (c for c in self.calls[method] if 'newest_first' not in c['ask']):
                 key, a = c['ask']['key'], c['got']
                 if chains.get(key, {}).get('cursor') != c['ask']['cursor']:
                     self.gaps |= {key} if key in chains else set()
@@ -218,6 +221,29 @@ class Judge:
                     self.must(f'{promise} a feed adds up to the balance', f['ledger'] == change(self.ledger), c, f['ledger'], change(self.ledger))
                     if method == 'Watcher/Feed':
                         self.must('P33 what it says was received is all the real money', f['received'] == change(self.received), c, f['received'], change(self.received))
+
+    def histories(self):
+        """Compares each page that was read newest first with what was read oldest first, which `feeds` has added up."""
+        def place(cursor): return (*map(int, cursor.split('-')), math.inf)[:2]  # A height stands for the end of its block.
+        def facts(e): return e['cursor'], e['kind'], e['at'], e.get('move'), e['ledger_in'], e['ledger_out']
+        forwards = collections.defaultdict(list)  # for each key, the stretches that were read without a gap
+        for c in (c for c in self.calls['Ledger/Feed'] if 'newest_first' not in c['ask']):
+            stretches = forwards[c['ask']['key']]
+            if not stretches or stretches[-1]['end'] != place(c['ask']['cursor']):
+                stretches.append(dict(start=place(c['ask']['cursor']), events=[]))
+            stretches[-1]['end'] = place(c['got']['cursor'])
+            stretches[-1]['events'] += [(place(e['cursor']), facts(e)) for e in c['got']['events']]
+        for method, promise in ('Ledger/Feed', 'P24'), ('Watcher/Feed', 'P33'):
+            for c in (c for c in self.calls[method] if 'newest_first' in c['ask']):
+                a, limit = c['got'], c['ask']['limit']
+                top, bottom = place(c['ask']['cursor'] or str(a['height'])), (a['floor'] - 1, math.inf)
+                self.must(f'P23 {promise} a feed does not pass off what is pruned as its end', top >= bottom, c)
+                for s in (s for s in forwards[c['ask']['key']] if s['start'] <= bottom and top <= s['end']):
+                    due = [e for at, e in reversed(s['events']) if bottom < at < top]
+                    more = len(due) > limit
+                    cursor = due[limit - 1][0] if more else str(a['floor'] - 1)
+                    self.must(f'{promise} newest first, a feed has the same events, and says where to go on', ([facts(e) for e in a['events']], a['more'], a['cursor']) == (due[:limit], more, cursor), c, due[:limit])
+        self.must('P0 some feeds were compared newest first', any('newest first' in rule for rule in self.tested))
 
     def freshness(self):
         for method in QUERIES:
@@ -238,6 +264,12 @@ class Judge:
             spoilt = {n for f in self.faults if start < f['t'] < end for n in keepers
                       if n in f['who'] and f['name'] in SPOILING or f['name'] in ('power', 'lose_three') and n in f['detail']}
             lost = start if keepers <= spoilt else lost
+        for c in self.calls['Ledger/Feed'] + self.calls['Ledger/Withdrawals']:  # The other rules take the floor that a list names on trust.
+            if c['got']['floor'] > 1:
+                age = self.heard.at(c['t'] + 1) - (c['got']['floor'] - 1)
+                self.must('P23 a list leaves out only what is older than the retention', age * self.block >= min(self.chain['retention'].values(), default=1e9), c)
+            if c['node'] in keepers and c['t'] <= lost:
+                self.must('P23 P47 a replica that keeps everything lists everything', c['got']['floor'] <= 1, c)
         for c in self.failed['Ledger/Move'] + self.failed['Ledger/Submit']:
             o = self.orders.get(c['ask']['id'])
             if c['got']['error'] == 'out_of_range' and o:
@@ -463,7 +495,9 @@ DOCTORINGS = [
     ('P18', answer('Ledger/Status'), lambda c: c['got'].update(head='fork')),
     ('P19', answer('Ledger/Submit', lambda c: 'bid' in c['ask'] and c['got']['receipts'][0]['height']), lambda c: c['got']['receipts'][0].update(reason='expired', height=0)),
     ('P20', answer('Ledger/Rates'), lambda c: c['got'].update(height=JUDGE.heard.at(c['began'] - 0.001) - 1)),
-    ('P24', answer('Ledger/Feed', lambda c: any(e['ledger_out'] for e in c['got']['events'])), lambda c: c['got']['events'].clear()),
+    ('P24', answer('Ledger/Feed', lambda c: 'newest_first' not in c['ask'] and any(e['ledger_out'] for e in c['got']['events'])), lambda c: c['got']['events'].clear()),
+    ('P24', answer('Ledger/Feed', lambda c: 'newest_first' in c['ask'] and c['got']['more']), lambda c: c['got'].update(more=False)),
+    ('P23', answer('Ledger/Withdrawals'), lambda c: c['got'].update(floor=c['got']['height'])),
     ('P31', answer('Watcher/Verdict'), lambda c: c['got'].update(accepted=not c['got']['accepted'])),
     ('P32', answer('Watcher/Balance', lambda c: 'unconfirmed' in c['got']), lambda c: add(c['got']['unconfirmed'], 'balance', 1)),
     ('P35', lambda e: e.get('name') == 'script' and e.get('result') == 'saved', lambda e: e.update(result='expired')),

@@ -289,6 +289,18 @@ class Users(Client):
             elif a['error'] in ('data_loss', 'out_of_range'):
                 failed.add(node)
 
+    def read_history(self):
+        """Takes a few pages of a feed newest first, from now or from any old block, each from another node. Then it asks a replica for the next withdrawals before some old one."""
+        key, cursor = random.choice(self.people).address, random.choice(['', str(random.randint(1, self.height)), str(max(1, self.height - random.randint(100, 600)))])
+        for _ in range(3):
+            node = random.choice(self.c.replicas * 2 + self.c.executors)
+            a = self.call(node, 'Ledger/Feed' if node.kind == 'replica' else 'Watcher/Feed', {'key': key, 'cursor': cursor, 'limit': random.choice([1, 7, 30]), 'newest_first': True})
+            cursor = a.get('cursor', cursor)
+            time.sleep(0.3)
+        o = random.choice(self.saved[-random.choice([300, 10**6]):])
+        if o.kind == 'withdraw':
+            self.call(self.some_replica(), 'Ledger/Withdrawals', {'key': o.key.address, 'limit': random.choice([1, 7]), 'before': o.id})
+
     def try_weak_tls(self):
         def refused(*options): return subprocess.run(['openssl', 's_client', '-connect', self.c.replicas[0].address, *options], input=b'', capture_output=True).returncode != 0
         def fails(*flags): return subprocess.run(['bin/kestrel', 'status', '--timeout=2s', *flags], capture_output=True).returncode != 0
@@ -419,6 +431,7 @@ class Users(Client):
         for node in self.c.executors:
             self.repeat('reading', 0.2, self.read_executor, node)
         self.repeat('reading', 0.5, self.see_settled)
+        self.repeat('reading', 0.3, self.read_history)
         for method, nodes, keys in ('Ledger/Feed', self.c.replicas, self.modelled + list(self.sinks.values())), ('Watcher/Feed', self.c.executors, self.people + self.customers):
             for key in keys:
                 self.repeat('reading', 1, self.read_feeds, method, nodes, {key.address: ('0', set())})
