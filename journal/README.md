@@ -309,7 +309,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [403](bug-403-lists-ended-at-the-shortest-floor.md): feeds and lists ended at the floor of whichever replica was asked.
 - [410](bug-410-two-names-for-the-data-directory.md): under systemd, `kestrel found` looked for blocks in the wrong directory.
 - [440](bug-440-anew-left-its-order-to-an-older-command.md): payments with `--anew` were swallowed while a new copy of the key looked for its orders.
-- [441](bug-441-a-replaced-word-left-no-record.md): a word from `kestrel init` that `kestrel found` replaced could still found the chain.
+- [441](bug-441-a-replaced-word-left-no-record.md): a word from `kestrel init` that `kestrel found` replaced could still found the chain. **Open,** at least in part.
 - [442](bug-442-two-directories-of-one-key-overlapped.md): equal commands that overlapped paid twice if their key had two directories.
 - [443](bug-443-jobs-that-had-yet-to-place-a-signpost.md): two jobs that each unpacked the key overlapped, and both paid.
 - [444](bug-444-an-order-left-in-a-directory-that-was-deleted.md): an order that was left for another job was deleted with its directory, and its payment was refused from then on.
@@ -339,6 +339,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [481](bug-481-a-refusal-that-nothing-records.md): the retry of a command that was refused for a copy's order pays again. Open.
 - [482](bug-482-anew-bequeaths-nothing.md): a job with `--anew` that deletes its directory can leave its payment refused. Open.
 - [505](bug-505-a-seat-refused-a-leader-in-silence.md): a validator refused a leader whose key had been replaced, told nobody, and lost the game.
+- [525](bug-525-a-restore-forgot-the-roster.md): a restore forgot which keys had been replaced. **Open,** at least in part.
 - [495](bug-495-old-messages-that-were-kept-by-asking.md): a seat that kept asking kept a lost chain's old messages in service.
 - [510](bug-510-the-rate-missed-a-crowd-at-the-inbox.md): the rate was 0 while a crowd waited for the inbox.
 - [511](bug-511-a-payment-kept-its-tip-for-an-account.md): a payment that could afford the rate bid nothing.

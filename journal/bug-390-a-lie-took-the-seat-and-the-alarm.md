@@ -24,9 +24,14 @@ No test saw this, since the replicas of package `sparring` never changed their s
 **A limit, which is no bug.** A validator that has lost its disk as well as its seat has no claim to compare. It says only that it has no seat, and its check finds the lie once it has one again.
 It does not say that it agrees, and without a seat it can fetch nothing to execute. A watcher needs no seat, so the runbook asks for one.
 
-**What is still open.** The thief of a replica's replaced key can raise a false alarm in a validator that has no seat, as he can in one that has just started. It lasts until a head tells of the new key.
-`TestAnOldKeyCannotRaiseALastingAlarmInAValidatorWithNoSeat` shows that, and is expected to fail.
-By reading, his false heads can also make such a validator execute an epoch that is made up. That takes the place of its last claim, so a true alarm can be missed if he holds every path until then.
+**A false alarm.** The thief of a replica's replaced key could raise one in a validator with no seat, and it lasted, since only heads told of new keys. Such a validator now also asks each replica that turns it away which keys have been replaced.
+It drops rulings that those signed, and evidence against its claim that rests on them alone. The question is an inquiry about an epoch that no chain reaches, so an earlier release just says that it has no ruling, and the port keeps its version.
+The reply has at most five certificates, and is shorter than half a hail. It costs a validator with no seat a second small call for each inquiry.
+`TestAnOldKeyCannotRaiseALastingAlarmInAValidatorWithNoSeat` failed before, and `TestAnyoneLearnsOfEveryReplacedKeyInShortReplies` covers the wire.
+To let true rulings outvote the thief's was rejected: a thief could then deny a true alarm, and so could an old ruling after a restore.
 
-We found no small fix. A validator learns of new keys only from heads, and one with no seat gets none. To let true rulings outvote the thief's would let a thief deny a true alarm, or an old ruling do so after a restore.
-The cure is to put the roster into each ruling, and to note whose word each claim rests on. That changes the seats' port and the validator's disk. A ruling must also stay shorter than a hail, or strangers could use it to multiply a flood.
+**What is still open.** While the thief holds every path, the false alarm stands. No fix is possible for that, since the validator then hears just what it would if the key were good and the lie had won.
+`TestAnOldKeyThatHoldsEveryPathCannotRaiseAnAlarm` is expected to fail there, and checks that the alarm ends once another replica is reached.
+
+By reading, his false heads can also make the validator execute an epoch that is made up. That takes the place of its last claim, so a true alarm can be missed if he holds every path until then.
+The cure is to note whose word each claim rests on, and to keep the one before. That changes the validator's disk. It has not been tried, and has no test of its own.

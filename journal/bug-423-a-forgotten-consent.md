@@ -9,6 +9,9 @@ The gates opened without asking, and a saved payment was gone.
 
 **The tests.** `tools/repro/forgotten-consent.sh` failed before the fix. `TestConsentToALossCountsOnceUntilItIsTakenOutAndGivenAgain` is the records alone.
 
+**A second form.** Another tester of the operator's tools restored the backup to another path on the same machine, and the gates opened unasked. The record was named by `data_dir` and `peer_listen`.
+A second one is now named by the chain and the replica's place, and either is enough. The test is `TestConsentToALossCountsOnceThoughTheDiskAndTheAddressAreNew`.
+
 **What it cost.** Whoever means to restore one backup twice must start the replica once without the setting in between, as the runbook has him do anyway.
 
 **What is still open.** A new machine or container that is given the old file has no record. If the same backup is then restored with most disks missing, the gates open without asking.

@@ -10,4 +10,9 @@
 
 **What it cost.** There is one more small file. Once `kestrel found` has run in one copy of what `init` wrote, the other copies on that machine need it too.
 
-**What it cannot do.** A word that `kestrel found` never saw, because it was deleted or not copied, has no record. It counts for one start on the machine where `init` ran, until that is booted or a week has passed.
+**A second form.** The fix's author saw, by reading, that a word which `kestrel found` never saw, because it was deleted or not copied, still had no record.
+So a replica that spends a word from `kestrel found` now also leaves a record that is named after the chain and its own key, and that voids any word that `init` gave it. The test is `TestAWordFromInitIsSpentThoughFoundNeverSawIt`.
+
+**What is still open.** If the chain was founded on other machines, the one where `init` ran has no record. Nor has one whose replica could not leave its record where the next can see it. Such a word counts for one start there, until that machine is booted or a week has passed.
+No record can mend that: all that such a replica can read is as it would be at the first start of a trial, which must work. Only giving up the words of `init` would, and then every trial would need `kestrel found`.
+`TestAWordFromInitIsSpentThoughTheChainWasFoundedElsewhere` is expected to fail.

@@ -19,9 +19,14 @@ That was already so for a torn block that failed its digest. Each try at a gap a
 
 **What was weighed.** Doubting every empty slot of a file that has unnamed bytes would be simpler. But one torn block before a long absence would then leave a replica lost for good.
 
-**What is still open.** With no index, a block that leaves neither trace is still forgone. That is so if its file is gone or has no bytes at all, or if its slot and its header are both destroyed.
+**A backup that has lost a whole file.** A backup never has an index, so that was the likeliest way to lose a block without trace. It now notes its newest block in `archive/last`, beside its oldest in `archive/first`.
+A replica that is restored from it doubts any block between the two that it lacks and has not pruned. To give such blocks up, the operator also deletes `archive/last`. An older backup gets the note at its next run.
+`TestAFileThatABackupHasLostIsNotTakenForPruning` fails without this, and `TestAReplicaThatWasRestoredLongAfterItsBackupSettlesForLess` checks that later gaps can still be forgone.
+
+**What is still open.** With no index and no such note, a block that leaves neither trace is still forgone. That is so if its file is gone or has no bytes at all, or if its slot and its header are both destroyed.
 A lone block without a slot is also missed if it follows other unnamed bytes, none of which are its parent's or its child's.
 The replica then calls that block and all older ones pruned, and says that it is whole. It takes a replica that keeps more than its peers, and damage beside a lost index. `TestAFileThatIsLostWithTheIndexIsNotTakenForPruning` is expected to fail.
 
-We found no small fix. Such a disk looks just like one that has pruned, or was long away, and those must be able to settle for less. To move a file and the index away is also how an operator gives up a block.
-The cure is a second list of the blocks that were held, which backups carry too, and a command to give one up. That is a new format on the disk.
+We built a wider rule, which doubts any lacking file that is older than the newest ones and was not pruned. That test then passes. But an empty disk that is refilled from peers that prune never becomes whole (`no peer supplied block 1023`).
+The two disks have the same files, as does one that was long away, and those must be able to settle for less. To move a file and the index away is also how an operator gives up a block.
+The cure is for a running replica to keep a second list of the blocks that it has held, and a command to give one up. That is a new format on the disk, and was not built.

@@ -12,5 +12,12 @@ The second command has a new copy of the key and no `--chain`, and the first end
 **Why the first command cannot do better.** It sees the same files and locks whichever chain the answer will name. To delete the order would pay twice if that is its own ([bug 362](bug-362-a-call-before-the-party.md)).
 It could wait, but the answer may never come, and only a slow answer makes this likely. If the second command is killed unanswered, nothing ever tells the two cases apart, so no fix covers that.
 
-**What is left to try.** A second command that is answered could delete the order. We worked that through, and did not build it. It would have to know that the order was kept for it alone.
-But the order may also be owed to an older command that failed later, to one with another home, or to the first command's caller after a kill in its last instant, and none of them need leave a claim. A mistake there pays twice, which is worse.
+**What we tried.** We built the one fix that was left: a second command that is answered deletes an equal order on another chain, if a success left that behind, no command holds it, and no other claim is left.
+The test above then passes. But the order may also be owed to a command that leaves no claim there, and this case paid twice on real processes:
+
+1. A retry with another home joins the first command, and is killed after that has succeeded.
+2. An equal payment is made on the other chain, and deletes the order.
+3. The retry is run again. The shop has $20, where without the change it has $10.
+
+To pay twice is worse than the bug, so the change was dropped. An older command that fails later, and a first command that is killed in its last instant, need leave no claim either.
+A safe form would need each of them to record beside the order that it is still owed, and a command that is killed cannot be relied on to.

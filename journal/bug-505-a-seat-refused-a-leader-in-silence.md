@@ -25,4 +25,4 @@ Certificates name no chain. The runbook has always said to use an authority for 
 **What we did not take.** The seat could go on trusting an old key until a replica that serves has the new one. That would not help after a restore, and would give a thief longer.
 A message on the playing connection would not reach a refused leader that is the seat's only path. One that anybody may send would need a limit on signatures, which liars could use up.
 
-**What is left.** A restore still forgets the roster, and a validator stores none. If no node that runs remembers the newer key, the old credentials work again. All then agree on them, so no seat is shut out.
+**What it left.** A restore still forgot the roster. That is [bug 525](bug-525-a-restore-forgot-the-roster.md).

@@ -25,6 +25,7 @@ import (
 
 // A backup is a data directory without a log or an index. It holds the genesis, a snapshot of its last
 // block, the states that the ledger kept at that block, and all the blocks that it has ever been given.
+// Once a key has been replaced, it also holds the roster (roster.go).
 // Nothing else is read from the replica, so no key or other word of an operator can end up in it.
 //
 // A run writes all that is new to a draft (backupdraft.go), and commits the draft in one step once that
@@ -130,6 +131,9 @@ func (c BackupConfig) writeDraft(ctx context.Context, disk vfs.FS, g *genesis.Ge
 			return nil, fmt.Errorf("copying the genesis: %w", err)
 		}
 	}
+	if err := c.draftRoster(disk, g.Authority, dir); err != nil {
+		return nil, fmt.Errorf("copying the roster: %w", err)
+	}
 	for try := 1; ; try++ {
 		if err := disk.RemoveAll(filepath.Join(dir, archiveDir)); err != nil {
 			return nil, fmt.Errorf("emptying the draft: %w", err)
@@ -198,7 +202,7 @@ func checkIsBackup(disk vfs.FS, dir string) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("listing the backup: %w", err)
 	}
-	known := []string{archiveDir, statesDir, spareGenesis, storage.DraftDir, storage.CommittedDir, "lost+found"}
+	known := []string{archiveDir, statesDir, spareGenesis, rosterFile, storage.DraftDir, storage.CommittedDir, "lost+found"}
 	for _, name := range names {
 		if !slices.Contains(known, name) && !strings.HasPrefix(name, ".") {
 			return fmt.Errorf("%s holds %q, so it is not a backup: name the data directory first, and then a directory of the backup's own", dir, name)

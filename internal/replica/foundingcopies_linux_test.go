@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 )
 
@@ -155,4 +156,39 @@ func FuzzCheckWord(f *testing.F) {
 			t.Errorf("%x counts, though it does not name the chain and the stub", word)
 		}
 	})
+}
+
+// wordFromInitCountsAfterFounding founds the chain with kestrel found, which never sees the word from init, and then brings that back.
+func wordFromInitCountsAfterFounding(t *testing.T, elsewhere bool) bool {
+	c, cfg := idleReplica(t)
+	own, err := cfg.credentials()
+	must(t, err)
+	log, unseen := slog.New(slog.DiscardHandler), t.TempDir()
+	must(t, GiveWord(unseen, c.genesis.ID(), 1))
+	path, err := Found(cfg)
+	must(t, err)
+	first, second := founder{wordFile(path), c.genesis.ID(), own.Key}, founder{wordIn(unseen, 1), c.genesis.ID(), own.Key}
+	if !first.hasWord(time.Now(), log) || !second.hasWord(time.Now(), log) {
+		t.Fatal("a new word does not count")
+	}
+	must(t, first.spendWord())
+	if elsewhere {
+		for _, dir := range recordDirs() {
+			_ = os.Remove(recordOf(first.anyFromInit(), dir)) // Not every directory need have one.
+		}
+	}
+	return second.hasWord(time.Now(), log)
+}
+
+func TestAWordFromInitIsSpentThoughFoundNeverSawIt(t *testing.T) { // bug 441
+	if wordFromInitCountsAfterFounding(t, false) {
+		t.Error("it counts")
+	}
+}
+
+// The machine where init ran has none of the records.
+func TestAWordFromInitIsSpentThoughTheChainWasFoundedElsewhere(t *testing.T) {
+	if bug := known.Bug(t, 441); wordFromInitCountsAfterFounding(t, true) {
+		bug.Errorf("it counts")
+	}
 }

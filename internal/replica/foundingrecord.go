@@ -4,13 +4,16 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 )
 
@@ -86,6 +89,43 @@ func (w wordFile) setAside(disk vfs.FS) error {
 	}
 	recordSpent(word, recordDirs())
 	return storage.Write(disk, w.replaced(), word)
+}
+
+// founder is a replica with its word. A word from kestrel init may have been deleted before kestrel found could record it. So
+// spending one from kestrel found also leaves a record that is named after the chain and the replica's key, which voids any from init.
+type founder struct {
+	word  wordFile
+	chain chain.ID
+	key   chain.Key
+}
+
+// anyFromInit stands, in the records, for every word that kestrel init gave to this replica.
+func (f founder) anyFromInit() []byte {
+	return slices.Concat([]byte{recordedWordFormat}, f.chain[:], f.key[:])
+}
+
+func (f founder) hasWordOf(format byte) bool {
+	word, err := storage.Read(vfs.Default, string(f.word))
+	return err == nil && len(word) > 0 && word[0] == format
+}
+
+func (f founder) hasWord(now time.Time, log *slog.Logger) bool {
+	holds := f.word.holds(f.chain, now, log)
+	if !holds || !f.hasWordOf(recordedWordFormat) {
+		return holds
+	}
+	err := checkRecords(f.anyFromInit(), recordDirs())
+	if err != nil {
+		log.Warn("ignoring the word to found the chain", "file", f.word, "error", err)
+	}
+	return err == nil
+}
+
+func (f founder) spendWord() error {
+	if f.hasWordOf(pinnedWordFormat) {
+		recordSpent(f.anyFromInit(), recordDirs())
+	}
+	return f.word.spend()
 }
 
 // sweepRecords deletes the records of words that have lapsed. A word counts for a lifetime on either side of its date.

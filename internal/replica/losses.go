@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -17,34 +18,47 @@ import (
 // that was left in place would excuse the next restore of it too. The data directory is lost by then, so the setting's use is
 // recorded elsewhere, as an empty file in each of some directories. A start without that setting deletes the records.
 type lossConsent struct {
-	after  uint64
-	dirs   []string
-	prefix string // A record's name is this, which names the replica, and then the entry.
+	after uint64
+	dirs  []string
+	// A record's name is one of these, each of which names the replica, and then the entry. Any one record is enough.
+	prefixes []string
 }
 
+// newLossConsent names the replica by its settings, as the records of earlier releases do.
 func newLossConsent(cfg Config, id chain.ID, dirs []string) lossConsent {
-	replica := sha256.Sum256(fmt.Appendln(nil, id, cfg.DataDir, cfg.PeerListen))
-	return lossConsent{cfg.AcceptLossAfter, dirs, fmt.Sprintf("kestrel-accepted-loss-%x-", replica)}
+	return lossConsent{after: cfg.AcceptLossAfter, dirs: dirs}.named(id, cfg.DataDir, cfg.PeerListen)
 }
 
-func (c lossConsent) record() string { return fmt.Sprint(c.prefix, c.after) }
+// named adds a name for the replica.
+func (c lossConsent) named(name ...any) lossConsent {
+	prefix := fmt.Sprintf("kestrel-accepted-loss-%x-", sha256.Sum256(fmt.Appendln(nil, name...)))
+	c.prefixes = append(slices.Clone(c.prefixes), prefix)
+	return c
+}
+
+func (c lossConsent) records() (names []string) {
+	for _, prefix := range c.prefixes {
+		names = append(names, fmt.Sprint(prefix, c.after))
+	}
+	return names
+}
 
 // unused returns the entry, or 0 if the setting has been used.
 func (c lossConsent) unused(log *slog.Logger) uint64 {
-	after := c.after
+	after, records := c.after, c.records()
 	for _, dir := range c.dirs {
 		files, _ := os.ReadDir(dir) // One that cannot be read has no record that this user wrote.
 		for _, file := range files {
-			if file.Name() == c.record() {
+			if slices.Contains(records, file.Name()) {
 				after = 0
-			} else if strings.HasPrefix(file.Name(), c.prefix) {
+			} else if slices.ContainsFunc(c.prefixes, func(prefix string) bool { return strings.HasPrefix(file.Name(), prefix) }) {
 				_ = os.Remove(filepath.Join(dir, file.Name())) // If it stays, the next start with that setting says so.
 			}
 		}
 	}
 	if after != c.after {
 		log.Warn("accept_loss_after has been used, and is ignored; to accept another loss after that entry, first start once without it",
-			"record", c.record(), "in", c.dirs)
+			"records", records, "in", c.dirs)
 	}
 	return after
 }
@@ -54,17 +68,24 @@ func (c lossConsent) spend() (failures error) {
 	recorded := false
 	for _, dir := range c.dirs {
 		_ = os.MkdirAll(dir, 0o700) // If this fails, so does the next step.
-		// O_EXCL follows no link, which another user might have put there.
-		record, err := os.OpenFile(filepath.Join(dir, c.record()), os.O_CREATE|os.O_EXCL, 0o600)
-		if err == nil {
-			err = errors.Join(record.Sync(), record.Close())
+		for _, name := range c.records() {
+			// O_EXCL follows no link, which another user might have put there.
+			record, err := os.OpenFile(filepath.Join(dir, name), os.O_CREATE|os.O_EXCL, 0o600)
+			if err == nil {
+				err = errors.Join(record.Sync(), record.Close())
+			}
+			recorded, failures = recorded || err == nil || errors.Is(err, os.ErrExist), errors.Join(failures, err)
 		}
-		recorded, failures = recorded || err == nil || errors.Is(err, os.ErrExist), errors.Join(failures, err)
 	}
 	if recorded {
 		return nil
 	}
 	return failures
+}
+
+// consentOf also names the replica by its place, which stays when it is given a new disk, address or key.
+func consentOf(cfg Config, id chain.ID, place uint8, dirs []string) lossConsent {
+	return newLossConsent(cfg, id, dirs).named(id, place)
 }
 
 // spendLossConsent waits until the ledger has gone on.

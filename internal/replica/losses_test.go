@@ -37,3 +37,19 @@ func TestConsentToALossCountsOnceThoughTheMachineIsReplaced(t *testing.T) {
 		bug.Errorf("it accepts a second loss after entry %d", after)
 	}
 }
+
+func TestConsentToALossCountsOnceThoughTheDiskAndTheAddressAreNew(t *testing.T) { // bug 423
+	dirs, log := []string{t.TempDir()}, slog.New(slog.DiscardHandler)
+	must(t, consentOf(Config{DataDir: "a", PeerListen: ":1", AcceptLossAfter: 7}, chain.ID{1}, 1, dirs).spend())
+	moved := Config{DataDir: "b", PeerListen: ":2", AcceptLossAfter: 7}
+	if consentOf(moved, chain.ID{1}, 1, dirs).unused(log) != 0 {
+		t.Error("it accepts a second loss")
+	}
+	if consentOf(moved, chain.ID{1}, 2, dirs).unused(log) != 7 {
+		t.Error("another replica's consent is ignored")
+	}
+	consentOf(Config{DataDir: "b", PeerListen: ":2"}, chain.ID{1}, 1, dirs).unused(log)
+	if consentOf(moved, chain.ID{1}, 1, dirs).unused(log) != 7 {
+		t.Error("consent that was taken out and given again is ignored")
+	}
+}

@@ -55,6 +55,18 @@ func (f *follower) recallClaim() {
 	})
 }
 
+// dropThievesWord voids evidence against the claim that rests on replaced keys alone. If it
+// is true, the next ruling raises it again. No ruling would do so for other evidence, so that is left to the heads.
+func (f *follower) dropThievesWord(keys place.Roster) {
+	void := func(e evidence) bool {
+		trusted := slices.ContainsFunc(e.raisedBy, func(c place.Certificate) bool { return !keys.Refuses(c) })
+		return !trusted && e.epoch == f.claim.Inbox.Epoch && e.own == f.claim.End
+	}
+	if slices.ContainsFunc(f.evidence, void) {
+		f.keepEvidence(slices.DeleteFunc(slices.Clone(f.evidence), void))
+	}
+}
+
 // weighRulings raises the alarm if another end has been confirmed for the claim's inputs. No ruling denies an alarm, since it
 // does not show when it was signed. That is left to the heads.
 func (f *follower) weighRulings(rulings []seat.Ruling) {

@@ -177,40 +177,66 @@ func TestAValidatorThatIsTurnedAwayGivesTheWholeCureAndRaisesNoFalseAlarm(t *tes
 }
 
 // The true claim has won, and the validator has given up its seat. The four other replicas turn it away, and tell the truth.
-func TestAnOldKeyCannotRaiseALastingAlarmInAValidatorWithNoSeat(t *testing.T) {
+func TestAnOldKeyCannotRaiseALastingAlarmInAValidatorWithNoSeat(t *testing.T) { // bug 390
+	play(t, func(w *world) {
+		p := w.start(w.seatlessBesideAThief(new(atomic.Bool)))
+		time.Sleep(30 * time.Second)
+		if alarm := p.Status().Alarm; alarm != "" {
+			w.Errorf("it says that %s", alarm)
+		}
+	})
+}
+
+// Only the first check is expected to fail. Once another replica can be reached, the alarm must end.
+func TestAnOldKeyThatHoldsEveryPathCannotRaiseAnAlarm(t *testing.T) {
 	bug := known.Bug(t, 390)
 	play(t, func(w *world) {
-		stolen, err := w.Rekey(3)
-		w.must(err)
-		o, _ := w.options()
-		p := w.start(o)
-		w.closeEpoch()
-		forged := seatwire.Ruling{Inputs: seatwire.Inputs{Start: w.Standing().State, Inbox: w.Standing().Closed}, End: chain.StateRoot{1}}
-		w.win()
-		w.offer(0, chain.Unstake{Amount: w.genesis.Constants.Bond})
-		w.block()
-		w.must(p.Stop())
-
-		host, dial := seatwire.NewHost(w.genesis.ID(), stolen, seatwire.Timing{}), o.Seat.Dial
-		host.Rule(1, func(uint64) seatwire.Ruling { return forged })
-		o.Seat.Dial = func(ctx context.Context, address string) (net.Conn, error) {
-			if address != "3" {
-				return dial(ctx, address)
-			}
-			near, far := net.Pipe()
-			go func() {
-				defer far.Close()
-				packet := make([]byte, 2*seatwire.KnockSize)
-				size, _ := far.Read(packet)
-				_, reply, _ := host.Admit(packet[:size], false, time.Now())
-				_, _ = far.Write(reply) // The validator asks again if this fails.
-			}()
-			return near, nil
-		}
-		p = w.start(o)
+		var cutOff atomic.Bool
+		cutOff.Store(true)
+		p := w.start(w.seatlessBesideAThief(&cutOff))
 		time.Sleep(30 * time.Second)
 		if alarm := p.Status().Alarm; alarm != "" {
 			bug.Errorf("it says that %s", alarm)
 		}
+		cutOff.Store(false)
+		time.Sleep(30 * time.Second)
+		if alarm := p.Status().Alarm; alarm != "" {
+			w.Errorf("with the other replicas in reach, it says that %s", alarm)
+		}
 	})
+}
+
+// seatlessBesideAThief returns the options of a validator whose third path leads to the thief of an old key. The others can be cut.
+func (w *world) seatlessBesideAThief(cutOff *atomic.Bool) validator.Options {
+	stolen, err := w.Rekey(3)
+	w.must(err)
+	o, _ := w.options()
+	p := w.start(o)
+	w.closeEpoch()
+	forged := seatwire.Ruling{Inputs: seatwire.Inputs{Start: w.Standing().State, Inbox: w.Standing().Closed}, End: chain.StateRoot{1}}
+	w.win()
+	w.offer(0, chain.Unstake{Amount: w.genesis.Constants.Bond})
+	w.block()
+	w.must(p.Stop())
+
+	host, dial := seatwire.NewHost(w.genesis.ID(), stolen, seatwire.Timing{}), o.Seat.Dial
+	host.Rule(1, func(uint64) seatwire.Ruling { return forged })
+	o.Seat.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+		if address != "3" && cutOff.Load() {
+			return nil, net.ErrClosed
+		}
+		if address != "3" {
+			return dial(ctx, address)
+		}
+		near, far := net.Pipe()
+		go func() {
+			defer far.Close()
+			packet := make([]byte, 2*seatwire.KnockSize)
+			size, _ := far.Read(packet)
+			_, reply, _ := host.Admit(packet[:size], false, time.Now())
+			_, _ = far.Write(reply) // The validator asks again if this fails.
+		}()
+		return near, nil
+	}
+	return o
 }

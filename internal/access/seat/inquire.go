@@ -52,6 +52,25 @@ func (c *Client) inquire(ctx context.Context, port int) {
 	if !due {
 		return
 	}
+	c.askForRuling(ctx, port, epoch)
+	c.askForKeys(ctx, port)
+}
+
+// askForKeys finds out whether any ruling was signed with a key that has been replaced, and drops those that were.
+func (c *Client) askForKeys(ctx context.Context, port int) {
+	ctx, cancel := context.WithTimeout(ctx, callPatience)
+	defer cancel()
+	keys := c.caller.InquireKeys(ctx, c.config.Ports[port])
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	news, _ := c.news.Get()
+	news.Keys = c.caller.Learn(keys) // Another inquiry may have brought more since.
+	news.Rulings = slices.DeleteFunc(slices.Clone(news.Rulings), func(r Ruling) bool { return news.Keys.Refuses(r.By) })
+	c.news.Set(news)
+}
+
+func (c *Client) askForRuling(ctx context.Context, port int, epoch uint64) {
 	ctx, cancel := context.WithTimeout(ctx, callPatience)
 	defer cancel()
 	ruling, by, err := c.caller.Inquire(ctx, c.config.Ports[port], epoch)

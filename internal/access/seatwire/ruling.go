@@ -6,7 +6,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -19,6 +21,13 @@ import (
 //
 // Anyone may inquire, since no replica remembers who once had a seat. The reply is the same for all, is shorter than a
 // hail, and opens no connection. Each ruling is signed only once, so a stranger costs less than with any other knock.
+
+// Nor does a validator with no seat hear of a replaced key from a head. So an inquiry about this epoch, which
+// no chain reaches, is answered with the certificates that have replaced others. A replica that does not know of that sends none.
+const keysEpoch = math.MaxUint64
+
+// mostKeys keeps that reply shorter than half a hail.
+const mostKeys = 5
 
 // Ruling says which end was confirmed for an epoch, and what that epoch is computed from.
 type Ruling struct {
@@ -54,6 +63,8 @@ type rulings struct {
 
 	mu  sync.Mutex
 	all []signedRuling // That of epoch 1 comes first.
+	// newKeys is those certificates of the replica's roster that are not of the first generation.
+	newKeys place.Roster
 }
 
 type signedRuling struct {
@@ -75,12 +86,25 @@ func (h *Host) Rule(confirmed uint64, on func(epoch uint64) Ruling) {
 	}
 }
 
-// answerInquiry returns the body of the reply. That is a single byte unless the epoch has been confirmed.
+// ShowKeys gives the host the replica's roster, for those who inquire.
+func (h *Host) ShowKeys(roster place.Roster) {
+	r := &h.rulings
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.newKeys = slices.DeleteFunc(slices.Clone(roster), func(c place.Certificate) bool { return c.Generation == 1 })
+}
+
+// answerInquiry returns the body of the reply. That is a single byte unless the epoch has been confirmed, or is keysEpoch.
 func (h *Host) answerInquiry(k knock) []byte {
 	r, epoch := &h.rulings, binary.LittleEndian.Uint64(k.badge[:])
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	w := wire.Writer{byte(inquired)}
+	if n := uint64(len(r.newKeys)); epoch == keysEpoch && n > 0 {
+		// The ticket is random, so whoever keeps asking gets them all.
+		from := k.ticket % n
+		slices.Concat(r.newKeys[from:], r.newKeys[:from])[:min(n, mostKeys)].Write(&w)
+	}
 	if epoch == 0 || epoch > uint64(len(r.all)) {
 		return w
 	}
@@ -99,15 +123,29 @@ var ErrNoRuling = errors.New("the replica has no ruling on that epoch")
 
 // Inquire asks the replica at an address how an epoch was decided, and returns the answer and whose word it is. It needs no seat.
 func (c *Caller) Inquire(ctx context.Context, address string, epoch uint64) (Ruling, place.Certificate, error) {
-	k := knock{purpose: Inquire, ticket: rand.Uint64()}
-	binary.LittleEndian.PutUint64(k.badge[:], epoch)
-	packet := make([]byte, HailSize)
-	copy(packet, k.encode())
-	body, err := c.hailOrKnock(ctx, address, packet, KnockSize)
+	body, err := c.inquire(ctx, address, epoch)
 	if err != nil {
 		return Ruling{}, place.Certificate{}, fmt.Errorf("inquiring at %s: %w", address, err)
 	}
 	return c.readRuling(body, epoch)
+}
+
+// InquireKeys asks the replica at an address which keys have been replaced. It returns
+// the caller's roster, which is unchanged if there is no good answer. It needs no seat.
+func (c *Caller) InquireKeys(ctx context.Context, address string) place.Roster {
+	body, err := c.inquire(ctx, address, keysEpoch)
+	if err != nil || len(body) == 0 || Refusal(body[0]) != inquired {
+		return c.Learn(nil)
+	}
+	return c.Learn(place.ReadRoster(wire.NewReader(body[1:])))
+}
+
+func (c *Caller) inquire(ctx context.Context, address string, epoch uint64) (body []byte, err error) {
+	k := knock{purpose: Inquire, ticket: rand.Uint64()}
+	binary.LittleEndian.PutUint64(k.badge[:], epoch)
+	packet := make([]byte, HailSize)
+	copy(packet, k.encode())
+	return c.hailOrKnock(ctx, address, packet, KnockSize)
 }
 
 // hailOrKnock hails. If the path carries no hails, it knocks with so many of the first bytes.

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 )
 
@@ -63,6 +64,31 @@ func TestAnyoneGetsARulingAndNobodyElseCanMakeOne(t *testing.T) {
 		m.caller = caller
 		if _, err := m.inquire(1, leave); err == nil {
 			t.Errorf("a ruling passes under another %s", name)
+		}
+	}
+}
+
+func TestAnyoneLearnsOfEveryReplacedKeyInShortReplies(t *testing.T) { // bug 390
+	const places = 7
+	m := newMeeting(t)
+	var roster place.Roster
+	for number := range uint8(places) {
+		own, err := place.Draw(secret(9), places, number+1, 2)
+		if err != nil {
+			t.Fatal(err)
+		}
+		roster = append(roster, own.Certificate)
+	}
+	m.host.ShowKeys(roster)
+	for authority, want := range map[chain.Key]int{chain.KeyOf(secret(9)): places, m.authority: 0} {
+		m.caller = seatwire.NewCaller(secret(1), id, authority)
+		_, _ = m.inquire(1, func([]byte) {}) // This gives the caller a path, which checks the size of each reply.
+		var known place.Roster
+		for range 100 {
+			known = m.caller.InquireKeys(t.Context(), "replica")
+		}
+		if len(known) != want {
+			t.Errorf("it knows of %d keys, and not %d", len(known), want)
 		}
 	}
 }

@@ -217,6 +217,36 @@ func TestAFileThatIsLostWithTheIndexIsNotTakenForPruning(t *testing.T) {
 	}
 }
 
+func TestAFileThatABackupHasLostIsNotTakenForPruning(t *testing.T) { // bug 460
+	h := newHistory()
+	disk := h.stored(t, 100)
+	notes := Files{fs: disk, dir: "/archive"}
+	must(t, errors.Join(notes.PutFirst(1), notes.PutLast(historyBlocks), disk.RemoveAll("/archive/index"), disk.Remove(firstSegment)))
+	a := open(t, disk)
+	err := a.Mend(t.Context(), wholeHistory, []Peer{h.prunedPeer(segmentBlocks)})
+	if health := a.Health(); err == nil || a.Floor() != 1 || health.Lacking == 0 || health.Damage == 0 {
+		t.Errorf("mending gave %v, the floor is %d, and it says %+v", err, a.Floor(), health)
+	}
+
+	// The operator gives the blocks up.
+	must(t, errors.Join(a.Close(), disk.RemoveAll("/archive/index"), disk.Remove("/archive/"+lastFile)))
+	a = open(t, disk)
+	defer a.Close()
+	must(t, a.Mend(t.Context(), wholeHistory, []Peer{h.prunedPeer(segmentBlocks)}))
+}
+
+func TestAReplicaThatWasRestoredLongAfterItsBackupSettlesForLess(t *testing.T) {
+	h := newHistory()
+	disk := h[:500].stored(t, 100)
+	notes := Files{fs: disk, dir: "/archive"}
+	must(t, errors.Join(notes.PutFirst(1), notes.PutLast(500), disk.RemoveAll("/archive/index")))
+	a := open(t, disk)
+	defer a.Close()
+	a.Reach(historyBlocks)
+	must(t, a.Mend(t.Context(), wholeHistory, []Peer{h.prunedPeer(900)}))
+	h.questionAround(t, a, 900)
+}
+
 func TestWhatAPowerCutLeavesDoesNotKeepAGapFromBeingForgone(t *testing.T) {
 	h := newHistory()
 	for name, tear := range map[string]func([]byte) []byte{

@@ -31,6 +31,27 @@ func (s *segments) showsLoss(height uint64, err error) bool {
 	return err != nil || size > 0
 }
 
+// doubtBackedUp doubts those of some lacking blocks that a backup once held, if the archive
+// was restored from one and has not pruned them since. They are lost, though they may have left no trace.
+func (a *Archive) doubtBackedUp(lacking heights) {
+	notes := Files{fs: a.fs, dir: a.dir}
+	first, last := notes.First(), notes.noted(lastFile)
+	if first == 0 {
+		return
+	}
+	first = max(first, a.notes.pruned.Load(), a.unnotedFloor.Load())
+	for _, r := range lacking {
+		lost := Range{max(r.First, first), min(r.Last, last)}
+		if lost.First > lost.Last {
+			continue
+		}
+		if a.doubtAnew(lost.Last) {
+			a.Found(fmt.Sprint("block ", lost.Last, ", which the backup once held"), fs.ErrNotExist)
+		}
+		a.doubt(lost)
+	}
+}
+
 // doubtSlotless doubts those of some lacking blocks that have left the second kind of trace.
 func (a *Archive) doubtSlotless(lacking heights) error {
 	for first := lacking[0].First / segmentBlocks * segmentBlocks; first <= lacking[len(lacking)-1].Last; first += segmentBlocks {

@@ -1,0 +1,99 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
+	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
+)
+
+// backUpFirst backs up the first replica, onto its own disk.
+func (c *cluster) backUpFirst() {
+	m := c.members[0]
+	c.await("a backup", func() bool {
+		_, err := backUpOn(c.ctx, m.disk, BackupConfig{m.cfg.DataDir, backupDir, m.cfg.Genesis})
+		return err == nil
+	})
+}
+
+// admitsOnceRestored loses every disk, restores the first replica, and reports whether that deals with an old key of the second.
+func (c *cluster) admitsOnceRestored(stolen place.Credentials) (admitted bool) {
+	for _, m := range c.members {
+		m.stop()
+	}
+	restored, old := c.members[0], c.members[1]
+	restored.cfg.DataDir, old.cfg.Credentials = backupDir, c.t.TempDir()
+	must(c.t, SaveCredentials(old.cfg.Credentials, stolen))
+	c.start(restored)
+
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	ended := make(chan error, 1)
+	running.Go(func() {
+		ended <- run(ctx, old.cfg, environment{vfs.NewMem(), old.listen, old.consents}, slog.New(slog.DiscardHandler))
+	})
+	c.await("the old key to be admitted or to stop", func() bool {
+		status, _ := once(restored).Replica(c.ctx, &api.ReplicaRequest{})
+		for _, holder := range status.GetHolders() {
+			admitted = admitted || holder.Replica == uint64(stolen.Place) && holder.Generation == stolen.Generation
+		}
+		return admitted || len(ended) > 0
+	})
+	if !admitted {
+		if err := <-ended; !errors.Is(err, consensus.ErrReplaced) {
+			c.t.Fatalf("the old key ended with %v", err)
+		}
+	}
+	return admitted
+}
+
+func TestAReplacedKeyIsRefusedAfterARestore(t *testing.T) { // bug 525
+	c := startCluster(t, 3, testConstants())
+	stolen, first := c.stealKey(), c.members[0]
+	c.await("the copy of the roster", func() bool {
+		copied, _ := readRoster(first.disk, first.cfg.DataDir)
+		return copied.Refuses(stolen.Certificate)
+	})
+	c.backUpFirst()
+	if c.admitsOnceRestored(stolen) {
+		t.Error("the old key counts again")
+	}
+}
+
+func TestAKeyThatWasReplacedSinceTheBackupIsRefusedAfterARestore(t *testing.T) {
+	bug, c := known.Bug(t, 525), startCluster(t, 3, testConstants())
+	c.backUpFirst()
+	if c.admitsOnceRestored(c.stealKey()) {
+		bug.Errorf("the old key counts again")
+	}
+}
+
+func TestABackupsRosterOnlyGrowsAndTakesNoForgery(t *testing.T) {
+	r := newBackupRig(t)
+	cfg := BackupConfig{DataDir: "/a", To: backupDir}
+	draw := func(signer int, number uint8, generation uint32) place.Certificate {
+		own, err := place.Draw(secret(signer), 3, number, generation)
+		must(t, err)
+		return own.Certificate
+	}
+	held, news := draw(authority, 1, 3), draw(authority, 2, 2)
+	must(t, errors.Join(r.disk.MkdirAll(cfg.To, 0o700), r.disk.MkdirAll(cfg.DataDir, 0o700)))
+	must(t, writeRoster(r.disk, cfg.To, place.Roster{held}))
+	must(t, writeRoster(r.disk, cfg.DataDir, place.Roster{draw(authority, 1, 2), news, draw(authority+1, 3, 9)}))
+	must(t, cfg.draftRoster(r.disk, account(authority), cfg.To))
+	if got, err := readRoster(r.disk, cfg.To); err != nil || !slices.Equal(got, place.Roster{held, news}) {
+		t.Errorf("the backup has %v, with the error %v", got, err)
+	}
+	must(t, checkIsBackup(r.disk, cfg.To))
+}
