@@ -44,6 +44,7 @@ type appliedChain struct {
 	// that grows with the accounts or the inbox. So the ledger can be a block ahead of the archive, and of head.
 	mu     sync.RWMutex
 	ledger *ledger.Ledger
+	era    uint64 // that of the ledger's newest block
 	// advancing is held from a change to the ledger until the archive has it.
 	advancing sync.Mutex
 	mark      archive.Mark
@@ -102,6 +103,7 @@ func openAppliedChain(ctx context.Context, l *ledger.Ledger, onDisk *archive.Arc
 	if err != nil {
 		return nil, fmt.Errorf("replaying the archive: %w", err)
 	}
+	a.era = a.mark.Era()
 	a.prune()
 	log.Info("read the disk", "floor", onDisk.Floor(), "height", l.Height(), "replayed", l.Height()-from)
 	a.saved.Store(new(a.mark.Position))
@@ -154,6 +156,7 @@ func (a *appliedChain) execute(at consensus.Position, proposed *chain.Block) (*c
 	a.mu.Lock()
 	b, err := a.ledger.Execute(proposed.Header, proposed.Entries)
 	if err == nil {
+		a.era = at.Era()
 		// Whoever reads the ledger's standing can then fetch the inbox that it names.
 		a.inboxes.KeepRecorded(b.Recorded)
 		a.inboxes.Extend(b.Outcome.Epoch, b.Outcome.FirstMessage, b.Outcome.Messages)

@@ -82,7 +82,7 @@ func (a *appliedChain) adopt(next *ledger.Ledger, mark archive.Mark) {
 	a.advancing.Lock()
 	defer a.advancing.Unlock()
 	a.mu.Lock()
-	*a.ledger = *next
+	*a.ledger, a.era = *next, mark.Era()
 	a.annals.Clear() // After a loss the past may be another.
 	a.mu.Unlock()
 	a.mark = mark

@@ -1,6 +1,8 @@
 package validator
 
 import (
+	"cmp"
+	"crypto/sha256"
 	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -16,11 +18,27 @@ import (
 // claimFile holds that note.
 const claimFile = "claim"
 
-// claim is the ruling that the validator expects on the last epoch that it has executed. It is zero if there is none.
+// claim is the outcome that the validator expects on the last epoch that it has executed. It is zero if there is none.
 type claim struct {
-	seatwire.Ruling
-	// reported names the lie that beat it, once the alarm for that is on the disk. So an operator can clear that alarm.
+	seatwire.Outcome
+	// reported names its defeat, once the alarm for that is on the disk. So an operator can clear that alarm.
 	reported chain.Hash
+}
+
+// beatenBy reports whether a ruling confirms another end for the claim's inputs.
+func (c claim) beatenBy(r seat.Ruling) bool {
+	return r.Outcome.Inputs == c.Inputs && r.Outcome.End != c.End
+}
+
+// lie names the false end in a ruling that has beaten the claim.
+func (c claim) lie(r seat.Ruling) chain.Hash { return nameLie(c.Inbox.Epoch, c.End, r.Outcome.End) }
+
+// defeat names that lie's win. The same lie may win again on a restored ledger, and only the era tells the two apart.
+func (c claim) defeat(r seat.Ruling) chain.Hash {
+	var w wire.Writer
+	w.B32(c.lie(r))
+	w.U64(r.Era)
+	return sha256.Sum256(w)
 }
 
 // keepClaim replaces the claim, in memory and on the disk.
@@ -44,7 +62,7 @@ func (f *follower) recallClaim() {
 			return
 		}
 		r := wire.NewReader(records[0])
-		saved := claim{seatwire.ReadRuling(r), r.B32()}
+		saved := claim{seatwire.ReadOutcome(r), r.B32()}
 		f.deliver(f.ctx, func() error {
 			if r.Done() == nil && f.claim == (claim{}) {
 				f.claim = saved
@@ -71,12 +89,12 @@ func (f *follower) dropThievesWord(keys place.Roster) {
 // does not show when it was signed. That is left to the heads.
 func (f *follower) weighRulings(rulings []seat.Ruling) {
 	for _, r := range rulings {
-		if r.Inputs != f.claim.Inputs || r.End == f.claim.End {
+		if !f.claim.beatenBy(r) {
 			continue
 		}
-		found := evidence{epoch: r.Inbox.Epoch, own: f.claim.End, confirmed: r.End, raisedBy: place.Roster{r.By}}
+		found := evidence{epoch: f.claim.Inbox.Epoch, own: f.claim.End, confirmed: r.Outcome.End, raisedBy: place.Roster{r.By}}
 		known := slices.IndexFunc(f.evidence, func(e evidence) bool { return e.lie() == found.lie() })
-		cleared := found.lie() == f.claim.reported && !f.uncleared
+		cleared := f.claim.defeat(r) == f.claim.reported && !f.uncleared
 		switch {
 		case known >= 0:
 			d := slices.Clone(f.evidence)
@@ -89,19 +107,22 @@ func (f *follower) weighRulings(rulings []seat.Ruling) {
 }
 
 // noteReported marks the claim once an alarm about it would outlast a power cut.
-func (f *follower) noteReported() {
-	// After a restore the epoch is played again, and the same lie may win it a second time. That is not the defeat that was cleared.
-	if s := f.news.Newest.Standing; s.Stage == chain.Disputing && s.Closed.Epoch == f.claim.Inbox.Epoch && len(f.news.Rulings) == 0 {
-		f.keepClaim(claim{Ruling: f.claim.Ruling})
+func (f *follower) noteReported(rulings []seat.Ruling) {
+	// While the epoch is in dispute, no defeat that was reported can be the one that ends it. A thief may have made that one up, era and all.
+	if s := f.news.Newest.Standing; s.Stage == chain.Disputing && s.Closed.Epoch == f.claim.Inbox.Epoch && len(rulings) == 0 {
+		f.keepClaim(claim{Outcome: f.claim.Outcome})
 		return
 	}
 	if !f.recalled || !f.alarmNote.Saved() {
 		return
 	}
-	for _, e := range f.evidence {
-		if e.alarm() != nil && e.epoch == f.claim.Inbox.Epoch && e.own == f.claim.End {
-			f.keepClaim(claim{f.claim.Ruling, e.lie()})
-			return
-		}
+	alarming := slices.DeleteFunc(slices.Clone(rulings), func(r seat.Ruling) bool {
+		stands := func(e evidence) bool { return e.alarm() != nil && e.lie() == f.claim.lie(r) }
+		return !f.claim.beatenBy(r) || !slices.ContainsFunc(f.evidence, stands)
+	})
+	if len(alarming) > 0 {
+		// A replica with a disk from before a loss will come to rule as the others do.
+		newest := slices.MaxFunc(alarming, func(a, b seat.Ruling) int { return cmp.Compare(a.Era, b.Era) })
+		f.keepClaim(claim{f.claim.Outcome, f.claim.defeat(newest)})
 	}
 }

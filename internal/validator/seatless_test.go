@@ -132,6 +132,43 @@ func TestAClearedAlarmDoesNotExcuseTheSameLieAfterARestore(t *testing.T) {
 	})
 }
 
+// The validator is away for the whole of the second game, so no head shows it that there was one (bug 521).
+func TestAClearedAlarmDoesNotExcuseALieThatWonAgainUnseen(t *testing.T) {
+	play(t, func(w *world) {
+		var board switchboard
+		o, dir := w.options()
+		o.Seat.Dial = board.dial
+		expectAlarmUntilCleared := func(w *world, p *sparring.Player, when string) {
+			w.expectAlarm(p, "epoch 1 ", when)
+			w.must(p.Stop())
+			w.must(os.Remove(filepath.Join(dir, "alarm")))
+			p = w.start(o)
+			w.expectAlarm(p, "", "once it has been cleared "+when)
+			w.expectSeatless(p, "no seat")
+			w.must(p.Stop())
+		}
+		board.connect(w)
+		p := w.start(o)
+		w.closeEpoch()
+		w.blockHoldsTheClaim()
+		w.beatTheClaim()
+		expectAlarmUntilCleared(w, p, "after the first lie")
+
+		next := newWorld(w.T, func(c *chain.Constants) { *c = w.genesis.Constants })
+		var err error
+		next.Ledger, err = w.Restored(next.genesis)
+		w.must(err)
+		next.Supply(next.state)
+		next.Before = next.step
+		next.closeEpoch()
+		next.offer(0, strategy.Claim(next.genesis.Constants, next.closed.Epoch, next.truth)) // The backup held the true claim.
+		next.block()
+		next.beatTheClaim()
+		board.connect(next)
+		expectAlarmUntilCleared(next, next.start(o), "after the same lie on the restored ledger")
+	})
+}
+
 // The replicas no longer have the epoch in any head, nor its messages.
 func TestAValidatorWithNoSeatLearnsOfItsDefeatManyEpochsLater(t *testing.T) {
 	play(t, func(w *world) {
@@ -213,7 +250,7 @@ func (w *world) seatlessBesideAThief(cutOff *atomic.Bool) validator.Options {
 	o, _ := w.options()
 	p := w.start(o)
 	w.closeEpoch()
-	forged := seatwire.Ruling{Inputs: seatwire.Inputs{Start: w.Standing().State, Inbox: w.Standing().Closed}, End: chain.StateRoot{1}}
+	forged := seatwire.Ruling{Outcome: seatwire.Outcome{Inputs: seatwire.Inputs{Start: w.Standing().State, Inbox: w.Standing().Closed}, End: chain.StateRoot{1}}}
 	w.win()
 	w.offer(0, chain.Unstake{Amount: w.genesis.Constants.Bond})
 	w.block()

@@ -166,7 +166,7 @@ func (v *Validator) status(o outlook) *api.WatcherStatus {
 		status.Span = o.truth.claim.Span.String()
 	}
 	for _, r := range o.Rulings {
-		status.ConfirmedEpoch = max(status.ConfirmedEpoch, r.Inbox.Epoch)
+		status.ConfirmedEpoch = max(status.ConfirmedEpoch, r.Outcome.Inbox.Epoch)
 	}
 	if o.seatless() {
 		status.Epoch, status.Span = 0, ""

@@ -29,31 +29,43 @@ const keysEpoch = math.MaxUint64
 // mostKeys keeps that reply shorter than half a hail.
 const mostKeys = 5
 
-// Ruling says which end was confirmed for an epoch, and what that epoch is computed from.
-type Ruling struct {
+// Outcome is an epoch's end, and what that epoch is computed from.
+type Outcome struct {
 	Inputs
 	End chain.StateRoot
 }
 
-// Write encodes r in a fixed number of bytes.
-func (r Ruling) Write(w *wire.Writer) {
-	w.B32(r.Start)
-	w.U64(r.Inbox.Epoch)
-	w.U32(r.Inbox.Messages)
-	w.B32(r.Inbox.Root)
-	w.B32(r.End)
+// Write encodes o in a fixed number of bytes.
+func (o Outcome) Write(w *wire.Writer) {
+	w.B32(o.Start)
+	w.U64(o.Inbox.Epoch)
+	w.U32(o.Inbox.Messages)
+	w.B32(o.Inbox.Root)
+	w.B32(o.End)
 }
 
-// ReadRuling reads what Ruling.Write wrote.
-func ReadRuling(r *wire.Reader) Ruling {
-	return Ruling{Inputs{r.B32(), chain.Inbox{Epoch: r.U64(), Messages: r.U32(), Root: r.B32()}}, r.B32()}
+// ReadOutcome reads what Outcome.Write wrote.
+func ReadOutcome(r *wire.Reader) Outcome {
+	return Outcome{Inputs{r.B32(), chain.Inbox{Epoch: r.U64(), Messages: r.U32(), Root: r.B32()}}, r.B32()}
+}
+
+// Ruling says which outcome was confirmed for an epoch.
+type Ruling struct {
+	Outcome Outcome
+	// Era is that of the replica's newest block. It changes whenever the ledger accepts a loss, after which the epoch may have been played again.
+	Era uint64
+}
+
+func (r Ruling) write(w *wire.Writer) {
+	r.Outcome.Write(w)
+	w.U64(r.Era)
 }
 
 // signed is what a replica signs.
 func (r Ruling) signed(id chain.ID) []byte {
 	w := wire.Writer("kestrel ruling\x00")
 	w.B32(id)
-	r.Write(&w)
+	r.write(&w)
 	return w
 }
 
@@ -114,7 +126,7 @@ func (h *Host) answerInquiry(k knock) []byte {
 	}
 	w.Raw(found.signature)
 	h.certificate.Write(&w)
-	found.Write(&w)
+	found.write(&w)
 	return w
 }
 
@@ -176,9 +188,9 @@ func (c *Caller) readRuling(body []byte, epoch uint64) (Ruling, place.Certificat
 		return Ruling{}, place.Certificate{}, ErrNoRuling
 	}
 	r := wire.NewReader(body[signatureEnd:])
-	holder, ruling := place.ReadCertificate(r), ReadRuling(r)
+	holder, ruling := place.ReadCertificate(r), Ruling{ReadOutcome(r), r.U64()}
 	vouched := r.Done() == nil && holder.Place != 0 && c.Learn(place.Roster{holder}).Holder(holder.Place) == holder
-	if !vouched || ruling.Inbox.Epoch != epoch || !ed25519.Verify(holder.Key[:], ruling.signed(c.chain), body[1:signatureEnd]) {
+	if !vouched || ruling.Outcome.Inbox.Epoch != epoch || !ed25519.Verify(holder.Key[:], ruling.signed(c.chain), body[1:signatureEnd]) {
 		return Ruling{}, place.Certificate{}, errors.New("no replica of this chain has signed that ruling on the epoch")
 	}
 	return ruling, holder, nil

@@ -37,7 +37,7 @@ func TestAnyoneGetsARulingAndNobodyElseCanMakeOne(t *testing.T) {
 	leave := func(reply []byte) { size = len(reply) }
 	past := func(n byte) func(uint64) seatwire.Ruling {
 		return func(epoch uint64) seatwire.Ruling {
-			return seatwire.Ruling{Inputs: seatwire.Inputs{Inbox: chain.Inbox{Epoch: epoch}}, End: chain.StateRoot{n}}
+			return seatwire.Ruling{Outcome: seatwire.Outcome{Inputs: seatwire.Inputs{Inbox: chain.Inbox{Epoch: epoch}}, End: chain.StateRoot{n}}, Era: uint64(n)}
 		}
 	}
 	m.host.Seat(nil)

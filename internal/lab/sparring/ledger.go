@@ -29,6 +29,7 @@ type Ledger struct {
 	manifest  []byte
 	annals    partstore.Annals
 	start     chain.StateRoot
+	era       uint64                // It counts the restores that led to this ledger.
 	oldest    atomic.Uint64         // The epochs before this one are pruned.
 	forgetful atomic.Int64          // This replica says that it has pruned every closed epoch.
 	withheld  atomic.Uint64         // No message of this epoch is served.
@@ -68,6 +69,7 @@ func (l *Ledger) Restored(g *genesis.Genesis) (*Ledger, error) {
 	if err != nil {
 		return nil, err
 	}
+	restored.era = l.era + 1
 	restored.authority, restored.signer, restored.roster = l.authority, l.signer, nil
 	for _, own := range l.credentials {
 		restored.install(own)
