@@ -328,6 +328,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [476](bug-476-a-peer-that-could-not-read.md): blocks that a peer could not read just then passed for pruned.
 - [477](bug-477-a-follower-that-nobody-told.md): a follower that nobody told of its leader relayed no seat.
 - [478](bug-478-a-leader-that-could-not-store-its-state.md): a leader that could not store its state again kept the lead.
+- [479](bug-479-two-old-disks-waited-for-each-other.md): two old disks waited for each other.
 - [480](bug-480-a-lost-order-took-its-trace-along.md): jobs that overlapped both paid, if a third had deleted the first one's order.
 - [481](bug-481-a-refusal-that-nothing-records.md): the retry of a command that was refused for a copy's order paid again.
 - [482](bug-482-anew-bequeaths-nothing.md): a job with `--anew` that deletes its directory could leave its payment refused.

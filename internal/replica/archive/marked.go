@@ -52,9 +52,10 @@ func DecodeMarked(data []byte) (Marked, error) {
 // It ends with an empty frame if it has left out a block that it may yet read or mend, lest the receiver take that for pruned.
 func (a *Archive) Send(ctx context.Context, to io.Writer, want Range) error {
 	err := binary.Write(to, binary.LittleEndian, a.Floor())
-	withheld := false
+	withheld, tieBroken := false, false
 	for height := min(want.Last, a.Height()); height >= max(want.First, 1) && err == nil && ctx.Err() == nil; height-- {
-		r, unreadable, lacking := a.read(height)
+		tieBroken = tieBroken || a.breaksTie(height)
+		r, unreadable, lacking := a.read(height, tieBroken)
 		if lacking == nil {
 			err = frame.Write(to, r.Encode())
 		}

@@ -120,6 +120,19 @@ func (a *Archive) expectedHash(height uint64) (hash chain.Hash, known bool) {
 	return at.hash, at.height == height
 }
 
+// breaksTie reports whether the hashes that lead down from the head stop at a height, since the block there is missing or is another.
+func (a *Archive) breaksTie(height uint64) bool {
+	if height > a.notes.anchor().height || a.links(height).known {
+		return false
+	}
+	want, known := a.expectedHash(height)
+	if !known {
+		return false
+	}
+	b, err := a.blocks.decode(height)
+	return err != nil || b.Hash() != want
+}
+
 // foundOffChain takes note that the stored block at an anchor's height is another. Those below it may be as bad.
 func (a *Archive) foundOffChain(at anchor) {
 	if at.height <= a.notes.anchor().height {

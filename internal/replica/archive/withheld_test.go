@@ -73,3 +73,29 @@ func TestTwoEmptiedArchivesDoNotWaitForEachOther(t *testing.T) {
 		t.Errorf("its floor is %d", a.Floor())
 	}
 }
+
+// Both disks are from before an accepted loss, and the blocks that would tie their old ones to the chain have been pruned. See bug 479.
+func TestTwoOldDisksDoNotWaitForBlocksThatNeitherCanTie(t *testing.T) {
+	h, old := newHistory(), givenUp(300)
+	for _, floor := range []uint64{900, 700} { // The old blocks end at 800.
+		pruner := h.prunedBelow(floor)
+		a, _ := untied(t, old, h)
+		b, _ := untied(t, old, h)
+		_ = b.Mend(t.Context(), Range{floor, historyBlocks}, []Peer{pruner, pruner}) // It has got as far as it can.
+		err := a.Mend(t.Context(), wholeHistory, []Peer{pruner, b.asPeer})
+		if err != nil || a.Floor() != floor {
+			t.Errorf("mending gave %v, and the floor is %d and not %d", err, a.Floor(), floor)
+		}
+		must(t, errors.Join(a.Close(), b.Close()))
+	}
+}
+
+func TestBlocksThatAPeerHasYetToTieAreNotTakenForPruned(t *testing.T) {
+	h := newHistory()
+	keeper, _ := untied(t, h, h)
+	defer keeper.Close()
+	a := emptied(t)
+	if err := a.Mend(t.Context(), wholeHistory, []Peer{h.prunedBelow(900), keeper.asPeer}); err == nil || a.Floor() != 1 {
+		t.Errorf("mending gave %v, and the floor is %d", err, a.Floor())
+	}
+}
