@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -73,9 +74,14 @@ func recordSpent(word []byte, dirs []string) {
 		if record, err := os.OpenFile(recordOf(word, dir), os.O_CREATE|os.O_EXCL, 0o600); err == nil {
 			_ = record.Close() // Nothing was written.
 		}
-		sweepRecords(dir)
+		if _, done := swept.LoadOrStore(dir, true); !done {
+			sweepRecords(dir)
+		}
 	}
 }
+
+// swept has the directories that this process has swept. Tests start hundreds of replicas in one, and each sweep looks at every record.
+var swept sync.Map
 
 // replaced is the path of a word from kestrel init that another has replaced. It never counts there.
 func (w wordFile) replaced() string { return string(w) + ".replaced" }
