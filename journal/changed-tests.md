@@ -499,3 +499,14 @@ Someone who wrote none of these checked them **by reading alone.** The TypeScrip
 | the flood's abandoned hellos ([bug 160](bug-160-a-flood-that-waited-for-its-victim.md)) | As strict in its assertions, and no lighter. It sends the same words from the same hosts in turn, at least as often, and holds each connection at least as long. Each connection has its own copy of the line, and all end with the flood. No bug was found. |
 
 Those hellos now meet the floor of 100 connections even in a starved flood, and one batch of idle requests meets the floor of 1,000 calls. So a pass shows that `burn` ran, and not that it ran at full strength.
+
+## A review of the changes since ccd0d73
+
+Someone who wrote none of them compared each with what it replaced, by reading.
+
+| change | verdict |
+|---|---|
+| `TestTheRateOutbidsTransfersThatWaitForRoomInTheInbox` allows one more block (`0d66cef1`) | Weaker by the letter than its first form, but that was wrong. The block is allowed only if the rules admit no transfer at any tip. **So P26's next block does not hold for a transfer just then,** which [the API](../docs/api.md) now says, and the frozen list does not. |
+| the outside check's feeds, pages and floors | Stricter. The old rules judge the old calls as before. |
+| `tools/peerfaults/no-ticks` excused `timing` too | Weaker, and undone. |
+| the rest | As strict, or stricter. |

@@ -128,6 +128,8 @@ func Going(c chain.Constants, blocks []Block, room Room) (r Rates) {
 		if inbox.Transfers <= max(b.lastTransfer, left(c.PlacesReserve(), b.messages-b.lastTransfer)) {
 			r.Slot = max(r.Slot, b.transfer)
 		}
+		// The block before is judged by the room that it left, and not by what this one has made of that.
+		inbox.Transfers = left(inbox.Transfers+b.messages, c.PlacesReserve())
 		r.UrgentSlot = max(r.UrgentSlot, r.Slot, b.urgent)
 	}
 	r.CallUnit = max(r.Slot, callRate(c, blocks, room))
