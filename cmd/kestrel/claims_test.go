@@ -125,6 +125,55 @@ func TestCommandsWithTwoHomesLeaveNoTraceOfAnOrderThatWasDeletedUnderThem(t *tes
 	term.run(pay+"; "+elsewhere+"; kestrel balance "+shop, "Ledger   $30.00")
 }
 
+func TestTheRetryOfARefusedCommandDoesNotPayAgainThoughItBeganFirst(t *testing.T) { // bug 530
+	term := startChain(t)
+	shop, pay := payWithTwoDirectories(term)
+	older := term.startHeld("! "+pay+" --key two/key", "/Status")
+	newer := term.startHeld(pay, "/Submit")
+	older.finish("a copy of this key has ordered it")
+	newer.finish("Saved in block")
+	term.fail(pay+" --key two/key", "a copy of this key has ordered it")
+	term.run(pay, "already made this move")
+	term.run("kestrel balance "+shop, "Ledger   $11.00")
+	term.run(pay+" --key two/key; "+pay+"; kestrel balance "+shop, "Ledger   $31.00")
+}
+
+func TestTheRetryOfAJobThatLostTheSignpostDoesNotPayAgainThoughItBeganFirst(t *testing.T) { // bug 530
+	term := startChain(t)
+	shop := term.run("kestrel key new shop.key")
+	pay := "kestrel pay " + shop + " 10 --key "
+	term.run(`for job in older newer; do mkdir $job; cp "$KESTREL_KEY" $job/key; done`)
+	older := term.startHeld("! "+pay+"older/key", "/Status")
+	newer := term.startHeld(pay+"newer/key", "/Submit")
+	older.finish("run the command again")
+	newer.finish("Saved in block")
+	term.run(pay+"older/key", "already made this move")
+	term.run(pay+"older/key; kestrel balance "+shop, "Ledger   $20.00")
+}
+
+func TestARetryThatNamesTheOrdersDirectoryLeavesNoOrderForTheNextPayment(t *testing.T) { // bug 531
+	term := startChain(t)
+	shop, pay := payWithTwoDirectories(term)
+	first := term.startHeld(pay, "/Submit")
+	term.fail(pay+" --key two/key", "finish that with --orders-dir")
+	term.run(pay+" --key two/key --orders-dir treasury.key.orders", "This one joins it")
+	first.finish("Saved in block")
+	term.run(pay+"; kestrel balance "+shop, "Ledger   $21.00")
+}
+
+func TestACommandThatNamesTheOrdersDirectoryKeepsTheOrderForOneThatIsRefused(t *testing.T) { // bug 532
+	term := startChain(t)
+	shop, pay := payWithTwoDirectories(term)
+	first := term.startHeld(pay, "/Submit")
+	named := term.startHeld(pay+" --orders-dir treasury.key.orders", "/Submit")
+	term.fail(pay+" --key two/key", "a copy of this key has ordered it")
+	first.finish("Saved in block")
+	named.finish("This one joins it")
+	term.fail(pay+" --key two/key", "a copy of this key has ordered it")
+	term.run(pay+" --key two/key --orders-dir treasury.key.orders", "already made this move")
+	term.run(pay+" --key two/key; kestrel balance "+shop, "Ledger   $21.00")
+}
+
 func TestAnOrderIsNotKeptForACommandThatProvesToBeOnAnotherChain(t *testing.T) {
 	bug := known.Bug(t, 490)
 	term := startChain(t)

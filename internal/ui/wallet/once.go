@@ -20,6 +20,7 @@ import (
 //  2. No command makes a new order while its payment has a trace, unless it has that order, or has --anew and the order is another's.
 //  3. An order and its trace go only once its fate has been told, no equal command is alive, and the newest of them has not failed.
 //     Each command therefore leaves word of itself before its first call, in a form that outlasts it.
+//     One that is refused for another's sake counts as the newest from then on.
 //  4. An order that stays after a success can be reported by the next equal command, even if its directory has been deleted.
 
 // join enters the party of equal commands, and takes up the orders that may be for the move.
@@ -274,7 +275,7 @@ func (w *Wallet) adopt(j *job, m *minutes) error {
 // keepNew makes an order the job's and its party's, in place of any that has failed or is spent.
 func (w *Wallet) keepNew(j *job, m *minutes, o client.Order) error {
 	if gone, _ := deleted(j.party.file); gone && w.Reference == "" { // An equal command could then neither join this one nor see it.
-		return fmt.Errorf("%s was deleted while this command ran, and an equal one may have made the move meanwhile", w.OrdersDir)
+		return w.giveWay(j, fmt.Errorf("%s was deleted while this command ran, and an equal one may have made the move meanwhile", w.OrdersDir))
 	}
 	// The party hears of the order before it exists. If this command were killed with the order
 	// on the disk and not in the minutes, another member would make a second, and a retry might send the first.
@@ -322,9 +323,13 @@ func (w *Wallet) leave(ctx context.Context, j *job, outcome error) error {
 	}
 	rejected, abandoned := errors.Is(outcome, ErrRejected), w.Callers.GaveUp()
 	reported := outcome == nil || rejected
+	j.borrowed = w.borrows(j)
 	var said fate
 	if reported && !abandoned {
 		said = fate{j.order.ID(), rejected}
+		if j.borrowed {
+			w.settleClaim(j, j.order.Chain) // Only now is it known to be the retry of older plain commands.
+		}
 		w.dropClaim(j)
 	}
 	err := j.party.leave(ctx, said, func(told fate) error {

@@ -64,7 +64,7 @@ func (w *Wallet) overlaps(j *job, id chain.ID) bool {
 	return j.notice != nil && w.noticed(j, j.notice, id)
 }
 
-// awaitedByAPlainCommand is for a command with --anew, which posts no notice of its own.
+// awaitedByAPlainCommand is for a command that posts no notice of its own, as one with --anew or --orders-dir.
 func (w *Wallet) awaitedByAPlainCommand(j *job, id chain.ID) bool {
 	dir, err := os.Open(w.keysSignposts())
 	if err != nil {
@@ -221,7 +221,7 @@ func (w *Wallet) handOver(ctx context.Context, j *job, k *kept) (bool, error) {
 // owedToAnEqual reports whether a plain command must leave its order to another, which is alive, or is newer and has failed.
 func (w *Wallet) owedToAnEqual(j *job, id chain.ID) bool {
 	// A command makes its claim while it has its notice up, so none is missed in this order.
-	return w.overlaps(j, id) || !w.Anew && w.claimed(j, id)
+	return w.overlaps(j, id) || !w.Anew && (j.borrowed && w.awaitedByAPlainCommand(j, id) || w.claimed(j, id))
 }
 
 // wantedOutside stops the deletion of an order that a command outside the party may need.

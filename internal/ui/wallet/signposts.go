@@ -94,7 +94,7 @@ func (w *Wallet) placeSignpost(j *job, id chain.ID) error {
 	case err != nil || dir == own:
 	case j.firstUse:
 		_ = os.Remove(filepath.Join(own, chainFile)) // The directory is then unused again. If this fails, each command gives the note below.
-		return fmt.Errorf("a copy of this key has just begun to keep its orders in %s; run the command again, and it will use those", dir)
+		return w.giveWay(j, fmt.Errorf("a copy of this key has just begun to keep its orders in %s; run the command again, and it will use those", dir))
 	default:
 		w.note("A copy of this key keeps other orders in %s, which this command does not see.", dir)
 	}

@@ -34,13 +34,18 @@ func tracesIn(signposts string, id chain.ID) string {
 	return filepath.Join(signposts, id.String()+tracesSuffix)
 }
 
+// plainPayment is the payment of an equal command that names no directory.
+func (w *Wallet) plainPayment(j *job) string {
+	if w.Reference != "" {
+		return "reference-" + filepath.Base(w.shelf())
+	}
+	return "move-" + client.Order{Sender: w.Key(), Move: j.asked}.ID().String()
+}
+
 // payment begins the name of a trace. It is the same for equal commands, with --anew or without.
 // Directories that the owner has named are kept apart, so each has payments of its own.
 func (w *Wallet) payment(j *job) string {
-	name := "move-" + client.Order{Sender: w.Key(), Move: j.asked}.ID().String()
-	if w.Reference != "" {
-		name = "reference-" + filepath.Base(w.shelf())
-	}
+	name := w.plainPayment(j)
 	if !w.OrdersNamed {
 		return name
 	}
@@ -49,11 +54,13 @@ func (w *Wallet) payment(j *job) string {
 }
 
 // trace is the path of an order's trace. It is empty if the user has no home.
-func (w *Wallet) trace(j *job, k *kept) string {
+func (w *Wallet) trace(j *job, k *kept) string { return w.traceFor(w.payment(j), k) }
+
+func (w *Wallet) traceFor(payment string, k *kept) string {
 	if w.Signposts == "" {
 		return ""
 	}
-	return filepath.Join(w.traces(k.Chain), w.payment(j)+"."+k.ID().String()+openSuffix)
+	return filepath.Join(w.traces(k.Chain), payment+"."+k.ID().String()+openSuffix)
 }
 
 // leaveTrace comes after an order is kept, and before it is signed.
@@ -258,9 +265,9 @@ func (w *Wallet) checkTraces(j *job, id chain.ID) error {
 			continue // Its command has just finished, and wiped it before deleting the order.
 		}
 		if elsewhere == nil {
-			return errLost(order, trace)
+			return w.giveWay(j, errLost(order, trace))
 		}
-		return fmt.Errorf("this payment may have been made, for a copy of this key has ordered it, as %s; finish that with --orders-dir, or delete %s to make another", elsewhere.path, trace)
+		return w.giveWay(j, fmt.Errorf("this payment may have been made, for a copy of this key has ordered it, as %s; finish that with --orders-dir, or delete %s to make another", elsewhere.path, trace))
 	}
 	return nil
 }
