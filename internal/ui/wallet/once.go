@@ -302,6 +302,8 @@ func (w *Wallet) keepNew(j *job, m *minutes, o client.Order) error {
 		return fmt.Errorf("keeping the order: %w; name another directory with --orders-dir", err)
 	}
 	// Commands that have different directories meet only in their traces. Each leaves its own and then looks, so no two can both go on.
+	// They do that one at a time, or each might be refused for the other's order, and nothing would keep their retries from both paying.
+	defer w.lockTraces(k.Chain)()
 	w.leaveTrace(j, k)
 	if err := w.checkTraces(j, k.Chain); err != nil {
 		defer k.release()

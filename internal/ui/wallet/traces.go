@@ -63,6 +63,20 @@ func (w *Wallet) traceFor(payment string, k *kept) string {
 	return filepath.Join(w.traces(k.Chain), payment+"."+k.ID().String()+openSuffix)
 }
 
+// lockTraces waits for a limited time. A command that cannot have the lock goes on without, since
+// a home that cannot be written, or a command that is suspended, must not stop all payments.
+func (w *Wallet) lockTraces(id chain.ID) (unlock func()) {
+	if !w.sharesOrders() {
+		return func() {}
+	}
+	_ = os.MkdirAll(w.traces(id), 0o700) // If this fails, so does the next step.
+	dir, err := lockDir(context.Background(), w.traces(id), w.Timeout)
+	if err != nil {
+		return func() {}
+	}
+	return func() { _ = dir.Close() } // Nothing was written.
+}
+
 // leaveTrace comes after an order is kept, and before it is signed.
 func (w *Wallet) leaveTrace(j *job, k *kept) {
 	trace := w.trace(j, k)
