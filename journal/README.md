@@ -337,8 +337,10 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [492](bug-492-two-heirs-of-one-order.md): two jobs with `--anew` could inherit one order.
 - [493](bug-493-a-lost-order-and-two-homes.md): an order that was deleted under two commands left a trace in one of their homes.
 - [494](bug-494-an-order-kept-for-a-command-that-was-exiting.md): an order was kept for a command that was exiting, and passed for the next payment.
-- [481](bug-481-a-refusal-that-nothing-records.md): the retry of a command that was refused for a copy's order pays again. Open.
-- [482](bug-482-anew-bequeaths-nothing.md): a job with `--anew` that deletes its directory can leave its payment refused. Open.
+- [530](bug-530-the-refused-command-began-first.md): the retry of a refused command paid again, if that command had begun first.
+- [531](bug-531-a-retry-that-named-the-directory.md): a retry with `--orders-dir` left the order, which passed for the next payment.
+- [532](bug-532-a-named-directory-heeded-no-claim.md): a command with `--orders-dir` deleted an order that a refused one needed.
+- [533](bug-533-two-commands-refused-each-other.md): two commands refused each other, and both retries paid.
 - [505](bug-505-a-seat-refused-a-leader-in-silence.md): a validator refused a leader whose key had been replaced, told nobody, and lost the game.
 - [525](bug-525-a-restore-forgot-the-roster.md): a restore forgot which keys had been replaced. **Open,** at least in part.
 - [495](bug-495-old-messages-that-were-kept-by-asking.md): a seat that kept asking kept a lost chain's old messages in service.
