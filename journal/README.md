@@ -350,6 +350,8 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [513](bug-513-room-that-the-blocks-do-not-show.md): the rate misses a wait for room that the last blocks do not show. Open.
 - [514](bug-514-an-expired-order-vanished.md): the page dropped an order as it expired.
 - [515](bug-515-one-tip-set-the-rate.md): one transfer that beat nobody set the rate for every move.
+- [516](bug-516-a-backup-missed-blocks-that-were-given-up.md): a backup missed blocks that had been given up.
+- [517](bug-517-a-sound-backup-of-a-lost-history.md): a sound backup of a lost history passed for damaged.
 - [520](bug-520-no-way-to-give-up-an-unpruned-block.md): the runbook's way to give up a block did nothing if no replica had pruned it.
 - [521](bug-521-the-same-lie-won-unseen.md): a cleared alarm excused the same lie, if that won again while the validator was away.
 

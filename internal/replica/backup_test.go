@@ -452,6 +452,17 @@ func TestABackupSaysSoIfItLeavesBlocksOut(t *testing.T) {
 	r.wantRestores(2048, 2300)
 }
 
+func TestABackupDoesNotMissBlocksThatTheReplicaHasGivenUp(t *testing.T) { // bug 516
+	r := newBackupRig(t)
+	s := r.open("/data")
+	s.grow(2300)
+	s.close()
+	must(t, r.disk.Remove("/data"+secondBlocks))
+	r.noteFloor("/data", 2048)
+	r.mustBackUp("/data")
+	r.wantRestores(2048, 2300)
+}
+
 func TestTheNextRunMendsADamagedBackup(t *testing.T) {
 	r := newBackupRig(t)
 	s := r.open("/data")

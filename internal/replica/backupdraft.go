@@ -209,6 +209,7 @@ func (d *backupDraft) mergeBlocks(ctx context.Context, tip replayed) error {
 		oldest = min(oldest, d.kept.First)
 	}
 	var count, broken uint64
+	pruned := d.source.Pruned()
 	want := tip.Head().Hash() // It is zero below a block that is missing, where nothing vouches for the replica's blocks.
 	for height := tip.Height(); height >= max(min(oldest, needed), 1) && ctx.Err() == nil; height-- {
 		b, err := d.find(height)
@@ -236,7 +237,7 @@ func (d *backupDraft) mergeBlocks(ctx context.Context, tip replayed) error {
 			if vouched {
 				broken = height
 			}
-			if b.Block != nil {
+			if b.Block != nil && broken >= pruned { // Otherwise the replica has given up all that is older.
 				d.leftOut = broken
 			}
 			want = chain.Hash{}

@@ -45,6 +45,9 @@ func (a *Archive) doubtBackedUp(lacking heights) {
 		if lost.First > lost.Last {
 			continue
 		}
+		if _, err := a.blocks.decode(lost.Last); err == nil {
+			continue // It is sound, but not tied to this chain. So no older one can be.
+		}
 		if a.doubtAnew(lost.Last) {
 			a.Found(fmt.Sprint("block ", lost.Last, ", which the backup once held"), fs.ErrNotExist)
 		}

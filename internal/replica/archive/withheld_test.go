@@ -99,3 +99,15 @@ func TestBlocksThatAPeerHasYetToTieAreNotTakenForPruned(t *testing.T) {
 		t.Errorf("mending gave %v, and the floor is %d", err, a.Floor())
 	}
 }
+
+// Its blocks are all there, but of a history that was given up, and the peers have pruned the true ones. See bug 517.
+func TestASoundBackupOfALostHistoryIsNotTakenForDamaged(t *testing.T) {
+	h := newHistory()
+	a, disk := untied(t, givenUp(300), h)
+	defer a.Close()
+	notes := Files{fs: disk, dir: "/archive"}
+	must(t, errors.Join(notes.PutFirst(1), notes.PutLast(800)))
+	if err := a.Mend(t.Context(), wholeHistory, []Peer{h.prunedBelow(700), h.prunedBelow(700)}); err != nil || a.Floor() != 700 {
+		t.Errorf("mending gave %v, and the floor is %d", err, a.Floor())
+	}
+}
