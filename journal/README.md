@@ -332,28 +332,28 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [480](bug-480-a-lost-order-took-its-trace-along.md): jobs that overlapped both paid, if a third had deleted the first one's order.
 - [481](bug-481-a-refusal-that-nothing-records.md): the retry of a command that was refused for a copy's order paid again.
 - [482](bug-482-anew-bequeaths-nothing.md): a job with `--anew` that deletes its directory could leave its payment refused.
-- [490](bug-490-an-order-kept-for-another-chain.md): an order that is kept for a command on another chain passes for the next payment. Open.
+- [490](bug-490-an-order-kept-for-another-chain.md): an order that is kept for a command on another chain passes for the next payment. **Open.**
 - [491](bug-491-anew-and-a-second-directory.md): a plain command in another directory paid beside one with `--anew`.
 - [492](bug-492-two-heirs-of-one-order.md): two jobs with `--anew` could inherit one order.
 - [493](bug-493-a-lost-order-and-two-homes.md): an order that was deleted under two commands left a trace in one of their homes.
 - [494](bug-494-an-order-kept-for-a-command-that-was-exiting.md): an order was kept for a command that was exiting, and passed for the next payment.
-- [530](bug-530-the-refused-command-began-first.md): the retry of a refused command paid again, if that command had begun first.
-- [531](bug-531-a-retry-that-named-the-directory.md): a retry with `--orders-dir` left the order, which passed for the next payment.
-- [532](bug-532-a-named-directory-heeded-no-claim.md): a command with `--orders-dir` deleted an order that a refused one needed.
-- [533](bug-533-two-commands-refused-each-other.md): two commands refused each other, and both retries paid.
-- [505](bug-505-a-seat-refused-a-leader-in-silence.md): a validator refused a leader whose key had been replaced, told nobody, and lost the game.
-- [525](bug-525-a-restore-forgot-the-roster.md): a restore forgot which keys had been replaced. **Open,** at least in part.
 - [495](bug-495-old-messages-that-were-kept-by-asking.md): a seat that kept asking kept a lost chain's old messages in service.
+- [505](bug-505-a-seat-refused-a-leader-in-silence.md): a validator refused a leader whose key had been replaced, told nobody, and lost the game.
 - [510](bug-510-the-rate-missed-a-crowd-at-the-inbox.md): the rate was 0 while a crowd waited for the inbox.
 - [511](bug-511-a-payment-kept-its-tip-for-an-account.md): a payment that could afford the rate bid nothing.
 - [512](bug-512-two-tabs-left-the-page-dead.md): two tabs and a hung provider left the wallet's page dead.
-- [513](bug-513-room-that-the-blocks-do-not-show.md): the rate misses a wait for room that the last blocks do not show. Open.
+- [513](bug-513-room-that-the-blocks-do-not-show.md): the rate misses a wait for room that the last blocks do not show. **Open.**
 - [514](bug-514-an-expired-order-vanished.md): the page dropped an order as it expired.
 - [515](bug-515-one-tip-set-the-rate.md): one transfer that beat nobody set the rate for every move.
 - [516](bug-516-a-backup-missed-blocks-that-were-given-up.md): a backup missed blocks that had been given up.
 - [517](bug-517-a-sound-backup-of-a-lost-history.md): a sound backup of a lost history passed for damaged.
 - [520](bug-520-no-way-to-give-up-an-unpruned-block.md): the runbook's way to give up a block did nothing if no replica had pruned it.
 - [521](bug-521-the-same-lie-won-unseen.md): a cleared alarm excused the same lie, if that won again while the validator was away.
+- [525](bug-525-a-restore-forgot-the-roster.md): a restore forgot which keys had been replaced. **Open,** at least in part.
+- [530](bug-530-the-refused-command-began-first.md): the retry of a refused command paid again, if that command had begun first.
+- [531](bug-531-a-retry-that-named-the-directory.md): a retry with `--orders-dir` left the order, which passed for the next payment.
+- [532](bug-532-a-named-directory-heeded-no-claim.md): a command with `--orders-dir` deleted an order that a refused one needed.
+- [533](bug-533-two-commands-refused-each-other.md): two commands refused each other, and both retries paid.
 
 **About code that has been replaced**
 

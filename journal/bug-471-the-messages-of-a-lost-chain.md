@@ -7,7 +7,7 @@ It was relayed, so every block was a tick. But it never finished executing the e
 
 **The fix.** A follower that is behind checks its own messages against the root that was asked for, and borrows them if they differ.
 
-**The test.** `TestAFollowerThatIsBehindBorrowsMessagesThatAreNotThoseAskedFor` failed before the fix. The tester's case was played once with it, and the truth won. Nobody else has attacked it.
+**The test.** `TestAFollowerThatIsBehindBorrowsMessagesThatAreNotThoseAskedFor` failed before the fix. The tester's case was played once with it, and the truth won. Another tester then attacked it in three games on real processes, and it held.
 
 **What it cost.** Such a follower hashes each part of an inbox that it serves.
 

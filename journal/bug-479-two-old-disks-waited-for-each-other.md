@@ -7,6 +7,6 @@ After an accepted loss, and pruning, two disks from before the loss were put bac
 
 **The fix.** Such a block counts as withheld only above the point at which the peer's own disk breaks the chain of hashes.
 
-**The tests.** `TestTwoOldDisksDoNotWaitForBlocksThatNeitherCanTie` failed before the fix. `TestBlocksThatAPeerHasYetToTieAreNotTakenForPruned` keeps what bug 476 gained.
+**The tests.** `TestTwoOldDisksDoNotWaitForBlocksThatNeitherCanTie` failed before the fix, and the tester's script passes with it. `TestBlocksThatAPeerHasYetToTieAreNotTakenForPruned` keeps what bug 476 gained.
 
 **What it cost.** Nothing that was measured.
