@@ -354,6 +354,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [531](bug-531-a-retry-that-named-the-directory.md): a retry with `--orders-dir` left the order, which passed for the next payment.
 - [532](bug-532-a-named-directory-heeded-no-claim.md): a command with `--orders-dir` deleted an order that a refused one needed.
 - [533](bug-533-two-commands-refused-each-other.md): two commands refused each other, and both retries paid.
+- [534](bug-534-a-named-directory-that-had-gone.md): a retry that named a directory which had gone paid again.
 
 **About code that has been replaced**
 

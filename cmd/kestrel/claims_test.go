@@ -174,6 +174,17 @@ func TestACommandThatNamesTheOrdersDirectoryKeepsTheOrderForOneThatIsRefused(t *
 	term.run(pay+" --key two/key; kestrel balance "+shop, "Ledger   $21.00")
 }
 
+func TestARetryThatNamesADirectoryWhichHasGoneDoesNotPayAgain(t *testing.T) { // bug 534
+	term := startChain(t)
+	shop, pay := payWithTwoDirectories(term)
+	first := term.startHeld(pay, "/Submit")
+	term.fail(pay+" --key two/key", "finish that with --orders-dir")
+	first.finish("Saved in block")
+	term.fail("rm -r treasury.key.orders; "+pay+" --key two/key --orders-dir treasury.key.orders", "again without --orders-dir")
+	term.run(pay+" --key two/key; kestrel balance "+shop, "already made this move", "Ledger   $11.00")
+	term.run(pay+" --key two/key; kestrel balance "+shop, "Ledger   $21.00")
+}
+
 func TestAnOrderIsNotKeptForACommandThatProvesToBeOnAnotherChain(t *testing.T) {
 	bug := known.Bug(t, 490)
 	term := startChain(t)

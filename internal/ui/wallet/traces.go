@@ -262,14 +262,14 @@ func (w *Wallet) checkTraces(j *job, id chain.ID) error {
 	own := w.payment(j)
 	for _, name := range w.listTraces(id) {
 		payment, order, _ := strings.Cut(strings.TrimSuffix(name, openSuffix), ".")
-		if payment != own {
+		trace := filepath.Join(w.traces(id), name)
+		if payment != own && (payment != w.plainPayment(j) || !w.isShelfOf(trace)) {
 			continue
 		}
 		// An earlier release left traces that name no order. Any order that the job has found may be theirs.
 		if order == "" && len(j.found) > 0 || findKept(w.shelf(), order) != nil {
 			continue
 		}
-		trace := filepath.Join(w.traces(id), name)
 		text := readTrace(trace)
 		elsewhere := findKept(text.shelf, order)
 		if elsewhere != nil && w.makesASecond() && elsewhere.held() || w.anothers(j, text) {
@@ -278,12 +278,22 @@ func (w *Wallet) checkTraces(j *job, id chain.ID) error {
 		if _, err := os.Lstat(trace); errors.Is(err, os.ErrNotExist) {
 			continue // Its command has just finished, and wiped it before deleting the order.
 		}
+		if _, bequeathed := text.orphan(); bequeathed && payment != own {
+			return w.giveWay(j, errors.New("this payment may have been made, but its order has gone from that directory; run the command again without --orders-dir"))
+		}
 		if elsewhere == nil {
 			return w.giveWay(j, errLost(order, trace))
 		}
 		return w.giveWay(j, fmt.Errorf("this payment may have been made, for a copy of this key has ordered it, as %s; finish that with --orders-dir, or delete %s to make another", elsewhere.path, trace))
 	}
 	return nil
+}
+
+// isShelfOf reports whether a trace leads to this wallet's directory. A refusal sends a
+// command there by name, and the plain order that it is to finish may since have gone.
+func (w *Wallet) isShelfOf(trace string) bool {
+	shelf, err := realPath(w.shelf())
+	return err == nil && shelf == readTrace(trace).shelf
 }
 
 func errLost(order, trace string) error {
