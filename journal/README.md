@@ -355,6 +355,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [532](bug-532-a-named-directory-heeded-no-claim.md): a command with `--orders-dir` deleted an order that a refused one needed.
 - [533](bug-533-two-commands-refused-each-other.md): two commands refused each other, and both retries paid.
 - [534](bug-534-a-named-directory-that-had-gone.md): a retry that named a directory which had gone paid again.
+- [535](bug-535-tests-shared-an-authority.md): tests shared an authority, and one stopped another's replica.
 
 **About code that has been replaced**
 

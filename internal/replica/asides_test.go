@@ -2,8 +2,12 @@ package replica
 
 import (
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // Behind its gate it takes no word of Raft's, and no other follower can tell it who leads. See bug 472.
@@ -70,7 +74,28 @@ func TestAFollowerThatWasOnlyToldOfItsLeaderPassesThatOnAndCarriesDetours(t *tes
 	leader, f := c.roles()
 	f[0].stop()
 	f[1].stop()
-	c.cut([2]*member{f[0], leader}, [2]*member{f[0], f[2]}, [2]*member{f[0], f[3]}, [2]*member{f[1], f[2]}, [2]*member{f[1], f[3]})
+	rest := []*member{leader, f[2], f[3]}
+	reachOnly := func(leader *member) {
+		var cuts [][2]*member
+		for _, m := range rest {
+			if cuts = append(cuts, [2]*member{f[0], m}); m != leader {
+				cuts = append(cuts, [2]*member{f[1], m})
+			}
+		}
+		c.cut(cuts...)
+	}
+	reachOnly(leader)
+	// The one link follows the lead, or an election would leave the seat three links from it.
+	var watching sync.WaitGroup
+	t.Cleanup(watching.Wait)
+	cl := c.dial(leader)
+	watching.Go(func() {
+		for wait.For(c.ctx, 50*time.Millisecond) {
+			if status, err := cl.Replica(c.ctx); err == nil && status.Leader != 0 {
+				reachOnly(c.members[status.Leader-1])
+			}
+		}
+	})
 	c.start(f[0])
 	c.start(f[1])
 	c.ticksUntilClaimed(leader, f[0])

@@ -32,7 +32,7 @@ const (
 	testFunds    = 1_000_000
 	seated       = 0 // the account that holds a seat
 	stranger     = testAccounts
-	authority    = -1 // This key certifies the replicas.
+	authority    = -1 // This key signs certificates for no cluster.
 )
 
 func secret(i int) ed25519.PrivateKey {
@@ -97,11 +97,18 @@ func startCluster(t *testing.T, size int, constants chain.Constants) *cluster {
 	return c
 }
 
+// authorityOf is the key that certifies a test's replicas. Tests must not share one: a call to a port that
+// has since passed to another test would bring certificates that count there, and might replace its keys.
+func authorityOf(g *genesis.Genesis) ed25519.PrivateKey {
+	seed := sha256.Sum256([]byte("the authority of " + g.Name))
+	return ed25519.NewKeyFromSeed(seed[:])
+}
+
 // certify makes the credentials of a chain's replicas, which changes its id.
 func certify(t *testing.T, g *genesis.Genesis, replicas int) (credentials []place.Credentials) {
-	g.Authority = account(authority)
+	g.Authority = chain.KeyOf(authorityOf(g))
 	for i := range uint8(replicas) {
-		own, err := place.Draw(secret(authority), uint8(replicas), i+1, 1)
+		own, err := place.Draw(authorityOf(g), uint8(replicas), i+1, 1)
 		must(t, err)
 		credentials = append(credentials, own)
 	}

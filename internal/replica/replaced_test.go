@@ -19,7 +19,7 @@ import (
 
 // cutOffNewcomer returns the address of a seats' port that has the next key of a place. It reaches no replica, and admits nobody.
 func (c *cluster) cutOffNewcomer(number uint8) string {
-	next, err := place.Draw(secret(authority), uint8(len(c.members)), number, 2)
+	next, err := place.Draw(authorityOf(c.genesis), uint8(len(c.members)), number, 2)
 	must(c.t, err)
 	host := seatwire.NewHost(c.genesis.ID(), next, seatwire.TimingOf(time.Second))
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

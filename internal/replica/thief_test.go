@@ -29,7 +29,7 @@ func (c *cluster) stealKey() place.Credentials {
 	robbed := c.members[1]
 	stolen, err := LoadCredentials(robbed.cfg.Credentials)
 	must(c.t, err)
-	next, err := place.Draw(secret(authority), stolen.Replicas, stolen.Place, 2)
+	next, err := place.Draw(authorityOf(c.genesis), stolen.Replicas, stolen.Place, 2)
 	must(c.t, err)
 	robbed.cfg.Credentials = c.t.TempDir()
 	must(c.t, SaveCredentials(robbed.cfg.Credentials, next))
