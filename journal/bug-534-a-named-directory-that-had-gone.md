@@ -9,4 +9,7 @@ The other job succeeded and deleted its directory. The retry did as it was told,
 
 **The test.** `TestARetryThatNamesADirectoryWhichHasGoneDoesNotPayAgain` failed before the fix. The tester's script now makes one payment in each round.
 
+**A second form.** A reviewer of that fix saw it by reading. If a third command has inherited the order, the trace leads to that one's directory, and the retry paid again.
+An heir now also leaves a trace for commands that name the last directory. `TestARetryThatNamesADirectoryWhoseOrderWasInheritedDoesNotPayAgain` failed before that. Nobody else has attacked it.
+
 **What it cost.** One more run, in that case.

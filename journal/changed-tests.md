@@ -510,3 +510,5 @@ Someone who wrote none of them compared each with what it replaced, by reading.
 | the outside check's feeds, pages and floors | Stricter. The old rules judge the old calls as before. |
 | `tools/peerfaults/no-ticks` excused `timing` too | Weaker, and undone. |
 | the rest | As strict, or stricter. |
+
+A later reviewer found both changes of [bug 535](bug-535-tests-shared-an-authority.md) as strict as what they replaced. Another found that the longer time for a package in `tools/test` weakens no assertion, though a package that is merely slow now passes.

@@ -185,6 +185,19 @@ func TestARetryThatNamesADirectoryWhichHasGoneDoesNotPayAgain(t *testing.T) { //
 	term.run(pay+" --key two/key; kestrel balance "+shop, "Ledger   $21.00")
 }
 
+func TestARetryThatNamesADirectoryWhoseOrderWasInheritedDoesNotPayAgain(t *testing.T) { // bug 534
+	term := startChain(t)
+	shop, pay := payWithTwoDirectories(term)
+	first := term.startHeld(pay, "/Submit")
+	term.fail(pay+" --key two/key", "finish that with --orders-dir")
+	first.finish("Saved in block")
+	term.run("rm -r treasury.key.orders")
+	heir := term.startHeld(pay+" --key two/key", "/Move")
+	term.fail(pay+" --orders-dir treasury.key.orders", "finish that with --orders-dir")
+	heir.finish("Saved in block")
+	term.run("kestrel balance "+shop, "Ledger   $11.00")
+}
+
 func TestAnOrderIsNotKeptForACommandThatProvesToBeOnAnotherChain(t *testing.T) {
 	bug := known.Bug(t, 490)
 	term := startChain(t)

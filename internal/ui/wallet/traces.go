@@ -50,7 +50,11 @@ func (w *Wallet) payment(j *job) string {
 		return name
 	}
 	dir, _ := filepath.Abs(w.OrdersDir) // If this fails, so does keeping an order.
-	return fmt.Sprintf("%s-%.8x", name, sha256.Sum256([]byte(dir)))
+	return paymentIn(dir, name)
+}
+
+func paymentIn(dir, plain string) string {
+	return fmt.Sprintf("%s-%.8x", plain, sha256.Sum256([]byte(dir)))
 }
 
 // trace is the path of an order's trace. It is empty if the user has no home.
@@ -245,6 +249,10 @@ func (w *Wallet) inherit(ctx context.Context, j *job) error {
 		k, err := keep(w.shelf(), order, j.marks())
 		if err != nil {
 			return fmt.Errorf("keeping the order that an equal command left: %w", err)
+		}
+		// A command that was told to name the order's last directory may still do so, and must find that it has moved.
+		if last := readTrace(w.trace(j, k)).shelf; last != "" && !w.isShelfOf(w.trace(j, k)) {
+			writeTrace(w.traceFor(paymentIn(last, w.plainPayment(j)), k), w.shelf())
 		}
 		writeTrace(w.trace(j, k), w.shelf())
 		w.bequeath(j, k) // This command's directory may be deleted too.
