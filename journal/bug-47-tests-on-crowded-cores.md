@@ -37,5 +37,6 @@ All of these came while several programs shared each core, or while the host wit
 - `tools/test` failed twice on two cores: once while they were shared, and once while the host withheld up to half of the machine's time. `internal/replica` outlasted Go's ten minutes for a package in both, `cmd/kestrel` in the second, and `scenarios` failed in both.
   A run of everything now allows each package 40 minutes. No test's own limit changed.
 - With every package at once, while the host withheld about half, `TestSmoke`, `TestStrangersTakeLittleOfAValidatorsLink` and one case of `TestASeatFindsAWayToTheLeaderThatCarriesItsMovesInTime` failed. Two more failures in that run were [bug 535](bug-535-tests-shared-an-authority.md).
+- Under the race detector, with as much withheld, `internal/replica/archive` outlasted Go's ten minutes for a package, though no test had failed or hung. That line of `.ci/race` now allows 30, as the one for `internal/replica` does.
 
 **One TypeScript test is still lighter on the client than at `42e5bfa`,** as someone who did not change it judged. In the test of a tip, the 200 sends have a thread of their own. No assertion is looser.
