@@ -38,5 +38,8 @@ All of these came while several programs shared each core, or while the host wit
   A run of everything now allows each package 40 minutes. No test's own limit changed.
 - With every package at once, while the host withheld about half, `TestSmoke`, `TestStrangersTakeLittleOfAValidatorsLink` and one case of `TestASeatFindsAWayToTheLeaderThatCarriesItsMovesInTime` failed. Two more failures in that run were [bug 535](bug-535-tests-shared-an-authority.md).
 - Under the race detector, with as much withheld, `internal/replica/archive` outlasted Go's ten minutes for a package, though no test had failed or hung. That line of `.ci/race` now allows 30, as the one for `internal/replica` does.
+- With as much withheld, `chaos`, `TestSmoke`, `TestRandomScenarios`, `TestALoneValidatorGetsItsStateFromTheReplicas` and twelve cases of `TestEachKindOfDiskCallHangsInTurnOnAMinorityOfReplicas` failed. Those whose reports we read had missed deadlines, with their leaders kept from a core for minutes.
+  One test of a lost roster ran out of time under the race detector. `full-firewall.sh` and `TestANewLeaderMakesNoTickBeforeASeatCanHaveARelayToIt` failed once, and passed with less beside them. `TestAFloodOfCallsCannotKeepASeatOut` failed twice, and passed alone.
+  `undercut` failed three times, with too many sales at the first try. So did `ccd0d73`, by the same margin, in turn with it on the same cores.
 
 **One TypeScript test is still lighter on the client than at `42e5bfa`,** as someone who did not change it judged. In the test of a tip, the 200 sends have a thread of their own. No assertion is looser.
