@@ -45,6 +45,7 @@ func (s *schedule) swamped(now time.Duration) bool {
 }
 
 // hasHope reports whether a newcomer could expect a turn soon. One that cannot is better off trying again, here or at another replica.
+// Call rerank first, or a host could be judged dearer than its own waiting calls.
 func (s *schedule) hasHope(now time.Duration, c *caller) bool {
 	if c.fresh {
 		return s.fresh < maxFresh
@@ -60,6 +61,7 @@ func (s *schedule) dropHopeless(now time.Duration) {
 		return
 	}
 	s.backlog.nextSweep = now + betweenSweeps
+	s.rerank()
 	var hopeless []*caller
 	for _, c := range s.heavy {
 		if c.began == c.came && now-c.since >= swampedAfter && !c.drawn() && !s.hasHope(now, c) {

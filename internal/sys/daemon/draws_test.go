@@ -172,3 +172,19 @@ func TestNeitherDearWinnersNorPausesKeepAUserOutOfTheDraws(t *testing.T) {
 		}
 	}
 }
+
+func TestTheOnlyHostThatWaitsIsNeverTurnedAwayForItsCost(t *testing.T) {
+	r := rehearse(1, maxPlaces)
+	for range 100 {
+		r.come(1)
+	}
+	// Its calls stick on a disk, so the port is swamped, and its cost grows much from one turn to the next.
+	for !r.swamped(r.now) {
+		r.play(usage{time: longestTurn}, aside)
+	}
+	for call := range 1000 {
+		if r.come(1) == nil {
+			t.Fatalf("call %d is turned away, though no cheaper host waits and %d places are free", call, r.places-r.taken)
+		}
+	}
+}
