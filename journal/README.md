@@ -356,6 +356,8 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [533](bug-533-two-commands-refused-each-other.md): two commands refused each other, and both retries paid.
 - [534](bug-534-a-named-directory-that-had-gone.md): a retry that named a directory which had gone paid again.
 - [535](bug-535-tests-shared-an-authority.md): tests shared an authority, and one stopped another's replica.
+- [536](bug-536-a-host-was-dearer-than-itself.md): a swamped public port turned away the only host that was calling.
+- [537](bug-537-a-peak-between-two-samples.md): `upkeep` sampled the disks too seldom to see their peaks.
 
 **About code that has been replaced**
 

@@ -81,7 +81,8 @@ func (s *supervisor) measureHonest() {
 	}
 }
 
-// measureReplicas samples the replicas' disks once a second.
+// measureReplicas samples the replicas' disks once a second, or at every poll if their
+// growth has a limit. That is a ratio of peaks, and a compaction's lasts for under half a second.
 func (s *supervisor) measureReplicas(survey []*api.ReplicaResponse) {
 	if s.floors == nil {
 		s.floors = make([]uint64, len(survey))
@@ -92,7 +93,7 @@ func (s *supervisor) measureReplicas(survey []*api.ReplicaResponse) {
 		}
 	}
 	s.surveys++
-	if s.surveys%int(time.Second/pollTime) == 0 {
+	if s.Expect.AtMost.DiskGrowth != nil || s.surveys%int(time.Second/pollTime) == 0 {
 		var largest uint64
 		for _, r := range s.replicas {
 			largest = max(largest, diskUsed(r.Data()))
