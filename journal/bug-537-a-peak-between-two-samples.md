@@ -19,6 +19,6 @@ So the old measure could fail a disk that had levelled off, and pass one that gr
 
 **The fix.** A scenario that limits `disk_growth` has its disks sampled ten times a second. The limit, the load, the faults and the seed are as they were.
 
-**The test** is `upkeep` itself.
+**The test** is `upkeep` itself, which gave 1.03 with the new measure. With `retention = "forever"` it gave 1.80, and failed, as it must.
 
 **What it cost.** That drill lists five directories ten times as often.

@@ -47,6 +47,21 @@ func TestATunnelFailsWhenItsLeadersAccountsAreHeldBack(t *testing.T) {
 	}
 }
 
+func TestADetourThroughAFormerLeaderDoesNotFailForWantOfItsAccounts(t *testing.T) {
+	// The leader of term 1 was replica 2. It may have been elected again.
+	for told, want := range map[hearsay]bool{{2, 3}: false, {2, 2}: false, {1, 3}: true} {
+		d := newDuties(1, []ID{2, 3})
+		d.leader = 2
+		for range 100 {
+			d.hearOfLeader(told)
+			_ = d.tick(false)
+		}
+		if d.unaccounted(2) != want {
+			t.Errorf("told of %+v, it says %v of accounts that no longer come", told, !want)
+		}
+	}
+}
+
 func TestHearsayCountsOnlyWhileItIsNewsAndIsRepeated(t *testing.T) {
 	d := newDuties(3, []ID{2, 3, 4, 5})
 	d.leader = 2

@@ -179,10 +179,14 @@ func (d *duties) tick(leading bool) error {
 	return why
 }
 
+// owesAccounts reports whether a peer is this follower's leader, for all that it has been told. A follower that no call reaches
+// stays in its term. Its old leader may then be its only detour, and has no more accounts of that term to send.
+func (d *duties) owesAccounts(peer ID) bool { return peer == d.leader && d.news().Term <= d.term }
+
 // unaccounted reports whether a peer is this follower's leader, and its word is too old to judge a tunnel by. That counts as a failure
 // of the tunnel. Otherwise a path could hold back both its bytes and the accounts of them, and the follower would never take a detour.
 func (d *duties) unaccounted(peer ID) bool {
-	return peer == d.leader && d.now > max(d.peers[peer].last.Echo, d.ledSince)+staleTicks
+	return d.owesAccounts(peer) && d.now > max(d.peers[peer].last.Echo, d.ledSince)+staleTicks
 }
 
 // unfit says in which duty this replica fails, if it leads.
@@ -334,7 +338,7 @@ func (m *Member) tickDuties(c *core) {
 	view, d := m.seen.view, m.currentDuties()
 	enough := leastShare(m.linkRate, m.tickEvery)
 	leading := view.Leader == m.id
-	accounted := func(peer ID) bool { return leading || peer == d.leader }
+	accounted := func(peer ID) bool { return leading || d.owesAccounts(peer) }
 	sent := make(map[ID][]tunnelAccount)
 	for _, t := range m.tunnels {
 		sent[t.peer] = append(sent[t.peer], tunnelAccount{t.id, t.sent.Load()})
