@@ -359,6 +359,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [536](bug-536-a-host-was-dearer-than-itself.md): a swamped public port turned away the only host that was calling.
 - [537](bug-537-a-peak-between-two-samples.md): `upkeep` sampled the disks too seldom to see their peaks.
 - [565](bug-565-a-detour-through-a-former-leader.md): a follower could take no detour through its former leader, and a lie won.
+- [570](bug-570-two-chains-with-one-id.md): two runs of `init` with the same keys founded chains that took each other's orders.
 
 **About code that has been replaced**
 

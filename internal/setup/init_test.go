@@ -30,6 +30,17 @@ func testPlan() Plan {
 	return Plan{Constants: chain.Reference(), Guest: guest.ELF(), Funds: 7, OwnerFunds: 9, Users: load.Accounts(5, 3), Others: attack.Plan{Seed: 5, Dishonest: 2}.Accounts(chain.Reference())}
 }
 
+func TestTwoChainsWithTheSameKeysHaveDifferentIDs(t *testing.T) {
+	plan := testPlan()
+	plan.Brought = Brought{Authority: chain.KeyOf(newKey()), Treasury: chain.KeyOf(newKey()), Validators: []chain.Key{chain.KeyOf(newKey())}, Owners: []chain.Key{chain.KeyOf(newKey())}}
+	found := func() chain.ID {
+		return must(plan.found(&Layout{Replicas: []string{"127.0.0.1:7401"}, Validators: []string{"127.0.0.1:7601"}})).ID()
+	}
+	if first, second := found(), found(); first == second {
+		t.Errorf("both are chain %s, so an order for one is good on the other", first)
+	}
+}
+
 func TestEachNodesDirectoryStandsAlone(t *testing.T) {
 	dir, elsewhere := t.TempDir(), t.TempDir()
 	layout := Layout{Replicas: []string{"10.0.0.1:7401", "two.example:7401"}, Validators: []string{"10.0.0.3:7601"}}
