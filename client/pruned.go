@@ -16,10 +16,16 @@ import (
 // It does not mean "no": a move may have been saved, so do not order another in its place.
 var ErrPruned = errors.New("that may be older than the history that these replicas keep, so they cannot say; ask one that keeps more")
 
+// ErrUnheard comes with ErrPruned if some replica did not say what it keeps. That one may have the answer when it is back.
+var ErrUnheard = errors.New("not every replica has answered")
+
 func isPruned(err error) bool { return connect.CodeOf(err) == connect.CodeOutOfRange }
 
-func explainPruned(said error) error {
+func explainPruned(said error, unheard int) error {
 	coded, _ := errors.AsType[*connect.Error](said)
+	if unheard > 0 {
+		return fmt.Errorf("%w (%s); %w", ErrPruned, coded.Message(), ErrUnheard)
+	}
 	return fmt.Errorf("%w (%s)", ErrPruned, coded.Message())
 }
 
@@ -63,6 +69,7 @@ func (c *Client) findKeeper(ctx context.Context, v *visit, said error, try func(
 	left := slices.Concat(c.replicas[v.replica+1:], c.replicas[:v.replica])
 	slices.SortStableFunc(left, byFloor)
 	giveUp := time.Now().Add(keeperPatience)
+	unheard := len(left)
 	for pass := 0; ; pass++ {
 		var again []replica
 		for _, r := range left {
@@ -74,13 +81,16 @@ func (c *Client) findKeeper(ctx context.Context, v *visit, said error, try func(
 				<-ctx.Done()
 				return ctx.Err()
 			}
+			if isPruned(err) {
+				unheard--
+			}
 			if errors.Is(err, errSilent) || connect.IsWireError(err) && connect.CodeOf(err) == connect.CodeUnavailable {
 				again = append(again, r)
 			}
 		}
 		left = again
 		if len(left) == 0 || pass > 0 && time.Now().After(giveUp) {
-			return explainPruned(said)
+			return explainPruned(said, unheard)
 		}
 		wait.For(ctx, leastPatience/4)
 	}

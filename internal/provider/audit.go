@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/client"
@@ -66,9 +67,24 @@ func (a *audit) reach(e epoch) {
 	a.checked.Set(e)
 }
 
+// keeperPatience is how long the audit waits for a replica that may keep what the others have pruned. It outlasts a
+// restart. The watcher is not ready meanwhile, so the wait must end; the replay then goes on asking for that replica.
+const keeperPatience = 30 * time.Second
+
+var errKeeperAway = errors.New("the replicas that answer have pruned its blocks, but one that does not answer may keep them")
+
+// unlessKeeperAway lets an error say "pruned", which is final, only if every replica has said so.
+func unlessKeeperAway(err error) error {
+	if errors.Is(err, client.ErrUnheard) {
+		return errKeeperAway
+	}
+	return err
+}
+
 // keepAuditing returns when ctx ends, or it has found a false claim. It may wait for the disk for ever, so nothing waits for it.
 func (p *provider) keepAuditing(ctx context.Context, ledger *client.Client) {
 	last := p.recallCheckpoint(ctx)
+	var giveUp time.Time // It is zero unless the epoch after last has had to wait for a replica.
 	for ctx.Err() == nil {
 		var v view
 		err := p.view.Await(ctx, func(next view) bool {
@@ -81,11 +97,15 @@ func (p *provider) keepAuditing(ctx context.Context, ledger *client.Client) {
 		}
 		ledger.Forget() // The ledger may have been restored.
 		next, err := p.auditNext(ctx, ledger, last, v)
+		keeperAway := errors.Is(err, errKeeperAway)
+		if keeperAway && giveUp.IsZero() {
+			giveUp = time.Now().Add(keeperPatience)
+		}
 		switch {
 		case errors.Is(err, errFalseConfirmed):
 			p.audit.found.Store(&err)
 			return
-		case errors.Is(err, client.ErrPruned):
+		case errors.Is(err, client.ErrPruned), keeperAway && time.Now().After(giveUp):
 			p.log.Error("the replicas have pruned epochs that it missed, so it takes them on the ledger's word", "after", last.number, "up_to", v.confirmed.number)
 			next = p.audit.beginAfresh(v)
 		case err != nil:
@@ -93,7 +113,7 @@ func (p *provider) keepAuditing(ctx context.Context, ledger *client.Client) {
 			wait.For(ctx, max(p.blockTime(), restartPause))
 			continue
 		}
-		last = next
+		last, giveUp = next, time.Time{}
 		p.audit.reach(last)
 		if last.number >= v.from {
 			p.audit.joined.Store(v.ends)
@@ -138,7 +158,7 @@ func (p *provider) checkNext(ctx context.Context, ledger *client.Client, last ep
 	}()
 	answer, err := ledger.Epoch(ctx, last.number+1)
 	if err != nil {
-		return epoch{}, fmt.Errorf("looking it up: %w", err)
+		return epoch{}, fmt.Errorf("looking it up: %w", unlessKeeperAway(err))
 	}
 	said := answer.Epoch
 	if said.GetConfirmed() == 0 {
@@ -175,7 +195,7 @@ func (p *provider) executeAgain(ctx context.Context, ledger *client.Client, star
 			err = e.executeBlock(ctx, b)
 		}
 		if err != nil {
-			return epoch{}, fmt.Errorf("executing its blocks: %w", err)
+			return epoch{}, fmt.Errorf("executing its blocks: %w", unlessKeeperAway(err))
 		}
 		if b.Height >= said.Closed {
 			break

@@ -18,7 +18,7 @@ import (
 
 // The audit needs a checked state to go on from. A watcher has none if its disk is empty, damaged or hung, or if a restore has undone
 // that state. It then takes one on the ledger's word, says so in its status, and executes the whole chain again from the genesis.
-// That can take hours, and a watcher must recover by being started, so it serves meanwhile. It gives up once the first block is pruned.
+// That can take hours, and a watcher must recover by being started, so it serves meanwhile. It gives up once every replica has pruned the first block.
 
 // trust is a state that has been taken on the ledger's word. Each is a new value, so that a replay closes only the gap that it has looked at.
 type trust struct{ epoch uint64 }
@@ -58,6 +58,7 @@ func (p *provider) keepReplaying(ctx context.Context, ledger *client.Client) {
 	var last epoch
 	var session *sync.Map
 	var reached <-chan struct{}
+	var warned *trust // A replica may stay away for days, so the log says only once that this gap waits for one.
 	for pause := false; ctx.Err() == nil; {
 		if pause {
 			select {
@@ -97,8 +98,13 @@ func (p *provider) keepReplaying(ctx context.Context, ledger *client.Client) {
 			a.hopeless.Store(gap)
 		case errors.Is(err, errOtherStart):
 			last, pause = epoch{}, true
+		case errors.Is(err, errKeeperAway) && warned == gap:
+			pause = true
 		default:
 			p.log.Warn("cannot check an old epoch, and will try again", "epoch", last.number+1, "error", err)
+			if errors.Is(err, errKeeperAway) {
+				warned = gap
+			}
 			pause = true
 		}
 	}
@@ -111,7 +117,7 @@ func (p *provider) replayNext(ctx context.Context, ledger *client.Client, last e
 		// Making the first state takes seconds, and on an old chain it would be for nothing.
 		for _, err := range ledger.Follow(ctx, 1, client.GameOnly()) {
 			if err != nil {
-				return epoch{}, fmt.Errorf("asking for the first block: %w", err)
+				return epoch{}, fmt.Errorf("asking for the first block: %w", unlessKeeperAway(err))
 			}
 			break
 		}

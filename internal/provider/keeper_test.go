@@ -1,0 +1,109 @@
+package provider
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
+)
+
+// twoReplicas stands in for one replica that has pruned, and a keeper that refuses connections until it is back.
+type twoReplicas struct {
+	pruner, keeper servedWorld
+	back           time.Time
+}
+
+func (two twoReplicas) RoundTrip(r *http.Request) (*http.Response, error) {
+	switch {
+	case r.URL.Hostname() != "keeper":
+		return two.pruner.RoundTrip(r)
+	case time.Now().Before(two.back):
+		return nil, syscall.ECONNREFUSED
+	}
+	return two.keeper.RoundTrip(r)
+}
+
+// A watcher has checked epoch 1 and missed 2 and 3. It starts while the only replica that may keep those is away (bug 560).
+func TestAWatcherChecksTheEpochsThatItMissedOnceTheirKeeperIsBack(t *testing.T) {
+	const forGood = time.Hour
+	for name, c := range map[string]struct {
+		away    time.Duration
+		pruned  int // The keeper has pruned this many epochs.
+		lie     bool
+		trusted uint64
+		mayYet  bool
+		open    bool // Bug 563 breaks this case.
+	}{
+		"a restart":                              {away: 3 * time.Second},
+		"a restart, and it lacks the first":      {away: 3 * time.Second, pruned: 1},
+		"a restart, and a lie has won":           {away: 3 * time.Second, pruned: 1, lie: true},
+		"a long outage":                          {away: 2 * time.Minute},
+		"a long outage, and a lie has won":       {away: 2 * time.Minute, lie: true},
+		"a long outage, and it has pruned these": {away: 2 * time.Minute, pruned: 2, trusted: 3},
+		"a long outage, and it lacks the first":  {away: 2 * time.Minute, pruned: 1, open: true},
+		"it is gone for good":                    {away: forGood, trusted: 3, mayYet: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir, fail := t.TempDir(), t.Errorf
+			if c.open {
+				fail = known.Bug(t, 563).Errorf
+			}
+			synctest.Test(t, func(t *testing.T) {
+				defer time.Sleep(time.Minute) // The client's probes end.
+				w := newWorld(t)
+				state := w.recordEpoch(w.start, false)
+				_, alarm := w.replay(dir, state)
+				w.must(alarm)
+				state = w.recordEpoch(w.recordEpoch(state, c.lie), false)
+				head := w.block(alice)
+
+				pruner, keeper := *w, *w
+				pruner.floor = w.ledger.Height()
+				oldest, _ := w.ledger.Epoch(uint64(c.pruned) + 1)
+				keeper.floor = oldest.OpenedAt
+				replicas := twoReplicas{servedWorld{world: &pruner}, servedWorld{world: &keeper}, time.Now().Add(c.away)}
+				ledger, err := client.Dial([]string{"pruner", "keeper"}, client.WithHTTPClient(&http.Client{Transport: replicas}))
+				w.must(err)
+				p := &provider{
+					genesis: w.genesis, ledger: ledger, log: slog.New(slog.DiscardHandler), unwritten: wait.Backlog{Limit: unwrittenEpochs},
+					alarmPath: filepath.Join(dir, alarmFile), verdicts: verdictFiles{dir: filepath.Join(dir, verdictsDir)},
+					firstState: func() (*machine.State, error) { return w.start, nil },
+				}
+				p.audit.file.path = filepath.Join(dir, checkpointName)
+				ctx, stop := context.WithCancel(t.Context())
+				var tasks sync.WaitGroup
+				defer tasks.Wait()
+				defer stop()
+				tasks.Go(func() { p.keepAuditing(ctx, ledger.Fork(0)) })
+				tasks.Go(func() { p.keepReplaying(ctx, ledger.Fork(0)) })
+
+				s := &session{provider: p, book: newBook(0), from: 3, executor: w.executor(head, state)}
+				for second := range 180 {
+					w.must(s.conclude(ctx))
+					time.Sleep(time.Second)
+					if v := p.current(); second >= 40 && errors.Is(v.unready, errUnchecked) {
+						t.Fatalf("after %d s, %v", second, v.unready)
+					}
+				}
+				if errors.Is(s.alarm, errFalseConfirmed) != c.lie {
+					t.Fatalf("its alarm is: %v", s.alarm)
+				}
+				trusted, mayYet := p.audit.trustedEpoch(p.current()), p.audit.mayYetJudge(2)
+				if !c.lie && (trusted != c.trusted || mayYet != c.mayYet) {
+					fail("it takes epoch %d on trust; that it may yet judge epoch 2 is %t", trusted, mayYet)
+				}
+			})
+		})
+	}
+}
