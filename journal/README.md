@@ -356,6 +356,10 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [533](bug-533-two-commands-refused-each-other.md): two commands refused each other, and both retries paid.
 - [534](bug-534-a-named-directory-that-had-gone.md): a retry that named a directory which had gone paid again.
 - [535](bug-535-tests-shared-an-authority.md): tests shared an authority, and one stopped another's replica.
+- [560](bug-560-a-watcher-gave-up-while-the-keeper-was-away.md): a watcher gave up the epochs that it had missed while the replica that kept them was restarting.
+- [561](bug-561-a-new-playing-key-and-no-owner.md): the runbook's change of playing key shut out a validator whose key owned its seat.
+- [562](bug-562-a-moved-replica-and-the-seat-ports.md): the runbook's move of a replica left out the validators' `seat_ports`.
+- [563](bug-563-a-long-outage-of-a-keeper-without-the-first-block.md): a watcher still gives up missed epochs after a long outage of a keeper that lacks the first block. **Open.**
 
 **About code that has been replaced**
 

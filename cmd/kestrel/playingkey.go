@@ -13,5 +13,5 @@ type playingKeyCmd struct {
 }
 
 func (c *playingKeyCmd) Run(ctx context.Context, w *wallet.Wallet) error {
-	return w.Send(ctx, chain.Rekey{Key: c.Address})
+	return w.Rekey(ctx, c.Address)
 }

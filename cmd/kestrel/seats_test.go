@@ -12,6 +12,13 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
 
+// A validator whose key had owned its seat was started with a new key and no owner, and a lie won (bug 561).
+func TestPlayingKeySaysWhichOwnerTheValidatorMustName(t *testing.T) {
+	term := startChain(t)
+	owner := term.run("kestrel key show owner1.key")
+	term.run("kestrel playing-key --key owner1.key $(kestrel key new next.key) 2>&1", "Saved", `owner = "`+owner+`"`, "do not overwrite")
+}
+
 // Squatters once took every empty seat with money that came back at once. The honest operator could
 // change its key only by leaving its seat, which they took for a tip of 5 cents, and a lie then won.
 func TestSquattersCannotTakeTheSeatOfAValidatorThatChangesItsKey(t *testing.T) {
