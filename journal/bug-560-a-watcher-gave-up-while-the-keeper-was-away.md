@@ -9,9 +9,9 @@ It took them on the ledger's word, and its feed said `data_loss` until it was re
 After that it serves on the ledger's word, and the replay from the genesis goes on asking, with no limit. Nothing waits for the replay.
 
 **The test.** `TestAWatcherChecksTheEpochsThatItMissedOnceTheirKeeperIsBack` failed before. It has a short outage, a long one, and a keeper that never returns.
-On real processes the tester's case failed 3 times of 3 before the fix, and passed 3 of 3 after it.
+On real processes the tester's case failed 3 times of 3 before the fix, and passed 3 of 3 after it. With the keeper left down, the watcher was ready after 31 s, followed a new epoch, and closed the gap when the keeper came back.
 
 **What it cost.** If a replica is away and the others have pruned what a watcher missed, the watcher is ready 30 s later than it was.
 While that replica stays away, the watcher asks each replica for the first block once in a block time or a second, and answers `unavailable` for the missed epochs where it said `data_loss` or `not_found`.
 
-**What is left** is [bug 563](bug-563-a-long-outage-of-a-keeper-without-the-first-block.md).
+**What is left** is [bug 563](bug-563-a-long-outage-of-a-keeper-without-the-first-block.md). Also, while the keeper is away, a watcher's feed passes on the other replicas' `out_of_range` for an old cursor, as it did before.
