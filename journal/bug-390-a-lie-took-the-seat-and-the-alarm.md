@@ -33,5 +33,4 @@ To let true rulings outvote the thief's was rejected: a thief could then deny a 
 **What is still open.** While the thief holds every path, the false alarm stands. No fix is possible for that, since the validator then hears just what it would if the key were good and the lie had won.
 `TestAnOldKeyThatHoldsEveryPathCannotRaiseAnAlarm` is expected to fail there, and checks that the alarm ends once another replica is reached.
 
-By reading, his false heads can also make the validator execute an epoch that is made up. That takes the place of its last claim, so a true alarm can be missed if he holds every path until then.
-The cure is to note whose word each claim rests on, and to keep the one before. That changes the validator's disk. It has not been tried, and has no test of its own.
+His false heads could also take the place of the validator's last claim, so that a true alarm was missed. That is [bug 545](bug-545-a-made-up-epoch-replaced-the-claim.md), which says what is left of it.

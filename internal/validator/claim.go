@@ -14,15 +14,98 @@ import (
 
 // A lie that wins takes the validator's bond, and with that its seat, so no head tells of it and nothing more can be downloaded.
 // The validator therefore keeps a note of its last claim, and compares that with the rulings of the replicas that turn it away.
+//
+// The thief of a replaced key can have it execute an epoch that is made up. So a claim is kept beside the
+// later ones until all who named its inputs have named a later one's, or until most of the replicas have.
 
-// claimFile holds that note.
+// claimFile holds that note. Each claim has two records, newest first: its outcome with reported, and then namedBy.
+// An earlier release wrote and read only the first record, so either release reads the other's file.
 const claimFile = "claim"
 
-// claim is the outcome that the validator expects on the last epoch that it has executed. It is zero if there is none.
+// claim is the outcome that the validator expects on an epoch that it has executed.
 type claim struct {
 	seatwire.Outcome
 	// reported names its defeat, once the alarm for that is on the disk. So an operator can clear that alarm.
 	reported chain.Hash
+	// namedBy lists those whose heads have named its inputs, and no later claim's. It is empty if an earlier release wrote the claim.
+	namedBy place.Roster
+}
+
+// claims holds the last claim, and then the earlier ones that may still be the last true one. Nothing in it is changed in place.
+type claims []claim
+
+// mostClaims bounds those. A thief's word takes one place for each key that he holds, however many epochs he makes up.
+const mostClaims = 8
+
+func (cs claims) index(inputs seatwire.Inputs) int {
+	return slices.IndexFunc(cs, func(c claim) bool { return c.Inputs == inputs })
+}
+
+// with makes an outcome the last claim. It replaces any other end of the same inputs, which only a fault can have given.
+func (cs claims) with(o seatwire.Outcome) claims {
+	last := claim{Outcome: o}
+	if i := cs.index(o.Inputs); i >= 0 {
+		if cs[i].End == o.End {
+			last = cs[i]
+		}
+		cs = slices.Concat(cs[:i], cs[i+1:])
+	}
+	return slices.Concat(claims{last}, cs[:min(len(cs), mostClaims-1)])
+}
+
+// after returns the claims in the light of some news. Those who name the last claim's inputs no longer stand behind any other.
+func (cs claims) after(news seat.News) claims {
+	s, namers := news.Newest.Standing, news.NamedBy
+	if len(cs) == 0 || len(namers) == 0 || cs[0].Inputs != (seatwire.Inputs{Start: s.State, Inbox: s.Closed}) {
+		return cs
+	}
+	kept := claims{cs[0]}
+	kept[0].namedBy = joined(slices.Clone(cs[0].namedBy), namers)
+	if 2*len(namers) > int(namers[0].Replicas) {
+		return kept
+	}
+	for _, c := range cs[1:] {
+		unknown := len(c.namedBy) == 0
+		c.namedBy = slices.DeleteFunc(slices.Clone(c.namedBy), func(holder place.Certificate) bool { return slices.Contains(namers, holder) })
+		if unknown || len(c.namedBy) > 0 {
+			kept = append(kept, c)
+		}
+	}
+	return kept
+}
+
+func (cs claims) epochs() (epochs []uint64) {
+	for _, c := range cs {
+		epochs = append(epochs, c.Inbox.Epoch)
+	}
+	return epochs
+}
+
+func (cs claims) records() (records [][]byte) {
+	for _, c := range cs {
+		var outcome, namedBy wire.Writer
+		c.Write(&outcome)
+		outcome.B32(c.reported)
+		c.namedBy.Write(&namedBy)
+		records = append(records, outcome, namedBy)
+	}
+	return records
+}
+
+// readClaims is the inverse of records. It stops at the first claim that it cannot read.
+func readClaims(records [][]byte) (cs claims) {
+	for pair := range slices.Chunk(records, 2) {
+		r := wire.NewReader(pair[0])
+		c := claim{Outcome: seatwire.ReadOutcome(r), reported: r.B32()}
+		if r.Done() != nil {
+			break
+		}
+		if len(pair) == 2 {
+			c.namedBy = place.ReadRoster(wire.NewReader(pair[1]))
+		}
+		cs = append(cs, c)
+	}
+	return cs
 }
 
 // beatenBy reports whether a ruling confirms another end for the claim's inputs.
@@ -41,60 +124,64 @@ func (c claim) defeat(r seat.Ruling) chain.Hash {
 	return sha256.Sum256(w)
 }
 
-// keepClaim replaces the claim, in memory and on the disk.
-func (f *follower) keepClaim(c claim) {
-	if c == f.claim {
+// keepClaims replaces the claims, in memory and on the disk.
+func (f *follower) keepClaims(cs claims) {
+	same := func(a, b claim) bool {
+		return a.Outcome == b.Outcome && a.reported == b.reported && slices.Equal(a.namedBy, b.namedBy)
+	}
+	if slices.EqualFunc(cs, f.claims, same) {
 		return
 	}
-	f.claim = c
-	f.seat.Stand(c.Inbox.Epoch)
-	var w wire.Writer
-	c.Write(&w)
-	w.B32(c.reported)
-	f.claimNote.Set([][]byte{w})
+	f.claims = cs
+	f.seat.Stand(cs.epochs())
+	f.claimNote.Set(cs.records())
 }
 
-// recallClaim reads what an earlier process left. Like recallAlarm, it holds nothing up.
-func (f *follower) recallClaim() {
+// recallClaims reads what an earlier process left. Like recallAlarm, it holds nothing up.
+func (f *follower) recallClaims() {
 	f.tasks.Go(func() {
 		records, _ := f.claimNote.Read(f.ctx)
-		if len(records) == 0 {
+		saved := readClaims(records)
+		if len(saved) == 0 {
 			return
 		}
-		r := wire.NewReader(records[0])
-		saved := claim{seatwire.ReadOutcome(r), r.B32()}
 		f.deliver(f.ctx, func() error {
-			if r.Done() == nil && f.claim == (claim{}) {
-				f.claim = saved
-				f.seat.Stand(saved.Inbox.Epoch)
+			if len(f.claims) == 0 {
+				f.claims = saved // The disk has them already.
+				f.seat.Stand(saved.epochs())
+				return nil
 			}
+			all := slices.Concat(f.claims, slices.DeleteFunc(saved, func(c claim) bool { return f.claims.index(c.Inputs) >= 0 }))
+			f.keepClaims(all[:min(len(all), mostClaims)])
 			return nil
 		})
 	})
 }
 
-// dropThievesWord voids evidence against the claim that rests on replaced keys alone. If it
+// dropThievesWord voids evidence against a claim that rests on replaced keys alone. If it
 // is true, the next ruling raises it again. No ruling would do so for other evidence, so that is left to the heads.
 func (f *follower) dropThievesWord(keys place.Roster) {
 	void := func(e evidence) bool {
 		trusted := slices.ContainsFunc(e.raisedBy, func(c place.Certificate) bool { return !keys.Refuses(c) })
-		return !trusted && e.epoch == f.claim.Inbox.Epoch && e.own == f.claim.End
+		return !trusted && slices.ContainsFunc(f.claims, func(c claim) bool { return e.epoch == c.Inbox.Epoch && e.own == c.End })
 	}
 	if slices.ContainsFunc(f.evidence, void) {
 		f.keepEvidence(slices.DeleteFunc(slices.Clone(f.evidence), void))
 	}
 }
 
-// weighRulings raises the alarm if another end has been confirmed for the claim's inputs. No ruling denies an alarm, since it
+// weighRulings raises the alarm if another end has been confirmed for a claim's inputs. No ruling denies an alarm, since it
 // does not show when it was signed. That is left to the heads.
 func (f *follower) weighRulings(rulings []seat.Ruling) {
 	for _, r := range rulings {
-		if !f.claim.beatenBy(r) {
+		beaten := slices.IndexFunc(f.claims, func(c claim) bool { return c.beatenBy(r) })
+		if beaten < 0 {
 			continue
 		}
-		found := evidence{epoch: f.claim.Inbox.Epoch, own: f.claim.End, confirmed: r.Outcome.End, raisedBy: place.Roster{r.By}}
+		c := f.claims[beaten]
+		found := evidence{epoch: c.Inbox.Epoch, own: c.End, confirmed: r.Outcome.End, raisedBy: place.Roster{r.By}}
 		known := slices.IndexFunc(f.evidence, func(e evidence) bool { return e.lie() == found.lie() })
-		cleared := f.claim.defeat(r) == f.claim.reported && !f.uncleared
+		cleared := c.defeat(r) == c.reported && !f.uncleared
 		switch {
 		case known >= 0:
 			d := slices.Clone(f.evidence)
@@ -106,23 +193,31 @@ func (f *follower) weighRulings(rulings []seat.Ruling) {
 	}
 }
 
-// noteReported marks the claim once an alarm about it would outlast a power cut.
+// noteReported marks each claim once an alarm about it would outlast a power cut.
 func (f *follower) noteReported(rulings []seat.Ruling) {
+	marked := slices.Clone(f.claims)
+	for i, c := range marked {
+		marked[i].reported = f.reportedOf(c, rulings)
+	}
+	f.keepClaims(marked)
+}
+
+// reportedOf returns what a claim's mark should now be.
+func (f *follower) reportedOf(c claim, rulings []seat.Ruling) chain.Hash {
 	// While the epoch is in dispute, no defeat that was reported can be the one that ends it. A thief may have made that one up, era and all.
-	if s := f.news.Newest.Standing; s.Stage == chain.Disputing && s.Closed.Epoch == f.claim.Inbox.Epoch && len(rulings) == 0 {
-		f.keepClaim(claim{Outcome: f.claim.Outcome})
-		return
+	if s := f.news.Newest.Standing; s.Stage == chain.Disputing && s.Closed.Epoch == c.Inbox.Epoch && len(rulings) == 0 {
+		return chain.Hash{}
 	}
 	if !f.recalled || !f.alarmNote.Saved() {
-		return
+		return c.reported
 	}
 	alarming := slices.DeleteFunc(slices.Clone(rulings), func(r seat.Ruling) bool {
-		stands := func(e evidence) bool { return e.alarm() != nil && e.lie() == f.claim.lie(r) }
-		return !f.claim.beatenBy(r) || !slices.ContainsFunc(f.evidence, stands)
+		stands := func(e evidence) bool { return e.alarm() != nil && e.lie() == c.lie(r) }
+		return !c.beatenBy(r) || !slices.ContainsFunc(f.evidence, stands)
 	})
-	if len(alarming) > 0 {
-		// A replica with a disk from before a loss will come to rule as the others do.
-		newest := slices.MaxFunc(alarming, func(a, b seat.Ruling) int { return cmp.Compare(a.Era, b.Era) })
-		f.keepClaim(claim{f.claim.Outcome, f.claim.defeat(newest)})
+	if len(alarming) == 0 {
+		return c.reported
 	}
+	// A replica with a disk from before a loss will come to rule as the others do.
+	return c.defeat(slices.MaxFunc(alarming, func(a, b seat.Ruling) int { return cmp.Compare(a.Era, b.Era) }))
 }

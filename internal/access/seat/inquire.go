@@ -22,8 +22,10 @@ type door struct {
 	inquired time.Time // The last inquiry began then.
 }
 
-// Stand names the epoch of the seat's last claim. Each replica that turns the seat away is then asked for its ruling on that.
-func (c *Client) Stand(epoch uint64) { c.stood.Store(epoch) }
+// Stand names the epochs of the seat's last claims. Each replica that turns the seat away is then asked for its rulings on those.
+func (c *Client) Stand(epochs []uint64) {
+	c.stood.Set(slices.Compact(slices.Sorted(slices.Values(epochs))))
+}
 
 // noteRefusal takes the result of a direct call, with the lock held, and returns News.Refusal.
 func (c *Client) noteRefusal(port int, err error) (refusal error) {
@@ -39,12 +41,13 @@ func (c *Client) noteRefusal(port int, err error) (refusal error) {
 	return refusal
 }
 
-// inquire asks for a ruling, if the port has turned the seat away. It goes on doing so after
+// inquire asks for rulings, if the port has turned the seat away. It goes on doing so after
 // every refusal, though seldom, since an earlier answer may have come from the thief of an old key.
 func (c *Client) inquire(ctx context.Context, port int) {
+	epochs, _ := c.stood.Get()
 	c.mu.Lock()
-	d, epoch := &c.doors[port], c.stood.Load()
-	due := epoch > 0 && d.refusal != nil && time.Since(d.inquired) >= callPatience
+	d := &c.doors[port]
+	due := len(epochs) > 0 && d.refusal != nil && time.Since(d.inquired) >= callPatience
 	if due {
 		d.inquired = time.Now()
 	}
@@ -52,7 +55,9 @@ func (c *Client) inquire(ctx context.Context, port int) {
 	if !due {
 		return
 	}
-	c.askForRuling(ctx, port, epoch)
+	for _, epoch := range epochs {
+		c.askForRuling(ctx, port, epoch)
+	}
 	c.askForKeys(ctx, port)
 }
 
@@ -82,7 +87,11 @@ func (c *Client) askForRuling(ctx context.Context, port int, epoch uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	news, _ := c.news.Get()
-	others := slices.DeleteFunc(slices.Clone(news.Rulings), func(r Ruling) bool { return r.By.Place == by.Place })
+	wanted, _ := c.stood.Get()
+	others := slices.DeleteFunc(slices.Clone(news.Rulings), func(r Ruling) bool {
+		on := r.Outcome.Inbox.Epoch
+		return r.By.Place == by.Place && (on == epoch || !slices.Contains(wanted, on))
+	})
 	news.Rulings = append(others, Ruling{ruling, by})
 	c.news.Set(news)
 }

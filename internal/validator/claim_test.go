@@ -1,0 +1,56 @@
+package validator
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
+	"github.com/kestrel-bridge/kestrel/internal/access/seat"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+)
+
+func TestAClaimIsKeptUntilThoseWhoNamedItHaveMovedOn(t *testing.T) {
+	outcome := func(epoch uint64) seatwire.Outcome {
+		return seatwire.Outcome{Inputs: seatwire.Inputs{Inbox: chain.Inbox{Epoch: epoch}}}
+	}
+	cs := claims{{Outcome: outcome(1)}} // An earlier release wrote it, so nobody is known to have named it.
+	for i, step := range []struct {
+		epoch  uint64
+		places []uint8
+		kept   []uint64
+	}{
+		{2, []uint8{3}, []uint64{2, 1}},
+		{3, []uint8{1, 2, 3}, []uint64{3}},
+		{4, []uint8{3}, []uint64{4, 3}},
+		{5, []uint8{3}, []uint64{5, 3}},
+		{6, []uint8{1}, []uint64{6, 5, 3}},
+		{3, []uint8{3}, []uint64{3, 6}},
+		{7, []uint8{1, 2}, []uint64{7, 3}},
+		{8, []uint8{2, 4, 5}, []uint64{8}},
+	} {
+		var news seat.News
+		news.Newest.Standing.Closed.Epoch = step.epoch
+		for _, at := range step.places {
+			news.NamedBy = append(news.NamedBy, place.Certificate{Replicas: 5, Place: at, Generation: 1})
+		}
+		cs = readClaims(cs.with(outcome(step.epoch)).after(news).records())
+		if !slices.Equal(cs.epochs(), step.kept) {
+			t.Fatalf("after step %d it keeps the claims of the epochs %v, and not %v", i, cs.epochs(), step.kept)
+		}
+	}
+
+	// A ruling for the right end would beat a wrong one that was kept, and raise a false alarm.
+	corrected := outcome(8)
+	corrected.End = chain.StateRoot{1}
+	cs = cs.with(corrected)
+	if len(cs) != 1 || cs[0].Outcome != corrected {
+		t.Errorf("after another end of the same inputs it keeps %v", cs)
+	}
+	for epoch := range uint64(100) {
+		cs = cs.with(outcome(epoch))
+	}
+	if len(cs) != mostClaims {
+		t.Errorf("it keeps %d claims", len(cs))
+	}
+}
