@@ -357,6 +357,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [534](bug-534-a-named-directory-that-had-gone.md): a retry that named a directory which had gone paid again.
 - [535](bug-535-tests-shared-an-authority.md): tests shared an authority, and one stopped another's replica.
 - [545](bug-545-a-made-up-epoch-replaced-the-claim.md): an epoch that an old key made up replaced a validator's last claim, and hid a true alarm.
+- [546](bug-546-a-damaged-file-of-verdicts-stayed-so.md): a watcher never worked out again the verdicts of a damaged file.
 
 **About code that has been replaced**
 

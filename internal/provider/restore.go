@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
@@ -130,18 +131,27 @@ func (w watcher) endOf(ctx context.Context, v view, epoch uint64) (end chain.Sta
 	if known, ok := v.ends.Load(epoch); ok {
 		return known.(chain.StateRoot), nil
 	}
-	err = daemon.Aside(ctx, func() error {
-		ctx, cancel := context.WithTimeout(ctx, feedPatience)
-		defer cancel()
-		answer, err := w.feeds.Epoch(ctx, epoch)
-		if err != nil {
-			return err
-		}
-		return end.UnmarshalText([]byte(answer.Epoch.GetEnd()))
-	})
+	said, err := w.lookUpEpoch(ctx, epoch)
+	if err == nil {
+		err = end.UnmarshalText([]byte(said.GetEnd()))
+	}
 	if err != nil {
 		return end, fmt.Errorf("looking up epoch %d: %w", epoch, err)
 	}
 	v.ends.Store(epoch, end)
 	return end, nil
+}
+
+// lookUpEpoch asks the ledger about an epoch, for a call.
+func (w watcher) lookUpEpoch(ctx context.Context, epoch uint64) (said *api.Epoch, err error) {
+	err = daemon.Aside(ctx, func() error {
+		ctx, cancel := context.WithTimeout(ctx, feedPatience)
+		defer cancel()
+		answer, err := w.feeds.Epoch(ctx, epoch)
+		if err == nil {
+			said = answer.Epoch
+		}
+		return err
+	})
+	return said, err
 }

@@ -46,7 +46,7 @@ func (s servedWorld) Follow(_ context.Context, r *api.FollowRequest, stream *con
 func (s servedWorld) Epoch(_ context.Context, r *api.EpochRequest) (*api.EpochResponse, error) {
 	e, _ := s.world.ledger.Epoch(r.Number)
 	return &api.EpochResponse{Height: s.world.ledger.Height(), Epoch: &api.Epoch{
-		Number: e.Number, Opened: e.OpenedAt, Closed: e.ClosedAt, Confirmed: e.ConfirmedAt,
+		Number: e.Number, Opened: e.OpenedAt, Closed: e.ClosedAt, Confirmed: e.ConfirmedAt, Messages: e.Messages,
 		Start: e.Start.String(), Inbox: e.Inbox.String(), End: e.End.String(),
 	}}, nil
 }
