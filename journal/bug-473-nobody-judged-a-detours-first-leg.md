@@ -14,4 +14,4 @@ The tester's case was played with the fix, and the lie gained 2 ticks.
 
 **What it cost.** The replicas' protocol is `kestrel-stream/8`. Two followers with a detour between them send each other a small message every 80 ms. A goodbye can be half a second late.
 
-**Its reach.** A first leg fails if it all but stops. One that is only slowed does not, since markers time only the leg that ends at the leader. Delay between followers counts as censorship, as it did before.
+**Its reach.** A first leg fails if it all but stops. One that is only slowed does not, since markers time only the leg that ends at the leader. Delay between followers counts as censorship, as it did before. That is [bug 547](bug-547-a-slowed-first-leg.md).
