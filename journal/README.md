@@ -359,6 +359,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [545](bug-545-a-made-up-epoch-replaced-the-claim.md): an epoch that an old key made up replaced a validator's last claim, and hid a true alarm.
 - [546](bug-546-a-damaged-file-of-verdicts-stayed-so.md): a watcher never worked out again the verdicts of a damaged file.
 - [547](bug-547-a-slowed-first-leg.md): nobody notices that a detour's first leg is slowed. **Open.**
+- [548](bug-548-a-catch-up-that-grows-with-the-absence.md): a watcher's or a provider's catch-up grows with its absence. **Open.**
 
 **About code that has been replaced**
 

@@ -1,0 +1,55 @@
+package provider
+
+import (
+	"errors"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
+)
+
+// slowWorld takes a second over each call. Computing takes no time on a test's clock, so this stands for the work of an epoch.
+type slowWorld struct{ servedWorld }
+
+func (s slowWorld) RoundTrip(r *http.Request) (*http.Response, error) {
+	time.Sleep(time.Second)
+	return s.servedWorld.RoundTrip(r)
+}
+
+// blocksUntilReady has a watcher miss some epochs, and returns for how many block times it then checks them.
+func blocksUntilReady(t *testing.T, missed int) (blocks uint64) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		state := w.start
+		w.must(w.watch(dir, state))
+		for range missed {
+			state = w.recordEpoch(state, false)
+		}
+		s, stop := w.startWatching(dir, state, slowWorld{servedWorld{world: w}}, nil)
+		defer stop()
+		for ; errors.Is(s.current().unready, errUnchecked); blocks++ {
+			if blocks == 1000 {
+				t.Fatal("it never becomes ready")
+			}
+			time.Sleep(s.blockTime())
+			w.must(s.conclude(t.Context()))
+		}
+		w.must(s.current().unready)
+	})
+	return blocks
+}
+
+func TestAWatcherIsReadyWithinTheAbsenceBudgetHoweverLongItWasAway(t *testing.T) {
+	bug, budget := known.Bug(t, 548), chain.Reference().AbsenceBudget
+	if blocks := blocksUntilReady(t, 2); blocks > budget {
+		t.Fatalf("it takes %d blocks even after two epochs", blocks)
+	}
+	missed := int(budget) + 10 // Each takes two calls, which is one block time.
+	if blocks := blocksUntilReady(t, missed); blocks > budget {
+		bug.Errorf("after %d epochs it takes %d blocks, and the budget is %d", missed, blocks, budget)
+	}
+}
