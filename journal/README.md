@@ -360,6 +360,10 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [561](bug-561-a-new-playing-key-and-no-owner.md): the runbook's change of playing key shut out a validator whose key owned its seat.
 - [562](bug-562-a-moved-replica-and-the-seat-ports.md): the runbook's move of a replica left out the validators' `seat_ports`.
 - [563](bug-563-a-long-outage-of-a-keeper-without-the-first-block.md): a watcher still gives up missed epochs after a long outage of a keeper that lacks the first block. **Open.**
+- [545](bug-545-a-made-up-epoch-replaced-the-claim.md): an epoch that an old key made up replaced a validator's last claim, and hid a true alarm.
+- [546](bug-546-a-damaged-file-of-verdicts-stayed-so.md): a watcher never worked out again the verdicts of a damaged file.
+- [547](bug-547-a-slowed-first-leg.md): nobody notices that a detour's first leg is slowed. **Open.**
+- [548](bug-548-a-catch-up-that-grows-with-the-absence.md): a watcher's or a provider's catch-up grows with its absence. **Open.**
 
 **About code that has been replaced**
 
