@@ -296,7 +296,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [420](bug-420-a-wait-that-gave-up-early.md): a wait of the outside check gave up early.
 - [421](bug-421-paid-rekeys-set-the-rate.md): paid rekeys set the going rate.
 - [422](bug-422-all-agreed-on-the-old-key.md): `kestrel generations` succeeded while all agreed on the old key.
-- [423](bug-423-a-forgotten-consent.md): a forgotten consent excused a second restore. **Open,** at least in part.
+- [423](bug-423-a-forgotten-consent.md): a forgotten consent excused a second restore.
 - [424](bug-424-a-restore-brings-back-a-playing-key.md): the runbook did not say that a restore brings back a playing key.
 - [425](bug-425-a-payment-hid-the-rate.md): a payment hid what was bid for room in the inbox.
 - [426](bug-426-rounds-shorter-than-the-round-trip.md): a chain could have rounds that were shorter than the promised round trip. **Open,** for trials.

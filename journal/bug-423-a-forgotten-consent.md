@@ -3,19 +3,28 @@
 **How it showed.** One tester of the operator's tools suspected it, and another showed it on real processes. `accept_loss_after` stayed in a replica's file after a restore. Later that replica got the same backup again, while the other four disks were not mounted.
 The gates opened without asking, and a saved payment was gone.
 
-**The cause.** The setting names an entry so that it fits only one loss. But one backup always ends at the same entry.
+**The cause.** The setting named an entry so that it would fit only one loss. But one backup always ends at the same entry.
 
-**The fix** (`internal/replica/losses.go`). Once the ledger has gone on, the replica records outside its data directory that the setting was used, and ignores it from then on. A start without it deletes the record.
+**The first fix** (`internal/replica/losses.go`). The replica records outside its data directory that the setting was used, and a start without it deletes the record. The record was named by `data_dir` and `peer_listen`, and another tester of the operator's tools got past it by restoring to another path.
+A second record, named by the chain and the place, mended that. But a new machine or container that was given the old file had neither. No record can help there: with the same file and the same backup,
+that start is in every byte the one to which the operator consented.
 
-**The tests.** `tools/repro/forgotten-consent.sh` failed before the fix. `TestConsentToALossCountsOnceUntilItIsTakenOutAndGivenAgain` is the records alone.
+**The second fix** (`internal/replica/consensus/loss.go`). A log that is found empty, or is dropped, draws a brand and stores it. Reports carry it. The gate asks for a digest of the best log's end and of all the brands.
+A majority cannot be lost again unless some log starts afresh, so the next loss has another number.
 
-**A second form.** Another tester of the operator's tools restored the backup to another path on the same machine, and the gates opened unasked. The record was named by `data_dir` and `peer_listen`.
-A second one is now named by the chain and the replica's place, and either is enough. The test is `TestConsentToALossCountsOnceThoughTheDiskAndTheAddressAreNew`.
+- The brand is on the disk, and is not just the boot's nonce, since the consent is given by a restart, of any replica or of all.
+- The number covers every replica's brand, and not only those of the lost ones. Otherwise it would change when the first gate opens, and the others would ask again.
+- It is not drawn by the restore alone. The runbook has the operator copy the data directories before he consents, and such a copy would bring that brand back.
 
-**What it cost.** Whoever means to restore one backup twice must start the replica once without the setting in between, as the runbook has him do anyway.
+**The tests.** `TestConsentToALossCountsOnceThoughTheMachineIsReplaced` failed before the fix. It used to test the records alone, and now restores a cluster twice. `tools/repro/forgotten-consent.sh` does so on real processes.
+`consensus/loss_test.go` has a copied disk, a backup that is copied over old disks, and restarts in the middle. `losses_test.go` also has the records alone.
+Tests that set the entry beforehand now read the number from the gate, as an operator does.
 
-**What is still open.** A new machine or container that is given the old file has no record. If the same backup is then restored with most disks missing, the gates open without asking.
-`TestConsentToALossCountsOnceThoughTheMachineIsReplaced` shows the cause, and is expected to fail. The runbook tells the operator to take the setting out.
+**What it cost.** A field in the gate's report (`kestrel-stream/9`), and a key in the log, which older releases ignore. The number cannot be known beforehand, so a script must read it from the gate, after `--accept-loss-after`.
+It must read it again if any disk is emptied or restored meanwhile.
 
-No record can mend that: with the same file and the same backup, that start is in every byte the one to which the operator consented. The consent would have to name something that is drawn anew for each loss,
-and that outlasts the restart by which it is given. That changes the setting and what the gates tell each other, so it was not tried.
+**Deleting the records was tried, and undone.** If every replica is put back on a copy of its whole disk from while the gates asked, the brands come back too, and so does the number.
+Only the records stop that (`TestConsentToALossCountsOnceThoughEveryDiskIsPutBackAsItWasThen`).
+
+**What neither covers.** With such copies of all the disks, and the old file on a new machine, the gates open without asking. That start is in every byte a restart of all five by which the operator consents.
+It is a case of what the runbook says of old copies: a replica cannot tell that its whole disk is old, and copies from a minute later open the gates with no setting at all.

@@ -144,12 +144,22 @@ func newCluster(t *testing.T, g *genesis.Genesis, credentials []place.Credential
 }
 
 func (c *cluster) startAll() {
+	c.launchAll()
+	for _, m := range c.members {
+		c.awaitServing(m, true)
+	}
+}
+
+// startAllWithoutLogs is for disks that hold blocks and no log, as a backup does.
+func (c *cluster) startAllWithoutLogs() {
+	c.launchAll()
+	c.acceptLoss(c.members[0])
+}
+
+func (c *cluster) launchAll() {
 	for _, m := range c.members {
 		c.start(m)
 		c.t.Cleanup(func() { m.stop() })
-	}
-	for _, m := range c.members {
-		c.awaitServing(m, true)
 	}
 }
 

@@ -89,9 +89,9 @@ func startAged(t *testing.T, size int) *cluster {
 	c := newCluster(t, g, certify(t, g, size))
 	age(t, disk, "/data", g, agedBlocks, 1)
 	for _, m := range c.members {
-		m.disk, m.cfg.AcceptLossAfter = crash(disk), agedBlocks // they have no logs
+		m.disk = crash(disk)
 	}
-	c.startAll()
+	c.startAllWithoutLogs()
 	return c
 }
 
@@ -423,10 +423,10 @@ func TestTimeToRejoin(t *testing.T) {
 	age(t, vfs.Default, dir, g, blocks, 22)
 	c.ctx = t.Context()
 	for _, m := range c.members {
-		m.disk, m.cfg.DataDir, m.cfg.AcceptLossAfter = nil, t.TempDir(), blocks
+		m.disk, m.cfg.DataDir = nil, t.TempDir()
 		must(t, os.CopyFS(m.cfg.DataDir, os.DirFS(dir)))
 	}
-	c.startAll()
+	c.startAllWithoutLogs()
 	_, followers := c.roles()
 	m := followers[0]
 	for range 3 {

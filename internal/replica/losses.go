@@ -14,13 +14,13 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 )
 
-// lossConsent is an operator's [Config.AcceptLossAfter], which counts once. One backup always ends at the same entry, so a setting
-// that was left in place would excuse the next restore of it too. The data directory is lost by then, so the setting's use is
+// lossConsent is an operator's [Config.AcceptLossAfter], which counts once. Each loss has a number of its own, which comes from the disks.
+// But if all of them are put back as they were when the gates asked, the number comes back too. So the setting's use is
 // recorded elsewhere, as an empty file in each of some directories. A start without that setting deletes the records.
 type lossConsent struct {
 	after uint64
 	dirs  []string
-	// A record's name is one of these, each of which names the replica, and then the entry. Any one record is enough.
+	// A record's name is one of these, each of which names the replica, and then the number. Any one record is enough.
 	prefixes []string
 }
 
@@ -43,7 +43,7 @@ func (c lossConsent) records() (names []string) {
 	return names
 }
 
-// unused returns the entry, or 0 if the setting has been used.
+// unused returns the number, or 0 if the setting has been used.
 func (c lossConsent) unused(log *slog.Logger) uint64 {
 	after, records := c.after, c.records()
 	for _, dir := range c.dirs {
@@ -57,7 +57,7 @@ func (c lossConsent) unused(log *slog.Logger) uint64 {
 		}
 	}
 	if after != c.after {
-		log.Warn("accept_loss_after has been used, and is ignored; to accept another loss after that entry, first start once without it",
+		log.Warn("accept_loss_after has been used, and is ignored; if the gate asks for that very number again, first start once without it",
 			"records", records, "in", c.dirs)
 	}
 	return after

@@ -115,9 +115,9 @@ func startAgedKeeping(t *testing.T, retentions ...Retention) *cluster {
 	age(t, disk, "/data", g, agedBlocks, 1)
 	storeBlankState(t, disk)
 	for i, m := range c.members {
-		m.disk, m.cfg.AcceptLossAfter, m.cfg.Retention = crash(disk), agedBlocks, retentions[i] // They have no logs.
+		m.disk, m.cfg.Retention = crash(disk), retentions[i]
 	}
-	c.startAll()
+	c.startAllWithoutLogs()
 	return c
 }
 

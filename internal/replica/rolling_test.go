@@ -23,9 +23,9 @@ func startAgedAndWhole(t *testing.T) *cluster {
 	age(t, disk, "/data", g, agedBlocks, 1)
 	storeBlankState(t, disk)
 	for _, m := range c.members {
-		m.disk, m.cfg.AcceptLossAfter = crash(disk), agedBlocks // They have no logs.
+		m.disk = crash(disk)
 	}
-	c.startAll()
+	c.startAllWithoutLogs()
 	return c
 }
 

@@ -116,8 +116,8 @@ type Config struct {
 	// long as they fit in 64 MiB. Zero means 4,096. More are kept while a peer copies a state; see copying.go.
 	RetainEntries int
 	// AcceptLossAfter is an operator's decision that the ledger may go on although
-	// a majority has lost its logs. It counts, for all the replicas, only while
-	// the best log ends at this index, so it cannot excuse a later loss.
+	// a majority has lost its logs. It counts, for all the replicas, only if it is the number
+	// that [Status.Waiting] gives. That is new for each loss, so it cannot excuse a later one.
 	AcceptLossAfter uint64
 	// Wordless says that the replica lacks an operator's word to found the chain. It joins
 	// a chain that has begun all the same, but it does not take empty logs for a new one.

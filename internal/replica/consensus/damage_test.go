@@ -79,18 +79,21 @@ func TestAnOperatorAcceptsOneLossOnOneReplica(t *testing.T) {
 		w.found()
 		w.commitOnThree()
 		best := w.at(4).log.last().Index
-		w.at(5).core.acceptLossAfter = best + 1
-		w.expectShut()
-		if why := w.at(1).core.waiting(); !strings.HasSuffix(why, fmt.Sprint("--accept-loss-after ", best)) {
+		number := w.askedFor()
+		for _, wrong := range []uint64{best, best + 1, number + 1} {
+			w.at(5).core.acceptLossAfter = wrong
+			w.expectShut()
+		}
+		if why := w.at(1).core.waiting(); !strings.HasSuffix(why, fmt.Sprint("--accept-loss-after ", number)) || !strings.Contains(why, fmt.Sprint("entries after ", best, " ")) {
 			t.Errorf("the operator is told: %s", why)
 		}
 
-		w.at(5).core.acceptLossAfter = best
+		w.at(5).core.acceptLossAfter = number
 		w.committed, w.shown = w.committed[:best], Position{}
 		w.recover()
 
 		w.commitOnThree()
-		w.at(5).core.acceptLossAfter = best // left in its configuration
+		w.at(5).core.acceptLossAfter = number // left in its configuration
 		w.expectShut()
 	}))
 }

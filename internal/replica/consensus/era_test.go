@@ -28,7 +28,7 @@ func TestALogFromBeforeAnAcceptedLossNeverOvertakesTheNewOne(t *testing.T) {
 			w.crash(r, 0)
 			w.boot(r)
 		}
-		w.at(5).core.acceptLossAfter = best
+		w.at(5).core.acceptLossAfter = w.askedFor()
 		w.committed, w.shown = w.committed[:best], Position{}
 		clear(w.leaders)
 		w.recover()

@@ -31,7 +31,7 @@ import (
 // That holds only while those that have forgotten are a minority. A replica
 // cannot know that its disk is old, but it does know that its log is empty or
 // was set aside, and reports so until its gate opens. While a majority report
-// that, the cold exit stays shut, unless an operator accepts the loss.
+// that, the cold exit stays shut, unless an operator accepts the loss; see loss.go.
 //
 // At the first start every log is empty, and none has an entry to lose. Each
 // replica then vouches for its own, and none opens until all have synced that.
@@ -54,6 +54,8 @@ type gate struct {
 	// lost is those that kept the cold exit shut in the last full round, if any did. They are
 	// a majority that has lost its logs, or else, if every log is empty, those that lack the word.
 	lost []ID
+	// loss is the number by which an operator can accept what that round found.
+	loss uint64
 
 	goal  goal
 	asked fetch
@@ -86,7 +88,7 @@ func (c *core) shutGate() {
 	if !c.log.holds(c.saved) {
 		w := c.log.unchanged()
 		if c.saved.Index < c.log.base.Index {
-			w.vouched = false
+			w.vouched, w.brand = false, brand(c.nonce)
 			c.logger.Warn("the state is older than the log can repair; recovering as from an old disk",
 				"state", c.saved.Index, "compacted", c.log.base.Index)
 		}
@@ -182,6 +184,7 @@ func (c *core) endRound() {
 	begun := best.last.Index > 0
 	if begun {
 		var accepted bool
+		g.loss = lossNumber(best.last, c.allReports())
 		g.lost, accepted = c.lostMajority(best.last)
 		if accepted {
 			best.term = firstTermAfterLoss(max(best.term, c.term()), c.bootedAt)
@@ -254,7 +257,7 @@ func (c *core) lostMajority(best Position) (lost []ID, accepted bool) {
 		if all[id].Lost {
 			lost = append(lost, id)
 		}
-		accepted = accepted || all[id].AcceptLossAfter == best.Index
+		accepted = accepted || all[id].AcceptLossAfter == c.gate.loss
 	}
 	if 2*len(lost) <= len(all) {
 		return nil, false
@@ -366,9 +369,9 @@ func (c *core) waiting() string {
 		return fmt.Sprintf("every log is empty, and replicas %v have no word to found the chain: mount or restore a disk; "+
 			"or, only if the chain has never begun, run kestrel found for each of those and restart it", g.lost)
 	}
-	if g.lost != nil && len(silent) == 0 {
+	if g.lost != nil && len(silent) == 0 && len(c.unstored) == 0 { // A restart would change the number while its brand is unwritten.
 		return fmt.Sprintf("replicas %v have lost their logs, which is a majority, so entries after %d may be missing: "+
-			"restore a disk, or else start one replica with --accept-loss-after %[2]d", g.lost, g.goal.last.Index)
+			"restore a disk, or else start one replica with --accept-loss-after %d", g.lost, g.goal.last.Index, g.loss)
 	}
 	quorum, running := c.quorum(), len(c.peers)-len(silent)-len(recovering)
 	switch {
@@ -422,7 +425,10 @@ func (c *core) answerProbe(from ID, p probe) {
 // report counts entries that are still on their way to the disk: a leader
 // sends those, and may hold the prober's old acknowledgement.
 func (c *core) report(p probe) report {
-	return report{Probe: p, Nonce: c.nonce, Term: c.term(), Last: c.log.last(), Open: c.raft != nil, Lost: c.lost, Wordless: c.wordless, AcceptLossAfter: c.acceptLossAfter}
+	return report{
+		Probe: p, Nonce: c.nonce, Term: c.term(), Last: c.log.last(), Open: c.raft != nil,
+		Lost: c.lost, Brand: c.log.brand, Wordless: c.wordless, AcceptLossAfter: c.acceptLossAfter,
+	}
 }
 
 // rejoin proposes a peer's Rejoin, once a term. It returns the position once

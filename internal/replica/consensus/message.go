@@ -45,6 +45,8 @@ type report struct {
 	Open bool
 	// Lost says that the reporter may have forgotten anything that it promised.
 	Lost bool
+	// Brand is that of the reporter's log.
+	Brand brand
 	// Wordless is the reporter's [Config.Wordless].
 	Wordless bool
 	// AcceptLossAfter is its operator's [Config.AcceptLossAfter].
