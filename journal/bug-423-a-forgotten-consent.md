@@ -22,6 +22,7 @@ Tests that set the entry beforehand now read the number from the gate, as an ope
 
 **What it cost.** A field in the gate's report (`kestrel-stream/9`), and a key in the log, which older releases ignore. The number cannot be known beforehand, so a script must read it from the gate, after `--accept-loss-after`.
 It must read it again if any disk is emptied or restored meanwhile.
+Tests on an aged chain take one more restart. Under the race detector `TestBadLogsAfterATotalOutage` took 84 s where it took 77, and once ran out of its two minutes beside two other tests on three cores.
 
 **Deleting the records was tried, and undone.** If every replica is put back on a copy of its whole disk from while the gates asked, the brands come back too, and so does the number.
 Only the records stop that (`TestConsentToALossCountsOnceThoughEveryDiskIsPutBackAsItWasThen`).
