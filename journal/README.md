@@ -289,7 +289,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [364](bug-364-a-retry-beside-another-keys-orders.md): a retry beside another key's orders paid again.
 - [365](bug-365-an-unbond-of-an-older-stake.md): `kestrel unbond` succeeded and left a stake.
 - [366](bug-366-an-empty-reference.md): an empty `--reference` was no reference.
-- [380](bug-380-a-seat-that-was-heard-and-had-no-parts.md): a seat was heard through a follower that had no parts to give it, and a lie was paid. **Open,** at least in part.
+- [380](bug-380-a-seat-that-was-heard-and-had-no-parts.md): a seat was heard through a follower that had no parts to give it, and a lie was paid.
 - [381](bug-381-a-follower-that-did-not-know-the-seat.md): a follower that was behind turned away a seat that it did not know.
 - [390](bug-390-a-lie-took-the-seat-and-the-alarm.md): a validator whose seat a lie had taken raised no alarm, and said that it agreed. **Open,** at least in part.
 - [391](bug-391-half-a-cure-for-a-lost-seat.md): the cure for a lost seat cleared the alert, and left the validator shut out.
@@ -356,6 +356,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [533](bug-533-two-commands-refused-each-other.md): two commands refused each other, and both retries paid.
 - [534](bug-534-a-named-directory-that-had-gone.md): a retry that named a directory which had gone paid again.
 - [535](bug-535-tests-shared-an-authority.md): tests shared an authority, and one stopped another's replica.
+- [550](bug-550-a-lender-pays-twice.md): a borrower's seat still gets less than its share, if lenders are few or far. **Open.**
 
 **About code that has been replaced**
 

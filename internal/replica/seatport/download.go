@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/replica/round"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
@@ -15,6 +16,8 @@ const (
 	// A connection has two parts in hand, so that one is read from the disk while the other is sent.
 	// A want is read only when there is room for its part, so wants have no queue here.
 	partsInHand = 2
+	// A borrowed part is in hand for as long again at each replica that it passes through, so a replica that is wanting has more.
+	partsInHandIfWanting = partclient.Outstanding
 	// leastPiece keeps a small share from being spent on the headers of frames and packets.
 	leastPiece = 4 << 10
 	wantSize   = seatwire.Overhead + parts.IDSize
@@ -27,6 +30,7 @@ type downloads struct {
 	fetching  []*fetching // There are at most seatwire.MaxFetching, oldest first.
 	loans     []*loan     // There are at most mostLoans, oldest first.
 	allowance round.Allowance
+	tab       tab // The port's inflow guards it, and the loop does not use it.
 	// reading counts the calls of ReadPart that have not returned, and is at most mostReads. It is the seat's and not
 	// a connection's, so that dialling again cannot pile up calls on a disk that hangs.
 	reading atomic.Int32
@@ -38,7 +42,7 @@ type fetching struct {
 	*socket
 	cipher  seatwire.Cipher
 	process uint32      // See seatwire.Origin.
-	inHand  []*outgoing // There are at most partsInHand, in the order in which they were wanted.
+	inHand  []*outgoing // There are at most partsInHandIfWanting, in the order in which they were wanted.
 	busy    bool        // It has a part in hand, or bytes that have not arrived.
 	spoke   time.Time   // It was last sent a frame then, or had nothing in hand.
 }
@@ -84,11 +88,17 @@ func (l *loop) serveDownloads(gap time.Duration) {
 		}
 	}
 	share := l.rounds.Share(gap, l.sentBytes, max(downloading, 1))
-	perBorrower := share.Bytes * downloading / max(l.Peers, 1)
+	// The seats for which a borrower asks share one peer's part of the link, since it asks every peer. But it may reach only this one,
+	// so no seat is held below what it gets when every seat is taken and downloads.
+	// The borrower keeps the sum within its own link: see gather.go.
+	whole := share.Bytes * downloading
+	mostLent := func(borrower uint8) int {
+		return max(whole/max(l.Peers, 1)/max(borrowing[borrower], 1), whole/max(int(l.Constants.Seats), len(l.seats)))
+	}
 	for _, s := range l.seats {
 		s.allowance.Grant(share)
 		if s.sweeps%loansFirstEvery == 0 {
-			s.payLoans(perBorrower, borrowing)
+			s.payLoans(mostLent)
 		}
 		busy := s.busyConnections()
 		l.eachFetching(s, func(f *fetching) error {
@@ -99,7 +109,7 @@ func (l *loop) serveDownloads(gap time.Duration) {
 			return l.sendParts(s, f)
 		})
 		if s.sweeps%loansFirstEvery != 0 {
-			s.payLoans(perBorrower, borrowing)
+			s.payLoans(mostLent)
 		}
 		s.sweeps++
 	}
@@ -128,7 +138,10 @@ func (l *loop) eachFetching(s *seat, serve func(*fetching) error) {
 
 func (l *loop) hearWants(s *seat, f *fetching) error {
 	room := partsInHand - len(f.inHand)
-	if room == 0 {
+	if l.told.Load().Wanting {
+		room = partsInHandIfWanting - len(f.inHand)
+	}
+	if room <= 0 {
 		return nil
 	}
 	err := l.readFrames(f.socket, room*wantSize, func(frame []byte) error {
@@ -149,7 +162,7 @@ func (l *loop) hearWants(s *seat, f *fetching) error {
 		f.inHand, f.busy = append(f.inHand, part), true
 		go func() {
 			defer giveUp()
-			packed := l.find(ctx, &s.reading, Loan{Seat: s.Key, Part: parts.ID(want)}) // An empty part says that it is lacking.
+			packed := l.find(ctx, &s.reading, Loan{Seat: s.Key, Part: parts.ID(want), tab: &s.tab}) // An empty part says that it is lacking.
 			part.packed.Store(&packed)
 		}()
 		return nil

@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/replica/round"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
@@ -26,17 +27,19 @@ type Loan struct {
 	Part parts.ID
 	// Askers are the replicas through which the request has come to this one, from the one that the seat called.
 	Askers []uint8
+
+	tab *tab // It is the seat's at this replica.
 }
 
 const (
-	// mostReads is as many as the parts that a seat's connections can have in hand.
+	// mostReads is as many as the parts that a seat's connections can have in hand, unless the replica is wanting. It borrows any more.
 	mostReads = partsInHand * seatwire.MaxFetching
 	// mostLoans is what a seat can have open at one lender if it calls four peers, and each of those also asks through the other three.
-	mostLoans = 4 * 4 * mostReads
+	mostLoans = 4 * 4 * partsInHandIfWanting * seatwire.MaxFetching
 	// A seat's own connections are served before its loans, most of which are copies. But in one sweep
 	// of so many the loans go first, since someone on its paths could keep those connections busy for nothing.
 	loansFirstEvery = 4
-	// loanPiece keeps a small share from costing a write in every sweep.
+	// loanPiece is how much of a part a borrower orders at a time.
 	loanPiece = 16 << 10
 	// diskPatience is how long a read may take before the peers are asked too.
 	diskPatience = 500 * time.Millisecond
@@ -100,6 +103,7 @@ func (p *Port) borrow(ctx context.Context, what Loan) []byte {
 type loan struct {
 	borrower uint8
 	opened   bool          // It has paid for being looked for. Only the loop uses this.
+	prepaid  int           // That payment covers so many more of its bytes. Only the loop uses this.
 	owed     atomic.Int64  // Only Lend raises it, and only from zero.
 	paid     chan struct{} // It holds a token if owed has fallen.
 	over     atomic.Bool
@@ -107,9 +111,10 @@ type loan struct {
 
 var errNoLoan = errors.New("the seat is not known here, or has too many loans")
 
-// Lend gives a part to the last of its askers, piece by piece, as fast as the seat's allowance lets it.
-// It sends nothing if the part is lacking. It may wait for as long as ctx lasts.
-func (p *Port) Lend(ctx context.Context, what Loan, send func(piece []byte) error) error {
+// Lend offers a part to the last of its askers. It calls offer once for each piece, as fast as the seat's allowance pays for them,
+// with the whole part and the bytes that have just been paid for. The borrower may then take any one piece.
+// It offers nothing if the part is lacking. It may wait for as long as ctx lasts.
+func (p *Port) Lend(ctx context.Context, what Loan, offer func(packed []byte, paid int) error) error {
 	o := &loan{borrower: what.Askers[len(what.Askers)-1], paid: make(chan struct{}, 1)}
 	o.owed.Store(1) // So it waits its turn before it costs a read.
 	defer o.over.Store(true)
@@ -123,38 +128,35 @@ func (p *Port) Lend(ctx context.Context, what Loan, send func(piece []byte) erro
 	if s == nil {
 		return errNoLoan
 	}
-	if _, err := o.await(ctx, 0); err != nil {
+	if err := o.await(ctx, 0); err != nil {
 		return err
 	}
-	unsent := p.find(ctx, &s.reading, what)
-	o.owed.Store(int64(len(unsent)))
-	for len(unsent) > 0 {
-		owed, err := o.await(ctx, max(len(unsent)-loanPiece, 0))
-		if err != nil {
+	what.tab = &s.tab
+	packed := p.find(ctx, &s.reading, what)
+	o.owed.Store(int64(len(packed)))
+	for unpaid := len(packed); unpaid > 0; {
+		size := min(unpaid, loanPiece)
+		unpaid -= size
+		if err := o.await(ctx, unpaid); err != nil {
 			return err
 		}
-		size := len(unsent) - owed
-		if err := send(unsent[:size]); err != nil {
+		if err := offer(packed, size); err != nil {
 			return err
 		}
-		unsent = unsent[size:]
 	}
 	return nil
 }
 
-// await returns what the loan owes, once that is no more than most.
-func (o *loan) await(ctx context.Context, most int) (owed int, err error) {
-	for {
-		owed = int(o.owed.Load())
-		if owed <= most {
-			return owed, nil
-		}
+// await returns once the loan owes no more than most.
+func (o *loan) await(ctx context.Context, most int) error {
+	for o.owed.Load() > int64(most) {
 		select {
 		case <-o.paid:
 		case <-ctx.Done():
-			return 0, ctx.Err()
+			return ctx.Err()
 		}
 	}
+	return nil
 }
 
 // addLoan returns the seat that is to pay for a loan, or nil if none is.
@@ -178,23 +180,36 @@ func (d *downloads) owingLoans() (owing []*loan) {
 	return owing
 }
 
-// payLoans shares a seat's allowance among its borrowers.
-//
-// A borrower asks all its peers at once. So that they cannot fill its link together, which would hold up its relays, each lends
-// it at most perBorrower in a sweep. The seats for which it is borrowing have equal shares of that.
-func (d *downloads) payLoans(perBorrower int, borrowing map[uint8]int) {
+// payLoans shares a seat's allowance among its borrowers, and pays each one's loans oldest first, with no more than most for it.
+func (d *downloads) payLoans(most func(borrower uint8) int) {
 	owing := d.owingLoans()
-	for i, o := range owing {
-		bytes := min(int(o.owed.Load()), int(d.allowance)/(len(owing)-i), perBorrower/max(borrowing[o.borrower], 1))
-		if bytes <= 0 {
-			continue
+	for i, oldest := range owing {
+		kept := d.allowance - d.allowance/round.Allowance(len(owing)-i) // This is for the borrowers to come.
+		left := most(oldest.borrower)
+		for _, o := range d.loans {
+			if o.borrower == oldest.borrower {
+				left -= d.pay(o, min(left, o.prepaid+max(int(d.allowance-max(kept, 0)), 0)))
+			}
 		}
-		d.allowance.Spend(bytes)
-		if !o.opened {
-			d.allowance.Finish(0)
-			o.opened = true
-		}
-		o.owed.Add(int64(-bytes))
-		wait.Wake(o.paid)
 	}
+}
+
+// pay pays off at most so many bytes of a loan, and returns how many.
+func (d *downloads) pay(o *loan, most int) int {
+	bytes := min(int(o.owed.Load()), most)
+	if bytes <= 0 {
+		return 0
+	}
+	if o.opened {
+		covered := min(bytes, o.prepaid)
+		o.prepaid -= covered
+		d.allowance.Spend(bytes - covered)
+	} else {
+		before := d.allowance
+		d.allowance.Finish(0)
+		o.opened, o.prepaid = true, int(before-d.allowance)
+	}
+	o.owed.Add(int64(-bytes))
+	wait.Wake(o.paid)
+	return bytes
 }

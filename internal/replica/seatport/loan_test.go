@@ -8,7 +8,6 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/replica/round"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
@@ -18,8 +17,8 @@ func (r *rig) borrow(seat int, borrower uint8, got *atomic.Int64) {
 	what := Loan{Seat: chain.KeyOf(secret(seat)), Askers: []uint8{borrower}}
 	go func() {
 		for r.t.Context().Err() == nil {
-			_ = r.ports[0].Lend(r.t.Context(), what, func(piece []byte) error {
-				got.Add(int64(len(piece)))
+			_ = r.ports[0].Lend(r.t.Context(), what, func(_ []byte, paid int) error {
+				got.Add(int64(paid))
 				return nil
 			})
 		}
@@ -62,10 +61,10 @@ func TestOnePeerLendsABorrowerAtMostItsPartOfTheLink(t *testing.T) {
 	}
 }
 
-// Every seat borrows through one follower. Its lenders all send the same parts, so a seat gets what one of them gives it.
+// Every seat borrows through one follower. That may reach only one lender, so a seat gets what one of them gives it.
 func TestASeatThatBorrowsBesideLiarsGetsWhatACurrentFollowerWouldGiveIt(t *testing.T) {
 	const sweep, sweeps, wanted = 20 * time.Millisecond, 50, 1 << 30
-	bug, c := known.Bug(t, 380), chain.Reference()
+	c := chain.Reference()
 	l := &loop{Port: &Port{Config: Config{Peers: 4}}, rounds: round.New(c, chain.LinkRate, nil)}
 	for range c.Seats {
 		s, o := new(seat), &loan{borrower: 2, opened: true, paid: make(chan struct{}, 1)}
@@ -80,7 +79,7 @@ func TestASeatThatBorrowsBesideLiarsGetsWhatACurrentFollowerWouldGiveIt(t *testi
 		t.Fatal("nothing was lent")
 	}
 	if lent < direct*9/10 {
-		bug.Errorf("it is lent %d bytes in a second, and would be given %d", lent, direct)
+		t.Errorf("it is lent %d bytes in a second, and would be given %d", lent, direct)
 	}
 }
 
