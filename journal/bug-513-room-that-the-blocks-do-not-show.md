@@ -8,4 +8,12 @@
 
 **What was tried.** Bug 510's fix counts a closed epoch's messages, which is exact only without calls. Recording the steps would change the format of blocks. Asking the pool would give [an answer that depends on whom you ask](rates.md). Neither was built.
 
+Two more changes were built. Together they pass both tests below, but each is wrong in another way, so neither was kept.
+
+- A replica noted the ledger's room before it applied a closing block. One that has only read that block from its disk cannot know that. At the same height one gave 51 cents and the other 0, and the rates are promised to be the same at every replica.
+- While an epoch had no room, the last block with a message went on setting the rate. But 300 bids of 50 cents that came after the room had gone still gave a rate of 1.
+  And one tip of 90 cents in the epoch's last place set the rate of every payment for 32 blocks, though nobody waited, which is [bug 515](bug-515-one-tip-set-the-rate.md) again. To last as long as a bid does, it would have to be 1,000 blocks.
+
+The first case needs the steps in the closing block. In the second, the blocks are the same whether or not anyone has come to wait, so no rule that reads only today's blocks can tell. The leader would have to record the best bid that it left waiting.
+
 **The tests.** `TestTheRateAtTheCloseOfAnEpochThatCallsHelpedToFill` and `TestTheRateWhileAnOverdueEpochHasNoRoom` are marked as expected to fail.
