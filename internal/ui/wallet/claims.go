@@ -40,13 +40,15 @@ func (w *Wallet) claimFile(c claim) string {
 // heedsClaims is false for a command that keeps no order, and for one that never deletes its own.
 func (w *Wallet) heedsClaims() bool { return w.Signposts != "" && !w.PrintOnly && w.Reference == "" }
 
-func (w *Wallet) listClaims(payments ...string) (claims []claim) {
+// listClaims gives those of the commands that may need the job's order, and includes its own.
+func (w *Wallet) listClaims(j *job) (claims []claim) {
 	if !w.heedsClaims() {
 		return nil
 	}
 	entries, _ := os.ReadDir(w.claimsDir())
+	own := w.payment(j)
 	for _, entry := range entries {
-		if payment, rest, _ := strings.Cut(entry.Name(), "."); slices.Contains(payments, payment) {
+		if payment, rest, _ := strings.Cut(entry.Name(), "."); payment == own {
 			token, id, _ := strings.Cut(rest, ".")
 			claims = append(claims, claim{payment, token, id})
 		}
@@ -54,26 +56,9 @@ func (w *Wallet) listClaims(payments ...string) (claims []claim) {
 	return claims
 }
 
-// equalClaims are those of the commands that may need the job's order, and include its own.
-func (w *Wallet) equalClaims(j *job) []claim {
-	if j.borrowed {
-		return w.listClaims(w.payment(j), w.plainPayment(j))
-	}
-	return w.listClaims(w.payment(j))
-}
-
-// borrows reports whether a command that names its directory holds the order of one that named none, as a refusal advises.
-// That order's trace refuses plain commands in every directory, so they are this one's equals after all.
-func (w *Wallet) borrows(j *job) bool {
-	return w.OrdersNamed && w.heedsClaims() && slices.ContainsFunc(j.found, func(k *kept) bool {
-		_, err := os.Lstat(w.traceFor(w.plainPayment(j), k))
-		return err == nil
-	})
-}
-
 // makeClaim looks before it writes, or two commands that began together would each replace the other's claim.
 func (w *Wallet) makeClaim(j *job) {
-	for _, c := range w.listClaims(w.payment(j), w.plainPayment(j)) { // It may yet borrow an order.
+	for _, c := range w.listClaims(j) {
 		j.elders = append(j.elders, c.token)
 	}
 	if !w.heedsClaims() || w.Anew {
@@ -110,7 +95,7 @@ func (w *Wallet) settleClaim(j *job, id chain.ID) {
 	if os.Rename(w.claimFile(j.claim), w.claimFile(settled)) == nil { // It fails if a newer claim has replaced this one.
 		j.claim = settled
 	}
-	for _, c := range w.equalClaims(j) {
+	for _, c := range w.listClaims(j) {
 		if c.mayBeFor(id) && slices.Contains(j.elders, c.token) {
 			_ = os.Remove(w.claimFile(c))
 		}
@@ -125,7 +110,7 @@ func (w *Wallet) dropClaim(j *job) {
 
 // claimed reports whether an equal command has begun since this one did, and has yet to tell its caller.
 func (w *Wallet) claimed(j *job, id chain.ID) bool {
-	return slices.ContainsFunc(w.equalClaims(j), func(c claim) bool {
+	return slices.ContainsFunc(w.listClaims(j), func(c claim) bool {
 		return c.mayBeFor(id) && c.token != j.claim.token && !slices.Contains(j.elders, c.token)
 	})
 }

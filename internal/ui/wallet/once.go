@@ -31,9 +31,9 @@ func (w *Wallet) join(ctx context.Context, j *job) error {
 	}
 	p, alone, err := joinParty(ctx, w.shelf(), w.partyName(j), w.Timeout)
 	if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
-		return err // Another directory would be bad advice, since the order may be in this one.
+		return err // Nothing is wrong with the directory.
 	} else if err != nil {
-		return fmt.Errorf("looking for an equal command: %w; name another directory with --orders-dir", err)
+		return w.errUnusable(fmt.Errorf("looking for an equal command: %w", err))
 	}
 	j.party = p
 	err = p.amend(func(m *minutes) error {
@@ -64,6 +64,15 @@ func (w *Wallet) join(ctx context.Context, j *job) error {
 		w.note("Another command is making the same move. This one joins it, and makes no second. To make a second, use --anew.")
 	}
 	return nil
+}
+
+// errUnusable is for a directory of orders that cannot be written. It advises another only if this one has never
+// been used. Otherwise the order may be here, and if the home has no trace of it, another directory would pay again.
+func (w *Wallet) errUnusable(cause error) error {
+	if unused(w.OrdersDir) {
+		return fmt.Errorf("%w; name another directory with --orders-dir", cause)
+	}
+	return fmt.Errorf("%w; an earlier run may have left this move's order in %s, so mend that and run the same command again", cause, w.OrdersDir)
 }
 
 // partyName is the same for equal commands. One that asks for a new payment is a party by itself.
@@ -282,7 +291,7 @@ func (w *Wallet) keepNew(j *job, m *minutes, o client.Order) error {
 	m.Orders = append(m.Orders, o.ID())
 	j.seen = len(m.Orders)
 	if err := j.party.write(m); err != nil {
-		return fmt.Errorf("telling equal commands of the order: %w; name another directory with --orders-dir", err)
+		return w.errUnusable(fmt.Errorf("telling equal commands of the order: %w", err))
 	}
 	for _, old := range []*kept{j.replaces, j.spent} {
 		if old == nil {
@@ -299,7 +308,7 @@ func (w *Wallet) keepNew(j *job, m *minutes, o client.Order) error {
 		err = syncDir(w.OrdersDir) // The shelf lies one level deeper than keep makes safe.
 	}
 	if err != nil {
-		return fmt.Errorf("keeping the order: %w; name another directory with --orders-dir", err)
+		return w.errUnusable(fmt.Errorf("keeping the order: %w", err))
 	}
 	// Commands that have different directories meet only in their traces. Each leaves its own and then looks, so no two can both go on.
 	// They do that one at a time, or each might be refused for the other's order, and nothing would keep their retries from both paying.
@@ -325,13 +334,9 @@ func (w *Wallet) leave(ctx context.Context, j *job, outcome error) error {
 	}
 	rejected, abandoned := errors.Is(outcome, ErrRejected), w.Callers.GaveUp()
 	reported := outcome == nil || rejected
-	j.borrowed = w.borrows(j)
 	var said fate
 	if reported && !abandoned {
 		said = fate{j.order.ID(), rejected}
-		if j.borrowed {
-			w.settleClaim(j, j.order.Chain) // Only now is it known to be the retry of older plain commands.
-		}
 		w.dropClaim(j)
 	}
 	err := j.party.leave(ctx, said, func(told fate) error {

@@ -22,10 +22,10 @@ import (
 
 const guestSuffix = ".guest"
 
-// sharesOrders reports whether the command makes one move with any equal one of this user that it overlaps, wherever their key files are.
-// The others ask for a second payment, or have an order that is never deleted, or a directory that is to be kept apart.
+// sharesOrders reports whether the command makes one move with any equal one of this user that it overlaps, wherever their orders are.
+// The others ask for a second payment, or keep no order, or have one that is never deleted.
 func (w *Wallet) sharesOrders() bool {
-	return w.Signposts != "" && !w.OrdersNamed && !w.Anew && !w.PrintOnly && w.Reference == ""
+	return w.Signposts != "" && !w.Anew && !w.PrintOnly && w.Reference == ""
 }
 
 // noticeLock is a place in the directory of the key's signposts. The chain is zero for a command that has yet to learn it.
@@ -64,7 +64,7 @@ func (w *Wallet) overlaps(j *job, id chain.ID) bool {
 	return j.notice != nil && w.noticed(j, j.notice, id)
 }
 
-// awaitedByAPlainCommand is for a command that posts no notice of its own, as one with --anew or --orders-dir.
+// awaitedByAPlainCommand is for a command that posts no notice of its own, as one with --anew.
 func (w *Wallet) awaitedByAPlainCommand(j *job, id chain.ID) bool {
 	dir, err := os.Open(w.keysSignposts())
 	if err != nil {
@@ -88,7 +88,7 @@ func (w *Wallet) reserveElsewhere(j *job) {
 	if !w.sharesOrders() || len(w.joinable(j, w.OrdersDir)) > 0 {
 		return
 	}
-	follows := unused(w.OrdersDir)
+	follows := !w.OrdersNamed && unused(w.OrdersDir)
 	entries, _ := os.ReadDir(w.keysSignposts()) // If none can be read, placeSignpost says so.
 	for _, entry := range entries {
 		path := filepath.Join(w.keysSignposts(), entry.Name())
@@ -221,7 +221,7 @@ func (w *Wallet) handOver(ctx context.Context, j *job, k *kept) (bool, error) {
 // owedToAnEqual reports whether a plain command must leave its order to another, which is alive, or is newer and has failed.
 func (w *Wallet) owedToAnEqual(j *job, id chain.ID) bool {
 	// A command makes its claim while it has its notice up, so none is missed in this order.
-	return w.overlaps(j, id) || !w.Anew && (j.borrowed && w.awaitedByAPlainCommand(j, id) || w.claimed(j, id))
+	return w.overlaps(j, id) || !w.Anew && w.claimed(j, id)
 }
 
 // wantedOutside stops the deletion of an order that a command outside the party may need.

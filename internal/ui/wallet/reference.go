@@ -21,6 +21,14 @@ func (w *Wallet) shelf() string {
 	return filepath.Join(w.OrdersDir, referencesDir, fmt.Sprintf("%x", sha256.Sum256(append(key[:], w.Reference...))))
 }
 
+// ordersDirOf is the directory that an equal command must name to have a certain shelf.
+func (w *Wallet) ordersDirOf(shelf string) string {
+	if w.Reference == "" {
+		return shelf
+	}
+	return filepath.Dir(filepath.Dir(shelf))
+}
+
 // makesASecond reports whether the command asks for a payment beside that of an equal one which is running.
 // With a reference, --anew only replaces an order that has failed.
 func (w *Wallet) makesASecond() bool { return w.Anew && w.Reference == "" }

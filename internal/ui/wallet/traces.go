@@ -2,7 +2,6 @@ package wallet
 
 import (
 	"context"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -34,37 +33,21 @@ func tracesIn(signposts string, id chain.ID) string {
 	return filepath.Join(signposts, id.String()+tracesSuffix)
 }
 
-// plainPayment is the payment of an equal command that names no directory.
-func (w *Wallet) plainPayment(j *job) string {
+// payment begins the name of a trace or a claim. It is the same for equal commands, with --anew or without, and whatever
+// directory they name. A directory says where an order is kept, and never which payment is meant.
+func (w *Wallet) payment(j *job) string {
 	if w.Reference != "" {
 		return "reference-" + filepath.Base(w.shelf())
 	}
 	return "move-" + client.Order{Sender: w.Key(), Move: j.asked}.ID().String()
 }
 
-// payment begins the name of a trace. It is the same for equal commands, with --anew or without.
-// Directories that the owner has named are kept apart, so each has payments of its own.
-func (w *Wallet) payment(j *job) string {
-	name := w.plainPayment(j)
-	if !w.OrdersNamed {
-		return name
-	}
-	dir, _ := filepath.Abs(w.OrdersDir) // If this fails, so does keeping an order.
-	return paymentIn(dir, name)
-}
-
-func paymentIn(dir, plain string) string {
-	return fmt.Sprintf("%s-%.8x", plain, sha256.Sum256([]byte(dir)))
-}
-
 // trace is the path of an order's trace. It is empty if the user has no home.
-func (w *Wallet) trace(j *job, k *kept) string { return w.traceFor(w.payment(j), k) }
-
-func (w *Wallet) traceFor(payment string, k *kept) string {
+func (w *Wallet) trace(j *job, k *kept) string {
 	if w.Signposts == "" {
 		return ""
 	}
-	return filepath.Join(w.traces(k.Chain), payment+"."+k.ID().String()+openSuffix)
+	return filepath.Join(w.traces(k.Chain), w.payment(j)+"."+k.ID().String()+openSuffix)
 }
 
 // lockTraces waits for a limited time. A command that cannot have the lock goes on without, since
@@ -101,20 +84,6 @@ func writeTrace(path, shelf string) {
 	if os.MkdirAll(dir, 0o700) == nil && os.WriteFile(path, []byte(shelf), 0o600) == nil {
 		_ = errors.Join(syncDir(dir), syncDir(filepath.Dir(dir)))
 	}
-}
-
-// listTraces gives the names of a key's traces on a chain. A home that cannot be read must not stop all payments.
-func (w *Wallet) listTraces(id chain.ID) []string {
-	if w.Signposts == "" {
-		return nil
-	}
-	dir, err := os.Open(w.traces(id))
-	if err != nil {
-		return nil
-	}
-	defer dir.Close()
-	names, _ := dir.Readdirnames(0)
-	return names
 }
 
 // wipeTraces comes just before an order is deleted. Commands that word a payment differently may each have left one.
@@ -177,7 +146,7 @@ func (t traceText) orphan() (order client.Order, found bool) {
 // bequeath is for a command that has succeeded. If its order is still there, that is for the sake of an equal command. But its caller
 // may now delete the directory, so it adds the order to the trace. If that fails, the trace only refuses.
 func (w *Wallet) bequeath(j *job, k *kept) {
-	if !w.heedsClaims() || w.OrdersNamed {
+	if !w.heedsClaims() {
 		return
 	}
 	trace, err := os.OpenFile(w.trace(j, k), os.O_WRONLY, 0)
@@ -197,7 +166,7 @@ func (w *Wallet) tracesOfPayment(j *job, dir string) (paths []string) {
 		return nil
 	}
 	entries, _ := os.ReadDir(dir) // A home that cannot be read must not stop all payments.
-	prefix := w.payment(j) + "."
+	prefix := w.payment(j)        // It has a fixed length. An earlier release added to it, if a directory was named.
 	for _, entry := range entries {
 		if strings.HasPrefix(entry.Name(), prefix) {
 			paths = append(paths, filepath.Join(dir, entry.Name()))
@@ -224,9 +193,10 @@ func (w *Wallet) bequest(j *job, id chain.ID) (order client.Order, found bool) {
 }
 
 // inherit puts a bequest among the orders of a job that has found none, and takes it up.
+// One that names its directory has asked for the orders in that, so checkTraces refuses it instead.
 func (w *Wallet) inherit(ctx context.Context, j *job) error {
 	id := j.status.ChainID()
-	if j.party == nil || len(j.found) > 0 {
+	if j.party == nil || len(j.found) > 0 || w.OrdersNamed {
 		return nil
 	}
 	if _, found := w.bequest(j, id); !found {
@@ -250,10 +220,6 @@ func (w *Wallet) inherit(ctx context.Context, j *job) error {
 		if err != nil {
 			return fmt.Errorf("keeping the order that an equal command left: %w", err)
 		}
-		// A command that was told to name the order's last directory may still do so, and must find that it has moved.
-		if last := readTrace(w.trace(j, k)).shelf; last != "" && !w.isShelfOf(w.trace(j, k)) {
-			writeTrace(w.traceFor(paymentIn(last, w.plainPayment(j)), k), w.shelf())
-		}
 		writeTrace(w.trace(j, k), w.shelf())
 		w.bequeath(j, k) // This command's directory may be deleted too.
 		m.Orders = append(m.Orders, k.ID())
@@ -267,13 +233,8 @@ func (w *Wallet) checkTraces(j *job, id chain.ID) error {
 	if w.PrintOnly {
 		return nil
 	}
-	own := w.payment(j)
-	for _, name := range w.listTraces(id) {
-		payment, order, _ := strings.Cut(strings.TrimSuffix(name, openSuffix), ".")
-		trace := filepath.Join(w.traces(id), name)
-		if payment != own && (payment != w.plainPayment(j) || !w.isShelfOf(trace)) {
-			continue
-		}
+	for _, trace := range w.tracesOfPayment(j, w.traces(id)) {
+		_, order, _ := strings.Cut(strings.TrimSuffix(filepath.Base(trace), openSuffix), ".")
 		// An earlier release left traces that name no order. Any order that the job has found may be theirs.
 		if order == "" && len(j.found) > 0 || findKept(w.shelf(), order) != nil {
 			continue
@@ -286,22 +247,20 @@ func (w *Wallet) checkTraces(j *job, id chain.ID) error {
 		if _, err := os.Lstat(trace); errors.Is(err, os.ErrNotExist) {
 			continue // Its command has just finished, and wiped it before deleting the order.
 		}
-		if _, bequeathed := text.orphan(); bequeathed && payment != own {
-			return w.giveWay(j, errors.New("this payment may have been made, but its order has gone from that directory; run the command again without --orders-dir"))
+		if _, bequeathed := text.orphan(); bequeathed && w.OrdersNamed {
+			return w.giveWay(j, errors.New("this payment may have been made, but its order's directory has gone; run the command again without --orders-dir"))
 		}
 		if elsewhere == nil {
 			return w.giveWay(j, errLost(order, trace))
 		}
-		return w.giveWay(j, fmt.Errorf("this payment may have been made, for a copy of this key has ordered it, as %s; finish that with --orders-dir, or delete %s to make another", elsewhere.path, trace))
+		return w.giveWay(j, w.errElsewhere(elsewhere, trace))
 	}
 	return nil
 }
 
-// isShelfOf reports whether a trace leads to this wallet's directory. A refusal sends a
-// command there by name, and the plain order that it is to finish may since have gone.
-func (w *Wallet) isShelfOf(trace string) bool {
-	shelf, err := realPath(w.shelf())
-	return err == nil && shelf == readTrace(trace).shelf
+func (w *Wallet) errElsewhere(k *kept, trace string) error {
+	return fmt.Errorf("this payment may have been made, for a command with another directory or a copy of this key has ordered it, as %s; "+
+		"finish that with --orders-dir %s, or delete %s to make another", k.path, w.ordersDirOf(filepath.Dir(k.path)), trace)
 }
 
 func errLost(order, trace string) error {

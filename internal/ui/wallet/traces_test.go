@@ -3,6 +3,7 @@ package wallet
 import (
 	"crypto/ed25519"
 	"io"
+	"os"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -42,4 +43,10 @@ func TestOfTwoDirectoriesThatOrderAPaymentAtOnceJustOneIsRefused(t *testing.T) {
 			t.Fatalf("in round %d, %d of the two commands made an order", round, ordered.Load())
 		}
 	}
+}
+
+// listTraces gives a key's traces on a chain.
+func (w *Wallet) listTraces(id chain.ID) []os.DirEntry {
+	entries, _ := os.ReadDir(w.traces(id))
+	return entries
 }
