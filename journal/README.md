@@ -356,6 +356,10 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [533](bug-533-two-commands-refused-each-other.md): two commands refused each other, and both retries paid.
 - [534](bug-534-a-named-directory-that-had-gone.md): a retry that named a directory which had gone paid again.
 - [535](bug-535-tests-shared-an-authority.md): tests shared an authority, and one stopped another's replica.
+- [555](bug-555-advice-to-name-another-directory.md): a retry that named another directory, as an error advised, paid again.
+- [556](bug-556-a-reference-in-two-directories.md): one reference made a move for each directory that was named.
+- [557](bug-557-an-heir-and-a-named-retry.md): an heir deleted the order that a retry with `--orders-dir` needed.
+- [558](bug-558-a-plain-retry-of-a-named-order.md): an order in a directory that was named did not refuse a plain retry.
 
 **About code that has been replaced**
 

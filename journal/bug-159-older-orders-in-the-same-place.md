@@ -18,4 +18,4 @@ Reading for that cause found four more ways to pay twice, which the rule closes 
 
 **What was tried.** Both of bug 156's fixes went by the directory's name, and so missed this.
 
-**What it cannot do.** If the home is lost or rolled back along with the orders, or cannot be written, nothing on the machine remembers the payment. Traces of a directory that was named count only under the same path.
+**What it cannot do.** If the home is lost or rolled back along with the orders, or cannot be written, nothing on the machine remembers the payment. Traces of a directory that was named counted only under the same path, until [bug 555](bug-555-advice-to-name-another-directory.md).

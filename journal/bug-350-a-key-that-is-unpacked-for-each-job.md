@@ -13,4 +13,4 @@ Any other begins a new directory of orders, and lifts no refusal. If the home ca
 
 **What it cannot do.** Some orders have no trace: those of an earlier release or of another home, those made while the home was full, and one that a keeper has just put back. If such an order is deleted with its directory, its retry pays again, as it did before bug 304's fix.
 A file that has followed a signpost has a link of its own, and still refuses everything until that is deleted too.
-A test that starts one genesis afresh, with the same key and the same references, is the same chain in all that a command can see. It needs its own `XDG_STATE_HOME`, or `--orders-dir`.
+A test that starts one genesis afresh, with the same key and the same references, is the same chain in all that a command can see. It needs its own `XDG_STATE_HOME`. (Until [bug 555](bug-555-advice-to-name-another-directory.md), `--orders-dir` would also do.)

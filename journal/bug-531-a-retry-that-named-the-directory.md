@@ -9,3 +9,5 @@
 **The test** is `TestARetryThatNamesTheOrdersDirectoryLeavesNoOrderForTheNextPayment`.
 
 **What it cost.** A command with `--orders-dir` looks for one more file as it ends.
+
+**Since then,** the fix of [bug 555](bug-555-advice-to-name-another-directory.md) has removed the cause, and this fix's code with it. The tests remain.

@@ -13,3 +13,5 @@ The other job succeeded and deleted its directory. The retry did as it was told,
 An heir now also leaves a trace for commands that name the last directory. `TestARetryThatNamesADirectoryWhoseOrderWasInheritedDoesNotPayAgain` failed before that. Nobody else has attacked it.
 
 **What it cost.** One more run, in that case.
+
+**Since then,** the fix of [bug 555](bug-555-advice-to-name-another-directory.md) has removed the cause, and this fix's code with it. The tests remain.

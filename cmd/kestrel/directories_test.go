@@ -30,7 +30,7 @@ func TestAReferenceMakesOneMoveWhateverDirectoryIsNamed(t *testing.T) { // bug 5
 	pay += " --reference one"
 	term.run(pay, "Saved in block")
 	orders := term.run("realpath treasury.key.orders")
-	for _, flag := range []string{"--key two/key", "--orders-dir treasury.key.orders/references/*", "--orders-dir new", "--orders-dir new --anew"} {
+	for _, flag := range []string{"--orders-dir treasury.key.orders/references/*", "--key two/key", "--orders-dir new", "--orders-dir new --anew"} {
 		term.fail(pay+" "+flag, "finish that with --orders-dir "+orders+",")
 	}
 	term.run(pay+" --key two/key --orders-dir "+orders, "already made this move")
@@ -47,7 +47,7 @@ func TestAnHeirKeepsTheOrderForARetryThatNamedItsLastDirectory(t *testing.T) { /
 			first.finish("Saved in block")
 			term.run("rm -r treasury.key.orders; ln -s . link")
 			heir := term.startHeld(pay+" --key two/key", "/Move")
-			term.fail(pay+" --orders-dir "+dir, "two/key.orders, or delete")
+			term.fail(pay+" --orders-dir "+dir, "finish that with --orders-dir")
 			heir.finish("Saved in block")
 			term.run(pay+" --orders-dir two/key.orders; kestrel balance "+shop, "already made this move", "Ledger   $11.00")
 			term.run(pay+" --key two/key; kestrel balance "+shop, "Ledger   $21.00")

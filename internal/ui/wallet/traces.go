@@ -248,7 +248,8 @@ func (w *Wallet) checkTraces(j *job, id chain.ID) error {
 			continue // Its command has just finished, and wiped it before deleting the order.
 		}
 		if _, bequeathed := text.orphan(); bequeathed && w.OrdersNamed {
-			return w.giveWay(j, errors.New("this payment may have been made, but its order's directory has gone; run the command again without --orders-dir"))
+			return w.giveWay(j, fmt.Errorf("this payment may have been made, but its order's directory has gone; "+
+				"run the command again without --orders-dir, or delete %s to make another", trace))
 		}
 		if elsewhere == nil {
 			return w.giveWay(j, errLost(order, trace))
