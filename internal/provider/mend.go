@@ -15,7 +15,8 @@ import (
 )
 
 // A file of verdicts may be damaged or deleted long after its epoch was checked. The only older state that a watcher can
-// have is the first. So once a call finds such a file, it executes the chain from the genesis up to there, and serves meanwhile.
+// have is the first. So once a call finds such a file, it executes the chain from the genesis, and serves meanwhile.
+// It goes on past that file, since later ones may be lost too, and each would otherwise begin at the genesis again.
 
 // mending says which verdicts are to be worked out again. It is safe for concurrent use.
 type mending struct {
@@ -24,15 +25,15 @@ type mending struct {
 	hopeless uint64              // Neither this epoch nor any later one can be reached. It is 0 until that has been found.
 }
 
-// want asks for an epoch to be executed again, and reports whether that may succeed.
-func (m *mending) want(epoch uint64) bool {
+// want asks for the epochs up to the last to be executed again, and reports whether one of them may be reached.
+func (m *mending) want(epoch, last uint64) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.hopeless > 0 && epoch >= m.hopeless {
 		return false
 	}
-	if wanted, _ := m.wanted.Get(); epoch > wanted {
-		m.wanted.Set(epoch)
+	if wanted, _ := m.wanted.Get(); last > wanted {
+		m.wanted.Set(last)
 	}
 	return true
 }
@@ -85,7 +86,7 @@ func (p *provider) keepMending(ctx context.Context, ledger *client.Client) {
 }
 
 // mend is called for a message whose verdict the disk has lost. It returns nil if that can never be had again, and otherwise the answer for now.
-func (w watcher) mend(ctx context.Context, m *api.MessageID) error {
+func (w watcher) mend(ctx context.Context, v view, m *api.MessageID) error {
 	if gap := w.audit.trusted.Load(); gap != nil && gap == w.audit.hopeless.Load() {
 		return nil
 	}
@@ -94,7 +95,7 @@ func (w watcher) mend(ctx context.Context, m *api.MessageID) error {
 	if err != nil {
 		return connect.NewError(connect.CodeUnavailable, errors.New("it is busy, or cannot reach the ledger"))
 	}
-	if m.Number >= said.GetMessages() || !w.mending.want(m.Epoch) {
+	if m.Number >= said.GetMessages() || !w.mending.want(m.Epoch, v.confirmed.number-1) {
 		return nil
 	}
 	return connect.NewError(connect.CodeUnavailable, fmt.Errorf("has lost the verdicts of epoch %d, and is working them out again", m.Epoch))

@@ -117,3 +117,39 @@ func TestAWatcherWorksOutAgainTheVerdictsOfAFileThatIsDamaged(t *testing.T) {
 		})
 	}
 }
+
+// A feed stops at the first verdict that is unavailable, so it asks for one lost epoch after another.
+func TestOneReplayMendsEveryFileOfVerdicts(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		const epochs = 5
+		w := newWorld(t)
+		state := w.start
+		w.must(w.watch(dir, state))
+		for range epochs {
+			state = w.recordEpoch(state, false)
+		}
+		w.must(w.watch(dir, state))
+		var replays atomic.Int32
+		s, stop := w.startWatching(dir, state, servedWorld{world: w}, func() (*machine.State, error) {
+			replays.Add(1)
+			return w.start, nil
+		})
+		defer stop()
+		time.Sleep(time.Second)
+		w.must(os.RemoveAll(s.verdicts.dir))
+		for epoch, tries := uint64(1), 0; epoch < epochs; tries++ {
+			v, _ := s.view.Get()
+			_, err := watcher{provider: s.provider, feeds: s.ledger}.verdict(t.Context(), v, &api.MessageID{Epoch: epoch})
+			if err == nil {
+				epoch++
+			} else if tries > 100 {
+				t.Fatal(err)
+			}
+			time.Sleep(time.Minute)
+		}
+		if replays.Load() != 1 {
+			t.Errorf("it executed the chain %d times", replays.Load())
+		}
+	})
+}

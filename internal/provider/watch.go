@@ -222,7 +222,7 @@ func (w watcher) verdict(ctx context.Context, v view, m *api.MessageID) (*api.Ve
 	}
 	status, err := w.findVerdict(v, m, end)
 	if connect.CodeOf(err) == connect.CodeNotFound {
-		err = cmp.Or(w.mend(ctx, m), err)
+		err = cmp.Or(w.mend(ctx, v, m), err)
 	}
 	if err != nil {
 		return nil, err
