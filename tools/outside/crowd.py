@@ -13,6 +13,13 @@ def push(key, until):
             time.sleep(0.2)
 
 
+def gather():
+    """Starts the crowd's threads, and waits for them. On busy cores the start outlasts an order's life, so the main thread listens meanwhile."""
+    threads = [spawn(push, Key(seed=bytes.fromhex(seed)), time.monotonic() + 180) for seed in setup['seeds']]
+    for thread in threads:
+        thread.join()
+
+
 def hear(line):
     news = json.loads(line)
     client.status, client.views = {'height': news['height']}, news['views']
@@ -24,11 +31,10 @@ record.zero, record.hosts = setup['zero'], iter(setup['hosts'])  # The monotonic
 sys.stdout = sys.stderr
 client = Client(record, [types.SimpleNamespace(**r) for r in setup['replicas']])
 hear(input())
-threads = [spawn(push, Key(seed=bytes.fromhex(seed)), time.monotonic() + 180) for seed in setup['seeds']]
+gathering = spawn(gather)
 for line in sys.stdin:
     hear(line)
 crowded = False
-for thread in threads:
-    thread.join()
+gathering.join()
 record.close()
 sys.exit(1 if spawn.failures else 0)

@@ -1,5 +1,5 @@
 """Bug 220: the crowd must take no time from the process whose calls are timed. A stand-in for a replica saves whatever it is sent."""
-import base64, collections, http.server, json, os, ssl, subprocess, tempfile, threading, time, types, unittest
+import base64, collections, http.server, json, os, ssl, subprocess, sys, tempfile, threading, time, types, unittest
 from unittest import mock
 import record, sign, users
 
@@ -64,6 +64,29 @@ class CrowdTest(unittest.TestCase):
         for c in calls:
             self.assertTrue(c['ask']['crowd'] and c['ask']['tip'] == 5 and began <= c['began'] <= c['t'] <= ended, c)
         self.assertEqual(users.spawn.failures, [])
+
+    def test_it_hears_of_new_blocks_while_it_starts_its_threads(self):
+        setup = dict(chain='ab' * 32, ca=None, network='127.78', zero=0, hosts=[], replicas=[], seeds=['01' * 32, '02' * 32])
+        lines = [setup, dict(height=0, views={}), dict(height=100, views={})]
+        done = subprocess.run([sys.executable, '-B', '-c', SLOW_START], cwd=users.HERE, input=''.join(json.dumps(line) + '\n' for line in lines), capture_output=True, text=True)
+        self.assertEqual(done.returncode, 0, done.stderr)
+        self.assertEqual(done.stderr.count('started at 100'), 2, done.stderr)
+
+
+# Runs the crowd so that each of its callers takes a minute to start, or until the crowd has heard of block 100.
+SLOW_START = """
+import faults, runpy, users
+spawn = users.spawn
+def slowly(f, *args):
+    if f.__name__ != 'push':
+        return spawn(f, *args)
+    client = f.__globals__['client']
+    faults.until(lambda: client.height == 100, 60)
+    print('started at', client.height)
+    return spawn(lambda: None)
+slowly.failures, users.spawn = spawn.failures, slowly
+runpy.run_path('crowd.py')
+"""
 
 
 if __name__ == '__main__':
