@@ -486,11 +486,19 @@ def is_paid(c): return c['got'].get('move', {}).get('withdrawal', {}).get('stage
 def is_of_a_theme(c): return c['got'].get('game', {}).get('claims') and c['got']['game']['epoch'] in {theme['epoch'] for theme in JUDGE.events['theme']}
 
 
+def is_last_lookup_of_a_saved_order(c):
+    """One that was told "pruned" counts too, since on a chain whose replicas all prune there may be no other."""
+    return c.get('call') == 'Ledger/Move' and 'audit' in c['ask'] and JUDGE.orders[c['ask']['id']]['height'] and ('move' in c['got'] or c['got'].get('error') == 'out_of_range')
+
+
+def say_not_found(c): c['got'] = dict(height=c['got'].get('height', JUDGE.heard.at(c['t'])))
+
+
 DOCTORINGS = [
     ('P2', answer('Ledger/Move', is_paid), lambda c: c['got']['move']['withdrawal'].update(stage='STAGE_REJECTED')),
     ('P6', answer('Ledger/Game', is_of_a_theme), lambda c: c['got']['game']['claims'].append(dict(span='lie', total=99))),
     ('P11', answer('Ledger/Submit', lambda c: c['ask'].get('flaw') == 'unbonded'), lambda c: c['got'].update(receipts=[dict(reason='ok', height=9)])),
-    ('P16', answer('Ledger/Move', lambda c: 'audit' in c['ask'] and 'move' in c['got']), lambda c: c['got'].pop('move')),
+    ('P16', is_last_lookup_of_a_saved_order, say_not_found),
     ('P17', answer('Ledger/Account', lambda c: c['got']['account']['balance'] < 10**7 and 'seat' not in c['got']['account']), lambda c: add(c['got']['account'], 'balance', 777)),
     ('P18', answer('Ledger/Status'), lambda c: c['got'].update(head='fork')),
     ('P19', answer('Ledger/Submit', lambda c: 'bid' in c['ask'] and c['got']['receipts'][0]['height']), lambda c: c['got']['receipts'][0].update(reason='expired', height=0)),
@@ -507,9 +515,11 @@ DOCTORINGS = [
 
 
 def catches(i):
-    """Runs in a process of its own, so the record stays as it was."""
+    """Runs in a process of its own, so the record stays as it was. An error that fits no line of the record counts as missed."""
     promise, fits, change = DOCTORINGS[i]
     found = [line for line in LINES if fits(line)]
+    if not found:
+        return f'{promise} (no line to plant it in)', False
     change(found[len(found) // 2])
     j = Judge(LINES)
     return promise, any(promise in rule.split() and len(cases) > len(JUDGE.broken.get(rule, ())) for rule, cases in j.broken.items())

@@ -10,6 +10,8 @@ func TestTheCrowdTakesNoTimeFromTheTimedClient(t *testing.T) { python(t, "crowd_
 
 func TestAWaitGoesOnAfterALapse(t *testing.T) { python(t, "faults_test.py") }
 
+func TestTheJudgePlantsALostOrderThoughAllIsPruned(t *testing.T) { python(t, "judge_test.py") }
+
 func python(t *testing.T, file string) {
 	said, err := exec.CommandContext(t.Context(), "python3", "-B", file).CombinedOutput()
 	if err != nil {
