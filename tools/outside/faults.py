@@ -687,6 +687,30 @@ class Faults:
             yield
         self.mend()
 
+    def through_a_restarted_follower(self, cuts):
+        """The validator reaches only one follower, which is restarted behind the cuts. It must learn anew who leads, and relay from behind its gate.
+        `cuts` is given that follower, the leader and the other three, and returns the faults."""
+        leader = self.users.leader()
+        follower, *rest = self.rng.sample([n for n in self.c.replicas if n is not leader], 4)
+        with self.only_through([follower]), contextlib.ExitStack() as stack:
+            for cut in cuts(follower, leader, rest):
+                stack.enter_context(self.fault(*cut))
+            self.hold(self.rng.choice(['kill', 'restart']), follower, 0.1)
+            yield
+        self.mend()
+
+    def theme_lone_follower(self):
+        """That follower reaches only the leader (bug 472)."""
+        yield from self.through_a_restarted_follower(lambda follower, leader, rest: [('cut_from', follower, rest)])
+
+    def theme_uncalled_follower(self):
+        """It can call its peers, but takes no call from them (bug 477)."""
+        yield from self.through_a_restarted_follower(lambda follower, leader, rest: [('takes_no_calls', follower, 7501)])
+
+    def theme_second_hand(self):
+        """It reaches only a second follower, whose only other peer is the leader (bug 477)."""
+        yield from self.through_a_restarted_follower(lambda follower, leader, rest: [('cut_from', follower, [leader] + rest[1:]), ('cut_from', rest[0], rest[1:])])
+
     def theme_swallowed(self):
         """Four paths pass handshakes, backings and heads, but no answer. The fifth leads to a follower, and is broken for one block, four times."""
         sound = self.rng.choice([n for n in self.c.replicas if n is not self.users.leader()])
@@ -754,5 +778,6 @@ LATEST_THEMES = dict(  # Four short chains play these: see `run`.
     unreached=('P55', 'soonest', 'trickle', False), slow_relay=('P55', 'soonest', 'trickle', False), jam=('P8', 'soonest', 'trickle', False),
     far_followers=('P55', 'soonest', 'trickle', False), slow_follower=('P55', 'soonest', 'trickle', False), swallowed=('P55', 'soonest', 'trickle', False),
     seats_flood=('P62', 'soonest', 'trickle', False), restore_unseen=('P7', 'soonest', 'at_once', False), halted_rekey=('P51', 'soonest', 'trickle', False),
-    stale_followers=('P55', 'soonest', 'trickle', False))
+    stale_followers=('P55', 'soonest', 'trickle', False), lone_follower=('P55', 'soonest', 'trickle', False),
+    uncalled_follower=('P55', 'soonest', 'trickle', False), second_hand=('P55', 'soonest', 'trickle', False))
 THEMES |= LATEST_THEMES
