@@ -358,6 +358,8 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [535](bug-535-tests-shared-an-authority.md): tests shared an authority, and one stopped another's replica.
 - [536](bug-536-a-host-was-dearer-than-itself.md): a swamped public port turned away the only host that was calling.
 - [537](bug-537-a-peak-between-two-samples.md): `upkeep` sampled the disks too seldom to see their peaks.
+- [566](bug-566-a-leader-that-could-not-read-an-inbox.md): a leader that could not read an epoch's messages kept the lead, and a lie won.
+- [567](bug-567-a-leader-that-could-not-store-an-upload.md): a leader that could not store a new state kept the lead, and no epoch closed.
 
 **About code that has been replaced**
 

@@ -10,3 +10,5 @@ A validator that had lost its disk reached only the leader, never got the state,
 **The test.** `TestALeaderThatCannotStoreARecordedStateAgainHandsOver` hung before the fix. The truth wins the tester's case with it.
 
 **What it cost.** If every replica has this fault, the lead goes round until one is mended.
+
+The rule of [bug 566](bug-566-a-leader-that-could-not-read-an-inbox.md) has since replaced this fix.

@@ -85,6 +85,7 @@ type member struct {
 	disk                *vfs.MemFS // nil for the real one
 	refusesParts        atomic.Bool
 	refusesOldBlocks    atomic.Bool
+	hidesBlocks         atomic.Bool
 	hung                sync.RWMutex // the disk hangs while it is locked
 	stop                func()
 }

@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
@@ -95,6 +96,7 @@ func (a *appliedChain) newestEpochs() (epochs []ledger.Epoch) {
 func (a *appliedChain) fillInbox(ctx context.Context, e ledger.Epoch, height uint64) uint64 {
 	for ; a.inboxes.Len(e.Number) < e.Messages && ctx.Err() == nil; height++ {
 		b, err := a.archive.Block(height)
+		a.stuck[e.Number%uint64(len(a.stuck))].Store(err != nil)
 		if err != nil {
 			a.log.Debug("cannot read an inbox from the archive yet", "epoch", e.Number, "error", err)
 			break
@@ -102,4 +104,18 @@ func (a *appliedChain) fillInbox(ctx context.Context, e ledger.Epoch, height uin
 		a.inboxes.Extend(b.Outcome.Epoch, b.Outcome.FirstMessage, b.Outcome.Messages)
 	}
 	return height
+}
+
+// inboxIsStuck reports whether the closed or the open inbox lacks messages whose block could not be read.
+// One that is only still being read, as after a restart, is not stuck.
+func (a *appliedChain) inboxIsStuck() bool {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	standing := a.ledger.Standing()
+	for _, inbox := range []chain.Inbox{standing.Closed, standing.Open} {
+		if a.stuck[inbox.Epoch%uint64(len(a.stuck))].Load() && a.inboxes.Len(inbox.Epoch) < inbox.Messages {
+			return true
+		}
+	}
+	return false
 }

@@ -122,9 +122,6 @@ func (k *keptStates) mend(ctx context.Context) {
 		if ids := k.store.Lacking(false); len(ids) > 0 {
 			if err := k.fetch(ctx, ids); err != nil {
 				k.replica.log.Warn("cannot store a part of a state, and will try again", "error", err)
-				if !k.store.Whole() { // A follower can borrow what a seat needs, and a leader cannot.
-					k.replica.member.HandOver("it lacks a part of a recorded state, and cannot store it")
-				}
 				wait.For(ctx, min(peerPatience, 4*k.replica.blockTime))
 			}
 		}

@@ -62,3 +62,31 @@ func TestAPartIsLackingForAsLongAsItCannotBeRead(t *testing.T) {
 		}
 	}
 }
+
+// A leader whose store is stuck hands over, so no liar may bring that about. See bug 567.
+func TestOnlyATruePartThatTheDiskRefusesMakesAStoreStuck(t *testing.T) {
+	state, other := partstoretest.Noise(1, 1), partstoretest.Noise(2, 1)
+	ids, data := partstoretest.Parts(state)
+	otherIDs, otherData := partstoretest.Parts(other)
+	var failure error
+	s := partstoretest.Open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(errorfs.Op) error { return failure })))
+	s.Keep(recorded(state))
+	failure = syscall.EACCES
+	_, found := s.Get(otherIDs[0])
+	if found || s.Put(ids[0], otherData[otherIDs[0]]) == nil || s.Put(otherIDs[0], otherData[otherIDs[0]]) == nil || s.Stuck() {
+		t.Fatal("a false or needless part was taken, or has made the store stuck")
+	}
+	if s.Put(ids[0], data[ids[0]]) == nil || !s.Stuck() {
+		t.Fatal("the disk has refused a true part, and the store is not stuck")
+	}
+	s.Keep(recorded(other))
+	if s.Stuck() {
+		t.Fatal("it is stuck on a part that it no longer wants")
+	}
+	s.Keep(recorded(state))
+	failure = nil
+	must(t, s.Put(ids[0], data[ids[0]]))
+	if s.Stuck() {
+		t.Fatal("it is stuck on a part that it holds")
+	}
+}

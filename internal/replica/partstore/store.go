@@ -67,13 +67,15 @@ type Store struct {
 	lists map[trace.StateRoot][]parts.ID // by root, what each index that was seen lists
 	// These were held, but their last read failed for a reason other than damage. They count as lacking until one succeeds.
 	unreadable map[parts.ID]bool
+	// These were lacking and had the right hash, but the disk refused them, and has not taken them since.
+	refused map[parts.ID]bool
 }
 
 // Open checks every file in a directory, which it makes if need be. The store
 // takes and deletes nothing until Keep has told it what the ledger wants.
 func Open(fs vfs.FS, dir string, log *slog.Logger) (*Store, error) {
 	s := &Store{files: files{storage.Forgiving{FS: fs}, dir}, log: log, held: map[parts.ID]bool{}, lists: map[trace.StateRoot][]parts.ID{}}
-	s.unreadable = map[parts.ID]bool{}
+	s.unreadable, s.refused = map[parts.ID]bool{}, map[parts.ID]bool{}
 	if err := storage.MakeDir(fs, dir); err != nil {
 		return nil, fmt.Errorf("making the directory for states: %w", err)
 	}
@@ -135,6 +137,15 @@ func (s *Store) Lacking(recordedOnly bool) (ids []parts.ID) {
 // Whole reports whether the store holds all of every recorded state that it keeps.
 func (s *Store) Whole() bool { return len(s.Lacking(true)) == 0 }
 
+// Stuck reports whether the store lacks a part that the disk has refused. A false or needless part never reaches the disk.
+func (s *Store) Stuck() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.refused) > 0 && slices.ContainsFunc(s.kept, func(state State) bool {
+		return slices.ContainsFunc(s.partsOf(state), func(id parts.ID) bool { return s.refused[id] && !s.held[id] })
+	})
+}
+
 // Damaged counts the times that a file was found damaged or gone.
 func (s *Store) Damaged() uint64 { return s.damaged.Load() }
 
@@ -165,6 +176,7 @@ func (s *Store) Get(id parts.ID) (packed []byte, ok bool) {
 	defer s.mu.Unlock()
 	if s.unreadable[id] {
 		delete(s.unreadable, id)
+		delete(s.refused, id)
 		s.held[id] = true
 	}
 	return packed, true
@@ -215,6 +227,9 @@ func (s *Store) write(id parts.ID, data []byte) error {
 	}
 	packed := partclient.Pack(id, data)
 	if err := s.files.write(id, packed); err != nil {
+		s.mu.Lock()
+		s.refused[id] = true
+		s.mu.Unlock()
 		return fmt.Errorf("storing %s: %w", id, err)
 	}
 	return s.add(id, packed)
@@ -234,6 +249,7 @@ func (s *Store) add(id parts.ID, packed []byte) error {
 	defer s.mu.Unlock()
 	s.held[id] = true
 	delete(s.unreadable, id)
+	delete(s.refused, id)
 	if id.Kind == parts.OfIndex {
 		s.lists[trace.StateRoot(id.Hash)] = list
 	}
@@ -270,6 +286,7 @@ func (s *Store) release() (needed map[parts.ID]bool, ok bool) {
 	}
 	maps.DeleteFunc(s.held, func(id parts.ID, _ bool) bool { return !needed[id] })
 	maps.DeleteFunc(s.unreadable, func(id parts.ID, _ bool) bool { return !needed[id] })
+	maps.DeleteFunc(s.refused, func(id parts.ID, _ bool) bool { return !needed[id] })
 	maps.DeleteFunc(s.lists, func(root trace.StateRoot, _ []parts.ID) bool { return !needed[parts.IndexOf(root)] })
 	return needed, true
 }

@@ -1,0 +1,111 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/lab/partstoretest"
+)
+
+// listens reports whether the replica has opened its public port, which it does once it has read its disk.
+func (m *member) listens() bool {
+	select {
+	case <-m.api.holder.Load().closed:
+		return false
+	default:
+		return true
+	}
+}
+
+// awaitHeir returns the leader, once that is not the given replica.
+func (c *cluster) awaitHeir(old *member) (heir *member) {
+	c.t.Helper()
+	c.await("another leader", func() bool {
+		heir, _ = c.roles()
+		return heir != old
+	})
+	return heir
+}
+
+// A validator that had lost its disk and reached only that leader would never get the messages. See bug 566.
+func TestALeaderThatCannotReadAnInboxHandsOverAndSaysThatItLacksBlocks(t *testing.T) {
+	t.Parallel()
+	g := testGenesis(t, testConstants())
+	c := newCluster(t, g, certify(t, g, 3))
+	for _, m := range c.members {
+		m.cfg.RetainEntries = 4096 // One that falls behind could get no blocks from the others' archives.
+	}
+	c.startAll()
+	_, err := c.dial().Deliver(c.ctx, c.sign(1, chain.Deposit{To: account(1), Amount: 1}))
+	must(t, err)
+	height := c.status().Height
+	for _, m := range c.members {
+		c.await("the deposit's block", func() bool {
+			status, err := once(m).Replica(c.ctx, &api.ReplicaRequest{})
+			return err == nil && status.Height >= height
+		})
+	}
+	for _, m := range c.members {
+		m.stop()
+	}
+	for _, m := range c.members {
+		m.hidesBlocks.Store(true)
+		c.start(m)
+	}
+	first, _ := c.roles()
+	second := c.awaitHeir(first)
+	c.awaitBlocks(40) // Every replica has the fault, and the ledger goes on.
+	if disk := c.diskOf(second); !disk.GetLost() || disk.GetBlocksLacking() == 0 {
+		t.Errorf("it can read no block, and says %v", disk)
+	}
+	second.hidesBlocks.Store(false)
+	c.await("the one sound replica to lead", func() bool { now, _ := c.roles(); return now == second })
+	c.await("it to call its disk whole", func() bool { return !c.diskOf(second).GetLost() })
+}
+
+// The followers could get the parts only from that leader, so no epoch would close again. See bug 567.
+func TestALeaderThatCannotStoreAnUploadHandsOver(t *testing.T) {
+	c := startQuickEpochs(t, 4096)
+	state := partstoretest.Noise(1, 2)
+	c.confirm(c.newPlayer(seated), state)
+	leader, _ := c.roles()
+	leader.refusesParts.Store(true)
+	p := c.newPlayer(seated, leader)
+	_, data := partstoretest.Parts(state)
+	for id, part := range data {
+		p.answers.Store(seatwire.Question{Part: id}, seatwire.Answer(part))
+	}
+	c.awaitHeir(leader)
+	c.await("the record", func() bool { return c.status().RecordedEpoch == 1 })
+}
+
+func TestHowLongALeaderBearsABadDisk(t *testing.T) {
+	const never = time.Hour
+	var b badDisk
+	for _, step := range []struct {
+		what            string
+		faulty, leading bool
+		term            uint64
+		blockTime, want time.Duration
+	}{
+		{"a sound leader", false, true, 1, time.Second, never},
+		{"a follower", true, false, 2, time.Second, never},
+		{"the follower, once it leads", true, true, 3, time.Second, 4 * time.Second},
+		{"the same, if nobody takes the lead", true, true, 3, time.Second, 0},
+		{"the same, when the lead comes back", true, true, 8, time.Second, 16 * time.Second},
+		{"the same, the next time", true, true, 13, time.Second, 16 * time.Second},
+		{"the same, once mended", false, true, 13, time.Second, never},
+		{"a new fault, with quick blocks", true, true, 14, 50 * time.Millisecond, time.Second},
+	} {
+		var borne time.Duration
+		for borne < never && !b.look(step.faulty, step.leading, step.term, step.blockTime) {
+			borne += diskLookEvery
+		}
+		if borne != step.want {
+			t.Errorf("%s bears it for %s, want %s", step.what, borne, step.want)
+		}
+	}
+}
