@@ -373,6 +373,8 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [556](bug-556-a-reference-in-two-directories.md): one reference made a move for each directory that was named.
 - [557](bug-557-an-heir-and-a-named-retry.md): an heir deleted the order that a retry with `--orders-dir` needed.
 - [558](bug-558-a-plain-retry-of-a-named-order.md): an order in a directory that was named did not refuse a plain retry.
+- [566](bug-566-a-leader-that-could-not-read-an-inbox.md): a leader that could not read an epoch's messages kept the lead, and a lie won.
+- [567](bug-567-a-leader-that-could-not-store-an-upload.md): a leader that could not store a new state kept the lead, and no epoch closed.
 
 **About code that has been replaced**
 
