@@ -296,7 +296,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [420](bug-420-a-wait-that-gave-up-early.md): a wait of the outside check gave up early.
 - [421](bug-421-paid-rekeys-set-the-rate.md): paid rekeys set the going rate.
 - [422](bug-422-all-agreed-on-the-old-key.md): `kestrel generations` succeeded while all agreed on the old key.
-- [423](bug-423-a-forgotten-consent.md): a forgotten consent excused a second restore.
+- [423](bug-423-a-forgotten-consent.md): a forgotten consent excused a second restore. **Part is open.**
 - [424](bug-424-a-restore-brings-back-a-playing-key.md): the runbook did not say that a restore brings back a playing key.
 - [425](bug-425-a-payment-hid-the-rate.md): a payment hid what was bid for room in the inbox.
 - [426](bug-426-rounds-shorter-than-the-round-trip.md): a chain could have rounds that were shorter than the promised round trip. **Open,** for trials.
@@ -373,6 +373,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [556](bug-556-a-reference-in-two-directories.md): one reference made a move for each directory that was named.
 - [557](bug-557-an-heir-and-a-named-retry.md): an heir deleted the order that a retry with `--orders-dir` needed.
 - [558](bug-558-a-plain-retry-of-a-named-order.md): an order in a directory that was named did not refuse a plain retry.
+- [559](bug-559-two-homes-and-two-directories.md): commands that share neither a home nor a directory pay twice. **Open.**
 - [566](bug-566-a-leader-that-could-not-read-an-inbox.md): a leader that could not read an epoch's messages kept the lead, and a lie won.
 - [567](bug-567-a-leader-that-could-not-store-an-upload.md): a leader that could not store a new state kept the lead, and no epoch closed.
 

@@ -16,9 +16,9 @@ A majority cannot be lost again unless some log starts afresh, so the next loss 
 - The number covers every replica's brand, and not only those of the lost ones. Otherwise it would change when the first gate opens, and the others would ask again.
 - It is not drawn by the restore alone. The runbook has the operator copy the data directories before he consents, and such a copy would bring that brand back.
 
-**The tests.** `TestConsentToALossCountsOnceThoughTheMachineIsReplaced` failed before the fix. It used to test the records alone, and now restores a cluster twice. `tools/repro/forgotten-consent.sh` does so on real processes.
+**The tests.** `TestConsentToALossCountsOnceThoughTheMachineIsReplaced` failed before the fix. It used to test the records alone, and now restores a cluster twice. `tools/repro/forgotten-consent.sh` shows only the first fix, since it keeps the records. A variant without them failed before the second, on real processes, and passes now.
 `consensus/loss_test.go` has a copied disk, a backup that is copied over old disks, and restarts in the middle. `losses_test.go` also has the records alone.
-Tests that set the entry beforehand now read the number from the gate, as an operator does.
+Tests that set the entry beforehand now read the number from the gate, as an operator does. A reviewer found that one of them no longer tied the number to the log's end, and `TestConsentDoesNotFitOnceTheBestLogHasGrown` makes up for that.
 
 **What it cost.** A field in the gate's report (`kestrel-stream/9`), and a key in the log, which older releases ignore. The number cannot be known beforehand, so a script must read it from the gate, after `--accept-loss-after`.
 It must read it again if any disk is emptied or restored meanwhile.
@@ -29,3 +29,6 @@ Only the records stop that (`TestConsentToALossCountsOnceThoughEveryDiskIsPutBac
 
 **What neither covers.** With such copies of all the disks, and the old file on a new machine, the gates open without asking. That start is in every byte a restart of all five by which the operator consents.
 It is a case of what the runbook says of old copies: a replica cannot tell that its whole disk is old, and copies from a minute later open the gates with no setting at all.
+`TestConsentToALossCountsOnceThoughNothingRemembersIt` is expected to fail.
+
+A tester who attacked the fix found one more case. Logs that an earlier release wrote have no brand. So if that release makes both restores, and each is followed by an upgrade, the number is the same. That has no test.

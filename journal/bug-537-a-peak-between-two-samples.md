@@ -21,4 +21,6 @@ So the old measure could fail a disk that had levelled off, and pass one that gr
 
 **The test** is `upkeep` itself, which gave 1.03 with the new measure. With `retention = "forever"` it gave 1.80, and failed, as it must.
 
+A reviewer added steady leaks to the records, and accepted the change. At a true ratio of 1.22 or more, the new measure fails 98 to 100% of draws, and the old 92 to 100%. Within a hundredth of the limit, either may be the stricter.
+
 **What it cost.** That drill lists five directories ten times as often.

@@ -14,5 +14,5 @@ A sound file also ends before a message that never was. So the watcher first ask
 
 **What it cost.** One more core and one more state in memory while it lasts, which on an old chain can be hours. A restart begins it again at the next such call. Each call that finds no verdict asks a replica one question more. No format changed.
 
-**Its reach.** Damage is found only when someone asks. If the first block is pruned, or the genesis lacks the accounts, the answer is `not_found` as before, once one try has shown that.
+**Its reach.** Damage is found only when someone asks. A read that fails, as with `EIO`, starts nothing, and the answer stays `unavailable`. If the first block is pruned, or the genesis lacks the accounts, the answer is `not_found` as before, once one try has shown that.
 It is so at once in a watcher that has already given up checking the chain from its genesis.

@@ -1,6 +1,11 @@
 package main
 
-import "testing"
+import (
+	"strings"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
+)
 
 // These tests are of one rule: the directory that a command names never makes its payment another.
 
@@ -67,4 +72,16 @@ func TestAnOrderInADirectoryThatWasNamedRefusesAPlainRetry(t *testing.T) { // bu
 	term.fail(pay, "orders, which have gone")
 	term.run(pay+" --orders-dir aside; kestrel balance "+shop, "already made this move", "Ledger   $10.00")
 	term.run(pay+"; kestrel balance "+shop, "Ledger   $20.00")
+}
+
+func TestAReferenceMakesOneMoveThoughTheHomeAndTheDirectoryAreBothNew(t *testing.T) {
+	bug := known.Bug(t, 559)
+	term := startChain(t)
+	shop := term.run("kestrel key new shop.key")
+	pay := "kestrel pay " + shop + " 10 --reference one"
+	term.run(pay, "Saved in block")
+	_, _, _ = term.try("XDG_STATE_HOME=$PWD/elsewhere " + pay + " --orders-dir other") // To refuse would be right too.
+	if balance := term.run("kestrel balance " + shop); !strings.Contains(balance, "Ledger   $10.00") {
+		bug.Errorf("it has paid twice: %s", balance)
+	}
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 )
 
 // askedFor returns the number for which every gate asks an operator.
@@ -111,5 +113,51 @@ func TestTheNumberOfALossOutlastsRestartsAndTheFirstGatesThatOpen(t *testing.T) 
 		w.bootAll()
 		w.at(3).core.acceptLossAfter = number
 		w.recover()
+	}))
+}
+
+// The lost disks come back as they were when the gates asked, so only the end of the best log tells this loss from the last.
+func TestConsentDoesNotFitOnceTheBestLogHasGrown(t *testing.T) { // bug 423
+	must(t, play(t, 5, 1, func(w *world) {
+		w.found()
+		w.commitOnThree()
+		best, number := w.at(4).log.last().Index, w.askedFor()
+		copies := []simDisk{w.at(1).afterCrash(), w.at(2).afterCrash(), w.at(3).afterCrash()}
+		w.at(5).core.acceptLossAfter = number
+		w.committed, w.shown = w.committed[:best], Position{}
+		w.recover()
+		w.outage()
+		for i, disk := range copies {
+			w.swapDisk(w.replicas[i], disk)
+		}
+		w.bootAll()
+		w.at(5).core.acceptLossAfter = number
+		w.expectShut()
+	}))
+}
+
+// Every disk comes back as it was when the gates asked, and no record says that the consent has been used.
+func TestConsentToALossCountsOnceThoughNothingRemembersIt(t *testing.T) {
+	bug := known.Bug(t, 423)
+	must(t, play(t, 5, 1, func(w *world) {
+		w.found()
+		w.commitOnThree()
+		best, number := w.at(4).log.last().Index, w.askedFor()
+		var copies []simDisk
+		for _, r := range w.replicas {
+			copies = append(copies, r.afterCrash())
+		}
+		w.at(5).core.acceptLossAfter = number
+		w.committed, w.shown = w.committed[:best], Position{}
+		w.recover()
+		w.outage()
+		for i, disk := range copies {
+			w.swapDisk(w.replicas[i], disk)
+		}
+		w.committed, w.shown = w.committed[:best], Position{}
+		w.bootAll()
+		if again := w.askedFor(); again == number {
+			bug.Errorf("the gates ask for %d again, so a setting that was left in a file opens them", again)
+		}
 	}))
 }
