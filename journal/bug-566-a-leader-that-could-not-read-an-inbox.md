@@ -13,6 +13,7 @@ Only failed calls count, so liars, load and a restart cannot bring it about. A c
 The archive also names a file that it may not read, and counts its blocks as lacking. It fetches none and gives up none for that.
 
 **The tests.** `TestALeaderThatCannotReadAnInboxHandsOverAndSaysThatItLacksBlocks` hung before the fix. `TestHowLongALeaderBearsABadDisk` checks the waits.
+The truth wins the tester's case with the fix. With the fault at all five replicas the lead moved every 4 s, blocks and ticks kept their pace, and the epoch was paid. No lie was played in that run.
 
 **What it cost.** In the case of bug 478 the leader now stays for 4 block times, where it left at once. A leader that takes longer than that to fetch a missing block of an inbox hands over too.
 If every replica has the fault, the lead moves every 16 block times, and at least 4 s, until one is mended.

@@ -7,6 +7,6 @@ The epoch was paid but never recorded, so no other closed, and a withdrawal wait
 
 **The fix.** The store notes each true part that its disk refuses, whoever brought it, and the rule of [bug 566](bug-566-a-leader-that-could-not-read-an-inbox.md) has the leader hand over. It then relays the uploads, as a follower.
 
-**The tests.** `TestALeaderThatCannotStoreAnUploadHandsOver` hung before the fix. `TestOnlyATruePartThatTheDiskRefusesMakesAStoreStuck` checks that a liar's uploads do not count.
+**The tests.** `TestALeaderThatCannotStoreAnUploadHandsOver` hung before the fix. `TestOnlyATruePartThatTheDiskRefusesMakesAStoreStuck` checks that a liar's uploads do not count. In the tester's case the withdrawal is now paid.
 
 **What it cost.** A leader whose disk refused a part once hands over if nobody offers that part again in time, though the disk may be sound by then.
