@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/internal/lab/known"
+	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
 
 // These tests are of one rule: the directory that a command names never makes its payment another.
@@ -52,7 +53,7 @@ func TestAnHeirKeepsTheOrderForARetryThatNamedItsLastDirectory(t *testing.T) { /
 			first.finish("Saved in block")
 			term.run("rm -r treasury.key.orders; ln -s . link")
 			heir := term.startHeld(pay+" --key two/key", "/Move")
-			term.fail(pay+" --orders-dir "+dir, "finish that with --orders-dir")
+			term.fail(pay+" --orders-dir "+dir, "finish that with --orders-dir "+term.run("realpath two/key.orders")+", or delete")
 			heir.finish("Saved in block")
 			term.run(pay+" --orders-dir two/key.orders; kestrel balance "+shop, "already made this move", "Ledger   $11.00")
 			term.run(pay+" --key two/key; kestrel balance "+shop, "Ledger   $21.00")
@@ -81,6 +82,81 @@ func TestAReferenceMakesOneMoveThoughTheHomeAndTheDirectoryAreBothNew(t *testing
 	pay := "kestrel pay " + shop + " 10 --reference one"
 	term.run(pay, "Saved in block")
 	_, _, _ = term.try("XDG_STATE_HOME=$PWD/elsewhere " + pay + " --orders-dir other") // To refuse would be right too.
+	if balance := term.run("kestrel balance " + shop); !strings.Contains(balance, "Ledger   $10.00") {
+		bug.Errorf("it has paid twice: %s", balance)
+	}
+}
+
+// leaveTwoOrders makes equal payments side by side in the directories a and b, and kills both commands before they have sent anything.
+func leaveTwoOrders(term *terminal, pay string) {
+	term.run(`for dir in a b; do
+			` + pay + " --anew --orders-dir $dir --replicas " + term.lossyLink(false) + ` >$dir.said &
+			pids="${pids:-} $!"
+			until grep -qs 'with id' $dir.said; do sleep 0.05; done
+		done
+		kill -9 $pids; wait`)
+}
+
+// saveTwoOrders is leaveTwoOrders for commands that are killed once their moves are saved.
+func saveTwoOrders(term *terminal, pay string) {
+	term.run(`for dir in a b; do
+			` + pay + " --anew --orders-dir $dir --replicas " + term.lossyLink(true) + ` >$dir.said &
+			pids="${pids:-} $!"
+			until id=$(grep -soP 'with id \K\w+' $dir.said) && kestrel status $id >/dev/null; do sleep 0.05; done
+		done
+		kill -9 $pids; wait`)
+}
+
+func TestRetriesThatOverlapWithAnOrderEachLeaveNoneForTheNextPayment(t *testing.T) { // bug 575
+	term := startChain(t)
+	shop := term.run("kestrel key new shop.key")
+	pay := "kestrel pay " + shop + " 10"
+	saveTwoOrders(term, pay)
+	older := term.startHeld(pay+" --orders-dir a", "/Move")
+	newer := term.startHeld(pay+" --orders-dir b", "/Status")
+	older.finish("already made this move")
+	newer.finish("already made this move")
+	term.run(pay+" --orders-dir a; kestrel balance "+shop, "Ledger   $30.00")
+	term.run(pay+" --orders-dir b; kestrel balance "+shop, "Ledger   $40.00")
+}
+
+func TestAnOrderStaysForARefusedCommandThoughANewerOneHasAnotherOrder(t *testing.T) { // bug 575
+	term := startChain(t)
+	shop := term.run("kestrel key new shop.key")
+	pay := "kestrel pay " + shop + " 10"
+	saveTwoOrders(term, pay)
+	older := term.startHeld(pay+" --orders-dir a", "/Move")
+	term.fail(pay+" --orders-dir c", "finish that with --orders-dir")
+	newer := term.startHeld(pay+" --orders-dir b", "/Move")
+	older.finish("already made this move")
+	newer.finish("already made this move")
+	term.fail(pay+" --orders-dir c", "finish that with --orders-dir "+term.run("realpath a")+",")
+	term.run(pay+" --orders-dir a; kestrel balance "+shop, "already made this move", "Ledger   $20.00")
+}
+
+func TestFailedOrdersInTwoDirectoriesAreEachReplacedOnce(t *testing.T) { // bug 576
+	term := startChainWith(t, func(plan *setup.Plan) { plan.Constants.MoveLifetime = 60 })
+	shop := term.run("kestrel key new shop.key")
+	pay := "kestrel pay " + shop + " 10"
+	leaveTwoOrders(term, pay)
+	term.awaitBlocks(31)
+	term.fail("cp -a a copy; "+pay+" --orders-dir a", "expired unsaved", "--anew")
+	term.run(pay+" --anew --orders-dir a", "This is a new payment", "Saved in block")
+	term.fail(pay+" --anew --orders-dir copy", "finish that with --orders-dir") // Its order has been replaced already.
+	term.run(pay+" --anew --orders-dir b", "This is a new payment", "Saved in block")
+	term.run("test -z $(find state -name '*.open'); kestrel balance "+shop, "Ledger   $20.00")
+}
+
+// No call comes between the two deletions, so the test cannot hold a command there. It leaves the files as such a kill does.
+func TestAJobThatIsKilledBetweenItsTraceAndItsOrderPaysOnce(t *testing.T) {
+	bug := known.Bug(t, 577)
+	term := startChain(t)
+	shop := term.run("kestrel key new shop.key")
+	pay := "kestrel pay " + shop + " 10"
+	killOnceSaved(term, pay+" --orders-dir a")
+	term.run(`order=$(echo a/*.json); mv $order ${order%.json}.ending-$(cat /proc/sys/kernel/random/boot_id).json
+		find state -type f \( -name '*.open' -o -path '*/claims/*' \) -delete`)
+	_, _, _ = term.try(pay + " --orders-dir b") // To refuse would be right.
 	if balance := term.run("kestrel balance " + shop); !strings.Contains(balance, "Ledger   $10.00") {
 		bug.Errorf("it has paid twice: %s", balance)
 	}
