@@ -369,6 +369,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [547](bug-547-a-slowed-first-leg.md): nobody notices that a detour's first leg is slowed. **Open.**
 - [548](bug-548-a-catch-up-that-grows-with-the-absence.md): a watcher's or a provider's catch-up grows with its absence. **Open.**
 - [550](bug-550-a-lender-pays-twice.md): a borrower's seat still gets less than its share, if lenders are few or far. **Open.**
+- [551](bug-551-a-buffer-for-each-loan.md): each open loan kept half a megabyte.
 - [555](bug-555-advice-to-name-another-directory.md): a retry that named another directory, as an error advised, paid again.
 - [556](bug-556-a-reference-in-two-directories.md): one reference made a move for each directory that was named.
 - [557](bug-557-an-heir-and-a-named-retry.md): an heir deleted the order that a retry with `--orders-dir` needed.

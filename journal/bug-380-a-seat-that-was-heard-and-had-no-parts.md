@@ -54,6 +54,9 @@ These figures are from five replicas in one process, on loopback, with `seat_mbi
 **What the second fix cost.** Followers of the two versions cannot borrow from each other. Each piece takes a round trip, so a seat that is alone is slower than before if its only lender is far away: at most 730 KB a second at 90 ms.
 A slowed lender can hold a part up for some tenths of a second, where it could not at all. A lender hashes each part that it lends, and may now be asked for as much as its downloads may take. A replica that is behind may hold twice as many parts in memory.
 
+A tester who attacked it on real processes, with 7 liars on a link of 40 Mbit/s, got 194 KB a second where it had been 80. A seat alone got 819 for 1,164 with lenders 90 ms away, and 291 for 477 at 250 ms.
+With 198 liars the link's queue reached 101 ms, where it had been 34. He also found [bug 551](bug-551-a-buffer-for-each-loan.md).
+
 **What failed.** The first form had no offers. A lender refused an order that the seat could not pay for within 200 ms, and no lender rested. In the simulation a seat got 75% of its share from one lender, and 70% beside three that were slowed.
 
 **What was weighed.**
