@@ -8,24 +8,27 @@ import (
 )
 
 // A seat may reach only one replica. A follower whose disk fails it borrows the parts that the seat wants, and relays
-// the seat's uploads to the leader. A leader can do neither. So a leader whose disk keeps it from giving or taking a part hands over.
+// the seat's uploads to the leader. A leader can do neither. So a leader that goes on lacking a part of the recorded state,
+// or of the closed or the open inbox, hands over, whatever the reason. It does so sooner if a call to the disk has failed,
+// and then also for a state that is not yet recorded. A call that hangs is the watchdog's business.
 //
-// Only a call to the disk that has failed counts, for a part that the ledger itself names. So nothing that a seat
-// or a stranger sends can bring this about, and nor can slowness. A call that hangs is the watchdog's business.
+// Only parts that the ledger itself names count, and nothing that a seat or a stranger sends can take one away.
 const (
 	diskLookEvery = 100 * time.Millisecond
 	// A leader bears such a fault for badDiskBlocks block times, and at least for leastBadDiskTime, since it may be about to mend it.
 	badDiskBlocks, leastBadDiskTime = 4, time.Second
 	// If the lead comes back while the fault lasts, every replica may have it. It is then borne so many times longer, so that the game goes on.
 	sharedFaultFactor = 4
+	// A leader bears a lack with no known cause for lackBlocks block times, and at least for leastLackTime, since it may have just restarted.
+	lackBlocks, leastLackTime = 16, 4 * time.Second
 )
 
 // diskFault says how the disk keeps this replica from giving or taking a part. It is empty if it does not.
 func (r *Replica) diskFault() string {
-	switch {
+	switch _, stuck := r.applied.inboxLack(); {
 	case r.kept.store.Stuck():
 		return "it lacks a part of a state, and cannot store it"
-	case r.applied.inboxIsStuck():
+	case stuck:
 		return "it lacks some of an epoch's messages, and cannot read their block"
 	}
 	return ""
@@ -65,11 +68,54 @@ func (b *badDisk) look(faulty, leading bool, term uint64, blockTime time.Duratio
 	return true
 }
 
+// lack says what this replica cannot give a seat. It is empty if it can give all.
+func (r *Replica) lack() string {
+	switch short, _ := r.applied.inboxLack(); {
+	case !r.kept.store.Whole():
+		return "it still lacks a part of the recorded state"
+	case short:
+		return "it still lacks some of an epoch's messages"
+	}
+	return ""
+}
+
+// longLack decides when to hand over for a lack, and counts looks as badDisk does. Every replica may lack
+// the same, as after a restore. So each time that the lead comes back while the lack lasts, it is borne twice as long.
+type longLack struct {
+	term  uint64
+	looks int
+	left  int  // It has asked to hand over in so many earlier terms since the lack began.
+	asked bool // in this term
+}
+
+func (l *longLack) look(lacking, leading bool, term uint64, blockTime time.Duration) bool {
+	if !lacking {
+		*l = longLack{}
+		return false
+	}
+	if term != l.term {
+		if l.asked {
+			l.left++
+		}
+		l.term, l.looks, l.asked = term, 0, false
+	}
+	if !leading {
+		return false
+	}
+	l.looks++
+	l.asked = (time.Duration(l.looks)*diskLookEvery)>>l.left > max(lackBlocks*blockTime, leastLackTime)
+	return l.asked
+}
+
 func (r *Replica) keepLeavingBadDisk(ctx context.Context) error {
 	var b badDisk
+	var l longLack
 	for wait.For(ctx, diskLookEvery) {
 		view, _ := r.member.View()
-		fault := r.diskFault()
+		fault, lack := r.diskFault(), r.lack()
+		if l.look(lack != "", view.Leading, view.Term, r.blockTime) {
+			r.member.HandOver(lack)
+		}
 		if b.look(fault != "", view.Leading, view.Term, r.blockTime) {
 			r.member.HandOver(fault)
 		}

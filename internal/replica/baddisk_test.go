@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/lab/partstoretest"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
 // listens reports whether the replica has opened its public port, which it does once it has read its disk.
@@ -82,6 +83,76 @@ func TestALeaderThatCannotStoreAnUploadHandsOver(t *testing.T) {
 	c.await("the record", func() bool { return c.status().RecordedEpoch == 1 })
 }
 
+// recordEverywhere has a state recorded, and returns the leader and the others once all hold it.
+func (c *cluster) recordEverywhere(state *machine.State) (leader *member, followers []*member) {
+	c.confirm(c.newPlayer(seated), state)
+	c.upload(c.members[0], state)
+	c.await("the record", func() bool { return c.status().RecordedEpoch == 1 })
+	for _, m := range c.members {
+		c.await("every copy", func() bool { return c.serves(m, state) })
+	}
+	return c.roles()
+}
+
+// No write is refused, since no part ever arrives. See bug 571.
+func TestALeaderThatCannotFetchTheRecordedStateHandsOver(t *testing.T) {
+	t.Parallel()
+	c, setCut := startCuttable(t, quickEpochs())
+	leader, followers := c.recordEverywhere(partstoretest.Noise(1, 2))
+	setCut(true, leader, followers...)
+	names, err := leader.disk.List("/data/states")
+	must(t, err)
+	for _, name := range names {
+		must(t, leader.disk.Remove("/data/states/"+name))
+	}
+	c.awaitHeir(leader)
+}
+
+// No read fails, and none is slow enough for the watchdog. See bug 572.
+func TestALeaderThatReadsAnInboxSlowlyHandsOver(t *testing.T) {
+	t.Parallel()
+	g := testGenesis(t, testConstants())
+	c := newCluster(t, g, certify(t, g, 3))
+	for _, m := range c.members {
+		m.cfg.RetainEntries = 4096
+	}
+	c.startAll()
+	c.awaitBlocks(150) // To read these takes at least half a minute.
+	_, err := c.dial().Deliver(c.ctx, c.sign(1, chain.Deposit{To: account(1), Amount: 1}))
+	must(t, err)
+	height := c.status().Height
+	for _, m := range c.members {
+		c.await("the deposit's block", func() bool {
+			status, err := once(m).Replica(c.ctx, &api.ReplicaRequest{})
+			return err == nil && status.Height >= height
+		})
+	}
+	for _, m := range c.members {
+		m.stop()
+	}
+	for _, m := range c.members {
+		m.slowBlocks.Store(true)
+		c.start(m)
+	}
+	first, _ := c.roles()
+	c.awaitHeir(first)
+	c.awaitBlocks(20) // Every replica has the fault, and the ledger goes on.
+	for _, m := range c.members {
+		m.slowBlocks.Store(false)
+	}
+}
+
+// Each part is fetched and written again, and so seems mended. See bug 573.
+func TestALeaderWhoseDiskGivesNoPartBackHandsOver(t *testing.T) {
+	c := startQuickEpochs(t, 4096)
+	state := partstoretest.Noise(1, 2)
+	leader, _ := c.recordEverywhere(state)
+	leader.hidesParts.Store(true)
+	c.awaitHeir(leader)
+	leader.hidesParts.Store(false)
+	c.await("it to mend", func() bool { return c.serves(leader, state) })
+}
+
 func TestHowLongALeaderBearsABadDisk(t *testing.T) {
 	const never = time.Hour
 	var b badDisk
@@ -102,6 +173,35 @@ func TestHowLongALeaderBearsABadDisk(t *testing.T) {
 	} {
 		var borne time.Duration
 		for borne < never && !b.look(step.faulty, step.leading, step.term, step.blockTime) {
+			borne += diskLookEvery
+		}
+		if borne != step.want {
+			t.Errorf("%s bears it for %s, want %s", step.what, borne, step.want)
+		}
+	}
+}
+
+func TestHowLongALeaderBearsALack(t *testing.T) {
+	const never = time.Hour
+	var l longLack
+	for _, step := range []struct {
+		what             string
+		lacking, leading bool
+		term             uint64
+		blockTime, want  time.Duration
+	}{
+		{"a whole leader", false, true, 1, time.Second, never},
+		{"a follower", true, false, 2, time.Second, never},
+		{"the follower, once it leads", true, true, 3, time.Second, 16 * time.Second},
+		{"the same, if nobody takes the lead", true, true, 3, time.Second, 0},
+		{"the same, as a follower", true, false, 4, time.Second, never},
+		{"the same, when the lead comes back", true, true, 8, time.Second, 32 * time.Second},
+		{"the same, the next time", true, true, 13, time.Second, 64 * time.Second},
+		{"the same, once whole", false, true, 13, time.Second, never},
+		{"a new lack, with quick blocks", true, true, 14, 50 * time.Millisecond, 4 * time.Second},
+	} {
+		var borne time.Duration
+		for borne < never && !l.look(step.lacking, step.leading, step.term, step.blockTime) {
 			borne += diskLookEvery
 		}
 		if borne != step.want {

@@ -86,6 +86,8 @@ type member struct {
 	refusesParts        atomic.Bool
 	refusesOldBlocks    atomic.Bool
 	hidesBlocks         atomic.Bool
+	hidesParts          atomic.Bool
+	slowBlocks          atomic.Bool
 	hung                sync.RWMutex // the disk hangs while it is locked
 	stop                func()
 }

@@ -106,16 +106,16 @@ func (a *appliedChain) fillInbox(ctx context.Context, e ledger.Epoch, height uin
 	return height
 }
 
-// inboxIsStuck reports whether the closed or the open inbox lacks messages whose block could not be read.
-// One that is only still being read, as after a restart, is not stuck.
-func (a *appliedChain) inboxIsStuck() bool {
+// inboxLack reports whether the closed or the open inbox lacks messages, and whether the block of one could not be read.
+// An inbox that is only still being read, as after a restart, is short but not stuck.
+func (a *appliedChain) inboxLack() (short, stuck bool) {
 	a.mu.RLock()
 	defer a.mu.RUnlock()
 	standing := a.ledger.Standing()
 	for _, inbox := range []chain.Inbox{standing.Closed, standing.Open} {
-		if a.stuck[inbox.Epoch%uint64(len(a.stuck))].Load() && a.inboxes.Len(inbox.Epoch) < inbox.Messages {
-			return true
+		if a.inboxes.Len(inbox.Epoch) < inbox.Messages {
+			short, stuck = true, stuck || a.stuck[inbox.Epoch%uint64(len(a.stuck))].Load()
 		}
 	}
-	return false
+	return short, stuck
 }

@@ -32,6 +32,12 @@ func (m *member) choosyDisk() vfs.FS {
 		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".blocks") && m.hidesBlocks.Load() && m.listens() {
 			return syscall.EACCES
 		}
+		if op.Kind == errorfs.OpOpen && strings.Contains(op.Path, "/states/part-") && m.hidesParts.Load() {
+			return syscall.EACCES
+		}
+		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".blocks") && m.slowBlocks.Load() && m.listens() {
+			time.Sleep(200 * time.Millisecond)
+		}
 		return nil
 	}))
 }

@@ -69,13 +69,15 @@ type Store struct {
 	unreadable map[parts.ID]bool
 	// These were lacking and had the right hash, but the disk refused them, and has not taken them since.
 	refused map[parts.ID]bool
+	// These have failed a read. A new copy of one counts only once it has been read back.
+	doubted map[parts.ID]bool
 }
 
 // Open checks every file in a directory, which it makes if need be. The store
 // takes and deletes nothing until Keep has told it what the ledger wants.
 func Open(fs vfs.FS, dir string, log *slog.Logger) (*Store, error) {
 	s := &Store{files: files{storage.Forgiving{FS: fs}, dir}, log: log, held: map[parts.ID]bool{}, lists: map[trace.StateRoot][]parts.ID{}}
-	s.unreadable, s.refused = map[parts.ID]bool{}, map[parts.ID]bool{}
+	s.unreadable, s.refused, s.doubted = map[parts.ID]bool{}, map[parts.ID]bool{}, map[parts.ID]bool{}
 	if err := storage.MakeDir(fs, dir); err != nil {
 		return nil, fmt.Errorf("making the directory for states: %w", err)
 	}
@@ -188,6 +190,9 @@ func (s *Store) forget(id parts.ID, why error) {
 	s.mu.Lock()
 	held, unreadable := s.held[id], s.unreadable[id]
 	delete(s.held, id)
+	if held {
+		s.doubted[id] = true
+	}
 	if damaged {
 		delete(s.unreadable, id)
 	} else if held {
@@ -226,13 +231,25 @@ func (s *Store) write(id parts.ID, data []byte) error {
 		return ErrNotLacking
 	}
 	packed := partclient.Pack(id, data)
-	if err := s.files.write(id, packed); err != nil {
+	if err := s.writeFile(id, packed); err != nil {
 		s.mu.Lock()
 		s.refused[id] = true
 		s.mu.Unlock()
 		return fmt.Errorf("storing %s: %w", id, err)
 	}
 	return s.add(id, packed)
+}
+
+// writeFile reads a doubted part back, or a disk that takes every write and fails every read would seem mended each time.
+func (s *Store) writeFile(id parts.ID, packed []byte) error {
+	s.mu.Lock()
+	doubted := s.doubted[id]
+	s.mu.Unlock()
+	err := s.files.write(id, packed)
+	if err == nil && doubted {
+		_, err = s.files.read(id)
+	}
+	return err
 }
 
 // add counts a part that is on the disk as held.
@@ -287,6 +304,7 @@ func (s *Store) release() (needed map[parts.ID]bool, ok bool) {
 	maps.DeleteFunc(s.held, func(id parts.ID, _ bool) bool { return !needed[id] })
 	maps.DeleteFunc(s.unreadable, func(id parts.ID, _ bool) bool { return !needed[id] })
 	maps.DeleteFunc(s.refused, func(id parts.ID, _ bool) bool { return !needed[id] })
+	maps.DeleteFunc(s.doubted, func(id parts.ID, _ bool) bool { return !needed[id] })
 	maps.DeleteFunc(s.lists, func(root trace.StateRoot, _ []parts.ID) bool { return !needed[parts.IndexOf(root)] })
 	return needed, true
 }
