@@ -376,6 +376,9 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [559](bug-559-two-homes-and-two-directories.md): commands that share neither a home nor a directory pay twice. **Open.**
 - [566](bug-566-a-leader-that-could-not-read-an-inbox.md): a leader that could not read an epoch's messages kept the lead, and a lie won.
 - [567](bug-567-a-leader-that-could-not-store-an-upload.md): a leader that could not store a new state kept the lead, and no epoch closed.
+- [571](bug-571-a-leader-that-can-call-no-peer.md): a leader that has lost the recorded state, and can call no peer, cannot give it, and a lie won. It is open.
+- [572](bug-572-a-leader-that-read-an-inbox-slowly.md): a leader that read an epoch's messages slowly kept the lead, and a lie won.
+- [573](bug-573-a-disk-that-gave-no-part-back.md): a leader whose disk took every part and gave none back kept the lead, and a lie won.
 
 **About code that has been replaced**
 

@@ -18,4 +18,4 @@ The truth wins the tester's case with the fix. With the fault at all five replic
 **What it cost.** In the case of bug 478 the leader now stays for 4 block times, where it left at once. A leader that takes longer than that to fetch a missing block of an inbox hands over too.
 If every replica has the fault, the lead moves every 16 block times, and at least 4 s, until one is mended.
 
-**What the rule does not see.** A disk that takes every write of a part, and then refuses every read of it, looks mended each time. No run has shown that.
+**What the rule did not see.** Bugs [571](bug-571-a-leader-that-can-call-no-peer.md), [572](bug-572-a-leader-that-read-an-inbox-slowly.md) and [573](bug-573-a-disk-that-gave-no-part-back.md).

@@ -2,14 +2,16 @@ package replica
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // A seat may reach only one replica. A follower whose disk fails it borrows the parts that the seat wants, and relays
 // the seat's uploads to the leader. A leader can do neither. So a leader that goes on lacking a part of the recorded state,
-// or of the closed or the open inbox, hands over, whatever the reason. It does so sooner if a call to the disk has failed,
+// or of the closed or the open inbox, hands over, whatever the reason, if a peer can help. It does so sooner if a call to the disk has failed,
 // and then also for a state that is not yet recorded. A call that hangs is the watchdog's business.
 //
 // Only parts that the ledger itself names count, and nothing that a seat or a stranger sends can take one away.
@@ -80,12 +82,12 @@ func (r *Replica) lack() string {
 }
 
 // longLack decides when to hand over for a lack, and counts looks as badDisk does. Every replica may lack
-// the same, as after a restore. So each time that the lead comes back while the lack lasts, it is borne twice as long.
+// the same messages. So each time that the lead comes back while the lack lasts, it is borne twice as long.
 type longLack struct {
 	term  uint64
 	looks int
-	left  int  // It has asked to hand over in so many earlier terms since the lack began.
-	asked bool // in this term
+	left  int  // It has run out of patience in so many earlier terms since the lack began.
+	due   bool // It has in this term.
 }
 
 func (l *longLack) look(lacking, leading bool, term uint64, blockTime time.Duration) bool {
@@ -94,31 +96,57 @@ func (l *longLack) look(lacking, leading bool, term uint64, blockTime time.Durat
 		return false
 	}
 	if term != l.term {
-		if l.asked {
+		if l.due {
 			l.left++
 		}
-		l.term, l.looks, l.asked = term, 0, false
+		l.term, l.looks, l.due = term, 0, false
 	}
 	if !leading {
 		return false
 	}
 	l.looks++
-	l.asked = (time.Duration(l.looks)*diskLookEvery)>>l.left > max(lackBlocks*blockTime, leastLackTime)
-	return l.asked
+	l.due = (time.Duration(l.looks)*diskLookEvery)>>l.left > max(lackBlocks*blockTime, leastLackTime)
+	return l.due
 }
 
 func (r *Replica) keepLeavingBadDisk(ctx context.Context) error {
 	var b badDisk
-	var l longLack
 	for wait.For(ctx, diskLookEvery) {
 		view, _ := r.member.View()
-		fault, lack := r.diskFault(), r.lack()
-		if l.look(lack != "", view.Leading, view.Term, r.blockTime) {
-			r.member.HandOver(lack)
-		}
+		fault := r.diskFault()
 		if b.look(fault != "", view.Leading, view.Term, r.blockTime) {
 			r.member.HandOver(fault)
 		}
 	}
 	return nil
+}
+
+// keepLeavingLack has its own goroutine, since it may wait for the peers.
+func (r *Replica) keepLeavingLack(ctx context.Context) error {
+	var l longLack
+	for wait.For(ctx, diskLookEvery) {
+		view, _ := r.member.View()
+		lack := r.lack()
+		if !l.look(lack != "", view.Leading, view.Term, r.blockTime) {
+			continue
+		}
+		if r.peerCanHelp(ctx) {
+			r.member.HandOver(lack)
+		} else {
+			wait.For(ctx, r.blockTime)
+		}
+	}
+	return nil
+}
+
+// peerCanHelp reports whether a peer answers, and holds its recorded state unless messages are lacking here.
+// A follower that can call nobody can neither borrow nor relay. So to hand over would only cut off the seats that it still serves.
+func (r *Replica) peerCanHelp(ctx context.Context) bool {
+	short, _ := r.applied.inboxLack()
+	for states := range r.kept.askPeers(ctx) {
+		if short || slices.ContainsFunc(states, func(s *api.KeptState) bool { return s.Recorded && s.Lacking == 0 }) {
+			return true
+		}
+	}
+	return false
 }

@@ -1,12 +1,14 @@
 package replica
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/lab/partstoretest"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
@@ -94,18 +96,45 @@ func (c *cluster) recordEverywhere(state *machine.State) (leader *member, follow
 	return c.roles()
 }
 
-// No write is refused, since no part ever arrives. See bug 571.
-func TestALeaderThatCannotFetchTheRecordedStateHandsOver(t *testing.T) {
-	t.Parallel()
-	c, setCut := startCuttable(t, quickEpochs())
-	leader, followers := c.recordEverywhere(partstoretest.Noise(1, 2))
-	setCut(true, leader, followers...)
-	names, err := leader.disk.List("/data/states")
-	must(t, err)
+// loseParts deletes a replica's files of parts, and returns once it has noticed of each.
+func (c *cluster) loseParts(m *member, state *machine.State) {
+	names, err := m.disk.List("/data/states")
+	must(c.t, err)
 	for _, name := range names {
-		must(t, leader.disk.Remove("/data/states/"+name))
+		if strings.HasPrefix(name, "part-") {
+			must(c.t, m.disk.Remove("/data/states/"+name))
+		}
 	}
+	ids, _ := partstoretest.Parts(state)
+	for _, id := range ids {
+		_, _ = c.dial(m).Parts()[0].Part(c.ctx, api.NewPartRequest(id))
+	}
+}
+
+// As a follower it could neither borrow nor relay, so it keeps the lead. See bug 571.
+func TestALeaderThatCanCallNoPeerGetsTheRecordedStateAgain(t *testing.T) {
+	t.Parallel()
+	bug := known.Bug(t, 571)
+	c, setCut := startCuttable(t, quickEpochs())
+	state := partstoretest.Noise(1, 2)
+	leader, followers := c.recordEverywhere(state)
+	setCut(true, leader, followers...)
+	c.loseParts(leader, state)
+	c.awaitBlocks(120)
+	if !c.serves(leader, state) {
+		bug.Errorf("after 120 blocks it cannot give the recorded state")
+	}
+}
+
+// No write is refused, and none is slow enough for the watchdog.
+func TestALeaderThatStoresTheRecordedStateSlowlyHandsOver(t *testing.T) {
+	c := startQuickEpochs(t, 4096)
+	state := partstoretest.Noise(1, 24)
+	leader, _ := c.recordEverywhere(state)
+	leader.slowParts.Store(true)
+	c.loseParts(leader, state)
 	c.awaitHeir(leader)
+	leader.slowParts.Store(false)
 }
 
 // No read fails, and none is slow enough for the watchdog. See bug 572.

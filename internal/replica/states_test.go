@@ -32,6 +32,9 @@ func (m *member) choosyDisk() vfs.FS {
 		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".blocks") && m.hidesBlocks.Load() && m.listens() {
 			return syscall.EACCES
 		}
+		if (op.Kind == errorfs.OpCreate || op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileSync) && strings.Contains(op.Path, "/states/part-") && m.slowParts.Load() {
+			time.Sleep(time.Second)
+		}
 		if op.Kind == errorfs.OpOpen && strings.Contains(op.Path, "/states/part-") && m.hidesParts.Load() {
 			return syscall.EACCES
 		}
