@@ -369,6 +369,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [547](bug-547-a-slowed-first-leg.md): nobody notices that a detour's first leg is slowed. **Open.**
 - [548](bug-548-a-catch-up-that-grows-with-the-absence.md): a watcher's or a provider's catch-up grows with its absence. **Open.**
 - [550](bug-550-a-lender-pays-twice.md): a borrower's seat still gets less than its share, if lenders are few or far. **Open.**
+- [551](bug-551-a-buffer-for-each-loan.md): each open loan kept half a megabyte.
 - [555](bug-555-advice-to-name-another-directory.md): a retry that named another directory, as an error advised, paid again.
 - [556](bug-556-a-reference-in-two-directories.md): one reference made a move for each directory that was named.
 - [557](bug-557-an-heir-and-a-named-retry.md): an heir deleted the order that a retry with `--orders-dir` needed.
@@ -379,6 +380,9 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [575](bug-575-an-order-kept-for-one-that-had-its-own.md): an order was kept for a command that had its own, and swallowed the next payment.
 - [576](bug-576-two-failed-orders-refused-each-other.md): failed orders in two directories refused each other for ever.
 - [577](bug-577-killed-between-the-trace-and-the-order.md): a job that is killed between deleting its trace and its order pays again in another directory. **Open.**
+- [571](bug-571-a-leader-that-can-call-no-peer.md): a leader that has lost the recorded state, and can call no peer, cannot give it, and a lie won. It is open.
+- [572](bug-572-a-leader-that-read-an-inbox-slowly.md): a leader that read an epoch's messages slowly kept the lead, and a lie won.
+- [573](bug-573-a-disk-that-gave-no-part-back.md): a leader whose disk took every part and gave none back kept the lead, and a lie won.
 
 **About code that has been replaced**
 
