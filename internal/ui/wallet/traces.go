@@ -81,9 +81,26 @@ func writeTrace(path, shelf string) {
 	}
 	shelf, _ = realPath(shelf) // A trace that names no directory refuses all the same.
 	dir := filepath.Dir(path)
-	if os.MkdirAll(dir, 0o700) == nil && os.WriteFile(path, []byte(shelf), 0o600) == nil {
+	// On a full disk, an empty trace is better than none.
+	if os.MkdirAll(dir, 0o700) == nil && (writeWhole(path, shelf) == nil || os.WriteFile(path, []byte(shelf), 0o600) == nil) {
 		_ = errors.Join(syncDir(dir), syncDir(filepath.Dir(dir)))
 	}
+}
+
+// writeWhole lets no other command see a trace without its text, which would say that the order has gone.
+func writeWhole(path, text string) error {
+	draft, err := os.CreateTemp(filepath.Dir(path), "draft-")
+	if err != nil {
+		return err
+	}
+	_, err = draft.WriteString(text)
+	if err = errors.Join(err, draft.Close()); err == nil {
+		err = os.Rename(draft.Name(), path)
+	}
+	if err != nil {
+		_ = os.Remove(draft.Name()) // Nothing reads one that is left.
+	}
+	return err
 }
 
 // wipeTraces comes just before an order is deleted. Commands that word a payment differently may each have left one.
