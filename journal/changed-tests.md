@@ -512,3 +512,16 @@ Someone who wrote none of them compared each with what it replaced, by reading.
 | the rest | As strict, or stricter. |
 
 A later reviewer found both changes of [bug 535](bug-535-tests-shared-an-authority.md) as strict as what they replaced. Another found that the longer time for a package in `tools/test` weakens no assertion, though a package that is merely slow now passes.
+
+## Reviews of the changes since 58f413d
+
+Each was made by someone who did not write the change.
+
+| change | verdict |
+|---|---|
+| `.ci/race` gives a package 30 minutes, and not 10 | No assertion is weaker, and a hang still fails. A package that is merely slow now passes. |
+| `upkeep` samples the disks ten times a second ([bug 537](bug-537-a-peak-between-two-samples.md)) | The old measure was wrong. The new one is as strict, except within a hundredth of the limit, where either may be the stricter. |
+| tests read the number of a loss from the gate ([bug 423](bug-423-a-forgotten-consent.md)) | One was weaker, and a new test makes up for it. The rest are as strict, or stricter. |
+| the loans' tests count bytes that were paid for, and not those that were sent | Accepted. The limits are the same. |
+| the test of bug 557 no longer checked which directory is advised | Weaker, and undone. |
+| the outside check's crowd, and its planted error for P16 | As strict. |
