@@ -384,6 +384,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [571](bug-571-a-leader-that-can-call-no-peer.md): a leader that has lost the recorded state, and can call no peer, cannot give it, and a lie won. It is open.
 - [572](bug-572-a-leader-that-read-an-inbox-slowly.md): a leader that read an epoch's messages slowly kept the lead, and a lie won.
 - [573](bug-573-a-disk-that-gave-no-part-back.md): a leader whose disk took every part and gave none back kept the lead, and a lie won.
+- [574](bug-574-a-leader-that-gives-parts-slowly.md): a leader that gives every part slowly keeps the lead. **Open.**
 
 **About code that has been replaced**
 

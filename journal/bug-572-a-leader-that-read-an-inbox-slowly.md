@@ -13,5 +13,6 @@ The replicas cannot ask each other about inboxes, so the wait doubles each time 
 The truth wins the tester's case with the fix.
 
 **What it cost.** A sound leader that needs longer than that to refill hands over needlessly. Nobody has measured how near that comes at the reference size.
+If the followers cannot reach each other, the heir cannot win. A tester saw four such hand-overs in 80 s, and each stopped blocks for 2 to 4 s.
 
-**What the rule does not see.** A leader that holds every part, and only reads them slowly, lacks nothing. And a replica that wins the lead three or four times during one lack bears it for about the whole budget for absence, in all. No run has tried either.
+**What the rule does not see.** A leader that holds every part, and only reads them slowly, lacks nothing ([bug 574](bug-574-a-leader-that-gives-parts-slowly.md)). And a replica that wins the lead three or four times during one lack bears it for about the whole budget for absence, in all. No run has tried that.

@@ -182,6 +182,28 @@ func TestALeaderWhoseDiskGivesNoPartBackHandsOver(t *testing.T) {
 	c.await("it to mend", func() bool { return c.serves(leader, state) })
 }
 
+// A follower would borrow each of these parts after half a second. Up to three leaders are tried, since one may lose the lead by chance.
+func TestALeaderThatGivesEveryPartSlowlyHandsOver(t *testing.T) {
+	bug := known.Bug(t, 574)
+	c := startQuickEpochs(t, 4096)
+	state := partstoretest.Noise(1, 8)
+	c.recordEverywhere(state)
+	ids, _ := partstoretest.Parts(state)
+	for range 3 {
+		leader, _ := c.roles()
+		leader.slowOpens.Store(true)
+		began := time.Now()
+		for _, id := range ids {
+			_, _ = c.dial(leader).Parts()[0].Part(c.ctx, api.NewPartRequest(id))
+		}
+		leader.slowOpens.Store(false)
+		if now, _ := c.roles(); now == leader && time.Since(began) > leastLackTime {
+			bug.Errorf("it took %v to give %d parts, and still leads", time.Since(began), len(ids))
+			return
+		}
+	}
+}
+
 func TestHowLongALeaderBearsABadDisk(t *testing.T) {
 	const never = time.Hour
 	var b badDisk

@@ -88,6 +88,7 @@ type member struct {
 	hidesBlocks         atomic.Bool
 	hidesParts          atomic.Bool
 	slowBlocks          atomic.Bool
+	slowOpens           atomic.Bool
 	slowParts           atomic.Bool
 	hung                sync.RWMutex // the disk hangs while it is locked
 	stop                func()

@@ -35,6 +35,9 @@ func (m *member) choosyDisk() vfs.FS {
 		if (op.Kind == errorfs.OpCreate || op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileSync) && strings.Contains(op.Path, "/states/part-") && m.slowParts.Load() {
 			time.Sleep(time.Second)
 		}
+		if op.Kind == errorfs.OpOpen && strings.Contains(op.Path, "/states/part-") && m.slowOpens.Load() {
+			time.Sleep(700 * time.Millisecond)
+		}
 		if op.Kind == errorfs.OpOpen && strings.Contains(op.Path, "/states/part-") && m.hidesParts.Load() {
 			return syscall.EACCES
 		}
