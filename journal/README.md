@@ -377,8 +377,8 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [559](bug-559-two-homes-and-two-directories.md): commands that share neither a home nor a directory pay twice. **Open.**
 - [566](bug-566-a-leader-that-could-not-read-an-inbox.md): a leader that could not read an epoch's messages kept the lead, and a lie won.
 - [567](bug-567-a-leader-that-could-not-store-an-upload.md): a leader that could not store a new state kept the lead, and no epoch closed.
-- [575](bug-575-an-order-kept-for-one-that-had-its-own.md): an order was kept for a command that had its own, and swallowed the next payment.
-- [576](bug-576-two-failed-orders-refused-each-other.md): failed orders in two directories refused each other for ever.
+- [575](bug-575-an-order-kept-for-one-that-had-its-own.md): an order was kept for a command that had its own, and swallowed the next payment. **Open.**
+- [576](bug-576-two-failed-orders-refused-each-other.md): failed orders in two directories refused each other for ever. **Open.**
 - [577](bug-577-killed-between-the-trace-and-the-order.md): a job that is killed between deleting its trace and its order pays again in another directory. **Open.**
 - [578](bug-578-a-trace-without-its-text.md): a command read another's trace before its text was written, and was refused.
 - [571](bug-571-a-leader-that-can-call-no-peer.md): a leader that has lost the recorded state, and can call no peer, cannot give it, and a lie won. It is open.

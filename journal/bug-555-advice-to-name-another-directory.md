@@ -14,4 +14,6 @@ Another directory is advised only in place of one that has never been used (`err
 If the quicker has deleted its directory, that payment is refused until a command without `--orders-dir` has reported it, or its trace is deleted.
 [Bug 490](bug-490-an-order-kept-for-another-chain.md) now also applies to the first command in a directory that is named. Commands with `--orders-dir` take the lock on the traces, as others do.
 
+It also caused bugs [575](bug-575-an-order-kept-for-one-that-had-its-own.md) and [576](bug-576-two-failed-orders-refused-each-other.md), which are open.
+
 **What it cannot do.** Directories meet only in the home. With two homes, or one that is lost or could not be written, a command that names another directory still pays again.

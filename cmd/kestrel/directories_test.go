@@ -107,7 +107,8 @@ func saveTwoOrders(term *terminal, pay string) {
 		kill -9 $pids; wait`)
 }
 
-func TestRetriesThatOverlapWithAnOrderEachLeaveNoneForTheNextPayment(t *testing.T) { // bug 575
+func TestRetriesThatOverlapWithAnOrderEachLeaveNoneForTheNextPayment(t *testing.T) {
+	bug := known.Bug(t, 575)
 	term := startChain(t)
 	shop := term.run("kestrel key new shop.key")
 	pay := "kestrel pay " + shop + " 10"
@@ -116,7 +117,10 @@ func TestRetriesThatOverlapWithAnOrderEachLeaveNoneForTheNextPayment(t *testing.
 	newer := term.startHeld(pay+" --orders-dir b", "/Status")
 	older.finish("already made this move")
 	newer.finish("already made this move")
-	term.run(pay+" --orders-dir a; kestrel balance "+shop, "Ledger   $30.00")
+	if said := term.run(pay + " --orders-dir a; kestrel balance " + shop); !strings.Contains(said, "Ledger   $30.00") {
+		bug.Errorf("the next payment was not made: %s", said)
+		return
+	}
 	term.run(pay+" --orders-dir b; kestrel balance "+shop, "Ledger   $40.00")
 }
 
@@ -134,14 +138,20 @@ func TestAnOrderStaysForARefusedCommandThoughANewerOneHasAnotherOrder(t *testing
 	term.run(pay+" --orders-dir a; kestrel balance "+shop, "already made this move", "Ledger   $20.00")
 }
 
-func TestFailedOrdersInTwoDirectoriesAreEachReplacedOnce(t *testing.T) { // bug 576
+func TestFailedOrdersInTwoDirectoriesAreEachReplacedOnce(t *testing.T) {
+	bug := known.Bug(t, 576)
 	term := startChainWith(t, func(plan *setup.Plan) { plan.Constants.MoveLifetime = 60 })
 	shop := term.run("kestrel key new shop.key")
 	pay := "kestrel pay " + shop + " 10"
 	leaveTwoOrders(term, pay)
 	term.awaitBlocks(31)
 	term.fail("cp -a a copy; "+pay+" --orders-dir a", "expired unsaved", "--anew")
-	term.run(pay+" --anew --orders-dir a", "This is a new payment", "Saved in block")
+	said, refusal, err := term.try(pay + " --anew --orders-dir a")
+	if err != nil && strings.Contains(refusal, "finish that with --orders-dir") {
+		bug.Errorf("it is refused for the other failed order: %s", refusal)
+		return
+	}
+	term.expect(pay+" --anew", said, []string{"This is a new payment", "Saved in block"})
 	term.fail(pay+" --anew --orders-dir copy", "finish that with --orders-dir") // Its order has been replaced already.
 	term.run(pay+" --anew --orders-dir b", "This is a new payment", "Saved in block")
 	term.run("test -z $(find state -name '*.open'); kestrel balance "+shop, "Ledger   $20.00")

@@ -25,7 +25,6 @@ type claim struct {
 	payment string
 	token   string // It is random, and names the command.
 	chain   string // It is the zero id until the command has learnt its chain.
-	order   string // It is empty while the command may need any order.
 }
 
 func (c claim) mayBeFor(id chain.ID) bool {
@@ -35,7 +34,7 @@ func (c claim) mayBeFor(id chain.ID) bool {
 func (w *Wallet) claimsDir() string { return filepath.Join(w.keysSignposts(), claimsName) }
 
 func (w *Wallet) claimFile(c claim) string {
-	return filepath.Join(w.claimsDir(), strings.TrimSuffix(c.payment+"."+c.token+"."+c.chain+"."+c.order, "."))
+	return filepath.Join(w.claimsDir(), c.payment+"."+c.token+"."+c.chain)
 }
 
 // heedsClaims is false for a command that keeps no order, and for one that never deletes its own.
@@ -50,9 +49,8 @@ func (w *Wallet) listClaims(j *job) (claims []claim) {
 	own := w.payment(j)
 	for _, entry := range entries {
 		if payment, rest, _ := strings.Cut(entry.Name(), "."); payment == own {
-			token, rest, _ := strings.Cut(rest, ".")
-			id, order, _ := strings.Cut(rest, ".")
-			claims = append(claims, claim{payment, token, id, order})
+			token, id, _ := strings.Cut(rest, ".")
+			claims = append(claims, claim{payment, token, id})
 		}
 	}
 	return claims
@@ -62,7 +60,6 @@ func (w *Wallet) listClaims(j *job) (claims []claim) {
 func (w *Wallet) makeClaim(j *job) {
 	for _, c := range w.listClaims(j) {
 		j.elders = append(j.elders, c.token)
-		j.standsIn = j.standsIn || c.order == "" && !w.overlaps(j, w.ChainID)
 	}
 	if !w.heedsClaims() || w.Anew {
 		return
@@ -73,7 +70,7 @@ func (w *Wallet) makeClaim(j *job) {
 
 // writeClaim gives the job a claim that no other command has seen, in place of any that it had.
 func (w *Wallet) writeClaim(j *job, id string) {
-	own := claim{w.payment(j), rand.Text(), id, ""}
+	own := claim{w.payment(j), rand.Text(), id}
 	if os.MkdirAll(w.claimsDir(), 0o700) == nil && os.WriteFile(w.claimFile(own), nil, 0o600) == nil {
 		w.dropClaim(j)
 		j.claim = own
@@ -89,15 +86,12 @@ func (w *Wallet) giveWay(j *job, refusal error) error {
 	return refusal
 }
 
-// settleClaim names the chain and any order in the job's claim, and has that replace the older ones.
+// settleClaim names the chain in the job's claim, and has that replace the older ones.
 func (w *Wallet) settleClaim(j *job, id chain.ID) {
 	if j.claim == (claim{}) {
 		return
 	}
-	settled := claim{j.claim.payment, j.claim.token, id.String(), ""}
-	if j.needs != (chain.MoveID{}) {
-		settled.order = j.needs.String()
-	}
+	settled := claim{j.claim.payment, j.claim.token, id.String()}
 	if os.Rename(w.claimFile(j.claim), w.claimFile(settled)) == nil { // It fails if a newer claim has replaced this one.
 		j.claim = settled
 	}
@@ -114,10 +108,9 @@ func (w *Wallet) dropClaim(j *job) {
 	}
 }
 
-// claimed reports whether an equal command has begun since this one did, may need an order, and has yet to tell its caller.
-func (w *Wallet) claimed(j *job, k *kept) bool {
+// claimed reports whether an equal command has begun since this one did, and has yet to tell its caller.
+func (w *Wallet) claimed(j *job, id chain.ID) bool {
 	return slices.ContainsFunc(w.listClaims(j), func(c claim) bool {
-		mayNeed := c.mayBeFor(k.Chain) && (c.order == "" || c.order == k.ID().String())
-		return mayNeed && c.token != j.claim.token && !slices.Contains(j.elders, c.token)
+		return c.mayBeFor(id) && c.token != j.claim.token && !slices.Contains(j.elders, c.token)
 	})
 }

@@ -18,10 +18,9 @@ import (
 //
 //  1. An order has a trace from before it is signed until it is deleted.
 //  2. No command makes a new order while its payment has a trace, unless it has that order, or has --anew and the order is another's.
-//     With --anew it may also replace a failed order of its own, while the others lie in their directories.
 //  3. An order and its trace go only once its fate has been told, no equal command is alive, and the newest of them has not failed.
 //     Each command therefore leaves word of itself before its first call, in a form that outlasts it.
-//     One that is refused for another's sake counts as the newest from then on. One that has a different order does not count.
+//     One that is refused for another's sake counts as the newest from then on.
 //  4. An order that stays after a success can be reported by the next equal command, even if its directory has been deleted.
 
 // join enters the party of equal commands, and takes up the orders that may be for the move.
@@ -60,9 +59,6 @@ func (w *Wallet) join(ctx context.Context, j *job) error {
 	p.endTurn()
 	if err != nil {
 		return errors.Join(fmt.Errorf("reading the orders that were made earlier: %w", err), p.leave(ctx, fate{}, func(fate) error { return nil }))
-	}
-	if len(j.found) == 1 && j.found[0].Chain == w.ChainID && !j.found[0].rejected() {
-		w.needOnly(j, j.found[0])
 	}
 	if w.Reference == "" && (!alone || slices.ContainsFunc(j.found, (*kept).inUse)) {
 		w.note("Another command is making the same move. This one joins it, and makes no second. To make a second, use --anew.")
@@ -297,7 +293,6 @@ func (w *Wallet) keepNew(j *job, m *minutes, o client.Order) error {
 	if err := j.party.write(m); err != nil {
 		return w.errUnusable(fmt.Errorf("telling equal commands of the order: %w", err))
 	}
-	renews := w.renews(j) // The trace that shows this is about to go.
 	for _, old := range []*kept{j.replaces, j.spent} {
 		if old == nil {
 			continue
@@ -319,7 +314,7 @@ func (w *Wallet) keepNew(j *job, m *minutes, o client.Order) error {
 	// They do that one at a time, or each might be refused for the other's order, and nothing would keep their retries from both paying.
 	defer w.lockTraces(k.Chain)()
 	w.leaveTrace(j, k)
-	if err := w.checkTraces(j, k.Chain, renews); err != nil {
+	if err := w.checkTraces(j, k.Chain); err != nil {
 		defer k.release()
 		if k.inUse() {
 			return err // A guest has taken it up, and may have signed it.
@@ -427,7 +422,7 @@ func (w *Wallet) finish(j *job, told fate, stopped func() error) error {
 		// The order was lost while this command ran, but its fate has been told. Only an equal command still needs the trace.
 		// It had no order to reserve, so here even a command with --anew heeds its claim, unless another trace will stop its retry.
 		onlyTrace := len(w.tracesOfPayment(j, w.traces(k.Chain))) == 1
-		if wanted := w.owedToAnEqual(j, k) || onlyTrace && w.claimed(j, k); !wanted {
+		if wanted := w.owedToAnEqual(j, k.Chain) || onlyTrace && w.claimed(j, k.Chain); !wanted {
 			w.wipeTracesInAllHomes(j, k)
 		}
 	} else if err != nil {

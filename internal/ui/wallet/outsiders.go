@@ -28,18 +28,9 @@ func (w *Wallet) sharesOrders() bool {
 	return w.Signposts != "" && !w.Anew && !w.PrintOnly && w.Reference == ""
 }
 
-// seekersNotice names the notice of a command that may need any order. The chain is zero for one that has yet to learn it.
-func (w *Wallet) seekersNotice(j *job, id chain.ID) chain.MoveID {
-	return client.Order{Chain: id, Sender: w.Key(), Move: j.asked}.ID()
-}
-
-// holdersNotice names the notice of a command that needs only one order. It posts another under that order's id.
-func (w *Wallet) holdersNotice(j *job, id chain.ID) chain.MoveID {
-	return client.Order{Chain: id, Sender: w.Key(), Move: j.asked, Salt: 1}.ID()
-}
-
-// noticeLock is a place in the directory of the key's signposts.
-func noticeLock(name chain.MoveID, kind int16) *unix.Flock_t {
+// noticeLock is a place in the directory of the key's signposts. The chain is zero for a command that has yet to learn it.
+func (w *Wallet) noticeLock(j *job, id chain.ID, kind int16) *unix.Flock_t {
+	name := client.Order{Chain: id, Sender: w.Key(), Move: j.asked}.ID()
 	return &unix.Flock_t{Type: kind, Start: int64(binary.BigEndian.Uint64(name[:]) >> 2), Len: 1}
 }
 
@@ -53,36 +44,9 @@ func (w *Wallet) postNotice(j *job, id chain.ID) {
 	if err != nil {
 		return // A home that cannot be read must not stop all payments, and nor must one that has no locks.
 	}
-	names := []chain.MoveID{w.seekersNotice(j, id)}
-	if j.needs != (chain.MoveID{}) {
-		names = []chain.MoveID{w.holdersNotice(j, id), j.needs}
-	}
-	for _, name := range names {
-		_ = unix.FcntlFlock(dir.Fd(), unix.F_OFD_SETLK, noticeLock(name, unix.F_RDLCK))
-	}
+	_ = unix.FcntlFlock(dir.Fd(), unix.F_OFD_SETLK, w.noticeLock(j, id, unix.F_RDLCK))
 	j.endNotice()
 	j.notice = dir
-}
-
-// needOnly narrows a job's notice and claim to the order that it has, which its retry will find too. Any other order that was kept
-// for its sake would pass for the next payment. A job for the usual amount cannot yet tell which order is for it, and may need two.
-func (w *Wallet) needOnly(j *job, k *kept) {
-	if !w.sharesOrders() || j.usualAmount() || j.standsIn {
-		return
-	}
-	j.needs = k.ID()
-	w.postNotice(j, k.Chain)
-	w.settleClaim(j, k.Chain)
-}
-
-// needAny undoes needOnly, for a job whose order has proved to be of no use.
-func (w *Wallet) needAny(j *job) {
-	if j.needs == (chain.MoveID{}) {
-		return
-	}
-	j.needs = chain.MoveID{}
-	w.postNotice(j, j.status.ChainID())
-	w.settleClaim(j, j.status.ChainID())
 }
 
 func (j *job) endNotice() {
@@ -96,9 +60,8 @@ func (j *job) endNotice() {
 }
 
 // overlaps reports whether this command has posted a notice, and so has an equal one that may be for the chain.
-// That one must be seeking its order, or have a notice under one of the names.
-func (w *Wallet) overlaps(j *job, id chain.ID, names ...chain.MoveID) bool {
-	return j.notice != nil && w.noticed(j, j.notice, id, names...)
+func (w *Wallet) overlaps(j *job, id chain.ID) bool {
+	return j.notice != nil && w.noticed(j, j.notice, id)
 }
 
 // awaitedByAPlainCommand is for a command that posts no notice of its own, as one with --anew.
@@ -108,14 +71,13 @@ func (w *Wallet) awaitedByAPlainCommand(j *job, id chain.ID) bool {
 		return false
 	}
 	defer dir.Close()
-	return w.noticed(j, dir, id, w.holdersNotice(j, id))
+	return w.noticed(j, dir, id)
 }
 
-func (w *Wallet) noticed(j *job, signposts *os.File, id chain.ID, names ...chain.MoveID) bool {
-	// A command takes a later one of these before it lets go of an earlier, so none is missed in this order.
-	names = append([]chain.MoveID{w.seekersNotice(j, chain.ID{}), w.seekersNotice(j, id)}, names...)
-	return slices.ContainsFunc(names, func(name chain.MoveID) bool {
-		held := noticeLock(name, unix.F_WRLCK)
+func (w *Wallet) noticed(j *job, signposts *os.File, id chain.ID) bool {
+	// A command takes the second of these before it lets go of the first, so none is missed in this order.
+	return slices.ContainsFunc([]chain.ID{{}, id}, func(id chain.ID) bool {
+		held := w.noticeLock(j, id, unix.F_WRLCK)
 		return unix.FcntlFlock(signposts.Fd(), unix.F_OFD_GETLK, held) == nil && held.Type != unix.F_UNLCK
 	})
 }
@@ -153,14 +115,11 @@ func (w *Wallet) reserve(j *job, dir string) {
 	orders := slices.DeleteFunc(w.joinable(j, dir), func(k *kept) bool {
 		return slices.ContainsFunc(j.reserved, func(other *kept) bool { return other.Chain == k.Chain })
 	})
-	if len(orders) == 0 {
+	// An order that was left comes first, and so does whatever an equal command has chosen. Those stay without help.
+	if len(orders) == 0 || w.overlaps(j, orders[0].Chain) || slices.ContainsFunc(orders, func(k *kept) bool { return !k.held() }) {
 		return
 	}
 	k := orders[0]
-	// An order that was left comes first, and so does whatever an equal command has chosen. Those stay without help.
-	if w.overlaps(j, k.Chain, w.holdersNotice(j, k.Chain)) || slices.ContainsFunc(orders, func(k *kept) bool { return !k.held() }) {
-		return
-	}
 	if opened, _ := k.open(); !opened {
 		return
 	}
@@ -242,7 +201,7 @@ func (k *kept) dismissGuests() {
 // handOver is for a party whose caller has been told an order's fate. It reports whether another party holds the order, and will finish it.
 // They look and let go one at a time, or two that ended together would each leave it to the other.
 func (w *Wallet) handOver(ctx context.Context, j *job, k *kept) (bool, error) {
-	if !w.makesASecond() && !w.owedToAnEqual(j, k) {
+	if !w.makesASecond() && !w.owedToAnEqual(j, k.Chain) {
 		_ = os.Remove(j.guestFile(k)) // This party may be no guest.
 	}
 	if !k.inUse() {
@@ -260,14 +219,14 @@ func (w *Wallet) handOver(ctx context.Context, j *job, k *kept) (bool, error) {
 }
 
 // owedToAnEqual reports whether a plain command must leave its order to another, which is alive, or is newer and has failed.
-func (w *Wallet) owedToAnEqual(j *job, k *kept) bool {
+func (w *Wallet) owedToAnEqual(j *job, id chain.ID) bool {
 	// A command makes its claim while it has its notice up, so none is missed in this order.
-	return w.overlaps(j, k.Chain, k.ID()) || !w.Anew && w.claimed(j, k)
+	return w.overlaps(j, id) || !w.Anew && w.claimed(j, id)
 }
 
 // wantedOutside stops the deletion of an order that a command outside the party may need.
 func (w *Wallet) wantedOutside(j *job, k *kept) error {
-	if w.owedToAnEqual(j, k) || len(k.guests()) > 0 {
+	if w.owedToAnEqual(j, k.Chain) || len(k.guests()) > 0 {
 		return errStillWanted
 	}
 	return nil

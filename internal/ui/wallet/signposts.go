@@ -62,7 +62,7 @@ func (w *Wallet) followSignpost(ctx context.Context, j *job) error {
 		if _, found := w.bequest(j, status.ChainID()); found {
 			return nil // The traces are checked again before any new order is made.
 		}
-		return w.checkTraces(j, status.ChainID(), false) // A refusal here leaves the file's own directory unused.
+		return w.checkTraces(j, status.ChainID()) // A refusal here leaves the file's own directory unused.
 	}
 	linkTo(dir, w.OrdersDir)
 	w.OrdersDir, w.ChainID, j.firstUse = dir, status.ChainID(), false

@@ -245,19 +245,8 @@ func (w *Wallet) inherit(ctx context.Context, j *job) error {
 	})
 }
 
-// renews reports whether a job with --anew replaces a failed order that still has its trace.
-// One that has none may be an old copy, and the order in another directory may be what replaced it.
-func (w *Wallet) renews(j *job) bool {
-	if !w.makesASecond() || j.replaces == nil {
-		return false
-	}
-	_, err := os.Lstat(w.trace(j, j.replaces))
-	return err == nil
-}
-
 // checkTraces refuses a job that is about to make a new order, if an earlier one for its payment is missing.
-// A job that renews a failed order adds none to their number, so it passes those that are seen to be in other directories.
-func (w *Wallet) checkTraces(j *job, id chain.ID, renews bool) error {
+func (w *Wallet) checkTraces(j *job, id chain.ID) error {
 	if w.PrintOnly {
 		return nil
 	}
@@ -269,7 +258,7 @@ func (w *Wallet) checkTraces(j *job, id chain.ID, renews bool) error {
 		}
 		text := readTrace(trace)
 		elsewhere := findKept(text.shelf, order)
-		if elsewhere != nil && (renews || w.makesASecond() && elsewhere.held()) || w.anothers(j, text) {
+		if elsewhere != nil && w.makesASecond() && elsewhere.held() || w.anothers(j, text) {
 			continue
 		}
 		if _, err := os.Lstat(trace); errors.Is(err, os.ErrNotExist) {
