@@ -381,6 +381,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [576](bug-576-two-failed-orders-refused-each-other.md): failed orders in two directories refused each other for ever. **Open.**
 - [577](bug-577-killed-between-the-trace-and-the-order.md): a job that is killed between deleting its trace and its order pays again in another directory. **Open.**
 - [578](bug-578-a-trace-without-its-text.md): a command read another's trace before its text was written, and was refused.
+- [579](bug-579-a-call-waits-for-two-questions.md): with distant replicas and quick blocks, a watcher fails many calls. **Open.**
 - [571](bug-571-a-leader-that-can-call-no-peer.md): a leader that has lost the recorded state, and can call no peer, cannot give it, and a lie won. It is open.
 - [572](bug-572-a-leader-that-read-an-inbox-slowly.md): a leader that read an epoch's messages slowly kept the lead, and a lie won.
 - [573](bug-573-a-disk-that-gave-no-part-back.md): a leader whose disk took every part and gave none back kept the lead, and a lie won.
