@@ -263,5 +263,6 @@ func readOutcome(r *wire.Reader) Outcome {
 	}
 	o.Escrow, o.Fees, o.Burnt = r.U64(), r.U64(), r.U64()
 	o.Standing = ReadStanding(r)
+	r.Sections(wire.Sections{})
 	return o
 }

@@ -133,6 +133,7 @@ func (l *Ledger) Load(snapshot []byte) (*Ledger, error) {
 	next.accounts = readAccounts(r, l.accounts.founders)
 	next.applied = readAppliedMoves(r)
 	graph := r.Bytes()
+	r.Sections(wire.Sections{})
 	if len(next.epochs) == 0 {
 		r.Fail()
 	}

@@ -1,9 +1,10 @@
 // Package wire is the bridge's one binary encoding: fixed-width little-endian
 // integers, and byte strings and lists with a 32-bit length. Nothing is
-// optional or padded, so a value has exactly one encoding.
+// padded, and only sections are optional, so a value has exactly one encoding.
 package wire
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 )
@@ -53,22 +54,24 @@ func (w *Writer) Bool(v bool) {
 // Reader takes values off a byte string. After the first failure it yields
 // zeros, so a decoder need only check Done.
 type Reader struct {
-	rest   []byte
-	failed bool
+	rest []byte
+	err  error // the first failure
 }
 
 // NewReader reads from data.
 func NewReader(data []byte) *Reader { return &Reader{rest: data} }
 
 // Fail marks the input as malformed.
-func (r *Reader) Fail() { r.rest, r.failed = nil, true }
+func (r *Reader) Fail() { r.fail(ErrMalformed) }
+
+func (r *Reader) fail(err error) { r.rest, r.err = nil, cmp.Or(r.err, err) }
 
 // Done is nil if everything was read and nothing is left.
 func (r *Reader) Done() error {
-	if r.failed || len(r.rest) > 0 {
+	if len(r.rest) > 0 {
 		return ErrMalformed
 	}
-	return nil
+	return r.err
 }
 
 // Holds reports whether at least n bytes are left.
