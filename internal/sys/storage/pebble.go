@@ -2,22 +2,39 @@ package storage
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 )
+
+// pebbleFormat has a checksum on every part of a table. It is named outright, since Pebble raises a store to the
+// format that it is given, and a release with a newer library could then not be taken back.
+const pebbleFormat = pebble.FormatValueSeparation
+
+// CheckPebbleFormat refuses a database that a later release has raised to another format. It changes nothing,
+// and leaves any other trouble to whoever opens the database.
+func CheckPebbleFormat(disk vfs.FS, dir string) error {
+	marker, _ := atomicfs.ReadMarker(disk, dir, "format-version")
+	if found, _ := strconv.ParseUint(marker, 10, 64); found > uint64(pebbleFormat) {
+		return fmt.Errorf("%w: the store in %s has Pebble's format %d, and this release knows only format %d", errors.ErrUnsupported, dir, found, uint64(pebbleFormat))
+	}
+	return nil
+}
 
 // PebbleOptions are the options from which a store's own begin. Whatever goes
 // wrong in Pebble's background work goes to failed, which must not block.
 func PebbleOptions(disk vfs.FS, log *slog.Logger, failed func(error)) *pebble.Options {
 	options := &pebble.Options{
 		FS: Forgiving{disk}, Logger: pebbleLogger{log},
-		FormatMajorVersion: pebble.FormatNewest, // has a checksum on every part of a table
+		FormatMajorVersion: pebbleFormat,
 		EventListener: &pebble.EventListener{
 			BackgroundError: failed,
 			// Left to itself, Pebble would end the process.
@@ -32,6 +49,9 @@ func PebbleOptions(disk vfs.FS, log *slog.Logger, failed func(error)) *pebble.Op
 // refuse a damaged one, though it reads it only to compare it with the options given.
 func OpenPebble(dir string, options *pebble.Options) (db *pebble.DB, err error) {
 	defer Catch(&err)
+	if err := CheckPebbleFormat(options.FS, dir); err != nil {
+		return nil, err
+	}
 	names, _ := options.FS.List(dir) // Pebble reports the error, if it is one
 	for _, name := range names {
 		if isOptions(name) && !options.ReadOnly {
