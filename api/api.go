@@ -193,7 +193,7 @@ func (e *Event) Judge(account chain.Key, verdict *VerdictResponse) {
 
 // Differs reports whether w holds news for someone who has seen old, which may be nil.
 func (w *Withdrawal) Differs(old *Withdrawal) bool {
-	return w.Stage != old.GetStage() || w.Overdue != old.GetOverdue() || (w.Expected == nil) != (old.GetExpected() == nil)
+	return w.Stage != old.GetStage() || w.Overdue != old.GetOverdue() || w.Delayed != old.GetDelayed() || (w.Expected == nil) != (old.GetExpected() == nil)
 }
 
 // ChainID is the chain's id. It is zero if the answer is malformed.

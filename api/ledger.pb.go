@@ -35,7 +35,7 @@ const (
 	// Its epoch is decided, and its page is still to be paid.
 	Stage_STAGE_CONFIRMED Stage = 4
 	Stage_STAGE_PAID      Stage = 5
-	// Kestrel refused it, and no money moved.
+	// The recipient did not get the amount, and never will. No money moved, unless it was "mispaid".
 	Stage_STAGE_REJECTED Stage = 6
 )
 
@@ -517,7 +517,12 @@ type StatusResponse struct {
 	// 0. The open epoch cannot close while it is more than two ahead of this.
 	RecordedEpoch uint64 `protobuf:"varint,16,opt,name=recorded_epoch,json=recordedEpoch,proto3" json:"recorded_epoch,omitempty"`
 	// What a payment must add to open the next account. It rises past 5 million accounts.
-	AccountPrice  uint64 `protobuf:"varint,20,opt,name=account_price,json=accountPrice,proto3" json:"account_price,omitempty"`
+	AccountPrice uint64 `protobuf:"varint,20,opt,name=account_price,json=accountPrice,proto3" json:"account_price,omitempty"`
+	// Set while the escrow is too short to pay a confirmed epoch. Do not deposit then. The
+	// ledger cannot tell that a lie has won, so ask the watchers for their alarms too.
+	Alarm string `protobuf:"bytes,50,opt,name=alarm,proto3" json:"alarm,omitempty"`
+	// For a withdrawal that the next block saves, and that is not sold.
+	Forecast      *Forecast `protobuf:"bytes,51,opt,name=forecast,proto3" json:"forecast,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -671,6 +676,105 @@ func (x *StatusResponse) GetAccountPrice() uint64 {
 	return 0
 }
 
+func (x *StatusResponse) GetAlarm() string {
+	if x != nil {
+		return x.Alarm
+	}
+	return ""
+}
+
+func (x *StatusResponse) GetForecast() *Forecast {
+	if x != nil {
+		return x.Forecast
+	}
+	return nil
+}
+
+// Forecast says when withdrawals will be paid. Its fields mean what a Withdrawal's do.
+type Forecast struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stage         Stage                  `protobuf:"varint,1,opt,name=stage,proto3,enum=kestrel.v1.Stage" json:"stage,omitempty"`
+	Why           string                 `protobuf:"bytes,2,opt,name=why,proto3" json:"why,omitempty"`
+	Expected      *Moment                `protobuf:"bytes,3,opt,name=expected,proto3" json:"expected,omitempty"`
+	Latest        *Moment                `protobuf:"bytes,4,opt,name=latest,proto3" json:"latest,omitempty"`
+	Overdue       bool                   `protobuf:"varint,5,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	Delayed       bool                   `protobuf:"varint,6,opt,name=delayed,proto3" json:"delayed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Forecast) Reset() {
+	*x = Forecast{}
+	mi := &file_ledger_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Forecast) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Forecast) ProtoMessage() {}
+
+func (x *Forecast) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Forecast.ProtoReflect.Descriptor instead.
+func (*Forecast) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Forecast) GetStage() Stage {
+	if x != nil {
+		return x.Stage
+	}
+	return Stage_STAGE_UNSPECIFIED
+}
+
+func (x *Forecast) GetWhy() string {
+	if x != nil {
+		return x.Why
+	}
+	return ""
+}
+
+func (x *Forecast) GetExpected() *Moment {
+	if x != nil {
+		return x.Expected
+	}
+	return nil
+}
+
+func (x *Forecast) GetLatest() *Moment {
+	if x != nil {
+		return x.Latest
+	}
+	return nil
+}
+
+func (x *Forecast) GetOverdue() bool {
+	if x != nil {
+		return x.Overdue
+	}
+	return false
+}
+
+func (x *Forecast) GetDelayed() bool {
+	if x != nil {
+		return x.Delayed
+	}
+	return false
+}
+
 // Program is what it takes, besides a proof, to read the step that it proves.
 type Program struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -683,7 +787,7 @@ type Program struct {
 
 func (x *Program) Reset() {
 	*x = Program{}
-	mi := &file_ledger_proto_msgTypes[7]
+	mi := &file_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +799,7 @@ func (x *Program) String() string {
 func (*Program) ProtoMessage() {}
 
 func (x *Program) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[7]
+	mi := &file_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +812,7 @@ func (x *Program) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Program.ProtoReflect.Descriptor instead.
 func (*Program) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{7}
+	return file_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Program) GetEntry() uint64 {
@@ -753,7 +857,7 @@ type Constants struct {
 
 func (x *Constants) Reset() {
 	*x = Constants{}
-	mi := &file_ledger_proto_msgTypes[8]
+	mi := &file_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +869,7 @@ func (x *Constants) String() string {
 func (*Constants) ProtoMessage() {}
 
 func (x *Constants) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[8]
+	mi := &file_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +882,7 @@ func (x *Constants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Constants.ProtoReflect.Descriptor instead.
 func (*Constants) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Constants) GetBlockTimeNs() uint64 {
@@ -929,7 +1033,7 @@ type ReplicaRequest struct {
 
 func (x *ReplicaRequest) Reset() {
 	*x = ReplicaRequest{}
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +1045,7 @@ func (x *ReplicaRequest) String() string {
 func (*ReplicaRequest) ProtoMessage() {}
 
 func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1058,7 @@ func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRequest.ProtoReflect.Descriptor instead.
 func (*ReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 type ReplicaResponse struct {
@@ -989,7 +1093,7 @@ type ReplicaResponse struct {
 
 func (x *ReplicaResponse) Reset() {
 	*x = ReplicaResponse{}
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1105,7 @@ func (x *ReplicaResponse) String() string {
 func (*ReplicaResponse) ProtoMessage() {}
 
 func (x *ReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1118,7 @@ func (x *ReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaResponse.ProtoReflect.Descriptor instead.
 func (*ReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReplicaResponse) GetHeight() uint64 {
@@ -1134,7 +1238,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1250,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1263,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Holder) GetReplica() uint64 {
@@ -1204,7 +1308,7 @@ type Disk struct {
 
 func (x *Disk) Reset() {
 	*x = Disk{}
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1320,7 @@ func (x *Disk) String() string {
 func (*Disk) ProtoMessage() {}
 
 func (x *Disk) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1333,7 @@ func (x *Disk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Disk.ProtoReflect.Descriptor instead.
 func (*Disk) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Disk) GetLost() bool {
@@ -1287,7 +1391,7 @@ type AccountRequest struct {
 
 func (x *AccountRequest) Reset() {
 	*x = AccountRequest{}
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1403,7 @@ func (x *AccountRequest) String() string {
 func (*AccountRequest) ProtoMessage() {}
 
 func (x *AccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1416,7 @@ func (x *AccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountRequest.ProtoReflect.Descriptor instead.
 func (*AccountRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AccountRequest) GetBy() isAccountRequest_By {
@@ -1366,7 +1470,7 @@ type AccountResponse struct {
 
 func (x *AccountResponse) Reset() {
 	*x = AccountResponse{}
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1482,7 @@ func (x *AccountResponse) String() string {
 func (*AccountResponse) ProtoMessage() {}
 
 func (x *AccountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1495,7 @@ func (x *AccountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountResponse.ProtoReflect.Descriptor instead.
 func (*AccountResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AccountResponse) GetHeight() uint64 {
@@ -1428,7 +1532,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1544,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1557,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Account) GetKey() string {
@@ -1530,7 +1634,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1542,7 +1646,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1555,7 +1659,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Seat) GetKey() string {
@@ -1608,7 +1712,7 @@ type SeatsRequest struct {
 
 func (x *SeatsRequest) Reset() {
 	*x = SeatsRequest{}
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +1724,7 @@ func (x *SeatsRequest) String() string {
 func (*SeatsRequest) ProtoMessage() {}
 
 func (x *SeatsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +1737,7 @@ func (x *SeatsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeatsRequest.ProtoReflect.Descriptor instead.
 func (*SeatsRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 type SeatsResponse struct {
@@ -1646,7 +1750,7 @@ type SeatsResponse struct {
 
 func (x *SeatsResponse) Reset() {
 	*x = SeatsResponse{}
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1762,7 @@ func (x *SeatsResponse) String() string {
 func (*SeatsResponse) ProtoMessage() {}
 
 func (x *SeatsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1775,7 @@ func (x *SeatsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeatsResponse.ProtoReflect.Descriptor instead.
 func (*SeatsResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SeatsResponse) GetHeight() uint64 {
@@ -1698,7 +1802,7 @@ type EpochRequest struct {
 
 func (x *EpochRequest) Reset() {
 	*x = EpochRequest{}
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1814,7 @@ func (x *EpochRequest) String() string {
 func (*EpochRequest) ProtoMessage() {}
 
 func (x *EpochRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1827,7 @@ func (x *EpochRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRequest.ProtoReflect.Descriptor instead.
 func (*EpochRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *EpochRequest) GetNumber() uint64 {
@@ -1743,7 +1847,7 @@ type EpochResponse struct {
 
 func (x *EpochResponse) Reset() {
 	*x = EpochResponse{}
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1755,7 +1859,7 @@ func (x *EpochResponse) String() string {
 func (*EpochResponse) ProtoMessage() {}
 
 func (x *EpochResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1768,7 +1872,7 @@ func (x *EpochResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochResponse.ProtoReflect.Descriptor instead.
 func (*EpochResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{20}
+	return file_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *EpochResponse) GetHeight() uint64 {
@@ -1807,14 +1911,16 @@ type Epoch struct {
 	// Once it is confirmed: how many claims were made, the winner included.
 	Claims uint32 `protobuf:"varint,14,opt,name=claims,proto3" json:"claims,omitempty"`
 	// The height at which its end state was recorded.
-	Recorded      uint64 `protobuf:"varint,15,opt,name=recorded,proto3" json:"recorded,omitempty"`
+	Recorded uint64 `protobuf:"varint,15,opt,name=recorded,proto3" json:"recorded,omitempty"`
+	// For its withdrawals, from its close until its last page is paid.
+	Forecast      *Forecast `protobuf:"bytes,50,opt,name=forecast,proto3" json:"forecast,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_ledger_proto_msgTypes[21]
+	mi := &file_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1826,7 +1932,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[21]
+	mi := &file_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1839,7 +1945,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{21}
+	return file_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -1947,6 +2053,13 @@ func (x *Epoch) GetRecorded() uint64 {
 	return 0
 }
 
+func (x *Epoch) GetForecast() *Forecast {
+	if x != nil {
+		return x.Forecast
+	}
+	return nil
+}
+
 type GameRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The state in which the caller expects the epoch to end, if it knows one. The answer
@@ -1958,7 +2071,7 @@ type GameRequest struct {
 
 func (x *GameRequest) Reset() {
 	*x = GameRequest{}
-	mi := &file_ledger_proto_msgTypes[22]
+	mi := &file_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1970,7 +2083,7 @@ func (x *GameRequest) String() string {
 func (*GameRequest) ProtoMessage() {}
 
 func (x *GameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[22]
+	mi := &file_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1983,7 +2096,7 @@ func (x *GameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GameRequest.ProtoReflect.Descriptor instead.
 func (*GameRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{22}
+	return file_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GameRequest) GetEnd() string {
@@ -2003,7 +2116,7 @@ type GameResponse struct {
 
 func (x *GameResponse) Reset() {
 	*x = GameResponse{}
-	mi := &file_ledger_proto_msgTypes[23]
+	mi := &file_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2015,7 +2128,7 @@ func (x *GameResponse) String() string {
 func (*GameResponse) ProtoMessage() {}
 
 func (x *GameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[23]
+	mi := &file_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2028,7 +2141,7 @@ func (x *GameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GameResponse.ProtoReflect.Descriptor instead.
 func (*GameResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{23}
+	return file_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GameResponse) GetHeight() uint64 {
@@ -2061,7 +2174,7 @@ type Game struct {
 
 func (x *Game) Reset() {
 	*x = Game{}
-	mi := &file_ledger_proto_msgTypes[24]
+	mi := &file_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2073,7 +2186,7 @@ func (x *Game) String() string {
 func (*Game) ProtoMessage() {}
 
 func (x *Game) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[24]
+	mi := &file_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2086,7 +2199,7 @@ func (x *Game) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Game.ProtoReflect.Descriptor instead.
 func (*Game) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{24}
+	return file_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Game) GetEpoch() uint64 {
@@ -2146,7 +2259,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_ledger_proto_msgTypes[25]
+	mi := &file_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2158,7 +2271,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[25]
+	mi := &file_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2171,7 +2284,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{25}
+	return file_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Tally) GetClaimed() bool {
@@ -2217,7 +2330,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_ledger_proto_msgTypes[26]
+	mi := &file_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2229,7 +2342,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[26]
+	mi := &file_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2242,7 +2355,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{26}
+	return file_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Claim) GetSpan() string {
@@ -2292,7 +2405,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_ledger_proto_msgTypes[27]
+	mi := &file_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2304,7 +2417,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[27]
+	mi := &file_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2317,7 +2430,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{27}
+	return file_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *MoveRequest) GetId() string {
@@ -2346,7 +2459,7 @@ type MoveResponse struct {
 
 func (x *MoveResponse) Reset() {
 	*x = MoveResponse{}
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2358,7 +2471,7 @@ func (x *MoveResponse) String() string {
 func (*MoveResponse) ProtoMessage() {}
 
 func (x *MoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2371,7 +2484,7 @@ func (x *MoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveResponse.ProtoReflect.Descriptor instead.
 func (*MoveResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{28}
+	return file_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *MoveResponse) GetHeight() uint64 {
@@ -2415,7 +2528,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2427,7 +2540,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2440,7 +2553,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{29}
+	return file_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Move) GetId() string {
@@ -2532,7 +2645,7 @@ type MessageID struct {
 
 func (x *MessageID) Reset() {
 	*x = MessageID{}
-	mi := &file_ledger_proto_msgTypes[30]
+	mi := &file_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2544,7 +2657,7 @@ func (x *MessageID) String() string {
 func (*MessageID) ProtoMessage() {}
 
 func (x *MessageID) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[30]
+	mi := &file_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2557,7 +2670,7 @@ func (x *MessageID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageID.ProtoReflect.Descriptor instead.
 func (*MessageID) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{30}
+	return file_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *MessageID) GetChain() string {
@@ -2592,7 +2705,7 @@ type WithdrawalRequest struct {
 
 func (x *WithdrawalRequest) Reset() {
 	*x = WithdrawalRequest{}
-	mi := &file_ledger_proto_msgTypes[31]
+	mi := &file_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2604,7 +2717,7 @@ func (x *WithdrawalRequest) String() string {
 func (*WithdrawalRequest) ProtoMessage() {}
 
 func (x *WithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[31]
+	mi := &file_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2617,7 +2730,7 @@ func (x *WithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{31}
+	return file_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *WithdrawalRequest) GetId() string {
@@ -2644,7 +2757,7 @@ type WithdrawalResponse struct {
 
 func (x *WithdrawalResponse) Reset() {
 	*x = WithdrawalResponse{}
-	mi := &file_ledger_proto_msgTypes[32]
+	mi := &file_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2656,7 +2769,7 @@ func (x *WithdrawalResponse) String() string {
 func (*WithdrawalResponse) ProtoMessage() {}
 
 func (x *WithdrawalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[32]
+	mi := &file_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2669,7 +2782,7 @@ func (x *WithdrawalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalResponse.ProtoReflect.Descriptor instead.
 func (*WithdrawalResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{32}
+	return file_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *WithdrawalResponse) GetHeight() uint64 {
@@ -2699,7 +2812,7 @@ type WithdrawalsRequest struct {
 
 func (x *WithdrawalsRequest) Reset() {
 	*x = WithdrawalsRequest{}
-	mi := &file_ledger_proto_msgTypes[33]
+	mi := &file_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2711,7 +2824,7 @@ func (x *WithdrawalsRequest) String() string {
 func (*WithdrawalsRequest) ProtoMessage() {}
 
 func (x *WithdrawalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[33]
+	mi := &file_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2724,7 +2837,7 @@ func (x *WithdrawalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalsRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawalsRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{33}
+	return file_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WithdrawalsRequest) GetKey() string {
@@ -2761,7 +2874,7 @@ type WithdrawalsResponse struct {
 
 func (x *WithdrawalsResponse) Reset() {
 	*x = WithdrawalsResponse{}
-	mi := &file_ledger_proto_msgTypes[34]
+	mi := &file_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2773,7 +2886,7 @@ func (x *WithdrawalsResponse) String() string {
 func (*WithdrawalsResponse) ProtoMessage() {}
 
 func (x *WithdrawalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[34]
+	mi := &file_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2786,7 +2899,7 @@ func (x *WithdrawalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalsResponse.ProtoReflect.Descriptor instead.
 func (*WithdrawalsResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{34}
+	return file_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *WithdrawalsResponse) GetHeight() uint64 {
@@ -2828,7 +2941,8 @@ type Withdrawal struct {
 	Number uint32 `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"`
 	Page   uint32 `protobuf:"varint,7,opt,name=page,proto3" json:"page,omitempty"`
 	Stage  Stage  `protobuf:"varint,8,opt,name=stage,proto3,enum=kestrel.v1.Stage" json:"stage,omitempty"`
-	// If it was rejected: "overdraft", "overflow", "invalid" or "unanswered".
+	// If it was rejected: "overdraft", "overflow", "invalid" or "unanswered". Or else "mispaid": the
+	// confirmed state paid less, or paid someone else, as payout says. That takes a lie or a faulty program.
 	Rejection string `protobuf:"bytes,9,opt,name=rejection,proto3" json:"rejection,omitempty"`
 	// A sentence for its owner about the stage.
 	Why string `protobuf:"bytes,10,opt,name=why,proto3" json:"why,omitempty"`
@@ -2847,14 +2961,21 @@ type Withdrawal struct {
 	Overdue bool `protobuf:"varint,17,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	// Set if it was bought, which happens in the block that saves it. The recipient then
 	// has the money for good, and the stage and the times above concern only the buyer.
-	Sale          *Sale `protobuf:"bytes,20,opt,name=sale,proto3" json:"sale,omitempty"`
+	Sale *Sale `protobuf:"bytes,20,opt,name=sale,proto3" json:"sale,omitempty"`
+	// Latest has passed or cannot be kept, or something holds the payout up for as long as it lasts.
+	// Why gives the cause. Do not show latest as a promise then.
+	Delayed bool `protobuf:"varint,50,opt,name=delayed,proto3" json:"delayed,omitempty"`
+	// What the escrow really paid at its place, if any money moved.
+	Payout *Payout `protobuf:"bytes,51,opt,name=payout,proto3" json:"payout,omitempty"`
+	// Until it is settled, pass this to a watcher's Verdict to learn whether it is an overdraft.
+	Message       *MessageID `protobuf:"bytes,52,opt,name=message,proto3" json:"message,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_ledger_proto_msgTypes[35]
+	mi := &file_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2866,7 +2987,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[35]
+	mi := &file_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2879,7 +3000,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{35}
+	return file_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Withdrawal) GetId() string {
@@ -3008,6 +3129,80 @@ func (x *Withdrawal) GetSale() *Sale {
 	return nil
 }
 
+func (x *Withdrawal) GetDelayed() bool {
+	if x != nil {
+		return x.Delayed
+	}
+	return false
+}
+
+func (x *Withdrawal) GetPayout() *Payout {
+	if x != nil {
+		return x.Payout
+	}
+	return nil
+}
+
+func (x *Withdrawal) GetMessage() *MessageID {
+	if x != nil {
+		return x.Message
+	}
+	return nil
+}
+
+// Payout is money that the escrow paid to an account on the ledger.
+type Payout struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	To            string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
+	Amount        uint64                 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Payout) Reset() {
+	*x = Payout{}
+	mi := &file_ledger_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Payout) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Payout) ProtoMessage() {}
+
+func (x *Payout) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Payout.ProtoReflect.Descriptor instead.
+func (*Payout) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *Payout) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *Payout) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
 // Sale is the purchase of a withdrawal.
 type Sale struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3023,7 +3218,7 @@ type Sale struct {
 
 func (x *Sale) Reset() {
 	*x = Sale{}
-	mi := &file_ledger_proto_msgTypes[36]
+	mi := &file_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3035,7 +3230,7 @@ func (x *Sale) String() string {
 func (*Sale) ProtoMessage() {}
 
 func (x *Sale) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[36]
+	mi := &file_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3048,7 +3243,7 @@ func (x *Sale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sale.ProtoReflect.Descriptor instead.
 func (*Sale) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{36}
+	return file_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Sale) GetBuyer() string {
@@ -3088,7 +3283,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_ledger_proto_msgTypes[37]
+	mi := &file_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3100,7 +3295,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[37]
+	mi := &file_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3113,7 +3308,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{37}
+	return file_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *FeedRequest) GetKey() string {
@@ -3161,7 +3356,7 @@ type FeedResponse struct {
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_ledger_proto_msgTypes[38]
+	mi := &file_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3173,7 +3368,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[38]
+	mi := &file_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3186,7 +3381,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{38}
+	return file_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *FeedResponse) GetHeight() uint64 {
@@ -3250,7 +3445,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_ledger_proto_msgTypes[39]
+	mi := &file_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3262,7 +3457,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[39]
+	mi := &file_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3275,7 +3470,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{39}
+	return file_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Event) GetCursor() string {
@@ -3357,7 +3552,7 @@ type VerdictResponse struct {
 
 func (x *VerdictResponse) Reset() {
 	*x = VerdictResponse{}
-	mi := &file_ledger_proto_msgTypes[40]
+	mi := &file_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3369,7 +3564,7 @@ func (x *VerdictResponse) String() string {
 func (*VerdictResponse) ProtoMessage() {}
 
 func (x *VerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[40]
+	mi := &file_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3382,7 +3577,7 @@ func (x *VerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictResponse.ProtoReflect.Descriptor instead.
 func (*VerdictResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{40}
+	return file_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *VerdictResponse) GetAccepted() bool {
@@ -3421,7 +3616,7 @@ type RatesRequest struct {
 
 func (x *RatesRequest) Reset() {
 	*x = RatesRequest{}
-	mi := &file_ledger_proto_msgTypes[41]
+	mi := &file_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3433,7 +3628,7 @@ func (x *RatesRequest) String() string {
 func (*RatesRequest) ProtoMessage() {}
 
 func (x *RatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[41]
+	mi := &file_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3446,7 +3641,7 @@ func (x *RatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RatesRequest.ProtoReflect.Descriptor instead.
 func (*RatesRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{41}
+	return file_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 // Tips, in cents, that outbid what recent blocks left waiting. They follow from
@@ -3469,7 +3664,7 @@ type RatesResponse struct {
 
 func (x *RatesResponse) Reset() {
 	*x = RatesResponse{}
-	mi := &file_ledger_proto_msgTypes[42]
+	mi := &file_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3481,7 +3676,7 @@ func (x *RatesResponse) String() string {
 func (*RatesResponse) ProtoMessage() {}
 
 func (x *RatesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[42]
+	mi := &file_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3494,7 +3689,7 @@ func (x *RatesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RatesResponse.ProtoReflect.Descriptor instead.
 func (*RatesResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{42}
+	return file_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RatesResponse) GetHeight() uint64 {
@@ -3536,7 +3731,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_ledger_proto_msgTypes[43]
+	mi := &file_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3548,7 +3743,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[43]
+	mi := &file_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3561,7 +3756,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{43}
+	return file_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Moment) GetHeight() uint64 {
@@ -3602,7 +3797,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\"\n" +
 	"\rblock_time_ms\x18\x03 \x01(\x04R\vblockTimeMs\x12\x12\n" +
 	"\x04rest\x18\x04 \x01(\rR\x04rest\"\x0f\n" +
-	"\rStatusRequest\"\xb6\x04\n" +
+	"\rStatusRequest\"\xfe\x04\n" +
 	"\x0eStatusResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\tR\x04head\x12.\n" +
@@ -3622,7 +3817,16 @@ const file_ledger_proto_rawDesc = "" +
 	"\runpaid_epochs\x18\x0e \x03(\x04R\funpaidEpochs\x12-\n" +
 	"\aprogram\x18\x0f \x01(\v2\x13.kestrel.v1.ProgramR\aprogram\x12%\n" +
 	"\x0erecorded_epoch\x18\x10 \x01(\x04R\rrecordedEpoch\x12#\n" +
-	"\raccount_price\x18\x14 \x01(\x04R\faccountPrice\">\n" +
+	"\raccount_price\x18\x14 \x01(\x04R\faccountPrice\x12\x14\n" +
+	"\x05alarm\x182 \x01(\tR\x05alarm\x120\n" +
+	"\bforecast\x183 \x01(\v2\x14.kestrel.v1.ForecastR\bforecast\"\xd5\x01\n" +
+	"\bForecast\x12'\n" +
+	"\x05stage\x18\x01 \x01(\x0e2\x11.kestrel.v1.StageR\x05stage\x12\x10\n" +
+	"\x03why\x18\x02 \x01(\tR\x03why\x12.\n" +
+	"\bexpected\x18\x03 \x01(\v2\x12.kestrel.v1.MomentR\bexpected\x12*\n" +
+	"\x06latest\x18\x04 \x01(\v2\x12.kestrel.v1.MomentR\x06latest\x12\x18\n" +
+	"\aoverdue\x18\x05 \x01(\bR\aoverdue\x12\x18\n" +
+	"\adelayed\x18\x06 \x01(\bR\adelayed\">\n" +
 	"\aProgram\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\x04R\x05entry\x12\x1d\n" +
 	"\n" +
@@ -3719,7 +3923,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\"P\n" +
 	"\rEpochResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12'\n" +
-	"\x05epoch\x18\x02 \x01(\v2\x11.kestrel.v1.EpochR\x05epoch\"\x84\x03\n" +
+	"\x05epoch\x18\x02 \x01(\v2\x11.kestrel.v1.EpochR\x05epoch\"\xb6\x03\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06opened\x18\x02 \x01(\x04R\x06opened\x12\x16\n" +
@@ -3736,7 +3940,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\funpaid_pages\x18\f \x03(\rR\vunpaidPages\x12\x12\n" +
 	"\x04paid\x18\r \x01(\x04R\x04paid\x12\x16\n" +
 	"\x06claims\x18\x0e \x01(\rR\x06claims\x12\x1a\n" +
-	"\brecorded\x18\x0f \x01(\x04R\brecorded\"\x1f\n" +
+	"\brecorded\x18\x0f \x01(\x04R\brecorded\x120\n" +
+	"\bforecast\x182 \x01(\v2\x14.kestrel.v1.ForecastR\bforecast\"\x1f\n" +
 	"\vGameRequest\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\tR\x03end\"L\n" +
 	"\fGameResponse\x12\x16\n" +
@@ -3804,7 +4009,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x128\n" +
 	"\vwithdrawals\x18\x02 \x03(\v2\x16.kestrel.v1.WithdrawalR\vwithdrawals\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12\x14\n" +
-	"\x05floor\x18\x04 \x01(\x04R\x05floor\"\xc9\x04\n" +
+	"\x05floor\x18\x04 \x01(\x04R\x05floor\"\xc0\x05\n" +
 	"\n" +
 	"Withdrawal\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
@@ -3825,7 +4030,13 @@ const file_ledger_proto_rawDesc = "" +
 	"\bexpected\x18\x0f \x01(\v2\x12.kestrel.v1.MomentR\bexpected\x12*\n" +
 	"\x06latest\x18\x10 \x01(\v2\x12.kestrel.v1.MomentR\x06latest\x12\x18\n" +
 	"\aoverdue\x18\x11 \x01(\bR\aoverdue\x12$\n" +
-	"\x04sale\x18\x14 \x01(\v2\x10.kestrel.v1.SaleR\x04sale\"L\n" +
+	"\x04sale\x18\x14 \x01(\v2\x10.kestrel.v1.SaleR\x04sale\x12\x18\n" +
+	"\adelayed\x182 \x01(\bR\adelayed\x12*\n" +
+	"\x06payout\x183 \x01(\v2\x12.kestrel.v1.PayoutR\x06payout\x12/\n" +
+	"\amessage\x184 \x01(\v2\x15.kestrel.v1.MessageIDR\amessage\"0\n" +
+	"\x06Payout\x12\x0e\n" +
+	"\x02to\x18\x01 \x01(\tR\x02to\x12\x16\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\"L\n" +
 	"\x04Sale\x12\x14\n" +
 	"\x05buyer\x18\x01 \x01(\tR\x05buyer\x12\x14\n" +
 	"\x05price\x18\x02 \x01(\x04R\x05price\x12\x18\n" +
@@ -3915,7 +4126,7 @@ func file_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_ledger_proto_goTypes = []any{
 	(Stage)(0),                    // 0: kestrel.v1.Stage
 	(EventKind)(0),                // 1: kestrel.v1.EventKind
@@ -3926,110 +4137,119 @@ var file_ledger_proto_goTypes = []any{
 	(*FollowResponse)(nil),        // 6: kestrel.v1.FollowResponse
 	(*StatusRequest)(nil),         // 7: kestrel.v1.StatusRequest
 	(*StatusResponse)(nil),        // 8: kestrel.v1.StatusResponse
-	(*Program)(nil),               // 9: kestrel.v1.Program
-	(*Constants)(nil),             // 10: kestrel.v1.Constants
-	(*ReplicaRequest)(nil),        // 11: kestrel.v1.ReplicaRequest
-	(*ReplicaResponse)(nil),       // 12: kestrel.v1.ReplicaResponse
-	(*Holder)(nil),                // 13: kestrel.v1.Holder
-	(*Disk)(nil),                  // 14: kestrel.v1.Disk
-	(*AccountRequest)(nil),        // 15: kestrel.v1.AccountRequest
-	(*AccountResponse)(nil),       // 16: kestrel.v1.AccountResponse
-	(*Account)(nil),               // 17: kestrel.v1.Account
-	(*Seat)(nil),                  // 18: kestrel.v1.Seat
-	(*SeatsRequest)(nil),          // 19: kestrel.v1.SeatsRequest
-	(*SeatsResponse)(nil),         // 20: kestrel.v1.SeatsResponse
-	(*EpochRequest)(nil),          // 21: kestrel.v1.EpochRequest
-	(*EpochResponse)(nil),         // 22: kestrel.v1.EpochResponse
-	(*Epoch)(nil),                 // 23: kestrel.v1.Epoch
-	(*GameRequest)(nil),           // 24: kestrel.v1.GameRequest
-	(*GameResponse)(nil),          // 25: kestrel.v1.GameResponse
-	(*Game)(nil),                  // 26: kestrel.v1.Game
-	(*Tally)(nil),                 // 27: kestrel.v1.Tally
-	(*Claim)(nil),                 // 28: kestrel.v1.Claim
-	(*MoveRequest)(nil),           // 29: kestrel.v1.MoveRequest
-	(*MoveResponse)(nil),          // 30: kestrel.v1.MoveResponse
-	(*Move)(nil),                  // 31: kestrel.v1.Move
-	(*MessageID)(nil),             // 32: kestrel.v1.MessageID
-	(*WithdrawalRequest)(nil),     // 33: kestrel.v1.WithdrawalRequest
-	(*WithdrawalResponse)(nil),    // 34: kestrel.v1.WithdrawalResponse
-	(*WithdrawalsRequest)(nil),    // 35: kestrel.v1.WithdrawalsRequest
-	(*WithdrawalsResponse)(nil),   // 36: kestrel.v1.WithdrawalsResponse
-	(*Withdrawal)(nil),            // 37: kestrel.v1.Withdrawal
-	(*Sale)(nil),                  // 38: kestrel.v1.Sale
-	(*FeedRequest)(nil),           // 39: kestrel.v1.FeedRequest
-	(*FeedResponse)(nil),          // 40: kestrel.v1.FeedResponse
-	(*Event)(nil),                 // 41: kestrel.v1.Event
-	(*VerdictResponse)(nil),       // 42: kestrel.v1.VerdictResponse
-	(*RatesRequest)(nil),          // 43: kestrel.v1.RatesRequest
-	(*RatesResponse)(nil),         // 44: kestrel.v1.RatesResponse
-	(*Moment)(nil),                // 45: kestrel.v1.Moment
-	(*timestamppb.Timestamp)(nil), // 46: google.protobuf.Timestamp
+	(*Forecast)(nil),              // 9: kestrel.v1.Forecast
+	(*Program)(nil),               // 10: kestrel.v1.Program
+	(*Constants)(nil),             // 11: kestrel.v1.Constants
+	(*ReplicaRequest)(nil),        // 12: kestrel.v1.ReplicaRequest
+	(*ReplicaResponse)(nil),       // 13: kestrel.v1.ReplicaResponse
+	(*Holder)(nil),                // 14: kestrel.v1.Holder
+	(*Disk)(nil),                  // 15: kestrel.v1.Disk
+	(*AccountRequest)(nil),        // 16: kestrel.v1.AccountRequest
+	(*AccountResponse)(nil),       // 17: kestrel.v1.AccountResponse
+	(*Account)(nil),               // 18: kestrel.v1.Account
+	(*Seat)(nil),                  // 19: kestrel.v1.Seat
+	(*SeatsRequest)(nil),          // 20: kestrel.v1.SeatsRequest
+	(*SeatsResponse)(nil),         // 21: kestrel.v1.SeatsResponse
+	(*EpochRequest)(nil),          // 22: kestrel.v1.EpochRequest
+	(*EpochResponse)(nil),         // 23: kestrel.v1.EpochResponse
+	(*Epoch)(nil),                 // 24: kestrel.v1.Epoch
+	(*GameRequest)(nil),           // 25: kestrel.v1.GameRequest
+	(*GameResponse)(nil),          // 26: kestrel.v1.GameResponse
+	(*Game)(nil),                  // 27: kestrel.v1.Game
+	(*Tally)(nil),                 // 28: kestrel.v1.Tally
+	(*Claim)(nil),                 // 29: kestrel.v1.Claim
+	(*MoveRequest)(nil),           // 30: kestrel.v1.MoveRequest
+	(*MoveResponse)(nil),          // 31: kestrel.v1.MoveResponse
+	(*Move)(nil),                  // 32: kestrel.v1.Move
+	(*MessageID)(nil),             // 33: kestrel.v1.MessageID
+	(*WithdrawalRequest)(nil),     // 34: kestrel.v1.WithdrawalRequest
+	(*WithdrawalResponse)(nil),    // 35: kestrel.v1.WithdrawalResponse
+	(*WithdrawalsRequest)(nil),    // 36: kestrel.v1.WithdrawalsRequest
+	(*WithdrawalsResponse)(nil),   // 37: kestrel.v1.WithdrawalsResponse
+	(*Withdrawal)(nil),            // 38: kestrel.v1.Withdrawal
+	(*Payout)(nil),                // 39: kestrel.v1.Payout
+	(*Sale)(nil),                  // 40: kestrel.v1.Sale
+	(*FeedRequest)(nil),           // 41: kestrel.v1.FeedRequest
+	(*FeedResponse)(nil),          // 42: kestrel.v1.FeedResponse
+	(*Event)(nil),                 // 43: kestrel.v1.Event
+	(*VerdictResponse)(nil),       // 44: kestrel.v1.VerdictResponse
+	(*RatesRequest)(nil),          // 45: kestrel.v1.RatesRequest
+	(*RatesResponse)(nil),         // 46: kestrel.v1.RatesResponse
+	(*Moment)(nil),                // 47: kestrel.v1.Moment
+	(*timestamppb.Timestamp)(nil), // 48: google.protobuf.Timestamp
 }
 var file_ledger_proto_depIdxs = []int32{
 	4,  // 0: kestrel.v1.SubmitResponse.receipts:type_name -> kestrel.v1.Receipt
-	46, // 1: kestrel.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
-	10, // 2: kestrel.v1.StatusResponse.constants:type_name -> kestrel.v1.Constants
-	9,  // 3: kestrel.v1.StatusResponse.program:type_name -> kestrel.v1.Program
-	14, // 4: kestrel.v1.ReplicaResponse.disk:type_name -> kestrel.v1.Disk
-	13, // 5: kestrel.v1.ReplicaResponse.holders:type_name -> kestrel.v1.Holder
-	17, // 6: kestrel.v1.AccountResponse.account:type_name -> kestrel.v1.Account
-	18, // 7: kestrel.v1.Account.seat:type_name -> kestrel.v1.Seat
-	18, // 8: kestrel.v1.SeatsResponse.seats:type_name -> kestrel.v1.Seat
-	23, // 9: kestrel.v1.EpochResponse.epoch:type_name -> kestrel.v1.Epoch
-	26, // 10: kestrel.v1.GameResponse.game:type_name -> kestrel.v1.Game
-	28, // 11: kestrel.v1.Game.claims:type_name -> kestrel.v1.Claim
-	27, // 12: kestrel.v1.Game.tally:type_name -> kestrel.v1.Tally
-	31, // 13: kestrel.v1.MoveResponse.move:type_name -> kestrel.v1.Move
-	45, // 14: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
-	32, // 15: kestrel.v1.Move.message:type_name -> kestrel.v1.MessageID
-	37, // 16: kestrel.v1.Move.withdrawal:type_name -> kestrel.v1.Withdrawal
-	37, // 17: kestrel.v1.WithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
-	37, // 18: kestrel.v1.WithdrawalsResponse.withdrawals:type_name -> kestrel.v1.Withdrawal
-	0,  // 19: kestrel.v1.Withdrawal.stage:type_name -> kestrel.v1.Stage
-	45, // 20: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
-	45, // 21: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
-	45, // 22: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
-	45, // 23: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
-	45, // 24: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
-	45, // 25: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
-	38, // 26: kestrel.v1.Withdrawal.sale:type_name -> kestrel.v1.Sale
-	41, // 27: kestrel.v1.FeedResponse.events:type_name -> kestrel.v1.Event
-	1,  // 28: kestrel.v1.Event.kind:type_name -> kestrel.v1.EventKind
-	45, // 29: kestrel.v1.Event.at:type_name -> kestrel.v1.Moment
-	31, // 30: kestrel.v1.Event.move:type_name -> kestrel.v1.Move
-	42, // 31: kestrel.v1.Event.verdict:type_name -> kestrel.v1.VerdictResponse
-	46, // 32: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
-	2,  // 33: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
-	5,  // 34: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
-	7,  // 35: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
-	11, // 36: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
-	15, // 37: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
-	19, // 38: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
-	21, // 39: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
-	24, // 40: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
-	29, // 41: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
-	33, // 42: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
-	35, // 43: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
-	39, // 44: kestrel.v1.Ledger.Feed:input_type -> kestrel.v1.FeedRequest
-	43, // 45: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
-	3,  // 46: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
-	6,  // 47: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
-	8,  // 48: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
-	12, // 49: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
-	16, // 50: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
-	20, // 51: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
-	22, // 52: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
-	25, // 53: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
-	30, // 54: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
-	34, // 55: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
-	36, // 56: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
-	40, // 57: kestrel.v1.Ledger.Feed:output_type -> kestrel.v1.FeedResponse
-	44, // 58: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
-	46, // [46:59] is the sub-list for method output_type
-	33, // [33:46] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	48, // 1: kestrel.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
+	11, // 2: kestrel.v1.StatusResponse.constants:type_name -> kestrel.v1.Constants
+	10, // 3: kestrel.v1.StatusResponse.program:type_name -> kestrel.v1.Program
+	9,  // 4: kestrel.v1.StatusResponse.forecast:type_name -> kestrel.v1.Forecast
+	0,  // 5: kestrel.v1.Forecast.stage:type_name -> kestrel.v1.Stage
+	47, // 6: kestrel.v1.Forecast.expected:type_name -> kestrel.v1.Moment
+	47, // 7: kestrel.v1.Forecast.latest:type_name -> kestrel.v1.Moment
+	15, // 8: kestrel.v1.ReplicaResponse.disk:type_name -> kestrel.v1.Disk
+	14, // 9: kestrel.v1.ReplicaResponse.holders:type_name -> kestrel.v1.Holder
+	18, // 10: kestrel.v1.AccountResponse.account:type_name -> kestrel.v1.Account
+	19, // 11: kestrel.v1.Account.seat:type_name -> kestrel.v1.Seat
+	19, // 12: kestrel.v1.SeatsResponse.seats:type_name -> kestrel.v1.Seat
+	24, // 13: kestrel.v1.EpochResponse.epoch:type_name -> kestrel.v1.Epoch
+	9,  // 14: kestrel.v1.Epoch.forecast:type_name -> kestrel.v1.Forecast
+	27, // 15: kestrel.v1.GameResponse.game:type_name -> kestrel.v1.Game
+	29, // 16: kestrel.v1.Game.claims:type_name -> kestrel.v1.Claim
+	28, // 17: kestrel.v1.Game.tally:type_name -> kestrel.v1.Tally
+	32, // 18: kestrel.v1.MoveResponse.move:type_name -> kestrel.v1.Move
+	47, // 19: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
+	33, // 20: kestrel.v1.Move.message:type_name -> kestrel.v1.MessageID
+	38, // 21: kestrel.v1.Move.withdrawal:type_name -> kestrel.v1.Withdrawal
+	38, // 22: kestrel.v1.WithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
+	38, // 23: kestrel.v1.WithdrawalsResponse.withdrawals:type_name -> kestrel.v1.Withdrawal
+	0,  // 24: kestrel.v1.Withdrawal.stage:type_name -> kestrel.v1.Stage
+	47, // 25: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
+	47, // 26: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
+	47, // 27: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
+	47, // 28: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
+	47, // 29: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
+	47, // 30: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
+	40, // 31: kestrel.v1.Withdrawal.sale:type_name -> kestrel.v1.Sale
+	39, // 32: kestrel.v1.Withdrawal.payout:type_name -> kestrel.v1.Payout
+	33, // 33: kestrel.v1.Withdrawal.message:type_name -> kestrel.v1.MessageID
+	43, // 34: kestrel.v1.FeedResponse.events:type_name -> kestrel.v1.Event
+	1,  // 35: kestrel.v1.Event.kind:type_name -> kestrel.v1.EventKind
+	47, // 36: kestrel.v1.Event.at:type_name -> kestrel.v1.Moment
+	32, // 37: kestrel.v1.Event.move:type_name -> kestrel.v1.Move
+	44, // 38: kestrel.v1.Event.verdict:type_name -> kestrel.v1.VerdictResponse
+	48, // 39: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
+	2,  // 40: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
+	5,  // 41: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
+	7,  // 42: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
+	12, // 43: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
+	16, // 44: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
+	20, // 45: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
+	22, // 46: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
+	25, // 47: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
+	30, // 48: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
+	34, // 49: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
+	36, // 50: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
+	41, // 51: kestrel.v1.Ledger.Feed:input_type -> kestrel.v1.FeedRequest
+	45, // 52: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
+	3,  // 53: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
+	6,  // 54: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
+	8,  // 55: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
+	13, // 56: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
+	17, // 57: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
+	21, // 58: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
+	23, // 59: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
+	26, // 60: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
+	31, // 61: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
+	35, // 62: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
+	37, // 63: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
+	42, // 64: kestrel.v1.Ledger.Feed:output_type -> kestrel.v1.FeedResponse
+	46, // 65: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
+	53, // [53:66] is the sub-list for method output_type
+	40, // [40:53] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -4037,7 +4257,7 @@ func file_ledger_proto_init() {
 	if File_ledger_proto != nil {
 		return
 	}
-	file_ledger_proto_msgTypes[13].OneofWrappers = []any{
+	file_ledger_proto_msgTypes[14].OneofWrappers = []any{
 		(*AccountRequest_Key)(nil),
 		(*AccountRequest_Index)(nil),
 	}
@@ -4047,7 +4267,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   44,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

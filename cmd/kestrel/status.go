@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
 	"strings"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -19,28 +20,48 @@ type statusCmd struct {
 	Account *chain.Key `xor:"list" help:"List the withdrawals of this account."`
 	Mine    bool       `xor:"list" help:"List your own withdrawals."`
 
+	alarmFlags
 	walletFlags
 }
 
 func (c *statusCmd) Run(ctx context.Context, w *wallet.Wallet) error {
+	providers, err := c.providers(c.CA, w)
+	if err != nil {
+		return err
+	}
+	if c.Subject == "" && c.Account == nil && !c.Mine {
+		return w.Chain(ctx, providers...)
+	}
+	show, err := c.subject(w)
+	if err != nil {
+		return err
+	}
+	w.Notes = os.Stderr // Scripts read the lists line by line.
+	if err := w.NoteAlarms(ctx, providers...); err != nil {
+		return err
+	}
+	err = show(ctx)
+	if c.Wait && ctx.Err() == nil {
+		_ = w.NoteAlarms(ctx, providers...) // One may have been raised meanwhile. The move's end is known, whatever the ledger does now.
+	}
+	return err
+}
+
+// subject returns what shows the move or the account that was named.
+func (c *statusCmd) subject(w *wallet.Wallet) (func(context.Context) error, error) {
 	switch {
 	case strings.HasPrefix(strings.ToLower(c.Subject), "k"): // No id does, since it is hexadecimal.
 		c.Account = new(chain.Key)
 		if err := c.Account.UnmarshalText([]byte(c.Subject)); err != nil {
-			return err
+			return nil, err
 		}
 	case c.Subject != "":
 		var id chain.MoveID
 		if err := id.UnmarshalText([]byte(c.Subject)); err != nil {
-			return fmt.Errorf("%q is neither an address nor the id of a move: %w", c.Subject, err)
+			return nil, fmt.Errorf("%q is neither an address nor the id of a move: %w", c.Subject, err)
 		}
-		return w.Track(ctx, id, c.Wait)
-	case c.Account == nil && !c.Mine:
-		return w.Chain(ctx)
+		return func(ctx context.Context) error { return w.Track(ctx, id, c.Wait) }, nil
 	}
 	key, err := c.orOwn(c.Account)
-	if err != nil {
-		return err
-	}
-	return w.Withdrawals(ctx, key)
+	return func(ctx context.Context) error { return w.Withdrawals(ctx, key) }, err
 }

@@ -60,7 +60,8 @@ type appliedChain struct {
 	summaries  summaries
 	head       wait.Latest[lastBlock]
 	saved      atomic.Pointer[consensus.Position]
-	replayCost atomic.Int64 // of the blocks since the last snapshot
+	replayCost atomic.Int64  // of the blocks since the last snapshot
+	withheld   atomic.Uint64 // This is withheldAfter, over the blocks that this process has applied.
 }
 
 // lastBlock is the last block applied and archived, and when by this replica's own clock.
@@ -142,6 +143,7 @@ func (a *appliedChain) Apply(at consensus.Position, data []byte) error {
 		return fmt.Errorf("applying block %d: %w", proposed.Height, err)
 	}
 	a.head.Set(lastBlock{height: b.Height, appliedAt: time.Now()})
+	a.withheld.Store(withheldAfter(b, a.withheld.Load()))
 	a.metrics.applied(b, time.Since(start))
 	if c := b.Outcome.Confirmed; c != nil {
 		a.log.Info("confirmed", "epoch", c.Epoch, "height", b.Height, "end", c.End)

@@ -2,17 +2,20 @@ package replica
 
 import (
 	"fmt"
+	"strings"
 	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
-	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 )
 
 // payoutForecast is as much of the ledger as it takes to say when a withdrawal will be paid.
+// Every time and cause that a command or a page shows is worked out here, and nowhere else.
 type payoutForecast struct {
 	constants chain.Constants
 	head      chain.Header
@@ -20,24 +23,45 @@ type payoutForecast struct {
 	inPlay    ledger.Epoch // zero if no game is being played
 	claims    int
 	bestTotal uint64
+	ticks     uint64 // since the game's first claim
 
 	last      ledger.Epoch // the one before the open one, which cannot close until this is paid and recorded
 	shortfall uint64       // what the escrow lacks to pay it
+
+	withheld    uint64 // The leader has withheld so many ticks since it last made one.
+	whyWithheld error  // It is nil unless this replica knows of a cause.
 }
 
-func newPayoutForecast(l *ledger.Ledger) payoutForecast {
-	f := payoutForecast{constants: l.Constants(), head: l.Head()}
+func (r *Replica) forecast(l *ledger.Ledger) payoutForecast {
+	f := payoutForecast{constants: l.Constants(), head: l.Head(), shortfall: l.Shortfall(), withheld: r.applied.withheld.Load()}
 	f.last, _ = l.Epoch(l.OpenEpoch() - 1)
 	f.open, _ = l.Epoch(l.OpenEpoch())
-	f.shortfall = l.Shortfall()
 	if g := l.Game(); g != nil {
 		f.inPlay, _ = l.Epoch(g.Epoch())
+		f.ticks = g.Ticks()
 		for _, c := range g.Claims() {
 			f.claims++
 			f.bestTotal = max(f.bestTotal, c.Total)
 		}
 	}
+	if why := r.stall.Load(); why != nil {
+		f.whyWithheld = *why
+	}
 	return f
+}
+
+// withheldAfter counts the blocks since the last tick that could have been one. A block
+// with game moves may have had a full lane, which is an ordinary part of a dispute.
+func withheldAfter(b *chain.Block, before uint64) uint64 {
+	if b.Tick {
+		return 0
+	}
+	for _, e := range b.Entries {
+		if e.Move.Kind().Game() {
+			return before
+		}
+	}
+	return before + 1
 }
 
 // outlook is how far a withdrawal has come. Its heights are 0 once it is
@@ -47,91 +71,136 @@ type outlook struct {
 	rejection, why   string
 	expected, latest uint64
 	overdue          bool
+	// behind says that it waits for an earlier epoch which is delayed.
+	behind bool
 }
 
-// usualPayoutBlocks is more than validators need to pay every page of an epoch.
-const usualPayoutBlocks = 10
+// delayed reports whether nobody may be told any longer that latest is promised.
+func (o outlook) delayed() bool {
+	return !o.stage.Final() && (o.overdue || o.behind || o.expected == 0 || o.expected > o.latest)
+}
 
-func (f payoutForecast) outlook(e ledger.Epoch, w archive.Move, settled archive.Settlement) outlook {
-	if settled.Height > 0 {
-		return settledOutlook(settled.Status)
-	}
+const (
+	// usualPayoutBlocks is more than validators need to pay every page of an epoch.
+	usualPayoutBlocks = 10
+	// usualWithheld is more ticks in a row than a change of leader or a slow round costs.
+	usualWithheld = 20
+)
+
+// outlook is that of an unsettled withdrawal, which a block at some height saved on a page of an epoch.
+func (f payoutForecast) outlook(e ledger.Epoch, saved uint64, page uint32) outlook {
 	if f.shortfall > 0 {
 		return f.awaitingFunds(e)
 	}
 	if e.ClosedAt == 0 {
-		return f.awaitingClose(e, w)
+		return f.awaitingClose(e, saved)
 	}
-	next := f.head.Height + 1
-	o := outlook{stage: api.Stage_STAGE_SAVED, expected: f.confirmation() + 1, latest: e.ClosedAt + promise(f.constants)}
-	switch {
-	case e.ConfirmedAt > 0 && next <= e.ConfirmedAt+usualPayoutBlocks:
-		o.stage, o.expected = api.Stage_STAGE_CONFIRMED, next
-		o.why = fmt.Sprintf("Epoch %d is confirmed, and the payouts are being sent.", e.Number)
-	case e.ConfirmedAt > 0:
-		o.stage, o.expected = api.Stage_STAGE_CONFIRMED, 0
-		o.why = fmt.Sprintf("Epoch %d is confirmed, but no validator has paid this page. Anyone can, with: kestrel pay-page %[1]d %d", e.Number, w.Page())
-	case f.claims == 0:
-		o.why = fmt.Sprintf("Epoch %d has closed, and waits for a validator's claim.", e.Number)
-		if next > e.ClosedAt+f.constants.AbsenceBudget+f.constants.CensorshipBudget || o.expected > o.latest {
-			o.expected = 0
-			o.why = fmt.Sprintf("No validator has claimed the result of epoch %d in the %d blocks since it closed, so none seems to be running.", e.Number, f.head.Height-e.ClosedAt)
-		}
-	case f.claims == 1:
-		o.stage = api.Stage_STAGE_CLAIMED
-		o.why = fmt.Sprintf("A validator has claimed the result of epoch %d. It is confirmed after %d ticks without a rival.", e.Number, f.constants.Window)
-		if o.expected > o.latest {
-			o.why += " The claim came too late for the promised time."
-		}
-	case next <= o.latest:
-		o.stage, o.expected = api.Stage_STAGE_DISPUTED, min(o.expected, o.latest)
-		o.why = fmt.Sprintf("Validators have made %d rival claims about epoch %d. You need do nothing: with one honest validator online, the true claim wins.", f.claims, e.Number)
-	default:
-		o.stage, o.expected = api.Stage_STAGE_DISPUTED, 0
-		o.why = fmt.Sprintf("The %d rival claims about epoch %d are still undecided, so no honest validator has kept within its budgets.", f.claims, e.Number)
-	}
-	if next > o.latest {
+	o := f.awaitingPayout(e, page)
+	if f.head.Height >= o.latest {
 		o.overdue, o.why = true, fmt.Sprintf("It is overdue: it was promised by block %d. %s", o.latest, o.why)
 	}
 	return o
 }
 
+// awaitingPayout is the outlook of a page of an epoch that has closed.
+func (f payoutForecast) awaitingPayout(e ledger.Epoch, page uint32) outlook {
+	c, next := f.constants, f.head.Height+1
+	o := outlook{stage: f.stageOf(e), expected: f.confirmation() + 1, latest: e.ClosedAt + promise(c)}
+	waited := f.head.Height - e.ClosedAt
+	switch {
+	case e.ConfirmedAt > 0 && next <= e.ConfirmedAt+usualPayoutBlocks:
+		o.expected, o.why = next, fmt.Sprintf("Epoch %d is confirmed, and the payouts are being sent.", e.Number)
+	case e.ConfirmedAt > 0:
+		o.expected, o.why = 0, fmt.Sprintf("Epoch %d is confirmed, but no validator has paid page %d. Anyone can, with: kestrel pay-page %[1]d %[2]d", e.Number, page)
+	case min(f.withheld, waited) >= usualWithheld:
+		o.expected, o.why = 0, f.whyTicksStopped(e)
+	case f.claims == 0 && (next > e.ClosedAt+c.AbsenceBudget+c.CensorshipBudget || o.expected > o.latest):
+		o.expected = 0
+		o.why = fmt.Sprintf("No validator has claimed the result of epoch %d in the %d blocks since it closed, so none seems to be running.", e.Number, waited)
+	case f.claims == 0:
+		o.why = fmt.Sprintf("Epoch %d has closed, and waits for a validator's claim.", e.Number)
+	case f.claims == 1:
+		o.why = fmt.Sprintf("A validator has claimed the result of epoch %d. It is confirmed after %d ticks without a rival.", e.Number, c.Window)
+		if o.expected > o.latest {
+			o.why += fmt.Sprintf(" It has gained only %d in the %d blocks since the epoch closed, so the promised time cannot be kept.", f.bestTotal, waited)
+		}
+	case f.ticks > c.Window+c.Bounds().StallTicks:
+		o.expected = 0
+		o.why = fmt.Sprintf("The %d rival claims about epoch %d are still undecided after %d ticks, so no honest validator has kept within its budgets.", f.claims, e.Number, f.ticks)
+	case next > o.latest || next+c.Window-min(f.ticks, c.Window) > o.latest:
+		o.expected = 0
+		o.why = fmt.Sprintf("The %d rival claims about epoch %d are still undecided, since their game has had only %d ticks in the %d blocks since the epoch closed.", f.claims, e.Number, f.ticks, waited)
+	default:
+		o.expected = min(o.expected, o.latest)
+		o.why = fmt.Sprintf("Validators have made %d rival claims about epoch %d. You need do nothing: with one honest validator online, the true claim wins.", f.claims, e.Number)
+	}
+	return o
+}
+
+func (f payoutForecast) stageOf(e ledger.Epoch) api.Stage {
+	switch {
+	case e.ConfirmedAt > 0:
+		return api.Stage_STAGE_CONFIRMED
+	case e.ClosedAt == 0 || f.claims == 0:
+		return api.Stage_STAGE_SAVED
+	case f.claims == 1:
+		return api.Stage_STAGE_CLAIMED
+	}
+	return api.Stage_STAGE_DISPUTED
+}
+
+func (f payoutForecast) whyTicksStopped(e ledger.Epoch) string {
+	why := fmt.Sprintf("The replicas have stopped the clock of epoch %d for the last %d blocks, since they cannot be sure that they hear every validator. "+
+		"No money is lost by that, and it is for the ledger's operators to mend.", e.Number, min(f.withheld, f.head.Height-e.ClosedAt))
+	if f.whyWithheld != nil {
+		why += fmt.Sprintf(" This replica finds that %v.", f.whyWithheld)
+	}
+	return why
+}
+
+// alarm is empty unless the escrow is short, which is the only theft that the ledger can see by itself.
+func (f payoutForecast) alarm() string {
+	if f.shortfall == 0 {
+		return ""
+	}
+	return fmt.Sprintf("the escrow has %s too little to pay what the confirmed state of epoch %d says is owed, "+
+		"so either Kestrel's program has made money, or a false claim was confirmed", phrase.Dollars(f.shortfall), f.last.Number)
+}
+
 // awaitingFunds is the outlook of a withdrawal that the escrow's shortfall holds up.
 // No time can be promised, since only more money in the escrow would end the wait.
 func (f payoutForecast) awaitingFunds(e ledger.Epoch) outlook {
-	o := outlook{stage: api.Stage_STAGE_SAVED, overdue: true}
-	if e.ConfirmedAt > 0 {
-		o.stage = api.Stage_STAGE_CONFIRMED
-	}
-	o.why = fmt.Sprintf("It is held up: the escrow has %s too little to pay what the confirmed state of epoch %d says is owed. "+
-		"Either Kestrel's program has made money, or a false claim was confirmed. Do not deposit.", phrase.Dollars(f.shortfall), f.last.Number)
-	return o
+	return outlook{stage: f.stageOf(e), overdue: true, why: "It is held up: " + f.alarm() + ". Do not deposit."}
 }
 
 // awaitingClose is the outlook of a withdrawal in the open epoch, which stays
 // open until the one before it is confirmed, paid and recorded.
-func (f payoutForecast) awaitingClose(e ledger.Epoch, w archive.Move) outlook {
+func (f payoutForecast) awaitingClose(e ledger.Epoch, saved uint64) outlook {
 	next, promised := f.head.Height+1, promise(f.constants)
-	due := max(e.DueAt(f.constants), w.Height)
+	due := max(e.DueAt(f.constants), saved)
 	o := outlook{
-		stage: api.Stage_STAGE_SAVED, why: fmt.Sprintf("The request is saved, and waits for epoch %d to close.", e.Number),
+		stage: api.Stage_STAGE_SAVED, why: fmt.Sprintf("It waits for epoch %d to close.", e.Number),
 		expected: max(due, next, f.confirmation()) + 1 + f.constants.Window + 1, latest: max(due, next) + promised,
 	}
 	if f.inPlay.Number == 0 {
-		if stage := f.last.Stage(); stage != chain.Resting && next > max(due, f.last.ConfirmedAt+usualPayoutBlocks) {
+		if stage := f.last.Stage(); stage != chain.Resting && next > f.last.ConfirmedAt+usualPayoutBlocks && (stage == chain.Paying || next > due) {
 			needs := map[chain.Stage]string{chain.Paying: "paid the pages of", chain.Recording: "given the ledger the state after"}[stage]
-			o.overdue, o.expected = true, 0
-			o.why = fmt.Sprintf("It is overdue: epoch %d cannot close until a validator has %s epoch %d. "+
-				"The latest time counts from now.", e.Number, needs, f.last.Number)
+			o.overdue, o.expected = next > due, 0
+			o.why = fmt.Sprintf("Epoch %d cannot close until a validator has %s epoch %d.", e.Number, needs, f.last.Number)
 		}
-		return o
+	} else {
+		earlier := f.awaitingPayout(f.inPlay, 0)
+		o.latest = max(due, earlier.latest) + promised
+		o.overdue, o.behind = next > max(due, earlier.latest), earlier.delayed()
+		if o.overdue || earlier.expected == 0 {
+			o.expected = 0
+		}
+		if o.overdue || o.behind {
+			o.why = fmt.Sprintf("Epoch %d cannot close until epoch %d is confirmed, which was promised by block %d. %s", e.Number, f.inPlay.Number, earlier.latest, earlier.why)
+		}
 	}
-	decidedBy := f.inPlay.ClosedAt + promised
-	o.latest = max(due, decidedBy) + promised
-	if next > max(due, decidedBy) {
-		o.overdue, o.expected = true, 0
-		o.why = fmt.Sprintf("It is overdue: epoch %d cannot close until epoch %d is confirmed, which was promised by block %d. "+
-			"No honest validator has kept within its budgets.", e.Number, f.inPlay.Number, decidedBy)
+	if o.overdue {
+		o.why = "It is overdue: " + strings.ToLower(o.why[:1]) + o.why[1:]
 	}
 	return o
 }
@@ -161,15 +230,40 @@ func (f payoutForecast) confirmation() uint64 {
 	}
 }
 
-func settledOutlook(status uint32) outlook {
-	if status == abi.Accepted {
-		return outlook{stage: api.Stage_STAGE_PAID, why: "The money is in the recipient's account on the ledger."}
+// mispaid is the rejection of a withdrawal in whose place something else was paid.
+const mispaid = "mispaid"
+
+// settledOutlook sets what a page paid at a withdrawal's place against what was due, and to whom.
+func settledOutlook(status uint32, paid, due *api.Payout) outlook {
+	const blame = " Either a false claim was confirmed, or Kestrel's program is at fault."
+	if status != abi.Accepted {
+		word, reason := api.Rejection(status)
+		return outlook{stage: api.Stage_STAGE_REJECTED, rejection: word, why: "Kestrel rejected it: " + reason + ". No money moved."}
 	}
-	word, reason := api.Rejection(status)
-	return outlook{stage: api.Stage_STAGE_REJECTED, rejection: word, why: "Kestrel rejected it: " + reason + ". No money moved."}
+	o := outlook{stage: api.Stage_STAGE_REJECTED, rejection: mispaid}
+	switch {
+	case paid.To != due.To:
+		o.why = fmt.Sprintf("The recipient got nothing: in its place the confirmed state paid %s to %s.", phrase.Dollars(paid.Amount), paid.To) + blame
+	case paid.Amount < due.Amount:
+		o.why = fmt.Sprintf("The recipient got only %s of the %s.", phrase.Dollars(paid.Amount), phrase.Dollars(due.Amount)) + blame
+	case paid.Amount > due.Amount:
+		o = outlook{stage: api.Stage_STAGE_PAID, why: fmt.Sprintf("The recipient got %s, which is more than was asked for.", phrase.Dollars(paid.Amount)) + blame}
+	default:
+		o = outlook{stage: api.Stage_STAGE_PAID, why: "The money is in the recipient's account on the ledger."}
+	}
+	return o
 }
 
-// estimate is the time of a block at or after the head.
-func (f payoutForecast) estimate(height uint64) time.Time {
-	return time.UnixMilli(f.head.Time).Add(time.Duration(height-f.head.Height) * time.Duration(f.constants.BlockTime))
+// describe reads no disk, so that a status is given whatever the archive lacks. A time that has passed is an estimate too.
+func (f payoutForecast) describe(o outlook) *api.Forecast {
+	return &api.Forecast{Stage: o.stage, Why: o.why, Expected: f.estimate(o.expected), Latest: f.estimate(o.latest), Overdue: o.overdue, Delayed: o.delayed()}
+}
+
+// estimate is a block's time if blocks keep their schedule, or nil for a height of 0.
+func (f payoutForecast) estimate(height uint64) *api.Moment {
+	if height == 0 {
+		return nil
+	}
+	ahead := (time.Duration(height) - time.Duration(f.head.Height)) * time.Duration(f.constants.BlockTime)
+	return &api.Moment{Height: height, Time: timestamppb.New(time.UnixMilli(f.head.Time).Add(ahead))}
 }

@@ -1,19 +1,20 @@
 package replica
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
+	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
-	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
 
 func TestAShortEscrowIsNotBlamedOnValidators(t *testing.T) {
 	now := payoutForecast{constants: chain.Reference(), head: chain.Header{Height: 9000}, last: ledger.Epoch{Number: 1}, shortfall: 12_34}
 	for _, e := range []ledger.Epoch{{Number: 1, OpenedAt: 1, ClosedAt: 1800, ConfirmedAt: 2101}, {Number: 2, OpenedAt: 1801}} {
-		p := now.outlook(e, archive.Move{Height: e.OpenedAt}, archive.Settlement{})
+		p := now.outlook(e, e.OpenedAt, 0)
 		if !strings.Contains(p.why, "the escrow has $12.34 too little") || strings.Contains(p.why, "validator") || p.expected != 0 || !p.overdue {
 			t.Errorf("epoch %d: %+v", e.Number, p)
 		}
@@ -27,7 +28,7 @@ func TestStagesAndForecasts(t *testing.T) {
 	confirmed := ledger.Epoch{Number: 1, OpenedAt: 1, ClosedAt: 1800, ConfirmedAt: 2101}
 	second := ledger.Epoch{Number: 2, OpenedAt: 1801}
 	at := func(height uint64, inPlay ledger.Epoch, claims int, best uint64) payoutForecast {
-		return payoutForecast{constants: chain.Reference(), head: chain.Header{Height: height}, inPlay: inPlay, claims: claims, bestTotal: best}
+		return payoutForecast{constants: chain.Reference(), head: chain.Header{Height: height}, inPlay: inPlay, claims: claims, bestTotal: best, ticks: min(height-inPlay.ClosedAt, 400)}
 	}
 	short := at(1900, closed, 1, 99)
 	short.constants.EpochBlocks = 10
@@ -54,7 +55,7 @@ func TestStagesAndForecasts(t *testing.T) {
 		{at(2439, closed, 2, 50), closed, 0, "disputed", 2440, 2440},
 		{at(2440, closed, 2, 50), closed, 0, "disputed overdue", 0, 2440},
 		{at(2440, closed, 1, 100), closed, 0, "claimed overdue", 2641, 2440},
-		{at(3599, closed, 0, 0), second, 0, "saved", 4202, 4240},
+		{at(3599, closed, 0, 0), second, 0, "saved", 0, 4240},
 		{at(3600, closed, 0, 0), second, 0, "saved overdue", 0, 4240},
 		{held, second, 0, "saved overdue", 0, 4241},
 		{at(2200, ledger.Epoch{}, 0, 0), confirmed, 0, "confirmed", 0, 2440},
@@ -63,17 +64,69 @@ func TestStagesAndForecasts(t *testing.T) {
 		{at(2102, ledger.Epoch{}, 0, 0), confirmed, abi.Accepted, "paid", 0, 0},
 		{at(2102, ledger.Epoch{}, 0, 0), confirmed, abi.Overdraft, "rejectedoverdraft", 0, 0},
 	} {
-		settled := archive.Settlement{Status: tc.status}
+		p := tc.now.outlook(tc.epoch, tc.epoch.OpenedAt, 0)
 		if tc.status != 0 {
-			settled.Height = tc.now.head.Height
+			p = settledOutlook(tc.status, &api.Payout{}, &api.Payout{})
 		}
-		p := tc.now.outlook(tc.epoch, archive.Move{Height: tc.epoch.OpenedAt}, settled)
 		got := p.stage.Word() + p.rejection
 		if p.overdue && strings.HasPrefix(p.why, "It is overdue: ") {
 			got += " overdue"
 		}
 		if got != tc.want || p.expected != tc.expected || p.latest != tc.latest {
 			t.Errorf("epoch %d at block %d: got %+v, want %s, %d, %d", tc.epoch.Number, tc.now.head.Height, p, tc.want, tc.expected, tc.latest)
+		}
+	}
+}
+
+// Bug 604.
+func TestADelayIsGivenItsTrueCauseAndEndsThePromise(t *testing.T) {
+	closed, second := ledger.Epoch{Number: 1, OpenedAt: 1, ClosedAt: 1800}, ledger.Epoch{Number: 2, OpenedAt: 1801}
+	for _, tc := range []struct {
+		name                  string
+		height                uint64
+		claims                int
+		best, ticks, withheld uint64
+		cause                 string // It is empty if the promise holds.
+	}{
+		{"a few ticks are lost", 1900, 1, 80, 80, 19, ""},
+		{"lanes are full", 2000, 900, 10, 40, 0, ""},
+		{"ticks have just stopped", 1900, 1, 70, 70, 20, "stopped the clock of epoch 1 for the last 20 blocks"},
+		{"ticks stopped long ago", 9000, 1, 70, 70, 7000, "finds that probes are lost"},
+		{"ticks stopped in a dispute", 9000, 2, 70, 70, 7000, "stopped the clock"},
+		{"ticks stopped before any claim", 9000, 0, 0, 0, 8000, "for the last 7200 blocks"},
+		{"ticks have come back", 2400, 1, 75, 75, 0, "gained only 75 in the 600 blocks"},
+		{"ticks have come back to a dispute", 2400, 2, 70, 75, 0, "only 75 ticks in the 600 blocks"},
+		{"nobody claims", 2400, 0, 0, 0, 0, "none seems to be running"},
+		{"nobody plays", 2500, 2, 10, 690, 0, "no honest validator has kept"},
+	} {
+		now := payoutForecast{
+			constants: chain.Reference(), head: chain.Header{Height: tc.height}, inPlay: closed, last: closed,
+			claims: tc.claims, bestTotal: tc.best, ticks: tc.ticks, withheld: tc.withheld, whyWithheld: errors.New("probes are lost"),
+		}
+		for _, e := range []ledger.Epoch{closed, second} {
+			o := now.outlook(e, e.OpenedAt, 0)
+			blamed := strings.Contains(strings.ToLower(o.why), "no honest validator")
+			if o.delayed() != (tc.cause != "") || !strings.Contains(o.why, tc.cause) || blamed != (tc.name == "nobody plays") {
+				t.Errorf("%s, epoch %d: %+v", tc.name, e.Number, o)
+			}
+		}
+	}
+}
+
+// Bug 603.
+func TestAWithdrawalIsPaidOnlyIfItsPagePaidIt(t *testing.T) {
+	for _, tc := range []struct {
+		paid *api.Payout
+		want string
+	}{
+		{&api.Payout{To: "ann", Amount: 25_00}, "paid: The money is in"},
+		{&api.Payout{To: "ann", Amount: 26_00}, "paid: The recipient got $26.00"},
+		{&api.Payout{To: "ann", Amount: 1}, "rejectedmispaid: The recipient got only $0.01 of the $25.00"},
+		{&api.Payout{To: "thief", Amount: 25_00}, "rejectedmispaid: The recipient got nothing"},
+	} {
+		o := settledOutlook(abi.Accepted, tc.paid, &api.Payout{To: "ann", Amount: 25_00})
+		if got := o.stage.Word() + o.rejection + ": " + o.why; !strings.HasPrefix(got, tc.want) || o.delayed() {
+			t.Errorf("%v: %s", tc.paid, got)
 		}
 	}
 }

@@ -105,7 +105,11 @@ func scrapeLedger(s *scrape.Readings, l *ledger.Ledger) {
 	s.Gauge("escrow_cents", "The money that backs Kestrel's balances.", float64(l.Totals().Escrow))
 	s.Gauge("escrow_shortfall_cents", "What the escrow lacks to pay a confirmed epoch.", float64(l.Shortfall()))
 	s.Gauge("seats", "The seats that are taken.", float64(len(l.Seats())))
-	s.Gauge("claims", "The claims in the game being played.", float64(newPayoutForecast(l).claims))
+	claims := 0
+	if g := l.Game(); g != nil {
+		claims = len(g.Claims())
+	}
+	s.Gauge("claims", "The claims in the game being played.", float64(claims))
 	s.Gauge("payout_wait_blocks", "Blocks since the close of the oldest epoch that is still to be confirmed or paid.", float64(longestWait(l)))
 	s.Gauge("payout_promise_blocks", "The wait within which promise 2 says that an epoch is paid.", float64(promise(l.Constants())))
 }

@@ -18,7 +18,7 @@ func (r *Replica) Move(ctx context.Context, request *api.MoveRequest) (*api.Move
 		return nil, err
 	}
 	var now payoutForecast
-	if err := r.read(ctx, func(l *ledger.Ledger) { now = newPayoutForecast(l) }); err != nil {
+	if err := r.read(ctx, func(l *ledger.Ledger) { now = r.forecast(l) }); err != nil {
 		return nil, err
 	}
 	answer := &api.MoveResponse{Height: now.head.Height}

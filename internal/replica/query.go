@@ -98,6 +98,8 @@ func (r *Replica) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 		}
 		answer.OpenEpoch, answer.ConfirmedEpoch, answer.Accounts = l.OpenEpoch(), l.ConfirmedEpoch(), uint32(l.Accounts())
 		answer.RecordedEpoch, answer.AccountPrice = l.RecordedEpoch(), r.constants.AccountPrice(l.Accounts())
+		now := r.forecast(l)
+		answer.Alarm, answer.Forecast = now.alarm(), now.describe(now.outlook(now.open, answer.Height+1, 0))
 		totals := l.Totals()
 		answer.Escrow, answer.Fees, answer.Burnt = totals.Escrow, totals.Fees, totals.Burnt
 		for n := uint64(1); n <= l.ConfirmedEpoch(); n++ {
@@ -169,6 +171,13 @@ func (r *Replica) Epoch(ctx context.Context, request *api.EpochRequest) (*api.Ep
 		}
 		if e.ConfirmedAt > 0 {
 			epoch.Span, epoch.End, epoch.Claimant = e.Span.String(), e.End.String(), e.Claimant.String()
+		}
+		if e.ClosedAt > 0 && e.PaidAt == 0 {
+			now, page := r.forecast(l), uint32(0)
+			if len(epoch.UnpaidPages) > 0 {
+				page = epoch.UnpaidPages[0]
+			}
+			epoch.Forecast = now.describe(now.outlook(e, e.ClosedAt, page))
 		}
 		answer.Epoch = epoch
 	})

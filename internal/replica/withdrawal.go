@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
@@ -34,7 +36,7 @@ func (r *Replica) readAccount(ctx context.Context, address string) (now payoutFo
 	}
 	daemon.Dear(ctx) // A list follows.
 	err = r.read(ctx, func(l *ledger.Ledger) {
-		now = newPayoutForecast(l)
+		now = r.forecast(l)
 		if a, ok := l.Account(key); ok {
 			account = &a
 		}
@@ -96,39 +98,54 @@ func (r *Replica) describeWithdrawal(now payoutForecast, w archive.Move) (*api.W
 		settled = archive.Settlement{}
 	}
 	e := r.epochAsOf(now, w.Epoch)
-	o := now.outlook(e, w, settled)
+	var o outlook
+	var paid *api.Payout
+	if settled.Status == abi.Accepted {
+		paid = &api.Payout{To: r.keyAt(settled.Payee).String(), Amount: settled.Amount}
+	}
+	due := &api.Payout{To: w.To.String(), Amount: w.Amount}
+	if w.Sale != (archive.Sale{}) {
+		due.To = r.keyAt(w.Sale.Buyer).String()
+	}
+	if settled.Height > 0 {
+		o = settledOutlook(settled.Status, paid, due)
+	} else {
+		o = now.outlook(e, w.Height, w.Page())
+	}
 	moment := func(height uint64) *api.Moment {
-		if height == 0 {
-			return nil
-		}
-		at := now.estimate(height)
-		if height < now.head.Height && err == nil {
+		m := now.estimate(height)
+		if m != nil && height < now.head.Height && err == nil {
+			var at time.Time
 			at, err = r.applied.archive.Time(height)
+			m.Time = timestamppb.New(at)
 		}
-		return &api.Moment{Height: height, Time: timestamppb.New(at)}
+		return m
 	}
 	described := &api.Withdrawal{
 		Id: w.ID.String(), Sender: w.Sender.String(), To: w.To.String(), Amount: w.Amount,
 		Epoch: w.Epoch, Number: w.Number, Page: w.Page(),
-		Stage: o.stage, Rejection: o.rejection, Why: o.why, Overdue: o.overdue,
-		Saved: moment(w.Height), Closed: moment(e.ClosedAt), Confirmed: moment(e.ConfirmedAt), Settled: moment(settled.Height),
+		Stage: o.stage, Rejection: o.rejection, Why: o.why, Overdue: o.overdue, Delayed: o.delayed(), Payout: paid,
+		Message: &api.MessageID{Chain: r.chain.String(), Epoch: w.Epoch, Number: w.Message},
+		Saved:   moment(w.Height), Closed: moment(e.ClosedAt), Confirmed: moment(e.ConfirmedAt), Settled: moment(settled.Height),
 		Expected: moment(o.expected), Latest: moment(o.latest),
 	}
 	if w.Sale != (archive.Sale{}) {
-		described.Sale = &api.Sale{Buyer: r.keyAt(w.Sale.Buyer).String(), Price: w.Sale.Price, Arrived: w.Sale.Arrived}
-		described.Why = whyBought(w.Sale, o.stage)
+		described.Sale = &api.Sale{Buyer: due.To, Price: w.Sale.Price, Arrived: w.Sale.Arrived}
+		described.Why = whyBought(w.Sale, o)
 	}
 	return described, err
 }
 
 // whyBought is for the withdrawal's owner, whom its further stages do not concern. It leads
 // with what arrived, since anyone can buy their own overdraft of any amount for a few cents.
-func whyBought(sale archive.Sale, stage api.Stage) string {
+func whyBought(sale archive.Sale, o outlook) string {
 	why := fmt.Sprintf("%s has arrived in the recipient's account on the ledger, from a buyer.", phrase.Dollars(sale.Arrived))
-	switch stage {
-	case api.Stage_STAGE_PAID:
+	switch {
+	case o.stage == api.Stage_STAGE_PAID:
 		return why + " The escrow has since paid the buyer."
-	case api.Stage_STAGE_REJECTED:
+	case o.rejection == mispaid:
+		return why + " The escrow did not pay the buyer for it, and that is the buyer's loss."
+	case o.stage == api.Stage_STAGE_REJECTED:
 		return why + " Kestrel rejected it, and that is the buyer's loss."
 	}
 	return why + " The buyer waits for the escrow."

@@ -1,6 +1,7 @@
 // The TypeScript client of the Kestrel bridge. Start with Client, and see README.md.
 
 export { formatAddress, parseAddress } from './address.js';
+export { gatherAlarms, type Alarm, type Alarms, type AlarmSources } from './alarms.js';
 export { chooseTip, DEFAULT_MAX_TIP, limitAccountFee, type Market } from './bid.js';
 export { Client, Refusal, type ClientOptions, type Saved, type SellOptions, type SendOptions, type Sold } from './client.js';
 export { formatDollars, parseDollars } from './dollars.js';

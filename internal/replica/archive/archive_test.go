@@ -49,7 +49,7 @@ func newHistory() (h history) {
 		if epoch := height / busyEvery; height%busyEvery == 0 {
 			b.Entries = []chain.Entry{{Expiry: height, Move: chain.Withdraw{Amount: height, Quotes: make([]chain.Quote, 1)}}}
 			b.Outcome = chain.Outcome{Epoch: epoch, Messages: []chain.Message{{From: 1}}, Charges: make([]chain.Charge, 1)}
-			b.Outcome.Payouts = []chain.Payout{{Epoch: epoch - 1, Record: chain.Record{Status: abi.Accepted}}}
+			b.Outcome.Payouts = []chain.Payout{{Epoch: epoch - 1, Record: chain.Record{Status: abi.Accepted, To: 2, Amount: height - busyEvery}, Payee: 4}}
 			b.Outcome.Sales = []chain.Sale{{Epoch: epoch, Buyer: 3, To: 2, Amount: height, Price: height - 1, Arrived: height - 2}}
 		}
 		b.Body, b.Results = chain.BodyDigest(b.Entries), b.Outcome.Digest()
@@ -129,7 +129,7 @@ func (h history) question(t testing.TB, a *Archive) (unanswered int) {
 		w, found, err := a.Move(id, 1)
 		if judge(found && w.Height == b.Height && w.Amount == b.Height && w.Sale == Sale{3, b.Height - 1, b.Height - 2}, err, "the withdrawal", b.Height); err == nil && b.Height+busyEvery <= top {
 			settled, err := a.Settlement(w)
-			judge(settled == Settlement{b.Height + busyEvery, abi.Accepted}, err, "the payout", b.Height)
+			judge(settled == Settlement{b.Height + busyEvery, abi.Accepted, 4, b.Height}, err, "the payout", b.Height)
 		}
 		whole, err := a.Block(b.Height)
 		judge(whole != nil && len(whole.Outcome.Messages) == 1, err, "the inbox", b.Height)

@@ -70,12 +70,6 @@ type Move struct {
 	Message uint32
 }
 
-// Settlement is how a withdrawal ended. Its height is 0 if it has not.
-type Settlement struct {
-	Height uint64
-	Status uint32 // abi.Accepted and so on
-}
-
 func moveKey(id chain.MoveID) []byte { return append([]byte{keyMove}, id[:]...) }
 
 // index makes all of a block's keys. Blocks are indexed in any order, so the
@@ -83,7 +77,6 @@ func moveKey(id chain.MoveID) []byte { return append([]byte{keyMove}, id[:]...) 
 // Pruning deletes a block's keys by making them again.
 // Queries read them with find and scan, which refuse to guess.
 func index(chainID chain.ID, b *chain.Block, put func(key, value []byte)) {
-	out := &b.Outcome
 	var stamp wire.Writer
 	stamp.U64(uint64(b.Time))
 	stamp.B32(b.Hash())
@@ -91,19 +84,7 @@ func index(chainID chain.ID, b *chain.Block, put func(key, value []byte)) {
 	put(key(keyTime, b.Height), stamp)
 	indexMoves(chainID, b, put)
 	indexEvents(chainID, b, put)
-
-	// A page is paid whole, so its payouts lie together. One key holds them all.
-	var w wire.Writer
-	for rest := out.Payouts; len(rest) > 0; {
-		page := key(keyPage, rest[0].Epoch, uint64(rest[0].Number/abi.PageRecords))
-		w = w[:0]
-		w.U64(b.Height)
-		for first := true; len(rest) > 0 && (first || rest[0].Number%abi.PageRecords != 0); first = false {
-			w.U32(rest[0].Status)
-			rest = rest[1:]
-		}
-		put(page, w)
-	}
+	indexPayouts(b, put)
 }
 
 func indexMoves(chainID chain.ID, b *chain.Block, put func(key, value []byte)) {
@@ -205,14 +186,4 @@ func (a *Archive) Withdrawals(sender chain.Account, before Serial, limit int) ([
 		list = append(list, w)
 	}
 	return list, nil
-}
-
-// Settlement finds how a withdrawal ended.
-func (a *Archive) Settlement(w Move) (Settlement, error) {
-	value, err := a.find(key(keyPage, w.Epoch, uint64(w.Page())), w.Height)
-	at := 8 + 4*int(w.Number%abi.PageRecords)
-	if err != nil || len(value) < at+4 {
-		return Settlement{}, err
-	}
-	return Settlement{binary.LittleEndian.Uint64(value), binary.LittleEndian.Uint32(value[at:])}, nil
 }

@@ -76,13 +76,16 @@ func (w *Wallet) inKestrel(ctx context.Context, a *api.Account) (*api.BalanceRes
 	})
 }
 
-// Chain reports how the chain stands.
-func (w *Wallet) Chain(ctx context.Context) error {
+// Chain reports how the chain stands, with the alarms of the ledger, the watchers and some providers.
+func (w *Wallet) Chain(ctx context.Context, providers ...*client.Watcher) error {
 	s, err := ask(ctx, w, w.Ledger.Status)
+	alarms := w.alarms(ctx, s, providers)
 	if err != nil {
+		w.noteAlarms(alarms)
 		return err
 	}
 	var text strings.Builder
+	text.WriteString(describeAlarms(alarms))
 	fmt.Fprintf(&text, "Chain    %s %q\nBlock    %d, at %s\n", s.Chain, s.Name, s.Height, clock(s.Time.AsTime()))
 	fmt.Fprintf(&text, "Epochs   %d is open, and %d confirmed", s.OpenEpoch, s.ConfirmedEpoch)
 	if s.ConfirmedEpoch+1 < s.OpenEpoch {
@@ -98,9 +101,18 @@ func (w *Wallet) Chain(ctx context.Context) error {
 	if rates, err := ask(ctx, w, w.Ledger.Rates); err == nil { // the rest is worth showing without them
 		fmt.Fprintf(&text, "Tips     %s for a slot, and %s for a call's unit\n", phrase.Dollars(rates.Slot), phrase.Dollars(rates.CallUnit))
 	}
-	fmt.Fprintf(&text, "Promise  paid within %d + %d blocks of an epoch's close, if one honest validator keeps within its budgets\n",
-		s.Constants.Window, s.DisputeBound)
-	return w.report(s, text.String())
+	switch f := s.Forecast; {
+	case f.GetDelayed():
+		fmt.Fprintf(&text, "Delayed  No time can be promised for a new withdrawal. %s\n", f.Why)
+	case len(alarms.Raised) == 0:
+		fmt.Fprintf(&text, "Payouts  a withdrawal made now is expected at %s\n", moment(f.GetExpected()))
+		fmt.Fprintf(&text, "Promise  paid within %d + %d blocks of an epoch's close, if one honest validator keeps within its budgets\n",
+			s.Constants.Window, s.DisputeBound)
+	}
+	if len(w.Watchers)+len(providers) == 0 {
+		text.WriteString("Alarms   only a watcher can tell that a lie has won; name one with --watchers or KESTREL_WATCHERS\n")
+	}
+	return w.reportBeside(s, "alarms", alarms, text.String())
 }
 
 // Withdrawals reports the newest withdrawals that an account sent.
@@ -112,12 +124,23 @@ func (w *Wallet) Withdrawals(ctx context.Context, key chain.Key) error {
 		return err
 	}
 	var text strings.Builder
+	heard := len(w.Watchers) > 0 && !w.JSON
 	for _, d := range answer.Withdrawals {
+		var v verdict
+		if heard && !arrived(d) {
+			v = w.askEveryWatcher(ctx, d.Message)
+			heard = v.answer != nil // A silent watcher must not cost its timeout for each line.
+		}
 		standing := strings.TrimSpace(d.Stage.Word() + " " + d.Rejection)
-		if d.Sale != nil {
+		switch {
+		case d.Sale != nil:
 			standing = "bought for " + phrase.Dollars(d.Sale.Arrived)
-		} else if d.Overdue {
+		case v.err() != nil:
+			standing += ", will be rejected: " + v.answer.Rejection
+		case d.Overdue:
 			standing += ", overdue"
+		case d.Delayed:
+			standing += ", delayed"
 		}
 		fmt.Fprintf(&text, "%s  epoch %d  %s  %s\n", d.Id, d.Epoch, phrase.Dollars(d.Amount), standing)
 	}

@@ -97,12 +97,17 @@ func (w *Wallet) reportWith(value any, v verdict, text string) error {
 	if v.answer == nil {
 		return w.report(value, text)
 	}
+	return w.reportBeside(value, "verdict", v.answer, text)
+}
+
+// reportBeside is report, with one more field in the JSON.
+func (w *Wallet) reportBeside(value any, name string, field any, text string) error {
 	var fields map[string]json.RawMessage
 	line, err := encode(value)
 	if err := errors.Join(err, json.Unmarshal(line, &fields)); err != nil {
 		return err
 	}
-	fields["verdict"], err = encode(v.answer)
+	fields[name], err = encode(field)
 	if err != nil {
 		return err
 	}
@@ -200,6 +205,8 @@ func describeStage(d *api.Withdrawal, v verdict) string {
 		when = "Expect no payout: the ledger will record the rejection once the epoch is confirmed."
 	case d.Expected.GetHeight() > d.Latest.GetHeight():
 		when = fmt.Sprintf("Expected at %s, although promised by %s.", moment(d.Expected), moment(d.Latest))
+	case d.Expected != nil && d.Delayed:
+		when = fmt.Sprintf("Expected at %s, but no time can be promised.", moment(d.Expected))
 	case d.Expected != nil:
 		when = fmt.Sprintf("Expected at %s, and at the latest %s.", moment(d.Expected), moment(d.Latest))
 	}

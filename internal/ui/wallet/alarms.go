@@ -1,0 +1,59 @@
+package wallet
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/client"
+)
+
+// RefuseDuringAlarm fails while the ledger, a watcher or a provider has an alarm. A watcher that
+// does not answer only gets a note, or anyone who could flood it could stop all deposits.
+func (w *Wallet) RefuseDuringAlarm(ctx context.Context, providers ...*client.Watcher) error {
+	status, err := ask(ctx, w, w.Ledger.Status)
+	if err != nil {
+		return err
+	}
+	alarms := w.alarms(ctx, status, providers)
+	if err := alarms.Err(); err != nil {
+		return fmt.Errorf("nothing was deposited, since the money could be lost while %w", err)
+	}
+	w.noteAlarms(alarms)
+	return nil
+}
+
+// NoteAlarms tells of every alarm that stands. It fails if the ledger does not answer, but asks the others all the same.
+func (w *Wallet) NoteAlarms(ctx context.Context, providers ...*client.Watcher) error {
+	status, err := ask(ctx, w, w.Ledger.Status)
+	w.noteAlarms(w.alarms(ctx, status, providers))
+	return err
+}
+
+func (w *Wallet) alarms(ctx context.Context, status *api.StatusResponse, providers []*client.Watcher) client.Alarms {
+	ctx, cancel := context.WithTimeout(ctx, w.Timeout)
+	defer cancel()
+	return client.GatherAlarms(ctx, status, slices.Concat(w.Watchers, providers)...)
+}
+
+func (w *Wallet) noteAlarms(alarms client.Alarms) {
+	if text := describeAlarms(alarms); text != "" {
+		w.note("%s", text)
+	}
+}
+
+func describeAlarms(alarms client.Alarms) string {
+	var text strings.Builder
+	for _, a := range alarms.Raised {
+		fmt.Fprintf(&text, "ALARM    %s says: %s\n", a.Source, a.Text)
+	}
+	if len(alarms.Raised) > 0 {
+		text.WriteString("         Do not deposit. Money in Kestrel may not be paid out.\n")
+	}
+	for _, a := range alarms.Unheard {
+		fmt.Fprintf(&text, "Unheard  %s could not be asked for its alarm: %s\n", a.Source, a.Text)
+	}
+	return text.String()
+}

@@ -1,0 +1,54 @@
+// Gathering all that the ledger and some watchers say is wrong with a chain, as client/alarms.go does.
+
+import { dial, naming, type CallOptions } from './failover.js';
+import { Watcher } from './gen/watcher_pb.js';
+
+/** How long a watcher has to say whether it has an alarm. */
+const PATIENCE_MS = 4000;
+/** Anyone can run a watcher. This is far more than a status takes. */
+const MAX_ANSWER_BYTES = 16 << 10;
+const MAX_TEXT = 1000;
+
+/** What one node says is wrong. The source is "the ledger", or a watcher's address. */
+export interface Alarm {
+  source: string;
+  text: string;
+}
+
+export interface Alarms {
+  /** While there is one, money that is deposited may be lost. */
+  raised: Alarm[];
+  /** The watchers that gave no answer, and why. They may have an alarm too. */
+  unheard: Alarm[];
+}
+
+/** Whom to ask. A `ClientOptions` will do. */
+export interface AlarmSources {
+  watchers?: string[];
+  providers?: string[];
+  chain?: string;
+  fetch?: typeof globalThis.fetch;
+}
+
+/**
+ * Takes the ledger's alarm from its status, if there is one, and asks all the watchers and providers for theirs at once.
+ * The ledger cannot tell that a lie has won; only they can.
+ */
+export async function gatherAlarms(
+  status: { alarm: string } | undefined,
+  { watchers = [], providers = [], chain, fetch }: AlarmSources,
+  { signal }: CallOptions = {},
+): Promise<Alarms> {
+  const sources = [...new Set([...watchers, ...providers])];
+  const send = naming(() => chain, fetch);
+  const answers = await Promise.allSettled(
+    sources.map(async (source) => dial(Watcher, source, send, MAX_ANSWER_BYTES).status({}, { signal, timeoutMs: PATIENCE_MS })),
+  );
+  signal?.throwIfAborted();
+  const all: Alarms = { raised: status?.alarm ? [{ source: 'the ledger', text: status.alarm }] : [], unheard: [] };
+  answers.forEach((answer, i) => {
+    const [list, text] = answer.status === 'fulfilled' ? [all.raised, answer.value.alarm] : [all.unheard, String(answer.reason)];
+    if (text) list.push({ source: sources[i]!, text: text.slice(0, MAX_TEXT) });
+  });
+  return all;
+}
