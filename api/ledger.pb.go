@@ -522,7 +522,9 @@ type StatusResponse struct {
 	// ledger cannot tell that a lie has won, so ask the watchers for their alarms too.
 	Alarm string `protobuf:"bytes,50,opt,name=alarm,proto3" json:"alarm,omitempty"`
 	// For a withdrawal that the next block saves, and that is not sold.
-	Forecast      *Forecast `protobuf:"bytes,51,opt,name=forecast,proto3" json:"forecast,omitempty"`
+	Forecast *Forecast `protobuf:"bytes,51,opt,name=forecast,proto3" json:"forecast,omitempty"`
+	// The chain was founded as a trial, and is only for play money.
+	Trial         bool `protobuf:"varint,60,opt,name=trial,proto3" json:"trial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -690,15 +692,23 @@ func (x *StatusResponse) GetForecast() *Forecast {
 	return nil
 }
 
+func (x *StatusResponse) GetTrial() bool {
+	if x != nil {
+		return x.Trial
+	}
+	return false
+}
+
 // Forecast says when withdrawals will be paid. Its fields mean what a Withdrawal's do.
 type Forecast struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stage         Stage                  `protobuf:"varint,1,opt,name=stage,proto3,enum=kestrel.v1.Stage" json:"stage,omitempty"`
-	Why           string                 `protobuf:"bytes,2,opt,name=why,proto3" json:"why,omitempty"`
-	Expected      *Moment                `protobuf:"bytes,3,opt,name=expected,proto3" json:"expected,omitempty"`
-	Latest        *Moment                `protobuf:"bytes,4,opt,name=latest,proto3" json:"latest,omitempty"`
-	Overdue       bool                   `protobuf:"varint,5,opt,name=overdue,proto3" json:"overdue,omitempty"`
-	Delayed       bool                   `protobuf:"varint,6,opt,name=delayed,proto3" json:"delayed,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Stage Stage                  `protobuf:"varint,1,opt,name=stage,proto3,enum=kestrel.v1.Stage" json:"stage,omitempty"`
+	Why   string                 `protobuf:"bytes,2,opt,name=why,proto3" json:"why,omitempty"`
+	// Heights, each 0 if there is no telling.
+	Expected      uint64 `protobuf:"varint,3,opt,name=expected,proto3" json:"expected,omitempty"`
+	Latest        uint64 `protobuf:"varint,4,opt,name=latest,proto3" json:"latest,omitempty"`
+	Overdue       bool   `protobuf:"varint,5,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	Delayed       bool   `protobuf:"varint,6,opt,name=delayed,proto3" json:"delayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -747,18 +757,18 @@ func (x *Forecast) GetWhy() string {
 	return ""
 }
 
-func (x *Forecast) GetExpected() *Moment {
+func (x *Forecast) GetExpected() uint64 {
 	if x != nil {
 		return x.Expected
 	}
-	return nil
+	return 0
 }
 
-func (x *Forecast) GetLatest() *Moment {
+func (x *Forecast) GetLatest() uint64 {
 	if x != nil {
 		return x.Latest
 	}
-	return nil
+	return 0
 }
 
 func (x *Forecast) GetOverdue() bool {
@@ -3797,7 +3807,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\"\n" +
 	"\rblock_time_ms\x18\x03 \x01(\x04R\vblockTimeMs\x12\x12\n" +
 	"\x04rest\x18\x04 \x01(\rR\x04rest\"\x0f\n" +
-	"\rStatusRequest\"\xfe\x04\n" +
+	"\rStatusRequest\"\x94\x05\n" +
 	"\x0eStatusResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\tR\x04head\x12.\n" +
@@ -3819,12 +3829,13 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0erecorded_epoch\x18\x10 \x01(\x04R\rrecordedEpoch\x12#\n" +
 	"\raccount_price\x18\x14 \x01(\x04R\faccountPrice\x12\x14\n" +
 	"\x05alarm\x182 \x01(\tR\x05alarm\x120\n" +
-	"\bforecast\x183 \x01(\v2\x14.kestrel.v1.ForecastR\bforecast\"\xd5\x01\n" +
+	"\bforecast\x183 \x01(\v2\x14.kestrel.v1.ForecastR\bforecast\x12\x14\n" +
+	"\x05trial\x18< \x01(\bR\x05trial\"\xad\x01\n" +
 	"\bForecast\x12'\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x11.kestrel.v1.StageR\x05stage\x12\x10\n" +
-	"\x03why\x18\x02 \x01(\tR\x03why\x12.\n" +
-	"\bexpected\x18\x03 \x01(\v2\x12.kestrel.v1.MomentR\bexpected\x12*\n" +
-	"\x06latest\x18\x04 \x01(\v2\x12.kestrel.v1.MomentR\x06latest\x12\x18\n" +
+	"\x03why\x18\x02 \x01(\tR\x03why\x12\x1a\n" +
+	"\bexpected\x18\x03 \x01(\x04R\bexpected\x12\x16\n" +
+	"\x06latest\x18\x04 \x01(\x04R\x06latest\x12\x18\n" +
 	"\aoverdue\x18\x05 \x01(\bR\aoverdue\x12\x18\n" +
 	"\adelayed\x18\x06 \x01(\bR\adelayed\">\n" +
 	"\aProgram\x12\x14\n" +
@@ -4185,71 +4196,69 @@ var file_ledger_proto_depIdxs = []int32{
 	10, // 3: kestrel.v1.StatusResponse.program:type_name -> kestrel.v1.Program
 	9,  // 4: kestrel.v1.StatusResponse.forecast:type_name -> kestrel.v1.Forecast
 	0,  // 5: kestrel.v1.Forecast.stage:type_name -> kestrel.v1.Stage
-	47, // 6: kestrel.v1.Forecast.expected:type_name -> kestrel.v1.Moment
-	47, // 7: kestrel.v1.Forecast.latest:type_name -> kestrel.v1.Moment
-	15, // 8: kestrel.v1.ReplicaResponse.disk:type_name -> kestrel.v1.Disk
-	14, // 9: kestrel.v1.ReplicaResponse.holders:type_name -> kestrel.v1.Holder
-	18, // 10: kestrel.v1.AccountResponse.account:type_name -> kestrel.v1.Account
-	19, // 11: kestrel.v1.Account.seat:type_name -> kestrel.v1.Seat
-	19, // 12: kestrel.v1.SeatsResponse.seats:type_name -> kestrel.v1.Seat
-	24, // 13: kestrel.v1.EpochResponse.epoch:type_name -> kestrel.v1.Epoch
-	9,  // 14: kestrel.v1.Epoch.forecast:type_name -> kestrel.v1.Forecast
-	27, // 15: kestrel.v1.GameResponse.game:type_name -> kestrel.v1.Game
-	29, // 16: kestrel.v1.Game.claims:type_name -> kestrel.v1.Claim
-	28, // 17: kestrel.v1.Game.tally:type_name -> kestrel.v1.Tally
-	32, // 18: kestrel.v1.MoveResponse.move:type_name -> kestrel.v1.Move
-	47, // 19: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
-	33, // 20: kestrel.v1.Move.message:type_name -> kestrel.v1.MessageID
-	38, // 21: kestrel.v1.Move.withdrawal:type_name -> kestrel.v1.Withdrawal
-	38, // 22: kestrel.v1.WithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
-	38, // 23: kestrel.v1.WithdrawalsResponse.withdrawals:type_name -> kestrel.v1.Withdrawal
-	0,  // 24: kestrel.v1.Withdrawal.stage:type_name -> kestrel.v1.Stage
-	47, // 25: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
-	47, // 26: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
-	47, // 27: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
-	47, // 28: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
-	47, // 29: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
-	47, // 30: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
-	40, // 31: kestrel.v1.Withdrawal.sale:type_name -> kestrel.v1.Sale
-	39, // 32: kestrel.v1.Withdrawal.payout:type_name -> kestrel.v1.Payout
-	33, // 33: kestrel.v1.Withdrawal.message:type_name -> kestrel.v1.MessageID
-	43, // 34: kestrel.v1.FeedResponse.events:type_name -> kestrel.v1.Event
-	1,  // 35: kestrel.v1.Event.kind:type_name -> kestrel.v1.EventKind
-	47, // 36: kestrel.v1.Event.at:type_name -> kestrel.v1.Moment
-	32, // 37: kestrel.v1.Event.move:type_name -> kestrel.v1.Move
-	44, // 38: kestrel.v1.Event.verdict:type_name -> kestrel.v1.VerdictResponse
-	48, // 39: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
-	2,  // 40: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
-	5,  // 41: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
-	7,  // 42: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
-	12, // 43: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
-	16, // 44: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
-	20, // 45: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
-	22, // 46: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
-	25, // 47: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
-	30, // 48: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
-	34, // 49: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
-	36, // 50: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
-	41, // 51: kestrel.v1.Ledger.Feed:input_type -> kestrel.v1.FeedRequest
-	45, // 52: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
-	3,  // 53: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
-	6,  // 54: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
-	8,  // 55: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
-	13, // 56: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
-	17, // 57: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
-	21, // 58: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
-	23, // 59: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
-	26, // 60: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
-	31, // 61: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
-	35, // 62: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
-	37, // 63: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
-	42, // 64: kestrel.v1.Ledger.Feed:output_type -> kestrel.v1.FeedResponse
-	46, // 65: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
-	53, // [53:66] is the sub-list for method output_type
-	40, // [40:53] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	15, // 6: kestrel.v1.ReplicaResponse.disk:type_name -> kestrel.v1.Disk
+	14, // 7: kestrel.v1.ReplicaResponse.holders:type_name -> kestrel.v1.Holder
+	18, // 8: kestrel.v1.AccountResponse.account:type_name -> kestrel.v1.Account
+	19, // 9: kestrel.v1.Account.seat:type_name -> kestrel.v1.Seat
+	19, // 10: kestrel.v1.SeatsResponse.seats:type_name -> kestrel.v1.Seat
+	24, // 11: kestrel.v1.EpochResponse.epoch:type_name -> kestrel.v1.Epoch
+	9,  // 12: kestrel.v1.Epoch.forecast:type_name -> kestrel.v1.Forecast
+	27, // 13: kestrel.v1.GameResponse.game:type_name -> kestrel.v1.Game
+	29, // 14: kestrel.v1.Game.claims:type_name -> kestrel.v1.Claim
+	28, // 15: kestrel.v1.Game.tally:type_name -> kestrel.v1.Tally
+	32, // 16: kestrel.v1.MoveResponse.move:type_name -> kestrel.v1.Move
+	47, // 17: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
+	33, // 18: kestrel.v1.Move.message:type_name -> kestrel.v1.MessageID
+	38, // 19: kestrel.v1.Move.withdrawal:type_name -> kestrel.v1.Withdrawal
+	38, // 20: kestrel.v1.WithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
+	38, // 21: kestrel.v1.WithdrawalsResponse.withdrawals:type_name -> kestrel.v1.Withdrawal
+	0,  // 22: kestrel.v1.Withdrawal.stage:type_name -> kestrel.v1.Stage
+	47, // 23: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
+	47, // 24: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
+	47, // 25: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
+	47, // 26: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
+	47, // 27: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
+	47, // 28: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
+	40, // 29: kestrel.v1.Withdrawal.sale:type_name -> kestrel.v1.Sale
+	39, // 30: kestrel.v1.Withdrawal.payout:type_name -> kestrel.v1.Payout
+	33, // 31: kestrel.v1.Withdrawal.message:type_name -> kestrel.v1.MessageID
+	43, // 32: kestrel.v1.FeedResponse.events:type_name -> kestrel.v1.Event
+	1,  // 33: kestrel.v1.Event.kind:type_name -> kestrel.v1.EventKind
+	47, // 34: kestrel.v1.Event.at:type_name -> kestrel.v1.Moment
+	32, // 35: kestrel.v1.Event.move:type_name -> kestrel.v1.Move
+	44, // 36: kestrel.v1.Event.verdict:type_name -> kestrel.v1.VerdictResponse
+	48, // 37: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
+	2,  // 38: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
+	5,  // 39: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
+	7,  // 40: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
+	12, // 41: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
+	16, // 42: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
+	20, // 43: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
+	22, // 44: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
+	25, // 45: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
+	30, // 46: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
+	34, // 47: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
+	36, // 48: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
+	41, // 49: kestrel.v1.Ledger.Feed:input_type -> kestrel.v1.FeedRequest
+	45, // 50: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
+	3,  // 51: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
+	6,  // 52: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
+	8,  // 53: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
+	13, // 54: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
+	17, // 55: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
+	21, // 56: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
+	23, // 57: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
+	26, // 58: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
+	31, // 59: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
+	35, // 60: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
+	37, // 61: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
+	42, // 62: kestrel.v1.Ledger.Feed:output_type -> kestrel.v1.FeedResponse
+	46, // 63: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
+	51, // [51:64] is the sub-list for method output_type
+	38, // [38:51] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/btcsuite/btcd/btcutil/bech32"
 )
@@ -38,10 +39,10 @@ func (k *Key) UnmarshalText(text []byte) error {
 	}
 	prefix, groups, checksum, err := bech32.DecodeGeneric(string(text))
 	switch {
+	case !strings.HasPrefix(strings.ToLower(string(text)), addressPrefix+"1") || err == nil && prefix != addressPrefix:
+		return fmt.Errorf("%w of this bridge, whose addresses start with %s1", ErrAddress, addressPrefix)
 	case err != nil || checksum != bech32.VersionM:
 		return fmt.Errorf("%w: its checksum fails, so a character is wrong; copy it again", ErrAddress)
-	case prefix != addressPrefix:
-		return fmt.Errorf("%w of this bridge, whose addresses start with %s1", ErrAddress, addressPrefix)
 	case groups[0] != addressVersion:
 		return fmt.Errorf("%w that this program knows: it is of version %d", ErrAddress, groups[0])
 	}

@@ -254,9 +254,8 @@ func settledOutlook(status uint32, paid, due *api.Payout) outlook {
 	return o
 }
 
-// describe reads no disk, so that a status is given whatever the archive lacks. A time that has passed is an estimate too.
-func (f payoutForecast) describe(o outlook) *api.Forecast {
-	return &api.Forecast{Stage: o.stage, Why: o.why, Expected: f.estimate(o.expected), Latest: f.estimate(o.latest), Overdue: o.overdue, Delayed: o.delayed()}
+func (o outlook) describe() *api.Forecast {
+	return &api.Forecast{Stage: o.stage, Why: o.why, Expected: o.expected, Latest: o.latest, Overdue: o.overdue, Delayed: o.delayed()}
 }
 
 // estimate is a block's time if blocks keep their schedule, or nil for a height of 0.

@@ -99,7 +99,7 @@ func (r *Replica) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 		answer.OpenEpoch, answer.ConfirmedEpoch, answer.Accounts = l.OpenEpoch(), l.ConfirmedEpoch(), uint32(l.Accounts())
 		answer.RecordedEpoch, answer.AccountPrice = l.RecordedEpoch(), r.constants.AccountPrice(l.Accounts())
 		now := r.forecast(l)
-		answer.Alarm, answer.Forecast = now.alarm(), now.describe(now.outlook(now.open, answer.Height+1, 0))
+		answer.Alarm, answer.Forecast = now.alarm(), now.outlook(now.open, answer.Height+1, 0).describe()
 		totals := l.Totals()
 		answer.Escrow, answer.Fees, answer.Burnt = totals.Escrow, totals.Fees, totals.Burnt
 		for n := uint64(1); n <= l.ConfirmedEpoch(); n++ {
@@ -177,7 +177,7 @@ func (r *Replica) Epoch(ctx context.Context, request *api.EpochRequest) (*api.Ep
 			if len(epoch.UnpaidPages) > 0 {
 				page = epoch.UnpaidPages[0]
 			}
-			epoch.Forecast = now.describe(now.outlook(e, e.ClosedAt, page))
+			epoch.Forecast = now.outlook(e, e.ClosedAt, page).describe()
 		}
 		answer.Epoch = epoch
 	})

@@ -18,10 +18,12 @@ export function parseAddress(text: string): Uint8Array {
   if (text.length !== LENGTH) {
     throw new Error(`not an address: one starts with ${PREFIX}1 and has ${LENGTH} characters, but this has ${text.length}`);
   }
+  const foreign = new Error(`not an address of this bridge, whose addresses start with ${PREFIX}1`);
+  if (!text.toLowerCase().startsWith(`${PREFIX}1`)) throw foreign;
   const decoded = /^[0-9a-zA-Z]+$/.test(text) && bech32m.decodeUnsafe(text);
   if (!decoded) throw new Error('not an address: its checksum fails, so a character is wrong; copy it again');
   const [version, ...words] = decoded.words;
-  if (decoded.prefix !== PREFIX) throw new Error(`not an address of this bridge, whose addresses start with ${PREFIX}1`);
+  if (decoded.prefix !== PREFIX) throw foreign;
   if (version !== VERSION) throw new Error(`not an address that this program knows: it is of version ${version}`);
   const key = bech32m.fromWordsUnsafe(words);
   if (!key) throw new Error('not an address: it has bits to spare after the key');

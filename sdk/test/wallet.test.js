@@ -65,7 +65,9 @@ test('draws an entry that an older page left unsold, with no price', () => {
   for (const state of ['refused', 'expired']) {
     for (const refusal of ['no_funds', undefined]) {
       const entry = { ...fast, least: undefined, unsold: ['It did not answer.'], state, refusal };
-      const drawn = JSON.stringify(activity(key.address, [entry], undefined, { status: { height: 1n } }));
+      const drawn = JSON.stringify(
+        activity(key.address, undefined, { entries: [entry], standing: { status: { height: 1n }, constants: { moveFee: 1n } } }),
+      );
       assert.match(drawn, refusal ? /The ledger refused it/ : /No provider bought it\. It did not answer/);
     }
   }

@@ -3,9 +3,9 @@
 import { formatDollars as dollars, parseAddress, parseDollars, Unsold, type Client } from '../src/index.js';
 import { facts, h, show } from './dom.js';
 import { element, on } from './page.js';
-import { preview, usualWait, type Known } from './preview.js';
+import { NO_DEPOSITS, preview, type Facts } from './preview.js';
 import { review, type Proposal } from './review.js';
-import { sameMove, type Entry, type Payment } from './store.js';
+import { sameMove, type Entry, type Payment, type Terms } from './store.js';
 import { duration, sentence } from './words.js';
 
 const KINDS = {
@@ -19,8 +19,6 @@ const KINDS = {
 const QUOTE_MS = 3000;
 /** The button rests this long after a price rises, so that nobody signs one that they have not seen. */
 const NOTICE_MS = 1500;
-
-type Facts = Omit<Known, 'recipientExists'>;
 
 export class Form {
   readonly #fields = element<HTMLFormElement>('move').elements as unknown as Record<
@@ -40,7 +38,7 @@ export class Form {
   constructor(
     private readonly client: Client,
     private readonly me: string,
-    private readonly sign: (move: Payment, least?: bigint, again?: Entry) => Promise<void>,
+    private readonly sign: (move: Payment, terms: Terms, again?: Entry) => Promise<void>,
   ) {
     on('move', 'input', 'move-failure', ({ target }) => {
       const { name } = target as HTMLInputElement;
@@ -98,8 +96,9 @@ export class Form {
     this.#signing = true;
     this.#draw();
     try {
+      if (drawn.move.kind === 'deposit' && this.#facts?.alarmed) throw new Error(NO_DEPOSITS);
       const again = this.#again && sameMove(this.#again.order.move, drawn.move) ? this.#again : undefined;
-      await this.sign(drawn.move, drawn.least, again);
+      await this.sign(drawn.move, drawn.terms, again);
       this.#quote = this.#again = undefined;
       this.#asked.about = '';
       this.#fields.amount.value = this.#fields.to.value = '';
@@ -112,22 +111,28 @@ export class Form {
     }
   }
 
-  // read takes the typed fields, and shows what is wrong with each. An address that is still being typed is left in peace.
+  // read takes the typed fields, and shows at once what is wrong with each. That is not in red while more typing could mend it.
   #read(): { amount?: bigint; to?: string } {
     const field = <T>(input: HTMLInputElement, typing: boolean, parse: (text: string) => T): T | undefined => {
       let value, mistake;
       try {
         value = parse(input.value.trim());
       } catch (error) {
-        if (input.value.trim() && !(typing && input === document.activeElement)) mistake = sentence(error);
+        if (input.value.trim()) mistake = sentence(error);
       }
-      input.setAttribute('aria-invalid', String(Boolean(mistake)));
+      const mild = typing && input === document.activeElement;
+      input.setAttribute('aria-invalid', String(Boolean(mistake) && !mild));
+      element(`${input.name}-mistake`).className = `mistake ${mild ? 'plain' : 'bad'}`;
       show(element(`${input.name}-mistake`), mistake);
       return value;
     };
     const { amount, to } = this.#fields;
     return {
-      amount: field(amount, /^\$?[\d,]*\.?$/.test(amount.value), parseDollars),
+      amount: field(amount, /^\$?[\d,]*\.?$/.test(amount.value), (text) => {
+        if (/^\$?\d[\d,]*,\d*$/.test(text))
+          throw new Error('a comma can mean two things, so write 1000 for a thousand dollars, and 10.50 for cents');
+        return parseDollars(text.replace(/(?<=^\$?\d+)\.$/, ''));
+      }),
       to: field(to, to.value.length < this.me.length, (text) => {
         if (!text && KINDS[this.#kind].toSelf) return this.me;
         parseAddress(text);
@@ -162,73 +167,95 @@ export class Form {
     show(element('about'), KINDS[kind].about);
     this.#fields.to.placeholder = KINDS[kind].toSelf ? 'Yourself, or an address' : 'An address: kes1…';
     element('speeds').hidden = kind !== 'withdraw';
-    if (!this.#facts) return;
+    if (!this.#facts) return show(element('awaited'), 'Waiting for the ledger…');
     void this.#ask(kind === 'withdraw' ? amount : undefined, to === this.me ? undefined : to);
 
     const fast = kind === 'withdraw' && this.#fields.speed.value === 'fast';
-    const least = kind === 'withdraw' ? this.#drawSpeeds(this.#facts, amount) : undefined;
+    const { least, whyNot } = (amount && this.#quote?.amount === amount && this.#quote) || {};
+    if (kind === 'withdraw') drawSpeeds(this.#facts, this.me, amount, least, whyNot);
     const arrives = fast ? least : amount;
     const recipientExists = to === this.me || (this.#recipient?.address === to ? this.#recipient?.exists : undefined);
-    const whole = amount !== undefined && to !== undefined && arrives !== undefined && recipientExists !== undefined;
-    const move: Payment | undefined = whole ? { kind, to, amount } : undefined;
+    const move: Payment | undefined =
+      amount !== undefined && to !== undefined && recipientExists !== undefined ? { kind, to, amount } : undefined;
     const p = move && preview(move, { ...this.#facts, recipientExists: recipientExists! }, fast);
-    const warnings = p && !p.problem ? p.warnings : [];
-    const costs = p
-      ? [
+    const problem = p?.problem ?? (kind === 'deposit' && this.#facts.alarmed && NO_DEPOSITS);
+    const warnings = p && !problem ? p.warnings : [];
+    const priced = p && arrives !== undefined;
+    const costs = () => [
+      priced &&
+        facts([
           fast
-            ? ['Fees, from the amount', `at most ${dollars(amount! - arrives!)}`]
+            ? ['Fees, from the amount', `at most ${dollars(amount! - arrives)}`]
             : ['Fee, from your ledger balance', p.fee > 0n ? dollars(p.fee) : 'None'],
           p.tip > 0n && ['Tip, from your ledger balance', dollars(p.tip)],
-          [to === this.me ? 'You get' : 'They get', `${fast ? 'at least ' : ''}${dollars(arrives!)}`],
-        ]
-      : [];
-    const terms = () =>
-      p && [facts(costs), p.notes.map((note) => h('p.note', note)), warnings.map((warning) => h('p.alert.warn', warning))];
-    show(element('preview'), p?.problem ? h('p.alert.bad', p.problem) : terms());
-    element('anyway').hidden = warnings.length === 0;
+          [to === this.me ? 'You get' : 'They get', `${fast ? 'at least ' : ''}${dollars(arrives)}`],
+        ]),
+      p?.notes.map((note) => h('p.note', note)),
+      warnings.map((warning) => h('p.alert.warn', warning)),
+    ];
+    show(element('preview'), problem ? h('p.alert.bad', problem) : costs());
+    element('anyway').hidden = warnings.length === 0 || !priced;
 
-    if (whole && this.#last?.amount === amount && arrives < this.#last.arrives) this.#restUntil = Date.now() + NOTICE_MS;
-    if (whole) this.#last = { amount, arrives };
-    const agreed = warnings.length === 0 || this.#fields.anyway.checked;
-    const ready = move && !p?.problem && agreed && !this.#signing && Date.now() >= this.#restUntil;
-    this.#drawn = ready
-      ? {
-          move,
-          least: fast ? least : undefined,
-          about: KINDS[kind].about,
-          toSelf: to === this.me,
-          chain: this.#facts.standing.status.name,
-          terms,
-        }
-      : undefined;
+    if (priced && this.#last && this.#last.amount === amount && arrives < this.#last.arrives) this.#restUntil = Date.now() + NOTICE_MS;
+    if (priced) this.#last = { amount: amount!, arrives };
+    // The button is never dead without a reason: the first of these that is a text.
+    const awaited = [
+      problem && 'It cannot be signed, as it says above.',
+      amount === undefined && (this.#fields.amount.value.trim() ? 'Correct the amount.' : 'Type an amount.'),
+      to === undefined && (this.#fields.to.value.trim() ? 'Correct the address.' : 'Type the recipient’s address.'),
+      this.#facts.silent && 'Waiting for the ledger…',
+      !p && 'Looking up that address…',
+      !priced && (whyNot ?? 'Asking the providers for a price…'),
+      warnings.length > 0 && !this.#fields.anyway.checked && 'Read the warning, and tick the box to go on.',
+      Date.now() < this.#restUntil && 'The price has just risen.',
+    ].find(Boolean);
+    show(element('awaited'), awaited);
+    this.#drawn =
+      p && !awaited && !this.#signing
+        ? {
+            move: move.kind === 'pay' ? { ...move, maxAccountFee: p.maxAccountFee } : move,
+            terms: { ...p.terms, least: fast ? least : undefined },
+            about: KINDS[kind].about,
+            toSelf: to === this.me,
+            chain: this.#facts.standing.status.name,
+            costs,
+          }
+        : undefined;
     const button = element<HTMLButtonElement>('sign');
     button.disabled = !this.#drawn;
     show(button, this.#signing ? 'Signing…' : [KINDS[kind].verb, amount && ` ${dollars(amount)}`, amount && fast && ' fast']);
   }
+}
 
-  // drawSpeeds returns the least that would arrive fast, or nothing while no provider is known to buy.
-  #drawSpeeds({ standing }: Facts, amount?: bigint): bigint | undefined {
-    const { least, whyNot } = (amount && this.#quote?.amount === amount && this.#quote) || {};
-    const { expected, latest } = usualWait(standing);
-    const option = (id: string, cost: string, time: string | false, note: string) =>
-      show(element(id), h('span.price', cost), time && h('span', time), h('span.note', note));
-    if (whyNot) option('fast', 'Not now', false, whyNot);
-    else {
-      const cost = amount ? (least ? dollars(amount - least) : '…') : 'Small fee';
-      option(
-        'fast',
-        cost,
-        `In about ${duration(1n, standing.constants)}`,
-        'A provider pays at once. If none will, you are told why, and lose nothing.',
-      );
-    }
-    option('free', '$0.00', `In about ${expected}`, `The bridge pays in full, in ${latest} at the latest.`);
-    return least;
+function drawSpeeds(facts: Facts, me: string, amount?: bigint, least?: bigint, whyNot?: string) {
+  const { status, constants } = facts.standing;
+  const option = (id: string, cost: string, time: string | false, note: string) =>
+    show(element(id), h('span.price', cost), time && h('span', time), h('span.note', note));
+  if (facts.silent || whyNot) option('fast', 'Not now', false, facts.silent ? 'The ledger does not answer.' : whyNot!);
+  else {
+    const cost = amount ? (least ? dollars(amount - least) : '…') : 'Small fee';
+    option(
+      'fast',
+      cost,
+      `In about ${duration(1n, constants)}`,
+      'A provider pays at once. If none will, you are told why, and lose nothing.',
+    );
   }
+
+  const { fee, tip } = preview({ kind: 'withdraw', to: me, amount: amount ?? 1n }, { ...facts, recipientExists: true });
+  const cost = facts.standing.account ? fee + tip : 0n;
+  const { expected, latest, delayed, why } = status.forecast!;
+  const until = (height: bigint) => duration(height - status.height, constants);
+  const doubt = facts.silent ? 'The ledger does not answer.' : facts.alarmed ? 'An alarm stands, so it may never be paid.' : delayed && why;
+  const charged = cost > 0n && tip === 0n ? ' Only the first in each epoch is free.' : '';
+  show(element('usual'), cost > 0n ? 'Standard' : 'Free');
+  if (doubt) option('free', dollars(cost), 'No time can be promised', doubt);
+  else
+    option('free', dollars(cost), `In about ${until(expected)}`, `The bridge pays in full, in ${until(latest)} at the latest.${charged}`);
 }
 
 function whyNotFast(error: unknown): string {
   if (!(error instanceof Unsold)) return sentence(error);
   if (error.overdraft) return 'This is an overdraft, say the providers.';
-  return `No provider will buy it. ${error.why.slice(0, 3).join(' ')} Choose Free, or wait.`;
+  return `No provider will buy it. ${error.why.slice(0, 3).join(' ')} Choose the slower way, or wait.`;
 }

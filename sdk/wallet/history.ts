@@ -1,9 +1,12 @@
 // Reading the account's feed, a page at a time. Nothing of it is stored, so every browser shows the same.
 
-import type { Client, Event, Withdrawal } from '../src/index.js';
+import type { Client, Event } from '../src/index.js';
+import type { Entry } from './store.js';
 
 /** How many events a page holds. */
 const PAGE_EVENTS = 12;
+/** For how long the user's last move stays on the first page, whatever has come since. */
+const RESULT_MS = 3_600_000;
 
 /** A saved move as it stands now, however many events it has led to. A stake's return is given the same form. */
 export interface Item {
@@ -37,14 +40,20 @@ export class History {
     else if (this.page?.older && this.page.older !== this.#cursors.at(-1)) this.#cursors.push(this.page.older);
   }
 
+  showNewest() {
+    this.#cursors.length = 0;
+    if (this.page?.newer) this.page = undefined;
+  }
+
   /** Reads the page again unless it is as new as a block, and says whether it did. Without a watcher, it lacks verdicts. */
-  async refresh(newest: bigint): Promise<boolean> {
+  async refresh(newest: bigint, last?: Entry): Promise<boolean> {
     const cursor = this.#cursors.at(-1);
     if (this.page && this.page.height >= newest && cursor === this.#shown) return false;
     const feed = await this.client.feed({ key: this.key, cursor, limit: PAGE_EVENTS, newestFirst: true });
     const items = new Map<string, Item>();
-    // A crowd of other people's small payments must not push the account's own money out of sight.
-    if (feed.more && !cursor) for (const item of await this.#inFlight()) items.set(item.move.id, item);
+    // A crowd of other people's small payments must not push the account's own money out of sight, nor the result of its last move.
+    if (feed.more && !cursor) for (const item of await this.#own(last)) items.set(item.move.id, item);
+    if (cursor !== this.#cursors.at(-1)) return false;
     for (const e of feed.events) {
       const move = e.move ?? { id: e.cursor, kind: 'return', sender: this.key, to: '', amount: e.received, saved: e.at };
       items.set(move.id, { move, verdict: e.verdict ?? items.get(move.id)?.verdict });
@@ -54,22 +63,19 @@ export class History {
     return true;
   }
 
-  async #inFlight(): Promise<Item[]> {
-    const { withdrawals } = await this.client.ledger.withdrawals({ key: this.key, limit: 2 * PAGE_EVENTS });
-    const waiting = withdrawals.filter((w) => !w.settled && !w.sale);
-    return Promise.all(
-      waiting.map(async (w) => ({
-        move: { ...w, kind: 'withdraw', withdrawal: w },
-        verdict: await this.#verdictOn(w).catch(() => undefined),
-      })),
-    );
+  async #own(last?: Entry): Promise<Item[]> {
+    const { ledger } = this.client;
+    const [{ withdrawals }, made] = await Promise.all([
+      ledger.withdrawals({ key: this.key, limit: 2 * PAGE_EVENTS }),
+      last && last.time > Date.now() - RESULT_MS ? ledger.move({ id: last.order.id, expiry: last.order.expiry }) : undefined,
+    ]);
+    const moves: Item['move'][] = withdrawals.filter((w) => !w.settled && !w.sale).map((w) => ({ ...w, kind: 'withdraw', withdrawal: w }));
+    if (made?.move) moves.push(made.move);
+    return Promise.all(moves.map(async (move) => ({ move, verdict: await this.#verdictOn(move).catch(() => undefined) })));
   }
 
   /** A verdict that the page already shows is not asked for again. */
-  async #verdictOn({ id }: Withdrawal): Promise<Item['verdict']> {
-    const shown = this.page?.items.find((item) => item.move.id === id)?.verdict;
-    if (shown) return shown;
-    const { move } = await this.client.ledger.move({ id });
-    return move?.message && this.client.verdict(move.message);
+  async #verdictOn({ id, message }: Item['move']): Promise<Item['verdict']> {
+    return this.page?.items.find((item) => item.move.id === id)?.verdict ?? (message && this.client.verdict(message));
   }
 }

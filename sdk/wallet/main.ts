@@ -5,9 +5,10 @@ import {
   Client,
   DEFAULT_MAX_TIP,
   formatDollars as dollars,
+  gatherAlarms,
   Key,
-  limitAccountFee,
   parseDollars,
+  type Alarms,
   type BalanceResponse,
   type StatusResponse,
 } from '../src/index.js';
@@ -15,59 +16,60 @@ import { activity } from './activity.js';
 import { h, number, show } from './dom.js';
 import { Form } from './form.js';
 import { History } from './history.js';
+import { askForKey, askToKeepStorage, offerCopies } from './keys.js';
+import { showNotices } from './notices.js';
 import { Outbox } from './outbox.js';
 import { element, on, repeat } from './page.js';
 import type { Standing } from './preview.js';
-import { Store, type Entry, type Payment } from './store.js';
+import { Store, type Entry, type Payment, type Terms } from './store.js';
 import { blockMs, sentence } from './words.js';
 
 /** The node's explorer.WalletConfig. */
 interface Nodes {
   chain: string;
-  replicas: string[] | null;
-  watchers: string[] | null;
-  providers: string[] | null;
+  replicas: string[];
+  watchers: string[];
+  providers: string[];
   faucet: string;
 }
 
 const PLAY_MONEY = 1000_00n;
 /** How long the ledger may be silent before the user is told. */
 const SILENCE_MS = 6000;
+/** How often the watchers are asked for alarms. */
+const ALARMS_MS = 2000;
 /** How long the page's own node has to name the others. */
 const NODES_MS = 30_000;
 
-/** The page once it has a key. Three loops keep it current: one asks the ledger, one for the balance in Kestrel, and one for the feed. */
+/** The page once it has a key. A loop each asks the ledger, and for the balance in Kestrel, the feed and the alarms. */
 class Wallet {
-  readonly #client: Client;
   readonly #outbox: Outbox;
   readonly #history: History;
   readonly #form: Form;
   #standing?: Standing;
   #inKestrel?: BalanceResponse;
+  #alarms?: Alarms;
+  #silent = false;
   #watcherFailed = false;
   #entries: Entry[] = [];
   #maxTip = DEFAULT_MAX_TIP;
 
   constructor(
     private readonly nodes: Nodes,
+    private readonly client: Client,
     private readonly store: Store,
     private readonly key: Key,
   ) {
-    this.#client = new Client({
-      replicas: nodes.replicas!,
-      watchers: nodes.watchers ?? [],
-      providers: nodes.providers ?? [],
-      chain: nodes.chain,
-    });
     this.#outbox = new Outbox(
-      this.#client,
+      this.client,
       store,
       key.address,
       nodes.faucet ? [key, Key.import(nodes.faucet)] : [key],
       () => void this.#draw(),
+      async () => (await this.#askAlarms(await client.ledger.status({}))).raised.length > 0,
     );
-    this.#history = new History(this.#client, key.address);
-    this.#form = new Form(this.#client, key.address, (move, least, again) => this.#start(key, move, least, again));
+    this.#history = new History(this.client, key.address);
+    this.#form = new Form(this.client, key.address, (move, terms, again) => this.#start(key, move, terms, again));
   }
 
   async run() {
@@ -81,28 +83,31 @@ class Wallet {
       repeat(rest, () => this.#askLedger()),
       repeat(rest, () => this.#askWatchers()),
       repeat(rest, () => this.#askFeed()),
+      repeat(
+        () => ALARMS_MS,
+        () => this.#askAlarms(),
+      ),
     ]);
   }
 
-  async #start(signer: Key, move: Payment, least?: bigint, again?: Entry) {
-    // The limit follows from the price that the user was shown, and is stored so that no later try raises it.
-    const limited = this.#standing ? (limitAccountFee(move, this.#standing.status.accountPrice) as Payment) : move;
-    await this.#outbox.start(signer.address, limited, { maxTip: this.#maxTip, least }, again);
+  async #start(signer: Key, move: Payment, terms: Terms, again?: Entry) {
+    const serial = await this.#outbox.start(signer.address, move, terms, again);
+    this.#history.showNewest();
     await this.#draw();
-    element('activity').querySelector('li')?.scrollIntoView({ block: 'nearest', behavior: 'smooth' });
+    element('activity').querySelector(`[data-serial="${serial}"]`)?.scrollIntoView({ block: 'nearest', behavior: 'smooth' });
   }
 
   #listen() {
     on('faucet', 'click', 'key-failure', async () => {
       if (!this.#standing?.account) this.#form.choose('deposit'); // a new account has nothing in Kestrel to withdraw
-      await this.#start(Key.import(this.nodes.faucet), { kind: 'pay', to: this.key.address, amount: PLAY_MONEY });
+      await this.#start(Key.import(this.nodes.faucet), { kind: 'pay', to: this.key.address, amount: PLAY_MONEY }, { maxTip: this.#maxTip });
     });
     on('activity', 'click', 'move-failure', ({ target }) => {
-      const { resend, requote, turn } = (target as HTMLElement).dataset;
+      const { resend, requote, turn, maxTip, free } = (target as HTMLElement).dataset;
       if (turn) return this.#history.turn(turn === 'older');
       const entry = this.#entries.find((e) => String(e.serial) === (resend ?? requote));
       if (entry && requote) return this.#form.fill(entry);
-      return entry && this.#outbox.retry(entry, { maxTip: this.#maxTip });
+      return entry && this.#outbox.retry(entry, { maxTip: BigInt(maxTip!), free: Boolean(free) });
     });
     on('copy', 'click', 'key-failure', async () => {
       getSelection()?.selectAllChildren(element('address'));
@@ -114,7 +119,7 @@ class Wallet {
       this.#maxTip = parseDollars((target as HTMLInputElement).value.trim());
       await this.store.set('maxTip', () => this.#maxTip);
     });
-    for (const id of ['back-up', 'download']) on(id, 'click', 'settings-failure', () => this.#download());
+    offerCopies(this.store, this.key);
     on('forget', 'click', 'settings-failure', () => element<HTMLDialogElement>('forgetting').showModal());
     on('keep', 'click', 'settings-failure', () => element<HTMLDialogElement>('forgetting').close());
     on('really-forget', 'click', 'settings-failure', async () => {
@@ -123,34 +128,31 @@ class Wallet {
     });
   }
 
-  async #download() {
-    const href = URL.createObjectURL(new Blob([this.key.export()], { type: 'application/octet-stream' }));
-    h('a', { href, download: `${this.key.address.slice(0, 12)}.key` }).click();
-    setTimeout(() => URL.revokeObjectURL(href), 60_000);
-    await this.store.set('key', (stored) => (stored?.secret === this.key.export() ? { ...stored, backedUp: true } : stored));
-  }
-
   async #askLedger() {
-    const silent = 'The ledger does not answer, so what is shown may be out of date. This page keeps trying, and pays nothing twice.';
-    const timer = setTimeout(() => show(element('notices'), h('p.notice', silent)), SILENCE_MS);
+    const timer = setTimeout(() => this.#setSilent(true), SILENCE_MS);
     await this.#followKey();
-    const status = await this.#client.ledger.status({});
+    const status = await this.client.ledger.status({});
     if (status.height !== this.#standing?.status.height) this.#standing = await this.#askStanding(status);
     clearTimeout(timer);
-    show(element('notices'));
-    await this.#draw();
+    await this.#setSilent(false);
     this.#outbox.follow(this.#entries);
   }
 
+  #setSilent(silent: boolean) {
+    this.#silent = silent;
+    return this.#draw();
+  }
+
   async #askStanding(status: StatusResponse): Promise<Standing> {
-    const { ledger } = this.#client;
-    const [rates, { epoch }, { game }, { account }] = await Promise.all([
-      ledger.rates({}),
-      ledger.epoch({}),
-      ledger.game({}),
-      ledger.account({ by: { case: 'key', value: this.key.address } }),
-    ]);
-    return { status, constants: status.constants!, rates, open: epoch!, game, account };
+    const { ledger } = this.client;
+    const [rates, { account }] = await Promise.all([ledger.rates({}), ledger.account({ by: { case: 'key', value: this.key.address } })]);
+    return { status, constants: status.constants!, rates, account };
+  }
+
+  async #askAlarms(status = this.#standing?.status): Promise<Alarms> {
+    const alarms = (this.#alarms = await gatherAlarms(status, this.nodes));
+    await this.#draw();
+    return alarms;
   }
 
   // Another tab may have saved the key's file, or forgotten the key.
@@ -163,13 +165,14 @@ class Wallet {
   async #askWatchers() {
     const account = this.#standing?.account;
     if (!account || (this.#inKestrel?.unconfirmed?.height ?? -1n) >= this.#standing!.status.height) return;
-    this.#inKestrel = await this.#client.balance(account.index).catch(() => undefined);
+    this.#inKestrel = await this.client.balance(account.index).catch(() => undefined);
     this.#watcherFailed = !this.#inKestrel;
     await this.#draw();
   }
 
   async #askFeed() {
-    if (this.#standing && (await this.#history.refresh(this.#standing.status.height).catch(() => false))) await this.#draw();
+    if (this.#standing && (await this.#history.refresh(this.#standing.status.height, this.#entries[0]).catch(() => false)))
+      await this.#draw();
   }
 
   // A failure to draw must not end the loops, which send the stored orders, nor hide the button that saves the key.
@@ -179,6 +182,8 @@ class Wallet {
   }
 
   async #drawAll() {
+    const trouble = this.#silent && 'The ledger does not answer, so this page may be out of date. It keeps trying, and pays nothing twice.';
+    showNotices({ status: this.#standing?.status, alarms: this.#alarms, trouble });
     if (!this.#standing) return;
     this.#entries = await this.#outbox.list(this.#standing.status.chain);
     const [standing, inKestrel] = [this.#standing, this.#inKestrel];
@@ -191,8 +196,16 @@ class Wallet {
     element('unopened').hidden = Boolean(account);
     element('faucet').hidden = !this.nodes.faucet;
     element('faucet').classList.toggle('primary', !account);
-    show(element('activity'), activity(this.key.address, this.#entries, this.#history.page, standing));
-    this.#form.update({ standing, inKestrel, entries: this.#entries, maxTip: this.#maxTip });
+    const facts = {
+      standing,
+      inKestrel,
+      entries: this.#entries,
+      maxTip: this.#maxTip,
+      alarmed: Boolean(this.#alarms?.raised.length),
+      silent: this.#silent,
+    };
+    show(element('activity'), activity(this.key.address, this.#history.page, facts));
+    this.#form.update(facts);
   }
 
   #kestrelNote(): string {
@@ -205,45 +218,26 @@ class Wallet {
   }
 }
 
-// A browser that is short of room may clear a site's storage, and the key with it, unless it has agreed not to.
-async function askToKeepStorage() {
-  const kept = await navigator.storage?.persist?.().catch(() => false);
-  show(
-    element('kept'),
-    kept ? 'This browser has agreed not to clear it by itself.' : 'This browser has not agreed to keep it, and may clear it by itself.',
-  );
-}
-
-// askForKey returns once a key is stored. It never replaces one that another tab has stored meanwhile.
-function askForKey(store: Store): Promise<void> {
-  element('welcome').hidden = false;
-  return new Promise((resolve) => {
-    const take = (key: Key, backedUp: boolean) => store.set('key', (old) => old ?? { secret: key.export(), backedUp }).then(resolve);
-    on('generate', 'click', 'welcome-failure', () => take(Key.generate(), false));
-    on('choose', 'click', 'welcome-failure', () => element('key-file').click());
-    on('key-file', 'change', 'welcome-failure', async ({ target }) => {
-      const file = (target as HTMLInputElement).files?.[0];
-      if (file) await take(Key.import(await file.slice(0, 1024).text()), true);
-    });
-    on('paste', 'submit', 'welcome-failure', async () => {
-      await take(Key.import(element<HTMLInputElement>('secret').value), true);
-      element<HTMLInputElement>('secret').value = '';
-    });
-  });
-}
-
 async function main() {
   if (!isSecureContext) throw new Error('this page came from another machine without TLS, so anyone on the way could have changed it');
-  const nodes: Nodes = await (await fetch('explorer/nodes', { signal: AbortSignal.timeout(NODES_MS) })).json();
-  if (!nodes.replicas?.length) throw new Error('this node serves no wallet, since its operator has not set wallet_replicas');
+  const named = await (await fetch('explorer/nodes', { signal: AbortSignal.timeout(NODES_MS) })).json();
+  if (!named.replicas?.length) throw new Error('this node serves no wallet, since its operator has not set wallet_replicas');
+  const nodes: Nodes = { ...named, watchers: named.watchers ?? [], providers: named.providers ?? [] };
   const store = await Store.open().catch((error) => {
     throw new Error(`the wallet cannot open its storage in this browser, and has changed nothing: ${error.message}`);
   });
-  if (!(await store.get('key'))) await askForKey(store);
+  const client = new Client(nodes);
+  if (!(await store.get('key'))) {
+    void client.ledger.status({}).then(async (status) => {
+      const alarms = await gatherAlarms(status, nodes);
+      if (!element('welcome').hidden) showNotices({ status, alarms });
+    });
+    await askForKey(store, client, nodes);
+  }
   const key = Key.import((await store.get('key'))!.secret);
   element('welcome').hidden = true;
   element('wallet').hidden = false;
-  await new Wallet(nodes, store, key).run();
+  await new Wallet(nodes, client, store, key).run();
 }
 
 main().catch((error) => {

@@ -19,7 +19,7 @@ export function on(id: string, type: string, complaints: string, handle: (event:
 }
 
 /** Calls `work` again and again, with a rest after each call. A hidden tab asks seldom. */
-export async function repeat(restMs: () => number, work: () => Promise<void>) {
+export async function repeat(restMs: () => number, work: () => Promise<unknown>) {
   for (;;) {
     await work();
     await new Promise<void>((resolve) => {

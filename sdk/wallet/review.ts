@@ -3,7 +3,7 @@
 import { formatDollars as dollars } from '../src/index.js';
 import { h, show } from './dom.js';
 import { element } from './page.js';
-import type { Payment } from './store.js';
+import type { Payment, Terms } from './store.js';
 import { NOUNS } from './words.js';
 
 /** The button that signs waits this long, so that the second half of a double click cannot press it. */
@@ -12,17 +12,16 @@ const DOUBLE_CLICK_MS = 600;
 /** A move that the form would sign, and all that it showed with it. */
 export interface Proposal {
   move: Payment;
-  /** Set for a fast withdrawal: the least that may arrive. */
-  least?: bigint;
+  terms: Terms;
   about: string;
   toSelf: boolean;
   /** The chain's name. */
   chain: string;
-  terms: () => unknown;
+  costs: () => unknown;
 }
 
 /** Says whether the user agrees. The address is shown whole, since one can be made to match the ends of another. */
-export function review({ move, least, about, toSelf, chain, terms }: Proposal): Promise<boolean> {
+export function review({ move, terms: { least }, about, toSelf, chain, costs }: Proposal): Promise<boolean> {
   const [dialog, confirm] = [element<HTMLDialogElement>('review'), element<HTMLButtonElement>('confirm')];
   if (dialog.open) return Promise.resolve(false);
   show(element('review-title'), `${least === undefined ? NOUNS[move.kind] : 'Fast withdrawal'} of ${dollars(move.amount)}`);
@@ -34,7 +33,7 @@ export function review({ move, least, about, toSelf, chain, terms }: Proposal): 
       'p.hex.address',
       move.to.match(/.{1,4}/g)!.map((group) => h('span', group)),
     ),
-    terms(),
+    costs(),
     h('p.note', 'Once it is signed, it cannot be called back.'),
   );
   confirm.disabled = true;

@@ -40,7 +40,7 @@ func draw(g Game, steps []*step) string {
 			phrase.Count(g.Nodes, "node"), phrase.Count(g.Bisections, "bisection"), phrase.Count(g.Merges, "merge"))
 		fmt.Fprintf(&b, "Moves   %s, %s, %s\n", phrase.Count(len(g.Claims), "claim"), phrase.Count(g.Splits, "split"), phrase.Count(g.Proofs, "proof"))
 	}
-	fmt.Fprintf(&b, "\nBlocks  |%s|\n        %s; # is a full game lane, which stops the clock (%s so far)\n",
+	fmt.Fprintf(&b, "\nBlocks  |%s|\n        %s; # is no tick, and stops the clock (%s so far)\n",
 		blockLine(g), phrase.Count(g.Ticks, "tick"), phrase.Number(g.FullBlocks))
 	for _, s := range steps {
 		what := "the seal of a frame"

@@ -73,7 +73,7 @@ type Rift struct {
 type Traffic struct {
 	Game  int  `json:"game"`
 	Users int  `json:"users"`
-	Full  bool `json:"full"` // so it was not a tick
+	Full  bool `json:"full"` // It was no tick: its lane was full, or the leader withheld that.
 }
 
 func (m *mirror) describe() Game {

@@ -2,6 +2,8 @@ package explorer
 
 import (
 	"context"
+	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,6 +14,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 )
 
 const (
@@ -101,12 +104,16 @@ type found struct {
 
 	Account     apiJSON `json:"account"`
 	Withdrawals apiJSON `json:"withdrawals"` // the account's last
-	Feed        apiJSON `json:"feed"`        // its last events
-	InKestrel   apiJSON `json:"in_kestrel"`  // its balance, if a watcher serves the page
+	// Verdicts has, by id, what a watcher that serves the page knows of those that are not settled.
+	Verdicts  map[string]apiJSON `json:"verdicts"`
+	Feed      apiJSON            `json:"feed"`       // its last events
+	InKestrel apiJSON            `json:"in_kestrel"` // its balance, if a watcher serves the page
 
 	UnsavedAt uint64 `json:"unsaved_at,omitempty,string"` // no block up to this one holds a move with that id
-	Mistake   string `json:"mistake,omitempty"`           // why the query is not an address
+	Mistake   string `json:"mistake,omitempty"`           // why the query is neither an id nor an address
 }
+
+var hexadecimal = regexp.MustCompile(`^[0-9a-f]+$`)
 
 // search looks for a move's id, an account's address or an account's index.
 func (e *Explorer) search(ctx context.Context, query string) (found, error) {
@@ -115,8 +122,12 @@ func (e *Explorer) search(ctx context.Context, query string) (found, error) {
 	if id.UnmarshalText([]byte(query)) == nil {
 		return e.move(ctx, id)
 	}
-	if index, err := strconv.ParseUint(query, 10, 32); err == nil {
+	// The pages write "Account 1,281".
+	if index, err := strconv.ParseUint(strings.ReplaceAll(strings.TrimPrefix(query, "account "), ",", ""), 10, 32); err == nil {
 		return e.account(ctx, func() (*api.AccountResponse, error) { return e.Ledger.AccountAt(ctx, chain.Account(index)) })
+	}
+	if hexadecimal.MatchString(query) {
+		return found{Mistake: fmt.Sprintf("not the id of a move, since it has %s", phrase.Count(len(query), "digit"))}, nil
 	}
 	var key chain.Key
 	if mistake := key.UnmarshalText([]byte(query)); mistake != nil {
@@ -138,6 +149,19 @@ func (e *Explorer) move(ctx context.Context, id chain.MoveID) (found, error) {
 		f.Verdict = orNull(e.Watcher.Verdict(brief, m))
 	}
 	return f, nil
+}
+
+// verdicts has those that the watcher can give at once.
+func (e *Explorer) verdicts(ctx context.Context, list []*api.Withdrawal) map[string]apiJSON {
+	brief, cancel := context.WithTimeout(ctx, patience/4)
+	defer cancel()
+	verdicts := map[string]apiJSON{}
+	for _, w := range list {
+		if e.Watcher != nil && w.Sale == nil && !w.Stage.Final() {
+			verdicts[w.Id] = orNull(e.Watcher.Verdict(brief, w.Message))
+		}
+	}
+	return verdicts
 }
 
 // feed has verdicts if a watcher serves the page, and can answer at once.
@@ -167,7 +191,7 @@ func (e *Explorer) account(ctx context.Context, read func() (*api.AccountRespons
 		return found{}, err
 	}
 	feed, err := e.feed(ctx, key)
-	f := found{Account: apiJSON{answer.Account}, Withdrawals: apiJSON{list}, Feed: apiJSON{feed}}
+	f := found{Account: apiJSON{answer.Account}, Withdrawals: apiJSON{list}, Feed: apiJSON{feed}, Verdicts: e.verdicts(ctx, list.Withdrawals)}
 	if status, unknown := e.chainStatus(); unknown == nil && e.Watcher != nil {
 		f.InKestrel = orNull(e.Watcher.NewestBalance(ctx, status.ChainID(), chain.Account(answer.Account.Index)))
 	}

@@ -37,7 +37,7 @@ func (e *Explorer) Mount(mux *http.ServeMux) {
 		"/{$}":             func(w http.ResponseWriter, r *http.Request) { http.ServeFileFS(w, r, web, "index.html") },
 		"/explorer/{file}": func(w http.ResponseWriter, r *http.Request) { http.ServeFileFS(w, r, web, r.PathValue("file")) },
 		"/wallet": func(w http.ResponseWriter, r *http.Request) {
-			w.Header().Set("Content-Security-Policy", e.Wallet.policy())
+			w.Header().Set("Content-Security-Policy", e.Wallet.policy(e.Wallet.WalletReplicas...))
 			http.ServeFileFS(w, r, web, "wallet.html")
 		},
 
@@ -48,7 +48,7 @@ func (e *Explorer) Mount(mux *http.ServeMux) {
 		"/explorer/closeup":  answer(e.serveCloseup),
 	} {
 		mux.HandleFunc("GET "+pattern, func(w http.ResponseWriter, r *http.Request) {
-			w.Header().Set("Content-Security-Policy", policy)
+			w.Header().Set("Content-Security-Policy", e.Wallet.policy())
 			w.Header().Set("X-Content-Type-Options", "nosniff")
 			w.Header().Set("Referrer-Policy", "no-referrer")
 			w.Header().Set("Cache-Control", "no-cache")

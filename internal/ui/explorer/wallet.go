@@ -49,7 +49,7 @@ func (c WalletConfig) CheckWallet() error {
 	return nil
 }
 
-// policy lets the wallet page call these daemons, and no other site.
-func (c WalletConfig) policy() string {
-	return strings.Join(slices.Concat([]string{policy}, c.WalletReplicas, c.WalletWatchers, c.WalletProviders), " ")
+// policy lets a page ask the watchers and the providers, which both pages do for alarms. It may call some others too, and no other site.
+func (c WalletConfig) policy(others ...string) string {
+	return strings.Join(slices.Concat([]string{policy}, others, c.WalletWatchers, c.WalletProviders), " ")
 }

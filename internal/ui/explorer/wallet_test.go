@@ -11,7 +11,7 @@ func TestTheWalletMayCallOnlyItsNodes(t *testing.T) {
 	c := WalletConfig{WalletChain: strings.Repeat("1", 64), WalletReplicas: []string{"https://r.example"}, WalletProviders: []string{"https://p.example:7801"}}
 	mux := http.NewServeMux()
 	New(t.Context(), Options{Wallet: c}).Mount(mux)
-	for path, end := range map[string]string{"/": "; connect-src 'self'", "/wallet": "; connect-src 'self' https://r.example https://p.example:7801"} {
+	for path, end := range map[string]string{"/": "; connect-src 'self' https://p.example:7801", "/wallet": "; connect-src 'self' https://r.example https://p.example:7801"} {
 		w := httptest.NewRecorder()
 		mux.ServeHTTP(w, httptest.NewRequest(http.MethodGet, path, nil))
 		got := w.Header().Get("Content-Security-Policy")

@@ -10,6 +10,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/client"
 )
 
+const trialLine = "Trial    this chain is a trial; use it only for play money\n"
+
 // RefuseDuringAlarm fails while the ledger, a watcher or a provider has an alarm. A watcher that
 // does not answer only gets a note, or anyone who could flood it could stop all deposits.
 func (w *Wallet) RefuseDuringAlarm(ctx context.Context, providers ...*client.Watcher) error {
@@ -25,10 +27,13 @@ func (w *Wallet) RefuseDuringAlarm(ctx context.Context, providers ...*client.Wat
 	return nil
 }
 
-// NoteAlarms tells of every alarm that stands. It fails if the ledger does not answer, but asks the others all the same.
+// NoteAlarms tells of every alarm that stands, and of a chain that is a trial. It fails if the ledger does not answer, but asks the others all the same.
 func (w *Wallet) NoteAlarms(ctx context.Context, providers ...*client.Watcher) error {
 	status, err := ask(ctx, w, w.Ledger.Status)
 	w.noteAlarms(w.alarms(ctx, status, providers))
+	if status.GetTrial() {
+		w.note("%s", trialLine)
+	}
 	return err
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -87,6 +88,9 @@ func (w *Wallet) Chain(ctx context.Context, providers ...*client.Watcher) error 
 	var text strings.Builder
 	text.WriteString(describeAlarms(alarms))
 	fmt.Fprintf(&text, "Chain    %s %q\nBlock    %d, at %s\n", s.Chain, s.Name, s.Height, clock(s.Time.AsTime()))
+	if s.Trial {
+		text.WriteString(trialLine)
+	}
 	fmt.Fprintf(&text, "Epochs   %d is open, and %d confirmed", s.OpenEpoch, s.ConfirmedEpoch)
 	if s.ConfirmedEpoch+1 < s.OpenEpoch {
 		fmt.Fprintf(&text, "; %d is being decided", s.ConfirmedEpoch+1)
@@ -105,7 +109,8 @@ func (w *Wallet) Chain(ctx context.Context, providers ...*client.Watcher) error 
 	case f.GetDelayed():
 		fmt.Fprintf(&text, "Delayed  No time can be promised for a new withdrawal. %s\n", f.Why)
 	case len(alarms.Raised) == 0:
-		fmt.Fprintf(&text, "Payouts  a withdrawal made now is expected at %s\n", moment(f.GetExpected()))
+		wait := time.Duration((f.GetExpected() - s.Height) * s.Constants.BlockTimeNs)
+		fmt.Fprintf(&text, "Payouts  a withdrawal made now is expected in about %s\n", wait.Round(time.Second))
 		fmt.Fprintf(&text, "Promise  paid within %d + %d blocks of an epoch's close, if one honest validator keeps within its budgets\n",
 			s.Constants.Window, s.DisputeBound)
 	}

@@ -1,19 +1,21 @@
 // The explorer's page. The address after # picks a page, which asks the node
 // for what it needs and is drawn afresh each second.
 
+import { gatherAlarms } from './alarms.js';
 import { capital, h, lead, number, show } from './dom.js';
 import { epochPage } from './game.js';
 import { homePage } from './home.js';
 import { findPage } from './find.js';
+import { showNotices } from './notices.js';
 
-const REFRESH_MS = 1000;
+const REFRESH_MS = 1000, ALARMS_MS = 2000;
 const main = document.querySelector('main');
 
 // ask throws an Error whose message is fit to show.
 async function ask(what, parameters = {}) {
   const signal = AbortSignal.timeout(10_000);
   const response = await fetch(`explorer/${what}?${new URLSearchParams(parameters)}`, { signal }).catch(() => {
-    throw new Error('this node does not answer; any other replica or validator serves the same page');
+    throw new Error('this node does not answer; any other replica or watcher serves the same page');
   });
   if (response.ok) return response.json();
   throw Object.assign(new Error((await response.text()).trim()), { status: response.status });
@@ -26,14 +28,32 @@ function route() {
   return { path, page, argument, choices: new URLSearchParams(query) };
 }
 
+let heard; // what the watchers that the node names have said, once they have been asked
+
+// listen has a loop of its own, so that a watcher which hangs does not hold up the page.
+async function listen() {
+  const nodes = await ask('nodes').catch(() => null);
+  if (nodes && (!heard || !document.hidden)) {
+    const first = !heard, [watchers, providers] = [nodes.watchers ?? [], nodes.providers ?? []];
+    heard = { ...await gatherAlarms(undefined, { chain: nodes.chain, watchers, providers }), asked: watchers.length + providers.length };
+    if (first && overview) refresh(true);
+  }
+  setTimeout(listen, ALARMS_MS);
+}
+
+// alarms adds those that came with the overview. It is `watched` once some node that could see a lie has answered.
+function alarms() {
+  const own = [{ source: 'the ledger', text: overview?.status?.alarm }, { source: 'this watcher', text: overview?.watcher?.alarm }];
+  const { raised = [], unheard = [], asked = 0 } = heard ?? {};
+  return { raised: [...own.filter(alarm => alarm.text), ...raised], unheard, asking: !heard, watched: asked > unheard.length || Boolean(overview?.watcher) };
+}
+
 function notices(overview, failure) {
-  const { status, watcher } = overview ?? {};
-  const stale = 'What is shown may be out of date.';
-  show(document.querySelector('#notices'),
-    watcher?.alarm && h('p.notice.bad', `Alarm: ${watcher.alarm}`),
-    overview && !status
-      ? h('p.notice', `This node cannot reach the ledger. ${stale} While the ledger itself is stalled, every clock stands still and nothing is lost.`)
-      : failure && h('p.notice', `${capital(failure.message)}. ${main.hasChildNodes() ? stale : ''}`));
+  const status = overview?.status, stale = 'What is shown may be out of date.';
+  const trouble = overview && !status
+    ? `This node cannot reach the ledger. ${stale} While the ledger itself is stalled, every clock stands still and nothing is lost.`
+    : failure && `${capital(failure.message)}. ${main.hasChildNodes() ? stale : ''}`;
+  showNotices({ status, alarms: alarms(), trouble });
   show(document.querySelector('#pulse'), status && `${status.name} · block ${number(status.height)}`);
 }
 
@@ -48,7 +68,7 @@ async function refresh(clicked) {
   let content, failure;
   try {
     if (!clicked || !overview) overview = await ask('overview');
-    content = await page({ ask, overview, argument, choices, width: main.clientWidth });
+    content = await page({ ask, overview, alarms: alarms(), argument, choices, width: main.clientWidth });
   } catch (error) {
     failure = error;
   }
@@ -90,3 +110,4 @@ document.querySelector('#search').addEventListener('submit', event => {
 addEventListener('hashchange', () => refresh(true));
 document.addEventListener('visibilitychange', () => document.hidden || refresh());
 refresh();
+listen();

@@ -85,7 +85,7 @@ export function bisection({ rivals, halves }) {
 export function blockChart({ blocks, block_moves: most, lane_moves: lane, height }) {
   const bars = { live: '', warn: '', plain: '' };
   blocks.forEach(({ game, users, full }, i) => {
-    const own = full ? Math.max(game, lane) : game && Math.max(game, most / 100);
+    const own = (full || game > 0) * Math.max(game, most / (full ? 25 : 100));
     if (own) bars[full ? 'warn' : 'live'] += `M${i} ${most}v${-own}h1v${own}z`;
     if (users) bars.plain += `M${i} ${most - own}v${-users}h1v${users}z`;
   });

@@ -1,6 +1,7 @@
 // What a search finds: a withdrawal and its timeline, another move, or an account.
 
 import { capital, card, clock, count, dollars, facts, findLink, h, lead, number, span, tag } from './dom.js';
+import { delayOf } from './home.js';
 
 const TONES = { bought: 'good', saved: 'live', claimed: 'live', disputed: 'warn', confirmed: 'good', paid: 'good', rejected: 'bad' };
 const stageOf = w => w.sale ? 'bought' : w.stage.replace('STAGE_', '').toLowerCase();
@@ -58,12 +59,11 @@ function move(m, verdict, watcher) {
 function withdrawal(w, verdict, status) {
   const stage = stageOf(w), amount = dollars(w.amount), doomed = !w.settled && verdict && !verdict.accepted;
   const headline = w.sale ? `${dollars(w.sale.arrived)} arrived, from a buyer.` : stage === 'paid' ? `${amount} was paid.`
-    : stage === 'rejected' ? `${amount} was not paid.`
+    : stage === 'rejected' ? `${amount} was not paid${w.payout?.to === w.to ? ' in full' : ''}.`
       : doomed ? `${amount} will not be paid.`
-        : w.overdue ? `${amount} is overdue.`
-          : !w.expected ? `${amount} is held up.`
-            : status && w.expected.height > Number(status.height) ? `${amount} should arrive in ${span(w.expected.height - status.height, status)}.`
-              : `${amount} is on its way.`;
+        : w.delayed ? `${amount} is ${delayOf(w)}.`
+          : status && w.expected.height > Number(status.height) ? `${amount} should arrive in ${span(w.expected.height - status.height, status)}.`
+            : `${amount} is on its way.`;
   return [
     lead(headline, doomed ? verdict.why : w.why),
     !w.settled && !w.sale && !verdict && h('p.note', 'It is paid only if the account held that much in Kestrel. The page of a watcher can tell already.'),
@@ -73,6 +73,7 @@ function withdrawal(w, verdict, status) {
         ['Stage', tag(TONES[stage], stage)],
         !w.settled && verdict && ['Kestrel’s verdict', verdictTag(verdict)],
         ['Amount', amount],
+        w.rejection === 'mispaid' && ['Paid in its place', [dollars(w.payout.amount), ' to ', findLink(w.payout.to)]],
         w.sale && ['Arrived', dollars(w.sale.arrived)],
         w.sale && ['Fee and tip', dollars(w.sale.price - w.sale.arrived)],
         w.sale && ['Bought by', findLink(w.sale.buyer)],
@@ -92,30 +93,46 @@ function timeline(w, stage, doomed) {
     ...w.sale ? [[w.saved, 'Bought, and the recipient paid']] : [],
     [w.closed, `Epoch ${w.epoch} closed`, `Epoch ${w.epoch} closes`],
     [w.confirmed, 'Its result was confirmed', 'Its result is confirmed', w.closed && game],
-    [w.settled, w.rejection ? 'Rejected' : w.sale ? 'The buyer was paid' : 'Paid', doomed ? 'Rejected' : w.sale ? 'The buyer is paid' : 'Paid', w.latest && [
-      w.expected && h('div', `Expected at ${when(w.expected)}`), !w.overdue && h('div', `At the latest ${when(w.latest)}`)]],
+    [w.settled, w.rejection === 'mispaid' ? 'Not paid' : w.rejection ? 'Rejected' : w.sale ? 'The buyer was paid' : 'Paid', doomed ? 'Rejected' : w.sale ? 'The buyer is paid' : 'Paid', w.latest && !doomed && [
+      w.expected && h('div', `Expected at ${when(w.expected)}`), !w.delayed && h('div', `At the latest ${when(w.latest)}`)]],
   ];
   const next = stops.findIndex(([moment]) => !moment);
   return [
     h('ol.timeline', stops.map(([moment, past, future, meanwhile], i) => {
-      const state = !moment ? (i === next ? 'next' : 'later') : past === 'Rejected' ? 'failed' : 'done';
+      const state = !moment ? (i === next ? 'next' : 'later') : w.rejection && moment === w.settled ? 'failed' : 'done';
       return h(`li.${state}`, h('b', moment ? past : future), h('div.note', moment ? when(moment) : meanwhile));
     })),
-    w.latest && !w.overdue && h('p.note', 'The latest time is promised in blocks, as long as one honest validator is online. Times of day to come are estimates.'),
+    w.latest && !w.delayed && !doomed && h('p.note', 'The latest time is promised in blocks, as long as one honest validator is online. Times of day to come are estimates.'),
   ];
 }
 
-function account({ account, withdrawals: { withdrawals, more, floor }, feed, in_kestrel: inKestrel }) {
-  const waiting = withdrawals.filter(w => !w.settled && !w.sale).length;
-  const rows = withdrawals.map(w => h('li', h('a.row', { href: `#/find/${w.id}` },
-    h('b', dollars(w.amount)),
-    h('span.grow', w.sale ? `${dollars(w.sale.arrived)} arrived at ${clock(w.saved.time)}` : w.settled ? `Settled at ${clock(w.settled.time)}` : w.overdue ? 'Overdue' : w.expected ? `Expected at ${clock(w.expected.time)}` : 'Held up'),
-    tag(TONES[stageOf(w)], stageOf(w)))));
+// standing says how a withdrawal stands in an account's list. Only a verdict tells one that is on the way from an overdraft.
+function standing(w, verdict) {
+  const stage = tag(TONES[stageOf(w)], stageOf(w));
+  if (w.sale) return [`${dollars(w.sale.arrived)} arrived at ${clock(w.saved.time)}`, stage];
+  if (w.settled) return [`Settled at ${clock(w.settled.time)}`, stage];
+  if (verdict && !verdict.accepted) return ['It will not be paid', tag('bad', verdict.rejection)];
+  if (w.delayed) return [capital(delayOf(w)), stage];
+  return [`Expected at ${clock(w.expected.time)}${verdict ? '' : ', if the account held that much'}`, stage];
+}
+
+function account({ account, withdrawals: { withdrawals, more, floor }, verdicts, feed, in_kestrel: inKestrel }) {
+  const unsettled = withdrawals.filter(w => !w.settled && !w.sale);
+  const tally = (accepted, one, many) => {
+    const n = unsettled.filter(w => verdicts[w.id]?.accepted === accepted).length;
+    return n > 0 && `${count(n, one, many)}. `;
+  };
+  const waiting = unsettled.length > 0 && [
+    tally(true, 'is on the way', 'are on the way'), tally(false, 'will be rejected', 'will be rejected'), tally(undefined, 'is not settled yet', 'are not settled yet')];
+  const rows = withdrawals.map(w => {
+    const [text, stage] = standing(w, verdicts[w.id]);
+    return h('li', h('a.row', { href: `#/find/${w.id}` }, h('b', dollars(w.amount)), h('span.grow', text), stage));
+  });
   return [
     lead(`Account ${number(account.index)}`, h('span.hex', account.key)),
     h('div.pair',
       card('Withdrawals',
-        h('p', !rows.length ? (floor > 1 ? 'None is listed.' : 'It has sent none.') : waiting ? `${count(waiting, 'is', 'are')} on the way.` : 'All are settled.', more && ` These are the last ${rows.length}.`,
+        h('p', !rows.length ? (floor > 1 ? 'None is listed.' : 'It has sent none.') : waiting || 'All are settled.', more && ` These are the last ${rows.length}.`,
           !more && floor > 1 && ` Any from before block ${number(floor)} are pruned.`),
         h('ul.rows', rows)),
       card('Balances', facts([

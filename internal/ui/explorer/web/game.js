@@ -22,10 +22,12 @@ export async function epochPage({ ask, overview, argument: epoch, choices, width
 
   const focus = focusOf(game, choices);
   const closeup = focus && await closeupOf(ask, game, focus);
+  const forecast = overview.epochs.find(({ number }) => Number(number) === game.epoch)?.forecast;
   const inner = width - (width < 600 ? 30 : 42);
   return [
     neighbours(game.epoch),
     lead(game.headline, game.story),
+    forecast?.delayed && h('p.notice', forecast.why),
     focus && traceCard(game, focus, inner),
     closeup && h('div.pair', stepCard(game, focus, closeup.step), bisectionCard(game, focus, closeup)),
     h('div.pair', claimsCard(game, Number(choices.get('claims')) || FIRST_CLAIMS), blocksCard(game)),
@@ -149,8 +151,8 @@ function claimsCard({ claims, window }, shown) {
 
 function blocksCard(game) {
   return card('Blocks',
-    h('p.note', 'A block whose game lane is full may have left a move out, so it stops every clock. ',
-      game.full_blocks ? `That has cost ${count(game.full_blocks, 'block')}.` : 'None has been full.'),
+    h('p.note', 'A block that may have left a move out is no tick, and stops every clock. Either its game lane was full, or the replicas could not be sure that they heard every validator. ',
+      game.full_blocks ? `That has cost ${count(game.full_blocks, 'block')}.` : 'There has been none.'),
     blockChart(game),
-    h('p.legend', h('span.key.live', 'game moves'), h('span.key.warn', 'full lane'), h('span.key.plain', 'users’ moves')));
+    h('p.legend', h('span.key.live', 'game moves'), h('span.key.warn', 'no tick'), h('span.key.plain', 'users’ moves')));
 }

@@ -2,19 +2,21 @@
 
 import { capital, card, count, dollars, facts, h, lead, number, span, tag } from './dom.js';
 
-export function homePage({ overview }) {
+export function homePage({ overview, alarms }) {
   const { status, epochs, bonds, replicas, watcher } = overview;
   return [
-    status ? summary(overview) : lead('The ledger does not answer.', 'It makes blocks while most of its replicas are running and can reach each other.'),
+    status ? summary(overview, alarms) : lead('The ledger does not answer.', 'It makes blocks while most of its replicas are running and can reach each other.'),
     status && card('Epochs', h('ul.rows', epochs.map(epoch => epochRow(epoch, overview)))),
     h('div.pair', status && money(status, bonds), replicaCard(replicas)),
     watcher && watcherCard(watcher),
   ];
 }
 
-function summary({ status, bonds, epochs }) {
-  const late = epochs.findLast(epoch => isOverdue(epoch, status));
-  if (late) return lead(`Epoch ${late.number} is overdue.`, epochStanding(late, status, bonds)[2]);
+function summary({ status, bonds, epochs }, alarms) {
+  if (alarms.raised.length) return lead('The bridge’s promises may no longer hold.', 'Money in Kestrel may not be paid out. The alarm above says why.');
+  const late = epochs.findLast(epoch => epoch.forecast?.delayed);
+  if (late) return lead(`Epoch ${late.number} is ${delayOf(late.forecast)}.`, late.forecast.why);
+  if (status.forecast.delayed) return lead('Withdrawals are delayed.', status.forecast.why);
   const promise = span(Number(status.constants.window) + Number(status.dispute_bound), status);
   const inPlay = Number(status.confirmed_epoch) + 1;
   if (bonds?.claims > 1 && inPlay < status.open_epoch) {
@@ -22,7 +24,7 @@ function summary({ status, bonds, epochs }) {
       `Validators have made ${count(bonds.claims, 'rival claim')}. You need do nothing: with one honest validator online, the true claim wins, `,
       `and its withdrawals are paid within ${promise} of the epoch’s close. `, h('a', { href: `#/epoch/${inPlay}` }, 'Watch the game'), '.']);
   }
-  return lead('All is calm.',
+  return lead(alarms.asking ? 'Asking the watchers…' : alarms.watched ? 'All is calm.' : 'The ledger is calm, but no watcher has been heard.',
     `A withdrawal waits for its epoch to close, and is usually paid ${span(status.constants.window, status)} later. ` +
     `Under attack that can take up to ${promise}, as long as one honest validator is online. To see where yours is, search for its id or your account.`);
 }
@@ -33,19 +35,13 @@ function epochRow(epoch, { status, bonds }) {
     h('b', `Epoch ${number(epoch.number)}`), h('span.grow', `${count(epoch.withdrawals, 'withdrawal')}. ${sentence}`), tag(tone, word)));
 }
 
-function isOverdue(epoch, status) {
-  const waiting = epoch.closed > 0 && (!(epoch.confirmed > 0) || epoch.unpaid_pages.length > 0);
-  return waiting && status.height - epoch.closed >= Number(status.constants.window) + Number(status.dispute_bound);
-}
+export const delayOf = ({ overdue }) => overdue ? 'overdue' : 'delayed';
 
 export function epochStanding(epoch, status, bonds) {
-  if (isOverdue(epoch, status)) {
-    const why = epoch.confirmed > 0 ? 'no validator has paid all its pages' : !bonds?.claims ? 'no validator has claimed its result' : 'it is still undecided';
-    return ['bad', 'overdue', `The promised time has passed, and ${why}.`];
-  }
+  if (epoch.forecast?.delayed) return [epoch.forecast.overdue ? 'bad' : 'warn', delayOf(epoch.forecast), epoch.forecast.why];
   const beat = epoch.claims > 1 ? `The winner beat ${count(epoch.claims - 1, 'rival claim')}.` : 'Nobody disputed it.';
   if (epoch.paid > 0) return ['good', 'paid', beat];
-  if (epoch.confirmed > 0) return ['good', 'confirmed', `${beat} Payouts are being sent.`];
+  if (epoch.confirmed > 0) return ['good', 'confirmed', `${beat} ${epoch.forecast?.why ?? ''}`];
   if (epoch.closed > 0 && bonds?.claims > 1) return ['warn', 'disputed', `${count(bonds.claims, 'claim')} disagree.`];
   if (epoch.closed > 0 && bonds?.claims) return ['live', 'claimed', 'Its one claim is waiting out the window.'];
   if (epoch.closed > 0) return ['live', 'closed', 'It waits for a claim.'];
@@ -53,7 +49,7 @@ export function epochStanding(epoch, status, bonds) {
   const left = Number(epoch.opened) + Number(status.constants.epoch_blocks) - 1 - status.height;
   if (left > 0) return ['plain', 'open', `It is due to close in ${span(left, status)}.`];
   if (!epoch.messages) return ['plain', 'open', 'It stays open until it holds a request.'];
-  return ['plain', 'open', 'It closes as soon as the epoch before it is confirmed.'];
+  return ['plain', 'open', 'It closes as soon as the epoch before it is confirmed, paid and recorded.'];
 }
 
 function money(status, bonds) {

@@ -1,0 +1,256 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
+	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/setup"
+)
+
+// These tests hold the command and the pages to telling the truth.
+
+const deadButton = `document.querySelector('#sign').disabled`
+
+func (b browser) lacks(pattern string) {
+	b.t.Helper()
+	b.holds(fmt.Sprintf("!new RegExp(%q).test(document.body.innerText)", pattern))
+}
+
+// inSight waits until the first element that a selector finds matches a pattern, and lies wholly within the window.
+func (b browser) inSight(selector, pattern string) {
+	b.t.Helper()
+	b.holds(fmt.Sprintf(`(e => !!e && new RegExp(%q).test(e.innerText) && (r => r.height > 0 && r.top >= 0 && r.bottom <= innerHeight)(e.getBoundingClientRect()))(document.querySelector(%q))`, pattern, selector))
+}
+
+func (b browser) phone() { b.do(chromedp.EmulateViewport(390, 740)) }
+
+// onBothScreens takes a picture on a desktop and on a phone, where the page must not scroll sideways.
+func (b browser) onBothScreens(name string) {
+	b.t.Helper()
+	b.do(chromedp.EmulateViewport(1040, 740))
+	b.shoot(name)
+	b.phone()
+	b.holds(`document.documentElement.scrollWidth <= 390`)
+	b.shoot(name + "-390")
+}
+
+// Bug 603. The explorer is a replica's, which has no watcher of its own.
+func TestEveryoneIsToldOfALieThatWon(t *testing.T) {
+	program := needs.Program(t, "chromium")
+	term := startChainWith(t, func(p *setup.Plan) { p.Others = attack.Plan{Seed: 1, Dishonest: 1}.Accounts(p.Constants) })
+	b, replica := openBrowser(term, program), client.URL(term.chain.Replicas[0].API)
+	b.visit(replica + "/wallet")
+	b.loadTreasury(term)
+	b.fill("deposit", "7", "")
+	b.holds(`(e => !e.disabled && (e.click(), true))(document.querySelector('#sign'))`)
+
+	term.chain.Validators[0].Kill()
+	term.run("kestrel attack --genesis genesis --members 1 --claims 1 --lies 1 --lie-at withdrawal --epoch 1 >attack.log 2>&1 &")
+	id := term.run("kestrel withdraw 25.00 --watchers= --json | jq -r .id")
+	term.awaitStatus(term.chain.Watchers[0], func(s *api.WatcherStatus) bool { return s.GetAlarm() != "" })
+	term.fail("kestrel status --timeout 1s --wait "+id, "The recipient got nothing", "mispaid", "ALARM", "confirmed a false claim")
+	term.run("! kestrel feed --watchers= | grep -F -- '+$25.00'")
+	term.run("kestrel status", "ALARM", "confirmed a false claim", "Do not deposit")
+	term.run("! kestrel status | grep Promise; kestrel status --json | jq -er '.alarms.raised[0].text'", "confirmed a false claim")
+
+	// The review was opened before the alarm.
+	b.see("An alarm stands", "confirmed a false claim")
+	b.holds(`(e => !e.disabled && (e.click(), true))(document.querySelector('#confirm'))`)
+	b.see("Nothing was sent", "No deposit is taken", `Withdrawal of \$25\.00\s+not paid\s+The recipient got nothing`)
+	b.holds(deadButton)
+	b.onBothScreens("lie-wallet")
+	b.fill("withdraw", "1", "")
+	b.see("No time can be promised")
+	term.run("! kestrel feed --watchers= | grep deposit")
+
+	b.visit(replica + "/")
+	b.see("An alarm stands", "confirmed a false claim", "promises may no longer hold")
+	b.lacks("calm")
+	b.onBothScreens("lie-explorer")
+	b.find(id)
+	b.see(`\$25\.00 was not paid`, "Paid in its place")
+	b.onBothScreens("lie-withdrawal")
+}
+
+// A deposit that was stored before an alarm is not sent after it, by a page that is opened again.
+func TestTheWalletHoldsBackAStoredDepositDuringAnAlarm(t *testing.T) {
+	term, b := openWallet(t)
+	b.loadTreasury(term)
+	b.depositHeldUp("7.00", "")
+	provider := term.chain.Providers[0]
+	provider.Kill()
+	must(t, os.WriteFile(filepath.Join(provider.Data(), "false-claim"), nil, 0o600))
+	must(t, provider.Start())
+	b.see("An alarm stands")
+	term.run("kestrel status", "ALARM    "+provider.API)
+	b.do(chromedp.Reload())
+	b.see(`Deposit of \$7\.00\s+held back`)
+	term.run("! kestrel feed --watchers= | grep deposit")
+}
+
+// Bug 604, and the overdraft and the second withdrawal of bug 606.
+func TestNobodyIsPromisedATimeWhilePayoutsAreDelayed(t *testing.T) {
+	term, b := openWallet(t)
+	b.loadTreasury(term)
+	b.see("at the latest")
+	term.run("kestrel status", "Promise")
+	term.chain.Validators[0].Kill()
+	term.run("kestrel withdraw 25.00")
+	b.see("No time can be promised", "none seems to be running")
+	b.lacks("at the latest")
+	term.run("kestrel status; ! kestrel status | grep Promise", "No time can be promised", "none seems to be running")
+
+	// The open epoch cannot close, so its free withdrawal stays used.
+	term.run("kestrel withdraw 2000000 --watchers=")
+	b.fill("withdraw", "1", "")
+	b.see(`Standard\s+\$0\.01`)
+	b.onBothScreens("delayed-wallet")
+	term.run("kestrel status --mine", "will be rejected: overdraft", "$25.00  saved, ")
+
+	b.visit(client.URL(term.chain.Watchers[0].API) + "/")
+	b.see("Epoch 1 is (delayed|overdue)", "none seems to be running")
+	b.onBothScreens("delayed-explorer")
+	b.find(term.run("kestrel key show $KESTREL_KEY"))
+	b.see(`1 is on the way\. 1 will be rejected`, `\$2,000,000\.00\s+It will not be paid`)
+	b.onBothScreens("delayed-account")
+}
+
+// Bug 606.
+func TestAWithdrawalThatWasShownAsFreeIsNotCharged(t *testing.T) {
+	program := needs.Program(t, "chromium")
+	term := startChainWith(t, func(p *setup.Plan) {
+		p.Constants.EpochBlocks, p.Constants.TraceBits, p.Constants.MoveLifetime = 1800, 24, 3000
+	})
+	b := openBrowser(term, program)
+	b.visit(client.URL(term.chain.Watchers[0].API) + "/wallet")
+	b.loadTreasury(term)
+	b.fill("withdraw", "30", "")
+	b.press("[value=free]")
+	b.holds(`(e => !e.disabled && (e.click(), true))(document.querySelector('#sign'))`)
+	b.holds(`/Fee, from your ledger balance\s+None/.test(document.querySelector('#review').innerText)`)
+	term.run("kestrel withdraw 25.00")
+	b.holds(`(e => !e.disabled && (e.click(), true))(document.querySelector('#confirm'))`)
+	b.see(`Withdrawal of \$30\.00\s+held back`, `Standard\s+\$0\.01`)
+	b.onBothScreens("held-back")
+	term.run("kestrel balance", "Ledger   $1,000,000.00")
+	b.click("Send it the standard way, for $0.01")
+	b.see(`Withdrawal of \$30\.00\s+on its way`, `On the ledger\s+\$999,999\.99`)
+}
+
+// Bug 606.
+func TestAMoveShowsItsResultWhereverTheHistoryWas(t *testing.T) {
+	term, b := openWallet(t)
+	me, friend := term.run("kestrel key show $KESTREL_KEY"), term.run("kestrel key new friend.key >/dev/null; kestrel key show friend.key")
+	crowd := func(from int) {
+		term.run(fmt.Sprintf("for i in $(seq %d %d); do kestrel pay %s 0.$i --key friend.key; done", from, from+12, me))
+	}
+	term.run("kestrel pay " + friend + " 20")
+	crowd(10)
+	b.phone()
+	b.loadTreasury(term)
+	b.click("Older")
+	b.see("Newer")
+	b.fill("pay", "3", friend)
+	b.sign("Pay $3.00")
+	b.inSight("#activity li", `Payment of \$3\.00`)
+	b.see(`Payment of \$3\.00\s+done`)
+	crowd(30)
+	b.see(`Payment of \$0\.42`, `Payment of \$3\.00\s+done`)
+}
+
+// Bug 615.
+func TestTheWalletTakesNoIdForAKeyAndChecksTheCopy(t *testing.T) {
+	term, b := openWallet(t)
+	paste := func(digits string) {
+		b.see("Choose its file")
+		b.holds(fmt.Sprintf(`(document.querySelector('#secret').value = %q, document.querySelector('#paste').requestSubmit(), true)`, digits))
+	}
+	b.holds(recordRequests)
+	paste(term.run("kestrel status --json | jq -r .chain"))
+	b.see("That is this chain’s id")
+	id := term.run("kestrel withdraw 1 --json | jq -r .id")
+	paste(id)
+	b.see("It has no account on this chain", "anyone can take what is paid")
+	b.holds(fmt.Sprintf(`document.querySelector('#wallet').hidden && !sent.some(r => r.includes(%q) || r.includes('/Move'))`, id))
+	b.onBothScreens("unknown-key")
+
+	b.click("Make a new key")
+	b.see("only in this browser")
+	b.holds(`(URL.createObjectURL = blob => (blob.text().then(text => window.copy = text), '#'), HTMLAnchorElement.prototype.click = () => {}, true)`)
+	b.click("Save a copy") // Nothing is downloaded.
+	b.holds("!!window.copy")
+	b.do(chromedp.SetUploadFiles(chromedp.CSS("#copy-file"), []string{filepath.Join(term.dir, setup.TreasuryKey)}))
+	b.see("That file holds another key", "only in this browser")
+	b.onBothScreens("unsaved")
+	secret, err := chromedp.Run(b.ctx, chromedp.Evaluate[string]("window.copy"))
+	must(t, err)
+	must(t, os.WriteFile(filepath.Join(term.dir, "copy.key"), []byte(secret), 0o600))
+	b.do(chromedp.SetUploadFiles(chromedp.CSS("#copy-file"), []string{filepath.Join(term.dir, "copy.key")}))
+	b.lacks("If its data is cleared")
+}
+
+// Bug 615.
+func TestTheWalletSaysWhyItsButtonIsDead(t *testing.T) {
+	term, b := openWallet(t)
+	b.phone()
+	b.loadTreasury(term)
+	for _, typed := range []string{"1,000", "10,50"} {
+		b.fill("deposit", typed, "")
+		b.do(chromedp.SendKeys(chromedp.CSS("#amount"), "")) // The field keeps the focus.
+		b.see("A comma can mean two things", "Correct the amount")
+	}
+	b.fill("pay", "5", "kes1qq")
+	b.see("has 63 characters, but this has 6", "Correct the address")
+	b.shoot("mistake")
+
+	b.holds(`(window.fetch = (real => (url, init) => url.endsWith('/Quote') ? new Promise(() => {}) : real(url, init))(window.fetch), true)`)
+	b.fill("withdraw", "1000000.01", "")
+	b.see(`This is an overdraft\. You hold`, "Asking the providers")
+	b.holds(deadButton)
+
+	b.holds(`(scrollTo(0, document.body.scrollHeight), scrollY > 200)`)
+	term.chain.Replicas[0].Kill()
+	term.chain.Replicas[1].Kill()
+	b.inSight("#notices", "The ledger does not answer")
+	b.lacks("at the latest")
+	b.shoot("dead-ledger")
+}
+
+// Bug 616.
+func TestTheExplorerFindsWhatItShowsAndNamesNodesThatServeIt(t *testing.T) {
+	program := needs.Program(t, "chromium")
+	term := startChainWith(t, func(p *setup.Plan) {
+		for i := range 1300 {
+			p.Users = append(p.Users, genesis.Account{Key: chain.KeyOf(attack.Secret(2, i))})
+		}
+	})
+	b := openBrowser(term, program)
+	b.phone()
+	b.visit(client.URL(term.chain.Watchers[0].API) + "/")
+	id := term.run("kestrel withdraw 25.00 --json | jq -r .id")
+	b.find("1,281")
+	b.see("Account 1,281")
+	b.find("Account 1,282")
+	b.see("Account 1,282")
+	b.find(id[1:])
+	b.see("it has 63 digits")
+	b.lacks("checksum")
+	term.fail("kestrel pay "+id[1:]+" 1", "addresses start with kes1")
+
+	b.visit(client.URL(term.chain.Watchers[0].API) + "/#/epoch/1")
+	b.see("Epoch 1 is confirmed")
+	b.holds(`(e => e.scrollWidth <= e.clientWidth && e.querySelector('a').getClientRects().length === 1)(document.querySelector('.claims .grow'))`)
+	b.onBothScreens("epoch")
+	term.chain.Watchers[0].Kill()
+	b.see("does not answer; any other replica or watcher serves")
+}

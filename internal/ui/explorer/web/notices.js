@@ -1,0 +1,18 @@
+// What both pages say above everything else.
+
+import { capital, h, show } from './dom.js';
+
+const sentence = text => capital(text) + (/[.?]$/.test(text) ? '' : '.');
+
+// showNotices keeps one short line for each trouble in sight, however far the page is scrolled, and gives the alarms whole below those.
+export function showNotices({ status, alarms, trouble }) {
+  const raised = alarms?.raised ?? [];
+  const sourcesOf = text => raised.filter(alarm => alarm.text === text).map(alarm => alarm.source).join(', ');
+  show(document.querySelector('#notices'),
+    raised.length > 0 && h('p.notice.bad', h('b', 'An alarm stands. Do not deposit.')),
+    trouble && h('p.notice', trouble));
+  show(document.querySelector('#alarms'),
+    [...new Set(raised.map(alarm => alarm.text))].map(text => h('p.notice.bad', `Alarm: ${sentence(text)}`, h('span.note', `From ${sourcesOf(text)}.`))),
+    alarms?.unheard.length > 0 && h('p.note', `An alarm may go unseen, since there is no answer from ${alarms.unheard.map(alarm => alarm.source).join(', ')}.`),
+    status?.trial && h('p.notice', 'This chain is a trial. Use it only for play money.'));
+}
