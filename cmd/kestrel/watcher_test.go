@@ -142,8 +142,8 @@ func TestAWatcherThatIsCutOffGivesNoAnswerAndWaitsInNoTurn(t *testing.T) {
 	}
 	samples := daemontest.Samples{"chain": status.Chain, "epoch": 1, "key": chain.Key{1}}
 	for _, addr := range []string{addr, term.chain.Providers[0].API, term.chain.Validators[0].API} {
-		daemontest.CallEveryProcedure(t, addr, 20, samples, "/", "/wallet", "/readyz", "/explorer/overview")
-		daemontest.ExpectNoneStuck(t, addr)
+		new(daemontest.Stranger).CallEveryProcedure(t, addr, 20, samples, "/", "/wallet", "/readyz", "/explorer/overview")
+		new(daemontest.Stranger).ExpectNoneStuck(t, addr)
 	}
 }
 
@@ -196,7 +196,7 @@ func TestAWatcherRaisesTheAlarmWhenTheGuestMakesMoney(t *testing.T) {
 	if status, err := watcher.Status(t.Context()); err != nil || !strings.Contains(status.Alarm, "owes more than the escrow holds, by $0.70") {
 		t.Errorf("it says %v, %v", status, err)
 	}
-	if metrics := daemontest.Get(t, addrs[3], "/metrics"); !strings.Contains(metrics, "\nkestrel_watcher_uncovered_cents 70\n") {
+	if metrics := new(daemontest.Stranger).Get(t, addrs[3], "/metrics"); !strings.Contains(metrics, "\nkestrel_watcher_uncovered_cents 70\n") {
 		t.Errorf("its metrics are:\n%s", metrics)
 	}
 }

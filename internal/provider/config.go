@@ -2,6 +2,7 @@ package provider
 
 import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+	"github.com/kestrel-bridge/kestrel/internal/sys/env"
 	"github.com/kestrel-bridge/kestrel/internal/ui/explorer"
 )
 
@@ -15,6 +16,9 @@ type Watching struct {
 	// measured. It is empty by default, and the system's roots are then trusted for any host but loopback. Set it if those do not
 	// vouch for the replicas, or if the replicas speak TLS on loopback. See "TLS" in journal/paid-once.md.
 	CA string `toml:"ca,omitempty" type:"path" placeholder:"FILE" help:"The certificate, in PEM, that vouches for those ports. With it, they are dialled with TLS."`
+
+	// Env is the machine that it runs on. Only a test sets it.
+	Env env.Env `toml:"-" kong:"-"`
 
 	daemon.Public
 	daemon.Logging

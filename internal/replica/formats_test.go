@@ -6,7 +6,6 @@ import (
 	"io"
 	"log/slog"
 	"maps"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -45,8 +44,9 @@ func contents(t *testing.T, disk vfs.FS, dir string) map[string]string {
 
 // refusal starts a replica that can open no port, and returns why it stopped.
 func (c *cluster) refusal(m *member) error {
-	noPorts := func(_, _ string) (net.Listener, error) { return nil, errors.New("it got as far as opening its ports") }
-	return run(c.ctx, m.cfg, environment{m.disk, noPorts, m.consents}, slog.New(slog.DiscardHandler))
+	cfg := m.cfg
+	cfg.Listen = "it got as far as opening its ports"
+	return m.run(c.ctx, cfg, m.disk, slog.New(slog.DiscardHandler))
 }
 
 // expectRefusal starts a replica, which must stop by itself, name the format and leave its disk as it was.
@@ -62,6 +62,10 @@ func (c *cluster) expectRefusal(m *member, says string) {
 }
 
 func TestANewerDataDirectoryIsLeftAsItIs(t *testing.T) {
+	simulate(t, testANewerDataDirectoryIsLeftAsItIs)
+}
+
+func testANewerDataDirectoryIsLeftAsItIs(t *testing.T) {
 	c := startCluster(t, 3, testConstants())
 	m := c.members[0]
 	m.stop()
@@ -73,6 +77,10 @@ func TestANewerDataDirectoryIsLeftAsItIs(t *testing.T) {
 }
 
 func TestANewerGenesisIsNotReplacedWithAPeers(t *testing.T) {
+	simulate(t, testANewerGenesisIsNotReplacedWithAPeers)
+}
+
+func testANewerGenesisIsNotReplacedWithAPeers(t *testing.T) {
 	c := startCluster(t, 3, testConstants())
 	m := c.members[0]
 	m.stop()

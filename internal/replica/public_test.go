@@ -12,10 +12,14 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon/daemontest"
 )
 
+func (c *cluster) stranger() daemontest.Stranger {
+	return daemontest.Stranger{Env: c.network.machine("client")}
+}
+
 // callEverything asks about a withdrawal, and submits a move that only a block can answer.
 func (c *cluster) callEverything(m *member, calls int, withdrawal chain.MoveID) (addr string) {
-	addr = m.api.Addr().String()
-	daemontest.CallEveryProcedure(c.t, addr, calls, daemontest.Samples{
+	addr = m.cfg.Listen
+	c.stranger().CallEveryProcedure(c.t, addr, calls, daemontest.Samples{
 		"envelope": c.sign(2, chain.Pay{To: account(3), Amount: 1}).Encode(),
 		"id":       withdrawal.String(), "key": account(1).String(), "epoch": 1, "from": 1,
 		"PartRequest": daemontest.Samples{"hash": withdrawal.String()},
@@ -24,28 +28,32 @@ func (c *cluster) callEverything(m *member, calls int, withdrawal chain.MoveID) 
 }
 
 func TestNoProcedureWaitsInsideItsTurnWhileTheLedgerIsStopped(t *testing.T) {
+	// It has a real clock, since the explorer holds a mutex while it waits for the ledger.
 	constants := testConstants()
 	constants.BlockTime = chain.Duration(time.Minute)
 	c := startCluster(t, 3, constants)
 	leader, followers := c.roles()
 	// Barriers pass at first, so calls get as far as waiting for a block.
 	for _, m := range []*member{leader, followers[0]} {
-		daemontest.ExpectNoneStuck(t, c.callEverything(m, 1, chain.MoveID{1}))
+		c.stranger().ExpectNoneStuck(t, c.callEverything(m, 1, chain.MoveID{1}))
 	}
 	c.isolate(followers[1])
-	daemontest.ExpectNoneStuck(t, c.callEverything(followers[1], 1, chain.MoveID{1}))
+	c.stranger().ExpectNoneStuck(t, c.callEverything(followers[1], 1, chain.MoveID{1}))
 }
 
 // hangWhileLocked makes every call to a disk wait for a lock.
-func hangWhileLocked(disk vfs.FS, lock *sync.RWMutex) vfs.FS {
+func hangWhileLocked(disk vfs.FS, lock *gate) vfs.FS {
 	return errorfs.Wrap(disk, errorfs.InjectorFunc(func(errorfs.Op) error {
-		lock.RLock()
-		defer lock.RUnlock()
+		lock.pass()
 		return nil
 	}))
 }
 
 func TestADiskThatHangsLeavesThePortOpen(t *testing.T) {
+	simulate(t, testADiskThatHangsLeavesThePortOpen)
+}
+
+func testADiskThatHangsLeavesThePortOpen(t *testing.T) {
 	c := startCluster(t, 1, testConstants())
 	m := c.members[0]
 	receipt, err := c.dial().Send(c.ctx, secret(1), chain.Withdraw{To: account(1), Amount: 1})
@@ -61,8 +69,8 @@ func TestADiskThatHangsLeavesThePortOpen(t *testing.T) {
 	addr := c.callEverything(m, 100, receipt.ID)
 	for range 10 {
 		time.Sleep(100 * time.Millisecond)
-		daemontest.Get(t, addr, "/healthz")
-		daemontest.Get(t, addr, "/metrics")
+		c.stranger().Get(t, addr, "/healthz")
+		c.stranger().Get(t, addr, "/metrics")
 	}
 	mend()
 	w, err := c.dial().Withdrawal(c.ctx, receipt.ID)

@@ -41,7 +41,7 @@ func (c *cluster) admitsOnceRestored(stolen place.Credentials) (admitted bool) {
 	defer cancel()
 	ended := make(chan error, 1)
 	running.Go(func() {
-		ended <- run(ctx, old.cfg, environment{vfs.NewMem(), old.listen, old.consents}, slog.New(slog.DiscardHandler))
+		ended <- old.run(ctx, old.cfg, vfs.NewMem(), slog.New(slog.DiscardHandler))
 	})
 	c.await("the old key to be admitted or to stop", func() bool {
 		status, _ := once(restored).Replica(c.ctx, &api.ReplicaRequest{})
@@ -72,6 +72,10 @@ func TestAReplacedKeyIsRefusedAfterARestore(t *testing.T) { // bug 525
 }
 
 func TestAKeyThatWasReplacedSinceTheBackupIsRefusedAfterARestore(t *testing.T) {
+	simulate(t, testAKeyThatWasReplacedSinceTheBackupIsRefusedAfterARestore)
+}
+
+func testAKeyThatWasReplacedSinceTheBackupIsRefusedAfterARestore(t *testing.T) {
 	bug, c := known.Bug(t, 525), startCluster(t, 3, testConstants())
 	c.backUpFirst()
 	if c.admitsOnceRestored(c.stealKey()) {

@@ -34,6 +34,7 @@ func (c *cluster) newPlayerFor(owner, playing int, members ...*member) *player {
 	}
 	p := &player{c: c}
 	config := seat.Config{Secret: secret(playing), Owner: account(owner), Chain: c.genesis.ID(), Authority: c.genesis.Authority}
+	config.Env = c.network.machine("seat")
 	config.Ports = slices.Repeat([]string{seat.NoPort}, len(c.members))
 	for _, m := range members {
 		config.Ports[slices.Index(c.members, m)] = m.seatAddr
@@ -116,6 +117,10 @@ func (c *cluster) claimants() (keys []chain.Key) {
 
 // A provider asks for the tally after every block, which it could not do for a list of 3,184 claims.
 func TestATallyStandsInForTheListOfClaims(t *testing.T) {
+	simulate(t, testATallyStandsInForTheListOfClaims)
+}
+
+func testATallyStandsInForTheListOfClaims(t *testing.T) {
 	c := startGame(t, 1)
 	p := c.newPlayer(seated)
 	p.claim(1, chain.StateRoot{1})
@@ -129,6 +134,10 @@ func TestATallyStandsInForTheListOfClaims(t *testing.T) {
 }
 
 func TestAKeyPlaysOnceItHasStakedAndIsToldWhenItLacksABond(t *testing.T) {
+	simulate(t, testAKeyPlaysOnceItHasStakedAndIsToldWhenItLacksABond)
+}
+
+func testAKeyPlaysOnceItHasStakedAndIsToldWhenItLacksABond(t *testing.T) {
 	c := startGame(t, 3)
 	const newcomer = 5
 	p := c.newPlayer(newcomer)
@@ -148,6 +157,10 @@ func TestAKeyPlaysOnceItHasStakedAndIsToldWhenItLacksABond(t *testing.T) {
 }
 
 func TestAnOwnerShutsOutAThiefInTheMiddleOfAGame(t *testing.T) {
+	simulate(t, testAnOwnerShutsOutAThiefInTheMiddleOfAGame)
+}
+
+func testAnOwnerShutsOutAThiefInTheMiddleOfAGame(t *testing.T) {
 	c := startGame(t, 3)
 	const squatter, next = 5, 99 // The next key has no account.
 	send := func(sender int, m chain.Move) {
@@ -172,6 +185,10 @@ func TestAnOwnerShutsOutAThiefInTheMiddleOfAGame(t *testing.T) {
 }
 
 func TestABackingOfOtherInputsSpendsNoBond(t *testing.T) {
+	simulate(t, testABackingOfOtherInputsSpendsNoBond)
+}
+
+func testABackingOfOtherInputsSpendsNoBond(t *testing.T) {
 	c := startGame(t, 1)
 	p := c.newPlayer(seated)
 	right := p.prepare(1, chain.StateRoot{1})
@@ -191,6 +208,10 @@ func TestABackingOfOtherInputsSpendsNoBond(t *testing.T) {
 }
 
 func TestAClaimThatIsBackedManyTimesIsAskedForOnce(t *testing.T) {
+	simulate(t, testAClaimThatIsBackedManyTimesIsAskedForOnce)
+}
+
+func testAClaimThatIsBackedManyTimesIsAskedForOnce(t *testing.T) {
 	c := startGame(t, 1)
 	p := c.newPlayer(seated)
 	backing := p.prepare(1, chain.StateRoot{1})
@@ -203,6 +224,10 @@ func TestAClaimThatIsBackedManyTimesIsAskedForOnce(t *testing.T) {
 }
 
 func TestAFalseAnswerEntersNoBlock(t *testing.T) {
+	simulate(t, testAFalseAnswerEntersNoBlock)
+}
+
+func testAFalseAnswerEntersNoBlock(t *testing.T) {
 	c := startGame(t, 1)
 	p := c.newPlayer(seated)
 	backing := p.prepare(1, chain.StateRoot{1})
@@ -227,6 +252,10 @@ func TestAFalseAnswerEntersNoBlock(t *testing.T) {
 }
 
 func TestASeatThatCannotReachTheLeaderPlaysAndDownloadsThroughTheFollowers(t *testing.T) {
+	simulate(t, testASeatThatCannotReachTheLeaderPlaysAndDownloadsThroughTheFollowers)
+}
+
+func testASeatThatCannotReachTheLeaderPlaysAndDownloadsThroughTheFollowers(t *testing.T) {
 	c := startGame(t, 3)
 	leader, _ := c.roles()
 	c.network.SetRule(func(from, to string) bool {
@@ -247,6 +276,10 @@ func TestASeatThatCannotReachTheLeaderPlaysAndDownloadsThroughTheFollowers(t *te
 }
 
 func TestANewLeaderAsksTheSeatsThatWereConnectedToIt(t *testing.T) {
+	simulate(t, testANewLeaderAsksTheSeatsThatWereConnectedToIt)
+}
+
+func testANewLeaderAsksTheSeatsThatWereConnectedToIt(t *testing.T) {
 	c := startGame(t, 3)
 	p := c.newPlayer(seated)
 	backing := p.prepare(1, chain.StateRoot{1})

@@ -60,7 +60,7 @@ func (v *Validator) Serve(ctx context.Context, c Config) error {
 		return err
 	}
 	port.Narrow(strangersRate)
-	listener, err := net.Listen("tcp", c.Listen)
+	listener, err := c.Env.Listen(c.Listen)
 	if err != nil {
 		return daemon.BadKey("listen", "%v; choose a free address of this machine", err)
 	}

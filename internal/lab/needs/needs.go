@@ -24,6 +24,15 @@ func Time(t testing.TB) {
 	}
 }
 
+// RealClock skips a test under -short, as tools/test runs them. It is for a test that can fail if it does not get a core
+// in time, because it runs real processes, or real sockets against a real clock.
+func RealClock(t testing.TB) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("they need a real clock; go test runs them without -short")
+	}
+}
+
 // Cramped reports whether the quick tests are being run on a machine with few cores, where they must be quicker still.
 func Cramped() bool { return !Long() && runtime.NumCPU() < 8 }
 

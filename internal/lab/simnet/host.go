@@ -48,6 +48,13 @@ func (n *Network) host(name string) *Host {
 // Address returns the address of one of the host's ports.
 func (h *Host) Address(port uint16) string { return netip.AddrPortFrom(h.ip, port).String() }
 
+// Listens reports whether a port accepts TCP connections.
+func (h *Host) Listens(port uint16) bool {
+	h.network.mu.Lock()
+	defer h.network.mu.Unlock()
+	return h.listeners[port] != nil
+}
+
 func (h *Host) freePort() uint16 {
 	for {
 		h.lastPort = max(h.lastPort+1, firstEphemeralPort)

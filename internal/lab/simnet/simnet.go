@@ -48,7 +48,7 @@ const (
 func LAN() Link { return Link{Delay: 50 * time.Microsecond, Jitter: 200 * time.Microsecond} }
 
 // Rule reports whether packets pass from one host to another. It must not call the network.
-type Rule func(from, to string) bool
+type Rule = func(from, to string) bool
 
 // Network is safe for concurrent use. One lock guards it, with all its hosts and sockets.
 type Network struct {

@@ -32,7 +32,7 @@ func withRig(t *testing.T, test func(r rig)) {
 		r.client, r.server = r.Host("client").Start(), r.Host("server").Start()
 		listener, err := r.server.Env().Listen(":80")
 		r.expect(err, nil)
-		r.takes(2*delay, func() { r.near, err = r.dial(80) })
+		r.takes(2*delay, func() { r.near, err = r.dial() })
 		r.expect(err, nil)
 		r.far, err = listener.Accept()
 		r.expect(err, nil)
@@ -40,8 +40,8 @@ func withRig(t *testing.T, test func(r rig)) {
 	})
 }
 
-func (r rig) dial(port uint16) (net.Conn, error) {
-	return r.client.Env().Dialer(&net.Dialer{Timeout: time.Second})(r.Context(), "tcp", r.Host("server").Address(port))
+func (r rig) dial() (net.Conn, error) {
+	return r.client.Env().Dialer(&net.Dialer{Timeout: time.Second})(r.Context(), "tcp", r.Host("server").Address(80))
 }
 
 func (r rig) expect(got, want error) {
@@ -112,7 +112,7 @@ func TestACutHoldsStreamsAndDialsUntilItIsMended(t *testing.T) {
 		r.Partition([]string{"client"}, []string{"server"})
 		r.send(r.far, "held too")
 		r.hear(r.near, "", os.ErrDeadlineExceeded)
-		_, err := r.dial(80)
+		_, err := r.dial()
 		r.expect(err, context.DeadlineExceeded)
 		r.Heal()
 		r.hear(r.far, "held", nil)
@@ -136,7 +136,7 @@ func TestAKillResetsAtOnceAndALossOfPowerOnlyAfterTheNextStart(t *testing.T) {
 	withRig(t, func(r rig) {
 		r.server.Kill()
 		r.takes(delay, func() { r.hear(r.near, "", syscall.ECONNRESET) })
-		_, err := r.dial(80)
+		_, err := r.dial()
 		r.expect(err, syscall.ECONNREFUSED)
 		_, err = r.server.Listen(":80")
 		r.expect(err, net.ErrClosed)
@@ -145,7 +145,7 @@ func TestAKillResetsAtOnceAndALossOfPowerOnlyAfterTheNextStart(t *testing.T) {
 		r.server.PowerOff()
 		r.send(r.near, "lost")
 		r.hear(r.near, "", os.ErrDeadlineExceeded)
-		_, err := r.dial(80)
+		_, err := r.dial()
 		r.expect(err, context.DeadlineExceeded)
 		r.Host("server").Start()
 		r.hear(r.near, "", syscall.ECONNRESET)

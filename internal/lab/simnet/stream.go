@@ -67,6 +67,8 @@ func (p *pipe) next() time.Time {
 	return p.sent[0].arrival
 }
 
+func (p *pipe) room() int { return cmp.Or(p.network.link(p.path).Window, defaultWindow) - p.size }
+
 func (p *pipe) readable() bool { return len(p.sent) > 0 && reached(p.sent[0].arrival) }
 
 func (p *pipe) take(into []byte) (n int, err error) {
@@ -167,8 +169,7 @@ func (s *stream) tryWrite(data []byte) (int, error) {
 	case s.peer.closed:
 		return len(data), nil // The writer has yet to hear of it.
 	}
-	room := cmp.Or(s.out.network.link(s.out.path).Window, defaultWindow) - s.out.size
-	data = data[:max(0, min(len(data), room))]
+	data = data[:max(0, min(len(data), s.out.room()))]
 	for piece := range slices.Chunk(bytes.Clone(data), segmentSize) {
 		s.out.push(segment{data: piece})
 	}
@@ -251,11 +252,20 @@ func (c *conn) Buffered() (n int) {
 	return n
 }
 
-func (c *conn) AwaitData() {
+func (c *conn) AwaitData() error {
 	defer c.lock()()
 	for !c.closed && overdue(c.readBy) == nil && (c.process.paused || !c.in.readable()) {
 		c.awaitArrival()
 	}
+	return c.failure("read", overdue(c.readBy))
+}
+
+func (c *conn) AwaitRoom() error {
+	defer c.lock()()
+	for !c.closed && overdue(c.writeBy) == nil && (c.process.paused || !c.peer.closed && c.out.room() <= 0) {
+		c.in.network.await(context.Background(), &c.out.changed, c.writeBy)
+	}
+	return c.failure("write", overdue(c.writeBy))
 }
 
 func (c *conn) Detach() env.Stream {

@@ -28,6 +28,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
+	"github.com/kestrel-bridge/kestrel/internal/sys/env"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 )
 
@@ -87,6 +88,8 @@ type Config struct {
 	Peers map[ID]string
 	// Listener accepts the peers' TCP connections. The member closes it.
 	Listener net.Listener
+	// Env is the machine from which it dials.
+	Env env.Env
 	// Dir holds the log, and nothing else. A damaged log is moved to a name beside it.
 	Dir string
 	// Handler, if set, serves the requests that peers make through [Peers].

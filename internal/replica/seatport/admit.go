@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/sys/env"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
@@ -42,7 +43,12 @@ func (p *Port) accept(ctx context.Context, listener net.Listener, isLobby bool) 
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		if err == nil {
+		if stream, ok := conn.(env.Stream); ok {
+			go func() { // No kernel has held this connection until it sent something.
+				_ = stream.AwaitData()                              // It has no deadline.
+				_ = p.judge(ctx, stream, make([]byte, len(packet))) // Only a kernel's socket can fail to be detached.
+			}()
+		} else if err == nil {
 			judge := p.judge
 			if isLobby && time.Since(lastTurn) < busyFor {
 				judge = p.judgeBehindBusy

@@ -32,10 +32,9 @@ var errPutOut = connect.NewError(connect.CodeUnavailable, errors.New("the server
 // whenever the socket is not ready, so TLS and HTTP above them need know nothing of turns.
 type connection struct {
 	net.Conn // the socket, without its shortcuts for io.Copy, which would get round the turns
-	raw      syscall.RawConn
+	socket   socket
 	port     *Port
 	caller   caller // guarded by port.mu
-	meter    meter
 
 	// granted gets one value for each turn that is asked for, and is closed when the caller is put out.
 	granted chan struct{}
@@ -109,15 +108,16 @@ func (c *connection) awaitTurn() bool {
 	return in
 }
 
-// transfer makes a system call inside a turn, and waits for the socket outside one.
-func (c *connection) transfer(when func(func(uintptr) bool) error, call func(int, []byte) (int, error), p []byte) (n int, err error) {
-	failure := when(func(fd uintptr) (done bool) {
+// transfer reads or writes inside a turn, and waits for the socket outside one.
+func (c *connection) transfer(when func(try func(attempt) bool) error, p []byte) (n int, err error) {
+	failure := when(func(call attempt) (done bool) {
 		if !c.run() {
 			err = errPutOut
 			return true
 		}
-		// The socket does not block, so the call is never interrupted.
-		n, err = call(int(fd), p)
+		var overhead int
+		n, overhead, err = call(p)
+		c.bytes += overhead
 		if errors.Is(err, syscall.EAGAIN) {
 			c.rest(silent)
 			return false
@@ -135,24 +135,16 @@ func (c *connection) transfer(when func(func(uintptr) bool) error, call func(int
 }
 
 func (c *connection) Read(p []byte) (int, error) {
-	n, err := c.transfer(c.raw.Read, syscall.Read, p[:min(len(p), maxRead)])
+	n, err := c.transfer(c.socket.reading, p[:min(len(p), maxRead)])
 	if n == 0 && err == nil && len(p) > 0 {
 		return 0, io.EOF
 	}
 	return n, err
 }
 
-// send writes to the socket, and adds to the turn's bytes whatever else the kernel has sent for it.
-func (c *connection) send(fd int, p []byte) (int, error) {
-	overhead, room := c.meter.read(fd)
-	c.bytes += overhead
-	return sendPiece(fd, p[:min(len(p), room)])
-}
-
 // reset closes the socket. A caller cannot escape the cost of its last packets by hanging up.
 func (c *connection) reset() {
-	var last usage
-	_ = c.raw.Control(func(fd uintptr) { last.bytes, _ = c.meter.read(int(fd)) }) // It fails only if the socket is closed.
+	last := usage{bytes: c.socket.overhead()}
 	_ = c.Close()
 	c.port.update(func(s *schedule, now time.Duration) {
 		c.caller.host.charge(now, last.cost())
@@ -165,7 +157,7 @@ func (c *connection) Write(p []byte) (sent int, err error) {
 		if err := c.SetWriteDeadline(time.Now().Add(patience)); err != nil {
 			return sent, err
 		}
-		n, err := c.transfer(c.raw.Write, c.send, p[sent:min(len(p), sent+maxWrite)])
+		n, err := c.transfer(c.socket.writing, p[sent:min(len(p), sent+maxWrite)])
 		if err != nil {
 			return sent, err
 		}

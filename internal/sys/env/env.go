@@ -44,8 +44,9 @@ type Stream interface {
 	TryWrite(data []byte) (int, error)
 	// Buffered is how many bytes have arrived and have not been read.
 	Buffered() int
-	// AwaitData returns once a read would not wait.
-	AwaitData()
+	// AwaitData and AwaitRoom return once a read or a write would not wait. They fail only at the deadline.
+	AwaitData() error
+	AwaitRoom() error
 	// Detach returns the same connection under a new handle. Closing the old one then does nothing.
 	Detach() Stream
 	// CloseWrite ends the stream in one direction.

@@ -14,7 +14,12 @@ import (
 
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
+
+	"github.com/kestrel-bridge/kestrel/internal/sys/env"
 )
+
+// Stranger calls a port from a machine.
+type Stranger struct{ Env env.Env }
 
 // Samples gives a value, as JSON has it, for any field of a request that has one of these
 // names. Under the name of a request's type it may give other Samples, for that type alone.
@@ -23,9 +28,9 @@ type Samples map[string]any
 // CallEveryProcedure makes so many calls to each procedure of the API and to each of
 // the pages, as a stranger. It finds the procedures in the schema, so that a new one
 // is not forgotten. The calls stay open until they are answered, or the test ends.
-func CallEveryProcedure(t testing.TB, addr string, calls int, samples Samples, pages ...string) {
+func (s Stranger) CallEveryProcedure(t testing.TB, addr string, calls int, samples Samples, pages ...string) {
 	ctx, cancel := context.WithCancel(t.Context())
-	web := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+	web := &http.Client{Transport: &http.Transport{DialContext: s.Env.Dial, DisableKeepAlives: true}}
 	var open sync.WaitGroup
 	t.Cleanup(func() {
 		cancel()
@@ -92,12 +97,12 @@ func (s Samples) request(message protoreflect.MessageDescriptor) []byte {
 
 // ExpectNoneStuck fails if the port at addr has calls that wait inside their turns.
 // A busy machine can make any turn overrun, but not for the whole of a second.
-func ExpectNoneStuck(t testing.TB, addr string) {
+func (s Stranger) ExpectNoneStuck(t testing.TB, addr string) {
 	t.Helper()
 	for stuck, polls := 0, 0; polls < 20; polls++ {
 		time.Sleep(100 * time.Millisecond)
 		stuck++
-		if strings.Contains(Get(t, addr, "/metrics"), "\nkestrel_public_stuck_calls 0\n") {
+		if strings.Contains(s.Get(t, addr, "/metrics"), "\nkestrel_public_stuck_calls 0\n") {
 			stuck = 0
 		}
 		if stuck == 10 {
@@ -107,9 +112,9 @@ func ExpectNoneStuck(t testing.TB, addr string) {
 }
 
 // Get returns a page, and fails if it is not served within half a minute.
-func Get(t testing.TB, addr, path string) string {
+func (s Stranger) Get(t testing.TB, addr, path string) string {
 	t.Helper()
-	web := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: 30 * time.Second}
+	web := &http.Client{Transport: &http.Transport{DialContext: s.Env.Dial, DisableKeepAlives: true}, Timeout: 30 * time.Second}
 	answer, err := web.Get("http://" + addr + path)
 	if err != nil {
 		t.Fatal(err)
