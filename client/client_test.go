@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
 // These replicas misbehave as real ones never should. Package replica tests
@@ -55,6 +56,7 @@ func (s *scripted) Follow(_ context.Context, request *api.FollowRequest, stream 
 }
 
 func dial(t *testing.T, replicas ...api.LedgerHandler) *client.Client {
+	needs.RealClock(t)
 	var addrs []string
 	for _, r := range replicas {
 		_, handler := api.NewLedgerHandler(r)

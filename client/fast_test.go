@@ -16,6 +16,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
 // A stall is how a provider answers, given an honest answer with its price.
@@ -41,6 +42,7 @@ func (*bazaar) Replica(context.Context, *api.ReplicaRequest) (*api.ReplicaRespon
 }
 
 func newBazaar(t *testing.T) *bazaar {
+	needs.RealClock(t)
 	b := &bazaar{T: t, exit: FastExit{Chain: chain.ID{1}, Constants: chain.Reference(), Seller: 7, Amount: 100_00}}
 	b.exit.Constants.BlockTime = chain.Duration(40 * time.Millisecond)
 	return b

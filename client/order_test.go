@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
@@ -127,6 +128,7 @@ func TestABidIsNotLoweredWhenTheRateFalls(t *testing.T) {
 }
 
 func TestARedirectionDoesNotLeadIntoPlainText(t *testing.T) {
+	needs.RealClock(t)
 	server := httptest.NewUnstartedServer(http.RedirectHandler("http://192.0.2.1/", http.StatusTemporaryRedirect))
 	server.Config.Protocols = client.NewTransport().Protocols
 	server.Start()

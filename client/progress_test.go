@@ -14,11 +14,13 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // Under a flood a probe can wait behind a long answer's bytes. That answer must not be asked for again and again.
 func TestASlowAnswerThatKeepsComingIsNotThrownAway(t *testing.T) {
+	needs.RealClock(t)
 	t.Parallel()
 	game, _ := proto.Marshal(&api.GameResponse{Height: 1, Game: &api.Game{Claims: []*api.Claim{{Span: strings.Repeat("0", 297)}}}})
 	var calls atomic.Int32

@@ -38,6 +38,7 @@ var build = sync.OnceValues(func() ([]byte, error) {
 // kestrel prepares a command of the real binary.
 func kestrel(t *testing.T, args ...string) *exec.Cmd {
 	t.Helper()
+	needs.RealClock(t)
 	if output, err := build(); err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}

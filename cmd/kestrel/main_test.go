@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/internal/lab/cluster"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
 
@@ -63,6 +64,7 @@ func startChainWith(t *testing.T, change func(*setup.Plan)) *terminal {
 
 // startChainOver keeps the settings of a layout, and fills in its addresses.
 func startChainOver(t *testing.T, layout setup.Layout, change func(*setup.Plan)) *terminal {
+	needs.RealClock(t)
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)

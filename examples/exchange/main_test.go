@@ -13,11 +13,13 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
 // While a replica hangs, it takes seconds to learn that a cursor is pruned. Customers who had
 // never been paid once cost that in every round, and ten of them held up each deposit for a minute.
 func TestAnAddressWithoutAnAccountMeetsAGapOnlyOnce(t *testing.T) {
+	needs.RealClock(t)
 	cursors := make(chan string, 2)
 	feed := func(_ context.Context, r *api.FeedRequest) (*api.FeedResponse, error) {
 		cursors <- r.Cursor
@@ -52,6 +54,7 @@ func TestAnAddressWithoutAnAccountMeetsAGapOnlyOnce(t *testing.T) {
 }
 
 func TestACustomerAndAnAddressKeepToEachOther(t *testing.T) {
+	needs.RealClock(t)
 	t.Chdir(t.TempDir())
 	feed := func(context.Context, *api.FeedRequest) (*api.FeedResponse, error) {
 		return &api.FeedResponse{Cursor: "9", Events: []*api.Event{{Received: 5}}}, nil

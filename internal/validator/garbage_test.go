@@ -7,6 +7,8 @@ import (
 	"runtime/metrics"
 	"testing"
 	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
 var garbage []byte
@@ -19,6 +21,7 @@ func gcMetric(name string) uint64 {
 
 // It runs in a process of its own, since it changes the collector's settings for good.
 func TestASmallHeapIsSeldomCollectedAndALargeOneGrowsLittle(t *testing.T) {
+	needs.RealClock(t)
 	const child = "KESTREL_TEST_COLLECTOR"
 	if os.Getenv(child) == "" {
 		command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$", "-test.timeout=2m")
@@ -48,6 +51,7 @@ func TestASmallHeapIsSeldomCollectedAndALargeOneGrowsLittle(t *testing.T) {
 
 // The pace is set by a goroutine that runs some time after each collection. Here it never does, while 300 MiB become live (bug 260).
 func TestAHeapThatGrowsBeforeItsPaceIsSetAgainStaysSmall(t *testing.T) {
+	needs.RealClock(t)
 	const child = "KESTREL_TEST_COLLECTOR"
 	if os.Getenv(child) == "" {
 		command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$", "-test.timeout=2m")

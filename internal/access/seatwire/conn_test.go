@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
@@ -93,6 +94,7 @@ func TestTheTimesAreThoseOfTheProtocol(t *testing.T) {
 
 // A firewall may drop hails, and someone off the path may answer one, but cannot know its echo.
 func TestASeatWhoseHailsGetNoTrueAnswerCallsAllTheSame(t *testing.T) {
+	needs.RealClock(t)
 	m := newMeeting(t)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {

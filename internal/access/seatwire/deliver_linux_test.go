@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
 func must[T any](v T, err error) T {
@@ -23,6 +24,7 @@ func must[T any](v T, err error) T {
 
 // deafListener makes connections, and then drops all that they send.
 func deafListener(t *testing.T) net.Listener {
+	needs.RealClock(t)
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	t.Cleanup(func() { listener.Close() })
 	const flagsOffset, syn, whole = 13, 0x02, 1 << 16
@@ -68,6 +70,7 @@ func TestTheRefusalOfOneCopyOfAKnockDoesNotLoseTheWelcomeOfAnother(t *testing.T)
 }
 
 func TestNoCopyIsSentOfAKnockThatArrived(t *testing.T) {
+	needs.RealClock(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
 	defer cancel()
 	slow := must(net.Listen("tcp", "127.0.0.1:0"))

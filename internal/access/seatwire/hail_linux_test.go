@@ -11,6 +11,7 @@ import (
 
 // One forged error has most kernels believe that a path carries 552 bytes. The stranger then keeps the replica's room for fragments full.
 func TestWhatAStrangerTellsTheKernelOfAPathDoesNotSplitAHail(t *testing.T) {
+	needs.RealClock(t)
 	ip, nft := needs.Program(t, "ip"), needs.Program(t, "nft")
 	needs.OwnNetwork(t)
 	run := func(program, args string) {

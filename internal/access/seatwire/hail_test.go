@@ -3,9 +3,12 @@ package seatwire
 import (
 	"net"
 	"testing"
+
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
 func TestAHailGoesToEachOfANamesAddresses(t *testing.T) {
+	needs.RealClock(t)
 	var sockets []net.PacketConn
 	var addresses []string
 	for range 3 {

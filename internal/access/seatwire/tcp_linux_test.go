@@ -5,9 +5,12 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
 func TestACallSendsWithBBRAndKeepsTheLastPacketOfItsHandshakeForTheKnock(t *testing.T) {
+	needs.RealClock(t)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)

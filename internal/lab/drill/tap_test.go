@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 )
@@ -30,6 +31,7 @@ func (t *tapped) must(err error) {
 }
 
 func newTapped(test *testing.T, purpose seatwire.Purpose) *tapped {
+	needs.RealClock(test)
 	s := &stage{Scenario: &scenario.Scenario{Chain: chain.Reference()}, stuffer: new(attack.Stuffer)}
 	t := &tapped{T: test, director: newDirector(test.Context(), s)}
 	t.Cleanup(s.close)

@@ -14,9 +14,11 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
 func TestEachOfACrowdHasItsOwnHostAndHandshakeAndOneTry(t *testing.T) {
+	needs.RealClock(t)
 	if runtime.GOOS != "linux" {
 		t.Skip("it needs many addresses on loopback")
 	}

@@ -13,10 +13,10 @@ import (
 //
 // The simulator then plays 100,000 random games, which alone took 15 minutes of processor time with GOGC=400
 // (journal/simulator.md). How many more bugs the long tests find was not measured. They are off by default so that tools/test stays
-// quick. CI turns them on; do so too after changing what they cover.
+// quick. .ci/long turns them on; do so too after changing what they cover.
 func Long() bool { return os.Getenv("KESTREL_LONG") != "" }
 
-// Time skips a test unless the long tests were asked for. Its package must be among those that .ci/run asks.
+// Time skips a test unless the long tests were asked for. .ci/long asks for them.
 func Time(t testing.TB) {
 	t.Helper()
 	if !Long() {

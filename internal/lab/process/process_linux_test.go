@@ -12,10 +12,13 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
 // TestMain lets the test binary play the child.
 func TestMain(m *testing.M) {
+	needs.RealClock(m)
 	switch os.Args[len(os.Args)-1] {
 	case "sync":
 		if os.Stdout.Sync() != nil {
@@ -65,6 +68,7 @@ func eventually(t *testing.T, what string, holds func() bool) {
 }
 
 func TestAChildDiesWithAKilledParent(t *testing.T) {
+	needs.RealClock(t)
 	parent, output := start(t, "parent", Options{})
 	eventually(t, "the child starts", func() bool { return output() != "" })
 	state := func() string { return procField("/proc/"+output()+"/status", "State") }
@@ -79,6 +83,7 @@ func TestAChildDiesWithAKilledParent(t *testing.T) {
 }
 
 func TestAChildKeepsToItsCores(t *testing.T) {
+	needs.RealClock(t)
 	cores, err := Cores()
 	if err != nil {
 		t.Fatal(err)
@@ -94,6 +99,7 @@ func TestAChildKeepsToItsCores(t *testing.T) {
 }
 
 func TestAFlushWaitsForTheDelayAndThenWorks(t *testing.T) {
+	needs.RealClock(t)
 	const wait = 500 * time.Millisecond
 	began := time.Now()
 	p, _ := start(t, "sync", Options{Disk: &Disk{Hold: func(Call) { time.Sleep(wait) }}})
@@ -119,6 +125,7 @@ func useFiles(dir string) error {
 }
 
 func TestADiskSeesEveryCallToItsDirectoryAndNoOther(t *testing.T) {
+	needs.RealClock(t)
 	var mu sync.Mutex
 	var calls []Call
 	dir := t.TempDir()
@@ -147,6 +154,7 @@ func TestADiskSeesEveryCallToItsDirectoryAndNoOther(t *testing.T) {
 }
 
 func TestAChildWhoseReadHangsGetsNoFurtherAndCanBeKilled(t *testing.T) {
+	needs.RealClock(t)
 	var hung atomic.Bool
 	dir := t.TempDir()
 	p, output := start(t, "files", Options{Env: []string{"DATA=" + dir}, Disk: &Disk{dir, func(c Call) {

@@ -7,6 +7,8 @@ import (
 	"os"
 	"testing"
 	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
 func must[T any](v T, err error) T {
@@ -24,6 +26,7 @@ func hear(c net.Conn, patience time.Duration) (string, error) {
 }
 
 func TestOneDirectionIsBlockedInSilenceAndThenHeals(t *testing.T) {
+	needs.RealClock(t)
 	n := New()
 	defer n.Close()
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))

@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
@@ -84,6 +85,7 @@ func (f *fakeReplica) Follow(ctx context.Context, r *api.FollowRequest, stream *
 
 func serve(t *testing.T, f *fakeReplica) string {
 	t.Helper()
+	needs.RealClock(t)
 	_, handler := api.NewLedgerHandler(f)
 	server := httptest.NewUnstartedServer(handler)
 	server.Start()

@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
 // cluster is real members on real sockets, with Pebble on a filesystem that
@@ -87,6 +88,7 @@ type incarnation struct {
 const testPatience = 60 * time.Second
 
 func newCluster(t testing.TB, n int, timeout time.Duration) *cluster {
+	needs.RealClock(t)
 	authority, all, err := place.Found(n)
 	must(t, err)
 	c := &cluster{t: t, timeout: timeout, authority: authority, members: make(map[ID]*member)}
@@ -113,6 +115,7 @@ func must(t testing.TB, err error) {
 }
 
 func listen(t testing.TB) net.Listener {
+	needs.RealClock(t)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	return listener

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
@@ -48,6 +49,7 @@ func (from doorstep) visit(ctx context.Context, to doorstep) error {
 }
 
 func listenAt(t *testing.T, address string) net.Listener {
+	needs.RealClock(t)
 	listener, err := net.Listen("tcp", address)
 	must(t, err)
 	return listener

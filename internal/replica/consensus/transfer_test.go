@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
 // peerThat is one peer, which answers over HTTP/2 as it is told.
@@ -26,6 +28,7 @@ func peerThat(t *testing.T, answers http.HandlerFunc) Peers {
 }
 
 func TestAnAnswerThatBreaksOffNeverEndsCleanly(t *testing.T) {
+	needs.RealClock(t)
 	begin := func(w http.ResponseWriter) {
 		_, _ = io.WriteString(w, "some")
 		w.(http.Flusher).Flush()

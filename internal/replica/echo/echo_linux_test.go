@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/sys/defence"
 )
 
@@ -32,6 +33,7 @@ func must(t *testing.T, err error) {
 
 // start runs the site with an index at a new port, with a new key. It listens on every address, as a replica with a name does.
 func start(t *testing.T, sites []*site, own int) {
+	needs.RealClock(t)
 	free, err := net.ListenUDP("udp", nil)
 	must(t, err)
 	at := free.LocalAddr().(*net.UDPAddr).AddrPort()

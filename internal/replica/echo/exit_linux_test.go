@@ -29,6 +29,7 @@ var (
 // twoNetworks gives the test a seats' interface, and routes that lead to a peer by a private one.
 // It returns a function that sends that peer a message from an address, and names the interface by which it left.
 func twoNetworks(t *testing.T) (leavesBy func(at string, r route, m message) string) {
+	needs.RealClock(t)
 	ip, nft := needs.Program(t, "ip"), needs.Program(t, "nft")
 	needs.OwnNetwork(t)
 	run := func(program, args string) string {
@@ -66,6 +67,7 @@ func twoNetworks(t *testing.T) (leavesBy func(at string, r route, m message) str
 
 // A name may have an address of each family, and the replica's own need not be of the same one as its peer's.
 func TestAProbeLeavesByTheSeatsInterfaceInEitherFamily(t *testing.T) {
+	needs.RealClock(t)
 	leavesBy := twoNetworks(t)
 	for _, c := range []struct {
 		at, to string
@@ -89,6 +91,7 @@ func TestAProbeLeavesByTheSeatsInterfaceInEitherFamily(t *testing.T) {
 
 // The flood itself can keep a replica from looking up its own name.
 func TestAProbeLeavesByTheSeatsInterfaceThoughALookUpFails(t *testing.T) {
+	needs.RealClock(t)
 	leavesBy := twoNetworks(t)
 	found := exit4
 	p := New(Config{Exit: func() Exit { return found }})
@@ -237,6 +240,7 @@ func TestAnEchoCountsOnlyIfItComesByTheInterfaceThatItMust(t *testing.T) {
 }
 
 func TestAStrangersSmallDatagramsTakeNoRoomAtABeacon(t *testing.T) {
+	needs.RealClock(t)
 	beacon, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.MustParseAddrPort("127.0.0.1:0")))
 	must(t, err)
 	defer beacon.Close()

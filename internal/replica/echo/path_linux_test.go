@@ -12,6 +12,7 @@ import (
 
 // The route is as one forged error leaves it. Fragments are dropped, as they are when a stranger has filled the room for them.
 func TestWhatAStrangerTellsTheKernelOfAPathNeitherShrinksNorSplitsAProbe(t *testing.T) {
+	needs.RealClock(t)
 	ip, nft := needs.Program(t, "ip"), needs.Program(t, "nft")
 	needs.OwnNetwork(t)
 	run := func(program, args string) {
@@ -48,6 +49,7 @@ func TestWhatAStrangerTellsTheKernelOfAPathNeitherShrinksNorSplitsAProbe(t *test
 
 // The routes lead to the peer over a private network. Its datagram must still leave by the seats' interface.
 func TestAProbeLeavesByTheSeatsInterfaceWhateverTheRoutesSay(t *testing.T) {
+	needs.RealClock(t)
 	ip, nft := needs.Program(t, "ip"), needs.Program(t, "nft")
 	needs.OwnNetwork(t)
 	run := func(program, args string) string {

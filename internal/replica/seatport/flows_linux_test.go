@@ -14,6 +14,7 @@ import (
 )
 
 func TestAReplicaCanTellThatItsPortIsTrackedAndTheShippedFirewallEndsThat(t *testing.T) {
+	needs.RealClock(t)
 	nft, ip := needs.Program(t, "nft"), needs.Program(t, "ip")
 	needs.OwnNetwork(t)
 	run := func(program string, args ...string) {
@@ -71,6 +72,7 @@ func TestNoTickIsMadeWhileTheFirewallHasNoRoomForASeat(t *testing.T) {
 
 // No seat calls after the firewall is loaded, so only a connection that was made before can show it.
 func TestAReplicaNoticesAFirewallThatIsLoadedAfterItsSeatsHaveConnected(t *testing.T) {
+	needs.RealClock(t)
 	nft, ip := needs.Program(t, "nft"), needs.Program(t, "ip")
 	needs.OwnNetwork(t)
 	must(t, exec.Command("sh", "-c", ip+" link set lo up && "+ip+" addr add 10.77.0.1/32 dev lo").Run())
@@ -105,6 +107,7 @@ func TestAFullTableStopsTheTicksUnlessASeatsConnectionShowsThePortUntracked(t *t
 
 // This firewall tracks every new connection, and leaves the seat's old one alone (bug 343). The setting is that of the test's own network.
 func TestAConnectionThatAStrictFirewallNeverTookUpDoesNotShowThePortUntracked(t *testing.T) {
+	needs.RealClock(t)
 	nft, ip := needs.Program(t, "nft"), needs.Program(t, "ip")
 	needs.OwnNetwork(t)
 	must(t, exec.Command("sh", "-c", ip+" link set lo up && "+ip+" addr add 10.77.0.1/32 dev lo").Run())

@@ -129,6 +129,7 @@ func TestAnOverheardBadgeIsSoonOfNoUse(t *testing.T) {
 }
 
 func TestEachBadgeReachesItsOwnLobby(t *testing.T) {
+	needs.RealClock(t)
 	common, err := net.Listen("tcp", ":0")
 	must(t, err)
 	porch, err := openLobby(common)
@@ -165,6 +166,7 @@ func TestEachBadgeReachesItsOwnLobby(t *testing.T) {
 }
 
 func TestOnlyADatagramOfAHailsLengthTakesAPlaceInTheQueue(t *testing.T) {
+	needs.RealClock(t)
 	socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	must(t, err)
 	defer socket.Close()
@@ -204,6 +206,7 @@ func answered(seat net.Conn, hail []byte) bool {
 
 // A replica that is known by a name listens at all of its addresses.
 func TestAHailIsAnsweredFromTheAddressToWhichItWasSent(t *testing.T) {
+	needs.RealClock(t)
 	listener, err := net.Listen("tcp", ":0")
 	must(t, err)
 	defer listener.Close()
@@ -216,6 +219,7 @@ func TestAHailIsAnsweredFromTheAddressToWhichItWasSent(t *testing.T) {
 }
 
 func TestHailsFromHostsThatDoNotExistHoldUpNoOther(t *testing.T) {
+	needs.RealClock(t)
 	needs.OwnNetwork(t)
 	// The kernel is to look for a host for longer than the test waits.
 	must(t, exec.Command(needs.Program(t, "ip"), "link", "set", "lo", "up").Run())

@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/replica/round"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
@@ -97,6 +98,7 @@ func newRig(t *testing.T, linkRate float64, readPart func(parts.ID) ([]byte, boo
 }
 
 func newRigOf(t *testing.T, replicas int, blockTime time.Duration, configure func(r *rig, replica int, c *Config)) *rig {
+	needs.RealClock(t)
 	t.Parallel()
 	constants := chain.Reference()
 	constants.BlockTime = chain.Duration(blockTime)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
 // inLoop runs f between two of the leader's sweeps, and waits for it.
@@ -42,6 +43,7 @@ func newSocket(t *testing.T) (*socket, net.Conn) {
 }
 
 func TestASocketKeepsWhatTheKernelHasNoRoomForAndFailsOnceItsPeerHasGone(t *testing.T) {
+	needs.RealClock(t)
 	s, far := newSocket(t)
 	s.limitSending(4 << 10)
 	sent := bytes.Repeat([]byte("0123456789"), 1<<20)
@@ -65,6 +67,7 @@ func TestASocketKeepsWhatTheKernelHasNoRoomForAndFailsOnceItsPeerHasGone(t *test
 
 // A seat that has sent the start of one backing too many has more unread than it has room for.
 func TestTheRestOfAFrameIsReadWhateverTheLimit(t *testing.T) {
+	needs.RealClock(t)
 	s, far := newSocket(t)
 	l, frames := &loop{Port: new(Port), scratch: make([]byte, 100)}, 0
 	s.unread = make([]byte, seatwire.HeaderSize-1)
@@ -78,6 +81,7 @@ func TestTheRestOfAFrameIsReadWhateverTheLimit(t *testing.T) {
 }
 
 func TestAWindowFollowsWhatASeatOwesWithOrWithoutPrivilege(t *testing.T) {
+	needs.RealClock(t)
 	s, _ := newSocket(t)
 	const owed, refused = 128 << 10, -1
 	s.limitReceiving(owed)

@@ -4,10 +4,13 @@ import (
 	"os/exec"
 	"testing"
 	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
 // The keeper of an order knows timeout only by a pidfd that it has inherited, and puts the order back only if that has Failed.
 func TestAnInheritedPidfdShowsAFailureThatNobodyHasWaitedFor(t *testing.T) {
+	needs.RealClock(t)
 	child := exec.Command("sh", "-c", "exit 124")
 	if err := child.Start(); err != nil {
 		t.Fatal(err)

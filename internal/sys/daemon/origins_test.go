@@ -10,6 +10,8 @@ import (
 
 	"connectrpc.com/connect"
 	"connectrpc.com/grpchealth"
+
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
 func TestOnlyTheConfiguredSitesMayCall(t *testing.T) {
@@ -53,6 +55,7 @@ func TestAnOriginIsOnlyASite(t *testing.T) {
 }
 
 func TestTheHealthCheckAgreesWithReadiness(t *testing.T) {
+	needs.RealClock(t)
 	for want, ready := range map[grpchealth.Status]error{grpchealth.StatusServing: nil, grpchealth.StatusNotServing: errors.New("catching up")} {
 		mux := NewMux(NewRegistry(), func() error { return ready })
 		mux.Handle("/kestrel.v1.Ledger/", http.NotFoundHandler())

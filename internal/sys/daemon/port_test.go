@@ -21,6 +21,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon/daemontest"
 )
 
@@ -34,6 +35,7 @@ func newTestPort(t *testing.T, c Public) *Port {
 }
 
 func serve(t *testing.T, p *Port, handler http.Handler) (addr string) {
+	needs.RealClock(t)
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)

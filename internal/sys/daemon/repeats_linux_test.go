@@ -38,6 +38,7 @@ func overhear(raw net.PacketConn, from *net.TCPAddr) ([]byte, error) {
 
 // The kernel acknowledges each repeat of a segment. The port is as narrow as a validator's, where those would take 14 s of the share.
 func TestAStrangerWhoRepeatsASegmentCannotShutThePort(t *testing.T) {
+	needs.RealClock(t)
 	needs.OwnNetwork(t)
 	check := func(err error) {
 		t.Helper()

@@ -21,6 +21,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
 
@@ -55,6 +56,7 @@ func (l *slowLedger) Follow(_ context.Context, r *api.FollowRequest, stream *con
 }
 
 func startExplorer(t *testing.T) (*slowLedger, *Explorer, func(path string) *httptest.ResponseRecorder) {
+	needs.RealClock(t)
 	ledger, rpc := new(slowLedger), http.NewServeMux()
 	rpc.Handle(api.NewLedgerHandler(ledger))
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

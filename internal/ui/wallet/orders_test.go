@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
@@ -58,6 +59,7 @@ func TestAnOrderOutlivesACommandThatIsStoppedWhileDeletingIt(t *testing.T) {
 
 // The last member's sync may be slow, and a retry that begins meanwhile has no turn in which to say so.
 func TestTheLastOfAPartySeesACommandThatIsWaitingToJoin(t *testing.T) {
+	needs.RealClock(t)
 	dir := t.TempDir()
 	first, _, err := joinParty(t.Context(), dir, chain.MoveID{1}, time.Minute)
 	if err != nil || first.awaited() {
