@@ -9,11 +9,13 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/internal/lab/cluster"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
 // The runbook's commands found a chain from public keys alone. One replica's credentials
 // are then lost and two others restart, which halts the chain until the authority acts.
 func TestOperatorsMakeTheirOwnKeysAndReplaceALostOne(t *testing.T) {
+	needs.RealClock(t)
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()

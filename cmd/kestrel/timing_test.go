@@ -3,10 +3,13 @@ package main
 import (
 	"os"
 	"testing"
+
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
 // With such blocks a lie beat a validator that was 90 ms away (bug 426).
 func TestAChainThatIsTooQuickForADistantValidatorTakesTheOperatorsWord(t *testing.T) {
+	needs.RealClock(t)
 	kestrel, err := os.Executable()
 	must(t, err)
 	term := &terminal{t: t, ctx: t.Context(), dir: t.TempDir(), env: append(os.Environ(), "kestrel="+kestrel)}

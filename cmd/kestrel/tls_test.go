@@ -40,6 +40,7 @@ func TestNothingIsSentInPlainTextToAnotherMachine(t *testing.T) {
 }
 
 func TestInitSetsUpTLSOrTakesAnOperatorsCertificates(t *testing.T) {
+	needs.RealClock(t)
 	kestrel, err := os.Executable()
 	must(t, err)
 	cert, key := daemontest.Certificate(t)

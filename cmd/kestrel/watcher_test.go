@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest/guesttest"
 	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
 	"github.com/kestrel-bridge/kestrel/internal/lab/cluster"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/setup"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon/daemontest"
@@ -149,6 +150,7 @@ func TestAWatcherThatIsCutOffGivesNoAnswerAndWaitsInNoTurn(t *testing.T) {
 
 // kestrel init would refuse this guest, but a real bug can be rare enough to pass its trial.
 func TestAWatcherRaisesTheAlarmWhenTheGuestMakesMoney(t *testing.T) {
+	needs.RealClock(t)
 	t.Parallel()
 	var ports cluster.Ports
 	t.Cleanup(ports.Release)
