@@ -18,7 +18,6 @@ import (
 
 // TestMain lets the test binary play the child.
 func TestMain(m *testing.M) {
-	needs.RealClock(m)
 	switch os.Args[len(os.Args)-1] {
 	case "sync":
 		if os.Stdout.Sync() != nil {
