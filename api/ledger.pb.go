@@ -1310,8 +1310,10 @@ type Disk struct {
 	DamageFound uint64 `protobuf:"varint,4,opt,name=damage_found,json=damageFound,proto3" json:"damage_found,omitempty"`
 	// How often it has read and checked every block.
 	Scrubs uint64 `protobuf:"varint,5,opt,name=scrubs,proto3" json:"scrubs,omitempty"`
-	// The oldest block that it keeps. Those below are pruned, and do not count as lacking.
-	Floor         uint64 `protobuf:"varint,6,opt,name=floor,proto3" json:"floor,omitempty"`
+	// The oldest block from which it keeps every one. Those below are pruned, or lie in or below a gap, and do not count as lacking.
+	Floor uint64 `protobuf:"varint,6,opt,name=floor,proto3" json:"floor,omitempty"`
+	// Blocks within its retention that no replica could supply, the oldest first.
+	Gaps          []*Gap `protobuf:"bytes,7,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1388,6 +1390,65 @@ func (x *Disk) GetFloor() uint64 {
 	return 0
 }
 
+func (x *Disk) GetGaps() []*Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
+type Gap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Gap) Reset() {
+	*x = Gap{}
+	mi := &file_ledger_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Gap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Gap) ProtoMessage() {}
+
+func (x *Gap) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Gap.ProtoReflect.Descriptor instead.
+func (*Gap) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Gap) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Gap) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 type AccountRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to By:
@@ -1401,7 +1462,7 @@ type AccountRequest struct {
 
 func (x *AccountRequest) Reset() {
 	*x = AccountRequest{}
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1474,7 @@ func (x *AccountRequest) String() string {
 func (*AccountRequest) ProtoMessage() {}
 
 func (x *AccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1487,7 @@ func (x *AccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountRequest.ProtoReflect.Descriptor instead.
 func (*AccountRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AccountRequest) GetBy() isAccountRequest_By {
@@ -1480,7 +1541,7 @@ type AccountResponse struct {
 
 func (x *AccountResponse) Reset() {
 	*x = AccountResponse{}
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1553,7 @@ func (x *AccountResponse) String() string {
 func (*AccountResponse) ProtoMessage() {}
 
 func (x *AccountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1566,7 @@ func (x *AccountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountResponse.ProtoReflect.Descriptor instead.
 func (*AccountResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AccountResponse) GetHeight() uint64 {
@@ -1542,7 +1603,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1554,7 +1615,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1567,7 +1628,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Account) GetKey() string {
@@ -1644,7 +1705,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1656,7 +1717,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1669,7 +1730,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Seat) GetKey() string {
@@ -1722,7 +1783,7 @@ type SeatsRequest struct {
 
 func (x *SeatsRequest) Reset() {
 	*x = SeatsRequest{}
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +1795,7 @@ func (x *SeatsRequest) String() string {
 func (*SeatsRequest) ProtoMessage() {}
 
 func (x *SeatsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +1808,7 @@ func (x *SeatsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeatsRequest.ProtoReflect.Descriptor instead.
 func (*SeatsRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 type SeatsResponse struct {
@@ -1760,7 +1821,7 @@ type SeatsResponse struct {
 
 func (x *SeatsResponse) Reset() {
 	*x = SeatsResponse{}
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1772,7 +1833,7 @@ func (x *SeatsResponse) String() string {
 func (*SeatsResponse) ProtoMessage() {}
 
 func (x *SeatsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1785,7 +1846,7 @@ func (x *SeatsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeatsResponse.ProtoReflect.Descriptor instead.
 func (*SeatsResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SeatsResponse) GetHeight() uint64 {
@@ -1812,7 +1873,7 @@ type EpochRequest struct {
 
 func (x *EpochRequest) Reset() {
 	*x = EpochRequest{}
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1824,7 +1885,7 @@ func (x *EpochRequest) String() string {
 func (*EpochRequest) ProtoMessage() {}
 
 func (x *EpochRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1837,7 +1898,7 @@ func (x *EpochRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRequest.ProtoReflect.Descriptor instead.
 func (*EpochRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{20}
+	return file_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *EpochRequest) GetNumber() uint64 {
@@ -1857,7 +1918,7 @@ type EpochResponse struct {
 
 func (x *EpochResponse) Reset() {
 	*x = EpochResponse{}
-	mi := &file_ledger_proto_msgTypes[21]
+	mi := &file_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1869,7 +1930,7 @@ func (x *EpochResponse) String() string {
 func (*EpochResponse) ProtoMessage() {}
 
 func (x *EpochResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[21]
+	mi := &file_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1882,7 +1943,7 @@ func (x *EpochResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochResponse.ProtoReflect.Descriptor instead.
 func (*EpochResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{21}
+	return file_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *EpochResponse) GetHeight() uint64 {
@@ -1930,7 +1991,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_ledger_proto_msgTypes[22]
+	mi := &file_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +2003,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[22]
+	mi := &file_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2016,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{22}
+	return file_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -2081,7 +2142,7 @@ type GameRequest struct {
 
 func (x *GameRequest) Reset() {
 	*x = GameRequest{}
-	mi := &file_ledger_proto_msgTypes[23]
+	mi := &file_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2093,7 +2154,7 @@ func (x *GameRequest) String() string {
 func (*GameRequest) ProtoMessage() {}
 
 func (x *GameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[23]
+	mi := &file_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2106,7 +2167,7 @@ func (x *GameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GameRequest.ProtoReflect.Descriptor instead.
 func (*GameRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{23}
+	return file_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GameRequest) GetEnd() string {
@@ -2126,7 +2187,7 @@ type GameResponse struct {
 
 func (x *GameResponse) Reset() {
 	*x = GameResponse{}
-	mi := &file_ledger_proto_msgTypes[24]
+	mi := &file_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2138,7 +2199,7 @@ func (x *GameResponse) String() string {
 func (*GameResponse) ProtoMessage() {}
 
 func (x *GameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[24]
+	mi := &file_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2151,7 +2212,7 @@ func (x *GameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GameResponse.ProtoReflect.Descriptor instead.
 func (*GameResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{24}
+	return file_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GameResponse) GetHeight() uint64 {
@@ -2184,7 +2245,7 @@ type Game struct {
 
 func (x *Game) Reset() {
 	*x = Game{}
-	mi := &file_ledger_proto_msgTypes[25]
+	mi := &file_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2196,7 +2257,7 @@ func (x *Game) String() string {
 func (*Game) ProtoMessage() {}
 
 func (x *Game) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[25]
+	mi := &file_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2209,7 +2270,7 @@ func (x *Game) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Game.ProtoReflect.Descriptor instead.
 func (*Game) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{25}
+	return file_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Game) GetEpoch() uint64 {
@@ -2269,7 +2330,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_ledger_proto_msgTypes[26]
+	mi := &file_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2281,7 +2342,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[26]
+	mi := &file_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2294,7 +2355,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{26}
+	return file_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Tally) GetClaimed() bool {
@@ -2340,7 +2401,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_ledger_proto_msgTypes[27]
+	mi := &file_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2352,7 +2413,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[27]
+	mi := &file_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2365,7 +2426,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{27}
+	return file_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Claim) GetSpan() string {
@@ -2415,7 +2476,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2427,7 +2488,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2440,7 +2501,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{28}
+	return file_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *MoveRequest) GetId() string {
@@ -2469,7 +2530,7 @@ type MoveResponse struct {
 
 func (x *MoveResponse) Reset() {
 	*x = MoveResponse{}
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2481,7 +2542,7 @@ func (x *MoveResponse) String() string {
 func (*MoveResponse) ProtoMessage() {}
 
 func (x *MoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2494,7 +2555,7 @@ func (x *MoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveResponse.ProtoReflect.Descriptor instead.
 func (*MoveResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{29}
+	return file_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *MoveResponse) GetHeight() uint64 {
@@ -2538,7 +2599,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_ledger_proto_msgTypes[30]
+	mi := &file_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2550,7 +2611,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[30]
+	mi := &file_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2563,7 +2624,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{30}
+	return file_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Move) GetId() string {
@@ -2655,7 +2716,7 @@ type MessageID struct {
 
 func (x *MessageID) Reset() {
 	*x = MessageID{}
-	mi := &file_ledger_proto_msgTypes[31]
+	mi := &file_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2667,7 +2728,7 @@ func (x *MessageID) String() string {
 func (*MessageID) ProtoMessage() {}
 
 func (x *MessageID) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[31]
+	mi := &file_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2680,7 +2741,7 @@ func (x *MessageID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageID.ProtoReflect.Descriptor instead.
 func (*MessageID) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{31}
+	return file_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *MessageID) GetChain() string {
@@ -2715,7 +2776,7 @@ type WithdrawalRequest struct {
 
 func (x *WithdrawalRequest) Reset() {
 	*x = WithdrawalRequest{}
-	mi := &file_ledger_proto_msgTypes[32]
+	mi := &file_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2727,7 +2788,7 @@ func (x *WithdrawalRequest) String() string {
 func (*WithdrawalRequest) ProtoMessage() {}
 
 func (x *WithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[32]
+	mi := &file_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2740,7 +2801,7 @@ func (x *WithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{32}
+	return file_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *WithdrawalRequest) GetId() string {
@@ -2767,7 +2828,7 @@ type WithdrawalResponse struct {
 
 func (x *WithdrawalResponse) Reset() {
 	*x = WithdrawalResponse{}
-	mi := &file_ledger_proto_msgTypes[33]
+	mi := &file_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2779,7 +2840,7 @@ func (x *WithdrawalResponse) String() string {
 func (*WithdrawalResponse) ProtoMessage() {}
 
 func (x *WithdrawalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[33]
+	mi := &file_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2792,7 +2853,7 @@ func (x *WithdrawalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalResponse.ProtoReflect.Descriptor instead.
 func (*WithdrawalResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{33}
+	return file_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WithdrawalResponse) GetHeight() uint64 {
@@ -2822,7 +2883,7 @@ type WithdrawalsRequest struct {
 
 func (x *WithdrawalsRequest) Reset() {
 	*x = WithdrawalsRequest{}
-	mi := &file_ledger_proto_msgTypes[34]
+	mi := &file_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2834,7 +2895,7 @@ func (x *WithdrawalsRequest) String() string {
 func (*WithdrawalsRequest) ProtoMessage() {}
 
 func (x *WithdrawalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[34]
+	mi := &file_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2847,7 +2908,7 @@ func (x *WithdrawalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalsRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawalsRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{34}
+	return file_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *WithdrawalsRequest) GetKey() string {
@@ -2884,7 +2945,7 @@ type WithdrawalsResponse struct {
 
 func (x *WithdrawalsResponse) Reset() {
 	*x = WithdrawalsResponse{}
-	mi := &file_ledger_proto_msgTypes[35]
+	mi := &file_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2896,7 +2957,7 @@ func (x *WithdrawalsResponse) String() string {
 func (*WithdrawalsResponse) ProtoMessage() {}
 
 func (x *WithdrawalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[35]
+	mi := &file_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2909,7 +2970,7 @@ func (x *WithdrawalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalsResponse.ProtoReflect.Descriptor instead.
 func (*WithdrawalsResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{35}
+	return file_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *WithdrawalsResponse) GetHeight() uint64 {
@@ -2985,7 +3046,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_ledger_proto_msgTypes[36]
+	mi := &file_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2997,7 +3058,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[36]
+	mi := &file_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3010,7 +3071,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{36}
+	return file_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Withdrawal) GetId() string {
@@ -3171,7 +3232,7 @@ type Payout struct {
 
 func (x *Payout) Reset() {
 	*x = Payout{}
-	mi := &file_ledger_proto_msgTypes[37]
+	mi := &file_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3183,7 +3244,7 @@ func (x *Payout) String() string {
 func (*Payout) ProtoMessage() {}
 
 func (x *Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[37]
+	mi := &file_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3196,7 +3257,7 @@ func (x *Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payout.ProtoReflect.Descriptor instead.
 func (*Payout) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{37}
+	return file_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Payout) GetTo() string {
@@ -3228,7 +3289,7 @@ type Sale struct {
 
 func (x *Sale) Reset() {
 	*x = Sale{}
-	mi := &file_ledger_proto_msgTypes[38]
+	mi := &file_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3240,7 +3301,7 @@ func (x *Sale) String() string {
 func (*Sale) ProtoMessage() {}
 
 func (x *Sale) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[38]
+	mi := &file_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3253,7 +3314,7 @@ func (x *Sale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sale.ProtoReflect.Descriptor instead.
 func (*Sale) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{38}
+	return file_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Sale) GetBuyer() string {
@@ -3293,7 +3354,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_ledger_proto_msgTypes[39]
+	mi := &file_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3305,7 +3366,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[39]
+	mi := &file_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3318,7 +3379,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{39}
+	return file_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *FeedRequest) GetKey() string {
@@ -3366,7 +3427,7 @@ type FeedResponse struct {
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_ledger_proto_msgTypes[40]
+	mi := &file_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3378,7 +3439,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[40]
+	mi := &file_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3391,7 +3452,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{40}
+	return file_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *FeedResponse) GetHeight() uint64 {
@@ -3455,7 +3516,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_ledger_proto_msgTypes[41]
+	mi := &file_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3467,7 +3528,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[41]
+	mi := &file_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3480,7 +3541,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{41}
+	return file_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Event) GetCursor() string {
@@ -3562,7 +3623,7 @@ type VerdictResponse struct {
 
 func (x *VerdictResponse) Reset() {
 	*x = VerdictResponse{}
-	mi := &file_ledger_proto_msgTypes[42]
+	mi := &file_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3574,7 +3635,7 @@ func (x *VerdictResponse) String() string {
 func (*VerdictResponse) ProtoMessage() {}
 
 func (x *VerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[42]
+	mi := &file_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3587,7 +3648,7 @@ func (x *VerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictResponse.ProtoReflect.Descriptor instead.
 func (*VerdictResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{42}
+	return file_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *VerdictResponse) GetAccepted() bool {
@@ -3626,7 +3687,7 @@ type RatesRequest struct {
 
 func (x *RatesRequest) Reset() {
 	*x = RatesRequest{}
-	mi := &file_ledger_proto_msgTypes[43]
+	mi := &file_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3638,7 +3699,7 @@ func (x *RatesRequest) String() string {
 func (*RatesRequest) ProtoMessage() {}
 
 func (x *RatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[43]
+	mi := &file_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3651,7 +3712,7 @@ func (x *RatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RatesRequest.ProtoReflect.Descriptor instead.
 func (*RatesRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{43}
+	return file_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 // Tips, in cents, that outbid what recent blocks left waiting. They follow from
@@ -3674,7 +3735,7 @@ type RatesResponse struct {
 
 func (x *RatesResponse) Reset() {
 	*x = RatesResponse{}
-	mi := &file_ledger_proto_msgTypes[44]
+	mi := &file_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3686,7 +3747,7 @@ func (x *RatesResponse) String() string {
 func (*RatesResponse) ProtoMessage() {}
 
 func (x *RatesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[44]
+	mi := &file_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3699,7 +3760,7 @@ func (x *RatesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RatesResponse.ProtoReflect.Descriptor instead.
 func (*RatesResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{44}
+	return file_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RatesResponse) GetHeight() uint64 {
@@ -3741,7 +3802,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_ledger_proto_msgTypes[45]
+	mi := &file_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3753,7 +3814,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[45]
+	mi := &file_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3766,7 +3827,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{45}
+	return file_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Moment) GetHeight() uint64 {
@@ -3894,14 +3955,18 @@ const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\rR\n" +
 	"generation\x12\x10\n" +
-	"\x03key\x18\x03 \x01(\tR\x03key\"\xb9\x01\n" +
+	"\x03key\x18\x03 \x01(\tR\x03key\"\xde\x01\n" +
 	"\x04Disk\x12\x12\n" +
 	"\x04lost\x18\x01 \x01(\bR\x04lost\x12%\n" +
 	"\x0eblocks_lacking\x18\x02 \x01(\x04R\rblocksLacking\x12%\n" +
 	"\x0eblocks_fetched\x18\x03 \x01(\x04R\rblocksFetched\x12!\n" +
 	"\fdamage_found\x18\x04 \x01(\x04R\vdamageFound\x12\x16\n" +
 	"\x06scrubs\x18\x05 \x01(\x04R\x06scrubs\x12\x14\n" +
-	"\x05floor\x18\x06 \x01(\x04R\x05floor\"B\n" +
+	"\x05floor\x18\x06 \x01(\x04R\x05floor\x12#\n" +
+	"\x04gaps\x18\a \x03(\v2\x0f.kestrel.v1.GapR\x04gaps\"/\n" +
+	"\x03Gap\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"B\n" +
 	"\x0eAccountRequest\x12\x12\n" +
 	"\x03key\x18\x01 \x01(\tH\x00R\x03key\x12\x16\n" +
 	"\x05index\x18\x02 \x01(\rH\x00R\x05indexB\x04\n" +
@@ -4137,7 +4202,7 @@ func file_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_ledger_proto_goTypes = []any{
 	(Stage)(0),                    // 0: kestrel.v1.Stage
 	(EventKind)(0),                // 1: kestrel.v1.EventKind
@@ -4155,110 +4220,112 @@ var file_ledger_proto_goTypes = []any{
 	(*ReplicaResponse)(nil),       // 13: kestrel.v1.ReplicaResponse
 	(*Holder)(nil),                // 14: kestrel.v1.Holder
 	(*Disk)(nil),                  // 15: kestrel.v1.Disk
-	(*AccountRequest)(nil),        // 16: kestrel.v1.AccountRequest
-	(*AccountResponse)(nil),       // 17: kestrel.v1.AccountResponse
-	(*Account)(nil),               // 18: kestrel.v1.Account
-	(*Seat)(nil),                  // 19: kestrel.v1.Seat
-	(*SeatsRequest)(nil),          // 20: kestrel.v1.SeatsRequest
-	(*SeatsResponse)(nil),         // 21: kestrel.v1.SeatsResponse
-	(*EpochRequest)(nil),          // 22: kestrel.v1.EpochRequest
-	(*EpochResponse)(nil),         // 23: kestrel.v1.EpochResponse
-	(*Epoch)(nil),                 // 24: kestrel.v1.Epoch
-	(*GameRequest)(nil),           // 25: kestrel.v1.GameRequest
-	(*GameResponse)(nil),          // 26: kestrel.v1.GameResponse
-	(*Game)(nil),                  // 27: kestrel.v1.Game
-	(*Tally)(nil),                 // 28: kestrel.v1.Tally
-	(*Claim)(nil),                 // 29: kestrel.v1.Claim
-	(*MoveRequest)(nil),           // 30: kestrel.v1.MoveRequest
-	(*MoveResponse)(nil),          // 31: kestrel.v1.MoveResponse
-	(*Move)(nil),                  // 32: kestrel.v1.Move
-	(*MessageID)(nil),             // 33: kestrel.v1.MessageID
-	(*WithdrawalRequest)(nil),     // 34: kestrel.v1.WithdrawalRequest
-	(*WithdrawalResponse)(nil),    // 35: kestrel.v1.WithdrawalResponse
-	(*WithdrawalsRequest)(nil),    // 36: kestrel.v1.WithdrawalsRequest
-	(*WithdrawalsResponse)(nil),   // 37: kestrel.v1.WithdrawalsResponse
-	(*Withdrawal)(nil),            // 38: kestrel.v1.Withdrawal
-	(*Payout)(nil),                // 39: kestrel.v1.Payout
-	(*Sale)(nil),                  // 40: kestrel.v1.Sale
-	(*FeedRequest)(nil),           // 41: kestrel.v1.FeedRequest
-	(*FeedResponse)(nil),          // 42: kestrel.v1.FeedResponse
-	(*Event)(nil),                 // 43: kestrel.v1.Event
-	(*VerdictResponse)(nil),       // 44: kestrel.v1.VerdictResponse
-	(*RatesRequest)(nil),          // 45: kestrel.v1.RatesRequest
-	(*RatesResponse)(nil),         // 46: kestrel.v1.RatesResponse
-	(*Moment)(nil),                // 47: kestrel.v1.Moment
-	(*timestamppb.Timestamp)(nil), // 48: google.protobuf.Timestamp
+	(*Gap)(nil),                   // 16: kestrel.v1.Gap
+	(*AccountRequest)(nil),        // 17: kestrel.v1.AccountRequest
+	(*AccountResponse)(nil),       // 18: kestrel.v1.AccountResponse
+	(*Account)(nil),               // 19: kestrel.v1.Account
+	(*Seat)(nil),                  // 20: kestrel.v1.Seat
+	(*SeatsRequest)(nil),          // 21: kestrel.v1.SeatsRequest
+	(*SeatsResponse)(nil),         // 22: kestrel.v1.SeatsResponse
+	(*EpochRequest)(nil),          // 23: kestrel.v1.EpochRequest
+	(*EpochResponse)(nil),         // 24: kestrel.v1.EpochResponse
+	(*Epoch)(nil),                 // 25: kestrel.v1.Epoch
+	(*GameRequest)(nil),           // 26: kestrel.v1.GameRequest
+	(*GameResponse)(nil),          // 27: kestrel.v1.GameResponse
+	(*Game)(nil),                  // 28: kestrel.v1.Game
+	(*Tally)(nil),                 // 29: kestrel.v1.Tally
+	(*Claim)(nil),                 // 30: kestrel.v1.Claim
+	(*MoveRequest)(nil),           // 31: kestrel.v1.MoveRequest
+	(*MoveResponse)(nil),          // 32: kestrel.v1.MoveResponse
+	(*Move)(nil),                  // 33: kestrel.v1.Move
+	(*MessageID)(nil),             // 34: kestrel.v1.MessageID
+	(*WithdrawalRequest)(nil),     // 35: kestrel.v1.WithdrawalRequest
+	(*WithdrawalResponse)(nil),    // 36: kestrel.v1.WithdrawalResponse
+	(*WithdrawalsRequest)(nil),    // 37: kestrel.v1.WithdrawalsRequest
+	(*WithdrawalsResponse)(nil),   // 38: kestrel.v1.WithdrawalsResponse
+	(*Withdrawal)(nil),            // 39: kestrel.v1.Withdrawal
+	(*Payout)(nil),                // 40: kestrel.v1.Payout
+	(*Sale)(nil),                  // 41: kestrel.v1.Sale
+	(*FeedRequest)(nil),           // 42: kestrel.v1.FeedRequest
+	(*FeedResponse)(nil),          // 43: kestrel.v1.FeedResponse
+	(*Event)(nil),                 // 44: kestrel.v1.Event
+	(*VerdictResponse)(nil),       // 45: kestrel.v1.VerdictResponse
+	(*RatesRequest)(nil),          // 46: kestrel.v1.RatesRequest
+	(*RatesResponse)(nil),         // 47: kestrel.v1.RatesResponse
+	(*Moment)(nil),                // 48: kestrel.v1.Moment
+	(*timestamppb.Timestamp)(nil), // 49: google.protobuf.Timestamp
 }
 var file_ledger_proto_depIdxs = []int32{
 	4,  // 0: kestrel.v1.SubmitResponse.receipts:type_name -> kestrel.v1.Receipt
-	48, // 1: kestrel.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
+	49, // 1: kestrel.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
 	11, // 2: kestrel.v1.StatusResponse.constants:type_name -> kestrel.v1.Constants
 	10, // 3: kestrel.v1.StatusResponse.program:type_name -> kestrel.v1.Program
 	9,  // 4: kestrel.v1.StatusResponse.forecast:type_name -> kestrel.v1.Forecast
 	0,  // 5: kestrel.v1.Forecast.stage:type_name -> kestrel.v1.Stage
 	15, // 6: kestrel.v1.ReplicaResponse.disk:type_name -> kestrel.v1.Disk
 	14, // 7: kestrel.v1.ReplicaResponse.holders:type_name -> kestrel.v1.Holder
-	18, // 8: kestrel.v1.AccountResponse.account:type_name -> kestrel.v1.Account
-	19, // 9: kestrel.v1.Account.seat:type_name -> kestrel.v1.Seat
-	19, // 10: kestrel.v1.SeatsResponse.seats:type_name -> kestrel.v1.Seat
-	24, // 11: kestrel.v1.EpochResponse.epoch:type_name -> kestrel.v1.Epoch
-	9,  // 12: kestrel.v1.Epoch.forecast:type_name -> kestrel.v1.Forecast
-	27, // 13: kestrel.v1.GameResponse.game:type_name -> kestrel.v1.Game
-	29, // 14: kestrel.v1.Game.claims:type_name -> kestrel.v1.Claim
-	28, // 15: kestrel.v1.Game.tally:type_name -> kestrel.v1.Tally
-	32, // 16: kestrel.v1.MoveResponse.move:type_name -> kestrel.v1.Move
-	47, // 17: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
-	33, // 18: kestrel.v1.Move.message:type_name -> kestrel.v1.MessageID
-	38, // 19: kestrel.v1.Move.withdrawal:type_name -> kestrel.v1.Withdrawal
-	38, // 20: kestrel.v1.WithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
-	38, // 21: kestrel.v1.WithdrawalsResponse.withdrawals:type_name -> kestrel.v1.Withdrawal
-	0,  // 22: kestrel.v1.Withdrawal.stage:type_name -> kestrel.v1.Stage
-	47, // 23: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
-	47, // 24: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
-	47, // 25: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
-	47, // 26: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
-	47, // 27: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
-	47, // 28: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
-	40, // 29: kestrel.v1.Withdrawal.sale:type_name -> kestrel.v1.Sale
-	39, // 30: kestrel.v1.Withdrawal.payout:type_name -> kestrel.v1.Payout
-	33, // 31: kestrel.v1.Withdrawal.message:type_name -> kestrel.v1.MessageID
-	43, // 32: kestrel.v1.FeedResponse.events:type_name -> kestrel.v1.Event
-	1,  // 33: kestrel.v1.Event.kind:type_name -> kestrel.v1.EventKind
-	47, // 34: kestrel.v1.Event.at:type_name -> kestrel.v1.Moment
-	32, // 35: kestrel.v1.Event.move:type_name -> kestrel.v1.Move
-	44, // 36: kestrel.v1.Event.verdict:type_name -> kestrel.v1.VerdictResponse
-	48, // 37: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
-	2,  // 38: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
-	5,  // 39: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
-	7,  // 40: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
-	12, // 41: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
-	16, // 42: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
-	20, // 43: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
-	22, // 44: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
-	25, // 45: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
-	30, // 46: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
-	34, // 47: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
-	36, // 48: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
-	41, // 49: kestrel.v1.Ledger.Feed:input_type -> kestrel.v1.FeedRequest
-	45, // 50: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
-	3,  // 51: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
-	6,  // 52: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
-	8,  // 53: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
-	13, // 54: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
-	17, // 55: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
-	21, // 56: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
-	23, // 57: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
-	26, // 58: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
-	31, // 59: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
-	35, // 60: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
-	37, // 61: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
-	42, // 62: kestrel.v1.Ledger.Feed:output_type -> kestrel.v1.FeedResponse
-	46, // 63: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
-	51, // [51:64] is the sub-list for method output_type
-	38, // [38:51] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	16, // 8: kestrel.v1.Disk.gaps:type_name -> kestrel.v1.Gap
+	19, // 9: kestrel.v1.AccountResponse.account:type_name -> kestrel.v1.Account
+	20, // 10: kestrel.v1.Account.seat:type_name -> kestrel.v1.Seat
+	20, // 11: kestrel.v1.SeatsResponse.seats:type_name -> kestrel.v1.Seat
+	25, // 12: kestrel.v1.EpochResponse.epoch:type_name -> kestrel.v1.Epoch
+	9,  // 13: kestrel.v1.Epoch.forecast:type_name -> kestrel.v1.Forecast
+	28, // 14: kestrel.v1.GameResponse.game:type_name -> kestrel.v1.Game
+	30, // 15: kestrel.v1.Game.claims:type_name -> kestrel.v1.Claim
+	29, // 16: kestrel.v1.Game.tally:type_name -> kestrel.v1.Tally
+	33, // 17: kestrel.v1.MoveResponse.move:type_name -> kestrel.v1.Move
+	48, // 18: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
+	34, // 19: kestrel.v1.Move.message:type_name -> kestrel.v1.MessageID
+	39, // 20: kestrel.v1.Move.withdrawal:type_name -> kestrel.v1.Withdrawal
+	39, // 21: kestrel.v1.WithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
+	39, // 22: kestrel.v1.WithdrawalsResponse.withdrawals:type_name -> kestrel.v1.Withdrawal
+	0,  // 23: kestrel.v1.Withdrawal.stage:type_name -> kestrel.v1.Stage
+	48, // 24: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
+	48, // 25: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
+	48, // 26: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
+	48, // 27: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
+	48, // 28: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
+	48, // 29: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
+	41, // 30: kestrel.v1.Withdrawal.sale:type_name -> kestrel.v1.Sale
+	40, // 31: kestrel.v1.Withdrawal.payout:type_name -> kestrel.v1.Payout
+	34, // 32: kestrel.v1.Withdrawal.message:type_name -> kestrel.v1.MessageID
+	44, // 33: kestrel.v1.FeedResponse.events:type_name -> kestrel.v1.Event
+	1,  // 34: kestrel.v1.Event.kind:type_name -> kestrel.v1.EventKind
+	48, // 35: kestrel.v1.Event.at:type_name -> kestrel.v1.Moment
+	33, // 36: kestrel.v1.Event.move:type_name -> kestrel.v1.Move
+	45, // 37: kestrel.v1.Event.verdict:type_name -> kestrel.v1.VerdictResponse
+	49, // 38: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
+	2,  // 39: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
+	5,  // 40: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
+	7,  // 41: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
+	12, // 42: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
+	17, // 43: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
+	21, // 44: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
+	23, // 45: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
+	26, // 46: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
+	31, // 47: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
+	35, // 48: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
+	37, // 49: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
+	42, // 50: kestrel.v1.Ledger.Feed:input_type -> kestrel.v1.FeedRequest
+	46, // 51: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
+	3,  // 52: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
+	6,  // 53: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
+	8,  // 54: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
+	13, // 55: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
+	18, // 56: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
+	22, // 57: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
+	24, // 58: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
+	27, // 59: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
+	32, // 60: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
+	36, // 61: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
+	38, // 62: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
+	43, // 63: kestrel.v1.Ledger.Feed:output_type -> kestrel.v1.FeedResponse
+	47, // 64: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
+	52, // [52:65] is the sub-list for method output_type
+	39, // [39:52] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -4266,7 +4333,7 @@ func file_ledger_proto_init() {
 	if File_ledger_proto != nil {
 		return
 	}
-	file_ledger_proto_msgTypes[14].OneofWrappers = []any{
+	file_ledger_proto_msgTypes[15].OneofWrappers = []any{
 		(*AccountRequest_Key)(nil),
 		(*AccountRequest_Index)(nil),
 	}
@@ -4276,7 +4343,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   46,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

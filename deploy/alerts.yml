@@ -157,6 +157,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has found damage on its disk. It mends that by itself, but the disk may be failing."
 
+      # A replica that is refilled may want an epoch that its peers have only just pruned, until it prunes that itself.
+      - alert: HistoryHasAGap
+        expr: kestrel_ledger_gap_blocks > 0
+        for: 3h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} lacks old blocks that it is meant to keep, and no replica has them. Restore them from a backup, or set keep_from."
+
       - alert: DiskLost
         expr: kestrel_ledger_disk_lost == 1
         for: 10m

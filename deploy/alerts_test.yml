@@ -88,6 +88,17 @@ tests:
         eval_time: 70m
         exp_samples: []
 
+  - name: a gap in the history raises a ticket, unless the retention soon passes it
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_ledger_gap_blocks{instance="lasting"}', values: 1023x240}
+      - {series: 'kestrel_ledger_gap_blocks{instance="refilled"}', values: 1800x60 0x179}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 200m
+        exp_samples:
+          - {labels: '{alertname="HistoryHasAGap", instance="lasting"}', value: 1}
+
   - name: withdrawals are overdue once the promise has run out, but not on the word of a replica that is cut off
     interval: 10s
     input_series:

@@ -23,10 +23,34 @@ That was already so for a torn block that failed its digest. Each try at a gap a
 A replica that is restored from it doubts any block between the two that it lacks and has not pruned. To give such blocks up, the operator also deletes `archive/last`. An older backup gets the note at its next run.
 `TestAFileThatABackupHasLostIsNotTakenForPruning` fails without this, and `TestAReplicaThatWasRestoredLongAfterItsBackupSettlesForLess` checks that later gaps can still be forgone.
 
-**What is still open.** With no index and no such note, a block that leaves neither trace is still forgone. That is so if its file is gone or has no bytes at all, or if its slot and its header are both destroyed.
+**What was still open.** With no index and no such note, a block that leaves neither trace is still forgone. That is so if its file is gone or has no bytes at all, or if its slot and its header are both destroyed.
 A lone block without a slot is also missed if it follows other unnamed bytes, none of which are its parent's or its child's.
-The replica then calls that block and all older ones pruned, and says that it is whole. It takes a replica that keeps more than its peers, and damage beside a lost index. `TestAFileThatIsLostWithTheIndexIsNotTakenForPruning` is expected to fail.
+The replica then calls that block and all older ones pruned, and says that it is whole. It takes a replica that keeps more than its peers, and damage beside a lost index. `TestAFileThatIsLostWithTheIndexIsNotTakenForPruning` was marked as expected to fail.
 
 We built a wider rule, which doubts any lacking file that is older than the newest ones and was not pruned. That test then passes. But an empty disk that is refilled from peers that prune never becomes whole (`no peer supplied block 1023`).
 The two disks have the same files, as does one that was long away, and those must be able to settle for less. To move a file and the index away is also how an operator gives up a block.
 The cure is for a running replica to keep a second list of the blocks that it has held, and a command to give one up. That is a new format on the disk, and was not built.
+
+## The second fix: report the gap, and do not explain it
+
+Each fix above made a better guess at *why* a block is absent, because a wrong guess was silent. Two disks with the same files can have different pasts, so no guess is always right. Now neither guess is silent.
+
+A block that the archive would keep, that some replica has pruned and that no peer supplies, is a **gap**. It is listed in `Disk.gaps`, counted by a metric, logged, and raises a ticket. A question that reaches into it is answered `not held here`.
+Only the replica's retention or its operator's `keep_from` makes a block "pruned". So the search for traces went (`traces.go`), and so did the backup's note `last`, the guess from the look of the files (`floorOfFiles`, `unnotedFloor`) and the empty archive's note: about 200 lines.
+Giving a block up took three steps with files moved by hand, and is now one setting.
+
+Three things differ from the review's proposal, which would have removed about 450 lines.
+
+- **A block that no replica has pruned stays lacking,** and so does one that is known to be damaged here. The proposal calls a replica whole once it has what the ledger needs. But a gap shortens the time for which the ledger can vouch that a reference is unused,
+  so a block that all five have lost must make them answer `unavailable` until an operator has decided. A read error may also pass, and a lacking block is tried again.
+- **A gap is asked for again only at a start.** If the floor could fall, a query that read the index before a refill, and the floor after it, would deny a move that exists.
+- **`Disk.floor` keeps its meaning,** the oldest block from which the replica holds every one. Clients choose a replica by it.
+
+**What it costs.** A replica whose retention was made longer has a gap until its retention passes it, or `keep_from` is set. That is true, and used to be hidden. A replica that `a70a977` pruned has no note of that, until it has run once with its old retention.
+
+| test | what became of it |
+|---|---|
+| `TestDamageIsNotTakenForPruningWhenThereIsNoIndex` | The same six faults and two more. Each lost block must be lacking or in a reported gap, also after a restart, and each sound one must be served. It used to demand "lacking". |
+| `TestAFileThatIsLostWithTheIndexIsNotTakenForPruning`, `TestAFileThatABackupHasLostIsNotTakenForPruning` | Its case "deleted", and `TestALostFileIsReportedAsAGapUntilTheOperatorGivesItUp` on a cluster. |
+| `TestAnArchiveWithNoNoteTellsFromItsFilesWhatItHasPruned` | `TestBlocksThatNoReplicaHasSaidItPrunedStayLackingUntilTheOperatorSpeaks`, with both of its disks. |
+| `TestAnOperatorGivesUp...`, both | The same faults, with the runbook's new step. |

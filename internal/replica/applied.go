@@ -37,6 +37,7 @@ type appliedChain struct {
 	metrics   *metrics
 	log       *slog.Logger
 	retention Retention
+	keepFrom  uint64
 	// fetch returns once the archive holds a range of blocks. It is set before consensus starts.
 	fetch func(archive.Range) error
 

@@ -25,6 +25,9 @@ func (r *Replica) Feed(ctx context.Context, request *api.FeedRequest) (*api.Feed
 	}
 	answer := &api.FeedResponse{Height: now.head.Height, Floor: r.applied.listedFrom(), Cursor: fmt.Sprint(now.head.Height)}
 	query, err := feedQuery(request, answer.Floor, answer.Height)
+	if pruned, ok := errors.AsType[archive.Pruned](err); ok {
+		err = r.applied.archive.Below(pruned.Floor)
+	}
 	if err != nil || account == nil {
 		return answer, err
 	}

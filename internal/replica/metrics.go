@@ -128,7 +128,12 @@ func scrapeDisk(s *scrape.Readings, disk *api.Disk) {
 	s.Counter("fetched_blocks", "Blocks that the archive took from peers.", float64(disk.BlocksFetched))
 	s.Counter("scrubs", "Times that every block was read and checked.", float64(disk.Scrubs))
 	s.Gauge("lacking_blocks", "Blocks that are still to be fetched or indexed.", float64(disk.BlocksLacking))
-	s.Gauge("floor", "The oldest block that the replica keeps.", float64(disk.Floor))
+	s.Gauge("floor", "The oldest block from which the replica holds every one.", float64(disk.Floor))
+	var inGaps uint64
+	for _, gap := range disk.Gaps {
+		inGaps += gap.Last + 1 - gap.First
+	}
+	s.Gauge("gap_blocks", "Blocks within its retention that no replica could supply.", float64(inGaps))
 	s.Flag("disk_lost", "1 while the replica counts as a lost disk.", disk.Lost)
 }
 

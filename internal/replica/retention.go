@@ -22,7 +22,8 @@ const (
 	DefaultRetention = 30 * day
 	Forever          = Retention(math.MaxInt64)
 
-	day = Retention(24 * time.Hour)
+	day      = Retention(24 * time.Hour)
+	shortest = Retention(1) // keeps only what the ledger needs
 )
 
 // MarshalText writes what UnmarshalText reads.
@@ -124,7 +125,9 @@ func epochAt(l timeline, height uint64) ledger.Epoch {
 // prune tells the archive what it need no longer keep.
 func (a *appliedChain) prune() {
 	var first uint64
-	a.look(func(l *ledger.Ledger) { first = firstKept(l, a.retention) })
+	a.look(func(l *ledger.Ledger) {
+		first = max(firstKept(l, a.retention), min(a.keepFrom, firstKept(l, shortest)))
+	})
 	a.archive.Prune(first)
 }
 

@@ -42,8 +42,13 @@ func (r *Replica) scrubData(ctx context.Context) {
 
 func (r *Replica) disk() *api.Disk {
 	status, health := r.member.Status(), r.applied.archive.Health()
+	var gaps []*api.Gap
+	for _, gap := range r.applied.archive.Gaps() {
+		gaps = append(gaps, &api.Gap{First: gap.First, Last: gap.Last})
+	}
 	return &api.Disk{
 		Lost: status.Lost || health.Lacking > 0 || !r.kept.store.Whole(), BlocksLacking: health.Lacking, BlocksFetched: health.Fetched,
 		DamageFound: status.Damage + health.Damage + r.kept.store.Damaged(), Scrubs: health.Scrubs, Floor: r.applied.archive.Floor(),
+		Gaps: gaps,
 	}
 }

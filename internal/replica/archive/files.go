@@ -259,12 +259,6 @@ func (f Files) putNote(name string, height uint64) error {
 // First is what PutFirst noted, or 0 if there is no good note.
 func (f Files) First() uint64 { return f.noted(firstFile) }
 
-// lastFile is another note that only a backup has, or a replica that was restored from one. It names the backup's newest block.
-const lastFile = "last"
-
-// PutLast notes a backup's newest block.
-func (f Files) PutLast(height uint64) error { return f.putNote(lastFile, height) }
-
 // Pruned is the highest floor that the archive has noted, or 0 if it has no good note.
 func (f Files) Pruned() uint64 { return f.noted(floorFile) }
 

@@ -49,9 +49,6 @@ func TestAnOperatorGivesUpABlockThatNoReplicaHasPruned(t *testing.T) {
 	h := newHistory()
 	whole := h.stored(t, 100)
 	untouched := func(vfs.FS) error { return nil }
-	removeTheFile := func(disk vfs.FS) error {
-		return errors.Join(disk.Remove(firstSegment), disk.RemoveAll("/archive/index"))
-	}
 	for _, losers := range []int{1, 5} { // The others are refilled from them, and so never hold the block.
 		t.Run(fmt.Sprint(losers, " held it"), func(t *testing.T) {
 			f := &five{T: t}
@@ -68,22 +65,12 @@ func TestAnOperatorGivesUpABlockThatNoReplicaHasPruned(t *testing.T) {
 			}
 			f.mend()
 			f.expect("at first", 1, 1)
-			for i := range losers {
-				f.restart(i, removeTheFile)
-				f.mend()
-			}
-			f.expect("while no replica has pruned the block", 1, 1)
-
-			f.archives[0].Prune(testFloor)
-			f.mend()
-			f.restart(0, untouched) // It has its old retention again.
-			f.mend()
-			f.expect("after one had a short retention", lost+1, 0)
 			for i := range f.archives {
 				f.restart(i, untouched)
+				f.archives[i].Prune(lost + 1) // This is what keep_from does.
+				f.mend()
 			}
-			f.mend()
-			f.expect("after all have restarted", lost+1, 0)
+			f.expect("once the operator has given it up", lost+1, 0)
 			for _, a := range f.archives {
 				h.questionAround(t, a, lost+1)
 			}

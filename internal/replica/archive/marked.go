@@ -77,7 +77,7 @@ func Receive(from io.Reader, want Range, take func(Marked) error) error {
 		data, err := frame.Read(from, nil, markSize+maxBlock)
 		switch {
 		case errors.Is(err, io.EOF) && want.First < floor:
-			return Pruned{floor}
+			return Pruned{Floor: floor}
 		case errors.Is(err, io.EOF):
 			return nil
 		case err != nil:

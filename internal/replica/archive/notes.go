@@ -15,7 +15,7 @@ import (
 const (
 	notesFormat = 1
 	floorFile   = "floor"   // the archive may have let go of any block below this; see prune.go
-	settledFile = "settled" // every peer has answered without the block below this; see forgo.go
+	settledFile = "settled" // every peer has answered without the block below this; see gaps.go
 	anchorFile  = "anchor"  // see tie.go
 )
 
@@ -96,24 +96,10 @@ func (a *Archive) notePruned(floor uint64) {
 	}
 }
 
-// noteIfEmpty has a new archive note that it has pruned nothing. It is refilled from the newest block
-// down, so a later start that found no note would take what it had yet to fetch for pruned.
-func (a *Archive) noteIfEmpty() {
-	listed, err := a.blocks.files() // A new archive has no directory of blocks yet.
-	if len(listed) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return
-	}
-	a.notes.pruned.Store(1)
-	if err := a.writeNote(floorFile); err != nil {
-		a.log.Warn("cannot note that nothing has been pruned", "error", err)
-	}
-}
-
 // noteRefilled is called when the archive is whole. If it has got back blocks that it had
 // let go of, it lowers its note, lest damage to those should later pass for pruning.
 func (a *Archive) noteRefilled() {
 	floor := a.Floor()
-	a.unnotedFloor.Store(min(a.unnotedFloor.Load(), floor))
 	if floor >= a.notes.pruned.Load() {
 		return
 	}

@@ -33,7 +33,7 @@ func (h history) prunedPeer(floor uint64) Peer {
 		if err := h.peer(Range{1, floor - 1})(ctx, want, take); err != nil || want.First >= floor {
 			return err
 		}
-		return Pruned{floor}
+		return Pruned{Floor: floor}
 	}
 }
 

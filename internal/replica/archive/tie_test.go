@@ -33,7 +33,7 @@ func (h history) prunedBelow(floor uint64) Peer {
 	return func(ctx context.Context, want Range, take func(Marked) error) error {
 		err := h.peer(Range{1, floor - 1})(ctx, want, take)
 		if err == nil && want.First < floor {
-			err = Pruned{floor}
+			err = Pruned{Floor: floor}
 		}
 		return err
 	}
@@ -89,7 +89,7 @@ func TestOldBlocksBeyondAGapThatNoPeerFillsAreNotBelieved(t *testing.T) {
 	defer keep(t, a, h.prunedBelow(900), h.prunedBelow(900))()
 	awaitLacking(t, a, 0)
 	old.expectNoMoveFrom(t, a, 300)
-	if _, err := a.Read(500); !errors.Is(err, Pruned{900}) {
+	if _, err := a.Read(500); !errors.Is(err, Pruned{Floor: 900, Gap: true}) {
 		t.Errorf("reading a block that was given up gave %v", err)
 	}
 }

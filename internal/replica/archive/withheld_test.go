@@ -106,7 +106,7 @@ func TestASoundBackupOfALostHistoryIsNotTakenForDamaged(t *testing.T) {
 	a, disk := untied(t, givenUp(300), h)
 	defer a.Close()
 	notes := Files{fs: disk, dir: "/archive"}
-	must(t, errors.Join(notes.PutFirst(1), notes.PutLast(800)))
+	must(t, notes.PutFirst(1))
 	if err := a.Mend(t.Context(), wholeHistory, []Peer{h.prunedBelow(700), h.prunedBelow(700)}); err != nil || a.Floor() != 700 {
 		t.Errorf("mending gave %v, and the floor is %d", err, a.Floor())
 	}

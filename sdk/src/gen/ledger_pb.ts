@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file ledger.proto.
  */
 export const file_ledger: GenFile = /*@__PURE__*/
-  fileDesc("CgxsZWRnZXIucHJvdG8SCmtlc3RyZWwudjEiIQoNU3VibWl0UmVxdWVzdBIQCghlbnZlbG9wZRgBIAEoDCJYCg5TdWJtaXRSZXNwb25zZRIPCgdyZWZ1c2FsGAEgASgJEiUKCHJlY2VpcHRzGAIgAygLMhMua2VzdHJlbC52MS5SZWNlaXB0Eg4KBmhlaWdodBgDIAEoBCI1CgdSZWNlaXB0EgoKAmlkGAEgASgJEg4KBnJlYXNvbhgCIAEoCRIOCgZoZWlnaHQYAyABKAQiMAoNRm9sbG93UmVxdWVzdBIMCgRmcm9tGAEgASgEEhEKCWdhbWVfb25seRgCIAEoCCJSCg5Gb2xsb3dSZXNwb25zZRINCgVibG9jaxgBIAEoDBIMCgRoZWFkGAIgASgEEhUKDWJsb2NrX3RpbWVfbXMYAyABKAQSDAoEcmVzdBgEIAEoDSIPCg1TdGF0dXNSZXF1ZXN0ItQDCg5TdGF0dXNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSDAoEaGVhZBgCIAEoCRIoCgR0aW1lGAMgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcBINCgVjaGFpbhgEIAEoCRIMCgRuYW1lGAUgASgJEigKCWNvbnN0YW50cxgGIAEoCzIVLmtlc3RyZWwudjEuQ29uc3RhbnRzEhUKDWRpc3B1dGVfYm91bmQYByABKAQSEgoKb3Blbl9lcG9jaBgIIAEoBBIXCg9jb25maXJtZWRfZXBvY2gYCSABKAQSEAoIYWNjb3VudHMYCiABKA0SDgoGZXNjcm93GAsgASgEEgwKBGZlZXMYDCABKAQSDQoFYnVybnQYDSABKAQSFQoNdW5wYWlkX2Vwb2NocxgOIAMoBBIkCgdwcm9ncmFtGA8gASgLMhMua2VzdHJlbC52MS5Qcm9ncmFtEhYKDnJlY29yZGVkX2Vwb2NoGBAgASgEEhUKDWFjY291bnRfcHJpY2UYFCABKAQSDQoFYWxhcm0YMiABKAkSJgoIZm9yZWNhc3QYMyABKAsyFC5rZXN0cmVsLnYxLkZvcmVjYXN0Eg0KBXRyaWFsGDwgASgIIn0KCEZvcmVjYXN0EiAKBXN0YWdlGAEgASgOMhEua2VzdHJlbC52MS5TdGFnZRILCgN3aHkYAiABKAkSEAoIZXhwZWN0ZWQYAyABKAQSDgoGbGF0ZXN0GAQgASgEEg8KB292ZXJkdWUYBSABKAgSDwoHZGVsYXllZBgGIAEoCCIsCgdQcm9ncmFtEg0KBWVudHJ5GAEgASgEEhIKCmRhdGFfc3RhcnQYAiABKAQitAMKCUNvbnN0YW50cxIVCg1ibG9ja190aW1lX25zGAEgASgEEhMKC2Jsb2NrX21vdmVzGAIgASgEEhIKCmxhbmVfbW92ZXMYAyABKAQSEgoKbGFuZV9ieXRlcxgEIAEoBBIUCgxlcG9jaF9ibG9ja3MYBSABKAQSEgoKdHJhY2VfYml0cxgGIAEoDRITCgtibG9ja19zdGVwcxgHIAEoBBIcChRyZXNlcnZlZF93aXRoZHJhd2FscxgIIAEoBBINCgVzZWF0cxgJIAEoBBITCgtjbGFpbV9xdW90YRgKIAEoBBIOCgZ3aW5kb3cYCyABKAQSFgoOdGlja3NfcGVyX21vdmUYDCABKAQSGQoRY2Vuc29yc2hpcF9idWRnZXQYDSABKAQSFgoOYWJzZW5jZV9idWRnZXQYDiABKAQSDAoEYm9uZBgPIAEoBBIQCghtb3ZlX2ZlZRgQIAEoBBITCgthY2NvdW50X2ZlZRgRIAEoBBIVCg1tb3ZlX2xpZmV0aW1lGBIgASgEEhQKDHNwbGl0X2xldmVscxgTIAEoDRIVCg11bmJvbmRfYmxvY2tzGBQgASgEIhAKDlJlcGxpY2FSZXF1ZXN0Iq4CCg9SZXBsaWNhUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEgoKAmlkGAIgASgEEg4KBmxlYWRlchgDIAEoBBIMCgR0ZXJtGAQgASgEEhAKCHJlcGxpY2FzGAUgASgNEhEKCWdhdGVfb3BlbhgGIAEoCBIPCgdzZXJ2aW5nGAcgASgIEgsKA3doeRgIIAEoCRINCgVjaGFpbhgJIAEoCRIVCg1ibG9ja190aW1lX21zGAogASgEEg8KB3dhaXRpbmcYCyABKAQSEQoJdW5yZWFjaGVkGAwgAygEEh4KBGRpc2sYFCABKAsyEC5rZXN0cmVsLnYxLkRpc2sSDwoHdmVyc2lvbhgoIAEoCRIjCgdob2xkZXJzGCkgAygLMhIua2VzdHJlbC52MS5Ib2xkZXIiOgoGSG9sZGVyEg8KB3JlcGxpY2EYASABKAQSEgoKZ2VuZXJhdGlvbhgCIAEoDRILCgNrZXkYAyABKAkieQoERGlzaxIMCgRsb3N0GAEgASgIEhYKDmJsb2Nrc19sYWNraW5nGAIgASgEEhYKDmJsb2Nrc19mZXRjaGVkGAMgASgEEhQKDGRhbWFnZV9mb3VuZBgEIAEoBBIOCgZzY3J1YnMYBSABKAQSDQoFZmxvb3IYBiABKAQiNgoOQWNjb3VudFJlcXVlc3QSDQoDa2V5GAEgASgJSAASDwoFaW5kZXgYAiABKA1IAEIECgJieSJHCg9BY2NvdW50UmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEiQKB2FjY291bnQYAiABKAsyEy5rZXN0cmVsLnYxLkFjY291bnQiqwEKB0FjY291bnQSCwoDa2V5GAEgASgJEg0KBWluZGV4GAIgASgNEg8KB2JhbGFuY2UYAyABKAQSHgoEc2VhdBgEIAEoCzIQLmtlc3RyZWwudjEuU2VhdBIXCg9mcmVlX3dpdGhkcmF3YWwYBSABKAgSEAoIZXhwb3N1cmUYBiABKAQSEQoJdW5ib25kaW5nGAcgASgEEhUKDXVuYm9uZGluZ19kdWUYCCABKAQiZgoEU2VhdBILCgNrZXkYASABKAkSDQoFaW5kZXgYAiABKA0SDQoFc3Rha2UYAyABKAQSDgoGbG9ja2VkGAQgASgEEg4KBmNsYWltcxgFIAEoBBITCgtwbGF5aW5nX2tleRgGIAEoCSIOCgxTZWF0c1JlcXVlc3QiQAoNU2VhdHNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSHwoFc2VhdHMYAiADKAsyEC5rZXN0cmVsLnYxLlNlYXQiHgoMRXBvY2hSZXF1ZXN0Eg4KBm51bWJlchgBIAEoBCJBCg1FcG9jaFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIgCgVlcG9jaBgCIAEoCzIRLmtlc3RyZWwudjEuRXBvY2giqgIKBUVwb2NoEg4KBm51bWJlchgBIAEoBBIOCgZvcGVuZWQYAiABKAQSDgoGY2xvc2VkGAMgASgEEhEKCWNvbmZpcm1lZBgEIAEoBBIQCghtZXNzYWdlcxgFIAEoDRITCgt3aXRoZHJhd2FscxgGIAEoDRINCgVzdGFydBgHIAEoCRINCgVpbmJveBgIIAEoCRIMCgRzcGFuGAkgASgJEgsKA2VuZBgKIAEoCRIQCghjbGFpbWFudBgLIAEoCRIUCgx1bnBhaWRfcGFnZXMYDCADKA0SDAoEcGFpZBgNIAEoBBIOCgZjbGFpbXMYDiABKA0SEAoIcmVjb3JkZWQYDyABKAQSJgoIZm9yZWNhc3QYMiABKAsyFC5rZXN0cmVsLnYxLkZvcmVjYXN0IhoKC0dhbWVSZXF1ZXN0EgsKA2VuZBgBIAEoCSI+CgxHYW1lUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEh4KBGdhbWUYAiABKAsyEC5rZXN0cmVsLnYxLkdhbWUijAEKBEdhbWUSDQoFZXBvY2gYASABKAQSDQoFdGlja3MYAiABKAQSEgoKZW50cnlfb3BlbhgDIAEoCBIhCgZjbGFpbXMYBCADKAsyES5rZXN0cmVsLnYxLkNsYWltEg0KBW5vZGVzGAUgASgEEiAKBXRhbGx5GAYgASgLMhEua2VzdHJlbC52MS5UYWxseSJMCgVUYWxseRIPCgdjbGFpbWVkGAEgASgIEg0KBXRvdGFsGAIgASgEEg4KBnJpdmFscxgDIAEoDRITCgtyaXZhbF90b3RhbBgEIAEoBCJUCgVDbGFpbRIMCgRzcGFuGAEgASgJEgsKA2VuZBgCIAEoCRIQCghjbGFpbWFudBgDIAEoCRINCgV0b3RhbBgEIAEoBBIPCgdyZWZ1dGVkGAUgASgIIikKC01vdmVSZXF1ZXN0EgoKAmlkGAEgASgJEg4KBmV4cGlyeRgCIAEoBCI+CgxNb3ZlUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEh4KBG1vdmUYAiABKAsyEC5rZXN0cmVsLnYxLk1vdmUi8gEKBE1vdmUSCgoCaWQYASABKAkSDAoEa2luZBgCIAEoCRIOCgZzZW5kZXIYAyABKAkSCgoCdG8YBCABKAkSDgoGYW1vdW50GAUgASgEEiEKBXNhdmVkGAYgASgLMhIua2VzdHJlbC52MS5Nb21lbnQSJgoHbWVzc2FnZRgHIAEoCzIVLmtlc3RyZWwudjEuTWVzc2FnZUlEEioKCndpdGhkcmF3YWwYCCABKAsyFi5rZXN0cmVsLnYxLldpdGhkcmF3YWwSCwoDZmVlGAkgASgEEgsKA3RpcBgKIAEoBBITCgtwbGF5aW5nX2tleRgLIAEoCSI5CglNZXNzYWdlSUQSDQoFY2hhaW4YASABKAkSDQoFZXBvY2gYAiABKAQSDgoGbnVtYmVyGAMgASgNIi8KEVdpdGhkcmF3YWxSZXF1ZXN0EgoKAmlkGAEgASgJEg4KBmV4cGlyeRgCIAEoBCJQChJXaXRoZHJhd2FsUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEioKCndpdGhkcmF3YWwYAiABKAsyFi5rZXN0cmVsLnYxLldpdGhkcmF3YWwiQAoSV2l0aGRyYXdhbHNSZXF1ZXN0EgsKA2tleRgBIAEoCRINCgVsaW1pdBgCIAEoDRIOCgZiZWZvcmUYAyABKAkibwoTV2l0aGRyYXdhbHNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSKwoLd2l0aGRyYXdhbHMYAiADKAsyFi5rZXN0cmVsLnYxLldpdGhkcmF3YWwSDAoEbW9yZRgDIAEoCBINCgVmbG9vchgEIAEoBCKeBAoKV2l0aGRyYXdhbBIKCgJpZBgBIAEoCRIOCgZzZW5kZXIYAiABKAkSCgoCdG8YAyABKAkSDgoGYW1vdW50GAQgASgEEg0KBWVwb2NoGAUgASgEEg4KBm51bWJlchgGIAEoDRIMCgRwYWdlGAcgASgNEiAKBXN0YWdlGAggASgOMhEua2VzdHJlbC52MS5TdGFnZRIRCglyZWplY3Rpb24YCSABKAkSCwoDd2h5GAogASgJEiEKBXNhdmVkGAsgASgLMhIua2VzdHJlbC52MS5Nb21lbnQSIgoGY2xvc2VkGAwgASgLMhIua2VzdHJlbC52MS5Nb21lbnQSJQoJY29uZmlybWVkGA0gASgLMhIua2VzdHJlbC52MS5Nb21lbnQSIwoHc2V0dGxlZBgOIAEoCzISLmtlc3RyZWwudjEuTW9tZW50EiQKCGV4cGVjdGVkGA8gASgLMhIua2VzdHJlbC52MS5Nb21lbnQSIgoGbGF0ZXN0GBAgASgLMhIua2VzdHJlbC52MS5Nb21lbnQSDwoHb3ZlcmR1ZRgRIAEoCBIeCgRzYWxlGBQgASgLMhAua2VzdHJlbC52MS5TYWxlEg8KB2RlbGF5ZWQYMiABKAgSIgoGcGF5b3V0GDMgASgLMhIua2VzdHJlbC52MS5QYXlvdXQSJgoHbWVzc2FnZRg0IAEoCzIVLmtlc3RyZWwudjEuTWVzc2FnZUlEIiQKBlBheW91dBIKCgJ0bxgBIAEoCRIOCgZhbW91bnQYAiABKAQiNQoEU2FsZRINCgVidXllchgBIAEoCRINCgVwcmljZRgCIAEoBBIPCgdhcnJpdmVkGAMgASgEIk8KC0ZlZWRSZXF1ZXN0EgsKA2tleRgBIAEoCRINCgVsaW1pdBgCIAEoDRIOCgZjdXJzb3IYAyABKAkSFAoMbmV3ZXN0X2ZpcnN0GAQgASgIIm4KDEZlZWRSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSIQoGZXZlbnRzGAIgAygLMhEua2VzdHJlbC52MS5FdmVudBIMCgRtb3JlGAMgASgIEg4KBmN1cnNvchgEIAEoCRINCgVmbG9vchgFIAEoBCLxAQoFRXZlbnQSDgoGY3Vyc29yGAEgASgJEiMKBGtpbmQYAiABKA4yFS5rZXN0cmVsLnYxLkV2ZW50S2luZBIeCgJhdBgDIAEoCzISLmtlc3RyZWwudjEuTW9tZW50Eh4KBG1vdmUYBCABKAsyEC5rZXN0cmVsLnYxLk1vdmUSEAoIcmVjZWl2ZWQYBSABKAQSDAoEc2VudBgGIAEoBBIsCgd2ZXJkaWN0GAcgASgLMhsua2VzdHJlbC52MS5WZXJkaWN0UmVzcG9uc2USEQoJbGVkZ2VyX2luGAggASgEEhIKCmxlZGdlcl9vdXQYCSABKAQiVgoPVmVyZGljdFJlc3BvbnNlEhAKCGFjY2VwdGVkGAEgASgIEhEKCXJlamVjdGlvbhgCIAEoCRIRCgljb25maXJtZWQYAyABKAgSCwoDd2h5GAQgASgJIg4KDFJhdGVzUmVxdWVzdCJVCg1SYXRlc1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIMCgRzbG90GAIgASgEEhEKCWNhbGxfdW5pdBgDIAEoBBITCgt1cmdlbnRfc2xvdBgEIAEoBCJCCgZNb21lbnQSDgoGaGVpZ2h0GAEgASgEEigKBHRpbWUYAiABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wKo8BCgVTdGFnZRIVChFTVEFHRV9VTlNQRUNJRklFRBAAEg8KC1NUQUdFX1NBVkVEEAESEQoNU1RBR0VfQ0xBSU1FRBACEhIKDlNUQUdFX0RJU1BVVEVEEAMSEwoPU1RBR0VfQ09ORklSTUVEEAQSDgoKU1RBR0VfUEFJRBAFEhIKDlNUQUdFX1JFSkVDVEVEEAYq5AEKCUV2ZW50S2luZBIaChZFVkVOVF9LSU5EX1VOU1BFQ0lGSUVEEAASFgoSRVZFTlRfS0lORF9QQVlNRU5UEAESFgoSRVZFTlRfS0lORF9ERVBPU0lUEAISFwoTRVZFTlRfS0lORF9UUkFOU0ZFUhADEhkKFUVWRU5UX0tJTkRfV0lUSERSQVdBTBAEEhMKD0VWRU5UX0tJTkRfU0FMRRAFEhUKEUVWRU5UX0tJTkRfUEFZT1VUEAYSFAoQRVZFTlRfS0lORF9PVEhFUhAHEhUKEUVWRU5UX0tJTkRfUkVUVVJOEAgy3QYKBkxlZGdlchI/CgZTdWJtaXQSGS5rZXN0cmVsLnYxLlN1Ym1pdFJlcXVlc3QaGi5rZXN0cmVsLnYxLlN1Ym1pdFJlc3BvbnNlEkEKBkZvbGxvdxIZLmtlc3RyZWwudjEuRm9sbG93UmVxdWVzdBoaLmtlc3RyZWwudjEuRm9sbG93UmVzcG9uc2UwARI/CgZTdGF0dXMSGS5rZXN0cmVsLnYxLlN0YXR1c1JlcXVlc3QaGi5rZXN0cmVsLnYxLlN0YXR1c1Jlc3BvbnNlEkIKB1JlcGxpY2ESGi5rZXN0cmVsLnYxLlJlcGxpY2FSZXF1ZXN0Ghsua2VzdHJlbC52MS5SZXBsaWNhUmVzcG9uc2USQgoHQWNjb3VudBIaLmtlc3RyZWwudjEuQWNjb3VudFJlcXVlc3QaGy5rZXN0cmVsLnYxLkFjY291bnRSZXNwb25zZRI8CgVTZWF0cxIYLmtlc3RyZWwudjEuU2VhdHNSZXF1ZXN0Ghkua2VzdHJlbC52MS5TZWF0c1Jlc3BvbnNlEjwKBUVwb2NoEhgua2VzdHJlbC52MS5FcG9jaFJlcXVlc3QaGS5rZXN0cmVsLnYxLkVwb2NoUmVzcG9uc2USOQoER2FtZRIXLmtlc3RyZWwudjEuR2FtZVJlcXVlc3QaGC5rZXN0cmVsLnYxLkdhbWVSZXNwb25zZRI5CgRNb3ZlEhcua2VzdHJlbC52MS5Nb3ZlUmVxdWVzdBoYLmtlc3RyZWwudjEuTW92ZVJlc3BvbnNlEksKCldpdGhkcmF3YWwSHS5rZXN0cmVsLnYxLldpdGhkcmF3YWxSZXF1ZXN0Gh4ua2VzdHJlbC52MS5XaXRoZHJhd2FsUmVzcG9uc2USTgoLV2l0aGRyYXdhbHMSHi5rZXN0cmVsLnYxLldpdGhkcmF3YWxzUmVxdWVzdBofLmtlc3RyZWwudjEuV2l0aGRyYXdhbHNSZXNwb25zZRI5CgRGZWVkEhcua2VzdHJlbC52MS5GZWVkUmVxdWVzdBoYLmtlc3RyZWwudjEuRmVlZFJlc3BvbnNlEjwKBVJhdGVzEhgua2VzdHJlbC52MS5SYXRlc1JlcXVlc3QaGS5rZXN0cmVsLnYxLlJhdGVzUmVzcG9uc2VCJ1olZ2l0aHViLmNvbS9rZXN0cmVsLWJyaWRnZS9rZXN0cmVsL2FwaWIGcHJvdG8z", [file_google_protobuf_timestamp]);
+  fileDesc("CgxsZWRnZXIucHJvdG8SCmtlc3RyZWwudjEiIQoNU3VibWl0UmVxdWVzdBIQCghlbnZlbG9wZRgBIAEoDCJYCg5TdWJtaXRSZXNwb25zZRIPCgdyZWZ1c2FsGAEgASgJEiUKCHJlY2VpcHRzGAIgAygLMhMua2VzdHJlbC52MS5SZWNlaXB0Eg4KBmhlaWdodBgDIAEoBCI1CgdSZWNlaXB0EgoKAmlkGAEgASgJEg4KBnJlYXNvbhgCIAEoCRIOCgZoZWlnaHQYAyABKAQiMAoNRm9sbG93UmVxdWVzdBIMCgRmcm9tGAEgASgEEhEKCWdhbWVfb25seRgCIAEoCCJSCg5Gb2xsb3dSZXNwb25zZRINCgVibG9jaxgBIAEoDBIMCgRoZWFkGAIgASgEEhUKDWJsb2NrX3RpbWVfbXMYAyABKAQSDAoEcmVzdBgEIAEoDSIPCg1TdGF0dXNSZXF1ZXN0ItQDCg5TdGF0dXNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSDAoEaGVhZBgCIAEoCRIoCgR0aW1lGAMgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcBINCgVjaGFpbhgEIAEoCRIMCgRuYW1lGAUgASgJEigKCWNvbnN0YW50cxgGIAEoCzIVLmtlc3RyZWwudjEuQ29uc3RhbnRzEhUKDWRpc3B1dGVfYm91bmQYByABKAQSEgoKb3Blbl9lcG9jaBgIIAEoBBIXCg9jb25maXJtZWRfZXBvY2gYCSABKAQSEAoIYWNjb3VudHMYCiABKA0SDgoGZXNjcm93GAsgASgEEgwKBGZlZXMYDCABKAQSDQoFYnVybnQYDSABKAQSFQoNdW5wYWlkX2Vwb2NocxgOIAMoBBIkCgdwcm9ncmFtGA8gASgLMhMua2VzdHJlbC52MS5Qcm9ncmFtEhYKDnJlY29yZGVkX2Vwb2NoGBAgASgEEhUKDWFjY291bnRfcHJpY2UYFCABKAQSDQoFYWxhcm0YMiABKAkSJgoIZm9yZWNhc3QYMyABKAsyFC5rZXN0cmVsLnYxLkZvcmVjYXN0Eg0KBXRyaWFsGDwgASgIIn0KCEZvcmVjYXN0EiAKBXN0YWdlGAEgASgOMhEua2VzdHJlbC52MS5TdGFnZRILCgN3aHkYAiABKAkSEAoIZXhwZWN0ZWQYAyABKAQSDgoGbGF0ZXN0GAQgASgEEg8KB292ZXJkdWUYBSABKAgSDwoHZGVsYXllZBgGIAEoCCIsCgdQcm9ncmFtEg0KBWVudHJ5GAEgASgEEhIKCmRhdGFfc3RhcnQYAiABKAQitAMKCUNvbnN0YW50cxIVCg1ibG9ja190aW1lX25zGAEgASgEEhMKC2Jsb2NrX21vdmVzGAIgASgEEhIKCmxhbmVfbW92ZXMYAyABKAQSEgoKbGFuZV9ieXRlcxgEIAEoBBIUCgxlcG9jaF9ibG9ja3MYBSABKAQSEgoKdHJhY2VfYml0cxgGIAEoDRITCgtibG9ja19zdGVwcxgHIAEoBBIcChRyZXNlcnZlZF93aXRoZHJhd2FscxgIIAEoBBINCgVzZWF0cxgJIAEoBBITCgtjbGFpbV9xdW90YRgKIAEoBBIOCgZ3aW5kb3cYCyABKAQSFgoOdGlja3NfcGVyX21vdmUYDCABKAQSGQoRY2Vuc29yc2hpcF9idWRnZXQYDSABKAQSFgoOYWJzZW5jZV9idWRnZXQYDiABKAQSDAoEYm9uZBgPIAEoBBIQCghtb3ZlX2ZlZRgQIAEoBBITCgthY2NvdW50X2ZlZRgRIAEoBBIVCg1tb3ZlX2xpZmV0aW1lGBIgASgEEhQKDHNwbGl0X2xldmVscxgTIAEoDRIVCg11bmJvbmRfYmxvY2tzGBQgASgEIhAKDlJlcGxpY2FSZXF1ZXN0Iq4CCg9SZXBsaWNhUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEgoKAmlkGAIgASgEEg4KBmxlYWRlchgDIAEoBBIMCgR0ZXJtGAQgASgEEhAKCHJlcGxpY2FzGAUgASgNEhEKCWdhdGVfb3BlbhgGIAEoCBIPCgdzZXJ2aW5nGAcgASgIEgsKA3doeRgIIAEoCRINCgVjaGFpbhgJIAEoCRIVCg1ibG9ja190aW1lX21zGAogASgEEg8KB3dhaXRpbmcYCyABKAQSEQoJdW5yZWFjaGVkGAwgAygEEh4KBGRpc2sYFCABKAsyEC5rZXN0cmVsLnYxLkRpc2sSDwoHdmVyc2lvbhgoIAEoCRIjCgdob2xkZXJzGCkgAygLMhIua2VzdHJlbC52MS5Ib2xkZXIiOgoGSG9sZGVyEg8KB3JlcGxpY2EYASABKAQSEgoKZ2VuZXJhdGlvbhgCIAEoDRILCgNrZXkYAyABKAkimAEKBERpc2sSDAoEbG9zdBgBIAEoCBIWCg5ibG9ja3NfbGFja2luZxgCIAEoBBIWCg5ibG9ja3NfZmV0Y2hlZBgDIAEoBBIUCgxkYW1hZ2VfZm91bmQYBCABKAQSDgoGc2NydWJzGAUgASgEEg0KBWZsb29yGAYgASgEEh0KBGdhcHMYByADKAsyDy5rZXN0cmVsLnYxLkdhcCIiCgNHYXASDQoFZmlyc3QYASABKAQSDAoEbGFzdBgCIAEoBCI2Cg5BY2NvdW50UmVxdWVzdBINCgNrZXkYASABKAlIABIPCgVpbmRleBgCIAEoDUgAQgQKAmJ5IkcKD0FjY291bnRSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSJAoHYWNjb3VudBgCIAEoCzITLmtlc3RyZWwudjEuQWNjb3VudCKrAQoHQWNjb3VudBILCgNrZXkYASABKAkSDQoFaW5kZXgYAiABKA0SDwoHYmFsYW5jZRgDIAEoBBIeCgRzZWF0GAQgASgLMhAua2VzdHJlbC52MS5TZWF0EhcKD2ZyZWVfd2l0aGRyYXdhbBgFIAEoCBIQCghleHBvc3VyZRgGIAEoBBIRCgl1bmJvbmRpbmcYByABKAQSFQoNdW5ib25kaW5nX2R1ZRgIIAEoBCJmCgRTZWF0EgsKA2tleRgBIAEoCRINCgVpbmRleBgCIAEoDRINCgVzdGFrZRgDIAEoBBIOCgZsb2NrZWQYBCABKAQSDgoGY2xhaW1zGAUgASgEEhMKC3BsYXlpbmdfa2V5GAYgASgJIg4KDFNlYXRzUmVxdWVzdCJACg1TZWF0c1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIfCgVzZWF0cxgCIAMoCzIQLmtlc3RyZWwudjEuU2VhdCIeCgxFcG9jaFJlcXVlc3QSDgoGbnVtYmVyGAEgASgEIkEKDUVwb2NoUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEiAKBWVwb2NoGAIgASgLMhEua2VzdHJlbC52MS5FcG9jaCKqAgoFRXBvY2gSDgoGbnVtYmVyGAEgASgEEg4KBm9wZW5lZBgCIAEoBBIOCgZjbG9zZWQYAyABKAQSEQoJY29uZmlybWVkGAQgASgEEhAKCG1lc3NhZ2VzGAUgASgNEhMKC3dpdGhkcmF3YWxzGAYgASgNEg0KBXN0YXJ0GAcgASgJEg0KBWluYm94GAggASgJEgwKBHNwYW4YCSABKAkSCwoDZW5kGAogASgJEhAKCGNsYWltYW50GAsgASgJEhQKDHVucGFpZF9wYWdlcxgMIAMoDRIMCgRwYWlkGA0gASgEEg4KBmNsYWltcxgOIAEoDRIQCghyZWNvcmRlZBgPIAEoBBImCghmb3JlY2FzdBgyIAEoCzIULmtlc3RyZWwudjEuRm9yZWNhc3QiGgoLR2FtZVJlcXVlc3QSCwoDZW5kGAEgASgJIj4KDEdhbWVSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSHgoEZ2FtZRgCIAEoCzIQLmtlc3RyZWwudjEuR2FtZSKMAQoER2FtZRINCgVlcG9jaBgBIAEoBBINCgV0aWNrcxgCIAEoBBISCgplbnRyeV9vcGVuGAMgASgIEiEKBmNsYWltcxgEIAMoCzIRLmtlc3RyZWwudjEuQ2xhaW0SDQoFbm9kZXMYBSABKAQSIAoFdGFsbHkYBiABKAsyES5rZXN0cmVsLnYxLlRhbGx5IkwKBVRhbGx5Eg8KB2NsYWltZWQYASABKAgSDQoFdG90YWwYAiABKAQSDgoGcml2YWxzGAMgASgNEhMKC3JpdmFsX3RvdGFsGAQgASgEIlQKBUNsYWltEgwKBHNwYW4YASABKAkSCwoDZW5kGAIgASgJEhAKCGNsYWltYW50GAMgASgJEg0KBXRvdGFsGAQgASgEEg8KB3JlZnV0ZWQYBSABKAgiKQoLTW92ZVJlcXVlc3QSCgoCaWQYASABKAkSDgoGZXhwaXJ5GAIgASgEIj4KDE1vdmVSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSHgoEbW92ZRgCIAEoCzIQLmtlc3RyZWwudjEuTW92ZSLyAQoETW92ZRIKCgJpZBgBIAEoCRIMCgRraW5kGAIgASgJEg4KBnNlbmRlchgDIAEoCRIKCgJ0bxgEIAEoCRIOCgZhbW91bnQYBSABKAQSIQoFc2F2ZWQYBiABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBImCgdtZXNzYWdlGAcgASgLMhUua2VzdHJlbC52MS5NZXNzYWdlSUQSKgoKd2l0aGRyYXdhbBgIIAEoCzIWLmtlc3RyZWwudjEuV2l0aGRyYXdhbBILCgNmZWUYCSABKAQSCwoDdGlwGAogASgEEhMKC3BsYXlpbmdfa2V5GAsgASgJIjkKCU1lc3NhZ2VJRBINCgVjaGFpbhgBIAEoCRINCgVlcG9jaBgCIAEoBBIOCgZudW1iZXIYAyABKA0iLwoRV2l0aGRyYXdhbFJlcXVlc3QSCgoCaWQYASABKAkSDgoGZXhwaXJ5GAIgASgEIlAKEldpdGhkcmF3YWxSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSKgoKd2l0aGRyYXdhbBgCIAEoCzIWLmtlc3RyZWwudjEuV2l0aGRyYXdhbCJAChJXaXRoZHJhd2Fsc1JlcXVlc3QSCwoDa2V5GAEgASgJEg0KBWxpbWl0GAIgASgNEg4KBmJlZm9yZRgDIAEoCSJvChNXaXRoZHJhd2Fsc1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIrCgt3aXRoZHJhd2FscxgCIAMoCzIWLmtlc3RyZWwudjEuV2l0aGRyYXdhbBIMCgRtb3JlGAMgASgIEg0KBWZsb29yGAQgASgEIp4ECgpXaXRoZHJhd2FsEgoKAmlkGAEgASgJEg4KBnNlbmRlchgCIAEoCRIKCgJ0bxgDIAEoCRIOCgZhbW91bnQYBCABKAQSDQoFZXBvY2gYBSABKAQSDgoGbnVtYmVyGAYgASgNEgwKBHBhZ2UYByABKA0SIAoFc3RhZ2UYCCABKA4yES5rZXN0cmVsLnYxLlN0YWdlEhEKCXJlamVjdGlvbhgJIAEoCRILCgN3aHkYCiABKAkSIQoFc2F2ZWQYCyABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIiCgZjbG9zZWQYDCABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIlCgljb25maXJtZWQYDSABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIjCgdzZXR0bGVkGA4gASgLMhIua2VzdHJlbC52MS5Nb21lbnQSJAoIZXhwZWN0ZWQYDyABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIiCgZsYXRlc3QYECABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIPCgdvdmVyZHVlGBEgASgIEh4KBHNhbGUYFCABKAsyEC5rZXN0cmVsLnYxLlNhbGUSDwoHZGVsYXllZBgyIAEoCBIiCgZwYXlvdXQYMyABKAsyEi5rZXN0cmVsLnYxLlBheW91dBImCgdtZXNzYWdlGDQgASgLMhUua2VzdHJlbC52MS5NZXNzYWdlSUQiJAoGUGF5b3V0EgoKAnRvGAEgASgJEg4KBmFtb3VudBgCIAEoBCI1CgRTYWxlEg0KBWJ1eWVyGAEgASgJEg0KBXByaWNlGAIgASgEEg8KB2Fycml2ZWQYAyABKAQiTwoLRmVlZFJlcXVlc3QSCwoDa2V5GAEgASgJEg0KBWxpbWl0GAIgASgNEg4KBmN1cnNvchgDIAEoCRIUCgxuZXdlc3RfZmlyc3QYBCABKAgibgoMRmVlZFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIhCgZldmVudHMYAiADKAsyES5rZXN0cmVsLnYxLkV2ZW50EgwKBG1vcmUYAyABKAgSDgoGY3Vyc29yGAQgASgJEg0KBWZsb29yGAUgASgEIvEBCgVFdmVudBIOCgZjdXJzb3IYASABKAkSIwoEa2luZBgCIAEoDjIVLmtlc3RyZWwudjEuRXZlbnRLaW5kEh4KAmF0GAMgASgLMhIua2VzdHJlbC52MS5Nb21lbnQSHgoEbW92ZRgEIAEoCzIQLmtlc3RyZWwudjEuTW92ZRIQCghyZWNlaXZlZBgFIAEoBBIMCgRzZW50GAYgASgEEiwKB3ZlcmRpY3QYByABKAsyGy5rZXN0cmVsLnYxLlZlcmRpY3RSZXNwb25zZRIRCglsZWRnZXJfaW4YCCABKAQSEgoKbGVkZ2VyX291dBgJIAEoBCJWCg9WZXJkaWN0UmVzcG9uc2USEAoIYWNjZXB0ZWQYASABKAgSEQoJcmVqZWN0aW9uGAIgASgJEhEKCWNvbmZpcm1lZBgDIAEoCBILCgN3aHkYBCABKAkiDgoMUmF0ZXNSZXF1ZXN0IlUKDVJhdGVzUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEgwKBHNsb3QYAiABKAQSEQoJY2FsbF91bml0GAMgASgEEhMKC3VyZ2VudF9zbG90GAQgASgEIkIKBk1vbWVudBIOCgZoZWlnaHQYASABKAQSKAoEdGltZRgCIAEoCzIaLmdvb2dsZS5wcm90b2J1Zi5UaW1lc3RhbXAqjwEKBVN0YWdlEhUKEVNUQUdFX1VOU1BFQ0lGSUVEEAASDwoLU1RBR0VfU0FWRUQQARIRCg1TVEFHRV9DTEFJTUVEEAISEgoOU1RBR0VfRElTUFVURUQQAxITCg9TVEFHRV9DT05GSVJNRUQQBBIOCgpTVEFHRV9QQUlEEAUSEgoOU1RBR0VfUkVKRUNURUQQBirkAQoJRXZlbnRLaW5kEhoKFkVWRU5UX0tJTkRfVU5TUEVDSUZJRUQQABIWChJFVkVOVF9LSU5EX1BBWU1FTlQQARIWChJFVkVOVF9LSU5EX0RFUE9TSVQQAhIXChNFVkVOVF9LSU5EX1RSQU5TRkVSEAMSGQoVRVZFTlRfS0lORF9XSVRIRFJBV0FMEAQSEwoPRVZFTlRfS0lORF9TQUxFEAUSFQoRRVZFTlRfS0lORF9QQVlPVVQQBhIUChBFVkVOVF9LSU5EX09USEVSEAcSFQoRRVZFTlRfS0lORF9SRVRVUk4QCDLdBgoGTGVkZ2VyEj8KBlN1Ym1pdBIZLmtlc3RyZWwudjEuU3VibWl0UmVxdWVzdBoaLmtlc3RyZWwudjEuU3VibWl0UmVzcG9uc2USQQoGRm9sbG93Ehkua2VzdHJlbC52MS5Gb2xsb3dSZXF1ZXN0Ghoua2VzdHJlbC52MS5Gb2xsb3dSZXNwb25zZTABEj8KBlN0YXR1cxIZLmtlc3RyZWwudjEuU3RhdHVzUmVxdWVzdBoaLmtlc3RyZWwudjEuU3RhdHVzUmVzcG9uc2USQgoHUmVwbGljYRIaLmtlc3RyZWwudjEuUmVwbGljYVJlcXVlc3QaGy5rZXN0cmVsLnYxLlJlcGxpY2FSZXNwb25zZRJCCgdBY2NvdW50Ehoua2VzdHJlbC52MS5BY2NvdW50UmVxdWVzdBobLmtlc3RyZWwudjEuQWNjb3VudFJlc3BvbnNlEjwKBVNlYXRzEhgua2VzdHJlbC52MS5TZWF0c1JlcXVlc3QaGS5rZXN0cmVsLnYxLlNlYXRzUmVzcG9uc2USPAoFRXBvY2gSGC5rZXN0cmVsLnYxLkVwb2NoUmVxdWVzdBoZLmtlc3RyZWwudjEuRXBvY2hSZXNwb25zZRI5CgRHYW1lEhcua2VzdHJlbC52MS5HYW1lUmVxdWVzdBoYLmtlc3RyZWwudjEuR2FtZVJlc3BvbnNlEjkKBE1vdmUSFy5rZXN0cmVsLnYxLk1vdmVSZXF1ZXN0Ghgua2VzdHJlbC52MS5Nb3ZlUmVzcG9uc2USSwoKV2l0aGRyYXdhbBIdLmtlc3RyZWwudjEuV2l0aGRyYXdhbFJlcXVlc3QaHi5rZXN0cmVsLnYxLldpdGhkcmF3YWxSZXNwb25zZRJOCgtXaXRoZHJhd2FscxIeLmtlc3RyZWwudjEuV2l0aGRyYXdhbHNSZXF1ZXN0Gh8ua2VzdHJlbC52MS5XaXRoZHJhd2Fsc1Jlc3BvbnNlEjkKBEZlZWQSFy5rZXN0cmVsLnYxLkZlZWRSZXF1ZXN0Ghgua2VzdHJlbC52MS5GZWVkUmVzcG9uc2USPAoFUmF0ZXMSGC5rZXN0cmVsLnYxLlJhdGVzUmVxdWVzdBoZLmtlc3RyZWwudjEuUmF0ZXNSZXNwb25zZUInWiVnaXRodWIuY29tL2tlc3RyZWwtYnJpZGdlL2tlc3RyZWwvYXBpYgZwcm90bzM", [file_google_protobuf_timestamp]);
 
 /**
  * @generated from message kestrel.v1.SubmitRequest
@@ -678,11 +678,18 @@ export type Disk = Message<"kestrel.v1.Disk"> & {
   scrubs: bigint;
 
   /**
-   * The oldest block that it keeps. Those below are pruned, and do not count as lacking.
+   * The oldest block from which it keeps every one. Those below are pruned, or lie in or below a gap, and do not count as lacking.
    *
    * @generated from field: uint64 floor = 6;
    */
   floor: bigint;
+
+  /**
+   * Blocks within its retention that no replica could supply, the oldest first.
+   *
+   * @generated from field: repeated kestrel.v1.Gap gaps = 7;
+   */
+  gaps: Gap[];
 };
 
 /**
@@ -691,6 +698,28 @@ export type Disk = Message<"kestrel.v1.Disk"> & {
  */
 export const DiskSchema: GenMessage<Disk> = /*@__PURE__*/
   messageDesc(file_ledger, 13);
+
+/**
+ * @generated from message kestrel.v1.Gap
+ */
+export type Gap = Message<"kestrel.v1.Gap"> & {
+  /**
+   * @generated from field: uint64 first = 1;
+   */
+  first: bigint;
+
+  /**
+   * @generated from field: uint64 last = 2;
+   */
+  last: bigint;
+};
+
+/**
+ * Describes the message kestrel.v1.Gap.
+ * Use `create(GapSchema)` to create a new message.
+ */
+export const GapSchema: GenMessage<Gap> = /*@__PURE__*/
+  messageDesc(file_ledger, 14);
 
 /**
  * @generated from message kestrel.v1.AccountRequest
@@ -719,7 +748,7 @@ export type AccountRequest = Message<"kestrel.v1.AccountRequest"> & {
  * Use `create(AccountRequestSchema)` to create a new message.
  */
 export const AccountRequestSchema: GenMessage<AccountRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 14);
+  messageDesc(file_ledger, 15);
 
 /**
  * @generated from message kestrel.v1.AccountResponse
@@ -741,7 +770,7 @@ export type AccountResponse = Message<"kestrel.v1.AccountResponse"> & {
  * Use `create(AccountResponseSchema)` to create a new message.
  */
 export const AccountResponseSchema: GenMessage<AccountResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 15);
+  messageDesc(file_ledger, 16);
 
 /**
  * @generated from message kestrel.v1.Account
@@ -801,7 +830,7 @@ export type Account = Message<"kestrel.v1.Account"> & {
  * Use `create(AccountSchema)` to create a new message.
  */
 export const AccountSchema: GenMessage<Account> = /*@__PURE__*/
-  messageDesc(file_ledger, 16);
+  messageDesc(file_ledger, 17);
 
 /**
  * @generated from message kestrel.v1.Seat
@@ -851,7 +880,7 @@ export type Seat = Message<"kestrel.v1.Seat"> & {
  * Use `create(SeatSchema)` to create a new message.
  */
 export const SeatSchema: GenMessage<Seat> = /*@__PURE__*/
-  messageDesc(file_ledger, 17);
+  messageDesc(file_ledger, 18);
 
 /**
  * @generated from message kestrel.v1.SeatsRequest
@@ -864,7 +893,7 @@ export type SeatsRequest = Message<"kestrel.v1.SeatsRequest"> & {
  * Use `create(SeatsRequestSchema)` to create a new message.
  */
 export const SeatsRequestSchema: GenMessage<SeatsRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 18);
+  messageDesc(file_ledger, 19);
 
 /**
  * @generated from message kestrel.v1.SeatsResponse
@@ -886,7 +915,7 @@ export type SeatsResponse = Message<"kestrel.v1.SeatsResponse"> & {
  * Use `create(SeatsResponseSchema)` to create a new message.
  */
 export const SeatsResponseSchema: GenMessage<SeatsResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 19);
+  messageDesc(file_ledger, 20);
 
 /**
  * @generated from message kestrel.v1.EpochRequest
@@ -905,7 +934,7 @@ export type EpochRequest = Message<"kestrel.v1.EpochRequest"> & {
  * Use `create(EpochRequestSchema)` to create a new message.
  */
 export const EpochRequestSchema: GenMessage<EpochRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 20);
+  messageDesc(file_ledger, 21);
 
 /**
  * @generated from message kestrel.v1.EpochResponse
@@ -927,7 +956,7 @@ export type EpochResponse = Message<"kestrel.v1.EpochResponse"> & {
  * Use `create(EpochResponseSchema)` to create a new message.
  */
 export const EpochResponseSchema: GenMessage<EpochResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 21);
+  messageDesc(file_ledger, 22);
 
 /**
  * @generated from message kestrel.v1.Epoch
@@ -1033,7 +1062,7 @@ export type Epoch = Message<"kestrel.v1.Epoch"> & {
  * Use `create(EpochSchema)` to create a new message.
  */
 export const EpochSchema: GenMessage<Epoch> = /*@__PURE__*/
-  messageDesc(file_ledger, 22);
+  messageDesc(file_ledger, 23);
 
 /**
  * @generated from message kestrel.v1.GameRequest
@@ -1053,7 +1082,7 @@ export type GameRequest = Message<"kestrel.v1.GameRequest"> & {
  * Use `create(GameRequestSchema)` to create a new message.
  */
 export const GameRequestSchema: GenMessage<GameRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 23);
+  messageDesc(file_ledger, 24);
 
 /**
  * @generated from message kestrel.v1.GameResponse
@@ -1075,7 +1104,7 @@ export type GameResponse = Message<"kestrel.v1.GameResponse"> & {
  * Use `create(GameResponseSchema)` to create a new message.
  */
 export const GameResponseSchema: GenMessage<GameResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 24);
+  messageDesc(file_ledger, 25);
 
 /**
  * @generated from message kestrel.v1.Game
@@ -1121,7 +1150,7 @@ export type Game = Message<"kestrel.v1.Game"> & {
  * Use `create(GameSchema)` to create a new message.
  */
 export const GameSchema: GenMessage<Game> = /*@__PURE__*/
-  messageDesc(file_ledger, 25);
+  messageDesc(file_ledger, 26);
 
 /**
  * Tally sets the best claim for an end state against all the others.
@@ -1159,7 +1188,7 @@ export type Tally = Message<"kestrel.v1.Tally"> & {
  * Use `create(TallySchema)` to create a new message.
  */
 export const TallySchema: GenMessage<Tally> = /*@__PURE__*/
-  messageDesc(file_ledger, 26);
+  messageDesc(file_ledger, 27);
 
 /**
  * @generated from message kestrel.v1.Claim
@@ -1200,7 +1229,7 @@ export type Claim = Message<"kestrel.v1.Claim"> & {
  * Use `create(ClaimSchema)` to create a new message.
  */
 export const ClaimSchema: GenMessage<Claim> = /*@__PURE__*/
-  messageDesc(file_ledger, 27);
+  messageDesc(file_ledger, 28);
 
 /**
  * @generated from message kestrel.v1.MoveRequest
@@ -1225,7 +1254,7 @@ export type MoveRequest = Message<"kestrel.v1.MoveRequest"> & {
  * Use `create(MoveRequestSchema)` to create a new message.
  */
 export const MoveRequestSchema: GenMessage<MoveRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 28);
+  messageDesc(file_ledger, 29);
 
 /**
  * @generated from message kestrel.v1.MoveResponse
@@ -1250,7 +1279,7 @@ export type MoveResponse = Message<"kestrel.v1.MoveResponse"> & {
  * Use `create(MoveResponseSchema)` to create a new message.
  */
 export const MoveResponseSchema: GenMessage<MoveResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 29);
+  messageDesc(file_ledger, 30);
 
 /**
  * @generated from message kestrel.v1.Move
@@ -1331,7 +1360,7 @@ export type Move = Message<"kestrel.v1.Move"> & {
  * Use `create(MoveSchema)` to create a new message.
  */
 export const MoveSchema: GenMessage<Move> = /*@__PURE__*/
-  messageDesc(file_ledger, 30);
+  messageDesc(file_ledger, 31);
 
 /**
  * MessageID names the number'th message of an epoch, counting from 0.
@@ -1360,7 +1389,7 @@ export type MessageID = Message<"kestrel.v1.MessageID"> & {
  * Use `create(MessageIDSchema)` to create a new message.
  */
 export const MessageIDSchema: GenMessage<MessageID> = /*@__PURE__*/
-  messageDesc(file_ledger, 31);
+  messageDesc(file_ledger, 32);
 
 /**
  * @generated from message kestrel.v1.WithdrawalRequest
@@ -1384,7 +1413,7 @@ export type WithdrawalRequest = Message<"kestrel.v1.WithdrawalRequest"> & {
  * Use `create(WithdrawalRequestSchema)` to create a new message.
  */
 export const WithdrawalRequestSchema: GenMessage<WithdrawalRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 32);
+  messageDesc(file_ledger, 33);
 
 /**
  * @generated from message kestrel.v1.WithdrawalResponse
@@ -1406,7 +1435,7 @@ export type WithdrawalResponse = Message<"kestrel.v1.WithdrawalResponse"> & {
  * Use `create(WithdrawalResponseSchema)` to create a new message.
  */
 export const WithdrawalResponseSchema: GenMessage<WithdrawalResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 33);
+  messageDesc(file_ledger, 34);
 
 /**
  * @generated from message kestrel.v1.WithdrawalsRequest
@@ -1437,7 +1466,7 @@ export type WithdrawalsRequest = Message<"kestrel.v1.WithdrawalsRequest"> & {
  * Use `create(WithdrawalsRequestSchema)` to create a new message.
  */
 export const WithdrawalsRequestSchema: GenMessage<WithdrawalsRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 34);
+  messageDesc(file_ledger, 35);
 
 /**
  * @generated from message kestrel.v1.WithdrawalsResponse
@@ -1471,7 +1500,7 @@ export type WithdrawalsResponse = Message<"kestrel.v1.WithdrawalsResponse"> & {
  * Use `create(WithdrawalsResponseSchema)` to create a new message.
  */
 export const WithdrawalsResponseSchema: GenMessage<WithdrawalsResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 35);
+  messageDesc(file_ledger, 36);
 
 /**
  * @generated from message kestrel.v1.Withdrawal
@@ -1614,7 +1643,7 @@ export type Withdrawal = Message<"kestrel.v1.Withdrawal"> & {
  * Use `create(WithdrawalSchema)` to create a new message.
  */
 export const WithdrawalSchema: GenMessage<Withdrawal> = /*@__PURE__*/
-  messageDesc(file_ledger, 36);
+  messageDesc(file_ledger, 37);
 
 /**
  * Payout is money that the escrow paid to an account on the ledger.
@@ -1638,7 +1667,7 @@ export type Payout = Message<"kestrel.v1.Payout"> & {
  * Use `create(PayoutSchema)` to create a new message.
  */
 export const PayoutSchema: GenMessage<Payout> = /*@__PURE__*/
-  messageDesc(file_ledger, 37);
+  messageDesc(file_ledger, 38);
 
 /**
  * Sale is the purchase of a withdrawal.
@@ -1672,7 +1701,7 @@ export type Sale = Message<"kestrel.v1.Sale"> & {
  * Use `create(SaleSchema)` to create a new message.
  */
 export const SaleSchema: GenMessage<Sale> = /*@__PURE__*/
-  messageDesc(file_ledger, 38);
+  messageDesc(file_ledger, 39);
 
 /**
  * @generated from message kestrel.v1.FeedRequest
@@ -1710,7 +1739,7 @@ export type FeedRequest = Message<"kestrel.v1.FeedRequest"> & {
  * Use `create(FeedRequestSchema)` to create a new message.
  */
 export const FeedRequestSchema: GenMessage<FeedRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 39);
+  messageDesc(file_ledger, 40);
 
 /**
  * @generated from message kestrel.v1.FeedResponse
@@ -1754,7 +1783,7 @@ export type FeedResponse = Message<"kestrel.v1.FeedResponse"> & {
  * Use `create(FeedResponseSchema)` to create a new message.
  */
 export const FeedResponseSchema: GenMessage<FeedResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 40);
+  messageDesc(file_ledger, 41);
 
 /**
  * Event is something that touched an account. It is never taken back.
@@ -1826,7 +1855,7 @@ export type Event = Message<"kestrel.v1.Event"> & {
  * Use `create(EventSchema)` to create a new message.
  */
 export const EventSchema: GenMessage<Event> = /*@__PURE__*/
-  messageDesc(file_ledger, 41);
+  messageDesc(file_ledger, 42);
 
 /**
  * @generated from message kestrel.v1.VerdictResponse
@@ -1865,7 +1894,7 @@ export type VerdictResponse = Message<"kestrel.v1.VerdictResponse"> & {
  * Use `create(VerdictResponseSchema)` to create a new message.
  */
 export const VerdictResponseSchema: GenMessage<VerdictResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 42);
+  messageDesc(file_ledger, 43);
 
 /**
  * @generated from message kestrel.v1.RatesRequest
@@ -1878,7 +1907,7 @@ export type RatesRequest = Message<"kestrel.v1.RatesRequest"> & {
  * Use `create(RatesRequestSchema)` to create a new message.
  */
 export const RatesRequestSchema: GenMessage<RatesRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 43);
+  messageDesc(file_ledger, 44);
 
 /**
  * Tips, in cents, that outbid what recent blocks left waiting. They follow from
@@ -1922,7 +1951,7 @@ export type RatesResponse = Message<"kestrel.v1.RatesResponse"> & {
  * Use `create(RatesResponseSchema)` to create a new message.
  */
 export const RatesResponseSchema: GenMessage<RatesResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 44);
+  messageDesc(file_ledger, 45);
 
 /**
  * Moment is a block and its time, which for a block to come is an estimate.
@@ -1946,7 +1975,7 @@ export type Moment = Message<"kestrel.v1.Moment"> & {
  * Use `create(MomentSchema)` to create a new message.
  */
 export const MomentSchema: GenMessage<Moment> = /*@__PURE__*/
-  messageDesc(file_ledger, 45);
+  messageDesc(file_ledger, 46);
 
 /**
  * @generated from enum kestrel.v1.Stage

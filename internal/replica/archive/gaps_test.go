@@ -9,8 +9,6 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 )
 
 var wholeHistory = Range{1, historyBlocks}
@@ -123,36 +121,35 @@ func TestWhatWasForgoneIsNotAwaitedFromADeadPeerAfterARestart(t *testing.T) {
 	}
 }
 
-// Bug 402. The peer is in the same plight, so it names no floor.
-func TestAnArchiveWithNoNoteTellsFromItsFilesWhatItHasPruned(t *testing.T) {
+// An earlier release noted no floor. The peer is in the same plight, so it names none (bug 402).
+func TestBlocksThatNoReplicaHasSaidItPrunedStayLackingUntilTheOperatorSpeaks(t *testing.T) {
 	h := newHistory()
 	peers := []Peer{h.peer(Range{1, segmentBlocks - 1})}
-	pruned := h.prunedDisk(t)
-	must(t, pruned.Remove("/archive/floor"))
-	a := open(t, pruned)
-	defer a.Close()
-	must(t, a.Mend(t.Context(), wholeHistory, peers))
-	h.questionAround(t, a, segmentBlocks)
-
-	damaged := h.stored(t, 100)
-	must(t, damaged.Remove(firstSegment))
-	b := open(t, damaged)
-	defer b.Close()
-	if err := b.Mend(t.Context(), wholeHistory, peers); err == nil || b.Floor() != 1 {
-		t.Errorf("with a file lost, mending gave %v, and the floor is %d", err, b.Floor())
+	unnoted, damaged := h.prunedDisk(t), h.stored(t, 100)
+	must(t, errors.Join(unnoted.Remove("/archive/floor"), damaged.Remove(firstSegment)))
+	for _, disk := range []*vfs.MemFS{unnoted, damaged} {
+		a := open(t, disk)
+		defer a.Close()
+		if err := a.Mend(t.Context(), wholeHistory, peers); err == nil || a.Floor() != 1 {
+			t.Errorf("mending gave %v, and the floor is %d", err, a.Floor())
+		}
+		a.Prune(segmentBlocks)
+		must(t, a.Mend(t.Context(), wholeHistory, peers))
+		h.questionAround(t, a, segmentBlocks)
 	}
 }
 
-func TestAnOperatorGivesUpALostBlockByRemovingItsFileAndTheIndex(t *testing.T) {
+func TestAnOperatorGivesUpALostBlock(t *testing.T) {
 	h := newHistory()
-	disk := h.stored(t, 100)
-	a := open(t, disk)
-	h.loseAndAskInVain(t, a, 600)
-	must(t, errors.Join(a.Close(), disk.Remove(firstSegment), disk.RemoveAll("/archive/index")))
-	a = open(t, disk)
+	a := open(t, h.stored(t, 100))
 	defer a.Close()
+	h.loseAndAskInVain(t, a, 600)
+	a.Prune(601)
 	must(t, a.Mend(t.Context(), wholeHistory, []Peer{h.prunedPeer(segmentBlocks)}))
-	h.questionAround(t, a, segmentBlocks)
+	h.questionAround(t, a, 601)
+	if gaps := a.Gaps(); len(gaps) > 0 {
+		t.Errorf("it still reports %v", gaps)
+	}
 }
 
 // rewrite replaces a file by what change makes of its bytes.
@@ -175,7 +172,7 @@ func zeroed(from, to int) func([]byte) []byte {
 	}
 }
 
-// Bug 460.
+// Only this archive keeps the old blocks, and it has lost its index with some of them (bug 460).
 func TestDamageIsNotTakenForPruningWhenThereIsNoIndex(t *testing.T) {
 	h := newHistory()
 	whole := h.stored(t, 100)
@@ -186,60 +183,59 @@ func TestDamageIsNotTakenForPruningWhenThereIsNoIndex(t *testing.T) {
 		"its first page zeroed": zeroed(0, 4096),
 		"one slot zeroed":       zeroed(600*slotSize, 601*slotSize),
 		"every slot zeroed":     zeroed(0, segmentBlocks*slotSize),
+		"emptied":               func([]byte) []byte { return nil },
+		"deleted":               nil,
 	} {
 		t.Run(name, func(t *testing.T) {
 			disk := clone(whole)
 			must(t, disk.RemoveAll("/archive/index"))
-			rewrite(t, disk, firstSegment, harm)
+			if harm == nil {
+				must(t, disk.Remove(firstSegment))
+			} else {
+				rewrite(t, disk, firstSegment, harm)
+			}
+			// The second time it has been restarted, and remembers only what it noted.
+			for range 2 {
+				a := open(t, disk)
+				_ = a.Mend(t.Context(), wholeHistory, []Peer{h.prunedPeer(segmentBlocks)})
+				sweepAll(t, a)
+				expectEveryLossReported(t, a)
+				must(t, a.Close())
+			}
 			a := open(t, disk)
 			defer a.Close()
-			err := a.Mend(t.Context(), wholeHistory, []Peer{h.prunedPeer(segmentBlocks)})
-			if health := a.Health(); err == nil || a.Floor() != 1 || health.Lacking == 0 || health.Damage == 0 {
-				t.Fatalf("mending gave %v, the floor is %d, and it says %+v", err, a.Floor(), health)
-			}
 			must(t, a.Mend(t.Context(), wholeHistory, []Peer{h.prunedPeer(1)}))
-			if n := h.question(t, a); n > 0 {
-				t.Errorf("%d questions go unanswered once a peer has the blocks", n)
+			if n := h.question(t, a); n > 0 || len(a.Gaps()) > 0 {
+				t.Errorf("once a peer has the blocks, %d questions go unanswered, and the gaps are %v", n, a.Gaps())
 			}
 		})
 	}
 }
 
-func TestAFileThatIsLostWithTheIndexIsNotTakenForPruning(t *testing.T) {
-	bug, h := known.Bug(t, 460), newHistory()
-	disk := h.stored(t, 100)
-	must(t, errors.Join(disk.RemoveAll("/archive/index"), disk.Remove(firstSegment)))
-	a := open(t, disk)
-	defer a.Close()
-	err := a.Mend(t.Context(), wholeHistory, []Peer{h.prunedPeer(segmentBlocks)})
-	if err == nil || a.Floor() != 1 {
-		bug.Errorf("mending gave %v, the floor is %d, and it says %+v", err, a.Floor(), a.Health())
+// expectEveryLossReported wants each block that is sound on the disk to be served, and each other to be lacking or in a gap.
+func expectEveryLossReported(t *testing.T, a *Archive) {
+	t.Helper()
+	var lost uint64
+	for height := uint64(1); height <= historyBlocks; height++ {
+		_, onDisk := a.blocks.read(height)
+		_, err := a.Read(height)
+		if below, ok := errors.AsType[Pruned](err); (err == nil) != (onDisk == nil) || ok && !below.Gap {
+			t.Fatalf("block %d gives %v, and its file %v", height, err, onDisk)
+		}
+		if err != nil {
+			lost++
+		}
 	}
-}
-
-func TestAFileThatABackupHasLostIsNotTakenForPruning(t *testing.T) { // bug 460
-	h := newHistory()
-	disk := h.stored(t, 100)
-	notes := Files{fs: disk, dir: "/archive"}
-	must(t, errors.Join(notes.PutFirst(1), notes.PutLast(historyBlocks), disk.RemoveAll("/archive/index"), disk.Remove(firstSegment)))
-	a := open(t, disk)
-	err := a.Mend(t.Context(), wholeHistory, []Peer{h.prunedPeer(segmentBlocks)})
-	if health := a.Health(); err == nil || a.Floor() != 1 || health.Lacking == 0 || health.Damage == 0 {
-		t.Errorf("mending gave %v, the floor is %d, and it says %+v", err, a.Floor(), health)
+	if lost == 0 || a.Health().Lacking+heights(a.Gaps()).count() != lost || a.KeptFrom() != 1 {
+		t.Fatalf("it has lost %d blocks, keeps those from %d, and reports %+v and the gaps %v", lost, a.KeptFrom(), a.Health(), a.Gaps())
 	}
-
-	// The operator gives the blocks up.
-	must(t, errors.Join(a.Close(), disk.RemoveAll("/archive/index"), disk.Remove("/archive/"+lastFile)))
-	a = open(t, disk)
-	defer a.Close()
-	must(t, a.Mend(t.Context(), wholeHistory, []Peer{h.prunedPeer(segmentBlocks)}))
 }
 
 func TestAReplicaThatWasRestoredLongAfterItsBackupSettlesForLess(t *testing.T) {
 	h := newHistory()
 	disk := h[:500].stored(t, 100)
 	notes := Files{fs: disk, dir: "/archive"}
-	must(t, errors.Join(notes.PutFirst(1), notes.PutLast(500), disk.RemoveAll("/archive/index")))
+	must(t, errors.Join(notes.PutFirst(1), disk.RemoveAll("/archive/index")))
 	a := open(t, disk)
 	defer a.Close()
 	a.Reach(historyBlocks)

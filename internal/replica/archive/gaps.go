@@ -1,17 +1,23 @@
 package archive
 
-// An archive that would keep more than any replica has must settle for less, or it would
-// count as a lost disk for ever. To forgo a block raises the floor above it, and so above all
-// older ones. Three rules say when that is right.
+// An archive may want blocks that no replica has any more, as when it is refilled from peers that keep less. Those are its gaps.
+// It reports them, and does not say why it lacks them: a file that was lost can look just like one that was never held.
+// It keeps and serves the blocks below a gap, but can vouch for no absence there. Three rules say when it stops looking for a block.
 //
-// A block is forgone if some replica has pruned it, and every peer has answered without it. One that has stored it, and cannot read it, has not answered.
+// Some replica must have said that it let go of the block, and every peer must have answered without it. One that has stored it, and cannot read it, has not answered.
 //
-// A block that this archive has lost to damage was not pruned. It stays lacking, so that
-// the older ones are still answered for, and the operator is told to supply it from a backup.
+// A block that this archive knows to be damaged on its own disk stays lacking, since the disk may recover.
 //
-// What lies below a floor that has been settled so needs no second answer from every peer.
+// What lies below a gap that every peer has confirmed needs no second answer from them all.
 // After a restart the peers are asked again, since one may have been restored from a backup,
 // but one that is down is not waited for.
+
+// Gaps lists the blocks that the archive would keep, but that no replica could supply. They are asked for again at the next start.
+func (a *Archive) Gaps() []Range {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.gaps.without(Range{1, a.KeptFrom() - 1})
+}
 
 // hearing is what came of asking every peer for some blocks.
 type hearing struct {
@@ -38,22 +44,27 @@ func (a *Archive) forgo(lacking heights, heard hearing) heights {
 	} else {
 		gone = a.wanted() // A peer that hangs would otherwise hold up each stretch of them in turn.
 	}
+	gone = gone.without(Range{floor, highest})
 	a.mu.Lock()
-	for _, r := range gone.without(Range{floor, highest}) {
-		a.forgone = a.forgone.with(r)
+	for _, r := range gone {
+		a.gaps = a.gaps.with(r)
 	}
-	if len(a.forgone) > 0 {
-		a.notes.settled.Store(a.forgone[len(a.forgone)-1].Last + 1)
+	if len(a.gaps) > 0 {
+		a.notes.settled.Store(a.gaps[len(a.gaps)-1].Last + 1)
 	}
 	a.mu.Unlock()
 	a.noteSettled()
+	if len(gone) > 0 {
+		a.complain("no replica could supply some blocks that this one would keep; restore them from a backup, or set keep_from",
+			"first", gone[0].First, "last", gone[len(gone)-1].Last)
+	}
 	return lacking.without(Range{1, floor - 1})
 }
 
-// floorAbovePruned is the height after the last of some lacking blocks that was pruned, and not lost. It is 1 if there is none.
+// floorAbovePruned is the height after the last of some lacking blocks that some replica has let go of, and that is not known to be damaged here. It is 1 if there is none.
 func (a *Archive) floorAbovePruned(lacking heights, peersFloor uint64) uint64 {
 	// What this replica has pruned counts as a peer's would, since after an outage no peer may be running that remembers it.
-	own := max(a.notes.pruned.Load(), a.unnotedFloor.Load(), 1)
+	own := max(a.notes.pruned.Load(), 1)
 	pruned := lacking.without(Range{max(own, peersFloor), highest})
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -64,21 +75,4 @@ func (a *Archive) floorAbovePruned(lacking heights, peersFloor uint64) uint64 {
 		return 1
 	}
 	return pruned[len(pruned)-1].Last + 1
-}
-
-// floorOfFiles is how far the archive has pruned, by the look of its files, or 0 if they show no pruning. Pruning
-// deletes whole files, the oldest first, after their keys have left the index, and never passes a snapshot.
-func (a *Archive) floorOfFiles() uint64 {
-	listed, err := a.blocks.files()
-	if err != nil || len(listed) == 0 {
-		return 0
-	}
-	first, covered := listed[0].First, a.index.current.Load().coverage()
-	if first > a.oldestSnapshot() || len(covered) > 0 && covered[0].First < first {
-		return 0
-	}
-	if _, err := a.blocks.read(first); err != nil {
-		return 0 // The archive may have been fetching this file.
-	}
-	return first
 }

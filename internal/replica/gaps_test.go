@@ -1,0 +1,40 @@
+package replica
+
+import (
+	"errors"
+	"math"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/api"
+)
+
+// The one replica that keeps everything loses its oldest file of blocks, and its index with it (bug 460).
+func TestALostFileIsReportedAsAGapUntilTheOperatorGivesItUp(t *testing.T) {
+	c := startAgedKeeping(t, brief, brief, Forever)
+	keeper := c.members[2]
+	c.awaitFloor(c.members[0], true)
+	c.awaitFloor(c.members[1], true)
+	keeper.stop()
+	must(t, errors.Join(keeper.disk.RemoveAll("/data/archive/index"), keeper.disk.Remove("/data/archive/blocks/000000000000.blocks")))
+	c.start(keeper)
+	floor := c.awaitFloor(keeper, true)
+	if gaps := c.diskOf(keeper).Gaps; len(gaps) != 1 || gaps[0].First != 1 || gaps[0].Last != floor-1 {
+		t.Errorf("its floor is %d, and it reports the gaps %v", floor, gaps)
+	}
+	lost := &api.MoveRequest{Id: c.oldOrder(10).ID().String()}
+	if _, err := once(keeper).Move(c.ctx, lost); err == nil || !strings.Contains(err.Error(), "not held here") {
+		t.Errorf("a move in the gap gives %v", err)
+	}
+
+	// Even a block that is yet to come deletes nothing that the ledger needs.
+	keeper.cfg.KeepFrom = math.MaxUint64
+	c.restart(keeper, keeper.disk)
+	floor = c.awaitFloor(keeper, true)
+	if gaps, needed := c.diskOf(keeper).Gaps, c.status().Height-2*c.genesis.Constants.MoveLifetime; len(gaps) > 0 || floor > needed {
+		t.Errorf("its floor is %d, the ledger needs block %d, and it reports the gaps %v", floor, needed, gaps)
+	}
+	if _, err := once(keeper).Move(c.ctx, lost); err == nil || !strings.Contains(err.Error(), "pruned") {
+		t.Errorf("a move that was given up gives %v", err)
+	}
+}
