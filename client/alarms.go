@@ -26,6 +26,9 @@ type Alarm struct {
 // Alarms is all that the ledger and some watchers say is wrong with a chain.
 type Alarms struct {
 	Raised []Alarm `json:"raised"`
+	// Threats has the watchers that see a false claim ahead of the true one. That is no alarm
+	// yet: it is usual early in a dispute, and any seat could otherwise stop all deposits.
+	Threats []Alarm `json:"threats"`
 	// Unheard has the watchers that gave no answer, and why. They may have an alarm too.
 	Unheard []Alarm `json:"unheard"`
 }
@@ -43,15 +46,19 @@ func GatherAlarms(ctx context.Context, status *api.StatusResponse, watchers ...*
 	}
 	asking.Wait()
 
-	all := Alarms{Raised: []Alarm{}, Unheard: []Alarm{}}
+	all := Alarms{Raised: []Alarm{}, Threats: []Alarm{}, Unheard: []Alarm{}}
 	if text := status.GetAlarm(); text != "" {
 		all.Raised = append(all.Raised, Alarm{"the ledger", text})
 	}
 	for i, w := range watchers {
-		if failures[i] != nil {
+		switch s := answers[i]; {
+		case failures[i] != nil:
 			all.Unheard = append(all.Unheard, Alarm{w.Addr(), failures[i].Error()})
-		} else if text := answers[i].Alarm; text != "" {
-			all.Raised = append(all.Raised, Alarm{w.Addr(), text})
+		case s.Alarm != "":
+			all.Raised = append(all.Raised, Alarm{w.Addr(), s.Alarm})
+		case !s.Agrees && s.FalseClaims > 0:
+			text := fmt.Sprintf("a false claim about epoch %d is ahead, and can win in %d ticks unless an honest validator answers it", s.Epoch, s.TicksLeft)
+			all.Threats = append(all.Threats, Alarm{w.Addr(), text})
 		}
 	}
 	return all

@@ -61,7 +61,7 @@ func TestEveryoneIsToldOfALieThatWon(t *testing.T) {
 	term.fail("kestrel status --timeout 1s --wait "+id, "The recipient got nothing", "mispaid", "ALARM", "confirmed a false claim")
 	term.run("! kestrel feed --watchers= | grep -F -- '+$25.00'")
 	term.run("kestrel status", "ALARM", "confirmed a false claim", "Do not deposit")
-	term.run("! kestrel status | grep Promise; kestrel status --json | jq -er '.alarms.raised[0].text'", "confirmed a false claim")
+	term.run("kestrel status --json | jq -er '.alarms.raised[0].text'; ! kestrel status | grep Promise", "confirmed a false claim")
 
 	// The review was opened before the alarm.
 	b.see("An alarm stands", "confirmed a false claim")
@@ -80,6 +80,23 @@ func TestEveryoneIsToldOfALieThatWon(t *testing.T) {
 	b.find(id)
 	b.see(`\$25\.00 was not paid`, "Paid in its place")
 	b.onBothScreens("lie-withdrawal")
+}
+
+// Until a lie has won there is no alarm, and its one claim looks like any other to the ledger.
+func TestNothingIsCalledCalmWhileALieIsAhead(t *testing.T) {
+	program := needs.Program(t, "chromium")
+	term := startChainWith(t, func(p *setup.Plan) {
+		p.Others, p.Constants.Window = attack.Plan{Seed: 1, Dishonest: 1}.Accounts(p.Constants), 3000
+	})
+	term.chain.Validators[0].Kill()
+	term.run("kestrel attack --genesis genesis --members 1 --claims 1 --lies 1 --lie-at withdrawal --epoch 1 >attack.log 2>&1 &")
+	term.run("kestrel withdraw 25.00 --watchers=")
+	term.awaitStatus(term.chain.Watchers[0], func(s *api.WatcherStatus) bool { return s.GetFalseClaims() > 0 })
+	term.run("kestrel status", "a false claim about epoch 1 is ahead")
+	b := openBrowser(term, program)
+	b.visit(client.URL(term.chain.Replicas[0].API) + "/")
+	b.see("A false claim is ahead", "unless an honest validator answers")
+	b.onBothScreens("lie-ahead")
 }
 
 // A deposit that was stored before an alarm is not sent after it, by a page that is opened again.
@@ -206,7 +223,7 @@ func TestTheWalletSaysWhyItsButtonIsDead(t *testing.T) {
 	b.loadTreasury(term)
 	for _, typed := range []string{"1,000", "10,50"} {
 		b.fill("deposit", typed, "")
-		b.do(chromedp.SendKeys(chromedp.CSS("#amount"), "")) // The field keeps the focus.
+		b.holds(`(document.querySelector('#amount').focus(), true)`)
 		b.see("A comma can mean two things", "Correct the amount")
 	}
 	b.fill("pay", "5", "kes1qq")

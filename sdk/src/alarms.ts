@@ -18,6 +18,8 @@ export interface Alarm {
 export interface Alarms {
   /** While there is one, money that is deposited may be lost. */
   raised: Alarm[];
+  /** The watchers that see a false claim ahead of the true one. That is no alarm yet, and is usual early in a dispute. */
+  threats: Alarm[];
   /** The watchers that gave no answer, and why. They may have an alarm too. */
   unheard: Alarm[];
 }
@@ -45,10 +47,17 @@ export async function gatherAlarms(
     sources.map(async (source) => dial(Watcher, source, send, MAX_ANSWER_BYTES).status({}, { signal, timeoutMs: PATIENCE_MS })),
   );
   signal?.throwIfAborted();
-  const all: Alarms = { raised: status?.alarm ? [{ source: 'the ledger', text: status.alarm }] : [], unheard: [] };
+  const all: Alarms = { raised: status?.alarm ? [{ source: 'the ledger', text: status.alarm }] : [], threats: [], unheard: [] };
   answers.forEach((answer, i) => {
-    const [list, text] = answer.status === 'fulfilled' ? [all.raised, answer.value.alarm] : [all.unheard, String(answer.reason)];
-    if (text) list.push({ source: sources[i]!, text: text.slice(0, MAX_TEXT) });
+    const add = (list: Alarm[], text: string) => list.push({ source: sources[i]!, text: text.slice(0, MAX_TEXT) });
+    if (answer.status === 'rejected') return add(all.unheard, String(answer.reason));
+    const { alarm, agrees, falseClaims, epoch, ticksLeft } = answer.value;
+    if (alarm) add(all.raised, alarm);
+    else if (!agrees && falseClaims > 0)
+      add(
+        all.threats,
+        `a false claim about epoch ${epoch} is ahead, and can win in ${ticksLeft} ticks unless an honest validator answers it`,
+      );
   });
   return all;
 }

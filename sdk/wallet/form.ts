@@ -205,7 +205,7 @@ export class Form {
       to === undefined && (this.#fields.to.value.trim() ? 'Correct the address.' : 'Type the recipient’s address.'),
       this.#facts.silent && 'Waiting for the ledger…',
       !p && 'Looking up that address…',
-      !priced && (whyNot ?? 'Asking the providers for a price…'),
+      !priced && (whyNot ? 'It cannot be sold now, as it says under Fast.' : 'Asking the providers for a price…'),
       warnings.length > 0 && !this.#fields.anyway.checked && 'Read the warning, and tick the box to go on.',
       Date.now() < this.#restUntil && 'The price has just risen.',
     ].find(Boolean);

@@ -209,7 +209,7 @@ class Wallet {
   }
 
   #kestrelNote(): string {
-    if (this.#watcherFailed) return 'No watcher answers, so this page cannot warn you of an overdraft.';
+    if (this.#watcherFailed) return 'No watcher gives this balance now, so this page cannot warn you of an overdraft.';
     if (!this.#inKestrel) return 'Deposits arrive here.';
     const { balance, unconfirmed } = this.#inKestrel;
     if (!unconfirmed) return 'As of the last confirmed epoch. Later moves are not counted.';

@@ -57,6 +57,9 @@ func describeAlarms(alarms client.Alarms) string {
 	if len(alarms.Raised) > 0 {
 		text.WriteString("         Do not deposit. Money in Kestrel may not be paid out.\n")
 	}
+	for _, a := range alarms.Threats {
+		fmt.Fprintf(&text, "Warning  %s says: %s\n", a.Source, a.Text)
+	}
 	for _, a := range alarms.Unheard {
 		fmt.Fprintf(&text, "Unheard  %s could not be asked for its alarm: %s\n", a.Source, a.Text)
 	}

@@ -44,8 +44,8 @@ async function listen() {
 // alarms adds those that came with the overview. It is `watched` once some node that could see a lie has answered.
 function alarms() {
   const own = [{ source: 'the ledger', text: overview?.status?.alarm }, { source: 'this watcher', text: overview?.watcher?.alarm }];
-  const { raised = [], unheard = [], asked = 0 } = heard ?? {};
-  return { raised: [...own.filter(alarm => alarm.text), ...raised], unheard, asking: !heard, watched: asked > unheard.length || Boolean(overview?.watcher) };
+  const { raised = [], threats = [], unheard = [], asked = 0 } = heard ?? {};
+  return { raised: [...own.filter(alarm => alarm.text), ...raised], threats, unheard, asking: !heard, watched: asked > unheard.length || Boolean(overview?.watcher) };
 }
 
 function notices(overview, failure) {

@@ -12,8 +12,12 @@ export function homePage({ overview, alarms }) {
   ];
 }
 
-function summary({ status, bonds, epochs }, alarms) {
+function summary({ status, bonds, epochs, watcher }, alarms) {
   if (alarms.raised.length) return lead('The bridge’s promises may no longer hold.', 'Money in Kestrel may not be paid out. The alarm above says why.');
+  if (alarms.threats.length || (watcher?.false_claims > 0 && !watcher.agrees)) {
+    return lead('A false claim is ahead.', ['That is usual early in a dispute. It wins only if no honest validator answers it in time. ',
+      h('a', { href: `#/epoch/${Number(status.confirmed_epoch) + 1}` }, 'Watch the game'), '.']);
+  }
   const late = epochs.findLast(epoch => epoch.forecast?.delayed);
   if (late) return lead(`Epoch ${late.number} is ${delayOf(late.forecast)}.`, late.forecast.why);
   if (status.forecast.delayed) return lead('Withdrawals are delayed.', status.forecast.why);

@@ -13,6 +13,7 @@ export function showNotices({ status, alarms, trouble }) {
     trouble && h('p.notice', trouble));
   show(document.querySelector('#alarms'),
     [...new Set(raised.map(alarm => alarm.text))].map(text => h('p.notice.bad', `Alarm: ${sentence(text)}`, h('span.note', `From ${sourcesOf(text)}.`))),
+    raised.length === 0 && alarms?.threats.slice(0, 1).map(({ source, text }) => h('p.notice', sentence(text), h('span.note', `From ${source}.`))),
     alarms?.unheard.length > 0 && h('p.note', `An alarm may go unseen, since there is no answer from ${alarms.unheard.map(alarm => alarm.source).join(', ')}.`),
     status?.trial && h('p.notice', 'This chain is a trial. Use it only for play money.'));
 }
