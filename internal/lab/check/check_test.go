@@ -223,9 +223,10 @@ var doctored = []struct {
 	{"a key is named for a seat that nobody holds", UnbondedMove, func(s *stage) { s.block(s.sign(bob, chain.Rekey{Key: key(alice)})) }},
 	{"a seat is taken with less than a bond", UnbondedMove, func(s *stage) { s.block(s.sign(bob, chain.Stake{Amount: bond - 1})) }},
 	{"a seat is taken when none is free", Overfull, func(s *stage) { s.block(s.sign(bob, chain.Stake{Amount: bond})) }},
-	{"a vacated seat plays on", UnbondedMove, func(s *stage) {
-		s.block(s.sign(liar, lieAt(s.fill(), 0).claim()), s.sign(lateLiar, chain.Unstake{Amount: 2*bond + 1}))
-		s.block(s.sign(lateLiar, chain.Split{Node: chain.Node{Epoch: 1}}))
+	{"a vacated seat claims", UnbondedMove, func(s *stage) {
+		truth := s.fill()
+		s.block(s.sign(liar, lieAt(truth, 0).claim()), s.sign(lateLiar, chain.Unstake{Amount: 2*bond + 1}))
+		s.block(s.sign(lateLiar, lieAt(truth, 1).claim()))
 	}},
 	{"a claim's end is not its last leaf", IllegalMove, func(s *stage) {
 		claim := lieAt(s.fill(), 0).claim()

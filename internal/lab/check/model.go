@@ -202,12 +202,12 @@ func (m *model) apply(e chain.Entry) *breach {
 	case chain.Claim:
 		return m.claim(e.Sender, move)
 	case chain.Split:
-		if b := m.mayPlay(e.Sender, move.Node.Epoch); b != nil {
+		if b := m.mayPlay(move.Node.Epoch); b != nil {
 			return b
 		}
 		return m.game.split(move)
 	case chain.Prove:
-		if b := m.mayPlay(e.Sender, move.Node.Epoch); b != nil {
+		if b := m.mayPlay(move.Node.Epoch); b != nil {
 			return b
 		}
 		return m.game.prove(move)
@@ -217,10 +217,8 @@ func (m *model) apply(e chain.Entry) *breach {
 	return m.userMove(e)
 }
 
-func (m *model) mayPlay(sender chain.Key, epoch uint64) *breach {
+func (m *model) mayPlay(epoch uint64) *breach {
 	switch {
-	case m.seats[sender] == nil:
-		return broke(UnbondedMove, "its sender has no seat")
 	case epoch <= m.confirmed:
 		return broke(LateMove, "epoch %d is decided", epoch)
 	case m.game == nil || epoch != m.game.epoch:
@@ -230,10 +228,13 @@ func (m *model) mayPlay(sender chain.Key, epoch uint64) *breach {
 }
 
 func (m *model) claim(sender chain.Key, move chain.Claim) *breach {
-	if b := m.mayPlay(sender, move.Epoch); b != nil {
+	s := m.seats[sender]
+	if s == nil {
+		return broke(UnbondedMove, "its sender has no seat")
+	}
+	if b := m.mayPlay(move.Epoch); b != nil {
 		return b
 	}
-	s := m.seats[sender]
 	switch {
 	case s.stake < (s.claims+1)*m.Bond:
 		return broke(UnbondedMove, "a stake of %d does not cover %d bonds", s.stake, s.claims+1)

@@ -40,6 +40,9 @@ func Screen(l *ledger.Ledger, e chain.Entry) chain.Reason {
 	if page, ok := e.Move.(chain.PayPage); ok {
 		return l.CheckPage(page)
 	}
+	if !l.Seated(e.Sender) {
+		return chain.Unbonded // The seats' port would not let its sender in either.
+	}
 	return chain.WrongPort
 }
 

@@ -80,7 +80,7 @@ func (g *Game) CheckClaim(span chain.Span, spans []chain.Span) (Effect, chain.Re
 	if reason := g.CanClaim(span); reason != chain.OK {
 		return nil, reason
 	}
-	if !foldsTo(root, spans) {
+	if !FoldsTo(root, spans) {
 		return nil, chain.BadProof
 	}
 	return func(g *Game) {
@@ -103,13 +103,14 @@ func (g *Game) CheckSplit(s chain.Split) (Effect, chain.Reason) {
 	if reason := g.CanSplit(s.Node); reason != chain.OK {
 		return nil, reason
 	}
-	if len(s.Spans) < 2 || !foldsTo(s.Node, s.Spans) {
+	if len(s.Spans) < 2 || !FoldsTo(s.Node, s.Spans) {
 		return nil, chain.BadProof
 	}
 	return func(g *Game) { g.bisect(s.Node.Height, g.find(s.Node), s.Spans) }, chain.OK
 }
 
-func foldsTo(n chain.Node, spans []chain.Span) bool {
+// FoldsTo reports whether some spans, all of one height, make up a node.
+func FoldsTo(n chain.Node, spans []chain.Span) bool {
 	span, ok := trace.Fold(n.Start, n.Height, spans)
 	return ok && span == n.Span
 }

@@ -83,11 +83,13 @@ func screen(v view, e chain.Entry) chain.Reason {
 		return chain.FarExpiry
 	}
 	switch kind := e.Move.Kind(); {
-	case kind == chain.KindPayPage:
-	case kind.Game():
+	case kind == chain.KindClaim:
 		if _, ok := v.Seat(e.Sender); !ok {
 			return chain.Unbonded
 		}
+	case kind.Game():
+		// A split, a proof or a page is valid whoever sends it. Otherwise a liar could give one first, so
+		// that the honest seat was not asked for it, and then void it by giving up his seat.
 	default:
 		if _, ok := v.Account(e.Sender); !ok {
 			return chain.UnknownAccount

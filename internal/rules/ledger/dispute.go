@@ -32,7 +32,7 @@ func checkClaim(v view, seat Seat, m chain.Claim) (effect, chain.Reason) {
 	if reason := inPlay(v, m.Epoch); reason != chain.OK {
 		return nil, reason
 	}
-	if reason := checkEnd(v.Constants(), m); reason != chain.OK {
+	if reason := CheckEnd(v.Constants(), m); reason != chain.OK {
 		return nil, reason
 	}
 	if reason := canClaim(v, seat, m.Span); reason != chain.OK {
@@ -59,18 +59,23 @@ func canClaim(v view, seat Seat, span chain.Span) chain.Reason {
 	if reason := v.referee().CanClaim(span); reason != chain.OK {
 		return reason
 	}
-	switch c := v.Constants(); {
-	case seat.Claims >= c.ClaimQuota:
+	return seat.CanBack(v.Constants())
+}
+
+// CanBack says whether the seat has the quota and the free bond for one more claim.
+func (s Seat) CanBack(c chain.Constants) chain.Reason {
+	switch {
+	case s.Claims >= c.ClaimQuota:
 		return chain.OverQuota
-	case seat.Free < c.Bond:
+	case s.Free < c.Bond:
 		return chain.Unbonded
 	}
 	return chain.OK
 }
 
-// checkEnd makes sure that a claim has the right width, and that the last span
+// CheckEnd makes sure that a claim has the right width, and that the last span
 // that it publishes ends in the state that it asserts.
-func checkEnd(c chain.Constants, m chain.Claim) chain.Reason {
+func CheckEnd(c chain.Constants, m chain.Claim) chain.Reason {
 	bits := c.TraceBits
 	width := c.SplitWidth(bits)
 	switch {
@@ -118,9 +123,13 @@ func checkProof(v view, m chain.Prove) (effect, chain.Reason) {
 
 // judgeAgrees puts a leaf of the disputed epoch to the judge.
 func (l *Ledger) judgeAgrees(m chain.Prove) bool {
-	e, node := l.disputed(), m.Node
-	inputs := trace.EpochInputs{Program: l.program, Start: e.Start, Inbox: e.Inbox, Bits: l.constants.TraceBits}
-	return l.judge(inputs, node.Start, node.Base, node.Span, m.Witness) == nil
+	return l.judge(l.GameInputs(), m.Node.Start, m.Node.Base, m.Node.Span, m.Witness) == nil
+}
+
+// GameInputs is all that decides the true history of the game being played. There must be one.
+func (l *Ledger) GameInputs() trace.EpochInputs {
+	e := l.disputed()
+	return trace.EpochInputs{Program: l.program, Start: e.Start, Inbox: e.Inbox, Bits: l.constants.TraceBits}
 }
 
 func (d *Draft) confirm(claim int) {

@@ -251,7 +251,6 @@ func TestDisputeBurnsTheLosersBond(t *testing.T) {
 	w.try(w.entry(liar, lie.claim(1)), w.entry(honest, truth.claim(1)))
 	ourSplits, ours := truth.path(w)
 	theirSplits, theirs := lie.path(w)
-	w.expect(chain.Unbonded, alice, ourSplits[0])
 	for i, a := range ourSplits {
 		b := theirSplits[i]
 		if _, got := w.try(w.entry(honest, a), w.entry(liar, b), w.entry(liar, a)); !slices.Equal(got, []chain.Reason{chain.OK, chain.OK, chain.Duplicate}) {
@@ -297,10 +296,11 @@ func TestAProofIsJudgedInItsEpochsContextAndItsBytesFillTheLane(t *testing.T) {
 	c.LaneBytes = 2 * chain.MaxProofSize
 	w := newWorld(t, c)
 	var judged trace.EpochInputs
-	w.Ledger, _ = ledger.New(w.genesis, func(inputs trace.EpochInputs, _ uint64, _ chain.Base, _ chain.Span, _ []byte) error {
+	w.judge = func(inputs trace.EpochInputs, _ uint64, _ chain.Base, _ chain.Span, _ []byte) error {
 		judged = inputs
 		return nil
-	})
+	}
+	w.Ledger = w.fresh()
 	w.expect(chain.OK, alice, chain.Withdraw{To: bob, Amount: 1})
 	epoch := w.until(closed).Outcome.Closed
 	truth, lie := anyStory('t'), anyStory('x')

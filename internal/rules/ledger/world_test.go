@@ -48,6 +48,7 @@ type world struct {
 	t testingT
 	*ledger.Ledger
 	genesis *genesis.Genesis
+	judge   ledger.Judge
 	salt    uint64
 
 	// What the blocks so far have told.
@@ -76,7 +77,7 @@ func newWorld(t testingT, c chain.Constants) *world {
 	if err := g.Finalize(); err != nil {
 		t.Fatalf("%v", err)
 	}
-	w := &world{t: t, genesis: g}
+	w := &world{t: t, genesis: g, judge: toyJudge}
 	w.Ledger = w.fresh()
 	return w
 }
@@ -90,7 +91,7 @@ func toyJudge(_ trace.EpochInputs, _ uint64, _ chain.Base, leaf chain.Span, witn
 }
 
 func (w *world) fresh() *ledger.Ledger {
-	l, err := ledger.New(w.genesis, toyJudge)
+	l, err := ledger.New(w.genesis, w.judge)
 	if err != nil {
 		w.t.Fatalf("%v", err)
 	}
@@ -120,6 +121,7 @@ func (w *world) try(entries ...chain.Entry) (*chain.Block, []chain.Reason) {
 		w.t.Fatalf("with %d moves, block %d had room for %d more", len(b.Entries), b.Height, room)
 	}
 	w.compareLane(entries)
+	w.compareList(entries)
 	if err := w.CheckInvariants(); err != nil {
 		w.t.Fatalf("once the draft of block %d is undone: %v", b.Height, err)
 	}

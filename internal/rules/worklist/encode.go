@@ -1,0 +1,97 @@
+package worklist
+
+import (
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/rules/game"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+)
+
+// The nodes and the spans of a game are written apart from its pointers and totals. Most of the first are
+// the same from one block to the next, so a list compresses well against the one before it.
+
+// These are the shortest encodings.
+const (
+	gameSize   = 8 + 8 + 8 + 32 + 32 + 1 + 8 + 1 + 4 + 4
+	payoutSize = 8 + 32 + 4
+	seatSize   = 32 + 32 + 1
+)
+
+// Write encodes the list.
+func (l *List) Write(w *wire.Writer) {
+	wire.WriteList(w, l.Games, Game.write)
+	wire.WriteList(w, l.Payouts, func(p Payout, w *wire.Writer) {
+		w.U64(p.Epoch)
+		w.B32(p.End)
+		wire.WriteList(w, p.Pages, func(page uint32, w *wire.Writer) { w.U32(page) })
+	})
+	wire.WriteList(w, l.Seats, func(s Seat, w *wire.Writer) {
+		w.B32(s.Owner)
+		w.B32(s.Playing)
+		w.U8(uint8(s.Refusal))
+	})
+}
+
+// Read is the inverse of Write. It refuses a list with a pointer that does not lead back, or with a node outside its game.
+func Read(r *wire.Reader) *List {
+	return &List{
+		Games: wire.ReadList(r, gameSize, readGame),
+		Payouts: wire.ReadList(r, payoutSize, func(r *wire.Reader) Payout {
+			return Payout{r.U64(), r.B32(), wire.ReadList(r, 4, (*wire.Reader).U32)}
+		}),
+		Seats: wire.ReadList(r, seatSize, func(r *wire.Reader) Seat { return Seat{r.B32(), r.B32(), chain.Reason(r.U8())} }),
+	}
+}
+
+func (g Game) write(w *wire.Writer) {
+	w.U64(g.Epoch)
+	w.U64(g.Inputs.Program.Entry)
+	w.U64(g.Inputs.Program.DataStart)
+	w.B32(g.Inputs.Start)
+	w.B32(g.Inputs.Inbox)
+	w.U8(uint8(g.Inputs.Bits))
+	w.U64(g.Ticks)
+	w.Bool(g.EntryOpen)
+	wire.WriteList(w, g.Due, game.WorkNode.Write)
+	wire.WriteList(w, g.Claims, func(c game.WorkClaim, w *wire.Writer) { w.B32(c.Span) })
+	for _, n := range g.Due {
+		w.U32(uint32(n.Before))
+	}
+	for _, c := range g.Claims {
+		w.U32(uint32(c.Last))
+	}
+	for _, c := range g.Claims {
+		w.U64(c.Total)
+	}
+}
+
+func readGame(r *wire.Reader) Game {
+	g := Game{
+		Epoch:  r.U64(),
+		Inputs: trace.EpochInputs{Program: trace.Program{Entry: r.U64(), DataStart: r.U64()}, Start: r.B32(), Inbox: r.B32(), Bits: int(r.U8())},
+		Ticks:  r.U64(), EntryOpen: r.Bool(),
+	}
+	g.Due = wire.ReadList(r, chain.NodeSize, func(r *wire.Reader) game.WorkNode { return game.WorkNode{Node: chain.ReadNode(r)} })
+	g.Claims = wire.ReadList(r, len(chain.Span{}), func(r *wire.Reader) game.WorkClaim { return game.WorkClaim{Span: r.B32()} })
+	for i, n := range g.Due {
+		if n.Epoch != g.Epoch || n.Height > g.Inputs.Bits {
+			r.Fail()
+		}
+		g.Due[i].Before = readPointer(r, i)
+	}
+	for i := range g.Claims {
+		g.Claims[i].Last = readPointer(r, len(g.Due))
+	}
+	for i := range g.Claims {
+		g.Claims[i].Total = r.U64()
+	}
+	return g
+}
+
+func readPointer(r *wire.Reader, below int) int32 {
+	pointer := int32(r.U32())
+	if pointer < game.NoWork || int(pointer) >= below {
+		r.Fail()
+	}
+	return pointer
+}

@@ -1,0 +1,65 @@
+// Package worklist says what the ledger wants of the seats after a block.
+//
+// A list holds all that is due, and all that is needed to check an answer. So a replica that has the
+// list can ask its seats and judge their answers, though it lacks the block, or has no working disk.
+package worklist
+
+import (
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/rules/game"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+)
+
+// List is a pure function of one block. It shares nothing with the ledger, and never changes.
+type List struct {
+	Games   []Game
+	Payouts []Payout
+	Seats   []Seat // They are listed only while there is a game.
+}
+
+// Game is a dispute that is being played.
+type Game struct {
+	Epoch     uint64 // Its moves name it by this.
+	Inputs    trace.EpochInputs
+	Ticks     uint64 // It has had so many since its first claim.
+	EntryOpen bool
+	game.Work
+}
+
+// Root is the node that a claim of a span makes.
+func (g *Game) Root(span chain.Span) chain.Node {
+	return chain.Node{Epoch: g.Epoch, Height: g.Inputs.Bits, Base: g.Inputs.Start.Base(), Span: span}
+}
+
+// Payout is an epoch that is confirmed and not yet paid.
+type Payout struct {
+	Epoch uint64
+	End   chain.StateRoot
+	Pages []uint32 // These can be paid now. There may be none, if the escrow is short.
+}
+
+// Seat says who may claim.
+type Seat struct {
+	Owner, Playing chain.Key
+	Refusal        chain.Reason // It is OK if the seat has the quota and the bond for one more claim.
+}
+
+// Of lists what is due after a ledger's last block.
+func Of(l *ledger.Ledger) *List {
+	list := new(List)
+	if g := l.Game(); g != nil {
+		list.Games = []Game{{Epoch: g.Epoch(), Inputs: l.GameInputs(), Ticks: g.Ticks(), EntryOpen: g.EntryOpen(), Work: g.Work()}}
+		for _, s := range l.Seats() {
+			list.Seats = append(list.Seats, Seat{s.Key, s.Playing, s.CanBack(l.Constants())})
+		}
+	}
+	if l.Stage() == chain.Paying {
+		e, _ := l.Epoch(l.ConfirmedEpoch())
+		list.Payouts = []Payout{{e.Number, e.End, l.UnpaidPages(e.Number)}}
+	}
+	return list
+}
+
+// Idle reports whether nothing is disputed or unpaid. A tick then counts for nothing.
+func (l *List) Idle() bool { return len(l.Games)+len(l.Payouts) == 0 }
