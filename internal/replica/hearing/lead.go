@@ -1,0 +1,232 @@
+package hearing
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/rules/worklist"
+)
+
+// The leader hears its own seats like any replica. Besides that it calls the rounds, queues the pooled moves for its blocks, and says which blocks are ticks.
+//
+// A move that falls due with block h must be in by the second tick after h. That tick comes after another which is past h,
+// so by mayTick a round on h or a later block has closed. All that a majority had pooled in that round was then queued,
+// within one lane. Blocks take the oldest moves first, so the tick has them all.
+
+// The reasons for which a leader hands over. A slow round is never one, since liars can make any round slow.
+var (
+	ErrUnheard = errors.New("its call does not reach a majority, or their reports do not reach it")
+	ErrMissing = errors.New("the moves that a majority has pooled do not reach it")
+	ErrRefused = errors.New("its ledger has refused a move that is due")
+)
+
+// leadState says what the leader waits for.
+type leadState uint8
+
+const (
+	awaitingBlock   leadState = iota // Its last round has closed, and the next needs a later block, with none being built.
+	awaitingReports                  // Its last call is open.
+)
+
+// lead is the leader's part, for one term.
+type lead struct {
+	state    leadState
+	next     Call // This would be the call on the last block that was applied.
+	building bool // A later block has been cut.
+	refused  bool // See ErrRefused. No block is then a tick.
+
+	open     CallID
+	calledAt time.Duration
+	// movedAt is the last time at which a peer brought a move, or no majority had a report that was done.
+	movedAt time.Duration
+
+	closed bool   // Some round of this term has closed.
+	heard  uint64 // The last that did was on this block.
+	ticked uint64 // No later block than this one has been a tick.
+
+	queue []*pooled // These are yet to be offered to a block. They are oldest first.
+}
+
+// Lead starts a term, on the last block that the replica has applied. From then on the leader calls Cut and Applied in turn, and at last Resign.
+func (h *Hearer) Lead(term, height uint64, list *worklist.List) {
+	h.lead = &lead{next: Call{CallID{Term{term, h.Own.Key, h.Random.Uint64()}, height}, list}, ticked: height}
+	h.leadOn()
+}
+
+// Resign ends the term. The replica goes on with the last call until a later leader's comes.
+func (h *Hearer) Resign() { h.lead = nil }
+
+// Lane is the seats' moves for one block.
+type Lane struct {
+	Entries []Entry
+	Tick    bool // The block is a tick, unless its lane is filled or it refuses a move that is due.
+}
+
+// Entry is a move that a seat gave.
+type Entry struct {
+	Seat chain.Key
+	Move chain.Move
+	// Playing is set for a claim, which is to be dropped if the seat has had its key replaced since.
+	Playing chain.Key
+}
+
+// Cut takes the moves for the next block off the queue. A tick stops short of a full lane. Blocks never wait for a round.
+func (h *Hearer) Cut() Lane {
+	l := h.lead
+	lane := Lane{Tick: l.mayTick()}
+	taken := h.laneHolds(l.queue, lane.Tick)
+	for _, m := range l.queue[:taken] {
+		m.placed = true
+		lane.Entries = append(lane.Entries, Entry{m.Seat, m.Move.Move, m.playing})
+	}
+	l.queue, l.building = slices.Delete(l.queue, 0, taken), true
+	return lane
+}
+
+func (l *lead) mayTick() bool { return l.closed && l.heard+1 >= l.ticked && !l.refused }
+
+// laneHolds is how many moves from the front of a queue one block can take, with or without room to spare. Of equal claims it can take only one.
+func (h *Hearer) laneHolds(queue []*pooled, spare bool) int {
+	var moves, bytes uint64
+	claims := map[chain.Name]bool{}
+	for i, m := range queue {
+		if h.Constants.LaneFull(moves, bytes) {
+			return i
+		}
+		if m.isClaim() {
+			name := chain.NameOf(m.Move.Move)
+			if claims[name] {
+				continue
+			}
+			claims[name] = true
+		}
+		moves, bytes = moves+1, bytes+uint64(chain.Size(m.Move.Move))
+		if spare && h.Constants.LaneFull(moves, bytes) {
+			return i
+		}
+	}
+	return len(queue)
+}
+
+// Excuses reports whether a block may refuse an entry for a reason, and still be a tick. A claim may lack its
+// bond by now, or have been made. Any other move must be due no more, since a copy of it may have been dropped.
+func (e Entry) Excuses(reason chain.Reason) bool {
+	moot := reason == chain.Duplicate || reason == chain.Refuted || reason == chain.Late || reason == chain.OverEscrow
+	return moot || e.Move.Kind() == chain.KindClaim && (reason == chain.Unbonded || reason == chain.OverQuota)
+}
+
+// Block is what came of a Cut.
+type Block struct {
+	Height  uint64
+	Tick    bool
+	Refused bool // It refused an entry for a reason that is no excuse.
+	List    *worklist.List
+}
+
+// Applied follows each block that was cut.
+func (h *Hearer) Applied(b Block) {
+	l := h.lead
+	l.next.Height, l.next.List, l.building, l.refused = b.Height, b.List, false, l.refused || b.Refused
+	if b.Tick {
+		l.ticked = b.Height
+	}
+	h.leadOn()
+}
+
+// enqueue follows each move that enters the pool.
+func (h *Hearer) enqueue(m *pooled) {
+	if l := h.lead; l != nil && m.Call.Term == l.next.Term {
+		l.queue = append(l.queue, m)
+		if m.source != 0 && !m.isClaim() {
+			l.movedAt = h.now
+		}
+	}
+}
+
+// leadOn closes the open round if it may, and calls the next if it can.
+func (h *Hearer) leadOn() {
+	l := h.lead
+	if l == nil {
+		return
+	}
+	if l.state == awaitingReports && h.mayClose() {
+		l.close()
+	}
+	if l.state == awaitingBlock && !l.building && (!l.closed || l.next.Height > l.heard) {
+		h.makeCall()
+	}
+}
+
+func (l *lead) close() { l.state, l.closed, l.heard = awaitingBlock, true, l.open.Height }
+
+func (h *Hearer) makeCall() {
+	l, call := h.lead, new(h.lead.next)
+	l.state, l.open, l.calledAt, l.movedAt = awaitingReports, call.CallID, h.now, h.now
+	h.Peers.Call(call)
+	h.TakeCall(h.Own, call, 0)
+	if h.followed() == l.open {
+		h.requeue()
+	}
+	if call.List.Idle() {
+		l.close()
+	}
+}
+
+// requeue follows a call, whose block is the last that was cut. A page can be due again after a block has had it, if the escrow was short.
+func (h *Hearer) requeue() {
+	l := h.lead
+	l.queue = slices.DeleteFunc(l.queue, func(m *pooled) bool {
+		_, listed := h.call.Find(chain.NameOf(m.Move.Move))
+		return !listed && !m.isClaim()
+	})
+	for _, m := range h.pool.moves {
+		if m.placed {
+			m.placed, l.queue = false, append(l.queue, m)
+		}
+	}
+}
+
+// mayClose needs no report of the leader's own.
+func (h *Hearer) mayClose() bool {
+	l := h.lead
+	if !h.majority(func(s *signer) bool { return s.report.Done }) {
+		l.movedAt = h.now
+		return false
+	}
+	return h.holdsReports() && h.laneHolds(l.queue, true) == len(l.queue)
+}
+
+func (h *Hearer) holdsReports() bool {
+	return h.followed() == h.lead.open && h.majority(func(s *signer) bool { return s.report.Done && s.report.Pool.within(h.pool.settled) })
+}
+
+// majority counts only the signers whose newest report names the open call.
+func (h *Hearer) majority(such func(*signer) bool) bool {
+	count := 0
+	for i := range h.signers {
+		if s := &h.signers[i]; s.report.Call == h.lead.open && such(s) {
+			count++
+		}
+	}
+	return count > len(h.signers)/2
+}
+
+// Unfit says why this replica should hand over. It is nil if there is no reason, or if the replica does not lead.
+func (h *Hearer) Unfit() error {
+	l, patience := h.lead, h.Timing.Patience
+	switch {
+	case l == nil:
+		return nil
+	case l.refused:
+		return ErrRefused
+	case l.state != awaitingReports:
+		return nil
+	case h.now-l.calledAt >= patience && !h.majority(func(s *signer) bool { return h.now-s.reportedAt < patience }):
+		return ErrUnheard
+	case h.now-l.movedAt >= patience && !h.holdsReports():
+		return ErrMissing
+	}
+	return nil
+}

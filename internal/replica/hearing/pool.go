@@ -1,0 +1,112 @@
+package hearing
+
+import (
+	"slices"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/rules/worklist"
+)
+
+// The first right answer to a listed question enters the pool, whether a seat or a peer brings it. That settles the
+// question, adds its debt, and floods it. Answers are checked against the list alone.
+//
+// A claim is different, since a liar can make up any number, and give each replica another. Its question is named by its
+// seat and its call, and never by its span. So each seat has one slot in each call, and no liar can displace an honest claim.
+// A claim adds no debt. If it comes late, it is left out of the report and flooded after it, so that it cannot hold up the close.
+
+// pool holds the moves that the followed call lists. The zero pool has no call.
+type pool struct {
+	moves   []*pooled // They are oldest first.
+	settled Bitmap    // These are their topics.
+	late    []*pooled // These claims have not been flooded yet.
+}
+
+type pooled struct {
+	Move
+	source  uint8     // This peer brought it, or 0 for a seat.
+	playing chain.Key // For a claim, this was the seat's playing key at the call.
+	placed  bool      // This leader has offered it to a block.
+}
+
+func (p *pooled) isClaim() bool { return p.Move.Move.Kind() == chain.KindClaim }
+
+// relist drops what a new call does not list, which includes every claim.
+func (p *pool) relist(x *worklist.Index) {
+	p.settled, p.late = newBitmap(x.Len()), nil
+	p.moves = slices.DeleteFunc(p.moves, func(m *pooled) bool {
+		slot, listed := x.Find(chain.NameOf(m.Move.Move))
+		if listed {
+			p.settled.add(x.Topic(slot))
+		}
+		return !listed
+	})
+}
+
+func (p *pool) flooded() []Move {
+	moves := make([]Move, len(p.moves))
+	for i, m := range p.moves {
+		moves[i] = m.Move
+	}
+	return moves
+}
+
+// open reports whether a slot of the followed call still waits for an answer.
+func (h *Hearer) open(s worklist.Slot) bool { return !h.pool.settled.has(h.call.Topic(s)) }
+
+// wanted returns the slot that a seat's move of a name would fill, if that is open.
+func (h *Hearer) wanted(seat chain.Key, name chain.Name) (worklist.Slot, bool) {
+	if name.Kind != chain.KindClaim {
+		slot, listed := h.call.Find(name)
+		return slot, listed && h.open(slot)
+	}
+	slot, seated := h.call.SeatOf(seat)
+	return slot, seated && h.open(slot) && h.call.CanClaim(slot, name.Node.Epoch, name.Node.Span) == chain.OK
+}
+
+// TakeMove takes a move that a peer has flooded. One of another term is dropped, since its sender is about to drop it too.
+func (h *Hearer) TakeMove(m Move, source uint8) {
+	name := chain.NameOf(m.Move)
+	if h.call == nil || m.Call.Term != h.call.Term || name.Kind == chain.KindClaim && m.Call != h.call.CallID {
+		return
+	}
+	if slot, ok := h.wanted(m.Seat, name); ok && h.Valid(h.call.Index, m.Move) {
+		h.admit(slot, m.Seat, m.Move, source)
+	}
+}
+
+// admit pools a right move in an open slot.
+func (h *Hearer) admit(slot worklist.Slot, seat chain.Key, move chain.Move, source uint8) {
+	m := &pooled{Move: Move{h.call.CallID, seat, move}, source: source}
+	h.pool.moves = append(h.pool.moves, m)
+	h.pool.settled.add(h.call.Topic(slot))
+	if m.isClaim() {
+		m.playing = h.call.Seats[slot].Playing
+	} else {
+		h.clock.debt += h.Timing.debt(h.weight(slot))
+	}
+	h.enqueue(m)
+	if m.isClaim() && h.round.state == listening && h.clock.reading > h.Timing.Claims {
+		h.pool.late = append(h.pool.late, m)
+		return
+	}
+	h.Peers.Move(m.Move, source)
+}
+
+func (h *Hearer) weight(s worklist.Slot) int { return worklist.Weight(h.Constants, h.call.Name(s)) }
+
+// inTime is the pool without its late claims.
+func (h *Hearer) inTime() Bitmap {
+	named := slices.Clone(h.pool.settled)
+	for _, m := range h.pool.late {
+		slot, _ := h.call.SeatOf(m.Seat)
+		named.remove(slot)
+	}
+	return named
+}
+
+func (h *Hearer) floodLateClaims() {
+	for _, m := range h.pool.late {
+		h.Peers.Move(m.Move, m.source)
+	}
+	h.pool.late = nil
+}

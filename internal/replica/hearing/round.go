@@ -1,0 +1,147 @@
+package hearing
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
+)
+
+// roundState says how far a replica has come with the call that it follows.
+type roundState uint8
+
+const (
+	uncalled  roundState = iota // It follows no call, and asks nothing.
+	listening                   // Its clock has yet to reach the end.
+	done                        // It has reported its pool. Turns go on until the next call, and their moves are still flooded.
+)
+
+// proof is what a round needs, besides its time, before it may be reported as done. Each level is stricter than the last.
+type proof uint8
+
+const (
+	timeAlone proof = iota
+	// The link was full, and nothing shows whether it lost packets. So each seat that has ever called must have finished its turn.
+	everyCaller
+	// Nothing shows that a silent seat could have been heard. So every seat must have finished its turn, even one that has never called.
+	everySeat
+	// A seat may have been kept out, so the round is void.
+	impossible
+)
+
+// doubtLasts is how long a burst may harm a seat after it has ended, and is as long as the probes remember a loss. TCP backs off,
+// and a call that began in the burst fails only after 4 s and is repeated after 1 s more. None of that depends on the block time.
+const doubtLasts = 6 * time.Second
+
+type round struct {
+	number   int // It counts the rounds from 1, with those that are held again.
+	state    roundState
+	needs    proof
+	named    Bitmap            // This is the pool as it was reported. It is nil until the round is done.
+	supplied map[parts.ID]bool // Seats have given these parts in it.
+
+	// These outlast a round.
+	doubtLeft  time.Duration // A round that begins within this time needs everyCaller.
+	callsUntil int           // Until the round of this number, a seat that is not connected may be calling in vain.
+	reportedAt time.Duration
+}
+
+// beginRound follows each new call, and each round that ended without its proof.
+func (h *Hearer) beginRound() {
+	r := &h.round
+	r.number++
+	r.state, r.needs, r.named, r.supplied = listening, timeAlone, nil, map[parts.ID]bool{}
+	h.clock.reading = 0
+	if h.call == nil {
+		r.state = uncalled
+	}
+}
+
+func (h *Hearer) runRound(s Sweep, seats []*Seat) {
+	r := &h.round
+	r.weigh(s)
+	if r.state == uncalled {
+		return
+	}
+	pace := s.Pace
+	if s.RollCall || pace == 0 {
+		pace = 1 // The round runs its time, and its proof decides.
+	}
+	h.clock.advance(s, pace, h.heldElsewhere(), h.mostDebt())
+	if r.state != listening || h.clock.reading < h.Timing.Round || h.call.Idle() {
+		return
+	}
+	if !h.proved(seats) {
+		h.floodLateClaims()
+		h.beginRound()
+		return
+	}
+	r.state, r.named = done, h.inTime()
+	for _, seat := range seats {
+		seat.noteMissed(r.number)
+	}
+	h.report()
+	h.floodLateClaims()
+}
+
+// weigh raises the proof that the round needs, by what a sweep has seen of the link.
+func (r *round) weigh(s Sweep) {
+	r.doubtLeft = max(r.doubtLeft-s.Gap, 0)
+	if s.Jammed && s.Blind {
+		r.doubtLeft = doubtLasts
+	}
+	if s.Refused {
+		r.callsUntil = r.number + 2
+	}
+	switch {
+	case s.Shut || s.Pace == 0 && !s.RollCall:
+		r.needs = impossible
+	case s.RollCall:
+		r.needs = max(r.needs, everySeat)
+	case r.doubtLeft > 0:
+		r.needs = max(r.needs, everyCaller)
+	}
+}
+
+func (h *Hearer) proved(seats []*Seat) bool {
+	r := &h.round
+	if r.needs == timeAlone || r.needs == impossible {
+		return r.needs == timeAlone
+	}
+	return !slices.ContainsFunc(seats, func(s *Seat) bool {
+		if s.turn.round == r.number {
+			return !s.turn.finished()
+		}
+		return r.needs == everySeat || s.called || r.number < r.callsUntil
+	})
+}
+
+func (h *Hearer) heldElsewhere() (most time.Duration) {
+	for _, s := range h.signers {
+		if s.report.Call == h.call.CallID {
+			most = max(most, s.report.Held)
+		}
+	}
+	return most
+}
+
+// mostDebt is a trip for each open question of the longest turn. A front passes what is
+// settled at once, and each trip settles its next move, so no seat on a sound path needs more.
+func (h *Hearer) mostDebt() time.Duration {
+	if h.clock.debt == 0 {
+		return 0
+	}
+	return time.Duration(h.call.LongestTurn(h.open)) * h.Timing.Trip
+}
+
+// report floods a report when one is due, and at once when the round has ended.
+func (h *Hearer) report() {
+	r := &h.round
+	report := Report{Call: h.followed(), Leads: h.lead != nil, Held: h.clock.held, Done: r.state == done, Pool: r.named}
+	if last := h.signerOf(h.Own).report; last.Done == report.Done && h.now-r.reportedAt < h.Timing.Report {
+		return
+	}
+	r.reportedAt = h.now
+	h.Peers.Report(report)
+	h.TakeReport(h.Own, report, 0)
+}
