@@ -1,0 +1,298 @@
+package hearing
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
+	"github.com/kestrel-bridge/kestrel/internal/rules/game"
+	"github.com/kestrel-bridge/kestrel/internal/rules/worklist"
+)
+
+// A stock is the moves of one weight that a dispute and its payouts can hold. Those of height -1 are pages.
+type stock struct{ height, moves int }
+
+// plan is how liars spend the stocks. While there are splits, each round has so many proofs, and as many splits as stop
+// the clock for so long. Then each has the other number of proofs. The pages come last, all at once.
+type plan struct {
+	proofs int
+	splits time.Duration
+	alone  int
+}
+
+// greedy is stronger than real liars. They choose what is due when the call is made, and are given a turn for each kind of move.
+// They see every question at once, and give moves away one at a time, just as the clock is about to run out. Every question that
+// they are ever asked holds the link for its largest answer, and each move comes from four peers too. No debt is ever forgiven.
+//
+// They do the same at every follower, so one stands for the majority.
+type greedy struct {
+	plan
+	commit, away time.Duration // The majority's round trip to the leader takes the second.
+	callSize     int
+
+	leader, follower *Hearer
+	seats            []*Seat
+	stocks           []stock
+	now              time.Duration
+	mail             []delivery // It is in the order of its times.
+	batches          [][]chain.Move
+	places           int
+	unread           int // The follower's link is yet to carry so many bytes.
+	held             time.Duration
+	made             map[chain.Name]bool
+}
+
+type delivery struct {
+	at time.Duration
+	do func()
+}
+
+func (g *greedy) post(after time.Duration, do func()) {
+	i := slices.IndexFunc(g.mail, func(d delivery) bool { return d.at > g.now+after })
+	if i < 0 {
+		i = len(g.mail)
+	}
+	g.mail = slices.Insert(g.mail, i, delivery{g.now + after, do})
+}
+
+// fromLeader is the leader's Peers.
+type fromLeader struct{ *greedy }
+
+func (fromLeader) Report(Report)    {}
+func (fromLeader) Move(Move, uint8) {}
+func (fromLeader) Keep([]Move)      {}
+
+func (g fromLeader) Call(c *Call) {
+	batches := g.nextBatches()
+	c.List = g.list(batches)
+	const making = 10 * ms
+	g.post(g.away/2+making+onLink(g.callSize), func() {
+		g.batches, g.unread = batches, g.unread+3*g.callSize+4*madeUpClaims
+		g.follower.TakeCall(holder(0), c, 0)
+	})
+}
+
+// fromFollower is the follower's Peers.
+type fromFollower struct{ *greedy }
+
+func (fromFollower) Call(*Call)  {}
+func (fromFollower) Keep([]Move) {}
+
+func (g fromFollower) Move(m Move, _ uint8) {
+	name := chain.NameOf(m.Move)
+	g.made[name], g.unread = true, g.unread+4*worklist.Weight(reference, name)
+	g.leader.TakeMove(m, 2)
+}
+
+func (g fromFollower) Report(r Report) {
+	g.post(g.away/2, func() {
+		for id := 1; id <= 3; id++ {
+			g.leader.TakeReport(holder(id), r, 0)
+		}
+	})
+}
+
+func (g *greedy) nextBatches() (batches [][]chain.Move) {
+	take := func(s *stock, n int) {
+		var batch []chain.Move
+		for ; n > 0 && s.moves > 0; n, s.moves, g.places = n-1, s.moves-1, g.places+1 {
+			if s.height < 0 {
+				batch = append(batch, chain.PayPage{Epoch: epoch - 1, Number: uint32(s.moves), Page: new(chain.Page)})
+			} else {
+				batch = append(batch, moveAt(sealOf(g.places), s.height, largestProof))
+			}
+		}
+		if batch != nil {
+			batches = append(batches, batch)
+		}
+	}
+	proofs, pages := &g.stocks[0], &g.stocks[len(g.stocks)-1]
+	for i := 1; i < len(g.stocks)-1; i++ {
+		if s := &g.stocks[i]; s.moves > 0 {
+			take(proofs, g.proofs)
+			take(s, int(g.splits/g.leader.Timing.debt(chain.Size(moveAt(0, s.height, 0)))))
+			return batches
+		}
+	}
+	if take(proofs, g.alone); batches == nil {
+		take(pages, math.MaxInt)
+	}
+	return batches
+}
+
+// list puts each batch under a claim of its own. The true claim has proofs that are never made, and those keep the debt from being forgiven.
+func (g *greedy) list(batches [][]chain.Move) *worklist.List {
+	dispute, pages := worklist.Game{Epoch: epoch, Inputs: inputs}, worklist.Payout{Epoch: epoch - 1}
+	add := func(span chain.Span, moves []chain.Move) {
+		last := int32(game.NoWork)
+		for _, m := range moves {
+			if name := chain.NameOf(m); name.Kind == chain.KindPayPage {
+				pages.Pages = append(pages.Pages, name.Page)
+			} else {
+				dispute.Due = append(dispute.Due, game.WorkNode{Node: name.Node, Before: last})
+				last = int32(len(dispute.Due) - 1)
+			}
+		}
+		dispute.Claims = append(dispute.Claims, game.WorkClaim{Span: span, Last: last})
+	}
+	var neverMade, queued []chain.Move
+	for i := range 500 {
+		neverMade = append(neverMade, moveAt(sealOf(1<<24+i), 0, largestProof))
+	}
+	for _, m := range g.leader.lead.queue {
+		queued = append(queued, m.Move.Move)
+	}
+	add(truth, neverMade)
+	add(chain.Span{'q'}, queued)
+	for i, batch := range batches {
+		add(chain.Span{'b', byte(i)}, batch)
+	}
+	return &worklist.List{Games: []worklist.Game{dispute}, Payouts: []worklist.Payout{pages}}
+}
+
+// deal gives every liar a new turn, under a claim.
+func (g *greedy) deal(claim chain.Span) {
+	for _, s := range g.seats {
+		*s = Seat{Owner: s.Owner}
+		l, _ := s.Connect(0)
+		_ = l.Back(backing(claim)) // A new line may.
+	}
+	g.follower.BeginTurns(g.seats)
+	g.copies()
+}
+
+// copies answers whatever is settled, and takes the questions that this earns.
+func (g *greedy) copies() {
+	for _, s := range g.seats {
+		for l, more := s.lines[0], true; more; {
+			for len(l.asked) > 0 && g.made[l.asked[0].Move] {
+				_ = g.follower.Answer(l, []byte{1}) // A copy is not looked at.
+			}
+			questions := g.follower.Ask(l).Questions
+			for _, q := range questions {
+				g.unread += seatwire.FramedSize(worklist.Weight(reference, q.Move))
+			}
+			more = len(questions) > 0
+		}
+	}
+}
+
+// give makes the move with the highest score, and reports whether there was any. A seat that owes k moves
+// adds 1/k to each of them, and 1 more to the first, which blocks it. That was the best of eight scores.
+func (g *greedy) give(moves map[chain.Name]chain.Move) bool {
+	scores := map[chain.Name]float64{}
+	var givers []*Line
+	for _, s := range g.seats {
+		l := s.lines[0]
+		owed := slices.DeleteFunc(slices.Clone(l.asked), func(q asked) bool { return g.made[q.Move] })
+		for _, q := range owed {
+			scores[q.Move] += 1 / float64(len(owed))
+		}
+		if len(owed) > 0 {
+			scores[owed[0].Move]++
+			givers = append(givers, l)
+		}
+	}
+	if len(givers) == 0 {
+		return false
+	}
+	best := givers[0]
+	for _, l := range givers {
+		if scores[l.asked[0].Move] > scores[best.asked[0].Move] {
+			best = l
+		}
+	}
+	if err := g.follower.Answer(best, chain.AppendMove(nil, moves[best.asked[0].Move])); err != nil {
+		panic(err)
+	}
+	return true
+}
+
+func (g *greedy) spend() {
+	for i, batch := range g.batches {
+		moves := map[chain.Name]chain.Move{}
+		for _, m := range batch {
+			moves[chain.NameOf(m)] = m
+		}
+		for g.deal(chain.Span{'b', byte(i)}); g.give(moves); {
+			g.copies()
+		}
+	}
+	g.batches = nil
+}
+
+// wait returns the blocks from the close to the last payout. The honest side's outage takes all of its budget.
+func (g *greedy) wait() (blocks uint64) {
+	b := reference.Bounds()
+	n := int(b.MaxClaims)
+	// The last but one stands for the claims, though those add no debt.
+	g.stocks = []stock{{0, int(b.Proofs)}, {6, 3 * 2 * (n - 1)}, {25, 2 * (n - 1)}, {25, n}, {-1, int(chain.Pages(uint32(reference.EpochMessages())))}}
+	random := rand.New(rand.NewPCG(1, 2))
+	g.leader, g.follower = New(configOf(holder(0), random, fromLeader{g})), New(configOf(holder(1), random, fromFollower{g}))
+	g.made = map[chain.Name]bool{}
+	for i := range 199 {
+		g.seats = append(g.seats, &Seat{Owner: liar(i)})
+	}
+	blocks = reference.Window + b.StallTicks + b.SendTicks
+	g.leader.Lead(1, 0, nil)
+	step, block := g.follower.Timing.Sweep, time.Duration(reference.BlockTime)
+	for height, round, idle := uint64(0), 0, 0; idle < 3; g.now += step {
+		for len(g.mail) > 0 && g.mail[0].at <= g.now {
+			do := g.mail[0].do
+			g.mail = g.mail[1:]
+			do()
+		}
+		if f := g.follower; f.round.number != round {
+			if round = f.round.number; g.batches == nil {
+				idle++
+				g.deal(truth)
+			}
+		} else if f.clock.reading+step >= f.Timing.Round {
+			g.spend()
+		}
+		read := min(g.unread, int(step/ms)*linkPerMs)
+		g.unread, g.held = g.unread-read, g.held+time.Duration(read)*8
+		g.follower.TakeReport(holder(0), Report{Leads: true}, 0)
+		g.follower.Swept(Sweep{Gap: step, Received: read, Pace: 1}, nil)
+		g.leader.Swept(Sweep{Gap: step, Pace: 1}, nil)
+		if g.now >= time.Duration(height+1)*block {
+			height++
+			applied := Block{Height: height, Tick: g.leader.Cut().Tick}
+			g.post(g.commit, func() { g.leader.Applied(applied) })
+			if !applied.Tick {
+				blocks++
+			}
+		}
+	}
+	return blocks
+}
+
+// This is the best of the plans that were tried.
+var bestPlan = plan{proofs: 36, splits: 540 * ms, alone: 70}
+
+// The promise allows commits of half a second (bug 43), and followers 160 ms away (bug 212).
+func TestGreedyLiarsCannotOutlastThePromise(t *testing.T) {
+	needs.Time(t)
+	promised := reference.Window + reference.Bounds().DisputeBound
+	for _, g := range []*greedy{
+		{plan: bestPlan, commit: 500 * ms, away: 160 * ms, callSize: leanCall},
+		{plan: bestPlan, commit: 333 * ms, away: 160 * ms, callSize: leanCall},
+		{plan: bestPlan, commit: 500 * ms, callSize: leanCall},
+		{plan: plan{32, 720 * ms, 74}, commit: 500 * ms, away: 160 * ms, callSize: leanCall},
+		{plan: plan{0, 9 * time.Second, 76}, commit: 500 * ms, away: 160 * ms, callSize: leanCall},
+	} {
+		t.Run(fmt.Sprintf("%v with commits of %v and trips of %v", g.plan, g.commit, g.away), func(t *testing.T) {
+			t.Parallel()
+			wait := g.wait()
+			if t.Logf("%s: %d blocks, with the link held for %.0f s", t.Name(), wait, g.held.Seconds()); wait > promised {
+				t.Errorf("only %d are promised", promised)
+			}
+		})
+	}
+}
