@@ -166,7 +166,9 @@ func (l *Line) Room() int {
 
 // overdue reports whether a line owes an answer from before the last round. It is then asked
 // nothing, or a seat could save up credit from many turns and spend it all in one.
-func (h *Hearer) overdue(l *Line) bool { return len(l.asked) > 0 && l.asked[0].round < h.round.number-1 }
+func (h *Hearer) overdue(l *Line) bool {
+	return len(l.asked) > 0 && l.asked[0].round < h.round.number-1
+}
 
 // Behind reports whether a line must be reset. Calls can come close together, so one that is overdue must also have had a round's time.
 func (h *Hearer) Behind(l *Line) bool { return h.overdue(l) && h.now-l.asked[0].at > h.Timing.Round }
