@@ -1,6 +1,6 @@
 # Bug 112: one uplink before most replicas
 
-**Part of this bug is open.** It is what remains of [bug 5](bug-05-floods-that-no-counter-showed.md).
+**What is left of this bug is a limit; see the end.** It is what remains of [bug 5](bug-05-floods-that-no-counter-showed.md).
 
 **How it showed.** Five real replicas reach each other without crossing their flooded links. The flood is for a neighbour, so no interface counts it, and the liar took half the escrow.
 
@@ -41,3 +41,6 @@ A real beacon was sent each size up to 1,499 bytes, in both families. It returne
 Forged and repeated echoes were only read about in the code, and briefly fuzzed: each needs the leader's key, and a second copy counts as a loss.
 A later attack stole twice more, on real processes: by delaying the probes within the site ([bug 280](bug-280-a-queue-made-neighbours-seem-far.md)), and behind a NAT ([bug 281](bug-281-no-interface-was-checked-behind-a-nat.md)).
 The refusals themselves halted sound ledgers: bugs [330](bug-330-a-sound-ledger-paid-nobody.md) and [331](bug-331-a-neighbour-ended-the-trial.md).
+
+**Later: the guess went.** [A trial is now declared in its genesis](declared-trials.md), so a real ledger on one machine or behind a proxy is no longer taken for one. What is left is a declared trial, a wrong exception
+and a badly placed beacon. The argument above covers all three, so they are in the README's limits. The marked test became `TestAFloodOfOneUplinkHelpsNoLieOnALedgerWithNoBeacon`, with the same bursts.

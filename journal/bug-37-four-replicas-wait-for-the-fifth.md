@@ -1,4 +1,4 @@
-# Bug 37: with one replica gone, two restarts leave four sound ones waiting (open)
+# Bug 37: with one replica gone, two restarts leave four sound ones waiting (a limit)
 
 **How it shows.** One replica is gone for good, and two others restart at once, or the power fails. The four that are left have lost nothing, but make no block until an operator starts the fifth, with an empty disk if need be.
 
@@ -16,4 +16,5 @@ Waiting for some time first does not help, because 5 may be cut off for any time
 The argument does assume that 1, 2 and 5 may save a block by themselves. The four could instead record that 5 is out, and not count it again until three of them had recorded its return. Then four reports would be enough.
 But if 5 had only been cut off, and came back after 3 and 4 had died, three running replicas that reach each other would make no block. That is promised too, so this would only move the halt.
 
-**The test.** `TestFourReplicasGoOnWithoutOneThatIsGoneForGood` is marked as expected to fail.
+**The tests.** A marked test once demanded that the four go on, which the argument above rules out. It is now one of the README's limits, and two tests assert the safe behaviour in both cases.
+`TestFourReplicasNameTheFifthAndGoOnOnceItIsStartedEmpty` has the same faults as the marked one. `TestFourReplicasDoNotGoOnWithoutAnEntryThatOnlyTheFifthHas` plays the case that looks the same.

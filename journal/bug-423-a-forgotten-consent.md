@@ -32,3 +32,6 @@ It is a case of what the runbook says of old copies: a replica cannot tell that 
 `TestConsentToALossCountsOnceThoughNothingRemembersIt` is expected to fail.
 
 A tester who attacked the fix found one more case. Logs that an earlier release wrote have no brand. So if that release makes both restores, and each is followed by an upgrade, the number is the same. That has no test.
+
+**The third fix closed it.** The setting, the brands and the records are gone. [Consent is a live call](live-consent.md) that names each replica's boot nonce, so no copy of any disk or file holds one.
+`TestConsentToALossCountsOnceThoughNothingRemembersIt` has lost its mark, and passes.

@@ -23,3 +23,6 @@ So is a real ledger behind a proxy or a NAT, whose operator ignores the warning 
 
 We raised the least round to 150 ms. A run on crowded cores showed nothing either way, but it cannot be enough: a lane needs seven trips.
 A floor that is enough is the reference's whole round. Any silent seat would then hold a quick chain to one tick in 1.5 s, so its quick blocks would bring no quicker withdrawal, and the drills would take up to thirty times as long.
+
+**Later: the guess went.** [A trial is now declared in its genesis](declared-trials.md), and `kestrel init` founds no other chain with such blocks, on any address. A round that is shorter than the round trip cannot
+hear anyone, so what is left is a limit of trials. The marked test became `TestOnlyADeclaredTrialHasRoundsShorterThanThePromisedRoundTrip`.

@@ -16,3 +16,6 @@ So a replica that spends a word from `kestrel found` now also leaves a record th
 **What is still open.** If the chain was founded on other machines, the one where `init` ran has no record. Nor has one whose replica could not leave its record where the next can see it. Such a word counts for one start there, until that machine is booted or a week has passed.
 No record can mend that: all that such a replica can read is as it would be at the first start of a trial, which must work. Only giving up the words of `init` would, and then every trial would need `kestrel found`.
 `TestAWordFromInitIsSpentThoughTheChainWasFoundedElsewhere` is expected to fail.
+
+**Closed by giving up the words.** A real chain is founded only by [a live call](live-consent.md), so nothing that `init` wrote can found it, on any machine. `TestEmptyDisksTakeOnlyANewConsentOfTheAuthority` and
+`TestARealChainIsFoundedOnceAndRestoredByItsAuthority` take the marked test's place. The argument above still holds for a declared trial, which must start by itself: copies of all its first data directories begin it again.

@@ -15,3 +15,6 @@ A replica takes the file in before it speaks to any peer. Only what the authorit
 **What is still open.** A backup from before the replacement, or from the second after it, knows nothing of it. If no node that runs does either, the old key counts until the newer certificate is seen.
 No fix is possible there: every disk and every message is then what it would be if the key had never been replaced, and that restore must work. The runbook asks for a backup after each replacement.
 `TestAKeyThatWasReplacedSinceTheBackupIsRefusedAfterARestore` is expected to fail. The same goes for a backup whose `roster` has been lost, or damaged, which the replica logs.
+
+**Closed later.** "No fix is possible" was true only of what the disks know. The authority knows more, and a restore now needs it. `kestrel certify` records what it issues, and [`kestrel recover`](live-consent.md)
+signs that roster into its consent. `TestAKeyThatWasReplacedSinceTheBackupIsRefusedAfterARestore` passes with no mark. It rests on the record: a copy of the authority's key with an old record knows no more than that.

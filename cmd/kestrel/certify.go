@@ -1,36 +1,38 @@
 package main
 
 import (
-	"fmt"
 	"os"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/replica"
 )
 
 type certifyCmd struct {
-	Key          chain.Key `arg:"" help:"The address of the replica's key, as kestrel key new printed it for its operator."`
-	AuthorityKey string    `required:"" type:"path" placeholder:"FILE" help:"The authority's key file."`
-	Replica      uint8     `required:"" env:"-" help:"The replica's number."`
-	Of           uint8     `default:"5" env:"-" help:"How many replicas the chain has."`
-	Generation   uint32    `required:"" env:"-" help:"1 for a replica's first key, and otherwise higher than any that has been issued for it."`
+	Key        chain.Key `arg:"" help:"The address of the replica's key, as kestrel key new printed it for its operator."`
+	Replica    uint8     `required:"" env:"-" help:"The replica's number."`
+	Of         uint8     `default:"5" env:"-" help:"How many replicas the chain has."`
+	Generation uint32    `required:"" env:"-" help:"1 for a replica's first key, and otherwise higher than any that has been issued for it."`
+	authorityFlags
 }
 
 // Help is kong's hook for a longer description.
 func (*certifyCmd) Help() string {
 	return "It needs no network. It prints a certificate, which the replica's operator saves as " + replica.CertificateFile + ", beside " + replica.KeyFile + ". " +
-		"Once a replica has started with it, the others refuse every lower generation for good."
+		"Once a replica has started with it, the others refuse every lower generation for good. " +
+		"It also keeps a copy beside the authority's key, from which kestrel recover learns of replaced keys."
 }
 
 func (c *certifyCmd) Run() error {
-	authority, err := client.ReadKey(c.AuthorityKey)
+	authority, err := c.secret()
 	if err != nil {
-		return fmt.Errorf("--authority-key: %w", err)
+		return err
 	}
 	certificate, err := place.Certificate{Replicas: c.Of, Place: c.Replica, Generation: c.Generation, Key: c.Key}.Sign(authority)
 	if err != nil {
+		return err
+	}
+	if err := c.record().Add(certificate, chain.KeyOf(authority)); err != nil {
 		return err
 	}
 	_, err = os.Stdout.Write(replica.CertificateText(certificate, chain.KeyOf(authority)))

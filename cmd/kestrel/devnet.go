@@ -60,7 +60,7 @@ func (c *devnetCmd) open() (*cluster.Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	plan.Faucet = playMoney
+	plan.Faucet, plan.Trial = playMoney, new(true)
 	if _, _, err := setup.Init(c.Dir, plan, cluster.DevnetLayout(c.Port, c.Validators, c.Providers)); err != nil {
 		return nil, err
 	}

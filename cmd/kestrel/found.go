@@ -3,23 +3,44 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
 
-	"github.com/kestrel-bridge/kestrel/internal/replica"
-	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
+	"github.com/kestrel-bridge/kestrel/internal/ui/upkeep"
 )
 
-// foundCmd is a command, and not a flag of the replica, because a flag would stay in a unit's file and count at every start.
 type foundCmd struct {
-	Config   daemon.ConfigFile `placeholder:"FILE" help:"The replica's file of settings."`
-	Settings replica.Config    `embed:""`
+	consentFlags
+
+	// Again lets a chain of play money start afresh under its old id. It is off by default because every order of the
+	// first history could then be paid again. Never turn it on for real money. See journal/live-consent.md.
+	Again bool `env:"-" help:"Found a chain that the authority has founded before, though its old orders can then be paid twice."`
 }
 
-func (c *foundCmd) Run(context.Context) error {
-	path, err := replica.Found(c.Settings)
-	if err != nil {
-		return err
-	}
-	fmt.Printf("The word is in %s. Start the replica, or restart it, on this machine, before that is next booted and within a week.\n"+
-		"If this chain has ever made a block, delete the word instead: founding it again would let old orders be paid twice.\n", path)
-	return nil
+// Help is kong's hook for a longer description.
+func (*foundCmd) Help() string {
+	return "Run it once, when every replica has started. What it signs counts only for the processes that are running now. It changes nothing on a chain that has begun."
+}
+
+func (c *foundCmd) Run(ctx context.Context) error {
+	return c.withLogs(ctx, func(logs upkeep.Logs, consent func(place.Action) error) error {
+		switch {
+		case !logs.NeedConsent():
+			fmt.Printf("Chain %s has begun already, so nothing was signed.\n", logs.Chain)
+		case logs.Begun():
+			return fmt.Errorf("the chain has begun, and replicas %v have lost their logs; put a disk back, or run kestrel recover", logs.Lost())
+		case c.record().Founded(logs.Chain) && !c.Again:
+			return fmt.Errorf("the chain has begun before, as %s records, and every log is now empty; mount the disks, or restore a backup. "+
+				"To start a second history, in which old orders can be paid twice, add --again", c.record())
+		default:
+			if err := consent(place.ActionFound); err != nil {
+				return err
+			}
+			fmt.Printf("Chain %s is founded.\n", logs.Chain)
+		}
+		if err := c.record().AddFounding(logs.Chain); err != nil {
+			fmt.Fprintf(os.Stderr, "Warning: nothing will keep this command from founding the chain twice: %v\n", err)
+		}
+		return nil
+	})
 }

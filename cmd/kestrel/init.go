@@ -12,7 +12,6 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
-	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
 	"github.com/kestrel-bridge/kestrel/internal/lab/load"
 	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
@@ -30,7 +29,11 @@ type initCmd struct {
 	// Beacons becomes each replica's setting of that name. In a flood of a shared uplink a liar took half the escrow, and with a
 	// beacon the lie gained no tick. There are none by default because the operator must supply the hosts. Name two for any ledger but
 	// a trial. See journal/bug-112-one-uplink-before-most-replicas.md.
-	Beacons []string `env:"-" placeholder:"HOST:PORT" help:"Hosts at other sites that will run kestrel beacon. Without one, any silent seat stops the ticks, except in a trial on one machine."`
+	Beacons []string `env:"-" placeholder:"HOST:PORT" help:"Hosts at other sites that will run kestrel beacon. Any chain but a trial needs them, or --without uplink."`
+
+	// Without lets a chain for real money do without beacons. It is empty by default because a flood of a shared uplink can then let
+	// a lie win. Give it only if no three replicas share an uplink. See journal/declared-trials.md.
+	Without []string `env:"-" enum:"uplink" placeholder:"uplink" help:"State that no three replicas share an uplink, so that they need no beacon."`
 
 	// These say which daemons the chain starts with. There are none by default because each needs an address. A chain needs an honest
 	// validator to be safe, watchers for balances and verdicts (journal/verdicts.md), and providers for fast withdrawals, whose gain
@@ -61,10 +64,9 @@ type initCmd struct {
 	ValidatorKeys []chain.Key `group:"Keys made elsewhere, with kestrel key new:" env:"-" placeholder:"ADDRESS" help:"The validators' keys, in their order."`
 	ProviderKeys  []chain.Key `group:"Keys made elsewhere, with kestrel key new:" env:"-" placeholder:"ADDRESS" help:"The providers' keys, in their order."`
 
-	// UnsafeTiming lets a trial on the Internet have quick blocks, so that an epoch and its window take seconds. One on private
-	// addresses is only warned. It is off by default because with blocks of 25 ms a lie beat a validator that was 90 ms away.
-	// Turn it on only for play money. See journal/bug-426-rounds-shorter-than-the-round-trip.md.
-	UnsafeTiming bool `help:"Found a trial on the Internet whose blocks are too quick for a distant validator, though a lie can then win."`
+	// Trial lets a chain have quick blocks and no beacon, and start with no kestrel found. Beyond loopback it is off by default, because
+	// a lie can then win. Turn it on only for play money. See journal/declared-trials.md.
+	Trial *bool `negatable:"" aliases:"unsafe-timing" env:"-" help:"Found a trial, which is only for play money. It may have quick blocks and no beacon. By default a chain is one if all its addresses are on loopback."`
 
 	chainFlags
 }
@@ -94,10 +96,7 @@ func (c *initCmd) Run(context.Context) error {
 	if err != nil {
 		return err
 	}
-	tooQuick := seatwire.CheckTiming(plan.Constants)
-	if tooQuick != nil && !c.UnsafeTiming && slices.ContainsFunc(slices.Concat(c.Replicas, c.SeatPorts), echo.NamesTheInternet) {
-		return fmt.Errorf("no chain was founded: %w. For a trial with play money, add --unsafe-timing", tooQuick)
-	}
+	plan.Trial = c.Trial
 	tls, err := c.tls()
 	if err != nil {
 		return err
@@ -107,34 +106,26 @@ func (c *initCmd) Run(context.Context) error {
 		return fmt.Errorf("--beacons: %w", err)
 	}
 	plan.Brought = setup.Brought{Authority: c.Authority, Treasury: c.Treasury, Validators: c.ValidatorKeys, Owners: c.Owners, Providers: c.ProviderKeys}
-	id, written, err := setup.Init(c.Dir, plan, setup.Layout{
-		Replicas: c.Replicas, Peers: c.Peers, SeatPorts: c.SeatPorts, Beacons: c.Beacons,
+	g, written, err := setup.Init(c.Dir, plan, setup.Layout{
+		Replicas: c.Replicas, Peers: c.Peers, SeatPorts: c.SeatPorts, Beacons: c.Beacons, WithoutUplink: len(c.Without) > 0,
 		Validators: c.Validators, Watchers: c.Watchers, Providers: c.Providers, TLS: tls,
 	})
 	if err != nil {
 		return err
 	}
-	fmt.Printf("Chain %s is in %s.\nCopy each directory to its machine, and start the daemon there:\n\n", id, c.Dir)
+	fmt.Printf("Chain %s is in %s.\nCopy each directory to its machine, and start the daemon there:\n\n", g.ID(), c.Dir)
 	for _, d := range slices.Concat(written.Replicas, written.Validators, written.Watchers, written.Providers) {
 		fmt.Printf("  %-24s kestrel %s --config %s\n", d.API, d.Command, filepath.Join(d.Name, setup.ConfigFile))
 	}
 	for _, beacon := range c.Beacons {
 		fmt.Printf("  %-24s kestrel beacon --listen %s\n", beacon, beacon[strings.LastIndex(beacon, ":"):])
 	}
-	if len(c.Beacons) == 0 && len(written.Replicas) > 1 && slices.ContainsFunc(written.Replicas, setup.Listing.SeatsCrossALink) {
-		fmt.Println("\nNo beacon is named, which will do only for a trial on one machine. Otherwise no replica is ready, and any silent seat stops all withdrawals, until\n" +
-			`each replica's settings have beacons, or without = ["uplink"] if no three replicas share an uplink.`)
-	}
-	fmt.Printf("\nEach replica's %s/ holds its word to found the chain, which it spends at its first start. Those words count only on this machine, until it is booted.\n"+
-		"Otherwise, run this once before the chain's first block, as the replica's user: kestrel found --config %s\n", replica.FoundingDir, setup.ConfigFile)
+	c.explainStart(g.Trial, written.Replicas)
 	fmt.Printf("With links of a gigabit, a withdrawal is paid within %d blocks of its epoch's close. kestrel params shows the arithmetic, and what else it assumes.\n",
 		plan.Constants.Window+plan.Constants.Bounds().DisputeBound)
-	if tooQuick != nil {
-		fmt.Printf("\nThis chain is only for a trial, and the promises do not hold on it: %v.\n", tooQuick)
-	}
 	c.explainKeys()
-	fmt.Printf("Users' commands need:\n\n  export KESTREL_CHAIN=%s KESTREL_REPLICAS=%s", id, strings.Join(setup.URLs(written.Replicas), ","))
-	if ca := filepath.Join(c.Dir, setup.GenesisDir, setup.CAFile); exists(ca) {
+	fmt.Printf("Users' commands need:\n\n  export KESTREL_CHAIN=%s KESTREL_REPLICAS=%s", g.ID(), strings.Join(setup.URLs(written.Replicas), ","))
+	if ca := c.caFile(); exists(ca) {
 		fmt.Printf(" KESTREL_CA=%s", ca)
 	}
 	fmt.Println()
@@ -147,6 +138,30 @@ func (c *initCmd) Run(context.Context) error {
 	return nil
 }
 
+// explainStart says how the chain comes to make its first block.
+func (c *initCmd) explainStart(trial bool, replicas []setup.Listing) {
+	if trial {
+		if c.Trial == nil {
+			fmt.Print("\nEvery address is on loopback, so the chain is taken for a trial; --no-trial makes a real one.")
+		}
+		fmt.Print("\nThis chain is a trial. It is only for play money, and the promises do not hold on it.\n" +
+			"It begins once every replica has started on the data directory that is written here. On any others, it needs:\n")
+	} else {
+		fmt.Print("\nOnce every replica has started, found the chain:\n")
+	}
+	key := filepath.Join(c.Dir, setup.AuthorityKey)
+	if c.Authority != (chain.Key{}) {
+		key = "FILE"
+	}
+	fmt.Printf("\n  kestrel found --authority-key %s --replicas %s", key, strings.Join(setup.URLs(replicas), ","))
+	if ca := c.caFile(); exists(ca) {
+		fmt.Printf(" --ca %s", ca)
+	}
+	fmt.Print("\n\n")
+}
+
+func (c *initCmd) caFile() string { return filepath.Join(c.Dir, setup.GenesisDir, setup.CAFile) }
+
 // explainKeys says which secrets were written, and which their owners must add.
 func (c *initCmd) explainKeys() {
 	fmt.Println()
@@ -157,7 +172,7 @@ func (c *initCmd) explainKeys() {
 		fmt.Printf("The seats' stakes are held by %s. No daemon needs those, so keep them offline.\n", filepath.Join(c.Dir, "owner*.key"))
 	}
 	if c.Authority == (chain.Key{}) {
-		fmt.Printf("Move %s offline, and keep a copy. It replaces a replica's key that is lost or stolen.\n", filepath.Join(c.Dir, setup.AuthorityKey))
+		fmt.Printf("Once the chain has begun, move %s and %[1]s.issued offline, and keep a copy. They replace a replica's key, and recover from lost disks.\n", filepath.Join(c.Dir, setup.AuthorityKey))
 	} else {
 		fmt.Printf("Each replica needs a key from its operator, and a certificate from the authority:\n\n"+
 			"  kestrel key new credentials/%s\n"+

@@ -31,7 +31,8 @@ type commands struct {
 	Init        initCmd        `cmd:"" group:"operators" help:"Write the genesis, keys and certificates for daemons on separate machines."`
 	Replica     replicaCmd     `cmd:"" group:"operators" aliases:"ledger" help:"Run a replica of the ledger."`
 	Beacon      beaconCmd      `cmd:"" group:"operators" help:"Echo replicas' probes from another site, so that they see a flood of their uplink."`
-	Found       foundCmd       `cmd:"" group:"operators" help:"Let a replica on this machine found its chain, before the first block."`
+	Found       foundCmd       `cmd:"" group:"operators" help:"Let the replicas make the chain's first block, as its authority."`
+	Recover     recoverCmd     `cmd:"" group:"operators" help:"Let the ledger go on after most of its disks were lost, as its authority."`
 	SafeToStop  safeToStopCmd  `cmd:"" group:"operators" help:"Say whether the ledger can do without a replica and its disk."`
 	Backup      backupCmd      `cmd:"" group:"operators" help:"Bring a backup of a replica up to date, and check it."`
 	Certify     certifyCmd     `cmd:"" group:"operators" help:"Give a replica's place to a key, as the chain's authority."`

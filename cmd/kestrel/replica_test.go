@@ -63,7 +63,7 @@ func loadGenesis(t *testing.T, secrets []ed25519.PrivateKey, authority chain.Key
 	c := chain.Reference()
 	c.BlockMoves, c.EpochBlocks, c.TraceBits, c.MoveFee = 8*c.BlockMoves, 25, 26, 0
 	c.Window, c.TicksPerMove, c.CensorshipBudget, c.AbsenceBudget = 29, 1, 0, 0
-	g := &genesis.Genesis{Constants: c, Authority: authority, Accounts: make([]genesis.Account, loadAccounts)}
+	g := &genesis.Genesis{Constants: c, Authority: authority, Trial: true, Accounts: make([]genesis.Account, loadAccounts)}
 	for i := range g.Accounts {
 		binary.LittleEndian.PutUint64(g.Accounts[i].Key[:], uint64(i))
 		if g.Accounts[i].Kestrel = 100; i < loadUsers {

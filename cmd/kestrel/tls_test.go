@@ -45,7 +45,7 @@ func TestInitSetsUpTLSOrTakesAnOperatorsCertificates(t *testing.T) {
 	must(t, err)
 	cert, key := daemontest.Certificate(t)
 	term := &terminal{t: t, ctx: t.Context(), dir: t.TempDir(), env: append(os.Environ(), "kestrel="+kestrel, "cert="+cert, "key="+key)}
-	term.run(`$kestrel init --dir issued --replicas r1:7401 --watchers 10.0.0.2:7901; cat issued/watcher1/config.toml`,
+	term.run(`$kestrel init --dir issued --trial --replicas r1:7401 --watchers 10.0.0.2:7901; cat issued/watcher1/config.toml`,
 		"KESTREL_REPLICAS=https://r1:7401", "issued/genesis/ca.pem", "tls_cert = 'tls.crt'", "ca = 'ca.pem'", "replicas = ['https://r1:7401']")
 	term.run(`$kestrel init --dir plain --replicas 127.0.0.1:7401; test ! -e plain/replica1/tls.crt`, "plain text")
 	term.run(`$kestrel init --dir own --replicas 127.0.0.1:7401 --tls-cert $cert --tls-key $key --ca $cert

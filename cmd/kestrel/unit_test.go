@@ -8,7 +8,7 @@ import (
 )
 
 // The runbook's lines and the unit's command are run as they are written, but in the test's directory and as its user.
-func TestFoundRefusesAReplicaThatHasRunUnderItsUnit(t *testing.T) {
+func TestFoundChangesNothingOnAChainThatHasRunUnderItsUnit(t *testing.T) {
 	term := startChain(t)
 	here := strings.NewReplacer("sudo -u kestrel ", "", "sudo ", "", "/usr/local/bin/", "", "/etc/", term.dir+"/etc/", "/var/", term.dir+"/var/")
 	lines := func(file, pattern string) (script string) {
@@ -22,9 +22,9 @@ func TestFoundRefusesAReplicaThatHasRunUnderItsUnit(t *testing.T) {
 	first := term.chain.Replicas[0]
 	first.Kill()
 	term.run("rm -r replica1/data && mkdir etc && cp -r replica1 etc/kestrel\n" + lines("docs/runbook.md", `^    (sudo sed .*/etc/kestrel/config.toml.*)$`))
-	term.run(strings.TrimSpace(lines("deploy/kestrel-replica.service", `^ExecStart=(.*)$`)) + ` 2>log &
+	term.run(strings.TrimSpace(lines("deploy/kestrel-replica.service", `^ExecStart=(.*)$`))+` 2>log &
 		trap "kill $!; wait" EXIT
-		until kestrel pay $(kestrel key show owner1.key) 1 --replicas ` + first.API + `; do kill -0 $! || exit 1; sleep 0.1; done`)
+		until kestrel pay $(kestrel key show owner1.key) 1 --replicas `+first.API+`; do kill -0 $! || exit 1; sleep 0.1; done
+		kestrel found --authority-key authority.key`, "has begun already")
 	term.run("test -d var/lib/kestrel/ledger/archive")
-	term.fail(lines("docs/runbook.md", `^    (sudo -u kestrel kestrel found .*)$`), "the chain has begun")
 }

@@ -162,7 +162,7 @@ func TestAWatcherRaisesTheAlarmWhenTheGuestMakesMoney(t *testing.T) {
 	}
 	layout.Keep(layout.Daemons().Providers[0].KeyFile(), buyer)
 	f := setup.Founding{
-		Constants: chain.Reference(), Guest: guesttest.Minting(),
+		Constants: chain.Reference(), Guest: guesttest.Minting(), Trial: true,
 		Users: []genesis.Account{{Key: chain.KeyOf(user), Ledger: 500, Kestrel: 500}}, Providers: []genesis.Account{{Key: chain.KeyOf(buyer), Ledger: 500}},
 	}
 	f.Constants.BlockTime = chain.Duration(100 * time.Millisecond)

@@ -2,7 +2,9 @@ package replica
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -60,24 +62,35 @@ func LoadCredentials(dir string) (place.Credentials, error) {
 		return place.Credentials{}, err
 	}
 	path := filepath.Join(dir, CertificateFile)
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return place.Credentials{}, fmt.Errorf("the key %s has no certificate: %w", chain.KeyOf(secret), err)
-	}
-	var file certificateJSON
-	if err := json.Unmarshal(text, &file); err != nil {
-		return place.Credentials{}, fmt.Errorf("reading %s: %w", path, err)
-	}
-	if err := wire.CheckVersion(path, file.Format, certificateFormat); err != nil {
-		return place.Credentials{}, err
-	}
-	c := place.Certificate{Replicas: file.Replicas, Place: file.Replica, Generation: file.Generation, Key: file.Key}
-	copy(c.Signature[:], file.Signature)
+	c, authority, err := ReadCertificate(path)
 	switch {
-	case !c.SignedBy(file.Authority):
-		return place.Credentials{}, fmt.Errorf("%s is not as the authority signed it", path)
+	case errors.Is(err, fs.ErrNotExist):
+		return place.Credentials{}, fmt.Errorf("the key %s has no certificate: %w", chain.KeyOf(secret), err)
+	case err != nil:
+		return place.Credentials{}, err
 	case c.Key != chain.KeyOf(secret):
 		return place.Credentials{}, fmt.Errorf("%s is for the key %s, but %s holds %s", path, c.Key, KeyFile, chain.KeyOf(secret))
 	}
-	return place.Credentials{Certificate: c, Authority: file.Authority, Secret: secret}, nil
+	return place.Credentials{Certificate: c, Authority: authority, Secret: secret}, nil
+}
+
+// ReadCertificate reads a CertificateFile, and returns the authority that has signed it.
+func ReadCertificate(path string) (_ place.Certificate, authority chain.Key, _ error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return place.Certificate{}, chain.Key{}, err
+	}
+	var file certificateJSON
+	if err := json.Unmarshal(text, &file); err != nil {
+		return place.Certificate{}, chain.Key{}, fmt.Errorf("reading %s: %w", path, err)
+	}
+	if err := wire.CheckVersion(path, file.Format, certificateFormat); err != nil {
+		return place.Certificate{}, chain.Key{}, err
+	}
+	c := place.Certificate{Replicas: file.Replicas, Place: file.Replica, Generation: file.Generation, Key: file.Key}
+	copy(c.Signature[:], file.Signature)
+	if !c.SignedBy(file.Authority) {
+		return place.Certificate{}, chain.Key{}, fmt.Errorf("%s is not as the authority signed it", path)
+	}
+	return c, file.Authority, nil
 }

@@ -87,7 +87,7 @@ func (r *Replica) Replica(context.Context, *api.ReplicaRequest) (*api.ReplicaRes
 // Status implements api.LedgerHandler.
 func (r *Replica) Status(ctx context.Context, _ *api.StatusRequest) (*api.StatusResponse, error) {
 	answer := &api.StatusResponse{
-		Chain: r.chain.String(), Name: r.name,
+		Chain: r.chain.String(), Name: r.name, Trial: r.trial,
 		Constants: api.NewConstants(r.constants), DisputeBound: r.constants.Bounds().DisputeBound,
 		Program: &api.Program{Entry: r.program.Entry, DataStart: r.program.DataStart},
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -12,8 +13,8 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
+	"github.com/kestrel-bridge/kestrel/internal/ui/upkeep"
 )
 
 // backUpFirst backs up the first replica, onto its own disk.
@@ -71,16 +72,48 @@ func TestAReplacedKeyIsRefusedAfterARestore(t *testing.T) { // bug 525
 	}
 }
 
-func TestAKeyThatWasReplacedSinceTheBackupIsRefusedAfterARestore(t *testing.T) {
+// No disk knows of the new key. Only the authority's record does.
+func TestAKeyThatWasReplacedSinceTheBackupIsRefusedAfterARestore(t *testing.T) { // bug 525
 	simulate(t, testAKeyThatWasReplacedSinceTheBackupIsRefusedAfterARestore)
 }
 
 func testAKeyThatWasReplacedSinceTheBackupIsRefusedAfterARestore(t *testing.T) {
-	bug, c := known.Bug(t, 525), startCluster(t, 3, testConstants())
+	c := startCluster(t, 3, testConstants())
 	c.backUpFirst()
-	if c.admitsOnceRestored(c.stealKey()) {
-		bug.Errorf("the old key counts again")
+	stolen := c.stealKey()
+	restored, second := c.members[0], c.members[1]
+	newest, err := LoadCredentials(second.cfg.Credentials)
+	must(t, err)
+	issued := place.Roster{newest.Certificate}
+	for _, m := range c.members {
+		m.stop()
 	}
+	restored.cfg.DataDir, c.members[2].disk = backupDir, vfs.NewCrashableMem()
+	c.start(restored)
+	c.start(c.members[2])
+	old := second.cfg
+	old.Credentials = t.TempDir()
+	must(t, SaveCredentials(old.Credentials, stolen))
+	ended := make(chan error, 1)
+	go func() {
+		ended <- second.run(c.ctx, old, vfs.NewMem(), slog.New(slog.DiscardHandler))
+	}()
+	c.awaitAsking(restored, "kestrel recover")
+
+	if _, err := upkeep.InspectLogs(c.ctx, c.dial(), c.genesis.Authority, issued); err == nil || !strings.Contains(err.Error(), "has replaced") {
+		t.Errorf("the authority would sign for the old key: %v", err)
+	}
+	// A thief could show the authority the new certificate, with the nonce of his own process.
+	shown := c.logs()
+	shown.Roster = issued
+	_, err = c.dial(restored).Gates()[0].Consent(c.ctx, &api.ConsentRequest{Consent: shown.Consent(place.ActionRecover).Sign(authorityOf(c.genesis)).Encode()})
+	must(t, err)
+	if err := <-ended; !errors.Is(err, consensus.ErrReplaced) {
+		t.Fatalf("the old key ended with %v", err)
+	}
+	second.disk = vfs.NewCrashableMem()
+	c.start(second)
+	c.acceptLoss(restored)
 }
 
 func TestABackupsRosterOnlyGrowsAndTakesNoForgery(t *testing.T) {

@@ -25,7 +25,7 @@ const (
 	DaemonsFile  = "cluster.json"
 	GenesisDir   = "genesis"       // Each daemon that reads the genesis has a copy under this name too.
 	TreasuryKey  = "treasury.key"  // It holds the funds.
-	AuthorityKey = "authority.key" // It certifies the replicas.
+	AuthorityKey = "authority.key" // It certifies the replicas, founds the chain and accepts a loss.
 )
 
 // These lie in a daemon's directory.

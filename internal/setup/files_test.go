@@ -21,7 +21,7 @@ func TestAKeyThatSharesAFileWithItsCertificateIsNotPublished(t *testing.T) {
 	pair := issued.Pairs[0]
 	both := slices.Concat(pair.Key, pair.Chain)
 	given := &TLS{Pairs: []KeyPair{{Chain: both, Key: both}}, CA: slices.Concat(issued.CA, pair.Key)}
-	if _, _, err := Init(dir, testPlan(), Layout{Replicas: []string{"one.example:7401"}, TLS: given}); err != nil {
+	if _, _, err := Init(dir, testPlan(), Layout{Replicas: []string{"one.example:7401"}, TLS: given, WithoutUplink: true}); err != nil {
 		t.Fatal(err)
 	}
 	err := filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
@@ -47,7 +47,7 @@ func TestAKeyThatSharesAFileWithItsCertificateIsNotPublished(t *testing.T) {
 
 func TestTheRunbookMovesEveryFileThatAReplacedReplicaNeeds(t *testing.T) {
 	dir := t.TempDir()
-	if _, _, err := Init(dir, testPlan(), Layout{Replicas: []string{"one.example:7401"}}); err != nil {
+	if _, _, err := Init(dir, testPlan(), Layout{Replicas: []string{"one.example:7401"}, WithoutUplink: true}); err != nil {
 		t.Fatal(err)
 	}
 	var config replica.Config

@@ -43,8 +43,8 @@ func TestTwoChainsWithTheSameKeysHaveDifferentIDs(t *testing.T) {
 
 func TestEachNodesDirectoryStandsAlone(t *testing.T) {
 	dir, elsewhere := t.TempDir(), t.TempDir()
-	layout := Layout{Replicas: []string{"10.0.0.1:7401", "two.example:7401"}, Validators: []string{"10.0.0.3:7601"}}
-	id, _, err := Init(dir, testPlan(), layout)
+	layout := Layout{Replicas: []string{"10.0.0.1:7401", "two.example:7401"}, Validators: []string{"10.0.0.3:7601"}, WithoutUplink: true}
+	founded, _, err := Init(dir, testPlan(), layout)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -69,7 +69,7 @@ func TestEachNodesDirectoryStandsAlone(t *testing.T) {
 		t.Errorf("got %+v", config)
 	}
 	g := must(genesisdir.Read(filepath.Join(elsewhere, "replica2", config.Genesis)))
-	if g.ID() != id || g.Accounts[2].Key != chain.KeyOf(load.Secret(5, 2)) || attack.Dishonest(5, g) != 2 {
+	if g.ID() != founded.ID() || g.Accounts[2].Key != chain.KeyOf(load.Secret(5, 2)) || attack.Dishonest(5, g) != 2 {
 		t.Error("the genesis is not the one that was asked for")
 	}
 	key, seat := must(client.ReadKey(filepath.Join(elsewhere, "validator1", "validator.key"))), g.Seats[0]

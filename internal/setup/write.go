@@ -18,7 +18,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
-	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/provider"
 	"github.com/kestrel-bridge/kestrel/internal/replica"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
@@ -39,6 +38,8 @@ type Layout struct {
 	Watchers   []string
 	Providers  []string
 
+	// WithoutUplink is the operator's statement that no three replicas share an uplink, so that they need no beacon.
+	WithoutUplink bool
 	// Credentials are the replicas'. Without them, the replicas' operators bring their own.
 	Credentials []place.Credentials
 	// Secrets are the keys to be written, by the names of their files.
@@ -101,6 +102,7 @@ func Write(dir string, g *genesis.Genesis, l Layout) error {
 	for file, secret := range l.Secrets {
 		w.note(client.WriteKey(filepath.Join(dir, file), secret))
 	}
+	w.writeIssued()
 	list, err := json.MarshalIndent(w.daemons, "", "  ")
 	w.note(err)
 	w.writeFile(".", DaemonsFile, append(list, '\n'), 0o644)
@@ -189,18 +191,31 @@ func (w *writer) writeReplica(i int, d Listing) {
 	if config.SeatListen != d.SeatPort {
 		config.SeatAddress = d.SeatPort
 	}
-	if len(config.Peers) == 1 && len(w.Beacons) == 0 { // Whoever asks for one replica has chosen to have nobody to probe.
-		config.Without = []string{string(defence.Probes)}
-	}
-	if seatwire.CheckTiming(w.genesis.Constants) != nil { // This is a drill, a devnet or a trial.
-		config.Without = append(config.Without, string(defence.Timing))
+	if w.WithoutUplink {
+		config.Without = []string{string(defence.Uplink)}
+		if len(config.Peers) == 1 && len(w.Beacons) == 0 { // It has nobody to probe.
+			config.Without = append(config.Without, string(defence.Probes))
+		}
 	}
 	w.writeDaemon(d, config)
-	w.note(replica.GiveWord(filepath.Join(w.dir, d.Name, replica.FoundingDir), w.genesis.ID(), uint8(i+1)))
+	if w.genesis.Trial {
+		w.note(replica.FormatTrial(filepath.Join(w.dir, d.Name, DataDir)))
+	}
 	credentials := filepath.Join(w.dir, d.Name, CredentialsDir)
 	w.note(os.MkdirAll(credentials, 0o700))
 	if w.Credentials != nil {
 		w.note(replica.SaveCredentials(credentials, w.Credentials[i]))
+	}
+}
+
+// writeIssued begins the authority's record, if its key is among the secrets.
+func (w *writer) writeIssued() {
+	if w.Secrets[AuthorityKey] == nil {
+		return
+	}
+	record := IssuedBy(filepath.Join(w.dir, AuthorityKey))
+	for _, c := range w.Credentials {
+		w.note(record.Add(c.Certificate, c.Authority))
 	}
 }
 
@@ -266,10 +281,4 @@ func linkFiles(from, to string) error {
 		}
 	}
 	return nil
-}
-
-// SeatsCrossALink reports whether a replica's seats' port is anywhere but on loopback.
-func (d Listing) SeatsCrossALink() bool {
-	host, _, _ := splitAddr(d.SeatPort) // A layout's addresses have been checked.
-	return !client.IsLoopback(host)
 }

@@ -1,6 +1,6 @@
 """One run: found a chain, play its users and its faults, and keep the record. `run` starts this in namespaces of its own."""
 import argparse, json, os, random, signal, subprocess, sys, time, traceback
-from cluster import ACCOUNTS, CONSTANTS, PATH_MOVES, RETENTION_S, Cluster, allowed_delay, listed
+from cluster import ACCOUNTS, CONSTANTS, PATH_MOVES, RETENTION_S, Cluster, allowed_delay, listed, sh
 from faults import FIRST_THEMES, LATEST_THEMES, THEMES, Faults, until
 from record import Record
 from users import Users, spawn
@@ -26,6 +26,7 @@ def play(c, args):
     faults = Faults(c, u)
     for node in c.replicas + c.executors + c.validators[:not args.control]:
         node.start()
+    sh('bin/kestrel found --authority-key cluster/authority.key')
     u.watch()
     if not until(lambda: u.height > 0, 30):
         sys.exit('the chain did not start: see logs/')

@@ -603,12 +603,9 @@ class Faults:
         sh(f'rm -rf {heir.data}; cp -a {backup} {heir.data}')
         heir.start()
         stay_shut()
-        def advice(): return re.search(r'--accept-loss-after (\d+)', self.users.views[heir.name].get('why', ''))
-        entry = until(advice, 20)[1]
-        heir.stop(signal.SIGTERM)
-        heir.settings['accept_loss_after'] = entry
-        heir.start()
-        del heir.settings['accept_loss_after']
+        if not until(lambda: 'run kestrel recover' in self.users.views[heir.name].get('why', ''), 20):
+            raise RuntimeError('the gate does not ask for the authority')
+        sh('bin/kestrel recover --yes --authority-key cluster/authority.key')
         yield
 
     def theme_hung_log(self):

@@ -40,9 +40,11 @@ leader() { ask "$1" | jq -r '.leader // 0'; }
 show() { for n in 1 2 3 4 5; do say "replica $n: leader $(leader $n), height $(height $n), $(readyz $n)"; done; }
 withdraw() { "$KESTREL" withdraw "$@" -y --key "$C/treasury.key" --ca "$C/genesis/ca.pem" --replicas $ALL; }
 # found takes more flags for kestrel init. The constants are the reference's unless those change them.
-found() {
-  "$KESTREL" init --dir "$C" --replicas $ALL --validators 10.77.0.6:7601 "$@" >"$RUN/init.log"
+found() { init --trial "$@"; launch; }
+init() { "$KESTREL" init --dir "$C" --replicas $ALL --validators 10.77.0.6:7601 "$@" >"$RUN/init.log"; }
+launch() {
   for n in 1 2 3 4 5; do start $n; done
+  "$KESTREL" found --authority-key "$C/authority.key" --ca "$C/genesis/ca.pem" --replicas $ALL >"$RUN/found.log"
   validator
   for n in 1 2 3 4 5; do
     for _ in $(seq 300); do [ "$(readyz $n)" = ready ] && break; sleep 0.2; done

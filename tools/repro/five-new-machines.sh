@@ -11,18 +11,18 @@ hostname "$MACHINE" && md5sum <<<"$MACHINE" | cut -c-32 >"$MACHINE.id" || exit 2
 exec "$@"
 END
 chmod +x on
-found
+found && unfounded
 tar cf from-init.tar cluster/replica?
-for name in $replicas; do on "old-$name" kestrel found --config "cluster/$name/config.toml" >>found.log || exit 2; done
 tar cf from-the-machines.tar cluster/replica?
 for name in $replicas; do WRAP="on old-$name" start $name; done
+authority found || exit 2
 for port in 7401 7402 7403 7404 7405; do await "port $port to be ready" 30 "ready $port" || exit 2; done
 kestrel withdraw 1.00 --yes >>withdraw.log 2>&1 || exit 2
 for copy in from-init from-the-machines; do
   stop $replicas
   rm -rf cluster/replica? && tar xf $copy.tar || exit 2
   for name in $replicas; do WRAP="on new-$name" start $name; done
-  await "the gate to open or to ask for an operator" 30 'ready 7401 || curl -s 127.0.0.1:7401/readyz | grep -qF "[1 2 3 4 5] have no word"' || exit 2
+  await "the gate to open or to ask for an operator" 30 'ready 7401 || asks found' || exit 2
   if ready 7401; then
     say "THE CHAIN WAS FOUNDED AGAIN, with the copy $copy"
     exit 1

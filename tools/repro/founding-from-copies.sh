@@ -1,19 +1,19 @@
 #!/bin/bash
 # A chain is founded as the runbook says, with kestrel found, and saves a payment. Its replicas must not found it again on empty
-# disks if their founding directories are copied back (bug 200), nor on clones that share the id of the machine where init ran (bug 201).
+# disks if their settings are copied back (bug 200), nor on clones that share the id of the machine where init ran (bug 201).
 . "$(dirname "$0")/lib.sh"
-found
+found && unfounded
 tar cf from-init.tar cluster/replica?
-for name in $replicas; do kestrel found --config "cluster/$name/config.toml" >>found.log || exit 2; done
-tar cf words.tar cluster/replica?/founding
+tar cf settings.tar cluster/replica?
 for name in $replicas; do start $name; done
+authority found || exit 2
 for port in 7401 7402 7403 7404 7405; do await "port $port to be ready" 30 "ready $port" || exit 2; done
 kestrel withdraw 1.00 --yes >>withdraw.log 2>&1 || exit 2
 
 failed=0
 judge() {
-  await "the gate to open or to ask for an operator" 30 'ready 7401 || curl -s 127.0.0.1:7401/readyz | grep -qF "[1 2 3 4 5] have no word"' || exit 2
-  if ready 7401; then
+  await "the gate to open or to ask for an operator" 30 'ready 7401 || asks found' || exit 2
+  if ready 7401 || authority found; then
     say "THE CHAIN WAS FOUNDED AGAIN, $1"
     failed=1
   else
@@ -21,17 +21,16 @@ judge() {
   fi
 }
 
-# A tool that sets up machines is run again. It does not know where the data is (bug 294).
-for name in $replicas; do kestrel found --config "cluster/$name/config.toml" --data-dir elsewhere >>found.log || exit 2; done
-await "the running replicas to spend those words" 20 '! ls cluster/replica?/founding/replica-?' || failed=1
+# A tool that sets up machines is run again (bug 294).
+authority found || exit 2
 
 stop $replicas
-tar xf words.tar || exit 2
+tar xf settings.tar || exit 2
 for name in $replicas; do start $name --data-dir "unmounted/$name"; done
 judge "with the directories copied back"
 
 stop $replicas
-rm -rf unmounted cluster/replica?/founding && tar xf words.tar || exit 2
+rm -rf unmounted cluster/replica?/{config.toml,credentials,genesis} && tar xf settings.tar || exit 2
 for name in $replicas; do start $name --data-dir "unmounted/$name"; done
 judge "with the directories replaced by their copies" # bug 292
 

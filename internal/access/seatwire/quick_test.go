@@ -6,18 +6,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 )
-
-func TestNoRoundIsShorterThanThePromisedRoundTrip(t *testing.T) {
-	const promised, block = 100 * time.Millisecond, 25 * time.Millisecond
-	bug := known.Bug(t, 426)
-	c := chain.Reference()
-	c.BlockTime = chain.Duration(block)
-	if round := seatwire.TimingOf(block).Round; c.Validate() == nil && round <= promised {
-		bug.Errorf("a chain may have rounds of %s", round)
-	}
-}
 
 // A lane takes the promised validator 1.7 s (bug 426).
 func TestOnlyARoundThatIsLongEnoughForALanePassesTheCheckOfTiming(t *testing.T) {

@@ -96,7 +96,7 @@ func (s *stage) found(guest []byte) (err error) {
 		}
 	}
 	s.genesis, err = setup.Founding{
-		Name: "drill", Constants: s.Chain, Guest: guest, Authority: authority,
+		Name: "drill", Constants: s.Chain, Guest: guest, Authority: authority, Trial: true,
 		Users: users, Validators: keysOf(s.keys), Owners: s.layout.Owners, Providers: providers, Others: s.AttackPlan().Accounts(s.Chain),
 	}.Genesis()
 	if err != nil {

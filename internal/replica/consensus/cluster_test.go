@@ -94,6 +94,7 @@ func newCluster(t testing.TB, n int, timeout time.Duration) *cluster {
 	c := &cluster{t: t, timeout: timeout, authority: authority, members: make(map[ID]*member)}
 	for i, credentials := range all {
 		c.members[ID(i+1)] = &member{credentials: credentials, peers: make(map[ID]string), disk: emptyDisk()}
+		must(t, Format(c.members[ID(i+1)].disk.fs, "log"))
 	}
 	for _, from := range c.members {
 		for id, to := range c.members {

@@ -48,9 +48,9 @@ type Position struct {
 	Index uint64
 }
 
-// behind reports whether a log that ends at p would lose an election to one
+// Behind reports whether a log that ends at p would lose an election to one
 // that ends at q.
-func (p Position) behind(q Position) bool {
+func (p Position) Behind(q Position) bool {
 	return p.Term < q.Term || p.Term == q.Term && p.Index < q.Index
 }
 
@@ -118,16 +118,6 @@ type Config struct {
 	// RetainEntries is how many saved entries are kept for peers that lag, so
 	// long as they fit in 64 MiB. Zero means 4,096. More are kept while a peer copies a state; see copying.go.
 	RetainEntries int
-	// AcceptLossAfter is an operator's decision that the ledger may go on although
-	// a majority has lost its logs. It counts, for all the replicas, only if it is the number
-	// that [Status.Waiting] gives. That is new for each loss, so it cannot excuse a later one.
-	AcceptLossAfter uint64
-	// Wordless says that the replica lacks an operator's word to found the chain. It joins
-	// a chain that has begun all the same, but it does not take empty logs for a new one.
-	Wordless bool
-	// SpendWord, if set, destroys that word for good, if there is one. It is called
-	// before the gate opens, and an error stops the member.
-	SpendWord func() error
 	// Logger defaults to [slog.Default].
 	Logger *slog.Logger
 	// FS defaults to the operating system's files.
@@ -157,6 +147,10 @@ type Status struct {
 	View
 	// Waiting says in a sentence why the gate is shut. It is empty once open.
 	Waiting string
+	// Boot is the nonce by which a [place.Consent] names this process.
+	Boot uint64
+	// Last is the end of its log.
+	Last Position
 	// Lost says that the replica started without its log, and has not yet passed the gate.
 	Lost bool
 	// Hang names a call to the disk that is overdue, or is nil. While there is one,

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/lab/storagetest"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
@@ -74,26 +75,31 @@ func TestThreeLostLogsKeepTheGateShutThroughRestarts(t *testing.T) {
 	}
 }
 
-func TestAnOperatorAcceptsOneLossOnOneReplica(t *testing.T) {
+func TestTheAuthorityAcceptsOneLoss(t *testing.T) {
 	must(t, play(t, 5, 1, func(w *world) {
 		w.found()
 		w.commitOnThree()
 		best := w.at(4).log.last().Index
-		number := w.askedFor()
-		for _, wrong := range []uint64{best, best + 1, number + 1} {
-			w.at(5).core.acceptLossAfter = wrong
+		consent := w.askedFor()
+		for _, spoil := range []func(*place.Consent){
+			func(c *place.Consent) { c.Index++ }, func(c *place.Consent) { c.Index-- }, func(c *place.Consent) { c.Term++ },
+			func(c *place.Consent) { c.Action = place.ActionFound }, func(c *place.Consent) { c.Boots = c.Boots[:4] },
+		} {
+			wrong := consent
+			spoil(&wrong)
+			w.give(wrong)
 			w.expectShut()
 		}
-		if why := w.at(1).core.waiting(); !strings.HasSuffix(why, fmt.Sprint("--accept-loss-after ", number)) || !strings.Contains(why, fmt.Sprint("entries after ", best, " ")) {
+		if why := w.at(1).core.waiting(); !strings.Contains(why, fmt.Sprint("entries after ", best, " ")) {
 			t.Errorf("the operator is told: %s", why)
 		}
 
-		w.at(5).core.acceptLossAfter = number
+		w.give(consent)
 		w.committed, w.shown = w.committed[:best], Position{}
 		w.recover()
 
 		w.commitOnThree()
-		w.at(5).core.acceptLossAfter = number // left in its configuration
+		w.force(consent)
 		w.expectShut()
 	}))
 }

@@ -28,11 +28,11 @@ func TestALogFromBeforeAnAcceptedLossNeverOvertakesTheNewOne(t *testing.T) {
 			w.crash(r, 0)
 			w.boot(r)
 		}
-		w.at(5).core.acceptLossAfter = w.askedFor()
+		w.give(w.askedFor())
 		w.committed, w.shown = w.committed[:best], Position{}
 		clear(w.leaders)
 		w.recover()
-		if now := w.at(5).log.last(); !givenUp.behind(now) || givenUp.Era() == now.Era() {
+		if now := w.at(5).log.last(); !givenUp.Behind(now) || givenUp.Era() == now.Era() {
 			t.Errorf("the log that was given up ends at %v, and the new one at %v", givenUp, now)
 		}
 	}))

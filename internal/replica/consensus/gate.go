@@ -31,18 +31,14 @@ import (
 // That holds only while those that have forgotten are a minority. A replica
 // cannot know that its disk is old, but it does know that its log is empty or
 // was set aside, and reports so until its gate opens. While a majority report
-// that, the cold exit stays shut, unless an operator accepts the loss; see loss.go.
+// that, the cold exit stays shut, unless the authority consents; see consent.go.
 //
 // At the first start every log is empty, and none has an entry to lose. Each
 // replica then vouches for its own, and none opens until all have synced that.
 // So once a log has an entry, a replica that reports a loss has really had one.
 //
-// Logs are also all empty when every disk is lost or not mounted. So a majority
-// of empty logs is vouched for only if each of them comes with an operator's word,
-// which is kept apart from the disk. A replica spends its word after its log is
-// vouched for, so that a power cut never leaves it with neither, and before its gate
-// opens. Whoever has held an entry therefore has no word, and the words of those
-// that were down meanwhile count for nothing.
+// Logs are also all empty when every disk is lost or not mounted. So the first start needs consent too,
+// until most logs are vouched for: if those are empty, no entry was ever committed.
 type gate struct {
 	phase phase
 	round uint64
@@ -51,11 +47,8 @@ type gate struct {
 	reports map[ID]report
 	heardAt map[ID]uint64
 
-	// lost is those that kept the cold exit shut in the last full round, if any did. They are
-	// a majority that has lost its logs, or else, if every log is empty, those that lack the word.
+	// lost is the majority without logs that kept the cold exit shut in the last full round, if one did.
 	lost []ID
-	// loss is the number by which an operator can accept what that round found.
-	loss uint64
 
 	goal  goal
 	asked fetch
@@ -88,7 +81,7 @@ func (c *core) shutGate() {
 	if !c.log.holds(c.saved) {
 		w := c.log.unchanged()
 		if c.saved.Index < c.log.base.Index {
-			w.vouched, w.brand = false, brand(c.nonce)
+			w.vouched = false
 			c.logger.Warn("the state is older than the log can repair; recovering as from an old disk",
 				"state", c.saved.Index, "compacted", c.log.base.Index)
 		}
@@ -172,7 +165,7 @@ func (c *core) endRound() {
 	for _, id := range c.peers {
 		r := g.reports[id]
 		nonces[id], best.term = r.Nonce, max(best.term, r.Term)
-		if best.last.behind(r.Last) {
+		if best.last.Behind(r.Last) {
 			best.source, best.last = id, r.Last
 		}
 	}
@@ -181,19 +174,17 @@ func (c *core) endRound() {
 		c.nextRound()
 		return
 	}
-	begun := best.last.Index > 0
-	if begun {
-		var accepted bool
-		g.loss = lossNumber(best.last, c.allReports())
-		g.lost, accepted = c.lostMajority(best.last)
-		if accepted {
+	all, begun := c.allReports(), best.last.Index > 0
+	g.lost = lostMajority(all)
+	if g.lost != nil && consentFits(c.consent, all, best.last) {
+		if begun {
+			c.logger.Error("going on without the entries that may be lost, as the authority allowed", "after", best.last.Index, "lost", g.lost)
 			best.term = firstTermAfterLoss(max(best.term, c.term()), c.bootedAt)
 		}
-	} else {
-		g.lost = lackingTheWord(c.allReports())
+		g.lost = nil
 	}
 	switch {
-	case g.lost != nil: // Only an operator, or a disk that is put back, can help.
+	case g.lost != nil: // Only the authority, or a disk that is put back, can help.
 	case begun || !slices.ContainsFunc(c.peers, func(id ID) bool { return g.reports[id].Lost }):
 		c.pursue(best)
 		return
@@ -209,24 +200,6 @@ func (c *core) allReports() map[ID]report {
 	all := maps.Clone(c.gate.reports)
 	all[c.id] = c.report(probe{})
 	return all
-}
-
-// lackingTheWord lists the replicas that keep a chain from being founded, given that every log is empty.
-// If most logs are vouched for, then no entry was ever committed, and no word is needed.
-func lackingTheWord(all map[ID]report) (lacking []ID) {
-	lost := 0
-	for _, id := range slices.Sorted(maps.Keys(all)) {
-		if all[id].Lost {
-			lost++
-		}
-		if all[id].Lost && all[id].Wordless {
-			lacking = append(lacking, id)
-		}
-	}
-	if 2*lost <= len(all) {
-		return nil
-	}
-	return lacking
 }
 
 // vouching is the write which says that the log holds all that it should, in a term in which this replica can cast no second vote.
@@ -248,27 +221,6 @@ func (c *core) gateStored() {
 	}
 }
 
-// lostMajority lists the replicas that have lost their logs, if there are so
-// many that the best log of this round may lack a committed entry. It lists
-// none if an operator has accepted that, and then says so.
-func (c *core) lostMajority(best Position) (lost []ID, accepted bool) {
-	all := c.allReports()
-	for _, id := range slices.Sorted(maps.Keys(all)) {
-		if all[id].Lost {
-			lost = append(lost, id)
-		}
-		accepted = accepted || all[id].AcceptLossAfter == c.gate.loss
-	}
-	if 2*len(lost) <= len(all) {
-		return nil, false
-	}
-	if accepted {
-		c.logger.Error("going on without the entries that may be lost, as an operator allowed", "after", best.Index, "lost", lost)
-		return nil, true
-	}
-	return lost, false
-}
-
 func (c *core) pursue(to goal) {
 	c.acquainted = true
 	if c.held {
@@ -283,9 +235,10 @@ func (c *core) pursue(to goal) {
 func (c *core) fetchAfter(after Position) {
 	g := c.gate
 	if c.log.holds(g.goal.last) {
-		last := c.vouching(g.goal.term)
-		last.spendsWord = true
-		c.store(last)
+		if g.goal.last.Index == 0 {
+			c.logger.Warn("every log is empty, so the chain begins from its genesis")
+		}
+		c.store(c.vouching(g.goal.term))
 		g.phase = phaseSealing
 		return
 	}
@@ -366,12 +319,11 @@ func (c *core) waiting() string {
 		}
 	}
 	if g.lost != nil && len(silent) == 0 && g.goal.last.Index == 0 {
-		return fmt.Sprintf("every log is empty, and replicas %v have no word to found the chain: mount or restore a disk; "+
-			"or, only if the chain has never begun, run kestrel found for each of those and restart it", g.lost)
+		return "every log is empty: if the chain has never begun, run kestrel found; otherwise mount the disks, or restore a backup"
 	}
-	if g.lost != nil && len(silent) == 0 && len(c.unstored) == 0 { // A restart would change the number while its brand is unwritten.
+	if g.lost != nil && len(silent) == 0 {
 		return fmt.Sprintf("replicas %v have lost their logs, which is a majority, so entries after %d may be missing: "+
-			"restore a disk, or else start one replica with --accept-loss-after %d", g.lost, g.goal.last.Index, g.loss)
+			"put a disk back, or else run kestrel recover", g.lost, g.goal.last.Index)
 	}
 	quorum, running := c.quorum(), len(c.peers)-len(silent)-len(recovering)
 	switch {
@@ -425,10 +377,7 @@ func (c *core) answerProbe(from ID, p probe) {
 // report counts entries that are still on their way to the disk: a leader
 // sends those, and may hold the prober's old acknowledgement.
 func (c *core) report(p probe) report {
-	return report{
-		Probe: p, Nonce: c.nonce, Term: c.term(), Last: c.log.last(), Open: c.raft != nil,
-		Lost: c.lost, Brand: c.log.brand, Wordless: c.wordless, AcceptLossAfter: c.acceptLossAfter,
-	}
+	return report{Probe: p, Nonce: c.nonce, Boot: c.boot, Term: c.term(), Last: c.log.last(), Open: c.raft != nil, Lost: c.lost}
 }
 
 // rejoin proposes a peer's Rejoin, once a term. It returns the position once

@@ -27,8 +27,6 @@ type memLog struct {
 	// vouched says that the gate has found the log complete since it was last
 	// empty or dropped. Until then the replica reports that it has lost its disk.
 	vouched bool
-	// brand is drawn when the log is found empty or is dropped, and stays once it is vouched for.
-	brand brand
 	// roster says who holds each place, as far as this replica has heard.
 	roster place.Roster
 	// base is the last entry that was compacted away. The state machine has
@@ -42,19 +40,16 @@ type write struct {
 	term    uint64
 	vote    ID
 	vouched bool
-	brand   brand
 	roster  place.Roster
 	// The entries after base and up to keep stay, and these entries follow.
 	base    Position
 	keep    uint64
 	entries []*pb.Entry
-	// spendsWord says that the write is not finished until [Config.SpendWord] has followed it.
-	spendsWord bool
 }
 
 // unchanged is the write that changes nothing, from which others are made.
 func (l *memLog) unchanged() write {
-	return write{term: l.term, vote: l.vote, vouched: l.vouched, brand: l.brand, roster: l.roster, base: l.base, keep: l.last().Index}
+	return write{term: l.term, vote: l.vote, vouched: l.vouched, roster: l.roster, base: l.base, keep: l.last().Index}
 }
 
 func (l *memLog) change(w write) {
@@ -62,7 +57,7 @@ func (l *memLog) change(w write) {
 	if len(kept) < len(l.entries) {
 		kept = slices.Clone(kept) // frees what is dropped, and spares slices that were lent out
 	}
-	*l = memLog{term: w.term, vote: w.vote, vouched: w.vouched, brand: w.brand, roster: w.roster, base: w.base, entries: append(kept, w.entries...)}
+	*l = memLog{term: w.term, vote: w.vote, vouched: w.vouched, roster: w.roster, base: w.base, entries: append(kept, w.entries...)}
 }
 
 func (l *memLog) last() Position { return l.at(l.base.Index + uint64(len(l.entries))) }

@@ -1,27 +1,55 @@
 package consensus
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
 )
 
-// askedFor returns the number for which every gate asks an operator.
-func (w *world) askedFor() uint64 {
-	w.pass(10*electionTicks, everything)
-	var first uint64
+// consentNow is what the authority would sign for the replicas as they stand. One that is down is named by no boot.
+func (w *world) consentNow() (consent place.Consent) {
+	var best Position
 	for _, r := range w.replicas {
-		var number uint64
-		s := r.core.status()
-		_, told, _ := strings.Cut(s.Waiting, "--accept-loss-after ")
-		if _, err := fmt.Sscan(told, &number); err != nil || first != 0 && number != first {
-			panic(broken{fmt.Errorf("replica %d does not ask for the others' number: %+v", r.id, s)})
+		var s Status
+		if r.core != nil {
+			s = Status{Boot: uint64(r.core.boot), Last: r.core.log.last()}
 		}
-		first = number
+		consent.Boots = append(consent.Boots, s.Boot)
+		if best.Behind(s.Last) {
+			best = s.Last
+		}
 	}
-	return first
+	consent.Action, consent.Term, consent.Index = actionFor(best), best.Term, best.Index
+	return consent
+}
+
+// askedFor checks that every gate waits for the authority, and returns the consent that would open them.
+func (w *world) askedFor() place.Consent {
+	w.pass(10*electionTicks, everything)
+	for _, r := range w.replicas {
+		if s := r.core.status(); !strings.HasSuffix(s.Waiting, "run kestrel recover") {
+			panic(broken{fmt.Errorf("replica %d does not ask for consent: %+v", r.id, s)})
+		}
+	}
+	return w.consentNow()
+}
+
+// give sends every replica a consent, which it may refuse.
+func (w *world) give(consent place.Consent) {
+	for _, r := range w.replicas {
+		w.step(r, func(c *core) { _ = c.takeConsent(consent) })
+	}
+}
+
+// force has every replica hold a consent, even one that it would refuse.
+func (w *world) force(consent place.Consent) {
+	for _, r := range w.replicas {
+		r.core.consent = consent
+	}
 }
 
 // backUp makes a backup of replica 1, which is a state and no log.
@@ -51,17 +79,18 @@ func TestConsentToOneRestoreDoesNotFitTheNext(t *testing.T) { // bug 423
 			w.found()
 			backup := w.backUp()
 			w.restore(backup)
-			number := w.askedFor()
-			// The second time, replica 1 gets a copy of its disk from while it asked, with the brand.
+			first := w.askedFor()
+			// The second time, replica 1 gets a copy of its disk from while it asked.
 			copied := w.at(1).afterCrash()
 			for _, disk := range []simDisk{backup, copied} {
-				w.at(1).core.acceptLossAfter = w.askedFor()
+				w.give(w.askedFor())
 				w.recover()
 				w.restore(disk)
-				w.at(1).core.acceptLossAfter = number
-				if w.askedFor() == number {
-					t.Error("two losses have one number")
+				if err := w.at(1).core.takeConsent(first); !errors.Is(err, ErrOtherBoot) {
+					t.Errorf("the old consent is answered with %v", err)
 				}
+				w.force(first)
+				w.askedFor()
 			}
 		}))
 	}
@@ -74,8 +103,8 @@ func TestConsentDoesNotFitABackupThatIsCopiedOverTheOldDisks(t *testing.T) { // 
 		w.found()
 		backup := w.backUp()
 		w.restore(backup)
-		number := w.askedFor()
-		w.at(1).core.acceptLossAfter = number
+		consent := w.askedFor()
+		w.give(consent)
 		w.recover()
 		for range 10 {
 			w.recover()
@@ -85,23 +114,17 @@ func TestConsentDoesNotFitABackupThatIsCopiedOverTheOldDisks(t *testing.T) { // 
 			w.swapDisk(r, simDisk{r.log, backup.archive})
 		}
 		w.bootAll()
-		w.at(1).core.acceptLossAfter = number
+		w.force(consent)
 		w.askedFor()
 	}))
 }
 
-// An operator may restart any of the replicas to consent, and the power may fail while only some gates have opened.
-func TestTheNumberOfALossOutlastsRestartsAndTheFirstGatesThatOpen(t *testing.T) {
+func TestARecoveryThatAPowerCutInterruptsGoesOnWithANewConsent(t *testing.T) {
 	must(t, play(t, 5, 1, func(w *world) {
 		w.found()
 		w.restore(w.backUp())
-		number := w.askedFor()
-		w.outage()
-		w.bootAll()
-		if w.askedFor() != number {
-			t.Error("a restart changed the number")
-		}
-		w.at(3).core.acceptLossAfter = number
+		consent := w.askedFor()
+		w.give(consent)
 		w.pass(10*electionTicks, func(p packet) bool { // Only replica 1 hears any report.
 			_, isReport := p.m.(report)
 			return !isReport || p.to == 1
@@ -111,19 +134,38 @@ func TestTheNumberOfALossOutlastsRestartsAndTheFirstGatesThatOpen(t *testing.T) 
 		}
 		w.outage()
 		w.bootAll()
-		w.at(3).core.acceptLossAfter = number
+		w.force(consent)
+		w.give(w.askedFor())
 		w.recover()
+		if era := w.at(5).log.last().Era(); era == 0 {
+			t.Error("the log does not show that a loss was accepted")
+		}
 	}))
 }
 
-// The lost disks come back as they were when the gates asked, so only the end of the best log tells this loss from the last.
+// The others hold the consent all the while, and the one that restarts keeps its disk.
+func TestConsentLapsesWhenAnyReplicaRestarts(t *testing.T) {
+	for id := ID(1); id <= 5; id++ {
+		must(t, play(t, 5, 1, func(w *world) {
+			w.found()
+			w.commitOnThree()
+			consent := w.askedFor()
+			w.crash(w.at(id), 0)
+			w.boot(w.at(id))
+			w.network = nil
+			w.give(consent)
+			w.expectShut()
+		}))
+	}
+}
+
 func TestConsentDoesNotFitOnceTheBestLogHasGrown(t *testing.T) { // bug 423
 	must(t, play(t, 5, 1, func(w *world) {
 		w.found()
 		w.commitOnThree()
-		best, number := w.at(4).log.last().Index, w.askedFor()
+		best, consent := w.at(4).log.last().Index, w.askedFor()
 		copies := []simDisk{w.at(1).afterCrash(), w.at(2).afterCrash(), w.at(3).afterCrash()}
-		w.at(5).core.acceptLossAfter = number
+		w.give(consent)
 		w.committed, w.shown = w.committed[:best], Position{}
 		w.recover()
 		w.outage()
@@ -131,23 +173,23 @@ func TestConsentDoesNotFitOnceTheBestLogHasGrown(t *testing.T) { // bug 423
 			w.swapDisk(w.replicas[i], disk)
 		}
 		w.bootAll()
-		w.at(5).core.acceptLossAfter = number
+		consent.Boots = w.consentNow().Boots // Only the end of the best log now tells this loss from the last.
+		w.give(consent)
 		w.expectShut()
 	}))
 }
 
-// Every disk comes back as it was when the gates asked, and no record says that the consent has been used.
-func TestConsentToALossCountsOnceThoughNothingRemembersIt(t *testing.T) {
-	bug := known.Bug(t, 423)
+// Every disk comes back as it was when the gates asked.
+func TestConsentToALossCountsOnceThoughNothingRemembersIt(t *testing.T) { // bug 423
 	must(t, play(t, 5, 1, func(w *world) {
 		w.found()
 		w.commitOnThree()
-		best, number := w.at(4).log.last().Index, w.askedFor()
+		best, consent := w.at(4).log.last().Index, w.askedFor()
 		var copies []simDisk
 		for _, r := range w.replicas {
 			copies = append(copies, r.afterCrash())
 		}
-		w.at(5).core.acceptLossAfter = number
+		w.give(consent)
 		w.committed, w.shown = w.committed[:best], Position{}
 		w.recover()
 		w.outage()
@@ -156,8 +198,28 @@ func TestConsentToALossCountsOnceThoughNothingRemembersIt(t *testing.T) {
 		}
 		w.committed, w.shown = w.committed[:best], Position{}
 		w.bootAll()
-		if again := w.askedFor(); again == number {
-			bug.Errorf("the gates ask for %d again, so a setting that was left in a file opens them", again)
+		w.force(consent)
+		if again := w.askedFor(); slices.Equal(again.Boots, consent.Boots) {
+			t.Error("the gates ask for the same consent again")
+		}
+	}))
+}
+
+// The authority was shown the boot of the thief who holds replica 2's old key. No disk knows of the new one.
+func TestTheRosterInAConsentShutsOutAReplacedKey(t *testing.T) { // bug 525
+	must(t, play(t, 3, 1, func(w *world) {
+		w.found()
+		w.restore(w.backUp())
+		consent := w.askedFor()
+		consent.Roster = place.Roster{certificateOf(3, 2, 2)}
+		for _, id := range []ID{1, 3} {
+			w.step(w.at(id), func(c *core) { must(t, c.takeConsent(consent)) })
+		}
+		w.pass(10*electionTicks, func(p packet) bool { return p.to != 2 })
+		for _, id := range []ID{1, 3} {
+			if r := w.at(id); r.core.gate == nil || !r.log.roster.Refuses(w.at(2).own) {
+				t.Errorf("replica %d deals with the old key: %+v", id, r.core.status())
+			}
 		}
 	}))
 }

@@ -34,10 +34,10 @@ type probe struct {
 // report answers a probe. Every replica does so, whether its gate is open or shut.
 type report struct {
 	Probe probe
-	// Nonce is the reporter's own.
-	Nonce nonce
-	Term  uint64
-	Last  Position
+	// Nonce is the reporter's own, and Boot is the first that its process had.
+	Nonce, Boot nonce
+	Term        uint64
+	Last        Position
 	// Rejoin is where the reporter, as leader, committed the prober's Rejoin.
 	// It is zero if it has not.
 	Rejoin Position
@@ -45,12 +45,6 @@ type report struct {
 	Open bool
 	// Lost says that the reporter may have forgotten anything that it promised.
 	Lost bool
-	// Brand is that of the reporter's log.
-	Brand brand
-	// Wordless is the reporter's [Config.Wordless].
-	Wordless bool
-	// AcceptLossAfter is its operator's [Config.AcceptLossAfter].
-	AcceptLossAfter uint64
 }
 
 // fetch asks for the entries that lead from After towards Target.

@@ -18,7 +18,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 )
 
-// store keeps a memLog in Pebble: one summary, the roster, the brand, and each entry's term and data
+// store keeps a memLog in Pebble: one summary, the roster, and each entry's term and data
 // under its index. One goroutine writes, and any other may call check.
 //
 // A damaged log is moved aside. If that happens at a boot, the store starts
@@ -70,31 +70,7 @@ func summaryOf(log *memLog, serial uint64) summary {
 	}
 }
 
-var summaryKey, rosterKey, brandKey = []byte("header"), []byte("roster"), []byte("brand")
-
-const brandFormat = 1
-
-// storedBrand is kept apart from the summary, so that a release without brands and one with them can read each other's logs.
-type storedBrand struct {
-	Format uint8
-	Brand  brand
-}
-
-// loadBrand returns zero for a log that has none.
-func loadBrand(db *pebble.DB) (brand, error) {
-	value, err := storage.Get(db, brandKey)
-	switch {
-	case errors.Is(err, pebble.ErrNotFound):
-		return 0, nil
-	case err != nil:
-		return 0, err
-	}
-	if err := wire.CheckFirstByte("the log's brand", value, brandFormat); err != nil {
-		return 0, err
-	}
-	stored, err := parseFixed[storedBrand](value)
-	return stored.Brand, err
-}
+var summaryKey, rosterKey = []byte("header"), []byte("roster")
 
 func entryKey(index uint64) []byte { return binary.BigEndian.AppendUint64([]byte("entry"), index) }
 
@@ -198,10 +174,6 @@ func load(db *pebble.DB) (h summary, log memLog, err error) {
 	}
 	if err != nil {
 		return h, log, fmt.Errorf("roster: %w", err)
-	}
-	log.brand, err = loadBrand(db)
-	if err != nil {
-		return h, log, fmt.Errorf("brand: %w", err)
 	}
 	for index := log.base.Index + 1; index <= h.Last; index++ {
 		value, err := storage.Get(db, entryKey(index))
@@ -308,9 +280,6 @@ func (s *store) stage(batch *pebble.Batch, w write) error {
 		deleteEntries(batch, s.log.base.Index, w.base.Index),
 		deleteEntries(batch, w.keep, s.log.last().Index),
 	)
-	if w.brand != s.log.brand {
-		err = errors.Join(err, batch.Set(brandKey, binary.BigEndian.AppendUint64([]byte{brandFormat}, uint64(w.brand)), nil))
-	}
 	s.log.change(w)
 	for _, e := range w.entries {
 		key := entryKey(e.GetIndex())

@@ -29,6 +29,8 @@ type world struct {
 	retain      int
 	boots       uint64
 	values      uint64
+	// founded says that some gate has opened. Until then the authority consents to a founding by whichever boots are running.
+	founded bool
 	// tamper, if set, weakens a core's gate. It runs after each input.
 	tamper func(*core)
 	// bend, if set, changes each packet as it arrives.
@@ -61,8 +63,6 @@ type replica struct {
 	simDisk
 	// forgetful says that the disk was lost and the gate has not opened since.
 	forgetful bool
-	// wordless says that it has spent its word to found the chain, which is not kept on its disk.
-	wordless bool
 	// diskHangs keeps settle from syncing, and machineHangs keeps it from applying.
 	diskHangs, machineHangs bool
 
@@ -143,7 +143,7 @@ func (w *world) at(id ID) *replica { return w.replicas[id-1] }
 func (w *world) boot(r *replica) {
 	w.boots++
 	cfg := coreConfig{id: r.id, nonce: nonce(w.boots << 32), retain: w.retain, logger: slog.New(slog.DiscardHandler)}
-	cfg.own, cfg.authority, cfg.wordless = r.own, chain.KeyOf(simAuthority), r.wordless
+	cfg.own, cfg.authority = r.own, chain.KeyOf(simAuthority)
 	for _, peer := range w.replicas {
 		if peer.id != r.id {
 			cfg.peers = append(cfg.peers, peer.id)
@@ -151,7 +151,11 @@ func (w *world) boot(r *replica) {
 	}
 	r.applier = applier{machine: r.archive, at: r.archive.Saved()}
 	r.core = newCore(cfg, r.simDisk.afterCrash().log, r.applier.at)
-	w.step(r, func(*core) {})
+	w.step(r, func(c *core) {
+		if !w.founded && len(c.peers) == 0 { // No report will make it look at the consent.
+			_ = c.takeConsent(c.consent)
+		}
+	})
 }
 
 // crash loses all but the first few of the writes that were under way.
@@ -159,16 +163,19 @@ func (w *world) crash(r *replica, landed int) {
 	for _, write := range r.writes[:landed] {
 		r.log.change(write)
 	}
-	*r = replica{id: r.id, own: r.own, simDisk: r.afterCrash(), forgetful: r.forgetful, wordless: r.wordless}
+	*r = replica{id: r.id, own: r.own, simDisk: r.afterCrash(), forgetful: r.forgetful}
 }
 
 // swapDisk crashes a replica and gives it an older disk.
 func (w *world) swapDisk(r *replica, older simDisk) {
-	*r = replica{id: r.id, own: r.own, simDisk: older.afterCrash(), forgetful: true, wordless: r.wordless}
+	*r = replica{id: r.id, own: r.own, simDisk: older.afterCrash(), forgetful: true}
 }
 
 func (w *world) step(r *replica, input func(*core)) {
 	gate := r.core.gate
+	if !w.founded {
+		r.core.consent = w.consentNow()
+	}
 	if w.shortcut != nil {
 		w.shortcut(r.core)
 	}
@@ -188,7 +195,7 @@ func (w *world) step(r *replica, input func(*core)) {
 		return
 	}
 	if gate != nil {
-		r.forgetful = false
+		r.forgetful, w.founded = false, true
 		w.tally[gate.goal.exit+" exits"]++
 	}
 	w.checkLog(r)
@@ -231,7 +238,6 @@ func (w *world) deliver(p packet) {
 func (w *world) sync(r *replica, n int) {
 	for _, write := range r.writes[:n] {
 		r.log.change(write)
-		r.wordless = r.wordless || write.spendsWord
 	}
 	r.writes = r.writes[n:]
 	w.step(r, func(c *core) { c.stored(n) })

@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/netip"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/internal/sys/defence"
@@ -66,27 +65,13 @@ func withBeacons(v Verdict, beacons []reading) Verdict {
 	return v
 }
 
-// needsBeacon reports whether the probes of a replica that names no beacon can allow no tick. A trial is only warned. That is
-// a ledger which has most of its replicas on one machine, and which no seat has called from the Internet.
+// needsBeacon reports whether the probes of a replica that names no beacon can allow no tick.
 func (p *Prober) needsBeacon() bool {
 	if p.WithoutUplink || p.onLoopback() || len(p.peers) == 0 { // A lone replica starts only if it has named its exception.
 		return false
 	}
 	// A peer whose card has not been read counts as lost, and so allows no tick either way.
-	oneMachine := p.majority(func(other *peer) bool { return other.route.sameMachine })
-	known := p.majority(func(other *peer) bool { return other.route.to.IsValid() })
-	return known && (!oneMachine || p.calledFromInternet.Load())
-}
-
-// SeatCalled notes the address from which a seat has proved its key. A call from the Internet is never forgotten.
-func (p *Prober) SeatCalled(from netip.Addr) {
-	if len(p.beacons) > 0 || p.WithoutUplink || p.calledFromInternet.Load() || !onInternet(from) {
-		return
-	}
-	networks, _ := net.InterfaceAddrs() // Without the list, the caller is taken to be on none of them.
-	if !isNeighbour(from, networks) {
-		p.calledFromInternet.Store(true)
-	}
+	return p.majority(func(other *peer) bool { return other.route.to.IsValid() })
 }
 
 // mostReached is far more addresses than a replica's machine has.
@@ -109,28 +94,11 @@ func (p *Prober) ReachedAt() []netip.Addr {
 	return slices.Clone(p.reachedAt)
 }
 
-// isNeighbour reports whether a caller is on one of this machine's own networks. No router lies between, and so no uplink, however its address looks.
-func isNeighbour(caller netip.Addr, networks []net.Addr) bool {
-	return slices.ContainsFunc(networks, func(a net.Addr) bool {
-		network, ok := a.(*net.IPNet)
-		return ok && network.Contains(caller.AsSlice())
-	})
-}
-
 // unrouted has the ranges, besides the private ones, that the Internet does not carry. They are for carriers, examples and tests.
 var unrouted = []netip.Prefix{
 	netip.MustParsePrefix("100.64.0.0/10"), netip.MustParsePrefix("192.0.0.0/24"), netip.MustParsePrefix("192.0.2.0/24"),
 	netip.MustParsePrefix("198.18.0.0/15"), netip.MustParsePrefix("198.51.100.0/24"), netip.MustParsePrefix("203.0.113.0/24"),
 	netip.MustParsePrefix("240.0.0.0/4"), netip.MustParsePrefix("2001:2::/48"), netip.MustParsePrefix("2001:db8::/32"),
-}
-
-// NamesTheInternet reports whether a HOST:PORT is one of the Internet's, by its look alone. A name is if it has a dot.
-func NamesTheInternet(address string) bool {
-	host, _, _ := net.SplitHostPort(address)
-	if ip, err := netip.ParseAddr(host); err == nil {
-		return onInternet(ip.Unmap())
-	}
-	return strings.Contains(host, ".")
 }
 
 func onInternet(address netip.Addr) bool {

@@ -61,20 +61,16 @@ func TestReplicasThatShareAnUplinkTickOnlyWhileSomethingBeyondItEchoes(t *testin
 	}
 }
 
-func TestALedgerOnOneMachineIsATrialOnlyUntilASeatCallsFromTheInternet(t *testing.T) {
-	for from, want := range map[string]error{
-		"127.0.0.1": nil, "10.77.0.6": nil, "100.64.0.1": nil, "198.18.0.1": nil, "fd77::6": nil, "fe80::6": nil, "2001:db8::6": nil,
-		"11.0.0.6": ErrNoBeacon, "2a00::6": ErrNoBeacon,
-	} {
-		p, now := probed(Config{}, []time.Duration{ms, ms, ms, ms})
+// Nothing that a replica sees makes its chain a trial: not its own address, nor where its peers and its seats are (bug 112).
+func TestNoAddressExcusesALedgerFromNamingABeacon(t *testing.T) {
+	for _, host := range []string{"10.77.0.6", "100.64.0.1", "198.18.0.1", "fd77::6", "fe80::6", "2001:db8::6", "11.0.0.6", "2a00::6"} {
+		p, now := probed(Config{Address: net.JoinHostPort(host, "7701")}, []time.Duration{ms, ms, ms, ms})
 		for _, peer := range p.peers {
-			peer.route.sameMachine = true
+			peer.route.local = true
 		}
-		p.SeatCalled(netip.MustParseAddr(from))
-		p.SeatCalled(netip.MustParseAddr("10.0.0.1"))
-		got := p.verdictAt(now).Halt()
-		if !errors.Is(got, want) {
-			t.Errorf("after a call from %s, it makes no tick because of %v", from, got)
+		p.SeatReached(netip.MustParseAddr(host), netip.MustParseAddr("10.0.0.1"))
+		if got := p.verdictAt(now).Halt(); !errors.Is(got, ErrNoBeacon) {
+			t.Errorf("at %s, it makes no tick because of %v", host, got)
 		}
 	}
 }
@@ -148,18 +144,6 @@ func TestAReplicaSaysThatNoTickCanBeMadeOnlyIfThatLastsAndNoOtherCouldMakeOne(t 
 		mended := s.Look(began.Add(stallLasts+ms), Verdict{Pace: 0.5}, c.leading, c.anotherIsPrompt)
 		if early != nil || (later != nil) != c.says || mended != nil {
 			t.Errorf("%s: it says %v, then %v, and then %v", name, early, later, mended)
-		}
-	}
-}
-
-func TestACallerOnOneOfTheMachinesOwnNetworksHasCrossedNoUplink(t *testing.T) {
-	networks := []net.Addr{
-		&net.IPNet{IP: net.ParseIP("11.0.0.1"), Mask: net.CIDRMask(24, 32)},
-		&net.IPNet{IP: net.ParseIP("2a00::1"), Mask: net.CIDRMask(64, 128)},
-	}
-	for from, want := range map[string]bool{"11.0.0.6": true, "2a00::6": true, "11.0.1.6": false, "2a00:0:0:1::6": false} {
-		if isNeighbour(netip.MustParseAddr(from), networks) != want {
-			t.Errorf("%s is a neighbour: %v", from, !want)
 		}
 	}
 }

@@ -28,9 +28,8 @@ const lookEvery = 10 * time.Second
 // card is what a replica tells the others.
 type card struct {
 	Key     key        `json:"key"`
-	Address string     `json:"address"` // Seats reach it there. The host may be missing.
-	Prompt  bool       `json:"prompt"`  // Its own link would let the clock run at full speed.
-	Machine string     `json:"machine,omitempty"`
+	Address string     `json:"address"`           // Seats reach it there. The host may be missing.
+	Prompt  bool       `json:"prompt"`            // Its own link would let the clock run at full speed.
 	Beacons bool       `json:"beacons,omitempty"` // It names some, so the echoes of its probes may take any way.
 	Site    neighbours `json:"site,omitzero"`
 }
@@ -42,7 +41,7 @@ func (p *Prober) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			wait.Wake(peer.stale)
 		}
 	}
-	own := card{Key: p.key, Address: p.Address, Prompt: p.Verdict().Pace == 1, Machine: p.Machine, Beacons: len(p.beacons) > 0, Site: p.site()}
+	own := card{Key: p.key, Address: p.Address, Prompt: p.Verdict().Pace == 1, Beacons: len(p.beacons) > 0, Site: p.site()}
 	_ = json.NewEncoder(w).Encode(own) // The peer asks again.
 }
 
@@ -106,7 +105,6 @@ func (p *Prober) reroute(ctx context.Context, peer *peer, c card) error {
 	if c.Beacons {
 		r.echoExit = Exit{}
 	}
-	r.sameMachine = r.local || c.Machine != "" && c.Machine == p.Machine
 	if r.key != peer.route.key || r.to != peer.route.to {
 		peer.forget()
 	}

@@ -38,9 +38,7 @@ type Config struct {
 	LinkRate float64 // This is the speed of the link in bytes a second.
 	// Beacons has the addresses of hosts beyond the uplink that send probes back. If there are any, one of them must do so.
 	Beacons []string
-	// Machine tells this machine from every other. It is empty if that is not known.
-	Machine string
-	// WithoutUplink says that the operator wants ticks even if no probe crosses the uplink.
+	// WithoutUplink says that the chain is a trial, or that the operator wants ticks even if no probe crosses the uplink.
 	// It is "uplink" in the setting Without of replica.Config, which says what it gains and why it is off.
 	WithoutUplink bool
 	// Exit finds the way by which seats come, or returns the zero value. It may be nil, and may take a few seconds.
@@ -62,8 +60,6 @@ type Prober struct {
 	led     chan struct{} // It holds a token if the replica has just begun to lead.
 
 	lastExit atomic.Pointer[Exit] // It is nil until Exit has found one.
-
-	calledFromInternet atomic.Bool // A seat has, so the ledger is no trial.
 
 	reachedMu sync.Mutex
 	reachedAt []netip.Addr // Seats from the Internet have reached the machine at these addresses. There are at most mostReached.
@@ -98,8 +94,6 @@ type route struct {
 	to    netip.AddrPort
 	size  int  // Each datagram has this size.
 	local bool // The peer has an address of this machine's, so its probes cross no link.
-	// The peer runs on this machine, though perhaps in a network namespace of its own.
-	sameMachine bool
 	// Probes leave by exit, and the echoes of the peer's probes by echoExit.
 	exit, echoExit Exit
 	entry          int // If this is not 0, an echo counts only if it comes in by the interface with that index.

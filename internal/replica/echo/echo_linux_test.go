@@ -39,7 +39,7 @@ func start(t *testing.T, sites []*site, own int) {
 	at := free.LocalAddr().(*net.UDPAddr).AddrPort()
 	must(t, free.Close())
 	p := New(Config{
-		Own: own, Peers: []string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"}, Address: at.String(), LinkRate: 125e6,
+		Own: own, Peers: []string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"}, Address: at.String(), LinkRate: 125e6, WithoutUplink: true,
 		Defences: new(defence.List), Log: slog.New(slog.DiscardHandler),
 		Get: func(_ context.Context, peer int, path string, read func(io.Reader) error) error {
 			answer := httptest.NewRecorder()

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 )
 
 // ticksUnderBursts plays 100 blocks on a link that the probes do not cross. It is full for so long in every 2 s. The seat acts in each sweep.
@@ -63,13 +62,13 @@ func TestABurstThatNoProbeCrossedMakesATickOnlyIfEverySeatWasHeard(t *testing.T)
 	}
 }
 
-// The bursts are too short for the counter, and lose each answer. On real processes that is SITE=1, without BEACON, in tools/repro/flooded-link.sh.
-func TestAFloodOfOneUplinkBeforeMostReplicasHelpsNoLie(t *testing.T) {
-	bug := known.Bug(t, 112)
+// The bursts are too short for the counter, and lose each answer. A chain that is no trial, and names
+// neither a beacon nor the exception, has its leader call the roll (bug 112).
+func TestAFloodOfOneUplinkHelpsNoLieOnALedgerWithNoBeacon(t *testing.T) {
 	b := newTable(t, chain.KindProve, 1)
 	line := b.newSeat()
-	if ticks := b.ticksUnderBursts(140*time.Millisecond, func() { b.Ask(line) }); ticks > 0 {
-		bug.Errorf("%d ticks were made without the honest seat's move", ticks)
+	if ticks := b.ticksUnderBursts(140*time.Millisecond, func() { b.CallRoll(); b.Ask(line) }); ticks > 0 {
+		t.Errorf("%d ticks were made without the honest seat's move", ticks)
 	}
 }
 

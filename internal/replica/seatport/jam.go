@@ -37,7 +37,6 @@ func (p *Port) serveDatagrams(ctx context.Context, at net.Addr) {
 func (p *Port) noteCaller(s *socket) {
 	caller, own := s.ends()
 	if p.Probes != nil && caller != own {
-		p.Probes.SeatCalled(caller)
 		p.Probes.SeatReached(caller, own)
 	}
 }

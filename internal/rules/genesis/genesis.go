@@ -26,6 +26,8 @@ type Genesis struct {
 	// Authority is the key that signed the replicas' certificates. It lets a
 	// seat tell a replica from anyone else who answers at its address.
 	Authority chain.Key `json:"authority"`
+	// Trial says that the chain is only for play money. It may lack safe timing and beacons, so the promises do not hold on it.
+	Trial bool `json:"trial,omitzero"`
 
 	// Finalize sets these.
 	GuestDigest    chain.Hash `json:"guest_digest"`

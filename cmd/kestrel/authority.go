@@ -1,0 +1,72 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
+	"github.com/kestrel-bridge/kestrel/internal/setup"
+	"github.com/kestrel-bridge/kestrel/internal/ui/upkeep"
+)
+
+// authorityFlags are for the commands that sign as the chain's authority.
+type authorityFlags struct {
+	AuthorityKey string       `required:"" type:"path" placeholder:"FILE" help:"The authority's key file."`
+	Issued       setup.Issued `type:"path" placeholder:"DIR" help:"The record of what the authority has signed. By default it is the key's file name with .issued added."`
+}
+
+func (f authorityFlags) record() setup.Issued {
+	return cmp.Or(f.Issued, setup.IssuedBy(f.AuthorityKey))
+}
+
+func (f authorityFlags) secret() (ed25519.PrivateKey, error) {
+	secret, err := client.ReadKey(f.AuthorityKey)
+	if err != nil {
+		return nil, fmt.Errorf("--authority-key: %w", err)
+	}
+	return secret, nil
+}
+
+// consentFlags are for the commands that bring the authority's consent to the replicas.
+type consentFlags struct {
+	authorityFlags
+	Replicas []string      `required:"" placeholder:"ADDR" help:"The public ports of all the replicas."`
+	Chain    chain.Hash    `placeholder:"ID" help:"The chain's id. With it, replicas of any other chain are refused."`
+	Timeout  time.Duration `default:"1m" env:"-" help:"How long to wait for the replicas."`
+	caFlag
+}
+
+// withLogs waits for every replica, and calls decide with their logs and a function that gives the consent which fits those.
+func (f consentFlags) withLogs(ctx context.Context, decide func(logs upkeep.Logs, consent func(place.Action) error) error) error {
+	secret, err := f.secret()
+	if err != nil {
+		return err
+	}
+	issued, err := f.record().Roster(chain.KeyOf(secret))
+	if err != nil {
+		return err
+	}
+	ledger, _, err := f.dial(f.Replicas)
+	if err != nil {
+		return err
+	}
+	defer ledger.Close()
+	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
+	defer cancel()
+	logs, err := upkeep.InspectLogs(ctx, ledger, chain.KeyOf(secret), issued)
+	if err != nil {
+		return err
+	}
+	if f.Chain != (chain.Hash{}) && chain.ID(f.Chain) != logs.Chain {
+		return fmt.Errorf("the replicas serve chain %s, and not %s", logs.Chain, f.Chain)
+	}
+	if len(issued) == 0 && logs.NeedConsent() {
+		fmt.Printf("%s records no certificate, so a key that was replaced is refused only if a replica knows of that.\n", f.record())
+	}
+	return decide(logs, func(action place.Action) error { return upkeep.GiveConsent(ctx, ledger, secret, logs, action) })
+}

@@ -1,0 +1,89 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/lab/cluster"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
+)
+
+// unstarted has kestrel init lay out three replicas on loopback, and returns a function that restarts them all after a script.
+func unstarted(t *testing.T, flags string) (*terminal, func(script string)) {
+	needs.RealClock(t)
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	t.Cleanup(cancel)
+	var ports cluster.Ports
+	t.Cleanup(ports.Release)
+	addrs, err := ports.Take(9)
+	must(t, err)
+	list := func(from int) string { return strings.Join(addrs[from:from+3], ",") }
+	kestrel, err := os.Executable()
+	must(t, err)
+	term := &terminal{t: t, ctx: ctx, dir: t.TempDir()}
+	term.env = append(os.Environ(), "kestrel="+kestrel, "KESTREL_REPLICAS="+list(0), "KESTREL_AUTHORITY_KEY=cluster/authority.key", "XDG_STATE_HOME="+term.dir)
+	term.run(fmt.Sprintf("$kestrel init --replicas %s --peers %s --seat-ports %s %s", list(0), list(3), list(6), flags))
+	nodes, err := cluster.Open(term.dir + "/cluster")
+	must(t, err)
+	t.Cleanup(func() { must(t, nodes.Stop()) })
+	return term, func(script string) {
+		must(t, nodes.Stop())
+		term.run(script)
+		for _, node := range nodes.Replicas {
+			must(t, node.Start())
+		}
+	}
+}
+
+func awaitReadyz(text string) string {
+	return `until [[ $(curl -s ${KESTREL_REPLICAS%%,*}/readyz) == *"` + text + `"* ]]; do sleep 0.1; done`
+}
+
+func TestARealChainIsFoundedOnceAndRestoredByItsAuthority(t *testing.T) { // bugs 423, 441 and 525
+	term, restart := unstarted(t, "--no-trial --without uplink")
+	restart("cp -a cluster pristine")
+	term.run(awaitReadyz("run kestrel found"))
+	term.fail("$kestrel recover --yes", "nothing to go on from")
+	term.fail("$kestrel found --authority-key cluster/treasury.key", "the chain's authority is")
+	term.run("$kestrel found", "is founded")
+	term.run("$kestrel found", "has begun already")
+	term.run("$kestrel recover --yes", "no loss to accept")
+	const balance = "$kestrel balance --key cluster/authority.key"
+	term.run("$kestrel pay $($kestrel key show cluster/authority.key) 5 --key cluster/treasury.key --yes")
+
+	// New machines are given all that init wrote. Replica 2's key has been replaced since the backup.
+	restart(`for n in 1 2 3; do $kestrel backup --genesis cluster/genesis cluster/replica$n/data backup || true; done
+		mkdir new; $kestrel certify $($kestrel key new new/replica.key) --replica 2 --of 3 --generation 2 > new/certificate.json
+		rm -r cluster/replica?; cp -a pristine/replica? cluster`)
+	term.run(awaitReadyz("every log is empty"))
+	term.fail("$kestrel found", "generation 2 has replaced")
+	restart("rm -r cluster/replica1/data; cp -a backup cluster/replica1/data")
+	term.fail("$kestrel recover --yes", "generation 2 has replaced")
+	restart("cp new/* cluster/replica2/credentials; mv cluster/replica1/data restored")
+	term.fail("$kestrel found", "has begun before", "--again")
+
+	restart("rm -r cluster/replica1/data; mv restored cluster/replica1/data; sed -i '1i accept_loss_after = 738104926550317' cluster/replica1/config.toml")
+	term.fail("$kestrel found", "run kestrel recover")
+	term.fail("$kestrel recover", "replica 2 has lost its log", "add --yes")
+	term.run(awaitReadyz("run kestrel recover"))
+	term.run("$kestrel recover --yes", "The ledger goes on")
+	term.run(balance, "$5.00")
+	term.run("cat cluster/replica1/log", "accept_loss_after has been removed")
+}
+
+func TestATrialStartsByItselfButNotASecondTime(t *testing.T) {
+	term, restart := unstarted(t, "--set block_time=100ms")
+	restart("true")
+	term.run(awaitReadyz("ready")+"; curl -s --json {} ${KESTREL_REPLICAS%%,*}/kestrel.v1.Ledger/Status | tr -d ' '", `"trial":true`)
+	restart("rm -r cluster/replica?/data")
+	term.run(awaitReadyz("every log is empty"))
+	term.run("$kestrel found", "is founded")
+	restart("rm -r cluster/replica?/data")
+	term.fail("$kestrel found", "has begun before")
+	term.run("$kestrel found --again", "is founded")
+}

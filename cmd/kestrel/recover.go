@@ -1,0 +1,52 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
+	"github.com/kestrel-bridge/kestrel/internal/ui/upkeep"
+)
+
+type recoverCmd struct {
+	consentFlags
+
+	// Yes is off by default so that the operator first sees what would be lost. See journal/live-consent.md.
+	Yes bool `short:"y" env:"-" help:"Accept the loss. Without it, the command only shows what is left."`
+}
+
+// Help is kong's hook for a longer description.
+func (*recoverCmd) Help() string {
+	return "Start every replica first, with an empty disk if its own is lost. The ledger goes on from the best log among them, and loses any later block. " +
+		"What this signs counts only for the processes that are running now, so it excuses no other loss."
+}
+
+func (c *recoverCmd) Run(ctx context.Context) error {
+	return c.withLogs(ctx, func(logs upkeep.Logs, consent func(place.Action) error) error {
+		if !logs.NeedConsent() {
+			fmt.Println("Most replicas have their logs, so there is no loss to accept, and nothing was signed.")
+			return nil
+		}
+		if !logs.Begun() {
+			return errors.New("every log is empty, so there is nothing to go on from; mount the disks, or restore a backup")
+		}
+		for _, r := range logs.Replicas {
+			log := "has its log"
+			if r.Lost {
+				log = "has lost its log"
+			}
+			fmt.Printf("replica %d %s, is at entry %d and block %d, and has a key of generation %d\n",
+				r.Replica, log, r.Index, r.Height, logs.Roster.Holder(uint8(r.Replica)).Generation)
+		}
+		best := logs.Best()
+		if !c.Yes {
+			return fmt.Errorf("nothing was signed. To go on from entry %d of replica %d, and give up any later block, add --yes", best.Index, best.Replica)
+		}
+		if err := consent(place.ActionRecover); err != nil {
+			return err
+		}
+		fmt.Printf("The ledger goes on from entry %d of replica %d. Send again any later change of a seat or its playing key.\n", best.Index, best.Replica)
+		return nil
+	})
+}

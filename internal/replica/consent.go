@@ -1,0 +1,52 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"connectrpc.com/connect"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
+	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+)
+
+// maxConsent holds the consent for the largest ledger, in JSON.
+const maxConsent = 64 << 10
+
+// Inspect implements api.GateHandler.
+func (r *Replica) Inspect(context.Context, *api.InspectRequest) (*api.InspectResponse, error) {
+	status := r.member.Status()
+	var roster wire.Writer
+	status.Roster.Write(&roster)
+	return &api.InspectResponse{
+		Chain: r.chain.String(), Authority: r.authority.String(), Replica: uint32(r.member.ID()), Replicas: uint32(r.replicas),
+		Boot: status.Boot, Lost: status.Lost, Term: status.Last.Term, Index: status.Last.Index,
+		Height: r.applied.height(), Waiting: status.Waiting, Roster: roster,
+	}, nil
+}
+
+// Consent implements api.GateHandler.
+func (r *Replica) Consent(_ context.Context, request *api.ConsentRequest) (*api.ConsentResponse, error) {
+	consent, err := place.DecodeConsent(request.Consent)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("reading the consent: %w", err))
+	}
+	if consent.Chain != r.chain || !consent.SignedBy(r.authority) {
+		return nil, connect.NewError(connect.CodePermissionDenied, errors.New("the authority has not signed that consent for this chain"))
+	}
+	if err := r.member.Consent(consent); err != nil {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
+	}
+	return &api.ConsentResponse{}, nil
+}
+
+// FormatTrial gives a new data directory the log of a chain that has just been founded, so that a trial starts with no consent.
+// A real chain gets none, since a copy of all those directories would begin it again.
+func FormatTrial(dataDir string) error {
+	return consensus.Format(vfs.Default, filepath.Join(dataDir, logDir))
+}

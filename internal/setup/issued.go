@@ -1,0 +1,97 @@
+package setup
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
+	"github.com/kestrel-bridge/kestrel/internal/replica"
+	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
+)
+
+// Issued is the directory in which an authority records what it has signed, so that this outlasts every replica's disk.
+// It holds a copy of each certificate, and an empty file for each chain that was founded. Nothing in it is secret.
+type Issued string
+
+// IssuedBy names the directory that lies beside an authority's key.
+func IssuedBy(keyFile string) Issued { return Issued(keyFile + ".issued") }
+
+// Roster returns the authority's newest certificate for each place. It is empty if there is no record.
+func (dir Issued) Roster(authority chain.Key) (roster place.Roster, _ error) {
+	files, err := os.ReadDir(string(dir))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("reading the authority's record: %w", err)
+	}
+	for _, file := range files {
+		if filepath.Ext(file.Name()) != ".json" || strings.HasPrefix(file.Name(), ".") {
+			continue
+		}
+		path := filepath.Join(string(dir), file.Name())
+		c, signer, err := replica.ReadCertificate(path)
+		if err != nil {
+			return nil, fmt.Errorf("reading the authority's record: %w; put a good copy of that certificate in its place", err)
+		}
+		if signer != authority {
+			return nil, fmt.Errorf("%s is from another authority, %s; name this key's own record with --issued", path, signer)
+		}
+		roster, _ = roster.With(authority, c)
+	}
+	return roster, nil
+}
+
+// Add records a certificate. It refuses one that replaces no earlier key, unless it is the newest again.
+func (dir Issued) Add(c place.Certificate, authority chain.Key) error {
+	roster, err := dir.Roster(authority)
+	if err != nil {
+		return err
+	}
+	newest := roster.Holder(c.Place)
+	switch {
+	case c == newest:
+		return nil
+	case c.Generation <= newest.Generation:
+		return fmt.Errorf("%s has been issued already, to %s; give a higher generation", newest, newest.Key)
+	case len(roster) > 0 && roster[0].Replicas != c.Replicas:
+		return fmt.Errorf("the certificates in %s are for a chain of %d replicas; give that number as --of", dir, roster[0].Replicas)
+	}
+	return dir.create(fmt.Sprintf("replica-%d-generation-%d.json", c.Place, c.Generation), replica.CertificateText(c, authority))
+}
+
+func foundedFile(id chain.ID) string { return "founded-" + id.String() }
+
+// Founded reports whether a chain is recorded as founded.
+func (dir Issued) Founded(id chain.ID) bool {
+	_, err := os.Stat(filepath.Join(string(dir), foundedFile(id)))
+	return err == nil
+}
+
+// AddFounding records that a chain has been founded.
+func (dir Issued) AddFounding(id chain.ID) error {
+	if dir.Founded(id) {
+		return nil
+	}
+	return dir.create(foundedFile(id), nil)
+}
+
+// create writes a file that outlasts a power cut. It replaces none, so two commands at once cannot issue one generation.
+func (dir Issued) create(name string, text []byte) error {
+	path := filepath.Join(string(dir), name)
+	_ = os.MkdirAll(string(dir), 0o755) // If this fails, so does the next step.
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	if err != nil {
+		return fmt.Errorf("adding to the authority's record: %w; name another directory with --issued", err)
+	}
+	_, err = file.Write(text)
+	err = errors.Join(err, file.Sync(), file.Close(), storage.SyncDir(vfs.Default, string(dir)), storage.SyncDir(vfs.Default, filepath.Dir(string(dir))))
+	if err != nil {
+		return fmt.Errorf("adding to the authority's record: %w", errors.Join(err, os.Remove(path)))
+	}
+	return nil
+}
