@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+	"github.com/kestrel-bridge/kestrel/internal/sys/textfile"
 )
 
 // ErrKeyExposed reports a key file that others than its owner may use.
@@ -61,6 +62,7 @@ func ReadKey(path string) (ed25519.PrivateKey, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading the key file: %w", err)
 	}
+	text = textfile.Decode(text)
 	// A file of format 1 has no first line. Any later format must start with this one.
 	var version int
 	if _, err := fmt.Sscanf(string(text), "kestrel key %d", &version); err == nil && version != 1 {

@@ -89,6 +89,19 @@ groups:
         annotations:
           summary: "The defence {{ $labels.defence }} does not work on {{ $labels.instance }}. Its log says why."
 
+      - alert: CertificateExpiring
+        expr: kestrel_public_certificate_expiry_timestamp_seconds - time() < 21 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: A certificate of {{ $labels.instance }} expires within three weeks. Replace it, and restart the node.
+
+      # Once it has expired, Prometheus may refuse it too, and only NodeDown would fire.
+      - alert: CertificateAboutToExpire
+        expr: kestrel_public_certificate_expiry_timestamp_seconds - time() < 2 * 86400
+        labels: {severity: page}
+        annotations:
+          summary: A certificate of {{ $labels.instance }} expires within two days, or has expired. Clients then refuse the node.
+
       - alert: ProbesLost
         expr: kestrel_ledger_probed_peers < kestrel_ledger_peers_connected or kestrel_ledger_probe_pace < 1
         for: 5m

@@ -17,6 +17,20 @@ tests:
         exp_samples:
           - {labels: '{alertname="LieGaining"}', value: 1}
 
+  - name: a certificate gets a ticket three weeks before it expires, and a page two days before
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_public_certificate_expiry_timestamp_seconds{instance="in 30 days"}', values: 2592000x2}
+      - {series: 'kestrel_public_certificate_expiry_timestamp_seconds{instance="in 10 days"}', values: 864000x2}
+      - {series: 'kestrel_public_certificate_expiry_timestamp_seconds{instance="expired"}', values: 1x2}
+    promql_expr_test:
+      - expr: count by (instance, severity) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{instance="in 10 days", severity="ticket"}', value: 1}
+          - {labels: '{instance="expired", severity="ticket"}', value: 1}
+          - {labels: '{instance="expired", severity="page"}', value: 1}
+
   - name: the ticks that any dispute costs page nobody, and censorship does
     interval: 10s
     input_series:

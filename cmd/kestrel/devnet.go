@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -10,6 +11,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"github.com/alecthomas/kong"
 
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
@@ -21,7 +24,7 @@ import (
 const playMoney = 100_000_000_00
 
 type devnetCmd struct {
-	Dir        string `type:"path" default:"devnet" help:"Where it keeps its data. If a chain is there already, that is run, and the other flags do not apply."`
+	Dir        string `type:"path" default:"devnet" help:"Where it keeps its data. If a chain is there already, that is run, and flags that describe another are refused."`
 	Port       int    `default:"7401" help:"The first replica's port. The others follow it; peers start 100 higher, validators 200, providers 400, and the watcher 500."`
 	Validators int    `default:"1" help:"Honest validators."`
 	Providers  int    `default:"1" env:"-" help:"Providers, which buy withdrawals."`
@@ -29,8 +32,8 @@ type devnetCmd struct {
 	jsonFlag
 }
 
-func (c *devnetCmd) Run(ctx context.Context) (err error) {
-	devnet, err := c.open()
+func (c *devnetCmd) Run(ctx context.Context, typed *kong.Context) (err error) {
+	devnet, err := c.open(typed)
 	if err != nil {
 		return err
 	}
@@ -51,9 +54,12 @@ func (c *devnetCmd) Run(ctx context.Context) (err error) {
 	}
 }
 
-func (c *devnetCmd) open() (*cluster.Cluster, error) {
-	if devnet, err := cluster.Open(c.Dir); !errors.Is(err, fs.ErrNotExist) {
-		return devnet, err
+func (c *devnetCmd) open(typed *kong.Context) (*cluster.Cluster, error) {
+	switch devnet, err := cluster.Open(c.Dir); {
+	case err == nil:
+		return devnet, c.checkFlags(typed, devnet)
+	case !errors.Is(err, fs.ErrNotExist):
+		return nil, err
 	}
 	c.Accounts, c.Dishonest = cmp.Or(c.Accounts, 1000), cmp.Or(c.Dishonest, 10)
 	plan, err := c.plan("devnet", cluster.DevnetConstants())
@@ -65,6 +71,36 @@ func (c *devnetCmd) open() (*cluster.Cluster, error) {
 		return nil, err
 	}
 	return cluster.Open(c.Dir)
+}
+
+// checkFlags refuses the flags that ask for another devnet than the one in the directory. The command that made it passes.
+func (c *devnetCmd) checkFlags(typed *kong.Context, devnet *cluster.Cluster) error {
+	g, err := genesisdir.ReadManifest(filepath.Join(c.Dir, setup.GenesisDir))
+	if err != nil {
+		return err
+	}
+	plan, err := c.plan(g.Name, g.Constants)
+	if err != nil {
+		return err
+	}
+	otherConstants := plan.Constants != g.Constants
+	differs := map[string]bool{
+		"dir": false, "json": false, "name": plan.Name != g.Name, "guest": !bytes.Equal(plan.Guest, g.Guest),
+		"set": otherConstants, "constants": otherConstants, "scenario": otherConstants,
+		"port":       !strings.HasSuffix(devnet.Replicas[0].API, fmt.Sprint(":", c.Port)),
+		"validators": c.Validators != len(devnet.Validators), "providers": c.Providers != len(devnet.Providers),
+	}
+	for _, flag := range typed.Selected().Flags {
+		onLine := slices.ContainsFunc(typed.Path, func(p *kong.Path) bool { return p.Flag == flag })
+		given := onLine || slices.ContainsFunc(flag.Envs, func(name string) bool { return os.Getenv(name) != "" })
+		switch other, compared := differs[flag.Name]; {
+		case given && other:
+			return fmt.Errorf("%s holds a chain already, and --%s asks for another; leave that out, name a new --dir, or delete this one", c.Dir, flag.Name)
+		case given && !compared:
+			fmt.Fprintf(os.Stderr, "%s holds a chain already, so --%s has no effect.\n", c.Dir, flag.Name)
+		}
+	}
+	return nil
 }
 
 func (c *devnetCmd) announce(devnet *cluster.Cluster) error {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -18,6 +17,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/replica"
 	"github.com/kestrel-bridge/kestrel/internal/replica/echo"
 	"github.com/kestrel-bridge/kestrel/internal/setup"
+	"github.com/kestrel-bridge/kestrel/internal/sys/textfile"
 )
 
 type initCmd struct {
@@ -76,10 +76,13 @@ func (c *initCmd) tls() (*setup.TLS, error) {
 	if len(c.TLSCert) != len(c.TLSKey) || c.CA != nil && len(c.TLSCert) == 0 {
 		return nil, errors.New("each --tls-cert needs a --tls-key, and --ca needs both")
 	}
-	t := &setup.TLS{CA: c.CA}
+	t := new(setup.TLS)
+	if c.CA != nil {
+		t.CA = textfile.Decode(c.CA)
+	}
 	for i := range c.TLSCert {
-		chain, chainErr := os.ReadFile(c.TLSCert[i])
-		key, keyErr := os.ReadFile(c.TLSKey[i])
+		chain, chainErr := textfile.Read(c.TLSCert[i])
+		key, keyErr := textfile.Read(c.TLSKey[i])
 		if err := errors.Join(chainErr, keyErr); err != nil {
 			return nil, fmt.Errorf("reading a certificate: %w", err)
 		}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -63,7 +64,11 @@ type commands struct {
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
+	if len(os.Args) > 1 && os.Args[1] == "help" {
+		os.Args = slices.Concat(os.Args[:1], os.Args[2:], []string{"--help"})
+	}
 	cli := kong.Parse(&commands{}, append(moneyTypes(),
+		typedLists(),
 		kong.Name("kestrel"),
 		kong.Description("The withdrawal bridge for Kestrel."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),

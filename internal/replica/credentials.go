@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+	"github.com/kestrel-bridge/kestrel/internal/sys/textfile"
 )
 
 // These are the files in a directory of credentials. Only the first is secret.
@@ -76,7 +77,7 @@ func LoadCredentials(dir string) (place.Credentials, error) {
 
 // ReadCertificate reads a CertificateFile, and returns the authority that has signed it.
 func ReadCertificate(path string) (_ place.Certificate, authority chain.Key, _ error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return place.Certificate{}, chain.Key{}, err
 	}

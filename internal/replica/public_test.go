@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon/daemontest"
 )
 
@@ -20,6 +21,7 @@ func (c *cluster) stranger() daemontest.Stranger {
 func (c *cluster) callEverything(m *member, calls int, withdrawal chain.MoveID) (addr string) {
 	addr = m.cfg.Listen
 	c.stranger().CallEveryProcedure(c.t, addr, calls, daemontest.Samples{
+		"consent":  place.Consent{Chain: c.genesis.ID()}.Sign(authorityOf(c.genesis)).Encode(),
 		"envelope": c.sign(2, chain.Pay{To: account(3), Amount: 1}).Encode(),
 		"id":       withdrawal.String(), "key": account(1).String(), "epoch": 1, "from": 1,
 		"PartRequest": daemontest.Samples{"hash": withdrawal.String()},

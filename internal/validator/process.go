@@ -99,7 +99,7 @@ func (v *Validator) Handler(port *daemon.Port) http.Handler {
 	scrape.Register(registry, "kestrel_validator_", v.scrape)
 	port.Register(registry)
 	v.defences.Register(registry)
-	mux := daemon.NewMux(registry, v.Ready)
+	mux := daemon.NewMux(registry, port.Ready(v.Ready))
 	mux.Handle(api.NewWatcherHandler(service{v: v}, daemon.RPCOptions(maxRequest), api.OnlyFor(v.options.Seat.Chain)))
 	return mux
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+	"github.com/kestrel-bridge/kestrel/internal/sys/textfile"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
@@ -207,7 +208,7 @@ func readManifest(dir fs.FS) (*genesis.Genesis, error) {
 	if err != nil {
 		return nil, err
 	}
-	m, err := parseManifest(text)
+	m, err := parseManifest(textfile.Decode(text))
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", manifestFile, err)
 	}

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/replica"
 )
 
 // drillUnbondBlocks stands for the reference's week, so that stakes come back while the checker looks on.
@@ -72,6 +73,9 @@ func pathTicks(c chain.Constants) uint64 { return c.PathMoves() * c.TicksPerMove
 func checkConstants(d *document, c chain.Constants) error {
 	err := c.Validate()
 	if err == nil {
+		err = replica.FitsLog(c)
+	}
+	if err == nil {
 		return nil
 	}
 	key, _, _ := strings.Cut(err.Error(), " ") // any other complaint starts with its key
@@ -93,6 +97,7 @@ func ParseConstants(text []byte, c *chain.Constants) error {
 
 // SetConstant sets one constant by its key in a [chain] table.
 func SetConstant(c *chain.Constants, key, value string) error {
+	key, value = strings.TrimSpace(key), strings.TrimSpace(value)
 	d := &document{root: map[string]any{key: value}}
 	if number, err := strconv.ParseFloat(value, 64); err == nil {
 		d.root[key] = number

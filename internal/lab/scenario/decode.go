@@ -16,6 +16,7 @@ import (
 	"github.com/pelletier/go-toml/v2/unstable"
 
 	"github.com/kestrel-bridge/kestrel/internal/lab/setting"
+	"github.com/kestrel-bridge/kestrel/internal/sys/textfile"
 )
 
 // Error is a mistake in a scenario.
@@ -46,6 +47,7 @@ type document struct {
 }
 
 func readDocument(text []byte) (*document, error) {
+	text = textfile.Decode(text)
 	d := &document{lines: map[string]int{}}
 	if err := toml.Unmarshal(text, &d.root); err != nil {
 		e := &Error{Problem: strings.TrimPrefix(err.Error(), "toml: ")}

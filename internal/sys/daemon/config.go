@@ -18,6 +18,8 @@ import (
 
 	"github.com/alecthomas/kong"
 	"github.com/pelletier/go-toml/v2"
+
+	"github.com/kestrel-bridge/kestrel/internal/sys/textfile"
 )
 
 // ConfigFile is the type of a command's --config flag. Each key of the TOML
@@ -35,18 +37,25 @@ func (ConfigFile) BeforeResolve(ctx *kong.Context, trace *kong.Path) error {
 	if err != nil {
 		return err
 	}
-	flags := map[string]*kong.Flag{}
+	dir, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	flags, known := map[string]*kong.Flag{}, []string{}
 	for _, flag := range ctx.Selected().Flags {
 		if flag != trace.Flag {
 			flags[keyOf(flag)] = flag
+		}
+		if flag != trace.Flag && !flag.Hidden {
+			known = append(known, keyOf(flag))
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(values)) {
 		flag, ok := flags[key]
 		if !ok {
-			return fmt.Errorf("%s: unknown key %q; the keys are %s", path, key, strings.Join(slices.Sorted(maps.Keys(flags)), ", "))
+			return fmt.Errorf("%s: unknown key %q; the keys are %s", path, key, strings.Join(slices.Sorted(slices.Values(known)), ", "))
 		}
-		values[key], err = asFlag(flag, values[key], filepath.Dir(path))
+		values[key], err = asFlag(flag, values[key], dir)
 		if err != nil {
 			return fmt.Errorf("%s: %s %w", path, key, err)
 		}
@@ -86,7 +95,7 @@ func variableOf(key string) string { return "KESTREL_DAEMON_" + strings.ToUpper(
 func keyOf(flag *kong.Flag) string { return strings.ReplaceAll(flag.Name, "-", "_") }
 
 func readTOML(path string) (map[string]any, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, fmt.Errorf("reading the settings: %w; give --config a file such as those that kestrel init writes", err)
 	}
@@ -117,6 +126,10 @@ func asFlag(flag *kong.Flag, value any, dir string) (string, error) {
 		text = kong.JoinEscaped(items, ',')
 	}
 	if flag.Tag.Type == "path" && text != "" && !filepath.IsAbs(text) {
+		// A home differs between users. Either reading could lead a daemon away from the data that it has.
+		if text == "~" || strings.HasPrefix(text, "~/") {
+			return "", fmt.Errorf("cannot be %q, since no shell expands ~ in this file; write the whole path", text)
+		}
 		text = filepath.Join(dir, text)
 	}
 	trial, target := *flag.Value, reflect.New(flag.Target.Type()).Elem()

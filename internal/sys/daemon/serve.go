@@ -38,6 +38,9 @@ func NewRegistry() *prometheus.Registry {
 func (p *Port) Register(r prometheus.Registerer) {
 	scrape.Register(r, "kestrel_public_", func(out *scrape.Readings) {
 		p.update(func(s *schedule, _ time.Duration) { s.scrape(out) })
+		if p.tls != nil {
+			out.Gauge("certificate_expiry_timestamp_seconds", "When the first certificate in the port's chain expires.", float64(p.expiry().Unix()))
+		}
 	})
 }
 
