@@ -1,0 +1,8 @@
+# Bug 614: small slips of the command
+
+| what happened | now | test |
+|---|---|---|
+| `devnet --guest` and `--set` were ignored on an old directory. | A flag that asks for another guest, constant, name, port or number of nodes is refused. Any other is said to have no effect. Refusing them all would break running the same command again, which the devnet advises. | `TestADevnetRefusesFlagsThatAskForAnotherChain` |
+| A drill took a `block_moves` at which its replicas exit. | The scenario is refused, with the line. | `TestADrillRefusesBlocksThatNoReplicaCanCarry` |
+| `kestrel help` was an error. | It is `--help`, also for one command. | `TestHelpIsACommand` |
+| Tests left hundreds of `kestrel-spent-word-*` files in `/var/tmp` and the home. | [Those records are gone](live-consent.md). | |
