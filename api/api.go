@@ -43,12 +43,12 @@ func (c *Constants) Chain() chain.Constants {
 
 // NewReceipt is r in the schema's form.
 func NewReceipt(r chain.Receipt) *Receipt {
-	return &Receipt{Id: r.ID.String(), Reason: r.Reason.String(), Height: r.Height}
+	return &Receipt{Id: r.ID.String(), Reason: r.Reason.String(), Height: r.Height, Salt: r.Salt}
 }
 
 // Chain is the inverse of NewReceipt.
 func (r *Receipt) Chain() (chain.Receipt, error) {
-	c := chain.Receipt{Height: r.Height}
+	c := chain.Receipt{Height: r.Height, Salt: r.Salt}
 	err := errors.Join(c.ID.UnmarshalText([]byte(r.Id)), c.Reason.UnmarshalText([]byte(r.Reason)))
 	return c, err
 }

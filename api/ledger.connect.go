@@ -63,7 +63,8 @@ const (
 // LedgerClient is a client for the kestrel.v1.Ledger service.
 type LedgerClient interface {
 	// Submit answers each move of an envelope with its committed block or with a
-	// refusal. Sending an envelope again is always safe.
+	// refusal. Sending an envelope again is always safe. So is signing a new one
+	// with the same reference, for as long as Status says.
 	Submit(context.Context, *SubmitRequest) (*SubmitResponse, error)
 	// Follow streams every block from a height on. Between blocks it sends
 	// heartbeats, but only while the replica is in touch with a leader.
@@ -80,7 +81,7 @@ type LedgerClient interface {
 	Epoch(context.Context, *EpochRequest) (*EpochResponse, error)
 	// Game reads the game that is being played.
 	Game(context.Context, *GameRequest) (*GameResponse, error)
-	// Move finds a saved move of any kind by its id.
+	// Move finds a saved move of any kind by its id, or by its sender and its reference.
 	Move(context.Context, *MoveRequest) (*MoveResponse, error)
 	// Withdrawal says how far a withdrawal has come.
 	Withdrawal(context.Context, *WithdrawalRequest) (*WithdrawalResponse, error)
@@ -318,7 +319,8 @@ func (c *ledgerClient) Rates(ctx context.Context, req *RatesRequest) (*RatesResp
 // LedgerHandler is an implementation of the kestrel.v1.Ledger service.
 type LedgerHandler interface {
 	// Submit answers each move of an envelope with its committed block or with a
-	// refusal. Sending an envelope again is always safe.
+	// refusal. Sending an envelope again is always safe. So is signing a new one
+	// with the same reference, for as long as Status says.
 	Submit(context.Context, *SubmitRequest) (*SubmitResponse, error)
 	// Follow streams every block from a height on. Between blocks it sends
 	// heartbeats, but only while the replica is in touch with a leader.
@@ -335,7 +337,7 @@ type LedgerHandler interface {
 	Epoch(context.Context, *EpochRequest) (*EpochResponse, error)
 	// Game reads the game that is being played.
 	Game(context.Context, *GameRequest) (*GameResponse, error)
-	// Move finds a saved move of any kind by its id.
+	// Move finds a saved move of any kind by its id, or by its sender and its reference.
 	Move(context.Context, *MoveRequest) (*MoveResponse, error)
 	// Withdrawal says how far a withdrawal has come.
 	Withdrawal(context.Context, *WithdrawalRequest) (*WithdrawalResponse, error)

@@ -269,12 +269,16 @@ func (x *SubmitResponse) GetHeight() uint64 {
 
 type Receipt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// That of the move that was sent, unless the same payment was saved under its reference with
+	// another salt or expiry. The reason is then "duplicate", and this is the saved move's id.
+	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// "ok", or a refusal such as "late". A refused move changed nothing.
 	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The block that holds the move: set with "ok", and with "duplicate" when
-	// this very move was applied before.
-	Height        uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
+	// the move was saved before.
+	Height uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
+	// The saved move's salt, if that has a reference. It tells a sender whether its own try made the payment.
+	Salt          uint64 `protobuf:"varint,4,opt,name=salt,proto3" json:"salt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -326,6 +330,13 @@ func (x *Receipt) GetReason() string {
 func (x *Receipt) GetHeight() uint64 {
 	if x != nil {
 		return x.Height
+	}
+	return 0
+}
+
+func (x *Receipt) GetSalt() uint64 {
+	if x != nil {
+		return x.Salt
 	}
 	return 0
 }
@@ -518,6 +529,8 @@ type StatusResponse struct {
 	RecordedEpoch uint64 `protobuf:"varint,16,opt,name=recorded_epoch,json=recordedEpoch,proto3" json:"recorded_epoch,omitempty"`
 	// What a payment must add to open the next account. It rises past 5 million accounts.
 	AccountPrice uint64 `protobuf:"varint,20,opt,name=account_price,json=accountPrice,proto3" json:"account_price,omitempty"`
+	// For how many blocks a reference is remembered at least, whichever replica takes the move.
+	ReferenceBlocks uint64 `protobuf:"varint,39,opt,name=reference_blocks,json=referenceBlocks,proto3" json:"reference_blocks,omitempty"`
 	// Set while the escrow is too short to pay a confirmed epoch. Do not deposit then. The
 	// ledger cannot tell that a lie has won, so ask the watchers for their alarms too.
 	Alarm string `protobuf:"bytes,50,opt,name=alarm,proto3" json:"alarm,omitempty"`
@@ -674,6 +687,13 @@ func (x *StatusResponse) GetRecordedEpoch() uint64 {
 func (x *StatusResponse) GetAccountPrice() uint64 {
 	if x != nil {
 		return x.AccountPrice
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetReferenceBlocks() uint64 {
+	if x != nil {
+		return x.ReferenceBlocks
 	}
 	return 0
 }
@@ -2469,7 +2489,11 @@ type MoveRequest struct {
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The move's expiry, if the caller knows it. Without it, a replica that has
 	// pruned any block cannot say that a move is in none, and says "pruned".
-	Expiry        uint64 `protobuf:"varint,2,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	Expiry uint64 `protobuf:"varint,2,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	// In place of the id: the move's sender, and its reference's hash in 32 hexadecimal digits.
+	// A move that is older than Status's reference_blocks may be left out of the answer.
+	Sender        string `protobuf:"bytes,3,opt,name=sender,proto3" json:"sender,omitempty"`
+	Reference     string `protobuf:"bytes,4,opt,name=reference,proto3" json:"reference,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2516,6 +2540,20 @@ func (x *MoveRequest) GetExpiry() uint64 {
 		return x.Expiry
 	}
 	return 0
+}
+
+func (x *MoveRequest) GetSender() string {
+	if x != nil {
+		return x.Sender
+	}
+	return ""
+}
+
+func (x *MoveRequest) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
 }
 
 type MoveResponse struct {
@@ -2592,7 +2630,13 @@ type Move struct {
 	Fee uint64 `protobuf:"varint,9,opt,name=fee,proto3" json:"fee,omitempty"`
 	Tip uint64 `protobuf:"varint,10,opt,name=tip,proto3" json:"tip,omitempty"`
 	// Set if the move replaced a seat's playing key: the new one.
-	PlayingKey    string `protobuf:"bytes,11,opt,name=playing_key,json=playingKey,proto3" json:"playing_key,omitempty"`
+	PlayingKey string `protobuf:"bytes,11,opt,name=playing_key,json=playingKey,proto3" json:"playing_key,omitempty"`
+	// These four are set if the move has a reference. The first is its hash. Moves that are
+	// the same payment have the same intent, which is a digest of what they ask for.
+	Reference     string `protobuf:"bytes,36,opt,name=reference,proto3" json:"reference,omitempty"`
+	Intent        string `protobuf:"bytes,37,opt,name=intent,proto3" json:"intent,omitempty"`
+	Salt          uint64 `protobuf:"varint,38,opt,name=salt,proto3" json:"salt,omitempty"`
+	Expiry        uint64 `protobuf:"varint,39,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2702,6 +2746,34 @@ func (x *Move) GetPlayingKey() string {
 		return x.PlayingKey
 	}
 	return ""
+}
+
+func (x *Move) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *Move) GetIntent() string {
+	if x != nil {
+		return x.Intent
+	}
+	return ""
+}
+
+func (x *Move) GetSalt() uint64 {
+	if x != nil {
+		return x.Salt
+	}
+	return 0
+}
+
+func (x *Move) GetExpiry() uint64 {
+	if x != nil {
+		return x.Expiry
+	}
+	return 0
 }
 
 // MessageID names the number'th message of an epoch, counting from 0.
@@ -3855,11 +3927,12 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0eSubmitResponse\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12/\n" +
 	"\breceipts\x18\x02 \x03(\v2\x13.kestrel.v1.ReceiptR\breceipts\x12\x16\n" +
-	"\x06height\x18\x03 \x01(\x04R\x06height\"I\n" +
+	"\x06height\x18\x03 \x01(\x04R\x06height\"]\n" +
 	"\aReceipt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x16\n" +
-	"\x06height\x18\x03 \x01(\x04R\x06height\"@\n" +
+	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x12\n" +
+	"\x04salt\x18\x04 \x01(\x04R\x04salt\"@\n" +
 	"\rFollowRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x1b\n" +
 	"\tgame_only\x18\x02 \x01(\bR\bgameOnly\"r\n" +
@@ -3868,7 +3941,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\"\n" +
 	"\rblock_time_ms\x18\x03 \x01(\x04R\vblockTimeMs\x12\x12\n" +
 	"\x04rest\x18\x04 \x01(\rR\x04rest\"\x0f\n" +
-	"\rStatusRequest\"\x94\x05\n" +
+	"\rStatusRequest\"\xbf\x05\n" +
 	"\x0eStatusResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\tR\x04head\x12.\n" +
@@ -3888,7 +3961,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\runpaid_epochs\x18\x0e \x03(\x04R\funpaidEpochs\x12-\n" +
 	"\aprogram\x18\x0f \x01(\v2\x13.kestrel.v1.ProgramR\aprogram\x12%\n" +
 	"\x0erecorded_epoch\x18\x10 \x01(\x04R\rrecordedEpoch\x12#\n" +
-	"\raccount_price\x18\x14 \x01(\x04R\faccountPrice\x12\x14\n" +
+	"\raccount_price\x18\x14 \x01(\x04R\faccountPrice\x12)\n" +
+	"\x10reference_blocks\x18' \x01(\x04R\x0freferenceBlocks\x12\x14\n" +
 	"\x05alarm\x182 \x01(\tR\x05alarm\x120\n" +
 	"\bforecast\x183 \x01(\v2\x14.kestrel.v1.ForecastR\bforecast\x12\x14\n" +
 	"\x05trial\x18< \x01(\bR\x05trial\"\xad\x01\n" +
@@ -4042,13 +4116,15 @@ const file_ledger_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\tR\x03end\x12\x1a\n" +
 	"\bclaimant\x18\x03 \x01(\tR\bclaimant\x12\x14\n" +
 	"\x05total\x18\x04 \x01(\x04R\x05total\x12\x18\n" +
-	"\arefuted\x18\x05 \x01(\bR\arefuted\"5\n" +
+	"\arefuted\x18\x05 \x01(\bR\arefuted\"k\n" +
 	"\vMoveRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
-	"\x06expiry\x18\x02 \x01(\x04R\x06expiry\"L\n" +
+	"\x06expiry\x18\x02 \x01(\x04R\x06expiry\x12\x16\n" +
+	"\x06sender\x18\x03 \x01(\tR\x06sender\x12\x1c\n" +
+	"\treference\x18\x04 \x01(\tR\treference\"L\n" +
 	"\fMoveResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12$\n" +
-	"\x04move\x18\x02 \x01(\v2\x10.kestrel.v1.MoveR\x04move\"\xc2\x02\n" +
+	"\x04move\x18\x02 \x01(\v2\x10.kestrel.v1.MoveR\x04move\"\xa4\x03\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x16\n" +
@@ -4064,7 +4140,11 @@ const file_ledger_proto_rawDesc = "" +
 	"\x03tip\x18\n" +
 	" \x01(\x04R\x03tip\x12\x1f\n" +
 	"\vplaying_key\x18\v \x01(\tR\n" +
-	"playingKey\"O\n" +
+	"playingKey\x12\x1c\n" +
+	"\treference\x18$ \x01(\tR\treference\x12\x16\n" +
+	"\x06intent\x18% \x01(\tR\x06intent\x12\x12\n" +
+	"\x04salt\x18& \x01(\x04R\x04salt\x12\x16\n" +
+	"\x06expiry\x18' \x01(\x04R\x06expiry\"O\n" +
 	"\tMessageID\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +

@@ -187,7 +187,7 @@ func readHeader(r *wire.Reader) Header {
 func bodySize(entries []Entry) int {
 	size := 4
 	for _, e := range entries {
-		size += minEntrySize - minMoveSize + Size(e.Move)
+		size += e.size()
 	}
 	return size
 }

@@ -58,8 +58,10 @@ func writeMove(m Move, w *wire.Writer) {
 }
 
 // ReadMove reads what AppendMove wrote. If r has failed afterwards, the move may be nil.
-func ReadMove(r *wire.Reader) Move {
-	switch Kind(r.U8()) {
+func ReadMove(r *wire.Reader) Move { return readFields(r, Kind(r.U8())) }
+
+func readFields(r *wire.Reader, kind Kind) Move {
+	switch kind {
 	case KindPay:
 		return Pay{r.B32(), r.U64(), r.U64()}
 	case KindStake:
@@ -90,7 +92,7 @@ func ReadMove(r *wire.Reader) Move {
 		}
 		return m
 	}
-	r.Fail()
+	r.FailUnknown("move kind", uint8(kind))
 	return nil
 }
 

@@ -32,9 +32,10 @@ const (
 type Envelope struct {
 	Chain     ID
 	Sender    Key
-	Expiry    uint64 // the last height at which the moves may be applied
-	Salt      uint64 // tells apart moves that are otherwise the same
-	Tip       uint64 // a user move's bid for its place in a block, paid on top of its fee
+	Expiry    uint64        // the last height at which the moves may be applied
+	Salt      uint64        // tells apart moves that are otherwise the same
+	Tip       uint64        // a user move's bid for its place in a block, paid on top of its fee
+	Reference ReferenceHash // names a user move, unless it is zero
 	Moves     []Move
 	Signature [ed25519.SignatureSize]byte
 }
@@ -59,7 +60,7 @@ func (e Envelope) body() []byte {
 	w.U64(e.Expiry)
 	w.U64(e.Salt)
 	w.U64(e.Tip)
-	wire.WriteList(&w, e.Moves, writeMove)
+	wire.WriteList(&w, e.Entries(), Entry.writeWithOptions)
 	return w
 }
 
@@ -80,14 +81,15 @@ func DecodeEnvelope(data []byte) (Envelope, Reason) {
 		return Envelope{}, Oversized
 	}
 	for range n {
-		m := ReadMove(r)
-		switch {
+		var read Entry
+		read.readWithOptions(r)
+		switch m := read.Move; {
 		case m == nil, n > 1 && !m.Kind().Game():
 			return Envelope{}, Malformed
 		case !Fits(m):
 			return Envelope{}, Oversized
 		}
-		e.Moves = append(e.Moves, m)
+		e.Moves, e.Reference = append(e.Moves, read.Move), read.Reference
 	}
 	r.Raw(e.Signature[:])
 	if n == 0 || r.Done() != nil {
@@ -122,21 +124,22 @@ func Open(data []byte, chain ID) (Envelope, Reason) {
 func (e Envelope) Entries() []Entry {
 	entries := make([]Entry, len(e.Moves))
 	for i, m := range e.Moves {
-		entries[i] = Entry{e.Sender, e.Expiry, e.Salt, e.Tip, m}
+		entries[i] = Entry{Sender: e.Sender, Expiry: e.Expiry, Salt: e.Salt, Tip: e.Tip, Reference: e.Reference, Move: m}
 	}
 	return entries
 }
 
 // Entry is a move whose signature has been checked. Blocks hold entries.
 type Entry struct {
-	Sender Key
-	Expiry uint64
-	Salt   uint64
-	Tip    uint64
-	Move   Move
+	Sender    Key
+	Expiry    uint64
+	Salt      uint64
+	Tip       uint64
+	Reference ReferenceHash `json:",omitzero"`
+	Move      Move
 }
 
-// ID names the entry by its sender, its expiry, its salt and what it asks for. It
+// ID names the entry by its sender, its expiry, its salt, what it asks for and its reference. It
 // leaves out what the sender would pay to be served: the tip, the quotes for a fast
 // exit, and the limit on an account's price. The ledger applies an id once, so a sender
 // that keeps the expiry and the salt may sign again with other prices at any time, and
@@ -147,6 +150,13 @@ func (e Entry) ID(chain ID) MoveID {
 	w.B32(e.Sender)
 	w.U64(e.Expiry)
 	w.U64(e.Salt)
+	e.writeRequest(&w)
+	e.writeOptions(&w)
+	return sha256.Sum256(w)
+}
+
+// writeRequest writes the move without its prices.
+func (e Entry) writeRequest(w *wire.Writer) {
 	switch kind := e.Move.Kind(); kind {
 	case KindPay, KindWithdraw:
 		to, amount := Money(e.Move)
@@ -154,9 +164,8 @@ func (e Entry) ID(chain ID) MoveID {
 		w.B32(to)
 		w.U64(amount)
 	default:
-		writeMove(e.Move, &w)
+		writeMove(e.Move, w)
 	}
-	return sha256.Sum256(w)
 }
 
 const minEntrySize = 32 + 8 + 8 + 8 + minMoveSize
@@ -166,7 +175,20 @@ func (e Entry) write(w *wire.Writer) {
 	w.U64(e.Expiry)
 	w.U64(e.Salt)
 	w.U64(e.Tip)
-	writeMove(e.Move, w)
+	e.writeWithOptions(w)
 }
 
-func readEntry(r *wire.Reader) Entry { return Entry{r.B32(), r.U64(), r.U64(), r.U64(), ReadMove(r)} }
+// size is the length of what write writes.
+func (e Entry) size() int {
+	size := minEntrySize - minMoveSize + Size(e.Move)
+	if !e.Reference.IsZero() {
+		size += referenceSize
+	}
+	return size
+}
+
+func readEntry(r *wire.Reader) Entry {
+	e := Entry{Sender: r.B32(), Expiry: r.U64(), Salt: r.U64(), Tip: r.U64()}
+	e.readWithOptions(r)
+	return e
+}

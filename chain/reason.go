@@ -42,6 +42,7 @@ const (
 	ProviderDry
 	Uncovered
 	AccountTooDear
+	ReferenceTaken
 )
 
 type reasonText struct{ name, meaning string }
@@ -77,6 +78,7 @@ var reasons = []reasonText{
 	ProviderDry:    {"provider_dry", "the provider no longer has the money to pay that price"},
 	Uncovered:      {"uncovered", "the sender may have spent the balance in Kestrel that the quote counts on"},
 	AccountTooDear: {"account_too_dear", "opening the recipient's account costs more than the payment allows; send it again with a higher limit"},
+	ReferenceTaken: {"reference_taken", "the sender has used that reference for another move"},
 }
 
 func (r Reason) text() reasonText {
@@ -109,11 +111,15 @@ func (r *Reason) UnmarshalText(text []byte) error {
 
 // Receipt answers one move.
 type Receipt struct {
+	// ID is that of the move that was sent, unless the same payment was saved under its reference
+	// with another salt or expiry. The reason is then Duplicate, and ID is that of the saved move.
 	ID     MoveID `json:"id"`
 	Reason Reason `json:"reason"`
 	// Height is the committed block that holds the move. It is set with OK,
-	// and with Duplicate when this very move was applied before.
+	// and with Duplicate when the move was saved before.
 	Height uint64 `json:"height,omitempty"`
+	// Salt is that of the saved move, if that has a reference. It tells a sender whether its own try made the payment.
+	Salt uint64 `json:"salt,omitempty,string"`
 }
 
 // Saved reports whether the move is in a committed block.

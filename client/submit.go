@@ -49,14 +49,15 @@ func (c *Client) Sign(ctx context.Context, signer crypto.Signer, move chain.Move
 	return o.Sign(signer, 0)
 }
 
-// SubmitOne is Submit for an envelope of one move. The receipt holds the move's id in any case.
+// SubmitOne is Submit for an envelope of one move. The receipt holds the move's id in any case,
+// or that of the same payment, if that was saved before under its reference.
 func (c *Client) SubmitOne(ctx context.Context, e chain.Envelope) (chain.Receipt, error) {
 	if len(e.Moves) != 1 {
 		return chain.Receipt{}, errors.New("the envelope must hold exactly one move")
 	}
 	receipt := chain.Receipt{ID: e.Entries()[0].ID(e.Chain)}
 	receipts, err := c.Submit(ctx, e)
-	if len(receipts) == 1 && receipts[0].ID == receipt.ID {
+	if len(receipts) == 1 && (receipts[0].ID == receipt.ID || !e.Reference.IsZero() && receipts[0].Saved()) {
 		return receipts[0], nil
 	}
 	errors.As(err, &receipt.Reason)

@@ -1,0 +1,105 @@
+package client
+
+import (
+	"context"
+	"crypto"
+	"errors"
+	"fmt"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+var errNoReference = errors.New("the reference is empty; give the payment a name, such as an invoice's number")
+
+// SendOnce makes the payment that has a name, unless the ledger has it already. Any number of machines may call it, at once or
+// in turn, with nothing stored. All get the id and the height of one move, for as long as Status's ReferenceBlocks says.
+//
+// The error is chain.ReferenceTaken if the sender has used the name for another move. After any other error, call it again.
+// A move that is saved keeps its name even if Kestrel then rejects it.
+func (c *Client) SendOnce(ctx context.Context, signer crypto.Signer, reference string, move chain.Move) (chain.Receipt, error) {
+	sender, err := KeyOf(signer)
+	if err != nil {
+		return chain.Receipt{}, err
+	}
+	for {
+		o, err := c.PrepareOnce(ctx, sender, reference, move)
+		if err != nil {
+			return chain.Receipt{}, err
+		}
+		if receipt, err := c.SendOrder(ctx, signer, o); !errors.Is(err, chain.Expired) {
+			return receipt, err
+		}
+	}
+}
+
+// PrepareOnce is Prepare for a payment that has a name.
+func (c *Client) PrepareOnce(ctx context.Context, sender chain.Key, reference string, move chain.Move) (Order, error) {
+	if reference == "" {
+		return Order{}, errNoReference
+	}
+	o, err := c.Prepare(ctx, sender, move)
+	o.Reference = chain.HashReference(sender, reference)
+	return o, err
+}
+
+// FindReference finds the move that a sender saved under a reference. The answer's Move
+// is nil if there is none in the blocks for which the ledger remembers references.
+func (c *Client) FindReference(ctx context.Context, sender chain.Key, reference chain.ReferenceHash) (*api.MoveResponse, error) {
+	return query(ctx, c, api.LedgerClient.Move, &api.MoveRequest{Sender: sender.String(), Reference: reference.String()})
+}
+
+// Recall asks what has become of an order's reference, and sends nothing. The receipt is Saved if the ledger
+// has that payment, from this order or another. The error is chain.ReferenceTaken if it has another move.
+func (c *Client) Recall(ctx context.Context, o Order) (chain.Receipt, error) {
+	receipt := chain.Receipt{ID: o.ID()}
+	if o.Reference.IsZero() {
+		return receipt, errNoReference
+	}
+	if err := c.chain.meet("the order", o.Chain); err != nil {
+		return receipt, err
+	}
+	answer, err := c.FindReference(ctx, o.Sender, o.Reference)
+	saved := answer.GetMove()
+	switch {
+	case saved == nil:
+		return receipt, err
+	case saved.Intent != o.Intent().String():
+		receipt.Reason = chain.ReferenceTaken
+		return receipt, receipt.Reason
+	}
+	return (&api.Receipt{Id: saved.Id, Reason: chain.Duplicate.String(), Height: saved.Saved.GetHeight(), Salt: saved.Salt}).Chain()
+}
+
+// SellOnce is SendOnce for a fast exit of x.Amount. It is the same payment as a plain withdrawal of
+// that amount, so after an *Unsold the caller may go on with SendOnce. Otherwise it ends as Sell does.
+func (c *Client) SellOnce(ctx context.Context, signer crypto.Signer, reference string, to chain.Key, x FastExit) (chain.Receipt, error) {
+	sender, err := KeyOf(signer)
+	if err != nil {
+		return chain.Receipt{}, err
+	}
+	o, err := c.PrepareOnce(ctx, sender, reference, chain.Withdraw{To: to, Amount: x.Amount})
+	if err != nil {
+		return chain.Receipt{}, err
+	}
+	receipt, err := c.Sell(ctx, x, func(ctx context.Context, terms Terms) (chain.Receipt, error) {
+		o.Move = chain.Withdraw{To: to, Amount: x.Amount, Quotes: terms.Quotes}
+		e, err := o.Sign(signer, terms.Tip)
+		if err != nil {
+			return chain.Receipt{}, err
+		}
+		return c.SubmitOne(ctx, e)
+	})
+	if _, unsold := errors.AsType[*Unsold](err); !unsold {
+		return receipt, err
+	}
+	// Providers do not quote for money that an earlier try has withdrawn, and then nothing has asked the ledger.
+	earlier, recallErr := c.Recall(ctx, o)
+	if recallErr != nil {
+		return earlier, fmt.Errorf("no provider bought the withdrawal; looking for an earlier one: %w", recallErr)
+	}
+	if earlier.Saved() {
+		return earlier, nil
+	}
+	return receipt, err
+}
