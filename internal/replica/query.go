@@ -90,6 +90,8 @@ func (r *Replica) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 		Chain: r.chain.String(), Name: r.name, Trial: r.trial,
 		Constants: api.NewConstants(r.constants), DisputeBound: r.constants.Bounds().DisputeBound,
 		Program: &api.Program{Entry: r.program.Entry, DataStart: r.program.DataStart},
+
+		ReferenceBlocks: r.referenceBlocks(r.applied.height()),
 	}
 	return answer, r.read(ctx, func(l *ledger.Ledger) {
 		answer.Height = l.Height()

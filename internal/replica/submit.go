@@ -18,7 +18,7 @@ import (
 // decision answers each move of an envelope. It is true as of a committed block.
 type decision struct {
 	height   uint64
-	receipts []chain.Receipt // without their ids
+	receipts []chain.Receipt // without their ids, unless one is of another move than was sent
 }
 
 func (d decision) allSaved() bool {
@@ -31,6 +31,9 @@ type submission struct {
 	entries []chain.Entry
 	ids     []chain.MoveID
 }
+
+// named reports whether the submission is a user move with a reference.
+func (s submission) named() bool { return !s.entries[0].Reference.IsZero() }
 
 // Submit implements api.LedgerHandler.
 func (r *Replica) Submit(ctx context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {
@@ -49,7 +52,12 @@ func (r *Replica) Submit(ctx context.Context, request *api.SubmitRequest) (*api.
 	}
 	answer := &api.SubmitResponse{Height: d.height, Receipts: make([]*api.Receipt, len(d.receipts))}
 	for i, receipt := range d.receipts {
-		receipt.ID = s.ids[i]
+		if receipt.ID == (chain.MoveID{}) {
+			receipt.ID = s.ids[i]
+			if receipt.Saved() && s.named() {
+				receipt.Salt = s.entries[i].Salt
+			}
+		}
 		answer.Receipts[i] = api.NewReceipt(receipt)
 		r.metrics.refused(receipt.Reason)
 	}
@@ -61,7 +69,7 @@ func (r *Replica) Submit(ctx context.Context, request *api.SubmitRequest) (*api.
 // give one. It blames the replica's health only if something is wrong with that.
 func undecided(cause, unready error) error {
 	if pruned, ok := errors.AsType[archive.Pruned](cause); ok {
-		return connect.NewError(connect.CodeOutOfRange, fmt.Errorf("the move can no longer be saved, but it may have been: %w", pruned))
+		return connect.NewError(connect.CodeOutOfRange, fmt.Errorf("this replica cannot tell whether the move was saved before: %w", pruned))
 	}
 	if unready != nil && !errors.Is(cause, archive.ErrIncomplete) {
 		cause = unready
@@ -93,12 +101,29 @@ func (r *Replica) decide(ctx context.Context, s submission) (decision, error) {
 		}
 		d, decided = r.screen(s)
 	}
+	// The ledger remembers a reference only for a move's lifetime. The move has passed the screen at this
+	// height, so it expires before the ledger forgets a later block. The index answers for the earlier ones.
+	if !decided && s.named() {
+		if earlier, found, err := r.recallReference(ctx, s.entries[0], d.height); found || err != nil {
+			return earlier, err
+		}
+	}
 	var err error
 	if !decided {
 		d, err = r.sendToLeader(ctx, s, d.height)
 	}
 	if err != nil || d.allSaved() {
 		return d, err
+	}
+
+	// Whatever the refusal, the payment may have been made by another move with its reference.
+	if s.named() {
+		if earlier, found, err := r.recallReference(ctx, s.entries[0], d.height); found || err != nil {
+			return earlier, err
+		}
+		if d.receipts[0].Reason == chain.ReferenceTaken {
+			return decision{}, archive.ErrIncomplete
+		}
 	}
 
 	// An earlier copy may have been applied meanwhile, and the ledger forgets

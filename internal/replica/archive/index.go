@@ -13,7 +13,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
-// indexVersion must change whenever index does. An index of an older version is built anew.
+// indexVersion must change whenever index gives an existing block other keys. An index of an older version is built anew.
 const indexVersion = 8
 
 // A key is one of these bytes, then big-endian numbers or an id.
@@ -27,6 +27,7 @@ const (
 	keyFeed       = 'r' // account, event id: an event that touched it
 	keyFeedByKey  = 'y' // an account's key, event id: the same, if the block does not name its index
 	keyWithdrawal = 'w' // epoch, number: the id of a withdrawal
+	keyReference  = 'n' // sender, reference, height: the id of a move
 )
 
 func key(kind byte, numbers ...uint64) []byte {
@@ -63,6 +64,7 @@ type Move struct {
 	Sale   Sale
 	Tip    uint64
 	chain.Charge
+	Named
 
 	// Where the open inbox stood before the move: its epoch, the withdrawals
 	// that it held, and its messages. So a message has these as its numbers.
@@ -120,6 +122,10 @@ func indexMoves(chainID chain.ID, b *chain.Block, put func(key, value []byte)) {
 		w.U64(serial.Epoch)
 		w.U32(serial.Number)
 		w.U32(out.FirstMessage + messages)
+		if !e.Reference.IsZero() {
+			Named{e.Reference, e.Intent(), e.Salt, e.Expiry}.write(&w)
+			put(referenceKey(e.Sender, e.Reference, b.Height), id[:])
+		}
 		put(moveKey(id), w)
 		if kind == chain.KindWithdraw {
 			put(key(keyAccount, uint64(out.Messages[messages].From), serial.Epoch, uint64(serial.Number)), id[:])
@@ -154,7 +160,10 @@ func (a *Archive) Move(id chain.MoveID, since uint64) (Move, bool, error) {
 	r := wire.NewReader(value)
 	m := Move{
 		id, r.U64(), chain.Kind(r.U8()), r.B32(), r.B32(), r.U64(), Sale{chain.Account(r.U32()), r.U64(), r.U64()},
-		r.U64(), chain.Charge{Fee: r.U64(), Debit: r.U64()}, Serial{r.U64(), r.U32()}, r.U32(),
+		r.U64(), chain.Charge{Fee: r.U64(), Debit: r.U64()}, Named{}, Serial{r.U64(), r.U32()}, r.U32(),
+	}
+	if r.Holds(1) {
+		m.Named = readNamed(r)
 	}
 	if err := r.Done(); err != nil {
 		return Move{}, false, fmt.Errorf("reading move %s from the index: %w", id, err)

@@ -20,6 +20,7 @@ type view interface {
 	Height() uint64
 	Totals() Totals
 	AppliedAt(chain.MoveID) uint64
+	referenceUsed(reference) bool
 	blockHash(height uint64) chain.Hash
 	debitsAfter(height uint64, a chain.Account) uint64
 
@@ -75,7 +76,7 @@ func screen(v view, e chain.Entry) chain.Reason {
 	switch {
 	case !chain.Fits(e.Move):
 		return chain.Oversized
-	case e.Tip > 0 && e.Move.Kind().Game():
+	case (e.Tip > 0 || !e.Reference.IsZero()) && e.Move.Kind().Game():
 		return chain.Malformed
 	case e.Expiry < next:
 		return chain.Expired

@@ -138,5 +138,6 @@ func (d *Draft) keep() {
 	}
 	if d.height > l.constants.MoveLifetime {
 		l.applied.forget(d.height - l.constants.MoveLifetime)
+		l.references.forget(d.height - l.constants.MoveLifetime)
 	}
 }

@@ -38,6 +38,8 @@ type Ledger struct {
 	game      *game.Game
 	claims    []claimed // in the order of the game's; one that a block has made never changes
 	applied   appliedMoves
+
+	references usedReferences
 }
 
 // counters is the part of the state that a draft saves by copying.
@@ -65,6 +67,8 @@ func New(g *genesis.Genesis, judge Judge) (*Ledger, error) {
 		unbonding: map[chain.Account]Unbonding{},
 		epochs:    []Epoch{{Number: 1, OpenedAt: 1}},
 		applied:   newAppliedMoves(),
+
+		references: newUsedReferences(),
 	}
 	for i, a := range g.Accounts {
 		l.accounts.founders[i] = a.Key

@@ -14,6 +14,9 @@ import (
 // snapshotVersion is a snapshot's first byte. It also covers the game's graph inside.
 const snapshotVersion = 5
 
+// The tags of a snapshot's sections.
+const referencesSection = 1
+
 // CheckSnapshotVersion returns wire.ErrVersion for a snapshot from a release with another format.
 func CheckSnapshotVersion(snapshot []byte) error {
 	return wire.CheckFirstByte("the ledger's snapshot", snapshot, snapshotVersion)
@@ -33,6 +36,7 @@ func (l *Ledger) Freeze() Frozen {
 	settled := max(len(l.epochs)-2, 0)
 	c := *l
 	c.accounts, c.applied = l.accounts.freeze(), appliedMoves{blocks: maps.Clone(l.applied.blocks)}
+	c.references = usedReferences{blocks: maps.Clone(l.references.blocks)}
 	c.epochs, c.seats, c.unbonding = slices.Clone(l.epochs[settled:]), maps.Clone(l.seats), maps.Clone(l.unbonding)
 	if l.game != nil {
 		c.game = l.game.Freeze()
@@ -71,13 +75,14 @@ func (l *Ledger) Snapshot() []byte {
 	for _, e := range l.epochs {
 		sales += 4 + chain.SaleSize*len(e.sales)
 	}
-	w = append(make(wire.Writer, 0, len(w)+sales+l.accounts.size()+l.applied.size()+4+len(graph)), w...)
+	w = append(make(wire.Writer, 0, len(w)+sales+l.accounts.size()+l.applied.size()+4+len(graph)+l.references.size()), w...)
 	for _, e := range l.epochs {
 		wire.WriteList(&w, e.sales, chain.WriteSale)
 	}
 	l.accounts.write(&w)
 	l.applied.write(&w)
 	w.Bytes(graph)
+	w.Section(referencesSection, l.references.write)
 	return w
 }
 
@@ -133,6 +138,8 @@ func (l *Ledger) Load(snapshot []byte) (*Ledger, error) {
 	next.accounts = readAccounts(r, l.accounts.founders)
 	next.applied = readAppliedMoves(r)
 	graph := r.Bytes()
+	next.references = newUsedReferences()
+	r.Sections(wire.Sections{referencesSection: next.references.read})
 	r.Sections(wire.Sections{})
 	if len(next.epochs) == 0 {
 		r.Fail()

@@ -27,6 +27,9 @@ func (t terms) cost() uint64 { return max(t.amount+t.fee, t.staked) - t.staked }
 func termsOf(v view, e chain.Entry) (terms, chain.Reason) {
 	sender, _ := v.Account(e.Sender)
 	t, reason := terms{sender: sender, payer: sender, fee: v.Constants().MoveFee}, chain.OK
+	if !e.Reference.IsZero() && v.referenceUsed(reference{sender.Index, e.Reference}) {
+		return t, chain.ReferenceTaken // The replica finds out whether it was by the same payment.
+	}
 	switch m := e.Move.(type) {
 	case chain.Pay:
 		reason = checkPay(v, &t, m)
@@ -97,7 +100,13 @@ func checkUserMove(v view, used usage, e chain.Entry) (effect, chain.Reason) {
 		d.outcome.Charges = append(d.outcome.Charges, chain.Charge{Fee: t.fee, Debit: t.cost()})
 		d.applyUserMove(t, e.Move)
 		l.applied.add(id, d.height)
-		d.onUndo(func() { l.applied.forget(d.height) })
+		if !e.Reference.IsZero() {
+			l.references.add(reference{t.sender.Index, e.Reference}, d.height)
+		}
+		d.onUndo(func() {
+			l.applied.forget(d.height)
+			l.references.forget(d.height)
+		})
 	}, chain.OK
 }
 
