@@ -35,6 +35,7 @@ func TestTheTypeScriptVectorsAreCurrent(t *testing.T) {
 	v.addresses()
 	v.amounts()
 	v.bids()
+	v.references(t)
 	if *update {
 		if err := os.WriteFile(vectorsFile, v.text.Bytes(), 0o644); err != nil {
 			t.Fatal(err)
@@ -116,6 +117,31 @@ func (v *vectors) envelopes(t *testing.T) {
 		}
 		v.add("envelope", object{
 			"secret": hex.EncodeToString(secret.Seed()) + "\n", "order": o, "move": described, "tip": big(tip), "quotes": quotes,
+			"envelope": hex.EncodeToString(e.Encode()),
+		})
+	}
+}
+
+// references signs each kind of move with a reference. The names show that nothing is trimmed or normalised.
+func (v *vectors) references(t *testing.T) {
+	for turn, name := range []string{"row-17", "row-17 ", "Row-17", "\u00e9", "e\u0301", "请求 🦅", "a\x00b", "\ufeff1"} {
+		secret := v.secret()
+		move, described := v.move(turn, chain.KeyOf(v.secret()), 25_00)
+		o := Order{Chain: chain.ID(v.secret().Seed()), Sender: chain.KeyOf(secret), Expiry: v.random.Uint64(), Salt: v.random.Uint64(), Move: move}
+		o.Reference = chain.HashReference(o.Sender, name)
+		quotes := []object{}
+		if w, ok := move.(chain.Withdraw); ok {
+			q, described := v.quote(o.Chain, w.Amount)
+			w.Quotes, quotes = []chain.Quote{q}, append(quotes, described)
+			o.Move = w
+		}
+		e, err := o.Sign(secret, 7)
+		if err != nil {
+			t.Fatal(err)
+		}
+		v.add("reference", object{"sender": o.Sender, "name": name, "reference": o.Reference, "order": o, "intent": o.Intent().String()})
+		v.add("envelope", object{
+			"secret": hex.EncodeToString(secret.Seed()) + "\n", "order": o, "move": described, "tip": big(7), "quotes": quotes,
 			"envelope": hex.EncodeToString(e.Encode()),
 		})
 	}

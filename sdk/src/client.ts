@@ -9,6 +9,7 @@ import { Ledger, Stage } from './gen/ledger_pb.js';
 import type {
   FeedResponse,
   MessageID,
+  MoveResponse,
   Receipt,
   StatusResponse,
   VerdictResponse,
@@ -18,7 +19,7 @@ import type {
 import { Provider } from './gen/provider_pb.js';
 import { Watcher, type BalanceResponse } from './gen/watcher_pb.js';
 import type { Signer } from './key.js';
-import { Order, type Move, type Signed } from './move.js';
+import { hashReference, Order, type Move, type Signed } from './move.js';
 
 /** Each address is a host:port or a URL, and any host but loopback needs TLS. The watchers are in order of preference. */
 export interface ClientOptions {
@@ -52,6 +53,11 @@ export interface ClientOptions {
   fetch?: typeof globalThis.fetch;
 }
 
+export interface PrepareOptions extends CallOptions {
+  /** The payment's name. The order then need not be stored; see `sendOnce`. */
+  reference?: string;
+}
+
 export interface SendOptions extends CallOptions {
   /** The most to tip for the move, in cents. With 0n it never tips. */
   maxTip?: bigint;
@@ -68,8 +74,11 @@ export interface SellOptions extends CallOptions {
 
 /** A move that is in a committed block, and so is final. */
 export interface Saved {
+  /** It is not the order's own if the same payment was saved under its reference with another salt or expiry. */
   id: string;
   height: bigint;
+  /** The saved move's, if that has a reference. It tells whether this order made the payment. */
+  salt?: bigint;
 }
 
 /** A withdrawal that `sell` has seen saved. */
@@ -92,6 +101,8 @@ export class Refusal extends Error {
     super(`move ${order.id} was refused as ${reason}`);
   }
 }
+
+const saved = (order: Order, { id, height, salt }: Required<Saved>): Saved => (order.reference ? { id, height, salt } : { id, height });
 
 /** How long a watcher has to answer. */
 const PATIENCE_MS = 4000;
@@ -172,10 +183,49 @@ export class Client {
   }
 
   /** Makes a new order from an address, which lasts half a move's lifetime. It sends nothing. */
-  async prepare(sender: string, move: Move, options: CallOptions = {}): Promise<Order> {
+  async prepare(sender: string, move: Move, options: PrepareOptions = {}): Promise<Order> {
+    // A name that is given as undefined is a slip, and must not turn into a payment that has none.
+    const reference = 'reference' in options ? hashReference(sender, options.reference!) : undefined;
     const { chain, height, constants } = await this.ledger.status({}, options);
     const salt = BigInt(`0x${bytesToHex(randomBytes(8))}`);
-    return new Order({ chain, sender, expiry: height + 1n + constants!.moveLifetime / 2n, salt, move });
+    return new Order({ chain, sender, expiry: height + 1n + constants!.moveLifetime / 2n, salt, move, reference });
+  }
+
+  /**
+   * Makes the payment that has a name, unless the ledger has it already. Any number of machines may call it, at once or in turn, with
+   * nothing stored. All get one move, for as long as the status's `referenceBlocks` says. It throws the Refusal `reference_taken`
+   * if the sender has used the name for another move. After any other error, call it again.
+   */
+  async sendOnce(signer: Signer, reference: string, move: Move, options: SendOptions = {}): Promise<Saved> {
+    for (;;) {
+      try {
+        return await this.sendOrder(signer, await this.prepare(signer.address, move, { ...options, reference }), options);
+      } catch (error) {
+        if (!(error instanceof Refusal && error.reason === 'expired')) throw error;
+      }
+    }
+  }
+
+  /** Is `sendOnce` for a fast withdrawal. That is the same payment as a plain one, so `sendOnce` may follow an Unsold. */
+  async sellOnce(signer: Signer, reference: string, to: string, amount: bigint, options: SellOptions = {}): Promise<Sold> {
+    return this.sell(signer, await this.prepare(signer.address, { kind: 'withdraw', to, amount }, { ...options, reference }), options);
+  }
+
+  /**
+   * Finds the payment that an order asks for, and sends nothing. With a reference, another order
+   * may have made it, and this throws the Refusal `reference_taken` if the ledger has another move.
+   */
+  async recall(order: Order, options: CallOptions = {}): Promise<Saved | undefined> {
+    const { move } = await this.#find(order, options);
+    return move && saved(order, { ...move, height: move.saved!.height });
+  }
+
+  async #find(order: Order, options: CallOptions): Promise<MoveResponse> {
+    this.#keepTo(order);
+    const { id, expiry, sender, reference } = order;
+    const answer = await this.ledger.move(reference ? { sender, reference } : { id, expiry }, options);
+    if (reference && answer.move && answer.move.intent !== order.intent) throw new Refusal('reference_taken', order);
+    return answer;
   }
 
   /**
@@ -245,9 +295,9 @@ export class Client {
   /** Sends a signed move until it is saved, or throws a Refusal. That is safe at any time, and however often. */
   async deliver(signed: Signed, options: CallOptions = {}): Promise<Saved> {
     for (; ; await pause(this.#replicas.blockMs, options.signal)) {
-      const { id, height, reason } = await this.#submit(signed, options);
-      if (height > 0n) return { id, height }; // It may be a duplicate, whose first answer was lost.
-      if (reason !== 'busy') throw new Refusal(reason, signed.order);
+      const receipt = await this.#submit(signed, options);
+      if (receipt.height > 0n) return saved(signed.order, receipt); // It may be a duplicate, whose first answer was lost.
+      if (receipt.reason !== 'busy') throw new Refusal(receipt.reason, signed.order);
     }
   }
 
@@ -256,7 +306,8 @@ export class Client {
     const { refusal, receipts, height } = await this.#replicas.retry((replica, o) => replica.submit({ envelope }, o), options, 5 / 4);
     if (refusal) throw new Refusal(refusal, order);
     const [receipt] = receipts;
-    if (receipt?.id !== order.id) throw new Error(`the ledger's answer holds no receipt for move ${order.id}`);
+    if (!receipt || (receipt.id !== order.id && !(order.reference && receipt.height > 0n)))
+      throw new Error(`the ledger's answer holds no receipt for move ${order.id}`);
     this.#saw(height);
     return receipt;
   }
@@ -279,23 +330,23 @@ export class Client {
     if (move.kind !== 'withdraw') throw new Error('only a withdrawal can be sold');
     this.#keepTo(order);
     const selling = await this.#startSelling(sender, move.amount, options);
-    let saved = false;
+    let sold = false;
     for (; ; await pause(this.#replicas.blockMs / 2, options.signal)) {
       const terms = await selling.nextTerms(await this.ledger.rates({}, options), options.signal);
       if (terms) {
         const { height, reason } = await this.#submit(await order.sign(signer, terms.tip, terms.quotes), options);
-        saved = height > 0n;
-        if (saved) break;
+        sold = height > 0n;
+        if (sold) break;
         if (!WORTH_ANOTHER_TRY.includes(reason)) throw new Refusal(reason, order);
         selling.refused(reason);
       }
       if (!selling.hopeful) break;
     }
     // Even if nobody would buy it now, an earlier call may have sold it.
-    const { withdrawal, height } = await this.ledger.withdrawal({ id, expiry: order.expiry }, options);
-    if (!withdrawal && saved) throw new Error(`move ${id} is said to be saved, but no block holds it`);
-    if (!withdrawal) throw height >= order.expiry ? new Refusal('expired', order) : selling.unsold(order.expiry);
-    return { id, height: withdrawal.saved!.height, arrived: withdrawal.sale?.arrived };
+    const { move: found, height } = await this.#find(order, options);
+    if (!found && sold) throw new Error(`move ${id} is said to be saved, but no block holds it`);
+    if (!found) throw height >= order.expiry ? new Refusal('expired', order) : selling.unsold(order.expiry);
+    return { ...saved(order, { ...found, height: found.saved!.height }), arrived: found.withdrawal?.sale?.arrived };
   }
 
   async #startSelling(sender: string, amount: bigint, options: SellOptions, patient = false): Promise<Selling> {

@@ -3,12 +3,21 @@
 export { formatAddress, parseAddress } from './address.js';
 export { gatherAlarms, type Alarm, type Alarms, type AlarmSources } from './alarms.js';
 export { chooseTip, DEFAULT_MAX_TIP, limitAccountFee, type Market } from './bid.js';
-export { Client, Refusal, type ClientOptions, type Saved, type SellOptions, type SendOptions, type Sold } from './client.js';
+export {
+  Client,
+  Refusal,
+  type ClientOptions,
+  type PrepareOptions,
+  type Saved,
+  type SellOptions,
+  type SendOptions,
+  type Sold,
+} from './client.js';
 export { formatDollars, parseDollars } from './dollars.js';
 export { Pruned, type CallOptions } from './failover.js';
 export { Unsold, type Terms } from './fast.js';
 export { Key, type Signer } from './key.js';
-export { Order, type Move, type OrderFields, type Signed } from './move.js';
+export { hashReference, Order, type Move, type OrderFields, type Signed } from './move.js';
 export { verifyQuote } from './quote.js';
 
 export * from './gen/ledger_pb.js';

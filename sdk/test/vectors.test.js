@@ -5,7 +5,17 @@ import { readFileSync } from 'node:fs';
 import { test } from 'node:test';
 import { inspect } from 'node:util';
 
-import { chooseTip, formatAddress, formatDollars, Key, Order, parseAddress, parseDollars, verifyQuote } from '@kestrel-bridge/client';
+import {
+  chooseTip,
+  formatAddress,
+  formatDollars,
+  hashReference,
+  Key,
+  Order,
+  parseAddress,
+  parseDollars,
+  verifyQuote,
+} from '@kestrel-bridge/client';
 
 const hex = (bytes) => Buffer.from(bytes).toString('hex');
 const revive = (_, value) => (typeof value === 'string' && /^\d+n$/.test(value) ? BigInt(value.slice(0, -1)) : value);
@@ -35,6 +45,16 @@ test('orders, their ids and their envelopes', async () => {
     assert.throws(() => Order.parse(JSON.stringify({ ...v.order, salt: '1' })), /does not match its id/);
     await assert.rejects(order.sign(Key.generate(), 0n), /the order is from/);
     await assert.rejects(order.sign({ address: key.address, sign: (message) => key.sign(message.slice(1)) }, 0n), /does not hold/);
+  }
+});
+
+test('references', () => {
+  for (const { sender, name, reference, order, intent } of vectors('reference')) {
+    assert.deepEqual([hashReference(sender, name), Order.parse(JSON.stringify(order)).intent], [reference, intent]);
+    assert.throws(() => Order.parse(JSON.stringify({ ...order, format: 1, reference: undefined })), /does not match its id/);
+    for (const bad of ['', undefined, 17, '\ud83e']) assert.throws(() => hashReference(sender, bad), TypeError);
+    for (const bad of ['', name, '0'.repeat(32)])
+      assert.throws(() => Order.parse(JSON.stringify({ ...order, reference: bad })), RangeError);
   }
 });
 

@@ -451,7 +451,11 @@ func randomEntry(t *rapid.T, w *world) chain.Entry {
 	case chain.PayPage:
 		_, move = randomOutbox(w.ConfirmedEpoch())
 	}
-	return w.entry(key.Draw(t, "sender"), move)
+	e := w.entry(key.Draw(t, "sender"), move)
+	if !move.Kind().Game() {
+		e.Reference[0] = rapid.SampledFrom([]byte{0, 0, 0, 0, 1, 2, 3}).Draw(t, "reference")
+	}
+	return e
 }
 
 func TestRestoreRefusesADamagedSnapshot(t *testing.T) {

@@ -47,8 +47,11 @@ func (l *Ledger) referenceUsed(r reference) bool {
 	return used
 }
 
-// size is at least the length of the snapshot's section.
+// size is the length of the snapshot's section, with its tag.
 func (u usedReferences) size() int {
+	if len(u.blocks) == 0 {
+		return 0
+	}
 	size := 1 + 4 + 4
 	for _, list := range u.blocks {
 		size += 8 + 4 + referenceSize*len(list)
@@ -56,11 +59,7 @@ func (u usedReferences) size() int {
 	return size
 }
 
-// write writes nothing if there are none.
 func (u usedReferences) write(w *wire.Writer) {
-	if len(u.blocks) == 0 {
-		return
-	}
 	wire.WriteList(w, slices.Sorted(maps.Keys(u.blocks)), func(height uint64, w *wire.Writer) {
 		w.U64(height)
 		wire.WriteList(w, u.blocks[height], func(r reference, w *wire.Writer) { w.U32(uint32(r.sender)); w.Raw(r.hash[:]) })

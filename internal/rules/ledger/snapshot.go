@@ -82,7 +82,9 @@ func (l *Ledger) Snapshot() []byte {
 	l.accounts.write(&w)
 	l.applied.write(&w)
 	w.Bytes(graph)
-	w.Section(referencesSection, l.references.write)
+	if l.references.size() > 0 { // Even a section that is left out takes room while it is written.
+		w.Section(referencesSection, l.references.write)
+	}
 	return w
 }
 

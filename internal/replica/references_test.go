@@ -1,0 +1,265 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
+)
+
+// payOnce is a machine that has nothing but the key of account 1, and knows some replicas.
+func (c *cluster) payOnce(name string, move chain.Move, members ...*member) (chain.Receipt, error) {
+	return c.dial(members...).SendOnce(c.ctx, secret(1), name, move)
+}
+
+// paidUnder lists the ids of the moves that the blocks hold under each reference.
+func (c *cluster) paidUnder() map[chain.ReferenceHash][]chain.MoveID {
+	paid := map[chain.ReferenceHash][]chain.MoveID{}
+	for _, b := range c.blocks(c.dial(), c.status().Height) {
+		for _, e := range b.Entries {
+			paid[e.Reference] = append(paid[e.Reference], e.ID(c.genesis.ID()))
+		}
+	}
+	return paid
+}
+
+func shortLived() chain.Constants {
+	c := testConstants()
+	c.MoveLifetime = 20
+	return c
+}
+
+func TestEveryMachineGetsTheFirstReceiptOfAReference(t *testing.T) {
+	c := startCluster(t, 3, shortLived())
+	all := chain.Pay{To: account(2), Amount: testFunds} // A second try could not even be paid for.
+	o, err := c.dial().PrepareOnce(c.ctx, account(1), "row-17", all)
+	must(t, err)
+	if earlier, err := c.dial().Recall(c.ctx, o); earlier.Saved() || err != nil {
+		t.Fatalf("before it is sent: %+v, %v", earlier, err)
+	}
+	first, err := c.payOnce("row-17", all)
+	must(t, err)
+	want := chain.Receipt{ID: first.ID, Reason: chain.Duplicate, Height: first.Height, Salt: first.Salt}
+
+	for _, when := range []string{"while the ledger remembers it", "once only the index does"} {
+		for _, m := range c.members {
+			again, err := c.payOnce("row-17", all, m)
+			stored, storedErr := c.dial(m).SendOrder(c.ctx, secret(1), o) // The second time it has expired.
+			recalled, recallErr := c.dial(m).Recall(c.ctx, o)
+			if err := errors.Join(err, storedErr, recallErr); again != want || stored != want || recalled != want || err != nil {
+				t.Errorf("%s, %s answers %+v, %+v and %+v with %v, want %+v", when, m.name, again, stored, recalled, err, want)
+			}
+			other := o
+			other.Move = chain.Withdraw{To: account(2), Amount: testFunds}
+			_, recallErr = c.dial(m).Recall(c.ctx, other)
+			if got, err := c.payOnce("row-17", other.Move, m); got.Saved() || !errors.Is(err, chain.ReferenceTaken) || !errors.Is(recallErr, chain.ReferenceTaken) {
+				t.Errorf("%s, %s answers another move with %+v, %v and %v", when, m.name, got, err, recallErr)
+			}
+		}
+		c.awaitBlocks(2 * c.genesis.Constants.MoveLifetime)
+	}
+
+	feed, err := c.dial().Feed(c.ctx, &api.FeedRequest{Key: account(2).String()})
+	must(t, err)
+	if len(feed.Events) != 1 || feed.Events[0].Move.Reference != o.Reference.String() || feed.Events[0].Move.Salt != first.Salt || first.Salt == 0 {
+		t.Errorf("the recipient's feed is %v, after %+v", feed, first)
+	}
+	if back, err := c.dial().SendOnce(c.ctx, secret(2), "row-17", chain.Pay{To: account(1), Amount: 1}); err != nil || back.ID == first.ID {
+		t.Errorf("another sender's use of the name gives %+v, %v", back, err)
+	}
+	for _, bad := range []*api.MoveRequest{
+		{Sender: account(1).String()}, {Reference: o.Reference.String()}, {Sender: account(1).String(), Reference: "row-17"},
+		{Id: first.ID.String(), Sender: account(1).String(), Reference: o.Reference.String()},
+	} {
+		if _, err := once(c.members[0]).Move(c.ctx, bad); connect.CodeOf(err) != connect.CodeInvalidArgument {
+			t.Errorf("%v gives %v", bad, err)
+		}
+	}
+}
+
+// Each row is paid by three machines at once, through three replicas. One of them has the amount wrong.
+func TestReferencesPayOnceThroughAKilledLeaderAndAWipedReplica(t *testing.T) {
+	c := startCluster(t, 5, shortLived())
+	type try struct {
+		row    int64
+		amount uint64
+		chain.Receipt
+	}
+	var (
+		mu    sync.Mutex
+		tries []try
+		rows  atomic.Int64
+		done  atomic.Bool
+	)
+	var machines []*client.Client
+	for i := range c.members {
+		machines = append(machines, c.dial().Fork(i))
+	}
+	race := func(row int64, first int) {
+		var racing sync.WaitGroup
+		for i, amount := range []uint64{1, 1, 2} {
+			racing.Go(func() {
+				receipt, err := machines[(first+i)%len(machines)].SendOnce(c.ctx, secret(1), fmt.Sprint(row), chain.Pay{To: account(2), Amount: amount})
+				if err != nil && !errors.Is(err, chain.ReferenceTaken) {
+					t.Errorf("row %d: %v", row, err)
+					done.Store(true)
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				tries = append(tries, try{row, amount, receipt})
+			})
+		}
+		racing.Wait()
+	}
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	defer done.Store(true)
+	for worker := range 8 {
+		workers.Go(func() {
+			for !done.Load() {
+				row := rows.Add(1)
+				race(row, worker)
+				race(1+row/3, worker+1) // This is mostly older than the ledger's memory.
+			}
+		})
+	}
+	goOn := func() {
+		until := rows.Load() + 40
+		c.await("more rows", func() bool { return rows.Load() >= until || done.Load() })
+	}
+	goOn()
+	leader, followers := c.roles()
+	c.cutPower(leader)
+	goOn()
+	c.restart(followers[0], vfs.NewCrashableMem())
+	c.start(leader)
+	c.awaitServing(followers[0], true)
+	c.awaitBlocks(c.genesis.Constants.MoveLifetime)
+	goOn()
+	done.Store(true)
+	workers.Wait()
+	late, err := c.payOnce("1", chain.Pay{To: account(2), Amount: 3}, followers[0])
+	if !errors.Is(err, chain.ReferenceTaken) {
+		t.Errorf("the wiped replica answers a new move for the first row with %+v, %v", late, err)
+	}
+
+	paid, amounts, sum := c.paidUnder(), map[int64]uint64{}, uint64(0)
+	for _, try := range tries {
+		if ids := paid[chain.HashReference(account(1), fmt.Sprint(try.row))]; len(ids) != 1 || try.Saved() && try.ID != ids[0] {
+			t.Fatalf("row %d was paid by %v, and a machine was told %+v", try.row, ids, try.Receipt)
+		}
+		if try.Saved() && amounts[try.row] == 0 {
+			amounts[try.row], sum = try.amount, sum+try.amount
+		}
+	}
+	for _, try := range tries {
+		if try.Saved() != (try.amount == amounts[try.row]) {
+			t.Fatalf("row %d paid %d, and a machine that asked for %d was told %+v", try.row, amounts[try.row], try.amount, try.Receipt)
+		}
+	}
+	recipient, err := c.dial().Account(c.ctx, account(2))
+	if err != nil || recipient.Account.Balance != testFunds+sum || int64(len(amounts)) != rows.Load() {
+		t.Errorf("%d of %d rows came to %d, and the recipient has %v, %v", len(amounts), rows.Load(), sum, recipient, err)
+	}
+}
+
+// submitNamed tries a new payment once, at one replica.
+func (c *cluster) submitNamed(m *member, name string) (*api.SubmitResponse, error) {
+	o, err := c.dial().PrepareOnce(c.ctx, account(1), name, chain.Pay{To: account(2), Amount: 1})
+	must(c.t, err)
+	e, err := o.Sign(secret(1), 0)
+	must(c.t, err)
+	return once(m).Submit(c.ctx, &api.SubmitRequest{Envelope: e.Encode()})
+}
+
+func TestAReplicaWithAGapTakesNoMoveWithAReference(t *testing.T) {
+	c := startAged(t, 3)
+	wiped, first := c.members[0], "/data/archive/blocks/000000000000.blocks"
+	wiped.stop()
+	backup := wiped.disk
+	for _, m := range c.members[1:] {
+		must(t, m.disk.Remove(first))
+	}
+	wiped.disk = vfs.NewCrashableMem()
+	c.start(wiped)
+	c.awaitServing(wiped, true)
+	c.await("all that the peers have", func() bool { return c.diskOf(wiped).GetBlocksLacking() == 1023 })
+
+	reference := chain.HashReference(account(1), "row-17")
+	answer, err := c.submitNamed(wiped, "row-17")
+	found, findErr := once(wiped).Move(c.ctx, &api.MoveRequest{Sender: account(1).String(), Reference: reference.String()})
+	if connect.CodeOf(err) != connect.CodeUnavailable || connect.CodeOf(findErr) != connect.CodeUnavailable {
+		t.Errorf("without its first blocks it answers %v, %v and %v, %v", answer, err, found, findErr)
+	}
+	_, err = c.dial(wiped).Send(c.ctx, secret(1), chain.Pay{To: account(2), Amount: 1})
+	must(t, err)
+
+	must(t, vfs.CopyAcrossFS(backup, first, c.members[1].disk, first))
+	c.awaitWhole(wiped)
+	if found, err := c.dial(wiped).FindReference(c.ctx, account(1), reference); err != nil || found.Move != nil {
+		t.Errorf("the move that it did not take is %v, %v", found, err)
+	}
+	_, err = c.payOnce("row-17", chain.Pay{To: account(2), Amount: 1}, wiped)
+	must(t, err)
+}
+
+func (c *cluster) awaitReferenceBlocks(m *member, want uint64) {
+	c.await(fmt.Sprint(m.name, " to promise ", want, " blocks"), func() bool {
+		status, err := once(m).Status(c.ctx, &api.StatusRequest{})
+		return err == nil && status.ReferenceBlocks == want
+	})
+}
+
+func TestAReplicaThatKeepsLessThanAMajorityLeavesReferencesToTheOthers(t *testing.T) {
+	c := startAgedKeeping(t, brief, Forever, Forever)
+	short := c.members[0]
+	c.awaitFloor(short, true)
+	c.awaitReferenceBlocks(short, DefaultRetention.span(c.genesis.Constants))
+	if answer, err := c.submitNamed(short, "row-17"); connect.CodeOf(err) != connect.CodeOutOfRange {
+		t.Errorf("it answers %v, %v", answer, err)
+	}
+	_, err := c.payOnce("row-17", chain.Pay{To: account(2), Amount: 1}) // It starts with the short one.
+	must(t, err)
+
+	c.members[1].cfg.Retention = brief
+	c.restart(c.members[1], c.members[1].disk)
+	for _, m := range c.members {
+		c.awaitReferenceBlocks(m, brief.span(c.genesis.Constants))
+	}
+	_, err = c.payOnce("row-18", chain.Pay{To: account(2), Amount: 1}, short)
+	must(t, err)
+}
+
+func TestTheRetentionOfAMajority(t *testing.T) {
+	const own, long = 5, 100
+	for _, c := range []struct {
+		replicas    int
+		heard       []uint64
+		least, most uint64
+	}{
+		{1, nil, own, own},
+		{2, []uint64{9}, own, own},
+		{3, nil, 0, long},
+		{3, []uint64{9}, own, 9},
+		{4, []uint64{9, 9, 1}, own, own},
+		{5, []uint64{own, own}, own, own},
+		{5, []uint64{9, 8, 7, 1}, 7, 7},
+	} {
+		var p peerRetentions
+		for i, blocks := range c.heard {
+			p.hear(consensus.ID(i), blocks)
+		}
+		if least, most := p.ofMajority(c.replicas, own, 0), p.ofMajority(c.replicas, own, long); least != c.least || most != c.most {
+			t.Errorf("%+v: it lies between %d and %d", c, least, most)
+		}
+	}
+}
