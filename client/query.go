@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"time"
 
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
@@ -134,6 +137,9 @@ func (c *Client) Withdrawals(ctx context.Context, key chain.Key, before chain.Mo
 // Feed lists a page of all that has touched an account. To go on, pass the answer's Cursor.
 // It lacks the verdicts on deposits and transfers, so whoever credits those calls Watcher.Feed.
 func (c *Client) Feed(ctx context.Context, request *api.FeedRequest) (*api.FeedResponse, error) {
+	if _, err := proto.Marshal(request); err != nil { // Such a call would be taken for a replica's failure, and made again for ever.
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
 	return list(ctx, c, api.LedgerClient.Feed, request, func(a *api.FeedResponse) bool {
 		if request.GetNewestFirst() {
 			return !a.More

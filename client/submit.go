@@ -23,12 +23,16 @@ func (c *Client) Submit(ctx context.Context, e chain.Envelope) ([]chain.Receipt,
 	return c.SubmitRaw(ctx, e.Encode())
 }
 
+// surelyFits is the size of an envelope that no replica finds too large to read. For
+// one that small, "resource exhausted" is a gateway's limit on calls, and will pass.
+const surelyFits = 64 << 10
+
 // SubmitRaw is Submit for an envelope that is already encoded.
 func (c *Client) SubmitRaw(ctx context.Context, envelope []byte) ([]chain.Receipt, error) {
 	var answer *api.SubmitResponse
 	err := c.retry(ctx, c.pace()*5/4, func(ctx context.Context, r replica) (err error) {
 		answer, err = r.Submit(ctx, &api.SubmitRequest{Envelope: envelope})
-		if connect.CodeOf(err) == connect.CodeResourceExhausted {
+		if connect.CodeOf(err) == connect.CodeResourceExhausted && len(envelope) > surelyFits {
 			return chain.Oversized
 		}
 		return err

@@ -11,7 +11,10 @@ export function uint(size: number, value: bigint): Uint8Array {
 }
 
 /** Writes a hash, or a chain's id. */
-export function hash(digits: string): Uint8Array {
-  if (digits.length !== 64) throw new Error('a hash, or the id of a chain, is 64 hexadecimal digits');
-  return hexToBytes(digits);
+export const hash = (digits: string): Uint8Array => hexToBytes(hashText(digits));
+
+/** Checks a hash or a chain's id, and returns it in small letters, as the ledger writes it. */
+export function hashText(digits: string): string {
+  if (!/^[0-9a-f]{64}$/i.test(digits)) throw new Error('a hash, or the id of a chain, is 64 hexadecimal digits');
+  return digits.toLowerCase();
 }

@@ -1,8 +1,10 @@
+import { create, toBinary, type DescMethod } from '@bufbuild/protobuf';
 import type { Client as Rpc } from '@connectrpc/connect';
 import { bytesToHex, randomBytes } from '@noble/hashes/utils.js';
 
 import { chooseTip, DEFAULT_MAX_TIP, limitAccountFee, rebidMs, type Market } from './bid.js';
-import { dial, Failover, naming, pause, type CallOptions } from './failover.js';
+import { hashText } from './bytes.js';
+import { dial, Failover, naming, OtherChain, pause, type CallOptions } from './failover.js';
 import { Selling, WORTH_ANOTHER_TRY, type Known, type Terms } from './fast.js';
 import { judge } from './feed.js';
 import { Ledger, Stage } from './gen/ledger_pb.js';
@@ -104,6 +106,15 @@ export class Refusal extends Error {
 
 const saved = (order: Order, { id, height, salt }: Required<Saved>): Saved => (order.reference ? { id, height, salt } : { id, height });
 
+// A call that fails on its way out would be taken for a replica's failure, and made again for ever.
+function checkEncodes({ input, name }: DescMethod, request: object) {
+  try {
+    toBinary(input, create(input, request as {}));
+  } catch (cause) {
+    throw new TypeError(`the request for ${name} cannot be encoded: ${(cause as Error).message}`, { cause });
+  }
+}
+
 /** How long a watcher has to answer. */
 const PATIENCE_MS = 4000;
 /** Anyone can run a watcher or a provider. This is far more bytes than a quote, a balance or a verdict takes. */
@@ -139,14 +150,15 @@ export class Client {
     this.#replicas = new Failover(replicas, fetch, inOrder);
     this.#watchers = watchers.map((address) => dial(Watcher, address, fetch, MAX_STRANGERS_ANSWER));
     this.#providers = providers.map((address) => ({ address, rpc: dial(Provider, address, fetch, MAX_STRANGERS_ANSWER) }));
-    this.#chain = chain;
+    this.#chain = chain === undefined ? undefined : hashText(chain);
     const queries = Ledger.methods.map((method) => method.localName).filter((name) => !['submit', 'follow', 'replica'].includes(name));
     this.ledger = Object.fromEntries(
       queries.map((name) => [name, (request: object, options?: CallOptions) => this.#query(name as keyof Queries, request, options)]),
     ) as Client['ledger'];
   }
 
-  #query(name: keyof Queries, request: object, options?: CallOptions) {
+  async #query(name: keyof Queries, request: object, options?: CallOptions) {
+    checkEncodes(Ledger.method[name], request);
     const floor = this.#height;
     const call = async (replica: Rpc<typeof Ledger>, options: CallOptions) => {
       const answer = await replica[name](request, options);
@@ -165,13 +177,13 @@ export class Client {
   }
 
   #learn(status: StatusResponse) {
-    if (status.chain !== (this.#chain ??= status.chain)) throw new Error(`the replica is of another chain, ${status.chain}`);
+    if (status.chain !== (this.#chain ??= status.chain)) throw new OtherChain(`the replica is of another chain, ${status.chain}`);
     this.#replicas.blockMs = Number(status.constants!.blockTimeNs / 1_000_000n);
   }
 
   // The replicas of another chain would say that no block holds an order, or that it is refused.
   #keepTo({ chain }: Order) {
-    if (chain !== (this.#chain ??= chain)) throw new Error(`the order is of another chain, ${chain}`);
+    if (chain !== (this.#chain ??= chain)) throw new OtherChain(`the order is of another chain, ${chain}`);
   }
 
   #saw(height: bigint) {
@@ -303,6 +315,7 @@ export class Client {
 
   async #submit({ order, envelope }: Signed, options: CallOptions): Promise<Receipt> {
     this.#keepTo(order);
+    checkEncodes(Ledger.method.submit, { envelope });
     const { refusal, receipts, height } = await this.#replicas.retry((replica, o) => replica.submit({ envelope }, o), options, 5 / 4);
     if (refusal) throw new Refusal(refusal, order);
     const [receipt] = receipts;

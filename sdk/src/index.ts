@@ -14,7 +14,7 @@ export {
   type Sold,
 } from './client.js';
 export { formatDollars, parseDollars } from './dollars.js';
-export { Pruned, type CallOptions } from './failover.js';
+export { GatewayError, OtherChain, Pruned, type CallOptions } from './failover.js';
 export { Unsold, type Terms } from './fast.js';
 export { Key, type Signer } from './key.js';
 export { hashReference, Order, type Move, type OrderFields, type Signed } from './move.js';
