@@ -46,7 +46,8 @@ type Terms struct {
 // expires, any copy that was ever sent may still be saved, so prepare no other. The same order may
 // be sent without quotes. If an earlier call sold it, it now looks like an overdraft, so look its id up.
 type Unsold struct {
-	// Overdraft says that every provider calls the withdrawal one. A liar may choose a moment when the others are silent.
+	// Overdraft says that every provider calls the withdrawal one, and has executed all the blocks from before the
+	// sale began. A liar may choose a moment when the others are silent.
 	Overdraft bool
 	// Why has a sentence for each provider.
 	Why []string
@@ -80,6 +81,7 @@ func (c *Client) Sell(ctx context.Context, x FastExit, send func(context.Context
 		if err != nil {
 			return chain.Receipt{}, fmt.Errorf("asking for the going rate: %w", err)
 		}
+		s.began = cmp.Or(s.began, rates.Height)
 		terms, carried := s.choose(s.gather(ctx, try), rates.Height, s.tip(rates, c.maxTip))
 		if len(carried) > 0 {
 			terms.Try, s.sent = try, true
@@ -103,7 +105,7 @@ func (c *Client) Sell(ctx context.Context, x FastExit, send func(context.Context
 }
 
 // Gather is the terms of a first try, with a given tip. It sends nothing, so it serves to
-// show a price. The error is an *Unsold.
+// show a price. The error is an *Unsold. It does not ask the ledger, and so cannot tell whether a provider is behind.
 func (x FastExit) Gather(ctx context.Context, tip uint64) (Terms, error) {
 	s := newSelling(x)
 	terms, carried := s.choose(s.gather(ctx, 1), 0, tip)
@@ -118,6 +120,7 @@ func (x FastExit) Gather(ctx context.Context, tip uint64) (Terms, error) {
 type selling struct {
 	FastExit
 	bidders []*bidder
+	began   uint64 // the ledger's height at the first try
 	outbid  bool
 	sent    bool
 }
@@ -202,6 +205,8 @@ func (s *selling) usable(r reply, tip uint64) (chain.Quote, string) {
 	switch {
 	case r.err != nil:
 		return chain.Quote{}, fmt.Sprintf("gave no quote: %v.", r.err)
+	case r.Quote == nil && r.Overdraft && r.Height < s.began:
+		return chain.Quote{}, fmt.Sprintf("is behind: it has executed up to block %d of %d, and has not seen the money there.", r.Height, s.began)
 	case r.Quote == nil:
 		return chain.Quote{}, fmt.Sprintf("says: %.300q", r.Why)
 	}
@@ -237,7 +242,7 @@ func (s *selling) choose(replies map[*bidder]reply, height, tip uint64) (Terms, 
 		}
 		// Its answer may have been late or lost, or it may have yet to see the block that funds the seller.
 		b.hopeful = b.why == "" || r.err != nil || r.Quote == nil && r.Height < height
-		b.overdraft = r.GetOverdraft()
+		b.overdraft = r.GetOverdraft() && r.Height >= s.began
 		if b.why == "" {
 			carried = append(carried, b)
 		} else {

@@ -235,3 +235,13 @@ func TestAWithdrawalThatIsNotSoldIsToldWhy(t *testing.T) {
 		}
 	}
 }
+
+// A provider whose link had stalled had not seen the deposit, and the withdrawal was called an overdraft on its word (bug 605).
+func TestAProviderThatStaysBehindDoesNotMakeAnOverdraft(t *testing.T) {
+	b := newBazaar(t)
+	b.add(0, false, func(_ context.Context, r *api.QuoteResponse) { r.Quote, r.Overdraft, r.Height = nil, true, 8 })
+	_, err := b.sell(0)
+	if unsold, ok := errors.AsType[*Unsold](err); !ok || unsold.Overdraft || !strings.Contains(err.Error(), "behind") {
+		t.Errorf("it ends with %#v", err)
+	}
+}

@@ -36,7 +36,7 @@ export class Unsold extends Error {
   constructor(
     /** A sentence for each provider. */
     readonly why: string[],
-    /** Every provider calls the withdrawal an overdraft. A liar may choose a moment when the others are silent. */
+    /** Every provider calls it an overdraft, and is not behind. A liar may choose a moment when the others are silent. */
     readonly overdraft: boolean,
     /** The last height at which the order may yet be made. It is left out if only a price was asked for. */
     readonly expiry?: bigint,
@@ -83,6 +83,7 @@ export class Selling {
   readonly #bidders: Bidder[];
   #carried: Bidder[] = [];
   #tries = 0;
+  #began = 0n; // the ledger's height at the first try
   #outbid = false;
 
   constructor(
@@ -101,6 +102,7 @@ export class Selling {
   async nextTerms(rates: RatesResponse, signal?: AbortSignal): Promise<Terms | undefined> {
     const rate = this.#outbid && rates.urgentSlot > rates.slot ? rates.urgentSlot : rates.slot;
     const tip = rate < this.exit.maxTip ? rate + 1n : this.exit.maxTip;
+    this.#began ||= rates.height;
     const asked = this.#bidders.filter((b) => b.strikes < MAX_FAILURES);
     await this.#gather(asked, signal);
 
@@ -143,7 +145,10 @@ export class Selling {
       b.hopeful = !b.why;
       if (b.hopeful) return true;
     } else if (b.reply) {
-      b.why = `says: ${JSON.stringify(b.reply.why.slice(0, 300))}`;
+      b.why =
+        b.reply.overdraft && b.reply.height < this.#began
+          ? `is behind: it has executed up to block ${b.reply.height} of ${this.#began}, and has not seen the money there.`
+          : `says: ${JSON.stringify(b.reply.why.slice(0, 300))}`;
       b.hopeful = b.reply.height < height; // It may have yet to see the block that funds the seller.
     }
     b.strikes++; // A plain refusal counts too, or providers could take turns to keep the seller waiting.
@@ -179,6 +184,6 @@ export class Selling {
 
   unsold(expiry?: bigint): Unsold {
     const why = this.#bidders.map((b) => `${b.provider.address} ${b.why}`);
-    return new Unsold(why, why.length > 0 && this.#bidders.every((b) => b.reply?.overdraft), expiry);
+    return new Unsold(why, why.length > 0 && this.#bidders.every((b) => b.reply?.overdraft && b.reply.height >= this.#began), expiry);
   }
 }

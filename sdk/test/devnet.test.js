@@ -232,6 +232,15 @@ describe('a devnet', { timeout: 300_000 }, () => {
       await assert.rejects(c.sell(treasury, order), { name: 'Unsold', overdraft: false });
     });
 
+    test('does not call it an overdraft on the word of a provider that is behind', async () => {
+      const stale = async (url, init) => (url.includes('.example') ? refusal({ overdraft: true, height: 1n }) : fetch(url, init));
+      const c = new Client({ ...options, providers: ['stalled.example'], fetch: stale });
+      await passHeight(1n);
+      const unsold = { name: 'Unsold', overdraft: false, message: /is behind/ };
+      await assert.rejects(c.quote(treasury.address, 25_00n), unsold);
+      await assert.rejects(c.sell(treasury, await c.prepare(treasury.address, withdraw(treasury, 25_00n))), unsold);
+    });
+
     test('is not kept waiting by providers that take turns to say that they are behind', async () => {
       const providers = fourOf('relay');
       const asked = providers.map(() => 0);
@@ -359,6 +368,35 @@ describe('a devnet', { timeout: 300_000 }, () => {
         assert.deepEqual(await client.deliver(await Order.parse(stored).sign(treasury, tip)), saved);
       }
       assert.equal((await account(key)).balance, 7n);
+    });
+
+    test('pays a reference once, from clients that share nothing', async () => {
+      const key = Key.generate();
+      const machines = options.replicas.map((replica) => new Client({ replicas: [replica] }));
+      const [first, ...others] = await Promise.all(machines.map((c) => c.sendOnce(treasury, 'row-17', pay(key, 7n))));
+      await passHeight(first.height + 60n); // Only the index remembers it now.
+      const order = await client.prepare(treasury.address, pay(key, 7n), { reference: 'row-17' });
+      for (const again of [...others, await client.sendOrder(treasury, order), await client.recall(order)]) assert.deepEqual(again, first);
+      await assert.rejects(client.sendOnce(treasury, 'row-17', pay(key, 8n)), { name: 'Refusal', reason: 'reference_taken' });
+      await assert.rejects(client.recall(new Order({ ...order, move: pay(key, 8n) })), { reason: 'reference_taken' });
+      await assert.rejects(client.sendOnce(treasury, undefined, pay(key, 7n)), TypeError);
+      const { events } = await client.ledger.feed({ key: key.address });
+      assert.deepEqual(
+        events.map(({ move, received }) => [move.id, move.reference, move.salt, received]),
+        [[first.id, order.reference, first.salt, 7n]],
+      );
+    });
+
+    test('sells a reference once, though no provider would buy it again', async () => {
+      const key = await newUser(100_00n);
+      await until(() => client.quote(key.address, 100_00n));
+      const sold = await client.sellOnce(key, 'all of it', key.address, 100_00n);
+      const { arrived, ...saved } = sold;
+      await passHeight(sold.height + 3n);
+      assert.deepEqual(await new Client(options).sellOnce(key, 'all of it', key.address, 100_00n), sold);
+      assert.deepEqual(await new Client(options).sendOnce(key, 'all of it', withdraw(key, 100_00n)), saved);
+      await assert.rejects(client.sellOnce(key, 'all of it', key.address, 99_00n), { reason: 'reference_taken' });
+      assert.equal((await account(key)).balance, 1_00n + arrived);
     });
 
     test('makes no new order for one that expired unsaved', async () => {
