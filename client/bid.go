@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/api"
@@ -190,7 +191,8 @@ func chooseTip(c chain.Constants, rates *api.RatesResponse, sender *api.Account,
 		rate = rates.CallUnit
 	}
 	units, doublings := chain.Units(move), min(outbid, 16)
-	most := min(maxTip, sender.GetBalance()-min(sender.GetBalance(), mostCost(c, move)))
+	funds := sender.GetBalance() + min(fromStake(sender, move), math.MaxUint64-sender.GetBalance())
+	most := min(maxTip, funds-min(funds, mostCost(c, move)))
 	switch {
 	case rate > most/units && move.Kind() == chain.KindWithdraw && sender.GetFreeWithdrawal():
 		return 0
@@ -200,7 +202,18 @@ func chooseTip(c chain.Constants, rates *api.RatesResponse, sender *api.Account,
 	return rate * units << doublings
 }
 
-// mostCost is the most that a move takes from its sender's ledger balance, besides its tip.
+// fromStake is what pays for a move before the ledger balance does: what a stake takes back from unbonding, or what an unstake frees.
+func fromStake(sender *api.Account, move chain.Move) uint64 {
+	switch m := move.(type) {
+	case chain.Stake:
+		return min(m.Amount, sender.GetUnbonding())
+	case chain.Unstake:
+		return m.Amount
+	}
+	return 0
+}
+
+// mostCost is the most that a move costs its sender, besides its tip.
 func mostCost(c chain.Constants, move chain.Move) uint64 {
 	fee := c.MoveFee * chain.Units(move)
 	_, amount := chain.Money(move)

@@ -41,3 +41,25 @@ func TestABidMeetsTheRateWithinTheLimitAndTheBalance(t *testing.T) {
 		}
 	}
 }
+
+// The ledger takes a stake from what is unbonding first, and an unstake's tip from what leaves (bug 607).
+func TestABidCountsTheStakeThatPaysForItsMove(t *testing.T) {
+	for _, c := range []struct {
+		move                     chain.Move
+		balance, unbonding, want uint64
+	}{
+		{chain.Stake{Amount: 1000}, 100, 1000, 7},
+		{chain.Stake{Amount: 1000}, 100, 904, 3},
+		{chain.Stake{Amount: 1000}, 3, 5000, 2},
+		{chain.Stake{Amount: 1000}, 100, 0, 0},
+		{chain.Unstake{Amount: 1000}, 0, 0, 7},
+		{chain.Unstake{Amount: 3}, 1, 0, 3},
+		{chain.Unstake{Amount: math.MaxUint64}, 1, 0, 7},
+		{chain.Deposit{Amount: 1000}, 100, 1000, 0},
+	} {
+		sender := &api.Account{Balance: c.balance, Unbonding: c.unbonding}
+		if got := chooseTip(chain.Reference(), &api.RatesResponse{Slot: 7}, sender, c.move, DefaultMaxTip, 0); got != c.want {
+			t.Errorf("%T %+v bids %d", c.move, c, got)
+		}
+	}
+}
