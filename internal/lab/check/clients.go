@@ -17,6 +17,7 @@ type opened struct {
 	ids   []chain.MoveID
 	whole chain.Hash // the digest of a user's move with its tip and its price, which its id leaves out
 	host  string
+	named *chain.Entry // the move, if it has a reference
 
 	// timed says that it is a well-formed withdrawal of an ordinary user.
 	timed     bool
@@ -51,6 +52,9 @@ func (c *checker) openOne(client *record.Client, s *record.Submission) opened {
 		o.ids = append(o.ids, entry.ID(c.id))
 		if !entry.Move.Kind().Game() {
 			o.whole = chain.BodyDigest([]chain.Entry{entry})
+		}
+		if !entry.Reference.IsZero() {
+			o.named = &entry
 		}
 		w, ok := entry.Move.(chain.Withdraw)
 		o.timed, o.quoted, o.cost = ok && w.Amount > 0 && client.Name == record.Users, len(w.Quotes) > 0, c.mostCost(entry)
@@ -98,7 +102,7 @@ func (c *checker) checkSubmissions(applied map[chain.MoveID]place) traffic {
 	}
 	var all []*opened
 	fates := map[chain.MoveID]*fate{}
-	given := map[record.Given]bool{}
+	given, paid := map[record.Given]bool{}, c.indexPayments()
 	for _, client := range c.Clients {
 		for _, g := range client.Given {
 			given[g] = true
@@ -113,6 +117,9 @@ func (c *checker) checkSubmissions(applied map[chain.MoveID]place) traffic {
 			}
 			for _, r := range s.Receipts {
 				c.checkReceipt(s, r, applied)
+				if s.named != nil {
+					c.checkNamedReceipt(s, r, paid)
+				}
 				if r.Reason != chain.OK {
 					t.refused[r.Reason.String()]++
 				}
@@ -221,7 +228,7 @@ func (c *checker) checkEnvelopeAnswer(s *opened) {
 		return
 	}
 	for i, r := range s.Receipts[:min(len(s.Receipts), len(s.ids))] {
-		if r.ID != s.ids[i] {
+		if r.ID != s.ids[i] && (s.named == nil || !r.Saved()) {
 			c.report(Lost, r.Height, "replica %s answered move %s with a receipt for %s", s.Replica, s.ids[i], r.ID)
 		}
 		if !r.Saved() {
@@ -233,7 +240,8 @@ func (c *checker) checkEnvelopeAnswer(s *opened) {
 	case chain.BadSignature, chain.WrongChain:
 		c.report(WrongRefusal, 0, "replica %s refused the well-signed move %s as %s", s.Replica, s.ids[0], answer.String())
 	default:
-		if s.timed && (!s.quoted || !answer.QuoteFailed()) {
+		taken := answer == chain.ReferenceTaken && s.named != nil // checkNamedReceipt judges that.
+		if s.timed && !taken && (!s.quoted || !answer.QuoteFailed()) {
 			c.report(WrongRefusal, 0, "replica %s refused withdrawal %s as %s at %s", s.Replica, s.ids[0], answer.String(), clock(s.Answered))
 		}
 	}

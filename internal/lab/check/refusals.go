@@ -49,6 +49,9 @@ func (c *checker) checkBusy(s *opened, all []*opened) {
 		}
 		// An attempt that got no answer may have left a copy in the pool.
 		gone := other.Attempts == 1 && other.Answered.Before(s.Sent)
+		if !gone && other.tip >= s.tip && s.rivalOf(other) {
+			return
+		}
 		if other.ids[0] == s.ids[0] && !gone {
 			copies += max(other.Attempts, 1)
 		} else if !gone && other.tip >= s.tip {

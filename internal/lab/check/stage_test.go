@@ -117,6 +117,9 @@ func (s *stage) block(envelopes ...chain.Envelope) *chain.Block {
 // submit records an envelope as sent before the next block and answered after it.
 func (s *stage) submit(e chain.Envelope, r chain.Receipt) {
 	r.ID = e.Entries()[0].ID(e.Chain)
+	if r.Saved() && !e.Reference.IsZero() {
+		r.Salt = e.Salt
+	}
 	s.users.Submissions = append(s.users.Submissions, record.Submission{
 		Envelope: e.Encode(), Sent: at(s.height() + 1).Add(-time.Second), Answered: at(s.height() + 1).Add(time.Millisecond),
 		Replica: "r1", Attempts: 1, Receipts: []chain.Receipt{r},

@@ -28,7 +28,7 @@ const (
 	WrongRefusal Rule = "wrong_refusal" // a valid request was turned away
 
 	Lost         Rule = "lost"          // an acknowledged move is not in the block named
-	PaidTwice    Rule = "paid_twice"    // a withdrawal was paid twice, by buyers or by the escrow
+	PaidTwice    Rule = "paid_twice"    // a withdrawal was paid twice, by buyers or by the escrow, or one reference made two moves
 	AppliedTwice Rule = "applied_twice" // a move is in the blocks twice
 	Fork         Rule = "fork"          // the blocks served are not one chain
 

@@ -59,7 +59,7 @@ func (d *director) follow(b *chain.Block) {
 	o := &b.Outcome
 	number := o.FirstWithdrawal
 	for _, e := range b.Entries {
-		if r := d.released[e.Salt]; r != nil && e.Sender == d.author.accounts[r.from].Key {
+		if r := d.released[e.Salt&^machineBits]; r != nil && e.Sender == d.author.accounts[r.from].Key {
 			d.saw(r, page{o.Epoch, number / abi.PageRecords})
 		}
 		switch m := e.Move.(type) {
@@ -141,6 +141,9 @@ func (d *director) dispatch(r *request) dispatch {
 	d.inFlight++
 	if r.role != background {
 		d.crucial++
+	}
+	if r.role == replay && r.original.named { // It comes from a machine that knows nothing of the first try.
+		return dispatch{request: r, expiry: d.calendar.height + d.author.limits.MoveLifetime}
 	}
 	if r.role == replay {
 		return dispatch{request: r, expiry: r.original.expiry}

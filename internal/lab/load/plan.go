@@ -56,6 +56,8 @@ type Config struct {
 	Replay       float64 `toml:"replay" placeholder:"SHARE" help:"The share that copies an earlier request."`
 	BadSignature float64 `toml:"bad_signature" placeholder:"SHARE" help:"The share that is wrongly signed."`
 	CollectTwice float64 `toml:"collect_twice" placeholder:"SHARE" help:"The share whose payout is asked for again."`
+	// References checks that machines which share nothing pay once. The replicas must keep the whole run. See journal/references.md.
+	References float64 `toml:"references" placeholder:"SHARE" help:"The share that has a reference, and is also sent by other machines with salts of their own."`
 
 	FastShare float64 `toml:"fast_share" placeholder:"SHARE" help:"The share that is sold to a provider, to be paid at once."`
 	Tip       uint64  `toml:"tip" placeholder:"CENTS" help:"What every request bids for each unit, in cents."`
@@ -125,6 +127,7 @@ func (p Plan) Validate() error {
 		{"load.replay", p.Replay, 0, 1},
 		{"load.bad_signature", p.BadSignature, 0, 1},
 		{"load.collect_twice", p.CollectTwice, 0, 1},
+		{"load.references", p.References, 0, 1},
 		{"load.fast_share", p.FastShare, 0, 1},
 		{"load.tip", float64(p.Tip), 0, MaxTip},
 		{"load.background", float64(p.Background), 0, maxInFlight},
@@ -152,6 +155,8 @@ func (p Plan) Validate() error {
 		return &setting.Error{Key: "load.spread", Problem: "needs own_connections; without that, requests are spread already"}
 	case p.FastShare > 0 && p.OwnConnections:
 		return &setting.Error{Key: "load.fast_share", Problem: "cannot be had with own_connections, which makes one call for each request"}
+	case p.References > 0 && p.OwnConnections:
+		return &setting.Error{Key: "load.references", Problem: "cannot be had with own_connections, which makes one call for each request"}
 	case len(p.Withdrawals) > 0 && len(p.Withdrawals) != p.Epochs:
 		return &setting.Error{Key: "load.withdrawals", Problem: fmt.Sprintf(perEpoch, len(p.Withdrawals), p.Epochs)}
 	case len(p.SmallCalls) > 0 && len(p.SmallCalls) != p.Epochs:

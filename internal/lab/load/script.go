@@ -44,6 +44,7 @@ type request struct {
 	collectTwice bool
 	epoch        int      // of the script, counting from 1, or 0 if it is outside the script
 	fast         bool     // it is for sale
+	named        bool     // it has a reference
 	spend        *request // with which a cheat empties its account, once it has its quotes
 
 	expiry uint64 // with which it was last sent
@@ -71,6 +72,7 @@ type author struct {
 	purses   map[int]*purse
 	valid    []*request // the valid withdrawals so far
 	fastDue  float64    // how many more fast exits FastShare calls for than there have been
+	namedDue float64    // and likewise for References
 }
 
 // purse is what the author knows of one user's balance in Kestrel.
@@ -163,7 +165,11 @@ func (a *author) smallCalls(n int) []*request {
 func (a *author) castWithdrawal(role role, early bool) *request {
 	if role == replay && len(a.valid) > 0 {
 		original := a.valid[a.random.IntN(len(a.valid))]
-		return &request{role: replay, from: original.from, salt: original.salt, original: original}
+		again := &request{role: replay, from: original.from, salt: original.salt, original: original}
+		if original.named {
+			again.salt |= retrySalt
+		}
+		return again
 	}
 	if role == replay {
 		role = withdrawal
@@ -174,6 +180,7 @@ func (a *author) castWithdrawal(role role, early bool) *request {
 	}
 	r.collectTwice = role != badSignature && a.random.Float64() < a.CollectTwice
 	if role == withdrawal {
+		r.named = a.nextIsNamed()
 		a.valid = append(a.valid, r)
 		a.purse(r.from).toCome++
 	}

@@ -324,7 +324,11 @@ func (r *run) send(ctx context.Context, s *sending, due time.Time) {
 	if ctx.Err() != nil {
 		return
 	}
-	a.receipt = r.deliver(ctx, s.dispatch, r.signed(s))
+	deliver := r.deliver
+	if s.named {
+		deliver = r.payFromThreeMachines
+	}
+	a.receipt = deliver(ctx, s.dispatch, r.signed(s))
 	if ctx.Err() == nil {
 		select {
 		case r.answers <- a:
@@ -334,7 +338,7 @@ func (r *run) send(ctx context.Context, s *sending, due time.Time) {
 }
 
 func (r *run) sign(d dispatch) chain.Envelope {
-	e := chain.Envelope{Chain: r.chain, Expiry: d.expiry, Salt: d.salt, Moves: []chain.Move{d.move}}
+	e := chain.Envelope{Chain: r.chain, Expiry: d.expiry, Salt: d.salt, Reference: d.reference(), Moves: []chain.Move{d.move}}
 	if !d.move.Kind().Game() {
 		e.Tip = r.tip * chain.Units(d.move)
 	}
@@ -365,6 +369,11 @@ func (r *run) deliver(ctx context.Context, d dispatch, e chain.Envelope) chain.R
 			return receipt
 		}
 	}
+	return r.submit(ctx, c, d, e)
+}
+
+// submit sends an envelope again for as long as it has no answer, or the ledger is busy.
+func (r *run) submit(ctx context.Context, c *client.Client, d dispatch, e chain.Envelope) chain.Receipt {
 	for encoded := e.Encode(); ctx.Err() == nil; wait.For(ctx, r.blockTime/2) {
 		receipts, err := r.writer.Submit(ctx, c, encoded)
 		var receipt chain.Receipt

@@ -133,6 +133,9 @@ func (f *fileReader) addAnswer(e *wire.Reader) {
 	s.Receipts = wire.ReadList(e, 32+1+8, func(e *wire.Reader) chain.Receipt {
 		return chain.Receipt{ID: e.B32(), Reason: chain.Reason(e.U8()), Height: e.U64()}
 	})
+	if len(s.Receipts) == 1 && e.Holds(1) {
+		s.Receipts[0].Salt = e.U64()
+	}
 }
 
 func readTime(e *wire.Reader) time.Time { return time.Unix(0, int64(e.U64())) }

@@ -102,6 +102,9 @@ func (w *Writer) submission(envelope []byte, asked *attempts, send func() ([]cha
 		asked.write(e)
 		e.U8(uint8(refusal))
 		wire.WriteList(e, receipts, writeReceipt)
+		if len(receipts) == 1 && receipts[0].Salt != 0 { // Only a user move has a reference, and it travels alone.
+			e.U64(receipts[0].Salt)
+		}
 	})
 	return receipts, err
 }

@@ -1,0 +1,79 @@
+package check
+
+import (
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+// A run is taken to be shorter than the time for which its ledger remembers a reference.
+
+// payment names what a sender wants paid once.
+type payment struct {
+	sender    chain.Key
+	reference chain.ReferenceHash
+}
+
+// paidBy is the first move that the blocks hold for a payment.
+type paidBy struct {
+	chain.Entry
+	id     chain.MoveID
+	height uint64
+}
+
+// indexPayments finds each applied move that has a reference.
+func (c *checker) indexPayments() map[payment]paidBy {
+	paid := map[payment]paidBy{}
+	for _, b := range c.blocks {
+		for _, e := range b.Entries {
+			if e.Reference.IsZero() {
+				continue
+			}
+			name := payment{e.Sender, e.Reference}
+			if first, ok := paid[name]; ok {
+				c.report(PaidTwice, b.Height, "%s has used reference %s already, for move %s in block %d", e.Sender, e.Reference, first.id, first.height)
+			} else {
+				paid[name] = paidBy{e, e.ID(c.id), b.Height}
+			}
+		}
+	}
+	return paid
+}
+
+// asksTheSame compares two users' moves without their prices. It does not use the ledger's digest of that.
+func asksTheSame(a, b chain.Move) bool {
+	switch a := a.(type) {
+	case chain.Pay:
+		b, ok := b.(chain.Pay)
+		return ok && a.To == b.To && a.Amount == b.Amount
+	case chain.Withdraw:
+		b, ok := b.(chain.Withdraw)
+		return ok && a.To == b.To && a.Amount == b.Amount
+	}
+	return a == b
+}
+
+// checkNamedReceipt holds the answer to a move with a reference against the move that the blocks hold for it.
+func (c *checker) checkNamedReceipt(s *opened, r chain.Receipt, paid map[payment]paidBy) {
+	const answered = "replica %s answered move %s, of reference %s, as %s at %s, but "
+	report := func(rule Rule, why string, args ...any) {
+		c.report(rule, r.Height, answered+why, append([]any{s.Replica, s.ids[0], s.named.Reference, r.Reason.String(), clock(s.Answered)}, args...)...)
+	}
+	first, saved := paid[payment{s.sender, s.named.Reference}]
+	same := saved && asksTheSame(first.Move, s.named.Move)
+	switch {
+	case r.Saved() && !same:
+		report(Lost, "no block holds that payment")
+	case r.Saved() && (r.ID != first.id || r.Salt != first.Salt):
+		report(Lost, "it named move %s and salt %d, and the payment is move %s with salt %d", r.ID, r.Salt, first.id, first.Salt)
+	case r.Reason == chain.OK && r.ID != s.ids[0]:
+		report(Lost, "move %s made the payment", r.ID)
+	case r.Reason == chain.ReferenceTaken && (same || !saved):
+		report(WrongRefusal, "no block holds another move under it")
+	case r.Reason == chain.Expired && saved && first.height <= s.named.Expiry:
+		report(RefusalApplied, "block %d holds a move under it", first.height)
+	}
+}
+
+// rivalOf reports whether two submissions are different moves for one payment, of which the pool keeps only one.
+func (s *opened) rivalOf(other *opened) bool {
+	return s.named != nil && other.named != nil && s.ids[0] != other.ids[0] && s.sender == other.sender && s.named.Reference == other.named.Reference
+}

@@ -1,0 +1,58 @@
+package check
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+func (s *stage) named(amount uint64) chain.Envelope {
+	e := s.sign(alice, chain.Pay{To: key(bob), Amount: amount})
+	e.Reference = chain.ReferenceHash{17}
+	return e.Sign(secret(alice))
+}
+
+// answer records a receipt as it is given, whichever move it names.
+func (s *stage) answer(e chain.Envelope, r chain.Receipt) {
+	s.submit(e, r)
+	if r.ID != (chain.MoveID{}) {
+		s.users.Submissions[len(s.users.Submissions)-1].Receipts[0] = r
+	}
+}
+
+func TestOneReferenceNeverMakesTwoPayments(t *testing.T) {
+	for name, c := range map[string]struct {
+		rule   Rule // none, if the ledger is right
+		script func(s *stage, first chain.Receipt)
+	}{
+		"a retry gets the first receipt": {"", func(s *stage, first chain.Receipt) { s.answer(s.named(5), first) }},
+		"another move is refused":        {"", func(s *stage, _ chain.Receipt) { s.answer(s.named(6), chain.Receipt{Reason: chain.ReferenceTaken}) }},
+		"a retry is paid":                {PaidTwice, func(s *stage, _ chain.Receipt) { s.block(s.named(5)) }},
+		"another move is paid":           {PaidTwice, func(s *stage, _ chain.Receipt) { s.block(s.named(6)) }},
+		"another move is called saved":   {Lost, func(s *stage, first chain.Receipt) { s.answer(s.named(6), first) }},
+		"a retry is told of a wrong salt": {Lost, func(s *stage, first chain.Receipt) {
+			first.Salt++
+			s.answer(s.named(5), first)
+		}},
+		"a retry is told that it made the payment": {Lost, func(s *stage, first chain.Receipt) {
+			first.Reason = chain.OK
+			s.answer(s.named(5), first)
+		}},
+		"a retry is called another move": {WrongRefusal, func(s *stage, _ chain.Receipt) { s.answer(s.named(5), chain.Receipt{Reason: chain.ReferenceTaken}) }},
+		"a retry is called expired":      {RefusalApplied, func(s *stage, _ chain.Receipt) { s.answer(s.named(5), chain.Receipt{Reason: chain.Expired}) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t)
+			e := s.named(5)
+			s.block(e)
+			c.script(s, chain.Receipt{ID: s.firstID(), Reason: chain.Duplicate, Height: 1, Salt: e.Salt})
+			s.block()
+			s.link()
+			report := s.judge()
+			if broken := slices.ContainsFunc(report.Violations, func(v Violation) bool { return v.Rule == c.rule }); broken != (c.rule != "") || report.OK == broken {
+				t.Error(report)
+			}
+		})
+	}
+}
