@@ -39,6 +39,10 @@ func shortLived() chain.Constants {
 }
 
 func TestEveryMachineGetsTheFirstReceiptOfAReference(t *testing.T) {
+	simulate(t, testEveryMachineGetsTheFirstReceiptOfAReference)
+}
+
+func testEveryMachineGetsTheFirstReceiptOfAReference(t *testing.T) {
 	c := startCluster(t, 3, shortLived())
 	all := chain.Pay{To: account(2), Amount: testFunds} // A second try could not even be paid for.
 	o, err := c.dial().PrepareOnce(c.ctx, account(1), "row-17", all)
@@ -88,6 +92,10 @@ func TestEveryMachineGetsTheFirstReceiptOfAReference(t *testing.T) {
 
 // Each row is paid by three machines at once, through three replicas. One of them has the amount wrong.
 func TestReferencesPayOnceThroughAKilledLeaderAndAWipedReplica(t *testing.T) {
+	simulate(t, testReferencesPayOnceThroughAKilledLeaderAndAWipedReplica)
+}
+
+func testReferencesPayOnceThroughAKilledLeaderAndAWipedReplica(t *testing.T) {
 	c := startCluster(t, 5, shortLived())
 	type try struct {
 		row    int64
@@ -182,6 +190,10 @@ func (c *cluster) submitNamed(m *member, name string) (*api.SubmitResponse, erro
 }
 
 func TestAReplicaWithAGapTakesNoMoveWithAReference(t *testing.T) {
+	simulate(t, testAReplicaWithAGapTakesNoMoveWithAReference)
+}
+
+func testAReplicaWithAGapTakesNoMoveWithAReference(t *testing.T) {
 	c := startAged(t, 3)
 	wiped, first := c.members[0], "/data/archive/blocks/000000000000.blocks"
 	wiped.stop()
@@ -220,6 +232,10 @@ func (c *cluster) awaitReferenceBlocks(m *member, want uint64) {
 }
 
 func TestAReplicaThatKeepsLessThanAMajorityLeavesReferencesToTheOthers(t *testing.T) {
+	simulate(t, testAReplicaThatKeepsLessThanAMajorityLeavesReferencesToTheOthers)
+}
+
+func testAReplicaThatKeepsLessThanAMajorityLeavesReferencesToTheOthers(t *testing.T) {
 	c := startAgedKeeping(t, brief, Forever, Forever)
 	short := c.members[0]
 	c.awaitFloor(short, true)
