@@ -56,7 +56,7 @@ func TestPruningAReferencesFirstUseKeepsItsSecond(t *testing.T) {
 	sweepAll(t, a)
 	h.expectKeys(t, a, 500)
 	h.expectReference(t, a, usedTwice, 500, 900, nil)
-	h.expectReference(t, a, usedEarly, 499, 0, Pruned{500})
+	h.expectReference(t, a, usedEarly, 499, 0, Pruned{Floor: 500})
 	h.expectReference(t, a, usedEarly, 500, 0, nil)
 }
 
