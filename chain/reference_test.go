@@ -115,3 +115,16 @@ func TestAnIntentCoversWhatIsAskedForAndNoPrice(t *testing.T) {
 		seen[want] = true
 	}
 }
+
+// BenchmarkOpen is what every submission costs before the ledger sees it.
+func BenchmarkOpen(b *testing.B) {
+	for name, e := range map[string]chain.Envelope{"plain": envelope(moves[0]), "named": named(moves[0])} {
+		b.Run(name, func(b *testing.B) {
+			for data := e.Encode(); b.Loop(); {
+				if opened, reason := chain.Open(data, here); reason != chain.OK || opened.Entries()[0].ID(here) == (chain.MoveID{}) {
+					b.Fatal(reason)
+				}
+			}
+		})
+	}
+}
