@@ -44,6 +44,7 @@ func deafListener(t *testing.T) net.Listener {
 
 // The first copy is admitted, and waits for its tunnel. The second is refused at once, since the ticket is spent.
 func TestTheRefusalOfOneCopyOfAKnockDoesNotLoseTheWelcomeOfAnother(t *testing.T) {
+	needs.RealClock(t)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	replica := must(net.Listen("tcp", "127.0.0.1:0"))
@@ -88,6 +89,7 @@ func TestNoCopyIsSentOfAKnockThatArrived(t *testing.T) {
 
 // Whoever holds one path answers each SYN and drops each knock. That must cost the other paths none of their copies (bug 340).
 func TestOnePathCannotDrawCopiesWithoutEnd(t *testing.T) {
+	needs.RealClock(t)
 	held, other := deafListener(t).Addr().String(), deafListener(t).Addr().String()
 	caller := NewCaller(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), chain.ID{}, chain.Key{})
 	var dials atomic.Int64
