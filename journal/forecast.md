@@ -38,6 +38,12 @@ That costs a second bundle of 141 kB, and lets the explorer's page call those no
 
 **A wrong guess.** `Forecast` first held `Moment`s. That put more fields named `height` in `kestrel status --json`, and broke a test's `grep`. Users' scripts may do the same, so it has plain heights.
 
+## The page pays by a reference
+
+Reloads and second tabs already paid once, by the order's id. But an order that was called "not made" could only be replaced by a new one, so a forged expiry had the user pay twice.
+Now each thing that is asked for gets a random reference, which it keeps when it is made again. So an order can be renewed without first asking what became of it, and sending and asking share one loop.
+The database's version rises to 4, since an older page in another tab would sign the order without its reference. `TestAPaymentThatThePageCalledNotMadeIsMadeOnceHoweverItIsRepeated` shows it (bug 661).
+
 ## Tests that changed
 
 | test | change |
@@ -45,4 +51,4 @@ That costs a second bundle of 141 kB, and lets the explorer's page call those no
 | `TestStagesAndForecasts` | Its games now have ticks. A withdrawal behind an epoch that nobody has claimed for 1,800 blocks was expected at block 4,202, which was bug 604. It now has no expected time. |
 | `TestTheWalletMayCallOnlyItsNodes` | The explorer may now call the watchers and providers that are named, and still no replica. |
 | The archive's `question` | It also checks each payout's payee and amount. |
-| `sdk/test/wallet.test.js` | It follows the new arguments of `activity` and `Outbox`. |
+| `sdk/test/wallet.test.js` | It follows the new arguments of `activity`, and lets the first tab begin to sell before the second acts. |

@@ -52,6 +52,7 @@ test("a tab's late failure to sell does not overwrite what the user has asked fo
   const tab = (client) => new Outbox(client, new Store(db), key.address, [key], () => {});
   let giveUp;
   tab({ sell: () => new Promise((_, reject) => (giveUp = reject)) }).follow([fast]);
+  await settle();
   await tab({ sendOrder: () => Promise.reject(new Refusal('no_funds', order)) }).retry(fast, { maxTip: 1_00n });
   await settle();
   const refused = db.entry;

@@ -1,7 +1,7 @@
 // Reading the account's feed, a page at a time. Nothing of it is stored, so every browser shows the same.
 
 import type { Client, Event } from '../src/index.js';
-import type { Entry } from './store.js';
+import { idOf, type Entry } from './store.js';
 
 /** How many events a page holds. */
 const PAGE_EVENTS = 12;
@@ -67,7 +67,7 @@ export class History {
     const { ledger } = this.client;
     const [{ withdrawals }, made] = await Promise.all([
       ledger.withdrawals({ key: this.key, limit: 2 * PAGE_EVENTS }),
-      last && last.time > Date.now() - RESULT_MS ? ledger.move({ id: last.order.id, expiry: last.order.expiry }) : undefined,
+      last && last.time > Date.now() - RESULT_MS ? ledger.move({ id: idOf(last), expiry: last.order.expiry }) : undefined,
     ]);
     const moves: Item['move'][] = withdrawals.filter((w) => !w.settled && !w.sale).map((w) => ({ ...w, kind: 'withdraw', withdrawal: w }));
     if (made?.move) moves.push(made.move);

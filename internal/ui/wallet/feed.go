@@ -44,7 +44,7 @@ func (w *Wallet) Feed(ctx context.Context, key chain.Key, cursor string) error {
 }
 
 // eventLine signs only money that is known to have moved, so an overdraft never reads as a credit.
-// It ends with the change in the ledger balance, if there is one.
+// It ends with the change in the ledger balance and the hash of the move's reference, if it has those.
 func eventLine(e *api.Event, account chain.Key) string {
 	kind := e.Kind.Word()
 	if e.Kind == api.EventKind_EVENT_KIND_OTHER {
@@ -76,6 +76,9 @@ func eventLine(e *api.Event, account chain.Key) string {
 		words = append(words, "[ledger +"+phrase.Dollars(e.LedgerIn-e.LedgerOut)+"]")
 	} else if e.LedgerIn < e.LedgerOut {
 		words = append(words, "[ledger -"+phrase.Dollars(e.LedgerOut-e.LedgerIn)+"]")
+	}
+	if reference := e.Move.GetReference(); reference != "" {
+		words = append(words, "reference "+reference)
 	}
 	return fmt.Sprintf("%-12s %s  %-64s  %-10s %s\n", e.Cursor, clock(e.At.GetTime().AsTime()), e.Move.GetId(), kind, strings.Join(words, " "))
 }

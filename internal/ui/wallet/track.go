@@ -135,6 +135,9 @@ func (w *Wallet) track(ctx context.Context, id chain.MoveID, answer *api.MoveRes
 	if fee := m.Fee + m.Tip; fee > 0 {
 		text += ", for a fee of " + phrase.Dollars(fee)
 	}
+	if m.Reference != "" {
+		text += ",\nunder a reference with the hash " + m.Reference
+	}
 	switch {
 	case m.Withdrawal != nil:
 		// Anyone can buy their own overdraft for a few cents, so its amount must not come first.

@@ -49,6 +49,7 @@ function move(m, verdict, watcher) {
       ['From', findLink(m.sender)],
       m.to && ['To', findLink(m.to)],
       m.playing_key && ['New playing key', h('span.hex', m.playing_key)],
+      m.reference && ['Its reference’s hash', h('span.hex', m.reference)],
       m.fee > 0 && ['Fee', dollars(m.fee)],
       m.tip > 0 && ['Tip', dollars(m.tip)],
       m.message && ['Epoch', h('a', { href: `#/epoch/${m.message.epoch}` }, `Epoch ${number(m.message.epoch)}`)],
