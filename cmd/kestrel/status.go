@@ -42,7 +42,7 @@ func (c *statusCmd) Run(ctx context.Context, w *wallet.Wallet) error {
 	}
 	err = show(ctx)
 	if c.Wait && ctx.Err() == nil {
-		_ = w.NoteAlarms(ctx, providers...) // One may have been raised meanwhile. The move's end is known, whatever the ledger does now.
+		w.NoteRaised(ctx, providers...)
 	}
 	return err
 }

@@ -119,8 +119,8 @@ func TestTheWalletHoldsBackAStoredDepositDuringAnAlarm(t *testing.T) {
 func TestNobodyIsPromisedATimeWhilePayoutsAreDelayed(t *testing.T) {
 	term, b := openWallet(t)
 	b.loadTreasury(term)
-	b.see("at the latest")
-	term.run("kestrel status", "Promise")
+	b.see("at the latest", "This chain is a trial")
+	term.run("kestrel status", "Promise", "this chain is a trial")
 	term.chain.Validators[0].Kill()
 	term.run("kestrel withdraw 25.00")
 	b.see("No time can be promised", "none seems to be running")
@@ -135,7 +135,7 @@ func TestNobodyIsPromisedATimeWhilePayoutsAreDelayed(t *testing.T) {
 	term.run("kestrel status --mine", "will be rejected: overdraft", "$25.00  saved, ")
 
 	b.visit(client.URL(term.chain.Watchers[0].API) + "/")
-	b.see("Epoch 1 is (delayed|overdue)", "none seems to be running")
+	b.see("This chain is a trial", "Epoch 1 is (delayed|overdue)", "none seems to be running")
 	b.onBothScreens("delayed-explorer")
 	b.find(term.run("kestrel key show $KESTREL_KEY"))
 	b.see(`1 is on the way\. 1 will be rejected`, `\$2,000,000\.00\s+It will not be paid`)
@@ -241,6 +241,7 @@ func TestTheWalletSaysWhyItsButtonIsDead(t *testing.T) {
 	b.inSight("#notices", "The ledger does not answer")
 	b.lacks("at the latest")
 	b.shoot("dead-ledger")
+	term.run(`until kestrel status --timeout 1s 2>&1 | grep 'replica 3 of 3'; (( PIPESTATUS[1] == 0 )); do :; done`) // Bug 662.
 }
 
 // Bug 616.

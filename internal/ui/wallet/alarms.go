@@ -10,12 +10,12 @@ import (
 	"github.com/kestrel-bridge/kestrel/client"
 )
 
-const trialLine = "Trial    this chain is a trial; use it only for play money\n"
+const trialLine = "Trial    this chain is a trial; use it only for play money"
 
 // RefuseDuringAlarm fails while the ledger, a watcher or a provider has an alarm. A watcher that
 // does not answer only gets a note, or anyone who could flood it could stop all deposits.
 func (w *Wallet) RefuseDuringAlarm(ctx context.Context, providers ...*client.Watcher) error {
-	status, err := ask(ctx, w, w.Ledger.Status)
+	status, err := w.status(ctx)
 	if err != nil {
 		return err
 	}
@@ -29,12 +29,18 @@ func (w *Wallet) RefuseDuringAlarm(ctx context.Context, providers ...*client.Wat
 
 // NoteAlarms tells of every alarm that stands, and of a chain that is a trial. It fails if the ledger does not answer, but asks the others all the same.
 func (w *Wallet) NoteAlarms(ctx context.Context, providers ...*client.Watcher) error {
-	status, err := ask(ctx, w, w.Ledger.Status)
+	status, err := w.status(ctx)
 	w.noteAlarms(w.alarms(ctx, status, providers))
 	if status.GetTrial() {
 		w.note("%s", trialLine)
 	}
 	return err
+}
+
+// NoteRaised tells only of the alarms that are raised, for a command that has waited since it called NoteAlarms.
+func (w *Wallet) NoteRaised(ctx context.Context, providers ...*client.Watcher) {
+	status, _ := ask(ctx, w, w.Ledger.Status) // The others are asked all the same.
+	w.noteAlarms(client.Alarms{Raised: w.alarms(ctx, status, providers).Raised})
 }
 
 func (w *Wallet) alarms(ctx context.Context, status *api.StatusResponse, providers []*client.Watcher) client.Alarms {
@@ -45,7 +51,7 @@ func (w *Wallet) alarms(ctx context.Context, status *api.StatusResponse, provide
 
 func (w *Wallet) noteAlarms(alarms client.Alarms) {
 	if text := describeAlarms(alarms); text != "" {
-		w.note("%s", text)
+		w.note("%s", strings.TrimSuffix(text, "\n"))
 	}
 }
 

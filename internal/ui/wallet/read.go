@@ -79,7 +79,7 @@ func (w *Wallet) inKestrel(ctx context.Context, a *api.Account) (*api.BalanceRes
 
 // Chain reports how the chain stands, with the alarms of the ledger, the watchers and some providers.
 func (w *Wallet) Chain(ctx context.Context, providers ...*client.Watcher) error {
-	s, err := ask(ctx, w, w.Ledger.Status)
+	s, err := w.status(ctx)
 	alarms := w.alarms(ctx, s, providers)
 	if err != nil {
 		w.noteAlarms(alarms)
@@ -89,7 +89,7 @@ func (w *Wallet) Chain(ctx context.Context, providers ...*client.Watcher) error 
 	text.WriteString(describeAlarms(alarms))
 	fmt.Fprintf(&text, "Chain    %s %q\nBlock    %d, at %s\n", s.Chain, s.Name, s.Height, clock(s.Time.AsTime()))
 	if s.Trial {
-		text.WriteString(trialLine)
+		text.WriteString(trialLine + "\n")
 	}
 	fmt.Fprintf(&text, "Epochs   %d is open, and %d confirmed", s.OpenEpoch, s.ConfirmedEpoch)
 	if s.ConfirmedEpoch+1 < s.OpenEpoch {
