@@ -6,3 +6,6 @@
 Lists in flags and variables may have spaces after their commas, and a comma at the end. An empty item in the middle stays, since peers and seats' ports are listed in order.
 
 **The tests** are `TestFilesAreReadAsWindowsSavesThem` and `TestListsMayHaveSpacesAndALastComma`.
+
+**Other forms.** We saved each of eight kinds of file again in 10 to 43 ways. All take marks, UTF-16, Windows line ends and a missing last newline. Lone carriage returns, code fences and wrong types are refused, and in TOML with their line.
+An empty file of constants is taken to change none. That search also found [bug 640](bug-640-an-empty-path.md).

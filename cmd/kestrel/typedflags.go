@@ -1,11 +1,27 @@
 package main
 
 import (
+	"errors"
 	"reflect"
 	"strings"
 
 	"github.com/alecthomas/kong"
 )
+
+// typedPaths takes an empty path, as from a shell's variable that is not set, for none. The parser would take it for the working directory.
+func typedPaths() kong.Option {
+	usual := kong.NewRegistry().RegisterDefaults().ForNamedType("path", nil)
+	return kong.NamedMapper("path", kong.MapperFunc(func(ctx *kong.DecodeContext, target reflect.Value) error {
+		switch {
+		case ctx.Scan.Peek().Value != "":
+			return usual.Decode(ctx, target)
+		case ctx.Value.Required:
+			return errors.New("is empty; name a file or a directory")
+		}
+		ctx.Scan.Pop()
+		return nil
+	}))
+}
 
 // typedLists lets a list be typed as people write one, with spaces after its commas and perhaps a comma at its end.
 // An empty item elsewhere stays, since a list of replicas is in the order of their numbers.

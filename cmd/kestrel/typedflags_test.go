@@ -58,6 +58,15 @@ func TestATildeInSettingsIsRefusedHoweverTheFileIsNamed(t *testing.T) { // bug 6
 	}
 }
 
+func TestAnEmptyPathIsNotTheWorkingDirectory(t *testing.T) { // bug 640
+	term := offline(t)
+	term.run(`$kestrel init --replicas 127.0.0.1:7401; cd cluster/replica1; sed "s|^data_dir.*|data_dir = ''|" config.toml > empty.toml`)
+	for _, settings := range []string{"empty.toml", "config.toml --data-dir ''"} {
+		term.fail("$kestrel replica --listen nowhere --config cluster/replica1/"+settings, "data_dir", "is not set")
+	}
+	term.fail("$kestrel backup --genesis cluster/genesis cluster/replica1/data ''", "is empty")
+}
+
 func TestADevnetRefusesFlagsThatAskForAnotherChain(t *testing.T) { // bug 614
 	term := offline(t)
 	term.run("$kestrel init --dir devnet --replicas 127.0.0.1:7401 --set window=777; echo other > guest.elf")
