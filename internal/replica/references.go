@@ -57,12 +57,17 @@ func (p *peerRetentions) ofMajority(replicas int, own, unheard uint64) uint64 {
 	return all[(replicas-1)/2]
 }
 
-// keptBlocks is for how many blocks up to a height this replica answers. It is less than the retention while that
-// has just been made longer, or old blocks have been given up.
+// keptBlocks is how many blocks up to a height this replica's history spans. That is less than the retention if this has
+// just been made longer, or old blocks have been given up. A gap within the history does not shorten it, so until the operator
+// gives that up, the replica takes no new reference.
 func (r *Replica) keptBlocks(height uint64) uint64 {
 	blocks := min(r.applied.retention.span(r.constants), DefaultRetention.span(r.constants))
-	if floor := r.applied.archive.Floor(); floor > 1 {
-		return min(blocks, height+1-min(floor, height+1))
+	oldest := r.applied.archive.KeptFrom()
+	if gaps := r.applied.archive.Gaps(); len(gaps) > 0 && gaps[0].First <= oldest {
+		oldest = max(oldest, gaps[0].Last+1)
+	}
+	if oldest > 1 {
+		return min(blocks, height+1-min(oldest, height+1))
 	}
 	return blocks
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -253,6 +254,71 @@ func testAReplicaThatKeepsLessThanAMajorityLeavesReferencesToTheOthers(t *testin
 	}
 	_, err = c.payOnce("row-18", chain.Pay{To: account(2), Amount: 1}, short)
 	must(t, err)
+}
+
+// Two of three replicas keep everything, and both lose one file. Any reference may have been in it.
+func TestABlockThatEveryReplicaHasLostStopsNewReferencesUntilItIsGivenUp(t *testing.T) {
+	simulate(t, testABlockThatEveryReplicaHasLostStopsNewReferencesUntilItIsGivenUp)
+}
+
+func testABlockThatEveryReplicaHasLostStopsNewReferencesUntilItIsGivenUp(t *testing.T) {
+	constants := testConstants()
+	constants.EpochBlocks, constants.MoveLifetime = 310, 100
+	g, disk := testGenesis(t, constants), vfs.NewCrashableMem()
+	c := newCluster(t, g, certify(t, g, 3))
+	age(t, disk, "/data", g, 4000, 1)
+	storeBlankState(t, disk)
+	for i, m := range c.members {
+		m.disk, m.cfg.Retention = crash(disk), []Retention{brief, Forever, Forever}[i]
+	}
+	c.startAllWithoutLogs()
+	c.awaitFloor(c.members[0], true)
+	keepers := c.members[1:]
+	for _, m := range keepers {
+		m.stop()
+		must(t, errors.Join(m.disk.RemoveAll("/data/archive/index"), m.disk.Remove("/data/archive/blocks/000000001024.blocks")))
+	}
+	for _, m := range keepers {
+		c.start(m)
+	}
+	for _, m := range keepers {
+		c.await(m.name+" to report its gap", func() bool { return len(c.diskOf(m).GetGaps()) > 0 && c.diskOf(m).GetBlocksLacking() == 0 })
+	}
+	c.awaitBlocks(uint64(2 * retentionPause / time.Duration(constants.BlockTime)))
+	if receipt, err := c.payOnce("row-17", chain.Pay{To: account(2), Amount: 1}); !errors.Is(err, client.ErrPruned) {
+		t.Errorf("with the gap it gives %+v, %v", receipt, err)
+	}
+	for _, m := range keepers {
+		m.cfg.KeepFrom = 2048
+		c.restart(m, m.disk)
+		c.awaitServing(m, true)
+	}
+	c.await("a payment", func() bool {
+		_, err := c.payOnce("row-17", chain.Pay{To: account(2), Amount: 1})
+		return err == nil
+	})
+}
+
+func TestALongerRetentionPromisesOnlyWhatIsKeptAndStopsNoPayment(t *testing.T) {
+	simulate(t, testALongerRetentionPromisesOnlyWhatIsKeptAndStopsNoPayment)
+}
+
+func testALongerRetentionPromisesOnlyWhatIsKeptAndStopsNoPayment(t *testing.T) {
+	c := startAgedKeeping(t, brief, brief, brief)
+	for _, m := range c.members {
+		c.awaitFloor(m, true)
+	}
+	for _, m := range c.members {
+		m.cfg.Retention = Forever
+		c.restart(m, m.disk)
+		c.awaitFloor(m, true)
+	}
+	c.awaitBlocks(uint64(2 * retentionPause / time.Duration(c.genesis.Constants.BlockTime)))
+	_, err := c.payOnce("row-17", chain.Pay{To: account(2), Amount: 1})
+	status, floor := c.status(), c.awaitFloor(c.members[0], true)
+	if err != nil || status.ReferenceBlocks > status.Height+1-floor || status.ReferenceBlocks <= brief.span(c.genesis.Constants) {
+		t.Errorf("it promises %d blocks, has those from %d to %d, and a payment gives %v", status.ReferenceBlocks, floor, status.Height, err)
+	}
 }
 
 func TestTheRetentionOfAMajority(t *testing.T) {

@@ -1,0 +1,100 @@
+package client
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+// remembering is a ledger that answers each submission with the next of some reasons, and may hold one move.
+type remembering struct {
+	*bazaar
+	saved   *api.Move
+	reasons []chain.Reason
+	taken   []chain.Entry
+}
+
+func (r *remembering) Status(context.Context, *api.StatusRequest) (*api.StatusResponse, error) {
+	return &api.StatusResponse{Height: 9, Chain: r.exit.Chain.String(), Constants: api.NewConstants(r.exit.Constants)}, nil
+}
+
+func (*remembering) Account(context.Context, *api.AccountRequest) (*api.AccountResponse, error) {
+	return &api.AccountResponse{Height: 9}, nil
+}
+
+func (r *remembering) Move(context.Context, *api.MoveRequest) (*api.MoveResponse, error) {
+	return &api.MoveResponse{Height: 9, Move: r.saved}, nil
+}
+
+func (r *remembering) Submit(_ context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {
+	e, _ := chain.Open(request.Envelope, r.exit.Chain)
+	receipt := chain.Receipt{ID: e.Entries()[0].ID(e.Chain), Reason: r.reasons[len(r.taken)]}
+	if receipt.Reason == chain.OK {
+		receipt.Height = 9
+	}
+	r.taken = append(r.taken, e.Entries()...)
+	return &api.SubmitResponse{Height: 9, Receipts: []*api.Receipt{api.NewReceipt(receipt)}}, nil
+}
+
+func (r *remembering) dial() *Client {
+	_, handler := api.NewLedgerHandler(r)
+	c, err := Dial([]string{r.serve(handler)})
+	if err != nil {
+		r.Fatal(err)
+	}
+	r.Cleanup(c.Close)
+	return c
+}
+
+var seller = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+
+func TestANamedPaymentIsSignedAgainAfterItExpires(t *testing.T) {
+	r := &remembering{bazaar: newBazaar(t), reasons: []chain.Reason{chain.Expired, chain.OK}}
+	c, want := r.dial(), chain.HashReference(chain.KeyOf(seller), "row-17")
+	if _, err := c.SendOnce(t.Context(), seller, "", chain.Stake{Amount: 1}); !errors.Is(err, errNoReference) {
+		t.Errorf("with no name it gives %v", err)
+	}
+	receipt, err := c.SendOnce(t.Context(), seller, "row-17", chain.Stake{Amount: 1})
+	if err != nil || !receipt.Saved() || len(r.taken) != 2 || r.taken[0].Reference != want || r.taken[1].Reference != want {
+		t.Errorf("it gives %+v, %v, after %+v", receipt, err, r.taken)
+	}
+}
+
+func TestANamedSaleIsFoundThoughNobodyWouldBuyItAgain(t *testing.T) {
+	to := chain.Key{5}
+	r := &remembering{bazaar: newBazaar(t), reasons: []chain.Reason{chain.OK}}
+	r.add(99_85, true, honestly)
+	if _, err := r.dial().SellOnce(t.Context(), seller, "row-17", to, r.exit); err != nil || len(r.taken) != 1 || r.taken[0].Reference.IsZero() {
+		t.Fatalf("the first sale gives %v, after %+v", err, r.taken)
+	}
+	first := r.taken[0]
+	r.exit.Providers = nil
+	r.add(0, false, func(_ context.Context, q *api.QuoteResponse) { q.Quote, q.Overdraft = nil, true })
+	_, err := r.dial().SellOnce(t.Context(), seller, "row-17", to, r.exit)
+	if _, unsold := errors.AsType[*Unsold](err); !unsold {
+		t.Errorf("while no block holds it: %v", err)
+	}
+	want := chain.Receipt{ID: first.ID(r.exit.Chain), Reason: chain.Duplicate, Height: 9, Salt: first.Salt}
+	r.saved = &api.Move{Id: want.ID.String(), Intent: first.Intent().String(), Salt: first.Salt, Saved: &api.Moment{Height: 9}}
+	if got, err := r.dial().SellOnce(t.Context(), seller, "row-17", to, r.exit); got != want || err != nil {
+		t.Errorf("once a block does: %+v, %v", got, err)
+	}
+	if _, err := r.dial().SellOnce(t.Context(), seller, "row-17", chain.Key{6}, r.exit); !errors.Is(err, chain.ReferenceTaken) {
+		t.Errorf("to another recipient: %v", err)
+	}
+}
+
+func TestAStoredOrderKeepsItsReferenceInAFormatOfItsOwn(t *testing.T) {
+	o := Order{Move: chain.Withdraw{Amount: 1}, Reference: chain.ReferenceHash{17}}
+	text, err := json.Marshal(o)
+	var read Order
+	var head struct{ Format int }
+	if err := errors.Join(err, json.Unmarshal(text, &read), json.Unmarshal(text, &head)); err != nil || read.ID() != o.ID() || read.Reference != o.Reference || head.Format != 3 {
+		t.Errorf("%s is read as %+v, %v", text, read, err)
+	}
+}
