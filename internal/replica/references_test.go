@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/lab/simnet"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 )
 
@@ -178,6 +179,35 @@ func testReferencesPayOnceThroughAKilledLeaderAndAWipedReplica(t *testing.T) {
 	recipient, err := c.dial().Account(c.ctx, account(2))
 	if err != nil || recipient.Account.Balance != testFunds+sum || int64(len(amounts)) != rows.Load() {
 		t.Errorf("%d of %d rows came to %d, and the recipient has %v, %v", len(amounts), rows.Load(), sum, recipient, err)
+	}
+}
+
+// The follower has searched its index, and its move is on the way to the leader, while a rival is saved.
+func TestARivalThatIsSavedWhileAMoveIsForwardedIsFound(t *testing.T) {
+	simulate(t, testARivalThatIsSavedWhileAMoveIsForwardedIsFound)
+}
+
+func testARivalThatIsSavedWhileAMoveIsForwardedIsFound(t *testing.T) {
+	c := startCluster(t, 3, shortLived())
+	leader, followers := c.roles()
+	pay := chain.Pay{To: account(2), Amount: 1}
+	var sent [2]chain.Envelope
+	for i := range sent {
+		o, err := c.dial().PrepareOnce(c.ctx, account(1), "row-17", pay)
+		must(t, err)
+		sent[i], err = o.Sign(secret(1), 0)
+		must(t, err)
+	}
+	simulated(c.network).SetLink(followers[0].name, leader.name, simnet.Link{Delay: 3 * time.Duration(c.genesis.Constants.BlockTime)})
+	var slow chain.Receipt
+	var slowErr error
+	var forwarding sync.WaitGroup
+	forwarding.Go(func() { slow, slowErr = c.dial(followers[0]).Deliver(c.ctx, sent[0]) })
+	quick, err := c.dial(leader).Deliver(c.ctx, sent[1])
+	forwarding.Wait()
+	want := chain.Receipt{ID: quick.ID, Reason: chain.Duplicate, Height: quick.Height, Salt: sent[1].Salt}
+	if err := errors.Join(err, slowErr); err != nil || slow != want || len(c.paidUnder()[sent[0].Reference]) != 1 {
+		t.Errorf("the slow one is answered %+v, want %+v; %v", slow, want, err)
 	}
 }
 
