@@ -178,7 +178,9 @@ func (e Entry) write(w *wire.Writer) {
 	e.writeWithOptions(w)
 }
 
-// size is the length of what write writes.
+// Size is how many bytes of a block the entry takes.
+func (e Entry) Size() int { return e.size() }
+
 func (e Entry) size() int {
 	size := minEntrySize - minMoveSize + Size(e.Move)
 	if !e.Reference.IsZero() {

@@ -34,6 +34,14 @@ func (l *Ledger) Draft() *Draft {
 // Room is how many more moves the block can hold.
 func (d *Draft) Room() int { return int(d.l.constants.BlockMoves) - len(d.entries) }
 
+// Size is how many bytes the block's entries take so far.
+func (d *Draft) Size() (bytes int) {
+	for _, e := range d.entries {
+		bytes += e.Size()
+	}
+	return bytes
+}
+
 // LaneFull reports whether the block has room for no more game moves.
 func (d *Draft) LaneFull() bool { return d.l.constants.LaneFull(d.used.laneMoves, d.used.laneBytes) }
 
