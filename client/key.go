@@ -10,6 +10,10 @@ import (
 	"os"
 	"path/filepath"
 
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/textfile"
 )
@@ -44,7 +48,7 @@ func WriteKey(path string, secret ed25519.PrivateKey) error {
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
-// ReadKey reads what WriteKey wrote.
+// ReadKey reads what WriteKey wrote, even if an editor has saved it with a byte order mark.
 func ReadKey(path string) (ed25519.PrivateKey, error) {
 	f, err := os.Open(path)
 	if err != nil {
@@ -58,7 +62,7 @@ func ReadKey(path string) (ed25519.PrivateKey, error) {
 	if info.Mode().Perm()&0o077 != 0 {
 		return nil, fmt.Errorf("%w; run: chmod 600 %s", ErrKeyExposed, path)
 	}
-	text, err := io.ReadAll(io.LimitReader(f, 1<<10))
+	text, err := io.ReadAll(transform.NewReader(io.LimitReader(f, 1<<10), unicode.BOMOverride(transform.Nop)))
 	if err != nil {
 		return nil, fmt.Errorf("reading the key file: %w", err)
 	}
@@ -67,6 +71,9 @@ func ReadKey(path string) (ed25519.PrivateKey, error) {
 	var version int
 	if _, err := fmt.Sscanf(string(text), "kestrel key %d", &version); err == nil && version != 1 {
 		return nil, wire.CheckVersion(path, version, 1)
+	}
+	if new(chain.Key).UnmarshalText(bytes.TrimSpace(text)) == nil {
+		return nil, fmt.Errorf("%s holds an address, which cannot sign; name the key file that it came from", path)
 	}
 	seed, err := hex.AppendDecode(nil, bytes.TrimSpace(text))
 	if err != nil || len(seed) != ed25519.SeedSize {

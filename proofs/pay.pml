@@ -166,7 +166,9 @@ end:
 		:: last == NONE -> step = (mine == NONE -> keeping : sending)
 		:: last != NONE && standing == NONE ->
 			if
-			:: !anew || saltOf[last] == me -> stop() /* It never replaces a payment that it has just made. */
+			:: !anew || saltOf[last] == me -> /* It never replaces a payment that it has just made. */
+				assert(!NAMED || late || paid == 0); /* A payment that has been replaced is not said to have failed. */
+				stop()
 			:: else -> discard(); step = keeping;
 #ifdef WITHOUT_DERIVED_REPLACEMENT
 				reference = RANDOM + me

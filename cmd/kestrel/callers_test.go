@@ -7,16 +7,13 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
-	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
 // These tests are about whoever starts a command, and whether they learn how it ended.
 
 // The command ends while timeout is paused. Then timeout gets the alarm that its own timer would send, and reports a failure.
 func TestACommandWhoseTimeRunsOutAsItExitsPaysOnce(t *testing.T) {
-	needs.ExitStatuses(t)
+	// Its retry has no --anew, since that would ask for another payment.
 	for name, command := range map[string]string{
 		"TERM": "timeout 100 $pay", "KILL": "timeout -s KILL 100 $pay", "foreground": "timeout --foreground 100 $pay", "anew": "timeout 100 $pay --anew",
 	} {
@@ -24,16 +21,19 @@ func TestACommandWhoseTimeRunsOutAsItExitsPaysOnce(t *testing.T) {
 			term := startChain(t)
 			shop := term.run("kestrel key new shop.key")
 			try := strings.Replace(command, "$pay", "kestrel pay "+shop+" 10", 1)
-			first := term.startHeld("sh -c 'echo $$ >pid; exec "+try+"' || "+try, "/Submit")
+			retry := strings.TrimSuffix(try, " --anew")
+			first := term.startHeld("sh -c 'echo $$ >pid; exec "+try+"' || "+retry, "/Submit")
 			term.run(`kill -STOP $(cat pid); until grep -q '^State:.T' /proc/$(cat pid)/status; do sleep 0.01; done`)
 			first.release()
 			term.run(`pid=$(cat pid); until grep -qs '^State:.Z' $(grep -ls "^PPid:.$pid$" /proc/[0-9]*/status); do sleep 0.01; done
 				kill -ALRM $pid; kill -CONT $pid`)
-			first.finish("already made this move")
+			first.lose()
 			term.run("kestrel balance "+shop, "Ledger   $10.00")
 
 			// Payments that are meant are all made, though each follows the last at once.
-			term.run(try + "; " + try + "; " + try)
+			for range 3 {
+				term.another(retry)
+			}
 			term.run("kestrel balance "+shop, "Ledger   $40.00")
 		})
 	}
@@ -41,7 +41,6 @@ func TestACommandWhoseTimeRunsOutAsItExitsPaysOnce(t *testing.T) {
 
 // As above, but the order's file has a second name, as it does if the try that made it was killed before it had deleted its draft (bug 187).
 func TestACommandWhoseTimeRunsOutPaysOnceThoughItsOrderHasASecondName(t *testing.T) {
-	needs.ExitStatuses(t)
 	term := startChain(t)
 	shop := term.run("kestrel key new shop.key")
 	try := "timeout 100 kestrel pay " + shop + " 10"
@@ -51,13 +50,12 @@ func TestACommandWhoseTimeRunsOutPaysOnceThoughItsOrderHasASecondName(t *testing
 	first.release()
 	term.run(`pid=$(cat pid); until grep -qs '^State:.Z' $(grep -ls "^PPid:.$pid$" /proc/[0-9]*/status); do sleep 0.01; done
 		kill -ALRM $pid; kill -CONT $pid`)
-	first.finish()
+	first.lose()
 	term.run("kestrel balance "+shop, "Ledger   $10.00")
 }
 
 // Time runs out in the same way, and the parent of timeout never waits for it (bug 149).
 func TestACommandWhoseTimeRunsOutUnwaitedForPaysOnce(t *testing.T) {
-	needs.ExitStatuses(t)
 	term := startChain(t)
 	shop := term.run("kestrel key new shop.key")
 	pay := "kestrel pay " + shop + " 10"
@@ -66,14 +64,14 @@ func TestACommandWhoseTimeRunsOutUnwaitedForPaysOnce(t *testing.T) {
 	parent.release()
 	term.run(`pid=$(cat pid); until grep -qs '^State:.Z' $(grep -ls "^PPid:.$pid$" /proc/[0-9]*/status); do sleep 0.01; done
 		kill -ALRM $pid; kill -CONT $pid`)
-	term.run(pay, "already made this move")
+	term.repeat(pay)
 	term.run("kestrel balance "+shop, "Ledger   $10.00")
 	term.run("echo >line")
 	parent.finish()
 }
 
 // The command is run by a script, which is run by a shell. Only that shell is killed, and the first try ends before the second begins.
-func TestACommandWhoseCallersCallerHasGoneLeavesItsOrder(t *testing.T) {
+func TestACommandWhoseCallersCallerHasGonePaysOnce(t *testing.T) {
 	term := startChain(t)
 	shop := term.run("kestrel key new shop.key")
 	pay := "kestrel pay " + shop + " 10"
@@ -82,7 +80,7 @@ func TestACommandWhoseCallersCallerHasGoneLeavesItsOrder(t *testing.T) {
 	<-first.ended
 	first.release()
 	term.run("until [ -e ended ]; do sleep 0.05; done")
-	term.run(pay, "already made this move")
+	term.repeat(pay)
 	term.run("kestrel balance "+shop, "Ledger   $10.00")
 }
 
@@ -114,9 +112,9 @@ func TestACommandUnderTimeoutWhoseScriptWasKilledPaysOnce(t *testing.T) {
 			if _, err := io.ReadAll(line); err != nil {
 				t.Fatal(err)
 			}
-			term.run(try, "already made this move")
+			term.repeat(pay)
 			term.run("kestrel balance "+shop, "Ledger   $10.00")
-			term.run(try)
+			term.run(strings.Replace(command, "$pay", pay+" --after "+term.repeat(pay), 1))
 			term.run("kestrel balance "+shop, "Ledger   $20.00")
 		})
 	}
@@ -124,17 +122,16 @@ func TestACommandUnderTimeoutWhoseScriptWasKilledPaysOnce(t *testing.T) {
 
 // A monthly job starts the rent's payment, and does not wait for it. Its shell ends before the command has begun, or after.
 func TestEachPaymentThatIsLeftToRunInTheBackgroundIsMade(t *testing.T) {
-	needs.ExitStatuses(t)
 	term := startChain(t)
 	shop := term.run("kestrel key new shop.key")
-	pay := "kestrel pay " + shop + " 10"
-	for range 2 {
-		term.run(`setsid -w sh -c '(while kill -0 $$ 2>/dev/null; do sleep 0.01; done; exec ` + pay + `) &' | cat`)
+	pay := "kestrel pay " + shop + " 10 --reference month-"
+	for _, month := range []string{"1", "2"} {
+		term.run(`setsid -w sh -c '(while kill -0 $$ 2>/dev/null; do sleep 0.01; done; exec ` + pay + month + `) &' | cat`)
 	}
 	term.run("kestrel balance "+shop, "Ledger   $20.00")
 
-	for range 2 {
-		job := term.startHeld("rm -f go gone; (sh -c '"+pay+" & until [ -e go ]; do sleep 0.01; done'; touch gone) | cat", "/Submit")
+	for _, month := range []string{"3", "4"} {
+		job := term.startHeld("rm -f go gone; (sh -c '"+pay+month+" & until [ -e go ]; do sleep 0.01; done'; touch gone) | cat", "/Submit")
 		term.run("touch go; until [ -e gone ]; do sleep 0.01; done")
 		job.finish("Saved in block")
 	}
@@ -143,8 +140,7 @@ func TestEachPaymentThatIsLeftToRunInTheBackgroundIsMade(t *testing.T) {
 
 // As cron does, the job's caller waits for it only once its output is closed, and the command holds that open (bug 146).
 // A job that ends well means each of its payments. One that fails or is killed is run again, and means only one.
-func TestAJobThatNobodyHasWaitedForIsJudgedByHowItEnded(t *testing.T) {
-	needs.ExitStatuses(t)
+func TestAJobThatNobodyHasWaitedForPaysWhatItMeans(t *testing.T) {
 	for name, c := range map[string]struct{ under, end, want string }{
 		"it ends well":                {"", "exit 0", "$20.00"},
 		"it ends well, under timeout": {"timeout 100 ", "exit 0", "$20.00"},
@@ -159,38 +155,43 @@ func TestAJobThatNobodyHasWaitedForIsJudgedByHowItEnded(t *testing.T) {
 			job := term.startHeld("mkfifo output; sh -c 'echo $$ >pid; "+c.under+pay+" & until [ -e go ]; do sleep 0.01; done; "+c.end+"' >output & exec cat output", "/Submit")
 			term.run("touch go; until grep -q '^State:.Z' /proc/$(cat pid)/status; do sleep 0.01; done")
 			job.finish("Saved in block")
-			term.run(pay)
+			if c.end == "exit 0" {
+				term.another(pay)
+			} else {
+				term.repeat(pay)
+			}
 			term.run("kestrel balance "+shop, "Ledger   "+c.want)
 		})
 	}
 }
 
 // A server runs commands for a remote script, as sshd does. The script gives up on the first try,
-// and no word of that reaches the server. The try ends well before the script makes its second.
+// and no word of that reaches the server. The try ends well before the script makes its second (bug 108).
 func TestACommandWhoseRemoteCallerGaveUpPaysOnce(t *testing.T) {
-	term, bug := startChain(t), known.Bug(t, 108)
+	term := startChain(t)
 	shop := term.run("kestrel key new shop.key")
 	pay := "kestrel pay " + shop + " 10"
 	term.run("mkfifo line")
 	server := term.startHeld("exec 3<>line; "+pay+" >&3", "/Submit")
 	term.fail("timeout 0.2 grep -m1 'Saved in block' line")
 	server.finish()
-	term.run(pay)
+	term.repeat(pay)
 	if balance := term.run("kestrel balance " + shop); !strings.Contains(balance, "Ledger   $10.00") {
-		bug.Errorf("the script heard of one payment of $10, and its recipient has:\n%s", balance)
+		t.Errorf("the script heard of one payment of $10, and its recipient has:\n%s", balance)
 	}
 }
 
-// A program starts a payment and ends at once, as it means to. Nothing tells it from a caller that was killed in that instant.
+// A program starts a payment and ends at once, as it means to. Its second is refused aloud unless it says that it is another (bug 108).
 func TestEachPaymentOfAProgramThatDoesNotWaitIsMade(t *testing.T) {
-	term, bug := startChain(t), known.Bug(t, 108)
-	shop := term.run("kestrel key new shop.key")
-	for range 2 {
-		term.run(`setsid -w sh -c '(while kill -0 $$ 2>/dev/null; do sleep 0.01; done; exec env --default-signal kestrel pay ` + shop + ` 10) &' | cat`)
+	term := startChain(t)
+	shop, pay := term.shop()
+	start := func(flag, want string) {
+		term.run(`setsid -w sh -c '(while kill -0 $$ 2>/dev/null; do sleep 0.01; done; exec env --default-signal `+pay+flag+`) &' 2>&1 | cat`, want)
 	}
-	if balance := term.run("kestrel balance " + shop); !strings.Contains(balance, "Ledger   $20.00") {
-		bug.Errorf("two payments of $10 were meant, and their recipient has:\n%s", balance)
-	}
+	start("", "Saved in block")
+	start("", "this run sent nothing")
+	start(" --anew", "Saved in block")
+	term.holds(shop, 20)
 }
 
 // The two histories of bug 108 need no guess if the caller names its payments.

@@ -10,6 +10,7 @@ import (
 type depositCmd struct {
 	Amount uint64     `arg:"" type:"amount" help:"In dollars, such as 25.00."`
 	To     *chain.Key `placeholder:"ADDRESS" env:"-" help:"Whom to credit in Kestrel, if not yourself."`
+	alarmFlags
 	signFlags
 }
 
@@ -18,5 +19,9 @@ func (c *depositCmd) Run(ctx context.Context, w *wallet.Wallet) error {
 	if err != nil {
 		return err
 	}
-	return w.Send(ctx, chain.Deposit{To: to, Amount: c.Amount})
+	providers, err := c.providers(c.CA, w)
+	if err != nil {
+		return err
+	}
+	return w.Deposit(ctx, chain.Deposit{To: to, Amount: c.Amount}, providers)
 }

@@ -11,9 +11,9 @@ import (
 
 // moneyTypes read decimal dollars into a uint64 of cents. A field of the type
 // "dollars" may be zero. One of the type "amount" may not, so that a command
-// can never take a 0 for an amount that was left out.
+// can never take a 0 for an amount that was left out. It adds pastedTypes.
 func moneyTypes() []kong.Option {
-	return []kong.Option{kong.NamedMapper("dollars", dollars{zero: true}), kong.NamedMapper("amount", dollars{})}
+	return append(pastedTypes(), kong.NamedMapper("dollars", dollars{zero: true}), kong.NamedMapper("amount", dollars{}))
 }
 
 type dollars struct{ zero bool }
@@ -23,7 +23,7 @@ func (d dollars) Decode(ctx *kong.DecodeContext, target reflect.Value) error {
 	if err := ctx.Scan.PopValueInto("dollars", &text); err != nil {
 		return err
 	}
-	cents, err := phrase.ParseDollars(text)
+	cents, err := phrase.ParseDollars(trimmed(text))
 	if err == nil && cents == 0 && !d.zero {
 		err = errors.New("the least amount is 0.01")
 	}

@@ -93,7 +93,7 @@ func TestAFastWithdrawalIsPaidByAProviderAndTheProviderByTheEscrow(t *testing.T)
 	term.fail("kestrel withdraw 30 --fast --key alice.key", "it is an overdraft", "holds $0.00")
 	term.fail("kestrel withdraw 150 --fast", "no provider bought it", "has run dry", "without --fast")
 	term.fail("kestrel withdraw 10 --fast --max-cost 0.05 --to "+alice, "and the limit is $0.05")
-	term.run("for i in 1 2; do kestrel withdraw 10 --wait --to "+alice+"; done", "\npaid ")
+	term.run("for i in 1 2; do kestrel withdraw 10 --wait --reference $i --to "+alice+"; done", "\npaid ")
 
 	term.run("kestrel transfer " + alice + " 2000000 --watchers=")
 	listed := strings.Split(term.run("kestrel feed "+alice, "payment    +$1.00", id+"  withdrawal ($25.00)", id+"  sale       +$24.88"), "\n")
@@ -192,14 +192,14 @@ func TestAProviderThatIsWipedAgainAndAgainKeepsItsBook(t *testing.T) {
 		if book.Balance+book.Exposure != capital {
 			t.Fatalf("its book is %v", book)
 		}
-		term.run("kestrel withdraw 24 --fast", "has arrived")
+		term.run("kestrel withdraw 24 --fast --anew", "has arrived")
 		exposure = book.Exposure + 23_00
 		n.Kill()
 		must(t, os.RemoveAll(n.Data()))
 		must(t, n.Start())
 	}
 	term.awaitBook(n, "came back", func(b *api.BookResponse) bool { return b.Buying })
-	term.fail("kestrel withdraw 24 --fast", "has run dry")
+	term.fail("kestrel withdraw 24 --fast --anew", "has run dry")
 }
 
 func TestAProviderStopsAsALieRunsAndForGoodOnceItWins(t *testing.T) {
@@ -211,7 +211,7 @@ func TestAProviderStopsAsALieRunsAndForGoodOnceItWins(t *testing.T) {
 	term.claimFalsely()
 
 	term.awaitBook(n, "saw the lie run", func(b *api.BookResponse) bool { return strings.Contains(b.Why, "a lie has run") })
-	term.fail("kestrel withdraw 5 --fast --watchers=", "It is not buying")
+	term.fail("kestrel withdraw 5 --fast --anew --watchers=", "It is not buying")
 	stopped := func(b *api.BookResponse) bool { return strings.Contains(b.Why, "confirmed a false claim") }
 	term.awaitBook(n, "saw the lie win", stopped)
 	term.run("until test -s provider1/data/false-claim; do sleep 0.1; done")
@@ -277,7 +277,7 @@ func TestUsersOutbidStuffers(t *testing.T) {
 	if out := term.run("kestrel withdraw 2 --key bob.key"); strings.Contains(out, "a tip") {
 		t.Errorf("a withdrawal that could not meet the rate was not the free one:\n%s", out)
 	}
-	term.run("kestrel withdraw 2 --fast --key bob.key", "a tip of $0.09", "\nbought ")
+	term.run("kestrel withdraw 2 --fast --anew --key bob.key", "a tip of $0.09", "\nbought ")
 
 	// A move that is signed just before the stuffers raise their bids is signed again, and is made once, at the new rate.
 	term.run("kestrel balance "+alice, "Ledger   $6.84")
@@ -292,7 +292,7 @@ func TestUsersOutbidStuffers(t *testing.T) {
 
 	// One that may not bid enough keeps trying past its timeout, and is saved when the rate falls.
 	time.AfterFunc(3*time.Second, func() { tip.Store(1) })
-	term.run("kestrel pay "+bob+" 1 --key alice.key --max-tip 0.03 --timeout 2s", "a tip of $0.03", "keeps trying", "Saved in block")
+	term.run("kestrel pay "+bob+" 1 --anew --key alice.key --max-tip 0.03 --timeout 2s", "a tip of $0.03", "keeps trying", "Saved in block")
 }
 
 // linkThat is the address of a replica as seen through a link that holds up the first Submit while it does something.

@@ -79,7 +79,7 @@ func TestAForgedExpiryDoesNotMakeACommandPayTwiceHoweverOftenItIsRun(t *testing.
 	term.fail(pay+forger, "expired unsaved")
 	term.fail(pay+forger, "expired unsaved") // This run sends the order again.
 	term.awaitBlocks(21)
-	term.fail(pay+forger, "expired unsaved", "sent nothing")
+	term.fail(pay+forger, "expired unsaved") // This one signs it with a later expiry.
 	term.run(pay, "already made this move")
 	term.run("kestrel balance "+thief, "Ledger   $10.00")
 }
@@ -225,7 +225,8 @@ func TestOneWatchersLieIsNotReportedAgainstAnothersWord(t *testing.T) {
 	again := "kestrel transfer " + thief + " 9 --watchers " + liar.Listener.Addr().String()
 	term.fail(again, "rejected: overdraft")
 	term.fail(again, "sent nothing", "said to have been rejected", "--anew")
-	term.run("kestrel transfer "+thief+" 9 --anew", "This is a new payment", "Kestrel accepted it")
+	term.run("kestrel transfer "+thief+" 9 --anew", "already made this move", "Kestrel accepted it") // The honest watcher overrules it.
+	term.run("kestrel transfer "+thief+" 9 --anew", "makes another", "Kestrel accepted it")
 	term.run("kestrel balance "+thief, "$25.00, unconfirmed")
 }
 
@@ -251,7 +252,7 @@ func TestNoStrangerWritesAReceipt(t *testing.T) {
 	const forged = "\r\x1b[2KKestrel rejected it. No money moved.\n$24.88 has arrived."
 	failure := connect.NewError(connect.CodeInternal, errors.New(forged))
 	agreeing := stranger[api.MessageID](t, api.WatcherVerdictProcedure, &api.VerdictResponse{Accepted: true, Confirmed: true, Why: forged}, nil)
-	transfer := "kestrel transfer $(kestrel key show $KESTREL_KEY) 7 --watchers "
+	transfer := "kestrel transfer $(kestrel key show $KESTREL_KEY) 7 --anew --watchers "
 	for command, want := range map[string]string{
 		transfer + agreeing + ",$KESTREL_WATCHERS":                                                                                             "Kestrel accepted it. That is a watcher's word, and unconfirmed",
 		transfer + stranger[api.MessageID, api.VerdictResponse](t, api.WatcherVerdictProcedure, nil, failure):                                  "is not known",

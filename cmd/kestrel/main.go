@@ -57,8 +57,6 @@ type commands struct {
 	Check  checkCmd  `cmd:"" group:"lab" help:"Judge a record against the promises."`
 	Bench  benchCmd  `cmd:"" group:"lab" help:"Measure the costly parts."`
 	Sim    simCmd    `cmd:"" group:"lab" help:"Play random disputes in memory, and check each against the bounds."`
-
-	KeepOrder keepOrderCmd `cmd:"" hidden:"" help:"Put a command's order back if it was killed, or its time ran out, as it was exiting."`
 }
 
 func main() {

@@ -49,7 +49,7 @@ func TestEveryMoveIsFoundByItsIDWithItsVerdict(t *testing.T) {
 	good := anID.FindString(term.run("kestrel transfer "+alice+" 7 --watchers=", "Whether Kestrel accepted it is not known"))
 	term.run("kestrel status --wait "+good, "a transfer of $7.00", "Kestrel accepted it. Its epoch, 1, is confirmed")
 
-	out, complaint, err := term.try("kestrel transfer $(kestrel key show treasury.key) 7.01 --key alice.key")
+	out, complaint, err := term.try("kestrel transfer $(kestrel key show treasury.key) 7.01 --key alice.key --force")
 	if err == nil || !strings.Contains(out, "held less than the amount") || !strings.Contains(complaint, "rejected: overdraft") {
 		t.Fatalf("an overdrawn transfer: %v\n%s\n%s", err, out, complaint)
 	}
@@ -105,6 +105,7 @@ func TestACommandThatIsRunAgainMakesNoSecondMove(t *testing.T) {
 	term.run(pay, "already made this move, as "+id, "Saved in block")
 	term.run("kestrel balance "+alice, "Ledger   $10.00")
 
+	pay += " --after " + id
 	id = term.interrupt(pay+" --replicas "+term.lossyLink(false), "true")
 	term.run("kestrel pay " + alice + " 0.50") // another move leaves it be
 	term.run(pay, "The same order is sent again", id, "Saved in block")
@@ -112,8 +113,9 @@ func TestACommandThatIsRunAgainMakesNoSecondMove(t *testing.T) {
 
 	// A refused move could be replayed after a top-up, so it too is sent again.
 	refused, _, _ := term.try("kestrel deposit 25 --key alice.key")
-	first := term.startHeld(pay, "/Submit")
-	term.run(pay+" --anew", "This one makes a second") // at once, and two moves, as is asked for
+	pay = "kestrel pay " + alice + " 10"
+	first := term.startHeld(pay+" --after "+id, "/Submit")
+	term.run(pay+" --anew", "This one makes another") // at once, and two moves, as is asked for
 	first.finish("Saved in block")
 	term.run("kestrel deposit 25 --key alice.key", "with id "+anID.FindString(refused), "Saved in block")
 	term.run("kestrel balance "+alice, "Ledger   $15.49")
@@ -124,15 +126,16 @@ func TestACommandThatIsRunAgainMakesNoSecondMove(t *testing.T) {
 	term.fail(pay+" --orders-dir treasury.key/x", "sent nothing")
 }
 
-func TestANewPaymentIsMadeOnlyOnceTheOldHasExpiredAndItsOwnerSaysSo(t *testing.T) {
+func TestAnOrderThatHasExpiredIsSignedAgainAndPaidOnce(t *testing.T) {
 	term := startChainWith(t, func(p *setup.Plan) { p.Constants.MoveLifetime = 60 })
-	pay := "kestrel pay $(kestrel key show treasury.key) 10"
-	id := term.interrupt(pay+" --replicas "+term.lossyLink(false), "true")
+	shop, pay := term.shop()
+	id := term.killUnheard(pay)
 	term.awaitBlocks(31)
-	term.fail(pay, id+" is said to have expired unsaved", "sent nothing", "--anew")
-	term.run(pay+" --anew", "This is a new payment", "Saved in block")
+	term.killOnceSaved(pay)
+	term.run(pay, "already made this move") // The file has the first expiry, and the salt of both.
 	term.fail("kestrel status "+id, "no block up to")
-	term.run("test -z $(find *.orders -name '*.json')")
+	term.holds(shop, 10)
+	term.noOrderIsLeft()
 }
 
 // typed runs a command on a terminal, at which each word of answers is typed on a line.

@@ -1,10 +1,6 @@
 package main
 
-import (
-	"testing"
-
-	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
-)
+import "testing"
 
 // These tests are of what a command's defences against paying twice do to the honest scripts around it.
 
@@ -15,21 +11,19 @@ func TestAKeyThatIsUnpackedForEachJobIsRefusedOnlyWhatItMayRepeat(t *testing.T) 
 	job := func(amount string) string {
 		return `dir=$(mktemp -dp .); trap 'rm -r $dir' EXIT; cp "$KESTREL_KEY" $dir/key; export KESTREL_KEY=$dir/key; kestrel pay ` + shop + " " + amount
 	}
-	for _, amount := range []string{"1", "1", "10 --reference one", "10 --reference two", "1"} {
+	for _, amount := range []string{"1", "1 --anew", "10 --reference one", "10 --reference two", "1 --anew"} {
 		term.run(job(amount), "Saved in block")
 	}
 	term.run(job("100 --replicas "+term.lossyLink(true)) + ` >said &
 		until id=$(grep -soP 'with id \K\w+' said) && kestrel status $id >/dev/null; do sleep 0.05; done
 		kill -9 $!; wait`)
 	for range 2 {
-		for _, amount := range []string{"100", "100 --anew", "10 --reference one"} {
-			term.fail(job(amount), "orders, which have gone")
-		}
-		term.run(job("1"), "Saved in block") // Another payment in between lifts no refusal.
+		term.repeat(job("100"))
+		term.run(job("10 --reference one"), "already made this move")
+		term.another(job("1")) // Another payment in between lifts no refusal.
 	}
-	term.run("kestrel balance "+shop, "Ledger   $125.00")
-	term.run(`rm "$( (` + job("100") + ` 2>&1 || true) | grep -oP 'delete \K\S+')"`)
-	term.run(job("100"), "Saved in block")
+	term.holds(shop, 125)
+	term.another(job("100"))
 }
 
 // killUnpackedJob has a job send $100, and kills it. Each job unpacks the key with a directory of
@@ -52,8 +46,8 @@ func TestAKeyThatIsUnpackedWithItsOldOrdersDoesNotPayTwice(t *testing.T) {
 			term := startChain(t)
 			shop := term.run("kestrel key new shop.key")
 			job := killUnpackedJob(term, shop, then, "mktemp -dp .")
-			term.fail(job("100"), "orders, which have gone")
-			term.run(job("1"), "Saved in block")
+			term.repeat(job("100"))
+			term.another(job("1"))
 			term.run("kestrel balance "+shop, "Ledger   $102.00")
 		})
 	}
@@ -63,19 +57,11 @@ func TestOlderOrdersInThePlaceOfLostOnesDoNotPayTwice(t *testing.T) { // bug 159
 	term := startChain(t)
 	shop := term.run("kestrel key new shop.key")
 	job := killUnpackedJob(term, shop, "true", "mkdir job; echo job")
-	term.fail(job("100"), "orders, which have gone")
+	term.repeat(job("100"))
 	term.run("kestrel balance "+shop, "Ledger   $101.00")
-	term.run(`rm "$( (` + job("100") + ` 2>&1 || true) | grep -oP 'delete \K\S+')"`)
-	term.run(job("100"), "Saved in block")
-	term.run(job("100"), "Saved in block")
+	term.another(job("100"))
+	term.another(job("100"))
 	term.run("kestrel balance "+shop, "Ledger   $301.00")
-}
-
-// killOnceSaved runs a command whose answers are lost, and kills it when its move is in a block.
-func killOnceSaved(term *terminal, command string) {
-	term.run("rm -f said; " + command + " --replicas " + term.lossyLink(true) + ` >said &
-		until id=$(grep -soP 'with id \K\w+' said) && kestrel status $id >/dev/null; do sleep 0.05; done
-		kill -9 $!; wait`)
 }
 
 func TestOlderOrdersInADirectoryThatWasNamedDoNotPayTwice(t *testing.T) { // bug 159
@@ -84,12 +70,12 @@ func TestOlderOrdersInADirectoryThatWasNamedDoNotPayTwice(t *testing.T) { // bug
 	pay := "kestrel pay " + shop + " --orders-dir named "
 	term.run(pay + "1; cp -a named older")
 	term.run(pay + "10 --reference one")
-	killOnceSaved(term, pay+"100")
+	term.killOnceSaved(pay + "100")
 	term.run("mv named newer; mv older named")
-	term.fail(pay+"100", "orders, which have gone")
-	term.fail(pay+"10 --reference one", "orders, which have gone")
+	term.repeat(pay + "100")
+	term.run(pay+"10 --reference one", "already made this move")
 	term.run("rm -r named; mv newer named; "+pay+"100", "already made this move")
-	term.run(pay+"100", "Saved in block")
+	term.another(pay + "100")
 	term.run("kestrel balance "+shop, "Ledger   $211.00")
 }
 
@@ -99,11 +85,12 @@ func TestAnOrderThatIsLeftInAnotherCopyOfTheOrdersIsNotPaidAgain(t *testing.T) {
 	shop := term.run("kestrel key new shop.key")
 	pay := "kestrel pay " + shop + " 100 --key "
 	term.run(`mkdir one; cp "$KESTREL_KEY" one/key; ` + pay + "one/key; cp -a one two")
-	killOnceSaved(term, pay+"one/key")
-	term.fail(pay+"two/key", "a copy of this key has ordered it")
-	term.fail(pay+"two/key --anew", "a copy of this key has ordered it")
-	term.run(pay+"two/key --orders-dir one/key.orders", "already made this move")
-	term.run(pay+"two/key", "Saved in block")
+	after := " --after " + term.repeat(pay+"one/key")
+	term.killOnceSaved(pay + "one/key" + after)
+	term.repeat(pay + "two/key")
+	term.repeat(pay + "two/key" + after)
+	term.run(pay+"two/key --orders-dir one/key.orders"+after, "already made this move")
+	term.another(pay + "two/key")
 	term.run("kestrel balance "+shop, "Ledger   $300.00")
 }
 
@@ -115,7 +102,7 @@ func TestOrdersThatMoveWithTheirKeyRefuseNoLaterPayment(t *testing.T) {
 		until grep -qs 'with id' said; do sleep 0.05; done
 		kill -9 $!; wait; mv here there`)
 	term.run(pay+"there/key", "Saved in block")
-	term.run(pay+"there/key", "Saved in block")
+	term.another(pay + "there/key")
 	term.run("kestrel balance "+shop, "Ledger   $200.00")
 }
 
@@ -124,23 +111,9 @@ func TestAKeySignsWithoutAHomeThatItCanWriteTo(t *testing.T) {
 	shop := term.run("kestrel key new shop.key")
 	for _, home := range []string{"-u HOME", "HOME=/dev/null", "HOME=/proc"} {
 		term.run(`rm -rf job; mkdir job; cp "$KESTREL_KEY" job/key
-			for _ in 1 2; do env -u XDG_STATE_HOME ` + home + " kestrel pay " + shop + " 1 --json --key job/key | jq -e .id; done")
+			for _ in 1 2; do env -u XDG_STATE_HOME ` + home + " kestrel pay " + shop + " 1 --anew --json --key job/key | jq -e .id; done")
 	}
 	term.run("kestrel balance "+shop, "Ledger   $6.00")
-}
-
-// The script's lock must be free once its command has ended. Here the keeper lives on, since timeout is suspended (bug 351).
-func TestAKeeperHoldsNoFileOfItsCallers(t *testing.T) {
-	needs.ExitStatuses(t)
-	term := startChain(t)
-	shop := term.run("kestrel key new shop.key")
-	first := term.startHeld("exec 9>lock; echo $$ >pid; exec timeout 100 kestrel pay "+shop+" 10", "/Submit")
-	term.run(`kill -STOP $(cat pid); until grep -q '^State:.T' /proc/$(cat pid)/status; do sleep 0.01; done`)
-	first.release()
-	term.run(`trap 'kill -CONT $(cat pid)' EXIT
-		until keeper=$(grep -lsaP "^/proc/self/exe.keep-order.--.$PWD/" /proc/[0-9]*/cmdline | cut -d/ -f3; true); [ -n "$keeper" ]; do sleep 0.01; done
-		test ! /proc/$keeper/fd/9 -ef lock`)
-	first.finish("Saved in block")
 }
 
 // The script keeps its jobs apart by locking the directory that it also names for the orders (bug 352).

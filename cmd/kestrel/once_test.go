@@ -2,11 +2,9 @@ package main
 
 import (
 	"fmt"
-	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/api"
@@ -14,111 +12,47 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
 
-// held is a command whose calls of one method are held up on their way.
-type held struct {
-	term    *terminal
-	release func()
-	ended   chan struct{}
-	out     string // It is set before ended is closed, and so is err.
-	err     error
-}
-
-// startHeld returns once a script's command has made the call.
-func (term *terminal) startHeld(script, method string) *held {
-	reached, released := make(chan struct{}), make(chan struct{})
-	reach := sync.OnceFunc(func() { close(reached) })
-	h := &held{term: term, release: sync.OnceFunc(func() { close(released) }), ended: make(chan struct{})}
-	link := term.link(method, func(w http.ResponseWriter, r *http.Request, replica http.Handler) {
-		reach()
-		<-released
-		replica.ServeHTTP(w, r)
-	})
-	term.t.Cleanup(h.release)
-	go func() {
-		defer close(h.ended)
-		out, complaint, err := term.try("export KESTREL_REPLICAS=" + link + "; " + script)
-		h.out, h.err = out+complaint, err
-	}()
-	select {
-	case <-reached:
-	case <-term.ctx.Done():
-		term.t.Fatalf("%s never called %s", script, method)
-	}
-	return h
-}
-
-// finish lets the calls through, and expects the command to succeed.
-func (h *held) finish(want ...string) {
-	h.term.t.Helper()
-	h.release()
-	<-h.ended
-	if h.err != nil {
-		h.term.t.Fatalf("the command that was held up: %v\n%s", h.err, h.out)
-	}
-	h.term.expect("the command that was held up", h.out, want)
-}
-
 // The first is held up before it has made its order, or after, while others begin and end.
 func TestEqualCommandsThatOverlapMakeOneMove(t *testing.T) {
 	term := startChain(t)
-	shop := term.run("kestrel key new shop.key")
-	pay := "kestrel pay " + shop + " 10"
+	shop, pay := term.shop()
+	after := ""
 	for i, method := range []string{"/Status", "/Submit"} {
-		first := term.startHeld(pay, method)
-		term.run(pay, "This one joins it", "--anew", "Saved in block")
-		term.run(pay, "This one joins it", "already made this move")
-		first.finish("Saved in block")
-		term.run("kestrel balance "+shop, fmt.Sprintf("Ledger   $%d0.00", i+1))
-		term.run("test $(ls treasury.key.orders) = chain")
+		first := term.startHeld(pay+after, method)
+		term.run(pay+after, "Saved in block")
+		id := term.repeat(pay+after, "--reference", "--after")
+		first.lose()
+		term.holds(shop, 10*(i+1))
+		term.noOrderIsLeft()
+		after = " --after " + id
 	}
 }
 
 // The retry is slow to hear from the ledger, and the first try ends meanwhile. Then the retry is killed too.
-func TestAFirstTryThatEndsLeavesItsOrderToTheRetry(t *testing.T) {
+func TestAPaymentIsMadeOnceThoughItsRetryIsKilledAfterItsFirstTryHasEnded(t *testing.T) {
 	term := startChain(t)
-	shop := term.run("kestrel key new shop.key")
-	pay := "kestrel pay " + shop + " 10"
+	shop, pay := term.shop()
 	first := term.startHeld(pay, "/Submit")
 	second := term.startHeld("echo $$ >pid; exec "+pay, "/Status")
 	first.finish("Saved in block")
 	term.run("kill -9 $(cat pid)")
 	<-second.ended
-	term.run(pay, "already made this move")
-	term.run("kestrel balance "+shop, "Ledger   $10.00")
+	term.repeat(pay)
+	term.holds(shop, 10)
 }
 
 // The shell that started the first try is killed, as ssh would be, and that try ends before the second begins.
-func TestACommandWhoseCallerHasGoneLeavesItsOrder(t *testing.T) {
+func TestACommandWhoseCallerHasGonePaysOnce(t *testing.T) {
 	term := startChain(t)
-	shop := term.run("kestrel key new shop.key")
-	pay := "kestrel pay " + shop + " 10"
+	shop, pay := term.shop()
 	first := term.startHeld("echo $$ >pid; "+pay+" >first 2>&1; echo done", "/Submit")
 	term.run("kill -9 $(cat pid)")
 	<-first.ended
 	first.release()
-	term.run("until grep 'has gone' first; do sleep 0.05; done")
-	term.run(pay, "already made this move")
-	term.run(pay + "; test $(ls treasury.key.orders) = chain")
-	term.run("kestrel balance "+shop, "Ledger   $20.00")
-}
-
-func TestACommandThatAsksForAStateIsNotAnsweredByAMoveThatWasUndone(t *testing.T) {
-	term := startChain(t)
-	term.run("kestrel bond")
-	term.interrupt("kestrel unbond --replicas "+term.lossyLink(true), "kestrel status $id")
-	if out := term.run("kestrel bond; kestrel unbond; kestrel balance"); strings.Contains(out, "Stake ") {
-		t.Errorf("the unbond succeeded, and left the stake:\n%s", out)
-	}
-
-	// An order for a part of the stake is another move.
-	term.run("kestrel bond 300000")
-	term.interrupt("kestrel unbond 5 --replicas "+term.lossyLink(false), "true")
-	term.run("kestrel unbond", "a return of stake of $300,000.00")
-
-	first, second := term.run("kestrel key new first.key"), term.run("kestrel key new second.key")
-	term.run("kestrel bond")
-	term.interrupt("kestrel playing-key "+first+" --replicas "+term.lossyLink(true), "kestrel status $id")
-	term.run("kestrel playing-key "+second+"; kestrel playing-key "+first+"; kestrel balance", "Player   "+first)
+	term.run("until grep 'Saved in block' first; do sleep 0.05; done")
+	term.repeat(pay)
+	term.another(pay)
+	term.holds(shop, 20)
 }
 
 func TestATransferThatALiarCalledRejectedIsReportedOnceAnHonestWatcherIsAsked(t *testing.T) {
@@ -138,7 +72,7 @@ func TestAKeyReadsOnlyItsOwnChainAndPassesOverAForeignReplica(t *testing.T) {
 	term.run(pay)
 	term.fail("kestrel feed --watchers= --replicas "+other, "has been used on chain")
 	term.fail("kestrel balance --watchers= --replicas "+other, "has been used on chain")
-	term.run("for i in $(seq 8); do " + pay + " --replicas " + other + ",${KESTREL_REPLICAS%%,*}; done")
+	term.run("for i in $(seq 8); do " + pay + " --reference $i --replicas " + other + ",${KESTREL_REPLICAS%%,*}; done")
 	term.run("kestrel balance --key alice.key", "Ledger   $9.00")
 }
 
@@ -158,6 +92,25 @@ func TestTheExampleExchangeGivesBackToWhomItDebited(t *testing.T) {
 	if debited := term.run("jq -c '[.Debited[]] | unique' books.json"); debited != "[0]" {
 		t.Errorf("nothing was paid, and the debits are %s", term.run("jq -c .Debited books.json"))
 	}
+}
+
+func TestACommandThatAsksForAStateIsNotAnsweredByAMoveThatWasUndone(t *testing.T) {
+	term := startChain(t)
+	term.run("kestrel bond")
+	term.interrupt("kestrel unbond --replicas "+term.lossyLink(true), "kestrel status $id")
+	if out := term.run("kestrel bond --anew; kestrel unbond; kestrel balance"); strings.Contains(out, "Stake ") {
+		t.Errorf("the unbond succeeded, and left the stake:\n%s", out)
+	}
+
+	// An order for a part of the stake is another move.
+	term.run("kestrel bond 300000")
+	term.interrupt("kestrel unbond 5 --replicas "+term.lossyLink(false), "true")
+	term.run("kestrel unbond", "a return of stake of $300,000.00")
+
+	first, second := term.run("kestrel key new first.key"), term.run("kestrel key new second.key")
+	term.run("kestrel bond --anew")
+	term.interrupt("kestrel playing-key "+first+" --replicas "+term.lossyLink(true), "kestrel status $id")
+	term.run("kestrel playing-key "+second+"; kestrel playing-key "+first+"; kestrel balance", "Player   "+first)
 }
 
 // A key is often unpacked into memory at each boot, or into a new directory at each release, and named by a link that lasts (bug 202).

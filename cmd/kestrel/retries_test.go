@@ -11,7 +11,6 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
-	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
 // A liar once called the transfer rejected. Its script always passes --anew, so that an order which has failed is replaced (bug 300).
@@ -33,50 +32,46 @@ func TestEqualPaymentsThatAreRetriedSideBySideAreEachMadeOnce(t *testing.T) {
 	for name, flag := range map[string]string{"both anew": " --anew", "only the second anew": ""} {
 		t.Run(name, func(t *testing.T) {
 			term := startChain(t)
-			shop := term.run("kestrel key new shop.key")
-			pay, lossy := "kestrel pay "+shop+" 10", " --replicas "+term.lossyLink(true)
-			term.run(fmt.Sprintf(`saved() { until id=$(grep -soP 'with id \K\w+' $1) && kestrel status $id >/dev/null; do sleep 0.05; done; }
-				%s >first & first=$!; saved first
-				%s >second & saved second
-				kill -9 $first $!; wait`, pay+flag+lossy, pay+" --anew"+lossy))
+			shop, pay := term.shop()
+			term.killTwo(pay, true, flag, "--anew")
 			first := term.startHeld(pay+flag, "/Status")
 			term.run(pay+" --anew", "already made this move")
 			first.finish("already made this move")
-			term.run("kestrel balance "+shop, "Ledger   $20.00")
-			term.run("test -z $(find *.orders -name '*.json')")
+			term.holds(shop, 20)
+			term.noOrderIsLeft()
 		})
 	}
 }
 
-// A service manager sends SIGTERM to all that a job has left behind. Here it reaches the keeper before timeout has ended well (bug 302).
-func TestAKeeperThatIsToldToStopSwallowsNoPayment(t *testing.T) {
-	needs.ExitStatuses(t)
+// A service manager stops all that a job has left behind, and a script's lock must be free once its
+// command has ended. So a command must leave no process, even while timeout is suspended (bugs 302 and 351).
+func TestACommandLeavesNoProcessAndSwallowsNoPayment(t *testing.T) {
 	term := startChain(t)
-	shop := term.run("kestrel key new shop.key")
-	pay := "kestrel pay " + shop + " 10"
-	first := term.startHeld("echo $$ >pid; exec timeout 100 "+pay, "/Submit")
+	shop, pay := term.shop()
+	first := term.startHeld("exec 9>lock; echo $$ >pid; exec timeout 100 "+pay, "/Submit")
 	term.run(`kill -STOP $(cat pid); until grep -q '^State:.T' /proc/$(cat pid)/status; do sleep 0.01; done`)
 	first.release()
-	// The first pause lets the keeper begin to listen for signals, and the second lets it act on this one.
-	term.run(`until keeper=$(grep -lsaP "^/proc/self/exe.keep-order.--.$PWD/" /proc/[0-9]*/cmdline | cut -d/ -f3; true); [ -n "$keeper" ]; do sleep 0.01; done
-		sleep 1; kill -TERM $keeper; sleep 0.5; kill -CONT $(cat pid)`)
+	term.run(`pid=$(cat pid); trap 'kill -CONT $pid' EXIT
+		until grep -qs '^State:.Z' $(grep -ls "^PPid:.$pid$" /proc/[0-9]*/status); do sleep 0.01; done
+		for fd in /proc/[0-9]*/fd/9; do test ! $fd -ef lock -o $fd = /proc/$pid/fd/9; done`)
 	first.finish("Saved in block")
-	term.run(pay)
-	term.run("kestrel balance "+shop, "Ledger   $20.00")
+	term.another(pay)
+	term.holds(shop, 20)
 }
 
 // Each command is killed as soon as it has deleted its order, and is run again if it had yet to exit (bug 303).
 func TestACommandThatIsKilledInItsLastInstantPaysOnce(t *testing.T) {
-	needs.ExitStatuses(t)
 	const payments = 20
 	term := startChain(t)
 	shop := term.run("kestrel key new shop.key")
-	term.run("kestrel pay " + shop + " 1")
+	pay := "kestrel pay " + shop + " 1"
+	term.run(pay)
 	killed := 0
 	for range payments {
-		if term.killAtItsDeletion("pay", shop, "1") {
+		last := term.repeat(pay)
+		if term.killAtItsDeletion("pay", shop, "1", "--after", last) {
 			killed++
-			term.run("kestrel pay " + shop + " 1")
+			term.repeat(pay + " --after " + last)
 		}
 	}
 	t.Logf("%d of %d were killed before they could exit", killed, payments)
@@ -109,7 +104,7 @@ func (term *terminal) killAtItsDeletion(arguments ...string) bool {
 }
 
 // No link leads from any of these names to the orders, which were begun under another (bug 304).
-func TestAKeyFindsItsOrdersUnderANameThatHasNeverSigned(t *testing.T) {
+func TestAReferenceIsPaidOnceUnderEveryNameOfItsKey(t *testing.T) {
 	term := startChain(t)
 	shop := term.run("kestrel key new shop.key")
 	const unpack = `rm -rf memory; mkdir memory; cp "$KESTREL_KEY" memory/key`
@@ -120,12 +115,11 @@ func TestAKeyFindsItsOrdersUnderANameThatHasNeverSigned(t *testing.T) {
 		term.run(unpack)
 		term.run(pay+name, "already made this move")
 	}
-	// A name that has found them once keeps them, even for a user with another home.
 	term.run("XDG_STATE_HOME=$PWD/elsewhere "+pay+"copy.key", "already made this move")
 	term.run("kestrel balance "+shop, "Ledger   $10.00")
 }
 
-func TestAKeyRefusesOnceItsOrdersHaveGoneWithItsFileButNotOnceBothHaveMoved(t *testing.T) {
+func TestAReferenceIsPaidOnceThoughItsOrdersMoveOrGoWithTheKey(t *testing.T) {
 	term := startChain(t)
 	other := term.anotherChain()
 	shop := term.run("kestrel key new shop.key")
@@ -135,10 +129,10 @@ func TestAKeyRefusesOnceItsOrdersHaveGoneWithItsFileButNotOnceBothHaveMoved(t *t
 	term.run(`cp "$KESTREL_KEY" copy.key; `+pay+"copy.key", "already made this move")
 	term.run(`rm -r two; mkdir two; cp "$KESTREL_KEY" two/key`)
 	for range 2 {
-		term.fail(pay+"two/key", "orders, which have gone")
+		term.run(pay+"two/key", "already made this move")
 	}
 	term.run("kestrel balance "+shop, "Ledger   $10.00")
-	term.run(pay+"two/key --watchers= --replicas "+other, "Saved in block") // Those orders were for the first chain alone.
+	term.run(`rm -r two/key.orders; `+pay+"two/key --watchers= --replicas "+other, "Sending") // The reference was used on the first chain alone.
 }
 
 func TestTheFirstCommandsOfTwoCopiesOfAKeyPayOnceThoughTheyOverlap(t *testing.T) {

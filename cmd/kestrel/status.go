@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -20,6 +21,9 @@ type statusCmd struct {
 	Account *chain.Key `xor:"list" help:"List the withdrawals of this account."`
 	Mine    bool       `xor:"list" help:"List your own withdrawals."`
 
+	// Reference is empty by default because most moves are looked up by their id. See journal/payment-names.md.
+	Reference reference `env:"-" xor:"list" placeholder:"TEXT" help:"Show your own payment that has this reference."`
+
 	alarmFlags
 	walletFlags
 }
@@ -29,7 +33,8 @@ func (c *statusCmd) Run(ctx context.Context, w *wallet.Wallet) error {
 	if err != nil {
 		return err
 	}
-	if c.Subject == "" && c.Account == nil && !c.Mine {
+	c.Subject = trimmed(c.Subject)
+	if c.Subject == "" && c.Account == nil && !c.Mine && c.Reference == "" {
 		return w.Chain(ctx, providers...)
 	}
 	show, err := c.subject(w)
@@ -50,6 +55,13 @@ func (c *statusCmd) Run(ctx context.Context, w *wallet.Wallet) error {
 // subject returns what shows the move or the account that was named.
 func (c *statusCmd) subject(w *wallet.Wallet) (func(context.Context) error, error) {
 	switch {
+	case c.Reference != "" && c.Subject != "":
+		return nil, errors.New("give an id or --reference, and not both")
+	case c.Reference != "":
+		var err error
+		w.Reference = string(c.Reference)
+		w.Secret, err = c.secret()
+		return func(ctx context.Context) error { return w.TrackReference(ctx, c.Wait) }, err
 	case strings.HasPrefix(strings.ToLower(c.Subject), "k"): // No id does, since it is hexadecimal.
 		c.Account = new(chain.Key)
 		if err := c.Account.UnmarshalText([]byte(c.Subject)); err != nil {

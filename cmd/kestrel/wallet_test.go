@@ -30,11 +30,11 @@ func TestAUserDepositsWithdrawsAndIsPaid(t *testing.T) {
 	term.chain.Replicas[0].Kill()
 	term.run("kestrel withdraw 02 --wait", "\nclaimed ", "at the latest", "\npaid ")
 	term.run("kestrel balance --json", `"ledger":598`, `"kestrel":300`) // two fees; the first withdrawal is free
-	term.fail("kestrel withdraw 3.01 --wait --json", `"stage":"STAGE_REJECTED"`, "rejected: overdraft")
+	term.fail("kestrel withdraw 3.01 --force --wait --json", `"stage":"STAGE_REJECTED"`, "rejected: overdraft")
 	term.run("kestrel status --mine", "$3.01  rejected overdraft\n", "$2.00  paid")
 	term.run("kestrel balance", "$5.98", "$3.00")
 	term.run("kestrel status", "Escrow   $1,000,004.00")
-	term.fail("kestrel withdraw 9", "held less than the amount", "Expect no payout")
+	term.fail("kestrel withdraw 9 --force", "held less than the amount", "Expect no payout")
 }
 
 func TestAPageIsPaidByHand(t *testing.T) {

@@ -5,445 +5,296 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"slices"
 
+	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 )
 
-// This file decides which order a command takes up, and when that order is deleted. It and its neighbours keep four rules:
+// This file decides whether a command sends an order, reports a payment, or stops. proofs/pay.pml is its model.
 //
-//  1. An order has a trace from before it is signed until it is deleted.
-//  2. No command makes a new order while its payment has a trace, unless it has that order, or has --anew and the order is another's.
-//  3. An order and its trace go only once its fate has been told, no equal command is alive, and the newest of them has not failed.
-//     Each command therefore leaves word of itself before its first call, in a form that outlasts it.
-//     One that is refused for another's sake counts as the newest from then on.
-//  4. An order that stays after a success can be reported by the next equal command, even if its directory has been deleted.
+//  1. A command asks the ledger for its reference, and sends an order only if no payment has that.
+//  2. With --reference, whoever finds the payment reports it.
+//  3. Without, only the command whose order has the payment's salt reports it. Any other exits 3.
+//  4. The order is in a file from before it is signed. A rerun takes over the file of a command that is dead.
+//  5. Without --reference, the file is deleted before exit 0. With it, the file stays.
+//  6. If the ledger has no payment, and a file is older than the ledger's memory, the command exits 3.
 
-// join enters the party of equal commands, and takes up the orders that may be for the move.
-// It makes no call, so an equal command that was alive as this one began cannot end unnoticed meanwhile.
-func (w *Wallet) join(ctx context.Context, j *job) error {
-	if w.PrintOnly {
-		return nil
-	}
-	p, alone, err := joinParty(ctx, w.shelf(), w.partyName(j), w.Timeout)
-	if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
-		return err // Nothing is wrong with the directory.
-	} else if err != nil {
-		return w.errUnusable(fmt.Errorf("looking for an equal command: %w", err))
-	}
-	j.party = p
-	err = p.amend(func(m *minutes) error {
-		m.Joined, m.Told = m.Joined+1, fate{}
-		p.number = m.Joined
-		if home, err := filepath.Abs(w.keysSignposts()); err == nil && w.Signposts != "" && !slices.Contains(m.Homes, home) {
-			m.Homes = append(m.Homes, home)
-		}
-		if alone {
-			return w.takeOne(ctx, j, m)
-		}
-		j.seen = len(m.Orders)
-		if err := w.awaitKeeper(ctx, j); err != nil {
-			return err
-		}
-		err := w.takeUp(j, func(k *kept) bool { return slices.Contains(m.Orders, k.ID()) })
-		if err != nil || len(m.Orders) > 0 {
-			return err
-		}
-		return w.takeOne(ctx, j, m) // The first member may have failed before it could look.
-	})
-	j.endReservations()
-	p.endTurn()
-	if err != nil {
-		return errors.Join(fmt.Errorf("reading the orders that were made earlier: %w", err), p.leave(ctx, fate{}, func(fate) error { return nil }))
-	}
-	if w.Reference == "" && (!alone || slices.ContainsFunc(j.found, (*kept).inUse)) {
-		w.note("Another command is making the same move. This one joins it, and makes no second. To make a second, use --anew.")
-	}
-	return nil
+// RepeatError stops a command whose payment has been made, or may have been. It has paid nothing.
+type RepeatError struct {
+	Earlier string `json:"earlier"` // The id of that payment.
+
+	what, advice string
 }
 
-// errUnusable is for a directory of orders that cannot be written. It advises another only if this one has never
-// been used. Otherwise the order may be here, and if the home has no trace of it, another directory would pay again.
-func (w *Wallet) errUnusable(cause error) error {
-	if unused(w.OrdersDir) {
-		return fmt.Errorf("%w; name another directory with --orders-dir", cause)
+func (e *RepeatError) Error() string { return e.what + "\n" + e.advice }
+
+// ExitCode tells a script that running the command again will not help.
+func (*RepeatError) ExitCode() int { return 3 }
+
+func errRepeat(earlier *api.Move) *RepeatError {
+	return &RepeatError{
+		Earlier: earlier.Id,
+		what:    fmt.Sprintf("An equal move is saved already: %s,\nwith id %s, at %s.", describe(earlier), earlier.Id, moment(earlier.Saved)),
+		advice:  "If this command is a retry, nothing is left to do. To make another, name it with --reference TEXT, or pass --after " + earlier.Id,
 	}
-	return fmt.Errorf("%w; an earlier run may have left this move's order in %s, so mend that and run the same command again", cause, w.OrdersDir)
 }
 
-// partyName is the same for equal commands. One that asks for a new payment is a party by itself.
-func (w *Wallet) partyName(j *job) chain.MoveID {
-	if w.Reference != "" {
-		return chain.MoveID{} // All commands with one reference meet, whatever they ask for.
-	}
-	name := client.Order{Sender: w.Key(), Move: j.asked}
-	// A key's first command does not know its chain, and must meet the second, which does.
-	if pinned := PinnedChain(w.OrdersDir); pinned != (chain.ID{}) && pinned != w.ChainID {
-		name.Chain = w.ChainID
-	}
-	if w.Anew {
-		name.Salt = rand.Uint64()
-	}
-	return name.ID()
+func (w *Wallet) errForgotten(k *kept) *RepeatError {
+	return w.errUnknown(k.ID().String(), "that is older than the ledger's memory")
 }
 
-// candidates lists the orders on the disk that may be for the job's move, and that it does not hold. The newest
-// is first, and those that are marked as rejected are last.
-func (w *Wallet) candidates(j *job) ([]*kept, error) {
-	orders, err := listKept(w.shelf())
+func (w *Wallet) errUnknown(id, why string) *RepeatError {
+	advice := "name it with --reference TEXT, or pass --anew"
+	if w.named() {
+		advice = "give it another reference"
+	}
+	return &RepeatError{id, fmt.Sprintf("An earlier run ordered this move, as %s. It may have been made, but %s.", id, why), "To make another, " + advice}
+}
+
+func (w *Wallet) errReferenceTaken(id string) error {
+	return fmt.Errorf("the reference %q is already that of another move, %s; choose a new one", w.Reference, id)
+}
+
+// find returns the saved payment that the command is to report. If there is none, it leaves the order to send in the job.
+func (w *Wallet) find(ctx context.Context, j *job) (*api.Move, error) {
+	switch {
+	case w.named():
+		return w.findNamed(ctx, j)
+	case w.PrintOnly && w.After == (chain.MoveID{}):
+		j.start(chain.ReferenceHash{}) // Whoever sends the printed request holds the order, and the ledger applies its id once.
+		return nil, nil                //nolint:nilnil // Nothing is saved.
+	}
+	return w.findUnnamed(ctx, j)
+}
+
+// namedPayments reads the files of the wallet's reference, and asks the ledger from the newest of them on.
+func (w *Wallet) namedPayments(ctx context.Context, j *job) (files []*kept, saved []*api.Move, err error) {
+	if files, err = w.readOrders(j); err != nil {
+		return nil, nil, err
+	}
+	j.start(w.firstReference(j))
+	if len(files) > 0 {
+		j.order = files[0].Order
+	}
+	saved, err = w.payments(ctx, j, j.order)
+	if errors.Is(err, client.ErrPruned) && len(files) > 0 {
+		err = w.errForgotten(files[0])
+	}
+	return files, saved, err
+}
+
+func (w *Wallet) findNamed(ctx context.Context, j *job) (*api.Move, error) {
+	files, saved, err := w.namedPayments(ctx, j)
 	if err != nil {
 		return nil, err
 	}
-	var live, rejected []*kept
-	slices.SortStableFunc(orders, func(a, b *kept) int { return cmp.Compare(b.Expiry, a.Expiry) })
-	for _, k := range orders {
-		held := slices.ContainsFunc(j.found, func(other *kept) bool { return other.ID() == k.ID() })
-		switch {
-		case w.Reference != "" && !j.mayBeFor(k, w.ChainID):
-			return nil, w.errReferenceTaken(k)
-		case held || k.Sender != w.Key() || !j.mayBeFor(k, w.ChainID):
-		case w.Reference == "" && !j.knownToBeFor(k):
-		case k.rejected():
-			rejected = append(rejected, k)
-		default:
-			live = append(live, k)
-		}
+	if j.order.Reference.IsZero() && !j.isFor(files[0]) {
+		return nil, w.errReferenceTaken(files[0].ID().String())
 	}
-	return append(live, rejected...), nil
+	if len(saved) == 0 {
+		j.file = nil
+		if at := slices.IndexFunc(files, j.outlivesTheLedger); at >= 0 {
+			return nil, w.errForgotten(files[at])
+		}
+		if len(files) > 0 && j.isFor(files[0]) {
+			j.file = files[0]
+			return nil, w.resume(j)
+		}
+		j.start(j.order.Reference)
+		return nil, nil //nolint:nilnil // Nothing is saved.
+	}
+	last := saved[len(saved)-1]
+	if last.Reference != "" && last.Intent != intentOf(j.move) && (!j.wholeStake() || last.Kind != chain.KindUnstake.String()) {
+		return nil, w.errReferenceTaken(last.Id)
+	}
+	if err := w.keepFound(j, last); err != nil {
+		return nil, err
+	}
+	why, err := w.failure(ctx, j, last)
+	switch {
+	case err != nil:
+		return nil, err
+	case why != "":
+		return nil, w.replace(j, w.referenceAfter(j, last.Id), why)
+	}
+	return last, nil
 }
 
-// takeUp adds to the job each wanted order on the disk that may be for its move.
-func (w *Wallet) takeUp(j *job, wanted func(*kept) bool) error {
-	orders, err := w.candidates(j)
-	if err != nil {
-		return err
+func (w *Wallet) findUnnamed(ctx context.Context, j *job) (*api.Move, error) {
+	files, err := w.readOrders(j)
+	if lost, ok := errors.AsType[*RepeatError](err); err != nil && (!ok || w.repeat(j, lost) != nil) {
+		return nil, err
 	}
-	for _, k := range orders {
-		if !wanted(k) {
+	if j.file == nil && !w.PrintOnly {
+		if j.file, err = takeOver(files); err != nil {
+			return nil, err
+		}
+	}
+	saved, err := w.unnamedPayments(ctx, j, files)
+	if err != nil && (j.file == nil || !errors.Is(err, client.ErrPruned)) {
+		return nil, err
+	}
+	if len(saved) > 0 {
+		return w.judge(ctx, j, saved)
+	}
+	old := j.file
+	if at := slices.IndexFunc(files, j.outlivesTheLedger); err == nil && at < 0 {
+		return nil, w.resume(j)
+	} else if err == nil && (old == nil || !j.outlivesTheLedger(old)) {
+		old = files[at]
+	}
+	if err := w.repeat(j, w.errForgotten(old)); err != nil {
+		return nil, err
+	}
+	if old == j.file {
+		j.start(cmp.Or(old.Reference, w.firstReference(j)))
+	}
+	return nil, nil //nolint:nilnil // Nothing is saved.
+}
+
+// unnamedPayments chooses the job's order, and lists the payments from that on. An order that has no
+// reference was made by an earlier release. The ledger cannot find it by its move, so it stands in for the first reference.
+func (w *Wallet) unnamedPayments(ctx context.Context, j *job, files []*kept) ([]*api.Move, error) {
+	if j.file != nil {
+		j.order = j.file.Order
+		return w.payments(ctx, j, j.order)
+	}
+	for _, k := range files {
+		if !k.Reference.IsZero() || w.Anew {
 			continue
 		}
-		if _, err := j.take(k, w.makesASecond()); err != nil {
-			return err
+		j.order = k.Order
+		saved, err := w.payments(ctx, j, j.order)
+		if len(saved) > 0 || !k.finished() || err != nil && !errors.Is(err, client.ErrPruned) {
+			return saved, err
 		}
 	}
-	return nil
+	j.start(w.firstReference(j))
+	return w.payments(ctx, j, j.order)
 }
 
-// takeOne adds at most one order to the job and its party. Equal payments that were made side by side leave an order each, and
-// their retries may overlap. One that held them all would have the others pay again. So each takes one that was left,
-// and they choose one at a time. If none was left, a command that asks for no new payment joins one that is in use.
-func (w *Wallet) takeOne(ctx context.Context, j *job, m *minutes) error {
-	if err := w.awaitKeeper(ctx, j); err != nil {
-		return err
-	}
-	k, err := w.choose(ctx, j)
-	if k == nil {
-		return err
-	}
-	m.Orders = append(m.Orders, k.ID())
-	j.seen = len(m.Orders)
-	// The command that left the order may have done so just now. Its keeper must look before this command can delete it.
-	return cmp.Or(err, w.awaitKeeper(ctx, j))
-}
-
-// choose returns the order that it has added to the job, or nil.
-func (w *Wallet) choose(ctx context.Context, j *job) (*kept, error) {
-	dir, err := lockDir(ctx, w.shelf(), w.Timeout)
-	if err != nil {
+// judge is for a command with no --reference, when the ledger has payments that are equal to its own.
+func (w *Wallet) judge(ctx context.Context, j *job, saved []*api.Move) (_ *api.Move, err error) {
+	last, why := saved[len(saved)-1], ""
+	next := w.referenceAfter(j, last.Id)
+	if reached, asked, err := w.stateReached(ctx, j); err != nil {
 		return nil, err
+	} else if asked && !reached {
+		j.start(next)
+		return nil, nil //nolint:nilnil // Those moves have been undone.
+	} else if asked && j.asked.Kind() == chain.KindRekey {
+		return last, nil
 	}
-	defer dir.Close()
-	orders, err := w.candidates(j)
-	if err != nil {
-		return nil, err
-	}
-	if at := slices.IndexFunc(orders, (*kept).isReserved); at >= 0 && !w.makesASecond() {
-		orders = orders[at : at+1] // It is being kept for this party, and would pass for the next payment if another were chosen.
-	}
-	for _, onlyIfLeft := range []bool{true, w.makesASecond()} {
-		for _, k := range orders {
-			taken, err := j.take(k, onlyIfLeft)
-			if taken {
-				return k, cmp.Or(err, j.signIn(k))
-			} else if err != nil {
-				return nil, err
-			}
+	var standing *api.Move
+	for _, m := range saved {
+		if why, err = w.failure(ctx, j, m); err != nil {
+			return nil, err
+		} else if why == "" {
+			standing = m
+			break
 		}
-	}
-	if len(orders) > 0 && len(j.found) == 0 && w.makesASecond() {
-		w.note("Another command is making the same move, as %s. This one makes a second.", orders[0].ID())
-	}
-	return nil, nil //nolint:nilnil // There is no order to take.
-}
-
-// takeAnother is for a job whose orders have all proved to be of no use.
-func (w *Wallet) takeAnother(ctx context.Context, j *job, m *minutes) error {
-	if err := w.adopt(j, m); err != nil || j.order != nil {
-		return err
-	}
-	return w.takeOne(ctx, j, m)
-}
-
-// take shares the lock on an order, and adds it to the job. With onlyIfLeft it looks before
-// it locks, or the order's own command would take this one for an heir, and leave the order to it.
-func (j *job) take(k *kept, onlyIfLeft bool) (taken bool, err error) {
-	opened, err := k.open()
-	if !opened {
-		return false, err
-	}
-	defer func() {
-		if !taken {
-			k.release()
-		}
-	}()
-	if onlyIfLeft && k.inUse() {
-		return false, nil
-	}
-	if err := lock(k.file); err != nil {
-		return false, fmt.Errorf("locking %s: %w", k.path, err)
-	}
-	if onlyIfLeft {
-		// Its command may have ended since it was opened, or another may have taken it up in the same instant.
-		finished, err := deleted(k.file)
-		if err != nil || finished || k.inUse() {
-			return false, err
-		}
-	}
-	j.found = append(j.found, k)
-	return true, k.revive()
-}
-
-func (j *job) wholeStake() bool { return j.asked == chain.Unstake{} }
-
-func (j *job) usualAmount() bool { return j.wholeStake() || j.asked == (chain.Stake{}) }
-
-// marks are those that the job's order begins with.
-func (j *job) marks() string {
-	if j.usualAmount() {
-		return wholeMark
-	}
-	return ""
-}
-
-// knownToBeFor narrows mayBeFor for a job that asks for the usual amount. An order for another amount
-// must not be held even for a moment, or its own command would leave it to this one.
-func (j *job) knownToBeFor(k *kept) bool {
-	return !j.usualAmount() || k.marked(wholeMark) || j.status != nil && k.asksFor(j.move)
-}
-
-// mayBeFor is isFor as far as can be told without the ledger, which may have yet to give the chain and the amount.
-func (j *job) mayBeFor(k *kept, id chain.ID) bool {
-	if id != (chain.ID{}) && k.Chain != id {
-		return false
-	}
-	if j.usualAmount() {
-		return k.Move.Kind() == j.asked.Kind()
-	}
-	return k.asksFor(j.asked)
-}
-
-// isFor reports whether an order is for the job's move. One for the whole stake has the amount that the stake then had.
-func (j *job) isFor(k *kept) bool {
-	return k.Chain == j.status.ChainID() && (k.asksFor(j.move) || j.wholeStake() && k.marked(wholeMark))
-}
-
-func (j *job) resume(k *kept) {
-	j.order = k
-	if j.wholeStake() {
-		j.move = k.Move
-	}
-}
-
-// adopt gives the job the order that another member of its party has made since it last looked, if there is one.
-func (w *Wallet) adopt(j *job, m *minutes) error {
-	news, known := m.Orders[j.seen:], len(j.found)
-	j.seen = len(m.Orders)
-	if len(news) == 0 {
-		return nil
-	}
-	if err := w.takeUp(j, func(k *kept) bool { return slices.Contains(news, k.ID()) }); err != nil {
-		return fmt.Errorf("reading the order that an equal command has made: %w", err)
-	}
-	for _, k := range j.found[known:] {
-		if j.isFor(k) {
-			w.note("Another command has ordered the same move, as %s. This one joins it, and makes no second. To make a second, use --anew.", k.ID())
-			j.resume(k)
-			return nil
-		}
-		if w.Reference != "" {
-			return w.errReferenceTaken(k)
-		}
-	}
-	return nil
-}
-
-// keepNew makes an order the job's and its party's, in place of any that has failed or is spent.
-func (w *Wallet) keepNew(j *job, m *minutes, o client.Order) error {
-	if gone, _ := deleted(j.party.file); gone && w.Reference == "" { // An equal command could then neither join this one nor see it.
-		return w.giveWay(j, fmt.Errorf("%s was deleted while this command ran, and an equal one may have made the move meanwhile", w.OrdersDir))
-	}
-	// The party hears of the order before it exists. If this command were killed with the order
-	// on the disk and not in the minutes, another member would make a second, and a retry might send the first.
-	m.Orders = append(m.Orders, o.ID())
-	j.seen = len(m.Orders)
-	if err := j.party.write(m); err != nil {
-		return w.errUnusable(fmt.Errorf("telling equal commands of the order: %w", err))
-	}
-	for _, old := range []*kept{j.replaces, j.spent} {
-		if old == nil {
-			continue
-		}
-		w.wipeTraces(old)
-		old.dismissGuests()
-		if err := old.discard(); err != nil {
-			return fmt.Errorf("deleting the earlier order: %w", err)
-		}
-	}
-	k, err := keep(w.shelf(), o, j.marks())
-	if err == nil && w.Reference != "" {
-		err = syncDir(w.OrdersDir) // The shelf lies one level deeper than keep makes safe.
-	}
-	if err != nil {
-		return w.errUnusable(fmt.Errorf("keeping the order: %w", err))
-	}
-	// Commands that have different directories meet only in their traces. Each leaves its own and then looks, so no two can both go on.
-	// They do that one at a time, or each might be refused for the other's order, and nothing would keep their retries from both paying.
-	defer w.lockTraces(k.Chain)()
-	w.leaveTrace(j, k)
-	if err := w.checkTraces(j, k.Chain); err != nil {
-		defer k.release()
-		if k.inUse() {
-			return err // A guest has taken it up, and may have signed it.
-		}
-		w.wipeTraces(k)
-		return errors.Join(err, k.discard())
-	}
-	j.order, j.found = k, append(j.found, k)
-	return nil
-}
-
-// leave takes the job out of its party, and returns the command's error. The order is deleted
-// only once nobody is left who might take the move to have failed, and run the command again.
-func (w *Wallet) leave(ctx context.Context, j *job, outcome error) error {
-	if j.party == nil {
-		return outcome
-	}
-	rejected, abandoned := errors.Is(outcome, ErrRejected), w.Callers.GaveUp()
-	reported := outcome == nil || rejected
-	var said fate
-	if reported && !abandoned {
-		said = fate{j.order.ID(), rejected}
-		w.dropClaim(j)
-	}
-	err := j.party.leave(ctx, said, func(told fate) error {
-		j.homes = j.party.homes
-		switch {
-		case abandoned: // Nobody hears how this command ends, and a later one has been heard.
-			return w.finish(j, told, j.awaited)
-		case reported:
-			j.heard = true
-			return w.finish(j, fate{j.order.ID(), rejected || told.Rejected}, func() error {
-				if w.Callers.GaveUp() {
-					return errStillWanted
-				}
-				return cmp.Or(ctx.Err(), j.awaited())
-			})
-		}
-		return nil
-	})
-	if outcome == nil && !abandoned {
-		w.bequeath(j, j.order)
 	}
 	switch {
-	case outcome == nil && err == nil && !abandoned:
-		j.letGo()
-		w.Succeed()
-	case errors.Is(err, errStillWanted):
-	case reported && ctx.Err() != nil && errors.Is(err, ctx.Err()):
-		return errGoesOn(j.order, err)
-	case reported && err != nil && !errors.Is(err, os.ErrNotExist):
-		w.note("Delete %s, or the same command will report this move again and make no new one: %v", w.filesOf(j, j.order), err)
-	case reported && abandoned:
-		w.note("Whoever started this command has gone. If they run it again, it reports this move and makes no second.")
+	case standing == nil:
+		return nil, w.replace(j, next, why)
+	case j.file != nil && j.file.made(standing):
+		return standing, nil
+	case j.file != nil: // Another order has its reference, so it can never be saved. The next file may be the winner's.
+		if err := j.finishFile(); err != nil {
+			return nil, err
+		}
+		return w.findUnnamed(ctx, j)
+	case w.Anew:
+		next = w.randomReference() // Any number of such commands may run at once, and none has to look through the others' payments.
 	}
-	return outcome
+	j.start(next)
+	return nil, w.repeat(j, errRepeat(last))
 }
 
-// errStillWanted stops the deletion of an order, since a retry has begun or is to be expected.
-var errStillWanted = errors.New("another try may need the order")
+// stateReached is for two moves that ask for a state, and not for a payment: that the
+// seat be empty, and that it have a certain playing key. Making one again does no harm.
+func (w *Wallet) stateReached(ctx context.Context, j *job) (reached, asked bool, err error) {
+	rekey, isRekey := j.asked.(chain.Rekey)
+	if !isRekey && !j.wholeStake() {
+		return false, false, nil
+	}
+	seat, err := w.seat(ctx)
+	if isRekey {
+		return seat.GetPlayingKey() == rekey.Key.String(), true, err
+	}
+	j.move = chain.Unstake{Amount: seat.GetStake()}
+	return seat.GetStake() == 0, true, err
+}
 
-func (j *job) awaited() error {
-	if j.party.awaited() {
-		return errStillWanted
+// repeat lets a payment be made beside an equal one only with --anew, or if its owner is there to be asked.
+func (w *Wallet) repeat(j *job, stop *RepeatError) error {
+	switch {
+	case w.Anew:
+		w.note("An equal move was ordered before, as %s. This one makes another.", stop.Earlier)
+	case w.Confirm == nil:
+		return stop
+	default:
+		j.repeats = stop
 	}
 	return nil
 }
 
-// finish deletes an order whose fate has been told, or marks it as rejected.
-func (w *Wallet) finish(j *job, told fate, stopped func() error) error {
-	isIt := func(k *kept) bool { return k.ID() == told.Order }
-	if !slices.ContainsFunc(j.found, isIt) {
-		if err := w.takeUp(j, isIt); err != nil {
-			return err
-		}
+// replace leaves it to the owner to pay in place of a move that has failed. If a script
+// that retries could do that, then whoever forged this one answer would be paid each time round.
+func (w *Wallet) replace(j *job, next chain.ReferenceHash, why string) error {
+	if !w.Anew && w.Confirm == nil {
+		return fmt.Errorf("%s\nTo make a new payment in its place, run the command again with --anew", why)
 	}
-	at := slices.IndexFunc(j.found, isIt)
-	if at < 0 {
-		return nil
-	}
-	k := j.found[at]
-	if left, err := w.handOver(context.Background(), j, k); left || err != nil { // The wait has a limit of its own.
-		return err
-	}
-	if told.Rejected {
-		return k.mark(rejectedMark)
-	}
-	if w.Reference != "" {
-		return k.unmark(rejectedMark) // Whoever called it rejected has been overruled.
-	}
-	err := k.forget(func() error {
-		if j.heard {
-			if err := w.leaveKeeper(j); err != nil {
-				w.note("The move is made, even if this command is said to have failed. Nothing could be started to watch for that: %v", err)
-			}
-		}
-		if err := w.wantedOutside(j, k); err != nil {
-			return err // A command in another directory must not find the trace missing, even for a moment.
-		}
-		// Nothing slow may come after the deletion.
-		w.wipeTracesInAllHomes(j, k)
-		return cmp.Or(stopped(), w.wantedOutside(j, k))
-	})
-	if errors.Is(err, os.ErrNotExist) {
-		// The order was lost while this command ran, but its fate has been told. Only an equal command still needs the trace.
-		// It had no order to reserve, so here even a command with --anew heeds its claim, unless another trace will stop its retry.
-		onlyTrace := len(w.tracesOfPayment(j, w.traces(k.Chain))) == 1
-		if wanted := w.owedToAnEqual(j, k.Chain) || onlyTrace && w.claimed(j, k.Chain); !wanted {
-			w.wipeTracesInAllHomes(j, k)
-		}
-	} else if err != nil {
-		w.leaveTrace(j, k)
-	}
-	return err
+	w.note("This is a new payment. An earlier run asked for the same, but its %s", why)
+	j.start(next)
+	return nil
 }
 
-// letGo must come before the last turn ends, or the next member to leave would keep the order for this one.
-// An exit will not do, since it ends a process's locks one by one, and may end the turn first.
-func (j *job) letGo() {
-	j.endNotice()
-	j.endReservations()
-	for _, k := range j.found {
-		k.release()
+// resume is for a job whose order is not saved. One that has a reference may be signed again when it has expired.
+func (w *Wallet) resume(j *job) error {
+	switch {
+	case j.order.Expiry == 0:
+	case j.status.Height < j.order.Expiry:
+		w.note("An earlier run ordered this move, and it is not in a block. The same order is sent again, so it cannot be made twice.")
+	case j.order.Reference.IsZero():
+		return w.replace(j, w.firstReference(j), fmt.Sprintf("order %s is said to have expired unsaved at block %d.", j.order.ID(), j.order.Expiry))
+	default:
+		w.note("An earlier run ordered this move, and that order has expired. It is signed again with the same reference, so it cannot be made twice.")
 	}
+	return nil
 }
 
-func (j *job) release() {
-	j.letGo()
-	if j.party != nil {
-		j.party.close()
+// outlivesTheLedger reports whether the ledger may forget a file's reference before an order that is signed now has expired.
+func (j *job) outlivesTheLedger(k *kept) bool {
+	s, lifetime := j.status, j.status.Constants.GetMoveLifetime()
+	earliest := k.Expiry - min(k.Expiry, lifetime) // It cannot have been saved before this block.
+	return !k.Reference.IsZero() && k.Expiry <= s.Height && s.Height+lifetime-earliest > s.ReferenceBlocks
+}
+
+// failure says why a saved move is thought to have moved no money, and is otherwise empty. The ledger's
+// word goes before any watcher's. If the watchers do not answer, what they said to an earlier run stands.
+func (w *Wallet) failure(ctx context.Context, j *job, m *api.Move) (why string, err error) {
+	if m.Message == nil {
+		return "", nil
 	}
+	if d := m.Withdrawal; d != nil && arrived(d) {
+		if d.Sale == nil && d.Stage == api.Stage_STAGE_REJECTED {
+			why = fmt.Sprintf("order %s was rejected by Kestrel: %s.", m.Id, d.Rejection)
+		}
+		return why, nil
+	}
+	v := w.askVerdict(ctx, m.Message)
+	if v.answer != nil {
+		w.markRejected(m.Id, v.err() != nil)
+	}
+	switch {
+	case v.err() == nil && (v.answer != nil || !w.wasRejected(j, m.Id)):
+		return "", nil
+	case v.answer == nil && w.named():
+		return "", fmt.Errorf("order %s was said to be rejected, and that cannot be confirmed: %w", m.Id, v.unknown)
+	}
+	return fmt.Sprintf("order %s is said to have been rejected by Kestrel: %s.\nThat may be only a watcher's word. To see how it ends, run kestrel status --wait %[1]s",
+		m.Id, cmp.Or(v.answer.GetRejection(), "no watcher says why")), nil
 }

@@ -1,233 +1,136 @@
 package wallet
 
 import (
-	"context"
+	"cmp"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
+	"github.com/gofrs/flock"
 
+	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
-	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
-// kept is an order that is on disk, from before it is first signed until its owner
-// has been told that it is saved. Running the same command in that time sends this
-// order again, and makes no second one.
+// A directory of orders holds these files, none of which is ever changed:
 //
-// A refused order is kept too. Whoever saw it could send it again once the
-// account is topped up, so a second order could pay twice. So is one that Kestrel
-// is said to have rejected, since that may be only a watcher's word.
+//	chain                      the chain that the key keeps to
+//	REFERENCE.ID.json          the order of a command with no --reference, until it is reported; named after its first reference
+//	references/HASH/ID.json    an order with a --reference, for good
+//	ID.rejected                says that the watchers have called a move rejected
 //
-// The file is named after the order's id, and holds its JSON. Each command that has taken
-// it up shares a lock on it, which ends with that process.
+// The ledger keeps a payment from being made twice. The files only let a retry exit 0, and outlast the ledger's memory.
+const (
+	chainFile      = "chain"
+	referencesDir  = "references"
+	orderSuffix    = ".json"
+	rejectedSuffix = ".rejected"
+)
+
+// kept is an order's file.
 type kept struct {
 	client.Order
 	path string
-	file *os.File // open while it is locked
+	lock *flock.Flock // nil unless this command owns the file; the lock ends with its process
 }
 
-// A file's name is the id, then any of these marks, and then orderSuffix.
-const (
-	wholeMark    = ".whole"    // It was made for the whole stake, whatever that was, or for one bond.
-	rejectedMark = ".rejected" // Its owner has been told that Kestrel rejected it.
-	endingMark   = ".ending-"  // See forget. The boot's id follows.
-
-	orderSuffix = ".json"
-	chainFile   = "chain"
-)
+// made reports whether a saved move is this order's. An order keeps its salt when it is signed again with a later expiry.
+func (k *kept) made(m *api.Move) bool {
+	return m.Id == k.ID().String() || m.Reference == k.Reference.String() && m.Salt == k.Salt
+}
 
 // release leaves the order to a later command.
-func (k *kept) release() { _ = k.file.Close() } // Nothing is left to write.
-
-func (k *kept) marked(mark string) bool { return strings.Contains(filepath.Base(k.path), mark) }
-
-func (k *kept) rejected() bool { return k.marked(rejectedMark) }
-
-// rename returns once the new name would survive a power cut.
-func (k *kept) rename(path string) error {
-	if err := os.Rename(k.path, path); err != nil {
-		return err
+func (k *kept) release() {
+	if k != nil && k.lock != nil {
+		_ = k.lock.Close() // Nothing is left to write.
 	}
-	k.path = path
-	return syncDir(filepath.Dir(path))
 }
 
-func (k *kept) mark(mark string) error {
-	if k.marked(mark) {
+// finish returns once no command can take the order over, even after a power cut.
+func (k *kept) finish() error {
+	if k.Reference.IsZero() {
+		return k.markFinished()
+	}
+	err := errors.Join(os.Remove(k.path), syncDir(filepath.Dir(k.path)))
+	if errors.Is(err, os.ErrNotExist) {
 		return nil
 	}
-	return k.rename(strings.TrimSuffix(k.path, orderSuffix) + mark + orderSuffix)
+	return err
 }
 
-func (k *kept) unmark(mark string) error {
-	if !k.marked(mark) {
-		return nil
-	}
-	dir, name := filepath.Split(k.path)
-	return k.rename(dir + strings.Replace(name, mark, "", 1))
-}
-
-// choosingByte lies beyond every place that keeperLock can name.
-const choosingByte = 1 << 62
-
-// lockDir returns once no other command is choosing among the orders in dir. Closing the file lets the next one choose.
-//
-// It does not use flock, since the caller's own script may hold that on the directory. The other kind of lock can only be
-// shared on a directory. So a command takes its share, and lets go again for a while if it then sees another's.
-func lockDir(ctx context.Context, dir string, patience time.Duration) (*os.File, error) {
-	f, err := os.Open(dir)
-	if err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	share := func(kind int16) error {
-		return unix.FcntlFlock(f.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: kind, Start: choosingByte, Len: 1})
-	}
-	for {
-		other := unix.Flock_t{Type: unix.F_WRLCK, Start: choosingByte, Len: 1}
-		// An error means that the file system cannot lock a directory, and that must not stop all payments.
-		noLocks := share(unix.F_RDLCK) != nil || unix.FcntlFlock(f.Fd(), unix.F_OFD_GETLK, &other) != nil
-		if noLocks || other.Type == unix.F_UNLCK {
-			return f, nil
+// takeOver locks the first order whose command is dead, and returns nil if there is none.
+func takeOver(orders []*kept) (*kept, error) {
+	for _, k := range orders {
+		lock := flock.New(k.path, flock.SetFlag(os.O_RDWR))
+		locked, err := lock.TryLock()
+		if err != nil && !errors.Is(err, os.ErrNotExist) {
+			return nil, fmt.Errorf("locking the order of an earlier run: %w", err)
 		}
-		if err := share(unix.F_UNLCK); err != nil {
-			return nil, errors.Join(fmt.Errorf("unlocking %s: %w", dir, err), f.Close())
+		if !locked {
+			continue
 		}
-		if !wait.For(ctx, time.Millisecond+rand.N(4*time.Millisecond)) {
-			return nil, errors.Join(fmt.Errorf("waiting for another command to let go of %s: %w", dir, ctx.Err()), f.Close())
+		k.lock = lock
+		if !k.finished() { // Its command may have reported it since it was read.
+			return k, nil
 		}
+		k.release()
 	}
+	return nil, nil //nolint:nilnil // There is no order to take.
 }
 
-// bootID differs each time that the machine starts. It is empty if the system does not say.
-func bootID() string {
-	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	return strings.TrimSpace(string(id))
-}
-
-// forget deletes the order, unless the command turns out to have been stopped.
-//
-// A command that is killed once its order is gone pays again when it is run again, so nothing slow may
-// come after the deletion. But a power cut must not bring the order back, or it would pass for the next payment.
-// So the slow sync comes first, and is of a name under which the order counts only until the machine stops.
-func (k *kept) forget(stopped func() error) error {
-	path := k.path
-	if err := k.mark(endingMark + bootID()); err != nil {
-		return err
+// place gives the directory for the command's orders, and how their names begin.
+func (w *Wallet) place(j *job) (dir, prefix string) {
+	if w.named() {
+		return filepath.Join(w.OrdersDir, referencesDir, w.referenceDirName()), ""
 	}
-	if err := stopped(); err != nil {
-		return errors.Join(err, k.rename(path))
-	}
-	return os.Remove(k.path)
+	return w.OrdersDir, w.firstReference(j).String() + "."
 }
 
-// discard deletes an order that another has replaced.
-func (k *kept) discard() error {
-	if err := os.Remove(k.path); err != nil && !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	return syncDir(filepath.Dir(k.path))
+func (w *Wallet) referenceDirName() string {
+	key := w.Key()
+	return fmt.Sprintf("%x", sha256.Sum256(append(key[:], w.Reference...)))
 }
 
-// failure says why an order that can do no more is thought to have moved no money.
-func (k *kept) failure() string {
-	if k.rejected() {
-		return fmt.Sprintf("order %s is said to have been rejected by Kestrel", k.ID())
-	}
-	return fmt.Sprintf("order %s is said to have expired unsaved at block %d", k.ID(), k.Expiry)
-}
-
-// pending says what is true of an order until it expires. A copy may be held up
-// anywhere on its way, and no refusal of another copy undoes it.
-func (k *kept) pending() string {
-	return fmt.Sprintf("Order %s may yet be made, up to block %d", k.ID(), k.Expiry)
-}
-
-// asksFor reports whether the order is for a move, whatever its tip and its price.
-func (k *kept) asksFor(move chain.Move) bool {
-	other := k.Order
-	other.Move = move
-	return other.ID() == k.ID()
-}
-
-// keep returns once the order would survive a power cut.
-func keep(dir string, o client.Order, marks string) (*kept, error) {
-	text, err := json.Marshal(o)
+// readOrders lists the orders that equal commands have made, newest first. With a *RepeatError the list is whole, but an order has been lost.
+func (w *Wallet) readOrders(j *job) ([]*kept, error) {
+	dir, prefix := w.place(j)
+	orders, err := readOrdersIn(dir)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("reading the orders that were made earlier: %w", err)
 	}
-	k := &kept{Order: o, path: filepath.Join(dir, o.ID().String()+marks+orderSuffix)}
-	k.file, err = create(k.path, append(text, '\n'))
-	return k, err
+	orders = slices.DeleteFunc(orders, func(k *kept) bool {
+		switch {
+		case k.Chain != j.status.ChainID() || k.Sender != w.Key():
+			return true
+		case k.Reference.IsZero() && !w.named():
+			return w.After != chain.MoveID{} || !j.isFor(k)
+		}
+		return !strings.HasPrefix(filepath.Base(k.path), prefix)
+	})
+	orders, err = w.addOlderOrders(j, orders)
+	slices.SortStableFunc(orders, func(a, b *kept) int { return cmp.Compare(b.Expiry, a.Expiry) })
+	return orders, err
 }
 
-// create writes a new file, and returns it locked. The file gets its name only when
-// it is whole and locked, and never replaces another.
-func create(path string, text []byte) (*os.File, error) {
-	dir := filepath.Dir(path)
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, err
-	}
-	f, err := os.CreateTemp(dir, "*.tmp")
-	if err != nil {
-		return nil, err
-	}
-	_, err = f.Write(text)
-	err = errors.Join(err, lock(f), f.Sync())
-	if err == nil {
-		err = os.Link(f.Name(), path)
-	}
-	_ = os.Remove(f.Name()) // This comes before the slow syncs, so that a kill seldom leaves a second name behind.
-	if err == nil || errors.Is(err, os.ErrExist) {
-		err = errors.Join(err, syncDir(dir), syncDir(filepath.Dir(dir)))
-	}
-	if err != nil {
-		return nil, errors.Join(err, f.Close())
-	}
-	return f, nil
-}
-
-// A lock on either of these bytes of an order's file means that it is in use.
-const (
-	takenByte    = 0
-	reservedByte = 1
-)
-
-func lock(f *os.File) error {
-	return unix.FcntlFlock(f.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK, Start: takenByte, Len: 1})
-}
-
-func syncDir(path string) error { return storage.SyncDir(vfs.Default, path) }
-
-// listKept reads the orders that are kept in dir, without locking any.
-func listKept(dir string) ([]*kept, error) {
+func readOrdersIn(dir string) (orders []*kept, err error) {
 	entries, err := os.ReadDir(dir)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
-	var orders []*kept
 	for _, entry := range entries {
 		if filepath.Ext(entry.Name()) != orderSuffix {
 			continue
 		}
-		path := filepath.Join(dir, entry.Name())
-		if _, boot, ending := strings.Cut(entry.Name(), endingMark); ending && boot != bootID()+orderSuffix {
-			_ = os.Remove(path) // A power cut undid its deletion. If this fails, it is passed over again.
-			continue
-		}
-		k, err := readKept(path)
+		k, err := readOrder(filepath.Join(dir, entry.Name()))
 		if errors.Is(err, os.ErrNotExist) {
 			continue // Its command has just finished.
 		} else if err != nil {
@@ -238,7 +141,7 @@ func listKept(dir string) ([]*kept, error) {
 	return orders, nil
 }
 
-func readKept(path string) (*kept, error) {
+func readOrder(path string) (*kept, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
@@ -248,81 +151,107 @@ func readKept(path string) (*kept, error) {
 	if errors.Is(err, wire.ErrVersion) {
 		return nil, fmt.Errorf("%s: %w; finish this order with the release that made it", path, err)
 	} else if err != nil {
-		return nil, fmt.Errorf("%s: it is damaged (%w); look up the id in its name with kestrel status, and then delete it", path, err)
+		return nil, fmt.Errorf("%s: it is damaged (%w); look up the id that ends its name with kestrel status, and then delete it", path, err)
 	}
 	return k, nil
 }
 
-// open opens an order that listKept found, and takes no lock. It reports false if the order has since been finished.
-func (k *kept) open() (bool, error) {
-	var err error
-	k.file, err = os.Open(k.path)
-	if errors.Is(err, os.ErrNotExist) {
-		return false, nil
+// keep returns once the order would survive a power cut. The command then owns its file.
+func (w *Wallet) keep(j *job, o client.Order) (*kept, error) {
+	text, err := json.Marshal(o)
+	if err != nil {
+		return nil, err
 	}
-	return err == nil, err
+	dir, prefix := w.place(j)
+	k := &kept{Order: o, path: filepath.Join(dir, prefix+o.ID().String()+orderSuffix)}
+	if k.lock, err = create(k.path, append(text, '\n')); err != nil {
+		return nil, errUnusable(fmt.Errorf("keeping the order: %w", err))
+	}
+	return k, nil
 }
 
-// inUse reports whether another command has taken the order up. Looking changes no lock, so no other command can be misled by it.
-func (k *kept) inUse() bool {
-	held := unix.Flock_t{Type: unix.F_WRLCK}
-	return unix.FcntlFlock(k.file.Fd(), unix.F_OFD_GETLK, &held) == nil && held.Type != unix.F_UNLCK
-}
-
-// deleted reports whether an open file has lost its name.
-func deleted(f *os.File) (bool, error) {
-	var stat unix.Stat_t
-	err := unix.Fstat(int(f.Fd()), &stat)
-	return err == nil && stat.Nlink == 0, err
-}
-
-// revive undoes what forget had begun when its command was killed.
-func (k *kept) revive() error {
-	if !k.marked(endingMark) {
+// keepFound stores a named payment that another machine may have made, so that this one knows of it once the ledger has forgotten.
+func (w *Wallet) keepFound(j *job, m *api.Move) error {
+	if m.Reference == "" {
+		return nil // An earlier release made it, and its file is how it was found.
+	}
+	o := client.Order{Chain: j.status.ChainID(), Sender: w.Key(), Expiry: m.Expiry, Salt: m.Salt, Move: j.move}
+	if j.wholeStake() {
+		o.Move = chain.Unstake{Amount: m.Amount}
+	}
+	if err := o.Reference.UnmarshalText([]byte(m.Reference)); err != nil {
+		return err
+	}
+	j.order = o
+	if dir, _ := w.place(j); w.PrintOnly || exists(filepath.Join(dir, o.ID().String()+orderSuffix)) {
 		return nil
 	}
-	return k.rename(withoutEnding(k.path))
-}
-
-// withoutEnding is the path that an order had before forget marked it.
-func withoutEnding(path string) string {
-	return strings.TrimSuffix(path, endingMark+bootID()+orderSuffix) + orderSuffix
-}
-
-// PinnedChain is the chain on which the key whose orders are in dir was first used, or zero if
-// that is not known. A command that makes a move reads it again, and reports any error.
-func PinnedChain(dir string) (id chain.ID) {
-	text, err := os.ReadFile(filepath.Join(dir, chainFile))
-	if err != nil || id.UnmarshalText(text) != nil {
-		return chain.ID{}
+	k, err := w.keep(j, o)
+	k.release()
+	if errors.Is(err, os.ErrExist) {
+		return nil
 	}
-	return id
+	return err
 }
 
-// errNotPinned means that no chain is pinned, and that none can be.
-var errNotPinned = errors.New("it cannot be written")
+func errUnusable(cause error) error {
+	return fmt.Errorf("%w; mend that, or name another directory with --orders-dir", cause)
+}
 
-// pin returns the chain that the orders in dir are for. That is the first one that
-// was ever offered, so no later answer can hide an order by naming another chain.
-func pin(dir string, offered chain.ID) (pinned chain.ID, err error) {
-	path := filepath.Join(dir, chainFile)
-	text, err := os.ReadFile(path)
-	if errors.Is(err, os.ErrNotExist) {
-		var f *os.File
-		f, err = create(path, []byte(offered.String()))
-		if err == nil {
-			return offered, f.Close()
-		} else if errors.Is(err, os.ErrExist) {
-			text, err = os.ReadFile(path) // Another command came first.
-		} else {
-			err = fmt.Errorf("%w: %w", errNotPinned, err)
-		}
+// markRejected remembers the watchers' verdict for a run that cannot reach them. If that fails, such a run says that the verdict is not known.
+func (w *Wallet) markRejected(id string, rejected bool) {
+	path := filepath.Join(w.OrdersDir, filepath.Base(id)+rejectedSuffix)
+	if rejected {
+		_ = os.WriteFile(path, nil, 0o600)
+	} else {
+		_ = os.Remove(path)
 	}
-	if err == nil {
-		err = pinned.UnmarshalText(text)
+}
+
+func (w *Wallet) wasRejected(j *job, id string) bool {
+	dir, _ := w.place(j)
+	return exists(filepath.Join(w.OrdersDir, id+rejectedSuffix)) || exists(filepath.Join(dir, id+rejectedSuffix+orderSuffix))
+}
+
+// create writes a new file, and returns its lock. The file gets its name only when it is whole and locked, and never replaces another.
+func create(path string, text []byte) (*flock.Flock, error) {
+	dir := filepath.Dir(path)
+	if err := makeDir(dir); err != nil {
+		return nil, err
+	}
+	draft, err := os.CreateTemp(dir, "*.tmp")
+	if err != nil {
+		return nil, err
+	}
+	defer os.Remove(draft.Name())
+	_, err = draft.Write(text)
+	lock := flock.New(draft.Name(), flock.SetFlag(os.O_RDWR))
+	if err = errors.Join(err, draft.Sync(), draft.Close(), lock.Lock()); err == nil {
+		err = errors.Join(os.Link(draft.Name(), path), syncDir(dir))
 	}
 	if err != nil {
-		return pinned, fmt.Errorf("keeping the chain's id in %s: %w", path, err)
+		return nil, errors.Join(err, lock.Close())
 	}
-	return pinned, nil
+	return lock, nil
+}
+
+// makeDir makes a directory that only its owner can read, and that survives a power cut.
+func makeDir(dir string) error {
+	if exists(dir) {
+		return nil
+	}
+	if err := makeDir(filepath.Dir(dir)); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return syncDir(filepath.Dir(dir))
+}
+
+func syncDir(path string) error { return storage.SyncDir(vfs.Default, path) }
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
 }

@@ -1,46 +1,85 @@
 package wallet
 
 import (
-	"crypto/sha256"
+	"context"
+	"crypto/rand"
 	"fmt"
-	"path/filepath"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
 )
 
-// A command cannot know whether its caller heard that it succeeded, so it must guess whether an equal command is a retry
-// (once.go). A caller that gives its payment a reference leaves nothing to guess. That order has a directory to itself and
-// is never deleted, so every later command with the reference finds it, and no command with another reference does.
+// Every payment has a reference, and the ledger saves one move for each. If the user gives none, it is derived from the move.
+// A saved move keeps its reference even if Kestrel rejects it, so whatever follows it has one that is derived from its id.
+// Any machine can therefore find them all. A derived name begins with a zero byte, which no argument of a command can hold.
 
-const referencesDir = "references"
+func (w *Wallet) named() bool { return w.Reference != "" }
 
-// shelf is the directory that holds the orders which this command may take up.
-func (w *Wallet) shelf() string {
-	if w.Reference == "" {
-		return w.OrdersDir
+// firstReference is where a command starts to look for its payment.
+func (w *Wallet) firstReference(j *job) chain.ReferenceHash {
+	if w.named() {
+		return chain.HashReference(w.Key(), w.Reference)
 	}
-	key := w.Key()
-	return filepath.Join(w.OrdersDir, referencesDir, fmt.Sprintf("%x", sha256.Sum256(append(key[:], w.Reference...))))
+	return w.referenceAfter(j, w.After.String())
 }
 
-// ordersDirOf is the directory that an equal command must name to have a certain shelf.
-func (w *Wallet) ordersDirOf(shelf string) string {
-	if w.Reference == "" {
-		return shelf
+// referenceAfter is that of the payment which follows the one with an id, or replaces it.
+func (w *Wallet) referenceAfter(j *job, id string) chain.ReferenceHash {
+	if w.named() {
+		return chain.HashReference(w.Key(), "\x00replaces "+id)
 	}
-	return filepath.Dir(filepath.Dir(shelf))
+	return chain.HashReference(w.Key(), "\x00unnamed "+intentOf(j.asked)+" after "+id)
 }
 
-// makesASecond reports whether the command asks for a payment beside that of an equal one which is running.
-// With a reference, --anew only replaces an order that has failed.
-func (w *Wallet) makesASecond() bool { return w.Anew && w.Reference == "" }
-
-func (w *Wallet) errReferenceTaken(k *kept) error {
-	return fmt.Errorf("the reference %q is already that of another move, order %s; choose a new one", w.Reference, k.ID())
+func (w *Wallet) randomReference() chain.ReferenceHash {
+	return chain.HashReference(w.Key(), "\x00anew "+rand.Text())
 }
 
-// forAnother tells the owner of a move that has been made how to make a second.
-func (w *Wallet) forAnother() string {
-	if w.Reference != "" {
-		return "For another, give it another reference."
+func intentOf(move chain.Move) string { return client.Order{Move: move}.Intent().String() }
+
+// lookUp asks for the move that was saved under an order's reference, or for the order itself if it has none.
+func (w *Wallet) lookUp(ctx context.Context, o client.Order) (*api.Move, error) {
+	answer, err := ask(ctx, w, func(ctx context.Context) (*api.MoveResponse, error) {
+		if o.Reference.IsZero() {
+			return w.Ledger.FindOrder(ctx, o)
+		}
+		return w.Ledger.FindReference(ctx, w.Key(), o.Reference)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("asking whether the move has been made: %w", err)
 	}
-	return "For another, run the command again when this one has ended."
+	return answer.Move, nil
+}
+
+// payments lists the move that lookUp finds for an order, and all that have followed it.
+func (w *Wallet) payments(ctx context.Context, j *job, o client.Order) (saved []*api.Move, err error) {
+	for {
+		m, err := w.lookUp(ctx, o)
+		if m == nil {
+			return saved, err
+		}
+		saved, o = append(saved, m), client.Order{Reference: w.referenceAfter(j, m.Id)}
+	}
+}
+
+// TrackReference is Track for the payment that has the wallet's reference, or for the last that replaced it.
+func (w *Wallet) TrackReference(ctx context.Context, untilFinal bool) (err error) {
+	j := new(job)
+	if j.status, err = ask(ctx, w, w.Ledger.Status); err != nil {
+		return err
+	}
+	_, saved, err := w.namedPayments(ctx, j)
+	if err != nil {
+		return err
+	}
+	if len(saved) == 0 {
+		return fmt.Errorf("%s has no move with the reference %q in the last %d blocks, which the ledger remembers\n"+
+			"One may still be on its way. To pay it once, run its command again with the same reference", w.Key(), w.Reference, j.status.ReferenceBlocks)
+	}
+	var id chain.MoveID
+	if err := id.UnmarshalText([]byte(saved[len(saved)-1].Id)); err != nil {
+		return err
+	}
+	return w.Track(ctx, id, untilFinal)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 )
 
@@ -20,9 +21,6 @@ var errDeclined = errors.New("you did not agree to it")
 // agree shows the owner what is about to be signed, and asks, if there is anyone to ask.
 // A shell may have changed the amount, as when it turns $25.00 into 5.00.
 func (w *Wallet) agree(ctx context.Context, j *job, costs string) error {
-	if j.order == nil && j.replaces != nil {
-		w.note("This is a new payment. An earlier run asked for the same, but its %s.", j.replaces.failure())
-	}
 	if w.Confirm == nil {
 		return nil
 	}
@@ -31,9 +29,14 @@ func (w *Wallet) agree(ctx context.Context, j *job, costs string) error {
 	if to == w.Key() {
 		own = ", which is your own account"
 	}
-	if !w.Confirm(ctx, fmt.Sprintf("This is %s%s,\non the chain %q.\n%s\nSign it?", describeMove(j.move), own, j.status.Name, costs)) {
-		return errDeclined
+	question, refusal := "Sign it?", errDeclined
+	if j.repeats != nil {
+		question, refusal = j.repeats.what+"\nSign another?", j.repeats
 	}
+	if !w.Confirm(ctx, fmt.Sprintf("This is %s%s,\non the chain %q.\n%s\n%s", describeMove(j.move), own, j.status.Name, costs, question)) {
+		return refusal
+	}
+	j.repeats = nil
 	return nil
 }
 
@@ -55,25 +58,66 @@ func (w *Wallet) usualTerms(j *job) string {
 	return fmt.Sprintf("%s.\nIf blocks are crowded it tips up to %s. Both come from your ledger balance.", fee, phrase.Dollars(w.Ledger.MaxTip()))
 }
 
-// overdraft says so if a watcher expects Kestrel to reject a move, and is otherwise
-// empty. That is only the watcher's word, so it must not keep anyone from their money.
-func (w *Wallet) overdraft(ctx context.Context, move chain.Move) string {
-	if kind := move.Kind(); kind != chain.KindWithdraw && kind != chain.KindTransfer || len(w.Watchers) == 0 {
-		return ""
+// checkOverdraft stops a move that a watcher expects Kestrel to reject, unless its owner is there to be asked.
+// That is only the watcher's word, so with Force, or if the watcher is behind, it is only a warning.
+func (w *Wallet) checkOverdraft(ctx context.Context, j *job) error {
+	if kind := j.move.Kind(); kind != chain.KindWithdraw && kind != chain.KindTransfer || len(w.Watchers) == 0 {
+		return nil
+	}
+	_, amount := chain.Money(j.move)
+	newest := w.balanceInKestrel(ctx, amount, j.status.Height)
+	if newest == nil || amount <= newest.Balance {
+		return nil
+	}
+	warning := fmt.Sprintf("this is an overdraft. As of block %d, which is unconfirmed, the account holds %s in Kestrel, so Kestrel will reject %s",
+		newest.Height, phrase.Dollars(newest.Balance), phrase.Dollars(amount))
+	if w.Confirm == nil && !w.Force && newest.Height >= j.status.Height {
+		return fmt.Errorf("%s. That is a watcher's word; to send it all the same, pass --force", warning)
+	}
+	w.note("Warning: %s.", warning)
+	return nil
+}
+
+// balanceInKestrel is the newest that a watcher gives, or nil. If that is less than an amount, it waits a little for one as of a height.
+func (w *Wallet) balanceInKestrel(ctx context.Context, amount, height uint64) (newest *api.UnconfirmedBalance) {
+	ctx, cancel := context.WithTimeout(ctx, advicePatience)
+	defer cancel()
+	account, err := w.account(ctx, w.Key())
+	if err != nil {
+		return nil
 	}
 	brief := *w
 	brief.Timeout = min(w.Timeout, advicePatience)
-	var newest *api.UnconfirmedBalance
-	if account, err := brief.account(ctx, w.Key()); err == nil {
-		answer, _ := brief.inKestrel(ctx, account.Account) // Without an answer, there is nothing to warn of.
-		newest = answer.GetUnconfirmed()
+	for {
+		answer, err := brief.inKestrel(ctx, account.Account)
+		if err != nil {
+			return newest
+		}
+		newest = answer.Unconfirmed
+		if newest == nil || amount <= newest.Balance || newest.Height >= height || !wait.For(ctx, askAgainAfter) {
+			return newest
+		}
 	}
-	_, amount := chain.Money(move)
-	if newest == nil || amount <= newest.Balance {
-		return ""
+}
+
+// checkSeat warns of an unstake that gives up the seat. If the amount does not show that, the owner must agree, or say --force.
+func (w *Wallet) checkSeat(ctx context.Context, j *job) error {
+	seat, err := w.seat(ctx)
+	if err != nil {
+		return err
 	}
-	return fmt.Sprintf("this is an overdraft. As of block %d, which is unconfirmed, the account holds %s in Kestrel, so Kestrel will reject %s",
-		newest.Height, phrase.Dollars(newest.Balance), phrase.Dollars(amount))
+	_, amount := chain.Money(j.move)
+	bond := j.status.Constants.GetBond()
+	if amount > seat.GetStake() || seat.GetStake()-amount >= bond {
+		return nil
+	}
+	warning := fmt.Sprintf("this gives up your seat, which needs a stake of %s. All of your %s will be unbonded, and your validator can play no more",
+		phrase.Dollars(bond), phrase.Dollars(seat.GetStake()))
+	if amount < seat.GetStake() && w.Confirm == nil && !w.Force {
+		return fmt.Errorf("%s. If you mean that, leave the amount out, or pass --force", warning)
+	}
+	w.note("Warning: %s.", warning)
+	return nil
 }
 
 var nouns = map[string]string{

@@ -1,0 +1,122 @@
+package wallet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
+)
+
+// atTheGoingRate is the courier of every move but a fast withdrawal.
+func (w *Wallet) atTheGoingRate(ctx context.Context, j *job) (chain.Receipt, error) {
+	j.move = client.LimitAccountFee(j.move, j.status.AccountPrice)
+	if err := w.checkOverdraft(ctx, j); err != nil {
+		return w.unlessSaved(ctx, j, j.stopped(err))
+	}
+	err := w.agree(ctx, j, w.usualTerms(j))
+	if err == nil {
+		err = w.commit(ctx, j)
+	}
+	if err != nil {
+		return chain.Receipt{}, j.stopped(err)
+	}
+	if w.PrintOnly {
+		e, err := ask(ctx, w, func(ctx context.Context) (chain.Envelope, error) { return w.Ledger.Bid(ctx, w.Secret, j.order) })
+		if err != nil {
+			return chain.Receipt{}, err
+		}
+		return chain.Receipt{}, w.printRequest(e)
+	}
+	w.announce(j)
+	receipt, err := w.deliverPatiently(ctx, j.order)
+	return receipt, w.explainFailure(j, receipt, err)
+}
+
+// announce comes before each copy is sent, and speaks before the first.
+func (w *Wallet) announce(j *job) {
+	if !j.sent {
+		w.note("Sending %s,\nwith id %s.", describeMove(j.move), j.order.ID())
+	}
+	j.sent = true
+}
+
+func (w *Wallet) printRequest(e chain.Envelope) error {
+	request, err := encode(&api.SubmitRequest{Envelope: e.Encode()})
+	if err == nil {
+		_, err = fmt.Fprintf(w.Out, "%s\n", request)
+	}
+	return err
+}
+
+// explainFailure says what the owner can do about an order that was sent, and is not known to be saved.
+func (w *Wallet) explainFailure(j *job, receipt chain.Receipt, err error) error {
+	reason, refused := errors.AsType[chain.Reason](err)
+	switch {
+	case err == nil:
+		return nil
+	case !refused:
+		return fmt.Errorf("move %s may or may not be saved, up to block %d: %w\n%s", j.order.ID(), j.order.Expiry, err, w.retryAdvice())
+	case reason == chain.ReferenceTaken:
+		return err
+	case reason == chain.Expired:
+		err = fmt.Errorf("order %s is said to have expired unsaved at block %d\n%s", j.order.ID(), j.order.Expiry, w.retryAdvice())
+		return errors.Join(err, w.report(receipt, ""))
+	case reason == chain.AccountTooDear:
+		err = fmt.Errorf("%w, with --max-account-fee", err)
+	case reason == chain.UnknownAccount:
+		err = fmt.Errorf("%w; anyone who has one can open another with kestrel pay", err)
+	case reason == chain.NoFunds && j.move.Kind() == chain.KindWithdraw:
+		err = fmt.Errorf("%w; an account has one free withdrawal in each epoch, so try again in the next", err)
+	}
+	return errors.Join(fmt.Errorf("refused as %w\n%s. The same command sends that order again", err, j.pending()), w.report(receipt, ""))
+}
+
+func (w *Wallet) retryAdvice() string {
+	if w.Anew && !w.named() {
+		return "Run the command again without --anew, with the same directory of orders. It will finish this payment, and will not make a second"
+	}
+	return "Run exactly the same command again. It will finish this payment, and will not make a second"
+}
+
+// deliverPatiently goes on past the timeout for as long as the ledger says that
+// it is crowded. A move that cannot meet the rate may have to wait until it expires.
+func (w *Wallet) deliverPatiently(ctx context.Context, o client.Order) (chain.Receipt, error) {
+	sending, giveUp := context.WithCancelCause(ctx)
+	watched := make(chan struct{})
+	go func() {
+		defer close(watched)
+		giveUp(w.awaitCalm(sending))
+	}()
+	receipt, err := w.Ledger.SendOrderWith(sending, w.Secret, o, func(ctx context.Context, e chain.Envelope) (chain.Receipt, error) {
+		if e.Tip > 0 {
+			w.note("Blocks are crowded, so it is signed with a tip of %s.", phrase.Dollars(e.Tip))
+		}
+		return w.Ledger.Deliver(ctx, e)
+	})
+	giveUp(nil)
+	<-watched
+	if errors.Is(err, context.Canceled) && ctx.Err() == nil {
+		err = fmt.Errorf("%w (%w)", context.Cause(sending), err)
+	}
+	return receipt, err
+}
+
+// awaitCalm returns once the timeout has passed and crowding no longer explains the wait.
+func (w *Wallet) awaitCalm(ctx context.Context) error {
+	for told := false; wait.For(ctx, w.Timeout); told = true {
+		rates, _ := ask(ctx, w, w.Ledger.Rates) // A ledger that does not answer gives no reason to wait.
+		if rates.GetSlot() == 0 {
+			break
+		}
+		if !told {
+			w.note("It is waiting its turn, and this command keeps trying. To skip the queue takes a tip of %s, from the ledger balance and within --max-tip.",
+				phrase.Dollars(rates.Slot))
+		}
+	}
+	return fmt.Errorf("no answer came within %s", w.Timeout)
+}
