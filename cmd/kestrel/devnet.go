@@ -133,7 +133,7 @@ In another terminal, try:
 
   export KESTREL_REPLICAS=%[5]s KESTREL_WATCHERS=%[8]s KESTREL_PROVIDERS=%[9]s KESTREL_KEY=%[7]s KESTREL_CHAIN=%[10]s
   kestrel withdraw 25.00 --fast
-  kestrel withdraw 25.00 --wait
+  kestrel withdraw 10.00 --wait
 
 Ctrl-C stops it. Run it again to go on from where it stopped.
 `, g.Constants.BlockTime, g.Constants.Window, c.Dir, explorer, strings.Join(replicas, ","), strings.Join(validators, ","), key, strings.Join(watchers, ","), providers, g.ID())

@@ -444,11 +444,17 @@ class Judge:
 
     def other_clients(self):
         sinks = {name: key for key, name in self.cast['sinks'].items()}
-        promises = dict(command='P35', sdk='P36', exchange='P37', script='P35', reference='P35', link='P35', page='P38')
+        promises = dict(command='P35', sdk='P36', exchange='P37', script='P35', reference='P35', link='P35', box='P35', named_box='P35', page='P38')
         for name, key in sinks.items():
             for amount, count in self.payments[key].items():
                 self.must(f'{promises[name]} the {name} never pays twice', count == 1, amount, count)
+        for e in (e for e in self.events['client'] if e['name'] in ('script', 'box')):
+            self.must('P35 no two commands exit 0 for one unnamed payment', e['codes'].count(0) <= 1, e)
+        # An order with a reference that has expired may be signed again, and only that later run says whether it is paid.
+        renewed = {(e['name'], e['amount']): e for e in self.events['client'] if e.get('renewed')}
         for e in self.events['client'] if self.events['books'] else []:
+            if e['result'] == 'expired' and renewed.get((e['name'], e['amount']), e) is not e:
+                continue
             if e['result'] != 'unknown' and sinks[e['name']] not in self.gaps:
                 self.must(f'{promises[e["name"]]} the {e["name"]} says truly whether it paid', (e['result'] == 'saved') == (e['amount'] in self.payments[sinks[e['name']]]), e)
         for e in (e for e in self.events['client'] if e.get('stored')):
@@ -456,6 +462,8 @@ class Judge:
         if any(t['name'] == 'page' for t in self.events['theme']):
             self.must('P0 the page made some payments', len(self.payments[sinks['page']]) >= 3)
         self.must('P0 some payments were made by reference', 'reference' not in sinks or len(self.payments[sinks['reference']]) >= 3)
+        for name in sinks.keys() & {'box', 'named_box'}:
+            self.must('P0 some payments were made from machines that share nothing', len(self.payments[sinks[name]]) >= 3, name)
         self.must('P0 some payments were made through links to a key', len(self.payments[sinks['link']]) >= 3)
         for e in self.events['books']:
             for key, credited in e['credited'].items():
@@ -509,6 +517,7 @@ DOCTORINGS = [
     ('P31', answer('Watcher/Verdict'), lambda c: c['got'].update(accepted=not c['got']['accepted'])),
     ('P32', answer('Watcher/Balance', lambda c: 'unconfirmed' in c['got']), lambda c: add(c['got']['unconfirmed'], 'balance', 1)),
     ('P35', lambda e: e.get('name') == 'script' and e.get('result') == 'saved', lambda e: e.update(result='expired')),
+    ('P35', lambda e: e.get('name') == 'box' and 0 in e['codes'], lambda e: e['codes'].append(0)),
     ('P37', lambda e: e.get('event') == 'books', lambda e: add(e['credited'], next(iter(e['credited'])), 1)),
     ('P40', lambda e: e.get('event') == 'stream' and len(e['blocks']) > 2, lambda e: e['blocks'].pop(1)),
 ]

@@ -1,5 +1,5 @@
 """The clients. They only send, ask and write down; judge.py decides what was right."""
-import base64, concurrent.futures, contextlib, http.client, json, os, random, shutil, signal, struct, subprocess, sys, threading, time, traceback
+import base64, concurrent.futures, contextlib, http.client, json, os, random, shutil, signal, struct, subprocess, sys, tempfile, threading, time, traceback
 from cluster import CONSTANTS, HERE, listed
 from sign import Key, Order, sha, sign_quote, u32, u64
 
@@ -19,6 +19,20 @@ def spawn(f, *args):
 
 
 spawn.failures = []
+
+
+def begin(*arguments):
+    """Starts one try of a command, in a home that no other try has."""
+    home = os.path.abspath(f'homes/{random.getrandbits(64)}')
+    return subprocess.Popen(['bin/kestrel', *arguments], env=os.environ | dict(HOME=home, XDG_STATE_HOME=home + '/state'),
+                            stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+
+
+def outcome(said, code=None):
+    """What a try has told its caller, or None if he must try again. Exit 3 names an equal payment, or says that there may be one."""
+    if code == 0 or 'An equal move is saved already' in said:
+        return 'saved'
+    return 'expired' if 'expired unsaved' in said else 'unknown' if code == 3 or 'pruned' in said else None
 
 
 class Client:
@@ -50,7 +64,7 @@ class Users(Client):
         self.treasury, self.owner = Key('cluster/treasury.key'), Key('cluster/owner1.key')
         self.people, self.crowd, self.customers = [Key() for _ in range(6)], [Key() for _ in range(16)], [Key(), Key()]
         self.rival, self.penniless, self.bidder, self.staker = Key(), Key(), Key(), Key()
-        self.payers, self.sinks = ({name: Key() for name in ('command', 'sdk', 'exchange', 'script', 'page', 'reference', 'link')} for _ in range(2))
+        self.payers, self.sinks = ({name: Key() for name in ('command', 'sdk', 'exchange', 'script', 'page', 'reference', 'link', 'box', 'named_box')} for _ in range(2))
         self.provider = Key('cluster/provider2/provider.key')  # Only these users sell to it, so its balance can be worked out.
         self.modelled = self.people + self.customers + [self.rival, self.penniless, self.bidder, self.staker, self.provider]
         self.copies = concurrent.futures.ThreadPoolExecutor(48)
@@ -311,23 +325,22 @@ class Users(Client):
 
     def pay_by_command(self, amounts):
         amount = next(amounts)
-        command = ['bin/kestrel', 'pay', self.sinks['command'].address, f'{amount / 100:.2f}', '--key', 'command.key', '--yes']
+        command = ['pay', self.sinks['command'].address, f'{amount / 100:.2f}', '--key', 'command.key', '--yes']
         while True:
-            p = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+            p = begin(*command)
             with contextlib.suppress(subprocess.TimeoutExpired):
                 p.wait(random.choice([random.uniform(0.02, 0.6)] * 3 + [20]))
             p.kill()
             said = p.communicate()[0]
-            if 'Saved in block' in said or 'expired' in said or 'pruned' in said:
-                return self.record.event('client', name='command', amount=amount, result='saved' if 'Saved in' in said else 'expired' if 'expired' in said else 'unknown')
+            if result := 'saved' if 'Saved in block' in said else outcome(said, p.returncode):
+                return self.record.event('client', name='command', amount=amount, result=result)
 
     def pay_by_script(self, amounts):
         """Stops a transfer as `timeout` does, or gives up on it while it lives, and runs it again until a try succeeds.
         The tries that are given up on have a watcher that is down, so none is stopped in the instant in which it ends by itself."""
         amount, tries = next(amounts), []
         def attempt(watcher):
-            tries.append(subprocess.Popen(['bin/kestrel', 'transfer', self.sinks['script'].address, f'{amount / 100:.2f}', '--key', 'script.key', '--yes', '--timeout=15s',
-                                           '--watchers', watcher], stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True))
+            tries.append(begin('transfer', self.sinks['script'].address, f'{amount / 100:.2f}', '--key', 'script.key', '--yes', '--timeout=15s', '--watchers', watcher))
             return tries[-1]
         how, said = random.choices(['SIGTERM', 'SIGTERM', 'SIGINT', 'SIGHUP', 'SIGKILL', 'lives', 'lives'], k=random.randint(1, 3)), ''
         for end in how:
@@ -342,9 +355,9 @@ class Users(Client):
             while True:
                 p = attempt(self.c.watchers[0].address)
                 said = p.communicate()[0]
-                if p.returncode == 0 or 'expired' in said or 'pruned' in said:
+                if outcome(said, p.returncode):
                     break
-        result = 'saved' if p.returncode == 0 else 'expired' if 'expired' in said else 'unknown'
+        result = outcome(said, p.returncode)
         time.sleep(random.random())
         for p in tries:
             p.terminate()
@@ -355,21 +368,46 @@ class Users(Client):
     def pay_by_reference(self, amounts, name='reference', key=lambda: 'reference.key'):
         """A caller that never hears: it repeats a named payment after kills, beside itself, after a success, and long afterwards."""
         def attempt(amount):
-            return subprocess.Popen(['bin/kestrel', 'pay', self.sinks[name].address, f'{amount / 100:.2f}', '--key', key(), '--yes', '--timeout=15s',
-                                     '--reference', f'invoice {amount}'], stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+            return begin('pay', self.sinks[name].address, f'{amount / 100:.2f}', '--key', key(), '--yes', '--timeout=15s', '--reference', f'invoice {amount}')
         amount, heard = next(amounts), []
         def hear(*tries): heard.extend((p.communicate()[0], p.returncode) for p in tries)
         doomed, twin = attempt(amount), attempt(amount)
         time.sleep(random.uniform(0.02, 0.6))
         doomed.kill()
         hear(doomed, twin)
-        while not any(code == 0 or 'expired' in said or 'pruned' in said for said, code in heard):
+        while not any(outcome(said, code) for said, code in heard):
             time.sleep(0.2)
             hear(attempt(amount))
         hear(attempt(amount))
-        attempt(random.randint(2, amount)).communicate()
-        result = 'saved' if any(code == 0 for _, code in heard) else 'expired' if 'expired' in heard[-1][0] else 'unknown'
+        # A run that exits 3 has sent nothing, so what the run before it said stands.
+        last = next((outcome(said, code) for said, code in reversed(heard) if code != 3), None)
+        result = 'saved' if any(code == 0 for _, code in heard) else last or 'unknown'
         self.record.event('client', name=name, amount=amount, result=result, codes=[code for _, code in heard], said=heard[-1][0][-300:])
+        old = random.randint(2, amount)
+        p = attempt(old)
+        said = p.communicate()[0]
+        if 'It is signed again' in said:  # Its order had expired, and this run may have made the payment.
+            self.record.event('client', name=name, amount=old, result=outcome(said, p.returncode) or 'unknown', renewed=True)
+
+    def pay_from_boxes(self, amounts, name):
+        """A worker that keeps nothing: each try has a new home and a new copy of the key. It is killed, runs beside itself, and
+        runs again after a success. It gives up before the ledger may have forgotten its first try, as the documents say that it must."""
+        amount, heard, until = next(amounts), [], self.height + int(self.status['reference_blocks']) - 50
+        with tempfile.TemporaryDirectory(dir='.') as boxes:
+            def attempt():
+                key = shutil.copy(name + '.key', tempfile.mkdtemp(dir=boxes))
+                return begin('pay', self.sinks[name].address, f'{amount / 100:.2f}', '--key', key, '--yes', '--timeout=15s', *['--reference', f'row {amount}'] * (name == 'named_box'))
+            def hear(*tries): heard.extend((p.communicate()[0], p.returncode) for p in tries)
+            def saved(): return sum(outcome(*h) == 'saved' for h in heard)
+            doomed, twin, triplet = attempt(), attempt(), attempt()
+            time.sleep(random.uniform(0.02, 0.6))
+            doomed.kill()
+            hear(doomed, twin, triplet)
+            for wanted in 1, saved() + 1:
+                while saved() < wanted and self.height < until and self.sending:
+                    time.sleep(0.2)
+                    hear(attempt())
+        self.record.event('client', name=name, amount=amount, result='saved' if saved() else 'unknown', codes=[code for _, code in heard], said=heard[-1][0][-300:])
 
     def pay_through_links(self, amounts):
         """The same caller, who names his key anew for each try: by its file, a link, a link to a link, a linked directory, or the link of a release that is soon deleted."""
@@ -444,6 +482,8 @@ class Users(Client):
         self.repeat('sending', 0.5, self.pay_by_script, iter(range(2, 10**6)))
         self.repeat('sending', 2, self.pay_by_reference, iter(range(2, 10**6)))
         self.repeat('sending', 4, self.pay_through_links, iter(range(2, 10**6)))
+        for name in 'box', 'named_box':
+            self.repeat('sending', 4, self.pay_from_boxes, iter(range(2, 10**6)), name)
         if os.path.isdir('sdk/dist'):
             self.senders.append(spawn(self.pay_by_sdk))
 

@@ -38,7 +38,7 @@ readyz() { curl -sm 3 --cacert "$C/genesis/ca.pem" "https://10.77.0.$1:7401/read
 height() { ask "$1" | jq -r '.height // 0'; }
 leader() { ask "$1" | jq -r '.leader // 0'; }
 show() { for n in 1 2 3 4 5; do say "replica $n: leader $(leader $n), height $(height $n), $(readyz $n)"; done; }
-withdraw() { "$KESTREL" withdraw "$@" -y --key "$C/treasury.key" --ca "$C/genesis/ca.pem" --replicas $ALL; }
+withdraw() { "$KESTREL" withdraw "$@" -y --anew --key "$C/treasury.key" --ca "$C/genesis/ca.pem" --replicas $ALL; }
 # found takes more flags for kestrel init. The constants are the reference's unless those change them.
 found() { init --trial "$@"; launch; }
 init() { "$KESTREL" init --dir "$C" --replicas $ALL --validators 10.77.0.6:7601 "$@" >"$RUN/init.log"; }

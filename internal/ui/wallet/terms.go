@@ -59,7 +59,7 @@ func (w *Wallet) usualTerms(j *job) string {
 }
 
 // checkOverdraft stops a move that a watcher expects Kestrel to reject, unless its owner is there to be asked.
-// That is only the watcher's word, so with Force, or if the watcher is behind, it is only a warning.
+// That is only the watcher's word, so with Force, or if the watcher is behind, it is only a warning. So it is if nothing is to be sent.
 func (w *Wallet) checkOverdraft(ctx context.Context, j *job) error {
 	if kind := j.move.Kind(); kind != chain.KindWithdraw && kind != chain.KindTransfer || len(w.Watchers) == 0 {
 		return nil
@@ -71,7 +71,7 @@ func (w *Wallet) checkOverdraft(ctx context.Context, j *job) error {
 	}
 	warning := fmt.Sprintf("this is an overdraft. As of block %d, which is unconfirmed, the account holds %s in Kestrel, so Kestrel will reject %s",
 		newest.Height, phrase.Dollars(newest.Balance), phrase.Dollars(amount))
-	if w.Confirm == nil && !w.Force && newest.Height >= j.status.Height {
+	if w.Confirm == nil && !w.Force && !w.PrintOnly && newest.Height >= j.status.Height {
 		return fmt.Errorf("%s. That is a watcher's word; to send it all the same, pass --force", warning)
 	}
 	w.note("Warning: %s.", warning)
