@@ -10,9 +10,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/textfile"
@@ -48,7 +45,7 @@ func WriteKey(path string, secret ed25519.PrivateKey) error {
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
-// ReadKey reads what WriteKey wrote, even if an editor has saved it with a byte order mark.
+// ReadKey reads what WriteKey wrote.
 func ReadKey(path string) (ed25519.PrivateKey, error) {
 	f, err := os.Open(path)
 	if err != nil {
@@ -62,7 +59,7 @@ func ReadKey(path string) (ed25519.PrivateKey, error) {
 	if info.Mode().Perm()&0o077 != 0 {
 		return nil, fmt.Errorf("%w; run: chmod 600 %s", ErrKeyExposed, path)
 	}
-	text, err := io.ReadAll(transform.NewReader(io.LimitReader(f, 1<<10), unicode.BOMOverride(transform.Nop)))
+	text, err := io.ReadAll(io.LimitReader(f, 1<<10))
 	if err != nil {
 		return nil, fmt.Errorf("reading the key file: %w", err)
 	}

@@ -34,13 +34,3 @@ func pastedTypes() (options []kong.Option) {
 	}
 	return options
 }
-
-// listed trims each entry of a list, and drops the empty ones.
-func listed(entries []string) (kept []string) {
-	for _, entry := range entries {
-		if entry = trimmed(entry); entry != "" {
-			kept = append(kept, entry)
-		}
-	}
-	return kept
-}

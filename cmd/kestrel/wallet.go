@@ -68,7 +68,7 @@ type signFlags struct {
 	Anew bool `env:"-" help:"Replace a payment that Kestrel rejected. If an equal one succeeded and this has no --reference, make another; do not retry such a command."`
 
 	// Force keeps a lying watcher from holding anyone's money. It is off by default because an overdraft spends the epoch's free
-	// withdrawal, and a lost seat may be taken. Turn it on when the warning is wrong. See journal/bug-614-an-overdraft-was-sent.md.
+	// withdrawal, and a lost seat may be taken. Turn it on when the warning is wrong. See journal/bug-614-small-slips-of-the-command.md.
 	Force bool `env:"-" help:"Send it though a watcher calls it an overdraft, or though it gives up your seat."`
 }
 
@@ -96,7 +96,7 @@ func (f walletFlags) open(ordersDir string, options ...client.Option) (*wallet.W
 	if !named && f.Key != "" {
 		id = wallet.PinnedChain(ordersDir)
 	}
-	c, trust, err := f.dial(listed(f.Replicas), append(options, client.WithChain(id))...)
+	c, trust, err := f.dial(f.Replicas, append(options, client.WithChain(id))...)
 	if err != nil {
 		return nil, err
 	}
@@ -108,7 +108,7 @@ func (f walletFlags) open(ordersDir string, options ...client.Option) (*wallet.W
 }
 
 func dialEach[T any](addrs []string, dial func(string, ...client.Option) T, options ...client.Option) (dialled []T) {
-	for _, addr := range listed(addrs) {
+	for _, addr := range addrs {
 		dialled = append(dialled, dial(addr, options...))
 	}
 	return dialled
