@@ -1,4 +1,6 @@
-# Bug 108: a caller that leaves no trace (open)
+# Bug 108: a caller that leaves no trace
+
+This is fixed, as the last section says. The rest tells how it stood while it was open.
 
 **How it shows.** A script on another machine gives up on a command, and no word of that arrives. The command succeeds and deletes its order, and the retry pays again.
 The same follows a power cut in a command's last instant, or a timer other than `timeout` that runs out then. So does a kill then, unless [the keeper](bug-303-a-kill-in-the-last-instant.md) is there.
@@ -33,3 +35,7 @@ A later attack had a reference paid twice in two ways, now fixed: bugs [300](bug
 - The first marked test could be passed by keeping the order while the output lies unread in its pipe. That was not built. `sshd` does read it, so it would mend the test and not the bug, and it would swallow the payments of a caller that reads only after it has waited.
 - The ledger cannot help, since it too sees the same calls in both histories.
 - The argument rests on a choice: that an equal command, with no new word from its caller, is a new payment. Demanding a reference for every repeat would never pay twice, but would fail the second marked test, and each script that repeats a payment today.
+
+## The fix
+
+[The command no longer guesses](payment-names.md). A retry finds its payment in the ledger, under a reference that is derived from the move, and exits 3. A second equal payment must say that it is one. We took the choice that the last point above turns down, since a refusal that says what to pass costs less than a payment made twice. The proof is `TestACommandWhoseRemoteCallerGaveUpPaysOnce` and `TestEachPaymentOfAProgramThatDoesNotWaitIsMade`.

@@ -1,6 +1,8 @@
 # Bug 490: an order that is kept for a command on another chain passes for the next payment
 
-This bug is open. No money is lost, and the command says that it made no second payment.
+This is fixed, as the last section says. The rest tells how it stood while it was open.
+
+No money is lost, and the command says that it made no second payment.
 
 **How it shows.** The author of the fix of [bug 440](bug-440-anew-left-its-order-to-an-older-command.md) saw it by reading, and a test on real processes shows it. One key makes an equal payment on two chains.
 The second command has a new copy of the key and no `--chain`, and the first ends while the second awaits its first answer. The next equal command on the first chain reports the old move, and makes none.
@@ -21,3 +23,7 @@ The test above then passes. But the order may also be owed to a command that lea
 
 To pay twice is worse than the bug, so the change was dropped. An older command that fails later, and a first command that is killed in its last instant, need leave no claim either.
 A safe form would need each of them to record beside the order that it is still owed, and a command that is killed cannot be relied on to.
+
+## The fix
+
+[The command no longer guesses](payment-names.md). No order is kept for another command's sake any more. The proof is `TestACommandOnAnotherChainSwallowsNoPayment`.

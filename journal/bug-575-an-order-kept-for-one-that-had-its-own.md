@@ -1,6 +1,8 @@
 # Bug 575: an order was kept for a command that had its own, and swallowed the next payment
 
-**Open.** Its fix was undone.
+This is fixed, as the last section says. The rest tells how it stood while it was open.
+
+Its first fix was undone.
 
 **How it showed.** A tester who attacked the fix of [bug 555](bug-555-advice-to-name-another-directory.md) found it, on real processes, in 3 rounds of 3. Two equal payments were made with `--anew` in two directories, and both commands were stopped. Their plain retries overlapped, and both succeeded.
 The next payment in the first directory then said "already made this move", and paid nothing.
@@ -16,3 +18,7 @@ To pay twice is worse than to say that no second payment was made, so we undid i
 **Why bug 555's fix stays.** Without it, retries paid twice even with `--reference`.
 
 **The tests.** `TestRetriesThatOverlapWithAnOrderEachLeaveNoneForTheNextPayment` is expected to fail. `TestAnOrderStaysForARefusedCommandThoughANewerOneHasAnotherOrder` has a case that any fix must keep.
+
+## The fix
+
+[The command no longer guesses](payment-names.md). Each command deletes its own order as it reports it, and keeps none for another. The proof is `TestRetriesThatOverlapWithAnOrderEachLeaveNoneForTheNextPayment`.

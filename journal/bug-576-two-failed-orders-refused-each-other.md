@@ -1,6 +1,8 @@
 # Bug 576: failed orders in two directories refused each other for ever
 
-**Open.** Its fix was undone.
+This is fixed, as the last section says. The rest tells how it stood while it was open.
+
+Its first fix was undone.
 
 **How it showed.** A tester who attacked the fix of [bug 555](bug-555-advice-to-name-another-directory.md) found it, on real processes, in 11 rounds of 12. Two equal payments were made with `--anew` in two directories, and both expired or were rejected. A retry with `--anew` in either directory was told to finish the order in the other.
 
@@ -13,3 +15,7 @@ A fix must ask the ledger about the other order too.
 **The way out** is to delete the trace that the error names, once `kestrel status` shows that its order has failed.
 
 **The test,** `TestFailedOrdersInTwoDirectoriesAreEachReplacedOnce`, is expected to fail.
+
+## The fix
+
+[The command no longer guesses](payment-names.md). No directory knows of another. An order that has expired is signed again under its reference. The proof is `TestFailedOrdersInTwoDirectoriesAreEachReplacedOnce`.

@@ -9,3 +9,5 @@ Lists in flags and variables may have spaces after their commas, and a comma at 
 
 **Other forms.** We saved each of eight kinds of file again in 10 to 43 ways. All take marks, UTF-16, Windows line ends and a missing last newline. Lone carriage returns, code fences and wrong types are refused, and in TOML with their line.
 An empty file of constants is taken to change none. That search also found [bug 640](bug-640-an-empty-path.md).
+
+**Arguments** come from such files too. An amount, an address or an id is trimmed of spaces, a carriage return and the mark. A reference is not, since two texts must never become one payment. A key file that holds an address is told so. The test is `TestArgumentsAndKeysAreReadAsPeopleSaveThem`.

@@ -1,5 +1,7 @@
 # Paid once, whatever the client is told
 
+The command has since [given each payment a reference](payment-names.md), and signs an expired order again by itself.
+
 **The problem.** A move's id covered its tip, and each new bid took a new expiry. So a move that was signed again was a new payment, and the clients had to
 guess when that was safe. [The first fix](stealing-money.md) taught them which paths to trust. Both guesses were then broken. The wallet page trusted any
 network once it had come over `http:`, and a forged "expired" made one payment of $10 pay $200. A forged chain id made the command pass over its kept
