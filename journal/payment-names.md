@@ -87,7 +87,7 @@ a retry that was told "already made" or refused now must exit 3 (or 0, with a re
 | `TestANewerOrderIsKeptAndStopsTheCommand` | the same name |
 | `TestAnExitStatusThatIsHiddenIsNotTakenForSuccess`, `TestAnInheritedPidfdShowsAFailureThatNobodyHasWaitedFor` | `TestACommandWhoseTimeRunsOutUnwaitedForPaysOnce`; nothing reads an exit status now |
 
-Four changed in what they ask.
+Two stand-ins follow the API: the forger of "expired" answers with the id that was sent, and the pruned replica answers a lookup by reference. Four tests changed in what they ask.
 
 - A retry with `--anew` after a success is a new payment. So the retries in `TestACommandWhoseTimeRunsOutAsItExitsPaysOnce`, `TestAKeyThatIsUnpackedForEachJobIsRefusedOnlyWhatItMayRepeat` and `TestAnOrderThatIsLeftInAnotherCopyOfTheOrdersIsNotPaidAgain` drop that flag. **The old command made some such retries safe, and this one does not.**
 - `TestEachPaymentOfAProgramThatDoesNotWaitIsMade` was marked as failing. Its second payment is now refused aloud, and made with `--anew`.

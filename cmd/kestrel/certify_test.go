@@ -46,7 +46,7 @@ func TestOperatorsMakeTheirOwnKeysAndReplaceALostOne(t *testing.T) {
 	must(t, err)
 	defer func() { must(t, nodes.Stop()) }()
 	must(t, nodes.Start(ctx, nodes.Daemons()))
-	const pay = "$kestrel pay $($kestrel key show authority.key) 5 --key treasury.key --yes"
+	const pay = "$kestrel pay $($kestrel key show authority.key) 5 --key treasury.key --yes --anew"
 	term.run(pay)
 	// Only a seat's first change of key in an epoch is free, and a thief can force a second.
 	term.run("for key in next.key validator.key; do $kestrel playing-key $($kestrel key new $key) --key owner.key; done; $kestrel balance --key owner.key", "$99.99")

@@ -403,7 +403,7 @@ func TestTheFreeWayIsOfferedOnAChainThatHasBeenPruned(t *testing.T) {
 	ledger := api.NewLedgerClient(http.DefaultClient, term.chain.Replicas[0].URL())
 	move := connect.NewUnaryHandlerSimple(api.LedgerMoveProcedure, func(ctx context.Context, r *api.MoveRequest) (*api.MoveResponse, error) {
 		answer, err := ledger.Move(ctx, r)
-		if err == nil && answer.Move == nil && r.Expiry == 0 {
+		if err == nil && answer.Move == nil && r.Expiry == 0 && r.Reference == "" {
 			return nil, connect.NewError(connect.CodeOutOfRange, errors.New("pruned"))
 		}
 		return answer, err

@@ -36,11 +36,11 @@ func (term *terminal) forgeExpiry(lifetime uint64) string {
 	ledger := term.ledger()
 	forged := map[string]http.Handler{
 		api.LedgerSubmitProcedure: connect.NewUnaryHandlerSimple(api.LedgerSubmitProcedure, func(ctx context.Context, r *api.SubmitRequest) (*api.SubmitResponse, error) {
-			receipts, err := ledger.SubmitRaw(ctx, r.Envelope)
-			if err != nil {
+			if _, err := ledger.SubmitRaw(ctx, r.Envelope); err != nil {
 				return nil, err
 			}
-			return &api.SubmitResponse{Receipts: []*api.Receipt{api.NewReceipt(chain.Receipt{ID: receipts[0].ID, Reason: chain.Expired})}}, nil
+			e, _ := chain.DecodeEnvelope(r.Envelope) // The ledger has read it.
+			return &api.SubmitResponse{Receipts: []*api.Receipt{api.NewReceipt(chain.Receipt{ID: e.Entries()[0].ID(e.Chain), Reason: chain.Expired})}}, nil
 		}),
 		api.LedgerMoveProcedure: connect.NewUnaryHandlerSimple(api.LedgerMoveProcedure, func(ctx context.Context, _ *api.MoveRequest) (*api.MoveResponse, error) {
 			status, err := ledger.Status(ctx)

@@ -54,7 +54,7 @@ func TestARealChainIsFoundedOnceAndRestoredByItsAuthority(t *testing.T) { // bug
 	term.run("$kestrel found", "has begun already")
 	term.run("$kestrel recover --yes", "no loss to accept")
 	const balance = "$kestrel balance --key cluster/authority.key"
-	term.run("$kestrel pay $($kestrel key show cluster/authority.key) 5 --key cluster/treasury.key --yes")
+	term.run("$kestrel pay $($kestrel key show cluster/authority.key) 5 --key cluster/treasury.key --yes --anew")
 
 	// New machines are given all that init wrote. Replica 2's key has been replaced since the backup.
 	restart(`for n in 1 2 3; do $kestrel backup --genesis cluster/genesis cluster/replica$n/data backup || true; done

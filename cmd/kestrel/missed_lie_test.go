@@ -140,7 +140,7 @@ func TestNodesWithEmptyDisksFindALieThatWonLongAgo(t *testing.T) {
 	term.recordFalsely(g, lie)
 	must(t, validator.Start())
 	for epoch := 2; epoch <= 3; epoch++ {
-		term.run("kestrel deposit 1 --watchers=")
+		term.run("kestrel deposit 1 --anew --watchers=")
 		term.awaitRecord(epoch)
 	}
 	validator.Kill()
@@ -167,7 +167,7 @@ func TestNodesWithEmptyDisksFindALieThatWonLongAgo(t *testing.T) {
 func TestNodesWithEmptyDisksEndUpTakingNothingOnTrust(t *testing.T) {
 	term := startChain(t)
 	for epoch := 1; epoch <= 3; epoch++ {
-		term.run("kestrel deposit 1 --watchers=")
+		term.run("kestrel deposit 1 --anew --watchers=")
 		term.awaitRecord(epoch)
 	}
 	for _, d := range []*cluster.Daemon{term.chain.Validators[0], term.chain.Watchers[0]} {

@@ -111,7 +111,7 @@ func TestTheWalletNeedsNoStorageToShowMoneyInFlight(t *testing.T) {
 	b.see(`In Kestrel\s+\$999,900\.00`)
 	b.holds(`sent.filter(r => r.includes('/Submit')).length === 1`)
 
-	term.run("for i in $(seq 12); do kestrel pay " + me + " 0.01 --key friend.key; done; kestrel transfer " + me + " 9000 --key friend.key --watchers=")
+	term.run("for i in $(seq 12); do kestrel pay " + me + " 0.01 --anew --key friend.key; done; kestrel transfer " + me + " 9000 --key friend.key --watchers=")
 	b.holds(`(indexedDB.deleteDatabase('kestrel-wallet'), true)`)
 	b.do(chromedp.Reload())
 	b.loadTreasuryHolding(term, `999,900\.00`)
@@ -129,7 +129,7 @@ func TestTheWalletPromisesNoOverdraftThatOthersHaveCrowdedOutOfItsFeed(t *testin
 	term.chain.Validators[0].Kill() // The overdraft is never settled.
 	me, friend := term.run("kestrel key show $KESTREL_KEY"), term.run("kestrel key new friend.key >/dev/null; kestrel key show friend.key")
 	term.run("kestrel pay " + friend + " 5; kestrel withdraw 2000000 --yes --watchers=")
-	term.run("for i in $(seq 13); do kestrel pay " + me + " 0.01 --key friend.key; done")
+	term.run("for i in $(seq 13); do kestrel pay " + me + " 0.01 --anew --key friend.key; done")
 	b.loadTreasury(term)
 	b.see(`Withdrawal of \$2,000,000\.00\s+will be rejected`)
 }

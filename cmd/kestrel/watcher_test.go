@@ -24,7 +24,7 @@ func TestAWatcherThatHasLostItsDiskCatchesUpThoughAReplicaHangs(t *testing.T) {
 	term := startChain(t)
 	watcher := term.chain.Watchers[0]
 	overdraft := func() string {
-		return anID.FindString(term.run("kestrel transfer $(kestrel key show $KESTREL_KEY) 2000000 --watchers="))
+		return anID.FindString(term.run("kestrel transfer $(kestrel key show $KESTREL_KEY) 2000000 --anew --watchers="))
 	}
 	awaitRecord := func(epoch int) {
 		term.run(fmt.Sprintf("until (( $(kestrel status --json | jq -r '.recorded_epoch // 0') >= %d )); do sleep 0.1; done", epoch))
@@ -66,7 +66,7 @@ func TestAWatcherWorksOutAgainTheVerdictsThatItLostOrMissed(t *testing.T) {
 	must(t, os.WriteFile(obstacle, nil, 0o600))
 	var ids []string
 	for epoch := 1; epoch <= 4; epoch++ {
-		id := anID.FindString(term.run("kestrel transfer $(kestrel key show $KESTREL_KEY) 2000000 --watchers="))
+		id := anID.FindString(term.run("kestrel transfer $(kestrel key show $KESTREL_KEY) 2000000 --anew --watchers="))
 		term.awaitRecord(epoch)
 		if epoch <= 2 {
 			term.run("kestrel status "+id+" || true", "held less than the amount", "is confirmed")

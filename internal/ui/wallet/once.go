@@ -41,8 +41,8 @@ func errRepeat(earlier *api.Move) *RepeatError {
 	}
 }
 
-func (w *Wallet) errForgotten(k *kept) *RepeatError {
-	return w.errUnknown(k.ID().String(), "that is older than the ledger's memory")
+func (w *Wallet) errForgotten(o client.Order) *RepeatError {
+	return w.errUnknown(o.ID().String(), "that is older than the ledger's memory")
 }
 
 func (w *Wallet) errUnknown(id, why string) *RepeatError {
@@ -79,8 +79,8 @@ func (w *Wallet) namedPayments(ctx context.Context, j *job) (files []*kept, save
 		j.order = files[0].Order
 	}
 	saved, err = w.payments(ctx, j, j.order)
-	if errors.Is(err, client.ErrPruned) && len(files) > 0 {
-		err = w.errForgotten(files[0])
+	if errors.Is(err, client.ErrPruned) && j.order.Reference.IsZero() {
+		err = w.errForgotten(j.order)
 	}
 	return files, saved, err
 }
@@ -96,7 +96,7 @@ func (w *Wallet) findNamed(ctx context.Context, j *job) (*api.Move, error) {
 	if len(saved) == 0 {
 		j.file = nil
 		if at := slices.IndexFunc(files, j.outlivesTheLedger); at >= 0 {
-			return nil, w.errForgotten(files[at])
+			return nil, w.errForgotten(files[at].Order)
 		}
 		if len(files) > 0 && j.isFor(files[0]) {
 			j.file = files[0]
@@ -124,7 +124,10 @@ func (w *Wallet) findNamed(ctx context.Context, j *job) (*api.Move, error) {
 
 func (w *Wallet) findUnnamed(ctx context.Context, j *job) (*api.Move, error) {
 	files, err := w.readOrders(j)
-	if lost, ok := errors.AsType[*RepeatError](err); err != nil && (!ok || w.repeat(j, lost) != nil) {
+	if lost, ok := errors.AsType[*RepeatError](err); ok {
+		err = w.repeat(j, lost)
+	}
+	if err != nil {
 		return nil, err
 	}
 	if j.file == nil && !w.PrintOnly {
@@ -133,25 +136,21 @@ func (w *Wallet) findUnnamed(ctx context.Context, j *job) (*api.Move, error) {
 		}
 	}
 	saved, err := w.unnamedPayments(ctx, j, files)
-	if err != nil && (j.file == nil || !errors.Is(err, client.ErrPruned)) {
+	pruned := errors.Is(err, client.ErrPruned) && j.order.Reference.IsZero()
+	switch {
+	case err != nil && !pruned:
 		return nil, err
-	}
-	if len(saved) > 0 {
+	case len(saved) > 0:
 		return w.judge(ctx, j, saved)
+	case pruned || j.file != nil && j.outlivesTheLedger(j.file):
+		forgotten := w.errForgotten(j.order)
+		j.start(cmp.Or(j.order.Reference, w.firstReference(j)))
+		return nil, w.repeat(j, forgotten)
 	}
-	old := j.file
-	if at := slices.IndexFunc(files, j.outlivesTheLedger); err == nil && at < 0 {
-		return nil, w.resume(j)
-	} else if err == nil && (old == nil || !j.outlivesTheLedger(old)) {
-		old = files[at]
+	if at := slices.IndexFunc(files, j.outlivesTheLedger); at >= 0 { // Another command owns it, or will.
+		return nil, w.repeat(j, w.errForgotten(files[at].Order))
 	}
-	if err := w.repeat(j, w.errForgotten(old)); err != nil {
-		return nil, err
-	}
-	if old == j.file {
-		j.start(cmp.Or(old.Reference, w.firstReference(j)))
-	}
-	return nil, nil //nolint:nilnil // Nothing is saved.
+	return nil, w.resume(j)
 }
 
 // unnamedPayments chooses the job's order, and lists the payments from that on. An order that has no
