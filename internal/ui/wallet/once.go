@@ -231,7 +231,7 @@ func (w *Wallet) stateReached(ctx context.Context, j *job) (reached, asked bool,
 func (w *Wallet) repeat(j *job, stop *RepeatError) error {
 	switch {
 	case w.Anew:
-		w.note("An equal move was ordered before, as %s. This one makes another.", stop.Earlier)
+		w.note("An equal move was ordered before. This one makes another.")
 	case w.Confirm == nil:
 		return stop
 	default:
