@@ -51,7 +51,15 @@ Our first model let a command replace a payment that it had just made itself. Th
 
 ## What it gained and cost
 
-GAINS
+| | `1bacc1fe` | now |
+|---|---|---|
+| lines of the paying path, with `sys/caller` and without tests | 3,075 | 1,653 |
+| one reference from two containers | two payments | one, and both exit 0 |
+| two equal rows at once | one payment, and both exit 0 | one payment, and exits 0 and 3 |
+| a named payment, on a devnet with blocks of 250 ms; three runs of 20 | 244 to 250 ms | 249 to 250 ms |
+
+Each command makes one more call, to look its reference up, and one for each payment that follows from it. The wait for a block hides that on one machine, and we did not measure it from afar.
+We also had the old program pay, be killed and be rejected, and then reran each command with the new one: beside the key, from a copy of it, and after the directory had gone. None paid again.
 
 ## The tests that changed
 

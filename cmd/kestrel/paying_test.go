@@ -119,9 +119,9 @@ func (term *terminal) noOrderIsLeft() {
 }
 
 // killOnceSaved runs a command whose answers are lost, and kills it when its move is in a block.
-func (term *terminal) killOnceSaved(command string) string {
+func (term *terminal) killOnceSaved(command string) {
 	term.t.Helper()
-	return term.interrupt(command+" --replicas "+term.lossyLink(true), "kestrel status $id")
+	term.interrupt(command+" --replicas "+term.lossyLink(true), "kestrel status $id")
 }
 
 // killUnheard runs a command whose order is lost on its way, and kills it.
