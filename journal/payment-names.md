@@ -1,6 +1,6 @@
 # A command names its payment, and stops guessing
 
-This follows [paid-once](paid-once.md), whose rule still holds for one order.
+This follows [paid-once](paid-once.md), whose rule still holds for one order. [References](references.md) has the ledger's side.
 
 **The problem.** A command that has succeeded cannot know whether its caller heard. So the next equal command is either a retry or a second payment, and we guessed which from what was left on the machine:
 orders, notes in the home, locks, a process that outlived the command, and the exit statuses of its parents. That took about 2,200 lines and caused 60 bugs, 40 of them in an earlier fix. Six were still open.

@@ -43,19 +43,20 @@ func (w *Wallet) agree(ctx context.Context, j *job, costs string) error {
 // usualTerms says what a move costs that bids the going rate.
 func (w *Wallet) usualTerms(j *job) string {
 	c := j.status.Constants
-	fee := "Its fee is " + phrase.Dollars(c.GetMoveFee())
+	fee, source := "Its fee is "+phrase.Dollars(c.GetMoveFee()), "your ledger balance"
 	switch m := j.move.(type) {
 	case chain.Withdraw:
 		fee += ", or nothing for the first of an epoch that has no tip"
 	case chain.Rekey:
 		fee += ", or nothing for a seat's first of an epoch"
 	case chain.Unstake:
+		source = "the stake that leaves"
 		fee += fmt.Sprintf(". The money reaches your balance after %d blocks, and whatever is still unbonding waits with it", c.GetUnbondBlocks())
 	case chain.Pay:
 		fee += fmt.Sprintf(". If it opens an account, that now costs %s more, and it will pay at most %s",
 			phrase.Dollars(j.status.AccountPrice), phrase.Dollars(m.MaxAccountFee))
 	}
-	return fmt.Sprintf("%s.\nIf blocks are crowded it tips up to %s. Both come from your ledger balance.", fee, phrase.Dollars(w.Ledger.MaxTip()))
+	return fmt.Sprintf("%s.\nIf blocks are crowded it tips up to %s. Both come from %s.", fee, phrase.Dollars(w.Ledger.MaxTip()), source)
 }
 
 // checkOverdraft stops a move that a watcher expects Kestrel to reject, unless its owner is there to be asked.
