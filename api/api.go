@@ -133,12 +133,25 @@ func Rejection(status uint32) (word, reason string) {
 	return "invalid", "it was not a valid request"
 }
 
+// A watcher adds one of these to the status of a deposit that was not accepted, since its money is in the escrow.
+const (
+	StatusRefunded = 0xa0
+	StatusLost     = 0xb0
+)
+
 // NewVerdict is the guest's status for a message, in the schema's form.
 func NewVerdict(status uint32, epoch uint64, confirmed bool) *VerdictResponse {
 	v := &VerdictResponse{Accepted: status == abi.Accepted, Confirmed: confirmed, Why: "Kestrel accepted it."}
+	fate := "No money moved."
+	switch {
+	case status >= StatusRefunded && status <= StatusRefunded+abi.Invalid:
+		v.Refunded, status, fate = true, status-StatusRefunded, "The deposit goes back to its sender's ledger balance when its epoch is paid."
+	case status >= StatusLost && status <= StatusLost+abi.Invalid:
+		v.Lost, status, fate = true, status-StatusLost, "The deposit stays in the escrow, since this chain's program does not provide for refunds. Tell the chain's operator."
+	}
 	if !v.Accepted {
 		word, reason := Rejection(status)
-		v.Rejection, v.Why = word, "Kestrel rejected it: "+reason+". No money moved."
+		v.Rejection, v.Why = word, "Kestrel rejected it: "+reason+". "+fate
 	}
 	if confirmed {
 		v.Why += fmt.Sprintf(" Its epoch, %d, is confirmed.", epoch)
@@ -148,17 +161,34 @@ func NewVerdict(status uint32, epoch uint64, confirmed bool) *VerdictResponse {
 	return v
 }
 
+// NewRefund describes the refund of a deposit whose record had some status.
+func NewRefund(status uint32, at *Moment) *Refund {
+	word, reason := Rejection(status)
+	return &Refund{At: at, Rejection: word, Why: "Kestrel rejected it: " + reason + ". The deposit is back in its sender's ledger balance."}
+}
+
+// Verdict is what a refund shows of its deposit.
+func (r *Refund) Verdict() *VerdictResponse {
+	return &VerdictResponse{Rejection: r.Rejection, Confirmed: true, Refunded: true, Why: r.Why}
+}
+
 // GuestStatus is the status that NewVerdict was given. A rejection that has no known word counts as abi.Invalid.
 func (v *VerdictResponse) GuestStatus() uint32 {
 	if v.GetAccepted() {
 		return abi.Accepted
 	}
-	for _, status := range []uint32{abi.Overdraft, abi.Overflow} {
+	var fate uint32
+	if v.GetRefunded() {
+		fate = StatusRefunded
+	} else if v.GetLost() {
+		fate = StatusLost
+	}
+	for _, status := range []uint32{abi.Unanswered, abi.Overdraft, abi.Overflow} {
 		if word, _ := Rejection(status); word == v.GetRejection() {
-			return status
+			return fate + status
 		}
 	}
-	return abi.Invalid
+	return fate + abi.Invalid
 }
 
 // Word is the kind as people say it, such as "payout".
@@ -166,9 +196,9 @@ func (k EventKind) Word() string {
 	return strings.ToLower(strings.TrimPrefix(k.String(), "EVENT_KIND_"))
 }
 
-// Settles reports whether the event is a withdrawal's sale or payout, and not the move itself.
+// Settles reports whether the event is a withdrawal's sale or payout or a deposit's refund, and not the move itself.
 func (e *Event) Settles() bool {
-	return e.Kind == EventKind_EVENT_KIND_SALE || e.Kind == EventKind_EVENT_KIND_PAYOUT
+	return e.Kind == EventKind_EVENT_KIND_SALE || e.Kind == EventKind_EVENT_KIND_PAYOUT || e.Kind == EventKind_EVENT_KIND_REFUND
 }
 
 // Unjudged reports whether the event is a message to Kestrel, and lacks its verdict.

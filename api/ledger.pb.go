@@ -105,20 +105,27 @@ const (
 	EventKind_EVENT_KIND_OTHER EventKind = 7
 	// Money that had left the account's seat came back to its balance. It has no move.
 	EventKind_EVENT_KIND_RETURN EventKind = 8
+	// The escrow gave back a deposit that the account had sent, since Kestrel did not accept it.
+	EventKind_EVENT_KIND_REFUND EventKind = 9
+	// Kestrel's program changed the account's balance in Kestrel, though no move named the
+	// account, as when another's call pays it. It has no move, and only a watcher lists it.
+	EventKind_EVENT_KIND_ADJUSTMENT EventKind = 10
 )
 
 // Enum value maps for EventKind.
 var (
 	EventKind_name = map[int32]string{
-		0: "EVENT_KIND_UNSPECIFIED",
-		1: "EVENT_KIND_PAYMENT",
-		2: "EVENT_KIND_DEPOSIT",
-		3: "EVENT_KIND_TRANSFER",
-		4: "EVENT_KIND_WITHDRAWAL",
-		5: "EVENT_KIND_SALE",
-		6: "EVENT_KIND_PAYOUT",
-		7: "EVENT_KIND_OTHER",
-		8: "EVENT_KIND_RETURN",
+		0:  "EVENT_KIND_UNSPECIFIED",
+		1:  "EVENT_KIND_PAYMENT",
+		2:  "EVENT_KIND_DEPOSIT",
+		3:  "EVENT_KIND_TRANSFER",
+		4:  "EVENT_KIND_WITHDRAWAL",
+		5:  "EVENT_KIND_SALE",
+		6:  "EVENT_KIND_PAYOUT",
+		7:  "EVENT_KIND_OTHER",
+		8:  "EVENT_KIND_RETURN",
+		9:  "EVENT_KIND_REFUND",
+		10: "EVENT_KIND_ADJUSTMENT",
 	}
 	EventKind_value = map[string]int32{
 		"EVENT_KIND_UNSPECIFIED": 0,
@@ -130,6 +137,8 @@ var (
 		"EVENT_KIND_PAYOUT":      6,
 		"EVENT_KIND_OTHER":       7,
 		"EVENT_KIND_RETURN":      8,
+		"EVENT_KIND_REFUND":      9,
+		"EVENT_KIND_ADJUSTMENT":  10,
 	}
 )
 
@@ -809,8 +818,10 @@ func (x *Forecast) GetDelayed() bool {
 type Program struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The pc of an epoch's first step, and the end of the guest's code.
-	Entry         uint64 `protobuf:"varint,1,opt,name=entry,proto3" json:"entry,omitempty"`
-	DataStart     uint64 `protobuf:"varint,2,opt,name=data_start,json=dataStart,proto3" json:"data_start,omitempty"`
+	Entry     uint64 `protobuf:"varint,1,opt,name=entry,proto3" json:"entry,omitempty"`
+	DataStart uint64 `protobuf:"varint,2,opt,name=data_start,json=dataStart,proto3" json:"data_start,omitempty"`
+	// The contract that the open epoch's guest declares. From 1 on, a deposit that it does not accept is refunded.
+	Contract      uint32 `protobuf:"varint,3,opt,name=contract,proto3" json:"contract,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -855,6 +866,13 @@ func (x *Program) GetEntry() uint64 {
 func (x *Program) GetDataStart() uint64 {
 	if x != nil {
 		return x.DataStart
+	}
+	return 0
+}
+
+func (x *Program) GetContract() uint32 {
+	if x != nil {
+		return x.Contract
 	}
 	return 0
 }
@@ -2633,10 +2651,14 @@ type Move struct {
 	PlayingKey string `protobuf:"bytes,11,opt,name=playing_key,json=playingKey,proto3" json:"playing_key,omitempty"`
 	// These four are set if the move has a reference. The first is its hash. Moves that are
 	// the same payment have the same intent, which is a digest of what they ask for.
-	Reference     string `protobuf:"bytes,36,opt,name=reference,proto3" json:"reference,omitempty"`
-	Intent        string `protobuf:"bytes,37,opt,name=intent,proto3" json:"intent,omitempty"`
-	Salt          uint64 `protobuf:"varint,38,opt,name=salt,proto3" json:"salt,omitempty"`
-	Expiry        uint64 `protobuf:"varint,39,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	Reference string `protobuf:"bytes,36,opt,name=reference,proto3" json:"reference,omitempty"`
+	Intent    string `protobuf:"bytes,37,opt,name=intent,proto3" json:"intent,omitempty"`
+	Salt      uint64 `protobuf:"varint,38,opt,name=salt,proto3" json:"salt,omitempty"`
+	Expiry    uint64 `protobuf:"varint,39,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	// Set if the move is a deposit that goes back to its sender unless Kestrel accepts it.
+	Refundable bool `protobuf:"varint,30,opt,name=refundable,proto3" json:"refundable,omitempty"`
+	// Set once it has gone back.
+	Refund        *Refund `protobuf:"bytes,31,opt,name=refund,proto3" json:"refund,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2776,6 +2798,83 @@ func (x *Move) GetExpiry() uint64 {
 	return 0
 }
 
+func (x *Move) GetRefundable() bool {
+	if x != nil {
+		return x.Refundable
+	}
+	return false
+}
+
+func (x *Move) GetRefund() *Refund {
+	if x != nil {
+		return x.Refund
+	}
+	return nil
+}
+
+// Refund is the return of a deposit to its sender's ledger balance. The fee is not returned.
+type Refund struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	At    *Moment                `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
+	// "unanswered", "overflow" or "invalid".
+	Rejection string `protobuf:"bytes,2,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	// A sentence for its sender.
+	Why           string `protobuf:"bytes,3,opt,name=why,proto3" json:"why,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Refund) Reset() {
+	*x = Refund{}
+	mi := &file_ledger_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Refund) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Refund) ProtoMessage() {}
+
+func (x *Refund) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Refund.ProtoReflect.Descriptor instead.
+func (*Refund) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *Refund) GetAt() *Moment {
+	if x != nil {
+		return x.At
+	}
+	return nil
+}
+
+func (x *Refund) GetRejection() string {
+	if x != nil {
+		return x.Rejection
+	}
+	return ""
+}
+
+func (x *Refund) GetWhy() string {
+	if x != nil {
+		return x.Why
+	}
+	return ""
+}
+
 // MessageID names the number'th message of an epoch, counting from 0.
 type MessageID struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2788,7 +2887,7 @@ type MessageID struct {
 
 func (x *MessageID) Reset() {
 	*x = MessageID{}
-	mi := &file_ledger_proto_msgTypes[32]
+	mi := &file_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2800,7 +2899,7 @@ func (x *MessageID) String() string {
 func (*MessageID) ProtoMessage() {}
 
 func (x *MessageID) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[32]
+	mi := &file_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2813,7 +2912,7 @@ func (x *MessageID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageID.ProtoReflect.Descriptor instead.
 func (*MessageID) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{32}
+	return file_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *MessageID) GetChain() string {
@@ -2848,7 +2947,7 @@ type WithdrawalRequest struct {
 
 func (x *WithdrawalRequest) Reset() {
 	*x = WithdrawalRequest{}
-	mi := &file_ledger_proto_msgTypes[33]
+	mi := &file_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2860,7 +2959,7 @@ func (x *WithdrawalRequest) String() string {
 func (*WithdrawalRequest) ProtoMessage() {}
 
 func (x *WithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[33]
+	mi := &file_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2873,7 +2972,7 @@ func (x *WithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{33}
+	return file_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WithdrawalRequest) GetId() string {
@@ -2900,7 +2999,7 @@ type WithdrawalResponse struct {
 
 func (x *WithdrawalResponse) Reset() {
 	*x = WithdrawalResponse{}
-	mi := &file_ledger_proto_msgTypes[34]
+	mi := &file_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2912,7 +3011,7 @@ func (x *WithdrawalResponse) String() string {
 func (*WithdrawalResponse) ProtoMessage() {}
 
 func (x *WithdrawalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[34]
+	mi := &file_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2925,7 +3024,7 @@ func (x *WithdrawalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalResponse.ProtoReflect.Descriptor instead.
 func (*WithdrawalResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{34}
+	return file_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *WithdrawalResponse) GetHeight() uint64 {
@@ -2955,7 +3054,7 @@ type WithdrawalsRequest struct {
 
 func (x *WithdrawalsRequest) Reset() {
 	*x = WithdrawalsRequest{}
-	mi := &file_ledger_proto_msgTypes[35]
+	mi := &file_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2967,7 +3066,7 @@ func (x *WithdrawalsRequest) String() string {
 func (*WithdrawalsRequest) ProtoMessage() {}
 
 func (x *WithdrawalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[35]
+	mi := &file_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2980,7 +3079,7 @@ func (x *WithdrawalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalsRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawalsRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{35}
+	return file_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *WithdrawalsRequest) GetKey() string {
@@ -3017,7 +3116,7 @@ type WithdrawalsResponse struct {
 
 func (x *WithdrawalsResponse) Reset() {
 	*x = WithdrawalsResponse{}
-	mi := &file_ledger_proto_msgTypes[36]
+	mi := &file_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3029,7 +3128,7 @@ func (x *WithdrawalsResponse) String() string {
 func (*WithdrawalsResponse) ProtoMessage() {}
 
 func (x *WithdrawalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[36]
+	mi := &file_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3042,7 +3141,7 @@ func (x *WithdrawalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalsResponse.ProtoReflect.Descriptor instead.
 func (*WithdrawalsResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{36}
+	return file_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *WithdrawalsResponse) GetHeight() uint64 {
@@ -3118,7 +3217,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_ledger_proto_msgTypes[37]
+	mi := &file_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3130,7 +3229,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[37]
+	mi := &file_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3143,7 +3242,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{37}
+	return file_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Withdrawal) GetId() string {
@@ -3304,7 +3403,7 @@ type Payout struct {
 
 func (x *Payout) Reset() {
 	*x = Payout{}
-	mi := &file_ledger_proto_msgTypes[38]
+	mi := &file_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3316,7 +3415,7 @@ func (x *Payout) String() string {
 func (*Payout) ProtoMessage() {}
 
 func (x *Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[38]
+	mi := &file_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3329,7 +3428,7 @@ func (x *Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payout.ProtoReflect.Descriptor instead.
 func (*Payout) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{38}
+	return file_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Payout) GetTo() string {
@@ -3361,7 +3460,7 @@ type Sale struct {
 
 func (x *Sale) Reset() {
 	*x = Sale{}
-	mi := &file_ledger_proto_msgTypes[39]
+	mi := &file_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3373,7 +3472,7 @@ func (x *Sale) String() string {
 func (*Sale) ProtoMessage() {}
 
 func (x *Sale) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[39]
+	mi := &file_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3386,7 +3485,7 @@ func (x *Sale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sale.ProtoReflect.Descriptor instead.
 func (*Sale) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{39}
+	return file_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Sale) GetBuyer() string {
@@ -3426,7 +3525,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_ledger_proto_msgTypes[40]
+	mi := &file_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3438,7 +3537,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[40]
+	mi := &file_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3451,7 +3550,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{40}
+	return file_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *FeedRequest) GetKey() string {
@@ -3492,14 +3591,17 @@ type FeedResponse struct {
 	// blocks while nothing touches the account, and so does not fall below the floor.
 	Cursor string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// The first block that is listed. Those before it have been pruned.
-	Floor         uint64 `protobuf:"varint,5,opt,name=floor,proto3" json:"floor,omitempty"`
+	Floor uint64 `protobuf:"varint,5,opt,name=floor,proto3" json:"floor,omitempty"`
+	// The chain's guest is not the built-in one, so a verdict does not say what a message moved.
+	// Only a watcher's Feed then has the right amounts, and the adjustments.
+	CustomGuest   bool `protobuf:"varint,6,opt,name=custom_guest,json=customGuest,proto3" json:"custom_guest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_ledger_proto_msgTypes[41]
+	mi := &file_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3511,7 +3613,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[41]
+	mi := &file_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3524,7 +3626,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{41}
+	return file_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *FeedResponse) GetHeight() uint64 {
@@ -3562,6 +3664,13 @@ func (x *FeedResponse) GetFloor() uint64 {
 	return 0
 }
 
+func (x *FeedResponse) GetCustomGuest() bool {
+	if x != nil {
+		return x.CustomGuest
+	}
+	return false
+}
+
 // Event is something that touched an account. It is never taken back.
 type Event struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3569,14 +3678,14 @@ type Event struct {
 	Cursor string    `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Kind   EventKind `protobuf:"varint,2,opt,name=kind,proto3,enum=kestrel.v1.EventKind" json:"kind,omitempty"`
 	At     *Moment   `protobuf:"bytes,3,opt,name=at,proto3" json:"at,omitempty"`
-	// The move, or for a sale or a payout the withdrawal, as it stands now.
+	// The move as it stands now: for a sale or a payout the withdrawal, and for a refund the deposit.
 	Move *Move `protobuf:"bytes,4,opt,name=move,proto3" json:"move,omitempty"`
 	// What the event gave the account and took from it, on the ledger or in Kestrel, without fees
 	// or what it staked. What needs a verdict is counted only once that is given, and accepts it.
 	// Credit what was received, and never the move's amount, which may be an overdraft.
 	Received uint64 `protobuf:"varint,5,opt,name=received,proto3" json:"received,omitempty"`
 	Sent     uint64 `protobuf:"varint,6,opt,name=sent,proto3" json:"sent,omitempty"`
-	// What Kestrel made of a move that is a message. The ledger knows only a settled withdrawal's.
+	// What Kestrel made of a move that is a message. The ledger knows only a settled withdrawal's, and a refunded deposit's.
 	Verdict *VerdictResponse `protobuf:"bytes,7,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	// All that the event added to the account's ledger balance and took from it, with fees, tips and stakes.
 	// These need no verdict. Over any stretch of blocks, they add up exactly to the change in that balance.
@@ -3588,7 +3697,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_ledger_proto_msgTypes[42]
+	mi := &file_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3600,7 +3709,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[42]
+	mi := &file_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3613,7 +3722,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{42}
+	return file_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Event) GetCursor() string {
@@ -3682,20 +3791,24 @@ func (x *Event) GetLedgerOut() uint64 {
 type VerdictResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Accepted bool                   `protobuf:"varint,1,opt,name=accepted,proto3" json:"accepted,omitempty"`
-	// If it was not: "overdraft", "overflow" or "invalid". No money moved.
+	// If it was not: "overdraft", "overflow", "invalid", or "unanswered" if Kestrel's program stopped first.
 	Rejection string `protobuf:"bytes,2,opt,name=rejection,proto3" json:"rejection,omitempty"`
 	// Until the message's epoch is confirmed, the verdict rests only on this
 	// watcher's own execution. An honest watcher's never changes.
 	Confirmed bool `protobuf:"varint,3,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	// All of that, in sentences for the sender.
-	Why           string `protobuf:"bytes,4,opt,name=why,proto3" json:"why,omitempty"`
+	Why string `protobuf:"bytes,4,opt,name=why,proto3" json:"why,omitempty"`
+	// It is a deposit that was not accepted, and goes back to its sender when its epoch is paid.
+	Refunded bool `protobuf:"varint,5,opt,name=refunded,proto3" json:"refunded,omitempty"`
+	// It is a deposit that was not accepted, and this chain's program does not provide for refunds.
+	Lost          bool `protobuf:"varint,6,opt,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VerdictResponse) Reset() {
 	*x = VerdictResponse{}
-	mi := &file_ledger_proto_msgTypes[43]
+	mi := &file_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3707,7 +3820,7 @@ func (x *VerdictResponse) String() string {
 func (*VerdictResponse) ProtoMessage() {}
 
 func (x *VerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[43]
+	mi := &file_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3720,7 +3833,7 @@ func (x *VerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictResponse.ProtoReflect.Descriptor instead.
 func (*VerdictResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{43}
+	return file_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *VerdictResponse) GetAccepted() bool {
@@ -3751,6 +3864,20 @@ func (x *VerdictResponse) GetWhy() string {
 	return ""
 }
 
+func (x *VerdictResponse) GetRefunded() bool {
+	if x != nil {
+		return x.Refunded
+	}
+	return false
+}
+
+func (x *VerdictResponse) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
 type RatesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -3759,7 +3886,7 @@ type RatesRequest struct {
 
 func (x *RatesRequest) Reset() {
 	*x = RatesRequest{}
-	mi := &file_ledger_proto_msgTypes[44]
+	mi := &file_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3771,7 +3898,7 @@ func (x *RatesRequest) String() string {
 func (*RatesRequest) ProtoMessage() {}
 
 func (x *RatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[44]
+	mi := &file_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3784,7 +3911,7 @@ func (x *RatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RatesRequest.ProtoReflect.Descriptor instead.
 func (*RatesRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{44}
+	return file_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 // Tips, in cents, that outbid what recent blocks left waiting. They follow from
@@ -3807,7 +3934,7 @@ type RatesResponse struct {
 
 func (x *RatesResponse) Reset() {
 	*x = RatesResponse{}
-	mi := &file_ledger_proto_msgTypes[45]
+	mi := &file_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3819,7 +3946,7 @@ func (x *RatesResponse) String() string {
 func (*RatesResponse) ProtoMessage() {}
 
 func (x *RatesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[45]
+	mi := &file_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3832,7 +3959,7 @@ func (x *RatesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RatesResponse.ProtoReflect.Descriptor instead.
 func (*RatesResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{45}
+	return file_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RatesResponse) GetHeight() uint64 {
@@ -3874,7 +4001,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_ledger_proto_msgTypes[46]
+	mi := &file_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3886,7 +4013,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[46]
+	mi := &file_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3899,7 +4026,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{46}
+	return file_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Moment) GetHeight() uint64 {
@@ -3972,11 +4099,12 @@ const file_ledger_proto_rawDesc = "" +
 	"\bexpected\x18\x03 \x01(\x04R\bexpected\x12\x16\n" +
 	"\x06latest\x18\x04 \x01(\x04R\x06latest\x12\x18\n" +
 	"\aoverdue\x18\x05 \x01(\bR\aoverdue\x12\x18\n" +
-	"\adelayed\x18\x06 \x01(\bR\adelayed\">\n" +
+	"\adelayed\x18\x06 \x01(\bR\adelayed\"Z\n" +
 	"\aProgram\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\x04R\x05entry\x12\x1d\n" +
 	"\n" +
-	"data_start\x18\x02 \x01(\x04R\tdataStart\"\xaa\x05\n" +
+	"data_start\x18\x02 \x01(\x04R\tdataStart\x12\x1a\n" +
+	"\bcontract\x18\x03 \x01(\rR\bcontract\"\xaa\x05\n" +
 	"\tConstants\x12\"\n" +
 	"\rblock_time_ns\x18\x01 \x01(\x04R\vblockTimeNs\x12\x1f\n" +
 	"\vblock_moves\x18\x02 \x01(\x04R\n" +
@@ -4124,7 +4252,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\treference\x18\x04 \x01(\tR\treference\"L\n" +
 	"\fMoveResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12$\n" +
-	"\x04move\x18\x02 \x01(\v2\x10.kestrel.v1.MoveR\x04move\"\xa4\x03\n" +
+	"\x04move\x18\x02 \x01(\v2\x10.kestrel.v1.MoveR\x04move\"\xf0\x03\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x16\n" +
@@ -4144,7 +4272,15 @@ const file_ledger_proto_rawDesc = "" +
 	"\treference\x18$ \x01(\tR\treference\x12\x16\n" +
 	"\x06intent\x18% \x01(\tR\x06intent\x12\x12\n" +
 	"\x04salt\x18& \x01(\x04R\x04salt\x12\x16\n" +
-	"\x06expiry\x18' \x01(\x04R\x06expiry\"O\n" +
+	"\x06expiry\x18' \x01(\x04R\x06expiry\x12\x1e\n" +
+	"\n" +
+	"refundable\x18\x1e \x01(\bR\n" +
+	"refundable\x12*\n" +
+	"\x06refund\x18\x1f \x01(\v2\x12.kestrel.v1.RefundR\x06refund\"\\\n" +
+	"\x06Refund\x12\"\n" +
+	"\x02at\x18\x01 \x01(\v2\x12.kestrel.v1.MomentR\x02at\x12\x1c\n" +
+	"\trejection\x18\x02 \x01(\tR\trejection\x12\x10\n" +
+	"\x03why\x18\x03 \x01(\tR\x03why\"O\n" +
 	"\tMessageID\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -4201,13 +4337,14 @@ const file_ledger_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12!\n" +
-	"\fnewest_first\x18\x04 \x01(\bR\vnewestFirst\"\x93\x01\n" +
+	"\fnewest_first\x18\x04 \x01(\bR\vnewestFirst\"\xb6\x01\n" +
 	"\fFeedResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12)\n" +
 	"\x06events\x18\x02 \x03(\v2\x11.kestrel.v1.EventR\x06events\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12\x16\n" +
 	"\x06cursor\x18\x04 \x01(\tR\x06cursor\x12\x14\n" +
-	"\x05floor\x18\x05 \x01(\x04R\x05floor\"\xb7\x02\n" +
+	"\x05floor\x18\x05 \x01(\x04R\x05floor\x12!\n" +
+	"\fcustom_guest\x18\x06 \x01(\bR\vcustomGuest\"\xb7\x02\n" +
 	"\x05Event\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12)\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x15.kestrel.v1.EventKindR\x04kind\x12\"\n" +
@@ -4218,12 +4355,14 @@ const file_ledger_proto_rawDesc = "" +
 	"\averdict\x18\a \x01(\v2\x1b.kestrel.v1.VerdictResponseR\averdict\x12\x1b\n" +
 	"\tledger_in\x18\b \x01(\x04R\bledgerIn\x12\x1d\n" +
 	"\n" +
-	"ledger_out\x18\t \x01(\x04R\tledgerOut\"{\n" +
+	"ledger_out\x18\t \x01(\x04R\tledgerOut\"\xab\x01\n" +
 	"\x0fVerdictResponse\x12\x1a\n" +
 	"\baccepted\x18\x01 \x01(\bR\baccepted\x12\x1c\n" +
 	"\trejection\x18\x02 \x01(\tR\trejection\x12\x1c\n" +
 	"\tconfirmed\x18\x03 \x01(\bR\tconfirmed\x12\x10\n" +
-	"\x03why\x18\x04 \x01(\tR\x03why\"\x0e\n" +
+	"\x03why\x18\x04 \x01(\tR\x03why\x12\x1a\n" +
+	"\brefunded\x18\x05 \x01(\bR\brefunded\x12\x12\n" +
+	"\x04lost\x18\x06 \x01(\bR\x04lost\"\x0e\n" +
 	"\fRatesRequest\"y\n" +
 	"\rRatesResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
@@ -4242,7 +4381,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0fSTAGE_CONFIRMED\x10\x04\x12\x0e\n" +
 	"\n" +
 	"STAGE_PAID\x10\x05\x12\x12\n" +
-	"\x0eSTAGE_REJECTED\x10\x06*\xe4\x01\n" +
+	"\x0eSTAGE_REJECTED\x10\x06*\x96\x02\n" +
 	"\tEventKind\x12\x1a\n" +
 	"\x16EVENT_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12EVENT_KIND_PAYMENT\x10\x01\x12\x16\n" +
@@ -4252,7 +4391,10 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0fEVENT_KIND_SALE\x10\x05\x12\x15\n" +
 	"\x11EVENT_KIND_PAYOUT\x10\x06\x12\x14\n" +
 	"\x10EVENT_KIND_OTHER\x10\a\x12\x15\n" +
-	"\x11EVENT_KIND_RETURN\x10\b2\xdd\x06\n" +
+	"\x11EVENT_KIND_RETURN\x10\b\x12\x15\n" +
+	"\x11EVENT_KIND_REFUND\x10\t\x12\x19\n" +
+	"\x15EVENT_KIND_ADJUSTMENT\x10\n" +
+	"2\xdd\x06\n" +
 	"\x06Ledger\x12?\n" +
 	"\x06Submit\x12\x19.kestrel.v1.SubmitRequest\x1a\x1a.kestrel.v1.SubmitResponse\x12A\n" +
 	"\x06Follow\x12\x19.kestrel.v1.FollowRequest\x1a\x1a.kestrel.v1.FollowResponse0\x01\x12?\n" +
@@ -4282,7 +4424,7 @@ func file_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_ledger_proto_goTypes = []any{
 	(Stage)(0),                    // 0: kestrel.v1.Stage
 	(EventKind)(0),                // 1: kestrel.v1.EventKind
@@ -4318,26 +4460,27 @@ var file_ledger_proto_goTypes = []any{
 	(*MoveRequest)(nil),           // 31: kestrel.v1.MoveRequest
 	(*MoveResponse)(nil),          // 32: kestrel.v1.MoveResponse
 	(*Move)(nil),                  // 33: kestrel.v1.Move
-	(*MessageID)(nil),             // 34: kestrel.v1.MessageID
-	(*WithdrawalRequest)(nil),     // 35: kestrel.v1.WithdrawalRequest
-	(*WithdrawalResponse)(nil),    // 36: kestrel.v1.WithdrawalResponse
-	(*WithdrawalsRequest)(nil),    // 37: kestrel.v1.WithdrawalsRequest
-	(*WithdrawalsResponse)(nil),   // 38: kestrel.v1.WithdrawalsResponse
-	(*Withdrawal)(nil),            // 39: kestrel.v1.Withdrawal
-	(*Payout)(nil),                // 40: kestrel.v1.Payout
-	(*Sale)(nil),                  // 41: kestrel.v1.Sale
-	(*FeedRequest)(nil),           // 42: kestrel.v1.FeedRequest
-	(*FeedResponse)(nil),          // 43: kestrel.v1.FeedResponse
-	(*Event)(nil),                 // 44: kestrel.v1.Event
-	(*VerdictResponse)(nil),       // 45: kestrel.v1.VerdictResponse
-	(*RatesRequest)(nil),          // 46: kestrel.v1.RatesRequest
-	(*RatesResponse)(nil),         // 47: kestrel.v1.RatesResponse
-	(*Moment)(nil),                // 48: kestrel.v1.Moment
-	(*timestamppb.Timestamp)(nil), // 49: google.protobuf.Timestamp
+	(*Refund)(nil),                // 34: kestrel.v1.Refund
+	(*MessageID)(nil),             // 35: kestrel.v1.MessageID
+	(*WithdrawalRequest)(nil),     // 36: kestrel.v1.WithdrawalRequest
+	(*WithdrawalResponse)(nil),    // 37: kestrel.v1.WithdrawalResponse
+	(*WithdrawalsRequest)(nil),    // 38: kestrel.v1.WithdrawalsRequest
+	(*WithdrawalsResponse)(nil),   // 39: kestrel.v1.WithdrawalsResponse
+	(*Withdrawal)(nil),            // 40: kestrel.v1.Withdrawal
+	(*Payout)(nil),                // 41: kestrel.v1.Payout
+	(*Sale)(nil),                  // 42: kestrel.v1.Sale
+	(*FeedRequest)(nil),           // 43: kestrel.v1.FeedRequest
+	(*FeedResponse)(nil),          // 44: kestrel.v1.FeedResponse
+	(*Event)(nil),                 // 45: kestrel.v1.Event
+	(*VerdictResponse)(nil),       // 46: kestrel.v1.VerdictResponse
+	(*RatesRequest)(nil),          // 47: kestrel.v1.RatesRequest
+	(*RatesResponse)(nil),         // 48: kestrel.v1.RatesResponse
+	(*Moment)(nil),                // 49: kestrel.v1.Moment
+	(*timestamppb.Timestamp)(nil), // 50: google.protobuf.Timestamp
 }
 var file_ledger_proto_depIdxs = []int32{
 	4,  // 0: kestrel.v1.SubmitResponse.receipts:type_name -> kestrel.v1.Receipt
-	49, // 1: kestrel.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
+	50, // 1: kestrel.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
 	11, // 2: kestrel.v1.StatusResponse.constants:type_name -> kestrel.v1.Constants
 	10, // 3: kestrel.v1.StatusResponse.program:type_name -> kestrel.v1.Program
 	9,  // 4: kestrel.v1.StatusResponse.forecast:type_name -> kestrel.v1.Forecast
@@ -4354,58 +4497,60 @@ var file_ledger_proto_depIdxs = []int32{
 	30, // 15: kestrel.v1.Game.claims:type_name -> kestrel.v1.Claim
 	29, // 16: kestrel.v1.Game.tally:type_name -> kestrel.v1.Tally
 	33, // 17: kestrel.v1.MoveResponse.move:type_name -> kestrel.v1.Move
-	48, // 18: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
-	34, // 19: kestrel.v1.Move.message:type_name -> kestrel.v1.MessageID
-	39, // 20: kestrel.v1.Move.withdrawal:type_name -> kestrel.v1.Withdrawal
-	39, // 21: kestrel.v1.WithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
-	39, // 22: kestrel.v1.WithdrawalsResponse.withdrawals:type_name -> kestrel.v1.Withdrawal
-	0,  // 23: kestrel.v1.Withdrawal.stage:type_name -> kestrel.v1.Stage
-	48, // 24: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
-	48, // 25: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
-	48, // 26: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
-	48, // 27: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
-	48, // 28: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
-	48, // 29: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
-	41, // 30: kestrel.v1.Withdrawal.sale:type_name -> kestrel.v1.Sale
-	40, // 31: kestrel.v1.Withdrawal.payout:type_name -> kestrel.v1.Payout
-	34, // 32: kestrel.v1.Withdrawal.message:type_name -> kestrel.v1.MessageID
-	44, // 33: kestrel.v1.FeedResponse.events:type_name -> kestrel.v1.Event
-	1,  // 34: kestrel.v1.Event.kind:type_name -> kestrel.v1.EventKind
-	48, // 35: kestrel.v1.Event.at:type_name -> kestrel.v1.Moment
-	33, // 36: kestrel.v1.Event.move:type_name -> kestrel.v1.Move
-	45, // 37: kestrel.v1.Event.verdict:type_name -> kestrel.v1.VerdictResponse
-	49, // 38: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
-	2,  // 39: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
-	5,  // 40: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
-	7,  // 41: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
-	12, // 42: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
-	17, // 43: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
-	21, // 44: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
-	23, // 45: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
-	26, // 46: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
-	31, // 47: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
-	35, // 48: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
-	37, // 49: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
-	42, // 50: kestrel.v1.Ledger.Feed:input_type -> kestrel.v1.FeedRequest
-	46, // 51: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
-	3,  // 52: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
-	6,  // 53: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
-	8,  // 54: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
-	13, // 55: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
-	18, // 56: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
-	22, // 57: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
-	24, // 58: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
-	27, // 59: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
-	32, // 60: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
-	36, // 61: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
-	38, // 62: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
-	43, // 63: kestrel.v1.Ledger.Feed:output_type -> kestrel.v1.FeedResponse
-	47, // 64: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
-	52, // [52:65] is the sub-list for method output_type
-	39, // [39:52] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	49, // 18: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
+	35, // 19: kestrel.v1.Move.message:type_name -> kestrel.v1.MessageID
+	40, // 20: kestrel.v1.Move.withdrawal:type_name -> kestrel.v1.Withdrawal
+	34, // 21: kestrel.v1.Move.refund:type_name -> kestrel.v1.Refund
+	49, // 22: kestrel.v1.Refund.at:type_name -> kestrel.v1.Moment
+	40, // 23: kestrel.v1.WithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
+	40, // 24: kestrel.v1.WithdrawalsResponse.withdrawals:type_name -> kestrel.v1.Withdrawal
+	0,  // 25: kestrel.v1.Withdrawal.stage:type_name -> kestrel.v1.Stage
+	49, // 26: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
+	49, // 27: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
+	49, // 28: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
+	49, // 29: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
+	49, // 30: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
+	49, // 31: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
+	42, // 32: kestrel.v1.Withdrawal.sale:type_name -> kestrel.v1.Sale
+	41, // 33: kestrel.v1.Withdrawal.payout:type_name -> kestrel.v1.Payout
+	35, // 34: kestrel.v1.Withdrawal.message:type_name -> kestrel.v1.MessageID
+	45, // 35: kestrel.v1.FeedResponse.events:type_name -> kestrel.v1.Event
+	1,  // 36: kestrel.v1.Event.kind:type_name -> kestrel.v1.EventKind
+	49, // 37: kestrel.v1.Event.at:type_name -> kestrel.v1.Moment
+	33, // 38: kestrel.v1.Event.move:type_name -> kestrel.v1.Move
+	46, // 39: kestrel.v1.Event.verdict:type_name -> kestrel.v1.VerdictResponse
+	50, // 40: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
+	2,  // 41: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
+	5,  // 42: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
+	7,  // 43: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
+	12, // 44: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
+	17, // 45: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
+	21, // 46: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
+	23, // 47: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
+	26, // 48: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
+	31, // 49: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
+	36, // 50: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
+	38, // 51: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
+	43, // 52: kestrel.v1.Ledger.Feed:input_type -> kestrel.v1.FeedRequest
+	47, // 53: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
+	3,  // 54: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
+	6,  // 55: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
+	8,  // 56: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
+	13, // 57: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
+	18, // 58: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
+	22, // 59: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
+	24, // 60: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
+	27, // 61: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
+	32, // 62: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
+	37, // 63: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
+	39, // 64: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
+	44, // 65: kestrel.v1.Ledger.Feed:output_type -> kestrel.v1.FeedResponse
+	48, // 66: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
+	54, // [54:67] is the sub-list for method output_type
+	41, // [41:54] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -4423,7 +4568,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   47,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -79,8 +79,8 @@ type WatcherStatus struct {
 	// The ticks that a lie would still have to gain to be confirmed. Until the
 	// true history is known, every claim counts as a lie.
 	TicksLeft uint64 `protobuf:"varint,10,opt,name=ticks_left,json=ticksLeft,proto3" json:"ticks_left,omitempty"`
-	// Set once the ledger has confirmed a false claim, and while a watcher finds
-	// that Kestrel owes more than the escrow holds.
+	// A sentence for users, while it is not safe to deposit: the ledger has confirmed a false claim, Kestrel
+	// owes more than the escrow holds, its program has stopped early, or that has mishandled a deposit.
 	Alarm string `protobuf:"bytes,11,opt,name=alarm,proto3" json:"alarm,omitempty"`
 	// The moves that were due under a validator's claim when its last turn began.
 	MovesDue uint32 `protobuf:"varint,12,opt,name=moves_due,json=movesDue,proto3" json:"moves_due,omitempty"`
@@ -98,7 +98,9 @@ type WatcherStatus struct {
 	// that epoch or older ones. It is 0 once it has executed them all, as it does unless they are pruned.
 	TrustedEpoch uint64 `protobuf:"varint,31,opt,name=trusted_epoch,json=trustedEpoch,proto3" json:"trusted_epoch,omitempty"`
 	// The build that it runs, as `kestrel --version` prints it.
-	Version       string `protobuf:"bytes,40,opt,name=version,proto3" json:"version,omitempty"`
+	Version string `protobuf:"bytes,40,opt,name=version,proto3" json:"version,omitempty"`
+	// The chain was founded as a trial, and is only for play money.
+	Trial         bool `protobuf:"varint,60,opt,name=trial,proto3" json:"trial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -257,6 +259,13 @@ func (x *WatcherStatus) GetVersion() string {
 		return x.Version
 	}
 	return ""
+}
+
+func (x *WatcherStatus) GetTrial() bool {
+	if x != nil {
+		return x.Trial
+	}
+	return false
 }
 
 type BalanceRequest struct {
@@ -549,7 +558,7 @@ const file_watcher_proto_rawDesc = "" +
 	"\n" +
 	"\rwatcher.proto\x12\n" +
 	"kestrel.v1\x1a\fledger.proto\"\x16\n" +
-	"\x14WatcherStatusRequest\"\x9f\x04\n" +
+	"\x14WatcherStatusRequest\"\xb5\x04\n" +
 	"\rWatcherStatus\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12'\n" +
@@ -571,7 +580,8 @@ const file_watcher_proto_rawDesc = "" +
 	"\x10recovered_height\x18\x11 \x01(\x04R\x0frecoveredHeight\x12'\n" +
 	"\x0freplayed_epochs\x18\x1e \x01(\rR\x0ereplayedEpochs\x12#\n" +
 	"\rtrusted_epoch\x18\x1f \x01(\x04R\ftrustedEpoch\x12\x18\n" +
-	"\aversion\x18( \x01(\tR\aversionJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10J\x04\b\x12\x10\x13\"b\n" +
+	"\aversion\x18( \x01(\tR\aversion\x12\x14\n" +
+	"\x05trial\x18< \x01(\bR\x05trialJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10J\x04\b\x12\x10\x13\"b\n" +
 	"\x0eBalanceRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\tR\x05chain\x12 \n" +

@@ -47,6 +47,7 @@ type Outcome struct {
 
 	Game      GameChanges
 	Payouts   []Payout
+	Refunds   []Refund
 	Confirmed *Confirmation
 	Returns   []Return // in the order of their accounts
 	Closed    *Close
@@ -194,7 +195,7 @@ func bodySize(entries []Entry) int {
 
 func (o *Outcome) size() int {
 	return 768 + o.Game.size() + abi.MessageSize*len(o.Messages) + chargeSize*len(o.Charges) +
-		payoutSize*len(o.Payouts) + SaleSize*len(o.Sales) + returnSize*len(o.Returns)
+		payoutSize*len(o.Payouts) + SaleSize*len(o.Sales) + returnSize*len(o.Returns) + refundSize*len(o.Refunds)
 }
 
 func (h Header) write(w *wire.Writer) {
@@ -243,6 +244,7 @@ func (o *Outcome) write(w *wire.Writer) {
 	w.U64(o.Fees)
 	w.U64(o.Burnt)
 	o.Standing.Write(w)
+	w.Section(refundsSection, o.writeRefunds)
 }
 
 func readOutcome(r *wire.Reader) Outcome {
@@ -263,6 +265,6 @@ func readOutcome(r *wire.Reader) Outcome {
 	}
 	o.Escrow, o.Fees, o.Burnt = r.U64(), r.U64(), r.U64()
 	o.Standing = ReadStanding(r)
-	r.Sections(wire.Sections{})
+	r.Sections(wire.Sections{refundsSection: o.readRefunds})
 	return o
 }

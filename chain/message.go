@@ -15,7 +15,7 @@ type Message struct {
 	Allowance uint32
 	From, To  Account
 	Amount    uint64
-	Seed      uint64 // of a call; a withdrawal has its epoch here
+	Seed      uint64 // of a call; a withdrawal and a refundable deposit have their epoch here
 }
 
 // Chunk is the message as it lies in the inbox.
@@ -39,7 +39,7 @@ func ParseMessage(h Hash) Message {
 	}
 }
 
-// Record is the guest's answer to one withdrawal.
+// Record is the guest's answer to one withdrawal or deposit.
 type Record struct {
 	Status uint32 // abi.Accepted and so on
 	To     Account
@@ -67,7 +67,7 @@ func epochAndStatus(epoch uint64, status uint32) uint32 {
 	return uint32(epoch)<<abi.StatusBits | status
 }
 
-// Pages is how many pages hold this many withdrawals.
-func Pages(withdrawals uint32) uint32 {
-	return uint32(ceilDiv(uint64(withdrawals), abi.PageRecords))
+// Pages is how many pages hold this many records.
+func Pages(records uint32) uint32 {
+	return uint32(ceilDiv(uint64(records), abi.PageRecords))
 }

@@ -7,7 +7,10 @@
 package guest
 
 import (
+	"crypto/sha256"
 	_ "embed"
+	"encoding/hex"
+	"sync"
 
 	"github.com/kestrel-bridge/kestrel/guest/meter"
 )
@@ -19,6 +22,17 @@ var image string
 
 // ELF is the committed build of the guest.
 func ELF() []byte { return []byte(image) }
+
+// firstDigest is the SHA-256 of the build that chains ran before deposits had records.
+const firstDigest = "316535cb11faabda93e9781ccf3c885ae9fa0090a884668c17cefb207e818593"
+
+var digest = sync.OnceValue(func() [sha256.Size]byte { return sha256.Sum256(ELF()) })
+
+// IsBuiltIn reports whether an ELF file with some SHA-256 is this build of the guest or an earlier
+// one. Those never stop early, and move money only as docs/machine.md says. List each build that is released.
+func IsBuiltIn(sum [sha256.Size]byte) bool {
+	return sum == digest() || hex.EncodeToString(sum[:]) == firstDigest
+}
 
 // CostliestCall is the amount of a call that costs validators the most to
 // hash: it makes a scattered store every 1,072 steps. A larger amount does the

@@ -67,7 +67,7 @@ func TestStatuses(t *testing.T) {
 // modelCall is the pseudocode in docs/machine.md. It returns the steps taken.
 func modelCall(m chain.Message, balances []uint64, scratch map[uint64]uint64) uint64 {
 	v0, v1, v2, v3 := m.Seed, uint64(m.From), m.Amount, uint64(m.Allowance)
-	account, left, due := uint64(m.From)%(1<<22), m.Allowance-51, uint64(0)
+	account, left, due := uint64(m.From)%(1<<22), m.Allowance-53, uint64(0)
 	for ; left >= 271; left -= 267 {
 		if account < uint64(len(balances)) {
 			v1 ^= balances[account]

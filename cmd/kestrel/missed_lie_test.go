@@ -72,6 +72,10 @@ func TestNodesThatMissedALieNeitherBuyNorAnswerBeforeTheyFindIt(t *testing.T) {
 
 // recordFalsely has the validator's key claim that the first epoch ends in some state, and supply that until it is recorded.
 func (term *terminal) recordFalsely(g *genesis.Genesis, lie *machine.State) {
+	// The epoch has one deposit, which the lie accepts.
+	lie.Write(abi.Outbox+abi.FirstDepositRecord*abi.RecordSize, chain.Record{Status: abi.Accepted}.Append(nil, 1))
+	records, path := lie.Page(chain.FirstDepositPage)
+	page := chain.PayPage{Epoch: 1, Number: chain.FirstDepositPage, Page: &records, Path: path}
 	claim, index := overlay.BlankClaim(g.Constants, 1, lie.Root()), lie.Index()
 	supply := map[parts.ID][]byte{parts.IndexOf(lie.Root()): index.Encode()}
 	for _, e := range index.Entries {
@@ -82,6 +86,9 @@ func (term *terminal) recordFalsely(g *genesis.Genesis, lie *machine.State) {
 		Oracle: func(_ context.Context, q seatwire.Question) seatwire.Answer {
 			if q.Move == chain.NameOf(claim) {
 				return chain.AppendMove(nil, claim)
+			}
+			if q.Move == chain.NameOf(page) {
+				return chain.AppendMove(nil, page)
 			}
 			return supply[q.Part]
 		},

@@ -13,7 +13,7 @@
 enum kind { END, DEPOSIT, TRANSFER, WITHDRAW, CALL };
 enum status { ACCEPTED = 1, OVERDRAFT, OVERFLOW, INVALID };
 enum { MAX_ACCOUNTS = 1 << 23, SCRATCH_WORDS = 1 << 22, MAX_MESSAGES = 1 << 22 };
-enum { BASIC_ALLOWANCE = 128, STATUS_BITS = 8 };
+enum { BASIC_ALLOWANCE = 128, STATUS_BITS = 8, FIRST_DEPOSIT_RECORD = 1 << 21 };
 
 struct message {
 	uint32_t kind, allowance, from, to;
@@ -31,14 +31,28 @@ static uint64_t *const scratch = (void *)0x06000000;
 static struct record *const outbox = (void *)0x08000000;
 static uint8_t *const verdicts = (void *)0x0c000000;
 
-static enum status credit(uint32_t account, uint64_t amount)
+// The seed of a withdrawal or a deposit is its epoch.
+static struct record record_of(const struct message *m, enum status status)
+{
+	return (struct record){m->seed << STATUS_BITS | status, m->to, m->amount};
+}
+
+static enum status can_credit(uint32_t account, uint64_t amount)
 {
 	if (account >= MAX_ACCOUNTS)
 		return INVALID;
-	if (balances[account] + amount < amount)
-		return OVERFLOW;
-	balances[account] += amount;
-	return ACCEPTED;
+	return balances[account] + amount < amount ? OVERFLOW : ACCEPTED;
+}
+
+static enum status deposit(const struct message *m, struct record *record)
+{
+	enum status status = can_credit(m->to, m->amount);
+	*record = record_of(m, status);
+	// The record must come first, so the compiler may not move the credit above it.
+	__asm__ volatile("" ::: "memory");
+	if (status == ACCEPTED)
+		balances[m->to] += m->amount;
+	return status;
 }
 
 static enum status debit(uint32_t account, uint64_t amount)
@@ -56,9 +70,8 @@ static enum status transfer(const struct message *m)
 	enum status status = m->to < MAX_ACCOUNTS ? debit(m->from, m->amount) : INVALID;
 	if (status != ACCEPTED)
 		return status;
-	status = credit(m->to, m->amount);
-	if (status != ACCEPTED)
-		balances[m->from] += m->amount;
+	status = can_credit(m->to, m->amount);
+	balances[status == ACCEPTED ? m->to : m->from] += m->amount;
 	return status;
 }
 
@@ -85,20 +98,20 @@ static enum status mine(const struct message *m)
 void epoch(void)
 {
 	struct record *record = outbox;
+	struct record *deposit_record = outbox + FIRST_DEPOSIT_RECORD;
 	for (uint32_t i = 0; i < MAX_MESSAGES && inbox[i].kind != END; i++) {
 		const struct message *m = &inbox[i];
 		enum status status = INVALID;
 		switch (m->kind) {
 		case DEPOSIT:
-			status = credit(m->to, m->amount);
+			status = deposit(m, deposit_record++);
 			break;
 		case TRANSFER:
 			status = transfer(m);
 			break;
 		case WITHDRAW:
 			status = debit(m->from, m->amount);
-			// A withdrawal's seed is its epoch.
-			*record++ = (struct record){m->seed << STATUS_BITS | status, m->to, m->amount};
+			*record++ = record_of(m, status);
 			break;
 		case CALL:
 			status = mine(m);
@@ -108,8 +121,10 @@ void epoch(void)
 	}
 }
 
-// Every epoch starts here, with the registers as the last one left them.
+// Every epoch starts here, with the registers as the last one left them. The first
+// instruction declares contract 1, under which a deposit that is not accepted is refunded.
 __asm__(".globl _start\n"
-	"_start: li sp, 0x10000000\n"
+	"_start: slti zero, zero, 1\n"
+	"	li sp, 0x10000000\n"
 	"	call epoch\n"
 	"	ebreak\n");

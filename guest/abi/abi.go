@@ -11,7 +11,23 @@
 // Only an account's own messages lower its balance, and a transfer or a withdrawal does so
 // by at most its amount. A withdrawal that the balance covers is accepted. Those who buy
 // withdrawals pay on the strength of that, before they have executed them.
+//
+// A guest that declares RefundContract also writes a record for each deposit, before it
+// credits it. The ledger refunds every deposit whose record does not say Accepted.
 package abi
+
+// Contracts that a guest can keep.
+const (
+	FirstContract  = 0 // deposits have no records, and one that is not credited is lost
+	RefundContract = 1
+)
+
+// A guest declares a contract with the instruction at its entry point, which does
+// nothing: slti zero, zero, CONTRACT. Any other instruction there means FirstContract.
+const (
+	Declaration      = 0x0000_2013
+	DeclarationShift = 20
+)
 
 // The machine's address space. Everything else is a bad address.
 const (
@@ -25,7 +41,7 @@ const (
 const (
 	Balances = 0x0200_0000 // a uint64 for each account, filled in at genesis
 	Scratch  = 0x0600_0000 // uint64s for the guest's applications
-	Outbox   = 0x0800_0000 // a record for each withdrawal of the epoch
+	Outbox   = 0x0800_0000 // a record for each withdrawal of the epoch, and for each deposit
 	Verdicts = 0x0C00_0000 // a status byte for each message of the epoch
 )
 
@@ -41,7 +57,7 @@ const (
 //	0  kind uint32    4  allowance uint32
 //	8  from uint32   12  to uint32
 //	16 amount uint64
-//	24 seed uint64, which for a withdrawal is its epoch
+//	24 seed uint64, which is the epoch if the message gets a record
 const MessageSize = 32
 
 // Kinds of message.
@@ -62,6 +78,10 @@ const (
 // an older epoch's records. The epoch's number keeps those from being paid again.
 // Only its low 24 bits fit, which tell hourly epochs apart for 1,900 years.
 const RecordSize = 16
+
+// FirstDepositRecord is the record of an epoch's first deposit, and the others follow it. No
+// epoch has more messages than this, so the records of withdrawals and deposits never meet.
+const FirstDepositRecord = MaxMessages / 2
 
 // StatusBits is how many low bits of a record's first word hold its status.
 const StatusBits = 8

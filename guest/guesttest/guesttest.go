@@ -5,6 +5,7 @@ package guesttest
 
 import (
 	"encoding/binary"
+	"errors"
 	"math"
 	"math/bits"
 	"math/rand/v2"
@@ -16,6 +17,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/lab/judgetest"
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+	"github.com/kestrel-bridge/kestrel/internal/vm/bare"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
@@ -98,7 +100,7 @@ func (c *Chain) checkResults(t testing.TB, messages []chain.Message) (verdicts [
 	t.Helper()
 	verdicts = make([]uint8, len(messages))
 	c.State.Read(abi.Verdicts, verdicts)
-	record := uint64(abi.Outbox)
+	record, depositRecord := uint64(abi.Outbox), uint64(abi.Outbox+abi.FirstDepositRecord*abi.RecordSize)
 	for i, m := range messages {
 		status := c.apply(m)
 		if verdicts[i] != status {
@@ -110,6 +112,12 @@ func (c *Chain) checkResults(t testing.TB, messages []chain.Message) (verdicts [
 				t.Fatalf("message %d, %+v, has the wrong record", i, m)
 			}
 			record += abi.RecordSize
+		}
+		if m.Kind == abi.Deposit && c.program.Contract == abi.RefundContract {
+			if uint32(c.Word(depositRecord)) != uint32(m.Seed)<<abi.StatusBits|uint32(status) {
+				t.Fatalf("message %d, %+v, has the wrong record", i, m)
+			}
+			depositRecord += abi.RecordSize
 		}
 	}
 	for account, want := range c.balances {
@@ -166,9 +174,9 @@ func Messages(seed uint64, n int) []chain.Message {
 func pick[T any](r *rand.Rand, from ...T) T { return from[r.IntN(len(from))] }
 
 // Check runs several epochs of random messages, and puts every leaf of two
-// short ones to the judge. It includes Covers.
+// short ones to the judge. It includes Covers, and the trial that kestrel init gives a guest.
 func Check(t *testing.T, elf []byte) {
-	if err := Covers(elf); err != nil {
+	if err := errors.Join(Covers(elf), bare.TryGuest(elf)); err != nil {
 		t.Error(err)
 	}
 	c := New(t, elf, 5, math.MaxUint64-3)

@@ -6,7 +6,7 @@ package meter
 
 // What the parts of a call cost, in steps.
 const (
-	Overhead = 51  // reading the message, setting up and writing the verdict; one less if amount <= Costliest
+	Overhead = 53  // reading the message, setting up and writing the verdict; one less if amount <= Costliest
 	Round    = 267 // visiting one account
 	Store    = 4   // more, for a round that writes a scratch word
 )

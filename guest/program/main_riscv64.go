@@ -40,7 +40,7 @@ func main() {}
 
 //go:nosplit
 func epoch() {
-	var withdrawals uintptr
+	withdrawals, deposits := uintptr(0), uintptr(abi.FirstDepositRecord)
 	for i := range uintptr(abi.MaxMessages) {
 		m := entry[message](abi.Inbox, i)
 		status := uint8(abi.Invalid)
@@ -48,13 +48,13 @@ func epoch() {
 		case abi.End:
 			return
 		case abi.Deposit:
-			status = deposit(m)
+			status = deposit(m, deposits)
+			deposits++
 		case abi.Transfer:
 			status = transfer(m)
 		case abi.Withdraw:
 			status = withdraw(m)
-			r := entry[record](abi.Outbox, withdrawals)
-			r.epochAndStatus, r.to, r.amount = uint32(m.seed)<<abi.StatusBits|uint32(status), m.to, m.amount
+			writeRecord(withdrawals, m, status)
 			withdrawals++
 		case abi.Call:
 			status = call(m)
@@ -64,15 +64,27 @@ func epoch() {
 }
 
 //go:nosplit
-func deposit(m *message) uint8 {
+func writeRecord(number uintptr, m *message, status uint8) {
+	r := entry[record](abi.Outbox, number)
+	r.epochAndStatus, r.to, r.amount = uint32(m.seed)<<abi.StatusBits|uint32(status), m.to, m.amount
+}
+
+// deposit writes the record first. A credit with no record would also be refunded.
+//
+//go:nosplit
+func deposit(m *message, number uintptr) uint8 {
+	status := uint8(abi.Accepted)
 	switch {
 	case m.to >= abi.MaxAccounts:
-		return abi.Invalid
+		status = abi.Invalid
 	case *balance(m.to)+m.amount < m.amount:
-		return abi.Overflow
+		status = abi.Overflow
 	}
-	*balance(m.to) += m.amount
-	return abi.Accepted
+	writeRecord(number, m, status)
+	if status == abi.Accepted {
+		*balance(m.to) += m.amount
+	}
+	return status
 }
 
 //go:nosplit

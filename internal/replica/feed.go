@@ -23,7 +23,7 @@ func (r *Replica) Feed(ctx context.Context, request *api.FeedRequest) (*api.Feed
 	if err != nil {
 		return nil, err
 	}
-	answer := &api.FeedResponse{Height: now.head.Height, Floor: r.applied.listedFrom(), Cursor: fmt.Sprint(now.head.Height)}
+	answer := &api.FeedResponse{Height: now.head.Height, Floor: r.applied.listedFrom(), Cursor: fmt.Sprint(now.head.Height), CustomGuest: r.customGuest}
 	query, err := feedQuery(request, answer.Floor, answer.Height)
 	if pruned, ok := errors.AsType[archive.Pruned](err); ok {
 		err = r.applied.archive.Below(pruned.Floor)
@@ -110,6 +110,8 @@ func (r *Replica) describeEvent(now payoutForecast, account ledger.Account, e ar
 		described.Kind, described.Received = api.EventKind_EVENT_KIND_RETURN, e.Amount
 	case archive.PaidOut:
 		described.Kind, described.Received = api.EventKind_EVENT_KIND_PAYOUT, e.Amount
+	case archive.Refunded:
+		described.Kind, described.Received = api.EventKind_EVENT_KIND_REFUND, e.Amount
 	case archive.Sold:
 		described.Kind = api.EventKind_EVENT_KIND_SALE
 		if m.To == account.Key {
@@ -133,6 +135,9 @@ func (r *Replica) describeEvent(now payoutForecast, account ledger.Account, e ar
 	described.LedgerIn = described.Received
 	if w := described.Move.GetWithdrawal(); e.Kind == archive.Moved && w.GetStage().Final() {
 		described.Judge(account.Key, &api.VerdictResponse{Accepted: w.Stage == api.Stage_STAGE_PAID, Rejection: w.Rejection, Confirmed: true, Why: w.Why})
+	}
+	if refund := described.Move.GetRefund(); e.Kind == archive.Moved && refund != nil {
+		described.Verdict = refund.Verdict()
 	}
 	return described, nil
 }

@@ -71,6 +71,9 @@ func (r *Replica) describeMove(now payoutForecast, m archive.Move) (*api.Move, e
 	if m.Kind.Message() {
 		described.Message = &api.MessageID{Chain: r.chain.String(), Epoch: m.Epoch, Number: m.Message}
 	}
+	if m.Kind == chain.KindDeposit {
+		err = r.describeRefund(now.head.Height, m, described)
+	}
 	if m.Kind == chain.KindWithdraw {
 		described.Withdrawal, err = r.describeWithdrawal(now, m)
 	}

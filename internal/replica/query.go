@@ -89,7 +89,7 @@ func (r *Replica) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 	answer := &api.StatusResponse{
 		Chain: r.chain.String(), Name: r.name, Trial: r.trial,
 		Constants: api.NewConstants(r.constants), DisputeBound: r.constants.Bounds().DisputeBound,
-		Program: &api.Program{Entry: r.program.Entry, DataStart: r.program.DataStart},
+		Program: &api.Program{Entry: r.program.Entry, DataStart: r.program.DataStart, Contract: r.program.Contract},
 
 		ReferenceBlocks: r.referenceBlocks(r.applied.height()),
 	}

@@ -42,7 +42,7 @@ func (v *Validator) answer(ctx context.Context, q seatwire.Question) seatwire.An
 // page proves a page of a confirmed state, or returns nil.
 func (h holdings) page(s chain.Standing, name chain.Name) chain.Move {
 	end, ok := h.confirmed(s, name.Node.Epoch)
-	if !ok || name.Page >= chain.Pages(uint32(h.manifest.Constants.EpochMessages())) {
+	if !ok || name.Page >= chain.OutboxPages {
 		return nil
 	}
 	page, path := end.Page(name.Page)

@@ -278,7 +278,9 @@ func (w *world) claimAsAStranger() {
 
 // payAsAStranger has another seat prove the confirmed epoch's pages.
 func (w *world) payAsAStranger() {
-	for number := range chain.Pages(w.closed.Withdrawals) {
+	var unpaid []uint32
+	w.Look(func(l *ledger.Ledger) { unpaid = l.UnpaidPages(w.closed.Epoch) })
+	for _, number := range unpaid {
 		page, path := w.state.Page(number)
 		w.offer(firstLiar, chain.PayPage{Epoch: w.closed.Epoch, Number: number, Page: &page, Path: path})
 	}

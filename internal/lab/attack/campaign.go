@@ -264,7 +264,7 @@ func (c *campaign) decided(confirmed *chain.Confirmation) []order {
 // first, while the escrow is at its fullest.
 func (l *lie) collect() []order {
 	o := order{squad: l.squad, signer: l.member()}
-	for number := range l.truth.pages() {
+	for _, number := range l.truth.pages() {
 		if page, ok := l.payPage(number); ok && l.ending != nil && number == l.ending.Number {
 			o.tasks = append(ready(page), o.tasks...)
 		} else if ok {

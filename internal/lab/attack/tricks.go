@@ -222,5 +222,5 @@ func (c *campaign) forgePayouts(s *squad) []order {
 	grafted.Page = forged.Page
 	twice := s.trick(genuine, genuine)
 	twice.illegal = false // the first may well be the one that pays
-	return []order{s.trick(grafted, forged, t.payPage(t.pages())), twice}
+	return []order{s.trick(grafted, forged, t.payPage(chain.Pages(uint32(len(t.withdrawals))))), twice}
 }

@@ -27,6 +27,7 @@ type outbox struct {
 	end         *machine.State
 	withdrawals []int    // the index in the inbox of each
 	accepted    []uint32 // the numbers of those that are to be paid
+	deposits    uint32   // how many have records
 }
 
 // readOutbox also returns what the epoch pays out.
@@ -34,6 +35,9 @@ func readOutbox(epoch uint64, end *machine.State, inbox []chain.Message) (o outb
 	o.end = end
 	var page chain.Page
 	for i, m := range inbox {
+		if m.Refundable() {
+			o.deposits++
+		}
 		if m.Kind != abi.Withdraw {
 			continue
 		}
@@ -51,7 +55,7 @@ func readOutbox(epoch uint64, end *machine.State, inbox []chain.Message) (o outb
 
 func (t *truth) lastLeaf() uint64 { return 1<<t.bits - 1 }
 
-func (t *truth) pages() uint32 { return chain.Pages(uint32(len(t.withdrawals))) }
+func (t *truth) pages() []uint32 { return chain.PagesOf(uint32(len(t.withdrawals)), t.deposits) }
 
 // payPage is the move that pays a page of the true outbox.
 func (t *truth) payPage(number uint32) chain.PayPage {

@@ -258,7 +258,7 @@ func (w *world) defend(b *chain.Block) {
 		w.truths[t.epoch] = t
 	}
 	if c := b.Outcome.Confirmed; c != nil {
-		for number := range w.truths[c.Epoch].pages() { // They are refused if a lie has won.
+		for _, number := range w.truths[c.Epoch].pages() { // They are refused if a lie has won.
 			w.sendSoon(honestKey, w.truths[c.Epoch].payPage(number), ignore)
 		}
 	}

@@ -91,6 +91,15 @@ func (c *checker) audit() settlements {
 			}
 			owed -= c.settle(all[p.Epoch], p, b.Height)
 		}
+		for _, r := range o.Refunds {
+			// All the money there is fits in one balance, so Kestrel accepts every deposit.
+			c.report(WrongPayout, b.Height, "message %d of epoch %d, a deposit of %d that Kestrel accepted, was refunded", r.Message, r.Epoch, r.Amount)
+		}
+		for _, e := range b.Entries {
+			if pay, ok := e.Move.(chain.Pay); ok && pay.To == chain.Escrow {
+				gap += pay.Amount // A top-up is owed to nobody.
+			}
+		}
 		if o.Confirmed != nil {
 			confirmed = o.Confirmed.Epoch
 		}

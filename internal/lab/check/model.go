@@ -60,12 +60,16 @@ type inbox struct {
 	chunks        []chain.Hash
 	tree          merkle.Frontier // of the chunks up to the last block
 	withdrawals   uint32
+	deposits      []chain.Refund     // what each would be refunded, if its guest has a record for it
+	deposited     uint64             // their sum
 	withdrawers   map[chain.Key]bool // who have had their free withdrawal
 	steps         uint64
 }
 
 type outbox struct {
 	withdrawals uint32
+	deposits    []chain.Refund
+	deposited   uint64
 	end         chain.StateRoot // once confirmed
 	accounts    int             // how many there were then
 	paid        map[uint32]uint64
@@ -73,7 +77,7 @@ type outbox struct {
 }
 
 func (o *outbox) settled() bool {
-	return len(o.paid) == int(o.withdrawals+abi.PageRecords-1)/abi.PageRecords
+	return len(o.paid) == int(o.withdrawals+abi.PageRecords-1)/abi.PageRecords+(len(o.deposits)+abi.PageRecords-1)/abi.PageRecords
 }
 
 func newModel(g *genesis.Genesis, honest map[chain.Key]bool) *model {
@@ -292,7 +296,7 @@ func (m *model) close() {
 	m.closed = *m.outcome.Closed
 	m.game = newGame(in.epoch, trace.EpochInputs{Program: m.program, Start: m.state, Inbox: root, Bits: m.TraceBits}, m.Constants)
 	m.games = append(m.games, m.game)
-	m.outboxes = append(m.outboxes, &outbox{withdrawals: in.withdrawals, paid: map[uint32]uint64{}, uncovered: map[uint32]uint64{}})
+	m.outboxes = append(m.outboxes, &outbox{withdrawals: in.withdrawals, deposits: in.deposits, deposited: in.deposited, paid: map[uint32]uint64{}, uncovered: map[uint32]uint64{}})
 	m.open = inbox{epoch: in.epoch + 1, opened: m.height + 1, withdrawers: map[chain.Key]bool{}}
 }
 
@@ -311,9 +315,10 @@ func (m *model) payPage(move chain.PayPage) *breach {
 		return broke(IllegalMove, "epoch %d is not confirmed", move.Epoch)
 	}
 	out, first := m.outboxes[move.Epoch-1], uint64(move.Number)*abi.PageRecords
+	ofDeposits := first >= firstDeposit && first-firstDeposit < uint64(len(out.deposits))
 	switch {
-	case first >= uint64(out.withdrawals):
-		return broke(IllegalMove, "page %d lies past the %d withdrawals of epoch %d", move.Number, out.withdrawals, move.Epoch)
+	case first >= uint64(out.withdrawals) && !ofDeposits:
+		return broke(IllegalMove, "page %d lies past the %d withdrawals and the %d deposits of epoch %d", move.Number, out.withdrawals, len(out.deposits), move.Epoch)
 	case out.paid[move.Number] > 0:
 		return broke(AppliedTwice, "page %d of epoch %d was paid in block %d", move.Number, move.Epoch, out.paid[move.Number])
 	case trace.SealWithPage(move.Number, move.Page, &move.Path) != out.end:
@@ -323,11 +328,16 @@ func (m *model) payPage(move chain.PayPage) *breach {
 	for _, amount := range out.uncovered {
 		owed = saturatingSum(owed, amount)
 	}
-	if out.uncovered[move.Number] > 0 && owed > m.outcome.Escrow {
-		return broke(Conservation, "page %d of epoch %d waits for an escrow of %d, which holds %d", move.Number, move.Epoch, owed, m.outcome.Escrow)
+	escrow := m.outcome.Escrow - m.depositedAfter(move.Epoch)
+	if out.uncovered[move.Number] > 0 && owed > escrow {
+		return broke(Conservation, "page %d of epoch %d waits for an escrow of %d, which holds %d", move.Number, move.Epoch, owed, escrow)
 	}
 	var payouts []chain.Payout
-	for i := range min(abi.PageRecords, out.withdrawals-uint32(first)) {
+	var refunds []chain.Refund
+	if ofDeposits {
+		refunds, sum = refundsOn(move, out.deposits[first-firstDeposit:])
+	}
+	for i := range min(abi.PageRecords, out.withdrawals-min(out.withdrawals, uint32(first))) {
 		p := chain.Payout{Epoch: move.Epoch, Number: uint32(first) + i, Record: recordOf(move, i)}
 		p.Payee = m.payee(p)
 		switch {
@@ -339,7 +349,7 @@ func (m *model) payPage(move chain.PayPage) *breach {
 		}
 		payouts = append(payouts, p)
 	}
-	if sum > m.outcome.Escrow {
+	if sum > escrow {
 		out.uncovered[move.Number] = sum
 		return nil
 	}
@@ -349,7 +359,34 @@ func (m *model) payPage(move chain.PayPage) *breach {
 			m.balances[p.Payee] += p.Amount
 		}
 	}
+	for _, r := range refunds {
+		m.balances[r.Payee] += r.Amount
+	}
+	m.outcome.Refunds = append(m.outcome.Refunds, refunds...)
 	m.outcome.Escrow, m.outcome.Payouts = m.outcome.Escrow-sum, append(m.outcome.Payouts, payouts...)
 	out.paid[move.Number] = m.height
 	return nil
+}
+
+// firstDeposit is the record of an epoch's first deposit.
+const firstDeposit = 1 << 21
+
+// refundsOn takes the deposits from a page's first on, and returns those on the page that are not accepted.
+func refundsOn(move chain.PayPage, deposits []chain.Refund) (refunds []chain.Refund, sum uint64) {
+	for i := range min(abi.PageRecords, len(deposits)) {
+		r := deposits[i]
+		r.Status = recordOf(move, uint32(i)).Status
+		if r.Status != abi.Accepted {
+			refunds, sum = append(refunds, r), sum+r.Amount
+		}
+	}
+	return refunds, sum
+}
+
+// depositedAfter sums up the later epochs' deposits that have records. No page of this epoch may be paid out of those.
+func (m *model) depositedAfter(epoch uint64) (sum uint64) {
+	for _, later := range m.outboxes[epoch:] {
+		sum += later.deposited
+	}
+	return sum + m.open.deposited
 }

@@ -76,6 +76,7 @@ func (c *checker) compareOutcomes(height uint64, got, want *chain.Outcome) {
 	compareLists(c, height, "charge", got.Charges, want.Charges)
 	compareLists(c, height, "sale", got.Sales, want.Sales)
 	compareLists(c, height, "payout", got.Payouts, want.Payouts)
+	compareLists(c, height, "refund", got.Refunds, want.Refunds)
 	compareLists(c, height, "return of a stake", got.Returns, want.Returns)
 	compareLists(c, height, "claim", got.Game.Claims, want.Game.Claims)
 	compareLists(c, height, "bisection", got.Game.Bisections, want.Game.Bisections)

@@ -263,9 +263,23 @@ func (w *twins) compareNodes() {
 // what is allowed, over several epochs. The claims are made up, and so are their
 // outboxes, which hold whatever a broken guest or a confirmed lie might write.
 func TestTheModelAndTheLedgerKeepTheSameBooks(t *testing.T) {
-	payouts, sales, toBuyers, returns := 0, 0, 0, 0
+	if n := keepBooks(t, abi.FirstContract); n.payouts < 2000 || n.sales < 500 || n.toBuyers < 50 || n.returns < 50 || n.refunds > 0 {
+		t.Fatalf("there were only %+v", n)
+	}
+}
+
+func TestTheModelAndTheLedgerRefundTheSameDeposits(t *testing.T) {
+	if n := keepBooks(t, abi.RefundContract); n.payouts < 1000 || n.refunds < 200 {
+		t.Fatalf("there were only %+v", n)
+	}
+}
+
+type bookEntries struct{ payouts, sales, toBuyers, returns, refunds int }
+
+func keepBooks(t *testing.T, contract uint32) (n bookEntries) {
 	for seed := range uint64(48) {
 		s := newStage(t)
+		s.Genesis.Program.Contract = contract
 		c := &s.Genesis.Constants
 		c.TraceBits, c.BlockSteps, c.ReservedWithdrawals = []int{12, 17, 24}[seed%3], []uint64{512, 1 << 16, 1 << 22}[seed/3%3], seed%4
 		c.Window, c.CensorshipBudget, c.AbsenceBudget, c.MoveLifetime = 9, 0, 0, 4
@@ -289,19 +303,31 @@ func TestTheModelAndTheLedgerKeepTheSameBooks(t *testing.T) {
 				sender := key(w.random.IntN(people))
 				entries = append(entries, w.entry(sender, w.drawWithdrawal(sender)))
 			}
+			if contract == abi.RefundContract {
+				entries = append(entries, w.drawForRefunds()...)
+			}
 			w.random.Shuffle(len(entries), func(i, j int) { entries[i], entries[j] = entries[j], entries[i] })
 			o := w.offer(entries)
-			payouts, sales, returns = payouts+len(o.Payouts), sales+len(o.Sales), returns+len(o.Returns)
+			n.payouts, n.sales, n.returns, n.refunds = n.payouts+len(o.Payouts), n.sales+len(o.Sales), n.returns+len(o.Returns), n.refunds+len(o.Refunds)
 			for _, p := range o.Payouts {
 				if p.Payee != p.To {
-					toBuyers++
+					n.toBuyers++
 				}
 			}
 		}
 	}
-	if payouts < 2000 || sales < 500 || toBuyers < 50 || returns < 50 {
-		t.Fatalf("there were only %d payouts, %d sales, %d payouts to buyers and %d returns", payouts, sales, toBuyers, returns)
+	return n
+}
+
+// drawForRefunds draws deposits, top-ups, and the pages of deposits.
+func (w *twins) drawForRefunds() (entries []chain.Entry) {
+	someone := func() chain.Key { return key(w.random.IntN(people)) }
+	for range pick(w, 0, 1, 1, 2, 30) {
+		entries = append(entries, w.entry(someone(), chain.Deposit{To: someone(), Amount: w.near(1, 2)}))
 	}
+	page := w.outbox(w.model.confirmed, w.random.IntN(3)).depositPages[w.random.IntN(2)]
+	page.Epoch = w.model.confirmed
+	return append(entries, w.entry(someone(), pick[chain.Move](w, page, page, page, chain.Pay{To: chain.Escrow, Amount: w.near(1, 7)})))
 }
 
 // madeUpOutbox is an end state whose first two pages are filled at random.
@@ -309,6 +335,8 @@ type madeUpOutbox struct {
 	history strategy.History
 	claim   chain.Claim
 	pages   [2]chain.PayPage
+
+	depositPages [2]chain.PayPage
 }
 
 // outbox is one of the versions of an epoch's outbox that the players claim.
@@ -334,7 +362,10 @@ func (w *twins) drawOutbox(epoch uint64) (o madeUpOutbox) {
 		records = r.Append(records, pick(w, epoch, epoch, epoch, epoch, epoch, epoch, epoch-1))
 	}
 	state.Write(abi.Outbox, records)
+	state.Write(abi.Outbox+abi.FirstDepositRecord*abi.RecordSize, records)
 	for number := range uint32(2) {
+		deposits, proof := state.Page(chain.FirstDepositPage + number)
+		o.depositPages[number] = chain.PayPage{Number: chain.FirstDepositPage + number, Page: &deposits, Path: proof}
 		page, path := state.Page(number)
 		o.pages[number] = chain.PayPage{Number: number, Page: &page, Path: path}
 	}

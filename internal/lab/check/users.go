@@ -50,6 +50,13 @@ func (m *model) charge(from chain.Account, fee, amount uint64) *breach {
 var noAmount = broke(IllegalMove, "its amount is 0")
 
 func (m *model) pay(from chain.Account, move chain.Pay, fee uint64) *breach {
+	if move.To == chain.Escrow && m.refunds() && move.Amount > 0 {
+		b := m.charge(from, fee, move.Amount)
+		if b == nil {
+			m.outcome.Escrow += move.Amount
+		}
+		return b
+	}
 	to, exists := m.accounts[move.To]
 	var price uint64
 	if !exists {
@@ -58,6 +65,8 @@ func (m *model) pay(from chain.Account, move chain.Pay, fee uint64) *breach {
 	switch {
 	case move.Amount == 0:
 		return noAmount
+	case move.To.SmallOrder():
+		return broke(IllegalMove, "anyone can sign for its recipient")
 	case to >= abi.MaxAccounts:
 		return broke(Overfull, "it opens an account that the guest cannot hold")
 	case price > move.MaxAccountFee:
@@ -161,11 +170,19 @@ func (m *model) send(kind uint32, from chain.Account, recipient chain.Key, amoun
 		escrowed = amount
 	}
 	message := chain.Message{Kind: kind, Allowance: abi.BasicAllowance, From: from, To: to, Amount: amount}
-	if kind == abi.Withdraw {
+	refundable := kind == abi.Deposit && m.refunds()
+	if kind == abi.Withdraw || refundable {
 		message.Seed = m.open.epoch
 	}
-	return m.admit(message, fee, escrowed)
+	b := m.admit(message, fee, escrowed)
+	if b == nil && refundable {
+		m.open.deposits = append(m.open.deposits, chain.Refund{Epoch: m.open.epoch, Message: uint32(len(m.open.chunks) - 1), Payee: from, Amount: amount})
+		m.open.deposited += amount
+	}
+	return b
 }
+
+func (m *model) refunds() bool { return m.program.Contract == abi.RefundContract }
 
 // withdraw charges nothing for a sender's first withdrawal of the epoch that has no tip and no quote.
 func (m *model) withdraw(sender chain.Key, move chain.Withdraw, tip uint64) *breach {

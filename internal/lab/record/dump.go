@@ -52,7 +52,7 @@ func describeBlock(b *chain.Block, id chain.ID) object {
 	}
 	return object{
 		"header": b.Header, "hash": b.Hash(), "entries": describeEntries(b.Entries, id),
-		"tick": b.Tick, "epoch": o.Epoch, "payouts": payouts, "confirmed": o.Confirmed, "closed": o.Closed,
+		"tick": b.Tick, "epoch": o.Epoch, "payouts": payouts, "refunds": o.Refunds, "confirmed": o.Confirmed, "closed": o.Closed,
 		"bisections": bisections,
 		"escrow":     o.Escrow, "fees": o.Fees, "burnt": o.Burnt,
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 // EventID orders all events. Within a block the payouts come first, then the
-// users' moves, each followed by its sale if it has one, and then the returns.
+// users' moves, each followed by its sale if it has one, then the returns, and then the refunds.
 type EventID struct{ Height, Index uint64 }
 
 // EventKind says what happened.
@@ -25,14 +25,15 @@ const (
 	Sold                      // A withdrawal was bought. That touches its buyer and its recipient.
 	PaidOut                   // The escrow paid a withdrawal. That touches whoever got the money.
 	Returned                  // Money that had left a seat came back to its owner.
+	Refunded                  // The escrow gave a deposit back. That touches its sender.
 )
 
 // Event is something that touched an account.
 type Event struct {
 	EventID
 	Kind   EventKind
-	Move   Move   // For a sale or a payout, this is the withdrawal. A return has none.
-	Amount uint64 // It is set only for a payout or a return.
+	Move   Move   // For a sale or a payout, this is the withdrawal, and for a refund the deposit. A return has none.
+	Amount uint64 // It is set only for a payout, a return or a refund.
 }
 
 // A block names the accounts of a message, a sale or a payout by their indexes, and those
@@ -89,6 +90,13 @@ func indexEvents(chainID chain.ID, b *chain.Block, put func(key, value []byte)) 
 		w = append(w[:0], byte(Returned))
 		w.U64(r.Amount)
 		add(w, feedByIndex(r.Account))
+	}
+	for _, r := range b.Outcome.Refunds {
+		w = append(w[:0], byte(Refunded))
+		w.U64(r.Amount)
+		w.U64(r.Epoch)
+		w.U32(r.Message)
+		add(w, feedByIndex(r.Payee))
 	}
 }
 
@@ -149,9 +157,10 @@ func (a *Archive) readEvent(at EventID, value []byte) (Event, error) {
 	case Returned:
 		e.Amount = r.U64()
 		return e, r.Done()
-	case PaidOut:
+	case PaidOut, Refunded:
 		e.Amount = r.U64()
-		id, err := a.find(key(keyWithdrawal, r.U64(), uint64(r.U32())), 1)
+		ids := map[EventKind]byte{PaidOut: keyWithdrawal, Refunded: keyDeposit}[e.Kind]
+		id, err := a.find(key(ids, r.U64(), uint64(r.U32())), 1)
 		if err != nil {
 			return Event{}, err
 		}

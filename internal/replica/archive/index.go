@@ -86,6 +86,7 @@ func index(chainID chain.ID, b *chain.Block, put func(key, value []byte)) {
 	put(key(keyTime, b.Height), stamp)
 	indexMoves(chainID, b, put)
 	indexEvents(chainID, b, put)
+	indexRefunds(chainID, b, put)
 	indexPayouts(b, put)
 }
 

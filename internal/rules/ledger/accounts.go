@@ -168,6 +168,7 @@ func checkPay(v view, t *terms, m chain.Pay) chain.Reason {
 	switch {
 	case m.Amount == 0:
 		return chain.Malformed
+	case isTopUp(v, m): // It opens no account.
 	case m.To.SmallOrder():
 		return chain.UnsafeKey
 	case !exists && v.Accounts() == abi.MaxAccounts:
@@ -183,6 +184,10 @@ func checkPay(v view, t *terms, m chain.Pay) chain.Reason {
 
 func (d *Draft) pay(m chain.Pay) {
 	l := d.l
+	if isTopUp(l, m) {
+		l.totals.Escrow += m.Amount
+		return
+	}
 	to, exists := l.accounts.find(m.To)
 	if !exists {
 		to = l.accounts.open(m.To, uint32(l.OpenEpoch()-1))

@@ -36,6 +36,8 @@ type view interface {
 	Stage() chain.Stage
 	inboxSteps() uint64
 	payee(epoch uint64, number uint32, r chain.Record) chain.Account
+	refundsOf(chain.PayPage) []chain.Refund
+	escrowFor(epoch uint64) uint64
 
 	referee() game.Referee
 	judgeAgrees(chain.Prove) bool

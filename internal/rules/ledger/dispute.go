@@ -137,8 +137,8 @@ func (d *Draft) confirm(claim int) {
 	e := d.remember(l.disputed().Number)
 	e.ConfirmedAt, e.Claims, e.accounts = d.height, uint32(len(l.claims)), uint32(l.Accounts())
 	e.Span, e.End, e.Claimant = l.game.Claims()[claim].Span, winner.end, l.accounts.key(winner.by)
-	e.PagesLeft = chain.Pages(e.Withdrawals)
-	e.unpaid = allPages(e.PagesLeft)
+	pages := chain.PagesOf(e.Withdrawals, e.Deposits)
+	e.PagesLeft, e.unpaid = uint32(len(pages)), pageSetOf(pages)
 	if e.PagesLeft == 0 {
 		e.PaidAt = d.height
 	}

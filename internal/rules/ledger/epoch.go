@@ -12,6 +12,8 @@ type Epoch struct {
 	OpenedAt, ClosedAt, ConfirmedAt, PaidAt uint64
 	RecordedAt                              uint64 // of its end state
 	Messages, Withdrawals                   uint32
+	Deposits                                uint32 // those that have records
+	Contract                                uint32 // of the guest that executes it
 
 	Start chain.StateRoot
 	Inbox chain.Hash // from the close
@@ -33,6 +35,10 @@ type Epoch struct {
 	// A draft only appends to them, so putting back the slice undoes it.
 	sales []chain.Sale
 	spent map[chain.Account]uint64 // the sum of their prices for each buyer, which no rule reads
+
+	// deposits are those that have records, in their order. They are kept and undone as sales are.
+	deposits []deposit
+	held     uint64 // their sum
 }
 
 // DueAt is the last block that the epoch is scheduled to run.
@@ -44,7 +50,7 @@ func (l *Ledger) Epoch(number uint64) (Epoch, bool) {
 		return Epoch{}, false
 	}
 	e := l.epochs[number-1]
-	e.sales, e.spent = nil, nil // or the caller could change the ledger's
+	e.sales, e.spent, e.deposits = nil, nil, nil // or the caller could change the ledger's
 	return e, true
 }
 
@@ -87,7 +93,7 @@ func (d *Draft) close() {
 	}
 	epochs := l.epochs
 	d.onUndo(func() { l.epochs = epochs })
-	l.epochs = append(l.epochs, Epoch{Number: e.Number + 1, OpenedAt: d.height + 1})
+	l.epochs = append(l.epochs, Epoch{Number: e.Number + 1, OpenedAt: d.height + 1, Contract: l.program.Contract})
 	l.inbox = inbox{}
 }
 

@@ -21,6 +21,7 @@ type toldEpoch struct {
 	waiting  []chain.PayPage // that the escrow could not cover
 	claims   uint32          // so far
 	unpaid   []uint32
+	deposits []uint64 // the amounts of those that have records
 }
 
 // checkEpochs follows a block, and compares the ledger's account of every epoch
@@ -56,7 +57,7 @@ func (w *world) checkEpochs(b *chain.Block) {
 			if live, _ := w.Epoch(number); !reflect.DeepEqual(got, live) {
 				w.t.Fatalf("after block %d a snapshot gives\n%+v, and not\n%+v", b.Height, got, live)
 			}
-			if ok != (want.Number > 0) || !sameExportedFields(got, want.Epoch) || !slices.Equal(l.UnpaidPages(number), want.payable(b.Outcome.Escrow)) {
+			if ok != (want.Number > 0) || !sameExportedFields(got, want.Epoch) || !slices.Equal(l.UnpaidPages(number), want.payable(b.Outcome.Escrow-w.depositedAfter(number))) {
 				w.t.Fatalf("after block %d the ledger has\n%+v, and the blocks tell\n%+v", b.Height, got, want)
 			}
 		}
@@ -72,9 +73,31 @@ func sameExportedFields(a, b ledger.Epoch) bool {
 	return true
 }
 
+func (w *world) depositedAfter(epoch uint64) (sum uint64) {
+	for _, e := range w.epochs {
+		for _, amount := range e.deposits {
+			if e.Number > epoch {
+				sum += amount
+			}
+		}
+	}
+	return sum
+}
+
+// refunds is what a page of deposits must give back.
+func (e *toldEpoch) refunds(m chain.PayPage) (sum uint64) {
+	for n, amount := range e.deposits {
+		if chain.FirstDepositPage+n/abi.PageRecords == int(m.Number) && chain.RecordAt(m.Page, n%abi.PageRecords, e.Number).Status != abi.Accepted {
+			sum += amount
+		}
+	}
+	return sum
+}
+
 // tellPage notes that a page is paid, or else that it waits for the escrow.
-func (e *toldEpoch) tellPage(m chain.PayPage, payouts []chain.Payout) {
-	if slices.ContainsFunc(payouts, func(p chain.Payout) bool { return p.Epoch == m.Epoch && p.Number/abi.PageRecords == m.Number }) {
+func (e *toldEpoch) tellPage(m chain.PayPage, o *chain.Outcome) {
+	refunded := m.Number >= chain.FirstDepositPage && (e.refunds(m) == 0 || len(o.Refunds) > 0)
+	if refunded || slices.ContainsFunc(o.Payouts, func(p chain.Payout) bool { return p.Epoch == m.Epoch && p.Number/abi.PageRecords == m.Number }) {
 		e.unpaid = slices.DeleteFunc(e.unpaid, func(number uint32) bool { return number == m.Number })
 		e.waiting = slices.DeleteFunc(e.waiting, func(page chain.PayPage) bool { return page.Number == m.Number })
 	} else {
@@ -82,6 +105,10 @@ func (e *toldEpoch) tellPage(m chain.PayPage, payouts []chain.Payout) {
 	}
 	e.Unfunded = 0
 	for _, page := range e.waiting {
+		if page.Number >= chain.FirstDepositPage {
+			e.Unfunded += e.refunds(page)
+			continue
+		}
 		for i := range min(abi.PageRecords, e.Withdrawals-page.Number*abi.PageRecords) {
 			if r := chain.RecordAt(page.Page, int(i), e.Number); r.Status == abi.Accepted && r.To < e.accounts {
 				e.Unfunded += min(r.Amount, math.MaxUint64-e.Unfunded)
@@ -98,7 +125,7 @@ func (e toldEpoch) payable(escrow uint64) []uint32 {
 
 func (w *world) tell(b *chain.Block) {
 	if b.Height == 1 {
-		w.epochs = []toldEpoch{{Epoch: ledger.Epoch{Number: 1, OpenedAt: 1}}}
+		w.epochs = []toldEpoch{{Epoch: ledger.Epoch{Number: 1, OpenedAt: 1, Contract: w.genesis.Program.Contract}}}
 	}
 	epoch := func(number uint64) *toldEpoch { return &w.epochs[number-1] }
 	o, open := b.Outcome, epoch(b.Outcome.Epoch)
@@ -109,6 +136,9 @@ func (w *world) tell(b *chain.Block) {
 		if open.Messages++; m.Kind == abi.Withdraw {
 			open.Withdrawals++
 		}
+		if m.Kind == abi.Deposit && open.Contract == abi.RefundContract {
+			open.Deposits, open.deposits = open.Deposits+1, append(open.deposits, m.Amount)
+		}
 	}
 	for _, entry := range b.Entries {
 		switch m := entry.Move.(type) {
@@ -116,7 +146,7 @@ func (w *world) tell(b *chain.Block) {
 			epoch(m.Epoch).claims++
 		case chain.PayPage:
 			e := epoch(m.Epoch)
-			e.tellPage(m, o.Payouts)
+			e.tellPage(m, &o)
 		}
 	}
 	if c := o.Confirmed; c != nil {
@@ -125,6 +155,9 @@ func (w *world) tell(b *chain.Block) {
 		e.ConfirmedAt, e.Span, e.End, e.Claimant, e.Claims = b.Height, c.Span, c.End, c.Claimant, e.claims
 		for first := uint32(0); first < e.Withdrawals; first += abi.PageRecords {
 			e.unpaid = append(e.unpaid, first/abi.PageRecords)
+		}
+		for first := uint32(0); first < e.Deposits; first += abi.PageRecords {
+			e.unpaid = append(e.unpaid, (abi.FirstDepositRecord+first)/abi.PageRecords)
 		}
 	}
 	if b.Recorded > 0 {
@@ -141,6 +174,6 @@ func (w *world) tell(b *chain.Block) {
 			w.t.Fatalf("the close is %+v, and the blocks tell %+v", c, open)
 		}
 		open.ClosedAt, open.Start, open.Inbox = b.Height, c.Start, c.Inbox
-		w.epochs = append(w.epochs, toldEpoch{Epoch: ledger.Epoch{Number: c.Epoch + 1, OpenedAt: b.Height + 1}})
+		w.epochs = append(w.epochs, toldEpoch{Epoch: ledger.Epoch{Number: c.Epoch + 1, OpenedAt: b.Height + 1, Contract: w.genesis.Program.Contract}})
 	}
 }

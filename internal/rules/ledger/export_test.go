@@ -39,7 +39,14 @@ func (l *Ledger) CheckInvariants() error {
 		if !maps.Equal(spent, e.spent) {
 			return fmt.Errorf("the sales of epoch %d come to %v, and not %v", e.Number, spent, e.spent)
 		}
-		if shown, _ := l.Epoch(e.Number); shown.sales != nil || shown.spent != nil {
+		var held uint64
+		for _, d := range e.deposits {
+			held += d.amount
+		}
+		if held != e.held || e.PaidAt > 0 && e.deposits != nil {
+			return fmt.Errorf("epoch %d holds %d for the deposits %v", e.Number, e.held, e.deposits)
+		}
+		if shown, _ := l.Epoch(e.Number); shown.sales != nil || shown.spent != nil || shown.deposits != nil {
 			return fmt.Errorf("a check could change the sales of epoch %d", e.Number)
 		}
 	}

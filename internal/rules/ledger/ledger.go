@@ -65,7 +65,7 @@ func New(g *genesis.Genesis, judge Judge) (*Ledger, error) {
 		accounts:  &accounts{founders: make([]chain.Key, len(g.Accounts))},
 		seats:     map[chain.Account]Seat{},
 		unbonding: map[chain.Account]Unbonding{},
-		epochs:    []Epoch{{Number: 1, OpenedAt: 1}},
+		epochs:    []Epoch{{Number: 1, OpenedAt: 1, Contract: g.Program.Contract}},
 		applied:   newAppliedMoves(),
 
 		references: newUsedReferences(),

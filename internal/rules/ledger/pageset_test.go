@@ -1,6 +1,13 @@
 package ledger
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+)
+
+func allPages(n uint32) pageSet { return pageSetOf(chain.PagesOf(n*abi.PageRecords, 0)) }
 
 func TestASetOfPagesGainsOrLosesOnlyThePageThatIsNamed(t *testing.T) {
 	const pages = 27

@@ -12,9 +12,13 @@ import (
 // an Epoch can be used to change the ledger's.
 type pageSet string
 
-func allPages(n uint32) pageSet {
-	bits := make([]byte, (n+7)/8)
-	for page := range n {
+// pageSetOf takes pages in rising order.
+func pageSetOf(pages []uint32) pageSet {
+	if len(pages) == 0 {
+		return ""
+	}
+	bits := make([]byte, pages[len(pages)-1]/8+1)
+	for _, page := range pages {
 		bits[page/8] |= 1 << (page % 8)
 	}
 	return pageSet(bits)
@@ -35,6 +39,13 @@ func (s pageSet) without(page uint32) pageSet {
 	return pageSet(bits)
 }
 
+func (e Epoch) hasPage(number uint32) bool {
+	if number >= chain.FirstDepositPage {
+		return number-chain.FirstDepositPage < chain.Pages(e.Deposits)
+	}
+	return number < chain.Pages(e.Withdrawals)
+}
+
 // UnpaidPages lists the pages of a confirmed epoch that can be paid now.
 func (l *Ledger) UnpaidPages(epoch uint64) []uint32 {
 	e, _ := l.Epoch(epoch)
@@ -42,7 +53,7 @@ func (l *Ledger) UnpaidPages(epoch uint64) []uint32 {
 		return nil
 	}
 	var pages []uint32
-	for number := range chain.Pages(e.Withdrawals) {
+	for _, number := range chain.PagesOf(e.Withdrawals, e.Deposits) {
 		if canPay(l, epoch, number) == chain.OK {
 			pages = append(pages, number)
 		}
@@ -54,7 +65,7 @@ func (l *Ledger) UnpaidPages(epoch uint64) []uint32 {
 // its pages have been proved. No later epoch closes until that one is paid.
 func (l *Ledger) Shortfall() uint64 {
 	e, _ := l.Epoch(l.ConfirmedEpoch())
-	return e.Unfunded - min(e.Unfunded, l.totals.Escrow)
+	return e.Unfunded - min(e.Unfunded, l.escrowFor(e.Number))
 }
 
 // canPay makes the checks of a page that need only its number.
@@ -64,12 +75,12 @@ func canPay(v view, epoch uint64, number uint32) chain.Reason {
 		return chain.Malformed
 	case e.ConfirmedAt == 0:
 		return chain.Early
-	case number >= chain.Pages(e.Withdrawals):
+	case !e.hasPage(number):
 		// Memory past the epoch's own records still holds older epochs' records.
 		return chain.Malformed
 	case !e.unpaid.has(number):
 		return chain.Duplicate
-	case e.unfunded.has(number) && e.Unfunded > v.Totals().Escrow:
+	case e.unfunded.has(number) && e.Unfunded > v.escrowFor(epoch):
 		return chain.OverEscrow
 	}
 	return chain.OK
@@ -95,13 +106,23 @@ func checkPayout(v view, m chain.PayPage) (effect, chain.Reason) {
 	if reason := checkPage(v, m); reason != chain.OK {
 		return nil, reason
 	}
-	payouts, sum := payoutsOf(v, m), uint64(0)
+	var payouts []chain.Payout
+	var refunds []chain.Refund
+	if m.Number < chain.FirstDepositPage {
+		payouts = payoutsOf(v, m)
+	} else {
+		refunds = v.refundsOf(m)
+	}
+	var sum uint64
+	for _, r := range refunds {
+		sum += r.Amount
+	}
 	for _, p := range payouts {
 		if p.Paid() {
 			sum = saturatingAdd(sum, p.Amount)
 		}
 	}
-	if sum > v.Totals().Escrow {
+	if sum > v.escrowFor(m.Epoch) {
 		return func(d *Draft) {
 			e := d.remember(m.Epoch)
 			e.Unfunded, e.unfunded = saturatingAdd(e.Unfunded, sum), e.unfunded.with(m.Number)
@@ -113,7 +134,11 @@ func checkPayout(v view, m chain.PayPage) (effect, chain.Reason) {
 				d.credit(p.Payee, p.Amount)
 			}
 		}
+		for _, r := range refunds {
+			d.credit(r.Payee, r.Amount)
+		}
 		d.l.totals.Escrow -= sum
+		d.outcome.Refunds = append(d.outcome.Refunds, refunds...)
 		d.outcome.Payouts = append(d.outcome.Payouts, payouts...)
 		d.markPaid(m.Epoch, m.Number, sum)
 	}, chain.OK
@@ -147,5 +172,6 @@ func (d *Draft) markPaid(epoch uint64, number uint32, sum uint64) {
 	e.PagesLeft--
 	if e.PagesLeft == 0 {
 		e.PaidAt, e.unpaid, e.sales, e.spent = d.height, "", nil, nil
+		e.deposits, e.held = nil, 0
 	}
 }

@@ -71,11 +71,11 @@ func (l *Ledger) Snapshot() []byte {
 	})
 	wire.WriteList(&w, l.epochs, Epoch.write)
 	wire.WriteList(&w, l.claims, func(c claimed, w *wire.Writer) { w.U32(uint32(c.by)); w.B32(c.end) })
-	var sales int
+	sales, deposits := 0, l.depositsSize()
 	for _, e := range l.epochs {
 		sales += 4 + chain.SaleSize*len(e.sales)
 	}
-	w = append(make(wire.Writer, 0, len(w)+sales+l.accounts.size()+l.applied.size()+4+len(graph)+l.references.size()), w...)
+	w = append(make(wire.Writer, 0, len(w)+sales+l.accounts.size()+l.applied.size()+4+len(graph)+l.references.size()+deposits), w...)
 	for _, e := range l.epochs {
 		wire.WriteList(&w, e.sales, chain.WriteSale)
 	}
@@ -84,6 +84,9 @@ func (l *Ledger) Snapshot() []byte {
 	w.Bytes(graph)
 	if l.references.size() > 0 { // Even a section that is left out takes room while it is written.
 		w.Section(referencesSection, l.references.write)
+	}
+	if deposits > 0 {
+		w.Section(depositsSection, l.writeDeposits)
 	}
 	return w
 }
@@ -141,8 +144,7 @@ func (l *Ledger) Load(snapshot []byte) (*Ledger, error) {
 	next.applied = readAppliedMoves(r)
 	graph := r.Bytes()
 	next.references = newUsedReferences()
-	r.Sections(wire.Sections{referencesSection: next.references.read})
-	r.Sections(wire.Sections{})
+	r.Sections(wire.Sections{referencesSection: next.references.read, depositsSection: next.readDeposits})
 	if len(next.epochs) == 0 {
 		r.Fail()
 	}

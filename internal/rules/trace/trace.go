@@ -26,10 +26,12 @@ const (
 	PageHeight      = 6 // one page of the outbox
 )
 
-// Program is what the judge must know of a guest besides its state.
+// Program is what the ledger and its judge must know of a guest besides its state.
 type Program struct {
 	Entry     uint64 `json:"entry"`      // the pc of an epoch's first step
 	DataStart uint64 `json:"data_start"` // instructions come from below it, and stores go at or above it
+
+	Contract uint32 `json:"contract,omitzero"` // what it declares: abi.FirstContract and so on
 }
 
 // EpochInputs is everything that decides an epoch's true history.

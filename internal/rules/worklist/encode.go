@@ -47,6 +47,7 @@ func (g Game) write(w *wire.Writer) {
 	w.U64(g.Epoch)
 	w.U64(g.Inputs.Program.Entry)
 	w.U64(g.Inputs.Program.DataStart)
+	w.U32(g.Inputs.Program.Contract)
 	w.B32(g.Inputs.Start)
 	w.B32(g.Inputs.Inbox)
 	w.U8(uint8(g.Inputs.Bits))
@@ -68,7 +69,7 @@ func (g Game) write(w *wire.Writer) {
 func readGame(r *wire.Reader) Game {
 	g := Game{
 		Epoch:  r.U64(),
-		Inputs: trace.EpochInputs{Program: trace.Program{Entry: r.U64(), DataStart: r.U64()}, Start: r.B32(), Inbox: r.B32(), Bits: int(r.U8())},
+		Inputs: trace.EpochInputs{Program: trace.Program{Entry: r.U64(), DataStart: r.U64(), Contract: r.U32()}, Start: r.B32(), Inbox: r.B32(), Bits: int(r.U8())},
 		Ticks:  r.U64(), EntryOpen: r.Bool(),
 	}
 	g.Due = wire.ReadList(r, chain.NodeSize, func(r *wire.Reader) game.WorkNode { return game.WorkNode{Node: chain.ReadNode(r)} })

@@ -110,3 +110,21 @@ func TestTheTrialNoticesAGuestThatForgetsAStore(t *testing.T) {
 		}
 	}
 }
+
+func TestTheTrialRefusesAGuestThatCouldHaveADepositRefundedAndCredited(t *testing.T) {
+	const (
+		declare       = 0x00102013 // slti zero, zero, 1
+		inboxToT0     = 0x400002b7 // lui t0, 0x40000
+		balancesToT1  = 0x02000337 // lui t1, 0x2000
+		loadAmount    = 0x0102b383 // ld t2, 16(t0)
+		creditAccount = 0x00733423 // sd t2, 8(t1)
+	)
+	for want, file := range map[string][]byte{
+		"before it had written the record": program(declare, inboxToT0, balancesToT1, loadAmount, creditAccount, ebreak),
+		"declares contract 2":              program(declare+1<<20, ebreak),
+	} {
+		if err := TryGuest(file); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}

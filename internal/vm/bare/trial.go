@@ -1,6 +1,7 @@
 package bare
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -35,15 +36,17 @@ func withdrawal(epoch uint64, from, to chain.Account, amount uint64) chain.Messa
 var trialEpochs = [][]attempt{{
 	{"a deposit of $100", basic(abi.Deposit, 0, 1, 100_00), abi.Accepted},
 	{"a withdrawal of $60 of that deposit", withdrawal(1, 1, 0, 60_00), abi.Accepted},
+	{"a second deposit, of $2", basic(abi.Deposit, 1, 0, 2_00), abi.Accepted},
 }, {
 	{"a withdrawal of $60 when $40 are left", withdrawal(2, 1, 1, 60_00), abi.Overdraft},
 	{"a withdrawal of $30 of an earlier epoch's deposit", withdrawal(2, 1, 1, 30_00), abi.Accepted},
 	{"a withdrawal of $30 of a balance from the genesis", withdrawal(2, 0, 1, 30_00), abi.Accepted},
+	{"a later epoch's deposit of $3", basic(abi.Deposit, 0, 0, 3_00), abi.Accepted},
 }}
 
 // TryGuest deposits money with the guest in an ELF file, and withdraws it again.
-// The ledger takes a deposit into escrow whatever the guest does with it, so a
-// chain whose guest fails here would keep its users' money for ever.
+// A chain whose guest fails here would keep its users' money for ever, or would
+// refund deposits that it had also credited.
 func TryGuest(file []byte) error {
 	start, program, err := machine.Genesis(file, []uint64{100_00, 0})
 	if err != nil {
@@ -53,8 +56,8 @@ func TryGuest(file []byte) error {
 	if err != nil {
 		return err
 	}
-	for _, epoch := range trialEpochs {
-		if err := tryEpoch(live, program, epoch); err != nil {
+	for i, attempts := range trialEpochs {
+		if err := tryEpoch(live, program, uint64(i+1), attempts); err != nil {
 			return err
 		}
 		live.NextEpoch()
@@ -62,10 +65,20 @@ func TryGuest(file []byte) error {
 	return nil
 }
 
-func tryEpoch(live *machine.Live, program trace.Program, attempts []attempt) error {
+func tryEpoch(live *machine.Live, program trace.Program, epoch uint64, attempts []attempt) error {
 	var withdrawals []attempt
+	var deposits uint32
 	for i, a := range attempts {
+		if a.Kind == abi.Deposit && program.Contract == abi.RefundContract {
+			a.Seed = epoch
+		}
 		live.Append(a.Chunk())
+		if a.Refundable() {
+			if err := recordsBeforeItCredits(live, a.Message, deposits); err != nil {
+				return fmt.Errorf("given %s, %w", a.what, err)
+			}
+			deposits++
+		}
 		if err := runGuest(live, program); err != nil {
 			return fmt.Errorf("given %s, %w", a.what, err)
 		}
@@ -88,6 +101,23 @@ func tryEpoch(live *machine.Live, program trace.Program, attempts []attempt) err
 	}
 	if err := checkAnswers(live, attempts, withdrawals); err != nil {
 		return fmt.Errorf("when it halted, %w", err)
+	}
+	for n := range deposits {
+		if machine.DepositStatus(live, epoch, n) != abi.Accepted {
+			return fmt.Errorf("when it halted, the record of deposit %d of epoch %d did not say that it was accepted", n, epoch)
+		}
+	}
+	return nil
+}
+
+// recordsBeforeItCredits looks after every step, since an epoch's steps can run out at any of them.
+func recordsBeforeItCredits(live *machine.Live, deposit chain.Message, number uint32) error {
+	before := machine.Balance(live, uint32(deposit.To))
+	for idle := false; !idle; {
+		idle = live.Run(1)
+		if machine.Balance(live, uint32(deposit.To)) != before && machine.DepositStatus(live, deposit.Seed, number) != abi.Accepted {
+			return errors.New("it credited the money before it had written the record, so the ledger could refund that too")
+		}
 	}
 	return nil
 }

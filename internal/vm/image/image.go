@@ -47,12 +47,28 @@ func Genesis(file []byte, balances []uint64) (*Image, error) {
 	if err != nil {
 		return nil, err
 	}
+	m.Program.Contract = m.declaredContract()
+	if m.Program.Contract > abi.RefundContract {
+		return nil, fmt.Errorf("%w: it declares contract %d, and this release knows those up to %d", ErrELF, m.Program.Contract, abi.RefundContract)
+	}
 	table := make([]byte, 0, 8*len(balances))
 	for _, balance := range balances {
 		table = binary.LittleEndian.AppendUint64(table, balance)
 	}
 	m.Segments = append(m.Segments, Segment{abi.Balances, table})
 	return m, nil
+}
+
+// declaredContract reads the instruction at the entry point.
+func (m *Image) declaredContract() uint32 {
+	for _, s := range m.Segments {
+		if at := m.Program.Entry - s.Address; m.Program.Entry >= s.Address && at+4 <= uint64(len(s.Data)) {
+			if first := binary.LittleEndian.Uint32(s.Data[at:]); first%(1<<abi.DeclarationShift) == abi.Declaration {
+				return first >> abi.DeclarationShift
+			}
+		}
+	}
+	return abi.FirstContract
 }
 
 // load loads a program that must end at or below limit.

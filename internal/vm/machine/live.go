@@ -27,6 +27,9 @@ type Live struct {
 
 	inbox  []merkle.Hash
 	closed bool
+
+	// OnBalance, if it is set, is told of every store to an account's balance.
+	OnBalance func(account uint32)
 }
 
 // NewLive begins an epoch of 2^bits leaves in a state, which it does not change.
@@ -70,11 +73,12 @@ func (l *Live) Registers() trace.Registers { return l.cpu.registers() }
 func (l *Live) Run(steps uint64) (idle bool) {
 	c := l.cpu
 	end := c.steps + min(steps, trace.Steps(l.bits)-c.steps)
-	var frame Frame // of effects that nobody reads
+	var frame Frame
 	for c.steps < end && !c.halted {
 		first := trace.FrameSteps - uint(min(end-c.steps, trace.FrameSteps))
 		stopped := c.execute(&frame, first)
 		c.steps += uint64(stopped - first)
+		l.report(frame[first:stopped])
 		if stopped == trace.FrameSteps {
 			continue
 		}
@@ -84,12 +88,24 @@ func (l *Live) Run(steps uint64) (idle bool) {
 		switch c.assist(&frame[stopped]) {
 		case completed:
 			c.steps++
+			l.report(frame[stopped : stopped+1])
 		case halted:
 			c.halted = true
 		case retry:
 		}
 	}
 	return l.Ended()
+}
+
+func (l *Live) report(effects []trace.Effect) {
+	if l.OnBalance == nil {
+		return
+	}
+	for _, e := range effects {
+		if account := uint32(e.Word) - abi.Balances/8; account < abi.MaxAccounts {
+			l.OnBalance(account)
+		}
+	}
 }
 
 // waitsForMessage reports whether the next step loads from a part of the inbox
@@ -167,6 +183,21 @@ func Balance(m Memory, account uint32) uint64 {
 	var word [8]byte
 	m.Read(abi.Balances+8*uint64(account), word[:])
 	return binary.LittleEndian.Uint64(word[:])
+}
+
+// Status reads the status of a record of an epoch's outbox. It is abi.Unanswered if an older epoch left the record.
+func Status(m Memory, epoch uint64, record uint32) uint32 {
+	var word [4]byte
+	m.Read(abi.Outbox+uint64(record)*abi.RecordSize, word[:])
+	if binary.LittleEndian.Uint32(word[:]) != uint32(epoch)<<abi.StatusBits|uint32(word[0]) {
+		return abi.Unanswered
+	}
+	return uint32(word[0])
+}
+
+// DepositStatus is the Status of the record of an epoch's number'th deposit.
+func DepositStatus(m Memory, epoch uint64, number uint32) uint32 {
+	return Status(m, epoch, abi.FirstDepositRecord+number)
 }
 
 // Verdicts reads the statuses of an epoch's messages, from the first'th up to
