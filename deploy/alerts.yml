@@ -234,6 +234,18 @@ groups:
         annotations:
           summary: Kestrel owes more than the escrow holds, so its program has made money. Stop deposits.
 
+      - alert: GuestStopped
+        expr: max_over_time(kestrel_watcher_guest_stopped[10m]) == 1
+        labels: {severity: page}
+        annotations:
+          summary: Kestrel's program stopped before the end of an epoch, and handled none of its later messages.
+
+      - alert: DepositMishandled
+        expr: kestrel_watcher_deposit_mishandled == 1
+        labels: {severity: page}
+        annotations:
+          summary: A deposit was neither credited nor refunded, or was both. The status of {{ $labels.instance }} names it.
+
       - alert: WatcherNotReady
         expr: kestrel_watcher_ready == 0
         for: 5m

@@ -263,6 +263,20 @@ tests:
           - {labels: '{alertname="KestrelOwesTooMuch", instance="minting"}', value: 1}
           - {labels: '{alertname="WatcherNotReady", instance="deaf"}', value: 1}
 
+  - name: a guest that stopped for a moment pages, and so does a mishandled deposit
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_watcher_guest_stopped{instance="sound"}', values: 0x10}
+      - {series: 'kestrel_watcher_guest_stopped{instance="faulted"}', values: 0x4 1 0x5}
+      - {series: 'kestrel_watcher_deposit_mishandled{instance="sound"}', values: 0x10}
+      - {series: 'kestrel_watcher_deposit_mishandled{instance="lost"}', values: 0x9 1}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="GuestStopped", instance="faulted"}', value: 1}
+          - {labels: '{alertname="DepositMishandled", instance="lost"}', value: 1}
+
   - name: a defence that is off is reported, and so is a jam that lasts, but not one that has passed
     interval: 10s
     input_series:

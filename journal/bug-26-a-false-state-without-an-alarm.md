@@ -33,7 +33,7 @@ A watcher keeps the last state that it has checked, and executes every epoch tha
 - A validator walks back through the annals to the newest state that it has and that the ledger agrees with, or else to the first state, which replicas make again when asked. It executes from there on one core, with no history (`validator/check.go`).
   It wants one part at a time, and none while it owes a game its history or is answering a turn. This replaces the late run of the first two fixes.
 - A replica reads an old epoch's messages from its archive when a seat asks, one epoch at a time and in turn, and rests three times as long as it reads (`replica/past.go`). No question waits for that.
-- A watcher with no checked state that leads to the recorded one executes the chain from its genesis (`provider/replay.go`). So it also gets back the verdicts that it lost with its disk.
+- A watcher with no checked state that leads to the recorded one executes the chain from its genesis. So it also gets back the verdicts that it lost with its disk.
 - Each status has `trusted_epoch`: the newest epoch whose end the node has only the ledger's word for. It is kept with the state, so a restart cannot make that pass for checked.
 - A node remembers the false end whose alarm an operator has cleared, so that a check does not raise it again.
 

@@ -30,7 +30,7 @@ The reply has at most five certificates, and is shorter than half a hail. It cos
 `TestAnOldKeyCannotRaiseALastingAlarmInAValidatorWithNoSeat` failed before, and `TestAnyoneLearnsOfEveryReplacedKeyInShortReplies` covers the wire.
 To let true rulings outvote the thief's was rejected: a thief could then deny a true alarm, and so could an old ruling after a restore.
 
-**What is still open.** While the thief holds every path, the false alarm stands. No fix is possible for that, since the validator then hears just what it would if the key were good and the lie had won.
-`TestAnOldKeyThatHoldsEveryPathCannotRaiseAnAlarm` is expected to fail there, and checks that the alarm ends once another replica is reached.
+**A second limit.** While the thief holds every path, the false alarm stands. No fix is possible for that, since the validator then hears just what it would if the key were good and the lie had won.
+`TestAnAlarmThatAnOldKeyRaisesOnEveryPathEndsWithTheFirstOtherReplica` checks that it takes the safe side, and that the alarm ends once another replica is reached.
 
 His false heads could also take the place of the validator's last claim, so that a true alarm was missed. That is [bug 545](bug-545-a-made-up-epoch-replaced-the-claim.md), which says what is left of it.

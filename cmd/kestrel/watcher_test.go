@@ -202,3 +202,27 @@ func TestAWatcherRaisesTheAlarmWhenTheGuestMakesMoney(t *testing.T) {
 		t.Errorf("its metrics are:\n%s", metrics)
 	}
 }
+
+// nginx has its default settings, and so buffers any response that does not ask it not to (bug 610).
+func TestAWatcherAnswersBehindNginx(t *testing.T) {
+	nginx := needs.Program(t, "nginx")
+	term := startChainWith(t, func(p *setup.Plan) { p.Constants.BlockTime = chain.Duration(time.Second) })
+	var ports cluster.Ports
+	t.Cleanup(ports.Release)
+	addrs, err := ports.Take(2)
+	must(t, err)
+	config := "daemon off; master_process off; pid pid; events {} http { access_log off; "
+	for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
+		config += kind + "_temp_path " + kind + "; "
+	}
+	config += fmt.Sprintf("server { listen %s; location / { proxy_pass http://%s; } } }", addrs[0], term.chain.Replicas[0].API)
+	must(t, os.WriteFile(filepath.Join(term.dir, "nginx.conf"), []byte(config), 0o600))
+	term.run(fmt.Sprintf(`trap 'kill $(jobs -p); wait' EXIT
+		%s -p . -e nginx.log -c nginx.conf >/dev/null 2>&1 &
+		kestrel watcher --genesis genesis --data-dir behind --listen %[3]s --replicas %[2]s >behind.log 2>&1 &
+		chain=$(kestrel status --json | jq -r .chain) inARow=0
+		while ((inARow < 20)); do
+			sleep 0.3
+			if curl -s -m 0.8 --json '{"chain": "'$chain'", "unconfirmed": true}' %[3]s/kestrel.v1.Watcher/Balance | grep -q unconfirmed; then ((++inARow)); else inARow=0; fi
+		done`, nginx, addrs[0], addrs[1]))
+}

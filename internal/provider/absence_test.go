@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 )
 
 // slowWorld takes a second over each call. Computing takes no time on a test's clock, so this stands for the work of an epoch.
@@ -39,17 +38,21 @@ func blocksUntilReady(t *testing.T, missed int) (blocks uint64) {
 			w.must(s.conclude(t.Context()))
 		}
 		w.must(s.current().unready)
+		if trusted := s.auditProgress().trustedEpoch(s.current()); trusted != 0 {
+			t.Errorf("it is ready, and takes epoch %d on trust", trusted)
+		}
 	})
 	return blocks
 }
 
-func TestAWatcherIsReadyWithinTheAbsenceBudgetHoweverLongItWasAway(t *testing.T) {
-	bug, budget := known.Bug(t, 548), chain.Reference().AbsenceBudget
+// To check an epoch it must execute it, so its wait grows with its absence (bug 548). It must not cut that short, however long it is.
+func TestAWatcherThatWasLongAwayIsReadyOnlyOnceItHasCheckedEveryEpoch(t *testing.T) {
+	budget := chain.Reference().AbsenceBudget
 	if blocks := blocksUntilReady(t, 2); blocks > budget {
 		t.Fatalf("it takes %d blocks even after two epochs", blocks)
 	}
-	missed := int(budget) + 10 // Each takes two calls, which is one block time.
-	if blocks := blocksUntilReady(t, missed); blocks > budget {
-		bug.Errorf("after %d epochs it takes %d blocks, and the budget is %d", missed, blocks, budget)
+	missed := budget + 10 // Each takes two calls, which is one block time.
+	if blocks := blocksUntilReady(t, int(missed)); blocks < missed || blocks > missed+2 {
+		t.Errorf("after %d epochs it takes %d blocks", missed, blocks)
 	}
 }

@@ -4,206 +4,192 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/client"
-	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
-	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+	"github.com/kestrel-bridge/kestrel/internal/vm/audit"
 )
 
 // A session begins from the recorded state, on the ledger's word, since the replicas keep no older one. That leaves a gap if the watcher
-// was away: it has no verdicts for those epochs, and would not know if a lie had won one. So it keeps the last state that it
-// has checked, and executes the epochs of any gap from there, out of the replicas' old blocks and beside the session.
-// Until the gap is closed the session's state may be a lie's, so it answers for no state and buys nothing.
+// was away: it has no verdicts for those epochs, and would not know if a lie had won one. The auditor closes the gap, beside the session.
+//
+// It has one cursor, which only execution advances: its own, or that of a session whose start it has reached. It gives that
+// up for the session's state only when no epoch can ever be executed from it, and then says which epoch it took on trust.
 
-// audit is how far the epochs have been checked without a gap. It is safe for concurrent use.
-type audit struct {
-	file    checkpointFile
-	checked wait.Latest[epoch] // Its end is nil until there is one.
-	// owed is the first epoch whose verdicts the audit may yet work out, or 0 if there is none.
-	owed    atomic.Uint64
-	stalled atomic.Bool           // The disk is taking too long to give the checkpoint, and nothing waits for it meanwhile.
-	lost    atomic.Bool           // There was no checkpoint, and the audit has yet to begin afresh.
-	found   atomic.Pointer[error] // It is set once a false claim has been found.
-	over    atomic.Bool           // An alarm is safe on the disk, and no checkpoint may be.
+// phase is what the auditor is doing.
+type phase int
 
-	// trusted is nil unless the checked epochs began from a state that was taken on the ledger's word. It
-	// is set before checked. It equals hopeless once the replay has given up; see replay.go.
-	trusted, hopeless atomic.Pointer[trust]
-	joined            atomic.Pointer[sync.Map] // The checked epochs reach the start of the session that has these ends.
+const (
+	// opening waits for the checkpoint. A session that began after the genesis is not ready.
+	opening phase = iota
+	// checking keeps a session unready until the cursor has reached its start, since that state may be a lie's.
+	checking
+	// replaying began at the genesis for lack of a checkpoint. That can take hours, and a watcher must recover by being started, so it serves meanwhile.
+	replaying
+	// stranded has waited keeperPatience for the only replica that may keep the next epoch. It serves, and goes on asking.
+	stranded
+	// alarmed has found a lie, and does no more.
+	alarmed
+)
+
+// keeperPatience outlasts a replica's restart.
+const keeperPatience = 30 * time.Second
+
+// progress is all the auditor's state. Only its own goroutine changes that, and the others see copies.
+type progress struct {
+	phase   phase
+	cursor  audit.Cursor
+	trusted uint64    // The cursor rests on the state after this epoch, which was taken on the ledger's word. The genesis needs nobody's.
+	session *sync.Map // The cursor has reached the session that has these ends.
+	alarm   error
+	// mayWrite is false while the disk has yet to give the checkpoint, which may be ahead of the cursor.
+	mayWrite bool
+}
+
+func (p *provider) auditProgress() progress {
+	now, _ := p.audited.Get()
+	return now
 }
 
 var errUnchecked = errors.New("it is checking the epochs that it missed, since a lie may have won one")
 
 // doubt says why the state after an epoch, which a session took on the ledger's word, cannot be believed yet.
-func (a *audit) doubt(epoch uint64) error {
-	owed := a.owed.Load()
-	if owed == 0 || owed > epoch || a.stalled.Load() || a.lost.Load() {
+func (a progress) doubt(epoch uint64) error {
+	if a.cursor.Epoch >= epoch || a.phase == replaying || a.phase == stranded {
 		return nil
 	}
-	return fmt.Errorf("%w: %d to %d", errUnchecked, owed, epoch)
+	return fmt.Errorf("%w: %d to %d", errUnchecked, a.cursor.Epoch+1, epoch)
 }
 
-func (a *audit) mayYetJudge(epoch uint64) bool {
-	owed := a.owed.Load()
-	gap := a.trusted.Load()
-	return owed > 0 && epoch >= owed || epoch <= gap.upTo() && gap != a.hopeless.Load()
+func (a progress) mayYetExecute(v view, epoch uint64) bool {
+	return a.cursor.Epoch < epoch && epoch <= v.from
 }
 
-func (a *audit) alarm() error {
-	if found := a.found.Load(); found != nil {
-		return *found
+// trustedEpoch is the newest epoch whose end a view has only the ledger's word for.
+func (a progress) trustedEpoch(v view) uint64 {
+	if v.ends == nil || a.session != v.ends {
+		return v.from
 	}
-	return nil
+	return a.trusted
 }
 
-func (a *audit) reach(e epoch) {
-	a.owed.Store(e.number + 1)
-	a.lost.Store(false)
-	a.checked.Set(e)
+// auditor is the goroutine that owns the progress.
+type auditor struct {
+	past
+	progress
+	awaySince time.Time // It is zero unless the next epoch has had to wait for a replica.
 }
 
-// keeperPatience is how long the audit waits for a replica that may keep what the others have pruned. It outlasts a
-// restart. The watcher is not ready meanwhile, so the wait must end; the replay then goes on asking for that replica.
-const keeperPatience = 30 * time.Second
-
-var errKeeperAway = errors.New("the replicas that answer have pruned its blocks, but one that does not answer may keep them")
-
-// unlessKeeperAway lets an error say "pruned", which is final, only if every replica has said so.
-func unlessKeeperAway(err error) error {
-	if errors.Is(err, client.ErrUnheard) {
-		return errKeeperAway
-	}
-	return err
-}
-
-// keepAuditing returns when ctx ends, or it has found a false claim. It may wait for the disk for ever, so nothing waits for it.
+// keepAuditing returns when ctx ends, or it has found a false claim. Nothing waits for it.
 func (p *provider) keepAuditing(ctx context.Context, ledger *client.Client) {
-	last := p.recallCheckpoint(ctx)
-	var giveUp time.Time // It is zero unless the epoch after last has had to wait for a replica.
-	for ctx.Err() == nil {
-		var v view
-		err := p.view.Await(ctx, func(next view) bool {
-			v = next
-			sound := v.confirmed.end != nil && !errors.Is(v.unready, errFalseConfirmed)
-			return sound && (last.end == nil || p.audit.joined.Load() != v.ends || v.confirmed.number != last.number || v.confirmed.end.Root() != last.end.Root())
-		})
-		if err != nil {
-			return
-		}
-		ledger.Forget() // The ledger may have been restored.
-		next, err := p.auditNext(ctx, ledger, last, v)
-		keeperAway := errors.Is(err, errKeeperAway)
-		if keeperAway && giveUp.IsZero() {
-			giveUp = time.Now().Add(keeperPatience)
-		}
-		switch {
-		case errors.Is(err, errFalseConfirmed):
-			p.audit.found.Store(&err)
-			return
-		case errors.Is(err, client.ErrPruned), keeperAway && time.Now().After(giveUp):
-			p.log.Error("the replicas have pruned epochs that it missed, so it takes them on the ledger's word", "after", last.number, "up_to", v.confirmed.number)
-			next = p.audit.beginAfresh(v)
-		case err != nil:
-			p.log.Warn("cannot check an epoch that it missed, and will try again", "epoch", last.number+1, "error", err)
-			wait.For(ctx, max(p.blockTime(), restartPause))
+	a := &auditor{past: past{p, ledger}}
+	read := make(chan storedCheckpoint, 1)
+	go func() { read <- p.readCheckpoint(ctx) }()
+	select {
+	case stored := <-read:
+		a.recall(ctx, stored)
+	case <-time.After(readPatience):
+		p.log.Warn("the disk has yet to give the last state that it checked, so it serves on the ledger's word meanwhile")
+		a.phase = replaying
+	}
+	for p.audited.Set(a.progress); ctx.Err() == nil && a.phase != alarmed; p.audited.Set(a.progress) {
+		v, changed := p.view.Get()
+		if len(read) == 0 && a.hasWork(v) {
+			a.step(ctx, v)
 			continue
 		}
-		last, giveUp = next, time.Time{}
-		p.audit.reach(last)
-		if last.number >= v.from {
-			p.audit.joined.Store(v.ends)
+		select {
+		case stored := <-read:
+			a.recall(ctx, stored)
+		case <-changed:
+		case <-ctx.Done():
 		}
 	}
 }
 
-// beginAfresh returns the epoch to go on from when nothing that has been checked leads to a session's start.
-func (a *audit) beginAfresh(v view) epoch {
-	a.takeOnTrust(v.from)
-	return v.confirmed
+// recall takes up the cursor of an earlier process, unless the disk took so long that the auditor has a better one.
+func (a *auditor) recall(ctx context.Context, stored storedCheckpoint) {
+	own := a.progress
+	own.mayWrite = true
+	if own.phase == opening {
+		own.phase = replaying
+	}
+	recalled, err := stored.progress, stored.err
+	if err == nil && own.trusted == 0 && own.cursor.Epoch > recalled.cursor.Epoch {
+		a.progress = own
+		return
+	}
+	if err == nil {
+		// Putting a state together must not slow the first session's start, which needs only to know if there is a gap.
+		a.audited.Set(recalled)
+		err = a.view.Await(ctx, func(v view) bool { return v.confirmed.end != nil })
+	}
+	if err == nil {
+		recalled, err = a.checkpoint.decode(stored.data)
+	}
+	if err == nil {
+		own, own.mayWrite = recalled, true
+	} else if !errors.Is(err, fs.ErrNotExist) && ctx.Err() == nil {
+		a.log.Warn("has lost the last state that it checked, so it executes the chain from its genesis", "error", err)
+	}
+	a.progress = own
 }
 
-// auditNext returns a later epoch than last that has been checked, or else the one to begin from afresh.
-func (p *provider) auditNext(ctx context.Context, ledger *client.Client, last epoch, v view) (epoch, error) {
-	if last.end == nil || last.number > v.confirmed.number {
-		return p.audit.beginAfresh(v), nil
-	}
-	if last.number >= v.from {
-		// The session has executed all since last, unless a restore has undone that.
-		if end, ok := v.ends.Load(last.number); !ok || end != last.end.Root() {
-			return p.audit.beginAfresh(v), nil
-		}
-		return v.confirmed, nil
-	}
-	next, err := p.checkNext(ctx, ledger, last, v)
-	if errors.Is(err, errOtherStart) {
-		p.log.Warn("the last state that it checked is not the ledger's, as after a restore", "epoch", last.number)
-		return p.audit.beginAfresh(v), nil
-	}
-	return next, err
+func (a *auditor) hasWork(v view) bool {
+	sound := v.confirmed.end != nil && !errors.Is(v.unready, errFalseConfirmed)
+	return sound && (a.session != v.ends || a.cursor.Epoch != v.confirmed.number)
 }
 
-// checkNext executes the epoch after last, keeps its verdicts, and fails unless it ends as the ledger says.
-func (p *provider) checkNext(ctx context.Context, ledger *client.Client, last epoch, v view) (epoch, error) {
-	// A restore ends the session, and could leave this waiting for blocks that never come.
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go func() {
-		_ = p.view.Await(ctx, func(next view) bool { return next.ends != v.ends }) // It fails only once ctx has ended.
-		cancel()
-	}()
-	answer, err := ledger.Epoch(ctx, last.number+1)
-	if err != nil {
-		return epoch{}, fmt.Errorf("looking it up: %w", unlessKeeperAway(err))
+// step moves the cursor towards a view's confirmed epoch, or else changes the phase, or else waits.
+func (a *auditor) step(ctx context.Context, v view) {
+	var err error
+	if a.cursor.Epoch < v.from {
+		err = a.advance(ctx, &a.cursor, v)
+	} else if end, ok := v.ends.Load(a.cursor.Epoch); a.cursor.Epoch > v.confirmed.number || a.cursor.Epoch > 0 && (!ok || end != a.cursor.End.Root()) {
+		err = audit.ErrOtherStart
+	} else {
+		a.join(v, a.trusted)
+		return
 	}
-	said := answer.Epoch
-	if said.GetConfirmed() == 0 {
-		return epoch{}, errRestored
+	if !errors.Is(err, errKeeperAway) {
+		a.awaySince = time.Time{}
 	}
-	if said.Start != last.end.Root().String() {
-		return epoch{}, errOtherStart
+	switch {
+	case err == nil:
+		a.log.Info("checked an epoch that it had missed", "epoch", a.cursor.Epoch)
+	case errors.Is(err, errFalseConfirmed) && !a.knowsOf(err):
+		a.phase, a.alarm = alarmed, err
+	case errors.Is(err, audit.ErrOtherStart) && a.cursor.Epoch > 0:
+		a.log.Warn("the last state that it checked is not the ledger's, as after a restore", "epoch", a.cursor.Epoch)
+		a.progress = progress{phase: replaying, mayWrite: a.mayWrite}
+	case unreachable(err), errors.Is(err, audit.ErrOtherStart):
+		a.log.Warn("cannot check all that it missed, so it takes a state on the ledger's word", "after", a.cursor.Epoch, "up_to", v.from, "error", err)
+		a.join(v, v.from)
+	default:
+		a.pause(ctx, err)
 	}
-	own, err := p.executeAgain(ctx, ledger, last, said)
-	if err != nil {
-		return epoch{}, err
-	}
-	if truth := own.end.Root(); truth.String() != said.End {
-		return epoch{}, fmt.Errorf("%w: epoch %d ends in %s, not in %s", errFalseConfirmed, own.number, truth, said.End)
-	}
-	p.keepVerdicts(own.number, own.end.Root(), own.verdicts)
-	p.log.Info("checked an epoch that it had missed", "epoch", own.number)
-	return own, nil
 }
 
-// executeAgain executes a past epoch from its blocks. It holds their messages to the
-// inbox's root, so that neither a restore nor a damaged block can raise a false alarm.
-func (p *provider) executeAgain(ctx context.Context, ledger *client.Client, start epoch, said *api.Epoch) (epoch, error) {
-	e, err := newExecutor(p.genesis, start)
-	if err != nil {
-		return epoch{}, err
+// join moves the cursor on over the epochs that a session has executed.
+func (a *auditor) join(v view, trusted uint64) {
+	a.progress = progress{phase: checking, cursor: audit.Cursor{Epoch: v.confirmed.number, End: v.confirmed.end}, trusted: trusted, session: v.ends, mayWrite: a.mayWrite}
+}
+
+// pause follows a failure that may pass. A replica may stay away for days, so the log tells of that only once.
+func (a *auditor) pause(ctx context.Context, err error) {
+	if a.awaySince.IsZero() && ctx.Err() == nil {
+		a.log.Warn("cannot check an epoch that it missed, and will try again", "epoch", a.cursor.Epoch+1, "error", err)
 	}
-	var inbox merkle.Frontier
-	for b, err := range ledger.Follow(ctx, max(said.Opened, 1), client.GameOnly()) {
-		if err == nil && b.Outcome.Epoch == said.Number && len(b.Outcome.Messages) > 0 {
-			for _, m := range b.Outcome.Messages {
-				inbox.Append(m.Chunk())
-			}
-			err = e.executeBlock(ctx, b)
-		}
-		if err != nil {
-			return epoch{}, fmt.Errorf("executing its blocks: %w", unlessKeeperAway(err))
-		}
-		if b.Height >= said.Closed {
-			break
-		}
+	if a.awaySince.IsZero() && errors.Is(err, errKeeperAway) {
+		a.awaySince = time.Now()
 	}
-	if inbox.Root(trace.InboxHeight).String() != said.Inbox {
-		return epoch{}, errors.New("the messages in its blocks do not have its inbox's root")
+	if a.phase == checking && !a.awaySince.IsZero() && time.Since(a.awaySince) > keeperPatience {
+		a.log.Error("it serves on the ledger's word until a replica that keeps the next epoch is back", "epoch", a.cursor.Epoch+1)
+		a.phase = stranded
+		return
 	}
-	err = e.endEpoch(ctx)
-	return e.closed, err
+	wait.For(ctx, max(a.blockTime(), restartPause))
 }

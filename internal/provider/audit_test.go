@@ -22,6 +22,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+	"github.com/kestrel-bridge/kestrel/internal/vm/audit"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
@@ -40,9 +41,17 @@ func (w *world) recordEpoch(start *machine.State, lies bool) *machine.State {
 	}
 	w.block(seated, overlay.BlankClaim(w.genesis.Constants, number, end.Root()))
 	w.confirm()
+	w.payPages(number, end)
 	w.record = number
 	w.block(alice)
 	return end
+}
+
+func (w *world) payPages(epoch uint64, end *machine.State) {
+	for _, number := range w.ledger.UnpaidPages(epoch) {
+		page, path := end.Page(number)
+		w.block(seated, chain.PayPage{Epoch: epoch, Number: number, Page: &page, Path: path})
+	}
 }
 
 // watch runs a watcher for a minute, as one that has just started from the recorded state, and returns its alarm.
@@ -53,15 +62,17 @@ func (w *world) watch(dir string, recorded *machine.State) error {
 		genesis: w.genesis, ledger: ledger, log: slog.New(slog.DiscardHandler), unwritten: wait.Backlog{Limit: unwrittenEpochs},
 		alarmPath: filepath.Join(dir, alarmFile), verdicts: verdictFiles{dir: filepath.Join(dir, verdictsDir)},
 	}
-	p.audit.file.path = filepath.Join(dir, checkpointName)
+	p.checkpoint.path = filepath.Join(dir, checkpointName)
+	p.firstState = func() (*machine.State, error) {
+		if !w.replays {
+			return nil, os.ErrNotExist
+		}
+		return w.start, nil
+	}
 	ctx, stop := context.WithCancel(w.Context())
 	var tasks sync.WaitGroup
 	tasks.Go(func() { p.keepAuditing(ctx, ledger) })
 	tasks.Go(func() { p.keepCheckpoint(ctx) })
-	if w.replays {
-		p.firstState = func() (*machine.State, error) { return w.start, nil }
-		tasks.Go(func() { p.keepReplaying(ctx, ledger.Fork(0)) })
-	}
 	s := &session{provider: p, book: newBook(0), from: w.ledger.RecordedEpoch(), executor: w.executor(w.block(alice), recorded)}
 	for range 60 {
 		w.must(s.conclude(ctx))
@@ -72,7 +83,7 @@ func (w *world) watch(dir string, recorded *machine.State) error {
 	if v, _ := p.view.Get(); errors.Is(v.unready, errUnchecked) {
 		w.Errorf("after a minute, %v", v.unready)
 	}
-	w.trusted = p.audit.trustedEpoch(p.current())
+	w.trusted = p.auditProgress().trustedEpoch(p.current())
 	return s.alarm
 }
 
@@ -197,7 +208,8 @@ func (w *world) trustAll(dir string) error {
 	w.must(err)
 	e, err := file.decode(data)
 	w.must(err)
-	return file.write(e, 0)
+	e.trusted = 0
+	return file.write(e)
 }
 
 func TestAWatcherSaysWhichEpochItTookOnTrustOnceThatIsPruned(t *testing.T) {
@@ -220,7 +232,7 @@ func FuzzACheckpoint(f *testing.F) {
 	file := checkpointFile{path: filepath.Join(f.TempDir(), checkpointName)}
 	state := new(machine.State)
 	state.Write(abi.Balances, []byte{1, 2, 3})
-	if err := file.write(epoch{number: 3, end: state}, 2); err != nil {
+	if err := file.write(progress{cursor: audit.Cursor{Epoch: 3, End: state}, trusted: 2}); err != nil {
 		f.Fatal(err)
 	}
 	good, err := storage.Read(vfs.Default, file.path)
@@ -229,8 +241,30 @@ func FuzzACheckpoint(f *testing.F) {
 	}
 	f.Add(good)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if e, err := file.decode(data); err == nil && e.end.Root() != state.Root() && bytes.Contains(data, good[49:81]) {
-			t.Errorf("it read the state %s", e.end.Root())
+		if e, err := file.decode(data); err == nil && e.cursor.End.Root() != state.Root() && bytes.Contains(data, good[49:81]) {
+			t.Errorf("it read the state %s", e.cursor.End.Root())
+		}
+	})
+}
+
+// The file is of a replay that a restart has cut short, so the watcher was serving on the ledger's word already.
+func TestAReplayGoesOnFromWhereItWasAndKeepsNoWatcherUnready(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		first := w.recordEpoch(w.start, false)
+		w.must(checkpointFile{path: filepath.Join(dir, checkpointName)}.write(progress{phase: replaying, cursor: audit.Cursor{Epoch: 1, End: first}}))
+		second, _ := w.ledger.Epoch(2)
+		w.floor = second.OpenedAt
+		s, stop := w.startWatching(dir, w.recordEpoch(w.recordEpoch(first, false), false), slowWorld{servedWorld{world: w}}, nil)
+		defer stop()
+		for _, trusted := range []uint64{3, 0} {
+			time.Sleep(time.Second)
+			w.must(s.conclude(t.Context()))
+			if v := s.current(); v.unready != nil || s.auditProgress().trustedEpoch(v) != trusted {
+				t.Errorf("it takes epoch %d on trust, and says %v", s.auditProgress().trustedEpoch(v), v.unready)
+			}
+			time.Sleep(time.Minute)
 		}
 	})
 }

@@ -9,7 +9,7 @@ import (
 // Watching is the settings that a watcher and a provider share; see package daemon.
 type Watching struct {
 	Genesis  string   `toml:"genesis" type:"path" placeholder:"DIR" help:"The chain's genesis."`
-	DataDir  string   `toml:"data_dir" type:"path" placeholder:"DIR" help:"Where it keeps past epochs' verdicts and the last state that it checked, and notes that a false claim was confirmed."`
+	DataDir  string   `toml:"data_dir" type:"path" placeholder:"DIR" help:"Where it keeps past epochs' verdicts, the last state that it checked, and its alarms."`
 	Replicas []string `toml:"replicas" placeholder:"ADDR" help:"The replicas' public ports, in order of preference."`
 
 	// CA lets the daemon trust replicas whose certificates come from a private authority, such as kestrel init's. The gain was not

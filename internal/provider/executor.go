@@ -1,14 +1,17 @@
 package provider
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
+	"github.com/kestrel-bridge/kestrel/internal/vm/audit"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
@@ -21,9 +24,9 @@ type kestrel struct {
 	// The closed epoch is zero unless it waits for its confirmation.
 	confirmed, closed, open epoch
 	balances                balances
-	stopped                 bool // The guest has ended before its epoch did.
+	closing                 bool // The block closed the open epoch, whose end has yet to be executed.
 
-	// owed is the balances, and the withdrawals that are accepted and not yet paid.
+	// owed is the balances, and the withdrawals and refunds that are due and not yet paid.
 	owed, escrow uint64
 }
 
@@ -32,9 +35,49 @@ type epoch struct {
 	number      uint64
 	verdicts    []byte // There is one for each message, and it is 0 if the guest gave none.
 	withdrawals uint32
-	unpaid      uint64         // This is the sum of the accepted withdrawals, less those paid.
+	deposits    []uint64       // These are the amounts of those that have records.
+	refunds     uint64         // This is the sum of those that are not accepted.
+	unpaid      uint64         // This is the sum of the accepted withdrawals and the refunds, less those paid.
 	end         *machine.State // It is nil while the epoch is open.
+
+	// The rest is for a guest other than the built-in one; see changes.go.
+	traced         bool
+	unknown        bool // The state was downloaded, and says nothing sure of its epoch's messages.
+	stopped        bool // The guest has ended before its inbox did.
+	mishandled     error
+	changes        []change
+	placed         int // So many of the changes have their blocks.
+	tooManyChanges bool
 }
+
+func (e *epoch) count(m chain.Message) {
+	if m.Kind == abi.Withdraw {
+		e.withdrawals++
+	} else if m.Refundable() {
+		e.deposits = append(e.deposits, m.Amount)
+	}
+}
+
+// stop is the alarm for a guest that has stopped early, or nil.
+func (e epoch) stop() error {
+	if !e.stopped {
+		return nil
+	}
+	return fmt.Errorf("%w in epoch %d, and handles none of that epoch's later messages", errStopped, e.number)
+}
+
+// executedEpoch finds one of the three epochs, if its verdicts are known.
+func (k kestrel) executedEpoch(number uint64) (epoch, bool) {
+	for _, e := range []epoch{k.confirmed, k.closed, k.open} {
+		if e.number == number && !e.unknown {
+			return e, true
+		}
+	}
+	return epoch{}, false
+}
+
+// isPlain reports whether a chain's guest is the built-in one.
+func isPlain(g *genesis.Genesis) bool { return guest.IsBuiltIn(g.GuestDigest) }
 
 // holding is what an account holds, and the block after which it does.
 func (k kestrel) holding(account chain.Account) holding {
@@ -54,7 +97,8 @@ func (k kestrel) shortfall() error {
 }
 
 var (
-	errFalseConfirmed = errors.New("the ledger has confirmed a false claim")
+	errFalseConfirmed = audit.ErrFalseConfirmed
+	errStopped        = errors.New("Kestrel's program has stopped early")     //nolint:staticcheck // It starts with a name.
 	errUncovered      = errors.New("Kestrel owes more than the escrow holds") //nolint:staticcheck // It starts with a name.
 )
 
@@ -83,32 +127,45 @@ func newExecutor(g *genesis.Genesis, base epoch) (*executor, error) {
 }
 
 func (e *executor) beginAfter(last epoch) (err error) {
-	e.open, e.stopped = epoch{number: last.number + 1}, false
+	e.open, e.closing = epoch{number: last.number + 1, traced: !isPlain(e.genesis)}, false
 	e.live, err = machine.NewLive(last.end, e.genesis.Program, e.genesis.Constants.TraceBits)
 	return err
 }
 
 // execute runs the guest on the open epoch's next messages.
 func (e *executor) execute(ctx context.Context, messages []chain.Hash) error {
-	first, firstWithdrawal := e.live.Messages(), e.open.withdrawals
-	for _, m := range messages {
-		if chain.ParseMessage(m).Kind == abi.Withdraw {
-			e.open.withdrawals++
-		}
+	firstWithdrawal, refunds, run := e.open.withdrawals, e.open.refunds, e.executeAll
+	if e.open.traced {
+		run = e.executeEach
 	}
-	e.live.Append(messages...)
-	if err := e.live.CatchUp(ctx); err != nil {
+	if err := run(ctx, messages); err != nil {
 		return err
 	}
-	e.balances = e.balances.after(e.live)
-	verdicts := machine.Verdicts(e.live, first, e.live.Messages())
-	e.stopped = e.live.Ended()
-	if e.stopped {
-		clear(verdicts) // Some of them are left over from an older epoch.
-	}
-	e.open.verdicts = append(e.open.verdicts, verdicts...)
-	e.open.unpaid = add(e.open.unpaid, accepted(e.live, e.open.number, firstWithdrawal, e.open.withdrawals))
+	e.balances, e.open.stopped = e.balances.after(e.live), e.live.Ended()
+	e.open.unpaid = add(e.open.unpaid, add(e.open.refunds-refunds, accepted(e.live, e.open.number, firstWithdrawal, e.open.withdrawals)))
 	return nil
+}
+
+// executeAll is execute for the built-in guest.
+func (e *executor) executeAll(ctx context.Context, messages []chain.Hash) error {
+	first := e.live.Messages()
+	for _, m := range messages {
+		e.open.count(chain.ParseMessage(m))
+	}
+	e.live.Append(messages...)
+	err := e.live.CatchUp(ctx)
+	e.open.verdicts = append(e.open.verdicts, machine.Verdicts(e.live, first, e.live.Messages())...)
+	return err
+}
+
+// refunded sums up the deposits that their records tell the ledger to refund.
+func (e *epoch) refunded(m machine.Memory) (sum uint64) {
+	for n, amount := range e.deposits {
+		if machine.DepositStatus(m, e.number, uint32(n)) != abi.Accepted {
+			sum += amount
+		}
+	}
+	return sum
 }
 
 // accepted sums up what some of an epoch's records tell the ledger to pay.
@@ -126,12 +183,18 @@ func accepted(m machine.Memory, epoch uint64, first, end uint32) (sum uint64) {
 // endEpoch runs the open epoch to its end, hashes all that it changed, and begins the next.
 func (e *executor) endEpoch(ctx context.Context) error {
 	e.live.CloseInbox()
-	if err := e.live.CatchUp(ctx); err != nil {
+	t := newTracer(e.live, e.balances)
+	if err := t.run(ctx); err != nil {
 		return err
 	}
+	e.open.note(e.live.Messages()+1, chain.Message{}, 0, t.deltas)
 	// A faulty guest may have changed a balance or a record after its last message.
 	e.balances, e.closed = e.balances.after(e.live), e.open
-	e.closed.unpaid = accepted(e.live, e.open.number, 0, e.open.withdrawals)
+	refunds := e.open.refunded(e.live)
+	if refunds != e.open.refunds {
+		e.closed.mishandled = cmp.Or(e.closed.mishandled, fmt.Errorf("%w: it changed a deposit's record later in epoch %d", errMishandled, e.open.number))
+	}
+	e.closed.unpaid = add(refunds, accepted(e.live, e.open.number, 0, e.open.withdrawals))
 	e.closed.end = e.live.End()
 	return e.beginAfter(e.closed)
 }
@@ -182,6 +245,10 @@ func (e *executor) follow(ctx context.Context, b *chain.Block) error {
 			e.confirmed.unpaid = less(e.confirmed.unpaid, p.Amount)
 		}
 	}
+	for _, r := range out.Refunds {
+		e.confirmed.unpaid = less(e.confirmed.unpaid, r.Amount)
+	}
+	e.closing = out.Closed != nil
 	e.reach(b)
 	return nil
 }
@@ -195,15 +262,16 @@ func (e *executor) executeBlock(ctx context.Context, b *chain.Block) error {
 	for i, m := range out.Messages {
 		messages[i] = m.Chunk()
 	}
-	return e.execute(ctx, messages)
+	err := e.execute(ctx, messages)
+	e.open.place(b)
+	return err
 }
 
 func (e *executor) confirm(end chain.StateRoot) {
-	if truth := e.closed.end.Root(); end != truth {
-		e.alarm = fmt.Errorf("%w: epoch %d ends in %s, not in %s", errFalseConfirmed, e.closed.number, truth, end)
-		return
+	e.alarm = audit.Check(e.closed.number, e.closed.end.Root(), end)
+	if e.alarm == nil {
+		e.confirmed, e.closed = e.closed, epoch{}
 	}
-	e.confirmed, e.closed = e.closed, epoch{}
 }
 
 // reach notes that all of a block has been taken in.
@@ -223,5 +291,7 @@ func (e *executor) finish(ctx context.Context, b *chain.Block) error {
 	if b.Outcome.Closed == nil || e.alarm != nil {
 		return nil
 	}
-	return e.endEpoch(ctx)
+	err := e.endEpoch(ctx)
+	e.closed.place(b)
+	return err
 }

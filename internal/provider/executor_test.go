@@ -283,7 +283,7 @@ func TestGivesNoVerdictThatAStoppedGuestLeftFromAnOlderEpoch(t *testing.T) {
 	w := newWorldOf(t, machine.BuildELF(0x10000, machine.ELFSegment{Address: 0x10000, Flags: elf.PF_R | elf.PF_X, Bytes: make([]byte, 4)}))
 	old := w.start.Clone()
 	old.Write(abi.Verdicts, []byte{abi.Accepted})
-	if e := w.executor(w.block(alice, selling(1)), old); !e.stopped || !bytes.Equal(e.open.verdicts, []byte{0}) {
-		t.Errorf("stopped is %t, and the verdicts are %v", e.stopped, e.open.verdicts)
+	if e := w.executor(w.block(alice, selling(1)), old); !e.open.stopped || !bytes.Equal(e.open.verdicts, []byte{stoppedFirst}) {
+		t.Errorf("stopped is %t, and the verdicts are %v", e.open.stopped, e.open.verdicts)
 	}
 }

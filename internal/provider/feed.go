@@ -21,7 +21,7 @@ const (
 	feedPatience = 5 * time.Second
 )
 
-// Feed takes the events from the ledger, which keeps them, and adds the verdicts, which only it knows.
+// Feed takes the events from the ledger, which keeps them, and adds the verdicts and the changes, which only it knows.
 func (w watcher) Feed(ctx context.Context, r *api.FeedRequest) (*api.FeedResponse, error) {
 	var account chain.Key
 	if err := account.UnmarshalText([]byte(r.Key)); err != nil {
@@ -31,16 +31,32 @@ func (w watcher) Feed(ctx context.Context, r *api.FeedRequest) (*api.FeedRespons
 	if err != nil {
 		return nil, err
 	}
-	v, _, err := w.await(ctx, func(v view, _ ledgerHead) bool { return v.height >= feed.Height })
+	plain := isPlain(w.genesis)
+	v, current, err := w.await(ctx, func(v view, _ ledgerHead) bool {
+		return v.height > feed.Height || v.height == feed.Height && (plain || !v.closing)
+	})
 	if err != nil {
 		return nil, err
 	}
-	return feed, addVerdicts(feed, account, r.NewestFirst, func(m *api.MessageID) (*api.VerdictResponse, error) {
+	err = addVerdicts(feed, account, r.NewestFirst, func(m *api.MessageID) (*api.VerdictResponse, error) {
 		if m.Chain != w.chain.String() {
 			return nil, fmt.Errorf("its replica serves chain %s, and it watches %s", m.Chain, w.chain)
 		}
 		return w.verdict(ctx, v, m)
 	})
+	if err != nil || plain {
+		return feed, err
+	}
+	if !current {
+		return nil, connect.NewError(connect.CodeUnavailable, errCatchingUp)
+	}
+	holder, err := w.lookUpAccount(ctx, account)
+	if err != nil {
+		return nil, errBusy()
+	} else if holder == nil {
+		return feed, nil
+	}
+	return feed, w.addChanges(ctx, v, r, chain.Account(holder.Index), feed)
 }
 
 func (w watcher) fetchFeed(ctx context.Context, r *api.FeedRequest) (feed *api.FeedResponse, err error) {
@@ -61,8 +77,12 @@ func (w watcher) fetchFeed(ctx context.Context, r *api.FeedRequest) (feed *api.F
 	case connect.CodeOf(err) == connect.CodeInvalidArgument:
 		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New(refusal.Message()))
 	}
-	// The cause may name addresses that are not for strangers.
-	return nil, connect.NewError(connect.CodeUnavailable, errors.New("it is busy, or cannot reach the ledger"))
+	return nil, errBusy()
+}
+
+// errBusy hides the cause, which may name addresses that are not for strangers.
+func errBusy() error {
+	return connect.NewError(connect.CodeUnavailable, errors.New("it is busy, or cannot reach the ledger"))
 }
 
 // addVerdicts gives a feed's events their verdicts. A program reads oldest first, and credits what

@@ -239,7 +239,7 @@ func (b *brawl) block() {
 	if closed := block.Outcome.Closed; closed != nil {
 		end := b.executor.closed.end
 		b.claim = new(overlay.BlankClaim(b.genesis.Constants, closed.Epoch, end.Root()))
-		for i := range chain.Pages(closed.Withdrawals) {
+		for _, i := range chain.PagesOf(closed.Withdrawals, uint32(len(b.executor.closed.deposits))) {
 			page, path := end.Page(i)
 			b.pages = append(b.pages, chain.PayPage{Epoch: closed.Epoch, Number: i, Page: &page, Path: path})
 		}

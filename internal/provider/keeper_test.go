@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/client"
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
@@ -43,7 +42,6 @@ func TestAWatcherChecksTheEpochsThatItMissedOnceTheirKeeperIsBack(t *testing.T) 
 		lie     bool
 		trusted uint64
 		mayYet  bool
-		open    bool // Bug 563 breaks this case.
 	}{
 		"a restart":                              {away: 3 * time.Second},
 		"a restart, and it lacks the first":      {away: 3 * time.Second, pruned: 1},
@@ -51,14 +49,12 @@ func TestAWatcherChecksTheEpochsThatItMissedOnceTheirKeeperIsBack(t *testing.T) 
 		"a long outage":                          {away: 2 * time.Minute},
 		"a long outage, and a lie has won":       {away: 2 * time.Minute, lie: true},
 		"a long outage, and it has pruned these": {away: 2 * time.Minute, pruned: 2, trusted: 3},
-		"a long outage, and it lacks the first":  {away: 2 * time.Minute, pruned: 1, open: true},
+		"a long outage, and it lacks the first":  {away: 2 * time.Minute, pruned: 1}, // bug 563
+		"the same, and a lie has won":            {away: 2 * time.Minute, pruned: 1, lie: true},
 		"it is gone for good":                    {away: forGood, trusted: 3, mayYet: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			dir, fail := t.TempDir(), t.Errorf
-			if c.open {
-				fail = known.Bug(t, 563).Errorf
-			}
+			dir := t.TempDir()
 			synctest.Test(t, func(t *testing.T) {
 				defer time.Sleep(time.Minute) // The client's probes end.
 				w := newWorld(t)
@@ -80,13 +76,13 @@ func TestAWatcherChecksTheEpochsThatItMissedOnceTheirKeeperIsBack(t *testing.T) 
 					alarmPath: filepath.Join(dir, alarmFile), verdicts: verdictFiles{dir: filepath.Join(dir, verdictsDir)},
 					firstState: func() (*machine.State, error) { return w.start, nil },
 				}
-				p.audit.file.path = filepath.Join(dir, checkpointName)
+				p.checkpoint.path = filepath.Join(dir, checkpointName)
 				ctx, stop := context.WithCancel(t.Context())
 				var tasks sync.WaitGroup
 				defer tasks.Wait()
 				defer stop()
 				tasks.Go(func() { p.keepAuditing(ctx, ledger.Fork(0)) })
-				tasks.Go(func() { p.keepReplaying(ctx, ledger.Fork(0)) })
+				tasks.Go(func() { p.keepCheckpoint(ctx) })
 
 				s := &session{provider: p, book: newBook(0), from: 3, executor: w.executor(head, state)}
 				for second := range 180 {
@@ -99,9 +95,9 @@ func TestAWatcherChecksTheEpochsThatItMissedOnceTheirKeeperIsBack(t *testing.T) 
 				if errors.Is(s.alarm, errFalseConfirmed) != c.lie {
 					t.Fatalf("its alarm is: %v", s.alarm)
 				}
-				trusted, mayYet := p.audit.trustedEpoch(p.current()), p.audit.mayYetJudge(2)
+				trusted, mayYet := p.auditProgress().trustedEpoch(p.current()), p.auditProgress().mayYetExecute(p.current(), 2)
 				if !c.lie && (trusted != c.trusted || mayYet != c.mayYet) {
-					fail("it takes epoch %d on trust; that it may yet judge epoch 2 is %t", trusted, mayYet)
+					t.Errorf("it takes epoch %d on trust; that it may yet judge epoch 2 is %t", trusted, mayYet)
 				}
 			})
 		})

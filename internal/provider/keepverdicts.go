@@ -31,6 +31,36 @@ type heldVerdicts struct {
 type epochVerdicts struct {
 	end      chain.StateRoot
 	statuses []byte
+
+	traced         bool // Otherwise the guest is the built-in one, and there are no changes to keep.
+	changes        []change
+	tooManyChanges bool
+}
+
+func (e epoch) outcome() epochVerdicts {
+	return epochVerdicts{statuses: e.verdicts, traced: e.traced, changes: e.changes, tooManyChanges: e.tooManyChanges}
+}
+
+func (v epochVerdicts) changesOf(account chain.Account) (changes []change, err error) {
+	if v.tooManyChanges {
+		return nil, errTooManyChanges
+	}
+	for _, c := range v.changes {
+		if c.account == account {
+			changes = append(changes, c)
+		}
+	}
+	return changes, nil
+}
+
+func (v epochVerdicts) writeTo(files verdictFiles, epoch uint64) error {
+	files = files.endingIn(v.end)
+	if v.traced {
+		if err := files.ofChanges().write(epoch, encodeChanges(v.changes, v.tooManyChanges)); err != nil {
+			return err
+		}
+	}
+	return files.write(epoch, v.statuses)
 }
 
 func (h *heldVerdicts) get(epoch uint64) (verdicts epochVerdicts, held bool) {
@@ -63,19 +93,27 @@ func (h *heldVerdicts) release(epoch uint64, written chain.StateRoot) bool {
 	return true
 }
 
-// keepVerdicts has a confirmed epoch's verdicts written, and does not wait for the disk.
-func (p *provider) keepVerdicts(epoch uint64, end chain.StateRoot, verdicts []byte) {
+// keepEpoch has what is known of an epoch that has ended written, and does not wait for the disk.
+func (p *provider) keepEpoch(e epoch) {
+	if !e.unknown {
+		verdicts := e.outcome()
+		verdicts.end = e.end.Root()
+		p.keepVerdicts(e.number, verdicts)
+	}
+}
+
+func (p *provider) keepVerdicts(epoch uint64, verdicts epochVerdicts) {
 	p.held.mu.Lock()
 	defer p.held.mu.Unlock()
 	_, queued := p.held.epochs[epoch]
-	if !queued && !p.unwritten.Add(1+len(verdicts)/ordinaryEpoch, func() { p.writeHeld(epoch) }) {
+	if !queued && !p.unwritten.Add(1+(len(verdicts.statuses)+changeSize*len(verdicts.changes))/ordinaryEpoch, func() { p.writeHeld(epoch) }) {
 		p.log.Error("the disk has failed for so long that an epoch's verdicts will be forgotten", "epoch", epoch)
 		return
 	}
 	if p.held.epochs == nil {
 		p.held.epochs = map[uint64]epochVerdicts{}
 	}
-	p.held.epochs[epoch] = epochVerdicts{end, verdicts}
+	p.held.epochs[epoch] = verdicts
 	if len(p.held.epochs) > 1 {
 		p.log.Warn("several epochs' verdicts are waiting for the disk", "epochs", len(p.held.epochs))
 	}
@@ -85,7 +123,7 @@ func (p *provider) keepVerdicts(epoch uint64, end chain.StateRoot, verdicts []by
 func (p *provider) writeHeld(epoch uint64) {
 	for warned := false; !p.held.abandoned.Load(); {
 		verdicts, _ := p.held.get(epoch)
-		err := p.verdicts.endingIn(verdicts.end).write(epoch, verdicts.statuses)
+		err := verdicts.writeTo(p.verdicts, epoch)
 		if err == nil && p.held.release(epoch, verdicts.end) {
 			return
 		}
@@ -115,4 +153,12 @@ func (p *provider) pastVerdict(epoch uint64, end chain.StateRoot, message uint32
 		return 0, nil
 	}
 	return verdicts.statuses[message], nil
+}
+
+// pastChanges finds an account's changes in an epoch that the executor no longer has.
+func (p *provider) pastChanges(epoch uint64, end chain.StateRoot, account chain.Account) ([]change, error) {
+	if verdicts, held := p.held.get(epoch); held && verdicts.end == end {
+		return verdicts.changesOf(account)
+	}
+	return p.verdicts.endingIn(end).ofChanges().readChanges(epoch, account)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+	"github.com/kestrel-bridge/kestrel/internal/vm/audit"
 )
 
 // A file of verdicts may be damaged or deleted long after its epoch was checked. The only older state that a watcher can
@@ -56,30 +57,28 @@ func (m *mending) giveUp(from uint64) {
 	m.wanted.Set(0)
 }
 
-// keepMending returns when ctx ends. It raises no alarm, since the audit has checked these epochs, or will say that it has not.
+// keepMending returns when ctx ends. It reports no lie, since the auditor has checked these epochs, or says that it has not.
 func (p *provider) keepMending(ctx context.Context, ledger *client.Client) {
-	var last epoch
+	var cursor audit.Cursor
 	for ctx.Err() == nil && p.mending.wanted.Await(ctx, func(epoch uint64) bool { return epoch > 0 }) == nil {
-		if last.end == nil {
+		if cursor.End == nil {
 			p.log.Warn("a file of verdicts is damaged or gone, so it executes the chain from its genesis to work them out again")
 		}
 		v, _ := p.view.Get()
-		next, err := p.replayNext(ctx, ledger, last, v)
-		switch {
-		case err == nil && !p.mending.reached(next.number):
-			last = next
+		switch err := (past{p, ledger}).advance(ctx, &cursor, v); {
+		case err == nil && !p.mending.reached(cursor.Epoch):
 			continue
-		case err == nil, errors.Is(err, errOtherStart):
-			last = epoch{}
+		case err == nil, errors.Is(err, audit.ErrOtherStart):
+			cursor = audit.Cursor{}
 		case errors.Is(err, errRestored):
 			p.mending.reached(math.MaxUint64) // The epoch that was wanted has been undone.
-			last = epoch{}
-		case errors.Is(err, errFalseConfirmed), errors.Is(err, client.ErrPruned), errors.Is(err, errNoGenesis):
-			p.log.Warn("cannot work out again the verdicts that its disk has lost", "from_epoch", last.number+1, "error", err)
-			p.mending.giveUp(last.number + 1)
-			last = epoch{}
+			cursor = audit.Cursor{}
+		case unreachable(err):
+			p.log.Warn("cannot work out again the verdicts that its disk has lost", "from_epoch", cursor.Epoch+1, "error", err)
+			p.mending.giveUp(cursor.Epoch + 1)
+			cursor = audit.Cursor{}
 		case ctx.Err() == nil:
-			p.log.Warn("cannot execute an old epoch for its verdicts, and will try again", "epoch", last.number+1, "error", err)
+			p.log.Warn("cannot execute an old epoch for its verdicts, and will try again", "epoch", cursor.Epoch+1, "error", err)
 		}
 		wait.For(ctx, max(p.blockTime(), restartPause))
 	}
@@ -87,15 +86,12 @@ func (p *provider) keepMending(ctx context.Context, ledger *client.Client) {
 
 // mend is called for a message whose verdict the disk has lost. It returns nil if that can never be had again, and otherwise the answer for now.
 func (w watcher) mend(ctx context.Context, v view, m *api.MessageID) error {
-	if gap := w.audit.trusted.Load(); gap != nil && gap == w.audit.hopeless.Load() {
-		return nil
-	}
 	// A sound file also ends before a message that never was, and a stranger must not start a replay by asking about one.
 	said, err := w.lookUpEpoch(ctx, m.Epoch)
 	if err != nil {
-		return connect.NewError(connect.CodeUnavailable, errors.New("it is busy, or cannot reach the ledger"))
+		return errBusy()
 	}
-	if m.Number >= said.GetMessages() || !w.mending.want(m.Epoch, v.confirmed.number-1) {
+	if m.Number >= said.GetMessages() || !w.mending.want(m.Epoch, max(m.Epoch, v.confirmed.number-1)) {
 		return nil
 	}
 	return connect.NewError(connect.CodeUnavailable, fmt.Errorf("has lost the verdicts of epoch %d, and is working them out again", m.Epoch))

@@ -28,8 +28,7 @@ func (w *world) startWatching(dir string, recorded *machine.State, replica http.
 		genesis: w.genesis, ledger: ledger, log: slog.New(slog.DiscardHandler), unwritten: wait.Backlog{Limit: unwrittenEpochs}, firstState: firstState,
 		alarmPath: filepath.Join(dir, alarmFile), verdicts: verdictFiles{dir: filepath.Join(dir, verdictsDir)},
 	}
-	p.audit.file.path = filepath.Join(dir, checkpointName)
-	p.audit.owed.Store(1)
+	p.checkpoint.path = filepath.Join(dir, checkpointName)
 	s := &session{provider: p, book: newBook(0), from: w.ledger.RecordedEpoch(), executor: w.executor(w.block(alice), recorded)}
 	ctx, cancel := context.WithCancel(w.Context())
 	var tasks sync.WaitGroup

@@ -69,14 +69,14 @@ func TestTheVerdictsOfAnUndoneEpochAreNotGiven(t *testing.T) {
 		genesis: &genesis.Genesis{}, verdicts: verdictFiles{dir: t.TempDir()}, log: slog.New(slog.DiscardHandler), unwritten: wait.Backlog{Limit: unwrittenEpochs},
 	}
 	undone, restored, m := chain.StateRoot{1}, chain.StateRoot{2}, &api.MessageID{Epoch: 7}
-	p.keepVerdicts(7, undone, []byte{1})
+	p.keepVerdicts(7, epochVerdicts{end: undone, statuses: []byte{1}})
 	for _, when := range []string{"at once", "once they are written"} {
 		if got, err := (watcher{provider: p}).findVerdict(view{}, m, restored); connect.CodeOf(err) != connect.CodeNotFound {
 			t.Errorf("%s it gives %d, %v", when, got, err)
 		}
 		p.unwritten.Flush(time.Minute)
 	}
-	p.keepVerdicts(7, restored, []byte{2})
+	p.keepVerdicts(7, epochVerdicts{end: restored, statuses: []byte{2}})
 	p.unwritten.Flush(time.Minute)
 	if got, err := (watcher{provider: p}).findVerdict(view{}, m, restored); got != 2 || err != nil {
 		t.Errorf("once it has executed the epoch again it gives %d, %v", got, err)

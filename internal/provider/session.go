@@ -27,6 +27,7 @@ type session struct {
 	handed    uint64    // This is the last epoch whose verdicts were sent to be written.
 	why       error     // This is why a provider is not buying, as it was last logged.
 	uncovered bool      // It has been logged that the escrow does not cover Kestrel.
+	stopped   uint64    // It has been logged that the guest stopped in this epoch.
 }
 
 // session returns only when it cannot go on.
@@ -45,6 +46,7 @@ func (p *provider) followLedger(ctx context.Context) error {
 		return err
 	}
 	go p.fresh.keepAsking(ctx, p.ledger, p.callPatience())
+	go p.keepPace(ctx)
 	if err := s.conclude(ctx); err != nil {
 		return err
 	}
@@ -130,7 +132,13 @@ func (s *session) take(ctx context.Context, b *chain.Block) error {
 	if err := s.conclude(ctx); err != nil {
 		return err
 	}
-	return s.executor.finish(ctx, b)
+	if err := s.executor.finish(ctx, b); err != nil {
+		return err
+	}
+	if b.Outcome.Closed != nil && s.executor.open.traced {
+		s.publish() // A feed waits for what the guest did at the epoch's end.
+	}
+	return nil
 }
 
 // conclude shows what a block has led to, before it does anything that might wait.
@@ -139,9 +147,9 @@ func (s *session) conclude(ctx context.Context) error {
 	if confirmed := s.executor.confirmed; confirmed.number > s.handed {
 		s.handed = confirmed.number
 		s.ends.Store(confirmed.number, confirmed.end.Root())
-		s.keepVerdicts(confirmed.number, confirmed.end.Root(), confirmed.verdicts)
+		s.keepEpoch(confirmed)
 	}
-	found := cmp.Or(s.executor.alarm, s.audit.alarm())
+	found := cmp.Or(s.executor.alarm, s.auditProgress().alarm)
 	newAlarm := s.alarm == nil && found != nil
 	s.alarm = cmp.Or(s.alarm, found)
 	s.publish()
@@ -165,24 +173,26 @@ func (s *session) nearHead() bool { return s.executor.height+s.life/2 >= s.head 
 func (s *session) publish() {
 	k := s.executor.kestrel
 	s.trail = s.trail.to(k.height, k.hash)
-	v := view{heard: time.Now(), unready: cmp.Or(s.alarm, s.audit.doubt(s.from)), kestrel: k, ends: &s.ends, from: s.from, trail: s.trail, claims: s.claims, funds: s.book.funds, totals: s.book.totals}
+	v := view{heard: time.Now(), unready: cmp.Or(s.alarm, s.auditProgress().doubt(s.from)), kestrel: k, ends: &s.ends, from: s.from, trail: s.trail, claims: s.claims, funds: s.book.funds, totals: s.book.totals}
 	if v.unready == nil && (!s.nearHead() || s.buys() && s.book.fundsAt == 0) {
 		v.unready = errCatchingUp
 	}
-	v.doubt = cmp.Or(k.shortfall(), s.claims.doubt(k.height, s.stallTicks()))
-	if v.doubt == nil && k.stopped {
-		v.doubt = fmt.Errorf("the guest has stopped before the end of epoch %d", k.open.number)
-	}
+	v.doubt = cmp.Or(k.shortfall(), s.claims.doubt(k.height, s.stallTicks()), k.open.stop(), k.closed.mishandled, k.open.mishandled)
+	s.noteMishandled(cmp.Or(k.confirmed.mishandled, k.closed.mishandled, k.open.mishandled))
 	s.view.Set(v)
 	s.note(v)
 }
 
-// note logs when the escrow falls short, and when a provider starts or stops buying.
+// note logs when the escrow falls short or the guest stops, and when a provider starts or stops buying.
 func (s *session) note(v view) {
 	if err := v.shortfall(); err != nil && !s.uncovered {
 		s.log.Error("ALARM: the escrow does not cover Kestrel", "height", v.height, "error", err)
 	}
 	s.uncovered = v.uncovered() > 0
+	if err := v.open.stop(); err != nil && s.stopped != v.open.number {
+		s.stopped = v.open.number
+		s.log.Error("ALARM: the guest has stopped", "height", v.height, "error", err)
+	}
 	why := v.whyNotBuying()
 	switch {
 	case !s.buys():

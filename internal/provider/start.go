@@ -54,7 +54,36 @@ func (p *provider) catchUp(ctx context.Context, b *chain.Block) (*executor, erro
 	if err != nil {
 		return nil, err
 	}
-	return e, e.join(ctx, b, closed, open)
+	err = e.join(ctx, b, closed, open)
+	for _, joined := range []*epoch{&e.confirmed, &e.closed, &e.open} {
+		if err == nil {
+			err = p.placeChanges(ctx, joined, b)
+		}
+	}
+	return e, err
+}
+
+// placeChanges reads an epoch's blocks up to the last that was joined, if a feed needs them. An inbox does not say which block brought a message.
+func (p *provider) placeChanges(ctx context.Context, e *epoch, last *chain.Block) error {
+	if !e.needsBlocks() {
+		e.placed = len(e.changes)
+		return nil
+	}
+	answer, err := p.ledger.Epoch(ctx, e.number)
+	if err != nil {
+		return fmt.Errorf("looking up epoch %d: %w", e.number, err)
+	}
+	for b, err := range p.ledger.Follow(ctx, max(answer.Epoch.GetOpened(), 1), client.GameOnly()) {
+		if err != nil {
+			return fmt.Errorf("reading the blocks of epoch %d: %w", e.number, err)
+		}
+		if e.place(b); e.placed == len(e.changes) {
+			break
+		} else if b.Height >= last.Height {
+			return errRestored
+		}
+	}
+	return nil
 }
 
 var errNewerRecord = errors.New("a newer state has been recorded, so the replicas may no longer keep what it was downloading")
@@ -88,7 +117,10 @@ func (p *provider) restore(ctx context.Context, s chain.Standing) (epoch, error)
 		return base, fmt.Errorf("looking up epoch %d: %w", base.number, err)
 	}
 	base.withdrawals = min(answer.Epoch.GetWithdrawals(), chain.MaxEpochMessages)
-	base.verdicts = machine.Verdicts(base.end, 0, min(answer.Epoch.GetMessages(), chain.MaxEpochMessages))
+	// A guest that stops early leaves an older epoch's verdicts in the state.
+	if base.unknown = !isPlain(p.genesis); !base.unknown {
+		base.verdicts = machine.Verdicts(base.end, 0, min(answer.Epoch.GetMessages(), chain.MaxEpochMessages))
+	}
 	return base, nil
 }
 

@@ -13,7 +13,8 @@ import (
 func (r *Replica) Follow(ctx context.Context, request *api.FollowRequest, stream *connect.ServerStream[api.FollowResponse]) error {
 	r.streams.Add(1)
 	defer r.streams.Add(-1)
-	daemon.Dear(ctx) // It may have to read and decode a block of megabytes.
+	stream.ResponseHeader().Set("X-Accel-Buffering", "no") // nginx would otherwise hold blocks back until its buffer was full.
+	daemon.Dear(ctx)                                       // It may have to read and decode a block of megabytes.
 	if err := r.barrier(ctx); err != nil {
 		return err
 	}

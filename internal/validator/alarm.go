@@ -1,13 +1,13 @@
 package validator
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/access/seat"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+	"github.com/kestrel-bridge/kestrel/internal/vm/audit"
 )
 
 // alarmFile holds the evidence, so that a restart does not clear the alarm. An operator does that by deleting it.
@@ -28,7 +28,7 @@ func (e evidence) alarm() error {
 	if len(e.deniedBy) > 0 {
 		return nil
 	}
-	return fmt.Errorf("%w: epoch %d ends in %s, not in %s", ErrFalseConfirmed, e.epoch, e.own, e.confirmed)
+	return audit.Lie{Epoch: e.epoch, Own: e.own, Confirmed: e.confirmed}
 }
 
 // lie names the false end that the evidence is about.

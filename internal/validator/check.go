@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+	"github.com/kestrel-bridge/kestrel/internal/vm/audit"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
@@ -52,7 +53,7 @@ func (f *follower) keepChecking() (owed bool) {
 	// An alarm that an old key's retraction has made void was not cleared by an operator.
 	if lie := f.excused; lie != nil && f.uncleared && wanted == f.hopeless {
 		f.excused = nil
-		f.raiseAlarm(lie.epoch, lie.own, lie.confirmed)
+		f.raiseAlarm(lie.Epoch, lie.Own, lie.Confirmed)
 	}
 	owed = wanted.trusted > 0 && wanted != f.hopeless && f.alarm == nil
 	if f.stopCheck != nil && (!owed || wanted != f.check) {
@@ -93,7 +94,7 @@ func (f *follower) checked(c check, found finding, err error) {
 	case err != nil:
 		f.hopeless, f.excused = c, nil
 		f.log.Warn("cannot check all that it missed, so it takes a state on the ledger's word", "epoch", c.trusted, "error", err)
-	case found.own == found.confirmed:
+	case found.lie == nil:
 		f.log.Info("checked the epochs that it had missed", "up_to", c.trusted)
 		f.rebase(func(b basis) basis {
 			if b.trusted != c.trusted {
@@ -101,11 +102,11 @@ func (f *follower) checked(c check, found finding, err error) {
 			}
 			return basis{found.from.trusted, cmp.Or(b.lie, found.from.lie)}
 		})
-	case nameLie(found.epoch, found.own, found.confirmed) == found.from.lie:
-		f.hopeless, f.excused = c, &found
-		f.log.Warn("has found a false end that it had reported before; if that alarm was cleared, it takes a state on the ledger's word", "false_epoch", found.epoch)
+	case nameLie(found.lie.Epoch, found.lie.Own, found.lie.Confirmed) == found.from.lie:
+		f.hopeless, f.excused = c, found.lie
+		f.log.Warn("has found a false end that it had reported before; if that alarm was cleared, it takes a state on the ledger's word", "false_epoch", found.lie.Epoch)
 	default:
-		f.raiseAlarm(found.epoch, found.own, found.confirmed)
+		f.raiseAlarm(found.lie.Epoch, found.lie.Own, found.lie.Confirmed)
 	}
 }
 
@@ -121,11 +122,10 @@ func (f *follower) rebase(change func(basis) basis) {
 	}
 }
 
-// finding is the last epoch that a check has executed, which is the first whose ends differ if any do.
+// finding is the result of a check.
 type finding struct {
-	epoch          uint64
-	own, confirmed chain.StateRoot
-	from           basis // This is that of the state from which the check began.
+	lie  *audit.Lie // It is nil if every epoch ended as the ledger says.
+	from basis      // This is that of the state from which the check began.
 }
 
 var (
@@ -144,21 +144,29 @@ func (v *Validator) checkUpTo(ctx context.Context, manifest *genesis.Genesis, he
 	if err != nil {
 		return finding{}, err
 	}
-	found := finding{epoch: epoch, from: start.basis}
+	found := finding{from: start.basis}
 	found.from.lie = cmp.Or(held[recorded].lie, start.lie)
 	clear(held) // A long check must not keep states that the loop has let go of.
-	for at := start.State; found.epoch < last && found.own == found.confirmed; {
-		found.epoch++
-		at, err = c.execute(ctx, at, c.annals[recorded-found.epoch].Inbox)
-		if err != nil {
-			return finding{}, fmt.Errorf("executing epoch %d: %w", found.epoch, err)
-		}
-		found.own, found.confirmed = at.Root(), head.Standing.State
-		if found.epoch < recorded {
-			found.confirmed = c.annals[recorded-found.epoch-1].Start
-		}
+	for cursor := (audit.Cursor{Epoch: epoch, End: start.State}); err == nil && cursor.Epoch < last; {
+		err = cursor.Advance(ctx, c.epoch)
 	}
-	return found, nil
+	if lie, ok := errors.AsType[audit.Lie](err); ok {
+		found.lie, err = &lie, nil
+	}
+	return found, err
+}
+
+// epoch is an audit.Source for the epochs of its annals.
+func (c *checker) epoch(_ context.Context, number uint64) (audit.Epoch, error) {
+	back := c.head.Standing.RecordedEpoch() - number
+	annal, end := c.annals[back], c.head.Standing.State
+	if back > 0 {
+		end = c.annals[back-1].Start
+	}
+	execute := func(ctx context.Context, start *machine.State) (*machine.State, error) {
+		return c.execute(ctx, start, annal.Inbox)
+	}
+	return audit.Epoch{Start: annal.Start, End: end, Execute: execute}, nil
 }
 
 // checker is the work of one check.

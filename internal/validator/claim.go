@@ -19,7 +19,6 @@ import (
 // later ones until all who named its inputs have named a later one's, or until most of the replicas have.
 
 // claimFile holds that note. Each claim has two records, newest first: its outcome with reported, and then namedBy.
-// An earlier release wrote and read only the first record, so either release reads the other's file.
 const claimFile = "claim"
 
 // claim is the outcome that the validator expects on an epoch that it has executed.
@@ -27,7 +26,7 @@ type claim struct {
 	seatwire.Outcome
 	// reported names its defeat, once the alarm for that is on the disk. So an operator can clear that alarm.
 	reported chain.Hash
-	// namedBy lists those whose heads have named its inputs, and no later claim's. It is empty if an earlier release wrote the claim.
+	// namedBy lists those whose heads have named its inputs, and no later claim's. It is empty until a head has.
 	namedBy place.Roster
 }
 
@@ -97,12 +96,10 @@ func readClaims(records [][]byte) (cs claims) {
 	for pair := range slices.Chunk(records, 2) {
 		r := wire.NewReader(pair[0])
 		c := claim{Outcome: seatwire.ReadOutcome(r), reported: r.B32()}
-		if r.Done() != nil {
+		if r.Done() != nil || len(pair) < 2 {
 			break
 		}
-		if len(pair) == 2 {
-			c.namedBy = place.ReadRoster(wire.NewReader(pair[1]))
-		}
+		c.namedBy = place.ReadRoster(wire.NewReader(pair[1]))
 		cs = append(cs, c)
 	}
 	return cs

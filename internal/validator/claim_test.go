@@ -14,7 +14,7 @@ func TestAClaimIsKeptUntilThoseWhoNamedItHaveMovedOn(t *testing.T) {
 	outcome := func(epoch uint64) seatwire.Outcome {
 		return seatwire.Outcome{Inputs: seatwire.Inputs{Inbox: chain.Inbox{Epoch: epoch}}}
 	}
-	cs := claims{{Outcome: outcome(1)}} // An earlier release wrote it, so nobody is known to have named it.
+	cs := claims{{Outcome: outcome(1)}} // Nobody is known to have named it.
 	for i, step := range []struct {
 		epoch  uint64
 		places []uint8

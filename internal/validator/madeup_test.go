@@ -2,7 +2,6 @@ package validator_test
 
 import (
 	"context"
-	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
@@ -15,7 +14,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
-	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/validator"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
@@ -121,27 +119,5 @@ func TestAClaimCountsThoughTheOnlyKeyThatNamedItHasBeenReplaced(t *testing.T) {
 		w.block()
 		p = w.start(o)
 		w.expectAlarm(p, "epoch 1 ", "after the new key")
-	})
-}
-
-// Before bug 545 the file had one record, with an outcome and the name of a defeat.
-func TestTheClaimFileOfAnEarlierReleaseIsRead(t *testing.T) {
-	play(t, func(w *world) {
-		o, _ := w.options()
-		w.closeEpoch()
-		var record wire.Writer
-		seatwire.Outcome{Inputs: seatwire.Inputs{Start: w.Standing().State, Inbox: w.Standing().Closed}, End: w.state.Root()}.Write(&record)
-		record.B32(chain.Hash{})
-		p := w.startAfresh()
-		w.blockHoldsTheClaim()
-		w.must(p.Stop())
-		w.beatTheClaim()
-
-		note := validator.OpenCache(o.Disk, o.Seat.Chain, slog.New(slog.DiscardHandler)).Note("claim")
-		note.Set([][]byte{record})
-		if !note.Flush() {
-			w.Fatal("the file was not written")
-		}
-		w.expectAlarm(w.start(o), "epoch 1 ", "on the old disk")
 	})
 }

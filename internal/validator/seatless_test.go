@@ -14,7 +14,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/lab/sparring"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
@@ -224,16 +223,16 @@ func TestAnOldKeyCannotRaiseALastingAlarmInAValidatorWithNoSeat(t *testing.T) { 
 	})
 }
 
-// Only the first check is expected to fail. Once another replica can be reached, the alarm must end.
-func TestAnOldKeyThatHoldsEveryPathCannotRaiseAnAlarm(t *testing.T) {
-	bug := known.Bug(t, 390)
+// While the thief holds every path, the validator hears just what it would if the lie had won. So it must
+// raise the alarm, as the safe side of that doubt, and must end it once another replica can be reached (bug 390).
+func TestAnAlarmThatAnOldKeyRaisesOnEveryPathEndsWithTheFirstOtherReplica(t *testing.T) {
 	play(t, func(w *world) {
 		var cutOff atomic.Bool
 		cutOff.Store(true)
 		p := w.start(w.seatlessBesideAThief(&cutOff))
 		time.Sleep(30 * time.Second)
-		if alarm := p.Status().Alarm; alarm != "" {
-			bug.Errorf("it says that %s", alarm)
+		if s := p.Status(); s.Alarm == "" || s.Agrees || s.MovesSent > 0 {
+			w.Errorf("with only the thief in reach, it says %v", s)
 		}
 		cutOff.Store(false)
 		time.Sleep(30 * time.Second)

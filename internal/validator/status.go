@@ -148,6 +148,7 @@ func (v *Validator) status(o outlook) *api.WatcherStatus {
 		Agrees: o.alarm == nil && !o.lieAhead() && !o.seatless(), TicksLeft: o.ticksLeft(),
 		MovesSent: v.movesSent.Load(), Rebuild: 1, RecoveredHeight: v.recoveredAt.Load(), ReplayedEpochs: o.mostReplayed,
 	}
+	status.Trial = o.manifest != nil && o.manifest.Trial
 	if s := o.Newest.Standing; o.Newest.Serving {
 		status.ConfirmedEpoch = s.Open.Epoch - 1
 		if s.Stage == chain.Disputing {

@@ -6,7 +6,7 @@ import { chooseTip, DEFAULT_MAX_TIP, limitAccountFee, rebidMs, type Market } fro
 import { hashText } from './bytes.js';
 import { dial, Failover, naming, OtherChain, pause, type CallOptions } from './failover.js';
 import { Selling, WORTH_ANOTHER_TRY, type Known, type Terms } from './fast.js';
-import { judge } from './feed.js';
+import { addChanges, agreedVerdict, judge } from './feed.js';
 import { Ledger, Stage } from './gen/ledger_pb.js';
 import type {
   FeedResponse,
@@ -123,12 +123,6 @@ const MAX_STRANGERS_ANSWER = 16 << 10;
 const KEPT_VERDICTS = 1000;
 
 const NO_WATCHER = "no watcher's address was given";
-const REJECTIONS: Record<string, string> = {
-  overdraft: 'the account held less than the amount',
-  overflow: 'the recipient would hold more than an account can',
-  invalid: 'it was not a valid request',
-};
-
 type Queries = Omit<Rpc<typeof Ledger>, 'submit' | 'follow' | 'replica'>;
 type FeedQuery = Parameters<Queries['feed']>[0];
 type Failing<F> = F extends (request: infer Request) => infer Answer ? (request: Request, options?: CallOptions) => Answer : never;
@@ -412,7 +406,17 @@ export class Client {
    * `cursor`. Oldest first it never passes an event that lacks its verdict: the page ends before it, or the call throws.
    */
   async feed(query: FeedQuery, options: CallOptions = {}): Promise<FeedResponse> {
-    return judge(await this.ledger.feed(query, options), query, async (message) => {
+    const feed = await this.ledger.feed(query, options);
+    if (feed.customGuest && this.#watchers.length > 0) {
+      const same = { ...query, cursor: query.cursor || (query.newestFirst ? String(feed.height) : '') };
+      const asked = this.#watchers.map((watcher) => watcher.feed(same, { signal: options.signal, timeoutMs: PATIENCE_MS }));
+      try {
+        return addChanges(feed, same, await Promise.all(asked));
+      } catch (error) {
+        if (!query.newestFirst) throw error;
+      }
+    }
+    return judge(feed, query, async (message) => {
       const name = `${message.epoch} ${message.number}`;
       const verdict = this.#confirmed.get(name) ?? (await this.verdict(message, options));
       if (this.#confirmed.size === KEPT_VERDICTS) this.#confirmed.clear();
@@ -427,15 +431,7 @@ export class Client {
    */
   async verdict(message: MessageID, { signal }: CallOptions = {}): Promise<VerdictResponse> {
     const answers = await Promise.all(this.#watchers.map((watcher) => watcher.verdict(message, { signal, timeoutMs: PATIENCE_MS })));
-    const words = new Set(answers.map((a) => (a.accepted ? '' : Object.hasOwn(REJECTIONS, a.rejection) ? a.rejection : 'invalid')));
-    const [rejection] = words;
-    if (rejection === undefined) throw new Error(NO_WATCHER);
-    if (words.size > 1) throw new Error('the watchers disagree, so one of them lies');
-    const confirmed = answers.every((a) => a.confirmed);
-    const what = rejection ? `Kestrel rejected it: ${REJECTIONS[rejection]}. No money moved.` : 'Kestrel accepted it.';
-    const standing = confirmed
-      ? `Its epoch, ${message.epoch}, is confirmed.`
-      : `That is a watcher's word, and unconfirmed until epoch ${message.epoch} is confirmed.`;
-    return { $typeName: 'kestrel.v1.VerdictResponse', accepted: !rejection, rejection, confirmed, why: `${what} ${standing}` };
+    if (answers.length === 0) throw new Error(NO_WATCHER);
+    return agreedVerdict(message, answers);
   }
 }

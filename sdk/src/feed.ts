@@ -1,11 +1,91 @@
 // Joining Kestrel's verdicts to the ledger's feed, as a watcher's own Feed does.
 
-import { EventKind, type Event, type FeedResponse, type MessageID, type VerdictResponse } from './gen/ledger_pb.js';
+import { create } from '@bufbuild/protobuf';
+
+import { EventKind, EventSchema, type Event, type FeedResponse, type MessageID, type VerdictResponse } from './gen/ledger_pb.js';
 
 /** How many verdicts are asked for at once. */
 const AT_ONCE = 16;
 
-const unjudged = (e: Event) => e.move?.message && !e.verdict && e.kind !== EventKind.SALE && e.kind !== EventKind.PAYOUT;
+const DISAGREE = 'the watchers disagree, so one of them lies';
+const REJECTIONS: Record<string, string> = {
+  overdraft: 'the account held less than the amount',
+  overflow: 'the recipient would hold more than an account can',
+  invalid: 'it was not a valid request',
+  unanswered: 'its program stopped before it had answered, which is a fault in that program',
+};
+const FATES = {
+  none: 'No money moved.',
+  refunded: "The deposit goes back to its sender's ledger balance when its epoch is paid.",
+  lost: "The deposit stays in the escrow, since this chain's program does not provide for refunds. Tell the chain's operator.",
+};
+
+const isMessage = (e: Event) => e.move?.message && ![EventKind.SALE, EventKind.PAYOUT, EventKind.REFUND].includes(e.kind);
+const unjudged = (e: Event) => isMessage(e) && !e.verdict;
+
+function gist(v: VerdictResponse): { rejection: string; fate: keyof typeof FATES } {
+  if (v.accepted) return { rejection: '', fate: 'none' };
+  return {
+    rejection: Object.hasOwn(REJECTIONS, v.rejection) ? v.rejection : 'invalid',
+    fate: v.refunded ? 'refunded' : v.lost ? 'lost' : 'none',
+  };
+}
+
+/** Throws unless one or more watchers all give the same verdict. The words are its own. */
+export function agreedVerdict({ epoch }: MessageID, answers: VerdictResponse[]): VerdictResponse {
+  if (new Set(answers.map((a) => JSON.stringify(gist(a)))).size > 1) throw new Error(DISAGREE);
+  const { rejection, fate } = gist(answers[0]!);
+  const confirmed = answers.every((a) => a.confirmed);
+  const what = rejection ? `Kestrel rejected it: ${REJECTIONS[rejection]}. ${FATES[fate]}` : 'Kestrel accepted it.';
+  const standing = confirmed
+    ? `Its epoch, ${epoch}, is confirmed.`
+    : `That is a watcher's word, and unconfirmed until epoch ${epoch} is confirmed.`;
+  const [refunded, lost] = [fate === 'refunded', fate === 'lost'];
+  return {
+    $typeName: 'kestrel.v1.VerdictResponse',
+    accepted: !rejection,
+    rejection,
+    confirmed,
+    refunded,
+    lost,
+    why: `${what} ${standing}`,
+  };
+}
+
+/** Orders cursors. A height alone stands for the end of its block. */
+function position(cursor: string): bigint {
+  const [, height, index = '4294967295'] = /^(\d+)(?:-(\d+))?$/.exec(cursor) ?? [];
+  if (height === undefined) throw new Error("a watcher's feed has a malformed cursor");
+  return (BigInt(height) << 32n) + BigInt(index);
+}
+
+/**
+ * Puts into a page of the ledger's feed what a custom guest did, given each watcher's answer to the same query.
+ * It throws unless they agree, and cuts the page short where the shortest of theirs ends.
+ */
+export function addChanges(feed: FeedResponse, query: { cursor: string; newestFirst?: boolean }, pages: FeedResponse[]): FeedResponse {
+  const order = (a: { cursor: string }, b: { cursor: string }) =>
+    Number(position(a.cursor) - position(b.cursor)) * (query.newestFirst ? -1 : 1);
+  const end = [feed, ...pages].sort(order)[0]!;
+  const more = feed.more || end !== feed;
+  if (more && query.cursor && order(end, query) <= 0) throw new Error("a watcher's feed does not go on");
+  const within = (e: Event) => order(e, end) <= 0 && (!query.cursor || order(e, query) > 0);
+  const told = pages.map((page) => page.events.filter((e) => within(e) && (isMessage(e) || e.kind === EventKind.ADJUSTMENT)));
+  const sums = told.map((events) => events.map((e) => [e.cursor, e.kind, e.received, e.sent]).join(' '));
+  if (new Set(sums).size > 1) throw new Error(DISAGREE);
+  const events = feed.events.filter(within).map((e) => {
+    if (!isMessage(e)) return e;
+    const theirs = told.flatMap((list) => list.find((other) => other.cursor === e.cursor) ?? []);
+    if (theirs.length < pages.length || theirs.some((other) => !other.verdict))
+      throw new Error(`the watchers give no verdict at ${e.cursor}`);
+    const verdicts = theirs.map((other) => other.verdict!);
+    return { ...e, verdict: e.verdict ?? agreedVerdict(e.move!.message!, verdicts), received: theirs[0]!.received, sent: theirs[0]!.sent };
+  });
+  for (const { kind, cursor, at, received, sent } of told[0]!) {
+    if (kind === EventKind.ADJUSTMENT) events.push(create(EventSchema, { kind, cursor, at, received, sent }));
+  }
+  return { ...feed, events: events.sort(order), cursor: end.cursor, more };
+}
 
 /** Oldest first, it cuts the feed short before the first event that it cannot judge, and throws if nothing is left. */
 export async function judge(

@@ -1,6 +1,6 @@
 // Reading the account's feed, a page at a time. Nothing of it is stored, so every browser shows the same.
 
-import type { Client, Event } from '../src/index.js';
+import { EventKind, type Client, type Event } from '../src/index.js';
 import { idOf, type Entry } from './store.js';
 
 /** How many events a page holds. */
@@ -8,11 +8,13 @@ const PAGE_EVENTS = 12;
 /** For how long the user's last move stays on the first page, whatever has come since. */
 const RESULT_MS = 3_600_000;
 
-/** A saved move as it stands now, however many events it has led to. A stake's return is given the same form. */
+/** A saved move as it stands now, however many events it has led to. A stake's return and an adjustment are given the same form. */
 export interface Item {
   move: Pick<Move, 'id' | 'kind' | 'sender' | 'to' | 'amount' | 'saved' | 'message' | 'withdrawal'> &
-    Partial<Pick<Move, 'fee' | 'tip' | 'playingKey'>>;
+    Partial<Pick<Move, 'fee' | 'tip' | 'playingKey' | 'refund'>>;
   verdict?: Event['verdict'];
+  /** What a call or an adjustment added to the balance in Kestrel. It is negative for a loss. */
+  change?: bigint;
 }
 type Move = NonNullable<Event['move']>;
 
@@ -55,8 +57,10 @@ export class History {
     if (feed.more && !cursor) for (const item of await this.#own(last)) items.set(item.move.id, item);
     if (cursor !== this.#cursors.at(-1)) return false;
     for (const e of feed.events) {
-      const move = e.move ?? { id: e.cursor, kind: 'return', sender: this.key, to: '', amount: e.received, saved: e.at };
-      items.set(move.id, { move, verdict: e.verdict ?? items.get(move.id)?.verdict });
+      const kind = e.kind === EventKind.ADJUSTMENT ? 'adjustment' : 'return';
+      const move = e.move ?? { id: e.cursor, kind, sender: this.key, to: '', amount: e.received + e.sent, saved: e.at };
+      const change = ['call', 'adjustment'].includes(move.kind) ? e.received - e.sent : undefined;
+      items.set(move.id, { move, verdict: e.verdict ?? items.get(move.id)?.verdict, change });
     }
     this.page = { height: feed.height, items: [...items.values()], newer: Boolean(cursor), older: feed.more ? feed.cursor : undefined };
     this.#shown = cursor;

@@ -16,9 +16,15 @@ import (
 func (w *Wallet) Feed(ctx context.Context, key chain.Key, cursor string) error {
 	listed := 0
 	for more := true; more; {
-		answer, err := askOf(ctx, w, w.Ledger.Feed, &api.FeedRequest{Key: key.String(), Cursor: cursor})
+		request := &api.FeedRequest{Key: key.String(), Cursor: cursor}
+		answer, err := askOf(ctx, w, w.Ledger.Feed, request)
 		if err != nil {
 			return err
+		}
+		if answer.CustomGuest && len(w.Watchers) > 0 {
+			if err := w.addChanges(ctx, request, answer); err != nil {
+				return fmt.Errorf("what Kestrel did to the account is not known: %w; to list only what the ledger knows, use --watchers=", err)
+			}
 		}
 		if cursor == "" && answer.Floor > 1 {
 			w.note("The blocks before %d have been pruned.", answer.Floor)

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file ledger.proto.
  */
 export const file_ledger: GenFile = /*@__PURE__*/
-  fileDesc("CgxsZWRnZXIucHJvdG8SCmtlc3RyZWwudjEiIQoNU3VibWl0UmVxdWVzdBIQCghlbnZlbG9wZRgBIAEoDCJYCg5TdWJtaXRSZXNwb25zZRIPCgdyZWZ1c2FsGAEgASgJEiUKCHJlY2VpcHRzGAIgAygLMhMua2VzdHJlbC52MS5SZWNlaXB0Eg4KBmhlaWdodBgDIAEoBCJDCgdSZWNlaXB0EgoKAmlkGAEgASgJEg4KBnJlYXNvbhgCIAEoCRIOCgZoZWlnaHQYAyABKAQSDAoEc2FsdBgEIAEoBCIwCg1Gb2xsb3dSZXF1ZXN0EgwKBGZyb20YASABKAQSEQoJZ2FtZV9vbmx5GAIgASgIIlIKDkZvbGxvd1Jlc3BvbnNlEg0KBWJsb2NrGAEgASgMEgwKBGhlYWQYAiABKAQSFQoNYmxvY2tfdGltZV9tcxgDIAEoBBIMCgRyZXN0GAQgASgNIg8KDVN0YXR1c1JlcXVlc3Qi7gMKDlN0YXR1c1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIMCgRoZWFkGAIgASgJEigKBHRpbWUYAyABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wEg0KBWNoYWluGAQgASgJEgwKBG5hbWUYBSABKAkSKAoJY29uc3RhbnRzGAYgASgLMhUua2VzdHJlbC52MS5Db25zdGFudHMSFQoNZGlzcHV0ZV9ib3VuZBgHIAEoBBISCgpvcGVuX2Vwb2NoGAggASgEEhcKD2NvbmZpcm1lZF9lcG9jaBgJIAEoBBIQCghhY2NvdW50cxgKIAEoDRIOCgZlc2Nyb3cYCyABKAQSDAoEZmVlcxgMIAEoBBINCgVidXJudBgNIAEoBBIVCg11bnBhaWRfZXBvY2hzGA4gAygEEiQKB3Byb2dyYW0YDyABKAsyEy5rZXN0cmVsLnYxLlByb2dyYW0SFgoOcmVjb3JkZWRfZXBvY2gYECABKAQSFQoNYWNjb3VudF9wcmljZRgUIAEoBBIYChByZWZlcmVuY2VfYmxvY2tzGCcgASgEEg0KBWFsYXJtGDIgASgJEiYKCGZvcmVjYXN0GDMgASgLMhQua2VzdHJlbC52MS5Gb3JlY2FzdBINCgV0cmlhbBg8IAEoCCJ9CghGb3JlY2FzdBIgCgVzdGFnZRgBIAEoDjIRLmtlc3RyZWwudjEuU3RhZ2USCwoDd2h5GAIgASgJEhAKCGV4cGVjdGVkGAMgASgEEg4KBmxhdGVzdBgEIAEoBBIPCgdvdmVyZHVlGAUgASgIEg8KB2RlbGF5ZWQYBiABKAgiLAoHUHJvZ3JhbRINCgVlbnRyeRgBIAEoBBISCgpkYXRhX3N0YXJ0GAIgASgEIrQDCglDb25zdGFudHMSFQoNYmxvY2tfdGltZV9ucxgBIAEoBBITCgtibG9ja19tb3ZlcxgCIAEoBBISCgpsYW5lX21vdmVzGAMgASgEEhIKCmxhbmVfYnl0ZXMYBCABKAQSFAoMZXBvY2hfYmxvY2tzGAUgASgEEhIKCnRyYWNlX2JpdHMYBiABKA0SEwoLYmxvY2tfc3RlcHMYByABKAQSHAoUcmVzZXJ2ZWRfd2l0aGRyYXdhbHMYCCABKAQSDQoFc2VhdHMYCSABKAQSEwoLY2xhaW1fcXVvdGEYCiABKAQSDgoGd2luZG93GAsgASgEEhYKDnRpY2tzX3Blcl9tb3ZlGAwgASgEEhkKEWNlbnNvcnNoaXBfYnVkZ2V0GA0gASgEEhYKDmFic2VuY2VfYnVkZ2V0GA4gASgEEgwKBGJvbmQYDyABKAQSEAoIbW92ZV9mZWUYECABKAQSEwoLYWNjb3VudF9mZWUYESABKAQSFQoNbW92ZV9saWZldGltZRgSIAEoBBIUCgxzcGxpdF9sZXZlbHMYEyABKA0SFQoNdW5ib25kX2Jsb2NrcxgUIAEoBCIQCg5SZXBsaWNhUmVxdWVzdCKuAgoPUmVwbGljYVJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIKCgJpZBgCIAEoBBIOCgZsZWFkZXIYAyABKAQSDAoEdGVybRgEIAEoBBIQCghyZXBsaWNhcxgFIAEoDRIRCglnYXRlX29wZW4YBiABKAgSDwoHc2VydmluZxgHIAEoCBILCgN3aHkYCCABKAkSDQoFY2hhaW4YCSABKAkSFQoNYmxvY2tfdGltZV9tcxgKIAEoBBIPCgd3YWl0aW5nGAsgASgEEhEKCXVucmVhY2hlZBgMIAMoBBIeCgRkaXNrGBQgASgLMhAua2VzdHJlbC52MS5EaXNrEg8KB3ZlcnNpb24YKCABKAkSIwoHaG9sZGVycxgpIAMoCzISLmtlc3RyZWwudjEuSG9sZGVyIjoKBkhvbGRlchIPCgdyZXBsaWNhGAEgASgEEhIKCmdlbmVyYXRpb24YAiABKA0SCwoDa2V5GAMgASgJIpgBCgREaXNrEgwKBGxvc3QYASABKAgSFgoOYmxvY2tzX2xhY2tpbmcYAiABKAQSFgoOYmxvY2tzX2ZldGNoZWQYAyABKAQSFAoMZGFtYWdlX2ZvdW5kGAQgASgEEg4KBnNjcnVicxgFIAEoBBINCgVmbG9vchgGIAEoBBIdCgRnYXBzGAcgAygLMg8ua2VzdHJlbC52MS5HYXAiIgoDR2FwEg0KBWZpcnN0GAEgASgEEgwKBGxhc3QYAiABKAQiNgoOQWNjb3VudFJlcXVlc3QSDQoDa2V5GAEgASgJSAASDwoFaW5kZXgYAiABKA1IAEIECgJieSJHCg9BY2NvdW50UmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEiQKB2FjY291bnQYAiABKAsyEy5rZXN0cmVsLnYxLkFjY291bnQiqwEKB0FjY291bnQSCwoDa2V5GAEgASgJEg0KBWluZGV4GAIgASgNEg8KB2JhbGFuY2UYAyABKAQSHgoEc2VhdBgEIAEoCzIQLmtlc3RyZWwudjEuU2VhdBIXCg9mcmVlX3dpdGhkcmF3YWwYBSABKAgSEAoIZXhwb3N1cmUYBiABKAQSEQoJdW5ib25kaW5nGAcgASgEEhUKDXVuYm9uZGluZ19kdWUYCCABKAQiZgoEU2VhdBILCgNrZXkYASABKAkSDQoFaW5kZXgYAiABKA0SDQoFc3Rha2UYAyABKAQSDgoGbG9ja2VkGAQgASgEEg4KBmNsYWltcxgFIAEoBBITCgtwbGF5aW5nX2tleRgGIAEoCSIOCgxTZWF0c1JlcXVlc3QiQAoNU2VhdHNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSHwoFc2VhdHMYAiADKAsyEC5rZXN0cmVsLnYxLlNlYXQiHgoMRXBvY2hSZXF1ZXN0Eg4KBm51bWJlchgBIAEoBCJBCg1FcG9jaFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIgCgVlcG9jaBgCIAEoCzIRLmtlc3RyZWwudjEuRXBvY2giqgIKBUVwb2NoEg4KBm51bWJlchgBIAEoBBIOCgZvcGVuZWQYAiABKAQSDgoGY2xvc2VkGAMgASgEEhEKCWNvbmZpcm1lZBgEIAEoBBIQCghtZXNzYWdlcxgFIAEoDRITCgt3aXRoZHJhd2FscxgGIAEoDRINCgVzdGFydBgHIAEoCRINCgVpbmJveBgIIAEoCRIMCgRzcGFuGAkgASgJEgsKA2VuZBgKIAEoCRIQCghjbGFpbWFudBgLIAEoCRIUCgx1bnBhaWRfcGFnZXMYDCADKA0SDAoEcGFpZBgNIAEoBBIOCgZjbGFpbXMYDiABKA0SEAoIcmVjb3JkZWQYDyABKAQSJgoIZm9yZWNhc3QYMiABKAsyFC5rZXN0cmVsLnYxLkZvcmVjYXN0IhoKC0dhbWVSZXF1ZXN0EgsKA2VuZBgBIAEoCSI+CgxHYW1lUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEh4KBGdhbWUYAiABKAsyEC5rZXN0cmVsLnYxLkdhbWUijAEKBEdhbWUSDQoFZXBvY2gYASABKAQSDQoFdGlja3MYAiABKAQSEgoKZW50cnlfb3BlbhgDIAEoCBIhCgZjbGFpbXMYBCADKAsyES5rZXN0cmVsLnYxLkNsYWltEg0KBW5vZGVzGAUgASgEEiAKBXRhbGx5GAYgASgLMhEua2VzdHJlbC52MS5UYWxseSJMCgVUYWxseRIPCgdjbGFpbWVkGAEgASgIEg0KBXRvdGFsGAIgASgEEg4KBnJpdmFscxgDIAEoDRITCgtyaXZhbF90b3RhbBgEIAEoBCJUCgVDbGFpbRIMCgRzcGFuGAEgASgJEgsKA2VuZBgCIAEoCRIQCghjbGFpbWFudBgDIAEoCRINCgV0b3RhbBgEIAEoBBIPCgdyZWZ1dGVkGAUgASgIIkwKC01vdmVSZXF1ZXN0EgoKAmlkGAEgASgJEg4KBmV4cGlyeRgCIAEoBBIOCgZzZW5kZXIYAyABKAkSEQoJcmVmZXJlbmNlGAQgASgJIj4KDE1vdmVSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSHgoEbW92ZRgCIAEoCzIQLmtlc3RyZWwudjEuTW92ZSKzAgoETW92ZRIKCgJpZBgBIAEoCRIMCgRraW5kGAIgASgJEg4KBnNlbmRlchgDIAEoCRIKCgJ0bxgEIAEoCRIOCgZhbW91bnQYBSABKAQSIQoFc2F2ZWQYBiABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBImCgdtZXNzYWdlGAcgASgLMhUua2VzdHJlbC52MS5NZXNzYWdlSUQSKgoKd2l0aGRyYXdhbBgIIAEoCzIWLmtlc3RyZWwudjEuV2l0aGRyYXdhbBILCgNmZWUYCSABKAQSCwoDdGlwGAogASgEEhMKC3BsYXlpbmdfa2V5GAsgASgJEhEKCXJlZmVyZW5jZRgkIAEoCRIOCgZpbnRlbnQYJSABKAkSDAoEc2FsdBgmIAEoBBIOCgZleHBpcnkYJyABKAQiOQoJTWVzc2FnZUlEEg0KBWNoYWluGAEgASgJEg0KBWVwb2NoGAIgASgEEg4KBm51bWJlchgDIAEoDSIvChFXaXRoZHJhd2FsUmVxdWVzdBIKCgJpZBgBIAEoCRIOCgZleHBpcnkYAiABKAQiUAoSV2l0aGRyYXdhbFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIqCgp3aXRoZHJhd2FsGAIgASgLMhYua2VzdHJlbC52MS5XaXRoZHJhd2FsIkAKEldpdGhkcmF3YWxzUmVxdWVzdBILCgNrZXkYASABKAkSDQoFbGltaXQYAiABKA0SDgoGYmVmb3JlGAMgASgJIm8KE1dpdGhkcmF3YWxzUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEisKC3dpdGhkcmF3YWxzGAIgAygLMhYua2VzdHJlbC52MS5XaXRoZHJhd2FsEgwKBG1vcmUYAyABKAgSDQoFZmxvb3IYBCABKAQingQKCldpdGhkcmF3YWwSCgoCaWQYASABKAkSDgoGc2VuZGVyGAIgASgJEgoKAnRvGAMgASgJEg4KBmFtb3VudBgEIAEoBBINCgVlcG9jaBgFIAEoBBIOCgZudW1iZXIYBiABKA0SDAoEcGFnZRgHIAEoDRIgCgVzdGFnZRgIIAEoDjIRLmtlc3RyZWwudjEuU3RhZ2USEQoJcmVqZWN0aW9uGAkgASgJEgsKA3doeRgKIAEoCRIhCgVzYXZlZBgLIAEoCzISLmtlc3RyZWwudjEuTW9tZW50EiIKBmNsb3NlZBgMIAEoCzISLmtlc3RyZWwudjEuTW9tZW50EiUKCWNvbmZpcm1lZBgNIAEoCzISLmtlc3RyZWwudjEuTW9tZW50EiMKB3NldHRsZWQYDiABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIkCghleHBlY3RlZBgPIAEoCzISLmtlc3RyZWwudjEuTW9tZW50EiIKBmxhdGVzdBgQIAEoCzISLmtlc3RyZWwudjEuTW9tZW50Eg8KB292ZXJkdWUYESABKAgSHgoEc2FsZRgUIAEoCzIQLmtlc3RyZWwudjEuU2FsZRIPCgdkZWxheWVkGDIgASgIEiIKBnBheW91dBgzIAEoCzISLmtlc3RyZWwudjEuUGF5b3V0EiYKB21lc3NhZ2UYNCABKAsyFS5rZXN0cmVsLnYxLk1lc3NhZ2VJRCIkCgZQYXlvdXQSCgoCdG8YASABKAkSDgoGYW1vdW50GAIgASgEIjUKBFNhbGUSDQoFYnV5ZXIYASABKAkSDQoFcHJpY2UYAiABKAQSDwoHYXJyaXZlZBgDIAEoBCJPCgtGZWVkUmVxdWVzdBILCgNrZXkYASABKAkSDQoFbGltaXQYAiABKA0SDgoGY3Vyc29yGAMgASgJEhQKDG5ld2VzdF9maXJzdBgEIAEoCCJuCgxGZWVkUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEiEKBmV2ZW50cxgCIAMoCzIRLmtlc3RyZWwudjEuRXZlbnQSDAoEbW9yZRgDIAEoCBIOCgZjdXJzb3IYBCABKAkSDQoFZmxvb3IYBSABKAQi8QEKBUV2ZW50Eg4KBmN1cnNvchgBIAEoCRIjCgRraW5kGAIgASgOMhUua2VzdHJlbC52MS5FdmVudEtpbmQSHgoCYXQYAyABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIeCgRtb3ZlGAQgASgLMhAua2VzdHJlbC52MS5Nb3ZlEhAKCHJlY2VpdmVkGAUgASgEEgwKBHNlbnQYBiABKAQSLAoHdmVyZGljdBgHIAEoCzIbLmtlc3RyZWwudjEuVmVyZGljdFJlc3BvbnNlEhEKCWxlZGdlcl9pbhgIIAEoBBISCgpsZWRnZXJfb3V0GAkgASgEIlYKD1ZlcmRpY3RSZXNwb25zZRIQCghhY2NlcHRlZBgBIAEoCBIRCglyZWplY3Rpb24YAiABKAkSEQoJY29uZmlybWVkGAMgASgIEgsKA3doeRgEIAEoCSIOCgxSYXRlc1JlcXVlc3QiVQoNUmF0ZXNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSDAoEc2xvdBgCIAEoBBIRCgljYWxsX3VuaXQYAyABKAQSEwoLdXJnZW50X3Nsb3QYBCABKAQiQgoGTW9tZW50Eg4KBmhlaWdodBgBIAEoBBIoCgR0aW1lGAIgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcCqPAQoFU3RhZ2USFQoRU1RBR0VfVU5TUEVDSUZJRUQQABIPCgtTVEFHRV9TQVZFRBABEhEKDVNUQUdFX0NMQUlNRUQQAhISCg5TVEFHRV9ESVNQVVRFRBADEhMKD1NUQUdFX0NPTkZJUk1FRBAEEg4KClNUQUdFX1BBSUQQBRISCg5TVEFHRV9SRUpFQ1RFRBAGKuQBCglFdmVudEtpbmQSGgoWRVZFTlRfS0lORF9VTlNQRUNJRklFRBAAEhYKEkVWRU5UX0tJTkRfUEFZTUVOVBABEhYKEkVWRU5UX0tJTkRfREVQT1NJVBACEhcKE0VWRU5UX0tJTkRfVFJBTlNGRVIQAxIZChVFVkVOVF9LSU5EX1dJVEhEUkFXQUwQBBITCg9FVkVOVF9LSU5EX1NBTEUQBRIVChFFVkVOVF9LSU5EX1BBWU9VVBAGEhQKEEVWRU5UX0tJTkRfT1RIRVIQBxIVChFFVkVOVF9LSU5EX1JFVFVSThAIMt0GCgZMZWRnZXISPwoGU3VibWl0Ehkua2VzdHJlbC52MS5TdWJtaXRSZXF1ZXN0Ghoua2VzdHJlbC52MS5TdWJtaXRSZXNwb25zZRJBCgZGb2xsb3cSGS5rZXN0cmVsLnYxLkZvbGxvd1JlcXVlc3QaGi5rZXN0cmVsLnYxLkZvbGxvd1Jlc3BvbnNlMAESPwoGU3RhdHVzEhkua2VzdHJlbC52MS5TdGF0dXNSZXF1ZXN0Ghoua2VzdHJlbC52MS5TdGF0dXNSZXNwb25zZRJCCgdSZXBsaWNhEhoua2VzdHJlbC52MS5SZXBsaWNhUmVxdWVzdBobLmtlc3RyZWwudjEuUmVwbGljYVJlc3BvbnNlEkIKB0FjY291bnQSGi5rZXN0cmVsLnYxLkFjY291bnRSZXF1ZXN0Ghsua2VzdHJlbC52MS5BY2NvdW50UmVzcG9uc2USPAoFU2VhdHMSGC5rZXN0cmVsLnYxLlNlYXRzUmVxdWVzdBoZLmtlc3RyZWwudjEuU2VhdHNSZXNwb25zZRI8CgVFcG9jaBIYLmtlc3RyZWwudjEuRXBvY2hSZXF1ZXN0Ghkua2VzdHJlbC52MS5FcG9jaFJlc3BvbnNlEjkKBEdhbWUSFy5rZXN0cmVsLnYxLkdhbWVSZXF1ZXN0Ghgua2VzdHJlbC52MS5HYW1lUmVzcG9uc2USOQoETW92ZRIXLmtlc3RyZWwudjEuTW92ZVJlcXVlc3QaGC5rZXN0cmVsLnYxLk1vdmVSZXNwb25zZRJLCgpXaXRoZHJhd2FsEh0ua2VzdHJlbC52MS5XaXRoZHJhd2FsUmVxdWVzdBoeLmtlc3RyZWwudjEuV2l0aGRyYXdhbFJlc3BvbnNlEk4KC1dpdGhkcmF3YWxzEh4ua2VzdHJlbC52MS5XaXRoZHJhd2Fsc1JlcXVlc3QaHy5rZXN0cmVsLnYxLldpdGhkcmF3YWxzUmVzcG9uc2USOQoERmVlZBIXLmtlc3RyZWwudjEuRmVlZFJlcXVlc3QaGC5rZXN0cmVsLnYxLkZlZWRSZXNwb25zZRI8CgVSYXRlcxIYLmtlc3RyZWwudjEuUmF0ZXNSZXF1ZXN0Ghkua2VzdHJlbC52MS5SYXRlc1Jlc3BvbnNlQidaJWdpdGh1Yi5jb20va2VzdHJlbC1icmlkZ2Uva2VzdHJlbC9hcGliBnByb3RvMw", [file_google_protobuf_timestamp]);
+  fileDesc("CgxsZWRnZXIucHJvdG8SCmtlc3RyZWwudjEiIQoNU3VibWl0UmVxdWVzdBIQCghlbnZlbG9wZRgBIAEoDCJYCg5TdWJtaXRSZXNwb25zZRIPCgdyZWZ1c2FsGAEgASgJEiUKCHJlY2VpcHRzGAIgAygLMhMua2VzdHJlbC52MS5SZWNlaXB0Eg4KBmhlaWdodBgDIAEoBCJDCgdSZWNlaXB0EgoKAmlkGAEgASgJEg4KBnJlYXNvbhgCIAEoCRIOCgZoZWlnaHQYAyABKAQSDAoEc2FsdBgEIAEoBCIwCg1Gb2xsb3dSZXF1ZXN0EgwKBGZyb20YASABKAQSEQoJZ2FtZV9vbmx5GAIgASgIIlIKDkZvbGxvd1Jlc3BvbnNlEg0KBWJsb2NrGAEgASgMEgwKBGhlYWQYAiABKAQSFQoNYmxvY2tfdGltZV9tcxgDIAEoBBIMCgRyZXN0GAQgASgNIg8KDVN0YXR1c1JlcXVlc3Qi7gMKDlN0YXR1c1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIMCgRoZWFkGAIgASgJEigKBHRpbWUYAyABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wEg0KBWNoYWluGAQgASgJEgwKBG5hbWUYBSABKAkSKAoJY29uc3RhbnRzGAYgASgLMhUua2VzdHJlbC52MS5Db25zdGFudHMSFQoNZGlzcHV0ZV9ib3VuZBgHIAEoBBISCgpvcGVuX2Vwb2NoGAggASgEEhcKD2NvbmZpcm1lZF9lcG9jaBgJIAEoBBIQCghhY2NvdW50cxgKIAEoDRIOCgZlc2Nyb3cYCyABKAQSDAoEZmVlcxgMIAEoBBINCgVidXJudBgNIAEoBBIVCg11bnBhaWRfZXBvY2hzGA4gAygEEiQKB3Byb2dyYW0YDyABKAsyEy5rZXN0cmVsLnYxLlByb2dyYW0SFgoOcmVjb3JkZWRfZXBvY2gYECABKAQSFQoNYWNjb3VudF9wcmljZRgUIAEoBBIYChByZWZlcmVuY2VfYmxvY2tzGCcgASgEEg0KBWFsYXJtGDIgASgJEiYKCGZvcmVjYXN0GDMgASgLMhQua2VzdHJlbC52MS5Gb3JlY2FzdBINCgV0cmlhbBg8IAEoCCJ9CghGb3JlY2FzdBIgCgVzdGFnZRgBIAEoDjIRLmtlc3RyZWwudjEuU3RhZ2USCwoDd2h5GAIgASgJEhAKCGV4cGVjdGVkGAMgASgEEg4KBmxhdGVzdBgEIAEoBBIPCgdvdmVyZHVlGAUgASgIEg8KB2RlbGF5ZWQYBiABKAgiPgoHUHJvZ3JhbRINCgVlbnRyeRgBIAEoBBISCgpkYXRhX3N0YXJ0GAIgASgEEhAKCGNvbnRyYWN0GAMgASgNIrQDCglDb25zdGFudHMSFQoNYmxvY2tfdGltZV9ucxgBIAEoBBITCgtibG9ja19tb3ZlcxgCIAEoBBISCgpsYW5lX21vdmVzGAMgASgEEhIKCmxhbmVfYnl0ZXMYBCABKAQSFAoMZXBvY2hfYmxvY2tzGAUgASgEEhIKCnRyYWNlX2JpdHMYBiABKA0SEwoLYmxvY2tfc3RlcHMYByABKAQSHAoUcmVzZXJ2ZWRfd2l0aGRyYXdhbHMYCCABKAQSDQoFc2VhdHMYCSABKAQSEwoLY2xhaW1fcXVvdGEYCiABKAQSDgoGd2luZG93GAsgASgEEhYKDnRpY2tzX3Blcl9tb3ZlGAwgASgEEhkKEWNlbnNvcnNoaXBfYnVkZ2V0GA0gASgEEhYKDmFic2VuY2VfYnVkZ2V0GA4gASgEEgwKBGJvbmQYDyABKAQSEAoIbW92ZV9mZWUYECABKAQSEwoLYWNjb3VudF9mZWUYESABKAQSFQoNbW92ZV9saWZldGltZRgSIAEoBBIUCgxzcGxpdF9sZXZlbHMYEyABKA0SFQoNdW5ib25kX2Jsb2NrcxgUIAEoBCIQCg5SZXBsaWNhUmVxdWVzdCKuAgoPUmVwbGljYVJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIKCgJpZBgCIAEoBBIOCgZsZWFkZXIYAyABKAQSDAoEdGVybRgEIAEoBBIQCghyZXBsaWNhcxgFIAEoDRIRCglnYXRlX29wZW4YBiABKAgSDwoHc2VydmluZxgHIAEoCBILCgN3aHkYCCABKAkSDQoFY2hhaW4YCSABKAkSFQoNYmxvY2tfdGltZV9tcxgKIAEoBBIPCgd3YWl0aW5nGAsgASgEEhEKCXVucmVhY2hlZBgMIAMoBBIeCgRkaXNrGBQgASgLMhAua2VzdHJlbC52MS5EaXNrEg8KB3ZlcnNpb24YKCABKAkSIwoHaG9sZGVycxgpIAMoCzISLmtlc3RyZWwudjEuSG9sZGVyIjoKBkhvbGRlchIPCgdyZXBsaWNhGAEgASgEEhIKCmdlbmVyYXRpb24YAiABKA0SCwoDa2V5GAMgASgJIpgBCgREaXNrEgwKBGxvc3QYASABKAgSFgoOYmxvY2tzX2xhY2tpbmcYAiABKAQSFgoOYmxvY2tzX2ZldGNoZWQYAyABKAQSFAoMZGFtYWdlX2ZvdW5kGAQgASgEEg4KBnNjcnVicxgFIAEoBBINCgVmbG9vchgGIAEoBBIdCgRnYXBzGAcgAygLMg8ua2VzdHJlbC52MS5HYXAiIgoDR2FwEg0KBWZpcnN0GAEgASgEEgwKBGxhc3QYAiABKAQiNgoOQWNjb3VudFJlcXVlc3QSDQoDa2V5GAEgASgJSAASDwoFaW5kZXgYAiABKA1IAEIECgJieSJHCg9BY2NvdW50UmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEiQKB2FjY291bnQYAiABKAsyEy5rZXN0cmVsLnYxLkFjY291bnQiqwEKB0FjY291bnQSCwoDa2V5GAEgASgJEg0KBWluZGV4GAIgASgNEg8KB2JhbGFuY2UYAyABKAQSHgoEc2VhdBgEIAEoCzIQLmtlc3RyZWwudjEuU2VhdBIXCg9mcmVlX3dpdGhkcmF3YWwYBSABKAgSEAoIZXhwb3N1cmUYBiABKAQSEQoJdW5ib25kaW5nGAcgASgEEhUKDXVuYm9uZGluZ19kdWUYCCABKAQiZgoEU2VhdBILCgNrZXkYASABKAkSDQoFaW5kZXgYAiABKA0SDQoFc3Rha2UYAyABKAQSDgoGbG9ja2VkGAQgASgEEg4KBmNsYWltcxgFIAEoBBITCgtwbGF5aW5nX2tleRgGIAEoCSIOCgxTZWF0c1JlcXVlc3QiQAoNU2VhdHNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSHwoFc2VhdHMYAiADKAsyEC5rZXN0cmVsLnYxLlNlYXQiHgoMRXBvY2hSZXF1ZXN0Eg4KBm51bWJlchgBIAEoBCJBCg1FcG9jaFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIgCgVlcG9jaBgCIAEoCzIRLmtlc3RyZWwudjEuRXBvY2giqgIKBUVwb2NoEg4KBm51bWJlchgBIAEoBBIOCgZvcGVuZWQYAiABKAQSDgoGY2xvc2VkGAMgASgEEhEKCWNvbmZpcm1lZBgEIAEoBBIQCghtZXNzYWdlcxgFIAEoDRITCgt3aXRoZHJhd2FscxgGIAEoDRINCgVzdGFydBgHIAEoCRINCgVpbmJveBgIIAEoCRIMCgRzcGFuGAkgASgJEgsKA2VuZBgKIAEoCRIQCghjbGFpbWFudBgLIAEoCRIUCgx1bnBhaWRfcGFnZXMYDCADKA0SDAoEcGFpZBgNIAEoBBIOCgZjbGFpbXMYDiABKA0SEAoIcmVjb3JkZWQYDyABKAQSJgoIZm9yZWNhc3QYMiABKAsyFC5rZXN0cmVsLnYxLkZvcmVjYXN0IhoKC0dhbWVSZXF1ZXN0EgsKA2VuZBgBIAEoCSI+CgxHYW1lUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEh4KBGdhbWUYAiABKAsyEC5rZXN0cmVsLnYxLkdhbWUijAEKBEdhbWUSDQoFZXBvY2gYASABKAQSDQoFdGlja3MYAiABKAQSEgoKZW50cnlfb3BlbhgDIAEoCBIhCgZjbGFpbXMYBCADKAsyES5rZXN0cmVsLnYxLkNsYWltEg0KBW5vZGVzGAUgASgEEiAKBXRhbGx5GAYgASgLMhEua2VzdHJlbC52MS5UYWxseSJMCgVUYWxseRIPCgdjbGFpbWVkGAEgASgIEg0KBXRvdGFsGAIgASgEEg4KBnJpdmFscxgDIAEoDRITCgtyaXZhbF90b3RhbBgEIAEoBCJUCgVDbGFpbRIMCgRzcGFuGAEgASgJEgsKA2VuZBgCIAEoCRIQCghjbGFpbWFudBgDIAEoCRINCgV0b3RhbBgEIAEoBBIPCgdyZWZ1dGVkGAUgASgIIkwKC01vdmVSZXF1ZXN0EgoKAmlkGAEgASgJEg4KBmV4cGlyeRgCIAEoBBIOCgZzZW5kZXIYAyABKAkSEQoJcmVmZXJlbmNlGAQgASgJIj4KDE1vdmVSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSHgoEbW92ZRgCIAEoCzIQLmtlc3RyZWwudjEuTW92ZSLrAgoETW92ZRIKCgJpZBgBIAEoCRIMCgRraW5kGAIgASgJEg4KBnNlbmRlchgDIAEoCRIKCgJ0bxgEIAEoCRIOCgZhbW91bnQYBSABKAQSIQoFc2F2ZWQYBiABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBImCgdtZXNzYWdlGAcgASgLMhUua2VzdHJlbC52MS5NZXNzYWdlSUQSKgoKd2l0aGRyYXdhbBgIIAEoCzIWLmtlc3RyZWwudjEuV2l0aGRyYXdhbBILCgNmZWUYCSABKAQSCwoDdGlwGAogASgEEhMKC3BsYXlpbmdfa2V5GAsgASgJEhEKCXJlZmVyZW5jZRgkIAEoCRIOCgZpbnRlbnQYJSABKAkSDAoEc2FsdBgmIAEoBBIOCgZleHBpcnkYJyABKAQSEgoKcmVmdW5kYWJsZRgeIAEoCBIiCgZyZWZ1bmQYHyABKAsyEi5rZXN0cmVsLnYxLlJlZnVuZCJICgZSZWZ1bmQSHgoCYXQYASABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIRCglyZWplY3Rpb24YAiABKAkSCwoDd2h5GAMgASgJIjkKCU1lc3NhZ2VJRBINCgVjaGFpbhgBIAEoCRINCgVlcG9jaBgCIAEoBBIOCgZudW1iZXIYAyABKA0iLwoRV2l0aGRyYXdhbFJlcXVlc3QSCgoCaWQYASABKAkSDgoGZXhwaXJ5GAIgASgEIlAKEldpdGhkcmF3YWxSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSKgoKd2l0aGRyYXdhbBgCIAEoCzIWLmtlc3RyZWwudjEuV2l0aGRyYXdhbCJAChJXaXRoZHJhd2Fsc1JlcXVlc3QSCwoDa2V5GAEgASgJEg0KBWxpbWl0GAIgASgNEg4KBmJlZm9yZRgDIAEoCSJvChNXaXRoZHJhd2Fsc1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIrCgt3aXRoZHJhd2FscxgCIAMoCzIWLmtlc3RyZWwudjEuV2l0aGRyYXdhbBIMCgRtb3JlGAMgASgIEg0KBWZsb29yGAQgASgEIp4ECgpXaXRoZHJhd2FsEgoKAmlkGAEgASgJEg4KBnNlbmRlchgCIAEoCRIKCgJ0bxgDIAEoCRIOCgZhbW91bnQYBCABKAQSDQoFZXBvY2gYBSABKAQSDgoGbnVtYmVyGAYgASgNEgwKBHBhZ2UYByABKA0SIAoFc3RhZ2UYCCABKA4yES5rZXN0cmVsLnYxLlN0YWdlEhEKCXJlamVjdGlvbhgJIAEoCRILCgN3aHkYCiABKAkSIQoFc2F2ZWQYCyABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIiCgZjbG9zZWQYDCABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIlCgljb25maXJtZWQYDSABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIjCgdzZXR0bGVkGA4gASgLMhIua2VzdHJlbC52MS5Nb21lbnQSJAoIZXhwZWN0ZWQYDyABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIiCgZsYXRlc3QYECABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIPCgdvdmVyZHVlGBEgASgIEh4KBHNhbGUYFCABKAsyEC5rZXN0cmVsLnYxLlNhbGUSDwoHZGVsYXllZBgyIAEoCBIiCgZwYXlvdXQYMyABKAsyEi5rZXN0cmVsLnYxLlBheW91dBImCgdtZXNzYWdlGDQgASgLMhUua2VzdHJlbC52MS5NZXNzYWdlSUQiJAoGUGF5b3V0EgoKAnRvGAEgASgJEg4KBmFtb3VudBgCIAEoBCI1CgRTYWxlEg0KBWJ1eWVyGAEgASgJEg0KBXByaWNlGAIgASgEEg8KB2Fycml2ZWQYAyABKAQiTwoLRmVlZFJlcXVlc3QSCwoDa2V5GAEgASgJEg0KBWxpbWl0GAIgASgNEg4KBmN1cnNvchgDIAEoCRIUCgxuZXdlc3RfZmlyc3QYBCABKAgihAEKDEZlZWRSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSIQoGZXZlbnRzGAIgAygLMhEua2VzdHJlbC52MS5FdmVudBIMCgRtb3JlGAMgASgIEg4KBmN1cnNvchgEIAEoCRINCgVmbG9vchgFIAEoBBIUCgxjdXN0b21fZ3Vlc3QYBiABKAgi8QEKBUV2ZW50Eg4KBmN1cnNvchgBIAEoCRIjCgRraW5kGAIgASgOMhUua2VzdHJlbC52MS5FdmVudEtpbmQSHgoCYXQYAyABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIeCgRtb3ZlGAQgASgLMhAua2VzdHJlbC52MS5Nb3ZlEhAKCHJlY2VpdmVkGAUgASgEEgwKBHNlbnQYBiABKAQSLAoHdmVyZGljdBgHIAEoCzIbLmtlc3RyZWwudjEuVmVyZGljdFJlc3BvbnNlEhEKCWxlZGdlcl9pbhgIIAEoBBISCgpsZWRnZXJfb3V0GAkgASgEInYKD1ZlcmRpY3RSZXNwb25zZRIQCghhY2NlcHRlZBgBIAEoCBIRCglyZWplY3Rpb24YAiABKAkSEQoJY29uZmlybWVkGAMgASgIEgsKA3doeRgEIAEoCRIQCghyZWZ1bmRlZBgFIAEoCBIMCgRsb3N0GAYgASgIIg4KDFJhdGVzUmVxdWVzdCJVCg1SYXRlc1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIMCgRzbG90GAIgASgEEhEKCWNhbGxfdW5pdBgDIAEoBBITCgt1cmdlbnRfc2xvdBgEIAEoBCJCCgZNb21lbnQSDgoGaGVpZ2h0GAEgASgEEigKBHRpbWUYAiABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wKo8BCgVTdGFnZRIVChFTVEFHRV9VTlNQRUNJRklFRBAAEg8KC1NUQUdFX1NBVkVEEAESEQoNU1RBR0VfQ0xBSU1FRBACEhIKDlNUQUdFX0RJU1BVVEVEEAMSEwoPU1RBR0VfQ09ORklSTUVEEAQSDgoKU1RBR0VfUEFJRBAFEhIKDlNUQUdFX1JFSkVDVEVEEAYqlgIKCUV2ZW50S2luZBIaChZFVkVOVF9LSU5EX1VOU1BFQ0lGSUVEEAASFgoSRVZFTlRfS0lORF9QQVlNRU5UEAESFgoSRVZFTlRfS0lORF9ERVBPU0lUEAISFwoTRVZFTlRfS0lORF9UUkFOU0ZFUhADEhkKFUVWRU5UX0tJTkRfV0lUSERSQVdBTBAEEhMKD0VWRU5UX0tJTkRfU0FMRRAFEhUKEUVWRU5UX0tJTkRfUEFZT1VUEAYSFAoQRVZFTlRfS0lORF9PVEhFUhAHEhUKEUVWRU5UX0tJTkRfUkVUVVJOEAgSFQoRRVZFTlRfS0lORF9SRUZVTkQQCRIZChVFVkVOVF9LSU5EX0FESlVTVE1FTlQQCjLdBgoGTGVkZ2VyEj8KBlN1Ym1pdBIZLmtlc3RyZWwudjEuU3VibWl0UmVxdWVzdBoaLmtlc3RyZWwudjEuU3VibWl0UmVzcG9uc2USQQoGRm9sbG93Ehkua2VzdHJlbC52MS5Gb2xsb3dSZXF1ZXN0Ghoua2VzdHJlbC52MS5Gb2xsb3dSZXNwb25zZTABEj8KBlN0YXR1cxIZLmtlc3RyZWwudjEuU3RhdHVzUmVxdWVzdBoaLmtlc3RyZWwudjEuU3RhdHVzUmVzcG9uc2USQgoHUmVwbGljYRIaLmtlc3RyZWwudjEuUmVwbGljYVJlcXVlc3QaGy5rZXN0cmVsLnYxLlJlcGxpY2FSZXNwb25zZRJCCgdBY2NvdW50Ehoua2VzdHJlbC52MS5BY2NvdW50UmVxdWVzdBobLmtlc3RyZWwudjEuQWNjb3VudFJlc3BvbnNlEjwKBVNlYXRzEhgua2VzdHJlbC52MS5TZWF0c1JlcXVlc3QaGS5rZXN0cmVsLnYxLlNlYXRzUmVzcG9uc2USPAoFRXBvY2gSGC5rZXN0cmVsLnYxLkVwb2NoUmVxdWVzdBoZLmtlc3RyZWwudjEuRXBvY2hSZXNwb25zZRI5CgRHYW1lEhcua2VzdHJlbC52MS5HYW1lUmVxdWVzdBoYLmtlc3RyZWwudjEuR2FtZVJlc3BvbnNlEjkKBE1vdmUSFy5rZXN0cmVsLnYxLk1vdmVSZXF1ZXN0Ghgua2VzdHJlbC52MS5Nb3ZlUmVzcG9uc2USSwoKV2l0aGRyYXdhbBIdLmtlc3RyZWwudjEuV2l0aGRyYXdhbFJlcXVlc3QaHi5rZXN0cmVsLnYxLldpdGhkcmF3YWxSZXNwb25zZRJOCgtXaXRoZHJhd2FscxIeLmtlc3RyZWwudjEuV2l0aGRyYXdhbHNSZXF1ZXN0Gh8ua2VzdHJlbC52MS5XaXRoZHJhd2Fsc1Jlc3BvbnNlEjkKBEZlZWQSFy5rZXN0cmVsLnYxLkZlZWRSZXF1ZXN0Ghgua2VzdHJlbC52MS5GZWVkUmVzcG9uc2USPAoFUmF0ZXMSGC5rZXN0cmVsLnYxLlJhdGVzUmVxdWVzdBoZLmtlc3RyZWwudjEuUmF0ZXNSZXNwb25zZUInWiVnaXRodWIuY29tL2tlc3RyZWwtYnJpZGdlL2tlc3RyZWwvYXBpYgZwcm90bzM", [file_google_protobuf_timestamp]);
 
 /**
  * @generated from message kestrel.v1.SubmitRequest
@@ -386,6 +386,13 @@ export type Program = Message<"kestrel.v1.Program"> & {
    * @generated from field: uint64 data_start = 2;
    */
   dataStart: bigint;
+
+  /**
+   * The contract that the open epoch's guest declares. From 1 on, a deposit that it does not accept is refunded.
+   *
+   * @generated from field: uint32 contract = 3;
+   */
+  contract: number;
 };
 
 /**
@@ -1406,6 +1413,20 @@ export type Move = Message<"kestrel.v1.Move"> & {
    * @generated from field: uint64 expiry = 39;
    */
   expiry: bigint;
+
+  /**
+   * Set if the move is a deposit that goes back to its sender unless Kestrel accepts it.
+   *
+   * @generated from field: bool refundable = 30;
+   */
+  refundable: boolean;
+
+  /**
+   * Set once it has gone back.
+   *
+   * @generated from field: kestrel.v1.Refund refund = 31;
+   */
+  refund?: Refund | undefined;
 };
 
 /**
@@ -1414,6 +1435,39 @@ export type Move = Message<"kestrel.v1.Move"> & {
  */
 export const MoveSchema: GenMessage<Move> = /*@__PURE__*/
   messageDesc(file_ledger, 31);
+
+/**
+ * Refund is the return of a deposit to its sender's ledger balance. The fee is not returned.
+ *
+ * @generated from message kestrel.v1.Refund
+ */
+export type Refund = Message<"kestrel.v1.Refund"> & {
+  /**
+   * @generated from field: kestrel.v1.Moment at = 1;
+   */
+  at?: Moment | undefined;
+
+  /**
+   * "unanswered", "overflow" or "invalid".
+   *
+   * @generated from field: string rejection = 2;
+   */
+  rejection: string;
+
+  /**
+   * A sentence for its sender.
+   *
+   * @generated from field: string why = 3;
+   */
+  why: string;
+};
+
+/**
+ * Describes the message kestrel.v1.Refund.
+ * Use `create(RefundSchema)` to create a new message.
+ */
+export const RefundSchema: GenMessage<Refund> = /*@__PURE__*/
+  messageDesc(file_ledger, 32);
 
 /**
  * MessageID names the number'th message of an epoch, counting from 0.
@@ -1442,7 +1496,7 @@ export type MessageID = Message<"kestrel.v1.MessageID"> & {
  * Use `create(MessageIDSchema)` to create a new message.
  */
 export const MessageIDSchema: GenMessage<MessageID> = /*@__PURE__*/
-  messageDesc(file_ledger, 32);
+  messageDesc(file_ledger, 33);
 
 /**
  * @generated from message kestrel.v1.WithdrawalRequest
@@ -1466,7 +1520,7 @@ export type WithdrawalRequest = Message<"kestrel.v1.WithdrawalRequest"> & {
  * Use `create(WithdrawalRequestSchema)` to create a new message.
  */
 export const WithdrawalRequestSchema: GenMessage<WithdrawalRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 33);
+  messageDesc(file_ledger, 34);
 
 /**
  * @generated from message kestrel.v1.WithdrawalResponse
@@ -1488,7 +1542,7 @@ export type WithdrawalResponse = Message<"kestrel.v1.WithdrawalResponse"> & {
  * Use `create(WithdrawalResponseSchema)` to create a new message.
  */
 export const WithdrawalResponseSchema: GenMessage<WithdrawalResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 34);
+  messageDesc(file_ledger, 35);
 
 /**
  * @generated from message kestrel.v1.WithdrawalsRequest
@@ -1519,7 +1573,7 @@ export type WithdrawalsRequest = Message<"kestrel.v1.WithdrawalsRequest"> & {
  * Use `create(WithdrawalsRequestSchema)` to create a new message.
  */
 export const WithdrawalsRequestSchema: GenMessage<WithdrawalsRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 35);
+  messageDesc(file_ledger, 36);
 
 /**
  * @generated from message kestrel.v1.WithdrawalsResponse
@@ -1553,7 +1607,7 @@ export type WithdrawalsResponse = Message<"kestrel.v1.WithdrawalsResponse"> & {
  * Use `create(WithdrawalsResponseSchema)` to create a new message.
  */
 export const WithdrawalsResponseSchema: GenMessage<WithdrawalsResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 36);
+  messageDesc(file_ledger, 37);
 
 /**
  * @generated from message kestrel.v1.Withdrawal
@@ -1696,7 +1750,7 @@ export type Withdrawal = Message<"kestrel.v1.Withdrawal"> & {
  * Use `create(WithdrawalSchema)` to create a new message.
  */
 export const WithdrawalSchema: GenMessage<Withdrawal> = /*@__PURE__*/
-  messageDesc(file_ledger, 37);
+  messageDesc(file_ledger, 38);
 
 /**
  * Payout is money that the escrow paid to an account on the ledger.
@@ -1720,7 +1774,7 @@ export type Payout = Message<"kestrel.v1.Payout"> & {
  * Use `create(PayoutSchema)` to create a new message.
  */
 export const PayoutSchema: GenMessage<Payout> = /*@__PURE__*/
-  messageDesc(file_ledger, 38);
+  messageDesc(file_ledger, 39);
 
 /**
  * Sale is the purchase of a withdrawal.
@@ -1754,7 +1808,7 @@ export type Sale = Message<"kestrel.v1.Sale"> & {
  * Use `create(SaleSchema)` to create a new message.
  */
 export const SaleSchema: GenMessage<Sale> = /*@__PURE__*/
-  messageDesc(file_ledger, 39);
+  messageDesc(file_ledger, 40);
 
 /**
  * @generated from message kestrel.v1.FeedRequest
@@ -1792,7 +1846,7 @@ export type FeedRequest = Message<"kestrel.v1.FeedRequest"> & {
  * Use `create(FeedRequestSchema)` to create a new message.
  */
 export const FeedRequestSchema: GenMessage<FeedRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 40);
+  messageDesc(file_ledger, 41);
 
 /**
  * @generated from message kestrel.v1.FeedResponse
@@ -1829,6 +1883,14 @@ export type FeedResponse = Message<"kestrel.v1.FeedResponse"> & {
    * @generated from field: uint64 floor = 5;
    */
   floor: bigint;
+
+  /**
+   * The chain's guest is not the built-in one, so a verdict does not say what a message moved.
+   * Only a watcher's Feed then has the right amounts, and the adjustments.
+   *
+   * @generated from field: bool custom_guest = 6;
+   */
+  customGuest: boolean;
 };
 
 /**
@@ -1836,7 +1898,7 @@ export type FeedResponse = Message<"kestrel.v1.FeedResponse"> & {
  * Use `create(FeedResponseSchema)` to create a new message.
  */
 export const FeedResponseSchema: GenMessage<FeedResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 41);
+  messageDesc(file_ledger, 42);
 
 /**
  * Event is something that touched an account. It is never taken back.
@@ -1862,7 +1924,7 @@ export type Event = Message<"kestrel.v1.Event"> & {
   at?: Moment | undefined;
 
   /**
-   * The move, or for a sale or a payout the withdrawal, as it stands now.
+   * The move as it stands now: for a sale or a payout the withdrawal, and for a refund the deposit.
    *
    * @generated from field: kestrel.v1.Move move = 4;
    */
@@ -1883,7 +1945,7 @@ export type Event = Message<"kestrel.v1.Event"> & {
   sent: bigint;
 
   /**
-   * What Kestrel made of a move that is a message. The ledger knows only a settled withdrawal's.
+   * What Kestrel made of a move that is a message. The ledger knows only a settled withdrawal's, and a refunded deposit's.
    *
    * @generated from field: kestrel.v1.VerdictResponse verdict = 7;
    */
@@ -1908,7 +1970,7 @@ export type Event = Message<"kestrel.v1.Event"> & {
  * Use `create(EventSchema)` to create a new message.
  */
 export const EventSchema: GenMessage<Event> = /*@__PURE__*/
-  messageDesc(file_ledger, 42);
+  messageDesc(file_ledger, 43);
 
 /**
  * @generated from message kestrel.v1.VerdictResponse
@@ -1920,7 +1982,7 @@ export type VerdictResponse = Message<"kestrel.v1.VerdictResponse"> & {
   accepted: boolean;
 
   /**
-   * If it was not: "overdraft", "overflow" or "invalid". No money moved.
+   * If it was not: "overdraft", "overflow", "invalid", or "unanswered" if Kestrel's program stopped first.
    *
    * @generated from field: string rejection = 2;
    */
@@ -1940,6 +2002,20 @@ export type VerdictResponse = Message<"kestrel.v1.VerdictResponse"> & {
    * @generated from field: string why = 4;
    */
   why: string;
+
+  /**
+   * It is a deposit that was not accepted, and goes back to its sender when its epoch is paid.
+   *
+   * @generated from field: bool refunded = 5;
+   */
+  refunded: boolean;
+
+  /**
+   * It is a deposit that was not accepted, and this chain's program does not provide for refunds.
+   *
+   * @generated from field: bool lost = 6;
+   */
+  lost: boolean;
 };
 
 /**
@@ -1947,7 +2023,7 @@ export type VerdictResponse = Message<"kestrel.v1.VerdictResponse"> & {
  * Use `create(VerdictResponseSchema)` to create a new message.
  */
 export const VerdictResponseSchema: GenMessage<VerdictResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 43);
+  messageDesc(file_ledger, 44);
 
 /**
  * @generated from message kestrel.v1.RatesRequest
@@ -1960,7 +2036,7 @@ export type RatesRequest = Message<"kestrel.v1.RatesRequest"> & {
  * Use `create(RatesRequestSchema)` to create a new message.
  */
 export const RatesRequestSchema: GenMessage<RatesRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 44);
+  messageDesc(file_ledger, 45);
 
 /**
  * Tips, in cents, that outbid what recent blocks left waiting. They follow from
@@ -2004,7 +2080,7 @@ export type RatesResponse = Message<"kestrel.v1.RatesResponse"> & {
  * Use `create(RatesResponseSchema)` to create a new message.
  */
 export const RatesResponseSchema: GenMessage<RatesResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 45);
+  messageDesc(file_ledger, 46);
 
 /**
  * Moment is a block and its time, which for a block to come is an estimate.
@@ -2028,7 +2104,7 @@ export type Moment = Message<"kestrel.v1.Moment"> & {
  * Use `create(MomentSchema)` to create a new message.
  */
 export const MomentSchema: GenMessage<Moment> = /*@__PURE__*/
-  messageDesc(file_ledger, 46);
+  messageDesc(file_ledger, 47);
 
 /**
  * @generated from enum kestrel.v1.Stage
@@ -2144,6 +2220,21 @@ export enum EventKind {
    * @generated from enum value: EVENT_KIND_RETURN = 8;
    */
   RETURN = 8,
+
+  /**
+   * The escrow gave back a deposit that the account had sent, since Kestrel did not accept it.
+   *
+   * @generated from enum value: EVENT_KIND_REFUND = 9;
+   */
+  REFUND = 9,
+
+  /**
+   * Kestrel's program changed the account's balance in Kestrel, though no move named the
+   * account, as when another's call pays it. It has no move, and only a watcher lists it.
+   *
+   * @generated from enum value: EVENT_KIND_ADJUSTMENT = 10;
+   */
+  ADJUSTMENT = 10,
 }
 
 /**

@@ -154,11 +154,11 @@ function account({ account, withdrawals: { withdrawals, more, floor }, verdicts,
 
 // Only money that is known to have moved has a sign, so an overdraft never reads as a credit.
 function event({ kind, at, move, received, sent, verdict, ledger_in: added, ledger_out: taken }, me) {
-  const m = move ?? { id: me, sender: me }; // A stake's return has no move.
+  const m = move ?? { id: me, sender: me }; // A stake's return and an adjustment have no move.
   const word = kind === 'EVENT_KIND_OTHER' ? m.kind : kind.replace('EVENT_KIND_', '').toLowerCase();
   const moved = [received > 0 && `+${dollars(received)}`, sent > 0 && `−${dollars(sent)}`].filter(Boolean).join(' ');
   const [side, other] = m.sender !== me ? ['from', m.sender] : ['to', m.playing_key || m.to !== me && m.to];
-  const settles = word === 'sale' || word === 'payout', needsVerdict = m.message && !settles;
+  const settles = ['sale', 'payout', 'refund'].includes(word), needsVerdict = m.message && !settles;
   const fee = m.sender === me && !settles && BigInt(m.fee ?? 0) + BigInt(m.tip ?? 0), change = BigInt(added) - BigInt(taken);
   return h('li', h('a.row', { href: `#/find/${m.id}` },
     h('b', capital(word), ' ', moved || m.amount > 0 && `(${dollars(m.amount)})`),

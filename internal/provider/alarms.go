@@ -1,0 +1,99 @@
+package provider
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
+)
+
+// These files are in the data directory. An operator clears an alarm by deleting its file and starting the daemon again.
+const (
+	// alarmFile stops a watcher or a provider for as long as it exists, whatever it holds.
+	alarmFile = "false-claim"
+	// knownFile is a copy of the last alarm, which stays. The audit would otherwise raise that again once it was cleared.
+	knownFile = "last-false-claim"
+	// depositFile keeps up the alarm for a mishandled deposit, since no later block shows that somebody is owed it.
+	depositFile = "mishandled-deposit"
+)
+
+func (p *provider) dataFile(name string) string {
+	return filepath.Join(filepath.Dir(p.alarmPath), name)
+}
+
+// readAlarms takes up the alarms that an earlier process raised.
+func (p *provider) readAlarms() error {
+	if err := storage.MakeDir(vfs.Default, filepath.Dir(p.alarmPath)); err != nil {
+		return err
+	}
+	if text, err := storage.Read(vfs.Default, p.dataFile(depositFile)); !errors.Is(err, fs.ErrNotExist) {
+		alarm := errors.New(cmp.Or(strings.TrimSpace(string(text)), errMishandled.Error()))
+		p.mishandled.Store(&alarm)
+	}
+	_, err := os.Stat(p.alarmPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	p.alarm = fmt.Errorf("%w, as %s says; delete that and start it again to go on", errFalseConfirmed, p.alarmPath)
+	return err
+}
+
+func (p *provider) noteAlarm() {
+	p.log.Error("ALARM: it buys nothing more, and answers for no state", "error", p.alarm)
+	if err := storage.Write(vfs.Default, p.alarmPath, []byte(p.alarm.Error()+"\n")); err != nil {
+		p.log.Error("cannot note the alarm, so a restart may clear it", "error", err)
+		return
+	}
+	if err := storage.Write(vfs.Default, p.dataFile(knownFile), []byte(p.alarm.Error())); err != nil {
+		p.log.Warn("cannot keep a copy of the alarm, so it may come back once it is cleared", "error", err)
+	}
+}
+
+// knowsOf reports whether an operator has cleared this very alarm.
+func (p *provider) knowsOf(alarm error) bool {
+	// A disk that hangs must not keep the alarm back.
+	read := make(chan bool, 1)
+	go func() {
+		text, err := storage.Read(vfs.Default, p.dataFile(knownFile))
+		read <- err == nil && string(text) == alarm.Error()
+	}()
+	select {
+	case known := <-read:
+		return known
+	case <-time.After(readPatience):
+		return false
+	}
+}
+
+// noteMishandled raises the alarm for the first mishandled deposit, and does not wait for the disk. Any goroutine may call it.
+func (p *provider) noteMishandled(alarm error) {
+	if alarm == nil || !p.mishandled.CompareAndSwap(nil, &alarm) {
+		return
+	}
+	p.log.Error("ALARM: stop deposits", "error", alarm)
+	p.unwritten.Add(0, func() {
+		if err := storage.Write(vfs.Default, p.dataFile(depositFile), []byte(alarm.Error()+"\n")); err != nil {
+			p.log.Error("cannot note the alarm, so a restart may clear it", "error", err)
+		}
+	})
+}
+
+// alarmIn returns the gravest reason not to deposit, or nil.
+func (p *provider) alarmIn(v view) error {
+	if errors.Is(v.unready, errFalseConfirmed) {
+		return v.unready
+	}
+	var mishandled error
+	if alarm := p.mishandled.Load(); alarm != nil {
+		mishandled = *alarm
+	}
+	return cmp.Or(v.shortfall(), mishandled, v.closed.stop(), v.open.stop())
+}

@@ -1,0 +1,96 @@
+package provider
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"path/filepath"
+	"slices"
+	"sort"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+)
+
+// An epoch's changes are kept in the sections of a file like that of its verdicts. It is a row of entries of equal size.
+// The first holds the number of the others, and those are in the order of their accounts, so that one account's are a few short reads.
+//
+//	account (4) | turn (4), with the flags | gain or loss (8) | height (8) | time (8)
+const (
+	changesDir = "changes"
+	changeSize = 32
+	namedFlag  = 1 << 31
+	lossFlag   = 1 << 30
+	uncounted  = math.MaxUint32 // It stands for the number when there were more than mostChanges.
+)
+
+var errTooManyChanges = errors.New("the guest changed too many balances in it")
+
+// ofChanges returns the files of changes that go with those of verdicts.
+func (f verdictFiles) ofChanges() verdictFiles {
+	f.dir = filepath.Join(filepath.Dir(f.dir), changesDir)
+	return f
+}
+
+func encodeChanges(changes []change, tooMany bool) []byte {
+	count := uint32(len(changes))
+	if tooMany {
+		changes, count = nil, uncounted
+	}
+	w := make(wire.Writer, 0, changeSize*(1+len(changes)))
+	w.U32(count)
+	w.Raw(make([]byte, changeSize-len(w)))
+	for _, c := range slices.SortedStableFunc(slices.Values(changes), func(a, b change) int { return cmp.Compare(a.account, b.account) }) {
+		if c.named {
+			c.turn |= namedFlag
+		}
+		if c.loss > 0 {
+			c.turn |= lossFlag
+		}
+		w.U32(uint32(c.account))
+		w.U32(c.turn)
+		w.U64(c.gain + c.loss)
+		w.U64(c.height)
+		w.U64(uint64(c.time))
+	}
+	return w
+}
+
+func decodeChange(r *wire.Reader) change {
+	c := change{account: chain.Account(r.U32()), turn: r.U32(), delta: delta{gain: r.U64()}, height: r.U64(), time: int64(r.U64())}
+	if c.turn&lossFlag != 0 {
+		c.delta = delta{loss: c.gain}
+	}
+	c.turn, c.named = c.turn&^(namedFlag|lossFlag), c.turn&namedFlag != 0
+	return c
+}
+
+// readChanges returns one account's changes in an epoch, in their order.
+func (f verdictFiles) readChanges(epoch uint64, account chain.Account) (changes []change, err error) {
+	const perSection = sectionStatuses / changeSize
+	var section []byte
+	var held int
+	entry := func(i int) *wire.Reader {
+		if err == nil && (section == nil || held != i/perSection) {
+			held = i / perSection
+			section, err = f.readSection(epoch, uint32(held))
+		}
+		if err != nil {
+			return wire.NewReader(nil)
+		}
+		return wire.NewReader(section[i%perSection*changeSize:])
+	}
+	count := entry(0).U32()
+	if count == uncounted {
+		return nil, errTooManyChanges
+	}
+	first := sort.Search(int(count), func(i int) bool { return decodeChange(entry(1+i)).account >= account })
+	for i := first; i < int(count) && err == nil; i++ {
+		c := decodeChange(entry(1 + i))
+		if c.account != account {
+			break
+		}
+		changes = append(changes, c)
+	}
+	return changes, err
+}

@@ -1,0 +1,186 @@
+package provider
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
+)
+
+// The built-in guest never stops early, and a verdict says all that a message did to the balances. Any other guest
+// may stop, and may move money as it likes. So it is given one message at a time, and its stores to the balances are watched.
+
+// change is what a guest did to a balance, where that does not follow from a message's verdict.
+type change struct {
+	account chain.Account
+	// turn is 1 for the first message, and so on. The guest's start has 0, and its end follows the last message.
+	turn  uint32
+	named bool // The message names the account, so the ledger lists it in the account's feed.
+	delta
+	height uint64 // This is the block of the turn. It and the time are 0 until place has set them.
+	time   int64
+}
+
+// delta is a rise or a fall. At most one of the two is positive.
+type delta struct{ gain, loss uint64 }
+
+func between(before, after uint64) delta { return delta{less(after, before), less(before, after)} }
+
+// mostChanges bounds the memory that one epoch's changes take, to 150 MB. If there are more, no feed passes that epoch.
+const mostChanges = 3 << 20
+
+// stoppedFirst stands for abi.Unanswered among the verdicts, where 0 means that a running guest wrote none.
+const stoppedFirst = 0x90
+
+// plainDelta is what the built-in guest does to an account for a message with some verdict.
+func plainDelta(m chain.Message, verdict byte, account chain.Account) delta {
+	var in, out uint64
+	if verdict == abi.Accepted && m.To == account && (m.Kind == abi.Deposit || m.Kind == abi.Transfer) {
+		in = m.Amount
+	}
+	if verdict == abi.Accepted && m.From == account && (m.Kind == abi.Withdraw || m.Kind == abi.Transfer) {
+		out = m.Amount
+	}
+	return between(out, in)
+}
+
+// tracer runs a guest and says how the balances changed in each run.
+type tracer struct {
+	live   *machine.Live
+	start  balances
+	since  map[chain.Account]uint64 // It has the balances that have been stored to since the start.
+	deltas map[chain.Account]delta  // It is of the last run.
+}
+
+func newTracer(live *machine.Live, start balances) *tracer {
+	return &tracer{live: live, start: start, since: map[chain.Account]uint64{}}
+}
+
+func (t *tracer) run(ctx context.Context) error {
+	t.deltas = map[chain.Account]delta{}
+	t.live.OnBalance = func(account uint32) { t.deltas[chain.Account(account)] = delta{} }
+	err := t.live.CatchUp(ctx)
+	for account := range t.deltas {
+		before, stored := t.since[account]
+		if !stored {
+			before = t.start.of(account)
+		}
+		t.since[account] = machine.Balance(t.live, uint32(account))
+		t.deltas[account] = between(before, t.since[account])
+	}
+	return err
+}
+
+// executeEach is execute for a guest other than the built-in one.
+func (e *executor) executeEach(ctx context.Context, messages []chain.Hash) error {
+	t := newTracer(e.live, e.balances)
+	for _, chunk := range messages {
+		if e.live.Messages() == 0 {
+			if err := t.run(ctx); err != nil {
+				return err
+			}
+			e.open.note(0, chain.Message{}, 0, t.deltas)
+		}
+		e.live.Append(chunk)
+		if err := t.run(ctx); err != nil {
+			return err
+		}
+		m := chain.ParseMessage(chunk)
+		verdict := e.verdictOn(m, t.deltas[m.To])
+		e.open.count(m)
+		e.open.verdicts = append(e.open.verdicts, verdict)
+		e.open.note(e.live.Messages(), m, verdict, t.deltas)
+	}
+	return nil
+}
+
+// verdictOn is called once the guest has had its last message, which is not yet counted, and did something to its recipient.
+func (e *executor) verdictOn(m chain.Message, recipient delta) byte {
+	number := e.live.Messages() - 1
+	status := uint32(machine.Verdicts(e.live, number, number+1)[0])
+	switch {
+	case m.Refundable():
+		status = machine.DepositStatus(e.live, e.open.number, uint32(len(e.open.deposits)))
+	case e.live.Ended() && m.Kind == abi.Withdraw:
+		status = machine.Status(e.live, e.open.number, e.open.withdrawals)
+	case e.live.Ended():
+		status = abi.Unanswered // The table may still hold an older epoch's verdict.
+	}
+	status = min(status, abi.Invalid)
+	if m.Kind == abi.Deposit {
+		return e.open.judgeDeposit(number, m, status, recipient)
+	}
+	if status == abi.Unanswered && e.live.Ended() {
+		return stoppedFirst
+	}
+	return byte(status)
+}
+
+var errMishandled = errors.New("Kestrel's program has mishandled a deposit") //nolint:staticcheck // It starts with a name.
+
+// judgeDeposit returns a deposit's verdict, and notes if the money is neither credited nor refunded, or is both.
+func (e *epoch) judgeDeposit(number uint32, m chain.Message, status uint32, recipient delta) byte {
+	complain := func(what string) {
+		e.mishandled = cmp.Or(e.mishandled, fmt.Errorf("%w: message %d of epoch %d, of %s, %s", errMishandled, number, e.number, phrase.Dollars(m.Amount), what))
+	}
+	switch {
+	case status == abi.Accepted:
+		if m.Refundable() && recipient != (delta{gain: m.Amount}) {
+			complain("is recorded as accepted, so it will not be refunded, but was not credited as it should be")
+		}
+		return abi.Accepted
+	case m.Refundable():
+		if recipient != (delta{}) {
+			complain("is not recorded as accepted, so it will be refunded, and yet changed its recipient's balance")
+		}
+		e.refunds += m.Amount
+		return byte(api.StatusRefunded + status)
+	case recipient.gain >= m.Amount:
+		return abi.Accepted
+	}
+	complain("was not credited, and this chain's program does not provide for refunds")
+	return byte(api.StatusLost + status)
+}
+
+// note keeps what a turn did to the balances, as far as its verdict does not say so.
+func (e *epoch) note(turn uint32, m chain.Message, verdict byte, deltas map[chain.Account]delta) {
+	named := func(a chain.Account) bool { return m.Kind != abi.End && (a == m.From || a == m.To) }
+	accounts := slices.AppendSeq([]chain.Account{m.From, m.To}, maps.Keys(deltas))
+	slices.Sort(accounts)
+	for _, account := range slices.Compact(accounts) {
+		switch {
+		case deltas[account] == plainDelta(m, verdict, account):
+		case len(e.changes) == mostChanges:
+			e.tooManyChanges = true
+		default:
+			e.changes = append(e.changes, change{account: account, turn: turn, named: named(account), delta: deltas[account]})
+		}
+	}
+}
+
+// place gives their block to the changes up to the end of that block. No copy of the epoch may have been shown since they were noted.
+func (e *epoch) place(b *chain.Block) {
+	if b.Outcome.Epoch != e.number {
+		return
+	}
+	last := b.Outcome.FirstMessage + uint32(len(b.Outcome.Messages))
+	if b.Outcome.Closed != nil {
+		last++
+	}
+	for ; last > 0 && e.placed < len(e.changes) && e.changes[e.placed].turn <= last; e.placed++ {
+		e.changes[e.placed].height, e.changes[e.placed].time = b.Height, b.Time
+	}
+}
+
+// needsBlocks reports whether a change has yet to be placed that no event of the ledger's stands for.
+func (e *epoch) needsBlocks() bool {
+	return slices.ContainsFunc(e.changes[e.placed:], func(c change) bool { return !c.named })
+}

@@ -1,0 +1,164 @@
+package provider
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+)
+
+// A guest other than the built-in one may change any balance in any epoch. So a feed of its chain passes an epoch only with that epoch's changes.
+
+const (
+	feedEpochs = 64  // One answer spans at most so many epochs,
+	feedEvents = 100 // and has at most so many events, as the ledger's does.
+
+	// firstAdjustment puts a block's adjustments after all the events that the ledger numbers.
+	firstAdjustment = 1 << 31
+)
+
+// addChanges makes a page of a feed add up. If it cannot cover all that the page spans, it cuts the page short.
+func (w watcher) addChanges(ctx context.Context, v view, r *api.FeedRequest, account chain.Account, feed *api.FeedResponse) error {
+	after, before, direction := api.PositionOf(cmp.Or(r.Cursor, fmt.Sprint(less(feed.Floor, 1)))), api.PositionOf(feed.Cursor), 1
+	if r.NewestFirst {
+		after, before, direction = before, api.PositionOf(cmp.Or(r.Cursor, fmt.Sprint(feed.Height))), -1
+	}
+	if after.Compare(before) >= 0 {
+		return nil
+	}
+	first, firstErr := w.epochAt(ctx, v, after.Height+after.Index/api.EndOfBlock)
+	last, lastErr := w.epochAt(ctx, v, before.Height)
+	if firstErr != nil || lastErr != nil {
+		return errBusy()
+	}
+	if r.NewestFirst {
+		first, last = last, first
+	}
+	for n, done := first, 0; n != last+uint64(direction); n, done = n+uint64(direction), done+1 {
+		changes, err := w.changesIn(ctx, v, n, account)
+		// People read newest first, and are better served by a gap.
+		if blocked := err != nil && !r.NewestFirst; blocked && done == 0 {
+			return err
+		} else if blocked || done == feedEpochs {
+			boundary, err := w.closeOf(ctx, v, min(n, n-uint64(direction)))
+			if err != nil {
+				return errBusy()
+			}
+			feed.Events = slices.DeleteFunc(feed.Events, func(e *api.Event) bool { return e.At.GetHeight() > boundary != r.NewestFirst })
+			feed.Cursor, feed.More = fmt.Sprint(boundary), true
+			break
+		}
+		feed.Events = withChanges(feed.Events, n, changes, after, before, direction)
+	}
+	slices.SortFunc(feed.Events, func(a, b *api.Event) int { return direction * a.Position().Compare(b.Position()) })
+	if limit := int(min(cmp.Or(r.Limit, feedEvents), feedEvents)); len(feed.Events) > limit {
+		feed.Events, feed.Cursor, feed.More = feed.Events[:limit], feed.Events[limit-1].Cursor, true
+	}
+	return nil
+}
+
+// withChanges corrects the events of an epoch's messages, and adds an adjustment for each other change between two positions.
+// It adds one more than an answer can hold, at most, from the end that the direction starts at.
+func withChanges(events []*api.Event, epoch uint64, changes []change, after, before api.Position, direction int) []*api.Event {
+	messages := map[uint32]*api.Event{}
+	for _, e := range events {
+		if m := e.GetMove().GetMessage(); m.GetEpoch() == epoch && !e.Settles() {
+			messages[m.Number+1] = e
+		}
+	}
+	if direction < 0 {
+		slices.Reverse(changes)
+	}
+	room := feedEvents + 1
+	for _, c := range changes {
+		at := api.Position{Height: c.height, Index: firstAdjustment + uint64(c.turn)}
+		switch e := messages[c.turn]; {
+		case c.named && e != nil && e.Kind == api.EventKind_EVENT_KIND_DEPOSIT:
+			e.Received, e.Sent = c.gain, e.Sent+c.loss // Its sender's ledger balance paid for it.
+		case c.named && e != nil:
+			e.Received, e.Sent = c.gain, c.loss
+		case !c.named && room > 0 && after.Compare(at) < 0 && at.Compare(before) < 0:
+			room--
+			events = append(events, &api.Event{
+				Cursor: at.Cursor(), Kind: api.EventKind_EVENT_KIND_ADJUSTMENT,
+				At: &api.Moment{Height: c.height, Time: timestamppb.New(time.UnixMilli(c.time))}, Received: c.gain, Sent: c.loss,
+			})
+		}
+	}
+	return events
+}
+
+// changesIn returns a list of its own. It fails with "unavailable" if it does not know yet, and with "data_loss" if it never will.
+func (w watcher) changesIn(ctx context.Context, v view, number uint64, account chain.Account) (changes []change, err error) {
+	mayYet := w.auditProgress().mayYetExecute(v, number) // This comes first, since the audit may get there at any moment.
+	if e, ok := v.executedEpoch(number); ok {
+		changes, err = e.outcome().changesOf(account)
+	} else if end, endErr := w.endOf(ctx, v, number); endErr != nil {
+		return nil, errBusy()
+	} else {
+		changes, err = w.pastChanges(number, end, account)
+	}
+	switch {
+	case err == nil:
+		return changes, nil
+	case errors.Is(err, errTooManyChanges):
+	case !lostForGood(err), mayYet:
+		return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("cannot say just now what epoch %d did to the account", number))
+	default:
+		if err := w.mend(ctx, v, &api.MessageID{Epoch: number}); err != nil {
+			return nil, err
+		}
+		err = errors.New("it did not execute that; ask a watcher that was running then")
+	}
+	return nil, connect.NewError(connect.CodeDataLoss, fmt.Errorf("does not know what epoch %d did to the account, since %w", number, err))
+}
+
+// closeKey is the key under which a view's ends hold the height at which an epoch closed.
+type closeKey uint64
+
+// closeOf returns the height at which an epoch closed. A session asks for each once.
+func (w watcher) closeOf(ctx context.Context, v view, epoch uint64) (uint64, error) {
+	if known, ok := v.ends.Load(closeKey(epoch)); ok {
+		return known.(uint64), nil
+	}
+	said, err := w.lookUpEpoch(ctx, epoch)
+	if err != nil || said.GetClosed() == 0 {
+		return 0, cmp.Or(err, errRestored)
+	}
+	v.ends.Store(closeKey(epoch), said.Closed)
+	return said.Closed, nil
+}
+
+// epochAt returns the epoch that was open in one of a view's blocks.
+func (w watcher) epochAt(ctx context.Context, v view, height uint64) (epoch uint64, err error) {
+	older := sort.Search(int(v.open.number-1), func(i int) bool {
+		var closed uint64
+		if err == nil {
+			closed, err = w.closeOf(ctx, v, uint64(i+1))
+		}
+		return closed >= height
+	})
+	return uint64(older + 1), err
+}
+
+// lookUpAccount asks the ledger for a key's account, which is nil if it has none.
+func (w watcher) lookUpAccount(ctx context.Context, key chain.Key) (account *api.Account, err error) {
+	err = daemon.Aside(ctx, func() error {
+		ctx, cancel := context.WithTimeout(ctx, feedPatience)
+		defer cancel()
+		answer, err := w.feeds.Account(ctx, key)
+		account = answer.GetAccount()
+		return err
+	})
+	return account, err
+}

@@ -1,0 +1,44 @@
+package provider
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+)
+
+// Blocks come in fours, as through a proxy that buffers them, so there is never a long silence (bug 610).
+func TestAWatcherWhoseBlocksAreHeldBackIsNotReady(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute) // The client's probes end.
+		replica := new(slowLedger)
+		ledger, err := client.Dial([]string{"a"}, client.WithHTTPClient(&http.Client{Transport: replica}))
+		if err != nil {
+			t.Fatal(err)
+		}
+		p := &provider{genesis: &genesis.Genesis{Constants: chain.Reference()}, fresh: freshness{wanted: make(chan struct{}, 1)}}
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		go p.fresh.keepAsking(ctx, ledger, p.callPatience())
+		go p.keepPace(ctx)
+		for _, batch := range []uint64{1, 4, 1} {
+			for block := range 60 {
+				if height := replica.height.Add(1); height%batch == 0 {
+					p.view.Set(view{heard: time.Now(), kestrel: kestrel{height: height}})
+				}
+				time.Sleep(p.blockTime())
+				status, _ := watcher{provider: p}.Status(ctx, &api.WatcherStatusRequest{})
+				if block > 12 && (status.Ready != (batch == 1) || errors.Is(p.ready(), errBlocksLate) == status.Ready) {
+					t.Fatalf("after %d blocks that come %d at a time it says %v, and %v", block, batch, status, p.ready())
+				}
+			}
+		}
+	})
+}

@@ -1,0 +1,134 @@
+package provider
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
+	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+	"github.com/kestrel-bridge/kestrel/internal/vm/audit"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
+)
+
+// past is the ledger's old epochs, out of the replicas' blocks.
+type past struct {
+	*provider
+	ledger *client.Client
+}
+
+var (
+	errNoGenesis  = errors.New("it cannot make the first state")
+	errKeeperAway = errors.New("the replicas that answer have pruned its blocks, but one that does not answer may keep them")
+)
+
+// advance checks the epoch after a cursor, which has no end yet if it is at the genesis.
+// It fails with client.ErrPruned, which is final, only if every replica has said so.
+func (p past) advance(ctx context.Context, cursor *audit.Cursor, v view) error {
+	// A restore ends the session, and could leave this waiting for blocks that never come.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		_ = p.view.Await(ctx, func(next view) bool { return next.ends != v.ends }) // It fails only once ctx has ended.
+		cancel()
+	}()
+	p.ledger.Forget() // The ledger may have been restored.
+	var err error
+	if cursor.End == nil {
+		cursor.End, err = p.first(ctx)
+	}
+	if err == nil {
+		err = cursor.Advance(ctx, p.epoch)
+	}
+	if errors.Is(err, client.ErrUnheard) {
+		return errKeeperAway
+	}
+	return err
+}
+
+// unreachable reports whether an error of advance means that the cursor can never move again.
+func unreachable(err error) bool {
+	return errors.Is(err, errFalseConfirmed) || errors.Is(err, client.ErrPruned) || errors.Is(err, errNoGenesis)
+}
+
+func (p past) first(ctx context.Context) (*machine.State, error) {
+	// Making the first state takes seconds, and on an old chain it would be for nothing.
+	for _, err := range p.ledger.Follow(ctx, 1, client.GameOnly()) {
+		if err != nil {
+			return nil, fmt.Errorf("asking for the first block: %w", err)
+		}
+		break
+	}
+	first, err := p.firstState()
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errNoGenesis, err)
+	}
+	return first, nil
+}
+
+// firstStateIn makes the state before the first epoch from a genesis directory.
+func firstStateIn(dir string) (*machine.State, error) {
+	g, err := genesisdir.Read(dir)
+	if err != nil {
+		return nil, err
+	}
+	first, _, err := machine.Genesis(g.Guest, g.Balances())
+	if err == nil && first.Root() != g.Start {
+		err = errors.New("the guest and the accounts do not give it")
+	}
+	return first, err
+}
+
+// epoch is an audit.Source.
+func (p past) epoch(ctx context.Context, number uint64) (e audit.Epoch, err error) {
+	answer, err := p.ledger.Epoch(ctx, number)
+	if err != nil {
+		return e, err
+	}
+	said := answer.Epoch
+	if said.GetConfirmed() == 0 {
+		return e, errRestored
+	}
+	e.Execute = func(ctx context.Context, start *machine.State) (*machine.State, error) {
+		return p.execute(ctx, start, said)
+	}
+	err = errors.Join(e.Start.UnmarshalText([]byte(said.Start)), e.End.UnmarshalText([]byte(said.End)))
+	return e, err
+}
+
+// execute executes an epoch from its blocks, and keeps its verdicts. It holds the messages to
+// the inbox's root, so that neither a restore nor a damaged block can raise a false alarm.
+func (p past) execute(ctx context.Context, start *machine.State, said *api.Epoch) (*machine.State, error) {
+	e, err := newExecutor(p.genesis, epoch{number: said.Number - 1, end: start})
+	if err != nil {
+		return nil, err
+	}
+	var inbox merkle.Frontier
+	for b, err := range p.ledger.Follow(ctx, max(said.Opened, 1), client.GameOnly()) {
+		if err == nil && b.Outcome.Epoch == said.Number && len(b.Outcome.Messages) > 0 {
+			for _, m := range b.Outcome.Messages {
+				inbox.Append(m.Chunk())
+			}
+			err = e.executeBlock(ctx, b)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if b.Height < said.Closed {
+			continue
+		}
+		if b.Outcome.Closed == nil || inbox.Root(trace.InboxHeight).String() != said.Inbox {
+			return nil, errors.New("its blocks do not have its inbox's root")
+		}
+		if err := e.finish(ctx, b); err != nil {
+			return nil, err
+		}
+		p.keepEpoch(e.closed)
+		p.noteMishandled(e.closed.mishandled)
+		return e.closed.end, nil
+	}
+	return nil, ctx.Err() // Follow yields a block or an error, so this is never reached.
+}

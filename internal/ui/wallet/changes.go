@@ -1,0 +1,102 @@
+package wallet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+)
+
+// change is all that a watcher is believed on: what an event of Kestrel's did to an account.
+type change struct {
+	at             api.Position
+	adjustment     bool
+	time           time.Time // It is set only for an adjustment.
+	received, sent uint64
+	status         uint32
+}
+
+func changesIn(page *api.FeedResponse, end api.Position) (changes []change) {
+	for _, e := range page.Events {
+		c := change{at: e.Position(), received: e.Received, sent: e.Sent}
+		switch {
+		case c.at.Compare(end) > 0:
+			continue
+		case e.Kind == api.EventKind_EVENT_KIND_ADJUSTMENT:
+			c.adjustment, c.time = true, e.At.GetTime().AsTime()
+		case e.GetMove().GetMessage() != nil && !e.Settles():
+			c.status = e.Verdict.GuestStatus()
+		default:
+			continue
+		}
+		changes = append(changes, c)
+	}
+	return changes
+}
+
+// addChanges puts into a page of the ledger's feed what a custom guest did, if every
+// watcher tells the same. It cuts the page short where the shortest of theirs ends.
+func (w *Wallet) addChanges(ctx context.Context, request *api.FeedRequest, page *api.FeedResponse) error {
+	pages, end := make([]*api.FeedResponse, len(w.Watchers)), api.PositionOf(page.Cursor)
+	for i, watcher := range w.Watchers {
+		var err error
+		for giveUp := time.Now().Add(min(w.Timeout, verdictPatience)); ; {
+			asking, cancel := context.WithTimeout(ctx, w.Timeout)
+			pages[i], err = watcher.Feed(asking, request)
+			cancel()
+			if connect.CodeOf(err) != connect.CodeUnavailable || time.Now().After(giveUp) || !wait.For(ctx, askAgainAfter) {
+				break
+			}
+		}
+		if err != nil {
+			return fmt.Errorf("the watcher at %s: %w", watcher.Addr(), err)
+		}
+		if theirs := api.PositionOf(pages[i].Cursor); theirs.Compare(end) < 0 {
+			end, page.Cursor, page.More = theirs, theirs.Cursor(), true
+		}
+	}
+	after := api.PositionOf(request.Cursor)
+	if page.More && end.Compare(after) <= 0 {
+		return errors.New("a watcher's feed does not go on")
+	}
+	agreed := changesIn(pages[0], end)
+	for i, other := range pages {
+		if !slices.Equal(changesIn(other, end), agreed) {
+			return fmt.Errorf("the watchers at %s and %s disagree, so one of them lies", w.Watchers[0].Addr(), w.Watchers[i].Addr())
+		}
+	}
+	page.Events = slices.DeleteFunc(page.Events, func(e *api.Event) bool { return e.Position().Compare(end) > 0 })
+	for _, e := range page.Events {
+		if e.GetMove().GetMessage() == nil || e.Settles() {
+			continue
+		}
+		i := slices.IndexFunc(agreed, func(c change) bool { return c.at == e.Position() && !c.adjustment })
+		if i < 0 {
+			return fmt.Errorf("the watchers leave out the %s at %s", e.Move.Kind, e.Cursor)
+		}
+		if e.Unjudged() {
+			confirmed := !slices.ContainsFunc(pages, func(p *api.FeedResponse) bool {
+				return !slices.ContainsFunc(p.Events, func(theirs *api.Event) bool { return theirs.Cursor == e.Cursor && theirs.Verdict.GetConfirmed() })
+			})
+			e.Verdict = api.NewVerdict(agreed[i].status, e.Move.Message.Epoch, confirmed)
+		}
+		e.Received, e.Sent = agreed[i].received, agreed[i].sent
+	}
+	for _, c := range agreed {
+		if c.adjustment && c.at.Compare(after) > 0 {
+			page.Events = append(page.Events, &api.Event{
+				Cursor: c.at.Cursor(), Kind: api.EventKind_EVENT_KIND_ADJUSTMENT,
+				At: &api.Moment{Height: c.at.Height, Time: timestamppb.New(c.time)}, Received: c.received, Sent: c.sent,
+			})
+		}
+	}
+	slices.SortFunc(page.Events, func(a, b *api.Event) int { return a.Position().Compare(b.Position()) })
+	return nil
+}

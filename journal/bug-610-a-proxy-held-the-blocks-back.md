@@ -1,0 +1,10 @@
+# Bug 610: a proxy held the blocks back, and the watcher said that it was ready
+
+**How it showed.** Behind nginx with its default settings a watcher gave 0 to 3 of 25 balances, and `/readyz` said `ready`.
+
+**The causes.** nginx passes a response on only when its buffer is full, and an idle chain's block is a few hundred bytes. Each block names the head as it was when it was sent, so late blocks looked current, and they came often enough for no silence to show.
+
+**The fix.** `Follow` sends `X-Accel-Buffering: no`. Another proxy may ignore that. So once a block a watcher does what a call does: it asks the ledger for its height, and waits for that block.
+It is not ready while two of the last eight came over a block late, or the last two questions failed. Four were too few: tries fell into step with the proxy, and the test caught it saying `ready`. A provider buys as before, since the ledger holds each quote to its block.
+
+**The tests.** `TestAWatcherWhoseBlocksAreHeldBackIsNotReady` and `TestAWatcherAnswersBehindNginx`.
