@@ -53,8 +53,12 @@ type arrival struct {
 }
 
 // New returns a downloader. Each source must be given to only one.
-func New(sources ...Source) *Downloader {
-	return &Downloader{sources: sources, schedule: schedule{sources: make([]sourceState, len(sources))}, waiting: map[*want]waiter{}}
+func New(sources ...Source) *Downloader { return NewWith(Outstanding, sources...) }
+
+// NewWith is New for sources that take another number of calls than Outstanding.
+func NewWith(outstanding int, sources ...Source) *Downloader {
+	s := schedule{outstanding: outstanding, sources: make([]sourceState, len(sources))}
+	return &Downloader{sources: sources, schedule: s, waiting: map[*want]waiter{}}
 }
 
 // State downloads the state with the given root, and returns its index. It leaves

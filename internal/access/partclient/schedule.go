@@ -29,13 +29,15 @@ const (
 // schedule decides which source is asked for which part. It does no I/O, and
 // it is told the time, which it uses only to ask again and never to give up.
 type schedule struct {
+	outstanding int // A source may have so many calls.
+
 	sources []sourceState
 	wants   []*want // These have not arrived, and are in order of need.
 	arrived uint64  // This counts the parts that have.
 }
 
 type sourceState struct {
-	calls     int // This many have not returned, at most Outstanding.
+	calls     int // This many have not returned.
 	restUntil time.Time
 }
 
@@ -86,7 +88,7 @@ func (s *schedule) drop(unwanted func(*want) bool) { s.wants = slices.DeleteFunc
 // that the fewest owe, so that no source can hold a download up by hanging. What this
 // source has declined comes last, so that parts which nobody has cannot crowd out the rest.
 func (s *schedule) ask(source int, now time.Time) (*want, bool) {
-	if state := s.sources[source]; state.calls == Outstanding || now.Before(state.restUntil) {
+	if state := s.sources[source]; state.calls == s.outstanding || now.Before(state.restUntil) {
 		return nil, false
 	}
 	var best *want

@@ -94,6 +94,9 @@ type Config struct {
 	Dir string
 	// Handler, if set, serves the requests that peers make through [Peers].
 	Handler http.Handler
+	// Link, if set, serves a connection that the holder of a place opened with [Member.DialLink].
+	// It must return when the context ends.
+	Link func(ctx context.Context, from uint8, conn net.Conn)
 	// Tunnel, if set, serves a connection that a peer opened with [Member.Tunnel].
 	// It must return when the context ends.
 	Tunnel func(context.Context, net.Conn)
