@@ -37,10 +37,7 @@ type Outcome struct {
 
 // Write encodes o in a fixed number of bytes.
 func (o Outcome) Write(w *wire.Writer) {
-	w.B32(o.Start)
-	w.U64(o.Inbox.Epoch)
-	w.U32(o.Inbox.Messages)
-	w.B32(o.Inbox.Root)
+	o.write(w)
 	w.B32(o.End)
 }
 

@@ -1,0 +1,60 @@
+package seat
+
+import (
+	"net"
+	"slices"
+
+	"github.com/kestrel-bridge/kestrel/internal/sys/pacing"
+)
+
+// When every replica asks, a seat gives each an equal share of its link. Whoever holds some paths can draw answers
+// and repeats down those without end, and could otherwise leave too little for a path that is sound.
+const (
+	// PathMbit is the share with which a seat loses no tick.
+	PathMbit = 20
+	// payloadPercent of what a full packet takes of a link is payload, which is all that the kernel's pacing counts.
+	payloadPercent = 94
+	// A connection that does not have the turn sends only backings and passes. It gets one part in so many of the share.
+	idleParts = 128
+)
+
+// hearing reports whether the replicas ask for themselves. All that are heard must say so, or one stolen key could keep the seat from its relays.
+func (d *dials) hearing() bool {
+	says := func(hearing bool) bool {
+		return slices.ContainsFunc(d.links, func(l *link) bool { return l.head.Replica != 0 && l.head.Hearing == hearing })
+	}
+	return says(true) && !says(false)
+}
+
+// pacerOf returns the function that limits a connection's rate. It is nil for one over loopback, which takes nothing of the link.
+func pacerOf(conn net.Conn) func(rate int) {
+	if to, ok := conn.RemoteAddr().(*net.TCPAddr); ok && to.IP.IsLoopback() {
+		return nil
+	}
+	return func(rate int) { pacing.Limit(conn, rate) }
+}
+
+// pace divides one replica's share among the connections to it. The one on which a turn last began gets nearly all.
+func (d *dials) pace(port int) {
+	same := slices.DeleteFunc(slices.Clone(d.links), func(l *link) bool { return l.port != port || !l.head.Hearing })
+	if d.linkRate == 0 || len(same) == 0 {
+		return
+	}
+	playing := same[0]
+	for _, l := range same {
+		if l.turnBegan.After(playing.turnBegan) {
+			playing = l
+		}
+	}
+	share := d.linkRate / max(int(playing.holder.Replicas), 1) * payloadPercent / 100
+	for _, l := range same {
+		rate := share / idleParts
+		if l == playing {
+			rate = share - rate*(len(same)-1)
+		}
+		if l.limit != nil && rate != l.rate {
+			l.rate = rate
+			l.limit(rate)
+		}
+	}
+}

@@ -1,0 +1,63 @@
+package seatwire
+
+import (
+	"crypto/sha256"
+	"fmt"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+)
+
+// Summary is the part of a head that the leader signs. Any replica can pass it on, whatever the state of its own ledger.
+type Summary struct {
+	Term, Height uint64
+	Standing     chain.Standing
+	Recorded     Inputs // See Head for this and the next.
+	Earlier      chain.Hash
+	Seats        chain.Hash // This is the hash of the list of seats, which travels apart since it seldom changes.
+}
+
+// Encode returns the body of the leader's statement.
+func (s Summary) Encode() []byte {
+	var w wire.Writer
+	w.U64(s.Term)
+	w.U64(s.Height)
+	s.Standing.Write(&w)
+	s.Recorded.write(&w)
+	w.B32(s.Earlier)
+	w.B32(s.Seats)
+	return w
+}
+
+// SummaryOf reads a statement. It checks no signature.
+func SummaryOf(signed place.Statement) (Summary, error) {
+	r := wire.NewReader(signed.Body)
+	s := Summary{r.U64(), r.U64(), chain.ReadStanding(r), readInputs(r), r.B32(), r.B32()}
+	r.SectionsOrSkip(nil)
+	if signed.Topic != place.OfHead {
+		r.Fail()
+	}
+	if err := r.Done(); err != nil {
+		return Summary{}, fmt.Errorf("reading the head that %s signed: %w", signed.Signer, err)
+	}
+	return s, nil
+}
+
+// EncodeSeats returns the body of a statement of the seats, and the hash by which a Summary names it.
+func EncodeSeats(seats []Seat) (body []byte, hash chain.Hash) {
+	var w wire.Writer
+	wire.WriteList(&w, seats, func(s Seat, w *wire.Writer) { w.B32(s.Owner); w.B32(s.Playing) })
+	return w, sha256.Sum256(w)
+}
+
+// DecodeSeats is the inverse of EncodeSeats. It reports false unless the body has the given hash.
+func DecodeSeats(body []byte, hash chain.Hash) (seats []Seat, ok bool) {
+	if sha256.Sum256(body) != hash {
+		return nil, false
+	}
+	r := wire.NewReader(body)
+	seats = wire.ReadList(r, 2*len(chain.Key{}), func(r *wire.Reader) Seat { return Seat{Owner: r.B32(), Playing: r.B32()} })
+	r.SectionsOrSkip(nil)
+	return seats, r.Done() == nil
+}
