@@ -53,8 +53,6 @@ type appliedChain struct {
 	// filling is held while the inboxes are filled from the archive, and guards unread.
 	filling sync.Mutex
 	unread  [3]uint64 // Each inbox, at its epoch modulo 3, has all the messages before this block.
-	// stuck says, in the same order, that the last try to read a block for an inbox failed.
-	stuck [3]atomic.Bool
 
 	inboxes    partstore.Inboxes
 	annals     partstore.Annals

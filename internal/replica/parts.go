@@ -8,7 +8,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/kestrel-bridge/kestrel/api"
-	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
@@ -17,11 +16,13 @@ import (
 
 // ReadPart returns a part, packed, or false if this replica lacks it. It serves the
 // manifest, the kept states, and the inboxes of the recorded epoch and of those after it.
-// A part of a later state than the first is read from the disk, and so may never come. The others are in
-// memory. None takes a lock that a block needs for longer than a few hashes.
+// All are in memory, and none takes a lock that a block needs for longer than a few hashes.
 func (r *Replica) ReadPart(id parts.ID) (packed []byte, ok bool) {
 	switch {
 	case id.Kind == parts.OfInbox:
+		if packed, ok := r.copies.Get(id); ok {
+			return packed, true
+		}
 		return r.applied.inboxes.Get(id)
 	case id == parts.ManifestOf(r.chain):
 		return r.manifest, true
@@ -96,7 +97,6 @@ func (a *appliedChain) newestEpochs() (epochs []ledger.Epoch) {
 func (a *appliedChain) fillInbox(ctx context.Context, e ledger.Epoch, height uint64) uint64 {
 	for ; a.inboxes.Len(e.Number) < e.Messages && ctx.Err() == nil; height++ {
 		b, err := a.archive.Block(height)
-		a.stuck[e.Number%uint64(len(a.stuck))].Store(err != nil)
 		if err != nil {
 			a.log.Debug("cannot read an inbox from the archive yet", "epoch", e.Number, "error", err)
 			break
@@ -104,18 +104,4 @@ func (a *appliedChain) fillInbox(ctx context.Context, e ledger.Epoch, height uin
 		a.inboxes.Extend(b.Outcome.Epoch, b.Outcome.FirstMessage, b.Outcome.Messages)
 	}
 	return height
-}
-
-// inboxLack reports whether the closed or the open inbox lacks messages, and whether the block of one could not be read.
-// An inbox that is only still being read, as after a restart, is short but not stuck.
-func (a *appliedChain) inboxLack() (short, stuck bool) {
-	a.mu.RLock()
-	defer a.mu.RUnlock()
-	standing := a.ledger.Standing()
-	for _, inbox := range []chain.Inbox{standing.Closed, standing.Open} {
-		if a.inboxes.Len(inbox.Epoch) < inbox.Messages {
-			short, stuck = true, stuck || a.stuck[inbox.Epoch%uint64(len(a.stuck))].Load()
-		}
-	}
-	return short, stuck
 }

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"errors"
 	"iter"
 	"slices"
 	"sync"
@@ -10,7 +9,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
@@ -27,8 +25,6 @@ const (
 	bootPause = 50 * time.Millisecond
 	// lackPatience is how long a starting replica waits for parts that a majority of its peers lacks.
 	lackPatience = time.Second
-	// partWriters is how many parts are synced to the disk at once.
-	partWriters = 4
 )
 
 // keptStates keeps the store of Kestrel's states in step with the ledger, and
@@ -49,18 +45,17 @@ type keptStates struct {
 }
 
 func newKeptStates(r *Replica, store *partstore.Store, peers consensus.Peers) *keptStates {
-	k := &keptStates{replica: r, store: store}
+	k := &keptStates{replica: r, store: store, parts: r.links.Downloader()}
 	for _, id := range peers.IDs {
 		k.peers = append(k.peers, api.NewPartsClient(peers.Client, id.URL(), connect.WithReadMaxBytes(2*partclient.MaxPacked)))
 	}
-	k.parts = partclient.Over(k.peers)
 	k.update() // A peer may ask before run has begun.
 	return k
 }
 
 func (k *keptStates) run(ctx context.Context) error {
 	var tasks sync.WaitGroup
-	for _, task := range []func(context.Context){k.catchUp, k.follow, k.prune, k.mend, k.poll} {
+	for _, task := range []func(context.Context){k.catchUp, k.follow, k.prune, k.mend, k.save, k.poll} {
 		tasks.Go(func() { task(ctx) })
 	}
 	tasks.Wait()
@@ -106,9 +101,9 @@ func (k *keptStates) prune(ctx context.Context) {
 			continue
 		}
 		current := k.update()
-		if done, err := k.store.Prune(); done || err != nil {
+		if done, err := k.store.Prune(ctx); done || err != nil {
 			pruned = current
-			if err != nil {
+			if err != nil && ctx.Err() == nil {
 				k.replica.log.Warn("cannot delete an old state", "error", err)
 			}
 		}
@@ -119,41 +114,44 @@ func (k *keptStates) prune(ctx context.Context) {
 // as they are when a new state reaches the leader, and the download asks until they have.
 func (k *keptStates) mend(ctx context.Context) {
 	for wait.For(ctx, k.replica.blockTime/8) {
-		if ids := k.store.Lacking(false); len(ids) > 0 {
-			if err := k.fetch(ctx, ids); err != nil {
-				k.replica.log.Warn("cannot store a part of a state, and will try again", "error", err)
-				wait.For(ctx, min(peerPatience, 4*k.replica.blockTime))
-			}
+		if ids := k.store.Lacking(); len(ids) > 0 {
+			k.fetch(ctx, ids)
 		}
 	}
 }
 
-// fetch downloads some parts into the store. It returns early, and without an error,
-// once none of them is wanted any more, or some other part is.
-func (k *keptStates) fetch(ctx context.Context, ids []parts.ID) error {
+// fetch downloads some parts into the store. It returns early once none of them is wanted any more, or some other part is.
+func (k *keptStates) fetch(ctx context.Context, ids []parts.ID) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	writers, ctx := errgroup.WithContext(ctx)
-	writers.SetLimit(partWriters)
 	go func() {
 		defer cancel()
 		for wait.For(ctx, k.replica.blockTime/8) {
-			if now := k.store.Lacking(false); len(now) == 0 || !isSubset(now, ids) {
+			if now := k.store.Lacking(); len(now) == 0 || !isSubset(now, ids) {
 				return
 			}
 		}
 	}()
-	// It fails only when ctx ends, and the writers say if one of them caused that.
+	// It fails only when ctx ends.
 	_ = k.parts.Parts(ctx, ids, func(id parts.ID, data []byte) error {
-		writers.Go(func() error {
-			if err := k.store.Put(id, data); !errors.Is(err, partstore.ErrNotLacking) {
-				return err
-			}
-			return nil
-		})
+		_ = k.store.Put(id, data) // The part has been checked, so it is refused only if it is no longer lacking.
 		return nil
 	})
-	return writers.Wait()
+}
+
+// save is the only job that writes parts to the disk, and nothing that a seat needs waits for it.
+func (k *keptStates) save(ctx context.Context) {
+	for ctx.Err() == nil {
+		if err := k.store.Save(ctx); err != nil && ctx.Err() == nil {
+			k.replica.log.Warn("cannot store a part of a state, and will try again", "error", err)
+			wait.For(ctx, min(peerPatience, 4*k.replica.blockTime))
+			continue
+		}
+		select {
+		case <-k.store.ToSave():
+		case <-ctx.Done():
+		}
+	}
 }
 
 func isSubset(some, all []parts.ID) bool {
@@ -164,7 +162,7 @@ func isSubset(some, all []parts.ID) bool {
 	return !slices.ContainsFunc(some, func(id parts.ID) bool { return !known[id] })
 }
 
-// catchUp lets the boot gate open once mend has fetched the recorded state.
+// catchUp lets the boot gate open once the recorded state is on the disk.
 // This replica may have been one of the majority that held it, and cannot know
 // from its own ledger, which may be old or empty. So it asks the peers.
 //
@@ -177,7 +175,7 @@ func (k *keptStates) catchUp(ctx context.Context) {
 		if !k.learnFromPeers(ctx) {
 			continue
 		}
-		switch lacking := k.store.Lacking(true); {
+		switch lacking := k.store.Unsaved(); {
 		case len(lacking) == 0:
 			return
 		case len(lacking) != left || slices.ContainsFunc(lacking, obtainable):
@@ -230,7 +228,7 @@ func lastRecorded(states []partstore.State) (epoch uint64) {
 // describe is what the store holds, in the schema's form.
 func (k *keptStates) describe() (states []*api.KeptState) {
 	for _, h := range k.store.Holdings() {
-		states = append(states, &api.KeptState{Epoch: h.Epoch, Root: h.Root.String(), Recorded: h.Recorded, Lacking: uint32(len(h.Lacking))})
+		states = append(states, &api.KeptState{Epoch: h.Epoch, Root: h.Root.String(), Recorded: h.Recorded, Lacking: uint32(len(h.Unsaved))})
 	}
 	return states
 }

@@ -55,14 +55,17 @@ func (x *Inboxes) Extend(epoch uint64, first uint32, messages []chain.Message) {
 	if x.epochs[epoch] == nil {
 		x.epochs[epoch] = new(inbox)
 	}
-	held := x.epochs[epoch]
-	for i, m := range messages {
-		if first+uint32(i) == held.Len() {
-			held.Append(m.Chunk())
+	x.epochs[epoch].extend(first, len(messages), func(i int) chain.Hash { return messages[i].Chunk() })
+}
+
+func (b *inbox) extend(first uint32, count int, message func(i int) chain.Hash) {
+	for i := range count {
+		if first+uint32(i) == b.Len() {
+			b.Append(message(i))
 		}
 	}
-	for len(held.compressed) < int(held.Len()/parts.PartMessages) {
-		held.compressed = append(held.compressed, compressOnce())
+	for len(b.compressed) < int(b.Len()/parts.PartMessages) {
+		b.compressed = append(b.compressed, compressOnce())
 	}
 }
 
@@ -92,25 +95,45 @@ func (x *Inboxes) Len(epoch uint64) uint32 {
 	return 0
 }
 
-// Get returns a part of an inbox, packed. The id's root is the receiver's to check.
-func (x *Inboxes) Get(id parts.ID) (packed []byte, ok bool) {
-	proof, messages, compress, ok := x.find(id)
-	if compress != nil {
-		messages = compress(messages)
-	}
-	return slices.Concat(proof, messages), ok
-}
-
-func (x *Inboxes) find(id parts.ID) (proof, messages []byte, compress compressed, ok bool) {
+// Has reports whether an epoch begins with the given messages.
+func (x *Inboxes) Has(want chain.Inbox) bool {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
-	held := x.epochs[id.Epoch]
-	if held == nil {
-		return nil, nil, nil, false
+	return x.epochs[want.Epoch].has(want)
+}
+
+// has and part take a nil inbox for one that holds nothing.
+func (b *inbox) has(want chain.Inbox) bool {
+	return b != nil && b.Len() >= want.Messages && b.RootAt(want.Messages) == want.Root
+}
+
+// Get returns a part of an inbox, packed. The id's root is the receiver's to check.
+func (x *Inboxes) Get(id parts.ID) (packed []byte, ok bool) {
+	x.mu.RLock()
+	pack, ok := x.epochs[id.Epoch].part(id)
+	x.mu.RUnlock()
+	return pack(), ok
+}
+
+// part returns a function that packs a part, and needs no lock for that.
+func (b *inbox) part(id parts.ID) (pack func() []byte, ok bool) {
+	var proof, messages []byte
+	if b != nil {
+		proof, messages, ok = b.Part(id)
 	}
-	proof, messages, ok = held.Part(id)
 	if ok && id.Full() {
-		compress = held.compressed[id.First/parts.PartMessages]
+		compress := b.compressed[id.First/parts.PartMessages]
+		return func() []byte { return slices.Concat(proof, compress(messages)) }, true
 	}
-	return proof, messages, compress, ok
+	return func() []byte { return slices.Concat(proof, messages) }, ok
+}
+
+// clone returns an epoch's messages so far. It shares their memory until it is extended.
+func (x *Inboxes) clone(epoch uint64) *inbox {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	if held := x.epochs[epoch]; held != nil {
+		return &inbox{held.Clone(), slices.Clip(held.compressed)}
+	}
+	return new(inbox)
 }

@@ -1,38 +1,31 @@
 package seatport
 
 import (
-	"context"
 	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/replica/round"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
 const (
-	// A connection has two parts in hand, so that one is read from the disk while the other is sent.
+	// A connection has two parts in hand, so that one is packed while the other is sent.
 	// A want is read only when there is room for its part, so wants have no queue here.
 	partsInHand = 2
-	// A borrowed part is in hand for as long again at each replica that it passes through, so a replica that is wanting has more.
-	partsInHandIfWanting = partclient.Outstanding
+	mostReads   = partsInHand * seatwire.MaxFetching
 	// leastPiece keeps a small share from being spent on the headers of frames and packets.
 	leastPiece = 4 << 10
 	wantSize   = seatwire.Overhead + parts.IDSize
-	// stillAtIt is how often a seat that waits for a part is sent an empty piece of it.
-	stillAtIt = time.Second
 )
 
 // downloads is one seat's.
 type downloads struct {
 	fetching  []*fetching // There are at most seatwire.MaxFetching, oldest first.
-	loans     []*loan     // There are at most mostLoans, oldest first.
 	allowance round.Allowance
-	tab       tab // The port's inflow guards it, and the loop does not use it.
 	// reading counts the calls of ReadPart that have not returned, and is at most mostReads. It is the seat's and not
-	// a connection's, so that dialling again cannot pile up calls on a disk that hangs.
+	// a connection's, so that dialling again cannot pile up calls.
 	reading atomic.Int32
 	sweeps  int // The seat's connections take turns to go first.
 }
@@ -42,16 +35,14 @@ type fetching struct {
 	*socket
 	cipher  seatwire.Cipher
 	process uint32      // See seatwire.Origin.
-	inHand  []*outgoing // There are at most partsInHandIfWanting, in the order in which they were wanted.
+	inHand  []*outgoing // There are at most partsInHand, in the order in which they were wanted.
 	busy    bool        // It has a part in hand, or bytes that have not arrived.
-	spoke   time.Time   // It was last sent a frame then, or had nothing in hand.
 }
 
 // outgoing is a part that has been wanted.
 type outgoing struct {
-	packed atomic.Pointer[[]byte] // It is nil until the search for it has ended.
+	packed atomic.Pointer[[]byte] // It is nil until it has been looked for.
 	sent   int
-	giveUp context.CancelFunc // It ends that search.
 }
 
 // addFetching makes room by ending the caller's own older connection, or if it has none, the oldest.
@@ -68,38 +59,21 @@ func (d *downloads) addFetching(a arrival) {
 
 func (d *downloads) dropFetching(f *fetching) {
 	f.reset()
-	for _, part := range f.inHand {
-		part.giveUp()
-	}
 	d.fetching = slices.DeleteFunc(d.fetching, func(other *fetching) bool { return other == f })
 }
 
 // serveDownloads gives equal shares to the seats that have anything to come.
 func (l *loop) serveDownloads(gap time.Duration) {
-	downloading, borrowing := 0, map[uint8]int{}
+	downloading := 0
 	for _, s := range l.seats {
 		l.eachFetching(s, func(f *fetching) error { return l.hearWants(s, f) })
-		owing := s.owingLoans()
-		for _, o := range owing {
-			borrowing[o.borrower]++
-		}
-		if s.busyConnections() > 0 || len(owing) > 0 {
+		if s.busyConnections() > 0 {
 			downloading++
 		}
 	}
 	share := l.rounds.Share(gap, l.sentBytes, max(downloading, 1))
-	// The seats for which a borrower asks share one peer's part of the link, since it asks every peer. But it may reach only this one,
-	// so no seat is held below what it gets when every seat is taken and downloads.
-	// The borrower keeps the sum within its own link: see gather.go.
-	whole := share.Bytes * downloading
-	mostLent := func(borrower uint8) int {
-		return max(whole/max(l.Peers, 1)/max(borrowing[borrower], 1), whole/max(int(l.Constants.Seats), len(l.seats)))
-	}
 	for _, s := range l.seats {
 		s.allowance.Grant(share)
-		if s.sweeps%loansFirstEvery == 0 {
-			s.payLoans(mostLent)
-		}
 		busy := s.busyConnections()
 		l.eachFetching(s, func(f *fetching) error {
 			if !f.busy {
@@ -108,9 +82,6 @@ func (l *loop) serveDownloads(gap time.Duration) {
 			f.pace(share.Pace / busy)
 			return l.sendParts(s, f)
 		})
-		if s.sweeps%loansFirstEvery != 0 {
-			s.payLoans(mostLent)
-		}
 		s.sweeps++
 	}
 }
@@ -137,10 +108,7 @@ func (l *loop) eachFetching(s *seat, serve func(*fetching) error) {
 }
 
 func (l *loop) hearWants(s *seat, f *fetching) error {
-	room := partsInHand - len(f.inHand)
-	if l.told.Load().Wanting {
-		room = partsInHandIfWanting - len(f.inHand)
-	}
+	room := min(partsInHand-len(f.inHand), mostReads-int(s.reading.Load()))
 	if room <= 0 {
 		return nil
 	}
@@ -154,15 +122,12 @@ func (l *loop) hearWants(s *seat, f *fetching) error {
 		if err != nil || !ok {
 			return round.ErrUnasked
 		}
-		if len(f.inHand) == 0 {
-			f.spoke = l.swept
-		}
-		ctx, giveUp := context.WithCancel(context.Background())
-		part := &outgoing{giveUp: giveUp}
+		part := new(outgoing)
 		f.inHand, f.busy = append(f.inHand, part), true
+		s.reading.Add(1)
 		go func() {
-			defer giveUp()
-			packed := l.find(ctx, &s.reading, Loan{Seat: s.Key, Part: parts.ID(want), tab: &s.tab}) // An empty part says that it is lacking.
+			packed, _ := l.ReadPart(parts.ID(want)) // An empty part says that it is lacking.
+			s.reading.Add(-1)
 			part.packed.Store(&packed)
 		}()
 		return nil
@@ -185,16 +150,7 @@ func (l *loop) sendParts(s *seat, f *fetching) error {
 	for len(f.inHand) > 0 && s.allowance > 0 && len(f.unsent) == 0 {
 		part := f.inHand[0]
 		packed := part.packed.Load()
-		if packed == nil && l.swept.Sub(f.spoke) < stillAtIt {
-			break
-		}
-		f.spoke = l.swept
 		if packed == nil {
-			// A seat hangs up on silence, and a slow loan would then begin again for ever.
-			l.sealed = f.cipher.SealFrame(l.sealed[:0], 0, seatwire.TagPiece, nil)
-			if err := l.send(f.socket, l.sealed); err != nil {
-				return err
-			}
 			break
 		}
 		size := min(len(*packed)-part.sent, max(int(s.allowance), leastPiece), seatwire.PieceSize)
@@ -210,6 +166,6 @@ func (l *loop) sendParts(s *seat, f *fetching) error {
 			return err
 		}
 	}
-	// The next wants are read now, so that the disk works between sweeps.
+	// The next wants are read now, so that their parts are ready by the next sweep.
 	return l.hearWants(s, f)
 }

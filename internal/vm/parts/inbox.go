@@ -2,6 +2,7 @@ package parts
 
 import (
 	"math/bits"
+	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
@@ -116,6 +117,24 @@ func (x *Inbox) Append(message chain.Hash) {
 		first := x.Len() - 1<<h
 		x.roots[h] = append(x.roots[h], merkle.Pair(x.root(subtree{first, h - 1}), x.root(subtree{first + 1<<(h-1), h - 1})))
 	}
+}
+
+// RootAt is the root of the first n messages, which x must hold.
+func (x *Inbox) RootAt(n uint32) merkle.Hash {
+	var tree merkle.Frontier
+	for _, s := range cover(0, n) {
+		tree.Graft(s.height, x.root(s))
+	}
+	return tree.Root(trace.InboxHeight)
+}
+
+// Clone returns an inbox with the same messages. It shares their memory until it is appended to.
+func (x *Inbox) Clone() Inbox {
+	clone := Inbox{messages: slices.Clip(x.messages)}
+	for h, roots := range x.roots {
+		clone.roots[h] = slices.Clip(roots)
+	}
+	return clone
 }
 
 func (x *Inbox) root(s subtree) merkle.Hash {
