@@ -90,7 +90,10 @@ func (r *Replica) scrape(s *scrape.Readings) {
 		s.Gauge("probed_peers", "The other replicas that echo this one's probes.", float64(link.Sound))
 	}
 	s.Gauge("block_age_seconds", "Time since a block was applied.", r.applied.blockAge().Seconds())
-	s.Gauge("state_parts_lacking", "Parts of the recorded states that this replica lacks.", float64(len(r.kept.store.Unsaved())))
+	s.Gauge("state_parts_lacking", "Parts of the recorded states that this replica's disk lacks.", float64(len(r.kept.store.Unsaved())))
+	s.Gauge("linked_peers", "The other replicas with which this one has a link for heads and parts.", float64(r.links.Linked()))
+	s.Counter("link_flooded_bytes", "Bytes of heads, calls, reports and moves that came on the links.", float64(r.links.Received()))
+	s.Counter("link_fetched_bytes", "Bytes of parts that came on the links.", float64(r.links.Fetched()))
 	s.Flag("serving", "1 while the replica is in touch with a leader, and can forward moves to it.", r.ready() == nil)
 	s.Flag("leader_unfit", "1 while the replica leads, and too few followers can relay to it, forward to it or answer it.", r.member.Unfit() != nil)
 	s.Gauge("waiting_moves", "Moves taken from clients and not yet answered.", float64(r.waiting.Load()))

@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/lab/partstoretest"
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
+	"github.com/kestrel-bridge/kestrel/internal/replica/links"
 	"github.com/kestrel-bridge/kestrel/internal/replica/partstore"
 	"github.com/kestrel-bridge/kestrel/internal/replica/round"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
@@ -25,7 +26,7 @@ import (
 func unplugged(t *testing.T, constants chain.Constants) *Replica {
 	l, err := ledger.New(testGenesis(t, constants), nil)
 	must(t, err)
-	return &Replica{applied: &appliedChain{ledger: l}, log: slog.New(slog.DiscardHandler), blockTime: time.Duration(constants.BlockTime)}
+	return &Replica{applied: &appliedChain{ledger: l}, log: slog.New(slog.DiscardHandler), blockTime: time.Duration(constants.BlockTime), links: links.New(links.Config{})}
 }
 
 // playUntil applies blocks until a ledger is at a stage. Each takes as many of the moves as it can.

@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -12,6 +13,7 @@ import (
 	"sync"
 
 	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/internal/access/seat"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/cache"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
@@ -88,6 +90,7 @@ func (v *Validator) checkMachine(c Config) error {
 	if !slices.ContainsFunc(c.SeatPorts, distant) {
 		return nil
 	}
+	v.defences.Report(v.log, defence.Link, seat.CheckLink(cmp.Or(c.LinkMbit, seat.DefaultMbit), len(c.SeatPorts)))
 	return v.defences.Require(v.log, defence.Badges, seatwire.CheckBadges(), c.Without)
 }
 

@@ -1,6 +1,7 @@
 package seat
 
 import (
+	"fmt"
 	"net"
 	"slices"
 
@@ -10,13 +11,23 @@ import (
 // When every replica asks, a seat gives each an equal share of its link. Whoever holds some paths can draw answers
 // and repeats down those without end, and could otherwise leave too little for a path that is sound.
 const (
-	// PathMbit is the share with which a seat loses no tick.
-	PathMbit = 20
+	// DefaultMbit is the speed of a validator's link, unless its operator sets another.
+	DefaultMbit = 100
+	// pathMbit is the share with which a seat loses no tick.
+	pathMbit = 20
 	// payloadPercent of what a full packet takes of a link is payload, which is all that the kernel's pacing counts.
 	payloadPercent = 94
 	// A connection that does not have the turn sends only backings and passes. It gets one part in so many of the share.
 	idleParts = 128
 )
+
+// CheckLink returns an error if a link is too narrow to give each replica a sound path.
+func CheckLink(mbit, replicas int) error {
+	if least := pathMbit * replicas; mbit < least {
+		return fmt.Errorf("link_mbit is %d, so its moves may miss ticks in a large game; %d replicas need a link of %d Mbit/s", mbit, replicas, least)
+	}
+	return nil
+}
 
 // hearing reports whether the replicas ask for themselves. All that are heard must say so, or one stolen key could keep the seat from its relays.
 func (d *dials) hearing() bool {

@@ -47,7 +47,7 @@ func Parts(state *machine.State) (ids []parts.ID, data map[parts.ID][]byte) {
 	return append([]parts.ID{parts.IndexOf(state.Root())}, index.IDs()...), data
 }
 
-// Fill gives a store all that it lacks of a state that it keeps.
+// Fill gives a store all that it lacks of a state that it keeps, and has it save that.
 func Fill(t testing.TB, store *partstore.Store, state *machine.State) {
 	t.Helper()
 	ids, data := Parts(state)
@@ -55,5 +55,8 @@ func Fill(t testing.TB, store *partstore.Store, state *machine.State) {
 		if err := store.Put(id, data[id]); err != nil && !errors.Is(err, partstore.ErrNotLacking) {
 			t.Fatal(err)
 		}
+	}
+	if err := store.Save(t.Context()); err != nil {
+		t.Fatal(err)
 	}
 }

@@ -94,6 +94,8 @@ type Config struct {
 	Dir string
 	// Handler, if set, serves the requests that peers make through [Peers].
 	Handler http.Handler
+	// Variant names a setting on which all the replicas must agree. Those that do not refuse each other's streams.
+	Variant string
 	// Link, if set, serves a connection that the holder of a place opened with [Member.DialLink].
 	// It must return when the context ends.
 	Link func(ctx context.Context, from uint8, conn net.Conn)

@@ -1,6 +1,7 @@
 package partstore_test
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"log/slog"
@@ -12,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
 	"github.com/kestrel-bridge/kestrel/internal/lab/partstoretest"
 	"github.com/kestrel-bridge/kestrel/internal/replica/partstore"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
@@ -69,11 +71,12 @@ func TestTakesOnlyTruePartsThatItLacksAndKeepsThemThroughAPowerCut(t *testing.T)
 		}
 		put(id, data[id], nil)
 		put(id, data[id], partstore.ErrNotLacking)
+		must(t, s.Save(t.Context()))
 	}
 
 	s = partstoretest.Open(t, disk.CrashClone(vfs.CrashCloneCfg{}))
 	if s.Keep(recorded(state)); !s.Whole() {
-		t.Fatalf("after a power cut it lacks %v", s.Lacking(true))
+		t.Fatalf("after a power cut it lacks %v", s.Unsaved())
 	}
 }
 
@@ -86,15 +89,15 @@ func TestKeepsWhatStatesShareAndDeletesTheRest(t *testing.T) {
 
 	// As on a replica that slept through some epochs.
 	s.Keep(recorded(second))
-	if done, err := s.Prune(); done || err != nil || countFiles(t, disk) != 5 {
+	if done, err := s.Prune(t.Context()); done || err != nil || countFiles(t, disk) != 5 {
 		t.Fatalf("it pruned before it knew which parts a recorded state has: %v", err)
 	}
 	must(t, s.Put(parts.IndexOf(second.Root()), second.Index().Encode()))
-	if lacking := s.Lacking(true); len(lacking) != 1 {
+	if lacking := s.Lacking(); len(lacking) != 1 {
 		t.Fatalf("one part has changed, but it lacks %v", lacking)
 	}
 	partstoretest.Fill(t, s, second)
-	if done, err := s.Prune(); !done || err != nil || countFiles(t, disk) != 5 || !s.Whole() {
+	if done, err := s.Prune(t.Context()); !done || err != nil || countFiles(t, disk) != 5 || !s.Whole() {
 		t.Fatalf("after pruning it has %d files: %v", countFiles(t, disk), err)
 	}
 	if s.Keep(recorded(first)); s.Whole() || s.Damaged() > 0 {
@@ -114,12 +117,6 @@ func TestFindsEveryKindOfDamageAndTakesThePartAgain(t *testing.T) {
 		"gone":    func([]byte) []byte { return nil },
 	}
 	finders := map[string]func(*testing.T, *partstore.Store, vfs.FS, parts.ID) *partstore.Store{
-		"a read": func(t *testing.T, s *partstore.Store, _ vfs.FS, id parts.ID) *partstore.Store {
-			if _, ok := s.Get(id); ok {
-				t.Error("it gave out a damaged part")
-			}
-			return s
-		},
 		"the scrubber": func(t *testing.T, s *partstore.Store, _ vfs.FS, _ parts.ID) *partstore.Store {
 			s.Scrub(t.Context())
 			return s
@@ -140,11 +137,16 @@ func TestFindsEveryKindOfDamageAndTakesThePartAgain(t *testing.T) {
 					partstoretest.Fill(t, s, state)
 					other = contents(t, disk, partstoretest.Dir+"/part-"+ids[2].Hash.String())
 					replace(t, disk, partstoretest.Dir+name+id.Hash.String(), spoil(contents(t, disk, partstoretest.Dir+name+id.Hash.String())))
-					if s = find(t, s, disk, id); !slices.Equal(s.Lacking(true), []parts.ID{id}) {
-						t.Fatalf("%s is %s, and after %s it lacks %v", id, kind, finder, s.Lacking(true))
+					if s = find(t, s, disk, id); !slices.Equal(s.Unsaved(), []parts.ID{id}) {
+						t.Fatalf("%s is %s, and after %s it lacks %v", id, kind, finder, s.Unsaved())
 					}
-					must(t, s.Put(id, data[id]))
-					if _, ok := s.Get(id); !ok || !s.Whole() {
+					if packed, ok := s.Get(id); ok && !bytes.Equal(packed, partclient.Pack(id, data[id])) {
+						t.Errorf("%s is %s, and after %s it gave out the damage", id, kind, finder)
+					}
+					partstoretest.Fill(t, s, state)
+					reopened := partstoretest.Open(t, disk)
+					reopened.Keep(recorded(state))
+					if _, ok := s.Get(id); !ok || !s.Whole() || !reopened.Whole() {
 						t.Fatalf("%s was %s, and is not mended", id, kind)
 					}
 				})
@@ -159,7 +161,7 @@ func TestTakesThePartsAgainIfItsDirectoryIsDeleted(t *testing.T) {
 	s.Keep(recorded(state))
 	must(t, disk.RemoveAll(partstoretest.Dir))
 	if partstoretest.Fill(t, s, state); !s.Whole() {
-		t.Errorf("it lacks %v", s.Lacking(true))
+		t.Errorf("it lacks %v", s.Unsaved())
 	}
 }
 

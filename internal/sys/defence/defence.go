@@ -25,6 +25,7 @@ const (
 	Badges    Name = "badges"    // A seat's call passes any crowd of strangers.
 	Untracked Name = "untracked" // No table of flows, which a stranger can fill, stands before the seats' port.
 	BBR       Name = "bbr"       // Answers keep their rate though other seats cause losses.
+	Link      Name = "link"      // A daemon's link is wide enough for every replica to hear the seats.
 	Buffers   Name = "buffers"   // The kernel allows buffers that fill a lane in time.
 	Paths     Name = "paths"     // Each of a validator's addresses leads to the replica that its settings say.
 	Timing    Name = "timing"    // The chain's constants leave a distant validator time for its moves.

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"net/http"
 	"slices"
 	"sync"
 	"testing"
@@ -15,6 +14,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/access/seat"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/lab/partstoretest"
+	"github.com/kestrel-bridge/kestrel/internal/replica/seatport"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
@@ -137,24 +137,6 @@ func TestAFollowerThatIsBehindRelaysSeatsThatItsLedgerDoesNotKnow(t *testing.T) 
 	}
 }
 
-func TestAListOfSeatsGivesWayToAHigherOneOrOnceNobodyRepeatsIt(t *testing.T) {
-	var heard heardSeats
-	start := time.Now()
-	for i, step := range []struct {
-		seconds int
-		list    seatList
-		height  uint64
-	}{
-		{0, seatList{height: 5, passedOn: true}, 5}, {1, seatList{height: 4}, 5}, {1, seatList{height: 6}, 6},
-		{2, seatList{height: 7, passedOn: true}, 6}, {4, seatList{height: 6}, 6}, {8, seatList{height: 2}, 6}, {10, seatList{height: 2}, 2},
-	} {
-		heard.hear(step.list, start.Add(time.Duration(step.seconds)*time.Second))
-		if l, _ := heard.get(); l.height != step.height {
-			t.Errorf("after step %d the list is of block %d", i, l.height)
-		}
-	}
-}
-
 // The two followers that are cut off leave too few running for any gate to open. The seat is told of the first. See bug 430.
 func TestAFollowerBehindItsGateRelaysSeats(t *testing.T) {
 	t.Parallel()
@@ -203,8 +185,7 @@ func testAFollowerBehindItsGateAdmitsByALowerListOfSeats(t *testing.T) {
 	}
 	credentials, err := LoadCredentials(c.members[1].cfg.Credentials)
 	must(t, err)
-	lower := seatList{height: 1, seats: []seatwire.Seat{{Owner: account(seated), Playing: account(next)}}}
-	gated.cfg.Peers[1] = c.poseAs(credentials, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(lower.encode()) }))
+	gated.cfg.Peers[1] = c.poseAsLeader(credentials, seatport.View{Height: 1, Seats: []seatwire.Seat{{Owner: account(seated), Playing: account(next)}}})
 	c.start(gated)
 	c.newPlayerFor(seated, next, gated).await("a head", func(n seat.News) bool { return len(n.Roster) > 0 })
 }
