@@ -1,6 +1,6 @@
 # Bug 550: a borrower's seat still gets less than its share, if lenders are few or far
 
-**This bug is open.** The author of the second fix of [bug 380](bug-380-a-seat-that-was-heard-and-had-no-parts.md) found it in that fix's simulation. It is what remains of that bug.
+**Fixed.** The author of the second fix of [bug 380](bug-380-a-seat-that-was-heard-and-had-no-parts.md) found it in that fix's simulation. It is what remains of that bug.
 
 **How it shows.** A validator reaches only a follower that is behind, and 199 liars borrow there too.
 
@@ -18,4 +18,6 @@ And a borrower has one order open for each part at each lender, so each piece co
 - The second follower could borrow only when the first gets nothing. A path that lets a trickle through would then keep it from ever doing so.
 - More orders could be open at once. A lender that is slowed could then waste as many more of the seat's turns.
 
-**The test.** `TestASeatGetsItsShareWhenOneLenderAlsoFeedsAnotherThatIsBehind` shows the first case, and is marked as expected to fail.
+**The fix** is in [parts in memory](parts-in-memory.md). A replica fetches a state once, for itself, so no seat's allowance is charged at a peer and liars cannot add to what is fetched.
+
+**The test.** `TestASeatGetsItsShareAtAFollowerThatIsBehindThoughItsPeersAreFewOrFar` plays both cases on whole replicas. The seat gets 0.93 of its nominal share at 2 ms and at 250 ms, beside liars in every other seat.

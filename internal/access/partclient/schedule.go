@@ -91,9 +91,10 @@ func (s *schedule) ask(source int, now time.Time) (*want, bool) {
 	if state := s.sources[source]; state.calls == s.outstanding || now.Before(state.restUntil) {
 		return nil, false
 	}
+	busy := s.sources[source].calls >= Outstanding // Its further calls are not spent on copies.
 	var best *want
 	for _, w := range s.wants {
-		if d := w.at[source]; d.owes || now.Before(d.notBefore) {
+		if d := w.at[source]; d.owes || now.Before(d.notBefore) || busy && s.awaited(w) > 0 {
 			continue
 		}
 		if best == nil || cmp.Or(w.at[source].declined-best.at[source].declined, s.awaited(w)-s.awaited(best)) < 0 {

@@ -1,0 +1,39 @@
+# Links between replicas, and a validator that plays at each
+
+**The problem.** For every replica to hear the seats, each needs the leader's heads and work lists, and the others' reports and moves. Raft's streams cannot carry them: they go one way, stop at a shut gate, and queue behind blocks.
+[Bug 571](bug-571-a-leader-that-can-call-no-peer.md) also showed that a replica may be called and yet be unable to call.
+
+## The links
+
+They are one more protocol on the peers' port, so they have its knock, its TLS and its handling of replaced keys, and operators change no address.
+
+| question | options | choice |
+|---|---|---|
+| What waits to be sent? | A queue for each peer, with a replay for new connections and a reset on overflow. Or shared state, and a cursor for each connection. | Cursors. There is one code path for flooding, replay and failover, nothing can overflow, and a slow peer skips statements that are out of date. |
+| Which of a pair's two connections? | Both, which doubles the traffic that holds a link. The quicker, which flaps, since the idle one always looks better. | The same one until it has four more pulses unanswered than the other. In the simulation a held connection costs under 0.8 s, in either direction. |
+| Which of a signer's statements is newest? | Term and height, which a report lacks after a restart. A random number for each boot, which cannot be ordered. A clock, which can go back. | A serial that starts from the clock. A signer that meets an old statement of its own signs again above it, as in OSPF. |
+| How is a work list sent as a difference? | A format that knows the list's nodes. Or zstd, with the connection's last list as its dictionary. | zstd, so the links know nothing of the game. A list of 659 KB, with a twentieth of its nodes new and every pointer changed, takes 45 KB. |
+| How is the rate limited? | A token bucket, which does not see what TCP sends again. Or the kernel's pacing. | The kernel's. |
+
+Messages are cut into pieces of 16 KiB, and the kernel holds at most two unsent. So a report waits behind no more than that of any move or part.
+A statement carries the time for which it has been held. Otherwise a dead leader's last report would seem new on each new connection.
+
+## Signed heads
+
+The leader signs what a head says of the ledger, and the hash of the seats' keys. The list itself is a statement of its own, so it is flooded only when it changes, and no validator is sent it.
+Heads are flooded whether or not `hearing` is set, since [parts](parts-in-memory.md) and the admission of seats need them.
+
+With `hearing`, a replica passes the statement on, and the validator takes the ledger's standing from that alone. A replica with an old roster may pass on a thief's, so:
+
+- a head whose signer the validator's roster refuses counts as one that does not serve, and replacing a signer retracts its heads;
+- a claim counts as named by the signer, and not by the replicas that passed it on. Otherwise three honest replicas could make a thief's epoch look like a majority's word, and the validator would forget its last true claim.
+
+Replicas that disagree on `hearing` refuse each other's streams. A seat would dial no relay at the one kind, and need it at the other.
+
+## The validator
+
+It learns from the heads that the replicas hear it, so it needs no setting for that. It then dials no relay, and judges each connection as it did the leader's.
+
+- **Pacing.** Each replica gets `link_mbit` divided by the number of replicas. The connection on which a turn last began has nearly all of that, and each other has a 128th.
+  Equal parts would let an old connection that someone holds halve the new one's rate. Connections over loopback are not paced.
+- **Shared answers.** Five replicas ask the same questions in different orders. The validator keeps its answers until the next block, up to 32 MiB, so it works each out once.
