@@ -47,4 +47,5 @@ In the simulated cluster a seat gets 0.93 of its nominal share at a follower tha
 | `TestAPartIsLackingUntilItsWriteHasSucceeded`, `TestAPartIsLackingForAsLongAsItCannotBeRead` | `TestAPartIsServedAtOnceButUnsavedUntilItsWriteHasSucceeded`, `TestAPartIsServedButUnsavedForAsLongAsItCannotBeRead` |
 
 `TestALeaderThatCanCallNoPeerGetsTheRecordedStateAgain` now downloads as a seat, and also waits for the files. `TestAFollowerBehindItsGateAdmitsByALowerListOfSeats` gets its list in a signed head.
+`TestAValidatorHasNoOtherWayOutOfItsProcess` allows the file that sets a socket's pace.
 `TestFindsEveryKindOfDamageAndTakesThePartAgain` has lost its case of a read, and checks that no damage is given out and that the file is mended.
