@@ -2,8 +2,9 @@ package explorer
 
 import (
 	"context"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 )
 
 const (
@@ -44,18 +45,20 @@ func (t throttle) do(ctx context.Context, job func(context.Context) (document, e
 
 // memo holds the last answer to a question, or the last failure, while it is fresh.
 type memo[T any] struct {
-	mu    sync.Mutex
-	made  time.Time
-	value T
-	err   error
+	// flight lets one caller at a time at the rest. A wait for a mutex would stop a simulated clock.
+	flight singleflight.Group
+	made   time.Time
+	value  T
+	err    error
 }
 
 func (m *memo[T]) get(work func() (T, error)) (T, error) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if time.Since(m.made) > freshFor {
-		m.value, m.err = work()
-		m.made = time.Now()
-	}
-	return m.value, m.err
+	value, err, _ := m.flight.Do("", func() (any, error) {
+		if time.Since(m.made) > freshFor {
+			m.value, m.err = work()
+			m.made = time.Now()
+		}
+		return m.value, m.err
+	})
+	return value.(T), err
 }
