@@ -104,6 +104,9 @@ type browser struct {
 // policy fails the test.
 func openBrowser(term *terminal, program string, more ...chromedp.ExecAllocatorOption) browser {
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(program), chromedp.WSURLReadTimeout(time.Minute))
+	// A browser that is killed leaves files. TestMain deletes this directory, whose path is short enough for a socket, as a test's is not.
+	litter := os.Getenv("XDG_STATE_HOME")
+	options = append(options, chromedp.Env("TMPDIR="+litter, "HOME="+litter))
 	if os.Geteuid() == 0 {
 		options = append(options, chromedp.NoSandbox)
 	}

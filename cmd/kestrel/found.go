@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 
@@ -15,6 +16,16 @@ type foundCmd struct {
 	// Again lets a chain of play money start afresh under its old id. It is off by default because every order of the
 	// first history could then be paid again. Never turn it on for real money. See journal/live-consent.md.
 	Again bool `env:"-" help:"Found a chain that the authority has founded before, though its old orders can then be paid twice."`
+
+	Config removedConfig `hidden:"" env:"-"`
+}
+
+// removedConfig is the flag by which the command was once run on each replica's machine.
+type removedConfig string
+
+// BeforeReset is kong's hook. It runs if the flag is given.
+func (removedConfig) BeforeReset() error {
+	return errors.New("--config has been removed: start every replica, and then run kestrel found once, with --authority-key and --replicas")
 }
 
 // Help is kong's hook for a longer description.

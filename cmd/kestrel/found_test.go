@@ -50,6 +50,7 @@ func TestARealChainIsFoundedOnceAndRestoredByItsAuthority(t *testing.T) { // bug
 	term.run(awaitReadyz("run kestrel found"))
 	term.fail("$kestrel recover --yes", "nothing to go on from")
 	term.fail("$kestrel found --authority-key cluster/treasury.key", "the chain's authority is")
+	term.fail("$kestrel found --config cluster/replica1/config.toml", "--config has been removed")
 	term.run("$kestrel found", "is founded")
 	term.run("$kestrel found", "has begun already")
 	term.run("$kestrel recover --yes", "no loss to accept")

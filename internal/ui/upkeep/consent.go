@@ -73,8 +73,11 @@ func InspectLogs(ctx context.Context, ledger *client.Client, authority chain.Key
 		answers[i], err = gate.Inspect(ctx, &api.InspectRequest{})
 		return err
 	})
+	if err != nil && !mayPass(err) {
+		return Logs{}, fmt.Errorf("%w; check --replicas and --ca, and that each replica runs this release", err)
+	}
 	if err != nil {
-		return Logs{}, fmt.Errorf("every replica must answer, with an empty disk if its own is lost: %w", err)
+		return Logs{}, fmt.Errorf("%w; start every replica, with an empty disk if its own is lost", err)
 	}
 	return logsOf(answers, authority, issued)
 }
