@@ -3914,8 +3914,8 @@ func (*RatesRequest) Descriptor() ([]byte, []int) {
 	return file_ledger_proto_rawDescGZIP(), []int{45}
 }
 
-// Tips, in cents, that outbid what recent blocks left waiting. They follow from
-// committed blocks alone, so every replica gives the same at the same height. A
+// Tips, in cents, that outbid what recent blocks left waiting. The leader states
+// them with each block, so every replica gives the same at the same height. A
 // move that bids the rate is in the next block, unless others raise their bids or
 // a dispute leaves users less room than it did in those blocks.
 type RatesResponse struct {

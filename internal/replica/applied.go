@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/replica/partstore"
+	"github.com/kestrel-bridge/kestrel/internal/replica/rates"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
@@ -56,7 +57,6 @@ type appliedChain struct {
 
 	inboxes    partstore.Inboxes
 	annals     partstore.Annals
-	summaries  summaries
 	head       wait.Latest[lastBlock]
 	saved      atomic.Pointer[consensus.Position]
 	replayCost atomic.Int64  // of the blocks since the last snapshot
@@ -69,6 +69,9 @@ type lastBlock struct {
 	appliedAt time.Time
 	// restarted says that it was read from the disk at a start, so that appliedAt is only the time of that start.
 	restarted bool
+	// fromLog says that it was applied from the log, which alone has the rates that its leader stated.
+	fromLog bool
+	rates   rates.Rates
 }
 
 // blockAge is the time since a new block was applied. After a start it goes by the block's own
@@ -86,7 +89,7 @@ func (a *appliedChain) blockAge() time.Duration {
 // to its newest good snapshot, and through the good blocks that follow. If
 // damage leaves it short, consensus treats it like any replica with an old disk.
 func openAppliedChain(ctx context.Context, l *ledger.Ledger, onDisk *archive.Archive, keep Retention, m *metrics, log *slog.Logger) (*appliedChain, error) {
-	a := &appliedChain{archive: onDisk, blocks: newBlockCache(onDisk), summaries: newSummaries(), metrics: m, log: log, retention: keep, ledger: l}
+	a := &appliedChain{archive: onDisk, blocks: newBlockCache(onDisk), metrics: m, log: log, retention: keep, ledger: l}
 	var err error
 	a.mark, err = onDisk.Restore(a.restore)
 	if err != nil {
@@ -133,6 +136,7 @@ func proposal(b *chain.Block) []byte {
 // Apply implements consensus.StateMachine.
 func (a *appliedChain) Apply(at consensus.Position, data []byte) error {
 	start := time.Now()
+	going, data := rates.Cut(data)
 	proposed, err := chain.DecodeBlock(data)
 	if err != nil {
 		return fmt.Errorf("reading the block in entry %d of the log: %w", at.Index, err)
@@ -141,7 +145,7 @@ func (a *appliedChain) Apply(at consensus.Position, data []byte) error {
 	if err != nil {
 		return fmt.Errorf("applying block %d: %w", proposed.Height, err)
 	}
-	a.head.Set(lastBlock{height: b.Height, appliedAt: time.Now()})
+	a.head.Set(lastBlock{height: b.Height, appliedAt: time.Now(), fromLog: true, rates: going})
 	a.withheld.Store(withheldAfter(b, a.withheld.Load()))
 	a.metrics.applied(b, time.Since(start))
 	if c := b.Outcome.Confirmed; c != nil {
@@ -173,7 +177,6 @@ func (a *appliedChain) execute(at consensus.Position, proposed *chain.Block) (*c
 		return nil, err
 	}
 	a.blocks.applied.add(b.Height, encoded)
-	a.summaries.add(a.ledger.Constants(), b)
 	a.replayCost.Add(int64(blockCost + len(encoded)))
 	a.mark = mark
 	return b, nil

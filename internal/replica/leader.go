@@ -36,7 +36,10 @@ type ticket struct {
 }
 
 func newLeader(r *Replica, term uint64) *leader {
-	return &leader{replica: r, term: term, arrivals: make(chan *pending), pool: pool.New[ticket]()}
+	l := &leader{replica: r, term: term, arrivals: make(chan *pending), pool: pool.New[ticket]()}
+	head, _ := r.applied.head.Get()
+	l.pool.Inherit(head.rates)
+	return l
 }
 
 // run builds blocks until ctx ends or the replica stops leading.
@@ -152,7 +155,7 @@ func (l *leader) commitBlock(ctx context.Context, start time.Time, tick bool) (h
 	l.pool.Record(r.kept.heldByMajority())
 	b, answers := l.pool.Build(r.applied.ledger, start.UnixMilli(), func(d *ledger.Draft) { l.placeLane(d, tick) })
 	r.applied.mu.Unlock()
-	data := proposal(b)
+	data := l.pool.Rates().Prefix(proposal(b))
 	built := time.Now()
 	r.metrics.buildSeconds.Observe(built.Sub(start).Seconds())
 

@@ -2,11 +2,9 @@ package replica
 
 import (
 	"math"
-	"slices"
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/replica/rates"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
 
@@ -22,20 +20,26 @@ func TestAMoveThatCannotBePaidIsNotForwarded(t *testing.T) {
 	}
 }
 
-// A replica that has just started has no summaries, and must read the blocks.
-func TestTheRatesAreTheSameFromBlocksAsFromSummaries(t *testing.T) {
-	c, blocks := testConstants(), newBlockCache(nil)
-	running, started := newSummaries(), newSummaries()
-	const height = 3 * rates.Lookback
-	for h := uint64(1); h <= height; h++ {
-		b := &chain.Block{Header: chain.Header{Height: h}, Entries: []chain.Entry{{Tip: h, Move: chain.Pay{}}}}
-		b.Outcome.Charges = []chain.Charge{{Fee: h}}
-		blocks.applied.add(h, b.Encode())
-		running.add(c, b)
-	}
-	want, err := running.upTo(height, c, nil)
-	must(t, err)
-	if got, err := started.upTo(height, c, blocks); err != nil || len(got) != rates.Lookback || !slices.Equal(got, want) {
-		t.Errorf("it reads %v, %v; want %v", got, err, want)
-	}
+// The rates are in the log alone, so a replica that restarts must not answer for a block that it only read from its disk.
+func TestEveryReplicaGivesTheLeadersRatesThoughItRestarts(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		constants := testConstants()
+		constants.BlockMoves, constants.LaneMoves = 4, 2
+		c := startCluster(t, 3, constants)
+		crowd := c.dial()
+		for range 400 {
+			e := c.sign(1, chain.Pay{To: account(2), Amount: 1})
+			e.Tip = 5
+			go func() { _, _ = crowd.Deliver(c.ctx, e.Sign(secret(1))) }() // Most still wait when the test ends.
+		}
+		c.awaitBlocks(3)
+		for _, restarted := range c.members {
+			c.restart(restarted, restarted.disk)
+			for _, m := range c.members {
+				if going, err := c.dial(m).Rates(c.ctx); err != nil || going.Slot != 6 {
+					t.Fatalf("after a restart of %s, %s gives %v, %v", restarted.name, m.name, going, err)
+				}
+			}
+		}
+	})
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
-	"github.com/kestrel-bridge/kestrel/internal/replica/rates"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
 
@@ -78,7 +77,7 @@ func (r Retention) mostBytes(c chain.Constants) float64 {
 
 // span is how many blocks are kept at least. A move may lie a lifetime before its expiry, and its sender gets as long again to hear that it has expired.
 func (r Retention) span(c chain.Constants) uint64 {
-	return max(r.Blocks(c.BlockTime), 2*c.MoveLifetime, rates.Lookback)
+	return max(r.Blocks(c.BlockTime), 2*c.MoveLifetime)
 }
 
 // timeline is what pruning needs to know of a ledger.

@@ -74,7 +74,6 @@ func (a *appliedChain) forgetBlocks() {
 	a.unread = [3]uint64{}
 	a.blocks.applied.clear()
 	a.blocks.loaded.clear()
-	a.summaries.byHeight.Purge()
 }
 
 // adopt replaces the ledger with one whose snapshot is durable.

@@ -7,6 +7,7 @@ package pool
 
 import (
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/replica/rates"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
 
@@ -79,6 +80,12 @@ func (p *Pool[T]) Build(l *ledger.Ledger, timeMillis int64, seats func(*ledger.D
 	answers = append(answers, p.users.fill(l, d)...)
 	return d.BuildAndUndo(timeMillis), answers
 }
+
+// Rates are the going rates after the last Build.
+func (p *Pool[T]) Rates() rates.Rates { return p.users.prices.Going() }
+
+// Inherit has a new pool go on stating the last leader's rates, while the moves that waited there are sent again.
+func (p *Pool[T]) Inherit(going rates.Rates) { p.users.prices.Add(going) }
 
 // Drain empties the pool, and returns the tickets of the moves that waited.
 func (p *Pool[T]) Drain() []T { return append(p.pages.drain(), p.users.drain()...) }

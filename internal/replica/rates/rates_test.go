@@ -1,7 +1,6 @@
 package rates_test
 
 import (
-	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -9,7 +8,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/lab/instant"
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/replica/rates"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
@@ -21,9 +19,8 @@ const accounts = 2000
 type market struct {
 	t rapid.TB
 	*ledger.Ledger
-	pool   *instant.Pool[bool] // true for the moves that are watched
-	blocks []rates.Block
-	sent   int
+	pool *instant.Pool[bool] // true for the moves that are watched
+	sent int
 }
 
 func key(i int) chain.Key { return chain.Key{'k', byte(i), byte(i >> 8)} }
@@ -60,7 +57,6 @@ func (m *market) commit() (taken int) {
 	if err := m.Apply(b); err != nil {
 		m.t.Fatalf("%v", err)
 	}
-	m.blocks = append(m.blocks[max(len(m.blocks)+1-rates.Lookback, 0):], rates.Summarize(m.Constants(), b))
 	for _, a := range answers {
 		if a.Ticket && a.Receipt.Saved() {
 			taken++
@@ -69,12 +65,7 @@ func (m *market) commit() (taken int) {
 	return taken
 }
 
-func (m *market) going() rates.Rates {
-	var room rates.Room
-	room.Withdrawals, room.CallSteps = m.Room()
-	room.Transfers = m.RoomForTransfers()
-	return rates.Going(m.Constants(), m.blocks, room)
-}
+func (m *market) going() rates.Rates { return m.pool.Rates() }
 
 var withdrawal, payment = chain.Withdraw{To: key(0), Amount: 1}, chain.Pay{To: key(0), Amount: 1}
 
@@ -122,27 +113,34 @@ func TestTheRateStaysJustAboveTheStuffersAndFallsWhenTheyStop(t *testing.T) {
 }
 
 func TestOnlyARekeyThatPaysCountsAsABid(t *testing.T) {
-	c := chain.Reference()
-	c.BlockMoves, c.LaneMoves = 16, 8
-	for _, rekey := range []struct{ tip, fee, rate uint64 }{{0, 0, 51}, {1, 0, 51}, {1, c.MoveFee, 2}} {
-		b := &chain.Block{Entries: []chain.Entry{{Tip: rekey.tip, Move: chain.Rekey{}}}}
-		b.Outcome.Charges = []chain.Charge{{Fee: rekey.fee + rekey.tip}}
-		for range 15 {
-			b.Entries = append(b.Entries, chain.Entry{Tip: 50, Move: payment})
-			b.Outcome.Charges = append(b.Outcome.Charges, chain.Charge{Fee: c.MoveFee + 50})
+	m := newMarket(t, func(*chain.Constants) {})
+	m.send(chain.Stake{Amount: m.Constants().Bond}, 0, false)
+	m.commit()
+	for i, rate := range []uint64{51, 2} { // A seat's first in an epoch is free.
+		for range rates.Hold {
+			m.commit()
 		}
-		if got := rates.Going(c, []rates.Block{rates.Summarize(c, b)}, rates.Room{}).Slot; got != rekey.rate {
-			t.Errorf("beside the rekey %+v, the rate is %d", rekey, got)
+		for range 15 {
+			m.send(payment, 50, false)
+		}
+		rekey := chain.Entry{Sender: key(1), Expiry: m.Height() + 1, Tip: uint64(i), Move: chain.Rekey{Key: key(accounts + i)}}
+		if reason := m.pool.Add(m.Ledger, rekey, true); reason != chain.OK || m.commit() != 1 || m.going().Slot != rate {
+			t.Errorf("beside rekey %d, which was answered %v, the rate is %d", i+1, reason, m.going().Slot)
 		}
 	}
 }
 
 func TestAPaymentDoesNotHideWhatIsBidForRoomInTheInbox(t *testing.T) {
-	c := chain.Reference()
-	b := &chain.Block{Entries: []chain.Entry{{Tip: 50, Move: withdrawal}, {Move: payment}}}
-	b.Outcome.Charges, b.Outcome.Messages = make([]chain.Charge, 2), slices.Grow(b.Outcome.Messages, 1)[:1]
-	if got := rates.Going(c, []rates.Block{rates.Summarize(c, b)}, rates.Room{Withdrawals: 1}).Slot; got != 51 {
-		t.Errorf("the rate is %d", got)
+	m := newMarket(t, shortTrace)
+	for range 300 {
+		m.send(withdrawal, 50, false)
+	}
+	for range 15 {
+		m.send(payment, 0, false)
+		m.commit()
+	}
+	if m.going().Slot != 51 {
+		t.Errorf("the rate is %d", m.going().Slot)
 	}
 }
 
@@ -273,18 +271,18 @@ func TestTheCloseOfAnEpochDoesNotHideThoseWhoWaitedForItsRoom(t *testing.T) {
 }
 
 func TestTheRateAtTheCloseOfAnEpochThatCallsHelpedToFill(t *testing.T) {
-	m, bug := newMarket(t, shortTrace), known.Bug(t, 513)
+	m := newMarket(t, shortTrace)
 	m.send(chain.Call{Allowance: 10 * abi.BasicAllowance}, 0, true)
 	if m.commit()+m.commit() != 1 {
 		t.Fatal("the call waited")
 	}
 	if rate := m.rateAtTheClose(); rate != 51 {
-		bug.Errorf("the rate is %d", rate)
+		t.Errorf("the rate is %d", rate)
 	}
 }
 
 func TestTheRateWhileAnOverdueEpochHasNoRoom(t *testing.T) {
-	m, bug := newMarket(t, shortTrace), known.Bug(t, 513)
+	m := newMarket(t, shortTrace)
 	m.rateAtTheClose()
 	for range 30 { // Nobody claims the first epoch, so the second cannot close.
 		m.commit()
@@ -293,6 +291,61 @@ func TestTheRateWhileAnOverdueEpochHasNoRoom(t *testing.T) {
 		t.Fatal("no bid is left waiting")
 	}
 	if rate := m.going().Slot; rate != 51 {
-		bug.Errorf("the rate is %d", rate)
+		t.Errorf("the rate is %d", rate)
+	}
+}
+
+// fillOverdueEpoch leaves the second epoch with no room, nobody waiting, and no rate. Nobody claims the first, so it cannot close.
+func (m *market) fillOverdueEpoch(lastTip uint64) {
+	m.send(withdrawal, 1, false)
+	for m.OpenEpoch() == 1 {
+		m.commit()
+	}
+	for range 40 {
+		m.commit()
+	}
+	for room, _ := m.Room(); room > 0; room, _ = m.Room() {
+		if room == 1 {
+			m.send(withdrawal, lastTip, false)
+		} else {
+			m.send(withdrawal, 0, false)
+		}
+		m.commit()
+	}
+}
+
+// Bug 515.
+func TestABidThatBeatNobodyDoesNotSetTheRate(t *testing.T) {
+	m := newMarket(t, shortTrace)
+	if m.fillOverdueEpoch(90); m.going().Slot != 0 {
+		t.Errorf("one tip in the epoch's last place made the rate %d", m.going().Slot)
+	}
+	m.send(withdrawal, 90, false)
+	m.send(transfer, 90, false)
+	m.send(chain.Call{Allowance: abi.BasicAllowance}, 90, false)
+	if m.commit(); m.going().CallUnit > 1 {
+		t.Errorf("one bid that waits in each queue made the rates %+v", m.going())
+	}
+}
+
+func TestBidsThatComeAfterTheRoomHasGoneSetTheRate(t *testing.T) {
+	m := newMarket(t, shortTrace)
+	m.fillOverdueEpoch(0)
+	m.send(withdrawal, 90, false)
+	for range 300 {
+		m.send(withdrawal, 50, false)
+	}
+	if m.commit(); m.going().Slot != 51 {
+		t.Errorf("the rate is %d", m.going().Slot)
+	}
+}
+
+func TestALogsEntryHasRatesOnlyIfThereAreAny(t *testing.T) {
+	block := new(chain.Block).Encode()
+	for _, stated := range []rates.Rates{{}, {Slot: 1, CallUnit: 2, UrgentSlot: 3}} {
+		entry := stated.Prefix(block)
+		if read, rest := rates.Cut(entry); read != stated || string(rest) != string(block) || (len(entry) == len(block)) != (stated == rates.Rates{}) {
+			t.Errorf("%+v takes %d bytes, and is read as %+v", stated, len(entry)-len(block), read)
+		}
 	}
 }

@@ -1,0 +1,84 @@
+package pool
+
+import (
+	"slices"
+
+	"github.com/kestrel-bridge/kestrel/internal/replica/rates"
+)
+
+// A block's price of entry is a cent above the marginal bid for whatever ran out: slots, room in the inbox, or steps for calls.
+// It never follows the best bid that waits, since a bid costs nothing until it is taken, and one would set the rate for everybody.
+
+func (m *userMove[T]) bid() uint64 { return m.entry.Tip / m.units }
+
+// price is asked once the block is filled.
+func (f *filling[T]) price() (p rates.Rates) {
+	u, c := f.lane, f.ledger.Constants()
+	paid := f.bidsTaken(u.paying()...)
+	if f.draft.Room() == 0 {
+		p.Slot = outbid(paid)
+		if len(f.taken[&u.free]) > len(paid)+1 {
+			p.Slot = 1 // Free withdrawals get more than their half only when no bidder is left.
+		}
+	}
+	// A dispute may take all of a block but this.
+	least := max(int(c.BlockMoves-c.LaneMoves)/2, 1)
+	if len(paid) >= least {
+		p.UrgentSlot = paid[len(paid)-least] + 1
+	}
+
+	// The next block that has room in the inbox has at least this much for bidders.
+	room := max(min(least, int(c.PlacesReserve())/2), 1)
+	if f.waiting[&u.free] {
+		p.Slot = max(p.Slot, 1)
+	}
+	if f.waiting[&u.withdrawals] || f.waiting[&u.quoted] {
+		p.Slot = max(p.Slot, outbid(f.bidsTaken(&u.quoted, &u.withdrawals, &u.transfers)), marginalPlace(&u.withdrawals, room))
+	}
+	if f.waiting[&u.transfers] {
+		p.Slot = max(p.Slot, outbid(f.bidsTaken(&u.transfers)), marginalPlace(&u.transfers, room))
+	}
+
+	// One call can be alone in its block, so if the price followed those taken, every caller would raise it for the next.
+	steps := min(c.ReleasedSteps(rates.Hold), c.BlockSteps)
+	p.CallUnit = marginal(&u.calls, steps, func(m *userMove[T]) uint64 { return m.steps })
+	return p
+}
+
+// bidsTaken lists the bids that the block took from some queues, the lowest first.
+func (f *filling[T]) bidsTaken(queues ...*userQueue[T]) (bids []uint64) {
+	for _, q := range queues {
+		bids = append(bids, f.taken[q]...)
+	}
+	slices.Sort(bids)
+	return bids
+}
+
+// outbid is the rate that beats the lowest of some sorted bids.
+func outbid(bids []uint64) uint64 {
+	if len(bids) == 0 {
+		return 1
+	}
+	return bids[0] + 1
+}
+
+// marginalPlace beats the bid that is to take the last of so many places. It takes two to set a price, since one may be void.
+func marginalPlace[T any](q *userQueue[T], places int) uint64 {
+	return marginal(q, uint64(max(places, 2)), func(*userMove[T]) uint64 { return 1 })
+}
+
+// mostPriced bounds the moves that a price looks at, so that no crowd makes a block slow to build.
+const mostPriced = 4096
+
+// marginal beats the first waiting bid at which those before it, and itself, use up some room. It is 0 if all of them do not.
+func marginal[T any](q *userQueue[T], room uint64, size func(*userMove[T]) uint64) (rate uint64) {
+	var used, seen uint64
+	q.Ascend(func(m *userMove[T]) bool {
+		used, seen = used+size(m), seen+1
+		if used >= room && seen > 1 || seen == mostPriced {
+			rate = m.bid() + 1
+		}
+		return rate == 0
+	})
+	return rate
+}
