@@ -46,12 +46,13 @@ func newLeader(r *Replica, term uint64) *leader {
 func (l *leader) run(ctx context.Context) error {
 	r := l.replica
 	defer r.metrics.poolMoves.Set(0)
+	if r.hearing {
+		return l.runHearing(ctx)
+	}
 
 	r.seats.Lead(&desk{r, &l.lane}, r.seatsView())
 	defer r.seats.Follow()
-	// The first block leaves the followers a moment to send their waiting moves again.
-	head, _ := r.applied.head.Get()
-	due := time.Now().Add(max(r.blockTime-time.Since(head.appliedAt), r.blockTime/2))
+	due := l.firstDue()
 	var away time.Duration // The last block kept the leader from its pool for this long.
 	for {
 		tick, err := l.gather(ctx, r.seats.Cut(cutAt(due, time.Now(), away, r.blockTime)))
@@ -61,7 +62,8 @@ func (l *leader) run(ctx context.Context) error {
 		now := time.Now()
 		r.metrics.delaySeconds.Observe(max(now.Sub(due), 0).Seconds())
 		due = round.NextDue(due, now, r.blockTime)
-		height, answers, err := l.commitBlock(ctx, now, tick && r.member.Relayable())
+		tick = tick && r.member.Relayable()
+		height, answers, err := l.commitBlock(ctx, now, func(d *ledger.Draft) { l.placeLane(d, tick) })
 		if err != nil {
 			return err
 		}
@@ -70,6 +72,13 @@ func (l *leader) run(ctx context.Context) error {
 		l.deliver(height, answers) // There may be very many, so the round's clock does not wait for this.
 		away = time.Since(now)
 	}
+}
+
+// firstDue is when the term's first block is due. That leaves the followers a moment to send their waiting moves again.
+func (l *leader) firstDue() time.Time {
+	r := l.replica
+	head, _ := r.applied.head.Get()
+	return time.Now().Add(max(r.blockTime-time.Since(head.appliedAt), r.blockTime/2))
 }
 
 // cutAt is when to build a block that is due at a time, if the leader is now back from one that took it away for so long.
@@ -149,11 +158,11 @@ func (l *leader) placeLane(d *ledger.Draft, tick bool) {
 	}
 }
 
-func (l *leader) commitBlock(ctx context.Context, start time.Time, tick bool) (height uint64, answers []pool.Answer[ticket], err error) {
+func (l *leader) commitBlock(ctx context.Context, start time.Time, placeLane func(*ledger.Draft)) (height uint64, answers []pool.Answer[ticket], err error) {
 	r := l.replica
 	r.applied.mu.Lock()
 	l.pool.Record(r.kept.heldByMajority())
-	b, answers := l.pool.Build(r.applied.ledger, start.UnixMilli(), func(d *ledger.Draft) { l.placeLane(d, tick) })
+	b, answers := l.pool.Build(r.applied.ledger, start.UnixMilli(), placeLane)
 	r.applied.mu.Unlock()
 	data := l.pool.Rates().Prefix(proposal(b))
 	built := time.Now()

@@ -49,12 +49,17 @@ type Share struct {
 // buffers were full, and then draw them all onto the link at once, or during a commit.
 // The pace never falls to nothing, since the kernel would not take back the pause after a packet.
 func (r *Rounds) Share(gap time.Duration, sent, downloading int) Share {
-	rate := r.linkRate * seatwire.DownloadPercent / 100
+	return ShareOf(r.linkRate, r.timing, gap, sent, downloading, r.phase == building)
+}
+
+// ShareOf is Share for a loop that holds no Rounds.
+func ShareOf(linkRate float64, t seatwire.Timing, gap time.Duration, sent, downloading int, committing bool) Share {
+	rate := linkRate * seatwire.DownloadPercent / 100
 	each := rate / float64(downloading)
-	if r.phase == building {
+	if committing {
 		return Share{Pace: int(each / 8)}
 	}
-	return Share{Bytes: max(int(rate*min(gap, 2*r.timing.Sweep).Seconds())-sent, 0) / downloading, Pace: int(each * 9 / 8)}
+	return Share{Bytes: max(int(rate*min(gap, 2*t.Sweep).Seconds())-sent, 0) / downloading, Pace: int(each * 9 / 8)}
 }
 
 // Allowance is how many bytes of parts a seat may be sent now. It is negative while the seat is in debt.

@@ -108,7 +108,7 @@ func (p *Port) admit(ctx context.Context, s *socket, packet []byte, fromFollower
 		p.noteCaller(s)
 	}
 	switch err := s.write(reply); {
-	case refusal != nil || err != nil:
+	case refusal != nil || err != nil || p.Hearing != nil && (fromFollower || guest.Purpose == seatwire.Relay):
 		p.Counts.Refused.Add(1)
 		a.reset()
 	case guest.Purpose == seatwire.Relay:

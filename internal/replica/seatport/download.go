@@ -72,6 +72,9 @@ func (l *loop) serveDownloads(gap time.Duration) {
 		}
 	}
 	share := l.rounds.Share(gap, l.sentBytes, max(downloading, 1))
+	if l.hears != nil {
+		share = round.ShareOf(l.LinkRate, l.timing, gap, l.sentBytes, max(downloading, 1), l.hears.committing)
+	}
 	for _, s := range l.seats {
 		s.allowance.Grant(share)
 		busy := s.busyConnections()

@@ -66,19 +66,18 @@ func (l *loop) keepTime(gap time.Duration) {
 		l.Counts.Jams.Add(1)
 	}
 	if link.Pace < 1 {
-		l.noteBadProbes(now, link)
+		l.noteBadProbes(now, link, "no block is a tick")
 	}
 }
 
 // noteBadProbes counts a jam five times a second, and warns of it once a minute.
-func (l *loop) noteBadProbes(now time.Time, link echo.Verdict) {
+func (l *loop) noteBadProbes(now time.Time, link echo.Verdict, message string) {
 	if now.Sub(l.jamCounted) >= 200*time.Millisecond {
 		l.jamCounted = now
 		l.Counts.Jams.Add(1)
 	}
 	if link.Pace == 0 && now.Sub(l.jamLogged) >= time.Minute {
 		l.jamLogged = now
-		message := "no block is a tick"
 		if link.NeedsEverySeat() {
 			message += " unless every seat has had its turn"
 		}
