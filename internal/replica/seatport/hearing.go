@@ -65,7 +65,7 @@ func (h *hearingLoop) sweep(now time.Time) {
 	if headsDue {
 		h.headsSent = now
 	}
-	h.eachPlayer(func(p *player) error { return h.speak(p, headsDue) })
+	h.eachPlayer(func(p *playerConn) error { return h.speak(p, headsDue) })
 	h.serveDownloads(gap)
 
 	s := h.watchLink(now, gap)
