@@ -1,6 +1,7 @@
 package hearing
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -12,6 +13,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/rules/game"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 	"github.com/kestrel-bridge/kestrel/internal/rules/worklist"
 )
 
@@ -42,10 +44,10 @@ type greedy struct {
 	now              time.Duration
 	mail             []delivery // It is in the order of its times.
 	batches          [][]chain.Move
-	places           int
+	gifts            []gift
+	given            int
 	unread           int // The follower's link is yet to carry so many bytes.
 	held             time.Duration
-	made             map[chain.Name]bool
 }
 
 type delivery struct {
@@ -85,8 +87,7 @@ func (fromFollower) Call(*Call)  {}
 func (fromFollower) Keep([]Move) {}
 
 func (g fromFollower) Move(m Move, _ uint8) {
-	name := chain.NameOf(m.Move)
-	g.made[name], g.unread = true, g.unread+4*worklist.Weight(reference, name)
+	g.unread += 4 * worklist.Weight(reference, chain.NameOf(m.Move))
 	g.leader.TakeMove(m, 2)
 }
 
@@ -101,12 +102,12 @@ func (g fromFollower) Report(r Report) {
 func (g *greedy) nextBatches() (batches [][]chain.Move) {
 	take := func(s *stock, n int) {
 		var batch []chain.Move
-		for ; n > 0 && s.moves > 0; n, s.moves, g.places = n-1, s.moves-1, g.places+1 {
-			if s.height < 0 {
-				batch = append(batch, chain.PayPage{Epoch: epoch - 1, Number: uint32(s.moves), Page: new(chain.Page)})
-			} else {
-				batch = append(batch, moveAt(sealOf(g.places), s.height, largestProof))
+		for ; n > 0 && s.moves > 0; n, s.moves = n-1, s.moves-1 {
+			var move chain.Move = chain.PayPage{Epoch: epoch - 1, Number: uint32(len(g.gifts)), Page: new(chain.Page)}
+			if s.height >= 0 {
+				move = moveAt(sealOf(len(g.gifts)), s.height, largestProof)
 			}
+			batch, g.gifts = append(batch, move), append(g.gifts, gift{move: move})
 		}
 		if batch != nil {
 			batches = append(batches, batch)
@@ -171,7 +172,7 @@ func (g *greedy) deal(claim chain.Span) {
 func (g *greedy) copies() {
 	for _, s := range g.seats {
 		for l, more := s.lines[0], true; more; {
-			for len(l.asked) > 0 && g.made[l.asked[0].Move] {
+			for len(l.asked) > 0 && g.move(&l.asked[0]).made {
 				_ = g.follower.Answer(l, []byte{1}) // A copy is not looked at.
 			}
 			questions := g.follower.Ask(l).Questions
@@ -185,42 +186,62 @@ func (g *greedy) copies() {
 
 // give makes the move with the highest score, and reports whether there was any. A seat that owes k moves
 // adds 1/k to each of them, and 1 more to the first, which blocks it. That was the best of eight scores.
-func (g *greedy) give(moves map[chain.Name]chain.Move) bool {
-	scores := map[chain.Name]float64{}
+func (g *greedy) give() bool {
 	var givers []*Line
 	for _, s := range g.seats {
-		l := s.lines[0]
-		owed := slices.DeleteFunc(slices.Clone(l.asked), func(q asked) bool { return g.made[q.Move] })
-		for _, q := range owed {
-			scores[q.Move] += 1 / float64(len(owed))
+		l, owed := s.lines[0], 0
+		for i := range l.asked {
+			if !g.move(&l.asked[i]).made {
+				owed++
+			}
 		}
-		if len(owed) > 0 {
-			scores[owed[0].Move]++
-			givers = append(givers, l)
+		if owed == 0 {
+			continue
 		}
+		for i := range l.asked {
+			g.move(&l.asked[i]).raise(g.given, 1/float64(owed))
+		}
+		g.move(&l.asked[0]).raise(g.given, 1)
+		givers = append(givers, l)
 	}
 	if len(givers) == 0 {
 		return false
 	}
-	best := givers[0]
-	for _, l := range givers {
-		if scores[l.asked[0].Move] > scores[best.asked[0].Move] {
-			best = l
-		}
-	}
-	if err := g.follower.Answer(best, chain.AppendMove(nil, moves[best.asked[0].Move])); err != nil {
+	best := slices.MaxFunc(givers, func(a, b *Line) int { return cmp.Compare(g.move(&a.asked[0]).score, g.move(&b.asked[0]).score) })
+	m := g.move(&best.asked[0])
+	m.made, g.given = true, g.given+1
+	if err := g.follower.Answer(best, chain.AppendMove(nil, m.move)); err != nil {
 		panic(err)
 	}
 	return true
 }
 
+// gift is a move that the liars hold.
+type gift struct {
+	move     chain.Move
+	made     bool
+	score    float64
+	scoredAt int // The score is of the choice that was made when so many moves had been given.
+}
+
+func (m *gift) raise(given int, by float64) {
+	if m.scoredAt != given {
+		m.score, m.scoredAt = 0, given
+	}
+	m.score += by
+}
+
+// move finds a move by its place, or a page by its number. One that is never made has no gift.
+func (g *greedy) move(q *asked) *gift {
+	if i := int(q.Move.Node.Start/trace.FrameLeaves) + int(q.Move.Page); i < len(g.gifts) {
+		return &g.gifts[i]
+	}
+	return new(gift)
+}
+
 func (g *greedy) spend() {
-	for i, batch := range g.batches {
-		moves := map[chain.Name]chain.Move{}
-		for _, m := range batch {
-			moves[chain.NameOf(m)] = m
-		}
-		for g.deal(chain.Span{'b', byte(i)}); g.give(moves); {
+	for i := range g.batches {
+		for g.deal(chain.Span{'b', byte(i)}); g.give(); {
 			g.copies()
 		}
 	}
@@ -235,7 +256,6 @@ func (g *greedy) wait() (blocks uint64) {
 	g.stocks = []stock{{0, int(b.Proofs)}, {6, 3 * 2 * (n - 1)}, {25, 2 * (n - 1)}, {25, n}, {-1, int(chain.Pages(uint32(reference.EpochMessages())))}}
 	random := rand.New(rand.NewPCG(1, 2))
 	g.leader, g.follower = New(configOf(holder(0), random, fromLeader{g})), New(configOf(holder(1), random, fromFollower{g}))
-	g.made = map[chain.Name]bool{}
 	for i := range 199 {
 		g.seats = append(g.seats, &Seat{Owner: liar(i)})
 	}

@@ -114,7 +114,6 @@ func TestEachRuleIsNeeded(t *testing.T) {
 	each(t, []setting{
 		{name: "no debt", paths: twoHeld, withoutDebt: true},
 		{name: "no debt for the peers' moves", paths: cutOff, withoutPeersDebt: true},
-		{name: "a millisecond of debt for each open question", paths: cutOff, trip: ms},
 		{name: "no time for the peers' held links", paths: cutOff, copies: 1200 * ms, keepsWindow: true, withoutPeersHeld: true},
 		{name: "a round that is one block older will do", paths: twoHeld, trouble: everyone, withoutNewestRound: true},
 		{name: "two reports will do", paths: [5]pathKind{cutPath, cutPath}, flooded: []int{2, 3}, trouble: []int{4}, withoutMajority: true},
@@ -126,7 +125,14 @@ func TestEachRuleIsNeeded(t *testing.T) {
 	})
 }
 
-// The relays' design loses 14, 18 and 30 blocks to these, by the same model.
+func TestDebtCannotBeForgivenMuchSooner(t *testing.T) {
+	needs.Time(t)
+	if (setting{name: "a millisecond for each open question", paths: cutOff, trip: ms}).run(t).used < roundTime {
+		t.Error("the turn is in time, so the simulation shows too little")
+	}
+}
+
+// If only the leader hears, these fill 14, 18 and 30 blocks. Here a seat makes one claim in each call, which spreads the lies out.
 func TestTheScenariosAttacksCostFewBlocks(t *testing.T) {
 	needs.Time(t)
 	for most, a := range map[int]attack{

@@ -1,0 +1,211 @@
+package hearing
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/rules/worklist"
+)
+
+var (
+	twoPeers, threePeers = []int{1, 2}, []int{1, 2, 3}
+	firstMove            = worklist.Slot(len(allSeats))
+)
+
+func leading(t *testing.T, list *worklist.List) *table {
+	b := newTable(t)
+	b.Lead(1, 10, list)
+	return b
+}
+
+// block cuts and applies one, whose list is given.
+func (b *table) block(list *worklist.List) Lane {
+	lane := b.Cut()
+	b.Applied(Block{Height: b.lead.next.Height + 1, Tick: lane.Tick, List: list})
+	return lane
+}
+
+func (b *table) closeRound() {
+	b.reportDone(threePeers)
+	b.pass(20 * ms)
+}
+
+func (b *table) calledHeights() (heights []uint64) {
+	for _, c := range sentOf[*Call](b) {
+		heights = append(heights, c.Height)
+	}
+	return heights
+}
+
+func TestATickNeedsAClosedRoundOnTheBlockBeforeTheLastTick(t *testing.T) {
+	b := leading(t, listOf())
+	var ticks []bool
+	for _, closes := range []bool{false, true, false, false, true, false, false} { // These are blocks 11 to 17.
+		if closes {
+			b.closeRound()
+		}
+		ticks = append(ticks, b.block(listOf()).Tick)
+	}
+	// Round 10 allows block 12. Round 11 allows block 15, which is the second tick after block 11.
+	if want := []bool{false, true, false, false, true, false, false}; !slices.Equal(ticks, want) || !slices.Equal(b.calledHeights(), []uint64{10, 11, 14}) {
+		t.Errorf("the ticks are %v, and the calls %v", ticks, b.calledHeights())
+	}
+}
+
+func TestWhileNothingIsDisputedEveryBlockIsATickWithNoReport(t *testing.T) {
+	b := leading(t, new(worklist.List))
+	for range 3 {
+		if b.pass(2 * time.Second); !b.block(new(worklist.List)).Tick || b.Unfit() != nil {
+			t.Fatalf("block %d is not, or the leader is unfit: %v", b.lead.next.Height, b.Unfit())
+		}
+	}
+	// The game's first block is a tick too, since nothing can have fallen due two ticks before.
+	b.block(listOf())
+	if first, second := b.block(listOf()), b.block(listOf()); !first.Tick || second.Tick {
+		t.Errorf("in a game with no reports, the ticks are %v and %v", first.Tick, second.Tick)
+	}
+}
+
+func TestNoCallIsMadeOnABlockOlderThanTheLastThatWasCut(t *testing.T) {
+	b := leading(t, listOf())
+	b.block(listOf())
+	b.Cut()
+	b.closeRound()
+	b.Applied(Block{Height: 12, List: listOf()})
+	if !slices.Equal(b.calledHeights(), []uint64{10, 12}) {
+		t.Errorf("the calls are %v", b.calledHeights())
+	}
+}
+
+func TestARoundClosesOnlyOnAMajoritysReportsWhoseMovesTheLeaderHolds(t *testing.T) {
+	moves := seals(2)
+	for name, c := range map[string]struct {
+		play   func(*table)
+		closes bool
+	}{
+		"three peers":        {func(b *table) { b.reportDone(threePeers) }, true},
+		"two peers":          {func(b *table) { b.reportDone(twoPeers) }, false},
+		"two and the leader": {func(b *table) { b.reportDone(twoPeers); b.untilDone() }, true},
+		"a move is missing":  {func(b *table) { b.reportDone(threePeers); b.reportDone([]int{3}, firstMove) }, false},
+		"the move has come":  {func(b *table) { b.reportDone(threePeers, firstMove); b.fromPeer(moves[0]) }, true},
+		"a claim is missing": {func(b *table) { b.reportDone(threePeers, 0); b.fromPeer(claimOf(truth)) }, false},
+		// The seat gave the peers one claim, and the leader another.
+		"claims clash": {func(b *table) { b.reportDone(threePeers, 1); b.fromPeer(claimOf(lie)) }, true},
+		"one is not done": {func(b *table) {
+			b.reportDone(twoPeers)
+			b.TakeReport(holder(3), Report{Call: b.followed(), Pool: newBitmap(b.call.Len())}, 0)
+		}, false},
+		"one is of an earlier call": {func(b *table) {
+			b.reportDone(threePeers)
+			b.signers[3].report.Call.Height--
+		}, false},
+		"one has a bitmap of another list": {func(b *table) {
+			b.reportDone(threePeers)
+			b.signers[3].report.Pool = nil
+		}, false},
+	} {
+		b := leading(t, listOf(moves...))
+		c.play(b)
+		if b.pass(20 * ms); b.Cut().Tick != c.closes {
+			t.Errorf("%s: the tick is %v", name, !c.closes)
+		}
+	}
+}
+
+func TestARoundClosesOnlyOnceItsMovesFitOneLaneAndATickStopsShortOfFillingIt(t *testing.T) {
+	moves := seals(900)
+	b := leading(t, listOf(moves...))
+	b.fromPeer(moves[:400]...)
+	b.closeRound()
+	first := b.block(listOf(moves...))
+	b.fromPeer(moves[400:]...)
+	second := b.Cut()
+	if first.Tick || len(first.Entries) != 215 || !second.Tick || len(second.Entries) != 214 {
+		t.Fatalf("the blocks have %d and %d moves, and their ticks are %v and %v", len(first.Entries), len(second.Entries), first.Tick, second.Tick)
+	}
+	for i, e := range slices.Concat(first.Entries, second.Entries)[:400] {
+		if chain.NameOf(e.Move) != chain.NameOf(moves[i]) {
+			t.Fatalf("move %d is not the oldest", i)
+		}
+	}
+}
+
+func TestEqualClaimsTakeOnePlaceInALaneAndOutlastTheirCall(t *testing.T) {
+	b := newTable(t)
+	b.Constants.LaneMoves = 2
+	b.Lead(1, 10, unclaimed())
+	b.block(unclaimed())
+	for i := range 5 {
+		b.TakeMove(Move{b.followed(), liar(i), claimOf(truth)}, 2)
+	}
+	b.closeRound()
+	if lane := b.Cut(); !lane.Tick || len(lane.Entries) != 5 || lane.Entries[4].Playing != liar(4) || len(b.calledHeights()) != 2 {
+		t.Errorf("the tick is %v, with %d moves, after the calls %v", lane.Tick, len(lane.Entries), b.calledHeights())
+	}
+}
+
+// A block takes a page that the escrow cannot cover, and pays nothing. A deposit makes it due again.
+func TestAPageThatIsDueAgainIsOfferedAgain(t *testing.T) {
+	list := &worklist.List{Payouts: []worklist.Payout{{Epoch: epoch, Pages: []uint32{0}}}}
+	b := leading(t, list)
+	b.fromPeer(chain.PayPage{Epoch: epoch, Page: new(chain.Page)})
+	b.block(list)
+	b.closeRound()
+	if len(b.Cut().Entries) != 1 {
+		t.Error("it is not")
+	}
+}
+
+func TestALeaderHandsOverOnlyForAFaultOfItsOwn(t *testing.T) {
+	moves := seals(100)
+	listening := func(b *table) {
+		for _, id := range twoPeers {
+			b.TakeReport(holder(id), Report{Call: b.followed(), Held: time.Hour}, 0)
+		}
+	}
+	for name, c := range map[string]struct {
+		each func(b *table, second int)
+		want error
+	}{
+		"a slow round":    {func(b *table, _ int) { listening(b) }, nil},
+		"nobody reports":  {func(*table, int) {}, ErrUnheard},
+		"a move is lost":  {func(b *table, _ int) { b.reportDone(threePeers, firstMove+99) }, ErrMissing},
+		"moves come late": {func(b *table, i int) { b.reportDone(threePeers, firstMove+99); b.fromPeer(moves[i]) }, nil},
+		"only claims come": {func(b *table, i int) {
+			b.reportDone(threePeers, firstMove+99)
+			b.TakeMove(Move{b.followed(), liar(i), claimOf(lie)}, 2)
+		}, ErrMissing},
+		"the reports stop": {func(b *table, i int) {
+			if i < 5 {
+				listening(b)
+			}
+		}, ErrUnheard},
+	} {
+		b := leading(t, listOf(moves...))
+		for second := range 10 {
+			c.each(b, second)
+			if b.pass(time.Second); second < 3 && b.Unfit() != nil {
+				t.Errorf("%s: after %d s it is unfit", name, second+1)
+			}
+		}
+		if !errors.Is(b.Unfit(), c.want) {
+			t.Errorf("%s: %v, want %v", name, b.Unfit(), c.want)
+		}
+	}
+}
+
+func TestALeaderWhoseLedgerRefusesADueMoveMakesNoMoreTicks(t *testing.T) {
+	b := leading(t, listOf())
+	b.Cut()
+	b.Applied(Block{Height: 11, Refused: true, List: listOf()})
+	if b.closeRound(); b.block(listOf()).Tick || !errors.Is(b.Unfit(), ErrRefused) {
+		t.Errorf("it does, or is fit: %v", b.Unfit())
+	}
+	split, claim := Entry{Move: moveAt(0, 6, 0)}, Entry{Move: claimOf(lie)}
+	if split.Excuses(chain.BadProof) || split.Excuses(chain.Unbonded) || claim.Excuses(chain.Busy) || !split.Excuses(chain.Duplicate) || !claim.Excuses(chain.Unbonded) {
+		t.Error("the wrong refusals are excused")
+	}
+}
