@@ -314,3 +314,61 @@ func TestWhenEveryReplicaHearsTwoMayBeDead(t *testing.T) {
 		d.playUndisturbed()
 	})
 }
+
+func withHearing(c *cluster) {
+	for _, m := range c.members {
+		m.cfg.Hearing = true
+	}
+}
+
+// Whoever holds the leader's link loses the seat's packets, and harms only the replicas' links. Raft and forwarding are left alone.
+func TestNoHarmToItsLinksLetsALeaderTickWithoutTheSeat(t *testing.T) {
+	either := func(harm func([]byte) ([]byte, bool)) meddling {
+		return func(_ int64, _ bool, piece []byte) ([]byte, bool) { return harm(piece) }
+	}
+	passes := func(_ int64, _ bool, piece []byte) ([]byte, bool) { return piece, true }
+	for name, test := range map[string]struct{ dialledByLeader, dialledToLeader meddling }{
+		"they are refused":            {either(cutOff), either(cutOff)},
+		"they are swallowed":          {either(swallow), either(swallow)},
+		"they are spoilt":             {either(spoil), either(spoil)},
+		"its calls are swallowed":     {from(0, true, swallow), from(0, false, swallow)},
+		"the reports are swallowed":   {from(0, false, swallow), from(0, true, swallow)},
+		"only its own dials are held": {either(swallow), passes},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, setMeddling := startMeddledIn(t, "kestrel-link", withHearing)
+			leader, followers := c.roles()
+			c.network.SetRule(func(from, to string) bool { return from != "seat" || to != leader.name })
+			setMeddling(test.dialledToLeader, leader, followers...)
+			for _, m := range followers {
+				setMeddling(test.dialledByLeader, m, leader)
+			}
+			c.ticksUntilClaimed(followers[0])
+		})
+	}
+}
+
+// No leader can close a round, so none does better than the last, and users must still be served.
+func TestBlocksGoOnThoughNoReplicasAreLinked(t *testing.T) {
+	c, setMeddling := startMeddledIn(t, "kestrel-link", withHearing)
+	for _, m := range c.members {
+		setMeddling(func(int64, bool, []byte) ([]byte, bool) { return nil, false }, m, c.members...)
+	}
+	cl := c.dial()
+	var first uint64 // No round can have closed since this block.
+	for range 3 {
+		leader, _ := c.roles()
+		c.await("the next leader", func() bool {
+			saved, err := cl.Deliver(c.ctx, c.sign(1, chain.Pay{To: account(2), Amount: 1}))
+			must(t, err)
+			now, _ := c.roles()
+			if now != leader && first == 0 {
+				first = saved.Height
+			}
+			return now != leader
+		})
+	}
+	if slices.ContainsFunc(c.blocks(cl, c.status().Height)[first:], func(b *chain.Block) bool { return b.Tick }) {
+		t.Error("a block was a tick")
+	}
+}

@@ -284,10 +284,10 @@ func testANewLeaderAsksTheSeatsThatWereConnectedToIt(t *testing.T) {
 	p := c.newPlayer(seated)
 	backing := p.prepare(1, chain.StateRoot{1})
 	old := p.await("a leader", func(n seat.News) bool { return n.Leader.Term > 0 }).Leader
-	c.members[old.Replica-1].stop()
+	c.members[old.Leader-1].stop()
 	p.Back(backing)
 	p.awaitClaimed()
-	if news, _ := p.News(); news.Leader.Term <= old.Term || news.Leader.Replica == old.Replica {
+	if news, _ := p.News(); news.Leader.Term <= old.Term || news.Leader.Leader == old.Leader {
 		t.Errorf("the head of the leader is %+v, after %+v", news.Leader, old)
 	}
 }
