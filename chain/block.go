@@ -188,7 +188,7 @@ func readHeader(r *wire.Reader) Header {
 func bodySize(entries []Entry) int {
 	size := 4
 	for _, e := range entries {
-		size += e.size()
+		size += e.Size()
 	}
 	return size
 }

@@ -179,9 +179,7 @@ func (e Entry) write(w *wire.Writer) {
 }
 
 // Size is how many bytes of a block the entry takes.
-func (e Entry) Size() int { return e.size() }
-
-func (e Entry) size() int {
+func (e Entry) Size() int {
 	size := minEntrySize - minMoveSize + Size(e.Move)
 	if !e.Reference.IsZero() {
 		size += referenceSize
