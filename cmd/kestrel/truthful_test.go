@@ -62,6 +62,7 @@ func TestEveryoneIsToldOfALieThatWon(t *testing.T) {
 	term.run("! kestrel feed --watchers= | grep -F -- '+$25.00'")
 	term.run("kestrel status", "ALARM", "confirmed a false claim", "Do not deposit")
 	term.run("kestrel status --json | jq -er '.alarms.raised[0].text'; ! kestrel status | grep Promise", "confirmed a false claim")
+	term.fail("kestrel deposit 100", "nothing was deposited", "confirmed a false claim")
 
 	// The review was opened before the alarm.
 	b.see("An alarm stands", "confirmed a false claim")
@@ -110,6 +111,7 @@ func TestTheWalletHoldsBackAStoredDepositDuringAnAlarm(t *testing.T) {
 	must(t, provider.Start())
 	b.see("An alarm stands")
 	term.run("kestrel status", "ALARM    "+provider.API)
+	term.fail("kestrel deposit 100", "nothing was deposited", provider.API)
 	b.do(chromedp.Reload())
 	b.see(`Deposit of \$7\.00\s+held back`)
 	term.run("! kestrel feed --watchers= | grep deposit")
