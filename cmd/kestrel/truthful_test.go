@@ -11,6 +11,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/guest/guesttest"
 	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
@@ -305,4 +307,24 @@ func TestAPaymentThatThePageCalledNotMadeIsMadeOnceHoweverItIsRepeated(t *testin
 	b.holds("answered.size === 4")
 	term.run("kestrel balance "+friend, "Ledger   $17.00")
 	term.run("kestrel feed "+friend, " reference ")
+}
+
+// The ledger knows of a refund by itself, so a replica's explorer and a command with no watcher show it too.
+func TestARefundIsShownEverywhere(t *testing.T) {
+	program := needs.Program(t, "chromium")
+	c := startFaulty(t, abi.RefundContract)
+	b, replica := openBrowser(c.terminal, program), client.URL(c.chain.Replicas[0].API)
+	b.visit(replica + "/wallet")
+	b.loadTreasury(c.terminal)
+	release := c.holdAnEpochOpen()
+	c.send(c.treasury, guesttest.Fault.Call(0, 0))
+	late := c.send(c.treasury, chain.Deposit{To: chain.KeyOf(c.treasury), Amount: 700_00})
+	b.see(`Deposit of \$700\.00\s+will be refunded`, "An alarm stands")
+	b.onBothScreens("refund")
+
+	release()
+	b.see(`Deposit of \$700\.00\s+refunded`)
+	c.fail("kestrel status --watchers= "+late.Id, "back in its sender's ledger balance")
+	b.visit(replica + "/#/find/" + late.Id)
+	b.see(`This deposit of \$700\.00 was refunded`)
 }

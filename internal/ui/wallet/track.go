@@ -53,7 +53,15 @@ func (w *Wallet) verdictOn(ctx context.Context, id chain.MoveID) verdict {
 	if err != nil {
 		return verdict{unknown: err}
 	}
-	return w.askVerdict(ctx, answer.Move.GetMessage())
+	return w.verdictOf(ctx, answer.Move)
+}
+
+// verdictOf needs no watcher for a deposit that the ledger has refunded.
+func (w *Wallet) verdictOf(ctx context.Context, m *api.Move) verdict {
+	if refund := m.GetRefund(); refund != nil {
+		return verdict{answer: refund.Verdict()}
+	}
+	return w.askVerdict(ctx, m.GetMessage())
 }
 
 func (w *Wallet) askVerdict(ctx context.Context, message *api.MessageID) (v verdict) {
@@ -146,13 +154,13 @@ func (w *Wallet) track(ctx context.Context, id chain.MoveID, answer *api.MoveRes
 		}
 		return w.trackWithdrawal(ctx, id, m, fmt.Sprintf("%s, on page %d of epoch %d.\n\n", text, m.Withdrawal.Page, m.Withdrawal.Epoch), untilFinal)
 	case m.Message != nil:
-		return w.trackMessage(ctx, m, fmt.Sprintf("%s, in epoch %d.\n\n", text, m.Message.Epoch), untilFinal)
+		return w.trackMessage(ctx, id, m, fmt.Sprintf("%s, in epoch %d.\n\n", text, m.Message.Epoch), untilFinal)
 	}
 	return w.report(m, text+". It is final.\n")
 }
 
-func (w *Wallet) trackMessage(ctx context.Context, m *api.Move, opening string, untilFinal bool) error {
-	v := w.askVerdict(ctx, m.Message)
+func (w *Wallet) trackMessage(ctx context.Context, id chain.MoveID, m *api.Move, opening string, untilFinal bool) error {
+	v := w.verdictOf(ctx, m)
 	if err := w.reportWith(m, v, opening+v.why()+"\n"); err != nil || !untilFinal || v.answer.GetConfirmed() {
 		return errors.Join(err, v.err())
 	}
@@ -162,7 +170,7 @@ func (w *Wallet) trackMessage(ctx context.Context, m *api.Move, opening string, 
 			return fmt.Errorf("waiting for epoch %d to be confirmed: %w", m.Message.Epoch, err)
 		}
 		if status.ConfirmedEpoch >= m.Message.Epoch {
-			v = w.askVerdict(ctx, m.Message)
+			v = w.verdictOn(ctx, id)
 			return errors.Join(w.reportWith(m, v, v.why()+"\n"), v.err(), v.unknown)
 		}
 	}

@@ -41,11 +41,13 @@ function move(m, verdict, watcher) {
     (watcher ? 'This node does not have the verdict now; another watcher may.' : 'The ledger does not know: look it up on the page of a watcher.');
   return [
     !m.message ? lead(`This ${what} is done.`, 'It is in a committed block, and so is final.')
+      : m.refund ? lead(`This ${what} was refunded.`, m.refund.why)
       : verdict ? lead(`This ${what} was ${verdict.accepted ? 'accepted' : 'rejected'}.`, verdict.why)
         : lead(`This ${what} is saved.`, unknown),
     card(capital(noun), facts([
       ['Saved', `${clock(m.saved.time)} · block ${number(m.saved.height)}`],
       verdict && ['Kestrel’s verdict', verdictTag(verdict)],
+      m.refund && ['Refunded', `${clock(m.refund.at.time)} · block ${number(m.refund.at.height)}`],
       ['From', findLink(m.sender)],
       m.to && ['To', findLink(m.to)],
       m.playing_key && ['New playing key', h('span.hex', m.playing_key)],
