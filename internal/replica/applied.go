@@ -69,7 +69,7 @@ type lastBlock struct {
 	appliedAt time.Time
 	// restarted says that it was read from the disk at a start, so that appliedAt is only the time of that start.
 	restarted bool
-	// fromLog says that it was applied from the log, which alone has the rates that its leader stated.
+	// fromLog says that the log has had its entry, which alone has the rates that its leader stated.
 	fromLog bool
 	rates   rates.Rates
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/internal/replica/rates"
 )
 
 // Rates implements api.LedgerHandler.
@@ -12,7 +13,7 @@ func (r *Replica) Rates(ctx context.Context, _ *api.RatesRequest) (*api.RatesRes
 		return nil, err
 	}
 	head, _ := r.applied.head.Get()
-	// The rates are in the log alone. A replica that has its newest block from a disk or a snapshot waits for the next.
+	// The rates are in the log alone. A replica whose log lacks its newest block waits for the next.
 	for !head.fromLog && head.height > 0 {
 		if err := r.reach(ctx, head.height+1); err != nil {
 			return nil, err
@@ -20,4 +21,12 @@ func (r *Replica) Rates(ctx context.Context, _ *api.RatesRequest) (*api.RatesRes
 		head, _ = r.applied.head.Get()
 	}
 	return &api.RatesResponse{Height: head.height, Slot: head.rates.Slot, CallUnit: head.rates.CallUnit, UrgentSlot: head.rates.UrgentSlot}, nil
+}
+
+// recallRates gives a replica that has just started the rates of its newest block, from that block's entry in the log, if it has one.
+func (a *appliedChain) recallRates(entry []byte) {
+	head, _ := a.head.Get()
+	head.rates, _ = rates.Cut(entry)
+	head.fromLog = entry != nil
+	a.head.Set(head)
 }

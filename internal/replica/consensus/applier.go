@@ -31,3 +31,16 @@ func (a *applier) install(state []byte) error {
 	a.at = a.machine.Saved()
 	return nil
 }
+
+// lastIn is the data of the entry at which the machine stands, or nil if that is not among some entries.
+func (a *applier) lastIn(entries []*pb.Entry) []byte {
+	for _, e := range entries {
+		if positionOf(e) == a.at && len(e.Data) > 0 {
+			return e.Data[1:]
+		}
+	}
+	return nil
+}
+
+// LastApplied is the data of the entry at which the machine stood when the member was opened. It is nil if the log lacked that entry.
+func (m *Member) LastApplied() []byte { return m.lastApplied }
