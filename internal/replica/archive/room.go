@@ -32,11 +32,11 @@ func MostBytes(c chain.Constants, blocks uint64) float64 {
 	return kept * (empty + float64(c.BlockMoves)*sale + game/float64(shortestEpoch))
 }
 
-// blockOfSales has the dearest moves of the users' lane, which are withdrawals with the most quotes, and pays out as many.
+// blockOfSales has the dearest moves of the users' lane, which are withdrawals with a reference and the most quotes, and pays out as many.
 func blockOfSales(n int) *chain.Block {
 	b := &chain.Block{Outcome: chain.Outcome{Messages: make([]chain.Message, n), Charges: make([]chain.Charge, n), Sales: make([]chain.Sale, n)}}
 	for i := range n {
-		b.Entries = append(b.Entries, chain.Entry{Move: chain.Withdraw{Quotes: make([]chain.Quote, chain.MaxQuotes)}})
+		b.Entries = append(b.Entries, chain.Entry{Reference: chain.ReferenceHash{1}, Move: chain.Withdraw{Quotes: make([]chain.Quote, chain.MaxQuotes)}})
 		b.Outcome.Payouts = append(b.Outcome.Payouts, chain.Payout{Number: uint32(i), Record: chain.Record{Status: abi.Accepted}})
 	}
 	return b
