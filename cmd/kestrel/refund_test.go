@@ -122,6 +122,7 @@ func TestADepositComesBackWhenTheGuestStopsBeforeIt(t *testing.T) {
 		t.Errorf("its feed is %v", events)
 	}
 	c.run("kestrel feed --key user.key --watchers=", "refund", "+$700.00", "rejected: unanswered")
+	c.fail("kestrel status --watchers= "+late.Id, "is back in its sender's ledger balance")
 
 	// The next epoch is sound again, and what was refunded cannot also be withdrawn.
 	c.send(c.user, chain.Withdraw{To: me, Amount: 700_00})
@@ -205,7 +206,7 @@ func TestATopUpLetsAChainGoOnAfterItsGuestHasMadeMoney(t *testing.T) {
 	c.send(c.user, guesttest.Mint.Call(status.Escrow+40_00, 0))
 	epoch := c.send(c.user, chain.Withdraw{To: me, Amount: status.Escrow + 40_00}).Message.Epoch
 	c.run(`until kestrel status --json | jq -e '.alarm // "" | contains("$40.00")'; do sleep 0.1; done`)
-	c.run("kestrel pay " + chain.Escrow.String() + " 40")
+	c.run("kestrel pay escrow 40")
 	c.awaitRecord(int(epoch))
 	if after, err := c.ledger.Status(c.ctx); err != nil || after.Escrow != 0 || after.Accounts != status.Accounts {
 		t.Errorf("the chain stands at %v: %v", after, err)

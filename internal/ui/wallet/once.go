@@ -278,6 +278,9 @@ func (w *Wallet) failure(ctx context.Context, j *job, m *api.Move) (why string, 
 	if m.Message == nil {
 		return "", nil
 	}
+	if m.Refund != nil {
+		return fmt.Sprintf("order %s was rejected by Kestrel and refunded: %s.", m.Id, m.Refund.Rejection), nil
+	}
 	if d := m.Withdrawal; d != nil && arrived(d) {
 		if d.Sale == nil && d.Stage == api.Stage_STAGE_REJECTED {
 			why = fmt.Sprintf("order %s was rejected by Kestrel: %s.", m.Id, d.Rejection)

@@ -53,6 +53,10 @@ func (w *Wallet) usualTerms(j *job) string {
 		source = "the stake that leaves"
 		fee += fmt.Sprintf(". The money reaches your balance after %d blocks, and whatever is still unbonding waits with it", c.GetUnbondBlocks())
 	case chain.Pay:
+		if m.To == chain.Escrow {
+			fee += ". This is a top-up of the escrow, which is credited to nobody and never comes back"
+			break
+		}
 		fee += fmt.Sprintf(". If it opens an account, that now costs %s more, and it will pay at most %s",
 			phrase.Dollars(j.status.AccountPrice), phrase.Dollars(m.MaxAccountFee))
 	}

@@ -1,0 +1,35 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+
+import { EventKind } from '@kestrel-bridge/client';
+import { addChanges } from '../dist/feed.js';
+
+const payment = { cursor: '3-0', kind: EventKind.PAYMENT, move: {}, received: 5n, sent: 0n };
+const call = { cursor: '4-0', kind: EventKind.OTHER, move: { message: { epoch: 1n } }, received: 0n, sent: 0n };
+const spent = { ...call, sent: 100n, verdict: { accepted: true, confirmed: true } };
+const gift = { cursor: '4-2147483650', kind: EventKind.ADJUSTMENT, received: 7n, sent: 0n };
+const page = (cursor, ...events) => ({ cursor, events, more: false });
+const ledger = page('9', payment, call);
+const sums = ({ events }) => events.map((e) => e.received - e.sent);
+
+test('a custom guest’s feed takes only amounts and adjustments from the watchers', () => {
+  const forged = { ...payment, received: 1000n };
+  const feed = addChanges(ledger, { cursor: '' }, [
+    page('9', forged, spent, gift),
+    page('12', payment, spent, gift, { ...gift, cursor: '11-0' }),
+  ]);
+  assert.deepEqual([sums(feed), feed.cursor, feed.more], [[5n, -100n, 7n], '9', false]);
+  const backwards = addChanges(page('0', call, payment), { cursor: '9', newestFirst: true }, [page('0', gift, spent, payment)]);
+  assert.deepEqual(sums(backwards), [7n, -100n, 5n]);
+});
+
+test('it ends where the shortest watcher’s page does', () => {
+  const feed = addChanges(ledger, { cursor: '' }, [page('9', payment, spent, gift), page('3', payment)]);
+  assert.deepEqual([sums(feed), feed.cursor, feed.more], [[5n], '3', true]);
+});
+
+test('it passes nothing that a watcher disputes or leaves out', () => {
+  assert.throws(() => addChanges(ledger, { cursor: '' }, [page('9', spent, gift), page('9', spent)]), /disagree/);
+  assert.throws(() => addChanges(ledger, { cursor: '' }, [page('9', gift)]), /no verdict/);
+  assert.throws(() => addChanges(ledger, { cursor: '2' }, [page('2')]), /does not go on/);
+});
