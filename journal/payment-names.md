@@ -61,6 +61,9 @@ Our first model let a command replace a payment that it had just made itself. Th
 Each command makes one more call, to look its reference up, and one for each payment that follows from it. The wait for a block hides that on one machine, and we did not measure it from afar.
 We also had the old program pay, be killed and be rejected, and then reran each command with the new one: beside the key, from a copy of it, and after the directory had gone. None paid again.
 
+The outside check's `calm` theme, with seed 1, was judged three times on three cores. No run found a payment made twice or falsely reported.
+In the first, an abandoned chain shared the cores, which were 98% busy, and one block came late (P42). The second found [bug 630](bug-630-a-link-came-before-its-directory.md). THIRD
+
 ## The tests that changed
 
 Every test in `cmd/kestrel` runs real processes. Unless it is listed below, a test kept its name, its fault and its money, and changed in at most three ways:

@@ -152,3 +152,13 @@ func TestACommandPaysOnceUnderTheSecondLinkToAKeyThatWasMadeAnew(t *testing.T) {
 	term.run(pay + "memory/key --reference invoice-1")
 	term.run("kestrel balance "+shop, "Ledger   $20.00")
 }
+
+// A command was killed between linking to its directory of orders and making it. A name that is too long stops it at the same step (bug 630).
+func TestAFirstCommandThatCannotMakeItsDirectoryLeavesNoLinkToIt(t *testing.T) {
+	term := startChain(t)
+	shop, pay := term.shop()
+	link := strings.Repeat("k", 250)
+	term.fail("ln -s treasury.key " + link + "; " + pay + " --key " + link)
+	term.run(pay, "Saved in block")
+	term.holds(shop, 10)
+}

@@ -45,13 +45,14 @@ func shareOrders(keyFile string) error {
 	if unix.Access(parent, unix.W_OK) != nil {
 		return nil //nolint:nilerr // The orders then lie beside the target.
 	}
-	// This fails if the target has orders already, which are then used, or if nothing can be written there, where it can have none.
-	if os.Symlink(ours, theirs) == nil {
-		return os.MkdirAll(ours, 0o700)
-	}
 	shared, err := filepath.EvalSymlinks(theirs)
 	if err != nil {
-		return nil //nolint:nilerr // The target has no orders to share.
+		// The directory comes first, since a link that leads nowhere would stop every later command.
+		if err := os.MkdirAll(ours, 0o700); err != nil {
+			return err
+		}
+		_ = os.Symlink(ours, theirs) // If this fails, the target keeps orders of its own, and the ledger still pays each once.
+		return nil
 	}
 	err = os.Symlink(shared, ours)
 	if err != nil && !errors.Is(err, os.ErrExist) {
