@@ -62,7 +62,7 @@ Each command makes one more call, to look its reference up, and one for each pay
 We also had the old program pay, be killed and be rejected, and then reran each command with the new one: beside the key, from a copy of it, and after the directory had gone. None paid again.
 
 The outside check's `calm` theme, with seed 1, was judged three times on three cores. No run found a payment made twice or falsely reported.
-In the first, an abandoned chain shared the cores, which were 98% busy, and one block came late (P42). The second found [bug 630](bug-630-a-link-came-before-its-directory.md). THIRD
+In the first, an abandoned chain shared the cores, which were 98% busy, and one block came late (P42). The second found [bug 630](bug-630-a-link-came-before-its-directory.md). The third, after its fix, passed all 100 rules.
 
 ## The tests that changed
 
