@@ -18,6 +18,7 @@ type payCmd struct {
 type payee chain.Key
 
 func (p *payee) UnmarshalText(text []byte) error {
+	text = []byte(trimmed(string(text)))
 	if string(text) == "escrow" {
 		*p = payee(chain.Escrow)
 		return nil
