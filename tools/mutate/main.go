@@ -49,6 +49,8 @@ var guarded = map[string][]string{
 // shell does the same for packages that are edited only when they are named. Their
 // survivors are not all explained, and their tests use real clocks, so a catch may be chance.
 var shell = map[string][]string{
+	"hearing":  nil,
+	"worklist": {"ledger", "hearing"},
 	"round":    {"seatport"},
 	"seat":     {"validator"},
 	"seatwire": {"seatport", "validator"},
