@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/rules/worklist"
 )
 
 // A seat cannot send a move. It can only back a node, and be asked for all that is due
@@ -127,18 +128,24 @@ func (c *campaign) redeal() {
 // the first fill it by their number and the second by their size. So they offer the highest
 // moves first, up to a lane and a half, of which the half is for seats that miss their turn.
 type ration struct {
-	moves map[taskKey]chain.Move
-	size  uint64 // It is the sum of their sizes.
-	bait  []card // Leeches back these, which are the largest of the first that were added.
+	moves  map[taskKey]chain.Move
+	size   uint64 // It is the sum of their sizes.
+	weight int    // It is the sum of their questions' weights.
+	bait   []card // Leeches back these, which are the largest of the first that were added.
 }
 
 func newRation() ration { return ration{moves: map[taskKey]chain.Move{}} }
+
+// dawdledWeight stops the clock of a replica that hears the seats for 0.6 of a block. That was the best for the greedy liars of package hearing.
+const dawdledWeight = 2_640_000
 
 // add takes as many of some cards' shared moves as there is room for.
 func (r *ration) add(c chain.Constants, cards []card) {
 	var added []card
 	for _, k := range cards {
-		if k.shared() && !c.LaneFull(uint64(len(r.moves))*2/3, r.size*2/3) {
+		spent := k.squad.uses(Dawdle) && r.weight >= dawdledWeight
+		if k.shared() && !spent && !c.LaneFull(uint64(len(r.moves))*2/3, r.size*2/3) {
+			r.weight += worklist.Weight(c, chain.NameOf(k.move))
 			r.moves[k.taskKey], r.size = k.move, r.size+uint64(chain.Size(k.move))
 			added = append(added, k)
 		}

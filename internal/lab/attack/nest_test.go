@@ -133,3 +133,18 @@ func TestTheWorstAttackAtTheReferenceConstants(t *testing.T) {
 		})
 	}
 }
+
+func TestDawdlersOfferOnlyAFewMovesInARound(t *testing.T) {
+	for tactic, want := range map[Tactic]int{Prove: 323, Dawdle: 65} {
+		r, group := newRation(), new(squad)
+		group.Tactics = []Tactic{tactic}
+		var cards []card
+		for i := range uint64(1000) {
+			seal := chain.Node{Start: i<<trace.FrameBits | trace.FrameSteps}
+			cards = append(cards, card{taskKey: taskKey{node: seal}, squad: group, move: chain.Prove{Node: seal, Witness: make([]byte, trace.MaxWitnessSize-100)}})
+		}
+		if r.add(chain.Reference(), cards); len(r.moves) != want {
+			t.Errorf("with %s they offer %d proofs, want %d", tactic, len(r.moves), want)
+		}
+	}
+}

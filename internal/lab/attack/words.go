@@ -76,6 +76,7 @@ const (
 	DoubleBond                 // claim again on a locked bond, and try to withdraw it
 	ForgedPayout               // ask for pages that are forged, early, past the end or paid
 	Prove                      // claims that share a step prove forged frames after it, with the largest witnesses
+	Dawdle                     // offer only a few moves in each round, so that every one adds its debt to the wait
 )
 
 var (
@@ -85,7 +86,7 @@ var (
 	timingWords = []string{"at_once", "last_moment", "trickle", "on_fault"}
 	tacticWords = []string{
 		"copy", "claim_abandon", "copy_abandon", "self_play", "borrow_time",
-		"build_on_false", "walk_away", "illegal", "double_bond", "forged_payout", "prove",
+		"build_on_false", "walk_away", "illegal", "double_bond", "forged_payout", "prove", "dawdle",
 	}
 )
 
