@@ -7,4 +7,7 @@
 **The fix.** `Follow` sends `X-Accel-Buffering: no`. Another proxy may ignore that. So once a block a watcher does what a call does: it asks the ledger for its height, and waits for that block.
 It is not ready while two of the last eight came over a block late, or the last two questions failed. Four were too few: tries fell into step with the proxy, and the test caught it saying `ready`. A provider buys as before, since the ledger holds each quote to its block.
 
+**Measured.** Behind nginx's defaults the watcher gave 1 of 25 balances before, and 25 after. With nginx told to ignore the header, it said `ready` in 8 samples of 50, all in the seconds after it had caught up, and never again.
+Making each start wait for one good try left 5, since that try passed by chance, so it was not kept.
+
 **The tests.** `TestAWatcherWhoseBlocksAreHeldBackIsNotReady` and `TestAWatcherAnswersBehindNginx`.
