@@ -3,6 +3,7 @@ package seatwire_test
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"errors"
 	"reflect"
 	"slices"
@@ -200,6 +201,7 @@ func messages() []seatwire.Message {
 		seatwire.Backing{Epoch: 1, Start: chain.StateRoot{2}, Inbox: chain.Hash{3}, Nodes: slices.Repeat([]chain.Node{node}, seatwire.MaxNodes)},
 		seatwire.Ask{Repeats: true, Questions: []seatwire.Question{{Part: part}}}, seatwire.Backing{Epoch: 1, Nodes: []chain.Node{node}, Reserve: true},
 		seatwire.Backing{}, seatwire.Want(part), seatwire.Answer{1}, seatwire.Part{2},
+		seatwire.Head{Hearing: true, Signed: place.Statement{Topic: place.OfHead, Serial: 1, Body: seatwire.Summary{Height: 5, Standing: standing}.Encode()}},
 	}
 }
 
@@ -227,8 +229,33 @@ func FuzzDecode(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if again, encoded := m.Encode(); again != seatwire.Tag(tag) || !bytes.Equal(encoded, body) {
+		again, encoded := m.Encode()
+		// A head may end in sections of a later release, which are skipped.
+		if head, ok := m.(seatwire.Head); ok && len(encoded) < len(body) {
+			head.Hearing = false
+			_, encoded = head.Encode()
+			body = body[:len(encoded)]
+		}
+		if again != seatwire.Tag(tag) || !bytes.Equal(encoded, body) {
 			t.Fatalf("%+v has two encodings", m)
+		}
+	})
+}
+
+func FuzzWhatALeaderSigns(f *testing.F) {
+	seats, hash := seatwire.EncodeSeats([]seatwire.Seat{{Owner: chain.Key{1}, Playing: chain.Key{2}}})
+	f.Add(seats)
+	f.Add(seatwire.Summary{Term: 1, Height: 2, Earlier: chain.Hash{3}, Seats: hash}.Encode())
+	f.Fuzz(func(t *testing.T, body []byte) {
+		if s, err := seatwire.SummaryOf(place.Statement{Topic: place.OfHead, Body: body}); err == nil && !bytes.HasPrefix(body, s.Encode()) {
+			t.Errorf("%+v has two encodings", s)
+		}
+		seats, ok := seatwire.DecodeSeats(body, sha256.Sum256(body))
+		if again, _ := seatwire.EncodeSeats(seats); ok && !bytes.HasPrefix(body, again) {
+			t.Errorf("%v has two encodings", seats)
+		}
+		if _, ok := seatwire.DecodeSeats(body, chain.Hash{}); ok {
+			t.Error("a list of seats is read under another hash")
 		}
 	})
 }

@@ -1,21 +1,22 @@
 // Ticks follows the first epoch's game, and measures how many ticks each move of the true claim takes.
 //
-//	ticks GENESIS REPLICAS OWNER
+//	ticks [-pause PID] GENESIS REPLICAS OWNER
 //
 // The true claim is the one that OWNER sends. It replays the blocks on a ledger of its own, and stops once that
-// claim has had nothing due for ten ticks. It fails if a move was not in by the second tick after it fell due.
+// claim has had nothing due for five ticks. It fails if a move was not in by the second tick after it fell due.
 package main
 
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"log"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -26,10 +27,15 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
 
-const promised, quietTicks = 2, 10
+const promised, quietTicks = 2, 5
+
+// Liars cannot make moves fall due faster than an honest validator answers them. So pause is off by default, and is set only
+// to time a full lane. The moves that pile up count their ticks from its end. See journal/links.md.
+var pause = flag.Int("pause", 0, "the validator's process, which is paused until a lane of its moves is due")
 
 func main() {
-	if err := run(os.Args[1], strings.Split(os.Args[2], ","), os.Args[3]); err != nil {
+	flag.Parse()
+	if err := run(flag.Arg(0), strings.Split(flag.Arg(1), ","), flag.Arg(2)); err != nil {
 		log.Fatal(err)
 	}
 }
@@ -59,11 +65,24 @@ func run(dir string, replicas []string, owner string) error {
 			break
 		}
 		if l.Game() != nil {
-			m.block(b, l.Game(), g.Constants)
+			moves, bytes := m.block(b, l.Game())
+			if err := m.timeLane(b, moves, bytes, g.Constants); err != nil {
+				return err
+			}
 		}
 	}
 	return m.report()
 }
+
+// phase is how far the timing of a lane has come.
+type phase int
+
+const (
+	early phase = iota
+	paused
+	resumed
+	timed
+)
 
 type measure struct {
 	owner chain.Key
@@ -74,13 +93,13 @@ type measure struct {
 	took         map[uint64]int        // So many moves took each number of ticks.
 	lies         int
 
-	// A burst begins at a block that makes a lane due where less was, and lasts until a lane of the true moves is in.
-	burstAt                int64
-	burstMoves, burstBytes int
+	lane                 phase
+	resumedAt            time.Time
+	laneMoves, laneBytes int // These have been in blocks since then.
 }
 
-func (m *measure) block(b *chain.Block, g *game.Game, c chain.Constants) {
-	moves, bytes := 0, 0
+// block returns how many of the true claim's moves a block holds, and their size.
+func (m *measure) block(b *chain.Block, g *game.Game) (moves, bytes int) {
 	for _, e := range b.Entries {
 		if claim, ok := e.Move.(chain.Claim); ok && e.Sender == m.owner {
 			m.truth = new(g.Root(claim.Span))
@@ -90,7 +109,7 @@ func (m *measure) block(b *chain.Block, g *game.Game, c chain.Constants) {
 		}
 	}
 	if m.truth == nil {
-		return
+		return 0, 0
 	}
 	now := map[chain.Node]uint64{}
 	for _, d := range g.Due(*m.truth) {
@@ -111,24 +130,34 @@ func (m *measure) block(b *chain.Block, g *game.Game, c chain.Constants) {
 			now[node] = since
 		}
 	}
-	m.timeLane(b, moves, bytes, len(now) >= int(c.LaneMoves), c)
 	m.due, m.lies = now, len(g.Claims())-1
 	if moves > 0 || len(now) > 0 {
 		fmt.Printf("block %d at %s: tick %-5t %4d true moves in %4d KB, %4d due\n", b.Height, time.UnixMilli(b.Time).Format("04:05.0"), b.Tick, moves, bytes/1000, len(now))
 	}
+	return moves, bytes
 }
 
-func (m *measure) timeLane(b *chain.Block, moves, bytes int, laneDue bool, c chain.Constants) {
-	if m.burstAt != 0 {
-		m.burstMoves, m.burstBytes = m.burstMoves+moves, m.burstBytes+bytes
-		if c.LaneFull(uint64(m.burstMoves), uint64(m.burstBytes)) {
-			fmt.Printf("a full lane: %d moves in %d KB were in blocks %v after they fell due\n", m.burstMoves, m.burstBytes/1000, time.Duration(b.Time-m.burstAt)*time.Millisecond)
-			m.burstAt = 0
+func (m *measure) timeLane(b *chain.Block, moves, bytes int, c chain.Constants) error {
+	switch due := uint64(len(m.due)); {
+	case *pause == 0:
+	case m.lane == early && due >= c.LaneMoves/2:
+		m.lane = paused
+		return syscall.Kill(*pause, syscall.SIGSTOP)
+	case m.lane == paused && due >= c.LaneMoves:
+		m.lane, m.resumedAt = resumed, time.Now()
+		for node := range m.due {
+			m.due[node] = m.ticks
+		}
+		return syscall.Kill(*pause, syscall.SIGCONT)
+	case m.lane == resumed:
+		m.laneMoves, m.laneBytes = m.laneMoves+moves, m.laneBytes+bytes
+		if c.LaneFull(uint64(m.laneMoves), uint64(m.laneBytes)) {
+			m.lane = timed
+			took := time.UnixMilli(b.Time).Sub(m.resumedAt).Round(time.Millisecond)
+			fmt.Printf("a full lane: %d moves in %d KB were in blocks %v after the validator went on\n", m.laneMoves, m.laneBytes/1000, took)
 		}
 	}
-	if m.burstAt == 0 && laneDue && len(m.due) < int(c.LaneMoves) {
-		m.burstAt, m.burstMoves, m.burstBytes = b.Time, 0, 0
-	}
+	return nil
 }
 
 func (m *measure) report() error {
@@ -139,6 +168,8 @@ func (m *measure) report() error {
 	}
 	fmt.Printf(" %d are still due\n", len(m.due))
 	switch {
+	case *pause != 0 && m.lane != timed:
+		return errors.New("no full lane was timed")
 	case len(counts) == 0 || len(m.due) > 0:
 		return errors.New("the true claim was not defended")
 	case slices.Max(counts) > promised:
