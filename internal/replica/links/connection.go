@@ -40,6 +40,8 @@ type connection struct {
 	rosterSent place.Roster // and this was the last to be sent.
 	posted     map[slot]*posted
 	lastMove   uint64 // This is the number of the last pooled move that was sent or skipped.
+
+	asked, served []parts.ID // These are the last MaxWants requests and parts that it carried.
 }
 
 func (c *connection) unanswered() uint64 { return c.pulses - c.pulseAnswered }
@@ -141,7 +143,7 @@ func (c *connection) choose(above class) message {
 	case c != p.active:
 		return nil
 	case len(p.toAsk) > 0:
-		return want(shift(&p.toAsk))
+		return want(carry(&p.toAsk, &c.asked))
 	}
 	if above > statements {
 		var first *posted
@@ -164,14 +166,15 @@ func (c *connection) choose(above class) message {
 		}
 	}
 	if above > bulk && len(p.toServe) > 0 {
-		return part{id: shift(&p.toServe)}
+		return part{id: carry(&p.toServe, &c.served)}
 	}
 	return nil
 }
 
-func shift[T any](queue *[]T) T {
+// carry takes the first of a queue, and notes it among the last MaxWants that were carried.
+func carry(queue, carried *[]parts.ID) parts.ID {
 	first := (*queue)[0]
-	*queue = (*queue)[1:]
+	*queue, *carried = (*queue)[1:], append((*carried)[max(len(*carried)+1-MaxWants, 0):], first)
 	return first
 }
 

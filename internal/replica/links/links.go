@@ -12,7 +12,7 @@
 //	control     a pulse, the roster, and MaxWants requests for parts for each peer
 //	statements  one for each place and topic, of up to MaxStatement bytes
 //	moves       MaxPool bytes to be sent, and maxInbox that have arrived and were not yet taken
-//	parts       the names of MaxWants for each peer, and one part for each connection
+//	parts       the names of mostToServe for each peer, and one part for each connection
 package links
 
 import (

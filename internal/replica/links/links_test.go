@@ -21,6 +21,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/lab/partstoretest"
 	"github.com/kestrel-bridge/kestrel/internal/lab/simnet"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
@@ -426,4 +427,53 @@ func TestAReplicaThatTakesNothingHoldsBoundedMemoryAndLosesNoMove(t *testing.T) 
 			t.Errorf("%d of %d moves came", len(seen), count)
 		}
 	})
+}
+
+// One of the link's two connections is sound throughout. The other is made, and then reset, again and again. See bug 741.
+func TestPartsCrossALinkWhoseOtherConnectionKeepsBeingReset(t *testing.T) {
+	for _, ends := range [][2]uint8{{1, 2}, {2, 1}} {
+		play(t, far, line, func(t *testing.T, w *world) {
+			from, to := ends[0], ends[1]
+			ids, began := w.nodes[from].hold(400), time.Now()
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			var resetting sync.WaitGroup
+			defer resetting.Wait()
+			defer cancel()
+			resetting.Go(func() {
+				for wait.For(ctx, redialPause) {
+					conn, other := net.Pipe()
+					other.Close()
+					if to == 1 { // Replica 1 dials the sound connection, so only the one that it accepts is free.
+						w.nodes[1].Serve(ctx, 2, conn)
+					} else {
+						w.nodes[2].carry(ctx, w.nodes[2].peers[1], dialled, conn)
+					}
+				}
+			})
+			err := w.nodes[to].Downloader().Parts(ctx, ids, ignore)
+			if sent, took := w.sent(from, to), time.Since(began); err != nil || sent > 402*parts.Span || took > 5*time.Second {
+				t.Errorf("%d parts took %d bytes and %v: %v", len(ids), sent, took, err)
+			}
+		})
+	}
+}
+
+// Each end may be sending on either connection, so requests or parts are lost with each reset. None may wait for partPatience.
+func TestWhatIsLostWithOneConnectionIsSentAgainOnTheOther(t *testing.T) {
+	for _, first := range []direction{dialled, accepted} {
+		play(t, far, func(from, to uint8) bool { return from+to == 3 }, func(t *testing.T, w *world) {
+			ids, began, n := w.nodes[1].hold(400), time.Now(), w.nodes[2]
+			fetched := make(chan error, 1)
+			go func() { fetched <- n.Downloader().Parts(t.Context(), ids, ignore) }()
+			for _, d := range []direction{first, 1 - first, first} {
+				time.Sleep(time.Second)
+				n.Mesh.mu.Lock()
+				n.peers[1].connections[d].end(errSilent)
+				n.Mesh.mu.Unlock()
+			}
+			if must(t, <-fetched); time.Since(began) > 7*time.Second {
+				t.Errorf("it took %v", time.Since(began))
+			}
+		})
+	}
 }

@@ -14,6 +14,8 @@ import (
 const (
 	// MaxWants is how many parts a replica may have asked of one peer. It keeps a link busy though the peer is far and the parts pack small.
 	MaxWants = 16
+	// mostToServe leaves room for what either end sends again. A peer that asks for more has given the oldest up, or has restarted.
+	mostToServe = 3 * MaxWants
 	// partPatience frees a request that a peer has dropped. No download waits for that while another peer has the part.
 	partPatience = 30 * time.Second
 )
@@ -74,14 +76,18 @@ func (p *peer) giveUp(id parts.ID) {
 	p.toAsk = slices.DeleteFunc(p.toAsk, func(other parts.ID) bool { return other == id })
 }
 
-// hearWant drops the oldest request if there are too many. The peer has given that one up, or has restarted.
+// enqueue adds a part's name to a queue that lacks it, and drops the oldest if there are then too many.
+func enqueue(queue []parts.ID, id parts.ID, most int) []parts.ID {
+	if !slices.Contains(queue, id) {
+		queue = append(queue, id)
+	}
+	return queue[max(len(queue)-most, 0):]
+}
+
 func (m *Mesh) hearWant(p *peer, id parts.ID) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if len(p.toServe) == MaxWants {
-		p.toServe = slices.Delete(p.toServe, 0, 1)
-	}
-	p.toServe = append(p.toServe, id)
+	p.toServe = enqueue(p.toServe, id, mostToServe)
 	p.wake()
 }
 

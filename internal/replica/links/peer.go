@@ -68,13 +68,25 @@ func (p *peer) add(d direction, c *connection) {
 	p.choose()
 }
 
-// remove fails every request for a part, since any of them or its answer may have been on that connection.
+// remove sends again the last requests and parts that a connection carried, since those may have been lost with it.
+// What the other connection carried is left alone. If there is no other, every request fails.
 func (p *peer) remove(d direction, c *connection) {
 	if p.connections[d] == c {
 		p.connections[d] = nil
 	}
 	p.choose()
 	for id := range p.awaited {
-		p.giveUp(id)
+		if p.active == nil {
+			p.giveUp(id)
+		}
 	}
+	for _, id := range c.asked {
+		if p.awaited[id] != nil {
+			p.toAsk = enqueue(p.toAsk, id, MaxWants)
+		}
+	}
+	for _, id := range c.served {
+		p.toServe = enqueue(p.toServe, id, mostToServe)
+	}
+	p.wake()
 }
