@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -33,23 +34,26 @@ func (c *core) takeConsent(consent place.Consent) error {
 		return ErrOtherBoot
 	}
 	c.learn(consent.Roster...)
-	if c.gate == nil || c.out.err != nil {
+	held := slices.ContainsFunc(c.consents, func(other place.Consent) bool { return bytes.Equal(other.Encode(), consent.Encode()) })
+	if held || c.gate == nil || c.out.err != nil {
 		return c.out.err
 	}
-	c.consent = consent
+	c.consents = append(c.consents, consent)
 	if c.gate.phase == phaseProbing {
 		c.nextRound()
 	}
 	return nil
 }
 
-// consentFits reports whether a consent is for the replicas that gave these reports, and for their best log.
-func consentFits(consent place.Consent, all map[ID]report, best Position) bool {
+// consented reports whether some consent is for the replicas that gave these reports, and for their best log.
+func (c *core) consented(all map[ID]report, best Position) bool {
 	var boots []uint64
 	for _, id := range slices.Sorted(maps.Keys(all)) {
 		boots = append(boots, uint64(all[id].Boot))
 	}
-	return consent.Action == actionFor(best) && slices.Equal(consent.Boots, boots) && best == Position{consent.Term, consent.Index}
+	return slices.ContainsFunc(c.consents, func(consent place.Consent) bool {
+		return consent.Action == actionFor(best) && slices.Equal(consent.Boots, boots) && best == Position{consent.Term, consent.Index}
+	})
 }
 
 // actionFor is the action that needs consent if most logs are lost, and the best one ends at a position.

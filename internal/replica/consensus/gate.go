@@ -176,7 +176,7 @@ func (c *core) endRound() {
 	}
 	all, begun := c.allReports(), best.last.Index > 0
 	g.lost = lostMajority(all)
-	if g.lost != nil && consentFits(c.consent, all, best.last) {
+	if g.lost != nil && c.consented(all, best.last) {
 		if begun {
 			c.logger.Error("going on without the entries that may be lost, as the authority allowed", "after", best.last.Index, "lost", g.lost)
 			best.term = firstTermAfterLoss(max(best.term, c.term()), c.bootedAt)

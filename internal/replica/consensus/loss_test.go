@@ -48,7 +48,7 @@ func (w *world) give(consent place.Consent) {
 // force has every replica hold a consent, even one that it would refuse.
 func (w *world) force(consent place.Consent) {
 	for _, r := range w.replicas {
-		r.core.consent = consent
+		r.core.consents = []place.Consent{consent}
 	}
 }
 
@@ -222,4 +222,33 @@ func TestTheRosterInAConsentShutsOutAReplacedKey(t *testing.T) { // bug 525
 			}
 		}
 	}))
+}
+
+// A consent is no secret, and anyone may send it again. Here one arrives before each report. See bug 742.
+func TestConsentsThatAreSentAgainDoNotHoldUpARecovery(t *testing.T) {
+	for _, replayed := range []string{"the newest", "one that has lapsed"} {
+		must(t, play(t, 5, 1, func(w *world) {
+			w.found()
+			w.restore(w.backUp())
+			lapsed := w.askedFor()
+			w.crash(w.at(5), 0)
+			w.boot(w.at(5))
+			consent := w.askedFor()
+			w.give(consent)
+			if replayed != "the newest" {
+				consent = lapsed
+			}
+			left := 1000
+			w.pass(10*electionTicks, func(p packet) bool {
+				if _, isReport := p.m.(report); isReport && left > 0 {
+					left--
+					w.step(w.at(p.to), func(c *core) { _ = c.takeConsent(consent) })
+				}
+				return true
+			})
+			if left == 0 || w.at(1).core.gate != nil {
+				t.Errorf("%s was sent %d times, and replica 1 says %q", replayed, 1000-left, w.at(1).core.status().Waiting)
+			}
+		}))
+	}
 }

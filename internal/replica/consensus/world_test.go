@@ -153,7 +153,8 @@ func (w *world) boot(r *replica) {
 	r.core = newCore(cfg, r.simDisk.afterCrash().log, r.applier.at)
 	w.step(r, func(c *core) {
 		if !w.founded && len(c.peers) == 0 { // No report will make it look at the consent.
-			_ = c.takeConsent(c.consent)
+			c.consents = nil
+			_ = c.takeConsent(w.consentNow())
 		}
 	})
 }
@@ -174,7 +175,7 @@ func (w *world) swapDisk(r *replica, older simDisk) {
 func (w *world) step(r *replica, input func(*core)) {
 	gate := r.core.gate
 	if !w.founded {
-		r.core.consent = w.consentNow()
+		r.core.consents = []place.Consent{w.consentNow()}
 	}
 	if w.shortcut != nil {
 		w.shortcut(r.core)
