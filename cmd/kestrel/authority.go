@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -65,8 +66,18 @@ func (f consentFlags) withLogs(ctx context.Context, decide func(logs upkeep.Logs
 	if f.Chain != (chain.Hash{}) && chain.ID(f.Chain) != logs.Chain {
 		return fmt.Errorf("the replicas serve chain %s, and not %s", logs.Chain, f.Chain)
 	}
+	if logs.Begun() || !logs.NeedConsent() {
+		f.noteFounding(logs)
+	}
 	if len(issued) == 0 && logs.NeedConsent() {
 		fmt.Printf("%s records no certificate, so a key that was replaced is refused only if a replica knows of that.\n", f.record())
 	}
 	return decide(logs, func(action place.Action) error { return upkeep.GiveConsent(ctx, ledger, secret, logs, action) })
+}
+
+// noteFounding records that a chain has begun, so that kestrel found refuses its empty disks.
+func (f authorityFlags) noteFounding(logs upkeep.Logs) {
+	if err := f.record().AddFounding(logs.Chain); err != nil {
+		fmt.Fprintf(os.Stderr, "Warning: nothing will keep kestrel found from founding the chain twice: %v\n", err)
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/ui/upkeep"
@@ -15,7 +14,7 @@ type foundCmd struct {
 
 	// Again lets a chain of play money start afresh under its old id. It is off by default because every order of the
 	// first history could then be paid again. Never turn it on for real money. See journal/live-consent.md.
-	Again bool `env:"-" help:"Found a chain that the authority has founded before, though its old orders can then be paid twice."`
+	Again bool `env:"-" help:"Found a chain that the authority may have founded before, though its old orders can then be paid twice."`
 
 	Config removedConfig `hidden:"" env:"-"`
 }
@@ -43,14 +42,15 @@ func (c *foundCmd) Run(ctx context.Context) error {
 		case c.record().Founded(logs.Chain) && !c.Again:
 			return fmt.Errorf("the chain has begun before, as %s records, and every log is now empty; mount the disks, or restore a backup. "+
 				"To start a second history, in which old orders can be paid twice, add --again", c.record())
+		case len(logs.Issued) == 0 && !c.Again:
+			return fmt.Errorf("%s records no certificate, so it cannot show that the chain has never begun; name the authority's record with --issued. "+
+				"If there is none, and you are sure that the chain has never run, add --again", c.record())
 		default:
 			if err := consent(place.ActionFound); err != nil {
 				return err
 			}
 			fmt.Printf("Chain %s is founded.\n", logs.Chain)
-		}
-		if err := c.record().AddFounding(logs.Chain); err != nil {
-			fmt.Fprintf(os.Stderr, "Warning: nothing will keep this command from founding the chain twice: %v\n", err)
+			c.noteFounding(logs)
 		}
 		return nil
 	})

@@ -77,6 +77,19 @@ func TestARealChainIsFoundedOnceAndRestoredByItsAuthority(t *testing.T) { // bug
 	term.run("cat cluster/replica1/log", "accept_loss_after has been removed")
 }
 
+// The key has come back from its safe without its record, or is that of a chain from before there were records.
+func TestAKeyWithoutItsRecordDoesNotFoundAChainAgain(t *testing.T) { // bug 743
+	term, restart := unstarted(t, "--no-trial --without uplink")
+	restart("cp -a cluster/authority.key.issued before")
+	term.run("$kestrel found", "is founded")
+	term.run(awaitReadyz("ready") + "; $kestrel recover --issued before")
+	restart("rm -r cluster/replica?/data cluster/authority.key.issued")
+	term.fail("$kestrel found", "records no certificate", "--again")
+	// This copy is from before the founding, but a command that used it has seen the chain run.
+	term.fail("$kestrel found --issued before", "has begun before")
+	term.run("$kestrel found --again", "is founded")
+}
+
 func TestATrialStartsByItselfButNotASecondTime(t *testing.T) {
 	term, restart := unstarted(t, "--set block_time=100ms")
 	restart("true")
