@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/internal/access/seat"
 )
 
 // The one replica that keeps everything loses its oldest file of blocks, and its index with it (bug 460).
@@ -37,4 +38,21 @@ func TestALostFileIsReportedAsAGapUntilTheOperatorGivesItUp(t *testing.T) {
 	if _, err := once(keeper).Move(c.ctx, lost); err == nil || !strings.Contains(err.Error(), "pruned") {
 		t.Errorf("a move that was given up gives %v", err)
 	}
+}
+
+// A validator that was away asks for an old epoch for as long as some replica says that it keeps it. See bug 745.
+func TestSeatsAreNotOfferedEpochsThatTheOperatorHasGivenUp(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		c := startAgedKeeping(t, Forever)
+		m, epochBlocks := c.members[0], c.genesis.Constants.EpochBlocks
+		for keepFrom, want := range []uint64{1, 3} {
+			m.cfg.KeepFrom = uint64(keepFrom) * (epochBlocks + 10) // That is none, and then a block within the second epoch.
+			c.restart(m, m.disk)
+			p := c.newPlayer(seated, m)
+			if got := p.await("a head", func(n seat.News) bool { return n.Newest.Serving }).Newest.OldestKept; got != want {
+				t.Errorf("with keep_from = %d it offers the epochs from %d on", m.cfg.KeepFrom, got)
+			}
+			p.stop()
+		}
+	})
 }

@@ -97,7 +97,7 @@ func (r *Replica) keepPast(ctx context.Context) error {
 	const none = ^uint64(0)
 	for last := none; wait.For(ctx, r.blockTime/4); {
 		var oldest uint64
-		r.applied.look(func(l *ledger.Ledger) { oldest = oldestKeptEpoch(l, r.applied.retention) })
+		r.applied.look(func(l *ledger.Ledger) { oldest = r.applied.oldestKeptEpoch(l) })
 		if oldest > 1 {
 			r.past.first.drop()
 		}
@@ -180,5 +180,12 @@ func (a *appliedChain) readInbox(ctx context.Context, e ledger.Epoch) (*partstor
 	return held, nil
 }
 
-// oldestKeptEpoch is the first epoch whose blocks are all within the retention.
-func oldestKeptEpoch(l timeline, r Retention) uint64 { return epochAt(l, firstKept(l, r)).Number }
+// oldestKeptEpoch is the first epoch whose blocks are all kept.
+func (a *appliedChain) oldestKeptEpoch(l timeline) uint64 {
+	first := a.firstKept(l)
+	e := epochAt(l, first)
+	if e.OpenedAt < first {
+		return e.Number + 1
+	}
+	return e.Number
+}

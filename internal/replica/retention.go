@@ -124,10 +124,13 @@ func epochAt(l timeline, height uint64) ledger.Epoch {
 // prune tells the archive what it need no longer keep.
 func (a *appliedChain) prune() {
 	var first uint64
-	a.look(func(l *ledger.Ledger) {
-		first = max(firstKept(l, a.retention), min(a.keepFrom, firstKept(l, shortest)))
-	})
+	a.look(func(l *ledger.Ledger) { first = a.firstKept(l) })
 	a.archive.Prune(first)
+}
+
+// firstKept goes by the retention and by keep_from.
+func (a *appliedChain) firstKept(l timeline) uint64 {
+	return max(firstKept(l, a.retention), min(a.keepFrom, firstKept(l, shortest)))
 }
 
 // listedFrom is the first block of which this replica can list all that touched an account.
