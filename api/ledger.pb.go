@@ -3921,15 +3921,19 @@ func (*RatesRequest) Descriptor() ([]byte, []int) {
 type RatesResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	// For any move but a call. It is 0 while blocks have room.
+	// For any move but a call. It is 0 while blocks have room, and follows only bids that were paid.
 	Slot uint64 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
 	// For each unit of a call, which is 2^20 steps of its allowance. A call may
 	// still have to wait until its steps are released.
 	CallUnit uint64 `protobuf:"varint,3,opt,name=call_unit,json=callUnit,proto3" json:"call_unit,omitempty"`
 	// A slot's rate if the next block were to leave bidders the least room that it can.
-	UrgentSlot    uint64 `protobuf:"varint,4,opt,name=urgent_slot,json=urgentSlot,proto3" json:"urgent_slot,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UrgentSlot uint64 `protobuf:"varint,4,opt,name=urgent_slot,json=urgentSlot,proto3" json:"urgent_slot,omitempty"`
+	// These outbid those who wait for room in the inbox. A withdrawal needs the first, and a
+	// transfer or a deposit the second, if that is more than `slot`.
+	WithdrawalSlot uint64 `protobuf:"varint,5,opt,name=withdrawal_slot,json=withdrawalSlot,proto3" json:"withdrawal_slot,omitempty"`
+	TransferSlot   uint64 `protobuf:"varint,6,opt,name=transfer_slot,json=transferSlot,proto3" json:"transfer_slot,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RatesResponse) Reset() {
@@ -3986,6 +3990,20 @@ func (x *RatesResponse) GetCallUnit() uint64 {
 func (x *RatesResponse) GetUrgentSlot() uint64 {
 	if x != nil {
 		return x.UrgentSlot
+	}
+	return 0
+}
+
+func (x *RatesResponse) GetWithdrawalSlot() uint64 {
+	if x != nil {
+		return x.WithdrawalSlot
+	}
+	return 0
+}
+
+func (x *RatesResponse) GetTransferSlot() uint64 {
+	if x != nil {
+		return x.TransferSlot
 	}
 	return 0
 }
@@ -4363,13 +4381,15 @@ const file_ledger_proto_rawDesc = "" +
 	"\x03why\x18\x04 \x01(\tR\x03why\x12\x1a\n" +
 	"\brefunded\x18\x05 \x01(\bR\brefunded\x12\x12\n" +
 	"\x04lost\x18\x06 \x01(\bR\x04lost\"\x0e\n" +
-	"\fRatesRequest\"y\n" +
+	"\fRatesRequest\"\xc7\x01\n" +
 	"\rRatesResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\x04R\x04slot\x12\x1b\n" +
 	"\tcall_unit\x18\x03 \x01(\x04R\bcallUnit\x12\x1f\n" +
 	"\vurgent_slot\x18\x04 \x01(\x04R\n" +
-	"urgentSlot\"P\n" +
+	"urgentSlot\x12'\n" +
+	"\x0fwithdrawal_slot\x18\x05 \x01(\x04R\x0ewithdrawalSlot\x12#\n" +
+	"\rtransfer_slot\x18\x06 \x01(\x04R\ftransferSlot\"P\n" +
 	"\x06Moment\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time*\x8f\x01\n" +

@@ -132,7 +132,7 @@ func (c *Client) openAuction(ctx context.Context, o Order) (*auction, error) {
 	return a, err
 }
 
-// currentTip is what to bid now. The rate is that for a slot.
+// currentTip is what to bid now. The rate is that for each unit of the move.
 func (a *auction) currentTip(ctx context.Context) (tip, rate uint64, err error) {
 	if a.order.Move.Kind().Game() {
 		return 0, 0, nil
@@ -151,7 +151,7 @@ func (a *auction) currentTip(ctx context.Context) (tip, rate uint64, err error) 
 			return 0, 0, err
 		}
 	}
-	return chooseTip(a.constants, rates, account.Account, move, a.client.maxTip, a.outbid), rates.Slot, nil
+	return chooseTip(a.constants, rates, account.Account, move, a.client.maxTip, a.outbid), rates.For(move.Kind()), nil
 }
 
 // asCharged lowers a payment's limit on the price of an account to what the ledger would charge,
@@ -186,10 +186,7 @@ func (a *auction) awaitBetterTip(ctx context.Context) bool {
 // chooseTip meets the going rate. A sender that has been outbid before is in a race,
 // so it bids twice as much for each time.
 func chooseTip(c chain.Constants, rates *api.RatesResponse, sender *api.Account, move chain.Move, maxTip uint64, outbid int) uint64 {
-	rate := rates.Slot
-	if move.Kind() == chain.KindCall {
-		rate = rates.CallUnit
-	}
+	rate := rates.For(move.Kind())
 	units, doublings := chain.Units(move), min(outbid, 16)
 	funds := sender.GetBalance() + min(fromStake(sender, move), math.MaxUint64-sender.GetBalance())
 	most := min(maxTip, funds-min(funds, mostCost(c, move)))

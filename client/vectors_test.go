@@ -195,13 +195,14 @@ func (v *vectors) bids() {
 	for turn := range 320 {
 		c := chain.Reference()
 		rates := &api.RatesResponse{Slot: v.pick(0, 1, 3, 100, 101), CallUnit: v.pick(0, 1, 40)}
+		rates.WithdrawalSlot, rates.TransferSlot = uint64(turn%7/6*60), uint64(turn%11/10*70)
 		sender := &api.Account{Balance: v.pick(0, 1, 4, 25_03, 26_04, 1e6, 1e6), FreeWithdrawal: v.pick(0, 1) == 1, Unbonding: v.pick(0, 24_99, 1e6)}
 		move, described := v.move(turn, to, 25_00)
 		maxTip, outbid := v.pick(0, 100, 100, 100, 1e6), int(v.pick(0, 1, 2, 3, 5, 30))
 		tip := chooseTip(c, rates, sender, move, maxTip, outbid)
 		v.add("bid", object{
 			"constants": object{"moveFee": big(c.MoveFee)},
-			"rates":     object{"slot": big(rates.Slot), "callUnit": big(rates.CallUnit)},
+			"rates":     object{"slot": big(rates.Slot), "callUnit": big(rates.CallUnit), "withdrawalSlot": big(rates.WithdrawalSlot), "transferSlot": big(rates.TransferSlot)},
 			"sender":    object{"balance": big(sender.Balance), "freeWithdrawal": sender.FreeWithdrawal, "unbonding": big(sender.Unbonding)},
 			"move":      described, "maxTip": big(maxTip), "outbid": outbid, "tip": big(tip),
 		})

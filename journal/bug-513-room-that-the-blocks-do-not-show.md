@@ -26,9 +26,11 @@ The pool knows which queue was refused and who waits in it, so it now works out 
 - For calls it is the marginal bid for eight blocks' steps.
 
 **Where to write it.** The design said "in the block". That would change hashes, so a stored chain could not have it before an amendment, and the old inference would have had to stay beside it.
-The rates are advice, and only the newest matter. So they go before the block in the *log's entry*, in 25 bytes, and only when they are not zero. The archive and every hash stay as they were, on every chain.
+The rates are advice, and only the newest matter. So they go before the block in the *log's entry*, in a few bytes, and only when they are not zero. The archive and every hash stay as they were, on every chain.
 
 **What it costs.** At first a restarted replica had no rates, and if it then led, it stated 0 for a block: the cluster test caught that, and it now reads them from its log. One that has its newest block from a snapshot waits for the next block before it answers `Rates`. A new leader repeats the last rates for eight blocks. An older release cannot apply an entry that has rates, and says so.
 
 **The tests.** `TestTheRateAtTheCloseOfAnEpochThatCallsHelpedToFill` and `TestTheRateWhileAnOverdueEpochHasNoRoom` pass unmarked. The two counterexamples above are `TestEveryReplicaGivesTheLeadersRatesThoughItRestarts`, which replaces the test of summaries,
 `TestBidsThatComeAfterTheRoomHasGoneSetTheRate` and `TestABidThatBeatNobodyDoesNotSetTheRate`, which replaces bug 515's. The tests of rekeys and of a payment beside a crowd used blocks made by hand, and now use the real pool.
+
+Bids that wait have since been given rates of their own: see [bug 744](bug-744-unpaid-bids-set-everybodys-tip.md).

@@ -20,7 +20,11 @@ func (r *Replica) Rates(ctx context.Context, _ *api.RatesRequest) (*api.RatesRes
 		}
 		head, _ = r.applied.head.Get()
 	}
-	return &api.RatesResponse{Height: head.height, Slot: head.rates.Slot, CallUnit: head.rates.CallUnit, UrgentSlot: head.rates.UrgentSlot}, nil
+	going := head.rates
+	return &api.RatesResponse{
+		Height: head.height, Slot: going.Slot, CallUnit: going.CallUnit, UrgentSlot: going.UrgentSlot,
+		WithdrawalSlot: going.WithdrawalSlot, TransferSlot: going.TransferSlot,
+	}, nil
 }
 
 // recallRates gives a replica that has just started the rates of its newest block, from that block's entry in the log, if it has one.

@@ -2,7 +2,7 @@ import { create, toBinary, type DescMethod } from '@bufbuild/protobuf';
 import type { Client as Rpc } from '@connectrpc/connect';
 import { bytesToHex, randomBytes } from '@noble/hashes/utils.js';
 
-import { chooseTip, DEFAULT_MAX_TIP, limitAccountFee, rebidMs, type Market } from './bid.js';
+import { chooseTip, DEFAULT_MAX_TIP, goingRate, limitAccountFee, rebidMs, type Market } from './bid.js';
 import { hashText } from './bytes.js';
 import { dial, Failover, naming, OtherChain, pause, type CallOptions } from './failover.js';
 import { Selling, WORTH_ANOTHER_TRY, type Known, type Terms } from './fast.js';
@@ -285,7 +285,7 @@ export class Client {
       const { account: recipient } = await this.ledger.account({ by: { case: 'key', value: order.move.to } }, options);
       market.accountFee = recipient ? 0n : status.accountPrice;
     }
-    return { tip: chooseTip(market, order.move, options.maxTip ?? DEFAULT_MAX_TIP, outbid), rate: rates.slot };
+    return { tip: chooseTip(market, order.move, options.maxTip ?? DEFAULT_MAX_TIP, outbid), rate: goingRate(rates, order.move.kind) };
   }
 
   // A higher tip is better. So is none at all for a withdrawal that can no longer meet the rate, since it then joins the free queue.

@@ -2,6 +2,7 @@
 
 import { ConnectError, type Client as Rpc } from '@connectrpc/connect';
 
+import { goingRate } from './bid.js';
 import { formatDollars as dollars } from './dollars.js';
 import type { Constants, RatesResponse } from './gen/ledger_pb.js';
 import type { Provider, Quote, QuoteResponse } from './gen/provider_pb.js';
@@ -100,7 +101,8 @@ export class Selling {
    * others are, so bait can waste only a few tries. It tips a cent above the going rate, since it bids for one block only.
    */
   async nextTerms(rates: RatesResponse, signal?: AbortSignal): Promise<Terms | undefined> {
-    const rate = this.#outbid && rates.urgentSlot > rates.slot ? rates.urgentSlot : rates.slot;
+    const going = goingRate(rates, 'withdraw');
+    const rate = this.#outbid && rates.urgentSlot > going ? rates.urgentSlot : going;
     const tip = rate < this.exit.maxTip ? rate + 1n : this.exit.maxTip;
     this.#began ||= rates.height;
     const asked = this.#bidders.filter((b) => b.strikes < MAX_FAILURES);

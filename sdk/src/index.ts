@@ -2,7 +2,7 @@
 
 export { formatAddress, parseAddress } from './address.js';
 export { gatherAlarms, type Alarm, type Alarms, type AlarmSources } from './alarms.js';
-export { chooseTip, DEFAULT_MAX_TIP, limitAccountFee, type Market } from './bid.js';
+export { chooseTip, DEFAULT_MAX_TIP, goingRate, limitAccountFee, type Market } from './bid.js';
 export {
   Client,
   Refusal,

@@ -1,6 +1,6 @@
 // What a move would cost and do, and why it should not be signed. Nothing here calls the network or touches the page.
 
-import { chooseTip, formatDollars as dollars, limitAccountFee } from '../src/index.js';
+import { chooseTip, goingRate, formatDollars as dollars, limitAccountFee } from '../src/index.js';
 import type { Account, BalanceResponse, Constants, RatesResponse, StatusResponse } from '../src/index.js';
 import { mayUseFreeWithdrawal, sameMove, type Entry, type Payment, type Terms } from './store.js';
 
@@ -58,12 +58,13 @@ export function preview(move: Payment, known: Known, fast = false): Preview {
   const free = move.kind === 'withdraw' && tip === 0n && Boolean(account?.freeWithdrawal) && !known.entries.some(mayUseFreeWithdrawal);
   const rises = opens && status.accountPrice > constants.accountFee;
   const fee = free ? 0n : constants.moveFee + accountFee;
+  const going = goingRate(rates, move.kind);
   const notes = [
     opens && `Nobody has paid this address before, so the fee includes ${dollars(status.accountPrice)} to open its account.`,
     rises && 'That price rises with each new account. You will pay at most a quarter more.',
     tip > 0n && `Blocks are crowded. If others outbid it, the tip may rise as far as your limit of ${dollars(known.maxTip)}.`,
-    tip < rates.slot &&
-      `Blocks are crowded, and the going tip of ${dollars(rates.slot)} is more than your limit or your ledger balance allows. ` +
+    tip < going &&
+      `Blocks are crowded, and the going tip of ${dollars(going)} is more than your limit or your ledger balance allows. ` +
         'The move may wait long for its turn. This page keeps trying while it is open.',
   ];
   return {

@@ -7,7 +7,7 @@ import (
 )
 
 // A block's price of entry is a cent above the marginal bid for whatever ran out: slots, room in the inbox, or steps for calls.
-// It never follows the best bid that waits, since a bid costs nothing until it is taken, and one would set the rate for everybody.
+// A bid costs nothing until it is taken. So those that wait set only the rate of their own queue, and the best of them sets none.
 
 func (m *userMove[T]) bid() uint64 { return m.entry.Tip / m.units }
 
@@ -33,10 +33,12 @@ func (f *filling[T]) price() (p rates.Rates) {
 		p.Slot = max(p.Slot, 1)
 	}
 	if f.waiting[&u.withdrawals] || f.waiting[&u.quoted] {
-		p.Slot = max(p.Slot, outbid(f.bidsTaken(&u.quoted, &u.withdrawals, &u.transfers)), marginalPlace(&u.withdrawals, room))
+		p.Slot = max(p.Slot, outbid(f.bidsTaken(&u.quoted, &u.withdrawals, &u.transfers)))
+		p.WithdrawalSlot = marginalPlace(&u.withdrawals, room)
 	}
 	if f.waiting[&u.transfers] {
-		p.Slot = max(p.Slot, outbid(f.bidsTaken(&u.transfers)), marginalPlace(&u.transfers, room))
+		p.Slot = max(p.Slot, outbid(f.bidsTaken(&u.transfers)))
+		p.TransferSlot = marginalPlace(&u.transfers, room)
 	}
 
 	// One call can be alone in its block, so if the price followed those taken, every caller would raise it for the next.

@@ -14,7 +14,7 @@ import "github.com/kestrel-bridge/kestrel/internal/rules/wire"
 const Hold = 8
 
 // Rates are tips in cents; see api.RatesResponse.
-type Rates struct{ Slot, CallUnit, UrgentSlot uint64 }
+type Rates struct{ Slot, CallUnit, UrgentSlot, WithdrawalSlot, TransferSlot uint64 }
 
 // Recent holds the prices of the last blocks.
 type Recent struct {
@@ -28,7 +28,10 @@ func (r *Recent) Add(prices Rates) { r.prices[r.next], r.next = prices, (r.next+
 // Going is the highest of each. A call needs a slot too, and so does an urgent move.
 func (r *Recent) Going() (going Rates) {
 	for _, p := range r.prices {
-		going = Rates{max(going.Slot, p.Slot), max(going.CallUnit, p.CallUnit, p.Slot), max(going.UrgentSlot, p.UrgentSlot, p.Slot)}
+		going = Rates{
+			max(going.Slot, p.Slot), max(going.CallUnit, p.CallUnit, p.Slot), max(going.UrgentSlot, p.UrgentSlot, p.Slot),
+			max(going.WithdrawalSlot, p.WithdrawalSlot), max(going.TransferSlot, p.TransferSlot),
+		}
 	}
 	return going
 }
@@ -36,7 +39,7 @@ func (r *Recent) Going() (going Rates) {
 // tag starts an entry of the log that has rates before its block. It is no block's version.
 const (
 	tag        = 0xff
-	prefixSize = 1 + 3*8
+	prefixSize = 1 + 5*8
 )
 
 // Prefix puts the rates before an encoded block. If they are all zero the block stands alone.
@@ -49,6 +52,8 @@ func (r Rates) Prefix(block []byte) []byte {
 	w.U64(r.Slot)
 	w.U64(r.CallUnit)
 	w.U64(r.UrgentSlot)
+	w.U64(r.WithdrawalSlot)
+	w.U64(r.TransferSlot)
 	return append(w, block...)
 }
 
@@ -58,5 +63,5 @@ func Cut(entry []byte) (_ Rates, block []byte) {
 	if !r.Holds(prefixSize) || r.U8() != tag {
 		return Rates{}, entry
 	}
-	return Rates{r.U64(), r.U64(), r.U64()}, entry[prefixSize:]
+	return Rates{r.U64(), r.U64(), r.U64(), r.U64(), r.U64()}, entry[prefixSize:]
 }

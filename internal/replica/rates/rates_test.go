@@ -290,7 +290,7 @@ func TestTheRateWhileAnOverdueEpochHasNoRoom(t *testing.T) {
 	if m.pool.Len() == 0 {
 		t.Fatal("no bid is left waiting")
 	}
-	if rate := m.going().Slot; rate != 51 {
+	if rate := m.going().WithdrawalSlot; rate != 51 {
 		t.Errorf("the rate is %d", rate)
 	}
 }
@@ -323,7 +323,7 @@ func TestABidThatBeatNobodyDoesNotSetTheRate(t *testing.T) {
 	m.send(withdrawal, 90, false)
 	m.send(transfer, 90, false)
 	m.send(chain.Call{Allowance: abi.BasicAllowance}, 90, false)
-	if m.commit(); m.going().CallUnit > 1 {
+	if m.commit(); max(m.going().CallUnit, m.going().WithdrawalSlot, m.going().TransferSlot) > 1 {
 		t.Errorf("one bid that waits in each queue made the rates %+v", m.going())
 	}
 }
@@ -335,17 +335,47 @@ func TestBidsThatComeAfterTheRoomHasGoneSetTheRate(t *testing.T) {
 	for range 300 {
 		m.send(withdrawal, 50, false)
 	}
-	if m.commit(); m.going().Slot != 51 {
-		t.Errorf("the rate is %d", m.going().Slot)
+	if m.commit(); m.going().WithdrawalSlot != 51 {
+		t.Errorf("the rate is %d", m.going().WithdrawalSlot)
 	}
 }
 
 func TestALogsEntryHasRatesOnlyIfThereAreAny(t *testing.T) {
 	block := new(chain.Block).Encode()
-	for _, stated := range []rates.Rates{{}, {Slot: 1, CallUnit: 2, UrgentSlot: 3}} {
+	for _, stated := range []rates.Rates{{}, {Slot: 1, CallUnit: 2, UrgentSlot: 3, WithdrawalSlot: 4, TransferSlot: 5}} {
 		entry := stated.Prefix(block)
 		if read, rest := rates.Cut(entry); read != stated || string(rest) != string(block) || (len(entry) == len(block)) != (stated == rates.Rates{}) {
 			t.Errorf("%+v takes %d bytes, and is read as %+v", stated, len(entry)-len(block), read)
 		}
+	}
+}
+
+// Calls have taken the steps of an epoch that cannot close, so no transfer fits. Its bidders let their bids expire. See bug 744.
+func TestBidsThatAreNeverPaidDoNotRaiseTheRateOfMovesThatHaveRoom(t *testing.T) {
+	m := newMarket(t, shortTrace)
+	m.send(withdrawal, 1, false)
+	for m.OpenEpoch() == 1 {
+		m.commit()
+	}
+	for range 40 {
+		m.commit()
+	}
+	for m.RoomForTransfers() > 0 {
+		m.send(chain.Call{Allowance: abi.BasicAllowance}, 0, false)
+		m.commit()
+	}
+	for range 300 {
+		m.send(transfer, 99, true)
+	}
+	for range 2 * rates.Hold {
+		m.send(payment, 0, false)
+		if m.commit() > 0 {
+			t.Fatal("a bid was paid")
+		}
+	}
+	m.send(payment, 0, true)
+	m.send(withdrawal, 0, true)
+	if going := m.going(); m.commit() != 2 || max(going.Slot, going.WithdrawalSlot) > 1 || going.TransferSlot != 100 {
+		t.Errorf("only a transfer needs a tip, and the rates are %+v", going)
 	}
 }

@@ -90,7 +90,7 @@ func (w *Wallet) deliverPatiently(ctx context.Context, o client.Order) (chain.Re
 	watched := make(chan struct{})
 	go func() {
 		defer close(watched)
-		giveUp(w.awaitCalm(sending))
+		giveUp(w.awaitCalm(sending, o.Move.Kind()))
 	}()
 	receipt, err := w.Ledger.SendOrderWith(sending, w.Secret, o, func(ctx context.Context, e chain.Envelope) (chain.Receipt, error) {
 		if e.Tip > 0 {
@@ -107,7 +107,7 @@ func (w *Wallet) deliverPatiently(ctx context.Context, o client.Order) (chain.Re
 }
 
 // awaitCalm returns once the timeout has passed and crowding no longer explains the wait.
-func (w *Wallet) awaitCalm(ctx context.Context) error {
+func (w *Wallet) awaitCalm(ctx context.Context, kind chain.Kind) error {
 	for told := false; wait.For(ctx, w.Timeout); told = true {
 		rates, _ := ask(ctx, w, w.Ledger.Rates) // A ledger that does not answer gives no reason to wait.
 		if rates.GetSlot() == 0 {
@@ -115,7 +115,7 @@ func (w *Wallet) awaitCalm(ctx context.Context) error {
 		}
 		if !told {
 			w.note("It is waiting its turn, and this command keeps trying. To skip the queue takes a tip of %s, from the ledger balance and within --max-tip.",
-				phrase.Dollars(rates.Slot))
+				phrase.Dollars(rates.For(kind)))
 		}
 	}
 	return fmt.Errorf("no answer came within %s", w.Timeout)
