@@ -2,7 +2,7 @@
 
 **It is a limit.** To check n epochs takes n executions, and to answer sooner is to take the ledger's word. The absence budget binds validators, which defend at once and check meanwhile.
 
-**How it showed.** [The outside check](../docs/promises.md) found it, on real processes. A provider whose disk had been rolled back by six epochs was ready after 72 blocks.
+**How it showed.** [The outside check](outside-checks.md) found it, on real processes. A provider whose disk had been rolled back by six epochs was ready after 72 blocks.
 P59 itself names no time, but the check holds it to the absence budget, which was 50 there.
 
 **The cause.** It is the price of the fix for [bug 205](bug-205-ready-on-a-state-that-was-not-checked.md). A watcher or a provider serves nothing until it has executed each epoch since its last checked state, since a lie may have won one.

@@ -1,6 +1,6 @@
 # Bug 579: a watcher's call waits for two questions, and has time for one
 
-[The outside check](../docs/promises.md) of `fe19b35` found it, with seed 223, and it broke P66.
+[The outside check](outside-checks.md) of `fe19b35` found it, with seed 223, and it broke P66.
 
 **How it shows.** The replicas were 200 ms apart by round trip. A provider whose disk hung answered none of 8 calls for a balance, though it was ready and current.
 The disk was not the cause: the watcher and the providers with sound disks failed 71 to 81% of those calls. No answer was false.

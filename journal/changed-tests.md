@@ -217,7 +217,7 @@ Two changes were made to `yield_test.go` after it failed, before it was committe
 
 - The cluster in `internal/replica/consensus/cluster_test.go` gives each member `Tunnel: obey`. A second person has checked it: no older test opens a tunnel, so none is affected. They also found the scripts in `tools/peerfaults` and `streamsonly_test.go` identical to the first reproductions.
 - `deaf-leader` has since gained a mode, `behind`, and its other modes are the same. The accounts that `duties_test.go` makes up now fill in the new field `Echo`, and no assertion changed. A second person has [checked both](#a-last-reading).
-The outside check's script user was mended once, after it reported two double payments. Its commands had inherited an ignored SIGINT, and now they do not. [The report](../docs/promises.md#what-failed-on-the-way) has the evidence. A second person has [checked it](#a-last-reading).
+The outside check's script user was mended once, after it reported two double payments. Its commands had inherited an ignored SIGINT, and now they do not. [The report](outside-checks.md#what-failed-on-the-way) has the evidence. A second person has [checked it](#a-last-reading).
 
 ## A last reading
 
@@ -525,3 +525,26 @@ Each was made by someone who did not write the change.
 | the loans' tests count bytes that were paid for, and not those that were sent | Accepted. The limits are the same. |
 | the test of bug 557 no longer checked which directory is advised | Weaker, and undone. |
 | the outside check's crowd, and its planted error for P16 | As strict. |
+
+## A review of the fault tests' changes since 1bacc1fe
+
+Someone who wrote none of them read the changes to `tools/outside`, `tools/repro`, `tools/peerfaults` and `scenarios` up to `6ffb1cc7`. Only how a chain is founded, a consent is given or exit 3 is read was meant to change.
+No seed, limit or fault's timing changed, and no existing scenario's file did.
+
+| change | verdict |
+|---|---|
+| The outside judge skipped a payment that was called expired, if a later run signed it again | **Weaker, and mended.** If that run ended in doubt, nothing was judged. Now the payment must be absent, or saved after it was called expired. |
+| Its commands count exit 3 as "unknown", which no rule judges | **Weaker, and mended.** Only "pruned" was excused before. A command that always exited 3 and never paid would have passed. Now doubt is allowed only once the ledger may have forgotten the order. |
+| P35 was reworded in the frozen list | Stricter, but the list then said that it had held at `a70a977`, where it was not tried. The old words are back, and the new ones are P70. |
+| Each try of its commands has a new home, and two users have a new key file too | The workload changed, and is harder. |
+| `init --trial`, `found` and `recover` in place of the words and of `accept_loss_after` | As strict. The gates are still watched for as long, and must still ask. |
+| `--anew` in both `lib.sh` | It keeps the workload, since an equal withdrawal would otherwise exit 3. `backup-across-a-record.sh` lacked it, and one run in 900 drew its amount twice. That is mended. The others make no two equal moves on one chain. |
+| `founding-from-copies.sh` | It no longer checks that words are spent, since there are none. It now also fails if `found` accepts the empty disks, which is stricter. |
+| `five-empty-disks.sh`, `five-new-machines.sh`, `forgotten-consent.sh` | As strict. They copy settings where they copied words. |
+| `stopped-command.sh` stops at exit 3 | As strict, since it checks the same balance. Its second half is new. |
+| `no-beacon` begins with an old genesis and the exception, where it began as a trial | Its later phases are the same. It no longer shows that a trial with a public address is ready. |
+| `no-ticks` restarts the five before its seat calls from the Internet | Accepted. A running replica no longer decides whether its chain is a trial, so the exception has to be taken out of its settings. |
+| `flooded-link.sh` | As strict. With `MACHINES` or `INTERNET` the chain is real and names no exception, as before. |
+| The tests in `scenarios` are skipped under `-short` | No assertion changed, but `tools/test` no longer runs them unless it is asked for the long tests. |
+
+The two mended rules are the reviewer's own, and nobody else has checked them. They only add conditions.

@@ -183,7 +183,7 @@ func (f payoutForecast) awaitingClose(e ledger.Epoch, saved uint64) outlook {
 		expected: max(due, next, f.confirmation()) + 1 + f.constants.Window + 1, latest: max(due, next) + promised,
 	}
 	if f.inPlay.Number == 0 {
-		if stage := f.last.Stage(); stage != chain.Resting && next > f.last.ConfirmedAt+usualPayoutBlocks && (stage == chain.Paying || next > due) {
+		if stage := f.last.Stage(); stage != chain.Resting && next > f.last.ConfirmedAt+usualPayoutBlocks && (stage == chain.Paying || next > e.DueAt(f.constants)) {
 			needs := map[chain.Stage]string{chain.Paying: "paid the pages of", chain.Recording: "given the ledger the state after"}[stage]
 			o.overdue, o.expected = next > due, 0
 			o.why = fmt.Sprintf("Epoch %d cannot close until a validator has %s epoch %d.", e.Number, needs, f.last.Number)

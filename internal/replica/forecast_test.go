@@ -130,3 +130,16 @@ func TestAWithdrawalIsPaidOnlyIfItsPagePaidIt(t *testing.T) {
 		}
 	}
 }
+
+// Bug 710.
+func TestAWithdrawalYetToBeMadeIsPromisedNoTimeWhileAStateIsAwaited(t *testing.T) {
+	paid := ledger.Epoch{Number: 1, OpenedAt: 1, ClosedAt: 1800, ConfirmedAt: 2101, PaidAt: 2102}
+	open := ledger.Epoch{Number: 2, OpenedAt: 1801}
+	for height, held := range map[uint64]bool{3000: false, 3599: false, 3600: true, 90_000: true} {
+		now := payoutForecast{constants: chain.Reference(), head: chain.Header{Height: height}, last: paid, open: open}
+		o := now.outlook(open, height+1, 0)
+		if o.delayed() != held || o.overdue || strings.Contains(o.why, "the state after epoch 1") != held {
+			t.Errorf("at block %d: %+v", height, o)
+		}
+	}
+}

@@ -1,0 +1,346 @@
+# The outside checks, run by run
+
+[The present state](../docs/promises.md) is in the manual. This is the record of every run, the newest first.
+
+## The check of fe19b35
+
+Someone who wrote none of the bridge ran it once, unchanged, with the new seed 223. **It failed, since P66 was broken.** That is [bug 579](bug-579-a-call-waits-for-two-questions.md), which has since been fixed.
+P1 to P64 held, and P65 has no rule. It played all 43 themes, with 326 faults and 799,541 calls. The control's lie won, as it must, and all 112 planted errors were caught.
+It had 16 cores, and the host withheld 3.2% of their time.
+
+## The check of 58f413d
+
+Someone who wrote none of the bridge played every chain once, to its end, with the new seed 211. **No rule was broken.**
+All 40 themes were played. No lie won, no saved order was lost, nothing was paid twice, and no answer was false or stale. Every promise but P65 had a rule that was tested.
+
+The constants and limits were those of `a70a977`. It took 30 minutes on 6 cores, which were 84% busy. The machine's host withheld 0.8% of their time, and 8% in the worst ten seconds.
+On 6 cores `run` plays one chain at a time, which would have taken an hour. So it played the first, fifth and second, and the other five were started beside those by hand, one at a time, with its binary, flags and seeds. `run` itself was ended early, so the result is that of the eight verdicts.
+
+| chain | games | lies | faults | recorded calls | orders saved | rules held | rules broken |
+|---|---|---|---|---|---|---|---|
+| first | 10 | 154 | 125 | 154,328 | 5,520 | 109 | 0 |
+| second | 10 | 262 | 70 | 156,741 | 6,118 | 113 | 0 |
+| third | 10 | 160 | 40 | 155,563 | 6,267 | 110 | 0 |
+| fourth | 3 | 81 | 11 | 74,150 | 2,700 | 101 | 0 |
+| fifth | 3 | 81 | 12 | 49,506 | 1,746 | 101 | 0 |
+| sixth | 3 | 42 | 12 | 71,718 | 2,173 | 105 | 0 |
+| seventh | 1 | 1 | 7 | 47,318 | 1,291 | 96 | 0 |
+
+The best lie had 22 ticks. The longest wait in a theme was 135 blocks, of the 290 promised. With no fault the longest gap between blocks was 0.66 s, and the limit is 0.8.
+In the control the lie won, and the judge said so. It also caught all 112 planted errors.
+
+### What was changed afterwards
+
+The same person then mended the two faults that the check of `63e7a33` found in itself. Neither showed in this run. Each has a test that fails without its fix, and nobody else has yet reviewed them.
+
+- The crowd now hears of new blocks while it starts its threads.
+- The error for P16 can now also turn a last lookup that was told "pruned" into "not found". An error that fits no line of a record counts as missed.
+
+Three themes are new, with the faults of bugs [472](bug-472-a-follower-that-reached-only-its-leader.md) and [477](bug-477-a-follower-that-nobody-told.md): `lone_follower`, `uncalled_follower` and `second_hand`. The seventh chain now plays them.
+They were played once with seed 212, followed by the mended `crowd`. All 101 rules held, all 16 errors were caught, and the truth lost at most 11 ticks. The host withheld 1.9% of the time.
+Before those bugs were fixed, the lie wins `lone_follower` (at `8d66d08`) and `uncalled_follower` (at `0d66cef`). `second_hand` was not played to its end on old code, so it has not been seen to fail.
+
+### What was not checked
+
+[The check's own list](../tools/outside/README.md#what-it-lacks) has it all. Of the last lookups, 57% were told "pruned", and so could not show that their orders were kept. The attacks behind the README's known issues were not played, so this result closes none of them.
+
+## The check of 63e7a33
+
+Someone who wrote none of the bridge started it once, with the new seed 79. **It failed, and it did not finish, so it does not show that the promises hold.**
+The machine's host took half the time of the check's 16 cores, which were 91 to 96% busy during the games, counting that half. It was stopped after 26 minutes. Four chains had ended, and the other three were judged as they stood.
+Of 40 themes, 33 were played to their end. No lie won, no saved order was seen to be lost, nothing was paid twice, and no answer was false or stale. We trace no failure to a new bug in the bridge, but have not proved that the cores caused the delays.
+
+The constants and limits were those of `a70a977`.
+
+| chain | themes ended | faults | recorded calls | orders saved | rules held | rules broken |
+|---|---|---|---|---|---|---|
+| first | 10 of 10 | 108 | 130,073 | 3,583 | 107 | 6 |
+| second | 10 of 10 | 63 | 128,557 | 3,963 | 104 | 3 |
+| third | 10 of 10 | 37 | 120,917 | 3,703 | 106 | 4 |
+| fourth, stopped | 2 of 3 | 9 | 23,477 | 1,213 | 80 | 5 |
+| fifth, stopped | 0 of 3 | 3 | 11,714 | 578 | 79 | 4 |
+| sixth, stopped | 0 of 3 | 4 | 10,932 | 588 | 66 | 5 |
+| seventh | 1 of 1 | 7 | 35,360 | 820 | 95 | 3 |
+
+The best lie had 10 ticks. The longest wait was 288 blocks, of the 290 promised. In the control the lie won, and the judge said so. It caught all 48 errors that were planted in the first, third and seventh records.
+
+| failed | what happened | cause |
+|---|---|---|
+| P4, P5, P58 | Six epochs were paid late by the clock, the worst after 162 s, where the limit is 116. Four had their states recorded after 293 to 338 blocks, where it is 290. | Probably the cores. Fewer than half of those games' blocks were ticks, and so it was in the control, which had no fault. The leaders' waits for a core were not measured. |
+| P42 | With no fault on the replicas, 145 of 4,466 blocks in the four whole chains were late. The longest gap was 1.72 s, and the limit is 0.8. | Probably the cores. The control had 11 late in 290. |
+| P59 | A provider whose disk had been rolled back was ready 72 blocks after its last fault, and the limit is 50. | It must first execute the epochs that it missed ([bug 205](bug-205-ready-on-a-state-that-was-not-checked.md)). There were six, and each took 4 to 9 s. The cores probably slowed that, but on any machine it grows with the absence, and the rule does not allow for it. That is [bug 548](bug-548-a-catch-up-that-grows-with-the-absence.md). |
+| P64 | Just after a restore of all five, three queries at one replica failed after 6.1 to 6.6 s, and the limit is 6. | Probably the cores. The replica waits 4 s by design, and just then even calls that it refuses at once took up to 2.6 s. |
+| P0, P26 | The crowd did not keep the blocks full. One bid of 20, at a going rate of 0, took 17 blocks. | The check, whose crowd hears of no new block until it has started all its threads. From 20 blocks after it began, its orders were refused as expired, for 62 blocks. It came back with a tip of 5 just as that bid was sent, and P26 excepts bids that others raise. This has since been mended. |
+| The errors planted in the second record | The judge crashed after its report, so they gave no result. | The check. The error for P16 needs a last lookup that found its order. All five replicas pruned after a minute, and rightly answered "pruned" to all 4,288. This has since been mended. |
+| P0, P1, P3, P16, P17, P25, P58, P61 | The stopped chains had no end, and each had a theme under way. Two of those games had no winner yet. Ten receipts from the last 0.6 s were never looked up. | The stop. |
+
+### What was not checked
+
+`seats_flood`, `swallowed`, `halted_rekey` and `restore_unseen` were not begun, and `jam`, `far_followers` and `slow_follower` were cut short. `crowd` had full blocks for less than half of its game.
+The stopped chains had no last loss of power, no last lookup of every order, no `kestrel check` and no planted errors. The second chain's last lookups showed nothing, since all was pruned.
+[The check's own list](../tools/outside/README.md#what-it-lacks) has the rest. The attacks behind the README's known issues were not played, so this result closes none of them.
+
+## The check of ccd0d73
+
+Someone who wrote none of the bridge ran it once, to its end, with the new seed 67. **It failed, on one rule: two blocks were late (P42).** We blame the cores, but have not proved it.
+All 40 themes were played. No lie won, no saved order was lost, nothing was paid twice, and no answer was false or stale.
+
+The constants and limits were those of `a70a977`. It took 20 minutes on 8 cores, which were 85 to 98% busy during the games. The machine's host took 1.5% of their time.
+
+| chain | games | lies | faults | recorded calls | orders saved | rules held | rules broken |
+|---|---|---|---|---|---|---|---|
+| first | 10 | 160 | 97 | 140,468 | 5,012 | 106 | 1 |
+| second | 10 | 120 | 86 | 139,938 | 5,085 | 102 | 0 |
+| third | 10 | 115 | 37 | 142,324 | 5,492 | 102 | 0 |
+| fourth | 3 | 25 | 11 | 71,032 | 2,562 | 93 | 0 |
+| fifth | 3 | 25 | 12 | 56,477 | 1,723 | 93 | 0 |
+| sixth | 3 | 81 | 12 | 72,114 | 2,278 | 99 | 0 |
+| seventh | 1 | 12 | 7 | 38,981 | 1,007 | 90 | 0 |
+
+The best lie had 26 ticks. The longest wait in a theme was 148 blocks, of the 290 promised. In the control the lie won, and the judge said so. It also caught all 98 planted errors.
+`stale_followers` passed for the first time, and the truth lost 7 ticks in it.
+
+| failed | what happened | cause |
+|---|---|---|
+| P42 | Just after the game of `crowd`, with 40 lies, two blocks came after 0.93 and 0.83 s. The limit is 0.8, and the chain's other 841 gaps kept it. | Probably the cores, which four chains kept 98 to 99% busy. In the same two seconds another chain, which was refilling a replica, had two gaps of 1.02 s. The same draws, played alone on three cores, had no gap over 0.74 s. The failed run did not measure how long the leader waited for a core. |
+
+### Rules that were added afterwards
+
+The check had never read a feed newest first, nor a second page of withdrawals, and it took on trust the floor that a list names. Bug [161](bug-161-a-feed-that-ended-early.md) lay there, and bugs [400](bug-400-damage-passed-for-pruning.md) and [429](bug-429-a-refill-passed-for-pruning.md) raised a floor.
+It now has rules for all three, and two more planted errors. Those for floors, and for whether a list has more, hold in the seven records above. The others need new calls, so they were played in one chain with seed 133 and the themes `killed`, `crowd` and `calm`. All 109 rules held there, and all 16 errors were caught.
+
+### What failed on the way
+
+Two earlier tries of the new rules shared their three cores with other tests, which kept those 100% busy. Both were stopped, and the new rules held as far as they got.
+
+- **Both broke P42, P43 and P64, and the first also P3, P4 and P5.** With no fault, only one block in four was a tick, and an epoch was paid after 426 blocks. In the second the replicas' threads waited for a core about 40 times as long as they ran.
+  So a starved leader stretches the wait in blocks, and not only by the clock. No lie gained by it.
+- The stop left games without a winner, and six receipts from the last second were never looked up. The judge counts those under P0, P1, P3, P16, P17, P25, P58 and P61.
+
+### What was not checked
+
+[The check's own list](../tools/outside/README.md#what-it-lacks) has it all. `public_flood` began only at tick 38 of its game, and `dumb_leader` at tick 25. The attacks behind the README's known issues were not played, so this result closes none of them.
+
+## The check of 0033e66
+
+Someone who wrote none of the bridge started it once, with the new seed 53 and one new theme. **It failed, and it did not finish, so it is no evidence that the promises hold.**
+The machine's host took 14 to 47% of all processor time, and the check's 8 cores were 98 to 99% busy. Games took up to five minutes, so it was stopped after 17, and the records were judged as they stood.
+Of 40 themes, 17 were begun. In those no lie won, no saved order was seen to be lost, and nothing was paid twice.
+
+The constants and limits were those of `a70a977`.
+
+| chain | themes begun | faults | recorded calls | orders saved | rules held | rules broken |
+|---|---|---|---|---|---|---|
+| first, stopped | 6 of 10 | 56 | 77,166 | 3,082 | 77 | 9 |
+| second, stopped | 5 of 10 | 54 | 78,238 | 3,280 | 79 | 8 |
+| third, stopped | 5 of 10 | 13 | 79,493 | 3,449 | 77 | 9 |
+| fourth, fifth and sixth | 0 of 9 | | | | | |
+| seventh | 1 of 1 | 7 | 46,872 | 1,025 | 80 | 8 |
+
+The best lie had 6 ticks. In the control the lie won, and the judge said so.
+The new theme, `stale_followers`, has the faults of bugs [380](bug-380-a-seat-that-was-heard-and-had-no-parts.md) and [430](bug-430-a-follower-behind-its-gate-relayed-nobody.md). The truth lost 5 ticks in it.
+Its chain follows the control, and so added to the load on the long ones.
+
+| failed | what happened | cause |
+|---|---|---|
+| P3, P4, P5, P58 | Nine of the 13 themed epochs that were paid took over the 290 blocks promised, and the worst took 390. Twelve were late by the clock. Three games outlasted the check's wait of 240 s. | Often only one block in three or four was a tick. We blame the cores, since the control was as slow with no fault, but did not trace it. |
+| P42 | With no fault on the replicas, 457 of 2,879 blocks were late. The longest gap was 3.3 s. | Probably the cores. Not traced. |
+| P43, P44, P46, P47 | Twice the replicas took over 45 s to mend, and at worst 61. | Probably the cores. Not traced. |
+| P47 | One of the seventh chain's 489 last lookups was refused, because the replica had not lately heard from a majority. | Probably the cores. Not traced. |
+| P37 | The exchange had credited both its customers too little. Each sum was right for an earlier block. | Its last run has 8 s, and was told "busy, or cannot reach the ledger". Whether it would have caught up is unknown. |
+| The error planted for P37 | The judge missed it in the seventh chain, and caught the other 13. | Both sums were wrong already. |
+| P0, P1, P3, P10, P16, P17, P25, P58, P61 | The stopped chains had no end, and each had a theme under way. Two of those games had no winner yet. Four receipts from the last 0.3 s were never looked up. | The stop. |
+
+### What failed on the way
+
+The new theme was tried twice at once with seed 1, on four cores that were as starved. Without the fix of bug 430 the lie won, as it should.
+With the fix the truth lost 5 ticks, but the epoch took 361 blocks, and P3, P4, P5, P42 and P58 were broken. **So that theme did not pass** until the check of `ccd0d73`.
+
+### What was not checked
+
+The other 23 themes, among them `crowd`, `jam`, `swallowed`, `twins`, `wiped` and the restores of a whole ledger. `three_lost` and `last_block` fell in the end of an earlier theme's game, and `one_follower`, `slow_path` and `backup` were cut short.
+The stopped chains had no last loss of power, no last lookup of every order, no `kestrel check` and no planted errors. [The check's own list](../tools/outside/README.md#what-it-lacks) has the rest.
+
+## The check of d1fb93a
+
+Someone who wrote none of the bridge ran it once, with the new seed 31. **It failed, on three rules and one planted error. Those show three bugs in the bridge, and one of them paid twice.**
+No lie won, and no saved order was lost. All three have since been fixed, by the one who ran the check.
+
+The constants and limits were those of `a70a977`. It took 18 minutes on 8 cores, which were 71 to 94% busy.
+
+| chain | games | lies | faults | recorded calls | orders saved | rules held | rules broken |
+|---|---|---|---|---|---|---|---|
+| first | 10 | 160 | 138 | 162,649 | 5,750 | 108 | 0 |
+| second | 10 | 73 | 120 | 150,050 | 6,020 | 102 | 0 |
+| third | 10 | 305 | 37 | 144,536 | 6,439 | 101 | 1 |
+| fourth | 3 | 120 | 11 | 76,715 | 2,858 | 93 | 0 |
+| fifth | 3 | 118 | 12 | 52,564 | 1,802 | 91 | 2 |
+| sixth | 3 | 53 | 12 | 77,591 | 2,374 | 98 | 0 |
+
+The best lie had 16 ticks. The longest wait was 180 blocks, of the 290 promised. In the control the lie won, and the judge said so. In crowded blocks all 31 bids and the new playing key were in time, though that game drew only one lie.
+Seven themes were new: `far_followers`, `slow_follower`, `swallowed`, `jam`, `seats_flood`, `restore_unseen` and `halted_rekey`. So were payments through links to a key, and the rules for the stream of blocks and for `/readyz`.
+
+| failed | what happened | cause |
+|---|---|---|
+| P35 | One of 445 payments through links was made twice, despite its `--reference`. | A command was killed just as it stored its order, beside an equal one: [bug 310](bug-310-killed-between-an-order-and-its-minutes.md). |
+| P66 | With three followers 200 ms away, the watcher and all providers heard no block for two minutes. | The client gave a stream too little time to begin: [bug 312](bug-312-no-stream-began-among-distant-replicas.md). |
+| P1 | For an instant the validator's status gave one epoch's span for the next. The true claim won. | [Bug 313](bug-313-a-span-of-the-epoch-before.md). |
+| The error planted for P20 | The judge missed it in the third chain. It caught the other 83 of 84. | The changed answer was not stale: [bug 311](bug-311-a-planted-error-that-was-none.md), of the check. |
+
+### What failed on the way
+
+These were short runs of the new themes at `42e5bfa`, on four cores that other work kept up to 99% busy.
+
+- **`swallowed` with seed 1 broke P6 and P55.** The truth lost 50 ticks, and the limit is 40. That is [bug 9](bug-09-ticks-lost-beside-a-sound-path.md). With seed 31 it lost 11, so that pass does not close the bug.
+- Three runs broke P42, and one of them P4. We blame the cores, and did not trace them.
+- A first draft of one rule for `/readyz` called it wrong whenever a replica with no fault was not ready, even if that was true. The rule now compares it with what the replica says of itself.
+
+### What was not checked
+
+[The check's own list](../tools/outside/README.md#what-it-lacks) has it all. The chief gaps are the reference's size and block time, separate machines and beacons, a restore that loses blocks, pulsed links, decoy claims, seats that send copies, copies of a key, and upgrades (P65).
+
+## The check of 7fed1ec
+
+Someone who wrote none of the bridge ran it once, with the new seed 9. **It failed, on two rules and one planted error. We trace all three to the check, and none to the bridge.**
+No lie won, no saved order was lost, nothing was paid twice, and no answer was false or stale. **Later commits have not had the whole check,** and they change relays, probes, founding words and a watcher's start.
+
+The constants and limits were those of `a70a977`. The long chains and the control shared 8 cores, which were 85 to 96% busy, and the short chain ran afterwards.
+
+| chain | games | lies | faults | recorded calls | orders saved | rules held | rules broken |
+|---|---|---|---|---|---|---|---|
+| first | 10 | 194 | 112 | 137,910 | 5,592 | 94 | 0 |
+| second | 10 | 160 | 65 | 135,634 | 4,927 | 91 | 2 |
+| third | 10 | 143 | 37 | 144,000 | 6,143 | 91 | 0 |
+| fourth, with the new themes | 2 | 24 | 8 | 64,368 | 2,149 | 80 | 0 |
+
+The best lie had 29 ticks. The longest wait was 136 blocks, of the 290 promised. In the control the lie won, and the judge said so.
+A wiped replica passed its gate behind a link of 1 Mbit/s and 20 ms. This seed did not draw the link on which seed 7 failed.
+
+Three things were new. Each of 544 payments was repeated with its `--reference`, also after it had succeeded, and none was made twice.
+A validator that reached only two followers, whose calls the leader refused, lost 3 ticks. A watcher that was away until an epoch was recorded gave its verdicts within 4 s, twice.
+
+| failed | what happened | cause |
+|---|---|---|
+| P26, P57 | In crowded blocks, two of 18 bids at the going rate took six blocks, and a new playing key took four. The limit is two. | The check's own crowd held up its client: [bug 220](bug-220-the-checks-crowd-delays-its-own-bids.md). Played again, two bids were late, and both had left the client 1.6 s late. All 167 bids from another process were in time. |
+| The error planted for P6 | The judge missed it in the fourth chain. It caught the other 51 of 52. | It fell in a game that had no theme: [bug 204](bug-204-a-planted-error-that-no-rule-read.md). With that fix the same record passes. |
+
+### What was not checked
+
+[The check's own list](../tools/outside/README.md#what-it-lacks) has it all. The chief gaps are the reference's size and block time, separate machines, a jammed link, a restore that loses blocks, decoy claims, seats that send copies, and upgrades.
+
+- The theme `slow_relay` passed, but probably slowed nothing, since the validator could keep a relay from the game before. It now restarts the validator, and was played alone at `bf1500a`.
+  No promise broke, and the lie gained 1 tick. No tunnel was reported as too slow, and the record does not show how much the relay was delayed.
+- All nodes share one machine, so no beacon is used, and no founding word moves to another.
+- This chain states the same bound as at `a70a977`. Others now state a longer wait than they did: 740 blocks for 640 with blocks of 1 s, and 890 with 640 seats. None of those was played.
+- The attacks behind the README's known issues were not played, so this result closes none of them.
+
+## The check of 50d7d55
+
+Someone who wrote none of the bridge ran it once, with the new seed 7. **It failed, on four rules. One of those shows a bug in the bridge.**
+No lie won, no saved order was lost, nothing was paid twice, and no answer was false or stale.
+
+Three chains and the control shared 8 cores of one machine, which were 80 to 96% busy. Blocks were of 400 ms, and the window was 100 ticks.
+
+| chain | games | lies | faults | recorded calls | orders saved | rules held | rules broken |
+|---|---|---|---|---|---|---|---|
+| first | 10 | 104 | 95 | 149,795 | 5,534 | 90 | 3 |
+| second | 10 | 147 | 64 | 161,588 | 6,690 | 84 | 3 |
+| third, with the new themes | 10 | 132 | 37 | 153,555 | 6,299 | 86 | 3 |
+
+The best lie had 25 ticks. The longest wait was 159 blocks, of the 290 promised. In the control the lie won, and the judge said so. It also caught all 13 errors that were planted in each record.
+
+| broken | what happened | cause |
+|---|---|---|
+| P43, P47 | A wiped replica behind a link of 2 Mbit/s and 100 ms each way had copied the state in 15 s, but its gate was still shut after 100 s. It opened within a second of the link's repair. | **The bridge:** [bug 98](bug-98-a-thin-link-was-full-before-the-gate-opened.md), which has since been fixed. The leader's own traffic crowds that link: when we played it again, the stream for heartbeats took nearly half. |
+| P41, P64, and P42 twice | Each chain made no block for 20 s, 33 queries took over 6 s, and two blocks were late just afterwards. | The machine froze. All three records, which separate processes write, have no line for 17 to 19 s from the same instant. |
+| P42 | Two headers were 17.4 s apart. | The machine's wall clock jumped, in all three chains. The clients got those blocks 0.3 s apart. |
+| P42 | Two blocks came after 0.83 and 1.12 s, and the limit is 0.8. | Not traced. The cores were over 93% busy. |
+
+### What failed on the way
+
+These were short runs of chosen themes at earlier commits, each on two cores.
+
+- **`crowd` broke P26, P42 and P64** with 40 lies. In a run of that theme alone, `a70a977` broke P26 and P64, and the new code broke P26 with its cores 97% busy. So we blame the two cores. In the full check the theme passed, but it drew only one lie.
+  One more run with 40 lies, at `6b91478` on four cores that were 71% busy, broke no promise.
+- **Two runs of the new themes broke P42,** seven times and twice, with gaps of up to 1.14 s. Those were not traced.
+- **The new script paid twice, in two of 98 transfers.** We blame the check. Its commands inherited an ignored SIGINT, so one that was signalled as it started could run on and succeed, and the script then ran it again.
+  Both cases ended in that signal, and we reproduced the ignoring, but that record lacks the exit codes. Since it was mended, no transfer has been made twice.
+- In a run of one theme, the error that is planted for P6 can fall outside the game, and was then missed. That was bug 204.
+
+At `a70a977` the new theme `deaf_leader` lets a lie win, and the new script pays twice in 41 of 45 transfers. The other new themes were not played there.
+
+## The first run, at a70a977
+
+Seven chains played 90 games, with 994 faults and 1,472,040 recorded calls. No lie won, no saved order was lost, and nothing was paid twice. Two things broke:
+
+1. **A leader whose own links were slow kept the lead** (P4, P41), so no replica served, and withdrawals were late. That is bug 29.
+2. **A watcher lost past verdicts** in a power cut, or when its disk was full for a moment (P31, P59). That is bug 16.
+
+Reading the code found the other bugs of that commit. The check had none of their faults then.
+
+## An earlier check, on separate machines
+
+Someone who wrote none of it, but for one fix below, listed the promises and checked `860f829`. **Through 680 faults, no promise was broken.**
+After two more fixes, `503ef95` passed 252 faults, on pruned chains only. No run was repeated. Counts outside the first table are from `860f829`.
+
+Each chain ran over TLS on separate machines, with one honest validator, a provider and a watcher. Replicas had 2 cores, and the quick chains shared theirs in pairs.
+The reference chain's replicas were in two places 60 ms apart, and its validator was 100 ms away, on 100 Mbit/s.
+Three witnesses judged the records: `kestrel check`, a user of [the TypeScript client](../sdk), and [`tools/probe`](../tools/probe/main.go), which shares no code with the bridge, and caught all five errors planted in its record.
+
+| | reference | whole epoch | pruned | two pruned, at `503ef95` |
+|---|---|---|---|---|
+| block time; blocks in an epoch | 2 s; 130 | 600 ms; 1,800 | 400 ms; 200 | 400 ms; 200 |
+| accounts; steps in an epoch | 3 million; 3.8 billion | the same | 20,000; 20 million | the same |
+| epochs paid; lies in them | 2; 5,568 | 1; 600 | 11; 550 | 6; 300 |
+| withdrawals paid | 61,006 | 51,124 | 63,821 | 31,195 |
+| longest wait in blocks; the promise | 335; 640 | 327; 640 | 327; 620 | 306; 620 |
+| in seconds, outages included; the promise | 714; 1,281 | 256; 384 | 162; 248 | 145; 248 |
+| best lie, of 300 ticks | 29 | 0 | 9 | 4 |
+
+### The faults
+
+- 98 power losses, which drop unsynced writes. Fifteen cuts hit all five replicas, and count for each machine.
+- 140 kills, 63 restarts, 89 pauses, and 14 clocks wrong by up to 30 days.
+- 19 partitions, 10 of them one-way, and 9 capped links.
+- Disks: 53 emptied, 36 rolled back, 17 restored from a backup, 56 corrupted or torn, 7 full, 18 with hung writes and 5 slow.
+- Keys: 29 replicas' and 7 playing keys replaced, and 20 starts with a replaced one.
+
+A replica's disk was spoilt only when `kestrel safe-to-stop` agreed. The reference chain's validator was wiped amid 2,400 lies, and down for 120 s amid 3,168.
+There were also 14 floods from 8 machines, at every port of a chain, and 8 of one public port from up to 2,000 addresses on its own machine.
+
+### The promises
+
+| promise | what the records show |
+|---|---|
+| Only the true claim wins. | Every confirmation and payout matched a second execution. |
+| The wait is bounded. | The probe timed it by its own clock. |
+| A saved withdrawal survives, and is paid once. | The probe raced 36,789 orders at two replicas, and sent old ones again. Every recipient's balance was exact. |
+| Unbonded and late moves are refused. | Over 10,000 unbonded moves were refused, and as many expired ones. No block held a late move. |
+| A bad disk gives no wrong or stale answer. | None in 677,742 queries. A replica exited unasked only on a full disk. |
+| A quote pays in the block that saves it. | So it did for 14,695 sales, of which none was an overdraft. |
+| A watcher's balances and verdicts are true. | 9,774 balances and 31,924 verdicts matched the probe's own sums. |
+| A feed repeats and omits nothing. | Pages from random replicas and watchers added up. |
+| A client that retries pays once. | The TypeScript client made 8,323 moves, cutting its calls short at random. Its feeds and balances were exact. |
+| Only what is old and settled is pruned. | With 60 s of retention, so were all 19,700 "pruned" answers. |
+| A replaced key is shut out. | All 20 replicas with an old key stopped, and said why. |
+| A stake returns after unbonding. | On each chain, whole, and not before its block. |
+
+All 40 fuzz targets ran for 2 minutes each, and found nothing. The slowest tried only 182 inputs.
+
+### What failed on the way
+
+- **In a rehearsal, a starting replica told validators that they had no seat.** That is mended.
+- **Two tests were wrong.** `FuzzBlocks` did not allow for pruning, and the probe's forged quote could be malformed. Someone else reviewed both changes.
+- **Attackers found what faults did not:** [ways to let a lie win](stealing-rounds.md) from the path to the leader, and [a fork](stealing-recovery.md).
+  `860f829` passed with two of the former still in it.
+
+### What was not checked
+
+- Full size, distant links and fuzzing at `503ef95`, and anything after it. A later attack led to one more fix, and to [a hole that is still open](../SECURITY.md#what-is-not-defended).
+- An hour by the clock, and the budgets' edge, for which see [the results](../docs/results.md).
+- Floods from thousands of real machines, reads that hang, and crowded bidding.
+- That blocks keep their schedule, that honest moves land within two ticks, and that late game moves are told so.
+- Rival providers, two validators with one key, and the pages.
+- A thief with a replaced key and a program of its own, upgrades, and the loss of most disks.
+
+[An earlier design](old/promises.md) had its own check.
