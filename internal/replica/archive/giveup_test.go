@@ -65,12 +65,19 @@ func TestAnOperatorGivesUpABlockThatNoReplicaHasPruned(t *testing.T) {
 			}
 			f.mend()
 			f.expect("at first", 1, 1)
+			for _, when := range []string{"once the operator has given it up", "after all have restarted"} {
+				for i := range f.archives {
+					f.restart(i, untouched)
+					f.archives[i].Prune(lost + 1) // This is what keep_from does.
+					f.mend()
+				}
+				f.expect(when, lost+1, 0)
+			}
 			for i := range f.archives {
 				f.restart(i, untouched)
-				f.archives[i].Prune(lost + 1) // This is what keep_from does.
-				f.mend()
 			}
-			f.expect("once the operator has given it up", lost+1, 0)
+			f.mend()
+			f.expect("after all have restarted without the setting", lost+1, 0)
 			for _, a := range f.archives {
 				h.questionAround(t, a, lost+1)
 			}

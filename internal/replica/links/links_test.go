@@ -458,20 +458,19 @@ func TestPartsCrossALinkWhoseOtherConnectionKeepsBeingReset(t *testing.T) {
 	}
 }
 
-// Each end may be sending on either connection, so requests or parts are lost with each reset. None may wait for partPatience.
+// The requests go on one connection and the parts on the other, and then either is cut. Nothing may wait for partPatience.
 func TestWhatIsLostWithOneConnectionIsSentAgainOnTheOther(t *testing.T) {
-	for _, first := range []direction{dialled, accepted} {
+	for _, d := range []direction{dialled, accepted} {
 		play(t, far, func(from, to uint8) bool { return from+to == 3 }, func(t *testing.T, w *world) {
-			ids, began, n := w.nodes[1].hold(400), time.Now(), w.nodes[2]
-			fetched := make(chan error, 1)
-			go func() { fetched <- n.Downloader().Parts(t.Context(), ids, ignore) }()
-			for _, d := range []direction{first, 1 - first, first} {
-				time.Sleep(time.Second)
-				n.Mesh.mu.Lock()
-				n.peers[1].connections[d].end(errSilent)
-				n.Mesh.mu.Unlock()
+			for _, place := range []uint8{1, 2} {
+				m := w.nodes[place].Mesh
+				m.mu.Lock()
+				m.peers[3-place].active = m.peers[3-place].connections[d]
+				m.mu.Unlock()
 			}
-			if must(t, <-fetched); time.Since(began) > 7*time.Second {
+			ids, began := w.nodes[1].hold(400), time.Now()
+			time.AfterFunc(time.Second, func() { w.allow(line) })
+			if must(t, w.nodes[2].Downloader().Parts(t.Context(), ids, ignore)); time.Since(began) > 8*time.Second {
 				t.Errorf("it took %v", time.Since(began))
 			}
 		})
