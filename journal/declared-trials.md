@@ -13,8 +13,7 @@ a public neighbour did not ([331](bug-331-a-neighbour-ended-the-trial.md)). User
 
 `init` still takes a chain whose addresses are all on loopback for a trial, since that is how everyone first tries it. It says so, writes it down, and has `--no-trial`. Any other chain needs safe timing, and beacons or `--without uplink`.
 
-One look at an address is left in a running replica: a seats' port on loopback crosses no link, so nothing there is probed or required. Stored devnets start because of that. It no longer calls the chain a trial.
-So a stored chain, or one made with `--no-trial`, whose seats' ports are on loopback behind a proxy, is still not asked for a beacon at run time. The runbook forbids a proxy there.
+At first a seats' port on loopback still excused any chain from naming a beacon, so that stored devnets would start. A proxy could hide behind that, which was [bug 746](bug-746-loopback-waived-the-beacon.md).
 
 **What it costs.** A script that runs `init` on private addresses with no beacon must add `--trial`. A stored ledger on one machine with no beacon must list `uplink` in `without`.
 

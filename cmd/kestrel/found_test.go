@@ -90,6 +90,16 @@ func TestAKeyWithoutItsRecordDoesNotFoundAChainAgain(t *testing.T) { // bug 743
 	term.run("$kestrel found --again", "is founded")
 }
 
+// A proxy may bring seats from anywhere to a port on loopback.
+func TestLoopbackDoesNotExcuseARealChainFromNamingABeacon(t *testing.T) { // bug 746
+	term, restart := unstarted(t, "--no-trial --without uplink")
+	restart("sed -i /^without/d cluster/replica?/config.toml")
+	term.run("$kestrel found", "is founded")
+	term.run(awaitReadyz("names no beacon"))
+	restart(`sed -i "1i without = ['uplink']" cluster/replica?/config.toml`)
+	term.run(awaitReadyz("ready"))
+}
+
 func TestATrialStartsByItselfButNotASecondTime(t *testing.T) {
 	term, restart := unstarted(t, "--set block_time=100ms")
 	restart("true")

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 	"syscall"
 	"time"
 
@@ -98,10 +99,13 @@ func checkLink(mbit int) error {
 // leastFiles is what a replica has open when its ports are full, with room for its stores.
 const leastFiles = 16_000
 
-// checkMachine looks at the defences that rest on the machine. A replica whose seats all come over loopback needs none of them.
+// checkMachine looks at the defences that rest on the machine. If its seats come over loopback, it needs only someone to probe, since a proxy may bring them.
 func (r *Replica) checkMachine(cfg Config) error {
 	if !crossesALink(cfg.SeatListen) {
-		return nil
+		if slices.Contains(cfg.Without, string(defence.Probes)) {
+			return nil
+		}
+		return r.checkAlone(cfg)
 	}
 	if err := r.defences.Require(r.log, defence.Timing, seatwire.CheckTiming(r.constants), cfg.Without); err != nil {
 		return err
@@ -117,6 +121,10 @@ func (r *Replica) checkMachine(cfg Config) error {
 		err = fmt.Errorf("it may open only %d files, which strangers can use up; raise the limit to 65536", files.Cur)
 	}
 	r.defences.Report(r.log, defence.Files, err)
+	return r.checkAlone(cfg)
+}
+
+func (r *Replica) checkAlone(cfg Config) error {
 	if len(cfg.Peers) == 1 && len(cfg.Beacons) == 0 {
 		alone := errors.New("a ledger of one replica has nobody to probe, so it sees no flood that its interface does not count")
 		return r.defences.Require(r.log, defence.Probes, alone, cfg.Without)

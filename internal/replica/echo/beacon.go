@@ -67,7 +67,7 @@ func withBeacons(v Verdict, beacons []reading) Verdict {
 
 // needsBeacon reports whether the probes of a replica that names no beacon can allow no tick.
 func (p *Prober) needsBeacon() bool {
-	if p.WithoutUplink || p.onLoopback() || len(p.peers) == 0 { // A lone replica starts only if it has named its exception.
+	if p.WithoutUplink || len(p.peers) == 0 { // A lone replica starts only if it has named its exception.
 		return false
 	}
 	// A peer whose card has not been read counts as lost, and so allows no tick either way.

@@ -44,7 +44,7 @@ func TestReplicasThatShareAnUplinkTickOnlyWhileSomethingBeyondItEchoes(t *testin
 		"only two do, as the operator says":    {config: Config{WithoutUplink: true}, followers: trips{near, far, far, far}, pace: 1},
 		"all seem to be apart":                 {followers: trips{far, far, far, far}, why: ErrNoBeacon},
 		"the operator names the exception":     {config: Config{WithoutUplink: true}, followers: oneSite, pace: 1},
-		"seats come over loopback":             {config: Config{Address: "127.0.0.1:7701"}, followers: oneSite, pace: 1},
+		"seats come over loopback":             {config: Config{Address: "127.0.0.1:7701"}, followers: oneSite, why: ErrNoBeacon},
 		"a beacon echoes":                      {followers: oneSite, beacons: trips{far}, pace: 1},
 		"its spare is dead":                    {followers: oneSite, beacons: trips{never, far}, pace: 1},
 		"the uplink is flooded":                {followers: oneSite, beacons: trips{never, never}, why: errBeaconsLost},

@@ -168,9 +168,9 @@ var (
 	errOneUplink  = errors.New("most replicas are within 2 ms of this one; if they share its uplink, a flood of that which its interface does not count can let a lie win; name a beacon")
 )
 
-// reportNeighbours says so if peers that are close by are enough to vouch for its link. Seats that come over loopback cross no link either.
+// reportNeighbours says so if peers that are close by are enough to vouch for its link. It is silent about a port on loopback that needs no beacon.
 func (p *Prober) reportNeighbours() {
-	if p.onLoopback() || len(p.beacons) > 0 {
+	if p.onLoopback() && p.WithoutUplink || len(p.beacons) > 0 {
 		return
 	}
 	var neighbours, oneUplink error
