@@ -5,12 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"strings"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 )
@@ -31,14 +28,14 @@ func (p *provider) dataFile(name string) string {
 
 // readAlarms takes up the alarms that an earlier process raised.
 func (p *provider) readAlarms() error {
-	if err := storage.MakeDir(vfs.Default, filepath.Dir(p.alarmPath)); err != nil {
+	if err := storage.MakeDir(p.env.Disk(), filepath.Dir(p.alarmPath)); err != nil {
 		return err
 	}
-	if text, err := storage.Read(vfs.Default, p.dataFile(depositFile)); !errors.Is(err, fs.ErrNotExist) {
+	if text, err := storage.Read(p.env.Disk(), p.dataFile(depositFile)); !errors.Is(err, fs.ErrNotExist) {
 		alarm := errors.New(cmp.Or(strings.TrimSpace(string(text)), errMishandled.Error()))
 		p.mishandled.Store(&alarm)
 	}
-	_, err := os.Stat(p.alarmPath)
+	_, err := p.env.Disk().Stat(p.alarmPath)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
@@ -48,11 +45,11 @@ func (p *provider) readAlarms() error {
 
 func (p *provider) noteAlarm() {
 	p.log.Error("ALARM: it buys nothing more, and answers for no state", "error", p.alarm)
-	if err := storage.Write(vfs.Default, p.alarmPath, []byte(p.alarm.Error()+"\n")); err != nil {
+	if err := storage.Write(p.env.Disk(), p.alarmPath, []byte(p.alarm.Error()+"\n")); err != nil {
 		p.log.Error("cannot note the alarm, so a restart may clear it", "error", err)
 		return
 	}
-	if err := storage.Write(vfs.Default, p.dataFile(knownFile), []byte(p.alarm.Error())); err != nil {
+	if err := storage.Write(p.env.Disk(), p.dataFile(knownFile), []byte(p.alarm.Error())); err != nil {
 		p.log.Warn("cannot keep a copy of the alarm, so it may come back once it is cleared", "error", err)
 	}
 }
@@ -62,7 +59,7 @@ func (p *provider) knowsOf(alarm error) bool {
 	// A disk that hangs must not keep the alarm back.
 	read := make(chan bool, 1)
 	go func() {
-		text, err := storage.Read(vfs.Default, p.dataFile(knownFile))
+		text, err := storage.Read(p.env.Disk(), p.dataFile(knownFile))
 		read <- err == nil && string(text) == alarm.Error()
 	}()
 	select {
@@ -80,7 +77,7 @@ func (p *provider) noteMishandled(alarm error) {
 	}
 	p.log.Error("ALARM: stop deposits", "error", alarm)
 	p.unwritten.Add(0, func() {
-		if err := storage.Write(vfs.Default, p.dataFile(depositFile), []byte(alarm.Error()+"\n")); err != nil {
+		if err := storage.Write(p.env.Disk(), p.dataFile(depositFile), []byte(alarm.Error()+"\n")); err != nil {
 			p.log.Error("cannot note the alarm, so a restart may clear it", "error", err)
 		}
 	})

@@ -5,14 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"os"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+	"github.com/kestrel-bridge/kestrel/internal/sys/env"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
@@ -23,6 +21,7 @@ import (
 //
 //	version (1) | chain (32) | epoch (8) | the epoch taken on trust (8) | root (32) | the index and then each part, packed, after its length (4) | digest (32)
 type checkpointFile struct {
+	env   env.Env
 	path  string
 	chain chain.ID
 }
@@ -59,7 +58,7 @@ func (f checkpointFile) write(a progress) error {
 	for _, entry := range index.Entries {
 		add(entry.ID(), end.Part(entry.Place))
 	}
-	return storage.Write(vfs.Default, f.path, w)
+	return storage.Write(f.env.Disk(), f.path, w)
 }
 
 // open takes what storage.Read gives of the file, and reads as far as its epochs.
@@ -125,10 +124,10 @@ type storedCheckpoint struct {
 
 // readCheckpoint tries until the disk gives the file, or shows that it is lost.
 func (p *provider) readCheckpoint(ctx context.Context) (s storedCheckpoint) {
-	s.data, s.err = storage.Read(vfs.Default, p.checkpoint.path)
+	s.data, s.err = storage.Read(p.env.Disk(), p.checkpoint.path)
 	for s.err != nil && !storage.IsDamage(s.err) && wait.For(ctx, restartPause) {
 		p.log.Warn("cannot read the last state that it checked, and will try again", "error", s.err)
-		s.data, s.err = storage.Read(vfs.Default, p.checkpoint.path)
+		s.data, s.err = storage.Read(p.env.Disk(), p.checkpoint.path)
 	}
 	if s.err == nil {
 		s.progress, _, s.err = p.checkpoint.open(s.data)
@@ -162,7 +161,7 @@ func (p *provider) keepCheckpoint(ctx context.Context) {
 			p.log.Warn("cannot write the last state that it checked, and will keep trying", "error", err)
 		}
 		warned = true
-		_ = os.Remove(p.checkpoint.path + ".new") // The verdicts need the room more.
+		_ = p.env.Disk().Remove(p.checkpoint.path + ".new") // The verdicts need the room more.
 		wait.For(ctx, 5*max(p.blockTime(), restartPause))
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/lab/record"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/sys/env"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
@@ -23,6 +24,7 @@ import (
 type Options struct {
 	SeatPorts []string // the replicas' ports for seats; without them, those at the default distance from the public ones
 	Cores     int      // for the true history, the forgeries and the moves; zero means all
+	Env       env.Env
 	Record    *record.Writer
 	Log       *slog.Logger
 }
@@ -34,6 +36,7 @@ type Attacker struct {
 	constants chain.Constants
 	genesis   *genesis.Genesis
 	seatPorts []string
+	env       env.Env
 	record    *record.Writer
 	log       *slog.Logger
 	keys      map[int]*key // of the validators and the thief
@@ -63,7 +66,7 @@ func New(p Plan, g *genesis.Genesis, o Options) (*Attacker, error) {
 		return nil, err
 	}
 	a := &Attacker{
-		plan: p, chain: g.ID(), constants: g.Constants, genesis: g, seatPorts: o.SeatPorts, record: o.Record, log: cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
+		plan: p, chain: g.ID(), constants: g.Constants, genesis: g, seatPorts: o.SeatPorts, env: o.Env, record: o.Record, log: cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
 		keys: map[int]*key{thief: {secret: Secret(p.Seed, thief)}}, ours: map[chain.Key]int{},
 		changed: make(chan struct{}, 1), campaigns: map[uint64]*campaign{}, spans: map[uint64]chain.Span{},
 	}
@@ -141,7 +144,7 @@ func (a *Attacker) Run(ctx context.Context, addrs []string) error {
 	if len(a.squads) == 0 {
 		return nil
 	}
-	c, err := client.Dial(addrs)
+	c, err := client.Dial(addrs, client.WithDialer(a.env.Dial))
 	if err != nil {
 		return err
 	}

@@ -48,7 +48,7 @@ func (s *seats) connect(w way) {
 		return
 	}
 	c := seat.New(seat.Config{
-		Secret: s.keys[w.signer].secret, Chain: s.chain, Authority: s.genesis.Authority, Ports: s.ports, NoSpares: true,
+		Secret: s.keys[w.signer].secret, Chain: s.chain, Authority: s.genesis.Authority, Ports: s.ports, Env: s.env, NoSpares: true,
 		Oracle: func(_ context.Context, q seatwire.Question) seatwire.Answer { return s.answer(w, q) },
 	})
 	s.clients[w] = &seatClient{Client: c}

@@ -220,7 +220,7 @@ func (s *supervisor) act(running *sync.WaitGroup) error {
 		start("asking a validator", func() error { return s.recoveries.watchReplays(v) })
 	}
 	start("measuring starvation", s.watchStarvation)
-	start("asking a watcher", s.askWatcher)
+	start("asking a watcher", func() error { return s.askWatcher() })
 	if s.oracle != nil {
 		start("working out the truth for a flood", func() error { return s.oracle.Run(s.ctx, s.public, s.needsOracle) })
 	}

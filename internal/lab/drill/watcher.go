@@ -29,8 +29,8 @@ type savedMessage struct {
 
 // askWatcher records what a watcher says, for the checker to judge. It asks in turn about
 // the newest message, which is where a stale answer would show, and about one of any age.
-func (r *run) askWatcher() error {
-	watcher := client.DialWatcher(r.cluster.Watchers[0].URL())
+func (r *run) askWatcher(options ...client.Option) error {
+	watcher := client.DialWatcher(r.cluster.Watchers[0].URL(), options...)
 	defer watcher.Close()
 	var saved wait.Latest[[]savedMessage] // It grows by at most one message for each block.
 	var following sync.WaitGroup

@@ -27,8 +27,8 @@ type Observer struct {
 }
 
 // Observe starts to follow the replicas at addrs into the record in dir.
-func Observe(dir string, addrs []string) (*Observer, error) {
-	cluster, err := client.Dial(addrs)
+func Observe(dir string, addrs []string, options ...client.Option) (*Observer, error) {
+	cluster, err := client.Dial(addrs, options...)
 	if err != nil {
 		return nil, err
 	}

@@ -2,13 +2,18 @@ package simnet
 
 import (
 	"fmt"
+	"regexp"
+	"runtime"
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 )
 
 // Test is synctest.Test for whole daemons. A daemon may leave goroutines to the end of its process, such as
 // one whose disk hangs, so those that are still waiting when the test has ended are abandoned.
+//
+// If the clock stops for good, because a mutex is held by a goroutine that waits for time to pass, it panics and names the mutex.
 func Test(t *testing.T, test func(*testing.T)) {
 	t.Helper()
 	defer func() {
@@ -17,5 +22,52 @@ func Test(t *testing.T, test func(*testing.T)) {
 			panic(cause)
 		}
 	}()
-	synctest.Test(t, test)
+	bubble, ended := make(chan string, 1), make(chan struct{})
+	defer close(ended)
+	go func() { watchClock(t.Name(), <-bubble, ended) }()
+	synctest.Test(t, func(t *testing.T) {
+		bubble <- regexp.MustCompile(`synctest bubble \d+]`).FindString(stacks(false))
+		test(t)
+	})
+}
+
+// watchClock looks at a bubble's goroutines now and then. One that only lacks a core is runnable, so a busy machine cannot set it off.
+func watchClock(test, bubble string, ended <-chan struct{}) {
+	const pause = 15 * time.Second
+	for before := ""; ; {
+		select {
+		case <-ended:
+			return
+		case <-time.After(pause):
+		}
+		now := stuckOnMutexes(stacks(true), bubble)
+		if now != "" && now == before {
+			panic(fmt.Sprintf("%s: the simulated clock has stopped, since these goroutines wait for a mutex:\n\n%s", test, now))
+		}
+		before = now
+	}
+}
+
+// stuckOnMutexes returns the stacks of a bubble's goroutines that wait for a mutex, or nothing if any other can go on by itself.
+func stuckOnMutexes(dump, bubble string) (stuck string) {
+	for stack := range strings.SplitSeq(dump, "\n\n") {
+		state, calls, _ := strings.Cut(stack, "\n")
+		switch {
+		case !strings.Contains(state, bubble) || strings.Contains(state, "(durable)"):
+		case strings.Contains(state, "Mutex"):
+			stuck += calls + "\n\n"
+		default:
+			return ""
+		}
+	}
+	return stuck
+}
+
+func stacks(all bool) string {
+	for size := 1 << 16; ; size *= 4 {
+		buffer := make([]byte, size)
+		if n := runtime.Stack(buffer, all); n < size {
+			return string(buffer[:n])
+		}
+	}
 }

@@ -78,9 +78,6 @@ func (c *packetConn) WriteTo(data []byte, address net.Addr) (int, error) {
 	const largest = 65507
 	defer c.lock()()
 	n := c.process.host.network
-	for c.process.paused && !c.closed {
-		n.await(context.Background(), &c.changed)
-	}
 	to, port, err := c.process.host.resolve(address.String())
 	switch {
 	case c.closed:
@@ -92,7 +89,7 @@ func (c *packetConn) WriteTo(data []byte, address net.Addr) (int, error) {
 		return 0, &net.OpError{Op: "write", Net: "udp", Addr: address, Err: err}
 	}
 	path := n.path(c.process.host, to)
-	if n.link(path).Cut || time.Until(path.busyUntil) > longestQueue {
+	if c.process.paused || n.link(path).Cut || time.Until(path.busyUntil) > longestQueue {
 		return len(data), nil
 	}
 	arrival := n.transmit(path, len(data))
@@ -173,5 +170,5 @@ func (c *packetConn) SetReadDeadline(t time.Time) error {
 	return nil
 }
 
-// SetWriteDeadline does nothing, since a write waits only while the whole process is paused.
+// SetWriteDeadline does nothing, since no write waits.
 func (c *packetConn) SetWriteDeadline(time.Time) error { return nil }

@@ -127,14 +127,14 @@ func (p *Process) PowerOff() {
 }
 
 func (p *Process) kill() {
-	p.dead = true
+	p.dead, p.paused = true, false
 	for _, s := range p.inOrder() {
 		s.abort()
 	}
 }
 
-// SetPaused makes every read, write, accept and dial of the process wait, or lets them go on. Packets still queue for it.
-// Its timers are not stopped.
+// SetPaused makes every read, accept and dial of the process wait, and holds back what it writes, or lets all go on.
+// Packets still queue for it. Its timers are not stopped.
 func (p *Process) SetPaused(paused bool) {
 	p.host.network.change(func() {
 		p.paused = paused

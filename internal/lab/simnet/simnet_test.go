@@ -152,12 +152,17 @@ func TestAKillResetsAtOnceAndALossOfPowerOnlyAfterTheNextStart(t *testing.T) {
 	})
 }
 
-func TestAPausedProcessReadsLate(t *testing.T) {
+func TestAPausedProcessReadsAndWritesLate(t *testing.T) {
 	withRig(t, func(r rig) {
 		r.server.SetPaused(true)
 		time.AfterFunc(time.Second, func() { r.server.SetPaused(false) })
 		r.send(r.near, "late")
 		r.takes(time.Second, func() { r.hear(r.far, "late", nil) })
+		r.server.SetPaused(true)
+		r.send(r.far, "held")
+		r.hear(r.near, "", os.ErrDeadlineExceeded)
+		r.server.SetPaused(false)
+		r.hear(r.near, "held", nil)
 	})
 }
 

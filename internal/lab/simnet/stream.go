@@ -28,6 +28,7 @@ type segment struct {
 type pipe struct {
 	network *Network
 	path    *path
+	writer  *Process
 	sent    []segment // They are in the order of their arrival.
 	unsent  []segment // These wait for the link to be mended.
 	size    int       // It counts the bytes of both.
@@ -44,7 +45,7 @@ func (p *pipe) push(s segment) {
 
 // release sends what is unsent, and reports whether it could.
 func (p *pipe) release() bool {
-	if p.path.from.off || p.network.link(p.path).Cut {
+	if p.path.from.off || p.writer.paused || p.network.link(p.path).Cut {
 		return false
 	}
 	for _, s := range p.unsent {
@@ -111,7 +112,7 @@ type stream struct {
 
 func join(a, b *Process, atA, atB netip.AddrPort) (*stream, *stream) {
 	n := a.host.network
-	there, back := &pipe{network: n, path: n.path(a.host, b.host)}, &pipe{network: n, path: n.path(b.host, a.host)}
+	there, back := &pipe{network: n, path: n.path(a.host, b.host), writer: a}, &pipe{network: n, path: n.path(b.host, a.host), writer: b}
 	near := &stream{process: a, local: atA, remote: atB, in: back, out: there}
 	far := &stream{process: b, local: atB, remote: atA, in: there, out: back, peer: near}
 	near.peer = far
@@ -162,8 +163,6 @@ func (s *stream) tryWrite(data []byte) (int, error) {
 	switch {
 	case s.closed:
 		return 0, net.ErrClosed
-	case s.process.paused:
-		return 0, nil
 	case s.writeClosed || s.peer.closed && s.in.ended():
 		return 0, syscall.EPIPE
 	case s.peer.closed:
@@ -262,7 +261,7 @@ func (c *conn) AwaitData() error {
 
 func (c *conn) AwaitRoom() error {
 	defer c.lock()()
-	for !c.closed && overdue(c.writeBy) == nil && (c.process.paused || !c.peer.closed && c.out.room() <= 0) {
+	for !c.closed && overdue(c.writeBy) == nil && !c.peer.closed && c.out.room() <= 0 {
 		c.in.network.await(context.Background(), &c.out.changed, c.writeBy)
 	}
 	return c.failure("write", overdue(c.writeBy))
