@@ -37,3 +37,31 @@ It learns from the heads that the replicas hear it, so it needs no setting for t
 - **Pacing.** Each replica gets `link_mbit` divided by the number of replicas. The connection on which a turn last began has nearly all of that, and each other has a 128th.
   Equal parts would let an old connection that someone holds halve the new one's rate. Connections over loopback are not paced.
 - **Shared answers.** Five replicas ask the same questions in different orders. The validator keeps its answers until the next block, up to 32 MiB, so it works each out once.
+
+## On real TCP
+
+[`tools/peerfaults/far-seat`](../tools/peerfaults/far-seat) puts five replicas and a validator in network namespaces, and passes every packet through a program that delays, drops and limits it.
+Every round trip is 100 ms and loses 0.1% each way, and the validator has 100 Mbit/s. The constants are the reference's, with 3,184 lies. An observer replays the blocks, and counts the ticks of each of the true claim's 12,864 moves.
+Each row is one run, with all the processes on four cores.
+
+| fault | in by the first tick | by the second | later | blocks of the dispute | of which no tick |
+|---|---|---|---|---|---|
+| none | 6,258 | 6,606 | 0 | 30 | 4 |
+| the leader and a follower are dead | 6,651 | 6,213 | 0 | 28 | 3 |
+| four paths pass only small packets | 4,721 | 8,143 | 0 | 37 | 13 |
+| the same, and liars send their copies to the fifth | 7,087 | 5,777 | 0 | 28 | 4 |
+| four paths pass only small packets, **with relays** | 12,864 | 0 | 0 | 23 | 18 |
+
+The relays do well against that last fault, since one of them is sound and is not held to a fifth of the link. The gain of hearing is in the faults that relays cannot meet, and not in speed.
+
+**A full lane.** Liars cannot make a lane of the true moves fall due at once, so the rig pauses the validator until one has. That was 1,551 splits in 3.3 MB, and they were all in blocks 5.9 s after it went on.
+The first block, after 2.2 s, was a full lane with 992 of them. The next came 3.3 s later, and two followers reported that they were catching up meanwhile. So a full block seems to take about 3 s to commit over such links, where the bound on the wait assumes 0.5 s.
+These splits take 2 KB each. A lane of 8 MiB, which needs proofs of seals, was not timed.
+
+**What failed.**
+
+- The first run with dead replicas had no liars. The rig had given them only the living replicas' addresses, which they took for those of the first three places.
+- With `hearing`, `smoke` failed once with `no_ticks`, while another cluster shared its four cores. Blocks 91 to 99, of 100 ms each, were no ticks. That was from just after the election that followed the leader's death until that replica was back.
+  No money was lost, and the censor spent its whole budget. A second run, with the cores to itself, did not show it. **The cause is not known.**
+
+The other scripts in `tools/peerfaults` and the outside themes have not been played with `hearing`.
