@@ -43,14 +43,16 @@ type follower struct {
 	parent chain.Hash // zero before the first block
 	pieces []byte     // of the block that is arriving
 
-	unanswered int // It counts the streams that timed out with no message, since one last began promptly.
+	refusing   refusers // since the last message
+	unanswered int      // It counts the streams that timed out with no message, since one last began promptly.
 }
 
 var errStopped = errors.New("the caller stopped following")
 
 // Follow yields every block from the given height on, in order and once each,
 // whatever happens to the replicas; 0 means the next to be committed. It ends
-// with an error only when ctx does, with ErrFork, or with ErrPruned.
+// with an error only when ctx does, with ErrFork or ErrPruned, or when every address
+// in turn has refused it, with ErrGateway or ErrOtherChain.
 func (c *Client) Follow(ctx context.Context, from uint64, options ...FollowOption) iter.Seq2[*chain.Block, error] {
 	return func(yield func(*chain.Block, error) bool) {
 		f := &follower{client: c, onHead: func(uint64) {}, yield: yield, next: from}
@@ -79,6 +81,9 @@ func (f *follower) run(ctx context.Context) error {
 			return ctx.Err()
 		}
 		c.leave(v, err)
+		if refusal := f.refusing.note(c, v, err); refusal != nil {
+			return refusal
+		}
 		if err := c.backOff(ctx, failures); err != nil {
 			return err
 		}
@@ -118,7 +123,7 @@ func (f *follower) stream(ctx context.Context, r replica) error {
 		if !answered && time.Since(began) < f.client.patience() {
 			f.unanswered = 0
 		}
-		answered = true
+		answered, f.refusing = true, nil
 		if err := f.receive(stream.Msg()); err != nil {
 			return err
 		}

@@ -85,3 +85,71 @@ func (refusing) Submit(context.Context, *api.SubmitRequest) (*api.SubmitResponse
 func (refusing) Replica(context.Context, *api.ReplicaRequest) (*api.ReplicaResponse, error) {
 	return &api.ReplicaResponse{Serving: true}, nil
 }
+
+// turnedAway is the first thing that Follow yields, if every address has a gateway that answers with a status.
+func turnedAway(t *testing.T, status int) error {
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	var asked atomic.Int32
+	var addrs []string
+	for range 2 {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			if asked.Add(1) > 8 {
+				giveUp()
+			}
+			w.WriteHeader(status)
+		}))
+		defer server.Close()
+		addrs = append(addrs, server.URL)
+	}
+	c, err := client.Dial(addrs)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	for _, err = range c.Follow(ctx, 1) {
+		break
+	}
+	return err
+}
+
+func TestFollowEndsWhenEveryAddressTurnsItAway(t *testing.T) { // bug 724
+	for status, want := range map[int]error{401: client.ErrGateway, 404: client.ErrGateway, 429: context.Canceled, 502: context.Canceled} {
+		if err := turnedAway(t, status); !errors.Is(err, want) {
+			t.Errorf("after HTTP %d it ends with %v, want %v", status, err, want)
+		}
+	}
+}
+
+// foreign is a replica of another chain, but for the calls that it is told to serve with one heartbeat.
+type foreign struct {
+	refusing
+	calls  atomic.Int32
+	serves func(call int32) bool
+}
+
+func (f *foreign) Follow(_ context.Context, _ *api.FollowRequest, stream *connect.ServerStream[api.FollowResponse]) error {
+	if f.serves(f.calls.Add(1)) {
+		return stream.Send(&api.FollowResponse{Head: 1, BlockTimeMs: 10})
+	}
+	return connect.NewError(connect.CodeFailedPrecondition, errors.New("it serves another chain"))
+}
+
+// Refusals that have an answer between them do not add up, or a stream that lasts for months would end for no cause.
+func TestFollowEndsOnlyWhenEveryAddressIsOfAnotherChainAtOnce(t *testing.T) { // bug 724
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	first := &foreign{serves: func(call int32) bool { return call == 2 }}
+	second := &foreign{serves: func(call int32) bool {
+		if call > 8 {
+			giveUp()
+		}
+		return call == 1
+	}}
+	heard := 0
+	for _, err := range dial(t, first, second).Follow(ctx, 1, client.OnHead(func(uint64) { heard++ })) {
+		if !errors.Is(err, client.ErrOtherChain) || heard != 2 {
+			t.Errorf("after %d heartbeats it ends with %v", heard, err)
+		}
+	}
+}
