@@ -1,6 +1,8 @@
 package check
 
 import (
+	"slices"
+
 	"github.com/kestrel-bridge/kestrel/chain"
 )
 
@@ -73,7 +75,22 @@ func (c *checker) checkNamedReceipt(s *opened, r chain.Receipt, paid map[payment
 	}
 }
 
-// rivalOf reports whether two submissions are different moves for one payment, of which the pool keeps only one.
+func (s *opened) sharesReference(other *opened) bool {
+	return s.named != nil && other.named != nil && s.sender == other.sender && s.named.Reference == other.named.Reference
+}
+
+// rivalOf reports whether two withdrawals are different moves for one payment, of which the pool keeps only one.
+// Those that are quoted, tipped or neither wait apart. Any other kind of move waits with the tipped.
 func (s *opened) rivalOf(other *opened) bool {
-	return s.named != nil && other.named != nil && s.ids[0] != other.ids[0] && s.sender == other.sender && s.named.Reference == other.named.Reference
+	if !s.sharesReference(other) || s.ids[0] == other.ids[0] || other.quoted {
+		return false
+	}
+	return (s.tip > 0) == (other.tip > 0 || other.named.Move.Kind() != chain.KindWithdraw)
+}
+
+// settledBefore reports whether some client had heard that a move's reference was spent, before the move was sent. No rival can wait then.
+func (s *opened) settledBefore(all []*opened) bool {
+	return slices.ContainsFunc(all, func(other *opened) bool {
+		return s.sharesReference(other) && other.host == s.host && len(other.Receipts) == 1 && other.Receipts[0].Saved() && other.Answered.Before(s.Sent)
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/lab/record"
 )
 
 func (s *stage) named(amount uint64) chain.Envelope {
@@ -52,6 +53,44 @@ func TestOneReferenceNeverMakesTwoPayments(t *testing.T) {
 			report := s.judge()
 			if broken := slices.ContainsFunc(report.Violations, func(v Violation) bool { return v.Rule == c.rule }); broken != (c.rule != "") || report.OK == broken {
 				t.Error(report)
+			}
+		})
+	}
+}
+
+// A rival excuses "busy" only if it can hold the move's place in the pool.
+func TestOnlyARivalThatCanBeWaitingExcusesBusy(t *testing.T) {
+	for name, c := range map[string]struct {
+		tip, rivalsTip uint64
+		reference      byte // the rival's
+		paid, excused  bool
+	}{
+		"an equal bid":                    {2, 2, 17, false, true},
+		"two that may be free":            {0, 0, 17, false, true},
+		"a lower bid":                     {2, 1, 17, false, false},
+		"another reference":               {2, 2, 18, false, false},
+		"a bid, beside a free one":        {0, 2, 17, false, false},
+		"one of a payment that was saved": {2, 2, 17, true, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t)
+			sign := func(tip uint64, reference byte) chain.Envelope {
+				e := s.tipped(bob, tip)
+				e.Reference = chain.ReferenceHash{reference}
+				return e.Sign(secret(bob))
+			}
+			if c.paid {
+				s.block(sign(0, 17))
+				s.block()
+			}
+			s.submit(sign(c.tip, 17), chain.Receipt{Reason: chain.Busy})
+			s.Clients = append(s.Clients, &record.Client{Submissions: []record.Submission{{Envelope: sign(c.rivalsTip, c.reference).Encode(), Sent: at(0)}}})
+			s.block()
+			s.link()
+			if r := s.judge(); !c.excused {
+				wantViolation(t, r, WrongRefusal)
+			} else if !r.OK {
+				t.Error(r)
 			}
 		})
 	}

@@ -42,14 +42,14 @@ func (c *checker) checkPoolRefusals(all []*opened) {
 
 // checkBusy counts the moves that may have waited beside s with a bid at least as high.
 func (c *checker) checkBusy(s *opened, all []*opened) {
-	rivals, copies := 0, 0
+	rivals, copies, settled := 0, 0, s.settledBefore(all)
 	for _, other := range all {
 		if other.fault != chain.OK || other.Sent.After(s.Answered) {
 			continue
 		}
 		// An attempt that got no answer may have left a copy in the pool.
 		gone := other.Attempts == 1 && other.Answered.Before(s.Sent)
-		if !gone && other.tip >= s.tip && s.rivalOf(other) {
+		if !gone && !settled && other.tip >= s.tip && s.rivalOf(other) {
 			return
 		}
 		if other.ids[0] == s.ids[0] && !gone {
