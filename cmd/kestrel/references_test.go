@@ -117,6 +117,7 @@ func TestAFileThatIsOlderThanTheLedgersMemoryStopsItsPayment(t *testing.T) {
 	for _, flag := range []string{"", " --reference mine", " --reference mine --anew", " --reference theirs", " --reference theirs --print"} {
 		term.repeat(pay+flag, "may have been made")
 	}
+	term.repeat("kestrel status --reference mine", "may have been made")       // bug 725
 	term.repeat("flock treasury.key.orders/*.json "+pay, "may have been made") // An equal command has taken the file over.
 	term.holds(shop, 30)
 	term.run(pay+" --anew", "Saved in block")

@@ -132,7 +132,7 @@ func TestAReferenceIsPaidOnceThoughItsOrdersMoveOrGoWithTheKey(t *testing.T) {
 		term.run(pay+"two/key", "already made this move")
 	}
 	term.run("kestrel balance "+shop, "Ledger   $10.00")
-	term.run(`rm -r two/key.orders; `+pay+"two/key --watchers= --replicas "+other, "Sending") // The reference was used on the first chain alone.
+	term.run(`rm -r two/key.orders; `+pay+"two/key --watchers= --replicas "+other, "Sending", "Saved in block") // The reference was used on the first chain alone.
 }
 
 func TestTheFirstCommandsOfTwoCopiesOfAKeyPayOnceThoughTheyOverlap(t *testing.T) {

@@ -69,57 +69,67 @@ func (w *Wallet) find(ctx context.Context, j *job) (*api.Move, error) {
 	return w.findUnnamed(ctx, j)
 }
 
-// namedPayments reads the files of the wallet's reference, and asks the ledger from the newest of them on.
-func (w *Wallet) namedPayments(ctx context.Context, j *job) (files []*kept, saved []*api.Move, err error) {
-	if files, err = w.readOrders(j); err != nil {
-		return nil, nil, err
+// namedPayments lists the payments from the newest file of the wallet's reference that the ledger has, or else from the name
+// itself. It goes back past the files that are unsaved, since a restore may have lost the move that one of them was to replace.
+func (w *Wallet) namedPayments(ctx context.Context, j *job, files []*kept) (unsaved []*kept, saved []*api.Move, err error) {
+	first, asked := w.firstReference(j), false
+	for _, k := range files {
+		j.order, asked = k.Order, asked || k.Reference == first
+		saved, err = w.payments(ctx, j, j.order)
+		switch {
+		case errors.Is(err, client.ErrPruned) && k.Reference.IsZero(), err == nil && len(saved) == 0 && j.outlivesTheLedger(k):
+			return nil, nil, w.errForgotten(k.Order)
+		case err != nil || len(saved) > 0:
+			return unsaved, saved, err
+		}
+		unsaved = append(unsaved, k)
 	}
-	j.start(w.firstReference(j))
-	if len(files) > 0 {
-		j.order = files[0].Order
+	if !asked {
+		saved, err = w.payments(ctx, j, client.Order{Reference: first})
 	}
-	saved, err = w.payments(ctx, j, j.order)
-	if errors.Is(err, client.ErrPruned) && j.order.Reference.IsZero() {
-		err = w.errForgotten(j.order)
-	}
-	return files, saved, err
+	return unsaved, saved, err
 }
 
 func (w *Wallet) findNamed(ctx context.Context, j *job) (*api.Move, error) {
-	files, saved, err := w.namedPayments(ctx, j)
+	files, err := w.readOrders(j)
 	if err != nil {
 		return nil, err
 	}
-	if j.order.Reference.IsZero() && !j.isFor(files[0]) {
+	unsaved, saved, err := w.namedPayments(ctx, j, files)
+	if err != nil {
+		return nil, err
+	}
+	if len(files) > 0 && files[0].Reference.IsZero() && !j.isFor(files[0]) {
 		return nil, w.errReferenceTaken(files[0].ID().String())
 	}
-	if len(saved) == 0 {
-		j.file = nil
-		if at := slices.IndexFunc(files, j.outlivesTheLedger); at >= 0 {
-			return nil, w.errForgotten(files[at].Order)
+	next, why := w.firstReference(j), ""
+	if len(saved) > 0 {
+		last := saved[len(saved)-1]
+		if last.Reference != "" && last.Intent != intentOf(j.move) && (!j.wholeStake() || last.Kind != chain.KindUnstake.String()) {
+			return nil, w.errReferenceTaken(last.Id)
 		}
-		if len(files) > 0 && j.isFor(files[0]) {
-			j.file = files[0]
-			return nil, w.resume(j)
+		if err := w.keepFound(j, last); err != nil {
+			return nil, err
 		}
-		j.start(j.order.Reference)
-		return nil, nil //nolint:nilnil // Nothing is saved.
+		if why, err = w.failure(ctx, j, last); err != nil {
+			return nil, err
+		} else if why == "" {
+			return last, nil
+		}
+		next = w.referenceAfter(j, last.Id)
 	}
-	last := saved[len(saved)-1]
-	if last.Reference != "" && last.Intent != intentOf(j.move) && (!j.wholeStake() || last.Kind != chain.KindUnstake.String()) {
-		return nil, w.errReferenceTaken(last.Id)
-	}
-	if err := w.keepFound(j, last); err != nil {
-		return nil, err
-	}
-	why, err := w.failure(ctx, j, last)
+	j.file.release()
+	j.file = nil
+	at := slices.IndexFunc(unsaved, func(k *kept) bool { return (k.Reference == next || k.Reference.IsZero()) && j.isFor(k) })
 	switch {
-	case err != nil:
-		return nil, err
+	case at >= 0:
+		j.file, j.order = unsaved[at], unsaved[at].Order
+		return nil, w.resume(j)
 	case why != "":
-		return nil, w.replace(j, w.referenceAfter(j, last.Id), why)
+		return nil, w.replace(j, next, why)
 	}
-	return last, nil
+	j.start(next)
+	return nil, nil //nolint:nilnil // Nothing is saved.
 }
 
 func (w *Wallet) findUnnamed(ctx context.Context, j *job) (*api.Move, error) {
@@ -255,6 +265,9 @@ func (w *Wallet) replace(j *job, next chain.ReferenceHash, why string) error {
 func (w *Wallet) resume(j *job) error {
 	switch {
 	case j.order.Expiry == 0:
+	case j.isAheadOfTheLedger(j.order):
+		w.note("An earlier run ordered this move, for a block that is far ahead, as after a restore. It is ordered again with the same reference, so it cannot be made twice.")
+		j.start(j.order.Reference)
 	case j.status.Height < j.order.Expiry:
 		w.note("An earlier run ordered this move, and it is not in a block. The same order is sent again, so it cannot be made twice.")
 	case j.order.Reference.IsZero():
@@ -263,6 +276,12 @@ func (w *Wallet) resume(j *job) error {
 		w.note("An earlier run ordered this move, and that order has expired. It is signed again with the same reference, so it cannot be made twice.")
 	}
 	return nil
+}
+
+// isAheadOfTheLedger reports whether an order's expiry is later than the ledger allows, and yet so soon that a reference which is saved now outlasts it.
+func (j *job) isAheadOfTheLedger(o client.Order) bool {
+	s := j.status
+	return !o.Reference.IsZero() && o.Expiry > s.Height+1+s.Constants.GetMoveLifetime() && o.Expiry <= s.Height+s.ReferenceBlocks
 }
 
 // outlivesTheLedger reports whether the ledger may forget a file's reference before an order that is signed now has expired.

@@ -69,13 +69,17 @@ func (w *Wallet) TrackReference(ctx context.Context, untilFinal bool) (err error
 	if j.status, err = ask(ctx, w, w.Ledger.Status); err != nil {
 		return err
 	}
-	_, saved, err := w.namedPayments(ctx, j)
+	files, err := w.readOrders(j)
+	if err != nil {
+		return err
+	}
+	_, saved, err := w.namedPayments(ctx, j, files)
 	if err != nil {
 		return err
 	}
 	if len(saved) == 0 {
 		return fmt.Errorf("%s has no move with the reference %q in the last %d blocks, which the ledger remembers\n"+
-			"One may still be on its way. To pay it once, run its command again with the same reference", w.Key(), w.Reference, j.status.ReferenceBlocks)
+			"One may still be on its way. If it was first tried within those blocks, run its command again, which pays it once", w.Key(), w.Reference, j.status.ReferenceBlocks)
 	}
 	var id chain.MoveID
 	if err := id.UnmarshalText([]byte(saved[len(saved)-1].Id)); err != nil {
