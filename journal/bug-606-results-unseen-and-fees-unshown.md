@@ -9,5 +9,7 @@
 | The explorer listed an overdraft as on the way, and `kestrel status --mine` as saved. | Both ask for the verdict on each withdrawal that is not settled. |
 
 **What is left.** A move cannot name the most that it will pay in fees. So if another machine takes the free withdrawal after the page has signed, and before the page's move is saved, that costs one fee of $0.01.
+`TestAWithdrawalThatWasSignedAsFreeIsNotCharged` shows it, and is marked. No check by the page or by a replica can close it, since the fee is fixed only when the block is built.
+A signed option, "free or not at all", would. That is a new rule of the ledger, so a stored chain could get it only by an amendment.
 
 **The tests.** `TestAMoveShowsItsResultWhereverTheHistoryWas`, `TestAWithdrawalThatWasShownAsFreeIsNotCharged` and `TestNobodyIsPromisedATimeWhilePayoutsAreDelayed` failed on `1bacc1fe`.

@@ -1,9 +1,12 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -14,6 +17,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/guest/guesttest"
 	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/setup"
@@ -22,6 +26,16 @@ import (
 // These tests hold the command and the pages to telling the truth.
 
 const deadButton = `document.querySelector('#sign').disabled`
+
+// runBeside starts a command, and ends it with the test.
+func (term *terminal) runBeside(command string) {
+	ctx, end := context.WithCancel(term.ctx)
+	beside := *term
+	beside.ctx = ctx
+	var running sync.WaitGroup
+	running.Go(func() { _, _, _ = beside.try("exec " + command) }) // The test looks at what it did to the chain.
+	term.t.Cleanup(func() { end(); running.Wait() })
+}
 
 func (b browser) lacks(pattern string) {
 	b.t.Helper()
@@ -57,7 +71,7 @@ func TestEveryoneIsToldOfALieThatWon(t *testing.T) {
 	b.holds(`(e => !e.disabled && (e.click(), true))(document.querySelector('#sign'))`)
 
 	term.chain.Validators[0].Kill()
-	term.run("kestrel attack --genesis genesis --members 1 --claims 1 --lies 1 --lie-at withdrawal --epoch 1 >attack.log 2>&1 &")
+	term.runBeside("kestrel attack --genesis genesis --members 1 --claims 1 --lies 1 --lie-at withdrawal --epoch 1")
 	id := term.run("kestrel withdraw 25.00 --watchers= --json | jq -r .id")
 	term.awaitStatus(term.chain.Watchers[0], func(s *api.WatcherStatus) bool { return s.GetAlarm() != "" })
 	term.fail("kestrel status --timeout 1s --wait "+id, "The recipient got nothing", "mispaid", "ALARM", "confirmed a false claim")
@@ -92,7 +106,7 @@ func TestNothingIsCalledCalmWhileALieIsAhead(t *testing.T) {
 		p.Others, p.Constants.Window = attack.Plan{Seed: 1, Dishonest: 1}.Accounts(p.Constants), 3000
 	})
 	term.chain.Validators[0].Kill()
-	term.run("kestrel attack --genesis genesis --members 1 --claims 1 --lies 1 --lie-at withdrawal --epoch 1 >attack.log 2>&1 &")
+	term.runBeside("kestrel attack --genesis genesis --members 1 --claims 1 --lies 1 --lie-at withdrawal --epoch 1")
 	term.run("kestrel withdraw 25.00 --watchers=")
 	term.awaitStatus(term.chain.Watchers[0], func(s *api.WatcherStatus) bool { return s.GetFalseClaims() > 0 })
 	term.run("kestrel status", "a false claim about epoch 1 is ahead")
@@ -166,6 +180,47 @@ func TestAWithdrawalThatWasShownAsFreeIsNotCharged(t *testing.T) {
 	term.run("kestrel balance", "Ledger   $1,000,000.00")
 	b.click("Send it the standard way, for $0.01")
 	b.see(`Withdrawal of \$30\.00\s+on its way`, `On the ledger\s+\$999,999\.99`)
+}
+
+// Another machine takes the free withdrawal while the page's is on its way to the ledger.
+func TestAWithdrawalThatWasSignedAsFreeIsNotCharged(t *testing.T) {
+	program := needs.Program(t, "chromium")
+	term := startChainWith(t, func(p *setup.Plan) {
+		p.Constants.EpochBlocks, p.Constants.TraceBits, p.Constants.MoveLifetime = 1800, 24, 3000
+	})
+	b, bug := openBrowser(term, program), known.Bug(t, 606)
+	b.visit(client.URL(term.chain.Watchers[0].API) + "/wallet")
+	b.loadTreasury(term)
+	b.holds(`(window.held = new Promise(r => window.release = r), window.tried = false, window.fetch = (real => async (url, init) => {
+		if (url.endsWith('/Submit')) { tried = true; await held }
+		return real(url, init) })(window.fetch), true)`)
+	b.fill("withdraw", "30", "")
+	b.press("[value=free]")
+	b.holds(`(e => !e.disabled && (e.click(), true))(document.querySelector('#sign'))`)
+	b.holds(`/Fee, from your ledger balance\s+None/.test(document.querySelector('#review').innerText)`)
+	b.holds(`(e => !e.disabled && (e.click(), true))(document.querySelector('#confirm'))`)
+	b.holds("tried")
+	term.run("kestrel withdraw 25.00")
+	b.holds("(release(), true)")
+	b.see(`Withdrawal of \$30\.00\s+(held back|refused|on its way)`)
+	if balance := term.run("kestrel balance"); !strings.Contains(balance, "Ledger   $1,000,000.00") {
+		bug.Errorf("it was shown with no fee, and the account now has:\n%s", balance)
+	}
+}
+
+// Whoever knows an id can open an account for the key that has its digits (bug 615).
+func TestTheWalletAsksBeforeItTakesPastedDigitsThatHaveAnAccount(t *testing.T) {
+	term, b := openWallet(t)
+	id := term.run("kestrel withdraw 1 --json | jq -r .id")
+	address := term.run("(umask 077; echo " + id + " >public.key); kestrel key show public.key")
+	term.run("kestrel pay " + address + " 1")
+	b.see("Choose its file")
+	b.holds(fmt.Sprintf(`(document.querySelector('#secret').value = %q, document.querySelector('#paste').requestSubmit(), true)`, id))
+	b.see(address)
+	b.holds(`document.querySelector('#wallet').hidden`)
+	b.see("anyone can open one", "anyone can take what is paid")
+	b.click("It is my own secret key")
+	b.see(`On the ledger\s+\$1\.00`)
 }
 
 // Bug 606.

@@ -20,12 +20,13 @@ async function keyIn(input: HTMLInputElement): Promise<Key | undefined> {
  *
  * An id has 64 digits as a key does, and whoever knows it can spend from its account. The ledger is not asked whether
  * the digits are a move's id, since that would send it a secret. It is asked only whether their address has an account.
+ * Anyone can open one for a public id, so that vouches only for a key's file. Ids come by the clipboard, and pasted digits always get a question.
  */
 export function askForKey(store: Store, client: Client, known: { chain: string; faucet: string }): Promise<void> {
   element('welcome').hidden = false;
   return new Promise((resolve) => {
     const take = (key: Key, backedUp: boolean) => store.set('key', (old) => old ?? { secret: key.export(), backedUp }).then(resolve);
-    const load = async (key?: Key) => {
+    const load = async (key: Key | undefined, pasted: boolean) => {
       if (!key) return;
       element('unknown-key').hidden = true;
       const digits = key.export().trim();
@@ -34,7 +35,10 @@ export function askForKey(store: Store, client: Client, known: { chain: string; 
       const doubt = await client.ledger
         .account({ by: { case: 'key', value: key.address } }, { signal: AbortSignal.timeout(LOOKUP_MS) })
         .then(
-          ({ account }) => !account && 'It has no account on this chain.',
+          ({ account }) =>
+            account
+              ? pasted && 'It has an account, but anyone can open one, so check that it is your address.'
+              : 'It has no account on this chain.',
           () => 'The ledger does not answer, so it is not known whether it has an account.',
         );
       if (!doubt) return take(key, true);
@@ -45,9 +49,9 @@ export function askForKey(store: Store, client: Client, known: { chain: string; 
     };
     on('generate', 'click', 'welcome-failure', () => take(Key.generate(), false));
     on('choose', 'click', 'welcome-failure', () => element('key-file').click());
-    on('key-file', 'change', 'welcome-failure', async () => load(await keyIn(element('key-file'))));
+    on('key-file', 'change', 'welcome-failure', async () => load(await keyIn(element('key-file')), false));
     on('paste', 'submit', 'welcome-failure', async () => {
-      await load(Key.import(element<HTMLInputElement>('secret').value));
+      await load(Key.import(element<HTMLInputElement>('secret').value), true);
       element<HTMLInputElement>('secret').value = '';
     });
   });

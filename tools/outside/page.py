@@ -50,7 +50,7 @@ def pay_by_page(users, going, amounts=itertools.count(2)):
     b, url = Browser(), f'https://{users.c.watchers[0].address}/wallet'
     try:
         tab = b.open(url)
-        b.wait(tab, f'''if (!$('#welcome').hidden) {{ $('#secret').value = '{users.payers['page'].seed.hex()}'; $('#paste').requestSubmit() }} return !$('#wallet').hidden''')
+        b.wait(tab, f'''if (!$('#welcome').hidden) {{ $('#secret').value = '{users.payers['page'].seed.hex()}'; $('#unknown-key').hidden ? $('#paste').requestSubmit() : $('#use-anyway').click() }} return !$('#wallet').hidden''')
         b.open(url)  # A second tab sends whatever the first has stored.
         while going():
             amount = next(amounts)
