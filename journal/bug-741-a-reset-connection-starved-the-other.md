@@ -12,4 +12,7 @@ The other connection was sound, but a state of 52 MB had not come after a minute
 
 Requests still fail when the last connection ends. The same state now takes under 5 s, and is sent once.
 
-**The tests.** `TestPartsCrossALinkWhoseOtherConnectionKeepsBeingReset` failed before. `TestWhatIsLostWithOneConnectionIsSentAgainOnTheOther` guards the new rule.
+**On real processes,** in one run, five replicas had 3 million accounts and a state of 9 MB. A proxy reset each link that replica 5 dialled after 30 ms, and another delayed those that it accepted by 80 ms each way.
+Its disk was then wiped. Before the fix its gate was still shut after 45 s, and it had thrown away 8.9 MB. With the fix it was ready in 3 s.
+
+**The tests.** `TestPartsCrossALinkWhoseOtherConnectionKeepsBeingReset` failed before. `TestWhatIsLostWithOneConnectionIsSentAgainOnTheOther` fails if either end sends nothing again.

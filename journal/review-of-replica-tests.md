@@ -27,10 +27,13 @@ The changes are [parts in memory](parts-in-memory.md), [live consent](live-conse
 - **Consent.** The heirs of bugs 423 and 441 keep their disks and restarts. They also force the old consent on gates that would refuse it, which is stricter.
 - **Bugs 550, 571 and 574** keep their faults, and demand the parts within a time or a share. The one of bug 571 would pass from memory, but `TestAReplicaThatCanCallNoPeerGetsANewState` cannot.
 - **The rates.** The two marked tests keep their bids and their figure.
-- **The scripts** for founding and restoring keep their faults. `founding-from-copies.sh` now also fails if `kestrel found` succeeds. They were read, and not run.
+- **The scripts** for founding and restoring keep their faults. `founding-from-copies.sh` now also fails if `kestrel found` succeeds. That one and `runbook.sh` were run, and pass. The others were only read.
 
 The deleted tests of words and of loans were checked only against the heirs that the journal names for them, since their mechanisms are gone.
 
 ## What the same reading found in the code
 
 Bugs 740 to 746. These guesses were wrong: that a state held only in memory counts towards a record, that a hung disk holds the ledger's lock which a seat's download needs, and that a head from before a restore outranks a live one.
+
+Two trials on real processes found nothing more. A chain of `1bacc1fe` was upgraded, backed up, and restored ten times, with a replica killed up to 0.2 s into each `kestrel recover`. Four times the command asked to be run again, and each time all five came back.
+With 3 million accounts and nearly empty inboxes, each replica's memory peaked at about 510 MiB. Full inboxes were not tried.
