@@ -1,4 +1,7 @@
-# Bug 47: some tests fail on crowded cores (open)
+# Bug 47: some tests fail on crowded cores
+
+**Closed** by [simulated clusters and tiers](simulated-clusters.md). The tests of `tools/test` now run on a simulated clock, or wait for a condition with only a limit against a hang. We found the others by a scan for sockets, processes and timers,
+and they call `needs.RealClock`. Those can still be starved, as can a drill. The rest of this entry is from before that.
 
 **How it showed.** Three things have been seen, and [the review of changed tests](changed-tests.md) records the first two.
 

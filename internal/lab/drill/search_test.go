@@ -37,7 +37,7 @@ import (
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "the first seed of the search")
 	seedCount = flag.Uint64("seeds", 0, "how many seeds to search; without it, only the long tests search")
-	// allowStalls is for .ci/run, which must not fail by chance. A run does not replay exactly, and about one in fifty meets a short
+	// allowStalls is for .ci/run, which must not fail by chance. A run does not replay exactly, and a few meet a short
 	// stall of the ticks. It is off by default because that is a bug too. See journal/bug-670-ticks-stop-beside-four-sound-replicas.md.
 	allowStalls = flag.Bool("allow-stalls", false, "log a breach of the rule no_ticks, and do not fail for it")
 	keepIn      = flag.String("keep", "", "a directory in which each seed that fails leaves its record and its log")
