@@ -223,6 +223,25 @@ var doctored = []struct {
 	{"a key is named for a seat that nobody holds", UnbondedMove, func(s *stage) { s.block(s.sign(bob, chain.Rekey{Key: key(alice)})) }},
 	{"a seat is taken with less than a bond", UnbondedMove, func(s *stage) { s.block(s.sign(bob, chain.Stake{Amount: bond - 1})) }},
 	{"a seat is taken when none is free", Overfull, func(s *stage) { s.block(s.sign(bob, chain.Stake{Amount: bond})) }},
+	{"a stranger splits", UnbondedMove, func(s *stage) {
+		truth := s.fill()
+		s.block(s.sign(honest, spans(truth.Span).claim()), s.sign(liar, lieAt(truth, 0).claim()))
+		splits, _ := s.path(truth.Span, 0)
+		s.block(s.sign(alice, splits[0]))
+	}},
+	{"a stranger proves", UnbondedMove, func(s *stage) {
+		truth := s.fill()
+		last := s.narrow(truth)
+		s.block(s.sign(alice, chain.Prove{Node: last, Witness: truth.Witness(last.Start)}))
+	}},
+	{"a seat that was vacated before the close plays on", UnbondedMove, func(s *stage) {
+		s.block(s.sign(lateLiar, chain.Unstake{Amount: 2*bond + 1}), s.sign(alice, chain.Deposit{To: key(alice), Amount: 10}))
+		s.idleUntil(3)
+		truth := s.execute(func(*chain.Message) {})
+		s.block(s.sign(honest, spans(truth.Span).claim()), s.sign(liar, lieAt(truth, 0).claim()))
+		splits, _ := s.path(truth.Span, 0)
+		s.block(s.sign(lateLiar, splits[0]))
+	}},
 	{"a vacated seat claims", UnbondedMove, func(s *stage) {
 		truth := s.fill()
 		s.block(s.sign(liar, lieAt(truth, 0).claim()), s.sign(lateLiar, chain.Unstake{Amount: 2*bond + 1}))

@@ -21,7 +21,15 @@ func (c *checker) replay() []*game {
 	}
 	m := newModel(c.Genesis, c.honest)
 	c.checkBalances(m, reads[0])
+	seated := map[chain.Key]bool{} // These have held a seat since the last close.
 	for _, b := range c.blocks {
+		for key := range m.seats {
+			seated[key] = true
+		}
+		c.checkPlayers(b, seated)
+		if b.Outcome.Closed != nil {
+			clear(seated)
+		}
 		if !m.record(b.Recorded) {
 			c.report(WrongOutcome, b.Height, "it records the state after epoch %d, but %d is recorded, and %d is confirmed and perhaps unpaid", b.Recorded, m.recorded, m.confirmed)
 		}
@@ -43,6 +51,16 @@ func (c *checker) replay() []*game {
 		c.checkBalances(m, reads[b.Height])
 	}
 	return m.games
+}
+
+// checkPlayers holds the ports to their job, since the rules take a split or a proof from anyone.
+// A seat may be given up while its answer is on the way, so it is enough to have held one during the game.
+func (c *checker) checkPlayers(b *chain.Block, seated map[chain.Key]bool) {
+	for _, e := range b.Entries {
+		if kind := e.Move.Kind(); (kind == chain.KindSplit || kind == chain.KindProve) && !seated[e.Sender] {
+			c.report(UnbondedMove, b.Height, "%s %s from %s was applied, but its sender has had no seat in this game", kind, e.ID(c.id), e.Sender)
+		}
+	}
 }
 
 func (c *checker) checkBalances(m *model, reads []record.Read) {

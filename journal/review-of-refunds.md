@@ -1,0 +1,34 @@
+# A review of the refunds, the feeds and the auditor, by someone who wrote none of them
+
+It found bugs [760](bug-760-a-skipped-record-made-money.md) and [761 to 764](bug-761-a-cent-hid-the-lost-deposits.md). None is in the ledger's rules.
+
+## The tests that changed
+
+Each was read against its earlier form. The tables are in [refunds](refunds.md) and [one auditor](one-auditor.md).
+
+| test | finding |
+|---|---|
+| the checker's "a vacated seat plays on" | **It had got weaker.** The rules now take a split or a proof from anyone, and the checker followed them. So no drill would have noticed a port that let a stranger in. `checkPlayers` now wants the sender to have held a seat since the close, and three doctored records that passed now fail. |
+| the checker's model and audit | They tell the refund rule again, with no code of the ledger's. A refund under the built-in guest is a violation, and a top-up is counted as owed to nobody. |
+| `TestTheModelAndTheLedgerKeepTheSameBooks` | It has the same seeds and counts, and draws nothing more under contract 0. |
+| `checkEpochs`, `CheckInvariants`, `recordFalsely`, `recordEpoch`, `FuzzHostileSellers`, `payAsAStranger`, `defend` | They only add the pages of deposits. |
+| `TestCallsComputeAndCostExactlyWhatIsDocumented`, `TestGivesNoVerdictThatAStoppedGuestLeftFromAnOlderEpoch` | Both are as exact as they were. |
+| the heir of bug 548's mark | It has the same absences. It bounds the wait from both sides, and wants nothing taken on trust. |
+| the heir of bug 390's mark | It has the same thief, and the same check that the alarm ends. It also wants no move sent. |
+| the marks of bugs 563 and 579 | Their assertions are the same, and now count. |
+| `TestTheClaimFileOfAnEarlierReleaseIsRead` | It was right to delete it. `a70a977` has no such file, and `1bacc1fe` writes two records for each claim. |
+| bug 650 | It had no test. `TestARestartedWatcherTakesNoVerdictFromAStoppedGuestsState` is one. |
+| bug 610 | A part was open with no mark. It has one now. |
+
+## What held, by reading
+
+- **The escrow** never falls below the later epochs' deposits, so `escrowFor` cannot wrap.
+- **The bound on the wait** counts the pages that one may wait behind. Deposits add at most one page to an epoch, so that number is unchanged, and the checker and `kestrel params` are still right.
+- **The ports.** The public port and a forwarded call both go through `pool.Screen`, which refuses a split or a proof in any envelope. The seats' port admits only the seats of its own block or of the leader's signed head.
+  A seat that is given up while its answer is on the way still gets that answer in, as the rule intends.
+
+## What is left
+
+- A guest that runs out of steps between a deposit's record and its credit loses that deposit. The alarm names it.
+- A guest that stops between a withdrawal's debit and its record loses that money. The alarm says only that it stopped, and the verdict wrongly says that no money moved.
+- A watcher of `1bacc1fe` may have stored an older epoch's verdict for a stopped guest. That is given out until a feed makes it execute the epoch again.
