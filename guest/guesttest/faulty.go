@@ -19,10 +19,19 @@ var faultySource string
 // Faulty builds a guest that keeps a contract until a call tells it not to.
 func Faulty(t testing.TB, contract uint32) []byte {
 	t.Helper()
+	return FaultyWith(t, contract, "", "")
+}
+
+// FaultyWith builds Faulty with a piece of its source replaced.
+func FaultyWith(t testing.TB, contract uint32, old, replacement string) []byte {
+	t.Helper()
+	if !strings.Contains(faultySource, old) {
+		t.Fatalf("the guest's source lacks %q", old)
+	}
 	file := filepath.Join(t.TempDir(), "faulty.elf")
 	gcc := exec.Command(needs.Program(t, "riscv64-unknown-elf-gcc"), "-march=rv64im", "-mabi=lp64", "-mno-relax", "-O2", "-Wall", "-Werror",
 		"-ffreestanding", "-nostdlib", "-s", fmt.Sprint("-DCONTRACT=", contract), "-o", file, "-x", "c", "-")
-	gcc.Stdin = strings.NewReader(faultySource)
+	gcc.Stdin = strings.NewReader(strings.Replace(faultySource, old, replacement, 1))
 	if out, err := gcc.CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
@@ -49,7 +58,8 @@ const (
 	RejectDeposit     // Answer the next deposit with Invalid.
 	FaultBeforeCredit // Stop between the next deposit's record and its credit.
 	ForgetRecord      // Credit the next deposit, and write no record.
-	RevokeRecord      // Turn the record of the epoch's first deposit from Accepted to Invalid, or back.
+	RevokeRecord      // Turn the record of the deposit whose number is the amount from Accepted to Invalid, or back.
+	FaultAfterNext    // Stop once the next message has been handled in full.
 )
 
 // Call is the move that asks for op.

@@ -62,6 +62,56 @@ func TryGuest(file []byte) error {
 		}
 		live.NextEpoch()
 	}
+	if program.Contract != abi.RefundContract {
+		return nil
+	}
+	for i, unusual := range unusualMessages {
+		if err := tryDepositAfter(live, uint64(len(trialEpochs)+1+i), unusual.Message); err != nil {
+			return fmt.Errorf("given %s and then a deposit of $100, %w", unusual.what, err)
+		}
+		live.NextEpoch()
+	}
+	return nil
+}
+
+// A guest may answer these as it likes, or stop. But it must not lose count of the deposits' records.
+var unusualMessages = []attempt{
+	{what: "a deposit of a cent", Message: basic(abi.Deposit, 0, 1, 1)},
+	{what: "a deposit of 2^56 cents", Message: basic(abi.Deposit, 0, 1, 1<<56)},
+	{what: "a deposit to the last account", Message: basic(abi.Deposit, 0, abi.MaxAccounts-1, 100_00)},
+	{what: "a transfer of $1", Message: basic(abi.Transfer, 0, 1, 1_00)},
+	{what: "a call", Message: basic(abi.Call, 0, 0, 0)},
+}
+
+// tryDepositAfter runs an epoch of some message and an ordinary deposit. Each deposit must be credited or refunded, and not both.
+func tryDepositAfter(live *machine.Live, epoch uint64, first chain.Message) error {
+	type gain struct{ amount, gained uint64 }
+	var gains []gain
+	for _, m := range []chain.Message{first, basic(abi.Deposit, 0, 1, 100_00)} {
+		if m.Kind != abi.Deposit {
+			live.Append(m.Chunk())
+			live.Run(trace.Steps(trialBits))
+			continue
+		}
+		m.Seed = epoch
+		before := machine.Balance(live, uint32(m.To))
+		live.Append(m.Chunk())
+		if err := recordsBeforeItCredits(live, m, uint32(len(gains))); err != nil {
+			return err
+		}
+		gains = append(gains, gain{m.Amount, machine.Balance(live, uint32(m.To)) - before})
+	}
+	live.CloseInbox()
+	live.Run(trace.Steps(trialBits))
+	for n, g := range gains {
+		var due uint64
+		if machine.DepositStatus(live, epoch, uint32(n)) == abi.Accepted {
+			due = g.amount
+		}
+		if g.gained != due {
+			return fmt.Errorf("the recipient of deposit %d gained %d cents, and by its record should have gained %d", n, g.gained, due)
+		}
+	}
 	return nil
 }
 
@@ -116,7 +166,7 @@ func recordsBeforeItCredits(live *machine.Live, deposit chain.Message, number ui
 	for idle := false; !idle; {
 		idle = live.Run(1)
 		if machine.Balance(live, uint32(deposit.To)) != before && machine.DepositStatus(live, deposit.Seed, number) != abi.Accepted {
-			return errors.New("it credited the money before it had written the record, so the ledger could refund that too")
+			return errors.New("it credited the money before it had written the record, so the ledger could refund that too; every deposit takes a record's place, accepted or not")
 		}
 	}
 	return nil
