@@ -11,3 +11,5 @@ It is not ready while two of the last eight came over a block late, or the last 
 Making each start wait for one good try left 5, since that try passed by chance, so it was not kept.
 
 **The tests.** `TestAWatcherWhoseBlocksAreHeldBackIsNotReady` and `TestAWatcherAnswersBehindNginx`.
+
+**What is still open.** Each session starts with a clean slate, so it says `ready` until two tries have been late. To wait for eight good ones would make every start eight blocks longer. `TestAWatcherWhoseBlocksAreHeldBackIsNotReadyAtItsStart` is marked.

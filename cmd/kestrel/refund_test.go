@@ -212,3 +212,67 @@ func TestATopUpLetsAChainGoOnAfterItsGuestHasMadeMoney(t *testing.T) {
 		t.Errorf("the chain stands at %v: %v", after, err)
 	}
 }
+
+// A cent that is lost first must not hide the deposits after it (bug 761).
+func TestAnAlarmAccountsForEveryLostDepositAndStaysCleared(t *testing.T) {
+	c := startFaulty(t, abi.FirstContract)
+	me, watcher := chain.KeyOf(c.user), c.chain.Watchers[0]
+	var lost *api.Move
+	for _, amount := range []uint64{700_00, 200_00} {
+		release := c.holdAnEpochOpen()
+		c.send(c.treasury, guesttest.Fault.Call(0, 0))
+		c.send(c.treasury, chain.Deposit{To: me, Amount: 1})
+		lost = c.send(c.user, chain.Deposit{To: me, Amount: amount})
+		release()
+		c.awaitRecord(int(lost.Message.Epoch))
+	}
+	c.expectMoney(99_98, 0)
+	must(t, watcher.Stop())
+	file := filepath.Join(watcher.Data(), "mishandled-deposit")
+	if text, err := os.ReadFile(file); !strings.Contains(string(text), "$700.01") || !strings.Contains(string(text), "$200.01") {
+		t.Errorf("the operator is told: %s (%v)", text, err)
+	}
+
+	// The lost changes make it execute those epochs again.
+	must(t, os.Remove(file))
+	must(t, os.RemoveAll(filepath.Join(watcher.Data(), "changes")))
+	must(t, c.chain.Start(c.ctx, c.chain.Watchers))
+	c.expectMoney(99_98, 0)
+	if status, err := c.watcher.Status(c.ctx); err != nil || status.Alarm != "" {
+		t.Errorf("after the alarm was cleared it says %v, %v", status, err)
+	}
+}
+
+// The recorded state still has an older epoch's "accepted" in the place of a deposit that the guest never reached (bug 650).
+func TestARestartedWatcherTakesNoVerdictFromAStoppedGuestsState(t *testing.T) {
+	c := startFaulty(t, abi.FirstContract)
+	deposit := chain.Deposit{To: chain.KeyOf(c.user), Amount: 1_00}
+	var last *api.Move
+	for _, op := range []guesttest.Op{guesttest.Lock, guesttest.Fault} {
+		release := c.holdAnEpochOpen()
+		c.send(c.treasury, op.Call(0, 0))
+		last = c.send(c.user, deposit)
+		release()
+		c.awaitRecord(int(last.Message.Epoch))
+	}
+	must(t, c.chain.Watchers[0].Stop())
+	must(t, c.chain.Start(c.ctx, c.chain.Watchers))
+	c.expectMoney(997_98, 1_00)
+	c.fail("kestrel status "+last.Id, "stays in the escrow")
+}
+
+// Such a chain has no top-up, so only a deposit ends its shortfall, and the shortfall is an alarm (bug 764).
+func TestAForcedDepositCoversTheShortfallOfAGuestWithNoRefunds(t *testing.T) {
+	c := startFaulty(t, abi.FirstContract)
+	status, err := c.ledger.Status(c.ctx)
+	must(t, err)
+	c.send(c.user, guesttest.Mint.Call(status.Escrow+40_00, 0))
+	epoch := c.send(c.user, chain.Withdraw{To: chain.KeyOf(c.user), Amount: status.Escrow + 40_00}).Message.Epoch
+	c.run(`until kestrel status --json | jq -e '.alarm // "" | contains("$40.00")'; do sleep 0.1; done`)
+	c.fail("kestrel deposit 40", "nothing was deposited")
+	c.run("kestrel deposit 40 --force 2>&1", "ALARM")
+	c.awaitRecord(int(epoch))
+	if after, err := c.ledger.Status(c.ctx); err != nil || after.Escrow != 0 || after.Alarm != "" {
+		t.Errorf("the chain stands at %v: %v", after, err)
+	}
+}

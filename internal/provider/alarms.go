@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
@@ -18,8 +17,6 @@ const (
 	alarmFile = "false-claim"
 	// knownFile is a copy of the last alarm, which stays. The audit would otherwise raise that again once it was cleared.
 	knownFile = "last-false-claim"
-	// depositFile keeps up the alarm for a mishandled deposit, since no later block shows that somebody is owed it.
-	depositFile = "mishandled-deposit"
 )
 
 func (p *provider) dataFile(name string) string {
@@ -31,10 +28,7 @@ func (p *provider) readAlarms() error {
 	if err := storage.MakeDir(p.env.Disk(), filepath.Dir(p.alarmPath)); err != nil {
 		return err
 	}
-	if text, err := storage.Read(p.env.Disk(), p.dataFile(depositFile)); !errors.Is(err, fs.ErrNotExist) {
-		alarm := errors.New(cmp.Or(strings.TrimSpace(string(text)), errMishandled.Error()))
-		p.mishandled.Store(&alarm)
-	}
+	p.readDepositAlarms()
 	_, err := p.env.Disk().Stat(p.alarmPath)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -70,27 +64,10 @@ func (p *provider) knowsOf(alarm error) bool {
 	}
 }
 
-// noteMishandled raises the alarm for the first mishandled deposit, and does not wait for the disk. Any goroutine may call it.
-func (p *provider) noteMishandled(alarm error) {
-	if alarm == nil || !p.mishandled.CompareAndSwap(nil, &alarm) {
-		return
-	}
-	p.log.Error("ALARM: stop deposits", "error", alarm)
-	p.unwritten.Add(0, func() {
-		if err := storage.Write(p.env.Disk(), p.dataFile(depositFile), []byte(alarm.Error()+"\n")); err != nil {
-			p.log.Error("cannot note the alarm, so a restart may clear it", "error", err)
-		}
-	})
-}
-
 // alarmIn returns the gravest reason not to deposit, or nil.
 func (p *provider) alarmIn(v view) error {
 	if errors.Is(v.unready, errFalseConfirmed) {
 		return v.unready
 	}
-	var mishandled error
-	if alarm := p.mishandled.Load(); alarm != nil {
-		mishandled = *alarm
-	}
-	return cmp.Or(v.shortfall(), mishandled, v.closed.stop(), v.open.stop())
+	return cmp.Or(v.shortfall(), p.mishandled.alarm(), v.closed.stop(), v.open.stop())
 }

@@ -1,17 +1,13 @@
 package provider
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
-	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
@@ -94,16 +90,16 @@ func (e *executor) executeEach(ctx context.Context, messages []chain.Hash) error
 			return err
 		}
 		m := chain.ParseMessage(chunk)
-		verdict := e.verdictOn(m, t.deltas[m.To])
-		e.open.count(m)
+		verdict := e.verdictOn(m, t.deltas)
+		e.open.count(e.live.Messages()-1, m)
 		e.open.verdicts = append(e.open.verdicts, verdict)
 		e.open.note(e.live.Messages(), m, verdict, t.deltas)
 	}
 	return nil
 }
 
-// verdictOn is called once the guest has had its last message, which is not yet counted, and did something to its recipient.
-func (e *executor) verdictOn(m chain.Message, recipient delta) byte {
+// verdictOn is called once the guest has had its last message, which is not yet counted, and has changed some balances.
+func (e *executor) verdictOn(m chain.Message, deltas map[chain.Account]delta) byte {
 	number := e.live.Messages() - 1
 	status := uint32(machine.Verdicts(e.live, number, number+1)[0])
 	switch {
@@ -111,12 +107,14 @@ func (e *executor) verdictOn(m chain.Message, recipient delta) byte {
 		status = machine.DepositStatus(e.live, e.open.number, uint32(len(e.open.deposits)))
 	case e.live.Ended() && m.Kind == abi.Withdraw:
 		status = machine.Status(e.live, e.open.number, e.open.withdrawals)
+	case e.live.Ended() && m.Kind == abi.Transfer && deltas[m.To] == delta{gain: m.Amount}:
+		status = abi.Accepted // It moved the money before it stopped.
 	case e.live.Ended():
 		status = abi.Unanswered // The table may still hold an older epoch's verdict.
 	}
 	status = min(status, abi.Invalid)
 	if m.Kind == abi.Deposit {
-		return e.open.judgeDeposit(number, m, status, recipient)
+		return e.open.judgeDeposit(number, m, status, deltas[m.To])
 	}
 	if status == abi.Unanswered && e.live.Ended() {
 		return stoppedFirst
@@ -124,13 +122,9 @@ func (e *executor) verdictOn(m chain.Message, recipient delta) byte {
 	return byte(status)
 }
 
-var errMishandled = errors.New("Kestrel's program has mishandled a deposit") //nolint:staticcheck // It starts with a name.
-
 // judgeDeposit returns a deposit's verdict, and notes if the money is neither credited nor refunded, or is both.
 func (e *epoch) judgeDeposit(number uint32, m chain.Message, status uint32, recipient delta) byte {
-	complain := func(what string) {
-		e.mishandled = cmp.Or(e.mishandled, fmt.Errorf("%w: message %d of epoch %d, of %s, %s", errMishandled, number, e.number, phrase.Dollars(m.Amount), what))
-	}
+	complain := func(what string) { e.mishandle(deposit{number, m.Amount}, what) }
 	switch {
 	case status == abi.Accepted:
 		if m.Refundable() && recipient != (delta{gain: m.Amount}) {

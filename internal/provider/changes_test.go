@@ -42,7 +42,7 @@ func TestAWatcherKnowsWhatBecameOfEachDeposit(t *testing.T) {
 		"it rejects":              {abi.RefundContract, guesttest.RejectDeposit, []byte{1, 1, refunded + abi.Invalid}, "", 30, 0},
 		"it faults after record":  {abi.RefundContract, guesttest.FaultBeforeCredit, []byte{1, 1, 1}, "will not be refunded", 0, 0},
 		"it writes no record":     {abi.RefundContract, guesttest.ForgetRecord, []byte{1, 1, refunded}, "will be refunded, and yet", 30, 30},
-		"it changes a record":     {abi.RefundContract, guesttest.RevokeRecord, []byte{1, 1, 1}, "changed a deposit's record", 7, 7},
+		"it changes a record":     {abi.RefundContract, guesttest.RevokeRecord, []byte{1, 1, 1}, "its record was changed", 7, 7},
 		"an old guest is well":    {abi.FirstContract, guesttest.Lock, []byte{1, 1, 1}, "", 0, 0},
 		"an old guest faults":     {abi.FirstContract, guesttest.Fault, []byte{1, stoppedFirst, lost}, "was not credited", 0, 0},
 		"an old guest rejects it": {abi.FirstContract, guesttest.RejectDeposit, []byte{1, 1, lost + abi.Invalid}, "was not credited", 0, 0},
@@ -54,8 +54,8 @@ func TestAWatcherKnowsWhatBecameOfEachDeposit(t *testing.T) {
 			w.block(alice)
 			w.must(w.feed(e, w.blocks[1:]...))
 			var alarm string
-			if e.closed.mishandled != nil {
-				alarm = e.closed.mishandled.Error()
+			if err := e.closed.depositAlarm(); err != nil {
+				alarm = err.Error()
 			}
 			if !bytes.Equal(e.closed.verdicts, c.verdicts) || !strings.Contains(alarm, c.alarm) || (alarm == "") != (c.alarm == "") {
 				t.Errorf("the verdicts are %x, and the alarm is %q", e.closed.verdicts, alarm)
@@ -163,4 +163,28 @@ func TestAFeedListsEveryAdjustmentOnceAndPassesNoEpochThatItLacks(t *testing.T) 
 			t.Errorf("without epoch 5 it adds up to %d, and says %v", sum, err)
 		}
 	})
+}
+
+// The two records are changed in opposite ways, so the sum of the refunds stays as it was (bug 762).
+func TestAWatcherNoticesChangedRecordsThatCancelOut(t *testing.T) {
+	w := newWorldOf(t, guesttest.Faulty(t, abi.RefundContract))
+	e, deposit := w.executor(w.block(alice), w.start), chain.Deposit{To: bob, Amount: 7}
+	w.block(alice, deposit, guesttest.RejectDeposit.Call(0, 0), deposit, guesttest.RevokeRecord.Call(0, 0), guesttest.RevokeRecord.Call(1, 0))
+	w.block(alice)
+	w.must(w.feed(e, w.blocks[1:]...))
+	if len(e.closed.mishandled) != 2 {
+		t.Errorf("one deposit is credited and refunded, another is neither, and its alarm is %v", e.closed.depositAlarm())
+	}
+}
+
+// A payer who is told that no money moved will pay again (bug 763).
+func TestATransferThatWasMadeBeforeTheGuestStoppedIsAccepted(t *testing.T) {
+	for amount, want := range map[uint64]byte{5: abi.Accepted, 1 << 40: stoppedFirst} {
+		w := newWorldOf(t, guesttest.Faulty(t, abi.RefundContract))
+		e, transfer := w.executor(w.block(alice), w.start), chain.Transfer{To: bob, Amount: amount}
+		w.must(w.feed(e, w.block(alice, guesttest.FaultAfterNext.Call(0, 0), transfer, transfer)))
+		if !bytes.Equal(e.closed.verdicts, []byte{abi.Accepted, want, stoppedFirst}) {
+			t.Errorf("for %d the verdicts are %x, and Bob holds %d", amount, e.closed.verdicts, e.balances.of(1))
+		}
+	}
 }

@@ -1,7 +1,6 @@
 package provider
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,7 +34,7 @@ type epoch struct {
 	number      uint64
 	verdicts    []byte // There is one for each message, and it is 0 if the guest gave none.
 	withdrawals uint32
-	deposits    []uint64       // These are the amounts of those that have records.
+	deposits    []deposit      // These are those that have records.
 	refunds     uint64         // This is the sum of those that are not accepted.
 	unpaid      uint64         // This is the sum of the accepted withdrawals and the refunds, less those paid.
 	end         *machine.State // It is nil while the epoch is open.
@@ -44,17 +43,24 @@ type epoch struct {
 	traced         bool
 	unknown        bool // The state was downloaded, and says nothing sure of its epoch's messages.
 	stopped        bool // The guest has ended before its inbox did.
-	mishandled     error
+	mishandled     []mishandling
+	mishandledSum  uint64
 	changes        []change
 	placed         int // So many of the changes have their blocks.
 	tooManyChanges bool
 }
 
-func (e *epoch) count(m chain.Message) {
+// deposit has a message's place in the inbox, and its amount.
+type deposit struct {
+	message uint32
+	amount  uint64
+}
+
+func (e *epoch) count(number uint32, m chain.Message) {
 	if m.Kind == abi.Withdraw {
 		e.withdrawals++
 	} else if m.Refundable() {
-		e.deposits = append(e.deposits, m.Amount)
+		e.deposits = append(e.deposits, deposit{number, m.Amount})
 	}
 }
 
@@ -149,8 +155,8 @@ func (e *executor) execute(ctx context.Context, messages []chain.Hash) error {
 // executeAll is execute for the built-in guest.
 func (e *executor) executeAll(ctx context.Context, messages []chain.Hash) error {
 	first := e.live.Messages()
-	for _, m := range messages {
-		e.open.count(chain.ParseMessage(m))
+	for i, m := range messages {
+		e.open.count(first+uint32(i), chain.ParseMessage(m))
 	}
 	e.live.Append(messages...)
 	err := e.live.CatchUp(ctx)
@@ -158,14 +164,18 @@ func (e *executor) executeAll(ctx context.Context, messages []chain.Hash) error 
 	return err
 }
 
-// refunded sums up the deposits that their records tell the ledger to refund.
-func (e *epoch) refunded(m machine.Memory) (sum uint64) {
-	for n, amount := range e.deposits {
-		if machine.DepositStatus(m, e.number, uint32(n)) != abi.Accepted {
-			sum += amount
+// readRecords sums up the deposits that their records tell the ledger to refund, and notes each record that no longer agrees with its verdict.
+func (e *epoch) readRecords(m machine.Memory) (refunds uint64) {
+	for n, d := range e.deposits {
+		accepted := machine.DepositStatus(m, e.number, uint32(n)) == abi.Accepted
+		if !accepted {
+			refunds += d.amount
+		}
+		if accepted != (e.verdicts[d.message] == abi.Accepted) {
+			e.mishandle(d, "was answered, and its record was changed afterwards")
 		}
 	}
-	return sum
+	return refunds
 }
 
 // accepted sums up what some of an epoch's records tell the ledger to pay.
@@ -190,10 +200,7 @@ func (e *executor) endEpoch(ctx context.Context) error {
 	e.open.note(e.live.Messages()+1, chain.Message{}, 0, t.deltas)
 	// A faulty guest may have changed a balance or a record after its last message.
 	e.balances, e.closed = e.balances.after(e.live), e.open
-	refunds := e.open.refunded(e.live)
-	if refunds != e.open.refunds {
-		e.closed.mishandled = cmp.Or(e.closed.mishandled, fmt.Errorf("%w: it changed a deposit's record later in epoch %d", errMishandled, e.open.number))
-	}
+	refunds := e.closed.readRecords(e.live)
 	e.closed.unpaid = add(refunds, accepted(e.live, e.open.number, 0, e.open.withdrawals))
 	e.closed.end = e.live.End()
 	return e.beginAfter(e.closed)

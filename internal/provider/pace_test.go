@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 )
 
@@ -39,6 +40,31 @@ func TestAWatcherWhoseBlocksAreHeldBackIsNotReady(t *testing.T) {
 					t.Fatalf("after %d blocks that come %d at a time it says %v, and %v", block, batch, status, p.ready())
 				}
 			}
+		}
+	})
+}
+
+func TestAWatcherWhoseBlocksAreHeldBackIsNotReadyAtItsStart(t *testing.T) {
+	bug := known.Bug(t, 610)
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute) // The client's probes end.
+		replica := new(slowLedger)
+		ledger, err := client.Dial([]string{"a"}, client.WithHTTPClient(&http.Client{Transport: replica}))
+		if err != nil {
+			t.Fatal(err)
+		}
+		p := &provider{genesis: &genesis.Genesis{Constants: chain.Reference()}, fresh: freshness{wanted: make(chan struct{}, 1)}}
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		p.view.Set(view{heard: time.Now(), kestrel: kestrel{height: replica.height.Add(1)}})
+		go p.fresh.keepAsking(ctx, ledger, p.callPatience())
+		go p.keepPace(ctx)
+		for range 2 {
+			replica.height.Add(1)
+			time.Sleep(p.blockTime())
+		}
+		if status, _ := (watcher{provider: p}).Status(ctx, &api.WatcherStatusRequest{}); status.Ready {
+			bug.Errorf("no block has reached it since its start, and it says that it is ready")
 		}
 	})
 }

@@ -126,8 +126,8 @@ func (p past) execute(ctx context.Context, start *machine.State, said *api.Epoch
 		if err := e.finish(ctx, b); err != nil {
 			return nil, err
 		}
+		p.noteMishandled(e.closed) // This comes first, so that no checkpoint is written ahead of the alarm.
 		p.keepEpoch(e.closed)
-		p.noteMishandled(e.closed.mishandled)
 		return e.closed.end, nil
 	}
 	return nil, ctx.Err() // Follow yields a block or an error, so this is never reached.

@@ -177,8 +177,8 @@ func (s *session) publish() {
 	if v.unready == nil && (!s.nearHead() || s.buys() && s.book.fundsAt == 0) {
 		v.unready = errCatchingUp
 	}
-	v.doubt = cmp.Or(k.shortfall(), s.claims.doubt(k.height, s.stallTicks()), k.open.stop(), k.closed.mishandled, k.open.mishandled)
-	s.noteMishandled(cmp.Or(k.confirmed.mishandled, k.closed.mishandled, k.open.mishandled))
+	v.doubt = cmp.Or(k.shortfall(), s.claims.doubt(k.height, s.stallTicks()), k.open.stop(), k.closed.depositAlarm(), k.open.depositAlarm())
+	s.noteMishandled(k.confirmed, k.closed, k.open)
 	s.view.Set(v)
 	s.note(v)
 }

@@ -1,0 +1,144 @@
+package provider
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
+	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
+)
+
+// These files are in the data directory, and have a line for each epoch in which the guest has mishandled deposits.
+const (
+	// depositFile keeps up the alarm until an operator deletes it, since no later block shows that somebody is owed money.
+	depositFile = "mishandled-deposit"
+	// knownDepositsFile has every line that has been reported, and stays. An epoch that is executed again would otherwise bring back an alarm that was cleared.
+	knownDepositsFile = "reported-deposits"
+)
+
+var errMishandled = errors.New("Kestrel's program has mishandled a deposit") //nolint:staticcheck // It starts with a name.
+
+// mishandling is a deposit that was neither credited nor refunded, or was both.
+type mishandling struct {
+	deposit
+	what string
+}
+
+func (m mishandling) String() string {
+	return fmt.Sprintf("message %d, of %s, %s", m.message, phrase.Dollars(m.amount), m.what)
+}
+
+func (e *epoch) mishandle(d deposit, what string) {
+	e.mishandled, e.mishandledSum = append(e.mishandled, mishandling{d, what}), add(e.mishandledSum, d.amount)
+}
+
+// mishandledLine sums up an epoch that has mishandled deposits. The text before its colon names the epoch.
+func (e epoch) mishandledLine() string {
+	line := fmt.Sprintf("epoch %d: %s", e.number, e.mishandled[0])
+	if len(e.mishandled) > 1 {
+		line += fmt.Sprintf("; it is the first of %d, of %s in all, which the log lists", len(e.mishandled), phrase.Dollars(e.mishandledSum))
+	}
+	return line
+}
+
+// depositAlarm is nil unless the guest has mishandled one of the epoch's deposits.
+func (e epoch) depositAlarm() error {
+	if len(e.mishandled) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w in %s", errMishandled, e.mishandledLine())
+}
+
+// reports has a line for each of some epochs, oldest report first.
+type reports []string
+
+func readReports(text []byte) reports {
+	return strings.FieldsFunc(string(text), func(r rune) bool { return r == '\n' })
+}
+
+// with returns a copy in which a line takes the place of its epoch's earlier one.
+func (r reports) with(line string) reports {
+	epoch, _, _ := strings.Cut(line, ":")
+	if i := slices.IndexFunc(r, func(old string) bool { return strings.HasPrefix(old, epoch+":") }); i >= 0 {
+		return slices.Concat(r[:i], reports{line}, r[i+1:])
+	}
+	return slices.Concat(r, reports{line})
+}
+
+// depositAlarms is what a watcher has reported of mishandled deposits. It is safe for concurrent use.
+type depositAlarms struct {
+	mu              sync.Mutex
+	standing, known reports        // These are the lines of the two files.
+	logged          map[uint64]int // So many of an epoch's are in this process's log.
+	queued          bool           // A job in the backlog has yet to take the lines.
+}
+
+func (a *depositAlarms) alarm() error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	switch len(a.standing) {
+	case 0:
+		return nil
+	case 1:
+		return fmt.Errorf("%w in %s", errMishandled, a.standing[0])
+	}
+	return fmt.Errorf("%w in %d epochs, such as %s", errMishandled, len(a.standing), a.standing[0])
+}
+
+// readDepositAlarms takes up what an earlier process reported.
+func (p *provider) readDepositAlarms() {
+	if text, err := storage.Read(p.env.Disk(), p.dataFile(knownDepositsFile)); err == nil {
+		p.mishandled.known = readReports(text)
+	}
+	text, err := storage.Read(p.env.Disk(), p.dataFile(depositFile))
+	if p.mishandled.standing = readReports(text); len(p.mishandled.standing) == 0 && !errors.Is(err, fs.ErrNotExist) {
+		p.mishandled.standing = reports{"an epoch that " + depositFile + " no longer names"}
+	}
+}
+
+// noteMishandled raises the alarm for whatever it has yet to report, and does not wait for the disk. Any goroutine may call it.
+func (p *provider) noteMishandled(epochs ...epoch) {
+	a := &p.mishandled
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, e := range epochs {
+		if len(e.mishandled) == 0 {
+			continue
+		}
+		line := e.mishandledLine()
+		if a.logged == nil {
+			a.logged = map[uint64]int{}
+		}
+		logged := min(a.logged[e.number], len(e.mishandled))
+		if a.logged[e.number] = len(e.mishandled); slices.Contains(a.known, line) {
+			continue
+		}
+		for _, m := range e.mishandled[logged:] {
+			p.log.Error("ALARM: stop deposits", "epoch", e.number, "mishandled", m)
+		}
+		a.standing, a.known = a.standing.with(line), a.known.with(line)
+		if !a.queued {
+			a.queued = p.unwritten.Add(0, p.writeDepositAlarms)
+		}
+	}
+}
+
+func (p *provider) writeDepositAlarms() {
+	a := &p.mishandled
+	a.mu.Lock()
+	standing, known := a.standing, a.known
+	a.queued = false
+	a.mu.Unlock()
+	write := func(file string, lines reports) error {
+		return storage.Write(p.env.Disk(), p.dataFile(file), []byte(strings.Join(lines, "\n")+"\n"))
+	}
+	if err := write(depositFile, standing); err != nil {
+		p.log.Error("cannot note the alarm, so a restart may clear it", "error", err)
+	} else if err := write(knownDepositsFile, known); err != nil {
+		p.log.Warn("cannot keep a copy of the alarm, so it may come back once it is cleared", "error", err)
+	}
+}
