@@ -13,4 +13,4 @@ A flood of the uplink then looks like a silent liar, as in [bug 112](bug-112-one
 
 **What is left.** A stored chain with quick blocks on loopback is still taken for a devnet. A lie can beat a distant validator there with or without a beacon. Behind a proxy no interface's counter is watched, unless `seat_interface` names one.
 
-**The tests.** `TestLoopbackDoesNotExcuseARealChainFromNamingABeacon` failed before. One case of `TestReplicasThatShareAnUplinkTickOnlyWhileSomethingBeyondItEchoes` pinned the waiver, and now expects no tick.
+**The tests.** `TestLoopbackDoesNotExcuseARealChainFromNamingABeacon` failed before. One case of `TestReplicasThatShareAnUplinkTickOnlyWhileSomethingBeyondItEchoes` pinned the waiver, and now expects no tick. The clusters of `replica` name the exceptions that loopback used to give them.
