@@ -7,4 +7,4 @@ With the third follower down, the leader had no majority that vouched for relays
 
 **The fix.** There is none for the relays. With the option `hearing` no follower vouches, so this cause goes when they do.
 
-**The test.** There is no steady one, since a seed does not fix Go's scheduler. It showed once in about 75 runs of `TestSearch`. `.ci/long` fails for it. `.ci/run` passes `-allow-stalls`, which should go with this bug.
+**The test.** `TestFailuresThatHaveEndedStopNoTickWhenAThirdFollowerDies` is marked as expected to fail. The search met it once in about 75 runs. A seed does not fix Go's scheduler, so the search is in `.ci/long` alone, where nothing is excused.

@@ -37,10 +37,7 @@ import (
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "the first seed of the search")
 	seedCount = flag.Uint64("seeds", 0, "how many seeds to search; without it, only the long tests search")
-	// allowStalls is for .ci/run, which must not fail by chance. A run does not replay exactly, and a few meet a short
-	// stall of the ticks. It is off by default because that is a bug too. See journal/bug-670-ticks-stop-beside-four-sound-replicas.md.
-	allowStalls = flag.Bool("allow-stalls", false, "log a breach of the rule no_ticks, and do not fail for it")
-	keepIn      = flag.String("keep", "", "a directory in which each seed that fails leaves its record and its log")
+	keepIn    = flag.String("keep", "", "a directory in which each seed that fails leaves its record and its log")
 )
 
 // TestSearch plays drills on whole clusters under a simulated clock, with faults at random, and has the checker judge them.
@@ -153,11 +150,7 @@ func search(t *testing.T, seed uint64, out string) {
 	}
 	if verdict != nil {
 		for _, v := range verdict.Violations {
-			if *allowStalls && v.Rule == check.NoTicks {
-				t.Log(v)
-			} else {
-				t.Error(v)
-			}
+			t.Error(v)
 		}
 		t.Logf("%d faults, %d blocks, %d false claims and %d payouts in %s",
 			w.struck, verdict.Blocks, verdict.FalseClaims, verdict.Paid, time.Since(began).Round(time.Second))

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
@@ -94,6 +95,18 @@ func TestAnOldFailureStopsNoTickWhenTwoOtherFollowersDie(t *testing.T) {
 	d.play(stallTicks, 2, 3)
 	if d.relayable() {
 		t.Error("the last way has failed, and the leader may still tick")
+	}
+}
+
+func TestFailuresThatHaveEndedStopNoTickWhenAThirdFollowerDies(t *testing.T) {
+	bug, d := known.Bug(t, 670), newDuties(1, []ID{2, 3, 4, 5})
+	for _, follower := range []ID{2, 3} {
+		d.tunnelFailed(follower, false)
+		d.play(stallTicks, 2, 3, 4, 5)
+	}
+	d.tunnelFailed(5, false) // Its tunnels break as it dies.
+	if d.play(electionTicks, 2, 3, 4); !d.relayable() {
+		bug.Errorf("four replicas are sound, and the leader may not tick")
 	}
 }
 
