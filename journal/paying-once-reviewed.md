@@ -21,7 +21,7 @@ One thing is as designed, and the runbook did not say it. If the replicas that k
 
 We read the differences in the command's tests, the deleted files `claims_test.go` and `outsiders_test.go` beside their heirs, and the changes to the checker, the outside check and the page's tests.
 A script confirmed that every test which has gone from `cmd/kestrel`, `client`, `internal/ui` and `internal/sys/caller` is named in a journal entry, and that each heir in the command's table exists.
-The deleted unit tests of `wallet`, and `mistakes_test.go`, were checked only in that way.
+The unit tests of `wallet` whose whole files have gone were checked only in that way.
 
 | what was weaker | now |
 |---|---|
