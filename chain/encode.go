@@ -91,6 +91,10 @@ func readFields(r *wire.Reader, kind Kind) Move {
 			m.Path[i] = r.B32()
 		}
 		return m
+	case KindRoll:
+		return readRoll(r)
+	case KindAgreement:
+		return readAgreement(r)
 	}
 	r.FailUnknown("move kind", uint8(kind))
 	return nil

@@ -84,7 +84,7 @@ func DecodeEnvelope(data []byte) (Envelope, Reason) {
 		var read Entry
 		read.readWithOptions(r)
 		switch m := read.Move; {
-		case m == nil, n > 1 && !m.Kind().Game():
+		case m == nil, m.Kind().Leaders(), n > 1 && !m.Kind().Game():
 			return Envelope{}, Malformed
 		case !Fits(m):
 			return Envelope{}, Oversized

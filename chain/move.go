@@ -34,7 +34,7 @@ type Move interface {
 // Kind is the first byte of a move's encoding.
 type Kind uint8
 
-// The users' lane holds the kinds before KindClaim, and the game lane the rest.
+// The users' lane holds the kinds before KindClaim, and the game lane those from there to KindPayPage. The last two are the leader's.
 const (
 	KindPay Kind = iota + 1
 	KindStake
@@ -48,16 +48,22 @@ const (
 	KindSplit
 	KindProve
 	KindPayPage
+	KindRoll
+	KindAgreement
 )
 
 var kindNames = [...]string{
 	"", "pay", "stake", "unstake", "deposit", "transfer", "withdraw", "call", "rekey", "claim", "split", "prove", "pay_page",
+	"roll", "agreement",
 }
 
 func (k Kind) String() string { return kindNames[k] }
 
-// Game reports whether moves of this kind travel in the game lane.
+// Game reports whether moves of this kind serve the game, and so are no user's and have no charge.
 func (k Kind) Game() bool { return k >= KindClaim }
+
+// Leaders reports whether only the leader makes entries of this kind. They take no slot, and no envelope may hold one.
+func (k Kind) Leaders() bool { return k == KindRoll || k == KindAgreement }
 
 // Message reports whether a move of this kind puts a message in the inbox.
 func (k Kind) Message() bool { return k >= KindDeposit && k <= KindCall }

@@ -73,7 +73,7 @@ func pathTicks(c chain.Constants) uint64 { return c.PathMoves() * c.TicksPerMove
 func checkConstants(d *document, c chain.Constants) error {
 	err := c.Validate()
 	if err == nil {
-		err = replica.FitsLog(c)
+		err = replica.CanRun(c)
 	}
 	if err == nil {
 		return nil

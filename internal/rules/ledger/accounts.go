@@ -15,8 +15,8 @@ type accounts struct {
 	founders []chain.Key // those of the genesis; it never changes
 	opened   table[chain.Key]
 	balances table[uint64]
-	// lastFree is the epoch of each account's last free withdrawal. A new account
-	// starts at the epoch before its own, so that it jumps no queue by being new.
+	// lastFree is the period of each account's last free withdrawal. A new account
+	// starts at the period before its own, so that it jumps no queue by being new.
 	lastFree table[uint32]
 
 	// The index takes four bytes a slot, where a map would repeat each key. It is in
@@ -127,9 +127,9 @@ type Account struct {
 	Index   chain.Account
 	Key     chain.Key
 	Balance uint64
-	// Withdrew says that it has used the open epoch's free withdrawal.
+	// Withdrew says that it has used this period's free withdrawal.
 	Withdrew bool
-	// LastFree is the epoch since which it has had no free withdrawal.
+	// LastFree is the period since which it has had no free withdrawal.
 	LastFree uint64
 }
 
@@ -145,7 +145,7 @@ func (l *Ledger) Account(key chain.Key) (Account, bool) {
 // AccountAt finds an account by an index less than Accounts.
 func (l *Ledger) AccountAt(index chain.Account) Account {
 	lastFree := uint64(l.accounts.lastFree.at(int(index)))
-	return Account{index, l.accounts.key(index), l.accounts.balances.at(int(index)), lastFree == l.OpenEpoch(), lastFree}
+	return Account{index, l.accounts.key(index), l.accounts.balances.at(int(index)), lastFree == l.period, lastFree}
 }
 
 // Accounts is how many accounts there are.
@@ -190,7 +190,7 @@ func (d *Draft) pay(m chain.Pay) {
 	}
 	to, exists := l.accounts.find(m.To)
 	if !exists {
-		to = l.accounts.open(m.To, uint32(l.OpenEpoch()-1))
+		to = l.accounts.open(m.To, uint32(l.period-1))
 		d.onUndo(l.accounts.closeNewest)
 	}
 	d.credit(to, m.Amount)

@@ -27,6 +27,8 @@ type view interface {
 	Account(chain.Key) (Account, bool)
 	Accounts() int
 	Seat(chain.Key) (Seat, bool)
+	seatAt(chain.Account) (Seat, bool)
+	Seats() []Seat // a copy
 	seatsTaken() uint64
 	Unbonding(chain.Account) Unbonding
 
@@ -34,13 +36,18 @@ type view interface {
 	OpenEpoch() uint64
 	ConfirmedEpoch() uint64
 	Stage() chain.Stage
+	Period() uint64
 	inboxSteps() uint64
+	stepsDrawn() uint64
 	payee(epoch uint64, number uint32, r chain.Record) chain.Account
 	refundsOf(chain.PayPage) []chain.Refund
 	escrowFor(epoch uint64) uint64
 
 	referee() game.Referee
 	judgeAgrees(chain.Prove) bool
+	oldestClaim(chain.Span) (claim int, ok bool)
+	Endorsement(chain.Span) chain.Endorsement
+	WaryTicks() uint64
 }
 
 // An effect does all that a valid move does. It must run before anything else
@@ -53,12 +60,18 @@ type usage struct {
 	laneMoves, laneBytes uint64 // of the game's moves
 	callSteps            uint64 // the allowances of the calls
 	sales                int
+
+	roll   chain.Roll // It is zero if the block has none.
+	agreed *int       // the claim that the block's agreement is for; no entry may follow that
 }
 
 // check returns the effect of adding a move to a block, or the reason to refuse it.
 func check(v view, used usage, e chain.Entry) (effect, chain.Reason) {
 	if reason := screen(v, e); reason != chain.OK {
 		return nil, reason
+	}
+	if used.agreed != nil {
+		return nil, chain.Busy
 	}
 	if !e.Move.Kind().Game() {
 		return checkUserMove(v, used, e)
@@ -76,6 +89,8 @@ func (l *Ledger) Screen(e chain.Entry) chain.Reason { return screen(l, e) }
 func screen(v view, e chain.Entry) chain.Reason {
 	next := v.Height() + 1
 	switch {
+	case e.Move.Kind().Leaders():
+		return chain.Malformed
 	case !chain.Fits(e.Move):
 		return chain.Oversized
 	case (e.Tip > 0 || !e.Reference.IsZero()) && e.Move.Kind().Game():

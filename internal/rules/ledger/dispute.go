@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/rules/game"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
@@ -14,6 +16,12 @@ type claimed struct {
 
 // referee checks the moves of the game being played. There must be one.
 func (l *Ledger) referee() game.Referee { return l.game }
+
+// oldestClaim finds a claim of the oldest pending epoch. There must be such an epoch.
+func (l *Ledger) oldestClaim(span chain.Span) (claim int, ok bool) {
+	claim = slices.IndexFunc(l.game.Claims(), func(c game.Claim) bool { return c.Span == span })
+	return claim, claim >= 0
+}
 
 // inPlay refuses a move for any epoch but the one being disputed.
 func inPlay(v view, epoch uint64) chain.Reason {

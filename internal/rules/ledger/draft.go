@@ -17,6 +17,7 @@ type Draft struct {
 	used     usage
 	recorded uint64 // for the header
 	noTick   bool   // See WithholdTick.
+	unpaid   bool   // A closed epoch was unpaid when the block began.
 }
 
 // Draft starts the next block.
@@ -24,6 +25,7 @@ func (l *Ledger) Draft() *Draft {
 	open := l.open()
 	d := &Draft{l: l, height: l.head.Height + 1, before: l.counters, recorded: l.RecordedEpoch()}
 	d.outcome = chain.Outcome{Epoch: open.Number, FirstMessage: open.Messages, FirstWithdrawal: open.Withdrawals}
+	d.unpaid = l.PaidEpoch()+1 < open.Number
 	d.remember(open.Number)
 	if l.game != nil {
 		l.game.Begin()
@@ -32,7 +34,7 @@ func (l *Ledger) Draft() *Draft {
 }
 
 // Room is how many more moves the block can hold.
-func (d *Draft) Room() int { return int(d.l.constants.BlockMoves) - len(d.entries) }
+func (d *Draft) Room() int { return int(d.l.constants.BlockMoves - d.used.moves) }
 
 // Size is how many bytes the block's entries take so far.
 func (d *Draft) Size() (bytes int) {
@@ -73,8 +75,8 @@ func (d *Draft) BuildAndUndo(timeMillis int64) *chain.Block {
 	return b
 }
 
-// endBlock ends the block: the clock ticks, a claim may win, unbonded money is
-// returned, a state may be recorded, an epoch may close.
+// endBlock ends the block: the clock ticks, a claim may win, seats may be vacated,
+// unbonded money is returned, a state may be recorded, an epoch may close.
 func (d *Draft) endBlock(timeMillis int64) *chain.Block {
 	l, out := d.l, &d.outcome
 	tick := !d.noTick && !d.LaneFull()
@@ -82,8 +84,16 @@ func (d *Draft) endBlock(timeMillis int64) *chain.Block {
 		out.Game = l.game.EndBlock(tick)
 		if winner, ok := l.game.Winner(); ok {
 			d.confirm(winner)
+		} else if d.used.agreed != nil {
+			d.confirm(*d.used.agreed)
 		}
 	}
+	// The leader listens to the seats only while something is unpaid, so any other tick says nothing of them.
+	var heard uint64
+	if tick && d.unpaid {
+		heard = 1
+	}
+	d.ageSeats(heard)
 	d.returnUnbonded()
 	if d.recorded > l.RecordedEpoch() {
 		d.remember(d.recorded).RecordedAt = d.height
@@ -91,6 +101,7 @@ func (d *Draft) endBlock(timeMillis int64) *chain.Block {
 	if l.mayClose(d.height) {
 		d.close()
 	}
+	d.keepPace()
 	out.Escrow, out.Fees, out.Burnt = l.totals.Escrow, l.totals.Fees, l.totals.Burnt
 	out.Standing = l.Standing()
 

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"cmp"
+
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/rules/game"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
@@ -42,14 +44,16 @@ type Epoch struct {
 }
 
 // DueAt is the last block that the epoch is scheduled to run.
-func (e Epoch) DueAt(c chain.Constants) uint64 { return e.OpenedAt + c.EpochBlocks - 1 }
+func (e Epoch) DueAt(c chain.Constants) uint64 {
+	return e.OpenedAt + cmp.Or(c.CloseBlocks, c.EpochBlocks) - 1
+}
 
 // Epoch finds an epoch that has opened.
 func (l *Ledger) Epoch(number uint64) (Epoch, bool) {
 	if number == 0 || number > l.OpenEpoch() {
 		return Epoch{}, false
 	}
-	e := l.epochs[number-1]
+	e := *l.epoch(number)
 	e.sales, e.spent, e.deposits = nil, nil, nil // or the caller could change the ledger's
 	return e, true
 }
@@ -59,11 +63,22 @@ func (l *Ledger) OpenEpoch() uint64 { return uint64(len(l.epochs)) }
 
 // ConfirmedEpoch is the number of the last confirmed epoch, or 0.
 func (l *Ledger) ConfirmedEpoch() uint64 {
-	if l.game != nil {
-		return l.OpenEpoch() - 2
-	}
-	return l.OpenEpoch() - 1
+	return l.newest(func(e *Epoch) bool { return e.ConfirmedAt > 0 })
 }
+
+// PaidEpoch is the number of the last epoch that is paid in full, or 0.
+func (l *Ledger) PaidEpoch() uint64 { return l.newest(func(e *Epoch) bool { return e.PaidAt > 0 }) }
+
+func (l *Ledger) newest(is func(*Epoch) bool) uint64 {
+	for i := len(l.epochs) - 1; i >= 0; i-- {
+		if is(&l.epochs[i]) {
+			return l.epochs[i].Number
+		}
+	}
+	return 0
+}
+
+func (l *Ledger) epoch(number uint64) *Epoch { return &l.epochs[number-1] }
 
 func (l *Ledger) open() *Epoch { return &l.epochs[len(l.epochs)-1] }
 

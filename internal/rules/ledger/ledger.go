@@ -49,6 +49,7 @@ type counters struct {
 	totals Totals
 	state  chain.StateRoot // the last confirmed end state
 	inbox  inbox
+	pace
 }
 
 // Totals is the money that belongs to no account.
@@ -70,6 +71,7 @@ func New(g *genesis.Genesis, judge Judge) (*Ledger, error) {
 
 		references: newUsedReferences(),
 	}
+	l.pace = l.hourlyPace()
 	for i, a := range g.Accounts {
 		l.accounts.founders[i] = a.Key
 		l.accounts.balances.push(a.Ledger)
@@ -99,7 +101,7 @@ func (l *Ledger) Execute(h chain.Header, entries []chain.Entry) (*chain.Block, e
 	d.Record(h.Recorded)
 	d.noTick = !h.Tick
 	for i, e := range entries {
-		if reason := d.Try(e); reason != chain.OK {
+		if reason := d.replay(e); reason != chain.OK {
 			d.rollBack()
 			return nil, fmt.Errorf("block %d, entry %d: %w", h.Height, i, reason)
 		}
@@ -111,6 +113,14 @@ func (l *Ledger) Execute(h chain.Header, entries []chain.Entry) (*chain.Block, e
 	}
 	d.keep()
 	return ours, nil
+}
+
+// replay adds an entry of a committed block.
+func (d *Draft) replay(e chain.Entry) chain.Reason {
+	if e.Move.Kind().Leaders() {
+		return d.Lead(e.Move)
+	}
+	return d.Try(e)
 }
 
 // ID is the chain's id.

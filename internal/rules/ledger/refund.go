@@ -57,8 +57,6 @@ func isTopUp(v view, m chain.Pay) bool {
 	return m.To == chain.Escrow && open.refunds()
 }
 
-const depositsSection = 2
-
 // depositsSize is the length of the section that writeDeposits writes. A chain whose guests have all had the first contract has none.
 func (l *Ledger) depositsSize() int {
 	if !slices.ContainsFunc(l.epochs, Epoch.refunds) {

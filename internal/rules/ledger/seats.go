@@ -8,19 +8,26 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 )
 
-// Seat is the right to play. It always holds at least a bond, free or locked.
+// Seat is the right to play. It holds at least a bond, free or locked, unless it is leaving.
 //
 // A seat is known by its owner, who is also the sender of its game moves. The playing key only
-// opens the seats' port, to a caller who names the owner. No rule looks a seat up by that key, so
+// opens the seats' port, to a caller who names the owner, and signs endorsements. No rule looks a seat up by that key, so
 // nothing is gained by naming another seat's, and replacing it voids no move that is on its way.
 type Seat struct {
 	Account chain.Account
 	Key     chain.Key // the owner's
 	Playing chain.Key
-	Rekeyed uint64 // the epoch that was open at its last Rekey, or 0
+	Rekeyed uint64 // the period of its last Rekey, or 0
 	Free    uint64 // stake that backs no claim
 	Claims  uint64 // in the game being played; each locks one bond
+
+	// These count ticks in which something was unpaid, and are 0 on an hourly chain.
+	Silent   uint64 // since the last block that did not list it as absent
+	Unbonded uint64 // since it began leaving
 }
+
+// Leaving reports whether the seat holds no bond. It is then asked for no moves, but may still endorse.
+func (s Seat) Leaving(c chain.Constants) bool { return s.Claims == 0 && s.Free < c.Bond }
 
 // Seat finds the seat that a key owns.
 func (l *Ledger) Seat(key chain.Key) (Seat, bool) {
@@ -28,7 +35,11 @@ func (l *Ledger) Seat(key chain.Key) (Seat, bool) {
 	if !ok {
 		return Seat{}, false
 	}
-	seat, ok := l.seats[account]
+	return l.seatAt(account)
+}
+
+func (l *Ledger) seatAt(a chain.Account) (Seat, bool) {
+	seat, ok := l.seats[a]
 	return seat, ok
 }
 
@@ -43,11 +54,11 @@ func (l *Ledger) Seats() []Seat {
 	return slices.SortedFunc(maps.Values(l.seats), func(a, b Seat) int { return cmp.Compare(a.Account, b.Account) })
 }
 
-// putSeat stores a seat, or vacates it if it no longer holds a bond.
+// putSeat stores a seat, or vacates it if it has left. On an hourly chain a seat leaves at once.
 func (d *Draft) putSeat(seat Seat) {
-	seats := d.l.seats
+	seats, c := d.l.seats, d.l.constants
 	rememberEntry(d, seats, seat.Account)
-	if seat.Claims > 0 || seat.Free >= d.l.constants.Bond {
+	if !seat.Leaving(c) || c.Continuous() && seat.Unbonded <= c.Window {
 		seats[seat.Account] = seat
 		return
 	}
@@ -87,7 +98,7 @@ func checkUnstake(v view, t *terms, amount uint64) chain.Reason {
 	return chain.OK
 }
 
-// checkRekey charges no fee for a seat's first in each epoch, so that an owner
+// checkRekey charges no fee for a seat's first in each period, so that an owner
 // with an empty account can still shut out a thief.
 func checkRekey(v view, t *terms, key chain.Key) chain.Reason {
 	switch seat, seated := v.Seat(t.sender.Key); {
@@ -95,7 +106,7 @@ func checkRekey(v view, t *terms, key chain.Key) chain.Reason {
 		return chain.Unbonded
 	case key.SmallOrder():
 		return chain.UnsafeKey
-	case seat.Rekeyed < v.OpenEpoch():
+	case seat.Rekeyed < v.Period():
 		t.fee, t.free = 0, true
 	}
 	return chain.OK
@@ -121,7 +132,7 @@ func (d *Draft) unstake(t terms) {
 
 func (d *Draft) rekey(owner chain.Account, key chain.Key) {
 	seat := d.l.seats[owner]
-	seat.Playing, seat.Rekeyed = key, d.l.OpenEpoch()
+	seat.Playing, seat.Rekeyed = key, d.l.period
 	d.putSeat(seat)
 }
 

@@ -15,7 +15,11 @@ import (
 const snapshotVersion = 5
 
 // The tags of a snapshot's sections.
-const referencesSection = 1
+const (
+	referencesSection = 1
+	depositsSection   = 2
+	paceSection       = 3
+)
 
 // CheckSnapshotVersion returns wire.ErrVersion for a snapshot from a release with another format.
 func CheckSnapshotVersion(snapshot []byte) error {
@@ -71,11 +75,15 @@ func (l *Ledger) Snapshot() []byte {
 	})
 	wire.WriteList(&w, l.epochs, Epoch.write)
 	wire.WriteList(&w, l.claims, func(c claimed, w *wire.Writer) { w.U32(uint32(c.by)); w.B32(c.end) })
+	var continuous wire.Writer
+	if l.constants.Continuous() {
+		continuous.Section(paceSection, l.writePace)
+	}
 	sales, deposits := 0, l.depositsSize()
 	for _, e := range l.epochs {
 		sales += 4 + chain.SaleSize*len(e.sales)
 	}
-	w = append(make(wire.Writer, 0, len(w)+sales+l.accounts.size()+l.applied.size()+4+len(graph)+l.references.size()+deposits), w...)
+	w = append(make(wire.Writer, 0, len(w)+sales+l.accounts.size()+l.applied.size()+4+len(graph)+l.references.size()+deposits+len(continuous)), w...)
 	for _, e := range l.epochs {
 		wire.WriteList(&w, e.sales, chain.WriteSale)
 	}
@@ -88,7 +96,7 @@ func (l *Ledger) Snapshot() []byte {
 	if deposits > 0 {
 		w.Section(depositsSection, l.writeDeposits)
 	}
-	return w
+	return append(w, continuous...)
 }
 
 // SnapshotHead is the header of the block after which a snapshot was taken.
@@ -144,10 +152,12 @@ func (l *Ledger) Load(snapshot []byte) (*Ledger, error) {
 	next.applied = readAppliedMoves(r)
 	graph := r.Bytes()
 	next.references = newUsedReferences()
-	r.Sections(wire.Sections{referencesSection: next.references.read, depositsSection: next.readDeposits})
 	if len(next.epochs) == 0 {
 		r.Fail()
+	} else {
+		next.pace = next.hourlyPace()
 	}
+	r.Sections(wire.Sections{referencesSection: next.references.read, depositsSection: next.readDeposits, paceSection: next.readPace})
 	err := r.Done()
 	if err == nil {
 		err = next.accounts.index()
@@ -201,7 +211,7 @@ func (s Seat) write(w *wire.Writer) {
 }
 
 func readSeat(r *wire.Reader) Seat {
-	return Seat{chain.Account(r.U32()), r.B32(), r.B32(), r.U64(), r.U64(), r.U64()}
+	return Seat{Account: chain.ReadAccount(r), Key: r.B32(), Playing: r.B32(), Rekeyed: r.U64(), Free: r.U64(), Claims: r.U64()}
 }
 
 func (e Epoch) write(w *wire.Writer) {

@@ -17,7 +17,7 @@ type terms struct {
 	amount  uint64         // goes to a recipient, a seat or the escrow
 	fee     uint64         // goes to the fees, and includes the tip
 	staked  uint64         // pays before the balance does: an unstake's amount, or what a stake takes back from unbonding
-	free    bool           // it is the sender's free withdrawal or free rekey of this epoch
+	free    bool           // it is the sender's free withdrawal or free rekey of this period
 	message *chain.Message // for the inbox, if the move has one
 }
 
@@ -65,7 +65,7 @@ func termsOf(v view, e chain.Entry) (terms, chain.Reason) {
 type Estimate struct {
 	// Cost is what it takes from the ledger balance of its sender, or of the provider who buys it.
 	Cost uint64
-	// Free says that it is its sender's free withdrawal, or free rekey, of the open epoch.
+	// Free says that it is its sender's free withdrawal, or free rekey, of this period.
 	Free bool
 }
 

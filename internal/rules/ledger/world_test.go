@@ -58,6 +58,7 @@ type world struct {
 	frozen []frozenAs // before each of the last few blocks
 
 	noRecords bool // otherwise each state is recorded in the block after its confirmation
+	noTicks   bool
 }
 
 type frozenAs struct {
@@ -73,6 +74,11 @@ func newWorld(t testingT, c chain.Constants) *world {
 			{Key: pauper, Kestrel: funds}, {Key: honest}, {Key: liar},
 		},
 		Seats: []genesis.Seat{{Account: 3, Stake: bond}, {Account: 4, Stake: 3 * bond}},
+	}
+	for i, seat := range g.Seats {
+		if c.Continuous() {
+			g.Seats[i].Playing = playing(seat.Account)
+		}
 	}
 	if err := g.Finalize(); err != nil {
 		t.Fatalf("%v", err)
@@ -112,12 +118,20 @@ func (w *world) try(entries ...chain.Entry) (*chain.Block, []chain.Reason) {
 	if !w.noRecords {
 		d.Record(w.ConfirmedEpoch())
 	}
+	if w.noTicks {
+		d.WithholdTick()
+	}
+	leaders := 0 // Those entries take no room.
 	for _, e := range entries {
-		reasons = append(reasons, d.Try(e))
+		if !e.Move.Kind().Leaders() {
+			reasons = append(reasons, d.Try(e))
+		} else if reasons = append(reasons, d.Lead(e.Move)); reasons[len(reasons)-1] == chain.OK {
+			leaders++
+		}
 	}
 	room := d.Room()
 	b := d.BuildAndUndo(0)
-	if room+len(b.Entries) != int(w.Constants().BlockMoves) {
+	if room+len(b.Entries)-leaders != int(w.Constants().BlockMoves) {
 		w.t.Fatalf("with %d moves, block %d had room for %d more", len(b.Entries), b.Height, room)
 	}
 	w.compareLane(entries)

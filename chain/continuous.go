@@ -1,0 +1,39 @@
+package chain
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Continuous reports whether epochs close within blocks, and are confirmed as soon as the seats agree.
+// Otherwise the chain is hourly, and the constants from DormantTicks on are all zero.
+func (c Constants) Continuous() bool { return c.CloseBlocks > 0 }
+
+// ReferenceContinuous returns the reference constants with continuous settlement turned on.
+func ReferenceContinuous() Constants {
+	c := Reference()
+	c.DormantTicks, c.CloseBlocks, c.CarrySteps = 300, 2, 1<<27
+	return c
+}
+
+// StepRate is how many steps each block gives back to the bucket on which messages draw.
+func (c Constants) StepRate() uint64 { return ceilDiv(c.EpochSteps(), c.EpochBlocks) }
+
+// checkContinuous passes any constants whose new ones are all zero.
+func (c Constants) checkContinuous() error {
+	switch {
+	case !c.Continuous() && c.DormantTicks|c.CarrySteps != 0:
+		return errors.New("close_blocks is 0, so the other constants of continuous settlement must be 0 too")
+	case !c.Continuous():
+		return nil
+	case c.CloseBlocks > c.EpochBlocks:
+		return fmt.Errorf("close_blocks is %d; set it to at most epoch_blocks, %d", c.CloseBlocks, c.EpochBlocks)
+	case c.DormantTicks < c.Window:
+		return fmt.Errorf("%w: dormant_ticks is %d, and must be at least window, %d", ErrUnsafe, c.DormantTicks, c.Window)
+	case c.BlockSteps > c.EpochSteps()/4:
+		return fmt.Errorf("block_steps is %d; set it to at most %d, a quarter of a history, or the largest call may never fit", c.BlockSteps, c.EpochSteps()/4)
+	case c.CarrySteps < c.BlockSteps || c.CarrySteps > c.EpochSteps():
+		return fmt.Errorf("carry_steps is %d; set it between block_steps, %d, and %d", c.CarrySteps, c.BlockSteps, c.EpochSteps())
+	}
+	return nil
+}

@@ -1,0 +1,34 @@
+package chain_test
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+func TestContinuousConstantsMustFitTogether(t *testing.T) {
+	if err := chain.ReferenceContinuous().Validate(); err != nil {
+		t.Fatal(err)
+	}
+	for want, spoil := range map[string]func(*chain.Constants){
+		"close_blocks is 0":    func(c *chain.Constants) { c.CloseBlocks = 0 },
+		"close_blocks is 1801": func(c *chain.Constants) { c.CloseBlocks = c.EpochBlocks + 1 },
+		"dormant_ticks is 299": func(c *chain.Constants) { c.DormantTicks = c.Window - 1 },
+		"carry_steps is 1":     func(c *chain.Constants) { c.CarrySteps = 1 },
+		"block_steps is":       func(c *chain.Constants) { c.BlockSteps, c.CarrySteps = 1<<31, 1<<31 },
+	} {
+		c := chain.ReferenceContinuous()
+		if spoil(&c); c.Validate() == nil || !strings.Contains(c.Validate().Error(), want) {
+			t.Errorf("wanted %q, and got %v", want, c.Validate())
+		}
+	}
+}
+
+// Otherwise every stored chain would get another id.
+func TestAnHourlyChainsManifestHasNoNewConstant(t *testing.T) {
+	if text, _ := json.Marshal(chain.Reference()); !strings.HasSuffix(string(text), `"move_lifetime":1000}`) {
+		t.Errorf("it is %s", text)
+	}
+}

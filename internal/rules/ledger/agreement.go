@@ -1,0 +1,136 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+// On a continuous chain a claim is confirmed at once if every seat that is awake has signed it. The
+// honest seat is among those: a seat is dormant only after more ticks of silence than the budgets
+// allow, and any block that does not list it as absent wakes it.
+//
+// The leader adds two entries for this, which take no slot. The roll is its word, as a tick is.
+// The agreement is not, since the rules check its signatures.
+
+// Lead adds a roll or an agreement to the block, or says why not. Try takes neither, so nobody can send one.
+func (d *Draft) Lead(m chain.Move) chain.Reason {
+	apply, reason := checkLeaders(d.l, d.used, m)
+	if reason == chain.OK {
+		apply(d)
+		d.entries = append(d.entries, chain.Entry{Move: m})
+	}
+	return reason
+}
+
+func checkLeaders(v view, used usage, move chain.Move) (effect, chain.Reason) {
+	if v.Constants().Continuous() && used.agreed == nil {
+		switch m := move.(type) {
+		case chain.Roll:
+			return checkRoll(v, used, m)
+		case chain.Agreement:
+			return checkAgreement(v, used, m)
+		}
+	}
+	return nil, chain.Malformed
+}
+
+// checkRoll takes only seats that the last block left, so one that is taken in this block is awake.
+func checkRoll(v view, used usage, m chain.Roll) (effect, chain.Reason) {
+	if used.moves > 0 || used.roll.Height > 0 || m.Height != v.Height()+1 || m.Restored == (len(m.Absent) > 0) {
+		return nil, chain.Malformed
+	}
+	for i, a := range m.Absent {
+		if _, seated := v.seatAt(a); !seated || i > 0 && a <= m.Absent[i-1] {
+			return nil, chain.Malformed
+		}
+	}
+	return func(d *Draft) {
+		d.used.roll = m
+		if m.Restored {
+			d.l.wary = d.l.constants.Window + 1 // This block's own tick is no part of the window.
+		}
+	}, chain.OK
+}
+
+func (u usage) absent(a chain.Account) bool {
+	_, listed := slices.BinarySearch(u.roll.Absent, a)
+	return listed
+}
+
+// Dormant reports whether the seat has been silent for so long that no agreement waits for it, unless the next block wakes it.
+func (s Seat) Dormant(c chain.Constants) bool { return s.Silent > c.DormantTicks }
+
+// Awake lists the seats whose signatures an agreement needs, if it is the draft's next entry.
+func (d *Draft) Awake() []Seat { return awake(d.l, d.used) }
+
+func awake(v view, used usage) []Seat {
+	return slices.DeleteFunc(v.Seats(), func(s Seat) bool { return s.Dormant(v.Constants()) && used.absent(s.Account) })
+}
+
+// WaryTicks is for how many more ticks no agreement is taken, because the ledger was restored.
+func (l *Ledger) WaryTicks() uint64 { return l.wary }
+
+// Endorsement is what the seats must sign to confirm a claim of the oldest pending epoch. There must be one.
+//
+// Its inputs are the ledger's own, and its start is confirmed. So a signature can confirm nothing
+// but what its signer executed, whoever replays it, and whatever its signer took to be confirmed.
+func (l *Ledger) Endorsement(span chain.Span) chain.Endorsement {
+	e := l.epoch(l.ConfirmedEpoch() + 1)
+	return chain.Endorsement{Chain: l.id, Epoch: e.Number, Terms: chain.Hash(l.id), Start: e.Start, Inbox: e.Inbox, Span: span}
+}
+
+// checkAgreement sees the seats and the keys of the block's end, since no entry may follow it.
+func checkAgreement(v view, used usage, m chain.Agreement) (effect, chain.Reason) {
+	switch oldest := v.ConfirmedEpoch() + 1; {
+	case len(m.Signers) == 0:
+		return nil, chain.Malformed
+	case m.Epoch < oldest:
+		return nil, chain.Late
+	case m.Epoch > oldest, oldest == v.OpenEpoch(), v.WaryTicks() > 0:
+		return nil, chain.Early
+	}
+	claim, claimed := v.oldestClaim(m.Span)
+	if !claimed {
+		return nil, chain.UnknownNode
+	}
+	signed := map[chain.Account]bool{}
+	for i, s := range m.Signers {
+		if i > 0 && s.Seat <= m.Signers[i-1].Seat {
+			return nil, chain.Malformed
+		}
+		signed[s.Seat] = true
+	}
+	if slices.ContainsFunc(awake(v, used), func(s Seat) bool { return !signed[s.Account] }) {
+		return nil, chain.Early
+	}
+	statement := v.Endorsement(m.Span)
+	for _, s := range m.Signers {
+		if seat, seated := v.seatAt(s.Seat); !seated || !statement.Verify(seat.Playing, s.Signature) {
+			return nil, chain.BadSignature
+		}
+	}
+	return func(d *Draft) { d.used.agreed = &claim }, chain.OK
+}
+
+// ageSeats ends a block for the seats. heard is 1 if the block is a tick that the budgets cover, and else 0.
+//
+// A seat that is left without a bond stays for a window, and an agreement waits for it as for any other.
+// If it went at once, the last honest seat that is awake could leave just before a dormant one came back.
+func (d *Draft) ageSeats(heard uint64) {
+	l := d.l
+	l.wary -= min(l.wary, heard)
+	for _, was := range l.seats {
+		seat := was
+		seat.Silent, seat.Unbonded = 0, 0
+		if d.used.absent(seat.Account) {
+			seat.Silent = was.Silent + heard
+		}
+		if seat.Leaving(l.constants) {
+			seat.Unbonded = was.Unbonded + heard
+		}
+		if seat != was {
+			d.putSeat(seat)
+		}
+	}
+}

@@ -1,0 +1,64 @@
+package ledger_test
+
+import (
+	"bytes"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+// The world checks conservation, undoing and snapshots along the way.
+func TestRandomMovesOnAContinuousChain(t *testing.T) {
+	for name, c := range map[string]chain.Constants{"early": early()} {
+		t.Run(name, func(t *testing.T) {
+			var paid uint64
+			rapid.Check(t, func(t *rapid.T) { paid = max(paid, playAtRandom(t, c)) })
+			if paid < 4 {
+				t.Errorf("no run paid more than %d epochs", paid)
+			}
+		})
+	}
+}
+
+func playAtRandom(t *rapid.T, c chain.Constants) (paid uint64) {
+	c.Window, c.DormantTicks = 8, 8
+	w := newWorld(t, c)
+	twin, willing := w.fresh(), rapid.IntRange(0, 4).Draw(t, "willing")
+	for range 40 {
+		oneIn := func(n int, what string) bool { return rapid.IntRange(1, n).Draw(t, what) == n }
+		var entries []chain.Entry
+		if !oneIn(20, "heard") {
+			entries = append(entries, w.roll(liarSeat))
+		} else if oneIn(4, "restored") {
+			entries = append(entries, chain.Entry{Move: chain.Roll{Height: w.Height() + 1, Restored: true}})
+		}
+		_, page := randomOutbox(w.PaidEpoch() + 1)
+		entries = append(entries, w.entry(alice, page), w.entry(alice, chain.Transfer{To: bob, Amount: 1}))
+		for range rapid.IntRange(0, 3).Draw(t, "moves") {
+			entries = append(entries, randomEntry(t, w))
+		}
+		if g := w.Game(); g != nil {
+			truth, _ := randomOutbox(g.Epoch())
+			if entries = append(entries, w.entry(honest, truth.claim(g.Epoch()))); oneIn(4, "lie") {
+				entries = append(entries, w.entry(liar, anyStory(byte(w.Height())).claim(g.Epoch())))
+			}
+			if rapid.IntRange(0, 3).Draw(t, "agrees") < willing {
+				entries = append(entries, w.agree(truth, honestSeat, liarSeat))
+			}
+		}
+		if oneIn(10, "restore") {
+			if err := twin.Restore(twin.Snapshot()); err != nil {
+				t.Fatal(err)
+			}
+		}
+		w.noTicks = oneIn(8, "no tick")
+		b, _ := w.try(entries...)
+		read, err := chain.DecodeBlock(b.Encode())
+		if err != nil || read.Verify() != nil || twin.Apply(read) != nil || !bytes.Equal(twin.Snapshot(), w.Snapshot()) {
+			t.Fatalf("the twin differs at block %d: %v", b.Height, err)
+		}
+	}
+	return w.PaidEpoch()
+}
