@@ -59,6 +59,7 @@ type Outcome struct {
 	// Standing is here so that a block's hash vouches for the state and the inboxes
 	// from which a daemon catches up, as well as for the messages that follow them.
 	Standing Standing
+	Progress Progress
 }
 
 // Charge is what a user's move cost. That depends on the ledger as the move found it,
@@ -245,6 +246,7 @@ func (o *Outcome) write(w *wire.Writer) {
 	w.U64(o.Burnt)
 	o.Standing.Write(w)
 	w.Section(refundsSection, o.writeRefunds)
+	w.Section(progressSection, o.Progress.write)
 }
 
 func readOutcome(r *wire.Reader) Outcome {
@@ -265,6 +267,6 @@ func readOutcome(r *wire.Reader) Outcome {
 	}
 	o.Escrow, o.Fees, o.Burnt = r.U64(), r.U64(), r.U64()
 	o.Standing = ReadStanding(r)
-	r.Sections(wire.Sections{refundsSection: o.readRefunds})
+	r.Sections(wire.Sections{refundsSection: o.readRefunds, progressSection: o.Progress.read})
 	return o
 }

@@ -12,17 +12,20 @@ func (c Constants) Continuous() bool { return c.CloseBlocks > 0 }
 // ReferenceContinuous returns the reference constants with continuous settlement turned on.
 func ReferenceContinuous() Constants {
 	c := Reference()
-	c.DormantTicks, c.CloseBlocks, c.CarrySteps = 300, 2, 1<<27
+	c.DormantTicks, c.CloseBlocks, c.CarrySteps, c.RecordEpochs = 300, 2, 1<<27, 256
 	return c
 }
 
 // StepRate is how many steps each block gives back to the bucket on which messages draw.
 func (c Constants) StepRate() uint64 { return ceilDiv(c.EpochSteps(), c.EpochBlocks) }
 
+// maxRecordEpochs bounds the epochs over which each block passes.
+const maxRecordEpochs = 1 << 12
+
 // checkContinuous passes any constants whose new ones are all zero.
 func (c Constants) checkContinuous() error {
 	switch {
-	case !c.Continuous() && c.DormantTicks|c.CarrySteps != 0:
+	case !c.Continuous() && c.DormantTicks|c.CarrySteps|c.RecordEpochs != 0:
 		return errors.New("close_blocks is 0, so the other constants of continuous settlement must be 0 too")
 	case !c.Continuous():
 		return nil
@@ -34,6 +37,8 @@ func (c Constants) checkContinuous() error {
 		return fmt.Errorf("block_steps is %d; set it to at most %d, a quarter of a history, or the largest call may never fit", c.BlockSteps, c.EpochSteps()/4)
 	case c.CarrySteps < c.BlockSteps || c.CarrySteps > c.EpochSteps():
 		return fmt.Errorf("carry_steps is %d; set it between block_steps, %d, and %d", c.CarrySteps, c.BlockSteps, c.EpochSteps())
+	case c.RecordEpochs > maxRecordEpochs:
+		return fmt.Errorf("record_epochs is %d; set it to at most %d", c.RecordEpochs, maxRecordEpochs)
 	}
 	return nil
 }

@@ -16,6 +16,7 @@ func TestContinuousConstantsMustFitTogether(t *testing.T) {
 		"close_blocks is 0":    func(c *chain.Constants) { c.CloseBlocks = 0 },
 		"close_blocks is 1801": func(c *chain.Constants) { c.CloseBlocks = c.EpochBlocks + 1 },
 		"dormant_ticks is 299": func(c *chain.Constants) { c.DormantTicks = c.Window - 1 },
+		"record_epochs is":     func(c *chain.Constants) { c.RecordEpochs = 1 << 13 },
 		"carry_steps is 1":     func(c *chain.Constants) { c.CarrySteps = 1 },
 		"block_steps is":       func(c *chain.Constants) { c.BlockSteps, c.CarrySteps = 1<<31, 1<<31 },
 	} {

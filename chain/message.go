@@ -48,6 +48,7 @@ type Record struct {
 
 // RecordAt reads the i'th record of a page of an epoch's outbox. One that names
 // another epoch is left over from it, and reads as the zero Record, which is unanswered.
+// An epoch is named by its stamp, the seed of its withdrawals, which is its number for the first 2^24.
 func RecordAt(page *Page, i int, epoch uint64) Record {
 	b, le := page[i*abi.RecordSize:], binary.LittleEndian
 	status := uint32(b[0])

@@ -5,6 +5,8 @@ import "github.com/kestrel-bridge/kestrel/internal/rules/wire"
 // Standing says where the epochs stand after a block. It holds every root that
 // a validator or a watcher needs in order to fetch Kestrel's state and catch up:
 // start from State, execute Closed if there is one, and then execute Open.
+//
+// With RecordEpochs, Closed is the oldest epoch that is not recorded, and Progress names those between it and Open.
 type Standing struct {
 	// State is the newest recorded state. It follows the epoch before Closed,
 	// or the epoch before Open while the stage is Resting.

@@ -47,6 +47,7 @@ type constantFlags struct {
 	DormantTicks uint64 `kong:"-"`
 	CloseBlocks  uint64 `kong:"-"`
 	CarrySteps   uint64 `kong:"-"`
+	RecordEpochs uint64 `kong:"-"`
 }
 
 func (c *paramsCmd) Run(context.Context) error {

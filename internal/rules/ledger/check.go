@@ -35,7 +35,9 @@ type view interface {
 	Epoch(number uint64) (Epoch, bool)
 	OpenEpoch() uint64
 	ConfirmedEpoch() uint64
+	PaidEpoch() uint64
 	Stage() chain.Stage
+	unrecorded() load
 	Period() uint64
 	inboxSteps() uint64
 	stepsDrawn() uint64
@@ -59,6 +61,7 @@ type usage struct {
 	moves                uint64
 	laneMoves, laneBytes uint64 // of the game's moves
 	callSteps            uint64 // the allowances of the calls
+	withdrawals          uint64
 	sales                int
 
 	roll   chain.Roll // It is zero if the block has none.

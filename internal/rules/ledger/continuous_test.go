@@ -11,7 +11,7 @@ import (
 
 // The world checks conservation, undoing and snapshots along the way.
 func TestRandomMovesOnAContinuousChain(t *testing.T) {
-	for name, c := range map[string]chain.Constants{"early": early()} {
+	for name, c := range map[string]chain.Constants{"early": early(), "batched": batched()} {
 		t.Run(name, func(t *testing.T) {
 			var paid uint64
 			rapid.Check(t, func(t *rapid.T) { paid = max(paid, playAtRandom(t, c)) })

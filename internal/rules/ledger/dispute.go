@@ -147,9 +147,7 @@ func (d *Draft) confirm(claim int) {
 	e.Span, e.End, e.Claimant = l.game.Claims()[claim].Span, winner.end, l.accounts.key(winner.by)
 	pages := chain.PagesOf(e.Withdrawals, e.Deposits)
 	e.PagesLeft, e.unpaid = uint32(len(pages)), pageSetOf(pages)
-	if e.PagesLeft == 0 {
-		e.PaidAt = d.height
-	}
+	d.endPaid()
 	l.state = e.End
 	d.settleBonds(winner.by)
 	d.outcome.Confirmed = &chain.Confirmation{Epoch: e.Number, Span: e.Span, End: e.End, Claimant: e.Claimant}

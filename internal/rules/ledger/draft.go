@@ -95,15 +95,13 @@ func (d *Draft) endBlock(timeMillis int64) *chain.Block {
 	}
 	d.ageSeats(heard)
 	d.returnUnbonded()
-	if d.recorded > l.RecordedEpoch() {
-		d.remember(d.recorded).RecordedAt = d.height
-	}
+	d.endRecord(tick)
 	if l.mayClose(d.height) {
 		d.close()
 	}
 	d.keepPace()
 	out.Escrow, out.Fees, out.Burnt = l.totals.Escrow, l.totals.Fees, l.totals.Burnt
-	out.Standing = l.Standing()
+	out.Standing, out.Progress = l.Standing(), l.Progress()
 
 	parent := chain.Hash(l.id)
 	if l.head.Height > 0 {
@@ -119,8 +117,8 @@ func (d *Draft) endBlock(timeMillis int64) *chain.Block {
 
 func (d *Draft) onUndo(f func()) { d.undo = append(d.undo, f) }
 
-// rememberEntry makes a change to one account's entry in a map undoable.
-func rememberEntry[V any](d *Draft, m map[chain.Account]V, a chain.Account) {
+// rememberEntry makes a change to one entry of a map undoable.
+func rememberEntry[K comparable, V any](d *Draft, m map[K]V, a K) {
 	old, existed := m[a]
 	d.onUndo(func() {
 		if existed {
@@ -155,6 +153,7 @@ func (d *Draft) keep() {
 	if closed := d.outcome.Closed; closed != nil {
 		l.startGame(*closed)
 	}
+	l.prune()
 	if d.height > l.constants.MoveLifetime {
 		l.applied.forget(d.height - l.constants.MoveLifetime)
 		l.references.forget(d.height - l.constants.MoveLifetime)

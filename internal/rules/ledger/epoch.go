@@ -12,7 +12,7 @@ import (
 type Epoch struct {
 	Number                                  uint64
 	OpenedAt, ClosedAt, ConfirmedAt, PaidAt uint64
-	RecordedAt                              uint64 // of its end state
+	RecordedAt                              uint64 // of its end state, or of a later one
 	Messages, Withdrawals                   uint32
 	Deposits                                uint32 // those that have records
 	Contract                                uint32 // of the guest that executes it
@@ -41,6 +41,10 @@ type Epoch struct {
 	// deposits are those that have records, in their order. They are kept and undone as sales are.
 	deposits []deposit
 	held     uint64 // their sum
+
+	// These are 0 on an hourly chain.
+	steps   uint64 // the sum of its allowances, from the close
+	skipped uint64 // See Stamp.
 }
 
 // DueAt is the last block that the epoch is scheduled to run.
@@ -48,9 +52,9 @@ func (e Epoch) DueAt(c chain.Constants) uint64 {
 	return e.OpenedAt + cmp.Or(c.CloseBlocks, c.EpochBlocks) - 1
 }
 
-// Epoch finds an epoch that has opened.
+// Epoch finds an epoch that has opened, and is not pruned.
 func (l *Ledger) Epoch(number uint64) (Epoch, bool) {
-	if number == 0 || number > l.OpenEpoch() {
+	if number < l.epochs[0].Number || number > l.OpenEpoch() {
 		return Epoch{}, false
 	}
 	e := *l.epoch(number)
@@ -59,7 +63,7 @@ func (l *Ledger) Epoch(number uint64) (Epoch, bool) {
 }
 
 // OpenEpoch is the number of the epoch that takes messages.
-func (l *Ledger) OpenEpoch() uint64 { return uint64(len(l.epochs)) }
+func (l *Ledger) OpenEpoch() uint64 { return l.open().Number }
 
 // ConfirmedEpoch is the number of the last confirmed epoch, or 0.
 func (l *Ledger) ConfirmedEpoch() uint64 {
@@ -78,7 +82,10 @@ func (l *Ledger) newest(is func(*Epoch) bool) uint64 {
 	return 0
 }
 
-func (l *Ledger) epoch(number uint64) *Epoch { return &l.epochs[number-1] }
+func (l *Ledger) epoch(number uint64) *Epoch { return &l.epochs[number-l.epochs[0].Number] }
+
+// after lists the epochs that follow one, the open one included.
+func (l *Ledger) after(number uint64) []Epoch { return l.epochs[number+1-l.epochs[0].Number:] }
 
 func (l *Ledger) open() *Epoch { return &l.epochs[len(l.epochs)-1] }
 
@@ -87,17 +94,22 @@ func (l *Ledger) disputed() *Epoch { return &l.epochs[len(l.epochs)-2] }
 
 // remember makes changes to an epoch's fields undoable, and returns it.
 func (d *Draft) remember(number uint64) *Epoch {
-	l, old := d.l, d.l.epochs[number-1]
-	d.onUndo(func() { l.epochs[number-1] = old })
-	return &l.epochs[number-1]
+	l, old := d.l, *d.l.epoch(number)
+	d.onUndo(func() { *l.epoch(number) = old })
+	return l.epoch(number)
 }
 
-// mayClose lets an epoch close only once the one before it is done with. So nobody
-// builds on a false claim, and nobody needs an older epoch while a game runs.
+// mayClose lets an epoch close only once the one before it is confirmed, so nobody builds on
+// a false claim. Beyond that only the count of epochs holds it up, and never what they hold.
 func (l *Ledger) mayClose(height uint64) bool {
-	open := l.open()
-	due := height >= open.DueAt(l.constants) || l.constants.NearlyFull(open.Messages)
-	return due && open.Messages > 0 && l.Stage() == chain.Resting
+	c, open, closed := l.constants, l.open(), l.OpenEpoch()-1
+	switch due := height >= open.DueAt(c) || c.NearlyFull(open.Messages); {
+	case !due || open.Messages == 0:
+		return false
+	case l.drains():
+		return l.RecordedEpoch() == closed
+	}
+	return l.ConfirmedEpoch() == closed && closed-l.PaidEpoch() < chain.MaxUnpaid && closed-l.RecordedEpoch() < 2*c.RecordEpochs
 }
 
 func (d *Draft) close() {
@@ -106,9 +118,14 @@ func (d *Draft) close() {
 	d.outcome.Closed = &chain.Close{
 		Epoch: e.Number, Start: e.Start, Inbox: e.Inbox, Messages: e.Messages, Withdrawals: e.Withdrawals,
 	}
+	if l.constants.Continuous() {
+		e.steps = l.inbox.steps
+	}
+	next := Epoch{Number: e.Number + 1, OpenedAt: d.height + 1, Contract: l.program.Contract}
+	next.skipped = l.stampAfter(e.Stamp()) - next.Number
 	epochs := l.epochs
 	d.onUndo(func() { l.epochs = epochs })
-	l.epochs = append(l.epochs, Epoch{Number: e.Number + 1, OpenedAt: d.height + 1, Contract: l.program.Contract})
+	l.epochs = append(l.epochs, next)
 	l.inbox = inbox{}
 }
 

@@ -50,12 +50,16 @@ func (w *world) checkEpochs(b *chain.Block) {
 	for _, l := range []*ledger.Ledger{w.Ledger, restored} {
 		for number := range uint64(len(w.epochs)) + 3 {
 			var want toldEpoch
-			if number > 0 && number <= uint64(len(w.epochs)) {
+			pruned := w.Constants().RecordEpochs > 0 && number < w.OldestKept()
+			if number > 0 && number <= uint64(len(w.epochs)) && !pruned {
 				want = w.epochs[number-1]
 			}
 			got, ok := l.Epoch(number)
 			if live, _ := w.Epoch(number); !reflect.DeepEqual(got, live) {
 				w.t.Fatalf("after block %d a snapshot gives\n%+v, and not\n%+v", b.Height, got, live)
+			}
+			if number > 1 && want.Number > 0 && w.epochs[number-2].PaidAt == 0 {
+				want.unpaid = nil // Its pages wait their turn.
 			}
 			if ok != (want.Number > 0) || !sameExportedFields(got, want.Epoch) || !slices.Equal(l.UnpaidPages(number), want.payable(b.Outcome.Escrow-w.depositedAfter(number))) {
 				w.t.Fatalf("after block %d the ledger has\n%+v, and the blocks tell\n%+v", b.Height, got, want)
@@ -160,12 +164,12 @@ func (w *world) tell(b *chain.Block) {
 			e.unpaid = append(e.unpaid, (abi.FirstDepositRecord+first)/abi.PageRecords)
 		}
 	}
-	if b.Recorded > 0 {
-		epoch(b.Recorded).RecordedAt = cmp.Or(epoch(b.Recorded).RecordedAt, b.Height)
+	for i := range w.epochs[:b.Recorded] {
+		w.epochs[i].RecordedAt = cmp.Or(w.epochs[i].RecordedAt, b.Height)
 	}
 	for i := range w.epochs {
 		e := &w.epochs[i]
-		if e.PagesLeft = uint32(len(e.unpaid)); e.ConfirmedAt > 0 && e.PagesLeft == 0 {
+		if e.PagesLeft = uint32(len(e.unpaid)); e.ConfirmedAt > 0 && e.PagesLeft == 0 && (i == 0 || w.epochs[i-1].PaidAt > 0) {
 			e.PaidAt = cmp.Or(e.PaidAt, b.Height)
 		}
 	}

@@ -52,3 +52,15 @@ func (l *Ledger) CheckInvariants() error {
 	}
 	return nil
 }
+
+// SetStamp gives the open epoch a stamp, as if many epochs had passed.
+func (l *Ledger) SetStamp(stamp uint64) { l.open().skipped = stamp - l.OpenEpoch() }
+
+// Held is how many epochs the ledger has room for in memory.
+func (l *Ledger) Held() int { return cap(l.epochs) }
+
+// Fill counts so many more withdrawals and other messages in the open epoch, as if earlier blocks had admitted them.
+func (l *Ledger) Fill(withdrawals, others uint32) {
+	l.open().Withdrawals += withdrawals
+	l.open().Messages += withdrawals + others
+}

@@ -34,12 +34,13 @@ type Ledger struct {
 	accounts  *accounts
 	seats     map[chain.Account]Seat
 	unbonding map[chain.Account]Unbonding
-	epochs    []Epoch // all of them; the last is open
+	epochs    []Epoch // all that are not pruned; the last is open
 	game      *game.Game
 	claims    []claimed // in the order of the game's; one that a block has made never changes
 	applied   appliedMoves
 
 	references usedReferences
+	stamps     map[uint32][]uint32 // those on each page of the outbox when it was last paid; no list ever changes
 }
 
 // counters is the part of the state that a draft saves by copying.
@@ -50,6 +51,7 @@ type counters struct {
 	state  chain.StateRoot // the last confirmed end state
 	inbox  inbox
 	pace
+	backlog load // of the closed epochs that are not recorded
 }
 
 // Totals is the money that belongs to no account.
@@ -70,6 +72,7 @@ func New(g *genesis.Genesis, judge Judge) (*Ledger, error) {
 		applied:   newAppliedMoves(),
 
 		references: newUsedReferences(),
+		stamps:     map[uint32][]uint32{},
 	}
 	l.pace = l.hourlyPace()
 	for i, a := range g.Accounts {

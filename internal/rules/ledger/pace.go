@@ -8,10 +8,17 @@ type pace struct {
 	periodAge uint64 // in blocks
 	drawn     uint64 // the steps that are missing from a full bucket
 	wary      uint64 // See WaryTicks.
+
+	target     uint64 // See TargetEpoch.
+	previous   uint64 // the epoch that was recorded before the newest
+	keeping    uint64 // Its state is kept for so many more ticks.
+	firstNoted uint64 // Earlier epochs were hourly, and their stamps may be on any page.
 }
 
 // hourlyPace is the pace of a ledger that has only ever been hourly.
-func (l *Ledger) hourlyPace() pace { return pace{period: l.OpenEpoch()} }
+func (l *Ledger) hourlyPace() pace {
+	return pace{period: l.OpenEpoch(), target: l.PaidEpoch(), firstNoted: l.OpenEpoch()}
+}
 
 // Period counts the chances for a free withdrawal and a free rekey. On an hourly chain it is the open epoch.
 // On a continuous one it rises every EpochBlocks, or there would be hundreds of times as many.
@@ -20,6 +27,7 @@ func (l *Ledger) Period() uint64 { return l.period }
 // keepPace ends a block, after any close.
 func (d *Draft) keepPace() {
 	l, c := d.l, d.l.constants
+	l.sumBacklog()
 	if !c.Continuous() {
 		l.pace = l.hourlyPace()
 		return
@@ -30,22 +38,37 @@ func (d *Draft) keepPace() {
 	}
 }
 
-func (p *pace) fields() []*uint64 { return []*uint64{&p.period, &p.periodAge, &p.drawn, &p.wary} }
+func (p *pace) paceFields() []*uint64 {
+	return []*uint64{&p.period, &p.periodAge, &p.drawn, &p.wary, &p.target, &p.previous, &p.keeping, &p.firstNoted}
+}
+
+func (e *Epoch) paceFields() []*uint64 { return []*uint64{&e.steps, &e.skipped} }
 
 func (s *Seat) paceFields() []*uint64 { return []*uint64{&s.Silent, &s.Unbonded} }
 
 func (l *Ledger) writePace(w *wire.Writer) {
-	writeFields(w, l.pace.fields())
+	writeFields(w, l.paceFields())
 	for _, seat := range l.Seats() {
 		writeFields(w, seat.paceFields())
 	}
+	for i := range l.epochs {
+		writeFields(w, l.epochs[i].paceFields())
+	}
+	l.writeStamps(w)
 }
 
 func (l *Ledger) readPace(r *wire.Reader) {
-	readFields(r, l.pace.fields())
+	readFields(r, l.paceFields())
 	for _, seat := range l.Seats() {
 		readFields(r, seat.paceFields())
 		l.seats[seat.Account] = seat
+	}
+	for i := range l.epochs {
+		readFields(r, l.epochs[i].paceFields())
+	}
+	l.readStamps(r)
+	if l.target < l.RecordedEpoch() || l.target > l.PaidEpoch() || l.previous > l.RecordedEpoch() {
+		r.Fail()
 	}
 }
 

@@ -61,19 +61,22 @@ func (l *Ledger) UnpaidPages(epoch uint64) []uint32 {
 	return pages
 }
 
-// Shortfall is how much the escrow lacks to pay the last confirmed epoch, as far as
-// its pages have been proved. No later epoch closes until that one is paid.
+// Shortfall is how much the escrow lacks to pay the oldest unpaid epoch, as far as
+// its pages have been proved. No later epoch is paid until that one is.
 func (l *Ledger) Shortfall() uint64 {
-	e, _ := l.Epoch(l.ConfirmedEpoch())
+	e := l.epoch(l.PaidEpoch() + 1)
 	return e.Unfunded - min(e.Unfunded, l.escrowFor(e.Number))
 }
 
 // canPay makes the checks of a page that need only its number.
 func canPay(v view, epoch uint64, number uint32) chain.Reason {
-	switch e, _ := v.Epoch(epoch); {
+	switch e, kept := v.Epoch(epoch); {
 	case epoch == 0:
 		return chain.Malformed
-	case e.ConfirmedAt == 0:
+	case !kept && epoch <= v.PaidEpoch():
+		return chain.Duplicate
+	case e.ConfirmedAt == 0, epoch > v.PaidEpoch()+1:
+		// Later pages would take each top-up ahead of an unfunded one, and a record could drop the state that proves it.
 		return chain.Early
 	case !e.hasPage(number):
 		// Memory past the epoch's own records still holds older epochs' records.
@@ -140,6 +143,7 @@ func checkPayout(v view, m chain.PayPage) (effect, chain.Reason) {
 		d.l.totals.Escrow -= sum
 		d.outcome.Refunds = append(d.outcome.Refunds, refunds...)
 		d.outcome.Payouts = append(d.outcome.Payouts, payouts...)
+		d.notePage(m)
 		d.markPaid(m.Epoch, m.Number, sum)
 	}, chain.OK
 }
@@ -153,7 +157,7 @@ func payoutsOf(v view, m chain.PayPage) []chain.Payout {
 	first := m.Number * abi.PageRecords
 	payouts := make([]chain.Payout, min(abi.PageRecords, e.Withdrawals-first))
 	for i := range payouts {
-		record := chain.RecordAt(m.Page, i, e.Number)
+		record := chain.RecordAt(m.Page, i, e.Stamp())
 		if record.Status == abi.Accepted && uint32(record.To) >= e.accounts {
 			record.Status = abi.Invalid
 		}
@@ -170,7 +174,14 @@ func (d *Draft) markPaid(epoch uint64, number uint32, sum uint64) {
 	}
 	e.unpaid = e.unpaid.without(number)
 	e.PagesLeft--
-	if e.PagesLeft == 0 {
+	d.endPaid()
+}
+
+// endPaid marks as paid each confirmed epoch that has no page left, nor an unpaid epoch before it.
+func (d *Draft) endPaid() {
+	l := d.l
+	for number := l.PaidEpoch() + 1; number <= l.ConfirmedEpoch() && l.epoch(number).PagesLeft == 0; number++ {
+		e := d.remember(number)
 		e.PaidAt, e.unpaid, e.sales, e.spent = d.height, "", nil, nil
 		e.deposits, e.held = nil, 0
 	}

@@ -127,10 +127,10 @@ func (e *Epoch) addSpending(s chain.Sale) {
 	e.spent[s.Buyer] += s.Price
 }
 
-// Exposure is what an account has paid for withdrawals of the open epoch and the one
-// before it, unless that has been paid in full. So a provider need remember nothing.
+// Exposure is what an account has paid for withdrawals of all the epochs that
+// are not paid in full, the open one included. So a provider need remember nothing.
 func (l *Ledger) Exposure(a chain.Account) (sum uint64) {
-	for _, e := range l.epochs[max(len(l.epochs)-2, 0):] {
+	for _, e := range l.after(l.PaidEpoch()) {
 		sum = saturatingAdd(sum, e.spent[a])
 	}
 	return sum
@@ -140,7 +140,7 @@ func (l *Ledger) Exposure(a chain.Account) (sum uint64) {
 // if the record is the withdrawal that it bought. A guest that keeps its contract
 // writes no other, and one that does not must not redirect a stranger's money.
 func (l *Ledger) payee(epoch uint64, number uint32, r chain.Record) chain.Account {
-	sales := l.epochs[epoch-1].sales
+	sales := l.epoch(epoch).sales
 	i, sold := slices.BinarySearchFunc(sales, number, func(s chain.Sale, number uint32) int { return cmp.Compare(s.Number, number) })
 	if sold && r.Status == abi.Accepted && r.To == sales[i].To && r.Amount == sales[i].Amount {
 		return sales[i].Buyer

@@ -4,34 +4,132 @@ import (
 	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
 )
 
-// A validator that loses its disk needs the state at which the disputed epoch
-// starts, and a replay from the genesis soon outlasts the absence budget. So
-// the replicas keep each confirmed state, and the ledger records it once a
-// majority of them has it on disk. The next epoch does not close until then, so
-// every game starts from a recorded state. The genesis counts as recorded.
+// A validator that loses its disk needs a state from which to execute the disputed
+// epoch, and a replay from the genesis soon outlasts the absence budget. So the ledger
+// names a confirmed state as its target, and records it once a majority of the replicas
+// has it on disk. The genesis counts as recorded.
 //
-// A state is recorded only once its epoch is paid. Whoever starts from the recorded
+// All that follows the recorded state is never more than one hourly epoch may hold. On an hourly
+// chain every epoch is a target, and the next does not close until it is recorded. With
+// RecordEpochs only some are, and no close waits for an upload, but admission slows down.
+//
+// A state is a target only once its epoch is paid. Whoever starts from the recorded
 // state can therefore prove every page that is still to be paid.
 //
 // What is on the replicas' disks is no part of this state machine, so the
 // record is the leader's word in a block's header. There is no move for it.
 
-// Record has the block record the state after an epoch. It does nothing unless
-// that epoch waits for its record, having been paid by an earlier block.
+// Record has the block record the state after an epoch. It does nothing unless an earlier
+// block made that epoch the target, and the state before the recorded one has been let go.
 func (d *Draft) Record(epoch uint64) {
-	e, _ := d.l.Epoch(epoch)
-	if e.Stage() == chain.Recording && e.PaidAt < d.height {
+	if epoch == d.before.target && d.before.keeping == 0 {
 		d.recorded = epoch
 	}
 }
 
 // RecordedEpoch is the newest epoch whose end state is recorded, or 0 for the genesis.
-func (l *Ledger) RecordedEpoch() uint64 { return l.head.Recorded }
+func (l *Ledger) RecordedEpoch() uint64 {
+	return l.newest(func(e *Epoch) bool { return e.RecordedAt > 0 })
+}
 
-// KeptStates lists the epochs whose end states the replicas keep: the newest that
-// is recorded, unless that is the genesis, and then the one confirmed since, if any.
-func (l *Ledger) KeptStates() []Epoch {
-	return slices.Clone(l.epochs[max(l.RecordedEpoch(), 1)-1 : l.ConfirmedEpoch()])
+// TargetEpoch is the epoch whose end state is to be recorded next. If there is none, it is RecordedEpoch.
+func (l *Ledger) TargetEpoch() uint64 { return l.target }
+
+// drains reports whether the open epoch may close only once all before it are paid and recorded.
+func (l *Ledger) drains() bool { return l.constants.RecordEpochs == 0 }
+
+// endRecord makes the block's record, and then may name a new target. A download of the state
+// that was recorded before may be under way, so that state is kept for a window of any ticks.
+func (d *Draft) endRecord(tick bool) {
+	l, c, was := d.l, d.l.constants, d.before.head.Recorded
+	if tick && l.keeping > 0 {
+		l.keeping--
+	}
+	for number := was + 1; number <= d.recorded; number++ {
+		d.remember(number).RecordedAt = d.height
+	}
+	if d.recorded > was && c.RecordEpochs > 0 {
+		l.previous, l.keeping = was, c.Window
+	}
+	if l.target > d.recorded {
+		return
+	}
+	paid := l.PaidEpoch()
+	ready := l.loadOf(d.recorded+1, paid)
+	if l.drains() || paid-d.recorded >= c.RecordEpochs || ready.bytes >= chain.MaxUnrecordedBytes/4 || ready.steps >= c.EpochSteps()/4 {
+		l.target = paid
+	}
+}
+
+// OldestKept is the epoch from whose end state a node may still be catching up.
+// The replicas keep that state, and the inboxes of all later epochs.
+func (l *Ledger) OldestKept() uint64 {
+	if l.keeping > 0 {
+		return l.previous
+	}
+	return l.RecordedEpoch()
+}
+
+// KeptStates lists the epochs whose end states the replicas keep, apart from the genesis: OldestKept, the recorded
+// one and the target. Where the newest confirmed epoch is sure to be the next target, it is listed already.
+func (l *Ledger) KeptStates() (kept []Epoch) {
+	next := l.target
+	if l.drains() && next == l.RecordedEpoch() {
+		next = l.ConfirmedEpoch()
+	}
+	for _, number := range slices.Compact([]uint64{l.OldestKept(), l.RecordedEpoch(), next}) {
+		if e, ok := l.Epoch(number); ok {
+			kept = append(kept, e)
+		}
+	}
+	return kept
+}
+
+// prune forgets the epochs that no rule and no download needs. An hourly chain keeps them all, as its snapshots always have.
+func (l *Ledger) prune() {
+	if first := l.epochs[0].Number; l.constants.RecordEpochs > 0 && l.OldestKept() > first {
+		l.epochs = l.epochs[l.OldestKept()-first:]
+	}
+}
+
+// load is what a validator without a disk must fetch and execute.
+type load struct{ bytes, steps uint64 }
+
+func (l *Ledger) loadOf(first, last uint64) (sum load) {
+	for number := first; number <= last; number++ {
+		e := l.epoch(number)
+		sum.bytes += chain.PackedSize(abi.Withdraw)*uint64(e.Withdrawals) + chain.PackedSize(abi.Transfer)*uint64(e.Messages-e.Withdrawals)
+		sum.steps += e.steps
+	}
+	return sum
+}
+
+// sumBacklog follows any close or record.
+func (l *Ledger) sumBacklog() { l.backlog = l.loadOf(l.RecordedEpoch()+1, l.OpenEpoch()-1) }
+
+// unrecorded is the load of all that follows the recorded state, the open epoch included.
+func (l *Ledger) unrecorded() load {
+	return load{l.backlog.bytes + l.loadOf(l.OpenEpoch(), l.OpenEpoch()).bytes, l.backlog.steps + l.inbox.steps}
+}
+
+// guard narrows the room for a message, so that a validator without a disk can always catch up in time. The last
+// quarter is for each block's reserved withdrawals alone. A guard at the close would hold up what is saved already.
+func guard(v view, block usage, kind uint32, r room) room {
+	c, used, size := v.Constants(), v.unrecorded(), chain.PackedSize(kind)
+	within := func(bytes, steps uint64) uint64 {
+		return min(left(bytes, used.bytes)/size, left(steps, used.steps)/abi.BasicAllowance)
+	}
+	commonSteps := c.EpochSteps() / 4 * 3
+	places := within(chain.MaxUnrecordedBytes/4*3, commonSteps)
+	if kind == abi.Withdraw {
+		reserved := left(c.BlockReserve()/abi.BasicAllowance, block.withdrawals)
+		places = max(places, min(reserved, within(chain.MaxUnrecordedBytes, c.EpochSteps())))
+	} else {
+		r.steps = min(r.steps, left(commonSteps, used.steps))
+	}
+	r.places = min(r.places, places)
+	return r
 }

@@ -31,9 +31,10 @@ func (e *Epoch) addDeposit(d deposit) {
 
 // refundsOf lists the deposits on a page that their records do not accept.
 func (l *Ledger) refundsOf(m chain.PayPage) (refunds []chain.Refund) {
-	rest := l.epochs[m.Epoch-1].deposits[(m.Number-chain.FirstDepositPage)*abi.PageRecords:]
+	e := l.epoch(m.Epoch)
+	rest := e.deposits[(m.Number-chain.FirstDepositPage)*abi.PageRecords:]
 	for i, d := range rest[:min(len(rest), abi.PageRecords)] {
-		if status := chain.RecordAt(m.Page, i, m.Epoch).Status; status != abi.Accepted {
+		if status := chain.RecordAt(m.Page, i, e.Stamp()).Status; status != abi.Accepted {
 			refunds = append(refunds, chain.Refund{Epoch: m.Epoch, Message: d.message, Status: status, Payee: d.from, Amount: d.amount})
 		}
 	}
@@ -44,7 +45,7 @@ func (l *Ledger) refundsOf(m chain.PayPage) (refunds []chain.Refund) {
 // be refunded, so they are not part of it. A guest that makes no money never needs them.
 func (l *Ledger) escrowFor(epoch uint64) uint64 {
 	escrow := l.totals.Escrow
-	for _, later := range l.epochs[epoch:] {
+	for _, later := range l.after(epoch) {
 		escrow -= later.held
 	}
 	return escrow
@@ -54,7 +55,7 @@ func (l *Ledger) escrowFor(epoch uint64) uint64 {
 // place in the inbox, which may have filled while the shortfall kept the open epoch from closing.
 func isTopUp(v view, m chain.Pay) bool {
 	open, _ := v.Epoch(v.OpenEpoch())
-	return m.To == chain.Escrow && open.refunds()
+	return m.To == chain.Escrow && (open.refunds() || v.Constants().Continuous())
 }
 
 // depositsSize is the length of the section that writeDeposits writes. A chain whose guests have all had the first contract has none.

@@ -36,9 +36,10 @@ type Frozen struct {
 // Freeze is called between two blocks. It shares with the ledger all that will never
 // change, and the chunks of the accounts, which the ledger copies before it changes them.
 func (l *Ledger) Freeze() Frozen {
-	// An epoch closes only once the one before it is paid and recorded.
-	settled := max(len(l.epochs)-2, 0)
+	// An epoch never changes once it is recorded.
+	settled := len(l.epochs) - len(l.after(l.RecordedEpoch()))
 	c := *l
+	c.stamps = maps.Clone(l.stamps)
 	c.accounts, c.applied = l.accounts.freeze(), appliedMoves{blocks: maps.Clone(l.applied.blocks)}
 	c.references = usedReferences{blocks: maps.Clone(l.references.blocks)}
 	c.epochs, c.seats, c.unbonding = slices.Clone(l.epochs[settled:]), maps.Clone(l.seats), maps.Clone(l.unbonding)
@@ -152,9 +153,11 @@ func (l *Ledger) Load(snapshot []byte) (*Ledger, error) {
 	next.applied = readAppliedMoves(r)
 	graph := r.Bytes()
 	next.references = newUsedReferences()
-	if len(next.epochs) == 0 {
+	next.stamps = map[uint32][]uint32{}
+	if !inOrder(next.epochs) {
 		r.Fail()
-	} else {
+	}
+	if len(next.epochs) > 0 {
 		next.pace = next.hourlyPace()
 	}
 	r.Sections(wire.Sections{referencesSection: next.references.read, depositsSection: next.readDeposits, paceSection: next.readPace})
@@ -169,7 +172,22 @@ func (l *Ledger) Load(snapshot []byte) (*Ledger, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading a ledger snapshot: %w", err)
 	}
+	next.sumBacklog()
 	return next, nil
+}
+
+// inOrder reports whether epochs are numbered without a gap, from the first or from a recorded one up to one that is open.
+func inOrder(epochs []Epoch) bool {
+	for i, e := range epochs {
+		if e.Number == 0 || e.Number != epochs[0].Number+uint64(i) {
+			return false
+		}
+	}
+	if len(epochs) == 0 {
+		return false
+	}
+	first, open := epochs[0], epochs[len(epochs)-1]
+	return (first.Number == 1 || first.RecordedAt > 0 && first.PaidAt > 0) && open.ClosedAt|open.ConfirmedAt|open.PaidAt|open.RecordedAt == 0
 }
 
 func writeCounters(w *wire.Writer, c *counters) {

@@ -57,7 +57,7 @@ type world struct {
 
 	frozen []frozenAs // before each of the last few blocks
 
-	noRecords bool // otherwise each state is recorded in the block after its confirmation
+	noRecords bool // otherwise each state is recorded as soon as it may be
 	noTicks   bool
 }
 
@@ -116,7 +116,7 @@ func (w *world) try(entries ...chain.Entry) (*chain.Block, []chain.Reason) {
 	var reasons []chain.Reason
 	d := w.Draft()
 	if !w.noRecords {
-		d.Record(w.ConfirmedEpoch())
+		d.Record(w.TargetEpoch())
 	}
 	if w.noTicks {
 		d.WithholdTick()

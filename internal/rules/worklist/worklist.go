@@ -32,7 +32,7 @@ func (g *Game) Root(span chain.Span) chain.Node {
 	return chain.Node{Epoch: g.Epoch, Height: g.Inputs.Bits, Base: g.Inputs.Start.Base(), Span: span}
 }
 
-// Payout is an epoch that is confirmed and not yet paid.
+// Payout is the oldest epoch that is confirmed and not yet paid. Epochs are paid strictly in order.
 type Payout struct {
 	Epoch uint64
 	End   chain.StateRoot
@@ -54,8 +54,7 @@ func Of(l *ledger.Ledger) *List {
 			list.Seats = append(list.Seats, Seat{s.Key, s.Playing, s.CanBack(l.Constants())})
 		}
 	}
-	if l.Stage() == chain.Paying {
-		e, _ := l.Epoch(l.ConfirmedEpoch())
+	if e, _ := l.Epoch(l.PaidEpoch() + 1); e.Stage() == chain.Paying {
 		list.Payouts = []Payout{{e.Number, e.End, l.UnpaidPages(e.Number)}}
 	}
 	return list
