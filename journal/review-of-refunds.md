@@ -1,6 +1,6 @@
 # A review of the refunds, the feeds and the auditor, by someone who wrote none of them
 
-It found bugs [760](bug-760-a-skipped-record-made-money.md) and [761 to 764](bug-761-a-cent-hid-the-lost-deposits.md). None is in the ledger's rules.
+It found bugs [760](bug-760-a-skipped-record-made-money.md), [761 to 764](bug-761-a-cent-hid-the-lost-deposits.md) and [765](bug-765-a-full-page-was-too-long.md). None is in the ledger's rules.
 
 ## The tests that changed
 
@@ -17,8 +17,15 @@ Each was read against its earlier form. The tables are in [refunds](refunds.md) 
 | the heir of bug 390's mark | It has the same thief, and the same check that the alarm ends. It also wants no move sent. |
 | the marks of bugs 563 and 579 | Their assertions are the same, and now count. |
 | `TestTheClaimFileOfAnEarlierReleaseIsRead` | It was right to delete it. `a70a977` has no such file, and `1bacc1fe` writes two records for each claim. |
-| bug 650 | It had no test. `TestARestartedWatcherTakesNoVerdictFromAStoppedGuestsState` is one. |
+| bug 650 | It had no test. `TestARestartedWatcherTakesNoVerdictFromAStoppedGuestsState` is one, and fails without the fix. |
 | bug 610 | A part was open with no mark. It has one now. |
+
+## What held, on real processes
+
+- One account made 1,300 deposits over two epochs, with one rejection and a fault among them, and then a top-up. 601 were refunded. The escrow, both balances and the feed in either order agreed to the cent.
+- A chain that `1bacc1fe` had run with a swap in C, through a fault of that guest, opened in this release. Its feed added up once the watcher had executed it again.
+- `scenarios/latecomers.toml`, whose liars send unbonded moves, kept every promise under the stricter checker.
+- Of 55 edits to `refundsOf`, `escrowFor`, `isTopUp`, `refunds`, `addDeposit` and `hasPage` that compile, the tests caught 53. One of the others changes nothing, and the last now has a test. The encodings and `checkPayout` were not mutated.
 
 ## What held, by reading
 

@@ -119,6 +119,8 @@ function checkEncodes({ input, name }: DescMethod, request: object) {
 const PATIENCE_MS = 4000;
 /** Anyone can run a watcher or a provider. This is far more bytes than a quote, a balance or a verdict takes. */
 const MAX_STRANGERS_ANSWER = 16 << 10;
+/** This is far more than a watcher's feed of 100 events takes. */
+const MAX_FEED_ANSWER = 1 << 20;
 
 const KEPT_VERDICTS = 1000;
 
@@ -134,6 +136,7 @@ export class Client {
 
   readonly #replicas: Failover;
   readonly #watchers: Rpc<typeof Watcher>[];
+  readonly #feeds: Rpc<typeof Watcher>[];
   readonly #providers: Known[];
   readonly #confirmed = new Map<string, VerdictResponse>(); // so that a page that is read again costs the watchers little
   #chain: string | undefined;
@@ -143,6 +146,7 @@ export class Client {
     fetch = naming(() => this.#chain, fetch);
     this.#replicas = new Failover(replicas, fetch, inOrder);
     this.#watchers = watchers.map((address) => dial(Watcher, address, fetch, MAX_STRANGERS_ANSWER));
+    this.#feeds = watchers.map((address) => dial(Watcher, address, fetch, MAX_FEED_ANSWER));
     this.#providers = providers.map((address) => ({ address, rpc: dial(Provider, address, fetch, MAX_STRANGERS_ANSWER) }));
     this.#chain = chain === undefined ? undefined : hashText(chain);
     const queries = Ledger.methods.map((method) => method.localName).filter((name) => !['submit', 'follow', 'replica'].includes(name));
@@ -409,7 +413,7 @@ export class Client {
     const feed = await this.ledger.feed(query, options);
     if (feed.customGuest && this.#watchers.length > 0) {
       const same = { ...query, cursor: query.cursor || (query.newestFirst ? String(feed.height) : '') };
-      const asked = this.#watchers.map((watcher) => watcher.feed(same, { signal: options.signal, timeoutMs: PATIENCE_MS }));
+      const asked = this.#feeds.map((watcher) => watcher.feed(same, { signal: options.signal, timeoutMs: PATIENCE_MS }));
       try {
         return addChanges(feed, same, await Promise.all(asked));
       } catch (error) {

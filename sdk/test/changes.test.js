@@ -1,7 +1,8 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 
-import { EventKind } from '@kestrel-bridge/client';
+import { create, toBinary } from '@bufbuild/protobuf';
+import { Client, EventKind, FeedResponseSchema } from '@kestrel-bridge/client';
 import { addChanges } from '../dist/feed.js';
 
 const payment = { cursor: '3-0', kind: EventKind.PAYMENT, move: {}, received: 5n, sent: 0n };
@@ -32,4 +33,15 @@ test('it passes nothing that a watcher disputes or leaves out', () => {
   assert.throws(() => addChanges(ledger, { cursor: '' }, [page('9', spent, gift), page('9', spent)]), /disagree/);
   assert.throws(() => addChanges(ledger, { cursor: '' }, [page('9', gift)]), /no verdict/);
   assert.throws(() => addChanges(ledger, { cursor: '2' }, [page('2')]), /does not go on/);
+});
+
+test('it reads a watcher’s full page, and not one without end (bug 765)', async () => {
+  const read = (why) => {
+    const events = Array.from({ length: 100 }, (_, i) => ({ ...spent, cursor: `4-${i}`, verdict: { accepted: true, why } }));
+    const body = toBinary(FeedResponseSchema, create(FeedResponseSchema, { cursor: '9', customGuest: true, events }));
+    const fetch = async () => new Response(body, { headers: { 'content-type': 'application/proto' } });
+    return new Client({ replicas: ['127.0.0.1:1'], watchers: ['127.0.0.1:2'], fetch }).feed({ key: '' });
+  };
+  assert.equal((await read('x'.repeat(1000))).events.length, 100);
+  await assert.rejects(read('x'.repeat(11_000)), /too long/);
 });

@@ -28,3 +28,10 @@ func TestASetOfPagesTakesABitForEach(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLastPageOfWithdrawalsIsNotOneOfDeposits(t *testing.T) {
+	full := Epoch{Withdrawals: chain.MaxEpochMessages}
+	if !full.hasPage(chain.FirstDepositPage-1) || full.hasPage(chain.FirstDepositPage) {
+		t.Error("an epoch that is full of withdrawals has the wrong pages")
+	}
+}
