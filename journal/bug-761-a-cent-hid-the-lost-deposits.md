@@ -25,5 +25,5 @@ A call, or a transfer that stopped half-way, is still "unanswered", and only the
 ## Bug 764: no command could cover a shortfall under contract 0
 
 Such a chain, which includes every stored one, has no top-up, so the runbook says to cover a shortfall with a deposit. But a shortfall is an alarm, and `kestrel deposit` signed nothing during one. So payouts stayed stopped.
-`--force` now sends the deposit, and prints the alarms. That also gives users a way past an alarm that a stranger renews for a cent. To allow top-ups on those chains was rejected, since it would change their rules.
+`--despite-alarm` now sends the deposit, and prints the alarms. It was `--force` at first, which broke the test of bug 603: a script that passes that for overdrafts must still be refused. That also gives users a way past an alarm that a stranger renews for a cent. To allow top-ups on those chains was rejected, since it would change their rules.
 `TestAForcedDepositCoversTheShortfallOfAGuestWithNoRefunds` failed before.

@@ -10,6 +10,9 @@ import (
 type depositCmd struct {
 	Amount uint64     `arg:"" type:"amount" help:"In dollars, such as 25.00."`
 	To     *chain.Key `placeholder:"ADDRESS" env:"-" help:"Whom to credit in Kestrel, if not yourself."`
+	// DespiteAlarm covers a shortfall on a chain without top-ups. It is off by default because the deposit may be lost, and is apart
+	// from --force so that no script passes it by habit. See journal/bug-761-a-cent-hid-the-lost-deposits.md.
+	DespiteAlarm bool `env:"-" help:"Deposit though an alarm stands, as to cover a shortfall. The money may be lost."`
 	alarmFlags
 	signFlags
 }
@@ -23,5 +26,6 @@ func (c *depositCmd) Run(ctx context.Context, w *wallet.Wallet) error {
 	if err != nil {
 		return err
 	}
+	w.DespiteAlarm = c.DespiteAlarm
 	return w.Deposit(ctx, chain.Deposit{To: to, Amount: c.Amount}, providers)
 }

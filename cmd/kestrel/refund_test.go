@@ -270,7 +270,7 @@ func TestAForcedDepositCoversTheShortfallOfAGuestWithNoRefunds(t *testing.T) {
 	epoch := c.send(c.user, chain.Withdraw{To: chain.KeyOf(c.user), Amount: status.Escrow + 40_00}).Message.Epoch
 	c.run(`until kestrel status --json | jq -e '.alarm // "" | contains("$40.00")'; do sleep 0.1; done`)
 	c.fail("kestrel deposit 40", "nothing was deposited")
-	c.run("kestrel deposit 40 --force 2>&1", "ALARM")
+	c.run("kestrel deposit 40 --despite-alarm 2>&1", "ALARM")
 	c.awaitRecord(int(epoch))
 	if after, err := c.ledger.Status(c.ctx); err != nil || after.Escrow != 0 || after.Alarm != "" {
 		t.Errorf("the chain stands at %v: %v", after, err)

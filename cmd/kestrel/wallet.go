@@ -69,7 +69,7 @@ type signFlags struct {
 
 	// Force keeps a lying watcher from holding anyone's money. It is off by default because an overdraft spends the epoch's free
 	// withdrawal, and a lost seat may be taken. Turn it on when the warning is wrong. See journal/bug-614-small-slips-of-the-command.md.
-	Force bool `env:"-" help:"Send it though a watcher calls it an overdraft, an alarm stands, or it gives up your seat."`
+	Force bool `env:"-" help:"Send it though a watcher calls it an overdraft, or it gives up your seat."`
 }
 
 // reference is never given empty. A shell variable that is not set would otherwise take its protection away in silence.

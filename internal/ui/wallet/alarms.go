@@ -12,7 +12,7 @@ import (
 
 const trialLine = "Trial    this chain is a trial; use it only for play money"
 
-// RefuseDuringAlarm fails while the ledger, a watcher or a provider has an alarm, and with Force only tells of it. A watcher that
+// RefuseDuringAlarm fails while the ledger, a watcher or a provider has an alarm, and with DespiteAlarm only tells of it. A watcher that
 // does not answer only gets a note, or anyone who could flood it could stop all deposits.
 func (w *Wallet) RefuseDuringAlarm(ctx context.Context, providers ...*client.Watcher) error {
 	status, err := w.status(ctx)
@@ -20,7 +20,7 @@ func (w *Wallet) RefuseDuringAlarm(ctx context.Context, providers ...*client.Wat
 		return err
 	}
 	alarms := w.alarms(ctx, status, providers)
-	if err := alarms.Err(); err != nil && !w.Force {
+	if err := alarms.Err(); err != nil && !w.DespiteAlarm {
 		return fmt.Errorf("nothing was deposited, since the money could be lost while %w", err)
 	}
 	w.noteAlarms(alarms)
