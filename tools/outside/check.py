@@ -1,6 +1,6 @@
 """One run: found a chain, play its users and its faults, and keep the record. `run` starts this in namespaces of its own."""
 import argparse, json, os, random, signal, subprocess, sys, time, traceback
-from cluster import ACCOUNTS, CONSTANTS, PATH_MOVES, RETENTION_S, Cluster, allowed_delay, listed, sh
+from cluster import ACCOUNTS, CONSTANTS, PATH_MOVES, RETENTION_S, Cluster, allowed_delay, listed, sh, succeeds
 from faults import FIRST_THEMES, LATEST_THEMES, THEMES, Faults, until
 from record import Record
 from users import Users, spawn
@@ -20,20 +20,33 @@ def deal(seed, half, rest):
     return random.Random(seed).sample(themes, len(themes))
 
 
+def found(c):
+    """Nothing begins on empty disks until the authority says so, though the chain is a trial."""
+    def gates(): return [c.record.call(node, 'Ledger/Replica').get('gate_open') for node in c.replicas]
+    until(lambda: None not in gates(), 30)
+    sh('bin/kestrel key new stranger.key')
+    c.record.event('refused', what='found by a stranger', done=succeeds('found', '--authority-key=stranger.key', '--timeout=3s'))
+    c.record.event('refused', what='init of an unsafe chain that is no trial', done=succeeds('init', '--dir=unsafe', '--replicas', listed(c.replicas), '--set=block_time=400ms'))
+    time.sleep(1)
+    c.record.event('refused', what='a gate opened before the founding', done=any(gates()))
+    sh('bin/kestrel found --authority-key cluster/authority.key')
+
+
 def play(c, args):
     record = c.record = Record('record.jsonl', 'ca.pem')
     u, rng = Users(c), random.Random(args.seed)
     faults = Faults(c, u)
     for node in c.replicas + c.executors + c.validators[:not args.control]:
         node.start()
-    sh('bin/kestrel found --authority-key cluster/authority.key')
+    found(c)
     u.watch()
     if not until(lambda: u.height > 0, 30):
         sys.exit('the chain did not start: see logs/')
-    record.event('chain', seed=args.seed, control=args.control, path_moves=PATH_MOVES, bound=allowed_delay(u.status), constants=u.status['constants'],
+    record.event('chain', seed=args.seed, control=args.control, picky=c.picky, began=time.time() - record.now(), path_moves=PATH_MOVES, bound=allowed_delay(u.status), constants=u.status['constants'],
                  stated_bound=u.status['dispute_bound'], retention={n.name: RETENTION_S for n in c.pruning}, capital=u.ask('Ledger/Account', {'key': u.provider.address})['account']['balance'])
     tools = []
-    if not args.control:
+    modelled = not args.control and not c.picky  # `kestrel load` and `kestrel check` assume the built-in guest.
+    if modelled:
         tools.append(tool('load', 'bin/kestrel', 'load', '--genesis=cluster/genesis', '--record=lab', f'--seed={args.seed}', f'--accounts={ACCOUNTS}', '--epochs=100',
                           '--withdrawals=' + ','.join(['200'] * 100), '--trace-steps=' + ','.join(['3000000'] * 100),
                           '--zipf=1.1', '--overdraft=0.1', '--replay=0.05', '--bad-signature=0.02', '--collect-twice=0.1',
@@ -48,6 +61,8 @@ def play(c, args):
             break
         faults.play(theme, random.Random(rng.random()), args.control)
     u.sending = False
+    if c.picky and until(lambda: not any(t.is_alive() for t in u.senders), 60):
+        u.stop_the_guest()
     if not args.control:  # Every machine loses its power. The last epoch then has no liars, and for a while no validator.
         time.sleep(2)
         faults.hold('power', [n for n in c.nodes if n.wanted], 1)
@@ -64,7 +79,7 @@ def play(c, args):
     for p in tools:
         p.send_signal(signal.SIGINT)
         until(lambda: p.poll() is not None, 15) or p.kill()
-    if not args.control:
+    if modelled:
         checked = subprocess.run(['bin/kestrel', 'check', 'lab', '--json'], capture_output=True, text=True)
         open('logs/kestrel-check.json', 'w').write(checked.stdout + checked.stderr)
         report = json.loads(checked.stdout or '{}')
@@ -81,16 +96,18 @@ if __name__ == '__main__':
     parser = argparse.ArgumentParser()
     parser.add_argument('--seed', type=int, default=1)
     # --themes, --half and --rest choose a share of the themes, so that several chains can play side by side, or one theme again.
+    # --picky is for refunds, adjustments and alarms, and is off because `kestrel check` cannot judge that guest.
     # --control shows that the check can fail, and is off because a lie must then win. The script run sets each where it is needed.
     # No gain was measured. journal/changed-tests.md reviews how the chains and the control are run.
     parser.add_argument('--themes', help='play these, in this order: ' + ', '.join(THEMES))
     parser.add_argument('--half', action='store_true', help='play half of the first themes')
     parser.add_argument('--rest', action='store_true', help='play the themes that neither half has')
     parser.add_argument('--control', action='store_true', help='run no honest validator')
+    parser.add_argument('--picky', action='store_true', help='run the guest in testdata/picky.c, which refuses some deposits, and is stopped in the end')
     args = parser.parse_args()
     for s in signal.SIGTERM, signal.SIGINT, signal.SIGHUP:  # A shell's background job ignores SIGINT, and so would every command that this starts.
         signal.signal(s, signal.default_int_handler)
-    cluster = Cluster(args.seed)
+    cluster = Cluster(args.seed, args.picky)
     try:
         play(cluster, args)
     except BaseException:

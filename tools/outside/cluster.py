@@ -131,12 +131,14 @@ class Node:
 
 
 class Cluster:
-    def __init__(self, seed):
+    def __init__(self, seed, picky=False):
         os.makedirs('logs')
+        if picky:
+            sh(f'riscv64-unknown-elf-gcc -march=rv64im -mabi=lp64 -mno-relax -O2 -ffreestanding -nostdlib -s -o picky.elf {HERE}/testdata/picky.c')
         sh('mkdir ram && mount -t tmpfs ram ram && ip link set lo up && ip route add local 10.78.0.0/15 dev lo')  # users, and then strangers
         sh('sysctl -w net.ipv4.ip_forward=1 net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.default.rp_filter=0')
         sh('nft add table ip cuts')
-        self.seed, self.serial, self.record = seed, itertools.count(100), None
+        self.seed, self.picky, self.serial, self.record = seed, picky, itertools.count(100), None
         numbers = itertools.count(1)
         self.replicas, self.validators, self.watchers, self.providers = (
             [Node(self, f'{kind}{i + 1}', next(numbers), port) for i in range(count)]
@@ -146,7 +148,7 @@ class Cluster:
         self.executors = self.watchers + self.providers
         sh(f'''bin/kestrel init --trial --replicas {listed(self.replicas)} --validators {listed(self.validators[:1])} --watchers {listed(self.watchers)} \
             --providers {listed(self.providers[:2])} --seed {seed} --accounts {ACCOUNTS} --dishonest {LIARS} '''
-           + ' '.join(f'--set {k}={v}' for k, v in CONSTANTS.items()))
+           + '--guest picky.elf ' * picky + ' '.join(f'--set {k}={v}' for k, v in CONSTANTS.items()))
         self.genesis = json.load(open('cluster/genesis/genesis.json'))
         # The second validator has the first's key, and the third provider the second's. Init can issue no certificate for those later.
         for twin, model in (self.validators[1], self.validators[0]), (self.providers[2], self.providers[1]):
@@ -197,5 +199,6 @@ class Cluster:
                 node.process.kill()
 
 
+def succeeds(*command): return subprocess.run(['bin/kestrel', *map(str, command)], capture_output=True).returncode == 0
 def listed(nodes): return ','.join(n.address for n in nodes)
 def both_ways(these, those): return [p for a in these for b in those if a is not b for p in ((a, b), (b, a))]

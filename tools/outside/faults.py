@@ -3,7 +3,7 @@
 Each fault is a generator that does the harm, yields, and undoes it. They stay within the documents' assumptions:
 at most two replicas' disks are spoilt at a time, and the honest side is away for less than its budget."""
 import contextlib, glob, json, os, random, re, shutil, signal, subprocess, sys, threading, time
-from cluster import CONSTANTS, HERE, LIARS, allowed_delay, both_ways, sh
+from cluster import CONSTANTS, HERE, LIARS, allowed_delay, both_ways, sh, succeeds
 from page import pay_by_page
 from users import spawn
 
@@ -19,9 +19,6 @@ def until(holds, seconds):
             return again
         time.sleep(0.1)
     return holds()
-
-
-def succeeds(*command): return subprocess.run(['bin/kestrel', *map(str, command)], capture_output=True).returncode == 0
 
 
 class Faults:
@@ -587,9 +584,12 @@ class Faults:
         self.mend()
 
     def lose_all(self, replicas, _, heir, backup):
-        def stay_shut():
+        def stay_shut(*commands):
             self.record.event('gates_must_be_shut')
+            tries = [spawn(lambda c: self.record.event('refused', what=' '.join(c), done=succeeds(*c, '--timeout=3s')), c) for c in commands]
             time.sleep(5)
+            for thread in tries:
+                thread.join()
             self.record.event('gates_may_open')
         for thread in [spawn(n.stop, signal.SIGTERM) for n in replicas]:
             thread.join()
@@ -598,11 +598,11 @@ class Faults:
             shutil.rmtree(node.data)
         for node in replicas:
             node.start()
-        stay_shut()
+        stay_shut(['found', '--authority-key=cluster/authority.key'])
         heir.stop()
         sh(f'rm -rf {heir.data}; cp -a {backup} {heir.data}')
         heir.start()
-        stay_shut()
+        stay_shut(['recover', '--authority-key=cluster/authority.key'], ['recover', '--yes', '--authority-key=stranger.key'])
         if not until(lambda: 'run kestrel recover' in self.users.views[heir.name].get('why', ''), 20):
             raise RuntimeError('the gate does not ask for the authority')
         sh('bin/kestrel recover --yes --authority-key cluster/authority.key')
@@ -755,6 +755,40 @@ class Faults:
         self.mend()
         yield
 
+    # Parts from memory, a clock that stops, and blocks that nobody has
+
+    def theme_only_a_bad_disk(self):
+        """The validator is wiped, and reaches only one follower, whose disk hangs or is slow throughout."""
+        follower = self.rng.choice([n for n in self.c.replicas if n is not self.users.leader()])
+        with self.only_through([follower]), self.fault(self.rng.choice(['hang_reads', 'hang_writes', 'slow_disk']), follower):
+            self.strike('wipe')
+            began = self.users.height
+            ready = until(lambda: self.users.call(self.validator, 'Watcher/Status').get('ready'), 60)
+            self.record.event('recovered', ready=bool(ready), blocks=self.users.height - began)
+            yield
+        self.mend()
+
+    def theme_no_ticks(self):
+        """For 45 blocks the replicas lose each other's probes, so no block is a tick. Meanwhile the chain is founded a second time, which must change nothing."""
+        until(lambda: self.reached(WINDOW // 5), 150)
+        with self.fault('no_probes', []):
+            sh('bin/kestrel found --authority-key cluster/authority.key')
+            time.sleep(45 * self.block)
+        yield
+
+    def no_probes(self, _): yield from self.drop(both_ways(self.c.replicas, self.c.replicas), 'udp dport 7701')
+
+    def theme_gap(self):
+        """Two replicas are wiped together: those that keep everything, if they are two. The blocks that the others have pruned are then gone."""
+        keepers = [n for n in self.c.replicas if n not in self.c.pruning]
+        first, second = keepers if len(keepers) == 2 else self.rng.sample(self.c.replicas, 2)
+        until(lambda: self.reached(5), 150)
+        until(lambda: all(self.users.views[n.name].get('disk', {}).get('floor', 0) > 1 for n in self.c.pruning), 30)
+        with self.fault('wipe', first):
+            self.hold('wipe', second, 1)
+        self.mend()
+        yield
+
 
 # For each theme: the promise that keeps a lie's timer short, when the liars start, how they move, and whether volleys hit the replicas meanwhile.
 THEMES = dict(
@@ -771,10 +805,11 @@ THEMES |= dict(
     heartbeats_only=('P51', 'soonest', 'trickle', False), peer_flood=('P62', 'soonest', 'trickle', False), public_flood=('P62', 'soonest', 'trickle', False),
     forged=('P55', 'soonest', 'trickle', False), backup=('P7', 'soonest', 'at_once', False), hung_log=('P52', 'soonest', 'trickle', False),
     page=('P51', 'soonest', 'at_once', False))
-LATEST_THEMES = dict(  # Four short chains play these: see `run`.
+LATEST_THEMES = dict(  # The short chains play these: see `run`.
     unreached=('P55', 'soonest', 'trickle', False), slow_relay=('P55', 'soonest', 'trickle', False), jam=('P8', 'soonest', 'trickle', False),
     far_followers=('P55', 'soonest', 'trickle', False), slow_follower=('P55', 'soonest', 'trickle', False), swallowed=('P55', 'soonest', 'trickle', False),
     seats_flood=('P62', 'soonest', 'trickle', False), restore_unseen=('P7', 'soonest', 'at_once', False), halted_rekey=('P51', 'soonest', 'trickle', False),
     stale_followers=('P55', 'soonest', 'trickle', False), lone_follower=('P55', 'soonest', 'trickle', False),
-    uncalled_follower=('P55', 'soonest', 'trickle', False), second_hand=('P55', 'soonest', 'trickle', False))
+    uncalled_follower=('P55', 'soonest', 'trickle', False), second_hand=('P55', 'soonest', 'trickle', False),
+    only_a_bad_disk=('P53', 'soonest', 'on_fault', False), no_ticks=('P51', 'soonest', 'trickle', False), gap=('P51', 'soonest', 'trickle', False))
 THEMES |= LATEST_THEMES

@@ -2,7 +2,7 @@
 
 It shares nothing with the bridge. From the orders that the record shows as saved it works out every verdict
 and every balance at every height, and compares each answer with those."""
-import argparse, bisect, collections, datetime, itertools, json, math, multiprocessing, sys
+import argparse, bisect, collections, datetime, itertools, json, math, multiprocessing, re, statistics, sys
 
 QUERIES = {'Ledger/' + m for m in 'Status Account Epoch Game Move Withdrawals Feed Rates'.split()}
 QUOTE_FAILED = {'bad_quote', 'stale_quote', 'provider_dry', 'uncovered'}
@@ -12,8 +12,9 @@ SECOND_MODEL = dict(false_claim='P1', true_refuted='P1', wrong_payout='P2', paid
                     conservation='P14', deadline='P3', wrong_refusal='P25', lost='P16', paid_twice='P17', applied_twice='P17', fork='P18 P40',
                     unbonded_move='P11', late_move='P12', illegal_move='P13', refusal_applied='P13', stale_read='P20', wrong_read='P21')
 BACKUP_EXCUSES = 'lacks what the backup needs', 'leaves out some of the replica', 'nothing shows that its chain continues'  # from the runbook
-CROWD_TIP = 5
+CROWD_TIP, STOPPING_AMOUNT = 5, 666_666
 STALL_S, MEND_S = 8, 45  # what "within seconds" is taken to mean, for a new leader and for five sound replicas
+LIKELY_BLOCKS = 25  # what "likely" is taken to mean: half of all expected heights are this near
 
 
 class Steps:
@@ -36,6 +37,10 @@ def rising(pairs):
     return Steps(changes)
 
 
+def clock(time): return datetime.datetime.fromisoformat(time).timestamp()
+def kind_of(call): return 'by reference' if 'reference' in call['ask'] else call['call']
+
+
 class Judge:
     def __init__(self, lines):
         self.tested, self.broken, self.figures = collections.Counter(), collections.defaultdict(list), {}
@@ -44,7 +49,7 @@ class Judge:
             if 'event' in line:
                 self.events[line['event']].append(line)
             else:
-                (self.failed if 'error' in line['got'] else self.calls)[line['call']].append(line)
+                (self.failed if 'error' in line['got'] else self.calls)[kind_of(line)].append(line)
         self.chain, self.cast = self.events['chain'][0], self.events['cast'][0]
         self.constants, self.block = self.chain['constants'], self.chain['constants']['block_time_ns'] / 1e9
         self.promised = self.constants['window'] + self.chain['bound']
@@ -53,7 +58,8 @@ class Judge:
         self.heard = rising((c['t'], c['got']['height']) for m in QUERIES | {'Ledger/Submit', 'Ledger/Replica'} for c in self.calls[m])
         self.epochs = {e['number']: e for c in sorted(self.calls['Ledger/Epoch'], key=lambda c: c['got']['height']) if (e := c['got'].get('epoch'))}
         for step in (self.receipts, self.replay, self.moves, self.sales, self.balances, self.feeds, self.histories, self.freshness, self.pruning,
-                     self.games, self.waits, self.bids, self.stalls, self.nodes, self.streams, self.readiness, self.other_clients):
+                     self.games, self.waits, self.bids, self.stalls, self.nodes, self.streams, self.readiness, self.other_clients,
+                     self.references, self.commands, self.kept, self.refunds, self.alarms, self.forecasts, self.operators):
             step()
 
     def must(self, rule, held, *evidence):
@@ -76,13 +82,15 @@ class Judge:
         for c in self.calls['Ledger/Move']:
             o, move = self.orders[c['ask']['id']], c['got'].get('move')
             if move and not o.get('move', {}).get('withdrawal', {}).get('settled'):
-                o.update(move=move, height=o['height'] or move['saved'])
+                o.update(move=move, height=o['height'] or move['saved'], refunded=o.get('refunded') or move.get('refund', {}).get('at', 0))
         for c in self.calls['Ledger/Submit']:
             r = c['receipt'] = (c['got']['receipts'] or [dict(reason=c['got']['refusal'], height=0)])[0]
             o, flaw, reason = self.orders.get(c['ask']['id']), c['ask'].get('flaw'), r['reason']
             if flaw:
                 promise = dict(unbonded='P11', expired='P12', late='P12', paid_page='P15', forged_page='P15').get(flaw, 'P13')
                 self.must(f'{promise} refused: {flaw}', not r['height'] and reason in REFUSED_AS.get(flaw, {flaw}) | {'busy', 'expired'}, c)
+            elif o and 'reference' in o and (reason == 'reference_taken' or r['height'] and r['id'] != o['id']):
+                continue  # It speaks of another order: see `references`.
             elif o and r['height']:
                 self.must('P16 P17 every receipt names the one block that holds the order', r['height'] == o['height'] and r['id'] == o['id'], c, o.get('move'))
                 self.must('P12 no order is saved after its expiry', r['height'] <= o['expiry'], c)
@@ -92,7 +100,8 @@ class Judge:
                 self.must('P25 a valid move is not turned away', reason == 'busy' or reason in QUOTE_FAILED and 'quotes' in c['ask'], c)
 
     def replay(self):
-        ledger, kestrel, received = (collections.defaultdict(list) for _ in range(3))
+        ledger, kestrel, received, sent = (collections.defaultdict(list) for _ in range(4))
+        picky, lucky, self.stop = self.chain['picky'], None, None  # For that guest's whims, see testdata/picky.c.
         ledger[self.cast['provider']].append((0, self.chain['capital']))
         held = collections.Counter({self.cast['treasury']: 10**10})
         self.saved = [o for o in self.orders.values() if o['height']]
@@ -100,6 +109,19 @@ class Judge:
             m, h, sender, to, amount, kind = o['move'], o['height'], o['sender'], o['to'], o['amount'], o['kind']
             w = m.get('withdrawal', {})
             o['valid'], o['settled'], sale = kind in ('pay', 'deposit') or held[sender] >= amount, w.get('settled', 0), w.get('sale')
+            if picky and kind == 'transfer' and amount == STOPPING_AMOUNT:
+                self.stop = self.stop or m
+            if picky and 'message' in m and (kind == 'deposit' and amount % 5 == 3 or self.stop and self.stop['message']['epoch'] == m['message']['epoch']):
+                o['valid'] = False
+            lucky = to if picky and kind == 'deposit' and o['valid'] else lucky
+            cent = int(bool(lucky) and kind == 'transfer' and o['valid'] and amount >= 1000 and amount % 7 == 0)
+            if cent:
+                received[lucky].append((h, cent))
+            if o['refunded']:
+                for book in ledger, received:
+                    book[sender].append((o['refunded'], amount))
+            if o['valid'] and kind not in ('stake', 'unstake') or kind == 'deposit':
+                sent[sender].append((h, amount))
             if sale:
                 ledger[sale['buyer']].append((h, -sale['price']))
                 for book in ledger, received:
@@ -108,19 +130,19 @@ class Judge:
                 ledger[sender].append((h + self.constants['unbond_blocks'], amount - m['fee'] - m['tip']))
             else:
                 ledger[sender].append((h, -m['fee'] - m['tip'] - (amount if kind in ('pay', 'deposit', 'stake') else 0)))
-            for who, change, applies in (sender, -amount, kind in ('transfer', 'withdraw')), (to, amount, kind in ('transfer', 'deposit')):
+            for who, change, applies in (sender, -amount, kind in ('transfer', 'withdraw')), (to, amount - cent, kind in ('transfer', 'deposit')), (lucky, cent, cent):
                 if applies and o['valid']:
                     held[who] += change
                     kestrel[who].append(((m['message']['epoch'], h), change))
             if o['valid'] and (kind != 'withdraw' or o['settled']):
-                received[sale['buyer'] if sale else to].append((o['settled'] or h, amount))
+                received[sale['buyer'] if sale else to].append((o['settled'] or h, amount - cent))
                 if kind in ('pay', 'withdraw'):
                     ledger[sale['buyer'] if sale else to].append((o['settled'] or h, amount))
         def steps(book, key=lambda k: k): return {who: Steps((key(k), v) for k, v in book[who]) for who in self.cast['modelled']}
-        self.ledger, self.received = steps(ledger), steps(received)
+        self.ledger, self.received, self.sent = steps(ledger), steps(received), steps(sent)
         self.by_epoch, self.by_height = steps(kestrel, lambda k: k[0]), steps(kestrel, lambda k: k[1])
         # The model is complete only below the first withdrawal whose settlement the record lacks.
-        unknown = [self.epochs.get(o['move']['message']['epoch'], {}).get('confirmed') for o in self.saved if o['kind'] == 'withdraw' and not o['settled']]
+        unknown = [self.epochs.get(o['move']['message']['epoch'], {}).get('confirmed') for o in self.saved if o['kind'] == 'withdraw' and not o['settled'] or o['kind'] == 'deposit' and not o['valid'] and not o['refunded']]
         self.complete = min(filter(None, unknown), default=10**9) if self.events['drained'][0]['ok'] else min(o['expiry'] - 100 for o in list(self.orders.values())[-20:])
 
     def moves(self):
@@ -199,14 +221,14 @@ class Judge:
                 self.must('P31 P59 a watcher that keeps its disk keeps its verdicts', c['got'].get('error') != 'not_found', c, since, faults)
 
     def feeds(self):
-        self.payments, self.gaps = collections.defaultdict(collections.Counter), set()
+        self.payments, self.gaps, self.paid_at = collections.defaultdict(collections.Counter), set(), {}
         for method, promise in ('Ledger/Feed', 'P24'), ('Watcher/Feed', 'P33'):
             chains = {}
             for c in (c for c in self.calls[method] if 'newest_first' not in c['ask']):
                 key, a = c['ask']['key'], c['got']
                 if chains.get(key, {}).get('cursor') != c['ask']['cursor']:
                     self.gaps |= {key} if key in chains else set()
-                    chains[key] = dict(base=int(c['ask']['cursor']), ledger=0, received=0, seen=set())
+                    chains[key] = dict(base=int(c['ask']['cursor']), ledger=0, received=0, sent=0, seen=set())
                 f = chains[key]
                 f['cursor'] = a['cursor']
                 for e in a['events']:
@@ -214,12 +236,20 @@ class Judge:
                     f['seen'].add(e['cursor'])
                     f['ledger'] += e['ledger_in'] - e['ledger_out']
                     f['received'] += e['received']
+                    f['sent'] += e['sent']
+                    if o := self.orders.get(e.get('move', {}).get('id')):
+                        self.must('P69 a feed shows the reference of each move', e['move']['reference'] == o.get('reference', ''), e, o.get('reference'))
                     if key in self.cast['sinks']:
                         self.payments[key][e['move']['amount']] += 1
+                        self.paid_at[key, e['move']['amount']] = e['at']
                 if not a['more'] and key in self.ledger and a['height'] < self.complete:
                     def change(book): return book[key].at(a['height']) - book[key].at(f['base'])
                     self.must(f'{promise} a feed adds up to the balance', f['ledger'] == change(self.ledger), c, f['ledger'], change(self.ledger))
                     if method == 'Watcher/Feed':
+                        net = change(self.received) - change(self.sent)
+                        self.must('P74 what was received, less what was sent, is the change in both balances', f['received'] - f['sent'] == net, c, f['received'] - f['sent'], net)
+                    # A custom guest's watcher sees only balances, so it may set what one message gave an account against what that took from it.
+                    if method == 'Watcher/Feed' and not (self.chain['picky'] and self.sent[key].keys):
                         self.must('P33 what it says was received is all the real money', f['received'] == change(self.received), c, f['received'], change(self.received))
 
     def histories(self):
@@ -238,6 +268,8 @@ class Judge:
                 a, limit = c['got'], c['ask']['limit']
                 top, bottom = place(c['ask']['cursor'] or str(a['height'])), (a['floor'] - 1, math.inf)
                 self.must(f'P23 {promise} a feed does not pass off what is pruned as its end', top >= bottom, c)
+                if self.chain['picky'] and method == 'Watcher/Feed':
+                    continue  # It has adjustments, which the ledger's feed lacks.
                 for s in (s for s in forwards[c['ask']['key']] if s['start'] <= bottom and top <= s['end']):
                     due = [e for at, e in reversed(s['events']) if bottom < at < top]
                     more = len(due) > limit
@@ -264,6 +296,7 @@ class Judge:
             spoilt = {n for f in self.faults if start < f['t'] < end for n in keepers
                       if n in f['who'] and f['name'] in SPOILING or f['name'] in ('power', 'lose_three') and n in f['detail']}
             lost = start if keepers <= spoilt else lost
+        self.keepers, self.lost = keepers, lost
         for c in self.calls['Ledger/Feed'] + self.calls['Ledger/Withdrawals']:  # The other rules take the floor that a list names on trust.
             if c['got']['floor'] > 1:
                 age = self.heard.at(c['t'] + 1) - (c['got']['floor'] - 1)
@@ -288,7 +321,7 @@ class Judge:
         for c in sorted(self.calls['Ledger/Game'], key=lambda c: c['got']['height']):
             if 'game' in c['got']:
                 polls[c['got']['game']['epoch']].append(c['got']['game'] | {'height': c['got']['height']})
-        self.table = []
+        self.table, self.polls = [], {g['height']: g for seen in polls.values() for g in seen}
         for theme, played in itertools.zip_longest(self.events['theme'], self.events['played'], fillvalue=dict(liars='', done=False)):
             number, liars = theme['epoch'], json.loads(played['liars'] if played['liars'].startswith('{') else '{}')
             epoch, seen = self.epochs.get(number, {}), polls[number]
@@ -312,7 +345,8 @@ class Judge:
                               f'{epoch.get("paid", 0) - epoch.get("closed", 0):3} blocks, {self.when(epoch.get("paid", 0)) - self.when(epoch.get("closed", 0)):5.1f} s, cores {sum(busy) / len(busy):.0%} busy')
             self.must('P3 P58 each game ends', played['done'], theme)
         for c in self.calls['Watcher/Status']:
-            self.must('P1 P60 no alarm is raised', not c['got']['alarm'], c)
+            if not self.stop or c['got']['height'] < self.stop['saved']:  # The later ones are for `alarms`.
+                self.must('P1 P60 no alarm is raised', not c['got']['alarm'], c)
 
     def waits(self):
         self.must('P3 P25 P61 in the end every order is decided, and every withdrawal settled', self.events['drained'][0]['ok'])
@@ -445,7 +479,7 @@ class Judge:
     def other_clients(self):
         sinks = {name: key for key, name in self.cast['sinks'].items()}
         promises = dict(command='P35', sdk='P36', exchange='P37', script='P35', reference='P35', link='P35', box='P35', named_box='P35', page='P38')
-        for name, key in sinks.items():
+        for name, key in ((name, key) for name, key in sinks.items() if name != 'after'):
             for amount, count in self.payments[key].items():
                 self.must(f'{promises[name]} the {name} never pays twice', count == 1, amount, count)
         for e in (e for e in self.events['client'] if e['name'] in ('script', 'box')):
@@ -454,6 +488,7 @@ class Judge:
         renewed = {(e['name'], e['amount']): e for e in self.events['client'] if e.get('renewed')}
         for e in self.events['client'] if self.events['books'] else []:
             if e['result'] == 'expired' and renewed.get((e['name'], e['amount']), e) is not e:
+                self.must('P35 a payment that was called expired is made only by a later run', self.paid_at.get((sinks[e['name']], e['amount']), math.inf) > self.heard.at(e['t'] - 1), e)
                 continue
             if e['result'] != 'unknown' and sinks[e['name']] not in self.gaps:
                 self.must(f'{promises[e["name"]]} the {e["name"]} says truly whether it paid', (e['result'] == 'saved') == (e['amount'] in self.payments[sinks[e['name']]]), e)
@@ -473,6 +508,193 @@ class Judge:
             for v in e['violations']:
                 self.must(f'{SECOND_MODEL.get(v["rule"], "P14")} kestrel check: {v["rule"]}', False, v)
 
+    # What has been promised since the list was frozen
+
+    def references(self):
+        self.memory = memory = max(c['got']['reference_blocks'] for c in self.calls['Ledger/Status'])
+        kept = min(self.chain['retention'].values(), default=30 * 86400)
+        for c in self.calls['Ledger/Status']:
+            self.must('P67 a reference is remembered for as long as a majority keeps blocks', c['got']['reference_blocks'] * self.block >= kept - self.block, c)
+        named = collections.defaultdict(list)
+        for o in sorted((o for o in self.saved if 'reference' in o), key=lambda o: o['height']):
+            named[o['sender'], o['reference']].append(o)
+            self.must('P69 a move shows its reference, intent, salt and expiry', all(o['move'][k] == o[k] for k in ('reference', 'intent', 'salt', 'expiry')), o['move'])
+        for moves in named.values():
+            self.must('P67 one move is saved for a reference, while that is remembered', all(b['height'] - a['height'] >= memory for a, b in zip(moves, moves[1:])), [o['move'] for o in moves])
+        told = collections.Counter()
+        for o in (o for o in self.orders.values() if 'reference' in o):
+            for c in (c for c in o['copies'] if 'receipt' in c):
+                r, before, after = c['receipt'], self.heard.at(c['began'] - 0.001), self.heard.at(c['t'] + 1)
+                holders = [s for s in named[o['sender'], o['reference']] if s['height'] <= max(after, c['got']['height'])]
+                same = [s for s in holders if s['intent'] == o['intent']]
+                told[r['reason']] += r['id'] != o['id'] or r['reason'] == 'reference_taken'
+                if r['height']:
+                    self.must('P68 a receipt has the id, block and salt of the same payment', any((r['id'], r['height'], r['salt']) == (s['id'], s['height'], s['salt']) for s in same), c)
+                    self.must('P68 only the order that was saved is told ok', r['reason'] == 'duplicate' or r['id'] == o['id'], c)
+                if r['reason'] == 'reference_taken':
+                    self.must('P68 a reference is called taken only if another move was saved with it', len(same) < len(holders), c)
+                if len(holders) == 1 and after - memory < holders[0]['height'] <= before:
+                    due = {'duplicate'} if same else {'reference_taken', 'expired'}
+                    self.must('P68 later, the same payment is a duplicate, and another is refused', r['reason'] in due, c, holders[0]['move'])
+        for c in self.calls['by reference']:
+            height, found = c['got']['height'], c['got'].get('move', {}).get('id')
+            holders = [s for s in named[c['ask']['sender'], c['ask']['reference']] if s['height'] <= height]
+            self.must('P69 a move is found by its reference from its block on', found in [s['id'] for s in holders] if found else all(s['height'] <= height - memory for s in holders), c)
+            self.must('P20 P69 and that answer is current', height >= self.heard.at(c['began'] - 0.001), c)
+        self.must('P0 some references met the same payment, and some another', min(told['duplicate'], told['reference_taken']) >= 10, told)
+        self.figures['references'] = len(named)
+
+    def commands(self):
+        sink = next(key for key, name in self.cast['sinks'].items() if name == 'after')
+        for e in self.events['twice']:
+            count, threes = self.payments[sink][e['amount']], e['codes'].count(3)
+            second = e['codes'][e['codes'].index(3):] if threes else []
+            least = max(threes, e['codes'].count(0), 2 * (0 in second)) if self.events['books'] and sink not in self.gaps else 0
+            self.must('P70 exit 3 pays nothing, and --after pays once more', least <= count <= 1 + bool(threes) and second.count(0) <= 1, e, count)
+        self.must('P0 some payments were made twice on purpose', 2 in self.payments[sink].values())
+        for e in self.events['client']:
+            if e['name'] == 'named_box':
+                self.must('P70 each command that gives the name reports the payment, and none exits 3', 3 not in e['codes'], e)
+            if 'since' in e:
+                self.must('P70 a command is in doubt only once the ledger may have forgotten', e['result'] != 'unknown' or self.heard.at(e['t'] + 1) - e['since'] >= self.memory - self.constants['move_lifetime'], e)
+
+    def kept(self):
+        """A lookup that is told "pruned" proves nothing, so nearly every order must have been found late in its life."""
+        late = {c['ask']['id'] for c in self.calls['Ledger/Move'] if 'move' in c['got'] and c['ask'].keys() & {'again', 'audit'}}
+        last = {c['ask']['id'] for c in self.calls['Ledger/Move'] if 'move' in c['got'] and 'audit' in c['ask']}
+        self.figures['orders found again, and at the end'] = f'{len(late)} and {len(last)} of {len(self.saved)}'
+        if self.events['books']:
+            self.must('P0 P16 99% of the saved orders were found again, after 110 blocks or at the end', len(late) >= 0.99 * len(self.saved), len(late), len(self.saved))
+            if self.lost == 1e9:
+                self.must('P16 while some replica keeps everything, every saved order is found at the end', len(last) >= len(self.saved) - sum(
+                    'audit' in c['ask'] and c['got']['error'] != 'out_of_range' for c in self.failed['Ledger/Move']), len(last), len(self.saved))
+        for c in (c for c in self.calls['Ledger/Replica'] if 'disk' in c['got']):
+            disk = c['got']['disk']
+            self.most('most gaps at a replica', len(disk['gaps']))
+            if self.keepers:
+                self.must('P78 a gap is reported only once its blocks may be lost', not disk['gaps'] or c['t'] > self.lost, c)
+            if c['node'] in self.keepers and c['got']['serving'] and not disk['lost']:
+                self.must('P78 a replica that keeps everything has every block, or reports the gap', disk['floor'] <= 1 or disk['gaps'], c)
+        for c in self.failed['Ledger/Move']:
+            if c['node'] in self.keepers:
+                self.must('P78 and does not call what it lacks pruned', 'pruned' not in c['got'].get('message', ''), c)
+
+    def refunds(self):
+        for c in (c for c in self.calls['Ledger/Move'] if c['got'].get('move', {}).get('kind') == 'deposit'):
+            o, m, height = self.orders[c['ask']['id']], c['got']['move'], c['got']['height']
+            epoch, at = self.epochs.get(m['message']['epoch'], {}), m.get('refund', {}).get('at', 0)
+            self.must('P73 a deposit is refundable, and is refunded only if it was not accepted', m['refundable'] and not (at and o['valid']), c)
+            if not o['valid'] and epoch.get('paid'):
+                self.must('P73 and then with its epoch, for good', epoch['confirmed'] <= o['refunded'] <= epoch['paid'] and at == (o['refunded'] if o['refunded'] <= height else 0), c, epoch)
+        for c in self.calls['Watcher/Verdict']:
+            o = self.orders[c['ask']['id']]
+            self.must('P73 a verdict says whether a deposit goes back', c['got']['refunded'] == (o['kind'] == 'deposit' and not o['valid']) and not c['got']['lost'], c)
+        if self.chain['picky']:
+            self.figures['refunds'] = sum(bool(o['refunded']) for o in self.saved)
+            adjusted = sum(e['kind'] == 'EVENT_KIND_ADJUSTMENT' for c in self.calls['Watcher/Feed'] for e in c['got']['events'])
+            self.must('P0 some deposits were refunded, some balances adjusted, and the guest stopped', self.figures['refunds'] >= 10 and adjusted >= 3 and self.stop, adjusted)
+
+    def alarms(self):
+        for c in self.calls['Ledger/Status']:
+            self.must('P75 the ledger raises no alarm while the escrow is whole', not c['got']['alarm'], c)
+        if not self.stop:
+            return
+        confirmed = self.epochs[self.stop['message']['epoch']]['confirmed'] or math.inf
+        for c in (c for c in self.calls['Watcher/Status'] if c['got']['ready']):
+            if self.stop['saved'] + 3 <= c['got']['height'] < confirmed and not c['node'].startswith('validator'):
+                self.must('P75 a watcher raises the alarm when the guest has stopped', c['got']['alarm'], c)
+            if c['got']['height'] > confirmed + 3:
+                self.must('P75 and ends it when that epoch is confirmed', not c['got']['alarm'], c)
+        for e in self.events['alarm']:
+            self.must('P75 status shows the alarm, and deposit signs nothing', e['said'] and e['said'][:40] in e['shown'] and e['code'] == 1, e)
+
+    def forecasts(self):
+        """The stages, causes and times of withdrawals, epochs and the chain, against what then happened."""
+        times = {c['got']['height']: clock(c['got']['time']) for c in self.calls['Ledger/Status'] if 'time' in c['got']}
+        next_epoch, misses, held = {o['height']: o['move']['message']['epoch'] for o in reversed(self.saved) if o['kind'] == 'withdraw'}, [], set()
+        for c in self.calls['Ledger/Status']:
+            f, height = c['got']['forecast'], c['got']['height']
+            self.forecast(f, c, c['got']['open_epoch'], self.epochs.get(next_epoch.get(height + 1), {}).get('paid'))
+        for c in (c for c in self.calls['Ledger/Epoch'] if 'epoch' in c['got']):
+            e = c['got']['epoch']
+            self.must('P76 an epoch has a forecast from its close until it is paid', ('forecast' in e) == bool(e['closed'] and not e['paid']), c)
+            if 'forecast' in e:
+                self.forecast(e['forecast'], c, e['number'], self.epochs[e['number']]['paid'])
+        for c in (c for c in self.calls['Ledger/Move'] if 'withdrawal' in c['got'].get('move', {})):
+            o, w, height = self.orders[c['ask']['id']], c['got']['move']['withdrawal'], c['got']['height']
+            epoch = self.epochs.get(w['epoch'], {})
+            for step in (s for s in ('closed', 'confirmed') if epoch.get(s)):
+                self.must('P76 a withdrawal names the blocks that closed and confirmed its epoch', w.get(step, 0) == (epoch[step] if epoch[step] <= height else 0), c, epoch)
+            for step, time in w['times'].items():
+                if step in ('expected', 'latest') and height in times and w[step] > height:
+                    start = clock(time) - (w[step] - height) * self.block
+                    self.must('P76 a time to come is as many block times away as its block', times[height] - 1 <= start <= self.chain['began'] + c['t'] + 1, c)
+                elif step not in ('expected', 'latest') and w[step] in times:
+                    self.must('P76 a past time is that of its block', clock(time) == times[w[step]], c)
+            if w.get('settled'):
+                sale = w.get('sale', {})
+                self.must('P75 payout is what the escrow paid', w.get('payout') == (dict(to=sale.get('buyer', o['to']), amount=o['amount']) if o['valid'] else None), c)
+            else:
+                self.forecast(w, c, w['epoch'], o['settled'])
+                misses += [abs(w['expected'] - o['settled'])] if w.get('expected') and o['settled'] else []
+                if w['overdue'] and not w.get('closed'):
+                    held.add(height)
+        for c in (c for c in self.calls['Ledger/Status'] if c['got']['height'] in held):
+            self.must('P77 while the open epoch is overdue, a new withdrawal is promised no time', c['got']['forecast']['delayed'], c)
+        if misses:
+            self.figures['median error of expected, blocks'] = statistics.median(misses)
+            self.must('P76 the expected block is likely', statistics.median(misses) <= LIKELY_BLOCKS, statistics.median(misses))
+        for e in self.events['shown']:
+            first, last = self.heard.at(e['began'] - 0.001), self.heard.at(e['t'] + 1)
+            self.cause(e['said'], first, last, e)
+            self.must('P77 status promises no time while it says overdue', 'overdue' not in e['said'] or not re.search('at the latest|^Promise', e['said'], re.M), e)
+            self.must('P79 status says that the chain is a trial', e['id'] or 'is a trial' in e['said'], e)
+        self.must('P0 kestrel status was read', len(self.events['shown']) >= 10)
+        for f in (f for f in self.faults if f['name'] == 'no_probes'):
+            late = [c for c in self.calls['Ledger/Epoch'] + self.calls['Ledger/Status'] if f['t'] < c['began'] and self.heard.at(f['t']) + 35 <= c['got']['height'] and c['t'] < f['over']]
+            said = [(x, c) for c in late if (x := c['got'].get('epoch', c['got']).get('forecast'))]
+            self.must('P0 some forecasts were read while the clock stood', said, f)
+            for x, c in said:
+                self.must('P77 a clock that has stopped is named, and no time is given', 'stopped the clock' in x['why'] and x['delayed'] and not x.get('expected'), c)
+
+    def forecast(self, f, c, number, settled):
+        height, epoch, game = c['got']['height'], self.epochs.get(number), self.polls.get(c['got']['height'], {})
+        if not epoch or not epoch['closed']:
+            return
+        claims = len(game['claims']) if game.get('epoch') == number else None
+        stage = 'SAVED' if height < epoch['closed'] else 'CONFIRMED' if 0 < epoch['confirmed'] <= height else None if claims is None else ['SAVED', 'CLAIMED', 'DISPUTED'][min(claims, 2)]
+        if stage and c['call'] != 'Ledger/Status':
+            self.must('P76 the stage is that of the game', f['stage'] == 'STAGE_' + stage, c, stage)
+        held = epoch['opened'] + self.constants['epoch_blocks'] - 1 <= height < epoch['closed']
+        self.must('P76 it is overdue only if the promise has passed, or its epoch is kept from closing', not f['overdue'] or held or height >= f.get('latest', math.inf), c, epoch)
+        self.must('P76 what is overdue is delayed, and a promise that has passed is overdue', f['delayed'] >= f['overdue'] and (f['overdue'] or height <= (f.get('latest') or math.inf)), c)
+        if not f['delayed']:
+            self.must('P76 a promise is given, and the expected block lies before it', f.get('latest') and (not f.get('expected') or height < f['expected'] <= f['latest']), c)
+            if settled:
+                self.must('P3 P76 and that promise is kept', settled <= f.get('latest', 0), c, settled)
+        self.cause(f['why'], height, height, c)
+
+    def cause(self, why, first, last, evidence):
+        """What a sentence blames must have been so at some height from first to last."""
+        self.must('P77 a validator that keeps within its budgets is not blamed', not re.search('no honest validator|too late', why, re.I), evidence)
+        if 'stopped the clock' in why:
+            ticks = [{self.polls[h]['ticks'] for h in range(end - 15, end + 1) if h in self.polls} for end in range(first, last + 1)]
+            self.must('P77 the clock is said to have stopped only if it has', any(len(t) <= 1 for t in ticks), evidence)
+        for pattern, since, until in (r'state after epoch (\d+)', 'paid', 'recorded'), (r'waits for epoch (\d+) to close', 'opened', 'closed'):
+            if (found := re.search(pattern, why)) and (e := self.epochs.get(int(found[1]))) and e[until]:
+                self.must('P77 what a withdrawal is said to wait for has yet to happen', e[since] - 1 <= last and first <= e[until], evidence, e)
+
+    def operators(self):
+        for e in self.events['refused']:
+            self.must('P71 P72 only the authority founds or recovers, and only when it means to', not e['done'], e)
+        for c in self.calls['Ledger/Status'] + self.calls['Watcher/Status']:
+            self.must('P79 every node that has heard the ledger says that it is a trial', c['got']['trial'] or not c['got']['height'], c)
+        first = {}
+        for c in self.calls['Ledger/Rates']:
+            self.must('P80 every replica gives all three rates alike', first.setdefault(c['got']['height'], c['got']) == c['got'], c)
+        for e in self.events['recovered']:
+            self.must('P81 a wiped validator recovers through one replica with a bad disk', e['ready'] and e['blocks'] <= self.constants['absence_budget'], e)
+
     def promises_broken(self): return {word for rule in self.broken for word in rule.split() if word[0] == 'P' and word[1:].isdigit()}
 
     def report(self):
@@ -488,7 +710,7 @@ class Judge:
 
 
 # Errors to plant in a record: the promise that must then break, the kind of line, which of them, and the change.
-def answer(call, fits=lambda c: True): return lambda c: c.get('call') == call and 'error' not in c['got'] and fits(c)
+def answer(call, fits=lambda c: True): return lambda c: 'call' in c and kind_of(c) == call and 'error' not in c['got'] and fits(c)
 def add(table, key, amount): table[key] += amount
 def is_paid(c): return c['got'].get('move', {}).get('withdrawal', {}).get('stage') == 'STAGE_PAID'
 def is_of_a_theme(c): return c['got'].get('game', {}).get('claims') and c['got']['game']['epoch'] in {theme['epoch'] for theme in JUDGE.events['theme']}
@@ -497,6 +719,22 @@ def is_of_a_theme(c): return c['got'].get('game', {}).get('claims') and c['got']
 def is_last_lookup_of_a_saved_order(c):
     """One that was told "pruned" counts too, since on a chain whose replicas all prune there may be no other."""
     return c.get('call') == 'Ledger/Move' and 'audit' in c['ask'] and JUDGE.orders[c['ask']['id']]['height'] and ('move' in c['got'] or c['got'].get('error') == 'out_of_range')
+
+
+def told(reason): return answer('Ledger/Submit', lambda c: 'reference' in JUDGE.orders.get(c['ask']['id'], {}) and c['receipt']['reason'] == reason)
+def event(name, fits=lambda e: True): return lambda e: e.get('event') == name and fits(e)
+def waiting(c): return c['got'].get('move', {}).get('withdrawal', {}).get('stage') in ('STAGE_CLAIMED', 'STAGE_DISPUTED')
+def withdrawal_of(c): return c['got']['move']['withdrawal']
+
+
+def has_a_twin(e):
+    """An order that was saved under a reference, at about the time of another with one."""
+    return JUDGE.orders[e['id']]['height'] and 'reference' in e and twin(e)
+
+
+def twin(e):
+    height = JUDGE.orders[e['id']]['height']
+    return next((o for o in JUDGE.saved if 'reference' in o and o['id'] != e['id'] and o['sender'] == e['sender'] and abs(o['height'] - height) < 100), None)
 
 
 def say_not_found(c): c['got'] = dict(height=c['got'].get('height', JUDGE.heard.at(c['t'])))
@@ -520,6 +758,29 @@ DOCTORINGS = [
     ('P35', lambda e: e.get('name') == 'box' and 0 in e['codes'], lambda e: e['codes'].append(0)),
     ('P37', lambda e: e.get('event') == 'books', lambda e: add(e['credited'], next(iter(e['credited'])), 1)),
     ('P40', lambda e: e.get('event') == 'stream' and len(e['blocks']) > 2, lambda e: e['blocks'].pop(1)),
+    ('P67', event('order', has_a_twin), lambda e: e.update(reference=twin(e)['reference'])),
+    ('P68', told('duplicate'), lambda c: add(c['got']['receipts'][0], 'salt', 1)),
+    ('P68', told('ok'), lambda c: c['got']['receipts'][0].update(reason='reference_taken', height=0)),
+    ('P69', answer('by reference', lambda c: c['got'].get('move', {}).get('saved', 0) > max(0, c['got']['height'] - 100)), lambda c: c['got'].pop('move')),
+    ('P70', event('twice', lambda e: e['codes'].count(3) == 2), lambda e: e.update(codes=[0])),
+    ('P70', event('client', lambda e: e['name'] == 'command'), lambda e: e.update(result='unknown', since=10**9)),
+    ('P71', event('refused'), lambda e: e.update(done=True)),
+    ('P73', answer('Ledger/Move', lambda c: c['got'].get('move', {}).get('kind') == 'deposit' and JUDGE.orders[c['ask']['id']]['valid']), lambda c: c['got']['move'].update(refund=dict(at=c['got']['height']))),
+    ('P74', answer('Watcher/Feed', lambda c: 'newest_first' not in c['ask'] and c['got']['events']), lambda c: add(c['got']['events'][0], 'sent', 1)),
+    ('P75', answer('Ledger/Move', is_paid), lambda c: add(withdrawal_of(c)['payout'], 'amount', -1)),
+    ('P76', answer('Ledger/Move', waiting), lambda c: withdrawal_of(c).update(overdue=True, delayed=True)),
+    ('P76', answer('Ledger/Move', is_paid), lambda c: add(withdrawal_of(c), 'closed', 1)),
+    ('P77', event('shown'), lambda e: add(e, 'said', 'No honest validator has kept within its budgets.')),
+    ('P77', answer('Ledger/Move', waiting), lambda c: withdrawal_of(c).update(why=f'It waits for epoch {withdrawal_of(c)["epoch"]} to close.')),
+    ('P79', answer('Watcher/Status'), lambda c: c['got'].update(trial=False)),
+    ('P80', answer('Ledger/Rates', lambda c: sum(r['got']['height'] == c['got']['height'] for r in JUDGE.calls['Ledger/Rates']) > 1), lambda c: add(c['got'], 'urgent_slot', 1)),
+]
+# These need what only some chains have. Each comes with whether this chain has it.
+SPECIAL_DOCTORINGS = [
+    (lambda: JUDGE.chain['picky'], 'P73', answer('Ledger/Move', lambda c: 'refund' in c['got'].get('move', {})), lambda c: c['got']['move'].pop('refund')),
+    (lambda: JUDGE.chain['picky'], 'P75', event('alarm'), lambda e: e.update(code=0)),
+    (lambda: JUDGE.keepers, 'P78', answer('Ledger/Replica', lambda c: c['node'] in JUDGE.keepers and c['got']['serving'] and not c['got']['disk']['lost']), lambda c: c['got']['disk'].update(floor=9, gaps=[])),
+    (lambda: JUDGE.events['recovered'], 'P81', event('recovered'), lambda e: e.update(blocks=51)),
 ]
 
 
@@ -561,6 +822,7 @@ if __name__ == '__main__':
     JUDGE.report()
     missed = []
     if args.doctor and JUDGE.events['books']:
+        DOCTORINGS += [error for applies, *error in SPECIAL_DOCTORINGS if applies()]
         with multiprocessing.get_context('fork').Pool(2, maxtasksperchild=1) as pool:
             missed = [promise for promise, caught in pool.map(catches, range(len(DOCTORINGS)), 1) if not caught]
         print(f'Of {len(DOCTORINGS)} errors planted in the record, the judge missed {missed or "none"}.')

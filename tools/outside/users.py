@@ -1,9 +1,10 @@
 """The clients. They only send, ask and write down; judge.py decides what was right."""
-import base64, concurrent.futures, contextlib, http.client, json, os, random, shutil, signal, struct, subprocess, sys, tempfile, threading, time, traceback
+import base64, concurrent.futures, contextlib, http.client, itertools, json, os, random, re, shutil, signal, struct, subprocess, sys, tempfile, threading, time, traceback
 from cluster import CONSTANTS, HERE, listed
 from sign import Key, Order, sha, sign_quote, u32, u64
 
 CROWD_TIP = 5
+STOPPING_AMOUNT = 666_666  # see testdata/picky.c
 
 
 def spawn(f, *args):
@@ -60,11 +61,11 @@ class Users(Client):
         super().__init__(cluster.record, cluster.replicas)
         self.c, self.chain = cluster, cluster.genesis['chain']
         self.sending, self.reading, self.game = True, True, {}
-        self.saved, self.unsettled, self.expired, self.senders = [], [], [], []
+        self.saved, self.unsettled, self.expired, self.senders, self.named = [], [], [], [], []
         self.treasury, self.owner = Key('cluster/treasury.key'), Key('cluster/owner1.key')
         self.people, self.crowd, self.customers = [Key() for _ in range(6)], [Key() for _ in range(16)], [Key(), Key()]
         self.rival, self.penniless, self.bidder, self.staker = Key(), Key(), Key(), Key()
-        self.payers, self.sinks = ({name: Key() for name in ('command', 'sdk', 'exchange', 'script', 'page', 'reference', 'link', 'box', 'named_box')} for _ in range(2))
+        self.payers, self.sinks = ({name: Key() for name in ('command', 'sdk', 'exchange', 'script', 'page', 'reference', 'link', 'box', 'named_box', 'after')} for _ in range(2))
         self.provider = Key('cluster/provider2/provider.key')  # Only these users sell to it, so its balance can be worked out.
         self.modelled = self.people + self.customers + [self.rival, self.penniless, self.bidder, self.staker, self.provider]
         self.copies = concurrent.futures.ThreadPoolExecutor(48)
@@ -94,9 +95,9 @@ class Users(Client):
 
     # Sending
 
-    def order(self, key, kind, to, amount, life=50):
-        o = Order(self.chain, key, self.height + life, kind, to, amount)
-        self.record.event('order', id=o.id, sender=key.address, kind=kind, to=to, amount=amount, expiry=o.expiry)
+    def order(self, key, kind, to, amount, life=50, name=None):
+        o = Order(self.chain, key, self.height + life, kind, to, amount, name)
+        self.record.event('order', id=o.id, sender=key.address, kind=kind, to=to, amount=amount, expiry=o.expiry, **o.named)
         return o
 
     def deliver(self, o, first=lambda: [], tips=(0, 0, 1, 2)):
@@ -105,9 +106,12 @@ class Users(Client):
         while not any(r['height'] or r['reason'] in ('expired', 'out_of_range') for r in receipts):
             time.sleep(0.2 if receipts else 0)
             receipts = list(self.copies.map(lambda tip: self.submit(o, tip), random.choices(tips, k=2)))
+        return self.file(o)
+
+    def file(self, o):
         o.found = self.find(o).get('move')
         (self.saved if o.found else self.expired).append(o)
-        if o.found and o.kind == 'withdraw':
+        if o.found and (o.kind == 'withdraw' or o.kind == 'deposit' and self.c.picky):
             self.unsettled.append(o)
         return o.found
 
@@ -146,6 +150,47 @@ class Users(Client):
             quote = good | {'price': 60, 'is': 'dead'} | flaw if flaw else good | {'is': 'sure'}
             quotes.insert(random.randint(0, len(quotes)), sign_quote(self.rival, self.chain, o.amount, quote))
         return list(self.copies.map(lambda q: self.submit(o, random.randint(0, 2), q), [quotes, random.choice([quotes, quotes, ()])]))
+
+    def pay_by_name(self, numbers):
+        """Machines that share nothing sign one payment anew: at once, beside a different payment, after its success, and long afterwards.
+        Some withdrawals are sold, and some are overdrafts. A move that is sure to be refused has the name first."""
+        key, name, tried = random.choice(self.people), random.choice(['row %d', ' é %d ', 'ROW\0%d']) % next(numbers), []
+        payment = random.choice(['pay', 'withdraw', 'withdraw', 'transfer', 'deposit']), random.choice(self.people).address, random.randint(100, 20_000)
+        payment = payment[:2] + (10**9,) if payment[0] == 'withdraw' and random.random() < 0.2 else payment
+        def other(kind, to, amount): return random.choice([(kind, to, amount + 1), (kind, self.customers[0].address, amount), ('withdraw' if kind == 'transfer' else 'transfer', to, amount)])
+        def attempt(key, name, payment):
+            o = self.order(key, *payment, life=random.choice([3, 15]), name=name)
+            tried.append(o)
+            receipts = self.sell(o) if o.kind == 'withdraw' and random.random() < 0.4 else []
+            while not any(r['height'] or r['reason'] in ('expired', 'reference_taken') for r in receipts) and self.height <= o.expiry + 5:
+                time.sleep(0.2 if receipts else 0)
+                receipts = [self.submit(o, random.randint(0, 3))]
+                self.look_up(key, o)
+        self.submit(Order(self.chain, key, self.height + 3, 'pay', key.address, 10**15, name), flaw='no_funds')
+        rounds = [[(key, name, p) for p in ps] for ps in ([payment, payment, other(*payment)], [payment, other(*payment)])]
+        self.named.append((key, name, payment))
+        for tries in rounds + [[random.choice(self.named[-random.choice([20, 60, 10**6]):])]]:
+            for thread in [spawn(attempt, *t) for t in tries]:
+                thread.join()
+        while self.height < max(o.expiry for o in tried):  # Until then a try that was not answered may still be saved.
+            time.sleep(0.2)
+        for o in tried:
+            self.file(o)
+
+    def look_up(self, key, o): self.call(self.some_replica(), 'Ledger/Move', {'sender': key.address, 'reference': o.named['reference']})
+
+    def stop_the_guest(self):
+        """Sends the transfer at which the picky guest stops, early in an epoch, and then money that the guest never reaches."""
+        key, epoch = self.people[0], self.status['open_epoch']
+        while self.status['open_epoch'] == epoch and self.height > self.ask('Ledger/Epoch', {'number': epoch})['epoch']['opened'] + 80:
+            self.deliver(self.order(key, 'transfer', key.address, 1))
+        for kind, amount in ('transfer', STOPPING_AMOUNT), ('deposit', 701), ('withdraw', 3), ('transfer', 4), ('deposit', 702):
+            while not self.deliver(self.order(key, kind, self.people[1].address, amount)):
+                pass
+        time.sleep(2)
+        def run(*command): return subprocess.run(['bin/kestrel', *command, '--watchers', self.c.watchers[0].address], stdin=subprocess.DEVNULL, capture_output=True, text=True)
+        shown, refused = run('status'), run('deposit', '1.01', '--key', 'command.key', '--yes')
+        self.record.event('alarm', said=self.call(self.c.watchers[0], 'Watcher/Status').get('alarm'), shown=shown.stdout, code=refused.returncode, refusal=refused.stderr[-300:])
 
     def bid(self):
         rate = self.ask('Ledger/Rates')['slot']
@@ -286,10 +331,26 @@ class Users(Client):
         self.record.event('stream', node=node.name, start=start, blocks=blocks, beats=beats)
 
     def see_settled(self):
-        while self.unsettled and self.unsettled[0].found['withdrawal']['epoch'] <= self.status['confirmed_epoch']:
+        while self.unsettled and (epoch := self.unsettled[0].found['message']['epoch']) <= self.status['confirmed_epoch']:
+            if self.unsettled[0].kind == 'deposit' and self.status['recorded_epoch'] < epoch:  # Its refund may be still to come.
+                return
             if self.find(self.unsettled[0]).get('move', {}).get('withdrawal', {'settled': 1}).get('settled', 0) == 0:
                 return
             self.unsettled.pop(0)
+
+    def look_again(self, places):
+        """Looks each saved order up once more, shortly before a replica may prune it. The last lookups come too late for that."""
+        while places[0] < len(self.saved) and (o := self.saved[places[0]]).found['saved'] + 110 <= self.height:
+            self.ask('Ledger/Move', {'id': o.id, 'expiry': o.expiry}, again=True)
+            places[0] += 1
+
+    def read_status(self):
+        """What `kestrel status` prints, of the chain or of a withdrawal that waits."""
+        o, began = random.choice([None, *self.unsettled[:1], *self.unsettled[-1:]]), self.record.now()
+        p = begin('status', '--timeout=5s', *[o.id] if o else [])
+        said = p.communicate()[0]
+        if p.returncode == 0:
+            self.record.event('shown', began=began, id=o and o.id, said=said)
 
     def read_feeds(self, method, nodes, cursors):
         """Takes each page of each feed from another node. Past a gap, it goes on from a height, as the documents say."""
@@ -324,7 +385,7 @@ class Users(Client):
     # The project's own clients. Each pays amounts that never repeat, to an account that nothing else pays.
 
     def pay_by_command(self, amounts):
-        amount = next(amounts)
+        amount, since = next(amounts), self.height
         command = ['pay', self.sinks['command'].address, f'{amount / 100:.2f}', '--key', 'command.key', '--yes']
         while True:
             p = begin(*command)
@@ -333,12 +394,12 @@ class Users(Client):
             p.kill()
             said = p.communicate()[0]
             if result := 'saved' if 'Saved in block' in said else outcome(said, p.returncode):
-                return self.record.event('client', name='command', amount=amount, result=result)
+                return self.record.event('client', name='command', amount=amount, result=result, since=since)
 
     def pay_by_script(self, amounts):
         """Stops a transfer as `timeout` does, or gives up on it while it lives, and runs it again until a try succeeds.
         The tries that are given up on have a watcher that is down, so none is stopped in the instant in which it ends by itself."""
-        amount, tries = next(amounts), []
+        amount, tries, since = next(amounts), [], self.height
         def attempt(watcher):
             tries.append(begin('transfer', self.sinks['script'].address, f'{amount / 100:.2f}', '--key', 'script.key', '--yes', '--timeout=15s', '--watchers', watcher))
             return tries[-1]
@@ -363,13 +424,13 @@ class Users(Client):
             p.terminate()
             p.wait()
             p.stdout.close()
-        self.record.event('client', name='script', amount=amount, result=result, how=how, codes=[p.returncode for p in tries], said=said[-300:])
+        self.record.event('client', name='script', amount=amount, result=result, since=since, how=how, codes=[p.returncode for p in tries], said=said[-300:])
 
     def pay_by_reference(self, amounts, name='reference', key=lambda: 'reference.key'):
         """A caller that never hears: it repeats a named payment after kills, beside itself, after a success, and long afterwards."""
         def attempt(amount):
             return begin('pay', self.sinks[name].address, f'{amount / 100:.2f}', '--key', key(), '--yes', '--timeout=15s', '--reference', f'invoice {amount}')
-        amount, heard = next(amounts), []
+        amount, heard, since = next(amounts), [], self.height
         def hear(*tries): heard.extend((p.communicate()[0], p.returncode) for p in tries)
         doomed, twin = attempt(amount), attempt(amount)
         time.sleep(random.uniform(0.02, 0.6))
@@ -382,7 +443,7 @@ class Users(Client):
         # A run that exits 3 has sent nothing, so what the run before it said stands.
         last = next((outcome(said, code) for said, code in reversed(heard) if code != 3), None)
         result = 'saved' if any(code == 0 for _, code in heard) else last or 'unknown'
-        self.record.event('client', name=name, amount=amount, result=result, codes=[code for _, code in heard], said=heard[-1][0][-300:])
+        self.record.event('client', name=name, amount=amount, result=result, since=since, codes=[code for _, code in heard], said=heard[-1][0][-300:])
         old = random.randint(2, amount)
         p = attempt(old)
         said = p.communicate()[0]
@@ -408,6 +469,20 @@ class Users(Client):
                     time.sleep(0.2)
                     hear(attempt())
         self.record.event('client', name=name, amount=amount, result='saved' if saved() else 'unknown', codes=[code for _, code in heard], said=heard[-1][0][-300:])
+
+    def pay_twice_on_purpose(self, amounts):
+        """Runs a command until it exits 3, and then runs it with the `--after` that it names until that exits 3 too. So it pays twice, and no more."""
+        amount, after, codes, until = next(amounts), [], [], self.height + int(self.status['reference_blocks']) - 50
+        while codes.count(3) < 2 and self.height < until and self.sending:
+            p = begin('pay', self.sinks['after'].address, f'{amount / 100:.2f}', '--key', 'after.key', '--yes', '--timeout=15s', *after)
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                p.wait(random.choice([random.uniform(0.02, 0.6), 20]))
+            p.kill()
+            said = p.communicate()[0]
+            codes.append(p.returncode)
+            if p.returncode == 3:
+                after = re.findall(r'(--after) (\w{64})', said)[-1]
+        self.record.event('twice', amount=amount, codes=codes)
 
     def pay_through_links(self, amounts):
         """The same caller, who names his key anew for each try: by its file, a link, a link to a link, a linked directory, or the link of a release that is soon deleted."""
@@ -468,7 +543,11 @@ class Users(Client):
             self.repeat('reading', 0.5, self.read_stream)
         for node in self.c.executors:
             self.repeat('reading', 0.2, self.read_executor, node)
+        for n in range(2):
+            self.repeat('sending', 0.2, self.pay_by_name, itertools.count(n, 2))
         self.repeat('reading', 0.5, self.see_settled)
+        self.repeat('reading', 0.5, self.look_again, [0])
+        self.repeat('reading', 2, self.read_status)
         self.repeat('reading', 0.3, self.read_history)
         for method, nodes, keys in ('Ledger/Feed', self.c.replicas, self.modelled + list(self.sinks.values())), ('Watcher/Feed', self.c.executors, self.people + self.customers):
             for key in keys:
@@ -484,13 +563,17 @@ class Users(Client):
         self.repeat('sending', 4, self.pay_through_links, iter(range(2, 10**6)))
         for name in 'box', 'named_box':
             self.repeat('sending', 4, self.pay_from_boxes, iter(range(2, 10**6)), name)
+        self.repeat('sending', 4, self.pay_twice_on_purpose, iter(range(2, 10**6)))
         if os.path.isdir('sdk/dist'):
             self.senders.append(spawn(self.pay_by_sdk))
 
     def audit(self):
-        """With every fault over: asks some replica about each order, and has the exchange finish its books."""
+        """With every fault over: asks some replica about each order, and after "pruned" those that keep everything. Then it has the exchange finish its books."""
         def look(o):
-            self.call(random.choice(self.c.replicas), 'Ledger/Move', {'id': o.id, 'expiry': o.expiry}, audit=True)
+            first = random.choice(self.c.replicas)
+            for node in [first] + [n for n in self.c.replicas if n not in self.c.pruning and n is not first]:
+                if self.call(node, 'Ledger/Move', {'id': o.id, 'expiry': o.expiry}, audit=True).get('error') != 'out_of_range':
+                    break
         list(concurrent.futures.ThreadPoolExecutor(4).map(look, self.saved + self.expired))
         self.run_exchange(self.requests, 8)
         books = json.load(open('exchange/books.json'))
