@@ -34,6 +34,8 @@ const (
 const (
 	// LedgerSubmitProcedure is the fully-qualified name of the Ledger's Submit RPC.
 	LedgerSubmitProcedure = "/kestrel.v1.Ledger/Submit"
+	// LedgerSubmitBatchProcedure is the fully-qualified name of the Ledger's SubmitBatch RPC.
+	LedgerSubmitBatchProcedure = "/kestrel.v1.Ledger/SubmitBatch"
 	// LedgerFollowProcedure is the fully-qualified name of the Ledger's Follow RPC.
 	LedgerFollowProcedure = "/kestrel.v1.Ledger/Follow"
 	// LedgerStatusProcedure is the fully-qualified name of the Ledger's Status RPC.
@@ -50,6 +52,8 @@ const (
 	LedgerGameProcedure = "/kestrel.v1.Ledger/Game"
 	// LedgerMoveProcedure is the fully-qualified name of the Ledger's Move RPC.
 	LedgerMoveProcedure = "/kestrel.v1.Ledger/Move"
+	// LedgerLookupProcedure is the fully-qualified name of the Ledger's Lookup RPC.
+	LedgerLookupProcedure = "/kestrel.v1.Ledger/Lookup"
 	// LedgerWithdrawalProcedure is the fully-qualified name of the Ledger's Withdrawal RPC.
 	LedgerWithdrawalProcedure = "/kestrel.v1.Ledger/Withdrawal"
 	// LedgerWithdrawalsProcedure is the fully-qualified name of the Ledger's Withdrawals RPC.
@@ -66,6 +70,9 @@ type LedgerClient interface {
 	// refusal. Sending an envelope again is always safe. So is signing a new one
 	// with the same reference, for as long as Status says.
 	Submit(context.Context, *SubmitRequest) (*SubmitResponse, error)
+	// SubmitBatch is Submit for up to 256 envelopes, each of one user's move. It answers when
+	// all are decided. They are decided apart and in any order, so a bad one refuses only itself.
+	SubmitBatch(context.Context, *SubmitBatchRequest) (*SubmitBatchResponse, error)
 	// Follow streams every block from a height on. Between blocks it sends
 	// heartbeats, but only while the replica is in touch with a leader.
 	Follow(context.Context, *FollowRequest) (*connect.ServerStreamForClient[FollowResponse], error)
@@ -83,6 +90,8 @@ type LedgerClient interface {
 	Game(context.Context, *GameRequest) (*GameResponse, error)
 	// Move finds a saved move of any kind by its id, or by its sender and its reference.
 	Move(context.Context, *MoveRequest) (*MoveResponse, error)
+	// Lookup finds up to 256 of a sender's moves by their references, and says which of up to 256 keys have no account.
+	Lookup(context.Context, *LookupRequest) (*LookupResponse, error)
 	// Withdrawal says how far a withdrawal has come.
 	Withdrawal(context.Context, *WithdrawalRequest) (*WithdrawalResponse, error)
 	// Withdrawals lists those that an account sent, newest first.
@@ -109,6 +118,12 @@ func NewLedgerClient(httpClient connect.HTTPClient, baseURL string, opts ...conn
 			httpClient,
 			baseURL+LedgerSubmitProcedure,
 			connect.WithSchema(ledgerMethods.ByName("Submit")),
+			connect.WithClientOptions(opts...),
+		),
+		submitBatch: connect.NewClient[SubmitBatchRequest, SubmitBatchResponse](
+			httpClient,
+			baseURL+LedgerSubmitBatchProcedure,
+			connect.WithSchema(ledgerMethods.ByName("SubmitBatch")),
 			connect.WithClientOptions(opts...),
 		),
 		follow: connect.NewClient[FollowRequest, FollowResponse](
@@ -159,6 +174,12 @@ func NewLedgerClient(httpClient connect.HTTPClient, baseURL string, opts ...conn
 			connect.WithSchema(ledgerMethods.ByName("Move")),
 			connect.WithClientOptions(opts...),
 		),
+		lookup: connect.NewClient[LookupRequest, LookupResponse](
+			httpClient,
+			baseURL+LedgerLookupProcedure,
+			connect.WithSchema(ledgerMethods.ByName("Lookup")),
+			connect.WithClientOptions(opts...),
+		),
 		withdrawal: connect.NewClient[WithdrawalRequest, WithdrawalResponse](
 			httpClient,
 			baseURL+LedgerWithdrawalProcedure,
@@ -189,6 +210,7 @@ func NewLedgerClient(httpClient connect.HTTPClient, baseURL string, opts ...conn
 // ledgerClient implements LedgerClient.
 type ledgerClient struct {
 	submit      *connect.Client[SubmitRequest, SubmitResponse]
+	submitBatch *connect.Client[SubmitBatchRequest, SubmitBatchResponse]
 	follow      *connect.Client[FollowRequest, FollowResponse]
 	status      *connect.Client[StatusRequest, StatusResponse]
 	replica     *connect.Client[ReplicaRequest, ReplicaResponse]
@@ -197,6 +219,7 @@ type ledgerClient struct {
 	epoch       *connect.Client[EpochRequest, EpochResponse]
 	game        *connect.Client[GameRequest, GameResponse]
 	move        *connect.Client[MoveRequest, MoveResponse]
+	lookup      *connect.Client[LookupRequest, LookupResponse]
 	withdrawal  *connect.Client[WithdrawalRequest, WithdrawalResponse]
 	withdrawals *connect.Client[WithdrawalsRequest, WithdrawalsResponse]
 	feed        *connect.Client[FeedRequest, FeedResponse]
@@ -206,6 +229,15 @@ type ledgerClient struct {
 // Submit calls kestrel.v1.Ledger.Submit.
 func (c *ledgerClient) Submit(ctx context.Context, req *SubmitRequest) (*SubmitResponse, error) {
 	response, err := c.submit.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SubmitBatch calls kestrel.v1.Ledger.SubmitBatch.
+func (c *ledgerClient) SubmitBatch(ctx context.Context, req *SubmitBatchRequest) (*SubmitBatchResponse, error) {
+	response, err := c.submitBatch.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -280,6 +312,15 @@ func (c *ledgerClient) Move(ctx context.Context, req *MoveRequest) (*MoveRespons
 	return nil, err
 }
 
+// Lookup calls kestrel.v1.Ledger.Lookup.
+func (c *ledgerClient) Lookup(ctx context.Context, req *LookupRequest) (*LookupResponse, error) {
+	response, err := c.lookup.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Withdrawal calls kestrel.v1.Ledger.Withdrawal.
 func (c *ledgerClient) Withdrawal(ctx context.Context, req *WithdrawalRequest) (*WithdrawalResponse, error) {
 	response, err := c.withdrawal.CallUnary(ctx, connect.NewRequest(req))
@@ -322,6 +363,9 @@ type LedgerHandler interface {
 	// refusal. Sending an envelope again is always safe. So is signing a new one
 	// with the same reference, for as long as Status says.
 	Submit(context.Context, *SubmitRequest) (*SubmitResponse, error)
+	// SubmitBatch is Submit for up to 256 envelopes, each of one user's move. It answers when
+	// all are decided. They are decided apart and in any order, so a bad one refuses only itself.
+	SubmitBatch(context.Context, *SubmitBatchRequest) (*SubmitBatchResponse, error)
 	// Follow streams every block from a height on. Between blocks it sends
 	// heartbeats, but only while the replica is in touch with a leader.
 	Follow(context.Context, *FollowRequest, *connect.ServerStream[FollowResponse]) error
@@ -339,6 +383,8 @@ type LedgerHandler interface {
 	Game(context.Context, *GameRequest) (*GameResponse, error)
 	// Move finds a saved move of any kind by its id, or by its sender and its reference.
 	Move(context.Context, *MoveRequest) (*MoveResponse, error)
+	// Lookup finds up to 256 of a sender's moves by their references, and says which of up to 256 keys have no account.
+	Lookup(context.Context, *LookupRequest) (*LookupResponse, error)
 	// Withdrawal says how far a withdrawal has come.
 	Withdrawal(context.Context, *WithdrawalRequest) (*WithdrawalResponse, error)
 	// Withdrawals lists those that an account sent, newest first.
@@ -361,6 +407,12 @@ func NewLedgerHandler(svc LedgerHandler, opts ...connect.HandlerOption) (string,
 		LedgerSubmitProcedure,
 		svc.Submit,
 		connect.WithSchema(ledgerMethods.ByName("Submit")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerSubmitBatchHandler := connect.NewUnaryHandlerSimple(
+		LedgerSubmitBatchProcedure,
+		svc.SubmitBatch,
+		connect.WithSchema(ledgerMethods.ByName("SubmitBatch")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerFollowHandler := connect.NewServerStreamHandlerSimple(
@@ -411,6 +463,12 @@ func NewLedgerHandler(svc LedgerHandler, opts ...connect.HandlerOption) (string,
 		connect.WithSchema(ledgerMethods.ByName("Move")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerLookupHandler := connect.NewUnaryHandlerSimple(
+		LedgerLookupProcedure,
+		svc.Lookup,
+		connect.WithSchema(ledgerMethods.ByName("Lookup")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerWithdrawalHandler := connect.NewUnaryHandlerSimple(
 		LedgerWithdrawalProcedure,
 		svc.Withdrawal,
@@ -439,6 +497,8 @@ func NewLedgerHandler(svc LedgerHandler, opts ...connect.HandlerOption) (string,
 		switch r.URL.Path {
 		case LedgerSubmitProcedure:
 			ledgerSubmitHandler.ServeHTTP(w, r)
+		case LedgerSubmitBatchProcedure:
+			ledgerSubmitBatchHandler.ServeHTTP(w, r)
 		case LedgerFollowProcedure:
 			ledgerFollowHandler.ServeHTTP(w, r)
 		case LedgerStatusProcedure:
@@ -455,6 +515,8 @@ func NewLedgerHandler(svc LedgerHandler, opts ...connect.HandlerOption) (string,
 			ledgerGameHandler.ServeHTTP(w, r)
 		case LedgerMoveProcedure:
 			ledgerMoveHandler.ServeHTTP(w, r)
+		case LedgerLookupProcedure:
+			ledgerLookupHandler.ServeHTTP(w, r)
 		case LedgerWithdrawalProcedure:
 			ledgerWithdrawalHandler.ServeHTTP(w, r)
 		case LedgerWithdrawalsProcedure:
@@ -474,6 +536,10 @@ type UnimplementedLedgerHandler struct{}
 
 func (UnimplementedLedgerHandler) Submit(context.Context, *SubmitRequest) (*SubmitResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Ledger.Submit is not implemented"))
+}
+
+func (UnimplementedLedgerHandler) SubmitBatch(context.Context, *SubmitBatchRequest) (*SubmitBatchResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Ledger.SubmitBatch is not implemented"))
 }
 
 func (UnimplementedLedgerHandler) Follow(context.Context, *FollowRequest, *connect.ServerStream[FollowResponse]) error {
@@ -506,6 +572,10 @@ func (UnimplementedLedgerHandler) Game(context.Context, *GameRequest) (*GameResp
 
 func (UnimplementedLedgerHandler) Move(context.Context, *MoveRequest) (*MoveResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Ledger.Move is not implemented"))
+}
+
+func (UnimplementedLedgerHandler) Lookup(context.Context, *LookupRequest) (*LookupResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Ledger.Lookup is not implemented"))
 }
 
 func (UnimplementedLedgerHandler) Withdrawal(context.Context, *WithdrawalRequest) (*WithdrawalResponse, error) {

@@ -220,7 +220,10 @@ type SubmitResponse struct {
 	// Otherwise, one for each move, in order.
 	Receipts []*Receipt `protobuf:"bytes,2,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	// The block that decided the last of the moves; 0 if the envelope was refused whole.
-	Height        uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
+	Height uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
+	// Only in a batch: the envelope has no answer, since this replica has pruned the blocks that would
+	// show whether it was saved before. If that is so of them all, the call fails with "out_of_range".
+	Pruned        bool `protobuf:"varint,4,opt,name=pruned,proto3" json:"pruned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -276,6 +279,102 @@ func (x *SubmitResponse) GetHeight() uint64 {
 	return 0
 }
 
+func (x *SubmitResponse) GetPruned() bool {
+	if x != nil {
+		return x.Pruned
+	}
+	return false
+}
+
+type SubmitBatchRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Envelopes     [][]byte               `protobuf:"bytes,1,rep,name=envelopes,proto3" json:"envelopes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubmitBatchRequest) Reset() {
+	*x = SubmitBatchRequest{}
+	mi := &file_ledger_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubmitBatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubmitBatchRequest) ProtoMessage() {}
+
+func (x *SubmitBatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubmitBatchRequest.ProtoReflect.Descriptor instead.
+func (*SubmitBatchRequest) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SubmitBatchRequest) GetEnvelopes() [][]byte {
+	if x != nil {
+		return x.Envelopes
+	}
+	return nil
+}
+
+type SubmitBatchResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each envelope, in order.
+	Answers       []*SubmitResponse `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubmitBatchResponse) Reset() {
+	*x = SubmitBatchResponse{}
+	mi := &file_ledger_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubmitBatchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubmitBatchResponse) ProtoMessage() {}
+
+func (x *SubmitBatchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubmitBatchResponse.ProtoReflect.Descriptor instead.
+func (*SubmitBatchResponse) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SubmitBatchResponse) GetAnswers() []*SubmitResponse {
+	if x != nil {
+		return x.Answers
+	}
+	return nil
+}
+
 type Receipt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// That of the move that was sent, unless the same payment was saved under its reference with
@@ -294,7 +393,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_ledger_proto_msgTypes[2]
+	mi := &file_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -306,7 +405,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[2]
+	mi := &file_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -319,7 +418,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{2}
+	return file_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Receipt) GetId() string {
@@ -363,7 +462,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_ledger_proto_msgTypes[3]
+	mi := &file_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -375,7 +474,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[3]
+	mi := &file_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -388,7 +487,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{3}
+	return file_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FollowRequest) GetFrom() uint64 {
@@ -420,7 +519,7 @@ type FollowResponse struct {
 
 func (x *FollowResponse) Reset() {
 	*x = FollowResponse{}
-	mi := &file_ledger_proto_msgTypes[4]
+	mi := &file_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -432,7 +531,7 @@ func (x *FollowResponse) String() string {
 func (*FollowResponse) ProtoMessage() {}
 
 func (x *FollowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[4]
+	mi := &file_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -445,7 +544,7 @@ func (x *FollowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowResponse.ProtoReflect.Descriptor instead.
 func (*FollowResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{4}
+	return file_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FollowResponse) GetBlock() []byte {
@@ -484,7 +583,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_ledger_proto_msgTypes[5]
+	mi := &file_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -496,7 +595,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[5]
+	mi := &file_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -509,7 +608,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{5}
+	return file_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 type StatusResponse struct {
@@ -553,7 +652,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_ledger_proto_msgTypes[6]
+	mi := &file_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +664,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[6]
+	mi := &file_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +677,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{6}
+	return file_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StatusResponse) GetHeight() uint64 {
@@ -744,7 +843,7 @@ type Forecast struct {
 
 func (x *Forecast) Reset() {
 	*x = Forecast{}
-	mi := &file_ledger_proto_msgTypes[7]
+	mi := &file_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -756,7 +855,7 @@ func (x *Forecast) String() string {
 func (*Forecast) ProtoMessage() {}
 
 func (x *Forecast) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[7]
+	mi := &file_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -769,7 +868,7 @@ func (x *Forecast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forecast.ProtoReflect.Descriptor instead.
 func (*Forecast) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{7}
+	return file_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Forecast) GetStage() Stage {
@@ -828,7 +927,7 @@ type Program struct {
 
 func (x *Program) Reset() {
 	*x = Program{}
-	mi := &file_ledger_proto_msgTypes[8]
+	mi := &file_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +939,7 @@ func (x *Program) String() string {
 func (*Program) ProtoMessage() {}
 
 func (x *Program) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[8]
+	mi := &file_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +952,7 @@ func (x *Program) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Program.ProtoReflect.Descriptor instead.
 func (*Program) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Program) GetEntry() uint64 {
@@ -905,7 +1004,7 @@ type Constants struct {
 
 func (x *Constants) Reset() {
 	*x = Constants{}
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +1016,7 @@ func (x *Constants) String() string {
 func (*Constants) ProtoMessage() {}
 
 func (x *Constants) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1029,7 @@ func (x *Constants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Constants.ProtoReflect.Descriptor instead.
 func (*Constants) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Constants) GetBlockTimeNs() uint64 {
@@ -1081,7 +1180,7 @@ type ReplicaRequest struct {
 
 func (x *ReplicaRequest) Reset() {
 	*x = ReplicaRequest{}
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1192,7 @@ func (x *ReplicaRequest) String() string {
 func (*ReplicaRequest) ProtoMessage() {}
 
 func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1205,7 @@ func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRequest.ProtoReflect.Descriptor instead.
 func (*ReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 type ReplicaResponse struct {
@@ -1141,7 +1240,7 @@ type ReplicaResponse struct {
 
 func (x *ReplicaResponse) Reset() {
 	*x = ReplicaResponse{}
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1252,7 @@ func (x *ReplicaResponse) String() string {
 func (*ReplicaResponse) ProtoMessage() {}
 
 func (x *ReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1265,7 @@ func (x *ReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaResponse.ProtoReflect.Descriptor instead.
 func (*ReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReplicaResponse) GetHeight() uint64 {
@@ -1286,7 +1385,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1397,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1410,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Holder) GetReplica() uint64 {
@@ -1358,7 +1457,7 @@ type Disk struct {
 
 func (x *Disk) Reset() {
 	*x = Disk{}
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1469,7 @@ func (x *Disk) String() string {
 func (*Disk) ProtoMessage() {}
 
 func (x *Disk) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1482,7 @@ func (x *Disk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Disk.ProtoReflect.Descriptor instead.
 func (*Disk) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Disk) GetLost() bool {
@@ -1445,7 +1544,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1556,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1569,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Gap) GetFirst() uint64 {
@@ -1500,7 +1599,7 @@ type AccountRequest struct {
 
 func (x *AccountRequest) Reset() {
 	*x = AccountRequest{}
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1611,7 @@ func (x *AccountRequest) String() string {
 func (*AccountRequest) ProtoMessage() {}
 
 func (x *AccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1624,7 @@ func (x *AccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountRequest.ProtoReflect.Descriptor instead.
 func (*AccountRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AccountRequest) GetBy() isAccountRequest_By {
@@ -1579,7 +1678,7 @@ type AccountResponse struct {
 
 func (x *AccountResponse) Reset() {
 	*x = AccountResponse{}
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1591,7 +1690,7 @@ func (x *AccountResponse) String() string {
 func (*AccountResponse) ProtoMessage() {}
 
 func (x *AccountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1604,7 +1703,7 @@ func (x *AccountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountResponse.ProtoReflect.Descriptor instead.
 func (*AccountResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AccountResponse) GetHeight() uint64 {
@@ -1641,7 +1740,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1752,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1765,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Account) GetKey() string {
@@ -1743,7 +1842,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1755,7 +1854,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1768,7 +1867,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Seat) GetKey() string {
@@ -1821,7 +1920,7 @@ type SeatsRequest struct {
 
 func (x *SeatsRequest) Reset() {
 	*x = SeatsRequest{}
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1833,7 +1932,7 @@ func (x *SeatsRequest) String() string {
 func (*SeatsRequest) ProtoMessage() {}
 
 func (x *SeatsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1846,7 +1945,7 @@ func (x *SeatsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeatsRequest.ProtoReflect.Descriptor instead.
 func (*SeatsRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 type SeatsResponse struct {
@@ -1859,7 +1958,7 @@ type SeatsResponse struct {
 
 func (x *SeatsResponse) Reset() {
 	*x = SeatsResponse{}
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1871,7 +1970,7 @@ func (x *SeatsResponse) String() string {
 func (*SeatsResponse) ProtoMessage() {}
 
 func (x *SeatsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1884,7 +1983,7 @@ func (x *SeatsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeatsResponse.ProtoReflect.Descriptor instead.
 func (*SeatsResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{20}
+	return file_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SeatsResponse) GetHeight() uint64 {
@@ -1911,7 +2010,7 @@ type EpochRequest struct {
 
 func (x *EpochRequest) Reset() {
 	*x = EpochRequest{}
-	mi := &file_ledger_proto_msgTypes[21]
+	mi := &file_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1923,7 +2022,7 @@ func (x *EpochRequest) String() string {
 func (*EpochRequest) ProtoMessage() {}
 
 func (x *EpochRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[21]
+	mi := &file_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1936,7 +2035,7 @@ func (x *EpochRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRequest.ProtoReflect.Descriptor instead.
 func (*EpochRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{21}
+	return file_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *EpochRequest) GetNumber() uint64 {
@@ -1956,7 +2055,7 @@ type EpochResponse struct {
 
 func (x *EpochResponse) Reset() {
 	*x = EpochResponse{}
-	mi := &file_ledger_proto_msgTypes[22]
+	mi := &file_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1968,7 +2067,7 @@ func (x *EpochResponse) String() string {
 func (*EpochResponse) ProtoMessage() {}
 
 func (x *EpochResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[22]
+	mi := &file_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1981,7 +2080,7 @@ func (x *EpochResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochResponse.ProtoReflect.Descriptor instead.
 func (*EpochResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{22}
+	return file_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *EpochResponse) GetHeight() uint64 {
@@ -2029,7 +2128,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_ledger_proto_msgTypes[23]
+	mi := &file_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2041,7 +2140,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[23]
+	mi := &file_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2054,7 +2153,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{23}
+	return file_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -2180,7 +2279,7 @@ type GameRequest struct {
 
 func (x *GameRequest) Reset() {
 	*x = GameRequest{}
-	mi := &file_ledger_proto_msgTypes[24]
+	mi := &file_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2192,7 +2291,7 @@ func (x *GameRequest) String() string {
 func (*GameRequest) ProtoMessage() {}
 
 func (x *GameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[24]
+	mi := &file_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2205,7 +2304,7 @@ func (x *GameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GameRequest.ProtoReflect.Descriptor instead.
 func (*GameRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{24}
+	return file_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GameRequest) GetEnd() string {
@@ -2225,7 +2324,7 @@ type GameResponse struct {
 
 func (x *GameResponse) Reset() {
 	*x = GameResponse{}
-	mi := &file_ledger_proto_msgTypes[25]
+	mi := &file_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2237,7 +2336,7 @@ func (x *GameResponse) String() string {
 func (*GameResponse) ProtoMessage() {}
 
 func (x *GameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[25]
+	mi := &file_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2250,7 +2349,7 @@ func (x *GameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GameResponse.ProtoReflect.Descriptor instead.
 func (*GameResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{25}
+	return file_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GameResponse) GetHeight() uint64 {
@@ -2283,7 +2382,7 @@ type Game struct {
 
 func (x *Game) Reset() {
 	*x = Game{}
-	mi := &file_ledger_proto_msgTypes[26]
+	mi := &file_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2295,7 +2394,7 @@ func (x *Game) String() string {
 func (*Game) ProtoMessage() {}
 
 func (x *Game) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[26]
+	mi := &file_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2308,7 +2407,7 @@ func (x *Game) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Game.ProtoReflect.Descriptor instead.
 func (*Game) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{26}
+	return file_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Game) GetEpoch() uint64 {
@@ -2368,7 +2467,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_ledger_proto_msgTypes[27]
+	mi := &file_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2380,7 +2479,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[27]
+	mi := &file_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2393,7 +2492,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{27}
+	return file_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Tally) GetClaimed() bool {
@@ -2439,7 +2538,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2451,7 +2550,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2464,7 +2563,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{28}
+	return file_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Claim) GetSpan() string {
@@ -2518,7 +2617,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2530,7 +2629,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2543,7 +2642,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{29}
+	return file_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *MoveRequest) GetId() string {
@@ -2586,7 +2685,7 @@ type MoveResponse struct {
 
 func (x *MoveResponse) Reset() {
 	*x = MoveResponse{}
-	mi := &file_ledger_proto_msgTypes[30]
+	mi := &file_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2598,7 +2697,7 @@ func (x *MoveResponse) String() string {
 func (*MoveResponse) ProtoMessage() {}
 
 func (x *MoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[30]
+	mi := &file_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2611,7 +2710,7 @@ func (x *MoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveResponse.ProtoReflect.Descriptor instead.
 func (*MoveResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{30}
+	return file_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *MoveResponse) GetHeight() uint64 {
@@ -2624,6 +2723,129 @@ func (x *MoveResponse) GetHeight() uint64 {
 func (x *MoveResponse) GetMove() *Move {
 	if x != nil {
 		return x.Move
+	}
+	return nil
+}
+
+type LookupRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Sender string                 `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
+	// Their hashes, as in MoveRequest.
+	References    []string `protobuf:"bytes,2,rep,name=references,proto3" json:"references,omitempty"`
+	Keys          []string `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LookupRequest) Reset() {
+	*x = LookupRequest{}
+	mi := &file_ledger_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LookupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LookupRequest) ProtoMessage() {}
+
+func (x *LookupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
+func (*LookupRequest) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *LookupRequest) GetSender() string {
+	if x != nil {
+		return x.Sender
+	}
+	return ""
+}
+
+func (x *LookupRequest) GetReferences() []string {
+	if x != nil {
+		return x.References
+	}
+	return nil
+}
+
+func (x *LookupRequest) GetKeys() []string {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+type LookupResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// Those that were found. Each names its reference.
+	Moves []*Move `protobuf:"bytes,2,rep,name=moves,proto3" json:"moves,omitempty"`
+	// Those that have no account.
+	UnknownKeys   []string `protobuf:"bytes,3,rep,name=unknown_keys,json=unknownKeys,proto3" json:"unknown_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LookupResponse) Reset() {
+	*x = LookupResponse{}
+	mi := &file_ledger_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LookupResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LookupResponse) ProtoMessage() {}
+
+func (x *LookupResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
+func (*LookupResponse) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *LookupResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *LookupResponse) GetMoves() []*Move {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
+}
+
+func (x *LookupResponse) GetUnknownKeys() []string {
+	if x != nil {
+		return x.UnknownKeys
 	}
 	return nil
 }
@@ -2665,7 +2887,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_ledger_proto_msgTypes[31]
+	mi := &file_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2677,7 +2899,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[31]
+	mi := &file_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2690,7 +2912,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{31}
+	return file_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Move) GetId() string {
@@ -2826,7 +3048,7 @@ type Refund struct {
 
 func (x *Refund) Reset() {
 	*x = Refund{}
-	mi := &file_ledger_proto_msgTypes[32]
+	mi := &file_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2838,7 +3060,7 @@ func (x *Refund) String() string {
 func (*Refund) ProtoMessage() {}
 
 func (x *Refund) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[32]
+	mi := &file_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2851,7 +3073,7 @@ func (x *Refund) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refund.ProtoReflect.Descriptor instead.
 func (*Refund) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{32}
+	return file_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Refund) GetAt() *Moment {
@@ -2887,7 +3109,7 @@ type MessageID struct {
 
 func (x *MessageID) Reset() {
 	*x = MessageID{}
-	mi := &file_ledger_proto_msgTypes[33]
+	mi := &file_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2899,7 +3121,7 @@ func (x *MessageID) String() string {
 func (*MessageID) ProtoMessage() {}
 
 func (x *MessageID) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[33]
+	mi := &file_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2912,7 +3134,7 @@ func (x *MessageID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageID.ProtoReflect.Descriptor instead.
 func (*MessageID) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{33}
+	return file_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *MessageID) GetChain() string {
@@ -2947,7 +3169,7 @@ type WithdrawalRequest struct {
 
 func (x *WithdrawalRequest) Reset() {
 	*x = WithdrawalRequest{}
-	mi := &file_ledger_proto_msgTypes[34]
+	mi := &file_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2959,7 +3181,7 @@ func (x *WithdrawalRequest) String() string {
 func (*WithdrawalRequest) ProtoMessage() {}
 
 func (x *WithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[34]
+	mi := &file_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2972,7 +3194,7 @@ func (x *WithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{34}
+	return file_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *WithdrawalRequest) GetId() string {
@@ -2999,7 +3221,7 @@ type WithdrawalResponse struct {
 
 func (x *WithdrawalResponse) Reset() {
 	*x = WithdrawalResponse{}
-	mi := &file_ledger_proto_msgTypes[35]
+	mi := &file_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3011,7 +3233,7 @@ func (x *WithdrawalResponse) String() string {
 func (*WithdrawalResponse) ProtoMessage() {}
 
 func (x *WithdrawalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[35]
+	mi := &file_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3024,7 +3246,7 @@ func (x *WithdrawalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalResponse.ProtoReflect.Descriptor instead.
 func (*WithdrawalResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{35}
+	return file_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *WithdrawalResponse) GetHeight() uint64 {
@@ -3054,7 +3276,7 @@ type WithdrawalsRequest struct {
 
 func (x *WithdrawalsRequest) Reset() {
 	*x = WithdrawalsRequest{}
-	mi := &file_ledger_proto_msgTypes[36]
+	mi := &file_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3066,7 +3288,7 @@ func (x *WithdrawalsRequest) String() string {
 func (*WithdrawalsRequest) ProtoMessage() {}
 
 func (x *WithdrawalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[36]
+	mi := &file_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3079,7 +3301,7 @@ func (x *WithdrawalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalsRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawalsRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{36}
+	return file_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *WithdrawalsRequest) GetKey() string {
@@ -3116,7 +3338,7 @@ type WithdrawalsResponse struct {
 
 func (x *WithdrawalsResponse) Reset() {
 	*x = WithdrawalsResponse{}
-	mi := &file_ledger_proto_msgTypes[37]
+	mi := &file_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3128,7 +3350,7 @@ func (x *WithdrawalsResponse) String() string {
 func (*WithdrawalsResponse) ProtoMessage() {}
 
 func (x *WithdrawalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[37]
+	mi := &file_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3141,7 +3363,7 @@ func (x *WithdrawalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalsResponse.ProtoReflect.Descriptor instead.
 func (*WithdrawalsResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{37}
+	return file_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *WithdrawalsResponse) GetHeight() uint64 {
@@ -3217,7 +3439,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_ledger_proto_msgTypes[38]
+	mi := &file_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3229,7 +3451,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[38]
+	mi := &file_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3242,7 +3464,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{38}
+	return file_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Withdrawal) GetId() string {
@@ -3403,7 +3625,7 @@ type Payout struct {
 
 func (x *Payout) Reset() {
 	*x = Payout{}
-	mi := &file_ledger_proto_msgTypes[39]
+	mi := &file_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3415,7 +3637,7 @@ func (x *Payout) String() string {
 func (*Payout) ProtoMessage() {}
 
 func (x *Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[39]
+	mi := &file_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3428,7 +3650,7 @@ func (x *Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payout.ProtoReflect.Descriptor instead.
 func (*Payout) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{39}
+	return file_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Payout) GetTo() string {
@@ -3460,7 +3682,7 @@ type Sale struct {
 
 func (x *Sale) Reset() {
 	*x = Sale{}
-	mi := &file_ledger_proto_msgTypes[40]
+	mi := &file_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3472,7 +3694,7 @@ func (x *Sale) String() string {
 func (*Sale) ProtoMessage() {}
 
 func (x *Sale) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[40]
+	mi := &file_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3485,7 +3707,7 @@ func (x *Sale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sale.ProtoReflect.Descriptor instead.
 func (*Sale) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{40}
+	return file_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Sale) GetBuyer() string {
@@ -3525,7 +3747,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_ledger_proto_msgTypes[41]
+	mi := &file_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3537,7 +3759,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[41]
+	mi := &file_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3550,7 +3772,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{41}
+	return file_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *FeedRequest) GetKey() string {
@@ -3601,7 +3823,7 @@ type FeedResponse struct {
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_ledger_proto_msgTypes[42]
+	mi := &file_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3613,7 +3835,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[42]
+	mi := &file_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3626,7 +3848,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{42}
+	return file_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *FeedResponse) GetHeight() uint64 {
@@ -3697,7 +3919,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_ledger_proto_msgTypes[43]
+	mi := &file_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3709,7 +3931,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[43]
+	mi := &file_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3722,7 +3944,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{43}
+	return file_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Event) GetCursor() string {
@@ -3808,7 +4030,7 @@ type VerdictResponse struct {
 
 func (x *VerdictResponse) Reset() {
 	*x = VerdictResponse{}
-	mi := &file_ledger_proto_msgTypes[44]
+	mi := &file_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3820,7 +4042,7 @@ func (x *VerdictResponse) String() string {
 func (*VerdictResponse) ProtoMessage() {}
 
 func (x *VerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[44]
+	mi := &file_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3833,7 +4055,7 @@ func (x *VerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictResponse.ProtoReflect.Descriptor instead.
 func (*VerdictResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{44}
+	return file_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *VerdictResponse) GetAccepted() bool {
@@ -3886,7 +4108,7 @@ type RatesRequest struct {
 
 func (x *RatesRequest) Reset() {
 	*x = RatesRequest{}
-	mi := &file_ledger_proto_msgTypes[45]
+	mi := &file_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3898,7 +4120,7 @@ func (x *RatesRequest) String() string {
 func (*RatesRequest) ProtoMessage() {}
 
 func (x *RatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[45]
+	mi := &file_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3911,7 +4133,7 @@ func (x *RatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RatesRequest.ProtoReflect.Descriptor instead.
 func (*RatesRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{45}
+	return file_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 // Tips, in cents, that outbid what recent blocks left waiting. The leader states
@@ -3938,7 +4160,7 @@ type RatesResponse struct {
 
 func (x *RatesResponse) Reset() {
 	*x = RatesResponse{}
-	mi := &file_ledger_proto_msgTypes[46]
+	mi := &file_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3950,7 +4172,7 @@ func (x *RatesResponse) String() string {
 func (*RatesResponse) ProtoMessage() {}
 
 func (x *RatesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[46]
+	mi := &file_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3963,7 +4185,7 @@ func (x *RatesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RatesResponse.ProtoReflect.Descriptor instead.
 func (*RatesResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{46}
+	return file_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *RatesResponse) GetHeight() uint64 {
@@ -4019,7 +4241,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_ledger_proto_msgTypes[47]
+	mi := &file_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4031,7 +4253,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[47]
+	mi := &file_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4044,7 +4266,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{47}
+	return file_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Moment) GetHeight() uint64 {
@@ -4068,11 +4290,16 @@ const file_ledger_proto_rawDesc = "" +
 	"\fledger.proto\x12\n" +
 	"kestrel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"+\n" +
 	"\rSubmitRequest\x12\x1a\n" +
-	"\benvelope\x18\x01 \x01(\fR\benvelope\"s\n" +
+	"\benvelope\x18\x01 \x01(\fR\benvelope\"\x8b\x01\n" +
 	"\x0eSubmitResponse\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12/\n" +
 	"\breceipts\x18\x02 \x03(\v2\x13.kestrel.v1.ReceiptR\breceipts\x12\x16\n" +
-	"\x06height\x18\x03 \x01(\x04R\x06height\"]\n" +
+	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x16\n" +
+	"\x06pruned\x18\x04 \x01(\bR\x06pruned\"2\n" +
+	"\x12SubmitBatchRequest\x12\x1c\n" +
+	"\tenvelopes\x18\x01 \x03(\fR\tenvelopes\"K\n" +
+	"\x13SubmitBatchResponse\x124\n" +
+	"\aanswers\x18\x01 \x03(\v2\x1a.kestrel.v1.SubmitResponseR\aanswers\"]\n" +
 	"\aReceipt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x16\n" +
@@ -4270,7 +4497,17 @@ const file_ledger_proto_rawDesc = "" +
 	"\treference\x18\x04 \x01(\tR\treference\"L\n" +
 	"\fMoveResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12$\n" +
-	"\x04move\x18\x02 \x01(\v2\x10.kestrel.v1.MoveR\x04move\"\xf0\x03\n" +
+	"\x04move\x18\x02 \x01(\v2\x10.kestrel.v1.MoveR\x04move\"[\n" +
+	"\rLookupRequest\x12\x16\n" +
+	"\x06sender\x18\x01 \x01(\tR\x06sender\x12\x1e\n" +
+	"\n" +
+	"references\x18\x02 \x03(\tR\n" +
+	"references\x12\x12\n" +
+	"\x04keys\x18\x03 \x03(\tR\x04keys\"s\n" +
+	"\x0eLookupResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12&\n" +
+	"\x05moves\x18\x02 \x03(\v2\x10.kestrel.v1.MoveR\x05moves\x12!\n" +
+	"\funknown_keys\x18\x03 \x03(\tR\vunknownKeys\"\xf0\x03\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x16\n" +
@@ -4414,9 +4651,10 @@ const file_ledger_proto_rawDesc = "" +
 	"\x11EVENT_KIND_RETURN\x10\b\x12\x15\n" +
 	"\x11EVENT_KIND_REFUND\x10\t\x12\x19\n" +
 	"\x15EVENT_KIND_ADJUSTMENT\x10\n" +
-	"2\xdd\x06\n" +
+	"2\xee\a\n" +
 	"\x06Ledger\x12?\n" +
-	"\x06Submit\x12\x19.kestrel.v1.SubmitRequest\x1a\x1a.kestrel.v1.SubmitResponse\x12A\n" +
+	"\x06Submit\x12\x19.kestrel.v1.SubmitRequest\x1a\x1a.kestrel.v1.SubmitResponse\x12N\n" +
+	"\vSubmitBatch\x12\x1e.kestrel.v1.SubmitBatchRequest\x1a\x1f.kestrel.v1.SubmitBatchResponse\x12A\n" +
 	"\x06Follow\x12\x19.kestrel.v1.FollowRequest\x1a\x1a.kestrel.v1.FollowResponse0\x01\x12?\n" +
 	"\x06Status\x12\x19.kestrel.v1.StatusRequest\x1a\x1a.kestrel.v1.StatusResponse\x12B\n" +
 	"\aReplica\x12\x1a.kestrel.v1.ReplicaRequest\x1a\x1b.kestrel.v1.ReplicaResponse\x12B\n" +
@@ -4424,7 +4662,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05Seats\x12\x18.kestrel.v1.SeatsRequest\x1a\x19.kestrel.v1.SeatsResponse\x12<\n" +
 	"\x05Epoch\x12\x18.kestrel.v1.EpochRequest\x1a\x19.kestrel.v1.EpochResponse\x129\n" +
 	"\x04Game\x12\x17.kestrel.v1.GameRequest\x1a\x18.kestrel.v1.GameResponse\x129\n" +
-	"\x04Move\x12\x17.kestrel.v1.MoveRequest\x1a\x18.kestrel.v1.MoveResponse\x12K\n" +
+	"\x04Move\x12\x17.kestrel.v1.MoveRequest\x1a\x18.kestrel.v1.MoveResponse\x12?\n" +
+	"\x06Lookup\x12\x19.kestrel.v1.LookupRequest\x1a\x1a.kestrel.v1.LookupResponse\x12K\n" +
 	"\n" +
 	"Withdrawal\x12\x1d.kestrel.v1.WithdrawalRequest\x1a\x1e.kestrel.v1.WithdrawalResponse\x12N\n" +
 	"\vWithdrawals\x12\x1e.kestrel.v1.WithdrawalsRequest\x1a\x1f.kestrel.v1.WithdrawalsResponse\x129\n" +
@@ -4444,133 +4683,143 @@ func file_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_ledger_proto_goTypes = []any{
 	(Stage)(0),                    // 0: kestrel.v1.Stage
 	(EventKind)(0),                // 1: kestrel.v1.EventKind
 	(*SubmitRequest)(nil),         // 2: kestrel.v1.SubmitRequest
 	(*SubmitResponse)(nil),        // 3: kestrel.v1.SubmitResponse
-	(*Receipt)(nil),               // 4: kestrel.v1.Receipt
-	(*FollowRequest)(nil),         // 5: kestrel.v1.FollowRequest
-	(*FollowResponse)(nil),        // 6: kestrel.v1.FollowResponse
-	(*StatusRequest)(nil),         // 7: kestrel.v1.StatusRequest
-	(*StatusResponse)(nil),        // 8: kestrel.v1.StatusResponse
-	(*Forecast)(nil),              // 9: kestrel.v1.Forecast
-	(*Program)(nil),               // 10: kestrel.v1.Program
-	(*Constants)(nil),             // 11: kestrel.v1.Constants
-	(*ReplicaRequest)(nil),        // 12: kestrel.v1.ReplicaRequest
-	(*ReplicaResponse)(nil),       // 13: kestrel.v1.ReplicaResponse
-	(*Holder)(nil),                // 14: kestrel.v1.Holder
-	(*Disk)(nil),                  // 15: kestrel.v1.Disk
-	(*Gap)(nil),                   // 16: kestrel.v1.Gap
-	(*AccountRequest)(nil),        // 17: kestrel.v1.AccountRequest
-	(*AccountResponse)(nil),       // 18: kestrel.v1.AccountResponse
-	(*Account)(nil),               // 19: kestrel.v1.Account
-	(*Seat)(nil),                  // 20: kestrel.v1.Seat
-	(*SeatsRequest)(nil),          // 21: kestrel.v1.SeatsRequest
-	(*SeatsResponse)(nil),         // 22: kestrel.v1.SeatsResponse
-	(*EpochRequest)(nil),          // 23: kestrel.v1.EpochRequest
-	(*EpochResponse)(nil),         // 24: kestrel.v1.EpochResponse
-	(*Epoch)(nil),                 // 25: kestrel.v1.Epoch
-	(*GameRequest)(nil),           // 26: kestrel.v1.GameRequest
-	(*GameResponse)(nil),          // 27: kestrel.v1.GameResponse
-	(*Game)(nil),                  // 28: kestrel.v1.Game
-	(*Tally)(nil),                 // 29: kestrel.v1.Tally
-	(*Claim)(nil),                 // 30: kestrel.v1.Claim
-	(*MoveRequest)(nil),           // 31: kestrel.v1.MoveRequest
-	(*MoveResponse)(nil),          // 32: kestrel.v1.MoveResponse
-	(*Move)(nil),                  // 33: kestrel.v1.Move
-	(*Refund)(nil),                // 34: kestrel.v1.Refund
-	(*MessageID)(nil),             // 35: kestrel.v1.MessageID
-	(*WithdrawalRequest)(nil),     // 36: kestrel.v1.WithdrawalRequest
-	(*WithdrawalResponse)(nil),    // 37: kestrel.v1.WithdrawalResponse
-	(*WithdrawalsRequest)(nil),    // 38: kestrel.v1.WithdrawalsRequest
-	(*WithdrawalsResponse)(nil),   // 39: kestrel.v1.WithdrawalsResponse
-	(*Withdrawal)(nil),            // 40: kestrel.v1.Withdrawal
-	(*Payout)(nil),                // 41: kestrel.v1.Payout
-	(*Sale)(nil),                  // 42: kestrel.v1.Sale
-	(*FeedRequest)(nil),           // 43: kestrel.v1.FeedRequest
-	(*FeedResponse)(nil),          // 44: kestrel.v1.FeedResponse
-	(*Event)(nil),                 // 45: kestrel.v1.Event
-	(*VerdictResponse)(nil),       // 46: kestrel.v1.VerdictResponse
-	(*RatesRequest)(nil),          // 47: kestrel.v1.RatesRequest
-	(*RatesResponse)(nil),         // 48: kestrel.v1.RatesResponse
-	(*Moment)(nil),                // 49: kestrel.v1.Moment
-	(*timestamppb.Timestamp)(nil), // 50: google.protobuf.Timestamp
+	(*SubmitBatchRequest)(nil),    // 4: kestrel.v1.SubmitBatchRequest
+	(*SubmitBatchResponse)(nil),   // 5: kestrel.v1.SubmitBatchResponse
+	(*Receipt)(nil),               // 6: kestrel.v1.Receipt
+	(*FollowRequest)(nil),         // 7: kestrel.v1.FollowRequest
+	(*FollowResponse)(nil),        // 8: kestrel.v1.FollowResponse
+	(*StatusRequest)(nil),         // 9: kestrel.v1.StatusRequest
+	(*StatusResponse)(nil),        // 10: kestrel.v1.StatusResponse
+	(*Forecast)(nil),              // 11: kestrel.v1.Forecast
+	(*Program)(nil),               // 12: kestrel.v1.Program
+	(*Constants)(nil),             // 13: kestrel.v1.Constants
+	(*ReplicaRequest)(nil),        // 14: kestrel.v1.ReplicaRequest
+	(*ReplicaResponse)(nil),       // 15: kestrel.v1.ReplicaResponse
+	(*Holder)(nil),                // 16: kestrel.v1.Holder
+	(*Disk)(nil),                  // 17: kestrel.v1.Disk
+	(*Gap)(nil),                   // 18: kestrel.v1.Gap
+	(*AccountRequest)(nil),        // 19: kestrel.v1.AccountRequest
+	(*AccountResponse)(nil),       // 20: kestrel.v1.AccountResponse
+	(*Account)(nil),               // 21: kestrel.v1.Account
+	(*Seat)(nil),                  // 22: kestrel.v1.Seat
+	(*SeatsRequest)(nil),          // 23: kestrel.v1.SeatsRequest
+	(*SeatsResponse)(nil),         // 24: kestrel.v1.SeatsResponse
+	(*EpochRequest)(nil),          // 25: kestrel.v1.EpochRequest
+	(*EpochResponse)(nil),         // 26: kestrel.v1.EpochResponse
+	(*Epoch)(nil),                 // 27: kestrel.v1.Epoch
+	(*GameRequest)(nil),           // 28: kestrel.v1.GameRequest
+	(*GameResponse)(nil),          // 29: kestrel.v1.GameResponse
+	(*Game)(nil),                  // 30: kestrel.v1.Game
+	(*Tally)(nil),                 // 31: kestrel.v1.Tally
+	(*Claim)(nil),                 // 32: kestrel.v1.Claim
+	(*MoveRequest)(nil),           // 33: kestrel.v1.MoveRequest
+	(*MoveResponse)(nil),          // 34: kestrel.v1.MoveResponse
+	(*LookupRequest)(nil),         // 35: kestrel.v1.LookupRequest
+	(*LookupResponse)(nil),        // 36: kestrel.v1.LookupResponse
+	(*Move)(nil),                  // 37: kestrel.v1.Move
+	(*Refund)(nil),                // 38: kestrel.v1.Refund
+	(*MessageID)(nil),             // 39: kestrel.v1.MessageID
+	(*WithdrawalRequest)(nil),     // 40: kestrel.v1.WithdrawalRequest
+	(*WithdrawalResponse)(nil),    // 41: kestrel.v1.WithdrawalResponse
+	(*WithdrawalsRequest)(nil),    // 42: kestrel.v1.WithdrawalsRequest
+	(*WithdrawalsResponse)(nil),   // 43: kestrel.v1.WithdrawalsResponse
+	(*Withdrawal)(nil),            // 44: kestrel.v1.Withdrawal
+	(*Payout)(nil),                // 45: kestrel.v1.Payout
+	(*Sale)(nil),                  // 46: kestrel.v1.Sale
+	(*FeedRequest)(nil),           // 47: kestrel.v1.FeedRequest
+	(*FeedResponse)(nil),          // 48: kestrel.v1.FeedResponse
+	(*Event)(nil),                 // 49: kestrel.v1.Event
+	(*VerdictResponse)(nil),       // 50: kestrel.v1.VerdictResponse
+	(*RatesRequest)(nil),          // 51: kestrel.v1.RatesRequest
+	(*RatesResponse)(nil),         // 52: kestrel.v1.RatesResponse
+	(*Moment)(nil),                // 53: kestrel.v1.Moment
+	(*timestamppb.Timestamp)(nil), // 54: google.protobuf.Timestamp
 }
 var file_ledger_proto_depIdxs = []int32{
-	4,  // 0: kestrel.v1.SubmitResponse.receipts:type_name -> kestrel.v1.Receipt
-	50, // 1: kestrel.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
-	11, // 2: kestrel.v1.StatusResponse.constants:type_name -> kestrel.v1.Constants
-	10, // 3: kestrel.v1.StatusResponse.program:type_name -> kestrel.v1.Program
-	9,  // 4: kestrel.v1.StatusResponse.forecast:type_name -> kestrel.v1.Forecast
-	0,  // 5: kestrel.v1.Forecast.stage:type_name -> kestrel.v1.Stage
-	15, // 6: kestrel.v1.ReplicaResponse.disk:type_name -> kestrel.v1.Disk
-	14, // 7: kestrel.v1.ReplicaResponse.holders:type_name -> kestrel.v1.Holder
-	16, // 8: kestrel.v1.Disk.gaps:type_name -> kestrel.v1.Gap
-	19, // 9: kestrel.v1.AccountResponse.account:type_name -> kestrel.v1.Account
-	20, // 10: kestrel.v1.Account.seat:type_name -> kestrel.v1.Seat
-	20, // 11: kestrel.v1.SeatsResponse.seats:type_name -> kestrel.v1.Seat
-	25, // 12: kestrel.v1.EpochResponse.epoch:type_name -> kestrel.v1.Epoch
-	9,  // 13: kestrel.v1.Epoch.forecast:type_name -> kestrel.v1.Forecast
-	28, // 14: kestrel.v1.GameResponse.game:type_name -> kestrel.v1.Game
-	30, // 15: kestrel.v1.Game.claims:type_name -> kestrel.v1.Claim
-	29, // 16: kestrel.v1.Game.tally:type_name -> kestrel.v1.Tally
-	33, // 17: kestrel.v1.MoveResponse.move:type_name -> kestrel.v1.Move
-	49, // 18: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
-	35, // 19: kestrel.v1.Move.message:type_name -> kestrel.v1.MessageID
-	40, // 20: kestrel.v1.Move.withdrawal:type_name -> kestrel.v1.Withdrawal
-	34, // 21: kestrel.v1.Move.refund:type_name -> kestrel.v1.Refund
-	49, // 22: kestrel.v1.Refund.at:type_name -> kestrel.v1.Moment
-	40, // 23: kestrel.v1.WithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
-	40, // 24: kestrel.v1.WithdrawalsResponse.withdrawals:type_name -> kestrel.v1.Withdrawal
-	0,  // 25: kestrel.v1.Withdrawal.stage:type_name -> kestrel.v1.Stage
-	49, // 26: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
-	49, // 27: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
-	49, // 28: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
-	49, // 29: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
-	49, // 30: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
-	49, // 31: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
-	42, // 32: kestrel.v1.Withdrawal.sale:type_name -> kestrel.v1.Sale
-	41, // 33: kestrel.v1.Withdrawal.payout:type_name -> kestrel.v1.Payout
-	35, // 34: kestrel.v1.Withdrawal.message:type_name -> kestrel.v1.MessageID
-	45, // 35: kestrel.v1.FeedResponse.events:type_name -> kestrel.v1.Event
-	1,  // 36: kestrel.v1.Event.kind:type_name -> kestrel.v1.EventKind
-	49, // 37: kestrel.v1.Event.at:type_name -> kestrel.v1.Moment
-	33, // 38: kestrel.v1.Event.move:type_name -> kestrel.v1.Move
-	46, // 39: kestrel.v1.Event.verdict:type_name -> kestrel.v1.VerdictResponse
-	50, // 40: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
-	2,  // 41: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
-	5,  // 42: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
-	7,  // 43: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
-	12, // 44: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
-	17, // 45: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
-	21, // 46: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
-	23, // 47: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
-	26, // 48: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
-	31, // 49: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
-	36, // 50: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
-	38, // 51: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
-	43, // 52: kestrel.v1.Ledger.Feed:input_type -> kestrel.v1.FeedRequest
-	47, // 53: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
-	3,  // 54: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
-	6,  // 55: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
-	8,  // 56: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
-	13, // 57: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
-	18, // 58: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
-	22, // 59: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
-	24, // 60: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
-	27, // 61: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
-	32, // 62: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
-	37, // 63: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
-	39, // 64: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
-	44, // 65: kestrel.v1.Ledger.Feed:output_type -> kestrel.v1.FeedResponse
-	48, // 66: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
-	54, // [54:67] is the sub-list for method output_type
-	41, // [41:54] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	6,  // 0: kestrel.v1.SubmitResponse.receipts:type_name -> kestrel.v1.Receipt
+	3,  // 1: kestrel.v1.SubmitBatchResponse.answers:type_name -> kestrel.v1.SubmitResponse
+	54, // 2: kestrel.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
+	13, // 3: kestrel.v1.StatusResponse.constants:type_name -> kestrel.v1.Constants
+	12, // 4: kestrel.v1.StatusResponse.program:type_name -> kestrel.v1.Program
+	11, // 5: kestrel.v1.StatusResponse.forecast:type_name -> kestrel.v1.Forecast
+	0,  // 6: kestrel.v1.Forecast.stage:type_name -> kestrel.v1.Stage
+	17, // 7: kestrel.v1.ReplicaResponse.disk:type_name -> kestrel.v1.Disk
+	16, // 8: kestrel.v1.ReplicaResponse.holders:type_name -> kestrel.v1.Holder
+	18, // 9: kestrel.v1.Disk.gaps:type_name -> kestrel.v1.Gap
+	21, // 10: kestrel.v1.AccountResponse.account:type_name -> kestrel.v1.Account
+	22, // 11: kestrel.v1.Account.seat:type_name -> kestrel.v1.Seat
+	22, // 12: kestrel.v1.SeatsResponse.seats:type_name -> kestrel.v1.Seat
+	27, // 13: kestrel.v1.EpochResponse.epoch:type_name -> kestrel.v1.Epoch
+	11, // 14: kestrel.v1.Epoch.forecast:type_name -> kestrel.v1.Forecast
+	30, // 15: kestrel.v1.GameResponse.game:type_name -> kestrel.v1.Game
+	32, // 16: kestrel.v1.Game.claims:type_name -> kestrel.v1.Claim
+	31, // 17: kestrel.v1.Game.tally:type_name -> kestrel.v1.Tally
+	37, // 18: kestrel.v1.MoveResponse.move:type_name -> kestrel.v1.Move
+	37, // 19: kestrel.v1.LookupResponse.moves:type_name -> kestrel.v1.Move
+	53, // 20: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
+	39, // 21: kestrel.v1.Move.message:type_name -> kestrel.v1.MessageID
+	44, // 22: kestrel.v1.Move.withdrawal:type_name -> kestrel.v1.Withdrawal
+	38, // 23: kestrel.v1.Move.refund:type_name -> kestrel.v1.Refund
+	53, // 24: kestrel.v1.Refund.at:type_name -> kestrel.v1.Moment
+	44, // 25: kestrel.v1.WithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
+	44, // 26: kestrel.v1.WithdrawalsResponse.withdrawals:type_name -> kestrel.v1.Withdrawal
+	0,  // 27: kestrel.v1.Withdrawal.stage:type_name -> kestrel.v1.Stage
+	53, // 28: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
+	53, // 29: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
+	53, // 30: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
+	53, // 31: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
+	53, // 32: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
+	53, // 33: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
+	46, // 34: kestrel.v1.Withdrawal.sale:type_name -> kestrel.v1.Sale
+	45, // 35: kestrel.v1.Withdrawal.payout:type_name -> kestrel.v1.Payout
+	39, // 36: kestrel.v1.Withdrawal.message:type_name -> kestrel.v1.MessageID
+	49, // 37: kestrel.v1.FeedResponse.events:type_name -> kestrel.v1.Event
+	1,  // 38: kestrel.v1.Event.kind:type_name -> kestrel.v1.EventKind
+	53, // 39: kestrel.v1.Event.at:type_name -> kestrel.v1.Moment
+	37, // 40: kestrel.v1.Event.move:type_name -> kestrel.v1.Move
+	50, // 41: kestrel.v1.Event.verdict:type_name -> kestrel.v1.VerdictResponse
+	54, // 42: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
+	2,  // 43: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
+	4,  // 44: kestrel.v1.Ledger.SubmitBatch:input_type -> kestrel.v1.SubmitBatchRequest
+	7,  // 45: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
+	9,  // 46: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
+	14, // 47: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
+	19, // 48: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
+	23, // 49: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
+	25, // 50: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
+	28, // 51: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
+	33, // 52: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
+	35, // 53: kestrel.v1.Ledger.Lookup:input_type -> kestrel.v1.LookupRequest
+	40, // 54: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
+	42, // 55: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
+	47, // 56: kestrel.v1.Ledger.Feed:input_type -> kestrel.v1.FeedRequest
+	51, // 57: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
+	3,  // 58: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
+	5,  // 59: kestrel.v1.Ledger.SubmitBatch:output_type -> kestrel.v1.SubmitBatchResponse
+	8,  // 60: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
+	10, // 61: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
+	15, // 62: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
+	20, // 63: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
+	24, // 64: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
+	26, // 65: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
+	29, // 66: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
+	34, // 67: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
+	36, // 68: kestrel.v1.Ledger.Lookup:output_type -> kestrel.v1.LookupResponse
+	41, // 69: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
+	43, // 70: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
+	48, // 71: kestrel.v1.Ledger.Feed:output_type -> kestrel.v1.FeedResponse
+	52, // 72: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
+	58, // [58:73] is the sub-list for method output_type
+	43, // [43:58] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -4578,7 +4827,7 @@ func file_ledger_proto_init() {
 	if File_ledger_proto != nil {
 		return
 	}
-	file_ledger_proto_msgTypes[15].OneofWrappers = []any{
+	file_ledger_proto_msgTypes[17].OneofWrappers = []any{
 		(*AccountRequest_Key)(nil),
 		(*AccountRequest_Index)(nil),
 	}
@@ -4588,7 +4837,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   48,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

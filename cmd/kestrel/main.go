@@ -25,6 +25,7 @@ type commands struct {
 	Deposit  depositCmd  `cmd:"" group:"users" help:"Move money from the ledger into Kestrel."`
 	Transfer transferCmd `cmd:"" group:"users" help:"Pay someone within Kestrel."`
 	Withdraw withdrawCmd `cmd:"" group:"users" help:"Move money from Kestrel to the ledger."`
+	Payout   payoutCmd   `cmd:"" group:"users" help:"Withdraw to each row of a CSV file, exactly once."`
 	Status   statusCmd   `cmd:"" group:"users" help:"Show the chain, a move, or an account's withdrawals."`
 	Feed     feedCmd     `cmd:"" group:"users" help:"List all that has touched an account, oldest first."`
 	Game     gameCmd     `cmd:"" group:"users" help:"Show an epoch's game, live or finished, and how validators are doing in it."`

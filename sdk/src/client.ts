@@ -7,7 +7,7 @@ import { hashText } from './bytes.js';
 import { dial, Failover, naming, OtherChain, pause, type CallOptions } from './failover.js';
 import { Selling, WORTH_ANOTHER_TRY, type Known, type Terms } from './fast.js';
 import { addChanges, agreedVerdict, judge } from './feed.js';
-import { Ledger, Stage } from './gen/ledger_pb.js';
+import { Ledger, ReceiptSchema, Stage } from './gen/ledger_pb.js';
 import type {
   FeedResponse,
   MessageID,
@@ -106,6 +106,12 @@ export class Refusal extends Error {
 
 const saved = (order: Order, { id, height, salt }: Required<Saved>): Saved => (order.reference ? { id, height, salt } : { id, height });
 
+function receiptFor(order: Order, receipt?: Receipt): Receipt {
+  if (!receipt || (receipt.id !== order.id && !(order.reference && receipt.height > 0n)))
+    throw new Error(`the ledger's answer holds no receipt for move ${order.id}`);
+  return receipt;
+}
+
 // A call that fails on its way out would be taken for a replica's failure, and made again for ever.
 function checkEncodes({ input, name }: DescMethod, request: object) {
   try {
@@ -125,7 +131,7 @@ const MAX_FEED_ANSWER = 1 << 20;
 const KEPT_VERDICTS = 1000;
 
 const NO_WATCHER = "no watcher's address was given";
-type Queries = Omit<Rpc<typeof Ledger>, 'submit' | 'follow' | 'replica'>;
+type Queries = Omit<Rpc<typeof Ledger>, 'submit' | 'submitBatch' | 'follow' | 'replica'>;
 type FeedQuery = Parameters<Queries['feed']>[0];
 type Failing<F> = F extends (request: infer Request) => infer Answer ? (request: Request, options?: CallOptions) => Answer : never;
 
@@ -149,7 +155,9 @@ export class Client {
     this.#feeds = watchers.map((address) => dial(Watcher, address, fetch, MAX_FEED_ANSWER));
     this.#providers = providers.map((address) => ({ address, rpc: dial(Provider, address, fetch, MAX_STRANGERS_ANSWER) }));
     this.#chain = chain === undefined ? undefined : hashText(chain);
-    const queries = Ledger.methods.map((method) => method.localName).filter((name) => !['submit', 'follow', 'replica'].includes(name));
+    const queries = Ledger.methods
+      .map((method) => method.localName)
+      .filter((name) => !['submit', 'submitBatch', 'follow', 'replica'].includes(name));
     this.ledger = Object.fromEntries(
       queries.map((name) => [name, (request: object, options?: CallOptions) => this.#query(name as keyof Queries, request, options)]),
     ) as Client['ledger'];
@@ -316,11 +324,29 @@ export class Client {
     checkEncodes(Ledger.method.submit, { envelope });
     const { refusal, receipts, height } = await this.#replicas.retry((replica, o) => replica.submit({ envelope }, o), options, 5 / 4);
     if (refusal) throw new Refusal(refusal, order);
-    const [receipt] = receipts;
-    if (!receipt || (receipt.id !== order.id && !(order.reference && receipt.height > 0n)))
-      throw new Error(`the ledger's answer holds no receipt for move ${order.id}`);
+    const receipt = receiptFor(order, receipts[0]);
     this.#saw(height);
     return receipt;
+  }
+
+  /**
+   * Sends up to MAX_BATCH signed moves in one call, and gives each one's receipt when all are decided. A move is
+   * saved if its receipt's `height` is above 0. One that is refused has that as its `reason`, and does not affect the others.
+   */
+  async submitBatch(batch: Signed[], options: CallOptions = {}): Promise<Receipt[]> {
+    if (batch.length === 0) return [];
+    for (const { order } of batch) this.#keepTo(order);
+    const request = { envelopes: batch.map(({ envelope }) => envelope) };
+    checkEncodes(Ledger.method.submitBatch, request);
+    const { answers } = await this.#replicas.retry((replica, o) => replica.submitBatch(request, o), options, 9 / 4);
+    // A replica fails the call if it has pruned what every move needs, and the others are then asked.
+    const pruned = batch.filter((_, i) => answers[i]?.pruned);
+    const later = pruned.length < batch.length ? await this.submitBatch(pruned, options) : [];
+    return batch.map(({ order }, i) => {
+      const { refusal, receipts = [], height = 0n, pruned } = answers[i] ?? {};
+      this.#saw(height);
+      return refusal ? create(ReceiptSchema, { id: order.id, reason: refusal }) : receiptFor(order, pruned ? later.shift() : receipts[0]);
+    });
   }
 
   /** Gives the terms on which an address could sell a withdrawal now, or throws an Unsold. It sends nothing, so it serves to show a price. */

@@ -16,12 +16,14 @@ import { Worker } from 'node:worker_threads';
 
 import { create, toBinary } from '@bufbuild/protobuf';
 import {
+  checkPayout,
   Client,
   EventKind,
   formatAddress,
   Key,
   Order,
   parseAddress,
+  payout,
   QuoteResponseSchema,
   RatesResponseSchema,
   Stage,
@@ -138,6 +140,23 @@ describe('a devnet', { timeout: 300_000 }, () => {
   after(stop);
 
   describe('that is well', { concurrency: true }, () => {
+    test('pays each row of a payout once, from two machines, and refuses only a changed one', async () => {
+      const key = await newUser(100_00n);
+      await client.send(treasury, pay(key, 100_00n));
+      const rows = Array.from({ length: 70 }, (_, i) => ({ reference: `row-${i}`, to: key.address, amount: 1_00n }));
+      const [ours, theirs] = await Promise.all([client, new Client(options)].map((c) => payout(c, key, rows)));
+      assert.deepEqual(ours, theirs);
+      assert.equal(new Set(ours.map((r) => r.saved.id)).size, 70);
+      assert.equal((await client.ledger.withdrawals({ key: key.address })).withdrawals.length, 70);
+
+      const next = [rows[0], { ...rows[1], amount: 1_01n }, { reference: 'new', to: Key.generate().address, amount: 1n }];
+      for (const results of [await checkPayout(client, key.address, next), await payout(client, key, next)]) {
+        const told = results.map((r) => r.refusal ?? r.saved.id);
+        assert.deepEqual(told, [ours[0].saved.id, 'reference_taken', 'unknown_account']);
+      }
+      await assert.rejects(payout(client, key, [rows[0], rows[0]]), /rows\[1\]/);
+    });
+
     test('pays a fast withdrawal in the block that saves it, and once', async () => {
       const key = await newUser(100_00n);
       const { least, tip } = await until(() => client.quote(key.address, 100_00n));

@@ -52,6 +52,9 @@ type connectionKey struct{}
 // lock. It must do so on its own goroutine, and hold no lock, since the next
 // turn may be long in coming. Outside a stranger's call, Aside only calls wait.
 func Aside(ctx context.Context, wait func() error) error {
+	if t, ok := ctx.Value(connectionKey{}).(*task); ok {
+		return t.aside(wait)
+	}
 	c, ok := ctx.Value(connectionKey{}).(*connection)
 	if !ok || c.turnBegan.IsZero() {
 		return wait()

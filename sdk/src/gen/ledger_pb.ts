@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file ledger.proto.
  */
 export const file_ledger: GenFile = /*@__PURE__*/
-  fileDesc("CgxsZWRnZXIucHJvdG8SCmtlc3RyZWwudjEiIQoNU3VibWl0UmVxdWVzdBIQCghlbnZlbG9wZRgBIAEoDCJYCg5TdWJtaXRSZXNwb25zZRIPCgdyZWZ1c2FsGAEgASgJEiUKCHJlY2VpcHRzGAIgAygLMhMua2VzdHJlbC52MS5SZWNlaXB0Eg4KBmhlaWdodBgDIAEoBCJDCgdSZWNlaXB0EgoKAmlkGAEgASgJEg4KBnJlYXNvbhgCIAEoCRIOCgZoZWlnaHQYAyABKAQSDAoEc2FsdBgEIAEoBCIwCg1Gb2xsb3dSZXF1ZXN0EgwKBGZyb20YASABKAQSEQoJZ2FtZV9vbmx5GAIgASgIIlIKDkZvbGxvd1Jlc3BvbnNlEg0KBWJsb2NrGAEgASgMEgwKBGhlYWQYAiABKAQSFQoNYmxvY2tfdGltZV9tcxgDIAEoBBIMCgRyZXN0GAQgASgNIg8KDVN0YXR1c1JlcXVlc3Qi7gMKDlN0YXR1c1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIMCgRoZWFkGAIgASgJEigKBHRpbWUYAyABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wEg0KBWNoYWluGAQgASgJEgwKBG5hbWUYBSABKAkSKAoJY29uc3RhbnRzGAYgASgLMhUua2VzdHJlbC52MS5Db25zdGFudHMSFQoNZGlzcHV0ZV9ib3VuZBgHIAEoBBISCgpvcGVuX2Vwb2NoGAggASgEEhcKD2NvbmZpcm1lZF9lcG9jaBgJIAEoBBIQCghhY2NvdW50cxgKIAEoDRIOCgZlc2Nyb3cYCyABKAQSDAoEZmVlcxgMIAEoBBINCgVidXJudBgNIAEoBBIVCg11bnBhaWRfZXBvY2hzGA4gAygEEiQKB3Byb2dyYW0YDyABKAsyEy5rZXN0cmVsLnYxLlByb2dyYW0SFgoOcmVjb3JkZWRfZXBvY2gYECABKAQSFQoNYWNjb3VudF9wcmljZRgUIAEoBBIYChByZWZlcmVuY2VfYmxvY2tzGCcgASgEEg0KBWFsYXJtGDIgASgJEiYKCGZvcmVjYXN0GDMgASgLMhQua2VzdHJlbC52MS5Gb3JlY2FzdBINCgV0cmlhbBg8IAEoCCJ9CghGb3JlY2FzdBIgCgVzdGFnZRgBIAEoDjIRLmtlc3RyZWwudjEuU3RhZ2USCwoDd2h5GAIgASgJEhAKCGV4cGVjdGVkGAMgASgEEg4KBmxhdGVzdBgEIAEoBBIPCgdvdmVyZHVlGAUgASgIEg8KB2RlbGF5ZWQYBiABKAgiPgoHUHJvZ3JhbRINCgVlbnRyeRgBIAEoBBISCgpkYXRhX3N0YXJ0GAIgASgEEhAKCGNvbnRyYWN0GAMgASgNIrQDCglDb25zdGFudHMSFQoNYmxvY2tfdGltZV9ucxgBIAEoBBITCgtibG9ja19tb3ZlcxgCIAEoBBISCgpsYW5lX21vdmVzGAMgASgEEhIKCmxhbmVfYnl0ZXMYBCABKAQSFAoMZXBvY2hfYmxvY2tzGAUgASgEEhIKCnRyYWNlX2JpdHMYBiABKA0SEwoLYmxvY2tfc3RlcHMYByABKAQSHAoUcmVzZXJ2ZWRfd2l0aGRyYXdhbHMYCCABKAQSDQoFc2VhdHMYCSABKAQSEwoLY2xhaW1fcXVvdGEYCiABKAQSDgoGd2luZG93GAsgASgEEhYKDnRpY2tzX3Blcl9tb3ZlGAwgASgEEhkKEWNlbnNvcnNoaXBfYnVkZ2V0GA0gASgEEhYKDmFic2VuY2VfYnVkZ2V0GA4gASgEEgwKBGJvbmQYDyABKAQSEAoIbW92ZV9mZWUYECABKAQSEwoLYWNjb3VudF9mZWUYESABKAQSFQoNbW92ZV9saWZldGltZRgSIAEoBBIUCgxzcGxpdF9sZXZlbHMYEyABKA0SFQoNdW5ib25kX2Jsb2NrcxgUIAEoBCIQCg5SZXBsaWNhUmVxdWVzdCKuAgoPUmVwbGljYVJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIKCgJpZBgCIAEoBBIOCgZsZWFkZXIYAyABKAQSDAoEdGVybRgEIAEoBBIQCghyZXBsaWNhcxgFIAEoDRIRCglnYXRlX29wZW4YBiABKAgSDwoHc2VydmluZxgHIAEoCBILCgN3aHkYCCABKAkSDQoFY2hhaW4YCSABKAkSFQoNYmxvY2tfdGltZV9tcxgKIAEoBBIPCgd3YWl0aW5nGAsgASgEEhEKCXVucmVhY2hlZBgMIAMoBBIeCgRkaXNrGBQgASgLMhAua2VzdHJlbC52MS5EaXNrEg8KB3ZlcnNpb24YKCABKAkSIwoHaG9sZGVycxgpIAMoCzISLmtlc3RyZWwudjEuSG9sZGVyIjoKBkhvbGRlchIPCgdyZXBsaWNhGAEgASgEEhIKCmdlbmVyYXRpb24YAiABKA0SCwoDa2V5GAMgASgJIpgBCgREaXNrEgwKBGxvc3QYASABKAgSFgoOYmxvY2tzX2xhY2tpbmcYAiABKAQSFgoOYmxvY2tzX2ZldGNoZWQYAyABKAQSFAoMZGFtYWdlX2ZvdW5kGAQgASgEEg4KBnNjcnVicxgFIAEoBBINCgVmbG9vchgGIAEoBBIdCgRnYXBzGAcgAygLMg8ua2VzdHJlbC52MS5HYXAiIgoDR2FwEg0KBWZpcnN0GAEgASgEEgwKBGxhc3QYAiABKAQiNgoOQWNjb3VudFJlcXVlc3QSDQoDa2V5GAEgASgJSAASDwoFaW5kZXgYAiABKA1IAEIECgJieSJHCg9BY2NvdW50UmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEiQKB2FjY291bnQYAiABKAsyEy5rZXN0cmVsLnYxLkFjY291bnQiqwEKB0FjY291bnQSCwoDa2V5GAEgASgJEg0KBWluZGV4GAIgASgNEg8KB2JhbGFuY2UYAyABKAQSHgoEc2VhdBgEIAEoCzIQLmtlc3RyZWwudjEuU2VhdBIXCg9mcmVlX3dpdGhkcmF3YWwYBSABKAgSEAoIZXhwb3N1cmUYBiABKAQSEQoJdW5ib25kaW5nGAcgASgEEhUKDXVuYm9uZGluZ19kdWUYCCABKAQiZgoEU2VhdBILCgNrZXkYASABKAkSDQoFaW5kZXgYAiABKA0SDQoFc3Rha2UYAyABKAQSDgoGbG9ja2VkGAQgASgEEg4KBmNsYWltcxgFIAEoBBITCgtwbGF5aW5nX2tleRgGIAEoCSIOCgxTZWF0c1JlcXVlc3QiQAoNU2VhdHNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSHwoFc2VhdHMYAiADKAsyEC5rZXN0cmVsLnYxLlNlYXQiHgoMRXBvY2hSZXF1ZXN0Eg4KBm51bWJlchgBIAEoBCJBCg1FcG9jaFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIgCgVlcG9jaBgCIAEoCzIRLmtlc3RyZWwudjEuRXBvY2giqgIKBUVwb2NoEg4KBm51bWJlchgBIAEoBBIOCgZvcGVuZWQYAiABKAQSDgoGY2xvc2VkGAMgASgEEhEKCWNvbmZpcm1lZBgEIAEoBBIQCghtZXNzYWdlcxgFIAEoDRITCgt3aXRoZHJhd2FscxgGIAEoDRINCgVzdGFydBgHIAEoCRINCgVpbmJveBgIIAEoCRIMCgRzcGFuGAkgASgJEgsKA2VuZBgKIAEoCRIQCghjbGFpbWFudBgLIAEoCRIUCgx1bnBhaWRfcGFnZXMYDCADKA0SDAoEcGFpZBgNIAEoBBIOCgZjbGFpbXMYDiABKA0SEAoIcmVjb3JkZWQYDyABKAQSJgoIZm9yZWNhc3QYMiABKAsyFC5rZXN0cmVsLnYxLkZvcmVjYXN0IhoKC0dhbWVSZXF1ZXN0EgsKA2VuZBgBIAEoCSI+CgxHYW1lUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEh4KBGdhbWUYAiABKAsyEC5rZXN0cmVsLnYxLkdhbWUijAEKBEdhbWUSDQoFZXBvY2gYASABKAQSDQoFdGlja3MYAiABKAQSEgoKZW50cnlfb3BlbhgDIAEoCBIhCgZjbGFpbXMYBCADKAsyES5rZXN0cmVsLnYxLkNsYWltEg0KBW5vZGVzGAUgASgEEiAKBXRhbGx5GAYgASgLMhEua2VzdHJlbC52MS5UYWxseSJMCgVUYWxseRIPCgdjbGFpbWVkGAEgASgIEg0KBXRvdGFsGAIgASgEEg4KBnJpdmFscxgDIAEoDRITCgtyaXZhbF90b3RhbBgEIAEoBCJUCgVDbGFpbRIMCgRzcGFuGAEgASgJEgsKA2VuZBgCIAEoCRIQCghjbGFpbWFudBgDIAEoCRINCgV0b3RhbBgEIAEoBBIPCgdyZWZ1dGVkGAUgASgIIkwKC01vdmVSZXF1ZXN0EgoKAmlkGAEgASgJEg4KBmV4cGlyeRgCIAEoBBIOCgZzZW5kZXIYAyABKAkSEQoJcmVmZXJlbmNlGAQgASgJIj4KDE1vdmVSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSHgoEbW92ZRgCIAEoCzIQLmtlc3RyZWwudjEuTW92ZSLrAgoETW92ZRIKCgJpZBgBIAEoCRIMCgRraW5kGAIgASgJEg4KBnNlbmRlchgDIAEoCRIKCgJ0bxgEIAEoCRIOCgZhbW91bnQYBSABKAQSIQoFc2F2ZWQYBiABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBImCgdtZXNzYWdlGAcgASgLMhUua2VzdHJlbC52MS5NZXNzYWdlSUQSKgoKd2l0aGRyYXdhbBgIIAEoCzIWLmtlc3RyZWwudjEuV2l0aGRyYXdhbBILCgNmZWUYCSABKAQSCwoDdGlwGAogASgEEhMKC3BsYXlpbmdfa2V5GAsgASgJEhEKCXJlZmVyZW5jZRgkIAEoCRIOCgZpbnRlbnQYJSABKAkSDAoEc2FsdBgmIAEoBBIOCgZleHBpcnkYJyABKAQSEgoKcmVmdW5kYWJsZRgeIAEoCBIiCgZyZWZ1bmQYHyABKAsyEi5rZXN0cmVsLnYxLlJlZnVuZCJICgZSZWZ1bmQSHgoCYXQYASABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIRCglyZWplY3Rpb24YAiABKAkSCwoDd2h5GAMgASgJIjkKCU1lc3NhZ2VJRBINCgVjaGFpbhgBIAEoCRINCgVlcG9jaBgCIAEoBBIOCgZudW1iZXIYAyABKA0iLwoRV2l0aGRyYXdhbFJlcXVlc3QSCgoCaWQYASABKAkSDgoGZXhwaXJ5GAIgASgEIlAKEldpdGhkcmF3YWxSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSKgoKd2l0aGRyYXdhbBgCIAEoCzIWLmtlc3RyZWwudjEuV2l0aGRyYXdhbCJAChJXaXRoZHJhd2Fsc1JlcXVlc3QSCwoDa2V5GAEgASgJEg0KBWxpbWl0GAIgASgNEg4KBmJlZm9yZRgDIAEoCSJvChNXaXRoZHJhd2Fsc1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIrCgt3aXRoZHJhd2FscxgCIAMoCzIWLmtlc3RyZWwudjEuV2l0aGRyYXdhbBIMCgRtb3JlGAMgASgIEg0KBWZsb29yGAQgASgEIp4ECgpXaXRoZHJhd2FsEgoKAmlkGAEgASgJEg4KBnNlbmRlchgCIAEoCRIKCgJ0bxgDIAEoCRIOCgZhbW91bnQYBCABKAQSDQoFZXBvY2gYBSABKAQSDgoGbnVtYmVyGAYgASgNEgwKBHBhZ2UYByABKA0SIAoFc3RhZ2UYCCABKA4yES5rZXN0cmVsLnYxLlN0YWdlEhEKCXJlamVjdGlvbhgJIAEoCRILCgN3aHkYCiABKAkSIQoFc2F2ZWQYCyABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIiCgZjbG9zZWQYDCABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIlCgljb25maXJtZWQYDSABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIjCgdzZXR0bGVkGA4gASgLMhIua2VzdHJlbC52MS5Nb21lbnQSJAoIZXhwZWN0ZWQYDyABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIiCgZsYXRlc3QYECABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIPCgdvdmVyZHVlGBEgASgIEh4KBHNhbGUYFCABKAsyEC5rZXN0cmVsLnYxLlNhbGUSDwoHZGVsYXllZBgyIAEoCBIiCgZwYXlvdXQYMyABKAsyEi5rZXN0cmVsLnYxLlBheW91dBImCgdtZXNzYWdlGDQgASgLMhUua2VzdHJlbC52MS5NZXNzYWdlSUQiJAoGUGF5b3V0EgoKAnRvGAEgASgJEg4KBmFtb3VudBgCIAEoBCI1CgRTYWxlEg0KBWJ1eWVyGAEgASgJEg0KBXByaWNlGAIgASgEEg8KB2Fycml2ZWQYAyABKAQiTwoLRmVlZFJlcXVlc3QSCwoDa2V5GAEgASgJEg0KBWxpbWl0GAIgASgNEg4KBmN1cnNvchgDIAEoCRIUCgxuZXdlc3RfZmlyc3QYBCABKAgihAEKDEZlZWRSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSIQoGZXZlbnRzGAIgAygLMhEua2VzdHJlbC52MS5FdmVudBIMCgRtb3JlGAMgASgIEg4KBmN1cnNvchgEIAEoCRINCgVmbG9vchgFIAEoBBIUCgxjdXN0b21fZ3Vlc3QYBiABKAgi8QEKBUV2ZW50Eg4KBmN1cnNvchgBIAEoCRIjCgRraW5kGAIgASgOMhUua2VzdHJlbC52MS5FdmVudEtpbmQSHgoCYXQYAyABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIeCgRtb3ZlGAQgASgLMhAua2VzdHJlbC52MS5Nb3ZlEhAKCHJlY2VpdmVkGAUgASgEEgwKBHNlbnQYBiABKAQSLAoHdmVyZGljdBgHIAEoCzIbLmtlc3RyZWwudjEuVmVyZGljdFJlc3BvbnNlEhEKCWxlZGdlcl9pbhgIIAEoBBISCgpsZWRnZXJfb3V0GAkgASgEInYKD1ZlcmRpY3RSZXNwb25zZRIQCghhY2NlcHRlZBgBIAEoCBIRCglyZWplY3Rpb24YAiABKAkSEQoJY29uZmlybWVkGAMgASgIEgsKA3doeRgEIAEoCRIQCghyZWZ1bmRlZBgFIAEoCBIMCgRsb3N0GAYgASgIIg4KDFJhdGVzUmVxdWVzdCKFAQoNUmF0ZXNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSDAoEc2xvdBgCIAEoBBIRCgljYWxsX3VuaXQYAyABKAQSEwoLdXJnZW50X3Nsb3QYBCABKAQSFwoPd2l0aGRyYXdhbF9zbG90GAUgASgEEhUKDXRyYW5zZmVyX3Nsb3QYBiABKAQiQgoGTW9tZW50Eg4KBmhlaWdodBgBIAEoBBIoCgR0aW1lGAIgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcCqPAQoFU3RhZ2USFQoRU1RBR0VfVU5TUEVDSUZJRUQQABIPCgtTVEFHRV9TQVZFRBABEhEKDVNUQUdFX0NMQUlNRUQQAhISCg5TVEFHRV9ESVNQVVRFRBADEhMKD1NUQUdFX0NPTkZJUk1FRBAEEg4KClNUQUdFX1BBSUQQBRISCg5TVEFHRV9SRUpFQ1RFRBAGKpYCCglFdmVudEtpbmQSGgoWRVZFTlRfS0lORF9VTlNQRUNJRklFRBAAEhYKEkVWRU5UX0tJTkRfUEFZTUVOVBABEhYKEkVWRU5UX0tJTkRfREVQT1NJVBACEhcKE0VWRU5UX0tJTkRfVFJBTlNGRVIQAxIZChVFVkVOVF9LSU5EX1dJVEhEUkFXQUwQBBITCg9FVkVOVF9LSU5EX1NBTEUQBRIVChFFVkVOVF9LSU5EX1BBWU9VVBAGEhQKEEVWRU5UX0tJTkRfT1RIRVIQBxIVChFFVkVOVF9LSU5EX1JFVFVSThAIEhUKEUVWRU5UX0tJTkRfUkVGVU5EEAkSGQoVRVZFTlRfS0lORF9BREpVU1RNRU5UEAoy3QYKBkxlZGdlchI/CgZTdWJtaXQSGS5rZXN0cmVsLnYxLlN1Ym1pdFJlcXVlc3QaGi5rZXN0cmVsLnYxLlN1Ym1pdFJlc3BvbnNlEkEKBkZvbGxvdxIZLmtlc3RyZWwudjEuRm9sbG93UmVxdWVzdBoaLmtlc3RyZWwudjEuRm9sbG93UmVzcG9uc2UwARI/CgZTdGF0dXMSGS5rZXN0cmVsLnYxLlN0YXR1c1JlcXVlc3QaGi5rZXN0cmVsLnYxLlN0YXR1c1Jlc3BvbnNlEkIKB1JlcGxpY2ESGi5rZXN0cmVsLnYxLlJlcGxpY2FSZXF1ZXN0Ghsua2VzdHJlbC52MS5SZXBsaWNhUmVzcG9uc2USQgoHQWNjb3VudBIaLmtlc3RyZWwudjEuQWNjb3VudFJlcXVlc3QaGy5rZXN0cmVsLnYxLkFjY291bnRSZXNwb25zZRI8CgVTZWF0cxIYLmtlc3RyZWwudjEuU2VhdHNSZXF1ZXN0Ghkua2VzdHJlbC52MS5TZWF0c1Jlc3BvbnNlEjwKBUVwb2NoEhgua2VzdHJlbC52MS5FcG9jaFJlcXVlc3QaGS5rZXN0cmVsLnYxLkVwb2NoUmVzcG9uc2USOQoER2FtZRIXLmtlc3RyZWwudjEuR2FtZVJlcXVlc3QaGC5rZXN0cmVsLnYxLkdhbWVSZXNwb25zZRI5CgRNb3ZlEhcua2VzdHJlbC52MS5Nb3ZlUmVxdWVzdBoYLmtlc3RyZWwudjEuTW92ZVJlc3BvbnNlEksKCldpdGhkcmF3YWwSHS5rZXN0cmVsLnYxLldpdGhkcmF3YWxSZXF1ZXN0Gh4ua2VzdHJlbC52MS5XaXRoZHJhd2FsUmVzcG9uc2USTgoLV2l0aGRyYXdhbHMSHi5rZXN0cmVsLnYxLldpdGhkcmF3YWxzUmVxdWVzdBofLmtlc3RyZWwudjEuV2l0aGRyYXdhbHNSZXNwb25zZRI5CgRGZWVkEhcua2VzdHJlbC52MS5GZWVkUmVxdWVzdBoYLmtlc3RyZWwudjEuRmVlZFJlc3BvbnNlEjwKBVJhdGVzEhgua2VzdHJlbC52MS5SYXRlc1JlcXVlc3QaGS5rZXN0cmVsLnYxLlJhdGVzUmVzcG9uc2VCJ1olZ2l0aHViLmNvbS9rZXN0cmVsLWJyaWRnZS9rZXN0cmVsL2FwaWIGcHJvdG8z", [file_google_protobuf_timestamp]);
+  fileDesc("CgxsZWRnZXIucHJvdG8SCmtlc3RyZWwudjEiIQoNU3VibWl0UmVxdWVzdBIQCghlbnZlbG9wZRgBIAEoDCJoCg5TdWJtaXRSZXNwb25zZRIPCgdyZWZ1c2FsGAEgASgJEiUKCHJlY2VpcHRzGAIgAygLMhMua2VzdHJlbC52MS5SZWNlaXB0Eg4KBmhlaWdodBgDIAEoBBIOCgZwcnVuZWQYBCABKAgiJwoSU3VibWl0QmF0Y2hSZXF1ZXN0EhEKCWVudmVsb3BlcxgBIAMoDCJCChNTdWJtaXRCYXRjaFJlc3BvbnNlEisKB2Fuc3dlcnMYASADKAsyGi5rZXN0cmVsLnYxLlN1Ym1pdFJlc3BvbnNlIkMKB1JlY2VpcHQSCgoCaWQYASABKAkSDgoGcmVhc29uGAIgASgJEg4KBmhlaWdodBgDIAEoBBIMCgRzYWx0GAQgASgEIjAKDUZvbGxvd1JlcXVlc3QSDAoEZnJvbRgBIAEoBBIRCglnYW1lX29ubHkYAiABKAgiUgoORm9sbG93UmVzcG9uc2USDQoFYmxvY2sYASABKAwSDAoEaGVhZBgCIAEoBBIVCg1ibG9ja190aW1lX21zGAMgASgEEgwKBHJlc3QYBCABKA0iDwoNU3RhdHVzUmVxdWVzdCLuAwoOU3RhdHVzUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEgwKBGhlYWQYAiABKAkSKAoEdGltZRgDIAEoCzIaLmdvb2dsZS5wcm90b2J1Zi5UaW1lc3RhbXASDQoFY2hhaW4YBCABKAkSDAoEbmFtZRgFIAEoCRIoCgljb25zdGFudHMYBiABKAsyFS5rZXN0cmVsLnYxLkNvbnN0YW50cxIVCg1kaXNwdXRlX2JvdW5kGAcgASgEEhIKCm9wZW5fZXBvY2gYCCABKAQSFwoPY29uZmlybWVkX2Vwb2NoGAkgASgEEhAKCGFjY291bnRzGAogASgNEg4KBmVzY3JvdxgLIAEoBBIMCgRmZWVzGAwgASgEEg0KBWJ1cm50GA0gASgEEhUKDXVucGFpZF9lcG9jaHMYDiADKAQSJAoHcHJvZ3JhbRgPIAEoCzITLmtlc3RyZWwudjEuUHJvZ3JhbRIWCg5yZWNvcmRlZF9lcG9jaBgQIAEoBBIVCg1hY2NvdW50X3ByaWNlGBQgASgEEhgKEHJlZmVyZW5jZV9ibG9ja3MYJyABKAQSDQoFYWxhcm0YMiABKAkSJgoIZm9yZWNhc3QYMyABKAsyFC5rZXN0cmVsLnYxLkZvcmVjYXN0Eg0KBXRyaWFsGDwgASgIIn0KCEZvcmVjYXN0EiAKBXN0YWdlGAEgASgOMhEua2VzdHJlbC52MS5TdGFnZRILCgN3aHkYAiABKAkSEAoIZXhwZWN0ZWQYAyABKAQSDgoGbGF0ZXN0GAQgASgEEg8KB292ZXJkdWUYBSABKAgSDwoHZGVsYXllZBgGIAEoCCI+CgdQcm9ncmFtEg0KBWVudHJ5GAEgASgEEhIKCmRhdGFfc3RhcnQYAiABKAQSEAoIY29udHJhY3QYAyABKA0itAMKCUNvbnN0YW50cxIVCg1ibG9ja190aW1lX25zGAEgASgEEhMKC2Jsb2NrX21vdmVzGAIgASgEEhIKCmxhbmVfbW92ZXMYAyABKAQSEgoKbGFuZV9ieXRlcxgEIAEoBBIUCgxlcG9jaF9ibG9ja3MYBSABKAQSEgoKdHJhY2VfYml0cxgGIAEoDRITCgtibG9ja19zdGVwcxgHIAEoBBIcChRyZXNlcnZlZF93aXRoZHJhd2FscxgIIAEoBBINCgVzZWF0cxgJIAEoBBITCgtjbGFpbV9xdW90YRgKIAEoBBIOCgZ3aW5kb3cYCyABKAQSFgoOdGlja3NfcGVyX21vdmUYDCABKAQSGQoRY2Vuc29yc2hpcF9idWRnZXQYDSABKAQSFgoOYWJzZW5jZV9idWRnZXQYDiABKAQSDAoEYm9uZBgPIAEoBBIQCghtb3ZlX2ZlZRgQIAEoBBITCgthY2NvdW50X2ZlZRgRIAEoBBIVCg1tb3ZlX2xpZmV0aW1lGBIgASgEEhQKDHNwbGl0X2xldmVscxgTIAEoDRIVCg11bmJvbmRfYmxvY2tzGBQgASgEIhAKDlJlcGxpY2FSZXF1ZXN0Iq4CCg9SZXBsaWNhUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEgoKAmlkGAIgASgEEg4KBmxlYWRlchgDIAEoBBIMCgR0ZXJtGAQgASgEEhAKCHJlcGxpY2FzGAUgASgNEhEKCWdhdGVfb3BlbhgGIAEoCBIPCgdzZXJ2aW5nGAcgASgIEgsKA3doeRgIIAEoCRINCgVjaGFpbhgJIAEoCRIVCg1ibG9ja190aW1lX21zGAogASgEEg8KB3dhaXRpbmcYCyABKAQSEQoJdW5yZWFjaGVkGAwgAygEEh4KBGRpc2sYFCABKAsyEC5rZXN0cmVsLnYxLkRpc2sSDwoHdmVyc2lvbhgoIAEoCRIjCgdob2xkZXJzGCkgAygLMhIua2VzdHJlbC52MS5Ib2xkZXIiOgoGSG9sZGVyEg8KB3JlcGxpY2EYASABKAQSEgoKZ2VuZXJhdGlvbhgCIAEoDRILCgNrZXkYAyABKAkimAEKBERpc2sSDAoEbG9zdBgBIAEoCBIWCg5ibG9ja3NfbGFja2luZxgCIAEoBBIWCg5ibG9ja3NfZmV0Y2hlZBgDIAEoBBIUCgxkYW1hZ2VfZm91bmQYBCABKAQSDgoGc2NydWJzGAUgASgEEg0KBWZsb29yGAYgASgEEh0KBGdhcHMYByADKAsyDy5rZXN0cmVsLnYxLkdhcCIiCgNHYXASDQoFZmlyc3QYASABKAQSDAoEbGFzdBgCIAEoBCI2Cg5BY2NvdW50UmVxdWVzdBINCgNrZXkYASABKAlIABIPCgVpbmRleBgCIAEoDUgAQgQKAmJ5IkcKD0FjY291bnRSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSJAoHYWNjb3VudBgCIAEoCzITLmtlc3RyZWwudjEuQWNjb3VudCKrAQoHQWNjb3VudBILCgNrZXkYASABKAkSDQoFaW5kZXgYAiABKA0SDwoHYmFsYW5jZRgDIAEoBBIeCgRzZWF0GAQgASgLMhAua2VzdHJlbC52MS5TZWF0EhcKD2ZyZWVfd2l0aGRyYXdhbBgFIAEoCBIQCghleHBvc3VyZRgGIAEoBBIRCgl1bmJvbmRpbmcYByABKAQSFQoNdW5ib25kaW5nX2R1ZRgIIAEoBCJmCgRTZWF0EgsKA2tleRgBIAEoCRINCgVpbmRleBgCIAEoDRINCgVzdGFrZRgDIAEoBBIOCgZsb2NrZWQYBCABKAQSDgoGY2xhaW1zGAUgASgEEhMKC3BsYXlpbmdfa2V5GAYgASgJIg4KDFNlYXRzUmVxdWVzdCJACg1TZWF0c1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIfCgVzZWF0cxgCIAMoCzIQLmtlc3RyZWwudjEuU2VhdCIeCgxFcG9jaFJlcXVlc3QSDgoGbnVtYmVyGAEgASgEIkEKDUVwb2NoUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEiAKBWVwb2NoGAIgASgLMhEua2VzdHJlbC52MS5FcG9jaCKqAgoFRXBvY2gSDgoGbnVtYmVyGAEgASgEEg4KBm9wZW5lZBgCIAEoBBIOCgZjbG9zZWQYAyABKAQSEQoJY29uZmlybWVkGAQgASgEEhAKCG1lc3NhZ2VzGAUgASgNEhMKC3dpdGhkcmF3YWxzGAYgASgNEg0KBXN0YXJ0GAcgASgJEg0KBWluYm94GAggASgJEgwKBHNwYW4YCSABKAkSCwoDZW5kGAogASgJEhAKCGNsYWltYW50GAsgASgJEhQKDHVucGFpZF9wYWdlcxgMIAMoDRIMCgRwYWlkGA0gASgEEg4KBmNsYWltcxgOIAEoDRIQCghyZWNvcmRlZBgPIAEoBBImCghmb3JlY2FzdBgyIAEoCzIULmtlc3RyZWwudjEuRm9yZWNhc3QiGgoLR2FtZVJlcXVlc3QSCwoDZW5kGAEgASgJIj4KDEdhbWVSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSHgoEZ2FtZRgCIAEoCzIQLmtlc3RyZWwudjEuR2FtZSKMAQoER2FtZRINCgVlcG9jaBgBIAEoBBINCgV0aWNrcxgCIAEoBBISCgplbnRyeV9vcGVuGAMgASgIEiEKBmNsYWltcxgEIAMoCzIRLmtlc3RyZWwudjEuQ2xhaW0SDQoFbm9kZXMYBSABKAQSIAoFdGFsbHkYBiABKAsyES5rZXN0cmVsLnYxLlRhbGx5IkwKBVRhbGx5Eg8KB2NsYWltZWQYASABKAgSDQoFdG90YWwYAiABKAQSDgoGcml2YWxzGAMgASgNEhMKC3JpdmFsX3RvdGFsGAQgASgEIlQKBUNsYWltEgwKBHNwYW4YASABKAkSCwoDZW5kGAIgASgJEhAKCGNsYWltYW50GAMgASgJEg0KBXRvdGFsGAQgASgEEg8KB3JlZnV0ZWQYBSABKAgiTAoLTW92ZVJlcXVlc3QSCgoCaWQYASABKAkSDgoGZXhwaXJ5GAIgASgEEg4KBnNlbmRlchgDIAEoCRIRCglyZWZlcmVuY2UYBCABKAkiPgoMTW92ZVJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIeCgRtb3ZlGAIgASgLMhAua2VzdHJlbC52MS5Nb3ZlIkEKDUxvb2t1cFJlcXVlc3QSDgoGc2VuZGVyGAEgASgJEhIKCnJlZmVyZW5jZXMYAiADKAkSDAoEa2V5cxgDIAMoCSJXCg5Mb29rdXBSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSHwoFbW92ZXMYAiADKAsyEC5rZXN0cmVsLnYxLk1vdmUSFAoMdW5rbm93bl9rZXlzGAMgAygJIusCCgRNb3ZlEgoKAmlkGAEgASgJEgwKBGtpbmQYAiABKAkSDgoGc2VuZGVyGAMgASgJEgoKAnRvGAQgASgJEg4KBmFtb3VudBgFIAEoBBIhCgVzYXZlZBgGIAEoCzISLmtlc3RyZWwudjEuTW9tZW50EiYKB21lc3NhZ2UYByABKAsyFS5rZXN0cmVsLnYxLk1lc3NhZ2VJRBIqCgp3aXRoZHJhd2FsGAggASgLMhYua2VzdHJlbC52MS5XaXRoZHJhd2FsEgsKA2ZlZRgJIAEoBBILCgN0aXAYCiABKAQSEwoLcGxheWluZ19rZXkYCyABKAkSEQoJcmVmZXJlbmNlGCQgASgJEg4KBmludGVudBglIAEoCRIMCgRzYWx0GCYgASgEEg4KBmV4cGlyeRgnIAEoBBISCgpyZWZ1bmRhYmxlGB4gASgIEiIKBnJlZnVuZBgfIAEoCzISLmtlc3RyZWwudjEuUmVmdW5kIkgKBlJlZnVuZBIeCgJhdBgBIAEoCzISLmtlc3RyZWwudjEuTW9tZW50EhEKCXJlamVjdGlvbhgCIAEoCRILCgN3aHkYAyABKAkiOQoJTWVzc2FnZUlEEg0KBWNoYWluGAEgASgJEg0KBWVwb2NoGAIgASgEEg4KBm51bWJlchgDIAEoDSIvChFXaXRoZHJhd2FsUmVxdWVzdBIKCgJpZBgBIAEoCRIOCgZleHBpcnkYAiABKAQiUAoSV2l0aGRyYXdhbFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIqCgp3aXRoZHJhd2FsGAIgASgLMhYua2VzdHJlbC52MS5XaXRoZHJhd2FsIkAKEldpdGhkcmF3YWxzUmVxdWVzdBILCgNrZXkYASABKAkSDQoFbGltaXQYAiABKA0SDgoGYmVmb3JlGAMgASgJIm8KE1dpdGhkcmF3YWxzUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEisKC3dpdGhkcmF3YWxzGAIgAygLMhYua2VzdHJlbC52MS5XaXRoZHJhd2FsEgwKBG1vcmUYAyABKAgSDQoFZmxvb3IYBCABKAQingQKCldpdGhkcmF3YWwSCgoCaWQYASABKAkSDgoGc2VuZGVyGAIgASgJEgoKAnRvGAMgASgJEg4KBmFtb3VudBgEIAEoBBINCgVlcG9jaBgFIAEoBBIOCgZudW1iZXIYBiABKA0SDAoEcGFnZRgHIAEoDRIgCgVzdGFnZRgIIAEoDjIRLmtlc3RyZWwudjEuU3RhZ2USEQoJcmVqZWN0aW9uGAkgASgJEgsKA3doeRgKIAEoCRIhCgVzYXZlZBgLIAEoCzISLmtlc3RyZWwudjEuTW9tZW50EiIKBmNsb3NlZBgMIAEoCzISLmtlc3RyZWwudjEuTW9tZW50EiUKCWNvbmZpcm1lZBgNIAEoCzISLmtlc3RyZWwudjEuTW9tZW50EiMKB3NldHRsZWQYDiABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIkCghleHBlY3RlZBgPIAEoCzISLmtlc3RyZWwudjEuTW9tZW50EiIKBmxhdGVzdBgQIAEoCzISLmtlc3RyZWwudjEuTW9tZW50Eg8KB292ZXJkdWUYESABKAgSHgoEc2FsZRgUIAEoCzIQLmtlc3RyZWwudjEuU2FsZRIPCgdkZWxheWVkGDIgASgIEiIKBnBheW91dBgzIAEoCzISLmtlc3RyZWwudjEuUGF5b3V0EiYKB21lc3NhZ2UYNCABKAsyFS5rZXN0cmVsLnYxLk1lc3NhZ2VJRCIkCgZQYXlvdXQSCgoCdG8YASABKAkSDgoGYW1vdW50GAIgASgEIjUKBFNhbGUSDQoFYnV5ZXIYASABKAkSDQoFcHJpY2UYAiABKAQSDwoHYXJyaXZlZBgDIAEoBCJPCgtGZWVkUmVxdWVzdBILCgNrZXkYASABKAkSDQoFbGltaXQYAiABKA0SDgoGY3Vyc29yGAMgASgJEhQKDG5ld2VzdF9maXJzdBgEIAEoCCKEAQoMRmVlZFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIhCgZldmVudHMYAiADKAsyES5rZXN0cmVsLnYxLkV2ZW50EgwKBG1vcmUYAyABKAgSDgoGY3Vyc29yGAQgASgJEg0KBWZsb29yGAUgASgEEhQKDGN1c3RvbV9ndWVzdBgGIAEoCCLxAQoFRXZlbnQSDgoGY3Vyc29yGAEgASgJEiMKBGtpbmQYAiABKA4yFS5rZXN0cmVsLnYxLkV2ZW50S2luZBIeCgJhdBgDIAEoCzISLmtlc3RyZWwudjEuTW9tZW50Eh4KBG1vdmUYBCABKAsyEC5rZXN0cmVsLnYxLk1vdmUSEAoIcmVjZWl2ZWQYBSABKAQSDAoEc2VudBgGIAEoBBIsCgd2ZXJkaWN0GAcgASgLMhsua2VzdHJlbC52MS5WZXJkaWN0UmVzcG9uc2USEQoJbGVkZ2VyX2luGAggASgEEhIKCmxlZGdlcl9vdXQYCSABKAQidgoPVmVyZGljdFJlc3BvbnNlEhAKCGFjY2VwdGVkGAEgASgIEhEKCXJlamVjdGlvbhgCIAEoCRIRCgljb25maXJtZWQYAyABKAgSCwoDd2h5GAQgASgJEhAKCHJlZnVuZGVkGAUgASgIEgwKBGxvc3QYBiABKAgiDgoMUmF0ZXNSZXF1ZXN0IoUBCg1SYXRlc1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIMCgRzbG90GAIgASgEEhEKCWNhbGxfdW5pdBgDIAEoBBITCgt1cmdlbnRfc2xvdBgEIAEoBBIXCg93aXRoZHJhd2FsX3Nsb3QYBSABKAQSFQoNdHJhbnNmZXJfc2xvdBgGIAEoBCJCCgZNb21lbnQSDgoGaGVpZ2h0GAEgASgEEigKBHRpbWUYAiABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wKo8BCgVTdGFnZRIVChFTVEFHRV9VTlNQRUNJRklFRBAAEg8KC1NUQUdFX1NBVkVEEAESEQoNU1RBR0VfQ0xBSU1FRBACEhIKDlNUQUdFX0RJU1BVVEVEEAMSEwoPU1RBR0VfQ09ORklSTUVEEAQSDgoKU1RBR0VfUEFJRBAFEhIKDlNUQUdFX1JFSkVDVEVEEAYqlgIKCUV2ZW50S2luZBIaChZFVkVOVF9LSU5EX1VOU1BFQ0lGSUVEEAASFgoSRVZFTlRfS0lORF9QQVlNRU5UEAESFgoSRVZFTlRfS0lORF9ERVBPU0lUEAISFwoTRVZFTlRfS0lORF9UUkFOU0ZFUhADEhkKFUVWRU5UX0tJTkRfV0lUSERSQVdBTBAEEhMKD0VWRU5UX0tJTkRfU0FMRRAFEhUKEUVWRU5UX0tJTkRfUEFZT1VUEAYSFAoQRVZFTlRfS0lORF9PVEhFUhAHEhUKEUVWRU5UX0tJTkRfUkVUVVJOEAgSFQoRRVZFTlRfS0lORF9SRUZVTkQQCRIZChVFVkVOVF9LSU5EX0FESlVTVE1FTlQQCjLuBwoGTGVkZ2VyEj8KBlN1Ym1pdBIZLmtlc3RyZWwudjEuU3VibWl0UmVxdWVzdBoaLmtlc3RyZWwudjEuU3VibWl0UmVzcG9uc2USTgoLU3VibWl0QmF0Y2gSHi5rZXN0cmVsLnYxLlN1Ym1pdEJhdGNoUmVxdWVzdBofLmtlc3RyZWwudjEuU3VibWl0QmF0Y2hSZXNwb25zZRJBCgZGb2xsb3cSGS5rZXN0cmVsLnYxLkZvbGxvd1JlcXVlc3QaGi5rZXN0cmVsLnYxLkZvbGxvd1Jlc3BvbnNlMAESPwoGU3RhdHVzEhkua2VzdHJlbC52MS5TdGF0dXNSZXF1ZXN0Ghoua2VzdHJlbC52MS5TdGF0dXNSZXNwb25zZRJCCgdSZXBsaWNhEhoua2VzdHJlbC52MS5SZXBsaWNhUmVxdWVzdBobLmtlc3RyZWwudjEuUmVwbGljYVJlc3BvbnNlEkIKB0FjY291bnQSGi5rZXN0cmVsLnYxLkFjY291bnRSZXF1ZXN0Ghsua2VzdHJlbC52MS5BY2NvdW50UmVzcG9uc2USPAoFU2VhdHMSGC5rZXN0cmVsLnYxLlNlYXRzUmVxdWVzdBoZLmtlc3RyZWwudjEuU2VhdHNSZXNwb25zZRI8CgVFcG9jaBIYLmtlc3RyZWwudjEuRXBvY2hSZXF1ZXN0Ghkua2VzdHJlbC52MS5FcG9jaFJlc3BvbnNlEjkKBEdhbWUSFy5rZXN0cmVsLnYxLkdhbWVSZXF1ZXN0Ghgua2VzdHJlbC52MS5HYW1lUmVzcG9uc2USOQoETW92ZRIXLmtlc3RyZWwudjEuTW92ZVJlcXVlc3QaGC5rZXN0cmVsLnYxLk1vdmVSZXNwb25zZRI/CgZMb29rdXASGS5rZXN0cmVsLnYxLkxvb2t1cFJlcXVlc3QaGi5rZXN0cmVsLnYxLkxvb2t1cFJlc3BvbnNlEksKCldpdGhkcmF3YWwSHS5rZXN0cmVsLnYxLldpdGhkcmF3YWxSZXF1ZXN0Gh4ua2VzdHJlbC52MS5XaXRoZHJhd2FsUmVzcG9uc2USTgoLV2l0aGRyYXdhbHMSHi5rZXN0cmVsLnYxLldpdGhkcmF3YWxzUmVxdWVzdBofLmtlc3RyZWwudjEuV2l0aGRyYXdhbHNSZXNwb25zZRI5CgRGZWVkEhcua2VzdHJlbC52MS5GZWVkUmVxdWVzdBoYLmtlc3RyZWwudjEuRmVlZFJlc3BvbnNlEjwKBVJhdGVzEhgua2VzdHJlbC52MS5SYXRlc1JlcXVlc3QaGS5rZXN0cmVsLnYxLlJhdGVzUmVzcG9uc2VCJ1olZ2l0aHViLmNvbS9rZXN0cmVsLWJyaWRnZS9rZXN0cmVsL2FwaWIGcHJvdG8z", [file_google_protobuf_timestamp]);
 
 /**
  * @generated from message kestrel.v1.SubmitRequest
@@ -55,6 +55,14 @@ export type SubmitResponse = Message<"kestrel.v1.SubmitResponse"> & {
    * @generated from field: uint64 height = 3;
    */
   height: bigint;
+
+  /**
+   * Only in a batch: the envelope has no answer, since this replica has pruned the blocks that would
+   * show whether it was saved before. If that is so of them all, the call fails with "out_of_range".
+   *
+   * @generated from field: bool pruned = 4;
+   */
+  pruned: boolean;
 };
 
 /**
@@ -63,6 +71,42 @@ export type SubmitResponse = Message<"kestrel.v1.SubmitResponse"> & {
  */
 export const SubmitResponseSchema: GenMessage<SubmitResponse> = /*@__PURE__*/
   messageDesc(file_ledger, 1);
+
+/**
+ * @generated from message kestrel.v1.SubmitBatchRequest
+ */
+export type SubmitBatchRequest = Message<"kestrel.v1.SubmitBatchRequest"> & {
+  /**
+   * @generated from field: repeated bytes envelopes = 1;
+   */
+  envelopes: Uint8Array[];
+};
+
+/**
+ * Describes the message kestrel.v1.SubmitBatchRequest.
+ * Use `create(SubmitBatchRequestSchema)` to create a new message.
+ */
+export const SubmitBatchRequestSchema: GenMessage<SubmitBatchRequest> = /*@__PURE__*/
+  messageDesc(file_ledger, 2);
+
+/**
+ * @generated from message kestrel.v1.SubmitBatchResponse
+ */
+export type SubmitBatchResponse = Message<"kestrel.v1.SubmitBatchResponse"> & {
+  /**
+   * One for each envelope, in order.
+   *
+   * @generated from field: repeated kestrel.v1.SubmitResponse answers = 1;
+   */
+  answers: SubmitResponse[];
+};
+
+/**
+ * Describes the message kestrel.v1.SubmitBatchResponse.
+ * Use `create(SubmitBatchResponseSchema)` to create a new message.
+ */
+export const SubmitBatchResponseSchema: GenMessage<SubmitBatchResponse> = /*@__PURE__*/
+  messageDesc(file_ledger, 3);
 
 /**
  * @generated from message kestrel.v1.Receipt
@@ -104,7 +148,7 @@ export type Receipt = Message<"kestrel.v1.Receipt"> & {
  * Use `create(ReceiptSchema)` to create a new message.
  */
 export const ReceiptSchema: GenMessage<Receipt> = /*@__PURE__*/
-  messageDesc(file_ledger, 2);
+  messageDesc(file_ledger, 4);
 
 /**
  * @generated from message kestrel.v1.FollowRequest
@@ -131,7 +175,7 @@ export type FollowRequest = Message<"kestrel.v1.FollowRequest"> & {
  * Use `create(FollowRequestSchema)` to create a new message.
  */
 export const FollowRequestSchema: GenMessage<FollowRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 3);
+  messageDesc(file_ledger, 5);
 
 /**
  * @generated from message kestrel.v1.FollowResponse
@@ -169,7 +213,7 @@ export type FollowResponse = Message<"kestrel.v1.FollowResponse"> & {
  * Use `create(FollowResponseSchema)` to create a new message.
  */
 export const FollowResponseSchema: GenMessage<FollowResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 4);
+  messageDesc(file_ledger, 6);
 
 /**
  * @generated from message kestrel.v1.StatusRequest
@@ -182,7 +226,7 @@ export type StatusRequest = Message<"kestrel.v1.StatusRequest"> & {
  * Use `create(StatusRequestSchema)` to create a new message.
  */
 export const StatusRequestSchema: GenMessage<StatusRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 5);
+  messageDesc(file_ledger, 7);
 
 /**
  * @generated from message kestrel.v1.StatusResponse
@@ -321,7 +365,7 @@ export type StatusResponse = Message<"kestrel.v1.StatusResponse"> & {
  * Use `create(StatusResponseSchema)` to create a new message.
  */
 export const StatusResponseSchema: GenMessage<StatusResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 6);
+  messageDesc(file_ledger, 8);
 
 /**
  * Forecast says when withdrawals will be paid. Its fields mean what a Withdrawal's do.
@@ -367,7 +411,7 @@ export type Forecast = Message<"kestrel.v1.Forecast"> & {
  * Use `create(ForecastSchema)` to create a new message.
  */
 export const ForecastSchema: GenMessage<Forecast> = /*@__PURE__*/
-  messageDesc(file_ledger, 7);
+  messageDesc(file_ledger, 9);
 
 /**
  * Program is what it takes, besides a proof, to read the step that it proves.
@@ -400,7 +444,7 @@ export type Program = Message<"kestrel.v1.Program"> & {
  * Use `create(ProgramSchema)` to create a new message.
  */
 export const ProgramSchema: GenMessage<Program> = /*@__PURE__*/
-  messageDesc(file_ledger, 8);
+  messageDesc(file_ledger, 10);
 
 /**
  * @generated from message kestrel.v1.Constants
@@ -512,7 +556,7 @@ export type Constants = Message<"kestrel.v1.Constants"> & {
  * Use `create(ConstantsSchema)` to create a new message.
  */
 export const ConstantsSchema: GenMessage<Constants> = /*@__PURE__*/
-  messageDesc(file_ledger, 9);
+  messageDesc(file_ledger, 11);
 
 /**
  * @generated from message kestrel.v1.ReplicaRequest
@@ -525,7 +569,7 @@ export type ReplicaRequest = Message<"kestrel.v1.ReplicaRequest"> & {
  * Use `create(ReplicaRequestSchema)` to create a new message.
  */
 export const ReplicaRequestSchema: GenMessage<ReplicaRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 10);
+  messageDesc(file_ledger, 12);
 
 /**
  * @generated from message kestrel.v1.ReplicaResponse
@@ -630,7 +674,7 @@ export type ReplicaResponse = Message<"kestrel.v1.ReplicaResponse"> & {
  * Use `create(ReplicaResponseSchema)` to create a new message.
  */
 export const ReplicaResponseSchema: GenMessage<ReplicaResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 11);
+  messageDesc(file_ledger, 13);
 
 /**
  * The key that holds a replica's place. A higher generation replaces a lower.
@@ -659,7 +703,7 @@ export type Holder = Message<"kestrel.v1.Holder"> & {
  * Use `create(HolderSchema)` to create a new message.
  */
 export const HolderSchema: GenMessage<Holder> = /*@__PURE__*/
-  messageDesc(file_ledger, 12);
+  messageDesc(file_ledger, 14);
 
 /**
  * What a replica knows of its own disk. The counts start at 0 with the process.
@@ -721,7 +765,7 @@ export type Disk = Message<"kestrel.v1.Disk"> & {
  * Use `create(DiskSchema)` to create a new message.
  */
 export const DiskSchema: GenMessage<Disk> = /*@__PURE__*/
-  messageDesc(file_ledger, 13);
+  messageDesc(file_ledger, 15);
 
 /**
  * @generated from message kestrel.v1.Gap
@@ -743,7 +787,7 @@ export type Gap = Message<"kestrel.v1.Gap"> & {
  * Use `create(GapSchema)` to create a new message.
  */
 export const GapSchema: GenMessage<Gap> = /*@__PURE__*/
-  messageDesc(file_ledger, 14);
+  messageDesc(file_ledger, 16);
 
 /**
  * @generated from message kestrel.v1.AccountRequest
@@ -772,7 +816,7 @@ export type AccountRequest = Message<"kestrel.v1.AccountRequest"> & {
  * Use `create(AccountRequestSchema)` to create a new message.
  */
 export const AccountRequestSchema: GenMessage<AccountRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 15);
+  messageDesc(file_ledger, 17);
 
 /**
  * @generated from message kestrel.v1.AccountResponse
@@ -794,7 +838,7 @@ export type AccountResponse = Message<"kestrel.v1.AccountResponse"> & {
  * Use `create(AccountResponseSchema)` to create a new message.
  */
 export const AccountResponseSchema: GenMessage<AccountResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 16);
+  messageDesc(file_ledger, 18);
 
 /**
  * @generated from message kestrel.v1.Account
@@ -854,7 +898,7 @@ export type Account = Message<"kestrel.v1.Account"> & {
  * Use `create(AccountSchema)` to create a new message.
  */
 export const AccountSchema: GenMessage<Account> = /*@__PURE__*/
-  messageDesc(file_ledger, 17);
+  messageDesc(file_ledger, 19);
 
 /**
  * @generated from message kestrel.v1.Seat
@@ -904,7 +948,7 @@ export type Seat = Message<"kestrel.v1.Seat"> & {
  * Use `create(SeatSchema)` to create a new message.
  */
 export const SeatSchema: GenMessage<Seat> = /*@__PURE__*/
-  messageDesc(file_ledger, 18);
+  messageDesc(file_ledger, 20);
 
 /**
  * @generated from message kestrel.v1.SeatsRequest
@@ -917,7 +961,7 @@ export type SeatsRequest = Message<"kestrel.v1.SeatsRequest"> & {
  * Use `create(SeatsRequestSchema)` to create a new message.
  */
 export const SeatsRequestSchema: GenMessage<SeatsRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 19);
+  messageDesc(file_ledger, 21);
 
 /**
  * @generated from message kestrel.v1.SeatsResponse
@@ -939,7 +983,7 @@ export type SeatsResponse = Message<"kestrel.v1.SeatsResponse"> & {
  * Use `create(SeatsResponseSchema)` to create a new message.
  */
 export const SeatsResponseSchema: GenMessage<SeatsResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 20);
+  messageDesc(file_ledger, 22);
 
 /**
  * @generated from message kestrel.v1.EpochRequest
@@ -958,7 +1002,7 @@ export type EpochRequest = Message<"kestrel.v1.EpochRequest"> & {
  * Use `create(EpochRequestSchema)` to create a new message.
  */
 export const EpochRequestSchema: GenMessage<EpochRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 21);
+  messageDesc(file_ledger, 23);
 
 /**
  * @generated from message kestrel.v1.EpochResponse
@@ -980,7 +1024,7 @@ export type EpochResponse = Message<"kestrel.v1.EpochResponse"> & {
  * Use `create(EpochResponseSchema)` to create a new message.
  */
 export const EpochResponseSchema: GenMessage<EpochResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 22);
+  messageDesc(file_ledger, 24);
 
 /**
  * @generated from message kestrel.v1.Epoch
@@ -1086,7 +1130,7 @@ export type Epoch = Message<"kestrel.v1.Epoch"> & {
  * Use `create(EpochSchema)` to create a new message.
  */
 export const EpochSchema: GenMessage<Epoch> = /*@__PURE__*/
-  messageDesc(file_ledger, 23);
+  messageDesc(file_ledger, 25);
 
 /**
  * @generated from message kestrel.v1.GameRequest
@@ -1106,7 +1150,7 @@ export type GameRequest = Message<"kestrel.v1.GameRequest"> & {
  * Use `create(GameRequestSchema)` to create a new message.
  */
 export const GameRequestSchema: GenMessage<GameRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 24);
+  messageDesc(file_ledger, 26);
 
 /**
  * @generated from message kestrel.v1.GameResponse
@@ -1128,7 +1172,7 @@ export type GameResponse = Message<"kestrel.v1.GameResponse"> & {
  * Use `create(GameResponseSchema)` to create a new message.
  */
 export const GameResponseSchema: GenMessage<GameResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 25);
+  messageDesc(file_ledger, 27);
 
 /**
  * @generated from message kestrel.v1.Game
@@ -1174,7 +1218,7 @@ export type Game = Message<"kestrel.v1.Game"> & {
  * Use `create(GameSchema)` to create a new message.
  */
 export const GameSchema: GenMessage<Game> = /*@__PURE__*/
-  messageDesc(file_ledger, 26);
+  messageDesc(file_ledger, 28);
 
 /**
  * Tally sets the best claim for an end state against all the others.
@@ -1212,7 +1256,7 @@ export type Tally = Message<"kestrel.v1.Tally"> & {
  * Use `create(TallySchema)` to create a new message.
  */
 export const TallySchema: GenMessage<Tally> = /*@__PURE__*/
-  messageDesc(file_ledger, 27);
+  messageDesc(file_ledger, 29);
 
 /**
  * @generated from message kestrel.v1.Claim
@@ -1253,7 +1297,7 @@ export type Claim = Message<"kestrel.v1.Claim"> & {
  * Use `create(ClaimSchema)` to create a new message.
  */
 export const ClaimSchema: GenMessage<Claim> = /*@__PURE__*/
-  messageDesc(file_ledger, 28);
+  messageDesc(file_ledger, 30);
 
 /**
  * @generated from message kestrel.v1.MoveRequest
@@ -1291,7 +1335,7 @@ export type MoveRequest = Message<"kestrel.v1.MoveRequest"> & {
  * Use `create(MoveRequestSchema)` to create a new message.
  */
 export const MoveRequestSchema: GenMessage<MoveRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 29);
+  messageDesc(file_ledger, 31);
 
 /**
  * @generated from message kestrel.v1.MoveResponse
@@ -1316,7 +1360,67 @@ export type MoveResponse = Message<"kestrel.v1.MoveResponse"> & {
  * Use `create(MoveResponseSchema)` to create a new message.
  */
 export const MoveResponseSchema: GenMessage<MoveResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 30);
+  messageDesc(file_ledger, 32);
+
+/**
+ * @generated from message kestrel.v1.LookupRequest
+ */
+export type LookupRequest = Message<"kestrel.v1.LookupRequest"> & {
+  /**
+   * @generated from field: string sender = 1;
+   */
+  sender: string;
+
+  /**
+   * Their hashes, as in MoveRequest.
+   *
+   * @generated from field: repeated string references = 2;
+   */
+  references: string[];
+
+  /**
+   * @generated from field: repeated string keys = 3;
+   */
+  keys: string[];
+};
+
+/**
+ * Describes the message kestrel.v1.LookupRequest.
+ * Use `create(LookupRequestSchema)` to create a new message.
+ */
+export const LookupRequestSchema: GenMessage<LookupRequest> = /*@__PURE__*/
+  messageDesc(file_ledger, 33);
+
+/**
+ * @generated from message kestrel.v1.LookupResponse
+ */
+export type LookupResponse = Message<"kestrel.v1.LookupResponse"> & {
+  /**
+   * @generated from field: uint64 height = 1;
+   */
+  height: bigint;
+
+  /**
+   * Those that were found. Each names its reference.
+   *
+   * @generated from field: repeated kestrel.v1.Move moves = 2;
+   */
+  moves: Move[];
+
+  /**
+   * Those that have no account.
+   *
+   * @generated from field: repeated string unknown_keys = 3;
+   */
+  unknownKeys: string[];
+};
+
+/**
+ * Describes the message kestrel.v1.LookupResponse.
+ * Use `create(LookupResponseSchema)` to create a new message.
+ */
+export const LookupResponseSchema: GenMessage<LookupResponse> = /*@__PURE__*/
+  messageDesc(file_ledger, 34);
 
 /**
  * @generated from message kestrel.v1.Move
@@ -1434,7 +1538,7 @@ export type Move = Message<"kestrel.v1.Move"> & {
  * Use `create(MoveSchema)` to create a new message.
  */
 export const MoveSchema: GenMessage<Move> = /*@__PURE__*/
-  messageDesc(file_ledger, 31);
+  messageDesc(file_ledger, 35);
 
 /**
  * Refund is the return of a deposit to its sender's ledger balance. The fee is not returned.
@@ -1467,7 +1571,7 @@ export type Refund = Message<"kestrel.v1.Refund"> & {
  * Use `create(RefundSchema)` to create a new message.
  */
 export const RefundSchema: GenMessage<Refund> = /*@__PURE__*/
-  messageDesc(file_ledger, 32);
+  messageDesc(file_ledger, 36);
 
 /**
  * MessageID names the number'th message of an epoch, counting from 0.
@@ -1496,7 +1600,7 @@ export type MessageID = Message<"kestrel.v1.MessageID"> & {
  * Use `create(MessageIDSchema)` to create a new message.
  */
 export const MessageIDSchema: GenMessage<MessageID> = /*@__PURE__*/
-  messageDesc(file_ledger, 33);
+  messageDesc(file_ledger, 37);
 
 /**
  * @generated from message kestrel.v1.WithdrawalRequest
@@ -1520,7 +1624,7 @@ export type WithdrawalRequest = Message<"kestrel.v1.WithdrawalRequest"> & {
  * Use `create(WithdrawalRequestSchema)` to create a new message.
  */
 export const WithdrawalRequestSchema: GenMessage<WithdrawalRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 34);
+  messageDesc(file_ledger, 38);
 
 /**
  * @generated from message kestrel.v1.WithdrawalResponse
@@ -1542,7 +1646,7 @@ export type WithdrawalResponse = Message<"kestrel.v1.WithdrawalResponse"> & {
  * Use `create(WithdrawalResponseSchema)` to create a new message.
  */
 export const WithdrawalResponseSchema: GenMessage<WithdrawalResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 35);
+  messageDesc(file_ledger, 39);
 
 /**
  * @generated from message kestrel.v1.WithdrawalsRequest
@@ -1573,7 +1677,7 @@ export type WithdrawalsRequest = Message<"kestrel.v1.WithdrawalsRequest"> & {
  * Use `create(WithdrawalsRequestSchema)` to create a new message.
  */
 export const WithdrawalsRequestSchema: GenMessage<WithdrawalsRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 36);
+  messageDesc(file_ledger, 40);
 
 /**
  * @generated from message kestrel.v1.WithdrawalsResponse
@@ -1607,7 +1711,7 @@ export type WithdrawalsResponse = Message<"kestrel.v1.WithdrawalsResponse"> & {
  * Use `create(WithdrawalsResponseSchema)` to create a new message.
  */
 export const WithdrawalsResponseSchema: GenMessage<WithdrawalsResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 37);
+  messageDesc(file_ledger, 41);
 
 /**
  * @generated from message kestrel.v1.Withdrawal
@@ -1750,7 +1854,7 @@ export type Withdrawal = Message<"kestrel.v1.Withdrawal"> & {
  * Use `create(WithdrawalSchema)` to create a new message.
  */
 export const WithdrawalSchema: GenMessage<Withdrawal> = /*@__PURE__*/
-  messageDesc(file_ledger, 38);
+  messageDesc(file_ledger, 42);
 
 /**
  * Payout is money that the escrow paid to an account on the ledger.
@@ -1774,7 +1878,7 @@ export type Payout = Message<"kestrel.v1.Payout"> & {
  * Use `create(PayoutSchema)` to create a new message.
  */
 export const PayoutSchema: GenMessage<Payout> = /*@__PURE__*/
-  messageDesc(file_ledger, 39);
+  messageDesc(file_ledger, 43);
 
 /**
  * Sale is the purchase of a withdrawal.
@@ -1808,7 +1912,7 @@ export type Sale = Message<"kestrel.v1.Sale"> & {
  * Use `create(SaleSchema)` to create a new message.
  */
 export const SaleSchema: GenMessage<Sale> = /*@__PURE__*/
-  messageDesc(file_ledger, 40);
+  messageDesc(file_ledger, 44);
 
 /**
  * @generated from message kestrel.v1.FeedRequest
@@ -1846,7 +1950,7 @@ export type FeedRequest = Message<"kestrel.v1.FeedRequest"> & {
  * Use `create(FeedRequestSchema)` to create a new message.
  */
 export const FeedRequestSchema: GenMessage<FeedRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 41);
+  messageDesc(file_ledger, 45);
 
 /**
  * @generated from message kestrel.v1.FeedResponse
@@ -1898,7 +2002,7 @@ export type FeedResponse = Message<"kestrel.v1.FeedResponse"> & {
  * Use `create(FeedResponseSchema)` to create a new message.
  */
 export const FeedResponseSchema: GenMessage<FeedResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 42);
+  messageDesc(file_ledger, 46);
 
 /**
  * Event is something that touched an account. It is never taken back.
@@ -1970,7 +2074,7 @@ export type Event = Message<"kestrel.v1.Event"> & {
  * Use `create(EventSchema)` to create a new message.
  */
 export const EventSchema: GenMessage<Event> = /*@__PURE__*/
-  messageDesc(file_ledger, 43);
+  messageDesc(file_ledger, 47);
 
 /**
  * @generated from message kestrel.v1.VerdictResponse
@@ -2023,7 +2127,7 @@ export type VerdictResponse = Message<"kestrel.v1.VerdictResponse"> & {
  * Use `create(VerdictResponseSchema)` to create a new message.
  */
 export const VerdictResponseSchema: GenMessage<VerdictResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 44);
+  messageDesc(file_ledger, 48);
 
 /**
  * @generated from message kestrel.v1.RatesRequest
@@ -2036,7 +2140,7 @@ export type RatesRequest = Message<"kestrel.v1.RatesRequest"> & {
  * Use `create(RatesRequestSchema)` to create a new message.
  */
 export const RatesRequestSchema: GenMessage<RatesRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 45);
+  messageDesc(file_ledger, 49);
 
 /**
  * Tips, in cents, that outbid what recent blocks left waiting. The leader states
@@ -2093,7 +2197,7 @@ export type RatesResponse = Message<"kestrel.v1.RatesResponse"> & {
  * Use `create(RatesResponseSchema)` to create a new message.
  */
 export const RatesResponseSchema: GenMessage<RatesResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 46);
+  messageDesc(file_ledger, 50);
 
 /**
  * Moment is a block and its time, which for a block to come is an estimate.
@@ -2117,7 +2221,7 @@ export type Moment = Message<"kestrel.v1.Moment"> & {
  * Use `create(MomentSchema)` to create a new message.
  */
 export const MomentSchema: GenMessage<Moment> = /*@__PURE__*/
-  messageDesc(file_ledger, 47);
+  messageDesc(file_ledger, 51);
 
 /**
  * @generated from enum kestrel.v1.Stage
@@ -2286,6 +2390,17 @@ export const Ledger: GenService<{
     output: typeof SubmitResponseSchema;
   },
   /**
+   * SubmitBatch is Submit for up to 256 envelopes, each of one user's move. It answers when
+   * all are decided. They are decided apart and in any order, so a bad one refuses only itself.
+   *
+   * @generated from rpc kestrel.v1.Ledger.SubmitBatch
+   */
+  submitBatch: {
+    methodKind: "unary";
+    input: typeof SubmitBatchRequestSchema;
+    output: typeof SubmitBatchResponseSchema;
+  },
+  /**
    * Follow streams every block from a height on. Between blocks it sends
    * heartbeats, but only while the replica is in touch with a leader.
    *
@@ -2365,6 +2480,16 @@ export const Ledger: GenService<{
     methodKind: "unary";
     input: typeof MoveRequestSchema;
     output: typeof MoveResponseSchema;
+  },
+  /**
+   * Lookup finds up to 256 of a sender's moves by their references, and says which of up to 256 keys have no account.
+   *
+   * @generated from rpc kestrel.v1.Ledger.Lookup
+   */
+  lookup: {
+    methodKind: "unary";
+    input: typeof LookupRequestSchema;
+    output: typeof LookupResponseSchema;
   },
   /**
    * Withdrawal says how far a withdrawal has come.

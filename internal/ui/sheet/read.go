@@ -1,0 +1,236 @@
+// Package sheet reads and writes CSV files for people who open them in spreadsheets.
+package sheet
+
+import (
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/sys/textfile"
+	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
+)
+
+// Row is one payment of a file.
+type Row struct {
+	Line int // The first is 1.
+	client.PayoutRow
+}
+
+// Problem is what is wrong with one row.
+type Problem struct {
+	Line  int
+	Cause string
+}
+
+// Problems are all that is wrong with a file's rows.
+type Problems []Problem
+
+const shownProblems = 20
+
+func (p Problems) Error() string {
+	var lines []string
+	for _, problem := range p[:min(len(p), shownProblems)] {
+		lines = append(lines, fmt.Sprintf("row %d: %s", problem.Line, problem.Cause))
+	}
+	if len(p) > shownProblems {
+		lines = append(lines, fmt.Sprintf("and %d more", len(p)-shownProblems))
+	}
+	return strings.Join(lines, "\n")
+}
+
+var errNoColumns = errors.New("no row names the columns reference, to and amount, or has just those three with an address in the middle; " +
+	"save the sheet as CSV in UTF-8, and begin it with the row reference,to,amount")
+
+// ReadPayouts reads every row of a file, or none. Whatever could be read in two ways is one of the Problems.
+func ReadPayouts(file []byte) ([]Row, error) {
+	text := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(textfile.Decode(file)))
+	for _, separator := range ",;\t|" {
+		if l, records, found := findLayout(text, separator); found {
+			return l.readRows(records)
+		}
+	}
+	return nil, errNoColumns
+}
+
+type record struct {
+	line  int
+	cells []string
+	err   error
+}
+
+// split leaves out empty rows, and trims each cell.
+func split(text string, separator rune) (records []record) {
+	r := csv.NewReader(strings.NewReader(text))
+	r.Comma, r.FieldsPerRecord, r.TrimLeadingSpace = separator, -1, separator != '\t'
+	for {
+		cells, err := r.Read()
+		if errors.Is(err, io.EOF) {
+			return records
+		}
+		if malformed, ok := errors.AsType[*csv.ParseError](err); ok {
+			records = append(records, record{line: malformed.StartLine, err: malformed.Err})
+			continue
+		}
+		for i, cell := range cells {
+			cells[i] = strings.TrimFunc(cell, func(r rune) bool { return unicode.IsSpace(r) || r == '\ufeff' || r == '\u200b' })
+		}
+		if !blank(cells) {
+			line, _ := r.FieldPos(0)
+			records = append(records, record{line: line, cells: cells})
+		}
+	}
+}
+
+func blank(cells []string) bool { return strings.Join(cells, "") == "" }
+
+var columnNames = [...]string{"reference", "to", "amount"}
+
+// layout says where a file keeps each of columnNames.
+type layout struct {
+	header  record // It has no cells if the file has none.
+	columns [len(columnNames)]int
+	width   int
+}
+
+// findLayout passes over a title, and returns the records that may be payments. A title never holds an address, so no payment is passed over.
+func findLayout(text string, separator rune) (l layout, rest []record, found bool) {
+	records := split(text, separator)
+	for at, r := range records {
+		l = layout{header: r, width: len(r.cells)}
+		for i, name := range columnNames {
+			l.columns[i] = slices.IndexFunc(r.cells, func(cell string) bool { return strings.EqualFold(cell, name) })
+		}
+		if !slices.Contains(l.columns[:], -1) {
+			return l, records[at+1:], true
+		}
+		if slices.ContainsFunc(r.cells, looksLikeAddress) {
+			return layout{columns: [...]int{0, 1, 2}, width: 3}, records, len(r.cells) >= 3 && looksLikeAddress(r.cells[1])
+		}
+	}
+	return l, nil, false
+}
+
+func looksLikeAddress(cell string) bool { return strings.HasPrefix(strings.ToLower(cell), "kes1") }
+
+func (l layout) readRows(records []record) (rows []Row, _ error) {
+	var problems Problems
+	for i, name := range columnNames {
+		if l.header.cells != nil && slices.ContainsFunc(l.header.cells[l.columns[i]+1:], func(cell string) bool { return strings.EqualFold(cell, name) }) {
+			problems = append(problems, Problem{l.header.line, fmt.Sprintf("two columns are named %q; rename one", name)})
+		}
+	}
+	var total uint64
+	lineOf := map[string]int{}
+	for i, r := range records {
+		if r.err == nil && slices.Equal(r.cells, l.header.cells) {
+			continue
+		}
+		row, err := l.readRow(r)
+		switch {
+		case err != nil && i == len(records)-1 && l.isTotal(r, total):
+			continue
+		case err != nil:
+		case lineOf[row.Reference] != 0:
+			err = fmt.Errorf("the reference %q is also that of row %d; each payment needs its own", row.Reference, lineOf[row.Reference])
+		case total+row.Amount < total:
+			err = errors.New("the total is more money than an account can hold")
+		}
+		if err != nil {
+			problems = append(problems, Problem{r.line, err.Error()})
+			continue
+		}
+		rows, lineOf[row.Reference], total = append(rows, Row{r.line, row}), r.line, total+row.Amount
+	}
+	if problems != nil {
+		return nil, problems
+	}
+	if rows == nil {
+		return nil, errors.New("it has no payment below its header")
+	}
+	return rows, nil
+}
+
+// isTotal reports whether a record pays nobody, and only states the right total.
+func (l layout) isTotal(r record, total uint64) bool {
+	if len(r.cells) <= slices.Max(l.columns[:]) || r.cells[l.columns[1]] != "" {
+		return false
+	}
+	label := strings.ToLower(r.cells[l.columns[0]])
+	stated, err := readAmount(r.cells[l.columns[2]])
+	return err == nil && stated == total && (label == "" || strings.Contains(label, "total"))
+}
+
+func (l layout) readRow(r record) (row client.PayoutRow, err error) {
+	switch {
+	case r.err != nil:
+		return row, fmt.Errorf("its quotation marks do not pair up: %w", r.err)
+	case len(r.cells) <= slices.Max(l.columns[:]):
+		return row, fmt.Errorf("it has %d of the %d cells that a row needs; fill it in, or delete it", len(r.cells), l.width)
+	case len(r.cells) > l.width && (!blank(r.cells[l.width:]) || l.columns[2] != l.width-1):
+		return row, fmt.Errorf("it has %d cells for %d columns; put quotation marks around a cell that has a comma, as in \"1,250.00\"", len(r.cells), l.width)
+	}
+	row.Reference = r.cells[l.columns[0]]
+	if err := checkReference(row.Reference); err != nil {
+		return row, err
+	}
+	if err := row.To.UnmarshalText([]byte(r.cells[l.columns[1]])); err != nil {
+		return row, fmt.Errorf("the recipient %.80q is %w", r.cells[l.columns[1]], err)
+	}
+	row.Amount, err = readAmount(r.cells[l.columns[2]])
+	return row, err
+}
+
+var mangled = regexp.MustCompile(`^(\d([.,]\d+)?[Ee]\+\d+|#+|#(REF!|VALUE!|NAME\?|DIV/0!|NUM!|N/A))$`)
+
+// checkReference refuses what a spreadsheet has made of some other text. A row with a changed reference would be paid again.
+func checkReference(text string) error {
+	switch {
+	case text == "":
+		return errors.New("its reference is empty; name the payment")
+	case strings.ContainsRune(text, utf8.RuneError):
+		return fmt.Errorf("the reference %.80q is not UTF-8; save the file as CSV UTF-8", text)
+	case strings.ContainsFunc(text, unicode.IsControl):
+		return fmt.Errorf("the reference %.80q has a line break or another control character in it", text)
+	case mangled.MatchString(text):
+		return fmt.Errorf("the reference %q is what a spreadsheet shows in place of a value; make the column text, and enter it again", text)
+	case text[0] == '\'' || strings.HasPrefix(text, `="`):
+		return fmt.Errorf("the reference %.80q begins with a spreadsheet's mark for text, which may or may not belong to it; remove the mark", text)
+	}
+	return nil
+}
+
+var (
+	currency  = regexp.MustCompile(`^(?:US\$|\$|USD)\p{Zs}*(.*)$|^(.*?)\p{Zs}*(?:\$|USD)$`)
+	ambiguous = regexp.MustCompile(`^\d{1,3}[.,]\d{3}$`)
+	// The first has a decimal point, and the second a decimal comma.
+	spellings = []*regexp.Regexp{
+		regexp.MustCompile(`^(\d+|[1-9]\d{0,2}(?:[,'’\p{Zs}]\d{3})+)(?:\.(\d\d?)0*)?$`),
+		regexp.MustCompile(`^(\d+|[1-9]\d{0,2}(?:[.'’\p{Zs}]\d{3})+)(?:,(\d\d?)0*)?$`),
+	}
+	notDigit = regexp.MustCompile(`\D`)
+)
+
+// readAmount reads dollars as any country writes them, and returns cents. It never rounds.
+func readAmount(cell string) (uint64, error) {
+	text := currency.ReplaceAllString(cell, "$1$2")
+	if ambiguous.MatchString(text) {
+		return 0, fmt.Errorf("the amount %q is ambiguous, since its last three digits may be whole dollars or a fraction; write it with two places for cents", cell)
+	}
+	for _, spelling := range spellings {
+		if parts := spelling.FindStringSubmatch(text); parts != nil {
+			cents, err := phrase.ParseDollars(notDigit.ReplaceAllString(parts[1], "") + "." + (parts[2] + "00")[:2])
+			if err == nil && cents == 0 {
+				err = errors.New("its amount is zero, and the least is 0.01")
+			}
+			return cents, err
+		}
+	}
+	return 0, fmt.Errorf("%.80q is not an amount; write dollars, with no sign and at most two places for cents, such as 25.50", cell)
+}

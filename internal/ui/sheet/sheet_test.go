@@ -1,0 +1,62 @@
+package sheet
+
+import (
+	"crypto/ed25519"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+var payee = chain.KeyOf(ed25519.NewKeyFromSeed(make([]byte, 32)))
+
+func read(text string) ([]Row, error) {
+	return ReadPayouts([]byte(strings.ReplaceAll(text, "@", payee.String())))
+}
+
+func TestFilesAsSpreadsheetsSaveThem(t *testing.T) {
+	for name, text := range map[string]string{
+		"plain":           "reference,to,amount\né 1,@,1234.5\n007,@,3\n",
+		"no header":       "é 1,@,1234.50\n007,@,3.00",
+		"Excel":           "\ufeffReference,To,Amount\r\né 1,@,\"$1,234.50 \"\r\n007,@,$3.00\r\n,,\r\n",
+		"German":          "sep=;\nreference;to;amount\né 1;@;1.234,50\n007;@;3,00 $\n",
+		"French":          "reference\tto\tamount\ré 1\t@\t1\u202f234,5\r007\t@\t3\r",
+		"title and total": "Payouts, \"May\"\n\nnote,amount,to,reference\n\"a\nb\", 1234.5000, @, é 1 \n,3,@,007\n,1237.50,,Total\n",
+	} {
+		rows, err := read(text)
+		if err != nil || len(rows) != 2 {
+			t.Errorf("%s: %v, %v", name, rows, err)
+		} else if a, b := rows[0], rows[1]; a.Reference != "é 1" || a.To != payee || a.Amount != 1234_50 || b.Reference != "007" || b.Amount != 3_00 {
+			t.Errorf("%s is read as %v", name, rows)
+		}
+	}
+}
+
+func TestADoubtfulRowIsNamedWithItsCause(t *testing.T) {
+	for row, cause := range map[string]string{
+		`b,@,1.234`: "ambiguous", `b,@,"1,000"`: "ambiguous", `b,@,1,234.50`: "4 cells", `b,@,25,50`: "4 cells", `b,@`: "2 of the 3",
+		`b,@,-5`: "not an amount", `b,@,1234.567`: "not an amount", `b,@,€5`: "not an amount", `b,@,1E+3`: "not an amount", `b,@,0`: "zero",
+		`a,@,1`: "also that of row 2", `,@,1`: "empty", `1.23457E+11,@,1`: "in place of a value", "\xe9,@,1": "UTF-8", `'=b,@,1`: "mark",
+		`b,@x,1`: "recipient", `Total,,2`: "recipient", `"b,@,1`: "quotation", `b,@,184467440737095516.15`: "total",
+	} {
+		rows, err := read("reference,to,amount\na,@,1\n" + row + "\n")
+		if rows != nil || err == nil || !strings.HasPrefix(err.Error(), "row 3: ") || !strings.Contains(err.Error(), cause) {
+			t.Errorf("%s gives %v, %v; want %q", row, rows, err, cause)
+		}
+	}
+	for _, text := range []string{
+		"", "reference,to,amount\n", "a,@,1\nreference,to,amount\nb,@,1", "reference,to,amount,amount\na,@,1,2", "reference,to,amount,note\na,@,1,234.50,",
+		"amount,to,name\n1,@,2", "a,typo,1\nb,@,1",
+	} {
+		if rows, err := read(text); err == nil {
+			t.Errorf("%q is read as %v", text, rows)
+		}
+	}
+}
+
+func TestNoCellIsWrittenAsAFormula(t *testing.T) {
+	var out strings.Builder
+	if err := Write(&out, "=1+1", "@a", "-2", "a;=b", "a,b", "2.50"); err != nil || out.String() != "'=1+1,'@a,'-2,a;'=b,\"a,b\",2.50\n" {
+		t.Errorf("%q, %v", out.String(), err)
+	}
+}

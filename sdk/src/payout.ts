@@ -1,0 +1,165 @@
+// Paying many named withdrawals, each once. client/payout.go is the original.
+
+import { bytesToHex, randomBytes } from '@noble/hashes/utils.js';
+
+import { chooseTip, DEFAULT_MAX_TIP, goingRate, rebidMs } from './bid.js';
+import type { Client } from './client.js';
+import { pause, type CallOptions } from './failover.js';
+import type { Move as SavedMove, Receipt } from './gen/ledger_pb.js';
+import type { Signer } from './key.js';
+import { hashReference, Order, type Signed } from './move.js';
+
+/** The most moves in one `submitBatch`. */
+export const MAX_BATCH = 256;
+const MOST_BATCHES = 32;
+const LOOKUPS_AT_ONCE = 4;
+
+/** A withdrawal that has a name, as for `sendOnce`. */
+export interface PayoutRow {
+  reference: string;
+  to: string;
+  amount: bigint;
+}
+
+/** What has become of a row. It is empty if the row is neither saved nor refused. */
+export interface PayoutResult {
+  saved?: { id: string; height: bigint };
+  /** A name from chain/reason.go, such as `reference_taken` for a row that has been changed. */
+  refusal?: string;
+  /** What `checkPayout` found under the row's reference. */
+  move?: SavedMove;
+}
+
+export interface PayoutOptions extends CallOptions {
+  /** The most to tip for each row, in cents. */
+  maxTip?: bigint;
+  /** Is told how many rows have their results. */
+  onProgress?: (done: number) => void;
+}
+
+/** Makes each row's order, which has yet to be given its expiry and salt. It throws at the first row that no ledger would take. */
+function draft(chain: string, sender: string, rows: PayoutRow[]): Order[] {
+  const seen = new Set<string>();
+  return rows.map(({ reference, to, amount }, i) => {
+    try {
+      if (typeof amount !== 'bigint' || amount <= 0n) throw new Error('the amount must be a bigint of cents, above zero');
+      if (seen.has(reference)) throw new Error(`an earlier row has the reference ${JSON.stringify(reference)} too`);
+      seen.add(reference);
+      const move = { kind: 'withdraw', to, amount } as const;
+      return new Order({ chain, sender, expiry: 0n, salt: 0n, move, reference: hashReference(sender, reference) });
+    } catch (cause) {
+      throw new TypeError(`rows[${i}]: ${(cause as Error).message}`, { cause });
+    }
+  });
+}
+
+/** Gives `work` the places of `size` rows at a time. The first failure stops the rest. */
+async function inBatches(
+  count: number,
+  size: number,
+  atOnce: number,
+  options: CallOptions,
+  work: (places: number[], signal: AbortSignal) => Promise<void>,
+) {
+  const stop = new AbortController();
+  const signal = options.signal ? AbortSignal.any([options.signal, stop.signal]) : stop.signal;
+  let next = 0;
+  const worker = async () => {
+    while (next < count) {
+      const places = Array.from({ length: Math.min(size, count - next) }, () => next++);
+      await work(places, AbortSignal.any([signal]));
+    }
+  };
+  await Promise.all(Array.from({ length: atOnce }, worker)).finally(() => stop.abort());
+}
+
+/** Says of each row whether it is saved, has been changed since it was, or names a recipient who has no account. It sends nothing. */
+export async function checkPayout(client: Client, sender: string, rows: PayoutRow[], options: CallOptions = {}): Promise<PayoutResult[]> {
+  const orders = draft((await client.ledger.status({}, options)).chain, sender, rows);
+  const results: PayoutResult[] = rows.map(() => ({}));
+  await inBatches(rows.length, MAX_BATCH, LOOKUPS_AT_ONCE, options, async (places, signal) => {
+    const request = { sender, references: places.map((i) => orders[i]!.reference!), keys: places.map((i) => rows[i]!.to) };
+    const { moves, unknownKeys } = await client.ledger.lookup(request, { signal });
+    for (const i of places) {
+      const move = moves.find((m) => m.reference === orders[i]!.reference);
+      if (move?.intent === orders[i]!.intent) results[i] = { saved: { id: move.id, height: move.saved!.height }, move };
+      else if (move) results[i] = { refusal: 'reference_taken', move };
+      else if (unknownKeys.includes(rows[i]!.to)) results[i] = { refusal: 'unknown_account' };
+    }
+  });
+  return results;
+}
+
+/**
+ * Is `sendOnce` for many withdrawals. Any number of machines may call it with the same rows, at once or in turn, and each row is saved once.
+ * A row that is refused does not stop the others, so call `checkPayout` first to pay all or nothing. It does not know Kestrel's
+ * balance: a row that this does not cover is saved, and then rejected. After an error, call it again.
+ */
+export async function payout(client: Client, signer: Signer, rows: PayoutRow[], options: PayoutOptions = {}): Promise<PayoutResult[]> {
+  const status = await client.ledger.status({}, options);
+  const constants = status.constants!;
+  const orders = draft(status.chain, signer.address, rows);
+  if (rows.length === 0) return [];
+  const { move } = orders[0]!;
+  const [patience, blockMs] = [rebidMs(constants, move), Number(constants.blockTimeNs / 1_000_000n)];
+  let [tip, outbid, done, movedAt] = [0n, 0, 0, -Infinity];
+
+  // The batches fill blocks, and so raise the going rate themselves. The tip therefore rises only while none of them gets in.
+  async function currentTip(signal?: AbortSignal): Promise<bigint> {
+    if (performance.now() - movedAt <= patience) return tip;
+    movedAt = performance.now();
+    const [{ account: sender }, rates] = await Promise.all([
+      client.ledger.account({ by: { case: 'key', value: signer.address } }, { signal }),
+      client.ledger.rates({}, { signal }),
+    ]);
+    const next = chooseTip({ constants, rates, sender }, move, options.maxTip ?? DEFAULT_MAX_TIP, outbid);
+    if (goingRate(rates, 'withdraw') > tip && next > tip) [tip, outbid] = [next, outbid + 1];
+    return tip;
+  }
+
+  // It gives up on a batch, and returns nothing, once the tip has risen above the batch's.
+  async function submit(batch: Signed[], outer: AbortSignal): Promise<Receipt[] | void> {
+    const round = new AbortController();
+    const signal = AbortSignal.any([outer, round.signal]);
+    const outbidden = async () => {
+      do await pause(patience / 3, signal);
+      while ((await currentTip(signal)) <= batch[0]!.tip);
+    };
+    return Promise.race([client.submitBatch(batch, { signal }), outbidden()]).finally(() => round.abort());
+  }
+
+  const results: PayoutResult[] = rows.map(() => ({}));
+  async function send(open: number[], signal: AbortSignal) {
+    while (open.length > 0) {
+      const [bid, batch] = [await currentTip(signal), [] as Signed[]];
+      let expiry: bigint | undefined;
+      for (const i of open) {
+        if (orders[i]!.expiry === 0n) {
+          expiry ??= (await client.ledger.rates({}, { signal })).height + 1n + constants.moveLifetime / 2n;
+          orders[i] = new Order({ ...orders[i]!, expiry, salt: BigInt(`0x${bytesToHex(randomBytes(8))}`) });
+        }
+        batch.push(await orders[i]!.sign(signer, bid));
+      }
+      const receipts = await submit(batch, signal);
+      if (!receipts) continue;
+      open = open.filter((i, at) => {
+        const { id, reason, height } = receipts[at]!;
+        if (reason === 'expired') orders[i] = new Order({ ...orders[i]!, expiry: 0n });
+        if (reason === 'expired' || reason === 'busy') return true;
+        results[i] = height > 0n ? { saved: { id, height } } : { refusal: reason };
+        return false;
+      });
+      if (open.length < batch.length) {
+        [done, movedAt] = [done + batch.length - open.length, performance.now()];
+        options.onProgress?.(done);
+      }
+      if (open.length > 0) await pause(blockMs / 2, signal);
+    }
+  }
+
+  // Two blocks' worth are on their way, so that every block is full and no call waits for long.
+  await currentTip(options.signal);
+  const size = Math.min(Number(constants.blockMoves), MAX_BATCH);
+  await inBatches(rows.length, size, Math.min(Math.floor((2 * Number(constants.blockMoves)) / size), MOST_BATCHES), options, send);
+  return results;
+}
