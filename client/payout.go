@@ -66,7 +66,9 @@ func (c *Client) CheckPayout(ctx context.Context, sender chain.Key, rows []Payou
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(lookupsAtOnce)
 	for first := 0; first < len(rows); first += api.MaxBatch {
-		calls.Go(func() error { return c.lookUp(ctx, sender, rows[first:min(first+api.MaxBatch, len(rows))], results[first:]) })
+		calls.Go(func() error {
+			return c.lookUp(ctx, sender, rows[first:min(first+api.MaxBatch, len(rows))], results[first:])
+		})
 	}
 	return results, calls.Wait()
 }
@@ -123,6 +125,7 @@ func (c *Client) Payout(ctx context.Context, signer crypto.Signer, rows []Payout
 	if err != nil {
 		return results, err
 	}
+	a.tip = 0
 	p := &payout{client: c, signer: signer, auction: a, movedAt: time.Now(), onProgress: onProgress}
 	// Two blocks' worth are on their way, so that every block is full and no call waits for long.
 	size := int(min(a.constants.BlockMoves, api.MaxBatch))
@@ -140,8 +143,8 @@ func (c *Client) Payout(ctx context.Context, signer crypto.Signer, rows []Payout
 
 const mostBatches = 32
 
-// payout is the bidding that all of one call's batches share. They fill blocks and so raise
-// the going rate themselves. The tip therefore rises only while none of them gets in.
+// payout is the bidding that all of one call's batches share. They fill blocks and so raise the going
+// rate, for a later run too. The tip therefore starts at nothing, and rises only while none of them gets in.
 type payout struct {
 	client     *Client
 	signer     crypto.Signer

@@ -102,9 +102,9 @@ export async function payout(client: Client, signer: Signer, rows: PayoutRow[], 
   if (rows.length === 0) return [];
   const { move } = orders[0]!;
   const [patience, blockMs] = [rebidMs(constants, move), Number(constants.blockTimeNs / 1_000_000n)];
-  let [tip, outbid, done, movedAt] = [0n, 0, 0, -Infinity];
+  let [tip, outbid, done, movedAt] = [0n, 0, 0, performance.now()];
 
-  // The batches fill blocks, and so raise the going rate themselves. The tip therefore rises only while none of them gets in.
+  // The batches fill blocks, and so raise the going rate themselves. The tip therefore starts at nothing, and rises only while none of them gets in.
   async function currentTip(signal?: AbortSignal): Promise<bigint> {
     if (performance.now() - movedAt <= patience) return tip;
     movedAt = performance.now();
@@ -158,7 +158,6 @@ export async function payout(client: Client, signer: Signer, rows: PayoutRow[], 
   }
 
   // Two blocks' worth are on their way, so that every block is full and no call waits for long.
-  await currentTip(options.signal);
   const size = Math.min(Number(constants.blockMoves), MAX_BATCH);
   await inBatches(rows.length, size, Math.min(Math.floor((2 * Number(constants.blockMoves)) / size), MOST_BATCHES), options, send);
   return results;

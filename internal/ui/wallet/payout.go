@@ -167,7 +167,9 @@ func (r *RowResult) take(found client.PayoutResult, absent string) {
 func (w *Wallet) sendRows(ctx context.Context, due []*RowResult) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	stall := time.AfterFunc(w.Timeout, func() { cancel(fmt.Errorf("no row has been saved for %s: the ledger is down, or blocks are crowded beyond --max-tip", w.Timeout)) })
+	stall := time.AfterFunc(w.Timeout, func() {
+		cancel(fmt.Errorf("no row has been saved for %s: the ledger is down, or blocks are crowded beyond --max-tip", w.Timeout))
+	})
 	defer stall.Stop()
 	var shown time.Time
 	found, err := w.Ledger.Payout(ctx, w.Secret, asPayout(due), func(done int) {
