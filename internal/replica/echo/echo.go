@@ -52,12 +52,13 @@ type Config struct {
 // Prober sends probes, and echoes those of the other replicas. It is safe for concurrent use.
 type Prober struct {
 	Config
-	key     key
-	peers   []*peer
-	beacons []*peer
-	targets []*peer // These are the peers and then the beacons.
-	leading atomic.Bool
-	led     chan struct{} // It holds a token if the replica has just begun to lead.
+	key      key
+	peers    []*peer
+	beacons  []*peer
+	targets  []*peer // These are the peers and then the beacons.
+	leading  atomic.Bool
+	restless atomic.Bool   // See Hear.
+	led      chan struct{} // It holds a token if the replica has just begun to lead.
 
 	lastExit atomic.Pointer[Exit] // It is nil until Exit has found one.
 
@@ -132,6 +133,13 @@ func (p *Prober) Lead(leading bool) {
 	wait.Wake(p.led)
 }
 
+// Hear is for a replica whose own clock counts whoever leads. It probes as a leader does, for good, but rests no peer.
+// One that had rested two would stop for 6 s if another died, and two such replicas would stop the ticks.
+func (p *Prober) Hear() {
+	p.restless.Store(true)
+	p.Lead(true)
+}
+
 // Verdict judges the link as it is now. A peer that has not been probed yet counts as lost.
 func (p *Prober) Verdict() Verdict {
 	return p.verdictAt(time.Now())
@@ -168,7 +176,7 @@ func readAll(peers []*peer, now time.Time) []reading {
 // review decides which peers rest from now on.
 func (p *Prober) review(now time.Time) {
 	readings := readAll(p.peers, now)
-	for i, next := range planRests(readings, p.leading.Load(), now) {
+	for i, next := range planRests(readings, p.leading.Load() && !p.restless.Load(), now) {
 		peer := p.peers[i]
 		peer.mu.Lock()
 		if peer.rest == readings[i].rest { // Otherwise the peer has just been forgotten.

@@ -56,14 +56,14 @@ func judgeRested(peers []reading, now time.Time) Verdict {
 
 // planRests returns each peer's rest from now on. One whose rest is over and whose link is free is tried again, so that
 // it is ready if another fails. They all are as soon as the clock slows, since any of them may then be needed.
-func planRests(peers []reading, leading bool, now time.Time) []rest {
+func planRests(peers []reading, mayRest bool, now time.Time) []rest {
 	free := 0
 	for _, p := range peers {
 		if !p.crowded && p.rest.counts(now) {
 			free++
 		}
 	}
-	allNeeded := !leading || judgeRested(peers, now).Pace < 1
+	allNeeded := !mayRest || judgeRested(peers, now).Pace < 1
 	rests := make([]rest, len(peers))
 	for i, p := range peers {
 		rests[i] = p.rest

@@ -22,6 +22,11 @@ func TestProbesLeaveRoomOnAFollowersThinLink(t *testing.T) {
 
 // lead plays a leader of four followers on a simulated clock. It calls look after each probe.
 func lead(lasts time.Duration, trip fate, look func(p *Prober, follower int, at time.Duration, now time.Time)) {
+	probeAs(func(p *Prober) { p.Lead(true) }, lasts, trip, look)
+}
+
+// probeAs is lead for a replica in any role.
+func probeAs(role func(*Prober), lasts time.Duration, trip fate, look func(p *Prober, follower int, at time.Duration, now time.Time)) {
 	type echo struct {
 		peer    *peer
 		number  uint64
@@ -31,7 +36,7 @@ func lead(lasts time.Duration, trip fate, look func(p *Prober, follower int, at 
 	for _, peer := range p.peers {
 		peer.route.to = netip.MustParseAddrPort("192.0.2.1:7701")
 	}
-	p.Lead(true)
+	role(p)
 	var coming []echo
 	for at := time.Duration(0); at < lasts; at += time.Duration(random.Int64N(int64(2 * p.gap()))) {
 		now := time.Unix(1, 0).Add(at)
@@ -131,6 +136,25 @@ func TestAFollowerThatRestsTakesThePlaceOfOneThatDiesBeforeTheLeaderGivesUp(t *t
 	lead(20*time.Second, trip, func(p *Prober, _ int, at time.Duration, now time.Time) {
 		if at > death+leastBorne-time.Second && paceAt(p, now) != 1 {
 			t.Fatalf("the clock is still slow after %v", at)
+		}
+	})
+}
+
+// Two peers meet a queue for a moment, and later the leader dies (bug 680). If two replicas' clocks stopped then, so would the ticks.
+func TestAReplicaThatHearsKeepsItsPaceWhenAPeerDies(t *testing.T) {
+	const death = 4 * time.Second
+	trip := func(f int, at time.Duration) time.Duration {
+		switch {
+		case f < 2 && at > time.Second && at < 2*time.Second:
+			return 150 * ms
+		case f == 2 && at > death:
+			return never
+		}
+		return 20 * ms
+	}
+	probeAs((*Prober).Hear, 12*time.Second, trip, func(p *Prober, _ int, at time.Duration, now time.Time) {
+		if at > death && paceAt(p, now) != 1 {
+			t.Fatalf("the pace is %v after %v", paceAt(p, now), at)
 		}
 	})
 }

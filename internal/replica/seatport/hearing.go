@@ -37,7 +37,7 @@ func newHearingLoop(l *loop) *hearingLoop {
 		Valid: c.Checker.Valid, Peers: flood{c.Links}, Parts: unrecordedParts{c.Parts, l},
 	})
 	if l.Probes != nil {
-		l.Probes.Lead(true) // Each replica's clock rests on its own probes.
+		l.Probes.Hear()
 	}
 	return h
 }
