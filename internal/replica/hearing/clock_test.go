@@ -35,6 +35,19 @@ func TestTheClockStandsForEachThingThatCouldKeepASeatOut(t *testing.T) {
 			b.TakeReport(holder(2), Report{Call: b.followed(), Held: time.Second}, 0)
 			b.TakeReport(holder(3), Report{Call: b.followed(), Held: 700 * ms}, 0)
 		}, roundTime + time.Second},
+		"held in the last round too": {func(b *table) {
+			for height := range uint64(2) {
+				b.called(2+height, listOf(moves...))
+				b.Swept(Sweep{Gap: 40 * ms, Received: 400 * linkPerMs, Pace: 1}, nil)
+				b.TakeReport(holder(2), Report{Call: b.followed(), Held: time.Second}, 0)
+				b.pass(time.Duration(1-height) * time.Second)
+			}
+			if b.clock.held != 40*ms {
+				b.t.Errorf("its own link was held for %v", b.clock.held)
+			}
+		}, roundTime + time.Second - 40*ms},
+		"a longer gap":   {func(b *table) { b.usual.Gap = 40 * ms }, roundTime},
+		"a starved loop": {func(b *table) { b.usual.Gap = 80 * ms }, 2 * roundTime},
 		"debt from the last round": {func(b *table) {
 			b.fromPeer(moves[:110]...)
 			b.called(2, listOf(moves...))

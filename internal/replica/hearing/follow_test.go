@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 )
 
 func TestTheHighestCallOfALiveLeaderIsFollowed(t *testing.T) {
@@ -85,5 +87,39 @@ func TestANewTermStartsWithNothing(t *testing.T) {
 	b.TakeMove(Move{old, honest, moves[1]}, 2)
 	if b.answer(l); len(b.pool.moves)+len(b.kept) > 0 || b.clock.debt > 0 {
 		t.Errorf("%d moves are pooled, and the debt is %v", len(b.pool.moves), b.clock.debt)
+	}
+}
+
+func TestAReplacedKeysCallIsDroppedThoughNoOtherLeads(t *testing.T) {
+	b := newTable(t)
+	b.called(1, listOf(seals(1)...))
+	l := b.connect(honest, truth)
+	b.TakeReport(holder(2), Report{}, 0)
+	if b.Expel(func(c place.Certificate) bool { return c == holder(2) }); b.round.number != 1 {
+		t.Error("another's key has restarted the round")
+	}
+	b.Expel(func(c place.Certificate) bool { return c == holder(1) })
+	head := seatwire.Head{Standing: chain.Standing{Stage: chain.Disputing}}
+	if b.Head(l, &head); b.call != nil || len(b.ask(l)) > 0 || b.untilDone() < never {
+		t.Errorf("it follows %+v", b.followed())
+	}
+}
+
+func TestOfTwoLeadersOfOneTermTheHigherIsFollowed(t *testing.T) {
+	for _, heights := range [][2]uint64{{3, 4}, {4, 3}} {
+		b := newTable(t)
+		b.TakeCall(holder(1), callOf(1, 1, heights[0], listOf()), 0)
+		if b.TakeCall(holder(2), callOf(2, 1, heights[1], listOf()), 0); b.followed().Height != 4 {
+			t.Errorf("of %v it follows %d", heights, b.followed().Height)
+		}
+	}
+}
+
+func TestAReplayedReportDoesNotReviveALeader(t *testing.T) {
+	b := newTable(t)
+	b.called(1, listOf())
+	b.pass(5 * time.Second)
+	if b.TakeReport(holder(1), Report{Leads: true}, 5*time.Second); b.Led() {
+		t.Error("it does")
 	}
 }

@@ -204,8 +204,78 @@ func TestALeaderWhoseLedgerRefusesADueMoveMakesNoMoreTicks(t *testing.T) {
 	if b.closeRound(); b.block(listOf()).Tick || !errors.Is(b.Unfit(), ErrRefused) {
 		t.Errorf("it does, or is fit: %v", b.Unfit())
 	}
-	split, claim := Entry{Move: moveAt(0, 6, 0)}, Entry{Move: claimOf(lie)}
-	if split.Excuses(chain.BadProof) || split.Excuses(chain.Unbonded) || claim.Excuses(chain.Busy) || !split.Excuses(chain.Duplicate) || !claim.Excuses(chain.Unbonded) {
-		t.Error("the wrong refusals are excused")
+	if b.Resign(); b.Unfit() != nil {
+		t.Error("it is still unfit once it has resigned")
+	}
+}
+
+func TestOnlyARefusalThatNoSeatCouldHaveAvoidedIsExcused(t *testing.T) {
+	moot := []chain.Reason{chain.Duplicate, chain.Refuted, chain.Late, chain.OverEscrow}
+	for reason := range chain.Reason(64) {
+		split, claim := Entry{Move: moveAt(0, 6, 0)}.Excuses(reason), Entry{Move: claimOf(lie)}.Excuses(reason)
+		if split != slices.Contains(moot, reason) || claim != (split || reason == chain.Unbonded || reason == chain.OverQuota) {
+			t.Errorf("reason %d excuses a split %v, and a claim %v", reason, split, claim)
+		}
+	}
+}
+
+func TestTheFirstTermsFirstBlockNeedsARoundToo(t *testing.T) {
+	b := newTable(t)
+	if b.Lead(1, 0, listOf()); b.Cut().Tick || len(b.calledHeights()) != 1 {
+		t.Errorf("it is a tick, or the calls are %v", b.calledHeights())
+	}
+}
+
+func TestABlockIsCalledOnce(t *testing.T) {
+	b := leading(t, listOf())
+	b.closeRound()
+	if b.pass(10 * time.Second); len(b.calledHeights()) != 1 || b.Unfit() != nil {
+		t.Errorf("the calls are %v, and the leader is unfit for %v", b.calledHeights(), b.Unfit())
+	}
+}
+
+// A lane of three moves is full, and so no tick.
+func TestALaneIsCountedInMovesToo(t *testing.T) {
+	moves := seals(2)
+	for pooled, want := range map[int]bool{1: true, 2: false} {
+		b := newTable(t)
+		b.Constants.LaneMoves = 3
+		b.Lead(1, 10, listOf(moves...))
+		for i := range 2 {
+			b.TakeMove(Move{b.followed(), liar(i), claimOf(lie)}, 2)
+		}
+		b.fromPeer(moves[:pooled]...)
+		b.reportDone(threePeers)
+		b.pass(20 * ms)
+		if lane := b.Cut(); lane.Tick != want || len(lane.Entries) != 2+pooled {
+			t.Errorf("with %d proofs the tick is %v, and the block has %d moves", pooled, lane.Tick, len(lane.Entries))
+		}
+	}
+}
+
+func TestACallLeavesEachMoveThatIsStillDueInTheQueueOnce(t *testing.T) {
+	moves := seals(4)
+	b := leading(t, listOf(moves...))
+	b.fromPeer(moves[:2]...)
+	b.block(listOf(moves[:3]...))
+	b.fromPeer(moves[2:]...)
+	for range 2 {
+		b.closeRound()
+		if b.Applied(Block{Height: b.lead.next.Height + 1, List: listOf(moves[:3]...)}); len(b.lead.queue) != 3 {
+			t.Fatalf("it has %d", len(b.lead.queue))
+		}
+	}
+}
+
+// Its pool is then of another list.
+func TestALeaderThatFollowsAHigherCallClosesNoRound(t *testing.T) {
+	moves := seals(1)
+	b := leading(t, listOf(moves...))
+	b.reportDone(threePeers, firstMove)
+	b.TakeCall(holder(4), callOf(4, 9, 1, listOf(moves...)), 0)
+	b.fromPeer(moves...)
+	b.pass(20 * ms)
+	if lane := b.Cut(); lane.Tick || len(lane.Entries) > 0 {
+		t.Errorf("the tick is %v, with %d moves", lane.Tick, len(lane.Entries))
 	}
 }

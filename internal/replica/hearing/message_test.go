@@ -16,7 +16,7 @@ func samples() (*Call, Report, Move) {
 	list := listOf(moveAt(0, 6, 0), moveAt(64, 0, 200))
 	list.Seats, list.Payouts = list.Seats[:2], []worklist.Payout{{Epoch: 9, Pages: []uint32{3}}}
 	call := callOf(1, 2, 3, list)
-	return call, Report{call.CallID, true, ms, true, Bitmap{5}}, Move{call.CallID, honest, moveAt(64, 0, 200)}
+	return call, Report{call.CallID, false, ms, true, Bitmap{5}}, Move{call.CallID, honest, moveAt(64, 0, 200)}
 }
 
 // A later release adds the seats that are present, and their endorsements, in this way.
@@ -37,6 +37,33 @@ func TestMessagesAreReadBackWhateverSectionsFollow(t *testing.T) {
 	_, moveErr := DecodeMove(move.Encode())
 	if _, reportErr := DecodeReport(report.Encode()); moveErr == nil || reportErr == nil {
 		t.Errorf("a user's move gives %v, and a negative time %v", moveErr, reportErr)
+	}
+}
+
+// The links flood only one move of each key.
+func TestMovesThatAPoolMayHoldTogetherOrInTurnHaveKeysOfTheirOwn(t *testing.T) {
+	id, split := callOf(1, 1, 1, nil).CallID, moveAt(0, 6, 0)
+	later, restored := id, id
+	later.Height++
+	restored.Term.Nonce++
+	keys := map[string]bool{}
+	for _, m := range []Move{
+		{id, honest, split}, {id, honest, moveAt(64, 6, 0)}, {restored, honest, split},
+		{id, honest, claimOf(truth)}, {id, liar(0), claimOf(truth)}, {later, honest, claimOf(truth)}, {restored, honest, claimOf(truth)},
+	} {
+		keys[m.Key()] = true
+	}
+	if len(keys) != 7 || !keys[Move{later, liar(0), split}.Key()] || !keys[Move{id, honest, claimOf(lie)}.Key()] {
+		t.Errorf("there are %d keys, or equal moves have two", len(keys))
+	}
+}
+
+func TestAMessageThatIsCutShortIsRefused(t *testing.T) {
+	call, report, move := samples()
+	_, callErr := DecodeCall(call.Encode()[:100])
+	_, reportErr := DecodeReport(report.Encode()[:60])
+	if _, moveErr := DecodeMove(move.Encode()[:60]); callErr == nil || reportErr == nil || moveErr == nil {
+		t.Errorf("the errors are %v, %v and %v", callErr, reportErr, moveErr)
 	}
 }
 

@@ -230,11 +230,12 @@ func TestBackingsAreRationedByHeads(t *testing.T) {
 func TestAHeadTellsHowTheSeatsClaimStands(t *testing.T) {
 	b, list := newTable(t), listOf(seals(3)...)
 	g := &list.Games[0]
-	g.Ticks, g.Claims = 30, append(g.Claims, game.WorkClaim{Span: lie, Total: 7, Last: game.NoWork})
+	g.Ticks, g.Claims = 30, append(g.Claims, game.WorkClaim{Span: lie, Total: 7, Last: game.NoWork}, game.WorkClaim{Span: chain.Span{9}, Total: 6, Last: game.NoWork})
 	g.Claims[0].Total, list.Seats[1].Refusal = 25, chain.Unbonded
 	b.called(1, list)
 	standing := chain.Standing{Stage: chain.Disputing, State: inputs.Start, Closed: chain.Inbox{Epoch: epoch, Root: inputs.Inbox}}
 	for l, want := range map[*Line]seatwire.Head{
+		b.connect(liar(1), lie):             {Backed: true, Claimed: true, Rival: 25, Ticks: 30},
 		b.connect(honest, truth):            {Backed: true, Claimed: true, Rival: 7, Ticks: 30, Due: 3},
 		b.connect(liar(0), chain.Span{'y'}): {Backed: true, Rival: 30, Ticks: 30, Refusal: chain.Unbonded},
 	} {
