@@ -60,6 +60,10 @@ type Outcome struct {
 	// from which a daemon catches up, as well as for the messages that follow them.
 	Standing Standing
 	Progress Progress
+
+	// On a pipelined chain Game and Confirmed are about the oldest pending epoch, and these are about the later ones.
+	LaterGames    []LaterGame
+	AlsoConfirmed []Confirmation
 }
 
 // Charge is what a user's move cost. That depends on the ledger as the move found it,
@@ -107,7 +111,7 @@ type Confirmation struct {
 // Close fixes an epoch's inbox. Its game starts with the next block.
 type Close struct {
 	Epoch       uint64    `json:"epoch"`
-	Start       StateRoot `json:"start"` // the confirmed state before the epoch
+	Start       StateRoot `json:"start"` // the state before the epoch, or zero if that is not yet confirmed
 	Inbox       Hash      `json:"inbox"`
 	Messages    uint32    `json:"messages"`
 	Withdrawals uint32    `json:"withdrawals"`
@@ -226,11 +230,8 @@ func (o *Outcome) write(w *wire.Writer) {
 		w.U32(uint32(p.Payee))
 	})
 	w.Bool(o.Confirmed != nil)
-	if c := o.Confirmed; c != nil {
-		w.U64(c.Epoch)
-		w.B32(c.Span)
-		w.B32(c.End)
-		w.B32(c.Claimant)
+	if o.Confirmed != nil {
+		o.Confirmed.write(w)
 	}
 	wire.WriteList(w, o.Returns, func(r Return, w *wire.Writer) { w.U32(uint32(r.Account)); w.U64(r.Amount) })
 	w.Bool(o.Closed != nil)
@@ -247,6 +248,7 @@ func (o *Outcome) write(w *wire.Writer) {
 	o.Standing.Write(w)
 	w.Section(refundsSection, o.writeRefunds)
 	w.Section(progressSection, o.Progress.write)
+	w.Section(pipelineSection, o.writePipeline)
 }
 
 func readOutcome(r *wire.Reader) Outcome {
@@ -259,7 +261,7 @@ func readOutcome(r *wire.Reader) Outcome {
 		return Payout{r.U64(), r.U32(), Record{r.U32(), Account(r.U32()), r.U64()}, Account(r.U32())}
 	})
 	if r.Bool() {
-		o.Confirmed = &Confirmation{r.U64(), r.B32(), r.B32(), r.B32()}
+		o.Confirmed = new(readConfirmation(r))
 	}
 	o.Returns = wire.ReadList(r, returnSize, func(r *wire.Reader) Return { return Return{Account(r.U32()), r.U64()} })
 	if r.Bool() {
@@ -267,6 +269,6 @@ func readOutcome(r *wire.Reader) Outcome {
 	}
 	o.Escrow, o.Fees, o.Burnt = r.U64(), r.U64(), r.U64()
 	o.Standing = ReadStanding(r)
-	r.Sections(wire.Sections{refundsSection: o.readRefunds, progressSection: o.Progress.read})
+	r.Sections(wire.Sections{refundsSection: o.readRefunds, progressSection: o.Progress.read, pipelineSection: o.readPipeline})
 	return o
 }

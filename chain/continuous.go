@@ -12,7 +12,7 @@ func (c Constants) Continuous() bool { return c.CloseBlocks > 0 }
 // ReferenceContinuous returns the reference constants with continuous settlement turned on.
 func ReferenceContinuous() Constants {
 	c := Reference()
-	c.DormantTicks, c.CloseBlocks, c.CarrySteps, c.RecordEpochs = 300, 2, 1<<27, 256
+	c.DormantTicks, c.CloseBlocks, c.CarrySteps, c.RecordEpochs, c.PipelineTicks = 300, 2, 1<<27, 256, 30
 	return c
 }
 
@@ -25,7 +25,7 @@ const maxRecordEpochs = 1 << 12
 // checkContinuous passes any constants whose new ones are all zero.
 func (c Constants) checkContinuous() error {
 	switch {
-	case !c.Continuous() && c.DormantTicks|c.CarrySteps|c.RecordEpochs != 0:
+	case !c.Continuous() && c.DormantTicks|c.CarrySteps|c.RecordEpochs|c.PipelineTicks != 0:
 		return errors.New("close_blocks is 0, so the other constants of continuous settlement must be 0 too")
 	case !c.Continuous():
 		return nil
@@ -39,6 +39,18 @@ func (c Constants) checkContinuous() error {
 		return fmt.Errorf("carry_steps is %d; set it between block_steps, %d, and %d", c.CarrySteps, c.BlockSteps, c.EpochSteps())
 	case c.RecordEpochs > maxRecordEpochs:
 		return fmt.Errorf("record_epochs is %d; set it to at most %d", c.RecordEpochs, maxRecordEpochs)
+	case c.PipelineTicks > c.Window:
+		return fmt.Errorf("pipeline_ticks is %d; set it to at most window, %d", c.PipelineTicks, c.Window)
+	case !c.Pipelined():
+		return nil
+	}
+	// The bound on the wait holds only if no count of epochs holds up a close.
+	pending := c.Bounds().PendingEpochs
+	if pending >= MaxUnpaid {
+		return fmt.Errorf("pipeline_ticks is %d, so %d epochs could be pending; raise it until they are fewer than %d", c.PipelineTicks, pending, MaxUnpaid)
+	}
+	if least := ceilDiv(c.Window, c.CloseBlocks) + pending; c.RecordEpochs < least {
+		return fmt.Errorf("record_epochs is %d; set it to at least %d, or closes may wait for records", c.RecordEpochs, least)
 	}
 	return nil
 }

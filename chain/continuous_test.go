@@ -13,12 +13,15 @@ func TestContinuousConstantsMustFitTogether(t *testing.T) {
 		t.Fatal(err)
 	}
 	for want, spoil := range map[string]func(*chain.Constants){
-		"close_blocks is 0":    func(c *chain.Constants) { c.CloseBlocks = 0 },
-		"close_blocks is 1801": func(c *chain.Constants) { c.CloseBlocks = c.EpochBlocks + 1 },
-		"dormant_ticks is 299": func(c *chain.Constants) { c.DormantTicks = c.Window - 1 },
-		"record_epochs is":     func(c *chain.Constants) { c.RecordEpochs = 1 << 13 },
-		"carry_steps is 1":     func(c *chain.Constants) { c.CarrySteps = 1 },
-		"block_steps is":       func(c *chain.Constants) { c.BlockSteps, c.CarrySteps = 1<<31, 1<<31 },
+		"close_blocks is 0":     func(c *chain.Constants) { c.CloseBlocks = 0 },
+		"close_blocks is 1801":  func(c *chain.Constants) { c.CloseBlocks = c.EpochBlocks + 1 },
+		"dormant_ticks is 299":  func(c *chain.Constants) { c.DormantTicks = c.Window - 1 },
+		"record_epochs is":      func(c *chain.Constants) { c.RecordEpochs = 1 << 13 },
+		"record_epochs is 168":  func(c *chain.Constants) { c.RecordEpochs = 168 },
+		"pipeline_ticks is 301": func(c *chain.Constants) { c.PipelineTicks = 301 },
+		"pipeline_ticks is 15":  func(c *chain.Constants) { c.PipelineTicks = 15 },
+		"carry_steps is 1":      func(c *chain.Constants) { c.CarrySteps = 1 },
+		"block_steps is":        func(c *chain.Constants) { c.BlockSteps, c.CarrySteps = 1<<31, 1<<31 },
 	} {
 		c := chain.ReferenceContinuous()
 		if spoil(&c); c.Validate() == nil || !strings.Contains(c.Validate().Error(), want) {
@@ -31,5 +34,16 @@ func TestContinuousConstantsMustFitTogether(t *testing.T) {
 func TestAnHourlyChainsManifestHasNoNewConstant(t *testing.T) {
 	if text, _ := json.Marshal(chain.Reference()); !strings.HasSuffix(string(text), `"move_lifetime":1000}`) {
 		t.Errorf("it is %s", text)
+	}
+}
+
+func TestAWithdrawalIsPaidWithin700BlocksOfBeingSaved(t *testing.T) {
+	b := chain.ReferenceContinuous().Bounds()
+	want := chain.PipelineBounds{CatchUpTicks: 16, PendingEpochs: 19, MovedClaims: 7800, BudgetTicks: 600, RequestBound: 700}
+	if b.PipelineBounds != want || b.SmallMoveBlocks != 24 || 30+300+b.WorstDelay != 674 {
+		t.Errorf("the bounds are %+v", b)
+	}
+	if hourly := chain.Reference().Bounds(); hourly.PipelineBounds != (chain.PipelineBounds{}) {
+		t.Errorf("an hourly chain has %+v", hourly)
 	}
 }

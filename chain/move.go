@@ -152,7 +152,7 @@ func Money(move Move) (to Key, amount uint64) {
 // Claim asserts an epoch's history, and so its end state. Like a Split, it
 // publishes the spans that lie some levels below its own.
 type Claim struct {
-	Epoch uint64
+	Epoch uint64 // names its game; see GameID
 	Span  Span
 	Spans []Span    // from left to right
 	End   StateRoot // the last leaf
@@ -162,7 +162,7 @@ type Claim struct {
 // Node is a statement about a stretch of an epoch's history. It has no author:
 // equal nodes are one node. Nodes that differ only in Span are rivals.
 type Node struct {
-	Epoch  uint64 `json:"epoch"`
+	Epoch  uint64 `json:"epoch"` // names its game; see GameID
 	Start  uint64 `json:"start"`
 	Height int    `json:"height"`
 	Base   Base   `json:"base"` // commits to the leaves before Start

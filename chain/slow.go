@@ -29,7 +29,7 @@ func (c Constants) slowBlocks(b Bounds, pages uint64, linkRate float64) uint64 {
 	block := time.Duration(c.BlockTime).Seconds()
 	d := delays{
 		Constants: c, block: block, listening: block * (1 - CommitShare), perByte: float64(c.Seats) / linkRate,
-		ticks: float64(c.Window + b.StallTicks + b.SendTicks),
+		ticks: float64(c.untilClose() + c.Window + b.StallTicks + b.CatchUpTicks + b.SendTicks),
 	}
 	d.least = max(block*3/4, 0.024) + max(block/100, 0.003) + MaxProofSize*d.perByte
 	// Both kinds of move may share a round, so only one of them is set against the time that a block has to spare.

@@ -44,10 +44,11 @@ type constantFlags struct {
 	UnbondBlocks uint64 `default:"302400" help:"Blocks for which money waits when it leaves a seat."`
 	MoveLifetime uint64 `default:"1000" help:"How many blocks ahead an expiry may lie."`
 
-	DormantTicks uint64 `kong:"-"`
-	CloseBlocks  uint64 `kong:"-"`
-	CarrySteps   uint64 `kong:"-"`
-	RecordEpochs uint64 `kong:"-"`
+	DormantTicks  uint64 `kong:"-"`
+	CloseBlocks   uint64 `kong:"-"`
+	CarrySteps    uint64 `kong:"-"`
+	RecordEpochs  uint64 `kong:"-"`
+	PipelineTicks uint64 `kong:"-"`
 }
 
 func (c *paramsCmd) Run(context.Context) error {

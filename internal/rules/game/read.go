@@ -39,8 +39,11 @@ type Due struct {
 	Path uint64 // the sum of the local timers on the way down to it, and its own
 }
 
-// Epoch is the epoch that the game decides.
+// Epoch is the number by which moves name the game. Unless the chain is pipelined, that is the epoch that it decides.
 func (g *Game) Epoch() uint64 { return g.epoch }
+
+// Start is the state from which its histories start.
+func (g *Game) Start() chain.StateRoot { return g.start }
 
 // TraceBits is the height of a claim.
 func (g *Game) TraceBits() int { return len(g.levels) - 1 }

@@ -117,6 +117,7 @@ func checkAgreement(v view, used usage, m chain.Agreement) (effect, chain.Reason
 //
 // A seat that is left without a bond stays for a window, and an agreement waits for it as for any other.
 // If it went at once, the last honest seat that is awake could leave just before a dormant one came back.
+// It also stays while it has lost places, which a newcomer to its seat would otherwise get afresh.
 func (d *Draft) ageSeats(heard uint64) {
 	l := d.l
 	l.wary -= min(l.wary, heard)
@@ -129,7 +130,9 @@ func (d *Draft) ageSeats(heard uint64) {
 		if seat.Leaving(l.constants) {
 			seat.Unbonded = was.Unbonded + heard
 		}
-		if seat != was {
+		if seat.Unbonded > l.constants.Window && seat.Lost == 0 {
+			d.vacate(seat)
+		} else if seat != was {
 			d.putSeat(seat)
 		}
 	}

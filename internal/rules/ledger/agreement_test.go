@@ -251,10 +251,10 @@ func TestALeavingSeatThatStakesAgainStays(t *testing.T) {
 }
 
 // agreeOnOldest has both seats agree on the oldest pending epoch, which must have no pages.
-func (w *world) agreeOnOldest() *chain.Block {
+func (w *world) agreeOnOldest() {
 	w.t.Helper()
 	truth := anyStory('t')
-	return w.last(chain.OK, w.entry(honest, truth.claim(w.Game().Epoch())), w.agree(truth, honestSeat, liarSeat))
+	w.last(chain.OK, w.entry(honest, truth.claim(w.Game().Epoch())), w.agree(truth, honestSeat, liarSeat))
 }
 
 func TestFreeMovesComeOnceAPeriodHoweverManyEpochsClose(t *testing.T) {

@@ -45,7 +45,9 @@ type view interface {
 	refundsOf(chain.PayPage) []chain.Refund
 	escrowFor(epoch uint64) uint64
 
-	referee() game.Referee
+	playing(id uint64) bool
+	referee(id uint64) game.Referee
+	movableBond(seat chain.Account, id uint64) (from claimAt, ok bool)
 	judgeAgrees(chain.Prove) bool
 	oldestClaim(chain.Span) (claim int, ok bool)
 	Endorsement(chain.Span) chain.Endorsement
@@ -64,8 +66,9 @@ type usage struct {
 	withdrawals          uint64
 	sales                int
 
-	roll   chain.Roll // It is zero if the block has none.
-	agreed *int       // the claim that the block's agreement is for; no entry may follow that
+	claimers []chain.Account // the seats that have claimed
+	roll     chain.Roll      // It is zero if the block has none.
+	agreed   *int            // the claim that the block's agreement is for; no entry may follow that
 }
 
 // check returns the effect of adding a move to a block, or the reason to refuse it.
@@ -82,7 +85,7 @@ func check(v view, used usage, e chain.Entry) (effect, chain.Reason) {
 	if c := v.Constants(); used.moves >= c.BlockMoves || c.LaneFull(used.laneMoves, used.laneBytes) {
 		return nil, chain.Busy
 	}
-	return checkGameMove(v, e)
+	return checkGameMove(v, used, e)
 }
 
 // Screen makes the checks that need no draft: a move that fails them is not
@@ -119,11 +122,11 @@ func screen(v view, e chain.Entry) chain.Reason {
 	return chain.OK
 }
 
-func checkGameMove(v view, e chain.Entry) (effect, chain.Reason) {
+func checkGameMove(v view, used usage, e chain.Entry) (effect, chain.Reason) {
 	switch m := e.Move.(type) {
 	case chain.Claim:
 		seat, _ := v.Seat(e.Sender)
-		return checkClaim(v, seat, m)
+		return checkClaim(v, used, seat, m)
 	case chain.Split:
 		return checkSplit(v, m)
 	case chain.Prove:

@@ -11,14 +11,11 @@ import (
 
 // The world checks conservation, undoing and snapshots along the way.
 func TestRandomMovesOnAContinuousChain(t *testing.T) {
-	for name, c := range map[string]chain.Constants{"early": early(), "batched": batched()} {
-		t.Run(name, func(t *testing.T) {
-			var paid uint64
-			rapid.Check(t, func(t *rapid.T) { paid = max(paid, playAtRandom(t, c)) })
-			if paid < 4 {
-				t.Errorf("no run paid more than %d epochs", paid)
-			}
-		})
+	steps := []chain.Constants{early(), batched(), pipelined(), pipelined()}
+	var paid uint64
+	rapid.Check(t, func(t *rapid.T) { paid = max(paid, playAtRandom(t, steps[rapid.IntRange(0, 3).Draw(t, "step")])) })
+	if paid < 4 {
+		t.Errorf("no run paid more than %d epochs", paid)
 	}
 }
 
@@ -39,11 +36,16 @@ func playAtRandom(t *rapid.T, c chain.Constants) (paid uint64) {
 		for range rapid.IntRange(0, 3).Draw(t, "moves") {
 			entries = append(entries, randomEntry(t, w))
 		}
-		if g := w.Game(); g != nil {
-			truth, _ := randomOutbox(g.Epoch())
-			if entries = append(entries, w.entry(honest, truth.claim(g.Epoch()))); oneIn(4, "lie") {
-				entries = append(entries, w.entry(liar, anyStory(byte(w.Height())).claim(g.Epoch())))
+		for _, d := range w.Disputes() {
+			id := d.Game.Epoch()
+			truth, _ := randomOutbox(chain.EpochOf(id))
+			if oneIn(3, "lie") {
+				entries = append(entries, w.entry(liar, rapid.SampledFrom([]story{truth, anyStory('x'), anyStory('y')}).Draw(t, "story").claim(id)))
 			}
+			entries = append(entries, w.entry(honest, truth.claim(id)))
+		}
+		if w.Game() != nil {
+			truth, _ := randomOutbox(w.ConfirmedEpoch() + 1)
 			if rapid.IntRange(0, 3).Draw(t, "agrees") < willing {
 				entries = append(entries, w.agree(truth, honestSeat, liarSeat))
 			}

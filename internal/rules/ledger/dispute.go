@@ -8,77 +8,70 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 )
 
-// claimed is what the ledger adds to each of the game's claims.
-type claimed struct {
-	by  chain.Account
-	end chain.StateRoot
-}
+func (l *Ledger) playing(id uint64) bool { return l.gameByID[id] != nil }
 
-// referee checks the moves of the game being played. There must be one.
-func (l *Ledger) referee() game.Referee { return l.game }
+// referee checks the moves of a game that is being played.
+func (l *Ledger) referee(id uint64) game.Referee { return l.gameByID[id].Game }
 
 // oldestClaim finds a claim of the oldest pending epoch. There must be such an epoch.
 func (l *Ledger) oldestClaim(span chain.Span) (claim int, ok bool) {
-	claim = slices.IndexFunc(l.game.Claims(), func(c game.Claim) bool { return c.Span == span })
+	claim = slices.IndexFunc(l.Game().Claims(), func(c game.Claim) bool { return c.Span == span })
 	return claim, claim >= 0
 }
 
-// inPlay refuses a move for any epoch but the one being disputed.
-func inPlay(v view, epoch uint64) chain.Reason {
+// inPlay refuses a move for any game that is not being played.
+func inPlay(v view, id uint64) chain.Reason {
 	switch {
-	case epoch == 0:
+	case v.playing(id):
+		return chain.OK
+	case id == 0:
 		return chain.Malformed
-	case epoch >= v.OpenEpoch():
+	case chain.EpochOf(id) >= v.OpenEpoch():
 		return chain.Early
-	case epoch <= v.ConfirmedEpoch():
-		return chain.Late
 	}
-	return chain.OK
+	return chain.Late
 }
 
-func checkClaim(v view, seat Seat, m chain.Claim) (effect, chain.Reason) {
+func checkClaim(v view, used usage, seat Seat, m chain.Claim) (effect, chain.Reason) {
 	if reason := inPlay(v, m.Epoch); reason != chain.OK {
 		return nil, reason
 	}
 	if reason := CheckEnd(v.Constants(), m); reason != chain.OK {
 		return nil, reason
 	}
-	if reason := canClaim(v, seat, m.Span); reason != chain.OK {
+	if reason := canClaim(v, seat, m.Epoch, m.Span); reason != chain.OK {
 		return nil, reason
 	}
-	addRoot, reason := v.referee().CheckClaim(m.Span, m.Spans)
+	addRoot, reason := v.referee(m.Epoch).CheckClaim(m.Span, m.Spans)
 	if reason != chain.OK {
 		return nil, reason
 	}
+	// With one claim a block, the last block alone decides whether a seat's claim has a bond.
+	if v.Constants().Pipelined() && slices.Contains(used.claimers, seat.Account) {
+		return nil, chain.Busy
+	}
 	return func(d *Draft) {
-		l := d.l
-		addRoot(l.game)
-		seat.Free -= l.constants.Bond
-		seat.Claims++
-		d.putSeat(seat)
-		l.claims = append(l.claims, claimed{seat.Account, m.End})
-		d.onUndo(func() { l.claims = l.claims[:len(l.claims)-1] })
+		g, c := d.l.gameByID[m.Epoch], claimed{by: seat.Account, end: m.End, bond: d.bondFor(seat, m.Epoch)}
+		if d.l.constants.Pipelined() {
+			e := d.remember(chain.EpochOf(m.Epoch))
+			c.serial, e.serials = uint32(e.serials), e.serials+1
+		}
+		addRoot(g.Game)
+		g.claims, d.used.claimers = append(g.claims, c), append(d.used.claimers, seat.Account)
+		d.onUndo(func() { g.claims = g.claims[:len(g.claims)-1] })
 	}, chain.OK
 }
 
-// canClaim makes the checks of a claim that need only its span.
-func canClaim(v view, seat Seat, span chain.Span) chain.Reason {
+// canClaim makes the checks of a claim that need only its game, which is being played, and its span.
+func canClaim(v view, seat Seat, id uint64, span chain.Span) chain.Reason {
 	// This comes before the bond, which a validator that sends its claim again has locked.
-	if reason := v.referee().CanClaim(span); reason != chain.OK {
+	if reason := v.referee(id).CanClaim(span); reason != chain.OK {
 		return reason
 	}
-	return seat.CanBack(v.Constants())
-}
-
-// CanBack says whether the seat has the quota and the free bond for one more claim.
-func (s Seat) CanBack(c chain.Constants) chain.Reason {
-	switch {
-	case s.Claims >= c.ClaimQuota:
-		return chain.OverQuota
-	case s.Free < c.Bond:
-		return chain.Unbonded
+	if _, moves := v.movableBond(seat.Account, id); moves {
+		return chain.OK
 	}
-	return chain.OK
+	return seat.CanBack(v.Constants())
 }
 
 // CheckEnd makes sure that a claim has the right width, and that the last span
@@ -101,17 +94,17 @@ func checkSplit(v view, m chain.Split) (effect, chain.Reason) {
 	if reason := inPlay(v, m.Node.Epoch); reason != chain.OK {
 		return nil, reason
 	}
-	if reason := v.referee().CanSplit(m.Node); reason != chain.OK {
+	if reason := v.referee(m.Node.Epoch).CanSplit(m.Node); reason != chain.OK {
 		return nil, reason
 	}
 	if len(m.Spans) != 1<<v.Constants().SplitWidth(m.Node.Height) {
 		return nil, chain.Malformed
 	}
-	split, reason := v.referee().CheckSplit(m)
+	split, reason := v.referee(m.Node.Epoch).CheckSplit(m)
 	if reason != chain.OK {
 		return nil, reason
 	}
-	return func(d *Draft) { split(d.l.game) }, chain.OK
+	return func(d *Draft) { split(d.l.gameByID[m.Node.Epoch].Game) }, chain.OK
 }
 
 // checkProof asks the game first, so that the judge works only on moves that count.
@@ -119,36 +112,40 @@ func checkProof(v view, m chain.Prove) (effect, chain.Reason) {
 	if reason := inPlay(v, m.Node.Epoch); reason != chain.OK {
 		return nil, reason
 	}
-	prove, reason := v.referee().CheckProof(m.Node)
+	prove, reason := v.referee(m.Node.Epoch).CheckProof(m.Node)
 	if reason != chain.OK {
 		return nil, reason
 	}
 	if !v.judgeAgrees(m) {
 		return nil, chain.BadProof
 	}
-	return func(d *Draft) { prove(d.l.game) }, chain.OK
+	return func(d *Draft) { prove(d.l.gameByID[m.Node.Epoch].Game) }, chain.OK
 }
 
-// judgeAgrees puts a leaf of the disputed epoch to the judge.
+// judgeAgrees puts a leaf of a game that is being played to the judge.
 func (l *Ledger) judgeAgrees(m chain.Prove) bool {
-	return l.judge(l.GameInputs(), m.Node.Start, m.Node.Base, m.Node.Span, m.Witness) == nil
+	return l.judge(l.inputsOf(m.Node.Epoch), m.Node.Start, m.Node.Base, m.Node.Span, m.Witness) == nil
 }
 
-// GameInputs is all that decides the true history of the game being played. There must be one.
-func (l *Ledger) GameInputs() trace.EpochInputs {
-	e := l.disputed()
-	return trace.EpochInputs{Program: l.program, Start: e.Start, Inbox: e.Inbox, Bits: l.constants.TraceBits}
-}
-
-func (d *Draft) confirm(claim int) {
-	l, winner := d.l, d.l.claims[claim]
-	e := d.remember(l.disputed().Number)
-	e.ConfirmedAt, e.Claims, e.accounts = d.height, uint32(len(l.claims)), uint32(l.Accounts())
-	e.Span, e.End, e.Claimant = l.game.Claims()[claim].Span, winner.end, l.accounts.key(winner.by)
+// confirm ends the game that starts from the confirmed state.
+func (d *Draft) confirm(g *dispute, claim int) {
+	l, winner := d.l, g.claims[claim]
+	e := d.remember(chain.EpochOf(g.Epoch()))
+	e.ConfirmedAt, e.Claims, e.accounts = d.height, uint32(len(g.claims)), uint32(l.Accounts())
+	e.Span, e.End, e.Claimant = g.Claims()[claim].Span, winner.end, l.accounts.key(winner.by)
+	e.serials, e.movers = 0, nil
 	pages := chain.PagesOf(e.Withdrawals, e.Deposits)
 	e.PagesLeft, e.unpaid = uint32(len(pages)), pageSetOf(pages)
+	l.state, l.serial = e.End, uint64(winner.serial)
+	if e.Number+1 < l.OpenEpoch() {
+		d.remember(e.Number + 1).Start = e.End
+	}
+	d.freeBond(claimAt{g.Epoch(), claim})
 	d.endPaid()
-	l.state = e.End
-	d.settleBonds(winner.by)
-	d.outcome.Confirmed = &chain.Confirmation{Epoch: e.Number, Span: e.Span, End: e.End, Claimant: e.Claimant}
+	c := chain.Confirmation{Epoch: e.Number, Span: e.Span, End: e.End, Claimant: e.Claimant}
+	if out := &d.outcome; out.Confirmed == nil {
+		out.Confirmed = &c
+	} else {
+		out.AlsoConfirmed = append(out.AlsoConfirmed, c)
+	}
 }

@@ -27,8 +27,8 @@ func (l *Ledger) Draft() *Draft {
 	d.outcome = chain.Outcome{Epoch: open.Number, FirstMessage: open.Messages, FirstWithdrawal: open.Withdrawals}
 	d.unpaid = l.PaidEpoch()+1 < open.Number
 	d.remember(open.Number)
-	if l.game != nil {
-		l.game.Begin()
+	for _, g := range l.games {
+		g.Begin()
 	}
 	return d
 }
@@ -75,24 +75,18 @@ func (d *Draft) BuildAndUndo(timeMillis int64) *chain.Block {
 	return b
 }
 
-// endBlock ends the block: the clock ticks, a claim may win, seats may be vacated,
+// endBlock ends the block: the clock ticks, claims may win, seats may be vacated,
 // unbonded money is returned, a state may be recorded, an epoch may close.
 func (d *Draft) endBlock(timeMillis int64) *chain.Block {
 	l, out := d.l, &d.outcome
 	tick := !d.noTick && !d.LaneFull()
-	if l.game != nil {
-		out.Game = l.game.EndBlock(tick)
-		if winner, ok := l.game.Winner(); ok {
-			d.confirm(winner)
-		} else if d.used.agreed != nil {
-			d.confirm(*d.used.agreed)
-		}
-	}
+	d.endGames(tick)
 	// The leader listens to the seats only while something is unpaid, so any other tick says nothing of them.
 	var heard uint64
 	if tick && d.unpaid {
 		heard = 1
 	}
+	l.sinceClose += heard
 	d.ageSeats(heard)
 	d.returnUnbonded()
 	d.endRecord(tick)
@@ -135,8 +129,8 @@ func (d *Draft) rollBack() {
 		d.undo[i]()
 	}
 	l.counters = d.before
-	if l.game != nil {
-		l.game.Rollback()
+	for _, g := range l.games {
+		g.Rollback()
 	}
 }
 
@@ -144,15 +138,10 @@ func (d *Draft) rollBack() {
 // never needs undoing.
 func (d *Draft) keep() {
 	l := d.l
-	if l.game != nil {
-		l.game.Commit()
+	for _, g := range l.games {
+		g.Commit()
 	}
-	if d.outcome.Confirmed != nil {
-		l.game, l.claims = nil, nil
-	}
-	if closed := d.outcome.Closed; closed != nil {
-		l.startGame(*closed)
-	}
+	l.regrow()
 	l.prune()
 	if d.height > l.constants.MoveLifetime {
 		l.applied.forget(d.height - l.constants.MoveLifetime)

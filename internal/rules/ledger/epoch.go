@@ -4,7 +4,6 @@ import (
 	"cmp"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/rules/game"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 )
 
@@ -17,8 +16,8 @@ type Epoch struct {
 	Deposits                                uint32 // those that have records
 	Contract                                uint32 // of the guest that executes it
 
-	Start chain.StateRoot
-	Inbox chain.Hash // from the close
+	Start chain.StateRoot // from when it is closed, and the one before it is confirmed
+	Inbox chain.Hash      // from the close
 
 	Span      chain.Span
 	End       chain.StateRoot // from the confirmation
@@ -45,6 +44,11 @@ type Epoch struct {
 	// These are 0 on an hourly chain.
 	steps   uint64 // the sum of its allowances, from the close
 	skipped uint64 // See Stamp.
+
+	// These are zero unless the chain is pipelined. The lists are undone as sales are.
+	serials uint64          // how many claims have been made in it, until it is confirmed
+	movers  []chain.Account // the seats that have moved a bond into it, until then too
+	losers  []chain.Account // the seat of each bond that was burnt while it was open, until it is paid
 }
 
 // DueAt is the last block that the epoch is scheduled to run.
@@ -58,7 +62,7 @@ func (l *Ledger) Epoch(number uint64) (Epoch, bool) {
 		return Epoch{}, false
 	}
 	e := *l.epoch(number)
-	e.sales, e.spent, e.deposits = nil, nil, nil // or the caller could change the ledger's
+	e.sales, e.spent, e.deposits, e.movers, e.losers = nil, nil, nil, nil, nil // or the caller could change the ledger's
 	return e, true
 }
 
@@ -89,9 +93,6 @@ func (l *Ledger) after(number uint64) []Epoch { return l.epochs[number+1-l.epoch
 
 func (l *Ledger) open() *Epoch { return &l.epochs[len(l.epochs)-1] }
 
-// disputed is the epoch whose game is being played.
-func (l *Ledger) disputed() *Epoch { return &l.epochs[len(l.epochs)-2] }
-
 // remember makes changes to an epoch's fields undoable, and returns it.
 func (d *Draft) remember(number uint64) *Epoch {
 	l, old := d.l, *d.l.epoch(number)
@@ -99,8 +100,8 @@ func (d *Draft) remember(number uint64) *Epoch {
 	return l.epoch(number)
 }
 
-// mayClose lets an epoch close only once the one before it is confirmed, so nobody builds on
-// a false claim. Beyond that only the count of epochs holds it up, and never what they hold.
+// mayClose spaces the pending epochs out, if there may be more than one. Beyond
+// that only the count of epochs holds up a close, and never what they hold.
 func (l *Ledger) mayClose(height uint64) bool {
 	c, open, closed := l.constants, l.open(), l.OpenEpoch()-1
 	switch due := height >= open.DueAt(c) || c.NearlyFull(open.Messages); {
@@ -109,12 +110,16 @@ func (l *Ledger) mayClose(height uint64) bool {
 	case l.drains():
 		return l.RecordedEpoch() == closed
 	}
-	return l.ConfirmedEpoch() == closed && closed-l.PaidEpoch() < chain.MaxUnpaid && closed-l.RecordedEpoch() < 2*c.RecordEpochs
+	spaced := l.ConfirmedEpoch() == closed || c.Pipelined() && l.sinceClose >= c.PipelineTicks
+	return spaced && closed-l.PaidEpoch() < chain.MaxUnpaid && closed-l.RecordedEpoch() < 2*c.RecordEpochs
 }
 
 func (d *Draft) close() {
 	l, e := d.l, d.l.open()
-	e.ClosedAt, e.Start, e.Inbox = d.height, l.state, l.inbox.tree.Root(trace.InboxHeight)
+	e.ClosedAt, e.Inbox, l.sinceClose = d.height, l.inbox.tree.Root(trace.InboxHeight), 0
+	if l.ConfirmedEpoch() == e.Number-1 {
+		e.Start = l.state
+	}
 	d.outcome.Closed = &chain.Close{
 		Epoch: e.Number, Start: e.Start, Inbox: e.Inbox, Messages: e.Messages, Withdrawals: e.Withdrawals,
 	}
@@ -127,8 +132,4 @@ func (d *Draft) close() {
 	d.onUndo(func() { l.epochs = epochs })
 	l.epochs = append(l.epochs, next)
 	l.inbox = inbox{}
-}
-
-func (l *Ledger) startGame(c chain.Close) {
-	l.game = game.New(c.Epoch, c.Start, l.constants.TraceBits, l.constants.Window)
 }

@@ -19,7 +19,9 @@ type toldEpoch struct {
 	ledger.Epoch
 	accounts chain.Account   // at the confirmation
 	waiting  []chain.PayPage // that the escrow could not cover
-	claims   uint32          // so far
+	claims   []uint64        // the game of each so far
+	serial   uint32          // of the claim that was confirmed
+	spans    []chain.Span    // of those
 	unpaid   []uint32
 	deposits []uint64 // the amounts of those that have records
 }
@@ -147,16 +149,31 @@ func (w *world) tell(b *chain.Block) {
 	for _, entry := range b.Entries {
 		switch m := entry.Move.(type) {
 		case chain.Claim:
-			epoch(m.Epoch).claims++
+			e := epoch(chain.EpochOf(m.Epoch))
+			e.claims, e.spans = append(e.claims, m.Epoch), append(e.spans, m.Span)
 		case chain.PayPage:
 			e := epoch(m.Epoch)
 			e.tellPage(m, &o)
 		}
 	}
-	if c := o.Confirmed; c != nil {
-		e := epoch(c.Epoch)
+	for _, c := range o.Confirmations() {
+		e, game := epoch(c.Epoch), c.Epoch
+		if c.Epoch > 1 && w.Constants().Pipelined() {
+			game = chain.GameID(c.Epoch, epoch(c.Epoch-1).serial)
+		}
+		for serial, id := range e.claims {
+			if id == game {
+				e.Claims++
+			}
+			if id == game && e.spans[serial] == c.Span {
+				e.serial = uint32(serial)
+			}
+		}
+		if next := epoch(c.Epoch + 1); next.ClosedAt > 0 {
+			next.Start = c.End
+		}
 		e.accounts = chain.Account(w.Accounts())
-		e.ConfirmedAt, e.Span, e.End, e.Claimant, e.Claims = b.Height, c.Span, c.End, c.Claimant, e.claims
+		e.ConfirmedAt, e.Span, e.End, e.Claimant = b.Height, c.Span, c.End, c.Claimant
 		for first := uint32(0); first < e.Withdrawals; first += abi.PageRecords {
 			e.unpaid = append(e.unpaid, first/abi.PageRecords)
 		}

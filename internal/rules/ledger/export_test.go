@@ -17,6 +17,9 @@ func (l *Ledger) Sold() (sales []chain.Sale) {
 
 // CheckInvariants holds the fields of each epoch that no block shows to what their comments say.
 func (l *Ledger) CheckInvariants() error {
+	if err := l.checkBonds(); err != nil {
+		return err
+	}
 	for _, e := range l.epochs {
 		var unpaid, unfunded uint32
 		for page := range uint32(8 * max(len(e.unpaid), len(e.unfunded))) {
@@ -63,4 +66,30 @@ func (l *Ledger) Held() int { return cap(l.epochs) }
 func (l *Ledger) Fill(withdrawals, others uint32) {
 	l.open().Withdrawals += withdrawals
 	l.open().Messages += withdrawals + others
+}
+
+// checkBonds holds each seat's counts to the bonds on its claims, and to the places that the epochs owe it.
+func (l *Ledger) checkBonds() error {
+	counts := map[chain.Account][2]uint64{}
+	for _, s := range l.seats {
+		if counts[s.Account] = [2]uint64{s.Claims, s.Lost}; s.Claims+s.Lost > l.constants.ClaimQuota {
+			return fmt.Errorf("a seat is over its quota: %+v", s)
+		}
+	}
+	for _, g := range l.games {
+		for _, c := range g.claims {
+			counts[c.by] = [2]uint64{counts[c.by][0] - c.bond/l.constants.Bond, counts[c.by][1]}
+		}
+	}
+	for _, e := range l.epochs {
+		for _, a := range e.losers {
+			counts[a] = [2]uint64{counts[a][0], counts[a][1] - 1}
+		}
+	}
+	for a, rest := range counts {
+		if rest != [2]uint64{} {
+			return fmt.Errorf("seat %d is out by %d bonds and %d lost places", a, int64(rest[0]), int64(rest[1]))
+		}
+	}
+	return nil
 }

@@ -26,10 +26,13 @@ func (lane *Lane) Add(l *Ledger, sender chain.Key, move chain.Move) chain.Reason
 	}
 	switch m := move.(type) {
 	case chain.Claim:
+		if l.constants.Pipelined() && lane.claims[sender] > 0 {
+			return chain.Busy
+		}
 		seat, _ := l.Seat(sender)
 		seat.Claims += lane.claims[sender]
 		seat.Free -= lane.claims[sender] * l.constants.Bond
-		if reason := canClaim(l, seat, m.Span); reason != chain.OK {
+		if reason := canClaim(l, seat, m.Epoch, m.Span); reason != chain.OK {
 			return reason
 		}
 		lane.claims[sender]++
@@ -45,8 +48,8 @@ func (lane *Lane) Add(l *Ledger, sender chain.Key, move chain.Move) chain.Reason
 	return chain.OK
 }
 
-// CanClaim says whether the game being played would take a seat's claim of a span, if its hashes were right.
+// CanClaim says whether Game would take a seat's claim of a span, if its hashes were right.
 func (l *Ledger) CanClaim(sender chain.Key, span chain.Span) chain.Reason {
 	seat, _ := l.Seat(sender)
-	return canClaim(l, seat, span)
+	return canClaim(l, seat, l.Game().Epoch(), span)
 }

@@ -15,16 +15,17 @@ func (w *world) compareLane(entries []chain.Entry) {
 	w.t.Helper()
 	var lane ledger.Lane
 	var refused []chain.Entry
-	taken := map[chain.Name]bool{}
+	taken, pages := map[chain.Name]bool{}, false
 	for _, e := range entries {
 		name := chain.NameOf(e.Move)
 		if !name.Kind.Game() || taken[name] {
 			continue
 		}
-		switch lane.Add(w.Ledger, e.Sender, e.Move) {
-		case chain.OK:
-			taken[name] = true
-		case chain.UnknownNode, chain.Unrivaled:
+		switch reason := lane.Add(w.Ledger, e.Sender, e.Move); {
+		case reason == chain.OK:
+			taken[name], pages = true, pages || name.Kind == chain.KindPayPage
+		case reason == chain.UnknownNode, reason == chain.Unrivaled:
+		case pages && w.Constants().Pipelined() && reason == chain.OverQuota: // The page may give back lost places.
 		default:
 			refused = append(refused, chain.Entry{Sender: e.Sender, Expiry: w.Height() + 1, Move: e.Move})
 		}

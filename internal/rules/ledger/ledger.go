@@ -15,7 +15,6 @@ import (
 	"fmt"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/rules/game"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 )
@@ -34,9 +33,9 @@ type Ledger struct {
 	accounts  *accounts
 	seats     map[chain.Account]Seat
 	unbonding map[chain.Account]Unbonding
-	epochs    []Epoch // all that are not pruned; the last is open
-	game      *game.Game
-	claims    []claimed // in the order of the game's; one that a block has made never changes
+	epochs    []Epoch    // all that are not pruned; the last is open
+	games     []*dispute // by their epochs
+	gameByID  map[uint64]*dispute
 	applied   appliedMoves
 
 	references usedReferences
@@ -140,12 +139,3 @@ func (l *Ledger) Height() uint64 { return l.head.Height }
 
 // Totals are the escrow, the fees and the burnt bonds.
 func (l *Ledger) Totals() Totals { return l.totals }
-
-// Game is the game being played, or nil. It is for reading only.
-func (l *Ledger) Game() *game.Game { return l.game }
-
-// Claimant is who posted the game's i'th claim.
-func (l *Ledger) Claimant(i int) chain.Key { return l.accounts.key(l.claims[i].by) }
-
-// ClaimedEnd is the end state that the game's i'th claim asserts.
-func (l *Ledger) ClaimedEnd(i int) chain.StateRoot { return l.claims[i].end }

@@ -1,6 +1,9 @@
 package ledger
 
-import "github.com/kestrel-bridge/kestrel/internal/rules/wire"
+import (
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+)
 
 // pace is the counters of continuous settlement. An hourly chain's snapshots leave them out, since there they follow from its epochs.
 type pace struct {
@@ -13,6 +16,9 @@ type pace struct {
 	previous   uint64 // the epoch that was recorded before the newest
 	keeping    uint64 // Its state is kept for so many more ticks.
 	firstNoted uint64 // Earlier epochs were hourly, and their stamps may be on any page.
+
+	sinceClose uint64 // in ticks in which something was unpaid
+	serial     uint64 // of the last confirmed claim
 }
 
 // hourlyPace is the pace of a ledger that has only ever been hourly.
@@ -39,12 +45,12 @@ func (d *Draft) keepPace() {
 }
 
 func (p *pace) paceFields() []*uint64 {
-	return []*uint64{&p.period, &p.periodAge, &p.drawn, &p.wary, &p.target, &p.previous, &p.keeping, &p.firstNoted}
+	return []*uint64{&p.period, &p.periodAge, &p.drawn, &p.wary, &p.target, &p.previous, &p.keeping, &p.firstNoted, &p.sinceClose, &p.serial}
 }
 
-func (e *Epoch) paceFields() []*uint64 { return []*uint64{&e.steps, &e.skipped} }
+func (e *Epoch) paceFields() []*uint64 { return []*uint64{&e.steps, &e.skipped, &e.serials} }
 
-func (s *Seat) paceFields() []*uint64 { return []*uint64{&s.Silent, &s.Unbonded} }
+func (s *Seat) paceFields() []*uint64 { return []*uint64{&s.Silent, &s.Unbonded, &s.Lost} }
 
 func (l *Ledger) writePace(w *wire.Writer) {
 	writeFields(w, l.paceFields())
@@ -53,6 +59,8 @@ func (l *Ledger) writePace(w *wire.Writer) {
 	}
 	for i := range l.epochs {
 		writeFields(w, l.epochs[i].paceFields())
+		wire.WriteList(w, l.epochs[i].movers, chain.Account.Write)
+		wire.WriteList(w, l.epochs[i].losers, chain.Account.Write)
 	}
 	l.writeStamps(w)
 }
@@ -64,7 +72,9 @@ func (l *Ledger) readPace(r *wire.Reader) {
 		l.seats[seat.Account] = seat
 	}
 	for i := range l.epochs {
-		readFields(r, l.epochs[i].paceFields())
+		e := &l.epochs[i]
+		readFields(r, e.paceFields())
+		e.movers, e.losers = wire.ReadList(r, 4, chain.ReadAccount), wire.ReadList(r, 4, chain.ReadAccount)
 	}
 	l.readStamps(r)
 	if l.target < l.RecordedEpoch() || l.target > l.PaidEpoch() || l.previous > l.RecordedEpoch() {

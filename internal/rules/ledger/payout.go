@@ -184,5 +184,6 @@ func (d *Draft) endPaid() {
 		e := d.remember(number)
 		e.PaidAt, e.unpaid, e.sales, e.spent = d.height, "", nil, nil
 		e.deposits, e.held = nil, 0
+		d.returnPlaces(e)
 	}
 }

@@ -19,7 +19,8 @@ type Seat struct {
 	Playing chain.Key
 	Rekeyed uint64 // the period of its last Rekey, or 0
 	Free    uint64 // stake that backs no claim
-	Claims  uint64 // in the game being played; each locks one bond
+	Claims  uint64 // how many of its claims have a bond on them
+	Lost    uint64 // how many of its burnt bonds still count against its quota
 
 	// These count ticks in which something was unpaid, and are 0 on an hourly chain.
 	Silent   uint64 // since the last block that did not list it as absent
@@ -54,15 +55,19 @@ func (l *Ledger) Seats() []Seat {
 	return slices.SortedFunc(maps.Values(l.seats), func(a, b Seat) int { return cmp.Compare(a.Account, b.Account) })
 }
 
-// putSeat stores a seat, or vacates it if it has left. On an hourly chain a seat leaves at once.
+// putSeat stores a seat. On an hourly chain one that is leaving is vacated at once, and on any other by ageSeats.
 func (d *Draft) putSeat(seat Seat) {
-	seats, c := d.l.seats, d.l.constants
-	rememberEntry(d, seats, seat.Account)
-	if !seat.Leaving(c) || c.Continuous() && seat.Unbonded <= c.Window {
-		seats[seat.Account] = seat
+	if c := d.l.constants; seat.Leaving(c) && !c.Continuous() {
+		d.vacate(seat)
 		return
 	}
-	delete(seats, seat.Account)
+	rememberEntry(d, d.l.seats, seat.Account)
+	d.l.seats[seat.Account] = seat
+}
+
+func (d *Draft) vacate(seat Seat) {
+	rememberEntry(d, d.l.seats, seat.Account)
+	delete(d.l.seats, seat.Account)
 	d.unbond(seat.Account, seat.Free)
 }
 
@@ -134,19 +139,4 @@ func (d *Draft) rekey(owner chain.Account, key chain.Key) {
 	seat := d.l.seats[owner]
 	seat.Playing, seat.Rekeyed = key, d.l.period
 	d.putSeat(seat)
-}
-
-// settleBonds frees the winning claim's bond and burns all the others.
-func (d *Draft) settleBonds(winner chain.Account) {
-	l := d.l
-	for _, seat := range l.Seats() {
-		lost := seat.Claims
-		if seat.Account == winner {
-			seat.Free += l.constants.Bond
-			lost--
-		}
-		l.totals.Burnt += lost * l.constants.Bond
-		seat.Claims = 0
-		d.putSeat(seat)
-	}
 }

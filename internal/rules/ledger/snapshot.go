@@ -19,6 +19,7 @@ const (
 	referencesSection = 1
 	depositsSection   = 2
 	paceSection       = 3
+	gamesSection      = 4
 )
 
 // CheckSnapshotVersion returns wire.ErrVersion for a snapshot from a release with another format.
@@ -43,8 +44,9 @@ func (l *Ledger) Freeze() Frozen {
 	c.accounts, c.applied = l.accounts.freeze(), appliedMoves{blocks: maps.Clone(l.applied.blocks)}
 	c.references = usedReferences{blocks: maps.Clone(l.references.blocks)}
 	c.epochs, c.seats, c.unbonding = slices.Clone(l.epochs[settled:]), maps.Clone(l.seats), maps.Clone(l.unbonding)
-	if l.game != nil {
-		c.game = l.game.Freeze()
+	c.games, c.gameByID = nil, nil
+	for _, g := range l.games {
+		c.games = append(c.games, &dispute{Game: g.Freeze(), claims: slices.Clone(g.claims)})
 	}
 	return Frozen{c, l.epochs[:settled]}
 }
@@ -59,8 +61,9 @@ func (f Frozen) Snapshot() []byte {
 // have equal snapshots.
 func (l *Ledger) Snapshot() []byte {
 	var graph []byte
-	if l.game != nil {
-		graph, _ = l.game.AppendBinary(nil) // it cannot fail
+	var claims []claimed
+	if len(l.games) > 0 {
+		graph, claims = l.games[0].graph(), l.games[0].claims
 	}
 	// The small lists come first, and then room is made for all the rest. Moving a large
 	// buffer cannot be interrupted, and so would stall the whole program at a collection.
@@ -75,10 +78,11 @@ func (l *Ledger) Snapshot() []byte {
 		w.U64(l.unbonding[a].Due)
 	})
 	wire.WriteList(&w, l.epochs, Epoch.write)
-	wire.WriteList(&w, l.claims, func(c claimed, w *wire.Writer) { w.U32(uint32(c.by)); w.B32(c.end) })
+	wire.WriteList(&w, claims, claimed.write)
 	var continuous wire.Writer
 	if l.constants.Continuous() {
 		continuous.Section(paceSection, l.writePace)
+		continuous.Section(gamesSection, l.writeGames)
 	}
 	sales, deposits := 0, l.depositsSize()
 	for _, e := range l.epochs {
@@ -129,7 +133,7 @@ func (l *Ledger) Load(snapshot []byte) (*Ledger, error) {
 	if r.B32() != l.id {
 		return nil, errors.New("the snapshot is of another chain")
 	}
-	next := &Ledger{id: l.id, constants: l.constants, program: l.program, judge: l.judge}
+	next := &Ledger{id: l.id, constants: l.constants, program: l.program, judge: l.judge, gameByID: map[uint64]*dispute{}}
 	next.counters = readCounters(r)
 	next.seats = map[chain.Account]Seat{}
 	for _, seat := range wire.ReadList(r, 92, readSeat) {
@@ -141,7 +145,7 @@ func (l *Ledger) Load(snapshot []byte) (*Ledger, error) {
 		next.unbonding[a] = Unbonding{r.U64(), r.U64()}
 	}
 	next.epochs = wire.ReadList(r, 200, readEpoch)
-	next.claims = wire.ReadList(r, 36, func(r *wire.Reader) claimed { return claimed{chain.Account(r.U32()), r.B32()} })
+	claims := wire.ReadList(r, claimedSize, l.readClaimed)
 	for i := range next.epochs {
 		e := &next.epochs[i]
 		e.sales = wire.ReadList(r, chain.SaleSize, chain.ReadSale)
@@ -151,7 +155,9 @@ func (l *Ledger) Load(snapshot []byte) (*Ledger, error) {
 	}
 	next.accounts = readAccounts(r, l.accounts.founders)
 	next.applied = readAppliedMoves(r)
-	graph := r.Bytes()
+	if graph := r.Bytes(); len(graph) > 0 {
+		next.addGame(r, graph, claims)
+	}
 	next.references = newUsedReferences()
 	next.stamps = map[uint32][]uint32{}
 	if !inOrder(next.epochs) {
@@ -160,19 +166,16 @@ func (l *Ledger) Load(snapshot []byte) (*Ledger, error) {
 	if len(next.epochs) > 0 {
 		next.pace = next.hourlyPace()
 	}
-	r.Sections(wire.Sections{referencesSection: next.references.read, depositsSection: next.readDeposits, paceSection: next.readPace})
+	r.Sections(wire.Sections{referencesSection: next.references.read, depositsSection: next.readDeposits, paceSection: next.readPace, gamesSection: next.readGames})
 	err := r.Done()
 	if err == nil {
 		err = next.accounts.index()
-	}
-	if err == nil && len(graph) > 0 {
-		next.game = new(game.Game)
-		err = next.game.UnmarshalBinary(graph)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("reading a ledger snapshot: %w", err)
 	}
 	next.sumBacklog()
+	next.regrow()
 	return next, nil
 }
 
@@ -217,6 +220,57 @@ func readCounters(r *wire.Reader) (c counters) {
 	}
 	c.recent = readRecentBlocks(r)
 	return c
+}
+
+func (g *dispute) graph() []byte {
+	graph, _ := g.AppendBinary(nil) // it cannot fail
+	return graph
+}
+
+// addGame takes a game from a snapshot. Its place in the tree is left to regrow.
+func (l *Ledger) addGame(r *wire.Reader, graph []byte, claims []claimed) {
+	g := &dispute{Game: new(game.Game), claims: claims}
+	if g.UnmarshalBinary(graph) != nil || len(g.Claims()) != len(claims) {
+		r.Fail()
+		return
+	}
+	l.games, l.gameByID[g.Epoch()] = append(l.games, g), g
+}
+
+// writeGames writes the games after the oldest, and then what every claim has beyond an hourly one's.
+func (l *Ledger) writeGames(w *wire.Writer) {
+	wire.WriteList(w, l.games[min(len(l.games), 1):], func(g *dispute, w *wire.Writer) {
+		w.Bytes(g.graph())
+		wire.WriteList(w, g.claims, claimed.write)
+	})
+	for _, g := range l.games {
+		for _, c := range g.claims {
+			w.U32(c.serial)
+			w.U64(c.bond)
+		}
+	}
+}
+
+func (l *Ledger) readGames(r *wire.Reader) {
+	for range r.Len(4 + 4) {
+		l.addGame(r, r.Bytes(), wire.ReadList(r, claimedSize, l.readClaimed))
+	}
+	for _, g := range l.games {
+		for i := range g.claims {
+			g.claims[i].serial, g.claims[i].bond = r.U32(), r.U64()
+		}
+	}
+}
+
+const claimedSize = 4 + 32
+
+func (c claimed) write(w *wire.Writer) {
+	c.by.Write(w)
+	w.B32(c.end)
+}
+
+func (l *Ledger) readClaimed(r *wire.Reader) claimed {
+	return claimed{by: chain.ReadAccount(r), end: r.B32(), bond: l.constants.Bond}
 }
 
 func (s Seat) write(w *wire.Writer) {

@@ -136,23 +136,22 @@ func TestFromThreeQuartersOfTheStepsABlockAdmitsOnlyItsReservedWithdrawals(t *te
 	w.last(chain.OK, withdraw(), withdraw(), withdraw(), w.entry(alice, chain.Call{Allowance: share}))
 }
 
-// step makes a block without the world's checks, and returns the answers.
-func step(t testing.TB, l *ledger.Ledger, record bool, entries ...chain.Entry) (reasons []chain.Reason) {
+// step makes a block without the world's checks. It leaves out the entries that are refused.
+func step(t testing.TB, l *ledger.Ledger, record bool, entries ...chain.Entry) {
 	d := l.Draft()
 	if record {
 		d.Record(l.TargetEpoch())
 	}
 	for _, e := range entries {
 		if e.Move.Kind().Leaders() {
-			reasons = append(reasons, d.Lead(e.Move))
+			_ = d.Lead(e.Move)
 		} else {
-			reasons = append(reasons, d.Try(e))
+			_ = d.Try(e)
 		}
 	}
 	if err := l.Apply(d.BuildAndUndo(0)); err != nil {
 		t.Fatal(err)
 	}
-	return reasons
 }
 
 func TestTheGuardCountsPackedBytesSoThatThreeMillionWithdrawalsPassIt(t *testing.T) {

@@ -1,6 +1,8 @@
 package worklist
 
 import (
+	"slices"
+
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/rules/game"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
@@ -15,6 +17,9 @@ func (x *Index) CanClaim(seat Slot, epoch uint64, span chain.Span) chain.Reason 
 	}
 	if _, exists := x.claims[g.Root(span)]; exists {
 		return chain.Duplicate
+	}
+	if slices.Contains(g.Movers, seat) {
+		return chain.OK
 	}
 	return x.Seats[seat].Refusal
 }

@@ -12,9 +12,9 @@ import (
 
 // These are the shortest encodings.
 const (
-	gameSize   = 8 + 8 + 8 + 32 + 32 + 1 + 8 + 1 + 4 + 4
+	gameSize   = 8 + chain.NodeSize + 4 + 8 + 8 + 32 + 32 + 1 + 8 + 1 + 4 + 4
 	payoutSize = 8 + 32 + 4
-	seatSize   = 32 + 32 + 1
+	seatSize   = 32 + 32 + 1 + 1
 )
 
 // Write encodes the list.
@@ -29,6 +29,7 @@ func (l *List) Write(w *wire.Writer) {
 		w.B32(s.Owner)
 		w.B32(s.Playing)
 		w.U8(uint8(s.Refusal))
+		w.Bool(s.Leaving)
 	})
 }
 
@@ -39,12 +40,14 @@ func Read(r *wire.Reader) *List {
 		Payouts: wire.ReadList(r, payoutSize, func(r *wire.Reader) Payout {
 			return Payout{r.U64(), r.B32(), wire.ReadList(r, 4, (*wire.Reader).U32)}
 		}),
-		Seats: wire.ReadList(r, seatSize, func(r *wire.Reader) Seat { return Seat{r.B32(), r.B32(), chain.Reason(r.U8())} }),
+		Seats: wire.ReadList(r, seatSize, func(r *wire.Reader) Seat { return Seat{r.B32(), r.B32(), chain.Reason(r.U8()), r.Bool()} }),
 	}
 }
 
 func (g Game) write(w *wire.Writer) {
 	w.U64(g.Epoch)
+	g.Parent.Write(w)
+	wire.WriteList(w, g.Movers, func(s Slot, w *wire.Writer) { w.U32(uint32(s)) })
 	w.U64(g.Inputs.Program.Entry)
 	w.U64(g.Inputs.Program.DataStart)
 	w.U32(g.Inputs.Program.Contract)
@@ -69,6 +72,8 @@ func (g Game) write(w *wire.Writer) {
 func readGame(r *wire.Reader) Game {
 	g := Game{
 		Epoch:  r.U64(),
+		Parent: chain.ReadNode(r),
+		Movers: wire.ReadList(r, 4, func(r *wire.Reader) Slot { return Slot(r.U32()) }),
 		Inputs: trace.EpochInputs{Program: trace.Program{Entry: r.U64(), DataStart: r.U64(), Contract: r.U32()}, Start: r.B32(), Inbox: r.B32(), Bits: int(r.U8())},
 		Ticks:  r.U64(), EntryOpen: r.Bool(),
 	}

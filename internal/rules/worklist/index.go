@@ -20,6 +20,7 @@ type Index struct {
 	slots     map[chain.Name]Slot // It leaves out the claims, which are named by their seats.
 	seats     map[chain.Key]Slot
 	games     map[uint64]*Game
+	children  map[chain.Node]*Game // by the claims on which they build
 	ends      map[uint64]chain.StateRoot
 	claims    map[chain.Node]claim
 }
@@ -38,7 +39,7 @@ type claim struct {
 func NewIndex(l *List) *Index {
 	x := &Index{
 		List: l, slots: map[chain.Name]Slot{}, seats: map[chain.Key]Slot{},
-		games: map[uint64]*Game{}, ends: map[uint64]chain.StateRoot{}, claims: map[chain.Node]claim{},
+		games: map[uint64]*Game{}, children: map[chain.Node]*Game{}, ends: map[uint64]chain.StateRoot{}, claims: map[chain.Node]claim{},
 	}
 	for i, s := range l.Seats {
 		x.seats[s.Owner] = Slot(i)
@@ -63,7 +64,7 @@ func (x *Index) add(q question) {
 }
 
 func (x *Index) addGame(g *Game) {
-	x.games[g.Epoch] = g
+	x.games[g.Epoch], x.children[g.Parent] = g, g
 	first := x.Len()
 	slotOf := func(pointer int32) Slot {
 		if pointer == game.NoWork {

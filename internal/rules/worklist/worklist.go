@@ -13,14 +13,16 @@ import (
 
 // List is a pure function of one block. It shares nothing with the ledger, and never changes.
 type List struct {
-	Games   []Game
+	Games   []Game // They are in the order of their epochs.
 	Payouts []Payout
 	Seats   []Seat // They are listed only while there is a game.
 }
 
 // Game is a dispute that is being played.
 type Game struct {
-	Epoch     uint64 // Its moves name it by this.
+	Epoch     uint64     // Its moves name it by this. See chain.GameID.
+	Parent    chain.Node // It builds on this claim, which is zero for the oldest game.
+	Movers    []Slot     // These seats can claim in it by moving a bond, whatever their Refusal.
 	Inputs    trace.EpochInputs
 	Ticks     uint64 // It has had so many since its first claim.
 	EntryOpen bool
@@ -43,16 +45,25 @@ type Payout struct {
 type Seat struct {
 	Owner, Playing chain.Key
 	Refusal        chain.Reason // It is OK if the seat has the quota and the bond for one more claim.
+	Leaving        bool         // It is asked for no moves, but may endorse.
 }
 
 // Of lists what is due after a ledger's last block.
 func Of(l *ledger.Ledger) *List {
 	list := new(List)
-	if g := l.Game(); g != nil {
-		list.Games = []Game{{Epoch: g.Epoch(), Inputs: l.GameInputs(), Ticks: g.Ticks(), EntryOpen: g.EntryOpen(), Work: g.Work()}}
-		for _, s := range l.Seats() {
-			list.Seats = append(list.Seats, Seat{s.Key, s.Playing, s.CanBack(l.Constants())})
+	slots := map[chain.Account]Slot{}
+	if l.Game() != nil {
+		for i, s := range l.Seats() {
+			slots[s.Account] = Slot(i)
+			list.Seats = append(list.Seats, Seat{s.Key, s.Playing, s.CanBack(l.Constants()), s.Leaving(l.Constants())})
 		}
+	}
+	for _, d := range l.Disputes() {
+		g := Game{Epoch: d.Game.Epoch(), Parent: d.Parent, Inputs: d.Inputs, Ticks: d.Game.Ticks(), EntryOpen: d.Game.EntryOpen(), Work: d.Game.Work()}
+		for _, a := range d.Movers {
+			g.Movers = append(g.Movers, slots[a])
+		}
+		list.Games = append(list.Games, g)
 	}
 	if e, _ := l.Epoch(l.PaidEpoch() + 1); e.Stage() == chain.Paying {
 		list.Payouts = []Payout{{e.Number, e.End, l.UnpaidPages(e.Number)}}
