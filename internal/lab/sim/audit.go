@@ -219,13 +219,4 @@ func (w *world) auditMoney() {
 	}
 }
 
-func (w *world) money() uint64 {
-	totals := w.ledger.Totals()
-	sum := totals.Escrow + totals.Fees + totals.Burnt
-	for a := range chain.Account(w.ledger.Accounts()) {
-		account := w.ledger.AccountAt(a)
-		seat, _ := w.ledger.Seat(account.Key)
-		sum += account.Balance + w.ledger.Unbonding(a).Amount + seat.Free + seat.Claims*w.Constants.Bond
-	}
-	return sum
-}
+func (w *world) money() uint64 { return moneyOf(w.ledger) }

@@ -8,7 +8,7 @@
 // A Scenario is plain data: the constants, the groups that attack, the buyers, and how
 // the two budgets are spent. Draw makes one from a seed and a number, and Play gives
 // the same Result for it every time. Longest changes one step by step instead, in
-// search of the longest wait.
+// search of the longest wait. PlayContinuous does as Play does for a chain with continuous settlement.
 package sim
 
 import (
