@@ -39,14 +39,20 @@ type lead struct {
 
 	open     CallID
 	calledAt time.Duration
-	// movedAt is the last time at which a peer brought a move, or no majority had a report that was done.
+	// movedAt is the last time at which a peer brought a move for the first time, or no majority had a report that was done.
 	movedAt time.Duration
+	brought map[arrival]bool // Peers have brought these since the call.
 
 	closed bool   // Some round of this term has closed.
 	heard  uint64 // The last that did was on this block.
 	ticked uint64 // No later block than this one has been a tick.
 
 	queue []*pooled // These are yet to be offered to a block. They are oldest first.
+}
+
+type arrival struct {
+	peer uint8
+	slot worklist.Slot
 }
 
 // Lead starts a term, on the last block that the replica has applied. From then on the leader calls Cut and Applied in turn, and at last Resign.
@@ -139,9 +145,15 @@ func (h *Hearer) Applied(b Block) {
 func (h *Hearer) enqueue(m *pooled) {
 	if l := h.lead; l != nil && m.Call.Term == l.next.Term {
 		l.queue = append(l.queue, m)
-		if m.source != 0 && !m.isClaim() {
-			l.movedAt = h.now
-		}
+	}
+}
+
+// noteArrival follows each move that a peer brings. A copy counts too, since liars can queue many before a move that a report names.
+// It counts once for each peer, or whoever ends a link again and again could keep a leader waiting for ever.
+func (h *Hearer) noteArrival(name chain.Name, peer uint8) {
+	slot, listed := h.call.Find(name)
+	if l, a := h.lead, (arrival{peer, slot}); l != nil && peer != 0 && listed && !l.brought[a] {
+		l.brought[a], l.movedAt = true, h.now
 	}
 }
 
@@ -164,6 +176,7 @@ func (l *lead) close() { l.state, l.closed, l.heard = awaitingBlock, true, l.ope
 func (h *Hearer) makeCall() {
 	l, call := h.lead, new(h.lead.next)
 	l.state, l.open, l.calledAt, l.movedAt = awaitingReports, call.CallID, h.now, h.now
+	l.brought = map[arrival]bool{}
 	h.Peers.Call(call)
 	h.TakeCall(h.Own, call, 0)
 	if h.followed() == l.open {
