@@ -1,6 +1,10 @@
 package hearing
 
-import "time"
+import (
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/replica/links"
+)
 
 // clock measures the time in which an honest seat could have been heard. It stands for four things:
 //
@@ -17,11 +21,20 @@ type clock struct {
 	reading time.Duration // It starts from 0 in each round.
 	jam     time.Duration // It is yet to stand for this long, for a jam.
 	debt    time.Duration // It is yet to stand for this long, for moves. That carries over between rounds.
+	queued  time.Duration // A link between replicas needs this much longer to pass on the moves so far.
 	held    time.Duration // This replica's own link has been held for this long since the call.
 	stood   time.Duration // It has stood for this much held time since the call.
 }
 
 func (c *clock) newCall() { c.held, c.stood = 0, 0 }
+
+// pooled follows a new move that adds debt.
+func (c *clock) pooled(debt time.Duration, size int) {
+	c.debt, c.queued = c.debt+debt, c.queued+floodTime(size)
+}
+
+// floodTime is how long some bytes take of a link between replicas.
+func floodTime(size int) time.Duration { return time.Duration(size) * time.Second / links.MaxRate }
 
 // advance follows a sweep. Some other replica's link has been held for heldElsewhere, and no debt beyond mostDebt is of use to any seat.
 func (c *clock) advance(s Sweep, pace float64, heldElsewhere, mostDebt time.Duration) {
@@ -39,7 +52,8 @@ func (c *clock) advance(s Sweep, pace float64, heldElsewhere, mostDebt time.Dura
 	}
 	c.jam -= stand(c.jam)
 	c.stood += stand(max(c.held, heldElsewhere) - c.stood)
-	c.debt = min(c.debt, mostDebt)
+	// A peer may have an honest move queued behind its copies of the moves so far. Those add no debt when they come.
+	c.debt, c.queued = min(c.debt, mostDebt+c.queued), max(c.queued-counted, 0)
 	c.debt -= stand(c.debt)
 	c.reading += gain
 }

@@ -28,8 +28,8 @@ func TestTheClockStandsForEachThingThatCouldKeepASeatOut(t *testing.T) {
 		"one jam":           {func(b *table) { b.Swept(Sweep{Pace: 1, Jammed: true}, nil) }, roundTime + 440*ms},
 		"a steady jam":      {func(b *table) { b.usual.Jammed = true }, never},
 		"110 proofs":        {func(b *table) { b.fromPeer(moves[:110]...) }, roundTime + 2048*ms},
-		"all proofs but 2":  {func(b *table) { b.fromPeer(moves[2:]...) }, roundTime + 2*186*ms},
-		"all proofs":        {func(b *table) { b.fromPeer(moves...) }, roundTime},
+		"all proofs but 2":  {func(b *table) { b.fromPeer(moves[2:]...) }, roundTime + 2*186*ms + onLink(198*largestProof)},
+		"all proofs":        {func(b *table) { b.fromPeer(moves...) }, roundTime + onLink(200*largestProof)},
 		"another call held": {func(b *table) { b.TakeReport(holder(2), Report{Held: time.Second}, 0) }, roundTime},
 		"two peers held": {func(b *table) {
 			b.TakeReport(holder(2), Report{Call: b.followed(), Held: time.Second}, 0)

@@ -108,7 +108,7 @@ func (h *Hearer) followed() CallID {
 // A new term may follow a restore, after which a move can be false under the same name. So it starts with nothing.
 func (h *Hearer) follow(c *Call) {
 	if c == nil || c.Term != h.followed().Term {
-		h.pool, h.clock.debt = pool{}, 0
+		h.pool, h.clock.debt, h.clock.queued = pool{}, 0, 0
 	}
 	h.call = nil
 	if c != nil {

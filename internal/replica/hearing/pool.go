@@ -12,13 +12,17 @@ import (
 //
 // A claim is different, since a liar can make up any number, and give each replica another. Its question is named by its
 // seat and its call, and never by its span. So each seat has one slot in each call, and no liar can displace an honest claim.
-// A claim adds no debt. If it comes late, it is left out of the report and flooded after it, so that it cannot hold up the close.
+// If it comes late, it is left out of the report and flooded after it, so that it cannot hold up the close.
+
+// freeClaims in each call add no debt, since a round has time to spare for flooding so many. Each further one adds its time on a link.
+const freeClaims = 200
 
 // pool holds the moves that the followed call lists. The zero pool has no call.
 type pool struct {
 	moves   []*pooled // They are oldest first.
 	settled Bitmap    // These are their topics.
 	late    []*pooled // These claims have not been flooded yet.
+	claims  int       // It has taken so many since the call.
 }
 
 type pooled struct {
@@ -32,7 +36,7 @@ func (p *pooled) isClaim() bool { return p.Move.Move.Kind() == chain.KindClaim }
 
 // relist drops what a new call does not list, which includes every claim.
 func (p *pool) relist(x *worklist.Index) {
-	p.settled, p.late = newBitmap(x.Len()), nil
+	p.settled, p.late, p.claims = newBitmap(x.Len()), nil, 0
 	p.moves = slices.DeleteFunc(p.moves, func(m *pooled) bool {
 		slot, listed := x.Find(chain.NameOf(m.Move.Move))
 		if listed {
@@ -80,10 +84,13 @@ func (h *Hearer) admit(slot worklist.Slot, seat chain.Key, move chain.Move, sour
 	m := &pooled{Move: Move{h.call.CallID, seat, move}, source: source}
 	h.pool.moves = append(h.pool.moves, m)
 	h.pool.settled.add(h.call.Topic(slot))
-	if m.isClaim() {
+	if size := chain.Size(move); m.isClaim() {
 		m.playing = h.call.Seats[slot].Playing
+		if h.pool.claims++; h.pool.claims > freeClaims {
+			h.clock.pooled(floodTime(size), size)
+		}
 	} else {
-		h.clock.debt += h.Timing.debt(h.weight(slot))
+		h.clock.pooled(h.Timing.debt(h.weight(slot)), size)
 	}
 	h.enqueue(m)
 	if m.isClaim() && h.round.state == listening && h.clock.reading > h.Timing.Claims {

@@ -61,7 +61,7 @@ type setting struct {
 
 	// Each of these takes out one rule.
 	withoutDebt, withoutPeersDebt, withoutPeersHeld, withoutNewestRound, withoutMajority bool
-	trip                                                                                 time.Duration // If it is set, it replaces Timing.Trip.
+	trip                                                                                 time.Duration // If it is set, it replaces Timing.Trip, and no debt is kept for queues.
 }
 
 type simMove struct {
@@ -351,6 +351,9 @@ func (r *simReplica) sweep() {
 	s := Sweep{Gap: w.now - r.swept, Received: int(r.heldFor/ms) * linkPerMs, Pace: 1}
 	if r.jammed() {
 		s.Pace = 0
+	}
+	if w.trip != 0 {
+		r.clock.queued = 0
 	}
 	r.Swept(s, seats)
 	r.swept, r.wakes, r.heldFor = w.now, w.now+r.Timing.Sweep, 0
