@@ -56,6 +56,7 @@ func run(dir string, replicas []string, owner string) error {
 	}
 	for b, err := range blocks.Follow(ctx, 1) {
 		if err == nil {
+			m.countSeatless(b, l)
 			err = l.Apply(b)
 		}
 		if err != nil {
@@ -92,10 +93,19 @@ type measure struct {
 	due          map[chain.Node]uint64 // Each fell due after so many ticks.
 	took         map[uint64]int        // So many moves took each number of ticks.
 	lies         int
+	seatless     int // The senders of so many of the game's moves had given up their seats.
 
 	lane                 phase
 	resumedAt            time.Time
 	laneMoves, laneBytes int // These have been in blocks since then.
+}
+
+func (m *measure) countSeatless(b *chain.Block, before *ledger.Ledger) {
+	for _, e := range b.Entries {
+		if _, seated := before.Seat(e.Sender); !seated && e.Move.Kind().Game() {
+			m.seatless++
+		}
+	}
 }
 
 // block returns how many of the true claim's moves a block holds, and their size.
@@ -166,7 +176,7 @@ func (m *measure) report() error {
 	for _, ticks := range counts {
 		fmt.Printf(" %d moves were in by tick %d;", m.took[ticks], ticks)
 	}
-	fmt.Printf(" %d are still due\n", len(m.due))
+	fmt.Printf(" %d are still due; %d outlived their senders' seats\n", len(m.due), m.seatless)
 	switch {
 	case *pause != 0 && m.lane != timed:
 		return errors.New("no full lane was timed")
