@@ -7,13 +7,13 @@ The one replica that hears the seat floods its moves in order, at 12.5 MB/s. The
 **Bug 801: copies.** Just before the seat's last answer, liars give every replica two lanes of their own proofs. The answer then waits 1.3 s behind copies. The proofs' debt is forgiven at once, since only one question is open.
 The other replicas report without it. One block takes a lane, the round closes, and the second tick takes the other lane, with no room for the move. The liars have proofs enough for about seven such ticks.
 
-Floods count as held time, but only by their share of the replica's link. So a wider link is worse. We searched 368 mixtures of the burst's time and size and the seat's moves, for each speed:
+Floods count as held time, but only by their share of the replica's link. So a wider link is worse. We searched 322 mixtures of the burst's time and size and the seat's moves, for each speed:
 
 | the replicas' links | mixtures in which a move took three ticks, before | after |
 |---|---|---|
 | 1 Gbit/s | 0 | 0 |
 | 2 Gbit/s | 4 | 0 |
-| 10 Gbit/s | 41 | 0 |
+| 10 Gbit/s | 27 | 0 |
 
 **Bug 802: claims.** A round has time to spare for the reference's 199 made-up claims, which take 80 ms of a link. A genesis may have 4,096 seats, whose claims take 1.6 s. If they are all one claim, they cost one bond. A move then took three ticks on a gigabit link.
 
