@@ -97,11 +97,13 @@ func (h *Hearer) commonTurn() *turn {
 	return t
 }
 
-// deal leaves out what is settled already, which therefore earns no credit.
+// deal leaves out what is settled already, which therefore earns no credit. It goes by the call
+// to tell who may play, since the port learns of seats from heads, and those may be older.
 func (h *Hearer) deal(s *Seat, l *Line, common *turn) {
 	s.turn = turn{round: h.round.number, line: l, late: h.clock.reading > 0, parts: slices.Clone(common.parts), partCredit: 1}
 	t := &s.turn
-	if g := h.backed(l); g != nil {
+	_, seated := h.call.SeatOf(s.Owner)
+	if g := h.backed(l); g != nil && seated {
 		t.claim, t.refusal = h.claimOf(s, g, l.backing.Nodes)
 		t.order = slices.DeleteFunc(h.call.Under(l.backing.Nodes), func(slot worklist.Slot) bool { return !h.open(slot) })
 	}
