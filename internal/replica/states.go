@@ -33,6 +33,7 @@ const (
 type keptStates struct {
 	replica *Replica
 	store   *partstore.Store
+	loading *loadingStore // It is the same store, and must be set before run.
 	peers   []api.PartsClient
 	parts   *partclient.Downloader // from the peers
 	held    atomic.Uint64          // see heldByMajority
@@ -54,11 +55,20 @@ func newKeptStates(r *Replica, store *partstore.Store, peers consensus.Peers) *k
 }
 
 func (k *keptStates) run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
-	for _, task := range []func(context.Context){k.catchUp, k.follow, k.prune, k.mend, k.save, k.poll} {
+	defer tasks.Wait()
+	defer cancel()
+	context.AfterFunc(ctx, k.loading.cancel)
+	for _, task := range []func(context.Context){k.follow, k.prune, k.mend, k.save, k.poll} {
 		tasks.Go(func() { task(ctx) })
 	}
-	tasks.Wait()
+	// The gate stays shut meanwhile, or catchUp could give up on parts that the disk has.
+	if err := k.loading.await(); err != nil && ctx.Err() == nil {
+		return badDataDir(err)
+	}
+	k.catchUp(ctx)
+	<-ctx.Done()
 	return nil
 }
 

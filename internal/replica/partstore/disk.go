@@ -23,35 +23,62 @@ import (
 // writers is how many parts are synced to the disk at once.
 const writers = 4
 
-// Open reads and checks every file in a directory, which it makes if need be. The store
-// takes and deletes nothing until it is told which states are wanted.
+// Open is New and then Load.
 func Open(fs vfs.FS, dir string, log *slog.Logger) (*Store, error) {
+	s := New(fs, dir, log)
+	return s, s.Load(context.Background())
+}
+
+// New returns a store that has not touched its directory. It takes and serves parts at once, but
+// writes and deletes nothing until Load has succeeded, and it has been told which states are wanted.
+func New(fs vfs.FS, dir string, log *slog.Logger) *Store {
 	s := &Store{
 		files: files{storage.Forgiving{FS: fs}, dir}, log: log, writing: make(chan struct{}, 1), toSave: make(chan struct{}, 1),
 		held: map[parts.ID][]byte{}, saved: map[parts.ID]bool{}, lists: map[trace.StateRoot][]parts.ID{},
 	}
-	if err := storage.MakeDir(fs, dir); err != nil {
-		return nil, fmt.Errorf("making the directory for states: %w", err)
+	s.writing <- struct{}{}
+	return s
+}
+
+// Load reads and checks every file in the directory, which it makes if need be. Call it once.
+func (s *Store) Load(ctx context.Context) error {
+	if err := storage.MakeDir(s.files.fs, s.files.dir); err != nil {
+		return fmt.Errorf("making the directory for states: %w", err)
 	}
 	ids, err := s.files.list()
 	if err != nil {
-		return nil, fmt.Errorf("listing the stored states: %w", err)
+		return fmt.Errorf("listing the stored states: %w", err)
 	}
 	for _, id := range ids {
-		packed, err := s.files.read(id)
-		if err == nil {
-			err = s.hold(id, slices.Clone(packed))
+		if ctx.Err() != nil {
+			return ctx.Err()
 		}
-		switch {
-		case errors.Is(err, wire.ErrVersion):
-			return nil, fmt.Errorf("reading the stored states: %w", err)
-		case err != nil:
+		if err := s.load(id); errors.Is(err, wire.ErrVersion) {
+			return fmt.Errorf("reading the stored states: %w", err)
+		} else if err != nil {
 			s.report(id, err)
-		default:
-			s.saved[id] = true
 		}
 	}
-	return s, nil
+	<-s.writing
+	return nil
+}
+
+// load syncs the file too, since it may be a copy that is still only in memory. If that fails, Save writes it again.
+func (s *Store) load(id parts.ID) error {
+	packed, err := s.files.read(id)
+	if err != nil {
+		return err
+	}
+	synced := storage.SyncFile(s.files.fs, s.files.path(id)) == nil
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.hold(id, slices.Clone(packed)); err != nil && !errors.Is(err, ErrNotLacking) {
+		return err
+	}
+	if synced {
+		s.saved[id] = true
+	}
+	return nil
 }
 
 // Holding is a kept state, and what the disk lacks of it.

@@ -2,6 +2,7 @@ package partstore
 
 import (
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -41,7 +42,7 @@ func parseFileName(name string) (id parts.ID, ok bool) {
 
 func (f files) path(id parts.ID) string { return f.fs.PathJoin(f.dir, fileName(id)) }
 
-// list names the parts that have a file. It first syncs the directory, since a
+// list names the parts that have a file, the indexes first. It syncs the directory, since a
 // process that was killed may have renamed a file and not synced that.
 func (f files) list() ([]parts.ID, error) {
 	names, err := f.fs.List(f.dir)
@@ -51,6 +52,7 @@ func (f files) list() ([]parts.ID, error) {
 			ids = append(ids, id)
 		}
 	}
+	slices.SortFunc(ids, func(a, b parts.ID) int { return strings.Compare(fileName(a), fileName(b)) })
 	return ids, errors.Join(err, storage.SyncDir(f.fs, f.dir))
 }
 

@@ -47,7 +47,7 @@ type Store struct {
 	files   files
 	log     *slog.Logger
 	damaged atomic.Uint64
-	writing chan struct{} // Save and Prune each hold its one place.
+	writing chan struct{} // Save and Prune each hold its one place, which is taken from New until Load has succeeded.
 	toSave  chan struct{}
 
 	// mu guards the rest, and is never held while waiting for the disk.
