@@ -12,4 +12,6 @@ Making each start wait for one good try left 5, since that try passed by chance,
 
 **The tests.** `TestAWatcherWhoseBlocksAreHeldBackIsNotReady` and `TestAWatcherAnswersBehindNginx`.
 
-**What is still open.** Each session starts with a clean slate, so it says `ready` until two tries have been late. To wait for eight good ones would make every start eight blocks longer. `TestAWatcherWhoseBlocksAreHeldBackIsNotReadyAtItsStart` is marked.
+**The start.** Each session began with a clean slate, and so said `ready` until two tries had been late. It now says so only once two tries in a row have each found a new block in time.
+One such try can fall just as the proxy lets its blocks go. Two cannot, unless it does so about as often as a call can wait. That makes every start two blocks longer, or 1 s with quick blocks, where eight good tries would have taken eight.
+`TestAWatcherWhoseBlocksAreHeldBackIsNotReadyAtItsStart` has lost its mark. `TestAWatcherIsReadyOnlyOnceBlocksHaveComeInTime` starts at every place in batches of 4 to 20 blocks, and failed before.

@@ -13,11 +13,36 @@ import (
 
 var (
 	errBlocksLate = errors.New("it executes blocks too late to answer in time; a proxy may be holding them back, or its core may be crowded")
+	errUntried    = errors.New("it has yet to see blocks come in time; if this lasts, a proxy may be holding them back")
 	errUnreached  = errors.New("it cannot reach the ledger")
 )
 
-// pace has a bit for each of the last eight tries, the newest lowest, that is set if the try failed in some way.
-type pace struct{ unreached, late uint8 }
+// pace is how a session's tries have gone.
+type pace struct {
+	// These have a bit for each of the last eight tries, the newest lowest, that is set if the try failed in that way.
+	unreached, late uint8
+	// owed is how many more tries in a row must each find a new block in time, before the session is first ready.
+	owed int
+}
+
+// firstPace owes two tries, since one can fall just as a proxy lets its blocks go, and the next then cannot.
+var firstPace = pace{owed: 2}
+
+// after adds a try. It is fresh if a block has come since the one before.
+func (p pace) after(unreached, late, fresh bool) pace {
+	p.unreached, p.late = p.unreached<<1, p.late<<1
+	if unreached {
+		p.unreached++
+	} else if late {
+		p.late++
+	}
+	if p.owed > 0 && fresh && !unreached && !late {
+		p.owed--
+	} else if p.owed > 0 {
+		p.owed = firstPace.owed
+	}
+	return p
+}
 
 // unready overlooks one failure, which an election or the end of an epoch may cause.
 func (p pace) unready() error {
@@ -26,27 +51,24 @@ func (p pace) unready() error {
 		return errUnreached
 	case bits.OnesCount8(p.late) >= 2:
 		return errBlocksLate
+	case p.owed > 0:
+		return errUntried
 	}
 	return nil
 }
 
 // keepPace returns when ctx ends.
 func (p *provider) keepPace(ctx context.Context) {
-	var tries pace
+	tries, before := firstPace, p.current().height
 	for p.pace.Set(tries); wait.For(ctx, p.callPatience()/2); p.pace.Set(tries) {
-		tries = pace{tries.unreached << 1, tries.late << 1}
 		asking, cancel := context.WithTimeout(ctx, p.callPatience())
 		head, err := p.fresh.head(asking)
 		cancel()
-		if err != nil {
-			tries.unreached++
-			continue
-		}
 		waiting, cancel := context.WithTimeout(ctx, p.callPatience()/2)
-		if p.view.Await(waiting, func(v view) bool { return v.height >= head.height }) != nil {
-			tries.late++
-		}
+		late := err == nil && p.view.Await(waiting, func(v view) bool { return v.height >= head.height }) != nil
 		cancel()
+		height := p.current().height
+		tries, before = tries.after(err != nil, late, height > before), height
 	}
 }
 

@@ -11,7 +11,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 )
 
@@ -45,7 +44,6 @@ func TestAWatcherWhoseBlocksAreHeldBackIsNotReady(t *testing.T) {
 }
 
 func TestAWatcherWhoseBlocksAreHeldBackIsNotReadyAtItsStart(t *testing.T) {
-	bug := known.Bug(t, 610)
 	synctest.Test(t, func(t *testing.T) {
 		defer time.Sleep(time.Minute) // The client's probes end.
 		replica := new(slowLedger)
@@ -64,7 +62,40 @@ func TestAWatcherWhoseBlocksAreHeldBackIsNotReadyAtItsStart(t *testing.T) {
 			time.Sleep(p.blockTime())
 		}
 		if status, _ := (watcher{provider: p}).Status(ctx, &api.WatcherStatusRequest{}); status.Ready {
-			bug.Errorf("no block has reached it since its start, and it says that it is ready")
+			t.Errorf("no block has reached it since its start, and it says that it is ready")
 		}
 	})
+}
+
+// However its start falls among the batches, it is never ready. With no proxy it is ready within three blocks.
+func TestAWatcherIsReadyOnlyOnceBlocksHaveComeInTime(t *testing.T) {
+	for _, batch := range []uint64{1, 4, 5, 8, 20} {
+		for start := batch; start < 2*batch; start++ {
+			synctest.Test(t, func(t *testing.T) {
+				defer time.Sleep(time.Minute) // The client's probes end.
+				replica := new(slowLedger)
+				ledger, err := client.Dial([]string{"a"}, client.WithHTTPClient(&http.Client{Transport: replica}))
+				if err != nil {
+					t.Fatal(err)
+				}
+				p := &provider{genesis: &genesis.Genesis{Constants: chain.Reference()}, fresh: freshness{wanted: make(chan struct{}, 1)}}
+				ctx, stop := context.WithCancel(t.Context())
+				defer stop()
+				replica.height.Store(start)
+				p.view.Set(view{heard: time.Now(), kestrel: kestrel{height: start}})
+				go p.fresh.keepAsking(ctx, ledger, p.callPatience())
+				go p.keepPace(ctx)
+				time.Sleep(p.blockTime() / 2)
+				for block := range 40 {
+					if ready := p.ready() == nil; ready && batch > 1 || !ready && batch == 1 && block >= 3 {
+						t.Fatalf("%d blocks after block %d, of which %d come at a time, it says %v", block, start, batch, p.ready())
+					}
+					if height := replica.height.Add(1); height%batch == 0 {
+						p.view.Set(view{heard: time.Now(), kestrel: kestrel{height: height}})
+					}
+					time.Sleep(p.blockTime())
+				}
+			})
+		}
+	}
 }

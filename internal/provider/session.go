@@ -46,10 +46,11 @@ func (p *provider) followLedger(ctx context.Context) error {
 		return err
 	}
 	go p.fresh.keepAsking(ctx, p.ledger, p.callPatience())
-	go p.keepPace(ctx)
+	p.pace.Set(firstPace) // This comes before the session's first view.
 	if err := s.conclude(ctx); err != nil {
 		return err
 	}
+	go p.keepPace(ctx)
 	for b, err := range p.ledger.Follow(ctx, first.Height+1, client.GameOnly(), client.OnHead(func(head uint64) { s.head = head })) {
 		if err == nil {
 			err = s.take(ctx, b)
