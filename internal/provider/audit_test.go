@@ -20,6 +20,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
+	"github.com/kestrel-bridge/kestrel/internal/sys/env"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/vm/audit"
@@ -60,7 +61,7 @@ func (w *world) watch(dir string, recorded *machine.State) error {
 	w.must(err)
 	p := &provider{
 		genesis: w.genesis, ledger: ledger, log: slog.New(slog.DiscardHandler), unwritten: wait.Backlog{Limit: unwrittenEpochs},
-		alarmPath: filepath.Join(dir, alarmFile), verdicts: verdictFiles{dir: filepath.Join(dir, verdictsDir)},
+		alarmPath: filepath.Join(dir, alarmFile), verdicts: verdictFilesIn(env.Env{}, dir, chain.ID{}, w.genesis),
 	}
 	p.checkpoint.path = filepath.Join(dir, checkpointName)
 	p.firstState = func() (*machine.State, error) {

@@ -15,7 +15,9 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/sys/env"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
@@ -26,7 +28,7 @@ func (w *world) startWatching(dir string, recorded *machine.State, replica http.
 	w.must(err)
 	p := &provider{
 		genesis: w.genesis, ledger: ledger, log: slog.New(slog.DiscardHandler), unwritten: wait.Backlog{Limit: unwrittenEpochs}, firstState: firstState,
-		alarmPath: filepath.Join(dir, alarmFile), verdicts: verdictFiles{dir: filepath.Join(dir, verdictsDir)},
+		alarmPath: filepath.Join(dir, alarmFile), verdicts: verdictFilesIn(env.Env{}, dir, chain.ID{}, w.genesis),
 	}
 	p.checkpoint.path = filepath.Join(dir, checkpointName)
 	s := &session{provider: p, book: newBook(0), from: w.ledger.RecordedEpoch(), executor: w.executor(w.block(alice), recorded)}
