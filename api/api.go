@@ -133,7 +133,7 @@ func Rejection(status uint32) (word, reason string) {
 	return "invalid", "it was not a valid request"
 }
 
-// A watcher adds one of these to the status of a deposit that was not accepted, since its money is in the escrow.
+// A watcher adds one of these to the status of a message that was not accepted, and yet moved money. Only a deposit can be refunded.
 const (
 	StatusRefunded = 0xa0
 	StatusLost     = 0xb0
@@ -147,7 +147,7 @@ func NewVerdict(status uint32, epoch uint64, confirmed bool) *VerdictResponse {
 	case status >= StatusRefunded && status <= StatusRefunded+abi.Invalid:
 		v.Refunded, status, fate = true, status-StatusRefunded, "The deposit goes back to its sender's ledger balance when its epoch is paid."
 	case status >= StatusLost && status <= StatusLost+abi.Invalid:
-		v.Lost, status, fate = true, status-StatusLost, "The deposit stays in the escrow, since this chain's program does not provide for refunds. Tell the chain's operator."
+		v.Lost, status, fate = true, status-StatusLost, "Money has moved all the same, and is not given back: it stays in the escrow, unless a watcher's feed shows it elsewhere. Tell the chain's operator."
 	}
 	if !v.Accepted {
 		word, reason := Rejection(status)

@@ -11,6 +11,12 @@ The guest may answer as it likes, or stop. But each deposit must be credited in 
 
 **What is left.** A trial is no proof. A guest that loses count on some other condition, such as a list of banned senders, still passes, and still makes money.
 The ledger could limit that: an accepted record whose recipient or amount is not its deposit's shows that the count has slipped, and it could then refund nothing more of that epoch. That would turn made money into money that waits in the escrow.
-It changes the rules, and pages may be proved in any order, so it was not tried.
+We did not build it.
+
+- Pages may be proved in any order, so a refund could be paid before the page that shows the slip. An order would have to be forced on them, and the list of deposits would need each recipient.
+- One slip would then keep every later refund of the epoch, which belong to other users.
+- It closes one way among many. A guest can credit any sum with one store, and the ledger, which executes nothing, cannot know what its author meant.
+
+So it is a limit: a wrong guest can make or lose money. What holds for any guest is that the escrow pays out no more than it has, and that a watcher raises the alarm once Kestrel owes more than that.
 
 **The test.** `TestTheTrialRefusesAGuestThatMishandlesAnUnusualDeposit` has five faulty guests, which all passed before, and two sound ones.

@@ -34,8 +34,14 @@ Each was read against its earlier form. The tables are in [refunds](refunds.md) 
 - **The ports.** The public port and a forwarded call both go through `pool.Screen`, which refuses a split or a proof in any envelope. The seats' port admits only the seats of its own block or of the leader's signed head.
   A seat that is given up while its answer is on the way still gets that answer in, as the rule intends.
 
-## What is left
+## A second reading of what the review changed
 
-- A guest that runs out of steps between a deposit's record and its credit loses that deposit. The alarm names it.
-- A guest that stops between a withdrawal's debit and its record loses that money. The alarm says only that it stopped, and the verdict wrongly says that no money moved.
-- A watcher of `1bacc1fe` may have stored an older epoch's verdict for a stopped guest. That is given out until a feed makes it execute the epoch again.
+| change | finding |
+|---|---|
+| the alarm's words in `TestAWatcherKnowsWhatBecameOfEachDeposit` | It is as strict. "its record was changed" is in only one of the watcher's complaints, as the old words were, and the verdicts, the refunds and the shortfall are the same. It now reads the alarm as an operator gets it. |
+| `checkPlayers` | It is right, and stays. The lag that could have tripped it was [a slip of the ports](bug-830-a-vacated-seat-was-asked-for-a-move.md). |
+
+## What it left
+
+- A guest that stops half-way through a deposit or a withdrawal loses that money, and [the verdict was false](bug-831-no-money-moved.md).
+- A watcher [gave out stale verdicts](bug-832-stale-verdicts-outlived-their-bug.md) that `1bacc1fe` had stored.

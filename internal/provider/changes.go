@@ -114,21 +114,41 @@ func (e *executor) verdictOn(m chain.Message, deltas map[chain.Account]delta) by
 	}
 	status = min(status, abi.Invalid)
 	if m.Kind == abi.Deposit {
-		return e.open.judgeDeposit(number, m, status, deltas[m.To])
+		return e.open.judgeDeposit(number, m, status, deltas[m.To], e.live.Ended())
 	}
-	if status == abi.Unanswered && e.live.Ended() {
+	return e.open.judgeOther(number, m, status, deltas, e.live.Ended())
+}
+
+// judgeOther returns the verdict on a message that is no deposit, and notes if its sender has paid for nothing.
+func (e *epoch) judgeOther(number uint32, m chain.Message, status uint32, deltas map[chain.Account]delta, stopped bool) byte {
+	if status == abi.Accepted || status == abi.Unanswered && !stopped {
+		return byte(status)
+	}
+	// A guest that runs on may take a part of the amount as a fee.
+	if taken := deltas[m.From].loss; m.Kind != abi.Call && taken > 0 && (stopped || taken >= m.Amount) {
+		e.mishandle(deposit{number, taken}, "was taken from its sender, and is not paid to its recipient")
+	}
+	for account, d := range deltas {
+		if d != (delta{}) && (stopped || account == m.From) {
+			return byte(api.StatusLost + status)
+		}
+	}
+	if status == abi.Unanswered {
 		return stoppedFirst
 	}
 	return byte(status)
 }
 
 // judgeDeposit returns a deposit's verdict, and notes if the money is neither credited nor refunded, or is both.
-func (e *epoch) judgeDeposit(number uint32, m chain.Message, status uint32, recipient delta) byte {
+func (e *epoch) judgeDeposit(number uint32, m chain.Message, status uint32, recipient delta, stopped bool) byte {
 	complain := func(what string) { e.mishandle(deposit{number, m.Amount}, what) }
 	switch {
 	case status == abi.Accepted:
 		if m.Refundable() && recipient != (delta{gain: m.Amount}) {
 			complain("is recorded as accepted, so it will not be refunded, but was not credited as it should be")
+			if stopped && recipient == (delta{}) {
+				return api.StatusLost + abi.Unanswered
+			}
 		}
 		return abi.Accepted
 	case m.Refundable():

@@ -40,7 +40,7 @@ func TestAWatcherKnowsWhatBecameOfEachDeposit(t *testing.T) {
 		"it faults":               {abi.RefundContract, guesttest.Fault, []byte{1, stoppedFirst, refunded}, "", 30, 0},
 		"it spins":                {abi.RefundContract, guesttest.Spin, []byte{1, stoppedFirst, refunded}, "", 30, 0},
 		"it rejects":              {abi.RefundContract, guesttest.RejectDeposit, []byte{1, 1, refunded + abi.Invalid}, "", 30, 0},
-		"it faults after record":  {abi.RefundContract, guesttest.FaultBeforeCredit, []byte{1, 1, 1}, "will not be refunded", 0, 0},
+		"it faults after record":  {abi.RefundContract, guesttest.FaultBeforeCredit, []byte{1, 1, lost}, "will not be refunded", 0, 0},
 		"it writes no record":     {abi.RefundContract, guesttest.ForgetRecord, []byte{1, 1, refunded}, "will be refunded, and yet", 30, 30},
 		"it changes a record":     {abi.RefundContract, guesttest.RevokeRecord, []byte{1, 1, 1}, "its record was changed", 7, 7},
 		"an old guest is well":    {abi.FirstContract, guesttest.Lock, []byte{1, 1, 1}, "", 0, 0},

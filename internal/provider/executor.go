@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
@@ -171,7 +172,7 @@ func (e *epoch) readRecords(m machine.Memory) (refunds uint64) {
 		if !accepted {
 			refunds += d.amount
 		}
-		if accepted != (e.verdicts[d.message] == abi.Accepted) {
+		if verdict := e.verdicts[d.message]; accepted != (verdict == abi.Accepted || verdict == api.StatusLost+abi.Unanswered) {
 			e.mishandle(d, "was answered, and its record was changed afterwards")
 		}
 	}

@@ -12,7 +12,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 )
 
-// These files are in the data directory, and have a line for each epoch in which the guest has mishandled deposits.
+// These files are in the data directory, and have a line for each epoch in which the guest has mishandled money.
 const (
 	// depositFile keeps up the alarm until an operator deletes it, since no later block shows that somebody is owed money.
 	depositFile = "mishandled-deposit"
@@ -20,9 +20,9 @@ const (
 	knownDepositsFile = "reported-deposits"
 )
 
-var errMishandled = errors.New("Kestrel's program has mishandled a deposit") //nolint:staticcheck // It starts with a name.
+var errMishandled = errors.New("Kestrel's program has mishandled money") //nolint:staticcheck // It starts with a name.
 
-// mishandling is a deposit that was neither credited nor refunded, or was both.
+// mishandling is a deposit that was neither credited nor refunded, or was both, or a debit for which nobody was paid.
 type mishandling struct {
 	deposit
 	what string

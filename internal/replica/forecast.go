@@ -238,7 +238,11 @@ func settledOutlook(status uint32, paid, due *api.Payout) outlook {
 	const blame = " Either a false claim was confirmed, or Kestrel's program is at fault."
 	if status != abi.Accepted {
 		word, reason := api.Rejection(status)
-		return outlook{stage: api.Stage_STAGE_REJECTED, rejection: word, why: "Kestrel rejected it: " + reason + ". No money moved."}
+		fate := "The escrow paid nothing for it." // The ledger cannot see the balances in Kestrel.
+		if status == abi.Unanswered {
+			fate += " A watcher's feed shows whether the program had taken the money by then."
+		}
+		return outlook{stage: api.Stage_STAGE_REJECTED, rejection: word, why: "Kestrel rejected it: " + reason + ". " + fate}
 	}
 	o := outlook{stage: api.Stage_STAGE_REJECTED, rejection: mispaid}
 	switch {

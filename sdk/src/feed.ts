@@ -17,7 +17,7 @@ const REJECTIONS: Record<string, string> = {
 const FATES = {
   none: 'No money moved.',
   refunded: "The deposit goes back to its sender's ledger balance when its epoch is paid.",
-  lost: "The deposit stays in the escrow, since this chain's program does not provide for refunds. Tell the chain's operator.",
+  lost: "Money has moved all the same, and is not given back: it stays in the escrow, unless a watcher's feed shows it elsewhere. Tell the chain's operator.",
 };
 
 const isMessage = (e: Event) => e.move?.message && ![EventKind.SALE, EventKind.PAYOUT, EventKind.REFUND].includes(e.kind);
