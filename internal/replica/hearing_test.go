@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/access/seat"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/lab/judgetest"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/lab/simnet"
 	"github.com/kestrel-bridge/kestrel/internal/rules/game"
@@ -229,6 +230,7 @@ func (d *duel) playUndisturbed() {
 }
 
 func TestWhenEveryReplicaHearsNoSlowPartyCostsATickOrTheLead(t *testing.T) {
+	needs.Time(t)
 	for name, harm := range map[string]func(*duel){
 		"commits take half a second (bug 43)": func(d *duel) {
 			for _, m := range d.followers {
@@ -267,6 +269,7 @@ func TestWhenEveryReplicaHearsNoSlowPartyCostsATickOrTheLead(t *testing.T) {
 }
 
 func TestWhenEveryReplicaHearsOneSoundPathIsEnough(t *testing.T) {
+	needs.Time(t)
 	trickle := simnet.Link{Delay: 150 * time.Millisecond, Rate: 20_000}
 	for name, harm := range map[string]func(d *duel, reached *member){
 		"four paths are cut":                      func(*duel, *member) {},
