@@ -44,6 +44,7 @@ And every replica needs a leader's link and processor.
 - **Calls can come close together,** since an idle one closes at once. A line that owes answers from two rounds ago is therefore asked nothing, and is reset only once it has had a round's time.
 - **The list has each seat's playing key.** A thief at a replica with an old head could otherwise fill the honest seat's slot.
 - **A backing names only claims and due nodes.** The list has no others. No validator or attack of ours backed any other.
+- **No peer's probes are rested** ([bug 680](bug-680-rested-peers-stopped-the-ticks.md)).
 - **A flooded leader keeps the lead.** A flood follows it, and each election costs blocks.
 - The list is sent whole, and [the links](links.md) compress it against the last. We wrote no format for differences.
 
@@ -54,20 +55,21 @@ And every replica needs a leader's link and processor.
 **The model** is `proofs/worklist.pml`. It has no time. Each of five rules gives a counterexample when it is taken out.
 
 **The simulation** in `internal/replica/hearing` drives the real package. The prototype's figures came from a copy of the rules that had no slots for claims, and whose reports waited behind moves.
-A lie is allowed 12 ticks before any budget. Each row is the worst of six seeds, with up to 3,184 lies.
+A lie is allowed 12 ticks before any budget. Each row is the worst of 30 seeds (`KESTREL_SEEDS=30`), with up to 3,184 lies.
 
 | setting | ticks for a move | best lie | the prototype's |
 |---|---|---|---|
-| five paths, or two held; stalls, floods, new leaders | 2 | 10 | 2, 12 |
+| five paths, or two held; stalls, floods, new leaders | 2 | 11 | 2, 12 |
 | two replicas dead or flooded | 2 | 11 | 2, 11 |
-| four paths held or cut; the fifth replica with one peer | 2 | 11 | 2, 11 |
+| four paths held or cut; the fifth replica with one peer | 2 | 12 | 2, 11 |
 | one path; liars send all their copies there | 2 | 12 | 2, 12 |
 | one path; links that restart slowly, as without BBR | 3 | 13 | 3, 13 |
-| one path; that replica 0.25 or 1 s further away | 2 or 4 | 11 or 16 | 3 or 4, 12 or 17 |
-| one path; that replica stalls and is flooded at times | 3 | 12 | 6, 18 |
-| one path of 15 or 5 Mbit/s | 13 or 127 | 22 or 157 | 14 or 147, 23 or 165 |
+| one path; that replica 0.25 or 1 s further away | 3 or 4 | 12 or 17 | the same |
+| one path; that replica stalls and is flooded at times | 6 | 18 | the same |
+| one path of 15 or 5 Mbit/s | 14 or 138 | 23 or 167 | 14 or 147, 23 or 165 |
 
-Each rule was taken out by itself. A move then waited 4 ticks with no debt, 28 with none for the peers' moves, 24 with no time for the peers' held links, 3 with a round one block older, and 6 with two reports.
+Each rule was taken out by itself. A move then waited 5 ticks with no debt, 34 with none for the peers' moves, 40 with no time for the peers' held links, 3 with a round one block older, and 8 with two reports.
+The moves of `flood`, `siege` and `worst` lose 0, 0 and 5 blocks, for the prototype's 4, 10 and 23. That is no gain of the code's: a seat now makes one claim in each call, which spreads the lies over 16 rounds.
 
 **The greedy liars** make the wait 629 blocks, with commits of 500 ms and followers 160 ms away. The prototype gave 631 for the same plan. It weighed each claim as 5,400 bytes of debt, and we weigh it as a split of 4,182, though a claim really adds none.
 Their copies hold the link for 84 s, which is more than the 78 s for which the formula proves 640. With commits of 333 ms the wait is 616, and with followers close by it is 612. Two other plans gave 624 and 614. We did not search again.
@@ -75,6 +77,20 @@ Their copies hold the link for 84 s, which is more than the 78 s for which the f
 **Whole disputes on a simulated cluster** (`TestWhenEveryReplicaHears…`) have 96 lies, and the faults of bugs 43, 75, 158, 212, 240, 283, 321 and 547, a hung disk, and a shut gate. No move waited more than one tick.
 We played them with relays too. Only those of 283 and 547 failed, where a move waited 3 and 5 ticks. The others are too small to hurt the relays, so they show the outcome and not the gain.
 For 43, 212 and 240 the gain shows only in the simulations above, and for 75 in the test with real probes.
+
+**Real processes** on one busy machine, with four or five cores, and scenario files unchanged. Each was played once or twice, apart from `smoke`.
+
+| scenario | result |
+|---|---|
+| `smoke` | It failed once, for [bug 680](bug-680-rested-peers-stopped-the-ticks.md). It passed 16 other runs before that fix, and one after. |
+| `bisection`, `chaos`, `ports` | They passed. |
+| `starved` | Every promise held, but it fails, since it requires that a starved leader makes some tick 900 ms late. The longest gap was 484 ms. It needs an heir that starves three replicas. |
+| `flood` | It passed. The wait was 306 blocks, for the relays' recorded 313. The best lie reached 140, for 117, but the wiped validator had half the cores. Each replica used 163 to 201 s of processor time, and at most 1,135 MiB. |
+| `dawdle`, which is new | The wait was 556 blocks, with flushes of 450 ms, and 39 were no ticks. It failed on the gap between two blocks: [bug 681](bug-681-five-seconds-between-blocks.md). Its liars are much weaker than the greedy ones, and its replicas are not distant. |
+
+The bound assumes that a block commits in 0.5 s. [On delayed, lossy links](links.md) a full one seemed to take 3 s. That is not the hearing's doing, but 640 is not shown for such links.
+
+**Mutations.** A run over a third of the package's edits left 133 alive. They showed missing tests of the held time's reset, a lane's count of moves, the first block of a chain, and the keys of flooded moves. We added those, and did not run it again.
 
 ## Tests that changed
 
