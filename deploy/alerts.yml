@@ -244,7 +244,7 @@ groups:
         expr: kestrel_watcher_deposit_mishandled == 1
         labels: {severity: page}
         annotations:
-          summary: A deposit was neither credited nor refunded, or was both. The status of {{ $labels.instance }} names it.
+          summary: A deposit was neither credited nor refunded, or was both, or a debit paid nobody. The status of {{ $labels.instance }} names it.
 
       - alert: WatcherNotReady
         expr: kestrel_watcher_ready == 0
