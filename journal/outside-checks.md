@@ -2,6 +2,47 @@
 
 [The present state](../docs/promises.md) is in the manual. This is the record of every run, the newest first.
 
+## New rules, and their first runs
+
+The documents had gained fifteen promises since `1bacc1fe`, which are P67 to P81. The rules were written from the documents and the `.proto` files. The forecast's code was read only afterwards, to trace bug 710.
+
+- **"Pruned" proved nothing.** Of one chain's 2,652 saved orders, the last lookups found 1,416. Longer retentions would have changed the faults. So each order is now also looked up 110 blocks after it was saved, and a last lookup that is told
+  "pruned" goes on to the replicas that keep everything. At least 99% must be found in one of those ways. Where all five prune, a loss after those 110 blocks can still be missed.
+- **Causes and times** are compared with the game at the same height, and with what then happened. "Likely" is taken to mean a median error of at most 25 blocks, which was chosen before any was measured.
+- **Refunds need a guest that refuses.** The built-in one accepts every deposit, so one chain runs `testdata/picky.c`. It has no `kestrel load` and no `kestrel check`, and its watchers' feeds are not compared newest first.
+  Its first version refused multiples of 5 cents, and `kestrel init` rightly refused it.
+- **A wrong guess.** P79 first asked every status to say "trial". A wiped validator that has not heard the ledger cannot know, so the rule leaves out a height of 0.
+
+RUNS
+
+## The check of 6ffb1cc7
+
+Someone who wrote none of the bridge ran it once, unchanged, with the new seed 307. **It failed. One chain halted, which was [bug 711](bug-711-a-copy-that-was-only-in-memory.md), and P10 and P42 were broken.**
+No lie won, no saved order was seen to be lost, and nothing was paid twice. Its records also showed [bug 710](bug-710-a-promise-while-no-epoch-could-close.md), for which it had no rule. Both bugs are fixed.
+
+It had 8 cores of a busy machine, which were 95 to 98% busy while four chains ran. The tests of those two fixes were built and run on them too, at the lowest priority but for one, after the last late block.
+
+| chain | games | lies | faults | recorded calls | orders saved | rules held | rules broken |
+|---|---|---|---|---|---|---|---|
+| first | 10 | 149 | 90 | 144,075 | 4,633 | 121 | 1 |
+| second, halted | 7 of 10 | 146 | 67 | 245,167 | 3,956 | 95 | 6 |
+| third | 10 | 210 | 37 | 131,534 | 5,030 | 114 | 2 |
+| fourth | 3 | 92 | 11 | 75,832 | 2,775 | 107 | 0 |
+| fifth | 3 | 92 | 12 | 51,866 | 1,842 | 107 | 0 |
+| sixth | 3 | 81 | 12 | 81,226 | 2,514 | 112 | 0 |
+| seventh | 4 | 104 | 17 | 77,368 | 2,652 | 103 | 1 |
+
+The control's lie won, and all 102 planted errors were caught. The halted chain was ended by hand, so it had no last lookups or planted errors, and did not finish `killed` or play `calm` and `one_follower`.
+
+| broken | what happened | cause |
+|---|---|---|
+| P43, and with it P0, P1 and P3 | After a power cut with two emptied disks, a third log was damaged, and the gates stayed shut. | Bug 711. |
+| P42 | With no fault, 12 of 2,809 blocks in four chains were late. The longest gap was 1.44 s, and the limit is 0.8. | Probably the cores, but not proved. None was late in the three chains that ran on freer cores. |
+| P10 | Against 40 claims made at once, the validator answered 233 questions with a move, and the limit is 221. It lost 3 ticks. | Not traced. 147 came within two blocks in which 12 to 16 moves were due. That fits the protocol's repeat of a stalled turn on every way, since `moves_sent` counts each answer. The record cannot tell a repeat from a new move. The rule is unchanged. |
+
+A withdrawal is called overdue once its epoch is due and the state before it has been awaited for 10 blocks, though its own promise holds. `ledger.proto` says so, but the API's page says only that the promise is missed.
+With these short epochs and busy cores that happened in most epochs. An epoch of an hour leaves the validators far longer.
+
 ## The check of fe19b35
 
 Someone who wrote none of the bridge ran it once, unchanged, with the new seed 223. **It failed, since P66 was broken.** That is [bug 579](bug-579-a-call-waits-for-two-questions.md), which has since been fixed.

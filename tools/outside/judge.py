@@ -58,8 +58,8 @@ class Judge:
         self.heard = rising((c['t'], c['got']['height']) for m in QUERIES | {'Ledger/Submit', 'Ledger/Replica'} for c in self.calls[m])
         self.epochs = {e['number']: e for c in sorted(self.calls['Ledger/Epoch'], key=lambda c: c['got']['height']) if (e := c['got'].get('epoch'))}
         for step in (self.receipts, self.replay, self.moves, self.sales, self.balances, self.feeds, self.histories, self.freshness, self.pruning,
-                     self.games, self.waits, self.bids, self.stalls, self.nodes, self.streams, self.readiness, self.other_clients,
-                     self.references, self.commands, self.kept, self.refunds, self.alarms, self.forecasts, self.operators):
+                     self.games, self.waits, self.bids, self.stalls, self.nodes, self.streams, self.readiness, self.references,
+                     self.other_clients, self.commands, self.kept, self.refunds, self.alarms, self.forecasts, self.operators):
             step()
 
     def must(self, rule, held, *evidence):
@@ -506,6 +506,9 @@ class Judge:
         for e in self.events['second_model']:
             self.must('P1 P14 P40 kestrel check re-executes the chain', e['epochs'] >= len(self.events['played']), e)
             for v in e['violations']:
+                if again := re.search(r'has used reference .* in block (\d+)$', v['evidence']):  # kestrel check never forgets one, and the ledger may.
+                    self.must('P17 P67 kestrel check: a reference pays again only once it may be forgotten', v['height'] - int(again[1]) >= self.memory, v)
+                    continue
                 self.must(f'{SECOND_MODEL.get(v["rule"], "P14")} kestrel check: {v["rule"]}', False, v)
 
     # What has been promised since the list was frozen
@@ -777,6 +780,7 @@ DOCTORINGS = [
 ]
 # These need what only some chains have. Each comes with whether this chain has it.
 SPECIAL_DOCTORINGS = [
+    (lambda: JUDGE.events['second_model'], 'P17', event('second_model'), lambda e: e['violations'].append(dict(rule='paid_twice', height=JUDGE.memory, evidence='has used reference 0 already, in block 1'))),
     (lambda: JUDGE.chain['picky'], 'P73', answer('Ledger/Move', lambda c: 'refund' in c['got'].get('move', {})), lambda c: c['got']['move'].pop('refund')),
     (lambda: JUDGE.chain['picky'], 'P75', event('alarm'), lambda e: e.update(code=0)),
     (lambda: JUDGE.keepers, 'P78', answer('Ledger/Replica', lambda c: c['node'] in JUDGE.keepers and c['got']['serving'] and not c['got']['disk']['lost']), lambda c: c['got']['disk'].update(floor=9, gaps=[])),
