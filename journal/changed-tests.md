@@ -548,3 +548,4 @@ No seed, limit or fault's timing changed, and no existing scenario's file did.
 | The tests in `scenarios` are skipped under `-short` | No assertion changed, but `tools/test` no longer runs them unless it is asked for the long tests. |
 
 The two mended rules are the reviewer's own, and nobody else has checked them. They only add conditions.
+The reviewer also let the judge excuse `kestrel check` when a reference pays again after `reference_blocks`. [That has its reasons](outside-checks.md#new-rules-and-their-first-runs), and still needs a second reader.

@@ -13,7 +13,27 @@ The documents had gained fifteen promises since `1bacc1fe`, which are P67 to P81
   Its first version refused multiples of 5 cents, and `kestrel init` rightly refused it.
 - **A wrong guess.** P79 first asked every status to say "trial". A wiped validator that has not heard the ledger cannot know, so the rule leaves out a height of 0.
 
-RUNS
+Seven short chains were played once each, with new seeds, two to four at a time on 8 cores. All had the fixes of bugs 710 and 711. They played 20 of the 46 themes.
+
+| seed | bridge | themes | faults | recorded calls | orders saved | found again; at the end | rules held | rules broken |
+|---|---|---|---|---|---|---|---|---|
+| 1264 | `40ce3021` | `no_ticks`, `only_a_bad_disk`, `gap` | 8 | 71,838 | 2,621 | all; all | 151 | 0 |
+| 420, picky | `40ce3021` | `wiped`, `restore_unseen` | 62 | 74,588 | 1,579 | all; all | 157 | 0 |
+| 422 | `40ce3021` | `backup`, `killed`, `crowd` | 24 | 75,510 | 1,874 | all; 528 | 155 | 0 |
+| 1267 | `2dd6df3d` | `calm`, `one_follower`, `page`, `wiped`, `gap` | 27 | 102,399 | 3,949 | all; all | 156 | 1 |
+| 425 | `2dd6df3d` | `last_block`, `three_lost`, `away`, `twins`, `slow_leader` | 90 | 109,634 | 3,687 | all; 1,247 | 151 | 1 |
+| 431 | `a70ef28a` | `two_bad`, `writes_hang` | 28 | 50,673 | 1,380 | all; 983 | 145 | 0 |
+| 433 | `a70ef28a` | `poor_leader`, `reads_hang` | 26 | 55,629 | 1,693 | all; all | 152 | 0 |
+
+A control's lie won. Every planted error was caught but one, for P79 with seed 433, which could fall on a height of 0 and so be no error. It now avoids those, and is caught in the same record. The picky chain refunded 74 deposits. The median error of `expected` was at most 8 blocks, and no block was late.
+
+**The broken rule was `kestrel check`'s `paid_twice`,** seven times. The new user repeats names of any age, and each of those paid again at least 428 blocks later, where `reference_blocks` was 200. The documents allow that, but `kestrel check` never forgets a reference.
+The judge now holds that one finding to `reference_blocks`, and an error is planted one block short of it. Both records were judged again, not played again, and pass. **Nobody else has reviewed that change.**
+
+Two things showed less than they were meant to:
+
+- **`gap` made no gap,** twice. The emptied replicas got every block back, though their peers' floors had risen, probably since a pruned block stays until its file of 1,024 goes. It needs a longer chain. So only P78's rule against false gaps has been tried.
+- **A stranger's `found` or `recover` may be refused by the command itself,** so that does not show that the gates check the signature.
 
 ## The check of 6ffb1cc7
 

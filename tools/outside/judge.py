@@ -775,7 +775,7 @@ DOCTORINGS = [
     ('P76', answer('Ledger/Move', is_paid), lambda c: add(withdrawal_of(c), 'closed', 1)),
     ('P77', event('shown'), lambda e: add(e, 'said', 'No honest validator has kept within its budgets.')),
     ('P77', answer('Ledger/Move', waiting), lambda c: withdrawal_of(c).update(why=f'It waits for epoch {withdrawal_of(c)["epoch"]} to close.')),
-    ('P79', answer('Watcher/Status'), lambda c: c['got'].update(trial=False)),
+    ('P79', answer('Watcher/Status', lambda c: c['got']['height']), lambda c: c['got'].update(trial=False)),
     ('P80', answer('Ledger/Rates', lambda c: sum(r['got']['height'] == c['got']['height'] for r in JUDGE.calls['Ledger/Rates']) > 1), lambda c: add(c['got'], 'urgent_slot', 1)),
 ]
 # These need what only some chains have. Each comes with whether this chain has it.
