@@ -60,6 +60,8 @@ const (
 	LedgerWithdrawalsProcedure = "/kestrel.v1.Ledger/Withdrawals"
 	// LedgerFeedProcedure is the fully-qualified name of the Ledger's Feed RPC.
 	LedgerFeedProcedure = "/kestrel.v1.Ledger/Feed"
+	// LedgerAttestProcedure is the fully-qualified name of the Ledger's Attest RPC.
+	LedgerAttestProcedure = "/kestrel.v1.Ledger/Attest"
 	// LedgerRatesProcedure is the fully-qualified name of the Ledger's Rates RPC.
 	LedgerRatesProcedure = "/kestrel.v1.Ledger/Rates"
 )
@@ -99,6 +101,8 @@ type LedgerClient interface {
 	// Feed lists all that has touched an account. The ledger does not know what Kestrel
 	// made of a deposit or a transfer, so whoever credits those reads a watcher's Feed.
 	Feed(context.Context, *FeedRequest) (*FeedResponse, error)
+	// Attest signs a committed fact. The signatures of a majority of the replicas for one statement make a receipt.
+	Attest(context.Context, *AttestRequest) (*AttestResponse, error)
 	// Rates says what to bid for a place in the next block.
 	Rates(context.Context, *RatesRequest) (*RatesResponse, error)
 }
@@ -198,6 +202,12 @@ func NewLedgerClient(httpClient connect.HTTPClient, baseURL string, opts ...conn
 			connect.WithSchema(ledgerMethods.ByName("Feed")),
 			connect.WithClientOptions(opts...),
 		),
+		attest: connect.NewClient[AttestRequest, AttestResponse](
+			httpClient,
+			baseURL+LedgerAttestProcedure,
+			connect.WithSchema(ledgerMethods.ByName("Attest")),
+			connect.WithClientOptions(opts...),
+		),
 		rates: connect.NewClient[RatesRequest, RatesResponse](
 			httpClient,
 			baseURL+LedgerRatesProcedure,
@@ -223,6 +233,7 @@ type ledgerClient struct {
 	withdrawal  *connect.Client[WithdrawalRequest, WithdrawalResponse]
 	withdrawals *connect.Client[WithdrawalsRequest, WithdrawalsResponse]
 	feed        *connect.Client[FeedRequest, FeedResponse]
+	attest      *connect.Client[AttestRequest, AttestResponse]
 	rates       *connect.Client[RatesRequest, RatesResponse]
 }
 
@@ -348,6 +359,15 @@ func (c *ledgerClient) Feed(ctx context.Context, req *FeedRequest) (*FeedRespons
 	return nil, err
 }
 
+// Attest calls kestrel.v1.Ledger.Attest.
+func (c *ledgerClient) Attest(ctx context.Context, req *AttestRequest) (*AttestResponse, error) {
+	response, err := c.attest.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Rates calls kestrel.v1.Ledger.Rates.
 func (c *ledgerClient) Rates(ctx context.Context, req *RatesRequest) (*RatesResponse, error) {
 	response, err := c.rates.CallUnary(ctx, connect.NewRequest(req))
@@ -392,6 +412,8 @@ type LedgerHandler interface {
 	// Feed lists all that has touched an account. The ledger does not know what Kestrel
 	// made of a deposit or a transfer, so whoever credits those reads a watcher's Feed.
 	Feed(context.Context, *FeedRequest) (*FeedResponse, error)
+	// Attest signs a committed fact. The signatures of a majority of the replicas for one statement make a receipt.
+	Attest(context.Context, *AttestRequest) (*AttestResponse, error)
 	// Rates says what to bid for a place in the next block.
 	Rates(context.Context, *RatesRequest) (*RatesResponse, error)
 }
@@ -487,6 +509,12 @@ func NewLedgerHandler(svc LedgerHandler, opts ...connect.HandlerOption) (string,
 		connect.WithSchema(ledgerMethods.ByName("Feed")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerAttestHandler := connect.NewUnaryHandlerSimple(
+		LedgerAttestProcedure,
+		svc.Attest,
+		connect.WithSchema(ledgerMethods.ByName("Attest")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerRatesHandler := connect.NewUnaryHandlerSimple(
 		LedgerRatesProcedure,
 		svc.Rates,
@@ -523,6 +551,8 @@ func NewLedgerHandler(svc LedgerHandler, opts ...connect.HandlerOption) (string,
 			ledgerWithdrawalsHandler.ServeHTTP(w, r)
 		case LedgerFeedProcedure:
 			ledgerFeedHandler.ServeHTTP(w, r)
+		case LedgerAttestProcedure:
+			ledgerAttestHandler.ServeHTTP(w, r)
 		case LedgerRatesProcedure:
 			ledgerRatesHandler.ServeHTTP(w, r)
 		default:
@@ -588,6 +618,10 @@ func (UnimplementedLedgerHandler) Withdrawals(context.Context, *WithdrawalsReque
 
 func (UnimplementedLedgerHandler) Feed(context.Context, *FeedRequest) (*FeedResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Ledger.Feed is not implemented"))
+}
+
+func (UnimplementedLedgerHandler) Attest(context.Context, *AttestRequest) (*AttestResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Ledger.Attest is not implemented"))
 }
 
 func (UnimplementedLedgerHandler) Rates(context.Context, *RatesRequest) (*RatesResponse, error) {

@@ -4100,6 +4100,424 @@ func (x *VerdictResponse) GetLost() bool {
 	return false
 }
 
+type AttestRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to About:
+	//
+	//	*AttestRequest_Id
+	//	*AttestRequest_Envelope
+	//	*AttestRequest_Account
+	About         isAttestRequest_About `protobuf_oneof:"about"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttestRequest) Reset() {
+	*x = AttestRequest{}
+	mi := &file_ledger_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttestRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttestRequest) ProtoMessage() {}
+
+func (x *AttestRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttestRequest.ProtoReflect.Descriptor instead.
+func (*AttestRequest) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{49}
+}
+
+func (x *AttestRequest) GetAbout() isAttestRequest_About {
+	if x != nil {
+		return x.About
+	}
+	return nil
+}
+
+func (x *AttestRequest) GetId() string {
+	if x != nil {
+		if x, ok := x.About.(*AttestRequest_Id); ok {
+			return x.Id
+		}
+	}
+	return ""
+}
+
+func (x *AttestRequest) GetEnvelope() []byte {
+	if x != nil {
+		if x, ok := x.About.(*AttestRequest_Envelope); ok {
+			return x.Envelope
+		}
+	}
+	return nil
+}
+
+func (x *AttestRequest) GetAccount() string {
+	if x != nil {
+		if x, ok := x.About.(*AttestRequest_Account); ok {
+			return x.Account
+		}
+	}
+	return ""
+}
+
+type isAttestRequest_About interface {
+	isAttestRequest_About()
+}
+
+type AttestRequest_Id struct {
+	// A saved move.
+	Id string `protobuf:"bytes,1,opt,name=id,proto3,oneof"`
+}
+
+type AttestRequest_Envelope struct {
+	// A user's move that may have expired. Its signature is not looked at, and may be zeros.
+	Envelope []byte `protobuf:"bytes,2,opt,name=envelope,proto3,oneof"`
+}
+
+type AttestRequest_Account struct {
+	// An address, for its balance in Kestrel after the newest recorded epoch.
+	Account string `protobuf:"bytes,3,opt,name=account,proto3,oneof"`
+}
+
+func (*AttestRequest_Id) isAttestRequest_About() {}
+
+func (*AttestRequest_Envelope) isAttestRequest_About() {}
+
+func (*AttestRequest_Account) isAttestRequest_About() {}
+
+type AttestResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// It has this replica's signature alone. It is left out if there is no such account, or
+	// if no block holds the move and it is not known to have expired.
+	Receipt       *SignedReceipt `protobuf:"bytes,2,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttestResponse) Reset() {
+	*x = AttestResponse{}
+	mi := &file_ledger_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttestResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttestResponse) ProtoMessage() {}
+
+func (x *AttestResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttestResponse.ProtoReflect.Descriptor instead.
+func (*AttestResponse) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *AttestResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *AttestResponse) GetReceipt() *SignedReceipt {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+// SignedReceipt can be checked with nothing but the chain's id. docs/api.md says how.
+type SignedReceipt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The figures that are signed. Its "fact" is "saved", "paid", "rejected", "expired" or "balance".
+	Statement  map[string]string   `protobuf:"bytes,1,rep,name=statement,proto3" json:"statement,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Signatures []*ReplicaSignature `protobuf:"bytes,2,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	// Certificates that have replaced earlier ones.
+	Roster []*Certificate `protobuf:"bytes,3,rep,name=roster,proto3" json:"roster,omitempty"`
+	// Set for a balance.
+	Proof *BalanceProof `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"`
+	// The text whose SHA-256 is the chain's id. It names the authority.
+	Manifest      string `protobuf:"bytes,5,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignedReceipt) Reset() {
+	*x = SignedReceipt{}
+	mi := &file_ledger_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignedReceipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignedReceipt) ProtoMessage() {}
+
+func (x *SignedReceipt) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignedReceipt.ProtoReflect.Descriptor instead.
+func (*SignedReceipt) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *SignedReceipt) GetStatement() map[string]string {
+	if x != nil {
+		return x.Statement
+	}
+	return nil
+}
+
+func (x *SignedReceipt) GetSignatures() []*ReplicaSignature {
+	if x != nil {
+		return x.Signatures
+	}
+	return nil
+}
+
+func (x *SignedReceipt) GetRoster() []*Certificate {
+	if x != nil {
+		return x.Roster
+	}
+	return nil
+}
+
+func (x *SignedReceipt) GetProof() *BalanceProof {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+func (x *SignedReceipt) GetManifest() string {
+	if x != nil {
+		return x.Manifest
+	}
+	return ""
+}
+
+type ReplicaSignature struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Signer        *Certificate           `protobuf:"bytes,1,opt,name=signer,proto3" json:"signer,omitempty"`
+	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaSignature) Reset() {
+	*x = ReplicaSignature{}
+	mi := &file_ledger_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaSignature) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaSignature) ProtoMessage() {}
+
+func (x *ReplicaSignature) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaSignature.ProtoReflect.Descriptor instead.
+func (*ReplicaSignature) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *ReplicaSignature) GetSigner() *Certificate {
+	if x != nil {
+		return x.Signer
+	}
+	return nil
+}
+
+func (x *ReplicaSignature) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+// Certificate is the authority's word that a key holds one of so many replicas' places.
+type Certificate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Replicas      uint32                 `protobuf:"varint,1,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	Replica       uint32                 `protobuf:"varint,2,opt,name=replica,proto3" json:"replica,omitempty"`
+	Generation    uint32                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	Key           string                 `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	Signature     []byte                 `protobuf:"bytes,5,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Certificate) Reset() {
+	*x = Certificate{}
+	mi := &file_ledger_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Certificate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Certificate) ProtoMessage() {}
+
+func (x *Certificate) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
+func (*Certificate) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *Certificate) GetReplicas() uint32 {
+	if x != nil {
+		return x.Replicas
+	}
+	return 0
+}
+
+func (x *Certificate) GetReplica() uint32 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+func (x *Certificate) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Certificate) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Certificate) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+// BalanceProof is the 32 bytes of Kestrel's memory that hold a balance, and their 24 siblings up to the state's root.
+type BalanceProof struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Chunk         string                 `protobuf:"bytes,1,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	Path          []string               `protobuf:"bytes,2,rep,name=path,proto3" json:"path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BalanceProof) Reset() {
+	*x = BalanceProof{}
+	mi := &file_ledger_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BalanceProof) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BalanceProof) ProtoMessage() {}
+
+func (x *BalanceProof) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BalanceProof.ProtoReflect.Descriptor instead.
+func (*BalanceProof) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *BalanceProof) GetChunk() string {
+	if x != nil {
+		return x.Chunk
+	}
+	return ""
+}
+
+func (x *BalanceProof) GetPath() []string {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
 type RatesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -4108,7 +4526,7 @@ type RatesRequest struct {
 
 func (x *RatesRequest) Reset() {
 	*x = RatesRequest{}
-	mi := &file_ledger_proto_msgTypes[49]
+	mi := &file_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4120,7 +4538,7 @@ func (x *RatesRequest) String() string {
 func (*RatesRequest) ProtoMessage() {}
 
 func (x *RatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[49]
+	mi := &file_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4133,7 +4551,7 @@ func (x *RatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RatesRequest.ProtoReflect.Descriptor instead.
 func (*RatesRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{49}
+	return file_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 // Tips, in cents, that outbid what recent blocks left waiting. The leader states
@@ -4160,7 +4578,7 @@ type RatesResponse struct {
 
 func (x *RatesResponse) Reset() {
 	*x = RatesResponse{}
-	mi := &file_ledger_proto_msgTypes[50]
+	mi := &file_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4172,7 +4590,7 @@ func (x *RatesResponse) String() string {
 func (*RatesResponse) ProtoMessage() {}
 
 func (x *RatesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[50]
+	mi := &file_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4185,7 +4603,7 @@ func (x *RatesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RatesResponse.ProtoReflect.Descriptor instead.
 func (*RatesResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{50}
+	return file_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *RatesResponse) GetHeight() uint64 {
@@ -4241,7 +4659,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_ledger_proto_msgTypes[51]
+	mi := &file_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4253,7 +4671,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[51]
+	mi := &file_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4266,7 +4684,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{51}
+	return file_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Moment) GetHeight() uint64 {
@@ -4617,7 +5035,40 @@ const file_ledger_proto_rawDesc = "" +
 	"\tconfirmed\x18\x03 \x01(\bR\tconfirmed\x12\x10\n" +
 	"\x03why\x18\x04 \x01(\tR\x03why\x12\x1a\n" +
 	"\brefunded\x18\x05 \x01(\bR\brefunded\x12\x12\n" +
-	"\x04lost\x18\x06 \x01(\bR\x04lost\"\x0e\n" +
+	"\x04lost\x18\x06 \x01(\bR\x04lost\"d\n" +
+	"\rAttestRequest\x12\x10\n" +
+	"\x02id\x18\x01 \x01(\tH\x00R\x02id\x12\x1c\n" +
+	"\benvelope\x18\x02 \x01(\fH\x00R\benvelope\x12\x1a\n" +
+	"\aaccount\x18\x03 \x01(\tH\x00R\aaccountB\a\n" +
+	"\x05about\"]\n" +
+	"\x0eAttestResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x123\n" +
+	"\areceipt\x18\x02 \x01(\v2\x19.kestrel.v1.SignedReceiptR\areceipt\"\xd0\x02\n" +
+	"\rSignedReceipt\x12F\n" +
+	"\tstatement\x18\x01 \x03(\v2(.kestrel.v1.SignedReceipt.StatementEntryR\tstatement\x12<\n" +
+	"\n" +
+	"signatures\x18\x02 \x03(\v2\x1c.kestrel.v1.ReplicaSignatureR\n" +
+	"signatures\x12/\n" +
+	"\x06roster\x18\x03 \x03(\v2\x17.kestrel.v1.CertificateR\x06roster\x12.\n" +
+	"\x05proof\x18\x04 \x01(\v2\x18.kestrel.v1.BalanceProofR\x05proof\x12\x1a\n" +
+	"\bmanifest\x18\x05 \x01(\tR\bmanifest\x1a<\n" +
+	"\x0eStatementEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"a\n" +
+	"\x10ReplicaSignature\x12/\n" +
+	"\x06signer\x18\x01 \x01(\v2\x17.kestrel.v1.CertificateR\x06signer\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x93\x01\n" +
+	"\vCertificate\x12\x1a\n" +
+	"\breplicas\x18\x01 \x01(\rR\breplicas\x12\x18\n" +
+	"\areplica\x18\x02 \x01(\rR\areplica\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\rR\n" +
+	"generation\x12\x10\n" +
+	"\x03key\x18\x04 \x01(\tR\x03key\x12\x1c\n" +
+	"\tsignature\x18\x05 \x01(\fR\tsignature\"8\n" +
+	"\fBalanceProof\x12\x14\n" +
+	"\x05chunk\x18\x01 \x01(\tR\x05chunk\x12\x12\n" +
+	"\x04path\x18\x02 \x03(\tR\x04path\"\x0e\n" +
 	"\fRatesRequest\"\xc7\x01\n" +
 	"\rRatesResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
@@ -4651,7 +5102,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x11EVENT_KIND_RETURN\x10\b\x12\x15\n" +
 	"\x11EVENT_KIND_REFUND\x10\t\x12\x19\n" +
 	"\x15EVENT_KIND_ADJUSTMENT\x10\n" +
-	"2\xee\a\n" +
+	"2\xaf\b\n" +
 	"\x06Ledger\x12?\n" +
 	"\x06Submit\x12\x19.kestrel.v1.SubmitRequest\x1a\x1a.kestrel.v1.SubmitResponse\x12N\n" +
 	"\vSubmitBatch\x12\x1e.kestrel.v1.SubmitBatchRequest\x1a\x1f.kestrel.v1.SubmitBatchResponse\x12A\n" +
@@ -4667,7 +5118,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"Withdrawal\x12\x1d.kestrel.v1.WithdrawalRequest\x1a\x1e.kestrel.v1.WithdrawalResponse\x12N\n" +
 	"\vWithdrawals\x12\x1e.kestrel.v1.WithdrawalsRequest\x1a\x1f.kestrel.v1.WithdrawalsResponse\x129\n" +
-	"\x04Feed\x12\x17.kestrel.v1.FeedRequest\x1a\x18.kestrel.v1.FeedResponse\x12<\n" +
+	"\x04Feed\x12\x17.kestrel.v1.FeedRequest\x1a\x18.kestrel.v1.FeedResponse\x12?\n" +
+	"\x06Attest\x12\x19.kestrel.v1.AttestRequest\x1a\x1a.kestrel.v1.AttestResponse\x12<\n" +
 	"\x05Rates\x12\x18.kestrel.v1.RatesRequest\x1a\x19.kestrel.v1.RatesResponseB'Z%github.com/kestrel-bridge/kestrel/apib\x06proto3"
 
 var (
@@ -4683,7 +5135,7 @@ func file_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_ledger_proto_goTypes = []any{
 	(Stage)(0),                    // 0: kestrel.v1.Stage
 	(EventKind)(0),                // 1: kestrel.v1.EventKind
@@ -4736,15 +5188,22 @@ var file_ledger_proto_goTypes = []any{
 	(*FeedResponse)(nil),          // 48: kestrel.v1.FeedResponse
 	(*Event)(nil),                 // 49: kestrel.v1.Event
 	(*VerdictResponse)(nil),       // 50: kestrel.v1.VerdictResponse
-	(*RatesRequest)(nil),          // 51: kestrel.v1.RatesRequest
-	(*RatesResponse)(nil),         // 52: kestrel.v1.RatesResponse
-	(*Moment)(nil),                // 53: kestrel.v1.Moment
-	(*timestamppb.Timestamp)(nil), // 54: google.protobuf.Timestamp
+	(*AttestRequest)(nil),         // 51: kestrel.v1.AttestRequest
+	(*AttestResponse)(nil),        // 52: kestrel.v1.AttestResponse
+	(*SignedReceipt)(nil),         // 53: kestrel.v1.SignedReceipt
+	(*ReplicaSignature)(nil),      // 54: kestrel.v1.ReplicaSignature
+	(*Certificate)(nil),           // 55: kestrel.v1.Certificate
+	(*BalanceProof)(nil),          // 56: kestrel.v1.BalanceProof
+	(*RatesRequest)(nil),          // 57: kestrel.v1.RatesRequest
+	(*RatesResponse)(nil),         // 58: kestrel.v1.RatesResponse
+	(*Moment)(nil),                // 59: kestrel.v1.Moment
+	nil,                           // 60: kestrel.v1.SignedReceipt.StatementEntry
+	(*timestamppb.Timestamp)(nil), // 61: google.protobuf.Timestamp
 }
 var file_ledger_proto_depIdxs = []int32{
 	6,  // 0: kestrel.v1.SubmitResponse.receipts:type_name -> kestrel.v1.Receipt
 	3,  // 1: kestrel.v1.SubmitBatchResponse.answers:type_name -> kestrel.v1.SubmitResponse
-	54, // 2: kestrel.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
+	61, // 2: kestrel.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
 	13, // 3: kestrel.v1.StatusResponse.constants:type_name -> kestrel.v1.Constants
 	12, // 4: kestrel.v1.StatusResponse.program:type_name -> kestrel.v1.Program
 	11, // 5: kestrel.v1.StatusResponse.forecast:type_name -> kestrel.v1.Forecast
@@ -4762,64 +5221,72 @@ var file_ledger_proto_depIdxs = []int32{
 	31, // 17: kestrel.v1.Game.tally:type_name -> kestrel.v1.Tally
 	37, // 18: kestrel.v1.MoveResponse.move:type_name -> kestrel.v1.Move
 	37, // 19: kestrel.v1.LookupResponse.moves:type_name -> kestrel.v1.Move
-	53, // 20: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
+	59, // 20: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
 	39, // 21: kestrel.v1.Move.message:type_name -> kestrel.v1.MessageID
 	44, // 22: kestrel.v1.Move.withdrawal:type_name -> kestrel.v1.Withdrawal
 	38, // 23: kestrel.v1.Move.refund:type_name -> kestrel.v1.Refund
-	53, // 24: kestrel.v1.Refund.at:type_name -> kestrel.v1.Moment
+	59, // 24: kestrel.v1.Refund.at:type_name -> kestrel.v1.Moment
 	44, // 25: kestrel.v1.WithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
 	44, // 26: kestrel.v1.WithdrawalsResponse.withdrawals:type_name -> kestrel.v1.Withdrawal
 	0,  // 27: kestrel.v1.Withdrawal.stage:type_name -> kestrel.v1.Stage
-	53, // 28: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
-	53, // 29: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
-	53, // 30: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
-	53, // 31: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
-	53, // 32: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
-	53, // 33: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
+	59, // 28: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
+	59, // 29: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
+	59, // 30: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
+	59, // 31: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
+	59, // 32: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
+	59, // 33: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
 	46, // 34: kestrel.v1.Withdrawal.sale:type_name -> kestrel.v1.Sale
 	45, // 35: kestrel.v1.Withdrawal.payout:type_name -> kestrel.v1.Payout
 	39, // 36: kestrel.v1.Withdrawal.message:type_name -> kestrel.v1.MessageID
 	49, // 37: kestrel.v1.FeedResponse.events:type_name -> kestrel.v1.Event
 	1,  // 38: kestrel.v1.Event.kind:type_name -> kestrel.v1.EventKind
-	53, // 39: kestrel.v1.Event.at:type_name -> kestrel.v1.Moment
+	59, // 39: kestrel.v1.Event.at:type_name -> kestrel.v1.Moment
 	37, // 40: kestrel.v1.Event.move:type_name -> kestrel.v1.Move
 	50, // 41: kestrel.v1.Event.verdict:type_name -> kestrel.v1.VerdictResponse
-	54, // 42: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
-	2,  // 43: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
-	4,  // 44: kestrel.v1.Ledger.SubmitBatch:input_type -> kestrel.v1.SubmitBatchRequest
-	7,  // 45: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
-	9,  // 46: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
-	14, // 47: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
-	19, // 48: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
-	23, // 49: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
-	25, // 50: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
-	28, // 51: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
-	33, // 52: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
-	35, // 53: kestrel.v1.Ledger.Lookup:input_type -> kestrel.v1.LookupRequest
-	40, // 54: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
-	42, // 55: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
-	47, // 56: kestrel.v1.Ledger.Feed:input_type -> kestrel.v1.FeedRequest
-	51, // 57: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
-	3,  // 58: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
-	5,  // 59: kestrel.v1.Ledger.SubmitBatch:output_type -> kestrel.v1.SubmitBatchResponse
-	8,  // 60: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
-	10, // 61: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
-	15, // 62: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
-	20, // 63: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
-	24, // 64: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
-	26, // 65: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
-	29, // 66: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
-	34, // 67: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
-	36, // 68: kestrel.v1.Ledger.Lookup:output_type -> kestrel.v1.LookupResponse
-	41, // 69: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
-	43, // 70: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
-	48, // 71: kestrel.v1.Ledger.Feed:output_type -> kestrel.v1.FeedResponse
-	52, // 72: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
-	58, // [58:73] is the sub-list for method output_type
-	43, // [43:58] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	53, // 42: kestrel.v1.AttestResponse.receipt:type_name -> kestrel.v1.SignedReceipt
+	60, // 43: kestrel.v1.SignedReceipt.statement:type_name -> kestrel.v1.SignedReceipt.StatementEntry
+	54, // 44: kestrel.v1.SignedReceipt.signatures:type_name -> kestrel.v1.ReplicaSignature
+	55, // 45: kestrel.v1.SignedReceipt.roster:type_name -> kestrel.v1.Certificate
+	56, // 46: kestrel.v1.SignedReceipt.proof:type_name -> kestrel.v1.BalanceProof
+	55, // 47: kestrel.v1.ReplicaSignature.signer:type_name -> kestrel.v1.Certificate
+	61, // 48: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
+	2,  // 49: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
+	4,  // 50: kestrel.v1.Ledger.SubmitBatch:input_type -> kestrel.v1.SubmitBatchRequest
+	7,  // 51: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
+	9,  // 52: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
+	14, // 53: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
+	19, // 54: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
+	23, // 55: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
+	25, // 56: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
+	28, // 57: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
+	33, // 58: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
+	35, // 59: kestrel.v1.Ledger.Lookup:input_type -> kestrel.v1.LookupRequest
+	40, // 60: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
+	42, // 61: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
+	47, // 62: kestrel.v1.Ledger.Feed:input_type -> kestrel.v1.FeedRequest
+	51, // 63: kestrel.v1.Ledger.Attest:input_type -> kestrel.v1.AttestRequest
+	57, // 64: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
+	3,  // 65: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
+	5,  // 66: kestrel.v1.Ledger.SubmitBatch:output_type -> kestrel.v1.SubmitBatchResponse
+	8,  // 67: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
+	10, // 68: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
+	15, // 69: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
+	20, // 70: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
+	24, // 71: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
+	26, // 72: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
+	29, // 73: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
+	34, // 74: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
+	36, // 75: kestrel.v1.Ledger.Lookup:output_type -> kestrel.v1.LookupResponse
+	41, // 76: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
+	43, // 77: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
+	48, // 78: kestrel.v1.Ledger.Feed:output_type -> kestrel.v1.FeedResponse
+	52, // 79: kestrel.v1.Ledger.Attest:output_type -> kestrel.v1.AttestResponse
+	58, // 80: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
+	65, // [65:81] is the sub-list for method output_type
+	49, // [49:65] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -4831,13 +5298,18 @@ func file_ledger_proto_init() {
 		(*AccountRequest_Key)(nil),
 		(*AccountRequest_Index)(nil),
 	}
+	file_ledger_proto_msgTypes[49].OneofWrappers = []any{
+		(*AttestRequest_Id)(nil),
+		(*AttestRequest_Envelope)(nil),
+		(*AttestRequest_Account)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   52,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

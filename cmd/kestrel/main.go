@@ -28,6 +28,8 @@ type commands struct {
 	Payout   payoutCmd   `cmd:"" group:"users" help:"Withdraw to each row of a CSV file, exactly once."`
 	Status   statusCmd   `cmd:"" group:"users" help:"Show the chain, a move, or an account's withdrawals."`
 	Feed     feedCmd     `cmd:"" group:"users" help:"List all that has touched an account, oldest first."`
+	Receipt  receiptCmd  `cmd:"" group:"users" help:"Write a file in which the replicas sign that a move was saved, paid or expired, or a balance."`
+	Verify   verifyCmd   `cmd:"" group:"users" help:"Check a receipt, with no network."`
 	Game     gameCmd     `cmd:"" group:"users" help:"Show an epoch's game, live or finished, and how validators are doing in it."`
 
 	Init        initCmd        `cmd:"" group:"operators" help:"Write the genesis, keys and certificates for daemons on separate machines."`

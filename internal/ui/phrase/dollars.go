@@ -28,6 +28,3 @@ func ParseDollars(text string) (uint64, error) {
 	}
 	return cents, nil
 }
-
-// Decimal writes "2400.05", which programs and spreadsheets read as a number.
-func Decimal(cents uint64) string { return fmt.Sprintf("%d.%02d", cents/100, cents%100) }

@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 	"github.com/kestrel-bridge/kestrel/internal/ui/sheet"
+	"github.com/kestrel-bridge/kestrel/receipt"
 )
 
 // The results that a row can have.
@@ -222,7 +223,7 @@ func (w *Wallet) ReportPayout(all []*RowResult, file io.Writer) error {
 			height = strconv.FormatUint(r.Height, 10)
 		}
 		if err == nil {
-			err = errors.Join(sheet.Write(file, strconv.Itoa(r.Row), r.Reference, r.To.String(), phrase.Decimal(r.Amount), r.Result, r.ID, height, r.Why), w.report(r, ""))
+			err = errors.Join(sheet.Write(file, strconv.Itoa(r.Row), r.Reference, r.To.String(), receipt.Dollars(r.Amount), r.Result, r.ID, height, r.Why), w.report(r, ""))
 		}
 	}
 	for _, result := range []string{rowPaid, rowSaved, rowRejected, rowRefused, rowUnsent, rowUnknown} {

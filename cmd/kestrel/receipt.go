@@ -1,0 +1,105 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"strings"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/ui/wallet"
+	"github.com/kestrel-bridge/kestrel/receipt"
+)
+
+type receiptCmd struct {
+	Of    string `arg:"" name:"id" help:"A move's id, or an address for its confirmed balance in Kestrel."`
+	Order string `type:"path" env:"-" placeholder:"FILE" help:"The move's order, or the request that --print wrote, to show that it has expired. By default, one beside the key."`
+	Out   string `type:"path" env:"-" placeholder:"FILE" help:"Where to write it. By default, ID.receipt.json."`
+	walletFlags
+}
+
+func (c *receiptCmd) Run(ctx context.Context, w *wallet.Wallet) error {
+	signed, err := c.fetch(ctx, w)
+	if err != nil {
+		return err
+	}
+	text, err := protojson.Marshal(signed)
+	if err != nil {
+		return err
+	}
+	var file bytes.Buffer
+	if err := json.Indent(&file, append(text, '\n'), "", "  "); err != nil {
+		return err
+	}
+	path := cmp.Or(c.Out, trimmed(c.Of)+".receipt.json")
+	if err := os.WriteFile(path, file.Bytes(), 0o644); err != nil {
+		return err
+	}
+	if err := c.show(signed); err != nil {
+		return err
+	}
+	fmt.Fprintf(c.narration(), "Anyone can check it, with no network:\n    kestrel verify %s --chain %s\n", path, signed.Statement["chain"])
+	return nil
+}
+
+func (c *receiptCmd) fetch(ctx context.Context, w *wallet.Wallet) (*api.SignedReceipt, error) {
+	of := trimmed(c.Of)
+	if strings.HasPrefix(strings.ToLower(of), "kes") {
+		var key chain.Key
+		if err := key.UnmarshalText([]byte(of)); err != nil {
+			return nil, fmt.Errorf("%q is %w", of, err)
+		}
+		return w.BalanceReceipt(ctx, key)
+	}
+	var id chain.MoveID
+	if id.UnmarshalText([]byte(of)) != nil {
+		return nil, fmt.Errorf("%q is neither an address nor a move's id, which has 64 hexadecimal digits", of)
+	}
+	return w.Receipt(ctx, id, c.Order)
+}
+
+func (f jsonFlag) show(signed *api.SignedReceipt) error {
+	if f.JSON {
+		return printJSON(signed.Statement)
+	}
+	_, err := fmt.Print("A majority of the replicas has signed this:\n", wallet.DescribeStatement(signed.Statement))
+	return err
+}
+
+type verifyCmd struct {
+	File   string   `arg:"" type:"path" help:"What kestrel receipt wrote."`
+	Chain  chain.ID `required:"" placeholder:"ID" help:"The chain's id. Get it from someone you trust, and never from the receipt."`
+	Roster string   `type:"path" placeholder:"FILE" help:"Any recent receipt of that chain. The keys that it knows to be replaced do not count."`
+	jsonFlag
+}
+
+func (c *verifyCmd) Run() error {
+	signed, err := wallet.ReadReceipt(c.File)
+	if err != nil {
+		return err
+	}
+	var newer []*api.Certificate
+	if c.Roster != "" {
+		recent, err := wallet.ReadReceipt(c.Roster)
+		if err != nil {
+			return err
+		}
+		if err := receipt.Verify(recent, c.Chain); err != nil {
+			return fmt.Errorf("%s: %w", c.Roster, err)
+		}
+		newer = recent.Roster
+		for _, s := range recent.Signatures {
+			newer = append(newer, s.Signer)
+		}
+	}
+	if err := receipt.Verify(signed, c.Chain, newer...); err != nil {
+		return fmt.Errorf("%s: %w", c.File, err)
+	}
+	return c.show(signed)
+}

@@ -1,0 +1,81 @@
+package main
+
+import (
+	"encoding/json"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
+	"github.com/kestrel-bridge/kestrel/internal/setup"
+)
+
+func TestReceiptsAreCheckedWithNoNetwork(t *testing.T) {
+	needs.Program(t, "curl")
+	needs.Program(t, "jq")
+	term := startChainWith(t, func(p *setup.Plan) { p.Constants.MoveLifetime = 60 })
+	shop, pay := term.shop()
+	status, err := term.ledger().Status(term.ctx)
+	must(t, err)
+	verify := " --chain " + status.Chain
+	get := func(of, name string, want ...string) {
+		t.Helper()
+		term.run("kestrel receipt "+of+" --out "+name+".json >/dev/null; KESTREL_REPLICAS= kestrel verify "+name+".json"+verify, want...)
+	}
+	term.run(pay + " --print >request.json")
+	var request struct{ Envelope []byte }
+	must(t, json.Unmarshal([]byte(term.run("cat request.json")), &request))
+	e, _ := chain.DecodeEnvelope(request.Envelope)
+	unsent := e.Entries()[0].ID(e.Chain).String()
+	term.fail("kestrel receipt "+unsent+" --order request.json", "may yet be")
+	term.fail("kestrel receipt "+unsent, "--order")
+
+	get(anID.FindString(term.run("kestrel pay "+shop+" 3")), "payment", "$3.00 was paid to "+shop)
+	term.run("kestrel deposit 7.25 --to " + shop)
+	id := anID.FindString(term.run("kestrel withdraw 25 --to " + shop))
+	get(id, "saved", "does not show", "25.00")
+	overdraft := anID.FindString(term.run("kestrel withdraw 99999999 --force || true"))
+	term.run("kestrel status --wait " + id + "; kestrel status --wait " + overdraft + " || true")
+	get(id, "paid", "$25.00 was paid to "+shop)
+	get(overdraft, "rejected", "then rejected", "overdraft")
+	term.run("until kestrel receipt " + shop + " | grep -F 7.25; do sleep 0.1; done")
+	get(shop, "balance", "held $7.25")
+	term.run("until kestrel receipt " + unsent + " --order request.json; do sleep 0.1; done")
+	get(unsent+" --order request.json", "expired", "has expired", "10.00")
+
+	page, err := os.ReadFile("../../docs/receipts.md")
+	must(t, err)
+	_, withCurl, _ := strings.Cut(string(page), "```sh\n")
+	withCurl, _, _ = strings.Cut(withCurl, "```")
+	term.run("rm paid.json; id="+id+"\n"+withCurl+"kestrel verify paid.json"+verify, "$25.00 was paid")
+
+	term.fail("sed s/25.00/26.00/ paid.json >altered.json; kestrel verify altered.json"+verify, "altered")
+	term.fail("kestrel verify paid.json --chain "+chain.ID{1}.String(), "not of that chain")
+	term.fail("kestrel receipt "+id+" --replicas "+term.chain.Replicas[0].API, "at least 2 of the 3")
+
+	// A replica that only fails holds nothing up.
+	broken := httptest.NewServer(nil)
+	defer broken.Close()
+	get(id+" --replicas "+strings.Join([]string{broken.Listener.Addr().String(), term.chain.Replicas[1].API, term.chain.Replicas[2].API}, ","), "two", "was paid")
+	term.run("kestrel verify paid.json --roster two.json --json"+verify, `"fact":"paid"`)
+}
+
+func TestARecentReceiptShowsThatAnOldOnesKeyIsReplaced(t *testing.T) {
+	needs.Program(t, "jq")
+	term := startChain(t)
+	_, pay := term.shop()
+	id, replicas := anID.FindString(term.run(pay)), term.chain.Replicas
+	from := "kestrel receipt " + id + " --json --replicas " + replicas[0].API + "," + replicas[1].API
+	verify := "kestrel verify --chain " + term.run(from+" --out old.json | jq -r .chain")
+
+	successor, err := place.Draw(term.secret(setup.AuthorityKey), 3, 1, 2)
+	must(t, err)
+	replicas[0].Kill()
+	must(t, replicas[0].SetCredentials(successor))
+	must(t, term.chain.Start(term.ctx, replicas[:1]))
+	term.run(from + " --out new.json; " + verify + " old.json; " + verify + " new.json --roster old.json")
+	term.fail(verify+" old.json --roster new.json", "replaced")
+}

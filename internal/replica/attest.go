@@ -1,0 +1,229 @@
+package replica
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
+	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
+	"github.com/kestrel-bridge/kestrel/receipt"
+)
+
+// A statement holds only committed facts, and nothing that depends on who is asked or on the height of
+// the answer. So replicas that are asked one after another sign the same bytes, unless the fact moves on meanwhile.
+type statement = map[string]string
+
+// Attest implements api.LedgerHandler.
+func (r *Replica) Attest(ctx context.Context, request *api.AttestRequest) (*api.AttestResponse, error) {
+	var era, eraAfter uint64
+	if err := r.read(ctx, func(*ledger.Ledger) { era = r.applied.era }); err != nil {
+		return nil, err
+	}
+	signed, answer := new(api.SignedReceipt), new(api.AttestResponse)
+	var err error
+	switch about := request.About.(type) {
+	case *api.AttestRequest_Id:
+		var found *api.MoveResponse
+		found, err = r.Move(ctx, &api.MoveRequest{Id: about.Id})
+		answer.Height, signed.Statement = found.GetHeight(), stateMove(found.GetMove())
+	case *api.AttestRequest_Envelope:
+		answer.Height, signed.Statement, err = r.stateOrder(ctx, about.Envelope)
+	case *api.AttestRequest_Account:
+		answer.Height, err = r.stateBalance(ctx, about.Account, signed)
+	default:
+		err = connect.NewError(connect.CodeInvalidArgument, errors.New("give an id, an envelope or an account"))
+	}
+	if err != nil || signed.Statement == nil {
+		return answer, err
+	}
+	if r.applied.look(func(*ledger.Ledger) { eraAfter = r.applied.era }); eraAfter != era {
+		return nil, connect.NewError(connect.CodeUnavailable, errors.New("the ledger has just been restored; ask again"))
+	}
+	signed.Statement["chain"], signed.Statement["era"] = r.chain.String(), decimal(era)
+	if r.trial {
+		signed.Statement["trial"] = "true"
+	}
+	maps.DeleteFunc(signed.Statement, func(_, value string) bool { return value == "" })
+	own := r.member.Credentials()
+	signature := ed25519.Sign(own.Secret, receipt.Message(signed.Statement))
+	signed.Signatures = []*api.ReplicaSignature{{Signer: describeCertificate(own.Certificate), Signature: signature}}
+	for _, c := range r.member.Roster() {
+		if c.Generation > 1 { // The others replace nobody.
+			signed.Roster = append(signed.Roster, describeCertificate(c))
+		}
+	}
+	signed.Manifest, answer.Receipt = string(r.manifest), signed
+	return answer, nil
+}
+
+func decimal(n uint64) string { return strconv.FormatUint(n, 10) }
+
+func describeCertificate(c place.Certificate) *api.Certificate {
+	return &api.Certificate{Replicas: uint32(c.Replicas), Replica: uint32(c.Place), Generation: c.Generation, Key: c.Key.String(), Signature: c.Signature[:]}
+}
+
+// stateMove says how far a saved move has come. It is nil if the move is.
+func stateMove(m *api.Move) statement {
+	if m == nil {
+		return nil
+	}
+	s := statement{"fact": receipt.Saved, "id": m.Id, "kind": m.Kind, "sender": m.Sender, "to": m.To, "reference": m.Reference}
+	if m.Amount > 0 {
+		s["dollars"] = receipt.Dollars(m.Amount)
+	}
+	at := func(name string, when *api.Moment) {
+		s[name+"_height"], s[name+"_time"] = decimal(when.Height), when.Time.AsTime().Format(time.RFC3339)
+	}
+	paid := func(to string, cents uint64, when *api.Moment) {
+		s["fact"], s["paid_to"], s["paid_dollars"] = receipt.Paid, to, receipt.Dollars(cents)
+		at("paid", when)
+	}
+	at("saved", m.Saved)
+	switch w := m.Withdrawal; {
+	case m.Kind == chain.KindPay.String():
+		paid(m.To, m.Amount, m.Saved)
+	case w.GetSale() != nil:
+		paid(m.To, w.Sale.Arrived, m.Saved)
+	case w.GetStage().Final():
+		if w.Payout != nil {
+			paid(w.Payout.To, w.Payout.Amount, w.Settled)
+		}
+		if w.Stage == api.Stage_STAGE_REJECTED {
+			s["fact"], s["rejection"] = receipt.Rejected, w.Rejection
+		}
+	case m.Refund != nil:
+		s["fact"], s["rejection"] = receipt.Rejected, m.Refund.Rejection
+		at("refunded", m.Refund.At)
+	}
+	return s
+}
+
+// stateOrder works the id out itself. If it took a caller's word for an id's expiry, it would call any waiting move expired.
+func (r *Replica) stateOrder(ctx context.Context, encoded []byte) (height uint64, _ statement, _ error) {
+	envelope, reason := chain.DecodeEnvelope(encoded)
+	if reason != chain.OK || envelope.Chain != r.chain || envelope.Moves[0].Kind().Game() {
+		return 0, nil, connect.NewError(connect.CodeInvalidArgument, errors.New("the envelope must hold one user's move for this chain"))
+	}
+	e := envelope.Entries()[0]
+	id := e.ID(r.chain).String()
+	found, err := r.Move(ctx, &api.MoveRequest{Id: id, Expiry: e.Expiry})
+	if err != nil || found.Move != nil || found.Height < e.Expiry {
+		return found.GetHeight(), stateMove(found.GetMove()), err
+	}
+	s := statement{"fact": receipt.Expired, "id": id, "kind": e.Move.Kind().String(), "sender": e.Sender.String(), "expiry": decimal(e.Expiry)}
+	to, amount := chain.Money(e.Move)
+	if to != (chain.Key{}) {
+		s["to"] = to.String()
+	}
+	if amount > 0 {
+		s["dollars"] = receipt.Dollars(amount)
+	}
+	if !e.Reference.IsZero() {
+		s["reference"] = e.Reference.String()
+	}
+	return found.Height, s, nil
+}
+
+// stateBalance reads the newest recorded state, since a majority is sure to hold that.
+func (r *Replica) stateBalance(ctx context.Context, address string, signed *api.SignedReceipt) (height uint64, _ error) {
+	key, err := parseKey(address)
+	if err != nil {
+		return 0, err
+	}
+	var account ledger.Account
+	var exists bool
+	var epoch ledger.Epoch
+	daemon.Dear(ctx)
+	err = r.read(ctx, func(l *ledger.Ledger) {
+		height = l.Height()
+		account, exists = l.Account(key)
+		if l.RecordedEpoch() > 0 {
+			epoch, _ = l.Epoch(l.RecordedEpoch())
+		}
+	})
+	if err != nil || !exists {
+		return height, err
+	}
+	if epoch.Number == 0 {
+		g, err := genesis.ParseManifest(r.manifest)
+		if err != nil {
+			return 0, err
+		}
+		epoch.End = g.Start
+	}
+	at, offset := receipt.BalanceAt(account.Index)
+	chunk, path, err := r.proveChunk(epoch.End, at)
+	if err != nil {
+		return 0, connect.NewError(connect.CodeUnavailable, err)
+	}
+	signed.Proof = &api.BalanceProof{Chunk: chunk.String()}
+	for _, sibling := range path {
+		signed.Proof.Path = append(signed.Proof.Path, sibling.String())
+	}
+	signed.Statement = statement{
+		"fact": receipt.Balance, "account": key.String(), "index": decimal(uint64(account.Index)), "dollars": receipt.Dollars(binary.LittleEndian.Uint64(chunk[offset:])),
+		"epoch": decimal(epoch.Number), "closed_height": decimal(epoch.ClosedAt), "state": epoch.End.String(),
+	}
+	return height, nil
+}
+
+// proveChunk returns a chunk of a kept state's memory, and its siblings up to the state's root.
+func (r *Replica) proveChunk(root chain.StateRoot, at uint64) (chunk merkle.Hash, path []merkle.Hash, _ error) {
+	read := func(id parts.ID) ([]byte, error) {
+		packed, ok := r.ReadPart(id)
+		if !ok {
+			return nil, fmt.Errorf("this replica lacks %s; ask another", id)
+		}
+		return partclient.Unpack(id, packed)
+	}
+	data, err := read(parts.IndexOf(root))
+	if err != nil {
+		return chunk, nil, err
+	}
+	index, err := parts.DecodeIndex(root, data)
+	if err != nil {
+		return chunk, nil, err
+	}
+	chunks, subtrees := make([]merkle.Hash, 1<<parts.Height), slices.Repeat([]merkle.Hash{merkle.Zero(parts.Height)}, parts.Places)
+	for _, e := range index.Entries {
+		if subtrees[e.Place] = e.Hash; uint64(e.Place) != at>>parts.Height {
+			continue
+		}
+		if data, err = read(e.ID()); err == nil {
+			data, err = parts.Memory(data)
+		}
+		if err != nil {
+			return chunk, nil, err
+		}
+		for i := 0; 32*i < len(data); i++ {
+			copy(chunks[i][:], data[32*i:])
+		}
+	}
+	within := at % uint64(len(chunks))
+	return chunks[within], slices.Concat(siblings(chunks, within), siblings(subtrees, at>>parts.Height), []merkle.Hash{index.Registers.Root()}), nil
+}
+
+// siblings is the path from one node of a full level up to its root.
+func siblings(level []merkle.Hash, at uint64) (path []merkle.Hash) {
+	for height := 0; 1<<height < len(level); height++ {
+		first := (at>>height ^ 1) << height
+		path = append(path, merkle.Root(level[first:first+1<<height], height))
+	}
+	return path
+}

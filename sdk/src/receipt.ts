@@ -1,0 +1,177 @@
+// What a majority of the replicas has signed. Package receipt, and client/receipt.go, are the originals.
+
+import { create, fromJsonString, toJsonString, type MessageInitShape } from '@bufbuild/protobuf';
+import { Code, ConnectError } from '@connectrpc/connect';
+import { sha256 } from '@noble/hashes/sha2.js';
+import { bytesToHex, concatBytes, utf8ToBytes } from '@noble/hashes/utils.js';
+
+import { parseAddress } from './address.js';
+import { hash, hashText, uint } from './bytes.js';
+import { dial, naming, pause, type CallOptions } from './failover.js';
+import { Ledger, SignedReceiptSchema } from './gen/ledger_pb.js';
+import type { AttestRequestSchema, Certificate, SignedReceipt } from './gen/ledger_pb.js';
+import { verify } from './key.js';
+import type { Signed } from './move.js';
+
+const BALANCES = 0x0200_0000;
+const MAX_ACCOUNTS = 1 << 23;
+const MEMORY_HEIGHT = 23;
+const MAX_ANSWER = 256 << 10;
+const PATIENCE_MS = 15_000;
+const ASK_AGAIN_MS = 250;
+
+/** A receipt does not hold. */
+export class BadReceipt extends Error {
+  override readonly name = 'BadReceipt';
+  constructor(readonly reason: 'malformed' | 'other-chain' | 'certificate' | 'signature' | 'too-few' | 'replaced' | 'proof') {
+    super(`the receipt is refused: ${reason}`);
+  }
+}
+
+/** Writes the JSON that `kestrel verify` reads. */
+export const formatReceipt = (receipt: SignedReceipt) => toJsonString(SignedReceiptSchema, receipt, { prettySpaces: 2 });
+
+/** Reads a receipt's JSON. It refuses a field that is unknown or given twice, since a reader might take that to be signed. */
+export function parseReceipt(text: string): SignedReceipt {
+  const strings = (json: string) => json.match(/"(?:[^"\\]|\\.)*"/g)?.length;
+  try {
+    // JSON.parse keeps only the last of two equal names, so writing it again shows whether any was dropped.
+    if (strings(JSON.stringify(JSON.parse(text))) === strings(text)) return fromJsonString(SignedReceiptSchema, text);
+  } catch {
+    // It is malformed in some other way.
+  }
+  throw new BadReceipt('malformed');
+}
+
+function holds(check: () => boolean): boolean {
+  try {
+    return check();
+  } catch {
+    return false; // A field is malformed.
+  }
+}
+
+const certified = (c: Certificate) =>
+  concatBytes(
+    utf8ToBytes('kestrel replica\0'),
+    uint(1, BigInt(c.replicas)),
+    uint(1, BigInt(c.replica)),
+    uint(4, BigInt(c.generation)),
+    parseAddress(c.key),
+  );
+const keyOf = (c: Certificate) => bytesToHex(parseAddress(c.key));
+const replaces = (c: Certificate, old: Certificate) =>
+  c.replica === old.replica && (c.generation === old.generation ? keyOf(c) > keyOf(old) : c.generation > old.generation);
+
+function provesBalance({ statement, proof }: SignedReceipt): boolean {
+  const account = Number(statement.index);
+  if (!(account < MAX_ACCOUNTS) || proof?.path.length !== MEMORY_HEIGHT + 1) return false;
+  const [address, chunk] = [BALANCES + 8 * account, hash(proof.chunk)];
+  const at = (1 << MEMORY_HEIGHT) | (address >> 5); // The memory is to the right of the registers.
+  const root = proof.path.reduce(
+    (node, sibling, height) => sha256((at >> height) & 1 ? concatBytes(hash(sibling), node) : concatBytes(node, hash(sibling))),
+    chunk,
+  );
+  const cents = new DataView(chunk.buffer, chunk.byteOffset).getBigUint64(address % 32, true);
+  return bytesToHex(root) === statement.state && `${cents / 100n}.${String(cents % 100n).padStart(2, '0')}` === statement.dollars;
+}
+
+/**
+ * Returns the receipt's statement if a majority of the chain's replicas has signed it, and otherwise throws a BadReceipt. It needs
+ * no network. A key does not count if the receipt's roster knows its successor, or if one of the `newer` certificates is that.
+ */
+export function verifyReceipt(receipt: SignedReceipt, chain: string, newer: Certificate[] = []): Record<string, string> {
+  const { statement, signatures, roster, manifest, proof } = receipt;
+  chain = hashText(chain);
+  if (bytesToHex(sha256(utf8ToBytes(manifest))) !== chain || statement.chain !== chain) throw new BadReceipt('other-chain');
+  const { authority } = JSON.parse(manifest);
+  const certificates = [...signatures.map((s) => s.signer!), ...roster, ...newer];
+  if (!certificates.every((c) => holds(() => verify(c.signature, certified(c), authority)))) throw new BadReceipt('certificate');
+
+  const texts = Object.keys(statement)
+    .sort()
+    .flatMap((name) => [utf8ToBytes(name), utf8ToBytes(statement[name]!)]);
+  const message = concatBytes(utf8ToBytes('kestrel receipt\0'), ...texts.flatMap((text) => [uint(4, BigInt(text.length)), text]));
+  if (!signatures.every((s) => holds(() => verify(s.signature, message, s.signer!.key)))) throw new BadReceipt('signature');
+  if ((statement.fact === 'balance' || proof) && !holds(() => provesBalance(receipt))) throw new BadReceipt('proof');
+
+  const counted = signatures.map((s) => s.signer!).filter((signer) => !certificates.some((c) => replaces(c, signer)));
+  if (new Set(counted.map(keyOf)).size > Math.max(0, ...certificates.map((c) => c.replicas)) / 2) return statement;
+  throw new BadReceipt(counted.length < signatures.length ? 'replaced' : 'too-few');
+}
+
+/** A majority of `replicas` must be within reach. */
+export interface ReceiptSources {
+  replicas: string[];
+  chain: string;
+  fetch?: typeof globalThis.fetch;
+}
+
+/** Only a signed order can show that a move has expired; its signature is not sent. An account's receipt proves its confirmed balance in Kestrel. */
+export type ReceiptSubject = { id: string } | { signed: Signed } | { account: string };
+
+function question(subject: ReceiptSubject): [MessageInitShape<typeof AttestRequestSchema>, name: string, want: string] {
+  if ('signed' in subject) {
+    const { envelope, order } = subject.signed;
+    return [{ about: { case: 'envelope', value: Uint8Array.from(envelope).fill(0, -64) } }, 'id', order.id];
+  }
+  if ('id' in subject) return [{ about: { case: 'id', value: hashText(subject.id) } }, 'id', hashText(subject.id)];
+  parseAddress(subject.account);
+  return [{ about: { case: 'account', value: subject.account } }, 'account', subject.account.toLowerCase()];
+}
+
+const HOPELESS = [Code.NotFound, Code.OutOfRange, Code.InvalidArgument, Code.FailedPrecondition];
+
+/** Asks each replica until a majority has signed one statement. The result has passed `verifyReceipt`. */
+export async function gatherReceipt(sources: ReceiptSources, subject: ReceiptSubject, options: CallOptions = {}): Promise<SignedReceipt> {
+  const [chain, [request, name, want]] = [hashText(sources.chain), question(subject)];
+  const replicas = sources.replicas.map((address) =>
+    dial(
+      Ledger,
+      address,
+      naming(() => chain, sources.fetch),
+      MAX_ANSWER,
+    ),
+  );
+  if (replicas.length === 0) throw new TypeError("no replica's address was given");
+  const stop = new AbortController();
+  const signal = options.signal ? AbortSignal.any([options.signal, stop.signal]) : stop.signal;
+  const [latest, hopeless] = [new Map<number, SignedReceipt>(), new Set<number>()];
+  const refusal = (receipt: SignedReceipt) => {
+    try {
+      return void verifyReceipt(receipt, chain);
+    } catch (error) {
+      return error as BadReceipt;
+    }
+  };
+  const gist = (receipt: SignedReceipt) => JSON.stringify(Object.entries(receipt.statement).sort());
+
+  async function attest(i: number): Promise<SignedReceipt | undefined> {
+    try {
+      const { receipt, height } = await replicas[i]!.attest(request, { signal, timeoutMs: PATIENCE_MS });
+      if (!receipt) throw new ConnectError(`the replicas have nothing to sign as of block ${height}`, Code.NotFound);
+      if (receipt.signatures.length !== 1 || receipt.statement[name] !== want || (refusal(receipt)?.reason ?? 'too-few') !== 'too-few')
+        return undefined;
+      hopeless.delete(i);
+      return receipt;
+    } catch (error) {
+      if (HOPELESS.includes(ConnectError.from(error).code) && hopeless.add(i).size > replicas.length / 2) throw error;
+    }
+  }
+
+  // The fact may move on between two answers, so each replica is asked again.
+  const asking = replicas.map(async (_, i) => {
+    for (; ; await pause(ASK_AGAIN_MS, signal)) {
+      const one = await attest(i);
+      if (!one) continue;
+      const all = [...latest.set(i, one).values()];
+      const signatures = all.filter((other) => gist(other) === gist(one)).flatMap((other) => other.signatures);
+      const roster = [...new Map(all.flatMap((other) => other.roster).map((c) => [bytesToHex(c.signature), c])).values()];
+      const joined = create(SignedReceiptSchema, { ...one, signatures, roster });
+      if (!refusal(joined)) return joined;
+      const count = one.signatures[0]!.signer!.replicas;
+      if (replicas.length <= count / 2) throw new Error(`a receipt needs the addresses of a majority of the ${count} replicas`);
+    }
+  });
+  return Promise.race(asking).finally(() => stop.abort());
+}
