@@ -36,6 +36,14 @@ Only the check before the first block is above the limit.
 - **References that a spreadsheet rewrites.** `1.23457E+11` and `#REF!` are refused. `007` saved as `7` cannot be seen, and is a new payment. The count of rows that were saved before is the only warning.
 - **A file that is older than the ledger's memory.** Each run stores 16 bytes for each row that it sends, so that machine refuses the row later. Another machine pays it again, as for any reference.
 
+## The feed as a stream, and withdrawing everything
+
+`FollowFeed`, `followFeed` and `kestrel feed --follow` ask for the next page twice a second. A stream from the server would save that half second, but would need its own failover, and a place at the public port for each account.
+A cursor already works at every node. We measured neither.
+
+`kestrel withdraw all` takes its amount from a watcher that has executed the newest block. With the usual derived reference, the same balance on a later day would be refused as a repeat.
+With a random one, two machines would each withdraw it, and one would be an overdraft. So the reference follows the account's last withdrawal, as `--after` does.
+
 ## What is left
 
 Without `--wait` the command asks no watcher for each row's verdict, so a balance that something else spends meanwhile shows only at the payout. Withdrawals only are paid, and none is sold.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"os"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/ui/wallet"
@@ -10,6 +11,11 @@ import (
 type feedCmd struct {
 	Account *chain.Key `arg:"" optional:"" help:"Whose, if not your own."`
 	After   string     `placeholder:"CURSOR" env:"-" help:"List only those after the one with this cursor, or after the block with this height."`
+
+	// Follow and CSV change only how long the list goes on, and its form. They are off because the usual reader is a person who wants
+	// one look. Turn them on to credit deposits, or for a spreadsheet. See journal/payouts.md.
+	Follow bool `env:"-" help:"Go on listing events as they come, until interrupted."`
+	CSV    bool `env:"-" name:"csv" help:"Print CSV, with money in dollars."`
 	walletFlags
 }
 
@@ -18,5 +24,8 @@ func (c *feedCmd) Run(ctx context.Context, w *wallet.Wallet) error {
 	if err != nil {
 		return err
 	}
-	return w.Feed(ctx, key, c.After)
+	if c.CSV {
+		w.Notes = os.Stderr
+	}
+	return w.Feed(ctx, key, c.After, wallet.FeedStyle{CSV: c.CSV, Follow: c.Follow})
 }

@@ -9,7 +9,7 @@ import (
 )
 
 type withdrawCmd struct {
-	Amount uint64     `arg:"" type:"amount" help:"In dollars, such as 25.00."`
+	Amount uint64     `arg:"" type:"amount_or_all" help:"In dollars, such as 25.00, or all."`
 	To     *chain.Key `placeholder:"ADDRESS" env:"-" help:"Whom to pay on the ledger, if not yourself."`
 
 	// Wait follows the withdrawal to its end, and makes it no quicker. It is off by default because a payout comes at least 302 blocks
@@ -31,6 +31,13 @@ func (c *withdrawCmd) Run(ctx context.Context, w *wallet.Wallet) error {
 	to, err := c.orOwn(c.To)
 	if err != nil {
 		return err
+	}
+	if c.Amount == 0 {
+		if c.Amount, err = w.WholeBalance(ctx); err != nil {
+			return err
+		} else if c.Amount == 0 {
+			return w.NothingToWithdraw(ctx, c.Wait)
+		}
 	}
 	move := chain.Withdraw{To: to, Amount: c.Amount}
 	if !c.Fast {

@@ -16,10 +16,20 @@ export {
 export { formatDollars, parseDollars } from './dollars.js';
 export { GatewayError, OtherChain, Pruned, type CallOptions } from './failover.js';
 export { Unsold, type Terms } from './fast.js';
+export { followFeed, type FollowOptions } from './follow.js';
 export { Key, type Signer } from './key.js';
 export { hashReference, Order, type Move, type OrderFields, type Signed } from './move.js';
 export { checkPayout, MAX_BATCH, payout, type PayoutOptions, type PayoutResult, type PayoutRow } from './payout.js';
 export { verifyQuote } from './quote.js';
+export {
+  BadReceipt,
+  formatReceipt,
+  gatherReceipt,
+  parseReceipt,
+  verifyReceipt,
+  type ReceiptSources,
+  type ReceiptSubject,
+} from './receipt.js';
 
 export * from './gen/ledger_pb.js';
 export * from './gen/provider_pb.js';

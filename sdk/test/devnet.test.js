@@ -4,7 +4,7 @@ import assert from 'node:assert/strict';
 import { execFileSync, spawn } from 'node:child_process';
 import { createPrivateKey, sign } from 'node:crypto';
 import { once } from 'node:events';
-import { mkdtempSync, readdirSync, readFileSync, rmSync } from 'node:fs';
+import { mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from 'node:fs';
 import { request as httpRequest } from 'node:http';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
@@ -19,7 +19,10 @@ import {
   checkPayout,
   Client,
   EventKind,
+  followFeed,
   formatAddress,
+  formatReceipt,
+  gatherReceipt,
   Key,
   Order,
   parseAddress,
@@ -140,21 +143,35 @@ describe('a devnet', { timeout: 300_000 }, () => {
   after(stop);
 
   describe('that is well', { concurrency: true }, () => {
-    test('pays each row of a payout once, from two machines, and refuses only a changed one', async () => {
-      const key = await newUser(100_00n);
-      await client.send(treasury, pay(key, 100_00n));
-      const rows = Array.from({ length: 70 }, (_, i) => ({ reference: `row-${i}`, to: key.address, amount: 1_00n }));
-      const [ours, theirs] = await Promise.all([client, new Client(options)].map((c) => payout(c, key, rows)));
-      assert.deepEqual(ours, theirs);
-      assert.equal(new Set(ours.map((r) => r.saved.id)).size, 70);
-      assert.equal((await client.ledger.withdrawals({ key: key.address })).withdrawals.length, 70);
+    test('gives receipts that the command accepts', async () => {
+      const { chain } = await client.ledger.status({});
+      const verified = async (subject) => {
+        const file = join(dir, 'receipt.json');
+        writeFileSync(file, formatReceipt(await gatherReceipt({ ...options, chain }, subject)));
+        return JSON.parse(execFileSync(join(dir, 'kestrel'), ['verify', file, '--chain', chain, '--json']));
+      };
+      const key = Key.generate();
+      const order = await client.prepare(treasury.address, pay(key, 9n));
+      await assert.rejects(verified({ signed: await order.sign(treasury, 0n) }), /nothing to sign/);
+      const { fact, paid_dollars } = await verified(await client.send(treasury, pay(key, 2_50n)));
+      assert.deepEqual([fact, paid_dollars], ['paid', '2.50']);
+      assert.equal((await verified({ account: key.address })).dollars, '0.00');
+      await passHeight(order.expiry);
+      assert.equal((await verified({ signed: await order.sign(treasury, 0n) })).fact, 'expired');
+    });
 
-      const next = [rows[0], { ...rows[1], amount: 1_01n }, { reference: 'new', to: Key.generate().address, amount: 1n }];
-      for (const results of [await checkPayout(client, key.address, next), await payout(client, key, next)]) {
-        const told = results.map((r) => r.refusal ?? r.saved.id);
-        assert.deepEqual(told, [ours[0].saved.id, 'reference_taken', 'unknown_account']);
+    test('follows a feed as its events come, through a failure', async () => {
+      const key = await newUser(5_00n);
+      let [failed, told] = [false, 0];
+      const source = { feed: (...call) => (failed ? client.feed(...call) : ((failed = true), Promise.reject(new Error('down')))) };
+      const received = [];
+      for await (const { events } of followFeed(source, { key: key.address }, { onError: () => told++ })) {
+        received.push(...events.map((e) => e.received));
+        if (received.length === 3) break;
+        if (received.length === 2 && events.length > 0) await client.send(treasury, pay(key, 7n));
       }
-      await assert.rejects(payout(client, key, [rows[0], rows[0]]), /rows\[1\]/);
+      assert.deepEqual([received, told > 0], [[1_00n, 5_00n, 7n], true]);
+      await assert.rejects(followFeed(client, { key: key.address, cursor: 'x' }).next(), /cursor/);
     });
 
     test('pays a fast withdrawal in the block that saves it, and once', async () => {
@@ -475,6 +492,24 @@ describe('a devnet', { timeout: 300_000 }, () => {
       const child = spawn(process.execPath, ['--input-type=module', '-e', code], { cwd: root, stdio: ['ignore', 'pipe', 'inherit'] });
       assert.match((await child.stdout.toArray()).join(''), /^\$(24\.90|25\.00) has arrived/);
     });
+  });
+
+  // It fills blocks, which would change the tips of the tests above.
+  test('pays each row of a payout once, from two machines, and refuses only a changed one', async () => {
+    const key = await newUser(100_00n);
+    await client.send(treasury, pay(key, 100_00n));
+    const rows = Array.from({ length: 70 }, (_, i) => ({ reference: `row-${i}`, to: key.address, amount: 1_00n }));
+    const [ours, theirs] = await Promise.all([client, new Client(options)].map((c) => payout(c, key, rows)));
+    assert.deepEqual(ours, theirs);
+    assert.equal(new Set(ours.map((r) => r.saved.id)).size, 70);
+    assert.equal((await client.ledger.withdrawals({ key: key.address })).withdrawals.length, 70);
+
+    const next = [rows[0], { ...rows[1], amount: 1_01n }, { reference: 'new', to: Key.generate().address, amount: 1n }];
+    for (const results of [await checkPayout(client, key.address, next), await payout(client, key, next)]) {
+      const told = results.map((r) => r.refusal ?? r.saved.id);
+      assert.deepEqual(told, [ours[0].saved.id, 'reference_taken', 'unknown_account']);
+    }
+    await assert.rejects(payout(client, key, [rows[0], rows[0]]), /rows\[1\]/);
   });
 
   test('raises its tip for an order that waits, and pays for one bid', async () => {

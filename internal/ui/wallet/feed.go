@@ -3,59 +3,133 @@ package wallet
 import (
 	"context"
 	"fmt"
+	"strconv"
 	"strings"
+	"time"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
+	"github.com/kestrel-bridge/kestrel/internal/ui/sheet"
+	"github.com/kestrel-bridge/kestrel/receipt"
 )
+
+// FeedStyle says how Feed lists events.
+type FeedStyle struct {
+	CSV    bool // It writes a header, and then a row for each event.
+	Follow bool // It goes on until its context ends, and waits through any failure that can pass.
+}
+
+// followPause is how long a feed that has reached the newest block waits before it asks again.
+const followPause = 500 * time.Millisecond
 
 // Feed reports all that has touched an account after a cursor, oldest first.
 // The watchers may be strangers, so the events are the ledger's, and a verdict is one that they all give.
 // If any are named, it stops at an event that they do not judge, lest a script pass over a deposit.
-func (w *Wallet) Feed(ctx context.Context, key chain.Key, cursor string) error {
-	listed := 0
-	for more := true; more; {
-		request := &api.FeedRequest{Key: key.String(), Cursor: cursor}
-		answer, err := askOf(ctx, w, w.Ledger.Feed, request)
-		if err != nil {
+func (w *Wallet) Feed(ctx context.Context, key chain.Key, cursor string, style FeedStyle) error {
+	if style.CSV {
+		if err := sheet.Write(w.Out, eventColumns...); err != nil {
 			return err
 		}
-		if answer.CustomGuest && len(w.Watchers) > 0 {
-			if err := w.addChanges(ctx, request, answer); err != nil {
-				return fmt.Errorf("what Kestrel did to the account is not known: %w; to list only what the ledger knows, use --watchers=", err)
-			}
-		}
-		if cursor == "" && answer.Floor > 1 {
-			w.note("The blocks before %d have been pruned.", answer.Floor)
-		}
-		for _, e := range answer.Events {
-			if e.Unjudged() && len(w.Watchers) > 0 {
-				v := w.askVerdict(ctx, e.Move.Message)
-				if v.unknown != nil {
-					return fmt.Errorf("the verdict on the %s at %s is not known: %w; to go past it, use --after %[2]s, or --watchers=", e.Move.Kind, e.Cursor, v.unknown)
-				}
-				e.Judge(key, v.answer)
-			}
-			if err := w.report(e, eventLine(e, key)); err != nil {
-				return err
-			}
-		}
-		cursor, more, listed = answer.Cursor, answer.More, listed+len(answer.Events)
 	}
-	if listed == 0 {
-		w.note("There is nothing to list, up to block %s.", cursor)
+	listed, answered, failing := 0, false, false
+	var unwritten error
+	emit := func(e *api.Event) error {
+		if listed++; style.CSV {
+			unwritten = sheet.Write(w.Out, eventRow(e)...)
+		} else {
+			unwritten = w.report(e, eventLine(e, key))
+		}
+		return unwritten
 	}
-	return nil
+	for {
+		more, err := w.feedPage(ctx, key, &cursor, emit)
+		answered = answered || err == nil || listed > 0
+		switch {
+		case style.Follow && ctx.Err() != nil:
+			return nil
+		case err != nil && (!style.Follow || !answered || unwritten != nil || client.EndsFeed(err)):
+			return err
+		case err != nil && !failing:
+			w.note("Waiting, since %v", err)
+		case !more && !style.Follow:
+			if listed == 0 {
+				w.note("There is nothing to list, up to block %s.", cursor)
+			}
+			return nil
+		}
+		if failing = err != nil; !more {
+			wait.For(ctx, followPause)
+		}
+	}
+}
+
+// feedPage moves the cursor past all that it has emitted, even if it then fails.
+func (w *Wallet) feedPage(ctx context.Context, key chain.Key, cursor *string, emit func(*api.Event) error) (more bool, _ error) {
+	request := &api.FeedRequest{Key: key.String(), Cursor: *cursor}
+	answer, err := askOf(ctx, w, w.Ledger.Feed, request)
+	if err != nil {
+		return false, err
+	}
+	if answer.CustomGuest && len(w.Watchers) > 0 {
+		if err := w.addChanges(ctx, request, answer); err != nil {
+			return false, fmt.Errorf("what Kestrel did to the account is not known: %w; to list only what the ledger knows, use --watchers=", err)
+		}
+	}
+	if *cursor == "" && answer.Floor > 1 {
+		w.note("The blocks before %d have been pruned.", answer.Floor)
+	}
+	for _, e := range answer.Events {
+		if e.Unjudged() && len(w.Watchers) > 0 {
+			v := w.askVerdict(ctx, e.Move.Message)
+			if v.unknown != nil {
+				return false, fmt.Errorf("the verdict on the %s at %s is not known: %w; to go past it, use --after %[2]s, or --watchers=", e.Move.Kind, e.Cursor, v.unknown)
+			}
+			e.Judge(key, v.answer)
+		}
+		if err := emit(e); err != nil {
+			return false, err
+		}
+		*cursor = e.Cursor
+	}
+	*cursor = answer.Cursor
+	return answer.More, nil
+}
+
+var eventColumns = []string{
+	"height", "time", "kind", "id", "sender", "to", "amount", "received", "sent", "ledger_in", "ledger_out", "verdict", "reference", "cursor",
+}
+
+// eventRow has money in dollars.
+func eventRow(e *api.Event) []string {
+	verdict, m := "", e.Move
+	switch {
+	case e.Unjudged():
+		verdict = "unknown"
+	case e.Verdict.GetAccepted():
+		verdict = "accepted"
+	case e.Verdict != nil:
+		verdict = "rejected: " + e.Verdict.Rejection
+	}
+	row := []string{strconv.FormatUint(e.At.GetHeight(), 10), e.At.GetTime().AsTime().Format(time.RFC3339), kindOf(e), m.GetId(), m.GetSender(), m.GetTo()}
+	for _, cents := range []uint64{m.GetAmount(), e.Received, e.Sent, e.LedgerIn, e.LedgerOut} {
+		row = append(row, receipt.Dollars(cents))
+	}
+	return append(row, verdict, m.GetReference(), e.Cursor)
+}
+
+func kindOf(e *api.Event) string {
+	if e.Kind == api.EventKind_EVENT_KIND_OTHER {
+		return e.Move.GetKind()
+	}
+	return e.Kind.Word()
 }
 
 // eventLine signs only money that is known to have moved, so an overdraft never reads as a credit.
 // It ends with the change in the ledger balance and the hash of the move's reference, if it has those.
 func eventLine(e *api.Event, account chain.Key) string {
-	kind := e.Kind.Word()
-	if e.Kind == api.EventKind_EVENT_KIND_OTHER {
-		kind = e.Move.GetKind()
-	}
 	var words []string
 	if e.Received > 0 {
 		words = append(words, "+"+phrase.Dollars(e.Received))
@@ -86,5 +160,5 @@ func eventLine(e *api.Event, account chain.Key) string {
 	if reference := e.Move.GetReference(); reference != "" {
 		words = append(words, "reference "+reference)
 	}
-	return fmt.Sprintf("%-12s %s  %-64s  %-10s %s\n", e.Cursor, clock(e.At.GetTime().AsTime()), e.Move.GetId(), kind, strings.Join(words, " "))
+	return fmt.Sprintf("%-12s %s  %-64s  %-10s %s\n", e.Cursor, clock(e.At.GetTime().AsTime()), e.Move.GetId(), kindOf(e), strings.Join(words, " "))
 }

@@ -1,0 +1,60 @@
+package main
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+)
+
+func TestAFeedIsFollowedAndExported(t *testing.T) {
+	term := startChain(t)
+	shop, pay := term.shop()
+	term.run(pay)
+	term.run(`kestrel feed `+shop+` --csv --follow >followed.csv & until grep -q payment followed.csv; do sleep 0.05; done
+		kestrel deposit 2.50 --to `+shop+`; until grep -q deposit followed.csv; do sleep 0.05; done; kill $!; wait $!
+		kestrel feed `+shop+` --csv | tee all.csv; cmp all.csv followed.csv; test $(wc -l <all.csv) = 3`,
+		"height,time,kind,id,sender,to,amount,received,sent,", shop+",10.00,10.00,0.00,10.00,0.00,,", shop+",2.50,2.50,0.00,0.00,0.00,accepted,")
+	term.fail("kestrel feed --follow --after x", "cursor")
+
+	var received []uint64
+	watcher, key := client.DialWatcher(term.chain.Watchers[0].API), chain.KeyOf(term.secret("shop.key"))
+	for page, err := range client.FollowFeed(term.ctx, watcher, key, "") {
+		if client.EndsFeed(err) || term.ctx.Err() != nil {
+			t.Fatal(err)
+		}
+		for _, e := range page.GetEvents() {
+			if received = append(received, e.Received); len(received) == 2 {
+				term.run("kestrel transfer " + shop + " 0.07")
+			}
+		}
+		if len(received) >= 3 {
+			break
+		}
+	}
+	if !slices.Equal(received, []uint64{10_00, 2_50, 7}) {
+		t.Errorf("the stream gave %v", received)
+	}
+}
+
+func TestWithdrawAllIsSafeToRetryAndCanBeMeantAgain(t *testing.T) {
+	term := startChain(t)
+	shop, pay := term.shop()
+	term.run(pay)
+	fill, all := "kestrel deposit 30 --anew --to "+shop+"; ", "KESTREL_KEY=shop.key; "+inNewBox+"kestrel withdraw all"
+	count := func(want string) {
+		t.Helper()
+		term.run(`test $(kestrel feed --csv ` + shop + ` | grep -c ',withdrawal,') = ` + want)
+	}
+	term.run(fill + "for i in 1 2 3; do (" + all + " || test $? = 3) & pids=\"${pids:-} $!\"; done; for pid in $pids; do wait $pid; done")
+	term.run(all+" --wait", "holds nothing", "recipient's account")
+	count("1")
+	term.run(fill+all, "$30.00")
+	count("2")
+	term.run(fill)
+	first := anID.FindString(term.run(all + " --reference sweep"))
+	term.run(fill+fill+all+" --reference sweep", first)
+	count("3")
+	term.fail(all+" --watchers=", "watcher")
+}

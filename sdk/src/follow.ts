@@ -1,0 +1,42 @@
+// An account's feed as a stream. client/feed.go is the original.
+
+import { Code, ConnectError } from '@connectrpc/connect';
+
+import type { Client } from './client.js';
+import { GatewayError, OtherChain, pause, Pruned, type CallOptions } from './failover.js';
+import type { FeedResponse } from './gen/ledger_pb.js';
+
+const PAUSE_MS = 500;
+
+export interface FollowOptions extends CallOptions {
+  /** Is told of each failure after which the feed is asked for again, as when a watcher is down or behind. */
+  onError?: (error: unknown) => void;
+}
+
+const endsFeed = (error: unknown) =>
+  [Pruned, OtherChain, GatewayError].some((kind) => error instanceof kind) ||
+  [Code.InvalidArgument, Code.FailedPrecondition, Code.DataLoss, Code.OutOfRange].includes(ConnectError.from(error).code);
+
+/**
+ * Yields the pages of `client.feed` after a cursor, and then each new one. Store a page's `cursor` together with what its events
+ * have done. A page may have no events. It throws only if the signal ends it, or if asking again would meet the same error.
+ */
+export async function* followFeed(
+  client: Pick<Client, 'feed'>,
+  { key, cursor = '' }: { key: string; cursor?: string },
+  { signal, onError }: FollowOptions = {},
+): AsyncGenerator<FeedResponse, never> {
+  if (typeof key !== 'string' || typeof cursor !== 'string') throw new TypeError('the key and the cursor must be strings');
+  for (;;) {
+    const page: FeedResponse | void = await client.feed({ key, cursor }, { signal }).catch((error) => {
+      if (signal?.aborted || endsFeed(error)) throw error;
+      onError?.(error);
+    });
+    if (page && page.cursor !== cursor) {
+      cursor = page.cursor;
+      yield page;
+      if (page.more) continue;
+    }
+    await pause(PAUSE_MS, signal);
+  }
+}
