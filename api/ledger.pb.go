@@ -35,7 +35,7 @@ const (
 	// Its epoch is decided, and its page is still to be paid.
 	Stage_STAGE_CONFIRMED Stage = 4
 	Stage_STAGE_PAID      Stage = 5
-	// The recipient did not get the amount, and never will. No money moved, unless it was "mispaid".
+	// The recipient did not get the amount, and never will. The escrow paid nothing for it, unless it was "mispaid".
 	Stage_STAGE_REJECTED Stage = 6
 )
 
@@ -4022,7 +4022,7 @@ type VerdictResponse struct {
 	Why string `protobuf:"bytes,4,opt,name=why,proto3" json:"why,omitempty"`
 	// It is a deposit that was not accepted, and goes back to its sender when its epoch is paid.
 	Refunded bool `protobuf:"varint,5,opt,name=refunded,proto3" json:"refunded,omitempty"`
-	// It is a deposit that was not accepted, and this chain's program does not provide for refunds.
+	// It was not accepted, and yet moved money that is not given back. Only a custom program can cause that.
 	Lost          bool `protobuf:"varint,6,opt,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

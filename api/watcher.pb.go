@@ -80,7 +80,7 @@ type WatcherStatus struct {
 	// true history is known, every claim counts as a lie.
 	TicksLeft uint64 `protobuf:"varint,10,opt,name=ticks_left,json=ticksLeft,proto3" json:"ticks_left,omitempty"`
 	// A sentence for users, while it is not safe to deposit: the ledger has confirmed a false claim, Kestrel
-	// owes more than the escrow holds, its program has stopped early, or that has mishandled a deposit.
+	// owes more than the escrow holds, its program has stopped early, or that has mishandled money.
 	Alarm string `protobuf:"bytes,11,opt,name=alarm,proto3" json:"alarm,omitempty"`
 	// The moves that were due under a validator's claim when its last turn began.
 	MovesDue uint32 `protobuf:"varint,12,opt,name=moves_due,json=movesDue,proto3" json:"moves_due,omitempty"`

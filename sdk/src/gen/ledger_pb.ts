@@ -2115,7 +2115,7 @@ export type VerdictResponse = Message<"kestrel.v1.VerdictResponse"> & {
   refunded: boolean;
 
   /**
-   * It is a deposit that was not accepted, and this chain's program does not provide for refunds.
+   * It was not accepted, and yet moved money that is not given back. Only a custom program can cause that.
    *
    * @generated from field: bool lost = 6;
    */
@@ -2464,7 +2464,7 @@ export enum Stage {
   PAID = 5,
 
   /**
-   * The recipient did not get the amount, and never will. No money moved, unless it was "mispaid".
+   * The recipient did not get the amount, and never will. The escrow paid nothing for it, unless it was "mispaid".
    *
    * @generated from enum value: STAGE_REJECTED = 6;
    */

@@ -101,7 +101,7 @@ export type WatcherStatus = Message<"kestrel.v1.WatcherStatus"> & {
 
   /**
    * A sentence for users, while it is not safe to deposit: the ledger has confirmed a false claim, Kestrel
-   * owes more than the escrow holds, its program has stopped early, or that has mishandled a deposit.
+   * owes more than the escrow holds, its program has stopped early, or that has mishandled money.
    *
    * @generated from field: string alarm = 11;
    */
