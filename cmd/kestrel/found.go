@@ -42,8 +42,8 @@ func (c *foundCmd) Run(ctx context.Context) error {
 		case c.record().Founded(logs.Chain) && !c.Again:
 			return fmt.Errorf("the chain has begun before, as %s records, and every log is now empty; mount the disks, or restore a backup. "+
 				"To start a second history, in which old orders can be paid twice, add --again", c.record())
-		case len(logs.Issued) == 0 && !c.Again:
-			return fmt.Errorf("%s records no certificate, so it cannot show that the chain has never begun; name the authority's record with --issued. "+
+		case !c.record().FromTheStart(len(logs.Replicas)) && !c.Again:
+			return fmt.Errorf("%s records no certificate of generation 1 for some replica, so it cannot show that the chain has never begun; name the authority's record with --issued. "+
 				"If there is none, and you are sure that the chain has never run, add --again", c.record())
 		default:
 			if err := consent(place.ActionFound); err != nil {

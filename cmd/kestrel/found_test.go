@@ -100,6 +100,17 @@ func TestLoopbackDoesNotExcuseARealChainFromNamingABeacon(t *testing.T) { // bug
 	term.run(awaitReadyz("ready"))
 }
 
+// The record was lost, and replacing a replica's key has begun another.
+func TestARecordThatWasBegunAfterTheFoundingDoesNotFoundAChainAgain(t *testing.T) { // bug 821
+	term, restart := unstarted(t, "--no-trial --without uplink")
+	restart("true")
+	term.run("$kestrel found", "is founded")
+	term.run(awaitReadyz("ready"))
+	restart(`rm -r cluster/replica?/data cluster/authority.key.issued cluster/replica3/credentials/replica.key
+		$kestrel certify $($kestrel key new cluster/replica3/credentials/replica.key) --replica 3 --of 3 --generation 2 >cluster/replica3/credentials/certificate.json`)
+	term.fail("$kestrel found", "cannot show that the chain has never begun", "--again")
+}
+
 func TestATrialStartsByItselfButNotASecondTime(t *testing.T) {
 	term, restart := unstarted(t, "--set block_time=100ms")
 	restart("true")

@@ -61,7 +61,21 @@ func (dir Issued) Add(c place.Certificate, authority chain.Key) error {
 	case len(roster) > 0 && roster[0].Replicas != c.Replicas:
 		return fmt.Errorf("the certificates in %s are for a chain of %d replicas; give that number as --of", dir, roster[0].Replicas)
 	}
-	return dir.create(fmt.Sprintf("replica-%d-generation-%d.json", c.Place, c.Generation), replica.CertificateText(c, authority))
+	return dir.create(certificateFile(int(c.Place), c.Generation), replica.CertificateText(c, authority))
+}
+
+func certificateFile(place int, generation uint32) string {
+	return fmt.Sprintf("replica-%d-generation-%d.json", place, generation)
+}
+
+// FromTheStart reports whether the record has each replica's first certificate. One that was begun later cannot know of the founding.
+func (dir Issued) FromTheStart(replicas int) bool {
+	for place := 1; place <= replicas; place++ {
+		if _, err := os.Stat(filepath.Join(string(dir), certificateFile(place, 1))); err != nil {
+			return false
+		}
+	}
+	return true
 }
 
 func foundedFile(id chain.ID) string { return "founded-" + id.String() }

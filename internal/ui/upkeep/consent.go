@@ -29,8 +29,8 @@ type Logs struct {
 	Chain chain.ID
 	// Replicas has their answers, in the order of their numbers.
 	Replicas []*api.InspectResponse
-	// Issued has the certificates in the authority's record, and Roster the newest that it or they know.
-	Issued, Roster place.Roster
+	// Roster has the newest certificates that they or the authority know.
+	Roster place.Roster
 }
 
 // Lost lists the replicas that have no log.
@@ -84,7 +84,7 @@ func InspectLogs(ctx context.Context, ledger *client.Client, authority chain.Key
 
 func logsOf(answers []*api.InspectResponse, authority chain.Key, issued place.Roster) (Logs, error) {
 	slices.SortFunc(answers, func(a, b *api.InspectResponse) int { return cmp.Compare(a.Replica, b.Replica) })
-	logs := Logs{Replicas: answers, Issued: issued, Roster: issued}
+	logs := Logs{Replicas: answers, Roster: issued}
 	var held []place.Certificate
 	for i, a := range answers {
 		switch {
