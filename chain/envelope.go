@@ -38,6 +38,8 @@ type Envelope struct {
 	Reference ReferenceHash // names a user move, unless it is zero
 	Moves     []Move
 	Signature [ed25519.SignatureSize]byte
+
+	Conditions Conditions // Only a move with a reference has any.
 }
 
 // Sign returns the envelope with its sender and signature filled in.
@@ -60,7 +62,7 @@ func (e Envelope) body() []byte {
 	w.U64(e.Expiry)
 	w.U64(e.Salt)
 	w.U64(e.Tip)
-	wire.WriteList(&w, e.Entries(), Entry.writeWithOptions)
+	wire.WriteList(&w, e.Entries(), func(entry Entry, w *wire.Writer) { entry.writeWithOptions(w, e.Conditions) })
 	return w
 }
 
@@ -82,14 +84,14 @@ func DecodeEnvelope(data []byte) (Envelope, Reason) {
 	}
 	for range n {
 		var read Entry
-		read.readWithOptions(r)
+		read.readWithOptions(r, optionReference|conditionOptions)
 		switch m := read.Move; {
 		case m == nil, m.Kind().Leaders(), n > 1 && !m.Kind().Game():
 			return Envelope{}, Malformed
 		case !Fits(m):
 			return Envelope{}, Oversized
 		}
-		e.Moves, e.Reference = append(e.Moves, read.Move), read.Reference
+		e.Moves, e.Reference, e.Conditions = append(e.Moves, read.Move), read.Reference, read.Conditions
 	}
 	r.Raw(e.Signature[:])
 	if n == 0 || r.Done() != nil {
@@ -124,7 +126,7 @@ func Open(data []byte, chain ID) (Envelope, Reason) {
 func (e Envelope) Entries() []Entry {
 	entries := make([]Entry, len(e.Moves))
 	for i, m := range e.Moves {
-		entries[i] = Entry{Sender: e.Sender, Expiry: e.Expiry, Salt: e.Salt, Tip: e.Tip, Reference: e.Reference, Move: m}
+		entries[i] = Entry{Sender: e.Sender, Expiry: e.Expiry, Salt: e.Salt, Tip: e.Tip, Reference: e.Reference, Move: m, Conditions: e.Conditions}
 	}
 	return entries
 }
@@ -137,6 +139,8 @@ type Entry struct {
 	Tip       uint64
 	Reference ReferenceHash `json:",omitzero"`
 	Move      Move
+
+	Conditions Conditions `json:"-"` // An entry that is read from a block has none.
 }
 
 // ID names the entry by its sender, its expiry, its salt, what it asks for and its reference. It
@@ -151,7 +155,7 @@ func (e Entry) ID(chain ID) MoveID {
 	w.U64(e.Expiry)
 	w.U64(e.Salt)
 	e.writeRequest(&w)
-	e.writeOptions(&w)
+	e.writeOptions(&w, Conditions{})
 	return sha256.Sum256(w)
 }
 
@@ -175,7 +179,7 @@ func (e Entry) write(w *wire.Writer) {
 	w.U64(e.Expiry)
 	w.U64(e.Salt)
 	w.U64(e.Tip)
-	e.writeWithOptions(w)
+	e.writeWithOptions(w, Conditions{})
 }
 
 // Size is how many bytes of a block the entry takes.
@@ -189,6 +193,6 @@ func (e Entry) Size() int {
 
 func readEntry(r *wire.Reader) Entry {
 	e := Entry{Sender: r.B32(), Expiry: r.U64(), Salt: r.U64(), Tip: r.U64()}
-	e.readWithOptions(r)
+	e.readWithOptions(r, optionReference)
 	return e
 }

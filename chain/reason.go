@@ -43,6 +43,9 @@ const (
 	Uncovered
 	AccountTooDear
 	ReferenceTaken
+	ReferenceForgotten
+	UnknownBlock
+	NotFree
 )
 
 type reasonText struct{ name, meaning string }
@@ -79,6 +82,10 @@ var reasons = []reasonText{
 	Uncovered:      {"uncovered", "the sender may have spent the balance in Kestrel that the quote counts on"},
 	AccountTooDear: {"account_too_dear", "opening the recipient's account costs more than the payment allows; send it again with a higher limit"},
 	ReferenceTaken: {"reference_taken", "the sender has used that reference for another move"},
+
+	ReferenceForgotten: {"reference_forgotten", "the ledger's memory does not reach another try of this payment, which may have been made"},
+	UnknownBlock:       {"unknown_block", "the move was signed after a block that this chain does not have, as before a restore"},
+	NotFree:            {"not_free", "the move was signed as free, and would cost a fee"},
 }
 
 func (r Reason) text() reasonText {

@@ -62,25 +62,26 @@ const (
 	referenceSize = 1 + len(ReferenceHash{})
 )
 
-// writeWithOptions writes the entry's move as envelopes and blocks hold it.
-func (e Entry) writeWithOptions(w *wire.Writer) {
+// writeWithOptions writes the entry's move as an envelope holds it, or with no conditions as a block does.
+func (e Entry) writeWithOptions(w *wire.Writer, c Conditions) {
 	kindAt := len(*w)
 	writeMove(e.Move, w)
 	if !e.Reference.IsZero() {
 		(*w)[kindAt] |= hasOptions
 	}
-	e.writeOptions(w)
+	e.writeOptions(w, c)
 }
 
-func (e Entry) writeOptions(w *wire.Writer) {
+func (e Entry) writeOptions(w *wire.Writer, c Conditions) {
 	if !e.Reference.IsZero() {
-		w.U8(optionReference)
+		w.U8(optionReference | c.options())
 		w.Raw(e.Reference[:])
+		c.write(w)
 	}
 }
 
 // readWithOptions reads what writeWithOptions wrote. If r has failed afterwards, the move may be nil.
-func (e *Entry) readWithOptions(r *wire.Reader) {
+func (e *Entry) readWithOptions(r *wire.Reader, known uint8) {
 	first := r.U8()
 	kind := Kind(first &^ hasOptions)
 	e.Move = readFields(r, kind)
@@ -88,11 +89,12 @@ func (e *Entry) readWithOptions(r *wire.Reader) {
 		return
 	}
 	options := r.U8()
-	if options&^optionReference != 0 {
+	if options&^known != 0 {
 		r.FailUnknown("a move's options", options)
 	}
 	r.Raw(e.Reference[:])
-	if options == 0 || e.Reference.IsZero() || kind.Game() {
+	e.Conditions = readConditions(r, options)
+	if options != optionReference|e.Conditions.options() || e.Reference.IsZero() || kind.Game() {
 		r.Fail()
 	}
 }

@@ -128,3 +128,29 @@ func BenchmarkOpen(b *testing.B) {
 		})
 	}
 }
+
+func TestConditionsAreSignedButAreInNoIdAndNoBlock(t *testing.T) {
+	plain := named(moves[1])
+	e := plain
+	e.Conditions = chain.Conditions{RetrySpan: 5, SeenHeight: 6, SeenHash: chain.Hash{7}, Free: true}
+	e = e.Sign(secret)
+	options := littleEndian(uint8(15), row17, uint64(5), uint64(6), chain.Hash{7})
+	if opened, reason := chain.Open(e.Encode(), here); reason != chain.OK || !reflect.DeepEqual(opened, e) || !bytes.HasSuffix(e.Encode(), append(options, e.Signature[:]...)) {
+		t.Errorf("it is %x, and is read as %+v, %v", e.Encode(), opened, reason)
+	}
+	if e.Entries()[0].ID(here) != plain.Entries()[0].ID(here) || !bytes.Equal((&chain.Block{Entries: e.Entries()}).Encode(), (&chain.Block{Entries: plain.Entries()}).Encode()) {
+		t.Error("they change its id or its block")
+	}
+	for want, others := range map[chain.Reason][][]byte{
+		chain.BadSignature: {littleEndian(uint8(1), row17), littleEndian(uint8(7), row17, uint64(5), uint64(6), chain.Hash{7})},
+		chain.Malformed: {
+			littleEndian(uint8(3), row17, uint64(0)), littleEndian(uint8(5), row17, uint64(6), chain.Hash{}), littleEndian(uint8(8), row17), littleEndian(uint8(17), row17),
+		},
+	} {
+		for _, other := range others {
+			if _, reason := chain.Open(bytes.Replace(e.Encode(), options, other, 1), here); reason != want {
+				t.Errorf("the options %x give %v, want %v", other, reason, want)
+			}
+		}
+	}
+}

@@ -124,6 +124,9 @@ func (c *Client) openAuction(ctx context.Context, o Order) (*auction, error) {
 	if err != nil {
 		return nil, err
 	}
+	if o, err = o.Seeing(status); err != nil {
+		return nil, err
+	}
 	if !o.NoAccountFee {
 		o.Move = LimitAccountFee(o.Move, status.AccountPrice)
 	}
@@ -134,7 +137,7 @@ func (c *Client) openAuction(ctx context.Context, o Order) (*auction, error) {
 
 // currentTip is what to bid now. The rate is that for each unit of the move.
 func (a *auction) currentTip(ctx context.Context) (tip, rate uint64, err error) {
-	if a.order.Move.Kind().Game() {
+	if a.order.Move.Kind().Game() || a.order.Conditions.Free {
 		return 0, 0, nil
 	}
 	account, err := a.client.Account(ctx, a.order.Sender)

@@ -22,6 +22,8 @@ type PayoutRow struct {
 	Reference string
 	To        chain.Key
 	Amount    uint64
+	// Since is the height at which the row was first tried, or 0 if that is not known. It is refused as chain.ReferenceForgotten if the ledger's memory is shorter.
+	Since uint64
 }
 
 // PayoutResult is what has become of a row. It is zero if the row is not known to be saved or refused.
@@ -179,7 +181,7 @@ func (p *payout) send(ctx context.Context, rows []PayoutRow, results []PayoutRes
 		for at, i := range open {
 			switch receipts[at].Reason {
 			case chain.Expired:
-				orders[i] = Order{}
+				orders[i].Move = nil // Its next try needs the rest.
 				fallthrough
 			case chain.Busy:
 				again = append(again, i)
@@ -198,14 +200,27 @@ func (p *payout) send(ctx context.Context, rows []PayoutRow, results []PayoutRes
 // sign makes the orders that are missing, and signs those at the open places with the present tip.
 func (p *payout) sign(ctx context.Context, rows []PayoutRow, orders []Order, open []int) (envelopes []chain.Envelope, err error) {
 	tip := p.tip(ctx)
+	status, err := p.client.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	a := p.auction
 	envelopes = make([]chain.Envelope, len(open))
 	for at, i := range open {
 		if o := &orders[i]; o.Move == nil {
+			expired := *o
 			*o = rows[i].order(a.order.Sender)
-			o.Chain, o.Salt, o.Expiry = a.order.Chain, rand.Uint64(), p.client.Height()+1+a.constants.MoveLifetime/2
+			o.Chain, o.Salt, o.Expiry = a.order.Chain, rand.Uint64(), status.Height+1+a.constants.MoveLifetime/2
+			for _, earlier := range []Order{expired, {Expiry: rows[i].Since}} {
+				if earlier.Expiry != 0 {
+					*o = o.Retrying(earlier)
+				}
+			}
+		}
+		if orders[i], err = orders[i].Seeing(status); err != nil {
+			return nil, err
 		}
 		if envelopes[at], err = orders[i].Sign(p.signer, tip); err != nil {
 			return nil, err

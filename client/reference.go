@@ -15,18 +15,23 @@ var errNoReference = errors.New("the reference is empty; give the payment a name
 // SendOnce makes the payment that has a name, unless the ledger has it already. Any number of machines may call it, at once or
 // in turn, with nothing stored. All get the id and the height of one move, for as long as Status's ReferenceBlocks says.
 //
-// The error is chain.ReferenceTaken if the sender has used the name for another move. After any other error, call it again.
+// The error is chain.ReferenceTaken if the sender has used the name for another move. After chain.ReferenceForgotten the payment
+// may have been made, and the ledger cannot tell. After any other error, call it again.
 // A move that is saved keeps its name even if Kestrel then rejects it.
 func (c *Client) SendOnce(ctx context.Context, signer crypto.Signer, reference string, move chain.Move) (chain.Receipt, error) {
 	sender, err := KeyOf(signer)
 	if err != nil {
 		return chain.Receipt{}, err
 	}
-	for {
+	for last := (*Order)(nil); ; {
 		o, err := c.PrepareOnce(ctx, sender, reference, move)
 		if err != nil {
 			return chain.Receipt{}, err
 		}
+		if last != nil {
+			o = o.Retrying(*last)
+		}
+		last = &o
 		if receipt, err := c.SendOrder(ctx, signer, o); !errors.Is(err, chain.Expired) {
 			return receipt, err
 		}

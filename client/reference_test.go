@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"encoding/json"
 	"errors"
+	"math"
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/api"
@@ -20,7 +21,7 @@ type remembering struct {
 }
 
 func (r *remembering) Status(context.Context, *api.StatusRequest) (*api.StatusResponse, error) {
-	return &api.StatusResponse{Height: 9, Chain: r.exit.Chain.String(), Constants: api.NewConstants(r.exit.Constants)}, nil
+	return &api.StatusResponse{Height: 9, Head: chain.Hash{9}.String(), Chain: r.exit.Chain.String(), Constants: api.NewConstants(r.exit.Constants)}, nil
 }
 
 func (*remembering) Account(context.Context, *api.AccountRequest) (*api.AccountResponse, error) {
@@ -62,6 +63,26 @@ func TestANamedPaymentIsSignedAgainAfterItExpires(t *testing.T) {
 	receipt, err := c.SendOnce(t.Context(), seller, "row-17", chain.Stake{Amount: 1})
 	if err != nil || !receipt.Saved() || len(r.taken) != 2 || r.taken[0].Reference != want || r.taken[1].Reference != want {
 		t.Errorf("it gives %+v, %v, after %+v", receipt, err, r.taken)
+	}
+	for _, taken := range r.taken {
+		if taken.Conditions != (chain.Conditions{SeenHeight: 9, SeenHash: chain.Hash{9}}) {
+			t.Errorf("it signed the conditions %+v", taken.Conditions)
+		}
+	}
+}
+
+func TestARetrySpansEveryEarlierTry(t *testing.T) {
+	for _, c := range []struct {
+		expiries []uint64
+		want     uint64
+	}{{[]uint64{100}, 0}, {[]uint64{100, 130, 190}, 90}, {[]uint64{900, 100}, 800}, {[]uint64{0, math.MaxUint64, 0}, math.MaxUint64}} {
+		o := Order{Expiry: c.expiries[0]}
+		for _, expiry := range c.expiries[1:] {
+			o = Order{Expiry: expiry}.Retrying(o)
+		}
+		if o.Conditions.RetrySpan != c.want {
+			t.Errorf("tries that expire at %v span %d", c.expiries, o.Conditions.RetrySpan)
+		}
 	}
 }
 

@@ -8,8 +8,7 @@
 | A move that was shown with no tip could bid up to $1.00, and an account could cost a quarter more than was shown. | Those limits are now what was shown. If blocks become crowded, a button offers to bid. |
 | The explorer listed an overdraft as on the way, and `kestrel status --mine` as saved. | Both ask for the verdict on each withdrawal that is not settled. |
 
-**What is left.** A move cannot name the most that it will pay in fees. So if another machine takes the free withdrawal after the page has signed, and before the page's move is saved, that costs one fee of $0.01.
-`TestAWithdrawalThatWasSignedAsFreeIsNotCharged` shows it, and is marked. No check by the page or by a replica can close it, since the fee is fixed only when the block is built.
-A signed option, "free or not at all", would. That is a new rule of the ledger, so a stored chain could get it only by an amendment.
+**The last cent.** If another machine took the free withdrawal after the page had signed, and before its move was saved, that cost one fee. No check by the page or by a replica could close it, since the fee is fixed only when the block is built.
+The page now signs "free or not at all" among the move's [conditions](conditions.md), and `TestAWithdrawalThatWasSignedAsFreeIsNotCharged` has lost its mark.
 
 **The tests.** `TestAMoveShowsItsResultWhereverTheHistoryWas`, `TestAWithdrawalThatWasShownAsFreeIsNotCharged` and `TestNobodyIsPromisedATimeWhilePayoutsAreDelayed` failed on `1bacc1fe`.

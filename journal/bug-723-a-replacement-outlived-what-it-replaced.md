@@ -11,7 +11,8 @@ A first payment and its retry make no more calls than before. An unsaved replace
 The same function now says when a file is older than the ledger's memory. That also mends **bug 725**: `kestrel status --reference` said of a forgotten payment that there was none, and that running its command again would "pay it once".
 On another machine that paid twice. Beside the file it now exits 3, and elsewhere it gives the condition.
 
-**What is left.** A lost replacement was signed, so whoever kept a copy can still send it until it expires. And an unnamed replacement that was killed before it reported is resumed under its derived reference, since its file cannot be told from that of any `--anew`.
-Both need the ledger to know what a move replaces, as [payment-names](payment-names.md#what-is-left) proposes.
+**Two more cases.** A lost replacement was signed, so whoever kept a copy could still send it. It now [names a block](conditions.md) that the restore has lost too, and is refused.
+And an unnamed replacement that was killed before it reported was resumed under its derived reference. Its file's name now has the reference that it replaces, and it is resumed only while the ledger has that failure.
+`TestACopyOfAReplacementThatARestoreHasLostIsRefused` and `TestAnUnnamedReplacementThatWasKilledIsMadeOnce` play the two.
 
 **The tests.** `TestAReplacedPaymentThatARestoreHasLostIsMadeOnce` failed before, in both orders. So did the new line of `TestAFileThatIsOlderThanTheLedgersMemoryStopsItsPayment`.

@@ -1,6 +1,6 @@
 # Bug 726: a forger of answers has a retry signed for a date when its reference is forgotten
 
-This is open. It needs someone who can forge the ledger's answers, so TLS must have failed, or the ledger must lie.
+It needs someone who can forge the ledger's answers, so TLS must have failed, or the ledger must lie.
 
 **How it shows.** He delivers the first order, and says that it expired. To the retry he gives a height far ahead, and a `reference_blocks` that is larger still. The command signs again, with the same reference and an expiry at that height.
 He keeps the envelope until the ledger has forgotten the first. On real processes with a memory of 400 blocks, he sent it at block 812, and a payment of $10 had brought $20.
@@ -14,6 +14,6 @@ Release `1bacc1fe` never signed a second order for a payment that had a file, un
 | Compare the height with the machine's own clock | The block time is an answer too. |
 | Sign the height from which the reference must be remembered | A replica that has forgotten that height refuses the move, whatever the client was told. The file gives the height. It is a new option of a move, and so a new rule. |
 
-The last is the one that removes the cause. It was not built.
+**The fix** grew out of the last. A move signs the newest block that its signer saw, and its distance from the other tries. [Conditions](conditions.md) says why a height alone was not enough.
 
-**The test.** `TestAForgerGetsNoSignatureThatOutlastsTheLedgersMemory` is marked. It stops at the signature, and does not wait for the ledger to forget.
+**The test.** `TestAForgerGetsNoSignatureThatOutlastsTheLedgersMemory` waits for the ledger to forget, and then sends all that the forger got.

@@ -47,7 +47,7 @@ Our first model let a command replace a payment that it had just made itself. Th
 - **A copy of an unfinished order's file lets two commands exit 0.** No money moves twice. Only the file's inode could tell the copies apart, and not in a snapshot.
 - **Whoever takes over a file need not be its retry.** If a command is killed once its payment is saved and is never run again, the next equal command reports that payment and says so. Payments and exits 0 are still equal in number.
 - **A verdict that is not known is exit 0,** as before, unless this directory has been told that the move was rejected.
-- **A forger of answers** can get a signature that is dated beyond the retention from a machine with no file. We thought that with the file, the first expiry bounds all later ones. [It does not](bug-726-a-forger-dates-a-retry-far-ahead.md).
+- **A forger of answers** can get a signature that is dated beyond the retention from a machine with no file. We thought that with the file, the first expiry bounds all later ones. [It did not](bug-726-a-forger-dates-a-retry-far-ahead.md). [Conditions](conditions.md) have since closed both.
 
 ## What it gained and cost
 

@@ -6,6 +6,9 @@
 
    With NAMED they all give one --reference. With AFTER each may give --after the first payment, and with ANEW each may give --anew.
 
+   With FORGER, answers lie about the height and the ledger's memory: a command may take an old file for a fresh one, and
+   whatever it signs may be dated beyond the retention.
+
    Each WITHOUT_ name takes out one rule.
    Each such name is off by default, since the model must hold. proofs/check turns them on one at a time, to show that it can
    fail. They have no gain to measure. See journal/payment-names.md. */
@@ -22,6 +25,9 @@
 #ifndef ANEW
 #define ANEW false
 #endif
+#ifndef FORGER
+#define FORGER false
+#endif
 #ifndef RETENTION
 #define RETENTION false
 #endif
@@ -37,7 +43,7 @@ byte saltOf[REFERENCES] = NONE;
 bool rejected[REFERENCES];
 
 /* Each command's order on its way to the ledger. */
-typedef Order { byte reference = NONE; byte salt };
+typedef Order { byte reference = NONE; byte salt; bool spansTheRetention };
 Order sent[RUNS];
 
 /* A file that is deleted but not synced comes back after a power cut. */
@@ -69,7 +75,7 @@ inline discard() {
 	release()
 }
 
-inline stop() { release(); step = ended; running--; reference = 0; first = 0; anew = false; machineOf[me] = 0 }
+inline stop() { release(); step = ended; running--; reference = 0; first = 0; anew = false; misled = false; machineOf[me] = 0 }
 
 inline exitThree() {
 	/* Within the retention, exit 3 means that an equal payment has been made. */
@@ -86,7 +92,7 @@ mtype = { waiting, taking, looking, keeping, sending, deleting, syncing, exiting
 
 active [RUNS] proctype command() {
 	byte me = _pid, mine = NONE, first, reference, i, last, standing;
-	bool anew, stale;
+	bool anew, stale, misled;
 	mtype step = waiting;
 end:
 	do
@@ -134,6 +140,7 @@ end:
 		:: last != NONE -> mine = last; file[mine].locked = true; reference = file[mine].reference
 		:: else
 		fi;
+		if :: FORGER && stale && !anew -> misled = true; stale = false :: skip fi;
 		i = 0; last = 0; step = (stale && (NAMED || !anew) -> exiting : looking);
 		if
 		:: stale && !NAMED && anew && mine != NONE && file[mine].old -> discard(); step = taking
@@ -208,6 +215,9 @@ end:
 		reference = RANDOM + me;
 #endif
 		sent[me].reference = reference; sent[me].salt = mine;
+#ifndef WITHOUT_RETRY_SPAN
+		sent[me].spansTheRetention = misled;
+#endif
 		remembers[machineOf[me]] = remembers[machineOf[me]] || NAMED && RETENTION;
 		step = looking
 	}
@@ -247,18 +257,18 @@ active proctype world() {
 	byte i, r;
 end:
 	do
-	/* An order reaches the ledger, which saves it unless it remembers the reference. */
+	/* An order reaches the ledger, which saves it unless it remembers the reference, or has forgotten a try that the order spans. */
 	:: atomic {
 		select (i : 0 .. RUNS - 1);
 		r = sent[i].reference;
 		if
-		:: r != NONE && saltOf[r] == NONE ->
+		:: r != NONE && saltOf[r] == NONE && !sent[i].spansTheRetention ->
 			saltOf[r] = sent[i].salt;
 			if :: rejected[r] = true :: paid++ fi;
 			assert(paid <= meant) /* No retry pays twice. */
 		:: else
 		fi;
-		sent[i].reference = NONE; sent[i].salt = 0; i = 0; r = 0
+		sent[i].reference = NONE; sent[i].salt = 0; sent[i].spansTheRetention = false; i = 0; r = 0
 	}
 
 	/* A power cut undoes a deletion that was not synced. The command that made it is dead by then. */
@@ -272,13 +282,16 @@ end:
 		i = 0
 	}
 
-	/* The retention passes. Orders expire long before it does. */
+	/* The retention passes. Orders expire long before it does, since each names a block that its signer saw. */
 	:: d_step {
 		RETENTION && !late && running == 0 ->
 		late = true;
 		for (i : 0 .. REFERENCES - 1) { saltOf[i] = NONE; rejected[i] = false; reported[i] = false };
 		for (i : 0 .. RUNS - 1) {
-			sent[i].reference = NONE; sent[i].salt = 0; file[i].unsynced = false; file[i].old = file[i].exists;
+#ifndef WITHOUT_SEEN_BLOCK
+			sent[i].reference = NONE; sent[i].salt = 0;
+#endif
+			file[i].unsynced = false; file[i].old = file[i].exists;
 			remembers[file[i].machine] = remembers[file[i].machine] || file[i].exists
 		};
 		i = 0

@@ -17,7 +17,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/guest/guesttest"
 	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/setup"
@@ -188,7 +187,7 @@ func TestAWithdrawalThatWasSignedAsFreeIsNotCharged(t *testing.T) {
 	term := startChainWith(t, func(p *setup.Plan) {
 		p.Constants.EpochBlocks, p.Constants.TraceBits, p.Constants.MoveLifetime = 1800, 24, 3000
 	})
-	b, bug := openBrowser(term, program), known.Bug(t, 606)
+	b := openBrowser(term, program)
 	b.visit(client.URL(term.chain.Watchers[0].API) + "/wallet")
 	b.loadTreasury(term)
 	b.holds(`(window.held = new Promise(r => window.release = r), window.tried = false, window.fetch = (real => async (url, init) => {
@@ -204,7 +203,7 @@ func TestAWithdrawalThatWasSignedAsFreeIsNotCharged(t *testing.T) {
 	b.holds("(release(), true)")
 	b.see(`Withdrawal of \$30\.00\s+(held back|refused|on its way)`)
 	if balance := term.run("kestrel balance"); !strings.Contains(balance, "Ledger   $1,000,000.00") {
-		bug.Errorf("it was shown with no fee, and the account now has:\n%s", balance)
+		t.Errorf("it was shown with no fee, and the account now has:\n%s", balance)
 	}
 }
 

@@ -77,10 +77,14 @@ func (r *Replica) referenceBlocks(height uint64) uint64 {
 	return max(r.retentions.ofMajority(r.replicas, r.keptBlocks(height), 0), r.constants.MoveLifetime)
 }
 
+// searchedBlocks is how many blocks this replica must search before it says that a reference is new.
+func (r *Replica) searchedBlocks(height uint64) uint64 {
+	return max(r.retentions.ofMajority(r.replicas, r.keptBlocks(height), DefaultRetention.span(r.constants)), r.constants.MoveLifetime)
+}
+
 // findReference looks in the blocks for which the ledger remembers references, up to a height that the archive has reached.
 func (r *Replica) findReference(sender chain.Key, reference chain.ReferenceHash, height uint64) (archive.Move, bool, error) {
-	blocks := max(r.retentions.ofMajority(r.replicas, r.keptBlocks(height), DefaultRetention.span(r.constants)), r.constants.MoveLifetime)
-	return r.applied.archive.MoveByReference(sender, reference, height+1-min(blocks, height))
+	return r.applied.archive.MoveByReference(sender, reference, height+1-min(r.searchedBlocks(height), height))
 }
 
 // recallReference answers a move whose reference is in a block up to a height, or in a later one.

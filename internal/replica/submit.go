@@ -104,8 +104,8 @@ func (r *Replica) decide(ctx context.Context, s submission) (decision, error) {
 	// The ledger remembers a reference only for a move's lifetime. The move has passed the screen at this
 	// height, so it expires before the ledger forgets a later block. The index answers for the earlier ones.
 	if !decided && s.named() {
-		if earlier, found, err := r.recallReference(ctx, s.entries[0], d.height); found || err != nil {
-			return earlier, err
+		if answer, answered, err := r.admitNamed(ctx, s.entries[0], d.height); answered || err != nil {
+			return answer, err
 		}
 	}
 	var err error

@@ -212,12 +212,15 @@ export class Client {
   /**
    * Makes the payment that has a name, unless the ledger has it already. Any number of machines may call it, at once or in turn, with
    * nothing stored. All get one move, for as long as the status's `referenceBlocks` says. It throws the Refusal `reference_taken`
-   * if the sender has used the name for another move. After any other error, call it again.
+   * if the sender has used the name for another move. After `reference_forgotten` the payment may have been made, and the ledger
+   * cannot tell. After any other error, call it again.
    */
   async sendOnce(signer: Signer, reference: string, move: Move, options: SendOptions = {}): Promise<Saved> {
-    for (;;) {
+    for (let order: Order | undefined; ;) {
+      const fresh = await this.prepare(signer.address, move, { ...options, reference });
+      order = order ? fresh.retrying(order) : fresh;
       try {
-        return await this.sendOrder(signer, await this.prepare(signer.address, move, { ...options, reference }), options);
+        return await this.sendOrder(signer, order, options);
       } catch (error) {
         if (!(error instanceof Refusal && error.reason === 'expired')) throw error;
       }
@@ -261,7 +264,7 @@ export class Client {
   async sendOrder(signer: Signer, order: Order, options: SendOptions = {}): Promise<Saved> {
     this.#keepTo(order);
     const status = await this.ledger.status({}, options);
-    order = new Order({ ...order, move: limitAccountFee(order.move, status.accountPrice) });
+    order = new Order({ ...order, move: limitAccountFee(order.move, status.accountPrice) }).seeing(status);
     const bid = (signed: Signed, signal = options.signal) => {
       options.onBid?.(signed.tip);
       return this.deliver(signed, { signal });
@@ -297,7 +300,8 @@ export class Client {
       const { account: recipient } = await this.ledger.account({ by: { case: 'key', value: order.move.to } }, options);
       market.accountFee = recipient ? 0n : status.accountPrice;
     }
-    return { tip: chooseTip(market, order.move, options.maxTip ?? DEFAULT_MAX_TIP, outbid), rate: goingRate(rates, order.move.kind) };
+    const maxTip = order.conditions?.free ? 0n : (options.maxTip ?? DEFAULT_MAX_TIP);
+    return { tip: chooseTip(market, order.move, maxTip, outbid), rate: goingRate(rates, order.move.kind) };
   }
 
   // A higher tip is better. So is none at all for a withdrawal that can no longer meet the rate, since it then joins the free queue.

@@ -17,6 +17,8 @@ const LOOKUPS_AT_ONCE = 4;
 /** A withdrawal that has a name, as for `sendOnce`. */
 export interface PayoutRow {
   reference: string;
+  /** The height at which the row was first tried, if that is known. It is refused as `reference_forgotten` if the ledger's memory is shorter. */
+  since?: bigint;
   to: string;
   amount: bigint;
 }
@@ -129,22 +131,25 @@ export async function payout(client: Client, signer: Signer, rows: PayoutRow[], 
   }
 
   const results: PayoutResult[] = rows.map(() => ({}));
+  const expired = new Set<number>();
   async function send(open: number[], signal: AbortSignal) {
     while (open.length > 0) {
       const [bid, batch] = [await currentTip(signal), [] as Signed[]];
-      let expiry: bigint | undefined;
+      const now = await client.ledger.status({}, { signal });
       for (const i of open) {
-        if (orders[i]!.expiry === 0n) {
-          expiry ??= (await client.ledger.rates({}, { signal })).height + 1n + constants.moveLifetime / 2n;
-          orders[i] = new Order({ ...orders[i]!, expiry, salt: BigInt(`0x${bytesToHex(randomBytes(8))}`) });
+        const [last, { since }] = [orders[i]!, rows[i]!];
+        if (last.expiry === 0n || expired.delete(i)) {
+          const expiry = now.height + 1n + constants.moveLifetime / 2n;
+          const fresh = new Order({ ...last, expiry, salt: BigInt(`0x${bytesToHex(randomBytes(8))}`) });
+          orders[i] = last.expiry > 0n ? fresh.retrying(last) : since ? fresh.retrying({ ...last, expiry: since }) : fresh;
         }
-        batch.push(await orders[i]!.sign(signer, bid));
+        batch.push(await orders[i]!.seeing(now).sign(signer, bid));
       }
       const receipts = await submit(batch, signal);
       if (!receipts) continue;
       open = open.filter((i, at) => {
         const { id, reason, height } = receipts[at]!;
-        if (reason === 'expired') orders[i] = new Order({ ...orders[i]!, expiry: 0n });
+        if (reason === 'expired') expired.add(i);
         if (reason === 'expired' || reason === 'busy') return true;
         results[i] = height > 0n ? { saved: { id, height } } : { refusal: reason };
         return false;

@@ -48,10 +48,21 @@ test('orders, their ids and their envelopes', async () => {
   }
 });
 
+test('a retry spans every earlier try, and is stored so', () => {
+  const first = Order.parse(JSON.stringify({ ...vectors('reference')[0].order, conditions: undefined }));
+  const at = (blocks) => new Order({ ...first, expiry: 1000n + blocks });
+  const stored = Order.parse(JSON.stringify(at(90n).retrying(at(30n).retrying(at(0n)))));
+  assert.deepEqual([stored.id, stored.conditions, at(0n).retrying(at(7n)).conditions], [at(90n).id, { retrySpan: 90n }, { retrySpan: 7n }]);
+  assert.throws(() => new Order({ ...stored, reference: undefined }), /only an order with a reference/);
+});
+
 test('references', () => {
   for (const { sender, name, reference, order, intent } of vectors('reference')) {
     assert.deepEqual([hashReference(sender, name), Order.parse(JSON.stringify(order)).intent], [reference, intent]);
-    assert.throws(() => Order.parse(JSON.stringify({ ...order, format: 1, reference: undefined })), /does not match its id/);
+    assert.throws(
+      () => Order.parse(JSON.stringify({ ...order, format: 1, reference: undefined, conditions: undefined })),
+      /does not match its id/,
+    );
     for (const bad of ['', undefined, 17, '\ud83e']) assert.throws(() => hashReference(sender, bad), TypeError);
     for (const bad of ['', name, '0'.repeat(32)])
       assert.throws(() => Order.parse(JSON.stringify({ ...order, reference: bad })), RangeError);

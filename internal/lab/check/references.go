@@ -19,13 +19,19 @@ type paidBy struct {
 	chain.Entry
 	id     chain.MoveID
 	height uint64
+	fee    uint64
 }
 
 // indexPayments finds each applied move that has a reference.
 func (c *checker) indexPayments() map[payment]paidBy {
 	paid := map[payment]paidBy{}
 	for _, b := range c.blocks {
+		charges := b.Outcome.Charges
 		for _, e := range b.Entries {
+			var fee uint64
+			if !e.Move.Kind().Game() && len(charges) > 0 {
+				fee, charges = charges[0].Fee, charges[1:]
+			}
 			if e.Reference.IsZero() {
 				continue
 			}
@@ -33,7 +39,7 @@ func (c *checker) indexPayments() map[payment]paidBy {
 			if first, ok := paid[name]; ok {
 				c.report(PaidTwice, b.Height, "%s has used reference %s already, for move %s in block %d", e.Sender, e.Reference, first.id, first.height)
 			} else {
-				paid[name] = paidBy{e, e.ID(c.id), b.Height}
+				paid[name] = paidBy{e, e.ID(c.id), b.Height, fee}
 			}
 		}
 	}
@@ -53,6 +59,15 @@ func asksTheSame(a, b chain.Move) bool {
 	return a == b
 }
 
+// namedRefusals are those that checkNamedReceipt judges.
+var namedRefusals = []chain.Reason{chain.ReferenceTaken, chain.UnknownBlock, chain.NotFree}
+
+// hasSeen reports whether the run has the block that a move's signer saw, if the move names one.
+func (c *checker) hasSeen(signed chain.Conditions) bool {
+	return signed.SeenHash == chain.Hash{} || signed.SeenHeight < c.height() && c.blocks[signed.SeenHeight].Parent == signed.SeenHash ||
+		signed.SeenHeight == c.height() && c.height() > 0 && c.blocks[c.height()-1].Hash() == signed.SeenHash
+}
+
 // checkNamedReceipt holds the answer to a move with a reference against the move that the blocks hold for it.
 func (c *checker) checkNamedReceipt(s *opened, r chain.Receipt, paid map[payment]paidBy) {
 	const answered = "replica %s answered move %s, of reference %s, as %s at %s, but "
@@ -68,6 +83,13 @@ func (c *checker) checkNamedReceipt(s *opened, r chain.Receipt, paid map[payment
 		report(Lost, "it named move %s and salt %d, and the payment is move %s with salt %d", r.ID, r.Salt, first.id, first.Salt)
 	case r.Reason == chain.OK && r.ID != s.ids[0]:
 		report(Lost, "move %s made the payment", r.ID)
+	case r.Reason == chain.OK && !c.hasSeen(s.named.Conditions):
+		report(Unsigned, "it was signed after a block that the chain does not have")
+	case r.Reason == chain.OK && s.named.Conditions.Free && first.fee > 0:
+		report(Unsigned, "it was signed as free, and cost %d", first.fee)
+	case r.Reason == chain.UnknownBlock && c.hasSeen(s.named.Conditions), r.Reason == chain.NotFree && !s.named.Conditions.Free,
+		r.Reason == chain.ReferenceForgotten:
+		report(WrongRefusal, "no condition that it signed has failed")
 	case r.Reason == chain.ReferenceTaken && (same || !saved):
 		report(WrongRefusal, "no block holds another move under it")
 	case r.Reason == chain.Expired && saved && first.height <= s.named.Expiry:

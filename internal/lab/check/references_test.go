@@ -95,3 +95,39 @@ func TestOnlyARivalThatCanBeWaitingExcusesBusy(t *testing.T) {
 		})
 	}
 }
+
+func TestTheLedgerKeepsToAMovesConditions(t *testing.T) {
+	unknown := chain.Conditions{SeenHeight: 1, SeenHash: chain.Hash{1}}
+	for name, c := range map[string]struct {
+		signed chain.Conditions
+		answer chain.Reason
+		rule   Rule // none, if the ledger is right
+	}{
+		"a fee is refused":                  {chain.Conditions{Free: true}, chain.NotFree, ""},
+		"a fee is charged":                  {chain.Conditions{Free: true}, chain.OK, Unsigned},
+		"a fee that was allowed is refused": {chain.Conditions{}, chain.NotFree, WrongRefusal},
+		"an unknown block is refused":       {unknown, chain.UnknownBlock, ""},
+		"an unknown block is taken":         {unknown, chain.OK, Unsigned},
+		"no block was named":                {chain.Conditions{}, chain.UnknownBlock, WrongRefusal},
+		"a reference is forgotten in a run": {chain.Conditions{RetrySpan: 1}, chain.ReferenceForgotten, WrongRefusal},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t)
+			s.block()
+			e := s.named(5)
+			e.Conditions = c.signed
+			if e = e.Sign(secret(alice)); c.answer == chain.OK {
+				s.block(e)
+			} else {
+				s.submit(e, chain.Receipt{Reason: c.answer})
+			}
+			s.block()
+			s.link()
+			if r := s.judge(); c.rule != "" {
+				wantViolation(t, r, c.rule)
+			} else if !r.OK {
+				t.Error(r)
+			}
+		})
+	}
+}

@@ -47,6 +47,17 @@ func (l *Ledger) referenceUsed(r reference) bool {
 	return used
 }
 
+// RecentHash is the hash of a block, if that is among the newest few. The chain's id stands for block 0.
+func (l *Ledger) RecentHash(height uint64) (_ chain.Hash, recent bool) {
+	switch head := l.Height(); {
+	case height == 0:
+		return chain.Hash(l.ID()), true
+	case height > head || head-height >= chain.QuoteBlocks:
+		return chain.Hash{}, false
+	}
+	return l.blockHash(height), true
+}
+
 // size is the length of the snapshot's section, with its tag.
 func (u usedReferences) size() int {
 	if len(u.blocks) == 0 {

@@ -51,6 +51,9 @@ func termsOf(v view, e chain.Entry) (terms, chain.Reason) {
 	if reason != chain.OK {
 		return t, reason
 	}
+	if e.Conditions.Free && (!t.free || e.Tip > 0) {
+		return t, chain.NotFree
+	}
 	// All the money there is fits in a uint64, so a sum that does not is more than anyone has.
 	fee, feeOverflow := bits.Add64(t.fee, e.Tip, 0)
 	cost, costOverflow := bits.Add64(fee, t.amount, 0)

@@ -20,6 +20,7 @@ import (
 //  4. The order is in a file from before it is signed. A rerun takes over the file of a command that is dead.
 //  5. Without --reference, the file is deleted before exit 0. With it, the file stays.
 //  6. If the ledger has no payment, and a file is older than the ledger's memory, the command exits 3.
+//  7. An order signs the newest block, and how far it lies from the tries in the files. The ledger checks both, since answers may be forged or undone.
 
 // RepeatError stops a command whose payment has been made, or may have been. It has paid nothing.
 type RepeatError struct {
@@ -160,7 +161,33 @@ func (w *Wallet) findUnnamed(ctx context.Context, j *job) (*api.Move, error) {
 	if at := slices.IndexFunc(files, j.outlivesTheLedger); at >= 0 { // Another command owns it, or will.
 		return nil, w.repeat(j, w.errForgotten(files[at].Order))
 	}
-	return nil, w.resume(j)
+	if due, err := w.stillDue(ctx, j); err != nil {
+		return nil, err
+	} else if due {
+		return nil, w.resume(j)
+	}
+	if err := j.finishFile(); err != nil {
+		return nil, err
+	}
+	return w.findUnnamed(ctx, j)
+}
+
+// stillDue is false if the job's unsaved order was to replace a failure that the ledger no longer has, as after a restore.
+// No other machine could then find that order's reference.
+func (w *Wallet) stillDue(ctx context.Context, j *job) (bool, error) {
+	if j.file == nil {
+		return true, nil
+	}
+	reference, replaces := j.file.replaces()
+	if !replaces {
+		return true, nil
+	}
+	failed, err := w.lookUp(ctx, client.Order{Reference: reference})
+	if failed == nil || w.referenceAfter(j, failed.Id) != j.file.Reference {
+		return false, err
+	}
+	why, err := w.failure(ctx, j, failed)
+	return why != "", err
 }
 
 // unnamedPayments chooses the job's order, and lists the payments from that on. An order that has no
@@ -207,6 +234,7 @@ func (w *Wallet) judge(ctx context.Context, j *job, saved []*api.Move) (_ *api.M
 	}
 	switch {
 	case standing == nil:
+		j.failed = last.Reference
 		return nil, w.replace(j, next, why)
 	case j.file != nil && j.file.made(standing):
 		return standing, nil
@@ -247,7 +275,18 @@ func (w *Wallet) repeat(j *job, stop *RepeatError) error {
 	default:
 		j.repeats = stop
 	}
+	j.tries = nil
 	return nil
+}
+
+// retrying has an order sign how far it lies from the other tries of its payment.
+func (j *job) retrying(o client.Order) client.Order {
+	for _, k := range j.tries {
+		if k.Reference == o.Reference && !o.Reference.IsZero() {
+			o = o.Retrying(k.Order)
+		}
+	}
+	return o
 }
 
 // replace leaves it to the owner to pay in place of a move that has failed. If a script
@@ -281,7 +320,7 @@ func (w *Wallet) resume(j *job) error {
 // isAheadOfTheLedger reports whether an order's expiry is later than the ledger allows, and yet so soon that a reference which is saved now outlasts it.
 func (j *job) isAheadOfTheLedger(o client.Order) bool {
 	s := j.status
-	return !o.Reference.IsZero() && o.Expiry > s.Height+1+s.Constants.GetMoveLifetime() && o.Expiry <= s.Height+s.ReferenceBlocks
+	return !o.Reference.IsZero() && o.Expiry > s.Height+1+s.Constants.GetMoveLifetime() && o.Expiry+s.Constants.GetMoveLifetime()/2 <= s.Height+s.ReferenceBlocks
 }
 
 // outlivesTheLedger reports whether the ledger may forget a file's reference before an order that is signed now has expired.

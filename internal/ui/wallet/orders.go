@@ -25,6 +25,7 @@ import (
 //
 //	chain                      the chain that the key keeps to
 //	REFERENCE.ID.json          the order of a command with no --reference, until it is reported; named after its first reference
+//	                           (if it is in place of a failed payment, replaces-REFERENCE comes before the id)
 //	references/HASH/ID.json    an order with a --reference, for good
 //	ID.rejected                says that the watchers have called a move rejected
 //
@@ -34,6 +35,7 @@ const (
 	referencesDir  = "references"
 	orderSuffix    = ".json"
 	rejectedSuffix = ".rejected"
+	replacesMark   = "replaces-"
 )
 
 // kept is an order's file.
@@ -46,6 +48,14 @@ type kept struct {
 // made reports whether a saved move is this order's. An order keeps its salt when it is signed again with a later expiry.
 func (k *kept) made(m *api.Move) bool {
 	return m.Id == k.ID().String() || m.Reference == k.Reference.String() && m.Salt == k.Salt
+}
+
+// replaces gives the reference of the failed payment in whose place an unnamed order was made.
+func (k *kept) replaces() (failed chain.ReferenceHash, ok bool) {
+	_, text, _ := strings.Cut(filepath.Base(k.path), replacesMark)
+	text, _, _ = strings.Cut(text, ".")
+	err := failed.UnmarshalText([]byte(text))
+	return failed, err == nil
 }
 
 // release leaves the order to a later command.
@@ -118,6 +128,7 @@ func (w *Wallet) readOrders(j *job) ([]*kept, error) {
 	})
 	orders, err = w.addOlderOrders(j, orders)
 	slices.SortStableFunc(orders, func(a, b *kept) int { return cmp.Compare(b.Expiry, a.Expiry) })
+	j.tries = orders
 	return orders, err
 }
 
@@ -163,6 +174,9 @@ func (w *Wallet) keep(j *job, o client.Order) (*kept, error) {
 		return nil, err
 	}
 	dir, prefix := w.place(j)
+	if j.failed != "" {
+		prefix += replacesMark + filepath.Base(j.failed) + "."
+	}
 	k := &kept{Order: o, path: filepath.Join(dir, prefix+o.ID().String()+orderSuffix)}
 	if k.lock, err = create(k.path, append(text, '\n')); err != nil {
 		return nil, errUnusable(fmt.Errorf("keeping the order: %w", err))

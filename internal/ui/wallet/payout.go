@@ -38,6 +38,8 @@ type RowResult struct {
 	ID        string    `json:"id,omitempty"`
 	Height    uint64    `json:"height,omitempty"`
 	Why       string    `json:"why,omitempty"`
+
+	since uint64 // the height at which this machine first sent it, or 0
 }
 
 // Payout withdraws to each row once. It sends nothing unless the ledger would take every row. The results are whole even after an error.
@@ -157,6 +159,8 @@ func (r *RowResult) take(found client.PayoutResult, absent string) {
 			r.Why += fmt.Sprintf(", %s, with id %s", describe(m), m.Id)
 		}
 		r.Why += "; put the row back as it was, and pay any difference in a new one"
+	case found.Reason == chain.ReferenceForgotten:
+		r.Result, r.Why = rowRefused, whyForgotten(r.since)
 	case found.Reason == chain.UnknownAccount:
 		r.Result, r.Why = rowRefused, "the recipient has no account; kestrel pay opens one"
 	case found.Refused():
@@ -240,7 +244,7 @@ func having(rows []*RowResult, results ...string) []*RowResult {
 
 func asPayout(rows []*RowResult) (payout []client.PayoutRow) {
 	for _, r := range rows {
-		payout = append(payout, client.PayoutRow{Reference: r.Reference, To: r.To, Amount: r.Amount})
+		payout = append(payout, client.PayoutRow{Reference: r.Reference, To: r.To, Amount: r.Amount, Since: r.since})
 	}
 	return payout
 }

@@ -1,10 +1,12 @@
 package wallet
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -33,7 +35,12 @@ func (w *Wallet) rememberRows(status *api.StatusResponse, rows []*RowResult) err
 	return lock.Close()
 }
 
-// refuseForgottenRows is for rows that the ledger does not have. It refuses those that it may have had.
+func whyForgotten(height uint64) string {
+	return fmt.Sprintf("it was sent at block %d and may have been paid, but that is older than the ledger's memory; delete the row", height)
+}
+
+// refuseForgottenRows is for rows that the ledger does not have. It refuses those that it may have had. The rest
+// get the height of their first try, since the ledger may forget that before they are sent.
 func (w *Wallet) refuseForgottenRows(status *api.StatusResponse, rows []*RowResult) error {
 	logs, err := os.ReadDir(w.payoutLogs(status))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -45,7 +52,7 @@ func (w *Wallet) refuseForgottenRows(status *api.StatusResponse, rows []*RowResu
 	}
 	for _, log := range logs {
 		var height uint64
-		if _, err := fmt.Sscanf(log.Name(), "%d-", &height); err != nil || status.Height < height+status.ReferenceBlocks {
+		if _, err := fmt.Sscanf(log.Name(), "%d-", &height); err != nil {
 			continue
 		}
 		hashes, err := os.ReadFile(filepath.Join(w.payoutLogs(status), log.Name()))
@@ -55,7 +62,10 @@ func (w *Wallet) refuseForgottenRows(status *api.StatusResponse, rows []*RowResu
 		const size = len(chain.ReferenceHash{})
 		for hash := range slices.Chunk(hashes[:len(hashes)/size*size], size) {
 			if r := byHash[chain.ReferenceHash(hash)]; r != nil {
-				r.Result, r.Why = rowRefused, fmt.Sprintf("it was sent at block %d and may have been paid, but that is older than the ledger's memory; delete the row", height)
+				r.since = min(cmp.Or(r.since, math.MaxUint64), max(height, 1))
+				if status.Height >= height+status.ReferenceBlocks {
+					r.Result, r.Why = rowRefused, whyForgotten(height)
+				}
 			}
 		}
 	}
