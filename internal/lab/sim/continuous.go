@@ -35,8 +35,8 @@ type Continuous struct {
 // ContinuousResult is what came of a stretch.
 type ContinuousResult struct {
 	Violations []Violation
-	Tally
 
+	Claims          uint64 // by the attackers, true ones too
 	Agreed, Batches uint64 // the epochs that were confirmed early, and the blocks that confirmed more than one
 	MostPending     uint64
 	LongestTicks    uint64 // from the block that saved a withdrawal to the one that paid it
@@ -168,7 +168,7 @@ func (s *stretch) step() {
 	}
 	for _, e := range attacks {
 		if d.Try(e) == chain.OK && e.Move.Kind() == chain.KindClaim {
-			s.FalseClaims++
+			s.Claims++
 		}
 	}
 	for _, m := range moves {
@@ -297,7 +297,6 @@ func (s *stretch) agree(d *ledger.Draft, heard bool) {
 
 func (s *stretch) audit(b *chain.Block) {
 	l, c, out := s.ledger, s.Constants, &b.Outcome
-	s.Tally.Blocks++
 	if open := s.epochs[out.Epoch-1]; open.savedAt == 0 && len(out.Messages) > 0 {
 		open.savedAt, open.ticks = b.Height, s.ticks
 	}

@@ -21,14 +21,14 @@ func TestContinuousChainsBreakNoRule(t *testing.T) {
 		if len(r.Violations) > 0 {
 			t.Fatalf("%+v\n%+v", r.Violations, s)
 		}
-		all.add(r.Tally)
+		all.Claims += r.Claims
 		all.Agreed, all.Batches, all.MostPending = all.Agreed+r.Agreed, all.Batches+r.Batches, max(all.MostPending, r.MostPending)
 		if s.Constants.Pipelined() {
 			room = min(room, s.TickBound()-r.LongestTicks)
 		}
 	}
 	t.Logf("%+v, and the longest wait came within %d ticks of its bound", all, room)
-	if all.Agreed == 0 || all.Batches == 0 || all.FalseClaims == 0 || all.MostPending < 8 || room > 8 {
+	if all.Agreed == 0 || all.Batches == 0 || all.Claims == 0 || all.MostPending < 8 || room > 8 {
 		t.Error("the attackers are too weak to show anything")
 	}
 }

@@ -20,6 +20,7 @@ type toldEpoch struct {
 	accounts chain.Account   // at the confirmation
 	waiting  []chain.PayPage // that the escrow could not cover
 	claims   []uint64        // the game of each so far
+	stamp    uint64          // on its messages that get records
 	serial   uint32          // of the claim that was confirmed
 	spans    []chain.Span    // of those
 	unpaid   []uint32
@@ -93,7 +94,7 @@ func (w *world) depositedAfter(epoch uint64) (sum uint64) {
 // refunds is what a page of deposits must give back.
 func (e *toldEpoch) refunds(m chain.PayPage) (sum uint64) {
 	for n, amount := range e.deposits {
-		if chain.FirstDepositPage+n/abi.PageRecords == int(m.Number) && chain.RecordAt(m.Page, n%abi.PageRecords, e.Number).Status != abi.Accepted {
+		if chain.FirstDepositPage+n/abi.PageRecords == int(m.Number) && chain.RecordAt(m.Page, n%abi.PageRecords, e.stamp).Status != abi.Accepted {
 			sum += amount
 		}
 	}
@@ -116,7 +117,7 @@ func (e *toldEpoch) tellPage(m chain.PayPage, o *chain.Outcome) {
 			continue
 		}
 		for i := range min(abi.PageRecords, e.Withdrawals-page.Number*abi.PageRecords) {
-			if r := chain.RecordAt(page.Page, int(i), e.Number); r.Status == abi.Accepted && r.To < e.accounts {
+			if r := chain.RecordAt(page.Page, int(i), e.stamp); r.Status == abi.Accepted && r.To < e.accounts {
 				e.Unfunded += min(r.Amount, math.MaxUint64-e.Unfunded)
 			}
 		}
@@ -139,6 +140,11 @@ func (w *world) tell(b *chain.Block) {
 		w.t.Fatalf("block %d does not start where the last ended, or does not end in the ledger's totals: %+v", b.Height, o)
 	}
 	for _, m := range o.Messages {
+		if m.Kind == abi.Withdraw || m.Refundable() {
+			if open.stamp = m.Seed; m.Seed != open.Number && (m.Seed < chain.Stamps || !w.Constants().Continuous()) {
+				w.t.Fatalf("a message of epoch %d has the seed %d", open.Number, m.Seed)
+			}
+		}
 		if open.Messages++; m.Kind == abi.Withdraw {
 			open.Withdrawals++
 		}

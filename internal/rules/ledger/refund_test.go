@@ -23,8 +23,10 @@ type refunding struct {
 	program trace.Program
 }
 
-func newRefunding(t *testing.T, elf []byte) *refunding {
-	r := &refunding{world: newWorld(t, small()), t: t}
+func newRefunding(t *testing.T, elf []byte) *refunding { return newRefundingOn(t, small(), elf) }
+
+func newRefundingOn(t *testing.T, c chain.Constants, elf []byte) *refunding {
+	r := &refunding{world: newWorld(t, c), t: t}
 	var err error
 	r.state, r.program, err = machine.Genesis(elf, r.genesis.Balances())
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
@@ -246,6 +247,16 @@ func TestARecordIsNotPaidAgainWhenItsBitsOfEpochWrap(t *testing.T) {
 	w.expect(chain.OK, honest, page)
 	if w.expect(chain.OK, honest, w.owe(3)); w.balance(bob) != funds+100+3 {
 		t.Fatalf("bob has %d", w.balance(bob))
+	}
+}
+
+// If the ledger read these records by the epoch's number, it would refund a deposit that the guest has credited.
+func TestTheRealGuestsRecordsAreReadByTheirStamp(t *testing.T) {
+	r := newRefundingOn(t, pipelined(), guest.ELF())
+	r.SetStamp(chain.Stamps + 5)
+	epoch := r.confirm(nil, r.deposit(alice, bob, 70), r.entry(alice, chain.Withdraw{To: bob, Amount: 9}))
+	if refunds := r.pay(epoch); len(refunds) > 0 || r.balance(bob) != funds+9 {
+		t.Fatalf("the refunds are %v, and bob has %d", refunds, r.balance(bob))
 	}
 }
 
