@@ -50,7 +50,7 @@ so snapshots leave them out. They are read back by what the snapshot holds, and 
 no encoding changes, and the game and the names are untouched. A counter for the whole chain would have hidden the epoch from a validator. Serials count within an epoch and are never reused, even if their claims lose.
 
 **Games start eagerly,** for every standing claim, and only between blocks. Starting one with its first claim saves 4 KB each, but a check would then have to answer for a game that does not exist, and a draft would have to undo the tree.
-The review measured 6,981 games at 57 MB and 4 ms a block.
+The largest tree has 6,601 games. Drafting and applying an empty block then takes 11 ms, and a snapshot has 19 MB. Its work list takes 27 ms and has 1.9 MB before compression, which the replicas' links have yet to be tried with (`BenchmarkTheLargestTree`, one run on busy cores).
 
 **The roll lists the absent,** so a missing roll, a new seat and a forgotten seat all mean "awake". **The agreement is the last entry,** so its check sees the keys at the block's end and still cannot write.
 Neither goes through `Try`, so no path from a socket can put one in a block.

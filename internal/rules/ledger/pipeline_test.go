@@ -6,7 +6,10 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
+	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/rules/worklist"
 	"github.com/kestrel-bridge/kestrel/internal/validator/strategy"
 )
@@ -223,4 +226,52 @@ func TestAProvidersExposureSumsEveryUnpaidEpoch(t *testing.T) {
 			t.Fatalf("with %d epochs it is %d", epoch+1, w.Exposure(1))
 		}
 	}
+}
+
+// BenchmarkTheLargestTree has 200 seats lock all their bonds in one epoch, and then move one each through 18 more.
+func BenchmarkTheLargestTree(b *testing.B) {
+	c := chain.ReferenceContinuous()
+	c.MoveFee = 0
+	g := &genesis.Genesis{Constants: c}
+	for a := range chain.Account(c.Seats) {
+		g.Accounts = append(g.Accounts, genesis.Account{Key: chain.Key{'s', byte(a)}})
+		g.Seats = append(g.Seats, genesis.Seat{Account: a, Stake: c.ClaimQuota * c.Bond})
+	}
+	l, _ := ledger.New(g, toyJudge)
+	entry := func(a chain.Account, m chain.Move) chain.Entry {
+		return chain.Entry{Sender: g.Accounts[a].Key, Expiry: l.Height() + 1, Move: m}
+	}
+	for l.OpenEpoch() <= c.Bounds().PendingEpochs {
+		step(b, l, false, entry(0, chain.Transfer{To: g.Accounts[0].Key, Amount: 1}))
+	}
+	for round := range c.ClaimQuota + c.Bounds().PendingEpochs - 1 {
+		var claims []chain.Entry
+		for a := range chain.Account(c.Seats) {
+			id := uint64(1)
+			if round >= c.ClaimQuota {
+				id = chain.GameID(round-c.ClaimQuota+2, uint32(a))
+			}
+			claims = append(claims, entry(a, overlay.BlankClaim(c, id, chain.StateRoot{byte(round), byte(a)})))
+		}
+		step(b, l, false, claims...)
+	}
+	b.Run("a draft and its block", func(b *testing.B) {
+		for b.Loop() {
+			d := l.Draft()
+			d.WithholdTick()
+			if err := l.Apply(d.BuildAndUndo(0)); err != nil {
+				b.Fatal(err)
+			}
+		}
+		b.ReportMetric(float64(len(l.Disputes())), "games")
+		b.ReportMetric(float64(len(l.Snapshot())), "snapshot-bytes")
+	})
+	b.Run("the work list", func(b *testing.B) {
+		var w wire.Writer
+		for b.Loop() {
+			w = nil
+			worklist.Of(l).Write(&w)
+		}
+		b.ReportMetric(float64(len(w)), "bytes")
+	})
 }
