@@ -147,6 +147,7 @@ const mostBatches = 32
 
 // payout is the bidding that all of one call's batches share. They fill blocks and so raise the going
 // rate, for a later run too. The tip therefore starts at nothing, and rises only while none of them gets in.
+// It then matches the best bid that waits, which is a cent below the rate. That bid may be its own, or another machine's for the same rows.
 type payout struct {
 	client     *Client
 	signer     crypto.Signer
@@ -260,8 +261,8 @@ func (p *payout) tip(ctx context.Context) uint64 {
 	tip, rate, err := now.currentTip(ctx)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if a := p.auction; err == nil && rate > a.tip && tip > a.tip {
-		a.tip, a.outbid = tip, a.outbid+1
+	if a := p.auction; err == nil && rate > 0 {
+		a.tip = max(a.tip, min(tip, max(rate-1, 1)))
 	}
 	return p.auction.tip
 }

@@ -20,14 +20,14 @@ These were taken on two cores, which also ran five replicas, a validator and a w
 | 5,000, three runs | 5.7, 5.4 and 5.4 s | 2,048, 2,048 and 904 | 0.6 to 0.7 s | 0.5 to 0.6 s |
 | 50,000, one run | 51.8 s | 24 full ones in a row, and 848 | 5.5 s | 5.5 s |
 
-Only the check before the first block is above the limit.
+Only the check before the first block is above the limit. Those runs tipped as described below. With no tips, 5,000 rows took 5.7 and 5.6 s, and 7.2 s in one run of the TypeScript client, which spent 3.1 s of processor time.
 
 ## What had to be decided
 
 - **A batch must not get round the public port.** A stranger's call works only in its turns. A goroutine for each envelope would check 256 signatures outside them, and one after another would wait 256 blocks.
   So `daemon.Together` runs them as coroutines: they wait side by side, work one at a time in the call's turns, and take a place for each 16. The path of a single `Submit` is used unchanged.
 - **The tip.** The first version began at the going rate. Four runs in a row on an idle chain then tipped 0, 1, 2 and 3 cents a row, since each saw the rate that the last had made, and the fourth spent $1,500 on nothing.
-  A single order's rule, which doubles every three blocks, would be worse. Now the tip starts at nothing and rises only when no row gets in. On a crowded chain that loses three blocks.
+  A single order's rule, which doubles every three blocks, would be worse. Now the tip starts at nothing and rises only when no row gets in. On a crowded chain that loses three blocks. It also [only matches](bug-790-a-payout-outbid-itself.md) the best bid.
 - **One bad row stops the command, but not the library.** A person can mend a file, and a changed row may mean that the columns have slipped. A program gets both calls.
 - **The balance is read before the rows.** In the other order, rows that a second machine saves between the two count twice, and look like an overdraft.
   The check matters because an overdraft is saved, and spends its reference.

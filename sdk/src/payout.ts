@@ -104,7 +104,7 @@ export async function payout(client: Client, signer: Signer, rows: PayoutRow[], 
   if (rows.length === 0) return [];
   const { move } = orders[0]!;
   const [patience, blockMs] = [rebidMs(constants, move), Number(constants.blockTimeNs / 1_000_000n)];
-  let [tip, outbid, done, movedAt] = [0n, 0, 0, performance.now()];
+  let [tip, done, movedAt] = [0n, 0, performance.now()];
 
   // The batches fill blocks, and so raise the going rate themselves. The tip therefore starts at nothing, and rises only while none of them gets in.
   async function currentTip(signal?: AbortSignal): Promise<bigint> {
@@ -114,8 +114,10 @@ export async function payout(client: Client, signer: Signer, rows: PayoutRow[], 
       client.ledger.account({ by: { case: 'key', value: signer.address } }, { signal }),
       client.ledger.rates({}, { signal }),
     ]);
-    const next = chooseTip({ constants, rates, sender }, move, options.maxTip ?? DEFAULT_MAX_TIP, outbid);
-    if (goingRate(rates, 'withdraw') > tip && next > tip) [tip, outbid] = [next, outbid + 1];
+    const next = chooseTip({ constants, rates, sender }, move, options.maxTip ?? DEFAULT_MAX_TIP);
+    // It matches the best bid that waits, which is a cent below the rate. That bid may be its own, or another machine's for the same rows.
+    const matched = next > 1n && next === goingRate(rates, 'withdraw') ? next - 1n : next;
+    if (matched > tip) tip = matched;
     return tip;
   }
 

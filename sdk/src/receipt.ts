@@ -11,7 +11,7 @@ import { dial, naming, pause, type CallOptions } from './failover.js';
 import { Ledger, SignedReceiptSchema } from './gen/ledger_pb.js';
 import type { AttestRequestSchema, Certificate, SignedReceipt } from './gen/ledger_pb.js';
 import { verify } from './key.js';
-import type { Signed } from './move.js';
+import type { Order } from './move.js';
 
 const BALANCES = 0x0200_0000;
 const MAX_ACCOUNTS = 1 << 23;
@@ -107,14 +107,11 @@ export interface ReceiptSources {
   fetch?: typeof globalThis.fetch;
 }
 
-/** Only a signed order can show that a move has expired; its signature is not sent. An account's receipt proves its confirmed balance in Kestrel. */
-export type ReceiptSubject = { id: string } | { signed: Signed } | { account: string };
+/** Only an order can show that a move has expired. An account's receipt proves its confirmed balance in Kestrel. */
+export type ReceiptSubject = { id: string } | { order: Order } | { account: string };
 
 function question(subject: ReceiptSubject): [MessageInitShape<typeof AttestRequestSchema>, name: string, want: string] {
-  if ('signed' in subject) {
-    const { envelope, order } = subject.signed;
-    return [{ about: { case: 'envelope', value: Uint8Array.from(envelope).fill(0, -64) } }, 'id', order.id];
-  }
+  if ('order' in subject) return [{ about: { case: 'envelope', value: subject.order.unsigned() } }, 'id', subject.order.id];
   if ('id' in subject) return [{ about: { case: 'id', value: hashText(subject.id) } }, 'id', hashText(subject.id)];
   parseAddress(subject.account);
   return [{ about: { case: 'account', value: subject.account } }, 'account', subject.account.toLowerCase()];

@@ -152,12 +152,12 @@ describe('a devnet', { timeout: 300_000 }, () => {
       };
       const key = Key.generate();
       const order = await client.prepare(treasury.address, pay(key, 9n));
-      await assert.rejects(verified({ signed: await order.sign(treasury, 0n) }), /nothing to sign/);
+      await assert.rejects(verified({ order }), /nothing to sign/);
       const { fact, paid_dollars } = await verified(await client.send(treasury, pay(key, 2_50n)));
       assert.deepEqual([fact, paid_dollars], ['paid', '2.50']);
       assert.equal((await verified({ account: key.address })).dollars, '0.00');
       await passHeight(order.expiry);
-      assert.equal((await verified({ signed: await order.sign(treasury, 0n) })).fact, 'expired');
+      assert.equal((await verified({ order })).fact, 'expired');
     });
 
     test('follows a feed as its events come, through a failure', async () => {

@@ -1,0 +1,101 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+)
+
+// market is a ledger where others wait with some bid. Its rate outbids them, and whatever else it has left waiting.
+type market struct {
+	api.UnimplementedLedgerHandler
+	others uint64
+	shut   bool
+
+	mu     sync.Mutex
+	tips   []uint64
+	tricks []func(*api.SubmitResponse) // Each changes the answer to the first envelope of one batch.
+}
+
+func (*market) Status(context.Context, *api.StatusRequest) (*api.StatusResponse, error) {
+	return &api.StatusResponse{Height: 1, Head: chain.Hash{1}.String(), Constants: api.NewConstants(chain.Reference())}, nil
+}
+
+func (*market) Replica(context.Context, *api.ReplicaRequest) (*api.ReplicaResponse, error) {
+	return &api.ReplicaResponse{Serving: true, BlockTimeMs: 2000}, nil
+}
+
+func (*market) Account(context.Context, *api.AccountRequest) (*api.AccountResponse, error) {
+	return &api.AccountResponse{Height: 1, Account: &api.Account{Balance: 1000_00}}, nil
+}
+
+func (l *market) Rates(context.Context, *api.RatesRequest) (*api.RatesResponse, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return &api.RatesResponse{Height: 1, Slot: slices.Max(append([]uint64{l.others}, l.tips...)) + 1}, nil
+}
+
+func (l *market) SubmitBatch(ctx context.Context, request *api.SubmitBatchRequest) (*api.SubmitBatchResponse, error) {
+	answer, tip := new(api.SubmitBatchResponse), uint64(0)
+	for _, encoded := range request.Envelopes {
+		e, _ := chain.DecodeEnvelope(encoded)
+		receipt := api.NewReceipt(chain.Receipt{ID: e.Entries()[0].ID(e.Chain), Height: 1})
+		answer.Answers, tip = append(answer.Answers, &api.SubmitResponse{Height: 1, Receipts: []*api.Receipt{receipt}}), e.Tip
+	}
+	l.mu.Lock()
+	l.tips = slices.Compact(append(l.tips, tip))
+	if len(l.tricks) > 0 {
+		l.tricks[0](answer.Answers[0])
+		l.tricks = l.tricks[1:]
+	}
+	l.mu.Unlock()
+	if l.shut || tip < l.others {
+		<-ctx.Done()
+	}
+	return answer, ctx.Err()
+}
+
+func TestAPayoutMatchesOthersBidsAndNeverOutbidsItsOwn(t *testing.T) {
+	refuse := func(reason chain.Reason) func(*api.SubmitResponse) {
+		return func(a *api.SubmitResponse) { a.Receipts[0].Reason, a.Receipts[0].Height = reason.String(), 0 }
+	}
+	prune := func(a *api.SubmitResponse) { a.Receipts, a.Pruned = nil, true }
+	for name, c := range map[string]struct {
+		ledger *market
+		tips   []uint64
+		err    error
+	}{
+		"room":           {&market{}, []uint64{0}, nil},
+		"a crowd":        {&market{others: 7}, []uint64{0, 7}, nil},
+		"a dearer crowd": {&market{others: 500}, []uint64{0, client.DefaultMaxTip}, context.DeadlineExceeded},
+		"a full inbox":   {&market{shut: true}, []uint64{0, 1}, context.DeadlineExceeded},
+		"setbacks":       {&market{tricks: []func(*api.SubmitResponse){prune, refuse(chain.Busy), refuse(chain.Expired)}}, []uint64{0}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var rows []client.PayoutRow
+				for i := range 3 {
+					rows = append(rows, client.PayoutRow{Reference: fmt.Sprint(i), Amount: 1})
+				}
+				ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+				defer cancel()
+				results, err := dialDirect(t, c.ledger).Payout(ctx, payer, rows, nil)
+				if !errors.Is(err, c.err) || !slices.Equal(c.ledger.tips, c.tips) {
+					t.Errorf("it bid %v, and returned %v", c.ledger.tips, err)
+				}
+				if slices.ContainsFunc(results, func(r client.PayoutResult) bool { return r.Saved() != (c.err == nil) || r.Refused() }) {
+					t.Errorf("the results are %+v", results)
+				}
+			})
+		})
+	}
+}
