@@ -1,7 +1,7 @@
 # A second reading of eleven changes to tests, and of four fixes
 
 The reader wrote none of them. The changes are named in [paying-once-reviewed](paying-once-reviewed.md), [review-of-replica-tests](review-of-replica-tests.md), [bug 746](bug-746-loopback-waived-the-beacon.md) and [simulated-clusters](simulated-clusters.md).
-They were read beside their earlier forms. Only the one that was mended was run with a planted fault.
+They were read beside their earlier forms. None was run with a planted fault.
 
 | change | verdict |
 |---|---|

@@ -1,0 +1,33 @@
+package consensus
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
+)
+
+// A disk whose flushes take 450 ms stores a block in time only if each needs one. This shows a part of bug 681, and scenarios/dawdle.toml all of it.
+func TestALargeBlockWaitsForOneFlushOfTheLog(t *testing.T) {
+	bug := known.Bug(t, 681)
+	var flushes atomic.Int64
+	s, _ := quietStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) && strings.HasSuffix(op.Path, ".log") {
+			flushes.Add(1)
+		}
+		return nil
+	})))
+	defer func() { must(t, s.close()) }()
+	for index := uint64(1); index <= 12; index++ {
+		flushes.Store(0)
+		must(t, s.write([]write{{term: 1, keep: index - 1, entries: []*pb.Entry{{Term: new(uint64(1)), Index: new(index), Data: make([]byte, 2_400_000)}}}}))
+		if n := flushes.Load(); n > 1 {
+			bug.Errorf("block %d waited for %d flushes", index, n)
+		}
+	}
+}

@@ -1,0 +1,41 @@
+# Continuous settlement: the rules are built, the daemons are not
+
+Steps A, C and B are built, in the rules only. The numbered rules are "Continuous settlement" in docs/protocol.md, from which the checker's own model is still to be written.
+Reasons: journal/continuous-settlement.md. `internal/lab/sim/continuous.go` (`step`, `honestMoves`, `agree`) is a 100-line example of a leader and an honest seat.
+
+`chain.ReferenceContinuous()` has the constants. They are a ladder: `close_blocks` + `dormant_ticks` + `carry_steps` (A, `c.Continuous()`), then `record_epochs` (C), then `pipeline_ticks` (B, `c.Pipelined()`). Each rung is valid alone, so daemons can come rung by rung.
+**The gate** is `replica.CanRun` (config.go), used by init, the replica and scenarios. Open it last, with its two tests (`replica/continuous_test.go`, `setup/continuous_test.go`).
+
+## The interface
+| | |
+|---|---|
+| `Draft.Lead(chain.Roll)` first, `Draft.Lead(chain.Agreement)` last | `Try`, `Screen` and envelopes refuse both. They are entries with a zero sender; `Kind.Game()` is true for them, and so is `Kind.Leaders()`. After an agreement `Try` says Busy. |
+| `Draft.Awake()`, `Ledger.Endorsement(span)` (`.Sign`, `.Verify`) | whose signatures are needed now, and the statement. One bad signature refuses the whole agreement, so verify on receipt, and drop those of replaced keys. Refusals: Early (a seat is missing, or wary), UnknownNode (no such claim), BadSignature. |
+| `Seat.Silent`, `.Dormant(c)`, `.Leaving(c)`, `.Lost`, `Ledger.WaryTicks()`, `Period()` | status, alerts, the pool |
+| `PaidEpoch`, `ConfirmedEpoch`, `TargetEpoch`, `RecordedEpoch`, `OldestKept`, `KeptStates`, `UnrecordedInboxes`, `Progress`; `Draft.Record(target)` | records |
+| `Ledger.Disputes()` | every game, parents first. `Game()`, `GameInputs()`, `Claimant`, `CanClaim` mean the oldest. |
+| `chain.GameID`, `chain.EpochOf` | **`Claim.Epoch`, `Node.Epoch`, `Game.Epoch()` and `worklist.Game.Epoch` are game ids.** The id equals the epoch when the parent was its epoch's first claim, so code that forgets `EpochOf` works until a liar claims first. Drill that. `PayPage.Epoch` and `Agreement.Epoch` are plain epochs. |
+| `worklist.Index.Follow([]Executed)` | walks a backing, and gives the roots for `Under` and `CanClaim`. `Game.Movers` makes `CanClaim` right for a moving bond. `Seat.Leaving`: ask for no moves. Only the oldest unpaid epoch's pages are listed. |
+| `Outcome.Confirmations()`, `.LaterGames`, `.Progress` | `Outcome.Confirmed` and `.Game` are only the oldest. `Close.Start` is zero if the epoch before is pending. A mirror gets serials by counting an epoch's claim entries. |
+| `Epoch.Stamp()` | pass it (a message's `Seed`), not the epoch, to `chain.RecordAt`. They differ only from epoch 2^24. |
+| `Bounds().RequestBound` (700), `.BudgetTicks` (600), `.PendingEpochs` (19) | zero unless pipelined |
+
+Numbers taken: move kinds 13, 14 (Amend gets 15); outcome sections 3, 4; snapshot sections 3, 4.
+
+## What each daemon must now do
+**Replica, hearing.** Flood connected seats by account at each call and new connection, even when it may not report; list a seat only if no replica named it since the last block (review rule 4; the model shows a theft otherwise). No roll in a term's first block. `Restored` after an accepted loss, and a flag for restores that cannot be detected. Flood endorsements, one for each seat, epoch and replica, with no debt. Replace `Hearer.backed` by `Follow`; questions about a finished game count as settled (rule 8); a close or a confirmation must not restart a round. Rounds listen whenever the list is not `Idle`. Delete hearing's holding of unstakes, if any. `FitsLog` must leave 72 bytes a seat. At the largest tree (6,601 games) `worklist.Of` takes 27 ms and the list has 1.9 MB before compression, half of it for games with no claim: check the limit and the time of a call (`BenchmarkTheLargestTree`).
+**Replica, the rest.** `Stage()` is nearly always Recording with C: every reader of it and of `Standing.Closed` needs a look (`Closed` is the oldest unrecorded). Upload only `KeptStates`; record `TargetEpoch`. Keep inboxes from `OldestKept` (`firstKept`, retention, backup). `Ledger.Epoch(n)` fails for pruned epochs: answer from the archive. Heads must carry the pending inboxes, and annals the rest. Parts must really pack a withdrawal into 16 bytes (`chain.PackedSize` only counts it so). The pool re-sorts free moves at an epoch's opening (pool/users.go): use `Period()`; it also quarters calls in a due block, which is now nearly every block. Index, feed, forecast and explorer read one confirmation and one game. `api.Constants`, the SDK, `params` (hidden `kong:"-"` fields) and `init --preset` lack the five constants.
+**Validator.** Hold a list of epochs, each executed from its own previous end; keep each end state until it is paid, and the newest paid and the target until recorded. Sign only what it executed, and nothing while its guest has made money. Claim with the id in the question. `yield` must not pause a closed epoch. After a wipe replay confirmed epochs without histories. Recovery (235 s of 240) is an estimate made for 2^21 messages; 2^22 withdrawals now fit.
+**Watcher, provider.** Save state only at records. `Exposure` is done; `lastSafeBlock` and `doubt` are not (rule 13). Use stamps in provider/executor.go and lab/attack.
+**Checker.** `checkPlayers` forgets seats at each close: keep them for each game. Its own model; waits from the saving block; budgets over sliding spans; a roll that lists a connected seat is a failure.
+
+## For amendments (rules 14 to 17)
+- 14: make `Ledger.drains()` also true while the open epoch's terms differ from the last closed one's. It already forces a target and holds the close until all is recorded.
+- Every rule reads `l.constants` and `l.program`. Admission, fees and `DueAt` must then read the open epoch's terms; tree.go, bonds.go, dispute.go and agreement.go the pending epochs'. `Ledger.Endorsement` puts the chain's id in `Terms`: put the epoch's hash there.
+- 15, 16: snapshots are read by their sections, not by constants. `hourlyPace` keeps the period, the target and `firstNoted` right on an hourly chain, so the switch needs no code. A bond stores its sum (an hourly snapshot loads it as the genesis's bond: write section 4 once amended). Never let an amendment turn a rung off.
+- 17: `Seat.Silent` is uncapped and rises only for being listed, but each term's first block resets it, so lapsing needs a counter of its own.
+
+## Left by refunds
+- ledger.Epoch.Contract is taken from l.program when an epoch opens. Still per chain: provider.isPlain, Replica.customGuest, the checker's model.refunds.
+- A custom guest's feed spans 64 epochs an answer, and keeps a file for each.
+- chain/refund.go does not compile if MaxEpochMessages passes 2^21.
