@@ -30,19 +30,25 @@ type pooled struct {
 	source  uint8     // This peer brought it, or 0 for a seat.
 	playing chain.Key // For a claim, this was the seat's playing key at the call.
 	placed  bool      // This leader has offered it to a block.
+	calls   int       // So many later calls have listed it.
 }
 
 func (p *pooled) isClaim() bool { return p.Move.Move.Kind() == chain.KindClaim }
+
+// mostCalls is more calls than list a move on its way to a block. One that is listed for longer has been lost
+// at some other replica. The links carry a move only once, so it is dropped here too, and then asked for again.
+const mostCalls = 3
 
 // relist drops what a new call does not list, which includes every claim.
 func (p *pool) relist(x *worklist.Index) {
 	p.settled, p.late, p.claims = newBitmap(x.Len()), nil, 0
 	p.moves = slices.DeleteFunc(p.moves, func(m *pooled) bool {
 		slot, listed := x.Find(chain.NameOf(m.Move.Move))
-		if listed {
-			p.settled.add(x.Topic(slot))
+		if m.calls++; !listed || m.calls > mostCalls {
+			return true
 		}
-		return !listed
+		p.settled.add(x.Topic(slot))
+		return false
 	})
 }
 
