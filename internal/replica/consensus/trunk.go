@@ -245,7 +245,6 @@ func (m *Member) holdTrunk(to ID) error {
 	k := newTrunk(m.life, name)
 	k.took = time.Since(began)
 	socket := conn.NetConn().(*peerConn).Conn
-	sendWithBBR(socket)
 	far := leastTrip(socket) > nearTrip
 	set := func(k *trunk) {
 		m.mu.Lock()

@@ -17,17 +17,6 @@ func enlargeSending(fd, bytes int) {
 	}
 }
 
-// sendWithBBR is for a follower's end of a tunnel, whose bytes meet the same losses before the leader's link as a seat's own.
-func sendWithBBR(conn net.Conn) {
-	socket, ok := conn.(syscall.Conn)
-	if !ok {
-		return
-	}
-	if raw, err := socket.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") })
-	}
-}
-
 // leastTrip is the shortest round trip that the kernel has seen on a connection, or zero. The peer's load does not show in it.
 func leastTrip(conn net.Conn) (trip time.Duration) {
 	socket, ok := conn.(syscall.Conn)

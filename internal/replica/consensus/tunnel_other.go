@@ -11,6 +11,4 @@ func enlargeSending(fd, bytes int) {
 	_ = syscall.SetsockoptInt(fd, syscall.SOL_SOCKET, syscall.SO_SNDBUF, bytes) // A smaller buffer is only slower.
 }
 
-func sendWithBBR(net.Conn) {}
-
 func leastTrip(net.Conn) time.Duration { return 0 }

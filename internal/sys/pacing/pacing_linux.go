@@ -11,11 +11,14 @@ import (
 // Tune has a connection send with BBR, at no more than rate bytes a second, and take no more writes while unsent bytes
 // wait in the kernel. Each option only helps, so a failure is left for the daemon's own check of BBR to report.
 func Tune(conn net.Conn, rate, unsent int) {
-	control(conn, func(fd int) {
-		_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
-		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsent)
-	})
+	UseBBR(conn)
+	control(conn, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsent) })
 	Limit(conn, rate)
+}
+
+// UseBBR has a connection send with BBR, whatever the system's default.
+func UseBBR(conn net.Conn) {
+	control(conn, func(fd int) { _ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") })
 }
 
 // Limit has the kernel space a connection's packets, so that they carry no more than rate bytes a second.

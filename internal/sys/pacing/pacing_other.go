@@ -9,3 +9,6 @@ func Tune(net.Conn, int, int) {}
 
 // Limit does nothing either.
 func Limit(net.Conn, int) {}
+
+// UseBBR does nothing either.
+func UseBBR(net.Conn) {}
