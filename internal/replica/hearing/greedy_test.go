@@ -154,13 +154,13 @@ func (g *greedy) list(batches [][]chain.Move) *worklist.List {
 	for i, batch := range batches {
 		add(chain.Span{'b', byte(i)}, batch)
 	}
-	return &worklist.List{Games: []worklist.Game{dispute}, Payouts: []worklist.Payout{pages}}
+	return &worklist.List{Games: []worklist.Game{dispute}, Payouts: []worklist.Payout{pages}, Seats: allSeats}
 }
 
 // deal gives every liar a new turn, under a claim.
 func (g *greedy) deal(claim chain.Span) {
 	for _, s := range g.seats {
-		*s = Seat{Owner: s.Owner}
+		*s = Seat{Owner: s.Owner, Playing: s.Owner}
 		l, _ := s.Connect(0)
 		_ = l.Back(backing(claim)) // A new line may.
 	}
@@ -312,6 +312,9 @@ func TestGreedyLiarsCannotOutlastThePromise(t *testing.T) {
 			wait := g.wait()
 			if t.Logf("%s: %d blocks, with the link held for %.0f s", t.Name(), wait, g.held.Seconds()); wait > promised {
 				t.Errorf("only %d are promised", promised)
+			}
+			if g.given != len(g.gifts) {
+				t.Errorf("the liars made only %d of their %d moves, so the simulation shows too little", g.given, len(g.gifts))
 			}
 		})
 	}
