@@ -126,7 +126,7 @@ func (x *exchangeTrial) deposit(name string) {
 	case 3:
 		x.send(chain.Withdraw{To: to, Amount: amount})
 	case 4:
-		arrived := x.run("kestrel withdraw 25 --fast --watchers= --json --to " + to.String() + " | jq -r '.. | .arrived? // empty' | tail -1")
+		arrived := x.run("kestrel withdraw 25 --fast --anew --watchers= --json --to " + to.String() + " | jq -r '.. | .arrived? // empty' | tail -1")
 		_, err := fmt.Sscan(arrived, &amount)
 		must(x.t, err)
 	case 5:
