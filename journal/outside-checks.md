@@ -58,7 +58,7 @@ The control's lie won, and all 102 planted errors were caught. The halted chain 
 |---|---|---|
 | P43, and with it P0, P1 and P3 | After a power cut with two emptied disks, a third log was damaged, and the gates stayed shut. | Bug 711. |
 | P42 | With no fault, 12 of 2,809 blocks in four chains were late. The longest gap was 1.44 s, and the limit is 0.8. | Probably the cores, but not proved. None was late in the three chains that ran on freer cores. |
-| P10 | Against 40 claims made at once, the validator answered 233 questions with a move, and the limit is 221. It lost 3 ticks. | Not traced. 147 came within two blocks in which 12 to 16 moves were due. That fits the protocol's repeat of a stalled turn on every way, since `moves_sent` counts each answer. The record cannot tell a repeat from a new move. The rule is unchanged. |
+| P10 | Against 40 claims made at once, the validator answered 233 questions with a move, and the limit is 221. It lost 3 ticks. | Not traced. 147 came within two blocks in which 12 to 16 moves were due. That fits the protocol's repeat of a stalled turn on every way, since `moves_sent` counts each answer. The record cannot tell a repeat from a new move. The rule is unchanged. It was later traced to [bug 860](bug-860-repeats-were-worked-out-again.md). |
 
 A withdrawal is called overdue once its epoch is due and the state before it has been awaited for 10 blocks, though its own promise holds. `ledger.proto` says so, but the API's page says only that the promise is missed.
 With these short epochs and busy cores that happened in most epochs. An epoch of an hour leaves the validators far longer.

@@ -2,6 +2,7 @@ package seat
 
 import (
 	"context"
+	"maps"
 	"sync"
 
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
@@ -10,8 +11,9 @@ import (
 // mostShared is the bytes of several lanes.
 const mostShared = 32 << 20
 
-// answers lets replicas that ask the same question share the oracle's work. Each asks in an order of its own, and
-// a validator would otherwise work out every proof five times. It forgets them all at each new block.
+// answers lets links that are asked the same question share the oracle's work. A leader cannot tell a slow oracle from a held path,
+// and repeats its questions on every way. Replicas that all hear the seats each ask in an order of their own. Either would
+// otherwise have a validator work out every proof five times. It forgets the finished ones at each new block.
 type answers struct {
 	mu     sync.Mutex
 	height uint64
@@ -19,11 +21,17 @@ type answers struct {
 	bytes  int
 }
 
+// job is one call of the oracle. Its answer is set under answers.mu, and may be read without that once done is closed.
+type job struct {
+	done   chan struct{}
+	answer seatwire.Answer
+}
+
 // get returns the answer to a question that came while a block was the newest. A pass is not shared, since the oracle may soon
 // know better, and since whoever holds one path can end that connection and so cut its work short.
 func (a *answers) get(ctx context.Context, oracle Oracle, q seatwire.Question, height uint64) seatwire.Answer {
 	own := &job{done: make(chan struct{})}
-	for first := a.enter(q, own, height); first != own; first = a.enter(q, own, height) {
+	for first := a.enter(q, own, height, false); first != own; first = a.enter(q, own, height, false) {
 		select {
 		case <-first.done:
 		case <-ctx.Done():
@@ -33,33 +41,44 @@ func (a *answers) get(ctx context.Context, oracle Oracle, q seatwire.Question, h
 			return first.answer
 		}
 	}
-	own.answer = oracle(ctx, q)
-	a.finish(q, own)
-	return own.answer
+	return a.finish(q, own, oracle(ctx, q))
 }
 
-// enter returns the job for a question, which is the given one unless another came first.
-func (a *answers) enter(q seatwire.Question, j *job, height uint64) *job {
+// renew asks the oracle whatever other links have had from it, and shares the answer.
+func (a *answers) renew(ctx context.Context, oracle Oracle, q seatwire.Question, height uint64) seatwire.Answer {
+	own := &job{done: make(chan struct{})}
+	a.enter(q, own, height, true)
+	return a.finish(q, own, oracle(ctx, q))
+}
+
+// enter returns the job for a question. That is the given one, unless another came first and is not to be replaced.
+func (a *answers) enter(q seatwire.Question, j *job, height uint64, replace bool) *job {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.jobs == nil || height != a.height {
-		a.height, a.jobs, a.bytes = height, map[seatwire.Question]*job{}, 0
+	if a.jobs == nil {
+		a.jobs = map[seatwire.Question]*job{}
 	}
-	if a.jobs[q] == nil {
+	if height != a.height {
+		maps.DeleteFunc(a.jobs, func(_ seatwire.Question, old *job) bool { return len(old.answer) > 0 })
+		a.height, a.bytes = height, 0
+	}
+	if replace || a.jobs[q] == nil {
 		a.jobs[q] = j
 	}
 	return a.jobs[q]
 }
 
-func (a *answers) finish(q seatwire.Question, j *job) {
+func (a *answers) finish(q seatwire.Question, j *job, answer seatwire.Answer) seatwire.Answer {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	j.answer = answer
 	close(j.done)
 	switch {
 	case a.jobs[q] != j:
-	case len(j.answer) == 0 || a.bytes > mostShared:
+	case len(answer) == 0 || a.bytes > mostShared:
 		delete(a.jobs, q)
 	default:
-		a.bytes += len(j.answer)
+		a.bytes += len(answer)
 	}
+	return answer
 }

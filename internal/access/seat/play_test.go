@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"net"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -227,4 +228,32 @@ func TestATurnOnOneLinkIsOutdatedOnlyByATurnAtALaterBlockOnAnother(t *testing.T)
 			}
 		})
 	}
+}
+
+// The leader repeats a stalled turn on four relays. On busy cores those come after the oracle has finished, and one after another.
+func TestRepeatsThatComeAfterTheAnswerCostNoMoreWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var calls atomic.Int32
+		_, replica, _ := playWith(t, func(context.Context, seatwire.Question) seatwire.Answer {
+			return seatwire.Answer{byte(calls.Add(1))}
+		})
+		expect := func(what string, ask seatwire.Ask, call byte) {
+			t.Helper()
+			ask.Questions = []seatwire.Question{{Move: chain.Name{Kind: chain.KindPayPage}}}
+			if err := replica.Send(ask); err != nil {
+				t.Fatal(err)
+			}
+			m, err := replica.Receive(time.Second)
+			if answer, _ := m.(seatwire.Answer); err != nil || !slices.Equal(answer, seatwire.Answer{call}) {
+				t.Fatalf("%s is answered by call %v of the oracle, and not by call %d: %v", what, m, call, err)
+			}
+		}
+		expect("a turn's question", seatwire.Ask{Begins: true}, 1)
+		for range 4 {
+			expect("a repeat", seatwire.Ask{Repeats: true}, 1)
+		}
+		// The last answer may have been refused, and the validator may have mended its state since.
+		expect("the next turn's question", seatwire.Ask{Begins: true}, 2)
+		expect("its repeat", seatwire.Ask{Repeats: true}, 2)
+	})
 }

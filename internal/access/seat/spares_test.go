@@ -59,7 +59,7 @@ func TestSparesAreReplacedOnceABlockWhileTicksAreAtStakeAndThenHungUp(t *testing
 func TestARepeatedQuestionIsWorkedOutOnceUnlessThatIsCutShort(t *testing.T) {
 	for _, cutShort := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
-			var w work
+			var w answers
 			var calls atomic.Int32
 			ready := make(chan struct{})
 			oracle := func(ctx context.Context, _ seatwire.Question) seatwire.Answer {
@@ -73,10 +73,10 @@ func TestARepeatedQuestionIsWorkedOutOnceUnlessThatIsCutShort(t *testing.T) {
 			}
 			held, end := context.WithCancel(t.Context())
 			defer end()
-			go w.answer(held, oracle, asked{})
+			go w.renew(held, oracle, seatwire.Question{}, 1)
 			synctest.Wait()
 			answer := make(chan seatwire.Answer)
-			go func() { answer <- w.answer(t.Context(), oracle, asked{repeated: true}) }()
+			go func() { answer <- w.get(t.Context(), oracle, seatwire.Question{}, 2) }()
 			synctest.Wait()
 			if cutShort {
 				end()
@@ -85,6 +85,7 @@ func TestARepeatedQuestionIsWorkedOutOnceUnlessThatIsCutShort(t *testing.T) {
 			close(ready)
 			got := <-answer
 			synctest.Wait()
+			w.get(t.Context(), func(context.Context, seatwire.Question) seatwire.Answer { return nil }, seatwire.Question{}, 3)
 			if len(got) == 0 || (calls.Load() == 2) != cutShort || len(w.jobs) > 0 {
 				t.Errorf("it is answered %v after %d calls, and %d jobs are left", got, calls.Load(), len(w.jobs))
 			}
