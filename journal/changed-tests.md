@@ -549,3 +549,17 @@ No seed, limit or fault's timing changed, and no existing scenario's file did.
 
 The two mended rules are the reviewer's own, and nobody else has checked them. They only add conditions.
 The reviewer also let the judge excuse `kestrel check` when a reference pays again after `reference_blocks`. [That has its reasons](outside-checks.md#new-rules-and-their-first-runs), and still needs a second reader.
+
+## A second reading of those
+
+Someone else again read the reviewer's own changes, and the payout's test.
+
+| change | verdict |
+|---|---|
+| The judge excused `kestrel check` when a reference paid again after `reference_blocks` | **Weaker, and replaced.** The checker measured from a reference's first use, so a third payment just after the second was excused. It also lists only ten findings of a rule, so ten excused ones could hide any other `paid_twice`, such as a sale's. Now `kestrel check --reference-blocks` measures from the last use, and the judge excuses nothing. It checks that the number was no less than any status gave, and a new planted error makes it one less. |
+| The planted error for P79 avoids a height of 0 | As strict. The rule leaves those lines out, so a change there was no error. If no line fits, the error counts as missed. |
+| A payment that was called expired is made only by a later run | Stricter than the skip that it replaced. It allows the blocks of the second before the command's answer was recorded. |
+| A command is in doubt only once the ledger may have forgotten | Stricter than before, for the four users that record when they began. The two workers with new keys, and a run that signs again, may still end in doubt unjudged. No payment of theirs may be made twice. |
+| `TestEachRowIsPaidOnceWhileReplicasAreKilled` | **No comparison was possible,** since only its last form was committed. That form is sound: it kills each of three replicas, and asks for equal results from both machines, 1,500 rows paid and the shop's exact balance. It allows $100 of tips, where [bug 790](bug-790-a-payout-outbid-itself.md) spent $1,330 and its fix at most $15. |
+
+The replacement in the first row is this reader's own, and so is the change to a test in [bug 860](bug-860-repeats-were-worked-out-again.md). Nobody else has checked those.

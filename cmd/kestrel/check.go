@@ -13,6 +13,8 @@ import (
 type checkCmd struct {
 	Dir string `arg:"" type:"existingdir" help:"The record, or the output of a drill."`
 
+	ReferenceBlocks uint64 `placeholder:"N" help:"Let a reference pay again after this many blocks, as the ledger's status says. By default it never may."`
+
 	// Dump chooses only the output. It is off because nothing is then judged; turn it on to read the record behind a violation. No
 	// gain was measured, and no journal entry covers it.
 	Dump bool `help:"Print the record as lines of JSON, and judge nothing."`
@@ -28,6 +30,7 @@ func (c *checkCmd) Run(ctx context.Context) error {
 	if c.Dump {
 		return r.Dump(os.Stdout)
 	}
+	r.ReferenceBlocks = c.ReferenceBlocks
 	report, err := check.Record(ctx, r)
 	if err != nil {
 		return err

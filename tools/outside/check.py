@@ -80,10 +80,11 @@ def play(c, args):
         p.send_signal(signal.SIGINT)
         until(lambda: p.poll() is not None, 15) or p.kill()
     if modelled:
-        checked = subprocess.run(['bin/kestrel', 'check', 'lab', '--json'], capture_output=True, text=True)
+        memory = u.memory
+        checked = subprocess.run(['bin/kestrel', 'check', 'lab', '--json', f'--reference-blocks={memory}'], capture_output=True, text=True)
         open('logs/kestrel-check.json', 'w').write(checked.stdout + checked.stderr)
         report = json.loads(checked.stdout or '{}')
-        record.event('second_model', epochs=len(report.get('epochs') or []), violations=report.get('violations') or [])
+        record.event('second_model', memory=memory, epochs=len(report.get('epochs') or []), violations=report.get('violations') or [])
     u.reading = False
     for node in reversed(c.nodes):
         if node.wanted:

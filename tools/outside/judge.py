@@ -505,10 +505,8 @@ class Judge:
                 self.must('P37 the exchange credits all real money, once', credited == self.received[key].at(10**9), e, self.received[key].at(10**9))
         for e in self.events['second_model']:
             self.must('P1 P14 P40 kestrel check re-executes the chain', e['epochs'] >= len(self.events['played']), e)
+            self.must('P17 P67 kestrel check forgets no reference sooner than the ledger may', e['memory'] >= self.memory, e['memory'], self.memory)
             for v in e['violations']:
-                if again := re.search(r'has used reference .* in block (\d+)$', v['evidence']):  # kestrel check never forgets one, and the ledger may.
-                    self.must('P17 P67 kestrel check: a reference pays again only once it may be forgotten', v['height'] - int(again[1]) >= self.memory, v)
-                    continue
                 self.must(f'{SECOND_MODEL.get(v["rule"], "P14")} kestrel check: {v["rule"]}', False, v)
 
     # What has been promised since the list was frozen
@@ -780,7 +778,8 @@ DOCTORINGS = [
 ]
 # These need what only some chains have. Each comes with whether this chain has it.
 SPECIAL_DOCTORINGS = [
-    (lambda: JUDGE.events['second_model'], 'P17', event('second_model'), lambda e: e['violations'].append(dict(rule='paid_twice', height=JUDGE.memory, evidence='has used reference 0 already, in block 1'))),
+    (lambda: JUDGE.events['second_model'], 'P17', event('second_model'), lambda e: e.update(memory=JUDGE.memory - 1)),
+    (lambda: JUDGE.events['second_model'], 'P17', event('second_model'), lambda e: e['violations'].append(dict(rule='paid_twice'))),
     (lambda: JUDGE.chain['picky'], 'P73', answer('Ledger/Move', lambda c: 'refund' in c['got'].get('move', {})), lambda c: c['got']['move'].pop('refund')),
     (lambda: JUDGE.chain['picky'], 'P75', event('alarm'), lambda e: e.update(code=0)),
     (lambda: JUDGE.keepers, 'P78', answer('Ledger/Replica', lambda c: c['node'] in JUDGE.keepers and c['got']['serving'] and not c['got']['disk']['lost']), lambda c: c['got']['disk'].update(floor=9, gaps=[])),

@@ -42,6 +42,7 @@ class Client:
     def __init__(self, record, replicas):
         self.record, self.call, self.replicas = record, record.call, replicas
         self.status, self.views = {'height': 0}, {}  # the newest of each that was heard; views are by node
+        self.memory = 0  # the most reference_blocks that was heard
 
     @property
     def height(self): return self.status['height']
@@ -280,6 +281,7 @@ class Users(Client):
         s = self.call(node, 'Ledger/Status')
         if 'error' not in s:
             fresh, self.status = s['height'] > self.height, max(self.status, s, key=lambda s: s['height'])
+            self.memory = max(self.memory, int(s['reference_blocks']))
             if fresh:
                 self.game = self.call(node, 'Ledger/Game').get('game', {})
 

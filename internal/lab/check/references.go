@@ -1,12 +1,13 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 )
 
-// A run is taken to be shorter than the time for which its ledger remembers a reference.
+// A reference may pay again once the record's ReferenceBlocks have passed.
 
 // payment names what a sender wants paid once.
 type payment struct {
@@ -14,7 +15,7 @@ type payment struct {
 	reference chain.ReferenceHash
 }
 
-// paidBy is the first move that the blocks hold for a payment.
+// paidBy is a move that the blocks hold for a payment, when no other was remembered.
 type paidBy struct {
 	chain.Entry
 	id     chain.MoveID
@@ -23,8 +24,8 @@ type paidBy struct {
 }
 
 // indexPayments finds each applied move that has a reference.
-func (c *checker) indexPayments() map[payment]paidBy {
-	paid := map[payment]paidBy{}
+func (c *checker) indexPayments() map[payment][]paidBy {
+	paid := map[payment][]paidBy{}
 	for _, b := range c.blocks {
 		charges := b.Outcome.Charges
 		for _, e := range b.Entries {
@@ -36,14 +37,24 @@ func (c *checker) indexPayments() map[payment]paidBy {
 				continue
 			}
 			name := payment{e.Sender, e.Reference}
-			if first, ok := paid[name]; ok {
-				c.report(PaidTwice, b.Height, "%s has used reference %s already, for move %s in block %d", e.Sender, e.Reference, first.id, first.height)
+			if last, ok := useAt(paid[name], b.Height); ok && (c.ReferenceBlocks == 0 || b.Height-last.height < c.ReferenceBlocks) {
+				c.report(PaidTwice, b.Height, "%s has used reference %s already, for move %s in block %d", e.Sender, e.Reference, last.id, last.height)
 			} else {
-				paid[name] = paidBy{e, e.ID(c.id), b.Height, fee}
+				paid[name] = append(paid[name], paidBy{e, e.ID(c.id), b.Height, fee})
 			}
 		}
 	}
 	return paid
+}
+
+// useAt returns a reference's last use up to a height, or its first if all are later.
+func useAt(uses []paidBy, height uint64) (use paidBy, ok bool) {
+	for i, u := range uses {
+		if i == 0 || u.height <= height {
+			use = u
+		}
+	}
+	return use, len(uses) > 0
 }
 
 // asksTheSame compares two users' moves without their prices. It does not use the ledger's digest of that.
@@ -69,12 +80,12 @@ func (c *checker) hasSeen(signed chain.Conditions) bool {
 }
 
 // checkNamedReceipt holds the answer to a move with a reference against the move that the blocks hold for it.
-func (c *checker) checkNamedReceipt(s *opened, r chain.Receipt, paid map[payment]paidBy) {
+func (c *checker) checkNamedReceipt(s *opened, r chain.Receipt, paid map[payment][]paidBy) {
 	const answered = "replica %s answered move %s, of reference %s, as %s at %s, but "
 	report := func(rule Rule, why string, args ...any) {
 		c.report(rule, r.Height, answered+why, append([]any{s.Replica, s.ids[0], s.named.Reference, r.Reason.String(), clock(s.Answered)}, args...)...)
 	}
-	first, saved := paid[payment{s.sender, s.named.Reference}]
+	first, saved := useAt(paid[payment{s.sender, s.named.Reference}], cmp.Or(r.Height, s.named.Expiry))
 	same := saved && asksTheSame(first.Move, s.named.Move)
 	switch {
 	case r.Saved() && !same:

@@ -58,6 +58,35 @@ func TestOneReferenceNeverMakesTwoPayments(t *testing.T) {
 	}
 }
 
+func TestAReferencePaysAgainOnlyOnceItsLastUseMayBeForgotten(t *testing.T) {
+	for name, c := range map[string]struct {
+		gaps   []int
+		broken bool
+	}{
+		"at the limit":              {[]int{3, 3}, false},
+		"a block early":             {[]int{2}, true},
+		"soon after the second use": {[]int{3, 1}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t)
+			s.ReferenceBlocks = 3
+			s.block(s.named(5))
+			for _, gap := range c.gaps {
+				for range gap - 1 {
+					s.block()
+				}
+				s.block(s.named(5))
+			}
+			s.link()
+			if r := s.judge(); c.broken {
+				wantViolation(t, r, PaidTwice)
+			} else if !r.OK {
+				t.Error(r)
+			}
+		})
+	}
+}
+
 // A rival excuses "busy" only if it can hold the move's place in the pool.
 func TestOnlyARivalThatCanBeWaitingExcusesBusy(t *testing.T) {
 	for name, c := range map[string]struct {

@@ -33,6 +33,9 @@ type Record struct {
 	Blocks  []*chain.Block // every distinct block that was served, by height
 	Clients []*Client
 	Note    Note // all the notes, added up
+
+	// ReferenceBlocks is for how long the ledger promised to remember a reference, or 0 for the whole run. No file holds it.
+	ReferenceBlocks uint64
 }
 
 // Client is the events of one file, each kind in the order of writing.
