@@ -42,6 +42,12 @@ func (p *peerRetentions) hear(peer consensus.ID, blocks uint64) {
 	p.blocks[peer] = blocks
 }
 
+func (p *peerRetentions) heard() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.blocks)
+}
+
 // ofMajority is the most blocks that a majority keeps, if the peers that have not said keep so many.
 func (p *peerRetentions) ofMajority(replicas int, own, unheard uint64) uint64 {
 	p.mu.Lock()
@@ -84,7 +90,13 @@ func (r *Replica) searchedBlocks(height uint64) uint64 {
 
 // findReference looks in the blocks for which the ledger remembers references, up to a height that the archive has reached.
 func (r *Replica) findReference(sender chain.Key, reference chain.ReferenceHash, height uint64) (archive.Move, bool, error) {
-	return r.applied.archive.MoveByReference(sender, reference, height+1-min(r.searchedBlocks(height), height))
+	heardAll := r.retentions.heard() == r.replicas-1
+	m, found, err := r.applied.archive.MoveByReference(sender, reference, height+1-min(r.searchedBlocks(height), height))
+	// A client gives up if every replica says "pruned". So that is said only of a retention that is known to be shorter than the majority's.
+	if below, ok := errors.AsType[archive.Pruned](err); ok && (below.Gap || !heardAll) {
+		err = connect.NewError(connect.CodeUnavailable, errors.New("it cannot yet tell whether the reference is new: "+below.Error()))
+	}
+	return m, found, err
 }
 
 // recallReference answers a move whose reference is in a block up to a height, or in a later one.

@@ -351,6 +351,26 @@ func testALongerRetentionPromisesOnlyWhatIsKeptAndStopsNoPayment(t *testing.T) {
 	}
 }
 
+// Each replica first claims its whole retention, until it has found that nobody has the older blocks (bug 700).
+func TestAPaymentJustAfterAnOutageIsNotToldThatItsReferenceIsPruned(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		c := startAgedKeeping(t, brief, brief, brief)
+		for _, m := range c.members {
+			c.awaitFloor(m, true)
+		}
+		for _, retention := range []Retention{brief, Forever, Forever} {
+			for _, m := range c.members {
+				m.stop()
+				m.cfg.Retention = retention
+			}
+			c.startAll()
+			if _, err := c.payOnce(fmt.Sprint(c.salt.Add(1)), chain.Pay{To: account(2), Amount: 1}); err != nil {
+				t.Errorf("with a retention of %d, a payment gives %v", retention, err)
+			}
+		}
+	})
+}
+
 func TestTheRetentionOfAMajority(t *testing.T) {
 	const own, long = 5, 100
 	for _, c := range []struct {
