@@ -43,6 +43,9 @@ func (c Constants) checkContinuous() error {
 		return fmt.Errorf("pipeline_ticks is %d; set it to at most window, %d", c.PipelineTicks, c.Window)
 	case !c.Pipelined():
 		return nil
+	case c.PipelineTicks < 2*c.TicksPerMove:
+		// The honest seat's claims come one after another, and it may lose nearly half of its ticks.
+		return fmt.Errorf("pipeline_ticks is %d; set it to at least twice ticks_per_move, %d, or epochs may close faster than they are claimed", c.PipelineTicks, 2*c.TicksPerMove)
 	}
 	// The bound on the wait holds only if no count of epochs holds up a close.
 	pending := c.Bounds().PendingEpochs

@@ -20,6 +20,7 @@ func TestContinuousConstantsMustFitTogether(t *testing.T) {
 		"record_epochs is 168":  func(c *chain.Constants) { c.RecordEpochs = 168 },
 		"pipeline_ticks is 301": func(c *chain.Constants) { c.PipelineTicks = 301 },
 		"pipeline_ticks is 15":  func(c *chain.Constants) { c.PipelineTicks = 15 },
+		"twice ticks_per_move":  func(c *chain.Constants) { c.PipelineTicks = 3 },
 		"carry_steps is 1":      func(c *chain.Constants) { c.CarrySteps = 1 },
 		"block_steps is":        func(c *chain.Constants) { c.BlockSteps, c.CarrySteps = 1<<31, 1<<31 },
 	} {

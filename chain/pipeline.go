@@ -94,6 +94,15 @@ func (c Constants) pipelineBounds(b Bounds) (p PipelineBounds) {
 	return p
 }
 
+// SpacedCloses is how many of the last closes before the limit on unrecorded epochs are PipelineTicks apart, even if the seats agree.
+// Agreements need no ticks, but a record may have to wait for a window of them, and so may the next. These closes outlast both.
+func (c Constants) SpacedCloses() uint64 {
+	if !c.Pipelined() {
+		return 0
+	}
+	return 2 * (ceilDiv(c.Window, c.PipelineTicks) + 1)
+}
+
 // untilClose is the most ticks for which an epoch with a message stays open on a pipelined chain, and 0 on any other.
 func (c Constants) untilClose() uint64 {
 	if !c.Pipelined() {

@@ -30,6 +30,8 @@ type Continuous struct {
 	Drip    int     // They make one in so many of their due moves.
 	Holdout int     // In so many blocks out of four they sign nothing true.
 	NoTicks int     // In so many out of four the leader withholds the tick, and the honest seat is not heard.
+
+	CutWhilePaid bool // The honest seat is never heard while all is paid. Otherwise it is, in one such block of eight.
 }
 
 // ContinuousResult is what came of a stretch.
@@ -226,7 +228,7 @@ func (s *stretch) strikes(unpaid, hurts bool) bool {
 	s.lost = slices.DeleteFunc(s.lost, func(tick uint64) bool { return tick+s.Span <= s.ticks+1 })
 	switch {
 	case !unpaid:
-		return s.Budget > 0 && s.rng.IntN(8) > 0 // A state must be uploaded in the end.
+		return s.CutWhilePaid || s.Budget > 0 && s.rng.IntN(8) > 0
 	case uint64(len(s.lost)) >= s.Budget:
 		return false
 	case s.Pattern == Scattered:

@@ -60,3 +60,27 @@ func TestWithNoLiesAWithdrawalWaitsForBlocksOrForOneWindow(t *testing.T) {
 		}
 	}
 }
+
+// The sliding budget leaves out the ticks in which all is paid. Only a chain that records every epoch needs those.
+func TestCuttingTheHonestSeatOffWhileAllIsPaidStallsNoPipelinedChain(t *testing.T) {
+	var pipelined, stalled int
+	for game := range uint64(40) {
+		s := DrawContinuous(3, game, Flaws{})
+		s.CutWhilePaid = true
+		switch c := s.Constants; {
+		case c.Pipelined():
+			pipelined++
+			if r := PlayContinuous(s); len(r.Violations) > 0 {
+				t.Fatalf("%+v\n%+v", r.Violations, s)
+			}
+		case c.RecordEpochs == 0:
+			stalled++
+			if r := PlayContinuous(s); len(r.Violations) != 1 || r.Violations[0].Rule != WaitBound {
+				t.Fatalf("with no upload: %+v\n%+v", r.Violations, s)
+			}
+		}
+	}
+	if pipelined == 0 || stalled == 0 {
+		t.Errorf("%d chains were pipelined, and %d recorded every epoch", pipelined, stalled)
+	}
+}

@@ -26,7 +26,7 @@ func inPlay(v view, id uint64) chain.Reason {
 		return chain.OK
 	case id == 0:
 		return chain.Malformed
-	case chain.EpochOf(id) >= v.OpenEpoch():
+	case chain.EpochOf(id) >= v.OpenEpoch(), id >= v.OpenEpoch() && !v.Constants().Pipelined():
 		return chain.Early
 	}
 	return chain.Late

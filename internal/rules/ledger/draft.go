@@ -81,12 +81,14 @@ func (d *Draft) endBlock(timeMillis int64) *chain.Block {
 	l, out := d.l, &d.outcome
 	tick := !d.noTick && !d.LaneFull()
 	d.endGames(tick)
+	if tick {
+		l.sinceClose++
+	}
 	// The leader listens to the seats only while something is unpaid, so any other tick says nothing of them.
 	var heard uint64
 	if tick && d.unpaid {
 		heard = 1
 	}
-	l.sinceClose += heard
 	d.ageSeats(heard)
 	d.returnUnbonded()
 	d.endRecord(tick)

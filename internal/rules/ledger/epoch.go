@@ -100,8 +100,8 @@ func (d *Draft) remember(number uint64) *Epoch {
 	return l.epoch(number)
 }
 
-// mayClose spaces the pending epochs out, if there may be more than one. Beyond
-// that only the count of epochs holds up a close, and never what they hold.
+// mayClose spaces the pending epochs out, if there may be more than one, and likewise the last few that may go
+// unrecorded. Beyond that only the count of epochs holds up a close, and never what they hold.
 func (l *Ledger) mayClose(height uint64) bool {
 	c, open, closed := l.constants, l.open(), l.OpenEpoch()-1
 	switch due := height >= open.DueAt(c) || c.NearlyFull(open.Messages); {
@@ -110,8 +110,10 @@ func (l *Ledger) mayClose(height uint64) bool {
 	case l.drains():
 		return l.RecordedEpoch() == closed
 	}
-	spaced := l.ConfirmedEpoch() == closed || c.Pipelined() && l.sinceClose >= c.PipelineTicks
-	return spaced && closed-l.PaidEpoch() < chain.MaxUnpaid && closed-l.RecordedEpoch() < 2*c.RecordEpochs
+	closesLeft := left(2*c.RecordEpochs, closed-l.RecordedEpoch())
+	atOnce := l.ConfirmedEpoch() == closed && closesLeft > c.SpacedCloses()
+	spaced := c.Pipelined() && l.sinceClose >= c.PipelineTicks
+	return (atOnce || spaced) && closesLeft > 0 && closed-l.PaidEpoch() < chain.MaxUnpaid
 }
 
 func (d *Draft) close() {

@@ -59,6 +59,9 @@ func (l *Ledger) CheckInvariants() error {
 // SetStamp gives the open epoch a stamp, as if many epochs had passed.
 func (l *Ledger) SetStamp(stamp uint64) { l.open().skipped = stamp - l.OpenEpoch() }
 
+// SetTarget names a paid epoch as the target, as if it held a large load.
+func (l *Ledger) SetTarget(epoch uint64) { l.target = epoch }
+
 // Held is how many epochs the ledger has room for in memory.
 func (l *Ledger) Held() int { return cap(l.epochs) }
 

@@ -21,11 +21,12 @@ func (w *world) compareLane(entries []chain.Entry) {
 		if !name.Kind.Game() || taken[name] {
 			continue
 		}
+		seat, _ := w.Seat(e.Sender)
 		switch reason := lane.Add(w.Ledger, e.Sender, e.Move); {
 		case reason == chain.OK:
 			taken[name], pages = true, pages || name.Kind == chain.KindPayPage
 		case reason == chain.UnknownNode, reason == chain.Unrivaled:
-		case pages && w.Constants().Pipelined() && reason == chain.OverQuota: // The page may give back lost places.
+		case pages && seat.Lost > 0 && reason == chain.OverQuota: // The page may give back lost places.
 		default:
 			refused = append(refused, chain.Entry{Sender: e.Sender, Expiry: w.Height() + 1, Move: e.Move})
 		}

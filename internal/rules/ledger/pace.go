@@ -17,7 +17,7 @@ type pace struct {
 	keeping    uint64 // Its state is kept for so many more ticks.
 	firstNoted uint64 // Earlier epochs were hourly, and their stamps may be on any page.
 
-	sinceClose uint64 // in ticks in which something was unpaid
+	sinceClose uint64 // in ticks
 	serial     uint64 // of the last confirmed claim
 }
 
