@@ -33,7 +33,7 @@ Each of the two catches something alone. Without the hash, a machine with no fil
 
 ## The tests that changed
 
-Someone else should check these.
+[A second reader checked these](review-of-conditions-and-payouts.md).
 
 | test | change |
 |---|---|

@@ -142,7 +142,8 @@ describe('a devnet', { timeout: 300_000 }, () => {
   before(start);
   after(stop);
 
-  describe('that is well', { concurrency: true }, () => {
+  // Each of these tests has one move on its way at a time. Fewer run at once than a block has slots, since a full block raises every tip.
+  describe('that is well', { concurrency: 24 }, () => {
     test('gives receipts that the command accepts', async () => {
       const { chain } = await client.ledger.status({});
       const verified = async (subject) => {

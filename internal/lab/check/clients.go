@@ -240,7 +240,7 @@ func (c *checker) checkEnvelopeAnswer(s *opened) {
 	case chain.BadSignature, chain.WrongChain:
 		c.report(WrongRefusal, 0, "replica %s refused the well-signed move %s as %s", s.Replica, s.ids[0], answer.String())
 	default:
-		named := s.named != nil && slices.Contains(namedRefusals, answer)
+		named := s.named != nil && s.Refusal == chain.OK && slices.Contains(namedRefusals, answer)
 		if s.timed && !named && (!s.quoted || !answer.QuoteFailed()) {
 			c.report(WrongRefusal, 0, "replica %s refused withdrawal %s as %s at %s", s.Replica, s.ids[0], answer.String(), clock(s.Answered))
 		}

@@ -79,6 +79,19 @@ func (c *checker) hasSeen(signed chain.Conditions) bool {
 		signed.SeenHeight == c.height() && c.height() > 0 && c.blocks[c.height()-1].Hash() == signed.SeenHash
 }
 
+// mayFailAsFree is false for a move that was not signed as free, and for a plain withdrawal whose sender never made one.
+func (c *checker) mayFailAsFree(e chain.Entry) bool {
+	if m, ok := e.Move.(chain.Withdraw); !ok || !e.Conditions.Free || e.Tip > 0 || len(m.Quotes) > 0 {
+		return e.Conditions.Free
+	}
+	for _, b := range c.blocks {
+		if slices.ContainsFunc(b.Entries, func(o chain.Entry) bool { return o.Sender == e.Sender && o.Move.Kind() == chain.KindWithdraw }) {
+			return true
+		}
+	}
+	return false
+}
+
 // checkNamedReceipt holds the answer to a move with a reference against the move that the blocks hold for it.
 func (c *checker) checkNamedReceipt(s *opened, r chain.Receipt, paid map[payment][]paidBy) {
 	const answered = "replica %s answered move %s, of reference %s, as %s at %s, but "
@@ -98,7 +111,7 @@ func (c *checker) checkNamedReceipt(s *opened, r chain.Receipt, paid map[payment
 		report(Unsigned, "it was signed after a block that the chain does not have")
 	case r.Reason == chain.OK && s.named.Conditions.Free && first.fee > 0:
 		report(Unsigned, "it was signed as free, and cost %d", first.fee)
-	case r.Reason == chain.UnknownBlock && c.hasSeen(s.named.Conditions), r.Reason == chain.NotFree && !s.named.Conditions.Free,
+	case r.Reason == chain.UnknownBlock && c.hasSeen(s.named.Conditions), r.Reason == chain.NotFree && !c.mayFailAsFree(*s.named),
 		r.Reason == chain.ReferenceForgotten:
 		report(WrongRefusal, "no condition that it signed has failed")
 	case r.Reason == chain.ReferenceTaken && (same || !saved):

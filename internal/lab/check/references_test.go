@@ -160,3 +160,23 @@ func TestTheLedgerKeepsToAMovesConditions(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyAnEarlierWithdrawalExcusesRefusingAFreeOne(t *testing.T) {
+	for _, spent := range []bool{false, true} {
+		s := newStage(t)
+		s.block()
+		if spent {
+			s.block(s.sign(alice, chain.Withdraw{To: key(alice), Amount: 1}))
+		}
+		e := s.sign(alice, chain.Withdraw{To: key(alice), Amount: 5})
+		e.Reference, e.Conditions.Free = chain.ReferenceHash{17}, true
+		s.submit(e.Sign(secret(alice)), chain.Receipt{Reason: chain.NotFree})
+		s.block()
+		s.link()
+		if r := s.judge(); !spent {
+			wantViolation(t, r, WrongRefusal)
+		} else if !r.OK {
+			t.Error(r)
+		}
+	}
+}
