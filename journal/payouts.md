@@ -34,7 +34,7 @@ Only the check before the first block is above the limit. Those runs tipped as d
 - **Which amounts to read.** One or two digits after the last mark are cents in any country. Exactly three are ambiguous, and are refused. An unquoted `1,234.50` has a cell too many, and is refused even if that cell is empty.
   We tried 61 rewritings of one sample. None was misread: 40 gave the expected result, one changed a reference on purpose, and 20 were refused with their cause. One of those is `1.2000E+04`, which may have been rounded.
 - **References that a spreadsheet rewrites.** `1.23457E+11` and `#REF!` are refused. `007` saved as `7` cannot be seen, and is a new payment. The count of rows that were saved before is the only warning.
-- **A file that is older than the ledger's memory.** Each run stores 16 bytes for each row that it sends, so that machine refuses the row later. Another machine pays it again, as for any reference.
+- **A file that is older than the ledger's memory.** Each run stores 16 bytes for each row that it sends [or finds saved](bug-841-a-row-that-was-only-seen.md), so that machine refuses the row later. Another machine pays it again, as for any reference.
 
 ## The feed as a stream, and withdrawing everything
 

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"strconv"
 	"strings"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -75,7 +76,7 @@ func (f jsonFlag) show(signed *api.SignedReceipt) error {
 type verifyCmd struct {
 	File   string   `arg:"" type:"path" help:"What kestrel receipt wrote."`
 	Chain  chain.ID `required:"" placeholder:"ID" help:"The chain's id. Get it from someone you trust, and never from the receipt."`
-	Roster string   `type:"path" placeholder:"FILE" help:"Any recent receipt of that chain. The keys that it knows to be replaced do not count."`
+	Roster string   `type:"path" placeholder:"FILE" help:"Any recent receipt of that chain. The keys that it knows to be replaced do not count, nor does an earlier era."`
 	jsonFlag
 }
 
@@ -85,9 +86,9 @@ func (c *verifyCmd) Run() error {
 		return err
 	}
 	var newer []*api.Certificate
+	var recent *api.SignedReceipt
 	if c.Roster != "" {
-		recent, err := wallet.ReadReceipt(c.Roster)
-		if err != nil {
+		if recent, err = wallet.ReadReceipt(c.Roster); err != nil {
 			return err
 		}
 		if err := receipt.Verify(recent, c.Chain); err != nil {
@@ -101,5 +102,14 @@ func (c *verifyCmd) Run() error {
 	if err := receipt.Verify(signed, c.Chain, newer...); err != nil {
 		return fmt.Errorf("%s: %w", c.File, err)
 	}
+	if eraOf(signed) < eraOf(recent) {
+		return fmt.Errorf("%s: the ledger has been restored since this was signed, so it may no longer be true; ask for a new receipt", c.File)
+	}
 	return c.show(signed)
+}
+
+// eraOf is for a receipt that holds, or for none.
+func eraOf(r *api.SignedReceipt) uint64 {
+	era, _ := strconv.ParseUint(r.GetStatement()["era"], 10, 64) // The replicas wrote it.
+	return era
 }

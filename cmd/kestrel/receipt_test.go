@@ -79,3 +79,22 @@ func TestARecentReceiptShowsThatAnOldOnesKeyIsReplaced(t *testing.T) {
 	term.run(from + " --out new.json; " + verify + " old.json; " + verify + " new.json --roster old.json")
 	term.fail(verify+" old.json --roster new.json", "replaced")
 }
+
+func TestAReceiptFromBeforeARestoreFailsAgainstARecentOne(t *testing.T) { // bug 845
+	term, restart := unstarted(t, "--no-trial --without uplink")
+	const pay = "$kestrel pay $($kestrel key show cluster/authority.key) --key cluster/treasury.key --watchers= "
+	attest := func(dollars, file string) {
+		term.run("$kestrel receipt --key cluster/treasury.key " + anID.FindString(term.run(pay+dollars)) + " --out " + file)
+	}
+	restart("true")
+	term.run("$kestrel found; " + pay + "1")
+	restart("$kestrel backup --genesis cluster/genesis cluster/replica1/data backup")
+	attest("2", "lost.json")
+	restart("rm -r cluster/replica?/data; cp -a backup cluster/replica1/data")
+	term.run(awaitReadyz("run kestrel recover") + "; $kestrel recover --yes")
+	attest("3", "recent.json")
+
+	verify := "$kestrel verify --chain " + anID.FindString(term.run(`grep '"chain"' recent.json`))
+	term.fail(verify+" lost.json --roster recent.json", "restored")
+	term.run(verify+" recent.json --roster lost.json", "$3.00 was paid")
+}

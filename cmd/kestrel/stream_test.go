@@ -2,6 +2,7 @@ package main
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -57,4 +58,18 @@ func TestWithdrawAllIsSafeToRetryAndCanBeMeantAgain(t *testing.T) {
 	term.run(fill+fill+all+" --reference sweep", first)
 	count("3")
 	term.fail(all+" --watchers=", "watcher")
+}
+
+func TestWithdrawAllReportsNoOtherPaymentAsItsOwn(t *testing.T) { // bug 840
+	term := startChain(t)
+	shop, pay := term.shop()
+	term.run(pay + "; kestrel deposit 30 --to " + shop)
+	all := "kestrel withdraw all --key shop.key --wait --json"
+	first := anID.FindString(term.run(all + " --reference monday"))
+	for _, another := range []string{" --reference tuesday", " --to $(kestrel key show treasury.key)"} {
+		if said := term.run(all + another); strings.Contains(said, first) || !strings.Contains(said, `{"amount":0}`) {
+			t.Errorf("with%s, the empty account says:\n%s", another, said)
+		}
+	}
+	term.run(all+" --reference monday", first)
 }

@@ -36,7 +36,7 @@ func (c *withdrawCmd) Run(ctx context.Context, w *wallet.Wallet) error {
 		if c.Amount, err = w.WholeBalance(ctx); err != nil {
 			return err
 		} else if c.Amount == 0 {
-			return w.NothingToWithdraw(ctx, c.Wait)
+			return w.NothingToWithdraw(ctx, to, c.Wait)
 		}
 	}
 	move := chain.Withdraw{To: to, Amount: c.Amount}

@@ -53,10 +53,25 @@ func ReadPayouts(file []byte) ([]Row, error) {
 	text := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(textfile.Decode(file)))
 	for _, separator := range ",;\t|" {
 		if l, records, found := findLayout(text, separator); found {
+			if err := checkTitle(text, l.header.line); err != nil {
+				return nil, err
+			}
 			return l.readRows(records)
 		}
 	}
 	return nil, errNoColumns
+}
+
+var anAddress = regexp.MustCompile(`(?i)kes1[a-z\d]{20}`)
+
+// checkTitle looks at the plain text above a header, since a payment there may have another separator, or be malformed.
+func checkTitle(text string, header int) error {
+	if at := anAddress.FindStringIndex(text); at != nil {
+		if line := 1 + strings.Count(text[:at[0]], "\n"); line < header {
+			return Problems{{line, fmt.Sprintf("it has an address, and is above the header in row %d; move it below, with the same separator, or delete it", header)}}
+		}
+	}
+	return nil
 }
 
 type record struct {
@@ -99,7 +114,7 @@ type layout struct {
 	width   int
 }
 
-// findLayout passes over a title, and returns the records that may be payments. A title never holds an address, so no payment is passed over.
+// findLayout passes over a title, and returns the records that may be payments.
 func findLayout(text string, separator rune) (l layout, rest []record, found bool) {
 	records := split(text, separator)
 	for at, r := range records {

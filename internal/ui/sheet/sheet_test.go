@@ -60,3 +60,23 @@ func TestNoCellIsWrittenAsAFormula(t *testing.T) {
 		t.Errorf("%q, %v", out.String(), err)
 	}
 }
+
+func TestNoPaymentIsPassedOverAsATitle(t *testing.T) { // bug 843
+	for _, above := range []string{"reference;to;amount\na;@;1,50", "a\t@\t1", `a 5" pipe,@,1`, "a,'@,1"} {
+		if rows, err := read(above + "\nreference,to,amount\nb,@,2\n"); err == nil {
+			t.Errorf("%q is passed over, and the file is read as %v", above, rows)
+		}
+	}
+}
+
+func TestNoCellIsAFormulaWhereSemicolonsSeparate(t *testing.T) { // bug 844
+	for _, cell := range []string{"a;=1", "a; =1", `a;"=1`, "a;＝1"} {
+		var file strings.Builder
+		if err := Write(&file, "1", cell); err != nil {
+			t.Fatal(err)
+		}
+		if _, second, _ := strings.Cut(file.String(), ";"); !strings.HasPrefix(second, "'") {
+			t.Errorf("%q is written as %q", cell, file.String())
+		}
+	}
+}

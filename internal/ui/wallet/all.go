@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,19 +16,38 @@ import (
 // been paid keeps its amount. With no name, the withdrawal follows the account's last one, so
 // commands that see the same balance make one payment, and the same balance on a later day makes another.
 func (w *Wallet) WholeBalance(ctx context.Context) (uint64, error) {
-	if w.named() {
-		earlier, err := w.lookUp(ctx, client.Order{Reference: chain.HashReference(w.Key(), w.Reference)})
-		if err != nil {
-			return 0, sentNothing(err)
-		} else if earlier != nil {
-			return max(earlier.Amount, 1), nil // A move of another kind is refused when it is compared.
-		}
+	if amount, err := w.namedAmount(ctx); amount > 0 || err != nil {
+		return amount, err
 	}
+	balance, err := w.newestBalance(ctx)
+	if err != nil {
+		return 0, err
+	}
+	amount, err := w.namedAmount(ctx) // Another machine may have made the payment meanwhile.
+	return cmp.Or(amount, balance), err
+}
+
+// namedAmount is that of the payment with the wallet's reference, or 0 if there is none.
+func (w *Wallet) namedAmount(ctx context.Context) (uint64, error) {
+	if !w.named() {
+		return 0, nil
+	}
+	earlier, err := w.lookUp(ctx, client.Order{Reference: chain.HashReference(w.Key(), w.Reference)})
+	if err != nil {
+		return 0, sentNothing(err)
+	} else if earlier == nil {
+		return 0, nil
+	}
+	return max(earlier.Amount, 1), nil // A move of another kind is refused when it is compared.
+}
+
+// newestBalance is what the account holds after its last withdrawal, which it has an unnamed one follow.
+func (w *Wallet) newestBalance(ctx context.Context) (uint64, error) {
 	account, err := w.account(ctx, w.Key())
 	if err != nil {
 		return 0, sentNothing(err)
 	}
-	last, height, err := w.lastWithdrawal(ctx)
+	last, _, height, err := w.lastWithdrawal(ctx)
 	if err != nil {
 		return 0, sentNothing(err)
 	}
@@ -50,28 +70,28 @@ func (w *Wallet) WholeBalance(ctx context.Context) (uint64, error) {
 }
 
 // lastWithdrawal is zero if the ledger keeps none of the account's, as of a height.
-func (w *Wallet) lastWithdrawal(ctx context.Context) (id chain.MoveID, height uint64, err error) {
+func (w *Wallet) lastWithdrawal(ctx context.Context) (id chain.MoveID, to string, height uint64, err error) {
 	list, err := ask(ctx, w, func(ctx context.Context) (*api.WithdrawalsResponse, error) {
 		return w.Ledger.Withdrawals(ctx, w.Key(), chain.MoveID{}, 1)
 	})
 	if len(list.GetWithdrawals()) > 0 {
-		err = id.UnmarshalText([]byte(list.Withdrawals[0].Id))
+		to, err = list.Withdrawals[0].To, id.UnmarshalText([]byte(list.Withdrawals[0].Id))
 	}
-	return id, list.GetHeight(), err
+	return id, to, list.GetHeight(), err
 }
 
-// NothingToWithdraw ends a withdrawal of everything from an empty account. This may be
-// the retry of the one that emptied it, so if it is to wait, it waits for the account's last.
-func (w *Wallet) NothingToWithdraw(ctx context.Context, untilFinal bool) error {
+// NothingToWithdraw ends a withdrawal of everything from an empty account. This may be the retry of the one that
+// emptied it, so if it is to wait, it waits for the account's last. It is no retry if it has a name, or another recipient.
+func (w *Wallet) NothingToWithdraw(ctx context.Context, to chain.Key, untilFinal bool) error {
 	if w.PrintOnly {
 		return errors.New("the account holds nothing in Kestrel, so there is no request to print")
 	}
-	last, _, err := w.lastWithdrawal(ctx)
+	last, paidTo, _, err := w.lastWithdrawal(ctx)
 	if err != nil {
 		return err
 	}
 	w.note("The account holds nothing in Kestrel, so nothing was sent.")
-	if !untilFinal || last == (chain.MoveID{}) {
+	if !untilFinal || w.named() || paidTo != to.String() {
 		return w.report(struct {
 			Amount uint64 `json:"amount"`
 		}{}, "")

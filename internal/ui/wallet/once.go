@@ -24,7 +24,7 @@ import (
 
 // RepeatError stops a command whose payment has been made, or may have been. It has paid nothing.
 type RepeatError struct {
-	Earlier string `json:"earlier"` // The id of that payment.
+	Earlier string `json:"earlier"` // The id of that payment. It is empty for a row of a payout that the ledger has forgotten.
 
 	what, advice string
 }
@@ -118,6 +118,8 @@ func (w *Wallet) findNamed(ctx context.Context, j *job) (*api.Move, error) {
 			return last, nil
 		}
 		next = w.referenceAfter(j, last.Id)
+	} else if err := w.heedPayouts(j); err != nil {
+		return nil, err
 	}
 	j.file.release()
 	j.file = nil

@@ -39,7 +39,8 @@ type RowResult struct {
 	Height    uint64    `json:"height,omitempty"`
 	Why       string    `json:"why,omitempty"`
 
-	since uint64 // the height at which this machine first sent it, or 0
+	since   uint64 // the height from which this machine knows of it, or 0
+	takenAt uint64 // the block of the move that has its reference, or 0
 }
 
 // Payout withdraws to each row once. It sends nothing unless the ledger would take every row. The results are whole even after an error.
@@ -80,7 +81,10 @@ func (w *Wallet) preparePayout(ctx context.Context, all []*RowResult) error {
 	if err := w.lookUpRows(ctx, all, rowUnsent); err != nil {
 		return err
 	}
-	if err := w.refuseForgottenRows(status, having(all, rowUnsent)); err != nil {
+	if err := w.refuseForgottenRows(status, all); err != nil {
+		return err
+	}
+	if err := w.rememberFoundRows(status, all); err != nil {
 		return err
 	}
 	due, saved := having(all, rowUnsent), having(all, rowSaved, rowPaid, rowRejected)
@@ -107,7 +111,7 @@ func (w *Wallet) preparePayout(ctx context.Context, all []*RowResult) error {
 	if w.Confirm != nil && !w.Confirm(ctx, terms) {
 		return errDeclined
 	}
-	return w.rememberRows(status, due)
+	return w.rememberRows(status, status.Height, due)
 }
 
 // rowsPerLookup is how many rows must be looked up within the wallet's timeout.
@@ -123,6 +127,7 @@ func (w *Wallet) lookUpRows(ctx context.Context, rows []*RowResult, absent strin
 			return fmt.Errorf("asking which rows have been paid: %w", err)
 		}
 		for i, r := range some {
+			r.takenAt = found[i].Move.GetSaved().GetHeight()
 			if found[i].Saved() && found[i].Move.Withdrawal.GetStage() == api.Stage_STAGE_REJECTED {
 				// A withdrawal with the row's reference and --anew may have replaced it.
 				named := *w
