@@ -1,0 +1,23 @@
+# The long suite, and what the links cost, after references and the new hearing
+
+`.ci/long` was played in two parts, on 16 and on 6 cores, at commits from before the last fixes.
+
+| job | what failed | |
+|---|---|---|
+| `long ./cmd/kestrel` | The example exchange's test repeated an equal withdrawal, and got exit 3. | It now passes `--anew`. |
+| `longer-retention-and-outage.sh` | A payment was told "pruned". | [Bug 700](bug-700-pruned-just-after-an-outage.md), fixed. |
+| `thin-link` | A wiped replica never came back. | [Bug 701](bug-701-the-links-fill-a-thin-link.md), open. |
+| `.ci/race` | The detector itself crashed in `internal/replica`. | See below. |
+
+**The detector's crash.** In Go 1.26 `runtime.(*timer).unlockAndRun` uses one context of the detector for all the timers of a synctest bubble, and a channel's timer can run on any thread. The crash was in that call.
+`.ci/race --apart` therefore gives each test one thread. The long form of `.ci/race` does not yet, since its tests on a real clock need more, and so it can crash again.
+A process for each test also cut the replica's quick tests under the detector from over ten minutes on six cores to 6 min 17 s on four.
+
+**Processor time.** `smoke`, which has blocks of 100 ms, was played three times each, by turns, on 32 cores, with `hearing` off.
+
+| | processor seconds | longest wait, blocks |
+|---|---|---|
+| `1bacc1fe` | 168, 166, 141 | 136, 140, 132 |
+| `450eae02` | 176, 155, 157 | 134, 134, 137 |
+
+The host took 79 to 179 s from the first three of those six runs, and `1bacc1fe`'s second broke `slow_move`. The quiet runs suggest a tenth more processor time, which is within the range of the others.
