@@ -48,7 +48,7 @@ type appliedChain struct {
 	ledger *ledger.Ledger
 	era    uint64 // that of the ledger's newest block
 	// advancing is held from a change to the ledger until the archive has it.
-	advancing sync.Mutex
+	advancing wait.Lock
 	mark      archive.Mark
 
 	// filling is held while the inboxes are filled from the archive, and guards unread.
