@@ -2,6 +2,33 @@
 
 [The present state](../docs/promises.md) is in the manual. This is the record of every run, the newest first.
 
+## The check of 2491ec4d
+
+It was run once, to its end, with the new seed 331. **It failed on one rule: a provider took 64 blocks to be ready again, and the limit is 50 (P59).**
+No lie won, no saved order was seen to be lost, nothing was paid twice, and no answer was false or stale. Whoever ran it had written none of the bridge but the fix of [bug 860](bug-860-repeats-were-worked-out-again.md), and `kestrel check --reference-blocks` with its rule.
+
+It played all 46 themes in 22 minutes, on ten cores that were 81 to 95% busy in the games. The control's lie won, and all 323 planted errors were caught.
+
+| chain | games | lies | faults | recorded calls | orders saved | rules held | rules broken |
+|---|---|---|---|---|---|---|---|
+| first | 10 | 135 | 110 | 174,308 | 6,054 | 161 | 0 |
+| second | 10 | 177 | 74 | 158,323 | 5,505 | 161 | 1 |
+| third | 10 | 93 | 37 | 166,734 | 6,509 | 161 | 0 |
+| fourth | 3 | 14 | 11 | 83,088 | 2,790 | 153 | 0 |
+| fifth | 3 | 14 | 12 | 56,039 | 1,843 | 152 | 0 |
+| sixth | 3 | 25 | 12 | 84,038 | 2,590 | 153 | 0 |
+| seventh | 4 | 54 | 17 | 88,608 | 2,922 | 150 | 0 |
+| eighth | 3 | 120 | 8 | 79,337 | 2,812 | 153 | 0 |
+| ninth, picky | 2 | 2 | 50 | 72,733 | 1,755 | 159 | 0 |
+
+**P59.** The provider's disk was rolled back to before epoch 1, so it had nine epochs to execute before it would buy. Most took about half a second each. But it waited about 12 s for each of epochs 2 and 4, and logged that the replicas which answered had pruned their blocks and that another might keep them.
+All five prune on that chain, and those blocks lay below every floor. Three replicas had been wiped, so at most the other two still had the file. The first wait overlapped the wipe of one replica, the restart of another and 30% loss at replica 2. In the second, replica 2's disk was full and replica 5's reads hung.
+It got both epochs in the end, and bought nothing meanwhile. So this is the wait of [bug 560](bug-560-a-watcher-gave-up-while-the-keeper-was-away.md), which may last 30 s, against a budget that is 20 s here. The rule excuses only faults on the provider itself, and is unchanged. It was not reproduced, and has no test of its own.
+
+- **P10 held** in five games. The two with 40 lies took 81 and 102 answers, of 221.
+- **P42 held.** The longest gap with no fault was 0.67 s, and the limit is 0.8. That fits the guess that crowded cores broke it before, and does not prove it.
+- **`gap` again made no gap** that any replica reported. `hearing` was off.
+
 ## New rules, and their first runs
 
 The documents had gained fifteen promises since `1bacc1fe`, which are P67 to P81. The rules were written from the documents and the `.proto` files. The forecast's code was read only afterwards, to trace bug 710.
