@@ -41,6 +41,7 @@ type commands struct {
 	Backup      backupCmd      `cmd:"" group:"operators" help:"Bring a backup of a replica up to date, and check it."`
 	Certify     certifyCmd     `cmd:"" group:"operators" help:"Give a replica's place to a key, as the chain's authority."`
 	Generations generationsCmd `cmd:"" group:"operators" help:"Show which key holds each replica's place, and who knows it."`
+	Join        joinCmd        `cmd:"" group:"operators" help:"Set up a watcher or a validator for a running chain."`
 	Validator   validatorCmd   `cmd:"" group:"operators" help:"Run a validator, which claims and defends each epoch's result."`
 	Watcher     watcherCmd     `cmd:"" group:"operators" help:"Run a watcher, which tells users their balances in Kestrel, and raises alarms."`
 	Provider    providerCmd    `cmd:"" group:"operators" help:"Run a provider, which buys withdrawals so that their owners are paid at once."`

@@ -148,7 +148,7 @@ func Unzip(zipped []byte, id chain.ID) (*genesis.Genesis, error) {
 	}
 	g, err := readAll(z)
 	if err == nil && g.ID() != id {
-		return nil, fmt.Errorf("it is the genesis of chain %s, and not of %s", g.ID(), id)
+		return nil, otherChain(g.ID(), id)
 	}
 	return g, err
 }

@@ -1,0 +1,71 @@
+package main
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/setup"
+)
+
+type joinCmd struct {
+	Watcher   joinWatcherCmd   `cmd:"" help:"Write a watcher's directory, from one replica's address and the chain's id."`
+	Validator joinValidatorCmd `cmd:"" help:"Write a validator's directory likewise, with a new playing key."`
+}
+
+type joinFlags struct {
+	Replica string     `arg:"" help:"The public port of any replica."`
+	Chain   chain.Hash `required:"" placeholder:"ID" help:"The chain's id, from a source that you trust."`
+	caFlag
+}
+
+func (f joinFlags) join(ctx context.Context, dir string, n setup.Newcomer) error {
+	replica, _, err := f.dial([]string{f.Replica})
+	if err != nil {
+		return err
+	}
+	defer replica.Close()
+	n.Chain = chain.ID(f.Chain)
+	if f.CA != "" {
+		if n.CA, err = os.ReadFile(f.CA); err != nil {
+			return err
+		}
+	}
+	if err := setup.Join(ctx, dir, replica.Directory(), n); err != nil {
+		return err
+	}
+	fmt.Printf("Wrote %s. Start it with:\n\n    kestrel %s --config %q\n", dir, n.Command(), filepath.Join(dir, setup.ConfigFile))
+	return nil
+}
+
+type joinWatcherCmd struct {
+	joinFlags
+	Out    string `env:"-" type:"path" default:"watcher" placeholder:"DIR" help:"The directory to make."`
+	Listen string `env:"-" default:"127.0.0.1:7901" help:"The address of its API and its pages."`
+}
+
+func (c *joinWatcherCmd) Run(ctx context.Context) error {
+	return c.join(ctx, c.Out, setup.Newcomer{Listen: c.Listen})
+}
+
+type joinValidatorCmd struct {
+	joinFlags
+	Owner     chain.Key `required:"" env:"-" placeholder:"ADDRESS" help:"The account that stakes for the seat. Keep its key off this machine."`
+	Out       string    `env:"-" type:"path" default:"validator" placeholder:"DIR" help:"The directory to make."`
+	Listen    string    `env:"-" default:"127.0.0.1:7601" help:"The address of its status and metrics."`
+	SeatPorts []string  `env:"-" placeholder:"ADDR" help:"Every replica's port for seats, in the order of their numbers, in place of those that the replica lists."`
+}
+
+func (c *joinValidatorCmd) Run(ctx context.Context) error {
+	_, playing, err := ed25519.GenerateKey(nil)
+	if err == nil {
+		err = c.join(ctx, c.Out, setup.Newcomer{Listen: c.Listen, Playing: playing, Owner: c.Owner, SeatPorts: c.SeatPorts})
+	}
+	if err == nil {
+		fmt.Printf("\nIt waits for a seat. Where the key of %s is, run:\n\n    kestrel bond\n    kestrel playing-key %s\n", c.Owner, chain.KeyOf(playing))
+	}
+	return err
+}

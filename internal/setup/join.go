@@ -1,0 +1,142 @@
+package setup
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
+	"github.com/kestrel-bridge/kestrel/internal/provider"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+	"github.com/kestrel-bridge/kestrel/internal/validator"
+)
+
+// Newcomer is a watcher or a validator that joins a running chain.
+type Newcomer struct {
+	Chain  chain.ID
+	Listen string
+	CA     []byte // vouches for the replicas' public ports, unless the system's roots do
+
+	// Playing is a validator's playing key, and nil for a watcher.
+	Playing ed25519.PrivateKey
+	// Owner holds a validator's seat.
+	Owner chain.Key
+	// SeatPorts, if set, replaces what the replica says.
+	SeatPorts []string
+}
+
+// Command is the one that runs the node.
+func (n Newcomer) Command() string {
+	if n.Playing == nil {
+		return "watcher"
+	}
+	return "validator"
+}
+
+// Join writes a new node's directory from what one replica says. The directory appears whole or not at all.
+func Join(ctx context.Context, dir string, replica api.DirectoryClient, n Newcomer) error {
+	if _, err := os.Lstat(dir); !errors.Is(err, fs.ErrNotExist) {
+		return errors.Join(err, fmt.Errorf("%s is taken; name a new directory with --out", dir))
+	}
+	list, err := persist(ctx, replica.Addresses, &api.AddressesRequest{})
+	if err != nil {
+		return fmt.Errorf("asking for the replicas' addresses: %w", err)
+	}
+	if list.Chain != n.Chain.String() {
+		return fmt.Errorf("that replica is of chain %q, and not of %s", list.Chain, n.Chain)
+	}
+	if err := os.MkdirAll(filepath.Dir(dir), 0o755); err != nil {
+		return err
+	}
+	draft, err := os.MkdirTemp(filepath.Dir(dir), ".joining")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(draft)
+	node := Listing{Name: "node", Command: n.Command()}
+	genesisDir := filepath.Join(draft, node.Name, GenesisDir)
+	if n.Playing != nil {
+		genesisDir = filepath.Join(draft, GenesisDir) // A validator keeps none.
+	}
+	g, err := genesisdir.Fetch(genesisDir, n.Chain, n.Playing == nil, func(name string, offset uint64) ([]byte, error) {
+		answer, err := persist(ctx, replica.GenesisFile, &api.GenesisFileRequest{Name: name, Offset: offset})
+		return answer.GetData(), err
+	})
+	if err != nil {
+		return fmt.Errorf("fetching the genesis from that replica: %w", err)
+	}
+	w := writer{dir: draft, genesis: g}
+	if n.Playing == nil {
+		w.joinAsWatcher(node, n, list.Replicas)
+	} else {
+		w.joinAsValidator(node, n, list.Replicas)
+	}
+	if w.err != nil {
+		return w.err
+	}
+	return os.Rename(filepath.Join(draft, node.Name), dir)
+}
+
+func (w *writer) joinAsWatcher(node Listing, n Newcomer, replicas []*api.ReplicaAddresses) {
+	config := provider.WatcherConfig{Listen: n.Listen, Watching: provider.Watching{Genesis: GenesisDir, DataDir: DataDir}}
+	for _, i := range rand.Perm(len(replicas)) { // which spreads the load
+		if replicas[i].Api != "" {
+			config.Replicas = append(config.Replicas, replicas[i].Api)
+			w.note(client.RefusePlainText(client.URL(replicas[i].Api)))
+		}
+	}
+	if 2*len(config.Replicas) <= len(replicas) {
+		w.note(fmt.Errorf("that replica knows the addresses of only %d of the %d; try again in a few seconds, or ask another", len(config.Replicas), len(replicas)))
+	}
+	if n.CA != nil {
+		config.CA = CAFile
+		w.writeFile(node.Name, CAFile, n.CA, 0o644)
+	}
+	w.writeDaemon(node, config)
+}
+
+// joinAsValidator needs every address, since each that a validator lacks is one path fewer for an attacker to cut.
+func (w *writer) joinAsValidator(node Listing, n Newcomer, replicas []*api.ReplicaAddresses) {
+	config := validator.Config{
+		Key: filepath.Base(node.KeyFile()), Owner: n.Owner.String(), Chain: n.Chain.String(), Authority: w.genesis.Authority.String(),
+		DataDir: DataDir, Listen: n.Listen, SeatPorts: n.SeatPorts,
+	}
+	for i := 0; i < len(replicas) && n.SeatPorts == nil; i++ {
+		config.SeatPorts = append(config.SeatPorts, replicas[i].SeatPort)
+		if replicas[i].SeatPort == "" {
+			w.note(fmt.Errorf("that replica has not heard from replica %d; try again in a few seconds, ask another, or list them all with --seat-ports", i+1))
+		}
+	}
+	if len(config.SeatPorts) != len(replicas) {
+		w.note(fmt.Errorf("--seat-ports has %d addresses, and the chain has %d replicas", len(config.SeatPorts), len(replicas)))
+	}
+	w.writeDaemon(node, config)
+	if w.err == nil {
+		w.note(client.WriteKey(filepath.Join(w.dir, node.KeyFile()), n.Playing))
+	}
+}
+
+// persist repeats a call a few times while the replica is busy or cannot be reached.
+func persist[Request, Answer any](ctx context.Context, call func(context.Context, Request) (Answer, error), request Request) (answer Answer, err error) {
+	for try := range 5 {
+		wait.For(ctx, time.Duration(try)*300*time.Millisecond)
+		limited, cancel := context.WithTimeout(ctx, 30*time.Second)
+		answer, err = call(limited, request)
+		cancel()
+		if code := connect.CodeOf(err); code != connect.CodeUnavailable && code != connect.CodeResourceExhausted {
+			break
+		}
+	}
+	return answer, err
+}
