@@ -202,13 +202,14 @@ func (c *checker) findStart(ctx context.Context, last uint64, held map[uint64]*s
 			return 0, start, err
 		}
 		data, err := c.fetch(ctx, annal.Previous())
+		var run []parts.Annal
 		if err == nil {
-			annal, err = parts.DecodeAnnal(annal.Previous(), data)
+			run, err = parts.DecodeAnnals(annal.Previous(), data)
 		}
 		if err != nil {
 			return 0, nil, fmt.Errorf("fetching the annal of epoch %d: %w", epoch, err)
 		}
-		c.annals = append(c.annals, annal)
+		c.annals = append(c.annals, run[0])
 	}
 }
 

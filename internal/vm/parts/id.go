@@ -20,7 +20,7 @@ const (
 	OfIndex
 	OfInbox
 	OfManifest // It holds the text of a chain's genesis, whose hash is the chain's id.
-	OfAnnal    // It says what a recorded epoch was computed from; see annal.go.
+	OfAnnal    // It says what some confirmed epochs were computed from; see annal.go.
 )
 
 // ID names a part, and is all that is needed to check it. It is comparable.
@@ -98,7 +98,7 @@ func (id ID) Check(data []byte, root func([]merkle.Hash, int) merkle.Hash) error
 	case id.Kind == OfInbox:
 		return checkInbox(id, data, root)
 	case id.Kind == OfAnnal:
-		_, err := DecodeAnnal(id, data)
+		_, err := DecodeAnnals(id, data)
 		return err
 	case id.Kind == OfManifest:
 		return checkManifest(id.Hash, data)
