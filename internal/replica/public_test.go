@@ -23,7 +23,7 @@ func (c *cluster) callEverything(m *member, calls int, withdrawal chain.MoveID) 
 	c.stranger().CallEveryProcedure(c.t, addr, calls, daemontest.Samples{
 		"consent":  place.Consent{Chain: c.genesis.ID()}.Sign(authorityOf(c.genesis)).Encode(),
 		"envelope": c.sign(2, chain.Pay{To: account(3), Amount: 1}).Encode(),
-		"id":       withdrawal.String(), "key": account(1).String(), "epoch": 1, "from": 1,
+		"id":       withdrawal.String(), "key": account(1).String(), "epoch": 1, "from": 1, "name": "genesis.json",
 		"AttestRequest": daemontest.Samples{"id": withdrawal.String()},
 		"PartRequest":   daemontest.Samples{"hash": withdrawal.String()},
 	}, "/", "/readyz", "/explorer/overview", "/explorer/game?epoch=1", "/explorer/search?q="+withdrawal.String())
