@@ -15,7 +15,7 @@ import (
 // check puts what was signed in place of a head's own account of the ledger. A forgery is an error, since replicas pass on only what they have checked.
 func (c *Client) check(h seatwire.Head) (seatwire.Head, error) {
 	if !h.Hearing || !h.Serving {
-		h.Signed = place.Statement{}
+		h.Signed, h.Settlement = place.Statement{}, seatwire.SettlementOf(h.Standing)
 		return h, nil
 	}
 	s, err := seatwire.SummaryOf(h.Signed)
@@ -31,6 +31,7 @@ func (c *Client) check(h seatwire.Head) (seatwire.Head, error) {
 		c.checked.Store(new(h.Signed))
 	}
 	h.Leader, h.Term, h.Height, h.Standing, h.Recorded, h.Earlier = h.Signed.Signer.Place, s.Term, s.Height, s.Standing, s.Recorded, s.Earlier
+	h.Settlement = s.Settlement
 	return h, nil
 }
 

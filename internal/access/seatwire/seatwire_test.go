@@ -200,7 +200,7 @@ func messages() []seatwire.Message {
 		seatwire.Ask{Begins: true, Questions: []seatwire.Question{{Move: chain.Name{Kind: chain.KindSplit, Node: node}}, {Part: part}}},
 		seatwire.Backing{Epoch: 1, Start: chain.StateRoot{2}, Inbox: chain.Hash{3}, Nodes: slices.Repeat([]chain.Node{node}, seatwire.MaxNodes)},
 		seatwire.Ask{Repeats: true, Questions: []seatwire.Question{{Part: part}}}, seatwire.Backing{Epoch: 1, Nodes: []chain.Node{node}, Reserve: true},
-		seatwire.Backing{}, seatwire.Want(part), seatwire.Answer{1}, seatwire.Part{2},
+		longestBacking(), seatwire.Backing{}, seatwire.Want(part), seatwire.Answer{1}, seatwire.Part{2},
 		seatwire.Head{Hearing: true, Signed: place.Statement{Topic: place.OfHead, Serial: 1, Body: seatwire.Summary{Height: 5, Standing: standing}.Encode()}},
 	}
 }
@@ -211,7 +211,7 @@ func TestEveryMessageIsReadBack(t *testing.T) {
 			t.Errorf("%+v is read as %+v: %v", m, got, err)
 		}
 	}
-	if _, body := messages()[2].Encode(); len(body) != seatwire.MaxBackingSize {
+	if _, body := longestBacking().Encode(); len(body) != seatwire.MaxBackingSize {
 		t.Errorf("the longest backing takes %d bytes", len(body))
 	}
 	if _, err := seatwire.Decode(seatwire.Backing{Nodes: make([]chain.Node, seatwire.MaxNodes+1)}.Encode()); err == nil {
@@ -236,6 +236,11 @@ func FuzzDecode(f *testing.F) {
 			_, encoded = head.Encode()
 			body = body[:len(encoded)]
 		}
+		if b, ok := m.(seatwire.Backing); ok && len(encoded) < len(body) {
+			b.Epochs, b.Endorsement = nil, seatwire.Endorsement{}
+			_, encoded = b.Encode()
+			body = body[:len(encoded)]
+		}
 		if again != seatwire.Tag(tag) || !bytes.Equal(encoded, body) {
 			t.Fatalf("%+v has two encodings", m)
 		}
@@ -247,7 +252,8 @@ func FuzzWhatALeaderSigns(f *testing.F) {
 	f.Add(seats)
 	f.Add(seatwire.Summary{Term: 1, Height: 2, Earlier: chain.Hash{3}, Seats: hash}.Encode())
 	f.Fuzz(func(t *testing.T, body []byte) {
-		if s, err := seatwire.SummaryOf(place.Statement{Topic: place.OfHead, Body: body}); err == nil && !bytes.HasPrefix(body, s.Encode()) {
+		s, err := seatwire.SummaryOf(place.Statement{Topic: place.OfHead, Body: body})
+		if s.Settlement = (seatwire.Settlement{}); err == nil && !bytes.HasPrefix(body, s.Encode()) {
 			t.Errorf("%+v has two encodings", s)
 		}
 		seats, ok := seatwire.DecodeSeats(body, sha256.Sum256(body))

@@ -16,7 +16,11 @@ type Summary struct {
 	Recorded     Inputs // See Head for this and the next.
 	Earlier      chain.Hash
 	Seats        chain.Hash // This is the hash of the list of seats, which travels apart since it seldom changes.
+	Settlement   Settlement
 }
+
+// sectionSettlement is left out if it is zero, and then follows from the standing.
+const sectionSettlement = 1
 
 // Encode returns the body of the leader's statement.
 func (s Summary) Encode() []byte {
@@ -27,14 +31,18 @@ func (s Summary) Encode() []byte {
 	s.Recorded.write(&w)
 	w.B32(s.Earlier)
 	w.B32(s.Seats)
+	if s.Settlement.Latest != (Epoch{}) || len(s.Settlement.Pending) > 0 {
+		w.Section(sectionSettlement, s.Settlement.write)
+	}
 	return w
 }
 
 // SummaryOf reads a statement. It checks no signature.
 func SummaryOf(signed place.Statement) (Summary, error) {
 	r := wire.NewReader(signed.Body)
-	s := Summary{r.U64(), r.U64(), chain.ReadStanding(r), readInputs(r), r.B32(), r.B32()}
-	r.SectionsOrSkip(nil)
+	s := Summary{r.U64(), r.U64(), chain.ReadStanding(r), readInputs(r), r.B32(), r.B32(), Settlement{}}
+	s.Settlement = SettlementOf(s.Standing)
+	r.SectionsOrSkip(wire.Sections{sectionSettlement: s.Settlement.read})
 	if signed.Topic != place.OfHead {
 		r.Fail()
 	}

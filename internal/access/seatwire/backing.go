@@ -1,0 +1,68 @@
+package seatwire
+
+import (
+	"crypto/ed25519"
+	"slices"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+	"github.com/kestrel-bridge/kestrel/internal/rules/worklist"
+)
+
+// Endorsement is a playing key's signature of one of a backing's epochs; see chain.Endorsement. The zero Endorsement is none.
+type Endorsement struct {
+	Epoch     uint64
+	Signature chain.Signature
+}
+
+// These are the sections of a backing.
+const sectionEpochs, sectionEndorsement = 1, 2
+
+const (
+	executedSize = 3 * 32
+	// backingSectionsSize is what the sections take, apart from the epochs themselves.
+	backingSectionsSize = (1 + 4 + 8 + 4) + (1 + 4 + 8 + ed25519.SignatureSize)
+)
+
+// Backs reports whether b backs anything in the game of the oldest pending epoch.
+func (b Backing) Backs(s Settlement) bool {
+	oldest := s.Oldest()
+	names := func(e worklist.Executed) bool {
+		return chain.EpochOf(e.Epoch) == oldest.Inbox.Epoch && e.Start == oldest.Start && e.Inbox == oldest.Inbox.Root
+	}
+	byNodes := len(b.Nodes) > 0 && (b.Epoch == 0 || names(worklist.Executed{Epoch: b.Epoch, Start: b.Start, Inbox: b.Inbox}))
+	return len(s.Pending) > 0 && (byNodes || slices.ContainsFunc(b.Epochs, names))
+}
+
+func (b Backing) writeSections(w *wire.Writer) {
+	if len(b.Epochs) > 0 {
+		w.Section(sectionEpochs, func(w *wire.Writer) {
+			w.U64(b.Epochs[0].Epoch)
+			wire.WriteList(w, b.Epochs, func(e worklist.Executed, w *wire.Writer) { w.B32(e.Start); w.B32(e.Inbox); w.B32(e.Span) })
+		})
+	}
+	if e := b.Endorsement; e.Epoch != 0 {
+		w.Section(sectionEndorsement, func(w *wire.Writer) { w.U64(e.Epoch); w.Raw(e.Signature[:]) })
+	}
+}
+
+func (b *Backing) readSections(r *wire.Reader) {
+	r.SectionsOrSkip(wire.Sections{
+		sectionEpochs: func(r *wire.Reader) {
+			number := r.U64() - 1
+			b.Epochs = wire.ReadList(r, executedSize, func(r *wire.Reader) worklist.Executed {
+				number++
+				return worklist.Executed{Epoch: number, Start: r.B32(), Inbox: r.B32(), Span: r.B32()}
+			})
+			if len(b.Epochs) == 0 {
+				r.Fail()
+			}
+		},
+		sectionEndorsement: func(r *wire.Reader) {
+			b.Endorsement.Epoch = r.U64()
+			if r.Raw(b.Endorsement.Signature[:]); b.Endorsement.Epoch == 0 {
+				r.Fail()
+			}
+		},
+	})
+}

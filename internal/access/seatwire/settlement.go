@@ -1,0 +1,114 @@
+package seatwire
+
+import (
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+)
+
+// Settlement says how far the closed epochs have come. The leader signs it with each head.
+type Settlement struct {
+	Confirmed, Paid uint64 // These are the newest such epochs.
+	// Target is the epoch whose end state is to be recorded next, or else the recorded one. TargetEnd is that state.
+	Target    uint64
+	TargetEnd chain.StateRoot
+	// Latest is the newest confirmed epoch. Before the first it has only an end, which is the genesis's state.
+	Latest  Epoch
+	Before  chain.Hash // This is the hash of the annal of the epoch before Latest, which vouches for the older ones.
+	Pending []Epoch    // These follow Latest, and end with the newest closed epoch.
+	// OpenTerms are those of the open epoch. NextTerms have been announced, and are zero if none have.
+	OpenTerms, NextTerms chain.Hash
+	Escrow               uint64
+}
+
+// Epoch is a closed epoch.
+type Epoch struct {
+	Inputs                      // Its start is zero until the epoch before it is confirmed.
+	Terms       chain.Hash      // This names its constants and its guest. It is zero for those of the genesis.
+	End         chain.StateRoot // It is zero until the epoch is confirmed.
+	Withdrawals uint32
+}
+
+// SettlementOf is as much as an hourly chain's standing tells.
+func SettlementOf(s chain.Standing) Settlement {
+	if s.Open.Epoch == 0 && s.Stage == chain.Resting {
+		return Settlement{}
+	}
+	recorded, closed := s.RecordedEpoch(), Epoch{Inputs: Inputs{s.State, s.Closed}, End: s.End, Withdrawals: s.Withdrawals}
+	t := Settlement{Confirmed: recorded, Paid: recorded, Target: recorded, TargetEnd: s.State, Latest: Epoch{End: s.State}}
+	if s.Stage == chain.Disputing {
+		t.Pending = []Epoch{closed}
+	}
+	if s.Stage >= chain.Paying {
+		t.Confirmed, t.Latest = recorded+1, closed
+	}
+	if s.Stage >= chain.Recording {
+		t.Paid, t.Target, t.TargetEnd = t.Confirmed, t.Confirmed, s.End
+	}
+	return t
+}
+
+// Oldest returns the oldest pending epoch, which is zero if there is none.
+func (s Settlement) Oldest() Epoch {
+	if len(s.Pending) == 0 {
+		return Epoch{}
+	}
+	return s.Pending[0]
+}
+
+func (s Settlement) write(w *wire.Writer) {
+	w.U64(s.Confirmed)
+	w.U64(s.Paid)
+	w.U64(s.Target)
+	w.B32(s.TargetEnd)
+	s.Latest.write(w)
+	w.B32(s.Before)
+	wire.WriteList(w, s.Pending, Epoch.write)
+	writeOptional(w, s.OpenTerms)
+	writeOptional(w, s.NextTerms)
+	w.U64(s.Escrow)
+}
+
+func (s *Settlement) read(r *wire.Reader) {
+	*s = Settlement{r.U64(), r.U64(), r.U64(), r.B32(), readEpoch(r), r.B32(), wire.ReadList(r, leastEpochSize, readEpoch), readOptional(r), readOptional(r), r.U64()}
+	if len(s.Pending) > chain.MaxUnpaid || s.Paid > s.Confirmed || s.Target > s.Paid || s.Latest.Inbox.Epoch != s.Confirmed {
+		r.Fail()
+	}
+	for i, e := range s.Pending {
+		if e.Inbox.Epoch != s.Confirmed+1+uint64(i) {
+			r.Fail()
+		}
+	}
+}
+
+const leastEpochSize = 1 + 8 + 4 + 32 + 1 + 1 + 4
+
+func (e Epoch) write(w *wire.Writer) {
+	writeOptional(w, e.Start)
+	w.U64(e.Inbox.Epoch)
+	w.U32(e.Inbox.Messages)
+	w.B32(e.Inbox.Root)
+	writeOptional(w, e.Terms)
+	writeOptional(w, e.End)
+	w.U32(e.Withdrawals)
+}
+
+func readEpoch(r *wire.Reader) Epoch {
+	return Epoch{Inputs{readOptional(r), chain.Inbox{Epoch: r.U64(), Messages: r.U32(), Root: r.B32()}}, readOptional(r), readOptional(r), r.U32()}
+}
+
+// writeOptional takes one byte for a hash that is zero. Most of a pending epoch's are, and every seat is sent several heads a second.
+func writeOptional(w *wire.Writer, hash [32]byte) {
+	present := hash != [32]byte{}
+	if w.Bool(present); present {
+		w.B32(hash)
+	}
+}
+
+func readOptional(r *wire.Reader) (hash [32]byte) {
+	if r.Bool() {
+		if hash = r.B32(); hash == [32]byte{} {
+			r.Fail()
+		}
+	}
+	return hash
+}

@@ -1,0 +1,25 @@
+package replica
+
+import (
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+)
+
+// settlementOf is what a head says of a ledger's closed epochs, apart from the annals.
+func settlementOf(l *ledger.Ledger) seatwire.Settlement {
+	closed := func(number uint64) seatwire.Epoch {
+		e, ok := l.Epoch(number)
+		if !ok { // It is the genesis.
+			return seatwire.Epoch{End: l.Standing().State}
+		}
+		inputs := seatwire.Inputs{Start: e.Start, Inbox: chain.Inbox{Epoch: number, Messages: e.Messages, Root: e.Inbox}}
+		return seatwire.Epoch{Inputs: inputs, End: e.End, Withdrawals: e.Withdrawals}
+	}
+	s := seatwire.Settlement{Confirmed: l.ConfirmedEpoch(), Paid: l.PaidEpoch(), Target: l.TargetEpoch(), Escrow: l.Totals().Escrow}
+	s.TargetEnd, s.Latest = closed(s.Target).End, closed(s.Confirmed)
+	for number := s.Confirmed + 1; number < l.OpenEpoch(); number++ {
+		s.Pending = append(s.Pending, closed(number))
+	}
+	return s
+}
