@@ -64,7 +64,7 @@ func newDuel(t *testing.T) *duel {
 	t.Cleanup(cancel)
 	d.ctx, d.net = ctx, simulated(d.network)
 	for _, m := range d.members {
-		m.cfg.Hearing, m.cfg.ElectionTimeout, m.cfg.RetainEntries = true, chain.Duration(time.Second), 0
+		m.cfg.ElectionTimeout, m.cfg.RetainEntries = chain.Duration(time.Second), 0
 		d.net.SetLinks("seat", m.name, soundPath)
 	}
 	d.startAll()
@@ -320,7 +320,7 @@ func TestWhenEveryReplicaHearsTwoMayBeDead(t *testing.T) {
 
 func withHearing(c *cluster) {
 	for _, m := range c.members {
-		m.cfg.Hearing = true
+		m.cfg.Relays = false
 	}
 }
 

@@ -112,7 +112,7 @@ func (r *Replica) checkMachine(cfg Config) error {
 	}
 	r.defences.Report(r.log, defence.BBR, seatwire.CheckBBR())
 	r.defences.Report(r.log, defence.Buffers, seatport.CheckBuffers())
-	if cfg.Hearing {
+	if !cfg.Relays {
 		r.defences.Report(r.log, defence.Link, checkLink(cmp.Or(cfg.SeatMbit, seatwire.DefaultMbit)))
 	}
 	var files syscall.Rlimit

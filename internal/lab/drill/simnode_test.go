@@ -62,7 +62,6 @@ func (n *simNode) run(ctx context.Context, machine env.Env, data string, log *sl
 			return err
 		}
 		c.Env, c.DataDir = machine, simDataDir
-		c.Hearing = os.Getenv("KESTREL_DAEMON_HEARING") != "" // A drill passes it on too.
 		return replica.Run(ctx, c, log)
 	case "validator":
 		c, err := settings[validator.Config](n)
