@@ -16,8 +16,15 @@ type bank struct {
 func newBank(start []uint64) *bank { return &bank{start, map[chain.Account]uint64{}} }
 
 func (b *bank) balance(a chain.Account) uint64 {
-	if balance, ok := b.changed[a]; ok || int(a) >= len(b.start) {
+	if balance, ok := b.changed[a]; ok {
 		return balance
+	}
+	return b.first(a)
+}
+
+func (b *bank) first(a chain.Account) uint64 {
+	if int(a) >= len(b.start) {
+		return 0
 	}
 	return b.start[a]
 }
@@ -100,8 +107,8 @@ func (c *checker) audit() settlements {
 				gap += pay.Amount // A top-up is owed to nobody.
 			}
 		}
-		if o.Confirmed != nil {
-			confirmed = o.Confirmed.Epoch
+		for _, won := range o.Confirmations() {
+			confirmed = won.Epoch
 		}
 		if o.Escrow-owed != gap {
 			gap = o.Escrow - owed
@@ -146,10 +153,14 @@ func (c *checker) settle(withdrawals []settlement, p chain.Payout, height uint64
 // checkDeadline holds an epoch to the window and the dispute bound. Ticks that
 // the run imposed beyond the two budgets are outside the promise, and add to it.
 // So does what was lost while the leader was hindered or starved.
-func (c *checker) checkDeadline(e *epoch, withdrawals []settlement) {
+func (c *checker) checkDeadline(e *epoch, withdrawals []settlement, lost []uint64) {
 	awaited := e.number <= c.Note.Epochs
 	if awaited && e.confirmed == 0 {
 		c.report(Deadline, c.height(), "the run was to pay %d epochs, but epoch %d was never confirmed", c.Note.Epochs, e.number)
+	}
+	if c.constants.PipelineTicks > 0 {
+		c.checkRequests(e, withdrawals, lost)
+		return
 	}
 	if e.closed == 0 {
 		return

@@ -54,19 +54,27 @@ func (c *checker) checkReplicas() map[string]uint64 {
 type epoch struct {
 	number                    uint64
 	opened, closed, confirmed uint64 // heights, each 0 until it has come
+	lastPage                  uint64 // the last block that took one of its pages
 	messages                  []chain.Message
 	confirmation              *chain.Confirmation
 }
 
 // splitEpochs lists the epochs from the first to the one that is open.
 func (c *checker) splitEpochs() []*epoch {
-	epochs := []*epoch{{number: 1, opened: 1}}
+	epochs, confirmed := []*epoch{{number: 1, opened: 1}}, 0
 	for _, b := range c.blocks {
 		o, open := &b.Outcome, epochs[len(epochs)-1]
 		open.messages = append(open.messages, o.Messages...)
-		if o.Confirmed != nil && len(epochs) > 1 {
-			last := epochs[len(epochs)-2]
-			last.confirmed, last.confirmation = b.Height, o.Confirmed
+		for _, won := range o.Confirmations() {
+			if confirmed < len(epochs)-1 {
+				epochs[confirmed].confirmed, epochs[confirmed].confirmation = b.Height, &won
+				confirmed++
+			}
+		}
+		for _, e := range b.Entries {
+			if page, ok := e.Move.(chain.PayPage); ok && page.Epoch-1 < uint64(len(epochs)) {
+				epochs[page.Epoch-1].lastPage = b.Height
+			}
 		}
 		if o.Closed != nil {
 			open.closed = b.Height

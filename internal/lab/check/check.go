@@ -7,7 +7,8 @@
 //
 //   - the ledger model replays every entry, and must reach each block's
 //     outcome (model.go; game.go and spans.go for the graph and its timers;
-//     users.go and market.go for fees, admission and sales);
+//     users.go and market.go for fees, admission and sales; tree.go,
+//     agreement.go and records.go for the rules of continuous settlement);
 //   - the audit keeps Kestrel's balances, and matches every payout with the
 //     request that it settles (audit.go, sales.go);
 //   - the machine re-executes each epoch, to find the true claim (truth.go);
@@ -23,6 +24,7 @@ package check
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -69,16 +71,17 @@ func Record(ctx context.Context, r *record.Record) (*Report, error) {
 	c.absent, c.returns = c.listAbsences()
 	c.checkTicking()
 	c.keys, c.timelines = sync.OnceValue(c.listKeys), c.gatherTimelines()
+	c.checkRolls()
 	served := c.checkReplicas()
 	epochs := c.splitEpochs()
 
 	var (
 		wg       sync.WaitGroup
-		games    []*game
+		played   replayed
 		truths   []truth
 		truthErr error
 	)
-	wg.Go(func() { games = c.replay() })
+	wg.Go(func() { played = c.replay(newModel(c.Genesis, c.honest)) })
 	wg.Go(func() { truths, truthErr = c.execute(ctx, epochs) })
 	settled := c.audit()
 	applied := c.indexMoves()
@@ -89,19 +92,29 @@ func Record(ctx context.Context, r *record.Record) (*Report, error) {
 		return nil, truthErr
 	}
 
-	report := &Report{Blocks: c.height(), Served: served, Refused: traffic.refused}
+	report := &Report{Blocks: c.height(), Served: served, Refused: traffic.refused, Continuity: played.Continuity}
+	games := report.sortGames(played.games, truths)
+	lost := slidingLoss(played.counted, heightsOf(c.Note.Imposed), c.height(), budgetSpan(c.constants))
+	var paid uint64 // the block that paid the epoch before
 	for i, e := range epochs {
 		figures := c.measure(e, settled[e.number], traffic)
 		if i < len(truths) {
 			figures.StepsExecuted = truths[i].steps
 			c.checkConfirmed(e, truths[i])
 		}
-		if i < min(len(truths), len(games)) {
+		finish := c.finish(e, settled[e.number])
+		if i < len(games) {
 			c.checkGame(e, games[i], truths[i], &figures.Figures)
-			c.checkTrueMoves(e, games[i], truths[i], c.finish(e, settled[e.number]))
+			c.checkTrueMoves(e, games[i], truths[i], max(e.confirmed, paid), finish)
 		}
-		c.checkDeadline(e, settled[e.number])
+		paid = max(paid, finish, e.lastPage)
+		c.checkDeadline(e, settled[e.number], lost)
 		report.add(figures)
+	}
+	report.ImposedTicksMax = slices.Max(lost)
+	c.measureRequests(report, settled, traffic, played.firstDormant)
+	if c.constants.CloseBlocks > 0 {
+		report.addUp()
 	}
 	report.WatcherReads = c.checkWatchers()
 	report.Excused = c.excused

@@ -4,7 +4,6 @@ import (
 	"cmp"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/rules/judge"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 )
 
@@ -14,7 +13,11 @@ const infinite = 1 << 32
 // game is one epoch's graph. Nothing in it is incremental: each block visits
 // every node, to run its timer and to add up its total.
 type game struct {
-	epoch       uint64
+	id, epoch   uint64
+	parent      *claim
+	made        uint64 // at the end of this block
+	won, agreed *claim // Each is nil until there is one.
+	judge       judgeFunc
 	inputs      trace.EpochInputs
 	window      uint64
 	splitLevels int
@@ -65,11 +68,17 @@ type claim struct {
 	chain.Claim
 	claimant chain.Key
 	root     *node
+	parent   *claim
+	serial   uint64
+
+	bonded, lost, confirmed bool
 }
 
-func newGame(epoch uint64, inputs trace.EpochInputs, c chain.Constants) *game {
+type judgeFunc func(trace.EpochInputs, uint64, chain.Base, chain.Span, []byte) error
+
+func newGame(id uint64, inputs trace.EpochInputs, c chain.Constants) *game {
 	return &game{
-		epoch: epoch, inputs: inputs, window: c.Window, splitLevels: c.SplitLevels,
+		id: id, epoch: id % serialUnit, inputs: inputs, window: c.Window, splitLevels: c.SplitLevels,
 		nodes: map[chain.Node]*node{}, positions: map[chain.Node]*position{}, byHeight: make([][]*node, inputs.Bits+1),
 	}
 }
@@ -94,7 +103,7 @@ func (g *game) add(n chain.Node, published []chain.Span) *node {
 func (g *game) entryClosed() bool { return g.window <= g.ticks && g.ticks < 2*g.window }
 
 func (g *game) claim(m chain.Claim, claimant chain.Key) *breach {
-	root := chain.Node{Epoch: g.epoch, Height: g.inputs.Bits, Base: g.inputs.Start.Base(), Span: m.Span}
+	root := chain.Node{Epoch: g.id, Height: g.inputs.Bits, Base: g.inputs.Start.Base(), Span: m.Span}
 	switch {
 	case g.entryClosed():
 		return broke(LateMove, "entry closed %d ticks after the first claim, and %d have passed", g.window, g.ticks)
@@ -109,7 +118,7 @@ func (g *game) claim(m chain.Claim, claimant chain.Key) *breach {
 		return broke(IllegalMove, "span %s does not end with %s", m.Span, m.End)
 	}
 	n := g.add(root, m.Spans)
-	g.claims = append(g.claims, &claim{m, claimant, n})
+	g.claims = append(g.claims, &claim{Claim: m, claimant: claimant, root: n, parent: g.parent, bonded: true})
 	g.changes.Claims = append(g.changes.Claims, m.Span)
 	g.bisectAt(n.position)
 	return nil
@@ -156,7 +165,7 @@ func (g *game) prove(m chain.Prove) *breach {
 	if n.position.proved {
 		return broke(IllegalMove, "a rival of node %+v was proved already", m.Node)
 	}
-	if err := judge.Check(g.inputs, m.Node.Start, m.Node.Base, m.Node.Span, m.Witness); err != nil {
+	if err := g.judge(g.inputs, m.Node.Start, m.Node.Base, m.Node.Span, m.Witness); err != nil {
 		return broke(IllegalMove, "the judge refuses the proof of node %+v: %v", m.Node, err)
 	}
 	n.proved, n.position.proved = true, true

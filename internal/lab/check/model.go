@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/rules/judge"
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 )
@@ -16,6 +18,9 @@ import (
 // for itself whether each was legal and what the block's outcome must be.
 type model struct {
 	chain.Constants
+	id      chain.ID
+	first   chain.StateRoot
+	judge   judgeFunc
 	program trace.Program
 	honest  map[chain.Key]bool
 	supply  uint64 // all the money
@@ -23,6 +28,8 @@ type model struct {
 	// Of the block being replayed.
 	height, callSteps uint64
 	used              room
+	taken             int  // legal entries
+	unpaidAtStart     bool // so it is a counted tick, if it is a tick
 	outcome           chain.Outcome
 
 	accounts map[chain.Key]chain.Account
@@ -33,13 +40,22 @@ type model struct {
 	sent     map[chain.Account][]sent
 	headers  []chain.Hash // of the blocks so far, which the caller adds
 
-	open      inbox
-	closed    chain.Close     // the last
-	state     chain.StateRoot // the last confirmed
-	game      *game           // nil unless an epoch is closed and undecided
-	games     []*game         // of every closed epoch
-	outboxes  []*outbox       // likewise
+	open        inbox
+	withdrawers map[chain.Key]bool // who have had their free withdrawal of this period
+	period      uint64             // On an hourly chain it is the open epoch.
+	bucket      uint64             // of steps
+
+	ticks, ticksAtClose uint64 // that have ended; that had by the last close
+	keptUntil           uint64 // No block records before so many ticks have ended.
+	wary                uint64 // So many counted ticks must end before an agreement.
+
+	last      *claim           // the last confirmed, or one that stands for the genesis
+	pending   []*game          // by epoch, and then as they were made
+	byID      map[uint64]*game // every game that there has been
+	outboxes  []*outbox        // of every closed epoch
 	confirmed uint64
+	knownPaid uint64 // paid brings it up to date
+	target    uint64
 	recorded  uint64 // the newest epoch whose end state the replicas hold
 	recording uint64 // the same as the next header has it, which counts from the end of that block
 }
@@ -47,8 +63,15 @@ type model struct {
 type room struct{ moves, laneMoves, laneBytes uint64 }
 
 type seat struct {
-	stake, claims uint64
-	rekeyedIn     uint64 // the last epoch in which it had its free rekey
+	stake, claims uint64 // The second counts its locked bonds.
+	rekeyedIn     uint64 // the last period in which it had its free rekey
+	playing       chain.Key
+
+	listed              bool     // by this block's roll
+	silence, leavingFor uint64   // in counted ticks
+	claimedAt           uint64   // the height of its last claim
+	movedInto           []uint64 // the pending epochs into which it has moved a bond
+	burntIn             []uint64 // for each of its burnt bonds, the epoch that was open
 }
 
 // leaving is what an account has unbonding.
@@ -60,13 +83,17 @@ type inbox struct {
 	chunks        []chain.Hash
 	tree          merkle.Frontier // of the chunks up to the last block
 	withdrawals   uint32
-	deposits      []chain.Refund     // what each would be refunded, if its guest has a record for it
-	deposited     uint64             // their sum
-	withdrawers   map[chain.Key]bool // who have had their free withdrawal
-	steps         uint64
+	deposits      []chain.Refund // what each would be refunded, if its guest has a record for it
+	deposited     uint64         // their sum
+	burden
 }
 
+// outbox is a closed epoch.
 type outbox struct {
+	inbox chain.Inbox
+	burden
+	claims uint64 // in all its games
+
 	withdrawals uint32
 	deposits    []chain.Refund
 	deposited   uint64
@@ -82,10 +109,11 @@ func (o *outbox) settled() bool {
 
 func newModel(g *genesis.Genesis, honest map[chain.Key]bool) *model {
 	m := &model{
-		Constants: g.Constants, program: g.Program, honest: honest, state: g.Start,
+		Constants: g.Constants, program: g.Program, honest: honest, id: g.ID(), first: g.Start, judge: judge.Check,
+		last: &claim{Claim: chain.Claim{End: g.Start}, confirmed: true}, byID: map[uint64]*game{},
 		accounts: make(map[chain.Key]chain.Account, len(g.Accounts)), seats: map[chain.Key]*seat{},
 		leaving: map[chain.Account]leaving{}, sales: map[withdrawalID]chain.Sale{}, sent: map[chain.Account][]sent{},
-		open: inbox{epoch: 1, opened: 1, withdrawers: map[chain.Key]bool{}},
+		open: inbox{epoch: 1, opened: 1}, withdrawers: map[chain.Key]bool{}, period: 1, bucket: g.Constants.CarrySteps,
 	}
 	for i, a := range g.Accounts {
 		m.accounts[a.Key] = chain.Account(i)
@@ -94,7 +122,7 @@ func newModel(g *genesis.Genesis, honest map[chain.Key]bool) *model {
 		m.supply += a.Ledger + a.Kestrel
 	}
 	for _, s := range g.Seats {
-		m.seats[g.Accounts[s.Account].Key] = &seat{stake: s.Stake}
+		m.seats[g.Accounts[s.Account].Key] = &seat{stake: s.Stake, playing: cmp.Or(s.Playing, g.Accounts[s.Account].Key)}
 		m.supply += s.Stake
 	}
 	return m
@@ -114,6 +142,7 @@ func (m *model) step(entries []chain.Entry, tick bool, refuse func(chain.Entry, 
 
 func (m *model) beginBlock() {
 	m.height, m.callSteps, m.used = m.height+1, 0, room{}
+	m.taken, m.unpaidAtStart = 0, m.paid() < m.open.epoch-1
 	m.outcome = chain.Outcome{
 		Epoch: m.open.epoch, FirstMessage: uint32(len(m.open.chunks)), FirstWithdrawal: m.open.withdrawals,
 		Escrow: m.outcome.Escrow, Fees: m.outcome.Fees, Burnt: m.outcome.Burnt,
@@ -121,7 +150,22 @@ func (m *model) beginBlock() {
 }
 
 // take counts an entry against the block's room, legal or not, and applies it if it is legal.
-func (m *model) take(e chain.Entry) *breach {
+func (m *model) take(e chain.Entry) (b *breach) {
+	switch g := m.oldest(); {
+	case g != nil && g.agreed != nil:
+		b = broke(WrongAgreement, "it follows the block's agreement")
+	case e.Move.Kind().Leaders():
+		b = m.lead(e)
+	default:
+		b = m.takeSlot(e)
+	}
+	if b == nil {
+		m.taken++
+	}
+	return b
+}
+
+func (m *model) takeSlot(e chain.Entry) *breach {
 	u, inLane := &m.used, e.Move.Kind().Game()
 	u.moves++
 	if inLane {
@@ -134,13 +178,11 @@ func (m *model) take(e chain.Entry) *breach {
 }
 
 func (m *model) endBlock(tick bool) chain.Outcome {
-	if m.game != nil {
-		m.outcome.Game, m.game.changes = m.game.changes, chain.GameChanges{}
-		m.game.endBlock(tick)
-		if winner := m.game.winner(); winner != nil {
-			m.confirm(winner)
-		}
+	if tick {
+		m.ticks++
 	}
+	m.endGames(tick)
+	m.endSeats(tick && m.unpaidAtStart)
 	for _, account := range slices.Sorted(maps.Keys(m.leaving)) {
 		if l := m.leaving[account]; m.height-l.since >= m.UnbondBlocks {
 			m.balances[account] += l.amount
@@ -148,45 +190,18 @@ func (m *model) endBlock(tick bool) chain.Outcome {
 			delete(m.leaving, account)
 		}
 	}
-	m.recorded = m.recording
-	due := m.height >= m.scheduledClose() || uint64(len(m.open.chunks))+m.BlockMoves > largestInbox
-	if due && len(m.open.chunks) > 0 && m.recorded == m.open.epoch-1 {
+	m.endRecords()
+	if m.closes() {
 		m.close()
 	}
-	m.outcome.Standing = m.standing()
+	m.growTree()
+	m.bucket = min(m.bucket+roundUp(m.EpochSteps(), m.EpochBlocks), m.CarrySteps)
+	if m.CloseBlocks > 0 && m.height%m.EpochBlocks == 0 || m.CloseBlocks == 0 && m.outcome.Closed != nil {
+		m.period++
+		clear(m.withdrawers)
+	}
+	m.outcome.Standing, m.outcome.Progress = m.standing(), m.progress()
 	return m.outcome
-}
-
-// standing is what a node needs to catch up after this block.
-func (m *model) standing() chain.Standing {
-	for _, chunk := range m.open.chunks[m.open.tree.Len:] {
-		m.open.tree.Append(chunk)
-	}
-	s := chain.Standing{State: m.state, Open: chain.Inbox{Epoch: m.open.epoch, Messages: uint32(len(m.open.chunks)), Root: m.open.tree.Root(trace.InboxHeight)}}
-	if m.recorded == m.open.epoch-1 {
-		return s
-	}
-	c := m.closed
-	s.State, s.Closed, s.Withdrawals = c.Start, chain.Inbox{Epoch: c.Epoch, Messages: c.Messages, Root: c.Inbox}, c.Withdrawals
-	switch {
-	case m.confirmed < c.Epoch:
-		s.Stage = chain.Disputing
-	case m.outboxes[c.Epoch-1].settled():
-		s.Stage, s.End = chain.Recording, m.state
-	default:
-		s.Stage, s.End = chain.Paying, m.state
-	}
-	return s
-}
-
-// record takes the next header's word on which state the replicas hold, and
-// reports false if no leader could have said that.
-func (m *model) record(epoch uint64) bool {
-	if epoch != m.recorded && (epoch != m.confirmed || !m.outboxes[epoch-1].settled()) {
-		return false
-	}
-	m.recording = epoch
-	return true
 }
 
 func (m *model) scheduledClose() uint64 { return m.open.opened + m.EpochBlocks - 1 }
@@ -206,71 +221,21 @@ func (m *model) apply(e chain.Entry) *breach {
 	case chain.Claim:
 		return m.claim(e.Sender, move)
 	case chain.Split:
-		if b := m.mayPlay(move.Node.Epoch); b != nil {
+		g, b := m.gameNamed(move.Node.Epoch)
+		if b != nil {
 			return b
 		}
-		return m.game.split(move)
+		return g.split(move)
 	case chain.Prove:
-		if b := m.mayPlay(move.Node.Epoch); b != nil {
+		g, b := m.gameNamed(move.Node.Epoch)
+		if b != nil {
 			return b
 		}
-		return m.game.prove(move)
+		return g.prove(move)
 	case chain.PayPage:
 		return m.payPage(move)
 	}
 	return m.userMove(e)
-}
-
-func (m *model) mayPlay(epoch uint64) *breach {
-	switch {
-	case epoch <= m.confirmed:
-		return broke(LateMove, "epoch %d is decided", epoch)
-	case m.game == nil || epoch != m.game.epoch:
-		return broke(IllegalMove, "epoch %d is not closed", epoch)
-	}
-	return nil
-}
-
-func (m *model) claim(sender chain.Key, move chain.Claim) *breach {
-	s := m.seats[sender]
-	if s == nil {
-		return broke(UnbondedMove, "its sender has no seat")
-	}
-	if b := m.mayPlay(move.Epoch); b != nil {
-		return b
-	}
-	switch {
-	case s.stake < (s.claims+1)*m.Bond:
-		return broke(UnbondedMove, "a stake of %d does not cover %d bonds", s.stake, s.claims+1)
-	case s.claims == m.ClaimQuota:
-		return broke(IllegalMove, "its seat has made its %d claims", s.claims)
-	}
-	if b := m.game.claim(move, sender); b != nil {
-		return b
-	}
-	s.claims++
-	if m.honest[sender] {
-		m.game.honestPeak++ // nothing frees a bond before the game ends
-	}
-	return nil
-}
-
-// confirm frees the winner's bond and burns the others.
-func (m *model) confirm(winner *claim) {
-	for _, c := range m.game.claims {
-		if c != winner {
-			m.seats[c.claimant].stake -= m.Bond
-			m.outcome.Burnt += m.Bond
-		}
-	}
-	for key, s := range m.seats {
-		s.claims = 0
-		m.vacateIfShort(key)
-	}
-	m.outcome.Confirmed = &chain.Confirmation{Epoch: m.game.epoch, Span: winner.Span, End: winner.End, Claimant: winner.claimant}
-	out := m.outboxes[m.game.epoch-1]
-	out.end, out.accounts = winner.End, len(m.balances)
-	m.state, m.confirmed, m.game = winner.End, m.game.epoch, nil
 }
 
 func (m *model) vacateIfShort(key chain.Key) {
@@ -291,13 +256,16 @@ func (m *model) close() {
 	in := m.open
 	root := merkle.Root(in.chunks, trace.InboxHeight)
 	m.outcome.Closed = &chain.Close{
-		Epoch: in.epoch, Start: m.state, Inbox: root, Messages: uint32(len(in.chunks)), Withdrawals: in.withdrawals,
+		Epoch: in.epoch, Inbox: root, Messages: uint32(len(in.chunks)), Withdrawals: in.withdrawals,
 	}
-	m.closed = *m.outcome.Closed
-	m.game = newGame(in.epoch, trace.EpochInputs{Program: m.program, Start: m.state, Inbox: root, Bits: m.TraceBits}, m.Constants)
-	m.games = append(m.games, m.game)
-	m.outboxes = append(m.outboxes, &outbox{withdrawals: in.withdrawals, deposits: in.deposits, deposited: in.deposited, paid: map[uint32]uint64{}, uncovered: map[uint32]uint64{}})
-	m.open = inbox{epoch: in.epoch + 1, opened: m.height + 1, withdrawers: map[chain.Key]bool{}}
+	if m.confirmed == in.epoch-1 {
+		m.outcome.Closed.Start = m.last.End
+	}
+	m.outboxes = append(m.outboxes, &outbox{
+		inbox: chain.Inbox{Epoch: in.epoch, Messages: uint32(len(in.chunks)), Root: root}, burden: in.burden,
+		withdrawals: in.withdrawals, deposits: in.deposits, deposited: in.deposited, paid: map[uint32]uint64{}, uncovered: map[uint32]uint64{},
+	})
+	m.open, m.ticksAtClose = inbox{epoch: in.epoch + 1, opened: m.height + 1}, m.ticks
 }
 
 // recordOf is the i'th record of a page, or an empty one if it names another epoch.
@@ -321,6 +289,8 @@ func (m *model) payPage(move chain.PayPage) *breach {
 		return broke(IllegalMove, "page %d lies past the %d withdrawals and the %d deposits of epoch %d", move.Number, out.withdrawals, len(out.deposits), move.Epoch)
 	case out.paid[move.Number] > 0:
 		return broke(AppliedTwice, "page %d of epoch %d was paid in block %d", move.Number, move.Epoch, out.paid[move.Number])
+	case move.Epoch > m.paid()+1:
+		return broke(PaidEarly, "epoch %d is not yet paid", m.paid()+1)
 	case trace.SealWithPage(move.Number, move.Page, &move.Path) != out.end:
 		return broke(IllegalMove, "page %d is not in the confirmed state of epoch %d", move.Number, move.Epoch)
 	}

@@ -11,7 +11,7 @@ import (
 func TestTheModelHoldsAnEpochOpenUntilTheLastIsPaidAndRecorded(t *testing.T) {
 	s := newStage(t)
 	m, out := s.model, &outbox{withdrawals: 1, paid: map[uint32]uint64{}}
-	m.confirmed, m.height, m.outboxes, m.closed = 1, 100, []*outbox{out}, chain.Close{Epoch: 1}
+	m.confirmed, m.height, m.outboxes = 1, 100, []*outbox{out}
 	m.open = inbox{epoch: 2, opened: 1, chunks: []chain.Hash{{1}}}
 	if m.record(1) || s.block().Outcome.Closed != nil {
 		t.Fatal("epoch 1 was recorded, or epoch 2 closed, before epoch 1 was paid")

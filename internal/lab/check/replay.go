@@ -1,16 +1,27 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/lab/record"
 )
 
-// replay runs the model over the blocks, and returns the games that it played.
+// replayed is what the model found.
+type replayed struct {
+	Continuity
+	games        map[uint64]*game // by id
+	counted      heights          // the ticks at whose start some closed epoch was unpaid
+	firstDormant uint64           // the first block after which a seat was dormant, or 0
+}
+
+// replay runs the model over the blocks.
 // It stops at the first outcome that it cannot reach, since everything after
 // that would differ for the same reason.
-func (c *checker) replay() []*game {
+func (c *checker) replay(m *model) replayed {
 	reads := map[uint64][]record.Read{}
 	for _, client := range c.Clients {
 		for _, r := range client.Reads {
@@ -19,45 +30,61 @@ func (c *checker) replay() []*game {
 			}
 		}
 	}
-	m := newModel(c.Genesis, c.honest)
+	r := replayed{games: m.byID, counted: heights{}}
 	c.checkBalances(m, reads[0])
-	seated := map[chain.Key]bool{} // These have held a seat since the last close.
+	seated := map[chain.Key]uint64{} // the last block at whose start each had a seat
 	for _, b := range c.blocks {
-		for key := range m.seats {
-			seated[key] = true
+		seats := slices.Collect(maps.Keys(m.seats))
+		for _, key := range seats {
+			seated[key] = b.Height
 		}
-		c.checkPlayers(b, seated)
-		if b.Outcome.Closed != nil {
-			clear(seated)
+		c.checkPlayers(b, m, seated)
+		if b.Recorded != m.recorded {
+			r.Records++
 		}
 		if !m.record(b.Recorded) {
 			c.report(WrongOutcome, b.Height, "it records the state after epoch %d, but %d is recorded, and %d is confirmed and perhaps unpaid", b.Recorded, m.recorded, m.confirmed)
 		}
-		playing := m.game
+		playing := m.oldest()
 		if b.Tick && c.full(b) {
 			c.report(WrongOutcome, b.Height, "it is a tick, though its game lane is full")
 		}
 		want := m.step(b.Entries, b.Tick, func(e chain.Entry, broken *breach) {
 			c.report(broken.rule, b.Height, "%s %s from %s was applied, but %s", e.Move.Kind(), e.ID(c.id), e.Sender, broken.why)
 		})
-		if listed := b.Outcome.Game.Bisections; playing != nil && playing.mayList(listed, want.Game.Bisections) {
-			want.Game.Bisections = listed
-		}
+		m.adoptOrder(playing, &b.Outcome, &want)
 		if want.Digest() != b.Outcome.Digest() {
 			c.compareOutcomes(b.Height, &b.Outcome, &want)
 			break
 		}
 		m.headers = append(m.headers, b.Hash())
 		c.checkBalances(m, reads[b.Height])
+		r.counted[b.Height] = b.Tick && m.unpaidAtStart
+		if r.observe(b, m, seats); r.DormantSeatsMax > 0 {
+			r.firstDormant = cmp.Or(r.firstDormant, b.Height)
+		}
 	}
-	return m.games
+	return r
+}
+
+// gameOf is the id of the game in which a move is made, or 0 if it is in none.
+func gameOf(move chain.Move) uint64 {
+	switch move := move.(type) {
+	case chain.Claim:
+		return move.Epoch
+	case chain.Split:
+		return move.Node.Epoch
+	case chain.Prove:
+		return move.Node.Epoch
+	}
+	return 0
 }
 
 // checkPlayers holds the ports to their job, since the rules take a split or a proof from anyone.
 // A seat may be given up while its answer is on the way, so it is enough to have held one during the game.
-func (c *checker) checkPlayers(b *chain.Block, seated map[chain.Key]bool) {
+func (c *checker) checkPlayers(b *chain.Block, m *model, seated map[chain.Key]uint64) {
 	for _, e := range b.Entries {
-		if kind := e.Move.Kind(); (kind == chain.KindSplit || kind == chain.KindProve) && !seated[e.Sender] {
+		if kind, g := e.Move.Kind(), m.byID[gameOf(e.Move)]; g != nil && kind != chain.KindClaim && seated[e.Sender] <= g.made {
 			c.report(UnbondedMove, b.Height, "%s %s from %s was applied, but its sender has had no seat in this game", kind, e.ID(c.id), e.Sender)
 		}
 	}
@@ -84,7 +111,9 @@ func (c *checker) compareOutcomes(height uint64, got, want *chain.Outcome) {
 	compare(WrongOutcome, "the open epoch", got.Epoch, want.Epoch)
 	compare(WrongOutcome, "the first message", got.FirstMessage, want.FirstMessage)
 	compare(WrongOutcome, "the first withdrawal", got.FirstWithdrawal, want.FirstWithdrawal)
-	compare(WrongOutcome, "the confirmation", got.Confirmed, want.Confirmed)
+	compare(WrongOutcome, "the confirmation", got.Confirmations(), want.Confirmations())
+	compare(WrongOutcome, "the progress", got.Progress, want.Progress)
+	compare(WrongOutcome, "what changed in later games", got.LaterGames, want.LaterGames)
 	compare(WrongOutcome, "the close", got.Closed, want.Closed)
 	compare(WrongOutcome, "the standing", got.Standing, want.Standing)
 	compare(Conservation, "the escrow", got.Escrow, want.Escrow)

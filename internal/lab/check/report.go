@@ -17,8 +17,16 @@ type Report struct {
 	// Excused counts the slow moves, and the runs without ticks, that would be violations but for measured starvation.
 	Excused int `json:"excused"`
 	// Figures are those of the worst epoch, each for itself, except that the
-	// counts of withdrawals, and their shares, are over all epochs.
+	// counts of withdrawals, and their shares, are over all epochs. On a continuous chain so are those of steps and moves.
 	Figures
+	Continuity
+
+	// These are from the request to the escrow's payout, over all epochs.
+	RequestWaitP50S float64 `json:"request_wait_p50_s"`
+	RequestWaitP99S float64 `json:"request_wait_p99_s"`
+	RequestWaitMax  uint64  `json:"request_wait_max"`   // in blocks, from the one that saved it
+	DormantWaitP50S float64 `json:"dormant_wait_p50_s"` // of those saved after a seat first became dormant
+
 	Refused map[string]int `json:"refused"` // the recorded refusals, by reason
 	Blocks  uint64         `json:"blocks"`
 	// WatcherReads counts the times that a watcher's verdict and balances were checked.
@@ -147,17 +155,17 @@ func (c *checker) measure(e *epoch, withdrawals []settlement, t traffic) Epoch {
 	finish := c.finish(e, withdrawals)
 	c.measureTicks(e, finish, &f.Figures)
 	for _, b := range c.blocks[e.closed:cmp.Or(e.confirmed, finish)] {
-		c.countMoves(b, &f.Figures)
+		c.countMoves(b, e.number, &f.Figures)
 	}
 	f.ImposedBlocks, _ = c.imposed(e.closed, finish)
 	c.measureWaits(withdrawals, &f)
 	return f
 }
 
-func (c *checker) countMoves(b *chain.Block, f *Figures) {
+func (c *checker) countMoves(b *chain.Block, epoch uint64, f *Figures) {
 	for _, e := range b.Entries {
 		kind := e.Move.Kind()
-		if !kind.Game() || kind == chain.KindPayPage {
+		if gameOf(e.Move)%serialUnit != epoch {
 			continue
 		}
 		f.GameMoves++

@@ -31,7 +31,7 @@ func heightsOf(list []uint64) heights {
 // laneOf measures a block's game moves.
 func laneOf(b *chain.Block) (used room) {
 	for _, e := range b.Entries {
-		if e.Move.Kind().Game() {
+		if kind := e.Move.Kind(); kind.Game() && !kind.Leaders() {
 			used.laneMoves++
 			used.laneBytes += uint64(chain.Size(e.Move))
 		}
@@ -113,19 +113,19 @@ func (c *checker) checkPrompt(after, through uint64, what string, name any) {
 }
 
 // checkTrueMoves goes over all that fell due under the true claim, and over its pages.
-func (c *checker) checkTrueMoves(e *epoch, g *game, t truth, finish uint64) {
+func (c *checker) checkTrueMoves(e *epoch, g *game, t truth, payable, finish uint64) {
 	i := slices.IndexFunc(g.claims, func(claim *claim) bool { return claim.Span == t.span })
 	if i < 0 {
 		return
 	}
 	// Before the first claim no timer runs, so a tick costs nothing.
 	root := g.claims[i].root
-	c.checkPrompt(e.closed+g.claims[0].root.born+1, e.closed+root.born+1, "the true claim of epoch", e.number)
+	c.checkPrompt(g.made+g.claims[0].root.born+1, g.made+root.born+1, "the true claim of epoch", e.number)
 	// A liar's split can make a true node long before the true claim reaches down to it.
 	var visit func(n *node, reached uint64)
 	visit = func(n *node, reached uint64) {
 		if n.dueThrough > 0 {
-			c.checkPrompt(e.closed+max(n.dueAfter, reached), e.closed+min(n.dueThrough, g.blocks), "the move for the true node", n.Node)
+			c.checkPrompt(g.made+max(n.dueAfter, reached), g.made+min(n.dueThrough, g.blocks), "the move for the true node", n.Node)
 		}
 		if n.left != nil {
 			visit(n.left, max(reached, n.bisectedIn))
@@ -134,7 +134,7 @@ func (c *checker) checkTrueMoves(e *epoch, g *game, t truth, finish uint64) {
 	}
 	visit(root, root.born+1)
 	if e.confirmation != nil && e.confirmation.Span == t.span {
-		c.checkPrompt(e.confirmed, finish, "a page of epoch", e.number)
+		c.checkPrompt(payable, finish, "a page of epoch", e.number)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"runtime"
+	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
@@ -77,9 +78,18 @@ func (c *checker) compareBalances(e *epoch, state *machine.State, bank *bank) {
 	}
 	table := make([]byte, 8*accounts)
 	state.Read(abi.Balances, table)
-	for a := range chain.Account(accounts) {
-		if got, want := binary.LittleEndian.Uint64(table[8*a:]), bank.balance(a); got != want {
+	compare := func(a chain.Account, want uint64) {
+		// Most accounts are as they began, and are spared the bank's lookup.
+		if got := binary.LittleEndian.Uint64(table[8*a:]); got != want && want == bank.balance(a) {
 			c.report(WrongBalance, e.closed, "after epoch %d the guest gives account %d a balance of %d, not %d", e.number, a, got, want)
+		}
+	}
+	for a := range chain.Account(accounts) {
+		compare(a, bank.first(a))
+	}
+	for a, balance := range bank.changed {
+		if int(a) < accounts && balance != bank.first(a) {
+			compare(a, balance)
 		}
 	}
 }
@@ -104,4 +114,24 @@ func (c *checker) checkGame(e *epoch, g *game, t truth, f *Figures) {
 			c.report(TrueRefuted, e.closed, "in the game of epoch %d, a rival of one of the true claim's leaves was proved", e.number)
 		}
 	}
+}
+
+// sortGames returns each epoch's game that builds on true claims alone, and counts the claims of all the others.
+func (f *Continuity) sortGames(games map[uint64]*game, truths []truth) (line []*game) {
+	for _, g := range games {
+		f.FalseParentClaims += len(g.claims)
+	}
+	for g := games[1]; g != nil && len(line) < len(truths); {
+		index := slices.IndexFunc(g.claims, func(c *claim) bool { return c.Span == truths[len(line)].span })
+		line = append(line, g)
+		f.FalseParentClaims -= len(g.claims)
+		if index > 0 {
+			f.OutrunEpochs++
+		}
+		if index < 0 || g.claims[index].lost {
+			break
+		}
+		g = games[g.claims[index].serial*serialUnit+g.epoch+1]
+	}
+	return line
 }

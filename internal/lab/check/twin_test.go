@@ -125,15 +125,18 @@ func (w *twins) offer(entries []chain.Entry) *chain.Outcome {
 	if g := w.ledger.Game(); g != nil {
 		mirror, _ = g.AppendBinary(nil) // it cannot fail
 	}
-	d, m, playing := w.ledger.Draft(), w.model, w.model.game
+	d, m, playing := w.ledger.Draft(), w.model, w.model.oldest()
 	if epoch := w.random.Uint64N(m.confirmed + 3); w.random.IntN(4) == 0 {
+		if m.Continuous() {
+			epoch = pick(w, epoch, m.target, m.paid())
+		}
 		d.Record(epoch)
 		m.record(epoch)
 	}
 	known := len(m.balances)
 	m.beginBlock()
 	for _, e := range entries {
-		reason, before := d.Try(e), m.used
+		reason, before := try(d, e), m.used
 		if reason == chain.Duplicate && w.applied[e.ID(w.ledger.ID())] {
 			continue // the model leaves ids to indexMoves
 		}
@@ -146,10 +149,10 @@ func (w *twins) offer(entries []chain.Entry) *chain.Outcome {
 		}
 	}
 	for key, index := range m.accounts {
-		if m.open.withdrawers[key] {
-			w.lastFree[key] = m.open.epoch
+		if m.withdrawers[key] {
+			w.lastFree[key] = m.period
 		} else if int(index) >= known {
-			w.lastFree[key] = m.open.epoch - 1
+			w.lastFree[key] = m.period - 1
 		}
 	}
 	tick := w.random.IntN(10) > 0
@@ -160,9 +163,7 @@ func (w *twins) offer(entries []chain.Entry) *chain.Outcome {
 	b, want := d.BuildAndUndo(0), m.endBlock(tick)
 	must(w.t, w.ledger.Apply(b))
 	m.headers = append(m.headers, b.Hash())
-	if playing != nil && playing.mayList(b.Outcome.Game.Bisections, want.Game.Bisections) {
-		want.Game.Bisections = b.Outcome.Game.Bisections
-	}
+	m.adoptOrder(playing, &b.Outcome, &want)
 	if want.Digest() != b.Outcome.Digest() || b.Recorded != m.recorded || b.Tick != tick {
 		w.t.Fatalf("block %d has the outcome\n%+v, and the model\n%+v", b.Height, b.Outcome, want)
 	}
@@ -222,7 +223,7 @@ func (w *twins) compareMoney() {
 		w.t.Fatalf("after block %d the ledger has %d accounts and the seats %+v", m.height, w.ledger.Accounts(), w.ledger.Seats())
 	}
 	for key, index := range m.accounts {
-		want := ledger.Account{Index: index, Key: key, Balance: m.balances[index], Withdrew: m.open.withdrawers[key], LastFree: w.lastFree[key]}
+		want := ledger.Account{Index: index, Key: key, Balance: m.balances[index], Withdrew: m.withdrawers[key], LastFree: w.lastFree[key]}
 		if got, ok := w.ledger.Account(key); !ok || got != want {
 			w.t.Fatalf("after block %d the ledger has %+v, and the model %+v", m.height, got, want)
 		}
@@ -232,7 +233,9 @@ func (w *twins) compareMoney() {
 	}
 	for key, s := range m.seats {
 		got, _ := w.ledger.Seat(key)
-		want := ledger.Seat{Account: m.accounts[key], Key: key, Playing: got.Playing, Rekeyed: s.rekeyedIn, Free: s.stake - s.claims*m.Bond, Claims: s.claims}
+		want := ledger.Seat{Account: m.accounts[key], Key: key, Playing: s.playing, Rekeyed: s.rekeyedIn, Free: s.stake - s.claims*m.Bond, Claims: s.claims}
+		want.Silent = s.silence
+		got = ledger.Seat{Account: got.Account, Key: got.Key, Playing: got.Playing, Rekeyed: got.Rekeyed, Free: got.Free, Claims: got.Claims, Silent: got.Silent}
 		if got != want {
 			w.t.Fatalf("after block %d the ledger has %+v, and the model %+v", m.height, got, want)
 		}
@@ -241,18 +244,18 @@ func (w *twins) compareMoney() {
 
 func (w *twins) compareNodes() {
 	g, m := w.ledger.Game(), w.model
-	if (g == nil) != (m.game == nil) || g != nil && g.Len() != len(m.game.nodes) {
+	if (g == nil) != (m.oldest() == nil) || g != nil && g.Len() != len(m.oldest().nodes) {
 		w.t.Fatalf("after block %d their games differ in size", m.height)
 	}
 	if g == nil {
 		return
 	}
-	for name, n := range m.game.nodes {
+	for name, n := range m.oldest().nodes {
 		if info, _ := g.Info(name); min(info.Total, m.Window) != min(n.total, m.Window) || info.Refuted != n.refuted {
 			w.t.Fatalf("after block %d the ledger has %+v, and the model %+v", m.height, info, n)
 		}
 	}
-	for i, c := range m.game.claims {
+	for i, c := range m.oldest().claims {
 		if w.ledger.Claimant(i) != c.claimant || w.ledger.ClaimedEnd(i) != c.End {
 			w.t.Fatalf("after block %d they differ about claim %d", m.height, i)
 		}

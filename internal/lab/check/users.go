@@ -50,7 +50,7 @@ func (m *model) charge(from chain.Account, fee, amount uint64) *breach {
 var noAmount = broke(IllegalMove, "its amount is 0")
 
 func (m *model) pay(from chain.Account, move chain.Pay, fee uint64) *breach {
-	if move.To == chain.Escrow && m.refunds() && move.Amount > 0 {
+	if move.To == chain.Escrow && (m.refunds() || m.CloseBlocks > 0) && move.Amount > 0 {
 		b := m.charge(from, fee, move.Amount)
 		if b == nil {
 			m.outcome.Escrow += move.Amount
@@ -110,7 +110,7 @@ func (m *model) stake(sender chain.Key, amount, fee uint64) *breach {
 		m.leaving[owner] = leaving{waiting.amount - amount, waiting.since}
 	}
 	if !seated {
-		m.seats[sender] = new(seat)
+		m.seats[sender] = &seat{playing: sender}
 	}
 	m.seats[sender].stake += amount
 	return nil
@@ -134,11 +134,13 @@ func (m *model) unstake(sender chain.Key, amount, fee uint64) *breach {
 	m.outcome.Fees += fee
 	m.outcome.Charges = append(m.outcome.Charges, chain.Charge{Fee: fee, Debit: fee - forFee})
 	m.leave(m.accounts[sender], amount-forFee)
-	m.vacateIfShort(sender)
+	if m.CloseBlocks == 0 {
+		m.vacateIfShort(sender)
+	}
 	return nil
 }
 
-// rekey moves no money but its fee. The blocks do not show which key a seat played with.
+// rekey moves no money but its fee.
 func (m *model) rekey(sender, key chain.Key, tip uint64) *breach {
 	s, fee := m.seats[sender], m.MoveFee+tip
 	switch {
@@ -146,13 +148,13 @@ func (m *model) rekey(sender, key chain.Key, tip uint64) *breach {
 		return broke(UnbondedMove, "its sender has no seat")
 	case key.SmallOrder():
 		return broke(IllegalMove, "anyone can sign for its key")
-	case s.rekeyedIn != m.open.epoch:
+	case s.rekeyedIn != m.period:
 		fee = tip
 	}
 	if b := m.charge(m.accounts[sender], fee, 0); b != nil {
 		return b
 	}
-	s.rekeyedIn = m.open.epoch
+	s.rekeyedIn, s.playing = m.period, key
 	return nil
 }
 
@@ -184,12 +186,12 @@ func (m *model) send(kind uint32, from chain.Account, recipient chain.Key, amoun
 
 func (m *model) refunds() bool { return m.program.Contract == abi.RefundContract }
 
-// withdraw charges nothing for a sender's first withdrawal of the epoch that has no tip and no quote.
+// withdraw charges nothing for a sender's first withdrawal of the period that has no tip and no quote.
 func (m *model) withdraw(sender chain.Key, move chain.Withdraw, tip uint64) *breach {
 	if len(move.Quotes) > 0 {
 		return m.sell(m.accounts[sender], move, m.MoveFee+tip)
 	}
-	fee, free := m.MoveFee+tip, tip == 0 && !m.open.withdrawers[sender]
+	fee, free := m.MoveFee+tip, tip == 0 && !m.withdrawers[sender]
 	if free {
 		fee = 0
 	}
@@ -197,7 +199,7 @@ func (m *model) withdraw(sender chain.Key, move chain.Withdraw, tip uint64) *bre
 		return b
 	}
 	if free {
-		m.open.withdrawers[sender] = true
+		m.withdrawers[sender] = true
 	}
 	m.open.withdrawals++
 	return nil
@@ -211,7 +213,9 @@ func (m *model) call(from chain.Account, move chain.Call, tip uint64) *breach {
 		return broke(IllegalMove, "its allowance is only %d", allowance)
 	case m.callSteps+allowance > m.BlockSteps:
 		return broke(Overfull, "it brings the steps of the block's calls to %d", m.callSteps+allowance)
-	case (m.open.steps+allowance)*m.EpochBlocks > age*m.EpochSteps():
+	case m.CloseBlocks > 0 && allowance > m.bucket:
+		return broke(Overfull, "the bucket holds only %d steps", m.bucket)
+	case m.CloseBlocks == 0 && (m.open.steps+allowance)*m.EpochBlocks > age*m.EpochSteps():
 		return broke(Overfull, "it brings the epoch's steps to %d after only %d of its blocks", m.open.steps+allowance, age)
 	}
 	message := chain.Message{Kind: abi.Call, Allowance: move.Allowance, From: from, To: from, Amount: move.Argument, Seed: move.Seed}
@@ -240,10 +244,13 @@ func (m *model) admit(message chain.Message, fee, escrowed uint64) *breach {
 		return broke(Overfull, "it brings the epoch's steps to %d, with the reserve of %d blocks still to keep",
 			m.open.steps+allowance, reservedBlocks)
 	}
+	if b := m.guard(message); b != nil {
+		return b
+	}
 	if b := m.charge(message.From, fee, escrowed); b != nil {
 		return b
 	}
-	m.open.steps += allowance
+	m.open.burden, m.bucket = m.open.plus(burdenOf(message)), m.bucket-min(m.bucket, allowance)
 	m.sent[message.From] = append(m.sent[message.From], sent{m.height, message})
 	m.open.chunks = append(m.open.chunks, message.Chunk())
 	m.outcome.Escrow += escrowed

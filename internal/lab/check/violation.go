@@ -12,15 +12,17 @@ type Rule string
 
 // The rules, in the order of the promises that they serve.
 const (
-	FalseClaim   Rule = "false_claim"   // a claim other than the true one was confirmed
-	TrueRefuted  Rule = "true_refuted"  // the judge accepted a rival of a true leaf
-	WrongPayout  Rule = "wrong_payout"  // a payout is not what its request deserved
-	PaidEarly    Rule = "paid_early"    // the escrow paid against an epoch that was not confirmed
-	WrongSale    Rule = "wrong_sale"    // a sale is not on the terms of its withdrawal's quotes
-	BadBuy       Rule = "bad_buy"       // an honest provider bought a withdrawal that is not accepted
-	WrongBalance Rule = "wrong_balance" // the guest's balances are not the model's
-	WrongOutcome Rule = "wrong_outcome" // a block's entries do not lead to its outcome
-	Conservation Rule = "conservation"  // money appeared or vanished
+	FalseClaim     Rule = "false_claim"     // a claim other than the true one was confirmed
+	TrueRefuted    Rule = "true_refuted"    // the judge accepted a rival of a true leaf
+	WrongPayout    Rule = "wrong_payout"    // a payout is not what its request deserved
+	PaidEarly      Rule = "paid_early"      // the escrow paid against an epoch that was not confirmed
+	WrongSale      Rule = "wrong_sale"      // a sale is not on the terms of its withdrawal's quotes
+	BadBuy         Rule = "bad_buy"         // an honest provider bought a withdrawal that is not accepted
+	WrongBalance   Rule = "wrong_balance"   // the guest's balances are not the model's
+	WrongOutcome   Rule = "wrong_outcome"   // a block's entries do not lead to its outcome
+	Conservation   Rule = "conservation"    // money appeared or vanished
+	WrongAgreement Rule = "wrong_agreement" // an epoch was confirmed early without every awake seat's signature
+	WrongRoll      Rule = "wrong_roll"      // a roll is malformed, or lists an honest seat that was connected
 
 	Deadline     Rule = "deadline"      // a withdrawal was paid late, or never
 	SlowMove     Rule = "slow_move"     // a true move stayed due through more ticks than a move is allowed
@@ -46,7 +48,7 @@ const (
 // promise is the number, in the README's list, of the promise that r serves.
 func (r Rule) promise() int {
 	switch r {
-	case FalseClaim, TrueRefuted, WrongPayout, PaidEarly, WrongSale, BadBuy, WrongBalance, WrongOutcome, Conservation:
+	case FalseClaim, TrueRefuted, WrongPayout, PaidEarly, WrongSale, BadBuy, WrongBalance, WrongOutcome, Conservation, WrongAgreement, WrongRoll:
 		return 1
 	case Deadline, SlowMove, NoTicks, WrongRefusal:
 		return 2

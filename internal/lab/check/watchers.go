@@ -31,8 +31,8 @@ func (c *checker) checkWatchers() (count int) {
 			messages[b.Outcome.Epoch] = append(messages[b.Outcome.Epoch], m)
 			statuses[b.Outcome.Epoch] = append(statuses[b.Outcome.Epoch], newest.handle(m))
 		}
-		if b.Outcome.Confirmed != nil {
-			confirmedEpoch = b.Outcome.Confirmed.Epoch
+		for _, won := range b.Outcome.Confirmations() {
+			confirmedEpoch = won.Epoch
 			for _, m := range messages[confirmedEpoch] {
 				confirmed.handle(m)
 			}

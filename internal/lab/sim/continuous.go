@@ -36,6 +36,10 @@ type Continuous struct {
 
 // ContinuousResult is what came of a stretch.
 type ContinuousResult struct {
+	// These let another model replay the stretch.
+	Genesis *genesis.Genesis
+	Chain   []*chain.Block
+
 	Violations []Violation
 
 	Claims          uint64 // by the attackers, true ones too
@@ -113,7 +117,7 @@ func PlayContinuous(c Continuous) ContinuousResult {
 	if s.ledger, err = ledger.New(g, s.judge); err != nil {
 		return ContinuousResult{Violations: []Violation{{c.Game, Agreement, 0, err.Error()}}}
 	}
-	s.supply = moneyOf(s.ledger)
+	s.Genesis, s.supply = g, moneyOf(s.ledger)
 	s.open(g.Start)
 	for len(s.Violations) == 0 && (s.ledger.Height() < c.Blocks || s.epochs[s.ledger.PaidEpoch()].savedAt > 0) {
 		s.step()
@@ -189,6 +193,7 @@ func (s *stretch) step() {
 			s.lost = append(s.lost, s.ticks)
 		}
 	}
+	s.Chain = append(s.Chain, b)
 	s.audit(b)
 }
 

@@ -1,0 +1,117 @@
+package check
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/hdevalence/ed25519consensus"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+// This file has rules 1 to 8 of "Continuous settlement": rolls, silence, agreements and leaving.
+
+// lead applies an entry that only the leader makes.
+func (m *model) lead(e chain.Entry) *breach {
+	switch {
+	case m.CloseBlocks == 0:
+		return broke(IllegalMove, "the chain is hourly")
+	case e.Sender != chain.Key{} || e.Expiry|e.Salt|e.Tip != 0:
+		return broke(IllegalMove, "it has a sender, an expiry, a salt or a tip")
+	}
+	if roll, ok := e.Move.(chain.Roll); ok {
+		return m.roll(roll)
+	}
+	return m.agree(e.Move.(chain.Agreement))
+}
+
+func (m *model) seatsByAccount() map[chain.Account]*seat {
+	seats := map[chain.Account]*seat{}
+	for key, s := range m.seats {
+		seats[m.accounts[key]] = s
+	}
+	return seats
+}
+
+func (m *model) roll(move chain.Roll) *breach {
+	switch {
+	case m.taken > 0:
+		return broke(WrongRoll, "it is not the block's first entry")
+	case move.Height != m.height:
+		return broke(WrongRoll, "it is for block %d", move.Height)
+	case move.Restored == (len(move.Absent) > 0):
+		return broke(WrongRoll, "it must either list seats or say restored")
+	}
+	seats := m.seatsByAccount()
+	for i, account := range move.Absent {
+		if seats[account] == nil || i > 0 && account <= move.Absent[i-1] {
+			return broke(WrongRoll, "account %d has no seat, or is out of order", account)
+		}
+	}
+	for _, account := range move.Absent {
+		seats[account].listed = true
+	}
+	if move.Restored {
+		m.wary = m.Window + 1
+	}
+	return nil
+}
+
+func (m *model) agree(move chain.Agreement) *breach {
+	g := m.oldest()
+	if g == nil || g.epoch != move.Epoch {
+		return broke(WrongAgreement, "epoch %d is not the oldest that is pending", move.Epoch)
+	}
+	index := slices.IndexFunc(g.claims, func(c *claim) bool { return c.Span == move.Span })
+	switch {
+	case index < 0:
+		return broke(WrongAgreement, "nobody has claimed span %s", move.Span)
+	case len(move.Signers) == 0:
+		return broke(WrongAgreement, "nobody has signed it")
+	case m.wary > 0:
+		return broke(WrongAgreement, "the ledger was restored, and %d counted ticks are still to pass", m.wary)
+	}
+
+	statement := binary.LittleEndian.AppendUint64(slices.Concat([]byte("kestrel endorsement\x00"), m.id[:]), g.epoch)
+	statement = slices.Concat(statement, m.id[:], g.inputs.Start[:], g.inputs.Inbox[:], move.Span[:])
+	missing := m.seatsByAccount()
+	for i, signer := range move.Signers {
+		switch s := missing[signer.Seat]; {
+		case s == nil || i > 0 && signer.Seat <= move.Signers[i-1].Seat:
+			return broke(WrongAgreement, "account %d has no seat, or is out of order", signer.Seat)
+		case !ed25519consensus.Verify(s.playing[:], statement, signer.Signature[:]):
+			return broke(WrongAgreement, "the playing key of account %d did not sign that", signer.Seat)
+		}
+		delete(missing, signer.Seat)
+	}
+	for account, s := range missing {
+		if !s.listed || s.silence <= m.DormantTicks {
+			return broke(WrongAgreement, "the seat of account %d is awake, with a silence of %d, and has not signed", account, s.silence)
+		}
+	}
+	g.agreed = g.claims[index]
+	return nil
+}
+
+// endSeats runs the seats' counters, and vacates those that have left.
+func (m *model) endSeats(counted bool) {
+	var step uint64
+	if counted {
+		step = 1
+	}
+	count := func(counter *uint64, runs bool) {
+		if *counter += step; !runs {
+			*counter = 0
+		}
+	}
+	m.wary -= min(m.wary, step)
+	for key, s := range m.seats {
+		count(&s.silence, s.listed)
+		count(&s.leavingFor, s.stake < m.Bond)
+		s.listed = false
+		s.movedInto = slices.DeleteFunc(s.movedInto, func(epoch uint64) bool { return epoch <= m.confirmed })
+		if m.CloseBlocks == 0 || s.leavingFor > m.Window && m.lostPlaces(s) == 0 {
+			m.vacateIfShort(key)
+		}
+	}
+}

@@ -1,0 +1,159 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+// This file holds a continuous chain to what no single block shows: the wait from the
+// request, the budgets over sliding spans, and the leader's duty in calling the roll.
+
+// Continuity measures a whole run of a continuous chain.
+type Continuity struct {
+	AgreedEpochs      int    `json:"agreed_epochs"`
+	PendingEpochsMax  uint64 `json:"pending_epochs_max"`
+	Records           int    `json:"records"`
+	BurntBonds        uint64 `json:"burnt_bonds"`
+	FalseParentClaims int    `json:"false_parent_claims"` // in games that build on a lie
+	OutrunEpochs      int    `json:"outrun_epochs"`       // in which a lie was claimed before the truth
+	DormantSeatsMax   int    `json:"dormant_seats_max"`
+	HonestSilenceMax  uint64 `json:"honest_silence_max"`
+	SeatsJoined       int    `json:"seats_joined"`
+	SeatsVacated      int    `json:"seats_vacated"`
+	// ImposedTicksMax is the most counted ticks that the run took from the honest side in any one span of the budgets.
+	ImposedTicksMax uint64 `json:"imposed_ticks_max"`
+}
+
+// observe takes in a block, and the model as that block has left it. The seats are those before the block.
+func (f *Continuity) observe(b *chain.Block, m *model, seats []chain.Key) {
+	if slices.ContainsFunc(b.Entries, func(e chain.Entry) bool { return e.Move.Kind() == chain.KindAgreement }) {
+		f.AgreedEpochs++
+	}
+	raise(&f.PendingEpochsMax, m.open.epoch-1-m.confirmed)
+	f.BurntBonds = m.outcome.Burnt / m.Bond
+	dormant, stayed := 0, 0
+	for _, key := range seats {
+		s := m.seats[key]
+		if s == nil {
+			continue
+		}
+		stayed++
+		if s.silence > m.DormantTicks {
+			dormant++
+		}
+		if m.honest[key] {
+			raise(&f.HonestSilenceMax, s.silence)
+		}
+	}
+	raise(&f.DormantSeatsMax, dormant)
+	f.SeatsJoined += len(m.seats) - stayed
+	f.SeatsVacated += len(seats) - stayed
+}
+
+// slidingLoss gives, for each height, how many of the last span of counted ticks the run had imposed.
+func slidingLoss(counted, imposed heights, last, span uint64) []uint64 {
+	lost, sums := make([]uint64, last+1), []uint64{0} // The sums are over the first so many counted ticks.
+	for height := uint64(1); height <= last; height++ {
+		if sum := sums[len(sums)-1]; counted[height] && imposed[height] {
+			sums = append(sums, sum+1)
+		} else if counted[height] {
+			sums = append(sums, sum)
+		}
+		ticks := uint64(len(sums) - 1)
+		lost[height] = sums[ticks] - sums[ticks-min(ticks, span)]
+	}
+	return lost
+}
+
+// checkRequests holds each withdrawal of a pipelined chain to the bound, from the block that saved it. What the run
+// imposed beyond the budgets, within the wait or in any span that ends in it, is outside the promise and adds to it.
+func (c *checker) checkRequests(e *epoch, withdrawals []settlement, lost []uint64) {
+	budgets := c.constants.CensorshipBudget + c.constants.AbsenceBudget
+	for number, s := range withdrawals {
+		if number > 0 && s.saved == withdrawals[number-1].saved && s.settled == withdrawals[number-1].settled {
+			continue
+		}
+		end := cmp.Or(s.settled, c.height())
+		_, imposed := c.imposed(s.saved, end)
+		imposed = max(imposed, slices.Max(lost[s.saved:end+1]))
+		lostBlocks, lostMillis := c.lostTo(s.saved, end)
+		promised := requestBound(c.constants) + imposed - min(imposed, budgets)
+		deadline := s.saved + promised + lostBlocks
+		took, allowed := c.block(end).Time-c.block(s.saved).Time, c.blockMillis(promised)+c.blockMillis(1)/2
+
+		const which = "withdrawal %d of epoch %d, saved in block %d, "
+		switch {
+		case s.settled == 0 && (e.number <= c.Note.Epochs || end >= deadline):
+			c.report(Deadline, end, which+"was due by block %d, and is still not settled", number, e.number, s.saved, deadline)
+		case end > deadline:
+			c.report(Deadline, end, which+"was due by block %d", number, e.number, s.saved, deadline)
+		case c.Note.Complete && took-lostMillis > allowed:
+			c.report(Deadline, end, which+"waited %d ms, of which the leader was hindered or starved for %d; it was promised %d",
+				number, e.number, s.saved, took, lostMillis, allowed)
+		}
+	}
+}
+
+// pooledBlocks is for how long after a fault a block may still take a move that was given before it.
+const pooledBlocks = 3
+
+// checkRolls finds the rolls that list an honest seat while it was connected. A seat is known to
+// be so from a block that holds one of its moves, until the next fault that troubles the honest side.
+func (c *checker) checkRolls() {
+	if !c.Note.Complete {
+		return
+	}
+	faulted, moved := heightsOf(c.Note.Faulted), map[chain.Key]uint64{}
+	var unsureThrough uint64
+	for _, b := range c.blocks {
+		if faulted[b.Height] || c.lostBefore(b, c.Note.Hindered) > 0 {
+			clear(moved)
+			unsureThrough = b.Height + pooledBlocks
+		}
+		for _, e := range b.Entries {
+			if c.honest[e.Sender] && e.Move.Kind().Game() && b.Height > unsureThrough {
+				moved[e.Sender] = b.Height
+			}
+			roll, _ := e.Move.(chain.Roll)
+			for _, account := range roll.Absent {
+				if key := c.keyOf(account); moved[key] > 0 {
+					c.report(WrongRoll, b.Height, "it lists the honest seat %s, which moved in block %d and has had no fault since", key, moved[key])
+				}
+			}
+		}
+	}
+}
+
+// measureRequests takes the waits from the request, over the whole run. It leaves out withdrawals that were bought.
+func (c *checker) measureRequests(r *Report, settled settlements, t traffic, firstDormant uint64) {
+	var all, later []float64
+	for epoch, withdrawals := range settled {
+		for number, s := range withdrawals {
+			asked, timed := t.requests[epoch][uint32(number)]
+			if !timed || s.sold > 0 || s.settled == 0 {
+				continue
+			}
+			wait := float64(c.seen(asked.host, s.settled).Sub(asked.sent).Milliseconds()) / 1000
+			all = append(all, wait)
+			if firstDormant > 0 && s.saved > firstDormant {
+				later = append(later, wait)
+			}
+			raise(&r.RequestWaitMax, s.settled-s.saved)
+		}
+	}
+	r.RequestWaitP50S, r.RequestWaitP99S, r.DormantWaitP50S = percentile(all, 50), percentile(all, 99), percentile(later, 50)
+}
+
+// addUp counts the work of a continuous chain over all its epochs, since one of them says little.
+func (r *Report) addUp() {
+	r.StepsExecuted, r.FalseClaims, r.GameMoves, r.Proofs, r.HonestMoves = 0, r.FalseParentClaims, 0, 0, 0
+	for _, e := range r.Epochs {
+		r.StepsExecuted += e.StepsExecuted
+		r.FalseClaims += e.FalseClaims
+		r.GameMoves += e.GameMoves
+		r.Proofs += e.Proofs
+		r.HonestMoves += e.HonestMoves
+	}
+}

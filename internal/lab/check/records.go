@@ -1,0 +1,143 @@
+package check
+
+import (
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+)
+
+// This file says when epochs close and are recorded: rules 9 and 13 to 20 of "Continuous settlement".
+
+const (
+	mostUnpaid   = 32
+	targetBytes  = 16 << 20
+	guardBytes   = 48 << 20
+	reserveBytes = 64 << 20
+)
+
+// burden is the load of some messages: what a wiped validator must fetch and execute.
+type burden struct{ bytes, steps uint64 }
+
+func (b burden) plus(more burden) burden { return burden{b.bytes + more.bytes, b.steps + more.steps} }
+
+func burdenOf(message chain.Message) burden {
+	if message.Kind == abi.Withdraw {
+		return burden{16, uint64(message.Allowance)}
+	}
+	return burden{32, uint64(message.Allowance)}
+}
+
+// unrecorded is the load of the unrecorded epochs, up to one that has closed.
+func (m *model) unrecorded(through uint64) (sum burden) {
+	for _, out := range m.outboxes[m.recorded:through] {
+		sum = sum.plus(out.burden)
+	}
+	return sum
+}
+
+// guard refuses a message that would leave too much unrecorded.
+func (m *model) guard(message chain.Message) *breach {
+	if m.RecordEpochs == 0 {
+		return nil
+	}
+	limit := burden{guardBytes, m.EpochSteps() / 4 * 3}
+	if earlier := uint64(m.open.withdrawals - m.outcome.FirstWithdrawal); message.Kind == abi.Withdraw && earlier < m.BlockReserve()/abi.BasicAllowance {
+		limit = burden{reserveBytes, m.EpochSteps()}
+	}
+	if sum := m.unrecorded(m.open.epoch - 1).plus(m.open.burden).plus(burdenOf(message)); sum.bytes > limit.bytes || sum.steps > limit.steps {
+		return broke(Overfull, "it brings the unrecorded load to %+v, past the guard's %+v", sum, limit)
+	}
+	return nil
+}
+
+// paid is the newest epoch that is paid.
+func (m *model) paid() uint64 {
+	for m.knownPaid < m.confirmed && m.outboxes[m.knownPaid].settled() {
+		m.knownPaid++
+	}
+	return m.knownPaid
+}
+
+// record takes the next header's word on which state the replicas hold, and
+// reports false if no leader could have said that.
+func (m *model) record(epoch uint64) bool {
+	allowed := epoch == m.target && m.ticks >= m.keptUntil
+	if m.RecordEpochs == 0 {
+		allowed = epoch == m.paid()
+	}
+	if epoch != m.recorded && !allowed {
+		return false
+	}
+	m.recording = epoch
+	return true
+}
+
+// endRecords makes the header's record, and then picks the next target.
+func (m *model) endRecords() {
+	if m.recording != m.recorded {
+		m.recorded, m.keptUntil = m.recording, m.ticks+m.Window
+	}
+	if m.RecordEpochs == 0 || m.target != m.recorded {
+		return
+	}
+	if sum := m.unrecorded(m.paid()); sum.bytes >= targetBytes || sum.steps >= m.EpochSteps()/4 || m.paid()-m.recorded >= m.RecordEpochs {
+		m.target = m.paid()
+	}
+}
+
+func (m *model) closes() bool {
+	blocks, messages, closed := m.EpochBlocks, uint64(len(m.open.chunks)), m.open.epoch-1
+	if m.CloseBlocks > 0 {
+		blocks = m.CloseBlocks
+	}
+	due := m.height+1 >= m.open.opened+blocks || messages+m.BlockMoves > largestInbox
+	switch unrecorded := closed - m.recorded; {
+	case !due || messages == 0:
+		return false
+	case m.RecordEpochs == 0:
+		return unrecorded == 0
+	case closed-m.paid() >= mostUnpaid || unrecorded >= 2*m.RecordEpochs:
+		return false
+	case m.PipelineTicks == 0:
+		return closed == m.confirmed
+	default:
+		amongLast := 2*m.RecordEpochs-unrecorded <= 2*(roundUp(m.Window, m.PipelineTicks)+1)
+		return closed == m.confirmed && !amongLast || m.ticks >= m.ticksAtClose+m.PipelineTicks
+	}
+}
+
+// standing is what a node needs to catch up after this block.
+func (m *model) standing() chain.Standing {
+	for _, chunk := range m.open.chunks[m.open.tree.Len:] {
+		m.open.tree.Append(chunk)
+	}
+	s := chain.Standing{State: m.first, Open: chain.Inbox{Epoch: m.open.epoch, Messages: uint32(len(m.open.chunks)), Root: m.open.tree.Root(trace.InboxHeight)}}
+	if m.recorded > 0 {
+		s.State = m.outboxes[m.recorded-1].end
+	}
+	if m.recorded == m.open.epoch-1 {
+		return s
+	}
+	next := m.outboxes[m.recorded]
+	s.Closed, s.Withdrawals, s.End = next.inbox, next.withdrawals, next.end
+	switch m.recorded {
+	case m.confirmed:
+		s.Stage = chain.Disputing
+	case m.paid():
+		s.Stage = chain.Paying
+	default:
+		s.Stage = chain.Recording
+	}
+	return s
+}
+
+func (m *model) progress() chain.Progress {
+	if m.RecordEpochs == 0 {
+		return chain.Progress{}
+	}
+	var inboxes []chain.Inbox
+	for _, out := range m.outboxes[m.recorded:] {
+		inboxes = append(inboxes, out.inbox)
+	}
+	return chain.Progress{Confirmed: m.confirmed, Paid: m.paid(), Target: m.target, Inboxes: chain.InboxesDigest(inboxes)}
+}

@@ -1,0 +1,182 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+)
+
+// This file has rules 21 to 25 of "Continuous settlement": the tree of games, and the bonds on its claims.
+// On a chain with no pipeline the tree has at most one game.
+
+// serialUnit is what one serial adds to a game's id.
+const serialUnit = 1 << 36
+
+// gameNamed finds the game in which a move may be made.
+func (m *model) gameNamed(id uint64) (*game, *breach) {
+	switch g, epoch := m.byID[id], id%serialUnit; {
+	case epoch <= m.confirmed, g != nil && (g.won != nil || g.parent.lost):
+		return nil, broke(LateMove, "game %d of epoch %d is decided", id/serialUnit, epoch)
+	case g == nil:
+		return nil, broke(IllegalMove, "epoch %d is not closed, or has no game %d", epoch, id/serialUnit)
+	default:
+		return g, nil
+	}
+}
+
+func (m *model) claim(sender chain.Key, move chain.Claim) *breach {
+	s := m.seats[sender]
+	if s == nil {
+		return broke(UnbondedMove, "its sender has no seat")
+	}
+	g, b := m.gameNamed(move.Epoch)
+	if b != nil {
+		return b
+	}
+	donor := g.parent.nearestBondOf(sender)
+	if slices.Contains(s.movedInto, g.epoch) {
+		donor = nil
+	}
+	switch {
+	case m.PipelineTicks > 0 && s.claimedAt == m.height:
+		return broke(IllegalMove, "its seat has made a claim in this block")
+	case donor == nil && s.stake < (s.claims+1)*m.Bond:
+		return broke(UnbondedMove, "a stake of %d does not cover %d bonds", s.stake, s.claims+1)
+	case donor == nil && s.claims+m.lostPlaces(s) >= m.ClaimQuota:
+		return broke(IllegalMove, "its seat has %d bonds locked and %d lost places", s.claims, m.lostPlaces(s))
+	}
+	if b := g.claim(move, sender); b != nil {
+		return b
+	}
+
+	if m.PipelineTicks > 0 {
+		out := m.outboxes[g.epoch-1]
+		g.claims[len(g.claims)-1].serial = out.claims
+		out.claims++
+	}
+	s.claimedAt = m.height
+	if donor != nil {
+		donor.bonded, s.movedInto = false, append(s.movedInto, g.epoch)
+	} else {
+		s.claims++
+	}
+	if m.honest[sender] {
+		g.honestPeak = max(g.honestPeak+1, s.claims)
+	}
+	return nil
+}
+
+// nearestBondOf is this claim or the nearest ancestor on which a seat has a bond, or nil.
+func (c *claim) nearestBondOf(seat chain.Key) *claim {
+	for ; !c.confirmed; c = c.parent {
+		if c.bonded && c.claimant == seat {
+			return c
+		}
+	}
+	return nil
+}
+
+func (m *model) lostPlaces(s *seat) (places uint64) {
+	for _, epoch := range s.burntIn {
+		if epoch > m.paid() {
+			places++
+		}
+	}
+	return places
+}
+
+// endGames runs every game's timers, oldest epoch first, and settles the bonds.
+func (m *model) endGames(tick bool) {
+	for i, g := range m.pending {
+		if i == 0 {
+			m.outcome.Game = g.changes
+		} else if !g.changes.Empty() {
+			m.outcome.LaterGames = append(m.outcome.LaterGames, chain.LaterGame{ID: g.id, GameChanges: g.changes})
+		}
+		g.changes = chain.GameChanges{}
+		if g.won == nil {
+			g.endBlock(tick)
+			g.won = cmp.Or(g.winner(), g.agreed)
+		}
+		for _, c := range g.claims {
+			if g.parent.lost || g.won != nil && c != g.won {
+				m.lose(c)
+			}
+		}
+		if g.won != nil && g.parent.confirmed {
+			m.confirm(g)
+		}
+	}
+	m.pending = slices.DeleteFunc(m.pending, func(g *game) bool { return g.parent.lost || g.epoch <= m.confirmed })
+}
+
+func (m *model) lose(c *claim) {
+	if s := m.seats[c.claimant]; c.bonded {
+		s.stake, s.claims = s.stake-m.Bond, s.claims-1
+		m.outcome.Burnt += m.Bond
+		if m.PipelineTicks > 0 {
+			s.burntIn = append(s.burntIn, m.open.epoch)
+		}
+	}
+	c.lost, c.bonded = true, false
+}
+
+func (m *model) confirm(g *game) {
+	winner := g.won
+	if winner.bonded {
+		m.seats[winner.claimant].claims--
+	}
+	winner.confirmed, winner.bonded = true, false
+	confirmation := chain.Confirmation{Epoch: g.epoch, Span: winner.Span, End: winner.End, Claimant: winner.claimant}
+	if m.outcome.Confirmed == nil {
+		m.outcome.Confirmed = &confirmation
+	} else {
+		m.outcome.AlsoConfirmed = append(m.outcome.AlsoConfirmed, confirmation)
+	}
+	out := m.outboxes[g.epoch-1]
+	out.end, out.accounts = winner.End, len(m.balances)
+	m.last, m.confirmed = winner, g.epoch
+}
+
+// growTree gives each claim that has not lost a game of the next epoch, if that has closed.
+func (m *model) growTree() {
+	m.buildOn(m.last, m.confirmed+1)
+	for _, g := range m.pending {
+		for _, c := range g.claims {
+			m.buildOn(c, g.epoch+1)
+		}
+	}
+	slices.SortStableFunc(m.pending, func(a, b *game) int { return cmp.Compare(a.epoch, b.epoch) })
+}
+
+func (m *model) buildOn(parent *claim, epoch uint64) {
+	id := parent.serial*serialUnit + epoch
+	if parent.lost || epoch >= m.open.epoch || m.byID[id] != nil {
+		return
+	}
+	g := newGame(id, trace.EpochInputs{Program: m.program, Start: parent.End, Inbox: m.outboxes[epoch-1].inbox.Root, Bits: m.TraceBits}, m.Constants)
+	g.parent, g.made, g.judge = parent, m.height, m.judge
+	m.byID[id], m.pending = g, append(m.pending, g)
+}
+
+// oldest is the game of the oldest pending epoch, or nil.
+func (m *model) oldest() *game {
+	if len(m.pending) == 0 {
+		return nil
+	}
+	return m.pending[0]
+}
+
+// adoptOrder puts the model's bisections in the ledger's order, in each game for which that order is allowed.
+func (m *model) adoptOrder(oldest *game, got, want *chain.Outcome) {
+	if oldest != nil && oldest.mayList(got.Game.Bisections, want.Game.Bisections) {
+		want.Game.Bisections = got.Game.Bisections
+	}
+	for i := range min(len(got.LaterGames), len(want.LaterGames)) {
+		if listed, made := got.LaterGames[i].Bisections, &want.LaterGames[i]; m.byID[made.ID].mayList(listed, made.Bisections) {
+			made.Bisections = listed
+		}
+	}
+}
