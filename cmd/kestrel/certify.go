@@ -14,6 +14,10 @@ type certifyCmd struct {
 	Of         uint8     `default:"5" env:"-" help:"How many replicas the chain has."`
 	Generation uint32    `required:"" env:"-" help:"1 for a replica's first key, and otherwise higher than any that has been issued for it."`
 	authorityFlags
+
+	// Grow lets a ledger gain replicas. It is off by default, since a mistyped --of would shut a replica out for good. Turn it on
+	// only for the runbook's steps. See journal/growing.md.
+	Grow bool `env:"-" help:"Let --of be more than the chain has now. Every replica must be stopped, and then given a new certificate."`
 }
 
 // Help is kong's hook for a longer description.
@@ -32,7 +36,11 @@ func (c *certifyCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	if err := c.record().Add(certificate, chain.KeyOf(authority)); err != nil {
+	add := c.record().Add
+	if c.Grow {
+		add = c.record().Grow
+	}
+	if err := add(certificate, chain.KeyOf(authority)); err != nil {
 		return err
 	}
 	_, err = os.Stdout.Write(replica.CertificateText(certificate, chain.KeyOf(authority)))

@@ -48,18 +48,33 @@ func (dir Issued) Roster(authority chain.Key) (roster place.Roster, _ error) {
 
 // Add records a certificate. It refuses one that replaces no earlier key, unless it is the newest again.
 func (dir Issued) Add(c place.Certificate, authority chain.Key) error {
+	return dir.add(c, authority, 0)
+}
+
+// MostAdded is how many replicas a ledger may gain at once. They start as lost disks, and five replicas survive only two.
+const MostAdded = 2
+
+// Grow is Add for a certificate that may be for up to MostAdded more replicas than the chain has.
+func (dir Issued) Grow(c place.Certificate, authority chain.Key) error {
+	return dir.add(c, authority, MostAdded)
+}
+
+func (dir Issued) add(c place.Certificate, authority chain.Key, mostAdded int) error {
 	roster, err := dir.Roster(authority)
 	if err != nil {
 		return err
 	}
-	newest := roster.Holder(c.Place)
+	newest, replicas := roster.Holder(c.Place), 0
+	for _, holder := range roster {
+		replicas = max(replicas, int(holder.Replicas))
+	}
 	switch {
 	case c == newest:
 		return nil
 	case c.Generation <= newest.Generation:
 		return fmt.Errorf("%s has been issued already, to %s; give a higher generation", newest, newest.Key)
-	case len(roster) > 0 && roster[0].Replicas != c.Replicas:
-		return fmt.Errorf("the certificates in %s are for a chain of %d replicas; give that number as --of", dir, roster[0].Replicas)
+	case replicas > 0 && (int(c.Replicas) < replicas || int(c.Replicas) > replicas+mostAdded):
+		return fmt.Errorf("the certificates in %s are for a chain of %d replicas; give that number as --of, or with --grow up to %d more", dir, replicas, MostAdded)
 	}
 	return dir.create(certificateFile(int(c.Place), c.Generation), replica.CertificateText(c, authority))
 }
