@@ -13,6 +13,7 @@ func (c Constants) Continuous() bool { return c.CloseBlocks > 0 }
 func ReferenceContinuous() Constants {
 	c := Reference()
 	c.DormantTicks, c.CloseBlocks, c.CarrySteps, c.RecordEpochs, c.PipelineTicks = 300, 2, 1<<27, 256, 30
+	c.LapseTicks, c.Rules = c.UnbondBlocks, KnownRules
 	return c
 }
 
@@ -25,7 +26,7 @@ const maxRecordEpochs = 1 << 12
 // checkContinuous passes any constants whose new ones are all zero.
 func (c Constants) checkContinuous() error {
 	switch {
-	case !c.Continuous() && c.DormantTicks|c.CarrySteps|c.RecordEpochs|c.PipelineTicks != 0:
+	case !c.Continuous() && c.DormantTicks|c.CarrySteps|c.RecordEpochs|c.PipelineTicks|c.LapseTicks != 0:
 		return errors.New("close_blocks is 0, so the other constants of continuous settlement must be 0 too")
 	case !c.Continuous():
 		return nil
@@ -33,6 +34,8 @@ func (c Constants) checkContinuous() error {
 		return fmt.Errorf("close_blocks is %d; set it to at most epoch_blocks, %d", c.CloseBlocks, c.EpochBlocks)
 	case c.DormantTicks < c.Window:
 		return fmt.Errorf("%w: dormant_ticks is %d, and must be at least window, %d", ErrUnsafe, c.DormantTicks, c.Window)
+	case c.LapseTicks > 0 && c.LapseTicks/4 < c.DormantTicks:
+		return fmt.Errorf("%w: lapse_ticks is %d, and must be 0 or at least four times dormant_ticks, %d", ErrUnsafe, c.LapseTicks, c.DormantTicks)
 	case c.BlockSteps > c.EpochSteps()/4:
 		return fmt.Errorf("block_steps is %d; set it to at most %d, a quarter of a history, or the largest call may never fit", c.BlockSteps, c.EpochSteps()/4)
 	case c.CarrySteps < c.BlockSteps || c.CarrySteps > c.EpochSteps():

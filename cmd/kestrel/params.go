@@ -49,6 +49,8 @@ type constantFlags struct {
 	CarrySteps    uint64 `kong:"-"`
 	RecordEpochs  uint64 `kong:"-"`
 	PipelineTicks uint64 `kong:"-"`
+	LapseTicks    uint64 `kong:"-"`
+	Rules         uint64 `kong:"-"`
 }
 
 func (c *paramsCmd) Run(context.Context) error {

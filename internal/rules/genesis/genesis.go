@@ -70,6 +70,15 @@ func (g *Genesis) Finalize() error {
 // ID is the id of the chain that starts from a finalized genesis.
 func (g *Genesis) ID() chain.ID { return sha256.Sum256(g.Manifest()) }
 
+// Terms are those of the first epoch. Their council is the authority alone, unless anyone can sign for that key.
+func (g *Genesis) Terms() *chain.Terms {
+	t := &chain.Terms{Constants: g.Constants, Guest: g.GuestDigest, Program: g.Program, Quorum: 1}
+	if !g.Authority.SmallOrder() {
+		t.Council = []chain.Key{g.Authority}
+	}
+	return t
+}
+
 // MaxManifest bounds a manifest, so that it can be fetched as one part.
 const MaxManifest = 128 << 10
 

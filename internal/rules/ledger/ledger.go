@@ -28,6 +28,7 @@ type Ledger struct {
 	constants chain.Constants
 	program   trace.Program
 	judge     Judge
+	first     *chain.Terms // those of the genesis
 
 	counters
 	accounts  *accounts
@@ -50,6 +51,7 @@ type counters struct {
 	state  chain.StateRoot // the last confirmed end state
 	inbox  inbox
 	pace
+	amendments
 	backlog load // of the closed epochs that are not recorded
 }
 
@@ -62,8 +64,8 @@ func New(g *genesis.Genesis, judge Judge) (*Ledger, error) {
 		return nil, fmt.Errorf("reading the genesis: %w", err)
 	}
 	l := &Ledger{
-		id: g.ID(), constants: g.Constants, program: g.Program, judge: judge,
-		counters:  counters{state: g.Start},
+		id: g.ID(), constants: g.Constants, program: g.Program, judge: judge, first: g.Terms(),
+		counters:  counters{state: g.Start, amendments: amendments{enacted: []enacted{{terms: g.Terms()}}}},
 		accounts:  &accounts{founders: make([]chain.Key, len(g.Accounts))},
 		seats:     map[chain.Account]Seat{},
 		unbonding: map[chain.Account]Unbonding{},
@@ -128,7 +130,7 @@ func (d *Draft) replay(e chain.Entry) chain.Reason {
 // ID is the chain's id.
 func (l *Ledger) ID() chain.ID { return l.id }
 
-// Constants are the chain's constants.
+// Constants are those of the open epoch. Fees and admission go by them, and games by Played.
 func (l *Ledger) Constants() chain.Constants { return l.constants }
 
 // Head is the last block's header, which is zero before the first.

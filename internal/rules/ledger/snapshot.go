@@ -135,6 +135,7 @@ func (l *Ledger) Load(snapshot []byte) (*Ledger, error) {
 	}
 	next := &Ledger{id: l.id, constants: l.constants, program: l.program, judge: l.judge, gameByID: map[uint64]*dispute{}}
 	next.counters = readCounters(r)
+	next.first, next.enacted = l.first, []enacted{{terms: l.first}}
 	next.seats = map[chain.Account]Seat{}
 	for _, seat := range wire.ReadList(r, 92, readSeat) {
 		next.seats[seat.Account] = seat
