@@ -37,10 +37,12 @@ func (l *leader) runHearing(ctx context.Context) error {
 		lane, now, refused := term.Cut(), time.Now(), false
 		r.metrics.delaySeconds.Observe(max(now.Sub(due), 0).Seconds())
 		due = round.NextDue(due, now, r.blockTime)
+		l.pool.EndWith(func(d *ledger.Draft) { l.agree(d, lane.Endorsements) })
 		height, answers, err := l.commitBlock(ctx, now, func(d *ledger.Draft) { refused = l.place(d, lane) })
 		if err != nil {
 			return err
 		}
+		r.restored.Store(false)
 		last = r.lastBlock()
 		last.Refused = refused
 		term.Applied(last)
@@ -68,11 +70,19 @@ func (r *Replica) lastBlock() (b hearing.Block) {
 // An honest move may have been dropped as a copy of that one, so no tick is risked. The caller holds the ledger's lock.
 func (l *leader) place(d *ledger.Draft, lane hearing.Lane) (refused bool) {
 	rules := l.replica.applied.ledger
+	l.callRoll(d, lane.Present)
+	// A pipelined chain takes one claim of a seat in a block. An honest seat has no second, since it is asked for that only once the first is in.
+	claimed := map[chain.Key]bool{}
 	for _, e := range lane.Entries {
-		if seat, _ := rules.Seat(e.Seat); e.Move.Kind() == chain.KindClaim && seat.Playing != e.Playing {
+		isClaim := e.Move.Kind() == chain.KindClaim
+		if seat, _ := rules.Seat(e.Seat); isClaim && (seat.Playing != e.Playing || claimed[e.Seat]) {
 			continue
 		}
-		if reason := d.Try(chain.Entry{Sender: e.Seat, Expiry: rules.Height() + 1, Move: e.Move}); reason != chain.OK && !e.Excuses(reason) {
+		reason := d.Try(chain.Entry{Sender: e.Seat, Expiry: rules.Height() + 1, Move: e.Move})
+		if isClaim && reason == chain.OK {
+			claimed[e.Seat] = rules.Constants().Pipelined()
+		}
+		if reason != chain.OK && !e.Excuses(reason) {
 			l.replica.log.Error("a block refuses a move that the work list took", "kind", e.Move.Kind(), "reason", reason)
 			refused = true
 		}

@@ -34,6 +34,19 @@ func (b Backing) Backs(s Settlement) bool {
 	return len(s.Pending) > 0 && (byNodes || slices.ContainsFunc(b.Epochs, names))
 }
 
+// LastEpoch is the newest of the Epochs, or 0.
+func (b Backing) LastEpoch() uint64 {
+	if len(b.Epochs) == 0 {
+		return 0
+	}
+	return b.Epochs[len(b.Epochs)-1].Epoch
+}
+
+// ShownBy reports whether a head's sender has all of b that matters to it.
+func (b Backing) ShownBy(h Head) bool {
+	return (h.Backed || !b.Backs(h.Settled())) && h.BackedTo >= b.LastEpoch()
+}
+
 func (b Backing) writeSections(w *wire.Writer) {
 	if len(b.Epochs) > 0 {
 		w.Section(sectionEpochs, func(w *wire.Writer) {

@@ -31,7 +31,7 @@ func (s Summary) Encode() []byte {
 	s.Recorded.write(&w)
 	w.B32(s.Earlier)
 	w.B32(s.Seats)
-	if s.Settlement.Latest != (Epoch{}) || len(s.Settlement.Pending) > 0 {
+	if !s.Settlement.isZero() {
 		w.Section(sectionSettlement, s.Settlement.write)
 	}
 	return w

@@ -54,6 +54,9 @@ func (h *Hearer) TakeCall(from place.Certificate, c *Call, age time.Duration) {
 func (h *Hearer) TakeReport(from place.Certificate, r Report, age time.Duration) {
 	s := h.signerOf(from)
 	s.report, s.reportedAt = r, h.now-age
+	if h.lead != nil {
+		h.lead.present.add(r.Present)
+	}
 	if r.Leads {
 		s.ledAt = s.reportedAt
 		h.choose()
@@ -116,6 +119,7 @@ func (h *Hearer) follow(c *Call) {
 		h.pool.relist(h.call.Index)
 	}
 	h.Peers.Keep(h.pool.flooded())
+	h.relistEndorsements()
 	h.clock.newCall()
 	h.beginRound()
 }

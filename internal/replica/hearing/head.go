@@ -1,6 +1,8 @@
 package hearing
 
 import (
+	"slices"
+
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/rules/game"
@@ -11,24 +13,31 @@ import (
 func (h *Hearer) Head(l *Line, head *seatwire.Head) {
 	l.backings = min(l.backings+seatwire.BackingsPerHead, seatwire.MaxBackings)
 	head.Missed, l.missed = l.missed, false
-	head.Backed = l.backing.About(head.Standing)
-	if head.Standing.Stage != chain.Disputing || h.call == nil {
+	settlement := head.Settled()
+	head.Backed, head.BackedTo = l.backing.Backs(settlement), l.backing.LastEpoch()
+	if len(settlement.Pending) == 0 || h.call == nil {
 		return
 	}
-	g := h.call.Game(head.Standing.Closed.Epoch)
-	if g == nil {
-		return
-	}
-	var own chain.Node
-	if backer := l.seat.first(func(l *Line) bool { return h.backed(l) == g }); backer != nil {
-		own = backer.backing.Nodes[0]
+	var own []chain.Node
+	if backer := l.seat.first(func(l *Line) bool { return len(h.backed(l)) > 0 }); backer != nil {
+		own = backer.nodes[:max(backer.depth, 1)]
 		if t := &l.seat.turn; t.round >= h.round.number-1 {
 			head.Due, head.Refusal = uint32(t.due), t.refusal
 		}
+	} else if len(h.call.Games) > 0 {
+		own = []chain.Node{{Epoch: h.call.Games[0].Epoch}}
 	}
-	total, claimed := h.call.Total(own)
-	head.Claimed, head.Ticks = claimed, uint32(g.Ticks)
-	head.Rival = seatwire.RivalTicks(g.Ticks, total, h.call.rivals[g.Epoch].bestBut(own.Span))
+	// It tells of the game in which a rival may have come furthest, and of the oldest such.
+	for _, n := range slices.Backward(own) {
+		g := h.call.Game(n.Epoch)
+		if g == nil || chain.EpochOf(n.Epoch) <= settlement.Confirmed {
+			continue
+		}
+		total, claimed := h.call.Total(n)
+		if rival := seatwire.RivalTicks(g.Ticks, total, h.call.rivals[g.Epoch].bestBut(n.Span)); rival >= head.Rival {
+			head.Claimed, head.Ticks, head.Rival = claimed, uint32(g.Ticks), rival
+		}
+	}
 }
 
 // rivals sums up a game's claims, so that a head takes no pass over them.

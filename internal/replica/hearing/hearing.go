@@ -14,6 +14,8 @@
 //	round.go   when its round begins and ends, and what it reports
 //	turn.go    what a seat is asked, and in which order (seat.go: on which connection)
 //	pool.go    which answers count, and the rule for claims
+//	backing.go which nodes a line backs, while epochs close and are confirmed
+//	presence.go which seats a roll may list (endorse.go: whose signatures an agreement has)
 //	clock.go   which time counts
 //	lead.go    when the leader closes a round, makes a tick, or hands over
 package hearing
@@ -71,11 +73,18 @@ type Hearer struct {
 	pool    pool
 	clock   clock
 	lead    *lead // It is nil unless this replica leads.
+
+	progress       progress
+	endorsements   Endorsements
+	endorsedInCall map[chain.Key]bool // These seats have had theirs flooded since the call.
 }
 
 // New returns a Hearer that asks nothing until it has a call.
 func New(c Config) *Hearer {
-	return &Hearer{Config: c, signers: make([]signer, c.Own.Replicas), clock: clock{timing: c.Timing, linkRate: c.LinkRate}}
+	return &Hearer{
+		Config: c, signers: make([]signer, c.Own.Replicas), clock: clock{timing: c.Timing, linkRate: c.LinkRate},
+		endorsements: Endorsements{},
+	}
 }
 
 // Sweep is what the loop has seen since the last one.
@@ -96,7 +105,8 @@ type Sweep struct {
 func (h *Hearer) Swept(s Sweep, seats []*Seat) {
 	h.now += min(s.Gap, h.Timing.Patience/8)
 	h.choose()
+	h.noteConnected(seats)
 	h.runRound(s, seats)
-	h.report()
+	h.report(seats)
 	h.leadOn()
 }

@@ -2,6 +2,7 @@ package hearing
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -48,6 +49,8 @@ type lead struct {
 	ticked uint64 // No later block than this one has been a tick.
 
 	queue []*pooled // These are yet to be offered to a block. They are oldest first.
+
+	present Presence // Reports have named these since the last cut.
 }
 
 type arrival struct {
@@ -68,6 +71,10 @@ func (h *Hearer) Resign() { h.lead = nil }
 type Lane struct {
 	Entries []Entry
 	Tick    bool // The block is a tick, unless its lane is filled or it refuses a move that is due.
+
+	// These are for the roll and the agreement of a continuous chain.
+	Present      Presence
+	Endorsements Endorsements
 }
 
 // Entry is a move that a seat gave.
@@ -81,7 +88,7 @@ type Entry struct {
 // Cut takes the moves for the next block off the queue. A tick stops short of a full lane. Blocks never wait for a round.
 func (h *Hearer) Cut() Lane {
 	l := h.lead
-	lane := Lane{Tick: l.mayTick()}
+	lane := Lane{Tick: l.mayTick(), Present: h.cutPresence(), Endorsements: maps.Clone(h.endorsements)}
 	taken := h.laneHolds(l.queue, lane.Tick)
 	for _, m := range l.queue[:taken] {
 		m.placed = true

@@ -9,8 +9,10 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/worklist"
 )
 
-// Each message ends in sections, which a reader skips if it does not know them. In a report, tag 1 is
-// kept for the seats that are present, and tag 2 for their endorsements.
+// Each message ends in sections, which a reader skips if it does not know them.
+
+// sectionPresent is in a report.
+const sectionPresent = 1
 
 // Term is one spell of one leader.
 type Term struct {
@@ -38,9 +40,11 @@ type Report struct {
 	Held  time.Duration // Answers and floods have held its link for this long since the call.
 	Done  bool
 	Pool  Bitmap // These topics of the call were pooled when the round ended. It is empty until then.
+
+	Present []Fingerprint // These seats are connected to it; see presence.go.
 }
 
-// Move is a right answer on its way between replicas.
+// Move is a right answer or an endorsement on its way between replicas.
 type Move struct {
 	Call CallID    // It was pooled under this call.
 	Seat chain.Key // This seat gave it.
@@ -51,7 +55,8 @@ type Move struct {
 func (m Move) Key() string {
 	var w wire.Writer
 	w.U64(m.Call.Term.Nonce)
-	if m.Move.Kind() == chain.KindClaim {
+	if kind := m.Move.Kind(); kind == chain.KindClaim || kind == chain.KindAgreement {
+		w.U8(uint8(kind))
 		w.U64(m.Call.Height)
 		w.B32(m.Seat)
 	} else {
@@ -92,16 +97,24 @@ func (p Report) Encode() []byte {
 	w.U64(uint64(p.Held))
 	w.Bool(p.Done)
 	w.Bytes(p.Pool)
+	if len(p.Present) > 0 {
+		w.Section(sectionPresent, func(w *wire.Writer) {
+			wire.WriteList(w, p.Present, func(s Fingerprint, w *wire.Writer) { w.U64(uint64(s)) })
+		})
+	}
 	return w
 }
 
 // DecodeReport reads a report.
 func DecodeReport(data []byte) (Report, error) {
 	r := wire.NewReader(data)
-	p := Report{readCallID(r), r.Bool(), time.Duration(r.U64()), r.Bool(), r.Bytes()}
+	p := Report{readCallID(r), r.Bool(), time.Duration(r.U64()), r.Bool(), r.Bytes(), nil}
 	if p.Held < 0 {
 		r.Fail()
 	}
+	r.SectionsOrSkip(wire.Sections{sectionPresent: func(r *wire.Reader) {
+		p.Present = wire.ReadList(r, 8, func(r *wire.Reader) Fingerprint { return Fingerprint(r.U64()) })
+	}})
 	return p, finish(r, "report")
 }
 
@@ -117,7 +130,8 @@ func (m Move) Encode() []byte {
 func DecodeMove(data []byte) (Move, error) {
 	r := wire.NewReader(data)
 	m := Move{readCallID(r), r.B32(), chain.ReadMove(r)}
-	if m.Move != nil && !m.Move.Kind().Game() {
+	a, endorses := m.Move.(chain.Agreement)
+	if endorses && len(a.Signers) != 1 || m.Move != nil && (!m.Move.Kind().Game() || m.Move.Kind() == chain.KindRoll) {
 		r.Fail()
 	}
 	return m, finish(r, "move")

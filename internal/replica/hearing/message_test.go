@@ -15,15 +15,15 @@ import (
 func samples() (*Call, Report, Move) {
 	list := listOf(moveAt(0, 6, 0), moveAt(64, 0, 200))
 	list.Seats, list.Payouts = list.Seats[:2], []worklist.Payout{{Epoch: 9, Pages: []uint32{3}}}
+	list.Endorse = chain.Endorsement{Chain: chain.ID{1}, Epoch: epoch, Terms: chain.Hash{2}, Start: inputs.Start, Inbox: inputs.Inbox}
 	call := callOf(1, 2, 3, list)
-	return call, Report{call.CallID, false, ms, true, Bitmap{5}}, Move{call.CallID, honest, moveAt(64, 0, 200)}
+	return call, Report{call.CallID, false, ms, true, Bitmap{5}, []Fingerprint{7, 8}}, Move{call.CallID, honest, moveAt(64, 0, 200)}
 }
 
-// A later release adds the seats that are present, and their endorsements, in this way.
 func TestMessagesAreReadBackWhateverSectionsFollow(t *testing.T) {
 	var sections wire.Writer
-	sections.Section(1, func(w *wire.Writer) { w.U64(1) })
-	sections.Section(2, func(w *wire.Writer) { w.U8(1) })
+	sections.Section(2, func(w *wire.Writer) { w.U64(1) })
+	sections.Section(3, func(w *wire.Writer) { w.U8(1) })
 	call, report, move := samples()
 	for _, tail := range [][]byte{nil, sections} {
 		c, callErr := DecodeCall(append(call.Encode(), tail...))
@@ -70,7 +70,8 @@ func TestAMessageThatIsCutShortIsRefused(t *testing.T) {
 // FuzzMessages has a leader and a follower act on whatever can be decoded, with the real checks.
 func FuzzMessages(f *testing.F) {
 	call, report, move := samples()
-	for _, m := range []chain.Move{move.Move, moveAt(0, 6, 0), claimOf(lie), chain.PayPage{Epoch: 9, Number: 3, Page: new(chain.Page)}} {
+	endorsement := chain.Agreement{Epoch: epoch, Span: truth, Signers: make([]chain.Signer, 1)}
+	for _, m := range []chain.Move{endorsement, move.Move, moveAt(0, 6, 0), claimOf(lie), chain.PayPage{Epoch: 9, Number: 3, Page: new(chain.Page)}} {
 		move.Move = m
 		f.Add(call.Encode(), report.Encode(), move.Encode())
 	}
@@ -81,7 +82,9 @@ func FuzzMessages(f *testing.F) {
 		if callErr != nil || reportErr != nil || moveErr != nil {
 			return
 		}
-		if !bytes.HasPrefix(callBytes, call.Encode()) || !bytes.HasPrefix(reportBytes, report.Encode()) || !bytes.HasPrefix(moveBytes, move.Encode()) {
+		bare := report
+		bare.Present = nil // A section that is skipped may come before it.
+		if !bytes.HasPrefix(callBytes, call.Encode()) || !bytes.HasPrefix(reportBytes, bare.Encode()) || !bytes.HasPrefix(moveBytes, move.Encode()) {
 			t.Fatal("a message has two encodings")
 		}
 		for _, leads := range []bool{false, true} {

@@ -79,6 +79,10 @@ func (h *Hearer) TakeMove(m Move, source uint8) {
 	if h.call == nil || m.Call.Term != h.call.Term || name.Kind == chain.KindClaim && m.Call != h.call.CallID {
 		return
 	}
+	if a, ok := m.Move.(chain.Agreement); ok {
+		h.endorse(m.Seat, a, source)
+		return
+	}
 	h.noteArrival(name, source)
 	if slot, ok := h.wanted(m.Seat, name); ok && h.Valid(h.call.Index, m.Move) {
 		h.admit(slot, m.Seat, m.Move, source)

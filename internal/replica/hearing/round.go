@@ -80,7 +80,7 @@ func (h *Hearer) runRound(s Sweep, seats []*Seat) {
 	for _, seat := range seats {
 		seat.noteMissed(r.number)
 	}
-	h.report()
+	h.report(seats)
 	h.floodLateClaims()
 }
 
@@ -135,13 +135,13 @@ func (h *Hearer) mostDebt() time.Duration {
 }
 
 // report floods a report when one is due, and at once when the round has ended.
-func (h *Hearer) report() {
+func (h *Hearer) report(seats []*Seat) {
 	r := &h.round
 	report := Report{Call: h.followed(), Leads: h.lead != nil, Held: h.clock.held, Done: r.state == done, Pool: r.named}
 	if last := h.signerOf(h.Own).report; last.Done == report.Done && h.now-r.reportedAt < h.Timing.Report {
 		return
 	}
-	r.reportedAt = h.now
+	r.reportedAt, report.Present = h.now, h.connected(seats)
 	h.Peers.Report(report)
 	h.TakeReport(h.Own, report, 0)
 }

@@ -32,17 +32,26 @@ type Seat struct {
 	turn   turn
 	failed *uint32 // The last turn that failed was this process's. It is nil if none has.
 	called bool    // It has had a line to this replica.
+
+	namedUntil time.Duration // Reports name it as connected until then.
+	endorsedIn int           // An endorsement of one of its lines was last checked in this round.
 }
 
 // Line is one playing connection.
 type Line struct {
-	seat     *Seat
-	process  uint32 // The validator drew this number at its start.
-	backing  seatwire.Backing
-	backings int     // It may send this many more, and never more than seatwire.MaxBackings.
-	asked    []asked // These are its unanswered questions, oldest first.
-	owed     int     // Their largest answers take this many bytes in frames.
-	missed   bool    // Its next head is to say so.
+	seat      *Seat
+	process   uint32 // The validator drew this number at its start.
+	backing   seatwire.Backing
+	hasBacked bool    // It has sent a backing, if only of nothing.
+	backings  int     // It may send this many more, and never more than seatwire.MaxBackings.
+	asked     []asked // These are its unanswered questions, oldest first.
+	owed      int     // Their largest answers take this many bytes in frames.
+	missed    bool    // Its next head is to say so.
+
+	// These are what Hearer.backed has worked out for a call.
+	nodesOf *listing
+	nodes   []chain.Node
+	depth   int // So many of the nodes are the roots of its epochs.
 }
 
 type asked struct {
@@ -144,7 +153,8 @@ func (l *Line) Back(b seatwire.Backing) error {
 	}
 	l.backings--
 	if !b.Reserve {
-		l.backing = b
+		b.Epochs = continued(l.backing.Epochs, b.Epochs)
+		l.backing, l.nodesOf, l.hasBacked = b, nil, true
 		l.leaveQueue()
 		l.seat.lines = slices.Insert(l.seat.lines, 0, l)
 	}

@@ -3,6 +3,7 @@ package hearing
 import (
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
@@ -29,6 +30,8 @@ type turn struct {
 
 	claim   chain.Name   // This claim is yet to be asked for, unless it is zero. It uses and earns no credit.
 	refusal chain.Reason // This is why the seat may not make a claim that it backs and the game lacks.
+	claimed bool         // It has had a claim to ask for.
+	depth   int          // Its line backed so many epochs when it last looked for one.
 	due     int          // It began with so many questions for moves.
 
 	// order has the games' moves, and from index pages on the pages. Those before shuffled are in their final order.
@@ -60,37 +63,53 @@ func (h *Hearer) BeginTurns(seats []*Seat) {
 	if h.round.state == uncalled {
 		return
 	}
-	var common *turn
+	common := sync.OnceValue(h.commonTurn)
 	for _, s := range seats {
+		h.takeEndorsement(s)
 		if s.turn.round == h.round.number {
-			continue
+			h.extend(s)
+		} else if line := h.lineFor(s, common); line != nil {
+			h.deal(s, line, common())
 		}
-		line := s.choose(func(l *Line) bool { return len(h.call.Games) == 0 || h.backed(l) != nil })
-		if line == nil {
-			continue
-		}
-		if common == nil {
-			common = h.commonTurn()
-		}
-		h.deal(s, line, common)
 	}
 }
 
-// backed returns the game whose inputs a line's backing names, or nil. So a stale backing cannot spend a bond.
-func (h *Hearer) backed(l *Line) *worklist.Game {
-	b := &l.backing
-	g := h.call.Game(b.Epoch)
-	if g == nil || len(b.Nodes) == 0 || b.Start != g.Inputs.Start || b.Inbox != g.Inputs.Inbox {
+// lineFor chooses the line for a seat's turn, or returns nil if the seat has none that is of use yet.
+// While there is a game, a line that backs nothing in it is of use only for pages and parts, and only once it has said so.
+func (h *Hearer) lineFor(s *Seat, common func() *turn) *Line {
+	if last := s.turn.line; last != nil && h.lags(last) {
+		s.turn.missed = true
+	}
+	line := s.choose(func(l *Line) bool { return len(h.call.Games) == 0 || len(h.backed(l)) > 0 })
+	if line != nil || !h.Constants.Continuous() {
+		return line
+	}
+	if line = s.first(func(l *Line) bool { return l.hasBacked }); line == nil || len(common().order)+len(common().parts) == 0 {
 		return nil
 	}
-	return g
+	return line
+}
+
+// extend asks for the claim of an epoch that the seat has executed since its turn began, unless that turn has had a claim.
+// Otherwise an epoch that closes while another is pending or unpaid would wait a block longer for its first.
+func (h *Hearer) extend(s *Seat) {
+	t := &s.turn
+	if t.line == nil || t.claimed {
+		return
+	}
+	if nodes := h.backed(t.line); t.line.depth > t.depth {
+		t.depth = t.line.depth
+		if t.claim, t.refusal = h.claimOf(s, nodes); t.claim.Kind != 0 {
+			t.claimed, t.late, t.due = true, true, t.due+1
+		}
+	}
 }
 
 // commonTurn lists what every seat is asked, whatever it backs.
 func (h *Hearer) commonTurn() *turn {
 	t := &turn{parts: h.Parts.Lacking()}
 	for s := h.call.FirstPage(); s < h.call.Len(); s++ {
-		if h.open(s) {
+		if h.needed(s) {
 			t.order = append(t.order, s)
 		}
 	}
@@ -102,10 +121,11 @@ func (h *Hearer) commonTurn() *turn {
 func (h *Hearer) deal(s *Seat, l *Line, common *turn) {
 	s.turn = turn{round: h.round.number, line: l, late: h.clock.reading > 0, parts: slices.Clone(common.parts), partCredit: 1}
 	t := &s.turn
-	_, seated := h.call.SeatOf(s.Owner)
-	if g := h.backed(l); g != nil && seated {
-		t.claim, t.refusal = h.claimOf(s, g, l.backing.Nodes)
-		t.order = slices.DeleteFunc(h.call.Under(l.backing.Nodes), func(slot worklist.Slot) bool { return !h.open(slot) })
+	nodes := h.backed(l)
+	t.claim, t.refusal = h.claimOf(s, nodes)
+	t.claimed, t.depth = t.claim.Kind != 0, l.depth
+	if slot, seated := h.call.SeatOf(s.Owner); len(nodes) > 0 && seated && !h.call.Seats[slot].Leaving {
+		t.order = slices.DeleteFunc(h.call.Under(nodes), func(slot worklist.Slot) bool { return !h.needed(slot) })
 	}
 	t.pages, t.order, t.topics = len(t.order), append(t.order, common.order...), newBitmap(h.call.Len())
 	t.due = len(t.order)
@@ -114,20 +134,19 @@ func (h *Hearer) deal(s *Seat, l *Line, common *turn) {
 	}
 }
 
-// claimOf names the first claim among some nodes that a game lacks, if the seat is to be asked for it.
-func (h *Hearer) claimOf(s *Seat, g *worklist.Game, nodes []chain.Node) (claim chain.Name, refusal chain.Reason) {
-	slot, seated := h.call.SeatOf(s.Owner)
-	if !seated || h.call.Seats[slot].Playing != s.Playing {
+// claimOf names the first claim among some nodes that its game lacks, if the seat is to be asked for it.
+func (h *Hearer) claimOf(s *Seat, nodes []chain.Node) (claim chain.Name, refusal chain.Reason) {
+	if !h.plays(s) {
 		return claim, chain.OK
 	}
-	root := g.Root(chain.Span{})
+	slot, _ := h.call.SeatOf(s.Owner)
 	for _, n := range nodes {
-		root.Span = n.Span
-		if _, exists := h.call.Total(n); n != root || exists {
+		g, name := h.call.Game(n.Epoch), chain.NameOf(chain.Claim{Epoch: n.Epoch, Span: n.Span})
+		if _, exists := h.call.Total(n); exists || g == nil || n != g.Root(n.Span) || h.moot(name) {
 			continue
 		}
 		if refusal = h.call.CanClaim(slot, g.Epoch, n.Span); refusal == chain.OK && h.open(slot) {
-			claim = chain.NameOf(chain.Claim{Epoch: g.Epoch, Span: n.Span})
+			claim = name
 		}
 		break
 	}
@@ -191,7 +210,7 @@ func (h *Hearer) askMoves(t *turn) {
 		if slot == worklist.None {
 			continue
 		}
-		if h.open(slot) {
+		if h.needed(slot) {
 			break
 		}
 		t.frontWeight += h.weight(slot)
@@ -207,17 +226,17 @@ func (h *Hearer) askMoves(t *turn) {
 			return
 		}
 		t.nextWeight += weight
-		if h.open(slot) {
+		if h.needed(slot) {
 			h.put(t.line, seatwire.Question{Move: h.call.Name(slot)}, weight)
 			t.owed++
 		}
 	}
 }
 
-// askParts stays within the reach while moves are wanted, since the next turn's first questions wait behind these.
+// askParts stays within the reach while moves are wanted or soon will be, since the next turn's first questions wait behind these.
 func (h *Hearer) askParts(t *turn) {
 	most := partsAsked
-	if !h.call.Idle() {
+	if !h.call.Idle() || h.Constants.Continuous() {
 		most = reach / parts.MaxSize
 	}
 	for len(t.parts) > 0 && t.partCredit > 0 && t.partsOwing < most {
@@ -242,7 +261,7 @@ func (h *Hearer) Answer(l *Line, answer []byte) error {
 	if q.round != t.round {
 		t = new(turn) // Its turn is over, but the answer may still be of use.
 	}
-	t.passed = t.passed || len(answer) == 0
+	t.passed = t.passed || len(answer) == 0 && !h.moot(q.Move)
 	if q.ForPart() {
 		t.partsOwing--
 		return h.takePart(t, q.Part, answer)

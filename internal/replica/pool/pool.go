@@ -14,6 +14,7 @@ import (
 // Pool is not safe for concurrent use. T is whatever the caller needs to
 // deliver an answer.
 type Pool[T any] struct {
+	last  func(*ledger.Draft) // See EndWith.
 	pages pageQueue[T]
 	users *userLane[T]
 	held  uint64 // the epoch whose end state the next block is to record
@@ -68,6 +69,9 @@ func (p *Pool[T]) Sated() bool { return p.added >= maxBids }
 // vouches that a majority of the replicas holds it.
 func (p *Pool[T]) Record(epoch uint64) { p.held = epoch }
 
+// EndWith has the blocks to come end with whatever a function adds to them.
+func (p *Pool[T]) EndWith(last func(*ledger.Draft)) { p.last = last }
+
 // Build drafts the next block, leaving l unchanged. seats puts the seats' moves in first. The moves that it answers
 // leave the pool. No answer is true until the block is committed; if it never
 // is, the caller must send those moves again.
@@ -78,6 +82,9 @@ func (p *Pool[T]) Build(l *ledger.Ledger, timeMillis int64, seats func(*ledger.D
 	seats(d)
 	answers := p.pages.fill(d, l.Height()+1)
 	answers = append(answers, p.users.fill(l, d)...)
+	if p.last != nil {
+		p.last(d)
+	}
 	return d.BuildAndUndo(timeMillis), answers
 }
 

@@ -48,6 +48,7 @@ func (h *hearingLoop) sweep(now time.Time) {
 	h.swept, h.answerBytes, h.sentBytes = now, 0, 0
 	if v := h.told.Load(); v != h.view {
 		h.show(v)
+		h.hearer.TakeHead(v.Signed.Signer.Key, v.Term, v.Settlement)
 	}
 	refused := h.refused
 	h.adopt()
@@ -149,14 +150,14 @@ func (f flood) Keep(moves []hearing.Move) {
 	f.mesh.Retain(func(key string) bool { return kept[key] })
 }
 
-// unrecordedParts asks for no part until an epoch is paid, so that a seat's link is left to its moves.
+// unrecordedParts asks an hourly chain for no part until an epoch is paid, so that a seat's link is left to its moves.
 type unrecordedParts struct {
 	hearing.Parts
 	loop *loop
 }
 
 func (u unrecordedParts) Lacking() []parts.ID {
-	if !slices.Contains([]chain.Stage{chain.Recording, chain.Resting}, u.loop.view.Standing.Stage) {
+	if !u.loop.Constants.Continuous() && !slices.Contains([]chain.Stage{chain.Recording, chain.Resting}, u.loop.view.Standing.Stage) {
 		return nil
 	}
 	return u.Parts.Lacking()
@@ -203,6 +204,21 @@ func (t Leadership) Resign() {
 		l.leading, l.hears.committing = false, false
 		l.hears.hearer.Resign()
 	})
+}
+
+// Endorsers returns the oldest pending epoch as of the leader's last call, and the owners of the seats that have endorsed it. It waits for a sweep to end.
+func (p *Port) Endorsers() (epoch uint64, owners []chain.Key) {
+	done := make(chan struct{})
+	p.order(func(l *loop) {
+		epoch, owners = l.hears.hearer.Endorsers()
+		close(done)
+	})
+	select {
+	case <-done:
+		return epoch, owners
+	case <-p.stopped:
+		return 0, nil
+	}
 }
 
 // Unfit says why this replica should hand over the lead, or is nil.

@@ -116,6 +116,7 @@ func (h *hearingLoop) head(p *playerConn) seatwire.Head {
 	if v.Serving && h.hearer.Led() {
 		head.Serving, head.Signed, head.Height, head.Standing = true, v.Signed, v.Height, v.Standing
 		head.Recorded, head.Earlier, head.OldestKept = v.Recorded, v.Earlier, v.OldestKept
+		head.Settlement = v.Settlement
 	}
 	h.hearer.Head(p.line, &head)
 	return head

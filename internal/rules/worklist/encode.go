@@ -31,6 +31,12 @@ func (l *List) Write(w *wire.Writer) {
 		w.U8(uint8(s.Refusal))
 		w.Bool(s.Leaving)
 	})
+	e := l.Endorse
+	w.B32(e.Chain)
+	w.U64(e.Epoch)
+	w.B32(e.Terms)
+	w.B32(e.Start)
+	w.B32(e.Inbox)
 }
 
 // Read is the inverse of Write. It refuses a list with a pointer that does not lead back, or with a node outside its game.
@@ -40,7 +46,8 @@ func Read(r *wire.Reader) *List {
 		Payouts: wire.ReadList(r, payoutSize, func(r *wire.Reader) Payout {
 			return Payout{r.U64(), r.B32(), wire.ReadList(r, 4, (*wire.Reader).U32)}
 		}),
-		Seats: wire.ReadList(r, seatSize, func(r *wire.Reader) Seat { return Seat{r.B32(), r.B32(), chain.Reason(r.U8()), r.Bool()} }),
+		Seats:   wire.ReadList(r, seatSize, func(r *wire.Reader) Seat { return Seat{r.B32(), r.B32(), chain.Reason(r.U8()), r.Bool()} }),
+		Endorse: chain.Endorsement{Chain: r.B32(), Epoch: r.U64(), Terms: r.B32(), Start: r.B32(), Inbox: r.B32()},
 	}
 }
 

@@ -16,6 +16,8 @@ type List struct {
 	Games   []Game // They are in the order of their epochs.
 	Payouts []Payout
 	Seats   []Seat // They are listed only while there is a game.
+	// Endorse is what the seats sign, with a span, to confirm the oldest pending epoch. It is zero if there is none, or the chain is hourly.
+	Endorse chain.Endorsement
 }
 
 // Game is a dispute that is being played.
@@ -57,6 +59,9 @@ func Of(l *ledger.Ledger) *List {
 			slots[s.Account] = Slot(i)
 			list.Seats = append(list.Seats, Seat{s.Key, s.Playing, s.CanBack(l.Constants()), s.Leaving(l.Constants())})
 		}
+	}
+	if l.Game() != nil && l.Constants().Continuous() {
+		list.Endorse = l.Endorsement(chain.Span{})
 	}
 	for _, d := range l.Disputes() {
 		g := Game{Epoch: d.Game.Epoch(), Parent: d.Parent, Inputs: d.Inputs, Ticks: d.Game.Ticks(), EntryOpen: d.Game.EntryOpen(), Work: d.Game.Work()}

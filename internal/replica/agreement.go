@@ -1,0 +1,64 @@
+package replica
+
+import (
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
+	"github.com/kestrel-bridge/kestrel/internal/replica/hearing"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+)
+
+// These are the leader's own two entries in a block of a continuous chain. The caller holds the ledger's lock.
+
+// callRoll begins a block.
+func (l *leader) callRoll(d *ledger.Draft, present hearing.Presence) {
+	r, rules := l.replica, l.replica.applied.ledger
+	if !rules.Constants().Continuous() {
+		return
+	}
+	lossAccepted := consensus.Position{Term: l.term}.Era() != r.applied.era
+	roll := chain.Roll{Height: rules.Height() + 1, Restored: lossAccepted || r.restored.Load()}
+	for _, s := range rules.Seats() {
+		if !roll.Restored && !present.Has(s.Key) {
+			roll.Absent = append(roll.Absent, s.Account)
+		}
+	}
+	if !roll.Restored && len(roll.Absent) == 0 {
+		return
+	}
+	if reason := d.Lead(roll); reason != chain.OK {
+		r.log.Error("a block refuses its roll", "reason", reason)
+	}
+}
+
+// agree ends a block with an agreement, if every seat that is awake has endorsed one claim.
+func (l *leader) agree(d *ledger.Draft, endorsements hearing.Endorsements) {
+	rules := l.replica.applied.ledger
+	if len(endorsements) == 0 || rules.Game() == nil {
+		return
+	}
+	a, complete := agreementOf(d.Awake(), endorsements, rules.Endorsement)
+	if !complete {
+		return
+	}
+	// The claim may be yet to come, and a ledger that has been restored takes no agreement for a while.
+	if reason := d.Lead(a); reason != chain.OK && reason != chain.UnknownNode && reason != chain.Early {
+		l.replica.log.Error("a block refuses an agreement", "epoch", a.Epoch, "reason", reason)
+	}
+}
+
+// agreementOf takes only endorsements of the ledger's own statement, by the keys that the seats have now. Their call may be older than either.
+func agreementOf(awake []ledger.Seat, endorsements hearing.Endorsements, statementOf func(chain.Span) chain.Endorsement) (a chain.Agreement, complete bool) {
+	if len(awake) == 0 {
+		return a, false
+	}
+	statement := statementOf(endorsements[awake[0].Key].Statement.Span)
+	a.Epoch, a.Span = statement.Epoch, statement.Span
+	for _, s := range awake {
+		e := endorsements[s.Key]
+		if e.Statement != statement || e.Playing != s.Playing {
+			return a, false
+		}
+		a.Signers = append(a.Signers, chain.Signer{Seat: s.Account, Signature: e.Signature})
+	}
+	return a, true
+}
