@@ -232,3 +232,15 @@ func TestAFloodOfStakesReachesTheLeaderAndBuysNothing(t *testing.T) {
 		t.Errorf("most of it did not reach the leader: %s", o.Describe())
 	}
 }
+
+func TestWithNoHonestValidatorASignedTheftIsPaidAtOnce(t *testing.T) {
+	r, _, passed := play(t, "ambush-control.toml")
+	if a := r.Attacks[0]; passed || !a.Won || a.Stolen == 0 || r.AgreedEpochs != 1 || r.Blocks >= r.Constants.Window {
+		t.Errorf("passed: %v, after %d blocks and %d agreements; the thieves: %+v", passed, r.Blocks, r.AgreedEpochs, a)
+	}
+	for _, rule := range []check.Rule{check.FalseClaim, check.WrongPayout} {
+		if !slices.ContainsFunc(r.Violations, func(v check.Violation) bool { return v.Rule == rule }) {
+			t.Errorf("no %s among %v", rule, r.Violations)
+		}
+	}
+}

@@ -27,6 +27,10 @@ type Options struct {
 	Env       env.Env
 	Record    *record.Writer
 	Log       *slog.Logger
+
+	// Observe is told of each block of a continuous chain, and may read the games until it returns. With
+	// it the attacker stays until its context ends, since every agreement needs its seats.
+	Observe func(*chain.Block, []Pending)
 }
 
 // Attacker carries out a plan. Its methods are safe for concurrent use.
@@ -42,6 +46,9 @@ type Attacker struct {
 	keys      map[int]*key // of the validators and the thief
 	ours      map[chain.Key]int
 	lastEpoch uint64
+	observe   func(*chain.Block, []Pending)
+	standIns  []standIn
+	began     time.Time // Run sets it.
 	executor  executor
 	changed   chan struct{} // there may be new orders
 
@@ -53,6 +60,11 @@ type Attacker struct {
 	decided      uint64 // the last epoch that is
 	fault        uint64
 	leeching     bool
+
+	// These are for a continuous chain.
+	line      []*pendingEpoch // from the last that is decided
+	confirmed uint64          // by the blocks that were taken; it lags behind decided while the attacker catches up
+	branches  map[int]branch  // by validator
 }
 
 type key struct {
@@ -69,6 +81,10 @@ func New(p Plan, g *genesis.Genesis, o Options) (*Attacker, error) {
 		plan: p, chain: g.ID(), constants: g.Constants, genesis: g, seatPorts: o.SeatPorts, env: o.Env, record: o.Record, log: cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
 		keys: map[int]*key{thief: {secret: Secret(p.Seed, thief)}}, ours: map[chain.Key]int{},
 		changed: make(chan struct{}, 1), campaigns: map[uint64]*campaign{}, spans: map[uint64]chain.Span{},
+		observe: o.Observe, standIns: p.standIns(), branches: map[int]branch{},
+	}
+	for i := range a.standIns {
+		a.keys[firstStandIn+i] = &key{secret: Secret(p.Seed, firstStandIn+i)}
 	}
 	for i := range p.Dishonest {
 		a.keys[i] = &key{secret: Secret(p.Seed, i)}
@@ -77,13 +93,15 @@ func New(p Plan, g *genesis.Genesis, o Options) (*Attacker, error) {
 	for _, r := range p.rosters(g.Constants) {
 		a.squads, a.lastEpoch = append(a.squads, newSquad(r)), max(a.lastEpoch, r.Epoch)
 	}
-	if len(a.squads) == 0 {
+	if a.idle() {
 		return a, nil
 	}
 	var err error
 	a.executor, err = newExecutor(g, chain.KeyOf(a.keys[thief].secret), cmp.Or(o.Cores, runtime.GOMAXPROCS(0)))
 	return a, err
 }
+
+func (a *Attacker) idle() bool { return len(a.squads) == 0 && !a.constants.Continuous() }
 
 // Fault tells the attacker that the honest validator has just failed.
 func (a *Attacker) Fault() { a.update(func() { a.fault = a.head + 1 }) }
@@ -141,9 +159,10 @@ var errOver = errors.New("the attack is over")
 // Run attacks the replicas at addrs. It returns nil once the plan's last epoch
 // is decided, or a lie has won and been paid. Call it only once.
 func (a *Attacker) Run(ctx context.Context, addrs []string) error {
-	if len(a.squads) == 0 {
+	if a.idle() {
 		return nil
 	}
+	a.began = time.Now()
 	c, err := client.Dial(addrs, client.WithDialer(a.env.Dial))
 	if err != nil {
 		return err
@@ -153,7 +172,7 @@ func (a *Attacker) Run(ctx context.Context, addrs []string) error {
 	if err != nil {
 		return fmt.Errorf("fetching the recorded state: %w", err)
 	}
-	if recorded.Number >= a.lastEpoch {
+	if recorded.Number >= a.lastEpoch && !a.constants.Continuous() {
 		return fmt.Errorf("epoch %d is decided already", a.lastEpoch)
 	}
 	from := recorded.Closed + 1
@@ -167,12 +186,21 @@ func (a *Attacker) Run(ctx context.Context, addrs []string) error {
 	defer s.seats.running.Wait()
 	defer s.sending.Wait()
 
-	var wg sync.WaitGroup
-	for _, work := range []func() error{
-		func() error { return s.stake(working) },
+	dispatch := func(orders []order) { s.dispatch(ctx, orders) }
+	jobs := []func() error{
 		func() error { return a.execute(working, c, from) },
-		func() error { return a.follow(working, c, from, func(orders []order) { s.dispatch(ctx, orders) }) },
-	} {
+		func() error { return a.follow(working, c, from, dispatch) },
+	}
+	var clock <-chan time.Time // Stand-ins go by it.
+	if a.constants.Continuous() {
+		clock = time.Tick(s.blockTime() / 8)
+		jobs = []func() error{
+			func() error { return s.joinAndLeave(working) },
+			func() error { return a.followContinuous(working, c, recorded, dispatch) },
+		}
+	}
+	var wg sync.WaitGroup
+	for _, work := range append(jobs, func() error { return s.stake(working) }) {
 		wg.Go(func() {
 			if err := work(); err != nil {
 				stop(err)
@@ -185,6 +213,8 @@ func (a *Attacker) Run(ctx context.Context, addrs []string) error {
 			s.dispatch(ctx, a.orders())
 			s.seats.back()
 			wait.For(working, time.Duration(a.constants.BlockTime)/50) // so that forgeries are taken in batches
+		case <-clock:
+			s.seats.back()
 		case <-working.Done():
 		}
 	}
@@ -224,34 +254,44 @@ func (a *Attacker) campaignOf(closing *chain.Block) *campaign {
 // staleBlocks is how far behind the ledger the attacker may be, and still move.
 const staleBlocks = 20
 
-// playing is the campaign whose game is open, if the attacker has kept up with it.
-func (a *Attacker) playing() *campaign {
+// playing lists the campaigns whose games are open, if the attacker has kept up with them.
+func (a *Attacker) playing() (open []*campaign) {
 	if a.height+staleBlocks < a.head {
 		return nil
 	}
-	return a.campaigns[a.decided+1]
+	if c := a.campaigns[a.decided+1]; c != nil {
+		return []*campaign{c}
+	}
+	for _, p := range a.line {
+		if p.playable() && len(p.campaign.squads) > 0 {
+			open = append(open, p.campaign)
+		}
+	}
+	return open
 }
 
-// orders are those of the game being played.
-func (a *Attacker) orders() []order {
+// orders are those of the games being played.
+func (a *Attacker) orders() (orders []order) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	c := a.playing()
-	if c == nil {
-		return nil
+	for _, c := range a.playing() {
+		c.fault = a.fault
+		orders = append(orders, c.stamp(c.orders())...)
 	}
-	c.fault = a.fault
-	return c.stamp(c.orders())
+	return orders
 }
 
-// follow feeds blocks to the campaigns, and dispatches each one's last orders.
-func (a *Attacker) follow(ctx context.Context, c *client.Client, from uint64, dispatch func([]order)) error {
-	onHead := client.OnHead(func(head uint64) {
+func (a *Attacker) onHead() client.FollowOption {
+	return client.OnHead(func(head uint64) {
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		a.head = max(a.head, head)
 	})
-	for b, err := range c.Follow(ctx, from, onHead) {
+}
+
+// follow feeds blocks to the campaigns, and dispatches each one's last orders.
+func (a *Attacker) follow(ctx context.Context, c *client.Client, from uint64, dispatch func([]order)) error {
+	for b, err := range c.Follow(ctx, from, a.onHead()) {
 		var last []order
 		if err == nil {
 			a.update(func() { last, err = a.take(b) })

@@ -156,10 +156,16 @@ func (a *Attacker) executeBlock(ctx context.Context, b *chain.Block) error {
 		c = a.campaignOf(b)
 		c.truth, a.spans[t.epoch] = t, t.span
 	})
+	a.forgeLies(ctx, c)
+	return ctx.Err()
+}
+
+func (a *Attacker) forgeLies(ctx context.Context, c *campaign) {
+	t := c.truth
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	cores := make(chan struct{}, a.executor.options.Cores)
-	for l, s := range sketches(a.plan.Seed, t, squads) {
+	for l, s := range sketches(a.plan.Seed, t, c.squads) {
 		if cores <- struct{}{}; ctx.Err() != nil {
 			break
 		}
@@ -170,5 +176,4 @@ func (a *Attacker) executeBlock(ctx context.Context, b *chain.Block) error {
 			<-cores
 		})
 	}
-	return ctx.Err()
 }

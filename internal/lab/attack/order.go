@@ -93,7 +93,9 @@ func (c *campaign) task(key taskKey, h strategy.History) task {
 		case !key.claim:
 			return strategy.Answer(c.constants, key.node, h)
 		case lying:
-			return l.claim
+			claim := l.claim
+			claim.Epoch = key.node.Epoch // A lie may be forged before its game has an id.
+			return claim
 		}
 		return strategy.Claim(c.constants, key.node.Epoch, h)
 	}}

@@ -12,7 +12,8 @@
 // into the next moves, without sending any (campaign.go, timing.go and tricks.go),
 // and says what each seat must back to be asked for them (hand.go and copy.go). A thin shell does
 // the rest (attacker.go, send.go and seats.go). The Stuffer fills blocks
-// and floods the API.
+// and floods the API. On a continuous chain many epochs are pending (pending.go), a seat
+// backs moves in all of them (backing.go), and other seats only sign or fail to (standins.go).
 package attack
 
 import (
@@ -33,6 +34,7 @@ type Plan struct {
 	Seed      uint64
 	Dishonest int // validators, from whom the groups draw their members
 	Groups    []Group
+	StandIns  []StandIns
 
 	Sybils int    // accounts that attack the users' lane
 	Tip    uint64 // what they and the stuffers bid for each unit
@@ -51,16 +53,23 @@ type Group struct {
 	Claims  int    `toml:"claims" help:"Distinct false claims."`
 	Lies    int    `toml:"lies" help:"Distinct steps at which they first go wrong."`
 
+	// On a continuous chain these take the place of Epoch. The claims are shared out among so many epochs, from the one that is open at that time.
+	At     chain.Duration `toml:"at_s" kong:"-"`
+	Epochs int            `toml:"epochs" kong:"-"`
+
 	LieAt   []Place  `toml:"lie_at" placeholder:"PLACE" help:"In turn: uniform, first, last, clustered, pow2, after_halt, withdrawal, spread, costliest, nested."`
 	LieKind []Kind   `toml:"lie_kind" placeholder:"KIND" help:"In turn: steal, omit, redirect, history_only, outbox_only, wrong_length, wrong_input, garbage."`
 	Start   Start    `toml:"start" placeholder:"WHEN" help:"soonest, before_honest, after_honest, mid_window or last_block."`
 	Timing  Timing   `toml:"timing" placeholder:"WHEN" help:"at_once, last_moment, trickle or on_fault."`
-	Tactics []Tactic `toml:"tactics" placeholder:"TACTIC" help:"Any of copy, claim_abandon, copy_abandon, self_play, borrow_time, build_on_false, walk_away, illegal, double_bond, forged_payout, prove."`
+	Tactics []Tactic `toml:"tactics" placeholder:"TACTIC" help:"Any of copy, claim_abandon, copy_abandon, self_play, borrow_time, build_on_false, walk_away, illegal, double_bond, forged_payout, prove, endorse."`
 }
 
 func (g Group) uses(tactics ...Tactic) bool {
 	return slices.ContainsFunc(tactics, func(t Tactic) bool { return slices.Contains(g.Tactics, t) })
 }
+
+// mostEpochs bounds the squads of one group.
+const mostEpochs = 10_000
 
 // Validate returns a *setting.Error for the first key that is out of range. To
 // ask for more than the rules allow is no mistake: the outcome has a note on it.
@@ -78,6 +87,13 @@ func (p Plan) Validate() error {
 			return bad("claims", "is negative")
 		case g.Lies < 0:
 			return bad("lies", "is negative")
+		case g.Epochs > mostEpochs:
+			return bad("epochs", fmt.Sprintf("can be at most %d", mostEpochs))
+		}
+	}
+	for i, table := range p.StandIns {
+		if err := table.validate(i); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -117,7 +133,7 @@ func Dishonest(seed uint64, g *genesis.Genesis) int {
 }
 
 // Accounts lists what a genesis must hold for the plan: the dishonest
-// validators, then the thief, the stuffers and the sybils.
+// validators, then the stand-ins, the thief, the stuffers and the sybils.
 func (p Plan) Accounts(c chain.Constants) []genesis.Founder {
 	const (
 		spareEpochs = 16      // of full quotas, for attacks that the plan does not foresee
@@ -130,6 +146,13 @@ func (p Plan) Accounts(c chain.Constants) []genesis.Founder {
 	}
 	for i, bonds := range p.bonds(c) {
 		add(i, spareEpochs*c.ClaimQuota*c.Bond, bonds*c.Bond)
+	}
+	for i, s := range p.standIns() {
+		if s.Join > 0 {
+			add(firstStandIn+i, c.Bond, 0)
+		} else {
+			add(firstStandIn+i, 0, c.Bond)
+		}
 	}
 	add(thief, 0, 0)
 	for i := range stuffers {
@@ -153,7 +176,8 @@ func (p Plan) bonds(c chain.Constants) []uint64 {
 // roster is a group with its counts inferred, and cut to what the rules allow.
 type roster struct {
 	Group
-	index       int   // in the plan
+	index       int   // among the rosters
+	group       int   // in the plan
 	members     []int // validators
 	claimants   []int // who posts each false claim
 	truthTeller []int // who posts the true claim, if anyone
@@ -168,8 +192,7 @@ func (p Plan) rosters(c chain.Constants) []roster {
 	}
 	benches := map[uint64]*bench{}
 	var rosters []roster
-	for i, g := range p.Groups {
-		r := roster{Group: g.inferred(c), index: i}
+	for _, r := range p.shares(c) {
 		if benches[r.Epoch] == nil {
 			benches[r.Epoch] = &bench{claims: make([]uint64, p.Dishonest)}
 		}
@@ -183,6 +206,24 @@ func (p Plan) rosters(c chain.Constants) []roster {
 		r.limit("lies", &r.Lies, r.Claims, "a claim first goes wrong at only one step")
 		r.limit("lies", &r.Lies, 1<<c.TraceBits, "the history has no more leaves")
 		rosters = append(rosters, r)
+	}
+	return rosters
+}
+
+// shares has a roster for each epoch of each group. On a continuous chain all have the epoch 0 until their time
+// comes. So they share one bench, as they should, since a quota there counts the bonds in all the pending epochs.
+func (p Plan) shares(c chain.Constants) (rosters []roster) {
+	for i, whole := range p.Groups {
+		whole = whole.inferred(c)
+		epochs := max(whole.Epochs, 1)
+		for n := range epochs {
+			g := whole
+			g.Claims, g.Lies = (g.Claims+epochs-1-n)/epochs, max((g.Lies+epochs-1-n)/epochs, min(g.Lies, 1))
+			if c.Continuous() {
+				g.Epoch = 0
+			}
+			rosters = append(rosters, roster{Group: g, index: len(rosters), group: i})
+		}
 	}
 	return rosters
 }

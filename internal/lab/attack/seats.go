@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seat"
@@ -21,7 +22,8 @@ type seats struct {
 
 type seatClient struct {
 	*seat.Client
-	backed []chain.Node
+	backed seatwire.Backing
+	hangUp func()
 }
 
 // takeSeats connects every member of a group, so that no first move waits for a handshake.
@@ -40,6 +42,11 @@ func (a *Attacker) takeSeats(ctx context.Context, replicas []string) (_ *seats, 
 			s.connect(way{signer: member})
 		}
 	}
+	if a.constants.Continuous() {
+		for member := range a.plan.Dishonest {
+			s.connect(way{signer: member})
+		}
+	}
 	return s, nil
 }
 
@@ -51,15 +58,25 @@ func (s *seats) connect(w way) {
 		Secret: s.keys[w.signer].secret, Chain: s.chain, Authority: s.genesis.Authority, Ports: s.ports, Env: s.env, NoSpares: true,
 		Oracle: func(_ context.Context, q seatwire.Question) seatwire.Answer { return s.answer(w, q) },
 	})
-	s.clients[w] = &seatClient{Client: c}
-	s.running.Go(func() { c.Run(s.ctx) })
+	ctx, hangUp := context.WithCancel(s.ctx)
+	s.clients[w] = &seatClient{Client: c, hangUp: hangUp}
+	s.running.Go(func() { c.Run(ctx) })
 }
 
 // back tells the ledger of every hand that has changed.
 func (s *seats) back() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if c := s.playing(); c != nil {
+	for i, seat := range s.standIns {
+		w := way{signer: firstStandIn + i}
+		if seat.connected(time.Since(s.began)) {
+			s.connect(w)
+		} else if s.clients[w] != nil {
+			s.clients[w].hangUp()
+			delete(s.clients, w)
+		}
+	}
+	for _, c := range s.playing() {
 		for w := range c.hands {
 			if len(c.hands[w].cards) > 0 {
 				s.connect(w)
@@ -73,14 +90,16 @@ func (s *seats) back() {
 
 // backOne sends nothing new if nothing has changed, since a seat may send only a few backings.
 func (s *seats) backOne(w way) {
-	var b seatwire.Backing
-	if c := s.playing(); c != nil {
-		b = c.backing(w, s.leeching)
+	client, b := s.clients[w], s.backing(w)
+	if client == nil || slices.Equal(b.Nodes, client.backed.Nodes) && slices.Equal(b.Epochs, client.backed.Epochs) {
+		return
 	}
-	if client := s.clients[w]; client != nil && !slices.Equal(b.Nodes, client.backed) {
-		client.backed = b.Nodes
-		client.Back(b)
+	for _, e := range b.Epochs {
+		statement := chain.Endorsement{Chain: s.chain, Epoch: e.Epoch, Terms: chain.Hash(s.chain), Start: e.Start, Inbox: e.Inbox, Span: e.Span}
+		b.Endorsement = seatwire.Endorsement{Epoch: e.Epoch, Signature: statement.Sign(s.keys[w.signer].secret)}
 	}
+	client.backed = b
+	client.Back(b)
 }
 
 // answer passes pages and parts, which would only help the honest side.
@@ -97,12 +116,11 @@ func (s *seats) answer(w way, q seatwire.Question) seatwire.Answer {
 func (s *seats) play(w way, q seatwire.Question) (func() chain.Move, bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	c := s.playing()
-	if c == nil || q.ForPart() || q.Move.Kind == chain.KindPayPage {
+	if w.signer >= firstStandIn || q.ForPart() || q.Move.Kind == chain.KindPayPage {
 		return nil, false
 	}
 	news, _ := s.clients[w].News()
-	move, ok := c.answer(w, q.Move, news.Leader.Height)
+	move, ok := s.answerInAnyGame(w, q.Move, news.Leader.Height)
 	s.backOne(w)
 	return move, ok
 }

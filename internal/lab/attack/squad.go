@@ -18,6 +18,8 @@ type Outcome struct {
 	Won     bool   `json:"won"`    // one of the false claims was confirmed
 	Stolen  uint64 `json:"stolen"` // and paid the thief this much
 
+	Signers int `json:"signers,omitempty"` // the members who endorsed a lie
+
 	// WrongAnswers counts the illegal moves that it gave when it was asked. They get no reason.
 	WrongAnswers int `json:"wrong_answers,omitempty"`
 
@@ -36,6 +38,7 @@ type squad struct {
 	startHeight, startTick uint64
 	probed, sentLate       bool
 	doubled                map[int]bool // members who have tried to double their bond
+	signers                map[int]bool // members who have endorsed its lie
 	illegal                int          // illegal moves so far
 }
 
@@ -45,7 +48,7 @@ func newSquad(r roster) *squad {
 		unposted[member]++
 	}
 	return &squad{
-		roster: r, unposted: unposted, steps: map[uint64]bool{}, doubled: map[int]bool{},
+		roster: r, unposted: unposted, steps: map[uint64]bool{}, doubled: map[int]bool{}, signers: map[int]bool{},
 		outcome: Outcome{Epoch: r.Epoch, Members: r.Members, Refused: map[chain.Reason]int{}, Notes: r.notes},
 	}
 }

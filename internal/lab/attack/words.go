@@ -77,6 +77,7 @@ const (
 	ForgedPayout               // ask for pages that are forged, early, past the end or paid
 	Prove                      // claims that share a step prove forged frames after it, with the largest witnesses
 	Dawdle                     // offer only a few moves in each round, so that every one adds its debt to the wait
+	Endorse                    // every member signs the group's first lie of each epoch
 )
 
 var (
@@ -86,7 +87,7 @@ var (
 	timingWords = []string{"at_once", "last_moment", "trickle", "on_fault"}
 	tacticWords = []string{
 		"copy", "claim_abandon", "copy_abandon", "self_play", "borrow_time",
-		"build_on_false", "walk_away", "illegal", "double_bond", "forged_payout", "prove", "dawdle",
+		"build_on_false", "walk_away", "illegal", "double_bond", "forged_payout", "prove", "dawdle", "endorse",
 	}
 )
 

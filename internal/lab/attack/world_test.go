@@ -185,7 +185,7 @@ func (w *world) attack(b *chain.Block) (over bool) {
 	for _, o := range append(last, a.orders()...) {
 		w.deliver(o)
 	}
-	if c := a.playing(); c != nil {
+	for _, c := range a.playing() {
 		for signer := range a.plan.Dishonest {
 			if !w.flooded(signer) {
 				w.ask(c, way{signer: signer})

@@ -50,16 +50,22 @@ func (cs *censorship) impose(b *chain.Block, heldDown bool) {
 
 // waiting reports whether an honest move that is due is being held back.
 func (cs *censorship) waiting() bool {
+	if cs.flow != nil {
+		return cs.withheld && cs.flow.unpaid() > 0
+	}
 	return cs.withheld && slices.ContainsFunc(cs.disputes, func(p *dispute) bool { return p.settled == 0 && len(p.duties()) > 0 })
 }
 
 func (cs *censorship) start(plan scenario.Censor) {
-	p := cs.disputes[plan.Epoch-1]
-	if p.settled > 0 {
+	if cs.isPaid(plan.Epoch) {
 		cs.note("the %s censor of epoch %d started after its last payout, and had nothing to hold back", plan.Pattern, plan.Epoch)
 		return
 	}
-	c := newCensor(plan, cs.Chain, p.windowLeft())
+	stretch := cs.Chain.Window
+	if cs.flow == nil {
+		stretch = cs.disputes[plan.Epoch-1].windowLeft()
+	}
+	c := newCensor(plan, cs.Chain, stretch)
 	cs.censors = append(cs.censors, c)
 	cs.narrator.say(cs.now.height, attackers, "censors fill the blocks and hold back honest moves: %d ticks, %s", c.budget, c.Pattern)
 	cs.enforce()

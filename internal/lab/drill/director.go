@@ -103,6 +103,18 @@ func (d *director) block(b *chain.Block) error {
 	d.injector.account(b.Height)
 	d.censorship.impose(b, d.injector.outage.holdsDown())
 	d.narrator.sold(b, &d.sales)
+	if d.flow != nil {
+		d.followFlow(b)
+	} else if err := d.followEpochs(b); err != nil {
+		return err
+	}
+	d.censorship.enforce()
+	d.narrator.show(b.Height, d.scene())
+	return nil
+}
+
+// followEpochs takes the next block of an hourly chain.
+func (d *director) followEpochs(b *chain.Block) error {
 	for _, p := range d.disputes {
 		if p.settled == 0 {
 			if err := d.advance(p, b); err != nil {
@@ -120,8 +132,6 @@ func (d *director) block(b *chain.Block) error {
 	if c := b.Outcome.Closed; c != nil && c.Epoch > uint64(d.Epochs) && c.Withdrawals > 0 && d.Load.Background == 0 && d.sybils == nil {
 		d.note("%d withdrawals did not fit the scenario's epochs, and were saved in epoch %d", c.Withdrawals, c.Epoch)
 	}
-	d.censorship.enforce()
-	d.narrator.show(b.Height, d.scene())
 	return nil
 }
 
@@ -156,7 +166,7 @@ func (d *director) advance(p *dispute, b *chain.Block) error {
 		p.game = nil
 	}
 	if p.settled > 0 {
-		d.settle(p)
+		d.settle(p.Epoch)
 	}
 	return nil
 }
@@ -179,9 +189,9 @@ func cutShort(epoch uint64, groups []attack.Group, falseClaims int) bool {
 	return beaten && falseClaims > 0
 }
 
-func (d *director) settle(p *dispute) {
-	d.flooder.endEpoch(p.Epoch)
-	d.censorship.endEpoch(p.Epoch)
+func (d *director) settle(epoch uint64) {
+	d.flooder.endEpoch(epoch)
+	d.censorship.endEpoch(epoch)
 	var cpu []time.Duration
 	for _, v := range d.honest {
 		cpu = append(cpu, v.Usage().CPU)
@@ -201,7 +211,7 @@ func (d *director) cues() []cue {
 	for _, f := range d.Floods {
 		cues = append(cues, cue{f.Epoch, f.On})
 	}
-	return cues
+	return slices.DeleteFunc(cues, func(c cue) bool { return c.trigger == scenario.Clock })
 }
 
 // awaited reports whether something waits for a trigger that has not fired.
@@ -252,6 +262,9 @@ func (d *director) fireLoadCues() {
 	defer d.mu.Unlock()
 	for closed := range uint64(len(d.disputes) + 1) {
 		d.fire(cue{closed + 1, scenario.LoadStart})
+	}
+	if sent := d.load.Progress(); d.flow != nil && 2*(sent.Saved+sent.Refused) >= sent.Planned {
+		d.fire(cue{1, scenario.LoadHalf})
 	}
 	for epoch := range d.load.Progress().Halves {
 		d.fire(cue{epoch + 1, scenario.LoadHalf})

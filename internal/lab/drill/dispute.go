@@ -38,6 +38,7 @@ type dispute struct {
 	// shown is the height at which a tap first had the honest claim.
 	shown uint64
 
+	lastCall       bool // the next block is the last that stops a lone claim, or is after it
 	lateRival      bool // a false claim has entered in the last block that stops a lone claim, or after it
 	proofs         int
 	paid, rejected uint32
@@ -63,11 +64,11 @@ func newDispute(c chain.Constants, b *chain.Block) *dispute {
 // follow takes in the next block.
 func (d *dispute) follow(b *chain.Block) error {
 	if d.game != nil {
-		late := d.claimed() && attack.LastCall(d.constants, d.game.Ticks())
+		d.lastCall = d.claimed() && attack.LastCall(d.constants, d.game.Ticks())
 		if err := d.game.Follow(b); err != nil {
 			return err
 		}
-		d.lateRival = d.lateRival || late && len(b.Outcome.Game.Claims) > 0
+		d.lateRival = d.lateRival || d.lastCall && len(b.Outcome.Game.Claims) > 0
 		d.proofs += len(b.Outcome.Game.Proofs)
 	}
 	if c := b.Outcome.Confirmed; c != nil && c.Epoch == d.Epoch {

@@ -14,7 +14,8 @@
 // may pass (gate.go). What these parts decide is pure: how far a dispute has
 // come (dispute.go), when a censor holds (censor.go), who can reach whom
 // (outage.go), how long a recovery took (recovery.go), and what the checker may excuse
-// (hindrance.go, starvation.go).
+// (hindrance.go, starvation.go). A continuous chain is followed as a whole
+// (continuous.go), and most of what befalls it goes by the clock (timetable.go).
 package drill
 
 import (
@@ -102,7 +103,7 @@ func (s *supervisor) prepare(guest []byte) error {
 	if err := errors.Join(s.equip(), s.shareCores()); err != nil {
 		return err
 	}
-	return errors.Join(s.hire(), s.hireOracle())
+	return errors.Join(s.hire(s.observeGames), s.hireOracle())
 }
 
 // perform runs the cluster from its start to its stop, and lists what went wrong.
@@ -192,10 +193,11 @@ func (s *supervisor) seatLeader(ctx context.Context) error {
 	return s.replicas[first].Confine(s.leaderCores)
 }
 
+const theUsers, theAttackers, theTimetable = "the users", "the attackers", "the timed actions"
+
 // act sets the clients going, and returns when the scenario is played out.
 func (s *supervisor) act(running *sync.WaitGroup) error {
-	const users, attackers = "the users", "the attackers"
-	s.acting = []string{users, attackers}
+	s.acting = []string{theUsers, theAttackers, theTimetable}
 	if s.sybils != nil {
 		s.acting = append(s.acting, freeUser)
 	}
@@ -238,15 +240,20 @@ func (s *supervisor) act(running *sync.WaitGroup) error {
 	for i := range s.hostile {
 		start("a "+hostileProvider, func() error { return s.undercut(i) })
 	}
-	start(users, func() error { return s.load.Run(s.ctx, s.public, s.out, client.AsExempt()) })
-	start(attackers, func() error { return s.attack.Run(s.ctx, s.public) })
+	start(theTimetable, s.keepTime)
+	start(theUsers, func() error { return s.load.Run(s.ctx, s.public, s.out, client.AsExempt()) })
+	start(theAttackers, func() error { return s.attack.Run(s.ctx, s.public) })
 	return cmp.Or(s.supervise(), context.Cause(s.ctx))
 }
 
 // closeRecord waits until the record holds every block that a client can have seen.
 func (s *supervisor) closeRecord(observer *record.Observer) error {
+	epochs := uint64(s.Epochs)
+	if s.flow != nil {
+		epochs = s.flow.paidEpoch
+	}
 	s.record.Note(record.Note{
-		Honest: s.layout.Owners, Providers: keysOf(s.buyers), Complete: true, Epochs: uint64(s.Epochs), Imposed: s.censorship.imposed,
+		Honest: s.layout.Owners, Providers: keysOf(s.buyers), Complete: true, Epochs: epochs, Imposed: s.censorship.imposed,
 		Faulted: s.injector.faulted, Hindered: s.injector.hindrances.end(time.Now()), StarvedLeader: s.starvedLeader.lapses, StarvedHonest: s.starvedHonest.lapses,
 	})
 	ctx, cancel := context.WithTimeout(context.Background(), patience/2)

@@ -248,7 +248,11 @@ func (in *injector) victims(f scenario.Fault) ([]*victim, error) {
 	var victims, cast []*victim
 	if f.HitsReplica() {
 		var err error
-		cast, err = in.casts[f.Epoch]()
+		name := in.casts[f.Epoch]
+		if f.On == scenario.Clock {
+			name = in.castReplicas
+		}
+		cast, err = name()
 		if err != nil {
 			return nil, err
 		}

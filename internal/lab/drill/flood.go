@@ -67,6 +67,9 @@ func (s *stage) trueHistory(epoch uint64) (attack.Truth, bool) {
 
 // lying is the most seats that attack an epoch from the given one on. They are the first so many.
 func (s *stage) lying(from uint64) (most int) {
+	if s.Chain.Continuous() && len(s.Attacks) > 0 {
+		return s.Validators.Dishonest
+	}
 	members := map[uint64]int{}
 	for _, group := range s.attack.Report() {
 		members[group.Epoch] += group.Members
@@ -95,7 +98,7 @@ func (fl *flooder) endEpoch(epoch uint64) {
 
 // start begins one of the scenario's floods. It is called with the lock held.
 func (fl *flooder) start(number int, f scenario.Flood) {
-	if f.For == 0 && f.Epoch <= uint64(len(fl.disputes)) && fl.disputes[f.Epoch-1].settled > 0 {
+	if f.For == 0 && fl.isPaid(f.Epoch) {
 		fl.note("the flood of epoch %d was to start after its last payout, and so to end at once", f.Epoch)
 		return
 	}

@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -36,10 +37,10 @@ type question struct {
 // admits reports whether the answer to a question may go on.
 func (g gate) admits(ctx context.Context, q question) bool {
 	g.awaitDirector(ctx, q)
-	racing := q.Kind == chain.KindClaim && g.giveHeadStart(ctx, q.Node.Epoch)
+	racing := q.Kind == chain.KindClaim && g.giveHeadStart(ctx, chain.EpochOf(q.Node.Epoch))
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if p := g.claimShown(q); p != nil && racing && g.now.height < p.shown+g.Chain.TicksPerMove {
+	if shown, ok := g.claimShown(q); ok && racing && g.now.height < shown+g.Chain.TicksPerMove {
 		g.censorship.outrun = true
 		return false
 	}
@@ -110,23 +111,29 @@ func (g gate) giveHeadStart(ctx context.Context, epoch uint64) bool {
 	return false
 }
 
-// claimShown learns the truth from an honest claim, and returns its dispute. It returns
-// nil for any other move. It is called with the lock held.
-func (g gate) claimShown(q question) *dispute {
+// claimShown learns the truth from an honest claim, and returns the height at which a tap first had it. It reports
+// false for any other move. It is called with the lock held.
+func (g gate) claimShown(q question) (height uint64, ok bool) {
+	if epoch := chain.EpochOf(q.Node.Epoch); q.Kind == chain.KindClaim && g.flow != nil {
+		g.flow.shown[epoch] = cmp.Or(g.flow.shown[epoch], g.now.height)
+		return g.flow.shown[epoch], true
+	}
 	if q.Kind != chain.KindClaim || q.Node.Epoch > uint64(len(g.disputes)) {
-		return nil
+		return 0, false
 	}
 	p := g.disputes[q.Node.Epoch-1]
 	p.truth, p.knowsTruth = q.Node.Span, true
 	if p.shown == 0 {
 		p.shown = g.now.height
 	}
-	return p
+	return p.shown, true
 }
 
 // claimSent fires its trigger if q is for the claim. It is called with the lock held.
 func (g gate) claimSent(q question) {
-	if p := g.claimShown(q); p != nil {
-		g.fire(cue{p.Epoch, scenario.ClaimSent})
+	if _, ok := g.claimShown(q); ok && g.flow != nil {
+		g.fire(cue{1, scenario.ClaimSent})
+	} else if ok {
+		g.fire(cue{q.Node.Epoch, scenario.ClaimSent})
 	}
 }

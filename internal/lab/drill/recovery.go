@@ -3,6 +3,7 @@ package drill
 import (
 	"context"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -85,6 +86,9 @@ type recoveries struct {
 // start begins to time the return of a validator. It is called with the lock held.
 func (rs *recoveries) start(epoch uint64, who string, after []scenario.Action) {
 	var duties []duty
+	if rs.flow != nil {
+		duties = slices.Collect(maps.Keys(rs.flow.due))
+	}
 	for _, p := range rs.disputes {
 		duties = append(duties, p.duties()...)
 	}

@@ -74,6 +74,8 @@ type Report struct {
 	Hangs     []Hang   `json:"hangs"`
 	DiskCalls []string `json:"disk_calls"`
 
+	LieSigners int `json:"lie_signers"` // the most seats that endorsed one false claim which the ledger had taken
+
 	Attacks []attack.Outcome `json:"attacks"`
 	Floods  []FloodReport    `json:"floods"`
 	Nodes   []NodeUsage      `json:"nodes"`
@@ -151,6 +153,9 @@ func (s *supervisor) report() *Report {
 	}
 	for _, a := range r.Attacks {
 		r.Notes = append(r.Notes, a.Notes...)
+		if a.Claims > 0 {
+			r.LieSigners = max(r.LieSigners, a.Signers)
+		}
 	}
 	r.Notes = append(r.Notes, s.notes...)
 	for _, v := range s.cluster.Daemons() {

@@ -27,6 +27,7 @@ type run struct {
 	mu       sync.Mutex
 	now      moment
 	disputes []*dispute // of the epochs that have closed, from the first
+	flow     *flow      // It takes their place on a continuous chain, and is nil on any other.
 	notes    []string
 
 	leader              int    // the index of the last replica that was seen to lead
@@ -35,6 +36,9 @@ type run struct {
 
 func newRun(ctx context.Context, s *stage) *run {
 	r := &run{stage: s, paid: make(chan struct{}), longPaid: make(chan struct{})}
+	if s.Chain.Continuous() {
+		r.flow = &flow{due: map[duty]bool{}, shown: map[uint64]uint64{}, games: map[uint64]*dispute{}}
+	}
 	r.ctx, r.stop = context.WithCancelCause(ctx)
 	s.onClose(func() { r.stop(errOver) })
 	return r
@@ -76,4 +80,12 @@ func (r *run) lockOut() error {
 		return fmt.Errorf("another drill is running in %s; name another directory", r.out)
 	}
 	return nil
+}
+
+// isPaid reports whether one of the scenario's epochs has had its last payout. It is called with the lock held.
+func (r *run) isPaid(epoch uint64) bool {
+	if r.flow != nil {
+		return r.flow.loadIsPaid
+	}
+	return epoch <= uint64(len(r.disputes)) && r.disputes[epoch-1].settled > 0
 }

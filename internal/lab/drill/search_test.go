@@ -42,7 +42,11 @@ var (
 
 // TestSearch plays drills on whole clusters under a simulated clock, with faults at random, and has the checker judge them.
 // A seed fixes the scenario and every draw. It does not fix Go's scheduler, so a failure may take several tries to show again.
-func TestSearch(t *testing.T) {
+func TestSearch(t *testing.T) { searchSeeds(t, "", searchScenario) }
+
+func TestSearchOfContinuousChains(t *testing.T) { searchSeeds(t, "continuous-", continuousScenario) }
+
+func searchSeeds(t *testing.T, prefix string, draw func(uint64, *rand.Rand) string) {
 	seeds := *seedCount
 	if seeds == 0 {
 		needs.Time(t)
@@ -54,21 +58,26 @@ func TestSearch(t *testing.T) {
 			out := t.TempDir()
 			defer func() {
 				if t.Failed() && *keepIn != "" {
-					kept := filepath.Join(*keepIn, fmt.Sprint(seed))
+					kept := filepath.Join(*keepIn, fmt.Sprint(prefix, seed))
 					t.Log("kept in", kept, errors.Join(os.RemoveAll(kept), os.CopyFS(kept, os.DirFS(out))))
 				}
 			}()
-			simnet.Test(t, func(t *testing.T) { search(t, seed, out) })
+			simnet.Test(t, func(t *testing.T) { search(t, seed, out, draw) })
 		})
+	}
+}
+
+// chooser returns a function that draws one of some words.
+func chooser(random *rand.Rand) func(words string) string {
+	return func(words string) string {
+		list := strings.Fields(words)
+		return list[random.IntN(len(list))]
 	}
 }
 
 // searchScenario draws the load and the lies. The faults are drawn as the run goes.
 func searchScenario(seed uint64, random *rand.Rand) string {
-	one := func(words string) string {
-		list := strings.Fields(words)
-		return list[random.IntN(len(list))]
-	}
+	one := chooser(random)
 	text := fmt.Sprintf(`seed = %d
 epochs = 2
 accounts = %s
@@ -102,6 +111,39 @@ fast_share = 0.3
 	return text
 }
 
+// continuousScenario also draws what the other seats do. Its epochs are recorded as often as its window allows.
+func continuousScenario(seed uint64, random *rand.Rand) string {
+	one := chooser(random)
+	text := fmt.Sprintf(`preset = "continuous"
+seed = %d
+accounts = %s
+chain = { block_time = 0.5, trace_bits = 22, window = 120, censorship_budget = 10, absence_budget = 80, record_epochs = 85 }
+validators = { honest = 1, dishonest = 4 }
+providers = { count = %s, capital_share = %s }
+seats = [
+	{ count = 2, does = %q, at_s = %s, for_s = %s, every_s = 100, in_turns = true },
+	{ count = 1, does = "late", lag_s = %s, for_s = 10, every_s = 30, join_s = %s, leave_s = 50 },
+]
+[load]
+zipf = 1.1
+amount = %q
+overdraft = 0.1
+replay = 0.1
+bad_signature = 0.02
+collect_twice = 0.2
+fast_share = 0.3
+phase = [{ for_s = 60, per_s = %s, steps_per_s = %s }, { for_s = 90, per_s = 1, steps_per_s = 2000 }]
+`, seed, one("7 200"), one("1 2"), one("0.2 1"), one("agree silent silent hold_out last_moment"), one("0 20 50"), one("3 15 100"),
+		one("1 4"), one("0 15"), one("lognormal drain identical"), one("0.5 4"), one("0 20000"))
+	for range 2 {
+		text += fmt.Sprintf("[[attack]]\nat_s = %d\nepochs = %s\nmembers = 2\nclaims = %s\nlie_at = %q\nlie_kind = %q\nstart = %q\ntiming = %q\ntactics = [%q, %q]\n",
+			random.IntN(70), one("1 3"), one("3 8"), one("first last uniform pow2 withdrawal spread"), one("steal omit redirect history_only history_only garbage"),
+			one("soonest after_honest mid_window last_block"), one("at_once at_once trickle last_moment on_fault"),
+			one("endorse build_on_false"), one("build_on_false claim_abandon walk_away self_play"))
+	}
+	return text
+}
+
 // onlooker is the host from which a search watches. No fault cuts it off.
 const onlooker = "onlooker"
 
@@ -124,9 +166,9 @@ func must(t *testing.T, err error) {
 	}
 }
 
-func search(t *testing.T, seed uint64, out string) {
+func search(t *testing.T, seed uint64, out string, draw func(uint64, *rand.Rand) string) {
 	random := rand.New(rand.NewPCG(seed, 0))
-	text := searchScenario(seed, random)
+	text := draw(seed, random)
 	plan, err := scenario.Parse([]byte(text))
 	must(t, err)
 	log, err := os.Create(filepath.Join(out, "log"))
@@ -218,7 +260,7 @@ func (w *world) hire(t *testing.T, log io.Writer) {
 	w.load.SellTo(w.market)
 	w.stuffer = attack.NewStuffer(w.AttackPlan(), w.genesis, w.record) // It never runs, but the director tells it of censors.
 	w.attack, err = attack.New(w.AttackPlan(), w.genesis, attack.Options{
-		SeatPorts: w.layout.SeatPorts, Cores: 1, Env: w.network.Host(clients).Start().Env(),
+		Observe: w.observeGames, SeatPorts: w.layout.SeatPorts, Cores: 1, Env: w.network.Host(clients).Start().Env(),
 		Record: w.record, Log: slog.New(slog.NewTextHandler(log, nil)),
 	})
 	must(t, err)

@@ -154,6 +154,12 @@ func (w *world) draw(random *rand.Rand) (simFault, []*simNode) {
 	case nodes[0].command != "validator":
 	case f.losesData && f.as != scenario.Wipe: // Its disk is not simulated.
 		return f, nil
+	case w.flow != nil:
+		// A sliding span of the budgets overlaps two fixed ones.
+		span := int(w.height() / (3 * w.Chain.Window))
+		if w.honestFaults[span]++; w.honestFaults[span] > honestFaults/2 {
+			return f, nil
+		}
 	default:
 		if w.honestFaults[w.games()]++; w.honestFaults[w.games()] > honestFaults {
 			return f, nil

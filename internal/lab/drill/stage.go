@@ -113,7 +113,7 @@ func (s *stage) found(guest []byte) (err error) {
 }
 
 // hire prepares the users and the attackers.
-func (s *stage) hire() error {
+func (s *stage) hire(observe func(*chain.Block, []attack.Pending)) error {
 	log, err := os.Create(filepath.Join(s.out, logsDir, "attackers.log"))
 	if err != nil {
 		return err
@@ -151,7 +151,7 @@ func (s *stage) hire() error {
 		}
 	}
 	s.attack, err = attack.New(s.AttackPlan(), s.genesis, attack.Options{
-		SeatPorts: s.seatPorts, Cores: cores, Record: s.record, Log: slog.New(slog.NewTextHandler(log, nil)),
+		Observe: observe, SeatPorts: s.seatPorts, Cores: cores, Record: s.record, Log: slog.New(slog.NewTextHandler(log, nil)),
 	})
 	return err
 }

@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -20,8 +21,11 @@ func (n *Narrator) introduce(s *scenario.Scenario) {
 	c, v := s.Chain, s.Validators
 	n.say(0, setting, "%d replicas, %s, %s and %s",
 		scenario.Replicas, phrase.Count(v.Honest, "honest validator"), phrase.Count(v.Dishonest, "dishonest one"), phrase.Count(s.Accounts, "user"))
-	n.say(0, setting, "blocks of %s, epochs of %s, 2^%d steps", c.BlockTime, phrase.Count(c.EpochBlocks, "block"), c.TraceBits)
+	n.say(0, setting, "blocks of %s, epochs of %s, 2^%d steps", c.BlockTime, phrase.Count(cmp.Or(c.CloseBlocks, c.EpochBlocks), "block"), c.TraceBits)
 	n.say(0, setting, "a window of %d ticks; budgets: censorship %d, absence %d", c.Window, c.CensorshipBudget, c.AbsenceBudget)
+	for _, seats := range s.StandIns {
+		n.say(0, setting, "%s: %s", phrase.Count(seats.Count, "stand-in seat"), seats.Does)
+	}
 	n.say(0, setting, "a dispute bound of %d blocks; a bond of %s", c.Bounds().DrillBound, phrase.Dollars(c.Bond))
 }
 
@@ -71,7 +75,7 @@ func (n *Narrator) played(b *chain.Block, p *dispute, program trace.Program) {
 	}
 	told := before.proofs
 	for _, e := range b.Entries {
-		if proof, ok := e.Move.(chain.Prove); ok && proof.Node.Epoch == p.Epoch && told < proofsTold {
+		if proof, ok := e.Move.(chain.Prove); ok && p.game != nil && proof.Node.Epoch == p.game.Epoch() && told < proofsTold {
 			told++
 			n.say(b.Height, judging, "%s", p.describe(proof, program))
 		}
@@ -152,6 +156,9 @@ func (n *Narrator) healed(height uint64, action scenario.Action, nodes []string)
 
 // scene says how the oldest unsettled epoch stands.
 func (d *director) scene() string {
+	if d.flow != nil {
+		return d.flowScene()
+	}
 	for _, p := range d.disputes {
 		if t := p.told; p.settled == 0 && p.game != nil {
 			window := d.Chain.Window

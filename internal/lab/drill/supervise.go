@@ -111,16 +111,12 @@ func (s *supervisor) over(survey []*api.ReplicaResponse) (bool, error) {
 	if !s.injector.outage.passing() && min(time.Since(s.now.time), time.Since(s.injector.calm.time)) > wait {
 		return false, fmt.Errorf("the ledger has made no block for %s, though no fault is in progress%s", wait, whyNotServing(survey))
 	}
-	for _, p := range s.disputes {
-		if p.settled == 0 {
-			return false, s.overdue(p)
-		}
-		if p.knowsTruth && p.winner != p.truth && len(s.disputes) < s.Epochs {
-			return false, fmt.Errorf("a false claim won epoch %d, so the later epochs were not run", p.Epoch)
-		}
+	isPaid := s.epochsArePaid
+	if s.flow != nil {
+		isPaid = s.flowIsPaid
 	}
-	if len(s.disputes) < s.Epochs {
-		return false, s.unclosed()
+	if paid, err := isPaid(); !paid {
+		return false, err
 	}
 	s.allPaid.Do(func() {
 		close(s.paid)
@@ -133,10 +129,20 @@ func (s *supervisor) over(survey []*api.ReplicaResponse) (bool, error) {
 		s.stopStuffing() // or a load that it outbids would never end
 	}
 	s.dismiss()
-	if len(s.acting) > 0 {
+	if slices.Contains(s.acting, theTimetable) {
+		return false, nil
+	}
+	// On a continuous chain the attackers' seats stay to the end.
+	if slices.ContainsFunc(s.acting, func(who string) bool { return s.flow == nil || who != theAttackers }) {
 		return false, s.unfinished()
 	}
-	last := s.disputes[len(s.disputes)-1].settled
+
+	var last uint64
+	if s.flow != nil {
+		last = s.flow.paidAt
+	} else {
+		last = s.disputes[len(s.disputes)-1].settled
+	}
 	behind := slices.IndexFunc(s.replicas, func(r *victim) bool {
 		answer := survey[slices.Index(s.replicas, r)]
 		return !s.injector.outage.destroyed(r.Name) && (!answer.GetServing() || answer.Height < last)
@@ -145,6 +151,21 @@ func (s *supervisor) over(survey []*api.ReplicaResponse) (bool, error) {
 		return false, fmt.Errorf("%s has not caught up%s", s.replicas[behind].Name, whyNotServing(survey))
 	}
 	return behind < 0, nil
+}
+
+func (s *supervisor) epochsArePaid() (bool, error) {
+	for _, p := range s.disputes {
+		if p.settled == 0 {
+			return false, s.overdue(p)
+		}
+		if p.knowsTruth && p.winner != p.truth && len(s.disputes) < s.Epochs {
+			return false, fmt.Errorf("a false claim won epoch %d, so the later epochs were not run", p.Epoch)
+		}
+	}
+	if len(s.disputes) < s.Epochs {
+		return false, s.unclosed()
+	}
+	return true, nil
 }
 
 // overdue gives an epoch a window more than it is promised, counted from the

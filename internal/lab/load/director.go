@@ -73,8 +73,8 @@ func (d *director) follow(b *chain.Block) {
 		d.unpaid[p.Epoch]--
 	}
 	d.inbox = uint64(o.FirstMessage) + uint64(len(o.Messages))
-	if o.Confirmed != nil {
-		d.confirmed = o.Confirmed.Epoch
+	for _, won := range o.Confirmations() {
+		d.confirmed = won.Epoch
 	}
 	if o.Closed != nil {
 		d.unpaid[o.Closed.Epoch], d.inbox = int(o.Closed.Withdrawals), 0
@@ -107,7 +107,7 @@ func (d *director) sawPaid(m chain.PayPage) {
 
 // release is what to send during the next block, spread over most of its time.
 func (d *director) release() []dispatch {
-	if d.next == 0 {
+	if d.next == 0 && len(d.author.Phases) == 0 {
 		d.next = d.calendar.epoch
 		d.last = d.next + uint64(len(d.script)) - 1
 		d.awaited = d.last
@@ -172,7 +172,7 @@ func (d *director) retries(most int) (due []*request) {
 }
 
 func (d *director) scripted(most int) []*request {
-	if d.author.PerS > 0 || len(d.script) == 0 || d.next > d.calendar.epoch {
+	if d.author.PerS > 0 || len(d.author.Phases) > 0 || len(d.script) == 0 || d.next > d.calendar.epoch {
 		return nil
 	}
 	s, limits := &d.script[0], d.author.limits

@@ -34,6 +34,7 @@ type capacity struct {
 	requests uint64 // that a block can be relied on to take
 	steps    uint64 // likewise
 	landing  uint64 // blocks
+	phased   bool   // The script's epochs are phases, and need not fit one history.
 }
 
 func (p Plan) capacity(c chain.Constants) capacity {
@@ -50,6 +51,7 @@ func (p Plan) capacity(c chain.Constants) capacity {
 		requests:  max(1, min(slots*9/10, uint64(seconds*requestsPerSecond))),
 		steps:     max(abi.BasicAllowance, min(c.BlockSteps/16*15, uint64(seconds*stepsPerSecond))),
 		landing:   landing,
+		phased:    len(p.Phases) > 0,
 	}
 }
 
@@ -90,6 +92,9 @@ func (c capacity) burstBlocks(p Plan, m mix) uint64 {
 func (c capacity) calls(m mix, reserved uint64) []uint32 {
 	taken := uint64(m.messages())*abi.BasicAllowance + reserved
 	room := c.EpochSteps() - min(taken, c.EpochSteps())
+	if c.phased {
+		room = math.MaxUint64
+	}
 	largest := min(maxAllowance, max(c.steps/8, min(c.steps, 1<<14)), max(c.EpochSteps()/64, 1<<12))
 	var allowances []uint32
 	for missing := m.steps; missing > 0 && room >= abi.BasicAllowance; {

@@ -36,6 +36,7 @@ type Plan struct {
 // traffic. They have no gain to measure. For the pace, the bursts and the overdrafts, see journal/load.md.
 type Config struct {
 	Withdrawals []int   `toml:"withdrawals" placeholder:"N" help:"For each epoch, the requests, the invalid ones included."`
+	Phases      []Phase `toml:"phase" kong:"-"`
 	Zipf        float64 `toml:"zipf" placeholder:"SKEW" help:"The skew over accounts; 0 is uniform."`
 	Amount      Amount  `toml:"amount" default:"lognormal" help:"Or dust, drain, identical or extreme."`
 

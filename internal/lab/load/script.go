@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest"
@@ -47,7 +48,8 @@ type request struct {
 	named        bool     // it has a reference
 	spend        *request // with which a cheat empties its account, once it has its quotes
 
-	expiry uint64 // with which it was last sent
+	due    time.Duration // after the start, if the plan has phases
+	expiry uint64        // with which it was last sent
 }
 
 // epochScript is an epoch's requests, in the order of sending.
@@ -97,7 +99,9 @@ func (a *author) write() []epochScript {
 	script := make([]epochScript, a.Epochs)
 	for epoch := range script {
 		m := a.mix(epoch)
-		m.steps = min(m.steps, a.limits.admits(epoch))
+		if len(a.Phases) == 0 {
+			m.steps = min(m.steps, a.limits.admits(epoch))
+		}
 		script[epoch] = a.cast(m)
 	}
 	for epoch, s := range script {
@@ -109,6 +113,7 @@ func (a *author) write() []epochScript {
 	if a.FastShare > 0 {
 		a.castCheats(script)
 	}
+	a.timePhases(script)
 	return script
 }
 
@@ -139,6 +144,11 @@ func (a *author) cast(m mix) epochScript {
 		calls = append(calls, a.newCall(allowance))
 	}
 	steady := len(withdrawals) - m.burst
+	if a.limits.phased {
+		// A withdrawal leads, so that even the shortest first epoch has a payout to lie about.
+		s.requests = interleave(withdrawals, interleave(others, calls))
+		return s
+	}
 	others = interleave(others, withdrawals[:steady])
 	early := 0
 	if m.smallCalls > 0 {

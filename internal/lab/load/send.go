@@ -46,7 +46,9 @@ type Progress struct {
 	// Halves counts the epochs of which at least half of the requests have been sent.
 	Halves uint64 `json:"-"`
 
-	window float64 // the share that has passed, of the game being played
+	// Answered is the highest block that an answer has named.
+	Answered uint64  `json:"-"`
+	window   float64 // the share that has passed, of the game being played
 }
 
 // New writes the plan's script. The first accounts of g must be those that
@@ -196,6 +198,7 @@ func (r *run) follow(ctx context.Context, blocks chan<- followed) error {
 }
 
 func (r *run) direct(ctx context.Context, blocks <-chan followed) error {
+	began := time.Now()
 	for d, linger := r.director, r.linger; !d.done() || linger != nil || len(r.faults) > 0; {
 		select {
 		case <-linger:
@@ -213,9 +216,10 @@ func (r *run) direct(ctx context.Context, blocks <-chan followed) error {
 			if f.newest {
 				r.launch(ctx, d.release())
 				r.launch(ctx, d.schedule())
+				r.launch(ctx, d.byTheClock(time.Since(began)))
 			}
 			r.counts.Height, r.counts.window = f.block.Height, min(float64(d.calendar.ticks)/float64(d.author.limits.Window), 1)
-			r.counts.Halves = max(r.counts.Halves, d.halves)
+			r.counts.Halves, r.counts.Answered = max(r.counts.Halves, d.halves), d.answered
 			r.progress.Store(new(r.counts))
 		}
 	}

@@ -27,7 +27,7 @@ func (s *Scenario) settleConstants(d *document) error {
 	if !d.has("chain.unbond_blocks") {
 		c.UnbondBlocks = drillUnbondBlocks
 	}
-	validators := uint64(s.Validators.Honest + s.Validators.Dishonest)
+	validators := uint64(s.Validators.Honest + s.Validators.Dishonest + s.standIns())
 	derive("seats", &c.Seats, max(c.Seats, validators), "to seat every validator")
 	if validators > c.Seats {
 		return d.errorf("chain.seats", "is %d, but there are %d validators", c.Seats, validators)
@@ -60,7 +60,8 @@ func (s *Scenario) settleConstants(d *document) error {
 		derive("censorship_budget", &c.CensorshipBudget, censorship, "to fit the window")
 		derive("absence_budget", &c.AbsenceBudget, room(c.CensorshipBudget), "to fit the window")
 	}
-	if err := checkConstants(d, *c); err != nil {
+	fitContinuous(c, derive)
+	if err := checkConstants(d, *c); err != nil || c.Continuous() {
 		return err
 	}
 	derive("epoch_blocks", &c.EpochBlocks, s.LoadPlan().Blocks(*c), "what the load needs")

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math"
 	"reflect"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -105,6 +106,18 @@ func item(path string, i int) string { return fmt.Sprintf("%s[%d]", path, i+1) }
 
 // has reports whether the text states a key.
 func (d *document) has(path string) bool { return d.ownLine(path) > 0 }
+
+var itemNumber = regexp.MustCompile(`\[[0-9]+\]`)
+
+// findInAnyItem finds a key such as fault.epoch, in whichever table of a list states it.
+func (d *document) findInAnyItem(key string) (path string, found bool) {
+	for _, path := range slices.Sorted(maps.Keys(d.lines)) {
+		if itemNumber.ReplaceAllString(path, "") == key {
+			return path, true
+		}
+	}
+	return "", false
+}
 
 // ownLine allows for one table written where a list of them may stand.
 func (d *document) ownLine(path string) int {

@@ -27,6 +27,7 @@ const Replicas = 5
 
 // Scenario is a whole file, with every default filled in.
 type Scenario struct {
+	Preset     Preset   `toml:"preset"`
 	Seed       uint64   `toml:"seed"`
 	Accounts   int      `toml:"accounts"`
 	Epochs     int      `toml:"epochs"`
@@ -39,14 +40,15 @@ type Scenario struct {
 	// These tables describe what a drill meets and demands. Each is empty by default, so that a scenario plays only what it names;
 	// fill one in to test against it. They have no gain to measure, and docs/results.md has the drills' figures. See journal/load.md,
 	// journal/attacker.md, journal/drill.md and journal/floods.md.
-	Providers Providers      `toml:"providers"`
-	Load      load.Config    `toml:"load"`
-	Attacks   []attack.Group `toml:"attack"`
-	Censors   []Censor       `toml:"censor"`
-	Faults    []Fault        `toml:"fault"`
-	Floods    []Flood        `toml:"flood"`
-	Stuffing  Stuffing       `toml:"stuffing"`
-	Expect    Expect         `toml:"expect"`
+	Providers Providers         `toml:"providers"`
+	Load      load.Config       `toml:"load"`
+	StandIns  []attack.StandIns `toml:"seats"`
+	Attacks   []attack.Group    `toml:"attack"`
+	Censors   []Censor          `toml:"censor"`
+	Faults    []Fault           `toml:"fault"`
+	Floods    []Flood           `toml:"flood"`
+	Stuffing  Stuffing          `toml:"stuffing"`
+	Expect    Expect            `toml:"expect"`
 
 	// Derived says which constants are neither stated nor the reference's, and why.
 	Derived []string
@@ -90,16 +92,18 @@ const (
 
 // Censor is one [[censor]] table.
 type Censor struct {
-	Epoch       uint64  `toml:"epoch"`
-	On          Trigger `toml:"on"`
-	BudgetShare float64 `toml:"budget_share"`
-	Pattern     Pattern `toml:"pattern"`
+	Epoch       uint64         `toml:"epoch"`
+	On          Trigger        `toml:"on"`
+	At          chain.Duration `toml:"at_s"`
+	BudgetShare float64        `toml:"budget_share"`
+	Pattern     Pattern        `toml:"pattern"`
 }
 
 // Fault is one [[fault]] table.
 type Fault struct {
 	Epoch     uint64         `toml:"epoch"`
 	On        Trigger        `toml:"on"`
+	At        chain.Duration `toml:"at_s"`
 	After     chain.Duration `toml:"after_s"`
 	Who       []Who          `toml:"who"`
 	Action    Action         `toml:"action"`
@@ -132,9 +136,10 @@ func (f Fault) HitsReplica() bool {
 
 // Flood is one [[flood]] table.
 type Flood struct {
-	Epoch uint64         `toml:"epoch"`
-	On    Trigger        `toml:"on"`
-	For   chain.Duration `toml:"for_s"` // 0 means until the epoch is paid
+	Epoch  uint64         `toml:"epoch"`
+	On     Trigger        `toml:"on"`
+	Begins chain.Duration `toml:"at_s"`
+	For    chain.Duration `toml:"for_s"` // 0 means until the epoch is paid
 	// At is the one replica whose public port is flooded, which must be the leader. By default all are.
 	At *Who `toml:"at"`
 	flood.Plan
@@ -155,12 +160,12 @@ type Stuffing struct {
 
 // LoadPlan is the users' part of the scenario.
 func (s *Scenario) LoadPlan() load.Plan {
-	return load.Plan{Seed: s.Seed, Accounts: s.Accounts, Epochs: s.Epochs, TraceSteps: s.TraceSteps, Sybils: s.Stuffing.Accounts > 0, Config: s.Load}
+	return load.Plan{Seed: s.Seed, Accounts: s.Accounts, Epochs: s.Epochs, TraceSteps: s.TraceSteps, Sybils: s.Stuffing.Accounts > 0, Config: s.Load}.InPhases()
 }
 
 // AttackPlan is the attackers' part of the scenario.
 func (s *Scenario) AttackPlan() attack.Plan {
-	return attack.Plan{Seed: s.Seed, Dishonest: s.Validators.Dishonest, Groups: s.Attacks, Sybils: s.Stuffing.Accounts, Tip: s.Stuffing.Tip}
+	return attack.Plan{Seed: s.Seed, Dishonest: s.Validators.Dishonest, Groups: s.Attacks, StandIns: s.StandIns, Sybils: s.Stuffing.Accounts, Tip: s.Stuffing.Tip}
 }
 
 // ReadFile reads the scenario in a file.
@@ -183,11 +188,16 @@ func Parse(text []byte) (*Scenario, error) {
 		return nil, err
 	}
 	s := &Scenario{Accounts: 1000, Chain: chain.Reference(), Validators: Validators{Honest: 1, HonestCores: 8}}
+	if d.root["preset"] == "continuous" {
+		s.Chain = chain.ReferenceContinuous()
+	}
 	if err := d.decode("", d.root, reflect.ValueOf(s).Elem()); err != nil {
 		return nil, err
 	}
 	s.fillIn(d)
-	for _, step := range []func(*document) error{s.checkMarket, s.checkLoad, s.checkAttacks, s.checkCensors, s.checkFaults, s.checkFloods, s.settleConstants} {
+	for _, step := range []func(*document) error{
+		s.checkPreset, s.setClocks, s.checkMarket, s.checkLoad, s.checkAttacks, s.checkCensors, s.checkFaults, s.checkFloods, s.settleConstants,
+	} {
 		if err := step(d); err != nil {
 			return nil, err
 		}
@@ -226,11 +236,18 @@ func (s *Scenario) fillIn(d *document) {
 		s.Epochs = int(needed)
 	}
 	if v := &s.Validators; !d.has("validators.dishonest") && len(s.Attacks)+len(s.Floods) > 0 {
-		v.Dishonest = max(1, int(min(s.Chain.Seats, chain.Reference().Seats))-v.Honest)
+		v.Dishonest = max(1, int(min(s.Chain.Seats, chain.Reference().Seats))-v.Honest-s.standIns())
 	}
 	s.fillInMarket(d)
 	s.TraceSteps, s.Load.Withdrawals = repeatLast(s.TraceSteps, s.Epochs), repeatLast(s.Load.Withdrawals, s.Epochs)
 	s.Load.SmallCalls = repeatLast(s.Load.SmallCalls, s.Epochs)
+}
+
+func (s *Scenario) standIns() (count int) {
+	for _, table := range s.StandIns {
+		count += table.Count
+	}
+	return count
 }
 
 func (s *Scenario) fillInMarket(d *document) {

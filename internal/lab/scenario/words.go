@@ -24,10 +24,11 @@ const (
 	LateRival  // a rival of the true claim enters in the last block that still stops a lone claim
 	LoadHalf   // half of the epoch's requests have been sent
 	LoadStart  // the epoch has opened, and its load begins
+	Clock      // the time that at_s gives has come
 )
 
 var triggerWords = []string{
-	"close", "claim_sent", "first_rival", "games_500", "step_proof", "restart", "confirm", "payout_half", "late_rival", "load_half", "load_start",
+	"close", "claim_sent", "first_rival", "games_500", "step_proof", "restart", "confirm", "payout_half", "late_rival", "load_half", "load_start", "clock",
 }
 
 func (t Trigger) String() string { return triggerWords[t] }

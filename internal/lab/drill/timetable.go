@@ -1,0 +1,53 @@
+package drill
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+)
+
+// appointment is something that a scenario does at a given time after the users have started.
+type appointment struct {
+	at chain.Duration
+	// start is called with the run's lock held, so it leaves any waiting to a goroutine of run.busy.
+	start func()
+}
+
+// timetable lists all that goes by the clock. A new kind of timed action needs only a loop here.
+func (d *director) timetable() (all []appointment) {
+	for _, c := range d.Censors {
+		if c.On == scenario.Clock {
+			all = append(all, appointment{c.At, func() { d.censorship.start(c) }})
+		}
+	}
+	for i, f := range d.Faults {
+		if f.On == scenario.Clock {
+			all = append(all, appointment{f.At, func() { d.injector.start(i) }})
+		}
+	}
+	for i, f := range d.Floods {
+		if f.On == scenario.Clock {
+			all = append(all, appointment{f.Begins, func() { d.flooder.start(i, f) }})
+		}
+	}
+	slices.SortStableFunc(all, func(a, b appointment) int { return cmp.Compare(a.at, b.at) })
+	return all
+}
+
+// keepTime returns once it has started all that the timetable holds.
+func (d *director) keepTime() error {
+	began := time.Now()
+	for _, a := range d.timetable() {
+		wait.For(d.ctx, time.Duration(a.at)-time.Since(began))
+		d.mu.Lock()
+		if d.ctx.Err() == nil {
+			a.start()
+		}
+		d.mu.Unlock()
+	}
+	return nil
+}

@@ -1,0 +1,66 @@
+package load
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+// Phase is a [[load.phase]] table. Phases follow one another by the clock, whatever the epochs do.
+// Each takes the place of one epoch in the script.
+type Phase struct {
+	For       chain.Duration `toml:"for_s"`
+	PerS      float64        `toml:"per_s"`       // withdrawals, the invalid ones included
+	StepsPerS float64        `toml:"steps_per_s"` // that calls execute
+}
+
+// InPhases gives a plan that has phases the counts that follow from them.
+func (p Plan) InPhases() Plan {
+	if len(p.Phases) == 0 {
+		return p
+	}
+	p.Epochs, p.Withdrawals, p.TraceSteps = len(p.Phases), nil, nil
+	for _, phase := range p.Phases {
+		seconds := time.Duration(phase.For).Seconds()
+		p.Withdrawals = append(p.Withdrawals, int(math.Round(min(phase.PerS*seconds, math.MaxInt32))))
+		p.TraceSteps = append(p.TraceSteps, uint64(phase.StepsPerS*seconds))
+	}
+	return p
+}
+
+// timePhases draws when each request is due. They come independently, and so in clumps and gaps.
+func (a *author) timePhases(script []epochScript) {
+	var start time.Duration
+	for i, phase := range a.Phases {
+		times := make([]time.Duration, len(script[i].requests))
+		for j := range times {
+			times[j] = start + time.Duration(a.random.Int64N(int64(phase.For)))
+		}
+		slices.Sort(times)
+		for j, r := range script[i].requests {
+			r.due = times[j]
+		}
+		start += time.Duration(phase.For)
+	}
+}
+
+// byTheClock releases the phases' requests well before they are due, so that they leave on time even while the ledger stands still.
+func (d *director) byTheClock(elapsed time.Duration) (batch []dispatch) {
+	limits := d.author.limits
+	horizon := elapsed + time.Duration(limits.BlockTime)*time.Duration(limits.MoveLifetime)/4
+	for len(d.author.Phases) > 0 && len(d.script) > 0 {
+		switch s := &d.script[0]; {
+		case len(s.requests) == 0:
+			d.script = d.script[1:]
+		case s.requests[0].due > horizon:
+			return batch
+		default:
+			next := d.dispatch(s.requests[0])
+			next.after = next.due - elapsed
+			batch, s.requests = append(batch, next), s.requests[1:]
+		}
+	}
+	return batch
+}
