@@ -35,19 +35,18 @@ func (e evidence) alarm() error {
 func (e evidence) lie() chain.Hash { return nameLie(e.epoch, e.own, e.confirmed) }
 
 // after returns the evidence in the light of some news, whose newest head serves. It is void if nobody is left in raisedBy.
-func (e evidence) after(news seat.News) evidence {
+func (e evidence) after(news seat.News, a agenda) evidence {
 	unreplaced := func(r place.Roster) place.Roster { return slices.DeleteFunc(slices.Clone(r), news.Roster.Refuses) }
 	e.raisedBy, e.deniedBy = unreplaced(e.raisedBy), unreplaced(e.deniedBy)
 	if len(e.raisedBy) == 0 {
 		return e
 	}
 	// A ledger that has been restored to before the lie denies it.
-	s := news.Newest.Standing
-	root, known := confirmedRoot(s, e.epoch)
+	root, known := a.end(e.epoch)
 	switch {
 	case known && root == e.confirmed:
 		e.raisedBy, e.deniedBy = joined(e.raisedBy, news.Believed), nil
-	case known, e.epoch > s.RecordedEpoch(), len(e.deniedBy) > 0:
+	case known, e.epoch > a.Confirmed, len(e.deniedBy) > 0:
 		e.deniedBy = joined(e.deniedBy, news.Believed)
 	default:
 		e.raisedBy = joined(e.raisedBy, news.Believed)
@@ -102,9 +101,9 @@ func (d dossier) lie() (name chain.Hash, stands bool) {
 }
 
 // after returns the dossier in the light of some news, whose newest head serves.
-func (d dossier) after(news seat.News) (kept dossier) {
+func (d dossier) after(news seat.News, a agenda) (kept dossier) {
 	for _, e := range d {
-		e = e.after(news)
+		e = e.after(news, a)
 		if len(e.raisedBy) > 0 {
 			kept = append(kept, e)
 		}
@@ -148,7 +147,7 @@ func (f *follower) keepEvidence(d dossier) {
 	f.evidence, f.alarm = d, d.alarm()
 }
 
-// recallAlarm reads what an earlier process left. That may take for ever, so it holds nothing up, and takes no place among the mostTasks.
+// recallAlarm reads what an earlier process left. That may take for ever, so it holds nothing up.
 func (f *follower) recallAlarm() {
 	f.tasks.Go(func() {
 		var saved dossier

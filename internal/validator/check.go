@@ -12,7 +12,6 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
-	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/vm/audit"
@@ -44,12 +43,12 @@ type check struct {
 	retractions int
 }
 
-// keepChecking starts or stops the check of the recorded state, which is held. It reports whether that has yet to end.
+// keepChecking starts or stops the check of the states from the base on, which is held. It reports whether that has yet to end.
 func (f *follower) keepChecking() (owed bool) {
 	if lie, stands := f.evidence.lie(); stands {
 		f.rebase(func(b basis) basis { return basis{b.trusted, lie} })
 	}
-	wanted := check{f.states[f.recorded].trusted, f.news.Retractions}
+	wanted := check{f.trusted(f.base.epoch), f.news.Retractions}
 	// An alarm that an old key's retraction has made void was not cleared by an operator.
 	if lie := f.excused; lie != nil && f.uncleared && wanted == f.hopeless {
 		f.excused = nil
@@ -59,16 +58,18 @@ func (f *follower) keepChecking() (owed bool) {
 	if f.stopCheck != nil && (!owed || wanted != f.check) {
 		f.endCheck()
 	}
-	// A check takes no place among the mostTasks, so that a defence never waits for one.
+	// A check does not count as lingering, so that a defence never waits for one.
 	if !owed || f.stopCheck != nil || f.checking.Load() {
 		return owed
 	}
-	head, older, manifest := f.news.Newest, maps.Clone(f.states), f.manifest
+	c := &checker{Validator: f.Validator, manifest: f.manifest, agenda: f.agenda}
+	older, lie := maps.Clone(f.states), f.states[f.base.epoch].lie
 	ctx, stop := context.WithCancel(f.ctx)
 	f.check, f.stopCheck = wanted, stop
 	f.checking.Store(true)
 	f.tasks.Go(func() {
-		found, err := f.checkUpTo(ctx, manifest, head, wanted.trusted, older)
+		found, err := c.checkUpTo(ctx, wanted.trusted, older)
+		found.from.lie = cmp.Or(lie, found.from.lie)
 		f.checking.Store(false)
 		wait.Wake(f.returned)
 		f.deliver(ctx, func() error {
@@ -78,6 +79,16 @@ func (f *follower) keepChecking() (owed bool) {
 		})
 	})
 	return true
+}
+
+// trusted is the newest epoch whose end the states from one epoch on take on the ledger's word.
+func (h holdings) trusted(from uint64) (newest uint64) {
+	for epoch, held := range h.states {
+		if epoch >= from {
+			newest = max(newest, held.trusted)
+		}
+	}
+	return newest
 }
 
 func (f *follower) endCheck() {
@@ -110,13 +121,15 @@ func (f *follower) checked(c check, found finding, err error) {
 	}
 }
 
-// rebase changes the basis of the recorded state and of those after it, in memory and on the disk.
+// rebase changes the basis of the base's state and of those after it, in memory and on the disk.
 func (f *follower) rebase(change func(basis) basis) {
 	for epoch, held := range f.states {
 		next := *held
 		next.basis = change(held.basis)
-		if epoch >= f.recorded && next.basis != held.basis {
-			f.states[epoch] = &next
+		if epoch < f.base.epoch || next.basis == held.basis {
+			continue
+		}
+		if f.states[epoch] = &next; next.saved {
 			f.file(epoch, stateFile).Save(next.records)
 		}
 	}
@@ -133,11 +146,9 @@ var (
 	errNoAnnal      = errors.New("no replica has supplied it, perhaps since a restore has undone its epoch")
 )
 
-// checkUpTo executes the epochs up to one that a head has recorded. It waits for messages for as long as it takes.
-func (v *Validator) checkUpTo(ctx context.Context, manifest *genesis.Genesis, head seatwire.Head, last uint64, held map[uint64]*state) (finding, error) {
-	c := &checker{Validator: v, manifest: manifest, head: head, annals: []parts.Annal{{Start: head.Recorded.Start, Inbox: head.Recorded.Inbox, Before: head.Earlier}}}
-	recorded := head.Standing.RecordedEpoch()
-	if head.Recorded.Inbox.Epoch != recorded || last > recorded {
+// checkUpTo executes the epochs up to a confirmed one. It waits for messages for as long as it takes.
+func (c *checker) checkUpTo(ctx context.Context, last uint64, held map[uint64]*state) (finding, error) {
+	if len(c.annals) == 0 || last > c.Confirmed {
 		return finding{}, errors.New("the head does not name the epochs")
 	}
 	epoch, start, err := c.findStart(ctx, last, held)
@@ -145,7 +156,6 @@ func (v *Validator) checkUpTo(ctx context.Context, manifest *genesis.Genesis, he
 		return finding{}, err
 	}
 	found := finding{from: start.basis}
-	found.from.lie = cmp.Or(held[recorded].lie, start.lie)
 	clear(held) // A long check must not keep states that the loop has let go of.
 	for cursor := (audit.Cursor{Epoch: epoch, End: start.State}); err == nil && cursor.Epoch < last; {
 		err = cursor.Advance(ctx, c.epoch)
@@ -158,13 +168,10 @@ func (v *Validator) checkUpTo(ctx context.Context, manifest *genesis.Genesis, he
 
 // epoch is an audit.Source for the epochs of its annals.
 func (c *checker) epoch(_ context.Context, number uint64) (audit.Epoch, error) {
-	back := c.head.Standing.RecordedEpoch() - number
-	annal, end := c.annals[back], c.head.Standing.State
-	if back > 0 {
-		end = c.annals[back-1].Start
-	}
+	annal, _ := c.annal(number)
+	end, _ := c.end(number)
 	execute := func(ctx context.Context, start *machine.State) (*machine.State, error) {
-		return c.execute(ctx, start, annal.Inbox)
+		return c.execute(ctx, start, annal)
 	}
 	return audit.Epoch{Start: annal.Start, End: end, Execute: execute}, nil
 }
@@ -173,8 +180,7 @@ func (c *checker) epoch(_ context.Context, number uint64) (audit.Epoch, error) {
 type checker struct {
 	*Validator
 	manifest *genesis.Genesis
-	head     seatwire.Head
-	annals   []parts.Annal // They go back from the head's recorded epoch, with no gap.
+	agenda   // It adds older annals to this.
 }
 
 // mostAnnals bounds what a thief's head can have it hold. With epochs of an hour it is over a century.
@@ -182,8 +188,9 @@ const mostAnnals = 1 << 20
 
 // findStart returns the newest state before that of epoch last which it has, and which the ledger agrees with. The replicas have the first.
 func (c *checker) findStart(ctx context.Context, last uint64, held map[uint64]*state) (epoch uint64, _ *state, _ error) {
-	for {
-		annal := c.annals[len(c.annals)-1]
+	c.annals = slices.Clip(c.annals) // The loop has them too.
+	for back := 0; ; back++ {
+		annal := c.annals[back]
 		epoch = annal.Inbox.Epoch - 1
 		if c.pruned(annal.Inbox.Epoch) || len(c.annals) > mostAnnals {
 			return 0, nil, errNoOlderState
@@ -201,6 +208,9 @@ func (c *checker) findStart(ctx context.Context, last uint64, held map[uint64]*s
 			start, err := c.fetchFirstState(ctx, held)
 			return 0, start, err
 		}
+		if back+1 < len(c.annals) {
+			continue
+		}
 		data, err := c.fetch(ctx, annal.Previous())
 		var run []parts.Annal
 		if err == nil {
@@ -209,7 +219,7 @@ func (c *checker) findStart(ctx context.Context, last uint64, held map[uint64]*s
 		if err != nil {
 			return 0, nil, fmt.Errorf("fetching the annal of epoch %d: %w", epoch, err)
 		}
-		c.annals = append(c.annals, run[0])
+		c.annals = append(c.annals, run...)
 	}
 }
 
@@ -222,7 +232,7 @@ func (c *checker) giveWay(ctx context.Context) error {
 	blockTime := time.Duration(c.manifest.Constants.BlockTime)
 	for c.look().owesAHistory() && wait.For(ctx, blockTime/10) {
 	}
-	c.yield(ctx, blockTime)
+	c.yield(ctx, blockTime, func() bool { return false })
 	return ctx.Err()
 }
 
@@ -300,15 +310,19 @@ func (c *checker) readState(ctx context.Context, epoch uint64, root chain.StateR
 }
 
 // execute runs a past epoch on one core. It keeps no history, since nobody will ask about one.
-func (c *checker) execute(ctx context.Context, start *machine.State, inbox chain.Inbox) (*machine.State, error) {
-	live, err := machine.NewLive(start, c.manifest.Program, c.manifest.Constants.TraceBits)
+func (c *checker) execute(ctx context.Context, start *machine.State, annal parts.Annal) (*machine.State, error) {
+	t, err := c.termsOf(ctx, c.manifest, annal.Terms)
 	if err != nil {
 		return nil, err
 	}
-	if inbox.Messages > abi.MaxMessages {
+	live, err := machine.NewLive(start, t.program, t.constants.TraceBits)
+	if err != nil {
+		return nil, err
+	}
+	if annal.Inbox.Messages > abi.MaxMessages {
 		return nil, errors.New("its inbox is too long")
 	}
-	for _, id := range parts.InboxIDs(inbox, 0) {
+	for _, id := range parts.InboxIDs(annal.Inbox, 0) {
 		data, err := c.fetch(ctx, id)
 		if err != nil {
 			return nil, err

@@ -13,7 +13,7 @@ import (
 )
 
 // A lie that wins takes the validator's bond, and with that its seat, so no head tells of it and nothing more can be downloaded.
-// The validator therefore keeps a note of its last claim, and compares that with the rulings of the replicas that turn it away.
+// The validator therefore keeps a note of its last claims, and compares those with the rulings of the replicas that turn it away.
 //
 // The thief of a replaced key can have it execute an epoch that is made up. So a claim is kept beside the
 // later ones until all who named its inputs have named a later one's, or until most of the replicas have.
@@ -33,8 +33,8 @@ type claim struct {
 // claims holds the last claim, and then the earlier ones that may still be the last true one. Nothing in it is changed in place.
 type claims []claim
 
-// mostClaims bounds those. A thief's word takes one place for each key that he holds, however many epochs he makes up.
-const mostClaims = 8
+// mostClaims bounds those. A thief's word takes no more places than a head has pending epochs, however many he makes up.
+const mostClaims = 4 * chain.MaxUnpaid
 
 func (cs claims) index(inputs seatwire.Inputs) int {
 	return slices.IndexFunc(cs, func(c claim) bool { return c.Inputs == inputs })
@@ -52,23 +52,30 @@ func (cs claims) with(o seatwire.Outcome) claims {
 	return slices.Concat(claims{last}, cs[:min(len(cs), mostClaims-1)])
 }
 
-// after returns the claims in the light of some news. Those who name the last claim's inputs no longer stand behind any other.
-func (cs claims) after(news seat.News) claims {
-	s, namers := news.Newest.Standing, news.NamedBy
-	if len(cs) == 0 || len(namers) == 0 || cs[0].Inputs != (seatwire.Inputs{Start: s.State, Inbox: s.Closed}) {
+// after returns the claims in the light of some news. Those who name the last claim's epoch as pending
+// no longer stand behind any claim that they do not name so.
+func (cs claims) after(news seat.News) (kept claims) {
+	a, namers := agendaOf(news.Newest), news.NamedBy
+	named := func(c claim) bool {
+		said, _ := a.inputs(c.Inbox.Epoch)
+		return a.pending(c.Inbox.Epoch) && c.Inbox == said.inbox && c.Start == cmp.Or(said.start, c.Start)
+	}
+	if len(cs) == 0 || len(namers) == 0 || !named(cs[0]) {
 		return cs
 	}
-	kept := claims{cs[0]}
-	kept[0].namedBy = joined(slices.Clone(cs[0].namedBy), namers)
-	if 2*len(namers) > int(namers[0].Replicas) {
-		return kept
-	}
-	for _, c := range cs[1:] {
+	most := 2*len(namers) > int(namers[0].Replicas)
+	for _, c := range cs {
 		unknown := len(c.namedBy) == 0
-		c.namedBy = slices.DeleteFunc(slices.Clone(c.namedBy), func(holder place.Certificate) bool { return slices.Contains(namers, holder) })
-		if unknown || len(c.namedBy) > 0 {
-			kept = append(kept, c)
+		others := slices.DeleteFunc(slices.Clone(c.namedBy), func(holder place.Certificate) bool { return slices.Contains(namers, holder) })
+		switch {
+		case named(c):
+			c.namedBy = joined(slices.Clone(c.namedBy), namers)
+		case !most && (unknown || len(others) > 0):
+			c.namedBy = others
+		default:
+			continue
 		}
+		kept = append(kept, c)
 	}
 	return kept
 }
@@ -202,7 +209,7 @@ func (f *follower) noteReported(rulings []seat.Ruling) {
 // reportedOf returns what a claim's mark should now be.
 func (f *follower) reportedOf(c claim, rulings []seat.Ruling) chain.Hash {
 	// While the epoch is in dispute, no defeat that was reported can be the one that ends it. A thief may have made that one up, era and all.
-	if s := f.news.Newest.Standing; s.Stage == chain.Disputing && s.Closed.Epoch == c.Inbox.Epoch && len(rulings) == 0 {
+	if f.agenda.pending(c.Inbox.Epoch) && len(rulings) == 0 {
 		return chain.Hash{}
 	}
 	if !f.recalled || !f.alarmNote.Saved() {

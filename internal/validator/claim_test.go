@@ -30,7 +30,7 @@ func TestAClaimIsKeptUntilThoseWhoNamedItHaveMovedOn(t *testing.T) {
 		{8, []uint8{2, 4, 5}, []uint64{8}},
 	} {
 		var news seat.News
-		news.Newest.Standing.Closed.Epoch = step.epoch
+		news.Newest = hourlyHead(chain.Standing{Stage: chain.Disputing, Closed: chain.Inbox{Epoch: step.epoch}})
 		for _, at := range step.places {
 			news.NamedBy = append(news.NamedBy, place.Certificate{Replicas: 5, Place: at, Generation: 1})
 		}
@@ -47,7 +47,7 @@ func TestAClaimIsKeptUntilThoseWhoNamedItHaveMovedOn(t *testing.T) {
 	if len(cs) != 1 || cs[0].Outcome != corrected {
 		t.Errorf("after another end of the same inputs it keeps %v", cs)
 	}
-	for epoch := range uint64(100) {
+	for epoch := range uint64(2 * mostClaims) {
 		cs = cs.with(outcome(epoch))
 	}
 	if len(cs) != mostClaims {

@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"strconv"
@@ -10,8 +11,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/cache"
 )
 
-// The data directory has up to three files for an epoch: its messages, the checkpoints of
-// its history, and the parts of the state after it. Any may be missing, old or damaged.
+// The data directory has up to three files for an epoch: its messages until it is recorded, the checkpoints of its history
+// until it is confirmed, and the parts of the state after it if that is to be recorded. Any may be missing, old or damaged.
 const (
 	inboxFile   = "inbox"
 	historyFile = "history"
@@ -33,8 +34,23 @@ func (v *Validator) file(epoch uint64, kind string) *cache.File {
 // prune deletes the validator's own files that are unwanted, and leaves any others.
 func (v *Validator) prune(unwanted func(epoch uint64, kind string) bool) {
 	v.cache.Prune(func(name string) bool {
-		number, kind, _ := strings.Cut(name, ".")
-		epoch, err := strconv.ParseUint(number, 10, 64)
-		return err == nil && (kind == inboxFile || kind == historyFile || kind == stateFile) && unwanted(epoch, kind)
+		epoch, kind, ok := parseName(name)
+		return ok && unwanted(epoch, kind)
 	})
+}
+
+// newestSaved returns the newest epoch before one whose state was on the disk at the start.
+func (v *Validator) newestSaved(ctx context.Context, before uint64) (newest uint64, found bool) {
+	for _, name := range v.cache.Found(ctx) {
+		if epoch, kind, ok := parseName(name); ok && kind == stateFile && epoch < before {
+			newest, found = max(newest, epoch), true
+		}
+	}
+	return newest, found
+}
+
+func parseName(name string) (epoch uint64, kind string, ok bool) {
+	number, kind, _ := strings.Cut(name, ".")
+	epoch, err := strconv.ParseUint(number, 10, 64)
+	return epoch, kind, err == nil && (kind == inboxFile || kind == historyFile || kind == stateFile)
 }

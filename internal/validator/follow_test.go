@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/sys/cache"
 	"github.com/kestrel-bridge/kestrel/internal/validator/strategy"
 )
@@ -15,13 +14,15 @@ import (
 func TestAStateThatIsNotTheConfirmedOneIsNeitherUsedNorKept(t *testing.T) {
 	h, _ := smallHistory(t)
 	own := newState(h.End())
+	own.inbox.Epoch = 1
 	page := chain.NameOf(chain.PayPage{Epoch: 1})
 	for root, sound := range map[chain.StateRoot]bool{own.Root(): true, {1}: false} {
 		paying := chain.Standing{Stage: chain.Paying, Closed: chain.Inbox{Epoch: 1}, Open: chain.Inbox{Epoch: 2}, End: root}
 		resting := chain.Standing{Stage: chain.Resting, Open: chain.Inbox{Epoch: 2}, State: root}
-		holding := func() *follower {
-			f := newFollower(t.Context(), idle(t), &genesis.Genesis{Constants: chain.Reference()}, nil)
-			f.states[1], f.runs[2] = own, &run{epoch: 2, from: own.State, stop: func() {}}
+		holding := func(s chain.Standing) *follower {
+			f := newFollower(t.Context(), idle(t), nil)
+			f.terms, f.agenda = &terms{constants: chain.Reference()}, agendaOf(hourlyHead(s))
+			f.states[1], f.runs[2] = own, &run{epoch: 2, begun: true, proves: true, from: own.Root(), stop: func() {}}
 			return f
 		}
 		expectKept := func(f *follower, after string) {
@@ -30,18 +31,18 @@ func TestAStateThatIsNotTheConfirmedOneIsNeitherUsedNorKept(t *testing.T) {
 			}
 		}
 
-		f := holding()
-		if proved := f.page(paying, page) != nil; proved != sound {
+		f := holding(paying)
+		if proved := f.page(f.agenda, page) != nil; proved != sound {
 			t.Errorf("it is %t that the state is sound, and %t that a page of it is proved", sound, proved)
 		}
-		f.checkStates(paying)
+		f.keepOnlyProved()
 		expectKept(f, "a confirmation")
 		if errors.Is(f.alarm, ErrFalseConfirmed) == sound {
 			t.Errorf("it is %t that the state is sound, and the alarm is %v", sound, f.alarm)
 		}
 
-		f = holding()
-		f.keepOnlyProved(resting)
+		f = holding(resting)
+		f.keepOnlyProved()
 		expectKept(f, "a retraction")
 	}
 }
@@ -59,7 +60,7 @@ func TestAQuestionAboutAnotherHistoryRaisesNoDoubtAndKeepsNoCore(t *testing.T) {
 		"below the leaves": func(n *chain.Node) { n.Height = -1 },
 		"between two":      func(n *chain.Node) { n.Start++ },
 	} {
-		n := strategy.Descend(sound.backing.Nodes[0], h, 0, 8)
+		n := strategy.Descend(sound.root(), h, 0, 8)
 		change(&n)
 		if move := v.play(t.Context(), sound, chain.NameOf(chain.Split{Node: n})); move != nil || len(v.doubts) > 0 || len(v.cores) > 0 {
 			t.Fatalf("%s: it answers %v, has %d doubts, and keeps %d cores", name, move, len(v.doubts), len(v.cores))

@@ -11,8 +11,8 @@ func (v *Validator) scrape(s *scrape.Readings) {
 	o := v.look()
 	status := v.status(o)
 	var window uint64
-	if o.manifest != nil {
-		window = o.manifest.Constants.Window
+	if o.terms != nil {
+		window = o.terms.constants.Window
 	}
 	s.Flag("ready", "1 if it hears the ledger, and would answer whatever is due.", status.Ready)
 	s.Flag("game_open", "1 if the newest head shows an epoch that is closed and not confirmed, and it has not been turned away since.", o.gameOpen())

@@ -13,10 +13,9 @@ import (
 func (v *Validator) answer(ctx context.Context, q seatwire.Question) seatwire.Answer {
 	news, _ := v.seat.News()
 	held, _ := v.held.Get()
-	s := news.Newest.Standing
 	if q.ForPart() {
-		// A part is as large as 24 splits, and the link is the game's while there is one.
-		if s.Stage == chain.Disputing {
+		// A part is as large as 24 splits, and the link is the game's while no record waits for it.
+		if news.Newest.Standing.Stage == chain.Disputing {
 			return nil
 		}
 		part := partOf(held.states, q.Part)
@@ -28,9 +27,9 @@ func (v *Validator) answer(ctx context.Context, q seatwire.Question) seatwire.An
 
 	var move chain.Move
 	if q.Move.Kind == chain.KindPayPage {
-		move = held.page(s, q.Move)
-	} else if held.truth != nil && held.truth.backing.About(s) {
-		move = v.play(ctx, held.truth, q.Move)
+		move = held.page(agendaOf(news.Newest), q.Move)
+	} else if t := held.truths[chain.EpochOf(q.Move.Node.Epoch)]; t != nil {
+		move = v.play(ctx, t, q.Move)
 	}
 	if move == nil {
 		return nil
@@ -40,8 +39,8 @@ func (v *Validator) answer(ctx context.Context, q seatwire.Question) seatwire.An
 }
 
 // page proves a page of a confirmed state, or returns nil.
-func (h holdings) page(s chain.Standing, name chain.Name) chain.Move {
-	end, ok := h.confirmed(s, name.Node.Epoch)
+func (h holdings) page(a agenda, name chain.Name) chain.Move {
+	end, ok := h.confirmed(a, name.Node.Epoch)
 	if !ok || name.Page >= chain.OutboxPages {
 		return nil
 	}
@@ -52,8 +51,9 @@ func (h holdings) page(s chain.Standing, name chain.Name) chain.Move {
 // play works out a move of the game, or returns nil. A question about another history is no
 // fault, since a second validator may share the seat.
 func (v *Validator) play(ctx context.Context, t *truth, name chain.Name) (move chain.Move) {
-	if name == chain.NameOf(t.claim) {
-		return t.claim
+	claim := t.claim
+	if claim.Epoch = name.Node.Epoch; name == chain.NameOf(claim) {
+		return claim
 	}
 	// Each move that is being worked out needs megabytes, and more of them than there are
 	// cores would only delay the first, which earns the credit for the next questions.
@@ -78,9 +78,9 @@ func (v *Validator) play(ctx context.Context, t *truth, name chain.Name) (move c
 
 // yield holds up the execution of an epoch while a turn of questions is being answered.
 // Go's scheduler has no priorities, and a turn's questions come a round trip apart. So it
-// waits until there have been none for twice the longest round trip that a validator may have.
-func (v *Validator) yield(ctx context.Context, blockTime time.Duration) {
-	for ctx.Err() == nil {
+// waits until there have been none for twice the longest round trip that a validator may have, or the work is urgent.
+func (v *Validator) yield(ctx context.Context, blockTime time.Duration, urgent func() bool) {
+	for ctx.Err() == nil && !urgent() {
 		last := time.Duration(v.answered.Load())
 		left := last + blockTime/10 - time.Since(v.started)
 		if last == 0 || left <= 0 {

@@ -17,9 +17,8 @@ type state struct {
 	index  *parts.Index
 	places map[parts.ID]uint32
 
-	// The validator computed it from the state and the inbox with these roots. They are zero if it was only fetched.
-	start chain.StateRoot
-	inbox chain.Hash
+	inputs      // The validator computed it from these. They are zero if it was only fetched.
+	saved  bool // It has been given to the disk.
 	basis
 }
 
@@ -66,8 +65,10 @@ func (v *Validator) findState(ctx context.Context, epoch uint64, root chain.Stat
 	if saved[parts.IndexOf(root)] == nil {
 		known = basis{trusted: epoch}
 	}
-	if len(saved) == 0 && len(older) == 0 && epoch > 0 {
-		saved, _ = v.readParts(ctx, epoch-1)
+	if len(saved) == 0 && len(older) == 0 {
+		if other, ok := v.newestSaved(ctx, epoch); ok {
+			saved, _ = v.readParts(ctx, other)
+		}
 	}
 	downloaded, got := false, map[parts.ID][]byte{}
 	index, err := v.downloads.State(ctx, root, func(id parts.ID) []byte {
@@ -85,7 +86,7 @@ func (v *Validator) findState(ctx context.Context, epoch uint64, root chain.Stat
 		return nil, err
 	}
 	found := newState(assembled)
-	found.basis = known
+	found.basis, found.saved = known, true
 	if downloaded {
 		v.file(epoch, stateFile).Save(found.records)
 	}

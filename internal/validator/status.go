@@ -34,7 +34,17 @@ func (o outlook) fresh(heard time.Time) bool {
 	return !heard.IsZero() && o.now.Sub(heard) <= max(4*seatwire.TimingOf(o.Newest.BlockTime).Head, time.Second)
 }
 
-func (o outlook) gameOpen() bool { return o.Newest.Standing.Stage == chain.Disputing && !o.seatless() }
+func (o outlook) agenda() agenda { return agendaOf(o.Newest) }
+
+// truth returns the history of the oldest pending epoch, or nil.
+func (o outlook) truth() *truth { return o.truths[o.Newest.Settlement.Confirmed+1] }
+
+// gameOpen leaves out a continuous chain's game for as long as an agreement takes. Readiness would otherwise come and go with every epoch.
+func (o outlook) gameOpen() bool {
+	const agreementBlocks = 3
+	young := o.terms != nil && o.terms.constants.Continuous() && o.now.Sub(o.contestedAt) < agreementBlocks*o.Newest.BlockTime
+	return len(o.Newest.Settlement.Pending) > 0 && !o.seatless() && (!young || len(o.Newest.Settlement.Pending) > 1)
+}
 
 // seatless reports whether the replicas turn its key away. No newer head will then come, so it says nothing of any game.
 func (o outlook) seatless() bool { return !o.fresh(o.NewestAt) && o.Refusal != nil }
@@ -52,7 +62,7 @@ func (o outlook) whySeatless() error {
 
 // readiness returns nil if the validator would answer whatever is due.
 func (o outlook) readiness() error {
-	s := o.Newest.Standing
+	a := o.agenda()
 	switch {
 	case o.alarm != nil:
 		return ErrFalseConfirmed
@@ -62,25 +72,29 @@ func (o outlook) readiness() error {
 		return fmt.Errorf("waiting for the ledger: %w", o.Trouble)
 	case !o.fresh(o.NewestAt):
 		return errors.New("waiting for the ledger")
-	case o.states[s.RecordedEpoch()] == nil:
-		return fmt.Errorf("fetching the state after epoch %d", s.RecordedEpoch())
-	case s.Stage != chain.Resting && o.states[s.Closed.Epoch] == nil:
-		return fmt.Errorf("executing epoch %d", s.Closed.Epoch)
+	case o.states[a.recorded] == nil:
+		return fmt.Errorf("fetching the state after epoch %d", a.recorded)
+	case o.states[a.Confirmed] == nil:
+		return fmt.Errorf("executing epoch %d", a.Confirmed)
+	case o.gameOpen() && len(o.lineage(a)) < max(len(a.Pending)-1, 1): // The newest of several has only just closed.
+		return fmt.Errorf("executing epoch %d", a.Confirmed+1+uint64(len(o.lineage(a))))
 	case o.gameOpen():
 		return cmp.Or(o.defence(), o.keptOut())
 	}
 	return nil
 }
 
-// owesAHistory reports whether a game is open, and the validator has yet to execute its epoch.
-func (o outlook) owesAHistory() bool { return o.gameOpen() && o.truth == nil }
+// owesAHistory reports whether the validator has yet to execute a pending epoch.
+func (o outlook) owesAHistory() bool {
+	return !o.seatless() && len(o.lineage(o.agenda())) < len(o.Newest.Settlement.Pending)
+}
 
 // keptOut returns an error while the true claim has lost more ticks in a row than all the moves of a path should cost it.
 func (o outlook) keptOut() error {
-	if o.manifest == nil || !o.showsBacking() {
+	if o.terms == nil || !o.showsBacking() {
 		return nil
 	}
-	if c := o.manifest.Constants; uint64(o.Losing) > c.PathMoves()*c.TicksPerMove {
+	if c := o.terms.constants; uint64(o.Losing) > c.PathMoves()*c.TicksPerMove {
 		return fmt.Errorf("its moves are not reaching the ledger: the true claim has lost the last %d ticks", o.Losing)
 	}
 	return nil
@@ -90,7 +104,7 @@ func (o outlook) keptOut() error {
 func (o outlook) showsBacking() bool {
 	const lag = 2 // Someone on its path could otherwise hold its heads back, to hide how the game goes.
 	current := o.fresh(o.BackedAt) && o.Backed.Height+lag >= o.Newest.Height
-	return o.gameOpen() && current && o.Backed.Standing.Closed == o.Newest.Standing.Closed
+	return o.gameOpen() && current && o.Backed.Settlement.Oldest() == o.Newest.Settlement.Oldest()
 }
 
 // game is the head that best tells how the game stands. One from a replica that lacks the backing takes the true claim for a rival.
@@ -106,13 +120,17 @@ func (o outlook) game() seatwire.Head {
 
 // defence returns nil if the leader says that it is asking this seat for the moves of the open game.
 func (o outlook) defence() error {
-	s := o.Newest.Standing
+	t := o.truth()
+	about := func(h seatwire.Head) bool {
+		e := h.Settlement.Oldest()
+		return t != nil && t.inputs == inputs{e.Start, e.Inbox, e.Terms}
+	}
 	switch {
-	case o.truth == nil || !o.truth.backing.About(s):
-		return fmt.Errorf("it has no history of epoch %d to back", s.Closed.Epoch)
+	case !about(o.Newest):
+		return fmt.Errorf("it has no history of epoch %d to back", o.Newest.Settlement.Confirmed+1)
 	case !o.fresh(o.LeaderAt):
 		return errors.New("a game is open, and it does not hear the leader")
-	case !o.Leader.Backed || !o.truth.backing.About(o.Leader.Standing):
+	case !o.Leader.Backed || !about(o.Leader):
 		return errors.New("a game is open, and the leader does not show its backing")
 	case o.Leader.Refusal != 0:
 		return fmt.Errorf("the leader will not take its claim: %w", o.Leader.Refusal)
@@ -128,10 +146,10 @@ func (o outlook) lieAhead() bool {
 
 // ticksLeft is the fewest ticks after which another claim could be confirmed.
 func (o outlook) ticksLeft() uint64 {
-	if o.manifest == nil {
+	if o.terms == nil {
 		return 0
 	}
-	window := o.manifest.Constants.Window
+	window := o.terms.constants.Window
 	return window - min(uint64(o.game().Rival), window)
 }
 
@@ -149,22 +167,17 @@ func (v *Validator) status(o outlook) *api.WatcherStatus {
 		MovesSent: v.movesSent.Load(), Rebuild: 1, RecoveredHeight: v.recoveredAt.Load(), ReplayedEpochs: o.mostReplayed,
 	}
 	status.Trial = o.manifest != nil && o.manifest.Trial
-	if s := o.Newest.Standing; o.Newest.Serving {
-		status.ConfirmedEpoch = s.Open.Epoch - 1
-		if s.Stage == chain.Disputing {
-			status.ConfirmedEpoch--
-		}
-		status.Epoch, status.TrustedEpoch = status.ConfirmedEpoch+1, s.RecordedEpoch()
-		if held, ok := o.confirmed(s, s.RecordedEpoch()); ok {
-			status.TrustedEpoch = held.trusted
+	if a := o.agenda(); o.Newest.Serving {
+		status.ConfirmedEpoch, status.Epoch, status.TrustedEpoch = a.Confirmed, a.Confirmed+1, a.recorded
+		if _, ok := o.confirmed(a, a.recorded); ok {
+			status.TrustedEpoch = o.trusted(a.recorded)
 		}
 	}
 	if o.fresh(o.LeaderAt) {
 		status.MovesDue = o.Leader.Due
 	}
-	// The heads name the next epoch a moment before the last one's history is dropped.
-	if o.truth != nil && (status.Epoch == 0 || o.truth.claim.Epoch == status.Epoch) {
-		status.Span = o.truth.claim.Span.String()
+	if t := o.truth(); t != nil {
+		status.Span = t.claim.Span.String()
 	}
 	for _, r := range o.Rulings {
 		status.ConfirmedEpoch = max(status.ConfirmedEpoch, r.Outcome.Inbox.Epoch)
@@ -209,7 +222,7 @@ func (v *Validator) narrate(ctx context.Context) {
 			v.log.Error(o.whySeatless().Error())
 		}
 		seatless = o.seatless()
-		if epoch := o.Newest.Standing.Closed.Epoch; o.game().Backed && o.game().Rival > 0 && epoch > disputed {
+		if epoch := o.Newest.Settlement.Oldest().Inbox.Epoch; o.game().Backed && o.game().Rival > 0 && epoch > disputed {
 			disputed = epoch
 			v.log.Warn("ALARM: a false claim has been made", "epoch", epoch, "ticks_left", o.ticksLeft())
 		}

@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/rules/judge"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 	"github.com/kestrel-bridge/kestrel/internal/validator/strategy"
@@ -42,21 +41,24 @@ type finished interface {
 	HaltLeaf() uint64
 }
 
-// truth is a closed epoch, executed, with every move for it ready to be made.
+// truth is a closed epoch, executed, with every move for it ready to be made. It knows no game's id, and takes that from each question.
 type truth struct {
+	inputs    // These are the history's own, whatever any head says.
 	constants chain.Constants
 	history   finished
-	inputs    trace.EpochInputs
-	inbox     chain.Inbox
+	judged    trace.EpochInputs
 	end       *machine.State
 	claim     chain.Claim
-	backing   seatwire.Backing // It names the history's own inputs, whatever any head says.
+
+	balances, due uint64 // These are the sums in its end, and of what its pages pay.
 }
 
-func newTruth(c chain.Constants, closed chain.Inbox, h finished) *truth {
-	t := &truth{constants: c, history: h, inputs: h.Inputs(), inbox: closed, end: h.End(), claim: strategy.Claim(c, closed.Epoch, h)}
-	t.backing = seatwire.BackClaim(chain.Standing{State: t.inputs.Start, Closed: closed}, c.TraceBits, t.claim.Span)
-	return t
+func newTruth(c chain.Constants, from inputs, h finished) *truth {
+	return &truth{inputs: from, constants: c, history: h, judged: h.Inputs(), end: h.End(), claim: strategy.Claim(c, from.inbox.Epoch, h)}
+}
+
+func (t *truth) root() chain.Node {
+	return chain.Node{Epoch: t.claim.Epoch, Height: t.judged.Bits, Base: t.judged.Start.Base(), Span: t.claim.Span}
 }
 
 func (t *truth) unprovable(err error) *UnprovableError {
@@ -65,8 +67,8 @@ func (t *truth) unprovable(err error) *UnprovableError {
 
 // holds reports whether n is a node of this history.
 func (t *truth) holds(n chain.Node) bool {
-	bits := t.inputs.Bits
-	return n.Epoch == t.claim.Epoch && 0 <= n.Height && n.Height <= bits && n.Start>>bits == 0 && n.Start%(1<<n.Height) == 0 &&
+	bits := t.judged.Bits
+	return chain.EpochOf(n.Epoch) == t.claim.Epoch && 0 <= n.Height && n.Height <= bits && n.Start>>bits == 0 && n.Start%(1<<n.Height) == 0 &&
 		n.Span == t.history.Span(n.Start, n.Height) && n.Base == t.history.Base(n.Start)
 }
 
@@ -76,7 +78,7 @@ func (t *truth) answer(n chain.Node) (chain.Move, *UnprovableError) {
 	var err error
 	switch m := move.(type) {
 	case chain.Prove:
-		err = judge.Check(t.inputs, n.Start, n.Base, n.Span, m.Witness)
+		err = judge.Check(t.judged, n.Start, n.Base, n.Span, m.Witness)
 	case chain.Split:
 		if span, ok := trace.Fold(n.Start, n.Height, m.Spans); !ok || span != n.Span {
 			err = errors.New("the published spans do not make the span")
@@ -95,7 +97,7 @@ func (t *truth) rehearse(cores int) error {
 	if err := t.checkClaim(); err != nil {
 		return t.unprovable(err)
 	}
-	last := uint64(1)<<t.inputs.Bits - 1
+	last := uint64(1)<<t.judged.Bits - 1
 	halt := min(t.history.HaltLeaf(), last)
 	sample := []uint64{0, trace.FrameSteps, halt, halt | trace.FrameSteps, last}
 	for len(sample) < sampleSize {
@@ -110,7 +112,7 @@ func (t *truth) rehearse(cores int) error {
 }
 
 func (t *truth) checkClaim() error {
-	c, bits := t.claim, t.inputs.Bits
+	c, bits := t.claim, t.judged.Bits
 	if span, ok := trace.Fold(0, bits, c.Spans); !ok || span != c.Span {
 		return errors.New("the spans that its claim publishes do not make the claim")
 	}
@@ -121,7 +123,7 @@ func (t *truth) checkClaim() error {
 }
 
 func (t *truth) descend(at uint64) error {
-	for _, n := range strategy.Path(t.constants, t.backing.Nodes[0], t.history, at) {
+	for _, n := range strategy.Path(t.constants, t.root(), t.history, at) {
 		if _, doubt := t.answer(n); doubt != nil {
 			return doubt
 		}

@@ -12,7 +12,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/internal/access/seat"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
-	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/sys/cache"
 	"github.com/kestrel-bridge/kestrel/internal/validator/strategy"
 	"github.com/kestrel-bridge/kestrel/internal/vm/history"
@@ -45,7 +44,11 @@ func (f faulty) Span(start uint64, height int) chain.Span {
 func (f faulty) End() *machine.State { return f.end }
 
 func (f faulty) truth() *truth {
-	return newTruth(chain.Constants{TraceBits: smallBits, SplitLevels: 2}, chain.Inbox{Epoch: 1}, f)
+	return newTruth(chain.Constants{TraceBits: smallBits, SplitLevels: 2}, inputs{start: f.Inputs().Start, inbox: chain.Inbox{Epoch: 1}}, f)
+}
+
+func hourlyHead(s chain.Standing) seatwire.Head {
+	return seatwire.Head{Serving: true, Standing: s, Settlement: seatwire.SettlementOf(s)}
 }
 
 func smallHistory(t *testing.T) (*history.History, *machine.State) {
@@ -90,13 +93,14 @@ func TestRehearsalFindsAHistoryThatCannotBeProved(t *testing.T) {
 func TestAWrongAnswerIsNotSentAndItsHistoryIsComputedAfreshOnce(t *testing.T) {
 	h, _ := smallHistory(t)
 	v, wrong := idle(t), faulty{h, 3000, nowhere, h.End()}.truth()
-	leaf := strategy.Descend(wrong.backing.Nodes[0], h, 3000, 0)
+	leaf := strategy.Descend(wrong.root(), h, 3000, 0)
 	if move := v.play(t.Context(), wrong, chain.NameOf(chain.Prove{Node: leaf})); move != nil || len(v.doubts) != 1 {
 		t.Fatalf("it answered %v, with %d doubts", move, len(v.doubts))
 	}
-	doubt, f := <-v.doubts, newFollower(t.Context(), v, nil, nil)
-	f.executed(wrong, false)
-	if err := f.distrust(doubt); err != nil || f.truth != nil || len(f.states) > 0 {
+	doubt, f := <-v.doubts, newFollower(t.Context(), v, nil)
+	defer f.claimNote.Flush()
+	f.executed(result{inputs: wrong.inputs, end: wrong.end, truth: wrong}, basis{})
+	if err := f.distrust(doubt); err != nil || len(f.truths) > 0 || len(f.states) > 0 {
 		t.Errorf("at the first doubt it kept the history, or gave up: %v", err)
 	}
 	if err := f.distrust(doubt); !errors.Is(err, doubt) {
@@ -108,29 +112,33 @@ func TestExecutionWaitsUntilATurnOfQuestionsIsOver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const blockTime, roundTrip, roundTrips = 2 * time.Second, 100 * time.Millisecond, 7
 		h, start := smallHistory(t)
-		manifest := &genesis.Genesis{Program: h.Inputs().Program, Constants: chain.Constants{TraceBits: smallBits, BlockTime: chain.Duration(blockTime)}}
+		small := &terms{program: h.Inputs().Program, constants: chain.Constants{TraceBits: smallBits, BlockTime: chain.Duration(blockTime)}}
 		v, sound := idle(t), faulty{h, nowhere, nowhere, h.End()}.truth()
-		yielded := func() time.Duration {
+		yielded := func(closed bool) time.Duration {
 			began := time.Now()
-			r, messages := newRun(2), make(chan []chain.Hash)
-			r.begin(start)
+			r, messages := newRun(2, chain.Hash{}), make(chan []chain.Hash)
+			r.tell(tidings{closed: closed})
+			r.begin(origin{state: start, proves: true})
 			close(messages)
-			if _, err := v.compute(t.Context(), manifest, r, messages); err != nil {
+			if _, err := v.compute(t.Context(), small, r, messages); err != nil {
 				t.Fatal(err)
 			}
 			return time.Since(began)
 		}
-		if took := yielded(); took > 0 {
+		if took := yielded(false); took > 0 {
 			t.Errorf("with no questions it waited %s", took)
 		}
 		go func() {
 			for range roundTrips {
 				time.Sleep(roundTrip)
-				v.play(t.Context(), sound, chain.NameOf(chain.Split{Node: sound.backing.Nodes[0]}))
+				v.play(t.Context(), sound, chain.NameOf(chain.Split{Node: sound.root()}))
 			}
 		}()
 		time.Sleep(roundTrip + 1)
-		if took := yielded(); took < (roundTrips-1)*roundTrip || took > (roundTrips+1)*roundTrip {
+		if took := yielded(true); took > 0 {
+			t.Errorf("a closed epoch waited %s", took)
+		}
+		if took := yielded(false); took < (roundTrips-1)*roundTrip || took > (roundTrips+1)*roundTrip {
 			t.Errorf("through a turn it waited %s", took)
 		}
 	})
@@ -139,14 +147,18 @@ func TestExecutionWaitsUntilATurnOfQuestionsIsOver(t *testing.T) {
 func TestItIsNotDefendingUntilTheLeaderShowsItsBackingOfThisGame(t *testing.T) {
 	h, start := smallHistory(t)
 	now, sound := time.Now(), faulty{h, nowhere, nowhere, h.End()}.truth()
-	head := seatwire.Head{Backed: true, Standing: chain.Standing{Stage: chain.Disputing, State: start.Root(), Closed: chain.Inbox{Epoch: 1}}}
+	head := func() seatwire.Head {
+		h := hourlyHead(chain.Standing{Stage: chain.Disputing, State: start.Root(), Closed: chain.Inbox{Epoch: 1}})
+		h.Backed = true
+		return h
+	}
 	for name, change := range map[string]func(*outlook){
 		"sound":                      func(*outlook) {},
 		"only a follower shows it":   func(o *outlook) { o.Leader.Backed = false },
-		"the leader's game is older": func(o *outlook) { o.Leader.Standing.Closed.Epoch-- },
-		"the game has other inputs":  func(o *outlook) { o.Newest.Standing.Closed.Root[0]++ },
+		"the leader's game is older": func(o *outlook) { o.Leader.Settlement.Pending[0].Inbox.Epoch-- },
+		"the game has other inputs":  func(o *outlook) { o.Newest.Settlement.Pending[0].Inbox.Root[0]++ },
 	} {
-		o := outlook{News: seat.News{Newest: head, NewestAt: now, Leader: head, LeaderAt: now}, holdings: holdings{truth: sound}, now: now}
+		o := outlook{News: seat.News{Newest: head(), NewestAt: now, Leader: head(), LeaderAt: now}, holdings: holdings{truths: map[uint64]*truth{1: sound}}, now: now}
 		change(&o)
 		if err := o.defence(); (err == nil) != (name == "sound") {
 			t.Errorf("%s: %v", name, err)
@@ -168,8 +180,8 @@ func TestTheStatusNeverGivesOneEpochsSpanForTheNext(t *testing.T) {
 	v := &Validator{}
 	v.options.Seat.Secret = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	for open, want := range map[uint64]string{1: sound.claim.Span.String(), 2: ""} {
-		head := seatwire.Head{Serving: true, Standing: chain.Standing{Open: chain.Inbox{Epoch: open}}}
-		status := v.status(outlook{News: seat.News{Newest: head}, holdings: holdings{truth: sound}})
+		head := hourlyHead(chain.Standing{Open: chain.Inbox{Epoch: open}})
+		status := v.status(outlook{News: seat.News{Newest: head}, holdings: holdings{truths: map[uint64]*truth{1: sound}}})
 		if status.Epoch != open || status.Span != want {
 			t.Errorf("in epoch %d it gives epoch %d, and the span %q", open, status.Epoch, status.Span)
 		}

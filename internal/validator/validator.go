@@ -1,5 +1,5 @@
 // Package validator is the honest player. It executes each epoch while its messages
-// arrive, backs the result, and answers whatever the ledger asks about it.
+// arrive, backs and endorses the result, and answers whatever the ledger asks about it.
 //
 // It is an oracle of its own history. It has no copy of the game, gets no blocks, and
 // does not know what it has sent. All that it is told is a head, which names the newest
@@ -10,9 +10,9 @@
 // which it asks of every replica at once and checks against a root. Its disk only saves
 // time (package cache), and it checks each answer as the ledger will.
 //
-// One loop decides which state and which epochs to work on (follow.go). Beside it run the
-// search for that state (state.go), the epochs' execution (execute.go), and the answers
-// (oracle.go). The status is worked out from the newest head whenever it is asked for (status.go).
+// One loop (follow.go) reads each head (agenda.go), and decides which recorded state to work from (base.go), which epochs to
+// execute (runs.go), and what to back (back.go). Beside it run the search for that state (state.go), the epochs' execution
+// (execute.go), and the answers (oracle.go). The status is worked out from the newest head whenever it is asked for (status.go).
 package validator
 
 import (
@@ -30,6 +30,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/cache"
 	"github.com/kestrel-bridge/kestrel/internal/sys/defence"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+	"github.com/kestrel-bridge/kestrel/internal/vm/audit"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
@@ -51,6 +52,7 @@ type Validator struct {
 	seat      *seat.Client
 	downloads *partclient.Downloader
 	cache     *cache.Cache
+	supply    audit.Supply
 
 	held     wait.Latest[holdings] // Only the loop replaces it.
 	doubts   chan *UnprovableError // It takes a failed answer to the loop, and has room for one.
@@ -89,7 +91,7 @@ func (v *Validator) Run(ctx context.Context) error {
 
 	tasks.Go(func() { v.seat.Run(running) })
 	tasks.Go(func() { v.narrate(running) })
-	err := newFollower(running, v, nil, &tasks).run()
+	err := newFollower(running, v, &tasks).run()
 	if ctx.Err() != nil {
 		return nil
 	}

@@ -84,6 +84,11 @@ func (l *Ledger) put(ctx context.Context, n *line, questions []seatwire.Question
 	return answers
 }
 
+// backedSpan is what a connection backs in the oldest game, which it does back.
+func (l *Ledger) backedSpan(n *line) chain.Span {
+	return n.backing.Epochs[l.rules.ConfirmedEpoch()+1-n.backing.Epochs[0].Epoch].Span
+}
+
 // due lists the game's moves, or else the pages, or else the parts.
 func (l *Ledger) due(n *line) (questions []seatwire.Question) {
 	ask := func(name chain.Name) {
@@ -93,7 +98,7 @@ func (l *Ledger) due(n *line) (questions []seatwire.Question) {
 	}
 	switch s := l.rules.Standing(); {
 	case n.backing.About(s):
-		g, span := l.rules.Game(), n.backing.Nodes[0].Span
+		g, span := l.rules.Game(), l.backedSpan(n)
 		if strategy.Unclaimed(g, span) && l.rules.CanClaim(n.seat, span) == chain.OK {
 			ask(chain.NameOf(chain.Claim{Epoch: g.Epoch(), Span: span}))
 		}

@@ -72,14 +72,15 @@ func Open(disk Disk, owner string, log *slog.Logger) *Cache {
 	return c
 }
 
-func (c *Cache) wasFound(ctx context.Context, name string) bool {
+// Found names the files that were there at the start, and have not been pruned. The caller must not change the list.
+func (c *Cache) Found(ctx context.Context) []string {
 	select {
 	case <-c.listed:
 	case <-ctx.Done():
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return slices.Contains(c.found, name)
+	return c.found
 }
 
 // Prune deletes the files that are obsolete, unless the queue is full.

@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io"
 	"iter"
+	"slices"
 	"time"
 )
 
@@ -53,7 +54,7 @@ func (f *File) Rewind() {
 // good only until the next. If the caller stops at one, Append will replace that one.
 func (f *File) Records(ctx context.Context) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		if f == nil || !f.cache.wasFound(ctx, f.name) {
+		if f == nil || !slices.Contains(f.cache.Found(ctx), f.name) {
 			return
 		}
 		from := &reader{ctx: ctx, disk: f.cache.disk, name: f.name, offset: f.offset, credit: patience}
