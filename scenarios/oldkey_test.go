@@ -25,6 +25,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/lab/process"
+	"github.com/kestrel-bridge/kestrel/internal/lab/sparring"
 	"github.com/kestrel-bridge/kestrel/internal/replica"
 	"github.com/kestrel-bridge/kestrel/internal/setup"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
@@ -142,7 +143,7 @@ func (x *target) oldKey(stolen place.Credentials, seat ed25519.PrivateKey, step 
 				Closed: chain.Inbox{Epoch: epoch, Messages: abi.MaxMessages, Root: chain.Hash{1}},
 				Open:   chain.Inbox{Epoch: epoch + 1, Messages: abi.MaxMessages, Root: chain.Hash{1}},
 			}
-			if conn.Send(head) != nil {
+			if conn.Send(sparring.Signed(head, x.genesis.ID(), stolen)) != nil {
 				return
 			}
 			heads.Add(1)

@@ -43,11 +43,7 @@ func TestTheMetricsSayWhetherItIsDefending(t *testing.T) {
 		expect(http.StatusOK, "ready 1", "game_open 0", "defending 0")
 		w.closeEpoch()
 		expect(http.StatusOK, "ready 1", "game_open 1", "defending 1")
-		w.intercept(func(s sparring.Step) {
-			if s.Replica == sparring.Leader {
-				<-w.over
-			}
-		})
+		w.intercept(func(sparring.Step) { <-w.over })
 		expect(http.StatusServiceUnavailable, "ready 0", "game_open 1", "defending 0")
 	})
 }

@@ -150,13 +150,14 @@ func TestPassesWhatItCannotAnswerTruly(t *testing.T) {
 }
 
 func TestSaysSoWhenAFalseStateIsConfirmed(t *testing.T) {
-	for name, early := range map[string]bool{"while it is censored": true, "before it starts": false} {
+	for name, held := range map[string]string{"while its questions are held": "replica Ask", "while its backings are held": "replica Backing", "before it starts": ""} {
+		early := held != ""
 		t.Run(name, func(t *testing.T) {
 			play(t, func(w *world) {
 				var p *sparring.Player
 				if early {
 					w.intercept(func(s sparring.Step) {
-						if s.Replica == sparring.Leader {
+						if strings.HasPrefix(kindOf(s), held) {
 							<-w.over
 						}
 					})
@@ -167,7 +168,10 @@ func TestSaysSoWhenAFalseStateIsConfirmed(t *testing.T) {
 				w.block()
 				w.block()
 				if early {
-					if s := p.Status(); s.Ready || s.Agrees || s.TicksLeft != w.genesis.Constants.Window-1 {
+					time.Sleep(2 * w.timing.Redial) // Only a new call brings a head.
+					// Only a head that shows its backing can tell the lie from its own claim.
+					shown := held == "replica Ask"
+					if s := p.Status(); !shown && s.Ready || shown && s.Agrees || s.TicksLeft != w.genesis.Constants.Window-1 {
 						w.Fatalf("with a lie one tick ahead: %v", s)
 					}
 				}
@@ -185,7 +189,7 @@ func TestSaysSoWhenAFalseStateIsConfirmed(t *testing.T) {
 	}
 }
 
-func TestIsReadyInAGameOnlyOnTheLeadersFreshWord(t *testing.T) {
+func TestIsReadyInAGameOnlyOnAReplicasFreshWord(t *testing.T) {
 	play(t, func(w *world) {
 		o, _ := w.options()
 		if validator.New(o).Ready() == nil {
@@ -217,7 +221,7 @@ func TestIsReadyInAGameOnlyOnTheLeadersFreshWord(t *testing.T) {
 		expect("")
 
 		release = hang(func(s sparring.Step) bool { return s.Replica == sparring.Leader })
-		expect("does not hear the leader")
+		expect("")
 		release()
 		expect("")
 

@@ -42,7 +42,7 @@ func (w *world) oldHolder(o *validator.Options, stolen place.Credentials, gone *
 			return
 		}
 		conn := seatwire.NewConn(raw, guest.Cipher)
-		for i := 0; guest.Purpose == seatwire.Play && conn.Send(heads[min(i, len(heads)-1)]) == nil; i++ {
+		for i := 0; guest.Purpose == seatwire.Play && conn.Send(sparring.Signed(heads[min(i, len(heads)-1)], w.genesis.ID(), stolen)) == nil; i++ {
 			time.Sleep(w.timing.Head)
 		}
 		for m, err := conn.Receive(0); err == nil; m, err = conn.Receive(0) {

@@ -24,6 +24,7 @@ import (
 func (w *world) thief(stolen place.Credentials, head seatwire.Head, open *atomic.Int32) func() net.Conn {
 	host := seatwire.NewHost(w.genesis.ID(), stolen, seatwire.Timing{})
 	host.Seat([]seatwire.Seat{{Owner: w.key(0), Playing: w.key(0)}})
+	head = sparring.Signed(head, w.genesis.ID(), stolen)
 	serve := func(raw net.Conn) {
 		defer raw.Close()
 		packet := make([]byte, 2*seatwire.KnockSize)

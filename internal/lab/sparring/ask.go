@@ -15,15 +15,15 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/vm/batchhash"
 )
 
-// Ask has the leader ask each of its connections for all that is due, and puts the
+// Ask has every replica ask each of its connections for all that is due, and puts the
 // answers in the pool. It waits for them until ctx ends, and then resets the
 // connections that still owe any. It fails if an answer is wrong. It counts the questions that were answered,
-// and not the answers, since a validator that has dialled again is asked twice.
+// and not the answers, since a validator is asked on each of its connections.
 func (l *Ledger) Ask(ctx context.Context) (answered int, _ error) {
 	var heard sync.Map
 	var turns errgroup.Group
 	l.mu.Lock()
-	for _, n := range l.leaderLines() {
+	for _, n := range l.lines {
 		questions := l.due(n)
 		turns.Go(func() error {
 			answers := l.put(ctx, n, questions)
