@@ -201,7 +201,9 @@ func (p Plan) mix(epoch int) mix {
 	m.overdrafts = share(p.Overdraft)
 	m.replays = min(share(p.Replay), m.withdrawals-m.overdrafts)
 	m.badSignatures = min(share(p.BadSignature), m.withdrawals-m.overdrafts-m.replays)
-	m.credits = 2 + share(0.01)
+	if m.credits = share(0.01); len(p.Phases) == 0 {
+		m.credits += 2
+	}
 	m.spends = share(p.Overdraft * p.FastShare)
 	m.burst = share(p.BurstShare)
 	return m
