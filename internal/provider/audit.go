@@ -29,14 +29,17 @@ const (
 	checking
 	// replaying began at the genesis for lack of a checkpoint. That can take hours, and a watcher must recover by being started, so it serves meanwhile.
 	replaying
-	// stranded has waited keeperPatience for the only replica that may keep the next epoch. It serves, and goes on asking.
+	// stranded has waited keeperPatience for the only replicas that may keep its epochs. It serves, and goes on asking.
 	stranded
 	// alarmed has found a lie, and does no more.
 	alarmed
 )
 
-// keeperPatience outlasts a replica's restart.
-const keeperPatience = 30 * time.Second
+// keeperPatience is how long a gap's epochs may together keep the watcher waiting for replicas. It outlasts
+// a replica's restart, unless the watcher would then risk not being ready within the absence budget.
+func (p *provider) keeperPatience() time.Duration {
+	return min(30*time.Second, time.Duration(p.genesis.Constants.AbsenceBudget)*p.blockTime()/3)
+}
 
 // progress is all the auditor's state. Only its own goroutine changes that, and the others see copies.
 type progress struct {
@@ -45,6 +48,7 @@ type progress struct {
 	trusted uint64    // The cursor rests on the state after this epoch, which was taken on the ledger's word. The genesis needs nobody's.
 	session *sync.Map // The cursor has reached the session that has these ends.
 	alarm   error
+	waited  time.Duration // The present gap has cost it so much time in waiting for replicas.
 	// mayWrite is false while the disk has yet to give the checkpoint, which may be ahead of the cursor.
 	mayWrite bool
 }
@@ -80,7 +84,6 @@ func (a progress) trustedEpoch(v view) uint64 {
 type auditor struct {
 	past
 	progress
-	awaySince time.Time // It is zero unless the next epoch has had to wait for a replica.
 }
 
 // keepAuditing returns when ctx ends, or it has found a false claim. Nothing waits for it.
@@ -146,6 +149,7 @@ func (a *auditor) hasWork(v view) bool {
 // step moves the cursor towards a view's confirmed epoch, or else changes the phase, or else waits.
 func (a *auditor) step(ctx context.Context, v view) {
 	var err error
+	began := time.Now()
 	if a.cursor.Epoch < v.from {
 		err = a.advance(ctx, &a.cursor, v)
 	} else if end, ok := v.ends.Load(a.cursor.Epoch); a.cursor.Epoch > v.confirmed.number || a.cursor.Epoch > 0 && (!ok || end != a.cursor.End.Root()) {
@@ -153,9 +157,6 @@ func (a *auditor) step(ctx context.Context, v view) {
 	} else {
 		a.join(v, a.trusted)
 		return
-	}
-	if !errors.Is(err, errKeeperAway) {
-		a.awaySince = time.Time{}
 	}
 	switch {
 	case err == nil:
@@ -169,7 +170,7 @@ func (a *auditor) step(ctx context.Context, v view) {
 		a.log.Warn("cannot check all that it missed, so it takes a state on the ledger's word", "after", a.cursor.Epoch, "up_to", v.from, "error", err)
 		a.join(v, v.from)
 	default:
-		a.pause(ctx, err)
+		a.pause(ctx, began, err)
 	}
 }
 
@@ -178,18 +179,18 @@ func (a *auditor) join(v view, trusted uint64) {
 	a.progress = progress{phase: checking, cursor: audit.Cursor{Epoch: v.confirmed.number, End: v.confirmed.end}, trusted: trusted, session: v.ends, mayWrite: a.mayWrite}
 }
 
-// pause follows a failure that may pass. A replica may stay away for days, so the log tells of that only once.
-func (a *auditor) pause(ctx context.Context, err error) {
-	if a.awaySince.IsZero() && ctx.Err() == nil {
+// pause follows a try that failed, for a reason that may pass. A replica may stay away for days, so the log tells of that only once.
+func (a *auditor) pause(ctx context.Context, began time.Time, err error) {
+	away := errors.Is(err, errKeeperAway)
+	if (!away || a.waited == 0) && ctx.Err() == nil {
 		a.log.Warn("cannot check an epoch that it missed, and will try again", "epoch", a.cursor.Epoch+1, "error", err)
 	}
-	if a.awaySince.IsZero() && errors.Is(err, errKeeperAway) {
-		a.awaySince = time.Now()
+	wait.For(ctx, max(a.blockTime(), restartPause))
+	if away {
+		a.waited += time.Since(began)
 	}
-	if a.phase == checking && !a.awaySince.IsZero() && time.Since(a.awaySince) > keeperPatience {
+	if a.phase == checking && a.waited > a.keeperPatience() {
 		a.log.Error("it serves on the ledger's word until a replica that keeps the next epoch is back", "epoch", a.cursor.Epoch+1)
 		a.phase = stranded
-		return
 	}
-	wait.For(ctx, max(a.blockTime(), restartPause))
 }

@@ -69,20 +69,10 @@ func TestAWatcherChecksTheEpochsThatItMissedOnceTheirKeeperIsBack(t *testing.T) 
 				oldest, _ := w.ledger.Epoch(uint64(c.pruned) + 1)
 				keeper.floor = oldest.OpenedAt
 				replicas := twoReplicas{servedWorld{world: &pruner}, servedWorld{world: &keeper}, time.Now().Add(c.away)}
-				ledger, err := client.Dial([]string{"pruner", "keeper"}, client.WithHTTPClient(&http.Client{Transport: replicas}))
-				w.must(err)
-				p := &provider{
-					genesis: w.genesis, ledger: ledger, log: slog.New(slog.DiscardHandler), unwritten: wait.Backlog{Limit: unwrittenEpochs},
-					alarmPath: filepath.Join(dir, alarmFile), verdicts: verdictFiles{dir: filepath.Join(dir, verdictsDir)},
-					firstState: func() (*machine.State, error) { return w.start, nil },
-				}
-				p.checkpoint.path = filepath.Join(dir, checkpointName)
-				ctx, stop := context.WithCancel(t.Context())
-				var tasks sync.WaitGroup
-				defer tasks.Wait()
+				ctx := t.Context()
+				w.allowAbsence(240 * time.Second)
+				p, stop := w.auditFrom(dir, replicas)
 				defer stop()
-				tasks.Go(func() { p.keepAuditing(ctx, ledger.Fork(0)) })
-				tasks.Go(func() { p.keepCheckpoint(ctx) })
 
 				s := &session{provider: p, book: newBook(0), from: 3, executor: w.executor(head, state)}
 				for second := range 180 {
@@ -102,4 +92,86 @@ func TestAWatcherChecksTheEpochsThatItMissedOnceTheirKeeperIsBack(t *testing.T) 
 			})
 		})
 	}
+}
+
+// auditFrom starts the auditor of a watcher whose files are in dir, and whose replicas are called pruner and keeper.
+func (w *world) auditFrom(dir string, replicas http.RoundTripper) (_ *provider, stop func()) {
+	ledger, err := client.Dial([]string{"pruner", "keeper"}, client.WithHTTPClient(&http.Client{Transport: replicas}))
+	w.must(err)
+	p := &provider{
+		genesis: w.genesis, ledger: ledger, log: slog.New(slog.DiscardHandler), unwritten: wait.Backlog{Limit: unwrittenEpochs},
+		alarmPath: filepath.Join(dir, alarmFile), verdicts: verdictFiles{dir: filepath.Join(dir, verdictsDir)},
+		firstState: func() (*machine.State, error) { return w.start, nil },
+	}
+	p.checkpoint.path = filepath.Join(dir, checkpointName)
+	ctx, cancel := context.WithCancel(w.Context())
+	var tasks sync.WaitGroup
+	tasks.Go(func() { p.keepAuditing(ctx, ledger.Fork(0)) })
+	tasks.Go(func() { p.keepCheckpoint(ctx) })
+	return p, func() { cancel(); tasks.Wait() }
+}
+
+// fitfulKeeper is away for some time whenever the auditor comes to another epoch.
+type fitfulKeeper struct {
+	away    time.Duration
+	checked func() uint64
+
+	mu    sync.Mutex
+	two   twoReplicas
+	epoch uint64
+}
+
+func (f *fitfulKeeper) RoundTrip(r *http.Request) (*http.Response, error) {
+	f.mu.Lock()
+	if epoch := f.checked(); epoch != f.epoch {
+		f.epoch, f.two.back = epoch, time.Now().Add(f.away)
+	}
+	two := f.two
+	f.mu.Unlock()
+	return two.RoundTrip(r)
+}
+
+// A watcher has missed eleven epochs, and the only replica that keeps them fails before each, though never for 30 s (bug 900).
+func TestAKeeperThatKeepsFailingCannotHoldAWatcherBeyondTheAbsenceBudget(t *testing.T) {
+	const epochs = 12
+	for budget, away := range map[time.Duration]time.Duration{20 * time.Second: 12 * time.Second, 240 * time.Second: 25 * time.Second} {
+		dir := t.TempDir()
+		synctest.Test(t, func(t *testing.T) {
+			defer time.Sleep(time.Minute) // The client's probes end.
+			w := newWorld(t)
+			state := w.recordEpoch(w.start, false)
+			_, alarm := w.replay(dir, state)
+			w.must(alarm)
+			for range epochs - 1 {
+				state = w.recordEpoch(state, false)
+			}
+			head := w.block(alice)
+			pruner, keeper := *w, *w
+			pruner.floor = w.ledger.Height()
+			w.allowAbsence(budget)
+
+			var p *provider
+			replicas := &fitfulKeeper{away: away, two: twoReplicas{pruner: servedWorld{world: &pruner}, keeper: servedWorld{world: &keeper}}}
+			replicas.checked = func() uint64 { return p.auditProgress().cursor.Epoch }
+			p, stop := w.auditFrom(dir, replicas)
+			defer stop()
+			s := &session{provider: p, book: newBook(0), from: epochs, executor: w.executor(head, state)}
+			for began := time.Now(); time.Since(began) < 2*epochs*away; time.Sleep(time.Second) {
+				w.must(s.conclude(t.Context()))
+				unchecked, waited := errors.Is(p.current().unready, errUnchecked), time.Since(began)
+				if unchecked && waited >= budget || !unchecked && waited < 5*time.Second {
+					t.Fatalf("after %v of a budget of %v, what keeps it unready is %v", waited, budget, p.current().unready)
+				}
+			}
+			if trusted := p.auditProgress().trustedEpoch(p.current()); trusted != 0 {
+				t.Errorf("it takes epoch %d on trust", trusted)
+			}
+		})
+	}
+}
+
+// allowAbsence changes the budget that a watcher goes by.
+func (w *world) allowAbsence(budget time.Duration) {
+	c := &w.genesis.Constants
+	c.AbsenceBudget = uint64(budget / time.Duration(c.BlockTime))
 }
