@@ -96,7 +96,9 @@ func openStore(disk vfs.FS, dir string, logger *slog.Logger, failed func(error))
 
 func (s *store) options(failed func(error)) *pebble.Options {
 	options := storage.PebbleOptions(s.fs, s.logger, failed)
-	options.MemTableSize = 2 * MaxEntry
+	// By default a write waits while one full memtable is being turned into tables, of 2 MB and one flush each.
+	options.MemTableSize, options.MemTableStopWritesThreshold = 2*MaxEntry, 4
+	options.TargetFileSizes[0] = 2 * MaxEntry
 	return options
 }
 
