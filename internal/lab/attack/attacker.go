@@ -149,7 +149,9 @@ func (a *Attacker) Racing(epoch uint64) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return slices.ContainsFunc(a.squads, func(s *squad) bool {
-		return s.Epoch == epoch && s.Start == BeforeHonest && s.Claims > 0 && !s.claiming
+		// Serials follow the order within a block, so where they matter the lie must have a block to itself.
+		ahead := s.claiming && (!a.constants.Pipelined() || s.outcome.Claims > 0)
+		return s.Epoch == epoch && s.Start == BeforeHonest && s.Claims > 0 && !ahead
 	})
 }
 

@@ -64,12 +64,16 @@ func (d *director) followFlow(b *chain.Block) {
 	}
 }
 
-// paidOut tells of each epoch that took a window, and of ever fewer of the others.
+// paidOut tells of each epoch that took a window, and of ever fewer of the quick ones.
 func (n *Narrator) paidOut(height uint64, f *flow, window uint64) {
 	epoch, blocks := f.paidEpoch+1, height-f.closes[f.paidEpoch]
 	if blocks >= window {
 		n.say(height, users, "epoch %d is paid, %s after its close", epoch, phrase.Count(blocks, "block"))
-	} else if f.quick++; bits.OnesCount(f.quick) == 1 {
+	}
+	if blocks > window/4 {
+		return
+	}
+	if f.quick++; bits.OnesCount(f.quick) == 1 {
 		n.say(height, users, "epoch %d is paid %s after its close, since every awake seat has signed it", epoch, phrase.Count(blocks, "block"))
 	}
 }

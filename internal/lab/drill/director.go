@@ -102,7 +102,7 @@ func (d *director) block(b *chain.Block) error {
 	d.now = moment{b.Height, time.Now()}
 	d.injector.account(b.Height)
 	d.censorship.impose(b, d.injector.outage.holdsDown())
-	d.narrator.sold(b, &d.sales)
+	d.narrator.sold(b, &d.sales, d.flow == nil)
 	if d.flow != nil {
 		d.followFlow(b)
 	} else if err := d.followEpochs(b); err != nil {

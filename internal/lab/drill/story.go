@@ -40,8 +40,8 @@ type sales struct {
 	price uint64
 }
 
-// sold tells of the first sale, and sums up the others at each close.
-func (n *Narrator) sold(b *chain.Block, s *sales) {
+// sold tells of the first sale, and sums up the others at each close of an hourly chain.
+func (n *Narrator) sold(b *chain.Block, s *sales, hourly bool) {
 	for _, sale := range b.Outcome.Sales {
 		if sale.Buyer == sale.To {
 			continue // a hostile provider is voiding its quotes
@@ -52,7 +52,7 @@ func (n *Narrator) sold(b *chain.Block, s *sales) {
 		}
 		s.begun, s.count, s.price = true, s.count+1, s.price+sale.Price
 	}
-	if b.Outcome.Closed != nil && s.count > 0 {
+	if hourly && b.Outcome.Closed != nil && s.count > 0 {
 		n.say(b.Height, buyers, "providers have paid %s for %s, without waiting for the game", phrase.Dollars(s.price), phrase.Count(s.count, "withdrawal"))
 		s.count, s.price = 0, 0
 	}
