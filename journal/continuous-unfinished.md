@@ -4,7 +4,6 @@ Steps A, C and B are built, in the rules only. The numbered rules are "Continuou
 Reasons: journal/continuous-settlement.md. `internal/lab/sim/continuous.go` (`step`, `honestMoves`, `agree`) is a 100-line example of a leader and an honest seat.
 
 `chain.ReferenceContinuous()` has the constants. They are a ladder: `close_blocks` + `dormant_ticks` + `carry_steps` (A, `c.Continuous()`), then `record_epochs` (C), then `pipeline_ticks` (B, `c.Pipelined()`). Each rung is valid alone, so daemons can come rung by rung.
-**The gate** is `replica.CanRun` (config.go), used by init, the replica and scenarios. Open it last, with its two tests (`replica/continuous_test.go`, `setup/continuous_test.go`).
 
 ## The interface
 | | |
@@ -23,7 +22,7 @@ Reasons: journal/continuous-settlement.md. `internal/lab/sim/continuous.go` (`st
 Numbers taken: move kinds 13, 14 (Amend gets 15); outcome sections 3, 4; snapshot sections 3, 4.
 
 ## What each daemon must now do
-**Replica, hearing.** Flood connected seats by account at each call and new connection, even when it may not report; list a seat only if no replica named it since the last block (review rule 4; the model shows a theft otherwise). No roll in a term's first block. `Restored` after an accepted loss, and a flag for restores that cannot be detected. Flood endorsements, one for each seat, epoch and replica, with no debt. Replace `Hearer.backed` by `Follow`; questions about a finished game count as settled (rule 8); a close or a confirmation must not restart a round. Rounds listen whenever the list is not `Idle`. Delete hearing's holding of unstakes, if any. `FitsLog` must leave 72 bytes a seat. At the largest tree (6,601 games) `worklist.Of` takes 27 ms and the list has 1.9 MB before compression, half of it for games with no claim: check the limit and the time of a call (`BenchmarkTheLargestTree`).
+**Replica, hearing.** Done: see [continuous-hearing](continuous-hearing.md).
 **Replica, the rest.** `Stage()` is nearly always Recording with C: every reader of it and of `Standing.Closed` needs a look (`Closed` is the oldest unrecorded). Upload only `KeptStates`; record `TargetEpoch`. Keep inboxes from `OldestKept` (`firstKept`, retention, backup). `Ledger.Epoch(n)` fails for pruned epochs: answer from the archive. Heads must carry the pending inboxes, and annals the rest. Parts must really pack a withdrawal into 16 bytes (`chain.PackedSize` only counts it so). The pool re-sorts free moves at an epoch's opening (pool/users.go): use `Period()`; it also quarters calls in a due block, which is now nearly every block. Index, feed, forecast and explorer read one confirmation and one game. `api.Constants`, the SDK, `params` (hidden `kong:"-"` fields) and `init --preset` lack the five constants.
 **Validator.** Hold a list of epochs, each executed from its own previous end; keep each end state until it is paid, and the newest paid and the target until recorded. Sign only what it executed, and nothing while its guest has made money. Claim with the id in the question. `yield` must not pause a closed epoch. After a wipe replay confirmed epochs without histories. Recovery (235 s of 240) is an estimate made for 2^21 messages; 2^22 withdrawals now fit.
 **Watcher, provider.** Save state only at records. `Exposure` is done; `lastSafeBlock` and `doubt` are not (rule 13). Use stamps in provider/executor.go and lab/attack.

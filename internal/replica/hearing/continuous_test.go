@@ -11,15 +11,9 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/worklist"
 )
 
-func newContinuousTable(t *testing.T) *table {
-	b := newTable(t)
-	b.Constants = chain.ReferenceContinuous()
-	return b
-}
-
 // pipeline has a game for each of some epochs from the first on. Each has the true claim, with so many proofs due under it.
 func pipeline(due ...int) *worklist.List {
-	list := &worklist.List{Seats: listSeats(), Endorse: chain.Endorsement{Epoch: 1, Start: inputs.Start, Inbox: inputs.Inbox}}
+	list := &worklist.List{Continuous: true, Seats: listSeats(), Endorse: chain.Endorsement{Epoch: 1, Start: inputs.Start, Inbox: inputs.Inbox}}
 	var parent chain.Node
 	for i, count := range due {
 		g := worklist.Game{Epoch: chain.GameID(uint64(i+1), uint32(i)), Parent: parent, Inputs: inputs, EntryOpen: true}
@@ -63,7 +57,7 @@ func (b *table) playOut(l *Line, forgotten uint64) (answered int) {
 }
 
 func TestAConfirmationInMidRoundCostsTheLaterGamesNothing(t *testing.T) {
-	b := newContinuousTable(t)
+	b := newTable(t)
 	b.called(1, pipeline(30, 30))
 	l := b.connectWith(honest, executed(1, 2))
 	before := b.playOut(l, 1)
@@ -79,7 +73,7 @@ func TestAConfirmationInMidRoundCostsTheLaterGamesNothing(t *testing.T) {
 }
 
 func TestABackingThatHasDroppedAConfirmedEpochStillCountsUnderAnOlderCall(t *testing.T) {
-	b := newContinuousTable(t)
+	b := newTable(t)
 	l := b.connectWith(honest, executed(1, 2))
 	b.must(l.Back(executed(2, 3)))
 	b.called(1, pipeline(5, 5))
@@ -90,7 +84,7 @@ func TestABackingThatHasDroppedAConfirmedEpochStillCountsUnderAnOlderCall(t *tes
 }
 
 func TestASeatGivesPagesWhileItExecutesAndThenItsClaimInTheSameRound(t *testing.T) {
-	b, list := newContinuousTable(t), pipeline(0)
+	b, list := newTable(t), pipeline(0)
 	list.Games[0].Claims, list.Payouts = nil, []worklist.Payout{{Epoch: 9, Pages: []uint32{0}}}
 	b.called(1, list)
 	l := b.connectWith(honest, seatwire.Backing{})
@@ -107,7 +101,7 @@ func TestASeatGivesPagesWhileItExecutesAndThenItsClaimInTheSameRound(t *testing.
 }
 
 func TestATwinThatHasStoppedExecutingLosesTheTurn(t *testing.T) {
-	b := newContinuousTable(t)
+	b := newTable(t)
 	current := b.connectWith(honest, executed(1, 2))
 	stuck, _ := current.seat.Connect(1)
 	b.must(stuck.Back(executed(1, 1)))
@@ -137,7 +131,7 @@ func (b *table) connectSigned(backing seatwire.Backing) *Line {
 }
 
 func TestALeavingSeatEndorsesAndKeepsItsPooledMovesButIsAskedForNoMore(t *testing.T) {
-	b, list := newContinuousTable(t), pipeline(5)
+	b, list := newTable(t), pipeline(5)
 	b.called(1, pipeline(5))
 	l := b.connectWith(honest, executed(1, 1))
 	b.ask(l)
@@ -161,7 +155,7 @@ func TestOnlyAnEndorsementOfTheLedgersInputsByThePresentKeyIsKept(t *testing.T) 
 		"a new key":         func(l *worklist.List, _ *seatwire.Backing) { l.Seats[0].Playing = liar(0) },
 		"a vacated seat":    func(l *worklist.List, _ *seatwire.Backing) { l.Seats = l.Seats[1:] },
 	} {
-		b, list := newContinuousTable(t), pipeline(0)
+		b, list := newTable(t), pipeline(0)
 		signed := signedFor(list)
 		spoil(list, &signed)
 		b.called(1, list)
@@ -175,7 +169,7 @@ func TestOnlyAnEndorsementOfTheLedgersInputsByThePresentKeyIsKept(t *testing.T) 
 }
 
 func TestAnEndorsementIsFloodedOnceInEachCallUntilItsKeyIsReplaced(t *testing.T) {
-	b, list := newContinuousTable(t), pipeline(0)
+	b, list := newTable(t), pipeline(0)
 	signed := signedFor(list)
 	l := b.connectSigned(signed)
 	for height := range uint64(2) {
@@ -195,7 +189,7 @@ func TestAnEndorsementIsFloodedOnceInEachCallUntilItsKeyIsReplaced(t *testing.T)
 }
 
 func TestASeatIsAbsentOnlyIfNoReplicaHasNamedItSinceTheLastBlock(t *testing.T) {
-	b, list := newContinuousTable(t), pipeline(0)
+	b, list := newTable(t), pipeline(0)
 	b.Lead(1, 1, list)
 	height := uint64(1)
 	present := func() bool {
@@ -224,7 +218,7 @@ func TestASeatIsAbsentOnlyIfNoReplicaHasNamedItSinceTheLastBlock(t *testing.T) {
 }
 
 func TestAReplicaNamesItsSeatsThoughItHasNoCallAndTheirLinesAreBrief(t *testing.T) {
-	b := newContinuousTable(t)
+	b := newTable(t)
 	l := b.connectWith(honest, seatwire.Backing{})
 	b.pass(20 * ms)
 	l.Disconnect()
@@ -238,7 +232,7 @@ func TestAReplicaNamesItsSeatsThoughItHasNoCallAndTheirLinesAreBrief(t *testing.
 }
 
 func TestATickNeedsARoundWhileAnEpochIsUnpaidThoughNothingIsDue(t *testing.T) {
-	b := newContinuousTable(t)
+	b := newTable(t)
 	b.Lead(1, 1, &worklist.List{Payouts: []worklist.Payout{{Epoch: 1}}})
 	if b.pass(2 * b.Timing.Round); b.Cut().Tick {
 		t.Fatal("it ticks with no majority's reports")
@@ -251,7 +245,7 @@ func TestATickNeedsARoundWhileAnEpochIsUnpaidThoughNothingIsDue(t *testing.T) {
 }
 
 func TestAHeadTellsOfTheGameInWhichARivalHasComeFurthest(t *testing.T) {
-	b, list := newContinuousTable(t), pipeline(0, 0, 0)
+	b, list := newTable(t), pipeline(0, 0, 0)
 	for i, lost := range []uint64{3, 40, 7} {
 		list.Games[i].Ticks, list.Games[i].Claims[0].Total = 100, 100-lost
 	}

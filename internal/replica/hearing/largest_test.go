@@ -53,7 +53,7 @@ func TestTheLargestTreeFitsACallAndIsFollowedToItsEnd(t *testing.T) {
 	if t.Logf("%d games take %d bytes", len(list.Games), len(encoded)); err != nil || len(encoded) > links.MaxStatement {
 		t.Fatalf("a link cannot carry it: %v", err)
 	}
-	b := newContinuousTable(t)
+	b := newTable(t)
 	b.TakeCall(holder(1), call, 0)
 	if roots := b.backed(b.connectWith(honest, backing)); len(roots) != chain.MaxUnpaid {
 		t.Errorf("the backing reaches %d games", len(roots))
@@ -70,7 +70,7 @@ func BenchmarkTheLargestCall(b *testing.B) {
 		}
 	}
 	encoded := callOf(1, 1, 2, list).Encode()
-	h := newContinuousTable(new(testing.T))
+	h := newTable(new(testing.T))
 	for _, s := range list.Seats {
 		h.connectWith(s.Owner, backing)
 	}

@@ -34,6 +34,9 @@ func (p Presence) add(seats []Fingerprint) {
 	}
 }
 
+// Continuous reports whether the chain may be continuous. It goes by the call, since an amendment can make it so.
+func (h *Hearer) Continuous() bool { return h.call == nil || h.call.Continuous }
+
 // noteConnected is called in each sweep. A link carries only a signer's newest report, so a seat is named for a while after its last line has ended.
 func (h *Hearer) noteConnected(seats []*Seat) {
 	for _, s := range seats {
@@ -44,7 +47,7 @@ func (h *Hearer) noteConnected(seats []*Seat) {
 }
 
 func (h *Hearer) connected(seats []*Seat) (named []Fingerprint) {
-	if !h.Constants.Continuous() {
+	if !h.Continuous() {
 		return nil
 	}
 	for _, s := range seats {

@@ -81,7 +81,7 @@ func (h *Hearer) lineFor(s *Seat, common func() *turn) *Line {
 		s.turn.missed = true
 	}
 	line := s.choose(func(l *Line) bool { return len(h.call.Games) == 0 || len(h.backed(l)) > 0 })
-	if line != nil || !h.Constants.Continuous() {
+	if line != nil || !h.call.Continuous {
 		return line
 	}
 	if line = s.first(func(l *Line) bool { return l.hasBacked }); line == nil || len(common().order)+len(common().parts) == 0 {
@@ -236,7 +236,7 @@ func (h *Hearer) askMoves(t *turn) {
 // askParts stays within the reach while moves are wanted or soon will be, since the next turn's first questions wait behind these.
 func (h *Hearer) askParts(t *turn) {
 	most := partsAsked
-	if !h.call.Idle() || h.Constants.Continuous() {
+	if !h.call.Idle() || h.call.Continuous {
 		most = reach / parts.MaxSize
 	}
 	for len(t.parts) > 0 && t.partCredit > 0 && t.partsOwing < most {

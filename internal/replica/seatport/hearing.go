@@ -157,7 +157,7 @@ type unrecordedParts struct {
 }
 
 func (u unrecordedParts) Lacking() []parts.ID {
-	if !u.loop.Constants.Continuous() && !slices.Contains([]chain.Stage{chain.Recording, chain.Resting}, u.loop.view.Standing.Stage) {
+	if !u.loop.hears.hearer.Continuous() && !slices.Contains([]chain.Stage{chain.Recording, chain.Resting}, u.loop.view.Standing.Stage) {
 		return nil
 	}
 	return u.Parts.Lacking()

@@ -31,6 +31,7 @@ func (l *List) Write(w *wire.Writer) {
 		w.U8(uint8(s.Refusal))
 		w.Bool(s.Leaving)
 	})
+	w.Bool(l.Continuous)
 	e := l.Endorse
 	w.B32(e.Chain)
 	w.U64(e.Epoch)
@@ -46,8 +47,9 @@ func Read(r *wire.Reader) *List {
 		Payouts: wire.ReadList(r, payoutSize, func(r *wire.Reader) Payout {
 			return Payout{r.U64(), r.B32(), wire.ReadList(r, 4, (*wire.Reader).U32)}
 		}),
-		Seats:   wire.ReadList(r, seatSize, func(r *wire.Reader) Seat { return Seat{r.B32(), r.B32(), chain.Reason(r.U8()), r.Bool()} }),
-		Endorse: chain.Endorsement{Chain: r.B32(), Epoch: r.U64(), Terms: r.B32(), Start: r.B32(), Inbox: r.B32()},
+		Seats:      wire.ReadList(r, seatSize, func(r *wire.Reader) Seat { return Seat{r.B32(), r.B32(), chain.Reason(r.U8()), r.Bool()} }),
+		Continuous: r.Bool(),
+		Endorse:    chain.Endorsement{Chain: r.B32(), Epoch: r.U64(), Terms: r.B32(), Start: r.B32(), Inbox: r.B32()},
 	}
 }
 

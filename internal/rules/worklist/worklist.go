@@ -13,6 +13,8 @@ import (
 
 // List is a pure function of one block. It shares nothing with the ledger, and never changes.
 type List struct {
+	Continuous bool // The next block may have a roll.
+
 	Games   []Game // They are in the order of their epochs.
 	Payouts []Payout
 	Seats   []Seat // They are listed only while there is a game.
@@ -52,7 +54,7 @@ type Seat struct {
 
 // Of lists what is due after a ledger's last block.
 func Of(l *ledger.Ledger) *List {
-	list := new(List)
+	list := &List{Continuous: l.Constants().Continuous()}
 	slots := map[chain.Account]Slot{}
 	if l.Game() != nil {
 		for i, s := range l.Seats() {
