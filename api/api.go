@@ -26,6 +26,7 @@ func NewConstants(c chain.Constants) *Constants {
 		Window: c.Window, TicksPerMove: c.TicksPerMove, CensorshipBudget: c.CensorshipBudget, AbsenceBudget: c.AbsenceBudget,
 		Bond: c.Bond, MoveFee: c.MoveFee, AccountFee: c.AccountFee,
 		UnbondBlocks: c.UnbondBlocks, MoveLifetime: c.MoveLifetime, SplitLevels: uint32(c.SplitLevels),
+		DormantTicks: c.DormantTicks, CloseBlocks: c.CloseBlocks, CarrySteps: c.CarrySteps, RecordEpochs: c.RecordEpochs, PipelineTicks: c.PipelineTicks,
 	}
 }
 
@@ -38,6 +39,7 @@ func (c *Constants) Chain() chain.Constants {
 		Window: c.Window, TicksPerMove: c.TicksPerMove, CensorshipBudget: c.CensorshipBudget, AbsenceBudget: c.AbsenceBudget,
 		Bond: c.Bond, MoveFee: c.MoveFee, AccountFee: c.AccountFee,
 		UnbondBlocks: c.UnbondBlocks, MoveLifetime: c.MoveLifetime, SplitLevels: int(c.SplitLevels),
+		DormantTicks: c.DormantTicks, CloseBlocks: c.CloseBlocks, CarrySteps: c.CarrySteps, RecordEpochs: c.RecordEpochs, PipelineTicks: c.PipelineTicks,
 	}
 }
 

@@ -998,8 +998,14 @@ type Constants struct {
 	MoveLifetime        uint64                 `protobuf:"varint,18,opt,name=move_lifetime,json=moveLifetime,proto3" json:"move_lifetime,omitempty"`
 	SplitLevels         uint32                 `protobuf:"varint,19,opt,name=split_levels,json=splitLevels,proto3" json:"split_levels,omitempty"`
 	UnbondBlocks        uint64                 `protobuf:"varint,20,opt,name=unbond_blocks,json=unbondBlocks,proto3" json:"unbond_blocks,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// These are all 0 on an hourly chain.
+	DormantTicks  uint64 `protobuf:"varint,21,opt,name=dormant_ticks,json=dormantTicks,proto3" json:"dormant_ticks,omitempty"`
+	CloseBlocks   uint64 `protobuf:"varint,22,opt,name=close_blocks,json=closeBlocks,proto3" json:"close_blocks,omitempty"`
+	CarrySteps    uint64 `protobuf:"varint,23,opt,name=carry_steps,json=carrySteps,proto3" json:"carry_steps,omitempty"`
+	RecordEpochs  uint64 `protobuf:"varint,24,opt,name=record_epochs,json=recordEpochs,proto3" json:"record_epochs,omitempty"`
+	PipelineTicks uint64 `protobuf:"varint,25,opt,name=pipeline_ticks,json=pipelineTicks,proto3" json:"pipeline_ticks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Constants) Reset() {
@@ -1168,6 +1174,41 @@ func (x *Constants) GetSplitLevels() uint32 {
 func (x *Constants) GetUnbondBlocks() uint64 {
 	if x != nil {
 		return x.UnbondBlocks
+	}
+	return 0
+}
+
+func (x *Constants) GetDormantTicks() uint64 {
+	if x != nil {
+		return x.DormantTicks
+	}
+	return 0
+}
+
+func (x *Constants) GetCloseBlocks() uint64 {
+	if x != nil {
+		return x.CloseBlocks
+	}
+	return 0
+}
+
+func (x *Constants) GetCarrySteps() uint64 {
+	if x != nil {
+		return x.CarrySteps
+	}
+	return 0
+}
+
+func (x *Constants) GetRecordEpochs() uint64 {
+	if x != nil {
+		return x.RecordEpochs
+	}
+	return 0
+}
+
+func (x *Constants) GetPipelineTicks() uint64 {
+	if x != nil {
+		return x.PipelineTicks
 	}
 	return 0
 }
@@ -4767,7 +4808,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05entry\x18\x01 \x01(\x04R\x05entry\x12\x1d\n" +
 	"\n" +
 	"data_start\x18\x02 \x01(\x04R\tdataStart\x12\x1a\n" +
-	"\bcontract\x18\x03 \x01(\rR\bcontract\"\xaa\x05\n" +
+	"\bcontract\x18\x03 \x01(\rR\bcontract\"\xdf\x06\n" +
 	"\tConstants\x12\"\n" +
 	"\rblock_time_ns\x18\x01 \x01(\x04R\vblockTimeNs\x12\x1f\n" +
 	"\vblock_moves\x18\x02 \x01(\x04R\n" +
@@ -4796,7 +4837,13 @@ const file_ledger_proto_rawDesc = "" +
 	"accountFee\x12#\n" +
 	"\rmove_lifetime\x18\x12 \x01(\x04R\fmoveLifetime\x12!\n" +
 	"\fsplit_levels\x18\x13 \x01(\rR\vsplitLevels\x12#\n" +
-	"\runbond_blocks\x18\x14 \x01(\x04R\funbondBlocks\"\x10\n" +
+	"\runbond_blocks\x18\x14 \x01(\x04R\funbondBlocks\x12#\n" +
+	"\rdormant_ticks\x18\x15 \x01(\x04R\fdormantTicks\x12!\n" +
+	"\fclose_blocks\x18\x16 \x01(\x04R\vcloseBlocks\x12\x1f\n" +
+	"\vcarry_steps\x18\x17 \x01(\x04R\n" +
+	"carrySteps\x12#\n" +
+	"\rrecord_epochs\x18\x18 \x01(\x04R\frecordEpochs\x12%\n" +
+	"\x0epipeline_ticks\x18\x19 \x01(\x04R\rpipelineTicks\"\x10\n" +
 	"\x0eReplicaRequest\"\xaa\x03\n" +
 	"\x0fReplicaResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x0e\n" +

@@ -27,7 +27,7 @@ type devnet struct {
 
 func startDevnet(t *testing.T, args ...string) *devnet {
 	t.Helper()
-	d := &devnet{Cmd: kestrel(t, append([]string{"devnet", "--json"}, args...)...)}
+	d := &devnet{Cmd: kestrel(t, append([]string{"devnet", "--json", "--preset=hourly"}, args...)...)}
 	d.Stderr = t.Output()
 	output := must(d.StdoutPipe())
 	if err := d.Start(); err != nil {

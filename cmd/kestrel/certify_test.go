@@ -33,7 +33,7 @@ func TestOperatorsMakeTheirOwnKeysAndReplaceALostOne(t *testing.T) {
 			replica, generation))
 	}
 
-	term.run(fmt.Sprintf(`$kestrel init --replicas %s --peers %s --seat-ports %s --validators %s --set block_time=100ms --set trace_bits=16 \
+	term.run(fmt.Sprintf(`$kestrel init --preset hourly --replicas %s --peers %s --seat-ports %s --validators %s --set block_time=100ms --set trace_bits=16 \
 		--authority $($kestrel key new authority.key) --treasury $($kestrel key new treasury.key) --validator-keys $($kestrel key new validator.key) \
 		--owners $($kestrel key new owner.key)
 		test -z "$(find cluster -name '*.key')"

@@ -14,6 +14,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
 	"github.com/kestrel-bridge/kestrel/internal/lab/cluster"
@@ -62,7 +63,7 @@ func (c *devnetCmd) open(typed *kong.Context) (*cluster.Cluster, error) {
 		return nil, err
 	}
 	c.Accounts, c.Dishonest = cmp.Or(c.Accounts, 1000), cmp.Or(c.Dishonest, 10)
-	plan, err := c.plan("devnet", cluster.DevnetConstants())
+	plan, err := c.plan("devnet", cluster.DevnetConstants(), chain.DefaultPreset)
 	if err != nil {
 		return nil, err
 	}
@@ -79,7 +80,7 @@ func (c *devnetCmd) checkFlags(typed *kong.Context, devnet *cluster.Cluster) err
 	if err != nil {
 		return err
 	}
-	plan, err := c.plan(g.Name, g.Constants)
+	plan, err := c.plan(g.Name, g.Constants, "")
 	if err != nil {
 		return err
 	}
@@ -87,6 +88,7 @@ func (c *devnetCmd) checkFlags(typed *kong.Context, devnet *cluster.Cluster) err
 	differs := map[string]bool{
 		"dir": false, "json": false, "name": plan.Name != g.Name, "guest": !bytes.Equal(plan.Guest, g.Guest),
 		"set": otherConstants, "constants": otherConstants, "scenario": otherConstants,
+		"preset":     (c.Preset == chain.Continuous) != g.Constants.Continuous(),
 		"port":       !strings.HasSuffix(devnet.Replicas[0].API, fmt.Sprint(":", c.Port)),
 		"validators": c.Validators != len(devnet.Validators), "providers": c.Providers != len(devnet.Providers),
 	}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/internal/setup"
@@ -69,4 +70,9 @@ func (f guestFlag) elf() []byte {
 		return guest.ELF()
 	}
 	return f.Guest
+}
+
+// presetFlag gives a command --preset. It is empty unless one was named.
+type presetFlag struct {
+	Preset chain.Preset `placeholder:"continuous|hourly" help:"How the chain settles: in seconds while the seats agree, or once in each epoch_blocks."`
 }

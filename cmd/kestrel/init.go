@@ -95,7 +95,7 @@ func (c *initCmd) tls() (*setup.TLS, error) {
 }
 
 func (c *initCmd) Run(context.Context) error {
-	plan, err := c.plan("kestrel", chain.Reference())
+	plan, err := c.plan("kestrel", chain.Reference(), chain.DefaultPreset)
 	if err != nil {
 		return err
 	}
@@ -124,8 +124,12 @@ func (c *initCmd) Run(context.Context) error {
 		fmt.Printf("  %-24s kestrel beacon --listen %s\n", beacon, beacon[strings.LastIndex(beacon, ":"):])
 	}
 	c.explainStart(g.Trial, written.Replicas)
-	fmt.Printf("With links of a gigabit, a withdrawal is paid within %d blocks of its epoch's close. kestrel params shows the arithmetic, and what else it assumes.\n",
-		plan.Constants.Window+plan.Constants.Bounds().DisputeBound)
+	b := plan.Constants.Bounds()
+	wait := fmt.Sprintf("%d blocks of its epoch's close", plan.Constants.Window+b.DisputeBound)
+	if plan.Constants.Pipelined() {
+		wait = fmt.Sprintf("%d blocks of its request", b.RequestBound)
+	}
+	fmt.Printf("With links of a gigabit, a withdrawal is paid within %s. kestrel params shows the arithmetic, and what else it assumes.\n", wait)
 	c.explainKeys()
 	fmt.Printf("Users' commands need:\n\n  export KESTREL_CHAIN=%s KESTREL_REPLICAS=%s", g.ID(), strings.Join(setup.URLs(written.Replicas), ","))
 	if ca := c.caFile(); exists(ca) {
@@ -189,6 +193,7 @@ func (c *initCmd) explainKeys() {
 
 // chainFlags describe a new chain.
 type chainFlags struct {
+	presetFlag
 	Name       string            `help:"The chain's name."`
 	Constants  []byte            `type:"filecontent" placeholder:"FILE" help:"A TOML file of constants, as in a scenario's [chain]."`
 	Set        map[string]string `placeholder:"KEY=VALUE" help:"One constant, as that file would have it: block_time=500ms, or money in cents."`
@@ -206,7 +211,8 @@ type chainFlags struct {
 	Dishonest int    `group:"For tests; anyone can work out these keys:" help:"Seats for attackers."`
 }
 
-func (f chainFlags) plan(name string, constants chain.Constants) (setup.Plan, error) {
+// plan takes the name, the constants and the preset that hold unless the flags say otherwise.
+func (f chainFlags) plan(name string, constants chain.Constants, preset chain.Preset) (setup.Plan, error) {
 	p := setup.Plan{
 		Name: cmp.Or(f.Name, name), Constants: constants, Guest: f.elf(), Funds: f.Funds, OwnerFunds: f.OwnerFunds, Capital: f.Capital,
 	}
@@ -216,15 +222,15 @@ func (f chainFlags) plan(name string, constants chain.Constants) (setup.Plan, er
 		if err != nil {
 			return p, err
 		}
-		p.Constants, users, attackers = s.Chain, s.Accounts, s.AttackPlan()
+		p.Constants, preset, users, attackers = s.Chain, "", s.Accounts, s.AttackPlan()
 	}
-	if err := scenario.ParseConstants(f.Constants, &p.Constants); err != nil {
-		return p, fmt.Errorf("--constants: %w", err)
+	if err := f.override(&p.Constants); err != nil {
+		return p, err
 	}
-	for key, value := range f.Set {
-		if err := scenario.SetConstant(&p.Constants, key, value); err != nil {
-			return p, fmt.Errorf("--set: %w", err)
-		}
+	// The preset follows from what was typed, and does not change any of that, even a 0.
+	p.Constants = cmp.Or(f.Preset, preset).Fill(p.Constants)
+	if err := f.override(&p.Constants); err != nil {
+		return p, err
 	}
 	if err := p.Constants.Validate(); err != nil {
 		return p, err
@@ -237,4 +243,17 @@ func (f chainFlags) plan(name string, constants chain.Constants) (setup.Plan, er
 		p.Others = attackers.Accounts(p.Constants)
 	}
 	return p, nil
+}
+
+// override applies --constants and --set.
+func (f chainFlags) override(c *chain.Constants) error {
+	if err := scenario.ParseConstants(f.Constants, c); err != nil {
+		return fmt.Errorf("--constants: %w", err)
+	}
+	for key, value := range f.Set {
+		if err := scenario.SetConstant(c, key, value); err != nil {
+			return fmt.Errorf("--set: %w", err)
+		}
+	}
+	return nil
 }

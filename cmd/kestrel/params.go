@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -10,6 +11,7 @@ import (
 )
 
 type paramsCmd struct {
+	presetFlag
 	Constants constantFlags   `embed:"" group:"Constants"`
 	Economy   params.Economy  `embed:"" group:"Economic inputs"`
 	Hardware  params.Hardware `embed:"" group:"Hardware"`
@@ -44,17 +46,17 @@ type constantFlags struct {
 	UnbondBlocks uint64 `default:"302400" help:"Blocks for which money waits when it leaves a seat."`
 	MoveLifetime uint64 `default:"1000" help:"How many blocks ahead an expiry may lie."`
 
-	DormantTicks  uint64 `kong:"-"`
-	CloseBlocks   uint64 `kong:"-"`
-	CarrySteps    uint64 `kong:"-"`
-	RecordEpochs  uint64 `kong:"-"`
-	PipelineTicks uint64 `kong:"-"`
+	DormantTicks  uint64 `help:"Silent ticks after which no agreement waits for a seat. By default, this and the next four follow from the preset."`
+	CloseBlocks   uint64 `help:"Blocks after which an epoch is due, if none is pending."`
+	CarrySteps    uint64 `help:"Unused steps that calls may save up."`
+	RecordEpochs  uint64 `help:"Epochs after which a state is recorded."`
+	PipelineTicks uint64 `help:"Ticks between closes, while epochs are pending."`
 	LapseTicks    uint64 `kong:"-"`
 	Rules         uint64 `kong:"-"`
 }
 
 func (c *paramsCmd) Run(context.Context) error {
-	p, err := params.Derive(chain.Constants(c.Constants), c.Economy, c.Hardware)
+	p, err := params.Derive(cmp.Or(c.Preset, chain.DefaultPreset).Fill(chain.Constants(c.Constants)), c.Economy, c.Hardware)
 	if err != nil {
 		return err
 	}

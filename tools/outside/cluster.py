@@ -146,7 +146,7 @@ class Cluster:
         self.nodes = self.replicas + self.validators + self.watchers + self.providers
         self.ghost = Node(self, 'replica0', next(numbers), 7401)  # an old machine that comes back with a replaced key
         self.executors = self.watchers + self.providers
-        sh(f'''bin/kestrel init --trial --replicas {listed(self.replicas)} --validators {listed(self.validators[:1])} --watchers {listed(self.watchers)} \
+        sh(f'''bin/kestrel init --preset hourly --trial --replicas {listed(self.replicas)} --validators {listed(self.validators[:1])} --watchers {listed(self.watchers)} \
             --providers {listed(self.providers[:2])} --seed {seed} --accounts {ACCOUNTS} --dishonest {LIARS} '''
            + '--guest picky.elf ' * picky + ' '.join(f'--set {k}={v}' for k, v in CONSTANTS.items()))
         self.genesis = json.load(open('cluster/genesis/genesis.json'))

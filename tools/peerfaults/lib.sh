@@ -14,6 +14,7 @@ if [ -z "${INSIDE:-}" ]; then
   INSIDE=1 exec unshare --net --mount bash "$0" "$@"
 fi
 mkdir -p /run/netns && mount -t tmpfs none /run/netns
+export KESTREL_PRESET=hourly # as --preset does
 declare -A pid
 trap 'kill -9 "${pid[@]}" 2>/dev/null || true; wait 2>/dev/null' EXIT
 ip link set lo up

@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
 
-// DevnetConstants are shrunk so that a withdrawal is paid in about half a minute.
+// DevnetConstants are shrunk so that a withdrawal that waits out the window is paid in about half a minute.
 func DevnetConstants() chain.Constants {
 	c := chain.Reference()
 	c.BlockTime, c.EpochBlocks, c.TraceBits = chain.Duration(250*time.Millisecond), 20, 24

@@ -1,0 +1,46 @@
+package chain
+
+import (
+	"cmp"
+	"fmt"
+)
+
+// Preset is a way of settling, from which the five constants of continuous settlement follow.
+type Preset string
+
+// The presets.
+const (
+	Hourly     Preset = "hourly"
+	Continuous Preset = "continuous"
+)
+
+// DefaultPreset is what a new chain gets unless its founder names another.
+const DefaultPreset = Hourly
+
+// UnmarshalText refuses an unknown name.
+func (p *Preset) UnmarshalText(text []byte) error {
+	if *p = Preset(text); *p != Hourly && *p != Continuous {
+		return fmt.Errorf("%q is not a preset; name %s or %s", text, Continuous, Hourly)
+	}
+	return nil
+}
+
+// Fill sets those constants of continuous settlement that are 0, in proportion to the window and the history, and lowers
+// BlockSteps if the history is too short for it. The reference constants become ReferenceContinuous. Only the preset
+// Continuous changes anything, and constants that are out of range are left for Validate to refuse.
+func (p Preset) Fill(c Constants) Constants {
+	hourly := c
+	hourly.DormantTicks, hourly.CloseBlocks, hourly.CarrySteps, hourly.RecordEpochs, hourly.PipelineTicks = 0, 0, 0, 0, 0
+	if p != Continuous || hourly.Validate() != nil {
+		return c
+	}
+	ref := ReferenceContinuous()
+	c.BlockSteps = min(c.BlockSteps, c.EpochSteps()/4)
+	c.DormantTicks = cmp.Or(c.DormantTicks, c.Window)
+	c.CloseBlocks = cmp.Or(c.CloseBlocks, min(ref.CloseBlocks, c.EpochBlocks))
+	c.CarrySteps = cmp.Or(c.CarrySteps, 2*c.BlockSteps)
+	c.PipelineTicks = cmp.Or(c.PipelineTicks, max(ceilDiv(c.Window*ref.PipelineTicks, ref.Window), 2*c.TicksPerMove))
+	least := ceilDiv(c.Window, c.CloseBlocks) + c.Bounds().PendingEpochs
+	c.RecordEpochs = cmp.Or(c.RecordEpochs, max(least, min(c.Window*ref.RecordEpochs/ref.Window, maxRecordEpochs)))
+	return c
+}

@@ -1,0 +1,29 @@
+package chain_test
+
+import (
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+func TestThePresetsGiveTheReferences(t *testing.T) {
+	for preset, want := range map[chain.Preset]chain.Constants{chain.Hourly: chain.Reference(), chain.Continuous: chain.ReferenceContinuous()} {
+		if got := preset.Fill(chain.Reference()); got != want {
+			t.Errorf("%s gives %+v, want %+v", preset, got, want)
+		}
+	}
+	if new(chain.Preset).UnmarshalText([]byte("daily")) == nil {
+		t.Error("an unknown preset is taken")
+	}
+}
+
+func TestTheContinuousPresetFitsAnyWindowAndHistory(t *testing.T) {
+	for window := uint64(15); window <= 4000; window++ {
+		c := chain.Reference()
+		c.Window, c.TraceBits = window, 12+int(window%21)
+		c.CensorshipBudget, c.AbsenceBudget = (window-13)/2, (window-13)/2
+		if c = chain.Continuous.Fill(c); c.Validate() != nil || !c.Pipelined() {
+			t.Fatalf("a window of %d gives %+v: %v", window, c, c.Validate())
+		}
+	}
+}
