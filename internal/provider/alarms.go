@@ -69,5 +69,5 @@ func (p *provider) alarmIn(v view) error {
 	if errors.Is(v.unready, errFalseConfirmed) {
 		return v.unready
 	}
-	return cmp.Or(v.shortfall(), p.mishandled.alarm(), v.closed.stop(), v.open.stop())
+	return cmp.Or(v.shortfall(), p.mishandled.alarm(), v.anyUnconfirmed(epoch.stop))
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"sync"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/client"
@@ -45,8 +44,8 @@ func (p *provider) keeperPatience() time.Duration {
 type progress struct {
 	phase   phase
 	cursor  audit.Cursor
-	trusted uint64    // The cursor rests on the state after this epoch, which was taken on the ledger's word. The genesis needs nobody's.
-	session *sync.Map // The cursor has reached the session that has these ends.
+	trusted uint64 // The cursor rests on the state after this epoch, which was taken on the ledger's word. The genesis needs nobody's.
+	session *ends  // The cursor has reached the session that has these ends.
 	alarm   error
 	waited  time.Duration // The present gap has cost it so much time in waiting for replicas.
 	// mayWrite is false while the disk has yet to give the checkpoint, which may be ahead of the cursor.
@@ -152,13 +151,12 @@ func (a *auditor) step(ctx context.Context, v view) {
 	began := time.Now()
 	if a.cursor.Epoch < v.from {
 		err = a.advance(ctx, &a.cursor, v)
-	} else if end, ok := v.ends.Load(a.cursor.Epoch); a.cursor.Epoch > v.confirmed.number || a.cursor.Epoch > 0 && (!ok || end != a.cursor.End.Root()) {
-		err = audit.ErrOtherStart
-	} else {
+	} else if err = a.compare(ctx, v); err == nil {
 		a.join(v, a.trusted)
 		return
 	}
 	switch {
+	case err == nil && v.open.continuous && a.cursor.Epoch < v.from: // There may be thousands.
 	case err == nil:
 		a.log.Info("checked an epoch that it had missed", "epoch", a.cursor.Epoch)
 	case errors.Is(err, errFalseConfirmed) && !a.knowsOf(err):
@@ -172,6 +170,25 @@ func (a *auditor) step(ctx context.Context, v view) {
 	default:
 		a.pause(ctx, began, err)
 	}
+}
+
+// compare returns audit.ErrOtherStart unless the cursor is at an end that a view's session has passed through.
+func (a *auditor) compare(ctx context.Context, v view) error {
+	if a.cursor.Epoch > v.confirmed.number {
+		return audit.ErrOtherStart
+	}
+	end, known := v.ends.roots.Get(a.cursor.Epoch)
+	if !known && a.cursor.Epoch > 0 {
+		said, err := a.epoch(ctx, a.cursor.Epoch)
+		if err != nil {
+			return err
+		}
+		end = said.End
+	}
+	if a.cursor.Epoch > 0 && end != a.cursor.End.Root() {
+		return audit.ErrOtherStart
+	}
+	return nil
 }
 
 // join moves the cursor on over the epochs that a session has executed.

@@ -74,7 +74,7 @@ func (w *world) watch(dir string, recorded *machine.State) error {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { p.keepAuditing(ctx, ledger) })
 	tasks.Go(func() { p.keepCheckpoint(ctx) })
-	s := &session{provider: p, book: newBook(0), from: w.ledger.RecordedEpoch(), executor: w.executor(w.block(alice), recorded)}
+	s := started(&session{provider: p, book: newBook(0), from: w.ledger.RecordedEpoch(), executor: w.executor(w.block(alice), recorded)})
 	for range 60 {
 		w.must(s.conclude(ctx))
 		time.Sleep(time.Second)

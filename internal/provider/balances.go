@@ -2,11 +2,11 @@ package provider
 
 import (
 	"encoding/binary"
-	"math"
 	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/vm/audit"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
@@ -26,15 +26,10 @@ type balanceTile struct {
 }
 
 func newBalanceTile(t *machine.Tile) *balanceTile {
-	copied := &balanceTile{Tile: *t}
-	for word := range slices.Chunk(t[:], 8) {
-		copied.sum = add(copied.sum, binary.LittleEndian.Uint64(word))
-	}
-	return copied
+	return &balanceTile{*t, audit.SumTile(t)}
 }
 
-// add stops at the largest sum, which is more than any escrow holds.
-func add(a, b uint64) uint64 { return a + min(b, math.MaxUint64-a) }
+var add = audit.Add
 
 func balancesIn(state *machine.State) balances {
 	b := make(balances, abi.MaxAccounts/tileAccounts)

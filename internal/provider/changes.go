@@ -104,9 +104,9 @@ func (e *executor) verdictOn(m chain.Message, deltas map[chain.Account]delta) by
 	status := uint32(machine.Verdicts(e.live, number, number+1)[0])
 	switch {
 	case m.Refundable():
-		status = machine.DepositStatus(e.live, e.open.number, uint32(len(e.open.deposits)))
+		status = machine.DepositStatus(e.live, m.Seed, uint32(len(e.open.deposits)))
 	case e.live.Ended() && m.Kind == abi.Withdraw:
-		status = machine.Status(e.live, e.open.number, e.open.withdrawals)
+		status = machine.Status(e.live, m.Seed, e.open.withdrawals)
 	case e.live.Ended() && m.Kind == abi.Transfer && deltas[m.To] == delta{gain: m.Amount}:
 		status = abi.Accepted // It moved the money before it stopped.
 	case e.live.Ended():

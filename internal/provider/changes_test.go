@@ -54,15 +54,15 @@ func TestAWatcherKnowsWhatBecameOfEachDeposit(t *testing.T) {
 			w.block(alice)
 			w.must(w.feed(e, w.blocks[1:]...))
 			var alarm string
-			if err := e.closed.depositAlarm(); err != nil {
+			if err := e.closed().depositAlarm(); err != nil {
 				alarm = err.Error()
 			}
-			if !bytes.Equal(e.closed.verdicts, c.verdicts) || !strings.Contains(alarm, c.alarm) || (alarm == "") != (c.alarm == "") {
-				t.Errorf("the verdicts are %x, and the alarm is %q", e.closed.verdicts, alarm)
+			if !bytes.Equal(e.closed().verdicts, c.verdicts) || !strings.Contains(alarm, c.alarm) || (alarm == "") != (c.alarm == "") {
+				t.Errorf("the verdicts are %x, and the alarm is %q", e.closed().verdicts, alarm)
 			}
-			w.claim(e.closed.end.Root())
+			w.claim(e.closed().end.Root())
 			w.confirm()
-			w.payPages(1, e.closed.end)
+			w.payPages(1, e.closed().end)
 			var refunds uint64
 			for _, b := range w.blocks[3:] {
 				if w.must(w.feed(e, b)); e.uncovered() != c.uncovered {
@@ -119,7 +119,7 @@ func TestAFeedListsEveryAdjustmentOnceAndPassesNoEpochThatItLacks(t *testing.T) 
 		w.must(err)
 		p := &provider{genesis: w.genesis, ledger: ledger, log: slog.New(slog.DiscardHandler), unwritten: wait.Backlog{Limit: unwrittenEpochs}}
 		p.verdicts.dir = filepath.Join(dir, verdictsDir)
-		s := &session{provider: p, book: newBook(0), executor: w.executor(w.block(alice), w.start)}
+		s := started(&session{provider: p, book: newBook(0), executor: w.executor(w.block(alice), w.start)})
 		catchUp := func() {
 			for _, b := range w.blocks[s.executor.height:] {
 				w.must(s.take(t.Context(), b))
@@ -128,7 +128,7 @@ func TestAFeedListsEveryAdjustmentOnceAndPassesNoEpochThatItLacks(t *testing.T) 
 		for number := uint64(1); number <= epochs; number++ {
 			w.block(alice, guesttest.Give.Call(1, bobIndex))
 			catchUp()
-			w.block(seated, overlay.BlankClaim(w.genesis.Constants, number, s.executor.closed.end.Root()))
+			w.block(seated, overlay.BlankClaim(w.genesis.Constants, number, s.executor.closed().end.Root()))
 			w.confirm()
 			w.record = number
 			w.block(alice)
@@ -172,8 +172,8 @@ func TestAWatcherNoticesChangedRecordsThatCancelOut(t *testing.T) {
 	w.block(alice, deposit, guesttest.RejectDeposit.Call(0, 0), deposit, guesttest.RevokeRecord.Call(0, 0), guesttest.RevokeRecord.Call(1, 0))
 	w.block(alice)
 	w.must(w.feed(e, w.blocks[1:]...))
-	if len(e.closed.mishandled) != 2 {
-		t.Errorf("one deposit is credited and refunded, another is neither, and its alarm is %v", e.closed.depositAlarm())
+	if len(e.closed().mishandled) != 2 {
+		t.Errorf("one deposit is credited and refunded, another is neither, and its alarm is %v", e.closed().depositAlarm())
 	}
 }
 
@@ -183,8 +183,8 @@ func TestATransferThatWasMadeBeforeTheGuestStoppedIsAccepted(t *testing.T) {
 		w := newWorldOf(t, guesttest.Faulty(t, abi.RefundContract))
 		e, transfer := w.executor(w.block(alice), w.start), chain.Transfer{To: bob, Amount: amount}
 		w.must(w.feed(e, w.block(alice, guesttest.FaultAfterNext.Call(0, 0), transfer, transfer)))
-		if !bytes.Equal(e.closed.verdicts, []byte{abi.Accepted, want, stoppedFirst}) {
-			t.Errorf("for %d the verdicts are %x, and Bob holds %d", amount, e.closed.verdicts, e.balances.of(1))
+		if !bytes.Equal(e.closed().verdicts, []byte{abi.Accepted, want, stoppedFirst}) {
+			t.Errorf("for %d the verdicts are %x, and Bob holds %d", amount, e.closed().verdicts, e.balances.of(1))
 		}
 	}
 }

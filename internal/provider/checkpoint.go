@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/env"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+	"github.com/kestrel-bridge/kestrel/internal/vm/audit"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
@@ -135,7 +136,14 @@ func (p *provider) readCheckpoint(ctx context.Context) (s storedCheckpoint) {
 	return s
 }
 
-// keepCheckpoint writes each state that the audit reaches, but only after the verdicts up to there.
+// isDue reports whether a cursor should replace the one that was written. Where the ledger records only now and then, so does the watcher.
+func (p *provider) isDue(now, written audit.Cursor) bool {
+	v, _ := p.view.Get()
+	passedARecord := written.Epoch < v.recorded && v.recorded <= now.Epoch
+	return now != written && (passedARecord || written.End == nil || now.Epoch <= written.Epoch || now.Epoch >= written.Epoch+2*p.genesis.Constants.RecordEpochs)
+}
+
+// keepCheckpoint writes the states that the audit reaches, but only after the verdicts up to there.
 // So whichever of those a crash loses, the next start works out again.
 func (p *provider) keepCheckpoint(ctx context.Context) {
 	var written progress
@@ -143,7 +151,7 @@ func (p *provider) keepCheckpoint(ctx context.Context) {
 		var now progress
 		err := p.audited.Await(ctx, func(next progress) bool {
 			now = next
-			return now.mayWrite && now.cursor.End != nil && (now.cursor != written.cursor || now.storedTrust() != written.storedTrust())
+			return now.mayWrite && now.cursor.End != nil && (p.isDue(now.cursor, written.cursor) || now.storedTrust() != written.storedTrust())
 		})
 		if err != nil {
 			return

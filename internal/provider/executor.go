@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -21,10 +22,13 @@ type kestrel struct {
 	height uint64
 	hash   chain.Hash
 
-	// The closed epoch is zero unless it waits for its confirmation.
-	confirmed, closed, open epoch
-	balances                balances
-	closing                 bool // The block closed the open epoch, whose end has yet to be executed.
+	recorded  uint64
+	unpaid    []epoch // These come before the confirmed one, and have pages left.
+	confirmed epoch   // This is the newest such.
+	pending   []epoch // These are closed and not confirmed, oldest first.
+	open      epoch
+	balances  balances
+	closing   bool // The block closed the open epoch, whose end has yet to be executed.
 
 	// owed is the balances, and the withdrawals and refunds that are due and not yet paid.
 	owed, escrow uint64
@@ -33,6 +37,9 @@ type kestrel struct {
 // epoch is what executing an epoch has led to so far.
 type epoch struct {
 	number      uint64
+	stamp       uint64 // Its records name it by this.
+	closedAt    uint64 // It closed in the block of this height.
+	continuous  bool
 	verdicts    []byte // There is one for each message, and it is 0 if the guest gave none.
 	withdrawals uint32
 	deposits    []deposit      // These are those that have records.
@@ -59,9 +66,9 @@ type deposit struct {
 
 func (e *epoch) count(number uint32, m chain.Message) {
 	if m.Kind == abi.Withdraw {
-		e.withdrawals++
+		e.stamp, e.withdrawals = m.Seed, e.withdrawals+1
 	} else if m.Refundable() {
-		e.deposits = append(e.deposits, deposit{number, m.Amount})
+		e.stamp, e.deposits = m.Seed, append(e.deposits, deposit{number, m.Amount})
 	}
 }
 
@@ -73,9 +80,39 @@ func (e epoch) stop() error {
 	return fmt.Errorf("%w in epoch %d, and handles none of that epoch's later messages", errStopped, e.number)
 }
 
-// executedEpoch finds one of the three epochs, if its verdicts are known.
+// oldest is the oldest pending epoch, and closed the newest. They are zero if there is none.
+func (k kestrel) oldest() (e epoch) {
+	if len(k.pending) > 0 {
+		e = k.pending[0]
+	}
+	return e
+}
+
+func (k kestrel) closed() (e epoch) {
+	if n := len(k.pending); n > 0 {
+		e = k.pending[n-1]
+	}
+	return e
+}
+
+// epochs lists all that it holds, oldest first.
+func (k kestrel) epochs() []epoch {
+	return slices.Concat(k.unpaid, []epoch{k.confirmed}, k.pending, []epoch{k.open})
+}
+
+// anyUnconfirmed returns the first alarm that a function finds in a pending epoch or the open one.
+func (k kestrel) anyUnconfirmed(alarm func(epoch) error) error {
+	for _, e := range k.pending {
+		if err := alarm(e); err != nil {
+			return err
+		}
+	}
+	return alarm(k.open)
+}
+
+// executedEpoch finds an epoch, if its verdicts are known.
 func (k kestrel) executedEpoch(number uint64) (epoch, bool) {
-	for _, e := range []epoch{k.confirmed, k.closed, k.open} {
+	for _, e := range k.epochs() {
 		if e.number == number && !e.unknown {
 			return e, true
 		}
@@ -125,6 +162,8 @@ type executor struct {
 	live    *machine.Live // It is executing the open epoch.
 	// alarm is set once a false claim is confirmed. Nothing more is executed then.
 	alarm error
+	// onConfirmed, if it is set, is given each epoch that is confirmed with its true end.
+	onConfirmed func(epoch)
 }
 
 // newExecutor starts after an epoch that is confirmed and paid.
@@ -134,7 +173,7 @@ func newExecutor(g *genesis.Genesis, base epoch) (*executor, error) {
 }
 
 func (e *executor) beginAfter(last epoch) (err error) {
-	e.open, e.closing = epoch{number: last.number + 1, traced: !isPlain(e.genesis)}, false
+	e.open, e.closing = epoch{number: last.number + 1, traced: !isPlain(e.genesis), continuous: e.genesis.Constants.Continuous()}, false
 	e.live, err = machine.NewLive(last.end, e.genesis.Program, e.genesis.Constants.TraceBits)
 	return err
 }
@@ -149,7 +188,7 @@ func (e *executor) execute(ctx context.Context, messages []chain.Hash) error {
 		return err
 	}
 	e.balances, e.open.stopped = e.balances.after(e.live), e.live.Ended()
-	e.open.unpaid = add(e.open.unpaid, add(e.open.refunds-refunds, accepted(e.live, e.open.number, firstWithdrawal, e.open.withdrawals)))
+	e.open.unpaid = add(e.open.unpaid, add(e.open.refunds-refunds, audit.Accepted(e.live, e.open.stamp, firstWithdrawal, e.open.withdrawals)))
 	return nil
 }
 
@@ -168,7 +207,7 @@ func (e *executor) executeAll(ctx context.Context, messages []chain.Hash) error 
 // readRecords sums up the deposits that their records tell the ledger to refund, and notes each record that no longer agrees with its verdict.
 func (e *epoch) readRecords(m machine.Memory) (refunds uint64) {
 	for n, d := range e.deposits {
-		accepted := machine.DepositStatus(m, e.number, uint32(n)) == abi.Accepted
+		accepted := machine.DepositStatus(m, e.stamp, uint32(n)) == abi.Accepted
 		if !accepted {
 			refunds += d.amount
 		}
@@ -179,20 +218,8 @@ func (e *epoch) readRecords(m machine.Memory) (refunds uint64) {
 	return refunds
 }
 
-// accepted sums up what some of an epoch's records tell the ledger to pay.
-func accepted(m machine.Memory, epoch uint64, first, end uint32) (sum uint64) {
-	page := new(chain.Page)
-	for number := first; number < end; number++ {
-		m.Read(abi.Outbox+uint64(number)*abi.RecordSize, page[:abi.RecordSize])
-		if r := chain.RecordAt(page, 0, epoch); r.Status == abi.Accepted {
-			sum = add(sum, r.Amount)
-		}
-	}
-	return sum
-}
-
 // endEpoch runs the open epoch to its end, hashes all that it changed, and begins the next.
-func (e *executor) endEpoch(ctx context.Context) error {
+func (e *executor) endEpoch(ctx context.Context, closedAt uint64) error {
 	e.live.CloseInbox()
 	t := newTracer(e.live, e.balances)
 	if err := t.run(ctx); err != nil {
@@ -200,32 +227,63 @@ func (e *executor) endEpoch(ctx context.Context) error {
 	}
 	e.open.note(e.live.Messages()+1, chain.Message{}, 0, t.deltas)
 	// A faulty guest may have changed a balance or a record after its last message.
-	e.balances, e.closed = e.balances.after(e.live), e.open
-	refunds := e.closed.readRecords(e.live)
-	e.closed.unpaid = add(refunds, accepted(e.live, e.open.number, 0, e.open.withdrawals))
-	e.closed.end = e.live.End()
-	return e.beginAfter(e.closed)
+	e.balances, e.open.closedAt = e.balances.after(e.live), closedAt
+	e.open.unpaid = add(e.open.readRecords(e.live), audit.Accepted(e.live, e.open.stamp, 0, e.open.withdrawals))
+	e.open.end = e.live.End()
+	e.pending = append(e.pending, e.open)
+	return e.beginAfter(e.open)
 }
 
-// join catches up with a block, given the messages of the inboxes that its standing names.
-func (e *executor) join(ctx context.Context, b *chain.Block, closed, open []chain.Hash) error {
-	s := b.Outcome.Standing
-	if s.Stage != chain.Resting {
-		if err := e.execute(ctx, closed); err != nil {
+// unrecorded is a closed epoch after the recorded one.
+type unrecorded struct {
+	inbox    chain.Inbox
+	messages []chain.Hash
+	closedAt uint64
+	end      chain.StateRoot // It may be zero unless the epoch is confirmed.
+}
+
+// progressOf fills in an outcome's progress from its standing, if it has none.
+func progressOf(out *chain.Outcome) chain.Progress {
+	if out.Progress != (chain.Progress{}) {
+		return out.Progress
+	}
+	s := out.Standing
+	p := chain.Progress{Confirmed: s.RecordedEpoch(), Paid: s.RecordedEpoch()}
+	if s.Stage >= chain.Paying {
+		p.Confirmed++
+	}
+	if s.Stage >= chain.Recording {
+		p.Paid++
+	}
+	return p
+}
+
+// join catches up with a block, given the epochs that it names.
+func (e *executor) join(ctx context.Context, b *chain.Block, closed []unrecorded, open []chain.Hash) error {
+	progress := progressOf(&b.Outcome)
+	for _, u := range closed {
+		if err := e.execute(ctx, u.messages); err != nil {
 			return err
 		}
-		if err := e.endEpoch(ctx); err != nil {
+		if err := e.endEpoch(ctx, u.closedAt); err != nil {
 			return err
 		}
+		if u.inbox.Epoch > progress.Confirmed {
+			continue
+		}
+		if e.confirm(u.end); e.alarm != nil {
+			e.reach(b)
+			return nil
+		}
+		// It has not seen which pages are paid, and must not raise a false alarm. If the
+		// escrow cannot cover those that are left, the replicas raise one of their own.
+		if u.inbox.Epoch <= progress.Paid+1 {
+			e.confirmed.unpaid = 0
+		}
+		e.dropPaid(progress.Paid)
 	}
 	if err := e.execute(ctx, open); err != nil {
 		return err
-	}
-	if s.Stage >= chain.Paying {
-		e.confirm(s.End)
-		// It has not seen which pages are paid, and must not raise a false alarm. If the
-		// escrow cannot cover those that are left, the replicas raise one of their own.
-		e.confirmed.unpaid = 0
 	}
 	e.reach(b)
 	return nil
@@ -237,24 +295,28 @@ func (e *executor) follow(ctx context.Context, b *chain.Block) error {
 	if b.Results != out.Digest() || b.Parent != e.hash {
 		return fmt.Errorf("block %d does not match its header, or the block before it", b.Height)
 	}
-	if out.Confirmed != nil && e.alarm == nil {
-		if out.Confirmed.Epoch != e.closed.number || e.closed.end == nil {
-			return fmt.Errorf("block %d confirms epoch %d, which is not the closed one", b.Height, out.Confirmed.Epoch)
+	for _, c := range out.Confirmations() {
+		if e.alarm != nil {
+			break
 		}
-		e.confirm(out.Confirmed.End)
+		if c.Epoch != e.oldest().number || len(e.pending) == 0 {
+			return fmt.Errorf("block %d confirms epoch %d, which is not the oldest pending one", b.Height, c.Epoch)
+		}
+		e.confirm(c.End)
 	}
 	if len(out.Messages) > 0 && e.alarm == nil {
 		if err := e.executeBlock(ctx, b); err != nil {
 			return err
 		}
 	}
+	e.unpaid = slices.Clone(e.unpaid)
 	for _, p := range out.Payouts {
 		if p.Paid() {
-			e.confirmed.unpaid = less(e.confirmed.unpaid, p.Amount)
+			e.pay(p.Epoch, p.Amount)
 		}
 	}
 	for _, r := range out.Refunds {
-		e.confirmed.unpaid = less(e.confirmed.unpaid, r.Amount)
+		e.pay(r.Epoch, r.Amount)
 	}
 	e.closing = out.Closed != nil
 	e.reach(b)
@@ -275,21 +337,45 @@ func (e *executor) executeBlock(ctx context.Context, b *chain.Block) error {
 	return err
 }
 
+// confirm takes the ledger's end of the oldest pending epoch.
 func (e *executor) confirm(end chain.StateRoot) {
-	e.alarm = audit.Check(e.closed.number, e.closed.end.Root(), end)
-	if e.alarm == nil {
-		e.confirmed, e.closed = e.closed, epoch{}
+	oldest := e.oldest()
+	if e.alarm = audit.Check(oldest.number, oldest.end.Root(), end); e.alarm != nil {
+		return
+	}
+	e.unpaid, e.confirmed, e.pending = append(e.unpaid, e.confirmed), oldest, slices.Clone(e.pending[1:])
+	if e.onConfirmed != nil {
+		e.onConfirmed(oldest)
+	}
+}
+
+// pay notes that the escrow has paid some of what a confirmed epoch owes. No copy may share the list of unpaid epochs.
+func (e *executor) pay(number, amount uint64) {
+	paying := &e.confirmed
+	if i := slices.IndexFunc(e.unpaid, func(u epoch) bool { return u.number == number }); i >= 0 {
+		paying = &e.unpaid[i]
+	}
+	paying.unpaid = less(paying.unpaid, amount)
+}
+
+// dropPaid lets go of the epochs up to one. What those still owe was for accounts that the ledger does not have.
+func (e *executor) dropPaid(paid uint64) {
+	e.unpaid = slices.DeleteFunc(slices.Clone(e.unpaid), func(u epoch) bool { return u.number <= paid })
+	if e.confirmed.number <= paid {
+		e.confirmed.unpaid = 0
 	}
 }
 
 // reach notes that all of a block has been taken in.
 func (e *executor) reach(b *chain.Block) {
-	e.height, e.hash, e.escrow = b.Height, b.Hash(), b.Outcome.Escrow
-	if b.Outcome.Standing.Stage != chain.Paying {
-		e.confirmed.unpaid = 0 // What is left was for accounts that the ledger does not have.
+	e.height, e.hash, e.escrow, e.recorded = b.Height, b.Hash(), b.Outcome.Escrow, b.Outcome.Standing.RecordedEpoch()
+	e.dropPaid(progressOf(&b.Outcome).Paid)
+	if e.alarm != nil {
+		return
 	}
-	if e.alarm == nil {
-		e.owed = add(add(e.balances.sum(), e.confirmed.unpaid), add(e.closed.unpaid, e.open.unpaid))
+	e.owed = e.balances.sum()
+	for _, owing := range e.epochs() {
+		e.owed = add(e.owed, owing.unpaid)
 	}
 }
 
@@ -299,7 +385,9 @@ func (e *executor) finish(ctx context.Context, b *chain.Block) error {
 	if b.Outcome.Closed == nil || e.alarm != nil {
 		return nil
 	}
-	err := e.endEpoch(ctx)
-	e.closed.place(b)
-	return err
+	if err := e.endEpoch(ctx, b.Height); err != nil {
+		return err
+	}
+	e.pending[len(e.pending)-1].place(b)
+	return nil
 }

@@ -84,7 +84,12 @@ func (w *world) executor(at *chain.Block, state *machine.State) *executor {
 	}
 	e, err := newExecutor(w.genesis, epoch{number: s.RecordedEpoch(), end: state})
 	w.must(err)
-	w.must(e.join(w.Context(), at, inboxes[s.Closed.Epoch], inboxes[s.Open.Epoch]))
+	var closed []unrecorded
+	for n := s.RecordedEpoch() + 1; n < s.Open.Epoch; n++ {
+		said, _ := w.ledger.Epoch(n)
+		closed = append(closed, unrecorded{inbox: chain.Inbox{Epoch: n}, messages: inboxes[n], end: said.End})
+	}
+	w.must(e.join(w.Context(), at, closed, inboxes[s.Open.Epoch]))
 	return e
 }
 
@@ -142,8 +147,8 @@ func TestKnowsWhatEachAccountHeldAfterItsLastBlock(t *testing.T) {
 			}
 		}
 	}
-	if !bytes.Equal(e.closed.verdicts, []byte{abi.Overdraft, abi.Accepted, abi.Accepted}) || !bytes.Equal(e.open.verdicts, []byte{abi.Accepted, abi.Accepted}) {
-		t.Errorf("its verdicts are %v and %v", e.closed.verdicts, e.open.verdicts)
+	if !bytes.Equal(e.closed().verdicts, []byte{abi.Overdraft, abi.Accepted, abi.Accepted}) || !bytes.Equal(e.open.verdicts, []byte{abi.Accepted, abi.Accepted}) {
+		t.Errorf("its verdicts are %v and %v", e.closed().verdicts, e.open.verdicts)
 	}
 }
 
@@ -190,9 +195,9 @@ func TestCatchesUpAtEveryStageAndOwesExactlyTheEscrow(t *testing.T) {
 			w.must(w.feed(e, b))
 		}
 		if e.alarm != nil || e.owed != 47 || e.balances.of(0) != 19 || e.balances.of(1) != 10 || e.confirmed.end.Root() != end.Root() ||
-			!bytes.Equal(e.closed.verdicts, []byte{abi.Overdraft, abi.Accepted, abi.Accepted, abi.Accepted, abi.Accepted}) {
+			!bytes.Equal(e.closed().verdicts, []byte{abi.Overdraft, abi.Accepted, abi.Accepted, abi.Accepted, abi.Accepted}) {
 			t.Errorf("from block %d, it ends with %v, %d owed, balances of %d and %d, and the verdicts %v",
-				at.Height, e.alarm, e.owed, e.balances.of(0), e.balances.of(1), e.closed.verdicts)
+				at.Height, e.alarm, e.owed, e.balances.of(0), e.balances.of(1), e.closed().verdicts)
 		}
 	}
 	if len(stages) != 4 {
@@ -270,9 +275,9 @@ func TestOneThatStartsBetweenTwoPagesRaisesNoFalseAlarm(t *testing.T) {
 	w.block(alice, slices.Concat([]chain.Move{selling(1)}, slices.Repeat([]chain.Move{selling(500)}, abi.PageRecords))...)
 	e := w.executor(first, w.start)
 	w.must(w.feed(e, w.blocks[1:]...))
-	w.claim(e.closed.end.Root())
+	w.claim(e.closed().end.Root())
 	w.confirm()
-	page, path := e.closed.end.Page(0)
+	page, path := e.closed().end.Page(0)
 	b := w.block(alice, chain.PayPage{Epoch: 1, Page: &page, Path: path})
 	if late := w.executor(b, w.start); b.Outcome.Standing.Stage != chain.Paying || late.shortfall() != nil {
 		t.Errorf("while %s it says %v", b.Outcome.Standing.Stage, late.shortfall())
@@ -286,4 +291,11 @@ func TestGivesNoVerdictThatAStoppedGuestLeftFromAnOlderEpoch(t *testing.T) {
 	if e := w.executor(w.block(alice, selling(1)), old); !e.open.stopped || !bytes.Equal(e.open.verdicts, []byte{stoppedFirst}) {
 		t.Errorf("stopped is %t, and the verdicts are %v", e.open.stopped, e.open.verdicts)
 	}
+}
+
+// started gives a session what start would, once it has its executor.
+func started(s *session) *session {
+	s.ends, s.executor.onConfirmed = newEnds(), s.keepConfirmed
+	s.keepConfirmed(s.executor.confirmed)
+	return s
 }

@@ -123,19 +123,16 @@ func (w watcher) changesIn(ctx context.Context, v view, number uint64, account c
 	return nil, connect.NewError(connect.CodeDataLoss, fmt.Errorf("does not know what epoch %d did to the account, since %w", number, err))
 }
 
-// closeKey is the key under which a view's ends hold the height at which an epoch closed.
-type closeKey uint64
-
-// closeOf returns the height at which an epoch closed. A session asks for each once.
+// closeOf returns the height at which an epoch closed.
 func (w watcher) closeOf(ctx context.Context, v view, epoch uint64) (uint64, error) {
-	if known, ok := v.ends.Load(closeKey(epoch)); ok {
-		return known.(uint64), nil
+	if known, ok := v.ends.closes.Get(epoch); ok {
+		return known, nil
 	}
 	said, err := w.lookUpEpoch(ctx, epoch)
 	if err != nil || said.GetClosed() == 0 {
 		return 0, cmp.Or(err, errRestored)
 	}
-	v.ends.Store(closeKey(epoch), said.Closed)
+	v.ends.closes.Add(epoch, said.Closed)
 	return said.Closed, nil
 }
 

@@ -237,9 +237,9 @@ func (b *brawl) block() {
 	}
 	b.known = append(b.known, now)
 	if closed := block.Outcome.Closed; closed != nil {
-		end := b.executor.closed.end
+		end := b.executor.closed().end
 		b.claim = new(overlay.BlankClaim(b.genesis.Constants, closed.Epoch, end.Root()))
-		for _, i := range chain.PagesOf(closed.Withdrawals, uint32(len(b.executor.closed.deposits))) {
+		for _, i := range chain.PagesOf(closed.Withdrawals, uint32(len(b.executor.closed().deposits))) {
 			page, path := end.Page(i)
 			b.pages = append(b.pages, chain.PayPage{Epoch: closed.Epoch, Number: i, Page: &page, Path: path})
 		}

@@ -40,10 +40,10 @@ func TestNoVerdictHidesWhatAGuestDidHalfWay(t *testing.T) {
 				t.Errorf("she holds %d, and is told %v", e.balances.of(0), verdict)
 			}
 			var alarm string
-			if err := e.closed.depositAlarm(); err != nil {
+			if err := e.closed().depositAlarm(); err != nil {
 				alarm = err.Error()
 			}
-			if !strings.Contains(alarm, c.alarm) || len(e.closed.mishandled) != min(len(c.alarm), 1) {
+			if !strings.Contains(alarm, c.alarm) || len(e.closed().mishandled) != min(len(c.alarm), 1) {
 				t.Errorf("the alarm is %q", alarm)
 			}
 		})

@@ -74,7 +74,7 @@ func TestAWatcherChecksTheEpochsThatItMissedOnceTheirKeeperIsBack(t *testing.T) 
 				p, stop := w.auditFrom(dir, replicas)
 				defer stop()
 
-				s := &session{provider: p, book: newBook(0), from: 3, executor: w.executor(head, state)}
+				s := started(&session{provider: p, book: newBook(0), from: 3, executor: w.executor(head, state)})
 				for second := range 180 {
 					w.must(s.conclude(ctx))
 					time.Sleep(time.Second)
@@ -155,7 +155,7 @@ func TestAKeeperThatKeepsFailingCannotHoldAWatcherBeyondTheAbsenceBudget(t *test
 			replicas.checked = func() uint64 { return p.auditProgress().cursor.Epoch }
 			p, stop := w.auditFrom(dir, replicas)
 			defer stop()
-			s := &session{provider: p, book: newBook(0), from: epochs, executor: w.executor(head, state)}
+			s := started(&session{provider: p, book: newBook(0), from: epochs, executor: w.executor(head, state)})
 			for began := time.Now(); time.Since(began) < 2*epochs*away; time.Sleep(time.Second) {
 				w.must(s.conclude(t.Context()))
 				unchecked, waited := errors.Is(p.current().unready, errUnchecked), time.Since(began)

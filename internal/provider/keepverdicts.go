@@ -31,6 +31,7 @@ type heldVerdicts struct {
 type epochVerdicts struct {
 	end      chain.StateRoot
 	statuses []byte
+	bundled  bool // The epoch is a continuous chain's.
 
 	traced         bool // Otherwise the guest is the built-in one, and there are no changes to keep.
 	changes        []change
@@ -38,7 +39,7 @@ type epochVerdicts struct {
 }
 
 func (e epoch) outcome() epochVerdicts {
-	return epochVerdicts{statuses: e.verdicts, traced: e.traced, changes: e.changes, tooManyChanges: e.tooManyChanges}
+	return epochVerdicts{statuses: e.verdicts, bundled: e.continuous, traced: e.traced, changes: e.changes, tooManyChanges: e.tooManyChanges}
 }
 
 func (v epochVerdicts) changesOf(account chain.Account) (changes []change, err error) {
@@ -55,12 +56,18 @@ func (v epochVerdicts) changesOf(account chain.Account) (changes []change, err e
 
 func (v epochVerdicts) writeTo(files verdictFiles, epoch uint64) error {
 	files = files.endingIn(v.end)
+	write := func(files verdictFiles, data []byte) error {
+		if v.bundled {
+			return files.addToBundle(files.env.Disk(), epoch, data)
+		}
+		return files.write(epoch, data)
+	}
 	if v.traced {
-		if err := files.ofChanges().write(epoch, encodeChanges(v.changes, v.tooManyChanges)); err != nil {
+		if err := write(files.ofChanges(), encodeChanges(v.changes, v.tooManyChanges)); err != nil {
 			return err
 		}
 	}
-	return files.write(epoch, v.statuses)
+	return write(files, v.statuses)
 }
 
 func (h *heldVerdicts) get(epoch uint64) (verdicts epochVerdicts, held bool) {
@@ -68,6 +75,12 @@ func (h *heldVerdicts) get(epoch uint64) (verdicts epochVerdicts, held bool) {
 	defer h.mu.Unlock()
 	verdicts, held = h.epochs[epoch]
 	return verdicts, held
+}
+
+func (h *heldVerdicts) count() int {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return len(h.epochs)
 }
 
 // anyUpTo reports whether the verdicts of some epoch, or of an older one, have yet to be written.
@@ -95,7 +108,7 @@ func (h *heldVerdicts) release(epoch uint64, written chain.StateRoot) bool {
 
 // keepEpoch has what is known of an epoch that has ended written, and does not wait for the disk.
 func (p *provider) keepEpoch(e epoch) {
-	if !e.unknown {
+	if !e.unknown && e.number > 0 {
 		verdicts := e.outcome()
 		verdicts.end = e.end.Root()
 		p.keepVerdicts(e.number, verdicts)
@@ -114,7 +127,7 @@ func (p *provider) keepVerdicts(epoch uint64, verdicts epochVerdicts) {
 		p.held.epochs = map[uint64]epochVerdicts{}
 	}
 	p.held.epochs[epoch] = verdicts
-	if len(p.held.epochs) > 1 {
+	if n := len(p.held.epochs); n > 1 && (!verdicts.bundled || n == unwrittenEpochs/2) {
 		p.log.Warn("several epochs' verdicts are waiting for the disk", "epochs", len(p.held.epochs))
 	}
 }

@@ -31,7 +31,7 @@ func (w *world) startWatching(dir string, recorded *machine.State, replica http.
 		alarmPath: filepath.Join(dir, alarmFile), verdicts: verdictFilesIn(env.Env{}, dir, chain.ID{}, w.genesis),
 	}
 	p.checkpoint.path = filepath.Join(dir, checkpointName)
-	s := &session{provider: p, book: newBook(0), from: w.ledger.RecordedEpoch(), executor: w.executor(w.block(alice), recorded)}
+	s := started(&session{provider: p, book: newBook(0), from: w.ledger.RecordedEpoch(), executor: w.executor(w.block(alice), recorded)})
 	ctx, cancel := context.WithCancel(w.Context())
 	var tasks sync.WaitGroup
 	tasks.Go(func() { p.keepAuditing(ctx, ledger.Fork(0)) })

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/client"
@@ -126,9 +127,13 @@ func (p past) execute(ctx context.Context, start *machine.State, said *api.Epoch
 		if err := e.finish(ctx, b); err != nil {
 			return nil, err
 		}
-		p.noteMishandled(e.closed) // This comes first, so that no checkpoint is written ahead of the alarm.
-		p.keepEpoch(e.closed)
-		return e.closed.end, nil
+		closed := e.closed()
+		p.noteMishandled(closed) // This comes first, so that no checkpoint is written ahead of the alarm.
+		p.keepEpoch(closed)
+		if p.held.count() == unwrittenEpochs/4 {
+			p.unwritten.Flush(time.Minute) // Short epochs are executed faster than a sound disk takes them.
+		}
+		return closed.end, nil
 	}
 	return nil, ctx.Err() // Follow yields a block or an error, so this is never reached.
 }

@@ -125,7 +125,7 @@ func TestASmallPursePaysDearlyToTieUpAProvidersCapital(t *testing.T) {
 // A guest that has halted accepts nothing more, whatever the balances say.
 func TestQuotesNothingOnceTheGuestHasStopped(t *testing.T) {
 	w := newWorld(t)
-	s := &session{provider: &provider{genesis: w.genesis, log: slog.New(slog.DiscardHandler)}, executor: w.executor(w.block(alice), w.start), book: newBook(1)}
+	s := started(&session{provider: &provider{genesis: w.genesis, log: slog.New(slog.DiscardHandler)}, executor: w.executor(w.block(alice), w.start), book: newBook(1)})
 	w.must(s.executor.execute(t.Context(), []chain.Hash{chain.Message{Kind: abi.End}.Chunk()}))
 	s.publish()
 	if why := s.current().whyNotBuying(); why == nil || !strings.Contains(why.Error(), "has stopped") {

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
@@ -125,11 +127,24 @@ func (w watcher) hashAt(ctx context.Context, height uint64) chain.Hash {
 	return chain.Hash{}
 }
 
+// ends is what a session has lately learned of past epochs, by their numbers. It is safe for concurrent use.
+type ends struct {
+	roots  *lru.Cache[uint64, chain.StateRoot]
+	closes *lru.Cache[uint64, uint64] // These are heights.
+}
+
+func newEnds() *ends {
+	const size = 1 << 15 // Only a size below 1 is refused.
+	roots, _ := lru.New[uint64, chain.StateRoot](size)
+	closes, _ := lru.New[uint64, uint64](size)
+	return &ends{roots, closes}
+}
+
 // endOf returns the root of the state in which a past epoch ended on the ledger as it is now. Verdicts on the
-// disk count only if they are of that state. A session asks for each epoch once, however often strangers ask it.
+// disk count only if they are of that state.
 func (w watcher) endOf(ctx context.Context, v view, epoch uint64) (end chain.StateRoot, err error) {
-	if known, ok := v.ends.Load(epoch); ok {
-		return known.(chain.StateRoot), nil
+	if known, ok := v.ends.roots.Get(epoch); ok {
+		return known, nil
 	}
 	said, err := w.lookUpEpoch(ctx, epoch)
 	if err == nil {
@@ -138,7 +153,7 @@ func (w watcher) endOf(ctx context.Context, v view, epoch uint64) (end chain.Sta
 	if err != nil {
 		return end, fmt.Errorf("looking up epoch %d: %w", epoch, err)
 	}
-	v.ends.Store(epoch, end)
+	v.ends.roots.Add(epoch, end)
 	return end, nil
 }
 

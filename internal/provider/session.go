@@ -17,14 +17,13 @@ type session struct {
 	*provider
 	executor *executor
 	claims   claims
-	book     *book    // A watcher's stays empty.
-	ends     sync.Map // See view.
+	book     *book // A watcher's stays empty.
+	ends     *ends // See view.
 	trail    trail
 
 	from      uint64 // It took the state after this epoch on the ledger's word.
 	head      uint64
 	looked    time.Time // This is when look last returned.
-	handed    uint64    // This is the last epoch whose verdicts were sent to be written.
 	why       error     // This is why a provider is not buying, as it was last logged.
 	uncovered bool      // It has been logged that the escrow does not cover Kestrel.
 	stopped   uint64    // It has been logged that the guest stopped in this epoch.
@@ -65,7 +64,7 @@ func (p *provider) followLedger(ctx context.Context) error {
 // start returns a session that has caught up with a recent block.
 func (p *provider) start(ctx context.Context) (*session, *chain.Block, error) {
 	began := time.Now()
-	s := &session{provider: p, book: newBook(0), why: errCatchingUp}
+	s := &session{provider: p, book: newBook(0), ends: newEnds(), why: errCatchingUp}
 	b, err := p.newestBlock(ctx)
 	if err == nil {
 		for _, forget := range p.forgetters {
@@ -76,22 +75,14 @@ func (p *provider) start(ctx context.Context) (*session, *chain.Block, error) {
 		s.book.me, err = p.findAccount(ctx)
 	}
 	if err == nil {
-		s.executor, err = p.catchUp(ctx, b)
+		s.executor, err = p.catchUp(ctx, b, s.keepConfirmed)
 	}
 	if err != nil {
 		return nil, nil, err
 	}
 	standing := b.Outcome.Standing
 	s.from = standing.RecordedEpoch()
-	s.ends.Store(s.from, standing.State)
-	if standing.Stage == chain.Disputing {
-		answer, err := p.ledger.Epoch(ctx, standing.Closed.Epoch)
-		if err != nil {
-			return nil, nil, fmt.Errorf("looking up epoch %d: %w", standing.Closed.Epoch, err)
-		}
-		closedAt := min(answer.Epoch.GetClosed(), b.Height)
-		s.claims = claims{epoch: standing.Closed.Epoch, closedAt: closedAt, asOf: closedAt}
-	}
+	s.followGame(b)
 	status, err := p.ledger.Status(ctx) // Blocks have come while it was catching up.
 	if err != nil {
 		return nil, nil, fmt.Errorf("asking how the ledger stands: %w", err)
@@ -125,11 +116,7 @@ func (s *session) take(ctx context.Context, b *chain.Block) error {
 	if s.buys() {
 		s.book.follow(b.Height, &b.Outcome)
 	}
-	if c := b.Outcome.Closed; c != nil {
-		s.claims = claims{epoch: c.Epoch, closedAt: b.Height, asOf: b.Height}
-	} else if b.Outcome.Confirmed != nil {
-		s.claims = claims{}
-	}
+	s.followGame(b)
 	if err := s.conclude(ctx); err != nil {
 		return err
 	}
@@ -142,14 +129,29 @@ func (s *session) take(ctx context.Context, b *chain.Block) error {
 	return nil
 }
 
+// followGame keeps the claims on the oldest pending epoch, which the last block may have closed.
+func (s *session) followGame(last *chain.Block) {
+	oldest := s.executor.oldest()
+	if c := last.Outcome.Closed; c != nil && oldest.number == 0 {
+		oldest = epoch{number: c.Epoch, closedAt: last.Height}
+	}
+	if oldest.number != s.claims.epoch {
+		s.claims = claims{epoch: oldest.number, closedAt: oldest.closedAt, asOf: oldest.closedAt}
+	}
+	if s.executor.alarm != nil {
+		s.claims = claims{}
+	}
+}
+
+// keepConfirmed is called before any view shows the epoch as confirmed, so that no checkpoint is written ahead of its verdicts.
+func (s *session) keepConfirmed(e epoch) {
+	s.ends.roots.Add(e.number, e.end.Root())
+	s.noteMishandled(e)
+	s.keepEpoch(e)
+}
+
 // conclude shows what a block has led to, before it does anything that might wait.
 func (s *session) conclude(ctx context.Context) error {
-	// This comes before the view, so that no checkpoint is written ahead of its epoch's verdicts.
-	if confirmed := s.executor.confirmed; confirmed.number > s.handed {
-		s.handed = confirmed.number
-		s.ends.Store(confirmed.number, confirmed.end.Root())
-		s.keepEpoch(confirmed)
-	}
 	found := cmp.Or(s.executor.alarm, s.auditProgress().alarm)
 	newAlarm := s.alarm == nil && found != nil
 	s.alarm = cmp.Or(s.alarm, found)
@@ -174,12 +176,12 @@ func (s *session) nearHead() bool { return s.executor.height+s.life/2 >= s.head 
 func (s *session) publish() {
 	k := s.executor.kestrel
 	s.trail = s.trail.to(k.height, k.hash)
-	v := view{heard: time.Now(), unready: cmp.Or(s.alarm, s.auditProgress().doubt(s.from)), kestrel: k, ends: &s.ends, from: s.from, trail: s.trail, claims: s.claims, funds: s.book.funds, totals: s.book.totals}
+	v := view{heard: time.Now(), unready: cmp.Or(s.alarm, s.auditProgress().doubt(s.from)), kestrel: k, ends: s.ends, from: s.from, trail: s.trail, claims: s.claims, funds: s.book.funds, totals: s.book.totals}
 	if v.unready == nil && (!s.nearHead() || s.buys() && s.book.fundsAt == 0) {
 		v.unready = errCatchingUp
 	}
-	v.doubt = cmp.Or(k.shortfall(), s.claims.doubt(k.height, s.stallTicks()), k.open.stop(), k.closed.depositAlarm(), k.open.depositAlarm())
-	s.noteMishandled(k.confirmed, k.closed, k.open)
+	v.doubt = cmp.Or(k.shortfall(), s.claims.doubt(k.height, s.stallTicks()), k.open.stop(), k.anyUnconfirmed(epoch.depositAlarm))
+	s.noteMishandled(k.epochs()...)
 	s.view.Set(v)
 	s.note(v)
 }
@@ -219,12 +221,12 @@ func (s *session) look(ctx context.Context) error {
 
 // lookAtGame asks how the claims stand, once it knows the true end state. Without an answer they grow doubtful.
 func (s *session) lookAtGame(ctx context.Context) {
-	end := s.executor.closed.end
+	end := s.executor.oldest().end
 	if end == nil {
 		return
 	}
 	answer, err := s.ledger.Tally(ctx, end.Root())
-	if err != nil || answer.Game.GetEpoch() != s.claims.epoch {
+	if err != nil || chain.EpochOf(answer.Game.GetEpoch()) != s.claims.epoch {
 		return
 	}
 	tally := answer.Game.GetTally()

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
@@ -29,8 +31,8 @@ func (p *provider) newestBlock(ctx context.Context) (*chain.Block, error) {
 }
 
 // catchUp downloads the state and the inboxes that a block names, and executes
-// the messages. This is the only way in which it catches up.
-func (p *provider) catchUp(ctx context.Context, b *chain.Block) (*executor, error) {
+// the messages. This is the only way in which it catches up. It passes each confirmed epoch to keep, as the executor then does.
+func (p *provider) catchUp(ctx context.Context, b *chain.Block, keep func(epoch)) (*executor, error) {
 	standing := b.Outcome.Standing
 	p.show(fmt.Errorf("it is catching up from the state after epoch %d", standing.RecordedEpoch()))
 	downloading, stop := context.WithCancelCause(ctx)
@@ -38,10 +40,11 @@ func (p *provider) catchUp(ctx context.Context, b *chain.Block) (*executor, erro
 	defer guards.Wait()
 	guards.Go(func() { stop(p.awaitNewerRecord(downloading, standing.RecordedEpoch())) })
 	guards.Go(func() { stop(p.awaitOtherBlock(downloading, b)) })
-	var closed, open []chain.Hash
+	var closed []unrecorded
+	var open []chain.Hash
 	base, err := p.restore(downloading, standing)
 	if err == nil {
-		closed, err = p.downloadInbox(downloading, standing.Closed)
+		closed, err = p.downloadClosed(downloading, b)
 	}
 	if err == nil {
 		open, err = p.downloadInbox(downloading, standing.Open)
@@ -54,13 +57,74 @@ func (p *provider) catchUp(ctx context.Context, b *chain.Block) (*executor, erro
 	if err != nil {
 		return nil, err
 	}
-	err = e.join(ctx, b, closed, open)
-	for _, joined := range []*epoch{&e.confirmed, &e.closed, &e.open} {
-		if err == nil {
-			err = p.placeChanges(ctx, joined, b)
+	var unplaced error
+	place := func(joined *epoch) bool {
+		if unplaced == nil {
+			unplaced = p.placeChanges(ctx, joined, b)
+		}
+		return unplaced == nil
+	}
+	e.onConfirmed = func(confirmed epoch) {
+		if place(&confirmed) {
+			keep(confirmed)
 		}
 	}
-	return e, err
+	keep(base)
+	if err := e.join(ctx, b, closed, open); err != nil {
+		return nil, err
+	}
+	for i := range e.pending {
+		place(&e.pending[i])
+	}
+	place(&e.open)
+	e.onConfirmed = keep
+	return e, unplaced
+}
+
+// downloadClosed returns the closed epochs that follow the state which a block names, and holds their inboxes to that block.
+func (p *provider) downloadClosed(ctx context.Context, b *chain.Block) ([]unrecorded, error) {
+	const atOnce, most = 4, 1 << 18
+	s := b.Outcome.Standing
+	closed := make([]unrecorded, min(less(s.Open.Epoch, s.RecordedEpoch()+1), most))
+	inboxes := make([]chain.Inbox, len(closed))
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.SetLimit(atOnce)
+	for i := range closed {
+		tasks.Go(func() (err error) {
+			if closed[i], err = p.lookUpClosed(ctx, b, s.Closed.Epoch+uint64(i)); err == nil {
+				inboxes[i] = closed[i].inbox
+				closed[i].messages, err = p.downloadInbox(ctx, inboxes[i])
+			}
+			return err
+		})
+	}
+	err := tasks.Wait()
+	if err == nil && len(closed) > 1 && chain.InboxesDigest(inboxes) != b.Outcome.Progress.Inboxes {
+		err = fmt.Errorf("%w: block %d names other inboxes", errRestored, b.Height)
+	}
+	return closed, err
+}
+
+// lookUpClosed returns all of an epoch but its messages. A block names the oldest unrecorded one itself.
+func (p *provider) lookUpClosed(ctx context.Context, b *chain.Block, number uint64) (u unrecorded, _ error) {
+	answer, err := p.ledger.Epoch(ctx, number)
+	if err != nil {
+		return u, fmt.Errorf("looking up epoch %d: %w", number, err)
+	}
+	said, s := answer.GetEpoch(), b.Outcome.Standing
+	if u.closedAt = min(said.GetClosed(), b.Height); number == s.Closed.Epoch {
+		u.inbox, u.end = s.Closed, s.End
+		return u, nil
+	}
+	u.inbox = chain.Inbox{Epoch: number, Messages: said.GetMessages()}
+	err = u.inbox.Root.UnmarshalText([]byte(said.GetInbox()))
+	if number <= b.Outcome.Progress.Confirmed {
+		err = errors.Join(err, u.end.UnmarshalText([]byte(said.GetEnd())))
+	}
+	if err != nil {
+		return u, fmt.Errorf("%w: epoch %d is not as block %d left it", errRestored, number, b.Height)
+	}
+	return u, nil
 }
 
 // placeChanges reads an epoch's blocks up to the last that was joined, if a feed needs them. An inbox does not say which block brought a message.

@@ -90,7 +90,7 @@ func TestAWatcherThatIsBehindGivesNoVerdictThatARestoreHasUndone(t *testing.T) {
 					genesis: old.genesis, chain: old.genesis.ID(), ledger: ledger,
 					log: slog.New(slog.DiscardHandler), fresh: freshness{wanted: make(chan struct{}, 1)},
 				}
-				s := &session{provider: p, book: newBook(0), executor: old.executor(old.blocks[0], old.start)}
+				s := started(&session{provider: p, book: newBook(0), executor: old.executor(old.blocks[0], old.start)})
 				s.publish()
 				for _, b := range old.blocks[1:] {
 					old.must(old.feed(s.executor, b))
