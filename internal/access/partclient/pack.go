@@ -23,38 +23,46 @@ var (
 // MaxPacked is the size of the largest packed part, which is one that does not compress.
 const MaxPacked = parts.MaxSize + 64
 
-// plainBytes is how many bytes at the start of a part travel as they are. Hashes
-// do not compress. Neither is a part of an inbox compressed unless it is full, since
-// a caller can name millions of the others, and would have each compressed afresh.
-func plainBytes(id parts.ID) (n int, all bool) {
-	switch {
-	case id.Kind == parts.OfMemory:
-		return 0, false
-	case id.Kind == parts.OfInbox && id.Full():
-		return id.ProofSize(), false
-	}
-	return 0, true
-}
-
-// Pack is a part as a download carries it.
+// Pack is a part as a download carries it. Hashes do not compress. Neither is a part of an inbox compressed
+// unless it is full, since a caller can name millions of the others, and would have each compressed afresh.
 func Pack(id parts.ID, data []byte) []byte {
-	plain, all := plainBytes(id)
-	if all {
+	if id.Kind == parts.OfMemory {
+		return Compress(data)
+	} else if id.Kind != parts.OfInbox {
 		return data
 	}
-	return slices.Concat(data[:plain], Compress(data[plain:]))
+	messages := Shorten(data[id.ProofSize():])
+	if id.Full() {
+		messages = Compress(messages)
+	}
+	return slices.Concat(data[:id.ProofSize()], messages)
 }
 
-// Compress is what Pack does to memory, and to the messages in a full part of an
+// Compress is what Pack does to memory, and to the shortened messages in a full part of an
 // inbox. A replica does it once for those, and puts each caller's proof before them.
 func Compress(data []byte) []byte { return packer.EncodeAll(data, nil) }
 
+func unpack(id parts.ID, packed []byte) (data []byte, err error) {
+	if id.Kind == parts.OfMemory {
+		return unpacker.DecodeAll(packed, nil)
+	} else if id.Kind != parts.OfInbox {
+		return packed, nil
+	}
+	if !id.Valid() || len(packed) < id.ProofSize() {
+		return nil, parts.ErrFalse
+	}
+	proof, messages := packed[:id.ProofSize()], packed[id.ProofSize():]
+	if id.Full() {
+		if messages, err = unpacker.DecodeAll(messages, nil); err != nil {
+			return nil, err
+		}
+	}
+	return lengthen(slices.Clone(proof), messages, int(id.End()-id.First))
+}
+
 // Unpack is the inverse of Pack, and checks the part against its id.
 func Unpack(id parts.ID, packed []byte) (data []byte, err error) {
-	data = packed
-	if plain, all := plainBytes(id); !all && len(packed) > plain {
-		data, err = unpacker.DecodeAll(packed[plain:], slices.Clone(packed[:plain]))
-	}
+	data, err = unpack(id, packed)
 	if err == nil {
 		err = id.Check(data, batchhash.Root)
 	}

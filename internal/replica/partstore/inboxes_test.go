@@ -31,7 +31,7 @@ func TestInboxesTakeEachMessageOnceLeaveNoGapAndKeepTwoEpochs(t *testing.T) {
 	}
 	last := parts.ID{Kind: parts.OfInbox, Epoch: 5, Messages: 10, First: 9}
 	x.Extend(6, 0, nil)
-	if packed, ok := x.Get(last); !ok || parts.Messages(last, packed)[0] != messages[9].Chunk() {
+	if packed, ok := x.Get(last); !ok || chain.Hash(packed[len(packed)-32:]) != messages[9].Chunk() {
 		t.Fatal("it lacks the closed epoch's last message")
 	}
 	x.Extend(7, 0, nil)
