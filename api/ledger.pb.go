@@ -2921,7 +2921,9 @@ type Move struct {
 	// Set if the move is a deposit that goes back to its sender unless Kestrel accepts it.
 	Refundable bool `protobuf:"varint,30,opt,name=refundable,proto3" json:"refundable,omitempty"`
 	// Set once it has gone back.
-	Refund        *Refund `protobuf:"bytes,31,opt,name=refund,proto3" json:"refund,omitempty"`
+	Refund *Refund `protobuf:"bytes,31,opt,name=refund,proto3" json:"refund,omitempty"`
+	// What its sender wrote for its recipient, such as a customer's number.
+	Tag           string `protobuf:"bytes,40,opt,name=tag,proto3" json:"tag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3073,6 +3075,13 @@ func (x *Move) GetRefund() *Refund {
 		return x.Refund
 	}
 	return nil
+}
+
+func (x *Move) GetTag() string {
+	if x != nil {
+		return x.Tag
+	}
+	return ""
 }
 
 // Refund is the return of a deposit to its sender's ledger balance. The fee is not returned.
@@ -4148,7 +4157,9 @@ type AttestRequest struct {
 	//	*AttestRequest_Id
 	//	*AttestRequest_Envelope
 	//	*AttestRequest_Account
-	About         isAttestRequest_About `protobuf_oneof:"about"`
+	About isAttestRequest_About `protobuf_oneof:"about"`
+	// Have the replica gather a majority's signatures, which make a receipt. It fails with "unavailable" if it cannot now.
+	Majority      bool `protobuf:"varint,4,opt,name=majority,proto3" json:"majority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4217,6 +4228,13 @@ func (x *AttestRequest) GetAccount() string {
 	return ""
 }
 
+func (x *AttestRequest) GetMajority() bool {
+	if x != nil {
+		return x.Majority
+	}
+	return false
+}
+
 type isAttestRequest_About interface {
 	isAttestRequest_About()
 }
@@ -4245,8 +4263,8 @@ func (*AttestRequest_Account) isAttestRequest_About() {}
 type AttestResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	// It has this replica's signature alone. It is left out if there is no such account, or
-	// if no block holds the move and it is not known to have expired.
+	// Without majority, it has this replica's signature alone. It is left out if there is no such
+	// account, or if no block holds the move and it is not known to have expired.
 	Receipt       *SignedReceipt `protobuf:"bytes,2,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4972,7 +4990,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0eLookupResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12&\n" +
 	"\x05moves\x18\x02 \x03(\v2\x10.kestrel.v1.MoveR\x05moves\x12!\n" +
-	"\funknown_keys\x18\x03 \x03(\tR\vunknownKeys\"\xf0\x03\n" +
+	"\funknown_keys\x18\x03 \x03(\tR\vunknownKeys\"\x82\x04\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x16\n" +
@@ -4996,7 +5014,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"refundable\x18\x1e \x01(\bR\n" +
 	"refundable\x12*\n" +
-	"\x06refund\x18\x1f \x01(\v2\x12.kestrel.v1.RefundR\x06refund\"\\\n" +
+	"\x06refund\x18\x1f \x01(\v2\x12.kestrel.v1.RefundR\x06refund\x12\x10\n" +
+	"\x03tag\x18( \x01(\tR\x03tag\"\\\n" +
 	"\x06Refund\x12\"\n" +
 	"\x02at\x18\x01 \x01(\v2\x12.kestrel.v1.MomentR\x02at\x12\x1c\n" +
 	"\trejection\x18\x02 \x01(\tR\trejection\x12\x10\n" +
@@ -5082,11 +5101,12 @@ const file_ledger_proto_rawDesc = "" +
 	"\tconfirmed\x18\x03 \x01(\bR\tconfirmed\x12\x10\n" +
 	"\x03why\x18\x04 \x01(\tR\x03why\x12\x1a\n" +
 	"\brefunded\x18\x05 \x01(\bR\brefunded\x12\x12\n" +
-	"\x04lost\x18\x06 \x01(\bR\x04lost\"d\n" +
+	"\x04lost\x18\x06 \x01(\bR\x04lost\"\x80\x01\n" +
 	"\rAttestRequest\x12\x10\n" +
 	"\x02id\x18\x01 \x01(\tH\x00R\x02id\x12\x1c\n" +
 	"\benvelope\x18\x02 \x01(\fH\x00R\benvelope\x12\x1a\n" +
-	"\aaccount\x18\x03 \x01(\tH\x00R\aaccountB\a\n" +
+	"\aaccount\x18\x03 \x01(\tH\x00R\aaccount\x12\x1a\n" +
+	"\bmajority\x18\x04 \x01(\bR\bmajorityB\a\n" +
 	"\x05about\"]\n" +
 	"\x0eAttestResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x123\n" +

@@ -41,8 +41,8 @@ func (c *Client) Send(ctx context.Context, signer crypto.Signer, move chain.Move
 // SendOrder signs an order at the going rate, and bids again while it waits, until it is
 // saved or refused. It returns what Deliver does, and is safe to call again at any time.
 //
-// Only chain.Expired is a final refusal. After any other, a copy that was signed
-// could still be applied, so send the same order again and prepare no other.
+// Only chain.Expired is a final refusal, and a majority of the replicas has signed for it. After any other,
+// a copy that was signed could still be applied, so send the same order again and prepare no other.
 func (c *Client) SendOrder(ctx context.Context, signer crypto.Signer, o Order) (chain.Receipt, error) {
 	return c.SendOrderWith(ctx, signer, o, c.Deliver)
 }

@@ -32,7 +32,8 @@ func (c *Client) SendOnce(ctx context.Context, signer crypto.Signer, reference s
 			o = o.Retrying(*last)
 		}
 		last = &o
-		if receipt, err := c.SendOrder(ctx, signer, o); !errors.Is(err, chain.Expired) {
+		// The reference makes another try safe, so this needs no proof that the last has expired.
+		if receipt, err := c.SendOrderWith(ctx, signer, o, c.deliver); !errors.Is(err, chain.Expired) {
 			return receipt, err
 		}
 	}

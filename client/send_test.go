@@ -56,6 +56,10 @@ func (*reticent) Replica(context.Context, *api.ReplicaRequest) (*api.ReplicaResp
 	return &api.ReplicaResponse{Serving: true, BlockTimeMs: 20_000}, nil
 }
 
+func (*reticent) Attest(context.Context, *api.AttestRequest) (*api.AttestResponse, error) {
+	return &api.AttestResponse{Height: 1 << 40}, nil
+}
+
 func (l *reticent) Submit(ctx context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {
 	e, reason := chain.Open(request.Envelope, chain.ID{})
 	if reason != chain.OK {
@@ -88,7 +92,7 @@ func TestASendSignsOneOrderWhateverItIsToldAndHoweverLongItWaits(t *testing.T) {
 			return nil, connect.NewError(connect.CodeUnavailable, errors.New("down"))
 		}, context.DeadlineExceeded},
 		"busy":    {refuse(chain.Busy), context.DeadlineExceeded},
-		"expired": {refuse(chain.Expired), chain.Expired},
+		"expired": {refuse(chain.Expired), client.ErrUnproven},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -54,8 +54,23 @@ func (c *Client) Sign(ctx context.Context, signer crypto.Signer, move chain.Move
 }
 
 // SubmitOne is Submit for an envelope of one move. The receipt holds the move's id in any case,
-// or that of the same payment, if that was saved before under its reference.
+// or that of the same payment, if that was saved before under its reference. Unlike Submit, it says Expired only after ConfirmExpired.
 func (c *Client) SubmitOne(ctx context.Context, e chain.Envelope) (chain.Receipt, error) {
+	return c.provingExpiry(ctx, e, c.submitOne)
+}
+
+// provingExpiry passes on a game's move as it is, since making that twice does no harm.
+func (c *Client) provingExpiry(ctx context.Context, e chain.Envelope, send func(context.Context, chain.Envelope) (chain.Receipt, error)) (chain.Receipt, error) {
+	receipt, err := send(ctx, e)
+	if receipt.Reason == chain.Expired && !e.Moves[0].Kind().Game() {
+		if err := c.ConfirmExpired(ctx, OrderOf(e)); err != nil {
+			return chain.Receipt{ID: receipt.ID}, err
+		}
+	}
+	return receipt, err
+}
+
+func (c *Client) submitOne(ctx context.Context, e chain.Envelope) (chain.Receipt, error) {
 	if len(e.Moves) != 1 {
 		return chain.Receipt{}, errors.New("the envelope must hold exactly one move")
 	}
@@ -71,8 +86,12 @@ func (c *Client) SubmitOne(ctx context.Context, e chain.Envelope) (chain.Receipt
 // Deliver is SubmitOne, again and again while the ledger is busy. The error is nil
 // if the move is saved, and a chain.Reason if it was refused.
 func (c *Client) Deliver(ctx context.Context, e chain.Envelope) (chain.Receipt, error) {
+	return c.provingExpiry(ctx, e, c.deliver)
+}
+
+func (c *Client) deliver(ctx context.Context, e chain.Envelope) (chain.Receipt, error) {
 	for {
-		receipt, err := c.SubmitOne(ctx, e)
+		receipt, err := c.submitOne(ctx, e)
 		if err == nil && !receipt.Saved() {
 			err = receipt.Reason
 		}

@@ -31,7 +31,7 @@ import (
 // Each of these took a user's money. See journal/stealing-money.md.
 
 // forgeExpiry is the address of a replica as seen through someone who delivers every move,
-// answers that it has expired, and denies that any block holds it.
+// answers that it has expired, denies that any block holds it, and alters its receipt.
 func (term *terminal) forgeExpiry(lifetime uint64) string {
 	ledger := term.ledger()
 	forged := map[string]http.Handler{
@@ -41,6 +41,14 @@ func (term *terminal) forgeExpiry(lifetime uint64) string {
 			}
 			e, _ := chain.DecodeEnvelope(r.Envelope) // The ledger has read it.
 			return &api.SubmitResponse{Receipts: []*api.Receipt{api.NewReceipt(chain.Receipt{ID: e.Entries()[0].ID(e.Chain), Reason: chain.Expired})}}, nil
+		}),
+		api.LedgerAttestProcedure: connect.NewUnaryHandlerSimple(api.LedgerAttestProcedure, func(ctx context.Context, r *api.AttestRequest) (*api.AttestResponse, error) {
+			e, _ := chain.DecodeEnvelope(r.GetEnvelope())
+			signed, err := ledger.OrderReceipt(ctx, client.OrderOf(e))
+			if err == nil {
+				signed.Statement["fact"] = "expired"
+			}
+			return &api.AttestResponse{Height: ledger.Height(), Receipt: signed}, err
 		}),
 		api.LedgerMoveProcedure: connect.NewUnaryHandlerSimple(api.LedgerMoveProcedure, func(ctx context.Context, _ *api.MoveRequest) (*api.MoveResponse, error) {
 			status, err := ledger.Status(ctx)
@@ -76,10 +84,10 @@ func TestAForgedExpiryDoesNotMakeACommandPayTwiceHoweverOftenItIsRun(t *testing.
 	term := startChain(t)
 	thief := term.run("kestrel key new thief.key")
 	pay, forger := "kestrel pay "+thief+" 10", " --replicas "+term.forgeExpiry(40)
-	term.fail(pay+forger, "expired unsaved")
-	term.fail(pay+forger, "expired unsaved") // This run sends the order again.
+	term.fail(pay+forger, "may or may not be saved", "no majority")
+	term.fail(pay+forger, "may or may not be saved", "no majority") // This run sends the order again.
 	term.awaitBlocks(21)
-	term.fail(pay+forger, "expired unsaved") // This one signs it with a later expiry.
+	term.fail(pay+forger, "may or may not be saved", "no majority") // This one signs it with a later expiry.
 	term.run(pay, "already made this move")
 	term.run("kestrel balance "+thief, "Ledger   $10.00")
 }
@@ -124,7 +132,7 @@ func TestAStoredOrderIsPaidOnceHoweverItIsSent(t *testing.T) {
 
 	forged, err := client.Dial([]string{term.forgeExpiry(40)})
 	must(t, err)
-	if _, err := forged.SendOrder(term.ctx, secret, o); !errors.Is(err, chain.Expired) {
+	if _, err := forged.SendOrder(term.ctx, secret, o); !errors.Is(err, client.ErrUnproven) || errors.Is(err, chain.Expired) {
 		t.Fatalf("through the forger: %v", err)
 	}
 	var heights []uint64
@@ -199,10 +207,10 @@ func TestAForgedExpiryDoesNotMakeThePagePayTwice(t *testing.T) {
 	b.loadTreasury(term)
 	b.fill("pay", "10", thief)
 	b.sign("Pay $10.00")
-	b.see(`Payment of \$10\.00\s+not made`)
+	b.see(`Payment of \$10\.00\s+(sending|checking)`)
 	term.awaitBlocks(lifetime/2 + 1)
 	b.do(chromedp.Reload())
-	b.see(`Payment of \$10\.00\s+not made`)
+	b.see(`Payment of \$10\.00\s+checking`)
 	term.awaitBlocks(10)
 	term.run("kestrel balance "+thief, "Ledger   $10.00")
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"net/http/httptest"
 	"os"
 	"strings"
@@ -54,7 +55,10 @@ func TestReceiptsAreCheckedWithNoNetwork(t *testing.T) {
 
 	term.fail("sed s/25.00/26.00/ paid.json >altered.json; kestrel verify altered.json"+verify, "altered")
 	term.fail("kestrel verify paid.json --chain "+chain.ID{1}.String(), "not of that chain")
-	term.fail("kestrel receipt "+id+" --replicas "+term.chain.Replicas[0].API, "at least 2 of the 3")
+	get(id+" --replicas "+term.chain.Replicas[0].API, "one", "was paid")
+	if _, err := term.ledger().Pin(0).Deliver(term.ctx, e); !errors.Is(err, chain.Expired) {
+		t.Errorf("a client with one address was told %v", err)
+	}
 
 	// A replica that only fails holds nothing up.
 	broken := httptest.NewServer(nil)

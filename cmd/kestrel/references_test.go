@@ -177,7 +177,7 @@ func TestOrdersOfEarlierReleasesAreHonoured(t *testing.T) {
 	term.holds(shop, 31)
 
 	term.awaitBlocks(101)
-	term.fail(pay(64), expired+" is said to have expired unsaved", "sent nothing", "--anew")
+	term.fail(pay(64), expired+" has expired unsaved", "sent nothing", "--anew")
 	term.run(pay(64)+" --anew", "This is a new payment", "Saved in block")
 	term.repeat(pay(64))
 	term.another(pay(1))

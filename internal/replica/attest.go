@@ -29,8 +29,8 @@ import (
 // the answer. So replicas that are asked one after another sign the same bytes, unless the fact moves on meanwhile.
 type statement = map[string]string
 
-// Attest implements api.LedgerHandler.
-func (r *Replica) Attest(ctx context.Context, request *api.AttestRequest) (*api.AttestResponse, error) {
+// attest gives this replica's own signature.
+func (r *Replica) attest(ctx context.Context, request *api.AttestRequest) (*api.AttestResponse, error) {
 	var era, eraAfter uint64
 	if err := r.read(ctx, func(*ledger.Ledger) { era = r.applied.era }); err != nil {
 		return nil, err

@@ -22,6 +22,7 @@ import { Provider } from './gen/provider_pb.js';
 import { Watcher, type BalanceResponse } from './gen/watcher_pb.js';
 import type { Signer } from './key.js';
 import { hashReference, Order, type Move, type Signed } from './move.js';
+import { gatherFrom, Unproven } from './receipt.js';
 
 /** Each address is a host:port or a URL, and any host but loopback needs TLS. The watchers are in order of preference. */
 export interface ClientOptions {
@@ -90,8 +91,9 @@ export interface Sold extends Saved {
 }
 
 /**
- * The ledger refused a move, which changed nothing. `expired` is for ever. After a reason that can pass, such
- * as `no_funds`, anyone who saw the move could send it again until its expiry. So send the same order, and prepare no other.
+ * The ledger refused a move, which changed nothing. `expired` is for ever, and a majority of the replicas has signed for it.
+ * After a reason that can pass, such as `no_funds`, anyone who saw the move could send it again until its expiry.
+ * So send the same order, and prepare no other.
  */
 export class Refusal extends Error {
   override readonly name = 'Refusal';
@@ -141,6 +143,7 @@ export class Client {
   readonly ledger: { [Name in keyof Queries]: Failing<Queries[Name]> };
 
   readonly #replicas: Failover;
+  readonly #addresses: number;
   readonly #watchers: Rpc<typeof Watcher>[];
   readonly #feeds: Rpc<typeof Watcher>[];
   readonly #providers: Known[];
@@ -151,6 +154,7 @@ export class Client {
   constructor({ replicas, inOrder, watchers = [], providers = [], chain, fetch }: ClientOptions) {
     fetch = naming(() => this.#chain, fetch);
     this.#replicas = new Failover(replicas, fetch, inOrder);
+    this.#addresses = replicas.length;
     this.#watchers = watchers.map((address) => dial(Watcher, address, fetch, MAX_STRANGERS_ANSWER));
     this.#feeds = watchers.map((address) => dial(Watcher, address, fetch, MAX_FEED_ANSWER));
     this.#providers = providers.map((address) => ({ address, rpc: dial(Provider, address, fetch, MAX_STRANGERS_ANSWER) }));
@@ -323,10 +327,18 @@ export class Client {
     }
   }
 
+  /** Throws unless a majority of the replicas signs that no block holds an order, and that none ever will. */
+  async confirmExpired(order: Order, options: CallOptions = {}): Promise<void> {
+    this.#keepTo(order);
+    const { statement } = await gatherFrom(this.#replicas, this.#addresses, order.chain, { order }, options);
+    if (statement.fact !== 'expired') throw new Unproven(`a replica says that move ${order.id} can no longer be made, but it is saved`);
+  }
+
   async #submit({ order, envelope }: Signed, options: CallOptions): Promise<Receipt> {
     this.#keepTo(order);
     checkEncodes(Ledger.method.submit, { envelope });
     const { refusal, receipts, height } = await this.#replicas.retry((replica, o) => replica.submit({ envelope }, o), options, 5 / 4);
+    if (refusal === 'expired' || receipts[0]?.reason === 'expired') await this.confirmExpired(order, options);
     if (refusal) throw new Refusal(refusal, order);
     const receipt = receiptFor(order, receipts[0]);
     this.#saw(height);
@@ -386,6 +398,7 @@ export class Client {
     // Even if nobody would buy it now, an earlier call may have sold it.
     const { move: found, height } = await this.#find(order, options);
     if (!found && sold) throw new Error(`move ${id} is said to be saved, but no block holds it`);
+    if (!found && height >= order.expiry) await this.confirmExpired(order, options);
     if (!found) throw height >= order.expiry ? new Refusal('expired', order) : selling.unsold(order.expiry);
     return { ...saved(order, { ...found, height: found.saved!.height }), arrived: found.withdrawal?.sale?.arrived };
   }

@@ -26,6 +26,7 @@ export {
   formatReceipt,
   gatherReceipt,
   parseReceipt,
+  Unproven,
   verifyReceipt,
   type ReceiptSources,
   type ReceiptSubject,

@@ -1,14 +1,13 @@
 // What a majority of the replicas has signed. Package receipt, and client/receipt.go, are the originals.
 
-import { create, fromJsonString, toJsonString, type MessageInitShape } from '@bufbuild/protobuf';
-import { Code, ConnectError } from '@connectrpc/connect';
+import { fromJsonString, toJsonString, type MessageInitShape } from '@bufbuild/protobuf';
 import { sha256 } from '@noble/hashes/sha2.js';
 import { bytesToHex, concatBytes, utf8ToBytes } from '@noble/hashes/utils.js';
 
 import { parseAddress } from './address.js';
 import { hash, hashText, uint } from './bytes.js';
-import { dial, naming, pause, type CallOptions } from './failover.js';
-import { Ledger, SignedReceiptSchema } from './gen/ledger_pb.js';
+import { Failover, naming, type CallOptions } from './failover.js';
+import { SignedReceiptSchema } from './gen/ledger_pb.js';
 import type { AttestRequestSchema, Certificate, SignedReceipt } from './gen/ledger_pb.js';
 import { verify } from './key.js';
 import type { Order } from './move.js';
@@ -16,9 +15,6 @@ import type { Order } from './move.js';
 const BALANCES = 0x0200_0000;
 const MAX_ACCOUNTS = 1 << 23;
 const MEMORY_HEIGHT = 23;
-const MAX_ANSWER = 256 << 10;
-const PATIENCE_MS = 15_000;
-const ASK_AGAIN_MS = 250;
 
 /** A receipt does not hold. */
 export class BadReceipt extends Error {
@@ -100,7 +96,7 @@ export function verifyReceipt(receipt: SignedReceipt, chain: string, newer: Cert
   throw new BadReceipt(counted.length < signatures.length ? 'replaced' : 'too-few');
 }
 
-/** A majority of `replicas` must be within reach. */
+/** One of `replicas` must be within reach. */
 export interface ReceiptSources {
   replicas: string[];
   chain: string;
@@ -117,58 +113,29 @@ function question(subject: ReceiptSubject): [MessageInitShape<typeof AttestReque
   return [{ about: { case: 'account', value: subject.account } }, 'account', subject.account.toLowerCase()];
 }
 
-const HOPELESS = [Code.NotFound, Code.OutOfRange, Code.InvalidArgument, Code.FailedPrecondition];
+/** A replica's answer came with no receipt that holds. It may be forged, so send the same order again, and make no other. */
+export class Unproven extends Error {
+  override readonly name = 'Unproven';
+}
 
-/** Asks each replica until a majority has signed one statement. The result has passed `verifyReceipt`. */
+/** Has a replica gather a majority's signatures of one statement. The result has passed `verifyReceipt`. */
 export async function gatherReceipt(sources: ReceiptSources, subject: ReceiptSubject, options: CallOptions = {}): Promise<SignedReceipt> {
-  const [chain, [request, name, want]] = [hashText(sources.chain), question(subject)];
-  const replicas = sources.replicas.map((address) =>
-    dial(
-      Ledger,
-      address,
-      naming(() => chain, sources.fetch),
-      MAX_ANSWER,
-    ),
-  );
-  if (replicas.length === 0) throw new TypeError("no replica's address was given");
-  const stop = new AbortController();
-  const signal = options.signal ? AbortSignal.any([options.signal, stop.signal]) : stop.signal;
-  const [latest, hopeless] = [new Map<number, SignedReceipt>(), new Set<number>()];
-  const refusal = (receipt: SignedReceipt) => {
-    try {
-      return void verifyReceipt(receipt, chain);
-    } catch (error) {
-      return error as BadReceipt;
-    }
-  };
-  const gist = (receipt: SignedReceipt) => JSON.stringify(Object.entries(receipt.statement).sort());
+  const chain = hashText(sources.chain);
+  const fetch = naming(() => chain, sources.fetch);
+  return gatherFrom(new Failover(sources.replicas, fetch), sources.replicas.length, chain, subject, options);
+}
 
-  async function attest(i: number): Promise<SignedReceipt | undefined> {
-    try {
-      const { receipt, height } = await replicas[i]!.attest(request, { signal, timeoutMs: PATIENCE_MS });
-      if (!receipt) throw new ConnectError(`the replicas have nothing to sign as of block ${height}`, Code.NotFound);
-      if (receipt.signatures.length !== 1 || receipt.statement[name] !== want || (refusal(receipt)?.reason ?? 'too-few') !== 'too-few')
-        return undefined;
-      hopeless.delete(i);
-      return receipt;
-    } catch (error) {
-      if (HOPELESS.includes(ConnectError.from(error).code) && hopeless.add(i).size > replicas.length / 2) throw error;
-    }
-  }
-
-  // The fact may move on between two answers, so each replica is asked again.
-  const asking = replicas.map(async (_, i) => {
-    for (; ; await pause(ASK_AGAIN_MS, signal)) {
-      const one = await attest(i);
-      if (!one) continue;
-      const all = [...latest.set(i, one).values()];
-      const signatures = all.filter((other) => gist(other) === gist(one)).flatMap((other) => other.signatures);
-      const roster = [...new Map(all.flatMap((other) => other.roster).map((c) => [bytesToHex(c.signature), c])).values()];
-      const joined = create(SignedReceiptSchema, { ...one, signatures, roster });
-      if (!refusal(joined)) return joined;
-      const count = one.signatures[0]!.signer!.replicas;
-      if (replicas.length <= count / 2) throw new Error(`a receipt needs the addresses of a majority of the ${count} replicas`);
-    }
-  });
-  return Promise.race(asking).finally(() => stop.abort());
+/** Gives up after so many receipts that are false. */
+export async function gatherFrom(replicas: Failover, tries: number, chain: string, subject: ReceiptSubject, options: CallOptions) {
+  const [request, name, want] = question(subject);
+  const result = await replicas.retry(async (replica, options) => {
+    const { receipt, height } = await replica.attest({ about: request.about, majority: true }, options);
+    if (!receipt) return new Unproven(`the replicas have nothing to sign as of block ${height}`);
+    if (holds(() => verifyReceipt(receipt, chain)[name] === want)) return receipt;
+    const failure = new Unproven('no majority of the replicas has signed for that');
+    if (--tries > 0) throw failure;
+    return failure;
+  }, options);
+  if (result instanceof Unproven) throw result;
+  return result;
 }

@@ -441,6 +441,7 @@ describe('a devnet', { timeout: 300_000 }, () => {
       const order = await client.prepare(treasury.address, pay(key, 7n));
       await passHeight(order.expiry);
       await assert.rejects(client.sendOrder(treasury, order), { reason: 'expired' });
+      await assert.rejects(new Client({ replicas: options.replicas.slice(0, 1) }).sendOrder(treasury, order), { reason: 'expired' });
       assert.equal(await account(key), undefined);
     });
 
@@ -455,7 +456,7 @@ describe('a devnet', { timeout: 300_000 }, () => {
         return new Response(field(2, receipt), { headers: { 'Content-Type': 'application/proto' } });
       };
       for (let i = 0; i < 3; i++) {
-        await assert.rejects(new Client({ ...options, fetch: lying }).sendOrder(treasury, order), { reason: 'expired' });
+        await assert.rejects(new Client({ ...options, fetch: lying }).sendOrder(treasury, order), { name: 'Unproven' });
       }
       assert.equal((await account(key)).balance, 7n);
     });

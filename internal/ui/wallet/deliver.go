@@ -64,7 +64,7 @@ func (w *Wallet) explainFailure(j *job, receipt chain.Receipt, err error) error 
 	case reason == chain.ReferenceTaken:
 		return err
 	case reason == chain.Expired:
-		err = fmt.Errorf("order %s is said to have expired unsaved at block %d\n%s", j.order.ID(), j.order.Expiry, w.retryAdvice())
+		err = fmt.Errorf("order %s has expired unsaved at block %d\n%s", j.order.ID(), j.order.Expiry, w.retryAdvice())
 		return errors.Join(err, w.report(receipt, ""))
 	case reason == chain.AccountTooDear:
 		err = fmt.Errorf("%w, with --max-account-fee", err)

@@ -127,7 +127,7 @@ func (w *Wallet) findNamed(ctx context.Context, j *job) (*api.Move, error) {
 	switch {
 	case at >= 0:
 		j.file, j.order = unsaved[at], unsaved[at].Order
-		return nil, w.resume(j)
+		return nil, w.resume(ctx, j)
 	case why != "":
 		return nil, w.replace(j, next, why)
 	}
@@ -166,7 +166,7 @@ func (w *Wallet) findUnnamed(ctx context.Context, j *job) (*api.Move, error) {
 	if due, err := w.stillDue(ctx, j); err != nil {
 		return nil, err
 	} else if due {
-		return nil, w.resume(j)
+		return nil, w.resume(ctx, j)
 	}
 	if err := j.finishFile(); err != nil {
 		return nil, err
@@ -303,7 +303,7 @@ func (w *Wallet) replace(j *job, next chain.ReferenceHash, why string) error {
 }
 
 // resume is for a job whose order is not saved. One that has a reference may be signed again when it has expired.
-func (w *Wallet) resume(j *job) error {
+func (w *Wallet) resume(ctx context.Context, j *job) error {
 	switch {
 	case j.order.Expiry == 0:
 	case j.isAheadOfTheLedger(j.order):
@@ -312,9 +312,14 @@ func (w *Wallet) resume(j *job) error {
 	case j.status.Height < j.order.Expiry:
 		w.note("An earlier run ordered this move, and it is not in a block. The same order is sent again, so it cannot be made twice.")
 	case j.order.Reference.IsZero():
-		return w.replace(j, w.firstReference(j), fmt.Sprintf("order %s is said to have expired unsaved at block %d.", j.order.ID(), j.order.Expiry))
+		ctx, cancel := context.WithTimeout(ctx, w.Timeout)
+		defer cancel()
+		if err := w.Ledger.ConfirmExpired(ctx, j.order); err != nil {
+			return err
+		}
+		return w.replace(j, w.firstReference(j), fmt.Sprintf("order %s has expired unsaved at block %d.", j.order.ID(), j.order.Expiry))
 	default:
-		w.note("An earlier run ordered this move, and that order has expired. It is signed again with the same reference, so it cannot be made twice.")
+		w.note("An earlier run ordered this move, and that order is said to be past its last block. It is signed again with the same reference, so it cannot be made twice.")
 	}
 	return nil
 }

@@ -91,7 +91,7 @@ func readOrderFile(path string) (o client.Order, err error) {
 	if reason != chain.OK {
 		return o, reason
 	}
-	return client.Order{Chain: e.Chain, Sender: e.Sender, Expiry: e.Expiry, Salt: e.Salt, Reference: e.Reference, Move: e.Moves[0]}, nil
+	return client.OrderOf(e), nil
 }
 
 // ReadReceipt reads a receipt's file, and checks nothing but its form.
