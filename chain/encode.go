@@ -2,7 +2,7 @@ package chain
 
 import "github.com/kestrel-bridge/kestrel/internal/rules/wire"
 
-// AppendMove appends the one encoding of m: its kind, then its fields in order.
+// AppendMove appends the one encoding of m: its kind, then its fields in order, without its Extras.
 func AppendMove(b []byte, m Move) []byte {
 	w := wire.Writer(b)
 	writeMove(m, &w)
@@ -63,19 +63,19 @@ func ReadMove(r *wire.Reader) Move { return readFields(r, Kind(r.U8())) }
 func readFields(r *wire.Reader, kind Kind) Move {
 	switch kind {
 	case KindPay:
-		return Pay{r.B32(), r.U64(), r.U64()}
+		return Pay{To: r.B32(), Amount: r.U64(), MaxAccountFee: r.U64()}
 	case KindStake:
 		return Stake{r.U64()}
 	case KindUnstake:
 		return Unstake{r.U64()}
 	case KindDeposit:
-		return Deposit{r.B32(), r.U64()}
+		return Deposit{To: r.B32(), Amount: r.U64()}
 	case KindTransfer:
-		return Transfer{r.B32(), r.U64()}
+		return Transfer{To: r.B32(), Amount: r.U64()}
 	case KindWithdraw:
-		return Withdraw{r.B32(), r.U64(), wire.ReadList(r, quoteSize, readQuote)}
+		return Withdraw{To: r.B32(), Amount: r.U64(), Quotes: wire.ReadList(r, quoteSize, readQuote)}
 	case KindCall:
-		return Call{r.U32(), r.U64(), r.U64()}
+		return Call{Allowance: r.U32(), Argument: r.U64(), Seed: r.U64()}
 	case KindRekey:
 		return Rekey{r.B32()}
 	case KindClaim:

@@ -84,7 +84,7 @@ func DecodeEnvelope(data []byte) (Envelope, Reason) {
 	}
 	for range n {
 		var read Entry
-		read.readWithOptions(r, optionReference|conditionOptions)
+		read.readWithOptions(r, blockOptions|conditionOptions)
 		switch m := read.Move; {
 		case m == nil, m.Kind().Leaders(), n > 1 && !m.Kind().Game():
 			return Envelope{}, Malformed
@@ -155,7 +155,7 @@ func (e Entry) ID(chain ID) MoveID {
 	w.U64(e.Expiry)
 	w.U64(e.Salt)
 	e.writeRequest(&w)
-	e.writeOptions(&w, Conditions{})
+	options{reference: e.Reference, Extras: ExtrasOf(e.Move).unpriced()}.write(&w)
 	return sha256.Sum256(w)
 }
 
@@ -184,15 +184,11 @@ func (e Entry) write(w *wire.Writer) {
 
 // Size is how many bytes of a block the entry takes.
 func (e Entry) Size() int {
-	size := minEntrySize - minMoveSize + Size(e.Move)
-	if !e.Reference.IsZero() {
-		size += referenceSize
-	}
-	return size
+	return minEntrySize - minMoveSize + Size(e.Move) + options{reference: e.Reference, Extras: ExtrasOf(e.Move)}.sizeInBlock()
 }
 
 func readEntry(r *wire.Reader) Entry {
 	e := Entry{Sender: r.B32(), Expiry: r.U64(), Salt: r.U64(), Tip: r.U64()}
-	e.readWithOptions(r, optionReference)
+	e.readWithOptions(r, blockOptions)
 	return e
 }

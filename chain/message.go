@@ -2,6 +2,7 @@ package chain
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 )
@@ -38,6 +39,25 @@ func ParseMessage(h Hash) Message {
 		Amount: le.Uint64(h[16:]), Seed: le.Uint64(h[24:]),
 	}
 }
+
+// DataMessages is how many messages of data go before a move's own.
+func DataMessages(m Move) uint64 {
+	call, _ := m.(Call)
+	return ceilDiv(uint64(len(call.Data)), abi.DataSize)
+}
+
+// Messages is what the guest sees of a call: its data, and then the call itself with the rest of the allowance.
+func (c Call) Messages(from Account) (messages []Message) {
+	for piece := range slices.Chunk([]byte(c.Data), abi.DataSize) {
+		chunk := Message{Kind: abi.Data | uint32(len(piece))<<abi.KindBits, Allowance: abi.BasicAllowance}.Chunk()
+		copy(chunk[abi.MessageSize-abi.DataSize:], piece)
+		messages, c.Allowance = append(messages, ParseMessage(chunk)), c.Allowance-abi.BasicAllowance
+	}
+	return append(messages, Message{Kind: abi.Call, Allowance: c.Allowance, From: from, To: from, Amount: c.Argument, Seed: c.Seed})
+}
+
+// IsData reports whether a message is a piece of a call's data. Its From and To are then no accounts, and its Amount is no money.
+func (m Message) IsData() bool { return uint8(m.Kind) == abi.Data }
 
 // Record is the guest's answer to one withdrawal or deposit.
 type Record struct {

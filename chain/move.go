@@ -75,6 +75,7 @@ type Pay struct {
 	// MaxAccountFee is the most that the sender will pay to open that account. Like a
 	// tip it is signed, but is no part of the move's id, so it is safe to raise.
 	MaxAccountFee uint64
+	Tag           Tag
 }
 
 // Stake moves money into the sender's seat, taking a seat if need be. It takes first
@@ -91,14 +92,18 @@ type Rekey struct{ Key Key }
 
 // Deposit moves ledger money into escrow, and credits To in Kestrel.
 type Deposit struct {
-	To     Key
-	Amount uint64
+	To            Key
+	Amount        uint64
+	MaxAccountFee uint64 // Unless it is 0, the move opens To's account as a Pay does.
+	Tag           Tag
 }
 
 // Transfer moves money within Kestrel.
 type Transfer struct {
-	To     Key
-	Amount uint64
+	To            Key
+	Amount        uint64
+	MaxAccountFee uint64 // Unless it is 0, the move opens To's account as a Pay does.
+	Tag           Tag
 }
 
 // Withdraw takes the sender's money out of Kestrel, to be paid to To on the ledger.
@@ -108,6 +113,9 @@ type Withdraw struct {
 	// Quotes, best first, sell it in the block that saves it: the first that holds
 	// is taken, and if none does, the move is refused. There are at most MaxQuotes.
 	Quotes []Quote
+	// Unless MaxAccountFee is 0, the move opens To's account as a Pay does. It is then not free, and if it is sold, the account comes out of the price.
+	MaxAccountFee uint64
+	Tag           Tag
 }
 
 // Call runs an application in Kestrel for at most Allowance steps.
@@ -115,16 +123,18 @@ type Call struct {
 	Allowance uint32
 	Argument  uint64 // the message's amount
 	Seed      uint64
+	// Data is up to abi.MaxData bytes for the application. Each message that carries it takes a slot, a fee, and abi.BasicAllowance of the Allowance.
+	Data string
 }
 
 // UnitSteps is the allowance that a call gets for one fee.
 const UnitSteps = 1 << 20
 
 // Units is how much of the users' lane a move counts for, in fees and in bids: a
-// call has one for each UnitSteps of its allowance, and any other move has one.
+// call has one for each UnitSteps of its allowance and for each message of data, and any other move has one.
 func Units(m Move) uint64 {
 	if call, ok := m.(Call); ok {
-		return max(1, ceilDiv(uint64(call.Allowance), UnitSteps))
+		return max(1, ceilDiv(uint64(call.Allowance), UnitSteps)) + DataMessages(m)
 	}
 	return 1
 }

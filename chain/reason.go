@@ -46,6 +46,7 @@ const (
 	ReferenceForgotten
 	UnknownBlock
 	NotFree
+	NotEnabled
 )
 
 type reasonText struct{ name, meaning string }
@@ -86,6 +87,7 @@ var reasons = []reasonText{
 	ReferenceForgotten: {"reference_forgotten", "the ledger's memory does not reach another try of this payment, which may have been made"},
 	UnknownBlock:       {"unknown_block", "the move was signed after a block that this chain does not have, as before a restore"},
 	NotFree:            {"not_free", "the move was signed as free, and would cost a fee"},
+	NotEnabled:         {"not_enabled", "until this chain is amended to rules 1, it has no tags and no data in calls, and only a payment opens an account"},
 }
 
 func (r Reason) text() reasonText {

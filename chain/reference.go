@@ -49,52 +49,7 @@ func (i Intent) String() string { return hex.EncodeToString(i[:]) }
 func (e Entry) Intent() Intent {
 	w := append(make(wire.Writer, 0, 64), "kestrel intent\x00"...)
 	e.writeRequest(&w)
+	options{Extras: ExtrasOf(e.Move).unpriced()}.write(&w)
 	digest := sha256.Sum256(w)
 	return Intent(digest[:])
-}
-
-// A user move may have options. Its kind's byte then has the bit hasOptions, and its fields are followed by a byte
-// with a bit for each option, and by those options in the order of their bits. An option that is zero is left out.
-const (
-	hasOptions      = 0x80
-	optionReference = 1 << 0
-
-	referenceSize = 1 + len(ReferenceHash{})
-)
-
-// writeWithOptions writes the entry's move as an envelope holds it, or with no conditions as a block does.
-func (e Entry) writeWithOptions(w *wire.Writer, c Conditions) {
-	kindAt := len(*w)
-	writeMove(e.Move, w)
-	if !e.Reference.IsZero() {
-		(*w)[kindAt] |= hasOptions
-	}
-	e.writeOptions(w, c)
-}
-
-func (e Entry) writeOptions(w *wire.Writer, c Conditions) {
-	if !e.Reference.IsZero() {
-		w.U8(optionReference | c.options())
-		w.Raw(e.Reference[:])
-		c.write(w)
-	}
-}
-
-// readWithOptions reads what writeWithOptions wrote. If r has failed afterwards, the move may be nil.
-func (e *Entry) readWithOptions(r *wire.Reader, known uint8) {
-	first := r.U8()
-	kind := Kind(first &^ hasOptions)
-	e.Move = readFields(r, kind)
-	if first&hasOptions == 0 {
-		return
-	}
-	options := r.U8()
-	if options&^known != 0 {
-		r.FailUnknown("a move's options", options)
-	}
-	r.Raw(e.Reference[:])
-	e.Conditions = readConditions(r, options)
-	if options != optionReference|e.Conditions.options() || e.Reference.IsZero() || kind.Game() {
-		r.Fail()
-	}
 }

@@ -64,7 +64,7 @@ func TestTheExampleExchangeMovesMoneyOnceHoweverItIsKilled(t *testing.T) {
 		x.deposit("ann")
 	}
 	x.run(`e=$(kestrel status --json | jq -r .open_epoch)
-		until (( $(kestrel status --json | jq -r .recorded_epoch) > e )); do kestrel deposit 1; done`) // An empty epoch would never close.
+		until (( $(kestrel status --json | jq -r .recorded_epoch) > e )); do kestrel deposit 1 --anew; done`) // An empty epoch would never close.
 	x.chain.Watchers[0].Kill()
 	must(t, os.RemoveAll(x.chain.Watchers[0].Data()))
 	// Without the first accounts it cannot execute the chain again, just as if the first blocks were pruned.

@@ -87,7 +87,7 @@ func TestAForgedExpiryDoesNotMakeACommandPayTwiceHoweverOftenItIsRun(t *testing.
 	term.fail(pay+forger, "may or may not be saved", "no majority")
 	term.fail(pay+forger, "may or may not be saved", "no majority") // This run sends the order again.
 	term.awaitBlocks(21)
-	term.fail(pay+forger, "may or may not be saved", "no majority") // This one signs it with a later expiry.
+	term.fail(pay+forger, "may or may not be saved", "another try of that payment is saved") // This one signs it with a later expiry.
 	term.run(pay, "already made this move")
 	term.run("kestrel balance "+thief, "Ledger   $10.00")
 }

@@ -40,7 +40,7 @@ const (
 // Tables at fixed addresses. A guest's own image must end below Balances.
 const (
 	Balances = 0x0200_0000 // a uint64 for each account, filled in at genesis
-	Scratch  = 0x0600_0000 // uint64s for the guest's applications
+	Scratch  = 0x0600_0000 // uint64s for the guest's applications, which watchers show to users
 	Outbox   = 0x0800_0000 // a record for each withdrawal of the epoch, and for each deposit
 	Verdicts = 0x0C00_0000 // a status byte for each message of the epoch
 )
@@ -66,7 +66,22 @@ const (
 	Deposit  = 1 // credit amount to `to`
 	Transfer = 2 // move amount from `from` to `to`
 	Withdraw = 3 // debit amount from `from`, to be paid to `to` on the ledger
-	Call     = 4 // compute for `from`, steered by seed and amount; moves no money
+	Call     = 4 // run the application for `from`, with amount, seed and the data that came just before
+	Data     = 5 // a piece of the next call's data
+)
+
+// A call's data comes in the messages just before it. Each has its bytes at offset 8, and the kind Data | length<<KindBits.
+const (
+	MaxData  = 240
+	DataSize = 24
+	KindBits = 8
+)
+
+// A call's result is at Result: its length as a uint64, and then up to MaxResult bytes. Watchers
+// read it after each call, so a guest that ever gives one must set the length in every call.
+const (
+	Result    = Verdicts + MaxMessages
+	MaxResult = 56
 )
 
 // RecordSize is the size of a record in the outbox:

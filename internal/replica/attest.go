@@ -83,7 +83,7 @@ func stateMove(m *api.Move) statement {
 	if m == nil {
 		return nil
 	}
-	s := statement{"fact": receipt.Saved, "id": m.Id, "kind": m.Kind, "sender": m.Sender, "to": m.To, "reference": m.Reference}
+	s := statement{"fact": receipt.Saved, "id": m.Id, "kind": m.Kind, "sender": m.Sender, "to": m.To, "reference": m.Reference, "tag": m.Tag}
 	if m.Amount > 0 {
 		s["dollars"] = receipt.Dollars(m.Amount)
 	}
@@ -126,7 +126,17 @@ func (r *Replica) stateOrder(ctx context.Context, encoded []byte) (height uint64
 	if err != nil || found.Move != nil || found.Height < e.Expiry {
 		return found.GetHeight(), stateMove(found.GetMove()), err
 	}
+	if !e.Reference.IsZero() { // That this try has expired would be true, and would mislead.
+		other, saved, err := r.findReference(e.Sender, e.Reference, found.Height)
+		if saved && other.Intent == e.Intent() {
+			err = connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("another try of that payment is saved, as move %s", other.ID))
+		}
+		if err != nil {
+			return 0, nil, err
+		}
+	}
 	s := statement{"fact": receipt.Expired, "id": id, "kind": e.Move.Kind().String(), "sender": e.Sender.String(), "expiry": decimal(e.Expiry)}
+	s["tag"] = string(chain.ExtrasOf(e.Move).Tag)
 	to, amount := chain.Money(e.Move)
 	if to != (chain.Key{}) {
 		s["to"] = to.String()

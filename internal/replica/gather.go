@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -21,14 +22,17 @@ const (
 	gatherPatience = 3 * time.Second
 )
 
+// gatherings counts the calls of Attest that wait for peers.
+var gatherings atomic.Int64
+
 // Attest implements api.LedgerHandler.
 func (r *Replica) Attest(ctx context.Context, request *api.AttestRequest) (*api.AttestResponse, error) {
 	answer, err := r.attest(ctx, request)
 	if err != nil || answer.Receipt == nil || !request.Majority {
 		return answer, err
 	}
-	defer r.gatherings.Add(-1)
-	if r.gatherings.Add(1) > mostGatherings {
+	defer gatherings.Add(-1)
+	if gatherings.Add(1) > mostGatherings {
 		return nil, connect.NewError(connect.CodeUnavailable, errors.New("this replica is gathering too many receipts; ask again"))
 	}
 	return answer, daemon.Aside(ctx, func() error { return r.gather(ctx, &api.AttestRequest{About: request.About}, answer.Receipt) })

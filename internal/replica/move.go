@@ -57,7 +57,7 @@ func (r *Replica) describeMove(now payoutForecast, m archive.Move) (*api.Move, e
 		return nil, err
 	}
 	described := &api.Move{
-		Id: m.ID.String(), Kind: m.Kind.String(), Sender: m.Sender.String(), Amount: m.Amount, Fee: m.Fee - m.Tip, Tip: m.Tip,
+		Id: m.ID.String(), Kind: m.Kind.String(), Sender: m.Sender.String(), Amount: m.Amount, Fee: m.Fee - m.Tip, Tip: m.Tip, Tag: string(m.Tag),
 		Saved: &api.Moment{Height: m.Height, Time: timestamppb.New(at)},
 	}
 	if !m.Reference.IsZero() {

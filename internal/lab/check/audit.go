@@ -34,6 +34,8 @@ func (b *bank) handle(m chain.Message) uint32 {
 	debits := m.Kind == abi.Transfer || m.Kind == abi.Withdraw
 	credits := m.Kind == abi.Transfer || m.Kind == abi.Deposit
 	switch {
+	case m.IsData():
+		return abi.Invalid
 	case debits && b.balance(m.From) < m.Amount:
 		return abi.Overdraft
 	case debits && credits && m.From == m.To:

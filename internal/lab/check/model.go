@@ -167,7 +167,7 @@ func (m *model) take(e chain.Entry) (b *breach) {
 
 func (m *model) takeSlot(e chain.Entry) *breach {
 	u, inLane := &m.used, e.Move.Kind().Game()
-	u.moves++
+	u.moves += 1 + uint64(len(piecesOf(e.Move)))
 	if inLane {
 		u.laneMoves, u.laneBytes = u.laneMoves+1, u.laneBytes+uint64(chain.Size(e.Move))
 	}

@@ -62,10 +62,16 @@ func asksTheSame(a, b chain.Move) bool {
 	switch a := a.(type) {
 	case chain.Pay:
 		b, ok := b.(chain.Pay)
-		return ok && a.To == b.To && a.Amount == b.Amount
+		return ok && a.To == b.To && a.Amount == b.Amount && a.Tag == b.Tag
+	case chain.Deposit:
+		b, ok := b.(chain.Deposit)
+		return ok && a.To == b.To && a.Amount == b.Amount && a.Tag == b.Tag
+	case chain.Transfer:
+		b, ok := b.(chain.Transfer)
+		return ok && a.To == b.To && a.Amount == b.Amount && a.Tag == b.Tag
 	case chain.Withdraw:
 		b, ok := b.(chain.Withdraw)
-		return ok && a.To == b.To && a.Amount == b.Amount
+		return ok && a.To == b.To && a.Amount == b.Amount && a.Tag == b.Tag
 	}
 	return a == b
 }

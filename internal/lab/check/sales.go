@@ -57,14 +57,14 @@ func (c *checker) checkPayee(s *settlement, p chain.Payout, height uint64) {
 	}
 }
 
-// listKeys gives the key of each account, by its index. Only a payment opens one.
+// listKeys gives the key of each account, by its index. The first move to name a recipient has opened it.
 func (c *checker) listKeys() []chain.Key {
 	var keys []chain.Key
 	opened := map[chain.Key]bool{}
 	for _, b := range c.blocks {
 		for _, e := range b.Entries {
-			if pay, ok := e.Move.(chain.Pay); ok && !opened[pay.To] {
-				opened[pay.To], keys = true, append(keys, pay.To)
+			if to, _ := chain.Money(e.Move); to != (chain.Key{}) && to != chain.Escrow && !opened[to] {
+				opened[to], keys = true, append(keys, to)
 			}
 		}
 	}

@@ -6,7 +6,7 @@ import (
 )
 
 // userMove applies a move of the users' lane.
-func (m *model) userMove(e chain.Entry) *breach {
+func (m *model) userMove(e chain.Entry) (b *breach) {
 	from, ok := m.accounts[e.Sender]
 	switch {
 	case !ok:
@@ -14,7 +14,16 @@ func (m *model) userMove(e chain.Entry) *breach {
 	case e.Tip > m.supply: // and a sum of fees might wrap
 		return broke(IllegalMove, "its tip of %d is more than all the money there is", e.Tip)
 	}
-	fee := m.MoveFee + e.Tip
+	price, opened, b := m.openFor(e.Move)
+	if b != nil {
+		return b
+	}
+	defer func() {
+		if opened && b != nil {
+			m.closeFor(e.Move)
+		}
+	}()
+	fee := m.MoveFee + e.Tip + price
 	switch move := e.Move.(type) {
 	case chain.Pay:
 		return m.pay(from, move, fee)
@@ -29,7 +38,7 @@ func (m *model) userMove(e chain.Entry) *breach {
 	case chain.Transfer:
 		return m.send(abi.Transfer, from, move.To, move.Amount, fee)
 	case chain.Withdraw:
-		return m.withdraw(e.Sender, move, e.Tip)
+		return m.withdraw(e.Sender, move, fee, e.Tip == 0 && !opened)
 	case chain.Call:
 		return m.call(from, move, e.Tip)
 	}
@@ -186,12 +195,12 @@ func (m *model) send(kind uint32, from chain.Account, recipient chain.Key, amoun
 
 func (m *model) refunds() bool { return m.program.Contract == abi.RefundContract }
 
-// withdraw charges nothing for a sender's first withdrawal of the period that has no tip and no quote.
-func (m *model) withdraw(sender chain.Key, move chain.Withdraw, tip uint64) *breach {
+// withdraw charges nothing for a sender's first withdrawal of the period that has no tip and no quote, and opens no account.
+func (m *model) withdraw(sender chain.Key, move chain.Withdraw, fee uint64, plain bool) *breach {
 	if len(move.Quotes) > 0 {
-		return m.sell(m.accounts[sender], move, m.MoveFee+tip)
+		return m.sell(m.accounts[sender], move, fee)
 	}
-	fee, free := m.MoveFee+tip, tip == 0 && !m.withdrawers[sender]
+	free := plain && !m.withdrawers[sender]
 	if free {
 		fee = 0
 	}
@@ -209,7 +218,7 @@ func (m *model) withdraw(sender chain.Key, move chain.Withdraw, tip uint64) *bre
 func (m *model) call(from chain.Account, move chain.Call, tip uint64) *breach {
 	allowance, age := uint64(move.Allowance), min(m.height-m.open.opened+1, m.EpochBlocks)
 	switch {
-	case allowance < abi.BasicAllowance:
+	case allowance < abi.BasicAllowance*uint64(1+len(piecesOf(move))):
 		return broke(IllegalMove, "its allowance is only %d", allowance)
 	case m.callSteps+allowance > m.BlockSteps:
 		return broke(Overfull, "it brings the steps of the block's calls to %d", m.callSteps+allowance)
@@ -218,17 +227,15 @@ func (m *model) call(from chain.Account, move chain.Call, tip uint64) *breach {
 	case m.CloseBlocks == 0 && (m.open.steps+allowance)*m.EpochBlocks > age*m.EpochSteps():
 		return broke(Overfull, "it brings the epoch's steps to %d after only %d of its blocks", m.open.steps+allowance, age)
 	}
-	message := chain.Message{Kind: abi.Call, Allowance: move.Allowance, From: from, To: from, Amount: move.Argument, Seed: move.Seed}
-	if b := m.admit(message, m.MoveFee*((allowance+1<<20-1)>>20)+tip, 0); b != nil {
+	if b := m.admitCall(from, move, m.MoveFee*((allowance+1<<20-1)>>20)+tip); b != nil {
 		return b
 	}
 	m.callSteps += allowance
 	return nil
 }
 
-// admit puts a message in the inbox, if it fits beside the reserve for
-// withdrawals.
-func (m *model) admit(message chain.Message, fee, escrowed uint64) *breach {
+// roomFor checks that a message fits beside the reserve for withdrawals.
+func (m *model) roomFor(message chain.Message) *breach {
 	reservedBlocks := m.scheduledClose() - min(m.height, m.scheduledClose())
 	if message.Kind != abi.Withdraw {
 		reservedBlocks++
@@ -244,16 +251,25 @@ func (m *model) admit(message chain.Message, fee, escrowed uint64) *breach {
 		return broke(Overfull, "it brings the epoch's steps to %d, with the reserve of %d blocks still to keep",
 			m.open.steps+allowance, reservedBlocks)
 	}
-	if b := m.guard(message); b != nil {
+	return m.guard(message)
+}
+
+// admit charges for a message and puts it in the inbox, if it fits.
+func (m *model) admit(message chain.Message, fee, escrowed uint64) *breach {
+	if b := m.roomFor(message); b != nil {
 		return b
 	}
 	if b := m.charge(message.From, fee, escrowed); b != nil {
 		return b
 	}
-	m.open.burden, m.bucket = m.open.plus(burdenOf(message)), m.bucket-min(m.bucket, allowance)
 	m.sent[message.From] = append(m.sent[message.From], sent{m.height, message})
-	m.open.chunks = append(m.open.chunks, message.Chunk())
 	m.outcome.Escrow += escrowed
-	m.outcome.Messages = append(m.outcome.Messages, message)
+	m.append(message)
 	return nil
+}
+
+func (m *model) append(message chain.Message) {
+	m.open.burden, m.bucket = m.open.plus(burdenOf(message)), m.bucket-min(m.bucket, uint64(message.Allowance))
+	m.open.chunks = append(m.open.chunks, message.Chunk())
+	m.outcome.Messages = append(m.outcome.Messages, message)
 }

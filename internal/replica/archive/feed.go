@@ -73,6 +73,7 @@ func indexEvents(chainID chain.ID, b *chain.Block, put func(key, value []byte)) 
 		w.B32(e.ID(chainID))
 		switch to, _ := chain.Money(e.Move); {
 		case e.Move.Kind().Message():
+			messages = messages[chain.DataMessages(e.Move):]
 			add(w, feedByIndex(messages[0].From), feedByIndex(messages[0].To))
 			messages = messages[1:]
 		case to != chain.Key{}:

@@ -63,6 +63,7 @@ type Move struct {
 	Amount uint64
 	Sale   Sale
 	Tip    uint64
+	Tag    chain.Tag
 	chain.Charge
 	Named
 
@@ -71,6 +72,9 @@ type Move struct {
 	Serial
 	Message uint32
 }
+
+// tagged stands where a move's kind does, and says that a tag comes before that.
+const tagged = 0
 
 func moveKey(id chain.MoveID) []byte { return append([]byte{keyMove}, id[:]...) }
 
@@ -108,8 +112,13 @@ func indexMoves(chainID chain.ID, b *chain.Block, put func(key, value []byte)) {
 		if chain.Quoted(e.Move) {
 			sale, sales = sales[0], sales[1:]
 		}
+		messages += uint32(chain.DataMessages(e.Move))
 		w = w[:0]
 		w.U64(b.Height)
+		if tag := chain.ExtrasOf(e.Move).Tag; tag != "" {
+			w.U8(tagged)
+			w.Bytes([]byte(tag))
+		}
 		w.U8(uint8(kind))
 		w.B32(e.Sender)
 		w.B32(to)
@@ -159,9 +168,13 @@ func (a *Archive) Move(id chain.MoveID, since uint64) (Move, bool, error) {
 		return Move{}, false, err
 	}
 	r := wire.NewReader(value)
+	height, kind, tag := r.U64(), r.U8(), chain.Tag("")
+	if kind == tagged {
+		tag, kind = chain.Tag(r.Bytes()), r.U8()
+	}
 	m := Move{
-		id, r.U64(), chain.Kind(r.U8()), r.B32(), r.B32(), r.U64(), Sale{chain.Account(r.U32()), r.U64(), r.U64()},
-		r.U64(), chain.Charge{Fee: r.U64(), Debit: r.U64()}, Named{}, Serial{r.U64(), r.U32()}, r.U32(),
+		id, height, chain.Kind(kind), r.B32(), r.B32(), r.U64(), Sale{chain.Account(r.U32()), r.U64(), r.U64()},
+		r.U64(), tag, chain.Charge{Fee: r.U64(), Debit: r.U64()}, Named{}, Serial{r.U64(), r.U32()}, r.U32(),
 	}
 	if r.Holds(1) {
 		m.Named = readNamed(r)

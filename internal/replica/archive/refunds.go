@@ -17,6 +17,7 @@ func indexRefunds(chainID chain.ID, b *chain.Block, put func(key, value []byte))
 		if !e.Move.Kind().Message() {
 			continue
 		}
+		number += uint32(chain.DataMessages(e.Move))
 		if out.Messages[number].Refundable() {
 			id := e.ID(chainID)
 			put(key(keyDeposit, out.Epoch, uint64(out.FirstMessage+number)), id[:])

@@ -22,9 +22,13 @@ func MostBytes(c chain.Constants, blocks uint64) float64 {
 	// The floor lies up to two epochs further back, and a file goes only once all of its blocks have.
 	kept := float64(blocks) + float64(2*max(c.EpochBlocks, c.Window+bounds.DisputeBound)+segmentBlocks)
 
-	empty := storedBytes(blockOfSales(0))
+	var extras chain.Extras
+	if c.Rules > 0 {
+		extras = chain.Extras{Tag: chain.Tag(make([]byte, chain.MaxTag)), MaxAccountFee: 1}
+	}
+	empty := storedBytes(blockOfSales(0, extras))
 	const sample = abi.PageRecords
-	sale := (storedBytes(blockOfSales(sample)) - empty) / sample
+	sale := (storedBytes(blockOfSales(sample, extras)) - empty) / sample
 	// A claim or a split is stored twice over again in the outcome at most, since each bisection there takes two of its spans.
 	// The moves of the game are also counted among a block's sales, which covers their senders and their keys.
 	pages := c.EpochMessages()/abi.PageRecords + 1
@@ -33,10 +37,10 @@ func MostBytes(c chain.Constants, blocks uint64) float64 {
 }
 
 // blockOfSales has the dearest moves of the users' lane, which are withdrawals with a reference and the most quotes, and pays out as many.
-func blockOfSales(n int) *chain.Block {
+func blockOfSales(n int, extras chain.Extras) *chain.Block {
 	b := &chain.Block{Outcome: chain.Outcome{Messages: make([]chain.Message, n), Charges: make([]chain.Charge, n), Sales: make([]chain.Sale, n)}}
 	for i := range n {
-		b.Entries = append(b.Entries, chain.Entry{Reference: chain.ReferenceHash{1}, Move: chain.Withdraw{Quotes: make([]chain.Quote, chain.MaxQuotes)}})
+		b.Entries = append(b.Entries, chain.Entry{Reference: chain.ReferenceHash{1}, Move: extras.On(chain.Withdraw{Quotes: make([]chain.Quote, chain.MaxQuotes)})})
 		b.Outcome.Payouts = append(b.Outcome.Payouts, chain.Payout{Number: uint32(i), Record: chain.Record{Status: abi.Accepted}})
 	}
 	return b

@@ -20,7 +20,7 @@ func TestFullBlocksTakeNoMoreRoomThanIsAllowedForThem(t *testing.T) {
 	someone := func() chain.Account { return chain.Account(random.Uint32N(1 << 23)) }
 	parent, allowed := chain.Hash(testChain), float64(segmentBlocks*slotSize)
 	for height := uint64(1); height <= blocks; height++ {
-		b := blockOfSales(int(c.BlockMoves))
+		b := blockOfSales(int(c.BlockMoves), chain.Extras{})
 		out := &b.Outcome
 		out.Epoch = height
 		for i := range b.Entries {

@@ -163,35 +163,39 @@ func (d *Draft) setBalance(a chain.Account, balance uint64) {
 }
 
 func checkPay(v view, t *terms, m chain.Pay) chain.Reason {
-	_, exists := v.Account(m.To)
-	price := v.Constants().AccountPrice(v.Accounts())
-	switch {
+	t.amount = m.Amount
+	switch _, exists := v.Account(m.To); {
 	case m.Amount == 0:
 		return chain.Malformed
 	case isTopUp(v, m): // It opens no account.
 	case m.To.SmallOrder():
 		return chain.UnsafeKey
-	case !exists && v.Accounts() == abi.MaxAccounts:
-		return chain.AccountsFull
-	case !exists && price > m.MaxAccountFee:
-		return chain.AccountTooDear
 	case !exists:
-		t.fee += price
+		return checkOpening(v, t, m.To, m.MaxAccountFee)
 	}
-	t.amount = m.Amount
+	return chain.OK
+}
+
+// checkOpening adds to a move's fee the price of an account for a key that has none.
+func checkOpening(v view, t *terms, key chain.Key, limit uint64) chain.Reason {
+	price := v.Constants().AccountPrice(v.Accounts())
+	switch {
+	case key.SmallOrder():
+		return chain.UnsafeKey
+	case v.Accounts() == abi.MaxAccounts:
+		return chain.AccountsFull
+	case price > limit:
+		return chain.AccountTooDear
+	}
+	t.fee, t.opens = t.fee+price, true
 	return chain.OK
 }
 
 func (d *Draft) pay(m chain.Pay) {
-	l := d.l
-	if isTopUp(l, m) {
-		l.totals.Escrow += m.Amount
+	if isTopUp(d.l, m) {
+		d.l.totals.Escrow += m.Amount
 		return
 	}
-	to, exists := l.accounts.find(m.To)
-	if !exists {
-		to = l.accounts.open(m.To, uint32(l.period-1))
-		d.onUndo(l.accounts.closeNewest)
-	}
+	to, _ := d.l.accounts.find(m.To)
 	d.credit(to, m.Amount)
 }

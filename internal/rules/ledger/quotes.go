@@ -42,10 +42,10 @@ func (r *recentBlocks) end(h chain.Header) {
 // spending behind an overdraft.
 func (r *recentBlocks) debit(height uint64, m chain.Message) {
 	amount := m.Amount
-	switch m.Kind {
-	case abi.Deposit:
+	switch {
+	case m.Kind == abi.Deposit, m.IsData():
 		return
-	case abi.Call:
+	case m.Kind == abi.Call:
 		amount = math.MaxUint64
 	}
 	block := &r.debits[height%chain.QuoteBlocks]

@@ -12,13 +12,15 @@ import (
 
 // terms are what a valid user move takes from its payer's ledger balance.
 type terms struct {
-	sender  Account        // as it is before the move
-	payer   Account        // the sender, or the provider whose quote is taken
-	amount  uint64         // goes to a recipient, a seat or the escrow
-	fee     uint64         // goes to the fees, and includes the tip
-	staked  uint64         // pays before the balance does: an unstake's amount, or what a stake takes back from unbonding
-	free    bool           // it is the sender's free withdrawal or free rekey of this period
-	message *chain.Message // for the inbox, if the move has one
+	sender  Account         // as it is before the move
+	payer   Account         // the sender, or the provider whose quote is taken
+	amount  uint64          // goes to a recipient, a seat or the escrow
+	fee     uint64          // goes to the fees, and includes the tip
+	staked  uint64          // pays before the balance does: an unstake's amount, or what a stake takes back from unbonding
+	free    bool            // it is the sender's free withdrawal or free rekey of this period
+	message *chain.Message  // for the inbox, if the move has one
+	data    []chain.Message // These go just before it.
+	opens   bool            // The fee includes the price of the recipient's account.
 }
 
 // cost is what the move takes from its payer's ledger balance.
@@ -30,6 +32,9 @@ func termsOf(v view, e chain.Entry) (terms, chain.Reason) {
 	if !e.Reference.IsZero() && v.referenceUsed(reference{sender.Index, e.Reference}) {
 		return t, chain.ReferenceTaken // The replica finds out whether it was by the same payment.
 	}
+	if x := chain.ExtrasOf(e.Move); x != (chain.Extras{}) && v.Constants().Rules == 0 {
+		return t, chain.NotEnabled
+	}
 	switch m := e.Move.(type) {
 	case chain.Pay:
 		reason = checkPay(v, &t, m)
@@ -40,9 +45,9 @@ func termsOf(v view, e chain.Entry) (terms, chain.Reason) {
 	case chain.Rekey:
 		reason = checkRekey(v, &t, m.Key)
 	case chain.Deposit:
-		t.amount, reason = m.Amount, checkMessage(v, &t, abi.Deposit, m.To, m.Amount)
+		t.amount, reason = m.Amount, checkMessage(v, &t, abi.Deposit, m.To, m.Amount, m.MaxAccountFee)
 	case chain.Transfer:
-		reason = checkMessage(v, &t, abi.Transfer, m.To, m.Amount)
+		reason = checkMessage(v, &t, abi.Transfer, m.To, m.Amount, m.MaxAccountFee)
 	case chain.Withdraw:
 		reason = checkWithdrawal(v, &t, m, e.Tip)
 	case chain.Call:
@@ -91,8 +96,8 @@ func checkUserMove(v view, used usage, e chain.Entry) (effect, chain.Reason) {
 	switch {
 	case reason != chain.OK:
 		return nil, reason
-	case used.moves >= v.Constants().BlockMoves,
-		t.message != nil && !fits(v, used, *t.message),
+	case used.moves+uint64(len(t.data)) >= v.Constants().BlockMoves,
+		t.message != nil && !fits(v, used, *t.message, uint64(len(t.data))),
 		chain.Quoted(e.Move) && used.sales == chain.MaxBlockSales:
 		return nil, chain.Busy
 	}
@@ -115,6 +120,11 @@ func checkUserMove(v view, used usage, e chain.Entry) (effect, chain.Reason) {
 
 // applyUserMove does all that a move does, once its payer has been charged.
 func (d *Draft) applyUserMove(t terms, move chain.Move) {
+	if t.opens {
+		to, _ := chain.Money(move)
+		d.l.accounts.open(to, uint32(d.l.period-1))
+		d.onUndo(d.l.accounts.closeNewest)
+	}
 	switch m := move.(type) {
 	case chain.Pay:
 		d.pay(m)
@@ -128,6 +138,10 @@ func (d *Draft) applyUserMove(t terms, move chain.Move) {
 		d.l.totals.Escrow += m.Amount
 	case chain.Withdraw:
 		d.withdraw(t, m)
+	}
+	for _, m := range t.data {
+		d.used.moves++
+		d.admit(m)
 	}
 	if t.message != nil {
 		d.admit(*t.message)
