@@ -49,13 +49,18 @@ func (a *Attacker) endorsement(signer int, p *pendingEpoch) (_ chain.Span, signs
 		if !s.uses(Endorse) || !slices.Contains(s.members, signer) {
 			continue
 		}
-		if i := slices.IndexFunc(c.lies, func(l *lie) bool { return l.squad == s && l.index == 0 }); i >= 0 {
+		if i := slices.IndexFunc(c.lies, func(l *lie) bool { return l.squad == s && l.index == 0 && l.posted }); i >= 0 && a.hasTurnToSpare(signer) {
 			s.signers[signer] = true
 			s.outcome.Signers = len(s.signers)
 			return c.lies[i].span, true
 		}
 	}
 	return p.Truth, len(c.squads) == 0
+}
+
+// hasTurnToSpare reports whether a liar holds no move. To sign a lie it must back it, and the questions about that lie then use up its turn.
+func (a *Attacker) hasTurnToSpare(signer int) bool {
+	return !slices.ContainsFunc(a.playing(), func(c *campaign) bool { return !c.idle(signer) })
 }
 
 // branch is a line of claims that builds on one of a liar's lies. Each takes the bond of the one before, and so is free.

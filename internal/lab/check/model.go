@@ -50,7 +50,7 @@ type model struct {
 	wary                uint64 // So many counted ticks must end before an agreement.
 
 	last      *claim           // the last confirmed, or one that stands for the genesis
-	pending   []*game          // by epoch, and then as they were made
+	pending   []*game          // by epoch, and then in their parents' order
 	byID      map[uint64]*game // every game that there has been
 	outboxes  []*outbox        // of every closed epoch
 	confirmed uint64

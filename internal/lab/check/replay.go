@@ -113,7 +113,7 @@ func (c *checker) compareOutcomes(height uint64, got, want *chain.Outcome) {
 	compare(WrongOutcome, "the first withdrawal", got.FirstWithdrawal, want.FirstWithdrawal)
 	compare(WrongOutcome, "the confirmation", got.Confirmations(), want.Confirmations())
 	compare(WrongOutcome, "the progress", got.Progress, want.Progress)
-	compare(WrongOutcome, "what changed in later games", got.LaterGames, want.LaterGames)
+	compareLists(c, height, "later game", outlines(got.LaterGames), outlines(want.LaterGames))
 	compare(WrongOutcome, "the close", got.Closed, want.Closed)
 	compare(WrongOutcome, "the standing", got.Standing, want.Standing)
 	compare(Conservation, "the escrow", got.Escrow, want.Escrow)
@@ -128,6 +128,16 @@ func (c *checker) compareOutcomes(height uint64, got, want *chain.Outcome) {
 	compareLists(c, height, "claim", got.Game.Claims, want.Game.Claims)
 	compareLists(c, height, "bisection", got.Game.Bisections, want.Game.Bisections)
 	compareLists(c, height, "proof", got.Game.Proofs, want.Game.Proofs)
+}
+
+// outlines says briefly what a block did to each game.
+func outlines(games []chain.LaterGame) (texts []string) {
+	for _, g := range games {
+		digest := (&chain.Outcome{Game: g.GameChanges}).Digest()
+		texts = append(texts, fmt.Sprintf("game %d of epoch %d, with %d claims, %d bisections and %d proofs whose digest is %.8s",
+			g.ID/serialUnit, g.ID%serialUnit, len(g.Claims), len(g.Bisections), len(g.Proofs), digest))
+	}
+	return texts
 }
 
 // compareLists reports the first place at which two lists differ.

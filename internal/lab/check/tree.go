@@ -142,23 +142,26 @@ func (m *model) confirm(g *game) {
 
 // growTree gives each claim that has not lost a game of the next epoch, if that has closed.
 func (m *model) growTree() {
+	m.pending = nil
 	m.buildOn(m.last, m.confirmed+1)
-	for _, g := range m.pending {
-		for _, c := range g.claims {
-			m.buildOn(c, g.epoch+1)
+	for i := 0; i < len(m.pending); i++ {
+		for _, c := range m.pending[i].claims {
+			m.buildOn(c, m.pending[i].epoch+1)
 		}
 	}
-	slices.SortStableFunc(m.pending, func(a, b *game) int { return cmp.Compare(a.epoch, b.epoch) })
 }
 
 func (m *model) buildOn(parent *claim, epoch uint64) {
-	id := parent.serial*serialUnit + epoch
-	if parent.lost || epoch >= m.open.epoch || m.byID[id] != nil {
+	if parent.lost || epoch >= m.open.epoch {
 		return
 	}
-	g := newGame(id, trace.EpochInputs{Program: m.program, Start: parent.End, Inbox: m.outboxes[epoch-1].inbox.Root, Bits: m.TraceBits}, m.Constants)
-	g.parent, g.made, g.judge = parent, m.height, m.judge
-	m.byID[id], m.pending = g, append(m.pending, g)
+	id := parent.serial*serialUnit + epoch
+	if m.byID[id] == nil {
+		g := newGame(id, trace.EpochInputs{Program: m.program, Start: parent.End, Inbox: m.outboxes[epoch-1].inbox.Root, Bits: m.TraceBits}, m.Constants)
+		g.parent, g.made, g.judge = parent, m.height, m.judge
+		m.byID[id] = g
+	}
+	m.pending = append(m.pending, m.byID[id])
 }
 
 // oldest is the game of the oldest pending epoch, or nil.
