@@ -38,6 +38,7 @@ func (c *campaign) start() {
 		case MidWindow:
 			s.started = ticks >= c.constants.Window/2
 		case LastBlock:
+			s.started = c.lastCall(ticks + s.headStart())
 		}
 		if !s.started && deserted && c.game.Len() == 0 {
 			s.started = true
@@ -46,6 +47,13 @@ func (c *campaign) start() {
 		s.started = s.started || c.lastCall(ticks)
 		s.startHeight, s.startTick = c.height, ticks
 	}
+}
+
+// headStart is how many ticks early a squad must begin, for all its claims to enter.
+// A seat makes one claim in a round and may miss some, and entry stays open for two ticks after the last call.
+func (s *squad) headStart() uint64 {
+	each := (len(s.claimants) + len(s.members) - 1) / len(s.members)
+	return uint64(max(each-2, 0)) * 3 / 2
 }
 
 func (c *campaign) trulyClaimed() bool {
@@ -60,6 +68,9 @@ func (c *campaign) mayClaim(l *lie) bool {
 	s, ticks := l.squad, c.game.Ticks()
 	if !s.started || !c.game.EntryOpen() {
 		return false
+	}
+	if s.Start == LastBlock && l.index == len(s.claimants)-1 {
+		return c.lastCall(ticks) // The others have had a head start.
 	}
 	return s.Timing != Trickle || c.lastCall(ticks) || ticks >= c.along(s.startTick, l.index, s.Claims)
 }

@@ -22,7 +22,7 @@ type view struct {
 	height   uint64
 	epoch    uint64 // that is in play, or will be next
 	standing chain.Standing
-	still    bool         // The last two blocks have changed nothing in the game.
+	still    bool         // The last two blocks have changed nothing in the game, and no last lie is about to enter.
 	largest  []chain.Node // These are some of the nodes that are due, those with the longest answers first.
 
 	// The rest is set only if copies are made, and the truth is known.
@@ -115,8 +115,14 @@ func nodeName(n chain.Node) chain.Name {
 	return chain.NameOf(chain.Split{Node: n})
 }
 
+func (m *mirror) still(height uint64) bool {
+	const notice = 3 // A backing can take its seat's turn for so many ticks after the view that it went by.
+	lastLies := m.game != nil && m.game.EntryOpen() && attack.LastCall(m.Genesis.Constants, m.game.Ticks()+notice)
+	return height >= m.stirred+2 && !lastLies
+}
+
 func (m *mirror) describe(b *chain.Block) view {
-	v := view{current: true, height: b.Height, epoch: m.epoch, standing: b.Outcome.Standing, still: b.Height >= m.stirred+2, largest: m.largest()}
+	v := view{current: true, height: b.Height, epoch: m.epoch, standing: b.Outcome.Standing, still: m.still(b.Height), largest: m.largest()}
 	if !slices.Contains(m.How, Copies) {
 		return v
 	}

@@ -1,0 +1,33 @@
+# The gates of the new hearing
+
+[Every replica hears the seats](hearing.md) could replace the relays only once the old fault tests passed with it. All runs were on one busy machine, and each was played once.
+
+## Scripts that passed unchanged
+
+Every line of `tools/peerfaults` in `.ci/attacks.txt` but `far-seat`, which [passed before](links.md), and also `restarted-followers` in both forms and `excused-leader`. The four `TestWhoever…` lines.
+Of `tools/repro`: `stopped-ticks`, `flooded-link`, `full-firewall`, `jam-under-systemd`, `unwatched-links` and `lost-flow`. `deaf-leader` and `stale-followers` also paid, and their lies gained no tick.
+`thin-link` failed, for [bug 701](bug-701-the-links-fill-a-thin-link.md).
+
+## Attacks that lost their teeth
+
+`jam` passed. `worst`, `storm` and `siege` kept every promise and every upper limit, in 532, 526 and 420 blocks. But each missed a lower limit, which is there to show that the attack was made.
+
+| drill | what it missed | why | change |
+|---|---|---|---|
+| `siege` | 398 false claims, of 3,184 | A seat now makes one claim in a round, and entry is open for two after the last call. | Liars with 16 claims each begin 21 ticks early, and keep one claim for the last block. The file is unchanged. |
+| `storm` | The best lie reached 3 ticks, of 200 | The last lie entered one tick too late to stop the true claim, so both budgets fell on the payout. | A seat that lies leaves its turns alone from three ticks before the last call. The file is unchanged in this. |
+| `worst`, `storm` | 2 and 0 full blocks, of 30 | See below. | The limit is restated. |
+
+**The cause in `storm` is a guess.** The flood uses the liar's own seat, and takes its one turn if the lie is backed over half a block late. A small form had the lie in time in four epochs of four, before the change.
+We first had every late lie come a tick sooner. That weakened each attack by a tick, and the attacker's own tests refused it.
+
+**Full blocks.** With relays, 33 lanes were full, and so no ticks. The liars now made all their moves too: 31,817 in `worst`, and 31,809 in `storm`. But a block that may be a tick now stops one move short of full.
+About a dozen blocks of each run did that, and only 15 and 12 were no ticks. So the count no longer measures the load. To stop ticks, liars must now keep the clock in debt, which is the tactic `dawdle`.
+We did not try to build liars who both dawdle and fill 30 lanes, and cannot say that there are none.
+
+## Tests that changed, for a second reader
+
+| test | change |
+|---|---|
+| `worst`, `storm` | `full_blocks = 30` became `game_moves = 31_800`, which requires the whole load that filled those blocks. |
+| `dawdle` | It gains `excess_blocks = 40` as a lower limit, so some drill still requires liars to delay the wait by more than 30 full blocks did. |
