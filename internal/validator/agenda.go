@@ -23,7 +23,7 @@ type agenda struct {
 func agendaOf(h seatwire.Head) agenda {
 	a := agenda{Settlement: h.Settlement, recorded: h.Standing.RecordedEpoch(), state: h.Standing.State, open: h.Standing.Open}
 	latest := parts.Annal{Start: a.Latest.Start, Inbox: a.Latest.Inbox, Before: a.Before, Terms: a.Latest.Terms}
-	if recorded := (parts.Annal{Start: h.Recorded.Start, Inbox: h.Recorded.Inbox, Before: h.Earlier}); !h.Hearing && a.recorded > 0 {
+	if recorded := (parts.Annal{Start: h.Recorded.Start, Inbox: h.Recorded.Inbox, Before: h.Earlier}); a.Before == (chain.Hash{}) && recorded.Inbox.Epoch > 0 {
 		if latest.Before = recorded.ID().Hash; a.Confirmed == a.recorded {
 			latest = recorded
 		}

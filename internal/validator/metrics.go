@@ -16,7 +16,7 @@ func (v *Validator) scrape(s *scrape.Readings) {
 	}
 	s.Flag("ready", "1 if it hears the ledger, and would answer whatever is due.", status.Ready)
 	s.Flag("game_open", "1 if the newest head shows an epoch that is closed and not confirmed, and it has not been turned away since.", o.gameOpen())
-	s.Flag("defending", "1 if a game is open, and a fresh head from the leader shows this seat's backing.", o.gameOpen() && o.defence() == nil)
+	s.Flag("defending", "1 if an epoch is pending, and a fresh head shows this seat's backing or has had no time to.", o.defending())
 	s.Flag("seatless", "1 if the replicas turn it away, since its owner has no seat or the seat has another playing key.", o.seatless())
 	s.Gauge("height", "The last block that it has heard of.", float64(status.Height))
 	s.Gauge("confirmed_epoch", "The last confirmed epoch that it has heard of.", float64(status.ConfirmedEpoch))
@@ -25,6 +25,8 @@ func (v *Validator) scrape(s *scrape.Readings) {
 	s.Flag("false_confirmed", "1 once the ledger has confirmed another state than the true one.", status.Alarm != "")
 	s.Gauge("ticks_left", "The fewest ticks after which another claim could be confirmed.", float64(status.TicksLeft))
 	s.Gauge("window_ticks", "The total that confirms a claim.", float64(window))
+	s.Gauge("silent_ticks", "On a continuous chain, the most ticks for which its seat may have been listed as absent.", float64(o.silentTicks(v.started)))
+	s.Gauge("uncovered_cents", "How much more Kestrel owes than the escrow holds. It endorses nothing while this is above 0.", float64(o.uncovered))
 	s.Gauge("moves_due", "Moves that were due when its last turn began.", float64(status.MovesDue))
 	s.Gauge("replayed_epochs", "The most confirmed epochs that one recovery had to execute again.", float64(status.ReplayedEpochs))
 	s.Gauge("rebuild_seconds", "Its estimate of its slowest return from an empty disk.", time.Duration(v.recoveryTime.Load()).Seconds())

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
@@ -48,7 +49,7 @@ func (w *world) oldHolder(o *validator.Options, stolen place.Credentials, gone *
 		for m, err := conn.Receive(0); err == nil; m, err = conn.Receive(0) {
 			want, _ := m.(seatwire.Want)
 			proof, messages, _ := inbox.Part(parts.ID(want))
-			_ = conn.Send(seatwire.Part(slices.Concat(proof, messages))) // The next read sees any failure.
+			_ = conn.Send(seatwire.Part(slices.Concat(proof, partclient.Shorten(messages)))) // The next read sees any failure.
 		}
 	}
 	dial := o.Seat.Dial

@@ -138,6 +138,23 @@ func (o outlook) defence() error {
 	return nil
 }
 
+// defending reports whether an epoch is pending, and the validator is doing what it should about that.
+func (o outlook) defending() bool {
+	if o.gameOpen() {
+		return o.defence() == nil
+	}
+	return len(o.Newest.Settlement.Pending) > 0 && o.readiness() == nil
+}
+
+// silentTicks counts the block times since it last heard a head, or else since a start. A seat that is listed as absent
+// is connected to no replica, so nobody can tell it the true count. Before any head it assumes the reference's blocks.
+func (o outlook) silentTicks(started time.Time) uint64 {
+	if o.terms != nil && !o.terms.constants.Continuous() {
+		return 0
+	}
+	return uint64(o.now.Sub(cmp.Or(o.NewestAt, started)) / cmp.Or(o.Newest.BlockTime, time.Duration(chain.Reference().BlockTime)))
+}
+
 // lieAhead reports whether ticks have passed while the true claim is not even in the game, or its moves are being kept out.
 func (o outlook) lieAhead() bool {
 	h := o.game()

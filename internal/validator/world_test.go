@@ -56,6 +56,7 @@ type world struct {
 	state    *machine.State // It comes after the last closed epoch.
 	closed   chain.Close
 	truth    *history.History
+	spans    map[uint64]chain.Span // These are the true ones, by epoch.
 	liars    []*sparring.Liar
 
 	mu     sync.Mutex
@@ -70,13 +71,17 @@ func play(t *testing.T, test func(*world), changes ...func(*chain.Constants)) {
 }
 
 func newWorld(t *testing.T, changes ...func(*chain.Constants)) *world {
+	return newWorldOf(t, guest.ELF(), changes...)
+}
+
+func newWorldOf(t *testing.T, program []byte, changes ...func(*chain.Constants)) *world {
 	c := chain.Reference()
 	c.TraceBits, c.EpochBlocks = bits, 3
 	c.Window, c.CensorshipBudget, c.AbsenceBudget = 24, 5, 5
 	for _, change := range changes {
 		change(&c)
 	}
-	w := &world{T: t, genesis: &genesis.Genesis{Constants: c, Guest: guest.ELF()}, timing: seatwire.TimingOf(time.Duration(c.BlockTime)), over: make(chan struct{})}
+	w := &world{T: t, genesis: &genesis.Genesis{Constants: c, Guest: program}, spans: map[uint64]chain.Span{}, timing: seatwire.TimingOf(time.Duration(c.BlockTime)), over: make(chan struct{})}
 	t.Cleanup(func() {
 		close(w.over)
 		time.Sleep(time.Minute) // Whatever was left behind now ends.
@@ -193,13 +198,13 @@ func (w *world) block() *chain.Block {
 }
 
 func (w *world) execute(c chain.Close) {
-	h, err := history.New(w.state, w.genesis.Program, history.Options{Bits: bits, Cores: 1})
+	h, err := history.New(w.state, w.genesis.Program, history.Options{Bits: w.genesis.Constants.TraceBits, Cores: 1})
 	w.must(err)
 	defer h.Close()
 	h.Append(w.messages)
 	h.CloseInbox()
 	w.must(h.Wait(w.Context()))
-	w.closed, w.truth, w.state, w.liars, w.messages = c, h, h.End(), nil, nil
+	w.closed, w.truth, w.state, w.messages, w.spans[c.Epoch] = c, h, h.End(), nil, h.Span(0, w.genesis.Constants.TraceBits)
 }
 
 // until plays blocks until the ledger is at a stage.

@@ -97,6 +97,15 @@ func (l *Ledger) due(n *line) (questions []seatwire.Question) {
 		}
 	}
 	switch s := l.rules.Standing(); {
+	case l.rules.Played().Continuous():
+		for _, name := range l.dueInEveryGame(n) {
+			ask(name)
+		}
+		fallthrough
+	case s.Stage == chain.Resting, s.Stage == chain.Recording:
+		for _, id := range l.lacking(l.wanted()) {
+			questions = append(questions, seatwire.Question{Part: id})
+		}
 	case n.backing.About(s):
 		g, span := l.rules.Game(), l.backedSpan(n)
 		if strategy.Unclaimed(g, span) && l.rules.CanClaim(n.seat, span) == chain.OK {
@@ -112,10 +121,6 @@ func (l *Ledger) due(n *line) (questions []seatwire.Question) {
 	case s.Stage == chain.Paying:
 		for _, page := range l.rules.UnpaidPages(s.Closed.Epoch) {
 			ask(chain.NameOf(chain.PayPage{Epoch: s.Closed.Epoch, Number: page}))
-		}
-	case s.Stage != chain.Disputing:
-		for _, id := range l.lacking(l.wanted()) {
-			questions = append(questions, seatwire.Question{Part: id})
 		}
 	}
 	return questions

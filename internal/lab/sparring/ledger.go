@@ -5,6 +5,7 @@
 package sparring
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"maps"
 	"slices"
@@ -27,7 +28,6 @@ import (
 type Ledger struct {
 	ports
 	manifest  []byte
-	annals    partstore.Annals
 	start     chain.StateRoot
 	era       uint64                // It counts the restores that led to this ledger.
 	oldest    atomic.Uint64         // The epochs before this one are pruned.
@@ -44,9 +44,11 @@ type Ledger struct {
 	// parts holds what has been supplied of the recorded state and the confirmed one, and of no others.
 	parts map[parts.ID][]byte
 	// past holds what a replica would read from its disk: each epoch's messages, and the parts of the first state.
-	past  map[uint64]*partstore.Inboxes
-	first map[parts.ID][]byte
-	lines []*line // These are the playing connections.
+	past   map[uint64]*partstore.Inboxes
+	first  map[parts.ID][]byte
+	annals []parts.Annal // That of epoch 1 comes first.
+	echoes map[chain.Key]ed25519.PrivateKey
+	lines  []*line // These are the playing connections.
 }
 
 // New returns a ledger before its first block.
@@ -60,6 +62,7 @@ func New(g *genesis.Genesis) (*Ledger, error) {
 		pooled: map[chain.Name]bool{}, parts: map[parts.ID][]byte{},
 		start: g.Start, past: map[uint64]*partstore.Inboxes{},
 	}
+	l.pool.EndWith(l.agree)
 	return l, l.open(g)
 }
 
@@ -112,13 +115,14 @@ func (l *Ledger) Commit() (*chain.Block, error) {
 	defer l.changed.Set(struct{}{})
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if s := l.rules.Standing(); s.Stage == chain.Recording && len(l.lacking(l.partsOf(s.End))) == 0 {
-		l.pool.Record(l.rules.ConfirmedEpoch())
+	if target := l.rules.TargetEpoch(); len(l.lacking(l.partsOf(l.closedEpoch(target).End))) == 0 {
+		l.pool.Record(target)
 	}
 	b, answers := l.pool.Build(l.rules, 0)
 	if err := l.rules.Apply(b); err != nil {
 		return nil, err
 	}
+	l.extendAnnals()
 	l.reseat()
 	if l.past[b.Outcome.Epoch] == nil {
 		l.past[b.Outcome.Epoch] = new(partstore.Inboxes)
@@ -143,13 +147,15 @@ func wrong(r chain.Reason) bool {
 	return r == chain.Malformed || r == chain.Oversized || r == chain.BadProof
 }
 
-// wanted lists the parts of the recorded state and the confirmed one.
-func (l *Ledger) wanted() []parts.ID {
-	s := l.rules.Standing()
-	if s.Stage > chain.Disputing {
-		return append(l.partsOf(s.End), l.partsOf(s.State)...)
+// wanted lists the parts of the states that are kept, newest first.
+func (l *Ledger) wanted() (ids []parts.ID) {
+	for _, kept := range l.rules.KeptStates() {
+		ids = append(l.partsOf(kept.End), ids...)
 	}
-	return l.partsOf(s.State)
+	if l.rules.OldestKept() == 0 {
+		ids = append(ids, l.partsOf(l.start)...)
+	}
+	return ids
 }
 
 // partsOf lists only the index until that has been supplied.
@@ -168,8 +174,9 @@ func (l *Ledger) lacking(ids []parts.ID) []parts.ID {
 // readPart returns a part, packed, or nothing.
 func (l *Ledger) readPart(id parts.ID) []byte {
 	if id.Kind == parts.OfAnnal {
-		packed, _ := l.annals.Get(id)
-		return packed
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		return l.readAnnals(id)
 	}
 	l.mu.Lock()
 	data, inbox := l.parts[id], l.past[id.Epoch]

@@ -1,6 +1,8 @@
 package sparring
 
 import (
+	"slices"
+
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/rules/game"
@@ -45,9 +47,10 @@ func falseLeaf(at uint64, leaf chain.Span) chain.Span {
 func (l *Ledger) Play(liars []*Liar) {
 	moves := make([][]chain.Move, len(liars))
 	l.Look(func(rules *ledger.Ledger) {
+		disputes := rules.Disputes()
 		for i, liar := range liars {
-			if g := rules.Game(); g != nil {
-				moves[i] = liar.next(g)
+			if at := slices.IndexFunc(disputes, func(d ledger.Dispute) bool { return d.Game.Epoch() == liar.Claim.Epoch }); at >= 0 {
+				moves[i] = liar.next(disputes[at].Game)
 			}
 		}
 	})
