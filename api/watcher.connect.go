@@ -42,6 +42,10 @@ const (
 	WatcherFeedProcedure = "/kestrel.v1.Watcher/Feed"
 	// WatcherPageProcedure is the fully-qualified name of the Watcher's Page RPC.
 	WatcherPageProcedure = "/kestrel.v1.Watcher/Page"
+	// WatcherResultProcedure is the fully-qualified name of the Watcher's Result RPC.
+	WatcherResultProcedure = "/kestrel.v1.Watcher/Result"
+	// WatcherReadProcedure is the fully-qualified name of the Watcher's Read RPC.
+	WatcherReadProcedure = "/kestrel.v1.Watcher/Read"
 )
 
 // WatcherClient is a client for the kestrel.v1.Watcher service.
@@ -63,6 +67,11 @@ type WatcherClient interface {
 	// Page proves a page of the last confirmed epoch's outbox. Every older one is
 	// paid. Otherwise it fails with "not_found".
 	Page(context.Context, *PageRequest) (*PageResponse, error)
+	// Result is what an application answered to a call, which the ledger's Move names. It fails as Verdict does.
+	Result(context.Context, *MessageID) (*ResultResponse, error)
+	// Read gives a stretch of an application's own state, which is the guest's scratch table. Like an unconfirmed balance,
+	// it counts all that was saved when the call began. It fails with "failed_precondition" if the guest is the built-in one.
+	Read(context.Context, *ReadRequest) (*ReadResponse, error)
 }
 
 // NewWatcherClient constructs a client for the kestrel.v1.Watcher service. By default, it uses the
@@ -106,6 +115,18 @@ func NewWatcherClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(watcherMethods.ByName("Page")),
 			connect.WithClientOptions(opts...),
 		),
+		result: connect.NewClient[MessageID, ResultResponse](
+			httpClient,
+			baseURL+WatcherResultProcedure,
+			connect.WithSchema(watcherMethods.ByName("Result")),
+			connect.WithClientOptions(opts...),
+		),
+		read: connect.NewClient[ReadRequest, ReadResponse](
+			httpClient,
+			baseURL+WatcherReadProcedure,
+			connect.WithSchema(watcherMethods.ByName("Read")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -116,6 +137,8 @@ type watcherClient struct {
 	verdict *connect.Client[MessageID, VerdictResponse]
 	feed    *connect.Client[FeedRequest, FeedResponse]
 	page    *connect.Client[PageRequest, PageResponse]
+	result  *connect.Client[MessageID, ResultResponse]
+	read    *connect.Client[ReadRequest, ReadResponse]
 }
 
 // Status calls kestrel.v1.Watcher.Status.
@@ -163,6 +186,24 @@ func (c *watcherClient) Page(ctx context.Context, req *PageRequest) (*PageRespon
 	return nil, err
 }
 
+// Result calls kestrel.v1.Watcher.Result.
+func (c *watcherClient) Result(ctx context.Context, req *MessageID) (*ResultResponse, error) {
+	response, err := c.result.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Read calls kestrel.v1.Watcher.Read.
+func (c *watcherClient) Read(ctx context.Context, req *ReadRequest) (*ReadResponse, error) {
+	response, err := c.read.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // WatcherHandler is an implementation of the kestrel.v1.Watcher service.
 type WatcherHandler interface {
 	// Status says how the watcher is, and is answered at any time.
@@ -182,6 +223,11 @@ type WatcherHandler interface {
 	// Page proves a page of the last confirmed epoch's outbox. Every older one is
 	// paid. Otherwise it fails with "not_found".
 	Page(context.Context, *PageRequest) (*PageResponse, error)
+	// Result is what an application answered to a call, which the ledger's Move names. It fails as Verdict does.
+	Result(context.Context, *MessageID) (*ResultResponse, error)
+	// Read gives a stretch of an application's own state, which is the guest's scratch table. Like an unconfirmed balance,
+	// it counts all that was saved when the call began. It fails with "failed_precondition" if the guest is the built-in one.
+	Read(context.Context, *ReadRequest) (*ReadResponse, error)
 }
 
 // NewWatcherHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -221,6 +267,18 @@ func NewWatcherHandler(svc WatcherHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(watcherMethods.ByName("Page")),
 		connect.WithHandlerOptions(opts...),
 	)
+	watcherResultHandler := connect.NewUnaryHandlerSimple(
+		WatcherResultProcedure,
+		svc.Result,
+		connect.WithSchema(watcherMethods.ByName("Result")),
+		connect.WithHandlerOptions(opts...),
+	)
+	watcherReadHandler := connect.NewUnaryHandlerSimple(
+		WatcherReadProcedure,
+		svc.Read,
+		connect.WithSchema(watcherMethods.ByName("Read")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/kestrel.v1.Watcher/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case WatcherStatusProcedure:
@@ -233,6 +291,10 @@ func NewWatcherHandler(svc WatcherHandler, opts ...connect.HandlerOption) (strin
 			watcherFeedHandler.ServeHTTP(w, r)
 		case WatcherPageProcedure:
 			watcherPageHandler.ServeHTTP(w, r)
+		case WatcherResultProcedure:
+			watcherResultHandler.ServeHTTP(w, r)
+		case WatcherReadProcedure:
+			watcherReadHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -260,4 +322,12 @@ func (UnimplementedWatcherHandler) Feed(context.Context, *FeedRequest) (*FeedRes
 
 func (UnimplementedWatcherHandler) Page(context.Context, *PageRequest) (*PageResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Watcher.Page is not implemented"))
+}
+
+func (UnimplementedWatcherHandler) Result(context.Context, *MessageID) (*ResultResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Watcher.Result is not implemented"))
+}
+
+func (UnimplementedWatcherHandler) Read(context.Context, *ReadRequest) (*ReadResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Watcher.Read is not implemented"))
 }

@@ -552,6 +552,174 @@ func (x *PageResponse) GetPath() []string {
 	return nil
 }
 
+type ResultResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Verdict *VerdictResponse       `protobuf:"bytes,1,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	// Up to 56 bytes. A call that was rejected may have them too, to say why.
+	Result        []byte `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResultResponse) Reset() {
+	*x = ResultResponse{}
+	mi := &file_watcher_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResultResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResultResponse) ProtoMessage() {}
+
+func (x *ResultResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_watcher_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResultResponse.ProtoReflect.Descriptor instead.
+func (*ResultResponse) Descriptor() ([]byte, []int) {
+	return file_watcher_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ResultResponse) GetVerdict() *VerdictResponse {
+	if x != nil {
+		return x.Verdict
+	}
+	return nil
+}
+
+func (x *ResultResponse) GetResult() []byte {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+type ReadRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The chain's id.
+	Chain string `protobuf:"bytes,1,opt,name=chain,proto3" json:"chain,omitempty"`
+	// In bytes, from the start of the table, which has 32 MiB.
+	Offset uint32 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	// From 1 to 4,096.
+	Length        uint32 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadRequest) Reset() {
+	*x = ReadRequest{}
+	mi := &file_watcher_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadRequest) ProtoMessage() {}
+
+func (x *ReadRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_watcher_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
+func (*ReadRequest) Descriptor() ([]byte, []int) {
+	return file_watcher_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ReadRequest) GetChain() string {
+	if x != nil {
+		return x.Chain
+	}
+	return ""
+}
+
+func (x *ReadRequest) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetLength() uint32 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+type ReadResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	Height        uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadResponse) Reset() {
+	*x = ReadResponse{}
+	mi := &file_watcher_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadResponse) ProtoMessage() {}
+
+func (x *ReadResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_watcher_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
+func (*ReadResponse) Descriptor() ([]byte, []int) {
+	return file_watcher_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ReadResponse) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *ReadResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
 var File_watcher_proto protoreflect.FileDescriptor
 
 const file_watcher_proto_rawDesc = "" +
@@ -598,13 +766,25 @@ const file_watcher_proto_rawDesc = "" +
 	"\x06number\x18\x02 \x01(\rR\x06number\"6\n" +
 	"\fPageResponse\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\x12\x12\n" +
-	"\x04path\x18\x02 \x03(\tR\x04path2\xc9\x02\n" +
+	"\x04path\x18\x02 \x03(\tR\x04path\"_\n" +
+	"\x0eResultResponse\x125\n" +
+	"\averdict\x18\x01 \x01(\v2\x1b.kestrel.v1.VerdictResponseR\averdict\x12\x16\n" +
+	"\x06result\x18\x02 \x01(\fR\x06result\"S\n" +
+	"\vReadRequest\x12\x14\n" +
+	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x16\n" +
+	"\x06length\x18\x03 \x01(\rR\x06length\":\n" +
+	"\fReadResponse\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height2\xc1\x03\n" +
 	"\aWatcher\x12E\n" +
 	"\x06Status\x12 .kestrel.v1.WatcherStatusRequest\x1a\x19.kestrel.v1.WatcherStatus\x12B\n" +
 	"\aBalance\x12\x1a.kestrel.v1.BalanceRequest\x1a\x1b.kestrel.v1.BalanceResponse\x12=\n" +
 	"\aVerdict\x12\x15.kestrel.v1.MessageID\x1a\x1b.kestrel.v1.VerdictResponse\x129\n" +
 	"\x04Feed\x12\x17.kestrel.v1.FeedRequest\x1a\x18.kestrel.v1.FeedResponse\x129\n" +
-	"\x04Page\x12\x17.kestrel.v1.PageRequest\x1a\x18.kestrel.v1.PageResponseB'Z%github.com/kestrel-bridge/kestrel/apib\x06proto3"
+	"\x04Page\x12\x17.kestrel.v1.PageRequest\x1a\x18.kestrel.v1.PageResponse\x12;\n" +
+	"\x06Result\x12\x15.kestrel.v1.MessageID\x1a\x1a.kestrel.v1.ResultResponse\x129\n" +
+	"\x04Read\x12\x17.kestrel.v1.ReadRequest\x1a\x18.kestrel.v1.ReadResponseB'Z%github.com/kestrel-bridge/kestrel/apib\x06proto3"
 
 var (
 	file_watcher_proto_rawDescOnce sync.Once
@@ -618,7 +798,7 @@ func file_watcher_proto_rawDescGZIP() []byte {
 	return file_watcher_proto_rawDescData
 }
 
-var file_watcher_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_watcher_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_watcher_proto_goTypes = []any{
 	(*WatcherStatusRequest)(nil), // 0: kestrel.v1.WatcherStatusRequest
 	(*WatcherStatus)(nil),        // 1: kestrel.v1.WatcherStatus
@@ -627,28 +807,36 @@ var file_watcher_proto_goTypes = []any{
 	(*UnconfirmedBalance)(nil),   // 4: kestrel.v1.UnconfirmedBalance
 	(*PageRequest)(nil),          // 5: kestrel.v1.PageRequest
 	(*PageResponse)(nil),         // 6: kestrel.v1.PageResponse
-	(*MessageID)(nil),            // 7: kestrel.v1.MessageID
-	(*FeedRequest)(nil),          // 8: kestrel.v1.FeedRequest
-	(*VerdictResponse)(nil),      // 9: kestrel.v1.VerdictResponse
-	(*FeedResponse)(nil),         // 10: kestrel.v1.FeedResponse
+	(*ResultResponse)(nil),       // 7: kestrel.v1.ResultResponse
+	(*ReadRequest)(nil),          // 8: kestrel.v1.ReadRequest
+	(*ReadResponse)(nil),         // 9: kestrel.v1.ReadResponse
+	(*VerdictResponse)(nil),      // 10: kestrel.v1.VerdictResponse
+	(*MessageID)(nil),            // 11: kestrel.v1.MessageID
+	(*FeedRequest)(nil),          // 12: kestrel.v1.FeedRequest
+	(*FeedResponse)(nil),         // 13: kestrel.v1.FeedResponse
 }
 var file_watcher_proto_depIdxs = []int32{
 	4,  // 0: kestrel.v1.BalanceResponse.unconfirmed:type_name -> kestrel.v1.UnconfirmedBalance
-	0,  // 1: kestrel.v1.Watcher.Status:input_type -> kestrel.v1.WatcherStatusRequest
-	2,  // 2: kestrel.v1.Watcher.Balance:input_type -> kestrel.v1.BalanceRequest
-	7,  // 3: kestrel.v1.Watcher.Verdict:input_type -> kestrel.v1.MessageID
-	8,  // 4: kestrel.v1.Watcher.Feed:input_type -> kestrel.v1.FeedRequest
-	5,  // 5: kestrel.v1.Watcher.Page:input_type -> kestrel.v1.PageRequest
-	1,  // 6: kestrel.v1.Watcher.Status:output_type -> kestrel.v1.WatcherStatus
-	3,  // 7: kestrel.v1.Watcher.Balance:output_type -> kestrel.v1.BalanceResponse
-	9,  // 8: kestrel.v1.Watcher.Verdict:output_type -> kestrel.v1.VerdictResponse
-	10, // 9: kestrel.v1.Watcher.Feed:output_type -> kestrel.v1.FeedResponse
-	6,  // 10: kestrel.v1.Watcher.Page:output_type -> kestrel.v1.PageResponse
-	6,  // [6:11] is the sub-list for method output_type
-	1,  // [1:6] is the sub-list for method input_type
-	1,  // [1:1] is the sub-list for extension type_name
-	1,  // [1:1] is the sub-list for extension extendee
-	0,  // [0:1] is the sub-list for field type_name
+	10, // 1: kestrel.v1.ResultResponse.verdict:type_name -> kestrel.v1.VerdictResponse
+	0,  // 2: kestrel.v1.Watcher.Status:input_type -> kestrel.v1.WatcherStatusRequest
+	2,  // 3: kestrel.v1.Watcher.Balance:input_type -> kestrel.v1.BalanceRequest
+	11, // 4: kestrel.v1.Watcher.Verdict:input_type -> kestrel.v1.MessageID
+	12, // 5: kestrel.v1.Watcher.Feed:input_type -> kestrel.v1.FeedRequest
+	5,  // 6: kestrel.v1.Watcher.Page:input_type -> kestrel.v1.PageRequest
+	11, // 7: kestrel.v1.Watcher.Result:input_type -> kestrel.v1.MessageID
+	8,  // 8: kestrel.v1.Watcher.Read:input_type -> kestrel.v1.ReadRequest
+	1,  // 9: kestrel.v1.Watcher.Status:output_type -> kestrel.v1.WatcherStatus
+	3,  // 10: kestrel.v1.Watcher.Balance:output_type -> kestrel.v1.BalanceResponse
+	10, // 11: kestrel.v1.Watcher.Verdict:output_type -> kestrel.v1.VerdictResponse
+	13, // 12: kestrel.v1.Watcher.Feed:output_type -> kestrel.v1.FeedResponse
+	6,  // 13: kestrel.v1.Watcher.Page:output_type -> kestrel.v1.PageResponse
+	7,  // 14: kestrel.v1.Watcher.Result:output_type -> kestrel.v1.ResultResponse
+	9,  // 15: kestrel.v1.Watcher.Read:output_type -> kestrel.v1.ReadResponse
+	9,  // [9:16] is the sub-list for method output_type
+	2,  // [2:9] is the sub-list for method input_type
+	2,  // [2:2] is the sub-list for extension type_name
+	2,  // [2:2] is the sub-list for extension extendee
+	0,  // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_watcher_proto_init() }
@@ -663,7 +851,7 @@ func file_watcher_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_watcher_proto_rawDesc), len(file_watcher_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

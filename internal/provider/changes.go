@@ -90,6 +90,10 @@ func (e *executor) executeEach(ctx context.Context, messages []chain.Hash) error
 			return err
 		}
 		m := chain.ParseMessage(chunk)
+		if m.IsData() {
+			m = chain.Message{} // It names no account.
+		}
+		e.noteResult(m)
 		verdict := e.verdictOn(m, t.deltas)
 		e.open.count(e.live.Messages()-1, m)
 		e.open.verdicts = append(e.open.verdicts, verdict)

@@ -28,6 +28,7 @@ type kestrel struct {
 	pending   []epoch // These are closed and not confirmed, oldest first.
 	open      epoch
 	balances  balances
+	scratch   scratch
 	closing   bool // The block closed the open epoch, whose end has yet to be executed.
 
 	// owed is the balances, and the withdrawals and refunds that are due and not yet paid.
@@ -56,6 +57,7 @@ type epoch struct {
 	changes        []change
 	placed         int // So many of the changes have their blocks.
 	tooManyChanges bool
+	dropsResults   bool
 }
 
 // deposit has a message's place in the inbox, and its amount.
@@ -187,6 +189,7 @@ func (e *executor) execute(ctx context.Context, messages []chain.Hash) error {
 	if err := run(ctx, messages); err != nil {
 		return err
 	}
+	e.copyScratch()
 	e.balances, e.open.stopped = e.balances.after(e.live), e.live.Ended()
 	e.open.unpaid = add(e.open.unpaid, add(e.open.refunds-refunds, audit.Accepted(e.live, e.open.stamp, firstWithdrawal, e.open.withdrawals)))
 	return nil
@@ -226,6 +229,7 @@ func (e *executor) endEpoch(ctx context.Context, closedAt uint64) error {
 		return err
 	}
 	e.open.note(e.live.Messages()+1, chain.Message{}, 0, t.deltas)
+	e.copyScratch()
 	// A faulty guest may have changed a balance or a record after its last message.
 	e.balances, e.open.closedAt = e.balances.after(e.live), closedAt
 	e.open.unpaid = add(e.open.readRecords(e.live), audit.Accepted(e.live, e.open.stamp, 0, e.open.withdrawals))

@@ -4,7 +4,7 @@
 
 import type { GenFile, GenMessage, GenService } from "@bufbuild/protobuf/codegenv2";
 import { fileDesc, messageDesc, serviceDesc } from "@bufbuild/protobuf/codegenv2";
-import type { FeedRequestSchema, FeedResponseSchema, MessageIDSchema, VerdictResponseSchema } from "./ledger_pb.js";
+import type { FeedRequestSchema, FeedResponseSchema, MessageIDSchema, VerdictResponse, VerdictResponseSchema } from "./ledger_pb.js";
 import { file_ledger } from "./ledger_pb.js";
 import type { Message } from "@bufbuild/protobuf";
 
@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file watcher.proto.
  */
 export const file_watcher: GenFile = /*@__PURE__*/
-  fileDesc("Cg13YXRjaGVyLnByb3RvEgprZXN0cmVsLnYxIhYKFFdhdGNoZXJTdGF0dXNSZXF1ZXN0IvsCCg1XYXRjaGVyU3RhdHVzEg4KBmhlaWdodBgBIAEoBBINCgVlcG9jaBgCIAEoBBIXCg9jb25maXJtZWRfZXBvY2gYAyABKAQSDQoFcmVhZHkYBCABKAgSCwoDd2h5GAUgASgJEgsKA2tleRgGIAEoCRIMCgRzcGFuGAcgASgJEg4KBmFncmVlcxgIIAEoCBIUCgxmYWxzZV9jbGFpbXMYCSABKA0SEgoKdGlja3NfbGVmdBgKIAEoBBINCgVhbGFybRgLIAEoCRIRCgltb3Zlc19kdWUYDCABKA0SEgoKbW92ZXNfc2VudBgOIAEoBBIPCgdyZWJ1aWxkGBAgASgBEhgKEHJlY292ZXJlZF9oZWlnaHQYESABKAQSFwoPcmVwbGF5ZWRfZXBvY2hzGB4gASgNEhUKDXRydXN0ZWRfZXBvY2gYHyABKAQSDwoHdmVyc2lvbhgoIAEoCRINCgV0cmlhbBg8IAEoCEoECA0QDkoECA8QEEoECBIQEyJFCg5CYWxhbmNlUmVxdWVzdBIPCgdhY2NvdW50GAEgASgNEg0KBWNoYWluGAIgASgJEhMKC3VuY29uZmlybWVkGAMgASgIImYKD0JhbGFuY2VSZXNwb25zZRIPCgdiYWxhbmNlGAEgASgEEg0KBWVwb2NoGAIgASgEEjMKC3VuY29uZmlybWVkGAMgASgLMh4ua2VzdHJlbC52MS5VbmNvbmZpcm1lZEJhbGFuY2UiNQoSVW5jb25maXJtZWRCYWxhbmNlEg8KB2JhbGFuY2UYASABKAQSDgoGaGVpZ2h0GAIgASgEIiwKC1BhZ2VSZXF1ZXN0Eg0KBWVwb2NoGAEgASgEEg4KBm51bWJlchgCIAEoDSIqCgxQYWdlUmVzcG9uc2USDAoEcGFnZRgBIAEoDBIMCgRwYXRoGAIgAygJMskCCgdXYXRjaGVyEkUKBlN0YXR1cxIgLmtlc3RyZWwudjEuV2F0Y2hlclN0YXR1c1JlcXVlc3QaGS5rZXN0cmVsLnYxLldhdGNoZXJTdGF0dXMSQgoHQmFsYW5jZRIaLmtlc3RyZWwudjEuQmFsYW5jZVJlcXVlc3QaGy5rZXN0cmVsLnYxLkJhbGFuY2VSZXNwb25zZRI9CgdWZXJkaWN0EhUua2VzdHJlbC52MS5NZXNzYWdlSUQaGy5rZXN0cmVsLnYxLlZlcmRpY3RSZXNwb25zZRI5CgRGZWVkEhcua2VzdHJlbC52MS5GZWVkUmVxdWVzdBoYLmtlc3RyZWwudjEuRmVlZFJlc3BvbnNlEjkKBFBhZ2USFy5rZXN0cmVsLnYxLlBhZ2VSZXF1ZXN0Ghgua2VzdHJlbC52MS5QYWdlUmVzcG9uc2VCJ1olZ2l0aHViLmNvbS9rZXN0cmVsLWJyaWRnZS9rZXN0cmVsL2FwaWIGcHJvdG8z", [file_ledger]);
+  fileDesc("Cg13YXRjaGVyLnByb3RvEgprZXN0cmVsLnYxIhYKFFdhdGNoZXJTdGF0dXNSZXF1ZXN0IvsCCg1XYXRjaGVyU3RhdHVzEg4KBmhlaWdodBgBIAEoBBINCgVlcG9jaBgCIAEoBBIXCg9jb25maXJtZWRfZXBvY2gYAyABKAQSDQoFcmVhZHkYBCABKAgSCwoDd2h5GAUgASgJEgsKA2tleRgGIAEoCRIMCgRzcGFuGAcgASgJEg4KBmFncmVlcxgIIAEoCBIUCgxmYWxzZV9jbGFpbXMYCSABKA0SEgoKdGlja3NfbGVmdBgKIAEoBBINCgVhbGFybRgLIAEoCRIRCgltb3Zlc19kdWUYDCABKA0SEgoKbW92ZXNfc2VudBgOIAEoBBIPCgdyZWJ1aWxkGBAgASgBEhgKEHJlY292ZXJlZF9oZWlnaHQYESABKAQSFwoPcmVwbGF5ZWRfZXBvY2hzGB4gASgNEhUKDXRydXN0ZWRfZXBvY2gYHyABKAQSDwoHdmVyc2lvbhgoIAEoCRINCgV0cmlhbBg8IAEoCEoECA0QDkoECA8QEEoECBIQEyJFCg5CYWxhbmNlUmVxdWVzdBIPCgdhY2NvdW50GAEgASgNEg0KBWNoYWluGAIgASgJEhMKC3VuY29uZmlybWVkGAMgASgIImYKD0JhbGFuY2VSZXNwb25zZRIPCgdiYWxhbmNlGAEgASgEEg0KBWVwb2NoGAIgASgEEjMKC3VuY29uZmlybWVkGAMgASgLMh4ua2VzdHJlbC52MS5VbmNvbmZpcm1lZEJhbGFuY2UiNQoSVW5jb25maXJtZWRCYWxhbmNlEg8KB2JhbGFuY2UYASABKAQSDgoGaGVpZ2h0GAIgASgEIiwKC1BhZ2VSZXF1ZXN0Eg0KBWVwb2NoGAEgASgEEg4KBm51bWJlchgCIAEoDSIqCgxQYWdlUmVzcG9uc2USDAoEcGFnZRgBIAEoDBIMCgRwYXRoGAIgAygJIk4KDlJlc3VsdFJlc3BvbnNlEiwKB3ZlcmRpY3QYASABKAsyGy5rZXN0cmVsLnYxLlZlcmRpY3RSZXNwb25zZRIOCgZyZXN1bHQYAiABKAwiPAoLUmVhZFJlcXVlc3QSDQoFY2hhaW4YASABKAkSDgoGb2Zmc2V0GAIgASgNEg4KBmxlbmd0aBgDIAEoDSIsCgxSZWFkUmVzcG9uc2USDAoEZGF0YRgBIAEoDBIOCgZoZWlnaHQYAiABKAQywQMKB1dhdGNoZXISRQoGU3RhdHVzEiAua2VzdHJlbC52MS5XYXRjaGVyU3RhdHVzUmVxdWVzdBoZLmtlc3RyZWwudjEuV2F0Y2hlclN0YXR1cxJCCgdCYWxhbmNlEhoua2VzdHJlbC52MS5CYWxhbmNlUmVxdWVzdBobLmtlc3RyZWwudjEuQmFsYW5jZVJlc3BvbnNlEj0KB1ZlcmRpY3QSFS5rZXN0cmVsLnYxLk1lc3NhZ2VJRBobLmtlc3RyZWwudjEuVmVyZGljdFJlc3BvbnNlEjkKBEZlZWQSFy5rZXN0cmVsLnYxLkZlZWRSZXF1ZXN0Ghgua2VzdHJlbC52MS5GZWVkUmVzcG9uc2USOQoEUGFnZRIXLmtlc3RyZWwudjEuUGFnZVJlcXVlc3QaGC5rZXN0cmVsLnYxLlBhZ2VSZXNwb25zZRI7CgZSZXN1bHQSFS5rZXN0cmVsLnYxLk1lc3NhZ2VJRBoaLmtlc3RyZWwudjEuUmVzdWx0UmVzcG9uc2USOQoEUmVhZBIXLmtlc3RyZWwudjEuUmVhZFJlcXVlc3QaGC5rZXN0cmVsLnYxLlJlYWRSZXNwb25zZUInWiVnaXRodWIuY29tL2tlc3RyZWwtYnJpZGdlL2tlc3RyZWwvYXBpYgZwcm90bzM", [file_ledger]);
 
 /**
  * @generated from message kestrel.v1.WatcherStatusRequest
@@ -311,6 +311,85 @@ export const PageResponseSchema: GenMessage<PageResponse> = /*@__PURE__*/
   messageDesc(file_watcher, 6);
 
 /**
+ * @generated from message kestrel.v1.ResultResponse
+ */
+export type ResultResponse = Message<"kestrel.v1.ResultResponse"> & {
+  /**
+   * @generated from field: kestrel.v1.VerdictResponse verdict = 1;
+   */
+  verdict?: VerdictResponse | undefined;
+
+  /**
+   * Up to 56 bytes. A call that was rejected may have them too, to say why.
+   *
+   * @generated from field: bytes result = 2;
+   */
+  result: Uint8Array;
+};
+
+/**
+ * Describes the message kestrel.v1.ResultResponse.
+ * Use `create(ResultResponseSchema)` to create a new message.
+ */
+export const ResultResponseSchema: GenMessage<ResultResponse> = /*@__PURE__*/
+  messageDesc(file_watcher, 7);
+
+/**
+ * @generated from message kestrel.v1.ReadRequest
+ */
+export type ReadRequest = Message<"kestrel.v1.ReadRequest"> & {
+  /**
+   * The chain's id.
+   *
+   * @generated from field: string chain = 1;
+   */
+  chain: string;
+
+  /**
+   * In bytes, from the start of the table, which has 32 MiB.
+   *
+   * @generated from field: uint32 offset = 2;
+   */
+  offset: number;
+
+  /**
+   * From 1 to 4,096.
+   *
+   * @generated from field: uint32 length = 3;
+   */
+  length: number;
+};
+
+/**
+ * Describes the message kestrel.v1.ReadRequest.
+ * Use `create(ReadRequestSchema)` to create a new message.
+ */
+export const ReadRequestSchema: GenMessage<ReadRequest> = /*@__PURE__*/
+  messageDesc(file_watcher, 8);
+
+/**
+ * @generated from message kestrel.v1.ReadResponse
+ */
+export type ReadResponse = Message<"kestrel.v1.ReadResponse"> & {
+  /**
+   * @generated from field: bytes data = 1;
+   */
+  data: Uint8Array;
+
+  /**
+   * @generated from field: uint64 height = 2;
+   */
+  height: bigint;
+};
+
+/**
+ * Describes the message kestrel.v1.ReadResponse.
+ * Use `create(ReadResponseSchema)` to create a new message.
+ */
+export const ReadResponseSchema: GenMessage<ReadResponse> = /*@__PURE__*/
+  messageDesc(file_watcher, 9);
+
+/**
  * Watcher is served by every watcher and provider. It knows what the ledger does
  * not: the state of Kestrel itself. One that has not caught up fails with the code
  * "unavailable" rather than give an old answer. A validator serves only Status.
@@ -374,6 +453,27 @@ export const Watcher: GenService<{
     methodKind: "unary";
     input: typeof PageRequestSchema;
     output: typeof PageResponseSchema;
+  },
+  /**
+   * Result is what an application answered to a call, which the ledger's Move names. It fails as Verdict does.
+   *
+   * @generated from rpc kestrel.v1.Watcher.Result
+   */
+  result: {
+    methodKind: "unary";
+    input: typeof MessageIDSchema;
+    output: typeof ResultResponseSchema;
+  },
+  /**
+   * Read gives a stretch of an application's own state, which is the guest's scratch table. Like an unconfirmed balance,
+   * it counts all that was saved when the call began. It fails with "failed_precondition" if the guest is the built-in one.
+   *
+   * @generated from rpc kestrel.v1.Watcher.Read
+   */
+  read: {
+    methodKind: "unary";
+    input: typeof ReadRequestSchema;
+    output: typeof ReadResponseSchema;
   },
 }> = /*@__PURE__*/
   serviceDesc(file_watcher, 0);

@@ -1,0 +1,136 @@
+package provider
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
+)
+
+// This file shows users what an application keeps, and what it has answered to their calls.
+
+const (
+	scratchSize = 8 * abi.ScratchWords
+	maxRead     = 4096
+)
+
+// scratch is a copy of the guest's scratch table. Like balances it never changes, and a tile of zeros may be nil.
+type scratch []*machine.Tile
+
+// copyScratch is called whenever the guest has run. The built-in guest's table is noise, and is not copied.
+func (e *executor) copyScratch() {
+	switch {
+	case !e.open.traced:
+		e.scratch = nil
+	case e.scratch == nil:
+		e.scratch = make(scratch, scratchSize/machine.TileSize)
+		var tile machine.Tile
+		for i := range e.scratch {
+			if e.live.Read(abi.Scratch+uint64(i)*machine.TileSize, tile[:]); tile != (machine.Tile{}) {
+				e.scratch[i] = new(tile)
+			}
+		}
+	default:
+		e.scratch = slices.Clone(e.scratch)
+		for id, tile := range e.live.Touched() {
+			if i := int(id) - abi.Scratch/machine.TileSize; 0 <= i && i < len(e.scratch) && (e.scratch[i] == nil || *e.scratch[i] != *tile) {
+				e.scratch[i] = new(*tile)
+			}
+		}
+	}
+}
+
+// Read implements api.WatcherHandler.
+func (w watcher) Read(ctx context.Context, r *api.ReadRequest) (*api.ReadResponse, error) {
+	if r.Chain != w.chain.String() {
+		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("watches chain %s; pass the ledger's chain as chain", w.chain))
+	}
+	if r.Length == 0 || r.Length > maxRead || r.Offset > scratchSize-r.Length {
+		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("ask for 1 to %d bytes, within the table's %d", maxRead, scratchSize))
+	}
+	v, newest, err := w.await(ctx, func(v view, head ledgerHead) bool { return v.height >= head.height })
+	switch {
+	case err != nil:
+		return nil, err
+	case !newest:
+		return nil, connect.NewError(connect.CodeUnavailable, errors.New("has yet to execute the newest block"))
+	case v.scratch == nil:
+		return nil, connect.NewError(connect.CodeFailedPrecondition, errors.New("this chain has run only the built-in guest, which has no application"))
+	}
+	answer := &api.ReadResponse{Data: make([]byte, r.Length), Height: v.height}
+	for i := range r.Length {
+		if at := r.Offset + i; v.scratch[at/machine.TileSize] != nil {
+			answer.Data[i] = v.scratch[at/machine.TileSize][at%machine.TileSize]
+		}
+	}
+	return answer, nil
+}
+
+// resultAccount is beyond every real account. A result's words are kept as its gains, and so are stored and mended with the epoch's changes.
+func resultAccount(message uint32) chain.Account { return chain.Account(abi.MaxAccounts + message) }
+
+// noteResult is called just after the guest has had a message.
+func (e *executor) noteResult(m chain.Message) {
+	if m.Kind != abi.Call || e.live.Ended() {
+		return
+	}
+	var result [8 + abi.MaxResult]byte
+	e.live.Read(abi.Result, result[:])
+	turn, length := e.live.Messages(), min(binary.LittleEndian.Uint64(result[:]), abi.MaxResult)
+	if length == 0 {
+		return
+	}
+	words := 1 + (length+7)/8
+	if len(e.open.changes) >= mostChanges/4 { // Results must not crowd out the changes that feeds need.
+		e.open.dropResults(turn)
+		return
+	}
+	for word := range slices.Chunk(result[:8*words], 8) {
+		e.open.changes = append(e.open.changes, change{account: resultAccount(turn - 1), turn: turn, named: true, delta: delta{gain: binary.LittleEndian.Uint64(word)}})
+	}
+}
+
+// droppedResults has one change, at the first turn whose result was not kept.
+const droppedResults = abi.MaxAccounts + abi.MaxMessages
+
+func (e *epoch) dropResults(turn uint32) {
+	if !e.dropsResults && len(e.changes) < mostChanges {
+		e.changes, e.dropsResults = append(e.changes, change{account: droppedResults, turn: turn, named: true}), true
+	}
+}
+
+// Result implements api.WatcherHandler.
+func (w watcher) Result(ctx context.Context, m *api.MessageID) (*api.ResultResponse, error) {
+	verdict, err := w.Verdict(ctx, m)
+	v := w.current()
+	if err != nil || v.height > 0 && v.scratch == nil {
+		return &api.ResultResponse{Verdict: verdict}, err
+	}
+	if !v.executed(m) {
+		return nil, errBusy()
+	}
+	words, err := w.changesIn(ctx, v, m.Epoch, resultAccount(m.Number))
+	if err != nil {
+		return nil, err
+	}
+	if len(words) == 0 {
+		dropped, err := w.changesIn(ctx, v, m.Epoch, droppedResults)
+		if len(dropped) > 0 && dropped[0].turn <= m.Number+1 {
+			err = connect.NewError(connect.CodeNotFound, errors.New("that epoch had more results than a watcher keeps"))
+		}
+		return &api.ResultResponse{Verdict: verdict}, err
+	}
+	var result []byte
+	for _, word := range words[1:] {
+		result = binary.LittleEndian.AppendUint64(result, word.gain)
+	}
+	return &api.ResultResponse{Verdict: verdict, Result: result[:min(words[0].gain, uint64(len(result)))]}, nil
+}
