@@ -1876,7 +1876,10 @@ type Seat struct {
 	// Made in the game that is being played.
 	Claims uint64 `protobuf:"varint,5,opt,name=claims,proto3" json:"claims,omitempty"`
 	// The key that may play for the seat. It can move no money out.
-	PlayingKey    string `protobuf:"bytes,6,opt,name=playing_key,json=playingKey,proto3" json:"playing_key,omitempty"`
+	PlayingKey string `protobuf:"bytes,6,opt,name=playing_key,json=playingKey,proto3" json:"playing_key,omitempty"`
+	// On a continuous chain, the ticks in a row for which it has been listed as absent.
+	// Above dormant_ticks, no agreement waits for it.
+	SilentTicks   uint64 `protobuf:"varint,7,opt,name=silent_ticks,json=silentTicks,proto3" json:"silent_ticks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1951,6 +1954,13 @@ func (x *Seat) GetPlayingKey() string {
 		return x.PlayingKey
 	}
 	return ""
+}
+
+func (x *Seat) GetSilentTicks() uint64 {
+	if x != nil {
+		return x.SilentTicks
+	}
+	return 0
 }
 
 type SeatsRequest struct {
@@ -4912,7 +4922,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0ffree_withdrawal\x18\x05 \x01(\bR\x0efreeWithdrawal\x12\x1a\n" +
 	"\bexposure\x18\x06 \x01(\x04R\bexposure\x12\x1c\n" +
 	"\tunbonding\x18\a \x01(\x04R\tunbonding\x12#\n" +
-	"\runbonding_due\x18\b \x01(\x04R\funbondingDue\"\x95\x01\n" +
+	"\runbonding_due\x18\b \x01(\x04R\funbondingDue\"\xb8\x01\n" +
 	"\x04Seat\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x14\n" +
@@ -4920,7 +4930,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\x06locked\x18\x04 \x01(\x04R\x06locked\x12\x16\n" +
 	"\x06claims\x18\x05 \x01(\x04R\x06claims\x12\x1f\n" +
 	"\vplaying_key\x18\x06 \x01(\tR\n" +
-	"playingKey\"\x0e\n" +
+	"playingKey\x12!\n" +
+	"\fsilent_ticks\x18\a \x01(\x04R\vsilentTicks\"\x0e\n" +
 	"\fSeatsRequest\"O\n" +
 	"\rSeatsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12&\n" +

@@ -39,6 +39,19 @@ groups:
         annotations:
           summary: A game is open, and {{ or $labels.instance "the validator" }} is not defending the true claim. Start another validator now.
 
+      # A seat is dormant after 300 ticks, and the others can then confirm anything at once.
+      - alert: SeatSilent
+        expr: kestrel_validator_silent_ticks >= 120
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has heard no replica for its whole absence budget, so its seat may soon be dormant. Start another validator now."
+
+      - alert: NoTrustedSeatAwake
+        expr: kestrel_watcher_trusted_silent_ticks >= 120
+        labels: {severity: page}
+        annotations:
+          summary: Every seat that {{ $labels.instance }} trusts is silent. Once they are dormant, the others can confirm a lie at once.
+
       - alert: ValidatorSeatless
         expr: kestrel_validator_seatless == 1
         labels: {severity: page}
@@ -229,7 +242,7 @@ groups:
           summary: "{{ $labels.instance }} sees that a lie is winning or has won. Providers stop buying, and may not be repaid."
 
       - alert: KestrelOwesTooMuch
-        expr: kestrel_watcher_uncovered_cents > 0
+        expr: kestrel_watcher_uncovered_cents > 0 or kestrel_validator_uncovered_cents > 0
         labels: {severity: page}
         annotations:
           summary: Kestrel owes more than the escrow holds, so its program has made money. Stop deposits.

@@ -17,6 +17,21 @@ tests:
         exp_samples:
           - {labels: '{alertname="LieGaining"}', value: 1}
 
+  - name: a restart within the absence budget pages nobody about silence, and a longer outage does
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_validator_silent_ticks{instance="v"}', values: 0 30 60 90 0 0+30x5}
+      - {series: 'kestrel_watcher_trusted_silent_ticks{instance="w"}', values: 0 30 60 90 0 0+30x5}
+    promql_expr_test:
+      - expr: count(max_over_time(ALERTS{alertstate="firing"}[8m]))
+        eval_time: 8m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="SeatSilent"}', value: 1}
+          - {labels: '{alertname="NoTrustedSeatAwake"}', value: 1}
+
   - name: a certificate gets a ticket three weeks before it expires, and a page two days before
     interval: 1m
     input_series:

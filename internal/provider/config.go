@@ -1,6 +1,7 @@
 package provider
 
 import (
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 	"github.com/kestrel-bridge/kestrel/internal/sys/env"
 	"github.com/kestrel-bridge/kestrel/internal/ui/explorer"
@@ -17,6 +18,8 @@ type Watching struct {
 	// vouch for the replicas, or if the replicas speak TLS on loopback. See "TLS" in journal/paid-once.md.
 	CA string `toml:"ca,omitempty" type:"path" placeholder:"FILE" help:"The certificate, in PEM, that vouches for those ports. With it, they are dialled with TLS."`
 
+	TrustedSeats []string `toml:"trusted_seats,omitempty" placeholder:"ADDRESS" help:"The owners of the seats that it trusts to be honest; by default, all. It warns when none of them is awake."`
+
 	// Env is the machine that it runs on. Only a test sets it.
 	Env env.Env `toml:"-" kong:"-"`
 
@@ -32,6 +35,12 @@ func (c Watching) validate() error {
 		return daemon.BadKey("data_dir", "is not set; name a directory of this daemon's own")
 	case len(c.Replicas) == 0:
 		return daemon.BadKey("replicas", "is empty; list the API address of every replica, the nearest first")
+	}
+	for _, owner := range c.TrustedSeats {
+		var key chain.Key
+		if key.UnmarshalText([]byte(owner)) != nil || key.String() != owner {
+			return daemon.BadKey("trusted_seats", "%q is not an address; list the seats' owners as the explorer shows them", owner)
+		}
 	}
 	return nil
 }

@@ -35,9 +35,12 @@ type world struct {
 
 func newWorld(t *testing.T) *world { return newWorldOf(t, guest.ELF()) }
 
-func newWorldOf(t *testing.T, program []byte) *world {
+func newWorldOf(t *testing.T, program []byte, changes ...func(*chain.Constants)) *world {
 	c := chain.Reference()
 	c.TraceBits, c.EpochBlocks, c.Window, c.TicksPerMove, c.CensorshipBudget, c.AbsenceBudget = 16, 2, 12, 1, 1, 1
+	for _, change := range changes {
+		change(&c)
+	}
 	w := &world{T: t, genesis: &genesis.Genesis{
 		Constants: c, Guest: program, Seats: []genesis.Seat{{Account: 2, Stake: 3 * c.Bond}},
 		Accounts: []genesis.Account{{Key: alice, Ledger: 1000, Kestrel: 100}, {Key: bob, Ledger: 100}, {Key: seated}},

@@ -17,6 +17,7 @@ type session struct {
 	*provider
 	executor *executor
 	claims   claims
+	silence  silence
 	book     *book // A watcher's stays empty.
 	ends     *ends // See view.
 	trail    trail
@@ -176,11 +177,11 @@ func (s *session) nearHead() bool { return s.executor.height+s.life/2 >= s.head 
 func (s *session) publish() {
 	k := s.executor.kestrel
 	s.trail = s.trail.to(k.height, k.hash)
-	v := view{heard: time.Now(), unready: cmp.Or(s.alarm, s.auditProgress().doubt(s.from)), kestrel: k, ends: s.ends, from: s.from, trail: s.trail, claims: s.claims, funds: s.book.funds, totals: s.book.totals}
+	v := view{heard: time.Now(), unready: cmp.Or(s.alarm, s.auditProgress().doubt(s.from)), kestrel: k, ends: s.ends, from: s.from, trail: s.trail, claims: s.claims, silence: s.silence, funds: s.book.funds, totals: s.book.totals}
 	if v.unready == nil && (!s.nearHead() || s.buys() && s.book.fundsAt == 0) {
 		v.unready = errCatchingUp
 	}
-	v.doubt = cmp.Or(k.shortfall(), s.claims.doubt(k.height, s.stallTicks()), k.open.stop(), k.anyUnconfirmed(epoch.depositAlarm))
+	v.doubt = cmp.Or(k.shortfall(), s.claims.doubt(k.height, s.stallTicks()), s.silence.doubt(k, s.stallTicks()), k.open.stop(), k.anyUnconfirmed(epoch.depositAlarm))
 	s.noteMishandled(k.epochs()...)
 	s.view.Set(v)
 	s.note(v)
@@ -213,6 +214,7 @@ func (s *session) look(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, max(2*s.blockTime(), 2*time.Second))
 	defer cancel()
 	s.lookAtGame(ctx)
+	s.lookAtSeats(ctx)
 	if s.buys() {
 		return s.lookAtFunds(ctx)
 	}

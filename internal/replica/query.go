@@ -152,7 +152,7 @@ func (r *Replica) Seats(ctx context.Context, _ *api.SeatsRequest) (*api.SeatsRes
 
 func (r *Replica) describeSeat(s ledger.Seat) *api.Seat {
 	locked := s.Claims * r.constants.Bond
-	return &api.Seat{Key: s.Key.String(), PlayingKey: s.Playing.String(), Index: uint32(s.Account), Stake: s.Free + locked, Locked: locked, Claims: s.Claims}
+	return &api.Seat{Key: s.Key.String(), PlayingKey: s.Playing.String(), Index: uint32(s.Account), Stake: s.Free + locked, Locked: locked, Claims: s.Claims, SilentTicks: s.Silent}
 }
 
 // Epoch implements api.LedgerHandler.

@@ -16,7 +16,7 @@ func (v *Validator) scrape(s *scrape.Readings) {
 	}
 	s.Flag("ready", "1 if it hears the ledger, and would answer whatever is due.", status.Ready)
 	s.Flag("game_open", "1 if the newest head shows an epoch that is closed and not confirmed, and it has not been turned away since.", o.gameOpen())
-	s.Flag("defending", "1 if an epoch is pending, and a fresh head shows this seat's backing or has had no time to.", o.defending())
+	s.Flag("defending", "1 if a fresh head shows this seat's backing of the open game, or it is ready on a continuous chain.", o.defending())
 	s.Flag("seatless", "1 if the replicas turn it away, since its owner has no seat or the seat has another playing key.", o.seatless())
 	s.Gauge("height", "The last block that it has heard of.", float64(status.Height))
 	s.Gauge("confirmed_epoch", "The last confirmed epoch that it has heard of.", float64(status.ConfirmedEpoch))

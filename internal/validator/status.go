@@ -138,12 +138,12 @@ func (o outlook) defence() error {
 	return nil
 }
 
-// defending reports whether an epoch is pending, and the validator is doing what it should about that.
+// defending reports whether it is being asked for the moves of the open game or, on a continuous chain, is ready for the next.
 func (o outlook) defending() bool {
 	if o.gameOpen() {
 		return o.defence() == nil
 	}
-	return len(o.Newest.Settlement.Pending) > 0 && o.readiness() == nil
+	return o.terms != nil && o.terms.constants.Continuous() && o.readiness() == nil
 }
 
 // silentTicks counts the block times since it last heard a head, or else since a start. A seat that is listed as absent
