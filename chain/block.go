@@ -64,6 +64,9 @@ type Outcome struct {
 	// On a pipelined chain Game and Confirmed are about the oldest pending epoch, and these are about the later ones.
 	LaterGames    []LaterGame
 	AlsoConfirmed []Confirmation
+
+	Amended  Amended   // after the block, so after a close its terms in force are those of the next epoch
+	Stipends []Stipend // in the order of the defenders
 }
 
 // Charge is what a user's move cost. That depends on the ledger as the move found it,
@@ -249,6 +252,8 @@ func (o *Outcome) write(w *wire.Writer) {
 	w.Section(refundsSection, o.writeRefunds)
 	w.Section(progressSection, o.Progress.write)
 	w.Section(pipelineSection, o.writePipeline)
+	w.Section(amendedSection, o.Amended.Write)
+	w.Section(stipendsSection, o.writeStipends)
 }
 
 func readOutcome(r *wire.Reader) Outcome {
@@ -269,6 +274,9 @@ func readOutcome(r *wire.Reader) Outcome {
 	}
 	o.Escrow, o.Fees, o.Burnt = r.U64(), r.U64(), r.U64()
 	o.Standing = ReadStanding(r)
-	r.Sections(wire.Sections{refundsSection: o.readRefunds, progressSection: o.Progress.read, pipelineSection: o.readPipeline})
+	r.Sections(wire.Sections{
+		refundsSection: o.readRefunds, progressSection: o.Progress.read, pipelineSection: o.readPipeline,
+		amendedSection: o.Amended.Read, stipendsSection: o.readStipends,
+	})
 	return o
 }

@@ -33,8 +33,10 @@ func Size(m Move) int {
 // MaxSize is the longest encoding that the ledger takes of a move of this kind.
 func (k Kind) MaxSize() int {
 	switch k {
-	case KindProve:
+	case KindProve, KindAmend:
 		return MaxProofSize
+	case KindPiece:
+		return 1 + 4 + PieceSize
 	case KindWithdraw:
 		return MaxUserMoveSize
 	}
@@ -95,6 +97,10 @@ func readFields(r *wire.Reader, kind Kind) Move {
 		return readRoll(r)
 	case KindAgreement:
 		return readAgreement(r)
+	case KindAmend:
+		return readAmend(r)
+	case KindPiece:
+		return Piece{r.Bytes()}
 	}
 	r.FailUnknown("move kind", uint8(kind))
 	return nil

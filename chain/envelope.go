@@ -86,7 +86,7 @@ func DecodeEnvelope(data []byte) (Envelope, Reason) {
 		var read Entry
 		read.readWithOptions(r, blockOptions|conditionOptions)
 		switch m := read.Move; {
-		case m == nil, m.Kind().Leaders(), n > 1 && !m.Kind().Game():
+		case m == nil, m.Kind().Leaders(), n > 1 && (!m.Kind().Game() || m.Kind().Amending()):
 			return Envelope{}, Malformed
 		case !Fits(m):
 			return Envelope{}, Oversized

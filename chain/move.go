@@ -34,7 +34,7 @@ type Move interface {
 // Kind is the first byte of a move's encoding.
 type Kind uint8
 
-// The users' lane holds the kinds before KindClaim, and the game lane those from there to KindPayPage. The last two are the leader's.
+// The users' lane holds the kinds before KindClaim, and the game lane those from there to KindPayPage. The rest take no slot in a block.
 const (
 	KindPay Kind = iota + 1
 	KindStake
@@ -50,11 +50,13 @@ const (
 	KindPayPage
 	KindRoll
 	KindAgreement
+	KindAmend
+	KindPiece
 )
 
 var kindNames = [...]string{
 	"", "pay", "stake", "unstake", "deposit", "transfer", "withdraw", "call", "rekey", "claim", "split", "prove", "pay_page",
-	"roll", "agreement",
+	"roll", "agreement", "amend", "piece",
 }
 
 func (k Kind) String() string { return kindNames[k] }
@@ -64,6 +66,9 @@ func (k Kind) Game() bool { return k >= KindClaim }
 
 // Leaders reports whether only the leader makes entries of this kind. They take no slot, and no envelope may hold one.
 func (k Kind) Leaders() bool { return k == KindRoll || k == KindAgreement }
+
+// Amending reports whether moves of this kind announce terms, or supply their image. A block holds at most one.
+func (k Kind) Amending() bool { return k == KindAmend || k == KindPiece }
 
 // Message reports whether a move of this kind puts a message in the inbox.
 func (k Kind) Message() bool { return k >= KindDeposit && k <= KindCall }

@@ -47,6 +47,11 @@ const (
 	UnknownBlock
 	NotFree
 	NotEnabled
+	WrongSerial
+	NoQuorum
+	BadTerms
+	UnknownRules
+	UnknownPiece
 )
 
 type reasonText struct{ name, meaning string }
@@ -88,6 +93,12 @@ var reasons = []reasonText{
 	UnknownBlock:       {"unknown_block", "the move was signed after a block that this chain does not have, as before a restore"},
 	NotFree:            {"not_free", "the move was signed as free, and would cost a fee"},
 	NotEnabled:         {"not_enabled", "until this chain is amended to rules 1, it has no tags and no data in calls, and only a payment opens an account"},
+
+	WrongSerial:  {"wrong_serial", "the amendment is not the next one; it has been announced already, or another has"},
+	NoQuorum:     {"no_quorum", "the amendment lacks a quorum of the council, or has a signature that is not a member's"},
+	BadTerms:     {"bad_terms", "the terms are unsafe, change what is fixed, or follow others than those in force; kestrel amend show says which"},
+	UnknownRules: {"unknown_rules", "the terms need a later release than this replica's"},
+	UnknownPiece: {"unknown_piece", "the pending terms name no such piece"},
 }
 
 func (r Reason) text() reasonText {

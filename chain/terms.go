@@ -22,7 +22,7 @@ const (
 	MaxDefenders = 16
 	MaxStipend   = 1 << 32
 
-	PieceSize = 32 << 10 // An image is sent in pieces of at most this size.
+	PieceSize = trace.PieceSize // An image is sent in pieces of at most this size.
 	MaxPieces = 32
 )
 
@@ -52,6 +52,17 @@ type Terms struct {
 type Enactment struct {
 	Terms Hash   `json:"terms"`
 	Since uint64 `json:"since"`
+}
+
+// Name is what an endorsement says of its epoch's terms. It covers Since, which decides whether that epoch installs a guest.
+func (e Enactment) Name(chain ID) Hash {
+	if e == (Enactment{}) {
+		return Hash(chain)
+	}
+	var w wire.Writer
+	w.B32(e.Terms)
+	w.U64(e.Since)
+	return sha256.Sum256(w)
 }
 
 // PieceAt names the bytes that an image has at an address, by their SHA-256.
@@ -144,6 +155,10 @@ func (c Constants) mayFollow(old Constants) error {
 		if f.wrong {
 			return fmt.Errorf("%s cannot %s", f.key, f.why)
 		}
+	}
+	// A signed move does not name its fee, so one that is on its way at the switch pays the new one.
+	if most := max(10*old.MoveFee, 100); c.MoveFee > most {
+		return fmt.Errorf("move_fee is %d; one amendment can raise it to at most %d", c.MoveFee, most)
 	}
 	return c.Validate()
 }

@@ -26,6 +26,8 @@ func (r *Replica) ReadPart(id parts.ID) (packed []byte, ok bool) {
 		return r.applied.inboxes.Get(id)
 	case id == parts.ManifestOf(r.chain):
 		return r.manifest, true
+	case id.Kind == parts.OfManifest:
+		return r.applied.preimage(id.Hash)
 	}
 	if packed, ok := r.first.get(id); ok {
 		return packed, true

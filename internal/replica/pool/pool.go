@@ -6,6 +6,8 @@
 package pool
 
 import (
+	"slices"
+
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/replica/rates"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
@@ -14,11 +16,12 @@ import (
 // Pool is not safe for concurrent use. T is whatever the caller needs to
 // deliver an answer.
 type Pool[T any] struct {
-	last  func(*ledger.Draft) // See EndWith.
-	pages pageQueue[T]
-	users *userLane[T]
-	held  uint64 // the epoch whose end state the next block is to record
-	added int    // how many users' moves it has been offered since the last block
+	last     func(*ledger.Draft) // See EndWith.
+	pages    pageQueue[T]
+	amending amendingSlot[T]
+	users    *userLane[T]
+	held     uint64 // the epoch whose end state the next block is to record
+	added    int    // how many users' moves it has been offered since the last block
 }
 
 // Answer is the receipt for a move that has left the pool, without its id.
@@ -42,6 +45,9 @@ func Screen(l *ledger.Ledger, e chain.Entry) chain.Reason {
 	if page, ok := e.Move.(chain.PayPage); ok {
 		return l.CheckPage(page)
 	}
+	if e.Move.Kind().Amending() {
+		return l.CheckAmending(e.Move)
+	}
 	if !l.Seated(e.Sender) {
 		return chain.Unbonded // The seats' port would not let its sender in either.
 	}
@@ -56,6 +62,9 @@ func (p *Pool[T]) Add(l *ledger.Ledger, e chain.Entry, ticket T) chain.Reason {
 	}
 	if e.Move.Kind() == chain.KindPayPage {
 		return p.pages.add(e, ticket)
+	}
+	if e.Move.Kind().Amending() {
+		return p.amending.add(e, ticket)
 	}
 	p.added++
 	return p.users.add(l, e, ticket)
@@ -81,6 +90,7 @@ func (p *Pool[T]) Build(l *ledger.Ledger, timeMillis int64, seats func(*ledger.D
 	d.Record(p.held)
 	seats(d)
 	answers := p.pages.fill(d, l.Height()+1)
+	answers = append(answers, p.amending.fill(d, l.Height()+1)...)
 	answers = append(answers, p.users.fill(l, d)...)
 	if p.last != nil {
 		p.last(d)
@@ -95,7 +105,9 @@ func (p *Pool[T]) Rates() rates.Rates { return p.users.prices.Going() }
 func (p *Pool[T]) Inherit(going rates.Rates) { p.users.prices.Add(going) }
 
 // Drain empties the pool, and returns the tickets of the moves that waited.
-func (p *Pool[T]) Drain() []T { return append(p.pages.drain(), p.users.drain()...) }
+func (p *Pool[T]) Drain() []T {
+	return slices.Concat(p.pages.drain(), p.amending.drain(), p.users.drain())
+}
 
 // Len is how many moves wait.
 func (p *Pool[T]) Len() int { return len(p.pages.waiting) + len(p.users.byID) }

@@ -40,6 +40,10 @@ func Check(inputs trace.EpochInputs, at uint64, base trace.Base, leaf trace.Span
 	if at>>inputs.Bits != 0 {
 		return ErrPosition
 	}
+	first, witness, ok := inputs.First(at, witness)
+	if !ok {
+		return ErrBase
+	}
 	w, err := parse(inputs.Program, at, witness)
 	if err != nil {
 		return err
@@ -47,7 +51,7 @@ func Check(inputs trace.EpochInputs, at uint64, base trace.Base, leaf trace.Span
 	if root, ok := w.Inbox.Root(trace.InboxHeight); !ok || root != inputs.Inbox {
 		return ErrInbox
 	}
-	if !opens(w, inputs.Start, at, base) {
+	if !opens(w, inputs.Start, first, at, base) {
 		return ErrBase
 	}
 	if want := decide(inputs.Program, at, w); want != leaf {
@@ -76,7 +80,7 @@ func parse(p trace.Program, at uint64, witness []byte) (*trace.Witness, error) {
 }
 
 // opens reports whether base commits to the witness's state and effects.
-func opens(w *trace.Witness, start trace.StateRoot, at uint64, base trace.Base) bool {
+func opens(w *trace.Witness, start, first trace.StateRoot, at uint64, base trace.Base) bool {
 	memory, ok := w.Memory.Root(trace.MemoryHeight)
 	if !ok {
 		return false
@@ -86,7 +90,7 @@ func opens(w *trace.Witness, start trace.StateRoot, at uint64, base trace.Base) 
 	// First the base of the frame, from the seal before it.
 	chain := start.Base()
 	if frame == 0 {
-		ok = seal == start
+		ok = seal == first
 	} else {
 		var span trace.Span
 		span, ok = trace.SpanEndingWith(frame-1<<len(w.Path), seal, w.Path)

@@ -48,7 +48,7 @@ func checkRoll(v view, used usage, m chain.Roll) (effect, chain.Reason) {
 	return func(d *Draft) {
 		d.used.roll = m
 		if m.Restored {
-			d.l.wary = d.l.constants.Window + 1 // This block's own tick is no part of the window.
+			d.l.wary = max(d.l.constants.Window, d.l.Played().Window) + 1 // This block's own tick is no part of the window.
 		}
 	}, chain.OK
 }
@@ -65,7 +65,7 @@ func (s Seat) Dormant(c chain.Constants) bool { return s.Silent > c.DormantTicks
 func (d *Draft) Awake() []Seat { return awake(d.l, d.used) }
 
 func awake(v view, used usage) []Seat {
-	return slices.DeleteFunc(v.Seats(), func(s Seat) bool { return s.Dormant(v.Constants()) && used.absent(s.Account) })
+	return slices.DeleteFunc(v.Seats(), func(s Seat) bool { return s.Dormant(v.Played()) && used.absent(s.Account) })
 }
 
 // WaryTicks is for how many more ticks no agreement is taken, because the ledger was restored.
@@ -77,13 +77,14 @@ func (l *Ledger) WaryTicks() uint64 { return l.wary }
 // but what its signer executed, whoever replays it, and whatever its signer took to be confirmed.
 func (l *Ledger) Endorsement(span chain.Span) chain.Endorsement {
 	e := l.epoch(l.ConfirmedEpoch() + 1)
-	return chain.Endorsement{Chain: l.id, Epoch: e.Number, Terms: chain.Hash(l.id), Start: e.Start, Inbox: e.Inbox, Span: span}
+	terms := l.EnactmentOf(e.Number).Name(l.id)
+	return chain.Endorsement{Chain: l.id, Epoch: e.Number, Terms: terms, Start: e.Start, Inbox: e.Inbox, Span: span}
 }
 
 // checkAgreement sees the seats and the keys of the block's end, since no entry may follow it.
 func checkAgreement(v view, used usage, m chain.Agreement) (effect, chain.Reason) {
 	switch oldest := v.ConfirmedEpoch() + 1; {
-	case len(m.Signers) == 0:
+	case len(m.Signers) == 0, !v.Played().Continuous():
 		return nil, chain.Malformed
 	case m.Epoch < oldest:
 		return nil, chain.Late
@@ -127,13 +128,23 @@ func (d *Draft) ageSeats(heard uint64) {
 		if d.used.absent(seat.Account) {
 			seat.Silent = was.Silent + heard
 		}
-		if seat.Leaving(l.constants) {
+		seat.Absent = was.absence(d.used.absent(seat.Account), heard)
+		if l.leaving(seat) {
 			seat.Unbonded = was.Unbonded + heard
 		}
-		if seat.Unbonded > l.constants.Window && seat.Lost == 0 {
+		if (seat.Unbonded > max(l.constants.Window, l.Played().Window) || l.lapsed(seat)) && seat.Lost == 0 {
 			d.vacate(seat)
 		} else if seat != was {
 			d.putSeat(seat)
 		}
+	}
+}
+
+// wakeSeats forgets silence as the games begin to go by another DormantTicks. Silence that the old terms allowed must not make a seat dormant.
+func (d *Draft) wakeSeats() {
+	for _, seat := range d.l.seats {
+		rememberEntry(d, d.l.seats, seat.Account)
+		seat.Silent, seat.Absent = 0, min(seat.Absent, 1)
+		d.l.seats[seat.Account] = seat
 	}
 }

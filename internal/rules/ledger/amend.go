@@ -1,30 +1,251 @@
 package ledger
 
-import "github.com/kestrel-bridge/kestrel/chain"
+import (
+	"crypto/sha256"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+)
+
+// An epoch keeps the terms under which it opened. So an amendment changes no game, no saved withdrawal and no date
+// that has been given. The first epoch of new terms closes only once all before it are paid and recorded.
+// At most two terms are therefore in use: those of the open epoch, and those of the closed ones that are not recorded.
 
 // amendments is among the counters. Nothing that it points to ever changes.
 type amendments struct {
-	enacted []enacted // The first are the terms of the genesis.
+	amendment  uint64    // the serial of the last
+	enacted    []enacted // The first are the terms of the genesis.
+	pending    *enacted  // Its Since is not yet set.
+	noticeLeft uint64
 }
 
+// enacted is terms, with all that they name.
 type enacted struct {
 	chain.Enactment
-	terms *chain.Terms
+	terms   *chain.Terms
+	pieces  map[chain.Hash][]byte // of the image, as far as they have come
+	install chain.Hash            // the image's root, once it is whole
 }
 
-func (a *amendments) enactedFor(epoch uint64) enacted {
+func announced(t *chain.Terms) *enacted {
+	return &enacted{Enactment: chain.Enactment{Terms: t.Hash()}, terms: t, pieces: map[chain.Hash][]byte{}}
+}
+
+// image lists the pieces that have come.
+func (e *enacted) image() (image trace.Image) {
+	for _, p := range e.terms.Image {
+		if data, ok := e.pieces[p.Hash]; ok {
+			image = append(image, trace.Piece{Address: p.Address, Data: data})
+		}
+	}
+	return image
+}
+
+func (e *enacted) piecesLeft() int { return len(e.terms.Image) - len(e.image()) }
+
+func (e enacted) with(piece []byte) *enacted {
+	e.pieces = maps.Clone(e.pieces)
+	if e.pieces[sha256.Sum256(piece)] = slices.Clone(piece); e.piecesLeft() == 0 {
+		e.install = e.image().Root()
+	}
+	return &e
+}
+
+func (a *amendments) enactedFor(epoch uint64) *enacted {
 	i := len(a.enacted) - 1
 	for a.enacted[i].Since > epoch {
 		i--
 	}
-	return a.enacted[i]
+	return &a.enacted[i]
 }
 
-// Terms are those of the open epoch. They are for reading only.
-func (l *Ledger) Terms() *chain.Terms { return l.TermsOf(l.OpenEpoch()) }
+func (a *amendments) inForce() *enacted { return &a.enacted[len(a.enacted)-1] }
+
+// Terms are those of the open epoch. They are for reading only, as all terms are.
+func (l *Ledger) Terms() *chain.Terms { return l.inForce().terms }
 
 // TermsOf returns the terms of any epoch that has opened, even a pruned one.
 func (l *Ledger) TermsOf(epoch uint64) *chain.Terms { return l.enactedFor(epoch).terms }
 
+// EnactmentOf names the terms of any epoch that has opened.
+func (l *Ledger) EnactmentOf(epoch uint64) chain.Enactment { return l.enactedFor(epoch).Enactment }
+
+// PendingTerms are those that have been announced and are not yet in force, or nil.
+func (l *Ledger) PendingTerms() *chain.Terms {
+	if l.pending == nil {
+		return nil
+	}
+	return l.pending.terms
+}
+
 // Played returns the constants of the closed epochs that are not yet recorded. Games, bonds and agreements go by them.
 func (l *Ledger) Played() chain.Constants { return l.TermsOf(l.OpenEpoch() - 1).Constants }
+
+// Amended says where amendments stand.
+func (l *Ledger) Amended() chain.Amended {
+	a := chain.Amended{Serial: l.amendment, InForce: l.inForce().Enactment, NoticeLeft: l.noticeLeft}
+	if l.pending != nil {
+		a.Pending, a.PiecesLeft = l.pending.Terms, uint32(l.pending.piecesLeft())
+	}
+	return a
+}
+
+// Preimage finds an amendment's terms, or a piece of its image, by their SHA-256. It has all that are pending or have ever been in force.
+func (l *Ledger) Preimage(hash chain.Hash) (data []byte, ok bool) {
+	all := l.enacted[1:]
+	if l.pending != nil {
+		all = append(slices.Clip(all), *l.pending)
+	}
+	for _, e := range all {
+		if e.Terms == hash {
+			return e.terms.Encode(), true
+		}
+		if data, ok := e.pieces[hash]; ok {
+			return data, true
+		}
+	}
+	return nil, false
+}
+
+func (l *Ledger) councilSigned(m chain.Amend) bool { return m.SignedBy(l.Terms(), l.id) }
+
+func (l *Ledger) mayEnact(t *chain.Terms) bool {
+	return t.Follows == l.inForce().Enactment && t.MayFollow(l.Terms()) == nil
+}
+
+// checkAmend looks at the signatures before the terms, so that only the council can stop a replica that is too old for them.
+func checkAmend(v view, m chain.Amend) (effect, chain.Reason) {
+	switch {
+	case m.Serial != v.Amended().Serial+1:
+		return nil, chain.WrongSerial
+	case !v.councilSigned(m):
+		return nil, chain.NoQuorum
+	case len(m.Terms) == 0:
+		return func(d *Draft) { d.l.amendment, d.l.pending, d.l.noticeLeft = m.Serial, nil, 0 }, chain.OK
+	}
+	next, err := chain.ParseTerms(m.Terms)
+	switch {
+	case errors.Is(err, wire.ErrVersion):
+		return nil, chain.UnknownRules
+	case err != nil:
+		return nil, chain.Malformed
+	case !v.mayEnact(next):
+		return nil, chain.BadTerms
+	}
+	return func(d *Draft) {
+		d.l.amendment, d.l.pending, d.l.noticeLeft = m.Serial, announced(next), d.l.constants.UnbondBlocks
+	}, chain.OK
+}
+
+// wantsPiece says whether the pending image lacks a piece.
+func (l *Ledger) wantsPiece(hash chain.Hash) chain.Reason {
+	if l.pending == nil || !slices.ContainsFunc(l.pending.terms.Image, func(p chain.PieceAt) bool { return p.Hash == hash }) {
+		return chain.UnknownPiece
+	}
+	if _, ok := l.pending.pieces[hash]; ok {
+		return chain.Duplicate
+	}
+	return chain.OK
+}
+
+func checkPiece(v view, m chain.Piece) (effect, chain.Reason) {
+	if len(m.Data) == 0 {
+		return nil, chain.Malformed
+	}
+	if reason := v.wantsPiece(sha256.Sum256(m.Data)); reason != chain.OK {
+		return nil, reason
+	}
+	return func(d *Draft) { d.l.pending = d.l.pending.with(m.Data) }, chain.OK
+}
+
+// checkAmending takes one such move in a block, and gives it no slot. So the council cannot fill the game's lane, and stop the clock.
+func checkAmending(v view, used usage, move chain.Move) (effect, chain.Reason) {
+	if used.amended {
+		return nil, chain.Busy
+	}
+	switch m := move.(type) {
+	case chain.Amend:
+		return checkAmend(v, m)
+	case chain.Piece:
+		return checkPiece(v, m)
+	}
+	return nil, chain.Malformed
+}
+
+// CheckAmending says whether the next block would take an amendment or a piece.
+func (l *Ledger) CheckAmending(m chain.Move) chain.Reason {
+	_, reason := checkAmending(l, usage{}, m)
+	return reason
+}
+
+// countNotice counts only blocks that begin with the whole image published, and with room for a withdrawal.
+func (d *Draft) countNotice() {
+	l := d.l
+	if l.noticeLeft > 0 && l.pending.piecesLeft() == 0 && fits(l, usage{}, chain.Message{Kind: abi.Withdraw, Allowance: abi.BasicAllowance}, 0) {
+		l.noticeLeft--
+	}
+}
+
+// enact gives the pending terms to an epoch that is opening, if their notice has run out.
+func (d *Draft) enact(epoch uint64) {
+	if l := d.l; l.pending != nil && l.noticeLeft == 0 {
+		next := *l.pending
+		next.Since = epoch
+		l.enacted, l.pending, l.constants = append(slices.Clip(l.enacted), next), nil, next.terms.Constants
+	}
+}
+
+// beginsTerms reports whether the open epoch is the first of an amendment's terms.
+func (l *Ledger) beginsTerms() bool { return l.inForce().Since == l.OpenEpoch() }
+
+func (a *amendments) writeAmendments(w *wire.Writer) {
+	if a.amendment == 0 {
+		return
+	}
+	w.U64(a.amendment)
+	w.U64(a.noticeLeft)
+	wire.WriteList(w, a.enacted[1:], enacted.write)
+	if w.Bool(a.pending != nil); a.pending != nil {
+		a.pending.write(w)
+	}
+}
+
+// readAmendments needs the terms of the genesis to be there already.
+func (a *amendments) readAmendments(r *wire.Reader) {
+	a.amendment, a.noticeLeft = r.U64(), r.U64()
+	a.enacted = append(a.enacted, wire.ReadList(r, 8+4+4, readEnacted)...)
+	if r.Bool() {
+		a.pending = new(readEnacted(r))
+	} else if a.noticeLeft > 0 {
+		r.Fail()
+	}
+}
+
+func (e enacted) write(w *wire.Writer) {
+	w.U64(e.Since)
+	w.Bytes(e.terms.Encode())
+	wire.WriteList(w, e.image(), func(p trace.Piece, w *wire.Writer) { w.Bytes(p.Data) })
+}
+
+func readEnacted(r *wire.Reader) enacted {
+	since := r.U64()
+	t, err := chain.ParseTerms(r.Bytes())
+	if err == nil {
+		err = t.MayFollow(t)
+	}
+	if err != nil {
+		r.FailWith(err)
+		return enacted{}
+	}
+	e := announced(t)
+	for range r.Len(4) {
+		e = e.with(r.Bytes())
+	}
+	e.Since = since
+	return *e
+}

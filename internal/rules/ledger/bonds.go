@@ -54,10 +54,10 @@ func (d *Draft) bondFor(seat Seat, id uint64) uint64 {
 		e.movers = append(e.movers, seat.Account)
 		return d.takeBond(from)
 	}
-	seat.Free -= d.l.constants.Bond
+	seat.Free -= d.l.Played().Bond
 	seat.Claims++
 	d.putSeat(seat)
-	return d.l.constants.Bond
+	return d.l.Played().Bond
 }
 
 // takeBond takes a claim's bond off it, and returns its sum.
@@ -86,7 +86,7 @@ func (d *Draft) burnBond(at claimAt) {
 	seat := l.seats[c.by]
 	seat.Claims--
 	l.totals.Burnt += d.takeBond(at)
-	if l.constants.Pipelined() {
+	if l.Played().Pipelined() {
 		seat.Lost++
 		l.open().losers = append(l.open().losers, seat.Account)
 	}

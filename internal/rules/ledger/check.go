@@ -17,6 +17,7 @@ import (
 type view interface {
 	ID() chain.ID
 	Constants() chain.Constants
+	Played() chain.Constants
 	Height() uint64
 	Totals() Totals
 	AppliedAt(chain.MoveID) uint64
@@ -29,7 +30,7 @@ type view interface {
 	Seat(chain.Key) (Seat, bool)
 	seatAt(chain.Account) (Seat, bool)
 	Seats() []Seat // a copy
-	seatsTaken() uint64
+	seatFor(chain.Key) bool
 	Unbonding(chain.Account) Unbonding
 
 	Epoch(number uint64) (Epoch, bool)
@@ -52,6 +53,11 @@ type view interface {
 	oldestClaim(chain.Span) (claim int, ok bool)
 	Endorsement(chain.Span) chain.Endorsement
 	WaryTicks() uint64
+
+	Amended() chain.Amended
+	councilSigned(chain.Amend) bool
+	mayEnact(*chain.Terms) bool
+	wantsPiece(chain.Hash) chain.Reason
 }
 
 // An effect does all that a valid move does. It must run before anything else
@@ -65,6 +71,7 @@ type usage struct {
 	callSteps            uint64 // the allowances of the calls
 	withdrawals          uint64
 	sales                int
+	amended              bool // It has an amendment or a piece.
 
 	claimers []chain.Account // the seats that have claimed
 	roll     chain.Roll      // It is zero if the block has none.
@@ -78,6 +85,9 @@ func check(v view, used usage, e chain.Entry) (effect, chain.Reason) {
 	}
 	if used.agreed != nil {
 		return nil, chain.Busy
+	}
+	if e.Move.Kind().Amending() {
+		return checkAmending(v, used, e.Move)
 	}
 	if !e.Move.Kind().Game() {
 		return checkUserMove(v, used, e)

@@ -26,7 +26,7 @@ func inPlay(v view, id uint64) chain.Reason {
 		return chain.OK
 	case id == 0:
 		return chain.Malformed
-	case chain.EpochOf(id) >= v.OpenEpoch(), id >= v.OpenEpoch() && !v.Constants().Pipelined():
+	case chain.EpochOf(id) >= v.OpenEpoch(), id >= v.OpenEpoch() && !v.Played().Pipelined():
 		return chain.Early
 	}
 	return chain.Late
@@ -36,7 +36,7 @@ func checkClaim(v view, used usage, seat Seat, m chain.Claim) (effect, chain.Rea
 	if reason := inPlay(v, m.Epoch); reason != chain.OK {
 		return nil, reason
 	}
-	if reason := CheckEnd(v.Constants(), m); reason != chain.OK {
+	if reason := CheckEnd(v.Played(), m); reason != chain.OK {
 		return nil, reason
 	}
 	if reason := canClaim(v, seat, m.Epoch, m.Span); reason != chain.OK {
@@ -47,12 +47,12 @@ func checkClaim(v view, used usage, seat Seat, m chain.Claim) (effect, chain.Rea
 		return nil, reason
 	}
 	// With one claim a block, the last block alone decides whether a seat's claim has a bond.
-	if v.Constants().Pipelined() && slices.Contains(used.claimers, seat.Account) {
+	if v.Played().Pipelined() && slices.Contains(used.claimers, seat.Account) {
 		return nil, chain.Busy
 	}
 	return func(d *Draft) {
 		g, c := d.l.gameByID[m.Epoch], claimed{by: seat.Account, end: m.End, bond: d.bondFor(seat, m.Epoch)}
-		if d.l.constants.Pipelined() {
+		if d.l.Played().Pipelined() {
 			e := d.remember(chain.EpochOf(m.Epoch))
 			c.serial, e.serials = uint32(e.serials), e.serials+1
 		}
@@ -71,7 +71,7 @@ func canClaim(v view, seat Seat, id uint64, span chain.Span) chain.Reason {
 	if _, moves := v.movableBond(seat.Account, id); moves {
 		return chain.OK
 	}
-	return seat.CanBack(v.Constants())
+	return seat.CanBack(v.Played())
 }
 
 // CheckEnd makes sure that a claim has the right width, and that the last span
@@ -97,7 +97,7 @@ func checkSplit(v view, m chain.Split) (effect, chain.Reason) {
 	if reason := v.referee(m.Node.Epoch).CanSplit(m.Node); reason != chain.OK {
 		return nil, reason
 	}
-	if len(m.Spans) != 1<<v.Constants().SplitWidth(m.Node.Height) {
+	if len(m.Spans) != 1<<v.Played().SplitWidth(m.Node.Height) {
 		return nil, chain.Malformed
 	}
 	split, reason := v.referee(m.Node.Epoch).CheckSplit(m)

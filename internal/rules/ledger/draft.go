@@ -27,6 +27,7 @@ func (l *Ledger) Draft() *Draft {
 	d.outcome = chain.Outcome{Epoch: open.Number, FirstMessage: open.Messages, FirstWithdrawal: open.Withdrawals}
 	d.unpaid = l.PaidEpoch()+1 < open.Number
 	d.remember(open.Number)
+	d.countNotice()
 	for _, g := range l.games {
 		g.Begin()
 	}
@@ -56,6 +57,10 @@ func (d *Draft) Try(e chain.Entry) chain.Reason {
 	}
 	apply(d)
 	d.entries = append(d.entries, e)
+	if e.Move.Kind().Amending() {
+		d.used.amended = true
+		return chain.OK
+	}
 	d.used.moves++
 	if e.Move.Kind().Game() {
 		d.used.laneMoves++
@@ -76,7 +81,7 @@ func (d *Draft) BuildAndUndo(timeMillis int64) *chain.Block {
 }
 
 // endBlock ends the block: the clock ticks, claims may win, seats may be vacated,
-// unbonded money is returned, a state may be recorded, an epoch may close.
+// stipends are paid, unbonded money is returned, a state may be recorded, an epoch may close.
 func (d *Draft) endBlock(timeMillis int64) *chain.Block {
 	l, out := d.l, &d.outcome
 	tick := !d.noTick && !d.LaneFull()
@@ -90,6 +95,7 @@ func (d *Draft) endBlock(timeMillis int64) *chain.Block {
 		heard = 1
 	}
 	d.ageSeats(heard)
+	d.payStipends()
 	d.returnUnbonded()
 	d.endRecord(tick)
 	if l.mayClose(d.height) {
@@ -97,7 +103,7 @@ func (d *Draft) endBlock(timeMillis int64) *chain.Block {
 	}
 	d.keepPace()
 	out.Escrow, out.Fees, out.Burnt = l.totals.Escrow, l.totals.Fees, l.totals.Burnt
-	out.Standing, out.Progress = l.Standing(), l.Progress()
+	out.Standing, out.Progress, out.Amended = l.Standing(), l.Progress(), l.Amended()
 
 	parent := chain.Hash(l.id)
 	if l.head.Height > 0 {

@@ -128,7 +128,11 @@ func (d *Draft) close() {
 	if l.constants.Continuous() {
 		e.steps = l.inbox.steps
 	}
-	next := Epoch{Number: e.Number + 1, OpenedAt: d.height + 1, Contract: l.program.Contract}
+	if l.constants.DormantTicks != l.Played().DormantTicks {
+		d.wakeSeats()
+	}
+	d.enact(e.Number + 1)
+	next := Epoch{Number: e.Number + 1, OpenedAt: d.height + 1, Contract: l.Terms().Program.Contract}
 	next.skipped = l.stampAfter(e.Stamp()) - next.Number
 	epochs := l.epochs
 	d.onUndo(func() { l.epochs = epochs })

@@ -75,13 +75,13 @@ func (l *Ledger) Fill(withdrawals, others uint32) {
 func (l *Ledger) checkBonds() error {
 	counts := map[chain.Account][2]uint64{}
 	for _, s := range l.seats {
-		if counts[s.Account] = [2]uint64{s.Claims, s.Lost}; s.Claims+s.Lost > l.constants.ClaimQuota {
+		if counts[s.Account] = [2]uint64{s.Claims, s.Lost}; s.Claims+s.Lost > l.Played().ClaimQuota {
 			return fmt.Errorf("a seat is over its quota: %+v", s)
 		}
 	}
 	for _, g := range l.games {
 		for _, c := range g.claims {
-			counts[c.by] = [2]uint64{counts[c.by][0] - c.bond/l.constants.Bond, counts[c.by][1]}
+			counts[c.by] = [2]uint64{counts[c.by][0] - c.bond/l.Played().Bond, counts[c.by][1]}
 		}
 	}
 	for _, e := range l.epochs {

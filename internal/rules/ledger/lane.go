@@ -26,12 +26,12 @@ func (lane *Lane) Add(l *Ledger, sender chain.Key, move chain.Move) chain.Reason
 	}
 	switch m := move.(type) {
 	case chain.Claim:
-		if l.constants.Pipelined() && lane.claims[sender] > 0 {
+		if l.Played().Pipelined() && lane.claims[sender] > 0 {
 			return chain.Busy
 		}
 		seat, _ := l.Seat(sender)
 		seat.Claims += lane.claims[sender]
-		seat.Free -= lane.claims[sender] * l.constants.Bond
+		seat.Free -= lane.claims[sender] * l.Played().Bond
 		if reason := canClaim(l, seat, m.Epoch, m.Span); reason != chain.OK {
 			return reason
 		}

@@ -24,11 +24,9 @@ type Judge func(inputs trace.EpochInputs, at uint64, base chain.Base, leaf chain
 
 // Ledger is the state after some block.
 type Ledger struct {
-	id        chain.ID
-	constants chain.Constants
-	program   trace.Program
-	judge     Judge
-	first     *chain.Terms // those of the genesis
+	id    chain.ID
+	judge Judge
+	first *chain.Terms // those of the genesis
 
 	counters
 	accounts  *accounts
@@ -52,7 +50,8 @@ type counters struct {
 	inbox  inbox
 	pace
 	amendments
-	backlog load // of the closed epochs that are not recorded
+	constants chain.Constants // those of the open epoch
+	backlog   load            // of the closed epochs that are not recorded
 }
 
 // Totals is the money that belongs to no account.
@@ -64,8 +63,8 @@ func New(g *genesis.Genesis, judge Judge) (*Ledger, error) {
 		return nil, fmt.Errorf("reading the genesis: %w", err)
 	}
 	l := &Ledger{
-		id: g.ID(), constants: g.Constants, program: g.Program, judge: judge, first: g.Terms(),
-		counters:  counters{state: g.Start, amendments: amendments{enacted: []enacted{{terms: g.Terms()}}}},
+		id: g.ID(), judge: judge, first: g.Terms(),
+		counters:  counters{state: g.Start, constants: g.Constants, amendments: amendments{enacted: []enacted{{terms: g.Terms()}}}},
 		accounts:  &accounts{founders: make([]chain.Key, len(g.Accounts))},
 		seats:     map[chain.Account]Seat{},
 		unbonding: map[chain.Account]Unbonding{},
@@ -107,7 +106,7 @@ func (l *Ledger) Execute(h chain.Header, entries []chain.Entry) (*chain.Block, e
 	for i, e := range entries {
 		if reason := d.replay(e); reason != chain.OK {
 			d.rollBack()
-			return nil, fmt.Errorf("block %d, entry %d: %w", h.Height, i, reason)
+			return nil, fmt.Errorf("block %d, entry %d: %w", h.Height, i, explain(e.Move, reason))
 		}
 	}
 	ours := d.endBlock(h.Time)
@@ -117,6 +116,15 @@ func (l *Ledger) Execute(h chain.Header, entries []chain.Entry) (*chain.Block, e
 	}
 	d.keep()
 	return ours, nil
+}
+
+// explain says which release a replica needs, if it is too old for a committed amendment.
+func explain(move chain.Move, reason chain.Reason) error {
+	if m, ok := move.(chain.Amend); ok && reason == chain.UnknownRules {
+		_, err := chain.ParseTerms(m.Terms)
+		return fmt.Errorf("amendment %d: %w", m.Serial, err)
+	}
+	return reason
 }
 
 // replay adds an entry of a committed block.

@@ -32,7 +32,7 @@ func (l *Ledger) Period() uint64 { return l.period }
 
 // keepPace ends a block, after any close.
 func (d *Draft) keepPace() {
-	l, c := d.l, d.l.constants
+	l, c := d.l, d.before.constants
 	l.sumBacklog()
 	if !c.Continuous() {
 		l.pace = l.hourlyPace()

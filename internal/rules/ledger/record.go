@@ -39,7 +39,7 @@ func (l *Ledger) RecordedEpoch() uint64 {
 func (l *Ledger) TargetEpoch() uint64 { return l.target }
 
 // drains reports whether the open epoch may close only once all before it are paid and recorded.
-func (l *Ledger) drains() bool { return l.constants.RecordEpochs == 0 }
+func (l *Ledger) drains() bool { return l.constants.RecordEpochs == 0 || l.beginsTerms() }
 
 // endRecord makes the block's record, and then may name a new target. A download of the state
 // that was recorded before may be under way, so that state is kept for a window of any ticks.
@@ -59,7 +59,7 @@ func (d *Draft) endRecord(tick bool) {
 	}
 	paid := l.PaidEpoch()
 	ready := l.loadOf(d.recorded+1, paid)
-	if l.drains() || paid-d.recorded >= c.RecordEpochs || ready.bytes >= chain.MaxUnrecordedBytes/4 || ready.steps >= c.EpochSteps()/4 {
+	if l.drains() && paid+1 == l.OpenEpoch() || paid-d.recorded >= c.RecordEpochs || ready.bytes >= chain.MaxUnrecordedBytes/4 || ready.steps >= c.EpochSteps()/4 {
 		l.target = paid
 	}
 }
@@ -77,7 +77,7 @@ func (l *Ledger) OldestKept() uint64 {
 // one and the target. Where the newest confirmed epoch is sure to be the next target, it is listed already.
 func (l *Ledger) KeptStates() (kept []Epoch) {
 	next := l.target
-	if l.drains() && next == l.RecordedEpoch() {
+	if l.constants.RecordEpochs == 0 && next == l.RecordedEpoch() {
 		next = l.ConfirmedEpoch()
 	}
 	for _, number := range slices.Compact([]uint64{l.OldestKept(), l.RecordedEpoch(), next}) {
@@ -107,8 +107,12 @@ func (l *Ledger) loadOf(first, last uint64) (sum load) {
 	return sum
 }
 
-// sumBacklog follows any close or record.
-func (l *Ledger) sumBacklog() { l.backlog = l.loadOf(l.RecordedEpoch()+1, l.OpenEpoch()-1) }
+// sumBacklog follows any close or record. An epoch that drains is played from the state just before it, so it has no backlog.
+func (l *Ledger) sumBacklog() {
+	if l.backlog = (load{}); !l.drains() {
+		l.backlog = l.loadOf(l.RecordedEpoch()+1, l.OpenEpoch()-1)
+	}
+}
 
 // unrecorded is the load of all that follows the recorded state, the open epoch included.
 func (l *Ledger) unrecorded() load {

@@ -25,6 +25,7 @@ type Seat struct {
 	// These count ticks in which something was unpaid, and are 0 on an hourly chain.
 	Silent   uint64 // since the last block that did not list it as absent
 	Unbonded uint64 // since it began leaving
+	Absent   uint64 // in which it was listed, since it was last known to be present
 }
 
 // Leaving reports whether the seat holds no bond. It is then asked for no moves, but may still endorse.
@@ -57,7 +58,7 @@ func (l *Ledger) Seats() []Seat {
 
 // putSeat stores a seat. On an hourly chain one that is leaving is vacated at once, and on any other by ageSeats.
 func (d *Draft) putSeat(seat Seat) {
-	if c := d.l.constants; seat.Leaving(c) && !c.Continuous() {
+	if d.l.leaving(seat) && !d.l.constants.Continuous() {
 		d.vacate(seat)
 		return
 	}
@@ -71,7 +72,8 @@ func (d *Draft) vacate(seat Seat) {
 	d.unbond(seat.Account, seat.Free)
 }
 
-func (l *Ledger) seatsTaken() uint64 { return uint64(len(l.seats)) }
+// leaving reports whether a seat holds a bond neither by the terms of the open epoch, nor by those of the closed ones.
+func (l *Ledger) leaving(s Seat) bool { return s.Leaving(l.constants) && s.Leaving(l.Played()) }
 
 func checkStake(v view, t *terms, amount uint64) chain.Reason {
 	switch _, seated := v.Seat(t.sender.Key); {
@@ -79,7 +81,7 @@ func checkStake(v view, t *terms, amount uint64) chain.Reason {
 		return chain.Malformed
 	case !seated && amount < v.Constants().Bond:
 		return chain.Unbonded
-	case !seated && v.seatsTaken() >= v.Constants().Seats:
+	case !seated && !v.seatFor(t.sender.Key):
 		return chain.SeatsFull
 	}
 	t.amount, t.staked = amount, min(amount, v.Unbonding(t.sender.Index).Amount)

@@ -20,6 +20,8 @@ const (
 	depositsSection   = 2
 	paceSection       = 3
 	gamesSection      = 4
+	amendmentsSection = 5
+	absencesSection   = 6
 )
 
 // CheckSnapshotVersion returns wire.ErrVersion for a snapshot from a release with another format.
@@ -79,16 +81,20 @@ func (l *Ledger) Snapshot() []byte {
 	})
 	wire.WriteList(&w, l.epochs, Epoch.write)
 	wire.WriteList(&w, claims, claimed.write)
-	var continuous wire.Writer
+	var tail wire.Writer
 	if l.constants.Continuous() {
-		continuous.Section(paceSection, l.writePace)
-		continuous.Section(gamesSection, l.writeGames)
+		tail.Section(paceSection, l.writePace)
 	}
+	if l.constants.Continuous() || len(l.enacted) > 1 {
+		tail.Section(gamesSection, l.writeGames)
+	}
+	tail.Section(amendmentsSection, l.writeAmendments)
+	tail.Section(absencesSection, l.writeAbsences)
 	sales, deposits := 0, l.depositsSize()
 	for _, e := range l.epochs {
 		sales += 4 + chain.SaleSize*len(e.sales)
 	}
-	w = append(make(wire.Writer, 0, len(w)+sales+l.accounts.size()+l.applied.size()+4+len(graph)+l.references.size()+deposits+len(continuous)), w...)
+	w = append(make(wire.Writer, 0, len(w)+sales+l.accounts.size()+l.applied.size()+4+len(graph)+l.references.size()+deposits+len(tail)), w...)
 	for _, e := range l.epochs {
 		wire.WriteList(&w, e.sales, chain.WriteSale)
 	}
@@ -101,7 +107,7 @@ func (l *Ledger) Snapshot() []byte {
 	if deposits > 0 {
 		w.Section(depositsSection, l.writeDeposits)
 	}
-	return append(w, continuous...)
+	return append(w, tail...)
 }
 
 // SnapshotHead is the header of the block after which a snapshot was taken.
@@ -133,9 +139,9 @@ func (l *Ledger) Load(snapshot []byte) (*Ledger, error) {
 	if r.B32() != l.id {
 		return nil, errors.New("the snapshot is of another chain")
 	}
-	next := &Ledger{id: l.id, constants: l.constants, program: l.program, judge: l.judge, gameByID: map[uint64]*dispute{}}
+	next := &Ledger{id: l.id, first: l.first, judge: l.judge, gameByID: map[uint64]*dispute{}}
 	next.counters = readCounters(r)
-	next.first, next.enacted = l.first, []enacted{{terms: l.first}}
+	next.enacted = []enacted{{terms: l.first}}
 	next.seats = map[chain.Account]Seat{}
 	for _, seat := range wire.ReadList(r, 92, readSeat) {
 		next.seats[seat.Account] = seat
@@ -167,7 +173,10 @@ func (l *Ledger) Load(snapshot []byte) (*Ledger, error) {
 	if len(next.epochs) > 0 {
 		next.pace = next.hourlyPace()
 	}
-	r.Sections(wire.Sections{referencesSection: next.references.read, depositsSection: next.readDeposits, paceSection: next.readPace, gamesSection: next.readGames})
+	r.Sections(wire.Sections{
+		referencesSection: next.references.read, depositsSection: next.readDeposits, paceSection: next.readPace, gamesSection: next.readGames,
+		amendmentsSection: next.readAmendments, absencesSection: next.readAbsences,
+	})
 	err := r.Done()
 	if err == nil {
 		err = next.accounts.index()
@@ -175,6 +184,7 @@ func (l *Ledger) Load(snapshot []byte) (*Ledger, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading a ledger snapshot: %w", err)
 	}
+	next.constants = next.Terms().Constants
 	next.sumBacklog()
 	next.regrow()
 	return next, nil
@@ -271,7 +281,7 @@ func (c claimed) write(w *wire.Writer) {
 }
 
 func (l *Ledger) readClaimed(r *wire.Reader) claimed {
-	return claimed{by: chain.ReadAccount(r), end: r.B32(), bond: l.constants.Bond}
+	return claimed{by: chain.ReadAccount(r), end: r.B32(), bond: l.first.Constants.Bond}
 }
 
 func (s Seat) write(w *wire.Writer) {

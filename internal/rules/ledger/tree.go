@@ -51,7 +51,7 @@ func (l *Ledger) regrow() {
 		}
 		g := old[id]
 		if g == nil {
-			g = &dispute{Game: game.New(id, start, l.constants.TraceBits, l.constants.Window)}
+			g = &dispute{Game: game.New(id, start, l.constants.TraceBits, l.Played().Window)}
 		}
 		g.parent, l.games, l.gameByID[id] = parent, append(l.games, g), g
 	}
@@ -130,7 +130,13 @@ func (l *Ledger) Disputes() (all []Dispute) {
 }
 
 func (l *Ledger) inputsOf(id uint64) trace.EpochInputs {
-	return trace.EpochInputs{Program: l.program, Start: l.gameByID[id].Start(), Inbox: l.epoch(chain.EpochOf(id)).Inbox, Bits: l.constants.TraceBits}
+	epoch := chain.EpochOf(id)
+	e := l.enactedFor(epoch)
+	inputs := trace.EpochInputs{Program: e.terms.Program, Start: l.gameByID[id].Start(), Inbox: l.epoch(epoch).Inbox, Bits: l.constants.TraceBits}
+	if e.Since == epoch {
+		inputs.Install = e.install
+	}
+	return inputs
 }
 
 // Game is the game of the oldest pending epoch, or nil. It is for reading only.

@@ -23,7 +23,7 @@ func (w *world) compareList(entries []chain.Entry) {
 		w.t.Fatalf("the list %+v is read back as %+v: %v", list, x.List, r.Done())
 	}
 	for _, e := range entries {
-		if !e.Move.Kind().Game() {
+		if !e.Move.Kind().Game() || e.Move.Kind().Amending() {
 			continue
 		}
 		name := chain.NameOf(e.Move)

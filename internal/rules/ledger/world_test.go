@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -68,7 +69,7 @@ type frozenAs struct {
 
 func newWorld(t testingT, c chain.Constants) *world {
 	g := &genesis.Genesis{
-		Constants: c, Program: trace.Program{Entry: 4, DataStart: 8}, Start: chain.StateRoot{'g'},
+		Constants: c, Program: trace.Program{Entry: 4, DataStart: 8}, Start: chain.StateRoot{'g'}, Authority: chain.KeyOf(secretOf(authority)),
 		Accounts: []genesis.Account{
 			{Key: alice, Ledger: funds, Kestrel: funds}, {Key: bob, Ledger: funds, Kestrel: funds},
 			{Key: pauper, Kestrel: funds}, {Key: honest}, {Key: liar},
@@ -121,17 +122,17 @@ func (w *world) try(entries ...chain.Entry) (*chain.Block, []chain.Reason) {
 	if w.noTicks {
 		d.WithholdTick()
 	}
-	leaders := 0 // Those entries take no room.
 	for _, e := range entries {
 		if !e.Move.Kind().Leaders() {
 			reasons = append(reasons, d.Try(e))
-		} else if reasons = append(reasons, d.Lead(e.Move)); reasons[len(reasons)-1] == chain.OK {
-			leaders++
+		} else {
+			reasons = append(reasons, d.Lead(e.Move))
 		}
 	}
 	room := d.Room()
 	b := d.BuildAndUndo(0)
-	if room+len(b.Entries)-leaders != int(w.Constants().BlockMoves) {
+	slots := slices.DeleteFunc(slices.Clone(b.Entries), func(e chain.Entry) bool { return e.Move.Kind().Leaders() || e.Move.Kind().Amending() })
+	if room+len(slots) != int(w.Constants().BlockMoves) {
 		w.t.Fatalf("with %d moves, block %d had room for %d more", len(b.Entries), b.Height, room)
 	}
 	w.compareLane(entries)
@@ -170,7 +171,7 @@ func (w *world) money() uint64 {
 		sum += w.AccountAt(chain.Account(i)).Balance + w.Unbonding(chain.Account(i)).Amount
 	}
 	for _, seat := range w.Seats() {
-		sum += seat.Free + seat.Claims*bond
+		sum += seat.Free + seat.Claims*w.Played().Bond
 	}
 	return sum
 }

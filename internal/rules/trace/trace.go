@@ -39,7 +39,8 @@ type EpochInputs struct {
 	Program Program
 	Start   StateRoot // the state before the epoch
 	Inbox   merkle.Hash
-	Bits    int // the history has 2^Bits leaves
+	Bits    int         // the history has 2^Bits leaves
+	Install merkle.Hash // the root of the Image that the epoch installs, or zero
 }
 
 // Steps is how many instructions fit in a history of 2^bits leaves.

@@ -51,6 +51,9 @@ func (r *Reader) sections(known Sections, unknown func(tag uint8)) {
 	}
 }
 
+// FailWith marks the input as unreadable, for a reason that Done will give.
+func (r *Reader) FailWith(err error) { r.fail(err) }
+
 // FailUnknown marks the input as a later release's, since it has a kind or a section that this one does not know.
 func (r *Reader) FailUnknown(what string, number uint8) {
 	r.fail(fmt.Errorf("%w: this release does not know %s %d", ErrVersion, what, number))

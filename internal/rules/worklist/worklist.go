@@ -59,10 +59,10 @@ func Of(l *ledger.Ledger) *List {
 	if l.Game() != nil {
 		for i, s := range l.Seats() {
 			slots[s.Account] = Slot(i)
-			list.Seats = append(list.Seats, Seat{s.Key, s.Playing, s.CanBack(l.Constants()), s.Leaving(l.Constants())})
+			list.Seats = append(list.Seats, Seat{s.Key, s.Playing, s.CanBack(l.Played()), s.Leaving(l.Played())})
 		}
 	}
-	if l.Game() != nil && l.Constants().Continuous() {
+	if l.Game() != nil && l.Played().Continuous() {
 		list.Endorse = l.Endorsement(chain.Span{})
 	}
 	for _, d := range l.Disputes() {

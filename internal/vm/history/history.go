@@ -37,9 +37,10 @@ import (
 // ErrClosed is what Wait returns if Close came before the history was finished.
 var ErrClosed = errors.New("the history was closed before it was finished")
 
-// Options says how to compute a history. Only Bits changes the result.
+// Options says how to compute a history. Only Bits and Image change the result.
 type Options struct {
 	Bits        int          // the history has 2^Bits leaves
+	Image       trace.Image  // the guest that the epoch installs, if any
 	SplitLevels int          // the chain's, so that the spans which its splits publish are at hand; zero means the most
 	Cores       int          // how many to hash on, besides one that executes; zero means all
 	File        *cache.File  // where this history alone keeps its checkpoints; nil means nowhere
@@ -66,7 +67,8 @@ type History struct {
 type epoch struct {
 	Options
 	layout
-	start   *machine.State
+	before  *machine.State // the end of the last epoch
+	start   *machine.State // what the first step finds
 	program trace.Program
 	code    *machine.Code
 	inbox   *inbox
@@ -133,6 +135,7 @@ func New(start *machine.State, p trace.Program, options Options) (*History, erro
 }
 
 func newWithLayout(start *machine.State, p trace.Program, options Options, l layout) (*History, error) {
+	before, start := start.Clone(), start.Installed(options.Image)
 	code, err := machine.Decode(start, p)
 	if err != nil {
 		return nil, err
@@ -147,7 +150,7 @@ func newWithLayout(start *machine.State, p trace.Program, options Options, l lay
 
 	ctx, cancel := context.WithCancel(context.Background())
 	h := &History{
-		epoch:  &epoch{Options: options, layout: l, start: start.Clone(), program: p, code: code, inbox: new(inbox)},
+		epoch:  &epoch{Options: options, layout: l, before: before, start: start.Clone(), program: p, code: code, inbox: new(inbox)},
 		cancel: cancel, finished: make(chan struct{}),
 	}
 	go h.run(ctx)
@@ -243,7 +246,7 @@ func (h *History) Witness(at uint64) []byte {
 
 // Base is the base of the nodes that start at a position.
 func (h *History) Base(at uint64) trace.Base {
-	base := h.epoch.start.Root().Base()
+	base := h.epoch.before.Root().Base()
 	for height := bits.Len64(at) - 1; height >= 0; height-- {
 		if at>>height&1 == 1 {
 			base = trace.RightBase(base, h.Span(at>>(height+1)<<(height+1), height))
@@ -264,7 +267,7 @@ func (h *History) Inputs() trace.EpochInputs {
 		return trace.EpochInputs{}
 	}
 	e := h.epoch
-	return trace.EpochInputs{Program: e.program, Start: e.start.Root(), Inbox: h.result.inboxNode(trace.InboxHeight, 0), Bits: e.Bits}
+	return trace.EpochInputs{Program: e.program, Start: e.before.Root(), Inbox: h.result.inboxNode(trace.InboxHeight, 0), Bits: e.Bits, Install: e.Image.Root()}
 }
 
 // End is a copy of the state under the last seal.

@@ -106,16 +106,20 @@ func (r *result) witnesses(from, to uint64) iter.Seq2[uint64, []byte] {
 		defer r.release(replay)
 		replay.seek(r.frameOf(from))
 		replay.run(1)
-		inputs := trace.EpochInputs{Program: r.program, Start: r.start.Root()}
+		inputs := trace.EpochInputs{Program: r.program, Start: r.before.Root()}
 		source := trace.Source{
 			Span: r.span, Effects: replay.tape.Frames[0][:trace.FrameSteps],
 			Registers: replay.registers, Memory: replay.tree.node, Inbox: r.inboxNode,
 		}
+		var opening []byte
 		if from < trace.FrameLeaves {
 			source.Registers = r.start.Registers()
+			if len(r.Image) > 0 {
+				opening = r.before.Opening().Bytes()
+			}
 		}
 		for at := from; at < to; at++ {
-			if !yield(at, trace.NewWitness(inputs, at, source).Bytes()) {
+			if !yield(at, slices.Concat(opening, trace.NewWitness(inputs, at, source).Bytes())) {
 				return
 			}
 		}

@@ -19,8 +19,6 @@ import (
 // ErrELF is the error for a file that the machine cannot load.
 var ErrELF = errors.New("not an ELF file that fits the machine")
 
-const stackPointer = 2
-
 // Image is a state that no step has changed yet.
 type Image struct {
 	Program   trace.Program
@@ -73,8 +71,7 @@ func (m *Image) declaredContract() uint32 {
 
 // load loads a program that must end at or below limit.
 func load(file []byte, limit uint64) (m *Image, err error) {
-	m = new(Image)
-	m.Registers[stackPointer] = abi.MemoryEnd
+	m = &Image{Registers: trace.FreshRegisters()}
 	m.Program, err = m.readELF(file, limit)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrELF, err)

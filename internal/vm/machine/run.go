@@ -12,6 +12,7 @@ import (
 type Epoch struct {
 	Start   *State
 	Program trace.Program
+	Image   trace.Image   // the guest that it installs, if any
 	Inbox   []merkle.Hash // whole: it is zero past its end
 	Bits    int           // the history would have 2^Bits leaves
 }
@@ -31,7 +32,7 @@ func CheckBits(bits int) error {
 // the state under its last seal and the steps it took. It makes no history,
 // and so needs less than a tenth of the work.
 func (e Epoch) Execute(ctx context.Context) (end *State, steps uint64, err error) {
-	live, err := NewLive(e.Start, e.Program, e.Bits)
+	live, err := NewLive(e.Start.Installed(e.Image), e.Program, e.Bits)
 	if err != nil {
 		return nil, 0, err
 	}

@@ -19,7 +19,7 @@ const (
 	OfMemory Kind = iota
 	OfIndex
 	OfInbox
-	OfManifest // It holds the text of a chain's genesis, whose hash is the chain's id.
+	OfManifest // It holds the text of a chain's genesis, whose hash is the chain's id, or else terms or a piece of their image.
 	OfAnnal    // It says what some confirmed epochs were computed from; see annal.go.
 )
 
@@ -42,6 +42,9 @@ func IndexOf(root trace.StateRoot) ID { return ID{Kind: OfIndex, Hash: merkle.Ha
 
 // ManifestOf names the manifest of a chain.
 func ManifestOf(id chain.ID) ID { return ID{Kind: OfManifest, Hash: merkle.Hash(id)} }
+
+// TermsOf names an amendment's terms, or a piece of their image, by its SHA-256.
+func TermsOf(hash chain.Hash) ID { return ID{Kind: OfManifest, Hash: hash} }
 
 func (id ID) String() string {
 	switch id.Kind {

@@ -1,0 +1,87 @@
+package trace
+
+import (
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+)
+
+// An epoch may install a guest. Its start is still the last epoch's end, and its first base is made from that.
+// But its first step finds fresh registers, and the new image in place of all memory below abi.Balances.
+
+// The memory below abi.Balances is the leftmost subtree of GuestHeight, and a piece of an image lies in one of PieceHeight.
+const (
+	GuestHeight = 20
+	PieceHeight = 10
+	PieceSize   = 32 << PieceHeight
+)
+
+// Image is the memory below abi.Balances. It is zero apart from its pieces.
+type Image []Piece
+
+// Piece is at most PieceSize bytes, at a multiple of that size.
+type Piece struct {
+	Address uint64
+	Data    []byte
+}
+
+// Root is the root of the memory below abi.Balances, or zero for an image with no pieces.
+func (m Image) Root() merkle.Hash {
+	if len(m) == 0 {
+		return merkle.Hash{}
+	}
+	roots := make([]merkle.Hash, abi.Balances/PieceSize)
+	for i := range roots {
+		roots[i] = merkle.Zero(PieceHeight)
+	}
+	for _, p := range m {
+		chunks := make([]merkle.Hash, (len(p.Data)+31)/32)
+		for i := range chunks {
+			copy(chunks[i][:], p.Data[32*i:])
+		}
+		roots[p.Address/PieceSize] = merkle.Root(chunks, PieceHeight)
+	}
+	return merkle.Root(roots, GuestHeight-PieceHeight)
+}
+
+// FreshRegisters are those with which a guest first starts.
+func FreshRegisters() Registers {
+	const stackPointer = 2
+	return Registers{stackPointer: abi.MemoryEnd}
+}
+
+// Opening splits a state into what an installation replaces, and what it keeps. It goes before each witness of that epoch's first frame.
+type Opening struct {
+	Registers, Guest merkle.Hash
+	Kept             [MemoryHeight - GuestHeight]merkle.Hash
+}
+
+// OpeningSize is the length of an encoded Opening.
+const OpeningSize = 32 * (2 + MemoryHeight - GuestHeight)
+
+func (o Opening) root() StateRoot {
+	return NewStateRoot(o.Registers, merkle.Climb(o.Guest, 0, o.Kept[:]))
+}
+
+// Bytes encodes o.
+func (o Opening) Bytes() []byte {
+	var w wire.Writer
+	for _, h := range append([]merkle.Hash{o.Registers, o.Guest}, o.Kept[:]...) {
+		w.B32(h)
+	}
+	return w
+}
+
+// First is the state that an epoch's first step finds, as far as the leaf at a position depends on it.
+// It takes the opening off the witness, and reports false if that is not the start's.
+func (in EpochInputs) First(at uint64, witness []byte) (first StateRoot, rest []byte, ok bool) {
+	if in.Install == (merkle.Hash{}) || at >= FrameLeaves {
+		return in.Start, witness, true
+	}
+	if len(witness) < OpeningSize {
+		return first, nil, false
+	}
+	r, fresh := wire.NewReader(witness), FreshRegisters()
+	o := Opening{r.B32(), r.B32(), [...]merkle.Hash{r.B32(), r.B32(), r.B32()}}
+	return Opening{fresh.Root(), in.Install, o.Kept}.root(), witness[OpeningSize:], o.root() == in.Start
+}
