@@ -149,23 +149,40 @@ func (a *auction) currentTip(ctx context.Context) (tip, rate uint64, err error) 
 		return 0, 0, err
 	}
 	move := a.order.Move
-	if pay, ok := move.(chain.Pay); ok && rates.Slot > 0 {
-		if move, err = a.asCharged(ctx, pay); err != nil {
+	if AccountFeeLimit(move) > 0 && rates.For(move.Kind()) > 0 {
+		if move, err = a.asCharged(ctx, move); err != nil {
 			return 0, 0, err
 		}
 	}
 	return chooseTip(a.constants, rates, account.Account, move, a.client.maxTip, a.outbid), rates.For(move.Kind()), nil
 }
 
-// asCharged lowers a payment's limit on the price of an account to what the ledger would charge,
+// asCharged lowers a move's limit on the price of an account to what the ledger would charge,
 // since the rest may go to the tip. The result is for choosing the tip, and is never signed.
-func (a *auction) asCharged(ctx context.Context, pay chain.Pay) (chain.Pay, error) {
-	recipient, err := a.client.Account(ctx, pay.To)
-	pay.MaxAccountFee = min(pay.MaxAccountFee, a.price)
+func (a *auction) asCharged(ctx context.Context, move chain.Move) (chain.Move, error) {
+	to, _ := chain.Money(move)
+	recipient, err := a.client.Account(ctx, to)
 	if recipient.GetAccount() != nil {
-		pay.MaxAccountFee = 0
+		return WithAccountFeeLimit(move, 0), err
 	}
-	return pay, err
+	return WithAccountFeeLimit(move, min(AccountFeeLimit(move), a.price)), err
+}
+
+// AccountFeeLimit is a move's MaxAccountFee, or 0 if its kind has none.
+func AccountFeeLimit(move chain.Move) uint64 {
+	pay, _ := move.(chain.Pay)
+	return max(pay.MaxAccountFee, chain.ExtrasOf(move).MaxAccountFee)
+}
+
+// WithAccountFeeLimit returns a move with another MaxAccountFee, if its kind has one.
+func WithAccountFeeLimit(move chain.Move, limit uint64) chain.Move {
+	if pay, ok := move.(chain.Pay); ok {
+		pay.MaxAccountFee = limit
+		return pay
+	}
+	x := chain.ExtrasOf(move)
+	x.MaxAccountFee = limit
+	return x.On(move)
 }
 
 // awaitBetterTip reports false if ctx ends first. A higher tip is better. So is none at
@@ -215,13 +232,11 @@ func fromStake(sender *api.Account, move chain.Move) uint64 {
 
 // mostCost is the most that a move costs its sender, besides its tip.
 func mostCost(c chain.Constants, move chain.Move) uint64 {
-	fee := c.MoveFee * chain.Units(move)
-	_, amount := chain.Money(move)
-	switch m := move.(type) {
-	case chain.Pay:
-		return max(amount+fee+m.MaxAccountFee, amount, m.MaxAccountFee)
-	case chain.Deposit, chain.Stake:
-		return max(amount+fee, amount)
+	var amount uint64
+	switch move.(type) {
+	case chain.Pay, chain.Deposit, chain.Stake:
+		_, amount = chain.Money(move)
 	}
-	return fee
+	limit := AccountFeeLimit(move)
+	return max(amount+c.MoveFee*chain.Units(move)+limit, amount, limit)
 }

@@ -21,6 +21,8 @@ type FastExit struct {
 	Amount    uint64
 	Providers []*Provider
 
+	// AccountFee is the most to pay for opening the recipient's account, on top of MostCost. It must be the withdrawal's MaxAccountFee.
+	AccountFee uint64
 	// MostCost is the most by which what arrives may fall short of the amount. With 0 it is DefaultMostCost.
 	MostCost uint64
 	// LeastTip is bid even if the going rate, or the client's limit on tips, is lower.
@@ -150,7 +152,7 @@ type reply struct {
 
 func newSelling(x FastExit) *selling {
 	s := &selling{FastExit: x}
-	s.MostCost = min(cmp.Or(x.MostCost, DefaultMostCost(x.Amount)), x.Amount-1)
+	s.MostCost = min(min(cmp.Or(x.MostCost, DefaultMostCost(x.Amount)), x.Amount)+x.AccountFee, x.Amount-1)
 	for _, p := range x.Providers {
 		s.bidders = append(s.bidders, &bidder{Provider: p})
 	}
@@ -222,6 +224,7 @@ func (s *selling) usable(r reply, tip uint64) (chain.Quote, string) {
 
 func (s *selling) arrives(q chain.Quote, tip uint64) uint64 {
 	rest := q.Price - min(q.Price, s.Constants.MoveFee)
+	rest -= min(rest, s.AccountFee)
 	return rest - min(rest, tip)
 }
 

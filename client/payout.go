@@ -22,6 +22,8 @@ type PayoutRow struct {
 	Reference string
 	To        chain.Key
 	Amount    uint64
+	// MaxAccountFee is the most to pay for opening the recipient's account. With 0, the recipient must have one.
+	MaxAccountFee uint64
 	// Since is the height at which the row was first tried, or 0 if that is not known. It is refused as chain.ReferenceForgotten if the ledger's memory is shorter.
 	Since uint64
 }
@@ -32,13 +34,15 @@ type PayoutResult struct {
 	chain.Receipt
 	// Move is what CheckPayout found under the row's reference, or nil.
 	Move *api.Move
+	// Opens is set by CheckPayout if the row would open its recipient's account.
+	Opens bool
 }
 
 // Refused reports whether the ledger will not take the row as it is.
 func (r PayoutResult) Refused() bool { return !r.Saved() && r.Reason != chain.OK }
 
 func (r PayoutRow) order(sender chain.Key) Order {
-	return Order{Sender: sender, Reference: chain.HashReference(sender, r.Reference), Move: chain.Withdraw{To: r.To, Amount: r.Amount}}
+	return Order{Sender: sender, Reference: chain.HashReference(sender, r.Reference), Move: chain.Withdraw{To: r.To, Amount: r.Amount, MaxAccountFee: r.MaxAccountFee}}
 }
 
 func checkRows(rows []PayoutRow) error {
@@ -94,7 +98,9 @@ func (c *Client) lookUp(ctx context.Context, sender chain.Key, rows []PayoutRow,
 		results[i].Move = m
 		switch {
 		case m == nil && slices.Contains(answer.UnknownKeys, request.Keys[i]):
-			results[i].Reason = chain.UnknownAccount
+			if results[i].Opens = row.MaxAccountFee > 0; !results[i].Opens {
+				results[i].Reason = chain.UnknownAccount
+			}
 		case m == nil:
 		case m.Intent != row.order(sender).Intent().String():
 			results[i].Reason = chain.ReferenceTaken

@@ -89,7 +89,7 @@ func (c *Client) SellOnce(ctx context.Context, signer crypto.Signer, reference s
 		return chain.Receipt{}, err
 	}
 	receipt, err := c.Sell(ctx, x, func(ctx context.Context, terms Terms) (chain.Receipt, error) {
-		o.Move = chain.Withdraw{To: to, Amount: x.Amount, Quotes: terms.Quotes}
+		o.Move = chain.Withdraw{To: to, Amount: x.Amount, Quotes: terms.Quotes, MaxAccountFee: x.AccountFee}
 		e, err := o.Sign(signer, terms.Tip)
 		if err != nil {
 			return chain.Receipt{}, err

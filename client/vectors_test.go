@@ -36,6 +36,7 @@ func TestTheTypeScriptVectorsAreCurrent(t *testing.T) {
 	v.amounts()
 	v.bids()
 	v.references(t)
+	v.extras(t)
 	if *update {
 		if err := os.WriteFile(vectorsFile, v.text.Bytes(), 0o644); err != nil {
 			t.Fatal(err)
@@ -209,6 +210,35 @@ func (v *vectors) bids() {
 			"rates":     object{"slot": big(rates.Slot), "callUnit": big(rates.CallUnit), "withdrawalSlot": big(rates.WithdrawalSlot), "transferSlot": big(rates.TransferSlot)},
 			"sender":    object{"balance": big(sender.Balance), "freeWithdrawal": sender.FreeWithdrawal, "unbonding": big(sender.Unbonding)},
 			"move":      described, "maxTip": big(maxTip), "outbid": outbid, "tip": big(tip),
+		})
+	}
+}
+
+// extras signs each kind of move that has any, with a reference and without.
+func (v *vectors) extras(t *testing.T) {
+	for turn := range 16 {
+		secret := v.secret()
+		move, described := v.move(turn, chain.KeyOf(v.secret()), 25_00)
+		o := Order{Chain: chain.ID{1}, Sender: chain.KeyOf(secret), Expiry: 9, Move: chain.Extras{Tag: "ann-007", MaxAccountFee: 1_25, Data: "\x00\xff"}.On(move)}
+		switch x := chain.ExtrasOf(o.Move); {
+		case x.Data != "":
+			described["data"] = "00ff"
+		case x.Tag != "":
+			described["tag"], described["maxAccountFee"] = x.Tag, big(AccountFeeLimit(o.Move))
+		default:
+			continue
+		}
+		if turn >= 8 {
+			o.Reference, o.Conditions.RetrySpan = chain.HashReference(o.Sender, "a"), 5
+			v.add("reference", object{"sender": o.Sender, "name": "a", "reference": o.Reference, "order": o, "intent": o.Intent().String()})
+		}
+		e, err := o.Sign(secret, 7)
+		if err != nil {
+			t.Fatal(err)
+		}
+		v.add("envelope", object{
+			"secret": hex.EncodeToString(secret.Seed()) + "\n", "order": o, "move": described, "tip": big(7), "quotes": []object{},
+			"envelope": hex.EncodeToString(e.Encode()),
 		})
 	}
 }

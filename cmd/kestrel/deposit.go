@@ -13,6 +13,7 @@ type depositCmd struct {
 	// DespiteAlarm covers a shortfall on a chain without top-ups. It is off by default because the deposit may be lost, and is apart
 	// from --force so that no script passes it by habit. See journal/bug-761-a-cent-hid-the-lost-deposits.md.
 	DespiteAlarm bool `env:"-" help:"Deposit though an alarm stands, as to cover a shortfall. The money may be lost."`
+	recipientFlags
 	alarmFlags
 	signFlags
 }
@@ -27,5 +28,5 @@ func (c *depositCmd) Run(ctx context.Context, w *wallet.Wallet) error {
 		return err
 	}
 	w.DespiteAlarm = c.DespiteAlarm
-	return w.Deposit(ctx, chain.Deposit{To: to, Amount: c.Amount}, providers)
+	return w.Deposit(ctx, chain.Deposit{To: to, Amount: c.Amount, Tag: c.use(w)}, providers)
 }

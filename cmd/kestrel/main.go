@@ -26,6 +26,8 @@ type commands struct {
 	Transfer transferCmd `cmd:"" group:"users" help:"Pay someone within Kestrel."`
 	Withdraw withdrawCmd `cmd:"" group:"users" help:"Move money from Kestrel to the ledger."`
 	Payout   payoutCmd   `cmd:"" group:"users" help:"Withdraw to each row of a CSV file, exactly once."`
+	Call     callCmd     `cmd:"" group:"users" help:"Call the chain's application, and show its result."`
+	Read     readCmd     `cmd:"" group:"users" help:"Show a part of the application's own state."`
 	Status   statusCmd   `cmd:"" group:"users" help:"Show the chain, a move, or an account's withdrawals."`
 	Feed     feedCmd     `cmd:"" group:"users" help:"List all that has touched an account, oldest first."`
 	Receipt  receiptCmd  `cmd:"" group:"users" help:"Write a file in which the replicas sign that a move was saved, paid or expired, or a balance."`

@@ -8,9 +8,9 @@ import (
 )
 
 type payCmd struct {
-	To            payee  `arg:"" help:"The recipient's address, or the word escrow for a top-up, which covers a shortfall and never comes back."`
-	Amount        uint64 `arg:"" type:"amount" help:"In dollars, such as 25.00."`
-	MaxAccountFee uint64 `type:"amount" placeholder:"DOLLARS" help:"The most to pay for opening the recipient's account. By default, a quarter more than the present price."`
+	To     payee  `arg:"" help:"The recipient's address, or the word escrow for a top-up, which covers a shortfall and never comes back."`
+	Amount uint64 `arg:"" type:"amount" help:"In dollars, such as 25.00."`
+	recipientFlags
 	signFlags
 }
 
@@ -27,5 +27,5 @@ func (p *payee) UnmarshalText(text []byte) error {
 }
 
 func (c *payCmd) Run(ctx context.Context, w *wallet.Wallet) error {
-	return w.Send(ctx, chain.Pay{To: chain.Key(c.To), Amount: c.Amount, MaxAccountFee: c.MaxAccountFee})
+	return w.Send(ctx, chain.Pay{To: chain.Key(c.To), Amount: c.Amount, Tag: c.use(w)})
 }

@@ -21,8 +21,9 @@ type payoutCmd struct {
 	Yes   bool `short:"y" help:"Sign without asking. A command asks only on a terminal."`
 	Force bool `env:"-" help:"Send the rows though a watcher calls their total an overdraft."`
 
-	MaxTip    uint64 `type:"dollars" default:"1.00" help:"The most dollars to bid for each row's place in a crowded block."`
-	OrdersDir string `type:"path" placeholder:"DIR" help:"Where to keep this key's orders. By default, beside the key file."`
+	MaxAccountFee uint64 `type:"dollars" placeholder:"DOLLARS" help:"Open an account for each recipient who has none, for at most this much."`
+	MaxTip        uint64 `type:"dollars" default:"1.00" help:"The most dollars to bid for each row's place in a crowded block."`
+	OrdersDir     string `type:"path" placeholder:"DIR" help:"Where to keep this key's orders. By default, beside the key file."`
 	walletFlags
 }
 
@@ -39,6 +40,7 @@ func (c *payoutCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	w.MaxAccountFee = &c.MaxAccountFee
 	if c.Out == "" {
 		c.Out = strings.TrimSuffix(c.File, filepath.Ext(c.File)) + ".results.csv"
 	}

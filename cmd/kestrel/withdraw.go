@@ -24,10 +24,13 @@ type withdrawCmd struct {
 
 	Providers []string `default:"127.0.0.1:7801" placeholder:"ADDR" help:"Whom --fast asks for quotes. By default, ${default}."`
 	MaxCost   uint64   `type:"amount" placeholder:"DOLLARS" help:"The most that --fast gives up, fee and tip included. By default 0.25 and 1% of the amount."`
+	recipientFlags
+	feeFlag
 	signFlags
 }
 
 func (c *withdrawCmd) Run(ctx context.Context, w *wallet.Wallet) error {
+	w.FeeFromKestrel = c.FeeFromKestrel
 	to, err := c.orOwn(c.To)
 	if err != nil {
 		return err
@@ -39,7 +42,7 @@ func (c *withdrawCmd) Run(ctx context.Context, w *wallet.Wallet) error {
 			return w.NothingToWithdraw(ctx, to, c.Wait)
 		}
 	}
-	move := chain.Withdraw{To: to, Amount: c.Amount}
+	move := chain.Withdraw{To: to, Amount: c.Amount, Tag: c.use(w)}
 	if !c.Fast {
 		return w.Withdraw(ctx, move, c.Wait)
 	}

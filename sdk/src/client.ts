@@ -2,11 +2,11 @@ import { create, toBinary, type DescMethod } from '@bufbuild/protobuf';
 import type { Client as Rpc } from '@connectrpc/connect';
 import { bytesToHex, randomBytes } from '@noble/hashes/utils.js';
 
-import { chooseTip, DEFAULT_MAX_TIP, goingRate, limitAccountFee, rebidMs, type Market } from './bid.js';
+import { chooseTip, DEFAULT_MAX_TIP, goingRate, limitAccountFee, mostCost, rebidMs, type Market } from './bid.js';
 import { hashText } from './bytes.js';
 import { dial, Failover, naming, OtherChain, pause, type CallOptions } from './failover.js';
 import { Selling, WORTH_ANOTHER_TRY, type Known, type Terms } from './fast.js';
-import { addChanges, agreedVerdict, judge } from './feed.js';
+import { addChanges, agreedVerdict, DISAGREE, judge } from './feed.js';
 import { Ledger, ReceiptSchema, Stage } from './gen/ledger_pb.js';
 import type {
   FeedResponse,
@@ -19,7 +19,7 @@ import type {
   WithdrawalsResponse,
 } from './gen/ledger_pb.js';
 import { Provider } from './gen/provider_pb.js';
-import { Watcher, type BalanceResponse } from './gen/watcher_pb.js';
+import { Watcher, type BalanceResponse, type ReadResponse } from './gen/watcher_pb.js';
 import type { Signer } from './key.js';
 import { hashReference, Order, type Move, type Signed } from './move.js';
 import { gatherFrom, Unproven } from './receipt.js';
@@ -300,12 +300,33 @@ export class Client {
       this.ledger.rates({}, options),
     ]);
     const market: Market = { constants: status.constants!, rates, sender };
-    if (order.move.kind === 'pay' && rates.slot > 0n) {
-      const { account: recipient } = await this.ledger.account({ by: { case: 'key', value: order.move.to } }, options);
-      market.accountFee = recipient ? 0n : status.accountPrice;
-    }
+    if (goingRate(rates, order.move.kind) > 0n) market.accountFee = await this.#accountFee(status, order.move, options);
     const maxTip = order.conditions?.free ? 0n : (options.maxTip ?? DEFAULT_MAX_TIP);
     return { tip: chooseTip(market, order.move, maxTip, outbid), rate: goingRate(rates, order.move.kind) };
+  }
+
+  async #accountFee(status: StatusResponse, move: Move, options: CallOptions): Promise<bigint> {
+    if (!('to' in move && move.maxAccountFee)) return 0n;
+    return (await this.ledger.account({ by: { case: 'key', value: move.to } }, options)).account ? 0n : status.accountPrice;
+  }
+
+  /**
+   * Lets money in Kestrel pay for a move. Unless the ledger balance covers that and one more fee, it withdraws enough for it and ten fees
+   * to the signer's own account, and waits until that is paid. With nothing on the ledger, that takes the free withdrawal, and is
+   * `no_funds` while that is spent. It is safe to call again, since it first waits for such a withdrawal that is under way.
+   */
+  async coverFees(signer: Signer, move: Move, options: SendOptions = {}): Promise<void> {
+    for (const me = signer.address; ;) {
+      const [last] = (await this.ledger.withdrawals({ key: me, limit: 1 }, options)).withdrawals;
+      const status = await this.ledger.status({}, options);
+      const balance = (await this.ledger.account({ by: { case: 'key', value: me } }, options)).account?.balance ?? 0n;
+      const [cost, fee] = [mostCost(status.constants!, move, await this.#accountFee(status, move, options)), status.constants!.moveFee];
+      if (balance >= cost + fee) return;
+      const underWay = last?.to === me && !last.sale && last.stage < Stage.PAID;
+      const { id } = underWay ? last : await this.send(signer, { kind: 'withdraw', to: me, amount: cost + 10n * fee - balance }, options);
+      const { stage, rejection } = await this.awaitWithdrawal(id, options);
+      if (stage !== Stage.PAID) throw new Error(`the withdrawal that was to pay the fees is rejected: ${rejection}`);
+    }
   }
 
   // A higher tip is better. So is none at all for a withdrawal that can no longer meet the rate, since it then joins the free queue.
@@ -480,5 +501,28 @@ export class Client {
     const answers = await Promise.all(this.#watchers.map((watcher) => watcher.verdict(message, { signal, timeoutMs: PATIENCE_MS })));
     if (answers.length === 0) throw new Error(NO_WATCHER);
     return agreedVerdict(message, answers);
+  }
+
+  /** Is `verdict` for a call, with the bytes that the application answered. A call that was rejected may have some too, to say why. */
+  async result(message: MessageID, { signal }: CallOptions = {}): Promise<{ verdict: VerdictResponse; result: Uint8Array }> {
+    const answers = await Promise.all(this.#watchers.map((watcher) => watcher.result(message, { signal, timeoutMs: PATIENCE_MS })));
+    if (answers.length === 0) throw new Error(NO_WATCHER);
+    if (new Set(answers.map((a) => bytesToHex(a.result))).size > 1) throw new Error(DISAGREE);
+    const verdicts = answers.map((a) => a.verdict!);
+    return { verdict: agreedVerdict(message, verdicts), result: answers[0]!.result };
+  }
+
+  /** Reads up to 4,096 bytes of the application's own state as of the newest block. That is the word of the first watcher to answer. */
+  async read(offset: number, length: number, options: CallOptions = {}): Promise<ReadResponse> {
+    const request = { chain: await this.#chainId(options), offset, length };
+    let failure: unknown = new Error(NO_WATCHER);
+    for (const watcher of this.#watchers) {
+      try {
+        return await watcher.read(request, { signal: options.signal, timeoutMs: PATIENCE_MS });
+      } catch (error) {
+        failure = error;
+      }
+    }
+    throw failure;
   }
 }

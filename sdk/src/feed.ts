@@ -7,7 +7,7 @@ import { EventKind, EventSchema, type Event, type FeedResponse, type MessageID, 
 /** How many verdicts are asked for at once. */
 const AT_ONCE = 16;
 
-const DISAGREE = 'the watchers disagree, so one of them lies';
+export const DISAGREE = 'the watchers disagree, so one of them lies';
 const REJECTIONS: Record<string, string> = {
   overdraft: 'the account held less than the amount',
   overflow: 'the recipient would hold more than an account can',

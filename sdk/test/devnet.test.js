@@ -42,9 +42,13 @@ async function start() {
   execFileSync('go', ['build', '-o', join(dir, 'kestrel'), '../cmd/kestrel'], { cwd: root });
   for (let port = 21401; port < 21500 && !nodes; port += 10) {
     const constants = ['--set', 'block_time=100ms', '--set', 'move_lifetime=60', '--set', 'block_moves=32', '--set', 'lane_moves=24'];
-    devnet = spawn(join(dir, 'kestrel'), ['devnet', '--json', '--preset=hourly', '--dir', join(dir, `${port}`), '--port', port, ...constants], {
-      stdio: ['ignore', 'pipe', 'inherit'],
-    });
+    devnet = spawn(
+      join(dir, 'kestrel'),
+      ['devnet', '--json', '--preset=hourly', '--dir', join(dir, `${port}`), '--port', port, ...constants],
+      {
+        stdio: ['ignore', 'pipe', 'inherit'],
+      },
+    );
     const { value } = await createInterface(devnet.stdout)[Symbol.asyncIterator]().next();
     nodes = value && JSON.parse(value);
   }

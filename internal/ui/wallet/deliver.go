@@ -14,17 +14,23 @@ import (
 
 // atTheGoingRate is the courier of every move but a fast withdrawal.
 func (w *Wallet) atTheGoingRate(ctx context.Context, j *job) (chain.Receipt, error) {
-	j.move = client.LimitAccountFee(j.move, j.status.AccountPrice)
+	if err := w.limitAccountFee(ctx, j); err != nil {
+		return chain.Receipt{}, j.stopped(err)
+	}
 	if err := w.checkOverdraft(ctx, j); err != nil {
 		return w.unlessSaved(ctx, j, j.stopped(err))
 	}
 	err := w.agree(ctx, j, w.usualTerms(j))
+	if err == nil && w.FeeFromKestrel {
+		err = w.coverFees(ctx, j)
+	}
 	if err == nil {
 		err = w.commit(ctx, j)
 	}
 	if err != nil {
 		return chain.Receipt{}, j.stopped(err)
 	}
+	j.order.NoAccountFee = client.AccountFeeLimit(j.move) == 0
 	if w.PrintOnly {
 		e, err := ask(ctx, w, func(ctx context.Context) (chain.Envelope, error) { return w.Ledger.Bid(ctx, w.Secret, j.order) })
 		if err != nil {
@@ -71,7 +77,10 @@ func (w *Wallet) explainFailure(j *job, receipt chain.Receipt, err error) error 
 	case reason == chain.UnknownAccount:
 		err = fmt.Errorf("%w; anyone who has one can open another with kestrel pay", err)
 	case reason == chain.NoFunds && j.move.Kind() == chain.KindWithdraw:
-		err = fmt.Errorf("%w; an account has one free withdrawal in each epoch, so try again in the next", err)
+		err = fmt.Errorf("%w; an account has one free withdrawal in each epoch, so try again in the next. "+
+			"With --fast it needs no ledger money. With --fee-from-kestrel it first withdraws the price of a new recipient's account", err)
+	case reason == chain.NoFunds && (j.move.Kind() == chain.KindTransfer || j.move.Kind() == chain.KindCall):
+		err = fmt.Errorf("%w; to pay the fee with money in Kestrel, add --fee-from-kestrel", err)
 	}
 	return errors.Join(fmt.Errorf("refused as %w\n%s. The same command sends that order again", err, j.pending()), w.report(receipt, ""))
 }

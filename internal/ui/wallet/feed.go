@@ -99,7 +99,7 @@ func (w *Wallet) feedPage(ctx context.Context, key chain.Key, cursor *string, em
 }
 
 var eventColumns = []string{
-	"height", "time", "kind", "id", "sender", "to", "amount", "received", "sent", "ledger_in", "ledger_out", "verdict", "reference", "cursor",
+	"height", "time", "kind", "id", "sender", "to", "amount", "received", "sent", "ledger_in", "ledger_out", "verdict", "reference", "cursor", "tag",
 }
 
 // eventRow has money in dollars.
@@ -117,7 +117,7 @@ func eventRow(e *api.Event) []string {
 	for _, cents := range []uint64{m.GetAmount(), e.Received, e.Sent, e.LedgerIn, e.LedgerOut} {
 		row = append(row, receipt.Dollars(cents))
 	}
-	return append(row, verdict, m.GetReference(), e.Cursor)
+	return append(row, verdict, m.GetReference(), e.Cursor, m.GetTag())
 }
 
 func kindOf(e *api.Event) string {
@@ -156,6 +156,9 @@ func eventLine(e *api.Event, account chain.Key) string {
 		words = append(words, "[ledger +"+phrase.Dollars(e.LedgerIn-e.LedgerOut)+"]")
 	} else if e.LedgerIn < e.LedgerOut {
 		words = append(words, "[ledger -"+phrase.Dollars(e.LedgerOut-e.LedgerIn)+"]")
+	}
+	if tag := e.Move.GetTag(); tag != "" {
+		words = append(words, "tag "+tag)
 	}
 	if reference := e.Move.GetReference(); reference != "" {
 		words = append(words, "reference "+reference)

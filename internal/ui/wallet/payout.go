@@ -39,8 +39,10 @@ type RowResult struct {
 	Height    uint64    `json:"height,omitempty"`
 	Why       string    `json:"why,omitempty"`
 
-	since   uint64 // the height from which this machine knows of it, or 0
-	takenAt uint64 // the block of the move that has its reference, or 0
+	maxAccountFee uint64
+	opens         bool
+	since         uint64 // the height from which this machine knows of it, or 0
+	takenAt       uint64 // the block of the move that has its reference, or 0
 }
 
 // Payout withdraws to each row once. It sends nothing unless the ledger would take every row. The results are whole even after an error.
@@ -48,6 +50,9 @@ func (w *Wallet) Payout(ctx context.Context, rows []sheet.Row, untilFinal bool) 
 	all := make([]*RowResult, len(rows))
 	for i, row := range rows {
 		all[i] = &RowResult{Row: row.Line, Reference: row.Reference, To: row.To, Amount: row.Amount, Result: rowUnknown}
+		if w.MaxAccountFee != nil {
+			all[i].maxAccountFee = *w.MaxAccountFee
+		}
 	}
 	if err := w.preparePayout(ctx, all); err != nil {
 		return all, sentNothing(err)
@@ -93,10 +98,22 @@ func (w *Wallet) preparePayout(ctx context.Context, all []*RowResult) error {
 		return err
 	}
 	fee, count := status.Constants.GetMoveFee(), uint64(len(due))
-	if account.Account.FreeWithdrawal {
+	newcomers := map[chain.Key]bool{}
+	for _, r := range due {
+		if r.opens {
+			newcomers[r.To] = true
+		}
+	}
+	opened := uint64(len(newcomers))
+	if opened > 0 {
+		w.note("It opens %s accounts, which now cost %s each.", phrase.Number(opened), phrase.Dollars(status.AccountPrice))
+		if status.AccountPrice > *w.MaxAccountFee {
+			return errors.New("an account costs more than --max-account-fee")
+		}
+	} else if account.Account.FreeWithdrawal {
 		count--
 	}
-	if fees := fee * count; fees > account.Account.Balance {
+	if fees := fee*count + opened*status.AccountPrice; fees > account.Account.Balance {
 		return fmt.Errorf("the fees are %s, and the ledger balance that pays them is %s", phrase.Dollars(fees), phrase.Dollars(account.Account.Balance))
 	}
 	switch {
@@ -127,7 +144,7 @@ func (w *Wallet) lookUpRows(ctx context.Context, rows []*RowResult, absent strin
 			return fmt.Errorf("asking which rows have been paid: %w", err)
 		}
 		for i, r := range some {
-			r.takenAt = found[i].Move.GetSaved().GetHeight()
+			r.takenAt, r.opens = found[i].Move.GetSaved().GetHeight(), found[i].Opens
 			if found[i].Saved() && found[i].Move.Withdrawal.GetStage() == api.Stage_STAGE_REJECTED {
 				// A withdrawal with the row's reference and --anew may have replaced it.
 				named := *w
@@ -167,7 +184,7 @@ func (r *RowResult) take(found client.PayoutResult, absent string) {
 	case found.Reason == chain.ReferenceForgotten:
 		r.Result, r.Why = rowRefused, whyForgotten(r.since)
 	case found.Reason == chain.UnknownAccount:
-		r.Result, r.Why = rowRefused, "the recipient has no account; kestrel pay opens one"
+		r.Result, r.Why = rowRefused, "the recipient has no account; kestrel pay opens one, and so does --max-account-fee"
 	case found.Refused():
 		r.Result, r.Why = rowRefused, fmt.Sprintf("the ledger refused it as %s; keep its reference when you try again", found.Reason.String())
 	}
@@ -249,7 +266,7 @@ func having(rows []*RowResult, results ...string) []*RowResult {
 
 func asPayout(rows []*RowResult) (payout []client.PayoutRow) {
 	for _, r := range rows {
-		payout = append(payout, client.PayoutRow{Reference: r.Reference, To: r.To, Amount: r.Amount, Since: r.since})
+		payout = append(payout, client.PayoutRow{Reference: r.Reference, To: r.To, Amount: r.Amount, Since: r.since, MaxAccountFee: r.maxAccountFee})
 	}
 	return payout
 }

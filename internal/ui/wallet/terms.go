@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 )
@@ -43,7 +44,7 @@ func (w *Wallet) agree(ctx context.Context, j *job, costs string) error {
 // usualTerms says what a move costs that bids the going rate.
 func (w *Wallet) usualTerms(j *job) string {
 	c := j.status.Constants
-	fee, source := "Its fee is "+phrase.Dollars(c.GetMoveFee()), "your ledger balance"
+	fee, source := "Its fee is "+phrase.Dollars(c.GetMoveFee()*chain.Units(j.move)), "your ledger balance"
 	switch m := j.move.(type) {
 	case chain.Withdraw:
 		fee += ", or nothing for the first of an epoch that has no tip"
@@ -55,10 +56,11 @@ func (w *Wallet) usualTerms(j *job) string {
 	case chain.Pay:
 		if m.To == chain.Escrow {
 			fee += ". This is a top-up of the escrow, which is credited to nobody and never comes back"
-			break
 		}
+	}
+	if to, _ := chain.Money(j.move); client.AccountFeeLimit(j.move) > 0 && to != chain.Escrow {
 		fee += fmt.Sprintf(". If it opens an account, that now costs %s more, and it will pay at most %s",
-			phrase.Dollars(j.status.AccountPrice), phrase.Dollars(m.MaxAccountFee))
+			phrase.Dollars(j.status.AccountPrice), phrase.Dollars(client.AccountFeeLimit(j.move)))
 	}
 	return fmt.Sprintf("%s.\nIf blocks are crowded it tips up to %s. Both come from %s.", fee, phrase.Dollars(w.Ledger.MaxTip()), source)
 }
@@ -139,6 +141,9 @@ func describe(m *api.Move) string {
 	if to := cmp.Or(m.To, m.PlayingKey); to != "" {
 		text += " to " + to
 	}
+	if m.Tag != "" {
+		text += fmt.Sprintf(" with the tag %q", m.Tag)
+	}
 	return text
 }
 
@@ -147,7 +152,7 @@ func describeMove(move chain.Move) string {
 	if rekey, ok := move.(chain.Rekey); ok {
 		to = rekey.Key
 	}
-	m := &api.Move{Kind: move.Kind().String(), Amount: amount}
+	m := &api.Move{Kind: move.Kind().String(), Amount: amount, Tag: string(chain.ExtrasOf(move).Tag)}
 	if to != (chain.Key{}) {
 		m.To = to.String()
 	}

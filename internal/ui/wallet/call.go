@@ -1,0 +1,91 @@
+package wallet
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+)
+
+// A Notation says how to show an application's bytes: as "hex", as "text", or as "words" of 64 bits.
+type Notation string
+
+func (n Notation) show(data []byte) string {
+	switch n {
+	case "text":
+		return strconv.Quote(string(data))
+	case "words":
+		var words []string
+		for word := range slices.Chunk(data, 8) {
+			words = append(words, fmt.Sprint(binary.LittleEndian.Uint64(slices.Concat(word, make([]byte, 8)))))
+		}
+		return strings.Join(words, " ")
+	}
+	return fmt.Sprintf("%x", data)
+}
+
+// Call is Send for a call, and adds the result that every watcher gives. That of a rejected call is a text that says why.
+func (w *Wallet) Call(ctx context.Context, call chain.Call, as Notation) error {
+	return w.send(ctx, call, w.atTheGoingRate, func(receipt chain.Receipt) error {
+		v := w.verdictOn(ctx, receipt.ID)
+		text := savedIn(receipt) + v.why() + "\n"
+		if v.answer == nil {
+			return w.report(receipt, text)
+		}
+		result, err := w.resultOf(ctx, receipt.ID)
+		switch {
+		case err != nil:
+			w.note("Its result is not known: %v.", err)
+			return errors.Join(w.reportWith(receipt, v, text), v.err())
+		case len(result) > 0 && v.answer.Accepted:
+			text += "Result: " + as.show(result) + "\n"
+		case len(result) > 0:
+			text += "The application says: " + Notation("text").show(result) + "\n"
+		}
+		return errors.Join(w.reportWith(struct {
+			chain.Receipt
+			Result []byte `json:"result"`
+		}{receipt, append([]byte{}, result...)}, v, text), v.err())
+	})
+}
+
+func (w *Wallet) resultOf(ctx context.Context, id chain.MoveID) (result []byte, _ error) {
+	saved, err := askOf(ctx, w, w.Ledger.Move, id)
+	if err != nil {
+		return nil, err
+	}
+	for i, watcher := range w.Watchers {
+		answer, err := askOf(ctx, w, watcher.Result, saved.Move.GetMessage())
+		if err != nil {
+			return nil, fmt.Errorf("the watcher at %s: %w", watcher.Addr(), err)
+		}
+		if i > 0 && !bytes.Equal(answer.Result, result) {
+			return nil, errors.New("the watchers disagree, so one of them lies")
+		}
+		result = answer.Result
+	}
+	return result, nil
+}
+
+// ReadState reports a stretch of an application's own state, on one watcher's word.
+func (w *Wallet) ReadState(ctx context.Context, offset, length uint32, as Notation) error {
+	status, err := w.status(ctx)
+	if err != nil {
+		return err
+	}
+	answer, err := askWatchers(ctx, w, func(ctx context.Context, watcher *client.Watcher) (*api.ReadResponse, error) {
+		return watcher.Read(ctx, status.ChainID(), offset, length)
+	})
+	if err != nil {
+		return err
+	}
+	return w.report(answer, as.show(answer.Data)+"\n")
+}
