@@ -79,7 +79,7 @@ func TestEveryScenarioParses(t *testing.T) {
 
 func TestDemo(t *testing.T) {
 	t.Parallel()
-	for name, flags := range map[string][]string{"kestrel": nil, "miner": {"--guest", "../examples/miner/miner.elf"}} {
+	for name, flags := range map[string][]string{"kestrel": nil, "swap": {"--guest", "../examples/swap/swap.elf"}} {
 		t.Run(name, func(t *testing.T) {
 			if flags != nil {
 				needs.TimeOrCores(t)

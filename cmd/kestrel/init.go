@@ -216,6 +216,9 @@ func (f chainFlags) plan(name string, constants chain.Constants, preset chain.Pr
 	p := setup.Plan{
 		Name: cmp.Or(f.Name, name), Constants: constants, Guest: f.elf(), Funds: f.Funds, OwnerFunds: f.OwnerFunds, Capital: f.Capital,
 	}
+	if f.Preset != chain.Hourly {
+		p.Constants.Rules = chain.KnownRules
+	}
 	users, attackers := f.Accounts, attack.Plan{Seed: f.Seed, Dishonest: f.Dishonest}
 	if f.Scenario != "" {
 		s, err := scenario.ReadFile(f.Scenario)

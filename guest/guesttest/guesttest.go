@@ -1,18 +1,22 @@
 // Package guesttest checks a guest on the real machine: that it moves money as
 // docs/machine.md says, fills in its tables, stays within every allowance, and
-// halts only when its inbox is done.
+// halts only when its inbox is done. A guest other than the built-in one may
+// reject any call, and its calls may move money, but not make any.
 package guesttest
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"math"
+	"math/big"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/lab/judgetest"
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
@@ -26,6 +30,8 @@ type Chain struct {
 	State    *machine.State
 	program  trace.Program
 	balances map[chain.Account]uint64
+	builtIn  bool
+	taken    big.Int // Calls have debited this much more than they have credited.
 }
 
 // New loads a guest whose first accounts hold the given balances.
@@ -35,7 +41,7 @@ func New(t testing.TB, elf []byte, balances ...uint64) *Chain {
 	if err != nil {
 		t.Fatal(err)
 	}
-	c := &Chain{State: state, program: program, balances: map[chain.Account]uint64{}}
+	c := &Chain{State: state, program: program, balances: map[chain.Account]uint64{}, builtIn: guest.IsBuiltIn(sha256.Sum256(elf))}
 	for i, balance := range balances {
 		c.balances[chain.Account(i)] = balance
 	}
@@ -58,6 +64,10 @@ func (c *Chain) Run(t testing.TB, messages ...chain.Message) Epoch {
 		budget += allowance(m)
 	}
 	e := Epoch{Epoch: judgetest.Run(t, c.State, c.program, bits.Len64(budget)+1, inbox)}
+	live, err := machine.NewLive(c.State, c.program, bits.Len64(budget)+1)
+	if err != nil {
+		t.Fatal(err)
+	}
 	c.State = e.End()
 
 	const ebreak = 0x0010_0073
@@ -76,7 +86,7 @@ func (c *Chain) Run(t testing.TB, messages ...chain.Message) Epoch {
 	if overhead > abi.EpochOverhead {
 		t.Fatalf("starting and halting took %d steps", overhead)
 	}
-	e.Verdicts = c.checkResults(t, messages)
+	e.Verdicts = c.checkResults(t, live, messages)
 	return e
 }
 
@@ -96,13 +106,24 @@ func allowance(m chain.Message) uint64 {
 
 func stepsBefore(leaf uint64) uint64 { return leaf - leaf/trace.FrameLeaves }
 
-func (c *Chain) checkResults(t testing.TB, messages []chain.Message) (verdicts []uint8) {
+// checkResults runs the epoch again in live, to see what each call did.
+func (c *Chain) checkResults(t testing.TB, live *machine.Live, messages []chain.Message) (verdicts []uint8) {
 	t.Helper()
 	verdicts = make([]uint8, len(messages))
 	c.State.Read(abi.Verdicts, verdicts)
 	record, depositRecord := uint64(abi.Outbox), uint64(abi.Outbox+abi.FirstDepositRecord*abi.RecordSize)
 	for i, m := range messages {
 		status := c.apply(m)
+		live.Append(m.Chunk())
+		if m.Kind == abi.Call && !c.builtIn {
+			live.Run(math.MaxUint32)
+			status = min(max(verdicts[i], abi.Accepted), abi.Invalid)
+			if err := c.adopt(live, m.From, status); err != nil {
+				t.Fatalf("message %d, %+v, %v", i, m, err)
+			}
+		} else if m.IsData() && !c.builtIn {
+			continue // Nobody reads its verdict.
+		}
 		if verdicts[i] != status {
 			t.Fatalf("message %d, %+v, has status %d, want %d", i, m, verdicts[i], status)
 		}
@@ -127,6 +148,29 @@ func (c *Chain) checkResults(t testing.TB, messages []chain.Message) (verdicts [
 	}
 	return verdicts
 }
+
+// adopt takes what a call did to its sender, and to the other accounts that the model knows.
+func (c *Chain) adopt(live *machine.Live, sender chain.Account, status uint8) error {
+	if sender < abi.MaxAccounts {
+		c.balances[sender] += 0
+	}
+	for account, before := range c.balances {
+		after := machine.Balance(live, uint32(account))
+		if after != before && status != abi.Accepted {
+			return errors.New("was rejected, and yet moved money")
+		}
+		c.taken.Add(&c.taken, new(big.Int).SetUint64(before)).Sub(&c.taken, new(big.Int).SetUint64(after))
+		c.balances[account] = after
+	}
+	if c.taken.Sign() < 0 {
+		return errors.New("made money")
+	}
+	return nil
+}
+
+// Pace fails if an epoch full of one of the calls could keep a validator from proving a step in time.
+// Check tries only calls that it can guess, so give this your costliest. A Seed of 0 stands for any.
+func Pace(elf []byte, calls ...chain.Call) error { return bare.TryPace(elf, calls...) }
 
 // apply is the table in docs/machine.md.
 func (c *Chain) apply(m chain.Message) (status uint8) {

@@ -21,6 +21,8 @@ export interface PayoutRow {
   since?: bigint;
   to: string;
   amount: bigint;
+  /** The most to pay for opening the recipient's account. Without it, the recipient must have one. */
+  maxAccountFee?: bigint;
 }
 
 /** What has become of a row. It is empty if the row is neither saved nor refused. */
@@ -42,12 +44,12 @@ export interface PayoutOptions extends CallOptions {
 /** Makes each row's order, which has yet to be given its expiry and salt. It throws at the first row that no ledger would take. */
 function draft(chain: string, sender: string, rows: PayoutRow[]): Order[] {
   const seen = new Set<string>();
-  return rows.map(({ reference, to, amount }, i) => {
+  return rows.map(({ reference, to, amount, maxAccountFee }, i) => {
     try {
       if (typeof amount !== 'bigint' || amount <= 0n) throw new Error('the amount must be a bigint of cents, above zero');
       if (seen.has(reference)) throw new Error(`an earlier row has the reference ${JSON.stringify(reference)} too`);
       seen.add(reference);
-      const move = { kind: 'withdraw', to, amount } as const;
+      const move = { kind: 'withdraw', to, amount, maxAccountFee } as const;
       return new Order({ chain, sender, expiry: 0n, salt: 0n, move, reference: hashReference(sender, reference) });
     } catch (cause) {
       throw new TypeError(`rows[${i}]: ${(cause as Error).message}`, { cause });
@@ -86,7 +88,7 @@ export async function checkPayout(client: Client, sender: string, rows: PayoutRo
       const move = moves.find((m) => m.reference === orders[i]!.reference);
       if (move?.intent === orders[i]!.intent) results[i] = { saved: { id: move.id, height: move.saved!.height }, move };
       else if (move) results[i] = { refusal: 'reference_taken', move };
-      else if (unknownKeys.includes(rows[i]!.to)) results[i] = { refusal: 'unknown_account' };
+      else if (unknownKeys.includes(rows[i]!.to) && !rows[i]!.maxAccountFee) results[i] = { refusal: 'unknown_account' };
     }
   });
   return results;

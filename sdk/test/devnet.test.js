@@ -42,6 +42,7 @@ async function start() {
   execFileSync('go', ['build', '-o', join(dir, 'kestrel'), '../cmd/kestrel'], { cwd: root });
   for (let port = 21401; port < 21500 && !nodes; port += 10) {
     const constants = ['--set', 'block_time=100ms', '--set', 'move_lifetime=60', '--set', 'block_moves=32', '--set', 'lane_moves=24'];
+    constants.push('--set', 'rules=1');
     devnet = spawn(
       join(dir, 'kestrel'),
       ['devnet', '--json', '--preset=hourly', '--dir', join(dir, `${port}`), '--port', port, ...constants],
@@ -163,6 +164,25 @@ describe('a devnet', { timeout: 300_000 }, () => {
       assert.equal((await verified({ account: key.address })).dollars, '0.00');
       await passHeight(order.expiry);
       assert.equal((await verified({ order })).fact, 'expired');
+    });
+
+    test('opens an account with a tagged transfer, whose owner then pays fees from Kestrel', async () => {
+      const key = Key.generate();
+      const move = { kind: 'transfer', to: key.address, amount: 5_00n, tag: '007' };
+      await assert.rejects(client.send(treasury, move), { reason: 'unknown_account' });
+      await assert.rejects(client.send(treasury, { ...move, tag: '' }), RangeError);
+      await client.sendOnce(treasury, key.address, { ...move, maxAccountFee: 1_00n });
+      await assert.rejects(client.sendOnce(treasury, key.address, { ...move, tag: '7' }), { reason: 'reference_taken' });
+      const { events } = await until(() => client.feed({ key: key.address }));
+      assert.deepEqual([events[0].move.tag, events[0].received], ['007', 5_00n]);
+
+      const call = { kind: 'call', allowance: 2000n, argument: 0n, seed: 0n, data: 'ff'.repeat(25) };
+      await assert.rejects(client.send(key, call), { reason: 'no_funds' });
+      await client.coverFees(key, call);
+      const saved = (await client.ledger.move({ id: (await client.send(key, call)).id })).move;
+      const { verdict, result } = await until(() => client.result(saved.message));
+      assert.deepEqual([saved.fee, verdict.accepted, result.length], [3n, true, 0]);
+      await assert.rejects(client.read(0, 0), /1 to 4096 bytes/);
     });
 
     test('follows a feed as its events come, through a failure', async () => {

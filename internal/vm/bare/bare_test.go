@@ -65,8 +65,8 @@ func TestAFaultIsNamed(t *testing.T) {
 }
 
 func TestOnlyAGuestThatGivesMoneyBackPassesItsTrial(t *testing.T) {
-	miner, err := os.ReadFile("../../../examples/miner/miner.elf")
-	if err := errors.Join(err, TryGuest(guest.ELF()), TryGuest(miner)); err != nil {
+	swap, err := os.ReadFile("../../../examples/swap/swap.elf")
+	if err := errors.Join(err, TryGuest(guest.ELF()), TryGuest(swap)); err != nil {
 		t.Fatal(err)
 	}
 	const (

@@ -1,10 +1,12 @@
 package bare
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
@@ -46,8 +48,15 @@ var trialEpochs = [][]attempt{{
 
 // TryGuest deposits money with the guest in an ELF file, and withdraws it again.
 // A chain whose guest fails here would keep its users' money for ever, or would
-// refund deposits that it had also credited.
+// refund deposits that it had also credited, or could not be defended.
 func TryGuest(file []byte) error {
+	if err := tryMoney(file); err != nil || guest.IsBuiltIn(sha256.Sum256(file)) {
+		return err
+	}
+	return TryPace(file, likelyCalls()...)
+}
+
+func tryMoney(file []byte) error {
 	start, program, err := machine.Genesis(file, []uint64{100_00, 0})
 	if err != nil {
 		return err
@@ -81,6 +90,7 @@ var unusualMessages = []attempt{
 	{what: "a deposit to the last account", Message: basic(abi.Deposit, 0, abi.MaxAccounts-1, 100_00)},
 	{what: "a transfer of $1", Message: basic(abi.Transfer, 0, 1, 1_00)},
 	{what: "a call", Message: basic(abi.Call, 0, 0, 0)},
+	{what: "a call's data", Message: basic(abi.Data|abi.DataSize<<abi.KindBits, 0, 0, 0)},
 }
 
 // tryDepositAfter runs an epoch of some message and an ordinary deposit. Each deposit must be credited or refunded, and not both.
