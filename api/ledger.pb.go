@@ -1004,6 +1004,9 @@ type Constants struct {
 	CarrySteps    uint64 `protobuf:"varint,23,opt,name=carry_steps,json=carrySteps,proto3" json:"carry_steps,omitempty"`
 	RecordEpochs  uint64 `protobuf:"varint,24,opt,name=record_epochs,json=recordEpochs,proto3" json:"record_epochs,omitempty"`
 	PipelineTicks uint64 `protobuf:"varint,25,opt,name=pipeline_ticks,json=pipelineTicks,proto3" json:"pipeline_ticks,omitempty"`
+	// From 1 on, moves may have tags and data, and any of them may open its recipient's account.
+	Rules         uint64 `protobuf:"varint,26,opt,name=rules,proto3" json:"rules,omitempty"`
+	LapseTicks    uint64 `protobuf:"varint,27,opt,name=lapse_ticks,json=lapseTicks,proto3" json:"lapse_ticks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1209,6 +1212,20 @@ func (x *Constants) GetRecordEpochs() uint64 {
 func (x *Constants) GetPipelineTicks() uint64 {
 	if x != nil {
 		return x.PipelineTicks
+	}
+	return 0
+}
+
+func (x *Constants) GetRules() uint64 {
+	if x != nil {
+		return x.Rules
+	}
+	return 0
+}
+
+func (x *Constants) GetLapseTicks() uint64 {
+	if x != nil {
+		return x.LapseTicks
 	}
 	return 0
 }
@@ -4836,7 +4853,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05entry\x18\x01 \x01(\x04R\x05entry\x12\x1d\n" +
 	"\n" +
 	"data_start\x18\x02 \x01(\x04R\tdataStart\x12\x1a\n" +
-	"\bcontract\x18\x03 \x01(\rR\bcontract\"\xdf\x06\n" +
+	"\bcontract\x18\x03 \x01(\rR\bcontract\"\x96\a\n" +
 	"\tConstants\x12\"\n" +
 	"\rblock_time_ns\x18\x01 \x01(\x04R\vblockTimeNs\x12\x1f\n" +
 	"\vblock_moves\x18\x02 \x01(\x04R\n" +
@@ -4871,7 +4888,10 @@ const file_ledger_proto_rawDesc = "" +
 	"\vcarry_steps\x18\x17 \x01(\x04R\n" +
 	"carrySteps\x12#\n" +
 	"\rrecord_epochs\x18\x18 \x01(\x04R\frecordEpochs\x12%\n" +
-	"\x0epipeline_ticks\x18\x19 \x01(\x04R\rpipelineTicks\"\x10\n" +
+	"\x0epipeline_ticks\x18\x19 \x01(\x04R\rpipelineTicks\x12\x14\n" +
+	"\x05rules\x18\x1a \x01(\x04R\x05rules\x12\x1f\n" +
+	"\vlapse_ticks\x18\x1b \x01(\x04R\n" +
+	"lapseTicks\"\x10\n" +
 	"\x0eReplicaRequest\"\xaa\x03\n" +
 	"\x0fReplicaResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x0e\n" +

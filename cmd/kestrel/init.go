@@ -216,7 +216,7 @@ func (f chainFlags) plan(name string, constants chain.Constants, preset chain.Pr
 	p := setup.Plan{
 		Name: cmp.Or(f.Name, name), Constants: constants, Guest: f.elf(), Funds: f.Funds, OwnerFunds: f.OwnerFunds, Capital: f.Capital,
 	}
-	if f.Preset != chain.Hourly {
+	if preset != "" && f.Preset != chain.Hourly {
 		p.Constants.Rules = chain.KnownRules
 	}
 	users, attackers := f.Accounts, attack.Plan{Seed: f.Seed, Dishonest: f.Dishonest}
