@@ -19,7 +19,7 @@ const (
 	// mostReplays is how many confirmed epochs are downloaded ahead.
 	mostReplays = 32
 	// mostMessages bounds the inboxes of all runs. The ledger admits fewer after its recorded state, but a thief's heads need not.
-	mostMessages = 3 * abi.MaxMessages
+	mostMessages = 2 * abi.MaxMessages
 )
 
 // handover is a machine that has ended a confirmed epoch, and waits for the run of the next. It is zero if there is none.

@@ -103,3 +103,18 @@ func (l *Ledger) Echo(secrets ...ed25519.PrivateKey) {
 		l.echoes[chain.KeyOf(secret)] = secret
 	}
 }
+
+// HoldRecords has the ledger record no more states.
+func (l *Ledger) HoldRecords() { l.unrecorded.Store(true) }
+
+// BackedTo is the newest epoch that any connection backs.
+func (l *Ledger) BackedTo() (epoch uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, n := range l.lines {
+		for _, e := range n.backing.Epochs {
+			epoch = max(epoch, e.Epoch)
+		}
+	}
+	return epoch
+}

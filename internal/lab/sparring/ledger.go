@@ -27,13 +27,14 @@ import (
 // Ledger is safe for concurrent use, but only one goroutine may call Ask and Commit.
 type Ledger struct {
 	ports
-	manifest  []byte
-	start     chain.StateRoot
-	era       uint64                // It counts the restores that led to this ledger.
-	oldest    atomic.Uint64         // The epochs before this one are pruned.
-	forgetful atomic.Int64          // This replica says that it has pruned every closed epoch.
-	withheld  atomic.Uint64         // No message of this epoch is served.
-	changed   wait.Latest[struct{}] // It is set whenever a head would say something new.
+	manifest   []byte
+	start      chain.StateRoot
+	era        uint64                // It counts the restores that led to this ledger.
+	oldest     atomic.Uint64         // The epochs before this one are pruned.
+	forgetful  atomic.Int64          // This replica says that it has pruned every closed epoch.
+	withheld   atomic.Uint64         // No message of this epoch is served.
+	unrecorded atomic.Bool           // No state is recorded.
+	changed    wait.Latest[struct{}] // It is set whenever a head would say something new.
 
 	mu    sync.Mutex
 	rules *ledger.Ledger
@@ -115,7 +116,7 @@ func (l *Ledger) Commit() (*chain.Block, error) {
 	defer l.changed.Set(struct{}{})
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if target := l.rules.TargetEpoch(); len(l.lacking(l.partsOf(l.closedEpoch(target).End))) == 0 {
+	if target := l.rules.TargetEpoch(); !l.unrecorded.Load() && len(l.lacking(l.partsOf(l.closedEpoch(target).End))) == 0 {
 		l.pool.Record(target)
 	}
 	b, answers := l.pool.Build(l.rules, 0)
