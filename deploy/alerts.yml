@@ -52,6 +52,18 @@ groups:
         annotations:
           summary: Every seat that {{ $labels.instance }} trusts is silent. Once they are dormant, the others can confirm a lie at once.
 
+      - alert: StakeBelowNextBond
+        expr: kestrel_validator_stake_short == 1
+        labels: {severity: page}
+        annotations:
+          summary: An amendment will raise the bond above the stake of {{ $labels.instance }}, which could then make no claim. Run kestrel bond.
+
+      - alert: ValidatorTooOld
+        expr: kestrel_validator_too_old == 1
+        labels: {severity: page}
+        annotations:
+          summary: An amendment needs a later release than {{ $labels.instance }} runs. Upgrade it before the notice ends.
+
       - alert: ValidatorSeatless
         expr: kestrel_validator_seatless == 1
         labels: {severity: page}

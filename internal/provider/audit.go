@@ -37,7 +37,7 @@ const (
 // keeperPatience is how long a gap's epochs may together keep the watcher waiting for replicas. It outlasts
 // a replica's restart, unless the watcher would then risk not being ready within the absence budget.
 func (p *provider) keeperPatience() time.Duration {
-	return min(30*time.Second, time.Duration(p.genesis.Constants.AbsenceBudget)*p.blockTime()/3)
+	return min(30*time.Second, time.Duration(p.played().AbsenceBudget)*p.blockTime()/3)
 }
 
 // progress is all the auditor's state. Only its own goroutine changes that, and the others see copies.

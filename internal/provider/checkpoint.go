@@ -140,7 +140,7 @@ func (p *provider) readCheckpoint(ctx context.Context) (s storedCheckpoint) {
 func (p *provider) isDue(now, written audit.Cursor) bool {
 	v, _ := p.view.Get()
 	passedARecord := written.Epoch < v.recorded && v.recorded <= now.Epoch
-	return now != written && (passedARecord || written.End == nil || now.Epoch <= written.Epoch || now.Epoch >= written.Epoch+2*p.genesis.Constants.RecordEpochs)
+	return now != written && (passedARecord || written.End == nil || now.Epoch <= written.Epoch || now.Epoch >= written.Epoch+2*p.played().RecordEpochs)
 }
 
 // keepCheckpoint writes the states that the audit reaches, but only after the verdicts up to there.

@@ -58,6 +58,8 @@ type Config struct {
 	Listen string `toml:"listen" default:"127.0.0.1:7801" help:"The address of its quotes, its book, a watcher's API and its metrics."`
 	Watching
 
+	ApprovedGuests []string `toml:"approved_guests,omitempty" placeholder:"HASH" help:"The guests of amendments under which it buys, besides that of the genesis."`
+
 	FlatFee   uint64 `toml:"-" type:"dollars" default:"0.05" help:"The part of its fee that is the same for every withdrawal."`
 	FeeBps    uint64 `toml:"-" default:"10" help:"The rest of its fee, in ten-thousandths of the amount, while it has all its capital."`
 	DryFeeBps uint64 `toml:"-" default:"100" help:"What fee_bps rises to as its money runs out, if that is more."`

@@ -2,6 +2,7 @@ package provider
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"errors"
 	"os"
 	"slices"
@@ -10,9 +11,12 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest"
+	"github.com/kestrel-bridge/kestrel/guest/guesttest"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
+	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/sys/env"
 	"github.com/kestrel-bridge/kestrel/internal/vm/audit"
+	"github.com/kestrel-bridge/kestrel/internal/vm/image"
 )
 
 func pipelined(c *chain.Constants) {
@@ -77,6 +81,56 @@ func TestFindsALieInALaterEpochWheneverItStarted(t *testing.T) {
 		w.must(w.feed(e, w.blocks[i+1:]...))
 		if lie, _ := errors.AsType[audit.Lie](e.alarm); lie.Epoch != 4 || e.confirmed.number != 3 {
 			t.Errorf("from block %d the alarm is %v", at.Height, e.alarm)
+		}
+	}
+}
+
+var council = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+
+// The new guest gives alice a dollar for each message, and the old one takes a cent.
+func TestExecutesEachEpochByItsOwnTermsWheneverItStarted(t *testing.T) {
+	w := newWorldOf(t, guest.ELF(), pipelined, func(c *chain.Constants) { c.UnbondBlocks = 6 })
+	next := w.genesis.Terms()
+	pieces, err := image.Install(next, guesttest.Minting())
+	w.must(err)
+	amend := chain.Amend{Serial: 1, Terms: next.Encode()}
+	amend.Approvals = []chain.Approval{{Key: chain.KeyOf(council), Signature: chain.Signature(ed25519.Sign(council, amend.ToSign(w.genesis.ID())))}}
+	w.block(alice, amend)
+	w.block(alice, chain.Piece{Data: pieces[0].Data})
+	want := uint64(100)
+	for want < 300 {
+		if out := w.block(alice, selling(1)).Outcome; w.ledger.EnactmentOf(out.Epoch).Since > 0 {
+			want += 100
+		} else {
+			want--
+		}
+	}
+	for i, at := range w.blocks {
+		e := w.executor(at, w.start)
+		if w.must(w.feed(e, w.blocks[i+1:]...)); e.balances.of(0) != want {
+			t.Errorf("from block %d alice has %d, and not %d", at.Height, e.balances.of(0), want)
+		}
+	}
+}
+
+func TestBuysOnlyUnderGuestsThatAreApproved(t *testing.T) {
+	first, approved, other, pending := chain.Hash{1}, chain.Hash{2}, chain.Hash{3}, chain.Hash{4}
+	p := &provider{genesis: &genesis.Genesis{GuestDigest: first}, approved: []string{approved.String()}}
+	soon, later := chain.Amended{Pending: pending, NoticeLeft: chain.QuoteBlocks}, chain.Amended{Pending: pending, NoticeLeft: chain.QuoteBlocks + 1}
+	for name, c := range map[string]struct {
+		open chain.Hash
+		next announcement
+		buys bool
+	}{
+		"the first":             {first, announcement{}, true},
+		"an approved one":       {approved, announcement{soon, approved, pending}, true},
+		"another":               {other, announcement{}, false},
+		"another, much later":   {first, announcement{later, other, pending}, true},
+		"another, soon":         {first, announcement{soon, other, pending}, false},
+		"terms that are unread": {first, announcement{soon, approved, other}, false},
+	} {
+		if err := p.unapproved(&chain.Terms{Guest: c.open}, c.next); (err == nil) != c.buys {
+			t.Errorf("%s: %v", name, err)
 		}
 	}
 }

@@ -10,17 +10,18 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
-	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 	"github.com/kestrel-bridge/kestrel/internal/vm/audit"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
+	"github.com/kestrel-bridge/kestrel/internal/vm/terms"
 )
 
 // kestrel is what is known of Kestrel after a block. A copy stays true, since
 // what it shares is never changed, or else is only appended to.
 type kestrel struct {
-	height uint64
-	hash   chain.Hash
+	height  uint64
+	hash    chain.Hash
+	inForce chain.Enactment
 
 	recorded  uint64
 	unpaid    []epoch // These come before the confirmed one, and have pages left.
@@ -29,6 +30,7 @@ type kestrel struct {
 	open      epoch
 	balances  balances
 	scratch   scratch
+	traced    bool // Some epoch so far has had a guest other than the built-in one.
 	closing   bool // The block closed the open epoch, whose end has yet to be executed.
 
 	// owed is the balances, and the withdrawals and refunds that are due and not yet paid.
@@ -38,8 +40,9 @@ type kestrel struct {
 // epoch is what executing an epoch has led to so far.
 type epoch struct {
 	number      uint64
-	stamp       uint64 // Its records name it by this.
-	closedAt    uint64 // It closed in the block of this height.
+	stamp       uint64       // Its records name it by this.
+	closedAt    uint64       // It closed in the block of this height.
+	terms       *chain.Terms // They are nil if it was not executed.
 	continuous  bool
 	verdicts    []byte // There is one for each message, and it is 0 if the guest gave none.
 	withdrawals uint32
@@ -122,8 +125,8 @@ func (k kestrel) executedEpoch(number uint64) (epoch, bool) {
 	return epoch{}, false
 }
 
-// isPlain reports whether a chain's guest is the built-in one.
-func isPlain(g *genesis.Genesis) bool { return guest.IsBuiltIn(g.GuestDigest) }
+// isPlain reports whether a guest is the built-in one.
+func isPlain(t *chain.Terms) bool { return guest.IsBuiltIn(t.Guest) }
 
 // holding is what an account holds, and the block after which it does.
 func (k kestrel) holding(account chain.Account) holding {
@@ -148,7 +151,7 @@ var (
 	errUncovered      = errors.New("Kestrel owes more than the escrow holds") //nolint:staticcheck // It starts with a name.
 )
 
-// executor executes the inbox, and keeps no history. It does no I/O.
+// executor executes the inbox, and keeps no history. It does no I/O, except to fetch an amendment's terms.
 //
 // It believes nothing that the hash of its last block does not commit to. Each
 // outcome is checked against its header, and each header against the next. The first
@@ -160,23 +163,35 @@ var (
 // Then call follow and finish for each block. After an error it is of no more use.
 type executor struct {
 	kestrel
-	genesis *genesis.Genesis
-	live    *machine.Live // It is executing the open epoch.
+	rulebook *terms.Cache
+	live     *machine.Live // It is executing the open epoch.
 	// alarm is set once a false claim is confirmed. Nothing more is executed then.
 	alarm error
 	// onConfirmed, if it is set, is given each epoch that is confirmed with its true end.
 	onConfirmed func(epoch)
 }
 
-// newExecutor starts after an epoch that is confirmed and paid.
-func newExecutor(g *genesis.Genesis, base epoch) (*executor, error) {
-	e := &executor{genesis: g, kestrel: kestrel{confirmed: base, balances: balancesIn(base.end)}}
-	return e, e.beginAfter(base)
+// newExecutor starts after an epoch that is confirmed and paid, given any terms that were in force once the next had opened.
+func newExecutor(ctx context.Context, rulebook *terms.Cache, inForce chain.Enactment, base epoch) (*executor, error) {
+	e := &executor{rulebook: rulebook, kestrel: kestrel{inForce: inForce, confirmed: base, balances: balancesIn(base.end)}}
+	for older := true; older; {
+		t, err := rulebook.Named(ctx, inForce.Terms)
+		if err != nil {
+			return nil, fmt.Errorf("finding the terms of epoch %d: %w", inForce.Since, err)
+		}
+		e.traced, older, inForce = e.traced || !isPlain(t), inForce != chain.Enactment{}, t.Follows
+	}
+	return e, e.beginAfter(ctx, base)
 }
 
-func (e *executor) beginAfter(last epoch) (err error) {
-	e.open, e.closing = epoch{number: last.number + 1, traced: !isPlain(e.genesis), continuous: e.genesis.Constants.Continuous()}, false
-	e.live, err = machine.NewLive(last.end, e.genesis.Program, e.genesis.Constants.TraceBits)
+func (e *executor) beginAfter(ctx context.Context, last epoch) error {
+	t, err := e.rulebook.Of(ctx, e.inForce, last.number+1)
+	if err != nil {
+		return fmt.Errorf("finding the terms of epoch %d: %w", last.number+1, err)
+	}
+	e.open, e.closing = epoch{number: last.number + 1, terms: t.Terms, traced: !isPlain(t.Terms), continuous: t.Constants.Continuous()}, false
+	e.traced = e.traced || e.open.traced
+	e.live, err = machine.NewLive(last.end.Installed(t.Install), t.Program, t.Constants.TraceBits)
 	return err
 }
 
@@ -235,7 +250,7 @@ func (e *executor) endEpoch(ctx context.Context, closedAt uint64) error {
 	e.open.unpaid = add(e.open.readRecords(e.live), audit.Accepted(e.live, e.open.stamp, 0, e.open.withdrawals))
 	e.open.end = e.live.End()
 	e.pending = append(e.pending, e.open)
-	return e.beginAfter(e.open)
+	return e.beginAfter(ctx, e.open)
 }
 
 // unrecorded is a closed epoch after the recorded one.
@@ -322,7 +337,7 @@ func (e *executor) follow(ctx context.Context, b *chain.Block) error {
 	for _, r := range out.Refunds {
 		e.pay(r.Epoch, r.Amount)
 	}
-	e.closing = out.Closed != nil
+	e.closing, e.inForce = out.Closed != nil, out.Amended.InForce
 	e.reach(b)
 	return nil
 }

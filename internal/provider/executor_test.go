@@ -2,6 +2,7 @@ package provider
 
 import (
 	"bytes"
+	"context"
 	"debug/elf"
 	"errors"
 	"slices"
@@ -16,6 +17,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
+	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
+	"github.com/kestrel-bridge/kestrel/internal/vm/terms"
 )
 
 var alice, bob, seated = chain.Key{'a'}, chain.Key{'b'}, chain.Key{'s'}
@@ -42,7 +45,7 @@ func newWorldOf(t *testing.T, program []byte, changes ...func(*chain.Constants))
 		change(&c)
 	}
 	w := &world{T: t, genesis: &genesis.Genesis{
-		Constants: c, Guest: program, Seats: []genesis.Seat{{Account: 2, Stake: 3 * c.Bond}},
+		Constants: c, Authority: chain.KeyOf(council), Guest: program, Seats: []genesis.Seat{{Account: 2, Stake: 3 * c.Bond}},
 		Accounts: []genesis.Account{{Key: alice, Ledger: 1000, Kestrel: 100}, {Key: bob, Ledger: 100}, {Key: seated}},
 	}}
 	var err error
@@ -85,7 +88,11 @@ func (w *world) executor(at *chain.Block, state *machine.State) *executor {
 			inboxes[b.Outcome.Epoch] = append(inboxes[b.Outcome.Epoch], m.Chunk())
 		}
 	}
-	e, err := newExecutor(w.genesis, epoch{number: s.RecordedEpoch(), end: state})
+	rulebook := terms.NewCache(w.genesis.Terms(), func(_ context.Context, id parts.ID) ([]byte, error) {
+		data, _ := w.ledger.Preimage(id.Hash)
+		return data, nil
+	})
+	e, err := newExecutor(w.Context(), rulebook, at.Outcome.Amended.InForce, epoch{number: s.RecordedEpoch(), end: state})
 	w.must(err)
 	var closed []unrecorded
 	for n := s.RecordedEpoch() + 1; n < s.Open.Epoch; n++ {

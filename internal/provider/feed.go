@@ -31,9 +31,8 @@ func (w watcher) Feed(ctx context.Context, r *api.FeedRequest) (*api.FeedRespons
 	if err != nil {
 		return nil, err
 	}
-	plain := isPlain(w.genesis)
 	v, current, err := w.await(ctx, func(v view, _ ledgerHead) bool {
-		return v.height > feed.Height || v.height == feed.Height && (plain || !v.closing)
+		return v.height > feed.Height || v.height == feed.Height && (!v.traced || !v.closing)
 	})
 	if err != nil {
 		return nil, err
@@ -44,7 +43,7 @@ func (w watcher) Feed(ctx context.Context, r *api.FeedRequest) (*api.FeedRespons
 		}
 		return w.verdict(ctx, v, m)
 	})
-	if err != nil || plain {
+	if err != nil || !v.traced {
 		return feed, err
 	}
 	if !current {

@@ -103,6 +103,10 @@ func (w watcher) changesIn(ctx context.Context, v view, number uint64, account c
 	mayYet := w.auditProgress().mayYetExecute(v, number) // This comes first, since the audit may get there at any moment.
 	if e, ok := v.executedEpoch(number); ok {
 		changes, err = e.outcome().changesOf(account)
+	} else if t, termsErr := w.rulebook().Of(ctx, v.inForce, number); termsErr != nil {
+		return nil, errBusy()
+	} else if isPlain(t.Terms) {
+		return nil, nil
 	} else if end, endErr := w.endOf(ctx, v, number); endErr != nil {
 		return nil, errBusy()
 	} else {

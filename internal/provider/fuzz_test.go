@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
+	"github.com/kestrel-bridge/kestrel/internal/vm/terms"
 )
 
 // FuzzHostileSellers sets sellers who try anything, and a hostile provider, against an honest
@@ -102,7 +103,7 @@ func newBrawl(t *testing.T, seed uint64) *brawl {
 	b.must(err)
 	b.twin, err = ledger.New(g, nil)
 	b.must(err)
-	b.executor, err = newExecutor(g, epoch{end: start})
+	b.executor, err = newExecutor(t.Context(), terms.NewCache(g.Terms(), nil), chain.Enactment{}, epoch{end: start})
 	b.must(err)
 	b.executor.hash = chain.Hash(g.ID()) // the parent of block 1
 	return b

@@ -103,12 +103,12 @@ func (p past) epoch(ctx context.Context, number uint64) (e audit.Epoch, err erro
 // execute executes an epoch from its blocks, and keeps its verdicts. It holds the messages to
 // the inbox's root, so that neither a restore nor a damaged block can raise a false alarm.
 func (p past) execute(ctx context.Context, start *machine.State, said *api.Epoch) (*machine.State, error) {
-	e, err := newExecutor(p.genesis, epoch{number: said.Number - 1, end: start})
-	if err != nil {
-		return nil, err
-	}
+	var e *executor
 	var inbox merkle.Frontier
 	for b, err := range p.ledger.Follow(ctx, max(said.Opened, 1), client.GameOnly()) {
+		if err == nil && e == nil {
+			e, err = newExecutor(ctx, p.rulebook(), b.Outcome.Amended.InForce, epoch{number: said.Number - 1, end: start})
+		}
 		if err == nil && b.Outcome.Epoch == said.Number && len(b.Outcome.Messages) > 0 {
 			for _, m := range b.Outcome.Messages {
 				inbox.Append(m.Chunk())

@@ -15,12 +15,13 @@ import (
 // session follows the ledger from one start.
 type session struct {
 	*provider
-	executor *executor
-	claims   claims
-	silence  silence
-	book     *book // A watcher's stays empty.
-	ends     *ends // See view.
-	trail    trail
+	executor     *executor
+	claims       claims
+	silence      silence
+	announcement announcement
+	book         *book // A watcher's stays empty.
+	ends         *ends // See view.
+	trail        trail
 
 	from      uint64 // It took the state after this epoch on the ledger's word.
 	head      uint64
@@ -84,6 +85,7 @@ func (p *provider) start(ctx context.Context) (*session, *chain.Block, error) {
 	standing := b.Outcome.Standing
 	s.from = standing.RecordedEpoch()
 	s.followGame(b)
+	s.announcement.Amended = b.Outcome.Amended
 	status, err := p.ledger.Status(ctx) // Blocks have come while it was catching up.
 	if err != nil {
 		return nil, nil, fmt.Errorf("asking how the ledger stands: %w", err)
@@ -118,13 +120,14 @@ func (s *session) take(ctx context.Context, b *chain.Block) error {
 		s.book.follow(b.Height, &b.Outcome)
 	}
 	s.followGame(b)
+	s.announcement.Amended = b.Outcome.Amended
 	if err := s.conclude(ctx); err != nil {
 		return err
 	}
 	if err := s.executor.finish(ctx, b); err != nil {
 		return err
 	}
-	if b.Outcome.Closed != nil && s.executor.open.traced {
+	if b.Outcome.Closed != nil && s.executor.traced {
 		s.publish() // A feed waits for what the guest did at the epoch's end.
 	}
 	return nil
@@ -181,7 +184,7 @@ func (s *session) publish() {
 	if v.unready == nil && (!s.nearHead() || s.buys() && s.book.fundsAt == 0) {
 		v.unready = errCatchingUp
 	}
-	v.doubt = cmp.Or(k.shortfall(), s.claims.doubt(k.height, s.stallTicks()), s.silence.doubt(k, s.stallTicks()), k.open.stop(), k.anyUnconfirmed(epoch.depositAlarm))
+	v.doubt = cmp.Or(k.shortfall(), s.claims.doubt(k.height, s.stallTicks()), s.silence.doubt(k, s.stallTicks()), k.open.stop(), k.anyUnconfirmed(epoch.depositAlarm), s.unapproved(k.open.terms, s.announcement))
 	s.noteMishandled(k.epochs()...)
 	s.view.Set(v)
 	s.note(v)
@@ -216,6 +219,7 @@ func (s *session) look(ctx context.Context) error {
 	s.lookAtGame(ctx)
 	s.lookAtSeats(ctx)
 	if s.buys() {
+		s.lookAtAnnouncement(ctx)
 		return s.lookAtFunds(ctx)
 	}
 	return nil

@@ -42,7 +42,7 @@ func (p *provider) catchUp(ctx context.Context, b *chain.Block, keep func(epoch)
 	guards.Go(func() { stop(p.awaitOtherBlock(downloading, b)) })
 	var closed []unrecorded
 	var open []chain.Hash
-	base, err := p.restore(downloading, standing)
+	base, err := p.restore(downloading, standing, b.Outcome.Amended.InForce)
 	if err == nil {
 		closed, err = p.downloadClosed(downloading, b)
 	}
@@ -53,7 +53,7 @@ func (p *provider) catchUp(ctx context.Context, b *chain.Block, keep func(epoch)
 	if err != nil {
 		return nil, context.Cause(downloading)
 	}
-	e, err := newExecutor(p.genesis, base)
+	e, err := newExecutor(ctx, p.rulebook(), b.Outcome.Amended.InForce, base)
 	if err != nil {
 		return nil, err
 	}
@@ -163,7 +163,7 @@ func (p *provider) awaitNewerRecord(ctx context.Context, recorded uint64) error 
 }
 
 // restore returns the recorded epoch, with its state.
-func (p *provider) restore(ctx context.Context, s chain.Standing) (epoch, error) {
+func (p *provider) restore(ctx context.Context, s chain.Standing, inForce chain.Enactment) (epoch, error) {
 	base, got := epoch{number: s.RecordedEpoch()}, map[parts.ID][]byte{}
 	index, err := p.parts.State(ctx, s.State, nil, got)
 	if err != nil {
@@ -181,8 +181,13 @@ func (p *provider) restore(ctx context.Context, s chain.Standing) (epoch, error)
 		return base, fmt.Errorf("looking up epoch %d: %w", base.number, err)
 	}
 	base.withdrawals = min(answer.Epoch.GetWithdrawals(), chain.MaxEpochMessages)
+	t, err := p.rulebook().Of(ctx, inForce, base.number)
+	if err != nil {
+		return base, fmt.Errorf("finding the terms of epoch %d: %w", base.number, err)
+	}
+	base.continuous = t.Constants.Continuous()
 	// A guest that stops early leaves an older epoch's verdicts in the state.
-	if base.unknown = !isPlain(p.genesis); !base.unknown {
+	if base.unknown = !isPlain(t.Terms); !base.unknown {
 		base.verdicts = machine.Verdicts(base.end, 0, min(answer.Epoch.GetMessages(), chain.MaxEpochMessages))
 	}
 	return base, nil

@@ -3,6 +3,7 @@ package replica
 import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/replica/seatport"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
 
@@ -14,12 +15,13 @@ func settlementOf(l *ledger.Ledger) seatwire.Settlement {
 			return seatwire.Epoch{End: l.Standing().State}
 		}
 		inputs := seatwire.Inputs{Start: e.Start, Inbox: chain.Inbox{Epoch: number, Messages: e.Messages, Root: e.Inbox}}
-		return seatwire.Epoch{Inputs: inputs, End: e.End, Withdrawals: e.Withdrawals}
+		return seatwire.Epoch{Inputs: inputs, Terms: l.EnactmentOf(number), End: e.End, Withdrawals: e.Withdrawals}
 	}
 	s := seatwire.Settlement{Confirmed: l.ConfirmedEpoch(), Paid: l.PaidEpoch(), Target: l.TargetEpoch(), Escrow: l.Totals().Escrow}
 	s.TargetEnd, s.Latest = closed(s.Target).End, closed(s.Confirmed)
 	for number := s.Confirmed + 1; number < l.OpenEpoch(); number++ {
 		s.Pending = append(s.Pending, closed(number))
 	}
+	seatport.Announce(&s, l)
 	return s
 }

@@ -22,7 +22,7 @@ type agenda struct {
 
 func agendaOf(h seatwire.Head) agenda {
 	a := agenda{Settlement: h.Settlement, recorded: h.Standing.RecordedEpoch(), state: h.Standing.State, open: h.Standing.Open}
-	latest := parts.Annal{Start: a.Latest.Start, Inbox: a.Latest.Inbox, Before: a.Before, Terms: a.Latest.Terms}
+	latest := parts.Annal{Start: a.Latest.Start, Inbox: a.Latest.Inbox, Before: a.Before}
 	if recorded := (parts.Annal{Start: h.Recorded.Start, Inbox: h.Recorded.Inbox, Before: h.Earlier}); a.Before == (chain.Hash{}) && recorded.Inbox.Epoch > 0 {
 		if latest.Before = recorded.ID().Hash; a.Confirmed == a.recorded {
 			latest = recorded
@@ -57,7 +57,7 @@ func (a agenda) end(epoch uint64) (root chain.StateRoot, known bool) {
 type inputs struct {
 	start chain.StateRoot
 	inbox chain.Inbox
-	terms chain.Hash
+	terms chain.Enactment // For a recorded epoch these may be later ones, which lead back to its own.
 }
 
 // inputs returns those of an epoch. The start is zero unless the epoch before is confirmed, and the open epoch's inbox may grow.
@@ -71,7 +71,7 @@ func (a agenda) inputs(epoch uint64) (_ inputs, known bool) {
 		return inputs{start, e.Inbox, e.Terms}, true
 	}
 	annal, known := a.annal(epoch)
-	return inputs{annal.Start, annal.Inbox, annal.Terms}, known
+	return inputs{annal.Start, annal.Inbox, a.Latest.Terms}, known
 }
 
 func (a agenda) pending(epoch uint64) bool {
@@ -119,11 +119,8 @@ func (f *follower) keepAnnals() {
 	}
 	f.soughtAnnal = lacking
 	f.stopAnnals = f.spawn(func(ctx context.Context) func() error {
-		var run []parts.Annal
-		err := f.downloads.Parts(ctx, []parts.ID{lacking}, func(id parts.ID, data []byte) (err error) {
-			run, err = parts.DecodeAnnals(id, data)
-			return err
-		})
+		data, err := f.downloads.Part(ctx, lacking)
+		run, _ := parts.DecodeAnnals(lacking, data) // A part has been checked.
 		return func() error {
 			for _, annal := range run {
 				f.annals[annal.Inbox.Epoch] = annal

@@ -20,7 +20,7 @@ type base struct {
 // keepBase moves the base to the newest recorded state. But after a record the replicas of a chain that records now and then
 // keep the state before, and the inboxes since, for a window. A recovery that has begun goes on with those.
 func (f *follower) keepBase() {
-	old, c := f.base, f.terms.constants
+	old, c := f.base, f.constants
 	now := base{f.agenda.recorded, f.agenda.state, f.news.Newest.Height, f.news.Retractions}
 	stillKept := c.RecordEpochs > 0 && old.height > 0 && old.epoch < now.epoch && now.height < old.height+c.Window && old.retractions == now.retractions
 	if stillKept && f.states[now.epoch] == nil && !f.refuted.bars(now.epoch) {

@@ -12,7 +12,6 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
-	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/vm/audit"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
@@ -62,7 +61,7 @@ func (f *follower) keepChecking() (owed bool) {
 	if !owed || f.stopCheck != nil || f.checking.Load() {
 		return owed
 	}
-	c := &checker{Validator: f.Validator, manifest: f.manifest, agenda: f.agenda}
+	c := &checker{Validator: f.Validator, rulebook: f.rulebook, agenda: f.agenda}
 	older, lie := maps.Clone(f.states), f.states[f.base.epoch].lie
 	ctx, stop := context.WithCancel(f.ctx)
 	f.check, f.stopCheck = wanted, stop
@@ -179,8 +178,8 @@ func (c *checker) epoch(_ context.Context, number uint64) (audit.Epoch, error) {
 // checker is the work of one check.
 type checker struct {
 	*Validator
-	manifest *genesis.Genesis
-	agenda   // It adds older annals to this.
+	rulebook
+	agenda // It adds older annals to this.
 }
 
 // mostAnnals bounds what a thief's head can have it hold. With epochs of an hour it is over a century.
@@ -248,10 +247,7 @@ func (c *checker) fetch(ctx context.Context, id parts.ID) (part []byte, err erro
 			return nil, errNoOlderState
 		}
 		waiting, cancel := context.WithTimeout(ctx, patience)
-		_ = c.downloads.Parts(waiting, []parts.ID{id}, func(_ parts.ID, data []byte) error { // It fails only once waiting has ended.
-			part = data
-			return nil
-		})
+		part, _ = c.downloads.Part(waiting, id) // It fails only once waiting has ended.
 		cancel()
 		if part == nil && id.Kind == parts.OfAnnal {
 			return nil, errNoAnnal
@@ -311,11 +307,11 @@ func (c *checker) readState(ctx context.Context, epoch uint64, root chain.StateR
 
 // execute runs a past epoch on one core. It keeps no history, since nobody will ask about one.
 func (c *checker) execute(ctx context.Context, start *machine.State, annal parts.Annal) (*machine.State, error) {
-	t, err := c.termsOf(ctx, c.manifest, annal.Terms)
+	t, err := c.of(ctx, c.Latest.Terms, annal.Inbox.Epoch)
 	if err != nil {
 		return nil, err
 	}
-	live, err := machine.NewLive(start, t.program, t.constants.TraceBits)
+	live, err := machine.NewLive(start.Installed(t.Install), t.Program, t.Constants.TraceBits)
 	if err != nil {
 		return nil, err
 	}

@@ -123,7 +123,7 @@ func TestDefendsManyEpochsAtOnceWithOneBondThroughAWipe(t *testing.T) {
 				}
 			}
 			if b.Outcome.Closed != nil {
-				w.lieInTheNewestGame(chain.Account(firstLiar + w.closed.Epoch%4))
+				w.lieInTheNewestGame(chain.Account(firstLiar+w.closed.Epoch%4), 1<<w.genesis.Constants.TraceBits-1)
 			}
 			mostPending = max(mostPending, w.progress().open-1-w.progress().confirmed)
 		}
@@ -134,7 +134,7 @@ func TestDefendsManyEpochsAtOnceWithOneBondThroughAWipe(t *testing.T) {
 }
 
 // lieInTheNewestGame has a seat claim a false history of the epoch that has just closed, before anyone else can claim.
-func (w *world) lieInTheNewestGame(liar chain.Account) {
+func (w *world) lieInTheNewestGame(liar chain.Account, at uint64) {
 	closed := chain.Close{Start: w.truth.Inputs().Start}
 	w.Look(func(l *ledger.Ledger) {
 		for _, d := range l.Disputes() {
@@ -144,7 +144,7 @@ func (w *world) lieInTheNewestGame(liar chain.Account) {
 		}
 	})
 	if closed.Epoch > 0 {
-		l := sparring.NewLiar(w.key(liar), w.genesis.Constants, closed, w.truth, 1<<w.genesis.Constants.TraceBits-1)
+		l := sparring.NewLiar(w.key(liar), w.genesis.Constants, closed, w.truth, at)
 		w.liars = append(w.liars, l)
 		w.Play(w.liars[len(w.liars)-1:])
 	}

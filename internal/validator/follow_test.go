@@ -21,7 +21,7 @@ func TestAStateThatIsNotTheConfirmedOneIsNeitherUsedNorKept(t *testing.T) {
 		resting := chain.Standing{Stage: chain.Resting, Open: chain.Inbox{Epoch: 2}, State: root}
 		holding := func(s chain.Standing) *follower {
 			f := newFollower(t.Context(), idle(t), nil)
-			f.terms, f.agenda = &terms{constants: chain.Reference()}, agendaOf(hourlyHead(s))
+			f.constants, f.agenda = new(chain.Reference()), agendaOf(hourlyHead(s))
 			f.states[1], f.runs[2] = own, &run{epoch: 2, begun: true, proves: true, from: own.Root(), stop: func() {}}
 			return f
 		}

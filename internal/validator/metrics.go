@@ -11,8 +11,8 @@ func (v *Validator) scrape(s *scrape.Readings) {
 	o := v.look()
 	status := v.status(o)
 	var window uint64
-	if o.terms != nil {
-		window = o.terms.constants.Window
+	if o.constants != nil {
+		window = o.constants.Window
 	}
 	s.Flag("ready", "1 if it hears the ledger, and would answer whatever is due.", status.Ready)
 	s.Flag("game_open", "1 if the newest head shows an epoch that is closed and not confirmed, and it has not been turned away since.", o.gameOpen())
@@ -27,6 +27,8 @@ func (v *Validator) scrape(s *scrape.Readings) {
 	s.Gauge("window_ticks", "The total that confirms a claim.", float64(window))
 	s.Gauge("silent_ticks", "On a continuous chain, the most ticks for which its seat may have been listed as absent.", float64(o.silentTicks(v.started)))
 	s.Gauge("uncovered_cents", "How much more Kestrel owes than the escrow holds. It endorses nothing while this is above 0.", float64(o.uncovered))
+	s.Flag("stake_short", "1 if an amendment has been announced whose bond is above its seat's stake.", o.stakeShort())
+	s.Flag("too_old", "1 if the terms that are announced or in force need a later release.", o.tooOld != nil)
 	s.Gauge("moves_due", "Moves that were due when its last turn began.", float64(status.MovesDue))
 	s.Gauge("replayed_epochs", "The most confirmed epochs that one recovery had to execute again.", float64(status.ReplayedEpochs))
 	s.Gauge("rebuild_seconds", "Its estimate of its slowest return from an empty disk.", time.Duration(v.recoveryTime.Load()).Seconds())

@@ -100,8 +100,7 @@ func (f *follower) tidings(epoch uint64) tidings {
 // begin gives a run the end of the epoch before, if that is there. It does not wait for the ledger to confirm it.
 func (f *follower) begin(r *run) {
 	a := f.agenda
-	next, _ := a.inputs(r.epoch + 1)
-	o := origin{proves: r.epoch > a.Confirmed, hashes: a.needs(r.epoch) || f.hashesAll || next.terms != r.terms}
+	o := origin{proves: r.epoch > a.Confirmed, hashes: a.needs(r.epoch) || f.hashesAll || r.epoch+1 == r.terms.Since}
 	if start := f.states[r.epoch-1]; start != nil {
 		o.state, r.basis = start.State, start.basis
 	} else if h := f.handover; h.live != nil && h.epoch == r.epoch-1 && !o.proves {
@@ -129,11 +128,11 @@ func (f *follower) bornOut(r *run) bool {
 
 func (f *follower) startRun(epoch uint64) {
 	said, _ := f.agenda.inputs(epoch)
-	r, manifest := newRun(epoch, said.terms), f.manifest
+	r, book := newRun(epoch, said.terms), f.rulebook
 	f.runs[epoch], r.repeated = r, f.suspects[epoch]
 	r.tell(f.tidings(epoch))
 	r.stop = f.spawn(func(ctx context.Context) func() error {
-		res, err := f.execute(ctx, manifest, r)
+		res, err := f.execute(ctx, book, r)
 		return func() error {
 			f.endRun(epoch)
 			if doubt, ok := errors.AsType[*UnprovableError](err); ok {

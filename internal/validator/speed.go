@@ -69,7 +69,7 @@ func (v *Validator) watchSpeed(ctx context.Context) {
 			size = max(size, uint64(1+len(s.places))*parts.Span)
 		}
 		if size > 0 {
-			r := params.WorstRecovery(held.terms.constants, hardware, size)
+			r := params.WorstRecovery(*held.constants, hardware, size)
 			v.recoveryTime.Store(int64(r.Total()))
 			if before.Total() == 0 || r.Fits() != before.Fits() {
 				v.logRecovery(hardware, r)

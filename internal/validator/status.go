@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/api"
@@ -42,7 +43,7 @@ func (o outlook) truth() *truth { return o.truths[o.Newest.Settlement.Confirmed+
 // gameOpen leaves out a continuous chain's game for as long as an agreement takes. Readiness would otherwise come and go with every epoch.
 func (o outlook) gameOpen() bool {
 	const agreementBlocks = 3
-	young := o.terms != nil && o.terms.constants.Continuous() && o.now.Sub(o.contestedAt) < agreementBlocks*o.Newest.BlockTime
+	young := o.constants != nil && o.constants.Continuous() && o.now.Sub(o.contestedAt) < agreementBlocks*o.Newest.BlockTime
 	return len(o.Newest.Settlement.Pending) > 0 && !o.seatless() && (!young || len(o.Newest.Settlement.Pending) > 1)
 }
 
@@ -72,6 +73,8 @@ func (o outlook) readiness() error {
 		return fmt.Errorf("waiting for the ledger: %w", o.Trouble)
 	case !o.fresh(o.NewestAt):
 		return errors.New("waiting for the ledger")
+	case o.tooOld != nil && a.NextTerms == chain.Hash{}:
+		return o.tooOld
 	case o.states[a.recorded] == nil:
 		return fmt.Errorf("fetching the state after epoch %d", a.recorded)
 	case o.states[a.Confirmed] == nil:
@@ -91,10 +94,10 @@ func (o outlook) owesAHistory() bool {
 
 // keptOut returns an error while the true claim has lost more ticks in a row than all the moves of a path should cost it.
 func (o outlook) keptOut() error {
-	if o.terms == nil || !o.showsBacking() {
+	if o.constants == nil || !o.showsBacking() {
 		return nil
 	}
-	if c := o.terms.constants; uint64(o.Losing) > c.PathMoves()*c.TicksPerMove {
+	if c := o.constants; uint64(o.Losing) > c.PathMoves()*c.TicksPerMove {
 		return fmt.Errorf("its moves are not reaching the ledger: the true claim has lost the last %d ticks", o.Losing)
 	}
 	return nil
@@ -143,16 +146,21 @@ func (o outlook) defending() bool {
 	if o.gameOpen() {
 		return o.defence() == nil
 	}
-	return o.terms != nil && o.terms.constants.Continuous() && o.readiness() == nil
+	return o.constants != nil && o.constants.Continuous() && o.readiness() == nil
 }
 
 // silentTicks counts the block times since it last heard a head, or else since a start. A seat that is listed as absent
 // is connected to no replica, so nobody can tell it the true count. Before any head it assumes the reference's blocks.
 func (o outlook) silentTicks(started time.Time) uint64 {
-	if o.terms != nil && !o.terms.constants.Continuous() {
+	if o.constants != nil && !o.constants.Continuous() {
 		return 0
 	}
 	return uint64(o.now.Sub(cmp.Or(o.NewestAt, started)) / cmp.Or(o.Newest.BlockTime, time.Duration(chain.Reference().BlockTime)))
+}
+
+// stakeShort reports whether an amendment has been announced whose bond is above the seat's stake.
+func (o outlook) stakeShort() bool {
+	return slices.Contains(o.Newest.Settlement.Short, seatwire.OwnerPrefix(o.owner))
 }
 
 // lieAhead reports whether ticks have passed while the true claim is not even in the game, or its moves are being kept out.
@@ -163,10 +171,10 @@ func (o outlook) lieAhead() bool {
 
 // ticksLeft is the fewest ticks after which another claim could be confirmed.
 func (o outlook) ticksLeft() uint64 {
-	if o.terms == nil {
+	if o.constants == nil {
 		return 0
 	}
-	window := o.terms.constants.Window
+	window := o.constants.Window
 	return window - min(uint64(o.game().Rival), window)
 }
 
@@ -226,7 +234,7 @@ func (v *Validator) Rebuilding() (label string, share float64) {
 
 // narrate logs what an operator should know, whenever that changes.
 func (v *Validator) narrate(ctx context.Context) {
-	var seatless bool
+	var seatless, short bool
 	var disputed uint64
 	for ctx.Err() == nil {
 		_, heard := v.seat.News()
@@ -238,7 +246,10 @@ func (v *Validator) narrate(ctx context.Context) {
 		if o.seatless() && !seatless {
 			v.log.Error(o.whySeatless().Error())
 		}
-		seatless = o.seatless()
+		if o.stakeShort() && !short {
+			v.log.Error("ALARM: an amendment will raise the bond above this seat's stake; add to that with kestrel bond")
+		}
+		seatless, short = o.seatless(), o.stakeShort()
 		if epoch := o.Newest.Settlement.Oldest().Inbox.Epoch; o.game().Backed && o.game().Rival > 0 && epoch > disputed {
 			disputed = epoch
 			v.log.Warn("ALARM: a false claim has been made", "epoch", epoch, "ticks_left", o.ticksLeft())

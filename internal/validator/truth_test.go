@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/validator/strategy"
 	"github.com/kestrel-bridge/kestrel/internal/vm/history"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
+	"github.com/kestrel-bridge/kestrel/internal/vm/terms"
 )
 
 const smallBits, nowhere = 12, 1 << 12
@@ -112,11 +113,11 @@ func TestExecutionWaitsUntilATurnOfQuestionsIsOver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const blockTime, roundTrip, roundTrips = 2 * time.Second, 100 * time.Millisecond, 7
 		h, start := smallHistory(t)
-		small := &terms{program: h.Inputs().Program, constants: chain.Constants{TraceBits: smallBits, BlockTime: chain.Duration(blockTime)}}
+		small := terms.Epoch{Terms: &chain.Terms{Program: h.Inputs().Program, Constants: chain.Constants{TraceBits: smallBits, BlockTime: chain.Duration(blockTime)}}}
 		v, sound := idle(t), faulty{h, nowhere, nowhere, h.End()}.truth()
 		yielded := func(closed bool) time.Duration {
 			began := time.Now()
-			r, messages := newRun(2, chain.Hash{}), make(chan []chain.Hash)
+			r, messages := newRun(2, chain.Enactment{}), make(chan []chain.Hash)
 			r.tell(tidings{closed: closed})
 			r.begin(origin{state: start, proves: true})
 			close(messages)

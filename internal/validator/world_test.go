@@ -24,6 +24,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/vm/history"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
+	"github.com/kestrel-bridge/kestrel/internal/vm/terms"
 )
 
 // Accounts 0 and 1 are honest validators, the next four lie, and the rest are users.
@@ -81,7 +82,7 @@ func newWorldOf(t *testing.T, program []byte, changes ...func(*chain.Constants))
 	for _, change := range changes {
 		change(&c)
 	}
-	w := &world{T: t, genesis: &genesis.Genesis{Constants: c, Guest: program}, spans: map[uint64]chain.Span{}, timing: seatwire.TimingOf(time.Duration(c.BlockTime)), over: make(chan struct{})}
+	w := &world{T: t, genesis: &genesis.Genesis{Constants: c, Authority: chain.KeyOf(council), Guest: program}, spans: map[uint64]chain.Span{}, timing: seatwire.TimingOf(time.Duration(c.BlockTime)), over: make(chan struct{})}
 	t.Cleanup(func() {
 		close(w.over)
 		time.Sleep(time.Minute) // Whatever was left behind now ends.
@@ -198,7 +199,16 @@ func (w *world) block() *chain.Block {
 }
 
 func (w *world) execute(c chain.Close) {
-	h, err := history.New(w.state, w.genesis.Program, history.Options{Bits: w.genesis.Constants.TraceBits, Cores: 1})
+	var t terms.Epoch
+	var err error
+	w.Look(func(l *ledger.Ledger) {
+		t, err = terms.NewCache(w.genesis.Terms(), func(_ context.Context, id parts.ID) ([]byte, error) {
+			data, _ := l.Preimage(id.Hash)
+			return data, nil
+		}).Of(w.Context(), l.EnactmentOf(c.Epoch), c.Epoch)
+	})
+	w.must(err)
+	h, err := history.New(w.state, t.Program, history.Options{Image: t.Install, Bits: w.genesis.Constants.TraceBits, Cores: 1})
 	w.must(err)
 	defer h.Close()
 	h.Append(w.messages)

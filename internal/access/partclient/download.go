@@ -154,6 +154,15 @@ func (d *Downloader) Parts(ctx context.Context, ids []parts.ID, keep func(id par
 	return nil
 }
 
+// Part downloads one part. It fails only when ctx ends.
+func (d *Downloader) Part(ctx context.Context, id parts.ID) (part []byte, err error) {
+	err = d.Parts(ctx, []parts.ID{id}, func(_ parts.ID, data []byte) error {
+		part = data
+		return nil
+	})
+	return part, err
+}
+
 // Lacking counts the sources that said, when last asked, that they lack a part
 // which is being downloaded.
 func (d *Downloader) Lacking(id parts.ID) (sources int) {

@@ -1,7 +1,6 @@
 package seat
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -12,7 +11,7 @@ import (
 // Executed is a closed epoch, and the history that the seat has worked out for it.
 type Executed struct {
 	Epoch uint64
-	Terms chain.Hash // It is zero for those of the genesis.
+	Terms chain.Enactment // It is zero for those of the genesis.
 	Start chain.StateRoot
 	Inbox chain.Hash
 	Span  chain.Span
@@ -55,7 +54,7 @@ func (c *Client) backExecuted(confirmed uint64) {
 		}
 		b.Epochs = append(b.Epochs, worklist.Executed{Epoch: e.Epoch, Start: e.Start, Inbox: e.Inbox, Span: e.Span})
 		if id := c.config.Chain; e.Endorse && e.Epoch == confirmed+1 {
-			statement := chain.Endorsement{Chain: id, Epoch: e.Epoch, Terms: cmp.Or(e.Terms, chain.Hash(id)), Start: e.Start, Inbox: e.Inbox, Span: e.Span}
+			statement := chain.Endorsement{Chain: id, Epoch: e.Epoch, Terms: e.Terms.Name(id), Start: e.Start, Inbox: e.Inbox, Span: e.Span}
 			b.Endorsement = seatwire.Endorsement{Epoch: e.Epoch, Signature: statement.Sign(c.config.Secret)}
 		}
 	}

@@ -1,6 +1,8 @@
 package seatwire
 
 import (
+	"encoding/binary"
+
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
@@ -16,14 +18,20 @@ type Settlement struct {
 	Before  chain.Hash // This is the hash of the annal of the epoch before Latest, which vouches for the older ones.
 	Pending []Epoch    // These follow Latest, and end with the newest closed epoch.
 	// OpenTerms are those of the open epoch. NextTerms have been announced, and are zero if none have.
-	OpenTerms, NextTerms chain.Hash
-	Escrow               uint64
+	OpenTerms chain.Enactment
+	NextTerms chain.Hash
+	Escrow    uint64
+	// Short names the owners whose stakes are below the bond of NextTerms, by OwnerPrefix.
+	Short []uint64
 }
+
+// OwnerPrefix is enough of an owner's key for a warning.
+func OwnerPrefix(owner chain.Key) uint64 { return binary.LittleEndian.Uint64(owner[:]) }
 
 // Epoch is a closed epoch.
 type Epoch struct {
 	Inputs                      // Its start is zero until the epoch before it is confirmed.
-	Terms       chain.Hash      // This names its constants and its guest. It is zero for those of the genesis.
+	Terms       chain.Enactment // This names its constants and its guest. It is zero for those of the genesis.
 	End         chain.StateRoot // It is zero until the epoch is confirmed.
 	Withdrawals uint32
 }
@@ -73,13 +81,14 @@ func (s Settlement) write(w *wire.Writer) {
 	s.Latest.write(w)
 	w.B32(s.Before)
 	wire.WriteList(w, s.Pending, Epoch.write)
-	writeOptional(w, s.OpenTerms)
+	writeEnactment(w, s.OpenTerms)
 	writeOptional(w, s.NextTerms)
 	w.U64(s.Escrow)
+	wire.WriteList(w, s.Short, func(owner uint64, w *wire.Writer) { w.U64(owner) })
 }
 
 func (s *Settlement) read(r *wire.Reader) {
-	*s = Settlement{r.U64(), r.U64(), r.U64(), r.B32(), readEpoch(r), r.B32(), wire.ReadList(r, leastEpochSize, readEpoch), readOptional(r), readOptional(r), r.U64()}
+	*s = Settlement{r.U64(), r.U64(), r.U64(), r.B32(), readEpoch(r), r.B32(), wire.ReadList(r, leastEpochSize, readEpoch), readEnactment(r), readOptional(r), r.U64(), wire.ReadList(r, 8, (*wire.Reader).U64)}
 	if len(s.Pending) > chain.MaxUnpaid || s.Paid > s.Confirmed || s.Target > s.Paid || s.Latest.Inbox.Epoch != s.Confirmed {
 		r.Fail()
 	}
@@ -97,13 +106,26 @@ func (e Epoch) write(w *wire.Writer) {
 	w.U64(e.Inbox.Epoch)
 	w.U32(e.Inbox.Messages)
 	w.B32(e.Inbox.Root)
-	writeOptional(w, e.Terms)
+	writeEnactment(w, e.Terms)
 	writeOptional(w, e.End)
 	w.U32(e.Withdrawals)
 }
 
 func readEpoch(r *wire.Reader) Epoch {
-	return Epoch{Inputs{readOptional(r), chain.Inbox{Epoch: r.U64(), Messages: r.U32(), Root: r.B32()}}, readOptional(r), readOptional(r), r.U32()}
+	return Epoch{Inputs{readOptional(r), chain.Inbox{Epoch: r.U64(), Messages: r.U32(), Root: r.B32()}}, readEnactment(r), readOptional(r), r.U32()}
+}
+
+func writeEnactment(w *wire.Writer, e chain.Enactment) {
+	if writeOptional(w, e.Terms); e.Terms != (chain.Hash{}) {
+		w.U64(e.Since)
+	}
+}
+
+func readEnactment(r *wire.Reader) (e chain.Enactment) {
+	if e.Terms = readOptional(r); e.Terms != (chain.Hash{}) {
+		e.Since = r.U64()
+	}
+	return e
 }
 
 // writeOptional takes one byte for a hash that is zero. Most of a pending epoch's are, and every seat is sent several heads a second.

@@ -20,9 +20,9 @@ func longestBacking() seatwire.Backing {
 
 func settlementWith(pending uint64) seatwire.Settlement {
 	epoch := func(number uint64) seatwire.Epoch {
-		return seatwire.Epoch{Inputs: seatwire.Inputs{Inbox: chain.Inbox{Epoch: number, Messages: 2, Root: chain.Hash{3}}}, Terms: chain.Hash{4}, Withdrawals: 1}
+		return seatwire.Epoch{Inputs: seatwire.Inputs{Inbox: chain.Inbox{Epoch: number, Messages: 2, Root: chain.Hash{3}}}, Terms: chain.Enactment{Terms: chain.Hash{4}, Since: 2}, Withdrawals: 1}
 	}
-	s := seatwire.Settlement{Confirmed: 9, Paid: 8, Target: 7, TargetEnd: chain.StateRoot{1}, Latest: epoch(9), Before: chain.Hash{2}, NextTerms: chain.Hash{5}}
+	s := seatwire.Settlement{Confirmed: 9, Paid: 8, Target: 7, TargetEnd: chain.StateRoot{1}, Latest: epoch(9), Before: chain.Hash{2}, Short: []uint64{5}, NextTerms: chain.Hash{5}}
 	s.Latest.Start, s.Latest.End = chain.StateRoot{6}, chain.StateRoot{7}
 	for i := range pending {
 		s.Pending = append(s.Pending, epoch(10+i))

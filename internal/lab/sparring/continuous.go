@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/replica/seatport"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/rules/worklist"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
@@ -19,7 +20,7 @@ func (l *Ledger) closedEpoch(number uint64) seatwire.Epoch {
 		return seatwire.Epoch{End: l.start}
 	}
 	inputs := seatwire.Inputs{Start: e.Start, Inbox: chain.Inbox{Epoch: number, Messages: e.Messages, Root: e.Inbox}}
-	return seatwire.Epoch{Inputs: inputs, End: e.End, Withdrawals: e.Withdrawals}
+	return seatwire.Epoch{Inputs: inputs, Terms: l.rules.EnactmentOf(number), End: e.End, Withdrawals: e.Withdrawals}
 }
 
 // extendAnnals is called after each block.
@@ -55,6 +56,7 @@ func (l *Ledger) settlement() seatwire.Settlement {
 	for number := s.Confirmed + 1; number < r.OpenEpoch(); number++ {
 		s.Pending = append(s.Pending, l.closedEpoch(number))
 	}
+	seatport.Announce(&s, r)
 	return s
 }
 

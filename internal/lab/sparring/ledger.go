@@ -6,6 +6,7 @@ package sparring
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
 	"fmt"
 	"maps"
 	"slices"
@@ -111,6 +112,13 @@ func (l *Ledger) Supply(s *machine.State) {
 	}
 }
 
+// SupplyText has the replicas serve some bytes by their hash until the next block, as they do terms.
+func (l *Ledger) SupplyText(text []byte) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.parts[parts.TermsOf(sha256.Sum256(text))] = text
+}
+
 // Commit makes the next block. It fails if a seat has given a wrong answer.
 func (l *Ledger) Commit() (*chain.Block, error) {
 	defer l.changed.Set(struct{}{})
@@ -183,6 +191,9 @@ func (l *Ledger) readPart(id parts.ID) []byte {
 	data, inbox := l.parts[id], l.past[id.Epoch]
 	if data == nil && l.oldest.Load() <= 1 {
 		data = l.first[id]
+	}
+	if data == nil && id.Kind == parts.OfManifest {
+		data, _ = l.rules.Preimage(id.Hash)
 	}
 	l.mu.Unlock()
 	if id.Kind == parts.OfInbox {

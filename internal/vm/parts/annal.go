@@ -15,13 +15,12 @@ type Annal struct {
 	Start  chain.StateRoot
 	Inbox  chain.Inbox
 	Before merkle.Hash // It is zero for the first epoch.
-	Terms  merkle.Hash // It names the epoch's constants and guest. Zero stands for those of the genesis.
 }
 
 // MostAnnals is how many annals one part can hold.
 const MostAnnals = 256
 
-const annalSize = 32 + 8 + 4 + 32 + 32 + 32
+const annalSize = 32 + 8 + 4 + 32 + 32
 
 // Write encodes a in a fixed number of bytes.
 func (a Annal) Write(w *wire.Writer) {
@@ -30,12 +29,11 @@ func (a Annal) Write(w *wire.Writer) {
 	w.U32(a.Inbox.Messages)
 	w.B32(a.Inbox.Root)
 	w.B32(a.Before)
-	w.B32(a.Terms)
 }
 
 // ReadAnnal reads what Annal.Write wrote.
 func ReadAnnal(r *wire.Reader) Annal {
-	return Annal{r.B32(), chain.Inbox{Epoch: r.U64(), Messages: r.U32(), Root: r.B32()}, r.B32(), r.B32()}
+	return Annal{r.B32(), chain.Inbox{Epoch: r.U64(), Messages: r.U32(), Root: r.B32()}, r.B32()}
 }
 
 // Encode is the part that holds a alone.

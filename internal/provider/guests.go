@@ -1,0 +1,42 @@
+package provider
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+// A guest decides what the escrow pays for a withdrawal that has been bought. So a provider buys only under guests that its operator has approved.
+
+// announcement is the amendment that the last block names as pending, if any.
+type announcement struct {
+	chain.Amended
+	guest, of chain.Hash // The terms with the second hash have that guest.
+}
+
+// unapproved says why a sale might be executed by a guest that has not been approved, if it might.
+func (p *provider) unapproved(open *chain.Terms, a announcement) error {
+	guests := []chain.Hash{open.Guest}
+	if a.Pending != (chain.Hash{}) && a.NoticeLeft <= chain.QuoteBlocks {
+		if a.of != a.Pending {
+			return fmt.Errorf("the terms %s are about to take effect, and it has not been able to read them", a.Pending)
+		}
+		guests = append(guests, a.guest)
+	}
+	for _, guest := range guests {
+		if guest != p.genesis.GuestDigest && !slices.Contains(p.approved, guest.String()) {
+			return fmt.Errorf("an amendment installs the guest %s, which is not in its approved_guests", guest)
+		}
+	}
+	return nil
+}
+
+func (s *session) lookAtAnnouncement(ctx context.Context) {
+	if a := &s.announcement; a.Pending != a.of {
+		if t, err := s.rulebook().Named(ctx, a.Pending); err == nil {
+			a.guest, a.of = t.Guest, a.Pending
+		}
+	}
+}
