@@ -72,7 +72,7 @@ func TestARecentReceiptShowsThatAnOldOnesKeyIsReplaced(t *testing.T) {
 	term := startChain(t)
 	_, pay := term.shop()
 	id, replicas := anID.FindString(term.run(pay)), term.chain.Replicas
-	from := "kestrel receipt " + id + " --json --replicas " + replicas[0].API + "," + replicas[1].API
+	from := "kestrel receipt " + id + " --json --replicas " + replicas[0].API // The one that is asked is among the signers.
 	verify := "kestrel verify --chain " + term.run(from+" --out old.json | jq -r .chain")
 
 	successor, err := place.Draw(term.secret(setup.AuthorityKey), 3, 1, 2)

@@ -32,7 +32,7 @@ func TestATagReachesTheFeedTheReceiptAndTheExampleExchange(t *testing.T) {
 	term.run(fmt.Sprintf(`kestrel transfer %s 1 --tag ann; kestrel pay %[1]s 2 --tag ann; kestrel deposit 4 --to %[1]s --tag ann; kestrel pay %[1]s 32
 		kestrel transfer %[1]s 99999999 --tag thief --force || kestrel withdraw 8 --to %[1]s --tag bob --wait
 		kestrel deposit 1 --key shared.key --tag ann`, shared))
-	term.run("kestrel receipt "+id+" --json | jq -r .statement.tag", "007")
+	term.run("kestrel receipt "+id+" --json | jq -r .tag", "007")
 	term.run("kestrel feed "+shared, "tag 007")
 	term.run("kestrel feed --csv "+shared, ",007")
 
