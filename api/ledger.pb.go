@@ -615,11 +615,12 @@ type StatusResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	// The hash and the time of the newest header.
-	Head      string                 `protobuf:"bytes,2,opt,name=head,proto3" json:"head,omitempty"`
-	Time      *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=time,proto3" json:"time,omitempty"`
-	Chain     string                 `protobuf:"bytes,4,opt,name=chain,proto3" json:"chain,omitempty"`
-	Name      string                 `protobuf:"bytes,5,opt,name=name,proto3" json:"name,omitempty"`
-	Constants *Constants             `protobuf:"bytes,6,opt,name=constants,proto3" json:"constants,omitempty"`
+	Head  string                 `protobuf:"bytes,2,opt,name=head,proto3" json:"head,omitempty"`
+	Time  *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=time,proto3" json:"time,omitempty"`
+	Chain string                 `protobuf:"bytes,4,opt,name=chain,proto3" json:"chain,omitempty"`
+	Name  string                 `protobuf:"bytes,5,opt,name=name,proto3" json:"name,omitempty"`
+	// Those of the open epoch. An amendment can change them.
+	Constants *Constants `protobuf:"bytes,6,opt,name=constants,proto3" json:"constants,omitempty"`
 	// A withdrawal is paid within window + dispute_bound blocks of its epoch's close.
 	DisputeBound uint64 `protobuf:"varint,7,opt,name=dispute_bound,json=disputeBound,proto3" json:"dispute_bound,omitempty"`
 	// The epoch whose inbox is open, and the last that is confirmed (0 if none is).
@@ -645,7 +646,9 @@ type StatusResponse struct {
 	// For a withdrawal that the next block saves, and that is not sold.
 	Forecast *Forecast `protobuf:"bytes,51,opt,name=forecast,proto3" json:"forecast,omitempty"`
 	// The chain was founded as a trial, and is only for play money.
-	Trial         bool `protobuf:"varint,60,opt,name=trial,proto3" json:"trial,omitempty"`
+	Trial bool `protobuf:"varint,60,opt,name=trial,proto3" json:"trial,omitempty"`
+	// Unset on a chain that has had no amendment.
+	Amendments    *Amendments `protobuf:"bytes,70,opt,name=amendments,proto3" json:"amendments,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -827,6 +830,118 @@ func (x *StatusResponse) GetTrial() bool {
 	return false
 }
 
+func (x *StatusResponse) GetAmendments() *Amendments {
+	if x != nil {
+		return x.Amendments
+	}
+	return nil
+}
+
+type Amendments struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the last amendment, which may have been a cancellation.
+	Serial uint64 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	// The hash of the terms in force, and their first epoch. Both are unset for those of the genesis.
+	Terms string `protobuf:"bytes,2,opt,name=terms,proto3" json:"terms,omitempty"`
+	Since uint64 `protobuf:"varint,3,opt,name=since,proto3" json:"since,omitempty"`
+	// The rest is set only while terms are pending. This is their hash.
+	Pending string `protobuf:"bytes,4,opt,name=pending,proto3" json:"pending,omitempty"`
+	// The notice runs once no pieces of their guest are left. When it has no blocks left, the next epoch to open has them.
+	PiecesLeft uint32 `protobuf:"varint,5,opt,name=pieces_left,json=piecesLeft,proto3" json:"pieces_left,omitempty"`
+	NoticeLeft uint64 `protobuf:"varint,6,opt,name=notice_left,json=noticeLeft,proto3" json:"notice_left,omitempty"`
+	// Sentences that say when they take effect, and what they change.
+	Notice        string   `protobuf:"bytes,7,opt,name=notice,proto3" json:"notice,omitempty"`
+	Changes       []string `protobuf:"bytes,8,rep,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Amendments) Reset() {
+	*x = Amendments{}
+	mi := &file_ledger_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Amendments) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Amendments) ProtoMessage() {}
+
+func (x *Amendments) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Amendments.ProtoReflect.Descriptor instead.
+func (*Amendments) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Amendments) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *Amendments) GetTerms() string {
+	if x != nil {
+		return x.Terms
+	}
+	return ""
+}
+
+func (x *Amendments) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *Amendments) GetPending() string {
+	if x != nil {
+		return x.Pending
+	}
+	return ""
+}
+
+func (x *Amendments) GetPiecesLeft() uint32 {
+	if x != nil {
+		return x.PiecesLeft
+	}
+	return 0
+}
+
+func (x *Amendments) GetNoticeLeft() uint64 {
+	if x != nil {
+		return x.NoticeLeft
+	}
+	return 0
+}
+
+func (x *Amendments) GetNotice() string {
+	if x != nil {
+		return x.Notice
+	}
+	return ""
+}
+
+func (x *Amendments) GetChanges() []string {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
 // Forecast says when withdrawals will be paid. Its fields mean what a Withdrawal's do.
 type Forecast struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -843,7 +958,7 @@ type Forecast struct {
 
 func (x *Forecast) Reset() {
 	*x = Forecast{}
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +970,7 @@ func (x *Forecast) String() string {
 func (*Forecast) ProtoMessage() {}
 
 func (x *Forecast) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +983,7 @@ func (x *Forecast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forecast.ProtoReflect.Descriptor instead.
 func (*Forecast) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Forecast) GetStage() Stage {
@@ -927,7 +1042,7 @@ type Program struct {
 
 func (x *Program) Reset() {
 	*x = Program{}
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1054,7 @@ func (x *Program) String() string {
 func (*Program) ProtoMessage() {}
 
 func (x *Program) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1067,7 @@ func (x *Program) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Program.ProtoReflect.Descriptor instead.
 func (*Program) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Program) GetEntry() uint64 {
@@ -1013,7 +1128,7 @@ type Constants struct {
 
 func (x *Constants) Reset() {
 	*x = Constants{}
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1140,7 @@ func (x *Constants) String() string {
 func (*Constants) ProtoMessage() {}
 
 func (x *Constants) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1153,7 @@ func (x *Constants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Constants.ProtoReflect.Descriptor instead.
 func (*Constants) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Constants) GetBlockTimeNs() uint64 {
@@ -1238,7 +1353,7 @@ type ReplicaRequest struct {
 
 func (x *ReplicaRequest) Reset() {
 	*x = ReplicaRequest{}
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1365,7 @@ func (x *ReplicaRequest) String() string {
 func (*ReplicaRequest) ProtoMessage() {}
 
 func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1378,7 @@ func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRequest.ProtoReflect.Descriptor instead.
 func (*ReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 type ReplicaResponse struct {
@@ -1291,14 +1406,16 @@ type ReplicaResponse struct {
 	// The build that it runs, as `kestrel --version` prints it.
 	Version string `protobuf:"bytes,40,opt,name=version,proto3" json:"version,omitempty"`
 	// The highest certificate that it has seen for each replica's place, in their order.
-	Holders       []*Holder `protobuf:"bytes,41,rep,name=holders,proto3" json:"holders,omitempty"`
+	Holders []*Holder `protobuf:"bytes,41,rep,name=holders,proto3" json:"holders,omitempty"`
+	// The highest value of the constant `rules` that its build can play.
+	KnownRules    uint64 `protobuf:"varint,70,opt,name=known_rules,json=knownRules,proto3" json:"known_rules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaResponse) Reset() {
 	*x = ReplicaResponse{}
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1427,7 @@ func (x *ReplicaResponse) String() string {
 func (*ReplicaResponse) ProtoMessage() {}
 
 func (x *ReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1440,7 @@ func (x *ReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaResponse.ProtoReflect.Descriptor instead.
 func (*ReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReplicaResponse) GetHeight() uint64 {
@@ -1431,6 +1548,13 @@ func (x *ReplicaResponse) GetHolders() []*Holder {
 	return nil
 }
 
+func (x *ReplicaResponse) GetKnownRules() uint64 {
+	if x != nil {
+		return x.KnownRules
+	}
+	return 0
+}
+
 // The key that holds a replica's place. A higher generation replaces a lower.
 type Holder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1443,7 +1567,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1579,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1592,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Holder) GetReplica() uint64 {
@@ -1515,7 +1639,7 @@ type Disk struct {
 
 func (x *Disk) Reset() {
 	*x = Disk{}
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1527,7 +1651,7 @@ func (x *Disk) String() string {
 func (*Disk) ProtoMessage() {}
 
 func (x *Disk) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1540,7 +1664,7 @@ func (x *Disk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Disk.ProtoReflect.Descriptor instead.
 func (*Disk) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Disk) GetLost() bool {
@@ -1602,7 +1726,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1738,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1751,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Gap) GetFirst() uint64 {
@@ -1657,7 +1781,7 @@ type AccountRequest struct {
 
 func (x *AccountRequest) Reset() {
 	*x = AccountRequest{}
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +1793,7 @@ func (x *AccountRequest) String() string {
 func (*AccountRequest) ProtoMessage() {}
 
 func (x *AccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +1806,7 @@ func (x *AccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountRequest.ProtoReflect.Descriptor instead.
 func (*AccountRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AccountRequest) GetBy() isAccountRequest_By {
@@ -1736,7 +1860,7 @@ type AccountResponse struct {
 
 func (x *AccountResponse) Reset() {
 	*x = AccountResponse{}
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1748,7 +1872,7 @@ func (x *AccountResponse) String() string {
 func (*AccountResponse) ProtoMessage() {}
 
 func (x *AccountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1761,7 +1885,7 @@ func (x *AccountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountResponse.ProtoReflect.Descriptor instead.
 func (*AccountResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AccountResponse) GetHeight() uint64 {
@@ -1798,7 +1922,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +1934,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +1947,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Account) GetKey() string {
@@ -1903,7 +2027,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1915,7 +2039,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1928,7 +2052,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{20}
+	return file_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Seat) GetKey() string {
@@ -1988,7 +2112,7 @@ type SeatsRequest struct {
 
 func (x *SeatsRequest) Reset() {
 	*x = SeatsRequest{}
-	mi := &file_ledger_proto_msgTypes[21]
+	mi := &file_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +2124,7 @@ func (x *SeatsRequest) String() string {
 func (*SeatsRequest) ProtoMessage() {}
 
 func (x *SeatsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[21]
+	mi := &file_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2137,7 @@ func (x *SeatsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeatsRequest.ProtoReflect.Descriptor instead.
 func (*SeatsRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{21}
+	return file_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 type SeatsResponse struct {
@@ -2026,7 +2150,7 @@ type SeatsResponse struct {
 
 func (x *SeatsResponse) Reset() {
 	*x = SeatsResponse{}
-	mi := &file_ledger_proto_msgTypes[22]
+	mi := &file_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2038,7 +2162,7 @@ func (x *SeatsResponse) String() string {
 func (*SeatsResponse) ProtoMessage() {}
 
 func (x *SeatsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[22]
+	mi := &file_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2051,7 +2175,7 @@ func (x *SeatsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeatsResponse.ProtoReflect.Descriptor instead.
 func (*SeatsResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{22}
+	return file_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SeatsResponse) GetHeight() uint64 {
@@ -2078,7 +2202,7 @@ type EpochRequest struct {
 
 func (x *EpochRequest) Reset() {
 	*x = EpochRequest{}
-	mi := &file_ledger_proto_msgTypes[23]
+	mi := &file_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2090,7 +2214,7 @@ func (x *EpochRequest) String() string {
 func (*EpochRequest) ProtoMessage() {}
 
 func (x *EpochRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[23]
+	mi := &file_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2103,7 +2227,7 @@ func (x *EpochRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRequest.ProtoReflect.Descriptor instead.
 func (*EpochRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{23}
+	return file_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *EpochRequest) GetNumber() uint64 {
@@ -2123,7 +2247,7 @@ type EpochResponse struct {
 
 func (x *EpochResponse) Reset() {
 	*x = EpochResponse{}
-	mi := &file_ledger_proto_msgTypes[24]
+	mi := &file_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2135,7 +2259,7 @@ func (x *EpochResponse) String() string {
 func (*EpochResponse) ProtoMessage() {}
 
 func (x *EpochResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[24]
+	mi := &file_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2148,7 +2272,7 @@ func (x *EpochResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochResponse.ProtoReflect.Descriptor instead.
 func (*EpochResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{24}
+	return file_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *EpochResponse) GetHeight() uint64 {
@@ -2189,14 +2313,18 @@ type Epoch struct {
 	// The height at which its end state was recorded.
 	Recorded uint64 `protobuf:"varint,15,opt,name=recorded,proto3" json:"recorded,omitempty"`
 	// For its withdrawals, from its close until its last page is paid.
-	Forecast      *Forecast `protobuf:"bytes,50,opt,name=forecast,proto3" json:"forecast,omitempty"`
+	Forecast *Forecast `protobuf:"bytes,50,opt,name=forecast,proto3" json:"forecast,omitempty"`
+	// The terms under which it opened, and whether it installs their guest.
+	Constants     *Constants `protobuf:"bytes,70,opt,name=constants,proto3" json:"constants,omitempty"`
+	Program       *Program   `protobuf:"bytes,71,opt,name=program,proto3" json:"program,omitempty"`
+	Installs      bool       `protobuf:"varint,72,opt,name=installs,proto3" json:"installs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_ledger_proto_msgTypes[25]
+	mi := &file_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2208,7 +2336,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[25]
+	mi := &file_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2221,7 +2349,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{25}
+	return file_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -2336,6 +2464,27 @@ func (x *Epoch) GetForecast() *Forecast {
 	return nil
 }
 
+func (x *Epoch) GetConstants() *Constants {
+	if x != nil {
+		return x.Constants
+	}
+	return nil
+}
+
+func (x *Epoch) GetProgram() *Program {
+	if x != nil {
+		return x.Program
+	}
+	return nil
+}
+
+func (x *Epoch) GetInstalls() bool {
+	if x != nil {
+		return x.Installs
+	}
+	return false
+}
+
 type GameRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The state in which the caller expects the epoch to end, if it knows one. The answer
@@ -2347,7 +2496,7 @@ type GameRequest struct {
 
 func (x *GameRequest) Reset() {
 	*x = GameRequest{}
-	mi := &file_ledger_proto_msgTypes[26]
+	mi := &file_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2359,7 +2508,7 @@ func (x *GameRequest) String() string {
 func (*GameRequest) ProtoMessage() {}
 
 func (x *GameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[26]
+	mi := &file_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2372,7 +2521,7 @@ func (x *GameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GameRequest.ProtoReflect.Descriptor instead.
 func (*GameRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{26}
+	return file_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GameRequest) GetEnd() string {
@@ -2392,7 +2541,7 @@ type GameResponse struct {
 
 func (x *GameResponse) Reset() {
 	*x = GameResponse{}
-	mi := &file_ledger_proto_msgTypes[27]
+	mi := &file_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2404,7 +2553,7 @@ func (x *GameResponse) String() string {
 func (*GameResponse) ProtoMessage() {}
 
 func (x *GameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[27]
+	mi := &file_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2417,7 +2566,7 @@ func (x *GameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GameResponse.ProtoReflect.Descriptor instead.
 func (*GameResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{27}
+	return file_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GameResponse) GetHeight() uint64 {
@@ -2450,7 +2599,7 @@ type Game struct {
 
 func (x *Game) Reset() {
 	*x = Game{}
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2462,7 +2611,7 @@ func (x *Game) String() string {
 func (*Game) ProtoMessage() {}
 
 func (x *Game) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2475,7 +2624,7 @@ func (x *Game) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Game.ProtoReflect.Descriptor instead.
 func (*Game) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{28}
+	return file_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Game) GetEpoch() uint64 {
@@ -2535,7 +2684,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2547,7 +2696,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2560,7 +2709,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{29}
+	return file_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Tally) GetClaimed() bool {
@@ -2606,7 +2755,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_ledger_proto_msgTypes[30]
+	mi := &file_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2618,7 +2767,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[30]
+	mi := &file_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2631,7 +2780,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{30}
+	return file_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Claim) GetSpan() string {
@@ -2685,7 +2834,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_ledger_proto_msgTypes[31]
+	mi := &file_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2697,7 +2846,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[31]
+	mi := &file_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2710,7 +2859,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{31}
+	return file_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *MoveRequest) GetId() string {
@@ -2753,7 +2902,7 @@ type MoveResponse struct {
 
 func (x *MoveResponse) Reset() {
 	*x = MoveResponse{}
-	mi := &file_ledger_proto_msgTypes[32]
+	mi := &file_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2765,7 +2914,7 @@ func (x *MoveResponse) String() string {
 func (*MoveResponse) ProtoMessage() {}
 
 func (x *MoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[32]
+	mi := &file_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2778,7 +2927,7 @@ func (x *MoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveResponse.ProtoReflect.Descriptor instead.
 func (*MoveResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{32}
+	return file_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *MoveResponse) GetHeight() uint64 {
@@ -2807,7 +2956,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_ledger_proto_msgTypes[33]
+	mi := &file_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2819,7 +2968,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[33]
+	mi := &file_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2832,7 +2981,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{33}
+	return file_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LookupRequest) GetSender() string {
@@ -2869,7 +3018,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_ledger_proto_msgTypes[34]
+	mi := &file_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2881,7 +3030,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[34]
+	mi := &file_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2894,7 +3043,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{34}
+	return file_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LookupResponse) GetHeight() uint64 {
@@ -2957,7 +3106,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_ledger_proto_msgTypes[35]
+	mi := &file_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2969,7 +3118,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[35]
+	mi := &file_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2982,7 +3131,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{35}
+	return file_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Move) GetId() string {
@@ -3125,7 +3274,7 @@ type Refund struct {
 
 func (x *Refund) Reset() {
 	*x = Refund{}
-	mi := &file_ledger_proto_msgTypes[36]
+	mi := &file_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3137,7 +3286,7 @@ func (x *Refund) String() string {
 func (*Refund) ProtoMessage() {}
 
 func (x *Refund) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[36]
+	mi := &file_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3150,7 +3299,7 @@ func (x *Refund) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refund.ProtoReflect.Descriptor instead.
 func (*Refund) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{36}
+	return file_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Refund) GetAt() *Moment {
@@ -3186,7 +3335,7 @@ type MessageID struct {
 
 func (x *MessageID) Reset() {
 	*x = MessageID{}
-	mi := &file_ledger_proto_msgTypes[37]
+	mi := &file_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3198,7 +3347,7 @@ func (x *MessageID) String() string {
 func (*MessageID) ProtoMessage() {}
 
 func (x *MessageID) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[37]
+	mi := &file_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3211,7 +3360,7 @@ func (x *MessageID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageID.ProtoReflect.Descriptor instead.
 func (*MessageID) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{37}
+	return file_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *MessageID) GetChain() string {
@@ -3246,7 +3395,7 @@ type WithdrawalRequest struct {
 
 func (x *WithdrawalRequest) Reset() {
 	*x = WithdrawalRequest{}
-	mi := &file_ledger_proto_msgTypes[38]
+	mi := &file_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3258,7 +3407,7 @@ func (x *WithdrawalRequest) String() string {
 func (*WithdrawalRequest) ProtoMessage() {}
 
 func (x *WithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[38]
+	mi := &file_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3271,7 +3420,7 @@ func (x *WithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{38}
+	return file_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *WithdrawalRequest) GetId() string {
@@ -3298,7 +3447,7 @@ type WithdrawalResponse struct {
 
 func (x *WithdrawalResponse) Reset() {
 	*x = WithdrawalResponse{}
-	mi := &file_ledger_proto_msgTypes[39]
+	mi := &file_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3310,7 +3459,7 @@ func (x *WithdrawalResponse) String() string {
 func (*WithdrawalResponse) ProtoMessage() {}
 
 func (x *WithdrawalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[39]
+	mi := &file_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3323,7 +3472,7 @@ func (x *WithdrawalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalResponse.ProtoReflect.Descriptor instead.
 func (*WithdrawalResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{39}
+	return file_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *WithdrawalResponse) GetHeight() uint64 {
@@ -3353,7 +3502,7 @@ type WithdrawalsRequest struct {
 
 func (x *WithdrawalsRequest) Reset() {
 	*x = WithdrawalsRequest{}
-	mi := &file_ledger_proto_msgTypes[40]
+	mi := &file_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3365,7 +3514,7 @@ func (x *WithdrawalsRequest) String() string {
 func (*WithdrawalsRequest) ProtoMessage() {}
 
 func (x *WithdrawalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[40]
+	mi := &file_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3378,7 +3527,7 @@ func (x *WithdrawalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalsRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawalsRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{40}
+	return file_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *WithdrawalsRequest) GetKey() string {
@@ -3415,7 +3564,7 @@ type WithdrawalsResponse struct {
 
 func (x *WithdrawalsResponse) Reset() {
 	*x = WithdrawalsResponse{}
-	mi := &file_ledger_proto_msgTypes[41]
+	mi := &file_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3427,7 +3576,7 @@ func (x *WithdrawalsResponse) String() string {
 func (*WithdrawalsResponse) ProtoMessage() {}
 
 func (x *WithdrawalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[41]
+	mi := &file_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3440,7 +3589,7 @@ func (x *WithdrawalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalsResponse.ProtoReflect.Descriptor instead.
 func (*WithdrawalsResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{41}
+	return file_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *WithdrawalsResponse) GetHeight() uint64 {
@@ -3516,7 +3665,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_ledger_proto_msgTypes[42]
+	mi := &file_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3528,7 +3677,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[42]
+	mi := &file_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3541,7 +3690,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{42}
+	return file_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Withdrawal) GetId() string {
@@ -3702,7 +3851,7 @@ type Payout struct {
 
 func (x *Payout) Reset() {
 	*x = Payout{}
-	mi := &file_ledger_proto_msgTypes[43]
+	mi := &file_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3714,7 +3863,7 @@ func (x *Payout) String() string {
 func (*Payout) ProtoMessage() {}
 
 func (x *Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[43]
+	mi := &file_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3727,7 +3876,7 @@ func (x *Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payout.ProtoReflect.Descriptor instead.
 func (*Payout) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{43}
+	return file_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Payout) GetTo() string {
@@ -3759,7 +3908,7 @@ type Sale struct {
 
 func (x *Sale) Reset() {
 	*x = Sale{}
-	mi := &file_ledger_proto_msgTypes[44]
+	mi := &file_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3771,7 +3920,7 @@ func (x *Sale) String() string {
 func (*Sale) ProtoMessage() {}
 
 func (x *Sale) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[44]
+	mi := &file_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3784,7 +3933,7 @@ func (x *Sale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sale.ProtoReflect.Descriptor instead.
 func (*Sale) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{44}
+	return file_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Sale) GetBuyer() string {
@@ -3824,7 +3973,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_ledger_proto_msgTypes[45]
+	mi := &file_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3836,7 +3985,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[45]
+	mi := &file_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3849,7 +3998,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{45}
+	return file_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *FeedRequest) GetKey() string {
@@ -3900,7 +4049,7 @@ type FeedResponse struct {
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_ledger_proto_msgTypes[46]
+	mi := &file_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3912,7 +4061,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[46]
+	mi := &file_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3925,7 +4074,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{46}
+	return file_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *FeedResponse) GetHeight() uint64 {
@@ -3996,7 +4145,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_ledger_proto_msgTypes[47]
+	mi := &file_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4008,7 +4157,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[47]
+	mi := &file_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4021,7 +4170,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{47}
+	return file_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Event) GetCursor() string {
@@ -4107,7 +4256,7 @@ type VerdictResponse struct {
 
 func (x *VerdictResponse) Reset() {
 	*x = VerdictResponse{}
-	mi := &file_ledger_proto_msgTypes[48]
+	mi := &file_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4119,7 +4268,7 @@ func (x *VerdictResponse) String() string {
 func (*VerdictResponse) ProtoMessage() {}
 
 func (x *VerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[48]
+	mi := &file_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4132,7 +4281,7 @@ func (x *VerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictResponse.ProtoReflect.Descriptor instead.
 func (*VerdictResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{48}
+	return file_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *VerdictResponse) GetAccepted() bool {
@@ -4193,7 +4342,7 @@ type AttestRequest struct {
 
 func (x *AttestRequest) Reset() {
 	*x = AttestRequest{}
-	mi := &file_ledger_proto_msgTypes[49]
+	mi := &file_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4205,7 +4354,7 @@ func (x *AttestRequest) String() string {
 func (*AttestRequest) ProtoMessage() {}
 
 func (x *AttestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[49]
+	mi := &file_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4218,7 +4367,7 @@ func (x *AttestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestRequest.ProtoReflect.Descriptor instead.
 func (*AttestRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{49}
+	return file_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *AttestRequest) GetAbout() isAttestRequest_About {
@@ -4299,7 +4448,7 @@ type AttestResponse struct {
 
 func (x *AttestResponse) Reset() {
 	*x = AttestResponse{}
-	mi := &file_ledger_proto_msgTypes[50]
+	mi := &file_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4311,7 +4460,7 @@ func (x *AttestResponse) String() string {
 func (*AttestResponse) ProtoMessage() {}
 
 func (x *AttestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[50]
+	mi := &file_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4324,7 +4473,7 @@ func (x *AttestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestResponse.ProtoReflect.Descriptor instead.
 func (*AttestResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{50}
+	return file_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *AttestResponse) GetHeight() uint64 {
@@ -4359,7 +4508,7 @@ type SignedReceipt struct {
 
 func (x *SignedReceipt) Reset() {
 	*x = SignedReceipt{}
-	mi := &file_ledger_proto_msgTypes[51]
+	mi := &file_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4371,7 +4520,7 @@ func (x *SignedReceipt) String() string {
 func (*SignedReceipt) ProtoMessage() {}
 
 func (x *SignedReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[51]
+	mi := &file_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4384,7 +4533,7 @@ func (x *SignedReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedReceipt.ProtoReflect.Descriptor instead.
 func (*SignedReceipt) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{51}
+	return file_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *SignedReceipt) GetStatement() map[string]string {
@@ -4432,7 +4581,7 @@ type ReplicaSignature struct {
 
 func (x *ReplicaSignature) Reset() {
 	*x = ReplicaSignature{}
-	mi := &file_ledger_proto_msgTypes[52]
+	mi := &file_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4444,7 +4593,7 @@ func (x *ReplicaSignature) String() string {
 func (*ReplicaSignature) ProtoMessage() {}
 
 func (x *ReplicaSignature) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[52]
+	mi := &file_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4457,7 +4606,7 @@ func (x *ReplicaSignature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaSignature.ProtoReflect.Descriptor instead.
 func (*ReplicaSignature) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{52}
+	return file_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ReplicaSignature) GetSigner() *Certificate {
@@ -4488,7 +4637,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_ledger_proto_msgTypes[53]
+	mi := &file_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4500,7 +4649,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[53]
+	mi := &file_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4513,7 +4662,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{53}
+	return file_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Certificate) GetReplicas() uint32 {
@@ -4562,7 +4711,7 @@ type BalanceProof struct {
 
 func (x *BalanceProof) Reset() {
 	*x = BalanceProof{}
-	mi := &file_ledger_proto_msgTypes[54]
+	mi := &file_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4574,7 +4723,7 @@ func (x *BalanceProof) String() string {
 func (*BalanceProof) ProtoMessage() {}
 
 func (x *BalanceProof) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[54]
+	mi := &file_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4587,7 +4736,7 @@ func (x *BalanceProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceProof.ProtoReflect.Descriptor instead.
 func (*BalanceProof) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{54}
+	return file_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *BalanceProof) GetChunk() string {
@@ -4612,7 +4761,7 @@ type RatesRequest struct {
 
 func (x *RatesRequest) Reset() {
 	*x = RatesRequest{}
-	mi := &file_ledger_proto_msgTypes[55]
+	mi := &file_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4624,7 +4773,7 @@ func (x *RatesRequest) String() string {
 func (*RatesRequest) ProtoMessage() {}
 
 func (x *RatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[55]
+	mi := &file_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4637,7 +4786,7 @@ func (x *RatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RatesRequest.ProtoReflect.Descriptor instead.
 func (*RatesRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{55}
+	return file_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 // Tips, in cents, that outbid what recent blocks left waiting. The leader states
@@ -4664,7 +4813,7 @@ type RatesResponse struct {
 
 func (x *RatesResponse) Reset() {
 	*x = RatesResponse{}
-	mi := &file_ledger_proto_msgTypes[56]
+	mi := &file_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4676,7 +4825,7 @@ func (x *RatesResponse) String() string {
 func (*RatesResponse) ProtoMessage() {}
 
 func (x *RatesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[56]
+	mi := &file_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4689,7 +4838,7 @@ func (x *RatesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RatesResponse.ProtoReflect.Descriptor instead.
 func (*RatesResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{56}
+	return file_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *RatesResponse) GetHeight() uint64 {
@@ -4745,7 +4894,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_ledger_proto_msgTypes[57]
+	mi := &file_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4757,7 +4906,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[57]
+	mi := &file_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4770,7 +4919,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{57}
+	return file_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Moment) GetHeight() uint64 {
@@ -4817,7 +4966,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\"\n" +
 	"\rblock_time_ms\x18\x03 \x01(\x04R\vblockTimeMs\x12\x12\n" +
 	"\x04rest\x18\x04 \x01(\rR\x04rest\"\x0f\n" +
-	"\rStatusRequest\"\xbf\x05\n" +
+	"\rStatusRequest\"\xf7\x05\n" +
 	"\x0eStatusResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\tR\x04head\x12.\n" +
@@ -4841,7 +4990,22 @@ const file_ledger_proto_rawDesc = "" +
 	"\x10reference_blocks\x18' \x01(\x04R\x0freferenceBlocks\x12\x14\n" +
 	"\x05alarm\x182 \x01(\tR\x05alarm\x120\n" +
 	"\bforecast\x183 \x01(\v2\x14.kestrel.v1.ForecastR\bforecast\x12\x14\n" +
-	"\x05trial\x18< \x01(\bR\x05trial\"\xad\x01\n" +
+	"\x05trial\x18< \x01(\bR\x05trial\x126\n" +
+	"\n" +
+	"amendments\x18F \x01(\v2\x16.kestrel.v1.AmendmentsR\n" +
+	"amendments\"\xde\x01\n" +
+	"\n" +
+	"Amendments\x12\x16\n" +
+	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x14\n" +
+	"\x05terms\x18\x02 \x01(\tR\x05terms\x12\x14\n" +
+	"\x05since\x18\x03 \x01(\x04R\x05since\x12\x18\n" +
+	"\apending\x18\x04 \x01(\tR\apending\x12\x1f\n" +
+	"\vpieces_left\x18\x05 \x01(\rR\n" +
+	"piecesLeft\x12\x1f\n" +
+	"\vnotice_left\x18\x06 \x01(\x04R\n" +
+	"noticeLeft\x12\x16\n" +
+	"\x06notice\x18\a \x01(\tR\x06notice\x12\x18\n" +
+	"\achanges\x18\b \x03(\tR\achanges\"\xad\x01\n" +
 	"\bForecast\x12'\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x11.kestrel.v1.StageR\x05stage\x12\x10\n" +
 	"\x03why\x18\x02 \x01(\tR\x03why\x12\x1a\n" +
@@ -4892,7 +5056,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05rules\x18\x1a \x01(\x04R\x05rules\x12\x1f\n" +
 	"\vlapse_ticks\x18\x1b \x01(\x04R\n" +
 	"lapseTicks\"\x10\n" +
-	"\x0eReplicaRequest\"\xaa\x03\n" +
+	"\x0eReplicaRequest\"\xcb\x03\n" +
 	"\x0fReplicaResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x16\n" +
@@ -4909,7 +5073,9 @@ const file_ledger_proto_rawDesc = "" +
 	"\tunreached\x18\f \x03(\x04R\tunreached\x12$\n" +
 	"\x04disk\x18\x14 \x01(\v2\x10.kestrel.v1.DiskR\x04disk\x12\x18\n" +
 	"\aversion\x18( \x01(\tR\aversion\x12,\n" +
-	"\aholders\x18) \x03(\v2\x12.kestrel.v1.HolderR\aholders\"T\n" +
+	"\aholders\x18) \x03(\v2\x12.kestrel.v1.HolderR\aholders\x12\x1f\n" +
+	"\vknown_rules\x18F \x01(\x04R\n" +
+	"knownRules\"T\n" +
 	"\x06Holder\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x1e\n" +
 	"\n" +
@@ -4960,7 +5126,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\"P\n" +
 	"\rEpochResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12'\n" +
-	"\x05epoch\x18\x02 \x01(\v2\x11.kestrel.v1.EpochR\x05epoch\"\xb6\x03\n" +
+	"\x05epoch\x18\x02 \x01(\v2\x11.kestrel.v1.EpochR\x05epoch\"\xb6\x04\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06opened\x18\x02 \x01(\x04R\x06opened\x12\x16\n" +
@@ -4978,7 +5144,10 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04paid\x18\r \x01(\x04R\x04paid\x12\x16\n" +
 	"\x06claims\x18\x0e \x01(\rR\x06claims\x12\x1a\n" +
 	"\brecorded\x18\x0f \x01(\x04R\brecorded\x120\n" +
-	"\bforecast\x182 \x01(\v2\x14.kestrel.v1.ForecastR\bforecast\"\x1f\n" +
+	"\bforecast\x182 \x01(\v2\x14.kestrel.v1.ForecastR\bforecast\x123\n" +
+	"\tconstants\x18F \x01(\v2\x15.kestrel.v1.ConstantsR\tconstants\x12-\n" +
+	"\aprogram\x18G \x01(\v2\x13.kestrel.v1.ProgramR\aprogram\x12\x1a\n" +
+	"\binstalls\x18H \x01(\bR\binstalls\"\x1f\n" +
 	"\vGameRequest\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\tR\x03end\"L\n" +
 	"\fGameResponse\x12\x16\n" +
@@ -5233,7 +5402,7 @@ func file_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_ledger_proto_goTypes = []any{
 	(Stage)(0),                    // 0: kestrel.v1.Stage
 	(EventKind)(0),                // 1: kestrel.v1.EventKind
@@ -5246,145 +5415,149 @@ var file_ledger_proto_goTypes = []any{
 	(*FollowResponse)(nil),        // 8: kestrel.v1.FollowResponse
 	(*StatusRequest)(nil),         // 9: kestrel.v1.StatusRequest
 	(*StatusResponse)(nil),        // 10: kestrel.v1.StatusResponse
-	(*Forecast)(nil),              // 11: kestrel.v1.Forecast
-	(*Program)(nil),               // 12: kestrel.v1.Program
-	(*Constants)(nil),             // 13: kestrel.v1.Constants
-	(*ReplicaRequest)(nil),        // 14: kestrel.v1.ReplicaRequest
-	(*ReplicaResponse)(nil),       // 15: kestrel.v1.ReplicaResponse
-	(*Holder)(nil),                // 16: kestrel.v1.Holder
-	(*Disk)(nil),                  // 17: kestrel.v1.Disk
-	(*Gap)(nil),                   // 18: kestrel.v1.Gap
-	(*AccountRequest)(nil),        // 19: kestrel.v1.AccountRequest
-	(*AccountResponse)(nil),       // 20: kestrel.v1.AccountResponse
-	(*Account)(nil),               // 21: kestrel.v1.Account
-	(*Seat)(nil),                  // 22: kestrel.v1.Seat
-	(*SeatsRequest)(nil),          // 23: kestrel.v1.SeatsRequest
-	(*SeatsResponse)(nil),         // 24: kestrel.v1.SeatsResponse
-	(*EpochRequest)(nil),          // 25: kestrel.v1.EpochRequest
-	(*EpochResponse)(nil),         // 26: kestrel.v1.EpochResponse
-	(*Epoch)(nil),                 // 27: kestrel.v1.Epoch
-	(*GameRequest)(nil),           // 28: kestrel.v1.GameRequest
-	(*GameResponse)(nil),          // 29: kestrel.v1.GameResponse
-	(*Game)(nil),                  // 30: kestrel.v1.Game
-	(*Tally)(nil),                 // 31: kestrel.v1.Tally
-	(*Claim)(nil),                 // 32: kestrel.v1.Claim
-	(*MoveRequest)(nil),           // 33: kestrel.v1.MoveRequest
-	(*MoveResponse)(nil),          // 34: kestrel.v1.MoveResponse
-	(*LookupRequest)(nil),         // 35: kestrel.v1.LookupRequest
-	(*LookupResponse)(nil),        // 36: kestrel.v1.LookupResponse
-	(*Move)(nil),                  // 37: kestrel.v1.Move
-	(*Refund)(nil),                // 38: kestrel.v1.Refund
-	(*MessageID)(nil),             // 39: kestrel.v1.MessageID
-	(*WithdrawalRequest)(nil),     // 40: kestrel.v1.WithdrawalRequest
-	(*WithdrawalResponse)(nil),    // 41: kestrel.v1.WithdrawalResponse
-	(*WithdrawalsRequest)(nil),    // 42: kestrel.v1.WithdrawalsRequest
-	(*WithdrawalsResponse)(nil),   // 43: kestrel.v1.WithdrawalsResponse
-	(*Withdrawal)(nil),            // 44: kestrel.v1.Withdrawal
-	(*Payout)(nil),                // 45: kestrel.v1.Payout
-	(*Sale)(nil),                  // 46: kestrel.v1.Sale
-	(*FeedRequest)(nil),           // 47: kestrel.v1.FeedRequest
-	(*FeedResponse)(nil),          // 48: kestrel.v1.FeedResponse
-	(*Event)(nil),                 // 49: kestrel.v1.Event
-	(*VerdictResponse)(nil),       // 50: kestrel.v1.VerdictResponse
-	(*AttestRequest)(nil),         // 51: kestrel.v1.AttestRequest
-	(*AttestResponse)(nil),        // 52: kestrel.v1.AttestResponse
-	(*SignedReceipt)(nil),         // 53: kestrel.v1.SignedReceipt
-	(*ReplicaSignature)(nil),      // 54: kestrel.v1.ReplicaSignature
-	(*Certificate)(nil),           // 55: kestrel.v1.Certificate
-	(*BalanceProof)(nil),          // 56: kestrel.v1.BalanceProof
-	(*RatesRequest)(nil),          // 57: kestrel.v1.RatesRequest
-	(*RatesResponse)(nil),         // 58: kestrel.v1.RatesResponse
-	(*Moment)(nil),                // 59: kestrel.v1.Moment
-	nil,                           // 60: kestrel.v1.SignedReceipt.StatementEntry
-	(*timestamppb.Timestamp)(nil), // 61: google.protobuf.Timestamp
+	(*Amendments)(nil),            // 11: kestrel.v1.Amendments
+	(*Forecast)(nil),              // 12: kestrel.v1.Forecast
+	(*Program)(nil),               // 13: kestrel.v1.Program
+	(*Constants)(nil),             // 14: kestrel.v1.Constants
+	(*ReplicaRequest)(nil),        // 15: kestrel.v1.ReplicaRequest
+	(*ReplicaResponse)(nil),       // 16: kestrel.v1.ReplicaResponse
+	(*Holder)(nil),                // 17: kestrel.v1.Holder
+	(*Disk)(nil),                  // 18: kestrel.v1.Disk
+	(*Gap)(nil),                   // 19: kestrel.v1.Gap
+	(*AccountRequest)(nil),        // 20: kestrel.v1.AccountRequest
+	(*AccountResponse)(nil),       // 21: kestrel.v1.AccountResponse
+	(*Account)(nil),               // 22: kestrel.v1.Account
+	(*Seat)(nil),                  // 23: kestrel.v1.Seat
+	(*SeatsRequest)(nil),          // 24: kestrel.v1.SeatsRequest
+	(*SeatsResponse)(nil),         // 25: kestrel.v1.SeatsResponse
+	(*EpochRequest)(nil),          // 26: kestrel.v1.EpochRequest
+	(*EpochResponse)(nil),         // 27: kestrel.v1.EpochResponse
+	(*Epoch)(nil),                 // 28: kestrel.v1.Epoch
+	(*GameRequest)(nil),           // 29: kestrel.v1.GameRequest
+	(*GameResponse)(nil),          // 30: kestrel.v1.GameResponse
+	(*Game)(nil),                  // 31: kestrel.v1.Game
+	(*Tally)(nil),                 // 32: kestrel.v1.Tally
+	(*Claim)(nil),                 // 33: kestrel.v1.Claim
+	(*MoveRequest)(nil),           // 34: kestrel.v1.MoveRequest
+	(*MoveResponse)(nil),          // 35: kestrel.v1.MoveResponse
+	(*LookupRequest)(nil),         // 36: kestrel.v1.LookupRequest
+	(*LookupResponse)(nil),        // 37: kestrel.v1.LookupResponse
+	(*Move)(nil),                  // 38: kestrel.v1.Move
+	(*Refund)(nil),                // 39: kestrel.v1.Refund
+	(*MessageID)(nil),             // 40: kestrel.v1.MessageID
+	(*WithdrawalRequest)(nil),     // 41: kestrel.v1.WithdrawalRequest
+	(*WithdrawalResponse)(nil),    // 42: kestrel.v1.WithdrawalResponse
+	(*WithdrawalsRequest)(nil),    // 43: kestrel.v1.WithdrawalsRequest
+	(*WithdrawalsResponse)(nil),   // 44: kestrel.v1.WithdrawalsResponse
+	(*Withdrawal)(nil),            // 45: kestrel.v1.Withdrawal
+	(*Payout)(nil),                // 46: kestrel.v1.Payout
+	(*Sale)(nil),                  // 47: kestrel.v1.Sale
+	(*FeedRequest)(nil),           // 48: kestrel.v1.FeedRequest
+	(*FeedResponse)(nil),          // 49: kestrel.v1.FeedResponse
+	(*Event)(nil),                 // 50: kestrel.v1.Event
+	(*VerdictResponse)(nil),       // 51: kestrel.v1.VerdictResponse
+	(*AttestRequest)(nil),         // 52: kestrel.v1.AttestRequest
+	(*AttestResponse)(nil),        // 53: kestrel.v1.AttestResponse
+	(*SignedReceipt)(nil),         // 54: kestrel.v1.SignedReceipt
+	(*ReplicaSignature)(nil),      // 55: kestrel.v1.ReplicaSignature
+	(*Certificate)(nil),           // 56: kestrel.v1.Certificate
+	(*BalanceProof)(nil),          // 57: kestrel.v1.BalanceProof
+	(*RatesRequest)(nil),          // 58: kestrel.v1.RatesRequest
+	(*RatesResponse)(nil),         // 59: kestrel.v1.RatesResponse
+	(*Moment)(nil),                // 60: kestrel.v1.Moment
+	nil,                           // 61: kestrel.v1.SignedReceipt.StatementEntry
+	(*timestamppb.Timestamp)(nil), // 62: google.protobuf.Timestamp
 }
 var file_ledger_proto_depIdxs = []int32{
 	6,  // 0: kestrel.v1.SubmitResponse.receipts:type_name -> kestrel.v1.Receipt
 	3,  // 1: kestrel.v1.SubmitBatchResponse.answers:type_name -> kestrel.v1.SubmitResponse
-	61, // 2: kestrel.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
-	13, // 3: kestrel.v1.StatusResponse.constants:type_name -> kestrel.v1.Constants
-	12, // 4: kestrel.v1.StatusResponse.program:type_name -> kestrel.v1.Program
-	11, // 5: kestrel.v1.StatusResponse.forecast:type_name -> kestrel.v1.Forecast
-	0,  // 6: kestrel.v1.Forecast.stage:type_name -> kestrel.v1.Stage
-	17, // 7: kestrel.v1.ReplicaResponse.disk:type_name -> kestrel.v1.Disk
-	16, // 8: kestrel.v1.ReplicaResponse.holders:type_name -> kestrel.v1.Holder
-	18, // 9: kestrel.v1.Disk.gaps:type_name -> kestrel.v1.Gap
-	21, // 10: kestrel.v1.AccountResponse.account:type_name -> kestrel.v1.Account
-	22, // 11: kestrel.v1.Account.seat:type_name -> kestrel.v1.Seat
-	22, // 12: kestrel.v1.SeatsResponse.seats:type_name -> kestrel.v1.Seat
-	27, // 13: kestrel.v1.EpochResponse.epoch:type_name -> kestrel.v1.Epoch
-	11, // 14: kestrel.v1.Epoch.forecast:type_name -> kestrel.v1.Forecast
-	30, // 15: kestrel.v1.GameResponse.game:type_name -> kestrel.v1.Game
-	32, // 16: kestrel.v1.Game.claims:type_name -> kestrel.v1.Claim
-	31, // 17: kestrel.v1.Game.tally:type_name -> kestrel.v1.Tally
-	37, // 18: kestrel.v1.MoveResponse.move:type_name -> kestrel.v1.Move
-	37, // 19: kestrel.v1.LookupResponse.moves:type_name -> kestrel.v1.Move
-	59, // 20: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
-	39, // 21: kestrel.v1.Move.message:type_name -> kestrel.v1.MessageID
-	44, // 22: kestrel.v1.Move.withdrawal:type_name -> kestrel.v1.Withdrawal
-	38, // 23: kestrel.v1.Move.refund:type_name -> kestrel.v1.Refund
-	59, // 24: kestrel.v1.Refund.at:type_name -> kestrel.v1.Moment
-	44, // 25: kestrel.v1.WithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
-	44, // 26: kestrel.v1.WithdrawalsResponse.withdrawals:type_name -> kestrel.v1.Withdrawal
-	0,  // 27: kestrel.v1.Withdrawal.stage:type_name -> kestrel.v1.Stage
-	59, // 28: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
-	59, // 29: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
-	59, // 30: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
-	59, // 31: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
-	59, // 32: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
-	59, // 33: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
-	46, // 34: kestrel.v1.Withdrawal.sale:type_name -> kestrel.v1.Sale
-	45, // 35: kestrel.v1.Withdrawal.payout:type_name -> kestrel.v1.Payout
-	39, // 36: kestrel.v1.Withdrawal.message:type_name -> kestrel.v1.MessageID
-	49, // 37: kestrel.v1.FeedResponse.events:type_name -> kestrel.v1.Event
-	1,  // 38: kestrel.v1.Event.kind:type_name -> kestrel.v1.EventKind
-	59, // 39: kestrel.v1.Event.at:type_name -> kestrel.v1.Moment
-	37, // 40: kestrel.v1.Event.move:type_name -> kestrel.v1.Move
-	50, // 41: kestrel.v1.Event.verdict:type_name -> kestrel.v1.VerdictResponse
-	53, // 42: kestrel.v1.AttestResponse.receipt:type_name -> kestrel.v1.SignedReceipt
-	60, // 43: kestrel.v1.SignedReceipt.statement:type_name -> kestrel.v1.SignedReceipt.StatementEntry
-	54, // 44: kestrel.v1.SignedReceipt.signatures:type_name -> kestrel.v1.ReplicaSignature
-	55, // 45: kestrel.v1.SignedReceipt.roster:type_name -> kestrel.v1.Certificate
-	56, // 46: kestrel.v1.SignedReceipt.proof:type_name -> kestrel.v1.BalanceProof
-	55, // 47: kestrel.v1.ReplicaSignature.signer:type_name -> kestrel.v1.Certificate
-	61, // 48: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
-	2,  // 49: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
-	4,  // 50: kestrel.v1.Ledger.SubmitBatch:input_type -> kestrel.v1.SubmitBatchRequest
-	7,  // 51: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
-	9,  // 52: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
-	14, // 53: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
-	19, // 54: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
-	23, // 55: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
-	25, // 56: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
-	28, // 57: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
-	33, // 58: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
-	35, // 59: kestrel.v1.Ledger.Lookup:input_type -> kestrel.v1.LookupRequest
-	40, // 60: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
-	42, // 61: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
-	47, // 62: kestrel.v1.Ledger.Feed:input_type -> kestrel.v1.FeedRequest
-	51, // 63: kestrel.v1.Ledger.Attest:input_type -> kestrel.v1.AttestRequest
-	57, // 64: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
-	3,  // 65: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
-	5,  // 66: kestrel.v1.Ledger.SubmitBatch:output_type -> kestrel.v1.SubmitBatchResponse
-	8,  // 67: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
-	10, // 68: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
-	15, // 69: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
-	20, // 70: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
-	24, // 71: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
-	26, // 72: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
-	29, // 73: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
-	34, // 74: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
-	36, // 75: kestrel.v1.Ledger.Lookup:output_type -> kestrel.v1.LookupResponse
-	41, // 76: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
-	43, // 77: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
-	48, // 78: kestrel.v1.Ledger.Feed:output_type -> kestrel.v1.FeedResponse
-	52, // 79: kestrel.v1.Ledger.Attest:output_type -> kestrel.v1.AttestResponse
-	58, // 80: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
-	65, // [65:81] is the sub-list for method output_type
-	49, // [49:65] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	62, // 2: kestrel.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
+	14, // 3: kestrel.v1.StatusResponse.constants:type_name -> kestrel.v1.Constants
+	13, // 4: kestrel.v1.StatusResponse.program:type_name -> kestrel.v1.Program
+	12, // 5: kestrel.v1.StatusResponse.forecast:type_name -> kestrel.v1.Forecast
+	11, // 6: kestrel.v1.StatusResponse.amendments:type_name -> kestrel.v1.Amendments
+	0,  // 7: kestrel.v1.Forecast.stage:type_name -> kestrel.v1.Stage
+	18, // 8: kestrel.v1.ReplicaResponse.disk:type_name -> kestrel.v1.Disk
+	17, // 9: kestrel.v1.ReplicaResponse.holders:type_name -> kestrel.v1.Holder
+	19, // 10: kestrel.v1.Disk.gaps:type_name -> kestrel.v1.Gap
+	22, // 11: kestrel.v1.AccountResponse.account:type_name -> kestrel.v1.Account
+	23, // 12: kestrel.v1.Account.seat:type_name -> kestrel.v1.Seat
+	23, // 13: kestrel.v1.SeatsResponse.seats:type_name -> kestrel.v1.Seat
+	28, // 14: kestrel.v1.EpochResponse.epoch:type_name -> kestrel.v1.Epoch
+	12, // 15: kestrel.v1.Epoch.forecast:type_name -> kestrel.v1.Forecast
+	14, // 16: kestrel.v1.Epoch.constants:type_name -> kestrel.v1.Constants
+	13, // 17: kestrel.v1.Epoch.program:type_name -> kestrel.v1.Program
+	31, // 18: kestrel.v1.GameResponse.game:type_name -> kestrel.v1.Game
+	33, // 19: kestrel.v1.Game.claims:type_name -> kestrel.v1.Claim
+	32, // 20: kestrel.v1.Game.tally:type_name -> kestrel.v1.Tally
+	38, // 21: kestrel.v1.MoveResponse.move:type_name -> kestrel.v1.Move
+	38, // 22: kestrel.v1.LookupResponse.moves:type_name -> kestrel.v1.Move
+	60, // 23: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
+	40, // 24: kestrel.v1.Move.message:type_name -> kestrel.v1.MessageID
+	45, // 25: kestrel.v1.Move.withdrawal:type_name -> kestrel.v1.Withdrawal
+	39, // 26: kestrel.v1.Move.refund:type_name -> kestrel.v1.Refund
+	60, // 27: kestrel.v1.Refund.at:type_name -> kestrel.v1.Moment
+	45, // 28: kestrel.v1.WithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
+	45, // 29: kestrel.v1.WithdrawalsResponse.withdrawals:type_name -> kestrel.v1.Withdrawal
+	0,  // 30: kestrel.v1.Withdrawal.stage:type_name -> kestrel.v1.Stage
+	60, // 31: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
+	60, // 32: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
+	60, // 33: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
+	60, // 34: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
+	60, // 35: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
+	60, // 36: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
+	47, // 37: kestrel.v1.Withdrawal.sale:type_name -> kestrel.v1.Sale
+	46, // 38: kestrel.v1.Withdrawal.payout:type_name -> kestrel.v1.Payout
+	40, // 39: kestrel.v1.Withdrawal.message:type_name -> kestrel.v1.MessageID
+	50, // 40: kestrel.v1.FeedResponse.events:type_name -> kestrel.v1.Event
+	1,  // 41: kestrel.v1.Event.kind:type_name -> kestrel.v1.EventKind
+	60, // 42: kestrel.v1.Event.at:type_name -> kestrel.v1.Moment
+	38, // 43: kestrel.v1.Event.move:type_name -> kestrel.v1.Move
+	51, // 44: kestrel.v1.Event.verdict:type_name -> kestrel.v1.VerdictResponse
+	54, // 45: kestrel.v1.AttestResponse.receipt:type_name -> kestrel.v1.SignedReceipt
+	61, // 46: kestrel.v1.SignedReceipt.statement:type_name -> kestrel.v1.SignedReceipt.StatementEntry
+	55, // 47: kestrel.v1.SignedReceipt.signatures:type_name -> kestrel.v1.ReplicaSignature
+	56, // 48: kestrel.v1.SignedReceipt.roster:type_name -> kestrel.v1.Certificate
+	57, // 49: kestrel.v1.SignedReceipt.proof:type_name -> kestrel.v1.BalanceProof
+	56, // 50: kestrel.v1.ReplicaSignature.signer:type_name -> kestrel.v1.Certificate
+	62, // 51: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
+	2,  // 52: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
+	4,  // 53: kestrel.v1.Ledger.SubmitBatch:input_type -> kestrel.v1.SubmitBatchRequest
+	7,  // 54: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
+	9,  // 55: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
+	15, // 56: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
+	20, // 57: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
+	24, // 58: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
+	26, // 59: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
+	29, // 60: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
+	34, // 61: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
+	36, // 62: kestrel.v1.Ledger.Lookup:input_type -> kestrel.v1.LookupRequest
+	41, // 63: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
+	43, // 64: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
+	48, // 65: kestrel.v1.Ledger.Feed:input_type -> kestrel.v1.FeedRequest
+	52, // 66: kestrel.v1.Ledger.Attest:input_type -> kestrel.v1.AttestRequest
+	58, // 67: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
+	3,  // 68: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
+	5,  // 69: kestrel.v1.Ledger.SubmitBatch:output_type -> kestrel.v1.SubmitBatchResponse
+	8,  // 70: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
+	10, // 71: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
+	16, // 72: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
+	21, // 73: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
+	25, // 74: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
+	27, // 75: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
+	30, // 76: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
+	35, // 77: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
+	37, // 78: kestrel.v1.Ledger.Lookup:output_type -> kestrel.v1.LookupResponse
+	42, // 79: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
+	44, // 80: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
+	49, // 81: kestrel.v1.Ledger.Feed:output_type -> kestrel.v1.FeedResponse
+	53, // 82: kestrel.v1.Ledger.Attest:output_type -> kestrel.v1.AttestResponse
+	59, // 83: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
+	68, // [68:84] is the sub-list for method output_type
+	52, // [52:68] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -5392,11 +5565,11 @@ func file_ledger_proto_init() {
 	if File_ledger_proto != nil {
 		return
 	}
-	file_ledger_proto_msgTypes[17].OneofWrappers = []any{
+	file_ledger_proto_msgTypes[18].OneofWrappers = []any{
 		(*AccountRequest_Key)(nil),
 		(*AccountRequest_Index)(nil),
 	}
-	file_ledger_proto_msgTypes[49].OneofWrappers = []any{
+	file_ledger_proto_msgTypes[50].OneofWrappers = []any{
 		(*AttestRequest_Id)(nil),
 		(*AttestRequest_Envelope)(nil),
 		(*AttestRequest_Account)(nil),
@@ -5407,7 +5580,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   59,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -5,7 +5,7 @@ import (
 	"fmt"
 )
 
-// Preset is a way of settling, from which the five constants of continuous settlement follow.
+// Preset is a way of settling, from which the constants of continuous settlement follow.
 type Preset string
 
 // The presets.
@@ -30,7 +30,7 @@ func (p *Preset) UnmarshalText(text []byte) error {
 // Continuous changes anything, and constants that are out of range are left for Validate to refuse.
 func (p Preset) Fill(c Constants) Constants {
 	hourly := c
-	hourly.DormantTicks, hourly.CloseBlocks, hourly.CarrySteps, hourly.RecordEpochs, hourly.PipelineTicks = 0, 0, 0, 0, 0
+	hourly.DormantTicks, hourly.CloseBlocks, hourly.CarrySteps, hourly.RecordEpochs, hourly.PipelineTicks, hourly.LapseTicks = 0, 0, 0, 0, 0, 0
 	if p != Continuous || hourly.Validate() != nil {
 		return c
 	}
@@ -40,6 +40,8 @@ func (p Preset) Fill(c Constants) Constants {
 	c.CloseBlocks = cmp.Or(c.CloseBlocks, min(ref.CloseBlocks, c.EpochBlocks))
 	c.CarrySteps = cmp.Or(c.CarrySteps, 2*c.BlockSteps)
 	c.PipelineTicks = cmp.Or(c.PipelineTicks, max(ceilDiv(c.Window*ref.PipelineTicks, ref.Window), 2*c.TicksPerMove))
+	c.LapseTicks = cmp.Or(c.LapseTicks, max(c.UnbondBlocks, c.DormantTicks*(ref.LapseTicks/ref.DormantTicks)))
+	c.Rules = KnownRules
 	least := ceilDiv(c.Window, c.CloseBlocks) + c.Bounds().PendingEpochs
 	c.RecordEpochs = cmp.Or(c.RecordEpochs, max(least, min(c.Window*ref.RecordEpochs/ref.Window, maxRecordEpochs)))
 	return c

@@ -12,26 +12,37 @@ import (
 	"encoding/hex"
 	"sync"
 
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/meter"
+	"github.com/kestrel-bridge/kestrel/internal/vm/image"
 )
 
 //go:generate go run ./build kestrel.elf
 
 //go:embed kestrel.elf
-var image string
+var file string
 
 // ELF is the committed build of the guest.
-func ELF() []byte { return []byte(image) }
+func ELF() []byte { return []byte(file) }
 
 // firstDigest is the SHA-256 of the build that chains ran before deposits had records.
 const firstDigest = "316535cb11faabda93e9781ccf3c885ae9fa0090a884668c17cefb207e818593"
 
 var digest = sync.OnceValue(func() [sha256.Size]byte { return sha256.Sum256(ELF()) })
 
-// IsBuiltIn reports whether an ELF file with some SHA-256 is this build of the guest or an earlier
-// one. Those never stop early, and move money only as docs/machine.md says. List each build that is released.
+// installed names this build when an amendment has installed it.
+var installed = sync.OnceValue(func() [sha256.Size]byte {
+	var t chain.Terms
+	if _, err := image.Install(&t, ELF()); err != nil {
+		panic(err)
+	}
+	return t.Guest
+})
+
+// IsBuiltIn reports whether the guest that some terms name is this build of the guest or an earlier
+// one. Those never stop early, and move money only as docs/machine.md says. List each build that is released, by both of its names.
 func IsBuiltIn(sum [sha256.Size]byte) bool {
-	return sum == digest() || hex.EncodeToString(sum[:]) == firstDigest
+	return sum == digest() || hex.EncodeToString(sum[:]) == firstDigest || sum == installed()
 }
 
 // CostliestCall is the amount of a call that costs validators the most to

@@ -33,7 +33,7 @@ func (l *leader) callRoll(d *ledger.Draft, present hearing.Presence) {
 // agree ends a block with an agreement, if every seat that is awake has endorsed one claim.
 func (l *leader) agree(d *ledger.Draft, endorsements hearing.Endorsements) {
 	rules := l.replica.applied.ledger
-	if len(endorsements) == 0 || rules.Game() == nil {
+	if len(endorsements) == 0 || rules.Game() == nil || !rules.Played().Continuous() {
 		return
 	}
 	a, complete := agreementOf(d.Awake(), endorsements, rules.Endorsement)

@@ -65,7 +65,7 @@ func (r *Replica) Replica(context.Context, *api.ReplicaRequest) (*api.ReplicaRes
 	view, _ := r.member.View()
 	answer := &api.ReplicaResponse{
 		Height: r.applied.height(), Id: uint64(r.member.ID()), Leader: uint64(view.Leader), Term: view.Term,
-		Replicas: uint32(r.replicas), GateOpen: view.Open, Serving: true, Version: daemon.Version(),
+		Replicas: uint32(r.replicas), GateOpen: view.Open, Serving: true, Version: daemon.Version(), KnownRules: chain.KnownRules,
 		Chain: r.chain.String(), BlockTimeMs: uint64(r.blockTime.Milliseconds()), Waiting: uint64(r.waiting.Load()),
 	}
 	answer.Disk = r.disk()
@@ -88,8 +88,6 @@ func (r *Replica) Replica(context.Context, *api.ReplicaRequest) (*api.ReplicaRes
 func (r *Replica) Status(ctx context.Context, _ *api.StatusRequest) (*api.StatusResponse, error) {
 	answer := &api.StatusResponse{
 		Chain: r.chain.String(), Name: r.name, Trial: r.trial,
-		Constants: api.NewConstants(r.constants), DisputeBound: r.constants.Bounds().DisputeBound,
-		Program: &api.Program{Entry: r.program.Entry, DataStart: r.program.DataStart, Contract: r.program.Contract},
 
 		ReferenceBlocks: r.referenceBlocks(r.applied.height()),
 	}
@@ -99,7 +97,8 @@ func (r *Replica) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 			answer.Head, answer.Time = l.Head().Hash().String(), timestamppb.New(time.UnixMilli(l.Head().Time))
 		}
 		answer.OpenEpoch, answer.ConfirmedEpoch, answer.Accounts = l.OpenEpoch(), l.ConfirmedEpoch(), uint32(l.Accounts())
-		answer.RecordedEpoch, answer.AccountPrice = l.RecordedEpoch(), r.constants.AccountPrice(l.Accounts())
+		answer.RecordedEpoch, answer.AccountPrice = l.RecordedEpoch(), l.Constants().AccountPrice(l.Accounts())
+		describeTerms(l, answer)
 		now := r.forecast(l)
 		answer.Alarm, answer.Forecast = now.alarm(), now.outlook(now.open, answer.Height+1, 0).describe()
 		totals := l.Totals()
@@ -134,7 +133,7 @@ func (r *Replica) Account(ctx context.Context, request *api.AccountRequest) (*ap
 			answer.Account.Unbonding, answer.Account.UnbondingDue = unbonding.Amount, unbonding.Due
 		}
 		if seat, ok := l.Seat(key); ok {
-			answer.Account.Seat = r.describeSeat(seat)
+			answer.Account.Seat = describeSeat(l, seat)
 		}
 	})
 }
@@ -145,13 +144,13 @@ func (r *Replica) Seats(ctx context.Context, _ *api.SeatsRequest) (*api.SeatsRes
 	return answer, r.read(ctx, func(l *ledger.Ledger) {
 		answer.Height = l.Height()
 		for _, seat := range l.Seats() {
-			answer.Seats = append(answer.Seats, r.describeSeat(seat))
+			answer.Seats = append(answer.Seats, describeSeat(l, seat))
 		}
 	})
 }
 
-func (r *Replica) describeSeat(s ledger.Seat) *api.Seat {
-	locked := s.Claims * r.constants.Bond
+func describeSeat(l *ledger.Ledger, s ledger.Seat) *api.Seat {
+	locked := s.Claims * l.Played().Bond
 	return &api.Seat{Key: s.Key.String(), PlayingKey: s.Playing.String(), Index: uint32(s.Account), Stake: s.Free + locked, Locked: locked, Claims: s.Claims, SilentTicks: s.Silent}
 }
 
@@ -181,6 +180,7 @@ func (r *Replica) Epoch(ctx context.Context, request *api.EpochRequest) (*api.Ep
 			}
 			epoch.Forecast = now.outlook(e, e.ClosedAt, page).describe()
 		}
+		describeTermsOf(l, epoch)
 		answer.Epoch = epoch
 	})
 }

@@ -85,3 +85,11 @@ func (in EpochInputs) First(at uint64, witness []byte) (first StateRoot, rest []
 	o := Opening{r.B32(), r.B32(), [...]merkle.Hash{r.B32(), r.B32(), r.B32()}}
 	return Opening{fresh.Root(), in.Install, o.Kept}.root(), witness[OpeningSize:], o.root() == in.Start
 }
+
+// WithoutOpening takes any opening off a witness that the judge has accepted.
+func WithoutOpening(installs bool, at uint64, witness []byte) []byte {
+	if installs && at < FrameLeaves {
+		return witness[min(OpeningSize, len(witness)):]
+	}
+	return witness
+}

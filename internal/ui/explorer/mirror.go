@@ -23,6 +23,7 @@ const maxBlocks = 1024
 type mirror struct {
 	constants chain.Constants
 	program   trace.Program
+	installs  bool   // The epoch installs that program.
 	closed    uint64 // the block before the game's first
 	present   uint64 // the block at which the replay has caught up
 	height    uint64
@@ -47,9 +48,9 @@ func newMirror(status *api.StatusResponse, epoch *api.Epoch) (*mirror, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading how epoch %d closed: %w", epoch.Number, err)
 	}
-	c := status.Constants.Chain()
+	c, program := cmp.Or(epoch.Constants, status.Constants).Chain(), cmp.Or(epoch.Program, status.Program)
 	return &mirror{
-		constants: c, program: trace.Program{Entry: status.Program.GetEntry(), DataStart: status.Program.GetDataStart()},
+		constants: c, program: trace.Program{Entry: program.GetEntry(), DataStart: program.GetDataStart()}, installs: epoch.Installs,
 		closed: epoch.Closed, present: cmp.Or(epoch.Confirmed, status.Height), height: epoch.Closed,
 		game:   game.New(closed.Epoch, closed.Start, c.TraceBits, c.Window),
 		proofs: map[chain.Node]instruction{},
@@ -113,7 +114,7 @@ func (m *mirror) follow(b *chain.Block) error {
 		case chain.Split:
 			m.splits++
 		case chain.Prove:
-			d, err := judge.Describe(m.program, move.Node.Start, move.Witness)
+			d, err := judge.Describe(m.program, move.Node.Start, trace.WithoutOpening(m.installs, move.Node.Start, move.Witness))
 			if err != nil {
 				return fmt.Errorf("reading a proof in block %d: %w", b.Height, err)
 			}

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file ledger.proto.
  */
 export const file_ledger: GenFile = /*@__PURE__*/
-  fileDesc("CgxsZWRnZXIucHJvdG8SCmtlc3RyZWwudjEiIQoNU3VibWl0UmVxdWVzdBIQCghlbnZlbG9wZRgBIAEoDCJoCg5TdWJtaXRSZXNwb25zZRIPCgdyZWZ1c2FsGAEgASgJEiUKCHJlY2VpcHRzGAIgAygLMhMua2VzdHJlbC52MS5SZWNlaXB0Eg4KBmhlaWdodBgDIAEoBBIOCgZwcnVuZWQYBCABKAgiJwoSU3VibWl0QmF0Y2hSZXF1ZXN0EhEKCWVudmVsb3BlcxgBIAMoDCJCChNTdWJtaXRCYXRjaFJlc3BvbnNlEisKB2Fuc3dlcnMYASADKAsyGi5rZXN0cmVsLnYxLlN1Ym1pdFJlc3BvbnNlIkMKB1JlY2VpcHQSCgoCaWQYASABKAkSDgoGcmVhc29uGAIgASgJEg4KBmhlaWdodBgDIAEoBBIMCgRzYWx0GAQgASgEIjAKDUZvbGxvd1JlcXVlc3QSDAoEZnJvbRgBIAEoBBIRCglnYW1lX29ubHkYAiABKAgiUgoORm9sbG93UmVzcG9uc2USDQoFYmxvY2sYASABKAwSDAoEaGVhZBgCIAEoBBIVCg1ibG9ja190aW1lX21zGAMgASgEEgwKBHJlc3QYBCABKA0iDwoNU3RhdHVzUmVxdWVzdCLuAwoOU3RhdHVzUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEgwKBGhlYWQYAiABKAkSKAoEdGltZRgDIAEoCzIaLmdvb2dsZS5wcm90b2J1Zi5UaW1lc3RhbXASDQoFY2hhaW4YBCABKAkSDAoEbmFtZRgFIAEoCRIoCgljb25zdGFudHMYBiABKAsyFS5rZXN0cmVsLnYxLkNvbnN0YW50cxIVCg1kaXNwdXRlX2JvdW5kGAcgASgEEhIKCm9wZW5fZXBvY2gYCCABKAQSFwoPY29uZmlybWVkX2Vwb2NoGAkgASgEEhAKCGFjY291bnRzGAogASgNEg4KBmVzY3JvdxgLIAEoBBIMCgRmZWVzGAwgASgEEg0KBWJ1cm50GA0gASgEEhUKDXVucGFpZF9lcG9jaHMYDiADKAQSJAoHcHJvZ3JhbRgPIAEoCzITLmtlc3RyZWwudjEuUHJvZ3JhbRIWCg5yZWNvcmRlZF9lcG9jaBgQIAEoBBIVCg1hY2NvdW50X3ByaWNlGBQgASgEEhgKEHJlZmVyZW5jZV9ibG9ja3MYJyABKAQSDQoFYWxhcm0YMiABKAkSJgoIZm9yZWNhc3QYMyABKAsyFC5rZXN0cmVsLnYxLkZvcmVjYXN0Eg0KBXRyaWFsGDwgASgIIn0KCEZvcmVjYXN0EiAKBXN0YWdlGAEgASgOMhEua2VzdHJlbC52MS5TdGFnZRILCgN3aHkYAiABKAkSEAoIZXhwZWN0ZWQYAyABKAQSDgoGbGF0ZXN0GAQgASgEEg8KB292ZXJkdWUYBSABKAgSDwoHZGVsYXllZBgGIAEoCCI+CgdQcm9ncmFtEg0KBWVudHJ5GAEgASgEEhIKCmRhdGFfc3RhcnQYAiABKAQSEAoIY29udHJhY3QYAyABKA0iyQQKCUNvbnN0YW50cxIVCg1ibG9ja190aW1lX25zGAEgASgEEhMKC2Jsb2NrX21vdmVzGAIgASgEEhIKCmxhbmVfbW92ZXMYAyABKAQSEgoKbGFuZV9ieXRlcxgEIAEoBBIUCgxlcG9jaF9ibG9ja3MYBSABKAQSEgoKdHJhY2VfYml0cxgGIAEoDRITCgtibG9ja19zdGVwcxgHIAEoBBIcChRyZXNlcnZlZF93aXRoZHJhd2FscxgIIAEoBBINCgVzZWF0cxgJIAEoBBITCgtjbGFpbV9xdW90YRgKIAEoBBIOCgZ3aW5kb3cYCyABKAQSFgoOdGlja3NfcGVyX21vdmUYDCABKAQSGQoRY2Vuc29yc2hpcF9idWRnZXQYDSABKAQSFgoOYWJzZW5jZV9idWRnZXQYDiABKAQSDAoEYm9uZBgPIAEoBBIQCghtb3ZlX2ZlZRgQIAEoBBITCgthY2NvdW50X2ZlZRgRIAEoBBIVCg1tb3ZlX2xpZmV0aW1lGBIgASgEEhQKDHNwbGl0X2xldmVscxgTIAEoDRIVCg11bmJvbmRfYmxvY2tzGBQgASgEEhUKDWRvcm1hbnRfdGlja3MYFSABKAQSFAoMY2xvc2VfYmxvY2tzGBYgASgEEhMKC2NhcnJ5X3N0ZXBzGBcgASgEEhUKDXJlY29yZF9lcG9jaHMYGCABKAQSFgoOcGlwZWxpbmVfdGlja3MYGSABKAQSDQoFcnVsZXMYGiABKAQSEwoLbGFwc2VfdGlja3MYGyABKAQiEAoOUmVwbGljYVJlcXVlc3QirgIKD1JlcGxpY2FSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSCgoCaWQYAiABKAQSDgoGbGVhZGVyGAMgASgEEgwKBHRlcm0YBCABKAQSEAoIcmVwbGljYXMYBSABKA0SEQoJZ2F0ZV9vcGVuGAYgASgIEg8KB3NlcnZpbmcYByABKAgSCwoDd2h5GAggASgJEg0KBWNoYWluGAkgASgJEhUKDWJsb2NrX3RpbWVfbXMYCiABKAQSDwoHd2FpdGluZxgLIAEoBBIRCgl1bnJlYWNoZWQYDCADKAQSHgoEZGlzaxgUIAEoCzIQLmtlc3RyZWwudjEuRGlzaxIPCgd2ZXJzaW9uGCggASgJEiMKB2hvbGRlcnMYKSADKAsyEi5rZXN0cmVsLnYxLkhvbGRlciI6CgZIb2xkZXISDwoHcmVwbGljYRgBIAEoBBISCgpnZW5lcmF0aW9uGAIgASgNEgsKA2tleRgDIAEoCSKYAQoERGlzaxIMCgRsb3N0GAEgASgIEhYKDmJsb2Nrc19sYWNraW5nGAIgASgEEhYKDmJsb2Nrc19mZXRjaGVkGAMgASgEEhQKDGRhbWFnZV9mb3VuZBgEIAEoBBIOCgZzY3J1YnMYBSABKAQSDQoFZmxvb3IYBiABKAQSHQoEZ2FwcxgHIAMoCzIPLmtlc3RyZWwudjEuR2FwIiIKA0dhcBINCgVmaXJzdBgBIAEoBBIMCgRsYXN0GAIgASgEIjYKDkFjY291bnRSZXF1ZXN0Eg0KA2tleRgBIAEoCUgAEg8KBWluZGV4GAIgASgNSABCBAoCYnkiRwoPQWNjb3VudFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIkCgdhY2NvdW50GAIgASgLMhMua2VzdHJlbC52MS5BY2NvdW50IqsBCgdBY2NvdW50EgsKA2tleRgBIAEoCRINCgVpbmRleBgCIAEoDRIPCgdiYWxhbmNlGAMgASgEEh4KBHNlYXQYBCABKAsyEC5rZXN0cmVsLnYxLlNlYXQSFwoPZnJlZV93aXRoZHJhd2FsGAUgASgIEhAKCGV4cG9zdXJlGAYgASgEEhEKCXVuYm9uZGluZxgHIAEoBBIVCg11bmJvbmRpbmdfZHVlGAggASgEInwKBFNlYXQSCwoDa2V5GAEgASgJEg0KBWluZGV4GAIgASgNEg0KBXN0YWtlGAMgASgEEg4KBmxvY2tlZBgEIAEoBBIOCgZjbGFpbXMYBSABKAQSEwoLcGxheWluZ19rZXkYBiABKAkSFAoMc2lsZW50X3RpY2tzGAcgASgEIg4KDFNlYXRzUmVxdWVzdCJACg1TZWF0c1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIfCgVzZWF0cxgCIAMoCzIQLmtlc3RyZWwudjEuU2VhdCIeCgxFcG9jaFJlcXVlc3QSDgoGbnVtYmVyGAEgASgEIkEKDUVwb2NoUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEiAKBWVwb2NoGAIgASgLMhEua2VzdHJlbC52MS5FcG9jaCKqAgoFRXBvY2gSDgoGbnVtYmVyGAEgASgEEg4KBm9wZW5lZBgCIAEoBBIOCgZjbG9zZWQYAyABKAQSEQoJY29uZmlybWVkGAQgASgEEhAKCG1lc3NhZ2VzGAUgASgNEhMKC3dpdGhkcmF3YWxzGAYgASgNEg0KBXN0YXJ0GAcgASgJEg0KBWluYm94GAggASgJEgwKBHNwYW4YCSABKAkSCwoDZW5kGAogASgJEhAKCGNsYWltYW50GAsgASgJEhQKDHVucGFpZF9wYWdlcxgMIAMoDRIMCgRwYWlkGA0gASgEEg4KBmNsYWltcxgOIAEoDRIQCghyZWNvcmRlZBgPIAEoBBImCghmb3JlY2FzdBgyIAEoCzIULmtlc3RyZWwudjEuRm9yZWNhc3QiGgoLR2FtZVJlcXVlc3QSCwoDZW5kGAEgASgJIj4KDEdhbWVSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSHgoEZ2FtZRgCIAEoCzIQLmtlc3RyZWwudjEuR2FtZSKMAQoER2FtZRINCgVlcG9jaBgBIAEoBBINCgV0aWNrcxgCIAEoBBISCgplbnRyeV9vcGVuGAMgASgIEiEKBmNsYWltcxgEIAMoCzIRLmtlc3RyZWwudjEuQ2xhaW0SDQoFbm9kZXMYBSABKAQSIAoFdGFsbHkYBiABKAsyES5rZXN0cmVsLnYxLlRhbGx5IkwKBVRhbGx5Eg8KB2NsYWltZWQYASABKAgSDQoFdG90YWwYAiABKAQSDgoGcml2YWxzGAMgASgNEhMKC3JpdmFsX3RvdGFsGAQgASgEIlQKBUNsYWltEgwKBHNwYW4YASABKAkSCwoDZW5kGAIgASgJEhAKCGNsYWltYW50GAMgASgJEg0KBXRvdGFsGAQgASgEEg8KB3JlZnV0ZWQYBSABKAgiTAoLTW92ZVJlcXVlc3QSCgoCaWQYASABKAkSDgoGZXhwaXJ5GAIgASgEEg4KBnNlbmRlchgDIAEoCRIRCglyZWZlcmVuY2UYBCABKAkiPgoMTW92ZVJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIeCgRtb3ZlGAIgASgLMhAua2VzdHJlbC52MS5Nb3ZlIkEKDUxvb2t1cFJlcXVlc3QSDgoGc2VuZGVyGAEgASgJEhIKCnJlZmVyZW5jZXMYAiADKAkSDAoEa2V5cxgDIAMoCSJXCg5Mb29rdXBSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSHwoFbW92ZXMYAiADKAsyEC5rZXN0cmVsLnYxLk1vdmUSFAoMdW5rbm93bl9rZXlzGAMgAygJIvgCCgRNb3ZlEgoKAmlkGAEgASgJEgwKBGtpbmQYAiABKAkSDgoGc2VuZGVyGAMgASgJEgoKAnRvGAQgASgJEg4KBmFtb3VudBgFIAEoBBIhCgVzYXZlZBgGIAEoCzISLmtlc3RyZWwudjEuTW9tZW50EiYKB21lc3NhZ2UYByABKAsyFS5rZXN0cmVsLnYxLk1lc3NhZ2VJRBIqCgp3aXRoZHJhd2FsGAggASgLMhYua2VzdHJlbC52MS5XaXRoZHJhd2FsEgsKA2ZlZRgJIAEoBBILCgN0aXAYCiABKAQSEwoLcGxheWluZ19rZXkYCyABKAkSEQoJcmVmZXJlbmNlGCQgASgJEg4KBmludGVudBglIAEoCRIMCgRzYWx0GCYgASgEEg4KBmV4cGlyeRgnIAEoBBISCgpyZWZ1bmRhYmxlGB4gASgIEiIKBnJlZnVuZBgfIAEoCzISLmtlc3RyZWwudjEuUmVmdW5kEgsKA3RhZxgoIAEoCSJICgZSZWZ1bmQSHgoCYXQYASABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIRCglyZWplY3Rpb24YAiABKAkSCwoDd2h5GAMgASgJIjkKCU1lc3NhZ2VJRBINCgVjaGFpbhgBIAEoCRINCgVlcG9jaBgCIAEoBBIOCgZudW1iZXIYAyABKA0iLwoRV2l0aGRyYXdhbFJlcXVlc3QSCgoCaWQYASABKAkSDgoGZXhwaXJ5GAIgASgEIlAKEldpdGhkcmF3YWxSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSKgoKd2l0aGRyYXdhbBgCIAEoCzIWLmtlc3RyZWwudjEuV2l0aGRyYXdhbCJAChJXaXRoZHJhd2Fsc1JlcXVlc3QSCwoDa2V5GAEgASgJEg0KBWxpbWl0GAIgASgNEg4KBmJlZm9yZRgDIAEoCSJvChNXaXRoZHJhd2Fsc1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIrCgt3aXRoZHJhd2FscxgCIAMoCzIWLmtlc3RyZWwudjEuV2l0aGRyYXdhbBIMCgRtb3JlGAMgASgIEg0KBWZsb29yGAQgASgEIp4ECgpXaXRoZHJhd2FsEgoKAmlkGAEgASgJEg4KBnNlbmRlchgCIAEoCRIKCgJ0bxgDIAEoCRIOCgZhbW91bnQYBCABKAQSDQoFZXBvY2gYBSABKAQSDgoGbnVtYmVyGAYgASgNEgwKBHBhZ2UYByABKA0SIAoFc3RhZ2UYCCABKA4yES5rZXN0cmVsLnYxLlN0YWdlEhEKCXJlamVjdGlvbhgJIAEoCRILCgN3aHkYCiABKAkSIQoFc2F2ZWQYCyABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIiCgZjbG9zZWQYDCABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIlCgljb25maXJtZWQYDSABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIjCgdzZXR0bGVkGA4gASgLMhIua2VzdHJlbC52MS5Nb21lbnQSJAoIZXhwZWN0ZWQYDyABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIiCgZsYXRlc3QYECABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIPCgdvdmVyZHVlGBEgASgIEh4KBHNhbGUYFCABKAsyEC5rZXN0cmVsLnYxLlNhbGUSDwoHZGVsYXllZBgyIAEoCBIiCgZwYXlvdXQYMyABKAsyEi5rZXN0cmVsLnYxLlBheW91dBImCgdtZXNzYWdlGDQgASgLMhUua2VzdHJlbC52MS5NZXNzYWdlSUQiJAoGUGF5b3V0EgoKAnRvGAEgASgJEg4KBmFtb3VudBgCIAEoBCI1CgRTYWxlEg0KBWJ1eWVyGAEgASgJEg0KBXByaWNlGAIgASgEEg8KB2Fycml2ZWQYAyABKAQiTwoLRmVlZFJlcXVlc3QSCwoDa2V5GAEgASgJEg0KBWxpbWl0GAIgASgNEg4KBmN1cnNvchgDIAEoCRIUCgxuZXdlc3RfZmlyc3QYBCABKAgihAEKDEZlZWRSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSIQoGZXZlbnRzGAIgAygLMhEua2VzdHJlbC52MS5FdmVudBIMCgRtb3JlGAMgASgIEg4KBmN1cnNvchgEIAEoCRINCgVmbG9vchgFIAEoBBIUCgxjdXN0b21fZ3Vlc3QYBiABKAgi8QEKBUV2ZW50Eg4KBmN1cnNvchgBIAEoCRIjCgRraW5kGAIgASgOMhUua2VzdHJlbC52MS5FdmVudEtpbmQSHgoCYXQYAyABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIeCgRtb3ZlGAQgASgLMhAua2VzdHJlbC52MS5Nb3ZlEhAKCHJlY2VpdmVkGAUgASgEEgwKBHNlbnQYBiABKAQSLAoHdmVyZGljdBgHIAEoCzIbLmtlc3RyZWwudjEuVmVyZGljdFJlc3BvbnNlEhEKCWxlZGdlcl9pbhgIIAEoBBISCgpsZWRnZXJfb3V0GAkgASgEInYKD1ZlcmRpY3RSZXNwb25zZRIQCghhY2NlcHRlZBgBIAEoCBIRCglyZWplY3Rpb24YAiABKAkSEQoJY29uZmlybWVkGAMgASgIEgsKA3doeRgEIAEoCRIQCghyZWZ1bmRlZBgFIAEoCBIMCgRsb3N0GAYgASgIIl8KDUF0dGVzdFJlcXVlc3QSDAoCaWQYASABKAlIABISCghlbnZlbG9wZRgCIAEoDEgAEhEKB2FjY291bnQYAyABKAlIABIQCghtYWpvcml0eRgEIAEoCEIHCgVhYm91dCJMCg5BdHRlc3RSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSKgoHcmVjZWlwdBgCIAEoCzIZLmtlc3RyZWwudjEuU2lnbmVkUmVjZWlwdCKUAgoNU2lnbmVkUmVjZWlwdBI7CglzdGF0ZW1lbnQYASADKAsyKC5rZXN0cmVsLnYxLlNpZ25lZFJlY2VpcHQuU3RhdGVtZW50RW50cnkSMAoKc2lnbmF0dXJlcxgCIAMoCzIcLmtlc3RyZWwudjEuUmVwbGljYVNpZ25hdHVyZRInCgZyb3N0ZXIYAyADKAsyFy5rZXN0cmVsLnYxLkNlcnRpZmljYXRlEicKBXByb29mGAQgASgLMhgua2VzdHJlbC52MS5CYWxhbmNlUHJvb2YSEAoIbWFuaWZlc3QYBSABKAkaMAoOU3RhdGVtZW50RW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgJOgI4ASJOChBSZXBsaWNhU2lnbmF0dXJlEicKBnNpZ25lchgBIAEoCzIXLmtlc3RyZWwudjEuQ2VydGlmaWNhdGUSEQoJc2lnbmF0dXJlGAIgASgMImQKC0NlcnRpZmljYXRlEhAKCHJlcGxpY2FzGAEgASgNEg8KB3JlcGxpY2EYAiABKA0SEgoKZ2VuZXJhdGlvbhgDIAEoDRILCgNrZXkYBCABKAkSEQoJc2lnbmF0dXJlGAUgASgMIisKDEJhbGFuY2VQcm9vZhINCgVjaHVuaxgBIAEoCRIMCgRwYXRoGAIgAygJIg4KDFJhdGVzUmVxdWVzdCKFAQoNUmF0ZXNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSDAoEc2xvdBgCIAEoBBIRCgljYWxsX3VuaXQYAyABKAQSEwoLdXJnZW50X3Nsb3QYBCABKAQSFwoPd2l0aGRyYXdhbF9zbG90GAUgASgEEhUKDXRyYW5zZmVyX3Nsb3QYBiABKAQiQgoGTW9tZW50Eg4KBmhlaWdodBgBIAEoBBIoCgR0aW1lGAIgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcCqPAQoFU3RhZ2USFQoRU1RBR0VfVU5TUEVDSUZJRUQQABIPCgtTVEFHRV9TQVZFRBABEhEKDVNUQUdFX0NMQUlNRUQQAhISCg5TVEFHRV9ESVNQVVRFRBADEhMKD1NUQUdFX0NPTkZJUk1FRBAEEg4KClNUQUdFX1BBSUQQBRISCg5TVEFHRV9SRUpFQ1RFRBAGKpYCCglFdmVudEtpbmQSGgoWRVZFTlRfS0lORF9VTlNQRUNJRklFRBAAEhYKEkVWRU5UX0tJTkRfUEFZTUVOVBABEhYKEkVWRU5UX0tJTkRfREVQT1NJVBACEhcKE0VWRU5UX0tJTkRfVFJBTlNGRVIQAxIZChVFVkVOVF9LSU5EX1dJVEhEUkFXQUwQBBITCg9FVkVOVF9LSU5EX1NBTEUQBRIVChFFVkVOVF9LSU5EX1BBWU9VVBAGEhQKEEVWRU5UX0tJTkRfT1RIRVIQBxIVChFFVkVOVF9LSU5EX1JFVFVSThAIEhUKEUVWRU5UX0tJTkRfUkVGVU5EEAkSGQoVRVZFTlRfS0lORF9BREpVU1RNRU5UEAoyrwgKBkxlZGdlchI/CgZTdWJtaXQSGS5rZXN0cmVsLnYxLlN1Ym1pdFJlcXVlc3QaGi5rZXN0cmVsLnYxLlN1Ym1pdFJlc3BvbnNlEk4KC1N1Ym1pdEJhdGNoEh4ua2VzdHJlbC52MS5TdWJtaXRCYXRjaFJlcXVlc3QaHy5rZXN0cmVsLnYxLlN1Ym1pdEJhdGNoUmVzcG9uc2USQQoGRm9sbG93Ehkua2VzdHJlbC52MS5Gb2xsb3dSZXF1ZXN0Ghoua2VzdHJlbC52MS5Gb2xsb3dSZXNwb25zZTABEj8KBlN0YXR1cxIZLmtlc3RyZWwudjEuU3RhdHVzUmVxdWVzdBoaLmtlc3RyZWwudjEuU3RhdHVzUmVzcG9uc2USQgoHUmVwbGljYRIaLmtlc3RyZWwudjEuUmVwbGljYVJlcXVlc3QaGy5rZXN0cmVsLnYxLlJlcGxpY2FSZXNwb25zZRJCCgdBY2NvdW50Ehoua2VzdHJlbC52MS5BY2NvdW50UmVxdWVzdBobLmtlc3RyZWwudjEuQWNjb3VudFJlc3BvbnNlEjwKBVNlYXRzEhgua2VzdHJlbC52MS5TZWF0c1JlcXVlc3QaGS5rZXN0cmVsLnYxLlNlYXRzUmVzcG9uc2USPAoFRXBvY2gSGC5rZXN0cmVsLnYxLkVwb2NoUmVxdWVzdBoZLmtlc3RyZWwudjEuRXBvY2hSZXNwb25zZRI5CgRHYW1lEhcua2VzdHJlbC52MS5HYW1lUmVxdWVzdBoYLmtlc3RyZWwudjEuR2FtZVJlc3BvbnNlEjkKBE1vdmUSFy5rZXN0cmVsLnYxLk1vdmVSZXF1ZXN0Ghgua2VzdHJlbC52MS5Nb3ZlUmVzcG9uc2USPwoGTG9va3VwEhkua2VzdHJlbC52MS5Mb29rdXBSZXF1ZXN0Ghoua2VzdHJlbC52MS5Mb29rdXBSZXNwb25zZRJLCgpXaXRoZHJhd2FsEh0ua2VzdHJlbC52MS5XaXRoZHJhd2FsUmVxdWVzdBoeLmtlc3RyZWwudjEuV2l0aGRyYXdhbFJlc3BvbnNlEk4KC1dpdGhkcmF3YWxzEh4ua2VzdHJlbC52MS5XaXRoZHJhd2Fsc1JlcXVlc3QaHy5rZXN0cmVsLnYxLldpdGhkcmF3YWxzUmVzcG9uc2USOQoERmVlZBIXLmtlc3RyZWwudjEuRmVlZFJlcXVlc3QaGC5rZXN0cmVsLnYxLkZlZWRSZXNwb25zZRI/CgZBdHRlc3QSGS5rZXN0cmVsLnYxLkF0dGVzdFJlcXVlc3QaGi5rZXN0cmVsLnYxLkF0dGVzdFJlc3BvbnNlEjwKBVJhdGVzEhgua2VzdHJlbC52MS5SYXRlc1JlcXVlc3QaGS5rZXN0cmVsLnYxLlJhdGVzUmVzcG9uc2VCJ1olZ2l0aHViLmNvbS9rZXN0cmVsLWJyaWRnZS9rZXN0cmVsL2FwaWIGcHJvdG8z", [file_google_protobuf_timestamp]);
+  fileDesc("CgxsZWRnZXIucHJvdG8SCmtlc3RyZWwudjEiIQoNU3VibWl0UmVxdWVzdBIQCghlbnZlbG9wZRgBIAEoDCJoCg5TdWJtaXRSZXNwb25zZRIPCgdyZWZ1c2FsGAEgASgJEiUKCHJlY2VpcHRzGAIgAygLMhMua2VzdHJlbC52MS5SZWNlaXB0Eg4KBmhlaWdodBgDIAEoBBIOCgZwcnVuZWQYBCABKAgiJwoSU3VibWl0QmF0Y2hSZXF1ZXN0EhEKCWVudmVsb3BlcxgBIAMoDCJCChNTdWJtaXRCYXRjaFJlc3BvbnNlEisKB2Fuc3dlcnMYASADKAsyGi5rZXN0cmVsLnYxLlN1Ym1pdFJlc3BvbnNlIkMKB1JlY2VpcHQSCgoCaWQYASABKAkSDgoGcmVhc29uGAIgASgJEg4KBmhlaWdodBgDIAEoBBIMCgRzYWx0GAQgASgEIjAKDUZvbGxvd1JlcXVlc3QSDAoEZnJvbRgBIAEoBBIRCglnYW1lX29ubHkYAiABKAgiUgoORm9sbG93UmVzcG9uc2USDQoFYmxvY2sYASABKAwSDAoEaGVhZBgCIAEoBBIVCg1ibG9ja190aW1lX21zGAMgASgEEgwKBHJlc3QYBCABKA0iDwoNU3RhdHVzUmVxdWVzdCKaBAoOU3RhdHVzUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEgwKBGhlYWQYAiABKAkSKAoEdGltZRgDIAEoCzIaLmdvb2dsZS5wcm90b2J1Zi5UaW1lc3RhbXASDQoFY2hhaW4YBCABKAkSDAoEbmFtZRgFIAEoCRIoCgljb25zdGFudHMYBiABKAsyFS5rZXN0cmVsLnYxLkNvbnN0YW50cxIVCg1kaXNwdXRlX2JvdW5kGAcgASgEEhIKCm9wZW5fZXBvY2gYCCABKAQSFwoPY29uZmlybWVkX2Vwb2NoGAkgASgEEhAKCGFjY291bnRzGAogASgNEg4KBmVzY3JvdxgLIAEoBBIMCgRmZWVzGAwgASgEEg0KBWJ1cm50GA0gASgEEhUKDXVucGFpZF9lcG9jaHMYDiADKAQSJAoHcHJvZ3JhbRgPIAEoCzITLmtlc3RyZWwudjEuUHJvZ3JhbRIWCg5yZWNvcmRlZF9lcG9jaBgQIAEoBBIVCg1hY2NvdW50X3ByaWNlGBQgASgEEhgKEHJlZmVyZW5jZV9ibG9ja3MYJyABKAQSDQoFYWxhcm0YMiABKAkSJgoIZm9yZWNhc3QYMyABKAsyFC5rZXN0cmVsLnYxLkZvcmVjYXN0Eg0KBXRyaWFsGDwgASgIEioKCmFtZW5kbWVudHMYRiABKAsyFi5rZXN0cmVsLnYxLkFtZW5kbWVudHMilgEKCkFtZW5kbWVudHMSDgoGc2VyaWFsGAEgASgEEg0KBXRlcm1zGAIgASgJEg0KBXNpbmNlGAMgASgEEg8KB3BlbmRpbmcYBCABKAkSEwoLcGllY2VzX2xlZnQYBSABKA0SEwoLbm90aWNlX2xlZnQYBiABKAQSDgoGbm90aWNlGAcgASgJEg8KB2NoYW5nZXMYCCADKAkifQoIRm9yZWNhc3QSIAoFc3RhZ2UYASABKA4yES5rZXN0cmVsLnYxLlN0YWdlEgsKA3doeRgCIAEoCRIQCghleHBlY3RlZBgDIAEoBBIOCgZsYXRlc3QYBCABKAQSDwoHb3ZlcmR1ZRgFIAEoCBIPCgdkZWxheWVkGAYgASgIIj4KB1Byb2dyYW0SDQoFZW50cnkYASABKAQSEgoKZGF0YV9zdGFydBgCIAEoBBIQCghjb250cmFjdBgDIAEoDSLJBAoJQ29uc3RhbnRzEhUKDWJsb2NrX3RpbWVfbnMYASABKAQSEwoLYmxvY2tfbW92ZXMYAiABKAQSEgoKbGFuZV9tb3ZlcxgDIAEoBBISCgpsYW5lX2J5dGVzGAQgASgEEhQKDGVwb2NoX2Jsb2NrcxgFIAEoBBISCgp0cmFjZV9iaXRzGAYgASgNEhMKC2Jsb2NrX3N0ZXBzGAcgASgEEhwKFHJlc2VydmVkX3dpdGhkcmF3YWxzGAggASgEEg0KBXNlYXRzGAkgASgEEhMKC2NsYWltX3F1b3RhGAogASgEEg4KBndpbmRvdxgLIAEoBBIWCg50aWNrc19wZXJfbW92ZRgMIAEoBBIZChFjZW5zb3JzaGlwX2J1ZGdldBgNIAEoBBIWCg5hYnNlbmNlX2J1ZGdldBgOIAEoBBIMCgRib25kGA8gASgEEhAKCG1vdmVfZmVlGBAgASgEEhMKC2FjY291bnRfZmVlGBEgASgEEhUKDW1vdmVfbGlmZXRpbWUYEiABKAQSFAoMc3BsaXRfbGV2ZWxzGBMgASgNEhUKDXVuYm9uZF9ibG9ja3MYFCABKAQSFQoNZG9ybWFudF90aWNrcxgVIAEoBBIUCgxjbG9zZV9ibG9ja3MYFiABKAQSEwoLY2Fycnlfc3RlcHMYFyABKAQSFQoNcmVjb3JkX2Vwb2NocxgYIAEoBBIWCg5waXBlbGluZV90aWNrcxgZIAEoBBINCgVydWxlcxgaIAEoBBITCgtsYXBzZV90aWNrcxgbIAEoBCIQCg5SZXBsaWNhUmVxdWVzdCLDAgoPUmVwbGljYVJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIKCgJpZBgCIAEoBBIOCgZsZWFkZXIYAyABKAQSDAoEdGVybRgEIAEoBBIQCghyZXBsaWNhcxgFIAEoDRIRCglnYXRlX29wZW4YBiABKAgSDwoHc2VydmluZxgHIAEoCBILCgN3aHkYCCABKAkSDQoFY2hhaW4YCSABKAkSFQoNYmxvY2tfdGltZV9tcxgKIAEoBBIPCgd3YWl0aW5nGAsgASgEEhEKCXVucmVhY2hlZBgMIAMoBBIeCgRkaXNrGBQgASgLMhAua2VzdHJlbC52MS5EaXNrEg8KB3ZlcnNpb24YKCABKAkSIwoHaG9sZGVycxgpIAMoCzISLmtlc3RyZWwudjEuSG9sZGVyEhMKC2tub3duX3J1bGVzGEYgASgEIjoKBkhvbGRlchIPCgdyZXBsaWNhGAEgASgEEhIKCmdlbmVyYXRpb24YAiABKA0SCwoDa2V5GAMgASgJIpgBCgREaXNrEgwKBGxvc3QYASABKAgSFgoOYmxvY2tzX2xhY2tpbmcYAiABKAQSFgoOYmxvY2tzX2ZldGNoZWQYAyABKAQSFAoMZGFtYWdlX2ZvdW5kGAQgASgEEg4KBnNjcnVicxgFIAEoBBINCgVmbG9vchgGIAEoBBIdCgRnYXBzGAcgAygLMg8ua2VzdHJlbC52MS5HYXAiIgoDR2FwEg0KBWZpcnN0GAEgASgEEgwKBGxhc3QYAiABKAQiNgoOQWNjb3VudFJlcXVlc3QSDQoDa2V5GAEgASgJSAASDwoFaW5kZXgYAiABKA1IAEIECgJieSJHCg9BY2NvdW50UmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEiQKB2FjY291bnQYAiABKAsyEy5rZXN0cmVsLnYxLkFjY291bnQiqwEKB0FjY291bnQSCwoDa2V5GAEgASgJEg0KBWluZGV4GAIgASgNEg8KB2JhbGFuY2UYAyABKAQSHgoEc2VhdBgEIAEoCzIQLmtlc3RyZWwudjEuU2VhdBIXCg9mcmVlX3dpdGhkcmF3YWwYBSABKAgSEAoIZXhwb3N1cmUYBiABKAQSEQoJdW5ib25kaW5nGAcgASgEEhUKDXVuYm9uZGluZ19kdWUYCCABKAQifAoEU2VhdBILCgNrZXkYASABKAkSDQoFaW5kZXgYAiABKA0SDQoFc3Rha2UYAyABKAQSDgoGbG9ja2VkGAQgASgEEg4KBmNsYWltcxgFIAEoBBITCgtwbGF5aW5nX2tleRgGIAEoCRIUCgxzaWxlbnRfdGlja3MYByABKAQiDgoMU2VhdHNSZXF1ZXN0IkAKDVNlYXRzUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEh8KBXNlYXRzGAIgAygLMhAua2VzdHJlbC52MS5TZWF0Ih4KDEVwb2NoUmVxdWVzdBIOCgZudW1iZXIYASABKAQiQQoNRXBvY2hSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSIAoFZXBvY2gYAiABKAsyES5rZXN0cmVsLnYxLkVwb2NoIowDCgVFcG9jaBIOCgZudW1iZXIYASABKAQSDgoGb3BlbmVkGAIgASgEEg4KBmNsb3NlZBgDIAEoBBIRCgljb25maXJtZWQYBCABKAQSEAoIbWVzc2FnZXMYBSABKA0SEwoLd2l0aGRyYXdhbHMYBiABKA0SDQoFc3RhcnQYByABKAkSDQoFaW5ib3gYCCABKAkSDAoEc3BhbhgJIAEoCRILCgNlbmQYCiABKAkSEAoIY2xhaW1hbnQYCyABKAkSFAoMdW5wYWlkX3BhZ2VzGAwgAygNEgwKBHBhaWQYDSABKAQSDgoGY2xhaW1zGA4gASgNEhAKCHJlY29yZGVkGA8gASgEEiYKCGZvcmVjYXN0GDIgASgLMhQua2VzdHJlbC52MS5Gb3JlY2FzdBIoCgljb25zdGFudHMYRiABKAsyFS5rZXN0cmVsLnYxLkNvbnN0YW50cxIkCgdwcm9ncmFtGEcgASgLMhMua2VzdHJlbC52MS5Qcm9ncmFtEhAKCGluc3RhbGxzGEggASgIIhoKC0dhbWVSZXF1ZXN0EgsKA2VuZBgBIAEoCSI+CgxHYW1lUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEh4KBGdhbWUYAiABKAsyEC5rZXN0cmVsLnYxLkdhbWUijAEKBEdhbWUSDQoFZXBvY2gYASABKAQSDQoFdGlja3MYAiABKAQSEgoKZW50cnlfb3BlbhgDIAEoCBIhCgZjbGFpbXMYBCADKAsyES5rZXN0cmVsLnYxLkNsYWltEg0KBW5vZGVzGAUgASgEEiAKBXRhbGx5GAYgASgLMhEua2VzdHJlbC52MS5UYWxseSJMCgVUYWxseRIPCgdjbGFpbWVkGAEgASgIEg0KBXRvdGFsGAIgASgEEg4KBnJpdmFscxgDIAEoDRITCgtyaXZhbF90b3RhbBgEIAEoBCJUCgVDbGFpbRIMCgRzcGFuGAEgASgJEgsKA2VuZBgCIAEoCRIQCghjbGFpbWFudBgDIAEoCRINCgV0b3RhbBgEIAEoBBIPCgdyZWZ1dGVkGAUgASgIIkwKC01vdmVSZXF1ZXN0EgoKAmlkGAEgASgJEg4KBmV4cGlyeRgCIAEoBBIOCgZzZW5kZXIYAyABKAkSEQoJcmVmZXJlbmNlGAQgASgJIj4KDE1vdmVSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSHgoEbW92ZRgCIAEoCzIQLmtlc3RyZWwudjEuTW92ZSJBCg1Mb29rdXBSZXF1ZXN0Eg4KBnNlbmRlchgBIAEoCRISCgpyZWZlcmVuY2VzGAIgAygJEgwKBGtleXMYAyADKAkiVwoOTG9va3VwUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEh8KBW1vdmVzGAIgAygLMhAua2VzdHJlbC52MS5Nb3ZlEhQKDHVua25vd25fa2V5cxgDIAMoCSL4AgoETW92ZRIKCgJpZBgBIAEoCRIMCgRraW5kGAIgASgJEg4KBnNlbmRlchgDIAEoCRIKCgJ0bxgEIAEoCRIOCgZhbW91bnQYBSABKAQSIQoFc2F2ZWQYBiABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBImCgdtZXNzYWdlGAcgASgLMhUua2VzdHJlbC52MS5NZXNzYWdlSUQSKgoKd2l0aGRyYXdhbBgIIAEoCzIWLmtlc3RyZWwudjEuV2l0aGRyYXdhbBILCgNmZWUYCSABKAQSCwoDdGlwGAogASgEEhMKC3BsYXlpbmdfa2V5GAsgASgJEhEKCXJlZmVyZW5jZRgkIAEoCRIOCgZpbnRlbnQYJSABKAkSDAoEc2FsdBgmIAEoBBIOCgZleHBpcnkYJyABKAQSEgoKcmVmdW5kYWJsZRgeIAEoCBIiCgZyZWZ1bmQYHyABKAsyEi5rZXN0cmVsLnYxLlJlZnVuZBILCgN0YWcYKCABKAkiSAoGUmVmdW5kEh4KAmF0GAEgASgLMhIua2VzdHJlbC52MS5Nb21lbnQSEQoJcmVqZWN0aW9uGAIgASgJEgsKA3doeRgDIAEoCSI5CglNZXNzYWdlSUQSDQoFY2hhaW4YASABKAkSDQoFZXBvY2gYAiABKAQSDgoGbnVtYmVyGAMgASgNIi8KEVdpdGhkcmF3YWxSZXF1ZXN0EgoKAmlkGAEgASgJEg4KBmV4cGlyeRgCIAEoBCJQChJXaXRoZHJhd2FsUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEioKCndpdGhkcmF3YWwYAiABKAsyFi5rZXN0cmVsLnYxLldpdGhkcmF3YWwiQAoSV2l0aGRyYXdhbHNSZXF1ZXN0EgsKA2tleRgBIAEoCRINCgVsaW1pdBgCIAEoDRIOCgZiZWZvcmUYAyABKAkibwoTV2l0aGRyYXdhbHNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSKwoLd2l0aGRyYXdhbHMYAiADKAsyFi5rZXN0cmVsLnYxLldpdGhkcmF3YWwSDAoEbW9yZRgDIAEoCBINCgVmbG9vchgEIAEoBCKeBAoKV2l0aGRyYXdhbBIKCgJpZBgBIAEoCRIOCgZzZW5kZXIYAiABKAkSCgoCdG8YAyABKAkSDgoGYW1vdW50GAQgASgEEg0KBWVwb2NoGAUgASgEEg4KBm51bWJlchgGIAEoDRIMCgRwYWdlGAcgASgNEiAKBXN0YWdlGAggASgOMhEua2VzdHJlbC52MS5TdGFnZRIRCglyZWplY3Rpb24YCSABKAkSCwoDd2h5GAogASgJEiEKBXNhdmVkGAsgASgLMhIua2VzdHJlbC52MS5Nb21lbnQSIgoGY2xvc2VkGAwgASgLMhIua2VzdHJlbC52MS5Nb21lbnQSJQoJY29uZmlybWVkGA0gASgLMhIua2VzdHJlbC52MS5Nb21lbnQSIwoHc2V0dGxlZBgOIAEoCzISLmtlc3RyZWwudjEuTW9tZW50EiQKCGV4cGVjdGVkGA8gASgLMhIua2VzdHJlbC52MS5Nb21lbnQSIgoGbGF0ZXN0GBAgASgLMhIua2VzdHJlbC52MS5Nb21lbnQSDwoHb3ZlcmR1ZRgRIAEoCBIeCgRzYWxlGBQgASgLMhAua2VzdHJlbC52MS5TYWxlEg8KB2RlbGF5ZWQYMiABKAgSIgoGcGF5b3V0GDMgASgLMhIua2VzdHJlbC52MS5QYXlvdXQSJgoHbWVzc2FnZRg0IAEoCzIVLmtlc3RyZWwudjEuTWVzc2FnZUlEIiQKBlBheW91dBIKCgJ0bxgBIAEoCRIOCgZhbW91bnQYAiABKAQiNQoEU2FsZRINCgVidXllchgBIAEoCRINCgVwcmljZRgCIAEoBBIPCgdhcnJpdmVkGAMgASgEIk8KC0ZlZWRSZXF1ZXN0EgsKA2tleRgBIAEoCRINCgVsaW1pdBgCIAEoDRIOCgZjdXJzb3IYAyABKAkSFAoMbmV3ZXN0X2ZpcnN0GAQgASgIIoQBCgxGZWVkUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEiEKBmV2ZW50cxgCIAMoCzIRLmtlc3RyZWwudjEuRXZlbnQSDAoEbW9yZRgDIAEoCBIOCgZjdXJzb3IYBCABKAkSDQoFZmxvb3IYBSABKAQSFAoMY3VzdG9tX2d1ZXN0GAYgASgIIvEBCgVFdmVudBIOCgZjdXJzb3IYASABKAkSIwoEa2luZBgCIAEoDjIVLmtlc3RyZWwudjEuRXZlbnRLaW5kEh4KAmF0GAMgASgLMhIua2VzdHJlbC52MS5Nb21lbnQSHgoEbW92ZRgEIAEoCzIQLmtlc3RyZWwudjEuTW92ZRIQCghyZWNlaXZlZBgFIAEoBBIMCgRzZW50GAYgASgEEiwKB3ZlcmRpY3QYByABKAsyGy5rZXN0cmVsLnYxLlZlcmRpY3RSZXNwb25zZRIRCglsZWRnZXJfaW4YCCABKAQSEgoKbGVkZ2VyX291dBgJIAEoBCJ2Cg9WZXJkaWN0UmVzcG9uc2USEAoIYWNjZXB0ZWQYASABKAgSEQoJcmVqZWN0aW9uGAIgASgJEhEKCWNvbmZpcm1lZBgDIAEoCBILCgN3aHkYBCABKAkSEAoIcmVmdW5kZWQYBSABKAgSDAoEbG9zdBgGIAEoCCJfCg1BdHRlc3RSZXF1ZXN0EgwKAmlkGAEgASgJSAASEgoIZW52ZWxvcGUYAiABKAxIABIRCgdhY2NvdW50GAMgASgJSAASEAoIbWFqb3JpdHkYBCABKAhCBwoFYWJvdXQiTAoOQXR0ZXN0UmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEioKB3JlY2VpcHQYAiABKAsyGS5rZXN0cmVsLnYxLlNpZ25lZFJlY2VpcHQilAIKDVNpZ25lZFJlY2VpcHQSOwoJc3RhdGVtZW50GAEgAygLMigua2VzdHJlbC52MS5TaWduZWRSZWNlaXB0LlN0YXRlbWVudEVudHJ5EjAKCnNpZ25hdHVyZXMYAiADKAsyHC5rZXN0cmVsLnYxLlJlcGxpY2FTaWduYXR1cmUSJwoGcm9zdGVyGAMgAygLMhcua2VzdHJlbC52MS5DZXJ0aWZpY2F0ZRInCgVwcm9vZhgEIAEoCzIYLmtlc3RyZWwudjEuQmFsYW5jZVByb29mEhAKCG1hbmlmZXN0GAUgASgJGjAKDlN0YXRlbWVudEVudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoCToCOAEiTgoQUmVwbGljYVNpZ25hdHVyZRInCgZzaWduZXIYASABKAsyFy5rZXN0cmVsLnYxLkNlcnRpZmljYXRlEhEKCXNpZ25hdHVyZRgCIAEoDCJkCgtDZXJ0aWZpY2F0ZRIQCghyZXBsaWNhcxgBIAEoDRIPCgdyZXBsaWNhGAIgASgNEhIKCmdlbmVyYXRpb24YAyABKA0SCwoDa2V5GAQgASgJEhEKCXNpZ25hdHVyZRgFIAEoDCIrCgxCYWxhbmNlUHJvb2YSDQoFY2h1bmsYASABKAkSDAoEcGF0aBgCIAMoCSIOCgxSYXRlc1JlcXVlc3QihQEKDVJhdGVzUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEgwKBHNsb3QYAiABKAQSEQoJY2FsbF91bml0GAMgASgEEhMKC3VyZ2VudF9zbG90GAQgASgEEhcKD3dpdGhkcmF3YWxfc2xvdBgFIAEoBBIVCg10cmFuc2Zlcl9zbG90GAYgASgEIkIKBk1vbWVudBIOCgZoZWlnaHQYASABKAQSKAoEdGltZRgCIAEoCzIaLmdvb2dsZS5wcm90b2J1Zi5UaW1lc3RhbXAqjwEKBVN0YWdlEhUKEVNUQUdFX1VOU1BFQ0lGSUVEEAASDwoLU1RBR0VfU0FWRUQQARIRCg1TVEFHRV9DTEFJTUVEEAISEgoOU1RBR0VfRElTUFVURUQQAxITCg9TVEFHRV9DT05GSVJNRUQQBBIOCgpTVEFHRV9QQUlEEAUSEgoOU1RBR0VfUkVKRUNURUQQBiqWAgoJRXZlbnRLaW5kEhoKFkVWRU5UX0tJTkRfVU5TUEVDSUZJRUQQABIWChJFVkVOVF9LSU5EX1BBWU1FTlQQARIWChJFVkVOVF9LSU5EX0RFUE9TSVQQAhIXChNFVkVOVF9LSU5EX1RSQU5TRkVSEAMSGQoVRVZFTlRfS0lORF9XSVRIRFJBV0FMEAQSEwoPRVZFTlRfS0lORF9TQUxFEAUSFQoRRVZFTlRfS0lORF9QQVlPVVQQBhIUChBFVkVOVF9LSU5EX09USEVSEAcSFQoRRVZFTlRfS0lORF9SRVRVUk4QCBIVChFFVkVOVF9LSU5EX1JFRlVORBAJEhkKFUVWRU5UX0tJTkRfQURKVVNUTUVOVBAKMq8ICgZMZWRnZXISPwoGU3VibWl0Ehkua2VzdHJlbC52MS5TdWJtaXRSZXF1ZXN0Ghoua2VzdHJlbC52MS5TdWJtaXRSZXNwb25zZRJOCgtTdWJtaXRCYXRjaBIeLmtlc3RyZWwudjEuU3VibWl0QmF0Y2hSZXF1ZXN0Gh8ua2VzdHJlbC52MS5TdWJtaXRCYXRjaFJlc3BvbnNlEkEKBkZvbGxvdxIZLmtlc3RyZWwudjEuRm9sbG93UmVxdWVzdBoaLmtlc3RyZWwudjEuRm9sbG93UmVzcG9uc2UwARI/CgZTdGF0dXMSGS5rZXN0cmVsLnYxLlN0YXR1c1JlcXVlc3QaGi5rZXN0cmVsLnYxLlN0YXR1c1Jlc3BvbnNlEkIKB1JlcGxpY2ESGi5rZXN0cmVsLnYxLlJlcGxpY2FSZXF1ZXN0Ghsua2VzdHJlbC52MS5SZXBsaWNhUmVzcG9uc2USQgoHQWNjb3VudBIaLmtlc3RyZWwudjEuQWNjb3VudFJlcXVlc3QaGy5rZXN0cmVsLnYxLkFjY291bnRSZXNwb25zZRI8CgVTZWF0cxIYLmtlc3RyZWwudjEuU2VhdHNSZXF1ZXN0Ghkua2VzdHJlbC52MS5TZWF0c1Jlc3BvbnNlEjwKBUVwb2NoEhgua2VzdHJlbC52MS5FcG9jaFJlcXVlc3QaGS5rZXN0cmVsLnYxLkVwb2NoUmVzcG9uc2USOQoER2FtZRIXLmtlc3RyZWwudjEuR2FtZVJlcXVlc3QaGC5rZXN0cmVsLnYxLkdhbWVSZXNwb25zZRI5CgRNb3ZlEhcua2VzdHJlbC52MS5Nb3ZlUmVxdWVzdBoYLmtlc3RyZWwudjEuTW92ZVJlc3BvbnNlEj8KBkxvb2t1cBIZLmtlc3RyZWwudjEuTG9va3VwUmVxdWVzdBoaLmtlc3RyZWwudjEuTG9va3VwUmVzcG9uc2USSwoKV2l0aGRyYXdhbBIdLmtlc3RyZWwudjEuV2l0aGRyYXdhbFJlcXVlc3QaHi5rZXN0cmVsLnYxLldpdGhkcmF3YWxSZXNwb25zZRJOCgtXaXRoZHJhd2FscxIeLmtlc3RyZWwudjEuV2l0aGRyYXdhbHNSZXF1ZXN0Gh8ua2VzdHJlbC52MS5XaXRoZHJhd2Fsc1Jlc3BvbnNlEjkKBEZlZWQSFy5rZXN0cmVsLnYxLkZlZWRSZXF1ZXN0Ghgua2VzdHJlbC52MS5GZWVkUmVzcG9uc2USPwoGQXR0ZXN0Ehkua2VzdHJlbC52MS5BdHRlc3RSZXF1ZXN0Ghoua2VzdHJlbC52MS5BdHRlc3RSZXNwb25zZRI8CgVSYXRlcxIYLmtlc3RyZWwudjEuUmF0ZXNSZXF1ZXN0Ghkua2VzdHJlbC52MS5SYXRlc1Jlc3BvbnNlQidaJWdpdGh1Yi5jb20va2VzdHJlbC1icmlkZ2Uva2VzdHJlbC9hcGliBnByb3RvMw", [file_google_protobuf_timestamp]);
 
 /**
  * @generated from message kestrel.v1.SubmitRequest
@@ -260,6 +260,8 @@ export type StatusResponse = Message<"kestrel.v1.StatusResponse"> & {
   name: string;
 
   /**
+   * Those of the open epoch. An amendment can change them.
+   *
    * @generated from field: kestrel.v1.Constants constants = 6;
    */
   constants?: Constants | undefined;
@@ -358,6 +360,13 @@ export type StatusResponse = Message<"kestrel.v1.StatusResponse"> & {
    * @generated from field: bool trial = 60;
    */
   trial: boolean;
+
+  /**
+   * Unset on a chain that has had no amendment.
+   *
+   * @generated from field: kestrel.v1.Amendments amendments = 70;
+   */
+  amendments?: Amendments | undefined;
 };
 
 /**
@@ -366,6 +375,68 @@ export type StatusResponse = Message<"kestrel.v1.StatusResponse"> & {
  */
 export const StatusResponseSchema: GenMessage<StatusResponse> = /*@__PURE__*/
   messageDesc(file_ledger, 8);
+
+/**
+ * @generated from message kestrel.v1.Amendments
+ */
+export type Amendments = Message<"kestrel.v1.Amendments"> & {
+  /**
+   * That of the last amendment, which may have been a cancellation.
+   *
+   * @generated from field: uint64 serial = 1;
+   */
+  serial: bigint;
+
+  /**
+   * The hash of the terms in force, and their first epoch. Both are unset for those of the genesis.
+   *
+   * @generated from field: string terms = 2;
+   */
+  terms: string;
+
+  /**
+   * @generated from field: uint64 since = 3;
+   */
+  since: bigint;
+
+  /**
+   * The rest is set only while terms are pending. This is their hash.
+   *
+   * @generated from field: string pending = 4;
+   */
+  pending: string;
+
+  /**
+   * The notice runs once no pieces of their guest are left. When it has no blocks left, the next epoch to open has them.
+   *
+   * @generated from field: uint32 pieces_left = 5;
+   */
+  piecesLeft: number;
+
+  /**
+   * @generated from field: uint64 notice_left = 6;
+   */
+  noticeLeft: bigint;
+
+  /**
+   * Sentences that say when they take effect, and what they change.
+   *
+   * @generated from field: string notice = 7;
+   */
+  notice: string;
+
+  /**
+   * @generated from field: repeated string changes = 8;
+   */
+  changes: string[];
+};
+
+/**
+ * Describes the message kestrel.v1.Amendments.
+ * Use `create(AmendmentsSchema)` to create a new message.
+ */
+export const AmendmentsSchema: GenMessage<Amendments> = /*@__PURE__*/
+  messageDesc(file_ledger, 9);
 
 /**
  * Forecast says when withdrawals will be paid. Its fields mean what a Withdrawal's do.
@@ -411,7 +482,7 @@ export type Forecast = Message<"kestrel.v1.Forecast"> & {
  * Use `create(ForecastSchema)` to create a new message.
  */
 export const ForecastSchema: GenMessage<Forecast> = /*@__PURE__*/
-  messageDesc(file_ledger, 9);
+  messageDesc(file_ledger, 10);
 
 /**
  * Program is what it takes, besides a proof, to read the step that it proves.
@@ -444,7 +515,7 @@ export type Program = Message<"kestrel.v1.Program"> & {
  * Use `create(ProgramSchema)` to create a new message.
  */
 export const ProgramSchema: GenMessage<Program> = /*@__PURE__*/
-  messageDesc(file_ledger, 10);
+  messageDesc(file_ledger, 11);
 
 /**
  * @generated from message kestrel.v1.Constants
@@ -595,7 +666,7 @@ export type Constants = Message<"kestrel.v1.Constants"> & {
  * Use `create(ConstantsSchema)` to create a new message.
  */
 export const ConstantsSchema: GenMessage<Constants> = /*@__PURE__*/
-  messageDesc(file_ledger, 11);
+  messageDesc(file_ledger, 12);
 
 /**
  * @generated from message kestrel.v1.ReplicaRequest
@@ -608,7 +679,7 @@ export type ReplicaRequest = Message<"kestrel.v1.ReplicaRequest"> & {
  * Use `create(ReplicaRequestSchema)` to create a new message.
  */
 export const ReplicaRequestSchema: GenMessage<ReplicaRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 12);
+  messageDesc(file_ledger, 13);
 
 /**
  * @generated from message kestrel.v1.ReplicaResponse
@@ -706,6 +777,13 @@ export type ReplicaResponse = Message<"kestrel.v1.ReplicaResponse"> & {
    * @generated from field: repeated kestrel.v1.Holder holders = 41;
    */
   holders: Holder[];
+
+  /**
+   * The highest value of the constant `rules` that its build can play.
+   *
+   * @generated from field: uint64 known_rules = 70;
+   */
+  knownRules: bigint;
 };
 
 /**
@@ -713,7 +791,7 @@ export type ReplicaResponse = Message<"kestrel.v1.ReplicaResponse"> & {
  * Use `create(ReplicaResponseSchema)` to create a new message.
  */
 export const ReplicaResponseSchema: GenMessage<ReplicaResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 13);
+  messageDesc(file_ledger, 14);
 
 /**
  * The key that holds a replica's place. A higher generation replaces a lower.
@@ -742,7 +820,7 @@ export type Holder = Message<"kestrel.v1.Holder"> & {
  * Use `create(HolderSchema)` to create a new message.
  */
 export const HolderSchema: GenMessage<Holder> = /*@__PURE__*/
-  messageDesc(file_ledger, 14);
+  messageDesc(file_ledger, 15);
 
 /**
  * What a replica knows of its own disk. The counts start at 0 with the process.
@@ -804,7 +882,7 @@ export type Disk = Message<"kestrel.v1.Disk"> & {
  * Use `create(DiskSchema)` to create a new message.
  */
 export const DiskSchema: GenMessage<Disk> = /*@__PURE__*/
-  messageDesc(file_ledger, 15);
+  messageDesc(file_ledger, 16);
 
 /**
  * @generated from message kestrel.v1.Gap
@@ -826,7 +904,7 @@ export type Gap = Message<"kestrel.v1.Gap"> & {
  * Use `create(GapSchema)` to create a new message.
  */
 export const GapSchema: GenMessage<Gap> = /*@__PURE__*/
-  messageDesc(file_ledger, 16);
+  messageDesc(file_ledger, 17);
 
 /**
  * @generated from message kestrel.v1.AccountRequest
@@ -855,7 +933,7 @@ export type AccountRequest = Message<"kestrel.v1.AccountRequest"> & {
  * Use `create(AccountRequestSchema)` to create a new message.
  */
 export const AccountRequestSchema: GenMessage<AccountRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 17);
+  messageDesc(file_ledger, 18);
 
 /**
  * @generated from message kestrel.v1.AccountResponse
@@ -877,7 +955,7 @@ export type AccountResponse = Message<"kestrel.v1.AccountResponse"> & {
  * Use `create(AccountResponseSchema)` to create a new message.
  */
 export const AccountResponseSchema: GenMessage<AccountResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 18);
+  messageDesc(file_ledger, 19);
 
 /**
  * @generated from message kestrel.v1.Account
@@ -937,7 +1015,7 @@ export type Account = Message<"kestrel.v1.Account"> & {
  * Use `create(AccountSchema)` to create a new message.
  */
 export const AccountSchema: GenMessage<Account> = /*@__PURE__*/
-  messageDesc(file_ledger, 19);
+  messageDesc(file_ledger, 20);
 
 /**
  * @generated from message kestrel.v1.Seat
@@ -995,7 +1073,7 @@ export type Seat = Message<"kestrel.v1.Seat"> & {
  * Use `create(SeatSchema)` to create a new message.
  */
 export const SeatSchema: GenMessage<Seat> = /*@__PURE__*/
-  messageDesc(file_ledger, 20);
+  messageDesc(file_ledger, 21);
 
 /**
  * @generated from message kestrel.v1.SeatsRequest
@@ -1008,7 +1086,7 @@ export type SeatsRequest = Message<"kestrel.v1.SeatsRequest"> & {
  * Use `create(SeatsRequestSchema)` to create a new message.
  */
 export const SeatsRequestSchema: GenMessage<SeatsRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 21);
+  messageDesc(file_ledger, 22);
 
 /**
  * @generated from message kestrel.v1.SeatsResponse
@@ -1030,7 +1108,7 @@ export type SeatsResponse = Message<"kestrel.v1.SeatsResponse"> & {
  * Use `create(SeatsResponseSchema)` to create a new message.
  */
 export const SeatsResponseSchema: GenMessage<SeatsResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 22);
+  messageDesc(file_ledger, 23);
 
 /**
  * @generated from message kestrel.v1.EpochRequest
@@ -1049,7 +1127,7 @@ export type EpochRequest = Message<"kestrel.v1.EpochRequest"> & {
  * Use `create(EpochRequestSchema)` to create a new message.
  */
 export const EpochRequestSchema: GenMessage<EpochRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 23);
+  messageDesc(file_ledger, 24);
 
 /**
  * @generated from message kestrel.v1.EpochResponse
@@ -1071,7 +1149,7 @@ export type EpochResponse = Message<"kestrel.v1.EpochResponse"> & {
  * Use `create(EpochResponseSchema)` to create a new message.
  */
 export const EpochResponseSchema: GenMessage<EpochResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 24);
+  messageDesc(file_ledger, 25);
 
 /**
  * @generated from message kestrel.v1.Epoch
@@ -1170,6 +1248,23 @@ export type Epoch = Message<"kestrel.v1.Epoch"> & {
    * @generated from field: kestrel.v1.Forecast forecast = 50;
    */
   forecast?: Forecast | undefined;
+
+  /**
+   * The terms under which it opened, and whether it installs their guest.
+   *
+   * @generated from field: kestrel.v1.Constants constants = 70;
+   */
+  constants?: Constants | undefined;
+
+  /**
+   * @generated from field: kestrel.v1.Program program = 71;
+   */
+  program?: Program | undefined;
+
+  /**
+   * @generated from field: bool installs = 72;
+   */
+  installs: boolean;
 };
 
 /**
@@ -1177,7 +1272,7 @@ export type Epoch = Message<"kestrel.v1.Epoch"> & {
  * Use `create(EpochSchema)` to create a new message.
  */
 export const EpochSchema: GenMessage<Epoch> = /*@__PURE__*/
-  messageDesc(file_ledger, 25);
+  messageDesc(file_ledger, 26);
 
 /**
  * @generated from message kestrel.v1.GameRequest
@@ -1197,7 +1292,7 @@ export type GameRequest = Message<"kestrel.v1.GameRequest"> & {
  * Use `create(GameRequestSchema)` to create a new message.
  */
 export const GameRequestSchema: GenMessage<GameRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 26);
+  messageDesc(file_ledger, 27);
 
 /**
  * @generated from message kestrel.v1.GameResponse
@@ -1219,7 +1314,7 @@ export type GameResponse = Message<"kestrel.v1.GameResponse"> & {
  * Use `create(GameResponseSchema)` to create a new message.
  */
 export const GameResponseSchema: GenMessage<GameResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 27);
+  messageDesc(file_ledger, 28);
 
 /**
  * @generated from message kestrel.v1.Game
@@ -1265,7 +1360,7 @@ export type Game = Message<"kestrel.v1.Game"> & {
  * Use `create(GameSchema)` to create a new message.
  */
 export const GameSchema: GenMessage<Game> = /*@__PURE__*/
-  messageDesc(file_ledger, 28);
+  messageDesc(file_ledger, 29);
 
 /**
  * Tally sets the best claim for an end state against all the others.
@@ -1303,7 +1398,7 @@ export type Tally = Message<"kestrel.v1.Tally"> & {
  * Use `create(TallySchema)` to create a new message.
  */
 export const TallySchema: GenMessage<Tally> = /*@__PURE__*/
-  messageDesc(file_ledger, 29);
+  messageDesc(file_ledger, 30);
 
 /**
  * @generated from message kestrel.v1.Claim
@@ -1344,7 +1439,7 @@ export type Claim = Message<"kestrel.v1.Claim"> & {
  * Use `create(ClaimSchema)` to create a new message.
  */
 export const ClaimSchema: GenMessage<Claim> = /*@__PURE__*/
-  messageDesc(file_ledger, 30);
+  messageDesc(file_ledger, 31);
 
 /**
  * @generated from message kestrel.v1.MoveRequest
@@ -1382,7 +1477,7 @@ export type MoveRequest = Message<"kestrel.v1.MoveRequest"> & {
  * Use `create(MoveRequestSchema)` to create a new message.
  */
 export const MoveRequestSchema: GenMessage<MoveRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 31);
+  messageDesc(file_ledger, 32);
 
 /**
  * @generated from message kestrel.v1.MoveResponse
@@ -1407,7 +1502,7 @@ export type MoveResponse = Message<"kestrel.v1.MoveResponse"> & {
  * Use `create(MoveResponseSchema)` to create a new message.
  */
 export const MoveResponseSchema: GenMessage<MoveResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 32);
+  messageDesc(file_ledger, 33);
 
 /**
  * @generated from message kestrel.v1.LookupRequest
@@ -1436,7 +1531,7 @@ export type LookupRequest = Message<"kestrel.v1.LookupRequest"> & {
  * Use `create(LookupRequestSchema)` to create a new message.
  */
 export const LookupRequestSchema: GenMessage<LookupRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 33);
+  messageDesc(file_ledger, 34);
 
 /**
  * @generated from message kestrel.v1.LookupResponse
@@ -1467,7 +1562,7 @@ export type LookupResponse = Message<"kestrel.v1.LookupResponse"> & {
  * Use `create(LookupResponseSchema)` to create a new message.
  */
 export const LookupResponseSchema: GenMessage<LookupResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 34);
+  messageDesc(file_ledger, 35);
 
 /**
  * @generated from message kestrel.v1.Move
@@ -1592,7 +1687,7 @@ export type Move = Message<"kestrel.v1.Move"> & {
  * Use `create(MoveSchema)` to create a new message.
  */
 export const MoveSchema: GenMessage<Move> = /*@__PURE__*/
-  messageDesc(file_ledger, 35);
+  messageDesc(file_ledger, 36);
 
 /**
  * Refund is the return of a deposit to its sender's ledger balance. The fee is not returned.
@@ -1625,7 +1720,7 @@ export type Refund = Message<"kestrel.v1.Refund"> & {
  * Use `create(RefundSchema)` to create a new message.
  */
 export const RefundSchema: GenMessage<Refund> = /*@__PURE__*/
-  messageDesc(file_ledger, 36);
+  messageDesc(file_ledger, 37);
 
 /**
  * MessageID names the number'th message of an epoch, counting from 0.
@@ -1654,7 +1749,7 @@ export type MessageID = Message<"kestrel.v1.MessageID"> & {
  * Use `create(MessageIDSchema)` to create a new message.
  */
 export const MessageIDSchema: GenMessage<MessageID> = /*@__PURE__*/
-  messageDesc(file_ledger, 37);
+  messageDesc(file_ledger, 38);
 
 /**
  * @generated from message kestrel.v1.WithdrawalRequest
@@ -1678,7 +1773,7 @@ export type WithdrawalRequest = Message<"kestrel.v1.WithdrawalRequest"> & {
  * Use `create(WithdrawalRequestSchema)` to create a new message.
  */
 export const WithdrawalRequestSchema: GenMessage<WithdrawalRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 38);
+  messageDesc(file_ledger, 39);
 
 /**
  * @generated from message kestrel.v1.WithdrawalResponse
@@ -1700,7 +1795,7 @@ export type WithdrawalResponse = Message<"kestrel.v1.WithdrawalResponse"> & {
  * Use `create(WithdrawalResponseSchema)` to create a new message.
  */
 export const WithdrawalResponseSchema: GenMessage<WithdrawalResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 39);
+  messageDesc(file_ledger, 40);
 
 /**
  * @generated from message kestrel.v1.WithdrawalsRequest
@@ -1731,7 +1826,7 @@ export type WithdrawalsRequest = Message<"kestrel.v1.WithdrawalsRequest"> & {
  * Use `create(WithdrawalsRequestSchema)` to create a new message.
  */
 export const WithdrawalsRequestSchema: GenMessage<WithdrawalsRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 40);
+  messageDesc(file_ledger, 41);
 
 /**
  * @generated from message kestrel.v1.WithdrawalsResponse
@@ -1765,7 +1860,7 @@ export type WithdrawalsResponse = Message<"kestrel.v1.WithdrawalsResponse"> & {
  * Use `create(WithdrawalsResponseSchema)` to create a new message.
  */
 export const WithdrawalsResponseSchema: GenMessage<WithdrawalsResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 41);
+  messageDesc(file_ledger, 42);
 
 /**
  * @generated from message kestrel.v1.Withdrawal
@@ -1908,7 +2003,7 @@ export type Withdrawal = Message<"kestrel.v1.Withdrawal"> & {
  * Use `create(WithdrawalSchema)` to create a new message.
  */
 export const WithdrawalSchema: GenMessage<Withdrawal> = /*@__PURE__*/
-  messageDesc(file_ledger, 42);
+  messageDesc(file_ledger, 43);
 
 /**
  * Payout is money that the escrow paid to an account on the ledger.
@@ -1932,7 +2027,7 @@ export type Payout = Message<"kestrel.v1.Payout"> & {
  * Use `create(PayoutSchema)` to create a new message.
  */
 export const PayoutSchema: GenMessage<Payout> = /*@__PURE__*/
-  messageDesc(file_ledger, 43);
+  messageDesc(file_ledger, 44);
 
 /**
  * Sale is the purchase of a withdrawal.
@@ -1966,7 +2061,7 @@ export type Sale = Message<"kestrel.v1.Sale"> & {
  * Use `create(SaleSchema)` to create a new message.
  */
 export const SaleSchema: GenMessage<Sale> = /*@__PURE__*/
-  messageDesc(file_ledger, 44);
+  messageDesc(file_ledger, 45);
 
 /**
  * @generated from message kestrel.v1.FeedRequest
@@ -2004,7 +2099,7 @@ export type FeedRequest = Message<"kestrel.v1.FeedRequest"> & {
  * Use `create(FeedRequestSchema)` to create a new message.
  */
 export const FeedRequestSchema: GenMessage<FeedRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 45);
+  messageDesc(file_ledger, 46);
 
 /**
  * @generated from message kestrel.v1.FeedResponse
@@ -2056,7 +2151,7 @@ export type FeedResponse = Message<"kestrel.v1.FeedResponse"> & {
  * Use `create(FeedResponseSchema)` to create a new message.
  */
 export const FeedResponseSchema: GenMessage<FeedResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 46);
+  messageDesc(file_ledger, 47);
 
 /**
  * Event is something that touched an account. It is never taken back.
@@ -2128,7 +2223,7 @@ export type Event = Message<"kestrel.v1.Event"> & {
  * Use `create(EventSchema)` to create a new message.
  */
 export const EventSchema: GenMessage<Event> = /*@__PURE__*/
-  messageDesc(file_ledger, 47);
+  messageDesc(file_ledger, 48);
 
 /**
  * @generated from message kestrel.v1.VerdictResponse
@@ -2181,7 +2276,7 @@ export type VerdictResponse = Message<"kestrel.v1.VerdictResponse"> & {
  * Use `create(VerdictResponseSchema)` to create a new message.
  */
 export const VerdictResponseSchema: GenMessage<VerdictResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 48);
+  messageDesc(file_ledger, 49);
 
 /**
  * @generated from message kestrel.v1.AttestRequest
@@ -2229,7 +2324,7 @@ export type AttestRequest = Message<"kestrel.v1.AttestRequest"> & {
  * Use `create(AttestRequestSchema)` to create a new message.
  */
 export const AttestRequestSchema: GenMessage<AttestRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 49);
+  messageDesc(file_ledger, 50);
 
 /**
  * @generated from message kestrel.v1.AttestResponse
@@ -2254,7 +2349,7 @@ export type AttestResponse = Message<"kestrel.v1.AttestResponse"> & {
  * Use `create(AttestResponseSchema)` to create a new message.
  */
 export const AttestResponseSchema: GenMessage<AttestResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 50);
+  messageDesc(file_ledger, 51);
 
 /**
  * SignedReceipt can be checked with nothing but the chain's id. docs/api.md says how.
@@ -2301,7 +2396,7 @@ export type SignedReceipt = Message<"kestrel.v1.SignedReceipt"> & {
  * Use `create(SignedReceiptSchema)` to create a new message.
  */
 export const SignedReceiptSchema: GenMessage<SignedReceipt> = /*@__PURE__*/
-  messageDesc(file_ledger, 51);
+  messageDesc(file_ledger, 52);
 
 /**
  * @generated from message kestrel.v1.ReplicaSignature
@@ -2323,7 +2418,7 @@ export type ReplicaSignature = Message<"kestrel.v1.ReplicaSignature"> & {
  * Use `create(ReplicaSignatureSchema)` to create a new message.
  */
 export const ReplicaSignatureSchema: GenMessage<ReplicaSignature> = /*@__PURE__*/
-  messageDesc(file_ledger, 52);
+  messageDesc(file_ledger, 53);
 
 /**
  * Certificate is the authority's word that a key holds one of so many replicas' places.
@@ -2362,7 +2457,7 @@ export type Certificate = Message<"kestrel.v1.Certificate"> & {
  * Use `create(CertificateSchema)` to create a new message.
  */
 export const CertificateSchema: GenMessage<Certificate> = /*@__PURE__*/
-  messageDesc(file_ledger, 53);
+  messageDesc(file_ledger, 54);
 
 /**
  * BalanceProof is the 32 bytes of Kestrel's memory that hold a balance, and their 24 siblings up to the state's root.
@@ -2386,7 +2481,7 @@ export type BalanceProof = Message<"kestrel.v1.BalanceProof"> & {
  * Use `create(BalanceProofSchema)` to create a new message.
  */
 export const BalanceProofSchema: GenMessage<BalanceProof> = /*@__PURE__*/
-  messageDesc(file_ledger, 54);
+  messageDesc(file_ledger, 55);
 
 /**
  * @generated from message kestrel.v1.RatesRequest
@@ -2399,7 +2494,7 @@ export type RatesRequest = Message<"kestrel.v1.RatesRequest"> & {
  * Use `create(RatesRequestSchema)` to create a new message.
  */
 export const RatesRequestSchema: GenMessage<RatesRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 55);
+  messageDesc(file_ledger, 56);
 
 /**
  * Tips, in cents, that outbid what recent blocks left waiting. The leader states
@@ -2456,7 +2551,7 @@ export type RatesResponse = Message<"kestrel.v1.RatesResponse"> & {
  * Use `create(RatesResponseSchema)` to create a new message.
  */
 export const RatesResponseSchema: GenMessage<RatesResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 56);
+  messageDesc(file_ledger, 57);
 
 /**
  * Moment is a block and its time, which for a block to come is an estimate.
@@ -2480,7 +2575,7 @@ export type Moment = Message<"kestrel.v1.Moment"> & {
  * Use `create(MomentSchema)` to create a new message.
  */
 export const MomentSchema: GenMessage<Moment> = /*@__PURE__*/
-  messageDesc(file_ledger, 57);
+  messageDesc(file_ledger, 58);
 
 /**
  * @generated from enum kestrel.v1.Stage

@@ -1,0 +1,233 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/guest"
+	"github.com/kestrel-bridge/kestrel/internal/replica"
+	"github.com/kestrel-bridge/kestrel/internal/ui/council"
+	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
+)
+
+type amendCmd struct {
+	Propose  amendProposeCmd  `cmd:"" help:"Write a proposal to change the constants, the guest, the council or the defenders."`
+	Cancel   amendCancelCmd   `cmd:"" help:"Write a proposal that cancels the pending amendment. It is signed and announced like any other."`
+	Show     amendShowCmd     `cmd:"" help:"Check a proposal and put it in plain words, with no network."`
+	Sign     amendSignCmd     `cmd:"" help:"Add a council member's signature to a proposal, with no network."`
+	Announce amendAnnounceCmd `cmd:"" help:"Send a signed proposal to the ledger, which begins its notice."`
+}
+
+type proposalArg struct {
+	File string `arg:"" type:"path" help:"The proposal's file."`
+}
+
+func (a proposalArg) save(p *council.Proposal) error {
+	draft := a.File + ".new"
+	if err := os.WriteFile(draft, p.Encode(), 0o644); err != nil {
+		return err
+	}
+	if err := os.Rename(draft, a.File); err != nil {
+		return err
+	}
+	fmt.Print(p.Describe())
+	return nil
+}
+
+type amendFlags struct {
+	proposalArg
+	Replicas []string      `required:"" placeholder:"ADDR" help:"The public ports of all the replicas."`
+	Chain    chain.ID      `placeholder:"ID" help:"The chain's id. With it, replicas of any other chain are refused."`
+	Timeout  time.Duration `default:"5m" env:"-" help:"How long to wait for the replicas."`
+	caFlag
+}
+
+func (f amendFlags) withLedger(ctx context.Context, do func(context.Context, *client.Client) error) error {
+	ledger, _, err := f.dial(f.Replicas, client.WithChain(f.Chain))
+	if err != nil {
+		return err
+	}
+	defer ledger.Close()
+	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
+	defer cancel()
+	return do(ctx, ledger)
+}
+
+// propose writes the chain's next amendment, as change makes it.
+func (f amendFlags) propose(ctx context.Context, change func(*council.Proposal) error) error {
+	if exists(f.File) {
+		return fmt.Errorf("%s exists, and may hold signatures; name a new file", f.File)
+	}
+	return f.withLedger(ctx, func(ctx context.Context, ledger *client.Client) error {
+		p, err := council.Begin(ctx, ledger)
+		if err != nil {
+			return err
+		}
+		if err := change(p); err != nil {
+			return err
+		}
+		seats, err := p.ShortSeats(ctx, ledger)
+		if err != nil {
+			return err
+		}
+		if err := f.save(p); err != nil {
+			return err
+		}
+		for _, short := range slices.Concat(seats, p.ShortReplicas(ctx, ledger)) {
+			fmt.Println("Warning ", short)
+		}
+		return nil
+	})
+}
+
+type amendProposeCmd struct {
+	amendFlags
+	Preset    chain.Preset      `env:"-" placeholder:"continuous" help:"Make an hourly chain continuous, with the newest rules."`
+	Constants []byte            `env:"-" type:"filecontent" placeholder:"FILE" help:"A TOML file of the constants that change."`
+	Set       map[string]string `env:"-" placeholder:"KEY=VALUE" help:"One constant, as that file would have it, with money in cents."`
+
+	Guest        []byte `env:"-" xor:"guest" type:"filecontent" placeholder:"FILE.elf" help:"A new guest."`
+	BuiltInGuest bool   `env:"-" xor:"guest" help:"Install this release's own guest."`
+
+	Council []chain.Key `env:"-" placeholder:"ADDRESS" help:"The keys of a new council."`
+	Quorum  *int        `env:"-" placeholder:"N" help:"How many of the council must sign."`
+
+	Defenders   []chain.Key `env:"-" xor:"defenders" placeholder:"ADDRESS" help:"All the owners for whom seats are kept. A seat is added for each that is new."`
+	NoDefenders bool        `env:"-" xor:"defenders" help:"Keep seats for nobody."`
+	Stipend     string      `env:"-" placeholder:"DOLLARS" help:"What each defender earns in a block, out of the fees."`
+}
+
+func (c *amendProposeCmd) Run(ctx context.Context) error {
+	return c.propose(ctx, func(p *council.Proposal) error {
+		unchanged := p.Terms.Hash()
+		if err := c.change(p.Terms); err != nil {
+			return err
+		}
+		if c.BuiltInGuest {
+			c.Guest = guest.ELF()
+		}
+		if c.Guest != nil {
+			if err := p.Install(c.Guest); err != nil {
+				return fmt.Errorf("--guest: %w", err)
+			}
+		}
+		if p.Terms.Hash() == unchanged {
+			return errors.New("that changes nothing; kestrel amend propose --help lists what can change")
+		}
+		if err := p.Check(); err != nil {
+			return err
+		}
+		return replica.FitsLog(p.Terms.Constants)
+	})
+}
+
+func (c *amendProposeCmd) change(t *chain.Terms) (err error) {
+	if c.Council != nil && c.Quorum == nil {
+		return errors.New("--council needs --quorum")
+	}
+	if c.Council != nil {
+		t.Council = c.Council
+	}
+	if c.Quorum != nil {
+		t.Quorum = *c.Quorum
+	}
+	if c.Defenders != nil || c.NoDefenders {
+		t.Constants.Seats += uint64(len(slices.DeleteFunc(slices.Clone(c.Defenders), t.Defends)))
+		t.Defenders = c.Defenders
+	}
+	if c.Stipend != "" {
+		if t.Stipend, err = phrase.ParseDollars(c.Stipend); err != nil {
+			return fmt.Errorf("--stipend: %w", err)
+		}
+	}
+	typed := chainFlags{Constants: c.Constants, Set: c.Set}
+	if err := typed.override(&t.Constants); err != nil {
+		return err
+	}
+	// The preset follows from what was typed, and does not change any of that, even a 0.
+	t.Constants = c.Preset.Fill(t.Constants)
+	return typed.override(&t.Constants)
+}
+
+type amendCancelCmd struct{ amendFlags }
+
+func (c *amendCancelCmd) Run(ctx context.Context) error {
+	return c.propose(ctx, func(p *council.Proposal) error {
+		p.Terms = nil
+		return nil
+	})
+}
+
+type amendShowCmd struct{ proposalArg }
+
+func (c *amendShowCmd) Run() error {
+	p, err := council.Read(c.File)
+	if err == nil {
+		fmt.Print(p.Describe())
+	}
+	return err
+}
+
+type amendSignCmd struct {
+	proposalArg
+	Key       string `env:"-" xor:"how" required:"" type:"path" placeholder:"FILE" help:"A member's key file. The first council is the chain's authority."`
+	Signature string `env:"-" xor:"how" required:"" placeholder:"HEX" help:"A member's Ed25519 signature of the message that show prints, made elsewhere."`
+}
+
+func (c *amendSignCmd) Run() error {
+	p, err := council.Read(c.File)
+	if err != nil {
+		return err
+	}
+	if err := c.sign(p); err != nil {
+		return err
+	}
+	return c.save(p)
+}
+
+func (c *amendSignCmd) sign(p *council.Proposal) error {
+	if c.Key == "" {
+		return p.Add(c.Signature)
+	}
+	secret, err := client.ReadKey(c.Key)
+	if err != nil {
+		return fmt.Errorf("--key: %w", err)
+	}
+	return p.Sign(secret)
+}
+
+type amendAnnounceCmd struct {
+	amendFlags
+	Wait bool `env:"-" help:"Return only once the notice has run out."`
+}
+
+func (c *amendAnnounceCmd) Run(unlimited context.Context) error {
+	p, err := council.Read(c.File)
+	if err != nil {
+		return err
+	}
+	return c.withLedger(unlimited, func(ctx context.Context, ledger *client.Client) error {
+		if short := p.ShortReplicas(ctx, ledger); len(short) > 0 {
+			return fmt.Errorf("nothing was sent, since a replica that lacks the new rules would stop. %s", strings.Join(short, " "))
+		}
+		if err := p.Announce(ctx, ledger); err != nil {
+			return err
+		}
+		fmt.Printf("Amendment %d is on the ledger. kestrel status shows what is pending.\n", p.Serial)
+		seats, err := p.ShortSeats(ctx, ledger)
+		for _, short := range seats {
+			fmt.Println("Warning ", short)
+		}
+		if err != nil || !c.Wait {
+			return err
+		}
+		return p.AwaitNotice(unlimited, ledger)
+	})
+}

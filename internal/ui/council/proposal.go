@@ -1,0 +1,189 @@
+// Package council is what a chain's council does to amend it: write a proposal, read it, sign it and announce it.
+package council
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
+	"github.com/kestrel-bridge/kestrel/internal/vm/bare"
+	"github.com/kestrel-bridge/kestrel/internal/vm/image"
+)
+
+// Proposal is the file that the members pass around. What they sign fixes all of it by hashes,
+// so a member with no network can trust what Describe says.
+type Proposal struct {
+	Genesis *genesis.Genesis `json:"genesis"`
+	Serial  uint64           `json:"serial"`
+	InForce *chain.Terms     `json:"in_force,omitempty"` // It is nil while those of the genesis are.
+	Terms   *chain.Terms     `json:"terms,omitempty"`    // It is nil if the proposal only cancels.
+	Guest   []byte           `json:"guest,omitempty"`    // the ELF file, if the terms install one
+
+	Signatures map[chain.Key]string `json:"signatures"` // in hexadecimal
+}
+
+// Read reads a proposal, and checks it.
+func Read(path string) (*Proposal, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	p := new(Proposal)
+	if err := json.Unmarshal(text, p); err != nil {
+		return nil, fmt.Errorf("%s is not a proposal: %w", path, err)
+	}
+	if err := p.Check(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return p, nil
+}
+
+// Encode is the proposal's file.
+func (p *Proposal) Encode() []byte {
+	text, _ := json.MarshalIndent(p, "", "  ") // No field can fail to marshal.
+	return append(text, '\n')
+}
+
+func (p *Proposal) old() *chain.Terms { return cmp.Or(p.InForce, p.Genesis.Terms()) }
+
+func (p *Proposal) follows() chain.Hash {
+	if p.InForce == nil {
+		return chain.Hash{}
+	}
+	return p.InForce.Hash()
+}
+
+// Check refuses what the ledger would, and also a guest that fails its trial and timing that is unsafe for real money.
+func (p *Proposal) Check() error {
+	switch {
+	case p.Genesis == nil || p.Serial == 0:
+		return errors.New("it is not a proposal; kestrel amend propose writes one")
+	case p.Terms == nil:
+		return nil
+	}
+	if p.follows() != p.Terms.Follows.Terms {
+		return errors.New("its terms do not follow those that it shows as in force")
+	}
+	if err := p.Terms.MayFollow(p.old()); err != nil {
+		return err
+	}
+	if err := seatwire.CheckTiming(p.Terms.Constants); err != nil && !p.Genesis.Trial && seatwire.CheckTiming(p.old().Constants) == nil {
+		return err
+	}
+	if len(p.Terms.Image)+len(p.Guest) == 0 {
+		return nil
+	}
+	if _, err := p.pieces(); err != nil {
+		return err
+	}
+	return bare.TryGuest(p.Guest)
+}
+
+// Install has the proposal replace the guest.
+func (p *Proposal) Install(file []byte) error {
+	_, err := image.Install(p.Terms, file)
+	p.Guest = file
+	return err
+}
+
+func (p *Proposal) pieces() (trace.Image, error) {
+	if p.Terms == nil || len(p.Terms.Image)+len(p.Guest) == 0 {
+		return nil, nil
+	}
+	var loaded chain.Terms
+	pieces, err := image.Install(&loaded, p.Guest)
+	if err == nil && (loaded.Guest != p.Terms.Guest || len(p.Terms.Image) == 0) {
+		err = errors.New("its guest is not the one that its terms install")
+	}
+	return pieces, err
+}
+
+func (p *Proposal) unsigned() chain.Amend {
+	m := chain.Amend{Serial: p.Serial}
+	if p.Terms != nil {
+		m.Terms = p.Terms.Encode()
+	}
+	return m
+}
+
+// Message is what each member signs, with plain Ed25519.
+func (p *Proposal) Message() []byte { return p.unsigned().ToSign(p.Genesis.ID()) }
+
+// approval reports whether a signature is a key's, of this proposal.
+func (p *Proposal) approval(key chain.Key, signature string) (chain.Approval, bool) {
+	raw, err := hex.DecodeString(signature)
+	if err != nil || len(raw) != ed25519.SignatureSize {
+		return chain.Approval{}, false
+	}
+	a := chain.Approval{Key: key, Signature: chain.Signature(raw)}
+	return a, a.Verify(p.Message())
+}
+
+// Add takes a member's signature, in hexadecimal.
+func (p *Proposal) Add(signature string) error {
+	for _, key := range p.old().Council {
+		if _, ok := p.approval(key, signature); ok {
+			if p.Signatures == nil {
+				p.Signatures = map[chain.Key]string{}
+			}
+			p.Signatures[key] = signature
+			return nil
+		}
+	}
+	return errors.New("no member of the council has made that signature of this proposal")
+}
+
+// Sign adds the signature of a member's key.
+func (p *Proposal) Sign(secret ed25519.PrivateKey) error {
+	if key := chain.KeyOf(secret); !slices.Contains(p.old().Council, key) {
+		return fmt.Errorf("%s is not in the council", key)
+	}
+	return p.Add(hex.EncodeToString(ed25519.Sign(secret, p.Message())))
+}
+
+// Move is the amendment, with the valid signatures so far.
+func (p *Proposal) Move() chain.Amend {
+	m := p.unsigned()
+	for _, key := range p.old().Council {
+		if a, ok := p.approval(key, p.Signatures[key]); ok {
+			m.Approvals = append(m.Approvals, a)
+		}
+	}
+	return m
+}
+
+// Describe puts the proposal in plain words.
+func (p *Proposal) Describe() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "Amendment %d of chain %s %q\n", p.Serial, p.Genesis.ID(), p.Genesis.Name)
+	if c := p.Genesis.Constants; p.Terms == nil {
+		text.WriteString("  It cancels whatever is pending, at once.\n")
+	} else {
+		for _, change := range phrase.Changes(p.old(), p.Terms) {
+			fmt.Fprintf(&text, "  %s\n", change)
+		}
+		fmt.Fprintf(&text, "Notice   %s, or about %s\n", phrase.Count(c.UnbondBlocks, "block"), time.Duration(c.UnbondBlocks)*time.Duration(c.BlockTime))
+		if len(p.Guest) > 0 {
+			fmt.Fprintf(&text, "Guest    It passes its trial. Its file has the SHA-256 %x.\n", sha256.Sum256(p.Guest))
+		}
+	}
+	approvals := p.Move().Approvals
+	fmt.Fprintf(&text, "Message  %x\nSigned   by %d, and %d must\n", p.Message(), len(approvals), p.old().Quorum)
+	for _, a := range approvals {
+		fmt.Fprintf(&text, "  %s\n", a.Key)
+	}
+	return text.String()
+}

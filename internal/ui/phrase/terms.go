@@ -1,0 +1,65 @@
+package phrase
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+// Changes says how some terms differ from those that they follow, in a sentence for each difference. The gravest come first.
+func Changes(old, next *chain.Terms) (changes []string) {
+	say := func(format string, args ...any) { changes = append(changes, fmt.Sprintf(format, args...)) }
+	if len(next.Image) > 0 {
+		say("The guest, which decides every balance in Kestrel, is replaced by %s.", next.Guest)
+	}
+	if old.Quorum != next.Quorum || !slices.Equal(old.Council, next.Council) {
+		say("The council becomes any %d of %s.", next.Quorum, keys(next.Council))
+	}
+	if next.Constants.Continuous() && !old.Constants.Continuous() {
+		say("The chain becomes continuous, and pays within seconds while the seats agree.")
+	}
+	for field, is := range reflect.ValueOf(next.Constants).Fields() {
+		key, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+		switch was := reflect.ValueOf(old.Constants).FieldByIndex(field.Index); {
+		case was.Equal(is):
+		case key == "bond" || strings.HasSuffix(key, "_fee"):
+			say("%s goes from %s to %s.", key, Dollars(was.Uint()), Dollars(is.Uint()))
+		default:
+			say("%s goes from %v to %v.", key, was, is)
+		}
+	}
+	if !slices.Equal(old.Defenders, next.Defenders) {
+		say("Seats are kept for %s.", keys(next.Defenders))
+	}
+	if old.Stipend != next.Stipend {
+		say("Each defender's stipend goes from %s to %s a block.", Dollars(old.Stipend), Dollars(next.Stipend))
+	}
+	return changes
+}
+
+func keys(list []chain.Key) string {
+	if len(list) == 0 {
+		return "nobody"
+	}
+	names := make([]string, len(list))
+	for i, key := range list {
+		names[i] = key.String()
+	}
+	return strings.Join(names, ", ")
+}
+
+// Notice says when a pending amendment takes effect.
+func Notice(a chain.Amended, block chain.Duration) string {
+	notice := fmt.Sprintf("%s, or about %s", Count(a.NoticeLeft, "block"), (time.Duration(a.NoticeLeft) * time.Duration(block)).Round(time.Second))
+	switch {
+	case a.PiecesLeft > 0:
+		return fmt.Sprintf("Amendment %d lacks %s of its guest. Once those are sent, its notice lasts %s.", a.Serial, Count(a.PiecesLeft, "piece"), notice)
+	case a.NoticeLeft > 0:
+		return fmt.Sprintf("Amendment %d takes effect with the first epoch that opens after %s.", a.Serial, notice)
+	}
+	return fmt.Sprintf("Amendment %d takes effect with the next epoch, which opens once this one has a message and closes.", a.Serial)
+}
