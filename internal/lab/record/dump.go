@@ -74,6 +74,9 @@ func describeEntries(entries []chain.Entry, id chain.ID) []object {
 	described := make([]object, len(entries))
 	for i, e := range entries {
 		d := object{"id": e.ID(id), "sender": e.Sender, "expiry": e.Expiry, "kind": e.Move.Kind().String()}
+		if x := chain.ExtrasOf(e.Move); x != (chain.Extras{}) {
+			d["tag"], d["max_account_fee"], d["data"] = x.Tag, x.MaxAccountFee, []byte(x.Data)
+		}
 		switch m := e.Move.(type) {
 		case chain.Pay:
 			d["to"], d["amount"] = m.To, m.Amount

@@ -96,13 +96,12 @@ func (a *accounts) insert(i chain.Account) bool {
 }
 
 // open adds an empty account for a key that has none.
-func (a *accounts) open(key chain.Key, lastFree uint32) chain.Account {
+func (a *accounts) open(key chain.Key, lastFree uint32) {
 	i := chain.Account(a.len())
 	a.opened.push(key)
 	a.balances.push(0)
 	a.lastFree.push(lastFree)
 	a.insert(i)
-	return i
 }
 
 // closeNewest undoes an open. Keys enter a shard in order, so no older key's probe
