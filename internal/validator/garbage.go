@@ -36,9 +36,10 @@ type pace struct {
 	limit   int64
 }
 
-// paceFor takes the bytes that are live, and the operator's limit.
+// paceFor takes the bytes that are live, and the operator's limit. It gives way when many pending epochs
+// need more than that, since the collector would otherwise run without a pause in the middle of their games.
 func paceFor(live uint64, limit int64) pace {
-	percent := gcPercent(live)
+	percent, limit := gcPercent(live), max(limit, int64(live+live/8))
 	if percent > leastGCPercent {
 		limit = min(limit, smallHeapLimit)
 	}

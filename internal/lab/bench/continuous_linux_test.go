@@ -15,7 +15,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/validator"
 )
 
-// BenchmarkAContinuousChain has a validator with 3 million accounts agree on 440 short epochs that are never recorded.
+// BenchmarkAContinuousChain has a validator with 3 million accounts agree on hundreds of short epochs that are never recorded.
 // A holdout then keeps 19 long ones pending, and the validator is wiped. The replicas share its process, and have no delay.
 func BenchmarkAContinuousChain(b *testing.B) {
 	for name, worst := range map[string]bool{"ordinary": false, "worst": true} {
@@ -28,7 +28,8 @@ func BenchmarkAContinuousChain(b *testing.B) {
 }
 
 func playContinuous(b *testing.B, w Workload) {
-	const agreed, pending = 440, 19
+	const pending = 19
+	agreed := map[bool]uint64{false: 440, true: 250}[w.Worst] // With the pending ones, these about reach the guard.
 	must := func(err error) {
 		if err != nil {
 			b.Fatal(err)
@@ -79,7 +80,7 @@ func playContinuous(b *testing.B, w Workload) {
 	slices.Sort(waits)
 	b.ReportMetric(waits[len(waits)/2].Seconds()*1e3, "close-to-backing-p50-ms")
 	b.ReportMetric(waits[len(waits)*99/100].Seconds()*1e3, "close-to-backing-p99-ms")
-	b.ReportMetric((cpuSeconds()-spent)/agreed*1e3, "cpu-ms/epoch")
+	b.ReportMetric((cpuSeconds()-spent)/float64(agreed)*1e3, "cpu-ms/epoch")
 	b.ReportMetric(float64(liveMiB()-idle), "agreeing-MiB")
 
 	for closed < confirmed+pending {

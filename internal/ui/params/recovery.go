@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
@@ -32,6 +33,8 @@ const (
 	worstHashesPerStep = 2
 	// worstStepRatio allows for a guest that misses the caches.
 	worstStepRatio = 2
+	// roundTrip is the longest that a validator may have.
+	roundTrip = 100 * time.Millisecond
 )
 
 // Recovery is the slowest return of a validator that has lost its disk. A minority of the
@@ -39,15 +42,17 @@ const (
 // messages come last, so that executing the inbox while it arrives gains nothing.
 type Recovery struct {
 	StateBytes, InboxBytes uint64
+	Messages               uint64
 	Rate                   float64 // The validator downloads this many bytes a second.
 
 	State, Inbox time.Duration // These are to download each.
 	History      time.Duration // This is to execute the costliest epoch on one core, while all of them hash it.
+	Epochs       time.Duration // This is what many unrecorded epochs add: their round trips, and hashing the ends of the unpaid ones.
 	Budget       time.Duration // This is the absence budget, if every block is a tick.
 }
 
 // Total is the time from the validator's start until it can answer.
-func (r Recovery) Total() time.Duration { return r.State + r.Inbox + r.History }
+func (r Recovery) Total() time.Duration { return r.State + r.Inbox + r.History + r.Epochs }
 
 // Fits reports whether the recovery ends within the absence budget.
 func (r Recovery) Fits() bool { return r.Total() <= r.Budget }
@@ -63,7 +68,15 @@ func WorstRecovery(c chain.Constants, h Hardware, stateBytes uint64) Recovery {
 	share := h.LinkMbit * 1e6 / 8 * seatwire.DownloadPercent / 100 / float64(c.Seats)
 	r := Recovery{
 		StateBytes: stateBytes, InboxBytes: c.EpochMessages() * abi.MessageSize, Rate: share * float64(h.majority()),
-		Budget: time.Duration(c.AbsenceBudget) * time.Duration(c.BlockTime),
+		Messages: c.EpochMessages(), Budget: time.Duration(c.AbsenceBudget) * time.Duration(c.BlockTime),
+	}
+	if c.RecordEpochs > 0 {
+		// A withdrawal travels in half a message and a bit, so twice as many fit under the guard.
+		r.Messages = min(c.EpochSteps()/abi.BasicAllowance, chain.MaxUnrecordedBytes/chain.PackedSize(abi.Withdraw))
+		r.InboxBytes = min(r.Messages*abi.MessageSize, chain.MaxUnrecordedBytes) + r.Messages/8
+		trips := 2*c.RecordEpochs/uint64(partclient.Outstanding*h.majority()) + 2*c.RecordEpochs/parts.MostAnnals + 2
+		ends := float64((chain.MaxUnpaid+2)*stateBytes/32) * worstHashesPerStep * h.HashNs / float64(h.Cores)
+		r.Epochs = time.Duration(trips)*roundTrip + time.Duration(ends)
 	}
 	download := func(bytes uint64) time.Duration { return time.Duration(float64(bytes) / r.Rate * float64(time.Second)) }
 	r.State, r.Inbox = download(r.StateBytes), download(r.InboxBytes)
