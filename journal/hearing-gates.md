@@ -15,11 +15,12 @@ Of `tools/repro`: `stopped-ticks`, `flooded-link`, `full-firewall`, `jam-under-s
 | drill | what it missed | why | change |
 |---|---|---|---|
 | `siege` | 398 false claims, of 3,184 | A seat now makes one claim in a round, and entry is open for two after the last call. | Liars with 16 claims each begin 21 ticks early, and keep one claim for the last block. The file is unchanged. |
-| `storm` | The best lie reached 3 ticks, of 200 | The last lie entered one tick too late to stop the true claim, so both budgets fell on the payout. | A seat that lies leaves its turns alone from three ticks before the last call. The file is unchanged in this. |
+| `storm` | The best lie reached 3 ticks, of 200 | The last lie entered one tick too late to stop the true claim, so both budgets fell on the payout. | With a window of 300 it is sent a tick sooner. The file is unchanged in this. |
 | `worst`, `storm` | 2 and 0 full blocks, of 30 | See below. | The limit is restated. |
 
-**The cause in `storm` is a guess.** The flood uses the liar's own seat, and takes its one turn if the lie is backed over half a block late. A small form had the lie in time in four epochs of four, before the change.
-We first had every late lie come a tick sooner. That weakened each attack by a tick, and the attacker's own tests refused it.
+**Why the last lie misses the next block is not known.** It was in by its second tick, which is all that any move is promised. A small form had it in time in four epochs of four.
+We guessed that the flood, which uses the liar's own seat, took its turn, and now have it leave those turns alone. In the next runs the lie was late in `worst`, which has no flood. So that guess was wrong, or not the whole cause.
+The spare tick costs the attack one block of the wait. Small windows have none, since the attacker's own tests require the very last block there.
 
 **Full blocks.** With relays, 33 lanes were full, and so no ticks. The liars now made all their moves too: 31,817 in `worst`, and 31,809 in `storm`. But a block that may be a tick now stops one move short of full.
 About a dozen blocks of each run did that, and only 15 and 12 were no ticks. So the count no longer measures the load. To stop ticks, liars must now keep the clock in debt, which is the tactic `dawdle`.

@@ -10,6 +10,9 @@ import (
 // blocks are no slower than this, the last moment comes that many blocks sooner.
 const reaction = 100 * time.Millisecond
 
+// Liars keep one tick in so many to spare. In a full-size game a move may miss the next block, and a last lie that is late gains nothing.
+const spareEvery = 300
+
 // faultSlack is how many blocks before a squad's start a fault may have begun and
 // still count as its next. Often the same event sets off both.
 const faultSlack = 3
@@ -17,7 +20,8 @@ const faultSlack = 3
 // LastCall reports whether the next block is the last that can stop a timer short
 // of the window, or is later still. The block that brings a rival adds its tick.
 func LastCall(c chain.Constants, timer uint64) bool {
-	return timer+2+uint64(reaction/time.Duration(c.BlockTime)) >= c.Window
+	spare := c.Window / spareEvery
+	return timer+2+spare+uint64(reaction/time.Duration(c.BlockTime)) >= c.Window
 }
 
 func (c *campaign) lastCall(timer uint64) bool { return LastCall(c.constants, timer) }
