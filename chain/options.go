@@ -3,7 +3,7 @@ package chain
 import (
 	"errors"
 	"fmt"
-	"regexp"
+	"strings"
 
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
@@ -16,11 +16,14 @@ type Tag string
 const MaxTag = 64
 
 // No two tags look alike but for their letters, and none means anything to a terminal or a spreadsheet.
-var tagForm = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._:/@+-]*$`)
+const (
+	tagAlphanumerics = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789"
+	tagSigns         = "._:/@+-"
+)
 
 // Validate says why a text cannot be a tag.
 func (t Tag) Validate() error {
-	if len(t) > MaxTag || !tagForm.MatchString(string(t)) {
+	if t == "" || len(t) > MaxTag || strings.Trim(string(t), tagAlphanumerics+tagSigns) != "" || strings.Contains(tagSigns, string(t[:1])) {
 		return errors.New("a tag has 1 to 64 ASCII letters, digits or any of . _ : / @ + -, and starts with a letter or a digit")
 	}
 	return nil
