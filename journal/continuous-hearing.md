@@ -35,6 +35,9 @@ Two rules of the hourly hearing would have cost a block:
 On five simulated replicas 160 ms apart, with the honest seat's one path ending at a follower, all nine epochs were paid within 3 blocks of saving their first withdrawal.
 Beside a liar who claimed first in every epoch, the waits were 21 blocks, with a window of 16 and a spacing of 4.
 
+On real processes, two minutes of the scenario agree (3 million accounts, one validator and 199 stand-ins, 2 s blocks) paid 3,120 withdrawals on a very busy machine.
+From the request, the median was 6.0 s, the 99th percentile 8.1 s and the longest 9.97 s. Some epochs took a third block from close to payout, for a reason that was not traced.
+
 ## Holes that the design did not name
 
 - **A twin that has stopped executing** answers all that it is asked, so it kept the turn, and nobody played the later games. The line that backs fewer epochs now loses it.
