@@ -36,3 +36,5 @@ The tactics that send illegal moves are refused on a continuous chain. With many
 
 - The control's theft was confirmed and paid nothing. Its epoch closed with the first message, which was a deposit. A phase now begins with a withdrawal, and one with no rate sends nothing.
 - `before_honest` let the honest claim through once the lie had been given. Both reached one block, with the truth first, so every id still equalled its epoch. The lie now gets a block to itself.
+- A new field of the outcome ended the checker's replay with no violation, since only known fields were compared. A drill's lower limits showed it. Any difference is now reported.
+- A lie for the last block sometimes came a tick late, and the ambush never began. On a continuous chain it is sent `ticks_per_move` sooner.

@@ -21,6 +21,9 @@ const faultSlack = 3
 // of the window, or is later still. The block that brings a rival adds its tick.
 func LastCall(c chain.Constants, timer uint64) bool {
 	spare := c.Window / spareEvery
+	if c.Continuous() {
+		spare = c.TicksPerMove // Its seat's turn may have gone to another game.
+	}
 	return timer+2+spare+uint64(reaction/time.Duration(c.BlockTime)) >= c.Window
 }
 

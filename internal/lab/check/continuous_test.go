@@ -155,18 +155,19 @@ func TestTheModelFollowsSimulatedChainsAndFindsPlantedErrors(t *testing.T) {
 			m.Signers[0].Signature[0]++
 			return m
 		})},
-		"an agreement is for a later epoch": {WrongAgreement, inEach(func(m chain.Agreement) chain.Move { m.Epoch++; return m })},
-		"an agreement follows a restore":    {WrongAgreement, func(m *model, _ []*chain.Block) { m.wary = m.Window + 1 }},
-		"a seat is excused a tick early":    {WrongAgreement, func(m *model, _ []*chain.Block) { m.DormantTicks++ }},
-		"a roll is replayed":                {WrongRoll, inEach(func(m chain.Roll) chain.Move { m.Height--; return m })},
-		"a claim forgets its parent":        {WrongOutcome, inEach(func(m chain.Claim) chain.Move { m.Epoch %= serialUnit; return m })},
-		"a seat passes its quota":           {IllegalMove, func(m *model, _ []*chain.Block) { m.ClaimQuota-- }},
-		"closes come too close":             {WrongOutcome, func(m *model, _ []*chain.Block) { m.PipelineTicks += min(m.PipelineTicks, 1) }},
-		"a target comes early":              {WrongOutcome, func(m *model, _ []*chain.Block) { m.RecordEpochs += min(m.RecordEpochs, 1) }},
-		"a record is not of the target":     {WrongOutcome, inBlocks(func(b *chain.Block) { b.Recorded = max(b.Recorded, b.Outcome.Progress.Paid) })},
-		"a later confirmation is left out":  {WrongOutcome, inBlocks(func(b *chain.Block) { b.Outcome.AlsoConfirmed = nil })},
-		"a later game is left out":          {WrongOutcome, inBlocks(func(b *chain.Block) { b.Outcome.LaterGames = nil })},
-		"no bond is burnt":                  {Conservation, inBlocks(func(b *chain.Block) { b.Outcome.Burnt = 0 })},
+		"an agreement is for a later epoch":    {WrongAgreement, inEach(func(m chain.Agreement) chain.Move { m.Epoch++; return m })},
+		"an agreement follows a restore":       {WrongAgreement, func(m *model, _ []*chain.Block) { m.wary = m.Window + 1 }},
+		"a seat is excused a tick early":       {WrongAgreement, func(m *model, _ []*chain.Block) { m.DormantTicks++ }},
+		"a roll is replayed":                   {WrongRoll, inEach(func(m chain.Roll) chain.Move { m.Height--; return m })},
+		"a claim forgets its parent":           {WrongOutcome, inEach(func(m chain.Claim) chain.Move { m.Epoch %= serialUnit; return m })},
+		"a seat passes its quota":              {IllegalMove, func(m *model, _ []*chain.Block) { m.ClaimQuota-- }},
+		"closes come too close":                {WrongOutcome, func(m *model, _ []*chain.Block) { m.PipelineTicks += min(m.PipelineTicks, 1) }},
+		"a target comes early":                 {WrongOutcome, func(m *model, _ []*chain.Block) { m.RecordEpochs += min(m.RecordEpochs, 1) }},
+		"a record is not of the target":        {WrongOutcome, inBlocks(func(b *chain.Block) { b.Recorded = max(b.Recorded, b.Outcome.Progress.Paid) })},
+		"a later confirmation is left out":     {WrongOutcome, inBlocks(func(b *chain.Block) { b.Outcome.AlsoConfirmed = nil })},
+		"a later game is left out":             {WrongOutcome, inBlocks(func(b *chain.Block) { b.Outcome.LaterGames = nil })},
+		"a field has no comparison of its own": {WrongOutcome, inBlocks(func(b *chain.Block) { b.Outcome.Stipends = []chain.Stipend{{}} })},
+		"no bond is burnt":                     {Conservation, inBlocks(func(b *chain.Block) { b.Outcome.Burnt = 0 })},
 	} {
 		if !slices.ContainsFunc(stretches, func(r sim.ContinuousResult) bool {
 			return slices.ContainsFunc(replayStretch(r, planted.plant), func(v Violation) bool { return v.Rule == planted.rule })

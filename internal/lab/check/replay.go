@@ -54,7 +54,7 @@ func (c *checker) replay(m *model) replayed {
 		})
 		m.adoptOrder(playing, &b.Outcome, &want)
 		if want.Digest() != b.Outcome.Digest() {
-			c.compareOutcomes(b.Height, &b.Outcome, &want)
+			c.reportOutcome(b.Height, &b.Outcome, &want)
 			break
 		}
 		m.headers = append(m.headers, b.Hash())
@@ -100,6 +100,16 @@ func (c *checker) checkBalances(m *model, reads []record.Read) {
 			c.report(WrongRead, r.Height, "replica %s said that %s holds %d; the blocks give it %d", r.Replica, r.Account.Key, r.Account.Balance, want)
 		}
 	}
+}
+
+// reportOutcome says how two outcomes differ. A field that compareOutcomes does not know must not end the replay in silence.
+func (c *checker) reportOutcome(height uint64, got, want *chain.Outcome) {
+	var trial checker
+	trial.compareOutcomes(height, got, want)
+	if len(trial.violations()) == 0 {
+		c.report(WrongOutcome, height, "the outcome is %+v, but the rules give %+v; later blocks were not replayed", *got, *want)
+	}
+	c.compareOutcomes(height, got, want)
 }
 
 func (c *checker) compareOutcomes(height uint64, got, want *chain.Outcome) {
