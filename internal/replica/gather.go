@@ -5,7 +5,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -22,8 +21,8 @@ const (
 	gatherPatience = 3 * time.Second
 )
 
-// gatherings counts the calls of Attest that wait for peers.
-var gatherings atomic.Int64
+// gatherings holds a token for each call of Attest that is asking the peers.
+var gatherings = make(chan struct{}, mostGatherings)
 
 // Attest implements api.LedgerHandler.
 func (r *Replica) Attest(ctx context.Context, request *api.AttestRequest) (*api.AttestResponse, error) {
@@ -31,15 +30,18 @@ func (r *Replica) Attest(ctx context.Context, request *api.AttestRequest) (*api.
 	if err != nil || answer.Receipt == nil || !request.Majority {
 		return answer, err
 	}
-	defer gatherings.Add(-1)
-	if gatherings.Add(1) > mostGatherings {
-		return nil, connect.NewError(connect.CodeUnavailable, errors.New("this replica is gathering too many receipts; ask again"))
-	}
 	return answer, daemon.Aside(ctx, func() error { return r.gather(ctx, &api.AttestRequest{About: request.About}, answer.Receipt) })
 }
 
 // gather asks every peer once, and adds their signatures to this replica's until they are a majority.
 func (r *Replica) gather(ctx context.Context, request *api.AttestRequest, signed *api.SignedReceipt) error {
+	// It queues, since a client takes a refusal for a failure of the replica, and begins all its calls anew at the next.
+	select {
+	case gatherings <- struct{}{}:
+		defer func() { <-gatherings }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 	ctx, cancel := context.WithTimeout(ctx, gatherPatience)
 	defer cancel()
 	type reply struct {

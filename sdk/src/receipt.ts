@@ -55,6 +55,18 @@ const certified = (c: Certificate) =>
     uint(4, BigInt(c.generation)),
     parseAddress(c.key),
   );
+/** Every receipt of a chain has the same few certificates, and checking them is half of its cost. */
+const checked = new Set<string>();
+const MOST_CHECKED = 256;
+
+function isIssued(c: Certificate, authority: string): boolean {
+  const name = `${authority} ${bytesToHex(certified(c))} ${bytesToHex(c.signature)}`;
+  if (!checked.has(name) && !verify(c.signature, certified(c), authority)) return false;
+  if (checked.size === MOST_CHECKED) checked.clear();
+  checked.add(name);
+  return true;
+}
+
 const keyOf = (c: Certificate) => bytesToHex(parseAddress(c.key));
 const replaces = (c: Certificate, old: Certificate) =>
   c.replica === old.replica && (c.generation === old.generation ? keyOf(c) > keyOf(old) : c.generation > old.generation);
@@ -82,7 +94,7 @@ export function verifyReceipt(receipt: SignedReceipt, chain: string, newer: Cert
   if (bytesToHex(sha256(utf8ToBytes(manifest))) !== chain || statement.chain !== chain) throw new BadReceipt('other-chain');
   const { authority } = JSON.parse(manifest);
   const certificates = [...signatures.map((s) => s.signer!), ...roster, ...newer];
-  if (!certificates.every((c) => holds(() => verify(c.signature, certified(c), authority)))) throw new BadReceipt('certificate');
+  if (!certificates.every((c) => holds(() => isIssued(c, authority)))) throw new BadReceipt('certificate');
 
   const texts = Object.keys(statement)
     .sort()

@@ -538,6 +538,16 @@ describe('a devnet', { timeout: 300_000 }, () => {
     await assert.rejects(payout(client, key, [rows[0], rows[0]]), /rows\[1\]/);
   });
 
+  test('has 200 orders that expire at once each shown to have', async () => {
+    const orders = await Promise.all(Array.from({ length: 200 }, () => client.prepare(treasury.address, pay(treasury, 1n))));
+    await passHeight(orders.reduce((last, { expiry }) => (expiry > last ? expiry : last), 0n));
+    let refused = 0;
+    const noting = (answer) => ((refused += !answer.ok), answer);
+    const counting = new Client({ ...options, fetch: (url, init) => fetch(url, init).then(noting) });
+    await Promise.all(orders.map((order) => counting.confirmExpired(order)));
+    assert.equal(refused, 0);
+  });
+
   test('raises its tip for an order that waits, and pays for one bid', async () => {
     const [key, tips, rates] = [await newUser(1n), [], [0n, 7n]];
     const outbid = async (url, init) => {
