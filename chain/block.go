@@ -64,6 +64,7 @@ type Outcome struct {
 	// On a pipelined chain Game and Confirmed are about the oldest pending epoch, and these are about the later ones.
 	LaterGames    []LaterGame
 	AlsoConfirmed []Confirmation
+	Conclusions   []Conclusion // With RecordEpochs there is one for each confirmation.
 
 	Amended  Amended   // after the block, so after a close its terms in force are those of the next epoch
 	Stipends []Stipend // in the order of the defenders
@@ -254,6 +255,7 @@ func (o *Outcome) write(w *wire.Writer) {
 	w.Section(pipelineSection, o.writePipeline)
 	w.Section(amendedSection, o.Amended.Write)
 	w.Section(stipendsSection, o.writeStipends)
+	w.Section(conclusionsSection, o.writeConclusions)
 }
 
 func readOutcome(r *wire.Reader) Outcome {
@@ -276,7 +278,8 @@ func readOutcome(r *wire.Reader) Outcome {
 	o.Standing = ReadStanding(r)
 	r.Sections(wire.Sections{
 		refundsSection: o.readRefunds, progressSection: o.Progress.read, pipelineSection: o.readPipeline,
-		amendedSection: o.Amended.Read, stipendsSection: o.readStipends,
+		conclusionsSection: o.readConclusions,
+		amendedSection:     o.Amended.Read, stipendsSection: o.readStipends,
 	})
 	return o
 }

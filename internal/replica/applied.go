@@ -53,10 +53,9 @@ type appliedChain struct {
 
 	// filling is held while the inboxes are filled from the archive, and guards unread.
 	filling sync.Mutex
-	unread  [3]uint64 // Each inbox, at its epoch modulo 3, has all the messages before this block.
+	unread  map[uint64]uint64 // Each inbox that is still to be filled has all the messages before this block.
 
 	inboxes    partstore.Inboxes
-	annals     partstore.Annals
 	head       wait.Latest[lastBlock]
 	saved      atomic.Pointer[consensus.Position]
 	replayCost atomic.Int64  // of the blocks since the last snapshot
@@ -165,7 +164,7 @@ func (a *appliedChain) execute(at consensus.Position, proposed *chain.Block) (*c
 	if err == nil {
 		a.era = at.Era()
 		// Whoever reads the ledger's standing can then fetch the inbox that it names.
-		a.inboxes.KeepRecorded(b.Recorded)
+		a.inboxes.KeepFrom(a.ledger.OldestKept())
 		a.inboxes.Extend(b.Outcome.Epoch, b.Outcome.FirstMessage, b.Outcome.Messages)
 	}
 	a.mu.Unlock()

@@ -15,7 +15,7 @@ import (
 )
 
 // ReadPart returns a part, packed, or false if this replica lacks it. It serves the
-// manifest, the kept states, and the inboxes of the recorded epoch and of those after it.
+// manifest, the kept states, and the annals and inboxes from the oldest of those on.
 // All are in memory, and none takes a lock that a block needs for longer than a few hashes.
 func (r *Replica) ReadPart(id parts.ID) (packed []byte, ok bool) {
 	switch {
@@ -24,6 +24,8 @@ func (r *Replica) ReadPart(id parts.ID) (packed []byte, ok bool) {
 			return packed, true
 		}
 		return r.applied.inboxes.Get(id)
+	case id.Kind == parts.OfAnnal:
+		return r.readAnnals(id)
 	case id == parts.ManifestOf(r.chain):
 		return r.manifest, true
 	case id.Kind == parts.OfManifest:
@@ -73,22 +75,24 @@ func (r *Replica) keepInboxes(ctx context.Context) error {
 func (a *appliedChain) fillInboxes(ctx context.Context) {
 	a.filling.Lock()
 	defer a.filling.Unlock()
-	for _, e := range a.newestEpochs() {
-		unread := &a.unread[e.Number%uint64(len(a.unread))]
-		*unread = a.fillInbox(ctx, e, max(*unread, e.OpenedAt))
+	unread := map[uint64]uint64{}
+	for _, e := range a.unfilledEpochs() {
+		unread[e.Number] = a.fillInbox(ctx, e, max(a.unread[e.Number], e.OpenedAt))
 	}
+	a.unread = unread
 }
 
-// newestEpochs returns the epoch before the open one, if there is one, and the open one. The recorded
-// one comes last if it is older, since no defence waits for its messages.
-func (a *appliedChain) newestEpochs() (epochs []ledger.Epoch) {
+// unfilledEpochs lists the kept epochs that lack messages. The recorded ones come last, since no defence waits for those.
+func (a *appliedChain) unfilledEpochs() (epochs []ledger.Epoch) {
 	a.mu.RLock()
 	defer a.mu.RUnlock()
-	open, recorded := a.ledger.OpenEpoch(), a.ledger.RecordedEpoch()
-	a.inboxes.KeepRecorded(recorded)
-	for _, number := range []uint64{open - 1, open, open - 2} {
-		if e, ok := a.ledger.Epoch(number); ok && number >= recorded {
-			epochs = append(epochs, e)
+	l := a.ledger
+	a.inboxes.KeepFrom(l.OldestKept())
+	for _, span := range [][2]uint64{{l.RecordedEpoch() + 1, l.OpenEpoch()}, {l.OldestKept(), l.RecordedEpoch()}} {
+		for number := span[0]; number <= span[1]; number++ {
+			if e, _ := l.Epoch(number); a.inboxes.Len(number) < e.Messages {
+				epochs = append(epochs, e)
+			}
 		}
 	}
 	return epochs

@@ -37,9 +37,6 @@ const (
 
 // readSeatsPart is ReadPart, and also serves the past. The public port does not, since a watcher reads the blocks themselves.
 func (r *Replica) readSeatsPart(id parts.ID) (packed []byte, ok bool) {
-	if id.Kind == parts.OfAnnal {
-		return r.applied.annals.Get(id)
-	}
 	packed, ok = r.ReadPart(id)
 	if !ok {
 		packed, ok = r.past.get(id)

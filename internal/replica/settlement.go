@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
 
-// settlementOf is what a head says of a ledger's closed epochs, apart from the annals.
+// settlementOf is what a head says of a ledger's closed epochs.
 func settlementOf(l *ledger.Ledger) seatwire.Settlement {
 	closed := func(number uint64) seatwire.Epoch {
 		e, ok := l.Epoch(number)
@@ -19,6 +19,8 @@ func settlementOf(l *ledger.Ledger) seatwire.Settlement {
 	}
 	s := seatwire.Settlement{Confirmed: l.ConfirmedEpoch(), Paid: l.PaidEpoch(), Target: l.TargetEpoch(), Escrow: l.Totals().Escrow}
 	s.TargetEnd, s.Latest = closed(s.Target).End, closed(s.Confirmed)
+	latest, _ := l.Annal(s.Confirmed)
+	s.Before = latest.Before
 	for number := s.Confirmed + 1; number < l.OpenEpoch(); number++ {
 		s.Pending = append(s.Pending, closed(number))
 	}

@@ -71,7 +71,7 @@ func (a *appliedChain) Import(exported []byte) error {
 // forgetBlocks drops all that is kept in memory of the blocks so far. Its caller holds filling.
 func (a *appliedChain) forgetBlocks() {
 	a.inboxes.Clear()
-	a.unread = [3]uint64{}
+	a.unread = nil
 	a.blocks.applied.clear()
 	a.blocks.loaded.clear()
 }
@@ -82,7 +82,6 @@ func (a *appliedChain) adopt(next *ledger.Ledger, mark archive.Mark) {
 	defer a.advancing.Unlock()
 	a.mu.Lock()
 	*a.ledger, a.era = *next, mark.Era()
-	a.annals.Clear() // After a loss the past may be another.
 	a.mu.Unlock()
 	a.mark = mark
 	a.archive.Reach(mark.Height)

@@ -3,6 +3,8 @@ package replica
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,48 +13,80 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/replica/partstore"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
 // A seat may reach only one replica, and may have lost its disk. So every replica fetches from its peers whatever it lacks of the states
 // and inboxes that the leader's head names, and holds that in memory. It does so once, and whether or not a seat asks. So no seat
 // can make it fetch more, and it does not matter why its own ledger or disk is of no use.
 
-// namedStates lists the recorded state, unless every replica makes that from the genesis, and the confirmed one if that is newer.
-func namedStates(s chain.Standing) (states []partstore.State) {
-	if epoch := s.RecordedEpoch(); epoch > 0 {
-		states = append(states, partstore.State{Epoch: epoch, Root: s.State, Recorded: true})
+// namedStates lists the recorded state, unless every replica makes that from the genesis, and the target if that is newer.
+func namedStates(s seatwire.Summary) (states []partstore.State) {
+	recorded := s.Standing.RecordedEpoch()
+	if recorded > 0 {
+		states = append(states, partstore.State{Epoch: recorded, Root: s.Standing.State, Recorded: true})
 	}
-	if s.End != (chain.StateRoot{}) {
-		states = append(states, partstore.State{Epoch: s.Closed.Epoch, Root: s.End})
+	if t := s.Settlement; t.Target > recorded {
+		states = append(states, partstore.State{Epoch: t.Target, Root: t.TargetEnd})
 	}
 	return states
 }
 
-// namedInboxes lists the inboxes of the recorded, the closed and the open epoch. Any may be empty.
-func namedInboxes(s seatwire.Summary) [3]chain.Inbox {
-	return [3]chain.Inbox{s.Recorded.Inbox, s.Standing.Closed, s.Standing.Open}
+// namedInboxes has the inboxes from the recorded epoch's on, as far as a head and some of its annals name them. Any may be empty.
+func namedInboxes(s seatwire.Summary, annals []parts.Annal) map[uint64]chain.Inbox {
+	named := map[uint64]chain.Inbox{}
+	for _, a := range annals {
+		named[a.Inbox.Epoch] = a.Inbox
+	}
+	for _, e := range s.Settlement.Pending {
+		named[e.Inbox.Epoch] = e.Inbox
+	}
+	for _, inbox := range []chain.Inbox{s.Recorded.Inbox, s.Settlement.Latest.Inbox, s.Standing.Open} {
+		named[inbox.Epoch] = inbox
+	}
+	return named
 }
 
-// keepWanting follows the head. Each inbox has a goroutine of its own, so that one which no peer has holds up no other.
+// keepWanting follows the head. Each inbox that is lacking has a goroutine of its own, so that one which no peer has holds up no other.
 func (r *Replica) keepWanting(ctx context.Context) error {
-	var wanted [3]wait.Latest[chain.Inbox]
+	type copying struct {
+		wanted wait.Latest[chain.Inbox]
+		stop   context.CancelFunc
+	}
+	copiers := map[uint64]*copying{}
 	var fetching sync.WaitGroup
 	defer fetching.Wait()
-	for i := range wanted {
-		fetching.Go(func() { r.keepInboxCopied(ctx, &wanted[i]) })
-	}
+	fetching.Go(func() { r.keepAnnalsCopied(ctx) })
 	for {
 		head, heard := r.heads.followed()
+		annals, learnt := r.annals.Get()
 		if head.live {
-			r.kept.store.Name(namedStates(head.Standing))
-			inboxes := namedInboxes(head.Summary)
-			r.copies.Retain(inboxes[0].Epoch, inboxes[1].Epoch, inboxes[2].Epoch)
-			for i, inbox := range inboxes {
-				wanted[i].Set(inbox)
+			r.kept.store.Name(namedStates(head.Summary))
+			named := namedInboxes(head.Summary, annals)
+			// The open epoch's copier stays, since its messages often come a moment after the head.
+			maps.DeleteFunc(named, func(epoch uint64, inbox chain.Inbox) bool {
+				return epoch != head.Standing.Open.Epoch && r.applied.inboxes.Has(inbox)
+			})
+			for epoch, c := range copiers {
+				if _, wanted := named[epoch]; !wanted {
+					c.stop()
+					delete(copiers, epoch)
+				}
+			}
+			r.copies.Retain(slices.Collect(maps.Keys(named))...)
+			for epoch, inbox := range named {
+				if copiers[epoch] == nil {
+					ctx, stop := context.WithCancel(ctx)
+					c := &copying{stop: stop}
+					copiers[epoch] = c
+					fetching.Go(func() { r.keepInboxCopied(ctx, &c.wanted) })
+				}
+				copiers[epoch].wanted.Set(inbox)
 			}
 		}
 		select {
 		case <-heard:
+		case <-learnt:
 		case <-ctx.Done():
 			return nil
 		}

@@ -70,8 +70,9 @@ func (r Ruling) signed(id chain.ID) []byte {
 type rulings struct {
 	secret ed25519.PrivateKey
 
-	mu  sync.Mutex
-	all []signedRuling // That of epoch 1 comes first.
+	mu   sync.Mutex
+	all  []signedRuling // They are of consecutive epochs, and there are at most mostRulings.
+	last uint64         // This is the newest of those epochs.
 	// newKeys is those certificates of the replica's roster that are not of the first generation.
 	newKeys place.Roster
 }
@@ -81,18 +82,24 @@ type signedRuling struct {
 	signature []byte // It is nil until someone has inquired.
 }
 
-// Rule brings the rulings into line with a ledger, of which some epochs are confirmed. That may have another past than the last.
+// mostRulings take 1.7 MB. They cover a year of hourly epochs, or nine hours of the shortest.
+const mostRulings = 1 << 13
+
+// Rule brings the rulings into line with a ledger, of which some epochs are confirmed. That may have
+// another past than the last. The ruling on an epoch that it has pruned has a zero outcome.
 func (h *Host) Rule(confirmed uint64, on func(epoch uint64) Ruling) {
 	r := &h.rulings
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	last := uint64(len(r.all))
-	if last > confirmed || last > 0 && r.all[last-1].Ruling != on(last) {
-		r.all = nil
+	if n := len(r.all); r.last > confirmed || n > 0 && r.all[n-1].Ruling != on(r.last) {
+		r.all, r.last = nil, 0
 	}
-	for epoch := uint64(len(r.all)) + 1; epoch <= confirmed; epoch++ {
-		r.all = append(r.all, signedRuling{Ruling: on(epoch)})
+	for r.last = max(r.last, confirmed-min(confirmed, mostRulings)); r.last < confirmed; r.last++ {
+		if ruling := on(r.last + 1); ruling.Outcome != (Outcome{}) {
+			r.all = append(r.all, signedRuling{Ruling: ruling})
+		}
 	}
+	r.all = r.all[max(len(r.all)-mostRulings, 0):]
 }
 
 // ShowKeys gives the host the replica's roster, for those who inquire.
@@ -114,10 +121,10 @@ func (h *Host) answerInquiry(k knock) []byte {
 		from := k.ticket % n
 		slices.Concat(r.newKeys[from:], r.newKeys[:from])[:min(n, mostKeys)].Write(&w)
 	}
-	if epoch == 0 || epoch > uint64(len(r.all)) {
+	if epoch > r.last || r.last-epoch >= uint64(len(r.all)) {
 		return w
 	}
-	found := &r.all[epoch-1]
+	found := &r.all[len(r.all)-1-int(r.last-epoch)]
 	if found.signature == nil {
 		found.signature = ed25519.Sign(r.secret, found.signed(h.chain))
 	}

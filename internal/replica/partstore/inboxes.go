@@ -4,28 +4,30 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
-// Inboxes holds the messages of the two newest epochs, and of the recorded one, in memory. That takes at most
-// 72 MiB for each, and the compressed copies that have been asked for. Whatever part a
+// Inboxes holds the messages of some epoch and of all after it, in memory. That takes 36 bytes
+// for each message, and the compressed copies that have been asked for. Whatever part a
 // caller names, it costs at most 22 hashes and a copy of the answer.
 //
 // The zero value is empty. It is safe for concurrent use, and never waits for a disk.
 type Inboxes struct {
-	mu       sync.RWMutex
-	newest   uint64
-	recorded uint64 // It is zero until KeepRecorded is called.
-	epochs   map[uint64]*inbox
+	mu     sync.RWMutex
+	oldest uint64 // It is zero until KeepFrom is called.
+	epochs map[uint64]*inbox
 }
 
 type inbox struct {
 	parts.Inbox
 	// compressed has an element for each full part, which compresses its messages once.
 	compressed []compressed
+	// matched is the last inbox with which it was found to begin. Each head asks about hundreds.
+	matched atomic.Pointer[chain.Inbox]
 }
 
 type compressed = func(messages []byte) []byte
@@ -44,9 +46,7 @@ func compressOnce() compressed {
 func (x *Inboxes) Extend(epoch uint64, first uint32, messages []chain.Message) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	x.newest = max(x.newest, epoch)
-	maps.DeleteFunc(x.epochs, func(old uint64, _ *inbox) bool { return !x.keeps(old) })
-	if !x.keeps(epoch) {
+	if epoch < x.oldest {
 		return
 	}
 	if x.epochs == nil {
@@ -69,20 +69,21 @@ func (b *inbox) extend(first uint32, count int, message func(i int) chain.Hash) 
 	}
 }
 
-// KeepRecorded names the newest recorded epoch. A validator that was away needs its messages to check its end.
-func (x *Inboxes) KeepRecorded(epoch uint64) {
+// KeepFrom lets go of the epochs before one.
+func (x *Inboxes) KeepFrom(oldest uint64) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	x.recorded = epoch
+	if oldest != x.oldest {
+		x.oldest = oldest
+		maps.DeleteFunc(x.epochs, func(epoch uint64, _ *inbox) bool { return epoch < oldest })
+	}
 }
-
-func (x *Inboxes) keeps(epoch uint64) bool { return epoch+1 >= x.newest || epoch == x.recorded }
 
 // Clear forgets every message.
 func (x *Inboxes) Clear() {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	x.newest, x.recorded, x.epochs = 0, 0, nil
+	x.oldest, x.epochs = 0, nil
 }
 
 // Len is how many of an epoch's messages are held.
@@ -104,7 +105,16 @@ func (x *Inboxes) Has(want chain.Inbox) bool {
 
 // has and part take a nil inbox for one that holds nothing.
 func (b *inbox) has(want chain.Inbox) bool {
-	return b != nil && b.Len() >= want.Messages && b.RootAt(want.Messages) == want.Root
+	if b == nil || b.Len() < want.Messages {
+		return false
+	}
+	if last := b.matched.Load(); last == nil || *last != want {
+		if b.RootAt(want.Messages) != want.Root {
+			return false
+		}
+		b.matched.Store(new(want))
+	}
+	return true
 }
 
 // Get returns a part of an inbox, packed. The id's root is the receiver's to check.
@@ -133,7 +143,7 @@ func (x *Inboxes) clone(epoch uint64) *inbox {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
 	if held := x.epochs[epoch]; held != nil {
-		return &inbox{held.Clone(), slices.Clip(held.compressed)}
+		return &inbox{Inbox: held.Clone(), compressed: slices.Clip(held.compressed)}
 	}
 	return new(inbox)
 }

@@ -20,7 +20,7 @@ func withdrawals(count int) []chain.Message {
 }
 
 // Blocks and the archive add messages at the same time after a restart, in any order.
-func TestInboxesTakeEachMessageOnceLeaveNoGapAndKeepTwoEpochs(t *testing.T) {
+func TestInboxesTakeEachMessageOnceLeaveNoGapAndLetGoOfOldEpochs(t *testing.T) {
 	var x partstore.Inboxes
 	messages := withdrawals(10)
 	for _, step := range []struct{ first, end, want uint32 }{{6, 8, 0}, {0, 4, 4}, {2, 7, 7}, {8, 10, 7}, {0, 3, 7}, {7, 10, 10}} {
@@ -34,10 +34,10 @@ func TestInboxesTakeEachMessageOnceLeaveNoGapAndKeepTwoEpochs(t *testing.T) {
 	if packed, ok := x.Get(last); !ok || chain.Hash(packed[len(packed)-32:]) != messages[9].Chunk() {
 		t.Fatal("it lacks the closed epoch's last message")
 	}
-	x.Extend(7, 0, nil)
+	x.KeepFrom(6)
 	x.Extend(5, 0, messages)
 	if _, ok := x.Get(last); ok {
-		t.Error("it holds a third epoch")
+		t.Error("it holds an epoch that it has let go of")
 	}
 }
 

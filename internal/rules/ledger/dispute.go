@@ -141,6 +141,7 @@ func (d *Draft) confirm(g *dispute, claim int) {
 		d.remember(e.Number + 1).Start = e.End
 	}
 	d.freeBond(claimAt{g.Epoch(), claim})
+	d.conclude(e)
 	d.endPaid()
 	c := chain.Confirmation{Epoch: e.Number, Span: e.Span, End: e.End, Claimant: e.Claimant}
 	if out := &d.outcome; out.Confirmed == nil {

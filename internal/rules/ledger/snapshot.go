@@ -90,6 +90,7 @@ func (l *Ledger) Snapshot() []byte {
 	}
 	tail.Section(amendmentsSection, l.writeAmendments)
 	tail.Section(absencesSection, l.writeAbsences)
+	tail.Section(annalsSection, l.writeAnnals)
 	sales, deposits := 0, l.depositsSize()
 	for _, e := range l.epochs {
 		sales += 4 + chain.SaleSize*len(e.sales)
@@ -175,6 +176,7 @@ func (l *Ledger) Load(snapshot []byte) (*Ledger, error) {
 	}
 	r.Sections(wire.Sections{
 		referencesSection: next.references.read, depositsSection: next.readDeposits, paceSection: next.readPace, gamesSection: next.readGames,
+		annalsSection:     next.readAnnals,
 		amendmentsSection: next.readAmendments, absencesSection: next.readAbsences,
 	})
 	err := r.Done()
@@ -187,6 +189,7 @@ func (l *Ledger) Load(snapshot []byte) (*Ledger, error) {
 	next.constants = next.Terms().Constants
 	next.sumBacklog()
 	next.regrow()
+	next.linkAll()
 	return next, nil
 }
 
