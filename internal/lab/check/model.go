@@ -49,7 +49,8 @@ type model struct {
 	keptUntil           uint64 // No block records before so many ticks have ended.
 	wary                uint64 // So many counted ticks must end before an agreement.
 
-	last      *claim           // the last confirmed, or one that stands for the genesis
+	last      *claim // the last confirmed, or one that stands for the genesis
+	lastAnnal chain.Hash
 	pending   []*game          // by epoch, and then in their parents' order
 	byID      map[uint64]*game // every game that there has been
 	outboxes  []*outbox        // of every closed epoch
@@ -92,7 +93,8 @@ type inbox struct {
 type outbox struct {
 	inbox chain.Inbox
 	burden
-	claims uint64 // in all its games
+	opened, closed uint64 // heights
+	claims         uint64 // in all its games
 
 	withdrawals uint32
 	deposits    []chain.Refund
@@ -262,7 +264,7 @@ func (m *model) close() {
 		m.outcome.Closed.Start = m.last.End
 	}
 	m.outboxes = append(m.outboxes, &outbox{
-		inbox: chain.Inbox{Epoch: in.epoch, Messages: uint32(len(in.chunks)), Root: root}, burden: in.burden,
+		inbox: chain.Inbox{Epoch: in.epoch, Messages: uint32(len(in.chunks)), Root: root}, burden: in.burden, opened: in.opened, closed: m.height,
 		withdrawals: in.withdrawals, deposits: in.deposits, deposited: in.deposited, paid: map[uint32]uint64{}, uncovered: map[uint32]uint64{},
 	})
 	m.open, m.ticksAtClose = inbox{epoch: in.epoch + 1, opened: m.height + 1}, m.ticks

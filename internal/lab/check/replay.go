@@ -129,6 +129,7 @@ func (c *checker) compareOutcomes(height uint64, got, want *chain.Outcome) {
 	compare(Conservation, "the escrow", got.Escrow, want.Escrow)
 	compare(Conservation, "the sum of the fees", got.Fees, want.Fees)
 	compare(Conservation, "the sum of the burnt bonds", got.Burnt, want.Burnt)
+	compareLists(c, height, "conclusion", got.Conclusions, want.Conclusions)
 	compareLists(c, height, "message", got.Messages, want.Messages)
 	compareLists(c, height, "charge", got.Charges, want.Charges)
 	compareLists(c, height, "sale", got.Sales, want.Sales)

@@ -51,11 +51,11 @@ func (m *model) claim(sender chain.Key, move chain.Claim) *breach {
 		return b
 	}
 
+	out := m.outboxes[g.epoch-1]
 	if m.PipelineTicks > 0 {
-		out := m.outboxes[g.epoch-1]
 		g.claims[len(g.claims)-1].serial = out.claims
-		out.claims++
 	}
+	out.claims++
 	s.claimedAt = m.height
 	if donor != nil {
 		donor.bonded, s.movedInto = false, append(s.movedInto, g.epoch)
@@ -138,6 +138,14 @@ func (m *model) confirm(g *game) {
 	out := m.outboxes[g.epoch-1]
 	out.end, out.accounts = winner.End, len(m.balances)
 	m.last, m.confirmed = winner, g.epoch
+
+	annal := chain.Annal{Start: g.inputs.Start, Inbox: out.inbox, Before: m.lastAnnal}
+	m.lastAnnal = annal.Hash()
+	if m.RecordEpochs > 0 {
+		m.outcome.Conclusions = append(m.outcome.Conclusions, chain.Conclusion{
+			Annal: annal, OpenedAt: out.opened, ClosedAt: out.closed, Withdrawals: out.withdrawals, Claims: uint32(len(g.claims)),
+		})
+	}
 }
 
 // growTree gives each claim that has not lost a game of the next epoch, if that has closed.
