@@ -2489,7 +2489,9 @@ type GameRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The state in which the caller expects the epoch to end, if it knows one. The answer
 	// then has a tally in place of the claims, and so is short however many there are.
-	End           string `protobuf:"bytes,1,opt,name=end,proto3" json:"end,omitempty"`
+	End string `protobuf:"bytes,1,opt,name=end,proto3" json:"end,omitempty"`
+	// Likewise for the pending epochs after the oldest, in their order.
+	LaterEnds     []string `protobuf:"bytes,2,rep,name=later_ends,json=laterEnds,proto3" json:"later_ends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2531,10 +2533,20 @@ func (x *GameRequest) GetEnd() string {
 	return ""
 }
 
+func (x *GameRequest) GetLaterEnds() []string {
+	if x != nil {
+		return x.LaterEnds
+	}
+	return nil
+}
+
 type GameResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	Game          *Game                  `protobuf:"bytes,2,opt,name=game,proto3" json:"game,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// The oldest pending epoch's.
+	Game *Game `protobuf:"bytes,2,opt,name=game,proto3" json:"game,omitempty"`
+	// With later_ends: the game that builds on the best claim for each end, as far as there is such a claim.
+	Later         []*Game `protobuf:"bytes,3,rep,name=later,proto3" json:"later,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2579,6 +2591,13 @@ func (x *GameResponse) GetHeight() uint64 {
 func (x *GameResponse) GetGame() *Game {
 	if x != nil {
 		return x.Game
+	}
+	return nil
+}
+
+func (x *GameResponse) GetLater() []*Game {
+	if x != nil {
+		return x.Later
 	}
 	return nil
 }
@@ -5147,12 +5166,15 @@ const file_ledger_proto_rawDesc = "" +
 	"\bforecast\x182 \x01(\v2\x14.kestrel.v1.ForecastR\bforecast\x123\n" +
 	"\tconstants\x18F \x01(\v2\x15.kestrel.v1.ConstantsR\tconstants\x12-\n" +
 	"\aprogram\x18G \x01(\v2\x13.kestrel.v1.ProgramR\aprogram\x12\x1a\n" +
-	"\binstalls\x18H \x01(\bR\binstalls\"\x1f\n" +
+	"\binstalls\x18H \x01(\bR\binstalls\">\n" +
 	"\vGameRequest\x12\x10\n" +
-	"\x03end\x18\x01 \x01(\tR\x03end\"L\n" +
+	"\x03end\x18\x01 \x01(\tR\x03end\x12\x1d\n" +
+	"\n" +
+	"later_ends\x18\x02 \x03(\tR\tlaterEnds\"t\n" +
 	"\fGameResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12$\n" +
-	"\x04game\x18\x02 \x01(\v2\x10.kestrel.v1.GameR\x04game\"\xbb\x01\n" +
+	"\x04game\x18\x02 \x01(\v2\x10.kestrel.v1.GameR\x04game\x12&\n" +
+	"\x05later\x18\x03 \x03(\v2\x10.kestrel.v1.GameR\x05later\"\xbb\x01\n" +
 	"\x04Game\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05ticks\x18\x02 \x01(\x04R\x05ticks\x12\x1d\n" +
@@ -5488,76 +5510,77 @@ var file_ledger_proto_depIdxs = []int32{
 	14, // 16: kestrel.v1.Epoch.constants:type_name -> kestrel.v1.Constants
 	13, // 17: kestrel.v1.Epoch.program:type_name -> kestrel.v1.Program
 	31, // 18: kestrel.v1.GameResponse.game:type_name -> kestrel.v1.Game
-	33, // 19: kestrel.v1.Game.claims:type_name -> kestrel.v1.Claim
-	32, // 20: kestrel.v1.Game.tally:type_name -> kestrel.v1.Tally
-	38, // 21: kestrel.v1.MoveResponse.move:type_name -> kestrel.v1.Move
-	38, // 22: kestrel.v1.LookupResponse.moves:type_name -> kestrel.v1.Move
-	60, // 23: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
-	40, // 24: kestrel.v1.Move.message:type_name -> kestrel.v1.MessageID
-	45, // 25: kestrel.v1.Move.withdrawal:type_name -> kestrel.v1.Withdrawal
-	39, // 26: kestrel.v1.Move.refund:type_name -> kestrel.v1.Refund
-	60, // 27: kestrel.v1.Refund.at:type_name -> kestrel.v1.Moment
-	45, // 28: kestrel.v1.WithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
-	45, // 29: kestrel.v1.WithdrawalsResponse.withdrawals:type_name -> kestrel.v1.Withdrawal
-	0,  // 30: kestrel.v1.Withdrawal.stage:type_name -> kestrel.v1.Stage
-	60, // 31: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
-	60, // 32: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
-	60, // 33: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
-	60, // 34: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
-	60, // 35: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
-	60, // 36: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
-	47, // 37: kestrel.v1.Withdrawal.sale:type_name -> kestrel.v1.Sale
-	46, // 38: kestrel.v1.Withdrawal.payout:type_name -> kestrel.v1.Payout
-	40, // 39: kestrel.v1.Withdrawal.message:type_name -> kestrel.v1.MessageID
-	50, // 40: kestrel.v1.FeedResponse.events:type_name -> kestrel.v1.Event
-	1,  // 41: kestrel.v1.Event.kind:type_name -> kestrel.v1.EventKind
-	60, // 42: kestrel.v1.Event.at:type_name -> kestrel.v1.Moment
-	38, // 43: kestrel.v1.Event.move:type_name -> kestrel.v1.Move
-	51, // 44: kestrel.v1.Event.verdict:type_name -> kestrel.v1.VerdictResponse
-	54, // 45: kestrel.v1.AttestResponse.receipt:type_name -> kestrel.v1.SignedReceipt
-	61, // 46: kestrel.v1.SignedReceipt.statement:type_name -> kestrel.v1.SignedReceipt.StatementEntry
-	55, // 47: kestrel.v1.SignedReceipt.signatures:type_name -> kestrel.v1.ReplicaSignature
-	56, // 48: kestrel.v1.SignedReceipt.roster:type_name -> kestrel.v1.Certificate
-	57, // 49: kestrel.v1.SignedReceipt.proof:type_name -> kestrel.v1.BalanceProof
-	56, // 50: kestrel.v1.ReplicaSignature.signer:type_name -> kestrel.v1.Certificate
-	62, // 51: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
-	2,  // 52: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
-	4,  // 53: kestrel.v1.Ledger.SubmitBatch:input_type -> kestrel.v1.SubmitBatchRequest
-	7,  // 54: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
-	9,  // 55: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
-	15, // 56: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
-	20, // 57: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
-	24, // 58: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
-	26, // 59: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
-	29, // 60: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
-	34, // 61: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
-	36, // 62: kestrel.v1.Ledger.Lookup:input_type -> kestrel.v1.LookupRequest
-	41, // 63: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
-	43, // 64: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
-	48, // 65: kestrel.v1.Ledger.Feed:input_type -> kestrel.v1.FeedRequest
-	52, // 66: kestrel.v1.Ledger.Attest:input_type -> kestrel.v1.AttestRequest
-	58, // 67: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
-	3,  // 68: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
-	5,  // 69: kestrel.v1.Ledger.SubmitBatch:output_type -> kestrel.v1.SubmitBatchResponse
-	8,  // 70: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
-	10, // 71: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
-	16, // 72: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
-	21, // 73: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
-	25, // 74: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
-	27, // 75: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
-	30, // 76: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
-	35, // 77: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
-	37, // 78: kestrel.v1.Ledger.Lookup:output_type -> kestrel.v1.LookupResponse
-	42, // 79: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
-	44, // 80: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
-	49, // 81: kestrel.v1.Ledger.Feed:output_type -> kestrel.v1.FeedResponse
-	53, // 82: kestrel.v1.Ledger.Attest:output_type -> kestrel.v1.AttestResponse
-	59, // 83: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
-	68, // [68:84] is the sub-list for method output_type
-	52, // [52:68] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	31, // 19: kestrel.v1.GameResponse.later:type_name -> kestrel.v1.Game
+	33, // 20: kestrel.v1.Game.claims:type_name -> kestrel.v1.Claim
+	32, // 21: kestrel.v1.Game.tally:type_name -> kestrel.v1.Tally
+	38, // 22: kestrel.v1.MoveResponse.move:type_name -> kestrel.v1.Move
+	38, // 23: kestrel.v1.LookupResponse.moves:type_name -> kestrel.v1.Move
+	60, // 24: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
+	40, // 25: kestrel.v1.Move.message:type_name -> kestrel.v1.MessageID
+	45, // 26: kestrel.v1.Move.withdrawal:type_name -> kestrel.v1.Withdrawal
+	39, // 27: kestrel.v1.Move.refund:type_name -> kestrel.v1.Refund
+	60, // 28: kestrel.v1.Refund.at:type_name -> kestrel.v1.Moment
+	45, // 29: kestrel.v1.WithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
+	45, // 30: kestrel.v1.WithdrawalsResponse.withdrawals:type_name -> kestrel.v1.Withdrawal
+	0,  // 31: kestrel.v1.Withdrawal.stage:type_name -> kestrel.v1.Stage
+	60, // 32: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
+	60, // 33: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
+	60, // 34: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
+	60, // 35: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
+	60, // 36: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
+	60, // 37: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
+	47, // 38: kestrel.v1.Withdrawal.sale:type_name -> kestrel.v1.Sale
+	46, // 39: kestrel.v1.Withdrawal.payout:type_name -> kestrel.v1.Payout
+	40, // 40: kestrel.v1.Withdrawal.message:type_name -> kestrel.v1.MessageID
+	50, // 41: kestrel.v1.FeedResponse.events:type_name -> kestrel.v1.Event
+	1,  // 42: kestrel.v1.Event.kind:type_name -> kestrel.v1.EventKind
+	60, // 43: kestrel.v1.Event.at:type_name -> kestrel.v1.Moment
+	38, // 44: kestrel.v1.Event.move:type_name -> kestrel.v1.Move
+	51, // 45: kestrel.v1.Event.verdict:type_name -> kestrel.v1.VerdictResponse
+	54, // 46: kestrel.v1.AttestResponse.receipt:type_name -> kestrel.v1.SignedReceipt
+	61, // 47: kestrel.v1.SignedReceipt.statement:type_name -> kestrel.v1.SignedReceipt.StatementEntry
+	55, // 48: kestrel.v1.SignedReceipt.signatures:type_name -> kestrel.v1.ReplicaSignature
+	56, // 49: kestrel.v1.SignedReceipt.roster:type_name -> kestrel.v1.Certificate
+	57, // 50: kestrel.v1.SignedReceipt.proof:type_name -> kestrel.v1.BalanceProof
+	56, // 51: kestrel.v1.ReplicaSignature.signer:type_name -> kestrel.v1.Certificate
+	62, // 52: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
+	2,  // 53: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
+	4,  // 54: kestrel.v1.Ledger.SubmitBatch:input_type -> kestrel.v1.SubmitBatchRequest
+	7,  // 55: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
+	9,  // 56: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
+	15, // 57: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
+	20, // 58: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
+	24, // 59: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
+	26, // 60: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
+	29, // 61: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
+	34, // 62: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
+	36, // 63: kestrel.v1.Ledger.Lookup:input_type -> kestrel.v1.LookupRequest
+	41, // 64: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
+	43, // 65: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
+	48, // 66: kestrel.v1.Ledger.Feed:input_type -> kestrel.v1.FeedRequest
+	52, // 67: kestrel.v1.Ledger.Attest:input_type -> kestrel.v1.AttestRequest
+	58, // 68: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
+	3,  // 69: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
+	5,  // 70: kestrel.v1.Ledger.SubmitBatch:output_type -> kestrel.v1.SubmitBatchResponse
+	8,  // 71: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
+	10, // 72: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
+	16, // 73: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
+	21, // 74: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
+	25, // 75: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
+	27, // 76: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
+	30, // 77: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
+	35, // 78: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
+	37, // 79: kestrel.v1.Ledger.Lookup:output_type -> kestrel.v1.LookupResponse
+	42, // 80: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
+	44, // 81: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
+	49, // 82: kestrel.v1.Ledger.Feed:output_type -> kestrel.v1.FeedResponse
+	53, // 83: kestrel.v1.Ledger.Attest:output_type -> kestrel.v1.AttestResponse
+	59, // 84: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
+	69, // [69:85] is the sub-list for method output_type
+	53, // [53:69] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }

@@ -96,9 +96,13 @@ func (c *Client) Game(ctx context.Context) (*api.GameResponse, error) {
 	return query(ctx, c, api.LedgerClient.Game, &api.GameRequest{})
 }
 
-// Tally is Game for a caller that knows the epoch's end state, and needs no list of the claims.
-func (c *Client) Tally(ctx context.Context, end chain.StateRoot) (*api.GameResponse, error) {
-	return query(ctx, c, api.LedgerClient.Game, &api.GameRequest{End: end.String()})
+// Tally is Game for a caller that knows the end states of the pending epochs, from the oldest on, and needs no list of the claims.
+func (c *Client) Tally(ctx context.Context, end chain.StateRoot, later ...chain.StateRoot) (*api.GameResponse, error) {
+	request := &api.GameRequest{End: end.String()}
+	for _, end := range later {
+		request.LaterEnds = append(request.LaterEnds, end.String())
+	}
+	return query(ctx, c, api.LedgerClient.Game, request)
 }
 
 // Move finds a saved move of any kind. The answer's Move is nil if no committed

@@ -4,13 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 )
 
-// claims is how the closed epoch's game stood after some block. It is zero if there
-// is no game. A watcher keeps no history, so it knows a lie only by its end state, or
+// claims is how a pending epoch's game stood after some block.
+// A watcher keeps no history, so it knows a lie only by its end state, or
 // by a proof against it. One that ends in the true state can take no money, but may be a decoy for one that does.
 type claims struct {
 	epoch, closedAt uint64
@@ -33,9 +34,6 @@ func (c claims) truthLeads() bool {
 // lastSafeBlock is the last block in which no lie can have won, even if the claim that ends in
 // the true state is a decoy, which the liars can refute when they like. No quote may outlast it.
 func (c claims) lastSafeBlock(k chain.Constants) uint64 {
-	if c.epoch == 0 {
-		return math.MaxUint64 // A game lasts a window, and a quote does not.
-	}
 	// No claim wins before the game has had a window of ticks, and a block is at most one tick.
 	blocks := less(k.Window, c.ticks)
 	if c.tally.GetRivals() == 0 {
@@ -57,8 +55,6 @@ func (c claims) doubt(height, stall uint64) error {
 	var why error
 	claimed, lieTotal := c.tally.GetClaimed(), c.lieTicks()
 	switch {
-	case c.epoch == 0:
-		return nil
 	case lieTotal > stall:
 		why = errLieAhead
 	case !claimed && c.asOf > c.closedAt+stall:
@@ -69,4 +65,75 @@ func (c claims) doubt(height, stall uint64) error {
 		return nil
 	}
 	return fmt.Errorf("%w, in the game of epoch %d", why, c.epoch)
+}
+
+// games has the claims on each pending epoch, from the oldest on. Their timers all run at once, so a lie in a later one
+// can be confirmed in the same block as the oldest.
+type games []claims
+
+func (all games) oldest() (c claims) {
+	if len(all) > 0 {
+		c = all[0]
+	}
+	return c
+}
+
+// following keeps what is known of the epochs that are still pending, and adds the new ones. Views share the old list.
+func (all games) following(pending []epoch) (next games) {
+	for _, e := range pending {
+		c := claims{epoch: e.number, closedAt: e.closedAt, asOf: e.closedAt}
+		if i := slices.IndexFunc(all, func(c claims) bool { return c.epoch == e.number }); i >= 0 {
+			c = all[i]
+		}
+		next = append(next, c)
+	}
+	return next
+}
+
+// told takes in a replica's answer about the first few epochs. One that it leaves out has no game on a true parent yet.
+func (all games) told(answer *api.GameResponse, asked int) games {
+	all = slices.Clone(all)
+	described := append([]*api.Game{answer.Game}, answer.Later...)
+	for i := range min(asked, len(all)) {
+		all[i].asOf, all[i].tally, all[i].ticks = answer.Height, nil, 0
+		if i < len(described) {
+			all[i].tally, all[i].ticks = described[i].GetTally(), described[i].GetTicks()
+		}
+	}
+	return all
+}
+
+func (all games) rivals() (sum uint32) {
+	for _, c := range all {
+		sum += c.tally.GetRivals()
+	}
+	return sum
+}
+
+func (all games) lieTicks() (most uint64) {
+	for _, c := range all {
+		most = max(most, c.lieTicks())
+	}
+	return most
+}
+
+func (all games) truthLeads() bool {
+	return !slices.ContainsFunc(all, func(c claims) bool { return !c.truthLeads() })
+}
+
+func (all games) lastSafeBlock(k chain.Constants) uint64 {
+	last := uint64(math.MaxUint64) // A game lasts a window, and a quote does not.
+	for _, c := range all {
+		last = min(last, c.lastSafeBlock(k))
+	}
+	return last
+}
+
+func (all games) doubt(height, stall uint64) error {
+	for _, c := range all {
+		if err := c.doubt(height, stall); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -101,7 +101,7 @@ func (w *world) expiryOfAQuote(known claims) uint64 {
 	c, height := w.genesis.Constants, w.ledger.Height()
 	p := &provider{genesis: w.genesis, secret: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), policy: policy{life: quoteLife(c)}}
 	p.view.Set(view{
-		heard: time.Now(), doubt: known.doubt(height, c.Bounds().StallTicks), claims: known,
+		heard: time.Now(), doubt: known.doubt(height, c.Bounds().StallTicks), claims: games{known},
 		kestrel: kestrel{height: height, balances: balancesIn(w.start)}, funds: funds{balance: 1000},
 	})
 	impatient, cancel := context.WithCancel(w.Context())

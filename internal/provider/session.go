@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,7 +17,7 @@ import (
 type session struct {
 	*provider
 	executor     *executor
-	claims       claims
+	claims       games
 	silence      silence
 	announcement announcement
 	book         *book // A watcher's stays empty.
@@ -133,17 +134,15 @@ func (s *session) take(ctx context.Context, b *chain.Block) error {
 	return nil
 }
 
-// followGame keeps the claims on the oldest pending epoch, which the last block may have closed.
+// followGame keeps the claims on each pending epoch, and on one that the last block has closed.
 func (s *session) followGame(last *chain.Block) {
-	oldest := s.executor.oldest()
-	if c := last.Outcome.Closed; c != nil && oldest.number == 0 {
-		oldest = epoch{number: c.Epoch, closedAt: last.Height}
+	pending := slices.Clip(s.executor.pending)
+	if c := last.Outcome.Closed; c != nil && c.Epoch > s.executor.closed().number {
+		pending = append(pending, epoch{number: c.Epoch, closedAt: last.Height})
 	}
-	if oldest.number != s.claims.epoch {
-		s.claims = claims{epoch: oldest.number, closedAt: oldest.closedAt, asOf: oldest.closedAt}
-	}
+	s.claims = s.claims.following(pending)
 	if s.executor.alarm != nil {
-		s.claims = claims{}
+		s.claims = nil
 	}
 }
 
@@ -225,21 +224,26 @@ func (s *session) look(ctx context.Context) error {
 	return nil
 }
 
-// lookAtGame asks how the claims stand, once it knows the true end state. Without an answer they grow doubtful.
+// lookAtGame asks how the claims stand, once it knows the true end states. Without an answer they grow doubtful.
 func (s *session) lookAtGame(ctx context.Context) {
-	end := s.executor.oldest().end
-	if end == nil {
+	var ends []chain.StateRoot
+	for _, e := range s.executor.pending {
+		ends = append(ends, e.end.Root())
+	}
+	if len(ends) == 0 {
 		return
 	}
-	answer, err := s.ledger.Tally(ctx, end.Root())
-	if err != nil || chain.EpochOf(answer.Game.GetEpoch()) != s.claims.epoch {
+	answer, err := s.ledger.Tally(ctx, ends[0], ends[1:]...)
+	if err != nil || answer.Game.GetEpoch() != s.claims.oldest().epoch {
 		return
 	}
-	tally := answer.Game.GetTally()
-	if tally.GetRivals() > s.claims.tally.GetRivals() {
-		s.log.Warn("ALARM: false claims", "epoch", s.claims.epoch, "all", tally.Rivals, "true_claim_made", tally.Claimed)
+	told := s.claims.told(answer, len(ends))
+	for i, c := range told {
+		if c.tally.GetRivals() > s.claims[i].tally.GetRivals() {
+			s.log.Warn("ALARM: false claims", "epoch", c.epoch, "all", c.tally.Rivals, "true_claim_made", c.tally.Claimed)
+		}
 	}
-	s.claims.asOf, s.claims.tally, s.claims.ticks = answer.Height, tally, answer.Game.GetTicks()
+	s.claims = told
 }
 
 // lookAtFunds also compares its last block with the ledger's: on false blocks it would lose

@@ -119,14 +119,26 @@ func (l *Ledger) Disputes() (all []Dispute) {
 		d := Dispute{Game: g.Game, Inputs: l.inputsOf(g.Epoch()), Parent: roots[g.parent]}
 		for i, c := range g.Claims() {
 			roots[claimAt{g.Epoch(), i}] = g.Root(c.Span)
-			d.Claims = append(d.Claims, Claimed{g.claims[i].by, g.claims[i].end, g.claims[i].bond, g.next(i)})
 		}
+		_, d.Claims = l.GameByID(g.Epoch())
 		for at := range l.movableBonds(g.Epoch()) {
 			d.Movers = append(d.Movers, l.claim(at).by)
 		}
 		all = append(all, d)
 	}
 	return all
+}
+
+// GameByID returns a game and its claims, or nil if there is none with that id.
+func (l *Ledger) GameByID(id uint64) (_ *game.Game, claims []Claimed) {
+	g := l.gameByID[id]
+	if g == nil {
+		return nil, nil
+	}
+	for i, c := range g.claims {
+		claims = append(claims, Claimed{c.by, c.end, c.bond, g.next(i)})
+	}
+	return g.Game, claims
 }
 
 func (l *Ledger) inputsOf(id uint64) trace.EpochInputs {
