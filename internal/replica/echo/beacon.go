@@ -157,7 +157,7 @@ func (p *Prober) keepFinding(ctx context.Context, beacon *peer) {
 		r.key, r.token = p.key, beacon.token
 		beacon.mu.Lock()
 		if !beacon.route.to.IsValid() { // The probes until now were never sent. Later losses are kept, though a name may have several addresses.
-			beacon.forget()
+			beacon.tally.forget()
 		}
 		beacon.route = r
 		beacon.mu.Unlock()

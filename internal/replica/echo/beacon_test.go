@@ -89,7 +89,7 @@ func TestAQueueWithinTheSiteMakesNothingThereSeemFar(t *testing.T) {
 	var end time.Time
 	for _, neighbour := range p.targets[:5] {
 		queued := echoFor(neighbour, now, ms)
-		neighbour.forget()
+		neighbour.tally.forget()
 		end = echoFor(neighbour, queued, 3*ms)
 	}
 	v := p.verdictAt(end)

@@ -106,7 +106,7 @@ func (p *Prober) reroute(ctx context.Context, peer *peer, c card) error {
 		r.echoExit = Exit{}
 	}
 	if r.key != peer.route.key || r.to != peer.route.to {
-		peer.forget()
+		peer.tally.forget()
 	}
 	peer.route = r
 	peer.mu.Unlock()

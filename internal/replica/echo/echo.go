@@ -5,7 +5,7 @@
 // that link does the same to these. A probe all but fills a packet, since a full queue that counts bytes still lets small ones through.
 //
 // The leader probes each follower a hundred times a second, at random times, so that no flood can keep to
-// the gaps. It spares a follower whose link is crowded, if it can do without that one's word (rest.go).
+// the gaps. It backs off where a path cannot carry so many (backoff.go).
 // The others probe now and then, so that each knows whether it would do better.
 //
 // Replicas that share an uplink reach each other without crossing it. So they must also probe a beacon beyond it (beacon.go).
@@ -52,23 +52,20 @@ type Config struct {
 // Prober sends probes, and echoes those of the other replicas. It is safe for concurrent use.
 type Prober struct {
 	Config
-	key      key
-	peers    []*peer
-	beacons  []*peer
-	targets  []*peer // These are the peers and then the beacons.
-	leading  atomic.Bool
-	restless atomic.Bool   // See Hear.
-	led      chan struct{} // It holds a token if the replica has just begun to lead.
+	key     key
+	peers   []*peer
+	beacons []*peer
+	targets []*peer // These are the peers and then the beacons.
+	leading atomic.Bool
+	led     chan struct{} // It holds a token if the replica has just begun to lead.
 
 	lastExit atomic.Pointer[Exit] // It is nil until Exit has found one.
 
 	reachedMu sync.Mutex
 	reachedAt []netip.Addr // Seats from the Internet have reached the machine at these addresses. There are at most mostReached.
-
-	reviewed time.Time // The rests were last planned then. Only the goroutine that probes uses it.
 }
 
-// peer is another replica, or a beacon. A beacon has no card, and never rests.
+// peer is another replica, or a beacon. A beacon has no card.
 type peer struct {
 	index  int
 	token  token         // What it sends begins with this.
@@ -81,7 +78,6 @@ type peer struct {
 	heard time.Time // The card was read then.
 	route route     // It is zero until the card has been read.
 	tally tally
-	rest  rest
 	// Unlike the tally, this outlasts any flood, and the peer's restarts.
 	closeness closeness
 	// A replica at this site has found that this address of a beacon's is close by.
@@ -133,12 +129,8 @@ func (p *Prober) Lead(leading bool) {
 	wait.Wake(p.led)
 }
 
-// Hear is for a replica whose own clock counts whoever leads. It probes as a leader does, for good, but rests no peer.
-// One that had rested two would stop for 6 s if another died, and two such replicas would stop the ticks.
-func (p *Prober) Hear() {
-	p.restless.Store(true)
-	p.Lead(true)
-}
+// Hear is for a replica whose own clock counts whoever leads. It probes as a leader does, for good.
+func (p *Prober) Hear() { p.Lead(true) }
 
 // Verdict judges the link as it is now. A peer that has not been probed yet counts as lost.
 func (p *Prober) Verdict() Verdict {
@@ -146,7 +138,7 @@ func (p *Prober) Verdict() Verdict {
 }
 
 func (p *Prober) verdictAt(now time.Time) Verdict {
-	v := judgeRested(readAll(p.peers, now), now)
+	v := judgePeers(readAll(p.peers, now))
 	exit := p.lastExit.Load()
 	switch {
 	case exit != nil && exit.Disputed:
@@ -159,31 +151,31 @@ func (p *Prober) verdictAt(now time.Time) Verdict {
 	return v
 }
 
+// reading is what is known of one peer at some moment.
+type reading struct {
+	trip time.Duration
+	near bool
+}
+
 func readAll(peers []*peer, now time.Time) []reading {
 	readings := make([]reading, len(peers))
 	for i, peer := range peers {
 		peer.mu.Lock()
-		readings[i] = reading{trip: lostAfter, crowded: true, rest: peer.rest}
+		readings[i] = reading{trip: lostAfter}
 		if peer.route.to.IsValid() {
-			readings[i].trip, readings[i].crowded = peer.tally.trip(now), peer.tally.crowded(now)
-			readings[i].near = peer.isNear()
+			readings[i] = reading{peer.tally.trip(now), peer.isNear()}
 		}
 		peer.mu.Unlock()
 	}
 	return readings
 }
 
-// review decides which peers rest from now on.
-func (p *Prober) review(now time.Time) {
-	readings := readAll(p.peers, now)
-	for i, next := range planRests(readings, p.leading.Load() && !p.restless.Load(), now) {
-		peer := p.peers[i]
-		peer.mu.Lock()
-		if peer.rest == readings[i].rest { // Otherwise the peer has just been forgotten.
-			peer.rest = next
-		}
-		peer.mu.Unlock()
+func judgePeers(peers []reading) Verdict {
+	trips := make([]time.Duration, len(peers))
+	for i, p := range peers {
+		trips[i] = p.trip
 	}
+	return judge(trips)
 }
 
 // Blind reports whether there is no beacon, and peers that are close by make a majority with this replica. Their
@@ -252,11 +244,10 @@ func (p *Prober) close() {
 
 // every is the average time between two probes to a peer, if the replica's own link allows so many.
 func (p *Prober) every(peer *peer) time.Duration {
-	const often, seldom = 10 * time.Millisecond, 250 * time.Millisecond
 	peer.mu.Lock()
 	defer peer.mu.Unlock()
-	if p.leading.Load() && peer.route.to.IsValid() && !peer.rest.resting {
-		return often
+	if p.leading.Load() && peer.route.to.IsValid() {
+		return peer.tally.every()
 	}
 	return seldom
 }
@@ -274,10 +265,6 @@ func (p *Prober) gap() time.Duration {
 
 // nextProbe notes a probe to the peer that is due soonest, and returns that peer and the probe's number.
 func (p *Prober) nextProbe(now time.Time) (*peer, uint64) {
-	if now.Sub(p.reviewed) >= reviewEvery {
-		p.reviewed = now
-		p.review(now)
-	}
 	due := func(peer *peer) time.Time { return peer.probed.Add(p.every(peer)) }
 	next := slices.MinFunc(p.targets, func(a, b *peer) int { return due(a).Compare(due(b)) })
 	next.probed = now
@@ -368,13 +355,7 @@ func (p *peer) echoed(m message, arrived time.Time) {
 	}
 	// A peer that was paused may have had no room for the probes that came meanwhile.
 	if m.held >= lostAfter && m.number >= p.awayUntil {
-		p.forget()
+		p.tally.forget()
 		p.awayUntil = p.tally.first
 	}
-}
-
-// forget has a peer that was away judged afresh. The caller holds its lock.
-func (p *peer) forget() {
-	p.tally.forget()
-	p.rest = rest{}
 }

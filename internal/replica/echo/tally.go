@@ -18,8 +18,6 @@ const (
 	prompt = 200 * time.Millisecond
 	// lostAfter is the time without an echo after which a probe is lost.
 	lostAfter = 1500 * time.Millisecond
-	// A probe that takes this much longer than the quickest has waited in a queue.
-	queued = 50 * time.Millisecond
 	// A peer that echoes within nearby is taken to be in the same building, and so behind the same uplink.
 	nearby = 2 * time.Millisecond
 )
@@ -39,6 +37,9 @@ type Verdict struct {
 type tally struct {
 	first  uint64  // This is the number of probes[0]. No number is used twice.
 	probes []probe // They are in the order of their sending.
+
+	fullRateAt time.Time // The last backing off ends, or ended, then. It is zero if there was none.
+	halvings   float64   // The full rate was halved so often at the last probe.
 }
 
 type probe struct {
@@ -52,6 +53,7 @@ func (t *tally) send(now time.Time) uint64 {
 	for len(t.probes) > 0 && now.Sub(t.probes[0].sent) > memory {
 		t.first, t.probes = t.first+1, t.probes[1:]
 	}
+	t.backOff(now)
 	t.probes = append(t.probes, probe{sent: now})
 	return t.first + uint64(len(t.probes)) - 1
 }
@@ -70,7 +72,7 @@ func (t *tally) echoed(number uint64, arrived time.Time, held time.Duration) (tr
 }
 
 // forget drops what is known of a peer that was away, since those losses say nothing of the link.
-func (t *tally) forget() { t.first, t.probes = t.first+uint64(len(t.probes)), nil }
+func (t *tally) forget() { *t = tally{first: t.first + uint64(len(t.probes))} }
 
 // near reports whether some probe came back too soon to have left the building. No flood can hasten a probe.
 func (t *tally) near() bool {
@@ -103,30 +105,10 @@ func (c closeness) shown(address netip.Addr) bool {
 	return c == closeness{address: address, echoes: proofOfCloseness}
 }
 
-// crowded reports whether more than the allowed share of the probes were lost, were late, or waited in a queue.
-// A peer that has only just fallen silent may be waiting for a processor, which says nothing of its link.
-func (t *tally) crowded(now time.Time) bool {
-	limit := prompt
-	for _, p := range t.probes {
-		if p.echoes > 0 {
-			limit = min(limit, p.trip+queued)
-		}
-	}
-	slow, overtaken := 0, false
-	for _, p := range slices.Backward(t.probes) {
-		lost := p.echoes == 0 && (overtaken || now.Sub(p.sent) >= lostAfter)
-		if lost || p.trip > limit {
-			slow++
-		}
-		overtaken = overtaken || p.echoes > 0
-	}
-	return slow > t.allowed()
-}
-
 // allowed is how many of the probes may be lost or late.
 func (t *tally) allowed() int { return max(len(t.probes)/lossShare, leastLosses) }
 
-// trip is the time within which all but the allowed share of the probes came back. It is lostAfter if too many were lost.
+// trip is the time within which all but the allowed share of the probes came back. It is lostAfter if too many were lost, or too few were sent.
 func (t *tally) trip(now time.Time) time.Duration {
 	allowed := t.allowed()
 	var late []time.Duration
@@ -144,7 +126,7 @@ func (t *tally) trip(now time.Time) time.Duration {
 		}
 	}
 	switch {
-	case lost > allowed:
+	case lost > allowed || t.backedOff(now):
 		return lostAfter
 	case lost+len(late) <= allowed:
 		return prompt
@@ -159,7 +141,7 @@ func judge(trips []time.Duration) Verdict {
 	slices.Sort(trips)
 	v := Verdict{Pace: 1}
 	v.Sound, _ = slices.BinarySearch(trips, lostAfter)
-	needed := needed(len(trips))
+	needed := (len(trips) + 1) / 2
 	switch {
 	case v.Sound < needed:
 		v.Pace = 0

@@ -68,7 +68,7 @@ func thinLink(rate float64) func(at time.Duration) time.Duration {
 	}
 }
 
-func paceAt(p *Prober, now time.Time) float64 { return judgeRested(readAll(p.peers, now), now).Pace }
+func paceAt(p *Prober, now time.Time) float64 { return judgePeers(readAll(p.peers, now)).Pace }
 
 func TestFollowersOnThinLinksAreSparedAndCostNoTick(t *testing.T) {
 	const lasts = 30 * time.Second
@@ -159,20 +159,44 @@ func TestAReplicaThatHearsKeepsItsPaceWhenAPeerDies(t *testing.T) {
 	})
 }
 
-func TestAFollowerThatWaitsForAProcessorDoesNotSeemCrowded(t *testing.T) {
+func TestProbesDoNotBackOffFromAPeerThatWaitsForAProcessor(t *testing.T) {
 	var probes tally
-	began := time.Unix(1, 0)
-	for i := range time.Duration(200) {
-		sent := began.Add(i * 10 * ms)
+	for at := time.Duration(0); at <= 4*time.Second; at += often {
+		sent := time.Unix(1, 0).Add(at)
 		number := probes.send(sent)
-		if i < 100 {
+		if at < time.Second {
 			probes.echoed(number, sent.Add(20*ms), 0)
 		}
+		if at <= 2*time.Second && probes.every() != often {
+			t.Fatal("they do within a second of silence")
+		}
 	}
-	if probes.crowded(began.Add(2 * time.Second)) {
-		t.Error("it does after a second of silence")
+	if probes.every() != seldom {
+		t.Error("they do not once those probes are lost")
 	}
-	if !probes.crowded(began.Add(4 * time.Second)) {
-		t.Error("it does not once those probes are lost")
+}
+
+// A long flood makes the probes few. A second one could hide between them, so the clock waits until they have been many for all of their memory.
+func TestTheClockRunsAgainOnlyOnProbesAtTheFullRate(t *testing.T) {
+	const end = 10 * time.Second
+	for _, length := range []time.Duration{20 * ms, 700 * ms} {
+		trip := func(_ int, at time.Duration) time.Duration {
+			if at < end {
+				return never
+			}
+			return length
+		}
+		var fewAt [4]time.Duration
+		lead(25*time.Second, trip, func(p *Prober, f int, at time.Duration, now time.Time) {
+			if p.peers[f].tally.every() > often {
+				fewAt[f] = at
+			}
+			if at > 2*time.Second && at < max(fewAt[f], end)+memory && p.peers[f].tally.trip(now) != lostAfter {
+				t.Fatalf("a peer counts after %v, though its probes were few until %v", at, fewAt[f])
+			}
+			if at > end+memory+3*time.Second+2*length && paceAt(p, now) == 0 {
+				t.Fatalf("with a trip of %v, the clock still stands %v after the flood", length, at-end)
+			}
+		})
 	}
 }

@@ -1,0 +1,55 @@
+package echo
+
+import (
+	"math"
+	"time"
+)
+
+// Probes and echoes take 8 Mbit/s of each of five replicas' links, which may be more than one has. So they back off, as TCP does:
+// they drop to a trickle whenever the path is congested, and then double until they are at their full rate again.
+//
+// A flood could hide between so few probes. So the peer counts as lost until it has been probed in full for as long as a probe is
+// remembered. And backing off begins only for a peer that counts as lost already, so a queue that passes never stops the clock.
+
+const (
+	// These are the average times between two probes to a peer, at the full rate and at the least.
+	often, seldom = 10 * time.Millisecond, often << doublings
+	doublings     = 5
+	doublesIn     = 400 * time.Millisecond
+	// A path is congested if it lost or delayed over a quarter of the probes that were sent in so long a time.
+	congestionWindow = 400 * time.Millisecond
+)
+
+// backOff sets the rate of the probes from now on.
+func (t *tally) backOff(now time.Time) {
+	if t.trip(now) == lostAfter && t.congested(now) {
+		t.fullRateAt = now.Add(doublings * doublesIn)
+	}
+	t.halvings = max(t.fullRateAt.Sub(now), 0).Seconds() / doublesIn.Seconds()
+}
+
+// every is the average time between two probes.
+func (t *tally) every() time.Duration { return time.Duration(float64(often) * math.Exp2(t.halvings)) }
+
+// backedOff reports whether any probe that is remembered was sent at less than the full rate.
+func (t *tally) backedOff(now time.Time) bool { return now.Sub(t.fullRateAt) < memory }
+
+// congested goes by the newest probes whose echoes are due. A long path is not congested for its length.
+func (t *tally) congested(now time.Time) bool {
+	quickest := lostAfter / 2
+	for _, p := range t.probes {
+		if p.echoes > 0 {
+			quickest = min(quickest, p.trip)
+		}
+	}
+	limit, sent, late := max(prompt, 2*quickest), 0, 0
+	for _, p := range t.probes {
+		if age := now.Sub(p.sent); age > limit && age <= limit+congestionWindow {
+			sent++
+			if p.echoes == 0 || p.trip > limit {
+				late++
+			}
+		}
+	}
+	return 4*late > sent
+}
