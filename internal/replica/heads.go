@@ -38,9 +38,8 @@ type heads struct {
 	mu sync.Mutex
 	// newest has each signer's newest head whose seats are known. A new list of seats comes a moment before its head.
 	newest map[place.Certificate]signedHead
-	// These are the bodies that this replica last signed, and when it signed the head.
-	ownSeats, ownHead []byte
-	signedAt          time.Time
+	// ownSeats is the list that this replica last signed.
+	ownSeats []byte
 }
 
 // sign floods the view of a replica that leads, unless it has just flooded the same.
@@ -53,10 +52,7 @@ func (h *heads) sign(v seatport.View) {
 		h.ownSeats = seats
 		h.links.Publish(links.Seats, seats)
 	}
-	if !bytes.Equal(head, h.ownHead) || time.Since(h.signedAt) >= seatwire.TimingOf(h.blockTime).Head/2 {
-		h.ownHead, h.signedAt = head, time.Now()
-		h.links.Publish(links.Head, head)
-	}
+	h.links.Publish(links.Head, head)
 }
 
 // followed returns the head to go by, and a channel that is closed when there may be another. The head also ages without that.

@@ -137,7 +137,8 @@ func (h *Hearer) mostDebt() time.Duration {
 // report floods a report when one is due, and at once when the round has ended.
 func (h *Hearer) report(seats []*Seat) {
 	r := &h.round
-	report := Report{Call: h.followed(), Leads: h.lead != nil, Held: h.clock.held, Done: r.state == done, Pool: r.named}
+	// Reports themselves hold a link for microseconds. That must not make each differ from the last, or the links would flood them all.
+	report := Report{Call: h.followed(), Leads: h.lead != nil, Held: h.clock.held.Truncate(time.Millisecond), Done: r.state == done, Pool: r.named}
 	if last := h.signerOf(h.Own).report; last.Done == report.Done && h.now-r.reportedAt < h.Timing.Report {
 		return
 	}

@@ -1,6 +1,7 @@
 package links
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -14,6 +15,9 @@ import (
 
 // MaxStatement is the length of the longest body of a statement.
 const MaxStatement = 4 << 20
+
+// repeatEvery spaces statements that say nothing new. Each replica receives every statement four times, and 4 s of silence are borne.
+const repeatEvery = 500 * time.Millisecond
 
 // board holds the newest statement of each place on each topic.
 //
@@ -49,7 +53,7 @@ func (b *board) inOrder(roster place.Roster) []*posted {
 	return slices.SortedFunc(maps.Values(b.held), order)
 }
 
-// Publish signs a statement, which replaces this replica's last of its kind, and floods it.
+// Publish signs a statement, which replaces this replica's last of its kind, and floods it. It does nothing if it has just published the same.
 // The mesh keeps the body, which must not be changed.
 func (m *Mesh) Publish(kind Kind, body []byte) {
 	if !knownTopic(place.Topic(kind)) || len(body) > MaxStatement {
@@ -58,7 +62,10 @@ func (m *Mesh) Publish(kind Kind, body []byte) {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.sign(place.Topic(kind), body, time.Now())
+	last := m.board.held[slot{place.Topic(kind), m.config.Credentials.Place}]
+	if last == nil || time.Since(last.At) >= repeatEvery || !bytes.Equal(last.Body, body) {
+		m.sign(place.Topic(kind), body, time.Now())
+	}
 }
 
 func knownTopic(t place.Topic) bool { return place.OfSeats <= t && t <= place.OfReport }
