@@ -12,6 +12,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/sys/frame"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
@@ -21,6 +22,7 @@ import (
 // stream drops what it cannot deliver, since the core repeats what matters.
 //
 // A frame is a letter behind its length; an empty one keeps the stream alive.
+// A letter leaves out its roster, which is most of a heartbeat, if that is the last that the connection carried.
 // The receiver sends single bytes back while it is hearing anything. So a
 // connection that has gone dead in either direction is soon noticed and
 // replaced, rather than left to TCP's ever longer retries.
@@ -114,6 +116,7 @@ func (s *peerStream) writeFrames(ctx context.Context, conn net.Conn) error {
 	idle := time.NewTicker(s.pulse)
 	defer idle.Stop()
 	var scratch []byte
+	var roster place.Roster
 	for {
 		var err error
 		select {
@@ -122,7 +125,14 @@ func (s *peerStream) writeFrames(ctx context.Context, conn net.Conn) error {
 		case <-idle.C:
 			err = frame.Write(w)
 		case <-s.queue.filled:
-			scratch, err = writeLetters(w, scratch, s.take())
+			letters := s.take()
+			for i, l := range letters {
+				if slices.Equal(l.roster, roster) {
+					letters[i].roster = nil
+				}
+				roster = l.roster
+			}
+			scratch, err = writeLetters(w, scratch, letters)
 		}
 		if err := cmp.Or(err, w.Flush()); err != nil {
 			return err
@@ -149,6 +159,7 @@ func readFrames(conn io.ReadWriter, pulse time.Duration, deliver func(letter)) e
 	pulsing := &pulsingReader{conn: conn, every: pulse, busy: func() { deliver(letter{m: arriving{}}) }}
 	r := bufio.NewReaderSize(pulsing, 64<<10)
 	var body []byte
+	var roster place.Roster
 	for {
 		var err error
 		body, err = frame.Read(r, body, maxMessage)
@@ -163,7 +174,10 @@ func readFrames(conn io.ReadWriter, pulse time.Duration, deliver func(letter)) e
 		if err != nil {
 			return err
 		}
-		deliver(l)
+		if len(l.roster) > 0 {
+			roster = l.roster
+		}
+		deliver(letter{roster, l.m})
 	}
 }
 

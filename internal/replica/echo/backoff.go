@@ -2,6 +2,7 @@ package echo
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -14,8 +15,8 @@ import (
 const (
 	// These are the average times between two probes to a peer, at the full rate and at the least.
 	often, seldom = 10 * time.Millisecond, often << doublings
-	doublings     = 5
-	doublesIn     = 400 * time.Millisecond
+	doublings     = 6
+	doublesIn     = 300 * time.Millisecond
 	// A path is congested if it lost or delayed over a quarter of the probes that were sent in so long a time.
 	congestionWindow = 400 * time.Millisecond
 )
@@ -36,15 +37,13 @@ func (t *tally) backedOff(now time.Time) bool { return now.Sub(t.fullRateAt) < m
 
 // congested goes by the newest probes whose echoes are due. A long path is not congested for its length.
 func (t *tally) congested(now time.Time) bool {
-	quickest := lostAfter / 2
-	for _, p := range t.probes {
-		if p.echoes > 0 {
-			quickest = min(quickest, p.trip)
+	limit, sent, late := max(prompt, t.quickest.trip+prompt/2), 0, 0
+	for _, p := range slices.Backward(t.probes) {
+		age := now.Sub(p.sent)
+		if sent > 0 && age > limit+congestionWindow {
+			break
 		}
-	}
-	limit, sent, late := max(prompt, 2*quickest), 0, 0
-	for _, p := range t.probes {
-		if age := now.Sub(p.sent); age > limit && age <= limit+congestionWindow {
+		if age > limit {
 			sent++
 			if p.echoes == 0 || p.trip > limit {
 				late++
@@ -52,4 +51,11 @@ func (t *tally) congested(now time.Time) bool {
 		}
 	}
 	return 4*late > sent
+}
+
+// noteQuickest keeps the path's length for a minute, so that a queue which stands does not pass for it.
+func (t *tally) noteQuickest(p probe) {
+	if p.trip <= t.quickest.trip || p.sent.Sub(t.quickest.sent) > time.Minute {
+		t.quickest = p
+	}
 }

@@ -38,6 +38,7 @@ type tally struct {
 	first  uint64  // This is the number of probes[0]. No number is used twice.
 	probes []probe // They are in the order of their sending.
 
+	quickest   probe
 	fullRateAt time.Time // The last backing off ends, or ended, then. It is zero if there was none.
 	halvings   float64   // The full rate was halved so often at the last probe.
 }
@@ -68,11 +69,14 @@ func (t *tally) echoed(number uint64, arrived time.Time, held time.Duration) (tr
 	p := &t.probes[number-t.first]
 	p.echoes++
 	p.trip = arrived.Sub(p.sent) - held
+	t.noteQuickest(*p)
 	return p.trip, true
 }
 
 // forget drops what is known of a peer that was away, since those losses say nothing of the link.
-func (t *tally) forget() { *t = tally{first: t.first + uint64(len(t.probes))} }
+func (t *tally) forget() {
+	*t = tally{first: t.first + uint64(len(t.probes)), quickest: t.quickest}
+}
 
 // near reports whether some probe came back too soon to have left the building. No flood can hasten a probe.
 func (t *tally) near() bool {
