@@ -61,3 +61,19 @@ watch() {
     [ "$now" -le "$last" ] || { last=$now; since=$SECONDS; }
   done
 }
+# part drops all packets between one host and some others.
+part() {
+  local others=$(printf '10.77.0.%s\n' "${@:2}" | paste -sd,)
+  ip netns exec r$1 nft "table inet part { chain in { type filter hook input priority 0; ip saddr { $others } drop; }; chain out { type filter hook output priority 0; ip daddr { $others } drop; }; }"
+}
+# hang_disk restarts a replica on a disk of its own. Once it is ready, no read or write of that returns until the script ends.
+hang_disk() {
+  local data=$C/replica$1/data
+  stop $1
+  mkfs.ext4 -q -d "$data" "$RUN/disk.img" 1G >/dev/null && mount -o loop "$RUN/disk.img" "$data"
+  exec {disk}> >(exec python3 "$(dirname "$0")/hang-disk.py" "$data")
+  start $1 {disk}>&-
+  until [ "$(readyz $1)" = ready ]; do sleep 0.2; done
+  echo hang >&$disk
+  trap 'echo end >&$disk; kill -9 "${pid[@]}" 2>/dev/null || true; wait 2>/dev/null' EXIT
+}

@@ -20,6 +20,7 @@ type Conn struct {
 
 	sending sync.Mutex
 	in      *bufio.Reader
+	head    []byte // This is the last that came. An empty head repeats it.
 }
 
 // NewConn wraps a connection whose handshake has ended. Closing it resets it.
@@ -69,6 +70,12 @@ func (c *Conn) receive(patience time.Duration) (Message, error) {
 			return nil, err
 		}
 		message = append(message, body...)
+		if tag == TagHead {
+			if len(message) > 0 {
+				c.head = message
+			}
+			return Decode(tag, c.head)
+		}
 		if tag != TagPiece {
 			return Decode(tag, message)
 		}

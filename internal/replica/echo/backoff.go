@@ -16,17 +16,24 @@ const (
 	// These are the average times between two probes to a peer, at the full rate and at the least.
 	often, seldom = 10 * time.Millisecond, often << doublings
 	doublings     = 6
-	doublesIn     = 300 * time.Millisecond
+	// Each rise that ends in congestion makes the next one slower.
+	quickestDoubling, slowestDoubling = 300 * time.Millisecond, 2400 * time.Millisecond
 	// A path is congested if it lost or delayed over a quarter of the probes that were sent in so long a time.
 	congestionWindow = 400 * time.Millisecond
 )
 
 // backOff sets the rate of the probes from now on.
 func (t *tally) backOff(now time.Time) {
-	if t.trip(now) == lostAfter && t.congested(now) {
-		t.fullRateAt = now.Add(doublings * doublesIn)
+	if !t.backedOff(now) {
+		t.doublesIn = quickestDoubling
 	}
-	t.halvings = max(t.fullRateAt.Sub(now), 0).Seconds() / doublesIn.Seconds()
+	if t.trip(now) == lostAfter && t.congested(now) {
+		if t.backedOff(now) && t.halvings < doublings-1 { // Their rise may be the cause.
+			t.doublesIn = min(2*t.doublesIn, slowestDoubling)
+		}
+		t.fullRateAt = now.Add(doublings * t.doublesIn)
+	}
+	t.halvings = max(t.fullRateAt.Sub(now), 0).Seconds() / t.doublesIn.Seconds()
 }
 
 // every is the average time between two probes.

@@ -39,6 +39,7 @@ type tally struct {
 	probes []probe // They are in the order of their sending.
 
 	quickest   probe
+	doublesIn  time.Duration
 	fullRateAt time.Time // The last backing off ends, or ended, then. It is zero if there was none.
 	halvings   float64   // The full rate was halved so often at the last probe.
 }

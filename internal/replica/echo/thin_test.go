@@ -70,9 +70,10 @@ func thinLink(rate float64) func(at time.Duration) time.Duration {
 
 func paceAt(p *Prober, now time.Time) float64 { return judgePeers(readAll(p.peers, now)).Pace }
 
+// Each link carries eight such flows: the probes of four replicas, and the echoes of its own to them.
 func TestFollowersOnThinLinksAreSparedAndCostNoTick(t *testing.T) {
 	const lasts = 30 * time.Second
-	links, sent := []func(time.Duration) time.Duration{thinLink(1e6), thinLink(0.3e6), thinLink(1e9), thinLink(1e9)}, make([]float64, 4)
+	links, sent := []func(time.Duration) time.Duration{thinLink(1e6 / 8), thinLink(0.3e6 / 8), thinLink(1e9), thinLink(1e9)}, make([]float64, 4)
 	lead(lasts, func(f int, at time.Duration) time.Duration { return links[f](at) }, func(p *Prober, f int, at time.Duration, now time.Time) {
 		sent[f] += 8 * packetSize / lasts.Seconds()
 		if paceAt(p, now) != 1 {

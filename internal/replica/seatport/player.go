@@ -14,8 +14,8 @@ type playerConn struct {
 	seat   *seat
 	line   *hearing.Line
 
-	pieces  []byte // They are less than the answer that is expected.
-	greeted bool   // It has been sent a head.
+	pieces []byte // They are less than the answer that is expected.
+	head   []byte // This is the last that it was sent.
 }
 
 func (h *hearingLoop) addPlayer(s *seat, a arrival) {
@@ -91,8 +91,13 @@ func (h *hearingLoop) take(p *playerConn, frame []byte) error {
 // that a seat which reads can have on its way, so whatever does not fit ends the connection.
 func (h *hearingLoop) speak(p *playerConn, headDue bool) error {
 	h.sealed = h.sealed[:0]
-	if headDue || !p.greeted {
-		h.sealed, p.greeted = p.cipher.Seal(h.sealed, 0, h.head(p)), true
+	if headDue || p.head == nil {
+		head := h.head(p)
+		if tag, body := head.Encode(); slices.Equal(body, p.head) {
+			h.sealed = p.cipher.SealFrame(h.sealed, 0, tag, nil) // An empty head repeats the last.
+		} else {
+			h.sealed, p.head = p.cipher.Seal(h.sealed, 0, head), body
+		}
 	}
 	if ask := h.hearer.Ask(p.line); len(ask.Questions) > 0 {
 		h.sealed = p.cipher.Seal(h.sealed, 0, ask)
