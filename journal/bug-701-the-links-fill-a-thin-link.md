@@ -1,19 +1,26 @@
-# Bug 701: the replicas' links keep a wiped replica out, behind a link of 1 Mbit/s
+# Bug 701: chatter kept a wiped replica out, behind a link of 1 Mbit/s
 
-**It is open, and `1bacc1fe` did not have it.** No answer is wrong. The replica stays out of service, and so counts as one of the two that may be lost.
+**How it showed.** `tools/peerfaults/thin-link` failed once the replicas' links came. After 45 s the wiped replica had no open gate, or no leader that it heard steadily. At `1bacc1fe` it was sound after 17 s, with the link 89% full.
+The outside check's `slow_refill` failed likewise. Our first guesses, the links' heads and pulses, changed nothing.
 
-**How it showed.** `tools/peerfaults/thin-link` failed in the long suite, and in each of three more runs. After 45 s the wiped replica had no open gate, or no leader that it heard steadily.
+**The causes.** We counted bytes by protocol with nftables, and by connection with `ss`. Four kinds of traffic were sent at a fixed rate, whatever the link could carry. Blocks take 400 ms in the script.
 
-**What we know.** The link was nearly full before the links came. Its queue holds half a second, and now drops about a fifth of its packets. Each figure is from one run.
+| traffic | it offered | change | the script, with this and those above |
+|---|---|---|---|
+| Probes and echoes, now of all five replicas | 8 Mbit/s, and got three quarters of the link | They back off. | The gate stayed shut. |
+| Reports, 40 a second from each, in four copies | about 1.7 Mbit/s | An unchanged statement is repeated twice a second. Held time is told in whole milliseconds, so that idle reports are equal. | The gate stayed shut. |
+| The roster in each of Raft's letters | about 260 kbit/s behind a shut gate | A stream leaves out an unchanged roster. | The gate opened, but it did not serve. |
+| Heads of 1.7 KB to a seat, which dialled four times as they came late | up to 680 kbit/s | An empty head repeats the last. The probes also rise more slowly after a rise has failed. | Sound after 30 s, and no query of 40 failed. |
 
-| build | |
+Each row is one run on crowded cores. The link is again 89% full, so there is little slack.
+
+**Backing off** replaces the rests of [bug 680](bug-680-rested-peers-stopped-the-ticks.md). It begins only for a peer that counts as lost already, so it never stops a clock that runs.
+It first took a path's length from the last 6 s of probes. A standing queue then passed for length, and the probes still took 460 kbit/s. That length is now kept for a minute.
+
+**What it cost.** After a flood of over 1.5 s, a replica's rounds count again after about 8.5 s, and not 6. After pulses that each catch the probes rising it can be 21 s, which makes bug 75 cheaper for whoever floods three replicas at once.
+
+| test | change |
 |---|---|
-| `1bacc1fe` | sound after 17 s, and then receives 890 kbit/s of 1,000 |
-| with the links | not sound after 45 s. It sends each peer about 9 KB a second |
-| the same, with the links never started | sound after 14 s, and 902 kbit/s |
-| with an unchanged head repeated once a second, and not every 50 ms | not sound |
-| and with pulses five times as rare, and a second between dials | not sound |
-
-So the links are the cause, and our guess that heads and pulses were was wrong, or not the whole of it. We have not tried the links without BBR, or without their fetching of parts from all peers at once, nor found what takes the 900 kbit/s without them.
-
-**The test.** `TestAWipedReplicaBehindALinkOfOneMegabitIsSoonSound` is marked. It runs the script, which is unchanged.
+| `TestAWipedReplicaBehindALinkOfOneMegabitIsSoonSound` | It is no longer marked. Its script is unchanged. |
+| `TestFollowersOnThinLinksAreSparedAndCostNoTick` | Its limits in bits are unchanged, but each flow has an eighth of its link, since there are now eight. **That is less strict:** one flow that overfills a link by 2% is not backed off, since it loses too few to count as lost. |
+| `TestAFollowerThatWaitsForAProcessorDoesNotSeemCrowded` | Its heir is `TestProbesDoNotBackOffFromAPeerThatWaitsForAProcessor`, with the same times. |

@@ -8,6 +8,15 @@ Every line of `tools/peerfaults` in `.ci/attacks.txt` but `far-seat`, which [pas
 Of `tools/repro`: `stopped-ticks`, `flooded-link`, `full-firewall`, `jam-under-systemd`, `unwatched-links` and `lost-flow`. `deaf-leader` and `stale-followers` also paid, and their lies gained no tick.
 `thin-link` failed, for [bug 701](bug-701-the-links-fill-a-thin-link.md).
 
+## New scripts
+
+| script | result |
+|---|---|
+| `flood-follows-leader.sh` | 38 ticks in 76 s, which is their full rate. The run took 224 s, so the game may have outlasted the flood. |
+| `hung-source` | A wiped validator that reached only a follower with a hung disk claimed after 11 blocks, of 20. |
+| `far-seat lone 800` | Every true move was in by its second tick. |
+| `far-seat hung 800`, `gate 800` | So it was here, but on two cores only 350 and 347 lies had entered when five quiet ticks ended the measure. In `gate` some blocks were 5 s apart, which was not traced. |
+
 ## Attacks that lost their teeth
 
 `jam` passed. `worst`, `storm` and `siege` kept every promise and every upper limit, in 532, 526 and 420 blocks. But each missed a lower limit, which is there to show that the attack was made.
@@ -32,3 +41,4 @@ We did not try to build liars who both dawdle and fill 30 lanes, and cannot say 
 |---|---|
 | `worst`, `storm` | `full_blocks = 30` became `game_moves = 31_800`, which requires the whole load that filled those blocks. |
 | `dawdle` | It gains `excess_blocks = 40` as a lower limit, so some drill still requires liars to delay the wait by more than 30 full blocks did. |
+| `starved` | It starves the leader and two followers, and not the leader alone, whose report no tick needs now. Its seed, load and limits are unchanged. The checker already excuses a ledger with three unsound replicas. |

@@ -13,7 +13,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 )
 
-// A disk whose flushes take 450 ms stores a block in time only if each needs one. This shows a part of bug 681, and scenarios/dawdle.toml all of it.
+// A disk whose flushes take 450 ms stores a block in time only if each needs one. This is what is left of bug 681.
 func TestALargeBlockWaitsForOneFlushOfTheLog(t *testing.T) {
 	bug := known.Bug(t, 681)
 	var flushes atomic.Int64
