@@ -12,7 +12,7 @@ The outside check's `slow_refill` failed likewise. Our first guesses, the links'
 | The roster in each of Raft's letters | about 260 kbit/s behind a shut gate | A stream leaves out an unchanged roster. | The gate opened, but it did not serve. |
 | Heads of 1.7 KB to a seat, which dialled four times as they came late | up to 680 kbit/s | An empty head repeats the last. The probes also rise more slowly after a rise has failed. | Sound after 30 s, and no query of 40 failed. |
 
-Each row is one run on crowded cores. The link is again 89% full, so there is little slack.
+Each row is one run on crowded cores. The link is again 89% full, so there is little slack. `slow_refill` passed too, in 86 s of its 100. It drew 1 Mbit/s and 20 ms, where the failed run had 2 Mbit/s and 100 ms.
 
 **Backing off** replaces the rests of [bug 680](bug-680-rested-peers-stopped-the-ticks.md). It begins only for a peer that counts as lost already, so it never stops a clock that runs.
 It first took a path's length from the last 6 s of probes. A standing queue then passed for length, and the probes still took 460 kbit/s. That length is now kept for a minute.

@@ -12,7 +12,7 @@ Of `tools/repro`: `stopped-ticks`, `flooded-link`, `full-firewall`, `jam-under-s
 
 | script | result |
 |---|---|
-| `flood-follows-leader.sh` | 38 ticks in 76 s, which is their full rate. The run took 224 s, so the game may have outlasted the flood. |
+| `flood-follows-leader.sh` | 38 ticks in 77 s of flood, with no election. A first run, on one core that the flood shared, showed no claim until the flood had ended. That was not traced. It passed wrongly, so now only ticks during the flood count. |
 | `hung-source` | A wiped validator that reached only a follower with a hung disk claimed after 11 blocks, of 20. |
 | `far-seat lone 800` | Every true move was in by its second tick. |
 | `far-seat hung 800`, `gate 800` | So it was here, but on two cores only 350 and 347 lies had entered when five quiet ticks ended the measure. In `gate` some blocks were 5 s apart, which was not traced. |
@@ -29,7 +29,7 @@ Of `tools/repro`: `stopped-ticks`, `flooded-link`, `full-firewall`, `jam-under-s
 
 **Why the last lie misses the next block is not known.** It was in by its second tick, which is all that any move is promised. A small form had it in time in four epochs of four.
 We guessed that the flood, which uses the liar's own seat, took its turn, and now have it leave those turns alone. In the next runs the lie was late in `worst`, which has no flood. So that guess was wrong, or not the whole cause.
-The spare tick costs the attack one block of the wait. Small windows have none, since the attacker's own tests require the very last block there.
+`storm` and `siege` passed in those runs, with all their lies. `worst` passed with a best lie of 3, since it sets no lower limit on that. The spare tick came after them, and costs the attack one block of the wait. Small windows have none, since the attacker's own tests require the very last block there.
 
 **Full blocks.** With relays, 33 lanes were full, and so no ticks. The liars now made all their moves too: 31,817 in `worst`, and 31,809 in `storm`. But a block that may be a tick now stops one move short of full.
 About a dozen blocks of each run did that, and only 15 and 12 were no ticks. So the count no longer measures the load. To stop ticks, liars must now keep the clock in debt, which is the tactic `dawdle`.
