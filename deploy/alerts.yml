@@ -139,7 +139,7 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: The seats' link of {{ $labels.instance }} is jammed. While it leads, the game's clock is slow or stands, and withdrawals wait.
+          summary: The seats' link of {{ $labels.instance }} is jammed. While that is so of three replicas, the game's clock is slow or stands, and withdrawals wait.
 
       # An upload takes seconds, and a validator may be absent for 4 minutes.
       - alert: StateNotRecorded

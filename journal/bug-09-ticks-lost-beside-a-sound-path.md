@@ -30,8 +30,8 @@ A pass is the validator's own word, so it no longer moves the turn from a direct
 **The cause.** A turn was asked on one way, and nobody could know beforehand whether that one was sound. The seat tried the direct way and the next follower by turns, at two ticks a try, so the search cost up to 16 ticks.
 Each miss began it afresh. So 19 breaks of the sound path outlasted a window of 300, against a budget of 90. On real processes, with a window of 35 and a budget of 10, two breaks had a lie confirmed, in both runs.
 
-**The fix** leaves that search as it was, and makes it harmless. Once ticks are [at stake](../internal/access/seat/stake.go) in a game, the seat keeps a [spare](../internal/access/seat/spares.go) relay through every follower.
-When a turn's line stalls for a quarter of a round, or ends, or its backing never comes, the leader [repeats the open questions](../internal/replica/round/help.go) on all other ways, and the first answer counts. [The protocol](../docs/protocol.md#the-seats-port) has the rules.
+**The fix** leaves that search as it was, and makes it harmless. Once ticks are at stake in a game, the seat keeps a spare relay through every follower.
+When a turn's line stalls for a quarter of a round, or ends, or its backing never comes, the leader repeats the open questions on all other ways, and the first answer counts. [The protocol](../docs/protocol.md#the-seats-port) has the rules.
 No way is blamed or ranked, so there is no order for an attacker to spoil by cutting off a leader, and none that a new leader must learn again.
 
 | he holds four paths, and | before | now | test |

@@ -1,4 +1,6 @@
-# Bug 158: junk from helpers excuses a delayed tunnel (open)
+# Bug 158: junk from helpers excuses a delayed tunnel
+
+This was closed when [the relays went](deleting-the-relays.md#the-bugs), which names its test. The rest tells how it stood before.
 
 **How it showed.** By reading the fix of [bug 9](bug-09-ticks-lost-beside-a-sound-path.md), which caused it, and then on a simulated clock. It was not run on real processes.
 

@@ -1,4 +1,6 @@
-# Bug 212: liars who spend moves at a far follower outlast the promise (open)
+# Bug 212: liars who spend moves at a far follower outlast the promise
+
+This was closed when [the relays went](deleting-the-relays.md#the-bugs), which names its test. The rest tells how it stood before.
 
 **The attack that showed it is defeated, but the bug is open:** a liar who also answers does as well.
 

@@ -1,4 +1,6 @@
-# Bug 240: a held line that keeps pace leaves out the end of a large turn (open)
+# Bug 240: a held line that keeps pace leaves out the end of a large turn
+
+This was closed when [the relays went](deleting-the-relays.md#the-bugs), which names its test. The rest tells how it stood before.
 
 It is what is left of [bug 9](bug-09-ticks-lost-beside-a-sound-path.md). It was found by reading that fix, and shown in a model. No real processes were run.
 

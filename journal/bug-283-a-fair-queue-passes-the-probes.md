@@ -1,5 +1,7 @@
 # Bug 283: a fair queue passes the probes, and starves a seat
 
+Since [every replica hears the seats](deleting-the-relays.md#the-bugs), this needs a fair queue before three replicas at once. The rest tells how it stood before.
+
 This bug is open. It is a gap in [the probes](bug-05-floods-that-no-counter-showed.md), and beacons do not close it.
 
 **How it shows.** The leader's uplink gives each flow an equal share, and a flood of a neighbour has many flows. The probes fit in their shares, and the interface counts nothing.

@@ -1,6 +1,6 @@
 # Bug 321: liars on a new and distant trunk can have its tunnels fail
 
-**It is open.**
+This was closed when [the relays went](deleting-the-relays.md#the-bugs), which names its test. The rest tells how it stood before.
 
 **How it showed.** In the attack on [bug 175's fix](bug-175-liars-depose-a-starved-leader.md). Three members ran in one process, over the kernel's own TCP with BBR and a delay line. One follower was put on its trunk by hand, and 100 relays each sent a proof's worth at once.
 

@@ -1,5 +1,7 @@
 # Bug 43: seats that send copies outlast the promise
 
+This was closed when [the relays went](deleting-the-relays.md#the-bugs), which names its test. The rest tells how it stood before.
+
 **The attack that showed it is defeated, but the bug is open:** with commits of half a second, a model of stronger liars still passes the promise.
 
 **How it showed.** 199 seats back the same few nodes, give one move away at a time, and each send a padded copy of it. On real processes, together with [bug 44](bug-44-parked-calls-slowed-every-block.md), a withdrawal was paid

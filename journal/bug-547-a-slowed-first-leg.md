@@ -1,6 +1,6 @@
 # Bug 547: nobody notices that a detour's first leg is slowed
 
-**It is open.**
+This was closed when [the relays went](deleting-the-relays.md#the-bugs), which names its test. The rest tells how it stood before.
 
 **How it showed.** The author of the fix for [bug 473](bug-473-nobody-judged-a-detours-first-leg.md) found it, by reading. No game has been played against it.
 It needs a seat that reaches only one follower, harm to that follower's own tunnels to the leader, and a hold on its link to the next follower.

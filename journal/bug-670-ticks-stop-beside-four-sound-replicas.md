@@ -1,4 +1,6 @@
-# Bug 670: ticks stop beside four sound replicas (open)
+# Bug 670: ticks stop beside four sound replicas
+
+This was closed when [the relays went](deleting-the-relays.md#the-bugs), which names its test. The rest tells how it stood before.
 
 **How it showed.** Seed 11 of [the search](simulated-clusters.md) broke the rule `no_ticks`. One follower was wiped, and the next four blocks were no ticks, though the leader and three followers were sound. No money was at risk.
 

@@ -1,5 +1,7 @@
 # Bug 75: bursts that lose packets stop every tick
 
+Since [every replica hears the seats](deleting-the-relays.md#the-bugs), this needs bursts at three replicas at once, and is among the limits. The rest tells how it stood before.
+
 This bug is open. It is what remains of [bug 33](bug-33-short-bursts-stopped-every-tick.md), and a cost of [the probes](bug-05-floods-that-no-counter-showed.md).
 
 **How it shows.** Someone overfills the leader's link for 200 ms in every 2 s, and follows each new leader. No round makes a tick, though the link is free for nine tenths of the time. No lie gains by it.

@@ -114,10 +114,10 @@ func (x *target) oldKey(stolen place.Credentials, seat ed25519.PrivateKey, step 
 	var mu sync.Mutex
 	gaveManifest := make(chan struct{}, 1)
 	return x.listen(func(raw net.Conn) {
-		packet := make([]byte, 2*seatwire.KnockSize)
+		packet := make([]byte, seatwire.MaxFirstPacket)
 		size, _ := raw.Read(packet)
 		mu.Lock()
-		guest, reply, refusal := host.Admit(packet[:size], false, time.Now())
+		guest, reply, refusal := host.Admit(packet[:size], time.Now())
 		mu.Unlock()
 		if _, err := raw.Write(reply); err != nil || refusal != nil {
 			return

@@ -14,8 +14,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
-// Two validators share a key. He holds all the paths of one, and four of the other's. The held one gives him knocks for a relay at
-// the follower on the sound path. The other tries its followers in order, so he knows when it will call there, and spends one just before.
+// Two validators share a key. He holds all the paths of one, and four of the other's. The held one gives him knocks for
+// the replica on the sound path, and he spends each, to use up the seat's calls there.
 func TestWhoeverHoldsOneTwinCannotKeepTheOtherFromItsSoundPath(t *testing.T) {
 	needs.Time(t)
 	const block = 500 * time.Millisecond
@@ -25,7 +25,7 @@ func TestWhoeverHoldsOneTwinCannotKeepTheOtherFromItsSoundPath(t *testing.T) {
 			x := newTarget(t, ticketConstants(block)...)
 			leader := int(must(x.ledger.Replica(x.ctx)).Leader - 1)
 			followers := slices.DeleteFunc([]int{1, 2, 3, 4, 0}, func(port int) bool { return port == leader })
-			before, sound := followers[2], followers[3]
+			sound := followers[3]
 
 			var kept atomic.Pointer[[]byte]
 			var spent atomic.Int64
@@ -40,28 +40,15 @@ func TestWhoeverHoldsOneTwinCannotKeepTheOtherFromItsSoundPath(t *testing.T) {
 			held, ports := slices.Clone(x.seatPorts), slices.Clone(x.seatPorts)
 			for port, addr := range x.seatPorts {
 				held[port] = x.intercept(addr, func(packet []byte) []byte {
-					if port != sound {
-						return cut
-					}
-					if seatwire.Purpose(packet[1]) == seatwire.Relay {
+					if port == sound {
 						kept.Store(&packet)
-						return cut
-					}
-					return nil
-				})
-				if port == sound {
-					continue
-				}
-				ports[port] = x.intercept(addr, func(packet []byte) []byte {
-					relay := seatwire.Purpose(packet[1]) == seatwire.Relay
-					if relay && port == before {
 						time.AfterFunc(redial*3/4, spendKept)
 					}
-					if relay || port == leader {
-						return cut
-					}
-					return nil
+					return cut
 				})
+				if port != sound {
+					ports[port] = x.intercept(addr, func([]byte) []byte { return cut })
+				}
 			}
 
 			key := filepath.Join(t.TempDir(), "key")

@@ -54,7 +54,7 @@ func (c *cluster) keepFromLeaders(first, second, witness *member) {
 	})
 }
 
-// waysToFallBehind leave the first follower out of date, and yet able to relay a seat.
+// waysToFallBehind leave the first follower out of date, and yet able to hear a seat.
 var waysToFallBehind = map[string]func(c *cluster, leader *member, f []*member){
 	"it is cut from the leader": func(c *cluster, _ *member, f []*member) {
 		c.keepFromLeaders(f[0], f[1], f[2])
@@ -117,7 +117,7 @@ func TestASeatGetsEveryPartThroughAFollowerThatIsBehind(t *testing.T) {
 }
 
 // One seat is taken, and another gets a new playing key, after the follower's last block. See bug 381.
-func TestAFollowerThatIsBehindRelaysSeatsThatItsLedgerDoesNotKnow(t *testing.T) {
+func TestAFollowerThatIsBehindHearsSeatsThatItsLedgerDoesNotKnow(t *testing.T) {
 	t.Parallel()
 	for name, fallBehind := range waysToFallBehind {
 		simulateCase(t, name, func(t *testing.T) {
@@ -138,7 +138,7 @@ func TestAFollowerThatIsBehindRelaysSeatsThatItsLedgerDoesNotKnow(t *testing.T) 
 }
 
 // The two followers that are cut off leave too few running for any gate to open. The seat is told of the first. See bug 430.
-func TestAFollowerBehindItsGateRelaysSeats(t *testing.T) {
+func TestAFollowerBehindItsGateHearsSeats(t *testing.T) {
 	t.Parallel()
 	for name, disk := range map[string]func(own, old *vfs.MemFS) *vfs.MemFS{
 		"its own disk":  func(own, _ *vfs.MemFS) *vfs.MemFS { return own },

@@ -5,38 +5,26 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/replica/hearing"
-	"github.com/kestrel-bridge/kestrel/internal/replica/round"
-	"github.com/kestrel-bridge/kestrel/internal/replica/seatport"
-	"github.com/kestrel-bridge/kestrel/internal/rules/judge"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/rules/worklist"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
-// hearingConfig is nil unless every replica hears the seats. Nothing in it takes the ledger's lock or waits for a disk.
-func (r *Replica) hearingConfig(own place.Certificate) *seatport.HearingConfig {
-	if !r.hearing {
-		return nil
-	}
-	return &seatport.HearingConfig{Own: own, Links: r.links, Checker: worklist.Checker{Constants: r.constants, Judge: judge.Check}, Parts: uploads{r}}
-}
-
-// runHearing builds blocks until ctx ends or the replica stops leading. No block waits for a round.
-func (l *leader) runHearing(ctx context.Context) error {
+// run builds blocks until ctx ends or the replica stops leading. No block waits for a round.
+func (l *leader) run(ctx context.Context) error {
 	r := l.replica
 	last := r.lastBlock()
 	term := r.seats.BeginTerm(l.term, last.Height, last.List)
 	defer term.Resign()
 	var away time.Duration // The last block kept the leader from its pool for this long.
 	for due := l.firstDue(); ; {
-		if err := l.gatherUntil(ctx, cutAt(due, time.Now(), away, r.blockTime)); err != nil {
+		if err := l.gather(ctx, time.After(time.Until(cutAt(due, time.Now(), away, r.blockTime)))); err != nil {
 			return err
 		}
 		lane, now, refused := term.Cut(), time.Now(), false
 		r.metrics.delaySeconds.Observe(max(now.Sub(due), 0).Seconds())
-		due = round.NextDue(due, now, r.blockTime)
+		due = nextDue(due, now, r.blockTime)
 		l.pool.EndWith(func(d *ledger.Draft) { l.agree(d, lane.Endorsements) })
 		height, answers, err := l.commitBlock(ctx, now, func(d *ledger.Draft) { refused = l.place(d, lane) })
 		if err != nil {
@@ -49,14 +37,6 @@ func (l *leader) runHearing(ctx context.Context) error {
 		l.deliver(height, answers) // There may be very many, so the next call does not wait for this.
 		away = time.Since(now)
 	}
-}
-
-func (l *leader) gatherUntil(ctx context.Context, at time.Time) error {
-	due := make(chan bool, 1)
-	timer := time.AfterFunc(time.Until(at), func() { due <- true })
-	defer timer.Stop()
-	_, err := l.gather(ctx, due)
-	return err
 }
 
 func (r *Replica) lastBlock() (b hearing.Block) {
@@ -80,7 +60,7 @@ func (l *leader) place(d *ledger.Draft, lane hearing.Lane) (refused bool) {
 		}
 		reason := d.Try(chain.Entry{Sender: e.Seat, Expiry: rules.Height() + 1, Move: e.Move})
 		if isClaim && reason == chain.OK {
-			claimed[e.Seat] = rules.Constants().Pipelined()
+			claimed[e.Seat] = rules.Played().Pipelined()
 		}
 		if reason != chain.OK && !e.Excuses(reason) {
 			l.replica.log.Error("a block refuses a move that the work list took", "kind", e.Move.Kind(), "reason", reason)
@@ -95,7 +75,7 @@ func (l *leader) place(d *ledger.Draft, lane hearing.Lane) (refused bool) {
 
 // keepLeavingDeafness has a leader hand over when it cannot close its rounds for a fault of its own.
 func (r *Replica) keepLeavingDeafness(ctx context.Context) error {
-	for r.hearing && wait.For(ctx, 100*time.Millisecond) {
+	for wait.For(ctx, 100*time.Millisecond) {
 		if why := r.seats.Unfit(); why != nil {
 			r.member.HandOver(why.Error())
 		}

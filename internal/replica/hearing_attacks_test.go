@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
+	"github.com/kestrel-bridge/kestrel/internal/lab/simnet"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
@@ -141,4 +142,28 @@ func TestWhenEveryReplicaHearsNoTwinOrLateLeaderCostsATick(t *testing.T) {
 			d.play()
 		})
 	}
+}
+
+// Two followers lose the leader in turn while the seat plays through them, and are mended. A third then dies (bug 670).
+func TestFailuresThatHaveEndedStopNoTickWhenAThirdFollowerDies(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		d := newDuel(t)
+		d.link("seat", severed, d.leader)
+		d.link("liars", severed, d.leader)
+		faults := 0
+		finish := d.again(6*time.Second, func() {
+			switch faults++; faults {
+			case 1, 2:
+				d.link(d.leader.name, severed, d.followers[faults])
+				time.Sleep(3 * time.Second)
+				d.link(d.leader.name, simnet.LAN(), d.followers[faults])
+			case 3:
+				d.followers[3].stop()
+			}
+		})
+		d.playUndisturbed()
+		if finish(); faults < 4 {
+			t.Errorf("the dispute ended after %d faults, too soon to show anything", faults)
+		}
+	})
 }

@@ -318,12 +318,6 @@ func TestWhenEveryReplicaHearsTwoMayBeDead(t *testing.T) {
 	})
 }
 
-func withHearing(c *cluster) {
-	for _, m := range c.members {
-		m.cfg.Relays = false
-	}
-}
-
 // Whoever holds the leader's link loses the seat's packets, and harms only the replicas' links. Raft and forwarding are left alone.
 func TestNoHarmToItsLinksLetsALeaderTickWithoutTheSeat(t *testing.T) {
 	either := func(harm func([]byte) ([]byte, bool)) meddling {
@@ -339,7 +333,7 @@ func TestNoHarmToItsLinksLetsALeaderTickWithoutTheSeat(t *testing.T) {
 		"only its own dials are held": {either(swallow), passes},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c, setMeddling := startMeddledIn(t, "kestrel-link", withHearing)
+			c, setMeddling := startMeddled(t)
 			leader, followers := c.roles()
 			c.network.SetRule(func(from, to string) bool { return from != "seat" || to != leader.name })
 			setMeddling(test.dialledToLeader, leader, followers...)
@@ -353,7 +347,7 @@ func TestNoHarmToItsLinksLetsALeaderTickWithoutTheSeat(t *testing.T) {
 
 // No leader can close a round, so none does better than the last, and users must still be served.
 func TestBlocksGoOnThoughNoReplicasAreLinked(t *testing.T) {
-	c, setMeddling := startMeddledIn(t, "kestrel-link", withHearing)
+	c, setMeddling := startMeddled(t)
 	for _, m := range c.members {
 		setMeddling(func(int64, bool, []byte) ([]byte, bool) { return nil, false }, m, c.members...)
 	}

@@ -6,15 +6,14 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/replica/pool"
-	"github.com/kestrel-bridge/kestrel/internal/replica/round"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
 
 // leader builds the blocks of one term. Its pool lasts no longer than the
 // term: whoever still waits for an answer sends the moves to the next leader.
 //
-// One goroutine owns all of its fields. It takes in the public's moves while the
-// seats' port fills the lane, then builds a block, and waits for that to commit.
+// One goroutine owns all of its fields. It takes in the public's moves until a
+// block is due, then builds that, and waits for it to commit.
 // So a move is always judged against the newest block. No answer leaves until the
 // next block has committed, which proves that this replica still led.
 type leader struct {
@@ -22,11 +21,9 @@ type leader struct {
 	term     uint64
 	arrivals chan *pending
 
-	lane    ledger.Lane // The seats' loop fills it, except from the cut of a block until that is applied.
 	pool    *pool.Pool[ticket]
 	refused []pool.Answer[ticket] // by the pool as they arrived, since the last block
 
-	lostMove bool // A block has refused a move of the lane, and no round is known to have ended since.
 }
 
 // ticket tells the leader which move of which envelope the pool has answered.
@@ -42,38 +39,6 @@ func newLeader(r *Replica, term uint64) *leader {
 	return l
 }
 
-// run builds blocks until ctx ends or the replica stops leading.
-func (l *leader) run(ctx context.Context) error {
-	r := l.replica
-	defer r.metrics.poolMoves.Set(0)
-	if r.hearing {
-		return l.runHearing(ctx)
-	}
-
-	r.seats.Lead(&desk{r, &l.lane}, r.seatsView())
-	defer r.seats.Follow()
-	due := l.firstDue()
-	var away time.Duration // The last block kept the leader from its pool for this long.
-	for {
-		tick, err := l.gather(ctx, r.seats.Cut(cutAt(due, time.Now(), away, r.blockTime)))
-		if err != nil {
-			return err
-		}
-		now := time.Now()
-		r.metrics.delaySeconds.Observe(max(now.Sub(due), 0).Seconds())
-		due = round.NextDue(due, now, r.blockTime)
-		tick = tick && r.member.Relayable()
-		height, answers, err := l.commitBlock(ctx, now, func(d *ledger.Draft) { l.placeLane(d, tick) })
-		if err != nil {
-			return err
-		}
-		l.lane = ledger.Lane{}
-		r.seats.Applied(r.seatsView())
-		l.deliver(height, answers) // There may be very many, so the round's clock does not wait for this.
-		away = time.Since(now)
-	}
-}
-
 // firstDue is when the term's first block is due. That leaves the followers a moment to send their waiting moves again.
 func (l *leader) firstDue() time.Time {
 	r := l.replica
@@ -81,10 +46,16 @@ func (l *leader) firstDue() time.Time {
 	return time.Now().Add(max(r.blockTime-time.Since(head.appliedAt), r.blockTime/2))
 }
 
+// nextDue is when the block after one is due, if that one was due at due and built at built.
+// Blocks keep their schedule though one is late. Those that were missed are not made up, and
+// neither is one that would come hard on the heels of the late one.
+func nextDue(due, built time.Time, blockTime time.Duration) time.Time {
+	return due.Add(blockTime * (1 + (built.Sub(due)+blockTime/4)/blockTime))
+}
+
 // cutAt is when to build a block that is due at a time, if the leader is now back from one that took it away for so long.
 //
-// A round's clock stands during a commit. So the grace runs from the end of one that is slow, or each block would follow the
-// last at once, and no round would ever end. And no move is taken in during a commit. So the block leaves a little time for those that
+// No move is taken in during a commit. So the block leaves a little time for those that
 // have piled up, or it would be built without bids that came long before it. That is the same however many there are.
 func cutAt(due, now time.Time, away, blockTime time.Duration) time.Time {
 	caughtUp := now.Add(min(away, blockTime) / 4)
@@ -94,9 +65,8 @@ func cutAt(due, now time.Time, away, blockTime time.Duration) time.Time {
 	return due
 }
 
-// gather takes in the public's moves until the seats' port says to build the block that is
-// due, and whether it is a tick. Nothing that the public sends can make that sooner or later.
-func (l *leader) gather(ctx context.Context, cut <-chan bool) (tick bool, err error) {
+// gather takes in the public's moves until the block is to be cut. Nothing that the public sends can make that sooner or later.
+func (l *leader) gather(ctx context.Context, cut <-chan time.Time) error {
 	for arrivals, untidy := l.arrivals, l.tidy(); ; {
 		if l.pool.Sated() {
 			arrivals = nil // Those who wait keep their order.
@@ -106,10 +76,10 @@ func (l *leader) gather(ctx context.Context, cut <-chan bool) (tick bool, err er
 			l.admit(p)
 		case <-untidy:
 			untidy = l.tidy()
-		case tick := <-cut:
-			return tick, nil
+		case <-cut:
+			return nil
 		case <-ctx.Done():
-			return false, ctx.Err()
+			return ctx.Err()
 		}
 	}
 }
@@ -138,24 +108,6 @@ func (l *leader) admit(p *pending) {
 		}
 	}
 	p.submission = submission{} // The pool may keep the ticket for an hour.
-}
-
-// placeLane puts the seats' moves into a block. The lane takes none that a block would refuse.
-// If it ever did, an honest move might have been dropped as a copy of that one, so no tick is risked.
-// The round would not ask for it again, so that holds until the round has ended, which may be some blocks later.
-func (l *leader) placeLane(d *ledger.Draft, tick bool) {
-	for _, e := range l.lane.Entries {
-		if reason := d.Try(e); reason != chain.OK {
-			l.replica.log.Error("a block refuses a move that the lane took", "kind", e.Move.Kind(), "reason", reason)
-			l.lostMove = true
-		}
-	}
-	if !tick || l.lostMove {
-		d.WithholdTick()
-	}
-	if tick {
-		l.lostMove = false
-	}
 }
 
 func (l *leader) commitBlock(ctx context.Context, start time.Time, placeLane func(*ledger.Draft)) (height uint64, answers []pool.Answer[ticket], err error) {

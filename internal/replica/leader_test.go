@@ -60,7 +60,7 @@ func TestBidsThatAreVoidWithinABlockKeepNobodyOut(t *testing.T) {
 func buildOnceQuiet(t *testing.T, lead *leader) {
 	for len(lead.arrivals) > 0 && !lead.pool.Sated() {
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
-		_, _ = lead.gather(ctx, nil) // It ends only with its context.
+		_ = lead.gather(ctx, nil) // It ends only with its context.
 		cancel()
 	}
 	l := lead.replica.applied.ledger
@@ -96,9 +96,17 @@ func TestTheLeaderClearsBetweenBlocksTheExpiredMovesThatABlockLeft(t *testing.T)
 		left := lead.pool.Len()
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		_, _ = lead.gather(ctx, nil) // It ends only with its context, and the bubble's clock moves only once it is idle.
+		_ = lead.gather(ctx, nil) // It ends only with its context, and the bubble's clock moves only once it is idle.
 		if left == 0 || lead.pool.Len() > 0 {
 			t.Errorf("the block left %d moves, and the leader then left %d", left, lead.pool.Len())
 		}
 	})
+}
+
+func TestBlocksKeepTheirScheduleAndMissedOnesAreNotMadeUp(t *testing.T) {
+	for built, want := range map[int64]int64{10_000: 12_000, 11_499: 12_000, 11_500: 14_000, 31_000: 32_000} {
+		if got := nextDue(time.UnixMilli(10_000), time.UnixMilli(built), 2*time.Second); got.UnixMilli() != want {
+			t.Errorf("after a block built at %d, the next is due at %d", built, got.UnixMilli())
+		}
+	}
 }

@@ -88,7 +88,7 @@ func holderOf(ip netip.Addr) string {
 	return ""
 }
 
-// checkLink is for a replica that hears the seats. Every round waits while answers hold the narrowest replica's link.
+// checkLink refuses a narrow link, since every round waits while answers hold the narrowest replica's link.
 func checkLink(mbit int) error {
 	if mbit < seatwire.DefaultMbit {
 		return fmt.Errorf("seat_mbit is %d, so liars can hold withdrawals up for longer than is promised; give it a link of %d Mbit/s", mbit, seatwire.DefaultMbit)
@@ -112,9 +112,7 @@ func (r *Replica) checkMachine(cfg Config) error {
 	}
 	r.defences.Report(r.log, defence.BBR, seatwire.CheckBBR())
 	r.defences.Report(r.log, defence.Buffers, seatport.CheckBuffers())
-	if !cfg.Relays {
-		r.defences.Report(r.log, defence.Link, checkLink(cmp.Or(cfg.SeatMbit, seatwire.DefaultMbit)))
-	}
+	r.defences.Report(r.log, defence.Link, checkLink(cmp.Or(cfg.SeatMbit, seatwire.DefaultMbit)))
 	var files syscall.Rlimit
 	err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files)
 	if err == nil && files.Cur < leastFiles {

@@ -86,7 +86,7 @@ func (r *Replica) scrape(s *scrape.Readings) {
 	scrapeSeats(s, &r.seats.Counts)
 	if r.seats.Probes != nil {
 		link := r.seats.Probes.Verdict()
-		s.Gauge("probe_pace", "The share of its usual speed at which the probes would let the game's clock run, if this replica led.", link.Pace)
+		s.Gauge("probe_pace", "The share of its usual speed at which the probes let this replica's rounds run.", link.Pace)
 		s.Gauge("probed_peers", "The other replicas that echo this one's probes.", float64(link.Sound))
 	}
 	s.Gauge("block_age_seconds", "Time since a block was applied.", r.applied.blockAge().Seconds())
@@ -95,7 +95,7 @@ func (r *Replica) scrape(s *scrape.Readings) {
 	s.Counter("link_flooded_bytes", "Bytes of heads, calls, reports and moves that came on the links.", float64(r.links.Received()))
 	s.Counter("link_fetched_bytes", "Bytes of parts that came on the links.", float64(r.links.Fetched()))
 	s.Flag("serving", "1 while the replica is in touch with a leader, and can forward moves to it.", r.ready() == nil)
-	s.Flag("leader_unfit", "1 while the replica leads, and too few followers can relay to it, forward to it or answer it.", r.member.Unfit() != nil || r.seats.Unfit() != nil)
+	s.Flag("leader_unfit", "1 while the replica leads, and too few followers can report to it, forward to it or answer it.", r.member.Unfit() != nil || r.seats.Unfit() != nil)
 	s.Gauge("waiting_moves", "Moves taken from clients and not yet answered.", float64(r.waiting.Load()))
 	s.Gauge("followers", "Open streams of blocks.", float64(r.streams.Load()))
 }

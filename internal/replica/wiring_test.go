@@ -15,9 +15,9 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/lab/partstoretest"
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
+	"github.com/kestrel-bridge/kestrel/internal/replica/hearing"
 	"github.com/kestrel-bridge/kestrel/internal/replica/links"
 	"github.com/kestrel-bridge/kestrel/internal/replica/partstore"
-	"github.com/kestrel-bridge/kestrel/internal/replica/round"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
@@ -54,7 +54,7 @@ func TestEveryPageOfABankRunIsAskedForAtOnce(t *testing.T) {
 	}
 	playUntil(t, l, chain.Disputing, account(1), moves...)
 	playUntil(t, l, chain.Paying, account(seated), overlay.BlankClaim(constants, 1, chain.StateRoot{1}))
-	due := (&desk{r, new(ledger.Lane)}).Due(make([]round.Backer, 1))[0].Questions
+	due := r.lastBlock().List.Payouts[0].Pages
 	if len(due) != int(chain.Pages(withdrawals)) {
 		t.Errorf("it asks for %d pages of %d", len(due), chain.Pages(withdrawals))
 	}
@@ -66,10 +66,13 @@ func TestABlockThatLeavesOutAMoveOfTheLaneIsNoTick(t *testing.T) {
 	r := unplugged(t, constants)
 	l, lead := r.applied.ledger, newLeader(r, 1)
 	playUntil(t, l, chain.Disputing, account(1), chain.Withdraw{To: account(1), Amount: 1})
-	for sender, want := range map[int]bool{seated: true, 1: false} {
-		lead.lane.Entries = []chain.Entry{{Sender: account(sender), Expiry: l.Height() + 1, Move: overlay.BlankClaim(constants, 1, chain.StateRoot{1})}}
+	for _, want := range []bool{true, false} {
+		claim := overlay.BlankClaim(constants, 1, chain.StateRoot{1})
+		if !want {
+			claim.Span[0]++
+		}
 		d := l.Draft()
-		lead.placeLane(d, true)
+		lead.place(d, hearing.Lane{Tick: true, Entries: []hearing.Entry{{Seat: account(seated), Playing: account(seated), Move: claim}}})
 		if b := d.BuildAndUndo(0); b.Tick != want {
 			t.Errorf("with %d of 1 moves, it is %t that the block is a tick", len(b.Entries), b.Tick)
 		}
@@ -78,14 +81,14 @@ func TestABlockThatLeavesOutAMoveOfTheLaneIsNoTick(t *testing.T) {
 
 // A leader that has been deposed, and does not know it, judges moves by an old block.
 func TestARefusalWaitsForTheNextBlockToCommit(t *testing.T) {
-	lead, cut := newLeader(unplugged(t, testConstants()), 1), make(chan bool, 1)
+	lead, cut := newLeader(unplugged(t, testConstants()), 1), make(chan time.Time, 1)
 	overdraft := chain.Entry{Sender: account(1), Expiry: 9, Move: chain.Pay{To: account(2), Amount: testFunds + 1}}
 	go func() {
 		// It fails only once the test has ended.
 		lead.arrivals <- newPending(submission{entries: []chain.Entry{overdraft}}, func(d decision) { t.Errorf("it answers %+v with no commit", d) })
-		cut <- true
+		cut <- time.Now()
 	}()
-	if _, err := lead.gather(t.Context(), cut); err != nil || len(lead.refused) != 1 {
+	if err := lead.gather(t.Context(), cut); err != nil || len(lead.refused) != 1 {
 		t.Errorf("it holds %d refusals: %v", len(lead.refused), err)
 	}
 }
@@ -178,32 +181,4 @@ func TestNoStateIsDeletedUntilABarrierHasPassed(t *testing.T) {
 		r.barriers.passed.Set(1)
 		expectFiles(2)
 	})
-}
-
-// A round may span several blocks, and asks for nothing twice. So a move that its first block refuses is missing from its last too.
-func TestARoundThatLostAMoveInAnEarlierBlockMakesNoTick(t *testing.T) {
-	constants := testConstants()
-	constants.EpochBlocks = 1
-	r := unplugged(t, constants)
-	l, lead := r.applied.ledger, newLeader(r, 1)
-	playUntil(t, l, chain.Disputing, account(1), chain.Withdraw{To: account(1), Amount: 1})
-	// No real lane is known to take a move that a block refuses, so this one is put there by hand.
-	refused := []chain.Entry{{Sender: account(1), Expiry: l.Height() + 1, Move: overlay.BlankClaim(constants, 1, chain.StateRoot{1})}}
-	for _, step := range []struct {
-		block            string
-		lane             []chain.Entry
-		roundEnded, want bool
-	}{
-		{"the block that refuses the move", refused, false, false},
-		{"one in the middle of the round", nil, false, false},
-		{"the block that ends the round", nil, true, false},
-		{"the block that ends the next round", nil, true, true},
-	} {
-		lead.lane.Entries = step.lane
-		d := l.Draft()
-		lead.placeLane(d, step.roundEnded)
-		if b := d.BuildAndUndo(0); b.Tick != step.want {
-			t.Errorf("it is %t that %s is a tick", b.Tick, step.block)
-		}
-	}
 }

@@ -8,16 +8,16 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/replica/hearing"
 )
 
 func TestOnlyADeclaredTrialHasRoundsShorterThanThePromisedRoundTrip(t *testing.T) { // bug 426
 	const promised, block = 100 * time.Millisecond, 25 * time.Millisecond
-	if round := seatwire.TimingOf(block).Round; round > promised {
-		t.Fatalf("a round takes %s, so the test shows nothing", round)
-	}
 	plan := testPlan()
 	plan.Constants.BlockTime = chain.Duration(block)
+	if round := hearing.TimingOf(plan.Constants).Round; round > promised {
+		t.Fatalf("a round takes %s, so the test shows nothing", round)
+	}
 	for _, host := range []string{"10.0.0.1", "192.168.0.1", "[fd00::1]", "r1", "r1.example", "11.0.0.1"} {
 		for _, layout := range []Layout{
 			{Replicas: []string{host + ":7401"}, WithoutUplink: true},

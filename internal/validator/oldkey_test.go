@@ -36,9 +36,9 @@ func (w *world) oldHolder(o *validator.Options, stolen place.Credentials, gone *
 	inbox.Append(falseMessage)
 	serve := func(raw net.Conn) {
 		defer raw.Close()
-		packet := make([]byte, 2*seatwire.KnockSize)
+		packet := make([]byte, seatwire.MaxFirstPacket)
 		size, _ := raw.Read(packet)
-		guest, reply, refusal := host.Admit(packet[:size], false, time.Now())
+		guest, reply, refusal := host.Admit(packet[:size], time.Now())
 		if _, err := raw.Write(reply); err != nil || refusal != nil {
 			return
 		}

@@ -267,9 +267,9 @@ func (w *world) seatlessBesideAThief(cutOff *atomic.Bool) validator.Options {
 		near, far := net.Pipe()
 		go func() {
 			defer far.Close()
-			packet := make([]byte, 2*seatwire.KnockSize)
+			packet := make([]byte, seatwire.MaxFirstPacket)
 			size, _ := far.Read(packet)
-			_, reply, _ := host.Admit(packet[:size], false, time.Now())
+			_, reply, _ := host.Admit(packet[:size], time.Now())
 			_, _ = far.Write(reply) // The validator asks again if this fails.
 		}()
 		return near, nil

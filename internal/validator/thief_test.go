@@ -27,9 +27,9 @@ func (w *world) thief(stolen place.Credentials, head seatwire.Head, open *atomic
 	head = sparring.Signed(head, w.genesis.ID(), stolen)
 	serve := func(raw net.Conn) {
 		defer raw.Close()
-		packet := make([]byte, 2*seatwire.KnockSize)
+		packet := make([]byte, seatwire.MaxFirstPacket)
 		size, _ := raw.Read(packet)
-		guest, reply, refusal := host.Admit(packet[:size], false, time.Now())
+		guest, reply, refusal := host.Admit(packet[:size], time.Now())
 		if _, err := raw.Write(reply); err != nil || refusal != nil || guest.Purpose != seatwire.Play {
 			return
 		}

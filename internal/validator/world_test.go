@@ -180,7 +180,7 @@ func (w *world) block() *chain.Block {
 	w.Helper()
 	began := time.Now()
 	time.Sleep(w.timing.Sweep)
-	round, cancel := context.WithTimeout(w.Context(), w.timing.Round)
+	round, cancel := context.WithTimeout(w.Context(), w.timing.Block*3/4)
 	defer cancel()
 	_, err := w.Ask(round)
 	w.must(err)

@@ -51,7 +51,6 @@ var guarded = map[string][]string{
 var shell = map[string][]string{
 	"hearing":  nil,
 	"worklist": {"ledger", "hearing"},
-	"round":    {"seatport"},
 	"seat":     {"validator"},
 	"seatwire": {"seatport", "validator"},
 }

@@ -11,8 +11,7 @@ import (
 // mostShared is the bytes of several lanes.
 const mostShared = 32 << 20
 
-// answers lets links that are asked the same question share the oracle's work. A leader cannot tell a slow oracle from a held path,
-// and repeats its questions on every way. Replicas that all hear the seats each ask in an order of their own. Either would
+// answers lets links that are asked the same question share the oracle's work. Each replica asks in an order of its own, which would
 // otherwise have a validator work out every proof five times. It forgets the finished ones at each new block.
 type answers struct {
 	mu     sync.Mutex
@@ -31,7 +30,7 @@ type job struct {
 // know better, and since whoever holds one path can end that connection and so cut its work short.
 func (a *answers) get(ctx context.Context, oracle Oracle, q seatwire.Question, height uint64) seatwire.Answer {
 	own := &job{done: make(chan struct{})}
-	for first := a.enter(q, own, height, false); first != own; first = a.enter(q, own, height, false) {
+	for first := a.enter(q, own, height); first != own; first = a.enter(q, own, height) {
 		select {
 		case <-first.done:
 		case <-ctx.Done():
@@ -44,15 +43,8 @@ func (a *answers) get(ctx context.Context, oracle Oracle, q seatwire.Question, h
 	return a.finish(q, own, oracle(ctx, q))
 }
 
-// renew asks the oracle whatever other links have had from it, and shares the answer.
-func (a *answers) renew(ctx context.Context, oracle Oracle, q seatwire.Question, height uint64) seatwire.Answer {
-	own := &job{done: make(chan struct{})}
-	a.enter(q, own, height, true)
-	return a.finish(q, own, oracle(ctx, q))
-}
-
-// enter returns the job for a question. That is the given one, unless another came first and is not to be replaced.
-func (a *answers) enter(q seatwire.Question, j *job, height uint64, replace bool) *job {
+// enter returns the job for a question. That is the given one, unless another came first.
+func (a *answers) enter(q seatwire.Question, j *job, height uint64) *job {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.jobs == nil {
@@ -62,7 +54,7 @@ func (a *answers) enter(q seatwire.Question, j *job, height uint64, replace bool
 		maps.DeleteFunc(a.jobs, func(_ seatwire.Question, old *job) bool { return len(old.answer) > 0 })
 		a.height, a.bytes = height, 0
 	}
-	if replace || a.jobs[q] == nil {
+	if a.jobs[q] == nil {
 		a.jobs[q] = j
 	}
 	return a.jobs[q]
@@ -73,11 +65,9 @@ func (a *answers) finish(q seatwire.Question, j *job, answer seatwire.Answer) se
 	defer a.mu.Unlock()
 	j.answer = answer
 	close(j.done)
-	switch {
-	case a.jobs[q] != j:
-	case len(answer) == 0 || a.bytes > mostShared:
+	if len(answer) == 0 || a.bytes > mostShared {
 		delete(a.jobs, q)
-	default:
+	} else {
 		a.bytes += len(answer)
 	}
 	return answer

@@ -19,36 +19,30 @@ type exchange struct {
 	now time.Time
 }
 
-func direct(port int) route  { return route{port, seatwire.Play} }
-func through(port int) route { return route{port, seatwire.Relay} }
-
 func newExchange(t *testing.T) (*exchange, []*link) {
 	e := &exchange{dials: newDials(3), t: t, now: time.Unix(1, 0)}
-	e.after(0, nil, direct(0), direct(1), direct(2))
+	e.after(0, nil, 0, 1, 2)
 	var links []*link
 	for port := range 3 {
-		links = append(links, e.succeed(direct(port)))
+		links = append(links, e.succeed(port))
 	}
 	e.after(0, links)
 	return e, links
 }
 
-func (e *exchange) succeed(r route) *link {
-	l, _ := e.finish(r, nil, func() {}, e.now)
+func (e *exchange) succeed(port int) *link {
+	l, _ := e.finish(port, nil, func() {}, e.now)
 	return l
 }
 
-func (e *exchange) fail(r route) { e.finish(r, errors.New("refused"), nil, e.now) }
+func (e *exchange) fail(port int) { e.finish(port, errors.New("refused"), nil, e.now) }
 
 // after lets some milliseconds pass, has heads come on some links, and checks what is dialled.
-func (e *exchange) after(ms int, alive []*link, want ...route) {
+func (e *exchange) after(ms int, alive []*link, want ...int) {
 	e.t.Helper()
 	e.now = e.now.Add(time.Duration(ms) * time.Millisecond)
 	for _, l := range alive {
 		head := seatwire.Head{Replica: uint8(l.port + 1), Leader: 1, Term: 1, BlockTime: 2 * time.Second}
-		if l.purpose == seatwire.Relay {
-			head.Replica = 1
-		}
 		e.heard(l, head, e.now)
 	}
 	if got := e.start(e.now); !slices.Equal(got, want) {
@@ -56,18 +50,15 @@ func (e *exchange) after(ms int, alive []*link, want ...route) {
 	}
 }
 
-func TestASilentLeaderIsDialledDirectlyAndThenThroughEachFollowerInTurn(t *testing.T) {
+func TestASilentReplicaIsDialledAgainAndAgainThoughItsOldLinkWakes(t *testing.T) {
 	e, links := newExchange(t)
-	followers := links[1:]
-	e.after(999, followers)
-	e.after(1, followers, direct(0))
-	e.after(250, followers, through(1))
-	e.fail(through(1))
-	e.after(999, followers)
-	e.after(1, followers, through(2))
-	relayed := e.succeed(through(2))
-	e.fail(direct(0))
-	e.after(5000, append(followers, relayed), direct(0))
+	others := links[1:]
+	e.after(999, others)
+	e.after(1, others, 0)
+	e.after(250, others)
+	e.fail(0)
+	e.after(999, links)
+	e.after(1, links, 0)
 	if !slices.Contains(e.links, links[0]) {
 		t.Error("the silent connection was given up")
 	}
@@ -80,24 +71,22 @@ func TestALinkThatMissesATickGivesWayToTheOldestThatIsSound(t *testing.T) {
 	}
 	e.after(5000, links)
 	miss(links[0])
-	e.after(0, links, direct(0))
-	second := e.succeed(direct(0))
+	e.after(0, links, 0)
+	second := e.succeed(0)
 	links = append(links, second)
-	e.after(250, links, through(1))
-	relayed := e.succeed(through(1))
-	links = append(links, relayed)
+	standby := e.succeed(0)
+	links = append(links, standby)
 	e.after(5000, links)
-	if e.standsBy(second, e.now) || !e.standsBy(relayed, e.now) || e.standsBy(links[2], e.now) {
-		t.Fatal("only the relay is to stand by")
+	if e.standsBy(second, e.now) || !e.standsBy(standby, e.now) || e.standsBy(links[2], e.now) {
+		t.Fatal("only the newest link is to stand by")
 	}
 
 	miss(second)
-	e.after(0, links, direct(0))
-	third := e.succeed(direct(0))
+	third := e.succeed(0)
 	links = append(links, third)
 	e.after(5000, links)
-	if e.standsBy(relayed, e.now) || !e.standsBy(third, e.now) {
-		t.Fatal("only the new direct link is to stand by")
+	if e.standsBy(standby, e.now) || !e.standsBy(third, e.now) {
+		t.Fatal("only the newest link is to stand by")
 	}
 
 	var hungUp []*link
@@ -106,13 +95,13 @@ func TestALinkThatMissesATickGivesWayToTheOldestThatIsSound(t *testing.T) {
 	}
 	links[1].slow = true
 	e.tookTurn(second, e.now)
-	e.tookTurn(relayed, e.now)
+	e.tookTurn(standby, e.now)
 	if !slices.Equal(hungUp, []*link{links[0], second}) {
 		t.Errorf("it has hung up on %v", hungUp)
 	}
 }
 
-func TestALinkToTheLeaderIsLeftOnceTheChainHasLeftItBehind(t *testing.T) {
+func TestALinkIsLeftOnceTheChainHasLeftItBehind(t *testing.T) {
 	game := chain.Standing{Stage: chain.Disputing}
 	backing := seatwire.BackClaim(game, 32, chain.Span{})
 	for name, c := range map[string]struct {
@@ -126,7 +115,7 @@ func TestALinkToTheLeaderIsLeftOnceTheChainHasLeftItBehind(t *testing.T) {
 		"its heads are two blocks late":        {late: 2, sent: backing, backed: true, leftAt: 11},
 		"its backing is swallowed":             {sent: backing, leftAt: 12},
 		"it stands by, and has sent none":      {},
-		"it leads to a follower that is stuck": {port: 1, late: 5, sent: backing},
+		"it leads to a follower that is stuck": {port: 1, late: 5, sent: backing, leftAt: 11},
 	} {
 		e, links := newExchange(t)
 		l, leftAt := links[c.port], uint64(0)
@@ -140,7 +129,7 @@ func TestALinkToTheLeaderIsLeftOnceTheChainHasLeftItBehind(t *testing.T) {
 		for height := uint64(11); height < 20 && leftAt == 0; height++ {
 			hear(links[2], height, false)
 			hear(l, height-c.late, c.backed)
-			if e.suspect && !e.sound(l, e.now) {
+			if !e.sound(l, e.now) {
 				leftAt = height
 			}
 		}
@@ -150,24 +139,15 @@ func TestALinkToTheLeaderIsLeftOnceTheChainHasLeftItBehind(t *testing.T) {
 	}
 }
 
-func TestARelayIsCalledAfterALinkToTheLeaderEndsThoughTheNextIsHeard(t *testing.T) {
-	e, links := newExchange(t)
-	e.after(5000, links)
-	e.forget(links[0])
-	e.after(0, links[1:], direct(0))
-	links[0] = e.succeed(direct(0))
-	e.after(250, links, through(1))
-}
-
-func TestTheLinksOfARouteAreBounded(t *testing.T) {
+func TestTheLinksToAReplicaAreBounded(t *testing.T) {
 	e, links := newExchange(t)
 	hungUp := false
 	links[0].hangUp = func() { hungUp = true }
 	for range 20 {
-		e.after(1000, nil, direct(0), direct(1), direct(2))
-		e.succeed(direct(0))
-		e.fail(direct(1))
-		e.fail(direct(2))
+		e.after(1000, nil, 0, 1, 2)
+		e.succeed(0)
+		e.fail(1)
+		e.fail(2)
 	}
 	if !hungUp || len(e.links) != 2+seatwire.MaxPlaying+1 {
 		t.Errorf("it has %d links, and has hung up the oldest: %v", len(e.links), hungUp)
@@ -182,23 +162,8 @@ func TestTheNewsNeverGoesBack(t *testing.T) {
 	} {
 		n = n.with(h, time.Unix(1, 0))
 	}
-	if n.Newest.Replica != 2 || n.Leader.Replica != 1 {
+	if n.Newest.Replica != 2 || n.Leader.Replica != 2 {
 		t.Errorf("the news is %+v", n)
-	}
-}
-
-func TestADeposedLeadersHeadsNameNoLeaderAndAreNotItsWord(t *testing.T) {
-	e, links := newExchange(t)
-	var n News
-	for i, h := range []seatwire.Head{
-		{Replica: 2, Leader: 2, Term: 7, Serving: true, Height: 3}, {Replica: 2, Leader: 2, Term: 7, Serving: true, Height: 4},
-		{Replica: 1, Leader: 1, Term: 6, Serving: true, Height: 2},
-	} {
-		e.heard(links[h.Replica-1], h, e.now)
-		n = n.with(h, time.Unix(int64(i), 0))
-	}
-	if e.leader != 2 || n.Leader.Height != 4 || n.LeaderAt.Unix() != 1 {
-		t.Errorf("it would dial replica %d as the leader, and the news is %+v", e.leader, n)
 	}
 }
 
@@ -209,7 +174,7 @@ func TestAReplacedReplicasHeadsAreForgottenAndTheOthersAreKept(t *testing.T) {
 	}
 	c := New(Config{Secret: credentials[0].Secret, Authority: credentials[0].Authority, Ports: make([]string, 3)})
 	for port, height := range []uint64{1000, 5, 6} {
-		l, _ := c.dials.finish(direct(port), nil, func() {}, time.Now())
+		l, _ := c.dials.finish(port, nil, func() {}, time.Now())
 		l.holder = credentials[port].Certificate
 		c.heard(l, seatwire.Head{Serving: true, Height: height})
 	}
@@ -228,7 +193,7 @@ func TestAReplacedReplicasHeadsAreForgottenAndTheOthersAreKept(t *testing.T) {
 func TestALinkThatStandsByDoesNotHideThatTheLeaderHoldsTheBacking(t *testing.T) {
 	c := New(Config{Secret: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), Ports: make([]string, 2)})
 	for i, h := range []seatwire.Head{{Replica: 1, Backed: true}, {Replica: 1}, {Replica: 2}} {
-		l, _ := c.dials.finish(direct(int(h.Replica-1)), nil, func() {}, time.Now())
+		l, _ := c.dials.finish(int(h.Replica-1), nil, func() {}, time.Now())
 		h.Serving, h.BlockTime = true, time.Hour
 		c.heard(l, h)
 		if news, _ := c.News(); news.Newest.Backed != (h.Replica == 1) {
@@ -237,34 +202,14 @@ func TestALinkThatStandsByDoesNotHideThatTheLeaderHoldsTheBacking(t *testing.T) 
 	}
 }
 
-func TestARelayThatWasSilentDoesNotKeepAnotherFromBeingCalled(t *testing.T) {
-	e, links := newExchange(t)
-	followers := links[1:]
-	e.after(1000, followers, direct(0))
-	e.after(250, followers, through(1))
-	relayed := e.succeed(through(1))
-	e.after(0, append(followers, relayed))
-	e.after(1000, followers)
-	e.after(250, append(followers, relayed), through(2))
-}
-
-// Otherwise someone could silence each link just before it lagged, and let the next call through at once.
-func TestARelayIsCalledAfterALinkToTheLeaderFallsSilentThoughTheNextIsHeard(t *testing.T) {
-	e, links := newExchange(t)
-	e.after(1000, links[1:], direct(0))
-	links[0] = e.succeed(direct(0))
-	e.after(10, links)
-	e.after(250, links, through(1))
-}
-
 // run has the seat wake so many times, each some milliseconds later than it meant to, while no head comes. It returns what is dialled.
-func (e *exchange) run(wakes, lateMs int) (routes []route) {
+func (e *exchange) run(wakes, lateMs int) (ports []int) {
 	for range wakes {
 		pause := e.wake(e.now)
-		routes = append(routes, e.start(e.now)...)
+		ports = append(ports, e.start(e.now)...)
 		e.now = e.now.Add(pause + time.Duration(lateMs)*time.Millisecond)
 	}
-	return routes
+	return ports
 }
 
 func TestASeatDoesNotBlameItsLinksForItsOwnStall(t *testing.T) {
@@ -275,34 +220,16 @@ func TestASeatDoesNotBlameItsLinksForItsOwnStall(t *testing.T) {
 		t.Error("a link was given up before the seat had woken")
 	}
 	e.heard(links[0], links[0].head, e.now)
-	if routes := e.run(2, 0); len(routes) > 0 {
-		t.Errorf("it dials %v, though it has had no time to read its heads", routes)
+	if ports := e.run(2, 0); len(ports) > 0 {
+		t.Errorf("it dials %v, though it has had no time to read its heads", ports)
 	}
 }
 
 func TestASilentLinkIsGivenUpAfterTenPausesHoweverLateTheyEnd(t *testing.T) {
 	for _, lateMs := range []int{0, 20, 21, 100, 5000} {
 		e, _ := newExchange(t)
-		if routes := e.run(11, lateMs); len(routes) != 3 {
-			t.Errorf("waking %d ms late, it dials %v, and not all three ports", lateMs, routes)
-		}
-	}
-}
-
-// A follower that has lost its roster passes on what the thief of a replaced key says. Its own key is sound, so nothing is retracted.
-func TestALeaderThatAReplacedKeyMayHaveNamedGivesWay(t *testing.T) {
-	stolen, next := place.Roster{{Place: 3, Generation: 1}}, place.Roster{{Place: 3, Generation: 2}}
-	misled := seatwire.Head{Replica: 2, Leader: 3, Term: 1 << 60, Roster: stolen}
-	for _, serving := range []bool{false, true} {
-		sound := seatwire.Head{Replica: 2, Leader: 1, Term: 1, Roster: next, Serving: serving}
-		for _, heads := range [][]seatwire.Head{{misled, sound}, {sound, misled}} {
-			d := newDials(3)
-			for _, h := range heads {
-				d.heard(new(link), h, time.Unix(1, 0))
-			}
-			if d.leader != 1 || d.term != 1 {
-				t.Errorf("after %+v, it takes %d for the leader of term %d", heads, d.leader, d.term)
-			}
+		if ports := e.run(11, lateMs); len(ports) != 3 {
+			t.Errorf("waking %d ms late, it dials %v, and not all three ports", lateMs, ports)
 		}
 	}
 }

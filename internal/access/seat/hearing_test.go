@@ -30,7 +30,7 @@ func newListener(t *testing.T) *listener {
 	}
 	c := New(Config{Secret: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), Authority: all[0].Authority, Ports: []string{"1", "2", "3"}})
 	for port, own := range all {
-		l, _ := c.dials.finish(direct(port), nil, func() {}, time.Now())
+		l, _ := c.dials.finish(port, nil, func() {}, time.Now())
 		l.holder = own.Certificate
 	}
 	return &listener{c, t, authority, all}
@@ -39,7 +39,7 @@ func newListener(t *testing.T) *listener {
 // passedOn is a replica's head, in which it passes on a leader's head of a height.
 func passedOn(replica uint8, leader place.Credentials, height uint64) seatwire.Head {
 	summary := seatwire.Summary{Term: 1, Height: height, Standing: chain.Standing{Open: chain.Inbox{Epoch: 1}}}
-	return seatwire.Head{Replica: replica, BlockTime: 2 * time.Second, Hearing: true, Serving: true, Signed: leader.State(chain.ID{}, place.OfHead, height, summary.Encode())}
+	return seatwire.Head{Replica: replica, BlockTime: 2 * time.Second, Serving: true, Signed: leader.State(chain.ID{}, place.OfHead, height, summary.Encode())}
 }
 
 // hear takes a head as it comes off the wire, and returns the news.
@@ -114,25 +114,24 @@ func TestOneReplicaWithTheBackingShowsThatTheSeatIsAsked(t *testing.T) {
 	}
 }
 
-func TestASeatDialsAgainWhereverItIsLetDownButThroughNoRelay(t *testing.T) {
+func TestASeatDialsAgainWhereverItIsLetDown(t *testing.T) {
 	for name, c := range map[string]struct {
 		second  func(*seatwire.Head) // The first replica leads, and is silent.
-		dialled []route
+		dialled []int
 	}{
-		"nothing is wrong":   {func(*seatwire.Head) {}, []route{direct(0)}},
-		"it missed a round":  {func(h *seatwire.Head) { h.Missed = true }, []route{direct(0), direct(1)}},
-		"its heads are old":  {func(h *seatwire.Head) { h.Height = 5 }, []route{direct(0), direct(1)}},
-		"it follows no call": {func(h *seatwire.Head) { h.Height, h.Serving = 0, false }, []route{direct(0)}},
-		"it says it relays":  {func(h *seatwire.Head) { h.Hearing = false }, []route{direct(0), through(1)}},
+		"nothing is wrong":   {func(*seatwire.Head) {}, []int{0}},
+		"it missed a round":  {func(h *seatwire.Head) { h.Missed = true }, []int{0, 1}},
+		"its heads are old":  {func(h *seatwire.Head) { h.Height = 5 }, []int{0, 1}},
+		"it follows no call": {func(h *seatwire.Head) { h.Height, h.Serving = 0, false }, []int{0}},
 	} {
 		e := &exchange{dials: newDials(3), t: t, now: time.Unix(1, 0)}
-		e.after(0, nil, direct(0), direct(1), direct(2))
-		e.succeed(direct(0))
-		second, third := e.succeed(direct(1)), e.succeed(direct(2))
-		var dialled []route
+		e.after(0, nil, 0, 1, 2)
+		e.succeed(0)
+		second, third := e.succeed(1), e.succeed(2)
+		var dialled []int
 		for range 4 {
 			e.now = e.now.Add(500 * time.Millisecond)
-			h := seatwire.Head{Replica: 3, Leader: 1, Term: 1, BlockTime: 2 * time.Second, Hearing: true, Serving: true, Height: 9}
+			h := seatwire.Head{Replica: 3, Leader: 1, Term: 1, BlockTime: 2 * time.Second, Serving: true, Height: 9}
 			e.heard(third, h, e.now)
 			h.Replica = 2
 			c.second(&h)
@@ -151,10 +150,10 @@ func TestAllConnectionsToAReplicaShareAFifthOfTheLinkAndTheOneWithTheTurnHasEnou
 	e.linkRate = link
 	var rates []int
 	for i := range seatwire.MaxPlaying + 1 {
-		l := e.succeed(direct(0))
+		l := e.succeed(0)
 		rates = append(rates, link)
 		l.holder.Replicas, l.limit = 5, func(rate int) { rates[i] = rate }
-		e.heard(l, seatwire.Head{Replica: 1, Hearing: true}, e.now)
+		e.heard(l, seatwire.Head{Replica: 1}, e.now)
 		for _, turn := range []int{i, 0} {
 			e.now = e.now.Add(time.Millisecond)
 			e.tookTurn(e.links[turn], e.now)

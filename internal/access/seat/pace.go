@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/pacing"
 )
 
-// When every replica asks, a seat gives each an equal share of its link. Whoever holds some paths can draw answers
+// A seat gives each replica an equal share of its link. Whoever holds some paths can draw answers
 // and repeats down those without end, and could otherwise leave too little for a path that is sound.
 const (
 	// DefaultMbit is the speed of a validator's link, unless its operator sets another.
@@ -29,14 +29,6 @@ func CheckLink(mbit, replicas int) error {
 	return nil
 }
 
-// hearing reports whether the replicas ask for themselves. All that are heard must say so, or one stolen key could keep the seat from its relays.
-func (d *dials) hearing() bool {
-	says := func(hearing bool) bool {
-		return slices.ContainsFunc(d.links, func(l *link) bool { return l.head.Replica != 0 && l.head.Hearing == hearing })
-	}
-	return says(true) && !says(false)
-}
-
 // pacerOf returns the function that limits a connection's rate. It is nil for one over loopback, which takes nothing of the link.
 func pacerOf(conn net.Conn) func(rate int) {
 	if to, ok := conn.RemoteAddr().(*net.TCPAddr); ok && to.IP.IsLoopback() {
@@ -47,7 +39,7 @@ func pacerOf(conn net.Conn) func(rate int) {
 
 // pace divides one replica's share among the connections to it. The one on which a turn last began gets nearly all.
 func (d *dials) pace(port int) {
-	same := slices.DeleteFunc(slices.Clone(d.links), func(l *link) bool { return l.port != port || !l.head.Hearing })
+	same := slices.DeleteFunc(slices.Clone(d.links), func(l *link) bool { return l.port != port || l.head.Replica == 0 })
 	if d.linkRate == 0 || len(same) == 0 {
 		return
 	}

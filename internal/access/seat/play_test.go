@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"net"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -39,7 +38,7 @@ func newPlayer(t *testing.T, oracle Oracle) (*Client, func() (*seatwire.Conn, <-
 		for range 2 { // The first knock learns the ticket.
 			packet, finish := c.caller.Knock("replica", seatwire.Play)
 			var reply []byte
-			guest, reply, _ = host.Admit(packet, false, time.Now())
+			guest, reply, _ = host.Admit(packet, time.Now())
 			cipher, err = finish(reply)
 		}
 		if err != nil {
@@ -47,7 +46,7 @@ func newPlayer(t *testing.T, oracle Oracle) (*Client, func() (*seatwire.Conn, <-
 		}
 		near, far := net.Pipe()
 		replica, ended := seatwire.NewConn(far, guest.Cipher), make(chan error, 1)
-		l, _ := c.dials.finish(direct(0), nil, func() {}, time.Now())
+		l, _ := c.dials.finish(0, nil, func() {}, time.Now())
 		l.holder = cipher.Holder
 		go func() { ended <- c.play(t.Context(), seatwire.NewConn(near, cipher), l) }()
 		if err := replica.Send(seatwire.Head{Replica: 1, BlockTime: time.Second}); err != nil {
@@ -146,7 +145,7 @@ func TestALinkIsNotBlamedForATickThatTheOracleMissed(t *testing.T) {
 				t.Fatal(err)
 			}
 			synctest.Wait()
-			if c.dials.suspect == working {
+			if c.dials.links[0].slow == working {
 				t.Errorf("it is %t both that the oracle is working and that the link is blamed", working)
 			}
 			if working {
@@ -171,7 +170,7 @@ func TestALinkIsBlamedForATickThoughItsOracleHasJustBeenSetToWork(t *testing.T) 
 			t.Fatal(err)
 		}
 		synctest.Wait()
-		if !c.dials.suspect {
+		if !c.dials.links[0].slow {
 			t.Error("the link is still trusted")
 		}
 		time.Sleep(time.Millisecond)
@@ -187,8 +186,8 @@ func TestAHeadInAnotherReplicasNameEndsItsConnectionUnheard(t *testing.T) {
 			t.Fatal(err)
 		}
 		synctest.Wait()
-		if len(ended) == 0 || c.dials.leader != 0 {
-			t.Errorf("it plays on, or takes replica %d for the leader", c.dials.leader)
+		if len(ended) == 0 || c.dials.links[0].head.Replica != 1 {
+			t.Error("it plays on, or has taken the head")
 		}
 	})
 }
@@ -228,32 +227,4 @@ func TestATurnOnOneLinkIsOutdatedOnlyByATurnAtALaterBlockOnAnother(t *testing.T)
 			}
 		})
 	}
-}
-
-// The leader repeats a stalled turn on four relays. On busy cores those come after the oracle has finished, and one after another.
-func TestRepeatsThatComeAfterTheAnswerCostNoMoreWork(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var calls atomic.Int32
-		_, replica, _ := playWith(t, func(context.Context, seatwire.Question) seatwire.Answer {
-			return seatwire.Answer{byte(calls.Add(1))}
-		})
-		expect := func(what string, ask seatwire.Ask, call byte) {
-			t.Helper()
-			ask.Questions = []seatwire.Question{{Move: chain.Name{Kind: chain.KindPayPage}}}
-			if err := replica.Send(ask); err != nil {
-				t.Fatal(err)
-			}
-			m, err := replica.Receive(time.Second)
-			if answer, _ := m.(seatwire.Answer); err != nil || !slices.Equal(answer, seatwire.Answer{call}) {
-				t.Fatalf("%s is answered by call %v of the oracle, and not by call %d: %v", what, m, call, err)
-			}
-		}
-		expect("a turn's question", seatwire.Ask{Begins: true}, 1)
-		for range 4 {
-			expect("a repeat", seatwire.Ask{Repeats: true}, 1)
-		}
-		// The last answer may have been refused, and the validator may have mended its state since.
-		expect("the next turn's question", seatwire.Ask{Begins: true}, 2)
-		expect("its repeat", seatwire.Ask{Repeats: true}, 2)
-	})
 }

@@ -9,12 +9,12 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 )
 
-// A replica that hears the seats may have no current ledger of its own, and passes on the leader's signed head. It may also have an old
+// A replica may have no current ledger of its own, and passes on the leader's signed head. It may also have an old
 // roster. So the seat takes what the leader signed, and only while its own roster does not refuse that leader.
 
 // check puts what was signed in place of a head's own account of the ledger. A forgery is an error, since replicas pass on only what they have checked.
 func (c *Client) check(h seatwire.Head) (seatwire.Head, error) {
-	if !h.Hearing || !h.Serving {
+	if !h.Serving {
 		h.Signed, h.Settlement = place.Statement{}, seatwire.SettlementOf(h.Standing)
 		return h, nil
 	}
@@ -44,23 +44,20 @@ func unlessReplaced(h seatwire.Head, roster place.Roster) seatwire.Head {
 	if !roster.Refuses(h.Signed.Signer) {
 		return h
 	}
-	return seatwire.Head{Replica: h.Replica, BlockTime: h.BlockTime, Roster: h.Roster, Hearing: true}
+	return seatwire.Head{Replica: h.Replica, BlockTime: h.BlockTime, Roster: h.Roster}
 }
 
 // authorOf is whose word a head's account of the ledger is.
 func authorOf(h seatwire.Head, sender place.Certificate) place.Certificate {
-	if h.Hearing && h.Serving {
+	if h.Serving {
 		return h.Signed.Signer
 	}
 	return sender
 }
 
 // showsAsking reports whether a head is now the best sign of whether the seat is being asked. Any replica
-// that hears the seats can show that, and one that has the seat's backing is enough.
+// can show that, and one that has the seat's backing is enough.
 func (n News) showsAsking(h seatwire.Head, now time.Time) bool {
-	if !h.Hearing {
-		return h.Leader == h.Replica && h.Term >= n.Leader.Term
-	}
 	last := n.Leader
 	stale := now.Sub(n.LeaderAt) >= seatwire.TimingOf(h.BlockTime).Redial
 	return stale || h.Replica == last.Replica || h.Height >= last.Height && (h.Backed || !last.Backed)

@@ -71,8 +71,8 @@ func (t tenants) with(process uint32) tenants {
 
 // grantFor heeds any request in a hail or a knock, and returns the grant for its process. That is zero if it has no lobby.
 func (c *knocker) grantFor(k knock, salt uint64) uint64 {
-	process := k.origin.Process
-	if c.pair == nil || k.purpose == Relayed {
+	process := k.process
+	if c.pair == nil {
 		return 0
 	}
 	if c.tenants.find(process) < 0 {

@@ -18,7 +18,7 @@ func (n network) salt(salt uint64) []seatwire.Badge {
 func (n network) hail(caller *seatwire.Caller) []byte {
 	packet, _ := caller.Knock("1", seatwire.Play)
 	packet[seatwire.KnockSize-1]++
-	_, frame, _ := n.hosts["1"].Admit(packet, false, n.now)
+	_, frame, _ := n.hosts["1"].Admit(packet, n.now)
 	return frame
 }
 
@@ -74,7 +74,7 @@ func TestNoStrangerAndNoOldRequestTakesALobby(t *testing.T) {
 	callers := []*seatwire.Caller{n.start(), n.start()}
 	badges := []seatwire.Badge{n.settle(callers[0]), n.settle(callers[1])}
 	for process := range uint32(10) {
-		_, _, _ = n.hosts["1"].Admit(old, false, n.now) // It is refused.
+		_, _, _ = n.hosts["1"].Admit(old, n.now) // It is refused.
 		binary.LittleEndian.PutUint32(old[seatwire.BadgeOffset-12:], process)
 	}
 	for i, caller := range callers {

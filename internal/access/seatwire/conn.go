@@ -43,7 +43,7 @@ func (c *Conn) Send(m Message) error {
 func (c *Conn) SendBy(m Message, write func(frames []byte) error) error {
 	c.sending.Lock()
 	defer c.sending.Unlock()
-	if err := write(c.Cipher.Seal(nil, 0, m)); err != nil {
+	if err := write(c.Cipher.Seal(nil, m)); err != nil {
 		return fmt.Errorf("sending to %s: %w", c.RemoteAddr(), err)
 	}
 	return nil

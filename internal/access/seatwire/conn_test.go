@@ -46,7 +46,7 @@ func TestAReplyThatNoKnockCouldHaveEarnedIsRefused(t *testing.T) {
 	m := newMeeting(t)
 	m.knock(seatwire.Play, seatwire.Unproved)
 	packet, _ := m.caller.Knock("replica", seatwire.Play)
-	_, welcome, _ := m.host.Admit(packet, false, m.now)
+	_, welcome, _ := m.host.Admit(packet, m.now)
 	for _, reply := range [][]byte{welcome, welcome[:seatwire.HeaderSize], nil} {
 		_, finish := m.caller.Knock("a replica that it has not met", seatwire.Play)
 		if _, err := finish(reply); err == nil {
@@ -83,8 +83,8 @@ func TestABackingIsAboutOneGameWithOneStartAndOneInbox(t *testing.T) {
 func TestTheTimesAreThoseOfTheProtocol(t *testing.T) {
 	const ms = time.Millisecond
 	for _, want := range []seatwire.Timing{
-		{Block: 2000 * ms, Sweep: 20 * ms, Round: 1500 * ms, Stretch: 125 * ms / 2, Grace: 1000 * ms, Head: 500 * ms, Redial: 1000 * ms},
-		{Sweep: 3 * ms, Round: 24 * ms, Grace: 24 * ms, Head: 100 * ms, Redial: 200 * ms},
+		{Block: 2000 * ms, Sweep: 20 * ms, Head: 500 * ms, Redial: 1000 * ms},
+		{Sweep: 3 * ms, Head: 100 * ms, Redial: 200 * ms},
 	} {
 		if got := seatwire.TimingOf(want.Block); got != want {
 			t.Errorf("the times are %+v, and should be %+v", got, want)
@@ -117,7 +117,7 @@ func TestASeatWhoseHailsGetNoTrueAnswerCallsAllTheSame(t *testing.T) {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 			defer conn.Close()
 			_, _ = conn.Read(packet)
-			_, reply, _ := m.host.Admit(packet, false, m.now)
+			_, reply, _ := m.host.Admit(packet, m.now)
 			_, _ = conn.Write(reply)
 		}
 	}()

@@ -115,7 +115,7 @@ func (d *delivery) send(raw net.Conn) {
 }
 
 // settle takes the first outcome. A refusal may only mean that another copy has spent the ticket, and
-// that one's welcome may come much later if it is for a relay. So it waits for each copy that has reached the replica.
+// that one's welcome may come later. So it waits for each copy that has reached the replica.
 func (d *delivery) settle(ctx context.Context, best outcome) outcome {
 	delete(d.waiting, best.conn)
 	d.hangUp(func(conn *Conn) bool { return !knockArrived(conn.Conn) })

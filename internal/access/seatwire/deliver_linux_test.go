@@ -49,7 +49,7 @@ func TestTheRefusalOfOneCopyOfAKnockDoesNotLoseTheWelcomeOfAnother(t *testing.T)
 	defer cancel()
 	replica := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer replica.Close()
-	answer := func(conn net.Conn, with Refusal) { _, _ = conn.Write(append(appendHeader(nil, 1, 0), byte(with))) }
+	answer := func(conn net.Conn, with Refusal) { _, _ = conn.Write(append(appendHeader(nil, 1), byte(with))) }
 	go func() {
 		var calls [2]net.Conn
 		for i := range calls {

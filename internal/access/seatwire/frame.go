@@ -10,13 +10,9 @@ import (
 )
 
 // A frame is a header in the clear, and then a tag and a body, encrypted. The header
-// holds the length of the rest (2 bytes) and a limit (4), and the encryption vouches for it.
-//
-// The limit is zero in a seat's frames. In a replica's it is how many bytes the seat
-// may have sent in all since its knock, modulo 2^32. A follower that relays a
-// connection cannot open its frames, but it can read that, and passes on no more.
+// holds the length of the rest, and the encryption vouches for it.
 const (
-	HeaderSize = 2 + 4
+	HeaderSize = 2
 	// Overhead is what a frame takes besides its body.
 	Overhead = HeaderSize + 1 + 16
 	// PieceSize is the most that a frame's body may hold.
@@ -35,11 +31,8 @@ func FrameSize(data []byte) int {
 	return HeaderSize + int(binary.LittleEndian.Uint16(data))
 }
 
-// Limit reads the limit in a frame's header.
-func Limit(frame []byte) uint32 { return binary.LittleEndian.Uint32(frame[2:]) }
-
-func appendHeader(to []byte, length int, limit uint32) []byte {
-	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint16(to, uint16(length)), limit)
+func appendHeader(to []byte, length int) []byte {
+	return binary.LittleEndian.AppendUint16(to, uint16(length))
 }
 
 // ErrForged reports a frame that the other end of the connection did not seal.
@@ -54,17 +47,17 @@ type Cipher struct {
 }
 
 // Seal appends the frames of a message.
-func (c Cipher) Seal(to []byte, limit uint32, m Message) []byte {
+func (c Cipher) Seal(to []byte, m Message) []byte {
 	tag, body := m.Encode()
 	for len(body) > PieceSize {
-		to, body = c.SealFrame(to, limit, TagPiece, body[:PieceSize]), body[PieceSize:]
+		to, body = c.SealFrame(to, TagPiece, body[:PieceSize]), body[PieceSize:]
 	}
-	return c.SealFrame(to, limit, tag, body)
+	return c.SealFrame(to, tag, body)
 }
 
 // SealFrame appends one frame, whose body holds at most PieceSize bytes.
-func (c Cipher) SealFrame(to []byte, limit uint32, tag Tag, body []byte) []byte {
-	to = appendHeader(to, Overhead-HeaderSize+len(body), limit)
+func (c Cipher) SealFrame(to []byte, tag Tag, body []byte) []byte {
+	to = appendHeader(to, Overhead-HeaderSize+len(body))
 	start := len(to)
 	to = append(append(to, byte(tag)), body...)
 	to, _ = c.sending.Encrypt(to[:start], to[start-HeaderSize:start], to[start:]) // It fails only after 2^64 frames.

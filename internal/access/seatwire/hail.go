@@ -52,7 +52,7 @@ func (c *Caller) hail(ctx context.Context, address string, purpose Purpose) (dia
 	// A process that is new to the replica needs the first notice to make its request for a lobby, and the second brings the grant.
 	var from net.Addr
 	for range 2 {
-		k := knock{purpose: purpose, seat: c.Owner, origin: Origin{Process: c.process}, ticket: rand.Uint64()}
+		k := knock{purpose: purpose, seat: c.Owner, process: c.process, ticket: rand.Uint64()}
 		k.badge, _ = c.request(address)
 		hail := make([]byte, HailSize)
 		copy(hail, k.encode())
@@ -60,7 +60,7 @@ func (c *Caller) hail(ctx context.Context, address string, purpose Purpose) (dia
 		if !answered {
 			return DialTCP, nil
 		}
-		if err := c.learn(address, body, false); !errors.Is(err, Unproved) {
+		if err := c.learn(address, body); !errors.Is(err, Unproved) {
 			return nil, err
 		}
 		from = sender
@@ -78,7 +78,7 @@ func (c *Caller) hail(ctx context.Context, address string, purpose Purpose) (dia
 func (c *Caller) request(address string) (_ Badge, granted bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	h := c.hosts[door{address, false}]
+	h := c.hosts[address]
 	if h == nil {
 		return Badge{}, false
 	}

@@ -21,6 +21,9 @@ import (
 // informationSize is the length of the fields, the certificate and the MAC.
 const informationSize = fieldsSize + place.CertificateSize + macSize
 
+// MaxFirstPacket is the most that Host.Admit may need to see, since this is longer than a knock.
+const MaxFirstPacket = informationSize
+
 // Inform hands a certificate to the holder of another, at an address. Nothing vouches for
 // the reply, so the seat must do it again for as long as it sees that the replica has not heard.
 func (c *Caller) Inform(ctx context.Context, address string, holder, news place.Certificate) error {

@@ -42,7 +42,7 @@ func TestASeatCanHandOverOnlyWhatTheAuthoritySignedAndNoLiarCanHinderIt(t *testi
 		altered := hail(honest, second)
 		altered[i] ^= 1
 		host.Hailed(altered)
-		_, _, _ = host.Admit(hail(honest, second)[:i], false, time.Now())
+		_, _, _ = host.Admit(hail(honest, second)[:i], time.Now())
 	}
 	if len(taken) > 0 {
 		t.Fatalf("it takes %v", taken)
@@ -52,7 +52,7 @@ func TestASeatCanHandOverOnlyWhatTheAuthoritySignedAndNoLiarCanHinderIt(t *testi
 	for _, news := range []place.Certificate{second, second, third, second} {
 		host.Hailed(hail(honest, news))
 	}
-	if _, _, err := host.Admit(hail(honest, fourth), false, time.Now()); err == nil {
+	if _, _, err := host.Admit(hail(honest, fourth), time.Now()); err == nil {
 		t.Error("it opens a connection")
 	}
 	if !slices.Equal(taken, place.Roster{second, third, fourth}) {

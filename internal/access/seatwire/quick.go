@@ -8,7 +8,7 @@ import (
 )
 
 // LeastBlockTime is the quickest block whose round is long enough for the validator that the promises assume. The port's times scale with
-// the block's, but a round trip of 100 ms and a link of 100 Mbit/s do not. With those a lane takes 1.7 s, of the 1.94 that such a round has.
+// the block's, but a round trip of 100 ms and a link of 100 Mbit/s do not. With those TCP's slow start takes up to 0.91 s, of the 1.25 that such a round has.
 const LeastBlockTime = 2 * time.Second
 
 // leastTicksPerMove is what a move can cost: one that falls due in mid-round is asked for in the next.

@@ -19,7 +19,7 @@ func (m *meeting) inquire(epoch uint64, change func(reply []byte)) (seatwire.Rul
 			defer far.Close()
 			hail := make([]byte, seatwire.HailSize)
 			size, _ := far.Read(hail)
-			_, reply, refusal := m.host.Admit(hail[:size], false, m.now)
+			_, reply, refusal := m.host.Admit(hail[:size], m.now)
 			if refusal == nil || len(m.host.Hailed(hail)) > len(hail)/2 {
 				m.t.Error("an inquiry was admitted, or a hail got a long reply")
 			}

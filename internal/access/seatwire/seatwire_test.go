@@ -56,7 +56,7 @@ func seatOf(owner, playing byte) seatwire.Seat {
 func (m *meeting) knock(purpose seatwire.Purpose, want error) (packet []byte, seat, replica seatwire.Cipher) {
 	m.t.Helper()
 	packet, finish := m.caller.Knock("replica", purpose)
-	guest, reply, refusal := m.host.Admit(packet, false, m.now)
+	guest, reply, refusal := m.host.Admit(packet, m.now)
 	seat, err := finish(reply)
 	if !errors.Is(refusal, want) || !errors.Is(err, want) {
 		m.t.Fatalf("the replica says %v and the seat %v, and not %v", refusal, err, want)
@@ -113,14 +113,14 @@ func TestAKnockThatWasOverheardOrAlteredIsOfNoUse(t *testing.T) {
 		useless = append(useless, altered)
 	}
 	for _, packet := range useless {
-		if _, _, err := m.host.Admit(packet, false, m.now); err == nil {
+		if _, _, err := m.host.Admit(packet, m.now); err == nil {
 			t.Fatalf("%x is admitted", packet)
 		}
 	}
 	m.knock(seatwire.Play, nil) // None of them has used up its ticket or its second.
 
 	m.boot(0)
-	if _, _, err := m.host.Admit(admitted, false, m.now); err == nil {
+	if _, _, err := m.host.Admit(admitted, m.now); err == nil {
 		t.Error("a knock is good again after a restart")
 	}
 }
@@ -128,14 +128,14 @@ func TestAKnockThatWasOverheardOrAlteredIsOfNoUse(t *testing.T) {
 func TestOnlyTheChainsOwnReplicasAreBelieved(t *testing.T) {
 	m, other := newMeeting(t), newMeeting(t)
 	packet, finish := m.caller.Knock("replica", seatwire.Play)
-	_, notice, _ := other.host.Admit(packet, false, m.now)
+	_, notice, _ := other.host.Admit(packet, m.now)
 	if _, err := finish(notice); err == nil || errors.Is(err, seatwire.Unproved) {
 		t.Errorf("a certificate of another authority's gets %v", err)
 	}
 
 	m.knock(seatwire.Play, seatwire.Unproved)
 	packet, finish = m.caller.Knock("replica", seatwire.Play)
-	_, reply, _ := m.host.Admit(packet, false, m.now)
+	_, reply, _ := m.host.Admit(packet, m.now)
 	reply[len(reply)-1]++
 	if _, err := finish(reply); !errors.Is(err, seatwire.ErrForged) {
 		t.Errorf("a forged reply gets %v", err)
@@ -146,37 +146,26 @@ func TestOnlyTheChainsOwnReplicasAreBelieved(t *testing.T) {
 	m.knock(seatwire.Fetch, seatwire.Unproved)
 }
 
-func TestAFollowerPassesOnOnlyTheSeatsOwnPlayingConnection(t *testing.T) {
+func TestNothingMayFollowAKnock(t *testing.T) {
 	m := newMeeting(t)
-	m.knock(seatwire.Relay, seatwire.Unproved)
-	packet, _ := m.caller.Knock("replica", seatwire.Relay)
-	outer, onward := packet[:seatwire.KnockSize:seatwire.KnockSize], packet[seatwire.KnockSize:]
-	fetch, _ := m.caller.Knock("replica", seatwire.Fetch)
-	anothers, _ := seatwire.NewCaller(secret(2), id, m.authority).Knock("replica", seatwire.Relay)
-	for _, bad := range [][]byte{outer, onward, append(outer, fetch...), append(outer, anothers[seatwire.KnockSize:]...)} {
-		if _, _, err := m.host.Admit(bad, false, m.now); !errors.Is(err, seatwire.Unreadable) {
-			t.Errorf("%x gets %v", bad, err)
-		}
-	}
-	if _, _, err := m.host.Admit(fetch, true, m.now); !errors.Is(err, seatwire.Unreadable) {
-		t.Errorf("a download through a follower gets %v", err)
-	}
-	if guest, reply, err := m.host.Admit(packet, false, m.now); err != nil || len(reply) > 0 || !bytes.Equal(guest.Onward, onward) {
-		t.Errorf("it gives %+v, %x, %v", guest, reply, err)
+	m.knock(seatwire.Play, seatwire.Unproved)
+	packet, _ := m.caller.Knock("replica", seatwire.Play)
+	if _, _, err := m.host.Admit(append(packet, 0), m.now); !errors.Is(err, seatwire.Unreadable) {
+		t.Errorf("it gets %v", err)
 	}
 }
 
-func TestAFrameOpensOnlyInItsPlaceAndWithItsLimit(t *testing.T) {
+func TestAFrameOpensOnlyInItsPlaceAndUnaltered(t *testing.T) {
 	m := newMeeting(t)
 	m.knock(seatwire.Play, seatwire.Unproved)
 	_, seat, replica := m.knock(seatwire.Play, nil)
-	frames := replica.Seal(nil, 77, seatwire.Part(make([]byte, seatwire.PieceSize+1)))
+	frames := replica.Seal(nil, seatwire.Part(make([]byte, seatwire.PieceSize+1)))
 	first, second := frames[:seatwire.FrameSize(frames)], frames[seatwire.FrameSize(frames):]
-	if len(frames) != seatwire.FramedSize(seatwire.PieceSize+1) || seatwire.Limit(second) != 77 {
-		t.Fatalf("the frames take %d bytes, and allow %d", len(frames), seatwire.Limit(second))
+	if len(frames) != seatwire.FramedSize(seatwire.PieceSize+1) {
+		t.Fatalf("the frames take %d bytes", len(frames))
 	}
 	raised := slices.Clone(first)
-	raised[2]++
+	raised[0]++
 	for _, bad := range [][]byte{raised, slices.Clone(second), first[:seatwire.HeaderSize]} {
 		if _, _, err := seat.Open(bad); err == nil {
 			t.Error("a frame that was altered or moved is opened")
@@ -196,12 +185,11 @@ func messages() []seatwire.Message {
 	standing := chain.Standing{State: chain.StateRoot{1}, Stage: chain.Paying, Closed: chain.Inbox{Epoch: 2, Messages: 3, Root: chain.Hash{4}}}
 	node, part := chain.Node{Epoch: 1, Start: 2, Height: 3, Base: chain.Base{4}, Span: chain.Span{5}}, parts.IndexOf(chain.StateRoot{6})
 	return []seatwire.Message{
-		seatwire.Head{Replica: 1, Leader: 2, Term: 3, BlockTime: 4, Roster: place.Roster{{Place: 9}}, Serving: true, Height: 5, Standing: standing, Backed: true, Rival: 6, Due: 7, Refusal: 8},
+		seatwire.Head{Signed: place.Statement{Body: []byte{1}}, Replica: 1, Leader: 2, Term: 3, BlockTime: 4, Roster: place.Roster{{Place: 9}}, Serving: true, Height: 5, Standing: standing, Backed: true, Rival: 6, Due: 7, Refusal: 8},
 		seatwire.Ask{Begins: true, Questions: []seatwire.Question{{Move: chain.Name{Kind: chain.KindSplit, Node: node}}, {Part: part}}},
 		seatwire.Backing{Epoch: 1, Start: chain.StateRoot{2}, Inbox: chain.Hash{3}, Nodes: slices.Repeat([]chain.Node{node}, seatwire.MaxNodes)},
-		seatwire.Ask{Repeats: true, Questions: []seatwire.Question{{Part: part}}}, seatwire.Backing{Epoch: 1, Nodes: []chain.Node{node}, Reserve: true},
 		longestBacking(), seatwire.Backing{}, seatwire.Want(part), seatwire.Answer{1}, seatwire.Part{2},
-		seatwire.Head{Hearing: true, Signed: place.Statement{Topic: place.OfHead, Serial: 1, Body: seatwire.Summary{Height: 5, Standing: standing}.Encode()}},
+		seatwire.Head{Signed: place.Statement{Topic: place.OfHead, Serial: 1, Body: seatwire.Summary{Height: 5, Standing: standing}.Encode()}},
 	}
 }
 
@@ -232,7 +220,7 @@ func FuzzDecode(f *testing.F) {
 		again, encoded := m.Encode()
 		// A head may end in sections of a later release, which are skipped.
 		if head, ok := m.(seatwire.Head); ok && len(encoded) < len(body) {
-			head.Hearing = false
+			head.BackedTo = 0
 			_, encoded = head.Encode()
 			body = body[:len(encoded)]
 		}
@@ -268,12 +256,12 @@ func FuzzWhatALeaderSigns(f *testing.F) {
 
 func FuzzHandshake(f *testing.F) {
 	m := newMeeting(f)
-	packet, _ := m.caller.Knock("replica", seatwire.Relay)
-	_, notice, _ := m.host.Admit(packet, false, m.now)
+	packet, _ := m.caller.Knock("replica", seatwire.Play)
+	_, notice, _ := m.host.Admit(packet, m.now)
 	f.Add(packet)
 	f.Add(notice)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if _, _, err := m.host.Admit(data, false, m.now); err == nil {
+		if _, _, err := m.host.Admit(data, m.now); err == nil {
 			t.Fatal("a stranger is admitted")
 		}
 		_, finish := m.caller.Knock("replica", seatwire.Play)
@@ -286,7 +274,7 @@ func FuzzHandshake(f *testing.F) {
 // A hail is answered by a notice, which is read as the reply to a knock is.
 func FuzzHail(f *testing.F) {
 	m := newMeeting(f)
-	for _, purpose := range []seatwire.Purpose{seatwire.Play, seatwire.Relay} {
+	for _, purpose := range []seatwire.Purpose{seatwire.Play, seatwire.Fetch} {
 		packet, _ := m.caller.Knock("replica", purpose)
 		f.Add(packet, seatwire.HailSize)
 	}
@@ -315,7 +303,7 @@ func FuzzNotice(f *testing.F) {
 	packet, _ := m.caller.Knock("replica", seatwire.Play)
 	for replica := range 2 {
 		m.boot(replica)
-		_, notice, _ := m.host.Admit(packet, false, m.now)
+		_, notice, _ := m.host.Admit(packet, m.now)
 		f.Add(notice)
 	}
 	f.Fuzz(func(t *testing.T, notice []byte) {
@@ -324,7 +312,7 @@ func FuzzNotice(f *testing.F) {
 			packet, finish := m.caller.Knock("replica", seatwire.Play)
 			reply := notice
 			if try > 0 {
-				_, reply, _ = m.host.Admit(packet, false, m.now)
+				_, reply, _ = m.host.Admit(packet, m.now)
 			}
 			if _, err := finish(reply); err == nil && try > 0 {
 				return

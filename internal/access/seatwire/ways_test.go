@@ -1,7 +1,6 @@
 package seatwire_test
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -34,16 +33,13 @@ func (n network) start() *seatwire.Caller {
 	return caller
 }
 
-// call knocks as often as Caller.Call does. A call for a relay is passed on to the first replica.
+// call knocks as often as Caller.Call does.
 func (n network) call(caller *seatwire.Caller, address string, purpose seatwire.Purpose) (packet []byte, err error) {
 	err = seatwire.Unproved
 	for try := 0; try < 4 && errors.Is(err, seatwire.Unproved); try++ {
 		var finish func([]byte) (seatwire.Cipher, error)
 		packet, finish = caller.Knock(address, purpose)
-		guest, reply, refusal := n.hosts[address].Admit(packet, false, n.now)
-		if refusal == nil && purpose == seatwire.Relay {
-			_, reply, _ = n.hosts["1"].Admit(guest.Onward, true, n.now)
-		}
+		_, reply, _ := n.hosts[address].Admit(packet, n.now)
 		_, err = finish(reply)
 	}
 	return packet, err
@@ -62,7 +58,7 @@ func (n network) mustCall(address string, purpose seatwire.Purpose) []byte {
 func (n network) notice(address string, purpose seatwire.Purpose, ahead uint64) []byte {
 	spoilt, _ := n.caller.Knock(address, purpose) // He repeats the fields that name the seat's process.
 	spoilt[seatwire.KnockSize-1]++
-	_, frame, _ := n.hosts[address].Admit(spoilt, false, n.now)
+	_, frame, _ := n.hosts[address].Admit(spoilt, n.now)
 	ticket := frame[seatwire.HeaderSize+2:]
 	binary.LittleEndian.PutUint64(ticket, binary.LittleEndian.Uint64(ticket)+ahead)
 	return frame
@@ -76,36 +72,28 @@ func TestNoKnockForOneReplicaIsSentOnThePathToAnother(t *testing.T) {
 		t.Errorf("the other replica's notice gets %v", err)
 	}
 	packet, _ := n.caller.Knock("2", seatwire.Play)
-	_, _, err = n.hosts["1"].Admit(packet, false, n.now)
+	_, _, err = n.hosts["1"].Admit(packet, n.now)
 	if err == nil {
 		t.Error("the other replica admits the next knock")
 	}
 }
 
-// He answers each knock with a notice of a ticket yet to come, with the leader's notice, or with a welcome in the leader's name.
+// He answers each knock with a notice of a ticket yet to come.
 func TestOfTheKnocksThatAreKeptOnAPathOnlyOneIsEverGood(t *testing.T) {
-	for _, purpose := range []seatwire.Purpose{seatwire.Play, seatwire.Fetch, seatwire.Relay} {
+	for _, purpose := range []seatwire.Purpose{seatwire.Play, seatwire.Fetch} {
 		n := newNetwork(t)
 		n.mustCall("1", seatwire.Play)
-		n.caller.Aim("2", 1)
 		var kept [][]byte
 		for i := range uint64(30) {
 			packet, finish := n.caller.Knock("2", purpose)
 			kept = append(kept, packet)
 			reply := n.notice("2", purpose, i/3)
-			switch {
-			case purpose == seatwire.Relay && i%3 == 1:
-				_, reply, _ = n.hosts["1"].Admit(packet[seatwire.KnockSize:], true, n.now)
-			case purpose == seatwire.Relay && i%3 == 2:
-				reply = n.notice("1", seatwire.Play, 0)
-				reply[seatwire.HeaderSize+1] = byte(seatwire.Relayed)
-			}
 			_, _ = finish(reply) // Only the next knock matters.
 		}
 		good := 0
 		for _, packet := range slices.Repeat(kept, 3) {
 			n.now = n.now.Add(time.Minute)
-			_, _, err := n.hosts["2"].Admit(packet, false, n.now)
+			_, _, err := n.hosts["2"].Admit(packet, n.now)
 			if err == nil {
 				good++
 			}
@@ -114,29 +102,6 @@ func TestOfTheKnocksThatAreKeptOnAPathOnlyOneIsEverGood(t *testing.T) {
 			t.Errorf("for purpose %d, %d of his knocks are admitted", purpose, good)
 		}
 	}
-}
-
-func TestARelayedKnockShowsNoBadgeAndIsGoodOnlyForItsOwnCall(t *testing.T) {
-	n := newNetwork(t)
-	direct := n.mustCall("1", seatwire.Play)
-	n.caller.Aim("1", 1)
-	n.caller.Aim("2", 1)
-	old, elsewhere := n.mustCall("2", seatwire.Relay), n.mustCall("1", seatwire.Relay) // The leader admits both ways at one time.
-	if bytes.Contains(old, direct[seatwire.BadgeOffset:][:len(seatwire.Badge{})]) {
-		t.Error("the follower's path is shown the leader's badge")
-	}
-
-	n.now = n.now.Add(time.Minute)
-	_, finish := n.caller.Knock("2", seatwire.Relay)
-	_, _ = finish(n.notice("2", seatwire.Relay, 0)) // This only tells it the ticket.
-	fresh, _ := n.caller.Knock("2", seatwire.Relay)
-	for _, other := range [][]byte{old, elsewhere} {
-		_, _, err := n.hosts["2"].Admit(slices.Concat(fresh[:seatwire.KnockSize], other[seatwire.KnockSize:]), false, n.now)
-		if !errors.Is(err, seatwire.Unreadable) {
-			t.Errorf("a knock from another call gets %v", err)
-		}
-	}
-	n.mustCall("2", seatwire.Relay)
 }
 
 // He holds the paths of one, and spends its next knock the moment that the replica would admit a call.
@@ -186,7 +151,7 @@ func TestTheKnocksOfOneValidatorCannotSpoilItsTwinsTicket(t *testing.T) {
 			for try := 0; try < 4 && errors.Is(err, seatwire.Unproved); try++ {
 				_, _ = n.call(n.caller, "1", seatwire.Play) // Even one that is too soon spends a ticket.
 				packet, finish := twin.Knock("1", seatwire.Play)
-				_, reply, _ := n.hosts["1"].Admit(packet, false, n.now)
+				_, reply, _ := n.hosts["1"].Admit(packet, n.now)
 				_, err = finish(reply)
 			}
 			if err != nil {
@@ -213,7 +178,7 @@ func TestNamingMoreProcessesEarnsOneCallInAllAndMakesNoKnockGoodAgain(t *testing
 	}
 	for _, packet := range admitted {
 		n.now = n.now.Add(time.Minute)
-		_, _, err := n.hosts["1"].Admit(packet, false, n.now)
+		_, _, err := n.hosts["1"].Admit(packet, n.now)
 		if err == nil {
 			t.Fatal("a knock is admitted twice")
 		}

@@ -55,7 +55,7 @@ func (s *seats) connect(w way) {
 		return
 	}
 	c := seat.New(seat.Config{
-		Secret: s.keys[w.signer].secret, Chain: s.chain, Authority: s.genesis.Authority, Ports: s.ports, Env: s.env, NoSpares: true,
+		Secret: s.keys[w.signer].secret, Chain: s.chain, Authority: s.genesis.Authority, Ports: s.ports, Env: s.env,
 		Oracle: func(_ context.Context, q seatwire.Question) seatwire.Answer { return s.answer(w, q) },
 	})
 	ctx, hangUp := context.WithCancel(s.ctx)

@@ -10,10 +10,12 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
+	"github.com/kestrel-bridge/kestrel/internal/replica/hearing"
 	realgame "github.com/kestrel-bridge/kestrel/internal/rules/game"
 	"github.com/kestrel-bridge/kestrel/internal/rules/judge"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+	"github.com/kestrel-bridge/kestrel/internal/rules/worklist"
 	"github.com/kestrel-bridge/kestrel/internal/validator/strategy"
 	"github.com/kestrel-bridge/kestrel/internal/vm/history"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
@@ -178,25 +180,32 @@ func (w *twins) offer(entries []chain.Entry) *chain.Outcome {
 	return &b.Outcome
 }
 
-// compareLane puts the entries to the leader's lane, which judges each against the last
-// block alone. A block must take all that the lane took, for as long as it has room.
+// compareLane puts the entries to the work list, which judges each against the last block alone.
+// A block must take all that the list took, for as long as it has room, unless the hearing excuses it.
 func (w *twins) compareLane(entries []chain.Entry) {
 	before := w.ledger.Snapshot()
-	var lane ledger.Lane
-	taken := map[chain.Name]bool{}
-	for _, e := range entries {
-		if name := chain.NameOf(e.Move); e.Move.Kind().Game() && !taken[name] {
-			taken[name] = lane.Add(w.ledger, e.Sender, e.Move) == chain.OK
-		}
-	}
+	list := worklist.NewIndex(worklist.Of(w.ledger))
 	if !bytes.Equal(w.ledger.Snapshot(), before) {
-		w.t.Fatal("the lane has changed the ledger")
+		w.t.Fatal("the list has changed the ledger")
 	}
+	checker := worklist.Checker{Constants: w.ledger.Constants(), Judge: judge.Check}
 	d := w.ledger.Draft()
 	defer d.BuildAndUndo(0)
-	for _, e := range lane.Entries {
-		if reason := d.Try(e); reason != chain.OK && reason != chain.Busy {
-			w.t.Fatalf("the lane took a %s, which a draft answers with %s", e.Move.Kind(), reason)
+	for _, e := range entries {
+		if !e.Move.Kind().Game() {
+			continue
+		}
+		name := chain.NameOf(e.Move)
+		_, asked := list.Find(name)
+		if seat, seated := list.SeatOf(e.Sender); seated && name.Kind == chain.KindClaim {
+			asked = list.CanClaim(seat, name.Node.Epoch, name.Node.Span) == chain.OK
+		}
+		if !asked || !checker.Valid(list, e.Move) {
+			continue
+		}
+		reason := d.Try(chain.Entry{Sender: e.Sender, Expiry: w.ledger.Height() + 1, Move: e.Move})
+		if reason != chain.OK && reason != chain.Busy && !(hearing.Entry{Move: e.Move}).Excuses(reason) {
+			w.t.Fatalf("the list took a %s, which a draft answers with %s", name.Kind, reason)
 		}
 	}
 }

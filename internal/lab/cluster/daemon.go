@@ -40,11 +40,9 @@ func (d *Daemon) Data() string { return filepath.Join(d.dir, setup.DataDir) }
 
 // Environment is this process's, for a child that is another command. A variable
 // that was meant for this one would beat the child's own settings.
-//
-// KESTREL_DAEMON_RELAYS is passed on, so that any scenario can be played with that option of the replicas.
 func Environment() []string {
 	return slices.DeleteFunc(os.Environ(), func(v string) bool {
-		return strings.HasPrefix(v, "KESTREL_") && !strings.HasPrefix(v, "KESTREL_DAEMON_RELAYS=")
+		return strings.HasPrefix(v, "KESTREL_")
 	})
 }
 

@@ -56,18 +56,15 @@ func newTapped(test *testing.T, purpose seatwire.Purpose) *tapped {
 	return t
 }
 
-// admit plays a follower and the leader in one.
+// admit plays a replica.
 func admit(listener net.Listener, host *seatwire.Host) *seatwire.Conn {
 	for {
 		conn, err := listener.Accept()
 		if err != nil {
 			return nil
 		}
-		packet, purpose, _ := readKnocks(conn)
-		guest, reply, err := host.Admit(packet, false, time.Now())
-		if err == nil && purpose == seatwire.Relay {
-			guest, reply, err = host.Admit(guest.Onward, true, time.Now())
-		}
+		packet, _, _ := readKnock(conn)
+		guest, reply, err := host.Admit(packet, time.Now())
 		_, _ = conn.Write(reply)
 		if err == nil {
 			return seatwire.NewConn(conn, guest.Cipher)
@@ -95,29 +92,27 @@ func (t *tapped) locked(do func()) {
 var pageName = chain.NameOf(chain.PayPage{Epoch: 1})
 
 func TestACensorStopsMovesUntilItsTicksAreSpentAndNothingElse(t *testing.T) {
-	for _, purpose := range []seatwire.Purpose{seatwire.Play, seatwire.Relay} {
-		tap := newTapped(t, purpose)
-		constants := chain.Reference()
-		constants.CensorshipBudget = 1
+	tap := newTapped(t, seatwire.Play)
+	constants := chain.Reference()
+	constants.CensorshipBudget = 1
+	tap.locked(func() {
+		tap.censorship.censors = []*censor{newCensor(scenario.Censor{Pattern: scenario.Burst, BudgetShare: 1}, constants, 10)}
+	})
+	ask := seatwire.Ask{Begins: true, Questions: []seatwire.Question{{Move: pageName}}}
+	backing, page := seatwire.BackClaim(chain.Standing{}, 10, chain.Span{1}), seatwire.Answer("a page")
+	for _, round := range []struct {
+		arrives seatwire.Answer
+		tick    bool
+	}{{nil, false}, {nil, true}, {page, true}} {
+		tap.carry(tap.validator, tap.leader, backing, backing)
+		tap.carry(tap.leader, tap.validator, ask, ask)
+		tap.carry(tap.validator, tap.leader, page, round.arrives)
 		tap.locked(func() {
-			tap.censorship.censors = []*censor{newCensor(scenario.Censor{Pattern: scenario.Burst, BudgetShare: 1}, constants, 10)}
+			tap.censorship.impose(&chain.Block{Header: chain.Header{Tick: round.tick}}, false)
+			if tap.censorship.withheld == round.tick {
+				t.Errorf("after a block whose tick is %v, a move counts as waiting: %v", round.tick, tap.censorship.withheld)
+			}
 		})
-		ask := seatwire.Ask{Begins: true, Questions: []seatwire.Question{{Move: pageName}}}
-		backing, page := seatwire.BackClaim(chain.Standing{}, 10, chain.Span{1}), seatwire.Answer("a page")
-		for _, round := range []struct {
-			arrives seatwire.Answer
-			tick    bool
-		}{{nil, false}, {nil, true}, {page, true}} {
-			tap.carry(tap.validator, tap.leader, backing, backing)
-			tap.carry(tap.leader, tap.validator, ask, ask)
-			tap.carry(tap.validator, tap.leader, page, round.arrives)
-			tap.locked(func() {
-				tap.censorship.impose(&chain.Block{Header: chain.Header{Tick: round.tick}}, false)
-				if tap.censorship.withheld == round.tick {
-					t.Errorf("after a block whose tick is %v, a move counts as waiting: %v", round.tick, tap.censorship.withheld)
-				}
-			})
-		}
 	}
 }
 

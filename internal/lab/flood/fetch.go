@@ -100,9 +100,9 @@ func (l *line) sipParts(ctx context.Context) error {
 	})
 }
 
-// shakeHands makes a connection for each purpose in turn, and hangs up. A relayed one costs two replicas a handshake of TLS.
+// shakeHands makes a connection for each purpose in turn, and hangs up.
 func (l *line) shakeHands(ctx context.Context) error {
-	_, err := l.call(ctx, []seatwire.Purpose{seatwire.Play, seatwire.Fetch, seatwire.Relay}[l.earlier%3])
+	_, err := l.call(ctx, []seatwire.Purpose{seatwire.Play, seatwire.Fetch}[l.earlier%2])
 	return err
 }
 

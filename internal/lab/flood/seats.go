@@ -152,17 +152,17 @@ func (l *line) sendGarbageFrames(ctx context.Context) error {
 	if sort == 0 {
 		return l.play(ctx, conduct{backs: l.claimsAndDue, answer: l.answerFalsely})
 	}
-	conn, err := l.call(ctx, []seatwire.Purpose{seatwire.Play, seatwire.Fetch, seatwire.Relay}[rand.N(3)])
+	conn, err := l.call(ctx, []seatwire.Purpose{seatwire.Play, seatwire.Fetch}[rand.N(2)])
 	for err == nil {
 		frames := noise()[:1<<20]
 		switch sort {
 		case 1:
 			frames = nil
 			for range 4096 {
-				frames = conn.Cipher.Seal(frames, 0, seatwire.Answer{})
+				frames = conn.Cipher.Seal(frames, seatwire.Answer{})
 			}
 		case 2:
-			frames = conn.Cipher.Seal(nil, 0, seatwire.Answer(frames))
+			frames = conn.Cipher.Seal(nil, seatwire.Answer(frames))
 		}
 		_, err = conn.Write(frames)
 	}
@@ -275,9 +275,9 @@ func (l *line) leech(ctx context.Context) error {
 	})
 }
 
-// hoardQuestions has itself asked all that it can be, directly or through a follower, and reads nothing.
+// hoardQuestions has itself asked all that it can be, and reads nothing.
 func (l *line) hoardQuestions(ctx context.Context) error {
-	conn, err := l.call(ctx, []seatwire.Purpose{seatwire.Play, seatwire.Relay}[l.earlier%2])
+	conn, err := l.call(ctx, seatwire.Play)
 	if v, _ := l.view.Get(); err == nil && l.seat.index >= l.Lying {
 		l.counts.backings.Add(1)
 		err = conn.Send(seatwire.Backing{Epoch: v.standing.Closed.Epoch, Start: v.standing.State, Inbox: v.standing.Closed.Root, Nodes: l.claimsAndDue(v)})

@@ -1,7 +1,9 @@
 package flood
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"runtime"
 	"slices"
 
@@ -146,14 +148,12 @@ func (m *mirror) largest() []chain.Node {
 	if m.game == nil {
 		return nil
 	}
-	var roots []chain.Node
-	for _, c := range m.game.Claims() {
-		roots = append(roots, m.game.Root(c.Span))
+	var due []chain.Node
+	for _, n := range m.game.Work().Due {
+		due = append(due, n.Node)
 	}
-	due, _ := m.game.DueUnder([][]chain.Node{roots})
-	if leaves := slices.IndexFunc(due, func(n chain.Node) bool { return n.Height == 0 }); leaves > 0 {
-		due = append(due[leaves:], due[:leaves]...)
-	}
+	rank := func(n chain.Node) int { return cmp.Or(n.Height, math.MaxInt) }
+	slices.SortStableFunc(due, func(a, b chain.Node) int { return cmp.Compare(rank(b), rank(a)) })
 	return due[:min(len(due), seatwire.MaxNodes)]
 }
 

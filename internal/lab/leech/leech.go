@@ -1,10 +1,10 @@
 // Package leech is 199 lying seats that spend every move of the game on copies, so
-// that their answers hold the leader's link and its rounds are slow.
+// that their answers hold a replica's link and the rounds are slow.
 //
 // One claim, the spine, is false in its first leaf. The others each leave the spine at a
-// later step, so the honest side answers them all with one path. In each round all seats back
+// later seal, whose proof weighs most, so the honest side answers them all with one path. In each round all seats back
 // the same few nodes. They give one move away at a time, and every seat that was asked for it
-// sends a padded copy. A proof is asked for in two rounds, and so is copied twice.
+// sends a padded copy. Proofs are held back until there are many.
 // One last lie enters just before entry closes. No seat sends anything that it was not asked for.
 package leech
 
@@ -18,11 +18,15 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/rules/game"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+	"github.com/kestrel-bridge/kestrel/internal/rules/worklist"
 	"github.com/kestrel-bridge/kestrel/internal/validator/strategy"
 )
 
 // Lines is how many playing connections each seat uses.
 const Lines = 2
+
+// ration is about as many proofs of seals as would, with all their copies, make a round one block late.
+const ration = 80
 
 // Crowd decides what the seats send. It does no I/O, and is not safe for concurrent use.
 type Crowd struct {
@@ -41,13 +45,11 @@ type Crowd struct {
 	late      *lie
 	seats     []seat
 
-	round   int
-	began   time.Duration // It is moved on while the round's clock stands.
-	stepped time.Duration
-	sent    int // bytes, in this round
-	tasks   map[chain.Name]*task
-	open    []*task             // These are to be made in this round.
-	offered map[chain.Name]bool // These proofs have been held back for a round.
+	round int
+	began time.Duration
+	sent  int // bytes, in this round
+	tasks map[chain.Name]*task
+	open  []*task // These are to be made in this round.
 }
 
 type lie struct {
@@ -76,7 +78,7 @@ type seat struct {
 func New(c chain.Constants, s chain.Standing, truth strategy.History, seats, lies int) *Crowd {
 	k := &Crowd{
 		constants: c, standing: s, mirror: game.New(s.Closed.Epoch, s.State, c.TraceBits, c.Window),
-		seats: make([]seat, seats), offered: map[chain.Name]bool{},
+		seats: make([]seat, seats),
 	}
 	tell := func(h strategy.History, at uint64, leaf chain.Span) *lie {
 		l := &lie{History: overlay.Leaf(h, c.TraceBits, at, leaf)}
@@ -89,7 +91,7 @@ func New(c chain.Constants, s chain.Standing, truth strategy.History, seats, lie
 	k.spine = tell(truth, 0, wrong)
 	k.spine.History = rebased{k.spine.History, s.State}
 	for i := range uint64(lies) {
-		k.comb = append(k.comb, tell(k.spine, 1<<25+i<<20+5, wrong))
+		k.comb = append(k.comb, tell(k.spine, 1<<25+(i+1)<<20-1, chain.Span{1}))
 	}
 	k.late = tell(truth, 1<<c.TraceBits-1, chain.Span{1})
 	return k
@@ -141,25 +143,32 @@ func (k *Crowd) Follow(b *chain.Block, now time.Duration) error {
 func (k *Crowd) beginRound(now time.Duration) {
 	k.round, k.began, k.sent, k.tasks, k.open = k.round+1, now, 0, map[chain.Name]*task{}, nil
 	backing := seatwire.Backing{Epoch: k.standing.Closed.Epoch, Start: k.standing.State, Inbox: k.standing.Closed.Root}
+	proofs := 0
+	for _, due := range k.mirror.Due(k.spine.root) {
+		if due.Node.Height == 0 {
+			proofs++
+		}
+	}
 	add := func(l *lie, name chain.Name) {
 		t := &task{name: name, lie: l}
-		if name.Kind == chain.KindProve && !k.offered[name] {
-			t.held, k.offered[name] = true, true
+		if name.Kind == chain.KindProve && proofs < ration {
+			t.held = true
 		} else {
 			k.open = append(k.open, t)
 		}
 		k.tasks[name] = t
 	}
+	var claims []chain.Node
 	claim := func(l *lie) bool {
 		if k.exists(l.root) || !k.mirror.EntryOpen() {
 			return false
 		}
-		backing.Nodes = append(backing.Nodes, l.root)
+		claims = append(claims, l.root)
 		add(l, chain.NameOf(chain.Claim{Epoch: l.root.Epoch, Span: l.root.Span}))
 		return true
 	}
 	split := func(l *lie, n chain.Node) {
-		if len(backing.Nodes) < seatwire.MaxNodes && k.mirror.CanSplit(n) == chain.OK {
+		if len(backing.Nodes)+len(claims) < seatwire.MaxNodes && k.mirror.CanSplit(n) == chain.OK {
 			backing.Nodes = append(backing.Nodes, n)
 			add(l, chain.Name{Kind: chain.KindSplit, Node: n})
 		}
@@ -189,7 +198,7 @@ func (k *Crowd) beginRound(now time.Duration) {
 		claim(l)
 	}
 	// As many lies begin in each round, so that their proofs fall due evenly.
-	beginners := (seatwire.MaxNodes - len(backing.Nodes) + 3) / len(k.late.path)
+	beginners := (seatwire.MaxNodes - len(backing.Nodes) - len(claims) + 3) / len(k.late.path)
 	for _, l := range k.comb {
 		for _, n := range l.path[1:] {
 			split(l, n)
@@ -203,7 +212,11 @@ func (k *Crowd) beginRound(now time.Duration) {
 	}
 	for i := range k.seats {
 		k.seats[i].asked, k.seats[i].backs = 0, true
-		k.Send(i, k.round%Lines, backing)
+		own := backing
+		if len(claims) > 0 { // A seat is asked for only one claim in a round.
+			own.Nodes = append(slices.Clip(own.Nodes), claims[(i+k.round)%len(claims)])
+		}
+		k.Send(i, k.round%Lines, own)
 	}
 }
 
@@ -223,32 +236,27 @@ func (k *Crowd) Asked(i, line int, ask seatwire.Ask) {
 // Lost forgets the debts of a line that has ended.
 func (k *Crowd) Lost(i, line int) { k.seats[i].debts[line] = nil }
 
-// Step is called every 20 ms, and sends at most about so many bytes. It gives no move away
-// while quiet is set, which it should be while a block may be being built.
-func (k *Crowd) Step(now time.Duration, budget int, quiet bool) (bytes int) {
-	if quiet {
-		k.began += now - max(k.stepped, k.began)
-	}
-	k.stepped = now
+// Step is called every 20 ms, and sends at most about so many bytes.
+func (k *Crowd) Step(now time.Duration, budget int) (bytes int) {
 	before := k.sent
 	k.copies(now, before+budget)
-	// This is roughly the round's clock. All moves are given away by the time that reaches 1.3 s.
+	// This is roughly the round's clock. All moves are given away by the time that reaches 1.05 s.
 	clock := now - k.began - time.Duration(k.sent)*8
 	left := len(slices.DeleteFunc(slices.Clone(k.open), func(t *task) bool { return t.made }))
-	steps := max(int((1300*time.Millisecond-clock)/(20*time.Millisecond)), 1)
-	if !quiet && (k.sent-before < budget/2 || left > steps) {
+	steps := max(int((1050*time.Millisecond-clock)/(20*time.Millisecond)), 1)
+	if k.sent-before < budget/2 || left > steps {
 		for range (left + steps - 1) / steps {
 			k.give(now)
 		}
 	}
 	k.copies(now, before+budget)
-	if left == 0 || clock > 1380*time.Millisecond {
+	if left == 0 || clock > 1130*time.Millisecond {
 		k.passOldDebts()
 	}
 	return k.sent - before
 }
 
-// copies answers every question whose move the leader will have taken when it reads the answer.
+// copies answers every question whose move the replica will have taken when it reads the answer.
 func (k *Crowd) copies(now time.Duration, until int) {
 	for i := range k.seats {
 		for line := range Lines {
@@ -280,9 +288,9 @@ func (k *Crowd) worthPassing(i, line int) bool {
 			continue
 		}
 		if t.held && gain == 0 {
-			lose += name.Kind.MaxSize()
+			lose += worklist.Weight(k.constants, name)
 		} else if t.made {
-			gain += 4 * name.Kind.MaxSize()
+			gain += 4 * worklist.Weight(k.constants, name)
 		} else {
 			break
 		}
@@ -336,19 +344,18 @@ func (k *Crowd) give(now time.Duration) {
 	if best == nil {
 		return
 	}
-	var move, padded chain.Move
-	switch n := best.name.Node; best.name.Kind {
-	case chain.KindClaim:
+	var move chain.Move
+	if n := best.name.Node; best.name.Kind == chain.KindClaim {
 		move = strategy.Claim(k.constants, n.Epoch, best.lie)
-		padded = move
 		k.seats[giver[best]].claims++
-	case chain.KindSplit:
-		move, padded = strategy.Answer(k.constants, n, best.lie), chain.Split{Node: n, Spans: make([]chain.Span, 166)}
-	default:
+	} else {
 		move = strategy.Answer(k.constants, n, best.lie)
-		padded = chain.Prove{Node: n, Witness: make([]byte, chain.MaxProofSize-chain.Size(chain.Prove{}))}
 	}
-	best.made, best.madeAt, best.madeBy, best.padded = true, now, giver[best], chain.AppendMove(nil, padded)
+	best.made, best.madeAt, best.madeBy = true, now, giver[best]
+	best.padded = make(seatwire.Answer, worklist.Weight(k.constants, best.name)) // A copy is not looked at.
+	if best.name.Kind == chain.KindClaim {                                       // Each seat's claim is checked.
+		best.padded = chain.AppendMove(nil, move)
+	}
 	k.answer(giver[best], line, chain.AppendMove(nil, move))
 }
 

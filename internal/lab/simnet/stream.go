@@ -241,16 +241,6 @@ func (c *conn) TryWrite(data []byte) (int, error) {
 	return n, c.failure("write", err)
 }
 
-func (c *conn) Buffered() (n int) {
-	defer c.lock()()
-	for _, s := range c.in.sent {
-		if reached(s.arrival) {
-			n += len(s.data)
-		}
-	}
-	return n
-}
-
 func (c *conn) AwaitData() error {
 	defer c.lock()()
 	for !c.closed && overdue(c.readBy) == nil && (c.process.paused || !c.in.readable()) {

@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+	"github.com/kestrel-bridge/kestrel/internal/rules/worklist"
 	"github.com/kestrel-bridge/kestrel/internal/validator/strategy"
 	"github.com/kestrel-bridge/kestrel/internal/vm/batchhash"
 )
@@ -108,7 +109,7 @@ func (l *Ledger) due(n *line) (questions []seatwire.Question) {
 		}
 	case n.backing.About(s):
 		g, span := l.rules.Game(), l.backedSpan(n)
-		if strategy.Unclaimed(g, span) && l.rules.CanClaim(n.seat, span) == chain.OK {
+		if strategy.Unclaimed(g, span) && l.canClaim(n.seat, span) == chain.OK {
 			ask(chain.NameOf(chain.Claim{Epoch: g.Epoch(), Span: span}))
 		}
 		for _, due := range g.Due(g.Root(span)) {
@@ -124,6 +125,15 @@ func (l *Ledger) due(n *line) (questions []seatwire.Question) {
 		}
 	}
 	return questions
+}
+
+func (l *Ledger) canClaim(owner chain.Key, span chain.Span) chain.Reason {
+	list := worklist.NewIndex(worklist.Of(l.rules))
+	seat, seated := list.SeatOf(owner)
+	if !seated {
+		return chain.Unbonded
+	}
+	return list.CanClaim(seat, l.rules.Game().Epoch(), span)
 }
 
 func (l *Ledger) take(seat chain.Key, q seatwire.Question, answer []byte) error {

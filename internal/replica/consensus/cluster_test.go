@@ -182,7 +182,7 @@ func (c *cluster) start(id ID) {
 		Credentials: m.credentials, Peers: m.peers, Listener: listener, Dir: "log",
 		FS:              errorfs.Wrap(m.disk.fs, errorfs.InjectorFunc(m.diskFault)),
 		Handler:         http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { _, _ = io.WriteString(w, id.host()+r.URL.Path) }),
-		ElectionTimeout: c.timeout, RetainEntries: 8, Tunnel: obey,
+		ElectionTimeout: c.timeout, RetainEntries: 8,
 		Logger: c.logger().With("replica", id),
 	}, m.disk.archive)
 	must(c.t, err)

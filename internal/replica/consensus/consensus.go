@@ -94,19 +94,9 @@ type Config struct {
 	Dir string
 	// Handler, if set, serves the requests that peers make through [Peers].
 	Handler http.Handler
-	// Variant names a setting on which all the replicas must agree. Those that do not refuse each other's streams.
-	Variant string
 	// Link, if set, serves a connection that the holder of a place opened with [Member.DialLink].
 	// It must return when the context ends.
 	Link func(ctx context.Context, from uint8, conn net.Conn)
-	// Tunnel, if set, serves a connection that a peer opened with [Member.Tunnel].
-	// It must return when the context ends.
-	Tunnel func(context.Context, net.Conn)
-	// TunnelAnswer, if set, says that whoever opens a tunnel speaks at once, and that Tunnel answers or hangs up at once.
-	// A tunnel has then failed unless that comes back within this time of its being dialled. Both users must wait for longer.
-	TunnelAnswer time.Duration
-	// LinkRate is the speed of the link that tunnels share, in bytes a second. If it is zero, any speed will do for a tunnel.
-	LinkRate float64
 
 	// Held keeps the gate shut until [Member.Release], for a program that must first
 	// fetch something from the peers that the log does not hold. Handler and

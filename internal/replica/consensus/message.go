@@ -12,7 +12,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
-// A message is one of *pb.Message, probe, report, plea, grant, fetch, fetched, keep, trialAnswer, account and hearsay. Any of
+// A message is one of *pb.Message, probe, report, plea, grant, fetch, fetched, keep, trialAnswer and account. Any of
 // them may be lost, repeated or overtaken, and may outlive its sender.
 type message any
 
@@ -97,8 +97,6 @@ func weight(m message) int {
 		return header + sizeOf(m.Entries)
 	case fetched:
 		return header + sizeOf(m.entries)
-	case account:
-		return header + binary.Size(m.tunnels)
 	}
 	return header
 }
@@ -115,8 +113,7 @@ const (
 	kindTrialAnswer
 	kindPlea
 	kindGrant
-	kindAccount byte = 16
-	kindHearsay byte = 24
+	kindAccount
 )
 
 // maxMessage bounds an encoded message.
@@ -164,18 +161,12 @@ func appendMessage(b []byte, m message) ([]byte, error) {
 		return binary.Append(append(b, kindGrant), binary.BigEndian, m)
 	case fetch:
 		return binary.Append(append(b, kindFetch), binary.BigEndian, m)
-	case hearsay:
-		return binary.Append(append(b, kindHearsay), binary.BigEndian, m)
 	case keep:
 		return binary.Append(append(b, kindKeep), binary.BigEndian, m)
 	case trialAnswer:
 		return binary.Append(append(b, kindTrialAnswer), binary.BigEndian, m)
 	case account:
-		b, err := binary.Append(append(b, kindAccount), binary.BigEndian, m.accountHeader)
-		if err != nil {
-			return nil, err
-		}
-		return binary.Append(b, binary.BigEndian, m.tunnels)
+		return binary.Append(append(b, kindAccount), binary.BigEndian, m)
 	case fetched:
 		b, err := binary.Append(append(b, kindFetched), binary.BigEndian, m.fetchedHeader)
 		if err != nil {
@@ -207,14 +198,12 @@ func parseMessage(b []byte) (message, error) {
 		return parseFixed[fetch](body)
 	case kindFetched:
 		return parseFetched(body)
-	case kindHearsay:
-		return parseFixed[hearsay](body)
 	case kindKeep:
 		return parseFixed[keep](body)
 	case kindTrialAnswer:
 		return parseFixed[trialAnswer](body)
 	case kindAccount:
-		return parseAccount(body)
+		return parseFixed[account](body)
 	default:
 		return nil, fmt.Errorf("unknown kind of message %d", kind)
 	}
@@ -236,19 +225,5 @@ func parseFetched(b []byte) (m fetched, err error) {
 	var rest pb.Message
 	err = proto.Unmarshal(b[n:], &rest)
 	m.entries = rest.Entries
-	return m, err
-}
-
-func parseAccount(b []byte) (m account, err error) {
-	n, err := binary.Decode(b, binary.BigEndian, &m.accountHeader)
-	if err != nil {
-		return m, err
-	}
-	rest, size := b[n:], binary.Size(tunnelAccount{})
-	if len(rest)%size != 0 {
-		return m, fmt.Errorf("%d bytes follow an account", len(rest)%size)
-	}
-	m.tunnels = make([]tunnelAccount, len(rest)/size)
-	_, err = binary.Decode(rest, binary.BigEndian, m.tunnels)
 	return m, err
 }

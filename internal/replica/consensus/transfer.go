@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/internal/sys/frame"
@@ -215,3 +216,16 @@ func (e *export) send(w io.Writer, from int) {
 		}
 	}
 }
+
+type countingReader struct {
+	from  io.Reader
+	count *atomic.Uint64
+}
+
+func (r countingReader) Read(b []byte) (int, error) {
+	n, err := r.from.Read(b)
+	r.count.Add(uint64(n))
+	return n, err
+}
+
+// socketPair returns two sockets that are joined to each other.

@@ -132,16 +132,15 @@ func TestABeaconReturnsAProbeWholeAndNeverAnEcho(t *testing.T) {
 }
 
 func TestAReplicaSaysThatNoTickCanBeMadeOnlyIfThatLastsAndNoOtherCouldMakeOne(t *testing.T) {
-	for name, c := range map[string]struct{ leading, anotherIsPrompt, says bool }{
-		"it leads":                      {leading: true, anotherIsPrompt: true, says: true},
-		"no replica's probes return":    {says: true},
-		"only this follower's are lost": {anotherIsPrompt: true},
+	for name, c := range map[string]struct{ anotherIsPrompt, says bool }{
+		"no replica's probes return":   {says: true},
+		"only this replica's are lost": {anotherIsPrompt: true},
 	} {
 		var s Stall
 		began := time.Unix(1, 0)
-		early := s.Look(began, Verdict{}, c.leading, c.anotherIsPrompt)
-		later := s.Look(began.Add(stallLasts), Verdict{}, c.leading, c.anotherIsPrompt)
-		mended := s.Look(began.Add(stallLasts+ms), Verdict{Pace: 0.5}, c.leading, c.anotherIsPrompt)
+		early := s.Look(began, Verdict{}, c.anotherIsPrompt)
+		later := s.Look(began.Add(stallLasts), Verdict{}, c.anotherIsPrompt)
+		mended := s.Look(began.Add(stallLasts+ms), Verdict{Pace: 0.5}, c.anotherIsPrompt)
 		if early != nil || (later != nil) != c.says || mended != nil {
 			t.Errorf("%s: it says %v, then %v, and then %v", name, early, later, mended)
 		}

@@ -4,9 +4,8 @@
 // others probes, from its own seats' port to theirs, and they send each back. Whatever drops or delays seats' packets on
 // that link does the same to these. A probe all but fills a packet, since a full queue that counts bytes still lets small ones through.
 //
-// The leader probes each follower a hundred times a second, at random times, so that no flood can keep to
+// Each probes every other a hundred times a second, at random times, so that no flood can keep to
 // the gaps. It backs off where a path cannot carry so many (backoff.go).
-// The others probe now and then, so that each knows whether it would do better.
 //
 // Replicas that share an uplink reach each other without crossing it. So they must also probe a beacon beyond it (beacon.go).
 package echo
@@ -25,7 +24,6 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/internal/sys/defence"
-	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // Config is what a replica gives its prober.
@@ -56,8 +54,6 @@ type Prober struct {
 	peers   []*peer
 	beacons []*peer
 	targets []*peer // These are the peers and then the beacons.
-	leading atomic.Bool
-	led     chan struct{} // It holds a token if the replica has just begun to lead.
 
 	lastExit atomic.Pointer[Exit] // It is nil until Exit has found one.
 
@@ -109,7 +105,7 @@ type Exit struct {
 
 // New returns a prober that has yet to run.
 func New(c Config) *Prober {
-	p := &Prober{Config: c, led: make(chan struct{}, 1)}
+	p := &Prober{Config: c}
 	_, _ = cryptorand.Read(p.key[:]) // The system's randomness does not fail.
 	for i := range c.Peers {
 		if i != c.Own {
@@ -122,15 +118,6 @@ func New(c Config) *Prober {
 	p.targets = slices.Concat(p.peers, p.beacons)
 	return p
 }
-
-// Lead says whether the replica leads.
-func (p *Prober) Lead(leading bool) {
-	p.leading.Store(leading)
-	wait.Wake(p.led)
-}
-
-// Hear is for a replica whose own clock counts whoever leads. It probes as a leader does, for good.
-func (p *Prober) Hear() { p.Lead(true) }
 
 // Verdict judges the link as it is now. A peer that has not been probed yet counts as lost.
 func (p *Prober) Verdict() Verdict {
@@ -246,7 +233,7 @@ func (p *Prober) close() {
 func (p *Prober) every(peer *peer) time.Duration {
 	peer.mu.Lock()
 	defer peer.mu.Unlock()
-	if p.leading.Load() && peer.route.to.IsValid() {
+	if peer.route.to.IsValid() {
 		return peer.tally.every()
 	}
 	return seldom
@@ -284,8 +271,6 @@ func (p *Prober) keepProbing(ctx context.Context) {
 	for next := time.Now(); ; {
 		select {
 		case <-timer.C:
-		case <-p.led:
-			next = time.Now()
 		case <-ctx.Done():
 			return
 		}

@@ -73,7 +73,6 @@ func TestProbesFollowPeersThatStopAndMoveAndStrangersNeverShareTheirQueues(t *te
 		start(t, sites, i)
 	}
 	leader := sites[0].prober.Load()
-	leader.Lead(true)
 	await := func(want Verdict) {
 		t.Helper()
 		for end := time.Now().Add(20 * time.Second); leader.Verdict() != want; time.Sleep(10 * ms) {

@@ -3,8 +3,6 @@ package echo
 import (
 	"testing"
 	"time"
-
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 )
 
 const ms, never = time.Millisecond, time.Hour
@@ -81,11 +79,11 @@ func TestAQueueThatOnlyDelaysSlowsTheClock(t *testing.T) {
 	}
 }
 
-// The link carries everything for nine tenths of the time, and the promised wait leaves out only the rest.
-func TestBurstsThatLosePacketsCostOnlyTheirOwnTime(t *testing.T) {
-	bug := known.Bug(t, 75)
-	if void, _ := play(lostIf(func(_ int, at time.Duration) bool { return at%(2*time.Second) < 200*ms })); void > 10*time.Second {
-		bug.Errorf("bursts for 2 s in 20 made rounds void for %v", void)
+// Such bursts can cost a seat far more than their own time, so before three replicas they must stop the ticks (bug 75).
+func TestNoRoundEndsWhileBurstsLosePackets(t *testing.T) {
+	void, _ := play(lostIf(func(_ int, at time.Duration) bool { return at%(2*time.Second) < 200*ms }))
+	if void < 20*time.Second-lostAfter-100*ms {
+		t.Errorf("bursts for 2 s in 20 made rounds void for only %v", void)
 	}
 }
 
@@ -123,35 +121,6 @@ func TestOnlyTheHolderOfTheKeyCanMakeADatagram(t *testing.T) {
 			t.Errorf("it is taken with byte %d changed", i)
 		}
 		datagram[i] ^= 1
-	}
-}
-
-func TestALeaderOutlastsABurstAndBearsEachLastingJamLonger(t *testing.T) {
-	var f Forbearance
-	now := time.Unix(1, 0)
-	// bear returns when the leader would hand over, and starts its next term.
-	bear := func(jammed func(time.Duration) bool) time.Duration {
-		defer f.Follow()
-		for at := time.Duration(0); at < 3*time.Minute; at += 100 * ms {
-			now = now.Add(100 * ms)
-			if f.Spent(now, jammed(at), 2*time.Second) {
-				return at
-			}
-		}
-		return never
-	}
-	if at := bear(func(at time.Duration) bool { return at%time.Minute < memory+time.Second }); at != never {
-		t.Errorf("it left after %v, for a burst", at)
-	}
-	flickers := func(at time.Duration) bool { return at%time.Second == 0 }
-	for _, seconds := range []time.Duration{8, 16, 32, 64, 120, 120} {
-		if at := bear(flickers); at != seconds*time.Second {
-			t.Errorf("it left after %v, and not %v", at, seconds*time.Second)
-		}
-	}
-	now = now.Add(forgiven)
-	if at := bear(flickers); at != leastBorne {
-		t.Errorf("much later, it left after %v", at)
 	}
 }
 

@@ -13,20 +13,14 @@ import (
 // A replica must be able to catch up over 1 Mbit/s. No probe to it has come back, and the leader's own link is a gigabit.
 func TestProbesLeaveRoomOnAFollowersThinLink(t *testing.T) {
 	p := New(Config{Peers: make([]string, 5), LinkRate: 125e6})
-	p.Lead(true)
 	bits := 8 * largest / p.gap().Seconds() / float64(len(p.peers))
 	if bits >= 1e6 {
 		t.Errorf("each follower is sent %.0f bits of probes a second", bits)
 	}
 }
 
-// lead plays a leader of four followers on a simulated clock. It calls look after each probe.
-func lead(lasts time.Duration, trip fate, look func(p *Prober, follower int, at time.Duration, now time.Time)) {
-	probeAs(func(p *Prober) { p.Lead(true) }, lasts, trip, look)
-}
-
-// probeAs is lead for a replica in any role.
-func probeAs(role func(*Prober), lasts time.Duration, trip fate, look func(p *Prober, follower int, at time.Duration, now time.Time)) {
+// probeFor plays a replica with four peers on a simulated clock. It calls look after each probe.
+func probeFor(lasts time.Duration, trip fate, look func(p *Prober, follower int, at time.Duration, now time.Time)) {
 	type echo struct {
 		peer    *peer
 		number  uint64
@@ -36,7 +30,6 @@ func probeAs(role func(*Prober), lasts time.Duration, trip fate, look func(p *Pr
 	for _, peer := range p.peers {
 		peer.route.to = netip.MustParseAddrPort("192.0.2.1:7701")
 	}
-	role(p)
 	var coming []echo
 	for at := time.Duration(0); at < lasts; at += time.Duration(random.Int64N(int64(2 * p.gap()))) {
 		now := time.Unix(1, 0).Add(at)
@@ -74,7 +67,7 @@ func paceAt(p *Prober, now time.Time) float64 { return judgePeers(readAll(p.peer
 func TestFollowersOnThinLinksAreSparedAndCostNoTick(t *testing.T) {
 	const lasts = 30 * time.Second
 	links, sent := []func(time.Duration) time.Duration{thinLink(1e6 / 8), thinLink(0.3e6 / 8), thinLink(1e9), thinLink(1e9)}, make([]float64, 4)
-	lead(lasts, func(f int, at time.Duration) time.Duration { return links[f](at) }, func(p *Prober, f int, at time.Duration, now time.Time) {
+	probeFor(lasts, func(f int, at time.Duration) time.Duration { return links[f](at) }, func(p *Prober, f int, at time.Duration, now time.Time) {
 		sent[f] += 8 * packetSize / lasts.Seconds()
 		if paceAt(p, now) != 1 {
 			t.Fatalf("the clock slows after %v", at)
@@ -91,7 +84,7 @@ func TestALinkThatLeavesEachFlowLittleMoreThanItsProbesSlowsTheClock(t *testing.
 	bug := known.Bug(t, 283)
 	flows := []func(time.Duration) time.Duration{thinLink(2e6), thinLink(2e6), thinLink(2e6), thinLink(2e6)}
 	slowest := 1.0
-	lead(2*memory, func(f int, at time.Duration) time.Duration { return flows[f](at) }, func(p *Prober, _ int, _ time.Duration, now time.Time) {
+	probeFor(2*memory, func(f int, at time.Duration) time.Duration { return flows[f](at) }, func(p *Prober, _ int, _ time.Duration, now time.Time) {
 		slowest = min(slowest, paceAt(p, now))
 	})
 	if slowest == 1 {
@@ -112,7 +105,7 @@ func TestNoFloodHidesBetweenTheProbesOfFollowersThatRest(t *testing.T) {
 			}
 			return 20 * ms
 		}
-		lead(start+flood+memory+time.Second, trip, func(p *Prober, _ int, at time.Duration, now time.Time) {
+		probeFor(start+flood+memory+time.Second, trip, func(p *Prober, _ int, at time.Duration, now time.Time) {
 			if at > start+flood+lostAfter && at < start+memory && paceAt(p, now) != 0 {
 				t.Fatalf("the clock runs %v after a flood that began at %v", at-start, start)
 			}
@@ -134,8 +127,8 @@ func TestAFollowerThatRestsTakesThePlaceOfOneThatDiesBeforeTheLeaderGivesUp(t *t
 		}
 		return 20 * ms
 	}
-	lead(20*time.Second, trip, func(p *Prober, _ int, at time.Duration, now time.Time) {
-		if at > death+leastBorne-time.Second && paceAt(p, now) != 1 {
+	probeFor(20*time.Second, trip, func(p *Prober, _ int, at time.Duration, now time.Time) {
+		if at > death+7*time.Second && paceAt(p, now) != 1 {
 			t.Fatalf("the clock is still slow after %v", at)
 		}
 	})
@@ -153,7 +146,7 @@ func TestAReplicaThatHearsKeepsItsPaceWhenAPeerDies(t *testing.T) {
 		}
 		return 20 * ms
 	}
-	probeAs((*Prober).Hear, 12*time.Second, trip, func(p *Prober, _ int, at time.Duration, now time.Time) {
+	probeFor(12*time.Second, trip, func(p *Prober, _ int, at time.Duration, now time.Time) {
 		if at > death && paceAt(p, now) != 1 {
 			t.Fatalf("the pace is %v after %v", paceAt(p, now), at)
 		}
@@ -188,7 +181,7 @@ func TestTheClockRunsAgainOnlyOnProbesAtTheFullRate(t *testing.T) {
 			return length
 		}
 		var fewAt [4]time.Duration
-		lead(25*time.Second, trip, func(p *Prober, f int, at time.Duration, now time.Time) {
+		probeFor(25*time.Second, trip, func(p *Prober, f int, at time.Duration, now time.Time) {
 			if p.peers[f].tally.every() > often {
 				fewAt[f] = at
 			}

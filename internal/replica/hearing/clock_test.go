@@ -142,3 +142,30 @@ func TestOnlyBytesThatNobodyAskedForJamTheLink(t *testing.T) {
 		}
 	}
 }
+
+// The link is free for nine tenths of the time (bug 33). A tick needs a round in every two blocks.
+func TestAFloodThatLeavesTheLinkFreeDoesNotStopTheRounds(t *testing.T) {
+	const block, pulse = 2 * time.Second, 200 * ms
+	b := newTable(t)
+	var gauge Gauge
+	var received uint64
+	now, jams := time.Duration(0), 0
+	for height := range uint64(20) {
+		b.called(height+1, listOf(seals(1)...))
+		for began := now; b.round.state != done; now += b.usual.Gap {
+			if now-began > block {
+				t.Fatalf("round %d takes more than a block", height)
+			}
+			if now%block >= 2*pulse && now%block < 3*pulse {
+				received += linkPerMs * uint64(b.usual.Gap/ms)
+			}
+			if b.usual.Jammed = b.Jammed(&gauge, b.usual, func() uint64 { return received }); b.usual.Jammed {
+				jams++
+			}
+			b.pass(b.usual.Gap)
+		}
+	}
+	if jams == 0 {
+		t.Error("no pulse was seen, so the test shows nothing")
+	}
+}

@@ -146,18 +146,16 @@ func (s *Seat) noteMissed(round int) {
 	}
 }
 
-// Back takes a line's new backing. One in reserve asks for no turn. After an error the line must be reset.
+// Back takes a line's new backing. After an error the line must be reset.
 func (l *Line) Back(b seatwire.Backing) error {
 	if l.backings == 0 {
 		return ErrUnasked
 	}
 	l.backings--
-	if !b.Reserve {
-		b.Epochs = continued(l.backing.Epochs, b.Epochs)
-		l.backing, l.nodesOf, l.hasBacked = b, nil, true
-		l.leaveQueue()
-		l.seat.lines = slices.Insert(l.seat.lines, 0, l)
-	}
+	b.Epochs = continued(l.backing.Epochs, b.Epochs)
+	l.backing, l.nodesOf, l.hasBacked = b, nil, true
+	l.leaveQueue()
+	l.seat.lines = slices.Insert(l.seat.lines, 0, l)
 	return nil
 }
 

@@ -12,8 +12,8 @@ const (
 	firstCredit = chain.MaxProofSize
 	// reach is the most that a turn is asked beyond its settled front. It covers a round trip, and the repair of a lost packet.
 	reach = 600 << 10
-	// soundRate is the bytes a second that a seat delivers on a sound path, if blocks take referenceBlock.
-	soundRate, referenceBlock = 2.2e6, 2 * time.Second
+	// leastPatience does not shrink with the blocks, since an election does not.
+	leastPatience = 4 * time.Second
 )
 
 // Timing holds the times of a round. The comments give those for blocks of 2 s.
@@ -43,10 +43,10 @@ func TimingOf(c chain.Constants) Timing {
 	round := max(block*5/8, 8*sweep)
 	return Timing{
 		Sweep: sweep, Round: round, Claims: round * 4 / 5, Trip: max(block*93/1000, 3*sweep),
-		PerMB:     time.Duration(1e6 / soundRate * float64(block) / referenceBlock.Seconds()),
+		PerMB:     time.Duration(1e6 / chain.SoundBytes * float64(block)),
 		LeastDebt: block / time.Duration(max(c.LaneMoves-1, 1)),
 		Report:    min(max(block/20, 25*time.Millisecond), 100*time.Millisecond),
-		Patience:  2 * max(block, referenceBlock),
+		Patience:  max(2*block, leastPatience),
 	}
 }
 

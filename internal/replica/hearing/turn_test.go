@@ -247,3 +247,62 @@ func TestAHeadTellsHowTheSeatsClaimStands(t *testing.T) {
 		}
 	}
 }
+
+// The splits are so small that the reach alone would allow twice as many.
+func TestATurnBeginsOnceAndNeverOwesMoreThanASeatHolds(t *testing.T) {
+	var moves []chain.Move
+	for i := range 4 * seatwire.MaxAsked {
+		moves = append(moves, moveAt(uint64(2*i), 1, 0))
+	}
+	b := newTable(t)
+	b.called(1, listOf(moves...))
+	l := b.connect(honest, truth)
+	b.BeginTurns(b.seats)
+	most := 0
+	for ask := b.Ask(l); len(ask.Questions) > 0; ask = b.Ask(l) {
+		room := len(ask.Questions)*seatwire.FramedSize(chain.Size(moves[0])) + 2*seatwire.FramedSize(seatwire.MaxBackingSize)
+		if ask.Begins != (most == 0) || l.Room() != room {
+			t.Errorf("it is %t that %d questions begin the turn, and they have %d bytes of room", ask.Begins, len(ask.Questions), l.Room())
+		}
+		most = max(most, len(ask.Questions))
+		for range ask.Questions {
+			b.answer(l)
+		}
+	}
+	if most != seatwire.MaxAsked || len(b.pool.moves) != len(moves) {
+		t.Errorf("it owed up to %d answers, and gave %d", most, len(b.pool.moves))
+	}
+}
+
+func TestLiarsWhoAnswerOrPassCostTheHonestSeatNoRoundTrip(t *testing.T) {
+	trips := func(liars int) (n int) {
+		b := newTable(t)
+		b.called(1, listOf(seals(200)...))
+		l := b.connect(honest, truth)
+		var others []*Line
+		for i := range liars {
+			others = append(others, b.connect(liar(i), truth))
+		}
+		for asked := b.ask(l); len(asked) > 0; asked, n = b.ask(l), n+1 {
+			for i, other := range others {
+				if b.ask(other); len(other.asked) > 0 && i%2 == 0 {
+					b.answer(other)
+				} else if len(other.asked) > 0 {
+					b.must(b.Answer(other, nil))
+				}
+			}
+			for range asked {
+				b.answer(l)
+			}
+		}
+		if len(b.pool.moves) != 200 {
+			t.Errorf("beside %d liars only %d moves were made", liars, len(b.pool.moves))
+		}
+		return n
+	}
+	for _, liars := range []int{1, 2, 20, 199} {
+		if alone, beside := trips(0), trips(liars); beside > alone {
+			t.Errorf("it takes %d trips alone, and %d beside %d liars", alone, beside, liars)
+		}
+	}
+}

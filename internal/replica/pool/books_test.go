@@ -119,12 +119,9 @@ func keepBooks(t *testing.T, r *rand.Rand, counts map[string]int) {
 			}
 		}
 
-		var lane ledger.Lane
-		taken := map[chain.Name]bool{}
+		var lane []chain.Entry
 		offer := func(sender chain.Key, m chain.Move) {
-			if name := chain.NameOf(m); !taken[name] && uint64(len(lane.Entries)) < c.LaneMoves {
-				taken[name] = lane.Add(l, sender, m) == chain.OK
-			}
+			lane = append(lane, chain.Entry{Sender: sender, Expiry: height, Move: m})
 		}
 		if game := l.Game(); game != nil {
 			for _, lie := range lies {
@@ -145,10 +142,8 @@ func keepBooks(t *testing.T, r *rand.Rand, counts map[string]int) {
 		}
 		before := l.Snapshot()
 		b, answers := users.Build(l, 0, func(d *ledger.Draft) {
-			for _, e := range lane.Entries {
-				if reason := d.Try(e); reason != chain.OK {
-					t.Fatalf("a block refuses what its lane took: %v", reason)
-				}
+			for _, e := range lane {
+				_ = d.Try(e) // A copy is refused, and so is a move for which there is no bond or room.
 			}
 			if r.IntN(9) == 0 {
 				d.WithholdTick()

@@ -9,7 +9,7 @@ import (
 
 // A disk from before an accepted loss stands above the ledger. A seat that heard its height would give up each link to the leader as lagging.
 func TestAReplicaThatDoesNotServeTellsNoHeight(t *testing.T) {
-	r := newRigOf(t, 2, 100*time.Millisecond, func(*rig, int, *Config) {})
+	r := newRigOf(t, 2, 100*time.Millisecond, func(*Config) {})
 	old := r.view
 	old.Replica, old.Serving, old.Height = 2, false, 900
 	r.ports[1].Tell(old)

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
-	"github.com/kestrel-bridge/kestrel/internal/replica/round"
+	"github.com/kestrel-bridge/kestrel/internal/replica/hearing"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
@@ -23,7 +23,7 @@ const (
 // downloads is one seat's.
 type downloads struct {
 	fetching  []*fetching // There are at most seatwire.MaxFetching, oldest first.
-	allowance round.Allowance
+	allowance allowance
 	// reading counts the calls of ReadPart that have not returned, and is at most mostReads. It is the seat's and not
 	// a connection's, so that dialling again cannot pile up calls.
 	reading atomic.Int32
@@ -34,7 +34,7 @@ type downloads struct {
 type fetching struct {
 	*socket
 	cipher  seatwire.Cipher
-	process uint32      // See seatwire.Origin.
+	process uint32      // See seatwire.Guest.
 	inHand  []*outgoing // There are at most partsInHand, in the order in which they were wanted.
 	busy    bool        // It has a part in hand, or bytes that have not arrived.
 }
@@ -49,12 +49,12 @@ type outgoing struct {
 // Otherwise whoever held the paths of one validator could end each download of its twin's.
 func (d *downloads) addFetching(a arrival) {
 	if len(d.fetching) == seatwire.MaxFetching {
-		own := slices.IndexFunc(d.fetching, func(f *fetching) bool { return f.process == a.Origin.Process })
+		own := slices.IndexFunc(d.fetching, func(f *fetching) bool { return f.process == a.Process })
 		d.dropFetching(d.fetching[max(own, 0)])
 	}
 	a.near.limitSending(fetchingSendBuffer)
 	a.near.limitReceiving(0)
-	d.fetching = append(d.fetching, &fetching{socket: a.near, cipher: a.Cipher, process: a.Origin.Process})
+	d.fetching = append(d.fetching, &fetching{socket: a.near, cipher: a.Cipher, process: a.Process})
 }
 
 func (d *downloads) dropFetching(f *fetching) {
@@ -71,18 +71,15 @@ func (l *loop) serveDownloads(gap time.Duration) {
 			downloading++
 		}
 	}
-	share := l.rounds.Share(gap, l.sentBytes, max(downloading, 1))
-	if l.hears != nil {
-		share = round.ShareOf(l.LinkRate, l.timing, gap, l.sentBytes, max(downloading, 1), l.hears.committing)
-	}
+	each := shareOf(l.LinkRate, l.timing, gap, l.sentBytes, max(downloading, 1), l.committing)
 	for _, s := range l.seats {
-		s.allowance.Grant(share)
+		s.allowance.grant(each)
 		busy := s.busyConnections()
 		l.eachFetching(s, func(f *fetching) error {
 			if !f.busy {
 				return nil
 			}
-			f.pace(share.Pace / busy)
+			f.pace(each.pace / busy)
 			return l.sendParts(s, f)
 		})
 		s.sweeps++
@@ -123,7 +120,7 @@ func (l *loop) hearWants(s *seat, f *fetching) error {
 		m, err := seatwire.Decode(tag, body)
 		want, ok := m.(seatwire.Want)
 		if err != nil || !ok {
-			return round.ErrUnasked
+			return hearing.ErrUnasked
 		}
 		part := new(outgoing)
 		f.inHand, f.busy = append(f.inHand, part), true
@@ -136,7 +133,7 @@ func (l *loop) hearWants(s *seat, f *fetching) error {
 		return nil
 	})
 	if err == nil && seatwire.FrameSize(f.unread) > wantSize {
-		return round.ErrUnasked
+		return hearing.ErrUnasked
 	}
 	return err
 }
@@ -145,7 +142,7 @@ func (l *loop) hearWants(s *seat, f *fetching) error {
 func (l *loop) sendParts(s *seat, f *fetching) error {
 	// A seat chooses the size of its packets and how many get lost, so it pays for those too.
 	overhead, queued := f.cost()
-	s.allowance.Spend(overhead)
+	s.allowance.spend(overhead)
 	if err := f.write(nil); err != nil {
 		return err
 	}
@@ -161,10 +158,10 @@ func (l *loop) sendParts(s *seat, f *fetching) error {
 		part.sent += size
 		if part.sent == len(*packed) {
 			tag, f.inHand = seatwire.TagPart, slices.Delete(f.inHand, 0, 1)
-			s.allowance.Finish(part.sent)
+			s.allowance.finish(part.sent)
 		}
-		l.sealed = f.cipher.SealFrame(l.sealed[:0], 0, tag, piece)
-		s.allowance.Spend(len(l.sealed))
+		l.sealed = f.cipher.SealFrame(l.sealed[:0], tag, piece)
+		s.allowance.spend(len(l.sealed))
 		if err := l.send(f.socket, l.sealed); err != nil {
 			return err
 		}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
-	"log/slog"
 	"net"
 	"os"
 	"os/exec"
@@ -18,7 +17,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	player "github.com/kestrel-bridge/kestrel/internal/access/seat"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
-	"github.com/kestrel-bridge/kestrel/internal/replica/round"
 )
 
 // The slowest link that a validator may have. Its queue holds as much as is in flight.
@@ -128,51 +126,16 @@ func (l *farLink) reflect() {
 	}
 }
 
-// pile is a desk at which moves stay due until they are taken. The loop uses it, except between Cut and Applied.
-type pile struct {
-	open  []*seatwire.Question
-	taken map[seatwire.Question]bool
-	last  time.Time // A move was last taken then.
-}
-
-func (p *pile) Due(backers []round.Backer) []round.Due {
-	return slices.Repeat([]round.Due{{Questions: p.open}}, len(backers))
-}
-
-func (p *pile) Take(_ chain.Key, q seatwire.Question, _ []byte) round.Grade {
-	if p.taken[q] {
-		return round.Needless
-	}
-	p.taken[q], p.last = true, time.Now()
-	return round.Taken
-}
-
-// leadAfar starts some replicas, of which the first leads. An honest seat, which gives answers of one size, reaches only the last, from the far end of a link.
-func leadAfar(b *testing.B, replicas int, desk round.Desk, size int) (*Port, View) {
-	link, constants, view := newFarLink(b), chain.Reference(), firstView()
-	hosts, authority := newHosts(b, replicas, time.Duration(constants.BlockTime))
-	var ports []*Port
-	tunnel := func(context.Context, uint8) (net.Conn, error) {
-		return connectTo(func(conn *net.TCPConn) { ports[0].ServeTunnel(b.Context(), conn) })
-	}
-	for i, host := range hosts {
-		port := New(Config{Host: host, Constants: constants, LinkRate: 125e6, Log: slog.New(slog.DiscardHandler), Desk: emptyDesk{}, Tunnel: tunnel})
-		own := view
-		own.Replica = uint8(i + 1)
-		port.Tell(own)
-		var listener net.Listener
-		var err error
-		link.in(func() { listener, err = net.Listen("tcp", fmt.Sprint(nearAddress, ":", farPort+replicas-1-i)) })
-		must(b, err)
-		go func() { _ = port.Serve(b.Context(), listener) }()
-		ports = append(ports, port)
-	}
-	port := ports[0]
-	port.Lead(desk, view)
-
+// leadAfar starts some replicas, of which the first leads. An honest seat reaches only the last, from the far end of a link.
+func leadAfar(b *testing.B, replicas int) *rig {
+	link := newFarLink(b)
+	r := startRig(b, replicas, 2*time.Second, func(*Config) {}, func(port int) (listener net.Listener, err error) {
+		link.in(func() { listener, err = net.Listen("tcp", fmt.Sprint(nearAddress, ":", farPort+replicas-1-port)) })
+		return listener, err
+	})
 	honest := player.New(player.Config{
-		Secret: secret(0), Authority: authority, Ports: append(slices.Repeat([]string{player.NoPort}, replicas-1), fmt.Sprint(farAddress, ":", farPort)),
-		Oracle: func(context.Context, seatwire.Question) seatwire.Answer { return make([]byte, size) },
+		Secret: secret(0), Authority: r.authority, Ports: append(slices.Repeat([]string{player.NoPort}, replicas-1), fmt.Sprint(farAddress, ":", farPort)),
+		Oracle: oracle,
 		Dial: func(ctx context.Context, address string) (conn net.Conn, err error) {
 			link.in(func() { conn, err = seatwire.DialTCP(ctx, address) })
 			return conn, err
@@ -180,47 +143,38 @@ func leadAfar(b *testing.B, replicas int, desk round.Desk, size int) (*Port, Vie
 	})
 	honest.Back(backing)
 	go honest.Run(b.Context())
-	return port, view
+	return r
 }
 
 // The simulation's link carries at its full rate from the first byte, and TCP does not. Here all but a lane
-// falls due in every other block, and a commit is so slow that a round has no time to spare. missed_ticks must be 0.
+// is due after every block, and a commit is so slow that a round has no time to spare. missed_ticks must be 0.
 //
 //	go test ./internal/replica/seatport -run - -bench Afar -benchtime 10x
 func BenchmarkALaneFromAfar(b *testing.B) {
 	const blockTime, commit = 2 * time.Second, 500 * time.Millisecond
-	for name, moves := range map[string]struct {
-		kind                  chain.Kind
-		size, count, replicas int
-	}{
-		"proofs": {chain.KindProve, 38_898, 210, 1}, "relayed proofs": {chain.KindProve, 38_898, 210, 2},
-		"splits": {chain.KindSplit, 4182, 1500, 1}, "relayed splits": {chain.KindSplit, 4182, 1500, 2},
+	for name, moves := range map[string]struct{ height, count, replicas int }{
+		"proofs": {0, 200, 1}, "proofs at a follower": {0, 200, 5}, "splits": {25, 1500, 1}, "splits at a follower": {25, 1500, 5},
 	} {
 		b.Run(name, func(b *testing.B) {
-			desk := &pile{taken: map[seatwire.Question]bool{}}
-			port, view := leadAfar(b, moves.replicas, desk, moves.size)
-			time.Sleep(2 * blockTime) // The seat finds its way meanwhile.
-			due, began, longest, missed := time.Now().Add(blockTime), time.Now(), time.Duration(0), 0
-			for ; b.Loop(); port.Applied(view) {
-				tick := <-port.Cut(due)
-				due, longest = round.NextDue(due, time.Now(), blockTime), max(longest, desk.last.Sub(began))
-				desk.open = slices.DeleteFunc(slices.Clone(desk.open), func(q *seatwire.Question) bool { return desk.taken[*q] })
-				if tick && len(desk.open) > 0 {
-					missed++
-				}
-				for view.Height%2 == 1 && len(desk.open) < moves.count {
-					name := chain.Name{Kind: moves.kind, Node: chain.Node{Epoch: view.Height, Start: uint64(len(desk.open))}}
-					desk.open = append(desk.open, &seatwire.Question{Move: name})
+			r := leadAfar(b, moves.replicas)
+			r.pile, r.height, r.due = moves.count, moves.height, nil
+			time.Sleep(blockTime) // The seat calls meanwhile.
+			var waited []chain.Node
+			missed := 0
+			for ; b.Loop(); r.apply() {
+				time.Sleep(blockTime - commit)
+				if r.cut() {
+					if slices.ContainsFunc(r.due, func(n chain.Node) bool { return slices.Contains(waited, n) }) {
+						missed++
+					}
+					waited = slices.Clone(r.due)
 				}
 				time.Sleep(commit)
-				began = time.Now()
-				view.Height++
 			}
-			if len(desk.taken) == 0 && b.N > 1 {
+			if r.taken.Load() == 0 && b.N > 1 {
 				b.Error("the seat has not played")
 			}
 			b.ReportMetric(float64(missed), "missed_ticks")
-			b.ReportMetric(longest.Seconds(), "s/lane")
 		})
 	}
 }

@@ -23,7 +23,7 @@ func (p *Port) noteTracking(s *socket) {
 	}
 }
 
-// recheckTracking looks again at the seats' direct connections, once a second. A firewall can be
+// recheckTracking looks again at the seats' connections, once a second. A firewall can be
 // loaded at any time, and if its table is then filled, no new call is admitted that would show it.
 func (l *loop) recheckTracking(now time.Time) {
 	if now.Sub(l.trackingChecked) < time.Second || l.Defences.Off(defence.Untracked) {
@@ -31,18 +31,17 @@ func (l *loop) recheckTracking(now time.Time) {
 	}
 	l.trackingChecked = now
 	witnessed := false
-	l.eachPlaying(func(p *playing) error {
-		if p.tunnel == nil {
+	for _, s := range l.seats {
+		for _, p := range s.players {
 			witnessed = true
 			l.noteTracking(p.socket)
 		}
-		return nil
-	})
+	}
 	l.witnessed.Store(witnessed)
 }
 
 // shutsOut reports whether a table of flows may be keeping seats out. A replica that no seat has
-// reached directly, as after a restart, cannot tell whether its port is tracked, and assumes that it is.
+// reached, as after a restart, cannot tell whether its port is tracked, and assumes that it is.
 func shutsOut(full, tracked, witnessed bool) bool { return full && (tracked || !witnessed) }
 
 // wouldShutOut reports whether a full table may keep seats out of this port. A firewall that does not take up

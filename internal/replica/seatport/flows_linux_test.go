@@ -1,7 +1,6 @@
 package seatport
 
 import (
-	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
-	"github.com/kestrel-bridge/kestrel/internal/replica/round"
 	"github.com/kestrel-bridge/kestrel/internal/sys/defence"
 )
 
@@ -60,12 +58,7 @@ func TestNoTickIsMadeWhileTheFirewallHasNoRoomForASeat(t *testing.T) {
 	r := newRig(t, 125e6, nil)
 	r.endRound()
 	r.ports[0].Counts.TableFull.Store(true)
-	for range 5 {
-		if r.cut() {
-			t.Fatal("a block is a tick")
-		}
-		r.apply()
-	}
+	r.expectNoRoundToEnd()
 	r.ports[0].Counts.TableFull.Store(false)
 	r.endRound()
 }
@@ -89,11 +82,11 @@ func TestAReplicaNoticesAFirewallThatIsLoadedAfterItsSeatsHaveConnected(t *testi
 	defer s.reset()
 
 	p, _ := hailedPort(t)
-	l := &loop{Port: p, rounds: round.New(p.Constants, 125e6, rand.New(rand.NewPCG(1, 1))), seats: []*seat{{playing: []*playing{{socket: s}}}}}
+	l := &loop{Port: p, seats: []*seat{{players: []*playerConn{{socket: s}}}}}
 	p.noteTracking(s)
 	must(t, exec.Command(nft, "add table inet usual; add chain inet usual in { type filter hook input priority 0; }; add rule inet usual in ct state established accept").Run())
 	must(t, s.write([]byte("a head")))
-	l.keepTime(0)
+	l.recheckTracking(time.Now())
 	if !p.Defences.Off(defence.Untracked) {
 		t.Error("the replica takes its port to be untracked")
 	}
@@ -124,8 +117,8 @@ func TestAConnectionThatAStrictFirewallNeverTookUpDoesNotShowThePortUntracked(t 
 	defer s.reset()
 
 	p, _ := hailedPort(t)
-	l := &loop{Port: p, rounds: round.New(p.Constants, 125e6, rand.New(rand.NewPCG(1, 1))), seats: []*seat{{playing: []*playing{{socket: s}}}}}
-	l.keepTime(0)
+	l := &loop{Port: p, seats: []*seat{{players: []*playerConn{{socket: s}}}}}
+	l.recheckTracking(time.Now())
 	if p.wouldShutOut(true) {
 		t.Error("with the default setting, a seat's connection should show that the port is untracked")
 	}
@@ -133,7 +126,7 @@ func TestAConnectionThatAStrictFirewallNeverTookUpDoesNotShowThePortUntracked(t 
 	must(t, os.WriteFile("/proc/sys/net/netfilter/nf_conntrack_tcp_loose", []byte("0"), 0))
 	must(t, s.write([]byte("a head")))
 	l.trackingChecked = time.Time{}
-	l.keepTime(0)
+	l.recheckTracking(time.Now())
 	if !p.wouldShutOut(true) {
 		t.Error("the replica would go on ticking behind a full table")
 	}

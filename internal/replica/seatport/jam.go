@@ -41,53 +41,18 @@ func (p *Port) noteCaller(s *socket) {
 	}
 }
 
-// keepTime moves the round's clock on after a sweep, as far as the link allows. Three things can
-// show that an honest answer may have been kept out: the probes, the interface's counter and the firewall's table.
-func (l *loop) keepTime(gap time.Duration) {
-	now, link := time.Now(), echo.Verdict{Pace: 1}
-	if l.leading && l.Probes != nil {
-		link = l.Probes.Verdict()
-	}
-	if link.NeedsEverySeat() {
-		l.rounds.CallRoll()
-	} else {
-		l.rounds.SetPace(link.Pace)
-	}
-	l.rounds.Swept(gap, l.answerBytes)
-	l.recheckTracking(now)
-	if l.Counts.TableFull.Load() {
-		l.rounds.Withhold()
-	}
-	if l.Received != nil && l.rounds.Jammed(&l.gauge, now, l.answerBytes, l.Received) {
-		l.rounds.Jam()
-		if l.Probes == nil || l.Probes.Blind() {
-			l.rounds.Doubt()
-		}
-		l.Counts.Jams.Add(1)
-	}
-	if link.Pace < 1 {
-		l.noteBadProbes(now, link, "no block is a tick")
-	}
-}
-
 // noteBadProbes counts a jam five times a second, and warns of it once a minute.
-func (l *loop) noteBadProbes(now time.Time, link echo.Verdict, message string) {
+func (l *loop) noteBadProbes(now time.Time, link echo.Verdict) {
 	if now.Sub(l.jamCounted) >= 200*time.Millisecond {
 		l.jamCounted = now
 		l.Counts.Jams.Add(1)
 	}
 	if link.Pace == 0 && now.Sub(l.jamLogged) >= time.Minute {
 		l.jamLogged = now
+		message := "this replica's rounds count for no tick"
 		if link.NeedsEverySeat() {
 			message += " unless every seat has had its turn"
 		}
 		l.Log.Warn(message, "why", link.Halt())
-	}
-}
-
-func (l *loop) setLeading(leading bool) {
-	l.leading = leading
-	if l.Probes != nil {
-		l.Probes.Lead(leading)
 	}
 }

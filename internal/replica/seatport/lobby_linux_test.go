@@ -81,7 +81,7 @@ func TestASeatGetsInWhileStrangersAndOtherSeatsFillTheirQueues(t *testing.T) {
 	}
 	must(t, attach(r.listeners[0], unix.SO_ATTACH_FILTER, []unix.SockFilter{{Code: unix.BPF_RET}})) // It now drops every packet.
 	resume()
-	r.asked(0, seatwire.Play)
+	r.asked(0)
 }
 
 // He reads the knocks of one validator, and repeats them. Its twin calls on a path that he does not hold.

@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/replica/hearing"
 )
 
-// playerConn is a connection of a hearingLoop that carries heads, questions and answers.
+// playerConn is a connection that carries heads, questions and answers.
 type playerConn struct {
 	*socket
 	cipher seatwire.Cipher
@@ -18,14 +18,14 @@ type playerConn struct {
 	head   []byte // This is the last that it was sent.
 }
 
-func (h *hearingLoop) addPlayer(s *seat, a arrival) {
-	line, replaced := s.heard.Connect(a.Origin.Process)
+func (l *loop) addPlayer(s *seat, a arrival) {
+	line, replaced := s.heard.Connect(a.Process)
 	if i := slices.IndexFunc(s.players, func(p *playerConn) bool { return p.line == replaced }); i >= 0 {
-		h.dropPlayer(s.players[i], nil)
+		l.dropPlayer(s.players[i], nil)
 	}
 	a.near.limitSending(playingSendBuffer)
 	s.players = append(s.players, &playerConn{socket: a.near, cipher: a.Cipher, seat: s, line: line})
-	h.Counts.Playing.Add(1)
+	l.Counts.Playing.Add(1)
 }
 
 func (l *loop) dropPlayer(p *playerConn, why error) {
@@ -37,46 +37,46 @@ func (l *loop) dropPlayer(p *playerConn, why error) {
 }
 
 // eachPlayer resets a connection after any error.
-func (h *hearingLoop) eachPlayer(serve func(*playerConn) error) {
-	for _, s := range h.seats {
+func (l *loop) eachPlayer(serve func(*playerConn) error) {
+	for _, s := range l.seats {
 		for _, p := range slices.Backward(s.players) {
 			if err := serve(p); err != nil {
-				h.dropPlayer(p, err)
+				l.dropPlayer(p, err)
 			}
 		}
 	}
 }
 
 // hear reads no more than was asked for, and refuses a frame that is too long as soon as its header has come.
-func (h *hearingLoop) hear(p *playerConn) error {
-	err := h.readFrames(p.socket, p.line.Room(), func(frame []byte) error { return h.take(p, frame) })
+func (l *loop) hear(p *playerConn) error {
+	err := l.readFrames(p.socket, p.line.Room(), func(frame []byte) error { return l.take(p, frame) })
 	switch {
 	case err != nil:
 		return err
 	case seatwire.FrameSize(p.unread) > seatwire.Overhead+max(seatwire.MaxBackingSize, p.line.Expects()):
 		return hearing.ErrUnasked
-	case h.hearer.Behind(p.line):
+	case l.hearer.Behind(p.line):
 		return hearing.ErrBehind
 	}
 	return nil
 }
 
 // take acts on one frame. Each ends an answer, or is a full piece of one, or uses up a backing.
-func (h *hearingLoop) take(p *playerConn, frame []byte) error {
+func (l *loop) take(p *playerConn, frame []byte) error {
 	tag, body, err := p.cipher.Open(frame)
 	switch {
 	case err != nil:
 		return err
 	case tag == seatwire.TagPiece && len(body) == seatwire.PieceSize && len(p.pieces)+len(body) < p.line.Expects():
-		h.answerBytes += len(frame)
+		l.answerBytes += len(frame)
 		p.pieces = append(p.pieces, body...)
 		return nil
 	case tag == seatwire.TagAnswer:
-		h.answerBytes += len(frame)
+		l.answerBytes += len(frame)
 		if p.pieces != nil {
 			body, p.pieces = append(p.pieces, body...), nil
 		}
-		return h.hearer.Answer(p.line, body)
+		return l.hearer.Answer(p.line, body)
 	case tag == seatwire.TagBacking:
 		backing, err := seatwire.Decode(tag, body)
 		if err != nil {
@@ -89,21 +89,21 @@ func (h *hearingLoop) take(p *playerConn, frame []byte) error {
 
 // speak sends a head if one is due, and any questions. The kernel's buffer holds all
 // that a seat which reads can have on its way, so whatever does not fit ends the connection.
-func (h *hearingLoop) speak(p *playerConn, headDue bool) error {
-	h.sealed = h.sealed[:0]
+func (l *loop) speak(p *playerConn, headDue bool) error {
+	l.sealed = l.sealed[:0]
 	if headDue || p.head == nil {
-		head := h.head(p)
+		head := l.head(p)
 		if tag, body := head.Encode(); slices.Equal(body, p.head) {
-			h.sealed = p.cipher.SealFrame(h.sealed, 0, tag, nil) // An empty head repeats the last.
+			l.sealed = p.cipher.SealFrame(l.sealed, tag, nil) // An empty head repeats the last.
 		} else {
-			h.sealed, p.head = p.cipher.Seal(h.sealed, 0, head), body
+			l.sealed, p.head = p.cipher.Seal(l.sealed, head), body
 		}
 	}
-	if ask := h.hearer.Ask(p.line); len(ask.Questions) > 0 {
-		h.sealed = p.cipher.Seal(h.sealed, 0, ask)
+	if ask := l.hearer.Ask(p.line); len(ask.Questions) > 0 {
+		l.sealed = p.cipher.Seal(l.sealed, ask)
 	}
 	p.limitReceiving(p.line.Room())
-	if err := h.send(p.socket, h.sealed); err != nil {
+	if err := l.send(p.socket, l.sealed); err != nil {
 		return err
 	}
 	if len(p.unsent) > 0 {
@@ -112,17 +112,17 @@ func (h *hearingLoop) speak(p *playerConn, headDue bool) error {
 	return nil
 }
 
-func (h *hearingLoop) head(p *playerConn) seatwire.Head {
-	v := h.view
-	head := seatwire.Head{Replica: v.Replica, Leader: v.Leader, Term: v.Term, BlockTime: h.timing.Block, Roster: v.Roster, Hearing: true}
-	if v.Leader == v.Replica && !h.leading {
+func (l *loop) head(p *playerConn) seatwire.Head {
+	v := l.view
+	head := seatwire.Head{Replica: v.Replica, Leader: v.Leader, Term: v.Term, BlockTime: l.timing.Block, Roster: v.Roster}
+	if v.Leader == v.Replica && !l.leading {
 		head.Leader = 0
 	}
-	if v.Serving && h.hearer.Led() {
+	if v.Serving && l.hearer.Led() {
 		head.Serving, head.Signed, head.Height, head.Standing = true, v.Signed, v.Height, v.Standing
 		head.Recorded, head.Earlier, head.OldestKept = v.Recorded, v.Earlier, v.OldestKept
 		head.Settlement = v.Settlement
 	}
-	h.hearer.Head(p.line, &head)
+	l.hearer.Head(p.line, &head)
 	return head
 }

@@ -13,24 +13,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
-
-// inLoop runs f between two of the leader's sweeps, and waits for it.
-func (r *rig) inLoop(f func(*loop)) {
-	done := make(chan struct{})
-	r.ports[0].order(func(l *loop) { defer close(done); f(l) })
-	<-done
-}
-
-func (r *rig) awaitSweeps(n int) {
-	for range n {
-		before := r.ports[0].Counts.SweepTime.Load()
-		r.await("a sweep", func() bool { return r.ports[0].Counts.SweepTime.Load() > before })
-	}
-}
 
 func newSocket(t *testing.T) (*socket, net.Conn) {
 	near := make(chan *net.TCPConn)
@@ -96,11 +81,11 @@ func TestAWindowFollowsWhatASeatOwesWithOrWithoutPrivilege(t *testing.T) {
 
 func TestTheLargestProofAndTheLargestBackingMayArriveInHalves(t *testing.T) {
 	r := newRig(t, 125e6, nil)
-	conn := r.asked(0, seatwire.Play)
+	conn := r.asked(0)
 	fullest := backing
-	fullest.Nodes = make([]chain.Node, seatwire.MaxNodes)
-	for _, m := range []seatwire.Message{seatwire.Answer(bytes.Repeat([]byte{1}, chain.MaxProofSize)), fullest} {
-		frame := conn.Cipher.Seal(nil, 0, m)
+	fullest.Nodes = slices.Repeat(backing.Nodes, seatwire.MaxNodes)
+	for _, m := range []seatwire.Message{r.proof(), fullest} {
+		frame := conn.Cipher.Seal(nil, m)
 		for half := range slices.Chunk(frame, len(frame)/2+1) {
 			_, err := conn.Write(half)
 			must(t, err)
@@ -112,8 +97,8 @@ func TestTheLargestProofAndTheLargestBackingMayArriveInHalves(t *testing.T) {
 }
 
 func TestEachBlockIsFollowedAtOnceByAHeadThatShowsTheBackingAndAnyMiss(t *testing.T) {
-	r := newRig(t, 125e6, nil)
-	idle, passing := r.asked(0, seatwire.Play), r.asked(1, seatwire.Play)
+	r := newRigOf(t, 1, 2*time.Second, func(*Config) {})
+	idle, passing := r.asked(0), r.asked(1)
 	// Their first turns began in the middle of a round, and so cannot be reported. The next begin with theirs.
 	must(t, idle.Send(seatwire.Answer{}))
 	must(t, passing.Send(seatwire.Answer{}))
@@ -175,19 +160,8 @@ func TestASeatThatDownloadsAloneHasTheWholeShareThoughOthersAreConnected(t *test
 	})
 }
 
-func TestARelayEndsWithTheLeadersConnectionOrItsLead(t *testing.T) {
-	r := newRig(t, 125e6, nil)
-	wrong, bystander := r.asked(0, seatwire.Relay), r.asked(1, seatwire.Relay)
-	must(t, wrong.Send(seatwire.Answer{2}))
-	r.awaitReset(wrong, "the leader's reset")
-	elected := r.view
-	elected.Replica, elected.Leader = 2, 2
-	r.ports[1].Tell(elected)
-	r.awaitReset(bystander, "a change of leader")
-}
-
-// Each would otherwise keep one of the replica's descriptors for ever.
-func TestAStrangerIsResetAndASilentTunnelIsGivenUp(t *testing.T) {
+// It would otherwise keep one of the replica's descriptors for ever.
+func TestAStrangerIsReset(t *testing.T) {
 	r := newRig(t, 125e6, nil)
 	stranger, err := net.Dial("tcp", r.addresses[0])
 	must(t, err)
@@ -198,14 +172,4 @@ func TestAStrangerIsResetAndASilentTunnelIsGivenUp(t *testing.T) {
 	if _, err := io.ReadAll(stranger); !errors.Is(err, syscall.ECONNRESET) {
 		t.Errorf("the stranger's connection ends with %v", err)
 	}
-
-	var ended atomic.Bool
-	silent, err := connectTo(func(conn *net.TCPConn) {
-		defer conn.Close()
-		r.ports[0].ServeTunnel(t.Context(), conn)
-		ended.Store(true)
-	})
-	must(t, err)
-	defer silent.Close()
-	r.await("the end of the tunnel", ended.Load)
 }

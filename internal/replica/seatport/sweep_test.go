@@ -1,8 +1,6 @@
 package seatport
 
 import (
-	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,26 +8,27 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
-	"github.com/kestrel-bridge/kestrel/internal/replica/round"
-	"github.com/kestrel-bridge/kestrel/internal/rules/game"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
-// playRound takes over the leader's loop, begins a round, and sweeps for exactly its length by a false
-// clock. It calls beforeLast ahead of the last sweep, by which a block is overdue, and says if that is a tick.
-func (r *rig) playRound(beforeLast func(*loop)) bool {
-	tick := make(chan bool, 1)
-	r.ports[0].order(func(l *loop) {
-		l.rounds.Serve(r)
-		l.applied(&r.view)
-		for range (l.timing.Round - 1) / l.timing.Sweep {
+// playRound takes over the leader's loop, begins a term, and sweeps for exactly the length of its first round by
+// a false clock. It calls beforeLast ahead of the last sweep, and says if the next block is a tick.
+func (r *rig) playRound(beforeLast func(*loop)) (tick bool) {
+	r.inLoop(func(l *loop) {
+		r.beginTermIn(l)
+		for range (l.hearer.Timing.Round - 1) / l.timing.Sweep {
 			l.sweep(l.swept.Add(l.timing.Sweep))
 		}
 		beforeLast(l)
-		l.cut = &cut{time.Now().Add(-time.Hour), tick}
 		l.sweep(l.swept.Add(l.timing.Sweep))
+		tick = l.hearer.Cut().Tick
 	})
-	return <-tick
+	return tick
+}
+
+func (r *rig) beginTermIn(l *loop) {
+	r.view.Term++
+	l.hearer.Lead(r.view.Term, r.view.Height, r.list())
 }
 
 func TestTheLastSweepHearsWhatHasArrivedAndTheLinksTimeForThatDoesNotCount(t *testing.T) {
@@ -38,14 +37,13 @@ func TestTheLastSweepHearsWhatHasArrivedAndTheLinksTimeForThatDoesNotCount(t *te
 	if !r.playRound(func(*loop) {}) {
 		t.Fatal("a round in which nothing came is no tick")
 	}
-	r.apply()
-	conn := r.asked(0, seatwire.Play)
+	conn := r.asked(0)
 	tick := r.playRound(func(l *loop) {
 		// The seat passes the question of the round before, and answers this round's.
-		if _, err := conn.Write(conn.Cipher.Seal(conn.Cipher.Seal(nil, 0, seatwire.Answer{}), 0, seatwire.Answer{1})); err != nil {
+		if _, err := conn.Write(conn.Cipher.Seal(conn.Cipher.Seal(nil, seatwire.Answer{}), r.proof())); err != nil {
 			t.Error(err)
 		}
-		arrival := []unix.PollFd{{Fd: int32(l.seats[0].playing[0].fd), Events: unix.POLLIN}}
+		arrival := []unix.PollFd{{Fd: int32(l.seats[0].players[0].fd), Events: unix.POLLIN}}
 		for start := time.Now(); arrival[0].Revents == 0 && time.Since(start) < patience; {
 			_, _ = unix.Poll(arrival, 10) // A signal may interrupt it.
 		}
@@ -63,81 +61,47 @@ func TestTheBytesOfOneSweepDoNotCountInTheNext(t *testing.T) {
 	}
 }
 
-func TestAPauseMakesNoTickWhileCallsAreBeingRefused(t *testing.T) {
+func TestAPauseMakesNoTick(t *testing.T) {
 	r := newRig(t, 125e6, nil)
-	for refused, want := range []bool{true, false} {
-		tick := make(chan bool, 1)
-		r.ports[0].order(func(l *loop) {
-			l.rounds.Serve(r)
-			l.applied(&r.view)
+	for refused := range 2 {
+		var tick bool
+		r.inLoop(func(l *loop) {
+			r.beginTermIn(l)
 			l.Counts.Refused.Add(uint64(refused))
-			l.cut = &cut{time.Now().Add(-time.Hour), tick}
 			l.swept = l.swept.Add(-time.Hour)
 			l.sweep(time.Now())
+			tick = l.hearer.Cut().Tick
 		})
-		if <-tick != want {
-			t.Errorf("after %d refusals, it is %t that the block is a tick", refused, !want)
+		if tick {
+			t.Errorf("after %d refusals, the block is a tick", refused)
 		}
 	}
 }
 
-// partDesk asks for a part, whose answer takes several pieces, and notes how long the answer was.
-type partDesk struct{ length *atomic.Int64 }
-
-var partQuestion = seatwire.Question{Part: parts.ID{Kind: parts.OfMemory, Hash: chain.Hash{1}}}
-
-func (partDesk) Due(backers []round.Backer) []round.Due {
-	return slices.Repeat([]round.Due{{Questions: []*seatwire.Question{&partQuestion}}}, len(backers))
-}
-
-func (d partDesk) Take(_ chain.Key, _ seatwire.Question, answer []byte) round.Grade {
-	d.length.Store(int64(len(answer)))
-	return round.Needless
-}
-
 func TestPiecesArePutTogetherButMayNotOutgrowTheirAnswer(t *testing.T) {
-	r, desk := newRig(t, 125e6, nil), partDesk{new(atomic.Int64)}
-	r.ports[0].Lead(desk, r.view)
-	must(t, r.asked(0, seatwire.Play).Send(make(seatwire.Answer, seatwire.PieceSize+1)))
-	r.await("the whole answer", func() bool { return desk.length.Load() == seatwire.PieceSize+1 })
+	store := &shelf{lacking: []parts.ID{{Kind: parts.OfMemory, Hash: chain.Hash{1}}}}
+	r := newRigOf(t, 1, 100*time.Millisecond, func(c *Config) { c.Parts = store })
+	r.pile, r.due, r.view.Standing.Stage = 0, nil, chain.Recording
+	r.elect(0)
+	must(t, r.asked(0).Send(make(seatwire.Answer, seatwire.PieceSize+1)))
+	r.await("the whole answer", func() bool { return store.length.Load() == seatwire.PieceSize+1 })
 
-	conn := r.asked(1, seatwire.Play)
+	conn := r.asked(1)
 	var frames []byte
-	for range partQuestion.MaxSize()/seatwire.PieceSize + 1 {
-		frames = conn.Cipher.SealFrame(frames, 0, seatwire.TagPiece, make([]byte, seatwire.PieceSize))
+	for range parts.MaxSize/seatwire.PieceSize + 1 {
+		frames = conn.Cipher.SealFrame(frames, seatwire.TagPiece, make([]byte, seatwire.PieceSize))
 	}
 	_, _ = conn.Write(frames) // The reset may come first.
 	r.await("a reset", func() bool { return r.ports[0].Counts.Resets.Load() == 1 })
 }
 
-func TestAHeadShowsTheStrongestRivalOfWhatASeatBacks(t *testing.T) {
-	totals := []uint64{5, 9, 7, 2}
-	for range totals {
-		totals = append(totals[1:], totals[0])
-		var claims []game.Claim
-		for _, total := range totals {
-			claims = append(claims, game.Claim{Span: chain.Span{byte(total)}, Total: total})
-		}
-		if r := rivalsOf(claims); r.bestBut(chain.Span{9}) != 7 || r.bestBut(chain.Span{7}) != 9 || r.bestBut(chain.Span{}) != 9 {
-			t.Errorf("of %v the best are %+v and %+v", totals, r.best, r.second)
-		}
-	}
-}
-
-func TestALeaderThatHasSteppedDownSaysSoAndAsksForNoMoreMoves(t *testing.T) {
+func TestALeaderThatHasSteppedDownSaysSo(t *testing.T) {
 	r := newRig(t, 125e6, nil)
-	r.ports[0].Follow()
-	next := r.view
-	next.Height++
-	r.ports[0].Tell(next)
-	conn := r.dial(0, seatwire.Play)
-	must(t, conn.Send(backing))
-	for range 3 {
-		m, err := conn.Receive(patience)
-		must(t, err)
-		if head, ok := m.(seatwire.Head); !ok || head.Leader != 0 || head.Height != next.Height {
-			t.Fatalf("the seat is sent %+v", m)
-		}
+	r.term.Resign()
+	m, err := r.dial(0, seatwire.Play).Receive(patience)
+	must(t, err)
+	if head, ok := m.(seatwire.Head); !ok || head.Leader != 0 {
+		t.Fatalf("the seat is sent %+v", m)
 	}
 }
 
@@ -148,18 +112,11 @@ func TestOneConnectionTooManyPushesOutTheLastInTheQueue(t *testing.T) {
 		fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM, 0)
 		must(t, err)
 		sockets = append(sockets, &socket{fd: fd})
-		l.addPlaying(s, arrival{near: sockets[len(sockets)-1]})
-		must(t, s.playing[len(s.playing)-1].line.Back(seatwire.Backing{}))
+		l.addPlayer(s, arrival{near: sockets[len(sockets)-1]})
+		must(t, s.players[len(s.players)-1].line.Back(seatwire.Backing{}))
 	}
 	defer l.hangUp(s)
-	if len(s.playing) != seatwire.MaxPlaying || s.playing[0].socket != sockets[1] {
-		t.Errorf("the seat has %d connections, or still has its oldest", len(s.playing))
-	}
-}
-
-// A seat hangs up on a connection when its holder's key is replaced, and it is the leader who speaks on this one.
-func TestARelayedConnectionIsHeldByTheLeader(t *testing.T) {
-	if holder := newRig(t, 125e6, nil).dial(0, seatwire.Relay).Cipher.Holder; holder.Place != 1 {
-		t.Errorf("its holder is %s", holder)
+	if len(s.players) != seatwire.MaxPlaying || s.players[0].socket != sockets[1] {
+		t.Errorf("the seat has %d connections, or still has its oldest", len(s.players))
 	}
 }

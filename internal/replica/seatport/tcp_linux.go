@@ -95,11 +95,6 @@ func (s *socket) cost() (overhead int, queued bool) {
 	return max(s.charged-before, 0), info.Notsent_bytes > 0 || info.Unacked > 0
 }
 
-// sendWithBBR is for a relay, whose bytes meet the same losses before the leader's link as a seat's own.
-func (s *socket) sendWithBBR() {
-	_ = unix.SetsockoptString(s.fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
-}
-
 // frameOverhead is what a packet takes of an Ethernet link besides the bytes that an interface counts.
 // A flood of the smallest packets fills a link while those bytes come to only 71% of it.
 const frameOverhead = 24
@@ -179,10 +174,10 @@ func CheckBuffers() error {
 	}
 	defer unix.Close(fd)
 	setBuffer(fd, unix.SO_RCVBUFFORCE, unix.SO_RCVBUF, mostReceiveBuffer)
-	setBuffer(fd, unix.SO_SNDBUFFORCE, unix.SO_SNDBUF, relaySendBuffer)
+	setBuffer(fd, unix.SO_SNDBUFFORCE, unix.SO_SNDBUF, fetchingSendBuffer)
 	receiving, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF) // A failure leaves 0, which is too little.
 	sending, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF)
-	if receiving < 2*mostReceiveBuffer || sending < 2*relaySendBuffer { // The kernel doubles the sizes.
+	if receiving < 2*mostReceiveBuffer || sending < 2*fetchingSendBuffer { // The kernel doubles the sizes.
 		return fmt.Errorf("a seat that is far away may be too slow to fill a lane; raise net.core.rmem_max and wmem_max to %d", mostReceiveBuffer)
 	}
 	return nil

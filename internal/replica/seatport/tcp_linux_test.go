@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 )
 
 // position reads the sequence numbers of a connection's next segment, which takes a privilege.
@@ -55,7 +54,7 @@ func segment(conn net.Conn, seq, ack uint32) []byte {
 func (r *rig) held() int {
 	bytes := make(chan int, 1)
 	r.ports[0].order(func(l *loop) {
-		n, _ := unix.GetsockoptInt(l.seats[0].playing[0].fd, unix.SOL_SOCKET, unix.SO_MEMINFO) // This is its first field.
+		n, _ := unix.GetsockoptInt(l.seats[0].players[0].fd, unix.SOL_SOCKET, unix.SO_MEMINFO) // This is its first field.
 		bytes <- n
 	})
 	return <-bytes
@@ -69,7 +68,7 @@ func TestBytesThatAreOutOfOrderPileUpOnlyAsFarAsASeatOwes(t *testing.T) {
 	}
 	defer raw.Close()
 	r := newRig(t, 125e6, nil)
-	conn := r.asked(0, seatwire.Play)
+	conn := r.asked(0)
 	seq, ack, err := position(conn.Conn)
 	must(t, err)
 	most := 0
@@ -184,12 +183,7 @@ func TestAFloodThatReachesNoSocketStillStopsTheTicks(t *testing.T) {
 		}
 	}()
 	r.await("the jam", func() bool { return r.ports[0].Counts.Jams.Load() > 0 })
-	for range 10 {
-		if r.cut() {
-			t.Fatal("a block is a tick")
-		}
-		r.apply()
-	}
+	r.expectNoRoundToEnd()
 	r.ports[0].order(func(l *loop) { l.Received = nil })
 	r.endRound()
 }

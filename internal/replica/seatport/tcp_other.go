@@ -41,7 +41,6 @@ func (s *socket) limitSending(bytes int) {
 func (*socket) limitReceiving(int)                {}
 func (*socket) pace(int)                          {}
 func (*socket) cost() (overhead int, queued bool) { return 0, false }
-func (*socket) sendWithBBR()                      {}
 
 // InterfaceCounter fails, since only Linux's counters are read.
 func InterfaceCounter(string) (func() uint64, error) {

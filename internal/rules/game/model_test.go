@@ -193,38 +193,6 @@ func (m *naive) compare(t *testing.T, g *Game) {
 			t.Fatalf("due: got %v, want %v", g.Due(n.Node), due)
 		}
 	}
-	compareDueUnder(t, g, 70)
-}
-
-// compareDueUnder has each player back a node that does not exist, and two that do.
-func compareDueUnder(t *testing.T, g *Game, players int) {
-	var all []chain.Node
-	for height := range g.levels {
-		for info := range g.Nodes(height) {
-			all = append(all, info.Node)
-		}
-	}
-	if len(all) == 0 {
-		return
-	}
-	backed := make([][]chain.Node, players)
-	for i := range backed {
-		backed[i] = []chain.Node{{Epoch: g.epoch, Height: 200}, all[len(all)-1-i%len(all)], all[i*i%len(all)]}
-	}
-	nodes, byPlayer := g.DueUnder(backed)
-	wanted := map[chain.Node]bool{}
-	for i, tops := range backed {
-		want := map[chain.Node]bool{}
-		for _, due := range append(g.Due(tops[1]), g.Due(tops[2])...) {
-			want[due.Node], wanted[due.Node] = true, true
-		}
-		if len(byPlayer[i]) != len(want) || slices.ContainsFunc(byPlayer[i], func(at int32) bool { return !want[nodes[at]] }) {
-			t.Fatalf("player %d is given %v of %v, and not %v", i, byPlayer[i], nodes, want)
-		}
-	}
-	if len(nodes) != len(wanted) {
-		t.Fatalf("%d nodes are returned, and %d are due under what is backed", len(nodes), len(wanted))
-	}
 }
 
 func (m *naive) info(n *naiveNode) Info {
@@ -335,17 +303,6 @@ func TestTimersEqualANaiveRecomputation(t *testing.T) {
 			if _, decided := g.Winner(); decided {
 				break
 			}
-		}
-	}
-}
-
-// The numbers of players lie on both sides of where a set of them needs another word.
-func TestWhatIsDueUnderManyPlayersIsWhatIsDueUnderEach(t *testing.T) {
-	for seed := range uint64(40) {
-		s, g := newScribbler(seed)
-		for block := range 30 {
-			s.block(g, nil)
-			compareDueUnder(t, g, []int{1, 2, 64, 65, 128, 129}[block%6])
 		}
 	}
 }

@@ -314,10 +314,6 @@ func TestAProofIsJudgedInItsEpochsContextAndItsBytesFillTheLane(t *testing.T) {
 	if err := w.Restore(w.Snapshot()); err != nil {
 		t.Fatal(err)
 	}
-	var lane ledger.Lane
-	if lane.Add(w.Ledger, honest, chain.Prove{Node: ours}) != chain.OK || lane.Add(w.Ledger, liar, chain.Prove{Node: theirs}) != chain.Refuted {
-		t.Error("a lane does not say that the second of two rival leaves is refuted")
-	}
 	b, got := w.try(
 		w.entry(honest, chain.Prove{Node: ours, Witness: make([]byte, chain.MaxProofSize-100)}),
 		w.entry(liar, chain.Prove{Node: theirs}), w.entry(liar, anyStory('y').claim(1)), w.entry(liar, anyStory('z').claim(1)))

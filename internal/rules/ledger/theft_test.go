@@ -106,6 +106,7 @@ func (d *duel) judge(ctx trace.EpochInputs, at uint64, base chain.Base, leaf cha
 }
 
 func (d *duel) restart(from *ledger.Ledger) *ledger.Ledger {
+	d.world.judge = d.judge
 	l, err := ledger.New(d.genesis, d.judge)
 	d.must(err)
 	d.must(l.Restore(from.Snapshot()))
@@ -238,7 +239,7 @@ func (d *duel) commit() *chain.Block {
 	for _, e := range b.Entries {
 		d.moves[e.Move.Kind()]++
 	}
-	d.compareLane(d.sent)
+	d.compareList(d.sent)
 	d.must(errors.Join(d.Apply(b), d.follower.Apply(b), d.mirror.Follow(b)))
 	if d.random.IntN(16) == 0 {
 		d.require(bytes.Equal(d.Snapshot(), d.follower.Snapshot()), "the replicas differ")

@@ -63,3 +63,27 @@ func TestASplitOrAProofNeedsNoSeat(t *testing.T) {
 		t.Fatalf("confirmed %+v", c)
 	}
 }
+
+func TestTheLeaderMayWithholdATickButNotForceOne(t *testing.T) {
+	c := small()
+	w := disputing(t, c, 1)
+	w.expect(chain.OK, liar, anyStory('x').claim(1))
+	d := w.Draft()
+	d.WithholdTick()
+	if b := d.BuildAndUndo(0); b.Tick || w.Apply(b) != nil || w.Game().Ticks() != 0 {
+		t.Fatalf("a block whose tick was withheld says %v, and the clock is at %d", b.Tick, w.Game().Ticks())
+	}
+
+	c.LaneMoves = 1
+	w = disputing(t, c, 1)
+	d = w.Draft()
+	_ = d.Try(w.entry(liar, anyStory('x').claim(1))) // The block shows what came of it.
+	b := d.BuildAndUndo(0)
+	if b.Tick {
+		t.Fatal("a full block is a tick")
+	}
+	b.Tick = true
+	if w.Apply(b) == nil {
+		t.Fatal("a full block that says that it is a tick was applied")
+	}
+}

@@ -135,7 +135,6 @@ func (w *world) try(entries ...chain.Entry) (*chain.Block, []chain.Reason) {
 	if room+len(slots) != int(w.Constants().BlockMoves) {
 		w.t.Fatalf("with %d moves, block %d had room for %d more", len(b.Entries), b.Height, room)
 	}
-	w.compareLane(entries)
 	w.compareList(entries)
 	if err := w.CheckInvariants(); err != nil {
 		w.t.Fatalf("once the draft of block %d is undone: %v", b.Height, err)

@@ -42,8 +42,6 @@ type Stream interface {
 	TryRead(into []byte) (int, error)
 	// TryWrite sends as much as there is room for.
 	TryWrite(data []byte) (int, error)
-	// Buffered is how many bytes have arrived and have not been read.
-	Buffered() int
 	// AwaitData and AwaitRoom return once a read or a write would not wait. They fail only at the deadline.
 	AwaitData() error
 	AwaitRoom() error

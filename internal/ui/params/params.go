@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 )
 
 // Economy is what must be assumed about the world. Money is in dollars.
@@ -90,7 +89,7 @@ func (p Params) commit() time.Duration {
 }
 
 // grace is how late a block can be. That does not add up, since the next keeps its place in the schedule.
-func (p Params) grace() time.Duration { return seatwire.TimingOf(p.time(1)).Grace }
+func (p Params) grace() time.Duration { return p.time(1) / 2 }
 
 // slotsPerLie counts the lie's own path, and the honest one against it.
 func (p Params) slotsPerLie() uint64 { return 2 * p.PathMoves }

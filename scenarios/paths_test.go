@@ -68,7 +68,7 @@ func (x *target) meddle(addr string, how meddling, spared ...seatwire.Purpose) s
 					return
 				}
 				defer replica.Close()
-				knock := make([]byte, 2*seatwire.KnockSize) // A call for a relay has two.
+				knock := make([]byte, seatwire.MaxFirstPacket)
 				n, err := io.ReadAtLeast(seat, knock, seatwire.KnockSize)
 				if err != nil {
 					return
@@ -136,12 +136,12 @@ func (x *target) truthWins(t *testing.T, ports []string, quiet uint64) {
 	}
 }
 
-// decoy holds the paths to the leader and to one follower. Each direct call brings the seat one head, and so takes
-// its turn. He keeps a relay silent just long enough for that, and then wakes it, so that the seat calls for no other.
+// decoy holds the paths to the leader and to one follower. Each call to the leader brings the seat one head, and so takes
+// its turn. He keeps the follower silent for a while, and then wakes it, so that the seat does not call there again.
 type decoy struct {
 	mu             sync.Mutex
 	woken          time.Time
-	toSeat, toLead []func() // These pass on what the relay has held back.
+	toSeat, toLead []func() // These pass on what the follower's path has held back.
 }
 
 func (d *decoy) release(held *[]func()) {
@@ -153,7 +153,7 @@ func (d *decoy) release(held *[]func()) {
 	*held = nil
 }
 
-func (d *decoy) relay(_ context.Context, seat, replica net.Conn) {
+func (d *decoy) follower(_ context.Context, seat, replica net.Conn) {
 	hold := func(held *[]func(), to, from net.Conn) {
 		for frame := nextFrame(from); frame != nil; frame = nextFrame(from) {
 			d.mu.Lock()
@@ -166,7 +166,7 @@ func (d *decoy) relay(_ context.Context, seat, replica net.Conn) {
 	hold(&d.toLead, replica, seat)
 }
 
-func (d *decoy) direct(ctx context.Context, seat, replica net.Conn) {
+func (d *decoy) leader(ctx context.Context, seat, replica net.Conn) {
 	reply, head := nextFrame(replica), nextFrame(replica)
 	d.mu.Lock()
 	silent := d.woken.Add(510 * time.Millisecond)
@@ -189,17 +189,17 @@ func (d *decoy) direct(ctx context.Context, seat, replica net.Conn) {
 	_, _ = io.Copy(io.Discard, replica)
 }
 
-func TestARelayThatNeverPlaysCannotKeepAValidatorFromCallingAnother(t *testing.T) {
+func TestWhoeverKeepsTwoPathsAliveAndUselessCannotHaveALieConfirmed(t *testing.T) {
 	needs.Time(t)
 	x := newTarget(t, "--dishonest=2", "--providers=0", "--set=block_time=1s", "--set=trace_bits=18", "--set=epoch_blocks=4",
 		"--set=window=35", "--set=censorship_budget=10", "--set=absence_budget=10")
 	ports, leader := slices.Clone(x.seatPorts), int(must(x.ledger.Replica(x.ctx)).Leader-1)
-	first := 1 // A seat tries its followers in order, from its second port on.
+	first := 1
 	if leader == 1 {
 		first++
 	}
 	var d decoy
-	ports[leader] = x.meddle(ports[leader], d.direct, seatwire.Fetch)
-	ports[first] = x.meddle(ports[first], d.relay, seatwire.Fetch, seatwire.Play)
+	ports[leader] = x.meddle(ports[leader], d.leader, seatwire.Fetch)
+	ports[first] = x.meddle(ports[first], d.follower, seatwire.Fetch)
 	x.truthWins(t, ports, 4)
 }

@@ -1,0 +1,45 @@
+package seatport
+
+import (
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+)
+
+// share is what each downloading seat may have of the link.
+type share struct {
+	bytes int // It may be sent this much in this sweep.
+	pace  int // The kernel is to put no more than this many bytes a second on the link for it, with their headers.
+}
+
+// shareOf divides the link equally among the seats that have parts to come, in a sweep that began gap
+// after the one before. Questions have gone first, and sent so many bytes. There is no
+// share while a block is on its way to the other replicas, since downloads would hold up its commit.
+//
+// The kernel is told the pace because seats could otherwise stop reading until their
+// buffers were full, and then draw them all onto the link at once, or during a commit.
+// The pace never falls to nothing, since the kernel would not take back the pause after a packet.
+func shareOf(linkRate float64, t seatwire.Timing, gap time.Duration, sent, downloading int, committing bool) share {
+	rate := linkRate * seatwire.DownloadPercent / 100
+	each := rate / float64(downloading)
+	if committing {
+		return share{pace: int(each / 8)}
+	}
+	return share{bytes: max(int(rate*min(gap, 2*t.Sweep).Seconds())-sent, 0) / downloading, pace: int(each * 9 / 8)}
+}
+
+// allowance is how many bytes of parts a seat may be sent now. It is negative while the seat is in debt.
+// It belongs to the seat and not to a connection, so dialling again gains nothing.
+type allowance int
+
+// leastPrice is charged for a part that is smaller, or missing, since it may have cost a read of the disk.
+const leastPrice = 32 << 10
+
+// grant adds a sweep's share. What is not used is lost, so no seat can save up a burst.
+func (a *allowance) grant(s share) { *a = min(*a+allowance(s.bytes), allowance(s.bytes)) }
+
+// spend charges for bytes that were put on the link.
+func (a *allowance) spend(bytes int) { *a -= allowance(bytes) }
+
+// finish makes up the price of a part of this length, whose bytes have been charged for.
+func (a *allowance) finish(length int) { a.spend(max(leastPrice-length, 0)) }
