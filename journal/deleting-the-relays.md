@@ -1,7 +1,7 @@
 # Deleting the relays
 
 [The hearing](hearing.md) was built beside the relays, behind an option. Continuous settlement works only on the hearing, and with both in the tree every change to a head or a backing had to be made twice.
-The last commit that has the relays is the parent of "Delete the relays". The last in which a validator can play on them is `e841cac7`, with `KESTREL_DAEMON_RELAYS=true`.
+The last commit that has the relays is `bd401d03`. The last in which a validator can play on them is `e841cac7`, with `KESTREL_DAEMON_RELAYS=true`.
 
 | | relays | hearing |
 |---|---|---|
@@ -49,6 +49,8 @@ The continuous bound no longer adds a thirtieth, which would have made it 720.
 | 670 | `TestFailuresThatHaveEndedStopNoTickWhenAThirdFollowerDies`, which now plays a whole dispute |
 | 75 | Before two replicas: `TestWhenEveryReplicaHearsTicksStopOnlyIfThreeLinksLosePackets`. Before three it costs time, which the README has as a limit: `TestNoRoundEndsWhileBurstsLosePackets`. |
 | 283 | Before two replicas: its case of `…OneSoundPathIsEnough`. **Before three it is still open,** and its test is still marked. |
+
+The search finished 22 of seeds 1 to 24 before we stopped it, among them seed 11, which had shown 670. None broke a rule. It used to meet that bug once in 75 runs, so this shows little.
 
 We did not build fuller probes for 283. To show a sound path they must carry 20 Mbit/s to each peer and beacon, twenty times today's, and today's already [fill a thin link](bug-701-the-links-fill-a-thin-link.md).
 
