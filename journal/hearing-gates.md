@@ -29,7 +29,7 @@ Of `tools/repro`: `stopped-ticks`, `flooded-link`, `full-firewall`, `jam-under-s
 
 **Why the last lie misses the next block is not known.** It was in by its second tick, which is all that any move is promised. A small form had it in time in four epochs of four.
 We guessed that the flood, which uses the liar's own seat, took its turn, and now have it leave those turns alone. In the next runs the lie was late in `worst`, which has no flood. So that guess was wrong, or not the whole cause.
-`storm` and `siege` passed in those runs, with all their lies. `worst` passed with a best lie of 3, since it sets no lower limit on that. The spare tick came after them, and costs the attack one block of the wait. Small windows have none, since the attacker's own tests require the very last block there.
+`storm` and `siege` passed in those runs, with all their lies. `worst` passed with a best lie of 3, since it set no lower limit on that. The spare tick came after them, and costs the attack one block of the wait. Small windows have none, since the attacker's own tests require the very last block there.
 
 **Full blocks.** With relays, 33 lanes were full, and so no ticks. The liars now made all their moves too: 31,817 in `worst`, and 31,809 in `storm`. But a block that may be a tick now stops one move short of full.
 About a dozen blocks of each run did that, and only 15 and 12 were no ticks. So the count no longer measures the load. To stop ticks, liars must now keep the clock in debt, which is the tactic `dawdle`.
@@ -42,3 +42,4 @@ We did not try to build liars who both dawdle and fill 30 lanes, and cannot say 
 | `worst`, `storm` | `full_blocks = 30` became `game_moves = 31_800`, which requires the whole load that filled those blocks. |
 | `dawdle` | It gains `excess_blocks = 40` as a lower limit, so some drill still requires liars to delay the wait by more than 30 full blocks did. |
 | `starved` | It starves the leader and two followers, and not the leader alone, whose report no tick needs now. Its seed, load and limits are unchanged. The checker already excuses a ledger with three unsound replicas. |
+| `worst` | It gains the lower limit of `storm` on the best lie, 200 ticks, so a last lie that is late now fails it. It has not been played since. |
