@@ -948,10 +948,12 @@ type Forecast struct {
 	Stage Stage                  `protobuf:"varint,1,opt,name=stage,proto3,enum=kestrel.v1.Stage" json:"stage,omitempty"`
 	Why   string                 `protobuf:"bytes,2,opt,name=why,proto3" json:"why,omitempty"`
 	// Heights, each 0 if there is no telling.
-	Expected      uint64 `protobuf:"varint,3,opt,name=expected,proto3" json:"expected,omitempty"`
-	Latest        uint64 `protobuf:"varint,4,opt,name=latest,proto3" json:"latest,omitempty"`
-	Overdue       bool   `protobuf:"varint,5,opt,name=overdue,proto3" json:"overdue,omitempty"`
-	Delayed       bool   `protobuf:"varint,6,opt,name=delayed,proto3" json:"delayed,omitempty"`
+	Expected uint64 `protobuf:"varint,3,opt,name=expected,proto3" json:"expected,omitempty"`
+	Latest   uint64 `protobuf:"varint,4,opt,name=latest,proto3" json:"latest,omitempty"`
+	Overdue  bool   `protobuf:"varint,5,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	Delayed  bool   `protobuf:"varint,6,opt,name=delayed,proto3" json:"delayed,omitempty"`
+	// On a continuous chain, the owners of the seats that are absent or late to sign. Until they sign, each epoch waits out its window.
+	Awaited       []string `protobuf:"bytes,7,rep,name=awaited,proto3" json:"awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1026,6 +1028,13 @@ func (x *Forecast) GetDelayed() bool {
 		return x.Delayed
 	}
 	return false
+}
+
+func (x *Forecast) GetAwaited() []string {
+	if x != nil {
+		return x.Awaited
+	}
+	return nil
 }
 
 // Program is what it takes, besides a proof, to read the step that it proves.
@@ -5024,14 +5033,15 @@ const file_ledger_proto_rawDesc = "" +
 	"\vnotice_left\x18\x06 \x01(\x04R\n" +
 	"noticeLeft\x12\x16\n" +
 	"\x06notice\x18\a \x01(\tR\x06notice\x12\x18\n" +
-	"\achanges\x18\b \x03(\tR\achanges\"\xad\x01\n" +
+	"\achanges\x18\b \x03(\tR\achanges\"\xc7\x01\n" +
 	"\bForecast\x12'\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x11.kestrel.v1.StageR\x05stage\x12\x10\n" +
 	"\x03why\x18\x02 \x01(\tR\x03why\x12\x1a\n" +
 	"\bexpected\x18\x03 \x01(\x04R\bexpected\x12\x16\n" +
 	"\x06latest\x18\x04 \x01(\x04R\x06latest\x12\x18\n" +
 	"\aoverdue\x18\x05 \x01(\bR\aoverdue\x12\x18\n" +
-	"\adelayed\x18\x06 \x01(\bR\adelayed\"Z\n" +
+	"\adelayed\x18\x06 \x01(\bR\adelayed\x12\x18\n" +
+	"\aawaited\x18\a \x03(\tR\aawaited\"Z\n" +
 	"\aProgram\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\x04R\x05entry\x12\x1d\n" +
 	"\n" +

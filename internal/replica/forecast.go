@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -18,14 +19,21 @@ import (
 // Every time and cause that a command or a page shows is worked out here, and nowhere else.
 type payoutForecast struct {
 	constants chain.Constants
+	earlier   *chain.Constants // those of the closed epochs, if the open one has others
 	head      chain.Header
 	open      ledger.Epoch
-	inPlay    ledger.Epoch // zero if no game is being played
+	inPlay    ledger.Epoch // the oldest pending epoch, or zero
 	claims    int
 	bestTotal uint64
 	ticks     uint64 // since the game's first claim
 
-	last      ledger.Epoch // the one before the open one, which cannot close until this is paid and recorded
+	later     []contest // in the epochs after it
+	notBefore uint64    // An earlier epoch is expected to be confirmed in this block.
+	agreement agreement
+	newTerms  uint64 // This epoch began the terms in force, so it closes only once all before it are paid and recorded.
+
+	last      ledger.Epoch // the one before the open one
+	unpaid    ledger.Epoch // the oldest that is closed and not paid, or zero
 	shortfall uint64       // what the escrow lacks to pay it
 
 	withheld    uint64 // The leader has withheld so many ticks since it last made one.
@@ -36,13 +44,14 @@ func (r *Replica) forecast(l *ledger.Ledger) payoutForecast {
 	f := payoutForecast{constants: l.Constants(), head: l.Head(), shortfall: l.Shortfall(), withheld: r.applied.withheld.Load()}
 	f.last, _ = l.Epoch(l.OpenEpoch() - 1)
 	f.open, _ = l.Epoch(l.OpenEpoch())
-	if g := l.Game(); g != nil {
-		f.inPlay, _ = l.Epoch(g.Epoch())
-		f.ticks = g.Ticks()
-		for _, c := range g.Claims() {
-			f.claims++
-			f.bestTotal = max(f.bestTotal, c.Total)
-		}
+	f.unpaid, f.agreement = oldestUnpaid(l), foreseeAgreement(l, r.endorsers.Load())
+	if f.newTerms = l.EnactmentOf(l.OpenEpoch()).Since; f.newTerms == l.OpenEpoch() {
+		f.earlier = new(l.Played())
+	}
+	if l.Game() != nil {
+		f.inPlay, _ = l.Epoch(l.ConfirmedEpoch() + 1)
+		all := contestsOf(l)
+		f.claims, f.bestTotal, f.ticks, f.later = all[0].claims, all[0].bestTotal, all[0].ticks, all[1:]
 	}
 	if why := r.stall.Load(); why != nil {
 		f.whyWithheld = *why
@@ -72,7 +81,8 @@ type outlook struct {
 	expected, latest uint64
 	overdue          bool
 	// behind says that it waits for an earlier epoch which is delayed.
-	behind bool
+	behind  bool
+	awaited []string // the owners of the seats whose signatures would have it paid sooner
 }
 
 // delayed reports whether nobody may be told any longer that latest is promised.
@@ -92,19 +102,38 @@ func (f payoutForecast) outlook(e ledger.Epoch, saved uint64, page uint32) outlo
 	if f.shortfall > 0 {
 		return f.awaitingFunds(e)
 	}
-	if e.ClosedAt == 0 {
+	var o outlook
+	fromRequest := f.termsOf(e).Pipelined() && e.Number != f.newTerms
+	switch {
+	case e.ClosedAt > 0:
+		o = f.about(e).awaitingPayout(e, page)
+		if fromRequest {
+			o.latest -= e.ClosedAt - saved
+		}
+	case fromRequest:
+		o = f.awaitingTurn(e, saved)
+	default:
 		return f.awaitingClose(e, saved)
 	}
-	o := f.awaitingPayout(e, page)
+	if e.ConfirmedAt == 0 {
+		o.awaited = f.agreement.names()
+	}
 	if f.head.Height >= o.latest {
 		o.overdue, o.why = true, fmt.Sprintf("It is overdue: it was promised by block %d. %s", o.latest, o.why)
 	}
 	return o
 }
 
+func (f payoutForecast) termsOf(e ledger.Epoch) chain.Constants {
+	if f.earlier != nil && e.ClosedAt > 0 {
+		return *f.earlier
+	}
+	return f.constants
+}
+
 // awaitingPayout is the outlook of a page of an epoch that has closed.
 func (f payoutForecast) awaitingPayout(e ledger.Epoch, page uint32) outlook {
-	c, next := f.constants, f.head.Height+1
+	c, next := f.termsOf(e), f.head.Height+1
 	o := outlook{stage: f.stageOf(e), expected: f.confirmation() + 1, latest: e.ClosedAt + promise(c)}
 	waited := f.head.Height - e.ClosedAt
 	switch {
@@ -119,11 +148,14 @@ func (f payoutForecast) awaitingPayout(e ledger.Epoch, page uint32) outlook {
 		o.why = fmt.Sprintf("No validator has claimed the result of epoch %d in the %d blocks since it closed, so none seems to be running.", e.Number, waited)
 	case f.claims == 0:
 		o.why = fmt.Sprintf("Epoch %d has closed, and waits for a validator's claim.", e.Number)
+	case f.claims == 1 && f.agreement.likely:
+		o.why = fmt.Sprintf("A validator has claimed the result of epoch %d, and the seats are signing it.", e.Number)
 	case f.claims == 1:
 		o.why = fmt.Sprintf("A validator has claimed the result of epoch %d. It is confirmed after %d ticks without a rival.", e.Number, c.Window)
 		if o.expected > o.latest {
 			o.why += fmt.Sprintf(" It has gained only %d in the %d blocks since the epoch closed, so the promised time cannot be kept.", f.bestTotal, waited)
 		}
+		o.why += f.agreement.why()
 	case f.ticks > c.Window+c.Bounds().StallTicks:
 		o.expected = 0
 		o.why = fmt.Sprintf("The %d rival claims about epoch %d are still undecided after %d ticks, so no honest validator has kept within its budgets.", f.claims, e.Number, f.ticks)
@@ -164,13 +196,13 @@ func (f payoutForecast) alarm() string {
 		return ""
 	}
 	return fmt.Sprintf("the escrow has %s too little to pay what the confirmed state of epoch %d says is owed, "+
-		"so either Kestrel's program has made money, or a false claim was confirmed", phrase.Dollars(f.shortfall), f.last.Number)
+		"so either Kestrel's program has made money, or a false claim was confirmed", phrase.Dollars(f.shortfall), f.unpaid.Number)
 }
 
 // awaitingFunds is the outlook of a withdrawal that the escrow's shortfall holds up.
 // No time can be promised, since only more money in the escrow would end the wait.
 func (f payoutForecast) awaitingFunds(e ledger.Epoch) outlook {
-	return outlook{stage: f.stageOf(e), overdue: true, why: "It is held up: " + f.alarm() + ". Do not deposit."}
+	return outlook{stage: f.about(e).stageOf(e), overdue: true, why: "It is held up: " + f.alarm() + ". Do not deposit."}
 }
 
 // awaitingClose is the outlook of a withdrawal in the open epoch, which stays
@@ -182,8 +214,12 @@ func (f payoutForecast) awaitingClose(e ledger.Epoch, saved uint64) outlook {
 		stage: api.Stage_STAGE_SAVED, why: fmt.Sprintf("It waits for epoch %d to close.", e.Number),
 		expected: max(due, next, f.confirmation()) + 1 + f.constants.Window + 1, latest: max(due, next) + promised,
 	}
+	if f.agreement.likely {
+		o.expected -= f.constants.Window
+	}
 	if f.inPlay.Number == 0 {
-		if stage := f.last.Stage(); stage != chain.Resting && next > f.last.ConfirmedAt+usualPayoutBlocks && (stage == chain.Paying || next > e.DueAt(f.constants)) {
+		drains := f.constants.RecordEpochs == 0 || e.Number == f.newTerms
+		if stage := f.last.Stage(); drains && stage != chain.Resting && next > f.last.ConfirmedAt+usualPayoutBlocks && (stage == chain.Paying || next > e.DueAt(f.constants)) {
 			needs := map[chain.Stage]string{chain.Paying: "paid the pages of", chain.Recording: "given the ledger the state after"}[stage]
 			o.overdue, o.expected = next > due, 0
 			o.why = fmt.Sprintf("Epoch %d cannot close until a validator has %s epoch %d.", e.Number, needs, f.last.Number)
@@ -205,13 +241,23 @@ func (f payoutForecast) awaitingClose(e ledger.Epoch, saved uint64) outlook {
 	return o
 }
 
-// promise is the most blocks that promise 2 allows from an epoch's close to its last payout.
-func promise(c chain.Constants) uint64 { return c.Window + c.Bounds().DisputeBound }
+// promise is the most blocks that promise 2 allows until a payout. They count from the request if epochs overlap, and otherwise from the close.
+func promise(c chain.Constants) uint64 {
+	b := c.Bounds()
+	return cmp.Or(b.RequestBound, c.Window+b.DisputeBound)
+}
 
-// longestWait is how many blocks have passed since the close of the epoch that is
+func oldestUnpaid(l *ledger.Ledger) (e ledger.Epoch) {
+	if next := l.PaidEpoch() + 1; next < l.OpenEpoch() {
+		e, _ = l.Epoch(next)
+	}
+	return e
+}
+
+// longestWait is how many blocks have passed since the close of the oldest epoch that is
 // still to be confirmed or paid, or 0 if there is none.
 func longestWait(l *ledger.Ledger) uint64 {
-	if e, ok := l.Epoch(l.OpenEpoch() - 1); ok && e.PaidAt == 0 {
+	if e := oldestUnpaid(l); e.Number > 0 {
 		return l.Height() - e.ClosedAt
 	}
 	return 0
@@ -220,13 +266,15 @@ func longestWait(l *ledger.Ledger) uint64 {
 // confirmation is when the game ends if every block to come is a tick for the
 // leading claim, or 0 if there is no game.
 func (f payoutForecast) confirmation() uint64 {
-	switch window := f.constants.Window; {
+	switch window := f.termsOf(f.inPlay).Window; {
 	case f.inPlay.Number == 0:
 		return 0
+	case f.agreement.likely:
+		return max(f.head.Height, f.notBefore) + 1
 	case f.claims == 0:
 		return f.head.Height + 1 + window
 	default:
-		return f.head.Height + window - min(f.bestTotal, window-1)
+		return max(f.notBefore, f.head.Height+window-min(f.bestTotal, window-1))
 	}
 }
 
@@ -259,7 +307,7 @@ func settledOutlook(status uint32, paid, due *api.Payout) outlook {
 }
 
 func (o outlook) describe() *api.Forecast {
-	return &api.Forecast{Stage: o.stage, Why: o.why, Expected: o.expected, Latest: o.latest, Overdue: o.overdue, Delayed: o.delayed()}
+	return &api.Forecast{Stage: o.stage, Why: o.why, Expected: o.expected, Latest: o.latest, Overdue: o.overdue, Delayed: o.delayed(), Awaited: o.awaited}
 }
 
 // estimate is a block's time if blocks keep their schedule, or nil for a height of 0.

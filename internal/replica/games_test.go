@@ -37,3 +37,32 @@ func TestATallyFollowsTheTrueEndsThroughThePendingEpochs(t *testing.T) {
 		}
 	})
 }
+
+func TestAForecastNamesTheSeatThatHoldsOutAndIsRightWithOrWithoutIt(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		s := newStream(t)
+		s.connect(streamSeats)
+		ledger := s.dial(s.followers[0])
+		foretell := func(awaited ...string) {
+			t.Helper()
+			status, err := ledger.Status(s.ctx)
+			must(t, err)
+			f, paid := status.Forecast, uint64(0)
+			for _, b := range s.run(30) {
+				if paid == 0 && b.Outcome.Progress.Paid >= status.OpenEpoch {
+					paid = b.Height
+				}
+			}
+			if !slices.Equal(f.Awaited, awaited) || f.Delayed || max(paid, f.Expected)-min(paid, f.Expected) > 2 ||
+				f.Latest != status.Height+1+s.genesis.Constants.Bounds().RequestBound {
+				t.Errorf("after block %d the forecast was %v, and block %d paid", status.Height, f, paid)
+			}
+		}
+		s.run(10)
+		foretell()
+		s.endorses = func(seat int) bool { return seat != 2 }
+		s.run(12)
+		foretell(account(2).String())
+		foretell(account(2).String())
+	})
+}

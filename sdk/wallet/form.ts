@@ -247,7 +247,10 @@ function drawSpeeds(facts: Facts, me: string, amount?: bigint, least?: bigint, w
   const { expected, latest, delayed, why } = status.forecast!;
   const until = (height: bigint) => duration(height - status.height, constants);
   const doubt = facts.silent ? 'The ledger does not answer.' : facts.alarmed ? 'An alarm stands, so it may never be paid.' : delayed && why;
-  const charged = cost > 0n && tip === 0n ? ' Only the first in each epoch is free.' : '';
+  const charged =
+    cost > 0n && tip === 0n
+      ? ` Only one in each ${status.constants!.closeBlocks ? duration(constants.epochBlocks, constants) : 'epoch'} is free.`
+      : '';
   show(element('usual'), cost > 0n ? 'Standard' : 'Free');
   if (doubt) option('free', dollars(cost), 'No time can be promised', doubt);
   else

@@ -66,7 +66,7 @@ func (e *Explorer) survey() overview {
 	if status, err := e.chainStatus(); err == nil {
 		ctx, cancel := context.WithTimeout(e.ctx, patience)
 		defer cancel()
-		o.Status, o.Epochs = apiJSON{status}, make([]apiJSON, min(status.OpenEpoch, recentEpochs))
+		o.Status, o.Epochs = apiJSON{status}, make([]apiJSON, min(status.OpenEpoch, max(recentEpochs, status.OpenEpoch-status.ConfirmedEpoch)))
 		for i := range o.Epochs {
 			asking.Go(func() {
 				answer, err := e.Ledger.Epoch(ctx, status.OpenEpoch-uint64(i))

@@ -98,6 +98,9 @@ func (w *Wallet) Chain(ctx context.Context, providers ...*client.Watcher) error 
 	if s.ConfirmedEpoch+1 < s.OpenEpoch {
 		fmt.Fprintf(&text, "; %d is being decided", s.ConfirmedEpoch+1)
 	}
+	if later := int(s.OpenEpoch) - int(s.ConfirmedEpoch) - 2; later > 0 {
+		fmt.Fprintf(&text, ", with %s", phrase.Count(later, "later one"))
+	}
 	if s.RecordedEpoch > 0 {
 		fmt.Fprintf(&text, "; the state after %d is recorded", s.RecordedEpoch)
 	}
@@ -114,8 +117,14 @@ func (w *Wallet) Chain(ctx context.Context, providers ...*client.Watcher) error 
 	case len(alarms.Raised) == 0:
 		wait := time.Duration((f.GetExpected() - s.Height) * s.Constants.BlockTimeNs)
 		fmt.Fprintf(&text, "Payouts  a withdrawal made now is expected in about %s\n", wait.Round(time.Second))
-		fmt.Fprintf(&text, "Promise  paid within %d + %d blocks of an epoch's close, if one honest validator keeps within its budgets\n",
-			s.Constants.Window, s.DisputeBound)
+		within := fmt.Sprintf("%d + %d blocks of an epoch's close", s.Constants.Window, s.DisputeBound)
+		if bound := s.Constants.Chain().Bounds().RequestBound; bound > 0 {
+			within = fmt.Sprintf("%d blocks of the request", bound)
+		}
+		fmt.Fprintf(&text, "Promise  paid within %s, if one honest validator keeps within its budgets\n", within)
+	}
+	if awaited := s.Forecast.GetAwaited(); len(awaited) > 0 {
+		fmt.Fprintf(&text, "Awaited  payouts would take seconds if these seats signed:\n         %s\n", strings.Join(awaited, "\n         "))
 	}
 	if len(w.Watchers)+len(providers) == 0 {
 		text.WriteString("Alarms   only a watcher can tell that a lie has won; name one with --watchers or KESTREL_WATCHERS\n")

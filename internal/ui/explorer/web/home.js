@@ -1,18 +1,22 @@
 // The front page: how the bridge is, at a glance.
 
-import { capital, card, count, dollars, facts, h, lead, number, span, tag } from './dom.js';
+import { capital, card, count, dollars, facts, findLink, h, lead, number, span, tag } from './dom.js';
+import { timeline } from './timeline.js';
+
+const LISTED = 6;
 
 export function homePage({ overview, alarms }) {
   const { status, epochs, bonds, replicas, watcher } = overview;
   return [
     status ? summary(overview, alarms) : lead('The ledger does not answer.', 'It makes blocks while most of its replicas are running and can reach each other.'),
-    status && card('Epochs', h('ul.rows', epochs.map(epoch => epochRow(epoch, overview)))),
+    status && pendingCard(overview),
+    status && card('Epochs', h('ul.rows', epochs.slice(0, LISTED).map(epoch => epochRow(epoch, overview)))),
     h('div.pair', status && money(status, bonds), replicaCard(replicas)),
     watcher && watcherCard(watcher),
   ];
 }
 
-function summary({ status, bonds, epochs, watcher }, alarms) {
+function summary({ status, epochs, watcher }, alarms) {
   if (alarms.raised.length) return lead('The bridge’s promises may no longer hold.', 'Money in Kestrel may not be paid out. The alarm above says why.');
   if (alarms.threats.length || (watcher?.false_claims > 0 && !watcher.agrees)) {
     return lead('A false claim is ahead.', ['That is usual early in a dispute. It wins only if no honest validator answers it in time. ',
@@ -21,38 +25,49 @@ function summary({ status, bonds, epochs, watcher }, alarms) {
   const late = epochs.findLast(epoch => epoch.forecast?.delayed);
   if (late) return lead(`Epoch ${late.number} is ${delayOf(late.forecast)}.`, late.forecast.why);
   if (status.forecast.delayed) return lead('Withdrawals are delayed.', status.forecast.why);
-  const promise = span(Number(status.constants.window) + Number(status.dispute_bound), status);
-  const inPlay = Number(status.confirmed_epoch) + 1;
-  if (bonds?.claims > 1 && inPlay < status.open_epoch) {
-    return lead(`Epoch ${inPlay} is disputed.`, [
-      `Validators have made ${count(bonds.claims, 'rival claim')}. You need do nothing: with one honest validator online, the true claim wins, `,
-      `and its withdrawals are paid within ${promise} of the epoch’s close. `, h('a', { href: `#/epoch/${inPlay}` }, 'Watch the game'), '.']);
+  const overlapping = status.constants.pipeline_ticks > 0;
+  const promise = overlapping ? `${span(status.forecast.latest - status.height, status)} of the request`
+    : `${span(Number(status.constants.window) + Number(status.dispute_bound), status)} of the epoch’s close`;
+  const disputed = epochs.findLast(epoch => epoch.forecast?.stage === 'STAGE_DISPUTED');
+  if (disputed) {
+    return lead(`Epoch ${disputed.number} is disputed.`, [
+      `${disputed.forecast.why} Its withdrawals are paid within ${promise}. `, h('a', { href: `#/epoch/${disputed.number}` }, 'Watch the game'), '.']);
   }
+  const usual = status.constants.close_blocks > 0 ? `A withdrawal that is made now should be paid in ${span(status.forecast.expected - status.height, status)}.`
+    : `A withdrawal waits for its epoch to close, and is usually paid ${span(status.constants.window, status)} later.`;
   return lead(alarms.asking ? 'Asking the watchers…' : alarms.watched ? 'All is calm.' : 'The ledger is calm, but no watcher has been heard.',
-    `A withdrawal waits for its epoch to close, and is usually paid ${span(status.constants.window, status)} later. ` +
-    `Under attack that can take up to ${promise}, as long as one honest validator is online. To see where yours is, search for its id or your account.`);
+    `${usual} Under attack it is paid within ${promise}, as long as one honest validator is online. To see where yours is, search for its id or your account.`);
 }
 
-function epochRow(epoch, { status, bonds }) {
-  const [tone, word, sentence] = epochStanding(epoch, status, bonds);
+function pendingCard({ status, epochs }) {
+  const pending = epochs.filter(epoch => epoch.closed > 0 && !(epoch.confirmed > 0)).reverse();
+  const awaited = status.forecast.awaited ?? [];
+  return status.constants.close_blocks > 0 && card('Pending epochs',
+    pending.length ? timeline(pending, status, epoch => epochStanding(epoch, status)) : h('p.note', 'Every closed epoch is confirmed.'),
+    awaited.length > 0 && h('p', `They would be confirmed at once if ${count(awaited.length, 'more seat')} signed: `, awaited.map(owner => [findLink(owner), ' '])));
+}
+
+function epochRow(epoch, { status }) {
+  const [tone, word, sentence] = epochStanding(epoch, status);
   return h('li', h('a.row', { href: `#/epoch/${epoch.number}` },
     h('b', `Epoch ${number(epoch.number)}`), h('span.grow', `${count(epoch.withdrawals, 'withdrawal')}. ${sentence}`), tag(tone, word)));
 }
 
 export const delayOf = ({ overdue }) => overdue ? 'overdue' : 'delayed';
 
-export function epochStanding(epoch, status, bonds) {
+export function epochStanding(epoch, status) {
   if (epoch.forecast?.delayed) return [epoch.forecast.overdue ? 'bad' : 'warn', delayOf(epoch.forecast), epoch.forecast.why];
   const beat = epoch.claims > 1 ? `The winner beat ${count(epoch.claims - 1, 'rival claim')}.` : 'Nobody disputed it.';
   if (epoch.paid > 0) return ['good', 'paid', beat];
   if (epoch.confirmed > 0) return ['good', 'confirmed', `${beat} ${epoch.forecast?.why ?? ''}`];
-  if (epoch.closed > 0 && bonds?.claims > 1) return ['warn', 'disputed', `${count(bonds.claims, 'claim')} disagree.`];
-  if (epoch.closed > 0 && bonds?.claims) return ['live', 'claimed', 'Its one claim is waiting out the window.'];
+  if (epoch.forecast?.stage === 'STAGE_DISPUTED') return ['warn', 'disputed', 'Its claims disagree.'];
+  if (epoch.forecast?.stage === 'STAGE_CLAIMED') return ['live', 'claimed', 'Its one claim is waiting out the window.'];
   if (epoch.closed > 0) return ['live', 'closed', 'It waits for a claim.'];
 
-  const left = Number(epoch.opened) + Number(status.constants.epoch_blocks) - 1 - status.height;
+  const left = Number(epoch.opened) + (Number(status.constants.close_blocks) || Number(status.constants.epoch_blocks)) - 1 - status.height;
   if (left > 0) return ['plain', 'open', `It is due to close in ${span(left, status)}.`];
   if (!epoch.messages) return ['plain', 'open', 'It stays open until it holds a request.'];
+  if (status.constants.pipeline_ticks > 0) return ['plain', 'open', 'It waits for its turn to close.'];
   return ['plain', 'open', 'It closes as soon as the epoch before it is confirmed, paid and recorded.'];
 }
 

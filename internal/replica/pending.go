@@ -1,0 +1,146 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
+)
+
+// This is what a forecast knows of the pending epochs, and of the seats' agreement on them.
+
+// usualAgreementBlocks is more than running validators need to sign an epoch after its close.
+const usualAgreementBlocks = 5
+
+// contest is how a pending epoch's game stands.
+type contest struct {
+	claims           int
+	bestTotal, ticks uint64
+}
+
+// contestsOf follows the leading claims from the oldest pending epoch on, for as long as there is a game.
+func contestsOf(l *ledger.Ledger) (all []contest) {
+	for g, claimed := l.GameByID(l.Game().Epoch()); g != nil; {
+		c, next := contest{claims: len(claimed), ticks: g.Ticks()}, uint64(0)
+		for i, claim := range g.Claims() {
+			if !claim.Refuted && (next == 0 || claim.Total > c.bestTotal) {
+				c.bestTotal, next = claim.Total, claimed[i].Next
+			}
+		}
+		all = append(all, c)
+		g, claimed = l.GameByID(next)
+	}
+	return all
+}
+
+// about returns the forecast with a pending epoch's game in the place of the oldest one's.
+func (f payoutForecast) about(e ledger.Epoch) payoutForecast {
+	for n := f.inPlay.Number; n > 0 && n < e.Number; n++ {
+		var c contest
+		if len(f.later) > 0 {
+			c, f.later = f.later[0], f.later[1:]
+		}
+		f.notBefore = f.confirmation()
+		f.inPlay, f.claims, f.bestTotal, f.ticks = e, c.claims, c.bestTotal, c.ticks
+	}
+	return f
+}
+
+// endorsers has the seats that this replica has heard sign the oldest pending epoch, and the one before it.
+type endorsers map[uint64][]chain.Key
+
+// keepEndorsers asks the hearing from time to time, so that no user's call waits for it.
+func (r *Replica) keepEndorsers(ctx context.Context) error {
+	for heard := endorsers(nil); ctx.Err() == nil; wait.For(ctx, r.blockTime/2) {
+		if epoch, owners := r.seats.Endorsers(); epoch > 0 {
+			heard = endorsers{epoch - 1: heard[epoch-1], epoch: owners}
+			r.endorsers.Store(new(heard))
+		}
+	}
+	return nil
+}
+
+// agreement says whether epochs are likely to be confirmed early, and if not, who is in the way.
+type agreement struct {
+	likely, wary bool
+	awaited      []chain.Key
+}
+
+func foreseeAgreement(l *ledger.Ledger, heard *endorsers) (a agreement) {
+	c := l.Played()
+	if !c.Continuous() {
+		return a
+	}
+	oldest, _ := l.Epoch(l.ConfirmedEpoch() + 1)
+	last, _ := l.Epoch(l.ConfirmedEpoch())
+	late := oldest.ClosedAt > 0 && l.Height() > max(oldest.ClosedAt, last.ConfirmedAt)+usualAgreementBlocks
+	withheld := last.ConfirmedAt >= last.ClosedAt+c.Window
+	var signed []chain.Key // It stays nil if no epoch shows who is late.
+	if heard != nil && late {
+		signed = (*heard)[oldest.Number]
+	} else if heard != nil && withheld {
+		signed = (*heard)[last.Number]
+	}
+	for _, s := range l.Seats() {
+		if !s.Dormant(c) && (s.Silent > 0 || signed != nil && !slices.Contains(signed, s.Key)) {
+			a.awaited = append(a.awaited, s.Key)
+		}
+	}
+	a.wary = l.WaryTicks() > 0
+	a.likely = !late && !withheld && !a.wary && a.awaited == nil
+	return a
+}
+
+// why is a sentence to follow another, or empty.
+func (a agreement) why() string {
+	const named = 3
+	switch {
+	case a.wary:
+		return " The ledger has been restored, so for one window nothing is confirmed sooner."
+	case a.awaited == nil:
+		return ""
+	}
+	names := strings.Join(a.names()[:min(named, len(a.awaited))], ", ")
+	if len(a.awaited) > named {
+		names += fmt.Sprintf(" and %d more", len(a.awaited)-named)
+	}
+	return fmt.Sprintf(" It is paid within seconds if every seat signs. The ledger waits for %s: %s.", phrase.Count(len(a.awaited), "seat"), names)
+}
+
+func (a agreement) names() (owners []string) {
+	for _, key := range a.awaited {
+		owners = append(owners, key.String())
+	}
+	return owners
+}
+
+// awaitingTurn is the outlook of a withdrawal in an open epoch that may close while earlier ones are pending.
+func (f payoutForecast) awaitingTurn(e ledger.Epoch, saved uint64) outlook {
+	c, next := f.constants, f.head.Height+1
+	closes, confirming := max(e.DueAt(c), saved, next), uint64(1)
+	if !f.agreement.likely {
+		confirming += c.Window
+		if f.inPlay.Number > 0 {
+			closes = max(closes, f.last.ClosedAt+c.PipelineTicks)
+		}
+	}
+	o := outlook{
+		stage: api.Stage_STAGE_SAVED, why: fmt.Sprintf("It waits for epoch %d to close.", e.Number) + f.agreement.why(),
+		expected: max(closes+confirming, f.about(f.last).confirmation()) + 1, latest: saved + c.Bounds().RequestBound,
+	}
+	if f.unpaid.Number > 0 {
+		if earlier := f.outlook(f.unpaid, f.unpaid.ClosedAt, 0); earlier.delayed() {
+			o.behind, o.why = true, fmt.Sprintf("It cannot be paid until epoch %d is. %s", f.unpaid.Number, earlier.why)
+			if earlier.expected == 0 {
+				o.expected = 0
+			}
+		}
+	}
+	return o
+}
