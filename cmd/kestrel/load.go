@@ -7,6 +7,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
 	"github.com/kestrel-bridge/kestrel/internal/lab/load"
@@ -25,6 +26,11 @@ type loadCmd struct {
 	Record string    `required:"" type:"path" placeholder:"DIR" help:"The record to start or to add to, for kestrel check."`
 	Plan   load.Plan `embed:""`
 	jsonFlag
+
+	// For suits a continuous chain, whose epochs are too short to plan by. It is off by default, and the load is then planned by epochs.
+	// It has no gain to measure. See journal/three-sites.md.
+	For       time.Duration `env:"-" placeholder:"TIME" help:"Send per-s requests a second for so long, whatever the epochs do."`
+	StepsPerS float64       `placeholder:"RATE" help:"With for, the steps a second that calls are to execute."`
 }
 
 func (c *loadCmd) Run(ctx context.Context) error {
@@ -33,7 +39,10 @@ func (c *loadCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	l, err := load.New(c.Plan, g)
+	if c.For > 0 {
+		c.Plan.Phases, c.Plan.PerS = []load.Phase{{For: chain.Duration(c.For), PerS: c.Plan.PerS, StepsPerS: c.StepsPerS}}, 0
+	}
+	l, err := load.New(c.Plan.InPhases(), g)
 	if err != nil {
 		return err
 	}
