@@ -38,3 +38,17 @@ The tactics that send illegal moves are refused on a continuous chain. With many
 - `before_honest` let the honest claim through once the lie had been given. Both reached one block, with the truth first, so every id still equalled its epoch. The lie now gets a block to itself.
 - A new field of the outcome ended the checker's replay with no violation, since only known fields were compared. A drill's lower limits showed it. Any difference is now reported.
 - A lie for the last block sometimes came a tick late, and the ambush never began. On a continuous chain it is sent `ticks_per_move` sooner.
+
+## First runs
+
+One run each, on four cores that other programs shared. None of the four full-size scenarios had been run when this was written.
+
+| run | result |
+|---|---|
+| `agree-small` | a median wait of 1.1 s from the request, with blocks of 0.2 s; 8.8 s at most, while the dead seat became dormant |
+| `ambush-small`, before replicas kept every unrecorded inbox | the wiped validator never recovered, **the theft won**, and the checker said so |
+| `ambush-small`, after | 51 bonds burnt, and the best lie reached 14 ticks of 70. The honest silence was 10, which is its lower limit. In the run before, which also failed for a gap in the model, it was 8 |
+| `ambush` with a fifth of the window and the times, and 50,000 accounts | 3,184 bonds burnt, 2,005 claims on false parents, 199 signers of the theft; the best lie reached 40 ticks of 60; the longest wait was 113 blocks; one honest bond |
+| the like with blocks of 1 s, under a load average of 250 | `slow_move`: true moves waited 28 ticks. The validator's calls to its taps timed out |
+
+The taps share the drill's process with the liars' 995 connections. A profile gave 42% of that process's time to checking the same heads' signatures for each seat, and 2 GB to their queues of questions. Neither is mended.
