@@ -71,4 +71,4 @@ The trial now runs 2^22 steps of 24 likely calls, and refuses a guest whose chan
 | `TestTheExampleExchangeMovesMoneyOnce...` | Its loop of deposits has `--anew`. Without it, a second round exited 3 and failed the test. |
 | `miner_test.go`, and the miner in `TestDemo` and `bare_test.go` | The swap is the heir, with the same four edits. |
 | `guesttest` | A custom guest's calls may be rejected, and may move money but not make any. The built-in guest is held to what it was. |
-| `sdk/test/devnet.test.js` | Its chain has `rules=1`, and it has two more tests. Its orders last 3 s, and some expired in two runs that shared their cores with other chains. |
+| `sdk/test/devnet.test.js` | Its chain has `rules=1`, and it has three more tests. Its orders last 3 s, and some expired in two runs that shared their cores with other chains. |

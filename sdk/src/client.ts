@@ -403,7 +403,7 @@ export class Client {
     const { id, sender, move } = order;
     if (move.kind !== 'withdraw') throw new Error('only a withdrawal can be sold');
     this.#keepTo(order);
-    const selling = await this.#startSelling(sender, move.amount, options);
+    const selling = await this.#startSelling(sender, move.amount, options, false, move.maxAccountFee);
     let sold = false;
     for (; ; await pause(this.#replicas.blockMs / 2, options.signal)) {
       const terms = await selling.nextTerms(await this.ledger.rates({}, options), options.signal);
@@ -424,14 +424,18 @@ export class Client {
     return { ...saved(order, { ...found, height: found.saved!.height }), arrived: found.withdrawal?.sale?.arrived };
   }
 
-  async #startSelling(sender: string, amount: bigint, options: SellOptions, patient = false): Promise<Selling> {
+  async #startSelling(sender: string, amount: bigint, options: SellOptions, patient = false, accountFee = 0n): Promise<Selling> {
     const [{ chain, constants }, { account }] = await Promise.all([
       this.ledger.status({}, options),
       this.ledger.account({ by: { case: 'key', value: sender } }, options),
     ]);
     if (!account) throw new Error(`${sender} has no account`);
     const { least, maxTip = DEFAULT_MAX_TIP } = options;
-    return new Selling({ chain, constants: constants!, seller: account.index, amount, least, maxTip }, this.#providers, patient);
+    return new Selling(
+      { chain, constants: constants!, seller: account.index, amount, least, accountFee, maxTip },
+      this.#providers,
+      patient,
+    );
   }
 
   /** Waits until a saved withdrawal is paid or rejected. `onChange` is given it whenever its stage or its being overdue changes. */

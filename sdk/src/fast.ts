@@ -62,6 +62,8 @@ export interface Exit {
   amount: bigint;
   /** No quote is carried under which less would arrive. By default that is the amount, less 25 cents and a hundredth of it. */
   least?: bigint;
+  /** The most that the recipient's account may take out of the price. */
+  accountFee: bigint;
   maxTip: bigint;
 }
 
@@ -158,7 +160,7 @@ export class Selling {
   }
 
   #fault(q: Quote, tip: bigint): string {
-    const { chain, seller, amount, least = amount - 25n - amount / 100n } = this.exit;
+    const { chain, seller, amount, accountFee, least = amount - 25n - amount / 100n - accountFee } = this.exit;
     if (q.seller !== seller || q.price > amount || !verifyQuote(q, chain, amount)) return 'gave a false quote.';
     const arrives = this.#arrives(q, tip);
     if (arrives <= 0n) return 'would leave nothing, after the fee and the tip.';
@@ -166,7 +168,7 @@ export class Selling {
   }
 
   #arrives(q: Quote, tip: bigint): bigint {
-    return q.price - this.exit.constants.moveFee - tip;
+    return q.price - this.exit.constants.moveFee - tip - this.exit.accountFee;
   }
 
   /** Holds a refusal against each provider whose quote was carried. Being outbid is no fault of theirs, and does not lower their rank. */

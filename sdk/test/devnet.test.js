@@ -538,6 +538,14 @@ describe('a devnet', { timeout: 300_000 }, () => {
     await assert.rejects(payout(client, key, [rows[0], rows[0]]), /rows\[1\]/);
   });
 
+  test('counts a new account in the least that a fast withdrawal may leave', async () => {
+    const move = { ...withdraw(Key.generate(), 25_00n), maxAccountFee: 1_00n };
+    const sell = async (least) => client.sell(treasury, await client.prepare(treasury.address, move), { least });
+    await assert.rejects(sell(24_00n), { name: 'Unsold' });
+    const { arrived } = await sell(23_00n);
+    assert.ok(23_00n <= arrived && arrived < 24_00n);
+  });
+
   test('has 200 orders that expire at once each shown to have', async () => {
     const orders = await Promise.all(Array.from({ length: 200 }, () => client.prepare(treasury.address, pay(treasury, 1n))));
     await passHeight(orders.reduce((last, { expiry }) => (expiry > last ? expiry : last), 0n));
