@@ -1,8 +1,10 @@
 """One run: found a chain, play its users and its faults, and keep the record. `run` starts this in namespaces of its own."""
 import argparse, json, os, random, signal, subprocess, sys, time, traceback
 from cluster import ACCOUNTS, CONSTANTS, PATH_MOVES, RETENTION_S, Cluster, allowed_delay, listed, sh, succeeds
+from customers import Customers
 from faults import FIRST_THEMES, LATEST_THEMES, THEMES, Faults, until
 from record import Record
+from spells import SPELLS, Spells
 from users import Users, spawn
 
 
@@ -34,28 +36,30 @@ def found(c):
 
 def play(c, args):
     record = c.record = Record('record.jsonl', 'ca.pem')
-    u, rng = Users(c), random.Random(args.seed)
-    faults = Faults(c, u)
-    for node in c.replicas + c.executors + c.validators[:not args.control]:
+    hourly, rng = args.chain == 'hourly', random.Random(args.seed)
+    u = Users(c) if hourly else Customers(c)
+    faults = Faults(c, u) if hourly else Spells(c, u)
+    for node in c.replicas + c.executors + c.validators[:not (args.control and hourly)]:
         node.start()
     found(c)
     u.watch()
     if not until(lambda: u.height > 0, 30):
         sys.exit('the chain did not start: see logs/')
-    record.event('chain', seed=args.seed, control=args.control, picky=c.picky, began=time.time() - record.now(), path_moves=PATH_MOVES, bound=allowed_delay(u.status), constants=u.status['constants'],
+    record.event('chain', seed=args.seed, kind=args.chain, id=c.genesis['chain'], control=args.control, picky=c.picky, began=time.time() - record.now(), path_moves=PATH_MOVES, bound=allowed_delay(u.status), constants=u.status['constants'],
                  stated_bound=u.status['dispute_bound'], retention={n.name: RETENTION_S for n in c.pruning}, capital=u.ask('Ledger/Account', {'key': u.provider.address})['account']['balance'])
     tools = []
     modelled = not args.control and not c.picky  # `kestrel load` and `kestrel check` assume the built-in guest.
+    by_epoch = '--epochs=100', '--withdrawals=' + ','.join(['200'] * 100), '--trace-steps=' + ','.join(['3000000'] * 100)
+    steady = '--steady-for=1h', '--steady-per-s=5', '--steady-steps-per-s=60000'
     if modelled:
-        tools.append(tool('load', 'bin/kestrel', 'load', '--genesis=cluster/genesis', '--record=lab', f'--seed={args.seed}', f'--accounts={ACCOUNTS}', '--epochs=100',
-                          '--withdrawals=' + ','.join(['200'] * 100), '--trace-steps=' + ','.join(['3000000'] * 100),
+        tools.append(tool('load', 'bin/kestrel', 'load', '--genesis=cluster/genesis', '--record=lab', f'--seed={args.seed}', f'--accounts={ACCOUNTS}', *(by_epoch if hourly else steady),
                           '--zipf=1.1', '--overdraft=0.1', '--replay=0.05', '--bad-signature=0.02', '--collect-twice=0.1',
                           '--tip=7', '--fast-share=0.3', '--providers=' + c.providers[0].address))
     u.start()
     for node in c.nodes:
         if node.wanted:
             faults.keep_copy(node)
-    themes = ['calm'] if args.control else args.themes.split(',') if args.themes else deal(args.seed, args.half, args.rest)
+    themes = ['calm' if hourly else 'theft'] if args.control else args.themes.split(',') if args.themes else deal(args.seed, args.half, args.rest)
     for theme in themes:
         if spawn.failures or any(view.get('alarm') for view in u.views.values()):
             break
@@ -72,7 +76,7 @@ def play(c, args):
             time.sleep(4)
     sent = until(lambda: not any(t.is_alive() for t in u.senders), 60)
     settled = args.control or until(lambda: not u.unsettled, 150)
-    record.event('drained', ok=sent and settled)
+    record.event('drained', ok=sent and settled, record_epochs=u.status['constants']['record_epochs'])
     time.sleep(5)
     if not args.control:
         u.audit()
@@ -100,7 +104,8 @@ if __name__ == '__main__':
     # --picky is for refunds, adjustments and alarms, and is off because `kestrel check` cannot judge that guest.
     # --control shows that the check can fail, and is off because a lie must then win. The script run sets each where it is needed.
     # No gain was measured. journal/changed-tests.md reviews how the chains and the control are run.
-    parser.add_argument('--themes', help='play these, in this order: ' + ', '.join(THEMES))
+    parser.add_argument('--themes', help='play these, in this order: ' + ', '.join(THEMES | SPELLS))
+    parser.add_argument('--chain', choices=['hourly', 'continuous', 'amended'], default='hourly', help='an amended chain is hourly until the theme `amended`')
     parser.add_argument('--half', action='store_true', help='play half of the first themes')
     parser.add_argument('--rest', action='store_true', help='play the themes that neither half has')
     parser.add_argument('--control', action='store_true', help='run no honest validator')
@@ -108,7 +113,7 @@ if __name__ == '__main__':
     args = parser.parse_args()
     for s in signal.SIGTERM, signal.SIGINT, signal.SIGHUP:  # A shell's background job ignores SIGINT, and so would every command that this starts.
         signal.signal(s, signal.default_int_handler)
-    cluster = Cluster(args.seed, args.picky)
+    cluster = Cluster(args.seed, args.picky, args.chain)
     try:
         play(cluster, args)
     except BaseException:

@@ -131,7 +131,7 @@ class Node:
 
 
 class Cluster:
-    def __init__(self, seed, picky=False):
+    def __init__(self, seed, picky=False, chain='hourly'):
         os.makedirs('logs')
         if picky:
             sh(f'riscv64-unknown-elf-gcc -march=rv64im -mabi=lp64 -mno-relax -O2 -ffreestanding -nostdlib -s -o picky.elf {HERE}/testdata/picky.c')
@@ -146,9 +146,9 @@ class Cluster:
         self.nodes = self.replicas + self.validators + self.watchers + self.providers
         self.ghost = Node(self, 'replica0', next(numbers), 7401)  # an old machine that comes back with a replaced key
         self.executors = self.watchers + self.providers
-        sh(f'''bin/kestrel init --preset hourly --trial --replicas {listed(self.replicas)} --validators {listed(self.validators[:1])} --watchers {listed(self.watchers)} \
+        sh(f'''bin/kestrel init --preset {'continuous' if chain == 'continuous' else 'hourly'} --trial --replicas {listed(self.replicas)} --validators {listed(self.validators[:1])} --watchers {listed(self.watchers)} \
             --providers {listed(self.providers[:2])} --seed {seed} --accounts {ACCOUNTS} --dishonest {LIARS} '''
-           + '--guest picky.elf ' * picky + ' '.join(f'--set {k}={v}' for k, v in CONSTANTS.items()))
+           + '--guest picky.elf ' * picky + '--set rules=0 ' * (chain == 'amended') + ' '.join(f'--set {k}={v}' for k, v in CONSTANTS.items()))
         self.genesis = json.load(open('cluster/genesis/genesis.json'))
         # The second validator has the first's key, and the third provider the second's. Init can issue no certificate for those later.
         for twin, model in (self.validators[1], self.validators[0]), (self.providers[2], self.providers[1]):

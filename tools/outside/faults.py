@@ -274,9 +274,7 @@ class Faults:
                      lie_at='withdrawal,uniform,last,pow2,nested', lie_kind='steal,omit,redirect,history_only,outbox_only,wrong_length,wrong_input,garbage')
         flags |= dict(claims=1, lies=1, lie_at='withdrawal', lie_kind='steal', tactics='illegal') if control else {}
         self.record.event('theme', name=theme, epoch=epoch, kind=kind, volleys=volleys, lies=flags['claims'])
-        with open('logs/attack.log', 'a') as log:
-            self.liars = subprocess.Popen(['bin/kestrel', 'attack', '--genesis=cluster/genesis', f'--seed={self.c.seed}', '--record=lab', '--json']
-                                          + [f'--{k.replace("_", "-")}={v}' for k, v in flags.items()], stdout=subprocess.PIPE, stderr=log, text=True)
+        self.set_on(flags)
 
         def fire(rng):
             while not self.reached(WINDOW * 3 // 4):
@@ -293,6 +291,11 @@ class Faults:
         u.ask('Ledger/Epoch', {'number': epoch})
         if not control:
             self.keep_copy(self.validator)
+
+    def set_on(self, flags):
+        with open('logs/attack.log', 'a') as log:
+            self.liars = subprocess.Popen(['bin/kestrel', 'attack', '--genesis=cluster/genesis', f'--seed={self.c.seed}', '--record=lab', '--json']
+                                          + [f'--{k.replace("_", "-")}={v}' for k, v in flags.items()], stdout=subprocess.PIPE, stderr=log, text=True)
 
     def reached(self, ticks):
         """Whether the game has run for so many ticks, or is over."""
@@ -811,5 +814,6 @@ LATEST_THEMES = dict(  # The short chains play these: see `run`.
     seats_flood=('P62', 'soonest', 'trickle', False), restore_unseen=('P7', 'soonest', 'at_once', False), halted_rekey=('P51', 'soonest', 'trickle', False),
     stale_followers=('P55', 'soonest', 'trickle', False), lone_follower=('P55', 'soonest', 'trickle', False),
     uncalled_follower=('P55', 'soonest', 'trickle', False), second_hand=('P55', 'soonest', 'trickle', False),
-    only_a_bad_disk=('P53', 'soonest', 'on_fault', False), no_ticks=('P51', 'soonest', 'trickle', False), gap=('P51', 'soonest', 'trickle', False))
+    only_a_bad_disk=('P53', 'soonest', 'on_fault', False), no_ticks=('P51', 'soonest', 'trickle', False), gap=('P51', 'soonest', 'trickle', False),
+    amended=('P53', 'soonest', 'trickle', False))  # That one is in spells.py.
 THEMES |= LATEST_THEMES

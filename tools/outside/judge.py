@@ -3,11 +3,12 @@
 It shares nothing with the bridge. From the orders that the record shows as saved it works out every verdict
 and every balance at every height, and compares each answer with those."""
 import argparse, bisect, collections, datetime, itertools, json, math, multiprocessing, re, statistics, sys
+from judge_continuous import Continuous
 
 QUERIES = {'Ledger/' + m for m in 'Status Account Epoch Game Move Withdrawals Feed Rates'.split()}
 QUOTE_FAILED = {'bad_quote', 'stale_quote', 'provider_dry', 'uncovered'}
 SPOILING = {'wipe', 'roll_back', 'restore', 'corrupt', 'rot', 'rekey'}
-REFUSED_AS = dict(late={'late', 'wrong_port'}, paid_page={'duplicate', 'late'}, forged_page={'early', 'bad_proof', 'duplicate'})
+REFUSED_AS = dict(late={'late', 'wrong_port'}, paid_page={'duplicate', 'late'}, forged_page={'early', 'bad_proof', 'duplicate'}, bad_tag={'malformed'})
 SECOND_MODEL = dict(false_claim='P1', true_refuted='P1', wrong_payout='P2', paid_early='P2', wrong_sale='P28', wrong_balance='P14', wrong_outcome='P14',
                     conservation='P14', deadline='P3', wrong_refusal='P25', lost='P16', paid_twice='P17', applied_twice='P17', fork='P18 P40',
                     unbonded_move='P11', late_move='P12', illegal_move='P13', refusal_applied='P13', stale_read='P20', wrong_read='P21')
@@ -87,7 +88,7 @@ class Judge:
             r = c['receipt'] = (c['got']['receipts'] or [dict(reason=c['got']['refusal'], height=0)])[0]
             o, flaw, reason = self.orders.get(c['ask']['id']), c['ask'].get('flaw'), r['reason']
             if flaw:
-                promise = dict(unbonded='P11', expired='P12', late='P12', paid_page='P15', forged_page='P15').get(flaw, 'P13')
+                promise = dict(unbonded='P11', expired='P12', late='P12', paid_page='P15', forged_page='P15', bad_tag='P92', not_enabled='P92', account_too_dear='P93').get(flaw, 'P13')
                 self.must(f'{promise} refused: {flaw}', not r['height'] and reason in REFUSED_AS.get(flaw, {flaw}) | {'busy', 'expired'}, c)
             elif o and 'reference' in o and (reason == 'reference_taken' or r['height'] and r['id'] != o['id']):
                 continue  # It speaks of another order: see `references`.
@@ -172,8 +173,11 @@ class Judge:
         self.must('P34 once settled, it stays so', w.get('settled', 0) == (o['settled'] if o['settled'] <= height else 0), c, o['settled'])
         self.must('P28 a sale is there from the block that saves it, for good', w.get('sale') == o['move']['withdrawal'].get('sale'), c)
         if w.get('closed') and 'latest' in w:
-            self.must('P34 latest is the promised block', w['latest'] == w['closed'] + self.promised, c)
-            self.must('P34 and the one that the chain itself states', w['latest'] == w['closed'] + self.constants['window'] + self.chain.get('stated_bound', self.chain['bound']), c)
+            self.latest(o, w, c)
+
+    def latest(self, o, w, c):
+        self.must('P34 latest is the promised block', w['latest'] == w['closed'] + self.promised, c)
+        self.must('P34 and the one that the chain itself states', w['latest'] == w['closed'] + self.constants['window'] + self.chain.get('stated_bound', self.chain['bound']), c)
 
     def sales(self):
         def usable(quotes, height):
@@ -316,6 +320,11 @@ class Judge:
 
     # The game, and time
 
+    def allowed(self, kind):
+        k = self.constants
+        due = self.chain['path_moves'] * k['ticks_per_move']
+        return due + dict(P7=0, P8=0, P51=k['censorship_budget'], P53=k['censorship_budget'] + k['absence_budget']).get(kind, k['censorship_budget'])
+
     def games(self):
         polls, k = collections.defaultdict(list), self.constants
         for c in sorted(self.calls['Ledger/Game'], key=lambda c: c['got']['height']):
@@ -323,6 +332,8 @@ class Judge:
                 polls[c['got']['game']['epoch']].append(c['got']['game'] | {'height': c['got']['height']})
         self.table, self.polls = [], {g['height']: g for seen in polls.values() for g in seen}
         for theme, played in itertools.zip_longest(self.events['theme'], self.events['played'], fillvalue=dict(liars='', done=False)):
+            if theme.get('continuous'):
+                continue
             number, liars = theme['epoch'], json.loads(played['liars'] if played['liars'].startswith('{') else '{}')
             epoch, seen = self.epochs.get(number, {}), polls[number]
             said = [c['got'] for c in self.calls['Watcher/Status'] if c['node'].startswith('validator') and c['got']['epoch'] == number]
@@ -330,8 +341,7 @@ class Judge:
             self.must('P1 the confirmed history is the honest validator\'s', spans == {epoch.get('span')} and not liars.get('won'), theme, epoch, liars)
             lie = max((c['total'] for g in seen for c in g['claims'] if c['span'] not in spans), default=0)
             lost = max((g['ticks'] - max((c['total'] for c in g['claims'] if c['span'] in spans), default=0) for g in seen), default=0)
-            due = self.chain['path_moves'] * k['ticks_per_move']
-            allowed = due + dict(P7=0, P8=0, P51=k['censorship_budget'], P53=k['censorship_budget'] + k['absence_budget']).get(theme['kind'], k['censorship_budget'])
+            allowed = self.allowed(theme['kind'])
             self.must(f'P6 {theme["kind"]} a lie gains, and the truth loses, at most {allowed} ticks', max(lie, lost) <= allowed, theme, lie, lost)
             for a, b in zip(seen, seen[1:]):
                 self.must('P51 a block is at most one tick', 0 <= b['ticks'] - a['ticks'] <= b['height'] - a['height'], number, a['height'], b['height'])
@@ -359,11 +369,14 @@ class Judge:
                 seconds = end - start - sum(b - a for a, b in leaderless if start <= a < end)
                 self.must('P3 an epoch is paid within the window and the bound', e['paid'] - e['closed'] <= self.promised, e)
                 self.must('P4 and in time by the clock, less the time without a leader', seconds <= (self.promised + 0.5) * self.block, e['number'], seconds)
-            before = self.epochs.get(e['number'] - 1, {'recorded': 1})
-            if e['closed'] and before['recorded']:
-                self.must('P5 an epoch closes when it is due', e['closed'] <= max(e['opened'] + self.constants['epoch_blocks'], before['recorded']) + 1, e)
-            if e['recorded']:
-                self.must('P5 P58 its state is recorded within the bound too', e['recorded'] - e['closed'] <= self.promised, e)
+            self.closing(e)
+
+    def closing(self, e):
+        before = self.epochs.get(e['number'] - 1, {'recorded': 1})
+        if e['closed'] and before['recorded']:
+            self.must('P5 an epoch closes when it is due', e['closed'] <= max(e['opened'] + self.constants['epoch_blocks'], before['recorded']) + 1, e)
+        if e['recorded']:
+            self.must('P5 P58 its state is recorded within the bound too', e['recorded'] - e['closed'] <= self.promised, e)
 
     def bids(self):
         asked = sorted((c['began'], c['got']['height']) for m in QUERIES for c in self.calls[m])
@@ -710,11 +723,26 @@ class Judge:
                 print(f'BROKEN {rule}: {json.dumps(evidence)[:1200]}')
 
 
+class ContinuousJudge(Continuous, Judge):
+    pass
+
+
+def judged(lines):
+    hourly = next(e for e in lines if e.get('event') == 'chain')['kind'] == 'hourly'
+    return Judge(lines) if hourly else ContinuousJudge(lines)
+
+
 # Errors to plant in a record: the promise that must then break, the kind of line, which of them, and the change.
 def answer(call, fits=lambda c: True): return lambda c: 'call' in c and kind_of(c) == call and 'error' not in c['got'] and fits(c)
 def add(table, key, amount): table[key] += amount
 def is_paid(c): return c['got'].get('move', {}).get('withdrawal', {}).get('stage') == 'STAGE_PAID'
-def is_of_a_theme(c): return c['got'].get('game', {}).get('claims') and c['got']['game']['epoch'] in {theme['epoch'] for theme in JUDGE.events['theme']}
+def continuous(): return JUDGE.chain['kind'] != 'hourly'
+def is_of_a_theme(c): return c['got'].get('game', {}).get('claims') and (continuous() or c['got']['game']['epoch'] in {theme['epoch'] for theme in JUDGE.events['theme']})
+def honest_seat(c): return next(s for s in c['got']['seats'] if s['key'] == JUDGE.cast['owner'])
+def last_word(fits): return answer('Ledger/Epoch', lambda c: (e := c['got'].get('epoch')) and e is JUDGE.epochs[e['number']] and fits(e))
+def closed_after(height, blocks): return last_word(lambda e: height() + 3 < e['closed'] < height() + blocks)
+def confirm_at_once(c): c['got']['epoch'].update(confirmed=c['got']['epoch']['closed'] + 1)
+def restores(): return [f for f in JUDGE.faults if f['name'] == 'lose_all']
 
 
 def is_last_lookup_of_a_saved_order(c):
@@ -746,7 +774,7 @@ DOCTORINGS = [
     ('P6', answer('Ledger/Game', is_of_a_theme), lambda c: c['got']['game']['claims'].append(dict(span='lie', total=99))),
     ('P11', answer('Ledger/Submit', lambda c: c['ask'].get('flaw') == 'unbonded'), lambda c: c['got'].update(receipts=[dict(reason='ok', height=9)])),
     ('P16', is_last_lookup_of_a_saved_order, say_not_found),
-    ('P17', answer('Ledger/Account', lambda c: c['got']['account']['balance'] < 10**7 and 'seat' not in c['got']['account']), lambda c: add(c['got']['account'], 'balance', 777)),
+    ('P17', answer('Ledger/Account', lambda c: 'opened_by' not in c['ask'] and c['got']['account']['balance'] < 10**7 and 'seat' not in c['got']['account']), lambda c: add(c['got']['account'], 'balance', 777)),
     ('P18', answer('Ledger/Status'), lambda c: c['got'].update(head='fork')),
     ('P19', answer('Ledger/Submit', lambda c: 'bid' in c['ask'] and c['got']['receipts'][0]['height']), lambda c: c['got']['receipts'][0].update(reason='expired', height=0)),
     ('P20', answer('Ledger/Rates'), lambda c: c['got'].update(height=JUDGE.heard.at(c['began'] - 0.001) - 1)),
@@ -784,6 +812,20 @@ SPECIAL_DOCTORINGS = [
     (lambda: JUDGE.chain['picky'], 'P75', event('alarm'), lambda e: e.update(code=0)),
     (lambda: JUDGE.keepers, 'P78', answer('Ledger/Replica', lambda c: c['node'] in JUDGE.keepers and c['got']['serving'] and not c['got']['disk']['lost']), lambda c: c['got']['disk'].update(floor=9, gaps=[])),
     (lambda: JUDGE.events['recovered'], 'P81', event('recovered'), lambda e: e.update(blocks=51)),
+    (continuous, 'P82', answer('Ledger/Move', lambda c: is_paid(c) and c['got']['move'] is JUDGE.orders[c['ask']['id']]['move'] and withdrawal_of(c)['epoch'] >= JUDGE.since), lambda c: add(withdrawal_of(c), 'settled', 900)),
+    (lambda: JUDGE.events['unsigned'], 'P83', event('agreed'), lambda e: e.update(JUDGE.events['unsigned'][0], event='agreed')),
+    (lambda: JUDGE.events['unsigned'], 'P84', closed_after(lambda: JUDGE.events['unsigned'][0]['first'], 80), confirm_at_once),
+    (continuous, 'P85', answer('Ledger/Seats'), lambda c: add(honest_seat(c), 'locked', 2 * JUDGE.constants['bond'])),
+    (continuous, 'P86', last_word(lambda e: e['number'] > JUDGE.since and e['paid']), lambda c: c['got']['epoch'].update(paid=1)),
+    (continuous, 'P87', answer('Ledger/Seats'), lambda c: honest_seat(c).update(silent_ticks=81)),
+    (lambda: continuous() and restores(), 'P88', closed_after(lambda: JUDGE.heard.at(restores()[0]['t'] + 8), 80), confirm_at_once),
+    (lambda: JUDGE.events['announced'], 'P89', event('usurped'), lambda e: e.update(done=True)),
+    (lambda: JUDGE.events['announced'], 'P90', event('announced'), lambda e: add(e, 'after', 200)),
+    (lambda: JUDGE.events['announced'], 'P91', event('announced'), lambda e: add(e, 'fee', 1)),
+    (continuous, 'P92', answer('Ledger/Move', lambda c: c['got'].get('move', {}).get('tag')), lambda c: c['got']['move'].update(tag=c['got']['move']['tag'].upper())),
+    (continuous, 'P93', answer('Ledger/Account', lambda c: 'opened_by' in c['ask'] and 'account' in c['got']), lambda c: c['got'].pop('account')),
+    (continuous, 'P94', event('receipt', lambda e: '"saved"' in e['receipt']), lambda e: e.update(receipt=e['receipt'].replace('"era"', '"age"'))),
+    (continuous, 'P95', event('receipt', lambda e: '"expired"' in e['receipt']), lambda e: add(e, 'expiry', 10**6)),
 ]
 
 
@@ -794,17 +836,19 @@ def catches(i):
     if not found:
         return f'{promise} (no line to plant it in)', False
     change(found[len(found) // 2])
-    j = Judge(LINES)
+    j = judged(LINES)
     return promise, any(promise in rule.split() and len(cases) > len(JUDGE.broken.get(rule, ())) for rule, cases in j.broken.items())
 
 
 def control(j):
     """With no honest validator a lie must win, the judge must say so, and the provider must have stopped in time."""
-    won, broken = j.epochs[1]['confirmed'], j.promises_broken()
+    liars = json.loads(j.events['played'][0]['liars']) if continuous() else dict(epoch=1)
+    won, broken = j.epochs[liars['epoch']]['confirmed'], j.promises_broken()
     quoted = max(c['got']['quote']['expiry'] for c in j.calls['Provider/Quote'] if 'quote' in c['got'])
     alarmed = {c['node'] for c in j.calls['Watcher/Status'] if c['got']['alarm']}
     print(f'Control, with no honest validator: broken are {sorted(broken)}. The lie won in block {won}; the last quote died in {quoted}; {len(alarmed)} of 4 raised the alarm.')
-    return {'P1', 'P6'} <= broken and 'P0' not in broken and quoted < won and len(alarmed) == 4
+    robbed = not continuous() or liars['stolen'] > 0
+    return robbed and {'P1', 'P6'} <= broken and 'P0' not in broken and quoted < won and len(alarmed) == 4
 
 
 if __name__ == '__main__':
@@ -819,7 +863,7 @@ if __name__ == '__main__':
     LINES = [json.loads(line) for line in open(args.run + '/record.jsonl') if line.endswith('\n')]
     if not any(line.get('event') == 'drained' for line in LINES):
         LINES.append(dict(event='drained', t=LINES[-1]['t'], ok=False))
-    JUDGE = Judge(LINES)
+    JUDGE = judged(LINES)
     if args.control:
         sys.exit(0 if control(JUDGE) else 'The control did not fail as it must.')
     JUDGE.report()

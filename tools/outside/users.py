@@ -96,9 +96,9 @@ class Users(Client):
 
     # Sending
 
-    def order(self, key, kind, to, amount, life=50, name=None):
-        o = Order(self.chain, key, self.height + life, kind, to, amount, name)
-        self.record.event('order', id=o.id, sender=key.address, kind=kind, to=to, amount=amount, expiry=o.expiry, **o.named)
+    def order(self, key, kind, to, amount, life=50, name=None, **extras):
+        o = Order(self.chain, key, self.height + life, kind, to, amount, name, **extras)
+        self.record.event('order', id=o.id, sender=key.address, kind=kind, to=to, amount=amount, expiry=o.expiry, **o.named, **extras)
         return o
 
     def deliver(self, o, first=lambda: [], tips=(0, 0, 1, 2)):

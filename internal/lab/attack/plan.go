@@ -54,8 +54,8 @@ type Group struct {
 	Lies    int    `toml:"lies" help:"Distinct steps at which they first go wrong."`
 
 	// On a continuous chain these take the place of Epoch. The claims are shared out among so many epochs, from the one that is open at that time.
-	At     chain.Duration `toml:"at_s" kong:"-"`
-	Epochs int            `toml:"epochs" kong:"-"`
+	At     chain.Duration `toml:"at_s" placeholder:"DURATION" help:"On a continuous chain, sign the truth for this long first."`
+	Epochs int            `toml:"epochs" placeholder:"N" help:"On a continuous chain, share the claims among so many epochs."`
 
 	LieAt   []Place  `toml:"lie_at" placeholder:"PLACE" help:"In turn: uniform, first, last, clustered, pow2, after_halt, withdrawal, spread, costliest, nested."`
 	LieKind []Kind   `toml:"lie_kind" placeholder:"KIND" help:"In turn: steal, omit, redirect, history_only, outbox_only, wrong_length, wrong_input, garbage."`
