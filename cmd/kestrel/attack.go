@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"os/signal"
 	"syscall"
 
+	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
 	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
@@ -49,13 +51,18 @@ func (c *attackCmd) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if c.Group.Epoch == 0 {
-		c.Group.Epoch, err = openEpoch(ctx, c.Replicas)
-		if err != nil {
+	status, err := statusAt(ctx, c.Replicas)
+	if err != nil {
+		return err
+	}
+	c.Group.Epoch = cmp.Or(c.Group.Epoch, status.OpenEpoch)
+	options := attack.Options{SeatPorts: c.SeatPorts, Cores: c.Cores, Log: slog.Default()}
+	if amended := status.Amendments; amended.GetSince() > 0 {
+		options.Constants, options.Terms.Since = status.Constants.Chain(), amended.Since
+		if err := options.Terms.Terms.UnmarshalText([]byte(amended.Terms)); err != nil {
 			return err
 		}
 	}
-	options := attack.Options{SeatPorts: c.SeatPorts, Cores: c.Cores, Log: slog.Default()}
 	if c.Record != "" {
 		if err := record.Create(c.Record, g); err != nil {
 			return err
@@ -82,14 +89,13 @@ func (c *attackCmd) Run(ctx context.Context) (err error) {
 	return c.print(attacker.Report()[0])
 }
 
-func openEpoch(ctx context.Context, replicas []string) (uint64, error) {
+func statusAt(ctx context.Context, replicas []string) (*api.StatusResponse, error) {
 	ledger, err := client.Dial(replicas)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	defer ledger.Close()
-	status, err := ledger.Status(ctx)
-	return status.GetOpenEpoch(), err
+	return ledger.Status(ctx)
 }
 
 func (c *attackCmd) attack(ctx context.Context, attacker *attack.Attacker, stuffer *attack.Stuffer) error {

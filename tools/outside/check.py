@@ -50,7 +50,7 @@ def play(c, args):
     tools = []
     modelled = not args.control and not c.picky  # `kestrel load` and `kestrel check` assume the built-in guest.
     by_epoch = '--epochs=100', '--withdrawals=' + ','.join(['200'] * 100), '--trace-steps=' + ','.join(['3000000'] * 100)
-    steady = '--steady-for=1h', '--steady-per-s=5', '--steady-steps-per-s=60000'
+    steady = '--for=1h', '--per-s=5', '--steps-per-s=60000'
     if modelled:
         tools.append(tool('load', 'bin/kestrel', 'load', '--genesis=cluster/genesis', '--record=lab', f'--seed={args.seed}', f'--accounts={ACCOUNTS}', *(by_epoch if hourly else steady),
                           '--zipf=1.1', '--overdraft=0.1', '--replay=0.05', '--bad-signature=0.02', '--collect-twice=0.1',

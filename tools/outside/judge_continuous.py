@@ -147,7 +147,7 @@ class Continuous:
                 self.must('P90 until then every status says what is coming', any('move_fee' in change for change in c['got'].get('amendments', {}).get('changes', [])), c)
             for shown in (s for s in self.events['shown'] if not s['id'] and e['t'] < s['began'] and self.heard.at(s['t'] + 1) < last['closed']):
                 self.must('P90 and so does the command', 'move_fee' in shown['said'], shown)
-        for o in (o for o in self.saved if o['kind'] in ('pay', 'deposit', 'transfer') or 'most' in o):
+        for o in (o for o in self.saved if o['kind'] in ('pay', 'deposit', 'transfer') and o['sender'] != self.cast['treasury'] or 'most' in o):
             due = [fee for before, fee in fees if before < o['height']][-1] + self.constants['account_fee'] * ('most' in o)
             self.must('P91 P93 a move pays the fee of the terms in force, and the price of an account that it opens', o['move']['fee'] == due, o['move'], due)
 

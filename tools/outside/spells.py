@@ -122,12 +122,13 @@ class Spells(Faults):
         yield self.ask_what_it_missed(watcher)
 
     def theme_amended(self):
-        """In mid-game the council raises the fee, and makes an hourly chain continuous. A stranger has tried first, and the council has cancelled one.
+        """In mid-game the council raises the fee. It also makes an hourly chain continuous, or else installs the guest anew.
+        A stranger has tried first, and the council has cancelled an amendment.
         As the terms change, the leader loses its power and the validator its disk."""
         u, fee = self.users, self.users.status['constants']['move_fee'] + 1
         until(lambda: self.reached(WINDOW // 10), 150)
         self.record.event('usurped', done=self.amend('stranger.key', 'propose', '--set=move_fee=9'))
-        for command in ['propose', '--set=move_fee=8'], ['cancel'], ['propose', f'--set=move_fee={fee}', '--built-in-guest'] + ['--preset=continuous'] * (not self.continuous):
+        for command in ['propose', '--set=move_fee=8'], ['cancel'], ['propose', f'--set=move_fee={fee}', '--built-in-guest' if self.continuous else '--preset=continuous']:
             before = u.height
             if not self.amend('cluster/authority.key', *command):
                 raise RuntimeError(f'the council could not {command}: see logs/amend.log')

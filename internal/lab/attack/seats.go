@@ -95,7 +95,7 @@ func (s *seats) backOne(w way) {
 		return
 	}
 	for _, e := range b.Epochs {
-		statement := chain.Endorsement{Chain: s.chain, Epoch: e.Epoch, Terms: chain.Hash(s.chain), Start: e.Start, Inbox: e.Inbox, Span: e.Span}
+		statement := chain.Endorsement{Chain: s.chain, Epoch: e.Epoch, Terms: s.terms.Name(s.chain), Start: e.Start, Inbox: e.Inbox, Span: e.Span}
 		b.Endorsement = seatwire.Endorsement{Epoch: e.Epoch, Signature: statement.Sign(s.keys[w.signer].secret)}
 	}
 	client.backed = b
