@@ -28,12 +28,6 @@ Numbers taken: move kinds 13, 14 (Amend gets 15); outcome sections 3, 4; snapsho
 **Watcher, provider.** Save state only at records. `Exposure` is done; `lastSafeBlock` and `doubt` are not (rule 13). Use stamps in provider/executor.go and lab/attack.
 **Checker.** `checkPlayers` forgets seats at each close: keep them for each game. Its own model; waits from the saving block; budgets over sliding spans; a roll that lists a connected seat is a failure.
 
-## For amendments (rules 14 to 17)
-- 14: make `Ledger.drains()` also true while the open epoch's terms differ from the last closed one's. It already forces a target and holds the close until all is recorded.
-- Every rule reads `l.constants` and `l.program`. Admission, fees and `DueAt` must then read the open epoch's terms; tree.go, bonds.go, dispute.go and agreement.go the pending epochs'. `Ledger.Endorsement` puts the chain's id in `Terms`: put the epoch's hash there.
-- 15, 16: snapshots are read by their sections, not by constants. `hourlyPace` keeps the period, the target and `firstNoted` right on an hourly chain, so the switch needs no code. A bond stores its sum (an hourly snapshot loads it as the genesis's bond: write section 4 once amended). Never let an amendment turn a rung off.
-- 17: `Seat.Silent` is uncapped and rises only for being listed, but each term's first block resets it, so lapsing needs a counter of its own.
-
 ## Left by refunds
 - ledger.Epoch.Contract is taken from l.program when an epoch opens. Still per chain: provider.isPlain, Replica.customGuest, the checker's model.refunds.
 - A custom guest's feed spans 64 epochs an answer, and keeps a file for each.

@@ -72,7 +72,7 @@ func (w *world) block(entries ...chain.Entry) *chain.Block {
 	d.Record(w.TargetEpoch())
 	for _, e := range entries {
 		e.Expiry = w.Height() + 1
-		d.Try(e)
+		_ = d.Try(e) // Both sides may make the same move.
 	}
 	b, err := chain.DecodeBlock(d.BuildAndUndo(0).Encode())
 	w.check(err)
