@@ -36,4 +36,4 @@ Every image that was ever in force stays in the snapshot, so that a watcher can 
 The first epoch of new terms can wait for two records, each of which waits a window for the state before it to be let go.
 
 ## Tests that changed
-The ledger's test world now has an authority, counts locked bonds by `Played`, and leaves amendments and pieces out of its count of slots and its comparison with the work list. No assertion about any other move changed.
+The ledger's test world now has an authority, counts locked bonds by `Played`, and leaves amendments and pieces out of its count of slots and its comparison with the work list. Its model names a game by the terms of the epoch before. No assertion about any other move changed.

@@ -3,10 +3,14 @@ package main
 import (
 	"crypto/ed25519"
 	"encoding/hex"
+	"fmt"
 	"path/filepath"
 	"testing"
 
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/lab/cluster"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
 
@@ -46,4 +50,51 @@ func TestACouncilProposesSignsOfflineAnnouncesAndCancels(t *testing.T) {
 	term.run(`kestrel status`, "Amendment 2 takes effect", "The guest")
 	term.run(`kestrel amend cancel c.json; for k in x y; do kestrel amend sign c.json --key $k.key; done; kestrel amend announce c.json`)
 	term.run(`kestrel status --json | jq -c '[.amendments.serial, .amendments.pending // ""]'`, `["3",""]`)
+}
+
+func TestAReplicaThatIsTooOldForAnAmendmentStopsAndRejoinsOnceUpgraded(t *testing.T) {
+	needs.Time(t)
+	later := buildRelease(t, []format{{"../chain/terms.go", `KnownRules = `}})
+	r := &rollout{terminal: startChain(t)}
+	old := r.chain.Replicas[0]
+	present := old.Program
+	r.run(fmt.Sprintf("%s amend propose a.json --set rules=%d; %[1]s amend sign a.json --key authority.key", later, chain.KnownRules+1), "Replica 1 knows only rules")
+	r.fail(later+" amend announce a.json", "nothing was sent")
+	r.allAtOnce(later)
+	r.run(later + " amend announce a.json")
+	r.run("kestrel status --replicas "+old.API, "rules goes from")
+
+	must(t, old.Stop())
+	r.run(fmt.Sprintf("cd %s; program=%s; %s", old.Name, present, refuses(fmt.Sprint("knows rules ", chain.KnownRules+1))))
+	must(t, r.chain.Start(r.ctx, []*cluster.Daemon{old}))
+	r.expectAllPaid()
+}
+
+func TestBothPagesShowAPendingAmendment(t *testing.T) {
+	term, b := openWallet(t)
+	b.loadTreasury(term)
+	term.run(`kestrel amend propose a.json --set move_fee=7; kestrel amend sign a.json --key authority.key; kestrel amend announce a.json`)
+	b.see("Amendment 1 takes effect", `move_fee goes from \$0\.01 to \$0\.07`)
+	b.visit(client.URL(term.chain.Replicas[0].API) + "/")
+	b.see("Amendment 1 takes effect", `move_fee goes from \$0\.01 to \$0\.07`)
+}
+
+func TestAContinuousChainChangesItsGuestAndPaysADefenderWhileUsersWithdraw(t *testing.T) {
+	needs.Time(t)
+	term := startChainWith(t, func(p *setup.Plan) {
+		p.Constants.UnbondBlocks = 10
+		p.Constants = chain.Continuous.Fill(p.Constants)
+	})
+	term.env = append(term.env, "R="+term.chain.Replicas[0].API)
+	const seat = `curl -s --json {} $R/kestrel.v1.Ledger/Seats | jq -r .seats[0]`
+	stake := term.run(seat + ".stake")
+	term.run(`(n=0; until [[ -e stop ]]; do kestrel withdraw 1 --reference w$((++n)) >/dev/null || exit; done; echo $n >count) &
+		kestrel amend propose a.json --built-in-guest --set window=35 --set dormant_ticks=35 --set record_epochs=64 --defenders $(` + seat + `.key) --stipend 0.01
+		kestrel amend sign a.json --key authority.key
+		kestrel amend announce a.json
+		until kestrel status --json | jq -e '.amendments.since != "0" and (.confirmed_epoch | tonumber) > (.amendments.since | tonumber) + 2'; do sleep 0.1; done
+		touch stop; wait $!
+		kestrel withdraw 1 --reference last --wait
+		[[ $(kestrel status --json | jq -r .escrow) == $((100000000 - 100 * ($(cat count) + 1))) ]]
+		(($(` + seat + `.stake) > ` + stake + `))`)
 }

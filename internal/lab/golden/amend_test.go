@@ -47,9 +47,11 @@ func TestAGoldenClusterBecomesContinuousByOneAmendment(t *testing.T) {
 			must(t, d.Start())
 		}
 		must(t, r.AwaitReady(r.ctx, slices.Concat(r.Replicas, r.Validators, r.Watchers)))
-		last := r.status().OpenEpoch
+		// The first waits until the stored liars' seats are dormant.
 		r.run("withdraw", "4", "--to", s.Named.String(), "--wait")
-		r.expectBalances(map[chain.Key]uint64{s.Disputed: 41_00, s.Named: map[bool]uint64{false: 10_00, true: 80_00}[s.References]})
+		last := r.status().OpenEpoch
+		r.run("withdraw", "5", "--to", s.Named.String(), "--wait")
+		r.expectBalances(map[chain.Key]uint64{s.Disputed: 41_00, s.Named: map[bool]uint64{false: 15_00, true: 85_00}[s.References]})
 
 		status := r.status()
 		if c := status.Constants.Chain(); status.Chain != id || !c.Pipelined() || c.Rules != chain.KnownRules || status.Program.Contract < abi.RefundContract {

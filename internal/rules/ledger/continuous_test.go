@@ -19,7 +19,34 @@ func TestRandomMovesOnAContinuousChain(t *testing.T) {
 	}
 }
 
-func playAtRandom(t *rapid.T, c chain.Constants) (paid uint64) {
+func TestRandomAmendmentsLeaveTheUnrecordedEpochsWithOneSetOfTerms(t *testing.T) {
+	steps := []chain.Constants{early(), batched(), pipelined()}
+	twice := false
+	rapid.Check(t, func(t *rapid.T) {
+		step := rapid.IntRange(0, 2).Draw(t, "step")
+		playAtRandom(t, steps[step], func(w *world) []chain.Entry {
+			if first, last := w.RecordedEpoch()+1, w.OpenEpoch()-1; first < last && w.EnactmentOf(first) != w.EnactmentOf(last) {
+				t.Fatalf("epochs %d and %d have different terms", first, last)
+			}
+			twice = twice || w.Terms().Follows.Since > 0
+			if w.PendingTerms() != nil {
+				return nil
+			}
+			step = rapid.IntRange(step, 2).Draw(t, "step")
+			return []chain.Entry{w.entry(stranger, w.amendment(w.proposal(func(next *chain.Terms) {
+				c := steps[step]
+				c.Window, c.Bond, c.Seats = rapid.Uint64Range(7, 9).Draw(t, "window"), rapid.Uint64Range(bond/2, bond).Draw(t, "bond"), c.Seats+1
+				c.DormantTicks = c.Window
+				next.Constants, next.Defenders, next.Stipend = c, []chain.Key{honest}, 2
+			}), authority))}
+		})
+	})
+	if !twice {
+		t.Error("no run had two amendments take effect")
+	}
+}
+
+func playAtRandom(t *rapid.T, c chain.Constants, eachBlock ...func(*world) []chain.Entry) (paid uint64) {
 	c.Window, c.DormantTicks = 8, 8
 	w := newWorld(t, c)
 	twin, willing := w.fresh(), rapid.IntRange(0, 4).Draw(t, "willing")
@@ -35,6 +62,9 @@ func playAtRandom(t *rapid.T, c chain.Constants) (paid uint64) {
 		entries = append(entries, w.entry(alice, page), w.entry(alice, chain.Transfer{To: bob, Amount: 1}))
 		for range rapid.IntRange(0, 3).Draw(t, "moves") {
 			entries = append(entries, randomEntry(t, w))
+		}
+		for _, more := range eachBlock {
+			entries = append(entries, more(w)...)
 		}
 		for _, d := range w.Disputes() {
 			id := d.Game.Epoch()

@@ -164,7 +164,7 @@ func (w *world) tell(b *chain.Block) {
 	}
 	for _, c := range o.Confirmations() {
 		e, game := epoch(c.Epoch), c.Epoch
-		if c.Epoch > 1 && w.Constants().Pipelined() {
+		if c.Epoch > 1 && w.TermsOf(c.Epoch-1).Constants.Pipelined() {
 			game = chain.GameID(c.Epoch, epoch(c.Epoch-1).serial)
 		}
 		for serial, id := range e.claims {
