@@ -41,10 +41,13 @@ type stream struct {
 	ends   []*machine.State
 }
 
-func newStream(t *testing.T) *stream {
+func newStream(t *testing.T, changes ...func(*chain.Constants)) *stream {
 	c := chain.ReferenceContinuous()
 	c.Bond, c.MoveFee, c.CensorshipBudget, c.AbsenceBudget = 10, 0, 1, 1
 	c.Window, c.DormantTicks, c.PipelineTicks = 16, 16, 4
+	for _, change := range changes {
+		change(&c)
+	}
 	g := &genesis.Genesis{Name: t.Name(), Constants: c, Guest: guest.ELF()}
 	for i := range streamSeats + 1 {
 		g.Accounts = append(g.Accounts, genesis.Account{Key: account(i), Ledger: testFunds, Kestrel: testFunds})

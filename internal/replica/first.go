@@ -10,8 +10,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
-// firstState holds the parts of the state before the first epoch, packed, until a later
-// state is recorded. Each replica makes them from its genesis. If a validator had to supply
+// firstState holds the parts of the state before the first epoch, packed, until the ledger
+// lets it go. Each replica makes them from its genesis. If a validator had to supply
 // them, the first epoch would be lost whenever the honest one could not read its own.
 type firstState struct {
 	packed atomic.Pointer[map[parts.ID][]byte]

@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/replica/partstore"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
@@ -79,9 +80,11 @@ func (k *keptStates) update() []partstore.State {
 	// No barrier passes until catchUp has ended. So after one, the ledger knows all that a peer truly said.
 	barriersPassed, _ := k.replica.barriers.passed.Get()
 	states := k.replica.applied.statesToKeep()
-	if lastRecorded(states) > 0 && barriersPassed > 0 {
-		k.replica.first.drop()
-	}
+	k.replica.applied.look(func(l *ledger.Ledger) {
+		if l.OldestKept() > 0 && barriersPassed > 0 {
+			k.replica.first.drop()
+		}
+	})
 	if ahead := k.ahead.Load(); barriersPassed == 0 && ahead != nil && lastRecorded(*ahead) > lastRecorded(states) {
 		states = *ahead
 	}

@@ -15,21 +15,37 @@ type base struct {
 	root        chain.StateRoot
 	height      uint64
 	retractions int
+	// Since a newer record, so many parts up to that have been wanted for so many blocks, of which a replica lacked some.
+	wanted, stalled int
 }
 
+// stalledBlocks is how long a recovery waits for parts that a newer record has made needless.
+const stalledBlocks = 4
+
 // keepBase moves the base to the newest recorded state. But after a record the replicas of a chain that records now and then
-// keep the state before, and the inboxes since, for a window. A recovery that has begun goes on with those.
+// keep the state before, and the inboxes since, for a window. A recovery that has begun goes on with those for as long as they
+// come. A replica whose own ledger is behind does not keep them, and may be the only one that the validator can reach.
 func (f *follower) keepBase() {
 	old, c := f.base, f.constants
-	now := base{f.agenda.recorded, f.agenda.state, f.news.Newest.Height, f.news.Retractions}
+	now := base{epoch: f.agenda.recorded, root: f.agenda.state, height: f.news.Newest.Height, retractions: f.news.Retractions}
 	stillKept := c.RecordEpochs > 0 && old.height > 0 && old.epoch < now.epoch && now.height < old.height+c.Window && old.retractions == now.retractions
-	if stillKept && f.states[now.epoch] == nil && !f.refuted.bars(now.epoch) {
+	if stillKept && old.stalled < stalledBlocks && f.states[now.epoch] == nil && !f.refuted.bars(now.epoch) {
 		return
 	}
 	if f.base = now; now.epoch != old.epoch || now.root != old.root {
 		f.pruned, f.hashesAll = kept{}, false
 		maps.DeleteFunc(f.suspects, func(epoch uint64, _ bool) bool { return epoch <= now.epoch })
 		f.endSearch()
+	}
+}
+
+// noteStall follows each new block that is heard of, so the time for which the validator is cut off does not count.
+func (f *follower) noteStall() {
+	b := &f.base
+	if wanted, lacked := f.downloads.Backlog(f.agenda.recorded); lacked && wanted == b.wanted {
+		b.stalled++
+	} else {
+		b.wanted, b.stalled = wanted, 0
 	}
 }
 

@@ -176,6 +176,18 @@ func (d *Downloader) Lacking(id parts.ID) (sources int) {
 	return sources
 }
 
+// Backlog counts the wanted parts of states, and of the epochs up to one. It also reports whether some source lacked one of them when last asked.
+func (d *Downloader) Backlog(last uint64) (wanted int, lacked bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, w := range d.schedule.wants {
+		if w.id.Epoch <= last {
+			wanted, lacked = wanted+1, lacked || w.lacking() > 0
+		}
+	}
+	return wanted, lacked
+}
+
 func (d *Downloader) start(ctx context.Context, ids []parts.ID, to chan<- arrival) {
 	defer d.dispatch()
 	d.mu.Lock()
