@@ -114,7 +114,7 @@ func (c Constants) checkRules() error {
 
 // MayFollow says why t cannot take over from old, if it cannot.
 func (t *Terms) MayFollow(old *Terms) error {
-	if err := t.Constants.mayFollow(old.Constants); err != nil {
+	if err := t.Constants.MayFollow(old.Constants); err != nil {
 		return err
 	}
 	if err := errors.Join(checkKeys("council", t.Council, MaxCouncil), checkKeys("defenders", t.Defenders, MaxDefenders)); err != nil {
@@ -134,7 +134,8 @@ func (t *Terms) MayFollow(old *Terms) error {
 	return t.checkGuest(old)
 }
 
-func (c Constants) mayFollow(old Constants) error {
+// MayFollow says why an amendment cannot put c in the place of old, if it cannot.
+func (c Constants) MayFollow(old Constants) error {
 	for _, f := range []struct {
 		key, why string
 		wrong    bool

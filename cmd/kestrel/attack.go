@@ -57,11 +57,8 @@ func (c *attackCmd) Run(ctx context.Context) (err error) {
 	}
 	c.Group.Epoch = cmp.Or(c.Group.Epoch, status.OpenEpoch)
 	options := attack.Options{SeatPorts: c.SeatPorts, Cores: c.Cores, Log: slog.Default()}
-	if amended := status.Amendments; amended.GetSince() > 0 {
-		options.Constants, options.Terms.Since = status.Constants.Chain(), amended.Since
-		if err := options.Terms.Terms.UnmarshalText([]byte(amended.Terms)); err != nil {
-			return err
-		}
+	if status.Amendments.GetSince() > 0 {
+		options.Constants = status.Constants.Chain()
 	}
 	if c.Record != "" {
 		if err := record.Create(c.Record, g); err != nil {

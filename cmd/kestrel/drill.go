@@ -11,8 +11,9 @@ import (
 )
 
 type drillCmd struct {
-	File string `arg:"" type:"existingfile" help:"The scenario; see docs/scenarios.md."`
-	Out  string `type:"path" default:"out" placeholder:"DIR" help:"Where to leave report.json, the record and the logs, in place of an earlier drill's."`
+	File   string `arg:"" type:"existingfile" help:"The scenario; see docs/scenarios.md."`
+	Out    string `type:"path" default:"out" placeholder:"DIR" help:"Where to leave report.json, the record and the logs, in place of an earlier drill's."`
+	RollTo string `type:"existingfile" placeholder:"PROGRAM" help:"The build of kestrel to which a [[roll]] moves the nodes. The default is this one."`
 	guestFlag
 	jsonFlag
 }
@@ -22,6 +23,7 @@ func (c *drillCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	s.OtherProgram = c.RollTo
 	report, err := drill.Run(ctx, s, c.elf(), c.Out, drill.NewNarrator(c.narration(), 15*time.Second))
 	if err != nil {
 		return err

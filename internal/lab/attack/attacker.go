@@ -28,9 +28,8 @@ type Options struct {
 	Record    *record.Writer
 	Log       *slog.Logger
 
-	// Constants and Terms are those in force, if an amendment has replaced the genesis's.
+	// Constants are those in force, if an amendment has replaced the genesis's.
 	Constants chain.Constants
-	Terms     chain.Enactment
 
 	// Observe is told of each block of a continuous chain, and may read the games until it returns. With
 	// it the attacker stays until its context ends, since every agreement needs its seats.
@@ -42,7 +41,6 @@ type Attacker struct {
 	plan      Plan
 	chain     chain.ID
 	constants chain.Constants
-	terms     chain.Enactment
 	genesis   *genesis.Genesis
 	seatPorts []string
 	env       env.Env
@@ -83,7 +81,7 @@ func New(p Plan, g *genesis.Genesis, o Options) (*Attacker, error) {
 		return nil, err
 	}
 	a := &Attacker{
-		plan: p, chain: g.ID(), constants: cmp.Or(o.Constants, g.Constants), terms: o.Terms, genesis: g,
+		plan: p, chain: g.ID(), constants: cmp.Or(o.Constants, g.Constants), genesis: g,
 		seatPorts: o.SeatPorts, env: o.Env, record: o.Record, log: cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
 		keys: map[int]*key{thief: {secret: Secret(p.Seed, thief)}}, ours: map[chain.Key]int{},
 		changed: make(chan struct{}, 1), campaigns: map[uint64]*campaign{}, spans: map[uint64]chain.Span{},

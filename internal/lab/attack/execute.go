@@ -13,17 +13,18 @@ import (
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
-	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 	"github.com/kestrel-bridge/kestrel/internal/validator/strategy"
 	"github.com/kestrel-bridge/kestrel/internal/vm/history"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
+	"github.com/kestrel-bridge/kestrel/internal/vm/terms"
 )
 
 // executor follows the inbox, as a validator does. It hashes only the epochs
 // that are attacked.
 type executor struct {
-	program trace.Program
+	first   *chain.Terms
+	terms   *terms.Cache // It can fetch only after join.
 	options history.Options
 	thief   chain.Account
 
@@ -39,8 +40,10 @@ func newExecutor(g *genesis.Genesis, thief chain.Key, cores int) (executor, erro
 		return executor{}, errors.New("the genesis holds no attackers with this seed; use the seed that it was made with")
 	}
 	x := executor{thief: chain.Account(index), options: history.Options{Bits: g.Constants.TraceBits, Cores: cores}}
+	x.first = g.Terms()
+	x.terms = terms.NewCache(x.first, nil)
 	var err error
-	x.state, x.program, err = machine.Genesis(g.Guest, g.Balances())
+	x.state, _, err = machine.Genesis(g.Guest, g.Balances())
 	return x, err
 }
 
@@ -48,6 +51,10 @@ func newExecutor(g *genesis.Genesis, thief chain.Key, cores int) (executor, erro
 // been pruned. It returns that state's epoch, whose number and closing height are 0 for the genesis.
 func (x *executor) join(ctx context.Context, c *client.Client) (*api.Epoch, error) {
 	downloads, got := partclient.Over(c.Parts()), map[parts.ID][]byte{}
+	x.terms = terms.NewCache(x.first, func(ctx context.Context, id parts.ID) (part []byte, err error) {
+		err = downloads.Parts(ctx, []parts.ID{id}, func(_ parts.ID, data []byte) error { part = data; return nil })
+		return part, err
+	})
 	for {
 		status, err := c.Status(ctx)
 		if err != nil || status.RecordedEpoch == 0 {
@@ -78,8 +85,12 @@ const downloadPatience = 5 * time.Second
 // take handles a block. It returns the truth of an attacked epoch that the block
 // closes, once that is computed.
 func (x *executor) take(ctx context.Context, o *chain.Outcome, attacked bool) (t *truth, ok bool, err error) {
+	own, err := x.terms.Of(ctx, o.Amended.InForce, o.Epoch)
+	if err != nil {
+		return nil, false, err
+	}
 	if attacked && x.history == nil {
-		x.history, err = history.New(x.state, x.program, x.options)
+		x.history, err = x.begin(own)
 		if err != nil {
 			return nil, false, err
 		}
@@ -94,13 +105,16 @@ func (x *executor) take(ctx context.Context, o *chain.Outcome, attacked bool) (t
 	if o.Closed == nil {
 		return nil, false, nil
 	}
-	end, err := x.finish(ctx)
+	end, err := x.finish(ctx, own)
 	if err != nil {
 		return nil, false, fmt.Errorf("executing epoch %d: %w", o.Epoch, err)
 	}
 	box, out := readOutbox(o.Epoch, end, x.inbox)
 	// Every earlier epoch is paid by now, so this one's withdrawals are the only call on the escrow.
-	t = &truth{History: x.history, outbox: box, epoch: o.Epoch, bits: x.options.Bits, thief: x.thief, held: o.Escrow - out}
+	t = &truth{History: x.history, outbox: box, terms: own, epoch: o.Epoch, bits: x.options.Bits, thief: x.thief, held: o.Escrow - out}
+	if t.wrong, err = x.wrongGuests(ctx, o, own); err != nil {
+		return nil, false, err
+	}
 	x.state, x.inbox, x.chunks, x.history = end, nil, nil, nil
 	if attacked {
 		t.span = t.Span(0, t.bits)
@@ -108,14 +122,25 @@ func (x *executor) take(ctx context.Context, o *chain.Outcome, attacked bool) (t
 	return t, attacked, nil
 }
 
-func (x *executor) finish(ctx context.Context) (*machine.State, error) {
+// begin starts a history of the open epoch.
+func (x *executor) begin(t terms.Epoch) (*history.History, error) {
+	options := x.options
+	options.Image = t.Install
+	return history.New(x.state, t.Program, options)
+}
+
+func conclude(ctx context.Context, h *history.History) error {
+	defer h.Close()
+	h.CloseInbox()
+	return h.Wait(ctx)
+}
+
+func (x *executor) finish(ctx context.Context, t terms.Epoch) (*machine.State, error) {
 	if x.history == nil {
-		end, _, err := machine.Epoch{Start: x.state, Program: x.program, Inbox: x.chunks, Bits: x.options.Bits}.Execute(ctx)
+		end, _, err := machine.Epoch{Start: x.state, Program: t.Program, Image: t.Install, Inbox: x.chunks, Bits: x.options.Bits}.Execute(ctx)
 		return end, err
 	}
-	defer x.history.Close()
-	x.history.CloseInbox()
-	if err := x.history.Wait(ctx); err != nil {
+	if err := conclude(ctx, x.history); err != nil {
 		return nil, err
 	}
 	return x.history.End(), nil

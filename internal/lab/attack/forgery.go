@@ -55,8 +55,12 @@ func positionOf(n chain.Node) position { return position{n.Start, n.Height} }
 
 // forge takes a few hundred hashes, and a replay of the stretch around the lie.
 func forge(t *truth, s sketch) *forgery {
-	last := t.lastLeaf()
+	last, wrong := t.lastLeaf(), t.wrong[s.kind]
 	switch {
+	case wrong != nil && wrong.Span(0, t.bits) != t.span:
+		s.at = t.parting(wrong)
+	case s.kind == OldGuest || s.kind == NewGuest:
+		s.kind, wrong = Steal, nil // In this epoch no other guest gives another history.
 	case s.nest != nil && s.kind == OutboxOnly:
 		s.kind = Steal // a nest's claims agree up to their forks, so they keep only the end of their kind
 	case s.nest != nil && (s.kind == WrongLength || s.kind == Garbage):
@@ -72,6 +76,8 @@ func forge(t *truth, s sketch) *forgery {
 	f := &forgery{truth: t, sketch: s}
 	if s.nest != nil {
 		f.leaves = s.nest.ownLeaves(s.inNest)
+	} else if wrong != nil {
+		f.leaves = map[uint64]chain.Span{s.at: wrong.Span(s.at, 0)}
 	} else {
 		f.leaves = map[uint64]chain.Span{s.at: altered(s.at, t.Span(s.at, 0), s.leafSalt)}
 	}
@@ -108,7 +114,7 @@ func (f *forgery) tell() {
 	case Garbage:
 		noise := trace.Effect{PC: uint32(f.draw), Word: scratchRegister, Value: f.leafSalt}
 		f.tail = newTail(t.bits, noise, altered(t.lastLeaf(), chain.Span{}, f.salt))
-	case HistoryOnly:
+	case HistoryOnly, OldGuest, NewGuest:
 	}
 }
 
@@ -168,6 +174,8 @@ func (f *forgery) build(p position, forged []uint64) (span chain.Span) {
 // underlay is a span with none of the forgery's own leaves in it.
 func (f *forgery) underlay(p position) chain.Span {
 	switch {
+	case f.truth.wrong[f.kind] != nil:
+		return f.truth.wrong[f.kind].Span(p.start, p.height)
 	case f.nest != nil:
 		return f.nest.shared().Span(p.start, p.height)
 	case f.tail != nil && p.start > f.at:
@@ -212,6 +220,9 @@ func (f *forgery) trueRival(n chain.Node) chain.Node {
 // false if the forgery ends in no state that has pages to show.
 func (f *forgery) payPage(number uint32) (chain.PayPage, bool) {
 	page := f.truth.payPage(number)
+	if wrong := f.truth.wrong[f.kind]; wrong != nil {
+		*page.Page, page.Path = wrong.End().Page(number)
+	}
 	if f.ending != nil {
 		return f.ending.payPage(page), true
 	}

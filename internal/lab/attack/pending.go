@@ -17,9 +17,10 @@ import (
 
 // Pending is a closed epoch of a continuous chain, up to the block that confirms it.
 type Pending struct {
-	Epoch uint64
-	Truth chain.Span
-	Game  *game.Game // It builds on true claims alone, and is nil until the epoch before has its own.
+	Epoch     uint64
+	Constants chain.Constants
+	Truth     chain.Span
+	Game      *game.Game // It builds on true claims alone, and is nil until the epoch before has its own.
 }
 
 // pendingEpoch is guarded by the attacker's lock.
@@ -73,9 +74,12 @@ func (a *Attacker) followContinuous(ctx context.Context, c *client.Client, recor
 }
 
 func (a *Attacker) closeEpoch(b *chain.Block, t *truth) *campaign {
-	c := newCampaign(a.constants, b, a.squadsOf(t.epoch), a.ours)
+	a.sendIn(t.epoch, func(s *squad) bool {
+		return slices.ContainsFunc(s.LieKind, func(k Kind) bool { return t.wrong[k] != nil })
+	})
+	c := newCampaign(t.terms.Constants, b, a.squadsOf(t.epoch), a.ours)
 	c.truth, c.close.Start = t, t.Inputs().Start
-	a.line = append(a.line, &pendingEpoch{Pending: Pending{Epoch: t.epoch, Truth: t.span}, campaign: c, closedAt: time.Since(a.began)})
+	a.line = append(a.line, &pendingEpoch{Pending: Pending{Epoch: t.epoch, Constants: c.constants, Truth: t.span}, campaign: c, closedAt: time.Since(a.began)})
 	return c
 }
 
@@ -94,7 +98,7 @@ func (a *Attacker) takeContinuous(b *chain.Block) (pending []Pending, last []ord
 				return nil, nil, err
 			}
 		case p.Game == nil && id != 0:
-			p.Game = game.New(id, c.close.Start, a.constants.TraceBits, a.constants.Window)
+			p.Game = game.New(id, c.close.Start, c.constants.TraceBits, c.constants.Window)
 			c.game, c.closed, c.height = p.Game, b.Height, b.Height
 		}
 		pending = append(pending, p.Pending)
@@ -111,7 +115,7 @@ func (a *Attacker) takeContinuous(b *chain.Block) (pending []Pending, last []ord
 		}
 	}
 	if a.height >= a.head {
-		a.sendIn(b.Outcome.Standing.Open.Epoch)
+		a.sendIn(b.Outcome.Standing.Open.Epoch, func(s *squad) bool { return !s.NeedsSwitch() })
 	}
 	if a.observe == nil && !slices.ContainsFunc(a.squads, a.awaits) {
 		return pending, nil, errOver
@@ -122,14 +126,14 @@ func (a *Attacker) takeContinuous(b *chain.Block) (pending []Pending, last []ord
 // awaits reports whether a squad's epoch has yet to come, or to be decided.
 func (a *Attacker) awaits(s *squad) bool { return s.Epoch == 0 || s.Epoch > a.decided }
 
-// sendIn gives the open epoch the next squad of each group whose time has come.
-func (a *Attacker) sendIn(open uint64) {
+// sendIn gives an epoch the next squad of each group whose time has come, if the epoch suits it.
+func (a *Attacker) sendIn(epoch uint64, suits func(*squad) bool) {
 	served := map[int]bool{}
 	for _, s := range a.squads {
-		if s.Epoch == 0 && !served[s.group] && time.Since(a.began) >= time.Duration(s.At) {
-			s.Epoch, s.outcome.Epoch = open, open
+		if s.Epoch == 0 && !served[s.group] && time.Since(a.began) >= time.Duration(s.At) && suits(s) {
+			s.Epoch, s.outcome.Epoch = epoch, epoch
 		}
-		served[s.group] = served[s.group] || s.Epoch == open
+		served[s.group] = served[s.group] || s.Epoch == epoch
 	}
 }
 

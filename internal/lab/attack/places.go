@@ -72,6 +72,10 @@ func (p *placer) sketch(i int) sketch {
 		kind: kind, at: p.steps[number], repeat: round > 0,
 		leafSalt: p.salt(i - round%2*p.Lies), salt: p.salt(i), draw: p.random.Uint64(),
 	}
+	if p.truth.wrong[kind] != nil {
+		s.repeat = i != slices.Index(p.LieKind, kind)
+		return s
+	}
 	s.nest = p.nests[s.at]
 	if s.nest != nil {
 		s.repeat, s.inNest = false, p.nested[s.at]

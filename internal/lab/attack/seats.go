@@ -95,7 +95,8 @@ func (s *seats) backOne(w way) {
 		return
 	}
 	for _, e := range b.Epochs {
-		statement := chain.Endorsement{Chain: s.chain, Epoch: e.Epoch, Terms: s.terms.Name(s.chain), Start: e.Start, Inbox: e.Inbox, Span: e.Span}
+		terms := s.pendingAt(e.Epoch).campaign.truth.terms.Enactment.Name(s.chain)
+		statement := chain.Endorsement{Chain: s.chain, Epoch: e.Epoch, Terms: terms, Start: e.Start, Inbox: e.Inbox, Span: e.Span}
 		b.Endorsement = seatwire.Endorsement{Epoch: e.Epoch, Signature: statement.Sign(s.keys[w.signer].secret)}
 	}
 	client.backed = b

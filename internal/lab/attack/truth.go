@@ -9,12 +9,15 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 	"github.com/kestrel-bridge/kestrel/internal/vm/history"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
+	"github.com/kestrel-bridge/kestrel/internal/vm/terms"
 )
 
 // truth is a finished epoch, with all that a forger needs to know of it.
 type truth struct {
 	*history.History
 	outbox
+	terms terms.Epoch
+	wrong map[Kind]*history.History // by the wrong guests, if it is next to a change of guest
 	epoch uint64
 	bits  int
 	span  chain.Span

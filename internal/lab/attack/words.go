@@ -34,6 +34,8 @@ const (
 	WrongLength             // it halts there or, if the machine has halted, steps again
 	WrongInput              // a withdrawal is read with another amount
 	Garbage                 // no execution lies behind the rest
+	OldGuest                // the first epoch of a new guest is executed by the old one
+	NewGuest                // the last epoch of the old guest installs the new one
 )
 
 // Start is when a group posts its false claims.
@@ -82,7 +84,7 @@ const (
 
 var (
 	placeWords  = []string{"uniform", "first", "last", "clustered", "pow2", "after_halt", "withdrawal", "spread", "costliest", "nested"}
-	kindWords   = []string{"steal", "omit", "redirect", "history_only", "outbox_only", "wrong_length", "wrong_input", "garbage"}
+	kindWords   = []string{"steal", "omit", "redirect", "history_only", "outbox_only", "wrong_length", "wrong_input", "garbage", "old_guest", "new_guest"}
 	startWords  = []string{"soonest", "before_honest", "after_honest", "mid_window", "last_block"}
 	timingWords = []string{"at_once", "last_moment", "trickle", "on_fault"}
 	tacticWords = []string{

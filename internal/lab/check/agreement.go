@@ -1,6 +1,7 @@
 package check
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 
@@ -14,7 +15,7 @@ import (
 // lead applies an entry that only the leader makes.
 func (m *model) lead(e chain.Entry) *breach {
 	switch {
-	case m.CloseBlocks == 0:
+	case m.CloseBlocks == 0, m.played().CloseBlocks == 0 && e.Move.Kind() == chain.KindAgreement:
 		return broke(IllegalMove, "the chain is hourly")
 	case e.Sender != chain.Key{} || e.Expiry|e.Salt|e.Tip != 0:
 		return broke(IllegalMove, "it has a sender, an expiry, a salt or a tip")
@@ -52,7 +53,7 @@ func (m *model) roll(move chain.Roll) *breach {
 		seats[account].listed = true
 	}
 	if move.Restored {
-		m.wary = m.Window + 1
+		m.wary = max(m.Window, m.played().Window) + 1
 	}
 	return nil
 }
@@ -73,7 +74,11 @@ func (m *model) agree(move chain.Agreement) *breach {
 	}
 
 	statement := binary.LittleEndian.AppendUint64(slices.Concat([]byte("kestrel endorsement\x00"), m.id[:]), g.epoch)
-	statement = slices.Concat(statement, m.id[:], g.inputs.Start[:], g.inputs.Inbox[:], move.Span[:])
+	name := m.id
+	if e := m.terms.of(g.epoch).Enactment; e.Since > 0 {
+		name = sha256.Sum256(binary.LittleEndian.AppendUint64(e.Terms[:], e.Since))
+	}
+	statement = slices.Concat(statement, name[:], g.inputs.Start[:], g.inputs.Inbox[:], move.Span[:])
 	missing := m.seatsByAccount()
 	for i, signer := range move.Signers {
 		switch s := missing[signer.Seat]; {
@@ -85,7 +90,7 @@ func (m *model) agree(move chain.Agreement) *breach {
 		delete(missing, signer.Seat)
 	}
 	for account, s := range missing {
-		if !s.listed || s.silence <= m.DormantTicks {
+		if !s.listed || s.silence <= m.played().DormantTicks {
 			return broke(WrongAgreement, "the seat of account %d is awake, with a silence of %d, and has not signed", account, s.silence)
 		}
 	}
@@ -106,12 +111,16 @@ func (m *model) endSeats(counted bool) {
 	}
 	m.wary -= min(m.wary, step)
 	for key, s := range m.seats {
+		if s.listed || counted && s.silence == 0 {
+			count(&s.absence, s.listed)
+		}
 		count(&s.silence, s.listed)
-		count(&s.leavingFor, s.stake < m.Bond)
+		count(&s.leavingFor, m.short(s))
 		s.listed = false
 		s.movedInto = slices.DeleteFunc(s.movedInto, func(epoch uint64) bool { return epoch <= m.confirmed })
-		if m.CloseBlocks == 0 || s.leavingFor > m.Window && m.lostPlaces(s) == 0 {
-			m.vacateIfShort(key)
+		waited := m.CloseBlocks == 0 || s.leavingFor > max(m.Window, m.played().Window) && m.lostPlaces(s) == 0
+		if m.short(s) && waited || m.lapsed(s) {
+			m.vacate(key)
 		}
 	}
 }

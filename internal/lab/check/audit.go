@@ -155,13 +155,14 @@ func (c *checker) settle(withdrawals []settlement, p chain.Payout, height uint64
 // checkDeadline holds an epoch to the window and the dispute bound. Ticks that
 // the run imposed beyond the two budgets are outside the promise, and add to it.
 // So does what was lost while the leader was hindered or starved.
-func (c *checker) checkDeadline(e *epoch, withdrawals []settlement, lost []uint64) {
+func (c *checker) checkDeadline(e *epoch, withdrawals []settlement, lost []uint64, held uint64) {
+	constants := e.terms.Constants
 	awaited := e.number <= c.Note.Epochs
 	if awaited && e.confirmed == 0 {
 		c.report(Deadline, c.height(), "the run was to pay %d epochs, but epoch %d was never confirmed", c.Note.Epochs, e.number)
 	}
-	if c.constants.PipelineTicks > 0 {
-		c.checkRequests(e, withdrawals, lost)
+	if constants.PipelineTicks > 0 {
+		c.checkRequests(e, withdrawals, lost, held)
 		return
 	}
 	if e.closed == 0 {
@@ -170,8 +171,8 @@ func (c *checker) checkDeadline(e *epoch, withdrawals []settlement, lost []uint6
 	finish := c.finish(e, withdrawals)
 	_, imposedTicks := c.imposed(e.closed, finish)
 	lostBlocks, lostMillis := c.lostTo(e.closed, finish)
-	budgets := c.constants.CensorshipBudget + c.constants.AbsenceBudget
-	promised := c.constants.Window + disputeBound(c.constants) + imposedTicks - min(imposedTicks, budgets)
+	budgets := constants.CensorshipBudget + constants.AbsenceBudget
+	promised := constants.Window + disputeBound(constants) + imposedTicks - min(imposedTicks, budgets)
 	// Only a drill's notes say when there was no leader, so only then can the seconds be judged.
 	took, allowed := c.block(finish).Time-c.block(e.closed).Time, c.blockMillis(promised)+c.blockMillis(1)/2 // A block may be half a block late.
 	if c.Note.Complete && took-lostMillis > allowed {

@@ -55,13 +55,14 @@ type epoch struct {
 	number                    uint64
 	opened, closed, confirmed uint64 // heights, each 0 until it has come
 	lastPage                  uint64 // the last block that took one of its pages
+	terms                     *terms
 	messages                  []chain.Message
 	confirmation              *chain.Confirmation
 }
 
 // splitEpochs lists the epochs from the first to the one that is open.
 func (c *checker) splitEpochs() []*epoch {
-	epochs, confirmed := []*epoch{{number: 1, opened: 1}}, 0
+	epochs, confirmed := []*epoch{{number: 1, opened: 1, terms: c.terms[0]}}, 0
 	for _, b := range c.blocks {
 		o, open := &b.Outcome, epochs[len(epochs)-1]
 		open.messages = append(open.messages, o.Messages...)
@@ -78,7 +79,7 @@ func (c *checker) splitEpochs() []*epoch {
 		}
 		if o.Closed != nil {
 			open.closed = b.Height
-			epochs = append(epochs, &epoch{number: open.number + 1, opened: b.Height + 1})
+			epochs = append(epochs, &epoch{number: open.number + 1, opened: b.Height + 1, terms: c.terms.of(open.number + 1)})
 		}
 	}
 	return epochs

@@ -8,7 +8,8 @@
 //   - the ledger model replays every entry, and must reach each block's
 //     outcome (model.go; game.go and spans.go for the graph and its timers;
 //     users.go and market.go for fees, admission and sales; tree.go,
-//     agreement.go and records.go for the rules of continuous settlement);
+//     agreement.go and records.go for the rules of continuous settlement;
+//     amend.go for amendments);
 //   - the audit keeps Kestrel's balances, and matches every payout with the
 //     request that it settles (audit.go, sales.go);
 //   - the machine re-executes each epoch, to find the true claim (truth.go);
@@ -37,7 +38,8 @@ var ErrNoBlocks = errors.New("the record does not hold block 1; it needs an obse
 // checker is what the witnesses share. Only the findings change once they start.
 type checker struct {
 	*record.Record
-	constants chain.Constants
+	constants chain.Constants // of the genesis; see terms for any that can be amended
+	terms     enactments
 	id        chain.ID
 	blocks    []*chain.Block // one unbroken chain, from height 1
 	honest    map[chain.Key]bool
@@ -68,6 +70,7 @@ func Record(ctx context.Context, r *record.Record) (*Report, error) {
 		c.honest[key] = true
 	}
 	c.linkBlocks()
+	c.terms = c.listTerms()
 	c.absent, c.returns = c.listAbsences()
 	c.checkTicking()
 	c.keys, c.timelines = sync.OnceValue(c.listKeys), c.gatherTimelines()
@@ -94,9 +97,14 @@ func Record(ctx context.Context, r *record.Record) (*Report, error) {
 
 	report := &Report{Blocks: c.height(), Served: served, Refused: traffic.refused, Continuity: played.Continuity}
 	games := report.sortGames(played.games, truths)
-	lost := slidingLoss(played.counted, heightsOf(c.Note.Imposed), c.height(), budgetSpan(c.constants))
+	var lost []uint64
 	var paid uint64 // the block that paid the epoch before
 	for i, e := range epochs {
+		if i == 0 || e.terms.Since == e.number {
+			lost = slidingLoss(played.counted, heightsOf(c.Note.Imposed), c.height(), budgetSpan(e.terms.Constants))
+			raise(&report.ImposedTicksMax, slices.Max(lost))
+		}
+		c.checkDeadline(e, settled[e.number], lost, c.heldUntil(e, paid))
 		figures := c.measure(e, settled[e.number], traffic)
 		if i < len(truths) {
 			figures.StepsExecuted = truths[i].steps
@@ -108,12 +116,11 @@ func Record(ctx context.Context, r *record.Record) (*Report, error) {
 			c.checkTrueMoves(e, games[i], truths[i], max(e.confirmed, paid), finish)
 		}
 		paid = max(paid, finish, e.lastPage)
-		c.checkDeadline(e, settled[e.number], lost)
 		report.add(figures)
 	}
-	report.ImposedTicksMax = slices.Max(lost)
+	report.Amendments = len(c.terms) - 1
 	c.measureRequests(report, settled, traffic, played.firstDormant)
-	if c.constants.CloseBlocks > 0 {
+	if epochs[len(epochs)-1].terms.Constants.CloseBlocks > 0 {
 		report.addUp()
 	}
 	report.WatcherReads = c.checkWatchers()

@@ -200,7 +200,7 @@ func (f *fate) add(s *opened, move int) {
 func (c *checker) checkFate(height uint64, e chain.Entry, f *fate) {
 	kind := e.Move.Kind()
 	switch {
-	case f == nil && c.Note.Complete && !c.honest[e.Sender]:
+	case f == nil && c.Note.Complete && !c.honest[e.Sender] && !amends(kind): // The model checks the council's signatures.
 		c.report(Unsigned, height, "%s %s from %s was applied, but nobody sent it", kind, e.ID(c.id), e.Sender)
 	case f == nil, c.honest[e.Sender]:
 	case len(f.signed) == 0:

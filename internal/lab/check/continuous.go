@@ -22,6 +22,7 @@ type Continuity struct {
 	HonestSilenceMax  uint64 `json:"honest_silence_max"`
 	SeatsJoined       int    `json:"seats_joined"`
 	SeatsVacated      int    `json:"seats_vacated"`
+	Stipends          uint64 `json:"stipends"` // in cents
 	// ImposedTicksMax is the most counted ticks that the run took from the honest side in any one span of the budgets.
 	ImposedTicksMax uint64 `json:"imposed_ticks_max"`
 }
@@ -32,7 +33,10 @@ func (f *Continuity) observe(b *chain.Block, m *model, seats []chain.Key) {
 		f.AgreedEpochs++
 	}
 	raise(&f.PendingEpochsMax, m.open.epoch-1-m.confirmed)
-	f.BurntBonds = m.outcome.Burnt / m.Bond
+	f.BurntBonds = m.burntBonds
+	for _, s := range b.Outcome.Stipends {
+		f.Stipends += s.Amount
+	}
 	dormant, stayed := 0, 0
 	for _, key := range seats {
 		s := m.seats[key]
@@ -40,7 +44,7 @@ func (f *Continuity) observe(b *chain.Block, m *model, seats []chain.Key) {
 			continue
 		}
 		stayed++
-		if s.silence > m.DormantTicks {
+		if s.silence > m.played().DormantTicks {
 			dormant++
 		}
 		if m.honest[key] {
@@ -69,8 +73,10 @@ func slidingLoss(counted, imposed heights, last, span uint64) []uint64 {
 
 // checkRequests holds each withdrawal of a pipelined chain to the bound, from the block that saved it. What the run
 // imposed beyond the budgets, within the wait or in any span that ends in it, is outside the promise and adds to it.
-func (c *checker) checkRequests(e *epoch, withdrawals []settlement, lost []uint64) {
-	budgets := c.constants.CensorshipBudget + c.constants.AbsenceBudget
+// So does the time for which the first epoch of new terms may be held open.
+func (c *checker) checkRequests(e *epoch, withdrawals []settlement, lost []uint64, held uint64) {
+	constants := e.terms.Constants
+	budgets := constants.CensorshipBudget + constants.AbsenceBudget
 	for number, s := range withdrawals {
 		if number > 0 && s.saved == withdrawals[number-1].saved && s.settled == withdrawals[number-1].settled {
 			continue
@@ -79,7 +85,7 @@ func (c *checker) checkRequests(e *epoch, withdrawals []settlement, lost []uint6
 		_, imposed := c.imposed(s.saved, end)
 		imposed = max(imposed, slices.Max(lost[s.saved:end+1]))
 		lostBlocks, lostMillis := c.lostTo(s.saved, end)
-		promised := requestBound(c.constants) + imposed - min(imposed, budgets)
+		promised := requestBound(constants) + imposed - min(imposed, budgets) + held - min(held, s.saved)
 		deadline := s.saved + promised + lostBlocks
 		took, allowed := c.block(end).Time-c.block(s.saved).Time, c.blockMillis(promised)+c.blockMillis(1)/2
 

@@ -77,6 +77,9 @@ func (w *twins) drawContinuous() (entries []chain.Entry) {
 	w.random.Shuffle(len(entries), func(i, j int) { entries[i], entries[j] = entries[j], entries[i] })
 
 	away := chain.Account(honest + m.height/25%3)
+	if m.LapseTicks > 0 {
+		away = chain.Account(honest + m.height/100%2)
+	}
 	roll := chain.Roll{Height: m.height + 1, Absent: []chain.Account{away}}
 	if w.random.IntN(30) == 0 {
 		roll = chain.Roll{Height: w.near(m.height + 1), Restored: w.random.IntN(2) == 0, Absent: pick(w, nil, nil, []chain.Account{liar, honest}, []chain.Account{honest, liar})}
@@ -207,7 +210,7 @@ func TestAWithdrawalIsDue700BlocksAfterItIsSaved(t *testing.T) {
 		late          bool
 	}{{710, 210, false}, {711, 210, true}, {711, 211, false}, {0, 0, true}} {
 		c := emptyChain(720, record.Note{})
-		c.checkRequests(&epoch{number: 1}, []settlement{{saved: 10, settled: test.settled}}, slices.Repeat([]uint64{test.lost}, 721))
+		c.checkRequests(&epoch{number: 1, terms: &terms{Terms: &chain.Terms{Constants: c.constants}}}, []settlement{{saved: 10, settled: test.settled}}, slices.Repeat([]uint64{test.lost}, 721), 0)
 		if found := c.violations(); len(found) > 0 != test.late {
 			t.Errorf("%+v: %v", test, found)
 		}

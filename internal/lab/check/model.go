@@ -17,20 +17,25 @@ import (
 // model is the ledger, told over again. It sees only entries, and works out
 // for itself whether each was legal and what the block's outcome must be.
 type model struct {
-	chain.Constants
-	id      chain.ID
-	first   chain.StateRoot
-	judge   judgeFunc
-	program trace.Program
-	honest  map[chain.Key]bool
-	supply  uint64 // all the money
+	chain.Constants // in force
+	id              chain.ID
+	first           chain.StateRoot
+	judge           judgeFunc
+	program         trace.Program
+	honest          map[chain.Key]bool
+	supply          uint64 // all the money
 
 	// Of the block being replayed.
 	height, callSteps uint64
 	used              room
 	taken             int  // legal entries
 	unpaidAtStart     bool // so it is a counted tick, if it is a tick
+	amended           bool // It has taken an amendment or a piece.
 	outcome           chain.Outcome
+
+	terms          enactments
+	announced      *terms // It is nil unless some are pending.
+	serial, notice uint64
 
 	accounts map[chain.Key]chain.Account
 	balances []uint64
@@ -43,22 +48,24 @@ type model struct {
 	open        inbox
 	withdrawers map[chain.Key]bool // who have had their free withdrawal of this period
 	period      uint64             // On an hourly chain it is the open epoch.
+	periodFrom  uint64             // the block at whose end it began
 	bucket      uint64             // of steps
 
 	ticks, ticksAtClose uint64 // that have ended; that had by the last close
 	keptUntil           uint64 // No block records before so many ticks have ended.
 	wary                uint64 // So many counted ticks must end before an agreement.
 
-	last      *claim // the last confirmed, or one that stands for the genesis
-	lastAnnal chain.Hash
-	pending   []*game          // by epoch, and then in their parents' order
-	byID      map[uint64]*game // every game that there has been
-	outboxes  []*outbox        // of every closed epoch
-	confirmed uint64
-	knownPaid uint64 // paid brings it up to date
-	target    uint64
-	recorded  uint64 // the newest epoch whose end state the replicas hold
-	recording uint64 // the same as the next header has it, which counts from the end of that block
+	last       *claim // the last confirmed, or one that stands for the genesis
+	lastAnnal  chain.Hash
+	pending    []*game          // by epoch, and then in their parents' order
+	byID       map[uint64]*game // every game that there has been
+	outboxes   []*outbox        // of every closed epoch
+	confirmed  uint64
+	burntBonds uint64
+	knownPaid  uint64 // paid brings it up to date
+	target     uint64
+	recorded   uint64 // the newest epoch whose end state the replicas hold
+	recording  uint64 // the same as the next header has it, which counts from the end of that block
 }
 
 type room struct{ moves, laneMoves, laneBytes uint64 }
@@ -68,11 +75,11 @@ type seat struct {
 	rekeyedIn     uint64 // the last period in which it had its free rekey
 	playing       chain.Key
 
-	listed              bool     // by this block's roll
-	silence, leavingFor uint64   // in counted ticks
-	claimedAt           uint64   // the height of its last claim
-	movedInto           []uint64 // the pending epochs into which it has moved a bond
-	burntIn             []uint64 // for each of its burnt bonds, the epoch that was open
+	listed                       bool     // by this block's roll
+	silence, absence, leavingFor uint64   // in counted ticks
+	claimedAt                    uint64   // the height of its last claim
+	movedInto                    []uint64 // the pending epochs into which it has moved a bond
+	burntIn                      []uint64 // for each of its burnt bonds, the epoch that was open
 }
 
 // leaving is what an account has unbonding.
@@ -112,7 +119,7 @@ func (o *outbox) settled() bool {
 func newModel(g *genesis.Genesis, honest map[chain.Key]bool) *model {
 	m := &model{
 		Constants: g.Constants, program: g.Program, honest: honest, id: g.ID(), first: g.Start, judge: judge.Check,
-		last: &claim{Claim: chain.Claim{End: g.Start}, confirmed: true}, byID: map[uint64]*game{},
+		last: &claim{Claim: chain.Claim{End: g.Start}, confirmed: true}, byID: map[uint64]*game{}, terms: enactments{{Terms: g.Terms()}},
 		accounts: make(map[chain.Key]chain.Account, len(g.Accounts)), seats: map[chain.Key]*seat{},
 		leaving: map[chain.Account]leaving{}, sales: map[withdrawalID]chain.Sale{}, sent: map[chain.Account][]sent{},
 		open: inbox{epoch: 1, opened: 1}, withdrawers: map[chain.Key]bool{}, period: 1, bucket: g.Constants.CarrySteps,
@@ -144,11 +151,12 @@ func (m *model) step(entries []chain.Entry, tick bool, refuse func(chain.Entry, 
 
 func (m *model) beginBlock() {
 	m.height, m.callSteps, m.used = m.height+1, 0, room{}
-	m.taken, m.unpaidAtStart = 0, m.paid() < m.open.epoch-1
+	m.taken, m.amended, m.unpaidAtStart = 0, false, m.paid() < m.open.epoch-1
 	m.outcome = chain.Outcome{
 		Epoch: m.open.epoch, FirstMessage: uint32(len(m.open.chunks)), FirstWithdrawal: m.open.withdrawals,
 		Escrow: m.outcome.Escrow, Fees: m.outcome.Fees, Burnt: m.outcome.Burnt,
 	}
+	m.countNotice()
 }
 
 // take counts an entry against the block's room, legal or not, and applies it if it is legal.
@@ -158,6 +166,8 @@ func (m *model) take(e chain.Entry) (b *breach) {
 		b = broke(WrongAgreement, "it follows the block's agreement")
 	case e.Move.Kind().Leaders():
 		b = m.lead(e)
+	case amends(e.Move.Kind()):
+		b = m.takeAmending(e)
 	default:
 		b = m.takeSlot(e)
 	}
@@ -185,6 +195,7 @@ func (m *model) endBlock(tick bool) chain.Outcome {
 	}
 	m.endGames(tick)
 	m.endSeats(tick && m.unpaidAtStart)
+	m.payStipends()
 	for _, account := range slices.Sorted(maps.Keys(m.leaving)) {
 		if l := m.leaving[account]; m.height-l.since >= m.UnbondBlocks {
 			m.balances[account] += l.amount
@@ -198,11 +209,14 @@ func (m *model) endBlock(tick bool) chain.Outcome {
 	}
 	m.growTree()
 	m.bucket = min(m.bucket+roundUp(m.EpochSteps(), m.EpochBlocks), m.CarrySteps)
-	if m.CloseBlocks > 0 && m.height%m.EpochBlocks == 0 || m.CloseBlocks == 0 && m.outcome.Closed != nil {
-		m.period++
+	if m.CloseBlocks > 0 && m.height >= m.periodFrom+m.EpochBlocks || m.CloseBlocks == 0 && m.outcome.Closed != nil {
+		m.period, m.periodFrom = m.period+1, m.height
 		clear(m.withdrawers)
 	}
-	m.outcome.Standing, m.outcome.Progress = m.standing(), m.progress()
+	if m.outcome.Closed != nil {
+		m.turnTerms()
+	}
+	m.outcome.Standing, m.outcome.Progress, m.outcome.Amended = m.standing(), m.progress(), m.amendments()
 	return m.outcome
 }
 
@@ -214,9 +228,9 @@ func (m *model) apply(e chain.Entry) *breach {
 		return broke(LateMove, "it expired at block %d", e.Expiry)
 	case e.Expiry > m.height+m.MoveLifetime:
 		return broke(IllegalMove, "its expiry, %d, is too far ahead", e.Expiry)
-	case chain.Size(e.Move) > largestProof, chain.Size(e.Move) > largestOther && e.Move.Kind() != chain.KindProve:
+	case chain.Size(e.Move) > largestProof, chain.Size(e.Move) > largestOther && e.Move.Kind() != chain.KindProve && !amends(e.Move.Kind()):
 		return broke(IllegalMove, "it takes %d bytes", chain.Size(e.Move))
-	case e.Tip > 0 && e.Move.Kind().Game():
+	case e.Tip > 0 && (e.Move.Kind().Game() || amends(e.Move.Kind())):
 		return broke(IllegalMove, "it is a game move with a tip")
 	}
 	switch move := e.Move.(type) {
@@ -236,15 +250,20 @@ func (m *model) apply(e chain.Entry) *breach {
 		return g.prove(move)
 	case chain.PayPage:
 		return m.payPage(move)
+	case chain.Amend:
+		return m.amend(move)
+	case chain.Piece:
+		return m.piece(move)
 	}
 	return m.userMove(e)
 }
 
-func (m *model) vacateIfShort(key chain.Key) {
-	if s := m.seats[key]; s.stake < m.Bond {
-		m.leave(m.accounts[key], s.stake)
-		delete(m.seats, key)
-	}
+// short reports whether a seat lacks both the bond in force and the played one.
+func (m *model) short(s *seat) bool { return s.stake < min(m.Bond, m.played().Bond) }
+
+func (m *model) vacate(key chain.Key) {
+	m.leave(m.accounts[key], m.seats[key].stake)
+	delete(m.seats, key)
 }
 
 // leave adds to what an account has unbonding, all of which then waits from this block.

@@ -44,7 +44,11 @@ func (m *model) guard(message chain.Message) *breach {
 	if earlier := uint64(m.open.withdrawals - m.outcome.FirstWithdrawal); message.Kind == abi.Withdraw && earlier < m.BlockReserve()/abi.BasicAllowance {
 		limit = burden{reserveBytes, m.EpochSteps()}
 	}
-	if sum := m.unrecorded(m.open.epoch - 1).plus(m.open.burden).plus(burdenOf(message)); sum.bytes > limit.bytes || sum.steps > limit.steps {
+	sum := m.open.plus(burdenOf(message))
+	if !m.beginsTerms() {
+		sum = sum.plus(m.unrecorded(m.open.epoch - 1))
+	}
+	if sum.bytes > limit.bytes || sum.steps > limit.steps {
 		return broke(Overfull, "it brings the unrecorded load to %+v, past the guard's %+v", sum, limit)
 	}
 	return nil
@@ -74,13 +78,15 @@ func (m *model) record(epoch uint64) bool {
 
 // endRecords makes the header's record, and then picks the next target.
 func (m *model) endRecords() {
-	if m.recording != m.recorded {
-		m.recorded, m.keptUntil = m.recording, m.ticks+m.Window
+	if m.recording != m.recorded && m.RecordEpochs > 0 {
+		m.keptUntil = m.ticks + m.Window
 	}
+	m.recorded = m.recording
 	if m.RecordEpochs == 0 || m.target != m.recorded {
 		return
 	}
-	if sum := m.unrecorded(m.paid()); sum.bytes >= targetBytes || sum.steps >= m.EpochSteps()/4 || m.paid()-m.recorded >= m.RecordEpochs {
+	lastOfTerms := m.beginsTerms() && m.paid() == m.open.epoch-1
+	if sum := m.unrecorded(m.paid()); lastOfTerms || sum.bytes >= targetBytes || sum.steps >= m.EpochSteps()/4 || m.paid()-m.recorded >= m.RecordEpochs {
 		m.target = m.paid()
 	}
 }
@@ -94,7 +100,7 @@ func (m *model) closes() bool {
 	switch unrecorded := closed - m.recorded; {
 	case !due || messages == 0:
 		return false
-	case m.RecordEpochs == 0:
+	case m.RecordEpochs == 0 || m.beginsTerms():
 		return unrecorded == 0
 	case closed-m.paid() >= mostUnpaid || unrecorded >= 2*m.RecordEpochs:
 		return false

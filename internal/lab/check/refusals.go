@@ -102,7 +102,11 @@ func (c *checker) mostCost(e chain.Entry) uint64 {
 	if chain.Quoted(e.Move) {
 		return 0
 	}
-	cost := saturatingSum(c.constants.MoveFee*chain.Units(e.Move), saturatingSum(e.Tip, chain.ExtrasOf(e.Move).MaxAccountFee))
+	var fee uint64
+	for _, t := range c.terms {
+		raise(&fee, t.Constants.MoveFee)
+	}
+	cost := saturatingSum(fee*chain.Units(e.Move), saturatingSum(e.Tip, chain.ExtrasOf(e.Move).MaxAccountFee))
 	switch m := e.Move.(type) {
 	case chain.Pay:
 		return saturatingSum(saturatingSum(cost, m.Amount), m.MaxAccountFee)

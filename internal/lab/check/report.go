@@ -29,6 +29,8 @@ type Report struct {
 
 	Refused map[string]int `json:"refused"` // the recorded refusals, by reason
 	Blocks  uint64         `json:"blocks"`
+	// Amendments counts those that took effect.
+	Amendments int `json:"amendments"`
 	// WatcherReads counts the times that a watcher's verdict and balances were checked.
 	WatcherReads int `json:"watcher_reads"`
 	// Served is the last block that each replica was seen to serve, and so
@@ -197,7 +199,7 @@ func (c *checker) measureWaits(withdrawals []settlement, f *Epoch) {
 	f.LastPayout = f.Closed + f.WaitMax
 	f.PayoutBlocks = f.LastPayout - min(f.Confirmed, f.LastPayout)
 	f.WaitMaxS = float64(c.block(f.LastPayout).Time-c.block(f.Closed).Time) / 1000
-	f.ExcessBlocks = int64(f.WaitMax) - int64(c.constants.Window) - int64(f.ImposedBlocks)
+	f.ExcessBlocks = int64(f.WaitMax) - int64(c.terms.of(f.Epoch).Constants.Window) - int64(f.ImposedBlocks)
 }
 
 // percentile sorts values, and returns the least that p in a hundred of them

@@ -31,7 +31,7 @@ func heightsOf(list []uint64) heights {
 // laneOf measures a block's game moves.
 func laneOf(b *chain.Block) (used room) {
 	for _, e := range b.Entries {
-		if kind := e.Move.Kind(); kind.Game() && !kind.Leaders() {
+		if kind := e.Move.Kind(); kind.Game() && !kind.Leaders() && !amends(kind) {
 			used.laneMoves++
 			used.laneBytes += uint64(chain.Size(e.Move))
 		}
@@ -59,7 +59,7 @@ func (c *checker) listAbsences() (absent, returns heights) {
 	for _, b := range c.blocks {
 		switch {
 		case faulted[b.Height]:
-			absent[b.Height], left = true, c.constants.AbsenceBudget
+			absent[b.Height], left = true, c.playedAt(b.Height).AbsenceBudget
 		case slices.ContainsFunc(b.Entries, func(e chain.Entry) bool { return c.honest[e.Sender] }):
 			returns[b.Height], left = left > 0, 0
 		case left > 0 && b.Tick:
@@ -90,7 +90,7 @@ func (c *checker) checkPrompt(after, through uint64, what string, name any) {
 		return
 	}
 	// A move that falls due in the middle of a round is in the next, which is its second tick.
-	allowed := int64(max(2, c.constants.TicksPerMove))
+	allowed := int64(max(2, c.playedAt(through).TicksPerMove))
 	var ticks, starved int64
 	for height := after + 1; height <= min(through, c.height()); height++ {
 		if b := c.block(height); !c.absent[height] {

@@ -40,11 +40,11 @@ func (m *model) claim(sender chain.Key, move chain.Claim) *breach {
 		donor = nil
 	}
 	switch {
-	case m.PipelineTicks > 0 && s.claimedAt == m.height:
+	case m.played().PipelineTicks > 0 && s.claimedAt == m.height:
 		return broke(IllegalMove, "its seat has made a claim in this block")
-	case donor == nil && s.stake < (s.claims+1)*m.Bond:
+	case donor == nil && s.stake < (s.claims+1)*m.played().Bond:
 		return broke(UnbondedMove, "a stake of %d does not cover %d bonds", s.stake, s.claims+1)
-	case donor == nil && s.claims+m.lostPlaces(s) >= m.ClaimQuota:
+	case donor == nil && s.claims+m.lostPlaces(s) >= m.played().ClaimQuota:
 		return broke(IllegalMove, "its seat has %d bonds locked and %d lost places", s.claims, m.lostPlaces(s))
 	}
 	if b := g.claim(move, sender); b != nil {
@@ -52,7 +52,7 @@ func (m *model) claim(sender chain.Key, move chain.Claim) *breach {
 	}
 
 	out := m.outboxes[g.epoch-1]
-	if m.PipelineTicks > 0 {
+	if m.played().PipelineTicks > 0 {
 		g.claims[len(g.claims)-1].serial = out.claims
 	}
 	out.claims++
@@ -114,9 +114,10 @@ func (m *model) endGames(tick bool) {
 
 func (m *model) lose(c *claim) {
 	if s := m.seats[c.claimant]; c.bonded {
-		s.stake, s.claims = s.stake-m.Bond, s.claims-1
-		m.outcome.Burnt += m.Bond
-		if m.PipelineTicks > 0 {
+		s.stake, s.claims = s.stake-m.played().Bond, s.claims-1
+		m.burntBonds++
+		m.outcome.Burnt += m.played().Bond
+		if m.played().PipelineTicks > 0 {
 			s.burntIn = append(s.burntIn, m.open.epoch)
 		}
 	}
@@ -165,7 +166,9 @@ func (m *model) buildOn(parent *claim, epoch uint64) {
 	}
 	id := parent.serial*serialUnit + epoch
 	if m.byID[id] == nil {
-		g := newGame(id, trace.EpochInputs{Program: m.program, Start: parent.End, Inbox: m.outboxes[epoch-1].inbox.Root, Bits: m.TraceBits}, m.Constants)
+		t := m.terms.of(epoch)
+		inputs := trace.EpochInputs{Program: t.Program, Start: parent.End, Inbox: m.outboxes[epoch-1].inbox.Root, Bits: m.TraceBits, Install: t.installedBy(epoch).Root()}
+		g := newGame(id, inputs, t.Constants)
 		g.parent, g.made, g.judge = parent, m.height, m.judge
 		m.byID[id] = g
 	}

@@ -57,6 +57,7 @@ type twins struct {
 	lastFree map[chain.Key]uint64 // the epoch of each account's last free withdrawal, or else the last before it was opened
 
 	outboxes [][3]madeUpOutbox // by epoch
+	sound    bool              // No outbox asks for more than any escrow holds, which would stop the chain.
 
 	truth   *history.History
 	players []spans  // the truth, and lies that build on it or on one another
@@ -242,7 +243,7 @@ func (w *twins) compareMoney() {
 	}
 	for key, s := range m.seats {
 		got, _ := w.ledger.Seat(key)
-		want := ledger.Seat{Account: m.accounts[key], Key: key, Playing: s.playing, Rekeyed: s.rekeyedIn, Free: s.stake - s.claims*m.Bond, Claims: s.claims}
+		want := ledger.Seat{Account: m.accounts[key], Key: key, Playing: s.playing, Rekeyed: s.rekeyedIn, Free: s.stake - s.claims*m.played().Bond, Claims: s.claims}
 		want.Silent = s.silence
 		got = ledger.Seat{Account: got.Account, Key: got.Key, Playing: got.Playing, Rekeyed: got.Rekeyed, Free: got.Free, Claims: got.Claims, Silent: got.Silent}
 		if got != want {
@@ -260,7 +261,7 @@ func (w *twins) compareNodes() {
 		return
 	}
 	for name, n := range m.oldest().nodes {
-		if info, _ := g.Info(name); min(info.Total, m.Window) != min(n.total, m.Window) || info.Refuted != n.refuted {
+		if info, _ := g.Info(name); min(info.Total, m.played().Window) != min(n.total, m.played().Window) || info.Refuted != n.refuted {
 			w.t.Fatalf("after block %d the ledger has %+v, and the model %+v", m.height, info, n)
 		}
 	}
@@ -368,7 +369,7 @@ func (w *twins) drawOutbox(epoch uint64) (o madeUpOutbox) {
 		if w.random.IntN(2) == 0 { // these are what most withdrawals ask for
 			r.To, r.Amount = bob, 3
 		}
-		if w.random.IntN(100) == 0 {
+		if w.random.IntN(100) == 0 && !w.sound {
 			r.Amount = pick[uint64](w, 3000, math.MaxUint64)
 		}
 		records = r.Append(records, pick(w, epoch, epoch, epoch, epoch, epoch, epoch, epoch-1))
@@ -408,7 +409,7 @@ func (w *twins) drawEntry() chain.Entry {
 	sender, to := someone(), someone()
 	spare, free := m.balances[m.accounts[sender]]-m.MoveFee, uint64(0)
 	if s := m.seats[sender]; s != nil {
-		free = s.stake - s.claims*m.Bond
+		free = s.stake - s.claims*m.played().Bond
 	}
 	if sender == key(lateLiar) {
 		free = 1 // it stays, so that there is always someone to claim

@@ -106,8 +106,8 @@ func (m *model) stake(sender chain.Key, amount, fee uint64) *breach {
 		return noAmount
 	case !seated && amount < m.Bond:
 		return broke(UnbondedMove, "it takes a seat with %d, less than a bond", amount)
-	case !seated && uint64(len(m.seats)) == m.Seats:
-		return broke(Overfull, "all %d seats are taken", m.Seats)
+	case !seated && uint64(len(m.seats))+m.keptSeats(sender) >= m.Seats:
+		return broke(Overfull, "all %d seats are taken or kept", m.Seats)
 	}
 	owner := m.accounts[sender]
 	waiting := m.leaving[owner]
@@ -132,8 +132,8 @@ func (m *model) unstake(sender chain.Key, amount, fee uint64) *breach {
 		return noAmount
 	case s == nil:
 		return broke(UnbondedMove, "its sender has no seat")
-	case amount > s.stake-s.claims*m.Bond:
-		return broke(UnbondedMove, "it takes %d from a stake of %d, of which %d is locked", amount, s.stake, s.claims*m.Bond)
+	case amount > s.stake-s.claims*m.played().Bond:
+		return broke(UnbondedMove, "it takes %d from a stake of %d, of which %d is locked", amount, s.stake, s.claims*m.played().Bond)
 	case m.balances[m.accounts[sender]]+amount < fee:
 		return broke(IllegalMove, "its sender's balance and the %d that it takes do not cover the fee", amount)
 	}
@@ -143,8 +143,8 @@ func (m *model) unstake(sender chain.Key, amount, fee uint64) *breach {
 	m.outcome.Fees += fee
 	m.outcome.Charges = append(m.outcome.Charges, chain.Charge{Fee: fee, Debit: fee - forFee})
 	m.leave(m.accounts[sender], amount-forFee)
-	if m.CloseBlocks == 0 {
-		m.vacateIfShort(sender)
+	if m.CloseBlocks == 0 && m.short(s) {
+		m.vacate(sender)
 	}
 	return nil
 }

@@ -88,7 +88,7 @@ func (d *director) observeGames(b *chain.Block, pending []attack.Pending) {
 	for _, epoch := range slices.Backward(pending) {
 		p := f.games[epoch.Epoch]
 		if p == nil {
-			p = &dispute{Close: chain.Close{Epoch: epoch.Epoch}, constants: d.Chain, truth: epoch.Truth, knowsTruth: true}
+			p = &dispute{Close: chain.Close{Epoch: epoch.Epoch}, constants: epoch.Constants, truth: epoch.Truth, knowsTruth: true}
 			f.games[epoch.Epoch] = p
 		}
 		p.game = epoch.Game
@@ -131,7 +131,7 @@ func (d *director) observeGame(b *chain.Block, p *dispute) {
 	} else {
 		p.told = now
 	}
-	p.lastCall = p.claimed() && attack.LastCall(d.Chain, p.game.Ticks())
+	p.lastCall = p.claimed() && attack.LastCall(p.constants, p.game.Ticks())
 	for _, trigger := range p.reached() {
 		d.fire(cue{1, trigger})
 	}

@@ -21,17 +21,19 @@ type cue struct {
 }
 
 // director follows the blocks and fires the scenario's triggers. It leaves what
-// a trigger starts to its four parts. The run's lock guards its fields.
+// a trigger starts to its parts. The run's lock guards its fields.
 type director struct {
 	*run
 	censorship *censorship
 	injector   *injector
 	flooder    *flooder
 	recoveries *recoveries
+	roller     *roller
 
-	fired map[cue]bool
-	sales sales
-	cpu   [][]time.Duration // of each honest validator, as each epoch was settled
+	amended chain.Amended
+	fired   map[cue]bool
+	sales   sales
+	cpu     [][]time.Duration // of each honest validator, as each epoch was settled
 }
 
 func newDirector(ctx context.Context, s *stage) *director {
@@ -43,6 +45,7 @@ func newDirector(ctx context.Context, s *stage) *director {
 		recoveries: &recoveries{run: rn},
 	}
 	d.injector = newInjector(rn, d.restarted, d.censorship.enforce)
+	d.roller = &roller{injector: d.injector}
 	return d
 }
 
@@ -102,6 +105,7 @@ func (d *director) block(b *chain.Block) error {
 	d.now = moment{b.Height, time.Now()}
 	d.injector.account(b.Height)
 	d.censorship.impose(b, d.injector.outage.holdsDown())
+	d.followAmendments(b)
 	d.narrator.sold(b, &d.sales, d.flow == nil)
 	if d.flow != nil {
 		d.followFlow(b)

@@ -15,7 +15,8 @@
 // come (dispute.go), when a censor holds (censor.go), who can reach whom
 // (outage.go), how long a recovery took (recovery.go), and what the checker may excuse
 // (hindrance.go, starvation.go). A continuous chain is followed as a whole
-// (continuous.go), and most of what befalls it goes by the clock (timetable.go).
+// (continuous.go), and most of what befalls it goes by the clock (timetable.go),
+// as do amendments (amend.go) and rolling upgrades (roll.go).
 package drill
 
 import (
@@ -134,6 +135,9 @@ func (s *supervisor) perform() (failures []error) {
 	}
 	failed(err)
 	if err == nil {
+		if !s.hasEnacted(uint64(len(s.Amends))) {
+			failed(errors.New("the run ended before every amendment was in force"))
+		}
 		cues := s.cues()
 		for i, c := range cues {
 			if s.awaited(c) && slices.Index(cues, c) == i {

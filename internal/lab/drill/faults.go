@@ -104,12 +104,7 @@ func (in *injector) play(number int) error {
 	f := in.Faults[number]
 	struck := sync.OnceFunc(func() { in.struck(f) })
 	defer struck()
-	defer func() {
-		in.mu.Lock()
-		defer in.mu.Unlock()
-		in.pending--
-		in.calm = in.present()
-	}()
+	defer in.finished()
 	if f.Action == scenario.Stale {
 		select {
 		case <-in.oldDisks[f.Epoch]:
@@ -159,6 +154,13 @@ func (in *injector) play(number int) error {
 		return err
 	}
 	return in.end(f.Epoch, h, victims)
+}
+
+func (in *injector) finished() {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.pending--
+	in.calm = in.present()
 }
 
 // endure waits for the end of a fault, and reports false if the run ends first.

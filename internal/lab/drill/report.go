@@ -74,6 +74,10 @@ type Report struct {
 	Hangs     []Hang   `json:"hangs"`
 	DiskCalls []string `json:"disk_calls"`
 
+	// RolledNodes counts the restarts that rolls made, and RolledInDispute those that came while a lie was pending, and before the last phase of the load had ended.
+	RolledNodes     int `json:"rolled_nodes"`
+	RolledInDispute int `json:"rolled_in_dispute"`
+
 	LieSigners int `json:"lie_signers"` // the most seats that endorsed one false claim which the ledger had taken
 
 	Attacks []attack.Outcome `json:"attacks"`
@@ -140,6 +144,7 @@ func (s *supervisor) report() *Report {
 	if len(s.disks) > 0 {
 		r.ReplicaDiskMiB, r.PrunedBlocks = mebibytes(slices.Max(s.disks)), max(slices.Min(s.floors), 1)-1
 	}
+	r.RolledNodes, r.RolledInDispute = s.roller.nodes, s.roller.inDispute
 	r.DiskGrowth = s.disks.ratio()
 	users := s.load.Progress()
 	r.UnexplainedElections = s.injector.hindrances.unexplained

@@ -172,6 +172,9 @@ func (s *supervisor) epochsArePaid() (bool, error) {
 // end of the last fault, so that the checker sees how late it really was.
 func (s *supervisor) overdue(p *dispute) error {
 	limit := 2*s.Chain.Window + s.Chain.Bounds().DrillBound
+	for _, a := range s.Amends {
+		limit = max(limit, 2*a.Constants.Window+a.Constants.Bounds().DrillBound)
+	}
 	if s.injector.outage.passing() || s.now.height <= max(p.closed, s.injector.calm.height)+limit {
 		return nil
 	}

@@ -34,6 +34,12 @@ func (d *director) timetable() (all []appointment) {
 			all = append(all, appointment{f.Begins, func() { d.flooder.start(i, f) }})
 		}
 	}
+	for i, a := range d.Amends {
+		all = append(all, appointment{a.At, func() { d.busy.Go(func() { d.fail(d.amend(i)) }) }})
+	}
+	for i, r := range d.Rolls {
+		all = append(all, appointment{r.At, func() { d.roller.start(i%2 == 1) }})
+	}
 	slices.SortStableFunc(all, func(a, b appointment) int { return cmp.Compare(a.at, b.at) })
 	return all
 }

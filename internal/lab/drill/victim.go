@@ -61,6 +61,15 @@ func (v *victim) harm(action scenario.Action, oldDisk string) error {
 	return nil
 }
 
+// stopFor stops the node cleanly. It runs another program once it is healed as if of a kill.
+func (v *victim) stopFor(program string) error {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.downs++
+	v.Program = program
+	return v.Stop()
+}
+
 // starve freezes the node again and again. Each freeze is too short to cause an election.
 func (v *victim) starve(ctx context.Context) {
 	const running, frozen = 10 * time.Millisecond, 150 * time.Millisecond

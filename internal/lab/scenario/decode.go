@@ -161,6 +161,12 @@ func (d *document) decode(path string, in any, out reflect.Value) error {
 		return d.decode(path, in, out.Elem())
 	case reflect.Struct:
 		return d.decodeTable(path, in, out)
+	case reflect.Map: // Its keys are decoded later.
+		if _, ok := in.(map[string]any); !ok {
+			return d.errorf(path, "must be one table of keys")
+		}
+		out.Set(reflect.ValueOf(in))
+		return nil
 	case reflect.Slice:
 		return d.decodeList(path, in, out)
 	}

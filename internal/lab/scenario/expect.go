@@ -89,6 +89,11 @@ type Limits struct {
 	SeatsVacated      *float64 `toml:"seats_vacated"`
 	ImposedTicksMax   *float64 `toml:"imposed_ticks_max"`
 	LieSigners        *float64 `toml:"lie_signers"`
+
+	Amendments      *float64 `toml:"amendments"`
+	Stipends        *float64 `toml:"stipends"`
+	RolledNodes     *float64 `toml:"rolled_nodes"`
+	RolledInDispute *float64 `toml:"rolled_in_dispute"`
 }
 
 // Missed says which limits a report, decoded from its JSON, does not meet.

@@ -10,6 +10,7 @@ package scenario
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"time"
@@ -47,11 +48,15 @@ type Scenario struct {
 	Censors   []Censor          `toml:"censor"`
 	Faults    []Fault           `toml:"fault"`
 	Floods    []Flood           `toml:"flood"`
+	Amends    []Amend           `toml:"amend"`
+	Rolls     []Roll            `toml:"roll"`
 	Stuffing  Stuffing          `toml:"stuffing"`
 	Expect    Expect            `toml:"expect"`
 
 	// Derived says which constants are neither stated nor the reference's, and why.
 	Derived []string
+	// OtherProgram is the build to which the nodes are rolled. It is not in the file. If it is empty, the drill uses its own.
+	OtherProgram string
 }
 
 // Ledger is the [ledger] table.
@@ -174,7 +179,7 @@ func ReadFile(path string) (*Scenario, error) {
 	if err != nil {
 		return nil, err
 	}
-	s, err := Parse(text)
+	s, err := parseIn(text, filepath.Dir(path))
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -182,7 +187,9 @@ func ReadFile(path string) (*Scenario, error) {
 }
 
 // Parse reads a scenario. A mistake in it is an *Error.
-func Parse(text []byte) (*Scenario, error) {
+func Parse(text []byte) (*Scenario, error) { return parseIn(text, ".") }
+
+func parseIn(text []byte, dir string) (*Scenario, error) {
 	d, err := readDocument(text)
 	if err != nil {
 		return nil, err
@@ -197,6 +204,7 @@ func Parse(text []byte) (*Scenario, error) {
 	s.fillIn(d)
 	for _, step := range []func(*document) error{
 		s.checkPreset, s.setClocks, s.checkMarket, s.checkLoad, s.checkAttacks, s.checkCensors, s.checkFaults, s.checkFloods, s.settleConstants,
+		func(d *document) error { return s.settleAmends(d, dir) },
 	} {
 		if err := step(d); err != nil {
 			return nil, err
@@ -294,6 +302,9 @@ func (s *Scenario) checkAttacks(d *document) error {
 		return d.errorf("validators.honest_cores", "must be 1 or more")
 	}
 	for i, a := range s.Attacks {
+		if a.NeedsSwitch() && (s.Preset != Continuous || !slices.ContainsFunc(s.Amends, func(a Amend) bool { return a.Guest != "" })) {
+			return d.errorf(member(item("attack", i), "lie_kind"), "old_guest and new_guest need a continuous chain, and an [[amend]] with a guest")
+		}
 		if err := s.checkEpoch(d, item("attack", i), a.Epoch); err != nil {
 			return err
 		}

@@ -25,10 +25,13 @@ const (
 	LoadHalf   // half of the epoch's requests have been sent
 	LoadStart  // the epoch has opened, and its load begins
 	Clock      // the time that at_s gives has come
+	NewTerms   // the epoch has opened as the first of an amendment
+	NewGuest   // likewise, and it installs a guest
 )
 
 var triggerWords = []string{
 	"close", "claim_sent", "first_rival", "games_500", "step_proof", "restart", "confirm", "payout_half", "late_rival", "load_half", "load_start", "clock",
+	"new_terms", "new_guest",
 }
 
 func (t Trigger) String() string { return triggerWords[t] }

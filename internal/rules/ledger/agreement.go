@@ -37,7 +37,7 @@ func checkLeaders(v view, used usage, move chain.Move) (effect, chain.Reason) {
 
 // checkRoll takes only seats that the last block left, so one that is taken in this block is awake.
 func checkRoll(v view, used usage, m chain.Roll) (effect, chain.Reason) {
-	if used.moves > 0 || used.roll.Height > 0 || m.Height != v.Height()+1 || m.Restored == (len(m.Absent) > 0) {
+	if used.moves > 0 || used.amended || used.roll.Height > 0 || m.Height != v.Height()+1 || m.Restored == (len(m.Absent) > 0) {
 		return nil, chain.Malformed
 	}
 	for i, a := range m.Absent {

@@ -1,0 +1,86 @@
+package check
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"slices"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+)
+
+// Both are offered amendments among moves of every kind, on chains that begin hourly or continuous.
+func TestTheModelAndTheLedgerTakeTheSameAmendments(t *testing.T) {
+	var enacted, installed, turned, stipends int
+	for seed := range uint64(24) {
+		s := newStage(t)
+		s.Genesis.Authority, s.Genesis.Program.Contract = key(alice), uint32(seed/4%2)
+		s.Genesis.Accounts[alice].Kestrel, s.Genesis.Seats[2].Stake = 1<<30, 500*bond
+		c := &s.Genesis.Constants
+		c.TraceBits, c.ReservedWithdrawals, c.EpochBlocks, c.UnbondBlocks = []int{14, 17, 24}[seed%3], 1+seed%5, 3+seed%11, 1+seed%7
+		c.Window, c.CensorshipBudget, c.AbsenceBudget, c.MoveLifetime = 9, 0, 0, 4
+		c.Seats, c.ClaimQuota, c.LaneMoves, c.BlockMoves, c.BlockSteps = 4, 2+seed%3, 12, 100, c.EpochSteps()/8
+		if seed%2 == 0 {
+			c.CarrySteps, c.DormantTicks, c.CloseBlocks = c.EpochSteps()/7, 9, 1+seed%3
+		}
+		w := newTwins(s, seed)
+		w.sound = true
+		for range 300 {
+			entries := w.drawContinuous()
+			stipends += len(w.offer(slices.Insert(entries, 1, w.drawAmending()...)).Stipends)
+		}
+		for i, next := range w.model.terms[1:] {
+			enacted, installed = enacted+1, installed+min(len(next.Image), 1)
+			if next.Constants.Continuous() != w.model.terms[i].Constants.Continuous() {
+				turned++
+			}
+		}
+	}
+	if enacted < 60 || installed < 10 || turned < 6 || stipends < 200 {
+		t.Errorf("only %d amendments took effect, of which %d had a guest and %d ended an hourly chain, and %d stipends were paid", enacted, installed, turned, stipends)
+	}
+}
+
+func (w *twins) drawAmending() (entries []chain.Entry) {
+	m := w.model
+	if w.random.IntN(3) == 0 {
+		entries = append(entries, w.entry(key(29), chain.Piece{Data: pick(w, []byte{1}, []byte{2}, []byte{3}, nil)}))
+	}
+	if w.random.IntN(40) > 0 && (m.announced != nil || w.random.IntN(3) > 0) {
+		return entries
+	}
+	move := chain.Amend{Serial: pick(w, m.serial+1, w.near(m.serial+1))}
+	if w.random.IntN(10) > 0 {
+		move.Terms = w.drawTerms().Encode()
+	}
+	for _, signer := range pick(w, []int{alice}, []int{alice}, []int{alice, bob}, []int{alice, bob}, []int{alice, alice}, nil) {
+		move.Approvals = append(move.Approvals, chain.Approval{Key: key(signer), Signature: chain.Signature(ed25519.Sign(secret(signer), move.ToSign(m.id)))})
+	}
+	return append(entries, w.entry(key(29), move))
+}
+
+func (w *twins) drawTerms() *chain.Terms {
+	old := w.model.inForce()
+	t := *old.Terms
+	t.Follows, t.Image = pick(w, old.Enactment, old.Enactment, old.Enactment, old.Follows), nil
+	c := &t.Constants
+	c.Window, c.Bond, c.ClaimQuota = pick[uint64](w, 9, 11, 13), pick[uint64](w, bond, bond/2, 2*bond), pick[uint64](w, 2, 3, 4)
+	c.MoveFee, c.EpochBlocks, c.Seats = pick[uint64](w, 1, 1, 2, 2, 3, 101), pick[uint64](w, 4, 7, 12), c.Seats+pick[uint64](w, 0, 1, 2)
+	c.UnbondBlocks += w.random.Uint64N(20) / 19
+	if c.Continuous() || w.random.IntN(2) == 0 {
+		c.CarrySteps, c.DormantTicks, c.CloseBlocks = c.EpochSteps()/pick[uint64](w, 5, 7), pick(w, c.Window, 13), pick[uint64](w, 1, 2, 3)
+		c.RecordEpochs, c.PipelineTicks = pick[uint64](w, 0, 3, 20, 25), pick[uint64](w, 0, 2, 3)
+		c.LapseTicks, t.Stipend = pick(w, 0, 4*c.DormantTicks, 4*c.DormantTicks), pick[uint64](w, 0, 1, 50)
+	}
+	t.Council, t.Quorum = []chain.Key{key(alice), key(bob)}[:pick(w, 1, 2, 2)], pick(w, 1, 1, 2)
+	t.Defenders = pick(w, t.Defenders, nil, []chain.Key{key(liar), key(honest)}, []chain.Key{key(bob)})
+	if w.random.IntN(3) == 0 {
+		for i := range pick[uint64](w, 1, 2, 3) {
+			t.Image = append(t.Image, chain.PieceAt{Address: pick(w, i, i, i, 1) * pieceBytes, Hash: sha256.Sum256([]byte{pick[byte](w, 1, 2)})})
+		}
+		t.Program.Contract = pick[uint32](w, abi.FirstContract, abi.RefundContract)
+		t.Guest = chain.GuestHash(t.Program, t.Image)
+	}
+	return &t
+}

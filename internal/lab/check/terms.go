@@ -1,0 +1,90 @@
+package check
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+)
+
+// terms are the genesis's or an amendment's, with as much of their image as has come.
+type terms struct {
+	*chain.Terms
+	chain.Enactment
+	pieces map[chain.Hash][]byte
+}
+
+func parseTerms(text []byte) (*terms, error) {
+	t, err := chain.ParseTerms(text)
+	return &terms{t, chain.Enactment{Terms: sha256.Sum256(text)}, map[chain.Hash][]byte{}}, err
+}
+
+func (t *terms) lacking() (places int) {
+	for _, p := range t.Image {
+		if t.pieces[p.Hash] == nil {
+			places++
+		}
+	}
+	return places
+}
+
+// installedBy is the image that an epoch of these terms installs, if any.
+func (t *terms) installedBy(epoch uint64) (image trace.Image) {
+	if epoch == t.Since {
+		for _, p := range t.Image {
+			image = append(image, trace.Piece{Address: p.Address, Data: t.pieces[p.Hash]})
+		}
+	}
+	return image
+}
+
+// enactments are all the terms that have been in force, from the genesis's on.
+type enactments []*terms
+
+func (all enactments) of(epoch uint64) *terms {
+	for _, t := range slices.Backward(all[1:]) {
+		if t.Since <= epoch {
+			return t
+		}
+	}
+	return all[0]
+}
+
+// listTerms takes the blocks' word for when terms began. The model checks that word.
+func (c *checker) listTerms() enactments {
+	all := enactments{{Terms: c.Genesis.Terms()}}
+	var announced *terms
+	for _, b := range c.blocks {
+		for _, e := range b.Entries {
+			switch move := e.Move.(type) {
+			case chain.Amend:
+				if t, err := parseTerms(move.Terms); err == nil {
+					announced = t
+				}
+			case chain.Piece:
+				if announced != nil {
+					announced.pieces[sha256.Sum256(move.Data)] = move.Data
+				}
+			}
+		}
+		if now := b.Outcome.Amended.InForce; announced != nil && now.Terms == announced.Enactment.Terms {
+			announced.Since = now.Since
+			all, announced = append(all, announced), nil
+		}
+	}
+	return all
+}
+
+// playedAt returns the constants by which a block's games go.
+func (c *checker) playedAt(height uint64) *chain.Constants {
+	return &c.terms.of(c.block(min(max(height, 1), c.height())).Outcome.Epoch - 1).Constants
+}
+
+// heldUntil is the block up to which the first epoch of new terms may be kept open, given the one that paid the epoch before. It is 0 for any other epoch.
+func (c *checker) heldUntil(e *epoch, paid uint64) uint64 {
+	if e.terms.Since != e.number {
+		return 0
+	}
+	return paid + 2*max(e.terms.Constants.Window, c.terms.of(e.number-1).Constants.Window)
+}

@@ -1,0 +1,70 @@
+package scenario
+
+import (
+	"os"
+	"path/filepath"
+	"reflect"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest"
+	"github.com/kestrel-bridge/kestrel/internal/vm/image"
+)
+
+// Amend is one [[amend]] table. It is announced at its time, or else as soon as the one before it is in force.
+type Amend struct {
+	At    chain.Duration `toml:"at_s"`
+	Set   map[string]any `toml:"set"`   // keys of [chain]
+	Guest string         `toml:"guest"` // a file, or builtInGuest
+	// Stipend, unless it is 0, makes the honest validators defenders. The drill adds seats for them.
+	Stipend uint64 `toml:"stipend"`
+
+	Constants chain.Constants // with all that this table and those before it set
+	ELF       []byte          // It is nil if the guest stays.
+}
+
+const builtInGuest = "built-in"
+
+// Roll is one [[roll]] table. It moves each node in turn to the drill's other program, and the next table moves them back.
+type Roll struct {
+	At chain.Duration `toml:"at_s"`
+}
+
+// settleAmends works out what each amendment announces. Files are looked for from dir.
+func (s *Scenario) settleAmends(d *document, dir string) error {
+	old := s.Chain
+	for i := range s.Amends {
+		a, table := &s.Amends[i], item("amend", i)
+		a.Constants = old
+		if err := d.decode(member(table, "set"), a.Set, reflect.ValueOf(&a.Constants).Elem()); err != nil {
+			return err
+		}
+		if c := a.Constants; s.Preset == Hourly && (c.Window != s.Chain.Window || c.Continuous()) {
+			return d.errorf(member(table, "set"), "a drill of an hourly chain cannot follow a change of window or close_blocks")
+		}
+		if err := a.Constants.MayFollow(old); err != nil {
+			return d.errorf(member(table, "set"), "%v", err)
+		}
+		if err := a.readGuest(dir); err != nil {
+			return d.errorf(member(table, "guest"), "%v", err)
+		}
+		old = a.Constants
+	}
+	return nil
+}
+
+func (a *Amend) readGuest(dir string) (err error) {
+	switch {
+	case a.Guest == "":
+		return nil
+	case a.Guest == builtInGuest:
+		a.ELF = guest.ELF()
+	case filepath.IsAbs(a.Guest):
+		a.ELF, err = os.ReadFile(a.Guest)
+	default:
+		a.ELF, err = os.ReadFile(filepath.Join(dir, a.Guest))
+	}
+	if err == nil {
+		_, err = image.Install(new(chain.Terms), a.ELF)
+	}
+	return err
+}
