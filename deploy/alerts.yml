@@ -143,7 +143,7 @@ groups:
 
       # An upload takes seconds, and a validator may be absent for 4 minutes.
       - alert: StateNotRecorded
-        expr: max(kestrel_ledger_confirmed_epoch) > max(kestrel_ledger_recorded_epoch)
+        expr: max(kestrel_ledger_confirmed_epoch) > max(kestrel_ledger_recorded_epoch) unless max(kestrel_ledger_record_due) == 0
         for: 5m
         labels: {severity: page}
         annotations:

@@ -57,6 +57,7 @@ type appliedChain struct {
 
 	inboxes    partstore.Inboxes
 	head       wait.Latest[lastBlock]
+	below      atomic.Pointer[floorEpoch]
 	saved      atomic.Pointer[consensus.Position]
 	replayCost atomic.Int64  // of the blocks since the last snapshot
 	withheld   atomic.Uint64 // This is withheldAfter, over the blocks that this process has applied.

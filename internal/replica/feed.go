@@ -23,7 +23,11 @@ func (r *Replica) Feed(ctx context.Context, request *api.FeedRequest) (*api.Feed
 	if err != nil {
 		return nil, err
 	}
-	answer := &api.FeedResponse{Height: now.head.Height, Floor: r.applied.listedFrom(), Cursor: fmt.Sprint(now.head.Height), CustomGuest: r.applied.hadCustomGuest()}
+	floor, err := r.applied.listedFrom()
+	if err != nil {
+		return nil, err
+	}
+	answer := &api.FeedResponse{Height: now.head.Height, Floor: floor, Cursor: fmt.Sprint(now.head.Height), CustomGuest: r.applied.hadCustomGuest()}
 	query, err := feedQuery(request, answer.Floor, answer.Height)
 	if pruned, ok := errors.AsType[archive.Pruned](err); ok {
 		err = r.applied.archive.Below(pruned.Floor)

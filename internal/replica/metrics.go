@@ -105,6 +105,7 @@ func scrapeLedger(s *scrape.Readings, l *ledger.Ledger) {
 	s.Gauge("open_epoch", "The epoch whose inbox is open.", float64(l.OpenEpoch()))
 	s.Gauge("confirmed_epoch", "The last epoch confirmed.", float64(l.ConfirmedEpoch()))
 	s.Gauge("recorded_epoch", "The newest epoch whose end state a majority of the replicas has stored.", float64(l.RecordedEpoch()))
+	s.Flag("record_due", "1 while a state could be recorded, if a majority of the replicas held it.", l.RecordDue())
 	s.Gauge("escrow_cents", "The money that backs Kestrel's balances.", float64(l.Totals().Escrow))
 	s.Gauge("escrow_shortfall_cents", "What the escrow lacks to pay a confirmed epoch.", float64(l.Shortfall()))
 	s.Gauge("seats", "The seats that are taken.", float64(len(l.Seats())))

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -9,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/replica/partstore"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
@@ -20,12 +22,14 @@ import (
 // Any seat may ask, so a question costs nothing and waits for nothing. It is answered "lacking", and noted. One goroutine
 // then reads the epochs that were asked for, one at a time and in turn. So seats can delay each other's checks, and nothing else.
 type past struct {
+	start  chain.StateRoot // of the first state
 	first  firstState
-	inbox  atomic.Pointer[partstore.Inboxes] // It has at most one epoch.
+	annals wait.Latest[[]parts.Annal]        // These are of epochs that the ledger has pruned, newest first.
+	inbox  atomic.Pointer[partstore.Inboxes] // It has one epoch, or a run of short ones.
 	served atomic.Bool                       // A part of that has been asked for of late.
 
 	mu    sync.Mutex
-	asked map[uint64]bool // These are recorded epochs, and 0 for the first state.
+	asked map[uint64]bool // These are recorded epochs, and 0 for the first state. See also ofAnnals.
 }
 
 const (
@@ -33,6 +37,12 @@ const (
 	heldBlocks = 10
 	// pastRest is how many times as long as a block took to read the reader then rests.
 	pastRest = 3
+	// A run of epochs takes no more once it spans runBlocks. That is at most as many messages as one hourly epoch may hold.
+	runBlocks = 512
+	// mostAsked bounds what seats can have a replica remember.
+	mostAsked = 1 << 14
+	// ofAnnals marks an epoch of which the annals are asked for, and not the messages.
+	ofAnnals = 1 << 62
 )
 
 // readSeatsPart is ReadPart, and also serves the past. The public port does not, since a watcher reads the blocks themselves.
@@ -44,10 +54,13 @@ func (r *Replica) readSeatsPart(id parts.ID) (packed []byte, ok bool) {
 	if !ok {
 		r.applied.mu.RLock()
 		l := r.applied.ledger
-		first, _ := l.Epoch(1)
-		old := id.Kind == parts.OfInbox && id.Epoch > 0 && id.Epoch < l.RecordedEpoch() || id == parts.IndexOf(first.Start)
+		_, held := l.Epoch(id.Epoch)
+		pruned := id.Kind == parts.OfAnnal && !held && id.Epoch < l.RecordedEpoch()
+		old := id.Kind == parts.OfInbox && id.Epoch > 0 && id.Epoch < l.RecordedEpoch() || id == parts.IndexOf(r.past.start)
 		r.applied.mu.RUnlock()
-		if old {
+		if pruned {
+			r.past.note(id.Epoch | ofAnnals)
+		} else if old {
 			r.past.note(id.Epoch)
 		}
 	}
@@ -55,6 +68,11 @@ func (r *Replica) readSeatsPart(id parts.ID) (packed []byte, ok bool) {
 }
 
 func (p *past) get(id parts.ID) (packed []byte, ok bool) {
+	if id.Kind == parts.OfAnnal {
+		run, _ := p.annals.Get()
+		run = runFrom(run, id)
+		return parts.EncodeAnnals(run[:min(len(run), parts.MostAnnals)]), len(run) > 0
+	}
 	if id.Kind != parts.OfInbox {
 		return p.first.get(id)
 	}
@@ -73,7 +91,9 @@ func (p *past) note(epoch uint64) {
 	if p.asked == nil {
 		p.asked = map[uint64]bool{}
 	}
-	p.asked[epoch] = true
+	if len(p.asked) < mostAsked {
+		p.asked[epoch] = true
+	}
 }
 
 // take returns the epoch whose turn comes after that of last, if any has been asked for.
@@ -106,6 +126,8 @@ func (r *Replica) keepPast(ctx context.Context) error {
 		last = epoch
 		switch {
 		case max(epoch, 1) < oldest:
+		case epoch&ofAnnals != 0:
+			r.lendAnnals(ctx, epoch&^ofAnnals)
 		case epoch == 0:
 			r.remakeFirstState(ctx)
 		default:
@@ -133,7 +155,7 @@ func (r *Replica) remakeFirstState(ctx context.Context) {
 // lendInbox serves an epoch's messages for a while.
 func (r *Replica) lendInbox(ctx context.Context, epoch uint64) {
 	read := r.applied.pastEpoch(epoch)
-	held, err := r.applied.readInbox(ctx, read)
+	held, err := r.applied.readInboxes(ctx, read)
 	if err != nil {
 		r.log.Debug("cannot read an old inbox from the archive", "epoch", epoch, "error", err)
 		return
@@ -153,32 +175,67 @@ func (r *Replica) lendInbox(ctx context.Context, epoch uint64) {
 	}
 }
 
-func (a *appliedChain) pastEpoch(number uint64) (e ledger.Epoch) {
-	a.look(func(l *ledger.Ledger) { e, _ = l.Epoch(number) })
-	return e
+// lendAnnals serves the annals from a pruned epoch's back, until others are asked for.
+func (r *Replica) lendAnnals(ctx context.Context, epoch uint64) {
+	var run []parts.Annal
+	began := time.Now()
+	for ; epoch > 0 && len(run) < 16*parts.MostAnnals; epoch-- {
+		e, err := r.applied.epoch(epoch)
+		if err != nil {
+			break
+		}
+		run = append(run, parts.Annal(e.Inputs()))
+	}
+	r.past.annals.Set(run)
+	wait.For(ctx, max(pastRest*time.Since(began), 300*time.Millisecond))
 }
 
-func (a *appliedChain) readInbox(ctx context.Context, e ledger.Epoch) (*partstore.Inboxes, error) {
+// pastEpoch is zero if the archive cannot tell.
+func (a *appliedChain) pastEpoch(number uint64) ledger.Epoch {
+	if e, err := a.epoch(number); err == nil {
+		return e
+	}
+	return ledger.Epoch{}
+}
+
+// readInboxes reads an epoch, and any short ones that follow it. One at a time, those would be lent more slowly than they are made.
+func (a *appliedChain) readInboxes(ctx context.Context, first ledger.Epoch) (*partstore.Inboxes, error) {
+	var continuous bool
+	a.look(func(l *ledger.Ledger) { continuous = l.Constants().Continuous() })
 	held := new(partstore.Inboxes)
+	err := a.readInbox(ctx, first, held)
+	for number := first.Number + 1; continuous && err == nil; number++ {
+		e := a.pastEpoch(number)
+		if e.RecordedAt == 0 || e.ClosedAt >= first.OpenedAt+runBlocks || a.readInbox(ctx, e, held) != nil {
+			break
+		}
+	}
+	return held, err
+}
+
+func (a *appliedChain) readInbox(ctx context.Context, e ledger.Epoch, held *partstore.Inboxes) error {
 	for height := e.OpenedAt; held.Len(e.Number) < e.Messages; height++ {
 		began := time.Now()
 		b, err := a.archive.Block(height)
 		if err != nil {
-			return nil, fmt.Errorf("reading block %d: %w", height, err)
+			return fmt.Errorf("reading block %d: %w", height, err)
 		}
 		if height > e.ClosedAt {
-			return nil, fmt.Errorf("its blocks up to %d lack some of its messages", e.ClosedAt)
+			return fmt.Errorf("its blocks up to %d lack some of its messages", e.ClosedAt)
 		}
 		held.Extend(b.Outcome.Epoch, b.Outcome.FirstMessage, b.Outcome.Messages)
 		if !wait.For(ctx, pastRest*time.Since(began)) {
-			return nil, ctx.Err()
+			return ctx.Err()
 		}
 	}
-	return held, nil
+	return nil
 }
 
 // oldestKeptEpoch is the first epoch whose blocks are all kept.
 func (a *appliedChain) oldestKeptEpoch(l timeline) uint64 {
+	if l.Constants().RecordEpochs > 0 {
+		return cmp.Or(a.below.Load(), new(floorEpoch)).Number + 1
+	}
 	first := a.firstKept(l)
 	e := epochAt(l, first)
 	if e.OpenedAt < first {

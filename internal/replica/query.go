@@ -103,7 +103,7 @@ func (r *Replica) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 		answer.Alarm, answer.Forecast = now.alarm(), now.outlook(now.open, answer.Height+1, 0).describe()
 		totals := l.Totals()
 		answer.Escrow, answer.Fees, answer.Burnt = totals.Escrow, totals.Fees, totals.Burnt
-		for n := uint64(1); n <= l.ConfirmedEpoch(); n++ {
+		for n := l.PaidEpoch() + 1; n <= l.ConfirmedEpoch(); n++ {
 			if e, _ := l.Epoch(n); e.PagesLeft > 0 {
 				answer.UnpaidEpochs = append(answer.UnpaidEpochs, n)
 			}
@@ -156,23 +156,14 @@ func describeSeat(l *ledger.Ledger, s ledger.Seat) *api.Seat {
 
 // Epoch implements api.LedgerHandler.
 func (r *Replica) Epoch(ctx context.Context, request *api.EpochRequest) (*api.EpochResponse, error) {
-	answer := new(api.EpochResponse)
-	return answer, r.read(ctx, func(l *ledger.Ledger) {
+	answer, pruned := new(api.EpochResponse), false
+	err := r.read(ctx, func(l *ledger.Ledger) {
 		answer.Height = l.Height()
-		e, ok := l.Epoch(cmp.Or(request.Number, l.OpenEpoch()))
-		if !ok {
+		var e ledger.Epoch
+		if e, pruned = l.Recall(cmp.Or(request.Number, l.OpenEpoch())); e.Number == 0 {
 			return
 		}
-		epoch := &api.Epoch{
-			Number: e.Number, Opened: e.OpenedAt, Closed: e.ClosedAt, Confirmed: e.ConfirmedAt, Paid: e.PaidAt, Recorded: e.RecordedAt,
-			Messages: e.Messages, Withdrawals: e.Withdrawals, Claims: e.Claims, UnpaidPages: l.UnpaidPages(e.Number),
-		}
-		if e.ClosedAt > 0 {
-			epoch.Start, epoch.Inbox = e.Start.String(), e.Inbox.String()
-		}
-		if e.ConfirmedAt > 0 {
-			epoch.Span, epoch.End, epoch.Claimant = e.Span.String(), e.End.String(), e.Claimant.String()
-		}
+		epoch := describeEpoch(l, e)
 		if e.ClosedAt > 0 && e.PaidAt == 0 {
 			now, page := r.forecast(l), uint32(0)
 			if len(epoch.UnpaidPages) > 0 {
@@ -180,7 +171,30 @@ func (r *Replica) Epoch(ctx context.Context, request *api.EpochRequest) (*api.Ep
 			}
 			epoch.Forecast = now.outlook(e, e.ClosedAt, page).describe()
 		}
-		describeTermsOf(l, epoch)
 		answer.Epoch = epoch
 	})
+	if err != nil || !pruned {
+		return answer, err
+	}
+	e, err := r.applied.epoch(request.Number)
+	r.applied.look(func(l *ledger.Ledger) { answer.Epoch = describeEpoch(l, e) })
+	return answer, err
+}
+
+func describeEpoch(l *ledger.Ledger, e ledger.Epoch) *api.Epoch {
+	epoch := &api.Epoch{
+		Number: e.Number, Opened: e.OpenedAt, Closed: e.ClosedAt, Confirmed: e.ConfirmedAt, Paid: e.PaidAt, Recorded: e.RecordedAt,
+		Messages: e.Messages, Withdrawals: e.Withdrawals, Claims: e.Claims,
+	}
+	if e.PagesLeft > 0 {
+		epoch.UnpaidPages = l.UnpaidPages(e.Number)
+	}
+	if e.ClosedAt > 0 {
+		epoch.Start, epoch.Inbox = e.Start.String(), e.Inbox.String()
+	}
+	if e.ConfirmedAt > 0 {
+		epoch.Span, epoch.End, epoch.Claimant = e.Span.String(), e.End.String(), e.Claimant.String()
+	}
+	describeTermsOf(l, epoch)
+	return epoch
 }

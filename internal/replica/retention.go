@@ -84,7 +84,7 @@ func (r Retention) span(c chain.Constants) uint64 {
 type timeline interface {
 	Height() uint64
 	Constants() chain.Constants
-	RecordedEpoch() uint64
+	OldestKept() uint64
 	OpenEpoch() uint64
 	Epoch(number uint64) (ledger.Epoch, bool)
 }
@@ -96,10 +96,14 @@ func firstKept(l timeline, r Retention) uint64 {
 	if l.Height() <= span {
 		return 1
 	}
+	if l.Constants().RecordEpochs > 0 { // Only the archive knows what was unpaid then; see withUnpaid.
+		first, _ := l.Epoch(max(l.OldestKept(), 1))
+		return min(l.Height()-span, first.OpenedAt)
+	}
 	// An epoch's blocks pay the withdrawals of the one before, and a payout is described by its withdrawal.
 	epoch := epochAt(l, l.Height()-span).Number - 1
 	// The recorded epoch is paid. The inboxes that a wiped validator needs are its own and the later ones.
-	first, _ := l.Epoch(max(min(epoch, l.RecordedEpoch()), 1))
+	first, _ := l.Epoch(max(min(epoch, l.OldestKept()), 1))
 	return first.OpenedAt
 }
 
@@ -123,9 +127,67 @@ func epochAt(l timeline, height uint64) ledger.Epoch {
 
 // prune tells the archive what it need no longer keep.
 func (a *appliedChain) prune() {
-	var first uint64
-	a.look(func(l *ledger.Ledger) { first = a.firstKept(l) })
-	a.archive.Prune(first)
+	var first, least uint64
+	var forgets bool
+	a.look(func(l *ledger.Ledger) {
+		first, least, forgets = a.firstKept(l), min(a.keepFrom, firstKept(l, shortest)), l.Constants().RecordEpochs > 0
+	})
+	if !forgets {
+		a.archive.Prune(first)
+		return
+	}
+	a.archive.Prune(max(a.withUnpaid(first), least))
+	_, _ = a.epochBelow(a.archive.Floor()) // This is for the heads. After an error the next block tries again.
+}
+
+// withUnpaid goes back from a block to the opening of the oldest epoch that was unpaid before it. It is 1 if the archive cannot tell just now.
+func (a *appliedChain) withUnpaid(height uint64) uint64 {
+	if height <= 1 {
+		return 1
+	}
+	b, err := a.archive.Block(height)
+	if err != nil {
+		return 1
+	}
+	oldest := max(b.Outcome.Progress.Paid, b.Recorded) + 1
+	for _, e := range b.Entries {
+		if page, ok := e.Move.(chain.PayPage); ok {
+			oldest = min(oldest, page.Epoch)
+		}
+	}
+	e, err := a.epoch(oldest)
+	if err != nil {
+		return 1
+	}
+	return min(e.OpenedAt, height)
+}
+
+// floorEpoch is the epoch that was open in the block below a floor.
+type floorEpoch struct {
+	floor uint64
+	ledger.Epoch
+}
+
+// epochBelow asks the archive, unless it has done so for the same floor. The epoch is zero if nothing is pruned.
+func (a *appliedChain) epochBelow(floor uint64) (ledger.Epoch, error) {
+	if known := a.below.Load(); known != nil && known.floor == floor && known.PaidAt > 0 {
+		return known.Epoch, nil
+	}
+	if floor <= 1 {
+		return ledger.Epoch{}, nil
+	}
+	b, err := a.archive.Block(floor)
+	if err != nil {
+		return ledger.Epoch{}, err
+	}
+	e, err := a.epoch(b.Outcome.Epoch)
+	if err == nil && e.OpenedAt == floor {
+		e, err = a.epoch(e.Number - 1)
+	}
+	if err == nil {
+		a.below.Store(&floorEpoch{floor, e})
+	}
+	return e, err
 }
 
 // firstKept goes by the retention and by keep_from.
@@ -134,10 +196,17 @@ func (a *appliedChain) firstKept(l timeline) uint64 {
 }
 
 // listedFrom is the first block of which this replica can list all that touched an account.
-func (a *appliedChain) listedFrom() (first uint64) {
-	floor := a.archive.Floor()
-	a.look(func(l *ledger.Ledger) { first = firstListed(l, floor) })
-	return first
+func (a *appliedChain) listedFrom() (first uint64, _ error) {
+	floor, forgets := a.archive.Floor(), false
+	a.look(func(l *ledger.Ledger) { first, forgets = firstListed(l, floor), l.Constants().RecordEpochs > 0 })
+	if !forgets {
+		return first, nil
+	}
+	e, err := a.epochBelow(floor)
+	if err != nil && a.archive.Floor() > floor {
+		return a.listedFrom()
+	}
+	return max(floor, e.PaidAt+1), err
 }
 
 // earliest is the first block that can hold a move with an expiry.

@@ -50,8 +50,8 @@ func (a *appliedChain) Import(exported []byte) error {
 		}
 	}
 	a.archive.Expect(next.Head(), snapshot.Mark)
-	// A validator that has lost its disk needs no message from before the recorded state.
-	recorded, _ := next.Epoch(next.RecordedEpoch()) // The genesis has no epoch, and closed at height 0.
+	// A validator that has lost its disk needs no message from before the oldest state that is kept.
+	recorded, _ := next.Epoch(next.OldestKept()) // The genesis has no epoch, and closed at height 0.
 	a.log.Info("fetching blocks from the peers", "from", recorded.ClosedAt+1, "to", snapshot.Height)
 	if err := a.fetch(archive.Range{First: recorded.ClosedAt + 1, Last: snapshot.Height}); err != nil {
 		return fmt.Errorf("fetching the blocks before the peer's snapshot: %w", err)

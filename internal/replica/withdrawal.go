@@ -97,7 +97,10 @@ func (r *Replica) describeWithdrawal(now payoutForecast, w archive.Move) (*api.W
 	if settled.Height > now.head.Height {
 		settled = archive.Settlement{}
 	}
-	e := r.epochAsOf(now, w.Epoch)
+	e, err := r.epochAsOf(now, w.Epoch)
+	if err != nil {
+		return nil, err
+	}
 	var o outlook
 	var paid *api.Payout
 	if settled.Status == abi.Accepted {
@@ -157,15 +160,13 @@ func (r *Replica) keyAt(index chain.Account) chain.Key {
 	return r.applied.ledger.AccountAt(index).Key
 }
 
-func (r *Replica) epochAsOf(now payoutForecast, number uint64) ledger.Epoch {
-	switch number {
-	case now.open.Number:
-		return now.open
-	case now.inPlay.Number:
-		return now.inPlay
+func (r *Replica) epochAsOf(now payoutForecast, number uint64) (ledger.Epoch, error) {
+	if number == now.open.Number {
+		return now.open, nil
 	}
-	r.applied.mu.RLock()
-	defer r.applied.mu.RUnlock()
-	e, _ := r.applied.ledger.Epoch(number) // it was confirmed, so its close and confirmation are final
-	return e
+	e, err := r.applied.epoch(number)
+	if e.ConfirmedAt > now.head.Height {
+		e.ConfirmedAt = 0
+	}
+	return e, err
 }

@@ -92,6 +92,7 @@ func index(chainID chain.ID, b *chain.Block, put func(key, value []byte)) {
 	indexEvents(chainID, b, put)
 	indexRefunds(chainID, b, put)
 	indexPayouts(b, put)
+	indexEpochs(b, put)
 }
 
 func indexMoves(chainID chain.ID, b *chain.Block, put func(key, value []byte)) {

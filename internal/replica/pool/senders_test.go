@@ -54,7 +54,7 @@ func TestTheTotalsAreThoseOfTheMovesThatWait(t *testing.T) {
 
 // checkRekeysOfANewEpoch takes a block's first step, and looks before the block serves anyone.
 func (u *userLane[T]) checkRekeysOfANewEpoch(t *testing.T, l *ledger.Ledger) {
-	if u.epoch == l.OpenEpoch() {
+	if u.period == l.OpenEpoch() {
 		return
 	}
 	u.promoteFree(l)

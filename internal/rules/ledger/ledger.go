@@ -33,6 +33,7 @@ type Ledger struct {
 	seats     map[chain.Account]Seat
 	unbonding map[chain.Account]Unbonding
 	epochs    []Epoch    // all that are not pruned; the last is open
+	retired   []Epoch    // See Recall.
 	games     []*dispute // by their epochs
 	gameByID  map[uint64]*dispute
 	applied   appliedMoves

@@ -38,6 +38,12 @@ func (l *Ledger) RecordedEpoch() uint64 {
 // TargetEpoch is the epoch whose end state is to be recorded next. If there is none, it is RecordedEpoch.
 func (l *Ledger) TargetEpoch() uint64 { return l.target }
 
+// RecordDue reports whether the next record waits only for validators, and not for the state before the recorded one to be let go.
+func (l *Ledger) RecordDue() bool {
+	kept := l.KeptStates()
+	return len(kept) > 0 && kept[len(kept)-1].RecordedAt == 0 && l.keeping == 0
+}
+
 // drains reports whether the open epoch may close only once all before it are paid and recorded.
 func (l *Ledger) drains() bool { return l.constants.RecordEpochs == 0 || l.beginsTerms() }
 
@@ -91,6 +97,7 @@ func (l *Ledger) KeptStates() (kept []Epoch) {
 // prune forgets the epochs that no rule and no download needs. An hourly chain keeps them all, as its snapshots always have.
 func (l *Ledger) prune() {
 	if first := l.epochs[0].Number; l.constants.RecordEpochs > 0 && l.OldestKept() > first {
+		l.retire(l.epochs[:l.OldestKept()-first])
 		l.epochs = l.epochs[l.OldestKept()-first:]
 	}
 }
