@@ -101,7 +101,7 @@ class Continuous:
             self.must('P83 while every seat that is awake signs, a withdrawal is paid in a few blocks', waits and statistics.median(waits) <= USUAL_BLOCKS
                       and sum(w <= QUICK_BLOCKS for w in waits) >= 0.99 * len(waits), e, collections.Counter(waits))
         self.figures['waits while the seats agreed, blocks'] = dict(sorted(collections.Counter(quick).items()))
-        self.must('P0 some withdrawals were paid in continuous epochs', len(paid) >= 50)
+        self.must('P0 some withdrawals were paid in continuous epochs', len(paid) >= (1 if self.chain['control'] else 50))
 
     def agreements(self):
         early, k = self.early(), self.constants

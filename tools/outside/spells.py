@@ -114,7 +114,7 @@ class Spells(Faults):
     def theme_joined(self):
         """The watcher is replaced by one that `kestrel join` sets up from one replica's address."""
         watcher, chain = self.c.watchers[0], self.c.genesis['chain']
-        def join(chain): return succeeds('join', 'watcher', self.rng.choice(self.c.replicas).address, '--chain', chain, '--out=joined', '--timeout=10s')
+        def join(chain): return succeeds('join', 'watcher', self.rng.choice(self.c.replicas).address, '--chain', chain, '--out=joined', '--ca=ca.pem')
         self.record.event('joined', wrongly=join('ab' * 32), done=join(chain) and filecmp.cmp('joined/genesis/genesis.json', 'cluster/genesis/genesis.json', False))
         with self.fault('wipe', watcher):
             watcher.settings |= {f'tls_{k}': os.path.abspath(f'{watcher.dir}/tls.{v}') for k, v in (('cert', 'crt'), ('key', 'key'))}
