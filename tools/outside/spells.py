@@ -140,6 +140,9 @@ class Spells(Faults):
         self.mend()
         self.volley(self.rng)
         yield
+        end = u.height + 4 * WINDOW
+        while u.status['open_epoch'] <= u.status['amendments']['since'] and u.height < end:  # The first epoch of new terms waits for the record of the last.
+            self.volley(self.rng)
 
     def amend(self, key, verb, *flags):
         file = f'amendment{next(self.c.serial)}.json'
