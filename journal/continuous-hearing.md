@@ -68,6 +68,5 @@ Reading it and dealing 200 turns takes 12 ms, and compressing it 14 ms for each 
 
 ## Limits
 
-- Each replica that was started with `restored` says so when it first leads, so an election may cost one more window.
 - A machine that loses its power stays connected until its socket's buffer is full of heads. That takes minutes, and only delays dormancy.
 - A connection that is made after a confirmation, in a round that began before it, backs nothing until the next call.

@@ -10,15 +10,15 @@ import (
 // These are the leader's own two entries in a block of a continuous chain. The caller holds the ledger's lock.
 
 // callRoll begins a block.
-func (l *leader) callRoll(d *ledger.Draft, present hearing.Presence) {
+func (l *leader) callRoll(d *ledger.Draft, lane hearing.Lane) {
 	r, rules := l.replica, l.replica.applied.ledger
 	if !rules.Constants().Continuous() {
 		return
 	}
 	lossAccepted := consensus.Position{Term: l.term}.Era() != r.applied.era
-	roll := chain.Roll{Height: rules.Height() + 1, Restored: lossAccepted || r.restored.Load()}
+	roll := chain.Roll{Height: rules.Height() + 1, Restored: lossAccepted || lane.Restored}
 	for _, s := range rules.Seats() {
-		if !roll.Restored && !present.Has(s.Key) {
+		if !roll.Restored && !lane.Present.Has(s.Key) {
 			roll.Absent = append(roll.Absent, s.Account)
 		}
 	}

@@ -311,3 +311,27 @@ func TestAfterARestoreNothingIsConfirmedEarlyForAWindow(t *testing.T) {
 		})
 	}
 }
+
+// Bug 1042. The replica that leads after a restore need not be one of those whose disks were put back.
+func TestARestoreIsSaidOnceWhoeverLeads(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		s := newStream(t)
+		s.connect(streamSeats)
+		s.run(3)
+		for _, m := range s.followers {
+			m.stop()
+			m.cfg.Restored = true
+			s.cluster.start(m)
+			s.awaitServing(m, true)
+		}
+		said := func(blocks int) int {
+			return len(heightsOf(s.run(blocks), func(r chain.Roll) bool { return r.Restored }))
+		}
+		first := said(12)
+		s.leader.stop()
+		s.leader = s.followers[0]
+		if again := said(12); first != 1 || again != 0 {
+			t.Errorf("the restore was said %d times, and %d more after an election", first, again)
+		}
+	})
+}

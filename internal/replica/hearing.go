@@ -30,9 +30,8 @@ func (l *leader) run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		r.restored.Store(false)
 		last = r.lastBlock()
-		last.Refused = refused
+		last.Refused, last.Restored = refused, lane.Restored
 		term.Applied(last)
 		l.deliver(height, answers) // There may be very many, so the next call does not wait for this.
 		away = time.Since(now)
@@ -50,7 +49,7 @@ func (r *Replica) lastBlock() (b hearing.Block) {
 // An honest move may have been dropped as a copy of that one, so no tick is risked. The caller holds the ledger's lock.
 func (l *leader) place(d *ledger.Draft, lane hearing.Lane) (refused bool) {
 	rules := l.replica.applied.ledger
-	l.callRoll(d, lane.Present)
+	l.callRoll(d, lane)
 	// A pipelined chain takes one claim of a seat in a block. An honest seat has no second, since it is asked for that only once the first is in.
 	claimed := map[chain.Key]bool{}
 	for _, e := range lane.Entries {

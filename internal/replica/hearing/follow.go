@@ -54,6 +54,7 @@ func (h *Hearer) TakeCall(from place.Certificate, c *Call, age time.Duration) {
 func (h *Hearer) TakeReport(from place.Certificate, r Report, age time.Duration) {
 	s := h.signerOf(from)
 	s.report, s.reportedAt = r, h.now-age
+	h.noteRestore(r.Restore, age)
 	if h.lead != nil {
 		h.lead.present.add(r.Present)
 	}

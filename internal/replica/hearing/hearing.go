@@ -37,6 +37,7 @@ type Config struct {
 	Own       place.Certificate
 	LinkRate  float64    // This is the speed of the replica's link, in bytes a second.
 	Random    *rand.Rand // No seat may be able to foresee it.
+	Restored  bool       // The operator has said so, and no block has yet; see restore.go.
 	// Valid checks the hashes and the witness of a move that a list asks for.
 	Valid func(*worklist.Index, chain.Move) bool
 	Peers Peers

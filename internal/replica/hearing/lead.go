@@ -50,7 +50,9 @@ type lead struct {
 
 	queue []*pooled // These are yet to be offered to a block. They are oldest first.
 
-	present Presence // Reports have named these since the last cut.
+	present  Presence // Reports have named these since the last cut.
+	answered bool     // A majority has reported on some call of this term.
+	restore  Restore
 }
 
 type arrival struct {
@@ -74,6 +76,7 @@ type Lane struct {
 
 	// These are for the roll and the agreement of a continuous chain.
 	Present      Presence
+	Restored     bool
 	Endorsements Endorsements
 }
 
@@ -88,7 +91,10 @@ type Entry struct {
 // Cut takes the moves for the next block off the queue. A tick stops short of a full lane. Blocks never wait for a round.
 func (h *Hearer) Cut() Lane {
 	l := h.lead
-	lane := Lane{Tick: l.mayTick(), Present: h.cutPresence(), Endorsements: maps.Clone(h.endorsements)}
+	lane := Lane{Tick: l.mayTick(), Present: h.cutPresence(), Restored: h.Restored || l.restore == restoreUnsaid}
+	if l.answered {
+		lane.Endorsements = maps.Clone(h.endorsements)
+	}
 	taken := h.laneHolds(l.queue, lane.Tick)
 	for _, m := range l.queue[:taken] {
 		m.placed = true
@@ -132,10 +138,11 @@ func (e Entry) Excuses(reason chain.Reason) bool {
 
 // Block is what came of a Cut.
 type Block struct {
-	Height  uint64
-	Tick    bool
-	Refused bool // It refused an entry for a reason that is no excuse.
-	List    *worklist.List
+	Height   uint64
+	Tick     bool
+	Refused  bool // It refused an entry for a reason that is no excuse.
+	Restored bool // This is the lane's.
+	List     *worklist.List
 }
 
 // Applied follows each block that was cut.
@@ -144,6 +151,9 @@ func (h *Hearer) Applied(b Block) {
 	l.next.Height, l.next.List, l.building, l.refused = b.Height, b.List, false, l.refused || b.Refused
 	if b.Tick {
 		l.ticked = b.Height
+	}
+	if b.Restored {
+		l.restore, h.Restored = restoreSaid, false
 	}
 	h.leadOn()
 }

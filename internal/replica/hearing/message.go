@@ -11,8 +11,8 @@ import (
 
 // Each message ends in sections, which a reader skips if it does not know them.
 
-// sectionPresent is in a report.
-const sectionPresent = 1
+// These are in a report.
+const sectionPresent, sectionRestore = 1, 2
 
 // Term is one spell of one leader.
 type Term struct {
@@ -42,6 +42,7 @@ type Report struct {
 	Pool  Bitmap // These topics of the call were pooled when the round ended. It is empty until then.
 
 	Present []Fingerprint // These seats are connected to it; see presence.go.
+	Restore Restore
 }
 
 // Move is a right answer or an endorsement on its way between replicas.
@@ -102,19 +103,25 @@ func (p Report) Encode() []byte {
 			wire.WriteList(w, p.Present, func(s Fingerprint, w *wire.Writer) { w.U64(uint64(s)) })
 		})
 	}
+	if p.Restore != noRestore {
+		w.Section(sectionRestore, func(w *wire.Writer) { w.U8(uint8(p.Restore)) })
+	}
 	return w
 }
 
 // DecodeReport reads a report.
 func DecodeReport(data []byte) (Report, error) {
 	r := wire.NewReader(data)
-	p := Report{readCallID(r), r.Bool(), time.Duration(r.U64()), r.Bool(), r.Bytes(), nil}
+	p := Report{readCallID(r), r.Bool(), time.Duration(r.U64()), r.Bool(), r.Bytes(), nil, noRestore}
 	if p.Held < 0 {
 		r.Fail()
 	}
-	r.SectionsOrSkip(wire.Sections{sectionPresent: func(r *wire.Reader) {
-		p.Present = wire.ReadList(r, 8, func(r *wire.Reader) Fingerprint { return Fingerprint(r.U64()) })
-	}})
+	r.SectionsOrSkip(wire.Sections{
+		sectionPresent: func(r *wire.Reader) {
+			p.Present = wire.ReadList(r, 8, func(r *wire.Reader) Fingerprint { return Fingerprint(r.U64()) })
+		},
+		sectionRestore: func(r *wire.Reader) { p.Restore = Restore(r.U8()) },
+	})
 	return p, finish(r, "report")
 }
 
