@@ -16,6 +16,13 @@ type announcement struct {
 	guest, of chain.Hash // The terms with the second hash have that guest.
 }
 
+// follow takes terms to be pending until a block has gone by them. Only then is the executor sure to have opened their epoch.
+func (a *announcement) follow(out *chain.Outcome) {
+	if a.Amended = out.Amended; a.InForce.Since > out.Epoch {
+		a.Pending = a.InForce.Terms
+	}
+}
+
 // unapproved says why a sale might be executed by a guest that has not been approved, if it might.
 func (p *provider) unapproved(open *chain.Terms, a announcement) error {
 	guests := []chain.Hash{open.Guest}

@@ -86,7 +86,7 @@ func (p *provider) start(ctx context.Context) (*session, *chain.Block, error) {
 	standing := b.Outcome.Standing
 	s.from = standing.RecordedEpoch()
 	s.followGame(b)
-	s.announcement.Amended = b.Outcome.Amended
+	s.announcement.follow(&b.Outcome)
 	status, err := p.ledger.Status(ctx) // Blocks have come while it was catching up.
 	if err != nil {
 		return nil, nil, fmt.Errorf("asking how the ledger stands: %w", err)
@@ -121,7 +121,7 @@ func (s *session) take(ctx context.Context, b *chain.Block) error {
 		s.book.follow(b.Height, &b.Outcome)
 	}
 	s.followGame(b)
-	s.announcement.Amended = b.Outcome.Amended
+	s.announcement.follow(&b.Outcome)
 	if err := s.conclude(ctx); err != nil {
 		return err
 	}
