@@ -12,8 +12,12 @@ import (
 // post each true claim first and hold out on every agreement, and so drive the honest seat out.
 
 // seatFor reports whether an owner without a seat can take one. A seat is kept for each defender who has none.
+// Seats that an amendment adds wait for the games of the old terms, whose bounds do not allow for their claims.
 func (l *Ledger) seatFor(owner chain.Key) bool {
 	taken := uint64(len(l.seats))
+	if l.Game() != nil && taken >= l.Played().Seats {
+		return false
+	}
 	for _, defender := range l.Terms().Defenders {
 		if defender != owner && !l.Seated(defender) {
 			taken++
