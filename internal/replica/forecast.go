@@ -31,6 +31,7 @@ type payoutForecast struct {
 	notBefore uint64    // An earlier epoch is expected to be confirmed in this block.
 	agreement agreement
 	newTerms  uint64 // This epoch began the terms in force, so it closes only once all before it are paid and recorded.
+	draining  uint64 // While it is open, that takes at least so many more ticks.
 
 	last      ledger.Epoch // the one before the open one
 	unpaid    ledger.Epoch // the oldest that is closed and not paid, or zero
@@ -46,7 +47,7 @@ func (r *Replica) forecast(l *ledger.Ledger) payoutForecast {
 	f.open, _ = l.Epoch(l.OpenEpoch())
 	f.unpaid, f.agreement = oldestUnpaid(l), foreseeAgreement(l, r.endorsers.Load())
 	if f.newTerms = l.EnactmentOf(l.OpenEpoch()).Since; f.newTerms == l.OpenEpoch() {
-		f.earlier = new(l.Played())
+		f.earlier, f.draining = new(l.Played()), l.DrainTicks()
 	}
 	if l.Game() != nil {
 		f.inPlay, _ = l.Epoch(l.ConfirmedEpoch() + 1)
@@ -112,6 +113,8 @@ func (f payoutForecast) outlook(e ledger.Epoch, saved uint64, page uint32) outlo
 		}
 	case fromRequest:
 		o = f.awaitingTurn(e, saved)
+	case f.earlier != nil && f.earlier.RecordEpochs > 0 && f.last.RecordedAt == 0:
+		o = f.awaitingRecords(e, saved)
 	default:
 		return f.awaitingClose(e, saved)
 	}

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"fmt"
+
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest"
@@ -41,4 +43,31 @@ func describeTermsOf(l *ledger.Ledger, e *api.Epoch) {
 	t := l.TermsOf(e.Number)
 	e.Constants, e.Program = api.NewConstants(t.Constants), api.NewProgram(t.Program)
 	e.Installs = len(t.Image) > 0 && l.EnactmentOf(e.Number).Since == e.Number
+}
+
+// awaitingRecords is the outlook of a withdrawal in the first epoch of new terms, on a chain that records only some states.
+// That epoch waits for those before it to be paid, and then for up to two records. Each of them can wait for a window.
+func (f payoutForecast) awaitingRecords(e ledger.Epoch, saved uint64) outlook {
+	c, next := f.constants, f.head.Height+1
+	due, records := max(e.DueAt(c), saved), 2*(max(c.Window, f.earlier.Window)+usualPayoutBlocks)
+	closes, confirming := max(due, next+f.draining), uint64(1)
+	if !f.agreement.likely {
+		confirming += c.Window
+	}
+	o := outlook{
+		stage: api.Stage_STAGE_SAVED, why: fmt.Sprintf("Epoch %d is the first of an amendment's terms, so it closes only once the state after epoch %d is recorded.", e.Number, f.last.Number),
+		expected: closes + confirming + 1, latest: max(due, f.last.ClosedAt+promise(*f.earlier)+records) + promise(c),
+	}
+	if f.last.PaidAt == 0 {
+		earlier := f.outlook(f.last, f.last.ClosedAt, 0)
+		if o.expected = max(o.expected, earlier.expected+confirming+1); earlier.expected == 0 {
+			o.expected = 0
+		}
+		if o.behind = earlier.delayed(); o.behind {
+			o.why += " " + earlier.why
+		}
+	} else if next > f.last.PaidAt+records {
+		o.expected, o.why = 0, o.why+" No validator has given the ledger that state."
+	}
+	return o
 }

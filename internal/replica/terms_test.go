@@ -1,0 +1,63 @@
+package replica
+
+import (
+	"crypto/ed25519"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+)
+
+// Bug 1103. The one seat claims and signs each epoch at once, and each state is recorded as soon as the rules let it.
+func TestTheFirstEpochOfNewTermsKeepsItsForecast(t *testing.T) {
+	c := testConstants()
+	c.Window, c.CensorshipBudget, c.AbsenceBudget, c.Seats, c.ClaimQuota = 60, 1, 1, 1, 1
+	c = chain.Continuous.Fill(c)
+	var longest uint64
+	for c.UnbondBlocks = 1; c.UnbondBlocks < 4*c.RecordEpochs; c.UnbondBlocks += 15 {
+		told, paid := forecastsAcrossASwitch(t, c)
+		longest = max(longest, uint64(len(told)))
+		for _, o := range told {
+			if o.delayed() || o.latest < paid || o.latest > told[0].latest || o.expected+3 < paid || o.expected > paid+3 {
+				t.Fatalf("after a notice of %d it can be paid in block %d, and its owner is told %+v", c.UnbondBlocks, paid, o)
+			}
+		}
+	}
+	if longest < c.Window/2 {
+		t.Errorf("no epoch waited for more than %d blocks", longest)
+	}
+}
+
+// forecastsAcrossASwitch follows a withdrawal of the first block of new terms, until its epoch is confirmed.
+func forecastsAcrossASwitch(t *testing.T, c chain.Constants) (told []outlook, paid uint64) {
+	g := testGenesis(t, c)
+	g.Authority = account(0)
+	l, err := ledger.New(g, nil)
+	must(t, err)
+	next := g.Terms()
+	next.Constants.AccountFee++
+	amend := chain.Amend{Serial: 1, Terms: next.Encode()}
+	amend.Approvals = []chain.Approval{{Key: account(0), Signature: chain.Signature(ed25519.Sign(secret(0), amend.ToSign(g.ID())))}}
+	for {
+		moves, agreement := []chain.Move{amend, chain.Transfer{To: account(0), Amount: 1}}, chain.Agreement{}
+		if game := l.Game(); game != nil {
+			claim := overlay.BlankClaim(c, game.Epoch(), chain.StateRoot{1})
+			e := l.Endorsement(claim.Span)
+			moves, agreement = append(moves, claim), chain.Agreement{Epoch: e.Epoch, Span: e.Span, Signers: []chain.Signer{{Seat: seated, Signature: e.Sign(secret(seated))}}}
+		}
+		d := l.Draft()
+		d.Record(l.TargetEpoch())
+		for _, m := range moves {
+			_ = d.Try(chain.Entry{Sender: account(seated), Expiry: l.Height() + 1, Move: m}) // The amendment is taken only once.
+		}
+		_ = d.Lead(agreement) // It is refused if there is no game.
+		must(t, l.Apply(d.BuildAndUndo(0)))
+		switch first, opened := l.Epoch(l.Amended().InForce.Since); {
+		case first.ConfirmedAt > 0:
+			return told, first.ConfirmedAt + 1
+		case opened:
+			told = append(told, (&Replica{applied: new(appliedChain)}).forecast(l).outlook(first, first.OpenedAt, 0))
+		}
+	}
+}
