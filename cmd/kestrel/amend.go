@@ -146,6 +146,9 @@ func (c *amendProposeCmd) change(t *chain.Terms) (err error) {
 		if t.Stipend, err = phrase.ParseDollars(c.Stipend); err != nil {
 			return fmt.Errorf("--stipend: %w", err)
 		}
+		if t.Stipend > 0 && len(t.Defenders) == 0 {
+			return errors.New("--stipend would pay nobody; add --defenders")
+		}
 	}
 	typed := chainFlags{Constants: c.Constants, Set: c.Set}
 	if err := typed.override(&t.Constants); err != nil {
@@ -194,7 +197,7 @@ func (c *amendSignCmd) Run() error {
 
 func (c *amendSignCmd) sign(p *council.Proposal) error {
 	if c.Key == "" {
-		return p.Add(c.Signature)
+		return p.Add(strings.Join(strings.Fields(trimmed(c.Signature)), "")) // xxd breaks its lines.
 	}
 	secret, err := client.ReadKey(c.Key)
 	if err != nil {

@@ -22,6 +22,7 @@ func TestACouncilProposesSignsOfflineAnnouncesAndCancels(t *testing.T) {
 	term.fail(`kestrel amend propose a.json --set window=1`, "unsafe constants")
 	term.fail(`kestrel amend propose a.json --set rules=99`, "a release that knows rules 99")
 	term.fail(`kestrel amend propose a.json --guest x.key`, "not an ELF file")
+	term.fail(`kestrel amend propose a.json --preset continuous --stipend 0.05`, "would pay nobody")
 	term.fail(`echo {} >empty.json; kestrel amend show empty.json`, "not a proposal")
 
 	term.run(`kestrel amend propose a.json --set move_fee=7 --quorum 2 $(for k in x y z; do echo --council $(kestrel key show $k.key); done)`,
@@ -32,6 +33,8 @@ func TestACouncilProposesSignsOfflineAnnouncesAndCancels(t *testing.T) {
 	term.fail(`kestrel amend sign a.json --key x.key`, "not in the council")
 	term.run(`KESTREL_REPLICAS= kestrel amend sign a.json --key authority.key`, "by 1, and 1 must")
 	term.run(`sed 's/"move_fee": 7/"move_fee": 9/' a.json >edited.json; kestrel amend show edited.json`, "to $0.09", "by 0,")
+	term.run(`sed 's/$/\r/' a.json | iconv -t UTF-16 >windows.json; kestrel amend show windows.json`, "by 1,")
+	term.fail(`sed 's/"terms": {/"term": {/' a.json >edited.json; kestrel amend show edited.json`, `unknown field "term"`)
 	term.run(`kestrel amend announce a.json; kestrel amend announce a.json --wait; kestrel status`, "Amendment 1 takes effect with the next epoch", "to $0.07")
 	term.fail(`kestrel amend announce rival.json`, "another amendment 1")
 	term.run(`kestrel amend cancel late.json; kestrel amend sign late.json --key authority.key`)
@@ -45,7 +48,7 @@ func TestACouncilProposesSignsOfflineAnnouncesAndCancels(t *testing.T) {
 	secret, err := client.ReadKey(filepath.Join(term.dir, "y.key"))
 	must(t, err)
 	term.fail(`kestrel amend sign b.json --signature `+hex.EncodeToString(ed25519.Sign(secret, message[1:])), "no member")
-	term.run(`kestrel amend sign b.json --signature ` + hex.EncodeToString(ed25519.Sign(secret, message)))
+	term.run(`kestrel amend sign b.json --signature "$(fold -w 60 <<<` + hex.EncodeToString(ed25519.Sign(secret, message)) + `)"`)
 	term.run(`kestrel amend sign b.json --key z.key; kestrel amend announce b.json --wait`)
 	term.run(`kestrel status`, "Amendment 2 takes effect", "The guest")
 	term.run(`kestrel amend cancel c.json; for k in x y; do kestrel amend sign c.json --key $k.key; done; kestrel amend announce c.json`)

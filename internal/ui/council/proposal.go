@@ -2,6 +2,7 @@
 package council
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -9,7 +10,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+	"github.com/kestrel-bridge/kestrel/internal/sys/textfile"
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 	"github.com/kestrel-bridge/kestrel/internal/vm/bare"
 	"github.com/kestrel-bridge/kestrel/internal/vm/image"
@@ -37,13 +38,15 @@ type Proposal struct {
 
 // Read reads a proposal, and checks it.
 func Read(path string) (*Proposal, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}
-	p := new(Proposal)
-	if err := json.Unmarshal(text, p); err != nil {
-		return nil, fmt.Errorf("%s is not a proposal: %w", path, err)
+	// A field that was skipped would be missing from what is signed, and a proposal without its terms cancels.
+	p, strict := new(Proposal), json.NewDecoder(bytes.NewReader(text))
+	strict.DisallowUnknownFields()
+	if err := cmp.Or(json.Unmarshal(text, new(json.RawMessage)), strict.Decode(p)); err != nil {
+		return nil, fmt.Errorf("%s is not a proposal that this release can read: %w", path, err)
 	}
 	if err := p.Check(); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
