@@ -737,7 +737,7 @@ def answer(call, fits=lambda c: True): return lambda c: 'call' in c and kind_of(
 def add(table, key, amount): table[key] += amount
 def is_paid(c): return c['got'].get('move', {}).get('withdrawal', {}).get('stage') == 'STAGE_PAID'
 def continuous(): return JUDGE.chain['kind'] != 'hourly'
-def is_of_a_theme(c): return c['got'].get('game', {}).get('claims') and (continuous() or c['got']['game']['epoch'] in {theme['epoch'] for theme in JUDGE.events['theme']})
+def is_of_a_theme(c): return c['got'].get('game', {}).get('claims') and (continuous() and JUDGE.is_continuous(c['got']['game']['epoch']) or c['got']['game']['epoch'] in {theme['epoch'] for theme in JUDGE.events['theme']})
 def honest_seat(c): return next(s for s in c['got']['seats'] if s['key'] == JUDGE.cast['owner'])
 def last_word(fits): return answer('Ledger/Epoch', lambda c: (e := c['got'].get('epoch')) and e is JUDGE.epochs[e['number']] and fits(e))
 def closed_after(height, blocks): return last_word(lambda e: height() + 3 < e['closed'] < height() + blocks)

@@ -116,6 +116,9 @@ class Continuous:
         for s in self.events['unsigned']:
             hasty = [e for e in early if s['first'] + 1 < e['closed'] and e['confirmed'] <= s['first'] + k['window']]  # dormant_ticks is at least the window.
             self.must('P84 a silent seat is waited for until it is dormant', not hasty, s, hasty[:1])
+            for c in (c for c in self.calls['Ledger/Status'] if s['first'] + 30 <= c['got']['height'] <= s['first'] + k['window']):
+                awaited = c['got']['forecast']['awaited']
+                self.must('P77 P84 meanwhile the status names the silent seats, and no other', len(awaited) == s['seats'] and self.cast['owner'] not in awaited, c)
         for f in (f for f in self.faults if f['name'] == 'lose_all'):
             last = self.heard.at(f['t'] + 8)  # The gates are shut by then.
             hasty = [e for e in early if last + 1 < e['confirmed'] <= last + k['window']]

@@ -92,7 +92,7 @@ class Spells(Faults):
         first = self.users.height
         self.for_blocks(WINDOW + 20)
         self.quick_payouts(30)
-        yield self.record.event('unsigned', first=first, last=self.users.height)
+        yield self.record.event('unsigned', seats=LIARS, first=first, last=self.users.height)
 
     def theme_ambush(self):
         """Every other seat signs a theft while the validator is away, and it comes back with no disk."""
