@@ -12,7 +12,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/guest"
-	"github.com/kestrel-bridge/kestrel/internal/replica"
 	"github.com/kestrel-bridge/kestrel/internal/ui/council"
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 )
@@ -121,10 +120,7 @@ func (c *amendProposeCmd) Run(ctx context.Context) error {
 		if p.Terms.Hash() == unchanged {
 			return errors.New("that changes nothing; kestrel amend propose --help lists what can change")
 		}
-		if err := p.Check(); err != nil {
-			return err
-		}
-		return replica.FitsLog(p.Terms.Constants)
+		return p.Check()
 	})
 }
 

@@ -27,10 +27,12 @@ func TestABlockOfTheLongestMovesFitsTheLog(t *testing.T) {
 			t.Fatalf("move %d: %v", i, reason)
 		}
 	}
+	// Bug 1104. An amendment can add seats, and the leader puts their agreement after the users' moves.
+	agreement := chain.Entry{Move: chain.Agreement{Signers: make([]chain.Signer, chain.MaxSeats)}}
 	saved := 0
 	for range 2 {
 		b, _ := p.Build(l, 0, func(*ledger.Draft) {})
-		if size := len(proposal(b)); size > consensus.MaxEntry {
+		if size := len(proposal(b)) + agreement.Size(); size > consensus.MaxEntry {
 			t.Fatalf("a block of %d moves takes %d bytes", len(b.Entries), size)
 		}
 		must(t, l.Apply(b))

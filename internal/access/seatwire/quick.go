@@ -11,9 +11,6 @@ import (
 // the block's, but a round trip of 100 ms and a link of 100 Mbit/s do not. With those TCP's slow start takes up to 0.91 s, of the 1.25 that such a round has.
 const LeastBlockTime = 2 * time.Second
 
-// leastTicksPerMove is what a move can cost: one that falls due in mid-round is asked for in the next.
-const leastTicksPerMove = 2
-
 // CheckTiming says why a lie could beat that validator within its budgets, or returns nil. Constants
 // that fail it are still valid, since they serve for drills and trials, whose validators are close by.
 func CheckTiming(c chain.Constants) error {
@@ -21,9 +18,5 @@ func CheckTiming(c chain.Constants) error {
 		return fmt.Errorf("block_time is %s, so ticks can pass while the answers of a validator 100 ms away are on their way, and a lie can win; it must be %s or more",
 			block, LeastBlockTime)
 	}
-	if stall := c.PathMoves()*leastTicksPerMove + c.CensorshipBudget + c.AbsenceBudget; stall >= c.Window {
-		return fmt.Errorf("ticks_per_move is %d, but a move can take %d, and a lie can then win; window must be more than %d",
-			c.TicksPerMove, leastTicksPerMove, stall)
-	}
-	return nil
+	return c.CheckSlowMoves()
 }
