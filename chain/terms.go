@@ -161,7 +161,10 @@ func (c Constants) MayFollow(old Constants) error {
 	if most := max(10*old.MoveFee, 100); c.MoveFee > most {
 		return fmt.Errorf("move_fee is %d; one amendment can raise it to at most %d", c.MoveFee, most)
 	}
-	return c.Validate()
+	if err := c.Validate(); err != nil || old.CheckSlowMoves() != nil {
+		return err
+	}
+	return c.CheckSlowMoves()
 }
 
 func checkKeys(what string, keys []Key, most int) error {

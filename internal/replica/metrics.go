@@ -115,7 +115,7 @@ func scrapeLedger(s *scrape.Readings, l *ledger.Ledger) {
 	}
 	s.Gauge("claims", "The claims in the game being played.", float64(claims))
 	s.Gauge("payout_wait_blocks", "Blocks since the close of the oldest epoch that is still to be confirmed or paid.", float64(longestWait(l)))
-	s.Gauge("payout_promise_blocks", "The wait within which promise 2 says that an epoch is paid.", float64(promise(l.Constants())))
+	s.Gauge("payout_promise_blocks", "The wait within which promise 2 says that an epoch is paid.", float64(promise(l.Played())))
 }
 
 func scrapeConsensus(s *scrape.Readings, status consensus.Status) {

@@ -90,7 +90,8 @@ func constantsMayFollow(old, next chain.Constants) bool {
 		return [...]any{c.BlockTime, c.BlockMoves, c.LaneMoves, c.LaneBytes, c.TraceBits, c.SplitLevels, c.MoveLifetime, c.UnbondBlocks}
 	}
 	staysOn := func(old, next uint64) bool { return old == 0 || next > 0 }
-	return fixed(old) == fixed(next) && next.Rules >= old.Rules && next.MoveFee <= max(10*old.MoveFee, 100) &&
+	roomy := func(c chain.Constants) bool { return 2*c.PathMoves()+c.CensorshipBudget+c.AbsenceBudget < c.Window }
+	return fixed(old) == fixed(next) && (roomy(next) || !roomy(old)) && next.Rules >= old.Rules && next.MoveFee <= max(10*old.MoveFee, 100) &&
 		staysOn(old.CloseBlocks, next.CloseBlocks) && staysOn(old.RecordEpochs, next.RecordEpochs) && staysOn(old.PipelineTicks, next.PipelineTicks)
 }
 

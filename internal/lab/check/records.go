@@ -79,7 +79,7 @@ func (m *model) record(epoch uint64) bool {
 // endRecords makes the header's record, and then picks the next target.
 func (m *model) endRecords() {
 	if m.recording != m.recorded && m.RecordEpochs > 0 {
-		m.keptUntil = m.ticks + m.Window
+		m.keptUntil = m.ticks + max(m.Window, m.played().Window)
 	}
 	m.recorded = m.recording
 	if m.RecordEpochs == 0 || m.target != m.recorded {

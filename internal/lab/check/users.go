@@ -108,6 +108,8 @@ func (m *model) stake(sender chain.Key, amount, fee uint64) *breach {
 		return broke(UnbondedMove, "it takes a seat with %d, less than a bond", amount)
 	case !seated && uint64(len(m.seats))+m.keptSeats(sender) >= m.Seats:
 		return broke(Overfull, "all %d seats are taken or kept", m.Seats)
+	case !seated && m.confirmed+1 < m.open.epoch && uint64(len(m.seats)) >= m.played().Seats:
+		return broke(Overfull, "the terms of a pending epoch have only %d seats", m.played().Seats)
 	}
 	owner := m.accounts[sender]
 	waiting := m.leaving[owner]

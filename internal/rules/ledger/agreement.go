@@ -48,7 +48,7 @@ func checkRoll(v view, used usage, m chain.Roll) (effect, chain.Reason) {
 	return func(d *Draft) {
 		d.used.roll = m
 		if m.Restored {
-			d.l.wary = max(d.l.constants.Window, d.l.Played().Window) + 1 // This block's own tick is no part of the window.
+			d.l.wary = d.l.longerWindow() + 1 // This block's own tick is no part of the window.
 		}
 	}, chain.OK
 }
@@ -132,7 +132,7 @@ func (d *Draft) ageSeats(heard uint64) {
 		if l.leaving(seat) {
 			seat.Unbonded = was.Unbonded + heard
 		}
-		if (seat.Unbonded > max(l.constants.Window, l.Played().Window) || l.lapsed(seat)) && seat.Lost == 0 {
+		if (seat.Unbonded > l.longerWindow() || l.lapsed(seat)) && seat.Lost == 0 {
 			d.vacate(seat)
 		} else if seat != was {
 			d.putSeat(seat)

@@ -193,7 +193,7 @@ func TestAnEpochIsPlayedByTheTermsUnderWhichItOpened(t *testing.T) {
 	w.last(chain.OK, w.entry(honest, chain.Rekey{Key: playing(honestSeat)}), w.entry(liar, chain.Rekey{Key: playing(liarSeat)}))
 	w.enact(func(t *chain.Terms) {
 		t.Constants = early()
-		t.Constants.Window, t.Constants.DormantTicks, t.Constants.MoveFee = 10, 10, 7
+		t.Constants.Window, t.Constants.DormantTicks, t.Constants.MoveFee = 11, 11, 7
 		t.Constants.RecordEpochs, t.Constants.PipelineTicks = 64, 2
 	})
 	if b := w.expect(chain.OK, alice, chain.Transfer{To: bob, Amount: 1}); b.Outcome.Charges[0].Fee != 7 || w.Period() != 2 {
@@ -215,7 +215,7 @@ func TestAnEpochIsPlayedByTheTermsUnderWhichItOpened(t *testing.T) {
 	w.miss(honestSeat, 1)
 
 	w.last(chain.Early, w.roll(honestSeat), w.entry(liar, lie.claim(2)), w.agree(lie, liarSeat))
-	if e := w.Endorsement(lie.span()); e.Terms != (chain.Enactment{Terms: w.Terms().Hash(), Since: 2}).Name(w.ID()) || w.Game().Window() != 10 {
+	if e := w.Endorsement(lie.span()); e.Terms != (chain.Enactment{Terms: w.Terms().Hash(), Since: 2}).Name(w.ID()) || w.Game().Window() != 11 {
 		t.Fatalf("epoch 2 has the terms %s and a window of %d", e.Terms, w.Game().Window())
 	}
 	w.last(chain.OK, w.agree(lie, honestSeat, liarSeat))

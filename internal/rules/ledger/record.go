@@ -58,7 +58,7 @@ func (d *Draft) endRecord(tick bool) {
 		d.remember(number).RecordedAt = d.height
 	}
 	if d.recorded > was && c.RecordEpochs > 0 {
-		l.previous, l.keeping = was, c.Window
+		l.previous, l.keeping = was, l.longerWindow()
 	}
 	if l.target > d.recorded {
 		return

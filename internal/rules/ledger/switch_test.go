@@ -17,3 +17,31 @@ func TestAnOpenGameGetsNoMoreSeatsThanItsTermsAllow(t *testing.T) {
 		w.expect(chain.OK, bob, chain.Stake{Amount: bond})
 	}
 }
+
+// Bug 1102. A validator that has lost its disk may be downloading that state, for a game of the old terms.
+func TestAShorterWindowDoesNotTakeAStateFromTheOldGames(t *testing.T) {
+	c := pipelined()
+	w := newWorld(t, c)
+	w.enact(func(t *chain.Terms) { t.Constants.Window = 12 })
+	w.win()
+	w.until(func(*chain.Outcome) bool { return w.RecordedEpoch() == 1 })
+	recorded := w.Height()
+	w.until(func(*chain.Outcome) bool { return w.OldestKept() == 1 })
+	if kept := w.Height() - recorded; kept != c.Window {
+		t.Fatalf("the state before the record was kept for %d ticks, and not %d", kept, c.Window)
+	}
+}
+
+// Bug 1105. These constants are valid only because they understate what a move can take.
+func TestTheRulesRefuseAWindowThatNoLongerAllowsForSlowMoves(t *testing.T) {
+	c := chain.Reference()
+	c.Bond = bond
+	w := newWorld(t, c)
+	for window, want := range map[uint64]chain.Reason{217: chain.BadTerms, 222: chain.BadTerms, 223: chain.OK} {
+		terms := w.proposal(func(t *chain.Terms) { t.Constants.TicksPerMove, t.Constants.Window = 1, window })
+		if err := terms.Constants.Validate(); err != nil {
+			t.Fatal(err)
+		}
+		w.expect(want, stranger, w.amendment(terms, authority))
+	}
+}

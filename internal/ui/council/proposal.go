@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 	"github.com/kestrel-bridge/kestrel/internal/sys/textfile"
@@ -69,7 +68,7 @@ func (p *Proposal) follows() chain.Hash {
 	return p.InForce.Hash()
 }
 
-// Check refuses what the ledger would, and also a guest that fails its trial and timing that is unsafe for real money.
+// Check refuses what the ledger would, and also a guest that fails its trial.
 func (p *Proposal) Check() error {
 	switch {
 	case p.Genesis == nil || p.Serial == 0:
@@ -81,9 +80,6 @@ func (p *Proposal) Check() error {
 		return errors.New("its terms do not follow those that it shows as in force")
 	}
 	if err := p.Terms.MayFollow(p.old()); err != nil {
-		return err
-	}
-	if err := seatwire.CheckTiming(p.Terms.Constants); err != nil && !p.Genesis.Trial && seatwire.CheckTiming(p.old().Constants) == nil {
 		return err
 	}
 	if len(p.Terms.Image)+len(p.Guest) == 0 {
