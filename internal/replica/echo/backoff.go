@@ -8,6 +8,7 @@ import (
 
 // Probes and echoes take 8 Mbit/s of each of five replicas' links, which may be more than one has. So they back off, as TCP does:
 // they drop to a trickle whenever the path is congested, and then double until they are at their full rate again.
+// They stay at a trickle while their trains show the path too narrow to count.
 //
 // A flood could hide between so few probes. So the peer counts as lost until it has been probed in full for as long as a probe is
 // remembered. And backing off begins only for a peer that counts as lost already, so a queue that passes never stops the clock.
@@ -18,7 +19,7 @@ const (
 	doublings     = 6
 	// Each rise that ends in congestion makes the next one slower.
 	quickestDoubling, slowestDoubling = 300 * time.Millisecond, 2400 * time.Millisecond
-	// A path is congested if it lost or delayed over a quarter of the probes that were sent in so long a time.
+	// Congestion is judged by the probes that were sent in so long a time.
 	congestionWindow = 400 * time.Millisecond
 )
 
@@ -27,7 +28,7 @@ func (t *tally) backOff(now time.Time) {
 	if !t.backedOff(now) {
 		t.doublesIn = quickestDoubling
 	}
-	if t.trip(now) == lostAfter && t.congested(now) {
+	if t.congested(now) {
 		if t.backedOff(now) && t.halvings < doublings-1 { // Their rise may be the cause.
 			t.doublesIn = min(2*t.doublesIn, slowestDoubling)
 		}
@@ -43,6 +44,9 @@ func (t *tally) every() time.Duration { return time.Duration(float64(often) * ma
 func (t *tally) backedOff(now time.Time) bool { return now.Sub(t.fullRateAt) < memory }
 
 // congested goes by the newest probes whose echoes are due. A long path is not congested for its length.
+//
+// A quarter of them is enough while too many are lost. After that it takes three quarters, which is as long a
+// burst as would stop a clock that runs. Otherwise far shorter bursts could keep one from ever starting again.
 func (t *tally) congested(now time.Time) bool {
 	limit, sent, late := max(prompt, t.quickest.trip+prompt/2), 0, 0
 	for _, p := range slices.Backward(t.probes) {
@@ -57,7 +61,7 @@ func (t *tally) congested(now time.Time) bool {
 			}
 		}
 	}
-	return 4*late > sent
+	return 4*late > sent && t.measuredTrip(now) == lostAfter || 4*late > 3*sent && t.backedOff(now) || t.narrowTrip() == lostAfter
 }
 
 // noteQuickest keeps the path's length for a minute, so that a queue which stands does not pass for it.

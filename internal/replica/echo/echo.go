@@ -5,7 +5,7 @@
 // that link does the same to these. A probe all but fills a packet, since a full queue that counts bytes still lets small ones through.
 //
 // Each probes every other a hundred times a second, at random times, so that no flood can keep to
-// the gaps. It backs off where a path cannot carry so many (backoff.go).
+// the gaps. It backs off where a path cannot carry so many (backoff.go). Some probes go in trains, to measure one flow's rate (train.go).
 //
 // Replicas that share an uplink reach each other without crossing it. So they must also probe a beacon beyond it (beacon.go).
 package echo
@@ -109,11 +109,11 @@ func New(c Config) *Prober {
 	_, _ = cryptorand.Read(p.key[:]) // The system's randomness does not fail.
 	for i := range c.Peers {
 		if i != c.Own {
-			p.peers = append(p.peers, &peer{index: i, token: p.key.token(i), stale: make(chan struct{}, 1)})
+			p.peers = append(p.peers, &peer{index: i, tally: tally{linkRate: c.LinkRate}, token: p.key.token(i), stale: make(chan struct{}, 1)})
 		}
 	}
 	for i := range c.Beacons {
-		p.beacons = append(p.beacons, &peer{index: i, token: p.key.token(len(c.Peers) + i)})
+		p.beacons = append(p.beacons, &peer{index: i, tally: tally{linkRate: c.LinkRate}, token: p.key.token(len(c.Peers) + i)})
 	}
 	p.targets = slices.Concat(p.peers, p.beacons)
 	return p
@@ -239,21 +239,33 @@ func (p *Prober) every(peer *peer) time.Duration {
 	return seldom
 }
 
+func (p *peer) inTrain() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.tally.inTrain()
+}
+
 // gap is the average time from one probe to the next, to whichever peer.
 func (p *Prober) gap() time.Duration {
-	const frame = 1538
+	if slices.ContainsFunc(p.targets, (*peer).inTrain) {
+		return time.Nanosecond
+	}
+	const frame, perSending = 1538, float64(trainEvery) / (trainEvery - trainLength + 1)
 	perSecond := 0.0
 	for _, peer := range p.targets {
 		perSecond += 1 / p.every(peer).Seconds()
 	}
 	// That is a thousandth of a gigabit for each peer. Of a slower link they take at most a tenth.
-	return time.Duration(max(1/perSecond, 10*frame/p.LinkRate) * float64(time.Second))
+	return time.Duration(max(1/perSecond, 10*frame/p.LinkRate) * perSending * float64(time.Second))
 }
 
 // nextProbe notes a probe to the peer that is due soonest, and returns that peer and the probe's number.
 func (p *Prober) nextProbe(now time.Time) (*peer, uint64) {
 	due := func(peer *peer) time.Time { return peer.probed.Add(p.every(peer)) }
 	next := slices.MinFunc(p.targets, func(a, b *peer) int { return due(a).Compare(due(b)) })
+	if i := slices.IndexFunc(p.targets, (*peer).inTrain); i >= 0 {
+		next = p.targets[i]
+	}
 	next.probed = now
 	next.mu.Lock()
 	defer next.mu.Unlock()
@@ -282,6 +294,10 @@ func (p *Prober) keepProbing(ctx context.Context) {
 		// A beacon knows no key, so it is sent the very echo that it is to return.
 		peer.send(datagram, route, message{number: number, echo: slices.Contains(p.beacons, peer)})
 
+		if peer.inTrain() {
+			timer.Reset(0)
+			continue
+		}
 		gap := p.gap()
 		if now.Sub(next) > 4*gap { // Those that a pause has missed are not made up.
 			next = now

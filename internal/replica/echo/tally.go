@@ -35,6 +35,8 @@ type Verdict struct {
 
 // tally is the recent probes to one peer. It does no I/O and reads no clock.
 type tally struct {
+	linkRate float64 // It is Config.LinkRate.
+
 	first  uint64  // This is the number of probes[0]. No number is used twice.
 	probes []probe // They are in the order of their sending.
 
@@ -45,9 +47,10 @@ type tally struct {
 }
 
 type probe struct {
-	sent   time.Time
-	echoes int
-	trip   time.Duration // It spent this long on the network, if it has an echo.
+	sent    time.Time
+	follows bool // It was sent just after the last, in a train.
+	echoes  int
+	trip    time.Duration // It spent this long on the network, if it has an echo.
 }
 
 // send notes a probe, and returns its number.
@@ -55,8 +58,9 @@ func (t *tally) send(now time.Time) uint64 {
 	for len(t.probes) > 0 && now.Sub(t.probes[0].sent) > memory {
 		t.first, t.probes = t.first+1, t.probes[1:]
 	}
+	next := probe{sent: now, follows: t.inTrain()}
 	t.backOff(now)
-	t.probes = append(t.probes, probe{sent: now})
+	t.probes = append(t.probes, next)
 	return t.first + uint64(len(t.probes)) - 1
 }
 
@@ -76,7 +80,7 @@ func (t *tally) echoed(number uint64, arrived time.Time, held time.Duration) (tr
 
 // forget drops what is known of a peer that was away, since those losses say nothing of the link.
 func (t *tally) forget() {
-	*t = tally{first: t.first + uint64(len(t.probes)), quickest: t.quickest}
+	*t = tally{linkRate: t.linkRate, first: t.first + uint64(len(t.probes)), quickest: t.quickest}
 }
 
 // near reports whether some probe came back too soon to have left the building. No flood can hasten a probe.
@@ -113,8 +117,16 @@ func (c closeness) shown(address netip.Addr) bool {
 // allowed is how many of the probes may be lost or late.
 func (t *tally) allowed() int { return max(len(t.probes)/lossShare, leastLosses) }
 
-// trip is the time within which all but the allowed share of the probes came back. It is lostAfter if too many were lost, or too few were sent.
+// trip sets the pace that this peer allows. It is lostAfter if too few probes were sent.
 func (t *tally) trip(now time.Time) time.Duration {
+	if t.backedOff(now) {
+		return lostAfter
+	}
+	return max(t.measuredTrip(now), t.narrowTrip())
+}
+
+// measuredTrip is the time within which all but the allowed share of the probes came back. It is lostAfter if too many were lost.
+func (t *tally) measuredTrip(now time.Time) time.Duration {
 	allowed := t.allowed()
 	var late []time.Duration
 	lost := 0
@@ -131,7 +143,7 @@ func (t *tally) trip(now time.Time) time.Duration {
 		}
 	}
 	switch {
-	case lost > allowed || t.backedOff(now):
+	case lost > allowed:
 		return lostAfter
 	case lost+len(late) <= allowed:
 		return prompt

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 )
 
 // A replica must be able to catch up over 1 Mbit/s. No probe to it has come back, and the leader's own link is a gigabit.
@@ -63,32 +61,83 @@ func thinLink(rate float64) func(at time.Duration) time.Duration {
 
 func paceAt(p *Prober, now time.Time) float64 { return judgePeers(readAll(p.peers, now)).Pace }
 
-// Each link carries eight such flows: the probes of four replicas, and the echoes of its own to them.
+// A link carries one such flow, or eight: the probes of four replicas, and the echoes of its own to them.
 func TestFollowersOnThinLinksAreSparedAndCostNoTick(t *testing.T) {
 	const lasts = 30 * time.Second
-	links, sent := []func(time.Duration) time.Duration{thinLink(1e6 / 8), thinLink(0.3e6 / 8), thinLink(1e9), thinLink(1e9)}, make([]float64, 4)
-	probeFor(lasts, func(f int, at time.Duration) time.Duration { return links[f](at) }, func(p *Prober, f int, at time.Duration, now time.Time) {
-		sent[f] += 8 * packetSize / lasts.Seconds()
-		if paceAt(p, now) != 1 {
-			t.Fatalf("the clock slows after %v", at)
+	for _, flows := range []float64{1, 8} {
+		links, sent := []func(time.Duration) time.Duration{thinLink(1e6 / flows), thinLink(0.3e6 / flows), thinLink(1e9), thinLink(1e9)}, make([]float64, 4)
+		settled := make([]float64, 4) // All of a link's flows take so many bits a second in the second half.
+		probeFor(lasts, func(f int, at time.Duration) time.Duration { return links[f](at) }, func(p *Prober, f int, at time.Duration, now time.Time) {
+			sent[f] += 8 * packetSize / lasts.Seconds()
+			if at > lasts/2 {
+				settled[f] += flows * 8 * packetSize / (lasts / 2).Seconds()
+			}
+			if paceAt(p, now) != 1 {
+				t.Fatalf("with %v flows, the clock slows after %v", flows, at)
+			}
+		})
+		if sent[0] > 0.2e6 || sent[1] > 0.1e6 || sent[2] < 0.95e6 || sent[3] < 0.95e6 {
+			t.Errorf("with %v flows, the followers are sent %.0f bits a second", flows, sent)
 		}
-	})
-	if sent[0] > 0.2e6 || sent[1] > 0.1e6 || sent[2] < 0.95e6 || sent[3] < 0.95e6 {
-		t.Errorf("the followers are sent %.0f bits a second", sent)
+		if settled[0] > 0.2e6 || settled[1] > 0.2e6 { // That was bug 1141.
+			t.Errorf("%v flows go on taking %.0f bits a second", flows, settled)
+		}
 	}
 }
 
-// The link gives each flow an equal share, and a flood of many flows has left each 2 Mbit/s. A seat needs a hundred.
+// A flood begins after 3 s, and leaves each flow some rate. In each second on the clock, a seat must then deliver what a sound path would.
+func TestTheClockKeepsToTheRateThatAFlowCanHave(t *testing.T) {
+	const begins = 3 * time.Second
+	for _, rate := range []float64{0.5e6, 1.2e6, 3e6, 5e6, 10e6, 18e6, 21e6, 100e6} {
+		flows := []func(time.Duration) time.Duration{thinLink(rate), thinLink(rate), thinLink(rate), thinLink(rate)}
+		trip := func(f int, at time.Duration) time.Duration {
+			if at < begins {
+				return 20 * ms
+			}
+			return flows[f](at)
+		}
+		probeFor(10*time.Second, trip, func(p *Prober, _ int, at time.Duration, now time.Time) {
+			pace := paceAt(p, now)
+			if at > begins+time.Second && pace > 1.01*rate/20e6 || (at < begins || rate > 20e6) && pace != 1 {
+				t.Fatalf("with %.0f bits a second, the pace is %v after %v", rate, pace, at)
+			}
+		})
+	}
+}
+
+// These bursts are too short to stop a clock that runs (bug 1140).
+func TestShortBurstsDoNotKeepTheProbesBackedOff(t *testing.T) {
+	for burst, period := range map[time.Duration]time.Duration{130 * ms: 3500 * ms, 200 * ms: 6500 * ms} {
+		trip := func(_ int, at time.Duration) time.Duration {
+			if at < 3*time.Second || at%period < burst {
+				return never
+			}
+			return 20 * ms
+		}
+		looks, stopped := 0, 0
+		probeFor(time.Minute, trip, func(p *Prober, f int, at time.Duration, now time.Time) {
+			if at > 20*time.Second && f == 0 {
+				if looks++; paceAt(p, now) == 0 {
+					stopped++
+				}
+			}
+		})
+		if stopped > 0 {
+			t.Errorf("with a burst of %v in each %v, the clock stood at %d looks of %d", burst, period, stopped, looks)
+		}
+	}
+}
+
+// The link gives each flow an equal share, and a flood of many flows has left each 2 Mbit/s. A seat needs twenty.
 // On real processes that is FAIR=34 in tools/repro/flooded-link.sh.
 func TestALinkThatLeavesEachFlowLittleMoreThanItsProbesSlowsTheClock(t *testing.T) {
-	bug := known.Bug(t, 283)
 	flows := []func(time.Duration) time.Duration{thinLink(2e6), thinLink(2e6), thinLink(2e6), thinLink(2e6)}
 	slowest := 1.0
 	probeFor(2*memory, func(f int, at time.Duration) time.Duration { return flows[f](at) }, func(p *Prober, _ int, _ time.Duration, now time.Time) {
 		slowest = min(slowest, paceAt(p, now))
 	})
 	if slowest == 1 {
-		bug.Errorf("the clock runs at full speed")
+		t.Errorf("the clock runs at full speed")
 	}
 }
 
