@@ -227,5 +227,3 @@ func (r countingReader) Read(b []byte) (int, error) {
 	r.count.Add(uint64(n))
 	return n, err
 }
-
-// socketPair returns two sockets that are joined to each other.

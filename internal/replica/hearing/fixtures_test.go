@@ -30,7 +30,7 @@ var (
 	blankSpans, blankWitness = make([]chain.Span, 128), make([]byte, chain.MaxProofSize)
 )
 
-func liar(i int) chain.Key { return chain.Key{'l', byte(i)} }
+func liar(i int) chain.Key { return chain.Key{'l', byte(i), byte(i >> 8)} }
 
 func listSeats() []worklist.Seat {
 	seats := []worklist.Seat{{Owner: honest, Playing: honest}}

@@ -21,11 +21,12 @@ import (
 type stock struct{ height, moves int }
 
 // plan is how liars spend the stocks. While there are splits, each round has so many proofs, and as many splits as stop
-// the clock for so long. Then each has the other number of proofs. The pages come last, all at once.
+// the clock for so long. Then each has the other number of proofs. The pages come last, so many at a time or else all at once.
 type plan struct {
 	proofs int
 	splits time.Duration
 	alone  int
+	pages  int
 }
 
 // greedy is stronger than real liars. They choose what is due when the call is made, and are given a turn for each kind of move.
@@ -35,11 +36,13 @@ type plan struct {
 // They do the same at every follower, so one stands for the majority.
 type greedy struct {
 	plan
+	constants    chain.Constants
 	commit, away time.Duration // The majority's round trip to the leader takes the second.
 	callSize     int
 
 	leader, follower *Hearer
 	seats            []*Seat
+	listed           []worklist.Seat
 	stocks           []stock
 	now              time.Duration
 	mail             []delivery // It is in the order of its times.
@@ -122,7 +125,7 @@ func (g *greedy) nextBatches() (batches [][]chain.Move) {
 		}
 	}
 	if take(proofs, g.alone); batches == nil {
-		take(pages, math.MaxInt)
+		take(pages, cmp.Or(g.pages, math.MaxInt))
 	}
 	return batches
 }
@@ -154,7 +157,7 @@ func (g *greedy) list(batches [][]chain.Move) *worklist.List {
 	for i, batch := range batches {
 		add(chain.Span{'b', byte(i)}, batch)
 	}
-	return &worklist.List{Games: []worklist.Game{dispute}, Payouts: []worklist.Payout{pages}, Seats: allSeats}
+	return &worklist.List{Games: []worklist.Game{dispute}, Payouts: []worklist.Payout{pages}, Seats: g.listed}
 }
 
 // deal gives every liar a new turn, under a claim.
@@ -250,18 +253,23 @@ func (g *greedy) spend() {
 
 // wait returns the blocks from the close to the last payout. The honest side's outage takes all of its budget.
 func (g *greedy) wait() (blocks uint64) {
-	b := reference.Bounds()
+	c, b := g.constants, g.constants.Bounds()
 	n := int(b.MaxClaims)
 	// The last but one stands for the claims, though those add no debt.
-	g.stocks = []stock{{0, int(b.Proofs)}, {6, 3 * 2 * (n - 1)}, {25, 2 * (n - 1)}, {25, n}, {-1, int(chain.Pages(uint32(reference.EpochMessages())))}}
+	g.stocks = []stock{{0, int(b.Proofs)}, {6, 3 * 2 * (n - 1)}, {25, 2 * (n - 1)}, {25, n + int(b.MovedClaims)}, {-1, int(chain.Pages(uint32(c.EpochMessages())))}}
 	random := rand.New(rand.NewPCG(1, 2))
-	g.leader, g.follower = New(configOf(holder(0), random, fromLeader{g})), New(configOf(holder(1), random, fromFollower{g}))
-	for i := range 199 {
-		g.seats = append(g.seats, &Seat{Owner: liar(i)})
+	hearer := func(id int, peers Peers) *Hearer {
+		config := configOf(holder(id), random, peers)
+		config.Constants, config.Timing = c, TimingOf(c)
+		return New(config)
 	}
-	blocks = reference.Window + b.StallTicks + b.SendTicks
+	g.leader, g.follower = hearer(0, fromLeader{g}), hearer(1, fromFollower{g})
+	for i := range int(c.Seats) - 1 {
+		g.seats, g.listed = append(g.seats, &Seat{Owner: liar(i)}), append(g.listed, worklist.Seat{Owner: liar(i), Playing: liar(i)})
+	}
+	blocks = c.Window + b.StallTicks + b.CatchUpTicks + b.SendTicks
 	g.leader.Lead(1, 0, nil)
-	step, block := g.follower.Timing.Sweep, time.Duration(reference.BlockTime)
+	step, block := g.follower.Timing.Sweep, time.Duration(c.BlockTime)
 	for height, round, idle := uint64(0), 0, 0; idle < 3; g.now += step {
 		for len(g.mail) > 0 && g.mail[0].at <= g.now {
 			do := g.mail[0].do
@@ -304,17 +312,41 @@ func TestGreedyLiarsCannotOutlastThePromise(t *testing.T) {
 		{plan: bestPlan, commit: 500 * ms, away: 160 * ms, callSize: leanCall},
 		{plan: bestPlan, commit: 333 * ms, away: 160 * ms, callSize: leanCall},
 		{plan: bestPlan, commit: 500 * ms, callSize: leanCall},
-		{plan: plan{32, 720 * ms, 74}, commit: 500 * ms, away: 160 * ms, callSize: leanCall},
-		{plan: plan{0, 9 * time.Second, 76}, commit: 500 * ms, away: 160 * ms, callSize: leanCall},
+		{plan: plan{32, 720 * ms, 74, 0}, commit: 500 * ms, away: 160 * ms, callSize: leanCall},
+		{plan: plan{0, 9 * time.Second, 76, 0}, commit: 500 * ms, away: 160 * ms, callSize: leanCall},
 	} {
 		t.Run(fmt.Sprintf("%v with commits of %v and trips of %v", g.plan, g.commit, g.away), func(t *testing.T) {
 			t.Parallel()
+			g.constants = reference
 			wait := g.wait()
 			if t.Logf("%s: %d blocks, with the link held for %.0f s", t.Name(), wait, g.held.Seconds()); wait > promised {
 				t.Errorf("only %d are promised", promised)
 			}
 			if g.given != len(g.gifts) {
 				t.Errorf("the liars made only %d of their %d moves, so the simulation shows too little", g.given, len(g.gifts))
+			}
+		})
+	}
+}
+
+// Each chain has the best of the plans that were tried on it. The bound is the sum that is derived, before any rounding.
+func TestGreedyLiarsStayWithinTheDerivedBound(t *testing.T) {
+	needs.Time(t)
+	quick, crowded := reference, reference
+	quick.BlockTime /= 4
+	crowded.Seats, crowded.ClaimQuota = 640, 1
+	for name, g := range map[string]*greedy{
+		"the reference":              {constants: reference, plan: bestPlan},
+		"a continuous chain's moves": {constants: chain.ReferenceContinuous(), plan: bestPlan},
+		"quick blocks":               {constants: quick, plan: plan{3, 60 * ms, 8, 300}},
+		"many seats":                 {constants: crowded, plan: plan{10, 300 * ms, 28, 0}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			block := time.Duration(g.constants.BlockTime)
+			g.commit, g.away, g.callSize = block/4, block*8/100, leanCall
+			if wait, bound := g.wait(), g.constants.Window+g.constants.Bounds().WorstDelay; wait > bound || g.given != len(g.gifts) {
+				t.Errorf("the wait is %d blocks and the bound %d, and the liars made %d of their %d moves", wait, bound, g.given, len(g.gifts))
 			}
 		})
 	}

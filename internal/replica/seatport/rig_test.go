@@ -299,13 +299,18 @@ func (r *rig) endRound() {
 // expectNoRoundToEnd waits for the time of many.
 func (r *rig) expectNoRoundToEnd() {
 	r.t.Helper()
-	const earned = 3 // These blocks may be ticks by a round that had ended.
-	for i := range earned + 10 {
-		if r.cut() && i >= earned {
-			r.t.Fatal("a block is a tick")
+	// A round that had ended allows two ticks. A new term has had none, so its very first block must be no tick.
+	for _, earned := range []int{2, 0} {
+		for i := range 13 {
+			if r.cut() {
+				if earned--; earned < 0 || i >= 3 {
+					r.t.Fatal("a block is a tick")
+				}
+			}
+			r.apply()
+			r.awaitSweeps(10)
 		}
-		r.apply()
-		r.awaitSweeps(10)
+		r.inLoop(r.beginTermIn)
 	}
 }
 
