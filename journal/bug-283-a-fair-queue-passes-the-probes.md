@@ -1,8 +1,40 @@
 # Bug 283: a fair queue passes the probes, and starves a seat
 
-Since [every replica hears the seats](deleting-the-relays.md#the-bugs), this needs a fair queue before three replicas at once. The rest tells how it stood before.
+Since [every replica hears the seats](deleting-the-relays.md#the-bugs), this needs a fair queue before three replicas at once. Trains of probes now show it, and slow or stop the clock.
 
-This bug is open. It is a gap in [the probes](bug-05-floods-that-no-counter-showed.md), and beacons do not close it.
+## The fix
+
+| option | verdict |
+|---|---|
+| Probes at 20 Mbit/s | Not built. Each replica would carry 160 Mbit/s each way and each beacon 100, for good, and 8 already [filled a thin link](bug-701-the-links-fill-a-thin-link.md). |
+| Such probes only during a dispute | Not built. Any liar could then stop a chain whose beacons have under 100 Mbit/s. |
+| **Probes that are fuller for an instant:** six of every twenty go back to back | Built. It adds no traffic. The clock runs at the flow's rate over 20 Mbit/s, by the median of five trains. Under 2.7 Mbit/s a round is void. |
+
+Trains had failed once, as told below. Since then a round is made for 20 Mbit/s and not 100, so a train must be timed to 2.5 ms. A slow clock also pays its debt slowly, so a seat gets as many bytes as ever. And no leader hands over for its link.
+
+| | before | after |
+|---|---|---|
+| In simulation, a second after each flow is left 0.5 to 18 Mbit/s | the clock runs too fast | its pace is at most the flow's rate over 20 Mbit/s |
+| On real processes, 320 lies: ticks in the flood | all, at full speed | 1 in 110 s |
+| the best lie | 2 | 2, both after the flood |
+| 800 lies: ticks in the flood | all | 1 |
+| the best lie | 0, but only 278 lies got in | 0 |
+
+Those are the command below with `ALL=1 FAIR=20 RATE=24 FLOOD=110`, and then with `MEMBERS=100 LIES=800 BITS=25` too. Each was run once, on crowded cores. With `FAIR=34` the old code stopped too, since all five replicas now probe.
+**So real processes show that the flood is now noticed, but not that a lie gained by it before.** Two ticks are within what any lie may have.
+
+The marked test passes unchanged. `TestTheClockKeepsToTheRateThatAFlowCanHave` is new, and failed before.
+
+## What is left
+
+- The median takes up to a second to move. A flood that is on for under half of the time may pass it, and leaves the seat the other half. That was not played.
+- A policer that lets a burst of 8 KB through passes the trains.
+- Behind a fair queue, liars whose copies fill the link can now slow the clock too. The bound does not count that.
+- A sound chain whose best beacon, or most of whose peers, have under 20 Mbit/s is slowed for good.
+
+## As it stood with the relays
+
+It was a gap in [the probes](bug-05-floods-that-no-counter-showed.md), and beacons do not close it.
 
 **How it shows.** The leader's uplink gives each flow an equal share, and a flood of a neighbour has many flows. The probes fit in their shares, and the interface counts nothing.
 The honest seat is left about as much as one flow of probes takes. On real processes, with a sound beacon and 320 lies, the best lie gained 3 ticks in each of two runs, and the leader saw no jam. With no flood it gained none.
@@ -28,6 +60,4 @@ Followers sent no trains and so seemed prompt, and the lead changed ten times in
 
 **What is left to try.** Have the beacon stamp each probe with its kernel's time of arrival, and have the operator state each beacon's rate. Or wait for a seat whose answers are still arriving, but only while the trains are spread, so that no liar can do it alone.
 
-Until then, an uplink that is shared with other hosts should queue in the order of arrival.
-
-**The test.** `TestALinkThatLeavesEachFlowLittleMoreThanItsProbesSlowsTheClock`, which is marked as expected to fail.
+**The test.** `TestALinkThatLeavesEachFlowLittleMoreThanItsProbesSlowsTheClock`, which was marked as expected to fail.

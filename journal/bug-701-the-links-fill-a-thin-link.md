@@ -22,5 +22,5 @@ It first took a path's length from the last 6 s of probes. A standing queue then
 | test | change |
 |---|---|
 | `TestAWipedReplicaBehindALinkOfOneMegabitIsSoonSound` | It is no longer marked. Its script is unchanged. |
-| `TestFollowersOnThinLinksAreSparedAndCostNoTick` | Its limits in bits are unchanged, but each flow has an eighth of its link, since there are now eight. **That is less strict:** one flow that overfills a link by 2% is not backed off, since it loses too few to count as lost. |
+| `TestFollowersOnThinLinksAreSparedAndCostNoTick` | Its limits in bits are unchanged, but each flow has an eighth of its link, since there are now eight. **That is less strict:** one flow that overfills a link by 2% is not backed off, since it loses too few to count as lost. [Bug 1141](bug-1140-short-bursts-kept-the-probes-down.md) undid that. |
 | `TestAFollowerThatWaitsForAProcessorDoesNotSeemCrowded` | Its heir is `TestProbesDoNotBackOffFromAPeerThatWaitsForAProcessor`, with the same times. |

@@ -563,3 +563,55 @@ Someone else again read the reviewer's own changes, and the payout's test.
 | `TestEachRowIsPaidOnceWhileReplicasAreKilled` | **No comparison was possible,** since only its last form was committed. That form is sound: it kills each of three replicas, and asks for equal results from both machines, 1,500 rows paid and the shop's exact balance. It allows $100 of tips, where [bug 790](bug-790-a-payout-outbid-itself.md) spent $1,330 and its fix at most $15. |
 
 The replacement in the first row is this reader's own, and so is the change to a test in [bug 860](bug-860-repeats-were-worked-out-again.md). Nobody else has checked those.
+
+## A second reading of the hearing's tests
+
+Someone who wrote none of them read the changes in [deleting-the-relays](deleting-the-relays.md), [hearing-gates](hearing-gates.md), [continuous-hearing](continuous-hearing.md), [continuous-validator](continuous-validator.md) and the bugs below.
+Of the tests that went with the relays, only those named here were compared line by line. The rest were judged by their names and their table.
+
+| change | verdict |
+|---|---|
+| A tick is lost only if it is the second to leave out a move | The meaning is right: blocks no longer wait for rounds, so about half of all ticks are a first. **But the same limit of 4 was weaker,** since four in a row now count as three. It is now 3. Ten cases on quiet cores lost none, but for the hung twin's one. |
+| The same, on cores that two floods shared | Up to 3 were lost, and `TestALeaderThatStallsDoesNotCostAFollowersSeatATick` failed with one. We take the test's seat to have been starved, but did not trace it. |
+| Three blocks of grace in the tests of a jam and a full firewall | **Weaker, and mended.** They allowed three ticks, and a closed round earns two. They now allow two, and then begin a term, in which they allow none. They pass. |
+| The greedy liars played one chain, against the promise | **Weaker, and mended.** `TestGreedyLiarsStayWithinTheDerivedBound` is back with its three chains and a continuous one, against the unrounded sum. It passes. |
+| `TestLiarsCannot…` on the real ledger | **Weaker, and not mended.** Liars who cost no block cannot test a limit on blocks. These now show only that a whole game ends rightly. The greedy liars and `dawdle` carry the bound. |
+| `tick.pml` went | **Weaker, and not mended.** No model has the clock. Its simulation has controls that take rules out, but is not exhaustive. |
+| `deaf-leader` passed unchanged | **It had lost its faults, and is mended.** `trunks` cut idle connections and `slow` slowed new ones, and links are neither. They now find the links, and fail if they cannot. |
+| `TestFollowersOnThinLinks…` | **Weaker, and mended.** Its old links are back beside the new. It then failed, which is [bug 1141](bug-1140-short-bursts-kept-the-probes-down.md). |
+| `full_blocks` became `game_moves` | Accepted. It was a lower limit that showed the load, and 31,800 is within 17 of all that the liars made. No upper limit changed. But these drills no longer press on the bound, and `dawdle` does. |
+| `starved` starves three | Harder, and needed, since no tick waits for one starved replica. |
+| Bug 701's test of a peer that waits for a processor | As strict. |
+| Bugs 800, 803, 804 and 840 to 845 | They only add tests. |
+| Bug 801 | As strict. The two times are still exact, and the control still takes out the whole rule. |
+| Bug 860 | As strict. Its heir has a question that is cut short, repeats before and after the answer, and an answer's end with its block. |
+| Bug 900 | As strict. The watcher waits as long as it did. |
+| The validator's tests | As strict. Their types changed, and no check was dropped. The test of inboxes now says itself when to let an epoch go, so it no longer shows that they are bounded. |
+| The three fuzzers leave out the new sections | As strict for the old fields. Nothing checks that the new sections have one encoding. |
+
+### The bound
+
+| factor on the copies | hourly | continuous |
+|---|---|---|
+| 1, which is all that is derived | 626 | 684 |
+| 1.2, as before | 631 | 689 |
+| 1.5, as chosen | 639 | 697 |
+| 1.6 | 642 | 700 |
+| the greedy liars | 629 | 683 |
+
+A larger factor is the safe way to err. But 1.5 is also the last tenth that fits 640, so 639 is no evidence for 640. The evidence is the 629.
+The thirtieth that left `RequestBound` was 22 blocks on a sum of 674. The new sum is 23 higher, and 13 of those are the factor. So the margin over what is derived is now 16 blocks, against the hourly chain's 14.
+We accept both figures as estimates. The docs called the row derived and the rounding slack, and now say which part is which.
+
+We tried 24 more pairs of a plan and a chain, most with the pages rationed too. None beat the old plan on the reference chains. Blocks of 500 ms gave 852 of 934, and 640 seats gave 585 of 615 with one claim each and 732 of 815 with five.
+The continuous figure has that chain's moves in one game, plus the 30 blocks until the close. No liars have played 19 games at once against it.
+
+### What the deletion left
+
+We read its diff in the seats' port, the seat, its wire, the leader, the probes and the peers' transport, and found no defence missing. These attacks held too, by reading:
+
+- An empty head repeats only its own connection's last, under that connection's cipher. A first one fails to decode.
+- A stream's roster begins afresh with each connection, and any failure to write a letter ends the connection.
+- A report that differs at all is flooded at once. A replica's last report of who is present stands for 4 s, so repeats 500 ms apart make nobody absent.
+
+The probes' backing off did not hold: [bug 1140](bug-1140-short-bursts-kept-the-probes-down.md).

@@ -48,7 +48,7 @@ The continuous bound no longer adds a thirtieth, which would have made it 720.
 | 240, 547 | their cases of `TestWhenEveryReplicaHearsOneSoundPathIsEnough`, and `TestAMoveIsInByTheSecondTickOfTheLargestGames` |
 | 670 | `TestFailuresThatHaveEndedStopNoTickWhenAThirdFollowerDies`, which now plays a whole dispute |
 | 75 | Before two replicas: `TestWhenEveryReplicaHearsTicksStopOnlyIfThreeLinksLosePackets`. Before three it costs time, which the README has as a limit: `TestNoRoundEndsWhileBurstsLosePackets`. |
-| 283 | Before two replicas: its case of `…OneSoundPathIsEnough`. **Before three it is still open,** and its test is still marked. |
+| 283 | Before two replicas: its case of `…OneSoundPathIsEnough`. Before three it stayed open, until [trains of probes](bug-283-a-fair-queue-passes-the-probes.md). |
 
 The search finished 22 of seeds 1 to 24 before we stopped it, among them seed 11, which had shown 670. None broke a rule. It used to meet that bug once in 75 runs, so this shows little.
 

@@ -4,7 +4,6 @@ The design is in [hearing](hearing.md), the attacks on it in [stealing-hearing](
 
 ## Open
 
-- [Bug 283](bug-283-a-fair-queue-passes-the-probes.md), before three replicas at once.
 - A full block of 3.3 MB seemed to take 3 s to commit at 100 ms and 0.1% loss, and the bound assumes 0.5 s. No lane of 8 MiB was timed.
 - A replica that restarts reports a round after 1.25 s, though no seat may have dialled it again. It counts as one of the two bad paths.
 - A start reads the log and the archive before it opens its ports. A follower that is behind gives no annals or old inboxes.
@@ -13,7 +12,8 @@ The design is in [hearing](hearing.md), the attacks on it in [stealing-hearing](
 
 ## Where to attack
 
-- The bound. Only three of the greedy liars' plans were tried, and only on the hourly reference chain. The liars on the real ledger are much weaker.
+- [The trains of probes](bug-283-a-fair-queue-passes-the-probes.md#what-is-left), with a pulsed flood behind a fair queue.
+- The bound. [About thirty of the greedy liars' plans](changed-tests.md#the-bound) were tried, each in a single game. The liars on the real ledger are much weaker.
 - The cap on debt, and late claims.
 - A head's `Claimed`, `Rival` and `Ticks` come from the followed call, which can be a long round old.
 - `go run -C tools ./mutate hearing` was run only on its first 750 edits, which leave out `pool`, `round`, `seat` and `turn`.
