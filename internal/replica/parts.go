@@ -29,6 +29,9 @@ func (r *Replica) ReadPart(id parts.ID) (packed []byte, ok bool) {
 	case id == parts.ManifestOf(r.chain):
 		return r.manifest, true
 	case id.Kind == parts.OfManifest:
+		if data, ok := r.copies.Preimage(id.Hash); ok {
+			return data, true
+		}
 		return r.applied.preimage(id.Hash)
 	}
 	if packed, ok := r.first.get(id); ok {

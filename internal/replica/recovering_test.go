@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"crypto/ed25519"
 	"log/slog"
 	"slices"
 	"sync"
@@ -90,4 +91,32 @@ func TestARecordDoesNotStrandAValidatorThatIsDownloading(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Bug 1043.
+func TestAReplicaThatIsBehindSuppliesAmendedTerms(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		s := newStream(t, func(c *chain.Constants) { c.UnbondBlocks = 2 })
+		reached := s.followers[0]
+		s.link("seat", severed, s.allBut(reached)...)
+		reached.hung.Lock()
+		defer reached.hung.Unlock()
+		next := s.genesis.Terms()
+		next.Constants.Seats++
+		m, council := chain.Amend{Serial: 1, Terms: next.Encode()}, authorityOf(s.genesis)
+		m.Approvals = []chain.Approval{{Key: chain.KeyOf(council), Signature: chain.Signature(ed25519.Sign(council, m.ToSign(s.genesis.ID())))}}
+		_, err := s.dial(s.leader).Deliver(s.ctx, s.sign(streamUser, m))
+		must(t, err)
+		s.validatorOf(0, "seat", cache.Dir(t.TempDir()))
+		for i := 1; i < streamSeats; i++ {
+			s.validatorOf(i, "liars", cache.Dir(t.TempDir()))
+		}
+		s.runUntil(func(b *chain.Block) bool {
+			since := b.Outcome.Amended.InForce.Since
+			return since > 0 && b.Outcome.Standing.Open.Epoch > since
+		})
+		if len(signedBy(s.run(4), 0)) == 0 {
+			t.Error("it signs no epoch of the new terms")
+		}
+	})
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/kestrel-bridge/kestrel/api"
@@ -8,6 +9,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
+	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
+	"github.com/kestrel-bridge/kestrel/internal/vm/terms"
 )
 
 // preimage finds an amendment's terms, or a piece of its image.
@@ -15,6 +18,47 @@ func (a *appliedChain) preimage(hash chain.Hash) ([]byte, bool) {
 	a.mu.RLock()
 	defer a.mu.RUnlock()
 	return a.ledger.Preimage(hash)
+}
+
+// keepTermsCopied holds the terms of the epochs that the leader's head names, and the image if an unrecorded one installs it. See wants.go.
+func (r *Replica) keepTermsCopied(ctx context.Context) {
+	var copied [3]chain.Enactment
+	for ctx.Err() == nil {
+		head, heard := r.heads.followed()
+		s := head.Settlement
+		named := [3]chain.Enactment{s.Latest.Terms, s.Oldest().Terms, s.OpenTerms}
+		if head.live && named != copied && r.copyTerms(ctx, named[:], head.Standing.RecordedEpoch()) == nil {
+			copied = named
+		}
+		select {
+		case <-heard:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// copyTerms fails if no peer supplies some part soon. It keeps those that it has got, for the next attempt.
+func (r *Replica) copyTerms(ctx context.Context, named []chain.Enactment, recorded uint64) error {
+	got := map[chain.Hash][]byte{}
+	defer r.copies.SetPreimages(got)
+	finder := terms.NewCache(new(chain.Terms), func(ctx context.Context, id parts.ID) (_ []byte, err error) {
+		data, held := r.ReadPart(id)
+		if !held {
+			ctx, cancel := context.WithTimeout(ctx, peerPatience)
+			defer cancel()
+			if data, err = r.kept.parts.Part(ctx, id); err != nil {
+				return nil, err
+			}
+		}
+		got[id.Hash] = data
+		return data, nil
+	})
+	for _, e := range named {
+		if _, err := finder.Of(ctx, e, max(e.Since, recorded+1)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // hadCustomGuest reports whether any epoch so far has had a guest other than Kestrel's own.

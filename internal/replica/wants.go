@@ -57,6 +57,7 @@ func (r *Replica) keepWanting(ctx context.Context) error {
 	var fetching sync.WaitGroup
 	defer fetching.Wait()
 	fetching.Go(func() { r.keepAnnalsCopied(ctx) })
+	fetching.Go(func() { r.keepTermsCopied(ctx) })
 	for {
 		head, heard := r.heads.followed()
 		annals, learnt := r.annals.Get()

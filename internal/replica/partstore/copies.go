@@ -9,13 +9,29 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
-// Copies holds the inboxes that a replica has fetched from its peers, because its own ledger or archive lacks them.
+// Copies holds the inboxes and terms that a replica has fetched from its peers, because its own ledger or archive lacks them.
 // They are kept apart from its own, since they rest on a head, which a thief may have made up.
 //
 // The zero value is empty. It is safe for concurrent use, and never waits for a disk.
 type Copies struct {
-	mu     sync.RWMutex
-	epochs map[uint64]*inbox
+	mu        sync.RWMutex
+	epochs    map[uint64]*inbox
+	preimages map[chain.Hash][]byte
+}
+
+// SetPreimages replaces the terms and the pieces that are held. The caller must not change them afterwards.
+func (c *Copies) SetPreimages(all map[chain.Hash][]byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.preimages = all
+}
+
+// Preimage returns one of those.
+func (c *Copies) Preimage(hash chain.Hash) ([]byte, bool) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	data, ok := c.preimages[hash]
+	return data, ok
 }
 
 // Begin returns what is held of an epoch. If there is no copy yet, it starts one from the replica's own messages.
