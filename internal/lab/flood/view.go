@@ -100,7 +100,8 @@ func (m *mirror) take(b *chain.Block) error {
 	for _, p := range b.Outcome.Payouts {
 		delete(m.unpaid, p.Number/abi.PageRecords)
 	}
-	if c, constants := b.Outcome.Closed, m.Genesis.Constants; c != nil {
+	// An epoch that closes while another is pending has no start yet, and is not mirrored.
+	if c, constants := b.Outcome.Closed, m.Genesis.Constants; c != nil && c.Start != (chain.StateRoot{}) {
 		m.game, m.epoch, m.truth = game.New(c.Epoch, c.Start, constants.TraceBits, constants.Window), c.Epoch, attack.Truth{}
 	}
 	return nil
