@@ -271,6 +271,12 @@ groups:
         annotations:
           summary: A deposit was neither credited nor refunded, or was both, or a debit paid nobody. The status of {{ $labels.instance }} names it.
 
+      - alert: WatcherTooOld
+        expr: kestrel_watcher_too_old == 1
+        labels: {severity: ticket}
+        annotations:
+          summary: An amendment needs a later release than {{ $labels.instance }} runs. Upgrade it before the notice ends.
+
       - alert: WatcherNotReady
         expr: kestrel_watcher_ready == 0
         for: 5m

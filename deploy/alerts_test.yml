@@ -283,6 +283,7 @@ tests:
     input_series:
       - {series: 'kestrel_watcher_guest_stopped{instance="sound"}', values: 0x10}
       - {series: 'kestrel_watcher_guest_stopped{instance="faulted"}', values: 0x4 1 0x5}
+      - {series: 'kestrel_watcher_too_old{instance="old"}', values: 0x4 1x6}
       - {series: 'kestrel_watcher_deposit_mishandled{instance="sound"}', values: 0x10}
       - {series: 'kestrel_watcher_deposit_mishandled{instance="lost"}', values: 0x9 1}
     promql_expr_test:
@@ -290,6 +291,7 @@ tests:
         eval_time: 10m
         exp_samples:
           - {labels: '{alertname="GuestStopped", instance="faulted"}', value: 1}
+          - {labels: '{alertname="WatcherTooOld", instance="old"}', value: 1}
           - {labels: '{alertname="DepositMishandled", instance="lost"}', value: 1}
 
   - name: a defence that is off is reported, and so is a jam that lasts, but not one that has passed

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -28,20 +29,38 @@ var (
 
 // buildRelease builds this program with some of its versions raised by one.
 func buildRelease(t *testing.T, formats ...[]format) (program string) {
-	dir, replace := t.TempDir(), map[string]string{}
-	for i, f := range slices.Concat(formats...) {
-		path, err := filepath.Abs(filepath.Join("../../internal", f.file))
+	var edits []edit
+	for _, f := range slices.Concat(formats...) {
+		source, err := os.ReadFile(filepath.Join("../../internal", f.file))
 		must(t, err)
-		source, err := os.ReadFile(path)
-		must(t, err)
-		at := regexp.MustCompile(f.before + `(\d+)`).FindSubmatchIndex(source)
-		if at == nil {
+		found := regexp.MustCompile(f.before + `(\d+)`).FindSubmatch(source)
+		if found == nil {
 			t.Fatalf("%s has no version after %s", f.file, f.before)
 		}
-		version, err := strconv.Atoi(string(source[at[2]:at[3]]))
+		version, err := strconv.Atoi(string(found[1]))
 		must(t, err)
+		edits = append(edits, edit{f.file, fmt.Sprintf("(%s)%d", f.before, version), fmt.Sprint("${1}", version+1)})
+	}
+	return buildEdited(t, edits)
+}
+
+// edit replaces each match of a pattern in a file of the source.
+type edit struct{ file, pattern, with string }
+
+// buildEdited builds this program as it would be after some edits.
+func buildEdited(t *testing.T, edits []edit) (program string) {
+	dir, replace := t.TempDir(), map[string]string{}
+	for i, e := range edits {
+		path, err := filepath.Abs(filepath.Join("../../internal", e.file))
+		must(t, err)
+		source, err := os.ReadFile(cmp.Or(replace[path], path))
+		must(t, err)
+		pattern := regexp.MustCompile(e.pattern)
+		if !pattern.Match(source) {
+			t.Fatalf("%s has no %s", e.file, e.pattern)
+		}
 		replace[path] = filepath.Join(dir, fmt.Sprint(i, ".go"))
-		must(t, os.WriteFile(replace[path], fmt.Appendf(nil, "%s%d%s", source[:at[2]], version+1, source[at[3]:]), 0o644))
+		must(t, os.WriteFile(replace[path], pattern.ReplaceAll(source, []byte(e.with)), 0o644))
 	}
 	overlay, err := json.Marshal(map[string]any{"Replace": replace})
 	must(t, err)

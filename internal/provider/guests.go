@@ -2,10 +2,12 @@ package provider
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
 // A guest decides what the escrow pays for a withdrawal that has been bought. So a provider buys only under guests that its operator has approved.
@@ -41,9 +43,12 @@ func (p *provider) unapproved(open *chain.Terms, a announcement) error {
 }
 
 func (s *session) lookAtAnnouncement(ctx context.Context) {
-	if a := &s.announcement; a.Pending != a.of {
-		if t, err := s.rulebook().Named(ctx, a.Pending); err == nil {
-			a.guest, a.of = t.Guest, a.Pending
-		}
+	a := &s.announcement
+	t, err := s.rulebook().Named(ctx, a.Pending)
+	if err == nil {
+		a.guest, a.of = t.Guest, a.Pending
+	}
+	if tooOld := errors.Is(err, wire.ErrVersion); !s.tooOld.Swap(tooOld) && tooOld {
+		s.log.Error("ALARM: upgrade this node, which cannot execute an epoch of the announced terms", "error", err)
 	}
 }

@@ -217,8 +217,8 @@ func (s *session) look(ctx context.Context) error {
 	defer cancel()
 	s.lookAtGame(ctx)
 	s.lookAtSeats(ctx)
+	s.lookAtAnnouncement(ctx)
 	if s.buys() {
-		s.lookAtAnnouncement(ctx)
 		return s.lookAtFunds(ctx)
 	}
 	return nil

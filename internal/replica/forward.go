@@ -3,7 +3,6 @@ package replica
 import (
 	"bufio"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -22,8 +21,9 @@ import (
 // envelope that has no decision yet is sent again.
 
 const (
-	forwardPath     = "/forward/2"
-	maxDecisionSize = 8 + 8 + 4 + 9*chain.MaxEnvelopeMoves
+	forwardPath     = "/forward/3"
+	forwardSlack    = 4 << 10 // Either frame may end in so many bytes of sections, which this release skips.
+	maxDecisionSize = 8 + 8 + 4 + 9*chain.MaxEnvelopeMoves + forwardSlack
 )
 
 // forwarder is the follower's end of one such stream.
@@ -84,7 +84,10 @@ func (f *forwarder) send(ctx context.Context, w *bufio.Writer) error {
 		f.mu.Lock()
 		f.waiting[serial] = p.done
 		f.mu.Unlock()
-		if err := frame.Write(w, binary.LittleEndian.AppendUint64(nil, serial), p.encoded); err != nil {
+		var header wire.Writer
+		header.U64(serial)
+		header.Len(len(p.encoded))
+		if err := frame.Write(w, header, p.encoded); err != nil {
 			return err
 		}
 	}
@@ -104,6 +107,7 @@ func (f *forwarder) receive(from io.Reader) error {
 		d.receipts = wire.ReadList(r, 9, func(r *wire.Reader) chain.Receipt {
 			return chain.Receipt{Reason: chain.Reason(r.U8()), Height: r.U64()}
 		})
+		r.SectionsOrSkip(nil)
 		if err := r.Done(); err != nil {
 			return err
 		}
@@ -147,15 +151,16 @@ func (r *Replica) serveForward(w http.ResponseWriter, request *http.Request) {
 
 func takeForwarded(ctx context.Context, from io.Reader, to intake, out *replies) error {
 	for {
-		body, err := frame.Read(from, nil, 8+chain.MaxEnvelopeSize)
+		body, err := frame.Read(from, nil, 8+4+chain.MaxEnvelopeSize+forwardSlack)
 		if err != nil {
 			return err
 		}
-		envelope, reason := chain.DecodeEnvelope(body[min(8, len(body)):])
-		if reason != chain.OK {
+		r := wire.NewReader(body)
+		serial := r.U64()
+		envelope, reason := chain.DecodeEnvelope(r.Bytes())
+		if r.SectionsOrSkip(nil); r.Done() != nil || reason != chain.OK {
 			return errors.Join(wire.ErrMalformed, reason)
 		}
-		serial := binary.LittleEndian.Uint64(body)
 		select {
 		case to.arrivals <- newPending(submission{entries: envelope.Entries()}, func(d decision) { out.add(serial, d) }):
 		case <-ctx.Done():

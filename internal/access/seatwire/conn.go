@@ -76,7 +76,9 @@ func (c *Conn) receive(patience time.Duration) (Message, error) {
 			}
 			return Decode(tag, c.head)
 		}
-		if tag != TagPiece {
+		if tag >= tags {
+			message = nil
+		} else if tag != TagPiece {
 			return Decode(tag, message)
 		}
 	}

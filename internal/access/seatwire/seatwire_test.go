@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
@@ -199,7 +200,7 @@ func TestEveryMessageIsReadBack(t *testing.T) {
 			t.Errorf("%+v is read as %+v: %v", m, got, err)
 		}
 	}
-	if _, body := longestBacking().Encode(); len(body) != seatwire.MaxBackingSize {
+	if _, body := longestBacking().Encode(); len(body) != seatwire.MaxBackingSize-seatwire.Slack {
 		t.Errorf("the longest backing takes %d bytes", len(body))
 	}
 	if _, err := seatwire.Decode(seatwire.Backing{Nodes: make([]chain.Node, seatwire.MaxNodes+1)}.Encode()); err == nil {
@@ -228,6 +229,12 @@ func FuzzDecode(f *testing.F) {
 			b.Epochs, b.Endorsement = nil, seatwire.Endorsement{}
 			_, encoded = b.Encode()
 			body = body[:len(encoded)]
+		}
+		if again == seatwire.TagAsk || again == seatwire.TagWant {
+			sections := wire.NewReader(body[len(encoded):])
+			if sections.SectionsOrSkip(nil); sections.Done() == nil {
+				body = body[:len(encoded)]
+			}
 		}
 		if again != seatwire.Tag(tag) || !bytes.Equal(encoded, body) {
 			t.Fatalf("%+v has two encodings", m)

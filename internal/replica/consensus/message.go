@@ -103,6 +103,7 @@ func weight(m message) int {
 
 // On the wire a letter is the roster behind its length, and then the message. That is
 // its kind, then its fields in big-endian order, then whatever it holds of Raft's as protobuf.
+// Sections may follow the roster, and any message that does not end in protobuf. A reader skips those, and kinds that it does not know.
 const (
 	kindRaft byte = iota + 1
 	kindProbe
@@ -128,8 +129,10 @@ func appendLetter(b []byte, l letter) ([]byte, error) {
 // parseLetter keeps no reference to b.
 func parseLetter(b []byte) (l letter, err error) {
 	roster := wire.NewReader(b).Bytes()
-	l.roster, err = decodeRoster(roster)
-	if err == nil {
+	r := wire.NewReader(roster)
+	l.roster = place.ReadRoster(r)
+	r.SectionsOrSkip(nil)
+	if err = r.Done(); err == nil {
 		l.m, err = parseMessage(b[4+len(roster):])
 	}
 	return l, err
@@ -205,16 +208,18 @@ func parseMessage(b []byte) (message, error) {
 	case kindAccount:
 		return parseFixed[account](body)
 	default:
-		return nil, fmt.Errorf("unknown kind of message %d", kind)
+		return nil, fmt.Errorf("%w: unknown kind of message %d", wire.ErrVersion, kind)
 	}
 }
 
 func parseFixed[T any](b []byte) (m T, err error) {
 	n, err := binary.Decode(b, binary.BigEndian, &m)
-	if err == nil && n != len(b) {
-		err = fmt.Errorf("%d bytes follow a %T", len(b)-n, m)
+	if err != nil {
+		return m, err
 	}
-	return m, err
+	rest := wire.NewReader(b[n:])
+	rest.SectionsOrSkip(nil)
+	return m, rest.Done()
 }
 
 func parseFetched(b []byte) (m fetched, err error) {

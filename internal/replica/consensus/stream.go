@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"net"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/frame"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
@@ -171,13 +173,15 @@ func readFrames(conn io.ReadWriter, pulse time.Duration, deliver func(letter)) e
 			continue
 		}
 		l, err := parseLetter(body)
-		if err != nil {
+		if err != nil && !errors.Is(err, wire.ErrVersion) {
 			return err
 		}
 		if len(l.roster) > 0 {
 			roster = l.roster
 		}
-		deliver(letter{roster, l.m})
+		if err == nil {
+			deliver(letter{roster, l.m})
+		}
 	}
 }
 

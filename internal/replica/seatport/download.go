@@ -112,7 +112,7 @@ func (l *loop) hearWants(s *seat, f *fetching) error {
 	if room <= 0 {
 		return nil
 	}
-	err := l.readFrames(f.socket, room*wantSize, func(frame []byte) error {
+	err := l.readFrames(f.socket, max(room*wantSize, seatwire.FrameSize(f.unread)), func(frame []byte) error {
 		tag, body, err := f.cipher.Open(frame)
 		if err != nil {
 			return err
@@ -132,7 +132,7 @@ func (l *loop) hearWants(s *seat, f *fetching) error {
 		}()
 		return nil
 	})
-	if err == nil && seatwire.FrameSize(f.unread) > wantSize {
+	if err == nil && seatwire.FrameSize(f.unread) > wantSize+seatwire.Slack {
 		return hearing.ErrUnasked
 	}
 	return err

@@ -1,0 +1,35 @@
+package consensus
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+	"github.com/kestrel-bridge/kestrel/internal/sys/frame"
+)
+
+// A roster is sent only when it changes, so it must be kept even if its letter is skipped.
+func TestAStreamSkipsWhatALaterReleaseAddsAndKeepsItsRoster(t *testing.T) {
+	roster, sent := place.Roster{{Place: 1}}, probe{Nonce: 7}
+	var unknown, section wire.Writer
+	section.Section(200, func(w *wire.Writer) { w.U8(1) })
+	unknown.Bytes(append(encodeRoster(roster), section...))
+	unknown.U8(200)
+	known, err := appendLetter(nil, letter{m: sent})
+	var stream bytes.Buffer
+	must(t, errors.Join(err, frame.Write(&stream, unknown), frame.Write(&stream, known, section)))
+
+	var got []letter
+	err = readFrames(struct {
+		io.Reader
+		io.Writer
+	}{&stream, io.Discard}, time.Hour, func(l letter) { got = append(got, l) })
+	if !errors.Is(err, io.EOF) || len(got) != 1 || got[0].m != sent || !slices.Equal(got[0].roster, roster) {
+		t.Errorf("it read %+v, and ended with %v", got, err)
+	}
+}
