@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
@@ -31,7 +32,8 @@ func (b rulebook) of(ctx context.Context, inForce chain.Enactment, epoch uint64)
 	}
 	first, tooLong := b.manifest.Constants, func(p trace.Piece) bool { return len(p.Data) > chain.PieceSize }
 	_, err = machine.Decode(new(machine.State), t.Program)
-	if err != nil || t.MayFollow(t.Terms) != nil || slices.ContainsFunc(t.Install, tooLong) || t.Constants.TraceBits != first.TraceBits || t.Constants.BlockTime != first.BlockTime {
+	tooMuchCode := t.Program.DataStart > max(abi.Balances, b.manifest.Program.DataStart)
+	if err != nil || tooMuchCode || t.MayFollow(t.Terms) != nil || slices.ContainsFunc(t.Install, tooLong) || t.Constants.TraceBits != first.TraceBits || t.Constants.BlockTime != first.BlockTime {
 		return terms.Epoch{}, errImpossibleTerms
 	}
 	return t, nil

@@ -8,7 +8,8 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
@@ -18,15 +19,18 @@ import (
 // Fetch downloads a part.
 type Fetch func(context.Context, parts.ID) ([]byte, error)
 
-// Cache keeps what it has fetched. It is safe for concurrent use.
+// Cache keeps what it has used last, since a council can announce other terms in every block. It is safe for concurrent use.
 type Cache struct {
 	first   *chain.Terms
 	fetch   Fetch
-	fetched sync.Map // from hashes to bytes
+	fetched *lru.Cache[chain.Hash, []byte]
 }
 
 // NewCache takes the terms of the genesis. On a chain that was never amended, it fetches nothing.
-func NewCache(first *chain.Terms, fetch Fetch) *Cache { return &Cache{first: first, fetch: fetch} }
+func NewCache(first *chain.Terms, fetch Fetch) *Cache {
+	fetched, _ := lru.New[chain.Hash, []byte](8 * chain.MaxPieces) // It fails only for a size of 0.
+	return &Cache{first, fetch, fetched}
+}
 
 // Epoch is how one epoch is executed and played.
 type Epoch struct {
@@ -72,8 +76,8 @@ func (c *Cache) Named(ctx context.Context, hash chain.Hash) (*chain.Terms, error
 }
 
 func (c *Cache) preimage(ctx context.Context, hash chain.Hash) ([]byte, error) {
-	if data, ok := c.fetched.Load(hash); ok {
-		return data.([]byte), nil
+	if data, ok := c.fetched.Get(hash); ok {
+		return data, nil
 	}
 	data, err := c.fetch(ctx, parts.TermsOf(hash))
 	if err == nil && sha256.Sum256(data) != hash {
@@ -82,6 +86,6 @@ func (c *Cache) preimage(ctx context.Context, hash chain.Hash) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("fetching %s of an amendment: %w", hash, err)
 	}
-	c.fetched.Store(hash, data)
+	c.fetched.Add(hash, data)
 	return data, nil
 }

@@ -194,3 +194,25 @@ func TestTermsThatAreNotThoseNamedAreRefused(t *testing.T) {
 		t.Fatalf("it says %v", err)
 	}
 }
+
+// Bug 1107. A council can announce other terms in every block, and validators and providers fetch each.
+func TestTheCacheDoesNotGrowWithEveryAnnouncement(t *testing.T) {
+	var announced chain.Terms
+	fetches := 0
+	cache := terms.NewCache(nil, func(context.Context, parts.ID) ([]byte, error) {
+		fetches++
+		return announced.Encode(), nil
+	})
+	const many = 1000
+	for i := range uint64(many + 1) {
+		announced.Stipend = i % many
+		for range 2 {
+			if got, err := cache.Named(t.Context(), announced.Hash()); err != nil || got.Stipend != announced.Stipend {
+				t.Fatalf("it has %v: %v", got, err)
+			}
+		}
+	}
+	if fetches != many+1 {
+		t.Errorf("it fetched %d times, so it kept the oldest terms or dropped the newest", fetches)
+	}
+}

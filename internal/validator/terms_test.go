@@ -1,0 +1,27 @@
+package validator
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
+	"github.com/kestrel-bridge/kestrel/internal/vm/terms"
+)
+
+// Bug 1107. A thief's head could name such terms for each pending epoch, and have all of the memory decoded for each.
+func TestTermsWhoseCodeCoversTheBalancesAreRefused(t *testing.T) {
+	g := &genesis.Genesis{Constants: chain.Reference(), Authority: chain.Key{'a'}, Program: trace.Program{Entry: 0x10000, DataStart: 0x20000}}
+	for end, want := range map[uint64]error{abi.Balances: nil, abi.MemoryEnd: errImpossibleTerms} {
+		named := g.Terms()
+		named.Program.DataStart = end
+		book := rulebook{g, terms.NewCache(g.Terms(), func(context.Context, parts.ID) ([]byte, error) { return named.Encode(), nil })}
+		if _, err := book.of(t.Context(), chain.Enactment{Terms: named.Hash(), Since: 2}, 2); !errors.Is(err, want) {
+			t.Errorf("with code up to %#x it says %v", end, err)
+		}
+	}
+}
