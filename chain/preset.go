@@ -15,7 +15,7 @@ const (
 )
 
 // DefaultPreset is what a new chain gets unless its founder names another.
-const DefaultPreset = Hourly
+const DefaultPreset = Continuous
 
 // UnmarshalText refuses an unknown name.
 func (p *Preset) UnmarshalText(text []byte) error {

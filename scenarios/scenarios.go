@@ -6,5 +6,5 @@ import _ "embed"
 
 // Demo is what `kestrel demo` plays.
 //
-//go:embed demo.toml
+//go:embed demo-continuous.toml
 var Demo []byte

@@ -17,8 +17,9 @@ type demoCmd struct {
 }
 
 const demoPreface = `
-Users withdraw from Kestrel. Liars post claims that would steal the money, the
-ledger's leader is killed, and one honest validator has to beat them all.
+Users withdraw from Kestrel, and are paid at once while all validators agree.
+Then liars post claims that would steal the money, the ledger's leader is killed,
+and one honest validator has to beat them all.
 Each node is a process of its own. The constants are shrunk so that it takes
 half a minute; at full size the window is ten minutes and a history 2^32 steps.
 

@@ -81,10 +81,10 @@ func (c *devnetCmd) checkFlags(typed *kong.Context, devnet *cluster.Cluster) err
 		return err
 	}
 	plan, err := c.plan(g.Name, g.Constants, "")
-	if err != nil {
+	otherConstants := plan.Constants != g.Constants
+	if err != nil && !otherConstants { // Other constants need not suit the stored ones that they would join.
 		return err
 	}
-	otherConstants := plan.Constants != g.Constants
 	differs := map[string]bool{
 		"dir": false, "json": false, "name": plan.Name != g.Name, "guest": !bytes.Equal(plan.Guest, g.Guest),
 		"set": otherConstants, "constants": otherConstants, "scenario": otherConstants,

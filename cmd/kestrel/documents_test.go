@@ -39,6 +39,7 @@ func TestTheDocumentsQuoteWhatParamsDerives(t *testing.T) {
 	for phrase, want := range map[string]any{
 		"paid within # blocks":                   c.Window + p.DisputeBound,
 		"blocks, or # s, of the end":             p.WaitBoundS,
+		"at most # blocks after it is saved":     chain.ReferenceContinuous().Bounds().RequestBound,
 		"blocks take at most # s":                p.WaitBoundS,
 		"dispute bound D | [0-9]+, #":            p.DisputeBound,
 		"dispute bound D | #,":                   p.WorstDelay,

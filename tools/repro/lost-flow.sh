@@ -3,7 +3,7 @@
 # It asks about once a minute, and fails if no answer comes within the seconds that it is given, by default 300.
 . "$(dirname "$0")/lib.sh"
 limit=${1:-300}
-kestrel devnet --json --providers 0 --set block_time=2s >nodes.json 2>devnet.log &
+kestrel devnet --preset hourly --json --providers 0 --set block_time=2s >nodes.json 2>devnet.log &
 await "the devnet" 120 '[ -s nodes.json ]' || exit 2
 export KESTREL_REPLICAS=$(jq -r '.replicas | join(",")' nodes.json) KESTREL_WATCHERS=$(jq -r '.watchers[0]' nodes.json) KESTREL_KEY=devnet/treasury.key
 kestrel balance || exit 2

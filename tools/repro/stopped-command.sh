@@ -3,7 +3,7 @@
 # Each try is stopped after 5 s. SIGKILL is the control. It fails unless the recipient has $10.
 # Each try has a new home. In the second half it has a new copy of the key too, and so no file of an earlier try (bugs 108 and 559).
 . "$(dirname "$0")/lib.sh"
-kestrel devnet --json --providers 0 --set block_time=2s >nodes.json 2>devnet.log &
+kestrel devnet --preset hourly --json --providers 0 --set block_time=2s >nodes.json 2>devnet.log &
 await "the devnet" 120 '[ -s nodes.json ]' || exit 2
 export KESTREL_REPLICAS=$(jq -r '.replicas | join(",")' nodes.json) KESTREL_WATCHERS=$(jq -r '.watchers[0]' nodes.json) KESTREL_KEY=devnet/treasury.key
 broken=0
