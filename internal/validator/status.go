@@ -187,11 +187,10 @@ func (v *Validator) Status() *api.WatcherStatus { return v.status(v.look()) }
 
 func (v *Validator) status(o outlook) *api.WatcherStatus {
 	status := &api.WatcherStatus{
-		Height: o.Newest.Height, Ready: true, Key: v.options.Seat.Seat().String(), Version: daemon.Version(),
+		Height: o.Newest.Height, Ready: true, Key: v.options.Seat.Seat().String(), Version: daemon.Version(), Trial: o.Newest.Trial,
 		Agrees: o.alarm == nil && !o.lieAhead() && !o.seatless(), TicksLeft: o.ticksLeft(),
 		MovesSent: v.movesSent.Load(), Rebuild: 1, RecoveredHeight: v.recoveredAt.Load(), ReplayedEpochs: o.mostReplayed,
 	}
-	status.Trial = o.manifest != nil && o.manifest.Trial
 	if a := o.agenda(); o.Newest.Serving {
 		status.ConfirmedEpoch, status.Epoch, status.TrustedEpoch = a.Confirmed, a.Confirmed+1, a.recorded
 		if _, ok := o.confirmed(a, a.recorded); ok {

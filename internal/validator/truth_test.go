@@ -188,3 +188,15 @@ func TestTheStatusNeverGivesOneEpochsSpanForTheNext(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1060: the first head comes before the manifest.
+func TestTheStatusSaysThatAChainIsATrialFromTheFirstHeadOn(t *testing.T) {
+	v := &Validator{}
+	v.options.Seat.Secret = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	head := hourlyHead(chain.Standing{Open: chain.Inbox{Epoch: 1}})
+	for _, head.Trial = range []bool{false, true} {
+		if status := v.status(outlook{News: seat.News{Newest: head}}); status.Trial != head.Trial {
+			t.Errorf("the head says %v, and the status %v", head.Trial, status.Trial)
+		}
+	}
+}

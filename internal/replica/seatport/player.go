@@ -114,7 +114,7 @@ func (l *loop) speak(p *playerConn, headDue bool) error {
 
 func (l *loop) head(p *playerConn) seatwire.Head {
 	v := l.view
-	head := seatwire.Head{Replica: v.Replica, Leader: v.Leader, Term: v.Term, BlockTime: l.timing.Block, Roster: v.Roster}
+	head := seatwire.Head{Replica: v.Replica, Leader: v.Leader, Term: v.Term, BlockTime: l.timing.Block, Roster: v.Roster, Trial: v.Trial}
 	if v.Leader == v.Replica && !l.leading {
 		head.Leader = 0
 	}
