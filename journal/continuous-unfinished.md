@@ -23,7 +23,7 @@ Numbers taken: move kinds 13, 14 (Amend gets 15); outcome sections 3, 4; snapsho
 
 ## What each daemon must now do
 **Replica, hearing.** Done: see [continuous-hearing](continuous-hearing.md).
-**Replica, the rest.** `Stage()` is nearly always Recording with C: every reader of it and of `Standing.Closed` needs a look (`Closed` is the oldest unrecorded). Upload only `KeptStates`; record `TargetEpoch`. Keep inboxes from `OldestKept` (`firstKept`, retention, backup). `Ledger.Epoch(n)` fails for pruned epochs: answer from the archive. Heads must carry the pending inboxes, and annals the rest. Parts must really pack a withdrawal into 16 bytes (`chain.PackedSize` only counts it so). The pool re-sorts free moves at an epoch's opening (pool/users.go): use `Period()`; it also quarters calls in a due block, which is now nearly every block. Index, feed, forecast and explorer read one confirmation and one game. `api.Constants`, the SDK, `params` (hidden `kong:"-"` fields) and `init --preset` lack the five constants.
+**Replica, the rest.** (journal/continuous-records.md says what has been done of this.) `Stage()` is nearly always Recording with C: every reader of it and of `Standing.Closed` needs a look (`Closed` is the oldest unrecorded). Upload only `KeptStates`; record `TargetEpoch`. Keep inboxes from `OldestKept` (`firstKept`, retention, backup). `Ledger.Epoch(n)` fails for pruned epochs: answer from the archive. Heads must carry the pending inboxes, and annals the rest. Parts must really pack a withdrawal into 16 bytes (`chain.PackedSize` only counts it so). The pool re-sorts free moves at an epoch's opening (pool/users.go): use `Period()`; it also quarters calls in a due block, which is now nearly every block. Index, feed, forecast and explorer read one confirmation and one game. `api.Constants`, the SDK, `params` (hidden `kong:"-"` fields) and `init --preset` lack the five constants.
 **Validator.** Hold a list of epochs, each executed from its own previous end; keep each end state until it is paid, and the newest paid and the target until recorded. Sign only what it executed, and nothing while its guest has made money. Claim with the id in the question. `yield` must not pause a closed epoch. After a wipe replay confirmed epochs without histories. Recovery (235 s of 240) is an estimate made for 2^21 messages; 2^22 withdrawals now fit.
 **Watcher, provider.** Save state only at records. `Exposure` is done; `lastSafeBlock` and `doubt` are not (rule 13). Use stamps in provider/executor.go and lab/attack.
 **Checker.** `checkPlayers` forgets seats at each close: keep them for each game. Its own model; waits from the saving block; budgets over sliding spans; a roll that lists a connected seat is a failure.
