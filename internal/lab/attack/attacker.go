@@ -14,6 +14,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/lab/pace"
 	"github.com/kestrel-bridge/kestrel/internal/lab/record"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/sys/env"
@@ -30,6 +31,11 @@ type Options struct {
 
 	// Constants are those in force, if an amendment has replaced the genesis's.
 	Constants chain.Constants
+
+	// Clock gives the plan's times. Without it they are real, and count from the start of Run.
+	Clock *pace.Clock
+	// Retry has a group of a continuous chain attack a later epoch, if it was too late to make any claim in its own.
+	Retry bool
 
 	// Observe is told of each block of a continuous chain, and may read the games until it returns. With
 	// it the attacker stays until its context ends, since every agreement needs its seats.
@@ -51,7 +57,8 @@ type Attacker struct {
 	lastEpoch uint64
 	observe   func(*chain.Block, []Pending)
 	standIns  []standIn
-	began     time.Time // Run sets it.
+	clock     *pace.Clock
+	retry     bool
 	executor  executor
 	changed   chan struct{} // there may be new orders
 
@@ -85,7 +92,7 @@ func New(p Plan, g *genesis.Genesis, o Options) (*Attacker, error) {
 		seatPorts: o.SeatPorts, env: o.Env, record: o.Record, log: cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
 		keys: map[int]*key{thief: {secret: Secret(p.Seed, thief)}}, ours: map[chain.Key]int{},
 		changed: make(chan struct{}, 1), campaigns: map[uint64]*campaign{}, spans: map[uint64]chain.Span{},
-		observe: o.Observe, standIns: p.standIns(), branches: map[int]branch{},
+		observe: o.Observe, clock: cmp.Or(o.Clock, new(pace.Clock)), retry: o.Retry, standIns: p.standIns(), branches: map[int]branch{},
 	}
 	for i := range a.standIns {
 		a.keys[firstStandIn+i] = &key{secret: Secret(p.Seed, firstStandIn+i)}
@@ -168,7 +175,7 @@ func (a *Attacker) Run(ctx context.Context, addrs []string) error {
 	if a.idle() {
 		return nil
 	}
-	a.began = time.Now()
+	a.clock.Elapsed() // which starts it
 	c, err := client.Dial(addrs, client.WithDialer(a.env.Dial))
 	if err != nil {
 		return err
@@ -197,9 +204,9 @@ func (a *Attacker) Run(ctx context.Context, addrs []string) error {
 		func() error { return a.execute(working, c, from) },
 		func() error { return a.follow(working, c, from, dispatch) },
 	}
-	var clock <-chan time.Time // Stand-ins go by it.
+	var glance <-chan time.Time // at the clock, for the stand-ins
 	if a.constants.Continuous() {
-		clock = time.Tick(s.blockTime() / 8)
+		glance = time.Tick(s.blockTime() / 8)
 		jobs = []func() error{
 			func() error { return s.joinAndLeave(working) },
 			func() error { return a.followContinuous(working, c, recorded, dispatch) },
@@ -219,7 +226,7 @@ func (a *Attacker) Run(ctx context.Context, addrs []string) error {
 			s.dispatch(ctx, a.orders())
 			s.seats.back()
 			wait.For(working, time.Duration(a.constants.BlockTime)/50) // so that forgeries are taken in batches
-		case <-clock:
+		case <-glance:
 			s.seats.back()
 		case <-working.Done():
 		}

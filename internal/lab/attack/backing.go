@@ -2,7 +2,6 @@ package attack
 
 import (
 	"slices"
-	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
@@ -43,7 +42,7 @@ func (a *Attacker) backing(w way) (b seatwire.Backing) {
 func (a *Attacker) endorsement(signer int, p *pendingEpoch) (_ chain.Span, signs bool) {
 	c := p.campaign
 	if signer >= firstStandIn {
-		return p.Truth, a.standIns[signer-firstStandIn].signs(p.closedAt, time.Since(a.began), c.lastCall(c.game.Ticks()))
+		return p.Truth, a.standIns[signer-firstStandIn].signs(p.closedAt, a.clock.Elapsed(), c.lastCall(c.game.Ticks()))
 	}
 	for _, s := range c.squads {
 		if !s.uses(Endorse) || !slices.Contains(s.members, signer) {

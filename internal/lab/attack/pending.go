@@ -79,7 +79,7 @@ func (a *Attacker) closeEpoch(b *chain.Block, t *truth) *campaign {
 	})
 	c := newCampaign(t.terms.Constants, b, a.squadsOf(t.epoch), a.ours)
 	c.truth, c.close.Start = t, t.Inputs().Start
-	a.line = append(a.line, &pendingEpoch{Pending: Pending{Epoch: t.epoch, Constants: c.constants, Truth: t.span}, campaign: c, closedAt: time.Since(a.began)})
+	a.line = append(a.line, &pendingEpoch{Pending: Pending{Epoch: t.epoch, Constants: c.constants, Truth: t.span}, campaign: c, closedAt: a.clock.Elapsed()})
 	return c
 }
 
@@ -129,8 +129,15 @@ func (a *Attacker) awaits(s *squad) bool { return s.Epoch == 0 || s.Epoch > a.de
 // sendIn gives an epoch the next squad of each group whose time has come, if the epoch suits it.
 func (a *Attacker) sendIn(epoch uint64, suits func(*squad) bool) {
 	served := map[int]bool{}
-	for _, s := range a.squads {
-		if s.Epoch == 0 && !served[s.group] && time.Since(a.began) >= time.Duration(s.At) && suits(s) {
+	for i, s := range a.squads {
+		if missed := s.Epoch; a.retry && !a.awaits(s) && s.Claims > 0 && s.outcome.Claims == 0 {
+			again := s.roster
+			again.Epoch = 0
+			s = newSquad(again)
+			s.note("it was too late for epoch %d", missed)
+			a.squads[i] = s
+		}
+		if s.Epoch == 0 && !served[s.group] && a.clock.Elapsed() >= time.Duration(s.At) && suits(s) {
 			s.Epoch, s.outcome.Epoch = epoch, epoch
 		}
 		served[s.group] = served[s.group] || s.Epoch == epoch

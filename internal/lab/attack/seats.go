@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seat"
@@ -69,7 +68,7 @@ func (s *seats) back() {
 	defer s.mu.Unlock()
 	for i, seat := range s.standIns {
 		w := way{signer: firstStandIn + i}
-		if seat.connected(time.Since(s.began)) {
+		if seat.connected(s.clock.Elapsed()) {
 			s.connect(w)
 		} else if s.clients[w] != nil {
 			s.clients[w].hangUp()

@@ -9,7 +9,6 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/lab/setting"
-	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // StandIns is a [[seats]] table of a scenario: seats that tell no lie and make no game move. They share the
@@ -124,7 +123,7 @@ func (s *sender) joinAndLeave(ctx context.Context) error {
 	var seats errgroup.Group
 	for i, seat := range s.plan.standIns() {
 		moveAt := func(at chain.Duration, move chain.Move) error {
-			if at == 0 || !wait.For(ctx, time.Duration(at)-time.Since(s.began)) {
+			if at == 0 || !s.clock.Await(ctx, time.Duration(at)) {
 				return nil
 			}
 			if err := s.move(ctx, firstStandIn+i, move); err != nil {

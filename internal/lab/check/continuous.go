@@ -144,7 +144,7 @@ func (c *checker) measureRequests(r *Report, settled settlements, t traffic, fir
 			wait := float64(c.seen(asked.host, s.settled).Sub(asked.sent).Milliseconds()) / 1000
 			all = append(all, wait)
 			if firstDormant > 0 && s.saved > firstDormant {
-				later = append(later, wait)
+				later = append(later, wait-float64(c.starvedFor(s.saved, s.settled))/1000)
 			}
 			raise(&r.RequestWaitMax, s.settled-s.saved)
 		}

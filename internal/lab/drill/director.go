@@ -103,6 +103,9 @@ func (d *director) block(b *chain.Block) error {
 		return nil
 	}
 	d.now = moment{b.Height, time.Now()}
+	if b.Tick {
+		d.clock.Tick()
+	}
 	d.injector.account(b.Height)
 	d.censorship.impose(b, d.injector.outage.holdsDown())
 	d.followAmendments(b)

@@ -111,14 +111,14 @@ func (in *injector) play(number int) error {
 		case <-in.ctx.Done():
 		}
 	}
-	if !wait.For(in.ctx, time.Duration(f.After)) {
+	if !in.clock.Await(in.ctx, in.clock.Elapsed()+time.Duration(f.After)) {
 		return nil
 	}
 	victims, err := in.victims(f)
 	if err != nil || len(victims) == 0 {
 		return err
 	}
-	h, ends := in.begin(f, victims), time.Now().Add(f.Lasts(in.Chain))
+	h, ends, reading := in.begin(f, victims), time.Now().Add(f.Lasts(in.Chain)), in.clock.Elapsed()+f.Lasts(in.Chain)
 	for _, v := range victims {
 		if f.Action == scenario.SlowDisk || f.Action.Hangs() {
 			defer v.disk.begin(f)() // It ends even if the run does, so that the node can stop.
@@ -150,7 +150,7 @@ func (in *injector) play(number int) error {
 		in.attack.Fault()
 	}
 	defer in.load.AskAgain() // before the fault stops being pending
-	if err != nil || f.Action == scenario.Destroy || !in.endure(f, ends) {
+	if err != nil || f.Action == scenario.Destroy || !in.endure(f, ends, reading) {
 		return err
 	}
 	return in.end(f.Epoch, h, victims)
@@ -163,9 +163,9 @@ func (in *injector) finished() {
 	in.calm = in.present()
 }
 
-// endure waits for the end of a fault, and reports false if the run ends first.
+// endure waits for the end of a fault, by the real clock and then by the scenario's, and reports false if the run ends first.
 // A fault that was meant to outlast the scenario does not keep the run going.
-func (in *injector) endure(f scenario.Fault, ends time.Time) bool {
+func (in *injector) endure(f scenario.Fault, ends time.Time, reading time.Duration) bool {
 	var paid <-chan struct{}
 	if f.UntilPaid {
 		paid = in.paid
@@ -176,6 +176,7 @@ func (in *injector) endure(f scenario.Fault, ends time.Time) bool {
 		if f.UntilPaid {
 			in.fail(fmt.Errorf("the epochs were not all paid in the %s for which %s lasted", f.Lasts(in.Chain), f.Action))
 		}
+		in.clock.Await(in.ctx, reading)
 	case <-in.ctx.Done():
 	case <-in.longPaid:
 		in.mu.Lock()
@@ -211,6 +212,7 @@ func (in *injector) setHarms(harms []*harm) {
 	in.hindrances.changed(before, in.outage, in.replicas[in.leader].Name)
 	in.faulting = in.faulting || in.outage.troublesHonest()
 	in.noteHindrance()
+	in.clock.RunFree(slices.ContainsFunc(in.outage.replicas, in.outage.unsound))
 	in.network.SetRule(in.outage.passes)
 }
 

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/lab/pace"
 )
 
 // run is one playing of a scenario: what all of its parts share.
@@ -36,6 +38,10 @@ type run struct {
 
 func newRun(ctx context.Context, s *stage) *run {
 	r := &run{stage: s, paid: make(chan struct{}), longPaid: make(chan struct{})}
+	s.clock = new(pace.Clock)
+	if s.ByTicks {
+		s.clock = pace.ByTicks(time.Duration(s.Chain.BlockTime))
+	}
 	if s.Chain.Continuous() {
 		r.flow = &flow{due: map[duty]bool{}, shown: map[uint64]uint64{}, games: map[uint64]*dispute{}}
 	}

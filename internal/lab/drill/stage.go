@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
 	"github.com/kestrel-bridge/kestrel/internal/lab/cluster"
 	"github.com/kestrel-bridge/kestrel/internal/lab/load"
+	"github.com/kestrel-bridge/kestrel/internal/lab/pace"
 	"github.com/kestrel-bridge/kestrel/internal/lab/process"
 	"github.com/kestrel-bridge/kestrel/internal/lab/proxy"
 	"github.com/kestrel-bridge/kestrel/internal/lab/record"
@@ -31,6 +32,7 @@ type stage struct {
 	*scenario.Scenario
 	out, scratch string
 	narrator     *Narrator
+	clock        *pace.Clock
 	teardown     []func() // to be run from the last to the first
 
 	genesis *genesis.Genesis
@@ -123,6 +125,7 @@ func (s *stage) hire(observe func(*chain.Block, []attack.Pending)) error {
 	if err != nil {
 		return err
 	}
+	s.load.GoBy(s.clock)
 	s.dismiss = s.load.Linger()
 	if err := s.openMarket(); err != nil {
 		return err
@@ -151,6 +154,7 @@ func (s *stage) hire(observe func(*chain.Block, []attack.Pending)) error {
 		}
 	}
 	s.attack, err = attack.New(s.AttackPlan(), s.genesis, attack.Options{
+		Clock: s.clock, Retry: s.ByTicks,
 		Observe: observe, SeatPorts: s.seatPorts, Cores: cores, Record: s.record, Log: slog.New(slog.NewTextHandler(log, nil)),
 	})
 	return err

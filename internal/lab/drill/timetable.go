@@ -7,7 +7,6 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
-	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // appointment is something that a scenario does at a given time after the users have started.
@@ -46,9 +45,8 @@ func (d *director) timetable() (all []appointment) {
 
 // keepTime returns once it has started all that the timetable holds.
 func (d *director) keepTime() error {
-	began := time.Now()
 	for _, a := range d.timetable() {
-		wait.For(d.ctx, time.Duration(a.at)-time.Since(began))
+		d.clock.Await(d.ctx, time.Duration(a.at))
 		d.mu.Lock()
 		if d.ctx.Err() == nil {
 			a.start()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/lab/pace"
 	"github.com/kestrel-bridge/kestrel/internal/lab/record"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
@@ -25,6 +26,7 @@ type Load struct {
 	director  *director
 	crowdAt   []string // see Aim
 	market    Market
+	clock     *pace.Clock // for the phases
 	faults    chan struct{}
 	linger    chan struct{} // nil unless Run is to wait for it
 
@@ -62,7 +64,7 @@ func New(p Plan, g *genesis.Genesis) (*Load, error) {
 	}
 	l := &Load{
 		seed: p.Seed, tip: p.Tip, chain: g.ID(), blockTime: time.Duration(g.Constants.BlockTime),
-		director: newDirector(newAuthor(p, g)), faults: make(chan struct{}, 1),
+		director: newDirector(newAuthor(p, g)), faults: make(chan struct{}, 1), clock: new(pace.Clock),
 	}
 	var start Progress
 	for _, s := range l.director.script {
@@ -85,6 +87,9 @@ func (l *Load) Linger() (release func()) {
 
 // Aim gives the addresses for a plan with own connections, if they are not those given to Run. Call it before Run.
 func (l *Load) Aim(addrs []string) { l.crowdAt = addrs }
+
+// GoBy gives the phases a clock that others share. Call it before Run.
+func (l *Load) GoBy(c *pace.Clock) { l.clock = c }
 
 // Progress may be called while Run runs.
 func (l *Load) Progress() Progress { return *l.progress.Load() }
@@ -198,7 +203,7 @@ func (r *run) follow(ctx context.Context, blocks chan<- followed) error {
 }
 
 func (r *run) direct(ctx context.Context, blocks <-chan followed) error {
-	began := time.Now()
+	r.clock.Elapsed() // which starts it
 	for d, linger := r.director, r.linger; !d.done() || linger != nil || len(r.faults) > 0; {
 		select {
 		case <-linger:
@@ -216,7 +221,7 @@ func (r *run) direct(ctx context.Context, blocks <-chan followed) error {
 			if f.newest {
 				r.launch(ctx, d.release())
 				r.launch(ctx, d.schedule())
-				r.launch(ctx, d.byTheClock(time.Since(began)))
+				r.launch(ctx, d.byTheClock(r.clock.Elapsed()))
 			}
 			r.counts.Height, r.counts.window = f.block.Height, min(float64(d.calendar.ticks)/float64(d.author.limits.Window), 1)
 			r.counts.Halves, r.counts.Answered = max(r.counts.Halves, d.halves), d.answered
@@ -294,6 +299,9 @@ func (r *run) launch(ctx context.Context, batch []dispatch) {
 			due := released.Add(sends[i].after)
 			if early := time.Until(due); early > 0 {
 				wait.For(ctx, early)
+			}
+			if sends[i].due > 0 {
+				r.clock.Await(ctx, sends[i].due)
 			}
 			r.senders.Go(func() { r.send(ctx, &sends[i], due) })
 		}

@@ -33,6 +33,9 @@ type Scenario struct {
 	Accounts   int      `toml:"accounts"`
 	Epochs     int      `toml:"epochs"`
 	TraceSteps []uint64 `toml:"trace_steps"`
+	// ByTicks has the scenario's clock wait for the ledger's ticks, so that a busy machine plays the same story more slowly. It is off by
+	// default, since a slow ledger then gets a lighter load. Turn it on where the limits count ticks or epochs. See journal/drills-by-ticks.md.
+	ByTicks bool `toml:"by_ticks"`
 
 	Chain      chain.Constants `toml:"chain"`
 	Ledger     Ledger          `toml:"ledger"`
