@@ -109,11 +109,12 @@ func TestDefendsManyEpochsAtOnceWithOneBondThroughAWipe(t *testing.T) {
 		var p *sparring.Player
 		var mostPending, otherIDs uint64
 		for height := 0; w.progress().paid < 14; height++ {
-			if height == 4 || height == 28 {
+			switch height {
+			case 4, 28:
 				p = w.startAfresh()
-			} else if height == 24 {
+			case 24:
 				w.must(p.Stop())
-			} else if height == 200 {
+			case 200:
 				w.Fatalf("the ledger stands at %+v", w.progress())
 			}
 			b := w.busyBlock()
