@@ -1,7 +1,7 @@
 // These tests run the package against the processes of a real devnet, which they build and start. They need Go and Linux.
 
 import assert from 'node:assert/strict';
-import { execFileSync, spawn } from 'node:child_process';
+import { execFile, spawn } from 'node:child_process';
 import { createPrivateKey, sign } from 'node:crypto';
 import { once } from 'node:events';
 import { mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from 'node:fs';
@@ -12,6 +12,7 @@ import { createInterface } from 'node:readline';
 import { json } from 'node:stream/consumers';
 import { after, before, describe, test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
+import { promisify } from 'node:util';
 import { Worker } from 'node:worker_threads';
 
 import { create, toBinary } from '@bufbuild/protobuf';
@@ -34,12 +35,13 @@ import {
 } from '@kestrel-bridge/client';
 
 const root = new URL('..', import.meta.url);
+const run = promisify(execFile); // While a program held this thread, other tests' orders would expire.
 const dir = mkdtempSync(join(tmpdir(), 'kestrel-sdk-'));
 let devnet, nodes, options, client, treasury;
 
 // The ports lie below those that the system hands out. If one is taken, the devnet ends at once, and others are tried.
 async function start() {
-  execFileSync('go', ['build', '-o', join(dir, 'kestrel'), '../cmd/kestrel'], { cwd: root });
+  await run('go', ['build', '-o', join(dir, 'kestrel'), '../cmd/kestrel'], { cwd: root });
   for (let port = 21401; port < 21500 && !nodes; port += 10) {
     const constants = ['--set', 'block_time=100ms', '--set', 'move_lifetime=60', '--set', 'block_moves=32', '--set', 'lane_moves=24'];
     constants.push('--set', 'rules=1');
@@ -154,7 +156,7 @@ describe('a devnet', { timeout: 300_000 }, () => {
       const verified = async (subject) => {
         const file = join(dir, 'receipt.json');
         writeFileSync(file, formatReceipt(await gatherReceipt({ ...options, chain }, subject)));
-        return JSON.parse(execFileSync(join(dir, 'kestrel'), ['verify', file, '--chain', chain, '--json']));
+        return JSON.parse((await run(join(dir, 'kestrel'), ['verify', file, '--chain', chain, '--json'])).stdout);
       };
       const key = Key.generate();
       const order = await client.prepare(treasury.address, pay(key, 9n));
