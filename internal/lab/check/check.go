@@ -45,6 +45,7 @@ type checker struct {
 	honest    map[chain.Key]bool
 	absent    heights             // no honest move was owed in these
 	returns   heights             // the honest side ended an absence in these
+	backlogs  map[uint64]backlog  // by height
 	keys      func() []chain.Key  // of the accounts
 	timelines map[string]timeline // by host
 	excused   int                 // as in Report; only the goroutine that called Record changes it
@@ -72,6 +73,7 @@ func Record(ctx context.Context, r *record.Record) (*Report, error) {
 	c.linkBlocks()
 	c.terms = c.listTerms()
 	c.absent, c.returns = c.listAbsences()
+	c.backlogs = c.listBacklogs(func(height uint64) uint64 { return c.playedAt(height).AbsenceBudget })
 	c.checkTicking()
 	c.keys, c.timelines = sync.OnceValue(c.listKeys), c.gatherTimelines()
 	c.checkRolls()

@@ -85,7 +85,7 @@ func (c *checker) lostBefore(b *chain.Block, lapses []record.Lapse) (millis int6
 
 // checkPrompt judges a move that was due after one block, and until another took it or the game ended.
 // It is allowed a tick more for each block's time that the validator was starved meanwhile.
-func (c *checker) checkPrompt(after, through uint64, what string, name any) {
+func (c *checker) checkPrompt(epoch, after, through uint64, what string, name any) {
 	if !c.Note.Complete || len(c.honest) == 0 {
 		return
 	}
@@ -93,7 +93,7 @@ func (c *checker) checkPrompt(after, through uint64, what string, name any) {
 	allowed := int64(max(2, c.playedAt(through).TicksPerMove))
 	var ticks, starved int64
 	for height := after + 1; height <= min(through, c.height()); height++ {
-		if b := c.block(height); !c.absent[height] {
+		if b := c.block(height); !c.absent[height] && !c.backlogs[height].holds(epoch) {
 			starved += c.lostBefore(b, c.Note.StarvedHonest)
 			// A validator comes back in the middle of a round too, so that round cannot be a move's last.
 			spared := c.returns[height] && ticks == allowed-1
@@ -120,12 +120,12 @@ func (c *checker) checkTrueMoves(e *epoch, g *game, t truth, payable, finish uin
 	}
 	// Before the first claim no timer runs, so a tick costs nothing.
 	root := g.claims[i].root
-	c.checkPrompt(g.made+g.claims[0].root.born+1, g.made+root.born+1, "the true claim of epoch", e.number)
+	c.checkPrompt(e.number, g.made+g.claims[0].root.born+1, g.made+root.born+1, "the true claim of epoch", e.number)
 	// A liar's split can make a true node long before the true claim reaches down to it.
 	var visit func(n *node, reached uint64)
 	visit = func(n *node, reached uint64) {
 		if n.dueThrough > 0 {
-			c.checkPrompt(g.made+max(n.dueAfter, reached), g.made+min(n.dueThrough, g.blocks), "the move for the true node", n.Node)
+			c.checkPrompt(e.number, g.made+max(n.dueAfter, reached), g.made+min(n.dueThrough, g.blocks), "the move for the true node", n.Node)
 		}
 		if n.left != nil {
 			visit(n.left, max(reached, n.bisectedIn))
@@ -134,7 +134,7 @@ func (c *checker) checkTrueMoves(e *epoch, g *game, t truth, payable, finish uin
 	}
 	visit(root, root.born+1)
 	if e.confirmation != nil && e.confirmation.Span == t.span {
-		c.checkPrompt(payable, finish, "a page of epoch", e.number)
+		c.checkPrompt(e.number, payable, finish, "a page of epoch", e.number)
 	}
 }
 
