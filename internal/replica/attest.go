@@ -29,11 +29,11 @@ import (
 // the answer. So replicas that are asked one after another sign the same bytes, unless the fact moves on meanwhile.
 type statement = map[string]string
 
-// attest gives this replica's own signature.
-func (r *Replica) attest(ctx context.Context, request *api.AttestRequest) (*api.AttestResponse, error) {
+// attest gives this replica's own signature, and how long a balance's proof took.
+func (r *Replica) attest(ctx context.Context, request *api.AttestRequest) (_ *api.AttestResponse, proving time.Duration, _ error) {
 	var era, eraAfter uint64
 	if err := r.read(ctx, func(*ledger.Ledger) { era = r.applied.era }); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	signed, answer := new(api.SignedReceipt), new(api.AttestResponse)
 	var err error
@@ -45,15 +45,15 @@ func (r *Replica) attest(ctx context.Context, request *api.AttestRequest) (*api.
 	case *api.AttestRequest_Envelope:
 		answer.Height, signed.Statement, err = r.stateOrder(ctx, about.Envelope)
 	case *api.AttestRequest_Account:
-		answer.Height, err = r.stateBalance(ctx, about.Account, signed)
+		answer.Height, err = r.stateBalance(ctx, about.Account, signed, &proving)
 	default:
 		err = connect.NewError(connect.CodeInvalidArgument, errors.New("give an id, an envelope or an account"))
 	}
 	if err != nil || signed.Statement == nil {
-		return answer, err
+		return answer, 0, err
 	}
 	if r.applied.look(func(*ledger.Ledger) { eraAfter = r.applied.era }); eraAfter != era {
-		return nil, connect.NewError(connect.CodeUnavailable, errors.New("the ledger has just been restored; ask again"))
+		return nil, 0, connect.NewError(connect.CodeUnavailable, errors.New("the ledger has just been restored; ask again"))
 	}
 	signed.Statement["chain"], signed.Statement["era"] = r.chain.String(), decimal(era)
 	if r.trial {
@@ -69,7 +69,7 @@ func (r *Replica) attest(ctx context.Context, request *api.AttestRequest) (*api.
 		}
 	}
 	signed.Manifest, answer.Receipt = string(r.manifest), signed
-	return answer, nil
+	return answer, proving, nil
 }
 
 func decimal(n uint64) string { return strconv.FormatUint(n, 10) }
@@ -151,7 +151,7 @@ func (r *Replica) stateOrder(ctx context.Context, encoded []byte) (height uint64
 }
 
 // stateBalance reads the newest recorded state, since a majority is sure to hold that.
-func (r *Replica) stateBalance(ctx context.Context, address string, signed *api.SignedReceipt) (height uint64, _ error) {
+func (r *Replica) stateBalance(ctx context.Context, address string, signed *api.SignedReceipt, proving *time.Duration) (height uint64, _ error) {
 	key, err := parseKey(address)
 	if err != nil {
 		return 0, err
@@ -178,7 +178,9 @@ func (r *Replica) stateBalance(ctx context.Context, address string, signed *api.
 		epoch.End = g.Start
 	}
 	at, offset := receipt.BalanceAt(account.Index)
+	began := time.Now()
 	chunk, path, err := r.proveChunk(epoch.End, at)
+	*proving = time.Since(began)
 	if err != nil {
 		return 0, connect.NewError(connect.CodeUnavailable, err)
 	}

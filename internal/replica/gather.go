@@ -21,27 +21,45 @@ const (
 	gatherPatience = 3 * time.Second
 )
 
-// gatherings holds a token for each call of Attest that is asking the peers.
-var gatherings = make(chan struct{}, mostGatherings)
+// A balance's proof costs every replica tens of milliseconds. So a replica gathers one at a time, and then rests
+// for this many times as long as its own proof took, for each replica. All replicas' callers together then get a quarter of a core of each.
+const restsPerProof = 4
+
+// gatherings holds a token for each call of Attest that may ask the peers. Balances have their own, so that they hold up no other receipt.
+type gatherings struct{ moves, balances chan struct{} }
+
+func newGatherings() gatherings {
+	return gatherings{make(chan struct{}, mostGatherings), make(chan struct{}, 1)}
+}
+
+// inTurn queues, since a client takes a refusal for a failure of the replica, and begins all its calls anew at the next.
+// The token is given back only after a rest, which the caller does not wait for.
+func inTurn(ctx context.Context, tokens chan struct{}, rest time.Duration, work func() error) error {
+	select {
+	case tokens <- struct{}{}:
+		defer time.AfterFunc(rest, func() { <-tokens })
+		return work()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
 
 // Attest implements api.LedgerHandler.
 func (r *Replica) Attest(ctx context.Context, request *api.AttestRequest) (*api.AttestResponse, error) {
-	answer, err := r.attest(ctx, request)
+	answer, proving, err := r.attest(ctx, request)
 	if err != nil || answer.Receipt == nil || !request.Majority {
 		return answer, err
 	}
-	return answer, daemon.Aside(ctx, func() error { return r.gather(ctx, &api.AttestRequest{About: request.About}, answer.Receipt) })
+	tokens := r.gatherings.moves
+	if answer.Receipt.Proof != nil {
+		tokens = r.gatherings.balances
+	}
+	gather := func() error { return r.gather(ctx, &api.AttestRequest{About: request.About}, answer.Receipt) }
+	return answer, daemon.Aside(ctx, func() error { return inTurn(ctx, tokens, restsPerProof*time.Duration(r.replicas)*proving, gather) })
 }
 
 // gather asks every peer once, and adds their signatures to this replica's until they are a majority.
 func (r *Replica) gather(ctx context.Context, request *api.AttestRequest, signed *api.SignedReceipt) error {
-	// It queues, since a client takes a refusal for a failure of the replica, and begins all its calls anew at the next.
-	select {
-	case gatherings <- struct{}{}:
-		defer func() { <-gatherings }()
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 	ctx, cancel := context.WithTimeout(ctx, gatherPatience)
 	defer cancel()
 	type reply struct {
