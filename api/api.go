@@ -227,7 +227,9 @@ func (e *Event) Judge(account chain.Key, verdict *VerdictResponse) {
 
 // Differs reports whether w holds news for someone who has seen old, which may be nil.
 func (w *Withdrawal) Differs(old *Withdrawal) bool {
-	return w.Stage != old.GetStage() || w.Overdue != old.GetOverdue() || w.Delayed != old.GetDelayed() || (w.Expected == nil) != (old.GetExpected() == nil)
+	const putBack = 20 // blocks, as when a seat fails to sign and a whole window must pass
+	return w.Stage != old.GetStage() || w.Overdue != old.GetOverdue() || w.Delayed != old.GetDelayed() || (w.Expected == nil) != (old.GetExpected() == nil) ||
+		w.Expected.GetHeight() > old.GetExpected().GetHeight()+putBack
 }
 
 // ChainID is the chain's id. It is zero if the answer is malformed.

@@ -59,8 +59,9 @@ type appliedChain struct {
 	head       wait.Latest[lastBlock]
 	below      atomic.Pointer[floorEpoch]
 	saved      atomic.Pointer[consensus.Position]
-	replayCost atomic.Int64  // of the blocks since the last snapshot
-	withheld   atomic.Uint64 // This is withheldAfter, over the blocks that this process has applied.
+	replayCost atomic.Int64                    // of the blocks since the last snapshot
+	withheld   atomic.Uint64                   // This is withheldAfter, over the blocks that this process has applied.
+	absent     atomic.Pointer[[]chain.Account] // The last of those lists these seats in its roll.
 }
 
 // lastBlock is the last block applied and archived, and when by this replica's own clock.
@@ -147,6 +148,7 @@ func (a *appliedChain) Apply(at consensus.Position, data []byte) error {
 	}
 	a.head.Set(lastBlock{height: b.Height, appliedAt: time.Now(), fromLog: true, rates: going})
 	a.withheld.Store(withheldAfter(b, a.withheld.Load()))
+	a.absent.Store(new(absentIn(b)))
 	a.metrics.applied(b, time.Since(start))
 	if c := b.Outcome.Confirmed; c != nil {
 		a.log.Info("confirmed", "epoch", c.Epoch, "height", b.Height, "end", c.End)

@@ -269,15 +269,16 @@ func longestWait(l *ledger.Ledger) uint64 {
 // confirmation is when the game ends if every block to come is a tick for the
 // leading claim, or 0 if there is no game.
 func (f payoutForecast) confirmation() uint64 {
+	byAgreement := max(f.head.Height, f.notBefore) + 1
 	switch window := f.termsOf(f.inPlay).Window; {
 	case f.inPlay.Number == 0:
 		return 0
 	case f.agreement.likely:
-		return max(f.head.Height, f.notBefore) + 1
+		return byAgreement
 	case f.claims == 0:
-		return f.head.Height + 1 + window
+		return f.agreement.sooner(byAgreement, f.head.Height+1+window)
 	default:
-		return max(f.notBefore, f.head.Height+window-min(f.bestTotal, window-1))
+		return f.agreement.sooner(byAgreement, max(f.notBefore, f.head.Height+window-min(f.bestTotal, window-1)))
 	}
 }
 

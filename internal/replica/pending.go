@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -41,6 +42,9 @@ func contestsOf(l *ledger.Ledger) (all []contest) {
 
 // about returns the forecast with a pending epoch's game in the place of the oldest one's.
 func (f payoutForecast) about(e ledger.Epoch) payoutForecast {
+	if f.agreement.disputed > e.Number { // A later epoch's dispute does not hold it up.
+		f.agreement.disputed = 0
+	}
 	for n := f.inPlay.Number; n > 0 && n < e.Number; n++ {
 		var c contest
 		if len(f.later) > 0 {
@@ -52,16 +56,30 @@ func (f payoutForecast) about(e ledger.Epoch) payoutForecast {
 	return f
 }
 
-// endorsers has the seats that this replica has heard sign the oldest pending epoch, and the one before it.
-type endorsers map[uint64][]chain.Key
+// endorsers is what this replica has heard of the seats.
+type endorsers struct {
+	signed map[uint64][]chain.Key // for the oldest pending epoch, and the one before it
+	absent []chain.Account        // The ledger counts no silence while nothing is unpaid, so only the roll tells of these.
+}
+
+func absentIn(b *chain.Block) []chain.Account {
+	if len(b.Entries) == 0 {
+		return nil
+	}
+	roll, _ := b.Entries[0].Move.(chain.Roll)
+	return roll.Absent
+}
 
 // keepEndorsers asks the hearing from time to time, so that no user's call waits for it.
 func (r *Replica) keepEndorsers(ctx context.Context) error {
-	for heard := endorsers(nil); ctx.Err() == nil; wait.For(ctx, r.blockTime/2) {
+	for heard := (endorsers{}); ctx.Err() == nil; wait.For(ctx, r.blockTime/2) {
 		if epoch, owners := r.seats.Endorsers(); epoch > 0 {
-			heard = endorsers{epoch - 1: heard[epoch-1], epoch: owners}
-			r.endorsers.Store(new(heard))
+			heard.signed = map[uint64][]chain.Key{epoch - 1: heard.signed[epoch-1], epoch: owners}
 		}
+		if absent := r.applied.absent.Load(); absent != nil {
+			heard.absent = *absent
+		}
+		r.endorsers.Store(new(heard))
 	}
 	return nil
 }
@@ -70,6 +88,8 @@ func (r *Replica) keepEndorsers(ctx context.Context) error {
 type agreement struct {
 	likely, wary bool
 	awaited      []chain.Key
+	disputed     uint64 // the oldest pending epoch that has rival claims, or 0
+	dormantAt    uint64 // If only absent seats are in the way, this block excuses the last of them.
 }
 
 func foreseeAgreement(l *ledger.Ledger, heard *endorsers) (a agreement) {
@@ -77,24 +97,44 @@ func foreseeAgreement(l *ledger.Ledger, heard *endorsers) (a agreement) {
 	if !c.Continuous() {
 		return a
 	}
+	heard = cmp.Or(heard, new(endorsers))
 	oldest, _ := l.Epoch(l.ConfirmedEpoch() + 1)
 	last, _ := l.Epoch(l.ConfirmedEpoch())
 	late := oldest.ClosedAt > 0 && l.Height() > max(oldest.ClosedAt, last.ConfirmedAt)+usualAgreementBlocks
 	withheld := last.ConfirmedAt >= last.ClosedAt+c.Window
 	var signed []chain.Key // It stays nil if no epoch shows who is late.
-	if heard != nil && late {
-		signed = (*heard)[oldest.Number]
-	} else if heard != nil && withheld {
-		signed = (*heard)[last.Number]
+	if late {
+		signed = heard.signed[oldest.Number]
+	} else if withheld {
+		signed = heard.signed[last.Number]
 	}
+	holdout := false
 	for _, s := range l.Seats() {
-		if !s.Dormant(c) && (s.Silent > 0 || signed != nil && !slices.Contains(signed, s.Key)) {
-			a.awaited = append(a.awaited, s.Key)
+		absent := s.Silent > 0 || slices.Contains(heard.absent, s.Account)
+		if !s.Dormant(c) && (absent || signed != nil && !slices.Contains(signed, s.Key)) {
+			a.awaited, holdout = append(a.awaited, s.Key), holdout || !absent
+			a.dormantAt = max(a.dormantAt, l.Height()+c.DormantTicks+2-s.Silent)
+		}
+	}
+	if l.Game() != nil {
+		if i := slices.IndexFunc(contestsOf(l), func(c contest) bool { return c.claims > 1 }); i >= 0 {
+			a.disputed = oldest.Number + uint64(i)
 		}
 	}
 	a.wary = l.WaryTicks() > 0
-	a.likely = !late && !withheld && !a.wary && a.awaited == nil
+	if holdout || a.wary || a.disputed > 0 {
+		a.dormantAt = 0
+	}
+	a.likely = !late && (!withheld || signed != nil && last.Claims == 1) && !a.wary && a.awaited == nil
 	return a
+}
+
+// sooner brings a confirmation forward to when the absent seats are dormant, but not before a height.
+func (a agreement) sooner(earliest, byTimers uint64) uint64 {
+	if a.dormantAt == 0 {
+		return byTimers
+	}
+	return min(byTimers, max(earliest, a.dormantAt))
 }
 
 // why is a sentence to follow another, or empty.
@@ -103,6 +143,8 @@ func (a agreement) why() string {
 	switch {
 	case a.wary:
 		return " The ledger has been restored, so for one window nothing is confirmed sooner."
+	case a.disputed > 0 && !a.likely:
+		return fmt.Sprintf(" Epoch %d is disputed, and the seats do not all agree on it.", a.disputed)
 	case a.awaited == nil:
 		return ""
 	}
@@ -125,10 +167,10 @@ func (f payoutForecast) awaitingTurn(e ledger.Epoch, saved uint64) outlook {
 	c, next := f.constants, f.head.Height+1
 	closes, confirming := max(e.DueAt(c), saved, next), uint64(1)
 	if !f.agreement.likely {
-		confirming += c.Window
 		if f.inPlay.Number > 0 {
 			closes = max(closes, f.last.ClosedAt+c.PipelineTicks)
 		}
+		confirming = f.agreement.sooner(closes+1, closes+1+c.Window) - closes
 	}
 	o := outlook{
 		stage: api.Stage_STAGE_SAVED, why: fmt.Sprintf("It waits for epoch %d to close.", e.Number) + f.agreement.why(),
