@@ -58,6 +58,7 @@ type settlement struct {
 	deserve chain.Record
 	quotes  []chain.Quote
 	tip     uint64
+	opening uint64 // the price of its recipient's account, if it opened that
 
 	saved, sold, settled uint64 // heights
 	sale                 chain.Sale
@@ -75,8 +76,9 @@ func (c *checker) audit() settlements {
 	for _, balance := range bank.start {
 		owed += balance
 	}
+	accounts := len(c.Genesis.Accounts)
 	for _, b := range c.blocks {
-		o, signed := &b.Outcome, withdrawalsIn(b)
+		o, signed, openings := &b.Outcome, withdrawalsIn(b), c.openingsIn(b, &accounts)
 		for _, m := range o.Messages {
 			switch status := bank.handle(m); {
 			case m.Kind == abi.Withdraw:
@@ -84,6 +86,7 @@ func (c *checker) audit() settlements {
 				s := settlement{from: m.From, deserve: deserve, saved: b.Height}
 				if len(signed) > 0 {
 					s.quotes, s.tip, signed = signed[0].Move.(chain.Withdraw).Quotes, signed[0].Tip, signed[1:]
+					s.opening, openings = openings[0], openings[1:]
 				}
 				all[o.Epoch] = append(all[o.Epoch], s)
 			case m.Kind == abi.Deposit && status == abi.Accepted:

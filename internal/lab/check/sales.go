@@ -26,12 +26,27 @@ func (c *checker) sell(withdrawals []settlement, sale chain.Sale, height uint64)
 		return
 	case height != s.saved || !slices.ContainsFunc(s.quotes, func(q chain.Quote) bool { return q.Provider == c.keyOf(sale.Buyer) && q.Price == sale.Price }):
 		c.report(WrongSale, height, "withdrawal %d of epoch %d, saved in block %d, carried no quote for %+v", sale.Number, sale.Epoch, s.saved, sale)
-	case sale.To != s.deserve.To || sale.Amount != s.deserve.Amount || sale.Arrived != sale.Price-c.terms.of(sale.Epoch).Constants.MoveFee-s.tip:
+	case sale.To != s.deserve.To || sale.Amount != s.deserve.Amount || sale.Arrived != sale.Price-c.terms.of(sale.Epoch).Constants.MoveFee-s.tip-s.opening:
 		c.report(WrongSale, height, "withdrawal %d of epoch %d asked for %+v with a tip of %d, but was sold as %+v", sale.Number, sale.Epoch, s.deserve, s.tip, sale)
 	case s.deserve.Status != abi.Accepted && slices.Contains(c.Note.Providers, c.keyOf(sale.Buyer)):
 		c.report(BadBuy, height, "provider %s bought withdrawal %d of epoch %d, which is not accepted", c.keyOf(sale.Buyer), sale.Number, sale.Epoch)
 	}
 	s.sold, s.sale = height, sale
+}
+
+// openingsIn has what each of a block's withdrawals owes for its recipient's account, and adds the block's new accounts to a count.
+func (c *checker) openingsIn(b *chain.Block, accounts *int) (prices []uint64) {
+	for _, e := range b.Entries {
+		var price uint64
+		if to, _ := chain.Money(e.Move); to != (chain.Key{}) && to == c.keyOf(chain.Account(*accounts)) {
+			*accounts++
+			price = (&model{Constants: c.terms.of(b.Outcome.Epoch).Constants}).priceOfAccount(uint64(*accounts))
+		}
+		if e.Move.Kind() == chain.KindWithdraw {
+			prices = append(prices, price)
+		}
+	}
+	return prices
 }
 
 // checkSold makes sure that each withdrawal which a block saved with quotes has been paid for.

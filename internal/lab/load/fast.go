@@ -97,7 +97,7 @@ func (r *run) sell(ctx context.Context, c *client.Client, d dispatch, e chain.En
 	w := d.move.(chain.Withdraw)
 	exit := client.FastExit{
 		Chain: r.chain, Constants: r.director.author.limits.Constants, Seller: chain.Account(d.from), Amount: w.Amount,
-		Providers: r.market.Honest, MostCost: client.DefaultMostCost(w.Amount) + r.tip, LeastTip: r.tip,
+		Providers: r.market.Honest, MostCost: client.DefaultMostCost(w.Amount) + r.tip, LeastTip: r.tip, AccountFee: w.MaxAccountFee,
 	}
 	asked := record.FastExit{ID: e.Entries()[0].ID(r.chain), Asked: time.Now()}
 	send := func(ctx context.Context, terms client.Terms) (chain.Receipt, error) {

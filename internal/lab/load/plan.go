@@ -60,6 +60,11 @@ type Config struct {
 	// References checks that machines which share nothing pay once. The replicas must keep the whole run. See journal/references.md.
 	References float64 `toml:"references" placeholder:"SHARE" help:"The share that has a reference, and is also sent by other machines with salts of their own."`
 
+	// These need a chain with rules of 1 or more.
+	Tags     float64 `toml:"tags" placeholder:"SHARE" help:"The share of withdrawals, deposits and transfers that has a tag."`
+	Openings float64 `toml:"openings" placeholder:"SHARE" help:"The share of withdrawals that goes to a new address, if its sender can pay for an account."`
+	CallData float64 `toml:"call_data" placeholder:"SHARE" help:"The share of calls that has data, if its allowance covers that."`
+
 	FastShare float64 `toml:"fast_share" placeholder:"SHARE" help:"The share that is sold to a provider, to be paid at once."`
 	Tip       uint64  `toml:"tip" placeholder:"CENTS" help:"What every request bids for each unit, in cents."`
 
@@ -129,6 +134,9 @@ func (p Plan) Validate() error {
 		{"load.bad_signature", p.BadSignature, 0, 1},
 		{"load.collect_twice", p.CollectTwice, 0, 1},
 		{"load.references", p.References, 0, 1},
+		{"load.tags", p.Tags, 0, 1},
+		{"load.openings", p.Openings, 0, 1},
+		{"load.call_data", p.CallData, 0, 1},
 		{"load.fast_share", p.FastShare, 0, 1},
 		{"load.tip", float64(p.Tip), 0, MaxTip},
 		{"load.background", float64(p.Background), 0, maxInFlight},

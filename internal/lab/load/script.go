@@ -113,6 +113,7 @@ func (a *author) write() []epochScript {
 	if a.FastShare > 0 {
 		a.castCheats(script)
 	}
+	a.addExtras(script)
 	a.timePhases(script)
 	return script
 }
