@@ -11,7 +11,7 @@ import (
 )
 
 type gameCmd struct {
-	Epoch uint64 `arg:"" optional:"" help:"The epoch. By default, the last that closed."`
+	Epoch uint64 `arg:"" optional:"" help:"The epoch. By default, the oldest that is pending, or else the last that closed."`
 	// Wait and Watchers choose only what is shown. They are off so that the plain command answers at once, from the replicas alone.
 	// Use them to follow a dispute, and your validators in it. No gain was measured, and no journal entry covers them.
 	Wait     bool     `help:"Go on showing it until it is decided."`

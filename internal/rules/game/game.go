@@ -218,12 +218,15 @@ func (g *Game) decide() nodeID {
 // Winner is the index in Claims of the confirmed claim, if there is one.
 func (g *Game) Winner() (claim int, ok bool) { return int(g.winner), g.winner != none }
 
-// Follow keeps a mirror of the ledger's game, from the outcome of each block
+// Follow keeps a mirror of the ledger's oldest game, from the outcome of each block
 // after the one that closed its epoch. A mirror holds no published spans, so it
 // can be read but not played on. An error means that the mirror has missed a
 // block or seen one twice, and is of no more use.
-func (g *Game) Follow(b *chain.Block) error {
-	if reason := g.replay(b.Outcome.Game); reason != chain.OK {
+func (g *Game) Follow(b *chain.Block) error { return g.FollowChanges(b.Header, b.Outcome.Game) }
+
+// FollowChanges is Follow for a game that need not be the oldest, given what a block did to it.
+func (g *Game) FollowChanges(b chain.Header, changes chain.GameChanges) error {
+	if reason := g.replay(changes); reason != chain.OK {
 		return fmt.Errorf("the game of epoch %d cannot follow block %d: %w", g.epoch, b.Height, reason)
 	}
 	g.EndBlock(b.Tick)

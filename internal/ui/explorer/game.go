@@ -79,13 +79,19 @@ type Traffic struct {
 func (m *mirror) describe() Game {
 	c := m.constants
 	g := Game{
-		Epoch: m.game.Epoch(), Height: m.height, Replayed: m.share(), Decided: m.decided(),
+		Epoch: m.epoch, Height: m.height, Replayed: m.share(), Decided: m.decided(),
 		TraceBits: c.TraceBits, MoveHeights: moveHeights(c), Window: c.Window, Ticks: m.game.Ticks(), Claims: m.claims(), Rifts: m.rifts(),
 		Nodes: m.game.Len(), Splits: m.splits, Bisections: m.bisections, Proofs: len(m.proofs),
 		Merges: len(m.claimants) + 2*m.bisections - m.game.Len(),
 		Blocks: append([]Traffic{}, m.blocks...), FullBlocks: m.fullBlocks, BlockMoves: c.BlockMoves, LaneMoves: c.LaneMoves,
 	}
 	g.Headline, g.Story = m.tell(g.Claims)
+	if m.early && len(g.Claims) > 0 {
+		g.Story += fmt.Sprintf(" This game builds on a claim about epoch %d, which must be confirmed first.", m.epoch-1)
+		if len(m.branches) > 1 {
+			g.Story += fmt.Sprintf(" That claim's rivals have had %s built on them.", phrase.Count(len(m.branches)-1, "game"))
+		}
+	}
 	return g
 }
 
@@ -97,11 +103,12 @@ func moveHeights(c chain.Constants) (heights []int) {
 }
 
 func (m *mirror) claims() []Claim {
-	winner, decided := m.game.Winner()
+	winner, decided := m.winner()
 	claims := make([]Claim, len(m.claimants))
 	for i, c := range m.game.Claims() {
 		fate := Standing
 		switch {
+		case decided && i == winner && m.early: // It stands or falls with its parent.
 		case decided && i == winner:
 			fate = Confirmed
 		case c.Refuted:
@@ -139,15 +146,22 @@ func (m *mirror) rifts() []Rift {
 
 // tell says how the game stands, given its claims in order.
 func (m *mirror) tell(claims []Claim) (headline, story string) {
-	epoch, window := m.game.Epoch(), m.constants.Window
+	epoch, window := m.epoch, m.constants.Window
+	_, won := m.winner()
+	sooner := ""
+	if m.constants.Continuous() {
+		sooner = ", or sooner if every seat signs it"
+	}
 	switch {
 	case len(claims) == 0:
 		return fmt.Sprintf("Epoch %d waits for a claim.", epoch), "It has closed, and validators are working out its result."
 	case claims[0].Fate == Confirmed:
 		return m.tellDecided(claims[0], claims[1:])
+	case won:
+		return fmt.Sprintf("Epoch %d waits for epoch %d.", epoch, epoch-1), fmt.Sprintf("Claim %d has won.", claims[0].Number)
 	case len(claims) == 1:
 		return fmt.Sprintf("Epoch %d has one claim, and nobody disputes it.", epoch),
-			fmt.Sprintf("Unless a rival comes, it is confirmed in %s.", phrase.Count(window-claims[0].Total, "more tick"))
+			fmt.Sprintf("Unless a rival comes, it is confirmed in %s%s.", phrase.Count(window-claims[0].Total, "more tick"), sooner)
 	}
 	standing := 0
 	for standing < len(claims) && claims[standing].Fate == Standing {
@@ -156,8 +170,8 @@ func (m *mirror) tell(claims []Claim) (headline, story string) {
 	story = fmt.Sprintf("%s disagree, and at most one is true. ", phrase.Count(len(claims), "claim"))
 	switch ticks := m.game.Ticks(); {
 	case standing == 1 && ticks < window:
-		story += fmt.Sprintf("Proofs have refuted all but claim %d. Unless a new rival comes, it is confirmed in %s.",
-			claims[0].Number, phrase.Count(window-ticks, "more tick"))
+		story += fmt.Sprintf("Proofs have refuted all but claim %d. Unless a new rival comes, it is confirmed in %s%s.",
+			claims[0].Number, phrase.Count(window-ticks, "more tick"), sooner)
 	case standing == len(claims):
 		story += "They are being split into ever smaller parts, until the ledger can check a single step."
 	default:
@@ -167,12 +181,15 @@ func (m *mirror) tell(claims []Claim) (headline, story string) {
 }
 
 func (m *mirror) tellDecided(winner Claim, losers []Claim) (headline, story string) {
-	headline = fmt.Sprintf("Epoch %d is confirmed.", m.game.Epoch())
+	headline = fmt.Sprintf("Epoch %d is confirmed.", m.epoch)
+	if _, byTimers := m.game.Winner(); !byTimers {
+		story = "Every seat that was awake signed the result. "
+	}
 	took := phrase.Count(m.height-m.closed, "block")
 	if len(losers) == 0 {
-		return headline, fmt.Sprintf("Nobody disputed its one claim, which was confirmed %s after the epoch closed.", took)
+		return headline, story + fmt.Sprintf("Nobody disputed its one claim, which was confirmed %s after the epoch closed.", took)
 	}
 	closest := slices.MaxFunc(losers, func(a, b Claim) int { return cmp.Compare(a.Total, b.Total) })
-	return headline, fmt.Sprintf("Claim %d beat %s in %s, and %s in bonds was burnt. No rival gained more than %d of the %d ticks that it needed.",
+	return headline, story + fmt.Sprintf("Claim %d beat %s in %s, and %s in bonds was burnt. No rival gained more than %d of the %d ticks that it needed.",
 		winner.Number, phrase.Count(len(losers), "rival"), took, phrase.Dollars(uint64(len(losers))*m.constants.Bond), closest.Total, m.constants.Window)
 }

@@ -156,3 +156,41 @@ func TestAGameThatNobodyClaimsDoesNotGrow(test *testing.T) {
 	}
 	equal(test, "blocks kept", len(t.describe().Blocks), maxBlocks)
 }
+
+// Epoch 2 closes while epoch 1 has two claims, and gets a game on each.
+func TestAGameOnAPendingEpochIsFollowedToItsAgreement(test *testing.T) { // bug 1120
+	t := newTable(test)
+	start, honest, liar := t.start, chain.Key{1}, chain.Key{2}
+	t.epoch, t.start = 2, chain.StateRoot{}
+	t.follows(&api.Epoch{Closed: 6})
+	block := func(outcome chain.Outcome, entries ...chain.Entry) {
+		must(test, t.follow(&chain.Block{Header: chain.Header{Height: t.height + 1, Tick: true}, Entries: entries, Outcome: outcome}))
+	}
+	parent := chain.Confirmation{Epoch: 1, Span: chain.Span{1}, End: start, Claimant: honest}
+	block(chain.Outcome{Game: chain.GameChanges{Claims: []chain.Span{{2}, {1}}}},
+		chain.Entry{Sender: liar, Move: chain.Claim{Epoch: 1, Span: chain.Span{2}, End: start}},
+		chain.Entry{Sender: honest, Move: chain.Claim{Epoch: 1, Span: parent.Span, End: start}})
+
+	play := func(g *game.Game, sender chain.Key, h strategy.History) (chain.Entry, chain.LaterGame) {
+		move := strategy.Moves(t.constants, g, h)[0]
+		equal(test, "the move", g.Play(move), chain.OK)
+		return chain.Entry{Sender: sender, Move: move}, chain.LaterGame{ID: g.Epoch(), GameChanges: g.EndBlock(true)}
+	}
+	lie := t.lie(1, trace.Effect{PC: 4}.Leaf())
+	onFalse, onTrue := game.New(chain.GameID(2, 0), start, testBits, 50), game.New(chain.GameID(2, 1), start, testBits, 50)
+	first, itsChanges := play(onFalse, liar, lie)
+	second, otherChanges := play(onTrue, honest, t.truth)
+	block(chain.Outcome{LaterGames: []chain.LaterGame{itsChanges, otherChanges}}, first, second)
+	t.says("builds on a claim about epoch 1")
+
+	block(chain.Outcome{Confirmed: &parent})
+	equal(test, "the claimant on the confirmed parent", t.describe().Claims[0].Claimant, honest)
+	rival, changes := play(onTrue, liar, lie)
+	block(chain.Outcome{Game: changes.GameChanges}, rival)
+	t.says("Epoch 2 is disputed")
+
+	block(chain.Outcome{Confirmed: &chain.Confirmation{Epoch: 2, Span: second.Move.(chain.Claim).Span, Claimant: honest}})
+	t.says("Epoch 2 is confirmed. Every seat that was awake signed the result. Claim 1 beat 1 rival in 4 blocks")
+	equal(test, "fates", t.fates(), []Fate{Confirmed, Lost})
+	equal(test, "decided", t.describe().Decided, true)
+}

@@ -83,7 +83,7 @@ func (e *Explorer) survey() overview {
 }
 
 func orNull(m proto.Message, err error) apiJSON {
-	if err != nil {
+	if err != nil || !m.ProtoReflect().IsValid() {
 		return apiJSON{}
 	}
 	return apiJSON{m}

@@ -87,7 +87,7 @@ func (e *Explorer) serveGame(ctx context.Context, query url.Values) (document, e
 		})
 	}
 	// Any other request waits at a desk, so few can be in front of those who watch the live game.
-	if status, err := e.chainStatus(); err == nil && epoch+1 == status.OpenEpoch {
+	if status, err := e.chainStatus(); err == nil && epoch == liveEpoch(status) {
 		return look(ctx)
 	}
 	return e.desks.do(ctx, look)

@@ -37,7 +37,7 @@ func (l *slowLedger) Replica(context.Context, *api.ReplicaRequest) (*api.Replica
 
 func (l *slowLedger) Status(context.Context, *api.StatusRequest) (*api.StatusResponse, error) {
 	l.calls.Add(1)
-	return &api.StatusResponse{Height: 100, OpenEpoch: 10, Constants: api.NewConstants(chain.Reference())}, nil
+	return &api.StatusResponse{Height: 100, OpenEpoch: 10, ConfirmedEpoch: 8, Constants: api.NewConstants(chain.Reference())}, nil
 }
 
 func (l *slowLedger) Epoch(_ context.Context, r *api.EpochRequest) (*api.EpochResponse, error) {

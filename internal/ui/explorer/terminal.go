@@ -32,7 +32,7 @@ type Terminal struct {
 	JSON     bool // one object for each drawing, on a line of its own
 }
 
-// Show draws an epoch's game as it stands; 0 means the last epoch that closed.
+// Show draws an epoch's game as it stands; 0 means the live epoch.
 // It may go on drawing it until it is decided.
 func (t Terminal) Show(ctx context.Context, epoch uint64, untilDecided bool) error {
 	m, err := t.open(ctx, epoch)
@@ -76,7 +76,7 @@ func (t Terminal) open(ctx context.Context, epoch uint64) (*mirror, error) {
 	case epoch >= status.OpenEpoch:
 		return nil, fmt.Errorf("%w; the last to close was %d", errNoGame, status.OpenEpoch-1)
 	case epoch == 0:
-		epoch = status.OpenEpoch - 1
+		epoch = liveEpoch(status)
 	}
 	return openMirror(ctx, t.Ledger, status, epoch)
 }

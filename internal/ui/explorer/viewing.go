@@ -24,7 +24,7 @@ var (
 )
 
 // viewing is a place for a mirror, which moves on only when someone looks. There is one for the
-// epoch that closed last, and one for whichever older epoch was asked for last, so nobody can
+// live epoch, and one for whichever other epoch was asked for last, so nobody can
 // push the live game out by asking for others. Only the worker's jobs touch a viewing.
 type viewing struct {
 	*mirror             // It is nil while the viewing is empty.
@@ -62,10 +62,15 @@ func (e *Explorer) look(ctx context.Context, epoch uint64, describe func(*viewin
 	})
 }
 
+// liveEpoch is the oldest that is pending, or else the last that closed.
+func liveEpoch(status *api.StatusResponse) uint64 {
+	return min(status.ConfirmedEpoch+1, status.OpenEpoch-1)
+}
+
 // viewingOf finds an epoch's viewing, or sets one. Without a status, it can only find one.
 func (e *Explorer) viewingOf(ctx context.Context, status *api.StatusResponse, epoch uint64) (*viewing, error) {
 	for _, v := range []*viewing{&e.newest, &e.older} {
-		if v.mirror != nil && v.game.Epoch() == epoch {
+		if v.mirror != nil && v.epoch == epoch {
 			return v, nil
 		}
 	}
@@ -75,7 +80,7 @@ func (e *Explorer) viewingOf(ctx context.Context, status *api.StatusResponse, ep
 		return nil, errors.New("the ledger does not answer")
 	case epoch == 0 || epoch >= status.OpenEpoch:
 		return nil, errNoGame
-	case epoch+1 == status.OpenEpoch:
+	case epoch == liveEpoch(status):
 		v = &e.newest
 	case time.Since(v.replayed) < yieldAfter:
 		return nil, errBusy

@@ -30,7 +30,7 @@ export async function epochPage({ ask, overview, argument: epoch, choices, width
     forecast?.delayed && h('p.notice', forecast.why),
     focus && traceCard(game, focus, inner),
     closeup && h('div.pair', stepCard(game, focus, closeup.step), bisectionCard(game, focus, closeup)),
-    h('div.pair', claimsCard(game, Number(choices.get('claims')) || FIRST_CLAIMS), blocksCard(game)),
+    h('div.pair', claimsCard(game, Number(choices.get('claims')) || FIRST_CLAIMS, overview.status), blocksCard(game)),
     !game.decided && overview.watcher && watcherCard(overview.watcher),
   ];
 }
@@ -136,10 +136,11 @@ function bisectionCard(game, { depth }, closeup) {
     bisection(closeup));
 }
 
-function claimsCard({ claims, window }, shown) {
+function claimsCard({ claims, window }, shown, status) {
   const rest = claims.slice(shown), refuted = rest.filter(c => c.verdict === 'refuted').length;
   return card('Timers',
-    h('p.note', `A claim’s timer stops while it has a rival to answer. It wins at ${number(window)}, or when entry has closed and all the others are refuted.`),
+    h('p.note', `A claim’s timer stops while it has a rival to answer. It wins at ${number(window)}, or when entry has closed and all the others are refuted.`,
+      status?.constants.close_blocks > 0 && ' It wins at once if every seat that is awake signs it.'),
     h('ul.claims', claims.slice(0, shown).map(c => h('li',
       h('div.row', h('b', { title: c.span }, `Claim ${number(c.number)}`), h('span.grow', 'by ', findLink(c.claimant)),
         h('span.note', `${number(c.total)} of ${number(window)}`), tag(TONES[c.verdict], c.verdict)),

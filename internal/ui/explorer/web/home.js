@@ -44,7 +44,7 @@ function pendingCard({ status, epochs }) {
   const awaited = status.forecast.awaited ?? [];
   return status.constants.close_blocks > 0 && card('Pending epochs',
     pending.length ? timeline(pending, status, epoch => epochStanding(epoch, status)) : h('p.note', 'Every closed epoch is confirmed.'),
-    awaited.length > 0 && h('p', `They would be confirmed at once if ${count(awaited.length, 'more seat')} signed: `, awaited.map(owner => [findLink(owner), ' '])));
+    awaited.length > 0 && h('p', `Payouts would take seconds if ${count(awaited.length, 'more seat')} signed: `, awaited.map(owner => [findLink(owner), ' '])));
 }
 
 function epochRow(epoch, { status }) {
@@ -61,11 +61,11 @@ export function epochStanding(epoch, status) {
   if (epoch.paid > 0) return ['good', 'paid', beat];
   if (epoch.confirmed > 0) return ['good', 'confirmed', `${beat} ${epoch.forecast?.why ?? ''}`];
   if (epoch.forecast?.stage === 'STAGE_DISPUTED') return ['warn', 'disputed', 'Its claims disagree.'];
-  if (epoch.forecast?.stage === 'STAGE_CLAIMED') return ['live', 'claimed', 'Its one claim is waiting out the window.'];
+  if (epoch.forecast?.stage === 'STAGE_CLAIMED') return ['live', 'claimed', status.constants.close_blocks > 0 ? 'Its one claim waits for every seat to sign, or for the window to pass.' : 'Its one claim is waiting out the window.'];
   if (epoch.closed > 0) return ['live', 'closed', 'It waits for a claim.'];
 
   const left = Number(epoch.opened) + (Number(status.constants.close_blocks) || Number(status.constants.epoch_blocks)) - 1 - status.height;
-  if (left > 0) return ['plain', 'open', `It is due to close in ${span(left, status)}.`];
+  if (left > 0 && !(status.constants.pipeline_ticks > 0)) return ['plain', 'open', `It is due to close in ${span(left, status)}.`];
   if (!epoch.messages) return ['plain', 'open', 'It stays open until it holds a request.'];
   if (status.constants.pipeline_ticks > 0) return ['plain', 'open', 'It waits for its turn to close.'];
   return ['plain', 'open', 'It closes as soon as the epoch before it is confirmed, paid and recorded.'];
