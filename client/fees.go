@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto"
+	"errors"
 	"fmt"
 
 	"github.com/kestrel-bridge/kestrel/api"
@@ -12,53 +13,68 @@ import (
 // spareFees is how many fees CoverFees leaves on the ledger, so that only one move in so many has to wait for it.
 const spareFees = 10
 
-// FeeShortfall is what CoverFees would withdraw. It is 0 if the sender's ledger
-// balance pays for a move, and then for one more withdrawal, so that it can be refilled at any time.
-func (c *Client) FeeShortfall(ctx context.Context, sender chain.Key, move chain.Move) (uint64, error) {
+// Refill is the withdrawal to a sender's own account that would pay for a move.
+type Refill struct {
+	// Amount is 0 if the ledger balance pays for the move, and then for one more withdrawal, so that it can be refilled at any time.
+	Amount uint64
+	// Spare says that the move itself can do without it.
+	Spare bool
+	// UnderWay is a withdrawal that is to be waited for first, or zero.
+	UnderWay chain.MoveID
+}
+
+// PlanRefill says what CoverFees would do next.
+func (c *Client) PlanRefill(ctx context.Context, sender chain.Key, move chain.Move) (r Refill, _ error) {
+	last, err := c.Withdrawals(ctx, sender, chain.MoveID{}, 1) // This comes before the balance, or a payout in between would be missed.
+	if err != nil {
+		return r, err
+	}
 	status, err := c.Status(ctx)
 	if err != nil {
-		return 0, err
+		return r, err
 	}
 	if AccountFeeLimit(move) > 0 {
 		if move, err = (&auction{client: c, price: status.AccountPrice}).asCharged(ctx, move); err != nil {
-			return 0, err
+			return r, err
 		}
 	}
 	account, err := c.Account(ctx, sender)
 	balance, cost, fee := account.GetAccount().GetBalance(), mostCost(status.Constants.Chain(), move), status.Constants.GetMoveFee()
 	if err != nil || balance >= cost+fee {
-		return 0, err
+		return r, err
 	}
-	return cost + spareFees*fee - balance, nil
+	free := move.Kind() == chain.KindWithdraw && cost == fee && account.GetAccount().GetFreeWithdrawal()
+	r = Refill{Amount: cost + spareFees*fee - balance, Spare: free || balance >= cost}
+	if w := last.Withdrawals; len(w) > 0 && w[0].To == sender.String() && w[0].Sale == nil && !w[0].Stage.Final() {
+		err = r.UnderWay.UnmarshalText([]byte(w[0].Id))
+	}
+	return r, err
 }
 
-// CoverFees lets money in Kestrel pay for a move. If the ledger balance is short, it withdraws FeeShortfall to the signer's own
-// account and waits until that is paid. With nothing on the ledger, that takes the free withdrawal, and is chain.NoFunds while that is spent.
+// CoverFees lets money in Kestrel pay for a move. If the ledger balance is short, it makes a Refill and waits until
+// that is paid. With nothing on the ledger, that takes the free withdrawal, and is chain.NoFunds while that is spent.
 // It is safe to call again, since it first waits for such a withdrawal that is under way.
 func (c *Client) CoverFees(ctx context.Context, signer crypto.Signer, move chain.Move) error {
 	me, err := KeyOf(signer)
 	if err != nil {
 		return err
 	}
-	for {
-		last, err := c.Withdrawals(ctx, me, chain.MoveID{}, 1)
-		if err != nil {
+	for refused := false; ; {
+		r, err := c.PlanRefill(ctx, me, move)
+		if err != nil || r.Amount == 0 {
 			return err
 		}
-		short, err := c.FeeShortfall(ctx, me, move)
-		if err != nil || short == 0 {
-			return err
+		if r.UnderWay == (chain.MoveID{}) {
+			saved, err := c.Send(ctx, signer, chain.Withdraw{To: me, Amount: r.Amount})
+			if errors.Is(err, chain.NoFunds) && !refused { // Another call's refill may have come first.
+				refused = true
+				continue
+			} else if err != nil {
+				return fmt.Errorf("withdrawing %s for fees: %w", dollars(r.Amount), err)
+			}
+			r.UnderWay = saved.ID
 		}
-		var refill chain.Receipt
-		if w := last.Withdrawals; len(w) > 0 && w[0].To == me.String() && w[0].Sale == nil && !w[0].Stage.Final() {
-			err = refill.ID.UnmarshalText([]byte(w[0].Id))
-		} else {
-			refill, err = c.Send(ctx, signer, chain.Withdraw{To: me, Amount: short})
-		}
-		if err != nil {
-			return fmt.Errorf("withdrawing %s for fees: %w", dollars(short), err)
-		}
-		w, err := c.AwaitWithdrawal(ctx, refill.ID, nil)
+		w, err := c.AwaitWithdrawal(ctx, r.UnderWay, nil)
 		if err != nil {
 			return err
 		}

@@ -22,6 +22,7 @@ type PayoutRow struct {
 	Reference string
 	To        chain.Key
 	Amount    uint64
+	Tag       chain.Tag
 	// MaxAccountFee is the most to pay for opening the recipient's account. With 0, the recipient must have one.
 	MaxAccountFee uint64
 	// Since is the height at which the row was first tried, or 0 if that is not known. It is refused as chain.ReferenceForgotten if the ledger's memory is shorter.
@@ -42,7 +43,7 @@ type PayoutResult struct {
 func (r PayoutResult) Refused() bool { return !r.Saved() && r.Reason != chain.OK }
 
 func (r PayoutRow) order(sender chain.Key) Order {
-	return Order{Sender: sender, Reference: chain.HashReference(sender, r.Reference), Move: chain.Withdraw{To: r.To, Amount: r.Amount, MaxAccountFee: r.MaxAccountFee}}
+	return Order{Sender: sender, Reference: chain.HashReference(sender, r.Reference), Move: chain.Withdraw{To: r.To, Amount: r.Amount, Tag: r.Tag, MaxAccountFee: r.MaxAccountFee}}
 }
 
 func checkRows(rows []PayoutRow) error {

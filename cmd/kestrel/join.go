@@ -48,7 +48,11 @@ type joinWatcherCmd struct {
 }
 
 func (c *joinWatcherCmd) Run(ctx context.Context) error {
-	return c.join(ctx, c.Out, setup.Newcomer{Listen: c.Listen})
+	err := c.join(ctx, c.Out, setup.Newcomer{Listen: c.Listen})
+	if err == nil {
+		fmt.Printf("\nIt serves plain text, at http://%s. Clients on other machines need tls_cert and tls_key in its settings.\n", c.Listen)
+	}
+	return err
 }
 
 type joinValidatorCmd struct {

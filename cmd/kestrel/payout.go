@@ -13,7 +13,7 @@ import (
 )
 
 type payoutCmd struct {
-	File string `arg:"" type:"path" help:"A CSV file with the columns reference, to and amount, in dollars."`
+	File string `arg:"" type:"path" help:"A CSV file with the columns reference, to and amount, in dollars, and perhaps tag."`
 	Out  string `type:"path" env:"-" placeholder:"FILE" help:"Where to write each row's result. By default, rows.results.csv for rows.csv."`
 
 	// Wait, Yes and Force are off by default for the same reasons as a single withdrawal's. See journal/payouts.md.

@@ -70,6 +70,26 @@ func TestMoneyReachesNewAccountsAndLeavesThemWithNothingOnTheLedger(t *testing.T
 	term.run("kestrel balance "+dan, "Ledger   $7.00")
 }
 
+func TestAPayoutSendsItsRowsTags(t *testing.T) { // bug 1122
+	term := startChainWith(t, withNewRules)
+	ann := term.run("kestrel key new ann.key")
+	payout := `printf 'reference,to,amount,tag\nr,` + ann + `,3,%s\n' $tag >rows.csv; kestrel payout rows.csv --max-account-fee 1`
+	term.run("tag=007; " + payout)
+	term.run("kestrel status --reference r", `with the tag "007"`)
+	term.fail("tag=7; "+payout, "it has been changed")
+}
+
+func TestAFeeFromKestrelIsCountedOnce(t *testing.T) { // bug 1121
+	term := startChainWith(t, withNewRules)
+	ann, bob := term.run("kestrel key new ann.key"), term.run("kestrel key new bob.key")
+	term.run("kestrel transfer " + ann + " 10; kestrel transfer " + bob + " 10")
+	term.run("kestrel withdraw 10 --key bob.key --fee-from-kestrel", "accepted")
+	// This is the refill of a run that was then killed.
+	term.run("kestrel withdraw 0.11 --key ann.key")
+	term.run("kestrel transfer "+bob+" 9.89 --key ann.key --fee-from-kestrel", "accepted")
+	term.run("kestrel balance "+ann, "Ledger   $0.10")
+}
+
 func TestAChainWithTheOldRulesRefusesAsItDid(t *testing.T) {
 	term := startChain(t)
 	term.fail("kestrel withdraw 1 --to $(kestrel key new ann.key)", "unknown_account")
@@ -77,4 +97,24 @@ func TestAChainWithTheOldRulesRefusesAsItDid(t *testing.T) {
 	term.fail("kestrel call 7", "not_enabled")
 	term.fail("kestrel read 0", "built-in guest")
 	term.run("kestrel call", "accepted")
+}
+
+func TestTheWalletPageSendsATag(t *testing.T) {
+	program := needs.Program(t, "chromium")
+	term := startChainWith(t, withNewRules)
+	shared, b := term.run("kestrel key new shared.key"), openBrowser(term, program)
+	b.visit(term.chain.Watchers[0].URL() + "/wallet")
+	b.loadTreasury(term)
+	b.fill("pay", "25", shared)
+	tag := func(text string) {
+		b.holds(fmt.Sprintf(`(e => (e.value = %q, e.dispatchEvent(new Event('input', {bubbles: true})), e.checkVisibility()))(document.querySelector('#tag'))`, text))
+	}
+	tag("two words")
+	b.see("Correct the tag")
+	tag("007")
+	b.sign("Pay $25.00")
+	b.see(`Payment of \$25\.00\s+done`, "tag 007")
+	term.run("kestrel feed "+shared, "tag 007")
+	b.visit(term.chain.Watchers[0].URL() + "/#/find/" + shared)
+	b.see("tag 007")
 }

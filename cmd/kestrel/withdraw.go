@@ -23,7 +23,7 @@ type withdrawCmd struct {
 	Fast bool `help:"Sell it to the provider who quotes the best price, and have the money in the next block."`
 
 	Providers []string `default:"127.0.0.1:7801" placeholder:"ADDR" help:"Whom --fast asks for quotes. By default, ${default}."`
-	MaxCost   uint64   `type:"amount" placeholder:"DOLLARS" help:"The most that --fast gives up, fee and tip included. By default 0.25 and 1% of the amount."`
+	MaxCost   uint64   `type:"amount" placeholder:"DOLLARS" help:"The most that --fast gives up, fee and tip included, besides the price of a new account. By default 0.25 and 1% of the amount."`
 	recipientFlags
 	feeFlag
 	signFlags

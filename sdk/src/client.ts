@@ -438,12 +438,13 @@ export class Client {
     );
   }
 
-  /** Waits until a saved withdrawal is paid or rejected. `onChange` is given it whenever its stage or its being overdue changes. */
+  /** Waits until a saved withdrawal is paid or rejected. `onChange` is given it whenever its stage changes, or it is overdue or put back. */
   async awaitWithdrawal(id: string, options: CallOptions & { onChange?: (w: Withdrawal) => void } = {}): Promise<Withdrawal> {
     for (let last: Withdrawal | undefined; ; await pause(Math.max(this.#replicas.blockMs / 2, 20), options.signal)) {
       const { withdrawal: w, height } = await this.ledger.withdrawal({ id }, options);
       if (!w) throw new Error(`no block up to ${height} holds a withdrawal ${id}`);
-      if (w.stage !== last?.stage || w.overdue !== last.overdue) options.onChange?.(w);
+      const putBack = w.expected && last?.expected && w.expected.height > last.expected.height + 20n;
+      if (w.stage !== last?.stage || w.overdue !== last.overdue || putBack) options.onChange?.(w);
       if (w.stage === Stage.PAID || w.stage === Stage.REJECTED) return w;
       last = w;
     }

@@ -18,7 +18,7 @@ export { GatewayError, OtherChain, Pruned, type CallOptions } from './failover.j
 export { Unsold, type Terms } from './fast.js';
 export { followFeed, type FollowOptions } from './follow.js';
 export { Key, type Signer } from './key.js';
-export { hashReference, Order, type Conditions, type Move, type OrderFields, type Signed } from './move.js';
+export { hashReference, Order, parseTag, type Conditions, type Move, type OrderFields, type Signed } from './move.js';
 export { checkPayout, MAX_BATCH, payout, type PayoutOptions, type PayoutResult, type PayoutRow } from './payout.js';
 export { verifyQuote } from './quote.js';
 export {

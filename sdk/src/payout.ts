@@ -21,6 +21,7 @@ export interface PayoutRow {
   since?: bigint;
   to: string;
   amount: bigint;
+  tag?: string;
   /** The most to pay for opening the recipient's account. Without it, the recipient must have one. */
   maxAccountFee?: bigint;
 }
@@ -44,12 +45,12 @@ export interface PayoutOptions extends CallOptions {
 /** Makes each row's order, which has yet to be given its expiry and salt. It throws at the first row that no ledger would take. */
 function draft(chain: string, sender: string, rows: PayoutRow[]): Order[] {
   const seen = new Set<string>();
-  return rows.map(({ reference, to, amount, maxAccountFee }, i) => {
+  return rows.map(({ reference, to, amount, tag, maxAccountFee }, i) => {
     try {
       if (typeof amount !== 'bigint' || amount <= 0n) throw new Error('the amount must be a bigint of cents, above zero');
       if (seen.has(reference)) throw new Error(`an earlier row has the reference ${JSON.stringify(reference)} too`);
       seen.add(reference);
-      const move = { kind: 'withdraw', to, amount, maxAccountFee } as const;
+      const move = { kind: 'withdraw', to, amount, tag, maxAccountFee } as const;
       return new Order({ chain, sender, expiry: 0n, salt: 0n, move, reference: hashReference(sender, reference) });
     } catch (cause) {
       throw new TypeError(`rows[${i}]: ${(cause as Error).message}`, { cause });

@@ -1,6 +1,6 @@
 // The form that makes a move. What is signed is the move that was reviewed, and never for less than was shown with it.
 
-import { formatDollars as dollars, parseAddress, parseDollars, Unsold, type Client } from '../src/index.js';
+import { formatDollars as dollars, parseAddress, parseDollars, parseTag, Unsold, type Client } from '../src/index.js';
 import { facts, h, show } from './dom.js';
 import { element, on } from './page.js';
 import { NO_DEPOSITS, preview, type Facts } from './preview.js';
@@ -22,7 +22,7 @@ const NOTICE_MS = 1500;
 
 export class Form {
   readonly #fields = element<HTMLFormElement>('move').elements as unknown as Record<
-    'kind' | 'amount' | 'to' | 'speed' | 'anyway',
+    'kind' | 'amount' | 'to' | 'tag' | 'speed' | 'anyway',
     HTMLInputElement
   >;
   #facts?: Facts;
@@ -44,7 +44,7 @@ export class Form {
       const { name } = target as HTMLInputElement;
       if (name !== 'anyway') this.#fields.anyway.checked = false;
       if (name !== 'anyway' && name !== 'speed') this.#again = undefined;
-      if (name === 'kind') this.#fields.to.value = '';
+      if (name === 'kind') this.#fields.to.value = this.#fields.tag.value = '';
       this.#last = undefined;
       this.#draw();
     });
@@ -65,10 +65,11 @@ export class Form {
 
   /** Types a fast withdrawal in, so that its price is shown afresh. Signing it then makes no second order. */
   fill(entry: Entry) {
-    const { kind, to, amount } = entry.order.move;
+    const { kind, to, amount, tag = '' } = entry.order.move;
     this.#again = entry;
     const fields = this.#fields;
     [fields.kind.value, fields.speed.value, fields.to.value, fields.amount.value] = [kind, 'fast', to, dollars(amount).slice(1)];
+    fields.tag.value = tag;
     fields.amount.focus();
     this.#draw();
   }
@@ -101,7 +102,7 @@ export class Form {
       await this.sign(drawn.move, drawn.terms, again);
       this.#quote = this.#again = undefined;
       this.#asked.about = '';
-      this.#fields.amount.value = this.#fields.to.value = '';
+      this.#fields.amount.value = this.#fields.to.value = this.#fields.tag.value = '';
       this.#fields.anyway.checked = false;
     } catch (error) {
       throw new Error(`Nothing was sent. ${sentence(error)}`);
@@ -112,7 +113,7 @@ export class Form {
   }
 
   // read takes the typed fields, and shows at once what is wrong with each. That is not in red while more typing could mend it.
-  #read(): { amount?: bigint; to?: string } {
+  #read(): { amount?: bigint; to?: string; tag?: string } {
     const field = <T>(input: HTMLInputElement, typing: boolean, parse: (text: string) => T): T | undefined => {
       let value, mistake;
       try {
@@ -126,7 +127,7 @@ export class Form {
       show(element(`${input.name}-mistake`), mistake);
       return value;
     };
-    const { amount, to } = this.#fields;
+    const { amount, to, tag } = this.#fields;
     return {
       amount: field(amount, /^\$?[\d,]*\.?$/.test(amount.value), (text) => {
         if (/^\$?\d[\d,]*,\d*$/.test(text))
@@ -138,6 +139,7 @@ export class Form {
         parseAddress(text);
         return text.toLowerCase();
       }),
+      tag: field(tag, false, (text) => text && parseTag(text)),
     };
   }
 
@@ -163,11 +165,12 @@ export class Form {
 
   #draw() {
     const kind = this.#kind;
-    const { amount, to } = this.#read();
+    const { amount, to, tag } = this.#read();
     show(element('about'), KINDS[kind].about);
     this.#fields.to.placeholder = KINDS[kind].toSelf ? 'Yourself, or an address' : 'An address: kes1…';
     element('speeds').hidden = kind !== 'withdraw';
     if (!this.#facts) return show(element('awaited'), 'Waiting for the ledger…');
+    element('tagging').hidden = !this.#facts.standing.constants.rules;
     void this.#ask(kind === 'withdraw' ? amount : undefined, to === this.me ? undefined : to);
 
     const fast = kind === 'withdraw' && this.#fields.speed.value === 'fast';
@@ -176,7 +179,9 @@ export class Form {
     const arrives = fast ? least : amount;
     const recipientExists = to === this.me || (this.#recipient?.address === to ? this.#recipient?.exists : undefined);
     const move: Payment | undefined =
-      amount !== undefined && to !== undefined && recipientExists !== undefined ? { kind, to, amount } : undefined;
+      amount !== undefined && to !== undefined && tag !== undefined && recipientExists !== undefined
+        ? { kind, to, amount, ...(tag && { tag }) }
+        : undefined;
     const p = move && preview(move, { ...this.#facts, recipientExists: recipientExists! }, fast);
     const problem = p?.problem ?? (kind === 'deposit' && this.#facts.alarmed && NO_DEPOSITS);
     const warnings = p && !problem ? p.warnings : [];
@@ -203,6 +208,7 @@ export class Form {
       problem && 'It cannot be signed, as it says above.',
       amount === undefined && (this.#fields.amount.value.trim() ? 'Correct the amount.' : 'Type an amount.'),
       to === undefined && (this.#fields.to.value.trim() ? 'Correct the address.' : 'Type the recipient’s address.'),
+      tag === undefined && 'Correct the tag.',
       this.#facts.silent && 'Waiting for the ledger…',
       !p && 'Looking up that address…',
       !priced && (whyNot ? 'It cannot be sold now, as it says under Fast.' : 'Asking the providers for a price…'),

@@ -11,7 +11,7 @@ const RESULT_MS = 3_600_000;
 /** A saved move as it stands now, however many events it has led to. A stake's return and an adjustment are given the same form. */
 export interface Item {
   move: Pick<Move, 'id' | 'kind' | 'sender' | 'to' | 'amount' | 'saved' | 'message' | 'withdrawal'> &
-    Partial<Pick<Move, 'fee' | 'tip' | 'playingKey' | 'refund'>>;
+    Partial<Pick<Move, 'fee' | 'tip' | 'playingKey' | 'refund' | 'tag'>>;
   verdict?: Event['verdict'];
   /** What a call or an adjustment added to the balance in Kestrel. It is negative for a loss. */
   change?: bigint;

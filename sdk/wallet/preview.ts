@@ -83,16 +83,21 @@ export const NO_DEPOSITS = 'No deposit is taken while an alarm stands, since the
 const isText = (text: unknown) => typeof text === 'string';
 const fromKestrel = (move: Payment) => move.kind === 'withdraw' || move.kind === 'transfer';
 
-function problem(move: Payment, { standing: { account }, recipientExists, alarmed }: Known, charges: bigint): string | undefined {
+function problem(
+  move: Payment,
+  { standing: { account, constants }, recipientExists, alarmed }: Known,
+  charges: bigint,
+): string | undefined {
   if (alarmed && move.kind === 'deposit') return NO_DEPOSITS;
   if (!account) return 'You have no account yet. It opens when somebody pays your address.';
   if (move.amount === 0n) return 'The amount must be at least $0.01.';
   if (!recipientExists && move.kind !== 'pay') return 'That address has no account yet. Open one for it with a payment, under Pay.';
   const cost = charges + (fromKestrel(move) ? 0n : move.amount);
   if (cost <= account.balance) return undefined;
+  const period = constants.closeBlocks ? 'period' : 'epoch';
   const lack = `takes ${dollars(cost)} from your ledger balance, which is ${dollars(account.balance)}.`;
   return move.kind === 'withdraw'
-    ? `You have used this epoch’s free withdrawal, and another ${lack} The next epoch brings a new one.`
+    ? `You have used this ${period}’s free withdrawal, and another ${lack} The next ${period} brings a new one.`
     : `With its fee, this ${lack}`;
 }
 

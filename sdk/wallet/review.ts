@@ -33,6 +33,7 @@ export function review({ move, terms: { least }, about, toSelf, chain, costs }: 
       'p.hex.address',
       move.to.match(/.{1,4}/g)!.map((group) => h('span', group)),
     ),
+    move.tag && h('p', 'With the tag ', h('b', move.tag), ', which anyone can read.'),
     costs(),
     h('p.note', 'Once it is signed, it cannot be called back.'),
   );

@@ -12,6 +12,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/sys/textfile"
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
@@ -107,6 +108,13 @@ func blank(cells []string) bool { return strings.Join(cells, "") == "" }
 
 var columnNames = [...]string{"reference", "to", "amount"}
 
+// tagColumn may be left out, and its cells may be empty.
+const tagColumn = "tag"
+
+func column(header []string, name string) int {
+	return slices.IndexFunc(header, func(cell string) bool { return strings.EqualFold(cell, name) })
+}
+
 // layout says where a file keeps each of columnNames.
 type layout struct {
 	header  record // It has no cells if the file has none.
@@ -120,7 +128,7 @@ func findLayout(text string, separator rune) (l layout, rest []record, found boo
 	for at, r := range records {
 		l = layout{header: r, width: len(r.cells)}
 		for i, name := range columnNames {
-			l.columns[i] = slices.IndexFunc(r.cells, func(cell string) bool { return strings.EqualFold(cell, name) })
+			l.columns[i] = column(r.cells, name)
 		}
 		if !slices.Contains(l.columns[:], -1) {
 			return l, records[at+1:], true
@@ -136,8 +144,8 @@ func looksLikeAddress(cell string) bool { return strings.HasPrefix(strings.ToLow
 
 func (l layout) readRows(records []record) (rows []Row, _ error) {
 	var problems Problems
-	for i, name := range columnNames {
-		if l.header.cells != nil && slices.ContainsFunc(l.header.cells[l.columns[i]+1:], func(cell string) bool { return strings.EqualFold(cell, name) }) {
+	for _, name := range append(columnNames[:], tagColumn) {
+		if column(l.header.cells[column(l.header.cells, name)+1:], name) >= 0 {
 			problems = append(problems, Problem{l.header.line, fmt.Sprintf("two columns are named %q; rename one", name)})
 		}
 	}
@@ -197,6 +205,13 @@ func (l layout) readRow(r record) (row client.PayoutRow, err error) {
 	}
 	if err := row.To.UnmarshalText([]byte(r.cells[l.columns[1]])); err != nil {
 		return row, fmt.Errorf("the recipient %.80q is %w", r.cells[l.columns[1]], err)
+	}
+	if at := column(l.header.cells, tagColumn); at >= 0 && at < len(r.cells) && r.cells[at] != "" {
+		if row.Tag = chain.Tag(r.cells[at]); mangled.MatchString(r.cells[at]) {
+			return row, fmt.Errorf("the tag %q is what a spreadsheet shows in place of a value; make the column text, and enter it again", row.Tag)
+		} else if err := row.Tag.Validate(); err != nil {
+			return row, fmt.Errorf("%.80q cannot be sent: %w", row.Tag, err)
+		}
 	}
 	row.Amount, err = readAmount(r.cells[l.columns[2]])
 	return row, err

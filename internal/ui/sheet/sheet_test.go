@@ -80,3 +80,15 @@ func TestNoCellIsAFormulaWhereSemicolonsSeparate(t *testing.T) { // bug 844
 		}
 	}
 }
+
+func TestATagColumnIsNeverPassedOver(t *testing.T) { // bug 1122
+	rows, err := read("reference,to,amount,Tag\na,@,1,007\nb,@,1,\nc,@,1\n")
+	if err != nil || len(rows) != 3 || rows[0].Tag != "007" || rows[1].Tag != "" || rows[2].Tag != "" {
+		t.Errorf("%v, %v", rows, err)
+	}
+	for _, text := range []string{"tag\na,@,1,two words", "tag\na,@,1,1.23457E+11", "tag,tag\na,@,1,x,y"} {
+		if rows, err := read("reference,to,amount," + text); err == nil {
+			t.Errorf("%q is read as %v", text, rows)
+		}
+	}
+}

@@ -77,8 +77,8 @@ func (w *Wallet) explainFailure(j *job, receipt chain.Receipt, err error) error 
 	case reason == chain.UnknownAccount:
 		err = fmt.Errorf("%w; anyone who has one can open another with kestrel pay", err)
 	case reason == chain.NoFunds && j.move.Kind() == chain.KindWithdraw:
-		err = fmt.Errorf("%w; an account has one free withdrawal in each epoch, so try again in the next. "+
-			"With --fast it needs no ledger money. With --fee-from-kestrel it first withdraws the price of a new recipient's account", err)
+		err = fmt.Errorf("%w; an account has one free withdrawal in each %s, so try again in the next. "+
+			"With --fast it needs no ledger money. With --fee-from-kestrel it first withdraws the price of a new recipient's account", err, freePeriod(j.status.Constants))
 	case reason == chain.NoFunds && (j.move.Kind() == chain.KindTransfer || j.move.Kind() == chain.KindCall):
 		err = fmt.Errorf("%w; to pay the fee with money in Kestrel, add --fee-from-kestrel", err)
 	}

@@ -31,20 +31,30 @@ func (w *Wallet) limitAccountFee(ctx context.Context, j *job) error {
 
 // coverFees may wait for an epoch, so it brings the job's status up to date.
 func (w *Wallet) coverFees(ctx context.Context, j *job) error {
-	short, err := ask(ctx, w, func(ctx context.Context) (uint64, error) { return w.Ledger.FeeShortfall(ctx, w.Key(), j.move) })
-	if err != nil || short == 0 {
+	refill, err := ask(ctx, w, func(ctx context.Context) (client.Refill, error) { return w.Ledger.PlanRefill(ctx, w.Key(), j.move) })
+	if err != nil || refill.Amount == 0 {
 		return err
 	}
+	short := phrase.Dollars(refill.Amount)
 	if w.PrintOnly {
-		return fmt.Errorf("--print sends nothing, so first withdraw %s for fees yourself", phrase.Dollars(short))
+		return fmt.Errorf("--print sends nothing, so first withdraw %s for fees yourself", short)
 	}
-	if _, amount := chain.Money(j.move); len(w.Watchers) > 0 && !w.Force {
-		if held := w.balanceInKestrel(ctx, amount+short, j.status.Height); held != nil && held.Balance < amount+short {
-			return fmt.Errorf("the account holds %s in Kestrel, of which %s must go to the ledger for fees; give a lower amount, or withdraw all",
-				phrase.Dollars(held.Balance), phrase.Dollars(short))
+	if refill.UnderWay != (chain.MoveID{}) { // Kestrel has taken that money already.
+		w.note("First waiting for withdrawal %s, which brings your ledger balance the money for this fee.", refill.UnderWay)
+	} else {
+		if _, amount := chain.Money(j.move); len(w.Watchers) > 0 && !w.Force {
+			switch held := w.balanceInKestrel(ctx, amount+refill.Amount, j.status.Height); {
+			case held == nil || held.Balance >= amount+refill.Amount:
+			case refill.Spare:
+				return nil
+			default:
+				return fmt.Errorf("the account holds %s in Kestrel, of which %s must go to the ledger for fees; give a lower amount, of at most %s",
+					phrase.Dollars(held.Balance), short, phrase.Dollars(held.Balance-min(held.Balance, refill.Amount)))
+			}
 		}
+		w.note("First withdrawing %s to your own ledger balance, for this fee and later ones. That takes as long as any withdrawal.", short)
+		j.refilling = true
 	}
-	w.note("First withdrawing %s to your own ledger balance, for this fee and later ones. That takes as long as any withdrawal.", phrase.Dollars(short))
 	if err := w.Ledger.CoverFees(ctx, w.Secret, j.move); errors.Is(err, chain.NoFunds) {
 		return fmt.Errorf("%w\nThe free withdrawal is spent. Wait for the next, or get ledger money at once with kestrel withdraw --fast", err)
 	} else if err != nil {

@@ -34,6 +34,7 @@ type RowResult struct {
 	Reference string    `json:"reference"`
 	To        chain.Key `json:"to"`
 	Amount    uint64    `json:"amount"`
+	Tag       chain.Tag `json:"tag,omitempty"`
 	Result    string    `json:"result"`
 	ID        string    `json:"id,omitempty"`
 	Height    uint64    `json:"height,omitempty"`
@@ -49,7 +50,7 @@ type RowResult struct {
 func (w *Wallet) Payout(ctx context.Context, rows []sheet.Row, untilFinal bool) ([]*RowResult, error) {
 	all := make([]*RowResult, len(rows))
 	for i, row := range rows {
-		all[i] = &RowResult{Row: row.Line, Reference: row.Reference, To: row.To, Amount: row.Amount, Result: rowUnknown}
+		all[i] = &RowResult{Row: row.Line, Reference: row.Reference, To: row.To, Amount: row.Amount, Tag: row.Tag, Result: rowUnknown}
 		if w.MaxAccountFee != nil {
 			all[i].maxAccountFee = *w.MaxAccountFee
 		}
@@ -96,6 +97,9 @@ func (w *Wallet) preparePayout(ctx context.Context, all []*RowResult) error {
 	w.note("The file has %s. Saved before: %s. To pay now: %s.", tally(all), tally(saved), tally(due))
 	if err := problemsOf(having(all, rowRefused)); err != nil || len(due) == 0 {
 		return err
+	}
+	if status.Constants.GetRules() == 0 && slices.ContainsFunc(due, func(r *RowResult) bool { return r.Tag != "" }) {
+		return fmt.Errorf("the file has tags: %w", chain.NotEnabled)
 	}
 	fee, count := status.Constants.GetMoveFee(), uint64(len(due))
 	newcomers := map[chain.Key]bool{}
@@ -242,14 +246,14 @@ func (w *Wallet) awaitRows(ctx context.Context, open []*RowResult) error {
 
 // ReportPayout writes every row's result to a CSV file. It prints them too if JSON is wanted, and otherwise their totals.
 func (w *Wallet) ReportPayout(all []*RowResult, file io.Writer) error {
-	err := sheet.Write(file, "row", "reference", "to", "amount", "result", "id", "height", "why")
+	err := sheet.Write(file, "row", "reference", "to", "amount", "result", "id", "height", "why", "tag")
 	for _, r := range all {
 		height := ""
 		if r.Height > 0 {
 			height = strconv.FormatUint(r.Height, 10)
 		}
 		if err == nil {
-			err = errors.Join(sheet.Write(file, strconv.Itoa(r.Row), r.Reference, r.To.String(), receipt.Dollars(r.Amount), r.Result, r.ID, height, r.Why), w.report(r, ""))
+			err = errors.Join(sheet.Write(file, strconv.Itoa(r.Row), r.Reference, r.To.String(), receipt.Dollars(r.Amount), r.Result, r.ID, height, r.Why, string(r.Tag)), w.report(r, ""))
 		}
 	}
 	for _, result := range []string{rowPaid, rowSaved, rowRejected, rowRefused, rowUnsent, rowUnknown} {
@@ -266,7 +270,7 @@ func having(rows []*RowResult, results ...string) []*RowResult {
 
 func asPayout(rows []*RowResult) (payout []client.PayoutRow) {
 	for _, r := range rows {
-		payout = append(payout, client.PayoutRow{Reference: r.Reference, To: r.To, Amount: r.Amount, Since: r.since, MaxAccountFee: r.maxAccountFee})
+		payout = append(payout, client.PayoutRow{Reference: r.Reference, To: r.To, Amount: r.Amount, Tag: r.Tag, Since: r.since, MaxAccountFee: r.maxAccountFee})
 	}
 	return payout
 }

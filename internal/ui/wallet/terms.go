@@ -47,9 +47,9 @@ func (w *Wallet) usualTerms(j *job) string {
 	fee, source := "Its fee is "+phrase.Dollars(c.GetMoveFee()*chain.Units(j.move)), "your ledger balance"
 	switch m := j.move.(type) {
 	case chain.Withdraw:
-		fee += ", or nothing for the first of an epoch that has no tip"
+		fee += ", or nothing for the first in each " + freePeriod(c) + " that has no tip"
 	case chain.Rekey:
-		fee += ", or nothing for a seat's first of an epoch"
+		fee += ", or nothing for a seat's first in each " + freePeriod(c)
 	case chain.Unstake:
 		source = "the stake that leaves"
 		fee += fmt.Sprintf(". The money reaches your balance after %d blocks, and whatever is still unbonding waits with it", c.GetUnbondBlocks())
@@ -63,6 +63,14 @@ func (w *Wallet) usualTerms(j *job) string {
 			phrase.Dollars(j.status.AccountPrice), phrase.Dollars(client.AccountFeeLimit(j.move)))
 	}
 	return fmt.Sprintf("%s.\nIf blocks are crowded it tips up to %s. Both come from %s.", fee, phrase.Dollars(w.Ledger.MaxTip()), source)
+}
+
+// freePeriod says how often a free withdrawal or rekey comes.
+func freePeriod(c *api.Constants) string {
+	if c.Chain().Continuous() {
+		return fmt.Sprintf("period of %d blocks", c.EpochBlocks)
+	}
+	return "epoch"
 }
 
 // checkOverdraft stops a move that a watcher expects Kestrel to reject, unless its owner is there to be asked.

@@ -9,7 +9,7 @@ const stageOf = w => w.sale ? 'bought' : w.stage.replace('STAGE_', '').toLowerCa
 export async function findPage({ ask, overview, argument }) {
   const query = new URLSearchParams('q=' + argument).get('q');
   const found = await ask('search', { q: query });
-  if (found.move?.withdrawal) return withdrawal(found.move.withdrawal, found.verdict, overview.status);
+  if (found.move?.withdrawal) return withdrawal(found.move, found.verdict, overview.status);
   if (found.move) return move(found.move, found.verdict, overview.watcher);
   if (found.account) return account(found);
   if (found.unsaved_at) return unsaved(query, found.unsaved_at);
@@ -50,6 +50,7 @@ function move(m, verdict, watcher) {
       m.refund && ['Refunded', `${clock(m.refund.at.time)} · block ${number(m.refund.at.height)}`],
       ['From', findLink(m.sender)],
       m.to && ['To', findLink(m.to)],
+      m.tag && ['Tag', m.tag],
       m.playing_key && ['New playing key', h('span.hex', m.playing_key)],
       m.reference && ['Its reference’s hash', h('span.hex', m.reference)],
       m.fee > 0 && ['Fee', dollars(m.fee)],
@@ -59,7 +60,7 @@ function move(m, verdict, watcher) {
   ];
 }
 
-function withdrawal(w, verdict, status) {
+function withdrawal({ withdrawal: w, tag: memo }, verdict, status) {
   const stage = stageOf(w), amount = dollars(w.amount), doomed = !w.settled && verdict && !verdict.accepted;
   const headline = w.sale ? `${dollars(w.sale.arrived)} arrived, from a buyer.` : stage === 'paid' ? `${amount} was paid.`
     : stage === 'rejected' ? `${amount} was not paid${w.payout?.to === w.to ? ' in full' : ''}.`
@@ -82,6 +83,7 @@ function withdrawal(w, verdict, status) {
         w.sale && ['Bought by', findLink(w.sale.buyer)],
         ['From, in Kestrel', findLink(w.sender)],
         ['To, on the ledger', findLink(w.to)],
+        memo && ['Tag', memo],
         ['Epoch', h('a', { href: `#/epoch/${w.epoch}` }, `Epoch ${number(w.epoch)}`)],
         ['Page of the outbox', number(w.page)],
       ]), h('p.note', 'Its id is ', h('span.hex', w.id)))),
@@ -165,6 +167,6 @@ function event({ kind, at, move, received, sent, verdict, ledger_in: added, ledg
   return h('li', h('a.row', { href: `#/find/${m.id}` },
     h('b', capital(word), ' ', moved || m.amount > 0 && `(${dollars(m.amount)})`),
     h('span.grow', clock(at.time), other && [` · ${side} `, h('span.hex', { title: other }, `${other.slice(0, 10)}…${other.slice(-6)}`)],
-      fee > 0 && ` · fee ${dollars(fee)}`, change !== 0n && ` · ledger ${change > 0 ? '+' + dollars(change) : '−' + dollars(-change)}`),
+      m.tag && ` · tag ${m.tag}`, fee > 0 && ` · fee ${dollars(fee)}`, change !== 0n && ` · ledger ${change > 0 ? '+' + dollars(change) : '−' + dollars(-change)}`),
     verdict ? verdictTag(verdict) : needsVerdict && tag('plain', 'no verdict')));
 }
