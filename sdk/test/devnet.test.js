@@ -87,11 +87,14 @@ async function passHeight(height) {
   await until(async () => (await client.ledger.status({})).height > height);
 }
 
+// On a busy machine an order may expire before it is sent, above all while this thread's code is still cold.
+const fund = (move) => client.send(treasury, move).catch((error) => (error.reason === 'expired' ? fund(move) : Promise.reject(error)));
+
 async function newUser(inKestrel) {
   const key = Key.generate();
-  await assert.rejects(client.send(treasury, { ...pay(key, 1_00n), maxAccountFee: 99n }), { reason: 'account_too_dear' });
-  await client.send(treasury, pay(key, 1_00n));
-  await client.send(treasury, { kind: 'deposit', to: key.address, amount: inKestrel });
+  await assert.rejects(fund({ ...pay(key, 1_00n), maxAccountFee: 99n }), { reason: 'account_too_dear' });
+  await fund(pay(key, 1_00n));
+  await fund({ kind: 'deposit', to: key.address, amount: inKestrel });
   return key;
 }
 
@@ -145,12 +148,13 @@ async function newSeller() {
   return { key, least, offer };
 }
 
-describe('a devnet', { timeout: 300_000 }, () => {
+describe('a devnet', { timeout: 600_000 }, () => {
   before(start);
   after(stop);
 
   // Each of these tests has one move on its way at a time. Fewer run at once than a block has slots, since a full block raises every tip.
-  describe('that is well', { concurrency: 24 }, () => {
+  // And an order lasts only 3 s, in which each of its calls waits for this thread behind those of the other tests.
+  describe('that is well', { concurrency: 6 }, () => {
     test('gives receipts that the command accepts', async () => {
       const { chain } = await client.ledger.status({});
       const verified = async (subject) => {
