@@ -13,5 +13,4 @@ That is `TestARecordDoesNotStrandAValidatorThatIsDownloading/its_one_replica_is_
 | have heads name the previous state, for such a replica to copy | It would save time, but the validator would still stake everything on every replica's keeping. [Bug 1040](bug-1040-the-first-record-took-the-first-state.md) was a second way to break that. |
 | **move when a part is lacked, and none of the older ones has come for four blocks** | It needs no word from anyone, and covers inboxes and annals too. Blocks count only as they are heard of, so being cut off does not cost the download. |
 
-**What is left.** If its only path ends at such a replica, a record still costs the validator the download so far. By the estimates of `kestrel params` that is up to 113 s on top of 211, which is over the
-budget of 240 s. With all 90 ticks of censorship as well, a lie would reach about 264 ticks of the 300. The third option would win that back. It has not been measured.
+The record still cost the validator its download so far. [Bug 1050](bug-1050-a-record-cost-a-download.md) added the third option for that.

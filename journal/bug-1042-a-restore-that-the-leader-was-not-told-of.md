@@ -13,3 +13,4 @@ Clearing the flag when the replica's own ledger turns wary would have been short
 
 **Tests.** `TestARestoreIsSaidOnceWhoeverLeads`, and tools/repro/restore-a-continuous-chain.sh on real processes.
 Two tests changed, since reports have a new section. `TestMessagesAreReadBackWhateverSectionsFollow` uses tags 3 and 4, and `FuzzMessages` compares encodings without it.
+A second reader found both as strict as before. The first still appends two unknown sections, and now reads the new one back too. The second compares the same bytes as it did, and still acts on the whole report.

@@ -7,4 +7,5 @@ It served an amendment's terms only from its own ledger. A validator keeps those
 
 **The fix.** A replica also copies the terms that the head names, and the image if an unrecorded epoch installs it. It finds them with the validator's own code, so the two cannot differ on what is needed.
 
-**The test** is `TestAReplicaThatIsBehindSuppliesAmendedTerms`, with real validators. Its amendment changes only a constant, so no test copies an image.
+**The test** is `TestAReplicaThatIsBehindSuppliesAmendedTerms`, with real validators. One of its amendments changes a constant, and the other installs a guest.
+It now also asks for a signature of the very epoch that installs it, and fails if the image is not copied. Its first guest made money, so no validator would endorse it. It now installs the built-in one.

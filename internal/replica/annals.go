@@ -45,13 +45,13 @@ func runFrom(run []parts.Annal, id parts.ID) []parts.Annal {
 	return nil
 }
 
-// namedAnnals leads back from a head to its recorded epoch. If it stops short, it names the annal that is lacking.
+// namedAnnals leads back from a head to its oldest base. If it stops short, it names the annal that is lacking.
 func (r *Replica) namedAnnals(s seatwire.Summary) (run []parts.Annal, lacking parts.ID) {
-	t, recorded := s.Settlement, s.Standing.RecordedEpoch()
-	if t.Confirmed <= recorded {
+	t, base := s.Settlement, s.OldestBase()
+	if t.Confirmed <= base {
 		return nil, parts.ID{}
 	}
-	count := int(min(t.Confirmed-recorded, mostNamedAnnals))
+	count := int(min(t.Confirmed-base, mostNamedAnnals))
 	run = []parts.Annal{{Start: t.Latest.Start, Inbox: t.Latest.Inbox, Before: t.Before}}
 	for len(run) < count {
 		next := run[len(run)-1].Previous()
@@ -64,7 +64,7 @@ func (r *Replica) namedAnnals(s seatwire.Summary) (run []parts.Annal, lacking pa
 	return run[:count], parts.ID{}
 }
 
-// keepAnnalsCopied holds the annals of the unrecorded epochs, and fetches those that the replica's own ledger lacks.
+// keepAnnalsCopied holds the annals since the oldest state that the head names, and fetches those that the replica's own ledger lacks.
 func (r *Replica) keepAnnalsCopied(ctx context.Context) {
 	for ctx.Err() == nil {
 		head, heard := r.heads.followed()

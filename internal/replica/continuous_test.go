@@ -29,6 +29,7 @@ type stream struct {
 	seats    []*seat.Client
 	endorses func(seat int) bool
 	onClose  func(chain.Close, strategy.History) // It is called before the seats hear of the epoch, if it is set.
+	trusting bool                                // The guest is amended, so the stream's own histories are not the truth.
 
 	height   uint64
 	messages []chain.Hash
@@ -127,7 +128,7 @@ func (s *stream) follow(b *chain.Block) {
 		s.messages = append(s.messages, m.Chunk())
 	}
 	for _, won := range out.Confirmations() {
-		if won.Span != s.epochs[won.Epoch-1].Span {
+		if won.Span != s.epochs[won.Epoch-1].Span && !s.trusting {
 			s.t.Fatalf("a lie has won epoch %d", won.Epoch)
 		}
 	}

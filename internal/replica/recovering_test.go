@@ -7,13 +7,17 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/internal/access/seat"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/lab/sparring"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/cache"
 	"github.com/kestrel-bridge/kestrel/internal/validator"
+	"github.com/kestrel-bridge/kestrel/internal/vm/image"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
@@ -32,9 +36,9 @@ func (s *stream) runUntil(done func(*chain.Block) bool) {
 	}
 }
 
-func signedBy(blocks []*chain.Block, a chain.Account) []uint64 {
+func honestSigned(blocks []*chain.Block) []uint64 {
 	return heightsOf(blocks, func(m chain.Agreement) bool {
-		return slices.ContainsFunc(m.Signers, func(s chain.Signer) bool { return s.Seat == a })
+		return slices.ContainsFunc(m.Signers, func(s chain.Signer) bool { return s.Seat == 0 })
 	})
 }
 
@@ -52,7 +56,7 @@ func (d watchedDisk) Read(name string, offset int64, buf []byte) (int, error) {
 	return d.Dir.Read(name, offset, buf)
 }
 
-// Bugs 1040 and 1041. The honest validator has only the index of the recorded state, and is cut off from then until the next record.
+// Bugs 1040, 1041 and 1050. The honest validator has only the index of the recorded state, and is cut off from then until the next record.
 func TestARecordDoesNotStrandAValidatorThatIsDownloading(t *testing.T) {
 	needs.Time(t)
 	for name, behind := range map[string]bool{"the first record": false, "its one replica is behind": true} {
@@ -82,41 +86,80 @@ func TestARecordDoesNotStrandAValidatorThatIsDownloading(t *testing.T) {
 			began := s.height
 			s.runUntil(func(b *chain.Block) bool { return b.Recorded > base })
 			s.link("seat", soundPath, reached...)
-			patience := 3
-			if behind { // It must first give up the older state.
-				patience = 8
-			}
-			if back := s.height; len(signedBy(s.run(patience), 0)) == 0 {
-				t.Errorf("it was cut off from block %d to %d, and then signed only in %v", began, back, signedBy(s.run(20), 0))
+			const patience = 3 // That is too soon for it to have given up the older state.
+			if back := s.height; len(honestSigned(s.run(patience))) == 0 {
+				t.Errorf("it was cut off from block %d to %d, and then signed only in %v", began, back, honestSigned(s.run(20)))
 			}
 		})
 	}
 }
 
-// Bug 1043.
-func TestAReplicaThatIsBehindSuppliesAmendedTerms(t *testing.T) {
-	simulate(t, func(t *testing.T) {
-		s := newStream(t, func(c *chain.Constants) { c.UnbondBlocks = 2 })
-		reached := s.followers[0]
-		s.link("seat", severed, s.allBut(reached)...)
-		reached.hung.Lock()
-		defer reached.hung.Unlock()
-		next := s.genesis.Terms()
-		next.Constants.Seats++
-		m, council := chain.Amend{Serial: 1, Terms: next.Encode()}, authorityOf(s.genesis)
-		m.Approvals = []chain.Approval{{Key: chain.KeyOf(council), Signature: chain.Signature(ed25519.Sign(council, m.ToSign(s.genesis.ID())))}}
+// amend announces other terms, which install a guest unless that is nil. It returns the parts that they consist of.
+func (s *stream) amend(program []byte) (ids []parts.ID) {
+	next := s.genesis.Terms()
+	next.Constants.Seats++
+	var pieces trace.Image
+	if program != nil {
+		var err error
+		pieces, err = image.Install(next, program)
+		must(s.t, err)
+	}
+	m, council := chain.Amend{Serial: 1, Terms: next.Encode()}, authorityOf(s.genesis)
+	m.Approvals = []chain.Approval{{Key: chain.KeyOf(council), Signature: chain.Signature(ed25519.Sign(council, m.ToSign(s.genesis.ID())))}}
+	moves, ids := []chain.Move{m}, []parts.ID{parts.TermsOf(next.Hash())}
+	for i, p := range pieces {
+		moves, ids = append(moves, chain.Piece{Data: p.Data}), append(ids, parts.TermsOf(next.Image[i].Hash))
+	}
+	for _, m := range moves {
 		_, err := s.dial(s.leader).Deliver(s.ctx, s.sign(streamUser, m))
-		must(t, err)
-		s.validatorOf(0, "seat", cache.Dir(t.TempDir()))
-		for i := 1; i < streamSeats; i++ {
-			s.validatorOf(i, "liars", cache.Dir(t.TempDir()))
-		}
-		s.runUntil(func(b *chain.Block) bool {
-			since := b.Outcome.Amended.InForce.Since
-			return since > 0 && b.Outcome.Standing.Open.Epoch > since
+		must(s.t, err)
+	}
+	return ids
+}
+
+// Bug 1043. The first epoch of the new terms waits for the honest seat, or for a window, so that must install the guest itself.
+func TestAReplicaThatIsBehindSuppliesAmendedTerms(t *testing.T) {
+	for name, program := range map[string][]byte{"a constant": nil, "a guest": guest.ELF()} {
+		simulateCase(t, name, func(t *testing.T) {
+			s := newStream(t, func(c *chain.Constants) { c.UnbondBlocks = 2 })
+			s.trusting = program != nil
+			reached := s.followers[0]
+			s.link("seat", severed, s.allBut(reached)...)
+			reached.hung.Lock()
+			defer reached.hung.Unlock()
+			s.amend(program)
+			s.validatorOf(0, "seat", cache.Dir(t.TempDir()))
+			for i := 1; i < streamSeats; i++ {
+				s.validatorOf(i, "liars", cache.Dir(t.TempDir()))
+			}
+			var since uint64
+			var first []*chain.Block
+			s.runUntil(func(b *chain.Block) bool {
+				since, first = b.Outcome.Amended.InForce.Since, []*chain.Block{b}
+				return since > 0 && b.Outcome.Progress.Confirmed >= since
+			})
+			if len(honestSigned(first)) == 0 {
+				t.Errorf("it did not sign epoch %d, the first of the new terms", since)
+			}
+			if len(honestSigned(s.run(2))) == 0 {
+				t.Error("it signs no later epoch of the new terms")
+			}
 		})
-		if len(signedBy(s.run(4), 0)) == 0 {
-			t.Error("it signs no epoch of the new terms")
-		}
+	}
+}
+
+// Bug 1053. A validator reads them to warn that it is too old for them.
+func TestAReplicaThatIsBehindSuppliesAnnouncedTerms(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		s := newStream(t)
+		behind := s.followers[0]
+		source := s.dial(behind).Parts()[0]
+		behind.hung.Lock()
+		defer behind.hung.Unlock()
+		announced := s.amend(nil)[0]
+		s.runUntil(func(b *chain.Block) bool { return b.Outcome.Amended.Pending == announced.Hash })
+		s.run(2)
+		_, err := source.Part(s.ctx, api.NewPartRequest(announced))
+		must(t, err)
 	})
 }

@@ -24,6 +24,10 @@ func settlementOf(l *ledger.Ledger) seatwire.Settlement {
 	for number := s.Confirmed + 1; number < l.OpenEpoch(); number++ {
 		s.Pending = append(s.Pending, closed(number))
 	}
+	if oldest, recorded := l.OldestKept(), l.RecordedEpoch(); oldest < recorded {
+		e, _ := l.Epoch(oldest)
+		s.Previous = seatwire.Previous{Back: recorded - oldest, Root: e.End}
+	}
 	seatport.Announce(&s, l)
 	return s
 }

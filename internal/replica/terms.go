@@ -20,14 +20,15 @@ func (a *appliedChain) preimage(hash chain.Hash) ([]byte, bool) {
 	return a.ledger.Preimage(hash)
 }
 
-// keepTermsCopied holds the terms of the epochs that the leader's head names, and the image if an unrecorded one installs it. See wants.go.
+// keepTermsCopied holds the terms of the epochs since the oldest state that the leader's head names, any image
+// that one of those installs, and the terms that are announced. See wants.go.
 func (r *Replica) keepTermsCopied(ctx context.Context) {
-	var copied [3]chain.Enactment
+	var copied namedTerms
 	for ctx.Err() == nil {
 		head, heard := r.heads.followed()
 		s := head.Settlement
-		named := [3]chain.Enactment{s.Latest.Terms, s.Oldest().Terms, s.OpenTerms}
-		if head.live && named != copied && r.copyTerms(ctx, named[:], head.Standing.RecordedEpoch()) == nil {
+		named := namedTerms{s.OpenTerms, s.NextTerms, head.OldestBase()}
+		if head.live && named != copied && r.copyTerms(ctx, named) == nil {
 			copied = named
 		}
 		select {
@@ -37,8 +38,17 @@ func (r *Replica) keepTermsCopied(ctx context.Context) {
 	}
 }
 
+// mostPreimages bounds what a thief's head can have a replica hold. New terms wait for a record, so only three can follow a kept state.
+const mostPreimages = 4 * (1 + chain.MaxPieces)
+
+type namedTerms struct {
+	open chain.Enactment
+	next chain.Hash
+	base uint64
+}
+
 // copyTerms fails if no peer supplies some part soon. It keeps those that it has got, for the next attempt.
-func (r *Replica) copyTerms(ctx context.Context, named []chain.Enactment, recorded uint64) error {
+func (r *Replica) copyTerms(ctx context.Context, named namedTerms) error {
 	got := map[chain.Hash][]byte{}
 	defer r.copies.SetPreimages(got)
 	finder := terms.NewCache(new(chain.Terms), func(ctx context.Context, id parts.ID) (_ []byte, err error) {
@@ -53,12 +63,18 @@ func (r *Replica) copyTerms(ctx context.Context, named []chain.Enactment, record
 		got[id.Hash] = data
 		return data, nil
 	})
-	for _, e := range named {
-		if _, err := finder.Of(ctx, e, max(e.Since, recorded+1)); err != nil {
+	for e := named.open; ; {
+		t, err := finder.Of(ctx, e, max(e.Since, named.base))
+		if err != nil {
 			return err
 		}
+		if e.Since <= named.base || len(got) > mostPreimages {
+			break
+		}
+		e = t.Follows
 	}
-	return nil
+	_, err := finder.Named(ctx, named.next)
+	return err
 }
 
 // hadCustomGuest reports whether any epoch so far has had a guest other than Kestrel's own.

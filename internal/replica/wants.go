@@ -20,11 +20,14 @@ import (
 // and inboxes that the leader's head names, and holds that in memory. It does so once, and whether or not a seat asks. So no seat
 // can make it fetch more, and it does not matter why its own ledger or disk is of no use.
 
-// namedStates lists the recorded state, unless every replica makes that from the genesis, and the target if that is newer.
+// namedStates lists the recorded state, the one before it while that is kept, and the target if that is newer. Every replica makes the genesis's itself.
 func namedStates(s seatwire.Summary) (states []partstore.State) {
 	recorded := s.Standing.RecordedEpoch()
 	if recorded > 0 {
 		states = append(states, partstore.State{Epoch: recorded, Root: s.Standing.State, Recorded: true})
+	}
+	if oldest := s.OldestBase(); 0 < oldest && oldest < recorded {
+		states = append(states, partstore.State{Epoch: oldest, Root: s.Settlement.Previous.Root})
 	}
 	if t := s.Settlement; t.Target > recorded {
 		states = append(states, partstore.State{Epoch: t.Target, Root: t.TargetEnd})
@@ -32,7 +35,7 @@ func namedStates(s seatwire.Summary) (states []partstore.State) {
 	return states
 }
 
-// namedInboxes has the inboxes from the recorded epoch's on, as far as a head and some of its annals name them. Any may be empty.
+// namedInboxes has the inboxes that a head and some of its annals name. Any may be empty.
 func namedInboxes(s seatwire.Summary, annals []parts.Annal) map[uint64]chain.Inbox {
 	named := map[uint64]chain.Inbox{}
 	for _, a := range annals {

@@ -23,6 +23,14 @@ type Settlement struct {
 	Escrow    uint64
 	// Short names the owners whose stakes are below the bond of NextTerms, by OwnerPrefix.
 	Short []uint64
+	// Previous is the state that was recorded before the newest, while the replicas keep it. It is zero otherwise.
+	Previous Previous
+}
+
+// Previous names a state from which a validator may still be recovering.
+type Previous struct {
+	Back uint64          // It is so many epochs older than the recorded one.
+	Root chain.StateRoot // It is zero for the genesis's, which every replica makes.
 }
 
 // OwnerPrefix is enough of an owner's key for a warning.
@@ -88,12 +96,13 @@ func (s Settlement) write(w *wire.Writer) {
 }
 
 func (s *Settlement) read(r *wire.Reader) {
-	*s = Settlement{r.U64(), r.U64(), r.U64(), r.B32(), readEpoch(r), r.B32(), wire.ReadList(r, leastEpochSize, readEpoch), readEnactment(r), readOptional(r), r.U64(), wire.ReadList(r, 8, (*wire.Reader).U64)}
+	*s = Settlement{r.U64(), r.U64(), r.U64(), r.B32(), readEpoch(r), r.B32(), wire.ReadList(r, leastEpochSize, readEpoch), readEnactment(r), readOptional(r), r.U64(), wire.ReadList(r, 8, (*wire.Reader).U64), Previous{}}
 	if len(s.Pending) > chain.MaxUnpaid || s.Paid > s.Confirmed || s.Target > s.Paid || s.Latest.Inbox.Epoch != s.Confirmed {
 		r.Fail()
 	}
 	for i, e := range s.Pending {
-		if e.Inbox.Epoch != s.Confirmed+1+uint64(i) {
+		// The first epoch of new terms closes only once all before it are recorded.
+		if e.Inbox.Epoch != s.Confirmed+1+uint64(i) || e.Terms != s.Pending[0].Terms {
 			r.Fail()
 		}
 	}

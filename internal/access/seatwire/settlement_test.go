@@ -23,6 +23,7 @@ func settlementWith(pending uint64) seatwire.Settlement {
 		return seatwire.Epoch{Inputs: seatwire.Inputs{Inbox: chain.Inbox{Epoch: number, Messages: 2, Root: chain.Hash{3}}}, Terms: chain.Enactment{Terms: chain.Hash{4}, Since: 2}, Withdrawals: 1}
 	}
 	s := seatwire.Settlement{Confirmed: 9, Paid: 8, Target: 7, TargetEnd: chain.StateRoot{1}, Latest: epoch(9), Before: chain.Hash{2}, Short: []uint64{5}, NextTerms: chain.Hash{5}}
+	s.Previous = seatwire.Previous{Back: 3, Root: chain.StateRoot{8}}
 	s.Latest.Start, s.Latest.End = chain.StateRoot{6}, chain.StateRoot{7}
 	for i := range pending {
 		s.Pending = append(s.Pending, epoch(10+i))
@@ -40,10 +41,11 @@ func TestAHeadCarriesOnlyPendingEpochsThatALedgerCouldHave(t *testing.T) {
 	if got, err := readBack(full); err != nil || !reflect.DeepEqual(got, full) {
 		t.Errorf("%+v is read as %+v: %v", full, got, err)
 	}
-	gap, overpaid := settlementWith(3), settlementWith(0)
+	gap, overpaid, mixed := settlementWith(3), settlementWith(0), settlementWith(2)
+	mixed.Pending[1].Terms.Since++
 	gap.Pending[2].Inbox.Epoch++
 	overpaid.Paid = 10
-	for name, s := range map[string]seatwire.Settlement{"too many": settlementWith(chain.MaxUnpaid + 1), "a gap": gap, "paid early": overpaid} {
+	for name, s := range map[string]seatwire.Settlement{"too many": settlementWith(chain.MaxUnpaid + 1), "a gap": gap, "paid early": overpaid, "two terms": mixed} {
 		if _, err := readBack(s); err == nil {
 			t.Errorf("%s: it is read", name)
 		}

@@ -19,8 +19,17 @@ type Summary struct {
 	Settlement   Settlement
 }
 
-// sectionSettlement is left out if it is zero, and then follows from the standing.
-const sectionSettlement = 1
+// Each section is left out if it is zero. The settlement then follows from the standing.
+const (
+	sectionSettlement = 1
+	sectionPrevious   = 2
+)
+
+// OldestBase is the oldest epoch from whose end a validator may be recovering.
+func (s Summary) OldestBase() uint64 {
+	recorded := s.Standing.RecordedEpoch()
+	return recorded - min(recorded, s.Settlement.Previous.Back)
+}
 
 // Encode returns the body of the leader's statement.
 func (s Summary) Encode() []byte {
@@ -34,6 +43,9 @@ func (s Summary) Encode() []byte {
 	if !s.Settlement.isZero() {
 		w.Section(sectionSettlement, s.Settlement.write)
 	}
+	if p := s.Settlement.Previous; p != (Previous{}) {
+		w.Section(sectionPrevious, func(w *wire.Writer) { w.U64(p.Back); w.B32(p.Root) })
+	}
 	return w
 }
 
@@ -42,7 +54,10 @@ func SummaryOf(signed place.Statement) (Summary, error) {
 	r := wire.NewReader(signed.Body)
 	s := Summary{r.U64(), r.U64(), chain.ReadStanding(r), readInputs(r), r.B32(), r.B32(), Settlement{}}
 	s.Settlement = SettlementOf(s.Standing)
-	r.SectionsOrSkip(wire.Sections{sectionSettlement: s.Settlement.read})
+	r.SectionsOrSkip(wire.Sections{
+		sectionSettlement: s.Settlement.read,
+		sectionPrevious:   func(r *wire.Reader) { s.Settlement.Previous = Previous{r.U64(), r.B32()} },
+	})
 	if signed.Topic != place.OfHead {
 		r.Fail()
 	}
