@@ -39,7 +39,8 @@ These were argued from the code.
 | Confirm an epoch just before the honest seat connects. | It loses the rest of a round, which was not promised to a path that was down at the call. |
 | Have a call overtake its head, so that the validator passes the pages. | It could cost a block. On loopback it did not happen in 50 epochs. |
 
-## What is left, and only argued
+## What was argued then, and shown later
 
-- The thief of a replaced replica key can name terms whose code fills the memory. Each pending epoch then costs the validator up to 1 GiB. He must first keep it from every true replica.
-- A record can still cost a wiped validator its download; see bug 1041.
+- [1050](bug-1050-a-record-cost-a-download.md): a record could still cost a wiped validator its download.
+- [1051](bug-1051-each-epoch-decoded-its-own-code.md) and [1052](bug-1052-a-thiefs-guest-fills-the-memory.md): the thief of a replaced replica key can name a guest that fills a validator's memory. The second is open.
+- [1053](bug-1053-a-replica-behind-had-no-announced-terms.md): a replica that was behind had no announced terms.

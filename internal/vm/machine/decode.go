@@ -1,8 +1,12 @@
 package machine
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"runtime"
+	"sync"
+	"weak"
 
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
@@ -108,6 +112,14 @@ type Code struct {
 	instructions []instruction // by address/4; any code past the end is zeros
 }
 
+// decoded finds each Code that is in use. It takes four times the size of its program, so the epochs of one guest share it.
+var decoded sync.Map // from codeName to weak.Pointer[Code]
+
+type codeName struct {
+	program trace.Program
+	image   [sha256.Size]byte
+}
+
 // Decode decodes the code that s holds.
 func Decode(s *State, p trace.Program) (*Code, error) {
 	if p.DataStart%4 != 0 || p.DataStart > abi.MemoryEnd || !p.IsCode(p.Entry) {
@@ -122,6 +134,12 @@ func Decode(s *State, p trace.Program) (*Code, error) {
 	}
 	image := make([]byte, end)
 	s.Read(0, image)
+	name := codeName{p, sha256.Sum256(image)}
+	if known, ok := decoded.Load(name); ok {
+		if code := known.(weak.Pointer[Code]).Value(); code != nil {
+			return code, nil
+		}
+	}
 	code := &Code{program: p, instructions: make([]instruction, end/4)}
 	var next, afterNext fields
 	for pc := end - 4; end > 0 && pc >= abi.MemoryStart; pc -= 4 {
@@ -131,6 +149,9 @@ func Decode(s *State, p trace.Program) (*Code, error) {
 		}
 		code.instructions[pc/4], next, afterNext = in.pack(pc), in, next
 	}
+	pointer := weak.Make(code)
+	decoded.Store(name, pointer)
+	runtime.AddCleanup(code, func(name codeName) { decoded.CompareAndDelete(name, pointer) }, name)
 	return code, nil
 }
 

@@ -43,11 +43,15 @@ type Epoch struct {
 // The error is wire.ErrVersion if those need a later release.
 func (c *Cache) Of(ctx context.Context, inForce chain.Enactment, epoch uint64) (Epoch, error) {
 	t, err := c.Named(ctx, inForce.Terms)
+	for err == nil && inForce.Since > epoch {
+		inForce = t.Follows
+		t, err = c.Named(ctx, inForce.Terms)
+	}
 	switch {
 	case err != nil:
 		return Epoch{}, err
-	case inForce.Since > epoch:
-		return c.Of(ctx, t.Follows, epoch)
+	case len(t.Image) > chain.MaxPieces:
+		return Epoch{}, fmt.Errorf("no ledger would have taken an image of %d pieces", len(t.Image))
 	}
 	e := Epoch{Terms: t, Enactment: inForce}
 	if inForce.Since < epoch {

@@ -216,3 +216,15 @@ func TestTheCacheDoesNotGrowWithEveryAnnouncement(t *testing.T) {
 		t.Errorf("it fetched %d times, so it kept the oldest terms or dropped the newest", fetches)
 	}
 }
+
+// Bug 1051.
+func TestAnImagesPiecesAreCountedBeforeTheyAreFetched(t *testing.T) {
+	named, fetches := &chain.Terms{Image: make([]chain.PieceAt, chain.MaxPieces+1)}, 0
+	cache := terms.NewCache(nil, func(context.Context, parts.ID) ([]byte, error) {
+		fetches++
+		return named.Encode(), nil
+	})
+	if _, err := cache.Of(t.Context(), chain.Enactment{Terms: named.Hash(), Since: 2}, 2); err == nil || fetches != 1 {
+		t.Errorf("it fetched %d parts, and says %v", fetches, err)
+	}
+}
