@@ -24,6 +24,7 @@ Those are the command below with `ALL=1 FAIR=20 RATE=24 FLOOD=110`, and then wit
 **So real processes show that the flood is now noticed, but not that a lie gained by it before.** Two ticks are within what any lie may have.
 
 The marked test passes unchanged. `TestTheClockKeepsToTheRateThatAFlowCanHave` is new, and failed before.
+`thin-link`, the outside check's `slow_refill`, `no-beacon` and `flood-follows-leader.sh` still pass. In three runs with no flood on a crowded machine, one replica's pace was halved for 0.3 s after its start was over.
 
 ## What is left
 

@@ -567,7 +567,7 @@ The replacement in the first row is this reader's own, and so is the change to a
 ## A second reading of the hearing's tests
 
 Someone who wrote none of them read the changes in [deleting-the-relays](deleting-the-relays.md), [hearing-gates](hearing-gates.md), [continuous-hearing](continuous-hearing.md), [continuous-validator](continuous-validator.md) and the bugs below.
-Of the tests that went with the relays, only those named here were compared line by line. The rest were judged by their names and their table.
+Of the tests that went with the relays, only those named here were compared line by line. The rest were judged by their table.
 
 | change | verdict |
 |---|---|
@@ -588,6 +588,10 @@ Of the tests that went with the relays, only those named here were compared line
 | Bug 900 | As strict. The watcher waits as long as it did. |
 | The validator's tests | As strict. Their types changed, and no check was dropped. The test of inboxes now says itself when to let an epoch go, so it no longer shows that they are bounded. |
 | The three fuzzers leave out the new sections | As strict for the old fields. Nothing checks that the new sections have one encoding. |
+| [The checker excuses epochs that are not yet rebuilt](checker-and-rebuilding.md) | Laxer, and accepted. The old rule asked for more than is promised. The excuse needs a fault, ends with the budget for absence, and leaves the lies' timers judged. |
+| A window of 11, for 10, in `TestAnEpochIsPlayedByTheTermsUnderWhichItOpened` | As strict. The seat's absence of 30 still passes the new window. |
+| The checker's `unsigned` passes over an amendment that no recorded client sent | Laxer for those two kinds alone, and accepted, since its model checks the council's signatures. |
+| `Conn.receive` skips unknown frames without a bound | No seat can use that. Only validators read that way, and a replica resets a seat at any frame that it did not ask for. |
 
 ### The bound
 
