@@ -256,7 +256,9 @@ describe('a devnet', { timeout: 600_000 }, () => {
       const providers = ['hangs.example', 'forges.example', ...fourOf('bait'), ...options.providers];
       const c = new Client({ ...options, providers, fetch: hostile });
       assert.equal((await c.quote(key.address, 25_00n)).least, least);
-      assert.equal((await c.sell(key, await c.prepare(key.address, withdraw(key, 25_00n)), { least })).arrived, least);
+      const prepared = await c.prepare(key.address, withdraw(key, 25_00n));
+      const order = new Order({ ...prepared, expiry: prepared.expiry + 30n }); // Each try waits for the one that hangs.
+      assert.equal((await c.sell(key, order, { least })).arrived, least);
       assert.ok(submitted >= 2);
     });
 
