@@ -43,8 +43,7 @@ On three real replicas with a retention of 5 s, the floor rose, and withdrawals 
 | `drawnTimeline`, the pool's senders_test.go | follow a new method and a renamed field |
 | tests and scripts that found a chain and depend on its epochs | name the hourly preset |
 
-## Not done
-- A replica that is behind copies only from the recorded state on. At a record it drops the state before, which rule 17 would keep, so a validator that reaches only that replica starts its download again.
-- No test has such a replica fetch annals from its peers.
-- `archive.MostBytes` still counts one game for each hourly epoch, and no agreements or conclusions. So it is too low for a continuous chain under attack.
-- The explorer's mirror follows `Outcome.Game`, which is the oldest pending epoch's. It is wrong for an epoch that closed while another was pending, unless that has been mended since.
+## The size of the disk
+
+`archive.MostBytes` counted one longest game for each hourly epoch, and no agreements. It gave 7,428 GB for a continuous chain, where the runbook still asked for 7,000. It now counts a longest game in every window, and an agreement in every block.
+Liars who sign the truth once they are refuted could get their places back sooner than that, at $318M a time. The size does not cover them, and `DiskFilling` does.

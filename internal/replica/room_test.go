@@ -20,13 +20,17 @@ import (
 func TestTheRunbookAsksForTheDiskThatTheConstantsNeed(t *testing.T) { // bug 50
 	runbook, err := os.ReadFile("../../docs/runbook.md")
 	must(t, err)
-	advice := regexp.MustCompile(`Give each replica (\d+) GB`).FindSubmatch(runbook)
-	if advice == nil {
-		t.Fatal("the runbook names no size of disk")
-	}
-	asked, _ := strconv.ParseFloat(string(advice[1]), 64)
-	if needed := DefaultRetention.mostBytes(chain.Reference()) / 1e9; asked < needed || asked > 1.25*needed {
-		t.Errorf("the runbook asks for %.0f GB, and the default retention needs %.0f", asked, needed)
+	continuous := chain.ReferenceContinuous()
+	continuous.Rules = chain.KnownRules
+	for phrase, c := range map[string]chain.Constants{`Give each replica (\d+) GB`: continuous, `or (\d+) on an hourly chain`: chain.Reference()} {
+		advice := regexp.MustCompile(phrase).FindSubmatch(runbook)
+		if advice == nil {
+			t.Fatalf("the runbook does not say %q", phrase)
+		}
+		asked, _ := strconv.ParseFloat(string(advice[1]), 64)
+		if needed := DefaultRetention.mostBytes(c) / 1e9; asked < needed || asked > 1.25*needed {
+			t.Errorf("the runbook asks for %.0f GB, and the default retention needs %.0f", asked, needed)
+		}
 	}
 }
 

@@ -33,6 +33,12 @@ func MostBytes(c chain.Constants, blocks uint64) float64 {
 	// The moves of the game are also counted among a block's sales, which covers their senders and their keys.
 	pages := c.EpochMessages()/abi.PageRecords + 1
 	game := float64((3*bounds.SmallMoves+pages)*chain.MaxMoveSize + bounds.Proofs*chain.MaxProofSize)
+	if c.Continuous() {
+		// Liars get their places back once an epoch is paid, and any block may hold an agreement, a roll, a claim and a page.
+		shortestEpoch = min(shortestEpoch, c.Window)
+		everySeat := chain.Size(chain.Agreement{Signers: make([]chain.Signer, c.Seats)}) + chain.Size(chain.Roll{Absent: make([]chain.Account, c.Seats)})
+		empty += float64(everySeat + 2*chain.MaxMoveSize)
+	}
 	return kept * (empty + float64(c.BlockMoves)*sale + game/float64(shortestEpoch))
 }
 
