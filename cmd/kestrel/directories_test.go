@@ -93,7 +93,7 @@ func TestFailedOrdersInTwoDirectoriesAreEachReplacedOnce(t *testing.T) { // bug 
 	term.killTwo(pay, false, "--anew --orders-dir a", "--anew --orders-dir b")
 	term.awaitBlocks(31)
 	term.run("cp -a a copy")
-	term.run(pay+" --anew --orders-dir a", "has expired", "Saved in block")
+	term.run(pay+" --anew --orders-dir a", "signed again with the same reference", "Saved in block")
 	term.run(pay+" --anew --orders-dir copy", "already made this move") // Its order has been replaced already.
 	term.run(pay+" --anew --orders-dir b", "makes another", "Saved in block")
 	term.holds(shop, 20)

@@ -33,6 +33,10 @@ import (
 // forgeExpiry is the address of a replica as seen through someone who delivers every move,
 // answers that it has expired, denies that any block holds it, and alters its receipt.
 func (term *terminal) forgeExpiry(lifetime uint64) string {
+	return term.forgeRefusal(chain.Expired, lifetime)
+}
+
+func (term *terminal) forgeRefusal(reason chain.Reason, lifetime uint64) string {
 	ledger := term.ledger()
 	forged := map[string]http.Handler{
 		api.LedgerSubmitProcedure: connect.NewUnaryHandlerSimple(api.LedgerSubmitProcedure, func(ctx context.Context, r *api.SubmitRequest) (*api.SubmitResponse, error) {
@@ -40,7 +44,7 @@ func (term *terminal) forgeExpiry(lifetime uint64) string {
 				return nil, err
 			}
 			e, _ := chain.DecodeEnvelope(r.Envelope) // The ledger has read it.
-			return &api.SubmitResponse{Receipts: []*api.Receipt{api.NewReceipt(chain.Receipt{ID: e.Entries()[0].ID(e.Chain), Reason: chain.Expired})}}, nil
+			return &api.SubmitResponse{Receipts: []*api.Receipt{api.NewReceipt(chain.Receipt{ID: e.Entries()[0].ID(e.Chain), Reason: reason})}}, nil
 		}),
 		api.LedgerAttestProcedure: connect.NewUnaryHandlerSimple(api.LedgerAttestProcedure, func(ctx context.Context, r *api.AttestRequest) (*api.AttestResponse, error) {
 			e, _ := chain.DecodeEnvelope(r.GetEnvelope())

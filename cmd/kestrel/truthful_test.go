@@ -331,33 +331,33 @@ func TestTheExplorerFindsWhatItShowsAndNamesNodesThatServeIt(t *testing.T) {
 	b.see("does not answer; any other replica or watcher serves")
 }
 
-// Whoever is between the page and the ledger has the payment saved, and says that it expired. The user believes that, and pays again.
-func TestAPaymentThatThePageCalledNotMadeIsMadeOnceHoweverItIsRepeated(t *testing.T) {
+// Whoever is between the page and the ledger has the payment saved, and says that it was refused, which needs no receipt. The user believes that, and pays again.
+func TestAPaymentThatThePageCalledRefusedIsMadeOnceHoweverItIsRepeated(t *testing.T) {
 	program := needs.Program(t, "chromium")
 	term := startChain(t)
 	friend, watcher := term.run("kestrel key new friend.key"), term.chain.Watchers[0]
 	watcher.Kill()
-	term.run(fmt.Sprintf(`sed -i "s|^wallet_replicas = .*|wallet_replicas = ['http://%s']|" watcher1/config.toml`, term.forgeExpiry(200)))
+	term.run(fmt.Sprintf(`sed -i "s|^wallet_replicas = .*|wallet_replicas = ['http://%s']|" watcher1/config.toml`, term.forgeRefusal(chain.NoFunds, 200)))
 	must(t, term.chain.Start(term.ctx, term.chain.Watchers))
 	b := openBrowser(term, program)
 	b.visit(watcher.URL() + "/wallet")
 	b.loadTreasury(term)
 	b.holds(`(window.answered = new Set(), window.fetch = (real => async (url, init) => {
 		const answer = await real(url, init)
-		if (url.endsWith('/Submit')) answered.add(String(init.body))
+		if (url.endsWith('/Submit')) answered.add(String([window.clicked, init.body]))
 		return answer })(window.fetch), true)`)
 	pay := func(dollars string) {
 		b.fill("pay", dollars, friend)
 		b.sign("Pay $" + dollars)
 	}
 	pay("10.00")
-	b.see(`Payment of \$10\.00\s+not made`)
+	b.see(`Payment of \$10\.00\s+refused`)
 	pay("10.00")
 	b.holds("answered.size === 2")
 	term.run("kestrel balance "+friend, "Ledger   $10.00")
 
 	pay("7.00")
-	b.holds(`(e => /7\.00\s+not made/.test(e.innerText) && (e.querySelector('button').click(), true))(document.querySelector('#activity li'))`)
+	b.holds(`(e => /7\.00\s+refused/.test(e.innerText) && (window.clicked = true, e.querySelector('button').click(), true))(document.querySelector('#activity li'))`)
 	b.holds("answered.size === 4")
 	term.run("kestrel balance "+friend, "Ledger   $17.00")
 	term.run("kestrel feed "+friend, " reference ")

@@ -174,6 +174,9 @@ func (term *terminal) forgeMemory(later uint64, kept *atomic.Pointer[chain.Envel
 		api.LedgerAccountProcedure: connect.NewUnaryHandlerSimple(api.LedgerAccountProcedure, func(ctx context.Context, _ *api.AccountRequest) (*api.AccountResponse, error) {
 			return &api.AccountResponse{Height: height(ctx)}, nil
 		}),
+		api.LedgerAttestProcedure: connect.NewUnaryHandlerSimple(api.LedgerAttestProcedure, func(ctx context.Context, _ *api.AttestRequest) (*api.AttestResponse, error) {
+			return &api.AttestResponse{Height: height(ctx)}, nil
+		}),
 		api.LedgerSubmitProcedure: connect.NewUnaryHandlerSimple(api.LedgerSubmitProcedure, func(_ context.Context, r *api.SubmitRequest) (*api.SubmitResponse, error) {
 			e, _ := chain.DecodeEnvelope(r.Envelope) // The command has just encoded it.
 			kept.Store(&e)
@@ -201,7 +204,7 @@ func TestAForgerGetsNoSignatureThatOutlastsTheLedgersMemory(t *testing.T) { // b
 		must(t, err)
 		return status
 	}
-	term.fail(pay+" --replicas "+term.forgeExpiry(40), "expired unsaved")
+	term.fail(pay+" --replicas "+term.forgeExpiry(40), "may or may not be saved")
 	saved := now().Height
 	term.holds(shop, 10)
 
@@ -210,7 +213,7 @@ func TestAForgerGetsNoSignatureThatOutlastsTheLedgersMemory(t *testing.T) { // b
 	var held []chain.Envelope
 	sign := func(machine string, later uint64) chain.Envelope {
 		kept.Store(nil)
-		term.fail(machine+pay+term.forgeMemory(later, &kept), "expired unsaved")
+		term.fail(machine+pay+term.forgeMemory(later, &kept), "may or may not be saved")
 		return *kept.Load()
 	}
 	for later := saved + 200; later < saved+4000; later += 150 {
