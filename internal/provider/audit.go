@@ -61,8 +61,8 @@ var errUnchecked = errors.New("it is checking the epochs that it missed, since a
 
 // doubt says why the state after an epoch, which a session took on the ledger's word, cannot be believed yet.
 func (a progress) doubt(epoch uint64) error {
-	if a.cursor.Epoch >= epoch || a.phase == replaying || a.phase == stranded {
-		return nil
+	if a.cursor.Epoch >= epoch || a.phase != opening && a.phase != checking {
+		return a.alarm
 	}
 	return fmt.Errorf("%w: %d to %d", errUnchecked, a.cursor.Epoch+1, epoch)
 }

@@ -94,6 +94,19 @@ func TestAWatcherChecksTheEpochsThatItMissedOnceTheirKeeperIsBack(t *testing.T) 
 	}
 }
 
+// The auditor may find a lie just after the session has looked for its alarm (bug 1160).
+func TestAViewThatIsPublishedOnceTheAuditHasFoundALieSaysSo(t *testing.T) {
+	w := newWorld(t)
+	state := w.recordEpoch(w.start, true)
+	p := &provider{genesis: w.genesis, log: slog.New(slog.DiscardHandler)}
+	s := started(&session{provider: p, book: newBook(0), from: 1, executor: w.executor(w.block(alice), state)})
+	p.audited.Set(progress{phase: alarmed, alarm: errFalseConfirmed})
+	s.publish()
+	if v, _ := p.view.Get(); !errors.Is(v.unready, errFalseConfirmed) {
+		t.Errorf("it says: %v", v.unready)
+	}
+}
+
 // auditFrom starts the auditor of a watcher whose files are in dir, and whose replicas are called pruner and keeper.
 func (w *world) auditFrom(dir string, replicas http.RoundTripper) (_ *provider, stop func()) {
 	ledger, err := client.Dial([]string{"pruner", "keeper"}, client.WithHTTPClient(&http.Client{Transport: replicas}))
