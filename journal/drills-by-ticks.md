@@ -18,7 +18,7 @@ A busy leader makes fewer blocks, and fewer of those are ticks. So both failed w
 | **one clock for the load, the seats, the liars and the faults, which runs for a block's time for each tick** | chosen, as `by_ticks`. No time, rate, seed or limit in either file changed |
 
 The clock never runs faster than real time, so an idle machine plays what it played before. It runs freely while a replica has a fault, since that may stop the ticks, and requests should go on arriving during an election.
-A slow ledger gets fewer requests a second, which would flatter a measurement. So it is off in every other scenario.
+A slow ledger gets fewer requests a second, which would flatter a measurement. So it is on only in these two, in `amend`, which is part of the same check, and in the demo.
 
 **The late rival** has three ticks in which to enter, and nothing can hold the ledger for a liar that has no core. A group that made no claim at all now attacks the epoch that is open when its own is decided.
 The load of `ambush-small` leaves room for one such try.
