@@ -1,7 +1,7 @@
 """The rules for a chain that is continuous, or becomes so: P82 and those after it.
 
 All of judge.py's rules apply too. Only those that speak of one game at a time, or of an hour's epoch, are replaced, and only for continuous epochs."""
-import collections, itertools, json, math, statistics
+import collections, itertools, json, math, re, statistics
 import receipts
 
 REQUEST_BOUND, MOST_PENDING = 290, 22  # for the check's constants: see kestrel params
@@ -44,6 +44,14 @@ class Continuous:
         epoch = self.epochs.get(number, {})
         if f['stage'] == 'STAGE_DISPUTED' and epoch.get('confirmed') and c['call'] != 'Ledger/Status':
             self.must('P76 an epoch is called disputed only if it has rival claims', epoch['claims'] > 1, c, epoch)
+
+    def cause(self, why, first, last, evidence):
+        """The first epoch of new terms waits for a record from its opening on, and not only once the epoch before it is paid."""
+        if found := re.search(r"[Ee]poch (\d+) is the first of an amendment's terms, so it closes only once the state after epoch (\d+) is recorded", why):
+            number, e, why = int(found[1]), self.epochs[int(found[2])], why.replace(found[0], '')
+            self.must('P77 P90 what the first epoch of new terms is said to wait for has yet to happen',
+                      number in self.enacted and e['number'] == number - 1 and e['closed'] <= last and first <= (e['recorded'] or math.inf), evidence, e)
+        super().cause(why, first, last, evidence)
 
     # The rest
 
