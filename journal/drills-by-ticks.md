@@ -23,7 +23,7 @@ A slow ledger gets fewer requests a second, which would flatter a measurement. S
 **The late rival** has three ticks in which to enter, and nothing can hold the ledger for a liar that has no core. A group that made no claim at all now attacks the epoch that is open when its own is decided.
 The load of `ambush-small` leaves room for one such try.
 
-**The one limit in seconds** is `dormant_wait_p50_s`. Counting it in blocks would have let slow blocks pass. It now leaves out what other programs took from the leader, by the measure that already excuses the promise's deadline. On an idle machine that is nothing. No fault excuses it.
+**The one limit in seconds** is `dormant_wait_p50_s`. Counting it in blocks would have let slow blocks pass. `agree-small` now judges `unstarved_wait_p50_s`, which is weaker on a busy machine, while `weekday` keeps the true wait. The new figure leaves out what other programs took from the leader, by the measure that already excuses the promise's deadline. On an idle machine that is nothing. No fault excuses it.
 
 ## After
 
