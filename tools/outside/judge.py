@@ -671,6 +671,8 @@ class Judge:
             for x, c in said:
                 self.must('P77 a clock that has stopped is named, and no time is given', 'stopped the clock' in x['why'] and x['delayed'] and not x.get('expected'), c)
 
+    def kept_open(self, epoch, height): return epoch['opened'] + self.constants['epoch_blocks'] - 1 <= height < epoch['closed']
+
     def forecast(self, f, c, number, settled):
         height, epoch, game = c['got']['height'], self.epochs.get(number), self.polls.get(c['got']['height'], {})
         if not epoch or not epoch['closed']:
@@ -679,7 +681,7 @@ class Judge:
         stage = 'SAVED' if height < epoch['closed'] else 'CONFIRMED' if 0 < epoch['confirmed'] <= height else None if claims is None else ['SAVED', 'CLAIMED', 'DISPUTED'][min(claims, 2)]
         if stage and c['call'] != 'Ledger/Status':
             self.must('P76 the stage is that of the game', f['stage'] == 'STAGE_' + stage, c, stage)
-        held = epoch['opened'] + self.constants['epoch_blocks'] - 1 <= height < epoch['closed']
+        held = self.kept_open(epoch, height)
         self.must('P76 it is overdue only if the promise has passed, or its epoch is kept from closing', not f['overdue'] or held or height >= f.get('latest', math.inf), c, epoch)
         self.must('P76 what is overdue is delayed, and a promise that has passed is overdue', f['delayed'] >= f['overdue'] and (f['overdue'] or height <= (f.get('latest') or math.inf)), c)
         if not f['delayed']:

@@ -39,6 +39,11 @@ class Continuous:
         for step in (s for s in ('closed', 'confirmed', 'paid', 'recorded') if e[s] and before.get(s)):
             self.must('P86 epochs are closed, confirmed, paid and recorded in order', before[step] <= e[step], step, before, e)
 
+    def kept_open(self, epoch, height):
+        """The first epoch of new terms is due at once, and is kept open while the record of the one before it is awaited."""
+        before = self.epochs[epoch['number'] - 1] if epoch['number'] in self.enacted else None
+        return super().kept_open(epoch, height) or before and before['confirmed'] <= height < before['recorded']
+
     def forecast(self, f, c, number, settled):
         super().forecast(f, c, number, settled)
         epoch = self.epochs.get(number, {})
