@@ -2,6 +2,51 @@
 
 [The present state](../docs/promises.md) is in the manual. This is the record of every run, the newest first.
 
+## The check of 6d73c935
+
+It was run once, to its end, with the new seed 1076, in 21 minutes on 16 cores. **It failed on two rules, both on the amended chain, and both rules were wrong.**
+No lie won, no saved order was seen to be lost, and nothing was paid twice. Both controls' lies won, and all 413 planted errors were caught.
+Whoever ran it had written none of the bridge but the fix of [bug 1060](bug-1060-a-starting-validator-denied-a-trial.md), and what lets `kestrel attack` play these chains. The fix of bug 1160 came after it.
+
+| chain | themes | lies | faults | recorded calls | orders saved | rules held | rules broken |
+|---|---|---|---|---|---|---|---|
+| first | 10 | 108 | 121 | 153,883 | 5,303 | 159 | 0 |
+| second | 10 | 188 | 131 | 178,509 | 5,276 | 169 | 0 |
+| third | 10 | 115 | 37 | 154,749 | 5,904 | 157 | 0 |
+| fourth | 3 | 53 | 11 | 70,732 | 2,723 | 148 | 0 |
+| fifth | 3 | 53 | 12 | 67,851 | 2,079 | 148 | 0 |
+| sixth | 3 | 14 | 12 | 85,186 | 2,664 | 155 | 0 |
+| seventh | 4 | 65 | 17 | 81,872 | 2,850 | 144 | 0 |
+| eighth | 3 | 53 | 8 | 79,121 | 3,037 | 153 | 0 |
+| ninth, picky | 2 | 13 | 59 | 74,703 | 1,767 | 153 | 0 |
+| continuous | 10 | 39 | 77 | 177,544 | 6,885 | 179 | 0 |
+| amended | 5 | 25 | 93 | 128,393 | 4,179 | 188 | 2 |
+
+- **P77, 872 answers.** They said that epoch 133 "closes only once the state after" the one before is recorded. The rule took any such words to mean that the earlier epoch was paid already.
+- **P76, 3 answers.** At block 359 they said that epoch 3 was overdue, for want of the record of epoch 2, which came in block 360. Epoch 3 was continuous, and due 2 blocks after it opened. The rule counted 120.
+
+**Both rules were changed after they failed,** and only for the first epoch of new terms. Someone else read each change. The same record was then judged again, and all 191 rules held. The planted errors were not tried again.
+
+While the seats agreed, 287 of 290 withdrawals were paid 2 or 3 blocks after their saving, and the rest after 5. The longest wait on the continuous chain was 185 blocks, of 290, with up to 13 epochs pending.
+The longest gap between blocks with no fault was 0.64 s, of 0.8. All replicas of the continuous chain prune, so only 721 of its orders were found at the end, though all were found again at some time.
+
+## The check of 81725271, the first with continuous chains
+
+Seed 1069 played five chains at once on ten cores, which kept them 97% busy. **It failed, and was not whole.** The picky chain was left out to make room, and the amended chain's planted errors ran out of time. `run` now starts only as many chains as the cores allow.
+
+| broken | where | what became of it |
+|---|---|---|
+| P42: 98 late blocks, with gaps of up to 2.5 s on the continuous chain | the four long chains | Put down to the cores. No later chain had one, nor did the next run. |
+| P83: in one stretch, waits of 2 to 6 blocks with a median of 4 | continuous | Likewise. |
+| P79: a validator denied that the chain was a trial | second | [Bug 1060](bug-1060-a-starting-validator-denied-a-trial.md), fixed. |
+| P67: `reference_blocks` was too low after a power cut | amended | [Bug 1061](bug-1061-a-start-shortens-the-stated-memory.md), open. |
+| P77 | amended | The wrong rule above. |
+| P76: `expected` was off by a median of 36 blocks, of 25 | eighth | The clock was stopped for about 65 blocks, and the validator then lost 27 ticks. Forecasts that those faults overtook were off by 38, and the others by 3. The rule is unchanged, so such a seed fails again. |
+
+One wrong guess: while liars signed a lie, only half of the blocks were ticks, and that looked like an attack on the bound. The hourly chains fell as low on those cores, and on quieter ones the same tactic cost no tick.
+
+Trials before that run met forecasts that knew only one game, a new move that all five replicas called pruned, and old withdrawals without their epochs' heights. Their authors were already mending all three, and neither run met them.
+
 ## The check of 2491ec4d
 
 It was run once, to its end, with the new seed 331. **It failed on one rule: a provider took 64 blocks to be ready again, and the limit is 50 (P59).**
