@@ -5,12 +5,19 @@ The designs are in [continuous-settlement](continuous-settlement.md), [continuou
 ## Not run
 
 - A wiped validator at the guard's limits, beside 199 seats that download. `kestrel params` gives 211 s of 240, and no drill has checked that.
-- `agree`, `weekday`, `holdout` and `ambush` on the finished code. Each ran once, before bugs 1040 to 1141 were mended.
+- `agree`, `weekday` and `holdout` on the finished code. Each ran once, before bugs 1040 to 1141 were mended.
 - The mutation tests on the new files of the hearing, and on amendments.
 - 100,000 epochs in a whole replica or a validator. The test covers the ledger, the inboxes and the archive.
 - A replica that is behind fetching annals from its peers.
 - Replayed endorsements, false heads, twins, forced dormancy and a restore across a switch of terms, on real processes. They held by reading.
 - Whether liars can make an honest seat lapse on a continuous chain that has no pipeline.
+
+## Failures that are not traced, and have no marked test
+
+- The outside check's seed 1069 broke P76 on its eighth chain: forecasts were off by a median of 36 blocks, where 25 are allowed.
+- `tools/repro/backup-cut-short.sh` once gave up on a record after a restore, on crowded cores. Its epochs had been slow throughout, so we suspect withheld ticks. Five later runs passed.
+- `flooded-link.sh forged` fails, and is in no list of CI. `TestALeaderThatStallsDoesNotCostAFollowersSeatATick`, `TestASeatThatDoesNotReadHasOnePieceKeptForIt` and `TestFullLoad` each failed once on crowded cores.
+- The short tests of `internal/replica` grow to 11.5 GB.
 
 ## The lab
 
