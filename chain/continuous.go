@@ -9,9 +9,9 @@ import (
 // Otherwise the chain is hourly, and the constants from DormantTicks on are all zero.
 func (c Constants) Continuous() bool { return c.CloseBlocks > 0 }
 
-// ReferenceContinuous returns the reference constants with continuous settlement turned on.
+// ReferenceContinuous returns a new chain's constants: the reference's, with continuous settlement and larger blocks.
 func ReferenceContinuous() Constants {
-	c := Reference()
+	c := Continuous.Base()
 	c.DormantTicks, c.CloseBlocks, c.CarrySteps, c.RecordEpochs, c.PipelineTicks = 300, 2, 1<<27, 256, 30
 	c.LapseTicks, c.Rules = c.UnbondBlocks, KnownRules
 	return c

@@ -25,8 +25,18 @@ func (p *Preset) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// Base is the constants from which a new chain starts, before its founder's changes and Fill.
+// A continuous chain's blocks take 10,000 withdrawals a second, with room to clear a backlog. See journal/exodus-constants.md.
+func (p Preset) Base() Constants {
+	c := Reference()
+	if p == Continuous {
+		c.BlockMoves = 48 << 10
+	}
+	return c
+}
+
 // Fill sets those constants of continuous settlement that are 0, in proportion to the window and the history, and lowers
-// BlockSteps if the history is too short for it. The reference constants become ReferenceContinuous. Only the preset
+// BlockSteps if the history is too short for it. Its Base becomes ReferenceContinuous. Only the preset
 // Continuous changes anything, and constants that are out of range are left for Validate to refuse.
 func (p Preset) Fill(c Constants) Constants {
 	hourly := c

@@ -8,9 +8,12 @@ import (
 
 func TestThePresetsGiveTheReferences(t *testing.T) {
 	for preset, want := range map[chain.Preset]chain.Constants{chain.Hourly: chain.Reference(), chain.Continuous: chain.ReferenceContinuous()} {
-		if got := preset.Fill(chain.Reference()); got != want {
+		if got := preset.Fill(preset.Base()); got != want {
 			t.Errorf("%s gives %+v, want %+v", preset, got, want)
 		}
+	}
+	if amended := chain.Continuous.Fill(chain.Reference()); amended.BlockMoves != 2048 {
+		t.Errorf("a stored chain that becomes continuous gets blocks of %d", amended.BlockMoves)
 	}
 	if new(chain.Preset).UnmarshalText([]byte("daily")) == nil {
 		t.Error("an unknown preset is taken")

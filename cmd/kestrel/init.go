@@ -95,7 +95,7 @@ func (c *initCmd) tls() (*setup.TLS, error) {
 }
 
 func (c *initCmd) Run(context.Context) error {
-	plan, err := c.plan("kestrel", chain.Reference(), chain.DefaultPreset)
+	plan, err := c.plan("kestrel", cmp.Or(c.Preset, chain.DefaultPreset).Base(), chain.DefaultPreset)
 	if err != nil {
 		return err
 	}

@@ -21,7 +21,7 @@ type paramsCmd struct {
 // constantFlags is chain.Constants, with the reference constants as defaults.
 type constantFlags struct {
 	BlockTime  chain.Duration `default:"2s" help:"Time between blocks."`
-	BlockMoves uint64         `default:"2048" help:"Moves in a block."`
+	BlockMoves uint64         `help:"Moves in a block. By default, that follows from the preset."`
 	LaneMoves  uint64         `default:"1536" help:"Game moves in a block."`
 	LaneBytes  uint64         `default:"8388608" help:"Bytes of game moves in a block."`
 
@@ -55,8 +55,14 @@ type constantFlags struct {
 	Rules         uint64 `kong:"-"`
 }
 
+func (c *paramsCmd) constants() chain.Constants {
+	preset, typed := cmp.Or(c.Preset, chain.DefaultPreset), chain.Constants(c.Constants)
+	typed.BlockMoves = cmp.Or(typed.BlockMoves, preset.Base().BlockMoves)
+	return preset.Fill(typed)
+}
+
 func (c *paramsCmd) Run(context.Context) error {
-	p, err := params.Derive(cmp.Or(c.Preset, chain.DefaultPreset).Fill(chain.Constants(c.Constants)), c.Economy, c.Hardware)
+	p, err := params.Derive(c.constants(), c.Economy, c.Hardware)
 	if err != nil {
 		return err
 	}

@@ -14,8 +14,10 @@ func TestParamsDefaultToTheReference(t *testing.T) {
 	if err := kong.ApplyDefaults(&c, moneyTypes()...); err != nil {
 		t.Fatal(err)
 	}
-	if got := chain.Constants(c.Constants); got != chain.Reference() {
-		t.Errorf("the flags default to %+v", got)
+	for preset, want := range map[chain.Preset]chain.Constants{"": chain.ReferenceContinuous(), chain.Hourly: chain.Reference()} {
+		if c.Preset = preset; c.constants() != want {
+			t.Errorf("with the preset %q the flags default to %+v", preset, c.constants())
+		}
 	}
 	p, err := params.Derive(chain.Reference(), c.Economy, c.Hardware)
 	if err != nil || p.Bond*100 != float64(chain.Reference().Bond) {

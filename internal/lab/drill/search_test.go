@@ -117,7 +117,7 @@ func continuousScenario(seed uint64, random *rand.Rand) string {
 	text := fmt.Sprintf(`preset = "continuous"
 seed = %d
 accounts = %s
-chain = { block_time = 0.5, trace_bits = 22, window = 120, censorship_budget = 10, absence_budget = 80, record_epochs = 85 }
+chain = { block_time = 0.5, block_moves = 2048, trace_bits = 22, window = 120, censorship_budget = 10, absence_budget = 80, record_epochs = 85 }
 validators = { honest = 1, dishonest = 4 }
 providers = { count = %s, capital_share = %s }
 seats = [

@@ -29,6 +29,13 @@ func MostBytes(c chain.Constants, blocks uint64) float64 {
 	empty := storedBytes(blockOfSales(0, extras))
 	const sample = abi.PageRecords
 	sale := (storedBytes(blockOfSales(sample, extras)) - empty) / sample
+	unquoted := blockOfSales(sample, extras)
+	for i := range unquoted.Entries {
+		unquoted.Entries[i].Move = extras.On(chain.Withdraw{})
+	}
+	// The rest of a block is withdrawals without quotes. They are allowed a sale's keys all the same.
+	sales := min(c.BlockMoves, chain.MaxBlockSales)
+	moves := float64(sales)*sale + float64(c.BlockMoves-sales)*(storedBytes(unquoted)-empty)/sample
 	// A claim or a split is stored twice over again in the outcome at most, since each bisection there takes two of its spans.
 	// The moves of the game are also counted among a block's sales, which covers their senders and their keys.
 	pages := c.EpochMessages()/abi.PageRecords + 1
@@ -39,7 +46,7 @@ func MostBytes(c chain.Constants, blocks uint64) float64 {
 		everySeat := chain.Size(chain.Agreement{Signers: make([]chain.Signer, c.Seats)}) + chain.Size(chain.Roll{Absent: make([]chain.Account, c.Seats)})
 		empty += float64(everySeat + 2*chain.MaxMoveSize)
 	}
-	return kept * (empty + float64(c.BlockMoves)*sale + game/float64(shortestEpoch))
+	return kept * (empty + moves + game/float64(shortestEpoch))
 }
 
 // blockOfSales has the dearest moves of the users' lane, which are withdrawals with a reference and the most quotes, and pays out as many.

@@ -38,6 +38,8 @@ type Params struct {
 	// WaitBoundS is the same in seconds, leaving out time in which the ledger has no leader, or that is starved or jammed.
 	WaitBoundS float64 `json:"wait_bound_s"`
 
+	Exodus
+
 	WorstRecoveryS float64  `json:"worst_recovery_s"`
 	RecoveryFits   bool     `json:"recovery_fits"` // It is within the absence budget.
 	Recovery       Recovery `json:"-"`
@@ -70,6 +72,9 @@ func Derive(c chain.Constants, e Economy, h Hardware) (Params, error) {
 	p.Bounds = c.BoundsOn(p.linkRate())
 	p.LongestWait = c.Window + p.DisputeBound
 	p.WaitBoundS = (p.time(p.LongestWait) + p.grace()).Seconds()
+	if c.Pipelined() {
+		p.Exodus = exodusOf(c)
+	}
 	p.Recovery = WorstRecovery(c, h, LargestState(c))
 	p.WorstRecoveryS, p.RecoveryFits = math.Ceil(p.Recovery.Total().Seconds()), p.Recovery.Fits()
 	p.BondForCost = e.SafetyRatio * (float64(p.slotsPerLie())*e.SlotCost + e.LieCPU/3600*e.CoreHourCost)
