@@ -1,6 +1,6 @@
 # Prometheus alert rules for replicas, validators, watchers and providers. They assume the
-# reference constants, and scrape jobs whose names start with "kestrel". docs/runbook.md
-# says what to do about each. Check them with:
+# reference constants, and scrape jobs whose names start with "kestrel". The description of each
+# says what to do. Check them with:
 #
 #   promtool test rules deploy/alerts_test.yml
 groups:
@@ -12,12 +12,17 @@ groups:
         labels: {severity: page}
         annotations:
           summary: The ledger has confirmed a false claim. The escrow may be being robbed.
+          description: >-
+            The budgets were broken. See docs/runbook.md#a-false-claim-was-confirmed.
 
       - alert: LieGaining
         expr: kestrel_validator_defending == 1 and kestrel_validator_ticks_left < kestrel_validator_window_ticks * 2 / 3
         labels: {severity: page}
         annotations:
           summary: A false claim has come a third of the way to confirmation.
+          description: >-
+            The budgets are being spent. ticks_left is what remains: the window, less the ticks that the true claim has lost, however low the
+            liars keep their own totals. Start another validator now. It defends the same claim, whoever made it.
 
       # The absence budget is 4 minutes, and a rebuild takes part of it.
       - alert: ValidatorNotReady
@@ -26,6 +31,8 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} is not ready to defend. Its /readyz says why."
+          description: >-
+            It is rebuilding, or hears no replica. Read /readyz. If the ledger itself is stalled, no clock runs and nothing is lost.
 
       # A validator that is stuck may not know that a game is open, so the replicas' word counts too.
       - record: kestrel:game_open
@@ -38,6 +45,9 @@ groups:
         labels: {severity: page}
         annotations:
           summary: A game is open, and {{ or $labels.instance "the validator" }} is not defending the true claim. Start another validator now.
+          description: >-
+            A game has been open for 30 s, and this validator is not defending the true claim, or no validator answers. Scrape a replica too,
+            so that it fires even if the validator has not seen the close. Start another validator now, and then read /readyz.
 
       # A seat is dormant after 300 ticks, and the others can then confirm anything at once.
       - alert: SeatSilent
@@ -45,30 +55,48 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} has heard no replica for its whole absence budget, so its seat may soon be dormant. Start another validator now."
+          description: >-
+            On a continuous chain, the validator has heard no replica for 120 blocks. After dormant_ticks no agreement waits for its seat.
+            Restore its paths, or start another validator with the same key elsewhere. One connection wakes the seat. If the ledger itself is
+            stalled, no tick passes.
 
       - alert: NoTrustedSeatAwake
         expr: kestrel_watcher_trusted_silent_ticks >= 120
         labels: {severity: page}
         annotations:
           summary: Every seat that {{ $labels.instance }} trusts is silent. Once they are dormant, the others can confirm a lie at once.
+          description: >-
+            Every seat in the watcher's trusted_seats has been absent for 120 ticks, or none has a seat. With that setting empty, it trusts
+            them all, liars too. Get one of those validators connected, or take a seat. Otherwise tell users to stop depositing: the seats
+            that are awake will be able to confirm a lie at once. Providers stop buying at stall_ticks.
 
       - alert: StakeBelowNextBond
         expr: kestrel_validator_stake_short == 1
         labels: {severity: page}
         annotations:
           summary: An amendment will raise the bond above the stake of {{ $labels.instance }}, which could then make no claim. Run kestrel bond.
+          description: >-
+            An amendment has been announced whose bond is above the seat's stake. With the owner's key, run kestrel bond before the notice
+            ends.
 
       - alert: ValidatorTooOld
         expr: kestrel_validator_too_old == 1
         labels: {severity: page}
         annotations:
           summary: An amendment needs a later release than {{ $labels.instance }} runs. Upgrade it before the notice ends.
+          description: >-
+            The announced terms need rules that this release lacks. It will neither claim nor endorse their epochs, so each would wait for its
+            window, undefended. Upgrade it before the notice ends. Its log names the rules.
 
       - alert: ValidatorSeatless
         expr: kestrel_validator_seatless == 1
         labels: {severity: page}
         annotations:
           summary: The key of {{ $labels.instance }} has no seat, so all its moves will be refused. Its /readyz gives the cure.
+          description: >-
+            The replicas turn it away: its owner has no seat, or the seat has another playing key. If FalseClaimConfirmed fires too, see that
+            first. Otherwise, with the owner's key, run kestrel bond if the seat is gone, and then kestrel playing-key with the address that
+            /readyz gives, since a new seat is played by its owner's key. It needs no restart.
 
       # While every answer arrives, no lie gains more than 12 ticks in a whole game.
       - alert: MovesNotLanding
@@ -77,12 +105,17 @@ groups:
         labels: {severity: page}
         annotations:
           summary: Ticks are passing without the moves of {{ $labels.instance }}. It is being censored or cannot send.
+          description: >-
+            The leader holds its backing, and yet the true claim has lost more than 12 ticks in 40 s. Its answers are being lost, or its link
+            is too slow: start a validator on another network.
 
       - alert: FalseClaimMade
         expr: kestrel_validator_defending == 1 and kestrel_validator_ticks_left < kestrel_validator_window_ticks
         labels: {severity: ticket}
         annotations:
           summary: An epoch is under dispute. Nothing need be done while no other alert fires.
+          description: >-
+            Someone has lied. Nothing. kestrel game shows the dispute.
 
   - name: kestrel-replica
     interval: 10s
@@ -93,12 +126,16 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} does not answer."
+          description: >-
+            Start it.
 
       - alert: LedgerStalled
         expr: min(kestrel_ledger_block_age_seconds) > 20
         labels: {severity: page}
         annotations:
           summary: No replica has applied a block for 20 seconds. All clocks stand still, and nobody is paid.
+          description: >-
+            Each replica's /readyz says what it waits for.
 
       - alert: NoSeatConnected
         expr: kestrel_ledger_seats_connected == 0
@@ -106,6 +143,9 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: No validator reaches the seats' port of {{ $labels.instance }}. Check seat_listen and the firewall.
+          description: >-
+            No validator has reached this replica's seats' port for five minutes. Check that a validator is running. If one is, check its
+            seat_ports, the replica's seat_listen and the firewall.
 
       - alert: DefenceOff
         expr: kestrel_defence_off == 1
@@ -113,12 +153,17 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The defence {{ $labels.defence }} does not work on {{ $labels.instance }}. Its log says why."
+          description: >-
+            A defence (docs/runbook.md#defences-that-rest-on-the-machine) does not work on that machine. Its log says why. Mend that, and
+            restart the node.
 
       - alert: CertificateExpiring
         expr: kestrel_public_certificate_expiry_timestamp_seconds - time() < 21 * 86400
         labels: {severity: ticket}
         annotations:
           summary: A certificate of {{ $labels.instance }} expires within three weeks. Replace it, and restart the node.
+          description: >-
+            Reissue it (docs/runbook.md#the-public-port), and restart the node.
 
       # Once it has expired, Prometheus may refuse it too, and only NodeDown would fire.
       - alert: CertificateAboutToExpire
@@ -126,6 +171,8 @@ groups:
         labels: {severity: page}
         annotations:
           summary: A certificate of {{ $labels.instance }} expires within two days, or has expired. Clients then refuse the node.
+          description: >-
+            Reissue it (docs/runbook.md#the-public-port), and restart the node.
 
       - alert: ProbesLost
         expr: kestrel_ledger_probed_peers < kestrel_ledger_peers_connected or kestrel_ledger_probe_pace < 1
@@ -133,6 +180,9 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: Probes between {{ $labels.instance }} and some replicas are lost or late. If most are, it can make no tick.
+          description: >-
+            For five minutes, a replica's probes to some that are running have been lost or late. Check their seat_address, and that UDP
+            passes between their seats' ports. /readyz says if a beacon (docs/runbook.md#replicas-that-share-a-site) is lacking.
 
       - alert: LinkJammed
         expr: increase(kestrel_ledger_seat_jams_total[1m]) > 0 or kestrel_ledger_seat_flows_full == 1
@@ -140,6 +190,9 @@ groups:
         labels: {severity: page}
         annotations:
           summary: The seats' link of {{ $labels.instance }} is jammed. While that is so of three replicas, the game's clock is slow or stands, and withdrawals wait.
+          description: >-
+            A replica's link has been flooded or has lost probes for two minutes, or its firewall's table is full. Withdrawals wait. Have the
+            flood filtered upstream. If there is none, check that UDP passes between the replicas' seats' ports.
 
       # An upload takes seconds, and a validator may be absent for 4 minutes.
       - alert: StateNotRecorded
@@ -148,6 +201,9 @@ groups:
         labels: {severity: page}
         annotations:
           summary: No validator has given the replicas the last confirmed state. Epochs will stop closing.
+          description: >-
+            A majority of the replicas has not got the last confirmed state. The open epoch cannot close until they have. Start a validator
+            with a seat. If one is ready, see whether its parts_uploaded_total rises, and look for cannot store in the replicas' logs.
 
       # Promise 2. A replica that lags may not have seen the payouts, so only those that serve count.
       - alert: WithdrawalsOverdue
@@ -155,12 +211,18 @@ groups:
         labels: {severity: page}
         annotations:
           summary: An epoch was not paid within the window and the dispute bound. kestrel status says what it waits for.
+          description: >-
+            If the replicas have stopped the clock, their /readyz says what to mend. If the epoch has no claim or is undecided, bring back an
+            honest validator. If it is confirmed, any validator will pay it, or anyone can with kestrel pay-page.
 
       - alert: EscrowShort
         expr: max(kestrel_ledger_escrow_shortfall_cents) > 0
         labels: {severity: page}
         annotations:
           summary: The escrow cannot cover a confirmed epoch. The guest has made money, or a false claim was confirmed.
+          description: >-
+            Payouts have stopped. Tell users not to deposit. The waiting pages are paid once kestrel pay escrow AMOUNT covers them, or kestrel
+            deposit AMOUNT --despite-alarm if the guest has contract 0. Only an amendment mends the guest.
 
       - alert: ReplicaNotServing
         expr: kestrel_ledger_serving == 0
@@ -168,12 +230,17 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} is behind its boot gate or cut off. Its /readyz says why."
+          description: >-
+            Start the replicas that it waits for, or mend its links.
 
       - alert: LeadersUnfit
         expr: count(max_over_time(kestrel_ledger_leader_unfit[10m]) == 1) >= 2
         labels: {severity: ticket}
         annotations:
           summary: Several leaders have lately lacked their connections with the other replicas. The logs say which.
+          description: >-
+            One leader after another cannot be reported to, forwarded to or answered. See A link that half works
+            (docs/runbook.md#a-link-that-half-works).
 
       - alert: DiskHangs
         expr: kestrel_ledger_disk_hangs == 1
@@ -181,12 +248,16 @@ groups:
         labels: {severity: page}
         annotations:
           summary: A call to the disk of {{ $labels.instance }} has not returned, so it counts as down. Its /readyz names the file.
+          description: >-
+            It comes back by itself if the call returns. If the hang lasts, replace the replica.
 
       - alert: LogDropping
         expr: increase(kestrel_log_dropped_lines_total[10m]) > 0
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} is dropping lines, because its log does not take them."
+          description: >-
+            Free the log's disk or its reader.
 
       # Damage that is found at a start is counted before the first scrape, so it shows no increase.
       - alert: DamageFound
@@ -194,6 +265,9 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has found damage on its disk. It mends that by itself, but the disk may be failing."
+          description: >-
+            It mends itself, unless the disk refuses a file (docs/runbook.md#a-disk-that-refuses-a-file). If damage keeps coming, replace the
+            disk.
 
       # A replica that is refilled may want an epoch that its peers have only just pruned, until it prunes that itself.
       - alert: HistoryHasAGap
@@ -202,6 +276,9 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} lacks old blocks that it is meant to keep, and no replica has them. Restore them from a backup, or set keep_from."
+          description: >-
+            A replica has lacked blocks within its retention for three hours, and no other has them. Restore them, or give them up
+            (docs/runbook.md#giving-up-a-block). That is also needed after a retention is made longer.
 
       - alert: DiskLost
         expr: kestrel_ledger_disk_lost == 1
@@ -209,6 +286,9 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} does not yet hold all that it should, and counts as a lost disk."
+          description: >-
+            It mends itself, unless the disk refuses a file (docs/runbook.md#a-disk-that-refuses-a-file). If damage keeps coming, replace the
+            disk.
 
       # This needs no trend, so it fires on the first day, long before anyone fills the blocks.
       - alert: DiskTooSmall
@@ -217,6 +297,9 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: Full blocks could fill the disk of {{ $labels.instance }} within its retention. Give it kestrel_ledger_disk_needed_bytes.
+          description: >-
+            Full blocks could fill a replica's disk within its retention. Give it the room that it needs
+            (docs/runbook.md#the-disk-and-its-retention).
 
       # Every replica stores the same blocks, so their disks fill together. The trend is taken over
       # six hours, which spans several of the hourly steps in which old blocks are deleted.
@@ -228,6 +311,9 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: The disk of {{ $labels.instance }} is four fifths full, or will be full within a week. Shorten its retention, or add room.
+          description: >-
+            Add room, or shorten the retention (docs/runbook.md#the-disk-and-its-retention). If kestrel_ledger_floor stands still, see
+            StateNotRecorded.
 
       - alert: DiskNearlyFull
         expr: kestrel_ledger_disk_free_bytes < 0.05 * kestrel_ledger_disk_size_bytes
@@ -235,6 +321,9 @@ groups:
         labels: {severity: page}
         annotations:
           summary: Less than a twentieth of the disk of {{ $labels.instance }} is free, and it stops when none is. Shorten its retention now.
+          description: >-
+            Add room, or shorten the retention (docs/runbook.md#the-disk-and-its-retention). If kestrel_ledger_floor stands still, see
+            StateNotRecorded.
 
       - alert: TwoDisksLost
         expr: sum(kestrel_ledger_disk_lost) >= 2
@@ -242,6 +331,9 @@ groups:
         labels: {severity: page}
         annotations:
           summary: Two replicas or more count as lost disks. One more could lose blocks.
+          description: >-
+            One more lost disk could lose blocks. Empty and replace nothing until kestrel safe-to-stop agrees. Look for cannot mend in their
+            logs.
 
   # A provider is a watcher too.
   - name: kestrel-watcher
@@ -252,30 +344,49 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} sees that a lie is winning or has won. Providers stop buying, and may not be repaid."
+          description: >-
+            A lie's total has passed stall_ticks, so no honest validator has kept within its budgets; or a lie has won. Start a validator now.
+            Providers go on by themselves if the true claim wins. Otherwise each watcher and provider writes false-claim in its data
+            directory, and serves nothing until you delete that and restart it. If the disk is lost, so is that note.
 
       - alert: KestrelOwesTooMuch
         expr: kestrel_watcher_uncovered_cents > 0 or kestrel_validator_uncovered_cents > 0
         labels: {severity: page}
         annotations:
           summary: Kestrel owes more than the escrow holds, so its program has made money. Stop deposits.
+          description: >-
+            Kestrel's balances and unpaid withdrawals add up to more than the escrow, so the guest has made money. This fires within a block
+            of the message that did it. Tell users to stop depositing. Providers have stopped buying, and validators endorsing, so each epoch
+            waits for its window. Those who withdraw last will not be paid, and only an amendment (docs/amendments.md) mends the guest.
 
       - alert: GuestStopped
         expr: max_over_time(kestrel_watcher_guest_stopped[10m]) == 1
         labels: {severity: page}
         annotations:
           summary: Kestrel's program stopped before the end of an epoch, and handled none of its later messages.
+          description: >-
+            The guest faulted or ran out of steps. It handles none of that epoch's later messages, and deposits are refused until that epoch
+            is confirmed. Find the call that did it, which can be made again. Under contract 1 (docs/machine.md#refunds) those deposits are
+            refunded.
 
       - alert: DepositMishandled
         expr: kestrel_watcher_deposit_mishandled == 1
         labels: {severity: page}
         annotations:
           summary: A deposit was neither credited nor refunded, or was both, or a debit paid nobody. The status of {{ $labels.instance }} names it.
+          description: >-
+            A deposit was neither credited nor refunded, or was both, or a withdrawal or a transfer was debited and paid to nobody.
+            mishandled-deposit has their number and sum for each epoch, and the watcher's log names each. Make them good from your own funds.
+            Then delete mishandled-deposit in each watcher's data directory, and restart it.
 
       - alert: WatcherTooOld
         expr: kestrel_watcher_too_old == 1
         labels: {severity: ticket}
         annotations:
           summary: An amendment needs a later release than {{ $labels.instance }} runs. Upgrade it before the notice ends.
+          description: >-
+            The announced terms need rules that this release lacks. Once they are in force it will give no balances and raise no alarms, and a
+            provider will not buy. Upgrade it before the notice ends. Its log names the rules.
 
       - alert: WatcherNotReady
         expr: kestrel_watcher_ready == 0
@@ -283,6 +394,9 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} gives no balances and raises no alarms. Its /readyz says why."
+          description: >-
+            It is starting, is checking the epochs that it missed, hears no replica, or gets blocks late. Read /readyz. A proxy must not
+            buffer Follow; nginx is told so by a header.
 
   - name: kestrel-provider
     interval: 10s
@@ -292,6 +406,9 @@ groups:
         labels: {severity: page}
         annotations:
           summary: The escrow did not pay {{ $labels.instance }} for a withdrawal that it bought.
+          description: >-
+            The escrow did not pay for something that it bought. Stop it. Either a lie has won, or the guest breaks its contract
+            (docs/machine.md#what-any-guest-must-promise).
 
       # A start executes up to two epochs, at up to half a minute each.
       - alert: ProviderNotBuying
@@ -300,6 +417,9 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} is not buying. Its /readyz says why."
+          description: >-
+            It is starting, hears no replica, sees a lie gaining, or sees no true claim for a closed epoch. Users can take the free way
+            meanwhile.
 
       - alert: ProviderRunningDry
         expr: kestrel_provider_balance_cents <= kestrel_provider_exposure_cents / 10
@@ -307,3 +427,5 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has little left to buy with until it is repaid."
+          description: >-
+            Nine tenths of its capital is out. Pay its account, or raise dry_fee_bps.

@@ -37,4 +37,4 @@ Its game of 500 lies was also over before the users came. And the first load at 
 **What it costs.** Strangers have no HTTP/2, and so no gRPC, and a client needs a connection for each call that it has open. One replica saves at most
 4,096 moves a block. Cheapest first is hard on an honest host that is heavy: under a flood from many cheaper hosts, a provider or a watcher
 gets no turn until its cost has decayed to theirs, so an operator should exempt its own. And a flood whose hosts all stay light cannot be told from a crowd.
-[The results](../docs/results.md#a-crowd-at-the-public-port) give figures.
+[The results](old/results.md#a-crowd-at-the-public-port) give figures.

@@ -16,7 +16,7 @@ func (unknownVersion) Error() string { return "unknown version" }
 func (unknownVersion) Unwrap() error { return errors.ErrUnsupported }
 
 // CheckVersion returns ErrVersion unless a format has the one version that this
-// release knows. docs/runbook.md lists the formats.
+// release knows. docs/formats.md lists the formats.
 func CheckVersion[N uint8 | uint32 | uint64 | int](format string, found, known N) error {
 	if found != known {
 		return fmt.Errorf("%w: %s has format %d, and this release knows only format %d", ErrVersion, format, found, known)
