@@ -1,6 +1,6 @@
 # Five real replicas and one validator, each in a network namespace of its own.
 # The scripts beside this file source it. They need root, iproute2, nftables, curl and jq.
-# KESTREL names the program, and RUN a directory for the nodes and their logs.
+# KESTREL names the program, and RUN a directory for the nodes and their logs. Without RUN they are kept only after a failure.
 #
 # A script's optional arguments choose a variant or a control, which its first lines describe. They are off so that the plain run
 # plays the fault itself; give "control" to see that the fault is what causes a failure. They have no gain to measure. The scripts
@@ -8,10 +8,13 @@
 # journal/bug-29-a-leader-that-cannot-commit.md.
 set -eu
 if [ -z "${INSIDE:-}" ]; then
+  named=${RUN:-}
   export RUN=${RUN:-$(mktemp -d)}
   mkdir -p "$RUN"
   [ -n "${KESTREL:-}" ] || { go build -o "$RUN/kestrel" ./cmd/kestrel; export KESTREL=$RUN/kestrel; }
-  INSIDE=1 exec unshare --net --mount bash "$0" "$@"
+  INSIDE=1 unshare --net --mount bash "$0" "$@"
+  [ -n "$named" ] || rm -rf "$RUN"
+  exit
 fi
 mkdir -p /run/netns && mount -t tmpfs none /run/netns
 export KESTREL_PRESET=hourly # as --preset does
