@@ -118,3 +118,19 @@ func TestTheWalletPageSendsATag(t *testing.T) {
 	b.visit(term.chain.Watchers[0].URL() + "/#/find/" + shared)
 	b.see("tag 007")
 }
+
+func TestTheWalletPageOpensAnAccountByATransferOrAWithdrawal(t *testing.T) {
+	program := needs.Program(t, "chromium")
+	term := startChainWith(t, withNewRules)
+	b := openBrowser(term, program)
+	b.visit(term.chain.Watchers[0].URL() + "/wallet")
+	b.loadTreasury(term)
+	for kind, verb := range map[string]string{"transfer": "Transfer", "withdraw": "Withdraw"} {
+		b.fill(kind, "25", term.run("kestrel key new "+kind+".key"))
+		b.press("[value=free]")
+		b.see(`the fee includes \$1\.00 to open its account`, `\$1\.01`)
+		b.sign(verb + " $25.00")
+		b.see(verb + `\w* of \$25\.00\s+(done|on its way)`)
+		term.run("kestrel feed --key "+kind+".key", "$25.00")
+	}
+}

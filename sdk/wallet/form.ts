@@ -219,7 +219,7 @@ export class Form {
     this.#drawn =
       p && !awaited && !this.#signing
         ? {
-            move: move.kind === 'pay' ? { ...move, maxAccountFee: p.maxAccountFee } : move,
+            move: move.kind === 'pay' || p.maxAccountFee ? { ...move, maxAccountFee: p.maxAccountFee } : move,
             terms: { ...p.terms, least: fast ? least : undefined },
             about: KINDS[kind].about,
             toSelf: to === this.me,

@@ -1,6 +1,6 @@
 // What a move would cost and do, and why it should not be signed. Nothing here calls the network or touches the page.
 
-import { chooseTip, goingRate, formatDollars as dollars, limitAccountFee } from '../src/index.js';
+import { chooseTip, goingRate, formatDollars as dollars } from '../src/index.js';
 import type { Account, BalanceResponse, Constants, RatesResponse, StatusResponse } from '../src/index.js';
 import { mayUseFreeWithdrawal, sameMove, type Entry, type Payment, type Terms } from './store.js';
 
@@ -47,16 +47,18 @@ export function preview(move: Payment, known: Known, fast = false): Preview {
       fee: 0n,
       tip: 0n,
       terms: { maxTip: known.maxTip },
-      problem: problem(move, known, 0n),
+      problem: problem(move, known, 0n, false),
       warnings: warnings(move, known),
       notes: [],
     };
   const { status, constants, rates, account } = known.standing;
-  const opens = move.kind === 'pay' && !known.recipientExists;
+  const opens = !known.recipientExists && (move.kind === 'pay' || Boolean(constants.rules));
   const accountFee = opens ? status.accountPrice : 0n;
-  const tip = chooseTip({ constants, rates, sender: account, accountFee }, limitAccountFee(move, status.accountPrice), known.maxTip);
-  const free = move.kind === 'withdraw' && tip === 0n && Boolean(account?.freeWithdrawal) && !known.entries.some(mayUseFreeWithdrawal);
   const rises = opens && status.accountPrice > constants.accountFee;
+  const maxAccountFee = rises ? accountFee + accountFee / 4n : accountFee;
+  const tip = chooseTip({ constants, rates, sender: account, accountFee }, { ...move, maxAccountFee }, known.maxTip);
+  const free =
+    move.kind === 'withdraw' && !opens && tip === 0n && Boolean(account?.freeWithdrawal) && !known.entries.some(mayUseFreeWithdrawal);
   const fee = free ? 0n : constants.moveFee + accountFee;
   const going = goingRate(rates, move.kind);
   const notes = [
@@ -71,8 +73,8 @@ export function preview(move: Payment, known: Known, fast = false): Preview {
     fee,
     tip,
     terms: { maxTip: tip > 0n ? known.maxTip : 0n, free },
-    maxAccountFee: rises ? accountFee + accountFee / 4n : accountFee,
-    problem: problem(move, known, fee + tip),
+    maxAccountFee,
+    problem: problem(move, known, fee + tip, opens),
     warnings: warnings(move, known),
     notes: notes.filter(isText),
   };
@@ -87,18 +89,20 @@ function problem(
   move: Payment,
   { standing: { account, constants }, recipientExists, alarmed }: Known,
   charges: bigint,
+  opens: boolean,
 ): string | undefined {
   if (alarmed && move.kind === 'deposit') return NO_DEPOSITS;
   if (!account) return 'You have no account yet. It opens when somebody pays your address.';
   if (move.amount === 0n) return 'The amount must be at least $0.01.';
-  if (!recipientExists && move.kind !== 'pay') return 'That address has no account yet. Open one for it with a payment, under Pay.';
+  if (!recipientExists && !opens)
+    return `That address has no account yet. ${constants.rules ? 'Choose the slower way, which opens one.' : 'Open one for it with a payment, under Pay.'}`;
   const cost = charges + (fromKestrel(move) ? 0n : move.amount);
   if (cost <= account.balance) return undefined;
   const period = constants.closeBlocks ? 'period' : 'epoch';
   const lack = `takes ${dollars(cost)} from your ledger balance, which is ${dollars(account.balance)}.`;
-  return move.kind === 'withdraw'
-    ? `You have used this ${period}’s free withdrawal, and another ${lack} The next ${period} brings a new one.`
-    : `With its fee, this ${lack}`;
+  if (move.kind === 'withdraw' && !opens)
+    return `You have used this ${period}’s free withdrawal, and another ${lack} The next ${period} brings a new one.`;
+  return `With its fee, this ${lack}${fromKestrel(move) ? ' First withdraw that much to yourself.' : ''}`;
 }
 
 function warnings(move: Payment, { inKestrel, entries }: Known): string[] {
