@@ -11,7 +11,7 @@ certificate from a callback that TLS runs before it has checked the proof of the
 
 **The fix.**
 
-- A peer puts a [knock](../internal/replica/consensus/knock.go) before its hello, in the same packet. Its MAC is under a secret that the two certificates' keys share, and it is good once.
+- A peer puts a [knock](../internal/replica/peerport/preauth.go) before its hello, in the same packet. Its MAC is under a secret that the two certificates' keys share, and it is good once.
   A stranger's costs the callee one hash, or two while a key is being replaced. No address is trusted.
 - Every knock is answered with the callee's certificate. Replicas dial each other all the time, so each learns the key with which the other will knock, at its own pace.
   That is how a wiped replica and a new key get in. What is learnt so serves only for knocking, and never enters the roster.
@@ -22,7 +22,7 @@ certificate from a callback that TLS runs before it has checked the proof of the
 
 **The tests.** `TestStrangersAtThePeersPortCannotTakeEveryOpenFile`, `TestACallerThatProvesNoKeyChangesNoRoster`, `TestOneStrangersHandshakesCannotStopTheBlocks`,
 `TestOneStrangersSilentConnectionsCannotEndAReplica` and `tools/peerfaults/stranger` are the reproductions. `TestReplicasOutlastAShortageOfOpenFiles` lets five real replicas open
-nothing for 10 s. [door_linux_test.go](../internal/replica/consensus/door_linux_test.go) brings back a restarted peer, a wiped one and a new key with the ration used up, and gets a peer in though the common queue never moves.
+nothing for 10 s. [door_linux_test.go](../internal/replica/peerport/listener_linux_test.go) brings back a restarted peer, a wiped one and a new key with the ration used up, and gets a peer in though the common queue never moves.
 
 **What it cost.** The replicas' protocol is now `kestrel-stream/5`, and their handshakes no longer use a post-quantum key exchange. A knock takes no round trip of its own.
 On a path that drops SYNs with data, each new connection takes a second longer. A replica that is started with far too few files waits for them, where it used to exit.

@@ -4,7 +4,7 @@
 
 **The cause.** A state was sent in one piece, and its source forgot it at once.
 
-**The fix** ([transfer.go](../internal/replica/consensus/transfer.go)). The request names a random ticket, under which the source keeps the state until two minutes after it last sent some. After a break the replica asks for the rest.
+**The fix** ([transfer.go](../internal/replica/consensus/statecopy/statecopy.go)). The request names a random ticket, under which the source keeps the state until two minutes after it last sent some. After a break the replica asks for the rest.
 It gives up after five tries that bring nothing, after one that meets only silence, or once the source has forgotten the ticket.
 
 **The tests.** `TestAWipedReplicaCopiesAStateOverConnectionsThatKeepBreaking` runs real members over sockets, and fails without the fix. `TestTheRestOfAStateIsSentOnlyUnderItsTicketAndOnlyForAWhile` covers the source. It was not played on separate processes.

@@ -7,7 +7,7 @@
 The reason was false because it was given whenever the gate was held, even before there was a goal to fetch anything for.
 
 **The fix.** Once a peer has been silent for an election's timeout, and a majority have reported as running, the replica sends those a *plea*. A follower passes it to the leader, which treats it as it does a probe.
-When the `Rejoin` is committed, the leader's *grant* comes back the same way, and the replica fetches the log from that follower. See [plea.go](../internal/replica/consensus/plea.go).
+When the `Rejoin` is committed, the leader's *grant* comes back the same way, and the replica fetches the log from that follower. See [plea.go](../internal/replica/consensus/rejoin.go).
 Until there is a goal, `/readyz` says that it takes a leader, and which replicas do not answer.
 
 **Why it is as safe.** The goal is the same entry, with this boot's nonce, committed by the same leader in its own term. Any log that holds that entry agrees with the leader's up to it.

@@ -26,8 +26,8 @@ func grownWires() []edit {
 		{"replica/links/wire.go", `s.unsent\[of\] = w\n`, "s.unsent[of] = " + grown + "\n"},
 		{"replica/forward.go", `r.frames.Bytes\(w\)`, "r.frames.Bytes(" + grown + ")"},
 		{"replica/forward.go", `, p.encoded\)`, ", p.encoded, []byte(" + section + "))"},
-		{"replica/consensus/stream.go", `err = frame.Write\(w\)`, "$0; none := encodeRoster(nil); _ = frame.Write(w, []byte{byte(len(none)), 0, 0, 0}, none, []byte{200})"},
-		{"replica/consensus/message.go", `w.Bytes\((encodeRoster\(l.roster\))\)`, "w.Bytes(append($1, " + section + "...))"},
+		{"replica/peerport/stream/stream.go", `err = frame.Write\(w\)`, "$0; var none wire.Writer; place.Roster{}.Write(&none); _ = frame.Write(w, []byte{byte(len(none)), 0, 0, 0}, none, []byte{200})"},
+		{"replica/peerport/stream/stream.go", `w.Bytes\((roster)\)`, "w.Bytes(append($1, " + section + "...))"},
 		{"replica/consensus/message.go", `return (binary.Append\(.*)`, "b, err := $1; return append(b, " + section + "...), err"},
 		{"replica/consensus/message.go", `return (proto.MarshalOptions.*)`, `all, err := $1; return append(all, "\xc0\x0c\x01"...), err`},
 	}

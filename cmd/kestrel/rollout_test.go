@@ -24,7 +24,7 @@ type format struct{ file, before string }
 var (
 	indexFormats = []format{{"replica/archive/index.go", `indexVersion += `}}
 	diskFormats  = []format{{"replica/archive/archive.go", `\tformat += `}, {"replica/consensus/store.go", `storeFormat += `}}
-	wireFormats  = []format{{"replica/consensus/transport.go", `"kestrel-stream/`}, {"access/seatwire/knock.go", `\tversion += `}}
+	wireFormats  = []format{{"replica/consensus/network.go", `"kestrel-stream/`}, {"access/seatwire/knock.go", `\tversion += `}}
 )
 
 // buildRelease builds this program with some of its versions raised by one.

@@ -14,7 +14,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
-	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
+	"github.com/kestrel-bridge/kestrel/internal/replica/peerport"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
@@ -52,7 +52,7 @@ func (c genesisCopies) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 }
 
 // load reads the genesis, and says what was wrong with the operator's copy.
-func (c genesisCopies) load(ctx context.Context, peers consensus.Peers) (g *genesis.Genesis, damage, err error) {
+func (c genesisCopies) load(ctx context.Context, peers peerport.Peers) (g *genesis.Genesis, damage, err error) {
 	defer peers.Client.CloseIdleConnections()
 	id := chain.ID(c.cfg.Chain)
 	g, damage = genesisdir.Read(c.cfg.Genesis)
@@ -109,7 +109,7 @@ func (r *Replica) scrubGenesis(ctx context.Context) {
 }
 
 // fetch asks each peer once, and saves the first copy that founds the chain. It returns nil if none has one.
-func (c genesisCopies) fetch(ctx context.Context, peers consensus.Peers, id chain.ID, damage error) (g *genesis.Genesis) {
+func (c genesisCopies) fetch(ctx context.Context, peers peerport.Peers, id chain.ID, damage error) (g *genesis.Genesis) {
 	var failures error
 	for _, peer := range peers.IDs {
 		var zipped []byte

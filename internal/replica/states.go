@@ -12,8 +12,8 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
-	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/replica/partstore"
+	"github.com/kestrel-bridge/kestrel/internal/replica/peerport"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
@@ -46,7 +46,7 @@ type keptStates struct {
 	updating sync.Mutex // so that an older list cannot overtake a newer one
 }
 
-func newKeptStates(r *Replica, store *partstore.Store, peers consensus.Peers) *keptStates {
+func newKeptStates(r *Replica, store *partstore.Store, peers peerport.Peers) *keptStates {
 	k := &keptStates{replica: r, store: store, parts: r.links.Downloader()}
 	for _, id := range peers.IDs {
 		k.peers = append(k.peers, api.NewPartsClient(peers.Client, id.URL(), connect.WithReadMaxBytes(2*partclient.MaxPacked)))

@@ -14,10 +14,10 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/lab/partstoretest"
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
-	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/replica/hearing"
 	"github.com/kestrel-bridge/kestrel/internal/replica/links"
 	"github.com/kestrel-bridge/kestrel/internal/replica/partstore"
+	"github.com/kestrel-bridge/kestrel/internal/replica/peerport"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
@@ -141,7 +141,7 @@ func TestWhatThePeersKeepCountsOnlyUntilABarrierHasPassed(t *testing.T) {
 	lost := []partstore.State{{Epoch: 5, Root: chain.StateRoot{5}, Recorded: true}}
 	r := unpluggedAfter(t, own.Root)
 	r.first.packed.Store(&map[parts.ID][]byte{})
-	k := newKeptStates(r, partstoretest.Open(t, vfs.NewMem()), consensus.Peers{})
+	k := newKeptStates(r, partstoretest.Open(t, vfs.NewMem()), peerport.Peers{})
 	k.ahead.Store(&lost)
 	if kept := k.update(); !slices.Equal(kept, lost) {
 		t.Errorf("behind its gate it keeps %v", kept)
@@ -161,7 +161,7 @@ func TestNoStateIsDeletedUntilABarrierHasPassed(t *testing.T) {
 		known, unknown := partstoretest.Noise(1, 1), partstoretest.Noise(2, 1)
 		r, disk := unpluggedAfter(t, known.Root()), vfs.NewMem()
 		r.gateOpen.Store(true)
-		k := newKeptStates(r, partstoretest.Open(t, disk), consensus.Peers{})
+		k := newKeptStates(r, partstoretest.Open(t, disk), peerport.Peers{})
 		states := []partstore.State{{Epoch: 1, Root: known.Root(), Recorded: true}, {Epoch: 2, Root: unknown.Root()}}
 		k.store.Keep(states)
 		partstoretest.Fill(t, k.store, known)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -180,8 +181,10 @@ func (c *cluster) start(id ID) {
 	m, listener := c.members[id], listen(c.t)
 	node, err := Open(Config{
 		Credentials: m.credentials, Peers: m.peers, Listener: listener, Dir: "log",
-		FS:              errorfs.Wrap(m.disk.fs, errorfs.InjectorFunc(m.diskFault)),
-		Handler:         http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { _, _ = io.WriteString(w, id.host()+r.URL.Path) }),
+		FS: errorfs.Wrap(m.disk.fs, errorfs.InjectorFunc(m.diskFault)),
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			_, _ = io.WriteString(w, fmt.Sprint("replica-", id)+r.URL.Path)
+		}),
 		ElectionTimeout: c.timeout, RetainEntries: 8,
 		Logger: c.logger().With("replica", id),
 	}, m.disk.archive)

@@ -9,7 +9,7 @@
 //
 // Every decision is made by a core that does no I/O. Ticks, messages and
 // finished work go in; things to store, send and apply come out. A [Member]
-// surrounds the core with a clock, a Pebble store and mutual TLS, and the
+// surrounds the core with a clock, a Pebble store and package peerport, and the
 // tests surround the same core with a seeded simulation of all three.
 //
 // A program supplies a [StateMachine], calls [Open] and then [Member.Run]. It
@@ -28,6 +28,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
+	"github.com/kestrel-bridge/kestrel/internal/replica/peerport"
 	"github.com/kestrel-bridge/kestrel/internal/sys/env"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 )
@@ -39,7 +40,7 @@ const MaxEntry = 16 << 20
 const DefaultRetainEntries = 4096
 
 // ID names a replica. Zero names none.
-type ID uint64
+type ID = peerport.ID
 
 // Position names an entry of the log. Two logs that hold the same position
 // are equal up to it. The zero Position is the start of every log.
@@ -75,7 +76,7 @@ type StateMachine interface {
 
 	// Import replaces the state with one that a peer exported. On success
 	// the new state is durable and Saved is its position. After an error or a
-	// crash the machine stands where it stood. It may ask the [Peers] for more.
+	// crash the machine stands where it stood. It may ask [Member.Peers] for more.
 	Import(state []byte) error
 }
 
@@ -92,7 +93,7 @@ type Config struct {
 	Env env.Env
 	// Dir holds the log, and nothing else. A damaged log is moved to a name beside it.
 	Dir string
-	// Handler, if set, serves the requests that peers make through [Peers].
+	// Handler, if set, serves the requests that peers make through [Member.Peers].
 	Handler http.Handler
 	// Link, if set, serves a connection that the holder of a place opened with [Member.DialLink].
 	// It must return when the context ends.

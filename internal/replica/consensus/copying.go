@@ -1,5 +1,7 @@
 package consensus
 
+import "github.com/kestrel-bridge/kestrel/internal/replica/consensus/statecopy"
+
 // A replica that has copied a state needs the entries that follow it. On a slow link those would be compacted
 // away by the time that the state had arrived, and it would copy one state after another for ever.
 //
@@ -75,7 +77,7 @@ func (c *core) unneeded() uint64 {
 	saved := min(c.saved.Index, c.done.Index)
 	through := saved
 	for _, p := range c.probers {
-		if c.now < p.copyingUntil && uint64(sizeOf(c.log.between(p.keep.After, saved))) <= maxCopyingBytes+min(p.keep.Copied, maxState) {
+		if c.now < p.copyingUntil && uint64(sizeOf(c.log.between(p.keep.After, saved))) <= maxCopyingBytes+min(p.keep.Copied, statecopy.MaxState) {
 			through = min(through, p.keep.After)
 		}
 	}

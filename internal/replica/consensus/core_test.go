@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kestrel-bridge/kestrel/internal/replica/peerport/stream"
 )
 
 // probing plays a story in which replica 3 has restarted with an empty disk, and has heard nothing yet.
@@ -106,10 +108,10 @@ func TestALedgerOfOneWhoseStateIsOlderThanItsLogRefusesToStart(t *testing.T) {
 }
 
 func TestALetterThatIsCutShortIsRefused(t *testing.T) {
-	whole, err := appendLetter(nil, letter{m: probe{Nonce: 1}})
+	whole, err := codec.Encode(nil, stream.Envelope{Message: probe{Nonce: 1}})
 	must(t, err)
 	for length := range len(whole) + 1 {
-		if _, err := parseLetter(whole[:length]); (err == nil) != (length == len(whole)) {
+		if _, err := codec.Decode(whole[:length]); (err == nil) != (length == len(whole)) {
 			t.Errorf("%d of its %d bytes give %v", length, len(whole), err)
 		}
 	}

@@ -77,7 +77,7 @@ func (d *duties) tick(leading bool) error {
 	return why
 }
 
-// unfit says in which duty this replica fails, if it leads. A peer that is silent does not count, or a path could hide its word.
+// unfit says in which duty this replica fails, if it leads. A peer that is silent does not count, or a path could hide its report.
 func (d *duties) unfit() error {
 	forwarding := 1
 	for _, p := range d.peers {
@@ -113,7 +113,7 @@ func (m *Member) Unfit() error {
 }
 
 // Patience is the silence after which a connection to a peer counts as dead. An election takes less.
-func (m *Member) Patience() time.Duration { return m.transport.patience }
+func (m *Member) Patience() time.Duration { return m.patience }
 
 // HandOver offers the lead to a follower, if this replica leads. Call it again and again for as long as the reason holds.
 func (m *Member) HandOver(why string) {

@@ -21,7 +21,7 @@ import (
 // it without this replica. So it lies beyond every old acknowledgement that
 // can still count, and no candidate that got an old vote can still win. A quorum of
 // running replicas must also have reported, for the sake of their rosters.
-// If the leader cannot be reached, a follower carries the exchange; see plea.go.
+// If the leader cannot be reached, a follower carries the exchange; see rejoin.go.
 //
 // Cold: every other replica reports twice under one nonce, so there was a
 // moment between the rounds when each was in the boot that reported. The
@@ -121,7 +121,7 @@ func (c *core) tickGate() {
 	switch g := c.gate; {
 	case g.phase == phaseProbing:
 		c.probeAll()
-		c.plead()
+		c.requestRejoin()
 	case g.phase == phaseFetching && c.now >= g.deadline:
 		g.patience = min(2*g.patience, maxPatience)
 		c.probeAfresh()

@@ -15,6 +15,8 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
+	"github.com/kestrel-bridge/kestrel/internal/replica/peerport"
+	"github.com/kestrel-bridge/kestrel/internal/replica/peerport/stream"
 	"github.com/kestrel-bridge/kestrel/internal/sys/frame"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
@@ -173,14 +175,14 @@ func TestPeersCallEachOthersHandlers(t *testing.T) {
 // callAs opens a stream to a member with any credentials, and reports whether that member listens.
 // The caller keeps no roster, as a thief would not.
 func (c *cluster) callAs(own place.Credentials, at, expects ID) (net.Conn, error) {
-	t := newTransport(own, map[ID]string{expects: c.node(at).address}, testPatience, c.logger())
-	conn, err := t.dial(c.t.Context(), expects, protocolStream)
+	t := peerport.New(peerport.Config{Credentials: own, Addresses: map[ID]string{expects: c.node(at).address}, Patience: patienceFor(testPatience), Logger: c.logger()})
+	conn, err := t.Dial(c.t.Context(), expects, protocolStream)
 	if err != nil {
 		return nil, err
 	}
 	c.t.Cleanup(func() { _ = conn.Close() })
 	_ = frame.Write(conn)
-	_, err = patientConn{conn, testPatience}.Read(make([]byte, 1))
+	_, err = stream.DeadlineConn{Conn: conn, Patience: testPatience}.Read(make([]byte, 1))
 	return conn, err
 }
 
@@ -211,7 +213,7 @@ func TestStrangersAreRefused(t *testing.T) {
 	must(t, err)
 	defer conn.Close()
 	_ = frame.Write(conn)
-	if _, err := (patientConn{conn, testPatience}).Read(make([]byte, 1)); err == nil {
+	if _, err := (stream.DeadlineConn{Conn: conn, Patience: testPatience}).Read(make([]byte, 1)); err == nil {
 		t.Error("a caller with no certificate is heard")
 	}
 }

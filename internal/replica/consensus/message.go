@@ -9,18 +9,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
+	"github.com/kestrel-bridge/kestrel/internal/replica/peerport/stream"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
-// A message is one of *pb.Message, probe, report, plea, grant, fetch, fetched, keep, trialAnswer and account. Any of
+// A message is one of *pb.Message, probe, report, rejoinRequest, rejoinReply, fetch, fetched, keep, trialAnswer and account. Any of
 // them may be lost, repeated or overtaken, and may outlive its sender.
-type message any
-
-// letter is a message as it travels, with the roster that its sender had.
-type letter struct {
-	roster place.Roster
-	m      message
-}
+type message = any
 
 // nonce tells one attempt to pass the gate from every other.
 type nonce uint64
@@ -53,9 +48,6 @@ type fetch struct {
 	After, Target Position
 	Most          uint64 // The answer holds no more bytes of entries, unless there is only one.
 }
-
-// arriving is never sent. A stream gives it to the core while a long message comes in.
-type arriving struct{}
 
 // fetched answers a fetch.
 type fetched struct {
@@ -101,9 +93,8 @@ func weight(m message) int {
 	return header
 }
 
-// On the wire a letter is the roster behind its length, and then the message. That is
-// its kind, then its fields in big-endian order, then whatever it holds of Raft's as protobuf.
-// Sections may follow the roster, and any message that does not end in protobuf. A reader skips those, and kinds that it does not know.
+// On the wire a message is its kind, then its fields in big-endian order, then whatever it holds of Raft's as protobuf.
+// Sections may follow any message that does not end in protobuf. A reader skips those, and kinds that it does not know.
 const (
 	kindRaft byte = iota + 1
 	kindProbe
@@ -112,30 +103,24 @@ const (
 	kindFetched
 	kindKeep
 	kindTrialAnswer
-	kindPlea
-	kindGrant
+	kindRejoinRequest
+	kindRejoinReply
 	kindAccount
 )
 
 // maxMessage bounds an encoded message.
 const maxMessage = MaxEntry + 1<<20
 
-func appendLetter(b []byte, l letter) ([]byte, error) {
-	w := wire.Writer(b)
-	w.Bytes(encodeRoster(l.roster))
-	return appendMessage(w, l.m)
+// Only the newest heartbeat that waits is sent, since its answer confirms every barrier that the others were for.
+// Each barrier anywhere makes a heartbeat, and on a slow link they would queue for ever before everything else.
+var codec = stream.Codec{
+	Append: appendMessage, Parse: parseMessage, Size: weight, Coalesces: isHeartbeat,
+	MaxFrame: maxMessage, MaxQueued: 2 * maxInflightBytes,
 }
 
-// parseLetter keeps no reference to b.
-func parseLetter(b []byte) (l letter, err error) {
-	roster := wire.NewReader(b).Bytes()
-	r := wire.NewReader(roster)
-	l.roster = place.ReadRoster(r)
-	r.SectionsOrSkip(nil)
-	if err = r.Done(); err == nil {
-		l.m, err = parseMessage(b[4+len(roster):])
-	}
-	return l, err
+func isHeartbeat(m message) bool {
+	raft, ok := m.(*pb.Message)
+	return ok && raft.GetType() == pb.MsgHeartbeat
 }
 
 func encodeRoster(roster place.Roster) []byte {
@@ -158,10 +143,10 @@ func appendMessage(b []byte, m message) ([]byte, error) {
 		return binary.Append(append(b, kindProbe), binary.BigEndian, m)
 	case report:
 		return binary.Append(append(b, kindReport), binary.BigEndian, m)
-	case plea:
-		return binary.Append(append(b, kindPlea), binary.BigEndian, m)
-	case grant:
-		return binary.Append(append(b, kindGrant), binary.BigEndian, m)
+	case rejoinRequest:
+		return binary.Append(append(b, kindRejoinRequest), binary.BigEndian, m)
+	case rejoinReply:
+		return binary.Append(append(b, kindRejoinReply), binary.BigEndian, m)
 	case fetch:
 		return binary.Append(append(b, kindFetch), binary.BigEndian, m)
 	case keep:
@@ -193,10 +178,10 @@ func parseMessage(b []byte) (message, error) {
 		return parseFixed[probe](body)
 	case kindReport:
 		return parseFixed[report](body)
-	case kindPlea:
-		return parseFixed[plea](body)
-	case kindGrant:
-		return parseFixed[grant](body)
+	case kindRejoinRequest:
+		return parseFixed[rejoinRequest](body)
+	case kindRejoinReply:
+		return parseFixed[rejoinReply](body)
 	case kindFetch:
 		return parseFixed[fetch](body)
 	case kindFetched:
@@ -231,4 +216,9 @@ func parseFetched(b []byte) (m fetched, err error) {
 	err = proto.Unmarshal(b[n:], &rest)
 	m.entries = rest.Entries
 	return m, err
+}
+
+func encodeFixed(m any) []byte {
+	b, _ := binary.Append(nil, binary.BigEndian, m) // It is given only types of a fixed size.
+	return b
 }

@@ -62,7 +62,7 @@ func (c *core) learn(told ...place.Certificate) {
 	}
 }
 
-// replaced forgets what was reported, since some of it may be the word of a holder that is now refused.
+// replaced forgets what was reported, since some of it may come from a holder that is now refused.
 // An import or a last write that is under way goes on: a majority's rosters did not refuse its source.
 func (c *core) replaced(before place.Roster) {
 	for _, old := range before {

@@ -2,10 +2,14 @@ package consensus
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"testing"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kestrel-bridge/kestrel/internal/replica/peerport/stream"
+	"github.com/kestrel-bridge/kestrel/internal/sys/frame"
 )
 
 // One entry cannot be asked for in smaller parts.
@@ -14,9 +18,9 @@ func TestAFetchIsNotGivenUpWhileItsAnswerArrives(t *testing.T) {
 		reportAll(c, c.currentProbe())
 		reportAll(c, c.currentProbe())
 		var sent bytes.Buffer
-		_, err := writeLetters(&sent, nil, []letter{{m: fetched{entries: []*pb.Entry{{Data: make([]byte, 2*maxPatience)}}}}})
-		must(t, err)
-		_ = readFrames(byteEachTick{&sent, c}, 0, func(l letter) { c.receive(c.gate.goal.source, l.m) })
+		encoded, err := codec.Encode(nil, stream.Envelope{Message: fetched{entries: []*pb.Entry{{Data: make([]byte, 2*maxPatience)}}}})
+		must(t, errors.Join(err, frame.Write(&sent, encoded)))
+		_ = codec.Receive(byteEachTick{&sent, c}, 0, func(l stream.Envelope) { c.receive(c.gate.goal.source, l.Message) })
 		if c.gate.phase != phaseFetching {
 			t.Error("it has given up")
 		}
@@ -108,14 +112,14 @@ func TestQueriesElsewhereDoNotFillTheLinkToAReplicaWhoseGateIsShut(t *testing.T)
 }
 
 func TestOnlyTheNewestOfTheHeartbeatsThatWaitIsSent(t *testing.T) {
-	s := &peerStream{queue: newQueue[letter]()}
+	s := stream.NewSender(codec, nil, 0, 0)
 	older, newer := &pb.Message{Type: pb.MsgHeartbeat.Enum()}, &pb.Message{Type: pb.MsgHeartbeat.Enum()}
 	for _, m := range []message{older, report{}, newer, probe{}} {
-		s.send(letter{m: m})
+		s.Send(stream.Envelope{Message: m})
 	}
-	sent := s.take()
-	if len(sent) != 3 || sent[0].m != (report{}) || sent[1].m != newer || sent[2].m != (probe{}) || s.queued.Load() != 0 {
-		t.Errorf("it sends %v, and counts %d bytes as waiting", sent, s.queued.Load())
+	sent := s.Take()
+	if len(sent) != 3 || sent[0].Message != (report{}) || sent[1].Message != newer || sent[2].Message != (probe{}) || s.Queued() != 0 {
+		t.Errorf("it sends %v, and counts %d bytes as waiting", sent, s.Queued())
 	}
 }
 

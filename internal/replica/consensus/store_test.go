@@ -62,7 +62,7 @@ func FuzzParseMessage(f *testing.F) {
 	for _, m := range []message{
 		probe{1, 2}, report{Term: 3}, fetch{After: Position{4, 5}}, fetched{entries: entries}, &pb.Message{Entries: entries},
 		keep{After: 6, Copied: 7}, trialAnswer{8, 9}, newTrial(10, []byte("padding")), account{1, true},
-		plea{2, probe{12, 13}}, grant{Plea: plea{2, probe{12, 13}}, Rejoin: Position{Index: 14, Term: 15}, Leader: certificateOf(5, 1, 2)},
+		rejoinRequest{2, probe{12, 13}}, rejoinReply{Request: rejoinRequest{2, probe{12, 13}}, Rejoin: Position{Index: 14, Term: 15}, Leader: certificateOf(5, 1, 2)},
 	} {
 		encoded, err := appendMessage(nil, m)
 		must(f, err)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
+	"github.com/kestrel-bridge/kestrel/internal/replica/peerport/stream"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/frame"
 )
@@ -20,16 +21,16 @@ func TestAStreamSkipsWhatALaterReleaseAddsAndKeepsItsRoster(t *testing.T) {
 	section.Section(200, func(w *wire.Writer) { w.U8(1) })
 	unknown.Bytes(append(encodeRoster(roster), section...))
 	unknown.U8(200)
-	known, err := appendLetter(nil, letter{m: sent})
-	var stream bytes.Buffer
-	must(t, errors.Join(err, frame.Write(&stream, unknown), frame.Write(&stream, known, section)))
+	known, err := codec.Encode(nil, stream.Envelope{Message: sent})
+	var frames bytes.Buffer
+	must(t, errors.Join(err, frame.Write(&frames, unknown), frame.Write(&frames, known, section)))
 
-	var got []letter
-	err = readFrames(struct {
+	var got []stream.Envelope
+	err = codec.Receive(struct {
 		io.Reader
 		io.Writer
-	}{&stream, io.Discard}, time.Hour, func(l letter) { got = append(got, l) })
-	if !errors.Is(err, io.EOF) || len(got) != 1 || got[0].m != sent || !slices.Equal(got[0].roster, roster) {
+	}{&frames, io.Discard}, time.Hour, func(l stream.Envelope) { got = append(got, l) })
+	if !errors.Is(err, io.EOF) || len(got) != 1 || got[0].Message != sent || !slices.Equal(got[0].Roster, roster) {
 		t.Errorf("it read %+v, and ended with %v", got, err)
 	}
 }

@@ -1,4 +1,4 @@
-package consensus
+package peerport
 
 import (
 	"crypto/ecdh"
@@ -17,20 +17,20 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/lobby"
 )
 
-// A TLS handshake takes an open file and a part of a core before it shows who calls. So a peer puts a knock
-// before its hello, in the same packet, and the callee judges that for a hash or two. A knock only decides
+// A TLS handshake takes an open file and a part of a core before it shows who calls. So a peer puts a short token, its preauth,
+// before its hello, in the same packet, and the callee judges that for a hash or two. A preauth only decides
 // whether the handshake is worth its cost. Who is at the other end is still for the handshake to prove.
 //
-// A knock ends in a MAC, under a secret that only the holders of two certificates can work out.
+// A preauth ends in a MAC, under a secret that only the holders of two certificates can work out.
 // It is good once: it holds a salt that the callee chose, and a number that is new under that salt.
 //
-// Every knock, good or bad, is answered with a notice, which holds the salt and the callee's certificate.
+// Every preauth, good or bad, gets a reply, which holds the salt and the callee's certificate.
 // Replicas dial each other all the time. So each learns, at a pace of its own choosing, the key with which the
-// other will knock, even if that key is new or its own disk is empty. Nothing vouches for a notice.
-// It is used for knocking and for nothing else, and the next one replaces it.
+// other will preauth, even if that key is new or its own disk is empty. Nothing vouches for a reply.
+// It is used for making preauths and for nothing else, and the next one replaces it.
 
-// knock is the start of a call to the peers' port.
-type knock struct {
+// preauth is the start of a call to the peers' port.
+type preauth struct {
 	Mark   byte        // It is knockMark.
 	Place  uint8       // This is the caller's.
 	Badge  lobby.Badge // Only the kernel reads it.
@@ -39,26 +39,32 @@ type knock struct {
 	MAC    [16]byte
 }
 
-// notice answers a knock.
-type notice struct {
+// preauthReply answers a preauth.
+type preauthReply struct {
 	Admitted    bool // TLS follows. Otherwise the callee hangs up.
 	Salt        uint64
 	Certificate place.Certificate
 }
 
 const (
-	knockMark   = 'K' // No record of TLS begins so.
+	preauthMark = 'K' // No record of TLS begins so.
 	badgeOffset = 2
-	// A salt is changed at the first knock after saltLife, or at its maxKnocks'th. The one before it stays good.
+	// A salt is changed at the first preauth after saltLife, or at its maxKnocks'th. The one before it stays good.
 	// So whoever overhears a badge can soon crowd no lobby with it, and a salt that nobody uses never runs out.
-	saltLife, maxKnocks = 10 * time.Second, 4096
+	saltLife, maxPerSalt = 10 * time.Second, 4096
 )
 
-var knockSize, noticeSize = binary.Size(knock{}), binary.Size(notice{})
+var preauthSize, replySize = binary.Size(preauth{}), binary.Size(preauthReply{})
 
 func encodeFixed(m any) []byte {
 	b, _ := binary.Append(nil, binary.BigEndian, m) // It is given only types of a fixed size.
 	return b
+}
+
+// decodeFixed gives the zero value if there are too few bytes.
+func decodeFixed[T any](b []byte) (m T) {
+	_, _ = binary.Decode(b, binary.BigEndian, &m)
+	return m
 }
 
 // pairKey is the secret that this replica shares with the holder of a certificate. The zero pairKey is none.
@@ -99,11 +105,11 @@ func (p pairKey) badge(caller uint8, salt uint64) lobby.Badge {
 	return lobby.Badge(p.sum("kestrel peer's badge\x00", caller, salt, 0))
 }
 
-func (p pairKey) mac(k knock) [16]byte {
+func (p pairKey) mac(k preauth) [16]byte {
 	return [16]byte(p.sum("kestrel peer's knock\x00", k.Place, k.Salt, k.Number))
 }
 
-// salt is one that this replica has given a peer, with the numbers of the knocks that it has admitted under it.
+// salt is one that this replica has given a peer, with the numbers of the preauths that it has admitted under it.
 type salt struct {
 	value uint64 // It is never zero, which stands for none.
 	since time.Time
@@ -118,46 +124,46 @@ func randomNumber() uint64 {
 	return binary.BigEndian.Uint64(b[:])
 }
 
-// acquaintance is what a replica knows for knocking at one peer, and for judging that peer's knocks. It does no I/O.
-type acquaintance struct {
-	// listed is for the place's holder in the roster, and noticed for the certificate in the last notice.
-	listed, noticed pairKey
-	// theirs is the salt in the last notice.
+// peerKeys is what a replica knows for making preauths to one peer, and for checking those of that peer. It does no I/O.
+type peerKeys struct {
+	// listed is for the place's holder in the roster, and replied for the certificate in the last reply.
+	listed, replied pairKey
+	// theirs is the salt in the last reply.
 	theirs            uint64
 	current, previous salt
 }
 
-// keys lists those that may knock. A key that is known to be replaced is a stranger's.
-func (a *acquaintance) keys() []pairKey {
-	keys := slices.CompactFunc([]pairKey{a.listed, a.noticed}, func(p, q pairKey) bool { return p.with == q.with })
+// keys lists those whose preauths count. A key that is known to be replaced is a stranger's.
+func (a *peerKeys) keys() []pairKey {
+	keys := slices.CompactFunc([]pairKey{a.listed, a.replied}, func(p, q pairKey) bool { return p.with == q.with })
 	return slices.DeleteFunc(keys, func(p pairKey) bool { return p.secret == nil || place.Roster{a.listed.with}.Refuses(p.with) })
 }
 
-// judge reports whether a knock is the peer's and is new, and spends it if so.
-func (a *acquaintance) judge(k knock, now time.Time) bool {
+// judge reports whether a preauth is the peer's and is new, and spends it if so.
+func (a *peerKeys) judge(k preauth, now time.Time) bool {
 	s := a.current
 	if k.Salt != s.value {
 		s = a.previous
 	}
 	made := func(p pairKey) bool { mac := p.mac(k); return hmac.Equal(mac[:], k.MAC[:]) }
-	if k.Salt != s.value || s.spent[k.Number] || len(s.spent) >= 2*maxKnocks || !slices.ContainsFunc(a.keys(), made) {
+	if k.Salt != s.value || s.spent[k.Number] || len(s.spent) >= 2*maxPerSalt || !slices.ContainsFunc(a.keys(), made) {
 		return false
 	}
 	s.spent[k.Number] = true
-	if k.Salt == a.current.value && (len(s.spent) >= maxKnocks || now.Sub(s.since) >= saltLife) {
+	if k.Salt == a.current.value && (len(s.spent) >= maxPerSalt || now.Sub(s.since) >= saltLife) {
 		a.previous, a.current = a.current, newSalt(now)
 	}
 	return true
 }
 
-// knock makes this replica's next. Its badge is made with the peer's salt, or else with none, for a peer that may have restarted.
-// If no key of the peer's is known, the knock only asks for a notice.
-func (a *acquaintance) knock(own uint8, salted bool) knock {
-	key := a.noticed
+// next makes this replica's next. Its badge is made with the peer's salt, or else with none, for a peer that may have restarted.
+// If no key of the peer's is known, the preauth only asks for a reply.
+func (a *peerKeys) next(own uint8, salted bool) preauth {
+	key := a.replied
 	if key.secret == nil {
 		key = a.listed
 	}
-	k := knock{Mark: knockMark, Place: own, Badge: key.badge(own, 0), Salt: a.theirs, Number: randomNumber()}
+	k := preauth{Mark: preauthMark, Place: own, Badge: key.badge(own, 0), Salt: a.theirs, Number: randomNumber()}
 	if salted {
 		k.Badge = key.badge(own, a.theirs)
 	}
@@ -166,8 +172,8 @@ func (a *acquaintance) knock(own uint8, salted bool) knock {
 }
 
 // routes leads the peer's calls to its own lobby. A badge with no salt is good for as long as the keys are,
-// so such calls have another lobby, where one that was overheard can hold up only a peer that needs a notice.
-func (a *acquaintance) routes(peer uint8, own, unsalted int) (routes []lobby.Route) {
+// so such calls have another lobby, where one that was overheard can hold up only a peer that needs a reply.
+func (a *peerKeys) routes(peer uint8, own, unsalted int) (routes []lobby.Route) {
 	for _, key := range a.keys() {
 		routes = append(routes,
 			lobby.Route{Badge: key.badge(peer, a.current.value), Lobby: own},
@@ -175,23 +181,4 @@ func (a *acquaintance) routes(peer uint8, own, unsalted int) (routes []lobby.Rou
 			lobby.Route{Badge: key.badge(peer, 0), Lobby: unsalted})
 	}
 	return routes
-}
-
-// ration lets a few callers begin a handshake without a good knock. That saves a peer's first call a second try,
-// and tells a replaced holder why it is refused. Strangers can use it up, so no peer that listens depends on it.
-type ration struct{ spentUntil time.Time }
-
-// One such caller is let in for each rationPause, and rationBurst may be saved up.
-const rationPause, rationBurst = 25 * time.Millisecond, 64
-
-func (r *ration) take(now time.Time) bool {
-	oldest := now.Add(-rationBurst * rationPause)
-	if r.spentUntil.Before(oldest) {
-		r.spentUntil = oldest
-	}
-	if r.spentUntil.After(now) {
-		return false
-	}
-	r.spentUntil = r.spentUntil.Add(rationPause)
-	return true
 }

@@ -1,4 +1,4 @@
-package consensus
+package peerport
 
 import (
 	"context"
@@ -10,8 +10,6 @@ import (
 	"fmt"
 	"net"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
@@ -25,10 +23,10 @@ import (
 // peerConn is a TCP connection, which the transport closes if the holder at its other end is replaced.
 type peerConn struct {
 	net.Conn
-	transport *transport
+	transport *Transport
 
-	// The rest is used up in the handshake. A caller puts its knock, unsent, before its hello,
-	// and runs awaited before it reads. A callee leaves in unread what it took for a knock and was none.
+	// The rest is used up in the handshake. A caller puts its preauth, unsent, before its hello,
+	// and runs awaited before it reads. A callee leaves in unread what it took for a preauth and was none.
 	unsent, unread []byte
 	awaited        func() error
 	// allowance is one more than the bytes that the handshake may still read. It is zero afterwards.
@@ -39,10 +37,10 @@ func (c *peerConn) Write(b []byte) (int, error) {
 	if c.unsent == nil {
 		return c.Conn.Write(b)
 	}
-	knock := c.unsent
+	token := c.unsent
 	c.unsent = nil
-	n, err := c.Conn.Write(slices.Concat(knock, b))
-	return max(n-len(knock), 0), err
+	n, err := c.Conn.Write(slices.Concat(token, b))
+	return max(n-len(token), 0), err
 }
 
 func (c *peerConn) Read(b []byte) (n int, err error) {
@@ -72,8 +70,8 @@ func (c *peerConn) Close() error {
 	return c.Conn.Close()
 }
 
-// follow gives the transport the core's roster, and closes every connection that it refuses.
-func (t *transport) follow(roster place.Roster) {
+// Follow gives the transport a roster, and closes every connection that it refuses.
+func (t *Transport) Follow(roster place.Roster) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if slices.Equal(roster, t.roster) {
@@ -89,7 +87,7 @@ func (t *transport) follow(roster place.Roster) {
 }
 
 // tlsConfig serves for either end of one connection. The other end must hold a place that is expected.
-func (t *transport) tlsConfig(expected func(ID) bool, protocols ...string) *tls.Config {
+func (t *Transport) tlsConfig(expected func(ID) bool, protocols ...string) *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, NextProtos: protocols, SessionTicketsDisabled: true,
 		CurvePreferences:     []tls.CurveID{tls.X25519}, // A stranger would choose one that costs many times as much.
@@ -114,7 +112,7 @@ func (t *transport) tlsConfig(expected func(ID) bool, protocols ...string) *tls.
 
 // shakeHands runs a handshake, and only then takes in what the other end has shown, since certificates are public.
 // If it fails, it closes the connection.
-func (t *transport) shakeHands(ctx context.Context, near *peerConn, conn *tls.Conn) error {
+func (t *Transport) shakeHands(ctx context.Context, near *peerConn, conn *tls.Conn) error {
 	near.allowance = 4<<10 + 128*int(t.own.Replicas) // TLS would parse a quarter of a megabyte of certificates.
 	err := conn.HandshakeContext(ctx)
 	near.allowance = 0
@@ -133,7 +131,7 @@ func (t *transport) shakeHands(ctx context.Context, near *peerConn, conn *tls.Co
 }
 
 // introduction is what this end shows in a handshake.
-func (t *transport) introduction() (*tls.Certificate, error) {
+func (t *Transport) introduction() (*tls.Certificate, error) {
 	var w wire.Writer
 	t.own.Write(&w)
 	t.mu.Lock()
@@ -153,22 +151,4 @@ func introduced(s tls.ConnectionState) (holder place.Certificate, told place.Ros
 		err = errors.New("the other end shows no certificate for its key")
 	}
 	return holder, told, err
-}
-
-const hostPrefix = "replica-"
-
-// host is a replica's name in the URLs that [Peers.Client] takes.
-func (id ID) host() string { return hostPrefix + strconv.FormatUint(uint64(id), 10) }
-
-// URL is the base of the requests that [Peers.Client] carries to this replica.
-func (id ID) URL() string { return "https://" + id.host() }
-
-// parseHost is the inverse of host. It gives zero for any other name.
-func parseHost(name string) ID {
-	digits, ok := strings.CutPrefix(name, hostPrefix)
-	id, err := strconv.ParseUint(digits, 10, 64)
-	if !ok || err != nil {
-		return 0
-	}
-	return ID(id)
 }

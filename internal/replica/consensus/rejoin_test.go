@@ -13,7 +13,7 @@ var apart = not(among(1, 2))
 
 func isGrantTo(id ID) func(packet) bool {
 	return func(p packet) bool {
-		_, isGrant := p.m.(grant)
+		_, isGrant := p.m.(rejoinReply)
 		return isGrant && p.to == id
 	}
 }

@@ -1,4 +1,4 @@
-package consensus
+package peerport
 
 import (
 	"io"
@@ -17,7 +17,7 @@ func (g bufferGauge) Read(p []byte) (int, error) {
 }
 
 func TestARequestThatStaysOpenKeepsASmallBuffer(t *testing.T) { // bug 551
-	settings := &transport{patience: time.Minute}
+	settings := &Transport{patience: time.Minute}
 	var protocols http.Protocols
 	protocols.SetUnencryptedHTTP2(true)
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) }))
