@@ -6,13 +6,13 @@ A backup that stopped between its two commands had a snapshot without its blocks
 
 **The cause.** A backup is good only as a whole, and nothing checked the whole. It was also changed in place, so the last good one was gone as soon as the next began.
 
-**The fix.** `kestrel backup` ([`backup.go`](../internal/replica/backup.go), [`backupdraft.go`](../internal/replica/backupdraft.go)). It executes the new blocks on the backup's own snapshot, and so knows
+**The fix.** `kestrel backup` ([`backup.go`](../internal/replica/backup/backup.go), [`backupdraft.go`](../internal/replica/backup/draft.go)). It executes the new blocks on the backup's own snapshot, and so knows
 which state its last block names. It copies that state before any block, and starts afresh if the replica has deleted it meanwhile. It writes a snapshot of its own, at its last block.
 All of that goes into `draft/`, and one rename commits it ([`storage.Draft`](../internal/sys/storage/draft.go)). If the moves that follow are cut short, the next run finishes them, and so does a replica
 that is started on a copy. A lock keeps out a second run. Only the archive, the states and the genesis are read, so no key and no founding word can be copied.
 
 **The tests.** `tools/repro/backup-across-a-record.sh` ended with "the chain is stuck" before, and pays now. `tools/repro/backup-cut-short.sh` backs up under load, kills runs at six points,
-and restores twice with every disk lost, the validator's too. In `internal/replica/backup_test.go`, `TestABackupThatOverlapsARecordHoldsTheRecordedState` puts the record at five moments,
+and restores twice with every disk lost, the validator's too. In `internal/replica/backup/backup_test.go`, `TestABackupThatOverlapsARecordHoldsTheRecordedState` puts the record at five moments,
 and `TestABackupThatIsCutShortAtAnyPointIsTheOldOneOrTheNew` cuts the power before each step that changes the disk.
 
 **What it cost.** The backup's directory must be mounted on the replica's machine, where rsync could use ssh. Each run reads the whole backup, and holds a ledger in memory, as a replica does.

@@ -4,7 +4,7 @@
 
 **The cause.** A directory that is missing is a first backup.
 
-**The fix** (`internal/replica/mounts.go`). A run fails, and writes nothing, if its directory lies under a mount point that `/etc/fstab` or a mount unit in `/etc/systemd/system` names, and nothing is mounted there. That guards a first backup too.
+**The fix** (`internal/replica/backup/mounts.go`). A run fails, and writes nothing, if its directory lies under a mount point that `/etc/fstab` or a mount unit in `/etc/systemd/system` names, and nothing is mounted there. That guards a first backup too.
 
 **The tests.** `tools/repro/backup-not-mounted.sh` failed before the fix. `TestABackupIsRefusedOnlyWhileItsOwnDiskIsNotMounted` is the decision alone.
 

@@ -5,7 +5,7 @@ After the restore all five trusted the old key again, unless a validator that ha
 
 **The cause.** The roster was stored only with the log, which no backup has.
 
-**The fix** (`internal/replica/roster.go`). A replica that knows of a replaced key keeps a copy of its roster in the file `roster`, and checks it every second. A backup adds that to its own copy, and so never forgets a certificate.
+**The fix** (`internal/replica/datadir/roster.go`). A replica that knows of a replaced key keeps a copy of its roster in the file `roster`, and checks it every second. A backup adds that to its own copy, and so never forgets a certificate.
 A replica takes the file in before it speaks to any peer. Only what the authority has signed counts, so the file needs no trust.
 
 **The tests.** `TestAReplacedKeyIsRefusedAfterARestore` fails if the replica does not read the file. `TestABackupsRosterOnlyGrowsAndTakesNoForgery` is the merging alone.

@@ -27,5 +27,4 @@ The designs are in [continuous-settlement](continuous-settlement.md), [continuou
 
 ## To delete
 
-- `replica.CanRun`, which is now only `FitsLog`.
 - `Backing.Epoch`, `Start` and `Inbox`, `BackClaim`, `SettlementOf`, `Head.Settled` and the fallback in `agendaOf`. They serve tests that were written for one epoch.

@@ -26,7 +26,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/lab/process"
 	"github.com/kestrel-bridge/kestrel/internal/lab/sparring"
-	"github.com/kestrel-bridge/kestrel/internal/replica"
+	"github.com/kestrel-bridge/kestrel/internal/replica/keydir"
 	"github.com/kestrel-bridge/kestrel/internal/setup"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
@@ -45,11 +45,11 @@ var (
 func (x *target) replaceKey(number uint8) place.Credentials {
 	_, _ = x.Process.Signal(os.Interrupt), x.Wait()
 	dir := filepath.Join(x.dir, "replica"+strconv.Itoa(int(number)), setup.CredentialsDir)
-	old, authority := must(replica.LoadCredentials(dir)), must(client.ReadKey(filepath.Join(x.dir, setup.AuthorityKey)))
+	old, authority := must(keydir.Load(dir)), must(client.ReadKey(filepath.Join(x.dir, setup.AuthorityKey)))
 	if err := os.RemoveAll(dir); err != nil {
 		x.Fatal(err)
 	}
-	if err := replica.SaveCredentials(dir, must(place.Draw(authority, old.Replicas, number, old.Generation+1))); err != nil {
+	if err := keydir.Save(dir, must(place.Draw(authority, old.Replicas, number, old.Generation+1))); err != nil {
 		x.Fatal(err)
 	}
 	x.devnet = startDevnet(x.T, "--dir", x.dir)

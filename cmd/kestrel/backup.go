@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/kestrel-bridge/kestrel/internal/replica"
+	"github.com/kestrel-bridge/kestrel/internal/replica/backup"
 )
 
 type backupCmd struct {
-	replica.BackupConfig
+	backup.Config
 	jsonFlag
 }
 
@@ -23,7 +23,7 @@ func (*backupCmd) Help() string {
 func (c *backupCmd) Run(ctx context.Context) error {
 	ended := make(chan error, 1)
 	go func() {
-		report, err := replica.Backup(ctx, c.BackupConfig)
+		report, err := backup.Run(ctx, c.Config)
 		if report.Last > 0 {
 			err = errors.Join(err, c.show(report))
 		}
@@ -38,7 +38,7 @@ func (c *backupCmd) Run(ctx context.Context) error {
 	}
 }
 
-func (c *backupCmd) show(r replica.BackupReport) error {
+func (c *backupCmd) show(r backup.Report) error {
 	if c.JSON {
 		return printJSON(r)
 	}

@@ -5,7 +5,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
-	"github.com/kestrel-bridge/kestrel/internal/replica"
+	"github.com/kestrel-bridge/kestrel/internal/replica/keydir"
 )
 
 type certifyCmd struct {
@@ -22,7 +22,7 @@ type certifyCmd struct {
 
 // Help is kong's hook for a longer description.
 func (*certifyCmd) Help() string {
-	return "It needs no network. It prints a certificate, which the replica's operator saves as " + replica.CertificateFile + ", beside " + replica.KeyFile + ". " +
+	return "It needs no network. It prints a certificate, which the replica's operator saves as " + keydir.CertificateFile + ", beside " + keydir.KeyFile + ". " +
 		"Once a replica has started with it, the others refuse every lower generation for good. " +
 		"It also keeps a copy beside the authority's key, from which kestrel recover learns of replaced keys."
 }
@@ -43,6 +43,6 @@ func (c *certifyCmd) Run() error {
 	if err := add(certificate, chain.KeyOf(authority)); err != nil {
 		return err
 	}
-	_, err = os.Stdout.Write(replica.CertificateText(certificate, chain.KeyOf(authority)))
+	_, err = os.Stdout.Write(keydir.CertificateText(certificate, chain.KeyOf(authority)))
 	return err
 }

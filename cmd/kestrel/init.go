@@ -14,8 +14,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
 	"github.com/kestrel-bridge/kestrel/internal/lab/load"
 	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
-	"github.com/kestrel-bridge/kestrel/internal/replica"
 	"github.com/kestrel-bridge/kestrel/internal/replica/echo"
+	"github.com/kestrel-bridge/kestrel/internal/replica/keydir"
 	"github.com/kestrel-bridge/kestrel/internal/setup"
 	"github.com/kestrel-bridge/kestrel/internal/sys/textfile"
 )
@@ -184,7 +184,7 @@ func (c *initCmd) explainKeys() {
 		fmt.Printf("Each replica needs a key from its operator, and a certificate from the authority:\n\n"+
 			"  kestrel key new credentials/%s\n"+
 			"  kestrel certify ADDRESS --replica N --of %d --generation 1 --authority-key FILE > credentials/%s\n\n",
-			replica.KeyFile, len(c.Replicas), replica.CertificateFile)
+			keydir.KeyFile, len(c.Replicas), keydir.CertificateFile)
 	}
 	if len(c.ValidatorKeys)+len(c.ProviderKeys) > 0 {
 		fmt.Println("The operator of a validator or a provider whose key you gave saves it in the file that its config.toml names.")

@@ -9,7 +9,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
 	"github.com/kestrel-bridge/kestrel/internal/lab/load"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
-	"github.com/kestrel-bridge/kestrel/internal/replica"
+	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
 	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
 
@@ -26,7 +26,7 @@ func TestALoadLeavesARecordThatChecks(t *testing.T) {
 
 func TestLoadAndAttackJoinAPrunedChain(t *testing.T) {
 	needs.Time(t)
-	term := startChainOver(t, setup.Layout{Retention: replica.Retention(time.Second)}, func(p *setup.Plan) {
+	term := startChainOver(t, setup.Layout{Retention: applied.Retention(time.Second)}, func(p *setup.Plan) {
 		p.Constants.BlockTime, p.Constants.MoveLifetime = chain.Duration(50*time.Millisecond), 40
 		p.Constants.Window, p.Constants.AbsenceBudget = 60, 40
 		p.Users, p.Others = load.Accounts(1, 1000), attack.Plan{Seed: 1, Dishonest: 1}.Accounts(p.Constants)

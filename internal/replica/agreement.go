@@ -11,11 +11,11 @@ import (
 
 // callRoll begins a block.
 func (l *leader) callRoll(d *ledger.Draft, lane hearing.Lane) {
-	r, rules := l.replica, l.replica.applied.ledger
+	r, rules := l.replica, l.replica.applied.Ledger
 	if !rules.Constants().Continuous() {
 		return
 	}
-	lossAccepted := consensus.Position{Term: l.term}.Era() != r.applied.era
+	lossAccepted := consensus.Position{Term: l.term}.Era() != r.applied.Era
 	roll := chain.Roll{Height: rules.Height() + 1, Restored: lossAccepted || lane.Restored}
 	for _, s := range rules.Seats() {
 		if !roll.Restored && !lane.Present.Has(s.Key) {
@@ -32,7 +32,7 @@ func (l *leader) callRoll(d *ledger.Draft, lane hearing.Lane) {
 
 // agree ends a block with an agreement, if every seat that is awake has endorsed one claim.
 func (l *leader) agree(d *ledger.Draft, endorsements hearing.Endorsements) {
-	rules := l.replica.applied.ledger
+	rules := l.replica.applied.Ledger
 	if len(endorsements) == 0 || rules.Game() == nil || !rules.Played().Continuous() {
 		return
 	}

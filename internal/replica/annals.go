@@ -24,7 +24,7 @@ func (r *Replica) annalsFrom(id parts.ID) []parts.Annal {
 	if len(run) > 0 {
 		return run
 	}
-	r.applied.look(func(l *ledger.Ledger) {
+	r.applied.Look(func(l *ledger.Ledger) {
 		if e, _ := l.Epoch(id.Epoch); e.Annal != id.Hash {
 			return
 		}

@@ -32,7 +32,7 @@ type statement = map[string]string
 // attest gives this replica's own signature, and how long a balance's proof took.
 func (r *Replica) attest(ctx context.Context, request *api.AttestRequest) (_ *api.AttestResponse, proving time.Duration, _ error) {
 	var era, eraAfter uint64
-	if err := r.read(ctx, func(*ledger.Ledger) { era = r.applied.era }); err != nil {
+	if err := r.read(ctx, func(*ledger.Ledger) { era = r.applied.Era }); err != nil {
 		return nil, 0, err
 	}
 	signed, answer := new(api.SignedReceipt), new(api.AttestResponse)
@@ -52,7 +52,7 @@ func (r *Replica) attest(ctx context.Context, request *api.AttestRequest) (_ *ap
 	if err != nil || signed.Statement == nil {
 		return answer, 0, err
 	}
-	if r.applied.look(func(*ledger.Ledger) { eraAfter = r.applied.era }); eraAfter != era {
+	if r.applied.Look(func(*ledger.Ledger) { eraAfter = r.applied.Era }); eraAfter != era {
 		return nil, 0, connect.NewError(connect.CodeUnavailable, errors.New("the ledger has just been restored; ask again"))
 	}
 	signed.Statement["chain"], signed.Statement["era"] = r.chain.String(), decimal(era)

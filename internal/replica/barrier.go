@@ -37,7 +37,7 @@ func (r *Replica) keepPassingBarriers(ctx context.Context) error {
 	for announce := true; ; {
 		if r.passBarrier(ctx) {
 			if last, _ := r.lastBarrier.Get(); last.lost() {
-				r.log.Info("serving", "height", r.applied.height())
+				r.log.Info("serving", "height", r.applied.Height())
 				announce = true
 			}
 			if announce {

@@ -96,7 +96,7 @@ func (r *Replica) lookUpMove(now payoutForecast, request *api.MoveRequest, answe
 // lookUpKey may see a later block than the answer's. No account is ever closed, so a key that has none had none then.
 func (r *Replica) lookUpKey(address string, answer *api.LookupResponse) error {
 	key, err := parseKey(address)
-	r.applied.look(func(l *ledger.Ledger) {
+	r.applied.Look(func(l *ledger.Ledger) {
 		if _, ok := l.Account(key); !ok {
 			answer.UnknownKeys = append(answer.UnknownKeys, address)
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/access/seat"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/lab/partstoretest"
+	"github.com/kestrel-bridge/kestrel/internal/replica/keydir"
 	"github.com/kestrel-bridge/kestrel/internal/replica/seatport"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
@@ -183,7 +184,7 @@ func testAFollowerBehindItsGateAdmitsByALowerListOfSeats(t *testing.T) {
 	for _, m := range c.members {
 		m.stop()
 	}
-	credentials, err := LoadCredentials(c.members[1].cfg.Credentials)
+	credentials, err := keydir.Load(c.members[1].cfg.Credentials)
 	must(t, err)
 	gated.cfg.Peers[1] = c.poseAsLeader(credentials, seatport.View{Height: 1, Seats: []seatwire.Seat{{Owner: account(seated), Playing: account(next)}}})
 	c.start(gated)

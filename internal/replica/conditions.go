@@ -29,7 +29,7 @@ func (r *Replica) checkSeen(ctx context.Context, e chain.Entry, height uint64) (
 		return chain.OK, nil
 	}
 	if seen > height { // The signer may have asked a replica that is ahead of this one.
-		if err := r.barrier(ctx); err != nil || seen > r.applied.height() {
+		if err := r.barrier(ctx); err != nil || seen > r.applied.Height() {
 			return chain.UnknownBlock, err
 		}
 	}
@@ -48,7 +48,7 @@ type headerCache [1 << 10]atomic.Pointer[chain.Header]
 // hashAt is the hash of a block that the ledger has reached.
 func (r *Replica) hashAt(ctx context.Context, height uint64) (hash chain.Hash, err error) {
 	var recent bool
-	if r.applied.look(func(l *ledger.Ledger) { hash, recent = l.RecentHash(height) }); recent {
+	if r.applied.Look(func(l *ledger.Ledger) { hash, recent = l.RecentHash(height) }); recent {
 		return hash, nil
 	}
 	slot := &r.headers[height%uint64(len(r.headers))]
@@ -58,7 +58,7 @@ func (r *Replica) hashAt(ctx context.Context, height uint64) (hash chain.Hash, e
 	if err := r.reach(ctx, height+1); err != nil {
 		return hash, err
 	}
-	b, err := r.applied.archive.Block(height + 1)
+	b, err := r.applied.Archive.Block(height + 1)
 	if err != nil {
 		return hash, err
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
 )
 
 func (c *cluster) namedOrder(name string, move chain.Move) client.Order {
@@ -57,11 +58,11 @@ func TestAMoveIsTakenOnlyWithinALifetimeOfTheBlockThatItsSignerSaw(t *testing.T)
 // The first try dates from the chain's start. The replicas keep everything, and are then told to keep little.
 func TestARetryIsRefusedOnceTheMemoryHasShrunkPastItsFirstTry(t *testing.T) { // bug 820
 	simulate(t, func(t *testing.T) {
-		c := startAgedKeeping(t, Forever, Forever, Forever)
+		c := startAgedKeeping(t, applied.Forever, applied.Forever, applied.Forever)
 		pay := chain.Pay{To: account(2), Amount: 1}
 		first := c.namedOrder("row-17", pay)
 		first.Expiry = 1 + c.genesis.Constants.MoveLifetime
-		c.awaitReferenceBlocks(c.members[0], DefaultRetention.span(c.genesis.Constants))
+		c.awaitReferenceBlocks(c.members[0], applied.DefaultRetention.Span(c.genesis.Constants))
 		_, err := c.dial().SendOrder(c.ctx, secret(1), c.namedOrder("row-18", pay).Retrying(first))
 		must(t, err)
 

@@ -4,14 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
 
 	"connectrpc.com/connect"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
-	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
@@ -26,7 +23,7 @@ func (r *Replica) Inspect(context.Context, *api.InspectRequest) (*api.InspectRes
 	return &api.InspectResponse{
 		Chain: r.chain.String(), Authority: r.authority.String(), Replica: uint32(r.member.ID()), Replicas: uint32(r.replicas),
 		Boot: status.Boot, Lost: status.Lost, Term: status.Last.Term, Index: status.Last.Index,
-		Height: r.applied.height(), Waiting: status.Waiting, Roster: roster,
+		Height: r.applied.Height(), Waiting: status.Waiting, Roster: roster,
 	}, nil
 }
 
@@ -43,10 +40,4 @@ func (r *Replica) Consent(_ context.Context, request *api.ConsentRequest) (*api.
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
 	return &api.ConsentResponse{}, nil
-}
-
-// FormatTrial gives a new data directory the log of a chain that has just been founded, so that a trial starts with no consent.
-// A real chain gets none, since a copy of all those directories would begin it again.
-func FormatTrial(dataDir string) error {
-	return consensus.Format(vfs.Default, filepath.Join(dataDir, logDir))
 }

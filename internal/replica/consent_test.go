@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
+	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
 	"github.com/kestrel-bridge/kestrel/internal/ui/upkeep"
 )
 
@@ -122,7 +123,7 @@ func TestConsentToALossCountsOnceThoughTheSameBackupIsRestored(t *testing.T) { /
 }
 
 func testConsentToALossCountsOnceThoughTheSameBackupIsRestored(t *testing.T) {
-	c := startAgedKeeping(t, Forever, Forever, Forever)
+	c := startAgedKeeping(t, applied.Forever, applied.Forever, applied.Forever)
 	first := c.members[0]
 	backup := backUp(t, first)
 	c.putBack(backup)
@@ -139,7 +140,7 @@ func TestConsentToALossCountsOnceThoughEveryDiskIsPutBackAsItWasThen(t *testing.
 }
 
 func testConsentToALossCountsOnceThoughEveryDiskIsPutBackAsItWasThen(t *testing.T) {
-	c := startAgedKeeping(t, Forever, Forever, Forever)
+	c := startAgedKeeping(t, applied.Forever, applied.Forever, applied.Forever)
 	first := c.members[0]
 	c.putBack(backUp(t, first))
 	c.awaitAsking(first, "kestrel recover")

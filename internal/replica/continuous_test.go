@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/lab/judgetest"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/lab/simnet"
+	"github.com/kestrel-bridge/kestrel/internal/replica/datadir"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/validator/strategy"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
@@ -281,7 +282,7 @@ func TestAfterARestoreNothingIsConfirmedEarlyForAWindow(t *testing.T) {
 	for name, restart := range map[string]func(*stream){
 		"a loss is accepted": func(s *stream) {
 			for _, m := range s.members {
-				must(s.t, m.disk.RemoveAll("/data/"+logDir))
+				must(s.t, m.disk.RemoveAll("/data/"+datadir.Log))
 			}
 			s.startAllWithoutLogs()
 		},

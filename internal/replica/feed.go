@@ -23,21 +23,21 @@ func (r *Replica) Feed(ctx context.Context, request *api.FeedRequest) (*api.Feed
 	if err != nil {
 		return nil, err
 	}
-	floor, err := r.applied.listedFrom()
+	floor, err := r.applied.ListedFrom()
 	if err != nil {
 		return nil, err
 	}
-	answer := &api.FeedResponse{Height: now.head.Height, Floor: floor, Cursor: fmt.Sprint(now.head.Height), CustomGuest: r.applied.hadCustomGuest()}
+	answer := &api.FeedResponse{Height: now.head.Height, Floor: floor, Cursor: fmt.Sprint(now.head.Height), CustomGuest: r.applied.HadCustomGuest()}
 	query, err := feedQuery(request, answer.Floor, answer.Height)
 	if pruned, ok := errors.AsType[archive.Pruned](err); ok {
-		err = r.applied.archive.Below(pruned.Floor)
+		err = r.applied.Archive.Below(pruned.Floor)
 	}
 	if err != nil || account == nil {
 		return answer, err
 	}
 	limit := int(min(cmp.Or(request.Limit, maxListed), maxListed))
 	query.Key, query.Account, query.Limit = account.Key, account.Index, limit+1
-	events, err := r.applied.archive.Feed(query)
+	events, err := r.applied.Archive.Feed(query)
 	if err != nil {
 		return nil, err
 	}
@@ -98,7 +98,7 @@ var eventKinds = map[chain.Kind]api.EventKind{
 
 // describeEvent counts what moved on the ledger. What moved within Kestrel is counted with the verdict.
 func (r *Replica) describeEvent(now payoutForecast, account ledger.Account, e archive.Event) (*api.Event, error) {
-	at, err := r.applied.archive.Time(e.Height)
+	at, err := r.applied.Archive.Time(e.Height)
 	if err != nil {
 		return nil, err
 	}

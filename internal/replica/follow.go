@@ -6,6 +6,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
 
@@ -18,22 +19,22 @@ func (r *Replica) Follow(ctx context.Context, request *api.FollowRequest, stream
 	if err := r.barrier(ctx); err != nil {
 		return err
 	}
-	next, f := request.From, whole
+	next, f := request.From, applied.Whole
 	if request.GameOnly {
-		f = gameOnly
+		f = applied.GameOnly
 	}
 	if next == 0 {
-		next = r.applied.height() + 1
+		next = r.applied.Height() + 1
 	}
-	if next > r.applied.height() {
-		if err := stream.Send(r.heartbeat(min(next-1, r.applied.height()))); err != nil {
+	if next > r.applied.Height() {
+		if err := stream.Send(r.heartbeat(min(next-1, r.applied.Height()))); err != nil {
 			return err
 		}
 	}
 	for {
 		last, checked := r.lastBarrier.Get()
-		head, applied := r.applied.head.Get()
-		if next <= head.height {
+		head, applied := r.applied.Head.Get()
+		if next <= head.Height {
 			if err := r.sendBlock(stream, next, f); err != nil {
 				return err
 			}
@@ -57,7 +58,7 @@ func (r *Replica) Follow(ctx context.Context, request *api.FollowRequest, stream
 			return r.unavailable()
 		}
 		if last, _ := r.lastBarrier.Get(); beat && !last.lost() {
-			if err := stream.Send(r.heartbeat(r.applied.height())); err != nil {
+			if err := stream.Send(r.heartbeat(r.applied.Height())); err != nil {
 				return err
 			}
 		}
@@ -68,10 +69,10 @@ func (r *Replica) heartbeat(head uint64) *api.FollowResponse {
 	return &api.FollowResponse{Head: head, BlockTimeMs: uint64(r.blockTime.Milliseconds())}
 }
 
-func (r *Replica) sendBlock(stream *connect.ServerStream[api.FollowResponse], height uint64, f form) (err error) {
-	for offset := 0; ; offset += pieceSize {
-		m := r.heartbeat(r.applied.height())
-		m.Block, m.Rest, err = r.applied.blocks.piece(height, f, offset)
+func (r *Replica) sendBlock(stream *connect.ServerStream[api.FollowResponse], height uint64, f applied.Form) (err error) {
+	for offset := 0; ; offset += applied.PieceSize {
+		m := r.heartbeat(r.applied.Height())
+		m.Block, m.Rest, err = r.applied.Blocks.Piece(height, f, offset)
 		if err != nil {
 			return err
 		}

@@ -42,7 +42,7 @@ type payoutForecast struct {
 }
 
 func (r *Replica) forecast(l *ledger.Ledger) payoutForecast {
-	f := payoutForecast{constants: l.Constants(), head: l.Head(), shortfall: l.Shortfall(), withheld: r.applied.withheld.Load()}
+	f := payoutForecast{constants: l.Constants(), head: l.Head(), shortfall: l.Shortfall(), withheld: r.applied.Withheld.Load()}
 	f.last, _ = l.Epoch(l.OpenEpoch() - 1)
 	f.open, _ = l.Epoch(l.OpenEpoch())
 	f.unpaid, f.agreement = oldestUnpaid(l), foreseeAgreement(l, r.endorsers.Load())
@@ -58,20 +58,6 @@ func (r *Replica) forecast(l *ledger.Ledger) payoutForecast {
 		f.whyWithheld = *why
 	}
 	return f
-}
-
-// withheldAfter counts the blocks since the last tick that could have been one. A block
-// with game moves may have had a full lane, which is an ordinary part of a dispute.
-func withheldAfter(b *chain.Block, before uint64) uint64 {
-	if b.Tick {
-		return 0
-	}
-	for _, e := range b.Entries {
-		if e.Move.Kind().Game() {
-			return before
-		}
-	}
-	return before + 1
 }
 
 // outlook is how far a withdrawal has come. Its heights are 0 once it is

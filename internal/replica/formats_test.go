@@ -13,6 +13,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/kestrel-bridge/kestrel/internal/lab/replicatest"
+	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/rules/judge"
@@ -91,32 +93,32 @@ func testANewerGenesisIsNotReplacedWithAPeers(t *testing.T) {
 
 func TestANewerSnapshotIsNotTakenForDamage(t *testing.T) {
 	g, disk, log := testGenesis(t, testConstants()), vfs.NewCrashableMem(), slog.New(slog.DiscardHandler)
-	s := openOn(t, disk, g)
-	extend(t, s, 3, 2)
-	snapshot := s.snapshot()
+	s := replicatest.Open(t, disk, g)
+	replicatest.Extend(t, s, 3, 2)
+	snapshot := s.Snapshot()
 	snapshot.Encoded[0]++
-	must(t, s.archive.SaveSnapshot(snapshot))
+	must(t, s.Archive.SaveSnapshot(snapshot))
 
 	l, err := ledger.New(g, judge.Check)
 	must(t, err)
-	a, err := archive.Open(crash(disk), "/archive", g.ID(), log)
+	a, err := archive.Open(replicatest.Crash(disk), "/archive", g.ID(), log)
 	must(t, err)
 	defer a.Close()
-	if _, err := openAppliedChain(t.Context(), l, a, Forever, newMetrics(), log); !errors.Is(err, wire.ErrVersion) || a.Health().Damage > 0 {
+	if _, err := applied.Open(t.Context(), l, a, applied.Forever, log); !errors.Is(err, wire.ErrVersion) || a.Health().Damage > 0 {
 		t.Errorf("it opened with %v, and found %d pieces of damage", err, a.Health().Damage)
 	}
 }
 
 func TestAPeersNewerSnapshotIsNotSaved(t *testing.T) {
 	g, disk := testGenesis(t, testConstants()), vfs.NewCrashableMem()
-	peer := openOn(t, vfs.NewCrashableMem(), g)
-	extend(t, peer, 3, 2)
+	peer := replicatest.Open(t, vfs.NewCrashableMem(), g)
+	replicatest.Extend(t, peer, 3, 2)
 	export := peer.Export()
-	export[len(export)-len(peer.ledger.Snapshot())]++
+	export[len(export)-len(peer.Ledger.Snapshot())]++
 
-	s := fetchFrom(t, openOn(t, disk, g), peerOf(peer))
-	if err := s.Import(export); !errors.Is(err, wire.ErrVersion) || s.height() != 0 {
-		t.Errorf("the import ended with %v at block %d", err, s.height())
+	s := replicatest.FetchFrom(t, replicatest.Open(t, disk, g), replicatest.PeerOf(peer))
+	if err := s.Import(export); !errors.Is(err, wire.ErrVersion) || s.Height() != 0 {
+		t.Errorf("the import ended with %v at block %d", err, s.Height())
 	}
 	for path := range contents(t, disk, "/archive") {
 		if strings.Contains(path, "snapshot") || strings.HasSuffix(path, ".blocks") {
@@ -126,10 +128,10 @@ func TestAPeersNewerSnapshotIsNotSaved(t *testing.T) {
 }
 
 func TestANewerBlockIsNotApplied(t *testing.T) {
-	s := openOn(t, vfs.NewCrashableMem(), testGenesis(t, testConstants()))
-	data := proposal(s.ledger.Draft().BuildAndUndo(1))
+	s := replicatest.Open(t, vfs.NewCrashableMem(), testGenesis(t, testConstants()))
+	data := applied.Proposal(s.Ledger.Draft().BuildAndUndo(1))
 	data[0]++
-	if err := s.Apply(consensus.Position{Term: 1, Index: 2}, data); !errors.Is(err, wire.ErrVersion) || s.height() != 0 {
-		t.Errorf("applying it gave %v, and the height %d", err, s.height())
+	if err := s.Apply(consensus.Position{Term: 1, Index: 2}, data); !errors.Is(err, wire.ErrVersion) || s.Height() != 0 {
+		t.Errorf("applying it gave %v, and the height %d", err, s.Height())
 	}
 }

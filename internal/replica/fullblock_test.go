@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/replica/pool"
 	"github.com/kestrel-bridge/kestrel/internal/rules/judge"
@@ -32,7 +33,7 @@ func TestABlockOfTheLongestMovesFitsTheLog(t *testing.T) {
 	saved := 0
 	for range 2 {
 		b, _ := p.Build(l, 0, func(*ledger.Draft) {})
-		if size := len(proposal(b)) + agreement.Size(); size > consensus.MaxEntry {
+		if size := len(applied.Proposal(b)) + agreement.Size(); size > consensus.MaxEntry {
 			t.Fatalf("a block of %d moves takes %d bytes", len(b.Entries), size)
 		}
 		must(t, l.Apply(b))

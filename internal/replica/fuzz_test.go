@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
 )
 
 // FuzzCursor checks that no cursor leads a feed out of the blocks that are kept.
@@ -21,19 +23,16 @@ func FuzzCursor(f *testing.F) {
 	})
 }
 
-// FuzzRetention checks that no text is taken to mean that nothing is kept.
-func FuzzRetention(f *testing.F) {
-	for _, text := range []string{"30d", "65535d", "1h30m", "forever"} {
-		f.Add([]byte(text))
-	}
-	f.Fuzz(func(t *testing.T, text []byte) {
-		var r, again Retention
-		if r.UnmarshalText(text) != nil {
-			return
-		}
-		written, _ := r.MarshalText()
-		if err := again.UnmarshalText(written); err != nil || r <= 0 || again != r {
-			t.Fatalf("%d was written as %s, and read as %d: %v", r, written, again, err)
+// FuzzVerdicts feeds a follower any stream in place of its leader's answers.
+func FuzzVerdicts(f *testing.F) {
+	out := &replies{}
+	out.add(1, decision{7, []chain.Receipt{{Reason: chain.Late}}})
+	f.Add(out.take())
+	f.Fuzz(func(t *testing.T, stream []byte) {
+		forwarder := newForwarder()
+		forwarder.waiting[1] = func(decision) {}
+		if forwarder.receive(bytes.NewReader(stream)) == nil {
+			t.Fatal("the stream ended without an error")
 		}
 	})
 }

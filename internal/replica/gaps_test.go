@@ -8,11 +8,12 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/internal/access/seat"
+	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
 )
 
 // The one replica that keeps everything loses its oldest file of blocks, and its index with it (bug 460).
 func TestALostFileIsReportedAsAGapUntilTheOperatorGivesItUp(t *testing.T) {
-	c := startAgedKeeping(t, brief, brief, Forever)
+	c := startAgedKeeping(t, brief, brief, applied.Forever)
 	keeper := c.members[2]
 	c.awaitFloor(c.members[0], true)
 	c.awaitFloor(c.members[1], true)
@@ -43,7 +44,7 @@ func TestALostFileIsReportedAsAGapUntilTheOperatorGivesItUp(t *testing.T) {
 // A validator that was away asks for an old epoch for as long as some replica says that it keeps it. See bug 745.
 func TestSeatsAreNotOfferedEpochsThatTheOperatorHasGivenUp(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		c := startAgedKeeping(t, Forever)
+		c := startAgedKeeping(t, applied.Forever)
 		m, epochBlocks := c.members[0], c.genesis.Constants.EpochBlocks
 		for keepFrom, want := range []uint64{1, 3} {
 			m.cfg.KeepFrom = uint64(keepFrom) * (epochBlocks + 10) // That is none, and then a block within the second epoch.

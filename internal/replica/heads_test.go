@@ -13,7 +13,9 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/lab/replicatest"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
+	"github.com/kestrel-bridge/kestrel/internal/replica/keydir"
 	"github.com/kestrel-bridge/kestrel/internal/replica/links"
 	"github.com/kestrel-bridge/kestrel/internal/replica/partstore"
 	"github.com/kestrel-bridge/kestrel/internal/replica/seatport"
@@ -40,7 +42,7 @@ func (c *cluster) poseAsLeader(as place.Credentials, v seatport.View, inboxes ..
 	member, err = consensus.Open(consensus.Config{
 		Credentials: as, Peers: map[consensus.ID]string{1: "nowhere"}, Listener: listener, Link: mesh.Serve, Env: host,
 		Dir: "/log", FS: vfs.NewMem(), Logger: quiet,
-	}, openOn(c.t, vfs.NewMem(), c.genesis))
+	}, replicatest.Open(c.t, vfs.NewMem(), c.genesis))
 	must(c.t, err)
 	var running sync.WaitGroup
 	running.Go(func() { _ = member.Run(c.t.Context()) })
@@ -111,7 +113,7 @@ func TestAReplicaWithOtherMessagesGivesThoseThatTheHeadNames(t *testing.T) {
 				tree.Append(message.Chunk())
 			}
 			named := chain.Inbox{Epoch: 1, Messages: tree.Len(), Root: tree.RootAt(tree.Len())}
-			credentials, err := LoadCredentials(c.members[1].cfg.Credentials)
+			credentials, err := keydir.Load(c.members[1].cfg.Credentials)
 			must(t, err)
 			old := c.members[0]
 			old.cfg.Peers[1] = c.poseAsLeader(credentials, seatport.View{Height: 1, Standing: chain.Standing{Open: named}}, &held)

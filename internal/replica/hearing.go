@@ -39,7 +39,7 @@ func (l *leader) run(ctx context.Context) error {
 }
 
 func (r *Replica) lastBlock() (b hearing.Block) {
-	r.applied.look(func(l *ledger.Ledger) {
+	r.applied.Look(func(l *ledger.Ledger) {
 		b = hearing.Block{Height: l.Height(), Tick: l.Head().Tick, List: worklist.Of(l)}
 	})
 	return b
@@ -48,7 +48,7 @@ func (r *Replica) lastBlock() (b hearing.Block) {
 // place puts the seats' moves into a block, and reports whether it has refused one that is due.
 // An honest move may have been dropped as a copy of that one, so no tick is risked. The caller holds the ledger's lock.
 func (l *leader) place(d *ledger.Draft, lane hearing.Lane) (refused bool) {
-	rules := l.replica.applied.ledger
+	rules := l.replica.applied.Ledger
 	l.callRoll(d, lane)
 	// A pipelined chain takes one claim of a seat in a block. An honest seat has no second, since it is asked for that only once the first is in.
 	claimed := map[chain.Key]bool{}

@@ -75,7 +75,7 @@ func (r *Replica) reconcile(ctx context.Context, s submission, since uint64, d d
 		return decision{}, err
 	}
 	for i, id := range s.ids {
-		height, err := r.applied.archive.HeightOf(id, since+1)
+		height, err := r.applied.Archive.HeightOf(id, since+1)
 		if err != nil {
 			return decision{}, err
 		}

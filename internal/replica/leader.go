@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
 	"github.com/kestrel-bridge/kestrel/internal/replica/pool"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
@@ -34,16 +35,16 @@ type ticket struct {
 
 func newLeader(r *Replica, term uint64) *leader {
 	l := &leader{replica: r, term: term, arrivals: make(chan *pending), pool: pool.New[ticket]()}
-	head, _ := r.applied.head.Get()
-	l.pool.Inherit(head.rates)
+	head, _ := r.applied.Head.Get()
+	l.pool.Inherit(head.Rates)
 	return l
 }
 
 // firstDue is when the term's first block is due. That leaves the followers a moment to send their waiting moves again.
 func (l *leader) firstDue() time.Time {
 	r := l.replica
-	head, _ := r.applied.head.Get()
-	return time.Now().Add(max(r.blockTime-time.Since(head.appliedAt), r.blockTime/2))
+	head, _ := r.applied.Head.Get()
+	return time.Now().Add(max(r.blockTime-time.Since(head.AppliedAt), r.blockTime/2))
 }
 
 // nextDue is when the block after one is due, if that one was due at due and built at built.
@@ -87,10 +88,10 @@ func (l *leader) gather(ctx context.Context, cut <-chan time.Time) error {
 // tidy clears a few dead moves from the pool. It returns a channel that is ready if there are more, and otherwise nil.
 func (l *leader) tidy() <-chan struct{} {
 	s := l.replica.applied
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	l.pool.Tidy(s.ledger)
-	if !l.pool.Untidy(s.ledger) {
+	s.RLock()
+	defer s.RUnlock()
+	l.pool.Tidy(s.Ledger)
+	if !l.pool.Untidy(s.Ledger) {
 		return nil
 	}
 	ready := make(chan struct{})
@@ -100,10 +101,10 @@ func (l *leader) tidy() <-chan struct{} {
 
 func (l *leader) admit(p *pending) {
 	s := l.replica.applied
-	s.mu.RLock()
-	defer s.mu.RUnlock()
+	s.RLock()
+	defer s.RUnlock()
 	for i, e := range p.entries {
-		if reason := l.pool.Add(s.ledger, e, ticket{p, i}); reason != chain.OK {
+		if reason := l.pool.Add(s.Ledger, e, ticket{p, i}); reason != chain.OK {
 			l.refused = append(l.refused, pool.Answer[ticket]{Ticket: ticket{p, i}, Receipt: chain.Receipt{Reason: reason}})
 		}
 	}
@@ -112,11 +113,11 @@ func (l *leader) admit(p *pending) {
 
 func (l *leader) commitBlock(ctx context.Context, start time.Time, placeLane func(*ledger.Draft)) (height uint64, answers []pool.Answer[ticket], err error) {
 	r := l.replica
-	r.applied.mu.Lock()
+	r.applied.Lock()
 	l.pool.Record(r.kept.heldByMajority())
-	b, answers := l.pool.Build(r.applied.ledger, start.UnixMilli(), placeLane)
-	r.applied.mu.Unlock()
-	data := l.pool.Rates().Prefix(proposal(b))
+	b, answers := l.pool.Build(r.applied.Ledger, start.UnixMilli(), placeLane)
+	r.applied.Unlock()
+	data := l.pool.Rates().Prefix(applied.Proposal(b))
 	built := time.Now()
 	r.metrics.buildSeconds.Observe(built.Sub(start).Seconds())
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
 
@@ -41,7 +42,7 @@ func TestBidsThatAreVoidWithinABlockKeepNobodyOut(t *testing.T) {
 			}
 			entries = append(entries, late)
 
-			lead := newLeader(&Replica{applied: &appliedChain{ledger: l}}, 1)
+			lead := newLeader(&Replica{applied: &applied.Chain{Ledger: l}}, 1)
 			lead.arrivals = make(chan *pending, len(entries))
 			for _, e := range entries {
 				lead.arrivals <- newPending(submission{entries: []chain.Entry{e}}, nil)
@@ -63,7 +64,7 @@ func buildOnceQuiet(t *testing.T, lead *leader) {
 		_ = lead.gather(ctx, nil) // It ends only with its context.
 		cancel()
 	}
-	l := lead.replica.applied.ledger
+	l := lead.replica.applied.Ledger
 	b, _ := lead.pool.Build(l, 0, func(*ledger.Draft) {})
 	must(t, l.Apply(b))
 }
@@ -87,7 +88,7 @@ func TestTheLeaderClearsBetweenBlocksTheExpiredMovesThatABlockLeft(t *testing.T)
 	synctest.Test(t, func(t *testing.T) {
 		l, err := ledger.New(testGenesis(t, testConstants()), nil)
 		must(t, err)
-		lead := newLeader(&Replica{applied: &appliedChain{ledger: l}}, 1)
+		lead := newLeader(&Replica{applied: &applied.Chain{Ledger: l}}, 1)
 		for salt := range uint64(20_000) {
 			e := chain.Entry{Sender: account(1), Expiry: 1, Salt: salt, Move: chain.Pay{To: account(0), Amount: 1}}
 			lead.admit(newPending(submission{entries: []chain.Entry{e}}, nil))

@@ -80,7 +80,7 @@ func (m *metrics) refused(reason chain.Reason) {
 
 // scrape shows how the replica stands.
 func (r *Replica) scrape(s *scrape.Readings) {
-	r.applied.look(func(l *ledger.Ledger) { scrapeLedger(s, l) })
+	r.applied.Look(func(l *ledger.Ledger) { scrapeLedger(s, l) })
 	scrapeConsensus(s, r.member.Status())
 	scrapeDisk(s, r.disk())
 	scrapeSeats(s, &r.seats.Counts)
@@ -89,7 +89,7 @@ func (r *Replica) scrape(s *scrape.Readings) {
 		s.Gauge("probe_pace", "The share of its usual speed at which the probes let this replica's rounds run.", link.Pace)
 		s.Gauge("probed_peers", "The other replicas that echo this one's probes.", float64(link.Sound))
 	}
-	s.Gauge("block_age_seconds", "Time since a block was applied.", r.applied.blockAge().Seconds())
+	s.Gauge("block_age_seconds", "Time since a block was applied.", r.applied.BlockAge().Seconds())
 	s.Gauge("state_parts_lacking", "Parts of the recorded states that this replica's disk lacks.", float64(len(r.kept.store.Unsaved())))
 	s.Gauge("linked_peers", "The other replicas with which this one has a link for heads and parts.", float64(r.links.Linked()))
 	s.Counter("link_flooded_bytes", "Bytes of heads, calls, reports and moves that came on the links.", float64(r.links.Received()))

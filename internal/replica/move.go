@@ -37,7 +37,7 @@ func (r *Replica) finder(request *api.MoveRequest) (func(height uint64) (archive
 	if request.Sender == "" && request.Reference == "" {
 		id, err := parseID("id", request.Id)
 		return func(uint64) (archive.Move, bool, error) {
-			return r.applied.archive.Move(id, r.earliest(request.Expiry))
+			return r.applied.Archive.Move(id, r.earliest(request.Expiry))
 		}, err
 	}
 	if request.Id != "" {
@@ -52,7 +52,7 @@ func (r *Replica) finder(request *api.MoveRequest) (func(height uint64) (archive
 }
 
 func (r *Replica) describeMove(now payoutForecast, m archive.Move) (*api.Move, error) {
-	at, err := r.applied.archive.Time(m.Height)
+	at, err := r.applied.Archive.Time(m.Height)
 	if err != nil {
 		return nil, err
 	}
@@ -78,4 +78,9 @@ func (r *Replica) describeMove(now payoutForecast, m archive.Move) (*api.Move, e
 		described.Withdrawal, err = r.describeWithdrawal(now, m)
 	}
 	return described, err
+}
+
+// earliest is the first block that can hold a move with an expiry.
+func (r *Replica) earliest(expiry uint64) uint64 {
+	return expiry - min(expiry, r.constants.MoveLifetime)
 }

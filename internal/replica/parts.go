@@ -8,7 +8,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/kestrel-bridge/kestrel/api"
-	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
@@ -23,7 +22,7 @@ func (r *Replica) ReadPart(id parts.ID) (packed []byte, ok bool) {
 		if packed, ok := r.copies.Get(id); ok {
 			return packed, true
 		}
-		return r.applied.inboxes.Get(id)
+		return r.applied.Inboxes.Get(id)
 	case id.Kind == parts.OfAnnal:
 		return r.readAnnals(id)
 	case id == parts.ManifestOf(r.chain):
@@ -32,7 +31,7 @@ func (r *Replica) ReadPart(id parts.ID) (packed []byte, ok bool) {
 		if data, ok := r.copies.Preimage(id.Hash); ok {
 			return data, true
 		}
-		return r.applied.preimage(id.Hash)
+		return r.applied.Preimage(id.Hash)
 	}
 	if packed, ok := r.first.get(id); ok {
 		return packed, true
@@ -70,47 +69,7 @@ func (s partsService) KeptStates(context.Context, *api.KeptStatesRequest) (*api.
 // blocks were applied, because the replica has restarted or taken a peer's snapshot.
 func (r *Replica) keepInboxes(ctx context.Context) error {
 	for ; ctx.Err() == nil; wait.For(ctx, r.blockTime/4) {
-		r.applied.fillInboxes(ctx)
+		r.applied.FillInboxes(ctx)
 	}
 	return nil
-}
-
-func (a *appliedChain) fillInboxes(ctx context.Context) {
-	a.filling.Lock()
-	defer a.filling.Unlock()
-	unread := map[uint64]uint64{}
-	for _, e := range a.unfilledEpochs() {
-		unread[e.Number] = a.fillInbox(ctx, e, max(a.unread[e.Number], e.OpenedAt))
-	}
-	a.unread = unread
-}
-
-// unfilledEpochs lists the kept epochs that lack messages. The recorded ones come last, since no defence waits for those.
-func (a *appliedChain) unfilledEpochs() (epochs []ledger.Epoch) {
-	a.mu.RLock()
-	defer a.mu.RUnlock()
-	l := a.ledger
-	a.inboxes.KeepFrom(l.OldestKept())
-	for _, span := range [][2]uint64{{l.RecordedEpoch() + 1, l.OpenEpoch()}, {l.OldestKept(), l.RecordedEpoch()}} {
-		for number := span[0]; number <= span[1]; number++ {
-			if e, _ := l.Epoch(number); a.inboxes.Len(number) < e.Messages {
-				epochs = append(epochs, e)
-			}
-		}
-	}
-	return epochs
-}
-
-// fillInbox adds the messages from a block on, and returns the first block that it did not read.
-// It stops at one that the archive lacks, which the archive then fetches.
-func (a *appliedChain) fillInbox(ctx context.Context, e ledger.Epoch, height uint64) uint64 {
-	for ; a.inboxes.Len(e.Number) < e.Messages && ctx.Err() == nil; height++ {
-		b, err := a.archive.Block(height)
-		if err != nil {
-			a.log.Debug("cannot read an inbox from the archive yet", "epoch", e.Number, "error", err)
-			break
-		}
-		a.inboxes.Extend(b.Outcome.Epoch, b.Outcome.FirstMessage, b.Outcome.Messages)
-	}
-	return height
 }

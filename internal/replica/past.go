@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -52,12 +51,12 @@ func (r *Replica) readSeatsPart(id parts.ID) (packed []byte, ok bool) {
 		packed, ok = r.past.get(id)
 	}
 	if !ok {
-		r.applied.mu.RLock()
-		l := r.applied.ledger
+		r.applied.RLock()
+		l := r.applied.Ledger
 		_, held := l.Epoch(id.Epoch)
 		pruned := id.Kind == parts.OfAnnal && !held && id.Epoch < l.RecordedEpoch()
 		old := id.Kind == parts.OfInbox && id.Epoch > 0 && id.Epoch < l.RecordedEpoch() || id == parts.IndexOf(r.past.start)
-		r.applied.mu.RUnlock()
+		r.applied.RUnlock()
 		if pruned {
 			r.past.note(id.Epoch | ofAnnals)
 		} else if old {
@@ -114,7 +113,7 @@ func (r *Replica) keepPast(ctx context.Context) error {
 	const none = ^uint64(0)
 	for last := none; wait.For(ctx, r.blockTime/4); {
 		var oldest uint64
-		r.applied.look(func(l *ledger.Ledger) { oldest = r.applied.oldestKeptEpoch(l) })
+		r.applied.Look(func(l *ledger.Ledger) { oldest = r.applied.OldestKeptEpoch(l) })
 		if oldest > 1 {
 			r.past.first.drop()
 		}
@@ -142,7 +141,7 @@ func (r *Replica) remakeFirstState(ctx context.Context) {
 	if r.past.first.packed.Load() != nil {
 		return
 	}
-	g, err := r.genesis.read(r.chain)
+	g, err := r.genesis.Read(r.chain)
 	if err == nil {
 		err = r.past.first.make(g)
 	}
@@ -154,8 +153,8 @@ func (r *Replica) remakeFirstState(ctx context.Context) {
 
 // lendInbox serves an epoch's messages for a while.
 func (r *Replica) lendInbox(ctx context.Context, epoch uint64) {
-	read := r.applied.pastEpoch(epoch)
-	held, err := r.applied.readInboxes(ctx, read)
+	read := r.pastEpoch(epoch)
+	held, err := r.readInboxes(ctx, read)
 	if err != nil {
 		r.log.Debug("cannot read an old inbox from the archive", "epoch", epoch, "error", err)
 		return
@@ -166,7 +165,7 @@ func (r *Replica) lendInbox(ctx context.Context, epoch uint64) {
 	quiet := max(r.blockTime, 300*time.Millisecond)
 	for blocks := 1; wait.For(ctx, quiet) && r.past.served.Swap(false); blocks++ {
 		// A disk from before an accepted loss has caught up. A seat would refuse these messages and ask again, and so keep them here for ever.
-		if r.applied.pastEpoch(epoch).Inbox != read.Inbox {
+		if r.pastEpoch(epoch).Inbox != read.Inbox {
 			return
 		}
 		if _, others := r.past.take(epoch); others && blocks >= heldBlocks {
@@ -180,7 +179,7 @@ func (r *Replica) lendAnnals(ctx context.Context, epoch uint64) {
 	var run []parts.Annal
 	began := time.Now()
 	for ; epoch > 0 && len(run) < 16*parts.MostAnnals; epoch-- {
-		e, err := r.applied.epoch(epoch)
+		e, err := r.applied.Epoch(epoch)
 		if err != nil {
 			break
 		}
@@ -191,32 +190,32 @@ func (r *Replica) lendAnnals(ctx context.Context, epoch uint64) {
 }
 
 // pastEpoch is zero if the archive cannot tell.
-func (a *appliedChain) pastEpoch(number uint64) ledger.Epoch {
-	if e, err := a.epoch(number); err == nil {
+func (r *Replica) pastEpoch(number uint64) ledger.Epoch {
+	if e, err := r.applied.Epoch(number); err == nil {
 		return e
 	}
 	return ledger.Epoch{}
 }
 
 // readInboxes reads an epoch, and any short ones that follow it. One at a time, those would be lent more slowly than they are made.
-func (a *appliedChain) readInboxes(ctx context.Context, first ledger.Epoch) (*partstore.Inboxes, error) {
+func (r *Replica) readInboxes(ctx context.Context, first ledger.Epoch) (*partstore.Inboxes, error) {
 	var continuous bool
-	a.look(func(l *ledger.Ledger) { continuous = l.Constants().Continuous() })
+	r.applied.Look(func(l *ledger.Ledger) { continuous = l.Constants().Continuous() })
 	held := new(partstore.Inboxes)
-	err := a.readInbox(ctx, first, held)
+	err := r.readInbox(ctx, first, held)
 	for number := first.Number + 1; continuous && err == nil; number++ {
-		e := a.pastEpoch(number)
-		if e.RecordedAt == 0 || e.ClosedAt >= first.OpenedAt+runBlocks || a.readInbox(ctx, e, held) != nil {
+		e := r.pastEpoch(number)
+		if e.RecordedAt == 0 || e.ClosedAt >= first.OpenedAt+runBlocks || r.readInbox(ctx, e, held) != nil {
 			break
 		}
 	}
 	return held, err
 }
 
-func (a *appliedChain) readInbox(ctx context.Context, e ledger.Epoch, held *partstore.Inboxes) error {
+func (r *Replica) readInbox(ctx context.Context, e ledger.Epoch, held *partstore.Inboxes) error {
 	for height := e.OpenedAt; held.Len(e.Number) < e.Messages; height++ {
 		began := time.Now()
-		b, err := a.archive.Block(height)
+		b, err := r.applied.Archive.Block(height)
 		if err != nil {
 			return fmt.Errorf("reading block %d: %w", height, err)
 		}
@@ -229,17 +228,4 @@ func (a *appliedChain) readInbox(ctx context.Context, e ledger.Epoch, held *part
 		}
 	}
 	return nil
-}
-
-// oldestKeptEpoch is the first epoch whose blocks are all kept.
-func (a *appliedChain) oldestKeptEpoch(l timeline) uint64 {
-	if l.Constants().RecordEpochs > 0 {
-		return cmp.Or(a.below.Load(), new(floorEpoch)).Number + 1
-	}
-	first := a.firstKept(l)
-	e := epochAt(l, first)
-	if e.OpenedAt < first {
-		return e.Number + 1
-	}
-	return e.Number
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"log/slog"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -10,6 +11,8 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
+	"github.com/kestrel-bridge/kestrel/internal/lab/replicatest"
+	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
@@ -33,20 +36,20 @@ func TestOldEpochsAreReadInTurn(t *testing.T) {
 }
 
 // closeWithOneWithdrawal returns a chain whose first epoch is closed, and the only part of its inbox.
-func closeWithOneWithdrawal(t *testing.T, g *genesis.Genesis, term, amount uint64) (*appliedChain, parts.ID) {
-	a := openOn(t, vfs.NewMem(), g)
-	for height := uint64(1); a.ledger.OpenEpoch() == 1; height++ {
-		d := a.ledger.Draft()
+func closeWithOneWithdrawal(t *testing.T, g *genesis.Genesis, term, amount uint64) (*applied.Chain, parts.ID) {
+	a := replicatest.Open(t, vfs.NewMem(), g)
+	for height := uint64(1); a.Ledger.OpenEpoch() == 1; height++ {
+		d := a.Ledger.Draft()
 		if height == 1 {
 			withdrawal := chain.Entry{Sender: account(1), Expiry: height, Move: chain.Withdraw{To: account(1), Amount: amount}}
 			if reason := d.Try(withdrawal); reason != chain.OK {
 				t.Fatal(reason)
 			}
 		}
-		must(t, a.Apply(consensus.Position{Term: term, Index: height}, proposal(d.BuildAndUndo(int64(height)))))
+		must(t, a.Apply(consensus.Position{Term: term, Index: height}, applied.Proposal(d.BuildAndUndo(int64(height)))))
 	}
-	must(t, a.sync())
-	return a, parts.InboxIDs(a.ledger.Standing().Closed, 0)[0]
+	must(t, a.Sync())
+	return a, parts.InboxIDs(a.Ledger.Standing().Closed, 0)[0]
 }
 
 // A replica with a disk from before an accepted loss catches up, while a seat keeps asking for an old epoch (bug 495).
@@ -56,10 +59,10 @@ func TestTheMessagesOfALostChainAreNotLentOnceTheReplicaHasCaughtUp(t *testing.T
 	g := testGenesis(t, c)
 	lost, _ := closeWithOneWithdrawal(t, g, 1, 5)
 	current, id := closeWithOneWithdrawal(t, g, 1<<30, 6)
-	next, err := lost.ledger.Load(current.ledger.Snapshot())
+	next, err := lost.Ledger.Load(current.Ledger.Snapshot())
 	must(t, err)
 	synctest.Test(t, func(t *testing.T) {
-		r := &Replica{applied: lost, log: lost.log, blockTime: time.Second}
+		r := &Replica{applied: lost, log: slog.New(slog.DiscardHandler), blockTime: time.Second}
 		go r.lendInbox(t.Context(), 1)
 		givesWrongMessages := func() (wrong bool) {
 			for range 50 {
@@ -73,9 +76,9 @@ func TestTheMessagesOfALostChainAreNotLentOnceTheReplicaHasCaughtUp(t *testing.T
 		if !givesWrongMessages() {
 			t.Error("the old disk's messages are not held, so the test shows nothing")
 		}
-		lost.mu.Lock()
-		*lost.ledger = *next
-		lost.mu.Unlock()
+		lost.Lock()
+		*lost.Ledger = *next
+		lost.Unlock()
 		if givesWrongMessages() {
 			t.Error("it still gives the lost chain's messages")
 		}

@@ -62,21 +62,13 @@ type endorsers struct {
 	absent []chain.Account        // The ledger counts no silence while nothing is unpaid, so only the roll tells of these.
 }
 
-func absentIn(b *chain.Block) []chain.Account {
-	if len(b.Entries) == 0 {
-		return nil
-	}
-	roll, _ := b.Entries[0].Move.(chain.Roll)
-	return roll.Absent
-}
-
 // keepEndorsers asks the hearing from time to time, so that no user's call waits for it.
 func (r *Replica) keepEndorsers(ctx context.Context) error {
 	for heard := (endorsers{}); ctx.Err() == nil; wait.For(ctx, r.blockTime/2) {
 		if epoch, owners := r.seats.Endorsers(); epoch > 0 {
 			heard.signed = map[uint64][]chain.Key{epoch - 1: heard.signed[epoch-1], epoch: owners}
 		}
-		if absent := r.applied.absent.Load(); absent != nil {
+		if absent := r.applied.Absent.Load(); absent != nil {
 			heard.absent = *absent
 		}
 		r.endorsers.Store(new(heard))

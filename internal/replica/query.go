@@ -23,7 +23,7 @@ func (r *Replica) read(ctx context.Context, look func(*ledger.Ledger)) error {
 	if err := r.barrier(ctx); err != nil {
 		return err
 	}
-	return r.reach(ctx, r.applied.look(look))
+	return r.reach(ctx, r.applied.Look(look))
 }
 
 // reach waits for a block that is known to be committed. It gives up like a barrier, since the
@@ -31,18 +31,10 @@ func (r *Replica) read(ctx context.Context, look func(*ledger.Ledger)) error {
 func (r *Replica) reach(ctx context.Context, height uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, r.callTimeout())
 	defer cancel()
-	if r.applied.reach(ctx, height) != nil {
+	if r.applied.Reach(ctx, height) != nil {
 		return connect.NewError(connect.CodeUnavailable, errors.New("the replica has fallen behind its leader, or its disk hangs"))
 	}
 	return nil
-}
-
-// look shows the ledger to a reader, and returns its height.
-func (a *appliedChain) look(reader func(*ledger.Ledger)) uint64 {
-	a.mu.RLock()
-	defer a.mu.RUnlock()
-	reader(a.ledger)
-	return a.ledger.Height()
 }
 
 func parseID(field, text string) (id chain.MoveID, err error) {
@@ -64,7 +56,7 @@ func parseKey(address string) (key chain.Key, err error) {
 func (r *Replica) Replica(context.Context, *api.ReplicaRequest) (*api.ReplicaResponse, error) {
 	view, _ := r.member.View()
 	answer := &api.ReplicaResponse{
-		Height: r.applied.height(), Id: uint64(r.member.ID()), Leader: uint64(view.Leader), Term: view.Term,
+		Height: r.applied.Height(), Id: uint64(r.member.ID()), Leader: uint64(view.Leader), Term: view.Term,
 		Replicas: uint32(r.replicas), GateOpen: view.Open, Serving: true, Version: daemon.Version(), KnownRules: chain.KnownRules,
 		Chain: r.chain.String(), BlockTimeMs: uint64(r.blockTime.Milliseconds()), Waiting: uint64(r.waiting.Load()),
 	}
@@ -89,7 +81,7 @@ func (r *Replica) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 	answer := &api.StatusResponse{
 		Chain: r.chain.String(), Name: r.name, Trial: r.trial,
 
-		ReferenceBlocks: r.referenceBlocks(r.applied.height()),
+		ReferenceBlocks: r.referenceBlocks(r.applied.Height()),
 	}
 	return answer, r.read(ctx, func(l *ledger.Ledger) {
 		answer.Height = l.Height()
@@ -176,8 +168,8 @@ func (r *Replica) Epoch(ctx context.Context, request *api.EpochRequest) (*api.Ep
 	if err != nil || !pruned {
 		return answer, err
 	}
-	e, err := r.applied.epoch(request.Number)
-	r.applied.look(func(l *ledger.Ledger) { answer.Epoch = describeEpoch(l, e) })
+	e, err := r.applied.Epoch(request.Number)
+	r.applied.Look(func(l *ledger.Ledger) { answer.Epoch = describeEpoch(l, e) })
 	return answer, err
 }
 

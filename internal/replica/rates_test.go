@@ -5,13 +5,14 @@ import (
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
 
 func TestAMoveThatCannotBePaidIsNotForwarded(t *testing.T) {
 	l, err := ledger.New(testGenesis(t, testConstants()), nil)
 	must(t, err)
-	r := &Replica{applied: &appliedChain{ledger: l}}
+	r := &Replica{applied: &applied.Chain{Ledger: l}}
 	for tip, hopeless := range map[uint64]bool{0: false, math.MaxUint64: true} {
 		e := chain.Entry{Sender: account(1), Expiry: 1, Tip: tip, Move: chain.Pay{To: account(2), Amount: 1}}
 		if seen, refused := r.screen(submission{entries: []chain.Entry{e}, ids: []chain.MoveID{{}}}); refused != hopeless {

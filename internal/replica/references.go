@@ -13,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
@@ -23,8 +24,9 @@ import (
 // DefaultRetention. A replica that keeps fewer answers "pruned", and the client asks another. Some member of any majority keeps enough.
 
 const (
-	retentionPath  = "/retention/1"
-	retentionPause = 2 * time.Second
+	retentionPath     = "/retention/1"
+	retentionPause    = 2 * time.Second
+	retentionPatience = 5 * time.Second
 )
 
 // peerRetentions is how many blocks each peer last said that it keeps.
@@ -67,9 +69,9 @@ func (p *peerRetentions) ofMajority(replicas int, own, unheard uint64) uint64 {
 // just been made longer, or old blocks have been given up. A gap within the history does not shorten it, so until the operator
 // gives that up, the replica takes no new reference.
 func (r *Replica) keptBlocks(height uint64) uint64 {
-	blocks := min(r.applied.retention.span(r.constants), DefaultRetention.span(r.constants))
-	oldest := r.applied.archive.KeptFrom()
-	if gaps := r.applied.archive.Gaps(); len(gaps) > 0 && gaps[0].First <= oldest {
+	blocks := min(r.applied.Retention.Span(r.constants), applied.DefaultRetention.Span(r.constants))
+	oldest := r.applied.Archive.KeptFrom()
+	if gaps := r.applied.Archive.Gaps(); len(gaps) > 0 && gaps[0].First <= oldest {
 		oldest = max(oldest, gaps[0].Last+1)
 	}
 	if oldest > 1 {
@@ -85,13 +87,13 @@ func (r *Replica) referenceBlocks(height uint64) uint64 {
 
 // searchedBlocks is how many blocks this replica must search before it says that a reference is new.
 func (r *Replica) searchedBlocks(height uint64) uint64 {
-	return max(r.retentions.ofMajority(r.replicas, r.keptBlocks(height), DefaultRetention.span(r.constants)), r.constants.MoveLifetime)
+	return max(r.retentions.ofMajority(r.replicas, r.keptBlocks(height), applied.DefaultRetention.Span(r.constants)), r.constants.MoveLifetime)
 }
 
 // findReference looks in the blocks for which the ledger remembers references, up to a height that the archive has reached.
 func (r *Replica) findReference(sender chain.Key, reference chain.ReferenceHash, height uint64) (archive.Move, bool, error) {
 	heardAll := r.retentions.heard() == r.replicas-1
-	m, found, err := r.applied.archive.MoveByReference(sender, reference, height+1-min(r.searchedBlocks(height), height))
+	m, found, err := r.applied.Archive.MoveByReference(sender, reference, height+1-min(r.searchedBlocks(height), height))
 	// A client gives up if every replica says "pruned". So that is said only of a retention that is known to be shorter than the majority's.
 	if below, ok := errors.AsType[archive.Pruned](err); ok && (below.Gap || !heardAll) {
 		err = connect.NewError(connect.CodeUnavailable, errors.New("it cannot yet tell whether the reference is new: "+below.Error()))
@@ -130,7 +132,7 @@ func (r *Replica) keepHearingRetentions(ctx context.Context) error {
 		asking.Go(func() {
 			for pause := time.Duration(0); wait.For(ctx, pause); {
 				var blocks uint64
-				err := peers.Get(ctx, peer, retentionPath, blocksPatience, func(from io.Reader) error { return binary.Read(from, binary.LittleEndian, &blocks) })
+				err := peers.Get(ctx, peer, retentionPath, retentionPatience, func(from io.Reader) error { return binary.Read(from, binary.LittleEndian, &blocks) })
 				pause = min(r.blockTime, retentionPause) // Package consensus logs a peer that cannot be reached.
 				if err == nil {
 					r.retentions.hear(peer, blocks)
@@ -144,5 +146,5 @@ func (r *Replica) keepHearingRetentions(ctx context.Context) error {
 }
 
 func (r *Replica) serveRetention(w http.ResponseWriter, _ *http.Request) {
-	_ = binary.Write(w, binary.LittleEndian, r.keptBlocks(r.applied.height())) // The peer asks again.
+	_ = binary.Write(w, binary.LittleEndian, r.keptBlocks(r.applied.Height())) // The peer asks again.
 }

@@ -14,7 +14,9 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/lab/replicatest"
 	"github.com/kestrel-bridge/kestrel/internal/lab/simnet"
+	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 )
 
@@ -267,10 +269,10 @@ func TestAReplicaThatKeepsLessThanAMajorityLeavesReferencesToTheOthers(t *testin
 }
 
 func testAReplicaThatKeepsLessThanAMajorityLeavesReferencesToTheOthers(t *testing.T) {
-	c := startAgedKeeping(t, brief, Forever, Forever)
+	c := startAgedKeeping(t, brief, applied.Forever, applied.Forever)
 	short := c.members[0]
 	c.awaitFloor(short, true)
-	c.awaitReferenceBlocks(short, DefaultRetention.span(c.genesis.Constants))
+	c.awaitReferenceBlocks(short, applied.DefaultRetention.Span(c.genesis.Constants))
 	if answer, err := c.submitNamed(short, "row-17"); connect.CodeOf(err) != connect.CodeOutOfRange {
 		t.Errorf("it answers %v, %v", answer, err)
 	}
@@ -280,7 +282,7 @@ func testAReplicaThatKeepsLessThanAMajorityLeavesReferencesToTheOthers(t *testin
 	c.members[1].cfg.Retention = brief
 	c.restart(c.members[1], c.members[1].disk)
 	for _, m := range c.members {
-		c.awaitReferenceBlocks(m, brief.span(c.genesis.Constants))
+		c.awaitReferenceBlocks(m, brief.Span(c.genesis.Constants))
 	}
 	_, err = c.payOnce("row-18", chain.Pay{To: account(2), Amount: 1}, short)
 	must(t, err)
@@ -299,7 +301,7 @@ func testABlockThatEveryReplicaHasLostStopsNewReferencesUntilItIsGivenUp(t *test
 	age(t, disk, "/data", g, 4000, 1)
 	storeBlankState(t, disk)
 	for i, m := range c.members {
-		m.disk, m.cfg.Retention = crash(disk), []Retention{brief, Forever, Forever}[i]
+		m.disk, m.cfg.Retention = replicatest.Crash(disk), []applied.Retention{brief, applied.Forever, applied.Forever}[i]
 	}
 	c.startAllWithoutLogs()
 	c.awaitFloor(c.members[0], true)
@@ -339,14 +341,14 @@ func testALongerRetentionPromisesOnlyWhatIsKeptAndStopsNoPayment(t *testing.T) {
 		c.awaitFloor(m, true)
 	}
 	for _, m := range c.members {
-		m.cfg.Retention = Forever
+		m.cfg.Retention = applied.Forever
 		c.restart(m, m.disk)
 		c.awaitFloor(m, true)
 	}
 	c.awaitBlocks(uint64(2 * retentionPause / time.Duration(c.genesis.Constants.BlockTime)))
 	_, err := c.payOnce("row-17", chain.Pay{To: account(2), Amount: 1})
 	status, floor := c.status(), c.awaitFloor(c.members[0], true)
-	if err != nil || status.ReferenceBlocks > status.Height+1-floor || status.ReferenceBlocks <= brief.span(c.genesis.Constants) {
+	if err != nil || status.ReferenceBlocks > status.Height+1-floor || status.ReferenceBlocks <= brief.Span(c.genesis.Constants) {
 		t.Errorf("it promises %d blocks, has those from %d to %d, and a payment gives %v", status.ReferenceBlocks, floor, status.Height, err)
 	}
 }
@@ -358,7 +360,7 @@ func TestAPaymentJustAfterAnOutageIsNotToldThatItsReferenceIsPruned(t *testing.T
 		for _, m := range c.members {
 			c.awaitFloor(m, true)
 		}
-		for _, retention := range []Retention{brief, Forever, Forever} {
+		for _, retention := range []applied.Retention{brief, applied.Forever, applied.Forever} {
 			for _, m := range c.members {
 				m.stop()
 				m.cfg.Retention = retention

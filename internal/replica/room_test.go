@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
 )
 
 func TestTheRunbookAsksForTheDiskThatTheConstantsNeed(t *testing.T) { // bug 50
@@ -28,7 +29,7 @@ func TestTheRunbookAsksForTheDiskThatTheConstantsNeed(t *testing.T) { // bug 50
 			t.Fatalf("the runbook does not say %q", phrase)
 		}
 		asked, _ := strconv.ParseFloat(string(advice[1]), 64)
-		if needed := DefaultRetention.mostBytes(c) / 1e9; asked < needed || asked > 1.25*needed {
+		if needed := applied.DefaultRetention.MostBytes(c) / 1e9; asked < needed || asked > 1.25*needed {
 			t.Errorf("the runbook asks for %.0f GB, and the default retention needs %.0f", asked, needed)
 		}
 	}
@@ -49,7 +50,7 @@ func TestAReplicaSaysOnceThatItsEmptyDiskIsTooSmall(t *testing.T) {
 			var said bytes.Buffer
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
-			needed, log := DefaultRetention.mostBytes(chain.Reference()), slog.New(slog.NewTextHandler(&said, nil))
+			needed, log := applied.DefaultRetention.MostBytes(chain.Reference()), slog.New(slog.NewTextHandler(&said, nil))
 			must(t, newMetrics().keepMeasuringSpace(ctx, diskOfSize{bytes: size}, "/data", needed, log))
 			if got := strings.Count(said.String(), "could fill this disk"); got != want {
 				t.Errorf("with %d bytes it warned %d times", size, got)

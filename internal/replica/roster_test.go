@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -13,7 +12,10 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
+	"github.com/kestrel-bridge/kestrel/internal/replica/backup"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
+	"github.com/kestrel-bridge/kestrel/internal/replica/datadir"
+	"github.com/kestrel-bridge/kestrel/internal/replica/keydir"
 	"github.com/kestrel-bridge/kestrel/internal/ui/upkeep"
 )
 
@@ -21,7 +23,7 @@ import (
 func (c *cluster) backUpFirst() {
 	m := c.members[0]
 	c.await("a backup", func() bool {
-		_, err := backUpOn(c.ctx, m.disk, BackupConfig{m.cfg.DataDir, backupDir, m.cfg.Genesis})
+		_, err := backup.RunOn(c.ctx, m.disk, backup.Config{DataDir: m.cfg.DataDir, To: backupDir, Genesis: m.cfg.Genesis})
 		return err == nil
 	})
 }
@@ -33,7 +35,7 @@ func (c *cluster) admitsOnceRestored(stolen place.Credentials) (admitted bool) {
 	}
 	restored, old := c.members[0], c.members[1]
 	restored.cfg.DataDir, old.cfg.Credentials = backupDir, c.t.TempDir()
-	must(c.t, SaveCredentials(old.cfg.Credentials, stolen))
+	must(c.t, keydir.Save(old.cfg.Credentials, stolen))
 	c.start(restored)
 
 	var running sync.WaitGroup
@@ -63,7 +65,7 @@ func TestAReplacedKeyIsRefusedAfterARestore(t *testing.T) { // bug 525
 	c := startCluster(t, 3, testConstants())
 	stolen, first := c.stealKey(), c.members[0]
 	c.await("the copy of the roster", func() bool {
-		copied, _ := readRoster(first.disk, first.cfg.DataDir)
+		copied, _ := datadir.ReadRoster(first.disk, first.cfg.DataDir)
 		return copied.Refuses(stolen.Certificate)
 	})
 	c.backUpFirst()
@@ -82,7 +84,7 @@ func testAKeyThatWasReplacedSinceTheBackupIsRefusedAfterARestore(t *testing.T) {
 	c.backUpFirst()
 	stolen := c.stealKey()
 	restored, second := c.members[0], c.members[1]
-	newest, err := LoadCredentials(second.cfg.Credentials)
+	newest, err := keydir.Load(second.cfg.Credentials)
 	must(t, err)
 	issued := place.Roster{newest.Certificate}
 	for _, m := range c.members {
@@ -93,7 +95,7 @@ func testAKeyThatWasReplacedSinceTheBackupIsRefusedAfterARestore(t *testing.T) {
 	c.start(c.members[2])
 	old := second.cfg
 	old.Credentials = t.TempDir()
-	must(t, SaveCredentials(old.Credentials, stolen))
+	must(t, keydir.Save(old.Credentials, stolen))
 	ended := make(chan error, 1)
 	go func() {
 		ended <- second.run(c.ctx, old, vfs.NewMem(), slog.New(slog.DiscardHandler))
@@ -114,23 +116,4 @@ func testAKeyThatWasReplacedSinceTheBackupIsRefusedAfterARestore(t *testing.T) {
 	second.disk = vfs.NewCrashableMem()
 	c.start(second)
 	c.acceptLoss(restored)
-}
-
-func TestABackupsRosterOnlyGrowsAndTakesNoForgery(t *testing.T) {
-	r := newBackupRig(t)
-	cfg := BackupConfig{DataDir: "/a", To: backupDir}
-	draw := func(signer int, number uint8, generation uint32) place.Certificate {
-		own, err := place.Draw(secret(signer), 3, number, generation)
-		must(t, err)
-		return own.Certificate
-	}
-	held, news := draw(authority, 1, 3), draw(authority, 2, 2)
-	must(t, errors.Join(r.disk.MkdirAll(cfg.To, 0o700), r.disk.MkdirAll(cfg.DataDir, 0o700)))
-	must(t, writeRoster(r.disk, cfg.To, place.Roster{held}))
-	must(t, writeRoster(r.disk, cfg.DataDir, place.Roster{draw(authority, 1, 2), news, draw(authority+1, 3, 9)}))
-	must(t, cfg.draftRoster(r.disk, account(authority), cfg.To))
-	if got, err := readRoster(r.disk, cfg.To); err != nil || !slices.Equal(got, place.Roster{held, news}) {
-		t.Errorf("the backup has %v, with the error %v", got, err)
-	}
-	must(t, checkIsBackup(r.disk, cfg.To))
 }

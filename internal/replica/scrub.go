@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/internal/replica/datadir"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
@@ -35,20 +36,26 @@ func scrubsAhead(replica uint64, blockTime time.Duration) time.Duration {
 func (r *Replica) scrubData(ctx context.Context) {
 	r.member.Scrub()
 	r.kept.store.Scrub(ctx)
-	if wantsSnapshot := r.applied.archive.Scrub(ctx); wantsSnapshot {
-		r.applied.replayCost.Store(alwaysWorthwhile)
+	if wantsSnapshot := r.applied.Archive.Scrub(ctx); wantsSnapshot {
+		r.applied.SnapshotSoon()
 	}
 }
 
 func (r *Replica) disk() *api.Disk {
-	status, health := r.member.Status(), r.applied.archive.Health()
+	status, health := r.member.Status(), r.applied.Archive.Health()
 	var gaps []*api.Gap
-	for _, gap := range r.applied.archive.Gaps() {
+	for _, gap := range r.applied.Archive.Gaps() {
 		gaps = append(gaps, &api.Gap{First: gap.First, Last: gap.Last})
 	}
 	return &api.Disk{
 		Lost: status.Lost || health.Lacking > 0 || !r.kept.store.Whole(), BlocksLacking: health.Lacking, BlocksFetched: health.Fetched,
-		DamageFound: status.Damage + health.Damage + r.kept.store.Damaged(), Scrubs: health.Scrubs, Floor: r.applied.archive.Floor(),
+		DamageFound: status.Damage + health.Damage + r.kept.store.Damaged(), Scrubs: health.Scrubs, Floor: r.applied.Archive.Floor(),
 		Gaps: gaps,
+	}
+}
+
+func (r *Replica) scrubGenesis(ctx context.Context) {
+	if damage := r.genesis.Scrub(ctx, r.member.Peers(), r.chain); damage != nil {
+		r.applied.Archive.Found(datadir.InGenesis, damage)
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
+	"github.com/kestrel-bridge/kestrel/internal/replica/datadir"
 	"github.com/kestrel-bridge/kestrel/internal/replica/partstore"
 	"github.com/kestrel-bridge/kestrel/internal/replica/peerport"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
@@ -66,7 +67,7 @@ func (k *keptStates) run(ctx context.Context) error {
 	}
 	// The gate stays shut meanwhile, or catchUp could give up on parts that the disk has.
 	if err := k.loading.await(); err != nil && ctx.Err() == nil {
-		return badDataDir(err)
+		return datadir.Unusable(err)
 	}
 	k.catchUp(ctx)
 	<-ctx.Done()
@@ -79,8 +80,8 @@ func (k *keptStates) update() []partstore.State {
 	defer k.updating.Unlock()
 	// No barrier passes until catchUp has ended. So after one, the ledger knows all that a peer truly said.
 	barriersPassed, _ := k.replica.barriers.passed.Get()
-	states := k.replica.applied.statesToKeep()
-	k.replica.applied.look(func(l *ledger.Ledger) {
+	states := k.replica.applied.StatesToKeep()
+	k.replica.applied.Look(func(l *ledger.Ledger) {
 		if l.OldestKept() > 0 && barriersPassed > 0 {
 			k.replica.first.drop()
 		}
@@ -92,17 +93,8 @@ func (k *keptStates) update() []partstore.State {
 	return states
 }
 
-func (a *appliedChain) statesToKeep() (states []partstore.State) {
-	a.mu.RLock()
-	defer a.mu.RUnlock()
-	for _, e := range a.ledger.KeptStates() {
-		states = append(states, partstore.State{Epoch: e.Number, Root: e.End, Recorded: e.RecordedAt > 0})
-	}
-	return states
-}
-
 func (k *keptStates) follow(ctx context.Context) {
-	k.replica.applied.afterEachBlock(ctx, func() { k.update() })
+	k.replica.applied.AfterEachBlock(ctx, func() { k.update() })
 }
 
 // prune first passes a barrier. After a crash the ledger may be some blocks

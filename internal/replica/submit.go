@@ -148,15 +148,15 @@ func (r *Replica) decide(ctx context.Context, s submission) (decision, error) {
 
 // recall is the height of the committed block that holds one of a submission's moves, or 0 if none does.
 func (r *Replica) recall(s submission, move int) (uint64, error) {
-	return r.applied.archive.HeightOf(s.ids[move], r.earliest(s.entries[move].Expiry))
+	return r.applied.Archive.HeightOf(s.ids[move], r.earliest(s.entries[move].Expiry))
 }
 
 // screen is what this replica's own ledger makes of a submission. That decides
 // it if each move is saved already or would be refused. Otherwise only the height is of use.
 func (r *Replica) screen(s submission) (d decision, decided bool) {
-	r.applied.mu.RLock()
-	defer r.applied.mu.RUnlock()
-	l := r.applied.ledger
+	r.applied.RLock()
+	defer r.applied.RUnlock()
+	l := r.applied.Ledger
 	d.height = l.Height()
 	for i, e := range s.entries {
 		receipt := chain.Receipt{Reason: chain.Duplicate, Height: l.AppliedAt(s.ids[i])}

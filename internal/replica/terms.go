@@ -6,19 +6,11 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 	"github.com/kestrel-bridge/kestrel/internal/vm/terms"
 )
-
-// preimage finds an amendment's terms, or a piece of its image.
-func (a *appliedChain) preimage(hash chain.Hash) ([]byte, bool) {
-	a.mu.RLock()
-	defer a.mu.RUnlock()
-	return a.ledger.Preimage(hash)
-}
 
 // keepTermsCopied holds the terms of the epochs since the oldest state that the leader's head names, any image
 // that one of those installs, and the terms that are announced. See wants.go.
@@ -75,18 +67,6 @@ func (r *Replica) copyTerms(ctx context.Context, named namedTerms) error {
 	}
 	_, err := finder.Named(ctx, named.next)
 	return err
-}
-
-// hadCustomGuest reports whether any epoch so far has had a guest other than Kestrel's own.
-func (a *appliedChain) hadCustomGuest() bool {
-	a.mu.RLock()
-	defer a.mu.RUnlock()
-	for epoch := a.ledger.OpenEpoch(); guest.IsBuiltIn(a.ledger.TermsOf(epoch).Guest); epoch-- {
-		if epoch = a.ledger.EnactmentOf(epoch).Since; epoch == 0 {
-			return false
-		}
-	}
-	return true
 }
 
 // describeTerms tells of the open epoch's terms, and of any that are coming.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
+	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
 
@@ -57,7 +58,7 @@ func forecastsAcrossASwitch(t *testing.T, c chain.Constants) (told []outlook, pa
 		case first.ConfirmedAt > 0:
 			return told, first.ConfirmedAt + 1
 		case opened:
-			told = append(told, (&Replica{applied: new(appliedChain)}).forecast(l).outlook(first, first.OpenedAt, 0))
+			told = append(told, (&Replica{applied: new(applied.Chain)}).forecast(l).outlook(first, first.OpenedAt, 0))
 		}
 	}
 }

@@ -69,7 +69,7 @@ func (r *Replica) keepWanting(ctx context.Context) error {
 			named := namedInboxes(head.Summary, annals)
 			// The open epoch's copier stays, since its messages often come a moment after the head.
 			maps.DeleteFunc(named, func(epoch uint64, inbox chain.Inbox) bool {
-				return epoch != head.Standing.Open.Epoch && r.applied.inboxes.Has(inbox)
+				return epoch != head.Standing.Open.Epoch && r.applied.Inboxes.Has(inbox)
 			})
 			for epoch, c := range copiers {
 				if _, wanted := named[epoch]; !wanted {
@@ -112,7 +112,7 @@ func (r *Replica) keepInboxCopied(ctx context.Context, wanted *wait.Latest[chain
 
 // needsCopy gives the replica's own ledger a moment, unless that was behind already, since a head often comes just before its block.
 func (r *Replica) needsCopy(ctx context.Context, want chain.Inbox) bool {
-	own := func() bool { return want.Messages == 0 || r.applied.inboxes.Has(want) }
+	own := func() bool { return want.Messages == 0 || r.applied.Inboxes.Has(want) }
 	copied, begun := r.copies.Has(want)
 	if !own() && !begun {
 		wait.For(ctx, seatwire.TimingOf(r.blockTime).Head)
@@ -136,13 +136,13 @@ func (r *Replica) copyInbox(ctx context.Context, want chain.Inbox, wanted *wait.
 			case <-progress:
 			case <-ctx.Done():
 			case <-time.After(peerPatience):
-				if now, _ := wanted.Get(); now != want || r.applied.inboxes.Has(want) {
+				if now, _ := wanted.Get(); now != want || r.applied.Inboxes.Has(want) {
 					return
 				}
 			}
 		}
 	}()
-	have := r.copies.Begin(want.Epoch, &r.applied.inboxes)
+	have := r.copies.Begin(want.Epoch, &r.applied.Inboxes)
 	next := have.Messages
 	extend := func(messages []chain.Hash) error {
 		r.copies.Extend(want.Epoch, next, messages)

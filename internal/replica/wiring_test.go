@@ -13,7 +13,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/lab/partstoretest"
-	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
+	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
 	"github.com/kestrel-bridge/kestrel/internal/replica/hearing"
 	"github.com/kestrel-bridge/kestrel/internal/replica/links"
 	"github.com/kestrel-bridge/kestrel/internal/replica/partstore"
@@ -26,7 +26,7 @@ import (
 func unplugged(t *testing.T, constants chain.Constants) *Replica {
 	l, err := ledger.New(testGenesis(t, constants), nil)
 	must(t, err)
-	return &Replica{applied: &appliedChain{ledger: l}, log: slog.New(slog.DiscardHandler), blockTime: time.Duration(constants.BlockTime), links: links.New(links.Config{})}
+	return &Replica{applied: &applied.Chain{Ledger: l}, log: slog.New(slog.DiscardHandler), blockTime: time.Duration(constants.BlockTime), links: links.New(links.Config{})}
 }
 
 // playUntil applies blocks until a ledger is at a stage. Each takes as many of the moves as it can.
@@ -48,7 +48,7 @@ func TestEveryPageOfABankRunIsAskedForAtOnce(t *testing.T) {
 	constants := testConstants()
 	constants.EpochBlocks = 10
 	r := unplugged(t, constants)
-	l, moves := r.applied.ledger, make([]chain.Move, withdrawals)
+	l, moves := r.applied.Ledger, make([]chain.Move, withdrawals)
 	for i := range moves {
 		moves[i] = chain.Withdraw{To: account(1), Amount: 1}
 	}
@@ -64,7 +64,7 @@ func TestABlockThatLeavesOutAMoveOfTheLaneIsNoTick(t *testing.T) {
 	constants := testConstants()
 	constants.EpochBlocks = 1
 	r := unplugged(t, constants)
-	l, lead := r.applied.ledger, newLeader(r, 1)
+	l, lead := r.applied.Ledger, newLeader(r, 1)
 	playUntil(t, l, chain.Disputing, account(1), chain.Withdraw{To: account(1), Amount: 1})
 	for _, want := range []bool{true, false} {
 		claim := overlay.BlankClaim(constants, 1, chain.StateRoot{1})
@@ -93,22 +93,6 @@ func TestARefusalWaitsForTheNextBlockToCommit(t *testing.T) {
 	}
 }
 
-func TestAPeersSnapshotSurvivesAPowerCutOnceItIsAdopted(t *testing.T) {
-	g, disk := testGenesis(t, testConstants()), vfs.NewCrashableMem()
-	source, target := openOn(t, vfs.NewMem(), g), openOn(t, disk, g)
-	extend(t, source, 3, 2)
-	must(t, fetchFrom(t, target, peerOf(source)).Import(source.Export()))
-	expectSame(t, target, source)
-	expectSame(t, openOn(t, crash(disk), g), source)
-
-	// That replica could replay every block. The blocks before the recorded state are not fetched at first, so most could not.
-	disk = vfs.NewCrashableMem()
-	target = openOn(t, disk, g)
-	target.fetch = func(archive.Range) error { return nil }
-	must(t, target.Import(source.Export()))
-	expectSame(t, openOn(t, crash(disk), g), source)
-}
-
 // The leader's refusal and the block that it names come by different streams, so the block may never come.
 func TestARefusalThatOutrunsItsBlockDoesNotHoldTheCall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -130,8 +114,8 @@ func unpluggedAfter(t *testing.T, end chain.StateRoot) *Replica {
 	constants := testConstants()
 	constants.EpochBlocks = 1
 	r := unplugged(t, constants)
-	playUntil(t, r.applied.ledger, chain.Disputing, account(1), chain.Withdraw{To: account(1), Amount: 1})
-	playUntil(t, r.applied.ledger, chain.Paying, account(seated), overlay.BlankClaim(constants, 1, end))
+	playUntil(t, r.applied.Ledger, chain.Disputing, account(1), chain.Withdraw{To: account(1), Amount: 1})
+	playUntil(t, r.applied.Ledger, chain.Paying, account(seated), overlay.BlankClaim(constants, 1, end))
 	return r
 }
 

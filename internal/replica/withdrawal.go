@@ -56,11 +56,11 @@ func (r *Replica) Withdrawals(ctx context.Context, request *api.WithdrawalsReque
 		return nil, err
 	}
 	limit := int(min(cmp.Or(request.Limit, maxListed), maxListed))
-	list, err := r.applied.archive.Withdrawals(account.Index, before, limit+1)
+	list, err := r.applied.Archive.Withdrawals(account.Index, before, limit+1)
 	if err != nil {
 		return nil, err
 	}
-	answer.More, answer.Floor = len(list) > limit, r.applied.archive.Floor()
+	answer.More, answer.Floor = len(list) > limit, r.applied.Archive.Floor()
 	for _, w := range list[:min(len(list), limit)] {
 		described, err := r.describeWithdrawal(now, w)
 		if err != nil {
@@ -80,7 +80,7 @@ func (r *Replica) startOfList(now payoutForecast, before string) (archive.Serial
 	if err != nil {
 		return archive.Serial{}, err
 	}
-	w, ok, err := r.applied.archive.Move(id, 1)
+	w, ok, err := r.applied.Archive.Move(id, 1)
 	if err == nil && (!ok || w.Kind != chain.KindWithdraw || w.Height > now.head.Height) {
 		err = connect.NewError(connect.CodeInvalidArgument, errors.New("before must be the id of a saved withdrawal"))
 	}
@@ -90,7 +90,7 @@ func (r *Replica) startOfList(now payoutForecast, before string) (archive.Serial
 // describeWithdrawal describes a withdrawal as of the forecast's block,
 // although the archive may have moved on since.
 func (r *Replica) describeWithdrawal(now payoutForecast, w archive.Move) (*api.Withdrawal, error) {
-	settled, err := r.applied.archive.Settlement(w)
+	settled, err := r.applied.Archive.Settlement(w)
 	if err != nil {
 		return nil, err
 	}
@@ -119,7 +119,7 @@ func (r *Replica) describeWithdrawal(now payoutForecast, w archive.Move) (*api.W
 		m := now.estimate(height)
 		if m != nil && height < now.head.Height && err == nil {
 			var at time.Time
-			at, err = r.applied.archive.Time(height)
+			at, err = r.applied.Archive.Time(height)
 			m.Time = timestamppb.New(at)
 		}
 		return m
@@ -155,16 +155,16 @@ func whyBought(sale archive.Sale, o outlook) string {
 }
 
 func (r *Replica) keyAt(index chain.Account) chain.Key {
-	r.applied.mu.RLock()
-	defer r.applied.mu.RUnlock()
-	return r.applied.ledger.AccountAt(index).Key
+	r.applied.RLock()
+	defer r.applied.RUnlock()
+	return r.applied.Ledger.AccountAt(index).Key
 }
 
 func (r *Replica) epochAsOf(now payoutForecast, number uint64) (ledger.Epoch, error) {
 	if number == now.open.Number {
 		return now.open, nil
 	}
-	e, err := r.applied.epoch(number)
+	e, err := r.applied.Epoch(number)
 	if e.ConfirmedAt > now.head.Height {
 		e.ConfirmedAt = 0
 	}

@@ -12,7 +12,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
-	"github.com/kestrel-bridge/kestrel/internal/replica"
+	"github.com/kestrel-bridge/kestrel/internal/replica/keydir"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 )
 
@@ -34,7 +34,7 @@ func (dir Issued) Roster(authority chain.Key) (roster place.Roster, _ error) {
 			continue
 		}
 		path := filepath.Join(string(dir), file.Name())
-		c, signer, err := replica.ReadCertificate(path)
+		c, signer, err := keydir.ReadCertificate(path)
 		if err != nil {
 			return nil, fmt.Errorf("reading the authority's record: %w; put a good copy of that certificate in its place", err)
 		}
@@ -76,7 +76,7 @@ func (dir Issued) add(c place.Certificate, authority chain.Key, mostAdded int) e
 	case replicas > 0 && (int(c.Replicas) < replicas || int(c.Replicas) > replicas+mostAdded):
 		return fmt.Errorf("the certificates in %s are for a chain of %d replicas; give that number as --of, or with --grow up to %d more", dir, replicas, MostAdded)
 	}
-	return dir.create(certificateFile(int(c.Place), c.Generation), replica.CertificateText(c, authority))
+	return dir.create(certificateFile(int(c.Place), c.Generation), keydir.CertificateText(c, authority))
 }
 
 func certificateFile(place int, generation uint32) string {

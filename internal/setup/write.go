@@ -20,6 +20,9 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/provider"
 	"github.com/kestrel-bridge/kestrel/internal/replica"
+	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
+	"github.com/kestrel-bridge/kestrel/internal/replica/datadir"
+	"github.com/kestrel-bridge/kestrel/internal/replica/keydir"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 	"github.com/kestrel-bridge/kestrel/internal/sys/defence"
@@ -51,7 +54,7 @@ type Layout struct {
 	// PublicCores is every daemon's setting of that name.
 	PublicCores int
 	// Retention is every replica's setting of that name.
-	Retention replica.Retention
+	Retention applied.Retention
 	// Faucet, if set, is a key that the wallet page gives to everyone, for play money.
 	// It becomes WalletFaucet in explorer.WalletConfig, which says what it gains and why it is off.
 	Faucet ed25519.PrivateKey
@@ -199,12 +202,12 @@ func (w *writer) writeReplica(i int, d Listing) {
 	}
 	w.writeDaemon(d, config)
 	if w.genesis.Trial {
-		w.note(replica.FormatTrial(filepath.Join(w.dir, d.Name, DataDir)))
+		w.note(datadir.FormatTrial(filepath.Join(w.dir, d.Name, DataDir)))
 	}
 	credentials := filepath.Join(w.dir, d.Name, CredentialsDir)
 	w.note(os.MkdirAll(credentials, 0o700))
 	if w.Credentials != nil {
-		w.note(replica.SaveCredentials(credentials, w.Credentials[i]))
+		w.note(keydir.Save(credentials, w.Credentials[i]))
 	}
 }
 

@@ -12,8 +12,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/lab/process"
-	"github.com/kestrel-bridge/kestrel/internal/replica"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
+	"github.com/kestrel-bridge/kestrel/internal/replica/keydir"
 	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
 
@@ -23,7 +23,7 @@ func (d *Daemon) SetCredentials(c place.Credentials) error {
 	if err := os.RemoveAll(dir); err != nil {
 		return fmt.Errorf("removing the credentials of %s: %w", d.Name, err)
 	}
-	return replica.SaveCredentials(dir, c)
+	return keydir.Save(dir, c)
 }
 
 // ReplacePlayingKey gives a validator the key that it will play with from its next start.

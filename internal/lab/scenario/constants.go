@@ -74,7 +74,7 @@ func pathTicks(c chain.Constants) uint64 { return c.PathMoves() * c.TicksPerMove
 func checkConstants(d *document, c chain.Constants) error {
 	err := c.Validate()
 	if err == nil {
-		err = replica.CanRun(c)
+		err = replica.FitsLog(c)
 	}
 	if err == nil {
 		return nil

@@ -20,7 +20,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
 	"github.com/kestrel-bridge/kestrel/internal/lab/flood"
 	"github.com/kestrel-bridge/kestrel/internal/lab/load"
-	"github.com/kestrel-bridge/kestrel/internal/replica"
+	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
 )
 
 // Replicas is the size of the ledger in every scenario.
@@ -72,7 +72,7 @@ type Ledger struct {
 	// PublicCores is each replica's setting of that name, which is its number of turns.
 	PublicCores int `toml:"public_cores"`
 	// Retention is each replica's setting of that name.
-	Retention replica.Retention `toml:"retention"`
+	Retention applied.Retention `toml:"retention"`
 }
 
 // Validators is the [validators] table.

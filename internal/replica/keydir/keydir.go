@@ -1,4 +1,5 @@
-package replica
+// Package keydir reads and writes the directory that holds a replica's key and certificate.
+package keydir
 
 import (
 	"encoding/json"
@@ -41,8 +42,8 @@ func CertificateText(c place.Certificate, authority chain.Key) []byte {
 	return append(text, '\n')
 }
 
-// SaveCredentials writes the credentials into a directory that holds none.
-func SaveCredentials(dir string, c place.Credentials) error {
+// Save writes the credentials into a directory that holds none.
+func Save(dir string, c place.Credentials) error {
 	err := os.MkdirAll(dir, 0o700)
 	if err == nil {
 		err = client.WriteKey(filepath.Join(dir, KeyFile), c.Secret)
@@ -56,8 +57,8 @@ func SaveCredentials(dir string, c place.Credentials) error {
 	return nil
 }
 
-// LoadCredentials reads a directory of credentials, and checks that its files belong together.
-func LoadCredentials(dir string) (place.Credentials, error) {
+// Load reads a directory of credentials, and checks that its files belong together.
+func Load(dir string) (place.Credentials, error) {
 	secret, err := client.ReadKey(filepath.Join(dir, KeyFile))
 	if err != nil {
 		return place.Credentials{}, err

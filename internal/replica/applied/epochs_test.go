@@ -1,4 +1,4 @@
-package replica
+package applied_test
 
 import (
 	"errors"
@@ -15,8 +15,11 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
+	"github.com/kestrel-bridge/kestrel/internal/lab/replicatest"
+	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
+	"github.com/kestrel-bridge/kestrel/internal/replica/seatport"
 	"github.com/kestrel-bridge/kestrel/internal/rules/judge"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
@@ -24,7 +27,7 @@ import (
 
 // shortEpochs is a continuous chain with a withdrawal in every block, whose one seat agrees at once.
 type shortEpochs struct {
-	*appliedChain
+	*applied.Chain
 	t *testing.T
 }
 
@@ -33,13 +36,13 @@ const shortRetention = 600
 
 func newShortEpochs(t *testing.T, disk vfs.FS, dir string) shortEpochs {
 	c := chain.Reference()
-	c.Window, c.CensorshipBudget, c.AbsenceBudget, c.MoveLifetime, c.Bond, c.MoveFee = 16, 1, 1, 10, testConstants().Bond, 0
-	g, log := testGenesis(t, chain.Continuous.Fill(c)), slog.New(slog.DiscardHandler)
+	c.Window, c.CensorshipBudget, c.AbsenceBudget, c.MoveLifetime, c.Bond, c.MoveFee = 16, 1, 1, 10, replicatest.Constants().Bond, 0
+	g, log := replicatest.Genesis(t, chain.Continuous.Fill(c)), slog.New(slog.DiscardHandler)
 	l, err := ledger.New(g, judge.Check)
 	must(t, err)
 	a, err := archive.Open(disk, dir, g.ID(), log)
 	must(t, err)
-	s, err := openAppliedChain(t.Context(), l, a, Retention(shortRetention*time.Duration(c.BlockTime)), newMetrics(), log)
+	s, err := applied.Open(t.Context(), l, a, applied.Retention(shortRetention*time.Duration(c.BlockTime)), log)
 	must(t, err)
 	var sweeping sync.WaitGroup
 	sweeping.Go(func() { _ = a.Keep(t.Context(), nil) })
@@ -49,13 +52,13 @@ func newShortEpochs(t *testing.T, disk vfs.FS, dir string) shortEpochs {
 
 // runTo makes blocks until an epoch is open, and calls each after every one.
 func (s shortEpochs) runTo(open uint64, each func()) {
-	l, end := s.ledger, new(machine.State)
+	l, end := s.Ledger, new(machine.State)
 	claim := overlay.BlankClaim(l.Constants(), 0, end.Root())
 	page, path := end.Page(0)
 	for l.OpenEpoch() < open {
 		d, height := l.Draft(), l.Height()+1
 		d.Record(l.TargetEpoch())
-		reasons := []chain.Reason{d.Try(chain.Entry{Sender: account(1), Expiry: height, Move: chain.Withdraw{To: account(1), Amount: 1}})}
+		reasons := []chain.Reason{d.Try(chain.Entry{Sender: replicatest.Account(1), Expiry: height, Move: chain.Withdraw{To: replicatest.Account(1), Amount: 1}})}
 		if l.PaidEpoch() < l.ConfirmedEpoch() {
 			reasons = append(reasons, d.Try(chain.Entry{Expiry: height, Move: chain.PayPage{Epoch: l.PaidEpoch() + 1, Page: &page, Path: path}}))
 		}
@@ -64,43 +67,43 @@ func (s shortEpochs) runTo(open uint64, each func()) {
 			statement := l.Endorsement(claim.Span)
 			agreement := chain.Agreement{Epoch: statement.Epoch, Span: claim.Span}
 			for _, seat := range l.Seats() {
-				agreement.Signers = append(agreement.Signers, chain.Signer{Seat: seat.Account, Signature: statement.Sign(secret(int(seat.Account)))})
+				agreement.Signers = append(agreement.Signers, chain.Signer{Seat: seat.Account, Signature: statement.Sign(replicatest.Secret(int(seat.Account)))})
 			}
-			reasons = append(reasons, d.Try(chain.Entry{Sender: account(seated), Expiry: height, Move: claim}), d.Lead(agreement))
+			reasons = append(reasons, d.Try(chain.Entry{Sender: replicatest.Account(replicatest.Seated), Expiry: height, Move: claim}), d.Lead(agreement))
 		}
 		for _, reason := range reasons {
 			if reason != chain.OK {
 				s.t.Fatalf("block %d: %v", height, reasons)
 			}
 		}
-		must(s.t, s.Apply(consensus.Position{Term: 1, Index: height}, proposal(d.BuildAndUndo(int64(height)))))
+		must(s.t, s.Apply(consensus.Position{Term: 1, Index: height}, applied.Proposal(d.BuildAndUndo(int64(height)))))
 		if height%250 == 0 {
-			must(s.t, s.archive.SaveSnapshot(s.snapshot()))
+			must(s.t, s.Archive.SaveSnapshot(s.Snapshot()))
 		}
-		s.prune()
+		s.Prune()
 		each()
 	}
 }
 
 func TestTheArchiveAnswersForEpochsAsTheLedgerDid(t *testing.T) {
 	s, last := newShortEpochs(t, vfs.NewMem(), "/archive"), map[uint64]ledger.Epoch{}
-	l := s.ledger
+	l := s.Ledger
 	s.runTo(500, func() {
 		for n := l.OldestKept(); n <= l.RecordedEpoch(); n++ {
 			last[n], _ = l.Epoch(n)
 		}
-		listed, err := s.listedFrom()
+		listed, err := s.ListedFrom()
 		must(t, err)
 		if listed > 1 && listed > l.Height()-shortRetention+4 {
 			t.Fatalf("after block %d the feeds begin at %d, within the retention", l.Height(), listed)
 		}
 	})
-	floor := s.archive.Floor()
+	floor := s.Archive.Floor()
 	if floor+shortRetention > l.Height() || floor+shortRetention+10 < l.Height() {
 		t.Fatalf("after block %d the floor is %d", l.Height(), floor)
 	}
 	for n := uint64(1); n < l.OldestKept(); n++ {
-		got, err := s.epoch(n)
+		got, err := s.Epoch(n)
 		if _, pruned := errors.AsType[archive.Pruned](err); pruned && last[n].ConfirmedAt < floor {
 			continue
 		}
@@ -111,15 +114,15 @@ func TestTheArchiveAnswersForEpochsAsTheLedgerDid(t *testing.T) {
 			}
 		}
 	}
-	loaded, err := l.Load(s.snapshot().Encoded)
+	loaded, err := l.Load(s.Snapshot().Encoded)
 	must(t, err)
-	if want, got := settlementOf(l), settlementOf(loaded); got.Before != want.Before || got.Before == (chain.Hash{}) {
+	if want, got := seatport.SettlementOf(l), seatport.SettlementOf(loaded); got.Before != want.Before || got.Before == (chain.Hash{}) {
 		t.Errorf("a replica that starts from a snapshot names the annal %s, and not %s", got.Before, want.Before)
 	}
-	s.inboxes.Clear()
-	s.fillInboxes(t.Context())
+	s.Inboxes.Clear()
+	s.FillInboxes(t.Context())
 	for n := l.OldestKept(); n < l.OpenEpoch(); n++ {
-		if e, _ := l.Epoch(n); !s.inboxes.Has(e.Inputs().Inbox) {
+		if e, _ := l.Epoch(n); !s.Inboxes.Has(e.Inputs().Inbox) {
 			t.Errorf("after a restart the inbox of epoch %d is lacking", n)
 		}
 	}
@@ -131,7 +134,7 @@ func TestAReplicaDoesNotGrowWithTheEpochs(t *testing.T) {
 	s := newShortEpochs(t, vfs.Default, dir)
 	measure := func(epochs uint64) (heap uint64, snapshot int) {
 		s.runTo(epochs-200, func() {})
-		s.runTo(epochs, func() { snapshot = max(snapshot, len(s.snapshot().Encoded)) })
+		s.runTo(epochs, func() { snapshot = max(snapshot, len(s.Snapshot().Encoded)) })
 		var m runtime.MemStats
 		runtime.GC()
 		runtime.GC() // This empties the pools.

@@ -1,4 +1,4 @@
-package replica
+package backup
 
 import (
 	"cmp"
@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/replica/partstore"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
@@ -39,7 +40,7 @@ type backupDraft struct {
 	// reached is the height of the replica's newer snapshot, which shows that its chain was once that long.
 	reached uint64
 
-	report BackupReport
+	report Report
 	// leftOut is a block that the replica could not supply, and beyond which it has others, or which it once had. It is 0 if there is none.
 	leftOut uint64
 	// everFirst is the oldest block that the backup has ever held.
@@ -71,7 +72,7 @@ func (d *backupDraft) write(ctx context.Context) error {
 			return err
 		}
 	}
-	d.report = BackupReport{Last: tip.Height(), Time: time.UnixMilli(tip.Head().Time), RecordedEpoch: tip.RecordedEpoch()}
+	d.report = Report{Last: tip.Height(), Time: time.UnixMilli(tip.Head().Time), RecordedEpoch: tip.RecordedEpoch()}
 	if err := d.mergeBlocks(ctx, tip); err != nil {
 		return err
 	}
@@ -204,7 +205,7 @@ func (d *backupDraft) mergeBlocks(ctx context.Context, tip replayed) error {
 		return err
 	}
 	// Even the shortest retention keeps the blocks from needed on, so a restored ledger cannot do without them.
-	needed, oldest := firstKept(tip.Ledger, 1), d.offered.First
+	needed, oldest := applied.FirstKept(tip.Ledger, 1), d.offered.First
 	if d.kept.First > 0 {
 		oldest = min(oldest, d.kept.First)
 	}

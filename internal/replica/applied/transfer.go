@@ -1,4 +1,4 @@
-package replica
+package applied
 
 import (
 	"context"
@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
+	"github.com/kestrel-bridge/kestrel/internal/replica/peerport"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
 
@@ -21,42 +22,42 @@ import (
 // Blocks are served even before the boot gate opens, since any block in an archive was committed.
 // One that an accepted loss has given up since is refused by whoever fetches it.
 const (
-	blocksPath = "/blocks/3"
+	BlocksPath = "/blocks/3"
 	// blocksPatience is how long a peer may be silent before another is asked.
 	blocksPatience = 5 * time.Second
 )
 
 // Export implements consensus.StateMachine.
-func (a *appliedChain) Export() []byte { return a.snapshot().Encode() }
+func (a *Chain) Export() []byte { return a.Snapshot().Encode() }
 
 // Import implements consensus.StateMachine.
-func (a *appliedChain) Import(exported []byte) error {
+func (a *Chain) Import(exported []byte) error {
 	snapshot, err := archive.DecodeMarked(exported)
 	var next *ledger.Ledger
 	if err == nil {
-		next, err = a.ledger.Load(snapshot.Encoded)
+		next, err = a.Ledger.Load(snapshot.Encoded)
 	}
 	if err != nil {
 		return fmt.Errorf("reading the peer's snapshot: %w", err)
 	}
-	if snapshot.Height < a.height() || snapshot.Height != next.Height() {
+	if snapshot.Height < a.Height() || snapshot.Height != next.Height() {
 		return fmt.Errorf("the peer's snapshot of block %d does not extend this replica's chain", snapshot.Height)
 	}
 	// Within one era the snapshot extends all that this replica holds. Across an accepted loss it may not.
 	acrossLoss := snapshot.Era() != a.Saved().Era()
 	if acrossLoss {
-		if err := a.archive.Untie(next.Head()); err != nil {
+		if err := a.Archive.Untie(next.Head()); err != nil {
 			return fmt.Errorf("setting aside what this replica held before an accepted loss: %w", err)
 		}
 	}
-	a.archive.Expect(next.Head(), snapshot.Mark)
+	a.Archive.Expect(next.Head(), snapshot.Mark)
 	// A validator that has lost its disk needs no message from before the oldest state that is kept.
 	recorded, _ := next.Epoch(next.OldestKept()) // The genesis has no epoch, and closed at height 0.
 	a.log.Info("fetching blocks from the peers", "from", recorded.ClosedAt+1, "to", snapshot.Height)
-	if err := a.fetch(archive.Range{First: recorded.ClosedAt + 1, Last: snapshot.Height}); err != nil {
+	if err := a.Fetch(archive.Range{First: recorded.ClosedAt + 1, Last: snapshot.Height}); err != nil {
 		return fmt.Errorf("fetching the blocks before the peer's snapshot: %w", err)
 	}
-	if err := a.archive.SaveSnapshot(snapshot); err != nil {
+	if err := a.Archive.SaveSnapshot(snapshot); err != nil {
 		return fmt.Errorf("saving the peer's snapshot: %w", err)
 	}
 	if acrossLoss {
@@ -69,45 +70,46 @@ func (a *appliedChain) Import(exported []byte) error {
 }
 
 // forgetBlocks drops all that is kept in memory of the blocks so far. Its caller holds filling.
-func (a *appliedChain) forgetBlocks() {
-	a.inboxes.Clear()
+func (a *Chain) forgetBlocks() {
+	a.Inboxes.Clear()
 	a.unread = nil
-	a.blocks.applied.clear()
-	a.blocks.loaded.clear()
+	a.Blocks.applied.clear()
+	a.Blocks.loaded.clear()
 }
 
 // adopt replaces the ledger with one whose snapshot is durable.
-func (a *appliedChain) adopt(next *ledger.Ledger, mark archive.Mark) {
+func (a *Chain) adopt(next *ledger.Ledger, mark archive.Mark) {
 	a.advancing.Lock()
 	defer a.advancing.Unlock()
-	a.mu.Lock()
-	*a.ledger, a.era = *next, mark.Era()
-	a.mu.Unlock()
+	a.Lock()
+	*a.Ledger, a.Era = *next, mark.Era()
+	a.Unlock()
 	a.mark = mark
-	a.archive.Reach(mark.Height)
+	a.Archive.Reach(mark.Height)
 	a.markSaved(mark.Position)
-	a.replayCost.Store(alwaysWorthwhile) // The other snapshot is old, or missing.
-	a.head.Set(lastBlock{height: mark.Height, appliedAt: time.Now()})
+	a.SnapshotSoon() // The other snapshot is old, or missing.
+	a.Head.Set(LastBlock{Height: mark.Height, AppliedAt: time.Now()})
 }
 
-func (a *appliedChain) serveBlocks(w http.ResponseWriter, request *http.Request) {
+// ServeBlocks answers a peer at [BlocksPath].
+func (a *Chain) ServeBlocks(w http.ResponseWriter, request *http.Request) {
 	first, err1 := strconv.ParseUint(request.FormValue("first"), 10, 64)
 	last, err2 := strconv.ParseUint(request.FormValue("last"), 10, 64)
 	if err := errors.Join(err1, err2); err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	if a.archive.Send(request.Context(), w, archive.Range{First: first, Last: last}) != nil {
+	if a.Archive.Send(request.Context(), w, archive.Range{First: first, Last: last}) != nil {
 		// A clean end would say that this replica lacks the rest, and the peer might then forgo it.
 		panic(http.ErrAbortHandler)
 	}
 }
 
-func (r *Replica) archivePeers() (all []archive.Peer) {
-	peers := r.member.Peers()
+// ArchivePeers reaches the [Chain.ServeBlocks] of each peer.
+func ArchivePeers(peers peerport.Peers) (all []archive.Peer) {
 	for _, id := range peers.IDs {
 		all = append(all, func(ctx context.Context, want archive.Range, take func(archive.Marked) error) error {
-			path := fmt.Sprintf("%s?first=%d&last=%d", blocksPath, want.First, want.Last)
+			path := fmt.Sprintf("%s?first=%d&last=%d", BlocksPath, want.First, want.Last)
 			return peers.Get(ctx, id, path, blocksPatience, func(from io.Reader) error { return archive.Receive(from, want, take) })
 		})
 	}

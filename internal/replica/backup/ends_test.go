@@ -1,4 +1,4 @@
-package replica
+package backup
 
 import (
 	"errors"
@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/kestrel-bridge/kestrel/internal/lab/replicatest"
 	"github.com/kestrel-bridge/kestrel/internal/lab/storagetest"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
@@ -58,13 +59,13 @@ func TestASoundReplicaIsBackedUpWhereverItStopsBetweenTwoFiles(t *testing.T) {
 	s := r.open("/data")
 	for height := uint64(1022); height <= 1025; height++ {
 		s.grow(height)
-		for _, stopped := range []*backupRig{r.on(crash(r.disk)), r} {
+		for _, stopped := range []*backupRig{r.on(replicatest.Crash(r.disk)), r} {
 			stopped.mustBackUp("/data")
 			stopped.wantRestores(1, height)
 		}
-		restarted := r.on(crash(r.disk)).open("/data")
-		if restarted.height() != height || restarted.archive.Health().Damage > 0 {
-			t.Errorf("stopped at block %d, it restarts at %d with %+v", height, restarted.height(), restarted.archive.Health())
+		restarted := r.on(replicatest.Crash(r.disk)).open("/data")
+		if restarted.Height() != height || restarted.Archive.Health().Damage > 0 {
+			t.Errorf("stopped at block %d, it restarts at %d with %+v", height, restarted.Height(), restarted.Archive.Health())
 		}
 		restarted.close()
 	}

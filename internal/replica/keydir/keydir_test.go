@@ -1,4 +1,4 @@
-package replica
+package keydir
 
 import (
 	"bytes"
@@ -15,8 +15,8 @@ func TestCredentialsAreReadBackUnlessTheyDoNotBelongTogether(t *testing.T) {
 	_, all, err := place.Found(2)
 	must(t, err)
 	dir := t.TempDir()
-	must(t, SaveCredentials(dir, all[1]))
-	if loaded, err := LoadCredentials(dir); err != nil || !reflect.DeepEqual(loaded, all[1]) {
+	must(t, Save(dir, all[1]))
+	if loaded, err := Load(dir); err != nil || !reflect.DeepEqual(loaded, all[1]) {
 		t.Errorf("loaded %v: %v", loaded, err)
 	}
 	own := CertificateText(all[1].Certificate, all[1].Authority)
@@ -26,8 +26,15 @@ func TestCredentialsAreReadBackUnlessTheyDoNotBelongTogether(t *testing.T) {
 		"has format 2":                bytes.Replace(own, []byte(`"format": 1`), []byte(`"format": 2`), 1),
 	} {
 		must(t, os.WriteFile(filepath.Join(dir, CertificateFile), text, 0o600))
-		if _, err := LoadCredentials(dir); err == nil || !strings.Contains(err.Error(), says) {
+		if _, err := Load(dir); err == nil || !strings.Contains(err.Error(), says) {
 			t.Errorf("got %v, want %q", err, says)
 		}
+	}
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
 	}
 }

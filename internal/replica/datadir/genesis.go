@@ -1,4 +1,4 @@
-package replica
+package datadir
 
 import (
 	"context"
@@ -22,40 +22,43 @@ import (
 )
 
 const (
-	genesisPath     = "/genesis/1"
-	spareGenesis    = "genesis.zip"
-	inGenesis       = "the genesis; a peer's is used until it is copied again"
+	// GenesisPath is where a peer asks for the genesis.
+	GenesisPath = "/genesis/1"
+	// InGenesis tells the operator where damage was found.
+	InGenesis = "the genesis; a peer's is used until it is copied again"
+
 	genesisPatience = time.Minute // for all of one peer's answer
 )
 
-// genesisCopies are a replica's two places for the genesis. The first is the
+// Genesis is a replica's two places for the genesis. The first is the
 // operator's, which is often read-only and is left alone. If that is damaged, a
 // peer's is saved in the data directory. Otherwise the replicas' copies could be
 // damaged one after another, and after the next power cut none would start.
 //
-// Like a validator, a replica takes a copy on nobody's word. The chain's id is the hash of the right one.
-type genesisCopies struct {
-	cfg Config
-	fs  vfs.FS
-	log *slog.Logger
+// Like a validator, a replica trusts no copy. The chain's id is the hash of the right one.
+type Genesis struct {
+	Chain        chain.ID // It is zero if the operator has not given it.
+	Dir, DataDir string
+	Disk         vfs.FS
+	Log          *slog.Logger
 }
 
-func (c genesisCopies) sparePath() string { return filepath.Join(c.cfg.DataDir, spareGenesis) }
+func (c Genesis) sparePath() string { return filepath.Join(c.DataDir, SpareGenesis) }
 
 // ServeHTTP gives a peer the genesis as a zip file.
-func (c genesisCopies) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
-	if zipped, err := storage.Read(c.fs, c.sparePath()); err == nil {
+func (c Genesis) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
+	if zipped, err := storage.Read(c.Disk, c.sparePath()); err == nil {
 		_, _ = w.Write(zipped)
 	} else {
-		_ = genesisdir.Zip(w, c.cfg.Genesis)
+		_ = genesisdir.Zip(w, c.Dir)
 	}
 }
 
-// load reads the genesis, and says what was wrong with the operator's copy.
-func (c genesisCopies) load(ctx context.Context, peers peerport.Peers) (g *genesis.Genesis, damage, err error) {
+// Load reads the genesis, and says what was wrong with the operator's copy.
+func (c Genesis) Load(ctx context.Context, peers peerport.Peers) (g *genesis.Genesis, damage, err error) {
 	defer peers.Client.CloseIdleConnections()
-	id := chain.ID(c.cfg.Chain)
-	g, damage = genesisdir.Read(c.cfg.Genesis)
+	id := c.Chain
+	g, damage = genesisdir.Read(c.Dir)
 	switch {
 	case damage == nil && id != chain.ID{} && g.ID() != id:
 		return nil, nil, fmt.Errorf("it founds chain %s, but the setting chain is %s", g.ID(), id)
@@ -64,13 +67,13 @@ func (c genesisCopies) load(ctx context.Context, peers peerport.Peers) (g *genes
 	case id == chain.ID{}:
 		return nil, nil, fmt.Errorf("%w, and without the setting chain no other copy can be checked", damage)
 	}
-	zipped, _ := storage.Read(c.fs, c.sparePath()) // Unzip refuses anything but the genesis.
+	zipped, _ := storage.Read(c.Disk, c.sparePath()) // Unzip refuses anything but the genesis.
 	if spare, err := genesisdir.Unzip(zipped, id); err == nil {
 		return spare, damage, nil
 	}
 	// A directory that is missing at the first start is more likely a wrong setting than damage.
-	_, neverRan := c.fs.Stat(filepath.Join(c.cfg.DataDir, archiveDir))
-	if len(peers.IDs) == 0 || neverRan != nil && !genesisdir.Exists(c.cfg.Genesis) {
+	_, neverRan := c.Disk.Stat(filepath.Join(c.DataDir, Archive))
+	if len(peers.IDs) == 0 || neverRan != nil && !genesisdir.Exists(c.Dir) {
 		return nil, nil, damage
 	}
 	for ; ctx.Err() == nil; wait.For(ctx, time.Second) { // Like the boot gate, it waits for as long as it takes.
@@ -82,13 +85,13 @@ func (c genesisCopies) load(ctx context.Context, peers peerport.Peers) (g *genes
 	return nil, nil, ctx.Err()
 }
 
-// read returns whichever copy is good, and asks no peer.
-func (c genesisCopies) read(id chain.ID) (*genesis.Genesis, error) {
-	g, err := genesisdir.Read(c.cfg.Genesis)
+// Read returns whichever copy is good, and asks no peer.
+func (c Genesis) Read(id chain.ID) (*genesis.Genesis, error) {
+	g, err := genesisdir.Read(c.Dir)
 	if err == nil && g.ID() == id {
 		return g, nil
 	}
-	zipped, _ := storage.Read(c.fs, c.sparePath()) // Unzip refuses anything but the genesis.
+	zipped, _ := storage.Read(c.Disk, c.sparePath()) // Unzip refuses anything but the genesis.
 	g, spareErr := genesisdir.Unzip(zipped, id)
 	if spareErr != nil {
 		return nil, fmt.Errorf("reading the genesis: %w", errors.Join(err, spareErr))
@@ -96,25 +99,25 @@ func (c genesisCopies) read(id chain.ID) (*genesis.Genesis, error) {
 	return g, nil
 }
 
-// scrubGenesis sees to it that a start would find a good copy.
-func (r *Replica) scrubGenesis(ctx context.Context) {
-	c := r.genesis
-	if storage.CheckPaced(c.fs, c.sparePath()) == nil {
-		return
+// Scrub sees to it that a start would find a good copy. It returns the damage that it has made up for, if any.
+func (c Genesis) Scrub(ctx context.Context, peers peerport.Peers, id chain.ID) (damage error) {
+	if storage.CheckPaced(c.Disk, c.sparePath()) == nil {
+		return nil
 	}
-	damage := genesisdir.Check(c.cfg.Genesis)
-	if storage.IsDamage(damage) && c.fetch(ctx, r.member.Peers(), r.chain, damage) != nil {
-		r.applied.archive.Found(inGenesis, damage)
+	damage = genesisdir.Check(c.Dir)
+	if storage.IsDamage(damage) && c.fetch(ctx, peers, id, damage) != nil {
+		return damage
 	}
+	return nil
 }
 
 // fetch asks each peer once, and saves the first copy that founds the chain. It returns nil if none has one.
-func (c genesisCopies) fetch(ctx context.Context, peers peerport.Peers, id chain.ID, damage error) (g *genesis.Genesis) {
+func (c Genesis) fetch(ctx context.Context, peers peerport.Peers, id chain.ID, damage error) (g *genesis.Genesis) {
 	var failures error
 	for _, peer := range peers.IDs {
 		var zipped []byte
 		ctx, cancel := context.WithTimeout(ctx, genesisPatience)
-		err := peers.Get(ctx, peer, genesisPath, genesisPatience, func(from io.Reader) (err error) {
+		err := peers.Get(ctx, peer, GenesisPath, genesisPatience, func(from io.Reader) (err error) {
 			zipped, err = io.ReadAll(io.LimitReader(from, genesisdir.MaxZipped))
 			if err == nil {
 				g, err = genesisdir.Unzip(zipped, id)
@@ -126,11 +129,11 @@ func (c genesisCopies) fetch(ctx context.Context, peers peerport.Peers, id chain
 			failures = errors.Join(failures, err)
 			continue
 		}
-		if err := storage.Write(storage.Forgiving{FS: c.fs}, c.sparePath(), zipped); err != nil {
-			c.log.Warn("cannot save a peer's genesis", "error", err)
+		if err := storage.Write(storage.Forgiving{FS: c.Disk}, c.sparePath(), zipped); err != nil {
+			c.Log.Warn("cannot save a peer's genesis", "error", err)
 		}
 		return g
 	}
-	c.log.Warn("the genesis is damaged, and no peer has supplied it yet", "damage", damage, "error", failures)
+	c.Log.Warn("the genesis is damaged, and no peer has supplied it yet", "damage", damage, "error", failures)
 	return nil
 }

@@ -1,4 +1,13 @@
-package replica
+// Package backup copies a replica's data directory, while the replica runs.
+//
+// A backup is a data directory without a log or an index. It holds the genesis, a snapshot of its last
+// block, the states that the ledger kept at that block, and all the blocks that it has ever been given.
+// Once a key has been replaced, it also holds the roster.
+// Nothing else is read from the replica, so no key or other secret of an operator can end up in it.
+//
+// A run writes all that is new to a draft (draft.go), and commits the draft in one step once that
+// is known to restore. So wherever the run ends, the directory is the last backup or the new one.
+package backup
 
 import (
 	"bytes"
@@ -16,26 +25,19 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
+	"github.com/kestrel-bridge/kestrel/internal/replica/datadir"
 	"github.com/kestrel-bridge/kestrel/internal/replica/partstore"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
-// A backup is a data directory without a log or an index. It holds the genesis, a snapshot of its last
-// block, the states that the ledger kept at that block, and all the blocks that it has ever been given.
-// Once a key has been replaced, it also holds the roster (roster.go).
-// Nothing else is read from the replica, so no key or other word of an operator can end up in it.
-//
-// A run writes all that is new to a draft (backupdraft.go), and commits the draft in one step once that
-// is known to restore. So wherever the run ends, the directory is the last backup or the new one.
 const (
 	// backupTries is how often a run starts afresh, because the replica has moved on or is mending itself.
 	backupTries = 5
 	backupPause = 500 * time.Millisecond
-
-	statesDir = "states"
 )
 
 var (
@@ -45,15 +47,15 @@ var (
 	errBackupLost   = errors.New("the backup was written, and restores, but has lost old blocks that this replica cannot supply")
 )
 
-// BackupConfig names the directories of a backup.
-type BackupConfig struct {
+// Config names the directories of a backup.
+type Config struct {
 	DataDir string `arg:"" type:"path" help:"The replica's data directory, which is only read."`
 	To      string `arg:"" type:"path" name:"backup-dir" help:"The backup, which is made if it is not there."`
 	Genesis string `required:"" type:"path" placeholder:"DIR" help:"The chain's genesis."`
 }
 
-// BackupReport says what a backup holds.
-type BackupReport struct {
+// Report says what a backup holds.
+type Report struct {
 	// First and Last are its oldest block and its newest, which was made at Time.
 	First uint64    `json:"first"`
 	Last  uint64    `json:"last"`
@@ -66,45 +68,46 @@ type BackupReport struct {
 	Lacking uint64 `json:"lacking"`
 }
 
-// Backup brings a backup up to date from the data directory of a replica, which may be running.
+// Run brings a backup up to date from the data directory of a replica, which may be running.
 // It returns both a report and an error if it wrote the backup, but had to leave blocks out.
-func Backup(ctx context.Context, cfg BackupConfig) (BackupReport, error) {
+func Run(ctx context.Context, cfg Config) (Report, error) {
 	if err := readMountTables().checkMounted(cfg.To); err != nil {
-		return BackupReport{}, err
+		return Report{}, err
 	}
-	return backUpOn(ctx, vfs.Default, cfg)
+	return RunOn(ctx, vfs.Default, cfg)
 }
 
-func backUpOn(ctx context.Context, disk vfs.FS, cfg BackupConfig) (BackupReport, error) {
+// RunOn is [Run] on any disk, without the check that it is mounted.
+func RunOn(ctx context.Context, disk vfs.FS, cfg Config) (Report, error) {
 	g, zipped, err := cfg.readGenesis(disk)
 	if err != nil {
-		return BackupReport{}, err
+		return Report{}, err
 	}
 	if err := checkArchive(disk, cfg.DataDir, g.ID(), true); err != nil {
-		return BackupReport{}, err
+		return Report{}, err
 	}
 	if err := checkIsBackup(disk, cfg.To); err != nil {
-		return BackupReport{}, err
+		return Report{}, err
 	}
 	lock, err := lockBackup(disk, cfg.To)
 	if err != nil {
-		return BackupReport{}, err
+		return Report{}, err
 	}
 	defer lock.Close()
 	draft := storage.Draft{FS: disk, Dir: cfg.To}
 	if err := errors.Join(draft.Finish(), draft.Discard()); err != nil {
-		return BackupReport{}, fmt.Errorf("clearing up after the last run: %w", err)
+		return Report{}, fmt.Errorf("clearing up after the last run: %w", err)
 	}
 	if err := checkArchive(disk, cfg.To, g.ID(), false); err != nil {
-		return BackupReport{}, err
+		return Report{}, err
 	}
 
 	d, err := cfg.writeDraft(ctx, disk, g, zipped)
 	if err != nil {
-		return BackupReport{}, errors.Join(fmt.Errorf("the backup is unchanged: %w", err), draft.Discard())
+		return Report{}, errors.Join(fmt.Errorf("the backup is unchanged: %w", err), draft.Discard())
 	}
 	if err := draft.Commit(); err != nil {
-		return BackupReport{}, err
+		return Report{}, err
 	}
 	if err := d.states.Prune(); err != nil {
 		return d.report, fmt.Errorf("deleting the backup's old states: %w", err)
@@ -120,14 +123,14 @@ func backUpOn(ctx context.Context, disk vfs.FS, cfg BackupConfig) (BackupReport,
 
 // writeDraft starts afresh if the replica lacks something. Most often it has just recorded an
 // epoch, and deleted the state that was being copied. The parts that have been copied are kept.
-func (c BackupConfig) writeDraft(ctx context.Context, disk vfs.FS, g *genesis.Genesis, zippedGenesis []byte) (*backupDraft, error) {
+func (c Config) writeDraft(ctx context.Context, disk vfs.FS, g *genesis.Genesis, zippedGenesis []byte) (*backupDraft, error) {
 	dir := storage.Draft{FS: disk, Dir: c.To}.Path()
 	if err := storage.MakeDir(disk, dir); err != nil {
 		return nil, fmt.Errorf("making the draft's directory: %w", err)
 	}
-	held, _ := storage.Read(disk, filepath.Join(c.To, spareGenesis)) // Unzip refuses anything but the genesis.
+	held, _ := storage.Read(disk, filepath.Join(c.To, datadir.SpareGenesis)) // Unzip refuses anything but the genesis.
 	if _, damage := genesisdir.Unzip(held, g.ID()); damage != nil {
-		if err := storage.Write(disk, filepath.Join(dir, spareGenesis), zippedGenesis); err != nil {
+		if err := storage.Write(disk, filepath.Join(dir, datadir.SpareGenesis), zippedGenesis); err != nil {
 			return nil, fmt.Errorf("copying the genesis: %w", err)
 		}
 	}
@@ -135,12 +138,12 @@ func (c BackupConfig) writeDraft(ctx context.Context, disk vfs.FS, g *genesis.Ge
 		return nil, fmt.Errorf("copying the roster: %w", err)
 	}
 	for try := 1; ; try++ {
-		if err := disk.RemoveAll(filepath.Join(dir, archiveDir)); err != nil {
+		if err := disk.RemoveAll(filepath.Join(dir, datadir.Archive)); err != nil {
 			return nil, fmt.Errorf("emptying the draft: %w", err)
 		}
 		d := &backupDraft{
 			genesis: g, source: archiveIn(disk, c.DataDir, g.ID()), held: archiveIn(disk, c.To, g.ID()), draft: archiveIn(disk, dir, g.ID()),
-			states: partstore.NewBackup(disk, filepath.Join(c.DataDir, statesDir), filepath.Join(c.To, statesDir), filepath.Join(dir, statesDir)),
+			states: partstore.NewBackup(disk, filepath.Join(c.DataDir, datadir.States), filepath.Join(c.To, datadir.States), filepath.Join(dir, datadir.States)),
 		}
 		err := d.write(ctx)
 		if !errors.Is(err, errSourceLacks) || try == backupTries || !wait.For(ctx, backupPause) {
@@ -150,11 +153,11 @@ func (c BackupConfig) writeDraft(ctx context.Context, disk vfs.FS, g *genesis.Ge
 }
 
 func archiveIn(disk vfs.FS, dataDir string, id chain.ID) archive.Files {
-	return archive.FilesIn(disk, filepath.Join(dataDir, archiveDir), id)
+	return archive.FilesIn(disk, filepath.Join(dataDir, datadir.Archive), id)
 }
 
 // readGenesis falls back on a spare copy if the operator's is damaged, as the replica does.
-func (c BackupConfig) readGenesis(disk vfs.FS) (g *genesis.Genesis, zipped []byte, err error) {
+func (c Config) readGenesis(disk vfs.FS) (g *genesis.Genesis, zipped []byte, err error) {
 	g, err = genesisdir.Read(c.Genesis)
 	if err == nil {
 		var buffer bytes.Buffer
@@ -169,7 +172,7 @@ func (c BackupConfig) readGenesis(disk vfs.FS) (g *genesis.Genesis, zipped []byt
 	}
 	id, _ := archiveIn(disk, c.DataDir, chain.ID{}).Chain() // Without the id, Unzip refuses every copy.
 	for _, dir := range []string{c.DataDir, c.To} {
-		zipped, _ = storage.Read(disk, filepath.Join(dir, spareGenesis))
+		zipped, _ = storage.Read(disk, filepath.Join(dir, datadir.SpareGenesis))
 		spare, damage := genesisdir.Unzip(zipped, id)
 		if damage == nil {
 			return spare, zipped, nil
@@ -202,7 +205,7 @@ func checkIsBackup(disk vfs.FS, dir string) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("listing the backup: %w", err)
 	}
-	known := []string{archiveDir, statesDir, spareGenesis, rosterFile, storage.DraftDir, storage.CommittedDir, "lost+found"}
+	known := []string{datadir.Archive, datadir.States, datadir.SpareGenesis, datadir.Roster, storage.DraftDir, storage.CommittedDir, "lost+found"}
 	for _, name := range names {
 		if !slices.Contains(known, name) && !strings.HasPrefix(name, ".") {
 			return fmt.Errorf("%s holds %q, so it is not a backup: name the data directory first, and then a directory of the backup's own", dir, name)
@@ -220,8 +223,8 @@ func lockBackup(disk vfs.FS, dir string) (io.Closer, error) {
 	return lock, nil
 }
 
-// finishBackup readies a data directory that is a copy of a backup, if that was cut short just after its commit.
-func finishBackup(disk vfs.FS, dataDir string) error {
+// Finish readies a data directory that is a copy of a backup, if that was cut short just after its commit.
+func Finish(disk vfs.FS, dataDir string) error {
 	draft := storage.Draft{FS: disk, Dir: dataDir}
 	_, err := disk.Stat(draft.Path())
 	if errors.Is(err, fs.ErrNotExist) && !draft.Unfinished() {
@@ -232,4 +235,20 @@ func finishBackup(disk vfs.FS, dataDir string) error {
 		return err
 	}
 	return errors.Join(draft.Finish(), draft.Discard(), lock.Close())
+}
+
+// draftRoster adds what the replica knows to what the backup does, so a replica that is behind takes nothing away.
+func (c Config) draftRoster(disk vfs.FS, authority chain.Key, draft string) error {
+	var roster place.Roster
+	for _, dir := range []string{c.To, c.DataDir} {
+		copied, err := datadir.ReadRoster(disk, dir)
+		if err != nil && !storage.IsDamage(err) {
+			return err
+		}
+		roster, _ = roster.With(authority, copied...)
+	}
+	if len(roster) == 0 {
+		return nil
+	}
+	return datadir.WriteRoster(disk, draft, roster)
 }

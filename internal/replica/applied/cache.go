@@ -1,4 +1,4 @@
-package replica
+package applied
 
 import (
 	"bytes"
@@ -16,16 +16,16 @@ const (
 	cacheBlocks = 1024     // likewise
 	cacheLoads  = 4        // at once, however many clients are catching up
 
-	// pieceSize is the most of a block that a client is handed at a time, and
+	// PieceSize is the most of a block that a client is handed at a time, and
 	// so the most that one who does not read can keep in memory.
-	pieceSize = 64 << 10
+	PieceSize = 64 << 10
 )
 
-// blockCache holds the blocks last applied and the blocks last read from the
+// BlockCache holds the blocks last applied and the blocks last read from the
 // archive, so that each is encoded once however many follow the chain. It keeps
 // the two apart, so that readers of old blocks cannot evict the new ones that
 // providers are waiting for. It is safe for concurrent use.
-type blockCache struct {
+type BlockCache struct {
 	archive         *archive.Archive
 	loads           chan struct{}
 	applied, loaded *cachedBlocks
@@ -43,12 +43,13 @@ type cachedBlock struct {
 	gameOnly func() ([]byte, error)
 }
 
-// form says how much of a block is encoded.
-type form int
+// Form says how much of a block is encoded.
+type Form int
 
+// The forms of a block.
 const (
-	whole    form = iota
-	gameOnly      // without the entries
+	Whole    Form = iota
+	GameOnly      // without the entries
 )
 
 func newCachedBlock(encoded []byte) *cachedBlock {
@@ -58,8 +59,8 @@ func newCachedBlock(encoded []byte) *cachedBlock {
 // size allows for the block's other form, which is made when it is first asked for.
 func (b *cachedBlock) size() int { return 2 * len(b.whole) }
 
-func newBlockCache(a *archive.Archive) *blockCache {
-	return &blockCache{archive: a, loads: make(chan struct{}, cacheLoads), applied: newCachedBlocks(), loaded: newCachedBlocks()}
+func newBlockCache(a *archive.Archive) *BlockCache {
+	return &BlockCache{archive: a, loads: make(chan struct{}, cacheLoads), applied: newCachedBlocks(), loaded: newCachedBlocks()}
 }
 
 func newCachedBlocks() *cachedBlocks {
@@ -97,11 +98,11 @@ func (c *cachedBlocks) find(height uint64) *cachedBlock {
 	return b
 }
 
-func (c *blockCache) find(height uint64) *cachedBlock {
+func (c *BlockCache) find(height uint64) *cachedBlock {
 	return cmp.Or(c.applied.find(height), c.loaded.find(height))
 }
 
-func (c *blockCache) load(height uint64, f form) ([]byte, error) {
+func (c *BlockCache) load(height uint64, f Form) ([]byte, error) {
 	b := c.find(height)
 	if b == nil {
 		c.loads <- struct{}{}
@@ -112,28 +113,20 @@ func (c *blockCache) load(height uint64, f form) ([]byte, error) {
 		}
 		b = c.loaded.add(height, stored.Encoded)
 	}
-	if f == gameOnly {
+	if f == GameOnly {
 		return b.gameOnly()
 	}
 	return b.whole, nil
 }
 
-func (c *blockCache) decoded(height uint64) (*chain.Block, error) {
-	encoded, err := c.load(height, whole)
-	if err != nil {
-		return nil, err
-	}
-	return chain.DecodeBlock(encoded)
-}
-
-// piece copies out the piece of an encoded block that starts at an offset, and
+// Piece copies out the piece of an encoded block that starts at an offset, and
 // says how many bytes follow it.
-func (c *blockCache) piece(height uint64, f form, offset int) (piece []byte, rest uint32, err error) {
+func (c *BlockCache) Piece(height uint64, f Form, offset int) (piece []byte, rest uint32, err error) {
 	encoded, err := c.load(height, f)
-	if err != nil || len(encoded) <= pieceSize {
+	if err != nil || len(encoded) <= PieceSize {
 		return encoded, 0, err
 	}
-	end := min(offset+pieceSize, len(encoded))
+	end := min(offset+PieceSize, len(encoded))
 	return bytes.Clone(encoded[offset:end]), uint32(len(encoded) - end), nil
 }
 

@@ -1,4 +1,4 @@
-package replica
+package backup
 
 import (
 	"errors"
@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -17,11 +18,15 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/lab/partstoretest"
+	"github.com/kestrel-bridge/kestrel/internal/lab/replicatest"
 	"github.com/kestrel-bridge/kestrel/internal/lab/storagetest"
+	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
+	"github.com/kestrel-bridge/kestrel/internal/replica/datadir"
 	"github.com/kestrel-bridge/kestrel/internal/replica/partstore"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/rules/judge"
@@ -33,6 +38,7 @@ import (
 
 const (
 	backupDir    = "/backup"
+	authority    = -1 // This is the number of no account's key.
 	firstBlocks  = "/archive/blocks/000000000000.blocks"
 	secondBlocks = "/archive/blocks/000000001024.blocks"
 )
@@ -47,9 +53,9 @@ type backupRig struct {
 
 func newBackupRig(t *testing.T) *backupRig {
 	t.Parallel()
-	constants := quickEpochs()
+	constants := replicatest.QuickEpochs()
 	constants.EpochBlocks, constants.MoveLifetime, constants.TraceBits = 40, 20, 18
-	r := &backupRig{t, vfs.NewCrashableMem(), testGenesis(t, constants), t.TempDir()}
+	r := &backupRig{t, vfs.NewCrashableMem(), replicatest.Genesis(t, constants), t.TempDir()}
 	must(t, genesisdir.Write(r.genesisDir, r.genesis))
 	return r
 }
@@ -65,7 +71,7 @@ func (r *backupRig) clone() *backupRig {
 
 // stores is what a replica has open in its data directory.
 type stores struct {
-	*appliedChain
+	*applied.Chain
 	t      *testing.T
 	states *partstore.Store
 	close  func()
@@ -76,18 +82,18 @@ type stores struct {
 // open reads a data directory as a starting replica does.
 func (r *backupRig) open(dir string) *stores {
 	log := slog.New(slog.DiscardHandler)
-	must(r.t, finishBackup(r.disk, dir))
+	must(r.t, Finish(r.disk, dir))
 	l, err := ledger.New(r.genesis, judge.Check)
 	must(r.t, err)
 	a, err := archive.Open(r.disk, dir+"/archive", r.genesis.ID(), log)
 	must(r.t, err)
 	s := &stores{t: r.t, close: sync.OnceFunc(func() { must(r.t, a.Close()) })}
 	r.t.Cleanup(s.close)
-	s.appliedChain, err = openAppliedChain(r.t.Context(), l, a, Forever, newMetrics(), log)
+	s.Chain, err = applied.Open(r.t.Context(), l, a, applied.Forever, log)
 	must(r.t, err)
 	s.states, err = partstore.Open(r.disk, dir+"/states", log)
 	must(r.t, err)
-	s.states.Keep(s.statesToKeep())
+	s.states.Keep(s.StatesToKeep())
 	return s
 }
 
@@ -95,14 +101,14 @@ func stateAfter(epoch uint64) *machine.State { return partstoretest.Noise(byte(e
 
 // grow makes blocks up to a height. Each epoch ends in a state of its own, which is deleted at the next record.
 func (s *stores) grow(until uint64) {
-	l := s.ledger
+	l := s.Ledger
 	for height := l.Height() + 1; height <= until; height++ {
 		d := l.Draft()
 		d.Record(l.ConfirmedEpoch())
-		entries := []chain.Entry{{Sender: account(1), Move: chain.Transfer{To: account(2), Amount: 1}}}
+		entries := []chain.Entry{{Sender: replicatest.Account(1), Move: chain.Transfer{To: replicatest.Account(2), Amount: 1}}}
 		if game := l.Game(); game != nil && len(game.Claims()) == 0 {
 			claim := overlay.BlankClaim(l.Constants(), game.Epoch(), stateAfter(game.Epoch()).Root())
-			entries = append([]chain.Entry{{Sender: account(seated), Move: claim}}, entries...)
+			entries = append([]chain.Entry{{Sender: replicatest.Account(replicatest.Seated), Move: claim}}, entries...)
 		}
 		for _, e := range entries {
 			e.Expiry = height
@@ -110,29 +116,29 @@ func (s *stores) grow(until uint64) {
 				s.t.Fatalf("block %d: %v", height, reason)
 			}
 		}
-		must(s.t, s.Apply(consensus.Position{Term: 1, Index: height}, proposal(d.BuildAndUndo(int64(height)+s.fork))))
+		must(s.t, s.Apply(consensus.Position{Term: 1, Index: height}, applied.Proposal(d.BuildAndUndo(int64(height)+s.fork))))
 		if height%256 == 0 {
-			saveSnapshot(s.t, s.appliedChain, s.appliedChain)
+			replicatest.SaveSnapshot(s.t, s.Chain, s.Chain)
 		}
 	}
-	s.states.Keep(s.statesToKeep())
-	for _, state := range s.statesToKeep() {
+	s.states.Keep(s.StatesToKeep())
+	for _, state := range s.StatesToKeep() {
 		partstoretest.Fill(s.t, s.states, stateAfter(state.Epoch))
 	}
 	_, err := s.states.Prune(s.t.Context())
-	must(s.t, errors.Join(err, s.archive.Sync()))
+	must(s.t, errors.Join(err, s.Archive.Sync()))
 }
 
 // backUp backs up a directory, and calls meddle before each call to the disk.
-func (r *backupRig) backUp(dir string, meddle func(errorfs.Op) error) (BackupReport, error) {
+func (r *backupRig) backUp(dir string, meddle func(errorfs.Op) error) (Report, error) {
 	var disk vfs.FS = r.disk
 	if meddle != nil {
 		disk = errorfs.Wrap(disk, errorfs.InjectorFunc(meddle))
 	}
-	return backUpOn(r.t.Context(), disk, BackupConfig{dir, backupDir, r.genesisDir})
+	return RunOn(r.t.Context(), disk, Config{dir, backupDir, r.genesisDir})
 }
 
-func (r *backupRig) mustBackUp(dir string) BackupReport {
+func (r *backupRig) mustBackUp(dir string) Report {
 	r.t.Helper()
 	report, err := r.backUp(dir, nil)
 	must(r.t, err)
@@ -144,12 +150,12 @@ func (r *backupRig) restores(first uint64) uint64 {
 	r.t.Helper()
 	s := r.clone().open(backupDir)
 	defer s.close()
-	height := s.height()
+	height := s.Height()
 	if !s.states.Whole() {
-		r.t.Fatalf("at block %d the backup lacks the state of epoch %d", height, s.ledger.RecordedEpoch())
+		r.t.Fatalf("at block %d the backup lacks the state of epoch %d", height, s.Ledger.RecordedEpoch())
 	}
 	for h := first; h <= height+2; h++ {
-		if _, err := s.archive.Read(h); (err == nil) != (h <= height) {
+		if _, err := s.Archive.Read(h); (err == nil) != (h <= height) {
 			r.t.Fatalf("the backup ends at block %d, and reading block %d gives %v", height, h, err)
 		}
 	}
@@ -194,9 +200,9 @@ func (r *backupRig) wantRefused(dir string, want error) {
 // refill gives a new directory the chain of a replica, as an emptied replica gets it: a snapshot, and only the blocks from a floor on.
 func (r *backupRig) refill(dir string, from *stores, floor uint64) {
 	s := r.open(dir)
-	fetchFrom(r.t, s.appliedChain, peerOf(from.appliedChain))
+	replicatest.FetchFrom(r.t, s.Chain, replicatest.PeerOf(from.Chain))
 	must(r.t, s.Import(from.Export()))
-	must(r.t, s.fetch(archive.Range{First: floor, Last: from.height()}))
+	must(r.t, s.Fetch(archive.Range{First: floor, Last: from.Height()}))
 	r.noteFloor(dir, floor)
 	s.fork = from.fork
 	s.grow(0)
@@ -205,7 +211,7 @@ func (r *backupRig) refill(dir string, from *stores, floor uint64) {
 func TestABackupRestoresFromEveryMomentOfAnEpoch(t *testing.T) {
 	r := newBackupRig(t)
 	s := r.open("/data")
-	for height := uint64(1); s.ledger.RecordedEpoch() < 2; height++ {
+	for height := uint64(1); s.Ledger.RecordedEpoch() < 2; height++ {
 		s.grow(height)
 		r.mustBackUp("/data")
 		r.wantRestores(1, height)
@@ -229,8 +235,8 @@ func TestABackupThatOverlapsARecordHoldsTheRecordedState(t *testing.T) {
 				return nil
 			})
 			must(t, err)
-			if height := r.restores(1); height < 300 || s.height() != 400 {
-				t.Errorf("the backup is at block %d, and the replica at %d", height, s.height())
+			if height := r.restores(1); height < 300 || s.Height() != 400 {
+				t.Errorf("the backup is at block %d, and the replica at %d", height, s.Height())
 			}
 		})
 	}
@@ -290,14 +296,14 @@ func TestABackupThatIsCutShortAtAnyPointIsTheOldOneOrTheNew(t *testing.T) {
 		return nil
 	})
 	must(t, err)
-	r.on(crash(r.disk)).wantRestores(1, next)
+	r.on(replicatest.Crash(r.disk)).wantRestores(1, next)
 	seen := map[uint64]int{}
 	for i, disk := range crashes {
 		after := r.on(disk)
 		seen[after.restores(1)]++
 		if i%4 == 0 {
 			after.mustBackUp("/data")
-			after.on(crash(disk)).wantRestores(1, next)
+			after.on(replicatest.Crash(disk)).wantRestores(1, next)
 		}
 	}
 	if len(seen) != 2 || seen[old] == 0 || seen[next] == 0 {
@@ -382,7 +388,7 @@ func TestBlocksThatAReplicaHasGivenUpAreLeftOut(t *testing.T) {
 	s.grow(100)
 	stale := archiveIn(r.disk, "/data", r.genesis.ID())
 	for height := uint64(101); height <= 120; height++ {
-		b, err := old.archive.Read(height)
+		b, err := old.Archive.Read(height)
 		must(t, errors.Join(err, stale.Put(b, archiveIn(r.disk, "/none", r.genesis.ID()))))
 	}
 	if _, err := r.backUp("/data", nil); !errors.Is(err, errLeftOut) {
@@ -397,7 +403,7 @@ func TestAnotherChainAnEmptyDiskAndAReplicasOwnDirectoryAreRefused(t *testing.T)
 	r.mustBackUp("/data")
 	r.wantRefused("/unmounted", nil)
 
-	other := &backupRig{t, r.disk, testGenesis(t, quickEpochs()), t.TempDir()}
+	other := &backupRig{t, r.disk, replicatest.Genesis(t, replicatest.QuickEpochs()), t.TempDir()}
 	must(t, genesisdir.Write(other.genesisDir, other.genesis))
 	other.open("/other").grow(5)
 	r.wantRefused("/other", archive.ErrOtherChain)
@@ -488,7 +494,7 @@ func TestACopyMadeFileByFileIsTakenOver(t *testing.T) {
 	r := newBackupRig(t)
 	s := r.open("/data")
 	for _, copied := range []string{"/data/archive/snapshot-", "/data/archive/"} {
-		s.grow(s.height() + 300)
+		s.grow(s.Height() + 300)
 		must(t, r.disk.RemoveAll(backupDir))
 		for _, path := range storagetest.Files(r.disk, "/data") {
 			if strings.HasPrefix(path, copied) && !strings.Contains(path, "/index/") {
@@ -496,9 +502,9 @@ func TestACopyMadeFileByFileIsTakenOver(t *testing.T) {
 				must(t, errors.Join(storage.MakeDir(r.disk, r.disk.PathDir(to)), vfs.Copy(r.disk, path, to)))
 			}
 		}
-		s.grow(s.height() + 100)
+		s.grow(s.Height() + 100)
 		r.mustBackUp("/data")
-		r.wantRestores(1, s.height())
+		r.wantRestores(1, s.Height())
 	}
 }
 
@@ -609,5 +615,31 @@ func TestABackupSaysSoIfTheReplicasOldestFileIsGoneUnpruned(t *testing.T) {
 			t.Errorf("with a floor of %d the backup gave %+v, %v", floor, report, err)
 		}
 		pruned.wantRestores(1024, 1400)
+	}
+}
+
+func TestABackupsRosterOnlyGrowsAndTakesNoForgery(t *testing.T) {
+	r := newBackupRig(t)
+	cfg := Config{DataDir: "/a", To: backupDir}
+	draw := func(signer int, number uint8, generation uint32) place.Certificate {
+		own, err := place.Draw(replicatest.Secret(signer), 3, number, generation)
+		must(t, err)
+		return own.Certificate
+	}
+	held, news := draw(authority, 1, 3), draw(authority, 2, 2)
+	must(t, errors.Join(r.disk.MkdirAll(cfg.To, 0o700), r.disk.MkdirAll(cfg.DataDir, 0o700)))
+	must(t, datadir.WriteRoster(r.disk, cfg.To, place.Roster{held}))
+	must(t, datadir.WriteRoster(r.disk, cfg.DataDir, place.Roster{draw(authority, 1, 2), news, draw(authority+1, 3, 9)}))
+	must(t, cfg.draftRoster(r.disk, replicatest.Account(authority), cfg.To))
+	if got, err := datadir.ReadRoster(r.disk, cfg.To); err != nil || !slices.Equal(got, place.Roster{held, news}) {
+		t.Errorf("the backup has %v, with the error %v", got, err)
+	}
+	must(t, checkIsBackup(r.disk, cfg.To))
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
 	}
 }

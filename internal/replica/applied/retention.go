@@ -1,6 +1,7 @@
-package replica
+package applied
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"sort"
@@ -67,21 +68,21 @@ func (r Retention) Blocks(blockTime chain.Duration) uint64 {
 // roomBesideTheArchive is for the log, the snapshots and the states, none of which grows with the retention.
 const roomBesideTheArchive = 20e9
 
-// mostBytes is the size of a disk that no use of the chain fills, while its epochs are recorded. It is 0 if the retention has no end.
-func (r Retention) mostBytes(c chain.Constants) float64 {
+// MostBytes is the size of a disk that no use of the chain fills, while its epochs are recorded. It is 0 if the retention has no end.
+func (r Retention) MostBytes(c chain.Constants) float64 {
 	if r == Forever {
 		return 0
 	}
-	return archive.MostBytes(c, r.span(c)) + roomBesideTheArchive
+	return archive.MostBytes(c, r.Span(c)) + roomBesideTheArchive
 }
 
-// span is how many blocks are kept at least. A move may lie a lifetime before its expiry, and its sender gets as long again to hear that it has expired.
-func (r Retention) span(c chain.Constants) uint64 {
+// Span is how many blocks are kept at least. A move may lie a lifetime before its expiry, and its sender gets as long again to hear that it has expired.
+func (r Retention) Span(c chain.Constants) uint64 {
 	return max(r.Blocks(c.BlockTime), 2*c.MoveLifetime)
 }
 
-// timeline is what pruning needs to know of a ledger.
-type timeline interface {
+// Timeline is what pruning needs to know of a ledger.
+type Timeline interface {
 	Height() uint64
 	Constants() chain.Constants
 	OldestKept() uint64
@@ -89,10 +90,10 @@ type timeline interface {
 	Epoch(number uint64) (ledger.Epoch, bool)
 }
 
-// firstKept is the oldest block that a replica keeps. Every question about the
+// FirstKept is the oldest block that a replica keeps. Every question about the
 // blocks of the retention can be answered from there on, and the ledger needs no earlier one.
-func firstKept(l timeline, r Retention) uint64 {
-	span := r.span(l.Constants())
+func FirstKept(l Timeline, r Retention) uint64 {
+	span := r.Span(l.Constants())
 	if l.Height() <= span {
 		return 1
 	}
@@ -108,7 +109,7 @@ func firstKept(l timeline, r Retention) uint64 {
 }
 
 // firstListed is the first block from which every payout is of a withdrawal at or above a floor.
-func firstListed(l timeline, floor uint64) uint64 {
+func firstListed(l Timeline, floor uint64) uint64 {
 	if floor <= 1 {
 		return 1
 	}
@@ -116,7 +117,7 @@ func firstListed(l timeline, floor uint64) uint64 {
 }
 
 // epochAt is the epoch whose inbox was open in a block.
-func epochAt(l timeline, height uint64) ledger.Epoch {
+func epochAt(l Timeline, height uint64) ledger.Epoch {
 	opened := sort.Search(int(l.OpenEpoch()), func(i int) bool {
 		e, _ := l.Epoch(uint64(i) + 1)
 		return e.OpenedAt > height
@@ -125,27 +126,27 @@ func epochAt(l timeline, height uint64) ledger.Epoch {
 	return e
 }
 
-// prune tells the archive what it need no longer keep.
-func (a *appliedChain) prune() {
+// Prune tells the archive what it need no longer keep.
+func (a *Chain) Prune() {
 	var first, least uint64
 	var forgets bool
-	a.look(func(l *ledger.Ledger) {
-		first, least, forgets = a.firstKept(l), min(a.keepFrom, firstKept(l, shortest)), l.Constants().RecordEpochs > 0
+	a.Look(func(l *ledger.Ledger) {
+		first, least, forgets = a.firstKept(l), min(a.KeepFrom, FirstKept(l, shortest)), l.Constants().RecordEpochs > 0
 	})
 	if !forgets {
-		a.archive.Prune(first)
+		a.Archive.Prune(first)
 		return
 	}
-	a.archive.Prune(max(a.withUnpaid(first), least))
-	_, _ = a.epochBelow(a.archive.Floor()) // This is for the heads. After an error the next block tries again.
+	a.Archive.Prune(max(a.withUnpaid(first), least))
+	_, _ = a.epochBelow(a.Archive.Floor()) // This is for the heads. After an error the next block tries again.
 }
 
 // withUnpaid goes back from a block to the opening of the oldest epoch that was unpaid before it. It is 1 if the archive cannot tell just now.
-func (a *appliedChain) withUnpaid(height uint64) uint64 {
+func (a *Chain) withUnpaid(height uint64) uint64 {
 	if height <= 1 {
 		return 1
 	}
-	b, err := a.archive.Block(height)
+	b, err := a.Archive.Block(height)
 	if err != nil {
 		return 1
 	}
@@ -155,7 +156,7 @@ func (a *appliedChain) withUnpaid(height uint64) uint64 {
 			oldest = min(oldest, page.Epoch)
 		}
 	}
-	e, err := a.epoch(oldest)
+	e, err := a.Epoch(oldest)
 	if err != nil {
 		return 1
 	}
@@ -169,20 +170,20 @@ type floorEpoch struct {
 }
 
 // epochBelow asks the archive, unless it has done so for the same floor. The epoch is zero if nothing is pruned.
-func (a *appliedChain) epochBelow(floor uint64) (ledger.Epoch, error) {
+func (a *Chain) epochBelow(floor uint64) (ledger.Epoch, error) {
 	if known := a.below.Load(); known != nil && known.floor == floor && known.PaidAt > 0 {
 		return known.Epoch, nil
 	}
 	if floor <= 1 {
 		return ledger.Epoch{}, nil
 	}
-	b, err := a.archive.Block(floor)
+	b, err := a.Archive.Block(floor)
 	if err != nil {
 		return ledger.Epoch{}, err
 	}
-	e, err := a.epoch(b.Outcome.Epoch)
+	e, err := a.Epoch(b.Outcome.Epoch)
 	if err == nil && e.OpenedAt == floor {
-		e, err = a.epoch(e.Number - 1)
+		e, err = a.Epoch(e.Number - 1)
 	}
 	if err == nil {
 		a.below.Store(&floorEpoch{floor, e})
@@ -191,25 +192,33 @@ func (a *appliedChain) epochBelow(floor uint64) (ledger.Epoch, error) {
 }
 
 // firstKept goes by the retention and by keep_from.
-func (a *appliedChain) firstKept(l timeline) uint64 {
-	return max(firstKept(l, a.retention), min(a.keepFrom, firstKept(l, shortest)))
+func (a *Chain) firstKept(l Timeline) uint64 {
+	return max(FirstKept(l, a.Retention), min(a.KeepFrom, FirstKept(l, shortest)))
 }
 
-// listedFrom is the first block of which this replica can list all that touched an account.
-func (a *appliedChain) listedFrom() (first uint64, _ error) {
-	floor, forgets := a.archive.Floor(), false
-	a.look(func(l *ledger.Ledger) { first, forgets = firstListed(l, floor), l.Constants().RecordEpochs > 0 })
+// ListedFrom is the first block of which this replica can list all that touched an account.
+func (a *Chain) ListedFrom() (first uint64, _ error) {
+	floor, forgets := a.Archive.Floor(), false
+	a.Look(func(l *ledger.Ledger) { first, forgets = firstListed(l, floor), l.Constants().RecordEpochs > 0 })
 	if !forgets {
 		return first, nil
 	}
 	e, err := a.epochBelow(floor)
-	if err != nil && a.archive.Floor() > floor {
-		return a.listedFrom()
+	if err != nil && a.Archive.Floor() > floor {
+		return a.ListedFrom()
 	}
 	return max(floor, e.PaidAt+1), err
 }
 
-// earliest is the first block that can hold a move with an expiry.
-func (r *Replica) earliest(expiry uint64) uint64 {
-	return expiry - min(expiry, r.constants.MoveLifetime)
+// OldestKeptEpoch is the first epoch whose blocks are all kept.
+func (a *Chain) OldestKeptEpoch(l Timeline) uint64 {
+	if l.Constants().RecordEpochs > 0 {
+		return cmp.Or(a.below.Load(), new(floorEpoch)).Number + 1
+	}
+	first := a.firstKept(l)
+	e := epochAt(l, first)
+	if e.OpenedAt < first {
+		return e.Number + 1
+	}
+	return e.Number
 }

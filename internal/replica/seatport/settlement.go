@@ -1,14 +1,13 @@
-package replica
+package seatport
 
 import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
-	"github.com/kestrel-bridge/kestrel/internal/replica/seatport"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
 
-// settlementOf is what a head says of a ledger's closed epochs.
-func settlementOf(l *ledger.Ledger) seatwire.Settlement {
+// SettlementOf is what a head says of a ledger's closed epochs.
+func SettlementOf(l *ledger.Ledger) seatwire.Settlement {
 	closed := func(number uint64) seatwire.Epoch {
 		e, ok := l.Epoch(number)
 		if !ok { // It is the genesis.
@@ -28,6 +27,6 @@ func settlementOf(l *ledger.Ledger) seatwire.Settlement {
 		e, _ := l.Epoch(oldest)
 		s.Previous = seatwire.Previous{Back: recorded - oldest, Root: e.End}
 	}
-	seatport.Announce(&s, l)
+	Announce(&s, l)
 	return s
 }
