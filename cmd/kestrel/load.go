@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime/debug"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -53,6 +54,9 @@ func (c *loadCmd) Run(ctx context.Context) error {
 		market.Honest = append(market.Honest, p)
 	}
 	l.SellTo(market)
+	if c.Plan.Crowded() || c.Plan.Batched() {
+		debug.SetGCPercent(load.GCPercent)
+	}
 	if err := record.Create(c.Record, g); err != nil {
 		return err
 	}
@@ -75,8 +79,9 @@ func (c *loadCmd) Run(ctx context.Context) error {
 	if c.JSON {
 		return printJSON(p)
 	}
-	if c.Plan.PerS > 0 || c.Plan.OwnConnections {
+	if c.Plan.PerS > 0 || c.Plan.Crowded() || c.Plan.Batched() {
 		fmt.Printf("%.2f%% of the valid requests were saved, at %.0f a second\n", 100*p.SavedShare, p.SavedPerS)
+		fmt.Printf("%d had a connection of their own, and %d left over 100 ms late\n", p.Connected, p.Late)
 	}
 	fmt.Printf("%d requests saved and %d refused; all settled by block %d\nJudge the run with: kestrel check %s\n", p.Saved, p.Refused, p.Height, c.Record)
 	return nil

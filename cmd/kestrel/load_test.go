@@ -24,6 +24,14 @@ func TestALoadLeavesARecordThatChecks(t *testing.T) {
 	term.fail("rm run/observer-*; kestrel check run", "needs an observer")
 }
 
+func TestTwoLoadsShareTheUsersAndComeThroughGateways(t *testing.T) {
+	term := startChainWith(t, func(p *setup.Plan) { p.Users = load.Accounts(1, 1000) })
+	const load = "kestrel load --genesis genesis --for 1s --per-s 100 --gateways 2 --own-share 0.2 --each-once --overdraft 0.1 --replay 0.05 --bad-signature 0.05 --parts 2"
+	term.run(load+" --part 0 --record first & "+load+" --part 1 --record second && wait $!", "91 requests saved and 10 refused", "100.00% of the valid")
+	term.run("kestrel check first --json", `"ok":true`, `"bad_signature":5`)
+	term.run("kestrel check second --json", `"ok":true`, `"bad_signature":5`)
+}
+
 func TestLoadAndAttackJoinAPrunedChain(t *testing.T) {
 	needs.Time(t)
 	term := startChainOver(t, setup.Layout{Retention: applied.Retention(time.Second)}, func(p *setup.Plan) {

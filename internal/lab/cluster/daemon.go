@@ -153,5 +153,5 @@ func (d *Daemon) usage() process.Usage {
 		return d.spent
 	}
 	u := d.running.Usage()
-	return process.Usage{CPU: d.spent.CPU + u.CPU, PeakRSS: max(d.spent.PeakRSS, u.PeakRSS)}
+	return process.Usage{CPU: d.spent.CPU + u.CPU, PeakRSS: max(d.spent.PeakRSS, u.PeakRSS), Written: d.spent.Written + u.Written}
 }

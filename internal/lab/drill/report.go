@@ -2,6 +2,7 @@ package drill
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"runtime"
 	"slices"
@@ -44,6 +45,10 @@ type Report struct {
 	// These two are what the users were told; see load.Progress.
 	SavedShare float64 `json:"saved_share"`
 	SavedPerS  float64 `json:"saved_per_s"`
+	// OwnConnections counts the requests that had one each, and LateRequests those that the drill sent over 100 ms late.
+	OwnConnections int `json:"own_connections"`
+	LateRequests   int `json:"late_requests"`
+	Costs
 	// WaitSPerBlock is the longest wait in seconds over the longest in blocks.
 	WaitSPerBlock float64 `json:"wait_s_per_block"`
 
@@ -149,6 +154,10 @@ func (s *supervisor) report() *Report {
 	users := s.load.Progress()
 	r.UnexplainedElections = s.injector.hindrances.unexplained
 	r.Elections, r.SavedShare, r.SavedPerS = s.lastTerm-s.firstTerm, users.SavedShare, users.SavedPerS
+	r.OwnConnections, r.LateRequests, r.Costs = users.Connected, users.Late, s.costs.each()
+	if users.Diverted > 0 {
+		r.Notes = append(r.Notes, fmt.Sprintf("%d requests went through gateways, since the drill may open too few files to give each a connection", users.Diverted))
+	}
 	r.FreeWaitBlocks, r.PennilessCashBlocks, r.Sybils = s.freeWait, s.pennilessCash, []attack.SybilTraffic{}
 	if s.sybils != nil {
 		r.Sybils, r.Notes = s.sybils.Traffic(), append(r.Notes, s.sybils.Note())

@@ -138,11 +138,11 @@ func (s *stage) hire(observe func(*chain.Block, []attack.Pending)) error {
 		cores = min(cores, len(left))
 	}
 	runtime.GOMAXPROCS(4 * cores)
-	if len(s.Attacks) == 0 && (s.Load.OwnConnections || s.Stuffing.Accounts > 0) {
+	if len(s.Attacks) == 0 && (s.Load.Crowded() || s.Load.Batched() || s.Stuffing.Accounts > 0) {
 		// Thousands of calls a second make much garbage. The collector takes a quarter
 		// of the threads, so it would have every core, and the users' calls would leave late.
 		runtime.GOMAXPROCS(cores)
-		percent := debug.SetGCPercent(400)
+		percent := debug.SetGCPercent(load.GCPercent)
 		s.onClose(func() { debug.SetGCPercent(percent) })
 	}
 	s.onClose(runtime.SetDefaultGOMAXPROCS)
@@ -237,9 +237,9 @@ func (s *stage) cutsLinks() bool {
 	return slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool { return slices.Contains(cutting, f.Action) })
 }
 
-// secure gives the public ports TLS if users have connections of their own, since a handshake is most of what those cost.
+// secure gives the public ports TLS if users have connections of their own or gateways, since it is part of what those cost.
 func (s *stage) secure() error {
-	if !s.Load.OwnConnections {
+	if !s.Load.Crowded() && !s.Load.Batched() {
 		return nil
 	}
 	s.layout.TLS = new(setup.TLS)

@@ -40,6 +40,7 @@ type supervisor struct {
 	disks             growth
 	floors            []uint64 // of each replica, when it last answered
 	lags              []time.Duration
+	costs             costs
 }
 
 // supervise watches over the run until the scenario is played out. Whatever
@@ -64,6 +65,7 @@ func (s *supervisor) supervise() error {
 		}
 		s.injector.noteLeader(survey)
 		s.measureReplicas(survey)
+		s.measureCosts()
 		if over, err := s.over(survey); over || err != nil {
 			return err
 		}

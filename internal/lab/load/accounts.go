@@ -92,7 +92,31 @@ func newZipf(n int, exponent float64) zipf {
 	return z
 }
 
-func (z zipf) user(random *rand.Rand) int {
+func (z zipf) rank(random *rand.Rand) int {
 	rank, _ := slices.BinarySearch(z, random.Float64()*z[len(z)-1])
-	return userOfRank(rank, len(z))
+	return rank
+}
+
+// users counts those of the plan's part. Each part has every so many'th rank, so that all have rich and poor alike.
+func (p Plan) users() int { return (p.Accounts-p.Part-1)/max(p.Parts, 1) + 1 }
+
+// user is the one that has a rank within the plan's part.
+func (p Plan) user(rank int) int { return userOfRank(rank*max(p.Parts, 1)+p.Part, p.Accounts) }
+
+func (a *author) busyUser() int { return a.user(a.zipf.rank(a.random)) }
+
+func (a *author) anyUser() int {
+	if a.Parts > 1 {
+		return a.user(a.random.IntN(a.users()))
+	}
+	return a.random.IntN(a.Accounts)
+}
+
+// nextUser goes through all the users in a random order, and then through them all again.
+func (a *author) nextUser() (user int) {
+	if len(a.waiting) == 0 {
+		a.waiting = a.random.Perm(a.users())
+	}
+	user, a.waiting = a.user(a.waiting[0]), a.waiting[1:]
+	return user
 }

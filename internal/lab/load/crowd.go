@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"net/netip"
@@ -14,41 +15,67 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/lab/record"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // crowdPatience is how long a user with a connection of its own waits for its answer.
 const crowdPatience = 30 * time.Second
 
+// spareFiles are kept for all else that a drill's process opens.
+const spareFiles = 3000
+
 // crowd sends each request as a user in the world does: from a host of its own,
-// over a new connection with a full handshake. It sends each only once.
+// over a new connection with a full handshake.
 type crowd struct {
 	replicas []api.LedgerClient
 	addrs    []string
 	dialled  atomic.Uint32
 	greeter  *greeter
+	sockets  *semaphore.Weighted // as many as this process may have open
 }
 
 // newCrowd returns a crowd that can be used until ctx ends.
 func newCrowd(ctx context.Context, addrs []string) *crowd {
-	c := &crowd{addrs: addrs, greeter: newGreeter(ctx)}
+	var files syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // It fails only for an unknown resource.
+	most := int64(min(files.Cur, math.MaxInt32))
+	c := &crowd{addrs: addrs, greeter: newGreeter(ctx), sockets: semaphore.NewWeighted(max(most-spareFiles, most/2))}
 	for _, addr := range addrs {
 		c.replicas = append(c.replicas, api.NewLedgerClient(c, client.URL(addr), connect.WithAcceptCompression("gzip", nil, nil)))
 	}
 	return c
 }
 
+// insist asks one replica after another until it has an answer, and pauses as the Go client does.
+func (c *crowd) insist(ctx context.Context, w *record.Writer, via int, envelope []byte, due time.Time, blockTime time.Duration) (chain.Receipt, error) {
+	for tries := 1; ; tries++ {
+		c.greeter.awaitCore()
+		receipt, err := c.submit(ctx, w, via+tries, envelope, due)
+		switch {
+		case err != nil || receipt.Reason != chain.Busy || ctx.Err() != nil:
+			return receipt, err
+		case receipt.ID != chain.MoveID{}: // The ledger said so itself.
+			wait.For(ctx, blockTime)
+		case tries%len(c.replicas) == 0:
+			wait.For(ctx, blockTime/10)
+		}
+		due = time.Now()
+	}
+}
+
 // submit returns the receipt of a request, which says Busy if the replica gave
 // none. It fails only if this machine could not make the attempt.
-func (c *crowd) submit(ctx context.Context, w *record.Writer, via int, envelope []byte) (receipt chain.Receipt, _ error) {
+func (c *crowd) submit(ctx context.Context, w *record.Writer, via int, envelope []byte, due time.Time) (receipt chain.Receipt, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, crowdPatience)
 	defer cancel()
 	via %= len(c.replicas)
-	receipts, err := w.SubmitOnce(c.addrs[via], envelope, func() ([]chain.Receipt, error) {
+	receipts, err := w.SubmitOnce(c.addrs[via], envelope, due, func() ([]chain.Receipt, error) {
 		answer, err := c.replicas[via].Submit(ctx, &api.SubmitRequest{Envelope: envelope})
 		if err != nil {
 			return nil, err

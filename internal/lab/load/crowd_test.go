@@ -43,7 +43,7 @@ func TestEachOfACrowdHasItsOwnHostAndHandshakeAndOneTry(t *testing.T) {
 	defer server.Close()
 	c := newCrowd(t.Context(), []string{server.URL})
 	for i := range 10 {
-		if receipt, err := c.submit(t.Context(), nil, i, nil); err != nil || receipt.Saved() != (i%2 == 0) {
+		if receipt, err := c.submit(t.Context(), nil, i, nil, time.Now()); err != nil || receipt.Saved() != (i%2 == 0) {
 			t.Errorf("request %d ends with %+v, %v", i, receipt, err)
 		}
 	}

@@ -45,11 +45,14 @@ type dispatch struct {
 	*request
 	expiry uint64
 	after  time.Duration // from its release until it is due
+	since  time.Time     // from when its wait counts; the shell sets it
 }
 
 func newDirector(a *author) *director {
+	script := a.write()
+	a.purses, a.valid = nil, nil // With millions of users they would keep the collector busy for the whole run.
 	return &director{
-		author: a, script: a.write(), calendar: newCalendar(),
+		author: a, script: script, calendar: newCalendar(),
 		unpaid: map[uint64]int{}, released: map[uint64]*request{}, collectors: map[page]*request{},
 	}
 }

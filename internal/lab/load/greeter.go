@@ -23,10 +23,12 @@ type greeter struct {
 	// cores has a place for each handshake that may be worked on at once. A user who waits
 	// for one has dialled and is being timed, and the other cores let the next dial on time.
 	cores chan struct{}
+	// starting has as many places, for users in awaitCore.
+	starting chan struct{}
 }
 
 func newGreeter(ctx context.Context) *greeter {
-	g := &greeter{ctx, make(chan *greeting, readyGreetings), make(chan *greeting, readyGreetings), make(chan struct{}, mostCores())}
+	g := &greeter{ctx, make(chan *greeting, readyGreetings), make(chan *greeting, readyGreetings), make(chan struct{}, mostCores()), make(chan struct{}, mostCores())}
 	go func() {
 		var next *greeting
 		for wait.Holding(ctx, g.cores, func() error { next = newGreeting(ctx); return ctx.Err() }) == nil {
@@ -37,6 +39,12 @@ func newGreeter(ctx context.Context) *greeter {
 		}
 	}()
 	return g
+}
+
+// awaitCore holds a user back while this machine is behind with its handshakes. If it dialled, the replica
+// would reset it for its silence, and its next try would put the machine further behind.
+func (g *greeter) awaitCore() {
+	_ = wait.Holding(g.ctx, g.starting, func() error { return wait.Holding(g.ctx, g.cores, g.ctx.Err) }) // Its call then fails too.
 }
 
 // greet makes a handshake on a socket.

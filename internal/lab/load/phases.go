@@ -46,10 +46,20 @@ func (a *author) timePhases(script []epochScript) {
 	}
 }
 
+// A fast load is released little by little, so that signing it takes a steady part of one core, and not all of them at the start.
+const (
+	signedAhead  = 2 * time.Second
+	releaseEvery = signedAhead / 20
+)
+
 // byTheClock releases the phases' requests well before they are due, so that they leave on time even while the ledger stands still.
 func (d *director) byTheClock(elapsed time.Duration) (batch []dispatch) {
 	limits := d.author.limits
-	horizon := elapsed + time.Duration(limits.BlockTime)*time.Duration(limits.MoveLifetime)/4
+	ahead := time.Duration(limits.BlockTime) * time.Duration(limits.MoveLifetime) / 4
+	if d.author.peakPerS() > requestsPerSecond {
+		ahead = min(ahead, signedAhead)
+	}
+	horizon := elapsed + ahead
 	for len(d.author.Phases) > 0 && len(d.script) > 0 {
 		switch s := &d.script[0]; {
 		case len(s.requests) == 0:
@@ -59,6 +69,7 @@ func (d *director) byTheClock(elapsed time.Duration) (batch []dispatch) {
 		default:
 			next := d.dispatch(s.requests[0])
 			next.after = next.due - elapsed
+			s.requests[0] = nil
 			batch, s.requests = append(batch, next), s.requests[1:]
 		}
 	}

@@ -6,7 +6,8 @@
 // requests are due, so that an epoch's load lands in that epoch however the
 // ledger stalls (pace.go, director.go). A thin shell sends them, retries until
 // each is saved or refused, and samples every replica's reads. A plan may instead
-// keep a rate by the clock, and give each request one try of its own (crowd.go).
+// keep a rate by the clock (phases.go). Its users may have a connection each
+// (crowd.go), or come through gateways in batches (gateway.go).
 package load
 
 import (
@@ -25,6 +26,9 @@ type Plan struct {
 	Accounts   int      `default:"1000" help:"How many users there are."`
 	Epochs     int      `default:"1" help:"How many epochs to load, and to see paid."`
 	TraceSteps []uint64 `placeholder:"N" help:"For each epoch, the steps that calls are to execute, or as many as it admits."`
+	// Part and Parts let several machines play one chain's users. By default one plays them all. See journal/exodus.md.
+	Part  int `placeholder:"I" help:"With parts, which of them to play, counting from 0."`
+	Parts int `placeholder:"N" help:"Share the users out among so many loads, which may run at once."`
 	// Sybils says that others will keep the free withdrawals' half of each block full.
 	Sybils bool `kong:"-"`
 	Config `embed:""`
@@ -38,6 +42,7 @@ type Config struct {
 	Withdrawals []int   `toml:"withdrawals" placeholder:"N" help:"For each epoch, the requests, the invalid ones included."`
 	Phases      []Phase `toml:"phase" kong:"-"`
 	Zipf        float64 `toml:"zipf" placeholder:"SKEW" help:"The skew over accounts; 0 is uniform."`
+	EachOnce    bool    `toml:"each_once" help:"No user makes a second valid withdrawal until all have made one. The skew then picks only the invalid ones' senders."`
 	Amount      Amount  `toml:"amount" default:"lognormal" help:"Or dust, drain, identical or extreme."`
 
 	BurstShare float64 `toml:"burst_share" placeholder:"SHARE" help:"The share that arrives just before the close."`
@@ -52,6 +57,10 @@ type Config struct {
 	// to measure the port, and Spread too to measure all the replicas' ports. See journal/turns.md.
 	OwnConnections bool `toml:"own_connections" help:"Send each request once, on a new connection, to the first replica. On loopback each has its own source address."`
 	Spread         bool `toml:"spread" help:"With own-connections, send as many to each of the replicas."`
+
+	// OwnShare and Gateways mix the two ways in which a crowd comes. See journal/exodus.md.
+	OwnShare float64 `toml:"own_share" placeholder:"SHARE" help:"The share that comes on a new connection each, to any replica, and asks the next until it is answered."`
+	Gateways int     `toml:"gateways" placeholder:"N" help:"Send the rest in batches, through so many gateways. There are 10 if the rate passes 1,000 a second, and else none."`
 
 	Overdraft    float64 `toml:"overdraft" placeholder:"SHARE" help:"The share that asks for too much."`
 	Replay       float64 `toml:"replay" placeholder:"SHARE" help:"The share that copies an earlier request."`
@@ -112,6 +121,11 @@ func (c *Calls) UnmarshalText(text []byte) error { return setting.ParseWord(c, c
 // MaxEpochs bounds a plan, which is held in memory whole.
 const MaxEpochs = 10_000
 
+const (
+	maxPhase    = 1 << 25 // requests, which take about 10 GB
+	maxGateways = 1000
+)
+
 // MaxTip keeps the money that a genesis needs for tips far from overflow.
 const MaxTip = 1_000_000
 
@@ -124,6 +138,10 @@ func (p Plan) Validate() error {
 	limits := []limit{
 		{"accounts", float64(p.Accounts), 1, abi.MaxAccounts},
 		{"epochs", float64(p.Epochs), 1, MaxEpochs},
+		{"parts", float64(p.Parts), 0, float64(p.Accounts)},
+		{"part", float64(p.Part), 0, float64(max(p.Parts, 1) - 1)},
+		{"load.own_share", p.OwnShare, 0, 1},
+		{"load.gateways", float64(p.Gateways), 0, maxGateways},
 		{"load.zipf", p.Zipf, 0, 100},
 		{"load.burst_share", p.BurstShare, 0, 1},
 		{"load.burst_s", p.BurstS, 0, 1e6},
@@ -142,7 +160,11 @@ func (p Plan) Validate() error {
 		{"load.background", float64(p.Background), 0, maxInFlight},
 	}
 	for _, n := range p.Withdrawals {
-		limits = append(limits, limit{"load.withdrawals", float64(n), 0, chain.MaxEpochMessages})
+		if len(p.Phases) > 0 {
+			limits = append(limits, limit{"load.phase", float64(n), 0, maxPhase})
+		} else {
+			limits = append(limits, limit{"load.withdrawals", float64(n), 0, chain.MaxEpochMessages})
+		}
 	}
 	for _, n := range p.SmallCalls {
 		limits = append(limits, limit{"load.small_calls", float64(n), 0, chain.MaxEpochMessages})
@@ -162,6 +184,8 @@ func (p Plan) Validate() error {
 		return &setting.Error{Key: "load.burst_share", Problem: "cannot be had with per_s, which sends at one rate"}
 	case p.Spread && !p.OwnConnections:
 		return &setting.Error{Key: "load.spread", Problem: "needs own_connections; without that, requests are spread already"}
+	case p.OwnShare > 0 && p.OwnConnections:
+		return &setting.Error{Key: "load.own_share", Problem: "cannot be had with own_connections, which gives every request one"}
 	case p.FastShare > 0 && p.OwnConnections:
 		return &setting.Error{Key: "load.fast_share", Problem: "cannot be had with own_connections, which makes one call for each request"}
 	case p.References > 0 && p.OwnConnections:
@@ -174,6 +198,23 @@ func (p Plan) Validate() error {
 		return &setting.Error{Key: "trace_steps", Problem: fmt.Sprintf(perEpoch, len(p.TraceSteps), p.Epochs)}
 	}
 	return nil
+}
+
+// peakPerS is the highest rate that the plan keeps by the clock.
+func (c Config) peakPerS() float64 {
+	peak := c.PerS
+	for _, phase := range c.Phases {
+		peak = max(peak, phase.PerS)
+	}
+	return peak
+}
+
+// Crowded reports whether any users have connections of their own.
+func (c Config) Crowded() bool { return c.OwnConnections || c.OwnShare > 0 }
+
+// Batched reports whether any users may come through gateways.
+func (c Config) Batched() bool {
+	return c.Gateways > 0 || c.peakPerS() > requestsPerSecond && (!c.OwnConnections || len(c.Phases) > 0)
 }
 
 // dueAfter is how long after its epoch opens the i'th request of a plan with PerS is due.

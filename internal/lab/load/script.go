@@ -73,6 +73,7 @@ type author struct {
 	salt     uint64
 	purses   map[int]*purse
 	valid    []*request // the valid withdrawals so far
+	waiting  []int      // the ranks that nextUser has still to give
 	fastDue  float64    // how many more fast exits FastShare calls for than there have been
 	namedDue float64    // and likewise for References
 }
@@ -89,7 +90,7 @@ type purse struct {
 func newAuthor(p Plan, g *genesis.Genesis) *author {
 	return &author{
 		Plan: p, limits: p.capacity(g.Constants), accounts: g.Accounts[:p.Accounts],
-		random: rand.New(rand.NewPCG(p.Seed, 1)), zipf: newZipf(p.Accounts, p.Zipf), purses: map[int]*purse{},
+		random: rand.New(rand.NewPCG(p.Seed, 1)), zipf: newZipf(p.users(), p.Zipf), purses: map[int]*purse{},
 	}
 }
 
@@ -137,7 +138,7 @@ func (a *author) cast(m mix) epochScript {
 
 	var others []*request
 	for i := range m.credits {
-		others = append(others, a.newRequest([]role{deposit, transfer}[i%2], a.random.IntN(a.Accounts)))
+		others = append(others, a.newRequest([]role{deposit, transfer}[i%2], a.anyUser()))
 	}
 	reserved := (s.burstBlocks + a.limits.landing + 1) * a.limits.BlockReserve()
 	var calls []*request
@@ -167,7 +168,7 @@ func (a *author) cast(m mix) epochScript {
 func (a *author) smallCalls(n int) []*request {
 	calls := make([]*request, n)
 	for i := range calls {
-		calls[i] = a.newRequest(call, a.random.IntN(a.Accounts))
+		calls[i] = a.newRequest(call, a.anyUser())
 		calls[i].move = chain.Call{Allowance: abi.BasicAllowance, Argument: a.random.Uint64(), Seed: a.random.Uint64()}
 	}
 	return calls
@@ -185,9 +186,11 @@ func (a *author) castWithdrawal(role role, early bool) *request {
 	if role == replay {
 		role = withdrawal
 	}
-	r := a.newRequest(role, a.zipf.user(a.random))
-	if a.Amount == Extreme && early {
-		r.from = userOfRank(a.random.IntN(min(whales, a.Accounts)), a.Accounts)
+	r := a.newRequest(role, a.busyUser())
+	if a.EachOnce && role == withdrawal {
+		r.from = a.nextUser()
+	} else if a.Amount == Extreme && early {
+		r.from = a.user(a.random.IntN(min(whales, a.users())))
 	}
 	r.collectTwice = role != badSignature && a.random.Float64() < a.CollectTwice
 	if role == withdrawal {
@@ -208,7 +211,7 @@ func (a *author) newCall(allowance uint32) *request {
 	if a.Calls == Costliest {
 		move.Argument = guest.CostliestCall
 	}
-	r := a.newRequest(call, a.random.IntN(a.Accounts))
+	r := a.newRequest(call, a.anyUser())
 	r.move = move
 	return r
 }
@@ -268,7 +271,7 @@ func (a *author) price(requests []*request) {
 // priceCredit prices a deposit or a transfer, and returns the purse credited.
 // A sender who cannot spare anything deposits instead.
 func (a *author) priceCredit(r *request) *purse {
-	to, from := a.random.IntN(a.Accounts), a.purse(r.from)
+	to, from := a.anyUser(), a.purse(r.from)
 	amount := lognormal(a.random, medianAmount)
 	if spare := from.balance / uint64(from.toCome+2); r.role == transfer && spare > 0 {
 		amount = min(amount, spare)
@@ -304,14 +307,14 @@ func (a *author) recipient(from int) chain.Key {
 	case a.Amount == Identical:
 		return a.accounts[0].Key
 	case a.random.IntN(4) == 0:
-		return a.accounts[a.random.IntN(a.Accounts)].Key
+		return a.accounts[a.anyUser()].Key
 	}
 	return a.accounts[from].Key
 }
 
 // extra is a withdrawal for the background. It is of one unit, unless it is for sale.
 func (a *author) extra() *request {
-	r := a.newRequest(background, a.zipf.user(a.random))
+	r := a.newRequest(background, a.busyUser())
 	r.move = chain.Withdraw{To: a.accounts[r.from].Key, Amount: 1}
 	if a.nextIsFast() {
 		r.move, r.fast = chain.Withdraw{To: a.accounts[r.from].Key, Amount: backgroundSale}, a.sellable(backgroundSale)

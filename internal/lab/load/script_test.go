@@ -124,7 +124,7 @@ func TestZipfMakesOneUserBusy(t *testing.T) {
 	for exponent, want := range map[float64]float64{0: 0, 1.1: 0.135} {
 		z, random, busiest := newZipf(users, exponent), rand.New(rand.NewPCG(1, 2)), 0
 		for range draws {
-			if z.user(random) == userOfRank(0, users) {
+			if z.rank(random) == 0 {
 				busiest++
 			}
 		}
@@ -156,6 +156,26 @@ func TestAMistakeNamesItsKey(t *testing.T) {
 		spoil(&p)
 		if err, ok := errors.AsType[*setting.Error](p.Validate()); !ok || err.Key != key {
 			t.Errorf("%s: got %v", key, err)
+		}
+	}
+}
+
+func TestPartsShareNoUserAndEachUserWithdrawsOnce(t *testing.T) {
+	partOf, withdrawals := map[int]int{}, map[int]int{}
+	for part, users := range []int{334, 333, 333} {
+		p := Plan{Seed: 7, Accounts: 1000, Epochs: 1, Part: part, Parts: 3, Config: Config{Withdrawals: []int{2 * users}, EachOnce: true, Zipf: 1.1, Overdraft: 0.5}}
+		for _, r := range newAuthor(p, genesisFor(p, chain.Reference())).write()[0].requests {
+			if other, seen := partOf[r.from]; seen && other != part {
+				t.Fatalf("user %d sends in parts %d and %d", r.from, other, part)
+			}
+			if partOf[r.from] = part; r.role == withdrawal {
+				withdrawals[r.from]++
+			}
+		}
+	}
+	for user := range 1000 {
+		if withdrawals[user] != 1 {
+			t.Fatalf("user %d withdraws %d times", user, withdrawals[user])
 		}
 	}
 }

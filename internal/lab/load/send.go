@@ -1,9 +1,12 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -17,6 +20,9 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
+
+// GCPercent suits a process that sends thousands of requests a second. They would leave late while the collector ran.
+const GCPercent = 400
 
 // Load is a plan made ready for one run on one chain.
 type Load struct {
@@ -39,6 +45,11 @@ type Progress struct {
 	Planned int    `json:"planned"` // requests of all kinds, but those in the background
 	Saved   int    `json:"saved"`
 	Refused int    `json:"refused"` // as replays and wrongly signed requests should be
+	// Connected counts the requests that had a connection of their own. Diverted counts those that went
+	// through a gateway instead, because this process could open no more files.
+	Connected int `json:"connected"`
+	Diverted  int `json:"diverted"`
+	Late      int `json:"late"` // that left over 100 ms after they were due
 
 	// SavedShare is that of the valid requests which were answered as saved, in the worst epoch.
 	// SavedPerS is of the largest epoch, from when its first request was due until its last was answered.
@@ -109,7 +120,8 @@ type run struct {
 	*Load
 	writer   *record.Writer
 	clients  []*client.Client // each starts at another replica
-	crowd    *crowd           // nil unless each request has its own connection
+	crowd    *crowd           // nil unless some requests have their own connections
+	gateways []gateway
 	reader   *reader
 	senders  sync.WaitGroup
 	answers  chan reply
@@ -117,6 +129,8 @@ type run struct {
 	counts   Progress
 	epochs   []tally // of the script
 	fail     context.CancelCauseFunc
+
+	connected, diverted atomic.Int64 // as in Progress
 }
 
 type reply struct {
@@ -131,13 +145,21 @@ type reply struct {
 // fault, and returns once its withdrawals are settled or ctx ends.
 func (l *Load) Run(ctx context.Context, addrs []string, dir string, options ...client.Option) (err error) {
 	r := &run{Load: l, answers: make(chan reply, maxInFlight), inFlight: map[int]chan struct{}{}, counts: l.Progress()}
-	for i := range max(len(addrs), 1) {
-		c, err := client.Dial(slices.Concat(addrs[i:], addrs[:i]), append(options, client.InOrder())...)
+	plan, replicas, gateways := l.director.author.Plan, max(len(addrs), 1), 0
+	if plan.Batched() {
+		gateways = cmp.Or(plan.Gateways, defaultGateways)
+	}
+	for i := range replicas + gateways {
+		c, err := client.Dial(slices.Concat(addrs[i%replicas:], addrs[:i%replicas]), append(options, client.InOrder())...)
 		if err != nil {
 			return err
 		}
 		defer c.Close()
-		r.clients = append(r.clients, c)
+		if i < replicas {
+			r.clients = append(r.clients, c)
+		} else {
+			r.gateways = append(r.gateways, gateway{c, make(chan queued, maxInFlight)})
+		}
 	}
 	for _, s := range l.director.script {
 		r.epochs = append(r.epochs, tally{planned: len(s.requests)})
@@ -151,15 +173,18 @@ func (l *Load) Run(ctx context.Context, addrs []string, dir string, options ...c
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	r.fail = cancel
-	if plan := l.director.author.Plan; plan.OwnConnections {
+	if plan.Crowded() {
 		targets := l.crowdAt
 		if targets == nil {
 			targets = addrs
 		}
-		if !plan.Spread {
+		if plan.OwnConnections && !plan.Spread {
 			targets = targets[:1]
 		}
 		r.crowd = newCrowd(ctx, targets)
+	}
+	for _, g := range r.gateways {
+		r.senders.Go(func() { r.gather(ctx, g) })
 	}
 
 	for i := range addrs {
@@ -203,7 +228,8 @@ func (r *run) follow(ctx context.Context, blocks chan<- followed) error {
 }
 
 func (r *run) direct(ctx context.Context, blocks <-chan followed) error {
-	r.clock.Elapsed() // which starts it
+	r.clock.Elapsed()             // which starts it
+	var releases <-chan time.Time // nil until the newest block is known
 	for d, linger := r.director, r.linger; !d.done() || linger != nil || len(r.faults) > 0; {
 		select {
 		case <-linger:
@@ -213,22 +239,36 @@ func (r *run) direct(ctx context.Context, blocks <-chan followed) error {
 		case <-r.faults:
 			d.askAgain()
 		case a := <-r.answers:
-			d.answer(a.request, a.receipt)
 			r.count(a)
+			for range len(r.answers) { // or slow releases would let in only one each
+				r.count(<-r.answers)
+			}
+		case <-releases:
+			r.launch(ctx, d.byTheClock(r.clock.Elapsed()))
+			r.publish()
 		case f := <-blocks:
+			maps.DeleteFunc(r.inFlight, func(_ int, answered chan struct{}) bool { return isClosed(answered) })
 			d.follow(f.block)
 			r.reader.follow(f.block, r.chain)
 			if f.newest {
 				r.launch(ctx, d.release())
 				r.launch(ctx, d.schedule())
 				r.launch(ctx, d.byTheClock(r.clock.Elapsed()))
+				if releases == nil && d.author.peakPerS() > requestsPerSecond {
+					releases = time.Tick(releaseEvery)
+				}
 			}
 			r.counts.Height, r.counts.window = f.block.Height, min(float64(d.calendar.ticks)/float64(d.author.limits.Window), 1)
-			r.counts.Halves, r.counts.Answered = max(r.counts.Halves, d.halves), d.answered
-			r.progress.Store(new(r.counts))
+			r.publish()
 		}
 	}
 	return nil
+}
+
+func (r *run) publish() {
+	r.counts.Halves, r.counts.Answered = max(r.counts.Halves, r.director.halves), r.director.answered
+	r.counts.Connected, r.counts.Diverted = int(r.connected.Load()), int(r.diverted.Load())
+	r.progress.Store(new(r.counts))
 }
 
 // finish waits for every call to return, since a late answer may name a block
@@ -238,13 +278,16 @@ func (r *run) finish() {
 	for _, c := range r.clients {
 		r.counts.Height = r.reader.saw(c.Height())
 	}
-	r.progress.Store(new(r.counts))
+	r.publish()
 }
 
 func (r *run) count(a reply) {
+	r.director.answer(a.request, a.receipt)
 	if a.epoch > 0 {
 		t := &r.epochs[a.epoch-1]
+		r.counts.Late -= t.late
 		t.add(a, time.Now())
+		r.counts.Late += t.late
 		r.counts.SavedShare, r.counts.SavedPerS = service(r.epochs)
 		if r.director.author.PerS > 0 {
 			r.keepSchedule(a.epoch, t)
@@ -276,7 +319,7 @@ func (r *run) keepSchedule(epoch int, t *tally) {
 // replay of a fast exit, since it carries no quotes and might be saved in its place. Nothing
 // waits for an overdraft, or a busy user could send only one a block.
 func (r *run) launch(ctx context.Context, batch []dispatch) {
-	sends := make([]sending, len(batch))
+	began, sends := time.Now(), make([]sending, len(batch))
 	for i, d := range batch {
 		sends[i] = sending{dispatch: d, earlier: r.inFlight[d.from], answered: make(chan struct{})}
 		if d.role != overdraft {
@@ -284,8 +327,11 @@ func (r *run) launch(ctx context.Context, batch []dispatch) {
 		}
 	}
 	released := time.Now() // once all are ready, which takes a while if there are many
+	if len(batch) > 0 && batch[0].due > 0 {
+		released = began // The phases' clock does not wait for that.
+	}
 	// Those that are not yet due are signed meanwhile, so that a crowd's cores are left for its handshakes.
-	signers := mostCores()
+	signers := min(mostCores(), 1+len(sends)/maxInFlight)
 	for first := range signers {
 		r.senders.Go(func() {
 			for i := first; i < len(sends) && ctx.Err() == nil; i += signers {
@@ -300,8 +346,9 @@ func (r *run) launch(ctx context.Context, batch []dispatch) {
 			if early := time.Until(due); early > 0 {
 				wait.For(ctx, early)
 			}
-			if sends[i].due > 0 {
+			if sends[i].due > r.clock.Elapsed() { // A clock that goes by ticks may have stood still.
 				r.clock.Await(ctx, sends[i].due)
+				due = time.Now()
 			}
 			r.senders.Go(func() { r.send(ctx, &sends[i], due) })
 		}
@@ -330,8 +377,10 @@ func (r *run) send(ctx context.Context, s *sending, due time.Time) {
 	defer close(s.answered)
 	defer await(s.earlier)
 	a := reply{dispatch: s.dispatch, due: due, late: time.Since(due)}
-	if s.role == overdraft || s.role == replay && s.original.fast {
+	s.since = due
+	if s.earlier != nil && (s.role == overdraft || s.role == replay && s.original.fast) {
 		await(s.earlier)
+		s.since = time.Now()
 	}
 	if ctx.Err() != nil {
 		return
@@ -362,18 +411,11 @@ func (r *run) sign(d dispatch) chain.Envelope {
 	return e
 }
 
-// deliver sends one envelope until it is saved, or refused for good. A crowd sends it only once.
+// deliver sends one envelope until it is saved, or refused for good. With OwnConnections it is sent only once.
 func (r *run) deliver(ctx context.Context, d dispatch, e chain.Envelope) chain.Receipt {
 	via := int(d.salt)
 	if d.original != nil {
 		via = int(d.original.salt) + 1 // another replica than the first time
-	}
-	if r.crowd != nil && d.epoch > 0 {
-		receipt, err := r.crowd.submit(ctx, r.writer, via, e.Encode())
-		if err != nil {
-			r.fail(err)
-		}
-		return receipt
 	}
 	c := r.clients[via%len(r.clients)]
 	if d.fast {
@@ -381,7 +423,37 @@ func (r *run) deliver(ctx context.Context, d dispatch, e chain.Envelope) chain.R
 			return receipt
 		}
 	}
-	return r.submit(ctx, c, d, e)
+	switch plan := &r.director.author.Plan; {
+	case d.epoch == 0:
+		return r.submit(ctx, c, d, e)
+	case plan.OwnConnections && len(r.gateways) == 0:
+		return r.alone(r.crowd.submit(ctx, r.writer, via, e.Encode(), d.since))
+	case plan.OwnConnections && r.crowd.sockets.TryAcquire(1):
+		defer r.crowd.sockets.Release(1)
+		return r.alone(r.crowd.submit(ctx, r.writer, via, e.Encode(), d.since))
+	case plan.OwnConnections:
+		r.diverted.Add(1)
+	case among(via, plan.OwnShare) && r.crowd.sockets.Acquire(ctx, 1) == nil:
+		defer r.crowd.sockets.Release(1)
+		return r.alone(r.crowd.insist(ctx, r.writer, via, e.Encode(), d.since, r.blockTime))
+	case len(r.gateways) == 0:
+		return r.submit(ctx, c, d, e)
+	}
+	return r.throughGateway(ctx, via, e, d.since)
+}
+
+// among picks a share of the numbers, evenly, and in step with no count of replicas or gateways.
+func among(number int, share float64) bool {
+	_, place := math.Modf(float64(uint32(number)) * math.Phi)
+	return place < share
+}
+
+// alone takes how a request on its own connection ended.
+func (r *run) alone(receipt chain.Receipt, err error) chain.Receipt {
+	if r.connected.Add(1); err != nil {
+		r.fail(err)
+	}
+	return receipt
 }
 
 // submit sends an envelope again for as long as it has no answer, or the ledger is busy.
@@ -401,6 +473,15 @@ func (r *run) submit(ctx context.Context, c *client.Client, d dispatch, e chain.
 		}
 	}
 	return chain.Receipt{}
+}
+
+func isClosed(done <-chan struct{}) bool {
+	select {
+	case <-done:
+		return true
+	default:
+		return false
+	}
 }
 
 func await(done <-chan struct{}) {

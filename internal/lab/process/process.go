@@ -34,6 +34,7 @@ type Options struct {
 type Usage struct {
 	CPU     time.Duration
 	PeakRSS uint64 // bytes
+	Written uint64 // bytes, to any disk
 }
 
 // Process is a child that has been started.
@@ -41,7 +42,8 @@ type Process struct {
 	cmd  *exec.Cmd
 	done chan struct{}
 	err  error
-	peak atomic.Uint64
+
+	peak, written atomic.Uint64 // as last seen, since they are lost with the process
 }
 
 // Start starts a child.
@@ -141,11 +143,14 @@ func (p *Process) Usage() Usage {
 	case <-p.done:
 		// The kernel's own peak for an ended child starts from the parent's.
 		state := p.cmd.ProcessState
-		return Usage{state.UserTime() + state.SystemTime(), p.peak.Load()}
+		return Usage{state.UserTime() + state.SystemTime(), p.peak.Load(), p.written.Load()}
 	default:
 	}
 	if ok && u.PeakRSS > p.peak.Load() {
 		p.peak.Store(u.PeakRSS)
 	}
-	return Usage{u.CPU, p.peak.Load()}
+	if u.Written > p.written.Load() {
+		p.written.Store(u.Written)
+	}
+	return Usage{u.CPU, p.peak.Load(), p.written.Load()}
 }

@@ -83,7 +83,8 @@ func liveUsage(pid int) (Usage, bool) {
 	user, _ := strconv.Atoi(fields[11])
 	system, _ := strconv.Atoi(fields[12])
 	peak, _ := strconv.ParseUint(strings.TrimSuffix(procField(dir+"/status", "VmHWM"), " kB"), 10, 64)
-	return Usage{time.Duration(user+system) * clockTick, peak << 10}, true
+	written, _ := strconv.ParseUint(procField(dir+"/io", "write_bytes"), 10, 64)
+	return Usage{time.Duration(user+system) * clockTick, peak << 10, written}, true
 }
 
 // Processor names this machine's processor.

@@ -23,6 +23,7 @@ const (
 	version      = 3
 	eventsSuffix = ".events"
 	frameHeader  = 12
+	usualFrame   = 256 // bytes, which hold a withdrawal
 )
 
 const (
@@ -73,30 +74,59 @@ func Open(dir, name string) (*Writer, error) {
 // Submit is c.SubmitRaw, with the envelope and the answer written down.
 func (w *Writer) Submit(ctx context.Context, c *client.Client, envelope []byte) ([]chain.Receipt, error) {
 	var asked attempts
-	return w.submission(envelope, &asked, func() ([]chain.Receipt, error) { return c.SubmitRaw(asked.trace(ctx), envelope) })
+	return w.submission(envelope, time.Now(), &asked, func() ([]chain.Receipt, error) { return c.SubmitRaw(asked.trace(ctx), envelope) })
 }
 
-// SubmitOnce writes down an envelope that send takes to one replica, and the answer.
-func (w *Writer) SubmitOnce(replica string, envelope []byte, send func() ([]chain.Receipt, error)) ([]chain.Receipt, error) {
-	return w.submission(envelope, &attempts{count: 1, last: replica}, send)
+// SubmitOnce writes down an envelope that send takes to one replica, and the answer. Its time counts from when it was due.
+func (w *Writer) SubmitOnce(replica string, envelope []byte, due time.Time, send func() ([]chain.Receipt, error)) ([]chain.Receipt, error) {
+	return w.submission(envelope, due, &attempts{count: 1, last: replica}, send)
 }
 
-func (w *Writer) submission(envelope []byte, asked *attempts, send func() ([]chain.Receipt, error)) ([]chain.Receipt, error) {
+func (w *Writer) submission(envelope []byte, due time.Time, asked *attempts, send func() ([]chain.Receipt, error)) ([]chain.Receipt, error) {
 	if w == nil {
 		return send()
 	}
 	number := w.submissions.Add(1)
-	w.write(kindSent, func(e *wire.Writer) {
-		e.U64(number)
-		writeNow(e)
-		e.Bytes(envelope)
-	})
+	w.write(kindSent, sent(number, due, envelope))
 	receipts, err := send()
 	var refusal chain.Reason
 	if err != nil && !errors.As(err, &refusal) {
 		return nil, err
 	}
-	w.write(kindAnswered, func(e *wire.Writer) {
+	w.write(kindAnswered, answered(number, asked, refusal, receipts))
+	return receipts, err
+}
+
+// SubmitBatch is c.SubmitBatch, with each envelope written down as a submission that was made when it was due.
+func (w *Writer) SubmitBatch(ctx context.Context, c *client.Client, envelopes []chain.Envelope, due []time.Time) ([]chain.Receipt, error) {
+	first := w.submissions.Add(uint64(len(envelopes))) - uint64(len(envelopes)) + 1
+	frames := make(wire.Writer, 0, usualFrame*len(envelopes))
+	for i, e := range envelopes {
+		appendFrame(&frames, kindSent, sent(first+uint64(i), due[i], e.Encode()))
+	}
+	w.flush(frames)
+	var asked attempts
+	receipts, err := c.SubmitBatch(asked.trace(ctx), envelopes)
+	frames = frames[:0]
+	for i, r := range receipts {
+		if err == nil || r.Reason != chain.OK || r.Height > 0 {
+			appendFrame(&frames, kindAnswered, answered(first+uint64(i), &asked, chain.OK, receipts[i:i+1]))
+		}
+	}
+	w.flush(frames)
+	return receipts, err
+}
+
+func sent(number uint64, at time.Time, envelope []byte) func(*wire.Writer) {
+	return func(e *wire.Writer) {
+		e.U64(number)
+		e.U64(uint64(at.UnixNano()))
+		e.Bytes(envelope)
+	}
+}
+
+func answered(number uint64, asked *attempts, refusal chain.Reason, receipts []chain.Receipt) func(*wire.Writer) {
+	return func(e *wire.Writer) {
 		e.U64(number)
 		writeNow(e)
 		asked.write(e)
@@ -105,8 +135,7 @@ func (w *Writer) submission(envelope []byte, asked *attempts, send func() ([]cha
 		if len(receipts) == 1 && receipts[0].Salt != 0 { // Only a user move has a reference, and it travels alone.
 			e.U64(receipts[0].Salt)
 		}
-	})
-	return receipts, err
+	}
 }
 
 // attempts watches the requests that a client makes for one call, since it
@@ -135,7 +164,7 @@ func (a *attempts) write(e *wire.Writer) {
 // Sent records an envelope whose answer its sender will not write down.
 func (w *Writer) Sent(envelope []byte) {
 	if w != nil {
-		w.write(kindSent, func(e *wire.Writer) { e.U64(w.submissions.Add(1)); writeNow(e); e.Bytes(envelope) })
+		w.write(kindSent, sent(w.submissions.Add(1), time.Now(), envelope))
 	}
 }
 
@@ -192,23 +221,31 @@ func (w *Writer) writeJSON(kind uint8, v any) {
 	})
 }
 
-// write does not buffer, so that what it wrote outlives the process.
 func (w *Writer) write(kind uint8, fields func(*wire.Writer)) {
-	if w == nil {
-		return
+	if w != nil {
+		frame := make(wire.Writer, 0, usualFrame)
+		appendFrame(&frame, kind, fields)
+		w.flush(frame)
 	}
-	frame := make(wire.Writer, frameHeader, 256)
-	frame.U8(kind)
-	fields(&frame)
-	header, event := frame[:0], frame[frameHeader:]
+}
+
+func appendFrame(frames *wire.Writer, kind uint8, fields func(*wire.Writer)) {
+	start := len(*frames)
+	*frames = append(*frames, make([]byte, frameHeader)...)
+	frames.U8(kind)
+	fields(frames)
+	header, event := (*frames)[start:start], (*frames)[start+frameHeader:]
 	header.Len(len(event))
 	header.U32(checksum(header))
 	header.U32(checksum(event))
+}
 
+// flush does not buffer, so that what it wrote outlives the process.
+func (w *Writer) flush(frames []byte) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.err == nil {
-		_, w.err = w.file.Write(frame)
+		_, w.err = w.file.Write(frames)
 	}
 }
 

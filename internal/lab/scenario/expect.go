@@ -91,6 +91,11 @@ type Limits struct {
 	ImposedTicksMax   *float64 `toml:"imposed_ticks_max"`
 	LieSigners        *float64 `toml:"lie_signers"`
 
+	OwnConnections *float64 `toml:"own_connections"`
+	LeaderCPUUS    *float64 `toml:"leader_cpu_us"`
+	FollowerCPUUS  *float64 `toml:"follower_cpu_us"`
+	WrittenGrowth  *float64 `toml:"written_growth"`
+
 	Amendments      *float64 `toml:"amendments"`
 	Stipends        *float64 `toml:"stipends"`
 	RolledNodes     *float64 `toml:"rolled_nodes"`

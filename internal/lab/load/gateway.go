@@ -1,0 +1,91 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+)
+
+const (
+	// defaultGateways serve a plan that names none, and keeps a rate above requestsPerSecond.
+	defaultGateways = 10
+	// gatherings is how many times in a block a gateway sends what it has, if it fills no batch sooner.
+	gatherings = 40
+)
+
+// gateway stands for an exchange or a wallet's server, which sends many users' envelopes in each call.
+type gateway struct {
+	client *client.Client
+	queue  chan queued
+}
+
+// queued is an envelope that waits at a gateway.
+type queued struct {
+	envelope *chain.Envelope
+	due      time.Time
+	answer   chan<- chain.Receipt
+}
+
+// throughGateway sends an envelope again for as long as the ledger is busy.
+func (r *run) throughGateway(ctx context.Context, via int, e chain.Envelope, due time.Time) chain.Receipt {
+	for answer := make(chan chain.Receipt, 1); ctx.Err() == nil; wait.For(ctx, r.blockTime/2) {
+		select {
+		case r.gateways[via%len(r.gateways)].queue <- queued{&e, due, answer}:
+		case <-ctx.Done():
+		}
+		select {
+		case receipt := <-answer:
+			if receipt.Reason != chain.Busy {
+				return receipt
+			}
+			due = time.Now().Add(r.blockTime / 2)
+		case <-ctx.Done():
+		}
+	}
+	return chain.Receipt{}
+}
+
+// gather makes batches until ctx ends. None waits for the answer to another.
+func (r *run) gather(ctx context.Context, g gateway) {
+	var batch []queued
+	var late <-chan time.Time
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-late:
+		case next := <-g.queue:
+			if batch = append(batch, next); len(batch) == 1 {
+				late = time.After(r.blockTime / gatherings)
+			}
+			if len(batch) < api.MaxBatch {
+				continue
+			}
+		}
+		full := batch
+		r.senders.Go(func() { r.sendBatch(ctx, g.client, full) })
+		batch, late = nil, nil
+	}
+}
+
+func (r *run) sendBatch(ctx context.Context, c *client.Client, batch []queued) {
+	envelopes, due := make([]chain.Envelope, len(batch)), make([]time.Time, len(batch))
+	for i, q := range batch {
+		envelopes[i], due[i] = *q.envelope, q.due
+	}
+	// The client waits out every fault, so an error is a wrong answer. Only a replay can be older than the retention.
+	receipts, err := r.writer.SubmitBatch(ctx, c, envelopes, due)
+	if err != nil && !errors.Is(err, client.ErrPruned) {
+		r.fail(fmt.Errorf("a gateway's batch: %w", err))
+		return
+	}
+	for i, q := range batch {
+		q.answer <- receipts[i]
+	}
+}
