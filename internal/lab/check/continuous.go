@@ -85,7 +85,7 @@ func (c *checker) checkRequests(e *epoch, withdrawals []settlement, lost []uint6
 		_, imposed := c.imposed(s.saved, end)
 		imposed = max(imposed, slices.Max(lost[s.saved:end+1]))
 		lostBlocks, lostMillis := c.lostTo(s.saved, end)
-		promised := requestBound(constants) + imposed - min(imposed, budgets) + held - min(held, s.saved)
+		promised := requestBound(constants) + c.furtherBlocks(s.saved) + imposed - min(imposed, budgets) + held - min(held, s.saved)
 		deadline := s.saved + promised + lostBlocks
 		took, allowed := c.block(end).Time-c.block(s.saved).Time, c.blockMillis(promised)+c.blockMillis(1)/2
 
