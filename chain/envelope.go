@@ -4,8 +4,6 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 
-	"github.com/hdevalence/ed25519consensus"
-
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
@@ -96,28 +94,6 @@ func DecodeEnvelope(data []byte) (Envelope, Reason) {
 	r.Raw(e.Signature[:])
 	if n == 0 || r.Done() != nil {
 		return Envelope{}, Malformed
-	}
-	return e, OK
-}
-
-// Open decodes an envelope, and checks that its sender signed it for this chain, and
-// that any quotes in it were signed by their providers.
-func Open(data []byte, chain ID) (Envelope, Reason) {
-	e, reason := DecodeEnvelope(data)
-	switch {
-	case reason != OK:
-		return Envelope{}, reason
-	case e.Chain != chain:
-		return Envelope{}, WrongChain
-	case !ed25519consensus.Verify(e.Sender[:], signed(data[:len(data)-len(e.Signature)]), e.Signature[:]):
-		return Envelope{}, BadSignature
-	}
-	if m, ok := e.Moves[0].(Withdraw); ok {
-		for _, q := range m.Quotes {
-			if !q.Verify(chain, m.Amount) {
-				return Envelope{}, BadQuote
-			}
-		}
 	}
 	return e, OK
 }
