@@ -43,6 +43,8 @@ type connection struct {
 	// Only the connection's goroutine uses these.
 	turnBegan time.Time // zero unless it holds a turn
 	bytes     int       // read and written in this turn
+
+	requestBytes int // read since the last answer
 }
 
 type connectionKey struct{}
@@ -65,6 +67,14 @@ func Aside(ctx context.Context, wait func() error) error {
 		return errPutOut
 	}
 	return err
+}
+
+// Yield lets others run if the call's turn is over. A handler calls it between the pieces of long work. It fails once the call has ended.
+func Yield(ctx context.Context) error {
+	if c, ok := ctx.Value(connectionKey{}).(*connection); ok && !c.turnBegan.IsZero() && !c.run() {
+		return errPutOut
+	}
+	return ctx.Err()
 }
 
 // Dear says that after its next Aside a call may work for milliseconds without a break. A turn
@@ -139,6 +149,7 @@ func (c *connection) transfer(when func(try func(attempt) bool) error, p []byte)
 
 func (c *connection) Read(p []byte) (int, error) {
 	n, err := c.transfer(c.socket.reading, p[:min(len(p), maxRead)])
+	c.requestBytes += n
 	if n == 0 && err == nil && len(p) > 0 {
 		return 0, io.EOF
 	}

@@ -55,7 +55,7 @@ func (c *connection) serve(ctx context.Context, config *tls.Config, handler http
 		if c.answer(w, r, handler) != nil {
 			return
 		}
-		last = r.Close
+		last, c.requestBytes = r.Close, 0
 	}
 	// A reset could overtake the answer, so the peer gets to close first.
 	if half, ok := c.Conn.(interface{ CloseWrite() error }); ok && half.CloseWrite() == nil {
@@ -126,7 +126,10 @@ func (c *connection) call(w *response, r *http.Request, handler http.Handler) er
 	if !open {
 		return errShut
 	}
-	defer c.port.update(func(s *schedule, _ time.Duration) { s.end(&c.caller) })
+	defer c.port.update(func(s *schedule, _ time.Duration) {
+		s.end(&c.caller)
+		r.Close = !s.unpark(&c.caller) || r.Close
+	})
 	handler.ServeHTTP(w, r)
 	return nil
 }

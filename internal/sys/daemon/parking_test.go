@@ -1,0 +1,67 @@
+package daemon
+
+import (
+	"bufio"
+	"fmt"
+	"net"
+	"net/http"
+	"testing"
+)
+
+func TestCallersThatWaitForABlockLeaveThePlacesToOthers(t *testing.T) {
+	const places, users = 4, 40
+	p, block, mux := newTestPort(t, Public{}), make(chan struct{}), testMux()
+	p.schedule.places = places
+	mux.HandleFunc("/move", func(w http.ResponseWriter, r *http.Request) {
+		fmt.Fprint(w, Park(r.Context(), 0, func() error { <-block; return nil }))
+	})
+	addr := serve(t, p, mux)
+	var conns []net.Conn
+	for user := 1; user <= users; user++ {
+		conns = append(conns, send(t, addr, user, get("/move")))
+		p.await(t, func(s *schedule) bool { return s.parking.taken == user && s.taken == 0 })
+	}
+	close(block)
+	kept := 0
+	for _, conn := range conns {
+		answer, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		if err != nil || answer.StatusCode != http.StatusOK || answer.Body.Close() != nil {
+			t.Fatalf("a parked caller got %v, %v", answer, err)
+		}
+		if answer.Close {
+			conn.Close()
+			continue
+		}
+		kept++
+		fmt.Fprint(conn, get("/"))
+		expectAnswer(t, conn, "200 ok")
+	}
+	if kept != places/2 {
+		t.Errorf("%d connections were kept open, at %d places", kept, places)
+	}
+	p.await(t, func(s *schedule) bool { return s.parking.taken == 0 && len(s.parking.callers) == 0 && s.taken == kept })
+}
+
+func TestTheParkingIsBoundedAndNobodyKeepsItForGood(t *testing.T) {
+	r := rehearse(1, 8)
+	r.parking.spaces = 4
+	large, late := r.seat(1, 0, aside), r.seat(2, 0, aside)
+	if r.park(r.now, large, 4*spaceBytes) || !r.park(r.now, large, 3*spaceBytes) {
+		t.Fatal("a call does not take a space for each part of its memory")
+	}
+	if r.park(r.now+longParked, late, 0) || late.places != 1 || large.isOut() {
+		t.Fatal("a caller that finds the parking full does not just keep its place")
+	}
+	if !r.park(r.now+longParked+ms, late, 0) || !large.isOut() || r.taken != 0 || r.parking.taken != 1 {
+		t.Fatalf("one that has been parked for long does not make room: %d places and %d spaces are taken", r.taken, r.parking.taken)
+	}
+}
+
+func TestAPaddedRequestTakesSpacesForItsSize(t *testing.T) {
+	p := newTestPort(t, Public{})
+	addr := serve(t, p, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		_ = Park(r.Context(), 0, func() error { <-r.Context().Done(); return nil }) // It ends with the test.
+	}))
+	send(t, addr, 1, fmt.Sprintf("POST / HTTP/1.1\r\nHost: x\r\nContent-Length: %d\r\n\r\n%s", maxBodyBytes, make([]byte, maxBodyBytes)))
+	p.await(t, func(s *schedule) bool { return s.parking.taken > requestCopies*maxBodyBytes/spaceBytes })
+}
