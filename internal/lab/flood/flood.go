@@ -53,9 +53,10 @@ const (
 	Queries                // the dearest ones
 	Leech                  // copies of the largest moves, as many as the seats can have themselves asked for
 	Burst                  // every host at once, before any has been charged for anything
+	Batches                // the fullest and dearest calls of SubmitBatch
 )
 
-var kindWords = []string{"garbage", "copies", "withhold", "slow", "handshakes", "downloads", "uploads", "stakes", "burn", "hoard", "silent", "queries", "leech", "burst"}
+var kindWords = []string{"garbage", "copies", "withhold", "slow", "handshakes", "downloads", "uploads", "stakes", "burn", "hoard", "silent", "queries", "leech", "burst", "batches"}
 
 func (k Kind) String() string { return kindWords[k] }
 
@@ -74,7 +75,7 @@ const MaxHosts = 250 * 250
 // Plan says what a flood does.
 type Plan struct {
 	Hosts int    `toml:"hosts" default:"16" help:"Distinct source addresses. They are used only against replicas on loopback; otherwise this machine is the one host."`
-	How   []Kind `toml:"how" required:"" placeholder:"KIND" help:"Shared out among the seats and hosts: garbage, copies, withhold, slow, handshakes, downloads, uploads, stakes, burn, hoard, silent, queries, leech, burst."`
+	How   []Kind `toml:"how" required:"" placeholder:"KIND" help:"Shared out among the seats and hosts: garbage, copies, withhold, slow, handshakes, downloads, uploads, stakes, burn, hoard, silent, queries, leech, burst, batches."`
 	Port  Port   `toml:"port" placeholder:"PORT" help:"Flood only this port: public or seats."`
 }
 

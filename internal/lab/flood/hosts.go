@@ -56,6 +56,7 @@ var hostTactics = map[Kind][]tactic{
 	Silent:  slices.Repeat([]tactic{{Public, many, later, (*line).sayNothing}}, 4),
 	Queries: {{Public, many, later, (*line).askDearly}},
 	Burst:   {{Public, allHosts, later, (*line).fetchPage}},
+	Batches: {{Public, many, later, (*line).submitBatches}},
 }
 
 const (

@@ -75,6 +75,7 @@ type junk struct {
 	mu       sync.Mutex
 	madeAt   view
 	requests [junkSorts][][]byte
+	batches  junkBatches
 }
 
 // The sorts of junk. Each passes a different number of a replica's checks.
