@@ -3,12 +3,10 @@ package replica
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"connectrpc.com/connect"
 
 	"github.com/kestrel-bridge/kestrel/api"
-	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
@@ -18,33 +16,6 @@ func checkBatch(field string, length int) error {
 		return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("there are %d %s, and one call takes at most %d", length, field, api.MaxBatch))
 	}
 	return nil
-}
-
-// SubmitBatch implements api.LedgerHandler.
-func (r *Replica) SubmitBatch(ctx context.Context, request *api.SubmitBatchRequest) (*api.SubmitBatchResponse, error) {
-	if err := checkBatch("envelopes", len(request.Envelopes)); err != nil {
-		return nil, err
-	}
-	answers, pruned := make([]*api.SubmitResponse, len(request.Envelopes)), make([]error, len(request.Envelopes))
-	err := daemon.Together(ctx, len(answers), func(ctx context.Context, i int) (err error) {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		// Pages have a batch of their own, which is the envelope.
-		if e, reason := chain.DecodeEnvelope(request.Envelopes[i]); reason == chain.OK && e.Moves[0].Kind().Game() {
-			answers[i] = &api.SubmitResponse{Refusal: chain.Malformed.String()}
-			return nil
-		}
-		answers[i], err = r.Submit(ctx, &api.SubmitRequest{Envelope: request.Envelopes[i]})
-		if connect.CodeOf(err) == connect.CodeOutOfRange {
-			answers[i], pruned[i], err = &api.SubmitResponse{Pruned: true}, err, nil
-		}
-		return err
-	})
-	if err == nil && len(pruned) > 0 && !slices.Contains(pruned, nil) {
-		err = pruned[0]
-	}
-	return &api.SubmitBatchResponse{Answers: answers}, err
 }
 
 // lookupsPerTurn take about a millisecond.

@@ -50,21 +50,27 @@ func (t *trouble) ended(err error, now time.Time) {
 // keepForwarding opens one stream after another to a view's leader, until ctx ends.
 func (r *Replica) keepForwarding(ctx context.Context, view consensus.View) {
 	t := trouble{patience: r.member.Patience()}
+	var offered intake
 	offer := func(arrivals chan<- *pending) {
 		if t.cutOff {
 			arrivals = nil
 		}
-		r.intake.Set(intake{arrivals: arrivals, cutOff: t.cutOff})
+		// Each change wakes every call that waits, so an attempt that reaches no leader makes none.
+		if next := (intake{arrivals: arrivals, cutOff: t.cutOff}); next != offered {
+			offered = next
+			r.intake.Set(next)
+		}
 		r.member.SetForwarding(view.Term, !t.cutOff)
 	}
 	for ; ctx.Err() == nil; wait.For(ctx, retryPause) {
 		f, wasCutOff := newForwarder(), t.cutOff
-		offer(f.arrivals)
+		offer(nil)
 		attempt, end := context.WithCancel(ctx)
 		var proving sync.WaitGroup
 		proving.Go(func() {
 			select {
 			case <-f.opened:
+				offer(f.arrivals)
 			case <-attempt.Done():
 			}
 			if wait.For(attempt, t.proof()) {

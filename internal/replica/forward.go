@@ -28,7 +28,7 @@ const (
 
 // forwarder is the follower's end of one such stream.
 type forwarder struct {
-	arrivals chan *pending // Calls wait here in order, and the public port bounds them.
+	arrivals chan *pending
 	opened   chan struct{} // It is closed once the leader has taken the stream.
 
 	// mu guards waiting, which holds what to do with the decision on each serial number.
@@ -38,7 +38,7 @@ type forwarder struct {
 }
 
 func newForwarder() *forwarder {
-	return &forwarder{arrivals: make(chan *pending), opened: make(chan struct{}), waiting: map[uint64]func(decision){}}
+	return &forwarder{arrivals: make(chan *pending, mostArrivals), opened: make(chan struct{}), waiting: map[uint64]func(decision){}}
 }
 
 // run carries submissions to the leader at url until ctx ends or the stream breaks.
@@ -67,6 +67,7 @@ func (f *forwarder) run(ctx context.Context, client *http.Client, url string) er
 
 // send flushes whenever no other submission is waiting.
 func (f *forwarder) send(ctx context.Context, w *bufio.Writer) error {
+	var header wire.Writer
 	for serial := uint64(1); ; serial++ {
 		var p *pending
 		select {
@@ -84,7 +85,7 @@ func (f *forwarder) send(ctx context.Context, w *bufio.Writer) error {
 		f.mu.Lock()
 		f.waiting[serial] = p.done
 		f.mu.Unlock()
-		var header wire.Writer
+		header = header[:0]
 		header.U64(serial)
 		header.Len(len(p.encoded))
 		if err := frame.Write(w, header, p.encoded); err != nil {
@@ -179,7 +180,7 @@ type replies struct {
 }
 
 func (r *replies) add(serial uint64, d decision) {
-	var w wire.Writer
+	w := make(wire.Writer, 0, 8+8+4+9*len(d.receipts))
 	w.U64(serial)
 	w.U64(d.height)
 	wire.WriteList(&w, d.receipts, func(r chain.Receipt, w *wire.Writer) { w.U8(uint8(r.Reason)); w.U64(r.Height) })

@@ -3,7 +3,9 @@ package replica
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 
+	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
@@ -15,6 +17,10 @@ type intake struct {
 	leads    bool // It is set if this replica is that leader, and not if it forwards to it.
 	cutOff   bool // It is set while that leader cannot be reached, and then arrivals is nil; see cutoff.go.
 }
+
+// mostArrivals is how many submissions an intake's queue holds, so that a batch is handed over, forwarded and
+// admitted in one go. Further calls wait in their order, and the public port bounds them.
+const mostArrivals = 2 * api.MaxBatch
 
 // pending is a submission of which some moves are not yet answered.
 type pending struct {
@@ -31,27 +37,54 @@ func newPending(s submission, done func(decision)) *pending {
 
 var errNoBarrier = errors.New("the replica has lost touch with its leader")
 
-// sendToLeader sends a submission to each leader in turn until one decides it. It gives up when a barrier
-// fails, so that the caller tries another replica. The replica had reached height since before it sent the first copy.
-func (r *Replica) sendToLeader(ctx context.Context, s submission, since uint64) (d decision, err error) {
-	copies, decided := 0, make(chan decision, 1)
+// decisions collects the first decision on each of a call's submissions. It is safe for concurrent use.
+type decisions struct {
+	each []atomic.Pointer[decision]
+	made atomic.Int64
+	all  chan struct{} // It is closed once each has one.
+}
+
+func (ds *decisions) add(i int, d decision) {
+	if ds.each[i].CompareAndSwap(nil, &d) && ds.made.Add(1) == int64(len(ds.each)) {
+		close(ds.all)
+	}
+}
+
+// firstOpen is the first submission from i on that has no decision, or else their number.
+func (ds *decisions) firstOpen(i int) int {
+	for i < len(ds.each) && ds.each[i].Load() != nil {
+		i++
+	}
+	return i
+}
+
+// sendToLeader sends filings to each leader in turn until all are decided. It gives up when a barrier
+// fails, so that the caller tries another replica.
+func (r *Replica) sendToLeader(ctx context.Context, some []*filing) error {
+	if len(some) == 0 {
+		return nil
+	}
+	got := &decisions{each: make([]atomic.Pointer[decision], len(some)), all: make(chan struct{})}
 	_, failed := r.barriers.failed.Get()
-	err = daemon.Aside(ctx, func() error {
-		for to, replaced := r.intake.Get(); ; {
-			if to.cutOff {
-				return errCutOff
+	err := daemon.Park(ctx, len(some)*filingBytes, func() error {
+		to, replaced := r.intake.Get()
+		for next := 0; !to.cutOff; {
+			var arrivals chan<- *pending
+			var p *pending
+			i := got.firstOpen(next)
+			if i < len(some) {
+				arrivals, p = to.arrivals, newPending(some[i].submission, func(d decision) { got.add(i, d) })
 			}
 			select {
-			case to.arrivals <- newPending(s, func(d decision) { decided <- d }):
-				to.arrivals = nil
-				copies++
+			case arrivals <- p:
+				some[i].copies++
+				next = i + 1
 			case <-replaced:
-				if len(decided) > 0 {
-					d = <-decided
+				if next = got.firstOpen(0); next == len(some) {
 					return nil
 				}
 				to, replaced = r.intake.Get()
-			case d = <-decided:
+			case <-got.all:
 				return nil
 			case <-failed:
 				return errNoBarrier
@@ -59,31 +92,35 @@ func (r *Replica) sendToLeader(ctx context.Context, s submission, since uint64) 
 				return ctx.Err()
 			}
 		}
+		return errCutOff
 	})
-	if err != nil || copies == 1 {
-		return d, err
+	if err != nil {
+		return err
 	}
-	return r.reconcile(ctx, s, since, d)
+	for i, f := range some {
+		f.decision, f.decided = *got.each[i].Load(), true
+	}
+	return nil
 }
+
+// filingBytes is about what a filing holds while it waits, besides its envelope.
+const filingBytes = 1 << 10
 
 var errUndecided = errors.New("an earlier copy of the move may still be waiting")
 
-// reconcile corrects the decision on a second copy, of which the sender knows
-// nothing. A move may have been refused only because the first copy was applied.
-func (r *Replica) reconcile(ctx context.Context, s submission, since uint64, d decision) (decision, error) {
-	if err := r.reach(ctx, d.height); err != nil {
-		return decision{}, err
-	}
-	for i, id := range s.ids {
-		height, err := r.applied.Archive.HeightOf(id, since+1)
+// reconcile corrects the decision on a second copy, of which the sender knows nothing. A move may
+// have been refused only because the first copy was applied. The archive has the decision's block.
+func (r *Replica) reconcile(f *filing) error {
+	for i, id := range f.ids {
+		height, err := r.applied.Archive.HeightOf(id, f.screened+1)
 		if err != nil {
-			return decision{}, err
+			return err
 		}
-		if height > since {
-			d.receipts[i] = chain.Receipt{Reason: chain.OK, Height: height}
-		} else if d.receipts[i].Reason == chain.Busy {
-			return decision{}, errUndecided
+		if height > f.screened {
+			f.receipts[i] = chain.Receipt{Reason: chain.OK, Height: height}
+		} else if f.receipts[i].Reason == chain.Busy {
+			return errUndecided
 		}
 	}
-	return d, nil
+	return nil
 }

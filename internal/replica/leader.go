@@ -34,17 +34,18 @@ type ticket struct {
 }
 
 func newLeader(r *Replica, term uint64) *leader {
-	l := &leader{replica: r, term: term, arrivals: make(chan *pending), pool: pool.New[ticket]()}
+	l := &leader{replica: r, term: term, arrivals: make(chan *pending, mostArrivals), pool: pool.New[ticket]()}
 	head, _ := r.applied.Head.Get()
 	l.pool.Inherit(head.Rates)
 	return l
 }
 
 // firstDue is when the term's first block is due. That leaves the followers a moment to send their waiting moves again.
+// The moment is short, since the block is late already. It also bounds the backlog that this block takes, and so its time.
 func (l *leader) firstDue() time.Time {
 	r := l.replica
 	head, _ := r.applied.Head.Get()
-	return time.Now().Add(max(r.blockTime-time.Since(head.AppliedAt), r.blockTime/2))
+	return time.Now().Add(max(r.blockTime-time.Since(head.AppliedAt), r.blockTime/8))
 }
 
 // nextDue is when the block after one is due, if that one was due at due and built at built.
@@ -66,7 +67,7 @@ func cutAt(due, now time.Time, away, blockTime time.Duration) time.Time {
 	return due
 }
 
-// gather takes in the public's moves until the block is to be cut. Nothing that the public sends can make that sooner or later.
+// gather takes in the public's moves until the block is to be cut. Nothing that the public sends can make that sooner, or later by more than one queue takes.
 func (l *leader) gather(ctx context.Context, cut <-chan time.Time) error {
 	for arrivals, untidy := l.arrivals, l.tidy(); ; {
 		if l.pool.Sated() {
@@ -75,13 +76,21 @@ func (l *leader) gather(ctx context.Context, cut <-chan time.Time) error {
 		select {
 		case p := <-arrivals:
 			l.admit(p)
+			l.admitQueued()
 		case <-untidy:
 			untidy = l.tidy()
 		case <-cut:
+			l.admitQueued()
 			return nil
 		case <-ctx.Done():
 			return ctx.Err()
 		}
+	}
+}
+
+func (l *leader) admitQueued() {
+	for n := len(l.arrivals); n > 0 && !l.pool.Sated(); n-- {
+		l.admit(<-l.arrivals)
 	}
 }
 

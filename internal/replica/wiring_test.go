@@ -103,7 +103,7 @@ func TestARefusalThatOutrunsItsBlockDoesNotHoldTheCall(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()
 		began := time.Now()
-		if _, err := r.decide(ctx, s); err == nil || time.Since(began) != r.callTimeout() {
+		if err := r.decide(ctx, []*filing{{submission: s}}); err == nil || time.Since(began) != r.callTimeout() {
 			t.Errorf("after %s it answers %v", time.Since(began), err)
 		}
 	})
