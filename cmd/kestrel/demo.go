@@ -30,6 +30,7 @@ func (c *demoCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	s.ByTicks = true // It tells its story on any machine. The long tests also play it by the real clock.
 	dir, err := os.MkdirTemp("", "kestrel-demo-")
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"time"
@@ -11,9 +12,10 @@ import (
 )
 
 type drillCmd struct {
-	File   string `arg:"" type:"existingfile" help:"The scenario; see docs/scenarios.md."`
-	Out    string `type:"path" default:"out" placeholder:"DIR" help:"Where to leave report.json, the record and the logs, in place of an earlier drill's."`
-	RollTo string `type:"existingfile" placeholder:"PROGRAM" help:"The build of kestrel to which a [[roll]] moves the nodes. The default is this one."`
+	File    string `arg:"" type:"existingfile" help:"The scenario; see docs/scenarios.md."`
+	Out     string `type:"path" default:"out" placeholder:"DIR" help:"Where to leave report.json, the record and the logs, in place of an earlier drill's."`
+	RollTo  string `type:"existingfile" placeholder:"PROGRAM" help:"The build of kestrel to which a [[roll]] moves the nodes. The default is this one."`
+	ByTicks bool   `help:"Have the scenario's clock wait for the ledger's ticks, so that a busy machine plays the same story more slowly. That lightens the load."`
 	guestFlag
 	jsonFlag
 }
@@ -23,7 +25,10 @@ func (c *drillCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s.OtherProgram = c.RollTo
+	if c.ByTicks && !s.Chain.Continuous() {
+		return errors.New(`--by-ticks needs a scenario with preset = "continuous"`)
+	}
+	s.OtherProgram, s.ByTicks = c.RollTo, c.ByTicks
 	report, err := drill.Run(ctx, s, c.elf(), c.Out, drill.NewNarrator(c.narration(), 15*time.Second))
 	if err != nil {
 		return err

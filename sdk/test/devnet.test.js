@@ -87,14 +87,11 @@ async function passHeight(height) {
   await until(async () => (await client.ledger.status({})).height > height);
 }
 
-// On a busy machine an order may expire before it is sent, above all while this thread's code is still cold.
-const fund = (move) => client.send(treasury, move).catch((error) => (error.reason === 'expired' ? fund(move) : Promise.reject(error)));
-
 async function newUser(inKestrel) {
   const key = Key.generate();
-  await assert.rejects(fund({ ...pay(key, 1_00n), maxAccountFee: 99n }), { reason: 'account_too_dear' });
-  await fund(pay(key, 1_00n));
-  await fund({ kind: 'deposit', to: key.address, amount: inKestrel });
+  await assert.rejects(client.send(treasury, { ...pay(key, 1_00n), maxAccountFee: 99n }), { reason: 'account_too_dear' });
+  await client.send(treasury, pay(key, 1_00n));
+  await client.send(treasury, { kind: 'deposit', to: key.address, amount: inKestrel });
   return key;
 }
 
@@ -148,13 +145,12 @@ async function newSeller() {
   return { key, least, offer };
 }
 
-describe('a devnet', { timeout: 600_000 }, () => {
+describe('a devnet', { timeout: 300_000 }, () => {
   before(start);
   after(stop);
 
   // Each of these tests has one move on its way at a time. Fewer run at once than a block has slots, since a full block raises every tip.
-  // And an order lasts only 3 s, in which each of its calls waits for this thread behind those of the other tests.
-  describe('that is well', { concurrency: 6 }, () => {
+  describe('that is well', { concurrency: 24 }, () => {
     test('gives receipts that the command accepts', async () => {
       const { chain } = await client.ledger.status({});
       const verified = async (subject) => {
@@ -256,9 +252,7 @@ describe('a devnet', { timeout: 600_000 }, () => {
       const providers = ['hangs.example', 'forges.example', ...fourOf('bait'), ...options.providers];
       const c = new Client({ ...options, providers, fetch: hostile });
       assert.equal((await c.quote(key.address, 25_00n)).least, least);
-      const prepared = await c.prepare(key.address, withdraw(key, 25_00n));
-      const order = new Order({ ...prepared, expiry: prepared.expiry + 30n }); // Each try waits for the one that hangs.
-      assert.equal((await c.sell(key, order, { least })).arrived, least);
+      assert.equal((await c.sell(key, await c.prepare(key.address, withdraw(key, 25_00n)), { least })).arrived, least);
       assert.ok(submitted >= 2);
     });
 

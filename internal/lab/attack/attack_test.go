@@ -151,7 +151,7 @@ func claimTicks(w *world) (ticks []uint64) {
 
 func TestStarts(t *testing.T) {
 	c := small(12)
-	for start, want := range map[Start]uint64{BeforeHonest: 0, AfterHonest: 0, MidWindow: c.Window / 2, LastBlock: c.Window - 2} {
+	for start, want := range map[Start]uint64{BeforeHonest: 0, AfterHonest: 0, MidWindow: c.Window / 2, LastBlock: c.Window - 2, AllAtLast: c.Window - 2} {
 		w := newWorld(t, c, Group{Claims: 2, Start: start})
 		if ticks := claimTicks(w); !slices.Equal(ticks, []uint64{want, want}) {
 			t.Errorf("%s claimed after %v ticks, want %d", start, ticks, want)

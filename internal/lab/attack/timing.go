@@ -24,7 +24,11 @@ func LastCall(c chain.Constants, timer uint64) bool {
 	if c.Continuous() {
 		spare = c.TicksPerMove // Its seat's turn may have gone to another game.
 	}
-	return timer+2+spare+uint64(reaction/time.Duration(c.BlockTime)) >= c.Window
+	return veryLastCall(c, timer+spare)
+}
+
+func veryLastCall(c chain.Constants, timer uint64) bool {
+	return timer+2+uint64(reaction/time.Duration(c.BlockTime)) >= c.Window
 }
 
 func (c *campaign) lastCall(timer uint64) bool { return LastCall(c.constants, timer) }
@@ -46,12 +50,14 @@ func (c *campaign) start() {
 			s.started = ticks >= c.constants.Window/2
 		case LastBlock:
 			s.started = c.lastCall(ticks + s.headStart())
+		case AllAtLast:
+			s.started = veryLastCall(c.constants, ticks)
 		}
 		if !s.started && deserted && c.game.Len() == 0 {
 			s.started = true
 			s.note("started without waiting any longer for an honest claim")
 		}
-		s.started = s.started || c.lastCall(ticks)
+		s.started = s.started || s.Start != AllAtLast && c.lastCall(ticks)
 		s.startHeight, s.startTick = c.height, ticks
 	}
 }

@@ -49,6 +49,7 @@ const (
 	AfterHonest               // once the true claim is posted
 	MidWindow                 // half a window after the first claim
 	LastBlock                 // in the last block in which a rival still stops a lone claim
+	AllAtLast                 // the same with no head start and no tick to spare, so that most claims come too late
 )
 
 // Timing is when a group makes its moves.
@@ -85,7 +86,7 @@ const (
 var (
 	placeWords  = []string{"uniform", "first", "last", "clustered", "pow2", "after_halt", "withdrawal", "spread", "costliest", "nested"}
 	kindWords   = []string{"steal", "omit", "redirect", "history_only", "outbox_only", "wrong_length", "wrong_input", "garbage", "old_guest", "new_guest"}
-	startWords  = []string{"soonest", "before_honest", "after_honest", "mid_window", "last_block"}
+	startWords  = []string{"soonest", "before_honest", "after_honest", "mid_window", "last_block", "all_at_last"}
 	timingWords = []string{"at_once", "last_moment", "trickle", "on_fault"}
 	tacticWords = []string{
 		"copy", "claim_abandon", "copy_abandon", "self_play", "borrow_time",

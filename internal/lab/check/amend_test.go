@@ -13,7 +13,7 @@ import (
 // Both are offered amendments among moves of every kind, on chains that begin hourly or continuous.
 func TestTheModelAndTheLedgerTakeTheSameAmendments(t *testing.T) {
 	var enacted, installed, turned, stipends int
-	for seed := range uint64(24) {
+	for seed := range uint64(60) {
 		s := newStage(t)
 		s.Genesis.Authority, s.Genesis.Program.Contract = key(alice), uint32(seed/4%2)
 		s.Genesis.Accounts[alice].Kestrel, s.Genesis.Seats[2].Stake = 1<<30, 500*bond
@@ -37,7 +37,7 @@ func TestTheModelAndTheLedgerTakeTheSameAmendments(t *testing.T) {
 			}
 		}
 	}
-	if enacted < 60 || installed < 10 || turned < 6 || stipends < 200 {
+	if enacted < 150 || installed < 25 || turned < 15 || stipends < 500 {
 		t.Errorf("only %d amendments took effect, of which %d had a guest and %d ended an hourly chain, and %d stipends were paid", enacted, installed, turned, stipends)
 	}
 }

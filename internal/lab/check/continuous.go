@@ -134,7 +134,7 @@ func (c *checker) checkRolls() {
 
 // measureRequests takes the waits from the request, over the whole run. It leaves out withdrawals that were bought.
 func (c *checker) measureRequests(r *Report, settled settlements, t traffic, firstDormant uint64) {
-	var all, later, unstarved []float64
+	var all, later []float64
 	for epoch, withdrawals := range settled {
 		for number, s := range withdrawals {
 			asked, timed := t.requests[epoch][uint32(number)]
@@ -144,13 +144,12 @@ func (c *checker) measureRequests(r *Report, settled settlements, t traffic, fir
 			wait := float64(c.seen(asked.host, s.settled).Sub(asked.sent).Milliseconds()) / 1000
 			all = append(all, wait)
 			if firstDormant > 0 && s.saved > firstDormant {
-				later, unstarved = append(later, wait), append(unstarved, wait-float64(c.starvedFor(s.saved, s.settled))/1000)
+				later = append(later, wait)
 			}
 			raise(&r.RequestWaitMax, s.settled-s.saved)
 		}
 	}
 	r.RequestWaitP50S, r.RequestWaitP99S, r.DormantWaitP50S = percentile(all, 50), percentile(all, 99), percentile(later, 50)
-	r.UnstarvedWaitP50S = percentile(unstarved, 50)
 }
 
 // addUp counts the work of a continuous chain over all its epochs, since one of them says little.

@@ -22,11 +22,10 @@ type Report struct {
 	Continuity
 
 	// These are from the request to the escrow's payout, over all epochs.
-	RequestWaitP50S   float64 `json:"request_wait_p50_s"`
-	RequestWaitP99S   float64 `json:"request_wait_p99_s"`
-	RequestWaitMax    uint64  `json:"request_wait_max"`     // in blocks, from the one that saved it
-	DormantWaitP50S   float64 `json:"dormant_wait_p50_s"`   // of those saved after a seat first became dormant
-	UnstarvedWaitP50S float64 `json:"unstarved_wait_p50_s"` // the same, less what other programs took from the leader
+	RequestWaitP50S float64 `json:"request_wait_p50_s"`
+	RequestWaitP99S float64 `json:"request_wait_p99_s"`
+	RequestWaitMax  uint64  `json:"request_wait_max"`   // in blocks, from the one that saved it
+	DormantWaitP50S float64 `json:"dormant_wait_p50_s"` // of those saved after a seat first became dormant
 
 	Refused map[string]int `json:"refused"` // the recorded refusals, by reason
 	Blocks  uint64         `json:"blocks"`

@@ -177,28 +177,13 @@ func (c *checker) leaderLost(b *chain.Block) int64 {
 func (c *checker) lostTo(after, through uint64) (blocks uint64, millis int64) {
 	var idle int64 // It is counted as in stalls.
 	for _, b := range c.blocks[after:through] {
-		lost := c.leaderLost(b)
+		lost, wasted := c.leaderLost(b), max(c.gap(b)-c.blockMillis(1), 0)
 		if c.idle(b) {
-			idle += min(2*lost, c.blockMillis(1))
+			idle, wasted = idle+min(2*lost, c.blockMillis(1)), c.gap(b)
 		}
-		millis += min(lost, c.wasted(b))
+		millis += min(lost, wasted)
 	}
 	return uint64(idle / c.blockMillis(1)), millis
-}
-
-func (c *checker) wasted(b *chain.Block) (millis int64) {
-	if c.idle(b) {
-		return c.gap(b)
-	}
-	return max(c.gap(b)-c.blockMillis(1), 0)
-}
-
-// starvedFor is the part of lostTo's time that other programs took. No fault of the scenario adds to it.
-func (c *checker) starvedFor(after, through uint64) (millis int64) {
-	for _, b := range c.blocks[after:through] {
-		millis += min(c.lostBefore(b, c.Note.StarvedLeader), c.wasted(b))
-	}
-	return millis
 }
 
 // gap is how long after its parent a block was built. The first has none.

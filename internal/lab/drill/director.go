@@ -187,7 +187,7 @@ func cutShort(epoch uint64, groups []attack.Group, falseClaims int) bool {
 		walks := slices.Contains(g.Tactics, attack.WalkAway)
 		switch {
 		case g.Epoch != epoch:
-		case g.Start == attack.MidWindow || g.Start == attack.LastBlock || g.Timing != attack.AtOnce:
+		case g.Start >= attack.MidWindow || g.Timing != attack.AtOnce:
 			beaten = beaten || !walks || falseClaims > 1
 		case !walks:
 			return false

@@ -168,7 +168,31 @@ func must(t *testing.T, err error) {
 
 func search(t *testing.T, seed uint64, out string, draw func(uint64, *rand.Rand) string) {
 	random := rand.New(rand.NewPCG(seed, 0))
-	text := draw(seed, random)
+	simulate(t, draw(seed, random), out, random, func(w *world) { w.storm(random) })
+}
+
+// The limit of agree-small is a wait in seconds, which only a simulated clock keeps on a busy machine.
+func TestAgreeSmallOnASimulatedCluster(t *testing.T) {
+	needs.Time(t)
+	text, err := os.ReadFile("../../../scenarios/agree-small.toml")
+	must(t, err)
+	out, random := t.TempDir(), rand.New(rand.NewPCG(1, 0))
+	simnet.Test(t, func(t *testing.T) {
+		simulate(t, string(text), out, random, func(w *world) {
+			for _, f := range w.Faults {
+				if f.Action != scenario.Kill || fmt.Sprint(f.Who) != "[leader]" {
+					t.Errorf("this test cannot play %+v", f)
+				}
+				w.clock.Await(w.ctx, time.Duration(f.At))
+				leader := []*simNode{w.nodes[w.leading()]}
+				w.playFor(f.Lasts(w.Chain), kill, leader, w.noteHarm(kill, leader), random)
+			}
+		})
+	})
+}
+
+// simulate plays a scenario's load, seats and lies beside some faults, and judges the record and the scenario's limits.
+func simulate(t *testing.T, text, out string, random *rand.Rand, faults func(*world)) {
 	plan, err := scenario.Parse([]byte(text))
 	must(t, err)
 	log, err := os.Create(filepath.Join(out, "log"))
@@ -176,7 +200,7 @@ func search(t *testing.T, seed uint64, out string, draw func(uint64, *rand.Rand)
 	defer log.Close()
 	story := new(strings.Builder)
 	st := &stage{Scenario: plan, out: out, scratch: t.TempDir(), narrator: NewNarrator(io.MultiWriter(story, log), time.Hour)}
-	w := &world{supervisor: &supervisor{director: newDirector(t.Context(), st)}, network: simnet.New(seed), honestFaults: map[int]int{}}
+	w := &world{supervisor: &supervisor{director: newDirector(t.Context(), st)}, network: simnet.New(plan.Seed), honestFaults: map[int]int{}}
 	defer w.close()
 	w.usualLink = simnet.Link{Delay: time.Duration(random.IntN(10)) * time.Millisecond, Jitter: time.Millisecond}
 	w.network.SetDefault(w.usualLink)
@@ -185,13 +209,15 @@ func search(t *testing.T, seed uint64, out string, draw func(uint64, *rand.Rand)
 	w.hire(t, log)
 
 	began := time.Now()
-	failure := w.perform(random)
+	failure := w.perform(faults)
 	verdict, err := check.Dir(t.Context(), out)
 	if err := errors.Join(failure, err); err != nil {
 		t.Error(err)
 	}
 	if verdict != nil {
-		for _, v := range verdict.Violations {
+		var report Report
+		must(t, report.conclude(verdict, nil, plan.Expect))
+		for _, v := range report.Violations {
 			t.Error(v)
 		}
 		t.Logf("%d faults, %d blocks, %d false claims and %d payouts in %s",
@@ -267,7 +293,7 @@ func (w *world) hire(t *testing.T, log io.Writer) {
 }
 
 // perform runs the cluster until every epoch is paid and every replica has caught up.
-func (w *world) perform(random *rand.Rand) error {
+func (w *world) perform(faults func(*world)) error {
 	for _, n := range w.nodes {
 		n.start()
 		defer n.stop()
@@ -299,7 +325,7 @@ func (w *world) perform(random *rand.Rand) error {
 	act("the users", func() error { return w.load.Run(w.ctx, w.layout.Replicas, w.out, w.from(clients), client.AsExempt()) })
 	act("the attackers", func() error { return w.attack.Run(w.ctx, w.layout.Replicas) })
 	act("the faults", func() error {
-		w.storm(random)
+		faults(w)
 		return nil
 	})
 

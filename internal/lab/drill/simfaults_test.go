@@ -69,10 +69,13 @@ func spoilLinks(w *world, n *simNode, random *rand.Rand) func() {
 	return func() { set(w.usualLink) }
 }
 
-var lossOfPower = simFault{"loss of power", scenario.Kill, false, restart(true, nil)}
+var (
+	kill        = simFault{"kill", scenario.Kill, false, restart(false, nil)}
+	lossOfPower = simFault{"loss of power", scenario.Kill, false, restart(true, nil)}
+)
 
 var simFaults = []simFault{
-	{"kill", scenario.Kill, false, restart(false, nil)},
+	kill,
 	lossOfPower,
 	{"wipe", scenario.Wipe, true, restart(false, func(n *simNode, _ *rand.Rand) { n.wipe() })},
 	{"old disk", scenario.Stale, true, restart(false, rollBack)},
@@ -197,7 +200,10 @@ func (w *world) changeHarms(change func([]*harm) []*harm) {
 }
 
 func (w *world) play(f simFault, nodes []*simNode, h *harm, random *rand.Rand) {
-	lasts := time.Duration(random.Int64N(int64(longestFault)))
+	w.playFor(time.Duration(random.Int64N(int64(longestFault))), f, nodes, h, random)
+}
+
+func (w *world) playFor(lasts time.Duration, f simFault, nodes []*simNode, h *harm, random *rand.Rand) {
 	var all sync.WaitGroup
 	for _, n := range nodes {
 		own := rand.New(rand.NewPCG(random.Uint64(), 0))

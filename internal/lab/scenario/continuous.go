@@ -31,7 +31,7 @@ var (
 		"epochs", "trace_steps", "load.withdrawals", "load.small_calls", "load.per_s", "load.burst_share", "load.background",
 		"attack.epoch", "censor.epoch", "fault.epoch", "flood.epoch", "stuffing.accounts",
 	}
-	continuousKeys = []string{"by_ticks", "chain.close_blocks", "seats", "load.phase", "attack.at_s", "attack.epochs", "censor.at_s"}
+	continuousKeys = []string{"chain.close_blocks", "seats", "load.phase", "attack.at_s", "attack.epochs", "censor.at_s"}
 )
 
 // checkPreset refuses what the scenario's kind of chain cannot play.

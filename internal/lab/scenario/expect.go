@@ -77,7 +77,6 @@ type Limits struct {
 	RequestWaitP99S   *float64 `toml:"request_wait_p99_s"`
 	RequestWaitMax    *float64 `toml:"request_wait_max"`
 	DormantWaitP50S   *float64 `toml:"dormant_wait_p50_s"`
-	UnstarvedWaitP50S *float64 `toml:"unstarved_wait_p50_s"`
 	AgreedEpochs      *float64 `toml:"agreed_epochs"`
 	PendingEpochsMax  *float64 `toml:"pending_epochs_max"`
 	Records           *float64 `toml:"records"`

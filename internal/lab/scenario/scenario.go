@@ -34,8 +34,8 @@ type Scenario struct {
 	Epochs     int      `toml:"epochs"`
 	TraceSteps []uint64 `toml:"trace_steps"`
 	// ByTicks has the scenario's clock wait for the ledger's ticks, so that a busy machine plays the same story more slowly. It is off by
-	// default, since a slow ledger then gets a lighter load. Turn it on where the limits count ticks or epochs. See journal/drills-by-ticks.md.
-	ByTicks bool `toml:"by_ticks"`
+	// default, since a slow ledger then gets a lighter load. No file can set it. Turn it on where cores are shared. See journal/drills-by-ticks.md.
+	ByTicks bool `toml:"-"`
 
 	Chain      chain.Constants `toml:"chain"`
 	Ledger     Ledger          `toml:"ledger"`
