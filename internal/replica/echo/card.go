@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/internal/sys/defence"
@@ -32,9 +33,10 @@ type card struct {
 	Prompt  bool       `json:"prompt"`            // Its own link would let the clock run at full speed.
 	Beacons bool       `json:"beacons,omitempty"` // It names some, so the echoes of its probes may take any way.
 	Site    neighbours `json:"site,omitzero"`
+	Knows   []token    `json:"knows"` // It has read the cards that gave it these tokens, and echoes only those peers' probes.
 }
 
-// ServeHTTP gives the card. A caller that has just started says so, and its own is then read at once.
+// ServeHTTP gives the card. A caller that has just started, or has just read a new key, says so, and its own is then read at once.
 func (p *Prober) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.URL.Query().Has("new") {
 		for _, peer := range p.peers {
@@ -42,6 +44,11 @@ func (p *Prober) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	own := card{Key: p.key, Address: p.Address, Prompt: p.Verdict().Pace == 1, Beacons: len(p.beacons) > 0, Site: p.site()}
+	for _, peer := range p.peers {
+		peer.mu.Lock()
+		own.Knows = append(own.Knows, peer.route.token)
+		peer.mu.Unlock()
+	}
 	_ = json.NewEncoder(w).Encode(own) // The peer asks again.
 }
 
@@ -69,14 +76,15 @@ func (p *Prober) keepKnowing(ctx context.Context, peer *peer) {
 		pause = min(2*pause, askEvery)
 		if err == nil {
 			path, pause = Path, askEvery
-			peer.mu.Lock()
-			peer.card, peer.heard = c, time.Now()
-			peer.mu.Unlock()
+			peer.take(c)
 			p.learnSite(c.Site)
 		}
 		if err == nil && (c.Key != routed.Key || time.Since(looked) > lookEvery) {
 			err = p.reroute(ctx, peer, c)
 			if err == nil {
+				if c.Key != routed.Key {
+					path, pause = Path+"?new", askEvery/64
+				}
 				routed, looked = c, time.Now()
 			} else if !warned && ctx.Err() == nil {
 				p.Log.Warn("cannot probe a replica; check its seat_address", "replica", peer.index+1, "error", err)
@@ -89,6 +97,28 @@ func (p *Prober) keepKnowing(ctx context.Context, peer *peer) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// take notes a peer's card. The probes that came before the peer had read this replica's own were not lost to the link.
+func (p *peer) take(c card) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	knew := p.knowsUs()
+	p.card, p.heard = c, time.Now()
+	if p.knowsUs() && !knew {
+		p.tally.forget()
+	}
+}
+
+// knowsUs reports whether the peer has said that it can echo. The caller holds its lock.
+func (p *peer) knowsUs() bool { return slices.Contains(p.card.Knows, p.token) }
+
+// Starting reports whether the replica has its port, and has yet to swap cards with a majority. A bad verdict is then no sign of a jam.
+func (p *Prober) Starting() bool {
+	if p.starting.Load() && p.majority(func(other *peer) bool { return other.knowsUs() && other.route.key == other.card.Key }) {
+		p.starting.Store(false)
+	}
+	return p.starting.Load()
 }
 
 func (p *Prober) reroute(ctx context.Context, peer *peer, c card) error {

@@ -55,6 +55,7 @@ type Prober struct {
 	beacons []*peer
 	targets []*peer // These are the peers and then the beacons.
 
+	starting atomic.Bool
 	lastExit atomic.Pointer[Exit] // It is nil until Exit has found one.
 
 	reachedMu sync.Mutex
@@ -106,6 +107,7 @@ type Exit struct {
 // New returns a prober that has yet to run.
 func New(c Config) *Prober {
 	p := &Prober{Config: c}
+	p.starting.Store(true)
 	_, _ = cryptorand.Read(p.key[:]) // The system's randomness does not fail.
 	for i := range c.Peers {
 		if i != c.Own {
@@ -198,6 +200,7 @@ func (p *Prober) Open(at netip.AddrPort) (serve func(ctx context.Context), err e
 		tokens = append(tokens, peer.token)
 	}
 	sockets, err := openSorted(at, tokens)
+	p.starting.Store(err == nil)
 	if err != nil {
 		return nil, err
 	}

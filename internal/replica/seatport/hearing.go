@@ -61,9 +61,9 @@ func (l *loop) watchLink(now time.Time, gap time.Duration) hearing.Sweep {
 	s := hearing.Sweep{Gap: gap, Received: l.answerBytes + int(flooded-l.flooded), Pace: 1}
 	l.flooded = flooded
 	if l.Probes != nil {
-		link := l.Probes.Verdict()
+		starting, link := l.Probes.Starting(), l.Probes.Verdict()
 		s.Pace, s.RollCall = link.Pace, link.NeedsEverySeat()
-		if link.Pace < 1 {
+		if link.Pace < 1 && !starting {
 			l.noteBadProbes(now, link)
 		}
 	}
