@@ -128,8 +128,10 @@ func TestASeatThatDoesNotReadHasOnePieceKeptForIt(t *testing.T) {
 	r.download(0, false, nil)
 	unsent := func() (n int) {
 		r.inLoop(func(l *loop) {
-			for _, f := range l.seats[0].fetching {
-				n += len(f.unsent)
+			for _, s := range l.seats { // There are none until the first sweep.
+				for _, f := range s.fetching {
+					n += len(f.unsent)
+				}
 			}
 		})
 		return n
