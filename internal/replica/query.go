@@ -78,12 +78,8 @@ func (r *Replica) Replica(context.Context, *api.ReplicaRequest) (*api.ReplicaRes
 
 // Status implements api.LedgerHandler.
 func (r *Replica) Status(ctx context.Context, _ *api.StatusRequest) (*api.StatusResponse, error) {
-	answer := &api.StatusResponse{
-		Chain: r.chain.String(), Name: r.name, Trial: r.trial,
-
-		ReferenceBlocks: r.referenceBlocks(r.applied.Height()),
-	}
-	return answer, r.read(ctx, func(l *ledger.Ledger) {
+	answer := &api.StatusResponse{Chain: r.chain.String(), Name: r.name, Trial: r.trial}
+	err := r.read(ctx, func(l *ledger.Ledger) {
 		answer.Height = l.Height()
 		if answer.Height > 0 {
 			answer.Head, answer.Time = l.Head().Hash().String(), timestamppb.New(time.UnixMilli(l.Head().Time))
@@ -101,6 +97,10 @@ func (r *Replica) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 			}
 		}
 	})
+	if err == nil {
+		answer.ReferenceBlocks, err = r.referenceBlocks(ctx)
+	}
+	return answer, err
 }
 
 // Account implements api.LedgerHandler.

@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
@@ -33,6 +34,7 @@ const (
 type peerRetentions struct {
 	mu     sync.Mutex
 	blocks map[consensus.ID]uint64
+	count  wait.Latest[int] // of the peers that have said
 }
 
 func (p *peerRetentions) hear(peer consensus.ID, blocks uint64) {
@@ -42,12 +44,12 @@ func (p *peerRetentions) hear(peer consensus.ID, blocks uint64) {
 		p.blocks = map[consensus.ID]uint64{}
 	}
 	p.blocks[peer] = blocks
+	p.count.Set(len(p.blocks))
 }
 
 func (p *peerRetentions) heard() int {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return len(p.blocks)
+	count, _ := p.count.Get()
+	return count
 }
 
 // ofMajority is the most blocks that a majority keeps, if the peers that have not said keep so many.
@@ -81,8 +83,16 @@ func (r *Replica) keptBlocks(height uint64) uint64 {
 }
 
 // referenceBlocks is for how many blocks every replica remembers a reference, at least. The ledger's own memory needs no archive.
-func (r *Replica) referenceBlocks(height uint64) uint64 {
-	return max(r.retentions.ofMajority(r.replicas, r.keptBlocks(height), 0), r.constants.MoveLifetime)
+// After a start it waits for a majority to say what it keeps. Those peers have just answered the boot gate, so that takes a round trip.
+func (r *Replica) referenceBlocks(ctx context.Context) (uint64, error) {
+	if enough := func(peers int) bool { return peers >= r.replicas/2 }; !enough(r.retentions.heard()) {
+		ctx, cancel := context.WithTimeout(ctx, r.callTimeout())
+		defer cancel()
+		if daemon.Aside(ctx, func() error { return r.retentions.count.Await(ctx, enough) }) != nil {
+			return 0, connect.NewError(connect.CodeUnavailable, errors.New("the replica has yet to hear how many blocks its peers keep"))
+		}
+	}
+	return max(r.retentions.ofMajority(r.replicas, r.keptBlocks(r.applied.Height()), 0), r.constants.MoveLifetime), nil
 }
 
 // searchedBlocks is how many blocks this replica must search before it says that a reference is new.
