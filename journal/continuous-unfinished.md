@@ -21,10 +21,10 @@ The designs are in [continuous-settlement](continuous-settlement.md), [continuou
 
 ## The lab
 
-- The checker does not model stamps, and no test reaches the guard's limits on bytes.
+- The checker does not model stamps.
 - Continuous scenarios refuse sybils, `copies`, `illegal`, `double_bond` and `forged_payout`. A drill cannot make an hourly chain continuous.
 - The censor's tap shares a process with the liars, so `ambush` needs quiet cores.
 
 ## To delete
 
-- `Backing.Epoch`, `Start` and `Inbox`, `BackClaim`, `SettlementOf`, `Head.Settled` and the fallback in `agendaOf`. They serve tests that were written for one epoch.
+- `Backing.Epoch`, `Start` and `Inbox`, `BackClaim`, `SettlementOf` and `Head.Settled`. They serve tests that were written for one epoch.

@@ -7,14 +7,16 @@ import (
 	"os"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
 	"github.com/kestrel-bridge/kestrel/internal/ui/params"
 )
 
 type paramsCmd struct {
 	presetFlag
-	Constants constantFlags   `embed:"" group:"Constants"`
-	Economy   params.Economy  `embed:"" group:"Economic inputs"`
-	Hardware  params.Hardware `embed:"" group:"Hardware"`
+	Constants constantFlags     `embed:"" group:"Constants"`
+	Economy   params.Economy    `embed:"" group:"Economic inputs"`
+	Hardware  params.Hardware   `embed:"" group:"Hardware"`
+	Retention applied.Retention `default:"30d" help:"How long the replicas keep a block."`
 	jsonFlag
 }
 
@@ -66,6 +68,7 @@ func (c *paramsCmd) Run(context.Context) error {
 	if err != nil {
 		return err
 	}
+	p.Disk = params.DiskOf(p.Constants, c.Retention.Blocks(p.Constants.BlockTime), c.Retention.MostBytes(p.Constants))
 	if !p.RecoveryFits {
 		fmt.Fprintf(os.Stderr, "warning: a validator that loses its disk can need %g s, and the absence budget is %g s\n", p.WorstRecoveryS, p.Recovery.Budget.Seconds())
 	}

@@ -45,7 +45,7 @@ type heads struct {
 // sign floods the view of a replica that leads, unless it has just flooded the same.
 func (h *heads) sign(v seatport.View) {
 	seats, hash := seatwire.EncodeSeats(v.Seats)
-	head := seatwire.Summary{Term: v.Term, Height: v.Height, Standing: v.Standing, Recorded: v.Recorded, Earlier: v.Earlier, Seats: hash, Settlement: v.Settlement}.Encode()
+	head := seatwire.Summary{Term: v.Term, Height: v.Height, Standing: v.Standing, Recorded: v.Recorded, Seats: hash, Settlement: v.Settlement}.Encode()
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if !bytes.Equal(seats, h.ownSeats) {

@@ -22,14 +22,8 @@ type agenda struct {
 
 func agendaOf(h seatwire.Head) agenda {
 	a := agenda{Settlement: h.Settlement, recorded: h.Standing.RecordedEpoch(), state: h.Standing.State, open: h.Standing.Open}
-	latest := parts.Annal{Start: a.Latest.Start, Inbox: a.Latest.Inbox, Before: a.Before}
-	if recorded := (parts.Annal{Start: h.Recorded.Start, Inbox: h.Recorded.Inbox, Before: h.Earlier}); a.Before == (chain.Hash{}) && recorded.Inbox.Epoch > 0 {
-		if latest.Before = recorded.ID().Hash; a.Confirmed == a.recorded {
-			latest = recorded
-		}
-	}
-	if a.Confirmed > 0 && latest.Inbox.Epoch == a.Confirmed {
-		a.annals = []parts.Annal{latest}
+	if a.Confirmed > 0 && a.Latest.Inbox.Epoch == a.Confirmed {
+		a.annals = []parts.Annal{{Start: a.Latest.Start, Inbox: a.Latest.Inbox, Before: a.Before}}
 	}
 	return a
 }

@@ -31,10 +31,15 @@ func anyHead(r *rand.Rand, w *world, truth chain.Standing, first chain.StateRoot
 	if s.Stage > chain.Disputing {
 		s.End = root()
 	}
-	return seatwire.Head{
-		Replica: 3, Leader: 3, Term: r.Uint64N(3), BlockTime: w.timing.Block, Serving: true,
-		Standing: s, Recorded: seatwire.Inputs{Start: root(), Inbox: inbox(s.RecordedEpoch())},
+	h := seatwire.Head{Replica: 3, Leader: 3, Term: r.Uint64N(3), BlockTime: w.timing.Block, Serving: true, Standing: s, Settlement: seatwire.SettlementOf(s)}
+	switch recorded := (parts.Annal{Start: root(), Inbox: inbox(s.RecordedEpoch())}); recorded.Inbox.Epoch {
+	case 0:
+	case h.Settlement.Confirmed:
+		h.Settlement.Latest.Inputs = seatwire.Inputs{Start: recorded.Start, Inbox: recorded.Inbox}
+	default:
+		h.Settlement.Before = recorded.ID().Hash
 	}
+	return h
 }
 
 func TestNoHeadsOfAnOldKeyCostMoreThanOneRebuild(t *testing.T) {

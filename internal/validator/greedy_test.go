@@ -13,7 +13,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
@@ -55,6 +54,7 @@ func heapWith(t *testing.T, pending uint64, termsOf falseTerms) int64 {
 		s.Pending[0].Start = head.Standing.State
 		head.Standing.Stage, head.Standing.Closed, head.Standing.Open = chain.Disputing, s.Pending[0].Inbox, chain.Inbox{Epoch: pending + 1, Root: empty}
 		o, _ := w.options()
+		o.Memory = 4 << 30
 		w.oldHolder(&o, w.Credentials(3), new(atomic.Bool), head)
 		p := w.start(o)
 		time.Sleep(10 * time.Second)
@@ -94,9 +94,9 @@ func TestAThiefsTermsDoNotCostTheirCodeForEachEpoch(t *testing.T) {
 	}
 }
 
+// Bug 1052.
 func TestAThiefsGuestCannotFillAValidatorsMemory(t *testing.T) {
 	needs.Time(t)
-	bug := known.Bug(t, 1052)
 	// It changes a word in every 4 KiB from the balances on, and then halts.
 	code, _ := binary.Append(nil, binary.LittleEndian, []uint32{
 		0x020000b7, // lui x1, 0x2000
@@ -110,7 +110,9 @@ func TestAThiefsGuestCannotFillAValidatorsMemory(t *testing.T) {
 	greedy := func(w *world, _ uint64) (*chain.Terms, uint64) {
 		return w.installing(2*chain.PieceSize, trace.Piece{Address: chain.PieceSize, Data: code}), 1
 	}
-	if cost := costOfAnEpoch(t, greedy); cost > shareMiB {
-		bug.Errorf("each epoch costs %d MiB", cost)
+	one, all := heapWith(t, 1, greedy), heapWith(t, chain.MaxUnpaid, greedy)
+	t.Logf("it holds %d MiB with one pending epoch, and %d with all that a head can name", one, all)
+	if cost := (all - one) / (chain.MaxUnpaid - 1); cost > shareMiB {
+		t.Errorf("each epoch costs %d MiB", cost)
 	}
 }

@@ -12,6 +12,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/internal/access/seat"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
@@ -31,7 +33,13 @@ func Open(c Config, log *slog.Logger) (*Validator, error) {
 	if c.Cores > 0 {
 		cores = min(c.Cores, runtime.NumCPU())
 	}
-	return New(Options{Seat: seat, Disk: cache.Dir(c.DataDir), Cores: cores, Log: log}), nil
+	return New(Options{Seat: seat, Disk: cache.Dir(c.DataDir), Cores: cores, Log: log, Memory: machineMemory()}), nil
+}
+
+// machineMemory is the bytes beyond which the kernel would kill this process, or 0 if that cannot be told.
+func machineMemory() uint64 {
+	bytes, _ := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
+	return bytes
 }
 
 var pacing sync.Once

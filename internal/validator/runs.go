@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/ui/params"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
@@ -15,12 +16,8 @@ import (
 // An open or pending epoch gets a history. A confirmed one is only replayed, and unless its end is needed
 // that is not even hashed: the machine is handed to the next run as it stands. check.go goes over those ends later.
 
-const (
-	// mostReplays is how many confirmed epochs are downloaded ahead.
-	mostReplays = 32
-	// mostMessages bounds the inboxes of all runs. The ledger admits fewer after its recorded state, but a thief's heads need not.
-	mostMessages = 2 * abi.MaxMessages
-)
+// mostMessages bounds the inboxes of all runs. The ledger admits fewer after its recorded state, but a thief's heads need not.
+const mostMessages = 2 * abi.MaxMessages
 
 // handover is a machine that has ended a confirmed epoch, and waits for the run of the next. It is zero if there is none.
 type handover struct {
@@ -57,7 +54,7 @@ func (f *follower) lacking() (epochs []uint64) {
 func (a agenda) affordable(epochs []uint64) (first []uint64) {
 	var messages uint64
 	for _, epoch := range epochs {
-		if epoch <= a.Confirmed && len(first) >= mostReplays {
+		if epoch <= a.Confirmed && len(first) >= params.MostReplays {
 			continue
 		}
 		said, _ := a.inputs(epoch)

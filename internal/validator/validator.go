@@ -41,6 +41,8 @@ type Options struct {
 	Disk  cache.Disk
 	Cores int          // There is at least one.
 	Log   *slog.Logger // It must never block, as package daemon's does not.
+	// Memory is the machine's, in bytes. With 0 no execution waits for any.
+	Memory uint64
 }
 
 // Validator defends the true history with one seat. Its methods are safe for concurrent use.

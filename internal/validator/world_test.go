@@ -39,7 +39,7 @@ const (
 )
 
 func TestMain(m *testing.M) {
-	partclient.Compress([]byte{1}) // It makes a channel at its first use, which no test's false clock may own.
+	partclient.Pack(parts.ID{Kind: parts.OfMemory}, []byte{1}) // It makes a channel at its first use, which no test's false clock may own.
 	os.Exit(m.Run())
 }
 

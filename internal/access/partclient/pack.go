@@ -1,11 +1,14 @@
 package partclient
 
 import (
+	"bytes"
+	"crypto/subtle"
 	"fmt"
 	"slices"
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/vm/batchhash"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
@@ -23,41 +26,119 @@ var (
 // MaxPacked is the size of the largest packed part, which is one that does not compress.
 const MaxPacked = parts.MaxSize + 64
 
-// Pack is a part as a download carries it. Hashes do not compress. Neither is a part of an inbox compressed
-// unless it is full, since a caller can name millions of the others, and would have each compressed afresh.
+// The most bytes that each of these takes in a full part, on average, whatever users do. journal/packing.md argues each.
+const (
+	MostPerBalance = 5.5  // Their sum fits a uint64.
+	MostPerRecord  = 12.0 // It has an account of 23 bits, an amount, and a status. A byte is left for its stamp.
+	MostPerVerdict = 0.5
+	MostPerMessage = 21.0 // unless calls have data
+	MostPerData    = 25.0
+	MostPerGuarded = 0.9 // for each byte that chain.PackedSize counts
+)
+
+// inColumns begins a part of memory that is packed by columns. No frame of Zstandard begins so.
+const inColumns = 0
+
+// Pack is a part as a download carries it. Hashes do not compress.
 func Pack(id parts.ID, data []byte) []byte {
-	if id.Kind == parts.OfMemory {
-		return Compress(data)
-	} else if id.Kind != parts.OfInbox {
+	switch id.Kind {
+	case parts.OfMemory:
+		return packMemory(data)
+	case parts.OfInbox:
+		return slices.Concat(data[:id.ProofSize()], PackMessages(data[id.ProofSize():]))
+	default:
 		return data
 	}
-	messages := Shorten(data[id.ProofSize():])
-	if id.Full() {
-		messages = Compress(messages)
-	}
-	return slices.Concat(data[:id.ProofSize()], messages)
 }
 
-// Compress is what Pack does to memory, and to the shortened messages in a full part of an
-// inbox. A replica does it once for those, and puts each caller's proof before them.
-func Compress(data []byte) []byte { return packer.EncodeAll(data, nil) }
+// packMemory takes the shorter of two forms, since a guest's code and its own data need not be tables.
+func packMemory(data []byte) []byte {
+	compressed := packer.EncodeAll(data, nil)
+	memory, err := parts.Memory(data)
+	if err != nil {
+		return compressed
+	}
+	table := new([parts.Span]byte)
+	copy(table[:], memory)
+	if columns := appendColumns([]byte{inColumns}, table[:], abi.RecordSize); len(columns) < len(compressed) {
+		return columns
+	}
+	return compressed
+}
+
+func unpackMemory(packed []byte) ([]byte, error) {
+	if len(packed) == 0 || packed[0] != inColumns {
+		return unpacker.DecodeAll(packed, nil)
+	}
+	table, rest := new([parts.Span]byte), packed[1:]
+	if !readColumns(table[:], &rest, abi.RecordSize) || len(rest) > 0 {
+		return nil, parts.ErrFalse
+	}
+	return parts.Encode(table), nil
+}
+
+// PackMessages is what follows the proof in a packed part of an inbox. A replica packs a full part's messages once.
+// The others are only shortened, since a caller can name millions of them, and would have each compressed afresh.
+func PackMessages(messages []byte) []byte {
+	if len(messages) < parts.PartMessages*abi.MessageSize {
+		return Shorten(messages)
+	}
+	var kinds []byte
+	var tables [kindsOfMessage][]byte
+	for m := range slices.Chunk(messages, abi.MessageSize) {
+		kind := m[0] % kindsOfMessage
+		kinds, tables[kind] = append(kinds, kind), append(tables[kind], m...)
+	}
+	packed := appendColumn(nil, kinds)
+	for _, table := range tables {
+		packed = appendColumns(packed, mixAccounts(table), abi.MessageSize)
+	}
+	return slices.Clone(packed)
+}
+
+// Each kind of message has a table of its own. In one table, every column would tell the kind again.
+const kindsOfMessage = 8
+
+// mixAccounts is its own inverse. It makes a message's recipient 0 if that is the sender, as it mostly is.
+func mixAccounts(messages []byte) []byte {
+	for m := range slices.Chunk(messages, abi.MessageSize) {
+		subtle.XORBytes(m[12:16], m[12:16], m[8:12])
+	}
+	return messages
+}
+
+// unpackMessages appends the messages of a full part.
+func unpackMessages(to, packed []byte) ([]byte, error) {
+	kinds, ok := readColumn(&packed, parts.PartMessages)
+	var tables [kindsOfMessage][]byte
+	for kind := range byte(kindsOfMessage) {
+		tables[kind] = make([]byte, bytes.Count(kinds, []byte{kind})*abi.MessageSize)
+		ok = ok && readColumns(tables[kind], &packed, abi.MessageSize)
+	}
+	if !ok || len(packed) > 0 || slices.Max(kinds) >= kindsOfMessage {
+		return nil, parts.ErrFalse
+	}
+	to = slices.Grow(to, len(kinds)*abi.MessageSize)
+	for _, kind := range kinds {
+		to, tables[kind] = append(to, mixAccounts(tables[kind][:abi.MessageSize])...), tables[kind][abi.MessageSize:]
+	}
+	return to, nil
+}
 
 func unpack(id parts.ID, packed []byte) (data []byte, err error) {
 	if id.Kind == parts.OfMemory {
-		return unpacker.DecodeAll(packed, nil)
+		return unpackMemory(packed)
 	} else if id.Kind != parts.OfInbox {
 		return packed, nil
 	}
 	if !id.Valid() || len(packed) < id.ProofSize() {
 		return nil, parts.ErrFalse
 	}
-	proof, messages := packed[:id.ProofSize()], packed[id.ProofSize():]
-	if id.Full() {
-		if messages, err = unpacker.DecodeAll(messages, nil); err != nil {
-			return nil, err
-		}
+	proof, rest := packed[:id.ProofSize()], packed[id.ProofSize():]
+	if !id.Full() {
+		return lengthen(slices.Clone(proof), rest, int(id.End()-id.First))
 	}
-	return lengthen(slices.Clone(proof), messages, int(id.End()-id.First))
+	return unpackMessages(slices.Clone(proof), rest)
 }
 
 // Unpack is the inverse of Pack, and checks the part against its id.

@@ -30,8 +30,7 @@ func (c *Client) check(h seatwire.Head) (seatwire.Head, error) {
 		c.caller.Learn(place.Roster{h.Signed.Signer})
 		c.checked.Store(new(h.Signed))
 	}
-	h.Leader, h.Term, h.Height, h.Standing, h.Recorded, h.Earlier = h.Signed.Signer.Place, s.Term, s.Height, s.Standing, s.Recorded, s.Earlier
-	h.Settlement = s.Settlement
+	h.Leader, h.Term, h.Height, h.Standing, h.Settlement = h.Signed.Signer.Place, s.Term, s.Height, s.Standing, s.Settlement
 	return h, nil
 }
 

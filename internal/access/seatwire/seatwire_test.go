@@ -245,7 +245,7 @@ func FuzzDecode(f *testing.F) {
 func FuzzWhatALeaderSigns(f *testing.F) {
 	seats, hash := seatwire.EncodeSeats([]seatwire.Seat{{Owner: chain.Key{1}, Playing: chain.Key{2}}})
 	f.Add(seats)
-	f.Add(seatwire.Summary{Term: 1, Height: 2, Earlier: chain.Hash{3}, Seats: hash}.Encode())
+	f.Add(seatwire.Summary{Term: 1, Height: 2, Seats: hash}.Encode())
 	f.Fuzz(func(t *testing.T, body []byte) {
 		s, err := seatwire.SummaryOf(place.Statement{Topic: place.OfHead, Body: body})
 		if s.Settlement = (seatwire.Settlement{}); err == nil && !bytes.HasPrefix(body, s.Encode()) {

@@ -13,8 +13,7 @@ import (
 type Summary struct {
 	Term, Height uint64
 	Standing     chain.Standing
-	Recorded     Inputs // See Head for this and the next.
-	Earlier      chain.Hash
+	Recorded     Inputs     // These led to the recorded state.
 	Seats        chain.Hash // This is the hash of the list of seats, which travels apart since it seldom changes.
 	Settlement   Settlement
 }
@@ -38,7 +37,6 @@ func (s Summary) Encode() []byte {
 	w.U64(s.Height)
 	s.Standing.Write(&w)
 	s.Recorded.write(&w)
-	w.B32(s.Earlier)
 	w.B32(s.Seats)
 	if !s.Settlement.isZero() {
 		w.Section(sectionSettlement, s.Settlement.write)
@@ -52,7 +50,7 @@ func (s Summary) Encode() []byte {
 // SummaryOf reads a statement. It checks no signature.
 func SummaryOf(signed place.Statement) (Summary, error) {
 	r := wire.NewReader(signed.Body)
-	s := Summary{r.U64(), r.U64(), chain.ReadStanding(r), readInputs(r), r.B32(), r.B32(), Settlement{}}
+	s := Summary{r.U64(), r.U64(), chain.ReadStanding(r), readInputs(r), r.B32(), Settlement{}}
 	s.Settlement = SettlementOf(s.Standing)
 	r.SectionsOrSkip(wire.Sections{
 		sectionSettlement: s.Settlement.read,

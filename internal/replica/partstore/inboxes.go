@@ -36,7 +36,7 @@ func compressOnce() compressed {
 	var once sync.Once
 	var packed []byte
 	return func(messages []byte) []byte {
-		once.Do(func() { packed = partclient.Compress(partclient.Shorten(messages)) })
+		once.Do(func() { packed = partclient.PackMessages(messages) })
 		return packed
 	}
 }
@@ -135,7 +135,7 @@ func (b *inbox) part(id parts.ID) (pack func() []byte, ok bool) {
 		compress := b.compressed[id.First/parts.PartMessages]
 		return func() []byte { return slices.Concat(proof, compress(messages)) }, true
 	}
-	return func() []byte { return slices.Concat(proof, partclient.Shorten(messages)) }, ok
+	return func() []byte { return slices.Concat(proof, partclient.PackMessages(messages)) }, ok
 }
 
 // clone returns an epoch's messages so far. It shares their memory until it is extended.

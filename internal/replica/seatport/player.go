@@ -120,7 +120,7 @@ func (l *loop) head(p *playerConn) seatwire.Head {
 	}
 	if v.Serving && l.hearer.Led() {
 		head.Serving, head.Signed, head.Height, head.Standing = true, v.Signed, v.Height, v.Standing
-		head.Recorded, head.Earlier, head.OldestKept = v.Recorded, v.Earlier, v.OldestKept
+		head.OldestKept = v.OldestKept
 		head.Settlement = v.Settlement
 	}
 	l.hearer.Head(p.line, &head)

@@ -32,8 +32,8 @@ func shareOf(linkRate float64, t seatwire.Timing, gap time.Duration, sent, downl
 // It belongs to the seat and not to a connection, so dialling again gains nothing.
 type allowance int
 
-// leastPrice is charged for a part that is smaller, or missing, since it may have cost a read of the disk.
-const leastPrice = 32 << 10
+// missingPrice is charged for a part that is missing, since it may cost a read of the disk.
+const missingPrice = 32 << 10
 
 // grant adds a sweep's share. What is not used is lost, so no seat can save up a burst.
 func (a *allowance) grant(s share) { *a = min(*a+allowance(s.bytes), allowance(s.bytes)) }
@@ -42,4 +42,10 @@ func (a *allowance) grant(s share) { *a = min(*a+allowance(s.bytes), allowance(s
 func (a *allowance) spend(bytes int) { *a -= allowance(bytes) }
 
 // finish makes up the price of a part of this length, whose bytes have been charged for.
-func (a *allowance) finish(length int) { a.spend(max(leastPrice-length, 0)) }
+func (a *allowance) finish(length int) {
+	if length == 0 {
+		a.spend(missingPrice)
+	} else {
+		a.spend(max(seatwire.LeastPrice-length, 0))
+	}
+}

@@ -19,7 +19,7 @@ func TestDownloadsShareWhatIsLeftAndPauseForACommit(t *testing.T) {
 	a.grant(each)
 	a.grant(each)
 	a.finish(0)
-	if a != 6750-leastPrice {
+	if a != 6750-missingPrice {
 		t.Errorf("after a missing part the allowance is %d", a)
 	}
 	if shareOf(125e6, referenceTiming, 20*time.Millisecond, 0, 1, true).bytes != 0 {
@@ -36,12 +36,12 @@ func TestDownloadsAndStrangersTogetherCannotFillTheLink(t *testing.T) {
 
 func TestADebtForDownloadsIsPaidOffAndNotForgiven(t *testing.T) {
 	var a allowance
-	a.spend(3 * leastPrice)
-	a.finish(3 * leastPrice)
+	a.spend(3 * missingPrice)
+	a.finish(3 * missingPrice)
 	a.spend(100)
 	a.finish(100)
-	a.grant(share{bytes: leastPrice})
-	if a != -3*leastPrice {
+	a.grant(share{bytes: seatwire.LeastPrice})
+	if a != -3*missingPrice {
 		t.Errorf("the allowance is %d", a)
 	}
 	each := shareOf(125e6, referenceTiming, 20*time.Millisecond, 1<<30, 1, false)

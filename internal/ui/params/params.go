@@ -39,6 +39,7 @@ type Params struct {
 	WaitBoundS float64 `json:"wait_bound_s"`
 
 	Exodus
+	Disk
 
 	WorstRecoveryS float64  `json:"worst_recovery_s"`
 	RecoveryFits   bool     `json:"recovery_fits"` // It is within the absence budget.

@@ -20,7 +20,7 @@ func TestTheReferenceConstantsKeepThePromiseInSeconds(t *testing.T) {
 	}
 }
 
-// By hand: three replicas each give a 200th of 100 MB a second. The state has 137.4 MB and the inbox 67.1.
+// By hand: 2.75 replicas each give a 200th of 87.5 MB a second, less 7%. The state has 132.1 MB and the inbox 44.8.
 // 2^32 steps take 42.9 s at twice 5 ns, and 343.6 s to hash at twice 40 ns.
 func TestTheWorstRecoveryCountsEveryStage(t *testing.T) {
 	for _, row := range []struct {
@@ -28,11 +28,11 @@ func TestTheWorstRecoveryCountsEveryStage(t *testing.T) {
 		seconds float64
 		verdict string
 	}{
-		{func(*Hardware) {}, 205, "which fits"},
-		{func(h *Hardware) { h.Cores = 64 }, 199, "which fits"},
-		{func(h *Hardware) { h.Cores = 1 }, 543, "DOES NOT FIT"},
-		{func(h *Hardware) { h.Replicas = 3 }, 283, "DOES NOT FIT"},
-		{func(h *Hardware) { h.LinkMbit = 10_000 }, 64, "which fits"},
+		{func(*Hardware) {}, 207, "which fits"},
+		{func(h *Hardware) { h.Cores = 64 }, 202, "which fits"},
+		{func(h *Hardware) { h.Cores = 1 }, 545, "DOES NOT FIT"},
+		{func(h *Hardware) { h.Replicas = 3 }, 297, "DOES NOT FIT"},
+		{func(h *Hardware) { h.LinkMbit = 10_000 }, 65, "which fits"},
 	} {
 		h := reference
 		row.change(&h)
@@ -40,6 +40,32 @@ func TestTheWorstRecoveryCountsEveryStage(t *testing.T) {
 		var text strings.Builder
 		if err := errors.Join(err, p.Explain(&text)); err != nil || p.WorstRecoveryS != row.seconds || !strings.Contains(text.String(), row.verdict) {
 			t.Errorf("%+v: want %g s, got %v and\n%s", h, row.seconds, err, &text)
+		}
+	}
+}
+
+// By hand: 125.8 MB of state and 50.6 of inboxes take 157.7 s, 3,355 million steps 37.7 s, and the epochs 5.9 s.
+func TestANewChainsRecoveryAndExodus(t *testing.T) {
+	p, err := Derive(chain.ReferenceContinuous(), assumed, reference)
+	if err != nil || p.WorstRecoveryS != 202 || p.SteadyPerS != 19_848 || p.AtOnce != 3<<20 {
+		t.Errorf("%+v, %v", p, err)
+	}
+}
+
+// An account's 720 free withdrawals cost $1, where paid ones cost $7.20.
+func TestFillingADiskIsPricedByTheCheapestMoves(t *testing.T) {
+	const month = 720 * 1800
+	for _, row := range []struct {
+		c      chain.Constants
+		blocks uint64
+		want   float64
+	}{
+		{chain.Reference(), month, 2048 * 1800},
+		{chain.Reference(), 1800, 2048 * 18},
+		{chain.ReferenceContinuous(), month, 1<<23 + (49_152*month-720<<23)/100.0},
+	} {
+		if got := DiskOf(row.c, row.blocks, 1e12).FillPrice; got != row.want {
+			t.Errorf("%d blocks of %d cost $%.2f, want $%.2f", row.blocks, row.c.BlockMoves, got, row.want)
 		}
 	}
 }

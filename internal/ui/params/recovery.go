@@ -35,14 +35,21 @@ const (
 	worstStepRatio = 2
 	// roundTrip is the longest that a validator may have.
 	roundTrip = 100 * time.Millisecond
+	// headersPercent of a seat's share goes on the headers of packets of 1,500 bytes.
+	headersPercent = 7
+	// proofPerMessage shares out the 22 hashes that prove a part of an inbox.
+	proofPerMessage = (1 + 22*32.0) / parts.PartMessages
 )
 
+// MostReplays is how many confirmed epochs a validator downloads ahead of the one that it executes.
+const MostReplays = 512
+
 // Recovery is the slowest return of a validator that has lost its disk. A minority of the
-// replicas is down, every other seat downloads too, nothing compresses, and the costly
-// messages come last, so that executing the inbox while it arrives gains nothing.
+// replicas is down, every other seat downloads too, every number is as random as the rules allow,
+// and the costly messages come as late as they allow.
 type Recovery struct {
-	StateBytes, InboxBytes uint64
-	Messages               uint64
+	StateBytes, InboxBytes uint64 // These are packed. The second is what can come before the costly messages.
+	Steps                  uint64
 	Rate                   float64 // The validator downloads this many bytes a second.
 
 	State, Inbox time.Duration // These are to download each.
@@ -57,33 +64,48 @@ func (r Recovery) Total() time.Duration { return r.State + r.Inbox + r.History +
 // Fits reports whether the recovery ends within the absence budget.
 func (r Recovery) Fits() bool { return r.Total() <= r.Budget }
 
-// LargestState is the size of Kestrel's state with every table full. The guest and its stack add a few parts.
+// LargestState is the packed size of Kestrel's state with every table full. The guest and its stack add a few parts.
 func LargestState(c chain.Constants) uint64 {
 	const guest = 8 * parts.Span
-	return guest + 8*abi.MaxAccounts + 8*abi.ScratchWords + (abi.RecordSize+1)*c.EpochMessages()
+	withdrawals, deposits := float64(c.EpochMessages()), float64(c.EpochMessages())
+	if c.RecordEpochs > 0 {
+		deposits = min(deposits, chain.MaxUnrecordedBytes/4*3/abi.MessageSize)
+	}
+	return uint64(guest + partclient.MostPerBalance*abi.MaxAccounts + 8*abi.ScratchWords +
+		partclient.MostPerRecord*(withdrawals+deposits) + partclient.MostPerVerdict*withdrawals)
 }
 
 // WorstRecovery is the recovery from a state of some size.
 func WorstRecovery(c chain.Constants, h Hardware, stateBytes uint64) Recovery {
 	share := h.LinkMbit * 1e6 / 8 * seatwire.DownloadPercent / 100 / float64(c.Seats)
 	r := Recovery{
-		StateBytes: stateBytes, InboxBytes: c.EpochMessages() * abi.MessageSize, Rate: share * float64(h.majority()),
-		Messages: c.EpochMessages(), Budget: time.Duration(c.AbsenceBudget) * time.Duration(c.BlockTime),
+		StateBytes: stateBytes, Steps: 1 << c.TraceBits, Budget: time.Duration(c.AbsenceBudget) * time.Duration(c.BlockTime),
+		Rate: share * (float64(h.majority()) - chain.CommitShare) * (100 - headersPercent) / 100, // The leader sends none while it commits.
 	}
+	download := func(bytes float64) time.Duration { return time.Duration(bytes / r.Rate * float64(time.Second)) }
+	messages, each := float64(c.EpochMessages()), partclient.MostPerMessage
+	if c.Rules > 0 {
+		each = partclient.MostPerData
+	}
+	inbox := messages * (each + proofPerMessage)
 	if c.RecordEpochs > 0 {
-		// A withdrawal travels in half a message and a bit, so twice as many fit under the guard.
-		r.Messages = min(c.EpochSteps()/abi.BasicAllowance, chain.MaxUnrecordedBytes/chain.PackedSize(abi.Withdraw))
-		r.InboxBytes = min(r.Messages*abi.MessageSize, chain.MaxUnrecordedBytes) + r.Messages/8
+		const perGuarded = partclient.MostPerGuarded + proofPerMessage/16
+		guarded := float64(min(c.EpochSteps()/abi.BasicAllowance*abi.MessageSize, chain.MaxUnrecordedBytes))
+		// The guard's last quarter takes only withdrawals, so it arrives while the calls before it are executed.
+		if last := guarded - chain.MaxUnrecordedBytes/4*3; last > 0 && 2*c.RecordEpochs <= MostReplays {
+			guarded, r.History = guarded-last, download(last*perGuarded)
+			r.Steps = min(r.Steps, r.Steps/4*3+uint64(last)/chain.PackedSize(abi.Withdraw)*abi.BasicAllowance)
+		}
+		// An epoch's last part is not compressed, and costs the least price however short it is.
+		inbox = guarded*perGuarded + float64(2*c.RecordEpochs+1)*seatwire.LeastPrice
 		trips := 2*c.RecordEpochs/uint64(partclient.Outstanding*h.majority()) + 2*c.RecordEpochs/parts.MostAnnals + 2
 		ends := float64((chain.MaxUnpaid+2)*stateBytes/32) * worstHashesPerStep * h.HashNs / float64(h.Cores)
 		r.Epochs = time.Duration(trips)*roundTrip + time.Duration(ends)
 	}
-	download := func(bytes uint64) time.Duration { return time.Duration(float64(bytes) / r.Rate * float64(time.Second)) }
-	r.State, r.Inbox = download(r.StateBytes), download(r.InboxBytes)
+	r.InboxBytes, r.State, r.Inbox = uint64(inbox), download(float64(stateBytes)), download(inbox)
 
-	leaves := float64(uint64(1) << c.TraceBits)
-	execution, hashing := leaves*worstStepRatio*h.StepNs, leaves*worstHashesPerStep*h.HashNs
-	r.History = time.Duration(max(execution, (execution+hashing)/float64(h.Cores)))
+	execution, hashing := float64(r.Steps)*worstStepRatio*h.StepNs, float64(r.Steps)*worstHashesPerStep*h.HashNs
+	r.History = max(r.History, time.Duration(max(execution, (execution+hashing)/float64(h.Cores))))
 	return r
 }
 
