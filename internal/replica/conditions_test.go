@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
+	"github.com/kestrel-bridge/kestrel/internal/replica/references"
 )
 
 func (c *cluster) namedOrder(name string, move chain.Move) client.Order {
@@ -71,7 +72,7 @@ func TestARetryIsRefusedOnceTheMemoryHasShrunkPastItsFirstTry(t *testing.T) { //
 			c.restart(m, m.disk)
 			c.awaitFloor(m, true)
 		}
-		c.awaitBlocks(uint64(2 * retentionPause / time.Duration(c.genesis.Constants.BlockTime)))
+		c.awaitBlocks(uint64(2 * references.AskEvery / time.Duration(c.genesis.Constants.BlockTime)))
 		for _, m := range c.members {
 			retry := c.namedOrder("row-17", pay).Retrying(first)
 			if receipt, err := c.dial(m).SendOrder(c.ctx, secret(1), retry); !errors.Is(err, chain.ReferenceForgotten) {

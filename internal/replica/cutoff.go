@@ -98,7 +98,7 @@ func (r *Replica) keepForwarding(ctx context.Context, view consensus.View) {
 
 // ready is nil if the replica can do all that a client may ask of it. Otherwise it says why not.
 func (r *Replica) ready() error {
-	if err := r.inTouch(); err != nil {
+	if err := r.reads.InTouch(); err != nil {
 		return err
 	}
 	if to, _ := r.intake.Get(); to.cutOff {

@@ -65,7 +65,7 @@ func (r *Replica) sendToLeader(ctx context.Context, some []*filing) error {
 		return nil
 	}
 	got := &decisions{each: make([]atomic.Pointer[decision], len(some)), all: make(chan struct{})}
-	_, failed := r.barriers.failed.Get()
+	failed := r.reads.Failed()
 	err := daemon.Park(ctx, len(some)*filingBytes, func() error {
 		to, replaced := r.intake.Get()
 		for next := 0; !to.cutOff; {

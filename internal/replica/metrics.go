@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
+	"github.com/kestrel-bridge/kestrel/internal/replica/forecast"
 	"github.com/kestrel-bridge/kestrel/internal/replica/seatport"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
@@ -97,7 +98,7 @@ func (r *Replica) scrape(s *scrape.Readings) {
 	s.Flag("serving", "1 while the replica is in touch with a leader, and can forward moves to it.", r.ready() == nil)
 	s.Flag("leader_unfit", "1 while the replica leads, and too few followers can report to it, forward to it or answer it.", r.member.Unfit() != nil || r.seats.Unfit() != nil)
 	s.Gauge("waiting_moves", "Moves taken from clients and not yet answered.", float64(r.waiting.Load()))
-	s.Gauge("followers", "Open streams of blocks.", float64(r.streams.Load()))
+	s.Gauge("followers", "Open streams of blocks.", float64(r.queries.Streams()))
 }
 
 func scrapeLedger(s *scrape.Readings, l *ledger.Ledger) {
@@ -114,8 +115,8 @@ func scrapeLedger(s *scrape.Readings, l *ledger.Ledger) {
 		claims = len(g.Claims())
 	}
 	s.Gauge("claims", "The claims in the game being played.", float64(claims))
-	s.Gauge("payout_wait_blocks", "Blocks since the close of the oldest epoch that is still to be confirmed or paid.", float64(longestWait(l)))
-	s.Gauge("payout_promise_blocks", "The wait within which promise 2 says that an epoch is paid.", float64(promise(l.Played())))
+	s.Gauge("payout_wait_blocks", "Blocks since the close of the oldest epoch that is still to be confirmed or paid.", float64(forecast.LongestWait(l)))
+	s.Gauge("payout_promise_blocks", "The wait within which promise 2 says that an epoch is paid.", float64(forecast.Promise(l.Played())))
 }
 
 func scrapeConsensus(s *scrape.Readings, status consensus.Status) {

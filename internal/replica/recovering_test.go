@@ -2,6 +2,7 @@ package replica
 
 import (
 	"crypto/ed25519"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -74,7 +75,7 @@ func TestARecordDoesNotStrandAValidatorThatIsDownloading(t *testing.T) {
 				s.runUntil(func(b *chain.Block) bool { base = b.Recorded; return base > first })
 				state = s.ends[base-1]
 			}
-			disk := watchedDisk{cache.Dir(t.TempDir()), decimal(base) + ".state", sync.OnceFunc(func() { s.link("seat", severed, reached...) })}
+			disk := watchedDisk{cache.Dir(t.TempDir()), fmt.Sprint(base) + ".state", sync.OnceFunc(func() { s.link("seat", severed, reached...) })}
 			var index wire.Writer
 			parts.IndexOf(state.Root()).Write(&index)
 			files := validator.OpenCache(disk.Dir, s.genesis.ID(), slog.New(slog.DiscardHandler))

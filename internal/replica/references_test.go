@@ -17,7 +17,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/lab/replicatest"
 	"github.com/kestrel-bridge/kestrel/internal/lab/simnet"
 	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
-	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
+	"github.com/kestrel-bridge/kestrel/internal/replica/references"
 )
 
 // payOnce is a machine that has nothing but the key of account 1, and knows some replicas.
@@ -316,7 +316,7 @@ func testABlockThatEveryReplicaHasLostStopsNewReferencesUntilItIsGivenUp(t *test
 	for _, m := range keepers {
 		c.await(m.name+" to report its gap", func() bool { return len(c.diskOf(m).GetGaps()) > 0 && c.diskOf(m).GetBlocksLacking() == 0 })
 	}
-	c.awaitBlocks(uint64(2 * retentionPause / time.Duration(constants.BlockTime)))
+	c.awaitBlocks(uint64(2 * references.AskEvery / time.Duration(constants.BlockTime)))
 	if receipt, err := c.payOnce("row-17", chain.Pay{To: account(2), Amount: 1}); !errors.Is(err, client.ErrPruned) {
 		t.Errorf("with the gap it gives %+v, %v", receipt, err)
 	}
@@ -345,7 +345,7 @@ func testALongerRetentionPromisesOnlyWhatIsKeptAndStopsNoPayment(t *testing.T) {
 		c.restart(m, m.disk)
 		c.awaitFloor(m, true)
 	}
-	c.awaitBlocks(uint64(2 * retentionPause / time.Duration(c.genesis.Constants.BlockTime)))
+	c.awaitBlocks(uint64(2 * references.AskEvery / time.Duration(c.genesis.Constants.BlockTime)))
 	_, err := c.payOnce("row-17", chain.Pay{To: account(2), Amount: 1})
 	status, floor := c.status(), c.awaitFloor(c.members[0], true)
 	if err != nil || status.ReferenceBlocks > status.Height+1-floor || status.ReferenceBlocks <= brief.Span(c.genesis.Constants) {
@@ -371,29 +371,4 @@ func TestAPaymentJustAfterAnOutageIsNotToldThatItsReferenceIsPruned(t *testing.T
 			}
 		}
 	})
-}
-
-func TestTheRetentionOfAMajority(t *testing.T) {
-	const own, long = 5, 100
-	for _, c := range []struct {
-		replicas    int
-		heard       []uint64
-		least, most uint64
-	}{
-		{1, nil, own, own},
-		{2, []uint64{9}, own, own},
-		{3, nil, 0, long},
-		{3, []uint64{9}, own, 9},
-		{4, []uint64{9, 9, 1}, own, own},
-		{5, []uint64{own, own}, own, own},
-		{5, []uint64{9, 8, 7, 1}, 7, 7},
-	} {
-		var p peerRetentions
-		for i, blocks := range c.heard {
-			p.hear(consensus.ID(i), blocks)
-		}
-		if least, most := p.ofMajority(c.replicas, own, 0), p.ofMajority(c.replicas, own, long); least != c.least || most != c.most {
-			t.Errorf("%+v: it lies between %d and %d", c, least, most)
-		}
-	}
 }

@@ -79,14 +79,14 @@ func (k *keptStates) update() []partstore.State {
 	k.updating.Lock()
 	defer k.updating.Unlock()
 	// No barrier passes until catchUp has ended. So after one, the ledger knows all that a peer truly said.
-	barriersPassed, _ := k.replica.barriers.passed.Get()
+	current := k.replica.reads.HasPassed()
 	states := k.replica.applied.StatesToKeep()
 	k.replica.applied.Look(func(l *ledger.Ledger) {
-		if l.OldestKept() > 0 && barriersPassed > 0 {
+		if l.OldestKept() > 0 && current {
 			k.replica.first.drop()
 		}
 	})
-	if ahead := k.ahead.Load(); barriersPassed == 0 && ahead != nil && lastRecorded(*ahead) > lastRecorded(states) {
+	if ahead := k.ahead.Load(); !current && ahead != nil && lastRecorded(*ahead) > lastRecorded(states) {
 		states = *ahead
 	}
 	k.store.Keep(states)

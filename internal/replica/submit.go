@@ -71,7 +71,7 @@ func (r *Replica) SubmitBatch(ctx context.Context, request *api.SubmitBatchReque
 // submit answers each envelope. It fails if another replica might do better for all of them.
 func (r *Replica) submit(ctx context.Context, envelopes [][]byte, usersOnly bool) ([]*api.SubmitResponse, error) {
 	start := time.Now()
-	if !r.gateOpen.Load() {
+	if !r.reads.GateOpen.Load() {
 		return nil, r.unavailable()
 	}
 	all, signed := make([]filing, 0, len(envelopes)), make([]*filing, 0, len(envelopes))

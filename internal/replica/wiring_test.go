@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"log/slog"
+	"runtime"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -14,6 +15,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/lab/partstoretest"
 	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
+	"github.com/kestrel-bridge/kestrel/internal/replica/barrier"
+	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/replica/hearing"
 	"github.com/kestrel-bridge/kestrel/internal/replica/links"
 	"github.com/kestrel-bridge/kestrel/internal/replica/partstore"
@@ -26,7 +29,24 @@ import (
 func unplugged(t *testing.T, constants chain.Constants) *Replica {
 	l, err := ledger.New(testGenesis(t, constants), nil)
 	must(t, err)
-	return &Replica{applied: &applied.Chain{Ledger: l}, log: slog.New(slog.DiscardHandler), blockTime: time.Duration(constants.BlockTime), links: links.New(links.Config{})}
+	r := &Replica{applied: &applied.Chain{Ledger: l}, log: slog.New(slog.DiscardHandler), blockTime: time.Duration(constants.BlockTime), links: links.New(links.Config{})}
+	r.reads = barrier.New(currentLog{}, r.applied, r.blockTime, r.log)
+	return r
+}
+
+// currentLog passes every barrier.
+type currentLog struct{}
+
+func (currentLog) Barrier(context.Context) error { return nil }
+func (currentLog) Status() consensus.Status      { return consensus.Status{} }
+
+// passBarriers returns once an unplugged replica has passed its first barrier.
+func passBarriers(t *testing.T, reads *barrier.Reader) {
+	reads.GateOpen.Store(true)
+	go func() { _ = reads.Run(t.Context()) }() // It ends with the test.
+	for !reads.HasPassed() {
+		runtime.Gosched()
+	}
 }
 
 // playUntil applies blocks until a ledger is at a stage. Each takes as many of the moves as it can.
@@ -103,7 +123,7 @@ func TestARefusalThatOutrunsItsBlockDoesNotHoldTheCall(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()
 		began := time.Now()
-		if err := r.decide(ctx, []*filing{{submission: s}}); err == nil || time.Since(began) != r.callTimeout() {
+		if err := r.decide(ctx, []*filing{{submission: s}}); err == nil || time.Since(began) != r.reads.CallTimeout() {
 			t.Errorf("after %s it answers %v", time.Since(began), err)
 		}
 	})
@@ -130,7 +150,7 @@ func TestWhatThePeersKeepCountsOnlyUntilABarrierHasPassed(t *testing.T) {
 	if kept := k.update(); !slices.Equal(kept, lost) {
 		t.Errorf("behind its gate it keeps %v", kept)
 	}
-	r.barriers.passed.Set(1)
+	passBarriers(t, r.reads)
 	if kept := k.update(); !slices.Equal(kept, []partstore.State{own}) {
 		t.Errorf("with its ledger up to date it keeps %v", kept)
 	}
@@ -144,7 +164,7 @@ func TestNoStateIsDeletedUntilABarrierHasPassed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		known, unknown := partstoretest.Noise(1, 1), partstoretest.Noise(2, 1)
 		r, disk := unpluggedAfter(t, known.Root()), vfs.NewMem()
-		r.gateOpen.Store(true)
+		r.reads.GateOpen.Store(true)
 		k := newKeptStates(r, partstoretest.Open(t, disk), peerport.Peers{})
 		states := []partstore.State{{Epoch: 1, Root: known.Root(), Recorded: true}, {Epoch: 2, Root: unknown.Root()}}
 		k.store.Keep(states)
@@ -156,13 +176,13 @@ func TestNoStateIsDeletedUntilABarrierHasPassed(t *testing.T) {
 		go k.prune(ctx)
 		expectFiles := func(want int) {
 			t.Helper()
-			time.Sleep(r.callTimeout() / 2)
+			time.Sleep(r.reads.CallTimeout() / 2)
 			if names, err := disk.List(partstoretest.Dir); err != nil || len(names) != want {
 				t.Errorf("it has %d files, and should have %d: %v", len(names), want, err)
 			}
 		}
 		expectFiles(4)
-		r.barriers.passed.Set(1)
+		passBarriers(t, r.reads)
 		expectFiles(2)
 	})
 }

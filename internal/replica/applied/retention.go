@@ -222,3 +222,6 @@ func (a *Chain) OldestKeptEpoch(l Timeline) uint64 {
 	}
 	return e.Number
 }
+
+// Earliest is the first block that can hold a move with an expiry.
+func Earliest(c chain.Constants, expiry uint64) uint64 { return expiry - min(expiry, c.MoveLifetime) }

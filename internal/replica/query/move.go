@@ -1,4 +1,4 @@
-package replica
+package query
 
 import (
 	"context"
@@ -10,34 +10,36 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
+	"github.com/kestrel-bridge/kestrel/internal/replica/forecast"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
 
 // Move implements api.LedgerHandler.
-func (r *Replica) Move(ctx context.Context, request *api.MoveRequest) (*api.MoveResponse, error) {
-	find, err := r.finder(request)
+func (q *Service) Move(ctx context.Context, request *api.MoveRequest) (*api.MoveResponse, error) {
+	find, err := q.finder(request)
 	if err != nil {
 		return nil, err
 	}
-	var now payoutForecast
-	if err := r.read(ctx, func(l *ledger.Ledger) { now = r.forecast(l) }); err != nil {
+	var now forecast.View
+	if err := q.Reads.Read(ctx, func(l *ledger.Ledger) { now = q.forecast(l) }); err != nil {
 		return nil, err
 	}
-	answer := &api.MoveResponse{Height: now.head.Height}
-	m, found, err := find(now.head.Height)
-	if found && m.Height <= now.head.Height {
-		answer.Move, err = r.describeMove(now, m)
+	answer := &api.MoveResponse{Height: now.Head.Height}
+	m, found, err := find(now.Head.Height)
+	if found && m.Height <= now.Head.Height {
+		answer.Move, err = q.describeMove(now, m)
 	}
 	return answer, err
 }
 
 // finder returns the search that a request asks for, in an archive that has reached a height.
-func (r *Replica) finder(request *api.MoveRequest) (func(height uint64) (archive.Move, bool, error), error) {
+func (q *Service) finder(request *api.MoveRequest) (func(height uint64) (archive.Move, bool, error), error) {
 	if request.Sender == "" && request.Reference == "" {
 		id, err := parseID("id", request.Id)
 		return func(uint64) (archive.Move, bool, error) {
-			return r.applied.Archive.Move(id, r.earliest(request.Expiry))
+			return q.Applied.Archive.Move(id, applied.Earliest(q.Constants, request.Expiry))
 		}, err
 	}
 	if request.Id != "" {
@@ -48,11 +50,11 @@ func (r *Replica) finder(request *api.MoveRequest) (func(height uint64) (archive
 		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("sender is %w", err))
 	}
 	reference, err := parseReference(request.Reference)
-	return func(height uint64) (archive.Move, bool, error) { return r.findReference(sender, reference, height) }, err
+	return func(height uint64) (archive.Move, bool, error) { return q.References.Find(sender, reference, height) }, err
 }
 
-func (r *Replica) describeMove(now payoutForecast, m archive.Move) (*api.Move, error) {
-	at, err := r.applied.Archive.Time(m.Height)
+func (q *Service) describeMove(now forecast.View, m archive.Move) (*api.Move, error) {
+	at, err := q.Applied.Archive.Time(m.Height)
 	if err != nil {
 		return nil, err
 	}
@@ -69,18 +71,25 @@ func (r *Replica) describeMove(now payoutForecast, m archive.Move) (*api.Move, e
 		described.To = m.To.String()
 	}
 	if m.Kind.Message() {
-		described.Message = &api.MessageID{Chain: r.chain.String(), Epoch: m.Epoch, Number: m.Message}
+		described.Message = &api.MessageID{Chain: q.Chain.String(), Epoch: m.Epoch, Number: m.Message}
 	}
 	if m.Kind == chain.KindDeposit {
-		err = r.describeRefund(now.head.Height, m, described)
+		err = q.describeRefund(now.Head.Height, m, described)
 	}
 	if m.Kind == chain.KindWithdraw {
-		described.Withdrawal, err = r.describeWithdrawal(now, m)
+		described.Withdrawal, err = q.describeWithdrawal(now, m)
 	}
 	return described, err
 }
 
-// earliest is the first block that can hold a move with an expiry.
-func (r *Replica) earliest(expiry uint64) uint64 {
-	return expiry - min(expiry, r.constants.MoveLifetime)
+// describeRefund adds to a deposit's description what had become of it by some block.
+func (q *Service) describeRefund(head uint64, deposit archive.Move, described *api.Move) error {
+	refund, err := q.Applied.Archive.Refund(deposit)
+	described.Refundable = refund.Refundable
+	if err != nil || refund.Height == 0 || refund.Height > head {
+		return err
+	}
+	at, err := q.Applied.Archive.Time(refund.Height)
+	described.Refund = api.NewRefund(refund.Status, &api.Moment{Height: refund.Height, Time: timestamppb.New(at)})
+	return err
 }

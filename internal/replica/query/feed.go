@@ -1,4 +1,4 @@
-package replica
+package query
 
 import (
 	"cmp"
@@ -14,35 +14,36 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
+	"github.com/kestrel-bridge/kestrel/internal/replica/forecast"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
 
 // Feed implements api.LedgerHandler.
-func (r *Replica) Feed(ctx context.Context, request *api.FeedRequest) (*api.FeedResponse, error) {
-	now, account, err := r.readAccount(ctx, request.Key)
+func (q *Service) Feed(ctx context.Context, request *api.FeedRequest) (*api.FeedResponse, error) {
+	now, account, err := q.readAccount(ctx, request.Key)
 	if err != nil {
 		return nil, err
 	}
-	floor, err := r.applied.ListedFrom()
+	floor, err := q.Applied.ListedFrom()
 	if err != nil {
 		return nil, err
 	}
-	answer := &api.FeedResponse{Height: now.head.Height, Floor: floor, Cursor: fmt.Sprint(now.head.Height), CustomGuest: r.applied.HadCustomGuest()}
+	answer := &api.FeedResponse{Height: now.Head.Height, Floor: floor, Cursor: fmt.Sprint(now.Head.Height), CustomGuest: q.Applied.HadCustomGuest()}
 	query, err := feedQuery(request, answer.Floor, answer.Height)
 	if pruned, ok := errors.AsType[archive.Pruned](err); ok {
-		err = r.applied.Archive.Below(pruned.Floor)
+		err = q.Applied.Archive.Below(pruned.Floor)
 	}
 	if err != nil || account == nil {
 		return answer, err
 	}
-	limit := int(min(cmp.Or(request.Limit, maxListed), maxListed))
+	limit := int(min(cmp.Or(request.Limit, MaxListed), MaxListed))
 	query.Key, query.Account, query.Limit = account.Key, account.Index, limit+1
-	events, err := r.applied.Archive.Feed(query)
+	events, err := q.Applied.Archive.Feed(query)
 	if err != nil {
 		return nil, err
 	}
 	for _, e := range events[:min(len(events), limit)] {
-		described, err := r.describeEvent(now, *account, e)
+		described, err := q.describeEvent(now, *account, e)
 		if err != nil {
 			return nil, err
 		}
@@ -97,14 +98,14 @@ var eventKinds = map[chain.Kind]api.EventKind{
 }
 
 // describeEvent counts what moved on the ledger. What moved within Kestrel is counted with the verdict.
-func (r *Replica) describeEvent(now payoutForecast, account ledger.Account, e archive.Event) (*api.Event, error) {
-	at, err := r.applied.Archive.Time(e.Height)
+func (q *Service) describeEvent(now forecast.View, account ledger.Account, e archive.Event) (*api.Event, error) {
+	at, err := q.Applied.Archive.Time(e.Height)
 	if err != nil {
 		return nil, err
 	}
 	described, m := &api.Event{Cursor: fmt.Sprintf("%d-%d", e.Height, e.Index), At: &api.Moment{Height: e.Height, Time: timestamppb.New(at)}}, e.Move
 	if e.Kind != archive.Returned {
-		described.Move, err = r.describeMove(now, m)
+		described.Move, err = q.describeMove(now, m)
 		if err != nil {
 			return nil, err
 		}

@@ -1,4 +1,4 @@
-package replica
+package attest
 
 import (
 	"context"
@@ -45,28 +45,28 @@ func inTurn(ctx context.Context, tokens chan struct{}, rest time.Duration, work 
 }
 
 // Attest implements api.LedgerHandler.
-func (r *Replica) Attest(ctx context.Context, request *api.AttestRequest) (*api.AttestResponse, error) {
-	answer, proving, err := r.attest(ctx, request)
+func (a *Service) Attest(ctx context.Context, request *api.AttestRequest) (*api.AttestResponse, error) {
+	answer, proving, err := a.attest(ctx, request)
 	if err != nil || answer.Receipt == nil || !request.Majority {
 		return answer, err
 	}
-	tokens := r.gatherings.moves
+	tokens := a.gatherings.moves
 	if answer.Receipt.Proof != nil {
-		tokens = r.gatherings.balances
+		tokens = a.gatherings.balances
 	}
-	gather := func() error { return r.gather(ctx, &api.AttestRequest{About: request.About}, answer.Receipt) }
-	return answer, daemon.Aside(ctx, func() error { return inTurn(ctx, tokens, restsPerProof*time.Duration(r.replicas)*proving, gather) })
+	gather := func() error { return a.gather(ctx, &api.AttestRequest{About: request.About}, answer.Receipt) }
+	return answer, daemon.Aside(ctx, func() error { return inTurn(ctx, tokens, restsPerProof*time.Duration(a.Replicas)*proving, gather) })
 }
 
 // gather asks every peer once, and adds their signatures to this replica's until they are a majority.
-func (r *Replica) gather(ctx context.Context, request *api.AttestRequest, signed *api.SignedReceipt) error {
+func (a *Service) gather(ctx context.Context, request *api.AttestRequest, signed *api.SignedReceipt) error {
 	ctx, cancel := context.WithTimeout(ctx, gatherPatience)
 	defer cancel()
 	type reply struct {
 		*api.SignedReceipt
 		err error
 	}
-	peers := r.member.Peers()
+	peers := a.Member.Peers()
 	replies := make(chan reply, len(peers.IDs))
 	for _, id := range peers.IDs {
 		go func() {
@@ -74,7 +74,7 @@ func (r *Replica) gather(ctx context.Context, request *api.AttestRequest, signed
 			replies <- reply{answer.GetReceipt(), err}
 		}()
 	}
-	for failures, pruned := 0, 0; len(signed.Signatures) <= r.replicas/2; {
+	for failures, pruned := 0, 0; len(signed.Signatures) <= a.Replicas/2; {
 		theirs := <-replies
 		for _, c := range theirs.GetRoster() {
 			if !slices.ContainsFunc(signed.Roster, func(known *api.Certificate) bool { return proto.Equal(known, c) }) {
@@ -89,9 +89,9 @@ func (r *Replica) gather(ctx context.Context, request *api.AttestRequest, signed
 			pruned++
 		}
 		switch {
-		case r.replicas-pruned <= r.replicas/2:
+		case a.Replicas-pruned <= a.Replicas/2:
 			return connect.NewError(connect.CodeOutOfRange, errors.New("too many replicas have pruned those blocks for a majority to sign"))
-		case failures+len(signed.Signatures) == r.replicas: // The fact may have moved on between two answers.
+		case failures+len(signed.Signatures) == a.Replicas: // The fact may have moved on between two answers.
 			return connect.NewError(connect.CodeUnavailable, errors.New("no majority of the replicas has signed; ask again"))
 		}
 	}

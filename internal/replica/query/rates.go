@@ -1,4 +1,4 @@
-package replica
+package query
 
 import (
 	"context"
@@ -7,17 +7,17 @@ import (
 )
 
 // Rates implements api.LedgerHandler.
-func (r *Replica) Rates(ctx context.Context, _ *api.RatesRequest) (*api.RatesResponse, error) {
-	if err := r.barrier(ctx); err != nil {
+func (q *Service) Rates(ctx context.Context, _ *api.RatesRequest) (*api.RatesResponse, error) {
+	if err := q.Reads.Barrier(ctx); err != nil {
 		return nil, err
 	}
-	head, _ := r.applied.Head.Get()
+	head, _ := q.Applied.Head.Get()
 	// The rates are in the log alone. A replica whose log lacks its newest block waits for the next.
 	for !head.FromLog && head.Height > 0 {
-		if err := r.reach(ctx, head.Height+1); err != nil {
+		if err := q.Reads.Reach(ctx, head.Height+1); err != nil {
 			return nil, err
 		}
-		head, _ = r.applied.Head.Get()
+		head, _ = q.Applied.Head.Get()
 	}
 	going := head.Rates
 	return &api.RatesResponse{

@@ -1,12 +1,13 @@
-package replica
+package attest
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
 func TestReceiptsForBalancesTakeTurnsAndHoldUpNoOther(t *testing.T) { // bug 1123
-	simulate(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		tokens, began := newGatherings(), time.Now()
 		for range 3 {
 			must(t, inTurn(t.Context(), tokens.balances, time.Second, func() error { return nil }))
@@ -16,4 +17,11 @@ func TestReceiptsForBalancesTakeTurnsAndHoldUpNoOther(t *testing.T) { // bug 112
 			t.Errorf("three of each took %v", took)
 		}
 	})
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
 }

@@ -1,4 +1,5 @@
-package replica
+// Package attest signs receipts, and gathers the signatures of a majority of the replicas. Package receipt verifies them.
+package attest
 
 import (
 	"context"
@@ -17,6 +18,11 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
+	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
+	"github.com/kestrel-bridge/kestrel/internal/replica/barrier"
+	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
+	"github.com/kestrel-bridge/kestrel/internal/replica/query"
+	"github.com/kestrel-bridge/kestrel/internal/replica/references"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
@@ -25,14 +31,38 @@ import (
 	"github.com/kestrel-bridge/kestrel/receipt"
 )
 
+// Service is the call Attest of api.LedgerHandler.
+type Service struct {
+	Config
+	gatherings gatherings
+}
+
+// Config is what a replica signs with, and where it looks up the facts.
+type Config struct {
+	Chain    chain.ID
+	Trial    bool
+	Manifest []byte
+	Replicas int
+	Member   *consensus.Member
+
+	Applied    *applied.Chain
+	Reads      *barrier.Reader
+	References *references.Index
+	Queries    *query.Service
+	ReadPart   func(parts.ID) (packed []byte, ok bool)
+}
+
+// New makes the service.
+func New(cfg Config) *Service { return &Service{cfg, newGatherings()} }
+
 // A statement holds only committed facts, and nothing that depends on who is asked or on the height of
 // the answer. So replicas that are asked one after another sign the same bytes, unless the fact moves on meanwhile.
 type statement = map[string]string
 
 // attest gives this replica's own signature, and how long a balance's proof took.
-func (r *Replica) attest(ctx context.Context, request *api.AttestRequest) (_ *api.AttestResponse, proving time.Duration, _ error) {
+func (a *Service) attest(ctx context.Context, request *api.AttestRequest) (_ *api.AttestResponse, proving time.Duration, _ error) {
 	var era, eraAfter uint64
-	if err := r.read(ctx, func(*ledger.Ledger) { era = r.applied.Era }); err != nil {
+	if err := a.Reads.Read(ctx, func(*ledger.Ledger) { era = a.Applied.Era }); err != nil {
 		return nil, 0, err
 	}
 	signed, answer := new(api.SignedReceipt), new(api.AttestResponse)
@@ -40,35 +70,35 @@ func (r *Replica) attest(ctx context.Context, request *api.AttestRequest) (_ *ap
 	switch about := request.About.(type) {
 	case *api.AttestRequest_Id:
 		var found *api.MoveResponse
-		found, err = r.Move(ctx, &api.MoveRequest{Id: about.Id})
+		found, err = a.Queries.Move(ctx, &api.MoveRequest{Id: about.Id})
 		answer.Height, signed.Statement = found.GetHeight(), stateMove(found.GetMove())
 	case *api.AttestRequest_Envelope:
-		answer.Height, signed.Statement, err = r.stateOrder(ctx, about.Envelope)
+		answer.Height, signed.Statement, err = a.stateOrder(ctx, about.Envelope)
 	case *api.AttestRequest_Account:
-		answer.Height, err = r.stateBalance(ctx, about.Account, signed, &proving)
+		answer.Height, err = a.stateBalance(ctx, about.Account, signed, &proving)
 	default:
 		err = connect.NewError(connect.CodeInvalidArgument, errors.New("give an id, an envelope or an account"))
 	}
 	if err != nil || signed.Statement == nil {
 		return answer, 0, err
 	}
-	if r.applied.Look(func(*ledger.Ledger) { eraAfter = r.applied.Era }); eraAfter != era {
+	if a.Applied.Look(func(*ledger.Ledger) { eraAfter = a.Applied.Era }); eraAfter != era {
 		return nil, 0, connect.NewError(connect.CodeUnavailable, errors.New("the ledger has just been restored; ask again"))
 	}
-	signed.Statement["chain"], signed.Statement["era"] = r.chain.String(), decimal(era)
-	if r.trial {
+	signed.Statement["chain"], signed.Statement["era"] = a.Chain.String(), decimal(era)
+	if a.Trial {
 		signed.Statement["trial"] = "true"
 	}
 	maps.DeleteFunc(signed.Statement, func(_, value string) bool { return value == "" })
-	own := r.member.Credentials()
+	own := a.Member.Credentials()
 	signature := ed25519.Sign(own.Secret, receipt.Message(signed.Statement))
 	signed.Signatures = []*api.ReplicaSignature{{Signer: describeCertificate(own.Certificate), Signature: signature}}
-	for _, c := range r.member.Roster() {
+	for _, c := range a.Member.Roster() {
 		if c.Generation > 1 { // The others replace nobody.
 			signed.Roster = append(signed.Roster, describeCertificate(c))
 		}
 	}
-	signed.Manifest, answer.Receipt = string(r.manifest), signed
+	signed.Manifest, answer.Receipt = string(a.Manifest), signed
 	return answer, proving, nil
 }
 
@@ -114,20 +144,20 @@ func stateMove(m *api.Move) statement {
 	return s
 }
 
-// stateOrder works the id out itself. If it took a caller's word for an id's expiry, it would call any waiting move expired.
-func (r *Replica) stateOrder(ctx context.Context, encoded []byte) (height uint64, _ statement, _ error) {
+// stateOrder works the id out itself. If it trusted a caller for an id's expiry, it would call any waiting move expired.
+func (a *Service) stateOrder(ctx context.Context, encoded []byte) (height uint64, _ statement, _ error) {
 	envelope, reason := chain.DecodeEnvelope(encoded)
-	if reason != chain.OK || envelope.Chain != r.chain || envelope.Moves[0].Kind().Game() {
+	if reason != chain.OK || envelope.Chain != a.Chain || envelope.Moves[0].Kind().Game() {
 		return 0, nil, connect.NewError(connect.CodeInvalidArgument, errors.New("the envelope must hold one user's move for this chain"))
 	}
 	e := envelope.Entries()[0]
-	id := e.ID(r.chain).String()
-	found, err := r.Move(ctx, &api.MoveRequest{Id: id, Expiry: e.Expiry})
+	id := e.ID(a.Chain).String()
+	found, err := a.Queries.Move(ctx, &api.MoveRequest{Id: id, Expiry: e.Expiry})
 	if err != nil || found.Move != nil || found.Height < e.Expiry {
 		return found.GetHeight(), stateMove(found.GetMove()), err
 	}
 	if !e.Reference.IsZero() { // That this try has expired would be true, and would mislead.
-		other, saved, err := r.findReference(e.Sender, e.Reference, found.Height)
+		other, saved, err := a.References.Find(e.Sender, e.Reference, found.Height)
 		if saved && other.Intent == e.Intent() {
 			err = connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("another try of that payment is saved, as move %s", other.ID))
 		}
@@ -151,8 +181,8 @@ func (r *Replica) stateOrder(ctx context.Context, encoded []byte) (height uint64
 }
 
 // stateBalance reads the newest recorded state, since a majority is sure to hold that.
-func (r *Replica) stateBalance(ctx context.Context, address string, signed *api.SignedReceipt, proving *time.Duration) (height uint64, _ error) {
-	key, err := parseKey(address)
+func (a *Service) stateBalance(ctx context.Context, address string, signed *api.SignedReceipt, proving *time.Duration) (height uint64, _ error) {
+	key, err := query.ParseKey(address)
 	if err != nil {
 		return 0, err
 	}
@@ -160,7 +190,7 @@ func (r *Replica) stateBalance(ctx context.Context, address string, signed *api.
 	var exists bool
 	var epoch ledger.Epoch
 	daemon.Dear(ctx)
-	err = r.read(ctx, func(l *ledger.Ledger) {
+	err = a.Reads.Read(ctx, func(l *ledger.Ledger) {
 		height = l.Height()
 		account, exists = l.Account(key)
 		if l.RecordedEpoch() > 0 {
@@ -171,7 +201,7 @@ func (r *Replica) stateBalance(ctx context.Context, address string, signed *api.
 		return height, err
 	}
 	if epoch.Number == 0 {
-		g, err := genesis.ParseManifest(r.manifest)
+		g, err := genesis.ParseManifest(a.Manifest)
 		if err != nil {
 			return 0, err
 		}
@@ -179,7 +209,7 @@ func (r *Replica) stateBalance(ctx context.Context, address string, signed *api.
 	}
 	at, offset := receipt.BalanceAt(account.Index)
 	began := time.Now()
-	chunk, path, err := r.proveChunk(epoch.End, at)
+	chunk, path, err := a.proveChunk(epoch.End, at)
 	*proving = time.Since(began)
 	if err != nil {
 		return 0, connect.NewError(connect.CodeUnavailable, err)
@@ -196,9 +226,9 @@ func (r *Replica) stateBalance(ctx context.Context, address string, signed *api.
 }
 
 // proveChunk returns a chunk of a kept state's memory, and its siblings up to the state's root.
-func (r *Replica) proveChunk(root chain.StateRoot, at uint64) (chunk merkle.Hash, path []merkle.Hash, _ error) {
+func (a *Service) proveChunk(root chain.StateRoot, at uint64) (chunk merkle.Hash, path []merkle.Hash, _ error) {
 	read := func(id parts.ID) ([]byte, error) {
-		packed, ok := r.ReadPart(id)
+		packed, ok := a.ReadPart(id)
 		if !ok {
 			return nil, fmt.Errorf("this replica lacks %s; ask another", id)
 		}

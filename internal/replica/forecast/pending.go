@@ -1,8 +1,7 @@
-package replica
+package forecast
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,7 +9,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
-	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 )
 
@@ -41,7 +39,7 @@ func contestsOf(l *ledger.Ledger) (all []contest) {
 }
 
 // about returns the forecast with a pending epoch's game in the place of the oldest one's.
-func (f payoutForecast) about(e ledger.Epoch) payoutForecast {
+func (f View) about(e ledger.Epoch) View {
 	if f.agreement.disputed > e.Number { // A later epoch's dispute does not hold it up.
 		f.agreement.disputed = 0
 	}
@@ -56,24 +54,10 @@ func (f payoutForecast) about(e ledger.Epoch) payoutForecast {
 	return f
 }
 
-// endorsers is what this replica has heard of the seats.
-type endorsers struct {
-	signed map[uint64][]chain.Key // for the oldest pending epoch, and the one before it
-	absent []chain.Account        // The ledger counts no silence while nothing is unpaid, so only the roll tells of these.
-}
-
-// keepEndorsers asks the hearing from time to time, so that no user's call waits for it.
-func (r *Replica) keepEndorsers(ctx context.Context) error {
-	for heard := (endorsers{}); ctx.Err() == nil; wait.For(ctx, r.blockTime/2) {
-		if epoch, owners := r.seats.Endorsers(); epoch > 0 {
-			heard.signed = map[uint64][]chain.Key{epoch - 1: heard.signed[epoch-1], epoch: owners}
-		}
-		if absent := r.applied.Absent.Load(); absent != nil {
-			heard.absent = *absent
-		}
-		r.endorsers.Store(new(heard))
-	}
-	return nil
+// Endorsers is what this replica has heard of the seats.
+type Endorsers struct {
+	Signed map[uint64][]chain.Key // for the oldest pending epoch, and the one before it
+	Absent []chain.Account        // The ledger counts no silence while nothing is unpaid, so only the roll tells of these.
 }
 
 // agreement says whether epochs are likely to be confirmed early, and if not, who is in the way.
@@ -84,25 +68,25 @@ type agreement struct {
 	dormantAt    uint64 // If only absent seats are in the way, this block excuses the last of them.
 }
 
-func foreseeAgreement(l *ledger.Ledger, heard *endorsers) (a agreement) {
+func foreseeAgreement(l *ledger.Ledger, heard *Endorsers) (a agreement) {
 	c := l.Played()
 	if !c.Continuous() {
 		return a
 	}
-	heard = cmp.Or(heard, new(endorsers))
+	heard = cmp.Or(heard, new(Endorsers))
 	oldest, _ := l.Epoch(l.ConfirmedEpoch() + 1)
 	last, _ := l.Epoch(l.ConfirmedEpoch())
 	late := oldest.ClosedAt > 0 && l.Height() > max(oldest.ClosedAt, last.ConfirmedAt)+usualAgreementBlocks
 	withheld := last.ConfirmedAt >= last.ClosedAt+c.Window
 	var signed []chain.Key // It stays nil if no epoch shows who is late.
 	if late {
-		signed = heard.signed[oldest.Number]
+		signed = heard.Signed[oldest.Number]
 	} else if withheld {
-		signed = heard.signed[last.Number]
+		signed = heard.Signed[last.Number]
 	}
 	holdout := false
 	for _, s := range l.Seats() {
-		absent := s.Silent > 0 || slices.Contains(heard.absent, s.Account)
+		absent := s.Silent > 0 || slices.Contains(heard.Absent, s.Account)
 		if !s.Dormant(c) && (absent || signed != nil && !slices.Contains(signed, s.Key)) {
 			a.awaited, holdout = append(a.awaited, s.Key), holdout || !absent
 			a.dormantAt = max(a.dormantAt, l.Height()+c.DormantTicks+2-s.Silent)
@@ -155,8 +139,8 @@ func (a agreement) names() (owners []string) {
 }
 
 // awaitingTurn is the outlook of a withdrawal in an open epoch that may close while earlier ones are pending.
-func (f payoutForecast) awaitingTurn(e ledger.Epoch, saved uint64) outlook {
-	c, next := f.constants, f.head.Height+1
+func (f View) awaitingTurn(e ledger.Epoch, saved uint64) Outlook {
+	c, next := f.constants, f.Head.Height+1
 	closes, confirming := max(e.DueAt(c), saved, next), uint64(1)
 	if !f.agreement.likely {
 		if f.inPlay.Number > 0 {
@@ -164,17 +148,44 @@ func (f payoutForecast) awaitingTurn(e ledger.Epoch, saved uint64) outlook {
 		}
 		confirming = f.agreement.sooner(closes+1, closes+1+c.Window) - closes
 	}
-	o := outlook{
-		stage: api.Stage_STAGE_SAVED, why: fmt.Sprintf("It waits for epoch %d to close.", e.Number) + f.agreement.why(),
-		expected: max(closes+confirming, f.about(f.last).confirmation()) + 1, latest: saved + c.Bounds().RequestBound,
+	o := Outlook{
+		Stage: api.Stage_STAGE_SAVED, Why: fmt.Sprintf("It waits for epoch %d to close.", e.Number) + f.agreement.why(),
+		Expected: max(closes+confirming, f.about(f.last).confirmation()) + 1, Latest: saved + c.Bounds().RequestBound,
 	}
 	if f.unpaid.Number > 0 {
-		if earlier := f.outlook(f.unpaid, f.unpaid.ClosedAt, 0); earlier.delayed() {
-			o.behind, o.why = true, fmt.Sprintf("It cannot be paid until epoch %d is. %s", f.unpaid.Number, earlier.why)
-			if earlier.expected == 0 {
-				o.expected = 0
+		if earlier := f.Outlook(f.unpaid, f.unpaid.ClosedAt, 0); earlier.Delayed() {
+			o.behind, o.Why = true, fmt.Sprintf("It cannot be paid until epoch %d is. %s", f.unpaid.Number, earlier.Why)
+			if earlier.Expected == 0 {
+				o.Expected = 0
 			}
 		}
+	}
+	return o
+}
+
+// awaitingRecords is the outlook of a withdrawal in the first epoch of new terms, on a chain that records only some states.
+// That epoch waits for those before it to be paid, and then for up to two records. Each of them can wait for a window.
+func (f View) awaitingRecords(e ledger.Epoch, saved uint64) Outlook {
+	c, next := f.constants, f.Head.Height+1
+	due, records := max(e.DueAt(c), saved), 2*(max(c.Window, f.earlier.Window)+usualPayoutBlocks)
+	closes, confirming := max(due, next+f.draining), uint64(1)
+	if !f.agreement.likely {
+		confirming += c.Window
+	}
+	o := Outlook{
+		Stage: api.Stage_STAGE_SAVED, Why: fmt.Sprintf("Epoch %d is the first of an amendment's terms, so it closes only once the state after epoch %d is recorded.", e.Number, f.last.Number),
+		Expected: closes + confirming + 1, Latest: max(due, f.last.ClosedAt+Promise(*f.earlier)+records) + Promise(c),
+	}
+	if f.last.PaidAt == 0 {
+		earlier := f.Outlook(f.last, f.last.ClosedAt, 0)
+		if o.Expected = max(o.Expected, earlier.Expected+confirming+1); earlier.Expected == 0 {
+			o.Expected = 0
+		}
+		if o.behind = earlier.Delayed(); o.behind {
+			o.Why += " " + earlier.Why
+		}
+	} else if next > f.last.PaidAt+records {
+		o.Expected, o.Why = 0, o.Why+" No validator has given the ledger that state."
 	}
 	return o
 }

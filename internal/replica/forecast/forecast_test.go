@@ -1,4 +1,4 @@
-package replica
+package forecast
 
 import (
 	"errors"
@@ -12,10 +12,10 @@ import (
 )
 
 func TestAShortEscrowIsNotBlamedOnValidators(t *testing.T) {
-	now := payoutForecast{constants: chain.Reference(), head: chain.Header{Height: 9000}, last: ledger.Epoch{Number: 1}, shortfall: 12_34}
+	now := View{constants: chain.Reference(), Head: chain.Header{Height: 9000}, last: ledger.Epoch{Number: 1}, shortfall: 12_34}
 	for _, e := range []ledger.Epoch{{Number: 1, OpenedAt: 1, ClosedAt: 1800, ConfirmedAt: 2101}, {Number: 2, OpenedAt: 1801}} {
-		p := now.outlook(e, e.OpenedAt, 0)
-		if !strings.Contains(p.why, "the escrow has $12.34 too little") || strings.Contains(p.why, "validator") || p.expected != 0 || !p.overdue {
+		p := now.Outlook(e, e.OpenedAt, 0)
+		if !strings.Contains(p.Why, "the escrow has $12.34 too little") || strings.Contains(p.Why, "validator") || p.Expected != 0 || !p.Overdue {
 			t.Errorf("epoch %d: %+v", e.Number, p)
 		}
 	}
@@ -27,8 +27,8 @@ func TestStagesAndForecasts(t *testing.T) {
 	closed := ledger.Epoch{Number: 1, OpenedAt: 1, ClosedAt: 1800}
 	confirmed := ledger.Epoch{Number: 1, OpenedAt: 1, ClosedAt: 1800, ConfirmedAt: 2101}
 	second := ledger.Epoch{Number: 2, OpenedAt: 1801}
-	at := func(height uint64, inPlay ledger.Epoch, claims int, best uint64) payoutForecast {
-		return payoutForecast{constants: chain.Reference(), head: chain.Header{Height: height}, inPlay: inPlay, claims: claims, bestTotal: best, ticks: min(height-inPlay.ClosedAt, 400)}
+	at := func(height uint64, inPlay ledger.Epoch, claims int, best uint64) View {
+		return View{constants: chain.Reference(), Head: chain.Header{Height: height}, inPlay: inPlay, claims: claims, bestTotal: best, ticks: min(height-inPlay.ClosedAt, 400)}
 	}
 	short := at(1900, closed, 1, 99)
 	short.constants.EpochBlocks = 10
@@ -37,7 +37,7 @@ func TestStagesAndForecasts(t *testing.T) {
 	shortPromise := 300 + short.constants.Bounds().DisputeBound
 
 	for _, tc := range []struct {
-		now              payoutForecast
+		now              View
 		epoch            ledger.Epoch
 		status           uint32
 		want             string
@@ -64,16 +64,16 @@ func TestStagesAndForecasts(t *testing.T) {
 		{at(2102, ledger.Epoch{}, 0, 0), confirmed, abi.Accepted, "paid", 0, 0},
 		{at(2102, ledger.Epoch{}, 0, 0), confirmed, abi.Overdraft, "rejectedoverdraft", 0, 0},
 	} {
-		p := tc.now.outlook(tc.epoch, tc.epoch.OpenedAt, 0)
+		p := tc.now.Outlook(tc.epoch, tc.epoch.OpenedAt, 0)
 		if tc.status != 0 {
-			p = settledOutlook(tc.status, &api.Payout{}, &api.Payout{})
+			p = Settled(tc.status, &api.Payout{}, &api.Payout{})
 		}
-		got := p.stage.Word() + p.rejection
-		if p.overdue && strings.HasPrefix(p.why, "It is overdue: ") {
+		got := p.Stage.Word() + p.Rejection
+		if p.Overdue && strings.HasPrefix(p.Why, "It is overdue: ") {
 			got += " overdue"
 		}
-		if got != tc.want || p.expected != tc.expected || p.latest != tc.latest {
-			t.Errorf("epoch %d at block %d: got %+v, want %s, %d, %d", tc.epoch.Number, tc.now.head.Height, p, tc.want, tc.expected, tc.latest)
+		if got != tc.want || p.Expected != tc.expected || p.Latest != tc.latest {
+			t.Errorf("epoch %d at block %d: got %+v, want %s, %d, %d", tc.epoch.Number, tc.now.Head.Height, p, tc.want, tc.expected, tc.latest)
 		}
 	}
 }
@@ -99,14 +99,14 @@ func TestADelayIsGivenItsTrueCauseAndEndsThePromise(t *testing.T) {
 		{"nobody claims", 2400, 0, 0, 0, 0, "none seems to be running"},
 		{"nobody plays", 2500, 2, 10, 690, 0, "no honest validator has kept"},
 	} {
-		now := payoutForecast{
-			constants: chain.Reference(), head: chain.Header{Height: tc.height}, inPlay: closed, last: closed,
+		now := View{
+			constants: chain.Reference(), Head: chain.Header{Height: tc.height}, inPlay: closed, last: closed,
 			claims: tc.claims, bestTotal: tc.best, ticks: tc.ticks, withheld: tc.withheld, whyWithheld: errors.New("probes are lost"),
 		}
 		for _, e := range []ledger.Epoch{closed, second} {
-			o := now.outlook(e, e.OpenedAt, 0)
-			blamed := strings.Contains(strings.ToLower(o.why), "no honest validator")
-			if o.delayed() != (tc.cause != "") || !strings.Contains(o.why, tc.cause) || blamed != (tc.name == "nobody plays") {
+			o := now.Outlook(e, e.OpenedAt, 0)
+			blamed := strings.Contains(strings.ToLower(o.Why), "no honest validator")
+			if o.Delayed() != (tc.cause != "") || !strings.Contains(o.Why, tc.cause) || blamed != (tc.name == "nobody plays") {
 				t.Errorf("%s, epoch %d: %+v", tc.name, e.Number, o)
 			}
 		}
@@ -124,8 +124,8 @@ func TestAWithdrawalIsPaidOnlyIfItsPagePaidIt(t *testing.T) {
 		{&api.Payout{To: "ann", Amount: 1}, "rejectedmispaid: The recipient got only $0.01 of the $25.00"},
 		{&api.Payout{To: "thief", Amount: 25_00}, "rejectedmispaid: The recipient got nothing"},
 	} {
-		o := settledOutlook(abi.Accepted, tc.paid, &api.Payout{To: "ann", Amount: 25_00})
-		if got := o.stage.Word() + o.rejection + ": " + o.why; !strings.HasPrefix(got, tc.want) || o.delayed() {
+		o := Settled(abi.Accepted, tc.paid, &api.Payout{To: "ann", Amount: 25_00})
+		if got := o.Stage.Word() + o.Rejection + ": " + o.Why; !strings.HasPrefix(got, tc.want) || o.Delayed() {
 			t.Errorf("%v: %s", tc.paid, got)
 		}
 	}
@@ -136,9 +136,9 @@ func TestAWithdrawalYetToBeMadeIsPromisedNoTimeWhileAStateIsAwaited(t *testing.T
 	paid := ledger.Epoch{Number: 1, OpenedAt: 1, ClosedAt: 1800, ConfirmedAt: 2101, PaidAt: 2102}
 	open := ledger.Epoch{Number: 2, OpenedAt: 1801}
 	for height, held := range map[uint64]bool{3000: false, 3599: false, 3600: true, 90_000: true} {
-		now := payoutForecast{constants: chain.Reference(), head: chain.Header{Height: height}, last: paid, open: open}
-		o := now.outlook(open, height+1, 0)
-		if o.delayed() != held || o.overdue || strings.Contains(o.why, "the state after epoch 1") != held {
+		now := View{constants: chain.Reference(), Head: chain.Header{Height: height}, last: paid, Open: open}
+		o := now.Outlook(open, height+1, 0)
+		if o.Delayed() != held || o.Overdue || strings.Contains(o.Why, "the state after epoch 1") != held {
 			t.Errorf("at block %d: %+v", height, o)
 		}
 	}

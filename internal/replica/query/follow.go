@@ -1,4 +1,4 @@
-package replica
+package query
 
 import (
 	"context"
@@ -11,12 +11,12 @@ import (
 )
 
 // Follow implements api.LedgerHandler.
-func (r *Replica) Follow(ctx context.Context, request *api.FollowRequest, stream *connect.ServerStream[api.FollowResponse]) error {
-	r.streams.Add(1)
-	defer r.streams.Add(-1)
+func (q *Service) Follow(ctx context.Context, request *api.FollowRequest, stream *connect.ServerStream[api.FollowResponse]) error {
+	q.streams.Add(1)
+	defer q.streams.Add(-1)
 	stream.ResponseHeader().Set("X-Accel-Buffering", "no") // nginx would otherwise hold blocks back until its buffer was full.
 	daemon.Dear(ctx)                                       // It may have to read and decode a block of megabytes.
-	if err := r.barrier(ctx); err != nil {
+	if err := q.Reads.Barrier(ctx); err != nil {
 		return err
 	}
 	next, f := request.From, applied.Whole
@@ -24,25 +24,25 @@ func (r *Replica) Follow(ctx context.Context, request *api.FollowRequest, stream
 		f = applied.GameOnly
 	}
 	if next == 0 {
-		next = r.applied.Height() + 1
+		next = q.Applied.Height() + 1
 	}
-	if next > r.applied.Height() {
-		if err := stream.Send(r.heartbeat(min(next-1, r.applied.Height()))); err != nil {
+	if next > q.Applied.Height() {
+		if err := stream.Send(q.heartbeat(min(next-1, q.Applied.Height()))); err != nil {
 			return err
 		}
 	}
 	for {
-		last, checked := r.lastBarrier.Get()
-		head, applied := r.applied.Head.Get()
+		serving, checked := q.Reads.Serving()
+		head, applied := q.Applied.Head.Get()
 		if next <= head.Height {
-			if err := r.sendBlock(stream, next, f); err != nil {
+			if err := q.sendBlock(stream, next, f); err != nil {
 				return err
 			}
 			next++
 			continue
 		}
-		if last.lost() {
-			return r.unavailable()
+		if !serving {
+			return q.Reads.Unavailable()
 		}
 		beat := false
 		err := daemon.Aside(ctx, func() error {
@@ -55,24 +55,24 @@ func (r *Replica) Follow(ctx context.Context, request *api.FollowRequest, stream
 			return ctx.Err()
 		})
 		if err != nil {
-			return r.unavailable()
+			return q.Reads.Unavailable()
 		}
-		if last, _ := r.lastBarrier.Get(); beat && !last.lost() {
-			if err := stream.Send(r.heartbeat(r.applied.Height())); err != nil {
+		if serving, _ := q.Reads.Serving(); beat && serving {
+			if err := stream.Send(q.heartbeat(q.Applied.Height())); err != nil {
 				return err
 			}
 		}
 	}
 }
 
-func (r *Replica) heartbeat(head uint64) *api.FollowResponse {
-	return &api.FollowResponse{Head: head, BlockTimeMs: uint64(r.blockTime.Milliseconds())}
+func (q *Service) heartbeat(head uint64) *api.FollowResponse {
+	return &api.FollowResponse{Head: head, BlockTimeMs: uint64(q.BlockTime.Milliseconds())}
 }
 
-func (r *Replica) sendBlock(stream *connect.ServerStream[api.FollowResponse], height uint64, f applied.Form) (err error) {
+func (q *Service) sendBlock(stream *connect.ServerStream[api.FollowResponse], height uint64, f applied.Form) (err error) {
 	for offset := 0; ; offset += applied.PieceSize {
-		m := r.heartbeat(r.applied.Height())
-		m.Block, m.Rest, err = r.applied.Blocks.Piece(height, f, offset)
+		m := q.heartbeat(q.Applied.Height())
+		m.Block, m.Rest, err = q.Applied.Blocks.Piece(height, f, offset)
 		if err != nil {
 			return err
 		}

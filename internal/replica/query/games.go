@@ -1,4 +1,4 @@
-package replica
+package query
 
 import (
 	"context"
@@ -11,11 +11,11 @@ import (
 )
 
 // Game implements api.LedgerHandler.
-func (r *Replica) Game(ctx context.Context, request *api.GameRequest) (answer *api.GameResponse, err error) {
+func (q *Service) Game(ctx context.Context, request *api.GameRequest) (answer *api.GameResponse, err error) {
 	if request.End == "" {
 		daemon.Dear(ctx)
 	}
-	err = r.read(ctx, func(l *ledger.Ledger) { answer = r.game.answer(l, request) })
+	err = q.Reads.Read(ctx, func(l *ledger.Ledger) { answer = q.game.answer(l, request) })
 	return answer, err
 }
 

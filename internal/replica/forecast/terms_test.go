@@ -1,4 +1,4 @@
-package replica
+package forecast
 
 import (
 	"crypto/ed25519"
@@ -6,13 +6,13 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
-	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
+	"github.com/kestrel-bridge/kestrel/internal/lab/replicatest"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
 
 // Bug 1103. The one seat claims and signs each epoch at once, and each state is recorded as soon as the rules let it.
 func TestTheFirstEpochOfNewTermsKeepsItsForecast(t *testing.T) {
-	c := testConstants()
+	c := replicatest.Constants()
 	c.Window, c.CensorshipBudget, c.AbsenceBudget, c.Seats, c.ClaimQuota = 60, 1, 1, 1, 1
 	c = chain.Continuous.Fill(c)
 	var longest uint64
@@ -20,7 +20,7 @@ func TestTheFirstEpochOfNewTermsKeepsItsForecast(t *testing.T) {
 		told, paid := forecastsAcrossASwitch(t, c)
 		longest = max(longest, uint64(len(told)))
 		for _, o := range told {
-			if o.delayed() || o.latest < paid || o.latest > told[0].latest || o.expected+3 < paid || o.expected > paid+3 {
+			if o.Delayed() || o.Latest < paid || o.Latest > told[0].Latest || o.Expected+3 < paid || o.Expected > paid+3 {
 				t.Fatalf("after a notice of %d it can be paid in block %d, and its owner is told %+v", c.UnbondBlocks, paid, o)
 			}
 		}
@@ -31,26 +31,26 @@ func TestTheFirstEpochOfNewTermsKeepsItsForecast(t *testing.T) {
 }
 
 // forecastsAcrossASwitch follows a withdrawal of the first block of new terms, until its epoch is confirmed.
-func forecastsAcrossASwitch(t *testing.T, c chain.Constants) (told []outlook, paid uint64) {
-	g := testGenesis(t, c)
-	g.Authority = account(0)
+func forecastsAcrossASwitch(t *testing.T, c chain.Constants) (told []Outlook, paid uint64) {
+	g := replicatest.Genesis(t, c)
+	g.Authority = replicatest.Account(0)
 	l, err := ledger.New(g, nil)
 	must(t, err)
 	next := g.Terms()
 	next.Constants.AccountFee++
 	amend := chain.Amend{Serial: 1, Terms: next.Encode()}
-	amend.Approvals = []chain.Approval{{Key: account(0), Signature: chain.Signature(ed25519.Sign(secret(0), amend.ToSign(g.ID())))}}
+	amend.Approvals = []chain.Approval{{Key: replicatest.Account(0), Signature: chain.Signature(ed25519.Sign(replicatest.Secret(0), amend.ToSign(g.ID())))}}
 	for {
-		moves, agreement := []chain.Move{amend, chain.Transfer{To: account(0), Amount: 1}}, chain.Agreement{}
+		moves, agreement := []chain.Move{amend, chain.Transfer{To: replicatest.Account(0), Amount: 1}}, chain.Agreement{}
 		if game := l.Game(); game != nil {
 			claim := overlay.BlankClaim(c, game.Epoch(), chain.StateRoot{1})
 			e := l.Endorsement(claim.Span)
-			moves, agreement = append(moves, claim), chain.Agreement{Epoch: e.Epoch, Span: e.Span, Signers: []chain.Signer{{Seat: seated, Signature: e.Sign(secret(seated))}}}
+			moves, agreement = append(moves, claim), chain.Agreement{Epoch: e.Epoch, Span: e.Span, Signers: []chain.Signer{{Seat: replicatest.Seated, Signature: e.Sign(replicatest.Secret(replicatest.Seated))}}}
 		}
 		d := l.Draft()
 		d.Record(l.TargetEpoch())
 		for _, m := range moves {
-			_ = d.Try(chain.Entry{Sender: account(seated), Expiry: l.Height() + 1, Move: m}) // The amendment is taken only once.
+			_ = d.Try(chain.Entry{Sender: replicatest.Account(replicatest.Seated), Expiry: l.Height() + 1, Move: m}) // The amendment is taken only once.
 		}
 		_ = d.Lead(agreement) // It is refused if there is no game.
 		must(t, l.Apply(d.BuildAndUndo(0)))
@@ -58,7 +58,14 @@ func forecastsAcrossASwitch(t *testing.T, c chain.Constants) (told []outlook, pa
 		case first.ConfirmedAt > 0:
 			return told, first.ConfirmedAt + 1
 		case opened:
-			told = append(told, (&Replica{applied: new(applied.Chain)}).forecast(l).outlook(first, first.OpenedAt, 0))
+			told = append(told, Of(l, Observed{}).Outlook(first, first.OpenedAt, 0))
 		}
+	}
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
 	}
 }

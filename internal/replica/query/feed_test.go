@@ -1,4 +1,4 @@
-package replica
+package query
 
 import (
 	"errors"
@@ -37,4 +37,19 @@ func TestACursorLeavesOutWhatItHasPassedAndNothingElse(t *testing.T) {
 			t.Errorf("%q is answered %v", cursor, err)
 		}
 	}
+}
+
+// FuzzCursor checks that no cursor leads a feed out of the blocks that are kept.
+func FuzzCursor(f *testing.F) {
+	const floor, head = 10, 20
+	for _, cursor := range []string{"", "9", "15-3", "20", "20-4294967295"} {
+		f.Add(cursor, false)
+		f.Add(cursor, true)
+	}
+	f.Fuzz(func(t *testing.T, cursor string, newestFirst bool) {
+		page, err := feedQuery(&api.FeedRequest{Cursor: cursor, NewestFirst: newestFirst}, floor, head)
+		if err == nil && (page.From.Height < floor || page.Until.Height > head+1) {
+			t.Fatalf("the page goes from %+v to %+v", page.From, page.Until)
+		}
+	})
 }

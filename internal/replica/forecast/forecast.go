@@ -1,0 +1,317 @@
+// Package forecast says when a withdrawal will be paid, and what it waits for. It does no I/O.
+// Every time and cause that a command or a page shows is worked out here, and nowhere else.
+package forecast
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
+)
+
+// View is as much of the ledger as it takes to say when a withdrawal will be paid.
+type View struct {
+	constants chain.Constants
+	earlier   *chain.Constants // those of the closed epochs, if the open one has others
+	Head      chain.Header
+	Open      ledger.Epoch
+	inPlay    ledger.Epoch // the oldest pending epoch, or zero
+	claims    int
+	bestTotal uint64
+	ticks     uint64 // since the game's first claim
+
+	later     []contest // in the epochs after it
+	notBefore uint64    // An earlier epoch is expected to be confirmed in this block.
+	agreement agreement
+	newTerms  uint64 // This epoch began the terms in force, so it closes only once all before it are paid and recorded.
+	draining  uint64 // While it is open, that takes at least so many more ticks.
+
+	last      ledger.Epoch // the one before the open one
+	unpaid    ledger.Epoch // the oldest that is closed and not paid, or zero
+	shortfall uint64       // what the escrow lacks to pay it
+
+	withheld    uint64 // The leader has withheld so many ticks since it last made one.
+	whyWithheld error  // It is nil unless this replica knows of a cause.
+}
+
+// Observed is what a replica knows that its ledger does not. It may be zero.
+type Observed struct {
+	Withheld    uint64 // The leader has withheld so many ticks since it last made one.
+	WhyWithheld error
+	Endorsers   *Endorsers
+}
+
+// Of reads a ledger. The view keeps no reference to it.
+func Of(l *ledger.Ledger, seen Observed) View {
+	f := View{constants: l.Constants(), Head: l.Head(), shortfall: l.Shortfall(), withheld: seen.Withheld, whyWithheld: seen.WhyWithheld}
+	f.last, _ = l.Epoch(l.OpenEpoch() - 1)
+	f.Open, _ = l.Epoch(l.OpenEpoch())
+	f.unpaid, f.agreement = oldestUnpaid(l), foreseeAgreement(l, seen.Endorsers)
+	if f.newTerms = l.EnactmentOf(l.OpenEpoch()).Since; f.newTerms == l.OpenEpoch() {
+		f.earlier, f.draining = new(l.Played()), l.DrainTicks()
+	}
+	if l.Game() != nil {
+		f.inPlay, _ = l.Epoch(l.ConfirmedEpoch() + 1)
+		all := contestsOf(l)
+		f.claims, f.bestTotal, f.ticks, f.later = all[0].claims, all[0].bestTotal, all[0].ticks, all[1:]
+	}
+	return f
+}
+
+// Outlook is how far a withdrawal has come. Its heights are 0 once it is
+// settled, and expected is also 0 when there is no telling.
+type Outlook struct {
+	Stage            api.Stage
+	Rejection, Why   string
+	Expected, Latest uint64
+	Overdue          bool
+	// behind says that it waits for an earlier epoch which is delayed.
+	behind  bool
+	awaited []string // the owners of the seats whose signatures would have it paid sooner
+}
+
+// Delayed reports whether nobody may be told any longer that latest is promised.
+func (o Outlook) Delayed() bool {
+	return !o.Stage.Final() && (o.Overdue || o.behind || o.Expected == 0 || o.Expected > o.Latest)
+}
+
+const (
+	// usualPayoutBlocks is more than validators need to pay every page of an epoch.
+	usualPayoutBlocks = 10
+	// usualWithheld is more ticks in a row than a change of leader or a slow round costs.
+	usualWithheld = 20
+)
+
+// Outlook is that of an unsettled withdrawal, which a block at some height saved on a page of an epoch.
+func (f View) Outlook(e ledger.Epoch, saved uint64, page uint32) Outlook {
+	if f.shortfall > 0 {
+		return f.awaitingFunds(e)
+	}
+	var o Outlook
+	fromRequest := f.termsOf(e).Pipelined() && e.Number != f.newTerms
+	switch {
+	case e.ClosedAt > 0:
+		o = f.about(e).awaitingPayout(e, page)
+		if fromRequest {
+			o.Latest -= e.ClosedAt - saved
+		}
+	case fromRequest:
+		o = f.awaitingTurn(e, saved)
+	case f.earlier != nil && f.earlier.RecordEpochs > 0 && f.last.RecordedAt == 0:
+		o = f.awaitingRecords(e, saved)
+	default:
+		return f.awaitingClose(e, saved)
+	}
+	if e.ConfirmedAt == 0 {
+		o.awaited = f.agreement.names()
+	}
+	if f.Head.Height >= o.Latest {
+		o.Overdue, o.Why = true, fmt.Sprintf("It is overdue: it was promised by block %d. %s", o.Latest, o.Why)
+	}
+	return o
+}
+
+func (f View) termsOf(e ledger.Epoch) chain.Constants {
+	if f.earlier != nil && e.ClosedAt > 0 {
+		return *f.earlier
+	}
+	return f.constants
+}
+
+// awaitingPayout is the outlook of a page of an epoch that has closed.
+func (f View) awaitingPayout(e ledger.Epoch, page uint32) Outlook {
+	c, next := f.termsOf(e), f.Head.Height+1
+	o := Outlook{Stage: f.stageOf(e), Expected: f.confirmation() + 1, Latest: e.ClosedAt + Promise(c)}
+	waited := f.Head.Height - e.ClosedAt
+	switch {
+	case e.ConfirmedAt > 0 && next <= e.ConfirmedAt+usualPayoutBlocks:
+		o.Expected, o.Why = next, fmt.Sprintf("Epoch %d is confirmed, and the payouts are being sent.", e.Number)
+	case e.ConfirmedAt > 0:
+		o.Expected, o.Why = 0, fmt.Sprintf("Epoch %d is confirmed, but no validator has paid page %d. Anyone can, with: kestrel pay-page %[1]d %[2]d", e.Number, page)
+	case min(f.withheld, waited) >= usualWithheld:
+		o.Expected, o.Why = 0, f.whyTicksStopped(e)
+	case f.claims == 0 && (next > e.ClosedAt+c.AbsenceBudget+c.CensorshipBudget || o.Expected > o.Latest):
+		o.Expected = 0
+		o.Why = fmt.Sprintf("No validator has claimed the result of epoch %d in the %d blocks since it closed, so none seems to be running.", e.Number, waited)
+	case f.claims == 0:
+		o.Why = fmt.Sprintf("Epoch %d has closed, and waits for a validator's claim.", e.Number)
+	case f.claims == 1 && f.agreement.likely:
+		o.Why = fmt.Sprintf("A validator has claimed the result of epoch %d, and the seats are signing it.", e.Number)
+	case f.claims == 1:
+		o.Why = fmt.Sprintf("A validator has claimed the result of epoch %d. It is confirmed after %d ticks without a rival.", e.Number, c.Window)
+		if o.Expected > o.Latest {
+			o.Why += fmt.Sprintf(" It has gained only %d in the %d blocks since the epoch closed, so the promised time cannot be kept.", f.bestTotal, waited)
+		}
+		o.Why += f.agreement.why()
+	case f.ticks > c.Window+c.Bounds().StallTicks:
+		o.Expected = 0
+		o.Why = fmt.Sprintf("The %d rival claims about epoch %d are still undecided after %d ticks, so no honest validator has kept within its budgets.", f.claims, e.Number, f.ticks)
+	case next > o.Latest || next+c.Window-min(f.ticks, c.Window) > o.Latest:
+		o.Expected = 0
+		o.Why = fmt.Sprintf("The %d rival claims about epoch %d are still undecided, since their game has had only %d ticks in the %d blocks since the epoch closed.", f.claims, e.Number, f.ticks, waited)
+	default:
+		o.Expected = min(o.Expected, o.Latest)
+		o.Why = fmt.Sprintf("Validators have made %d rival claims about epoch %d. You need do nothing: with one honest validator online, the true claim wins.", f.claims, e.Number)
+	}
+	return o
+}
+
+func (f View) stageOf(e ledger.Epoch) api.Stage {
+	switch {
+	case e.ConfirmedAt > 0:
+		return api.Stage_STAGE_CONFIRMED
+	case e.ClosedAt == 0 || f.claims == 0:
+		return api.Stage_STAGE_SAVED
+	case f.claims == 1:
+		return api.Stage_STAGE_CLAIMED
+	}
+	return api.Stage_STAGE_DISPUTED
+}
+
+func (f View) whyTicksStopped(e ledger.Epoch) string {
+	why := fmt.Sprintf("The replicas have stopped the clock of epoch %d for the last %d blocks, since they cannot be sure that they hear every validator. "+
+		"No money is lost by that, and it is for the ledger's operators to mend.", e.Number, min(f.withheld, f.Head.Height-e.ClosedAt))
+	if f.whyWithheld != nil {
+		why += fmt.Sprintf(" This replica finds that %v.", f.whyWithheld)
+	}
+	return why
+}
+
+// Alarm is empty unless the escrow is short, which is the only theft that the ledger can see by itself.
+func (f View) Alarm() string {
+	if f.shortfall == 0 {
+		return ""
+	}
+	return fmt.Sprintf("the escrow has %s too little to pay what the confirmed state of epoch %d says is owed, "+
+		"so either Kestrel's program has made money, or a false claim was confirmed", phrase.Dollars(f.shortfall), f.unpaid.Number)
+}
+
+// awaitingFunds is the outlook of a withdrawal that the escrow's shortfall holds up.
+// No time can be promised, since only more money in the escrow would end the wait.
+func (f View) awaitingFunds(e ledger.Epoch) Outlook {
+	return Outlook{Stage: f.about(e).stageOf(e), Overdue: true, Why: "It is held up: " + f.Alarm() + ". Do not deposit."}
+}
+
+// awaitingClose is the outlook of a withdrawal in the open epoch, which stays
+// open until the one before it is confirmed, paid and recorded.
+func (f View) awaitingClose(e ledger.Epoch, saved uint64) Outlook {
+	next, promised := f.Head.Height+1, Promise(f.constants)
+	due := max(e.DueAt(f.constants), saved)
+	o := Outlook{
+		Stage: api.Stage_STAGE_SAVED, Why: fmt.Sprintf("It waits for epoch %d to close.", e.Number),
+		Expected: max(due, next, f.confirmation()) + 1 + f.constants.Window + 1, Latest: max(due, next) + promised,
+	}
+	if f.agreement.likely {
+		o.Expected -= f.constants.Window
+	}
+	if f.inPlay.Number == 0 {
+		drains := f.constants.RecordEpochs == 0 || e.Number == f.newTerms
+		if stage := f.last.Stage(); drains && stage != chain.Resting && next > f.last.ConfirmedAt+usualPayoutBlocks && (stage == chain.Paying || next > e.DueAt(f.constants)) {
+			needs := map[chain.Stage]string{chain.Paying: "paid the pages of", chain.Recording: "given the ledger the state after"}[stage]
+			o.Overdue, o.Expected = next > due, 0
+			o.Why = fmt.Sprintf("Epoch %d cannot close until a validator has %s epoch %d.", e.Number, needs, f.last.Number)
+		}
+	} else {
+		earlier := f.awaitingPayout(f.inPlay, 0)
+		o.Latest = max(due, earlier.Latest) + promised
+		o.Overdue, o.behind = next > max(due, earlier.Latest), earlier.Delayed()
+		if o.Overdue || earlier.Expected == 0 {
+			o.Expected = 0
+		}
+		if o.Overdue || o.behind {
+			o.Why = fmt.Sprintf("Epoch %d cannot close until epoch %d is confirmed, which was promised by block %d. %s", e.Number, f.inPlay.Number, earlier.Latest, earlier.Why)
+		}
+	}
+	if o.Overdue {
+		o.Why = "It is overdue: " + strings.ToLower(o.Why[:1]) + o.Why[1:]
+	}
+	return o
+}
+
+// Promise is the most blocks that promise 2 allows until a payout. They count from the request if epochs overlap, and otherwise from the close.
+func Promise(c chain.Constants) uint64 {
+	b := c.Bounds()
+	return cmp.Or(b.RequestBound, c.Window+b.DisputeBound)
+}
+
+func oldestUnpaid(l *ledger.Ledger) (e ledger.Epoch) {
+	if next := l.PaidEpoch() + 1; next < l.OpenEpoch() {
+		e, _ = l.Epoch(next)
+	}
+	return e
+}
+
+// LongestWait is how many blocks have passed since the close of the oldest epoch that is
+// still to be confirmed or paid, or 0 if there is none.
+func LongestWait(l *ledger.Ledger) uint64 {
+	if e := oldestUnpaid(l); e.Number > 0 {
+		return l.Height() - e.ClosedAt
+	}
+	return 0
+}
+
+// confirmation is when the game ends if every block to come is a tick for the
+// leading claim, or 0 if there is no game.
+func (f View) confirmation() uint64 {
+	byAgreement := max(f.Head.Height, f.notBefore) + 1
+	switch window := f.termsOf(f.inPlay).Window; {
+	case f.inPlay.Number == 0:
+		return 0
+	case f.agreement.likely:
+		return byAgreement
+	case f.claims == 0:
+		return f.agreement.sooner(byAgreement, f.Head.Height+1+window)
+	default:
+		return f.agreement.sooner(byAgreement, max(f.notBefore, f.Head.Height+window-min(f.bestTotal, window-1)))
+	}
+}
+
+// Mispaid is the rejection of a withdrawal in whose place something else was paid.
+const Mispaid = "mispaid"
+
+// Settled sets what a page paid at a withdrawal's place against what was due, and to whom.
+func Settled(status uint32, paid, due *api.Payout) Outlook {
+	const blame = " Either a false claim was confirmed, or Kestrel's program is at fault."
+	if status != abi.Accepted {
+		word, reason := api.Rejection(status)
+		fate := "The escrow paid nothing for it." // The ledger cannot see the balances in Kestrel.
+		if status == abi.Unanswered {
+			fate += " A watcher's feed shows whether the program had taken the money by then."
+		}
+		return Outlook{Stage: api.Stage_STAGE_REJECTED, Rejection: word, Why: "Kestrel rejected it: " + reason + ". " + fate}
+	}
+	o := Outlook{Stage: api.Stage_STAGE_REJECTED, Rejection: Mispaid}
+	switch {
+	case paid.To != due.To:
+		o.Why = fmt.Sprintf("The recipient got nothing: in its place the confirmed state paid %s to %s.", phrase.Dollars(paid.Amount), paid.To) + blame
+	case paid.Amount < due.Amount:
+		o.Why = fmt.Sprintf("The recipient got only %s of the %s.", phrase.Dollars(paid.Amount), phrase.Dollars(due.Amount)) + blame
+	case paid.Amount > due.Amount:
+		o = Outlook{Stage: api.Stage_STAGE_PAID, Why: fmt.Sprintf("The recipient got %s, which is more than was asked for.", phrase.Dollars(paid.Amount)) + blame}
+	default:
+		o = Outlook{Stage: api.Stage_STAGE_PAID, Why: "The money is in the recipient's account on the ledger."}
+	}
+	return o
+}
+
+// Describe gives the outlook in the schema's form.
+func (o Outlook) Describe() *api.Forecast {
+	return &api.Forecast{Stage: o.Stage, Why: o.Why, Expected: o.Expected, Latest: o.Latest, Overdue: o.Overdue, Delayed: o.Delayed(), Awaited: o.awaited}
+}
+
+// Estimate is a block's time if blocks keep their schedule, or nil for a height of 0.
+func (f View) Estimate(height uint64) *api.Moment {
+	if height == 0 {
+		return nil
+	}
+	ahead := (time.Duration(height) - time.Duration(f.Head.Height)) * time.Duration(f.constants.BlockTime)
+	return &api.Moment{Height: height, Time: timestamppb.New(time.UnixMilli(f.Head.Time).Add(ahead))}
+}

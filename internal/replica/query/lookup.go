@@ -1,0 +1,67 @@
+package query
+
+import (
+	"context"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/internal/replica/forecast"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+)
+
+// lookupsPerTurn take about a millisecond.
+const lookupsPerTurn = 8
+
+// Lookup implements api.LedgerHandler.
+func (q *Service) Lookup(ctx context.Context, request *api.LookupRequest) (*api.LookupResponse, error) {
+	if err := CheckBatch("references or keys", max(len(request.References), len(request.Keys))); err != nil {
+		return nil, err
+	}
+	daemon.Dear(ctx)
+	var now forecast.View
+	if err := q.Reads.Read(ctx, func(l *ledger.Ledger) { now = q.forecast(l) }); err != nil {
+		return nil, err
+	}
+	answer := &api.LookupResponse{Height: now.Head.Height}
+	for i := range max(len(request.References), len(request.Keys)) {
+		var err error
+		if i%lookupsPerTurn == lookupsPerTurn-1 {
+			err = daemon.Aside(ctx, ctx.Err)
+		}
+		if err == nil && i < len(request.References) {
+			err = q.lookUpMove(now, &api.MoveRequest{Sender: request.Sender, Reference: request.References[i]}, answer)
+		}
+		if err == nil && i < len(request.Keys) {
+			err = q.lookUpKey(request.Keys[i], answer)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return answer, nil
+}
+
+func (q *Service) lookUpMove(now forecast.View, request *api.MoveRequest, answer *api.LookupResponse) error {
+	find, err := q.finder(request)
+	if err != nil {
+		return err
+	}
+	m, found, err := find(now.Head.Height)
+	if !found || m.Height > now.Head.Height {
+		return err
+	}
+	described, err := q.describeMove(now, m)
+	answer.Moves = append(answer.Moves, described)
+	return err
+}
+
+// lookUpKey may see a later block than the answer's. No account is ever closed, so a key that has none had none then.
+func (q *Service) lookUpKey(address string, answer *api.LookupResponse) error {
+	key, err := ParseKey(address)
+	q.Applied.Look(func(l *ledger.Ledger) {
+		if _, ok := l.Account(key); !ok {
+			answer.UnknownKeys = append(answer.UnknownKeys, address)
+		}
+	})
+	return err
+}
