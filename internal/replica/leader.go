@@ -123,7 +123,7 @@ func (l *leader) admit(p *pending) {
 func (l *leader) commitBlock(ctx context.Context, start time.Time, placeLane func(*ledger.Draft)) (height uint64, answers []pool.Answer[ticket], err error) {
 	r := l.replica
 	r.applied.Lock()
-	l.pool.Record(r.kept.heldByMajority())
+	l.pool.Record(r.supply.HeldByMajority())
 	b, answers := l.pool.Build(r.applied.Ledger, start.UnixMilli(), placeLane)
 	r.applied.Unlock()
 	data := l.pool.Rates().Prefix(applied.Proposal(b))

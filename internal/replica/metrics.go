@@ -91,7 +91,7 @@ func (r *Replica) scrape(s *scrape.Readings) {
 		s.Gauge("probed_peers", "The other replicas that echo this one's probes.", float64(link.Sound))
 	}
 	s.Gauge("block_age_seconds", "Time since a block was applied.", r.applied.BlockAge().Seconds())
-	s.Gauge("state_parts_lacking", "Parts of the recorded states that this replica's disk lacks.", float64(len(r.kept.store.Unsaved())))
+	s.Gauge("state_parts_lacking", "Parts of the recorded states that this replica's disk lacks.", float64(len(r.supply.Store().Unsaved())))
 	s.Gauge("linked_peers", "The other replicas with which this one has a link for heads and parts.", float64(r.links.Linked()))
 	s.Counter("link_flooded_bytes", "Bytes of heads, calls, reports and moves that came on the links.", float64(r.links.Received()))
 	s.Counter("link_fetched_bytes", "Bytes of parts that came on the links.", float64(r.links.Fetched()))

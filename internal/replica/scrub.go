@@ -35,7 +35,7 @@ func scrubsAhead(replica uint64, blockTime time.Duration) time.Duration {
 // scrubData reads the stores in the data directory. Each of them mends what it finds.
 func (r *Replica) scrubData(ctx context.Context) {
 	r.member.Scrub()
-	r.kept.store.Scrub(ctx)
+	r.supply.Store().Scrub(ctx)
 	if wantsSnapshot := r.applied.Archive.Scrub(ctx); wantsSnapshot {
 		r.applied.SnapshotSoon()
 	}
@@ -48,8 +48,8 @@ func (r *Replica) disk() *api.Disk {
 		gaps = append(gaps, &api.Gap{First: gap.First, Last: gap.Last})
 	}
 	return &api.Disk{
-		Lost: status.Lost || health.Lacking > 0 || !r.kept.store.Whole(), BlocksLacking: health.Lacking, BlocksFetched: health.Fetched,
-		DamageFound: status.Damage + health.Damage + r.kept.store.Damaged(), Scrubs: health.Scrubs, Floor: r.applied.Archive.Floor(),
+		Lost: status.Lost || health.Lacking > 0 || !r.supply.Store().Whole(), BlocksLacking: health.Lacking, BlocksFetched: health.Fetched,
+		DamageFound: status.Damage + health.Damage + r.supply.Store().Damaged(), Scrubs: health.Scrubs, Floor: r.applied.Archive.Floor(),
 		Gaps: gaps,
 	}
 }

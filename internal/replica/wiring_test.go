@@ -3,26 +3,18 @@ package replica
 import (
 	"context"
 	"log/slog"
-	"runtime"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
-	"github.com/kestrel-bridge/kestrel/internal/lab/partstoretest"
+	"github.com/kestrel-bridge/kestrel/internal/lab/replicatest"
 	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
 	"github.com/kestrel-bridge/kestrel/internal/replica/barrier"
-	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/replica/hearing"
 	"github.com/kestrel-bridge/kestrel/internal/replica/links"
-	"github.com/kestrel-bridge/kestrel/internal/replica/partstore"
-	"github.com/kestrel-bridge/kestrel/internal/replica/peerport"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
-	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
 // unplugged is a replica that has a ledger, and no log, disk or port.
@@ -30,37 +22,8 @@ func unplugged(t *testing.T, constants chain.Constants) *Replica {
 	l, err := ledger.New(testGenesis(t, constants), nil)
 	must(t, err)
 	r := &Replica{applied: &applied.Chain{Ledger: l}, log: slog.New(slog.DiscardHandler), blockTime: time.Duration(constants.BlockTime), links: links.New(links.Config{})}
-	r.reads = barrier.New(currentLog{}, r.applied, r.blockTime, r.log)
+	r.reads = barrier.New(replicatest.CurrentLog{}, r.applied, r.blockTime, r.log)
 	return r
-}
-
-// currentLog passes every barrier.
-type currentLog struct{}
-
-func (currentLog) Barrier(context.Context) error { return nil }
-func (currentLog) Status() consensus.Status      { return consensus.Status{} }
-
-// passBarriers returns once an unplugged replica has passed its first barrier.
-func passBarriers(t *testing.T, reads *barrier.Reader) {
-	reads.GateOpen.Store(true)
-	go func() { _ = reads.Run(t.Context()) }() // It ends with the test.
-	for !reads.HasPassed() {
-		runtime.Gosched()
-	}
-}
-
-// playUntil applies blocks until a ledger is at a stage. Each takes as many of the moves as it can.
-func playUntil(t *testing.T, l *ledger.Ledger, stage chain.Stage, sender chain.Key, moves ...chain.Move) {
-	for l.Stage() != stage {
-		if l.Height() == 1000 {
-			t.Fatalf("the ledger is still %s", l.Stage())
-		}
-		d := l.Draft()
-		for len(moves) > 0 && d.Try(chain.Entry{Sender: sender, Expiry: l.Height() + 1, Salt: uint64(len(moves) - 1), Move: moves[0]}) == chain.OK {
-			moves = moves[1:]
-		}
-		must(t, l.Apply(d.BuildAndUndo(0)))
-	}
 }
 
 func TestEveryPageOfABankRunIsAskedForAtOnce(t *testing.T) {
@@ -72,8 +35,8 @@ func TestEveryPageOfABankRunIsAskedForAtOnce(t *testing.T) {
 	for i := range moves {
 		moves[i] = chain.Withdraw{To: account(1), Amount: 1}
 	}
-	playUntil(t, l, chain.Disputing, account(1), moves...)
-	playUntil(t, l, chain.Paying, account(seated), overlay.BlankClaim(constants, 1, chain.StateRoot{1}))
+	replicatest.PlayUntil(t, l, chain.Disputing, account(1), moves...)
+	replicatest.PlayUntil(t, l, chain.Paying, account(seated), overlay.BlankClaim(constants, 1, chain.StateRoot{1}))
 	due := r.lastBlock().List.Payouts[0].Pages
 	if len(due) != int(chain.Pages(withdrawals)) {
 		t.Errorf("it asks for %d pages of %d", len(due), chain.Pages(withdrawals))
@@ -85,7 +48,7 @@ func TestABlockThatLeavesOutAMoveOfTheLaneIsNoTick(t *testing.T) {
 	constants.EpochBlocks = 1
 	r := unplugged(t, constants)
 	l, lead := r.applied.Ledger, newLeader(r, 1)
-	playUntil(t, l, chain.Disputing, account(1), chain.Withdraw{To: account(1), Amount: 1})
+	replicatest.PlayUntil(t, l, chain.Disputing, account(1), chain.Withdraw{To: account(1), Amount: 1})
 	for _, want := range []bool{true, false} {
 		claim := overlay.BlankClaim(constants, 1, chain.StateRoot{1})
 		if !want {
@@ -126,63 +89,5 @@ func TestARefusalThatOutrunsItsBlockDoesNotHoldTheCall(t *testing.T) {
 		if err := r.decide(ctx, []*filing{{submission: s}}); err == nil || time.Since(began) != r.reads.CallTimeout() {
 			t.Errorf("after %s it answers %v", time.Since(began), err)
 		}
-	})
-}
-
-// unpluggedAfter is an unplugged replica whose ledger has confirmed the first epoch's end, and has not recorded it.
-func unpluggedAfter(t *testing.T, end chain.StateRoot) *Replica {
-	constants := testConstants()
-	constants.EpochBlocks = 1
-	r := unplugged(t, constants)
-	playUntil(t, r.applied.Ledger, chain.Disputing, account(1), chain.Withdraw{To: account(1), Amount: 1})
-	playUntil(t, r.applied.Ledger, chain.Paying, account(seated), overlay.BlankClaim(constants, 1, end))
-	return r
-}
-
-// A peer whose disk is from before an accepted loss lists a recorded state that this ledger will never reach.
-func TestWhatThePeersKeepCountsOnlyUntilABarrierHasPassed(t *testing.T) {
-	own := partstore.State{Epoch: 1, Root: chain.StateRoot{1}}
-	lost := []partstore.State{{Epoch: 5, Root: chain.StateRoot{5}, Recorded: true}}
-	r := unpluggedAfter(t, own.Root)
-	r.first.packed.Store(&map[parts.ID][]byte{})
-	k := newKeptStates(r, partstoretest.Open(t, vfs.NewMem()), peerport.Peers{})
-	k.ahead.Store(&lost)
-	if kept := k.update(); !slices.Equal(kept, lost) {
-		t.Errorf("behind its gate it keeps %v", kept)
-	}
-	passBarriers(t, r.reads)
-	if kept := k.update(); !slices.Equal(kept, []partstore.State{own}) {
-		t.Errorf("with its ledger up to date it keeps %v", kept)
-	}
-	if r.first.packed.Load() == nil {
-		t.Error("it has dropped the first state, though its ledger has recorded no other")
-	}
-}
-
-// After a crash the ledger may be behind, and not know of a state that this replica has said that it holds.
-func TestNoStateIsDeletedUntilABarrierHasPassed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		known, unknown := partstoretest.Noise(1, 1), partstoretest.Noise(2, 1)
-		r, disk := unpluggedAfter(t, known.Root()), vfs.NewMem()
-		r.reads.GateOpen.Store(true)
-		k := newKeptStates(r, partstoretest.Open(t, disk), peerport.Peers{})
-		states := []partstore.State{{Epoch: 1, Root: known.Root(), Recorded: true}, {Epoch: 2, Root: unknown.Root()}}
-		k.store.Keep(states)
-		partstoretest.Fill(t, k.store, known)
-		partstoretest.Fill(t, k.store, unknown)
-
-		ctx, cancel := context.WithCancel(t.Context())
-		defer cancel()
-		go k.prune(ctx)
-		expectFiles := func(want int) {
-			t.Helper()
-			time.Sleep(r.reads.CallTimeout() / 2)
-			if names, err := disk.List(partstoretest.Dir); err != nil || len(names) != want {
-				t.Errorf("it has %d files, and should have %d: %v", len(names), want, err)
-			}
-		}
-		expectFiles(4)
-		passBarriers(t, r.reads)
-		expectFiles(2)
 	})
 }

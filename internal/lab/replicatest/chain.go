@@ -75,3 +75,26 @@ func ExpectSame(t *testing.T, got, want *applied.Chain) {
 		t.Fatalf("the state is at %v and saved at %v, and should equal the one at %v", is, got.Saved(), should)
 	}
 }
+
+// CurrentLog passes every barrier.
+type CurrentLog struct{}
+
+// Barrier implements barrier.Log.
+func (CurrentLog) Barrier(context.Context) error { return nil }
+
+// Status implements barrier.Log.
+func (CurrentLog) Status() consensus.Status { return consensus.Status{} }
+
+// PlayUntil applies blocks until a ledger is at a stage. Each takes as many of the moves as it can.
+func PlayUntil(t *testing.T, l *ledger.Ledger, stage chain.Stage, sender chain.Key, moves ...chain.Move) {
+	for l.Stage() != stage {
+		if l.Height() == 1000 {
+			t.Fatalf("the ledger is still %s", l.Stage())
+		}
+		d := l.Draft()
+		for len(moves) > 0 && d.Try(chain.Entry{Sender: sender, Expiry: l.Height() + 1, Salt: uint64(len(moves) - 1), Move: moves[0]}) == chain.OK {
+			moves = moves[1:]
+		}
+		must(t, l.Apply(d.BuildAndUndo(0)))
+	}
+}

@@ -1,4 +1,4 @@
-package replica
+package supply
 
 import (
 	"log/slog"
@@ -41,7 +41,7 @@ func closeWithOneWithdrawal(t *testing.T, g *genesis.Genesis, term, amount uint6
 	for height := uint64(1); a.Ledger.OpenEpoch() == 1; height++ {
 		d := a.Ledger.Draft()
 		if height == 1 {
-			withdrawal := chain.Entry{Sender: account(1), Expiry: height, Move: chain.Withdraw{To: account(1), Amount: amount}}
+			withdrawal := chain.Entry{Sender: replicatest.Account(1), Expiry: height, Move: chain.Withdraw{To: replicatest.Account(1), Amount: amount}}
 			if reason := d.Try(withdrawal); reason != chain.OK {
 				t.Fatal(reason)
 			}
@@ -54,15 +54,15 @@ func closeWithOneWithdrawal(t *testing.T, g *genesis.Genesis, term, amount uint6
 
 // A replica with a disk from before an accepted loss catches up, while a seat keeps asking for an old epoch (bug 495).
 func TestTheMessagesOfALostChainAreNotLentOnceTheReplicaHasCaughtUp(t *testing.T) {
-	c := testConstants()
+	c := replicatest.Constants()
 	c.EpochBlocks = 2
-	g := testGenesis(t, c)
+	g := replicatest.Genesis(t, c)
 	lost, _ := closeWithOneWithdrawal(t, g, 1, 5)
 	current, id := closeWithOneWithdrawal(t, g, 1<<30, 6)
 	next, err := lost.Ledger.Load(current.Ledger.Snapshot())
 	must(t, err)
 	synctest.Test(t, func(t *testing.T) {
-		r := &Replica{applied: lost, log: slog.New(slog.DiscardHandler), blockTime: time.Second}
+		r := &Service{Config: Config{Applied: lost, Log: slog.New(slog.DiscardHandler), BlockTime: time.Second}}
 		go r.lendInbox(t.Context(), 1)
 		givesWrongMessages := func() (wrong bool) {
 			for range 50 {

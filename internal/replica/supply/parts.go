@@ -1,4 +1,4 @@
-package replica
+package supply
 
 import (
 	"context"
@@ -16,44 +16,42 @@ import (
 // ReadPart returns a part, packed, or false if this replica lacks it. It serves the
 // manifest, the kept states, and the annals and inboxes from the oldest of those on.
 // All are in memory, and none takes a lock that a block needs for longer than a few hashes.
-func (r *Replica) ReadPart(id parts.ID) (packed []byte, ok bool) {
+func (s *Service) ReadPart(id parts.ID) (packed []byte, ok bool) {
 	switch {
 	case id.Kind == parts.OfInbox:
-		if packed, ok := r.copies.Get(id); ok {
+		if packed, ok := s.copies.Get(id); ok {
 			return packed, true
 		}
-		return r.applied.Inboxes.Get(id)
+		return s.Applied.Inboxes.Get(id)
 	case id.Kind == parts.OfAnnal:
-		return r.readAnnals(id)
-	case id == parts.ManifestOf(r.chain):
-		return r.manifest, true
+		return s.readAnnals(id)
+	case id == parts.ManifestOf(s.Chain):
+		return s.Manifest, true
 	case id.Kind == parts.OfManifest:
-		if data, ok := r.copies.Preimage(id.Hash); ok {
+		if data, ok := s.copies.Preimage(id.Hash); ok {
 			return data, true
 		}
-		return r.applied.Preimage(id.Hash)
+		return s.Applied.Preimage(id.Hash)
 	}
-	if packed, ok := r.first.get(id); ok {
+	if packed, ok := s.first.get(id); ok {
 		return packed, true
 	}
-	return r.kept.store.Get(id)
+	return s.store.Get(id)
 }
 
-// partsService is the API of parts, on the public port and on the peers'.
-type partsService struct{ replica *Replica }
-
-func (r *Replica) partsHandler() (path string, handler http.Handler) {
+// Handler is the API of parts, on the public port and on the peers'.
+func (s *Service) Handler() (path string, handler http.Handler) {
 	const maxPartRequest = 1 << 10
-	return api.NewPartsHandler(partsService{r}, daemon.RPCOptions(maxPartRequest))
+	return api.NewPartsHandler(s, daemon.RPCOptions(maxPartRequest))
 }
 
 // Part implements api.PartsHandler.
-func (s partsService) Part(_ context.Context, request *api.PartRequest) (*api.PartResponse, error) {
+func (s *Service) Part(_ context.Context, request *api.PartRequest) (*api.PartResponse, error) {
 	id, err := request.ID()
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	packed, ok := s.replica.ReadPart(id)
+	packed, ok := s.ReadPart(id)
 	if !ok {
 		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("this replica lacks %s; ask another", id))
 	}
@@ -61,15 +59,15 @@ func (s partsService) Part(_ context.Context, request *api.PartRequest) (*api.Pa
 }
 
 // KeptStates implements api.PartsHandler.
-func (s partsService) KeptStates(context.Context, *api.KeptStatesRequest) (*api.KeptStatesResponse, error) {
-	return &api.KeptStatesResponse{States: s.replica.kept.describe()}, nil
+func (s *Service) KeptStates(context.Context, *api.KeptStatesRequest) (*api.KeptStatesResponse, error) {
+	return &api.KeptStatesResponse{States: s.describe()}, nil
 }
 
 // keepInboxes reads from the archive the messages that were not added as their
 // blocks were applied, because the replica has restarted or taken a peer's snapshot.
-func (r *Replica) keepInboxes(ctx context.Context) error {
-	for ; ctx.Err() == nil; wait.For(ctx, r.blockTime/4) {
-		r.applied.FillInboxes(ctx)
+func (s *Service) keepInboxes(ctx context.Context) error {
+	for ; ctx.Err() == nil; wait.For(ctx, s.BlockTime/4) {
+		s.Applied.FillInboxes(ctx)
 	}
 	return nil
 }

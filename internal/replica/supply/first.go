@@ -1,4 +1,4 @@
-package replica
+package supply
 
 import (
 	"fmt"
@@ -15,13 +15,6 @@ import (
 // them, the first epoch would be lost whenever the honest one could not read its own.
 type firstState struct {
 	packed atomic.Pointer[map[parts.ID][]byte]
-}
-
-// keepFirstState only warns of a genesis that contradicts itself, since the ledger's own money does not depend on it.
-func (r *Replica) keepFirstState(g *genesis.Genesis) {
-	if err := r.first.make(g); err != nil {
-		r.log.Warn("cannot make the first state", "error", err)
-	}
 }
 
 func (f *firstState) make(g *genesis.Genesis) error {

@@ -1,4 +1,4 @@
-package replica
+package supply
 
 import (
 	"context"
@@ -12,19 +12,19 @@ import (
 const mostNamedAnnals = 1 << 14
 
 // readAnnals serves an annal and some before it, from the ledger or from those that the leader's head vouches for.
-func (r *Replica) readAnnals(id parts.ID) (packed []byte, ok bool) {
-	run := r.annalsFrom(id)
+func (s *Service) readAnnals(id parts.ID) (packed []byte, ok bool) {
+	run := s.annalsFrom(id)
 	return parts.EncodeAnnals(run[:min(len(run), parts.MostAnnals)]), len(run) > 0
 }
 
 // annalsFrom returns a named annal and some before it, newest first, or none. The caller must not change them.
-func (r *Replica) annalsFrom(id parts.ID) []parts.Annal {
-	named, _ := r.annals.Get()
+func (s *Service) annalsFrom(id parts.ID) []parts.Annal {
+	named, _ := s.annals.Get()
 	run := runFrom(named, id)
 	if len(run) > 0 {
 		return run
 	}
-	r.applied.Look(func(l *ledger.Ledger) {
+	s.Applied.Look(func(l *ledger.Ledger) {
 		if e, _ := l.Epoch(id.Epoch); e.Annal != id.Hash {
 			return
 		}
@@ -46,8 +46,8 @@ func runFrom(run []parts.Annal, id parts.ID) []parts.Annal {
 }
 
 // namedAnnals leads back from a head to its oldest base. If it stops short, it names the annal that is lacking.
-func (r *Replica) namedAnnals(s seatwire.Summary) (run []parts.Annal, lacking parts.ID) {
-	t, base := s.Settlement, s.OldestBase()
+func (s *Service) namedAnnals(head seatwire.Summary) (run []parts.Annal, lacking parts.ID) {
+	t, base := head.Settlement, head.OldestBase()
 	if t.Confirmed <= base {
 		return nil, parts.ID{}
 	}
@@ -55,7 +55,7 @@ func (r *Replica) namedAnnals(s seatwire.Summary) (run []parts.Annal, lacking pa
 	run = []parts.Annal{{Start: t.Latest.Start, Inbox: t.Latest.Inbox, Before: t.Before}}
 	for len(run) < count {
 		next := run[len(run)-1].Previous()
-		more := r.annalsFrom(next)
+		more := s.annalsFrom(next)
 		if len(more) == 0 {
 			return run, next
 		}
@@ -65,18 +65,18 @@ func (r *Replica) namedAnnals(s seatwire.Summary) (run []parts.Annal, lacking pa
 }
 
 // keepAnnalsCopied holds the annals since the oldest state that the head names, and fetches those that the replica's own ledger lacks.
-func (r *Replica) keepAnnalsCopied(ctx context.Context) {
+func (s *Service) keepAnnalsCopied(ctx context.Context) {
 	for ctx.Err() == nil {
-		head, heard := r.heads.followed()
-		if head.live {
-			run, lacking := r.namedAnnals(head.Summary)
-			held, _ := r.annals.Get()
+		head, heard := s.Heads.Followed()
+		if head.Live {
+			run, lacking := s.namedAnnals(head.Summary)
+			held, _ := s.annals.Get()
 			if lacking.Epoch > 0 {
-				run = append(run, r.fetchAnnals(ctx, lacking)...)
+				run = append(run, s.fetchAnnals(ctx, lacking)...)
 				run = append(run, runFrom(held, run[len(run)-1].Previous())...)
 			}
 			if len(run) != len(held) || len(run) > 0 && run[0] != held[0] {
-				r.annals.Set(run[:min(len(run), mostNamedAnnals)])
+				s.annals.Set(run[:min(len(run), mostNamedAnnals)])
 			}
 		}
 		select {
@@ -87,11 +87,11 @@ func (r *Replica) keepAnnalsCopied(ctx context.Context) {
 }
 
 // fetchAnnals returns none if no peer supplies them soon.
-func (r *Replica) fetchAnnals(ctx context.Context, id parts.ID) (run []parts.Annal) {
-	ctx, cancel := context.WithTimeout(ctx, peerPatience)
+func (s *Service) fetchAnnals(ctx context.Context, id parts.ID) (run []parts.Annal) {
+	ctx, cancel := context.WithTimeout(ctx, PeerPatience)
 	defer cancel()
 	// It fails only when ctx ends.
-	_ = r.kept.parts.Parts(ctx, []parts.ID{id}, func(id parts.ID, data []byte) (err error) {
+	_ = s.Downloader.Parts(ctx, []parts.ID{id}, func(id parts.ID, data []byte) (err error) {
 		run, err = parts.DecodeAnnals(id, data)
 		return err
 	})

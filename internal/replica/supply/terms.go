@@ -1,4 +1,4 @@
-package replica
+package supply
 
 import (
 	"context"
@@ -10,13 +10,12 @@ import (
 
 // keepTermsCopied holds the terms of the epochs since the oldest state that the leader's head names, any image
 // that one of those installs, and the terms that are announced. See wants.go.
-func (r *Replica) keepTermsCopied(ctx context.Context) {
+func (s *Service) keepTermsCopied(ctx context.Context) {
 	var copied namedTerms
 	for ctx.Err() == nil {
-		head, heard := r.heads.followed()
-		s := head.Settlement
-		named := namedTerms{s.OpenTerms, s.NextTerms, head.OldestBase()}
-		if head.live && named != copied && r.copyTerms(ctx, named) == nil {
+		head, heard := s.Heads.Followed()
+		named := namedTerms{head.Settlement.OpenTerms, head.Settlement.NextTerms, head.OldestBase()}
+		if head.Live && named != copied && s.copyTerms(ctx, named) == nil {
 			copied = named
 		}
 		select {
@@ -36,15 +35,15 @@ type namedTerms struct {
 }
 
 // copyTerms fails if no peer supplies some part soon. It keeps those that it has got, for the next attempt.
-func (r *Replica) copyTerms(ctx context.Context, named namedTerms) error {
+func (s *Service) copyTerms(ctx context.Context, named namedTerms) error {
 	got := map[chain.Hash][]byte{}
-	defer r.copies.SetPreimages(got)
+	defer s.copies.SetPreimages(got)
 	finder := terms.NewCache(new(chain.Terms), func(ctx context.Context, id parts.ID) (_ []byte, err error) {
-		data, held := r.ReadPart(id)
+		data, held := s.ReadPart(id)
 		if !held {
-			ctx, cancel := context.WithTimeout(ctx, peerPatience)
+			ctx, cancel := context.WithTimeout(ctx, PeerPatience)
 			defer cancel()
-			if data, err = r.kept.parts.Part(ctx, id); err != nil {
+			if data, err = s.Downloader.Part(ctx, id); err != nil {
 				return nil, err
 			}
 		}

@@ -1,4 +1,4 @@
-package replica
+package supply
 
 import (
 	"context"
@@ -44,23 +44,23 @@ const (
 	ofAnnals = 1 << 62
 )
 
-// readSeatsPart is ReadPart, and also serves the past. The public port does not, since a watcher reads the blocks themselves.
-func (r *Replica) readSeatsPart(id parts.ID) (packed []byte, ok bool) {
-	packed, ok = r.ReadPart(id)
+// ReadSeatsPart is ReadPart, and also serves the past. The public port does not, since a watcher reads the blocks themselves.
+func (s *Service) ReadSeatsPart(id parts.ID) (packed []byte, ok bool) {
+	packed, ok = s.ReadPart(id)
 	if !ok {
-		packed, ok = r.past.get(id)
+		packed, ok = s.past.get(id)
 	}
 	if !ok {
-		r.applied.RLock()
-		l := r.applied.Ledger
+		s.Applied.RLock()
+		l := s.Applied.Ledger
 		_, held := l.Epoch(id.Epoch)
 		pruned := id.Kind == parts.OfAnnal && !held && id.Epoch < l.RecordedEpoch()
-		old := id.Kind == parts.OfInbox && id.Epoch > 0 && id.Epoch < l.RecordedEpoch() || id == parts.IndexOf(r.past.start)
-		r.applied.RUnlock()
+		old := id.Kind == parts.OfInbox && id.Epoch > 0 && id.Epoch < l.RecordedEpoch() || id == parts.IndexOf(s.past.start)
+		s.Applied.RUnlock()
 		if pruned {
-			r.past.note(id.Epoch | ofAnnals)
+			s.past.note(id.Epoch | ofAnnals)
 		} else if old {
-			r.past.note(id.Epoch)
+			s.past.note(id.Epoch)
 		}
 	}
 	return packed, ok
@@ -109,15 +109,15 @@ func (p *past) take(last uint64) (epoch uint64, wanted bool) {
 }
 
 // keepPast reads what seats have asked for.
-func (r *Replica) keepPast(ctx context.Context) error {
+func (s *Service) keepPast(ctx context.Context) error {
 	const none = ^uint64(0)
-	for last := none; wait.For(ctx, r.blockTime/4); {
+	for last := none; wait.For(ctx, s.BlockTime/4); {
 		var oldest uint64
-		r.applied.Look(func(l *ledger.Ledger) { oldest = r.applied.OldestKeptEpoch(l) })
+		s.Applied.Look(func(l *ledger.Ledger) { oldest = s.Applied.OldestKeptEpoch(l) })
 		if oldest > 1 {
-			r.past.first.drop()
+			s.past.first.drop()
 		}
-		epoch, wanted := r.past.take(last)
+		epoch, wanted := s.past.take(last)
 		if !wanted {
 			last = none
 			continue
@@ -126,96 +126,96 @@ func (r *Replica) keepPast(ctx context.Context) error {
 		switch {
 		case max(epoch, 1) < oldest:
 		case epoch&ofAnnals != 0:
-			r.lendAnnals(ctx, epoch&^ofAnnals)
+			s.lendAnnals(ctx, epoch&^ofAnnals)
 		case epoch == 0:
-			r.remakeFirstState(ctx)
+			s.remakeFirstState(ctx)
 		default:
-			r.lendInbox(ctx, epoch)
+			s.lendInbox(ctx, epoch)
 		}
 	}
 	return nil
 }
 
 // remakeFirstState is needed only once, since the result is kept for as long as the first block.
-func (r *Replica) remakeFirstState(ctx context.Context) {
-	if r.past.first.packed.Load() != nil {
+func (s *Service) remakeFirstState(ctx context.Context) {
+	if s.past.first.packed.Load() != nil {
 		return
 	}
-	g, err := r.genesis.Read(r.chain)
+	g, err := s.Genesis.Read(s.Chain)
 	if err == nil {
-		err = r.past.first.make(g)
+		err = s.past.first.make(g)
 	}
 	if err != nil {
-		r.log.Warn("cannot make the first state for a validator that asks for it", "error", err)
-		wait.For(ctx, heldBlocks*r.blockTime)
+		s.Log.Warn("cannot make the first state for a validator that asks for it", "error", err)
+		wait.For(ctx, heldBlocks*s.BlockTime)
 	}
 }
 
 // lendInbox serves an epoch's messages for a while.
-func (r *Replica) lendInbox(ctx context.Context, epoch uint64) {
-	read := r.pastEpoch(epoch)
-	held, err := r.readInboxes(ctx, read)
+func (s *Service) lendInbox(ctx context.Context, epoch uint64) {
+	read := s.pastEpoch(epoch)
+	held, err := s.readInboxes(ctx, read)
 	if err != nil {
-		r.log.Debug("cannot read an old inbox from the archive", "epoch", epoch, "error", err)
+		s.Log.Debug("cannot read an old inbox from the archive", "epoch", epoch, "error", err)
 		return
 	}
-	r.past.inbox.Store(held)
-	defer r.past.inbox.Store(nil)
+	s.past.inbox.Store(held)
+	defer s.past.inbox.Store(nil)
 	// A downloader asks again within a little over 100 ms, however quick the blocks are.
-	quiet := max(r.blockTime, 300*time.Millisecond)
-	for blocks := 1; wait.For(ctx, quiet) && r.past.served.Swap(false); blocks++ {
+	quiet := max(s.BlockTime, 300*time.Millisecond)
+	for blocks := 1; wait.For(ctx, quiet) && s.past.served.Swap(false); blocks++ {
 		// A disk from before an accepted loss has caught up. A seat would refuse these messages and ask again, and so keep them here for ever.
-		if r.pastEpoch(epoch).Inbox != read.Inbox {
+		if s.pastEpoch(epoch).Inbox != read.Inbox {
 			return
 		}
-		if _, others := r.past.take(epoch); others && blocks >= heldBlocks {
+		if _, others := s.past.take(epoch); others && blocks >= heldBlocks {
 			return
 		}
 	}
 }
 
 // lendAnnals serves the annals from a pruned epoch's back, until others are asked for.
-func (r *Replica) lendAnnals(ctx context.Context, epoch uint64) {
+func (s *Service) lendAnnals(ctx context.Context, epoch uint64) {
 	var run []parts.Annal
 	began := time.Now()
 	for ; epoch > 0 && len(run) < 16*parts.MostAnnals; epoch-- {
-		e, err := r.applied.Epoch(epoch)
+		e, err := s.Applied.Epoch(epoch)
 		if err != nil {
 			break
 		}
 		run = append(run, parts.Annal(e.Inputs()))
 	}
-	r.past.annals.Set(run)
+	s.past.annals.Set(run)
 	wait.For(ctx, max(pastRest*time.Since(began), 300*time.Millisecond))
 }
 
 // pastEpoch is zero if the archive cannot tell.
-func (r *Replica) pastEpoch(number uint64) ledger.Epoch {
-	if e, err := r.applied.Epoch(number); err == nil {
+func (s *Service) pastEpoch(number uint64) ledger.Epoch {
+	if e, err := s.Applied.Epoch(number); err == nil {
 		return e
 	}
 	return ledger.Epoch{}
 }
 
 // readInboxes reads an epoch, and any short ones that follow it. One at a time, those would be lent more slowly than they are made.
-func (r *Replica) readInboxes(ctx context.Context, first ledger.Epoch) (*partstore.Inboxes, error) {
+func (s *Service) readInboxes(ctx context.Context, first ledger.Epoch) (*partstore.Inboxes, error) {
 	var continuous bool
-	r.applied.Look(func(l *ledger.Ledger) { continuous = l.Constants().Continuous() })
+	s.Applied.Look(func(l *ledger.Ledger) { continuous = l.Constants().Continuous() })
 	held := new(partstore.Inboxes)
-	err := r.readInbox(ctx, first, held)
+	err := s.readInbox(ctx, first, held)
 	for number := first.Number + 1; continuous && err == nil; number++ {
-		e := r.pastEpoch(number)
-		if e.RecordedAt == 0 || e.ClosedAt >= first.OpenedAt+runBlocks || r.readInbox(ctx, e, held) != nil {
+		e := s.pastEpoch(number)
+		if e.RecordedAt == 0 || e.ClosedAt >= first.OpenedAt+runBlocks || s.readInbox(ctx, e, held) != nil {
 			break
 		}
 	}
 	return held, err
 }
 
-func (r *Replica) readInbox(ctx context.Context, e ledger.Epoch, held *partstore.Inboxes) error {
+func (s *Service) readInbox(ctx context.Context, e ledger.Epoch, held *partstore.Inboxes) error {
 	for height := e.OpenedAt; held.Len(e.Number) < e.Messages; height++ {
 		began := time.Now()
-		b, err := r.applied.Archive.Block(height)
+		b, err := s.Applied.Archive.Block(height)
 		if err != nil {
 			return fmt.Errorf("reading block %d: %w", height, err)
 		}

@@ -1,4 +1,4 @@
-package replica
+package supply
 
 import (
 	"context"
@@ -21,37 +21,37 @@ import (
 // can make it fetch more, and it does not matter why its own ledger or disk is of no use.
 
 // namedStates lists the recorded state, the one before it while that is kept, and the target if that is newer. Every replica makes the genesis's itself.
-func namedStates(s seatwire.Summary) (states []partstore.State) {
-	recorded := s.Standing.RecordedEpoch()
+func namedStates(head seatwire.Summary) (states []partstore.State) {
+	recorded := head.Standing.RecordedEpoch()
 	if recorded > 0 {
-		states = append(states, partstore.State{Epoch: recorded, Root: s.Standing.State, Recorded: true})
+		states = append(states, partstore.State{Epoch: recorded, Root: head.Standing.State, Recorded: true})
 	}
-	if oldest := s.OldestBase(); 0 < oldest && oldest < recorded {
-		states = append(states, partstore.State{Epoch: oldest, Root: s.Settlement.Previous.Root})
+	if oldest := head.OldestBase(); 0 < oldest && oldest < recorded {
+		states = append(states, partstore.State{Epoch: oldest, Root: head.Settlement.Previous.Root})
 	}
-	if t := s.Settlement; t.Target > recorded {
+	if t := head.Settlement; t.Target > recorded {
 		states = append(states, partstore.State{Epoch: t.Target, Root: t.TargetEnd})
 	}
 	return states
 }
 
 // namedInboxes has the inboxes that a head and some of its annals name. Any may be empty.
-func namedInboxes(s seatwire.Summary, annals []parts.Annal) map[uint64]chain.Inbox {
+func namedInboxes(head seatwire.Summary, annals []parts.Annal) map[uint64]chain.Inbox {
 	named := map[uint64]chain.Inbox{}
 	for _, a := range annals {
 		named[a.Inbox.Epoch] = a.Inbox
 	}
-	for _, e := range s.Settlement.Pending {
+	for _, e := range head.Settlement.Pending {
 		named[e.Inbox.Epoch] = e.Inbox
 	}
-	for _, inbox := range []chain.Inbox{s.Recorded.Inbox, s.Settlement.Latest.Inbox, s.Standing.Open} {
+	for _, inbox := range []chain.Inbox{head.Recorded.Inbox, head.Settlement.Latest.Inbox, head.Standing.Open} {
 		named[inbox.Epoch] = inbox
 	}
 	return named
 }
 
 // keepWanting follows the head. Each inbox that is lacking has a goroutine of its own, so that one which no peer has holds up no other.
-func (r *Replica) keepWanting(ctx context.Context) error {
+func (s *Service) keepWanting(ctx context.Context) error {
 	type copying struct {
 		wanted wait.Latest[chain.Inbox]
 		stop   context.CancelFunc
@@ -59,17 +59,17 @@ func (r *Replica) keepWanting(ctx context.Context) error {
 	copiers := map[uint64]*copying{}
 	var fetching sync.WaitGroup
 	defer fetching.Wait()
-	fetching.Go(func() { r.keepAnnalsCopied(ctx) })
-	fetching.Go(func() { r.keepTermsCopied(ctx) })
+	fetching.Go(func() { s.keepAnnalsCopied(ctx) })
+	fetching.Go(func() { s.keepTermsCopied(ctx) })
 	for {
-		head, heard := r.heads.followed()
-		annals, learnt := r.annals.Get()
-		if head.live {
-			r.kept.store.Name(namedStates(head.Summary))
+		head, heard := s.Heads.Followed()
+		annals, learnt := s.annals.Get()
+		if head.Live {
+			s.store.Name(namedStates(head.Summary))
 			named := namedInboxes(head.Summary, annals)
 			// The open epoch's copier stays, since its messages often come a moment after the head.
 			maps.DeleteFunc(named, func(epoch uint64, inbox chain.Inbox) bool {
-				return epoch != head.Standing.Open.Epoch && r.applied.Inboxes.Has(inbox)
+				return epoch != head.Standing.Open.Epoch && s.Applied.Inboxes.Has(inbox)
 			})
 			for epoch, c := range copiers {
 				if _, wanted := named[epoch]; !wanted {
@@ -77,13 +77,13 @@ func (r *Replica) keepWanting(ctx context.Context) error {
 					delete(copiers, epoch)
 				}
 			}
-			r.copies.Retain(slices.Collect(maps.Keys(named))...)
+			s.copies.Retain(slices.Collect(maps.Keys(named))...)
 			for epoch, inbox := range named {
 				if copiers[epoch] == nil {
 					ctx, stop := context.WithCancel(ctx)
 					c := &copying{stop: stop}
 					copiers[epoch] = c
-					fetching.Go(func() { r.keepInboxCopied(ctx, &c.wanted) })
+					fetching.Go(func() { s.keepInboxCopied(ctx, &c.wanted) })
 				}
 				copiers[epoch].wanted.Set(inbox)
 			}
@@ -97,11 +97,11 @@ func (r *Replica) keepWanting(ctx context.Context) error {
 	}
 }
 
-func (r *Replica) keepInboxCopied(ctx context.Context, wanted *wait.Latest[chain.Inbox]) {
+func (s *Service) keepInboxCopied(ctx context.Context, wanted *wait.Latest[chain.Inbox]) {
 	for ctx.Err() == nil {
 		want, next := wanted.Get()
-		if r.needsCopy(ctx, want) {
-			r.copyInbox(ctx, want, wanted)
+		if s.needsCopy(ctx, want) {
+			s.copyInbox(ctx, want, wanted)
 		}
 		select {
 		case <-next:
@@ -111,21 +111,21 @@ func (r *Replica) keepInboxCopied(ctx context.Context, wanted *wait.Latest[chain
 }
 
 // needsCopy gives the replica's own ledger a moment, unless that was behind already, since a head often comes just before its block.
-func (r *Replica) needsCopy(ctx context.Context, want chain.Inbox) bool {
-	own := func() bool { return want.Messages == 0 || r.applied.Inboxes.Has(want) }
-	copied, begun := r.copies.Has(want)
+func (s *Service) needsCopy(ctx context.Context, want chain.Inbox) bool {
+	own := func() bool { return want.Messages == 0 || s.Applied.Inboxes.Has(want) }
+	copied, begun := s.copies.Has(want)
 	if !own() && !begun {
-		wait.For(ctx, seatwire.TimingOf(r.blockTime).Head)
+		wait.For(ctx, seatwire.TimingOf(s.BlockTime).Head)
 	}
 	if own() {
-		r.copies.Drop(want.Epoch)
+		s.copies.Drop(want.Epoch)
 		return false
 	}
 	return !copied
 }
 
 // copyInbox returns once the copy has the messages. It gives up if none has come for a while and other messages are wanted by then.
-func (r *Replica) copyInbox(ctx context.Context, want chain.Inbox, wanted *wait.Latest[chain.Inbox]) {
+func (s *Service) copyInbox(ctx context.Context, want chain.Inbox, wanted *wait.Latest[chain.Inbox]) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	progress := make(chan struct{}, 1)
@@ -135,25 +135,25 @@ func (r *Replica) copyInbox(ctx context.Context, want chain.Inbox, wanted *wait.
 			select {
 			case <-progress:
 			case <-ctx.Done():
-			case <-time.After(peerPatience):
-				if now, _ := wanted.Get(); now != want || r.applied.Inboxes.Has(want) {
+			case <-time.After(PeerPatience):
+				if now, _ := wanted.Get(); now != want || s.Applied.Inboxes.Has(want) {
 					return
 				}
 			}
 		}
 	}()
-	have := r.copies.Begin(want.Epoch, &r.applied.Inboxes)
+	have := s.copies.Begin(want.Epoch, &s.Applied.Inboxes)
 	next := have.Messages
 	extend := func(messages []chain.Hash) error {
-		r.copies.Extend(want.Epoch, next, messages)
+		s.copies.Extend(want.Epoch, next, messages)
 		next += uint32(len(messages))
 		wait.Wake(progress)
 		return nil
 	}
 	// The replica's disk may be from before an accepted loss, and have other messages under the same numbers.
-	if err := r.kept.parts.RestOfInbox(ctx, want, have, extend); errors.Is(err, partclient.ErrOtherMessages) {
-		r.copies.Empty(want.Epoch)
+	if err := s.Downloader.RestOfInbox(ctx, want, have, extend); errors.Is(err, partclient.ErrOtherMessages) {
+		s.copies.Empty(want.Epoch)
 		next = 0
-		_ = r.kept.parts.Inbox(ctx, want, 0, extend) // It fails only when ctx ends.
+		_ = s.Downloader.Inbox(ctx, want, 0, extend) // It fails only when ctx ends.
 	}
 }
