@@ -2,10 +2,15 @@ package replica
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"time"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/replica/echo"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // Replica implements api.LedgerHandler.
@@ -30,4 +35,38 @@ func (r *Replica) Replica(context.Context, *api.ReplicaRequest) (*api.ReplicaRes
 		answer.Serving, answer.Why = false, err.Error()
 	}
 	return answer, nil
+}
+
+// readyForTicks is ready, and also fails while the probes allow no tick. The replica still answers
+// its clients then, but no withdrawal will be paid, and whoever asks whether all is well must hear of it.
+func (r *Replica) readyForTicks() error {
+	err := r.ready()
+	if err != nil {
+		return err
+	}
+	stall := r.stalled()
+	switch {
+	case stall == nil:
+		return nil
+	case errors.Is(stall, echo.ErrNoBeacon):
+		return fmt.Errorf("it serves, but no block can be a tick while any seat is silent, and withdrawals then wait: %w", stall)
+	}
+	return fmt.Errorf("it serves, but no block can be a tick, so withdrawals wait: %w", stall)
+}
+
+// keepNotingStalls notes when the probes allow no tick.
+func (r *Replica) keepNotingStalls(ctx context.Context) error {
+	probes := r.seats.Probes
+	var stall echo.Stall
+	for probes != nil && wait.For(ctx, 100*time.Millisecond) {
+		r.stall.Store(new(stall.Look(time.Now(), probes.Verdict(), probes.AnotherIsPrompt())))
+	}
+	return nil
+}
+
+func (r *Replica) stalled() error {
+	if why := r.stall.Load(); why != nil {
+		return *why
+	}
+	return nil
 }

@@ -1,43 +1,39 @@
-package replica
+package uplink
 
 import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"net/netip"
 	"slices"
 	"time"
 
-	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/replica/echo"
+	"github.com/kestrel-bridge/kestrel/internal/replica/peerport"
+	"github.com/kestrel-bridge/kestrel/internal/replica/seatport"
 	"github.com/kestrel-bridge/kestrel/internal/sys/defence"
-	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
-// giveProbes gives the seats' port, which listens at an address, the means to measure its link.
-func (r *Replica) giveProbes(cfg Config, own consensus.ID, at net.Addr) error {
-	if !cfg.Env.HasKernel() {
-		return nil
-	}
+// GiveProbes gives the seats' port, which listens at an address, the means to measure its link.
+func (cfg Config) GiveProbes(seats *seatport.Port, at net.Addr, own peerport.ID, peers func() peerport.Peers) error {
 	if !echo.Supported {
-		if !crossesALink(cfg.SeatListen) {
+		if !CrossesALink(cfg.SeatListen) {
 			return nil
 		}
-		return r.defences.Require(r.log, defence.Probes, errors.New("the link can be probed only on Linux"), cfg.Without)
+		return cfg.Defences.Require(cfg.Log, defence.Probes, errors.New("the link can be probed only on Linux"), cfg.Without)
 	}
 	if cfg.SeatAddress == "" && len(cfg.Peers) > 1 && at.(*net.TCPAddr).IP.IsUnspecified() {
-		r.log.Warn("seat_address is not set, so it is probed at its host in peers; if seats come by another link, a flood of that may let a lie win")
+		cfg.Log.Warn("seat_address is not set, so it is probed at its host in peers; if seats come by another link, a flood of that may let a lie win")
 	}
 	const patience = 5 * time.Second
-	r.seats.Probes = echo.New(echo.Config{
-		Own: int(own) - 1, Peers: cfg.Peers, Address: cmp.Or(cfg.SeatAddress, at.String()), LinkRate: r.seats.LinkRate, Defences: &r.defences, Log: r.log,
+	seats.Probes = echo.New(echo.Config{
+		Own: int(own) - 1, Peers: cfg.Peers, Address: cmp.Or(cfg.SeatAddress, at.String()), LinkRate: seats.LinkRate, Defences: cfg.Defences, Log: cfg.Log,
 		Beacons: cfg.Beacons, WithoutUplink: slices.Contains(cfg.Without, string(defence.Uplink)),
-		Exit: func() echo.Exit { return exitAfterCalls(cfg, r.seats.Probes.ReachedAt()) },
+		Exit: func() echo.Exit { return exitAfterCalls(cfg, seats.Probes.ReachedAt()) },
 		Get: func(ctx context.Context, peer int, path string, read func(io.Reader) error) error {
-			return r.member.Peers().Get(ctx, consensus.ID(peer+1), path, patience, read)
+			return peers().Get(ctx, peerport.ID(peer+1), path, patience, read)
 		},
 	})
 	return nil
@@ -57,7 +53,7 @@ func exitOf(cfg Config) echo.Exit {
 		}
 	}
 	name := cfg.SeatInterface
-	if (name == "" || name == noInterface) && len(cfg.Beacons) > 0 {
+	if (name == "" || name == NoInterface) && len(cfg.Beacons) > 0 {
 		name = holderOf(outwardAddress())
 	}
 	named, err := net.InterfaceByName(name)
@@ -71,7 +67,7 @@ func exitOf(cfg Config) echo.Exit {
 // interface. The seat may be honest, and the guess wrong. Or it may be a liar's, who wants the probes to go that way. Only the operator can tell.
 func exitAfterCalls(cfg Config, reachedAt []netip.Addr) echo.Exit {
 	exit := exitOf(cfg)
-	guessed := !exit.From.IsValid() && len(cfg.Beacons) > 0 && (cfg.SeatInterface == "" || cfg.SeatInterface == noInterface)
+	guessed := !exit.From.IsValid() && len(cfg.Beacons) > 0 && (cfg.SeatInterface == "" || cfg.SeatInterface == NoInterface)
 	exit.Disputed = guessed && slices.ContainsFunc(reachedAt, func(own netip.Addr) bool {
 		holder, err := net.InterfaceByName(holderOf(own))
 		return err == nil && holder.Flags&net.FlagMulticast != 0 && holder.Index != exit.Interface
@@ -89,38 +85,4 @@ func outwardAddress() netip.Addr {
 		}
 	}
 	return netip.Addr{}
-}
-
-// readyForTicks is ready, and also fails while the probes allow no tick. The replica still answers
-// its clients then, but no withdrawal will be paid, and whoever asks whether all is well must hear of it.
-func (r *Replica) readyForTicks() error {
-	err := r.ready()
-	if err != nil {
-		return err
-	}
-	stall := r.stalled()
-	switch {
-	case stall == nil:
-		return nil
-	case errors.Is(stall, echo.ErrNoBeacon):
-		return fmt.Errorf("it serves, but no block can be a tick while any seat is silent, and withdrawals then wait: %w", stall)
-	}
-	return fmt.Errorf("it serves, but no block can be a tick, so withdrawals wait: %w", stall)
-}
-
-// keepNotingStalls notes when the probes allow no tick.
-func (r *Replica) keepNotingStalls(ctx context.Context) error {
-	probes := r.seats.Probes
-	var stall echo.Stall
-	for probes != nil && wait.For(ctx, 100*time.Millisecond) {
-		r.stall.Store(new(stall.Look(time.Now(), probes.Verdict(), probes.AnotherIsPrompt())))
-	}
-	return nil
-}
-
-func (r *Replica) stalled() error {
-	if why := r.stall.Load(); why != nil {
-		return *why
-	}
-	return nil
 }

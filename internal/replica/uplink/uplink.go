@@ -1,62 +1,76 @@
-package replica
+// Package uplink finds the link by which seats reach a replica, and sets up the defences that watch it for floods.
+package uplink
 
 import (
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/netip"
 	"slices"
 	"syscall"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/replica/seatport"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 	"github.com/kestrel-bridge/kestrel/internal/sys/defence"
 )
 
-// noInterface is the setting under which no interface's counter is watched.
-const noInterface = "none"
+// Config has the settings of replica.Config that bear on the link, under the same names.
+type Config struct {
+	SeatListen, SeatAddress, SeatInterface string
+	SeatMbit                               int
+	Peers, Beacons, Without                []string
 
-// watchLink returns the counter of the interface by which seats come, or nil if none is watched.
+	// Defences is told of each defence that is on or off.
+	Defences *defence.List
+	Log      *slog.Logger
+}
+
+// NoInterface is the setting under which no interface's counter is watched.
+const NoInterface = "none"
+
+// Counter returns the counter of the interface by which seats come, or nil if none is watched.
 // That is so only if seats come over loopback, which is no link, or if the operator has said so.
-func (r *Replica) watchLink(cfg Config) (received func() uint64, err error) {
+func (cfg Config) Counter() (received func() uint64, err error) {
 	name := cfg.SeatInterface
-	if name == noInterface {
-		r.defences.Report(r.log, defence.Counter, errors.New("seat_interface is none, so no interface is watched for floods"))
+	if name == NoInterface {
+		cfg.Defences.Report(cfg.Log, defence.Counter, errors.New("seat_interface is none, so no interface is watched for floods"))
 		return received, nil
 	}
 	if name == "" {
-		name = interfaceOf(cfg.SeatListen)
+		name = InterfaceOf(cfg.SeatListen)
 	}
 	if name == seatport.AnyInterface && cfg.SeatAddress != "" {
 		name = cmp.Or(holderOf(resolve(cfg.SeatAddress)), name)
 	}
-	if name == noInterface {
+	if name == NoInterface {
 		return received, nil
 	}
 	received, err = seatport.InterfaceCounter(name)
 	if err != nil {
-		return nil, daemon.BadKey("seat_interface", "%v, so a flood could let a lie win; name the interface by which seats reach this machine, or write %q", err, noInterface)
+		return nil, daemon.BadKey("seat_interface", "%v, so a flood could let a lie win; name the interface by which seats reach this machine, or write %q", err, NoInterface)
 	}
-	r.defences.Report(r.log, defence.Counter, nil)
-	r.log.Info("watching for floods", "interface", name)
+	cfg.Defences.Report(cfg.Log, defence.Counter, nil)
+	cfg.Log.Info("watching for floods", "interface", name)
 	return received, nil
 }
 
-// interfaceOf names the interface that has the address at which the port listens. Whenever
+// InterfaceOf names the interface that has the address at which the port listens. Whenever
 // that is in doubt it names them all, since to watch one too many can only delay the game.
-func interfaceOf(listen string) string {
-	if !crossesALink(listen) {
-		return noInterface
+func InterfaceOf(listen string) string {
+	if !CrossesALink(listen) {
+		return NoInterface
 	}
 	return cmp.Or(holderOf(resolve(listen)), seatport.AnyInterface)
 }
 
-// crossesALink reports whether calls to an address may come from another machine. To one that is malformed none can, and listening will say so.
-func crossesALink(listen string) bool {
+// CrossesALink reports whether calls to an address may come from another machine. To one that is malformed none can, and listening will say so.
+func CrossesALink(listen string) bool {
 	_, _, err := net.SplitHostPort(listen)
 	return err == nil && !resolve(listen).IsLoopback()
 }
@@ -99,33 +113,33 @@ func checkLink(mbit int) error {
 // leastFiles is what a replica has open when its ports are full, with room for its stores.
 const leastFiles = 16_000
 
-// checkMachine looks at the defences that rest on the machine. If its seats come over loopback, it needs only someone to probe, since a proxy may bring them.
-func (r *Replica) checkMachine(cfg Config) error {
-	if !crossesALink(cfg.SeatListen) {
+// CheckMachine looks at the defences that rest on the machine. If its seats come over loopback, it needs only someone to probe, since a proxy may bring them.
+func (cfg Config) CheckMachine(constants chain.Constants) error {
+	if !CrossesALink(cfg.SeatListen) {
 		if slices.Contains(cfg.Without, string(defence.Probes)) {
 			return nil
 		}
-		return r.checkAlone(cfg)
+		return cfg.checkAlone()
 	}
-	if err := r.defences.Require(r.log, defence.Timing, seatwire.CheckTiming(r.constants), cfg.Without); err != nil {
+	if err := cfg.Defences.Require(cfg.Log, defence.Timing, seatwire.CheckTiming(constants), cfg.Without); err != nil {
 		return err
 	}
-	r.defences.Report(r.log, defence.BBR, seatwire.CheckBBR())
-	r.defences.Report(r.log, defence.Buffers, seatport.CheckBuffers())
-	r.defences.Report(r.log, defence.Link, checkLink(cmp.Or(cfg.SeatMbit, seatwire.DefaultMbit)))
+	cfg.Defences.Report(cfg.Log, defence.BBR, seatwire.CheckBBR())
+	cfg.Defences.Report(cfg.Log, defence.Buffers, seatport.CheckBuffers())
+	cfg.Defences.Report(cfg.Log, defence.Link, checkLink(cmp.Or(cfg.SeatMbit, seatwire.DefaultMbit)))
 	var files syscall.Rlimit
 	err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files)
 	if err == nil && files.Cur < leastFiles {
 		err = fmt.Errorf("it may open only %d files, which strangers can use up; raise the limit to 65536", files.Cur)
 	}
-	r.defences.Report(r.log, defence.Files, err)
-	return r.checkAlone(cfg)
+	cfg.Defences.Report(cfg.Log, defence.Files, err)
+	return cfg.checkAlone()
 }
 
-func (r *Replica) checkAlone(cfg Config) error {
+func (cfg Config) checkAlone() error {
 	if len(cfg.Peers) == 1 && len(cfg.Beacons) == 0 {
 		alone := errors.New("a ledger of one replica has nobody to probe, so it sees no flood that its interface does not count")
-		return r.defences.Require(r.log, defence.Probes, alone, cfg.Without)
+		return cfg.Defences.Require(cfg.Log, defence.Probes, alone, cfg.Without)
 	}
 	return nil
 }
