@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -60,7 +61,13 @@ func (c *loadCmd) Run(ctx context.Context) error {
 	if err := record.Create(c.Record, g); err != nil {
 		return err
 	}
-	observer, err := record.Observe(c.Record, c.Replicas)
+	observed := c.Replicas
+	if c.Plan.Parts > 1 { // If each part followed every replica, their streams would take the users' share of the links.
+		first := c.Plan.Part % len(c.Replicas)
+		c.Replicas = slices.Concat(c.Replicas[first:], c.Replicas[:first])
+		observed = c.Replicas[:min(2, len(c.Replicas))]
+	}
+	observer, err := record.Observe(c.Record, observed)
 	if err != nil {
 		return err
 	}
