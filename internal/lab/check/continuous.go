@@ -12,17 +12,19 @@ import (
 
 // Continuity measures a whole run of a continuous chain.
 type Continuity struct {
-	AgreedEpochs      int    `json:"agreed_epochs"`
-	PendingEpochsMax  uint64 `json:"pending_epochs_max"`
-	Records           int    `json:"records"`
-	BurntBonds        uint64 `json:"burnt_bonds"`
-	FalseParentClaims int    `json:"false_parent_claims"` // in games that build on a lie
-	OutrunEpochs      int    `json:"outrun_epochs"`       // in which a lie was claimed before the truth
-	DormantSeatsMax   int    `json:"dormant_seats_max"`
-	HonestSilenceMax  uint64 `json:"honest_silence_max"`
-	SeatsJoined       int    `json:"seats_joined"`
-	SeatsVacated      int    `json:"seats_vacated"`
-	Stipends          uint64 `json:"stipends"` // in cents
+	AgreedEpochs       int     `json:"agreed_epochs"`
+	PendingEpochsMax   uint64  `json:"pending_epochs_max"`
+	Records            int     `json:"records"`
+	UnrecordedMiBMax   float64 `json:"unrecorded_mib_max"` // as the guard counts them
+	UnrecordedStepsMax uint64  `json:"unrecorded_steps_max"`
+	BurntBonds         uint64  `json:"burnt_bonds"`
+	FalseParentClaims  int     `json:"false_parent_claims"` // in games that build on a lie
+	OutrunEpochs       int     `json:"outrun_epochs"`       // in which a lie was claimed before the truth
+	DormantSeatsMax    int     `json:"dormant_seats_max"`
+	HonestSilenceMax   uint64  `json:"honest_silence_max"`
+	SeatsJoined        int     `json:"seats_joined"`
+	SeatsVacated       int     `json:"seats_vacated"`
+	Stipends           uint64  `json:"stipends"` // in cents
 	// ImposedTicksMax is the most counted ticks that the run took from the honest side in any one span of the budgets.
 	ImposedTicksMax uint64 `json:"imposed_ticks_max"`
 }
@@ -33,6 +35,9 @@ func (f *Continuity) observe(b *chain.Block, m *model, seats []chain.Key) {
 		f.AgreedEpochs++
 	}
 	raise(&f.PendingEpochsMax, m.open.epoch-1-m.confirmed)
+	load := m.open.plus(m.unrecorded(m.open.epoch - 1))
+	f.UnrecordedMiBMax = max(f.UnrecordedMiBMax, float64(load.bytes)/(1<<20))
+	raise(&f.UnrecordedStepsMax, load.steps)
 	f.BurntBonds = m.burntBonds
 	for _, s := range b.Outcome.Stipends {
 		f.Stipends += s.Amount

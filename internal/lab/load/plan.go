@@ -43,7 +43,7 @@ type Config struct {
 	Phases      []Phase `toml:"phase" kong:"-"`
 	Zipf        float64 `toml:"zipf" placeholder:"SKEW" help:"The skew over accounts; 0 is uniform."`
 	EachOnce    bool    `toml:"each_once" help:"No user makes a second valid withdrawal until all have made one. The skew then picks only the invalid ones' senders."`
-	Amount      Amount  `toml:"amount" default:"lognormal" help:"Or dust, drain, identical or extreme."`
+	Amount      Amount  `toml:"amount" default:"lognormal" help:"Or dust, drain, identical, extreme or random."`
 
 	BurstShare float64 `toml:"burst_share" placeholder:"SHARE" help:"The share that arrives just before the close."`
 	BurstS     float64 `toml:"burst_s" placeholder:"SECONDS" help:"The seconds that it takes, unless the blocks need more to hold it."`
@@ -93,9 +93,10 @@ const (
 	Drain            // an account's last request takes all it has
 	Identical        // the same recipient and amount
 	Extreme          // 1 unit, exact balances, and a few whales
+	Random           // Overdrafts are of any sum to any account, which packs least, and there are no deposits or transfers.
 )
 
-var amountWords = []string{"lognormal", "dust", "drain", "identical", "extreme"}
+var amountWords = []string{"lognormal", "dust", "drain", "identical", "extreme", "random"}
 
 func (a Amount) String() string { return amountWords[a] }
 
@@ -250,7 +251,10 @@ func (p Plan) mix(epoch int) mix {
 	m.overdrafts = share(p.Overdraft)
 	m.replays = min(share(p.Replay), m.withdrawals-m.overdrafts)
 	m.badSignatures = min(share(p.BadSignature), m.withdrawals-m.overdrafts-m.replays)
-	if m.credits = share(0.01); len(p.Phases) == 0 {
+	if p.Amount != Random {
+		m.credits = share(0.01)
+	}
+	if len(p.Phases) == 0 {
 		m.credits += 2
 	}
 	m.spends = share(p.Overdraft * p.FastShare)

@@ -256,6 +256,9 @@ func (a *author) price(requests []*request) {
 		case overdraft:
 			most := p.balance + p.incoming + p.outgoing
 			tooMuch := []uint64{most + 1, math.MaxUint64, most + max(p.lastDebit, 1)}
+			if a.Amount == Random {
+				tooMuch = []uint64{max(most+1, a.random.Uint64())}
+			}
 			r.move, r.fast = chain.Withdraw{To: a.recipient(r.from), Amount: tooMuch[a.random.IntN(len(tooMuch))]}, a.nextIsFast()
 		case badSignature:
 			r.move = chain.Withdraw{To: a.recipient(r.from), Amount: lognormal(a.random, medianAmount)}
@@ -306,7 +309,7 @@ func (a *author) recipient(from int) chain.Key {
 	switch {
 	case a.Amount == Identical:
 		return a.accounts[0].Key
-	case a.random.IntN(4) == 0:
+	case a.Amount == Random, a.random.IntN(4) == 0:
 		return a.accounts[a.anyUser()].Key
 	}
 	return a.accounts[from].Key

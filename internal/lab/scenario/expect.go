@@ -73,22 +73,24 @@ type Limits struct {
 
 	UnexplainedElections *float64 `toml:"unexplained_elections"`
 
-	RequestWaitP50S   *float64 `toml:"request_wait_p50_s"`
-	RequestWaitP99S   *float64 `toml:"request_wait_p99_s"`
-	RequestWaitMax    *float64 `toml:"request_wait_max"`
-	DormantWaitP50S   *float64 `toml:"dormant_wait_p50_s"`
-	AgreedEpochs      *float64 `toml:"agreed_epochs"`
-	PendingEpochsMax  *float64 `toml:"pending_epochs_max"`
-	Records           *float64 `toml:"records"`
-	BurntBonds        *float64 `toml:"burnt_bonds"`
-	FalseParentClaims *float64 `toml:"false_parent_claims"`
-	OutrunEpochs      *float64 `toml:"outrun_epochs"`
-	DormantSeatsMax   *float64 `toml:"dormant_seats_max"`
-	HonestSilenceMax  *float64 `toml:"honest_silence_max"`
-	SeatsJoined       *float64 `toml:"seats_joined"`
-	SeatsVacated      *float64 `toml:"seats_vacated"`
-	ImposedTicksMax   *float64 `toml:"imposed_ticks_max"`
-	LieSigners        *float64 `toml:"lie_signers"`
+	RequestWaitP50S    *float64 `toml:"request_wait_p50_s"`
+	RequestWaitP99S    *float64 `toml:"request_wait_p99_s"`
+	RequestWaitMax     *float64 `toml:"request_wait_max"`
+	DormantWaitP50S    *float64 `toml:"dormant_wait_p50_s"`
+	AgreedEpochs       *float64 `toml:"agreed_epochs"`
+	PendingEpochsMax   *float64 `toml:"pending_epochs_max"`
+	Records            *float64 `toml:"records"`
+	UnrecordedMiBMax   *float64 `toml:"unrecorded_mib_max"`
+	UnrecordedStepsMax *float64 `toml:"unrecorded_steps_max"`
+	BurntBonds         *float64 `toml:"burnt_bonds"`
+	FalseParentClaims  *float64 `toml:"false_parent_claims"`
+	OutrunEpochs       *float64 `toml:"outrun_epochs"`
+	DormantSeatsMax    *float64 `toml:"dormant_seats_max"`
+	HonestSilenceMax   *float64 `toml:"honest_silence_max"`
+	SeatsJoined        *float64 `toml:"seats_joined"`
+	SeatsVacated       *float64 `toml:"seats_vacated"`
+	ImposedTicksMax    *float64 `toml:"imposed_ticks_max"`
+	LieSigners         *float64 `toml:"lie_signers"`
 
 	OwnConnections *float64 `toml:"own_connections"`
 	LeaderCPUUS    *float64 `toml:"leader_cpu_us"`
