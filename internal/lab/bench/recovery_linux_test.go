@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"flag"
 	"log/slog"
 	"math"
 	"math/rand/v2"
@@ -24,6 +25,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/validator"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
+
+var lent = flag.Float64("lent", seatwire.MostLent, "what BenchmarkAWipe's downloads borrow of each link; 0 is a flood of the public ports")
 
 // BenchmarkAWipe times a validator from an empty disk until it backs every closed epoch, and then has it win and pay them all.
 // Three stand-in replicas each give it what a gigabit leaves beside 199 other seats. The state is like that of scenarios/cold.toml.
@@ -146,7 +149,7 @@ func (w *wipe) time() {
 	}
 	var shares [1 + sparring.Replicas]*rate.Limiter
 	for i := range shares {
-		shares[i] = rate.NewLimiter(seatwire.DefaultMbit*1e6/8*seatwire.DownloadPercent/100/200, partclient.MaxPacked)
+		shares[i] = rate.NewLimiter(seatwire.DefaultMbit*1e6/8*(seatwire.DownloadPercent/100.0+*lent)/200, partclient.MaxPacked)
 	}
 	var bytes atomic.Int64
 	var lastPart atomic.Pointer[time.Time]

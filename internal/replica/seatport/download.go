@@ -71,7 +71,10 @@ func (l *loop) serveDownloads(gap time.Duration) {
 			downloading++
 		}
 	}
-	each := shareOf(l.LinkRate, l.timing, gap, l.sentBytes, max(downloading, 1), l.committing)
+	if l.Strangers != nil {
+		l.loan.follow(l.LinkRate, l.Strangers(), gap)
+	}
+	each := shareOf(l.LinkRate*seatwire.DownloadPercent/100+l.loan.rate, l.timing, gap, l.sentBytes, max(downloading, 1), l.committing)
 	for _, s := range l.seats {
 		s.allowance.grant(each)
 		busy := s.busyConnections()

@@ -12,20 +12,33 @@ type share struct {
 	pace  int // The kernel is to put no more than this many bytes a second on the link for it, with their headers.
 }
 
-// shareOf divides the link equally among the seats that have parts to come, in a sweep that began gap
+// shareOf divides some bytes a second equally among the seats that have parts to come, in a sweep that began gap
 // after the one before. Questions have gone first, and sent so many bytes. There is no
 // share while a block is on its way to the other replicas, since downloads would hold up its commit.
 //
 // The kernel is told the pace because seats could otherwise stop reading until their
 // buffers were full, and then draw them all onto the link at once, or during a commit.
 // The pace never falls to nothing, since the kernel would not take back the pause after a packet.
-func shareOf(linkRate float64, t seatwire.Timing, gap time.Duration, sent, downloading int, committing bool) share {
-	rate := linkRate * seatwire.DownloadPercent / 100
+func shareOf(rate float64, t seatwire.Timing, gap time.Duration, sent, downloading int, committing bool) share {
 	each := rate / float64(downloading)
 	if committing {
 		return share{pace: int(each / 8)}
 	}
 	return share{bytes: max(int(rate*min(gap, 2*t.Sweep).Seconds())-sent, 0) / downloading, pace: int(each * 9 / 8)}
+}
+
+// loan is what downloads borrow of the strangers' fifth of the link, while those leave it unused. See journal/packing.md.
+type loan struct {
+	rate float64 // It is in bytes a second.
+	seen uint64  // Strangers had taken so many bytes by the last sweep.
+}
+
+// A loan is called in within a sweep, but takes loanGrowth to grow back. So strangers who come in bursts seldom meet much of it.
+const loanGrowth = time.Minute
+
+func (l *loan) follow(linkRate float64, strangers uint64, gap time.Duration) {
+	most, taken := linkRate*seatwire.MostLent, float64(strangers-l.seen)/max(gap, time.Millisecond).Seconds()
+	l.rate, l.seen = max(min(most-taken, l.rate+most*gap.Seconds()/loanGrowth.Seconds()), 0), strangers
 }
 
 // allowance is how many bytes of parts a seat may be sent now. It is negative while the seat is in debt.
