@@ -13,3 +13,42 @@
 | **all** | | **86, or 65.5 s** |
 
 Zstandard made 103.8 MB of that, and coding by columns makes 87.6, which is 0.98 of the roofline. `go test ./internal/lab/bench -run '^$' -bench AWipe -benchtime 1x` measures it, and times a recovery alone.
+
+## Options
+
+| | what it gains by itself | |
+|---|---|---|
+| **columns of bytes, each with its own entropy coder** | `cold`'s download falls from 79.4 s to 66.6, and that at the guard's limits from 96.1 s to 80.9 | chosen. Memory takes the shorter of that and Zstandard, so stored parts open, and code packs as before |
+| **borrowing the strangers' fifth of the link while it is idle** | a fifth of the download's time | chosen; see below |
+| **a least price of 8 KiB for a part, where it was 32** | 11 s for 512 short epochs, by arithmetic. An exodus's parts, which pack to less than 32 KiB, would otherwise gain nothing | chosen. A missing part still costs 32 |
+| **downloading 512 confirmed epochs ahead, where it was 32** | the guard's last quarter arrives during the execution: 14 s of the worst case | chosen |
+| fetching only the parts that an epoch touches | 7 s in `cold`, for the outbox, and nothing at worst | not built: a state with holes reaches every part of the machine |
+| preferring the seats that have lately downloaded least | 20 s in `cold`, whose flood starts that much sooner | not built: liars who start with the wipe lose nothing |
+| downloading from the public ports too | most of `cold`'s download, since its liars leave those ports alone | not built: liars who use them too bring it back to the loan's gain, and a validator would need a second way out |
+
+**The loan is no defence.** The entropy alone takes longer than the target of 65 s, so only more of the link can reach that. It helps when many seats start at once. But liars who also flood the public ports take it away, and `cold` does not. So `kestrel params` counts on none of it.
+Its cost is that strangers who all start at once overfill the link by a fifth for one sweep, which queues 4 ms. The loan takes a minute to grow back, so they cannot repeat that in each round.
+
+**A wrong guess.** The first version put all of a part's messages in one table. In a mixture of kinds every column then tells the kind again, and random mixtures reached 0.944 of what the guard counts. With a table for each kind they reach 0.867.
+
+## The worst case
+
+A column costs its entropy, so a field with few values has a bound. `pack_test.go` packs the most random data of each sort.
+
+| | bytes | why |
+|---|---|---|
+| a balance | 5.5 | 2^23 of them sum to less than 2^64. So what lies above bit 40 has a mean of 2, and at most 2.8 bits |
+| a record | 12 | 23 bits of account, 64 of amount and 1 of status. To need more than a byte for stamps, each part must hold the ends of 256 epochs, which takes 65,536 epochs of a million withdrawals |
+| a message | 0.9 of what the guard counts | a withdrawal is the worst, with 110 bits in 128 |
+
+The old figures, 211 s and 205 s, assumed that nothing compresses. But they left out five things: packets' headers (7% of a share), the leader's pause while it commits, the deposits' records (25 to 34 MB), the proofs, and the least price of a part. With those the first was about 275 s, which is past the budget.
+It is now 202 s. An hourly chain's is 207 s, since no guard keeps its calls from coming last. A guest that writes outside the tables has no such bound, and a validator logs an estimate from its own state.
+
+## Tests that changed
+
+| test | change |
+|---|---|
+| `TestTheWorstRecoveryCountsEveryStage`, `TestParamsDefaultToTheReference` | the new sums |
+| `TestNoHeadsOfAnOldKeyCostMoreThanOneRebuild` | makes the same draws, and puts them in the settlement, where the deleted fallback did |
+| `TestAValidatorHasNoOtherWayOutOfItsProcess` | allows the entropy coder's package |
+| the seats' port's `share_test.go` | passes the downloads' rate in place of the link's |

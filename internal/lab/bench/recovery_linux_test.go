@@ -149,7 +149,7 @@ func (w *wipe) time() {
 	}
 	var shares [1 + sparring.Replicas]*rate.Limiter
 	for i := range shares {
-		shares[i] = rate.NewLimiter(seatwire.DefaultMbit*1e6/8*(seatwire.DownloadPercent/100.0+*lent)/200, partclient.MaxPacked)
+		shares[i] = rate.NewLimiter(rate.Limit(seatwire.DefaultMbit*1e6/8*(seatwire.DownloadPercent/100.0+*lent)/200), partclient.MaxPacked)
 	}
 	var bytes atomic.Int64
 	var lastPart atomic.Pointer[time.Time]

@@ -476,7 +476,7 @@ func TestTheScheduleKeepsItsBoundsAndLosesNothing(t *testing.T) {
 				}
 				if places != r.taken || places > r.places || doing[running] != len(r.running) || doing[running] > r.turns ||
 					doing[queued] != r.waiting() || doing[stuck] != r.stuck[""]+r.stuck["read"] || r.fresh > doing[queued] {
-					t.Fatalf("callers hold %d places and do %v, but the schedule is %+v", places, doing, *r.schedule)
+					t.Fatalf("callers hold %d places and do %v, but the schedule is %+v", places, doing, r.schedule)
 				}
 				if r.waiting() > 0 && r.again <= r.now {
 					t.Fatal("callers wait, and nothing will wake them")
