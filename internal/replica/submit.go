@@ -74,30 +74,41 @@ func (r *Replica) submit(ctx context.Context, envelopes [][]byte, usersOnly bool
 	if !r.reads.GateOpen.Load() {
 		return nil, r.unavailable()
 	}
-	all, signed := make([]filing, 0, len(envelopes)), make([]*filing, 0, len(envelopes))
+	var all []*filing
+	err := daemon.Compute(ctx, func() (err error) {
+		all, err = r.open(ctx, envelopes, usersOnly)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := r.decide(ctx, those(all, func(f *filing) bool { return f.refusal == chain.OK })); err != nil {
+		return nil, undecided(err, r.ready())
+	}
+	if len(all) > 0 && !slices.ContainsFunc(all, func(f *filing) bool { return f.pruned == nil }) {
+		return nil, undecided(all[0].pruned, nil)
+	}
+	answers, took := make([]*api.SubmitResponse, len(all)), time.Since(start)
+	for i, f := range all {
+		answers[i] = r.answer(f, took)
+	}
+	return answers, nil
+}
+
+func (r *Replica) open(ctx context.Context, envelopes [][]byte, usersOnly bool) (all []*filing, _ error) {
 	for envelope, reason := range chain.OpenEach(envelopes, r.chain) {
+		f := &filing{refusal: reason}
 		if reason == chain.OK && usersOnly && envelope.Moves[0].Kind().Game() {
-			reason = chain.Malformed
+			f.refusal = chain.Malformed
+		} else if reason == chain.OK {
+			f.submission = newSubmission(envelope, envelopes[len(all)])
 		}
-		i := len(all)
-		if all = append(all, filing{refusal: reason}); reason == chain.OK {
-			all[i].submission, signed = newSubmission(envelope, envelopes[i]), append(signed, &all[i])
-		}
+		all = append(all, f)
 		if err := daemon.Yield(ctx); err != nil {
 			return nil, err
 		}
 	}
-	if err := r.decide(ctx, signed); err != nil {
-		return nil, undecided(err, r.ready())
-	}
-	if len(all) > 0 && !slices.ContainsFunc(all, func(f filing) bool { return f.pruned == nil }) {
-		return nil, undecided(all[0].pruned, nil)
-	}
-	answers, took := make([]*api.SubmitResponse, len(all)), time.Since(start)
-	for i := range all {
-		answers[i] = r.answer(&all[i], took)
-	}
-	return answers, nil
+	return all, nil
 }
 
 func (r *Replica) answer(f *filing, took time.Duration) *api.SubmitResponse {

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 const (
@@ -67,6 +69,17 @@ func Aside(ctx context.Context, wait func() error) error {
 		return errPutOut
 	}
 	return err
+}
+
+type coresKey struct{}
+
+// Compute runs work that needs only a core. A stranger has its turn for that. Exempt callers queue for half of the
+// cores, so that more of them than the machine can serve do not starve the daemon, and one that has hung up costs nothing.
+func Compute(ctx context.Context, work func() error) error {
+	if cores, ok := ctx.Value(coresKey{}).(chan struct{}); ok {
+		return wait.Holding(ctx, cores, work)
+	}
+	return work()
 }
 
 // Yield lets others run if the call's turn is over. A handler calls it between the pieces of long work. It fails once the call has ended.
