@@ -17,7 +17,8 @@ func (l *leader) run(ctx context.Context) error {
 	last := r.lastBlock()
 	term := r.seats.BeginTerm(l.term, last.Height, last.List)
 	defer term.Resign()
-	var away time.Duration // The last block kept the leader from its pool for this long.
+	// The last block kept the leader from its pool for this long. At first that leaves the followers a moment to send their waiting moves again.
+	away := r.blockTime / 2
 	for due := l.firstDue(); ; {
 		if err := l.gather(ctx, time.After(time.Until(cutAt(due, time.Now(), away, r.blockTime)))); err != nil {
 			return err
@@ -26,14 +27,13 @@ func (l *leader) run(ctx context.Context) error {
 		r.metrics.delaySeconds.Observe(max(now.Sub(due), 0).Seconds())
 		due = nextDue(due, now, r.blockTime)
 		l.pool.EndWith(func(d *ledger.Draft) { l.agree(d, lane.Endorsements) })
-		height, answers, err := l.commitBlock(ctx, now, func(d *ledger.Draft) { refused = l.place(d, lane) })
+		err := l.commitBlock(ctx, now, func(d *ledger.Draft) { refused = l.place(d, lane) })
 		if err != nil {
 			return err
 		}
 		last = r.lastBlock()
 		last.Refused, last.Restored = refused, lane.Restored
 		term.Applied(last)
-		l.deliver(height, answers) // There may be very many, so the next call does not wait for this.
 		away = time.Since(now)
 	}
 }

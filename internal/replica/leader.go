@@ -2,10 +2,12 @@ package replica
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
+	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/replica/pool"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
@@ -40,12 +42,12 @@ func newLeader(r *Replica, term uint64) *leader {
 	return l
 }
 
-// firstDue is when the term's first block is due. That leaves the followers a moment to send their waiting moves again.
-// The moment is short, since the block is late already. It also bounds the backlog that this block takes, and so its time.
+// firstDue is when the term's first block is due. The last leader's schedule goes on, so what that block
+// has no time to take of an election's backlog soon gets a second.
 func (l *leader) firstDue() time.Time {
 	r := l.replica
 	head, _ := r.applied.Head.Get()
-	return time.Now().Add(max(r.blockTime-time.Since(head.AppliedAt), r.blockTime/8))
+	return time.Now().Add(max(r.blockTime-time.Since(head.AppliedAt), -r.blockTime/2))
 }
 
 // nextDue is when the block after one is due, if that one was due at due and built at built.
@@ -120,7 +122,8 @@ func (l *leader) admit(p *pending) {
 	p.submission = submission{} // The pool may keep the ticket for an hour.
 }
 
-func (l *leader) commitBlock(ctx context.Context, start time.Time, placeLane func(*ledger.Draft)) (height uint64, answers []pool.Answer[ticket], err error) {
+// commitBlock returns once the block is applied. Its answers leave meanwhile, as soon as a majority has it on disk.
+func (l *leader) commitBlock(ctx context.Context, start time.Time, placeLane func(*ledger.Draft)) error {
 	r := l.replica
 	r.applied.Lock()
 	l.pool.Record(r.supply.HeldByMajority())
@@ -130,19 +133,32 @@ func (l *leader) commitBlock(ctx context.Context, start time.Time, placeLane fun
 	built := time.Now()
 	r.metrics.buildSeconds.Observe(built.Sub(start).Seconds())
 
+	answers, l.refused = append(answers, l.refused...), nil
+	var answering sync.WaitGroup
+	defer answering.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answering.Go(func() { l.deliver(ctx, b.Height, answers) })
 	if err := r.member.Propose(ctx, l.term, data); err != nil {
-		return 0, nil, err
+		return err
 	}
 	r.metrics.commitSeconds.Observe(time.Since(built).Seconds())
 	r.metrics.poolMoves.Set(float64(l.pool.Len()))
-	r.log.Debug("committed", "height", b.Height, "moves", len(b.Entries), "answered", len(answers)+len(l.refused),
+	r.log.Debug("committed", "height", b.Height, "moves", len(b.Entries), "answered", len(answers),
 		"bytes", len(data), "build", built.Sub(start), "commit", time.Since(built))
-	return b.Height, answers, nil
+	return nil
 }
 
-// deliver gives out the answers that a committed block has made true.
-func (l *leader) deliver(height uint64, answers []pool.Answer[ticket]) {
-	for _, a := range append(answers, l.refused...) {
+// deliver gives out a block's answers, if the block is committed by the time that ctx ends.
+func (l *leader) deliver(ctx context.Context, height uint64, answers []pool.Answer[ticket]) {
+	committed := &l.replica.applied.Committed
+	ours := func(m archive.Mark) bool { return m.Height == height && m.Term == l.term }
+	if committed.Await(ctx, ours) != nil {
+		if last, _ := committed.Get(); !ours(last) {
+			return
+		}
+	}
+	for _, a := range answers {
 		p := a.Ticket.pending
 		p.receipts[a.Ticket.index] = a.Receipt
 		p.left--
@@ -150,5 +166,4 @@ func (l *leader) deliver(height uint64, answers []pool.Answer[ticket]) {
 			p.done(decision{height, p.receipts})
 		}
 	}
-	l.refused = nil
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"net/http"
@@ -9,6 +10,9 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
+	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
+	"github.com/kestrel-bridge/kestrel/internal/replica/pool"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon/daemontest"
 )
@@ -95,4 +99,21 @@ func TestAMoveWaitsOutsideItsTurnWhileABlockHoldsTheLedger(t *testing.T) {
 	fmt.Fprint(conn, "GET /move HTTP/1.1\r\nHost: x\r\n\r\n")
 	<-arrived
 	daemontest.Stranger{}.ExpectNoneStuck(t, l.Addr().String())
+}
+
+func TestAnswersLeaveOnceTheirOwnBlockIsCommittedAndNeverOtherwise(t *testing.T) {
+	for _, c := range []struct {
+		height, term uint64
+		want         bool
+	}{{7, 2, true}, {6, 2, false}, {7, 3, false}} {
+		r, answered := unplugged(t, testConstants()), false
+		p := newPending(submission{entries: make([]chain.Entry, 1)}, func(decision) { answered = true })
+		r.applied.Committed.Set(archive.Mark{Height: c.height, Position: consensus.Position{Term: c.term}})
+		deposed, depose := context.WithCancel(t.Context())
+		depose()
+		newLeader(r, 2).deliver(deposed, 7, []pool.Answer[ticket]{{Ticket: ticket{pending: p}}})
+		if answered != c.want {
+			t.Errorf("after block %d of term %d, it is %t that block 7 of term 2 is answered", c.height, c.term, answered)
+		}
+	}
 }

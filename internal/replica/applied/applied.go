@@ -60,6 +60,9 @@ type Chain struct {
 	filling sync.Mutex
 	unread  map[uint64]uint64 // Each inbox that is still to be filled has all the messages before this block.
 
+	// Committed is the block that is being applied, or else the last that came by the log.
+	Committed wait.Latest[archive.Mark]
+
 	Inboxes    partstore.Inboxes
 	Head       wait.Latest[LastBlock]
 	below      atomic.Pointer[floorEpoch]
@@ -147,6 +150,7 @@ func (a *Chain) Apply(at consensus.Position, data []byte) error {
 	if err != nil {
 		return fmt.Errorf("reading the block in entry %d of the log: %w", at.Index, err)
 	}
+	a.Committed.Set(archive.Mark{Height: proposed.Height, Position: at})
 	b, err := a.execute(at, proposed)
 	if err != nil {
 		return fmt.Errorf("applying block %d: %w", proposed.Height, err)
