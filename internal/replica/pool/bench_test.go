@@ -48,7 +48,7 @@ func BenchmarkExodus(b *testing.B) {
 		}
 		timed("admit", func() {
 			for i, e := range entries {
-				p.Add(l, e, i)
+				_ = p.Add(l, e, i) // A refusal shows in the size of the block.
 			}
 		})
 		var block *chain.Block
