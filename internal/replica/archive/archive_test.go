@@ -134,7 +134,7 @@ func (h history) question(t testing.TB, a *Archive) (unanswered int) {
 		whole, err := a.Block(b.Height)
 		judge(whole != nil && len(whole.Outcome.Messages) == 1, err, "the inbox", b.Height)
 	}
-	list, err := a.Withdrawals(1, Serial{Epoch: top/busyEvery + 1}, historyBlocks)
+	list, err := a.Withdrawals(1, EventID{Height: top + 1}, historyBlocks)
 	judge(len(list) == int(top/busyEvery), err, "the account", top)
 	_, found, err := a.Move(chain.MoveID{1}, 1)
 	judge(!found, err, "a move that was never made", top)

@@ -1,28 +1,19 @@
 package archive
 
 import (
-	"encoding/binary"
 	"fmt"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
-// Only chains whose ledger prunes its epochs have these keys, so the indexes of the others stay as they are.
-const (
-	keyEpoch    = 'E' // epoch: the height that confirmed it, and the rest of an Epoch
-	keyPaid     = 'P' // the newest paid epoch, height
-	keyRecorded = 'R' // the recorded epoch, height
-)
-
+// indexEpochs makes keys only on chains whose ledger prunes its epochs.
 func indexEpochs(b *chain.Block, put func(key, value []byte)) {
 	if b.Outcome.Progress == (chain.Progress{}) {
 		return
 	}
-	put(key(keyPaid, b.Outcome.Progress.Paid, b.Height), []byte{0})
-	put(key(keyRecorded, b.Recorded, b.Height), []byte{0})
+	put(key(keyPaid, b.Outcome.Progress.Paid, b.Height), nil)
+	put(key(keyRecorded, b.Recorded, b.Height), nil)
 	confirmed := b.Outcome.Confirmations()
 	for i, c := range b.Outcome.Conclusions {
 		var w wire.Writer
@@ -65,9 +56,11 @@ func (a *Archive) Epoch(number uint64) (Epoch, error) {
 
 // firstToReach is the first block after which an epoch was paid, or recorded. None before since can be.
 func (a *Archive) firstToReach(kind byte, epoch, since uint64) (height uint64, err error) {
-	err = a.scan(since, key(kind, epoch), key(kind+1), func(it *pebble.Iterator) {
-		if it.First() {
-			height = binary.BigEndian.Uint64(it.Key()[1+8:])
+	err = a.scan(since, func(v *view) {
+		for k := range v.keys(Range{since, highest}, key(kind, epoch), key(kind+1), oldestFirst) {
+			r := wire.NewReader(k[1:])
+			_, height = readNumber(r), readNumber(r)
+			return
 		}
 	})
 	return height, err

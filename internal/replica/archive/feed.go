@@ -2,11 +2,8 @@ package archive
 
 import (
 	"cmp"
-	"encoding/binary"
 	"fmt"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
@@ -36,69 +33,78 @@ type Event struct {
 	Amount uint64 // It is set only for a payout, a return or a refund.
 }
 
-// A block names the accounts of a message, a sale or a payout by their indexes, and those
-// of any other move only by their keys. So an account's feed lies under two prefixes.
-func feedByIndex(a chain.Account) []byte { return key(keyFeed, uint64(a)) }
-func feedByKey(k chain.Key) []byte       { return append([]byte{keyFeedByKey}, k[:]...) }
-
-func eventKey(prefix []byte, id EventID) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(slices.Clip(prefix), id.Height), id.Index)
-}
-
-// indexEvents puts each event in the feeds that it touches. A payout names its withdrawal by
-// its serial, since the block does not hold the id. A move or a sale holds the move's id.
-func indexEvents(chainID chain.ID, b *chain.Block, put func(key, value []byte)) {
-	at, messages, sales := EventID{Height: b.Height}, b.Outcome.Messages, b.Outcome.Sales
-	add := func(value []byte, feeds ...[]byte) {
-		for _, feed := range feeds {
-			put(eventKey(feed, at), value)
-		}
-		at.Index++
+// indexEvents puts each event in the feeds that it touches, and returns the number of each entry's event. A move or
+// a sale names its move by its place. A payout names its withdrawal by its serial, since the block does not say where that is.
+//
+// A block names the accounts of a message, a sale or a payout by their indexes, and those of any other move only
+// by their keys. The withdrawals that an account sent are also listed by themselves. So a feed lies under three prefixes.
+func indexEvents(b *chain.Block, put func(key, value []byte)) (ofEntries []uint64) {
+	var number uint64
+	var k, event []byte
+	describe := func(kind EventKind, numbers ...uint64) {
+		event = appendNumbers(append(event[:0], byte(kind)), numbers...)
 	}
-	var w wire.Writer
+	touch := func(feed byte, a chain.Account) {
+		k = appendNumbers(append(k[:0], feed), uint64(a), b.Height, number)
+		put(k, event)
+	}
+	touchKey := func(a chain.Key) {
+		k = appendNumbers(append(append(k[:0], keyFeedByKey), a[:]...), b.Height, number)
+		put(k, event)
+	}
 	for _, p := range b.Outcome.Payouts {
 		if p.Paid() {
-			w = append(w[:0], byte(PaidOut))
-			w.U64(p.Amount)
-			w.U64(p.Epoch)
-			w.U32(p.Number)
-			add(w, feedByIndex(p.Payee))
+			describe(PaidOut, p.Amount, p.Epoch, uint64(p.Number))
+			touch(keyFeed, p.Payee)
+			number++
 		}
 	}
-	for _, e := range b.Entries {
-		if e.Move.Kind().Game() {
+	messages, sales := b.Outcome.Messages, b.Outcome.Sales
+	ofEntries = make([]uint64, len(b.Entries))
+	for place, e := range b.Entries {
+		kind := e.Move.Kind()
+		if kind.Game() {
 			continue
 		}
-		w = append(w[:0], byte(Moved))
-		w.B32(e.ID(chainID))
-		switch to, _ := chain.Money(e.Move); {
-		case e.Move.Kind().Message():
+		ofEntries[place] = number
+		describe(Moved, uint64(place))
+		if kind.Message() {
 			messages = messages[chain.DataMessages(e.Move):]
-			add(w, feedByIndex(messages[0].From), feedByIndex(messages[0].To))
+			feed, m := byte(keyFeed), messages[0]
+			if kind == chain.KindWithdraw {
+				feed = keySent
+			}
+			touch(feed, m.From)
+			if m.To != m.From {
+				touch(keyFeed, m.To)
+			}
 			messages = messages[1:]
-		case to != chain.Key{}:
-			add(w, feedByKey(e.Sender), feedByKey(to))
-		default:
-			add(w, feedByKey(e.Sender))
+		} else {
+			touchKey(e.Sender)
+			if to, _ := chain.Money(e.Move); to != (chain.Key{}) {
+				touchKey(to)
+			}
 		}
+		number++
 		if chain.Quoted(e.Move) {
-			w[0] = byte(Sold)
-			add(w, feedByIndex(sales[0].Buyer), feedByIndex(sales[0].To))
+			describe(Sold, uint64(place))
+			touch(keyFeed, sales[0].Buyer)
+			touch(keyFeed, sales[0].To)
 			sales = sales[1:]
+			number++
 		}
 	}
 	for _, r := range b.Outcome.Returns {
-		w = append(w[:0], byte(Returned))
-		w.U64(r.Amount)
-		add(w, feedByIndex(r.Account))
+		describe(Returned, r.Amount)
+		touch(keyFeed, r.Account)
+		number++
 	}
 	for _, r := range b.Outcome.Refunds {
-		w = append(w[:0], byte(Refunded))
-		w.U64(r.Amount)
-		w.U64(r.Epoch)
-		w.U32(r.Message)
-		add(w, feedByIndex(r.Payee))
+		describe(Refunded, r.Amount, r.Epoch, uint64(r.Message))
+		touch(keyFeed, r.Payee)
+		number++
 	}
+	return ofEntries
 }
 
 // FeedQuery asks for at most Limit of an account's events, at or after From and before Until.
@@ -112,65 +118,89 @@ type FeedQuery struct {
 
 // Feed reads some of an account's events.
 func (a *Archive) Feed(query FeedQuery) ([]Event, error) {
-	type stored struct {
-		EventID
-		value []byte
+	if query.From.compare(query.Until) >= 0 {
+		return nil, nil
 	}
-	first, next, direction := (*pebble.Iterator).First, (*pebble.Iterator).Next, 1
+	var found []storedEvent
+	err := a.scan(query.From.Height, func(v *view) {
+		for _, prefix := range [][]byte{key(keySent, uint64(query.Account)), key(keyFeed, uint64(query.Account)), append(key(keyFeedByKey), query.Key[:]...)} {
+			found = append(found, v.events(prefix, query)...)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(found, func(p, q storedEvent) int { return p.compare(q.EventID) })
 	if query.NewestFirst {
-		first, next, direction = (*pebble.Iterator).Last, (*pebble.Iterator).Prev, -1
+		slices.Reverse(found)
 	}
-	var found []stored
-	for _, prefix := range [][]byte{feedByKey(query.Key), feedByIndex(query.Account)} {
-		if query.From.compare(query.Until) >= 0 {
-			break
-		}
-		err := a.scan(query.From.Height, eventKey(prefix, query.From), eventKey(prefix, query.Until), func(it *pebble.Iterator) {
-			for n, valid := 0, first(it); valid && n < query.Limit; n, valid = n+1, next(it) {
-				id := it.Key()[len(prefix):]
-				found = append(found, stored{EventID{binary.BigEndian.Uint64(id), binary.BigEndian.Uint64(id[8:])}, slices.Clone(it.Value())})
-			}
-		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	slices.SortFunc(found, func(p, q stored) int { return direction * p.compare(q.EventID) })
 	events := make([]Event, min(len(found), query.Limit))
 	for i := range events {
-		var err error
-		events[i], err = a.readEvent(found[i].EventID, found[i].value)
-		if err != nil {
-			return nil, err
+		described, err := a.search(1, func(v *view) (ok bool) {
+			events[i], ok = v.describe(found[i])
+			return ok
+		})
+		if !described {
+			return nil, cmp.Or(err, fmt.Errorf("the index lacks the move behind an event in block %d", found[i].Height))
 		}
 	}
 	return events, nil
+}
+
+// Withdrawals lists at most limit of those that an account sent before an event, newest first. The list ends at the floor.
+func (a *Archive) Withdrawals(sender chain.Account, before EventID, limit int) (list []Move, _ error) {
+	err := a.scanKept(1, func(v *view) {
+		for _, stored := range v.events(key(keySent, uint64(sender)), FeedQuery{Until: before, NewestFirst: true, Limit: limit}) {
+			if e, kept := v.describe(stored); kept {
+				list = append(list, e.Move)
+			}
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	floor := a.Floor()
+	return slices.DeleteFunc(list, func(w Move) bool { return w.Height < floor }), nil
 }
 
 func (id EventID) compare(other EventID) int {
 	return cmp.Or(cmp.Compare(id.Height, other.Height), cmp.Compare(id.Index, other.Index))
 }
 
-func (a *Archive) readEvent(at EventID, value []byte) (Event, error) {
-	r := wire.NewReader(value)
-	e := Event{EventID: at, Kind: EventKind(r.U8())}
-	switch e.Kind {
-	case Returned:
-		e.Amount = r.U64()
-		return e, r.Done()
-	case PaidOut, Refunded:
-		e.Amount = r.U64()
-		ids := map[EventKind]byte{PaidOut: keyWithdrawal, Refunded: keyDeposit}[e.Kind]
-		id, err := a.find(key(ids, r.U64(), uint64(r.U32())), 1)
-		if err != nil {
-			return Event{}, err
+type storedEvent struct {
+	EventID
+	value []byte
+}
+
+// events reads what a query asks for under one prefix.
+func (v *view) events(prefix []byte, query FeedQuery) (found []storedEvent) {
+	at := func(id EventID) []byte { return appendNumbers(slices.Clip(prefix), id.Height, id.Index) }
+	for k, value := range v.keys(Range{query.From.Height, query.Until.Height}, at(query.From), at(query.Until), order(query.NewestFirst)) {
+		if len(found) >= query.Limit {
+			break
 		}
-		r = wire.NewReader(id)
+		id := wire.NewReader(k[len(prefix):])
+		found = append(found, storedEvent{EventID{readNumber(id), readNumber(id)}, slices.Clone(value)})
 	}
-	move, found, err := a.Move(r.B32(), 1)
-	if err == nil && !found {
-		err = fmt.Errorf("the index lacks the move behind an event in block %d", at.Height)
+	return found
+}
+
+// describe reports whether it has found the event's move.
+func (v *view) describe(stored storedEvent) (e Event, found bool) {
+	r := wire.NewReader(stored.value)
+	e = Event{EventID: stored.EventID, Kind: EventKind(r.U8())}
+	switch e.Kind {
+	case Moved, Sold:
+		e.Move, found = v.move(e.Height, readNumber(r))
+	case PaidOut:
+		e.Amount = readNumber(r)
+		e.Move, found = v.withdrawal(Serial{readNumber(r), uint32(readNumber(r))}, e.Height)
+	case Refunded:
+		e.Amount = readNumber(r)
+		at := wire.NewReader(v.find(key(keyDeposit, readNumber(r), readNumber(r)), Range{1, e.Height}))
+		e.Move, found = v.move(readNumber(at), readNumber(at))
+	case Returned:
+		e.Amount, found = readNumber(r), true
 	}
-	e.Move = move
-	return e, err
+	return e, found
 }

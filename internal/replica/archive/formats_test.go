@@ -22,7 +22,7 @@ func TestAnOlderIndexIsBuiltAgainAndANewerOneIsKept(t *testing.T) {
 		var covered wire.Writer
 		covered.U32(version)
 		covered.Len(0)
-		if err := errors.Join(a.index.current.Load().db.Set(key(keyCovered), covered, pebble.NoSync), a.Close()); err != nil {
+		if err := errors.Join(a.index.current.Load().db.Set(key(keyContents), covered, pebble.NoSync), a.Close()); err != nil {
 			t.Fatal(err)
 		}
 		for range 2 { // the second time would succeed, if the first had discarded the index

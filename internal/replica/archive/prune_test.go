@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -56,7 +55,7 @@ func (h history) questionAround(t *testing.T, a *Archive, floor uint64) {
 			kept++
 		}
 	}
-	if list, err := a.Withdrawals(1, Serial{Epoch: historyBlocks}, historyBlocks); err != nil || len(list) != kept {
+	if list, err := a.Withdrawals(1, EventID{Height: historyBlocks + 1}, historyBlocks); err != nil || len(list) != kept {
 		t.Errorf("it lists %d of the %d withdrawals that it keeps, with %v", len(list), kept, err)
 	}
 	if _, _, err := a.Move(chain.MoveID{1}, floor-1); !isPruned(err) {
@@ -70,24 +69,36 @@ func (h history) questionAround(t *testing.T, a *Archive, floor uint64) {
 	}
 }
 
-// expectKeys fails unless the index holds exactly the keys of the blocks from a floor on.
+// expectKeys fails unless the index covers exactly the blocks from a floor on, and holds no keys but those of their runs.
 func (h history) expectKeys(t *testing.T, a *Archive, floor uint64) {
 	t.Helper()
-	want, got := map[string]bool{string(key(keyCovered)): true}, map[string]bool{}
+	want, got := map[string]bool{string(key(keyContents)): true}, map[string]bool{}
+	var covered heights
 	for _, b := range h[floor-1:] {
-		index(testChain, b, func(key, _ []byte) { want[string(key)] = true })
+		covered = covered.with(only(b.Height))
 	}
-	must(t, a.scanKept(1, nil, nil, func(it *pebble.Iterator) {
+	must(t, a.withIndex(func(d *database) error {
+		if !slices.Equal(d.coverage(), covered) {
+			t.Errorf("the index covers %v", d.coverage())
+		}
+		for _, b := range h {
+			if runs := d.contents.Load().runsOf(only(b.Height)); b.Height >= floor || len(runs) > 0 && runs[0].Last >= floor {
+				index(testChain, b, func(key, _ []byte) { want[string(runs[0].key(key))] = true })
+			}
+		}
+		it, err := d.db.NewIter(nil)
+		must(t, err)
 		for it.First(); it.Valid(); it.Next() {
 			got[string(it.Key())] = true
 		}
+		return it.Close()
 	}))
 	if !maps.Equal(got, want) {
 		t.Errorf("the index has %d keys, and should have %d", len(got), len(want))
 	}
 }
 
-func sweepAll(t *testing.T, a *Archive) {
+func sweepAll(t testing.TB, a *Archive) {
 	for a.sweep(t.Context()) {
 	}
 }
@@ -103,6 +114,9 @@ func TestPruningDeletesAllThatIsBelowTheFloorAndDeniesNothing(t *testing.T) {
 	}
 	h.questionAround(t, a, testFloor)
 	h.expectKeys(t, a, testFloor)
+	if runs := a.index.current.Load().contents.Load().runs; runs[0].First <= segmentBlocks {
+		t.Errorf("the runs are %v", runs)
+	}
 	if files := storagetest.Files(disk, "/archive/blocks"); len(files) != 1 || files[0] == firstSegment {
 		t.Errorf("the files of blocks are %v", files)
 	}

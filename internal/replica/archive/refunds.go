@@ -5,27 +5,9 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
-// Only chains that refund deposits have these keys, so the indexes of the others stay as they are.
-const (
-	keyDeposit = 'd' // epoch, message: the id of a refundable deposit
-	keyRefund  = 'f' // epoch, message: the height that refunded it, and its record's status
-)
-
-func indexRefunds(chainID chain.ID, b *chain.Block, put func(key, value []byte)) {
-	out, number := &b.Outcome, uint32(0)
-	for _, e := range b.Entries {
-		if !e.Move.Kind().Message() {
-			continue
-		}
-		number += uint32(chain.DataMessages(e.Move))
-		if out.Messages[number].Refundable() {
-			id := e.ID(chainID)
-			put(key(keyDeposit, out.Epoch, uint64(out.FirstMessage+number)), id[:])
-		}
-		number++
-	}
+func indexRefunds(b *chain.Block, put func(key, value []byte)) {
 	var w wire.Writer
-	for _, r := range out.Refunds {
+	for _, r := range b.Outcome.Refunds {
 		w = w[:0]
 		w.U64(b.Height)
 		w.U32(r.Status)
@@ -42,8 +24,8 @@ type Refund struct {
 
 // Refund finds whether a deposit may be refunded, and whether it has been.
 func (a *Archive) Refund(deposit Move) (Refund, error) {
-	id, err := a.find(key(keyDeposit, deposit.Epoch, uint64(deposit.Message)), deposit.Height)
-	if err != nil || id == nil {
+	saved, err := a.find(key(keyDeposit, deposit.Epoch, uint64(deposit.Message)), deposit.Height)
+	if err != nil || saved == nil {
 		return Refund{}, err
 	}
 	value, err := a.find(key(keyRefund, deposit.Epoch, uint64(deposit.Message)), deposit.Height)

@@ -1,14 +1,16 @@
 package archive
 
 import (
+	"math"
+
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 )
 
 const (
-	// keyOverhead is what a table of the index adds to each key: its lengths, its sequence number and its share of the filter.
+	// keyOverhead is what a table of the index adds to each key: its run, its lengths and its sequence number.
 	keyOverhead = 16
-	// indexSlack allows for pruned keys that no compaction has reached yet, and for tables that one is writing again.
+	// indexSlack allows for pruned keys whose run is still in use, and for tables that a compaction is writing again.
 	// It is an allowance, and not a bound that Pebble promises.
 	indexSlack = 1.5
 )
@@ -31,9 +33,9 @@ func MostBytes(c chain.Constants, blocks uint64) float64 {
 	sale := (storedBytes(blockOfSales(sample, extras)) - empty) / sample
 	unquoted := blockOfSales(sample, extras)
 	for i := range unquoted.Entries {
-		unquoted.Entries[i].Move = extras.On(chain.Withdraw{})
+		unquoted.Entries[i].Move = extras.On(chain.Withdraw{To: chain.Key{1}, Amount: math.MaxUint64})
 	}
-	// The rest of a block is withdrawals without quotes. They are allowed a sale's keys all the same.
+	// The rest of a block is withdrawals without quotes.
 	sales := min(c.BlockMoves, chain.MaxBlockSales)
 	moves := float64(sales)*sale + float64(c.BlockMoves-sales)*(storedBytes(unquoted)-empty)/sample
 	// A claim or a split is stored twice over again in the outcome at most, since each bisection there takes two of its spans.
@@ -50,11 +52,17 @@ func MostBytes(c chain.Constants, blocks uint64) float64 {
 }
 
 // blockOfSales has the dearest moves of the users' lane, which are withdrawals with a reference and the most quotes, and pays out as many.
+// Its numbers are large, since the index writes small ones in fewer bytes.
 func blockOfSales(n int, extras chain.Extras) *chain.Block {
-	b := &chain.Block{Outcome: chain.Outcome{Messages: make([]chain.Message, n), Charges: make([]chain.Charge, n), Sales: make([]chain.Sale, n)}}
+	const money, count, account = math.MaxUint64, math.MaxInt32, abi.MaxAccounts - 1
+	b := &chain.Block{Header: chain.Header{Height: count}, Outcome: chain.Outcome{Epoch: count, FirstMessage: count, FirstWithdrawal: count}}
+	out, move := &b.Outcome, extras.On(chain.Withdraw{To: chain.Key{1}, Amount: money, Quotes: make([]chain.Quote, chain.MaxQuotes)})
 	for i := range n {
-		b.Entries = append(b.Entries, chain.Entry{Reference: chain.ReferenceHash{1}, Move: extras.On(chain.Withdraw{Quotes: make([]chain.Quote, chain.MaxQuotes)})})
-		b.Outcome.Payouts = append(b.Outcome.Payouts, chain.Payout{Number: uint32(i), Record: chain.Record{Status: abi.Accepted}})
+		b.Entries = append(b.Entries, chain.Entry{Tip: money, Reference: chain.ReferenceHash{1}, Move: move})
+		out.Messages = append(out.Messages, chain.Message{From: account - 1, To: account})
+		out.Charges = append(out.Charges, chain.Charge{Fee: money, Debit: money})
+		out.Sales = append(out.Sales, chain.Sale{Buyer: account - 2, To: account, Price: money, Arrived: money})
+		out.Payouts = append(out.Payouts, chain.Payout{Epoch: count, Number: 1<<24 + uint32(i), Record: chain.Record{Status: abi.Accepted, Amount: money}, Payee: account})
 	}
 	return b
 }

@@ -62,13 +62,11 @@ type links struct {
 }
 
 func (d *database) links(height uint64) (links, error) {
-	if !d.coverage().covers(only(height)) {
-		return links{}, nil
-	}
-	value, err := d.get(key(keyTime, height))
+	v := view{contents: *d.contents.Load(), d: d}
+	value := v.get(height, key(keyTime, height))
 	r := wire.NewReader(value)
 	r.U64()
-	return links{value != nil, r.B32(), r.B32()}, err
+	return links{value != nil, r.B32(), r.B32()}, v.err
 }
 
 // checkIndex condemns the index if it has another block at a height than the chain has, or the child of another.
@@ -149,6 +147,7 @@ func (a *Archive) foundOffChain(at anchor) {
 func (a *Archive) Untie(head chain.Header) error {
 	a.tying.Lock()
 	defer a.tying.Unlock()
+	a.index.catchUp()
 	a.notes.settled.Store(0) // The peers were asked about another history.
 	a.noteSettled()
 	listed, _ := a.blocks.files() // Files that cannot be listed are checked against the next block all the same.

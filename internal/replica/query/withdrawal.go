@@ -73,19 +73,19 @@ func (q *Service) Withdrawals(ctx context.Context, request *api.WithdrawalsReque
 }
 
 // startOfList is the withdrawal before which a list begins.
-func (q *Service) startOfList(now forecast.View, before string) (archive.Serial, error) {
+func (q *Service) startOfList(now forecast.View, before string) (archive.EventID, error) {
 	if before == "" {
-		return archive.Serial{Epoch: now.Open.Number, Number: now.Open.Withdrawals}, nil
+		return archive.EventID{Height: now.Head.Height + 1}, nil
 	}
 	id, err := parseID("before", before)
 	if err != nil {
-		return archive.Serial{}, err
+		return archive.EventID{}, err
 	}
 	w, ok, err := q.Applied.Archive.Move(id, 1)
 	if err == nil && (!ok || w.Kind != chain.KindWithdraw || w.Height > now.Head.Height) {
 		err = connect.NewError(connect.CodeInvalidArgument, errors.New("before must be the id of a saved withdrawal"))
 	}
-	return w.Serial, err
+	return archive.EventID{Height: w.Height, Index: w.Event}, err
 }
 
 // describeWithdrawal describes a withdrawal as of the forecast's block,
