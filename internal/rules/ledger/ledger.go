@@ -70,9 +70,9 @@ func New(g *genesis.Genesis, judge Judge) (*Ledger, error) {
 		seats:     map[chain.Account]Seat{},
 		unbonding: map[chain.Account]Unbonding{},
 		epochs:    []Epoch{{Number: 1, OpenedAt: 1, Contract: g.Program.Contract}},
-		applied:   newAppliedMoves(),
+		applied:   newWindow[chain.MoveID](),
 
-		references: newUsedReferences(),
+		references: newWindow[reference](),
 		stamps:     map[uint32][]uint32{},
 	}
 	l.pace = l.hourlyPace()

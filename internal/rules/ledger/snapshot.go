@@ -43,8 +43,7 @@ func (l *Ledger) Freeze() Frozen {
 	settled := len(l.epochs) - len(l.after(l.RecordedEpoch()))
 	c := *l
 	c.stamps = maps.Clone(l.stamps)
-	c.accounts, c.applied = l.accounts.freeze(), appliedMoves{blocks: maps.Clone(l.applied.blocks)}
-	c.references = usedReferences{blocks: maps.Clone(l.references.blocks)}
+	c.accounts, c.applied, c.references = l.accounts.freeze(), l.applied.freeze(), l.references.freeze()
 	c.epochs, c.seats, c.unbonding = slices.Clone(l.epochs[settled:]), maps.Clone(l.seats), maps.Clone(l.unbonding)
 	c.games, c.gameByID = nil, nil
 	for _, g := range l.games {
@@ -91,19 +90,22 @@ func (l *Ledger) Snapshot() []byte {
 	tail.Section(amendmentsSection, l.writeAmendments)
 	tail.Section(absencesSection, l.writeAbsences)
 	tail.Section(annalsSection, l.writeAnnals)
-	sales, deposits := 0, l.depositsSize()
+	sales, references, deposits := 0, 0, l.depositsSize()
+	if len(l.references.blocks) > 0 {
+		references = 1 + 4 + l.references.size(referenceSize)
+	}
 	for _, e := range l.epochs {
 		sales += 4 + chain.SaleSize*len(e.sales)
 	}
-	w = append(make(wire.Writer, 0, len(w)+sales+l.accounts.size()+l.applied.size()+4+len(graph)+l.references.size()+deposits+len(tail)), w...)
+	w = append(make(wire.Writer, 0, len(w)+sales+l.accounts.size()+l.applied.size(idSize)+4+len(graph)+references+deposits+len(tail)), w...)
 	for _, e := range l.epochs {
 		wire.WriteList(&w, e.sales, chain.WriteSale)
 	}
 	l.accounts.write(&w)
-	l.applied.write(&w)
+	l.applied.write(&w, writeID)
 	w.Bytes(graph)
-	if l.references.size() > 0 { // Even a section that is left out takes room while it is written.
-		w.Section(referencesSection, l.references.write)
+	if references > 0 { // Even a section that is left out takes room while it is written.
+		w.Section(referencesSection, l.writeReferences)
 	}
 	if deposits > 0 {
 		w.Section(depositsSection, l.writeDeposits)
@@ -162,11 +164,11 @@ func (l *Ledger) Load(snapshot []byte) (*Ledger, error) {
 		}
 	}
 	next.accounts = readAccounts(r, l.accounts.founders)
-	next.applied = readAppliedMoves(r)
+	next.applied, next.references = newWindow[chain.MoveID](), newWindow[reference]()
+	next.applied.read(r, idSize, readID)
 	if graph := r.Bytes(); len(graph) > 0 {
 		next.addGame(r, graph, claims)
 	}
-	next.references = newUsedReferences()
 	next.stamps = map[uint32][]uint32{}
 	if !inOrder(next.epochs) {
 		r.Fail()
@@ -175,7 +177,7 @@ func (l *Ledger) Load(snapshot []byte) (*Ledger, error) {
 		next.pace = next.hourlyPace()
 	}
 	r.Sections(wire.Sections{
-		referencesSection: next.references.read, depositsSection: next.readDeposits, paceSection: next.readPace, gamesSection: next.readGames,
+		referencesSection: next.readReferences, depositsSection: next.readDeposits, paceSection: next.readPace, gamesSection: next.readGames,
 		annalsSection:     next.readAnnals,
 		amendmentsSection: next.readAmendments, absencesSection: next.readAbsences,
 	})
@@ -340,34 +342,6 @@ func readAccounts(r *wire.Reader, founders []chain.Key) *accounts {
 	a.lastFree = readTable(r, 4, (*wire.Reader).U32)
 	if a.balances.len != a.len() || a.lastFree.len != a.len() {
 		r.Fail()
-	}
-	return a
-}
-
-// size is the length of what write writes.
-func (a appliedMoves) size() int {
-	size := 4
-	for _, ids := range a.blocks {
-		size += 8 + 4 + 32*len(ids)
-	}
-	return size
-}
-
-func (a appliedMoves) write(w *wire.Writer) {
-	w.Len(len(a.blocks))
-	for _, height := range slices.Sorted(maps.Keys(a.blocks)) {
-		w.U64(height)
-		wire.WriteList(w, a.blocks[height], func(id chain.MoveID, w *wire.Writer) { w.B32(id) })
-	}
-}
-
-func readAppliedMoves(r *wire.Reader) appliedMoves {
-	a := newAppliedMoves()
-	for range r.Len(12) {
-		height := r.U64()
-		for range r.Len(32) {
-			a.add(r.B32(), height)
-		}
 	}
 	return a
 }
