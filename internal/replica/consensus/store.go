@@ -110,6 +110,7 @@ func (s *store) open() (err error) {
 			s.failed(err)
 		}
 	})
+	storage.FlushOnce(s.dir, options)
 	s.db, err = storage.OpenGuarded(s.dir, options, func(err error) {
 		s.failed(err)
 		select {} // Pebble would go on to delete the only copy of some entries. To the log this is a crash.
