@@ -6,7 +6,7 @@ Four sound replicas could have been on schedule within 15 s.
 **The cause.** [A leader is excused](bug-29-a-leader-that-cannot-commit.md) by the records of those that were slow before it. Only leading told how good a follower's links were, so the records lasted 21 minutes.
 Shorter records would make equally slow replicas hold elections all the time.
 
-**The fix** is [trial.go](../internal/replica/consensus/trial.go). Followers time their links to each other with trials, which travel as entries do and are not stored.
+**The fix** is [trial.go](../internal/replica/consensus/handover/trial.go). Followers time their links to each other with trials, which travel as entries do and are not stored.
 
 - Every 4.8 s a follower that has a record sends a series of trials. Each is four times as large as the last, up to the size of the recent entries, and the series ends at the first that is slow.
 - If a majority answers the last in time, and an entry with its storing and applying would be clearly quicker than the record, the follower drops the record.

@@ -11,7 +11,7 @@ The rule also erred the other way. Five replicas that each took 0.4 s to apply a
 **The cause.** A leader answered only for the time after a commit, [on the ground](slow-leader.md) that no heir could commit sooner. That is so of slow disks, and not of slow links.
 It never compared itself with its heirs. Raft also hands over only to an heir that has every entry, which such a leader cannot send.
 
-**The fix** is [yield.go](../internal/replica/consensus/yield.go).
+**The fix** is [yield.go](../internal/replica/consensus/handover/yield.go).
 
 - An entry is overdue once a quarter of a block time has passed since its proposal, and the leader has not applied it. After 4 s of overdue entries it hands over. The older rule for applying stays.
 - Each answer to a heartbeat says how long that follower has lately taken to store and to apply. The leader is excused what the quickest heir would need too. So equally slow disks and processors cause no election.

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -32,7 +31,7 @@ type beats struct {
 func (c *core) mayBeat(m *pb.Message) bool {
 	peer := ID(m.GetTo())
 	b := &c.probers[peer].beats
-	silent := c.silentFor(peer) > electionTicks
+	silent := c.monitor.SilentFor(peer) > electionTicks
 	if b.sentAt == c.now && (silent || c.now < b.sparedUntil && c.othersKeepUp()) {
 		return false
 	}
@@ -49,20 +48,12 @@ func (c *core) mayBeat(m *pb.Message) bool {
 	return true
 }
 
-// silentFor is the time since a follower last answered a heartbeat of this replica's reign.
-func (c *core) silentFor(peer ID) uint64 {
-	if !c.leads() {
-		return 0
-	}
-	return c.now - cmp.Or(c.reign.followers[peer], &follower{heardAt: c.reign.began}).heardAt
-}
-
 // othersKeepUp reports whether the followers that are not spared, and have just answered, make a majority with the leader.
 func (c *core) othersKeepUp() bool {
 	const lately = 2
 	count := 1
 	for _, peer := range c.peers {
-		if c.now >= c.probers[peer].beats.sparedUntil && c.silentFor(peer) <= lately {
+		if c.now >= c.probers[peer].beats.sparedUntil && c.monitor.SilentFor(peer) <= lately {
 			count++
 		}
 	}

@@ -1,45 +1,14 @@
 package consensus
 
 import (
-	"errors"
 	"testing"
 	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/replica/consensus/handover"
 )
 
-func TestALeaderIsUnfitOnlyWhenThoseForWhichADutyWorksAreNoMajority(t *testing.T) {
-	sound, noForward := &account{Term: 1}, &account{Term: 1, CannotForward: true}
-	for name, c := range map[string]struct {
-		followers [4]*account // One that is nil is dead.
-		want      error
-	}{
-		"all sound":             {[4]*account{sound, sound, sound, sound}, nil},
-		"two dead":              {[4]*account{sound, sound, nil, nil}, nil},
-		"two cannot forward":    {[4]*account{sound, sound, noForward, noForward}, nil},
-		"two words are hidden":  {[4]*account{sound, noForward, nil, nil}, errUnforwardable},
-		"three cannot forward":  {[4]*account{sound, noForward, noForward, noForward}, errUnforwardable},
-		"words of another term": {[4]*account{sound, {}, {}, {}}, errUnforwardable},
-	} {
-		d := newDuties(1, []ID{2, 3, 4, 5})
-		var why error
-		for tick := range electionTicks + stallTicks {
-			for i, a := range c.followers {
-				if a != nil {
-					d.hear(ID(i+2), *a)
-				}
-			}
-			why = d.tick(true)
-			if why != nil && tick < stallTicks-1 {
-				t.Fatalf("%s: it hands over after only %d ticks", name, tick)
-			}
-		}
-		if !errors.Is(why, c.want) {
-			t.Errorf("%s: it hands over for %v", name, why)
-		}
-	}
-}
-
 func TestAnAccountSurvivesTheWire(t *testing.T) {
-	sent := account{7, true}
+	sent := handover.Account{Term: 7, CannotForward: true}
 	b, err := appendMessage(nil, sent)
 	must(t, err)
 	if got, err := parseMessage(b); err != nil || got != sent {

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kestrel-bridge/kestrel/internal/replica/consensus/handover"
 )
 
 // The log's own writes go on here, as they do when only reads hang. Raft alone would see nothing wrong.
@@ -68,8 +70,8 @@ func TestALeaderHandsOverOnceItsLatenessAddsUp(t *testing.T) {
 		takes, every int // It takes so many ticks over one entry in so many, and none over the others.
 		keepsLead    bool
 	}{
-		{promptTicks, 1, true},
-		{promptTicks + 1, 1, false},
+		{handover.PromptTicks, 1, true},
+		{handover.PromptTicks + 1, 1, false},
 		{electionTicks, 1, false},
 		{stallTicks - 1, 1, false},
 		{electionTicks, 10, false},
@@ -81,7 +83,7 @@ func TestALeaderHandsOverOnceItsLatenessAddsUp(t *testing.T) {
 			for entry := 0; entry < longestWait && old.core.view().Term == term; entry++ {
 				old.machineHangs = entry%c.every == 0
 				if old.machineHangs {
-					overPrompt += c.takes - promptTicks
+					overPrompt += c.takes - handover.PromptTicks
 				}
 				w.propose(old, 8)
 				w.settle(everything)
@@ -100,7 +102,7 @@ func TestALeaderHandsOverOnceItsLatenessAddsUp(t *testing.T) {
 
 // No flush is slow enough to be called a hang. Each takes the writes that were waiting when it began.
 func TestALeaderWithSlowFlushesIsPromptOrHandsOver(t *testing.T) {
-	for _, flush := range []int{electionTicks, blockTicks - 1, blockTicks + 1, blockTicks + promptTicks, 3 * blockTicks / 2, stallTicks - 1} {
+	for _, flush := range []int{electionTicks, blockTicks - 1, blockTicks + 1, blockTicks + handover.PromptTicks, 3 * blockTicks / 2, stallTicks - 1} {
 		must(t, play(t, 5, 1, func(w *world) {
 			old := w.leading()
 			w.settle(everything)
@@ -117,7 +119,7 @@ func TestALeaderWithSlowFlushesIsPromptOrHandsOver(t *testing.T) {
 				case applied && now >= proposedAt+blockTicks:
 					last, blocks, proposedAt = w.propose(old, 8), blocks+1, now
 					w.settle(everything)
-				case !applied && now > proposedAt+promptTicks:
+				case !applied && now > proposedAt+handover.PromptTicks:
 					late++
 				}
 				if flushing == 0 {
@@ -156,7 +158,7 @@ func TestALeaderWhoseLogFallsEverFurtherBehindHandsOver(t *testing.T) {
 	must(t, play(t, 5, 1, func(w *world) {
 		old := w.leading()
 		old.diskHangs = true
-		for range maxAhead + promptTicks + stallTicks + 2 {
+		for range maxAhead + handover.PromptTicks + stallTicks + 2 {
 			w.propose(old, 8)
 			w.pass(1, everything)
 		}

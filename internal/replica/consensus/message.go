@@ -9,12 +9,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
+	"github.com/kestrel-bridge/kestrel/internal/replica/consensus/handover"
 	"github.com/kestrel-bridge/kestrel/internal/replica/peerport/stream"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
-// A message is one of *pb.Message, probe, report, rejoinRequest, rejoinReply, fetch, fetched, keep, trialAnswer and account. Any of
-// them may be lost, repeated or overtaken, and may outlive its sender.
+// A message is one of *pb.Message, probe, report, rejoinRequest, rejoinReply, fetch, fetched, keep,
+// handover.TrialAnswer and handover.Account. Any of them may be lost, repeated or overtaken, and may outlive its sender.
 type message = any
 
 // nonce tells one attempt to pass the gate from every other.
@@ -151,9 +152,9 @@ func appendMessage(b []byte, m message) ([]byte, error) {
 		return binary.Append(append(b, kindFetch), binary.BigEndian, m)
 	case keep:
 		return binary.Append(append(b, kindKeep), binary.BigEndian, m)
-	case trialAnswer:
+	case handover.TrialAnswer:
 		return binary.Append(append(b, kindTrialAnswer), binary.BigEndian, m)
-	case account:
+	case handover.Account:
 		return binary.Append(append(b, kindAccount), binary.BigEndian, m)
 	case fetched:
 		b, err := binary.Append(append(b, kindFetched), binary.BigEndian, m.fetchedHeader)
@@ -175,36 +176,26 @@ func parseMessage(b []byte) (message, error) {
 		m := new(pb.Message)
 		return m, proto.Unmarshal(body, m)
 	case kindProbe:
-		return parseFixed[probe](body)
+		return stream.ParseFixed[probe](body)
 	case kindReport:
-		return parseFixed[report](body)
+		return stream.ParseFixed[report](body)
 	case kindRejoinRequest:
-		return parseFixed[rejoinRequest](body)
+		return stream.ParseFixed[rejoinRequest](body)
 	case kindRejoinReply:
-		return parseFixed[rejoinReply](body)
+		return stream.ParseFixed[rejoinReply](body)
 	case kindFetch:
-		return parseFixed[fetch](body)
+		return stream.ParseFixed[fetch](body)
 	case kindFetched:
 		return parseFetched(body)
 	case kindKeep:
-		return parseFixed[keep](body)
+		return stream.ParseFixed[keep](body)
 	case kindTrialAnswer:
-		return parseFixed[trialAnswer](body)
+		return stream.ParseFixed[handover.TrialAnswer](body)
 	case kindAccount:
-		return parseFixed[account](body)
+		return stream.ParseFixed[handover.Account](body)
 	default:
 		return nil, fmt.Errorf("%w: unknown kind of message %d", wire.ErrVersion, kind)
 	}
-}
-
-func parseFixed[T any](b []byte) (m T, err error) {
-	n, err := binary.Decode(b, binary.BigEndian, &m)
-	if err != nil {
-		return m, err
-	}
-	rest := wire.NewReader(b[n:])
-	rest.SectionsOrSkip(nil)
-	return m, rest.Done()
 }
 
 func parseFetched(b []byte) (m fetched, err error) {
@@ -216,9 +207,4 @@ func parseFetched(b []byte) (m fetched, err error) {
 	err = proto.Unmarshal(b[n:], &rest)
 	m.entries = rest.Entries
 	return m, err
-}
-
-func encodeFixed(m any) []byte {
-	b, _ := binary.Append(nil, binary.BigEndian, m) // It is given only types of a fixed size.
-	return b
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/kestrel-bridge/kestrel/internal/replica/peerport/stream"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 )
@@ -166,7 +167,7 @@ func load(db *pebble.DB) (h summary, log memLog, err error) {
 	if err := wire.CheckFirstByte("the log", value, storeFormat); err != nil {
 		return h, log, err
 	}
-	h, err = parseFixed[summary](value)
+	h, err = stream.ParseFixed[summary](value)
 	if err != nil {
 		return h, log, fmt.Errorf("summary: %w", err)
 	}

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kestrel-bridge/kestrel/internal/replica/consensus/handover"
 )
 
 // slowLinks makes the links of some replicas take so many ticks each way, and the rest none.
@@ -49,7 +51,7 @@ func (l *lasting) uplinks(rate map[ID]int, trialBytes *int) {
 		if !bulky(p.m) {
 			return 0
 		}
-		if m, ok := p.m.(*pb.Message); ok && isTrial(m) {
+		if m, ok := p.m.(*pb.Message); ok && handover.IsTrial(m) {
 			*trialBytes += weight(m)
 		}
 		freeAt[p.from] = max(freeAt[p.from], float64(l.now)) + float64(weight(p.m))/float64(rate[p.from])
@@ -86,7 +88,7 @@ func TestTrialsThatMisleadCostEverFewerElections(t *testing.T) {
 		l := newLasting(w)
 		l.lag = func(p packet) int {
 			m, ok := p.m.(*pb.Message)
-			return map[bool]int{true: 25}[ok && bulky(m) && !isTrial(m)]
+			return map[bool]int{true: 25}[ok && bulky(m) && !handover.IsTrial(m)]
 		}
 		l.run(400 * blockTicks)
 		before := len(w.leaders)

@@ -12,6 +12,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
 	"net"
@@ -260,4 +261,15 @@ func (c DeadlineConn) Write(b []byte) (int, error) {
 		return 0, err
 	}
 	return c.Conn.Write(b)
+}
+
+// ParseFixed reads a struct of a fixed size in big-endian order, and skips any sections that follow it.
+func ParseFixed[T any](b []byte) (m T, err error) {
+	n, err := binary.Decode(b, binary.BigEndian, &m)
+	if err != nil {
+		return m, err
+	}
+	rest := wire.NewReader(b[n:])
+	rest.SectionsOrSkip(nil)
+	return m, rest.Done()
 }

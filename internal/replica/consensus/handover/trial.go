@@ -1,4 +1,4 @@
-package consensus
+package handover
 
 import (
 	"cmp"
@@ -20,7 +20,7 @@ import (
 
 const (
 	// A series of trials begins once in seriesTicks at most.
-	seriesTicks = 6 * electionTicks
+	seriesTicks = 6 * ElectionTicks
 	// Each trial of a series is trialGrowth times as large as the last. The first is the smallest that has leastTrialBytes.
 	trialGrowth, leastTrialBytes = 4, 4 << 10
 	// The last trial is as large as the largest of so many entries at the end of the log.
@@ -29,8 +29,8 @@ const (
 	mostRefutations = 4
 )
 
-// trialAnswer answers the trial that was sent at Stamp, on its sender's clock.
-type trialAnswer struct {
+// TrialAnswer answers the trial that was sent at Stamp, on its sender's clock.
+type TrialAnswer struct {
 	Stamp   uint64
 	Storing uint32 // This is as in [fitness].
 }
@@ -53,12 +53,15 @@ type trials struct {
 	trustedAt   uint64
 }
 
-// newTrial makes an append without a term, which Raft never sends and is never shown.
-func newTrial(stamp uint64, padding []byte) *pb.Message {
+// NewTrial makes an append without a term, which Raft never sends and is never shown.
+func NewTrial(stamp uint64, padding []byte) *pb.Message {
 	return &pb.Message{Type: pb.MsgApp.Enum(), Index: new(stamp), Entries: []*pb.Entry{{Data: padding}}}
 }
 
-func isTrial(m *pb.Message) bool { return m.GetType() == pb.MsgApp && m.GetTerm() == 0 }
+// IsTrial tells a trial from the messages of Raft.
+func IsTrial(message *pb.Message) bool {
+	return message.GetType() == pb.MsgApp && message.GetTerm() == 0
+}
 
 // trialSizes lists the sizes of a series, given the entries at the end of the log.
 func trialSizes(recent []*pb.Entry) []int {
@@ -72,102 +75,102 @@ func trialSizes(recent []*pb.Entry) []int {
 	return sizes
 }
 
-func (c *core) tickTrials() {
-	t := &c.trials
+func (m *Monitor) tickTrials() {
+	t := &m.trials
 	switch {
-	case c.leads() || c.hang != nil:
+	case m.leads() || m.replica.Hangs():
 		t.sizes = nil
 	case len(t.sizes) > 0:
-		c.judgeTrial()
-	case c.mayRefute() && c.now >= t.nextSeries:
-		last := c.log.last().Index
-		t.sizes, t.nextSeries = trialSizes(c.log.between(max(last, recentEntries)-recentEntries, last)), c.now+seriesTicks
+		m.judgeTrial()
+	case m.mayRefute() && m.now() >= t.nextSeries:
+		last := m.replica.Last().Index
+		t.sizes, t.nextSeries = trialSizes(m.replica.Entries(max(last, recentEntries)-recentEntries, last)), m.now()+seriesTicks
 		// A peer that answers nothing may need all of a thin link to pass its gate.
-		c.nextInSeries(slices.DeleteFunc(slices.Clone(c.peers), func(id ID) bool { return c.unreached()>>id&1 == 1 }))
-	case (c.now+uint64(c.id))%electionTicks == 0: // Replicas that began together take turns.
-		c.sendTrial(c.peers, nil)
+		m.nextInSeries(slices.DeleteFunc(slices.Clone(m.peers), func(id ID) bool { return m.unreached()>>id&1 == 1 }))
+	case (m.now()+uint64(m.id))%ElectionTicks == 0: // Replicas that began together take turns.
+		m.sendTrial(m.peers, nil)
 	}
 }
 
-func (c *core) mayRefute() bool { return c.pace.record > 0 && c.now >= c.trials.trustedAt }
+func (m *Monitor) mayRefute() bool { return m.pace.record > 0 && m.now() >= m.trials.trustedAt }
 
-func (c *core) nextInSeries(peers []ID) {
-	t := &c.trials
-	t.sentAt, t.asked, t.quick = c.now, len(peers), nil
-	c.sendTrial(peers, make([]byte, t.sizes[0]))
+func (m *Monitor) nextInSeries(peers []ID) {
+	t := &m.trials
+	t.sentAt, t.asked, t.quick = m.now(), len(peers), nil
+	m.sendTrial(peers, make([]byte, t.sizes[0]))
 }
 
-func (c *core) sendTrial(peers []ID, padding []byte) {
+func (m *Monitor) sendTrial(peers []ID, padding []byte) {
 	for _, id := range peers {
-		c.trials.silentSince[id] = cmp.Or(c.trials.silentSince[id], c.now)
-		c.send(id, newTrial(c.now, padding))
+		m.trials.silentSince[id] = cmp.Or(m.trials.silentSince[id], m.now())
+		m.replica.Send(id, NewTrial(m.now(), padding))
 	}
 }
 
 // trialLimit is how long the trial that is on its way may take. One that has a larger behind it gets half the leeway.
-func (c *core) trialLimit() uint64 {
-	leeway := uint64(cmp.Or(c.leeway, defaultLeeway))
-	if len(c.trials.sizes) > 1 {
+func (m *Monitor) trialLimit() uint64 {
+	leeway := uint64(m.leeway)
+	if len(m.trials.sizes) > 1 {
 		return leeway / 2
 	}
 	return leeway
 }
 
 // judgeTrial goes on with the series, or ends it, once no more quick answers can come.
-func (c *core) judgeTrial() {
-	t := &c.trials
+func (m *Monitor) judgeTrial() {
+	t := &m.trials
 	switch {
-	case len(t.quick) < t.asked && c.now <= t.sentAt+c.trialLimit():
-	case !c.mayRefute() || len(t.quick)+1 < c.quorum():
+	case len(t.quick) < t.asked && m.now() <= t.sentAt+m.trialLimit():
+	case !m.mayRefute() || len(t.quick)+1 < m.quorum():
 		t.sizes = nil
 	case len(t.sizes) > 1:
 		t.sizes = t.sizes[1:]
-		c.nextInSeries(t.quick)
+		m.nextInSeries(t.quick)
 	default:
-		c.logger.Info("this replica would now lead more quickly than when it gave way")
-		t.sizes, t.refutations, c.pace.record = nil, min(t.refutations+1, mostRefutations), 0
-		t.trustedAt = c.now + seriesTicks<<(2*t.refutations)
+		m.logger.Info("this replica would now lead more quickly than when it gave way")
+		t.sizes, t.refutations, m.pace.record = nil, min(t.refutations+1, mostRefutations), 0
+		t.trustedAt = m.now() + seriesTicks<<(2*t.refutations)
 	}
 }
 
-// answerTrial stays silent behind the gate, where a replica is of no use to any leader.
-func (c *core) answerTrial(from ID, trial *pb.Message) {
-	if c.raft != nil {
-		c.send(from, trialAnswer{Stamp: trial.GetIndex(), Storing: uint32(c.pace.storing.value())})
+// AnswerTrial stays silent behind the gate, where a replica is of no use to any leader.
+func (m *Monitor) AnswerTrial(from ID, trial *pb.Message) {
+	if m.raft() != nil {
+		m.replica.Send(from, TrialAnswer{Stamp: trial.GetIndex(), Storing: uint32(m.pace.storing.value())})
 	}
 }
 
-// takeTrialAnswer counts an answer as quick if an entry, with its storing and applying, would now take clearly less time than the record.
-func (c *core) takeTrialAnswer(from ID, a trialAnswer) {
-	t := &c.trials
-	if a.Stamp > c.now {
+// TakeTrialAnswer counts an answer as quick if an entry, with its storing and applying, would now take clearly less time than the record.
+func (m *Monitor) TakeTrialAnswer(from ID, a TrialAnswer) {
+	t := &m.trials
+	if a.Stamp > m.now() {
 		return // It answers an earlier boot.
 	}
 	delete(t.silentSince, from)
-	t.took[from] = c.now - a.Stamp
-	if len(t.sizes) == 0 || a.Stamp != t.sentAt || c.now > t.sentAt+c.trialLimit() {
+	t.took[from] = m.now() - a.Stamp
+	if len(t.sizes) == 0 || a.Stamp != t.sentAt || m.now() > t.sentAt+m.trialLimit() {
 		return
 	}
-	entry := int(c.now-t.sentAt) + max(int(a.Storing), c.pace.storing.value()) + c.pace.applying.value()
-	if aboutAs(entry) < c.pace.record && !slices.Contains(t.quick, from) {
+	entry := int(m.now()-t.sentAt) + max(int(a.Storing), m.pace.storing.value()) + m.pace.applying.value()
+	if aboutAs(entry) < m.pace.record && !slices.Contains(t.quick, from) {
 		t.quick = append(t.quick, from)
 	}
 }
 
 // reach is how long it takes until enough peers for a majority have answered a trial.
-func (c *core) reach() int {
+func (m *Monitor) reach() int {
 	var times []int
-	for _, id := range c.peers {
-		waiting := c.now - cmp.Or(c.trials.silentSince[id], c.now)
-		times = append(times, int(min(max(c.trials.took[id], waiting), mostLeeway)))
+	for _, id := range m.peers {
+		waiting := m.now() - cmp.Or(m.trials.silentSince[id], m.now())
+		times = append(times, int(min(max(m.trials.took[id], waiting), mostLeeway)))
 	}
-	return nthGreatest(times, len(times)+2-c.quorum())
+	return nthGreatest(times, len(times)+2-m.quorum())
 }
 
 // unreached has a bit for each peer that has answered no trial for an election timeout.
-func (c *core) unreached() (peers uint64) {
-	for id, since := range c.trials.silentSince {
-		if c.now > since+electionTicks {
+func (m *Monitor) unreached() (peers uint64) {
+	for id, since := range m.trials.silentSince {
+		if m.now() > since+ElectionTicks {
 			peers |= 1 << id
 		}
 	}
@@ -175,6 +178,6 @@ func (c *core) unreached() (peers uint64) {
 }
 
 // dropRecord is called when some leader is prompt. That ends every excuse, and any doubt about trials.
-func (c *core) dropRecord() {
-	c.pace.record, c.trials.refutations, c.trials.trustedAt = 0, 0, 0
+func (m *Monitor) dropRecord() {
+	m.pace.record, m.trials.refutations, m.trials.trustedAt = 0, 0, 0
 }

@@ -1,28 +1,21 @@
-package consensus
+package handover
 
 import (
 	"cmp"
+	"encoding/binary"
 	"math/bits"
 	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
-)
 
-// Raft keeps a leader for as long as its heartbeats are answered. These rules make one give way that cannot commit,
-// or is slow to, whether the fault lies in its disk or in its links. They only choose when to hold an election,
-// which is safe at any moment.
-//
-// A leader answers for the time from a proposal until it has applied the entry. It is excused what no heir could
-// save: the time that the quickest follower takes to apply, and that a majority takes to store. Followers say
-// that with each answer to a heartbeat. They cannot know how good their own links would be, so those are tried.
-// A replica that has given way says how slow it was, and once a majority has been slow, the leader is allowed
-// as much as the best of those. Those records are dropped as soon as any leader proves prompt, or once a trial refutes them; see trial.go.
+	"github.com/kestrel-bridge/kestrel/internal/replica/peerport/stream"
+)
 
 const (
 	// A leader is late once it has taken promptTicks to apply what is committed. That is less than
 	// a block leaves beside its round. One tick of its lateness is forgiven in each forgiveTicks.
-	promptTicks, forgiveTicks = 4, 200
+	PromptTicks, forgiveTicks = 4, 200
 	// An entry is overdue once it has taken the leeway since its proposal. The leeway then counts too.
 	// One tick of that is forgiven in each overdueForgiveTicks, so that a lost packet now and then costs no election.
 	defaultLeeway, overdueForgiveTicks = 6, 25
@@ -34,12 +27,12 @@ const (
 	// promptEntries in a row show that not every leader is slow.
 	promptEntries = 4
 	// recordTicks is how long a record lasts while no leader is prompt. It is about the longest wait for a withdrawal.
-	recordTicks = 1600 * electionTicks
+	recordTicks = 1600 * ElectionTicks
 	// mostLeeway bounds what records can excuse. It is for an entry that is on its way. A disk that hangs gets no patience.
-	mostLeeway = 64 * electionTicks
+	mostLeeway = 64 * ElectionTicks
 	// shyTicks is how long a leader that gives way stands for no election, unless it hears of a successor.
 	// Its log is often the longest, so it would win.
-	shyTicks = 3 * electionTicks
+	shyTicks = 3 * ElectionTicks
 	// mostDoublings bounds how far the time for an election grows. By then it covers two flushes that are almost hangs.
 	mostDoublings = 3
 	// A new leader that is not soon answered gives Raft one tick in unansweredPace. So it waits for about two timeouts and a half.
@@ -66,7 +59,7 @@ type fitness struct {
 type peak struct{ newer, older int }
 
 func (p *peak) add(now uint64, value int) {
-	if now%stallTicks == 0 {
+	if now%StallTicks == 0 {
 		p.older, p.newer = p.newer, 0
 	}
 	p.newer = max(p.newer, value)
@@ -100,7 +93,7 @@ type reign struct {
 	waiting         peak
 	charged         bool // Its leeway has been added to overdue.
 	overdueRun      int  // So many entries in a row have been overdue.
-	// late and overdue are the ticks of each kind that are not forgiven, and never more than stallTicks.
+	// late and overdue are the ticks of each kind that are not forgiven, and never more than StallTicks.
 	late, overdue int
 	// excused is what overdue would be if there were no records. It counts in its place once a follower has dropped one.
 	excused   int
@@ -120,106 +113,107 @@ type follower struct {
 
 // tickRaft lets time pass for Raft. Each election that ends with no leader doubles the time
 // of the next, or votes that take longer to store than the timeout would never be counted.
-func (c *core) tickRaft() {
-	s := c.raft.BasicStatus()
+func (m *Monitor) tickRaft(full bool) {
+	s := m.raft().BasicStatus()
 	if s.Lead != raft.None {
-		c.pace.ledTerm = s.GetTerm()
+		m.pace.ledTerm = s.GetTerm()
 	}
-	fruitless := max(s.GetTerm()-c.pace.ledTerm, 1) - 1
+	fruitless := max(s.GetTerm()-m.pace.ledTerm, 1) - 1
 	// To stand for election takes a write, and a log that hangs must not collect those for ever.
-	clogged := s.Lead == raft.None && len(c.unstored) >= maxUnstored
-	if c.now%(1<<min(fruitless, mostDoublings)) == 0 && !clogged && !c.awaitsFirstAnswers() {
-		c.raft.Tick()
+	clogged := s.Lead == raft.None && full
+	if m.now()%(1<<min(fruitless, mostDoublings)) == 0 && !clogged && !m.awaitsFirstAnswers() {
+		m.raft().Tick()
 	}
 }
 
 // awaitsFirstAnswers reports whether a new leader keeps this tick from Raft, which deposes a leader that no majority has answered
 // for one timeout. An old leader on slow links has answers on their way all the time, but its heir must wait a round trip for the first.
-func (c *core) awaitsFirstAnswers() bool {
-	if !c.leads() {
+func (m *Monitor) awaitsFirstAnswers() bool {
+	if !m.leads() {
 		return false
 	}
-	r := &c.reign
-	r.answered = r.answered || len(c.heard())+1 >= c.quorum()
-	return !r.answered && c.now > r.began+electionTicks/2 && c.now%unansweredPace != 0
+	r := &m.reign
+	r.answered = r.answered || len(m.heard())+1 >= m.quorum()
+	return !r.answered && m.now() > r.began+ElectionTicks/2 && m.now()%unansweredPace != 0
 }
 
-func (c *core) tickPace() {
-	p := &c.pace
-	if c.done.Index < c.raft.BasicStatus().GetCommit() {
+func (m *Monitor) tickPace() {
+	p := &m.pace
+	if m.replica.Applied().Index < m.raft().BasicStatus().GetCommit() {
 		p.behind++
 	}
 	storing, flushing := 0, 0
 	if len(p.queuedAt) > 0 {
-		storing, flushing = int(c.now-p.queuedAt[0]), int(c.now-max(p.queuedAt[0], p.storedAt))
+		storing, flushing = int(m.now()-p.queuedAt[0]), int(m.now()-max(p.queuedAt[0], p.storedAt))
 	}
-	p.flushing.add(c.now, flushing)
-	p.storing.add(c.now, storing)
-	p.applying.add(c.now, p.behind)
-	if c.now >= p.recordUntil {
+	p.flushing.add(m.now(), flushing)
+	p.storing.add(m.now(), storing)
+	p.applying.add(m.now(), p.behind)
+	if m.now() >= p.recordUntil {
 		p.record = 0
 	}
 }
 
-// leads reports whether this replica is Raft's leader, and keeps c.reign to that term.
-func (c *core) leads() bool {
-	if c.raft == nil {
+// leads reports whether this replica is Raft's leader, and keeps m.reign to that term.
+func (m *Monitor) leads() bool {
+	if m.raft() == nil {
 		return false
 	}
-	s := c.raft.BasicStatus()
+	s := m.raft().BasicStatus()
 	switch {
 	case s.RaftState != raft.StateLeader:
-		c.reign = reign{}
-	case c.reign.term != s.GetTerm():
-		c.reign = reign{term: s.GetTerm(), began: c.now, followers: make(map[ID]*follower), passed: c.done.Index}
-		c.pace.behind = 0
+		m.reign = reign{}
+	case m.reign.term != s.GetTerm():
+		m.reign = reign{term: s.GetTerm(), began: m.now(), followers: make(map[ID]*follower), passed: m.replica.Applied().Index}
+		m.pace.behind = 0
 	}
-	return c.reign.term != 0
+	return m.reign.term != 0
 }
 
-// tellFitness adds to a heartbeat, or to the answer, an entry that Raft does not read.
-func (c *core) tellFitness(m *pb.Message) {
-	m.Entries = []*pb.Entry{{Data: encodeFixed(fitness{
-		Last: c.log.last().Index, Storing: uint32(c.pace.storing.value()), Applying: uint32(c.pace.applying.value()),
-		Record: uint32(c.pace.record), Unfit: uint32(max(c.pace.unfitUntil, c.now) - c.now),
-		Hangs: c.hang != nil, Prompt: c.leads() && c.reign.promptRun >= promptEntries,
-		Unreached: c.unreached(), Reach: uint32(c.reach()),
-	})}}
+// Tell adds to a heartbeat, or to the answer, an entry that Raft does not read.
+func (m *Monitor) Tell(beat *pb.Message) {
+	data, _ := binary.Append(nil, binary.BigEndian, fitness{ // Its size is fixed, so this cannot fail.
+		Last: m.replica.Last().Index, Storing: uint32(m.pace.storing.value()), Applying: uint32(m.pace.applying.value()),
+		Record: uint32(m.pace.record), Unfit: uint32(max(m.pace.unfitUntil, m.now()) - m.now()),
+		Hangs: m.replica.Hangs(), Prompt: m.leads() && m.reign.promptRun >= promptEntries,
+		Unreached: m.unreached(), Reach: uint32(m.reach()),
+	})
+	beat.Entries = []*pb.Entry{{Data: data}}
 }
 
-// hearFitness takes what tellFitness added to a message that Raft has seen.
-func (c *core) hearFitness(m *pb.Message) {
-	if len(m.Entries) != 1 || m.GetTerm() != c.raft.BasicStatus().GetTerm() {
-		return
+// Hear takes what Tell added to a message that Raft has seen. It reports whether that shows this replica's log to be as long as its leader's.
+func (m *Monitor) Hear(beat *pb.Message) (caughtUp bool) {
+	if len(beat.Entries) != 1 || beat.GetTerm() != m.raft().BasicStatus().GetTerm() {
+		return false
 	}
-	told, err := parseFixed[fitness](m.Entries[0].Data)
-	from := ID(m.GetFrom())
+	told, err := stream.ParseFixed[fitness](beat.Entries[0].Data)
+	from := ID(beat.GetFrom())
 	switch {
 	case err != nil:
-	case m.GetType() == pb.MsgHeartbeat:
-		c.pace.shyUntil = 0
+	case beat.GetType() == pb.MsgHeartbeat:
+		m.pace.shyUntil = 0
 		if told.Prompt {
-			c.dropRecord()
+			m.dropRecord()
 		}
-		if last := c.log.last(); last.Term == m.GetTerm() && last.Index >= told.Last {
-			c.caughtUp()
-		}
-	case c.leads():
-		c.caughtUp()
-		f := cmp.Or(c.reign.followers[from], &follower{id: from})
-		c.reign.refuted = c.reign.refuted || f.Record > 0 && told.Record == 0
-		f.fitness, f.heardAt = told, c.now
-		c.reign.followers[from] = f
+		last := m.replica.Last()
+		return last.Term == beat.GetTerm() && last.Index >= told.Last
+	case m.leads():
+		f := cmp.Or(m.reign.followers[from], &follower{id: from})
+		m.reign.refuted = m.reign.refuted || f.Record > 0 && told.Record == 0
+		f.fitness, f.heardAt = told, m.now()
+		m.reign.followers[from] = f
+		return true
 	}
+	return false
 }
 
 // heard lists the followers that have lately answered, in order.
-func (c *core) heard() []*follower { return c.heardWithin(electionTicks) }
+func (m *Monitor) heard() []*follower { return m.heardWithin(ElectionTicks) }
 
-func (c *core) heardWithin(ticks uint64) (followers []*follower) {
-	for _, id := range c.peers {
-		f := c.reign.followers[id]
-		if f != nil && c.now <= f.heardAt+ticks {
+func (m *Monitor) heardWithin(ticks uint64) (followers []*follower) {
+	for _, id := range m.peers {
+		f := m.reign.followers[id]
+		if f != nil && m.now() <= f.heardAt+ticks {
 			followers = append(followers, f)
 		}
 	}
@@ -277,28 +271,28 @@ func nthGreatest(values []int, n int) int {
 func aboutAs(ticks int) int { return ticks*3/2 + 2 }
 
 // yieldIfLate judges a leader at each tick. Its lateness adds up, so being prompt now and then does not save it.
-func (c *core) yieldIfLate() {
-	if !c.leads() {
+func (m *Monitor) yieldIfLate() {
+	if !m.leads() {
 		return
 	}
-	r := &c.reign
-	c.watchEntries()
-	p := parOf(c.heard(), c.id, c.pace.storing.value(), c.raft.BasicStatus().GetCommit(), len(c.peers)+1)
-	toApply := max(promptTicks, aboutAs(p.applying))
-	leeway := cmp.Or(c.leeway, defaultLeeway)
+	r := &m.reign
+	m.watchEntries()
+	p := parOf(m.heard(), m.id, m.pace.storing.value(), m.raft().BasicStatus().GetCommit(), len(m.peers)+1)
+	toApply := max(PromptTicks, aboutAs(p.applying))
+	leeway := m.leeway
 	inAll := max(leeway, aboutAs(p.storing+p.applying)+1)
-	if c.pace.behind > toApply || r.waited > inAll {
+	if m.pace.behind > toApply || r.waited > inAll {
 		r.promptRun = 0
 	}
 	if r.promptRun >= promptEntries {
-		c.dropRecord()
+		m.dropRecord()
 		r.excused, r.refuted = 0, false
 	}
-	if c.done.Term != r.term {
+	if m.replica.Applied().Term != r.term {
 		// The lead may have come back to it because no other can win. It is more patient each time, so a backlog gets through in the end.
-		p.record = max(p.record, c.pace.record)
+		p.record = max(p.record, m.pace.record)
 	}
-	late := c.pace.behind > max(toApply, min(aboutAs(p.record), stallTicks))
+	late := m.pace.behind > max(toApply, min(aboutAs(p.record), StallTicks))
 	overdue := r.waited > min(max(inAll, aboutAs(p.record)), mostLeeway)
 	if overdue && !r.charged {
 		r.charged, r.overdueRun, r.overdue = true, r.overdueRun+1, r.overdue+leeway
@@ -308,23 +302,23 @@ func (c *core) yieldIfLate() {
 	}
 	// A write may wait for two flushes. If those outlast a block, the log holds up only some entries, since a leader runs
 	// a little ahead of it. Those would add up too slowly, so all the time for which such a log is busy counts.
-	outrun := len(c.unstored) > 0 && 2*c.pace.flushing.value() > leewaysInABlock*leeway &&
-		c.pace.storing.value() > aboutAs(max(p.storing, p.record))
-	r.late, r.overdue = addUp(r.late, late, c.now%forgiveTicks == 0), addUp(r.overdue, overdue || outrun, c.now%overdueForgiveTicks == 0)
-	r.excused = addUp(r.excused, r.waited > inAll, c.now%overdueForgiveTicks == 0)
+	outrun := len(m.pace.queuedAt) > 0 && 2*m.pace.flushing.value() > leewaysInABlock*leeway &&
+		m.pace.storing.value() > aboutAs(max(p.storing, p.record))
+	r.late, r.overdue = addUp(r.late, late, m.now()%forgiveTicks == 0), addUp(r.overdue, overdue || outrun, m.now()%overdueForgiveTicks == 0)
+	r.excused = addUp(r.excused, r.waited > inAll, m.now()%overdueForgiveTicks == 0)
 	switch {
-	case c.hang != nil:
-		c.handOver("its disk hangs")
-	case late && r.late == stallTicks:
-		c.giveWay("it is slow to apply what is committed")
-	case overdue && (r.overdue == stallTicks || r.refuted && r.excused == stallTicks):
-		c.giveWay("its entries take too long to be committed and applied")
-	case outrun && r.overdue == stallTicks:
-		c.giveWay("its log is slower than the blocks come")
+	case m.replica.Hangs():
+		m.handOver("its disk hangs")
+	case late && r.late == StallTicks:
+		m.giveWay("it is slow to apply what is committed")
+	case overdue && (r.overdue == StallTicks || r.refuted && r.excused == StallTicks):
+		m.giveWay("its entries take too long to be committed and applied")
+	case outrun && r.overdue == StallTicks:
+		m.giveWay("its log is slower than the blocks come")
 	}
 	// Raft waits until the heir has every entry, and this leader may be unable to send them.
-	if r.heir != 0 && c.now == r.offeredAt+electionTicks/2 {
-		c.send(r.heir, &pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(c.id)), To: new(uint64(r.heir)), Term: new(r.term)})
+	if r.heir != 0 && m.now() == r.offeredAt+ElectionTicks/2 {
+		m.replica.Send(r.heir, &pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(m.id)), To: new(uint64(r.heir)), Term: new(r.term)})
 	}
 }
 
@@ -332,7 +326,7 @@ func (c *core) yieldIfLate() {
 func addUp(sum int, late, forgiven bool) int {
 	switch {
 	case late:
-		return min(sum+1, stallTicks)
+		return min(sum+1, StallTicks)
 	case forgiven:
 		return max(sum-1, 0)
 	}
@@ -340,48 +334,48 @@ func addUp(sum int, late, forgiven bool) int {
 }
 
 // watchEntries times one entry after another, from its proposal until it is applied.
-func (c *core) watchEntries() {
-	r := &c.reign
-	if c.done.Index >= r.watched {
-		if c.done.Index > r.passed {
+func (m *Monitor) watchEntries() {
+	r := &m.reign
+	if m.replica.Applied().Index >= r.watched {
+		if m.replica.Applied().Index > r.passed {
 			r.promptRun++
 		}
-		if c.done.Index > r.passed && !r.charged {
+		if m.replica.Applied().Index > r.passed && !r.charged {
 			r.overdueRun = 0
 		}
-		r.passed, r.watched, r.waited, r.charged = c.done.Index, c.log.last().Index, 0, false
+		r.passed, r.watched, r.waited, r.charged = m.replica.Applied().Index, m.replica.Last().Index, 0, false
 	}
-	if c.done.Index < r.watched {
+	if m.replica.Applied().Index < r.watched {
 		r.waited++
 	}
-	r.waiting.add(c.now, r.waited)
+	r.waiting.add(m.now(), r.waited)
 }
 
-func (c *core) giveWay(why string) {
-	c.pace.record, c.pace.recordUntil = max(c.pace.record, c.reign.waiting.value(), c.pace.behind), c.now+recordTicks
-	c.handOver(why)
+func (m *Monitor) giveWay(why string) {
+	m.pace.record, m.pace.recordUntil = max(m.pace.record, m.reign.waiting.value(), m.pace.behind), m.now()+recordTicks
+	m.handOver(why)
 }
 
 // handOver offers the lead to a follower, if this replica leads. Call it for as long as the reason holds.
 // It makes one offer in each election timeout, by when Raft has given up on the last.
-func (c *core) handOver(why string) {
-	r := &c.reign
-	if !c.leads() || r.heir != 0 && c.now < r.offeredAt+electionTicks {
+func (m *Monitor) handOver(why string) {
+	r := &m.reign
+	if !m.leads() || r.heir != 0 && m.now() < r.offeredAt+ElectionTicks {
 		return
 	}
-	followers := c.heard()
+	followers := m.heard()
 	if len(followers) == 0 {
 		// A leader that is deaf in spells may be late only while it hears nobody. Raft deposes it only if a spell lasts for up to twice the timeout.
-		followers = c.heardWithin(2 * electionTicks)
+		followers = m.heardWithin(2 * ElectionTicks)
 	}
-	heir := bestHeir(followers, c.raft.BasicStatus().GetCommit())
+	heir := bestHeir(followers, m.raft().BasicStatus().GetCommit())
 	if heir == nil {
 		return
 	}
 	heir.offers++
-	r.heir, r.offeredAt, c.pace.shyUntil = heir.id, c.now, c.now+shyTicks
-	c.logger.Warn("handing over the lead", "why", why, "to", heir.id)
-	c.raft.TransferLeader(uint64(heir.id))
+	r.heir, r.offeredAt, m.pace.shyUntil = heir.id, m.now(), m.now()+shyTicks
+	m.logger.Warn("handing over the lead", "why", why, "to", heir.id)
+	m.raft().TransferLeader(uint64(heir.id))
 }
 
 // bestHeir returns nil if every follower hangs. Of those that can win it takes another each time, in case one is deaf to the offer.
@@ -390,9 +384,17 @@ func bestHeir(followers []*follower, commit uint64) *follower {
 	if len(followers) == 0 {
 		return nil
 	}
-	slowness := func(f *follower) uint32 { return (f.Storing + f.Applying + f.Reach) / promptTicks }
+	slowness := func(f *follower) uint32 { return (f.Storing + f.Applying + f.Reach) / PromptTicks }
 	return slices.MinFunc(followers, func(f, g *follower) int {
 		return cmp.Or(cmp.Compare(min(g.Last, commit), min(f.Last, commit)), cmp.Compare(f.offers, g.offers),
 			cmp.Compare(f.Unfit, g.Unfit), cmp.Compare(f.Record, g.Record), cmp.Compare(slowness(f), slowness(g)), cmp.Compare(g.Last, f.Last))
 	})
+}
+
+// SilentFor is the time since a follower last answered a heartbeat of this replica's reign.
+func (m *Monitor) SilentFor(peer ID) uint64 {
+	if !m.leads() {
+		return 0
+	}
+	return m.now() - cmp.Or(m.reign.followers[peer], &follower{heardAt: m.reign.began}).heardAt
 }
