@@ -126,9 +126,9 @@ func (c *connection) call(w *response, r *http.Request, handler http.Handler) er
 	if !open {
 		return errShut
 	}
-	defer c.port.update(func(s *schedule, _ time.Duration) {
+	defer c.port.update(func(s *schedule, now time.Duration) {
 		s.end(&c.caller)
-		r.Close = !s.unpark(&c.caller) || r.Close
+		r.Close = !s.unpark(now, &c.caller) || r.Close
 	})
 	handler.ServeHTTP(w, r)
 	return nil

@@ -41,28 +41,43 @@ func (s *schedule) park(now time.Duration, c *caller, bytes int) bool {
 	if c.places == 0 {
 		return c.spaces > 0
 	}
-	p, spaces := &s.parking, 1+bytes/spaceBytes
-	for tries := sampled; p.taken+spaces > p.spaces; tries-- {
-		if tries == 0 || len(p.callers) == 0 {
-			return false
-		}
-		if other := p.callers[s.random.IntN(len(p.callers))]; now-other.began > longParked {
-			s.evict(other)
-		}
+	spaces := 1 + bytes/spaceBytes
+	if !s.clearSpaces(now, spaces) {
+		return false
 	}
 	s.leave(c)
-	c.spaces, p.taken = spaces, p.taken+spaces
-	c.join(&p.callers)
+	c.spaces, s.parking.taken = spaces, s.parking.taken+spaces
+	c.join(&s.parking.callers)
 	return true
 }
 
-// unpark follows each handler, and reports whether the connection may make another call. A block answers
-// thousands at once, and those would fill the places with idle connections. So they get only the first half.
-func (s *schedule) unpark(c *caller) bool {
+// widen gives a parked caller the spaces for more bytes, or puts it out.
+func (s *schedule) widen(now time.Duration, c *caller, bytes int) {
+	if more := bytes / spaceBytes; !s.clearSpaces(now, more) {
+		s.evict(c)
+	} else if c.spaces > 0 { // it may have been the one to make room
+		c.spaces, s.parking.taken = c.spaces+more, s.parking.taken+more
+	}
+}
+
+// clearSpaces puts out callers that have been parked for long until so many spaces are free, and reports whether they are.
+func (s *schedule) clearSpaces(now time.Duration, spaces int) bool {
+	p := &s.parking
+	for tries := sampled; tries > 0 && len(p.callers) > 0 && p.taken+spaces > p.spaces; tries-- {
+		if c := p.callers[s.random.IntN(len(p.callers))]; now-c.began > longParked {
+			s.evict(c)
+		}
+	}
+	return p.taken+spaces <= p.spaces
+}
+
+// unpark follows each handler, and reports whether the connection has a place for another call. One of a
+// crowd gets none: a block answers them all at once, and their idle connections would keep out the next users.
+func (s *schedule) unpark(now time.Duration, c *caller) bool {
 	if c.spaces == 0 {
 		return true
 	}
-	if s.taken >= s.places/2 {
+	if len(s.parking.callers) > s.places/4 || !s.makeRoom(now, 1, c.host) {
 		return false
 	}
 	s.leave(c)

@@ -22,24 +22,22 @@ func TestCallersThatWaitForABlockLeaveThePlacesToOthers(t *testing.T) {
 		p.await(t, func(s *schedule) bool { return s.parking.taken == user && s.taken == 0 })
 	}
 	close(block)
-	kept := 0
 	for _, conn := range conns {
 		answer, err := http.ReadResponse(bufio.NewReader(conn), nil)
-		if err != nil || answer.StatusCode != http.StatusOK || answer.Body.Close() != nil {
-			t.Fatalf("a parked caller got %v, %v", answer, err)
+		if err != nil || answer.StatusCode != http.StatusOK || !answer.Close || answer.Body.Close() != nil {
+			t.Fatalf("one of a crowd got %v, %v", answer, err)
 		}
-		if answer.Close {
-			conn.Close()
-			continue
-		}
-		kept++
-		fmt.Fprint(conn, get("/"))
-		expectAnswer(t, conn, "200 ok")
 	}
-	if kept != places/2 {
-		t.Errorf("%d connections were kept open, at %d places", kept, places)
+	for _, conn := range conns {
+		conn.Close()
 	}
-	p.await(t, func(s *schedule) bool { return s.parking.taken == 0 && len(s.parking.callers) == 0 && s.taken == kept })
+	p.await(t, func(s *schedule) bool { return s.parking.taken == 0 && len(s.parking.callers) == 0 && s.taken == 0 })
+
+	alone := send(t, addr, users+1, get("/move"))
+	expectAnswer(t, alone, "200 <nil>")
+	fmt.Fprint(alone, get("/"))
+	expectAnswer(t, alone, "200 ok")
+	p.await(t, func(s *schedule) bool { return s.parking.taken == 0 && s.taken == 1 })
 }
 
 func TestTheParkingIsBoundedAndNobodyKeepsItForGood(t *testing.T) {
@@ -54,6 +52,12 @@ func TestTheParkingIsBoundedAndNobodyKeepsItForGood(t *testing.T) {
 	}
 	if !r.park(r.now+longParked+ms, late, 0) || !large.isOut() || r.taken != 0 || r.parking.taken != 1 {
 		t.Fatalf("one that has been parked for long does not make room: %d places and %d spaces are taken", r.taken, r.parking.taken)
+	}
+	if r.hold(r.now, late, 3*spaceBytes); r.parking.taken != 4 {
+		t.Fatal("a parked call that grows takes no more spaces")
+	}
+	if r.hold(r.now, late, spaceBytes); !late.isOut() || r.parking.taken != 0 {
+		t.Fatal("a parked call outgrows the parking")
 	}
 }
 
