@@ -8,15 +8,23 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
 )
 
+// routines hides the processor's features in every way.
+func routines(yield func(int) bool) {
+	wide, narrow := hasWide, hasNarrow
+	defer func() { hasWide, hasNarrow = wide, narrow }()
+	for i := range 4 {
+		if hasWide, hasNarrow = wide && i&1 != 0, narrow && i&2 != 0; !yield(i) {
+			return
+		}
+	}
+}
+
 func TestEveryRoutineHashesAlike(t *testing.T) {
-	defer func(sha, wasWide bool) { hasSHA, wide = sha, wasWide }(hasSHA, wide)
-	routines := [][2]bool{{hasSHA || wide, false}, {false, false}, {false, true}}
-	children, random := make([]merkle.Hash, 2*(4*lanes+1)), rand.NewChaCha8([32]byte{})
+	children, random := make([]merkle.Hash, 2*100), rand.NewChaCha8([32]byte{})
 	for i := range children {
 		_, _ = random.Read(children[i][:])
 	}
-	for _, routine := range routines {
-		hasSHA, wide = routine[0], routine[1]
+	for routine := range routines {
 		for n := range len(children) / 2 {
 			apart, inPlace := make([]merkle.Hash, n+1), slices.Clone(children)
 			Pairs(apart, children[:2*n])

@@ -17,15 +17,16 @@ func TestHashingLeavesTheUpperRegistersClear(t *testing.T) {
 		t.Skip("this processor does not say which of its registers are in use")
 	}
 	runtime.LockOSThread()
-	defer func(sha, wasWide bool) { hasSHA, wide = sha, wasWide }(hasSHA, wide)
-	hasSHA, wide = false, true
-
 	const upperHalves = 1<<2 | 1<<6 // of the first sixteen AVX and AVX-512 registers
-	row := make([]merkle.Hash, 4*lanes)
-	for range 100 { // an interrupt may mark them as used, but not every time
-		if Pairs(row, row); stateInUse()&upperHalves == 0 {
-			return
+	row := make([]merkle.Hash, 64)
+	for routine := range routines {
+		clean := false
+		for range 100 { // an interrupt may mark them as used, but not every time
+			Pairs(row, row)
+			clean = clean || stateInUse()&upperHalves == 0
+		}
+		if !clean {
+			t.Fatalf("the upper halves are still in use after each call of routine %d", routine)
 		}
 	}
-	t.Fatal("the upper halves are still in use after each call")
 }

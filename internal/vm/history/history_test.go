@@ -38,7 +38,7 @@ func TestEqualsNaiveUnderAnyLayoutCoresAndArrival(t *testing.T) {
 				l := layout{
 					stretchBits: trace.FrameBits + random.IntN(5), legStretches: 1 + random.IntN(3), batchLegs: 1 + random.IntN(6),
 					gapStretches: 1 + random.IntN(8), gapRoots: 1 + random.IntN(40), copySlabs: 1 + random.IntN(3),
-					baseBytes: 1 << random.IntN(24), bytesPerStretch: random.IntN(500),
+					baseBytes: 1 << random.IntN(24), bytesPerStretch: random.IntN(500), translateAfter: []int{0, 3, 1 << 30}[seed%3],
 				}
 				h := begin(t, e, Options{Cores: 1 + random.IntN(9)}, l)
 				for rest := e.Inbox; len(rest) > 0; {

@@ -16,6 +16,9 @@ type arrived struct {
 	closed   bool
 }
 
+// has reports whether the first n messages are known, if only to be zeros.
+func (a arrived) has(n int) bool { return a.closed || len(a.messages) >= n }
+
 func (in *inbox) add(messages []merkle.Hash, closed bool) {
 	before, _ := in.Get()
 	if before.closed && len(messages) > 0 || len(before.messages)+len(messages) > abi.MaxMessages {
@@ -29,7 +32,7 @@ func (in *inbox) add(messages []merkle.Hash, closed bool) {
 func (in *inbox) await(ctx context.Context, n int) (messages []merkle.Hash) {
 	_ = in.Await(ctx, func(now arrived) bool {
 		messages = now.messages
-		return now.closed || len(messages) >= n
+		return now.has(n)
 	})
 	return messages
 }

@@ -1,8 +1,10 @@
 package history
 
 import (
+	"cmp"
 	"debug/elf"
 	"encoding/binary"
+	"log/slog"
 	"math/rand/v2"
 	"testing"
 
@@ -161,7 +163,7 @@ func kestrel(t testing.TB, bits, messages int) machine.Epoch {
 // begin starts a history of e, and gives it none of the inbox.
 func begin(t testing.TB, e machine.Epoch, options Options, l layout) *History {
 	t.Helper()
-	options.Bits = e.Bits
+	options.Bits, options.Log = e.Bits, cmp.Or(options.Log, slog.New(slog.NewTextHandler(failOnError{t}, nil)))
 	h, err := newWithLayout(e.Start, e.Program, options, l)
 	if err != nil {
 		t.Fatal(err)

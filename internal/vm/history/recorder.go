@@ -2,6 +2,7 @@ package history
 
 import (
 	"iter"
+	"math/rand/v2"
 
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
@@ -31,35 +32,55 @@ type entry[K, V any] struct {
 }
 
 // changes is the last value set for each key, in the order of their first setting.
-type changes[K comparable, V any] struct {
+// Every store of an epoch passes through it on one goroutine, where a map took most of the time.
+type changes[K ~uint32, V any] struct {
 	entries []entry[K, V]
-	index   map[K]int32
+	slots   []int32 // This hash table, with linear probing, holds each entry's index plus one.
 }
 
+const leastSlots = 1 << 10
+
+// slot is the key's, or the empty one where it belongs.
+func (c *changes[K, V]) slot(key K) *int32 {
+	mixed := uint64(key) * multiplier
+	for i := (mixed ^ mixed>>32) * multiplier >> 32; ; i++ {
+		if slot := &c.slots[i&uint64(len(c.slots)-1)]; *slot == 0 || c.entries[*slot-1].key == key {
+			return slot
+		}
+	}
+}
+
+// multiplier is random, so that nobody can choose addresses that collide.
+var multiplier = rand.Uint64() | 1
+
 func (c *changes[K, V]) set(key K, value V) {
-	if i, ok := c.index[key]; ok {
-		c.entries[i].value = value
-		return
+	if 2*len(c.entries) >= len(c.slots) {
+		c.slots = make([]int32, max(2*len(c.slots), leastSlots))
+		for i := range c.entries {
+			*c.slot(c.entries[i].key) = int32(i + 1)
+		}
 	}
-	if c.index == nil {
-		c.index = make(map[K]int32)
+	if slot := c.slot(key); *slot == 0 {
+		c.entries = append(c.entries, entry[K, V]{key, value})
+		*slot = int32(len(c.entries))
+	} else {
+		c.entries[*slot-1].value = value
 	}
-	c.index[key] = int32(len(c.entries))
-	c.entries = append(c.entries, entry[K, V]{key, value})
 }
 
 func (c *changes[K, V]) reset() {
-	if len(c.entries) > 1<<10 {
+	if len(c.slots) > 4*leastSlots {
 		*c = changes[K, V]{} // or every later reset would pay for the size of this one
 	}
-	clear(c.index)
+	clear(c.slots)
 	c.entries = c.entries[:0]
 }
 
 // recorder decides where the checkpoints go, and sums up what lies between them.
 type recorder struct {
 	timeline  *timeline
-	stretches int // seen so far, the timeline's included
+	stretches int      // seen so far, the timeline's included
+	last      boundary // where those end
 
 	// Since the last checkpoint.
 	spans []merkle.Hash
@@ -67,13 +88,18 @@ type recorder struct {
 	roots changes[machine.Node, merkle.Hash]
 }
 
-func newRecorder(tl *timeline) *recorder { return &recorder{timeline: tl, stretches: len(tl.spans)} }
+func newRecorder(tl *timeline) *recorder {
+	return &recorder{timeline: tl, stretches: len(tl.spans), last: tl.last}
+}
 
 // segments takes in the next batch, and yields each segment that ends in it.
 // A segment lasts until the next, and must be in the timeline by then.
 func (r *recorder) segments(b *batch) iter.Seq[*segment] {
 	return func(yield func(*segment) bool) {
+		steps, read := r.last.steps, r.last.read
 		for i := range b.boundaries {
+			r.last = b.boundaries[i]
+			r.last.steps, r.last.read = steps+r.last.steps, max(read, r.last.read)
 			from, to := i*r.timeline.legStretches, min((i+1)*r.timeline.legStretches, len(b.spans))
 			end := uint32(to * r.timeline.stretchFrames())
 			for ; len(b.stores) > 0 && b.stores[0].Frame < end; b.stores = b.stores[1:] {
@@ -86,10 +112,10 @@ func (r *recorder) segments(b *batch) iter.Seq[*segment] {
 			}
 			r.spans = append(r.spans, b.spans[from:to]...)
 			r.stretches += to - from
-			if !r.checkpointDue(b.boundaries[i].halted) {
+			if !r.checkpointDue(r.last.halted) {
 				continue
 			}
-			if !yield(&segment{end: b.boundaries[i], spans: r.spans, words: r.words.entries, roots: r.roots.entries}) {
+			if !yield(&segment{end: r.last, spans: r.spans, words: r.words.entries, roots: r.roots.entries}) {
 				return
 			}
 			r.spans = r.spans[:0]

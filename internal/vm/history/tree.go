@@ -58,6 +58,8 @@ type climb struct {
 	hashes  []merkle.Hash // These are the changes' new values.
 	pairs   []merkle.Hash
 	parents []machine.Node
+	places  []*[2]merkle.Hash // Each change and its sibling lie here in the tree.
+	fetched byte              // Summing into it keeps the compiler from dropping a load.
 }
 
 type change struct {
@@ -73,15 +75,24 @@ func (t *tree) node(height int, index uint64) merkle.Hash {
 
 // pair is a node of some height and its sibling, left one first.
 func (t *tree) pair(height int, n machine.Node) *[2]merkle.Hash {
-	below := machine.TileHeight - height%machine.TileHeight
-	name, width := n>>below, machine.Node(1)<<below
-	if t.tiles[name] == nil {
-		t.open(&t.tiers[height/machine.TileHeight], name)
+	below := tierBelow(height)
+	tile := t.tiles[n>>below]
+	if tile == nil {
+		tile = t.open(height, n>>below)
 	}
-	return (*[2]merkle.Hash)(t.tiles[name][width+n&(width-2):])
+	return pairIn(tile, below, n)
 }
 
-func (t *tree) open(in *tier, name machine.Node) {
+// tierBelow is how far a height lies below the roots of its tier's tiles.
+func tierBelow(height int) uint { return uint(machine.TileHeight - height%machine.TileHeight) }
+
+func pairIn(tile *machine.TileTree, below uint, n machine.Node) *[2]merkle.Hash {
+	width := machine.Node(1) << below
+	return (*[2]merkle.Hash)(tile[width+n&(width-2):])
+}
+
+func (t *tree) open(height int, name machine.Node) *machine.TileTree {
+	in := &t.tiers[height/machine.TileHeight]
 	if n := len(in.spare); n > 0 {
 		t.tiles[name], in.spare = in.spare[n-1], in.spare[:n-1]
 	} else {
@@ -90,6 +101,7 @@ func (t *tree) open(in *tier, name machine.Node) {
 	t.readTile(name, &in.scratch)
 	t.tiles[name].Build(&in.scratch)
 	in.opened = append(in.opened, name)
+	return t.tiles[name]
 }
 
 // reset makes t the tree of another memory.
@@ -126,18 +138,28 @@ func (t *tree) store(c *climb, stores []machine.Store) {
 
 // lift writes c's changes to their row, and leaves c one height further up.
 func (t *tree) lift(c *climb) {
-	parents := c.changes[:0]
-	c.pairs = c.pairs[:0]
+	// Most of these miss the cache. In a loop so short, many are fetched at once.
+	c.places = resize(c.places, len(c.changes))
+	below := tierBelow(c.height)
 	for i, at := range c.changes {
-		pair := t.pair(c.height, at.node)
+		tile := t.tiles[at.node>>below]
+		if tile == nil {
+			tile = t.open(c.height, at.node>>below)
+		}
+		c.places[i] = pairIn(tile, below, at.node)
+		c.fetched += c.places[i][0][0]
+	}
+	changes, pairs, n := c.changes, resize(c.pairs[:0], 2*len(c.changes)), 0
+	for i, at := range changes {
+		pair := c.places[i]
 		pair[at.node%2] = c.hashes[i]
-		if i+1 < len(c.changes) && c.changes[i+1] == (change{at.frame, at.node ^ 1}) {
+		if i+1 < len(changes) && changes[i+1] == (change{at.frame, at.node ^ 1}) {
 			continue // its sibling changes in the same frame, and will stand for both
 		}
-		parents = append(parents, change{at.frame, at.node / 2})
-		c.pairs = append(c.pairs, pair[0], pair[1])
+		changes[n], pairs[2*n], pairs[2*n+1] = change{at.frame, at.node / 2}, pair[0], pair[1]
+		n++
 	}
-	c.changes = parents
+	c.changes, c.pairs = changes[:n], pairs[:2*n]
 	c.hashPairs()
 }
 

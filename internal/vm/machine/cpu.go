@@ -46,26 +46,43 @@ type CPU struct {
 
 	stored bool // in the current frame
 
+	bus   bus // If there is one, the CPU has no tiles.
 	start Start
-	tiles [Tiles]*Tile // nil until touched, and &zeroTile while one of zeros has only been read
+	tiles *[Tiles]*Tile // nil until touched, and &zeroTile while one of zeros has only been read
 	used  []TileID
 	spare []*Tile
 }
 
+// bus takes a CPU's loads and stores, as whole words. Their addresses have been checked.
+type bus interface {
+	load(word trace.Word) uint64
+	store(word trace.Word, value uint64)
+}
+
+// noTiles is shared by the CPUs that were never Reset, and stays empty.
+var noTiles [Tiles]*Tile
+
 // NewCPU is a CPU for code. It must be Reset before it runs.
-func NewCPU(code *Code) *CPU { return &CPU{code: *code} }
+func NewCPU(code *Code) *CPU { return &CPU{code: *code, tiles: &noTiles} }
 
 // Reset forgets everything, and moves the CPU to start.
 func (c *CPU) Reset(start Start) {
+	if c.tiles == &noTiles {
+		c.tiles = new([Tiles]*Tile)
+	}
 	for _, id := range c.used {
 		if c.tiles[id] != &zeroTile {
 			c.spare = append(c.spare, c.tiles[id])
 		}
 		c.tiles[id] = nil
 	}
-	copy(c.x[1:], start.Registers[1:])
-	c.pc, c.start = uint32(start.Registers[0]), start
-	c.used, c.steps, c.halted = c.used[:0], 0, false
+	c.setRegisters(&start.Registers)
+	c.start, c.used, c.steps, c.halted = start, c.used[:0], 0, false
+}
+
+func (c *CPU) setRegisters(r *trace.Registers) {
+	copy(c.x[1:], r[1:])
+	c.pc = uint32(r[0])
 }
 
 // Steps is how many instructions have completed since Reset.
@@ -81,7 +98,7 @@ func (c *CPU) Run(t *Tape, frames int) {
 	t.Registers = slices.Grow(t.Registers, frames)[:end]
 	for f := first; f < end; f++ {
 		frame := &t.Frames[f]
-		c.runFrame(frame)
+		c.runFrame(frame, 0)
 		if c.stored {
 			for _, effect := range frame[:trace.FrameSteps] {
 				if effect.Word.IsMemory() {
@@ -89,7 +106,8 @@ func (c *CPU) Run(t *Tape, frames int) {
 				}
 			}
 		}
-		t.Registers[f] = c.registers()
+		copy(t.Registers[f][:], c.x[:])
+		t.Registers[f][0] = uint64(c.pc)
 	}
 }
 
@@ -107,9 +125,10 @@ func (c *CPU) End(start *State) *State {
 	return end
 }
 
-func (c *CPU) runFrame(frame *Frame) {
+// runFrame runs the steps of a frame from the i'th.
+func (c *CPU) runFrame(frame *Frame, i uint) {
 	c.stored = false
-	before, i := c.steps, uint(0)
+	before := c.steps - uint64(i)
 	for !c.halted {
 		i = c.execute(frame, i)
 		c.steps = before + uint64(i)
@@ -139,7 +158,7 @@ const (
 
 // assist takes over a step that execute gave up on. That is a halt, unless the
 // step touches a new tile, is the first to store to one of zeros, loads from the
-// inbox, or loads into x0.
+// inbox, loads into x0, or goes to the bus.
 func (c *CPU) assist(effect *trace.Effect) outcome {
 	if int(c.pc/4) >= len(c.code.instructions) {
 		return halted
@@ -155,21 +174,43 @@ func (c *CPU) assist(effect *trace.Effect) outcome {
 		lowest = abi.MemoryStart
 	}
 	var value uint64
+	inInbox := isLoad && address >= abi.Inbox && address < abi.InboxEnd
 	switch inMemory := address >= lowest && address < abi.MemoryEnd; {
+	case !inMemory && !inInbox:
+		return halted
+	case c.bus != nil:
+		c.useBus(effect, in, address)
+		return completed
 	case inMemory && in.op() != opProbe:
 		c.touch(TileOf(address), isLoad)
 		return retry
-	case isLoad && address >= abi.Inbox && address < abi.InboxEnd:
+	case inInbox:
 		message := c.start.Message(uint32((address - abi.Inbox) / abi.MessageSize))
 		if in.op() == opLoad {
 			value = extract(in, binary.LittleEndian.Uint64(message[address&(abi.MessageSize-8):]), address)
 		}
-	case !inMemory:
-		return halted
 	}
 	c.x.put(effect, in, value)
 	c.pc = in.next
 	return completed
+}
+
+func (c *CPU) useBus(effect *trace.Effect, in instruction, address uint64) {
+	word, value := trace.Word(address/8), uint64(0)
+	if in.op() != opStore || in.size() < 8 {
+		value = c.bus.load(word)
+	}
+	switch in.op() {
+	case opStore:
+		value = insert(in, value, address, c.x.b(in))
+		c.bus.store(word, value)
+		*effect = trace.Effect{PC: in.next, Word: word, Value: value}
+	case opLoad:
+		c.x.put(effect, in, extract(in, value, address))
+	default:
+		c.x.put(effect, in, 0)
+	}
+	c.pc = in.next
 }
 
 // touch gives the CPU its own copy of a tile. It keeps none of zeros that are

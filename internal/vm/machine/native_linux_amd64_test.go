@@ -1,0 +1,75 @@
+package machine
+
+import (
+	"encoding/binary"
+	"os"
+	"os/exec"
+	"slices"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+)
+
+func counter(t *testing.T) (*State, *Code) {
+	text, _ := binary.Append(nil, binary.LittleEndian, []uint32{
+		0x00002137, // lui  x2, 2
+		0x00108093, // addi x1, x1, 1
+		0x00113023, // sd   x1, 0(x2)
+		0x00013183, // ld   x3, 0(x2)
+		0xff5ff06f, // j    back to the addi
+	})
+	return stateWith(t, text, 0)
+}
+
+// passes reports whether a scout's first frames pass both checks.
+func passes(scout *Scout, start *State, code *Code) bool {
+	defer scout.Close()
+	var log Log
+	scout.Run(&log, 10)
+	verifier := NewVerifier(code)
+	verifier.Begin(&start.registers, &log, nil)
+	verifier.Run(new(Tape), 10)
+	_, ok := NewOverlay(start).Apply(&log, nil)
+	return ok && verifier.Agrees()
+}
+
+// This also shows that it is the translation which runs, since the scout's interpreter has the true code.
+func TestAWrongTranslationIsCaught(t *testing.T) {
+	start, code := counter(t)
+	for i := abi.MemoryStart / 4; i < len(code.instructions); i++ {
+		wrong := Code{program: code.program, instructions: slices.Clone(code.instructions)}
+		wrong.instructions[i].packed += 8 << 32 // its immediate
+		scout := NewScout(&wrong, start, nil)
+		if err := scout.Translate(); err != nil {
+			t.Skip(err)
+		}
+		if scout.cpu.code = *code; passes(scout, start, code) {
+			t.Errorf("instruction %d was translated wrongly, and nothing noticed", i)
+		}
+	}
+}
+
+// The setting is that of systemd's MemoryDenyWriteExecute. It cannot be undone, so it needs a process of its own.
+func TestTheScoutInterpretsWhereExecutableMemoryIsForbidden(t *testing.T) {
+	const child = "KESTREL_TEST_DENY_EXECUTE"
+	if _, err := unix.PrctlRetInt(unix.PR_GET_MDWE, 0, 0, 0, 0); err != nil {
+		t.Skip("this kernel cannot forbid it:", err)
+	}
+	if os.Getenv(child) == "" {
+		t.Setenv(child, "1")
+		if out, err := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$").CombinedOutput(); err != nil {
+			t.Fatalf("%v:\n%s", err, out)
+		}
+		return
+	}
+	if err := unix.Prctl(unix.PR_SET_MDWE, unix.PR_MDWE_REFUSE_EXEC_GAIN, 0, 0, 0); err != nil {
+		t.Fatal(err)
+	}
+	start, code := counter(t)
+	scout := NewScout(code, start, nil)
+	if err := scout.Translate(); err == nil || !passes(scout, start, code) {
+		t.Fatalf("Translate returned %v, or the scout went wrong after that", err)
+	}
+}
