@@ -56,7 +56,7 @@ const (
 func (d *director) byTheClock(elapsed time.Duration) (batch []dispatch) {
 	limits := d.author.limits
 	ahead := time.Duration(limits.BlockTime) * time.Duration(limits.MoveLifetime) / 4
-	if d.author.peakPerS() > requestsPerSecond {
+	if d.author.fast() {
 		ahead = min(ahead, signedAhead)
 	}
 	horizon := elapsed + ahead

@@ -13,6 +13,7 @@ package load
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -201,13 +202,9 @@ func (p Plan) Validate() error {
 	return nil
 }
 
-// peakPerS is the highest rate that the plan keeps by the clock.
-func (c Config) peakPerS() float64 {
-	peak := c.PerS
-	for _, phase := range c.Phases {
-		peak = max(peak, phase.PerS)
-	}
-	return peak
+// fast reports whether the plan ever keeps a rate above requestsPerSecond by the clock.
+func (c Config) fast() bool {
+	return c.PerS > requestsPerSecond || slices.ContainsFunc(c.Phases, func(p Phase) bool { return p.PerS > requestsPerSecond })
 }
 
 // Crowded reports whether any users have connections of their own.
@@ -215,7 +212,7 @@ func (c Config) Crowded() bool { return c.OwnConnections || c.OwnShare > 0 }
 
 // Batched reports whether any users may come through gateways.
 func (c Config) Batched() bool {
-	return c.Gateways > 0 || c.peakPerS() > requestsPerSecond && (!c.OwnConnections || len(c.Phases) > 0)
+	return c.Gateways > 0 || c.fast() && (!c.OwnConnections || len(c.Phases) > 0)
 }
 
 // dueAfter is how long after its epoch opens the i'th request of a plan with PerS is due.

@@ -190,9 +190,9 @@ func (l *Load) Run(ctx context.Context, addrs []string, dir string, options ...c
 	for i := range addrs {
 		r.senders.Go(func() { r.reader.run(ctx, i) })
 	}
-	blocks := make(chan followed)
-	r.senders.Go(func() { cancel(r.follow(ctx, blocks)) })
-	return r.direct(ctx, blocks)
+	unbegun, blocks := make(chan struct{}), make(chan followed)
+	r.senders.Go(func() { cancel(r.follow(ctx, unbegun, blocks)) })
+	return r.direct(ctx, unbegun, blocks)
 }
 
 type followed struct {
@@ -201,7 +201,8 @@ type followed struct {
 }
 
 // follow starts at the last close, which is never pruned. Every epoch before that one is paid.
-func (r *run) follow(ctx context.Context, blocks chan<- followed) error {
+// It closes unbegun if there is no block yet, so that requests which are due need not wait for the first.
+func (r *run) follow(ctx context.Context, unbegun chan<- struct{}, blocks chan<- followed) error {
 	c := r.clients[0]
 	status, err := c.Status(ctx)
 	if err != nil {
@@ -209,6 +210,9 @@ func (r *run) follow(ctx context.Context, blocks chan<- followed) error {
 	}
 	if status.ChainID() != r.chain {
 		return fmt.Errorf("the replicas run chain %s, but the genesis is that of %s", status.Chain, r.chain)
+	}
+	if status.Height == 0 {
+		close(unbegun)
 	}
 	open, err := c.Epoch(ctx, status.OpenEpoch)
 	if err != nil {
@@ -227,8 +231,11 @@ func (r *run) follow(ctx context.Context, blocks chan<- followed) error {
 	return ctx.Err()
 }
 
-func (r *run) direct(ctx context.Context, blocks <-chan followed) error {
-	r.clock.Elapsed()             // which starts it
+func (r *run) direct(ctx context.Context, unbegun <-chan struct{}, blocks <-chan followed) error {
+	fast := r.director.author.fast()
+	if !fast {
+		r.clock.Elapsed() // which starts it
+	}
 	var releases <-chan time.Time // nil until the newest block is known
 	for d, linger := r.director, r.linger; !d.done() || linger != nil || len(r.faults) > 0; {
 		select {
@@ -243,6 +250,10 @@ func (r *run) direct(ctx context.Context, blocks <-chan followed) error {
 			for range len(r.answers) { // or slow releases would let in only one each
 				r.count(<-r.answers)
 			}
+		case <-unbegun:
+			if unbegun = nil; fast {
+				releases = time.Tick(releaseEvery)
+			}
 		case <-releases:
 			r.launch(ctx, d.byTheClock(r.clock.Elapsed()))
 			r.publish()
@@ -254,7 +265,7 @@ func (r *run) direct(ctx context.Context, blocks <-chan followed) error {
 				r.launch(ctx, d.release())
 				r.launch(ctx, d.schedule())
 				r.launch(ctx, d.byTheClock(r.clock.Elapsed()))
-				if releases == nil && d.author.peakPerS() > requestsPerSecond {
+				if releases == nil && fast {
 					releases = time.Tick(releaseEvery)
 				}
 			}
