@@ -122,6 +122,7 @@ func TestALinkIsLeftOnceTheChainHasLeftItBehind(t *testing.T) {
 		hear := func(l *link, height uint64, backed bool) {
 			h := l.head
 			h.Serving, h.Height, h.Standing, h.Backed = true, height, game, backed
+			h.Settlement = seatwire.SettlementOf(game)
 			e.heard(l, h, e.now)
 		}
 		hear(l, 10-c.late, false)

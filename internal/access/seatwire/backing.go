@@ -44,7 +44,7 @@ func (b Backing) LastEpoch() uint64 {
 
 // ShownBy reports whether a head's sender has all of b that matters to it.
 func (b Backing) ShownBy(h Head) bool {
-	return (h.Backed || !b.Backs(h.Settled())) && h.BackedTo >= b.LastEpoch()
+	return (h.Backed || !b.Backs(h.Settlement)) && h.BackedTo >= b.LastEpoch()
 }
 
 func (b Backing) writeSections(w *wire.Writer) {

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"net"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // A call that shows no badge shares a queue with strangers. While they crowd it, the replica's kernel still answers every SYN, but it drops
@@ -22,23 +24,13 @@ const savedCopies, copyCost = 5 * mostCopies, 50 * time.Millisecond
 
 var errNoMoreCopies = errors.New("too many knocks have been copied to this address")
 
-// allowance is the time at which an address will have all its savedCopies again.
-type allowance time.Time
-
-// take returns what is left after one more copy, and whether there was one to take.
-func (a allowance) take(now time.Time) (allowance, bool) {
-	owed := max(time.Time(a).Sub(now), 0) + copyCost
-	if owed > savedCopies*copyCost {
-		return a, false
-	}
-	return allowance(now.Add(owed)), true
-}
-
-func (c *Caller) mayCopy(address string, now time.Time) (ok bool) {
+func (c *Caller) mayCopy(address string, now time.Time) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.copied[address], ok = c.copied[address].take(now)
-	return ok
+	if c.copied[address] == nil {
+		c.copied[address] = rate.NewLimiter(rate.Every(copyCost), savedCopies)
+	}
+	return c.copied[address].AllowN(now, 1)
 }
 
 // outcome is how one connection that carried a knock was answered.

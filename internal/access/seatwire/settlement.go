@@ -63,14 +63,6 @@ func SettlementOf(s chain.Standing) Settlement {
 	return t
 }
 
-// Settled is the head's settlement or, if it has none, what its standing tells.
-func (h Head) Settled() Settlement {
-	if h.Settlement.isZero() {
-		return SettlementOf(h.Standing)
-	}
-	return h.Settlement
-}
-
 func (s Settlement) isZero() bool { return s.Latest == Epoch{} && len(s.Pending) == 0 }
 
 // Oldest returns the oldest pending epoch, which is zero if there is none.

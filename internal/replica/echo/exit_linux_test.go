@@ -19,6 +19,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/sys/defence"
+	"github.com/kestrel-bridge/kestrel/internal/sys/lobby"
 )
 
 var (
@@ -153,7 +154,7 @@ func TestEchoesThatCannotLeaveDoNotFillABeacon(t *testing.T) {
 	defer stranger.Close()
 	raw, err := stranger.SyscallConn()
 	must(t, err)
-	must(t, control(raw, func(fd int) error { return unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_TRANSPARENT, 1) }))
+	must(t, lobby.ControlRaw(raw, func(fd int) error { return unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_TRANSPARENT, 1) }))
 
 	// The beacon opens its port again, so it must run on the test's own thread, which alone is in this network.
 	ctx, stop := context.WithCancel(t.Context())

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-bridge/kestrel/internal/sys/lobby"
 )
 
 // Supported says whether this system can sort datagrams among the sockets of one port.
@@ -19,7 +21,7 @@ const Supported = true
 // Share opens a socket on a UDP port that others of this process may have too.
 func Share(at netip.AddrPort) (*net.UDPConn, error) {
 	config := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error {
-		return control(raw, func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) })
+		return lobby.ControlRaw(raw, func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) })
 	}}
 	conn, err := config.ListenPacket(context.Background(), "udp", at.String())
 	if err != nil {
@@ -60,12 +62,8 @@ func openSorted(at netip.AddrPort, tokens []token) (sockets []*net.UDPConn, err 
 }
 
 func tune(socket *net.UDPConn, program []unix.SockFilter) error {
-	raw, err := socket.SyscallConn()
-	if err != nil {
-		return err
-	}
 	const buffer = 1 << 20 // Even what a kernel allows by default holds the probes of lostAfter.
-	return errors.Join(socket.SetReadBuffer(buffer), control(raw, func(fd int) error {
+	return errors.Join(socket.SetReadBuffer(buffer), lobby.Control(socket, func(fd int) error {
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO, 1) // A socket of IPv4 refuses it.
 		return errors.Join(
 			unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_PKTINFO, 1),
@@ -74,12 +72,6 @@ func tune(socket *net.UDPConn, program []unix.SockFilter) error {
 			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW, 1),
 			unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]}))
 	}))
-}
-
-func control(raw syscall.RawConn, f func(fd int) error) error {
-	var failure error
-	err := raw.Control(func(fd uintptr) { failure = f(int(fd)) })
-	return errors.Join(err, failure)
 }
 
 // sendNow sends a datagram, or reports that the socket has no room for it. After any
@@ -99,10 +91,7 @@ func sendNow(socket *net.UDPConn, datagram []byte, to netip.AddrPort, exit Exit)
 	default:
 		way = unix.PktInfo4(&unix.Inet4Pktinfo{Ifindex: int32(exit.Interface)})
 	}
-	raw, err := socket.SyscallConn()
-	if err == nil {
-		err = control(raw, func(fd int) error { return unix.Sendmsg(fd, datagram, way, address, unix.MSG_DONTWAIT) })
-	}
+	err := lobby.Control(socket, func(fd int) error { return unix.Sendmsg(fd, datagram, way, address, unix.MSG_DONTWAIT) })
 	return errors.Is(err, unix.EAGAIN)
 }
 
@@ -137,14 +126,11 @@ func guardBeacon(socket *net.UDPConn) {
 		{Code: unix.BPF_LD | unix.BPF_LEN}, {Code: unix.BPF_JMP | unix.BPF_JGE, K: uint32(udpHeader + sizeFor(netip.IPv6Unspecified())), Jt: 1},
 		{Code: unix.BPF_RET, K: 0}, {Code: unix.BPF_RET, K: whole},
 	}
-	raw, err := socket.SyscallConn()
-	if err == nil {
-		_ = control(raw, func(fd int) error {
-			return errors.Join(
-				unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_OMIT),
-				unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]}))
-		})
-	}
+	_ = lobby.Control(socket, func(fd int) error {
+		return errors.Join(
+			unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_OMIT),
+			unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]}))
+	})
 }
 
 // sendBack never waits. It reports whether the socket had no room for the echo.

@@ -13,7 +13,7 @@ import (
 func (h *Hearer) Head(l *Line, head *seatwire.Head) {
 	l.backings = min(l.backings+seatwire.BackingsPerHead, seatwire.MaxBackings)
 	head.Missed, l.missed = l.missed, false
-	settlement := head.Settled()
+	settlement := head.Settlement
 	head.Backed, head.BackedTo = l.backing.Backs(settlement), l.backing.LastEpoch()
 	if len(settlement.Pending) == 0 || h.call == nil {
 		return

@@ -240,7 +240,7 @@ func TestAHeadTellsHowTheSeatsClaimStands(t *testing.T) {
 		b.connect(liar(0), chain.Span{'y'}): {Backed: true, Rival: 30, Ticks: 30, Refusal: chain.Unbonded},
 	} {
 		b.ask(l)
-		got := seatwire.Head{Standing: standing}
+		got := seatwire.Head{Standing: standing, Settlement: seatwire.SettlementOf(standing)}
 		b.Head(l, &got)
 		if got.Backed != want.Backed || got.Claimed != want.Claimed || got.Rival != want.Rival || got.Ticks != want.Ticks || got.Due != want.Due || got.Refusal != want.Refusal {
 			t.Errorf("the head is %+v, want %+v", got, want)

@@ -63,7 +63,7 @@ func (t *Transport) listen(ctx context.Context, common net.Listener, protocols [
 	var failure error
 	for len(listeners) <= len(t.addresses)+1 && failure == nil {
 		var queue net.Listener
-		queue, failure = lobby.Open(common, lobbyQueue)
+		queue, failure = lobby.Open(common, lobbyQueue, nil)
 		if failure == nil {
 			listeners = append(listeners, queue)
 		}
@@ -99,7 +99,7 @@ func (t *Transport) steer() {
 	for i, id := range slices.Sorted(maps.Keys(t.addresses)) {
 		routes = append(routes, t.preauth.with[id].routes(uint8(id), i+2, 1)...)
 	}
-	t.exposed(lobby.Steer(t.preauth.port, badgeOffset, routes))
+	t.exposed(lobby.Steer(t.preauth.port, badgeOffset, routes, 0))
 }
 
 // exposed says once that the lobbies do not work. The caller holds t.preauths.

@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/replica/echo"
 	"github.com/kestrel-bridge/kestrel/internal/sys/defence"
+	"github.com/kestrel-bridge/kestrel/internal/sys/lobby"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
@@ -24,7 +25,7 @@ import (
 // listener. They all take turns to have a knock judged.
 //
 // Some paths drop hails, or SYNs that carry data, and a seat's SYN is then bare. The kernel would drop that too if the common queue were full.
-// So while that queue is crowded, bare SYNs go to the porch: a listener with no queue, which answers each with a SYN cookie and keeps nothing.
+// So while that queue is crowded, bare SYNs go to the cookie listener: a listener with no queue, which answers each with a SYN cookie and keeps nothing.
 // The kernel then picks a listener afresh for the packet that holds the knock. With a badge, that reaches its lobby.
 // Without one, it has the same chance of a place in the common queue as a stranger's packet, and the seat sends copies until one gets in.
 
@@ -41,22 +42,22 @@ const (
 )
 
 // lobbies is the listeners that share the common one's port. The kernel knows each
-// by its place in the order of their opening, so none is closed until the port is. The porch is first.
+// by its place in the order of their opening, so none is closed until the port is. The cookie listener is first.
 type lobbies struct {
 	*Port
 	common net.Listener
-	// porch is an ordinary lobby until it is first needed, since the kernel sends calls to any listener until it has a program.
-	porch     net.Listener
-	accepting sync.WaitGroup
-	opened    int // This counts the porch too.
-	badges    []seatwire.Badge
+	// cookieListener is an ordinary lobby until it is first needed, since the kernel sends calls to any listener until it has a program.
+	cookieListener net.Listener
+	accepting      sync.WaitGroup
+	opened         int // This counts the cookie listener too.
+	badges         []seatwire.Badge
 
 	crowdedAt time.Time // The common queue was last seen crowded then. It is zero once that no longer counts.
 	usualRoom int       // The common queue had this length before it was cut.
-	cookies   bool      // The kernel sent SYN cookies when that was last checked. Without them the porch would answer nobody.
+	cookies   bool      // The kernel sent SYN cookies when that was last checked. Without them the cookie listener would answer nobody.
 }
 
-// keepLobbies has the kernel know the seats' badges, and whether the porch is in use, until ctx ends.
+// keepLobbies has the kernel know the seats' badges, and whether the cookie listener is in use, until ctx ends.
 func (p *Port) keepLobbies(ctx context.Context, common net.Listener) {
 	l := &lobbies{Port: p, common: common}
 	defer l.accepting.Wait()
@@ -91,7 +92,7 @@ func (l *lobbies) renew(ctx context.Context, salt uint64) error {
 			return err
 		}
 		if l.opened == 0 {
-			l.porch = listener
+			l.cookieListener = listener
 		}
 		context.AfterFunc(ctx, func() { listener.Close() })
 		l.accepting.Go(func() { l.accept(ctx, listener, true) })
@@ -101,20 +102,38 @@ func (l *lobbies) renew(ctx context.Context, salt uint64) error {
 	return errors.Join(l.steer(), noCookies)
 }
 
+func openLobby(common net.Listener) (net.Listener, error) {
+	return lobby.Open(common, lobbyQueue, tuneLobby)
+}
+
 func (l *lobbies) steer() error { return steer(l.common, l.badges, l.cookies && !l.crowdedAt.IsZero()) }
 
-// watchCrowd begins or ends the use of the porch. It is not always in use, since a connection
-// that is made by a cookie loses some of TCP's options, and the porch loses one call in a minute.
+// steer sends each badge to its lobby, and bare SYNs to the cookie listener if that is in use.
+func steer(common net.Listener, badges []seatwire.Badge, useCookies bool) error {
+	const cookieListener, firstLobby = 1, 2
+	var routes []lobby.Route
+	for i, badge := range badges {
+		routes = append(routes, lobby.Route{Badge: lobby.Badge(badge), Lobby: firstLobby + i})
+	}
+	bare := 0
+	if useCookies {
+		bare = cookieListener
+	}
+	return lobby.Steer(common, seatwire.BadgeOffset, routes, bare)
+}
+
+// watchCrowd begins or ends the use of the cookie listener. It is not always in use, since a connection
+// that is made by a cookie loses some of TCP's options, and the cookie listener loses one call in a minute.
 func (l *lobbies) watchCrowd(now time.Time) error {
 	waiting, room := queueOf(l.common)
 	crowded := !l.crowdedAt.IsZero()
 	switch {
 	case waiting >= crowd && crowded:
 		l.crowdedAt = now
-	case waiting >= crowd && l.porch != nil:
+	case waiting >= crowd && l.cookieListener != nil:
 		l.crowdedAt, l.usualRoom = now, room
 		l.Log.Info("strangers crowd the seats' port, so a seat that can show no badge has to send copies of its knock")
-		return errors.Join(makePorch(l.porch), setQueue(l.common, crowd), l.steer())
+		return errors.Join(forceCookies(l.cookieListener), setQueue(l.common, crowd), l.steer())
 	case crowded && now.Sub(l.crowdedAt) > crowdLife:
 		l.crowdedAt = time.Time{}
 		return errors.Join(setQueue(l.common, l.usualRoom), l.steer())

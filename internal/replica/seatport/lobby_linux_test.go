@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
+	"github.com/kestrel-bridge/kestrel/internal/sys/lobby"
 )
 
 // say puts a packet in a SYN, and returns once the kernel has found the call a place in a queue.
@@ -50,7 +51,7 @@ func (r *rig) knockOf(caller *seatwire.Caller) []byte {
 // fill stops the port judging knocks, and repeats some until their queues are full. A queue that is
 // never served stands for one that a flood fills faster than it is served.
 func (r *rig) fill(packets ...[]byte) (resume func()) {
-	must(r.t, control(r.listeners[0], func(fd int) error { return unix.Listen(fd, 1) }))
+	must(r.t, lobby.Control(r.listeners[0], func(fd int) error { return unix.Listen(fd, 1) }))
 	r.ports[0].judging <- struct{}{}
 	resume = sync.OnceFunc(func() { <-r.ports[0].judging })
 	r.t.Cleanup(resume)
@@ -79,7 +80,7 @@ func TestASeatGetsInWhileStrangersAndOtherSeatsFillTheirQueues(t *testing.T) {
 	if say(t, r.addresses[0], []byte{0}, 100*time.Millisecond) == nil {
 		t.Error("a stranger has found room too")
 	}
-	must(t, attach(r.listeners[0], unix.SO_ATTACH_FILTER, []unix.SockFilter{{Code: unix.BPF_RET}})) // It now drops every packet.
+	must(t, lobby.Attach(r.listeners[0], unix.SO_ATTACH_FILTER, []unix.SockFilter{{Code: unix.BPF_RET}})) // It now drops every packet.
 	resume()
 	r.asked(0)
 }
@@ -132,10 +133,10 @@ func TestEachBadgeReachesItsOwnLobby(t *testing.T) {
 	needs.RealClock(t)
 	common, err := net.Listen("tcp", ":0")
 	must(t, err)
-	porch, err := openLobby(common)
+	cookieListener, err := openLobby(common)
 	must(t, err)
-	must(t, makePorch(porch))
-	defer porch.Close()
+	must(t, forceCookies(cookieListener))
+	defer cookieListener.Close()
 	listeners, badges := []net.Listener{common}, make([]seatwire.Badge, 400)
 	for i := range badges {
 		lobby, err := openLobby(common)
@@ -275,7 +276,7 @@ func TestABadgeThatComesAfterABareSYNStillReachesItsLobby(t *testing.T) {
 		defer conn.Close()
 		_, _ = conn.Write(packet) // After a failure nothing is acknowledged.
 		time.Sleep(250 * time.Millisecond)
-		must(t, control(conn, func(fd int) error {
+		must(t, lobby.Control(conn, func(fd int) error {
 			info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 			yes = err == nil && info.Bytes_acked > 1
 			return err

@@ -10,6 +10,8 @@ import (
 	"strconv"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-bridge/kestrel/internal/sys/lobby"
 )
 
 // The loop counts bytes, but an attacker chooses packets. Each rule in this file closes an attack
@@ -25,9 +27,8 @@ type tuning struct{ receiveBuffer, pacing, charged, segment int }
 
 // tuneListener sets what accepted sockets inherit. A connection is not accepted until it has sent something.
 func tuneListener(listener any) error {
-	return control(listener, func(fd int) error {
-		// The buffer's size at the handshake decides how large a window the connection can ever have.
-		setBuffer(fd, unix.SO_RCVBUFFORCE, unix.SO_RCVBUF, mostReceiveBuffer)
+	return lobby.Control(listener, func(fd int) error {
+		tuneLobby(fd)
 		got, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF)
 		if err == nil && got < 2*mostReceiveBuffer { // The kernel doubles the size, to allow for its own records.
 			err = fmt.Errorf("the kernel limits a socket's buffer to %d bytes; raise net.core.rmem_max and wmem_max to %d", got/2, mostReceiveBuffer)
@@ -35,6 +36,9 @@ func tuneListener(listener any) error {
 		return errors.Join(err, unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, 5))
 	})
 }
+
+// tuneLobby sets the buffer, whose size at the handshake decides how large a window a connection can ever have.
+func tuneLobby(fd int) { setBuffer(fd, unix.SO_RCVBUFFORCE, unix.SO_RCVBUF, mostReceiveBuffer) }
 
 // awaitKnock has nothing to do, since the listener has waited.
 func awaitKnock(*socket) {}

@@ -13,12 +13,13 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/sys/lobby"
 )
 
 // position reads the sequence numbers of a connection's next segment, which takes a privilege.
 func position(conn net.Conn) (seq, ack uint32, err error) {
 	const repairReceiving, repairSending, repairOff = 1, 2, -1
-	err = control(conn, func(fd int) error {
+	err = lobby.Control(conn, func(fd int) error {
 		if err := unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_REPAIR, 1); err != nil {
 			return err
 		}
@@ -99,7 +100,7 @@ func TestASeatThatAsksForTinyPacketsPaysForTheirHeaders(t *testing.T) {
 	start := time.Now()
 	r.download(0, true, &got)
 	r.await("parts", func() bool { return got.Load() >= 20 })
-	must(t, control(conn, func(fd int) error {
+	must(t, lobby.Control(conn, func(fd int) error {
 		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 		cost := float64(info.Bytes_received) + packetOverhead*float64(info.Segs_in)
 		if most := linkRate * time.Since(start).Seconds(); cost > most || cost < 2*float64(info.Bytes_received) {
@@ -126,7 +127,7 @@ func (r *rig) hoard(segment int) (draw func() float64) {
 	r.download(0, false, nil)
 	r.await("a hoard", func() bool { return r.ports[0].Counts.BytesOut.Load() > fetchingSendBuffer })
 	cost := func() (bytes float64) {
-		must(r.t, control(conn, func(fd int) error {
+		must(r.t, lobby.Control(conn, func(fd int) error {
 			info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 			bytes = float64(info.Bytes_received) + packetOverhead*float64(info.Segs_in)
 			return err

@@ -8,8 +8,6 @@ import (
 	"net/netip"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 )
 
 // Other systems run without the rules in tcp_linux.go. They will do for a devnet, and not for a real chain.
@@ -18,16 +16,15 @@ type tuning struct{}
 
 var errUndefended = errors.New("the seats' port is defended only on Linux")
 
-func tuneListener(net.Listener) error                  { return errUndefended }
-func openLobby(net.Listener) (net.Listener, error)     { return nil, errUndefended }
-func makePorch(net.Listener) error                     { return errUndefended }
-func steer(net.Listener, []seatwire.Badge, bool) error { return errUndefended }
-func checkCookies() error                              { return errUndefended }
-func queueOf(net.Listener) (waiting, room int)         { return 0, 0 }
-func setQueue(net.Listener, int) error                 { return errUndefended }
-func dropShortHails(*net.UDPConn) error                { return nil }
-func noteAddressees(*net.UDPConn) error                { return nil }
-func fromAddressee([]byte) []byte                      { return nil }
+func tuneListener(net.Listener) error          { return errUndefended }
+func tuneLobby(int)                            {}
+func forceCookies(net.Listener) error          { return errUndefended }
+func checkCookies() error                      { return errUndefended }
+func queueOf(net.Listener) (waiting, room int) { return 0, 0 }
+func setQueue(net.Listener, int) error         { return errUndefended }
+func dropShortHails(*net.UDPConn) error        { return nil }
+func noteAddressees(*net.UDPConn) error        { return nil }
+func fromAddressee([]byte) []byte              { return nil }
 
 // awaitKnock waits a moment, since a connection is accepted before it has sent anything.
 func awaitKnock(s *socket) {

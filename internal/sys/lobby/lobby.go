@@ -24,7 +24,7 @@ type Route struct {
 
 // Arrived reads what a connection has received so far, without waiting. It returns how many bytes that is.
 func Arrived(conn any, into []byte) (n int) {
-	_ = control(conn, func(fd int) error { // A connection that has failed has received nothing.
+	_ = Control(conn, func(fd int) error { // A connection that has failed has received nothing.
 		got, err := syscall.Read(fd, into)
 		n = max(got, 0)
 		return err
@@ -32,7 +32,8 @@ func Arrived(conn any, into []byte) (n int) {
 	return n
 }
 
-func control(of any, f func(fd int) error) error {
+// Control runs f on a socket's file descriptor.
+func Control(of any, f func(fd int) error) error {
 	conn, ok := of.(syscall.Conn)
 	if !ok {
 		return fmt.Errorf("a %T is no socket", of)
@@ -41,7 +42,12 @@ func control(of any, f func(fd int) error) error {
 	if err != nil {
 		return fmt.Errorf("reaching a socket: %w", err)
 	}
+	return ControlRaw(raw, f)
+}
+
+// ControlRaw is [Control] for a socket that is still being opened.
+func ControlRaw(raw syscall.RawConn, f func(fd int) error) error {
 	var failure error
-	err = raw.Control(func(fd uintptr) { failure = f(int(fd)) })
+	err := raw.Control(func(fd uintptr) { failure = f(int(fd)) })
 	return errors.Join(err, failure)
 }

@@ -15,8 +15,9 @@ import (
 // accepts a call until it has sent something. The kernel renumbers the lobbies if one is closed, so close all at once.
 //
 // The port is made shareable only now, so that a second process with the same address still fails to start.
-func Open(common net.Listener, queue int) (lobby net.Listener, err error) {
-	err = control(common, func(first int) error {
+// If tune is set, it is given the new socket before any call can reach that.
+func Open(common net.Listener, queue int, tune func(fd int)) (lobby net.Listener, err error) {
+	err = Control(common, func(first int) error {
 		address, badAddress := unix.Getsockname(first)
 		family, badFamily := unix.GetsockoptInt(first, unix.SOL_SOCKET, unix.SO_DOMAIN)
 		err := errors.Join(badAddress, badFamily, share(first))
@@ -32,6 +33,9 @@ func Open(common net.Listener, queue int) (lobby net.Listener, err error) {
 		only, err := unix.GetsockoptInt(first, unix.IPPROTO_IPV6, unix.IPV6_V6ONLY)
 		if err == nil {
 			_ = unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_V6ONLY, only) // It was just read from a socket like this one.
+		}
+		if tune != nil {
+			tune(fd)
 		}
 		err = errors.Join(share(fd), unix.Bind(fd, address))
 		if err == nil {
@@ -58,26 +62,40 @@ func share(fd int) error {
 }
 
 // Steer replaces the routes of a port that has a lobby. The kernel looks for a badge at an offset in the first packet's payload.
-// If the payload is too short, its program stops with 0, which is the common listener. It takes no privilege.
-func Steer(common net.Listener, offset uint32, routes []Route) error {
+// A packet with no payload goes to the lobby numbered bare. Any other that shows no badge goes to 0, which is the common listener.
+func Steer(common net.Listener, offset uint32, routes []Route, bare int) error {
 	const store, recall, ifEqual = unix.BPF_ST, unix.BPF_LD | unix.BPF_MEM, unix.BPF_JMP | unix.BPF_JEQ
 	program := []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_LEN}, {Code: ifEqual, K: 0, Jf: 1}, {Code: unix.BPF_RET, K: uint32(bare)},
 		{Code: unix.BPF_LD | unix.BPF_ABS, K: offset}, {Code: store, K: 0},
 		{Code: unix.BPF_LD | unix.BPF_ABS, K: offset + 4}, {Code: store, K: 1},
 	}
-	for _, r := range routes {
+	// If two badges in a row have the same first word, that is tested once. Otherwise the program for 200 seats would be too long for an older kernel.
+	for len(routes) > 0 {
+		first, sharing := [4]byte(routes[0].Badge[:]), 1
+		if len(routes) > 1 && [4]byte(routes[1].Badge[:]) == first {
+			sharing = 2
+		}
 		program = append(program, []unix.SockFilter{
-			{Code: recall, K: 0}, {Code: ifEqual, K: binary.BigEndian.Uint32(r.Badge[:]), Jf: 3},
-			{Code: recall, K: 1}, {Code: ifEqual, K: binary.BigEndian.Uint32(r.Badge[4:]), Jf: 1},
-			{Code: unix.BPF_RET, K: uint32(r.Lobby)},
+			{Code: recall, K: 0}, {Code: ifEqual, K: binary.BigEndian.Uint32(first[:]), Jf: uint8(1 + 2*sharing)}, {Code: recall, K: 1},
 		}...)
+		for _, r := range routes[:sharing] {
+			program = append(program, []unix.SockFilter{
+				{Code: ifEqual, K: binary.BigEndian.Uint32(r.Badge[4:]), Jf: 1}, {Code: unix.BPF_RET, K: uint32(r.Lobby)},
+			}...)
+		}
+		routes = routes[sharing:]
 	}
-	program = append(program, unix.SockFilter{Code: unix.BPF_RET, K: 0})
-	err := control(common, func(fd int) error {
-		return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
+	return Attach(common, unix.SO_ATTACH_REUSEPORT_CBPF, append(program, unix.SockFilter{Code: unix.BPF_RET, K: 0}))
+}
+
+// Attach gives the kernel a program in classic BPF, which takes no privilege.
+func Attach(socket any, option int, program []unix.SockFilter) error {
+	err := Control(socket, func(fd int) error {
+		return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, option, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
 	})
 	if err != nil {
-		return fmt.Errorf("giving the kernel a program that sorts calls: %w", err)
+		return fmt.Errorf("giving the kernel a program that sorts packets: %w", err)
 	}
 	return nil
 }
