@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -126,16 +127,8 @@ func (f Files) Span() (span Range, listed bool, err error) {
 	return span, len(files) > 0, failure
 }
 
-// Put adds a block to a draft of the archive base. The draft's file starts as a copy of base's,
-// byte for byte, so that it can take that one's place without losing a block.
-func (f Files) Put(r Marked, base Files) error {
-	path, _ := f.blocks.locate(r.Height)
-	if _, begun := f.blocks.dirty[path]; !begun {
-		if err := f.copySegment(r.Height, base); err != nil {
-			return fmt.Errorf("copying the file of block %d: %w", r.Height, err)
-		}
-		f.blocks.distrust(r.Height)
-	}
+// Put adds a block, and reads it back.
+func (f Files) Put(r Marked) error {
 	err := f.blocks.write(r)
 	if err == nil {
 		_, err = f.blocks.read(r.Height)
@@ -146,17 +139,29 @@ func (f Files) Put(r Marked, base Files) error {
 	return nil
 }
 
-func (f Files) copySegment(height uint64, base Files) error {
-	from, _ := base.blocks.locate(height)
-	to, _ := f.blocks.locate(height)
-	_, err := base.fs.Stat(from)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+// Place moves a file of a draft into an archive. A file of blocks is added to the one of its
+// name, which keeps its other blocks. If that is cut short, it can be done again.
+func Place(disk vfs.FS, from, to string) error {
+	if _, err := disk.Stat(to); errors.Is(err, fs.ErrNotExist) || !strings.HasSuffix(to, segmentSuffix) {
+		return disk.Rename(from, to)
 	}
-	if err != nil {
+	s := segments{fs: disk, dir: disk.PathDir(to), dirty: map[string]bool{}}
+	for at := int64(0); at < segmentBlocks*slotSize; at += slotSize {
+		r, digest, err := s.readAt(from, at)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if err == nil {
+			err = s.writeAt(to, at, r, digest)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if err := s.sync(); err != nil {
 		return err
 	}
-	return vfs.CopyAcrossFS(base.fs, from, f.fs, to)
+	return disk.Remove(from)
 }
 
 // Sync makes the blocks that Put has written survive a power cut.

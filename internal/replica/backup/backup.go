@@ -43,6 +43,7 @@ const (
 var (
 	errOtherHistory = errors.New("the replica has another history than the backup, as it would after a restore: keep this backup, and give the new history a new directory")
 	errSourceLacks  = errors.New("the replica lacks what the backup needs")
+	errRot          = errors.New("a block of the backup has been damaged since it was last read")
 	errLeftOut      = errors.New("the backup was written, and restores, but leaves out some of the replica's blocks")
 	errBackupLost   = errors.New("the backup was written, and restores, but has lost old blocks that this replica cannot supply")
 )
@@ -52,6 +53,10 @@ type Config struct {
 	DataDir string `arg:"" type:"path" help:"The replica's data directory, which is only read."`
 	To      string `arg:"" type:"path" name:"backup-dir" help:"The backup, which is made if it is not there."`
 	Genesis string `required:"" type:"path" placeholder:"DIR" help:"The chain's genesis."`
+	// Verify finds any rot at once. It is off because it reads the whole backup. Use it every week or so; see journal/further-backups.md.
+	Verify bool `help:"Read every block of the backup, and not only the next 256 MiB, to find and mend damage."`
+
+	scrubBytes int // Tests set it, in place of the constant.
 }
 
 // Report says what a backup holds.
@@ -94,7 +99,7 @@ func RunOn(ctx context.Context, disk vfs.FS, cfg Config) (Report, error) {
 		return Report{}, err
 	}
 	defer lock.Close()
-	draft := storage.Draft{FS: disk, Dir: cfg.To}
+	draft := draftOf(disk, cfg.To)
 	if err := errors.Join(draft.Finish(), draft.Discard()); err != nil {
 		return Report{}, fmt.Errorf("clearing up after the last run: %w", err)
 	}
@@ -108,6 +113,9 @@ func RunOn(ctx context.Context, disk vfs.FS, cfg Config) (Report, error) {
 	}
 	if err := draft.Commit(); err != nil {
 		return Report{}, err
+	}
+	if err := d.held.PutChecked(d.checked); err != nil {
+		return d.report, fmt.Errorf("noting what has been checked: %w", err)
 	}
 	if err := d.states.Prune(); err != nil {
 		return d.report, fmt.Errorf("deleting the backup's old states: %w", err)
@@ -124,7 +132,7 @@ func RunOn(ctx context.Context, disk vfs.FS, cfg Config) (Report, error) {
 // writeDraft starts afresh if the replica lacks something. Most often it has just recorded an
 // epoch, and deleted the state that was being copied. The parts that have been copied are kept.
 func (c Config) writeDraft(ctx context.Context, disk vfs.FS, g *genesis.Genesis, zippedGenesis []byte) (*backupDraft, error) {
-	dir := storage.Draft{FS: disk, Dir: c.To}.Path()
+	dir := draftOf(disk, c.To).Path()
 	if err := storage.MakeDir(disk, dir); err != nil {
 		return nil, fmt.Errorf("making the draft's directory: %w", err)
 	}
@@ -142,14 +150,22 @@ func (c Config) writeDraft(ctx context.Context, disk vfs.FS, g *genesis.Genesis,
 			return nil, fmt.Errorf("emptying the draft: %w", err)
 		}
 		d := &backupDraft{
-			genesis: g, source: archiveIn(disk, c.DataDir, g.ID()), held: archiveIn(disk, c.To, g.ID()), draft: archiveIn(disk, dir, g.ID()),
+			config: c, genesis: g, source: archiveIn(disk, c.DataDir, g.ID()), held: archiveIn(disk, c.To, g.ID()), draft: archiveIn(disk, dir, g.ID()),
 			states: partstore.NewBackup(disk, filepath.Join(c.DataDir, datadir.States), filepath.Join(c.To, datadir.States), filepath.Join(dir, datadir.States)),
 		}
 		err := d.write(ctx)
-		if !errors.Is(err, errSourceLacks) || try == backupTries || !wait.For(ctx, backupPause) {
+		if errors.Is(err, errRot) { // Where there is some, there may be more.
+			c.Verify = true
+			continue
+		}
+		if !errors.Is(err, errSourceLacks) || try >= backupTries || !wait.For(ctx, backupPause) {
 			return d, err
 		}
 	}
+}
+
+func draftOf(disk vfs.FS, dir string) storage.Draft {
+	return storage.Draft{FS: disk, Dir: dir, Place: archive.Place}
 }
 
 func archiveIn(disk vfs.FS, dataDir string, id chain.ID) archive.Files {
@@ -225,7 +241,7 @@ func lockBackup(disk vfs.FS, dir string) (io.Closer, error) {
 
 // Finish readies a data directory that is a copy of a backup, if that was cut short just after its commit.
 func Finish(disk vfs.FS, dataDir string) error {
-	draft := storage.Draft{FS: disk, Dir: dataDir}
+	draft := draftOf(disk, dataDir)
 	_, err := disk.Stat(draft.Path())
 	if errors.Is(err, fs.ErrNotExist) && !draft.Unfinished() {
 		return nil

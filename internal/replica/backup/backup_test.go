@@ -135,7 +135,7 @@ func (r *backupRig) backUp(dir string, meddle func(errorfs.Op) error) (Report, e
 	if meddle != nil {
 		disk = errorfs.Wrap(disk, errorfs.InjectorFunc(meddle))
 	}
-	return RunOn(r.t.Context(), disk, Config{dir, backupDir, r.genesisDir})
+	return RunOn(r.t.Context(), disk, Config{DataDir: dir, To: backupDir, Genesis: r.genesisDir})
 }
 
 func (r *backupRig) mustBackUp(dir string) Report {
@@ -389,7 +389,7 @@ func TestBlocksThatAReplicaHasGivenUpAreLeftOut(t *testing.T) {
 	stale := archiveIn(r.disk, "/data", r.genesis.ID())
 	for height := uint64(101); height <= 120; height++ {
 		b, err := old.Archive.Read(height)
-		must(t, errors.Join(err, stale.Put(b, archiveIn(r.disk, "/none", r.genesis.ID()))))
+		must(t, errors.Join(err, stale.Put(b)))
 	}
 	if _, err := r.backUp("/data", nil); !errors.Is(err, errLeftOut) {
 		t.Errorf("the backup gave %v", err)

@@ -32,6 +32,7 @@ type backupDraft struct {
 	genesis             *genesis.Genesis
 	source, held, draft archive.Files // the replica's, the backup's, and what is to be added to the backup
 	states              *partstore.Backup
+	config              Config
 
 	// offered and kept span the blocks of the replica and of the backup. The end of kept is
 	// no lower than the backup's snapshots, whose blocks' hashes are in heads.
@@ -40,7 +41,8 @@ type backupDraft struct {
 	// reached is the height of the replica's newer snapshot, which shows that its chain was once that long.
 	reached uint64
 
-	report Report
+	report  Report
+	checked archive.Checked
 	// leftOut is a block that the replica could not supply, and beyond which it has others, or which it once had. It is 0 if there is none.
 	leftOut uint64
 	// everFirst is the oldest block that the backup has ever held.
@@ -199,7 +201,11 @@ func (d *backupDraft) advance(ctx context.Context, l *replayed, until uint64) er
 	return ctx.Err()
 }
 
-// mergeBlocks reads every block of the backup, from the tip down, and drafts those that it lacks or has damaged.
+// scrubBytes is how much of the old blocks a run reads again, besides as much as it adds. So the runs come round to each in turn.
+const scrubBytes = 256 << 20
+
+// mergeBlocks goes down from the tip, and drafts the blocks that the backup lacks or has damaged.
+// It passes over those that the last run vouched for, unless it is their turn to be read.
 func (d *backupDraft) mergeBlocks(ctx context.Context, tip replayed) error {
 	if err := d.checkReplicaBehind(); err != nil {
 		return err
@@ -209,13 +215,45 @@ func (d *backupDraft) mergeBlocks(ctx context.Context, tip replayed) error {
 	if d.kept.First > 0 {
 		oldest = min(oldest, d.kept.First)
 	}
-	var count, broken uint64
+	var broken uint64
 	pruned := d.source.Pruned()
 	want := tip.Head().Hash() // It is zero below a block that is missing, where nothing vouches for the replica's blocks.
+	last, budget := d.held.Checked(), cmp.Or(d.config.scrubBytes, scrubBytes)
+	if d.config.Verify {
+		last = archive.Checked{}
+	}
+	d.checked = archive.Checked{Whole: archive.Range{First: tip.Height() + 1, Last: tip.Height()}}
+	read := tip.Height() + 1 // The blocks below this have been passed over.
 	for height := tip.Height(); height >= max(min(oldest, needed), 1) && ctx.Err() == nil; height-- {
+		old := last.Vouches(height) && last.Vouches(height+1)
+		if due := last.Next == 0 || height <= last.Next; old && (!due || budget <= 0) {
+			if due {
+				d.checked.Next = max(d.checked.Next, height)
+			}
+			d.hold(height)
+			continue
+		}
 		b, err := d.find(height)
 		if err != nil {
 			return err
+		}
+		if old {
+			budget -= len(b.marked.Encoded)
+		} else if !b.held {
+			budget += len(b.marked.Encoded)
+		}
+		if read > height+1 {
+			child, err := d.find(height + 1)
+			if err != nil {
+				return err
+			}
+			if !child.held {
+				return errRot
+			}
+			want = child.Parent
+		}
+		if read = height; old && !b.held {
+			return errRot
 		}
 		head, known := d.heads[height]
 		vouched := want != chain.Hash{}
@@ -225,7 +263,7 @@ func (d *backupDraft) mergeBlocks(ctx context.Context, tip replayed) error {
 			return fmt.Errorf("block %d: %w", height, errOtherHistory)
 		case b.held:
 		case tied:
-			if err := d.draft.Put(b.marked, d.held); err != nil {
+			if err := d.draft.Put(b.marked); err != nil {
 				return err
 			}
 			d.report.Added++
@@ -244,11 +282,19 @@ func (d *backupDraft) mergeBlocks(ctx context.Context, tip replayed) error {
 			want = chain.Hash{}
 			continue
 		}
-		want, d.report.First = b.Parent, height
-		count++
+		want = b.Parent
+		d.hold(height)
 	}
-	d.report.Lacking = d.report.Last + 1 - d.report.First - count
 	return ctx.Err()
+}
+
+// hold counts a block that the backup will have, below all that were counted before.
+func (d *backupDraft) hold(height uint64) {
+	d.report.Lacking += cmp.Or(d.report.First, d.report.Last+1) - 1 - height
+	d.report.First = height
+	if d.report.Lacking == 0 {
+		d.checked.Whole.First = height
+	}
 }
 
 // checkEnds looks for blocks that the replica has lost beyond either end of the backup. They leave no

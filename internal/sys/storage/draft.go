@@ -23,6 +23,8 @@ const (
 type Draft struct {
 	FS  vfs.FS
 	Dir string
+	// Place moves one committed file to its path, as by renaming it.
+	Place func(disk vfs.FS, from, to string) error
 }
 
 // Path is where the new files are written.
@@ -84,7 +86,7 @@ func (d Draft) move(from, to string) error {
 		if err == nil && info.IsDir() {
 			err = d.move(old, place)
 		} else if err == nil {
-			err = d.FS.Rename(old, place)
+			err = d.Place(d.FS, old, place)
 		}
 		if err != nil {
 			return err
