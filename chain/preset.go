@@ -3,6 +3,7 @@ package chain
 import (
 	"cmp"
 	"fmt"
+	"time"
 )
 
 // Preset is a way of settling, from which the constants of continuous settlement follow.
@@ -32,7 +33,16 @@ func (p Preset) Base() Constants {
 	if p == Continuous {
 		c.BlockMoves = 48 << 10
 	}
+	c.MoveLifetime = c.UsualLifetime()
 	return c
+}
+
+// UsualLifetime is a new chain's MoveLifetime, unless its founder names one. The ledger remembers every move of so many blocks, in
+// memory and in each snapshot. So it is the reference's, or less if that could be over 2^23 moves. See journal/applied-ids.md.
+func (c Constants) UsualLifetime() uint64 {
+	const remembered, mostPerSecond = 1 << 23, 25_000 // A leader cannot fill quick blocks.
+	perBlock := min(c.BlockMoves, uint64(max(0, mostPerSecond*time.Duration(c.BlockTime).Seconds())))
+	return min(Reference().MoveLifetime, max(2, remembered/max(perBlock, 1)))
 }
 
 // Fill sets those constants of continuous settlement that are 0, in proportion to the window and the history, and lowers

@@ -30,3 +30,15 @@ func TestTheContinuousPresetFitsAnyWindowAndHistory(t *testing.T) {
 		}
 	}
 }
+
+func TestANewChainRemembersABoundedNumberOfMoves(t *testing.T) {
+	c := chain.ReferenceContinuous()
+	if c.MoveLifetime != 170 || c.MoveLifetime*c.BlockMoves > 1<<23 {
+		t.Errorf("it remembers %d blocks of %d moves", c.MoveLifetime, c.BlockMoves)
+	}
+	small, quick := c, c
+	small.BlockMoves, quick.BlockTime = 8192, c.BlockTime/10
+	if small.UsualLifetime() != 1000 || quick.UsualLifetime() != 1000 {
+		t.Errorf("small blocks give a lifetime of %d, and quick ones %d", small.UsualLifetime(), quick.UsualLifetime())
+	}
+}

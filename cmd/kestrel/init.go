@@ -232,6 +232,9 @@ func (f chainFlags) plan(name string, constants chain.Constants, preset chain.Pr
 	}
 	// The preset follows from what was typed, and does not change any of that, even a 0.
 	p.Constants = cmp.Or(f.Preset, preset).Fill(p.Constants)
+	if preset != "" {
+		p.Constants.MoveLifetime = p.Constants.UsualLifetime()
+	}
 	if err := f.override(&p.Constants); err != nil {
 		return p, err
 	}

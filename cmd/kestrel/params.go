@@ -46,7 +46,7 @@ type constantFlags struct {
 	AccountFee uint64 `type:"dollars" default:"1.00" help:"The fee for opening one of the first 5 million accounts, in dollars."`
 
 	UnbondBlocks uint64 `default:"302400" help:"Blocks for which money waits when it leaves a seat."`
-	MoveLifetime uint64 `default:"1000" help:"How many blocks ahead an expiry may lie."`
+	MoveLifetime uint64 `help:"How many blocks ahead an expiry may lie. By default, that follows from the size of a block."`
 
 	DormantTicks  uint64 `help:"Silent ticks after which no agreement waits for a seat. By default, this and the next four follow from the preset."`
 	CloseBlocks   uint64 `help:"Blocks after which an epoch is due, if none is pending."`
@@ -60,6 +60,7 @@ type constantFlags struct {
 func (c *paramsCmd) constants() chain.Constants {
 	preset, typed := cmp.Or(c.Preset, chain.DefaultPreset), chain.Constants(c.Constants)
 	typed.BlockMoves = cmp.Or(typed.BlockMoves, preset.Base().BlockMoves)
+	typed.MoveLifetime = cmp.Or(typed.MoveLifetime, typed.UsualLifetime())
 	return preset.Fill(typed)
 }
 

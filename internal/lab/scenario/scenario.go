@@ -218,6 +218,9 @@ func parseIn(text []byte, dir string) (*Scenario, error) {
 
 // fillIn supplies the defaults that depend on other keys.
 func (s *Scenario) fillIn(d *document) {
+	if s.Chain.Continuous() && !d.has(member("chain", "move_lifetime")) {
+		s.Chain.MoveLifetime = s.Chain.UsualLifetime()
+	}
 	needed := uint64(max(1, len(s.TraceSteps), len(s.Load.Withdrawals), len(s.Load.SmallCalls)))
 	defaultEpoch := func(list string, i int, epoch *uint64) {
 		if !d.has(member(item(list, i), "epoch")) {

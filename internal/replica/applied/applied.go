@@ -24,10 +24,12 @@ import (
 )
 
 // A snapshot is taken once replaying the blocks since the last would cost more
-// than writing a new one twice over. Both costs are counted in bytes.
+// than writing a new one twice over. Both costs are counted in bytes. Load swells a
+// snapshot with the ids of recent moves, so mostReplayCost keeps a restart from growing with that.
 const (
 	blockCost        = 64 << 10 // of replaying even an empty block
 	leastReplayCost  = 16 << 20
+	mostReplayCost   = 128 << 20
 	alwaysWorthwhile = 1 << 60
 )
 
@@ -243,7 +245,7 @@ func (a *Chain) KeepSnapshots(ctx context.Context) error {
 		if err := a.Archive.SaveSnapshot(snapshot); err != nil {
 			a.log.Warn("could not save a snapshot, so a restart will take longer", "error", err)
 		}
-		worthwhile = max(leastReplayCost, 2*int64(len(snapshot.Encoded)))
+		worthwhile = min(max(leastReplayCost, 2*int64(len(snapshot.Encoded))), mostReplayCost)
 	})
 	return nil
 }
