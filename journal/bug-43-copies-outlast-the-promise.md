@@ -30,7 +30,7 @@ so once the commit has used up the half second that a block leaves, every copy i
 The greedy model (`round/greedy_test.go`) has no game. It counts every question as a largest answer, uses all 222 ticks, and slows 16,384 pages too. It fills lanes with the splits, and then gives six proofs away in each round.
 Nobody has built real liars that do as well, and nobody has shown that they cannot. With 10 proofs a round it got 664.
 
-**The tests.** The three in `internal/replica/outlast_test.go` failed before, and pass with the same attacks. The one with 640 seats waits 668 blocks, and passes because that chain now states a looser bound. `round/front_test.go` has each rule.
+**The tests.** The three in `internal/replica/leader/outlast_test.go` failed before, and pass with the same attacks. The one with 640 seats waits 668 blocks, and passes because that chain now states a looser bound. `round/front_test.go` has each rule.
 `TestGreedyLiarsStayWithinTheDerivedBound` tries three chains, and `TestGreedyLiarsCannotOutlastThePromiseWithCommitsOfHalfASecond` is marked as expected to fail. `go run ./internal/lab/leech/play` plays the attack on real processes.
 
 **What it cost.** A seat that passes a move earns no more credit in that turn, unless another seat makes it. The honest validator passes a true move only if it doubts its own history. A block can be up to a quarter of a block early,

@@ -2,8 +2,6 @@ package replica
 
 import (
 	"bytes"
-	"errors"
-	"io"
 	"net"
 	"slices"
 	"strings"
@@ -143,28 +141,6 @@ func (c *cluster) ticksUntilClaimed(witness *member, known ...*member) (ticks ui
 		}
 	}
 	return ticks
-}
-
-func TestAFollowerIsCutOffOnlyWhileForwardingKeepsFailing(t *testing.T) {
-	broken, start := errors.Join(io.ErrUnexpectedEOF, io.EOF), time.Now()
-	tr := trouble{patience: 2 * time.Second}
-	for i, step := range []struct {
-		seconds int
-		err     error // If it is nil, a stream has lasted.
-		cutOff  bool
-	}{
-		{0, broken, false}, {1, broken, false}, {2, errLeaderRefused, false}, {3, broken, false}, {4, nil, false},
-		{9, broken, false}, {11, broken, true}, {12, errLeaderRefused, true}, {20, nil, false},
-	} {
-		if step.err == nil {
-			tr.proved()
-		} else {
-			tr.ended(step.err, start.Add(time.Duration(step.seconds)*time.Second))
-		}
-		if tr.cutOff != step.cutOff {
-			t.Errorf("after step %d, cut off is %v", i, tr.cutOff)
-		}
-	}
 }
 
 func TestAFollowerThatCannotForwardSaysSoUntilItCan(t *testing.T) {

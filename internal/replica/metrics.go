@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/replica/forecast"
+	"github.com/kestrel-bridge/kestrel/internal/replica/leader"
 	"github.com/kestrel-bridge/kestrel/internal/replica/seatport"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
@@ -29,9 +30,9 @@ type metrics struct {
 
 	moves, refusals         *prometheus.CounterVec
 	ticklessBlocks, payouts prometheus.Counter
-	poolMoves               prometheus.Gauge
 
-	delaySeconds, buildSeconds, commitSeconds, applySeconds, answerSeconds prometheus.Histogram
+	applySeconds, answerSeconds prometheus.Histogram
+	leader                      leader.Metrics
 }
 
 func newMetrics() *metrics {
@@ -52,13 +53,15 @@ func newMetrics() *metrics {
 		refusals:       with.NewCounterVec(counter("refusals", "Moves and envelopes refused to this replica's clients."), []string{"reason"}),
 		ticklessBlocks: with.NewCounter(counter("tickless_blocks", "Blocks applied that were not ticks.")),
 		payouts:        with.NewCounter(counter("payouts", "Withdrawals settled in the blocks applied.")),
-		poolMoves:      with.NewGauge(prometheus.GaugeOpts{Name: metricPrefix + "pool_moves", Help: "Moves that the leader's last block left waiting."}),
 
-		delaySeconds:  seconds("seat_delay", "Time for which a block that was due waited for its round to end."),
-		buildSeconds:  seconds("build", "Time that the leader took to build a block."),
-		commitSeconds: seconds("commit", "Time from proposing a block until it was committed and applied."),
 		applySeconds:  seconds("apply", "Time taken to execute and archive a block."),
 		answerSeconds: seconds("answer", "Time from a submission until its answer."),
+		leader: leader.Metrics{
+			PoolMoves:     with.NewGauge(prometheus.GaugeOpts{Name: metricPrefix + "pool_moves", Help: "Moves that the leader's last block left waiting."}),
+			DelaySeconds:  seconds("seat_delay", "Time for which a block that was due waited for its round to end."),
+			BuildSeconds:  seconds("build", "Time that the leader took to build a block."),
+			CommitSeconds: seconds("commit", "Time from proposing a block until it was committed and applied."),
+		},
 	}
 }
 
@@ -95,9 +98,9 @@ func (r *Replica) scrape(s *scrape.Readings) {
 	s.Gauge("linked_peers", "The other replicas with which this one has a link for heads and parts.", float64(r.links.Linked()))
 	s.Counter("link_flooded_bytes", "Bytes of heads, calls, reports and moves that came on the links.", float64(r.links.Received()))
 	s.Counter("link_fetched_bytes", "Bytes of parts that came on the links.", float64(r.links.Fetched()))
-	s.Flag("serving", "1 while the replica is in touch with a leader, and can forward moves to it.", r.ready() == nil)
+	s.Flag("serving", "1 while the replica is in touch with a leader, and can forward moves to it.", r.intake.Ready() == nil)
 	s.Flag("leader_unfit", "1 while the replica leads, and too few followers can report to it, forward to it or answer it.", r.member.Unfit() != nil || r.seats.Unfit() != nil)
-	s.Gauge("waiting_moves", "Moves taken from clients and not yet answered.", float64(r.waiting.Load()))
+	s.Gauge("waiting_moves", "Moves taken from clients and not yet answered.", float64(r.intake.Waiting()))
 	s.Gauge("followers", "Open streams of blocks.", float64(r.queries.Streams()))
 }
 

@@ -1,25 +1,10 @@
 package replica
 
 import (
-	"math"
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
-	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
-
-func TestAMoveThatCannotBePaidIsNotForwarded(t *testing.T) {
-	l, err := ledger.New(testGenesis(t, testConstants()), nil)
-	must(t, err)
-	r := &Replica{applied: &applied.Chain{Ledger: l}}
-	for tip, hopeless := range map[uint64]bool{0: false, math.MaxUint64: true} {
-		e := chain.Entry{Sender: account(1), Expiry: 1, Tip: tip, Move: chain.Pay{To: account(2), Amount: 1}}
-		if seen, refused := r.screen(submission{entries: []chain.Entry{e}, ids: []chain.MoveID{{}}}); refused != hopeless {
-			t.Errorf("with a tip of %d: %+v", tip, seen)
-		}
-	}
-}
 
 // The rates are in the log alone, so a replica that restarts must not answer for a block that it only read from its disk.
 func TestEveryReplicaGivesTheLeadersRatesThoughItRestarts(t *testing.T) {

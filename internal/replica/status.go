@@ -19,7 +19,7 @@ func (r *Replica) Replica(context.Context, *api.ReplicaRequest) (*api.ReplicaRes
 	answer := &api.ReplicaResponse{
 		Height: r.applied.Height(), Id: uint64(r.member.ID()), Leader: uint64(view.Leader), Term: view.Term,
 		Replicas: uint32(r.replicas), GateOpen: view.Open, Serving: true, Version: daemon.Version(), KnownRules: chain.KnownRules,
-		Chain: r.chain.String(), BlockTimeMs: uint64(r.blockTime.Milliseconds()), Waiting: uint64(r.waiting.Load()),
+		Chain: r.chain.String(), BlockTimeMs: uint64(r.blockTime.Milliseconds()), Waiting: uint64(r.intake.Waiting()),
 	}
 	answer.Disk = r.disk()
 	status := r.member.Status()
@@ -31,7 +31,7 @@ func (r *Replica) Replica(context.Context, *api.ReplicaRequest) (*api.ReplicaRes
 	for _, c := range status.Roster {
 		answer.Holders = append(answer.Holders, &api.Holder{Replica: uint64(c.Place), Generation: c.Generation, Key: c.Key.String()})
 	}
-	if err := r.ready(); err != nil {
+	if err := r.intake.Ready(); err != nil {
 		answer.Serving, answer.Why = false, err.Error()
 	}
 	return answer, nil
@@ -40,7 +40,7 @@ func (r *Replica) Replica(context.Context, *api.ReplicaRequest) (*api.ReplicaRes
 // readyForTicks is ready, and also fails while the probes allow no tick. The replica still answers
 // its clients then, but no withdrawal will be paid, and whoever asks whether all is well must hear of it.
 func (r *Replica) readyForTicks() error {
-	err := r.ready()
+	err := r.intake.Ready()
 	if err != nil {
 		return err
 	}

@@ -1,28 +1,53 @@
-package replica
+// Package leader builds the blocks of one term, from the seats' lane and the public's pool, and proposes them to the log.
+package leader
 
 import (
 	"context"
+	"log/slog"
 	"sync"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
+	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/replica/pool"
+	"github.com/kestrel-bridge/kestrel/internal/replica/seatport"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
 
-// leader builds the blocks of one term. Its pool lasts no longer than the
+// Config is what a replica lends to the leader of each of its terms.
+type Config struct {
+	BlockTime time.Duration
+	Applied   *applied.Chain
+	Member    *consensus.Member
+	Seats     *seatport.Port
+	// HeldByMajority is the newest epoch whose state may be recorded, or 0.
+	HeldByMajority func() uint64
+	Metrics        Metrics
+	Log            *slog.Logger
+}
+
+// Metrics are updated for each block.
+type Metrics struct {
+	DelaySeconds, BuildSeconds, CommitSeconds prometheus.Observer
+	PoolMoves                                 prometheus.Gauge
+}
+
+// Leader builds the blocks of one term. Its pool lasts no longer than the
 // term: whoever still waits for an answer sends the moves to the next leader.
 //
 // One goroutine owns all of its fields. It takes in the public's moves until a
 // block is due, then builds that, and waits for it to commit.
 // So a move is always judged against the newest block. No answer leaves until the
 // next block has committed, which proves that this replica still led.
-type leader struct {
-	replica  *Replica
-	term     uint64
-	arrivals chan *pending
+type Leader struct {
+	Config
+	term uint64
+	// Arrivals takes the moves of the public. Any goroutine may send on it.
+	Arrivals chan *Pending
 
 	pool    *pool.Pool[ticket]
 	refused []pool.Answer[ticket] // by the pool as they arrived, since the last block
@@ -31,23 +56,23 @@ type leader struct {
 
 // ticket tells the leader which move of which envelope the pool has answered.
 type ticket struct {
-	*pending
+	*Pending
 	index int
 }
 
-func newLeader(r *Replica, term uint64) *leader {
-	l := &leader{replica: r, term: term, arrivals: make(chan *pending, mostArrivals), pool: pool.New[ticket]()}
-	head, _ := r.applied.Head.Get()
+// New makes the leader of a term. The replica has applied every earlier block.
+func New(cfg Config, term uint64) *Leader {
+	l := &Leader{Config: cfg, term: term, Arrivals: make(chan *Pending, MostArrivals), pool: pool.New[ticket]()}
+	head, _ := l.Applied.Head.Get()
 	l.pool.Inherit(head.Rates)
 	return l
 }
 
 // firstDue is when the term's first block is due. The last leader's schedule goes on, so what that block
 // has no time to take of an election's backlog soon gets a second.
-func (l *leader) firstDue() time.Time {
-	r := l.replica
-	head, _ := r.applied.Head.Get()
-	return time.Now().Add(max(r.blockTime-time.Since(head.AppliedAt), -r.blockTime/2))
+func (l *Leader) firstDue() time.Time {
+	head, _ := l.Applied.Head.Get()
+	return time.Now().Add(max(l.BlockTime-time.Since(head.AppliedAt), -l.BlockTime/2))
 }
 
 // nextDue is when the block after one is due, if that one was due at due and built at built.
@@ -70,8 +95,8 @@ func cutAt(due, now time.Time, away, blockTime time.Duration) time.Time {
 }
 
 // gather takes in the public's moves until the block is to be cut. Nothing that the public sends can make that sooner, or later by more than one queue takes.
-func (l *leader) gather(ctx context.Context, cut <-chan time.Time) error {
-	for arrivals, untidy := l.arrivals, l.tidy(); ; {
+func (l *Leader) gather(ctx context.Context, cut <-chan time.Time) error {
+	for arrivals, untidy := l.Arrivals, l.tidy(); ; {
 		if l.pool.Sated() {
 			arrivals = nil // Those who wait keep their order.
 		}
@@ -90,15 +115,15 @@ func (l *leader) gather(ctx context.Context, cut <-chan time.Time) error {
 	}
 }
 
-func (l *leader) admitQueued() {
-	for n := len(l.arrivals); n > 0 && !l.pool.Sated(); n-- {
-		l.admit(<-l.arrivals)
+func (l *Leader) admitQueued() {
+	for n := len(l.Arrivals); n > 0 && !l.pool.Sated(); n-- {
+		l.admit(<-l.Arrivals)
 	}
 }
 
 // tidy clears a few dead moves from the pool. It returns a channel that is ready if there are more, and otherwise nil.
-func (l *leader) tidy() <-chan struct{} {
-	s := l.replica.applied
+func (l *Leader) tidy() <-chan struct{} {
+	s := l.Applied
 	s.RLock()
 	defer s.RUnlock()
 	l.pool.Tidy(s.Ledger)
@@ -110,28 +135,27 @@ func (l *leader) tidy() <-chan struct{} {
 	return ready
 }
 
-func (l *leader) admit(p *pending) {
-	s := l.replica.applied
+func (l *Leader) admit(p *Pending) {
+	s := l.Applied
 	s.RLock()
 	defer s.RUnlock()
-	for i, e := range p.entries {
+	for i, e := range p.Entries {
 		if reason := l.pool.Add(s.Ledger, e, ticket{p, i}); reason != chain.OK {
 			l.refused = append(l.refused, pool.Answer[ticket]{Ticket: ticket{p, i}, Receipt: chain.Receipt{Reason: reason}})
 		}
 	}
-	p.submission = submission{} // The pool may keep the ticket for an hour.
+	p.Submission = Submission{} // The pool may keep the ticket for an hour.
 }
 
 // commitBlock returns once the block is applied. Its answers leave meanwhile, as soon as a majority has it on disk.
-func (l *leader) commitBlock(ctx context.Context, start time.Time, placeLane func(*ledger.Draft)) error {
-	r := l.replica
-	r.applied.Lock()
-	l.pool.Record(r.supply.HeldByMajority())
-	b, answers := l.pool.Build(r.applied.Ledger, start.UnixMilli(), placeLane)
-	r.applied.Unlock()
+func (l *Leader) commitBlock(ctx context.Context, start time.Time, placeLane func(*ledger.Draft)) error {
+	l.Applied.Lock()
+	l.pool.Record(l.HeldByMajority())
+	b, answers := l.pool.Build(l.Applied.Ledger, start.UnixMilli(), placeLane)
+	l.Applied.Unlock()
 	data := l.pool.Rates().Prefix(applied.Proposal(b))
 	built := time.Now()
-	r.metrics.buildSeconds.Observe(built.Sub(start).Seconds())
+	l.Metrics.BuildSeconds.Observe(built.Sub(start).Seconds())
 
 	answers, l.refused = append(answers, l.refused...), nil
 	var answering sync.WaitGroup
@@ -139,19 +163,19 @@ func (l *leader) commitBlock(ctx context.Context, start time.Time, placeLane fun
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answering.Go(func() { l.deliver(ctx, b.Height, answers) })
-	if err := r.member.Propose(ctx, l.term, data); err != nil {
+	if err := l.Member.Propose(ctx, l.term, data); err != nil {
 		return err
 	}
-	r.metrics.commitSeconds.Observe(time.Since(built).Seconds())
-	r.metrics.poolMoves.Set(float64(l.pool.Len()))
-	r.log.Debug("committed", "height", b.Height, "moves", len(b.Entries), "answered", len(answers),
+	l.Metrics.CommitSeconds.Observe(time.Since(built).Seconds())
+	l.Metrics.PoolMoves.Set(float64(l.pool.Len()))
+	l.Log.Debug("committed", "height", b.Height, "moves", len(b.Entries), "answered", len(answers),
 		"bytes", len(data), "build", built.Sub(start), "commit", time.Since(built))
 	return nil
 }
 
 // deliver gives out a block's answers, if the block is committed by the time that ctx ends.
-func (l *leader) deliver(ctx context.Context, height uint64, answers []pool.Answer[ticket]) {
-	committed := &l.replica.applied.Committed
+func (l *Leader) deliver(ctx context.Context, height uint64, answers []pool.Answer[ticket]) {
+	committed := &l.Applied.Committed
 	ours := func(m archive.Mark) bool { return m.Height == height && m.Term == l.term }
 	if committed.Await(ctx, ours) != nil {
 		if last, _ := committed.Get(); !ours(last) {
@@ -159,11 +183,11 @@ func (l *leader) deliver(ctx context.Context, height uint64, answers []pool.Answ
 		}
 	}
 	for _, a := range answers {
-		p := a.Ticket.pending
+		p := a.Ticket.Pending
 		p.receipts[a.Ticket.index] = a.Receipt
 		p.left--
 		if p.left == 0 {
-			p.done(decision{height, p.receipts})
+			p.Done(Decision{height, p.receipts})
 		}
 	}
 }

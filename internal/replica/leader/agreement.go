@@ -1,4 +1,4 @@
-package replica
+package leader
 
 import (
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -10,12 +10,12 @@ import (
 // These are the leader's own two entries in a block of a continuous chain. The caller holds the ledger's lock.
 
 // callRoll begins a block.
-func (l *leader) callRoll(d *ledger.Draft, lane hearing.Lane) {
-	r, rules := l.replica, l.replica.applied.Ledger
+func (l *Leader) callRoll(d *ledger.Draft, lane hearing.Lane) {
+	rules := l.Applied.Ledger
 	if !rules.Constants().Continuous() {
 		return
 	}
-	lossAccepted := consensus.Position{Term: l.term}.Era() != r.applied.Era
+	lossAccepted := consensus.Position{Term: l.term}.Era() != l.Applied.Era
 	roll := chain.Roll{Height: rules.Height() + 1, Restored: lossAccepted || lane.Restored}
 	for _, s := range rules.Seats() {
 		if !roll.Restored && !lane.Present.Has(s.Key) {
@@ -26,13 +26,13 @@ func (l *leader) callRoll(d *ledger.Draft, lane hearing.Lane) {
 		return
 	}
 	if reason := d.Lead(roll); reason != chain.OK {
-		r.log.Error("a block refuses its roll", "reason", reason)
+		l.Log.Error("a block refuses its roll", "reason", reason)
 	}
 }
 
 // agree ends a block with an agreement, if every seat that is awake has endorsed one claim.
-func (l *leader) agree(d *ledger.Draft, endorsements hearing.Endorsements) {
-	rules := l.replica.applied.Ledger
+func (l *Leader) agree(d *ledger.Draft, endorsements hearing.Endorsements) {
+	rules := l.Applied.Ledger
 	if len(endorsements) == 0 || rules.Game() == nil || !rules.Played().Continuous() {
 		return
 	}
@@ -42,7 +42,7 @@ func (l *leader) agree(d *ledger.Draft, endorsements hearing.Endorsements) {
 	}
 	// The claim may be yet to come, and a ledger that has been restored takes no agreement for a while.
 	if reason := d.Lead(a); reason != chain.OK && reason != chain.UnknownNode && reason != chain.Early {
-		l.replica.log.Error("a block refuses an agreement", "epoch", a.Epoch, "reason", reason)
+		l.Log.Error("a block refuses an agreement", "epoch", a.Epoch, "reason", reason)
 	}
 }
 

@@ -1,4 +1,4 @@
-package replica
+package leader
 
 import (
 	"context"
@@ -8,38 +8,36 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/replica/hearing"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/rules/worklist"
-	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
-// run builds blocks until ctx ends or the replica stops leading. No block waits for a round.
-func (l *leader) run(ctx context.Context) error {
-	r := l.replica
-	last := r.lastBlock()
-	term := r.seats.BeginTerm(l.term, last.Height, last.List)
+// Run builds blocks until ctx ends or the replica stops leading. No block waits for a round.
+func (l *Leader) Run(ctx context.Context) error {
+	last := l.lastBlock()
+	term := l.Seats.BeginTerm(l.term, last.Height, last.List)
 	defer term.Resign()
 	// The last block kept the leader from its pool for this long. At first that leaves the followers a moment to send their waiting moves again.
-	away := r.blockTime / 2
+	away := l.BlockTime / 2
 	for due := l.firstDue(); ; {
-		if err := l.gather(ctx, time.After(time.Until(cutAt(due, time.Now(), away, r.blockTime)))); err != nil {
+		if err := l.gather(ctx, time.After(time.Until(cutAt(due, time.Now(), away, l.BlockTime)))); err != nil {
 			return err
 		}
 		lane, now, refused := term.Cut(), time.Now(), false
-		r.metrics.delaySeconds.Observe(max(now.Sub(due), 0).Seconds())
-		due = nextDue(due, now, r.blockTime)
+		l.Metrics.DelaySeconds.Observe(max(now.Sub(due), 0).Seconds())
+		due = nextDue(due, now, l.BlockTime)
 		l.pool.EndWith(func(d *ledger.Draft) { l.agree(d, lane.Endorsements) })
 		err := l.commitBlock(ctx, now, func(d *ledger.Draft) { refused = l.place(d, lane) })
 		if err != nil {
 			return err
 		}
-		last = r.lastBlock()
+		last = l.lastBlock()
 		last.Refused, last.Restored = refused, lane.Restored
 		term.Applied(last)
 		away = time.Since(now)
 	}
 }
 
-func (r *Replica) lastBlock() (b hearing.Block) {
-	r.applied.Look(func(l *ledger.Ledger) {
+func (l *Leader) lastBlock() (b hearing.Block) {
+	l.Applied.Look(func(l *ledger.Ledger) {
 		b = hearing.Block{Height: l.Height(), Tick: l.Head().Tick, List: worklist.Of(l)}
 	})
 	return b
@@ -47,8 +45,8 @@ func (r *Replica) lastBlock() (b hearing.Block) {
 
 // place puts the seats' moves into a block, and reports whether it has refused one that is due.
 // An honest move may have been dropped as a copy of that one, so no tick is risked. The caller holds the ledger's lock.
-func (l *leader) place(d *ledger.Draft, lane hearing.Lane) (refused bool) {
-	rules := l.replica.applied.Ledger
+func (l *Leader) place(d *ledger.Draft, lane hearing.Lane) (refused bool) {
+	rules := l.Applied.Ledger
 	l.callRoll(d, lane)
 	// A pipelined chain takes one claim of a seat in a block. An honest seat has no second, since it is asked for that only once the first is in.
 	claimed := map[chain.Key]bool{}
@@ -62,7 +60,7 @@ func (l *leader) place(d *ledger.Draft, lane hearing.Lane) (refused bool) {
 			claimed[e.Seat] = rules.Played().Pipelined()
 		}
 		if reason != chain.OK && !e.Excuses(reason) {
-			l.replica.log.Error("a block refuses a move that the work list took", "kind", e.Move.Kind(), "reason", reason)
+			l.Log.Error("a block refuses a move that the work list took", "kind", e.Move.Kind(), "reason", reason)
 			refused = true
 		}
 	}
@@ -70,14 +68,4 @@ func (l *leader) place(d *ledger.Draft, lane hearing.Lane) (refused bool) {
 		d.WithholdTick()
 	}
 	return refused
-}
-
-// keepLeavingDeafness has a leader hand over when it cannot close its rounds for a fault of its own.
-func (r *Replica) keepLeavingDeafness(ctx context.Context) error {
-	for wait.For(ctx, 100*time.Millisecond) {
-		if why := r.seats.Unfit(); why != nil {
-			r.member.HandOver(why.Error())
-		}
-	}
-	return nil
 }

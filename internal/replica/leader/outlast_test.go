@@ -1,4 +1,4 @@
-package replica
+package leader
 
 import (
 	"log/slog"
@@ -109,7 +109,7 @@ func outlast(t *testing.T, c chain.Constants, commit time.Duration, control bool
 	truth := judgetest.Run(t, start, program, c.TraceBits, []chain.Hash{first.Outcome.Messages[0].Chunk()})
 	standing := l.Standing()
 
-	lead := newLeader(&Replica{applied: &applied.Chain{Ledger: l}, constants: c, log: slog.Default()}, 1)
+	lead := New(Config{Applied: &applied.Chain{Ledger: l}, Log: slog.Default()}, 1)
 	hearer := hearing.New(hearing.Config{
 		Constants: c, Timing: hearing.TimingOf(c), Own: place.Certificate{Place: 1, Replicas: 1}, LinkRate: linkRate, Random: rand.New(rand.NewPCG(1, 2)),
 		Valid: worklist.Checker{Constants: c, Judge: judge.Check}.Valid, Peers: alone{}, Parts: alone{},
@@ -166,7 +166,7 @@ func outlast(t *testing.T, c chain.Constants, commit time.Duration, control bool
 					bestLie = max(bestLie, claim.Total)
 				}
 			}
-			hearer.Applied(lead.replica.lastBlock())
+			hearer.Applied(lead.lastBlock())
 			block = nil
 		}
 		if now%seatwire.TimingOf(2*time.Second).Head == 0 {

@@ -1,4 +1,4 @@
-package replica
+package intake
 
 import (
 	"bufio"
@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/replica/leader"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/frame"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
@@ -28,17 +29,17 @@ const (
 
 // forwarder is the follower's end of one such stream.
 type forwarder struct {
-	arrivals chan *pending
+	arrivals chan *leader.Pending
 	opened   chan struct{} // It is closed once the leader has taken the stream.
 
 	// mu guards waiting, which holds what to do with the decision on each serial number.
 	// The leader's pool bounds it, since the leader decides on every envelope that it does not keep.
 	mu      sync.Mutex
-	waiting map[uint64]func(decision)
+	waiting map[uint64]func(leader.Decision)
 }
 
 func newForwarder() *forwarder {
-	return &forwarder{arrivals: make(chan *pending, mostArrivals), opened: make(chan struct{}), waiting: map[uint64]func(decision){}}
+	return &forwarder{arrivals: make(chan *leader.Pending, leader.MostArrivals), opened: make(chan struct{}), waiting: map[uint64]func(leader.Decision){}}
 }
 
 // run carries submissions to the leader at url until ctx ends or the stream breaks.
@@ -69,7 +70,7 @@ func (f *forwarder) run(ctx context.Context, client *http.Client, url string) er
 func (f *forwarder) send(ctx context.Context, w *bufio.Writer) error {
 	var header wire.Writer
 	for serial := uint64(1); ; serial++ {
-		var p *pending
+		var p *leader.Pending
 		select {
 		case p = <-f.arrivals:
 		default:
@@ -83,12 +84,12 @@ func (f *forwarder) send(ctx context.Context, w *bufio.Writer) error {
 			}
 		}
 		f.mu.Lock()
-		f.waiting[serial] = p.done
+		f.waiting[serial] = p.Done
 		f.mu.Unlock()
 		header = header[:0]
 		header.U64(serial)
-		header.Len(len(p.encoded))
-		if err := frame.Write(w, header, p.encoded); err != nil {
+		header.Len(len(p.Encoded))
+		if err := frame.Write(w, header, p.Encoded); err != nil {
 			return err
 		}
 	}
@@ -104,8 +105,8 @@ func (f *forwarder) receive(from io.Reader) error {
 			return err
 		}
 		r := wire.NewReader(body)
-		serial, d := r.U64(), decision{height: r.U64()}
-		d.receipts = wire.ReadList(r, 9, func(r *wire.Reader) chain.Receipt {
+		serial, d := r.U64(), leader.Decision{Height: r.U64()}
+		d.Receipts = wire.ReadList(r, 9, func(r *wire.Reader) chain.Receipt {
 			return chain.Receipt{Reason: chain.Reason(r.U8()), Height: r.U64()}
 		})
 		r.SectionsOrSkip(nil)
@@ -122,8 +123,8 @@ func (f *forwarder) receive(from io.Reader) error {
 }
 
 // serveForward is the leader's end of a follower's stream.
-func (r *Replica) serveForward(w http.ResponseWriter, request *http.Request) {
-	to, replaced := r.intake.Get()
+func (in *Service) serveForward(w http.ResponseWriter, request *http.Request) {
+	to, replaced := in.route.Get()
 	if !to.leads {
 		http.Error(w, "not the leader", http.StatusServiceUnavailable)
 		return
@@ -134,7 +135,7 @@ func (r *Replica) serveForward(w http.ResponseWriter, request *http.Request) {
 	go func() {
 		defer cancel()
 		err := takeForwarded(ctx, bufio.NewReaderSize(request.Body, 64<<10), to, out)
-		r.log.Debug("a follower's stream ended", "error", err)
+		in.Log.Debug("a follower's stream ended", "error", err)
 	}()
 	for control := http.NewResponseController(w); control.Flush() == nil; {
 		select {
@@ -150,7 +151,7 @@ func (r *Replica) serveForward(w http.ResponseWriter, request *http.Request) {
 	}
 }
 
-func takeForwarded(ctx context.Context, from io.Reader, to intake, out *replies) error {
+func takeForwarded(ctx context.Context, from io.Reader, to route, out *replies) error {
 	for {
 		body, err := frame.Read(from, nil, 8+4+chain.MaxEnvelopeSize+forwardSlack)
 		if err != nil {
@@ -163,7 +164,7 @@ func takeForwarded(ctx context.Context, from io.Reader, to intake, out *replies)
 			return errors.Join(wire.ErrMalformed, reason)
 		}
 		select {
-		case to.arrivals <- newPending(submission{entries: envelope.Entries()}, func(d decision) { out.add(serial, d) }):
+		case to.arrivals <- leader.NewPending(leader.Submission{Entries: envelope.Entries()}, func(d leader.Decision) { out.add(serial, d) }):
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -179,11 +180,11 @@ type replies struct {
 	frames wire.Writer
 }
 
-func (r *replies) add(serial uint64, d decision) {
-	w := make(wire.Writer, 0, 8+8+4+9*len(d.receipts))
+func (r *replies) add(serial uint64, d leader.Decision) {
+	w := make(wire.Writer, 0, 8+8+4+9*len(d.Receipts))
 	w.U64(serial)
-	w.U64(d.height)
-	wire.WriteList(&w, d.receipts, func(r chain.Receipt, w *wire.Writer) { w.U8(uint8(r.Reason)); w.U64(r.Height) })
+	w.U64(d.Height)
+	wire.WriteList(&w, d.Receipts, func(r chain.Receipt, w *wire.Writer) { w.U8(uint8(r.Reason)); w.U64(r.Height) })
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.frames.Bytes(w)

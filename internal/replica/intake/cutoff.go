@@ -1,4 +1,4 @@
-package replica
+package intake
 
 import (
 	"context"
@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
+	"github.com/kestrel-bridge/kestrel/internal/replica/leader"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
@@ -48,19 +49,19 @@ func (t *trouble) ended(err error, now time.Time) {
 }
 
 // keepForwarding opens one stream after another to a view's leader, until ctx ends.
-func (r *Replica) keepForwarding(ctx context.Context, view consensus.View) {
-	t := trouble{patience: r.member.Patience()}
-	var offered intake
-	offer := func(arrivals chan<- *pending) {
+func (in *Service) keepForwarding(ctx context.Context, view consensus.View) {
+	t := trouble{patience: in.Member.Patience()}
+	var offered route
+	offer := func(arrivals chan<- *leader.Pending) {
 		if t.cutOff {
 			arrivals = nil
 		}
 		// Each change wakes every call that waits, so an attempt that reaches no leader makes none.
-		if next := (intake{arrivals: arrivals, cutOff: t.cutOff}); next != offered {
+		if next := (route{arrivals: arrivals, cutOff: t.cutOff}); next != offered {
 			offered = next
-			r.intake.Set(next)
+			in.route.Set(next)
 		}
-		r.member.SetForwarding(view.Term, !t.cutOff)
+		in.Member.SetForwarding(view.Term, !t.cutOff)
 	}
 	for ; ctx.Err() == nil; wait.For(ctx, retryPause) {
 		f, wasCutOff := newForwarder(), t.cutOff
@@ -76,32 +77,32 @@ func (r *Replica) keepForwarding(ctx context.Context, view consensus.View) {
 			if wait.For(attempt, t.proof()) {
 				t.proved()
 				if wasCutOff {
-					r.log.Info("forwarding again", "leader", view.Leader)
+					in.Log.Info("forwarding again", "leader", view.Leader)
 					offer(f.arrivals)
 				}
 			}
 		})
-		err := f.run(attempt, r.member.Peers().Client, view.Leader.URL())
+		err := f.run(attempt, in.Member.Peers().Client, view.Leader.URL())
 		end()
 		proving.Wait()
 		if ctx.Err() != nil {
 			return
 		}
-		r.log.Debug("the way to the leader closed", "leader", view.Leader, "term", view.Term, "error", err)
+		in.Log.Debug("the way to the leader closed", "leader", view.Leader, "term", view.Term, "error", err)
 		t.ended(err, time.Now())
 		if t.cutOff && !wasCutOff {
-			r.log.Warn("not serving", "why", errCutOff, "error", err)
+			in.Log.Warn("not serving", "why", errCutOff, "error", err)
 		}
 		offer(nil)
 	}
 }
 
-// ready is nil if the replica can do all that a client may ask of it. Otherwise it says why not.
-func (r *Replica) ready() error {
-	if err := r.reads.InTouch(); err != nil {
+// Ready is nil if the replica can do all that a client may ask of it. Otherwise it says why not.
+func (in *Service) Ready() error {
+	if err := in.Reads.InTouch(); err != nil {
 		return err
 	}
-	if to, _ := r.intake.Get(); to.cutOff {
+	if to, _ := in.route.Get(); to.cutOff {
 		return errCutOff
 	}
 	return nil
