@@ -60,6 +60,34 @@ func TestEachFolderIsBuiltOnlyFromThoseBeforeIt(t *testing.T) {
 	}
 }
 
+// replicaParts lists the packages of internal/replica, each of which may import only those after it.
+var replicaParts = strings.Fields(`
+	intake leader pool
+	attest query forecast references
+	supply heads uplink seatport hearing links echo
+	backup datadir keydir directory
+	barrier applied archive partstore rates
+	consensus peerport`)
+
+func TestEachPartOfAReplicaIsBuiltOnlyFromThoseAfterIt(t *testing.T) {
+	rank := func(name string) int {
+		return slices.IndexFunc(replicaParts, func(part string) bool { return within(name, "internal/replica/"+part) })
+	}
+	for importer, paths := range imports(t, "internal/replica/...") {
+		if !strings.HasPrefix(importer, "internal/replica/") {
+			continue
+		}
+		if rank(importer) < 0 {
+			t.Errorf("the rule does not name %s", importer)
+		}
+		for _, path := range paths {
+			if within(path, "internal/replica") && rank(path) < rank(importer) {
+				t.Errorf("%s imports %s", importer, path)
+			}
+		}
+	}
+}
+
 func TestWhatOthersBuildOnIsBuiltFromNoServerAndNoLab(t *testing.T) {
 	for _, name := range []string{"api", "chain", "client"} {
 		for built := range imports(t, name) {

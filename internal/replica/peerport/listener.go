@@ -37,7 +37,7 @@ type listener struct {
 	end       context.CancelCauseFunc
 	running   sync.WaitGroup
 	proved    chan net.Conn
-	// handshakes holds a token for each that is under way, by the place that knocked. Strangers are at 0.
+	// handshakes holds a token for each that is under way, by the place that its preauth proved. Strangers are at 0.
 	handshakes map[ID]chan struct{}
 	// strangers lets a few callers begin a handshake without a good preauth. That saves a peer's first call a second try,
 	// and tells a replaced holder why it is refused. A flood can use it up, so no peer that listens depends on it.

@@ -31,7 +31,7 @@ import (
 
 // preauth is the start of a call to the peers' port.
 type preauth struct {
-	Mark   byte        // It is knockMark.
+	Mark   byte        // It is preauthMark.
 	Place  uint8       // This is the caller's.
 	Badge  lobby.Badge // Only the kernel reads it.
 	Salt   uint64
@@ -49,7 +49,7 @@ type preauthReply struct {
 const (
 	preauthMark = 'K' // No record of TLS begins so.
 	badgeOffset = 2
-	// A salt is changed at the first preauth after saltLife, or at its maxKnocks'th. The one before it stays good.
+	// A salt is changed at the first preauth after saltLife, or at its maxPerSalt'th. The one before it stays good.
 	// So whoever overhears a badge can soon crowd no lobby with it, and a salt that nobody uses never runs out.
 	saltLife, maxPerSalt = 10 * time.Second, 4096
 )

@@ -25,7 +25,7 @@ import (
 // listener. They all take turns to have a knock judged.
 //
 // Some paths drop hails, or SYNs that carry data, and a seat's SYN is then bare. The kernel would drop that too if the common queue were full.
-// So while that queue is crowded, bare SYNs go to the cookie listener: a listener with no queue, which answers each with a SYN cookie and keeps nothing.
+// So while that queue is crowded, bare SYNs go to the cookie listener. That has no queue, answers each with a SYN cookie, and keeps nothing.
 // The kernel then picks a listener afresh for the packet that holds the knock. With a badge, that reaches its lobby.
 // Without one, it has the same chance of a place in the common queue as a stranger's packet, and the seat sends copies until one gets in.
 
