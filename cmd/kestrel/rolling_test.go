@@ -25,7 +25,7 @@ func grownWires() []edit {
 		{"replica/hearing/message.go", `return (w|chain.AppendMove\(w, m.Move\))\n`, "return append($1, " + section + "...)\n"},
 		{"replica/links/wire.go", `s.unsent\[of\] = w\n`, "s.unsent[of] = " + grown + "\n"},
 		{"replica/intake/forward.go", `r.frames.Bytes\(w\)`, "r.frames.Bytes(" + grown + ")"},
-		{"replica/intake/forward.go", `, p.encoded\)`, ", p.encoded, []byte(" + section + "))"},
+		{"replica/intake/forward.go", `, p.Encoded\)`, ", p.Encoded, []byte(" + section + "))"},
 		{"replica/peerport/stream/stream.go", `err = frame.Write\(w\)`, "$0; var none wire.Writer; place.Roster{}.Write(&none); _ = frame.Write(w, []byte{byte(len(none)), 0, 0, 0}, none, []byte{200})"},
 		{"replica/peerport/stream/stream.go", `w.Bytes\((roster)\)`, "w.Bytes(append($1, " + section + "...))"},
 		{"replica/consensus/message.go", `return (binary.Append\(.*)`, "b, err := $1; return append(b, " + section + "...), err"},
