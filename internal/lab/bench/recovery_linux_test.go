@@ -62,6 +62,17 @@ func BenchmarkAWipe(b *testing.B) {
 		}
 		w.time()
 	})
+	// This takes the most memory: as many epochs are pending as the budgets allow, and each changes every tile of the tables.
+	b.Run("spread", func(b *testing.B) {
+		c := chain.ReferenceContinuous()
+		w := newWipe(b, c)
+		for block := range int(c.Bounds().PendingEpochs-1) * int(c.PipelineTicks) {
+			w.offer(5500, func() chain.Move { return chain.Withdraw{To: keyOf(w.someone()), Amount: 1} })
+			w.offer(block%2, w.costliestCall)
+			w.commit()
+		}
+		w.time()
+	})
 }
 
 const wipeAccounts = 8_388_000
