@@ -44,6 +44,12 @@ A column costs its entropy, so a field with few values has a bound. `pack_test.g
 The old figures, 211 s and 205 s, assumed that nothing compresses. But they left out five things: packets' headers (7% of a share), the leader's pause while it commits, the deposits' records (25 to 34 MB), the proofs, and the least price of a part. With those the first was about 275 s, which is past the budget.
 It is now 202 s. An hourly chain's is 207 s, since no guard keeps its calls from coming last. A guest that writes outside the tables has no such bound, and a validator logs an estimate from its own state.
 
+## The validator's memory
+
+At the guard's limits, in ten epochs, its live heap is 1,333 MiB. But with 8.4 million accounts, and 3 million withdrawals and the calls spread over 18 pending epochs, it was 3,505 MiB. With the collector's room that leaves nothing of 4 GiB.
+Ten scattered writes to each tile made each epoch's end a whole new copy of the tables. A tile now shares an earlier version, and lists the words that differ, until those are a quarter of it. That gives 2,089 MiB, and 84 s of CPU against 82 (`AWipe/spread`, one run each, side by side on crowded cores).
+The same run pays all the withdrawals. Pages cannot hold up a game, since each turn asks for the games' moves first.
+
 ## Tests that changed
 
 | test | change |

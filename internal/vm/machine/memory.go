@@ -57,8 +57,18 @@ func (t *TileTree) Build(tile *Tile) {
 type subtree struct {
 	hash   merkle.Hash
 	halves [2]*subtree
-	tile   *Tile
+	// A tile that differs in few words from an earlier version shares that, and lists those words. A validator
+	// holds the end of each pending epoch, and a few writes can touch every tile. See journal/packing.md.
+	tile  *Tile
+	patch []patchedWord
 }
+
+type patchedWord struct {
+	offset uint16
+	value  [8]byte
+}
+
+const mostPatched = TileSize / 8 / 4
 
 var zeroTile Tile
 
@@ -91,7 +101,24 @@ func (n *subtree) find(id TileID) *Tile {
 	if leaf == nil {
 		return &zeroTile
 	}
-	return leaf.tile
+	if len(leaf.patch) == 0 {
+		return leaf.tile
+	}
+	tile := new(Tile)
+	leaf.read(tile)
+	return tile
+}
+
+// read copies out the tile n.
+func (n *subtree) read(into *Tile) {
+	if n == nil {
+		*into = zeroTile
+		return
+	}
+	*into = *n.tile
+	for _, w := range n.patch {
+		copy(into[w.offset:], w.value[:])
+	}
 }
 
 // tilesPerCore is about a millisecond's hashing, which is worth handing to another core.
@@ -124,15 +151,28 @@ func (n *subtree) with(height int, ids []TileID, tileOf func(TileID) *Tile) *sub
 }
 
 func (n *subtree) withTile(tile *Tile) *subtree {
-	switch {
-	case *tile == zeroTile:
+	if *tile == zeroTile {
 		return nil
-	case n != nil && *tile == *n.tile:
-		return n
+	}
+	leaf := subtree{tile: tile}
+	if n != nil {
+		patch := make([]patchedWord, 0, mostPatched+1)
+		for at := 0; at < TileSize && len(patch) <= mostPatched; at += 8 {
+			if value := [8]byte(tile[at:]); value != [8]byte(n.tile[at:]) {
+				patch = append(patch, patchedWord{uint16(at), value})
+			}
+		}
+		if slices.Equal(patch, n.patch) {
+			return n
+		}
+		if len(patch) <= mostPatched {
+			leaf.tile, leaf.patch = n.tile, append([]patchedWord(nil), patch...)
+		}
 	}
 	var nodes TileTree
 	nodes.Build(tile)
-	return &subtree{hash: nodes[1], tile: tile}
+	leaf.hash = nodes[1]
+	return new(leaf)
 }
 
 // walk visits the tiles under the index'th node of its level, in order, until

@@ -84,7 +84,10 @@ func (s *State) Node(node Node) merkle.Hash {
 }
 
 // ReadTile copies out one tile.
-func (s *State) ReadTile(id TileID, into *Tile) { *into = *s.memory.find(id) }
+func (s *State) ReadTile(id TileID, into *Tile) {
+	leaf, _ := s.memory.at(Tiles + Node(id))
+	leaf.read(into)
+}
 
 // TileRoots yields the root of each tile that is not all zeros, in order.
 func (s *State) TileRoots() iter.Seq2[TileID, merkle.Hash] {

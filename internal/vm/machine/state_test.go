@@ -93,3 +93,30 @@ func TestPageOpensTheSeal(t *testing.T) {
 		}
 	}
 }
+
+func TestVersionsOfATileShareItAndStayTrue(t *testing.T) {
+	random, id := rand.New(rand.NewPCG(1, 1)), TileOf(abi.Balances)
+	var s State
+	var tile Tile
+	versions, copies := map[*State]Tile{}, map[*Tile]bool{}
+	for range 500 {
+		for range 8 {
+			tile[8*random.IntN(TileSize/8)+7] = byte(random.IntN(3))
+		}
+		s.Write(id.Address(), tile[:])
+		leaf, _ := s.memory.at(Tiles + Node(id))
+		versions[s.Clone()], copies[leaf.tile] = tile, true
+	}
+	for version, want := range versions {
+		var fresh State
+		var whole, read Tile
+		fresh.Write(id.Address(), want[:])
+		version.ReadTile(id, &whole)
+		if version.Read(id.Address(), read[:]); whole != want || read != want || version.Root() != fresh.Root() {
+			t.Fatal("a version is not what was written")
+		}
+	}
+	if len(copies) > 500*8/mostPatched {
+		t.Errorf("500 versions keep %d copies", len(copies))
+	}
+}
