@@ -55,3 +55,11 @@ func TestAPayoutDoesNotRepeatWhatAnEarlierReleasePaid(t *testing.T) { // bug 842
 	term.run(fmt.Sprintf("mkdir -p %s; echo '%s' >%[1]s/%[3]s.json", dir, text, o.ID()))
 	term.fail("kestrel payout rows.csv", "an earlier release ordered it, as "+o.ID().String())
 }
+
+func TestAFileOfResultsPaysNoRowAgain(t *testing.T) { // bug 1362
+	term := startChain(t)
+	shop, pay := term.shop()
+	term.run(pay + "; echo 'invoice 7; -10%," + shop + ",7' >rows.csv; kestrel payout rows.csv")
+	term.fail("kestrel payout rows.results.csv", "mark for text")
+	term.run(`tr -d "'" <rows.results.csv >mended.csv; kestrel payout mended.csv`, "Saved before: 1 row")
+}

@@ -60,16 +60,25 @@ func TestWithdrawAllIsSafeToRetryAndCanBeMeantAgain(t *testing.T) {
 	term.fail(all+" --watchers=", "watcher")
 }
 
-func TestWithdrawAllReportsNoOtherPaymentAsItsOwn(t *testing.T) { // bug 840
+func TestWithdrawAllReportsNoOtherPaymentAsItsOwn(t *testing.T) { // bugs 840 and 1361
 	term := startChain(t)
 	shop, pay := term.shop()
 	term.run(pay + "; kestrel deposit 30 --to " + shop)
 	all := "kestrel withdraw all --key shop.key --wait --json"
-	first := anID.FindString(term.run(all + " --reference monday"))
-	for _, another := range []string{" --reference tuesday", " --to $(kestrel key show treasury.key)"} {
-		if said := term.run(all + another); strings.Contains(said, first) || !strings.Contains(said, `{"amount":0}`) {
-			t.Errorf("with%s, the empty account says:\n%s", another, said)
+	isNone := func(first string, others ...string) {
+		for _, another := range others {
+			if said := term.run(all + another); strings.Contains(said, first) || !strings.Contains(said, `{"amount":0}`) {
+				t.Errorf("with%s, the empty account says:\n%s", another, said)
+			}
 		}
 	}
+	const elsewhere = " --to $(kestrel key show treasury.key)"
+	first := anID.FindString(term.run(all + " --reference monday"))
+	isNone(first, " --reference tuesday", elsewhere, "")
 	term.run(all+" --reference monday", first)
+
+	term.run("kestrel deposit 31 --to " + shop)
+	second := anID.FindString(term.run(all))
+	isNone(second, " --reference tuesday", elsewhere, " --tag bob")
+	term.run(all, second)
 }

@@ -35,14 +35,14 @@ func (c *withdrawCmd) Run(ctx context.Context, w *wallet.Wallet) error {
 	if err != nil {
 		return err
 	}
-	if c.Amount == 0 {
-		if c.Amount, err = w.WholeBalance(ctx); err != nil {
+	move := chain.Withdraw{To: to, Amount: c.Amount, Tag: c.use(w)}
+	if move.Amount == 0 {
+		if move.Amount, err = w.WholeBalance(ctx); err != nil {
 			return err
-		} else if c.Amount == 0 {
-			return w.NothingToWithdraw(ctx, to, c.Wait)
+		} else if move.Amount == 0 {
+			return w.NothingToWithdraw(ctx, move, c.Wait)
 		}
 	}
-	move := chain.Withdraw{To: to, Amount: c.Amount, Tag: c.use(w)}
 	if !c.Fast {
 		return w.Withdraw(ctx, move, c.Wait)
 	}

@@ -2,6 +2,7 @@
 package sheet
 
 import (
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -54,7 +55,7 @@ func ReadPayouts(file []byte) ([]Row, error) {
 	text := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(textfile.Decode(file)))
 	for _, separator := range ",;\t|" {
 		if l, records, found := findLayout(text, separator); found {
-			if err := checkTitle(text, l.header.line); err != nil {
+			if err := cmp.Or(checkTitle(text, l.header.line), checkQuoted(append(records, l.header), separator)); err != nil {
 				return nil, err
 			}
 			return l.readRows(records)
@@ -70,6 +71,19 @@ func checkTitle(text string, header int) error {
 	if at := anAddress.FindStringIndex(text); at != nil {
 		if line := 1 + strings.Count(text[:at[0]], "\n"); line < header {
 			return Problems{{line, fmt.Sprintf("it has an address, and is above the header in row %d; move it below, with the same separator, or delete it", header)}}
+		}
+	}
+	return nil
+}
+
+// checkQuoted looks for a payment inside a cell, where two stray quotation marks would put it.
+func checkQuoted(records []record, separator rune) error {
+	isPayment := func(line string) bool { return anAddress.MatchString(line) && strings.ContainsRune(line, separator) }
+	for _, r := range records {
+		for _, cell := range r.cells {
+			if slices.ContainsFunc(strings.Split(cell, "\n"), isPayment) {
+				return Problems{{r.line, "one of its cells holds what looks like another payment; remove the quotation marks around that, or else its address"}}
+			}
 		}
 	}
 	return nil
@@ -230,8 +244,8 @@ func checkReference(text string) error {
 		return fmt.Errorf("the reference %.80q has a line break or another control character in it", text)
 	case mangled.MatchString(text):
 		return fmt.Errorf("the reference %q is what a spreadsheet shows in place of a value; make the column text, and enter it again", text)
-	case text[0] == '\'' || strings.HasPrefix(text, `="`):
-		return fmt.Errorf("the reference %.80q begins with a spreadsheet's mark for text, which may or may not belong to it; remove the mark", text)
+	case markedAsText.MatchString(text):
+		return fmt.Errorf("the reference %.80q has a spreadsheet's mark for text, such as an apostrophe, which may or may not belong to it; remove the mark", text)
 	}
 	return nil
 }

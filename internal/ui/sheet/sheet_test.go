@@ -92,3 +92,14 @@ func TestATagColumnIsNeverPassedOver(t *testing.T) { // bug 1122
 		}
 	}
 }
+
+func TestNoPaymentIsPassedOverInsideACell(t *testing.T) { // bug 1363
+	for _, text := range []string{"note\na,@,1,\"\nb,@,2,\"", "note\na,@,1,\"rent\nb,@,2,pipe of 5\"\nc,@,3,", "\"note\na,@,1,x\"\nb,@,2,"} {
+		if rows, err := read("reference,to,amount," + text); err == nil || !strings.Contains(err.Error(), "quotation mark") {
+			t.Errorf("%q gives %v, %v", text, rows, err)
+		}
+	}
+	if _, err := read("reference,to,amount,note\na,@,1,\"it was\n@\""); err != nil {
+		t.Errorf("a note that only names an address gives %v", err)
+	}
+}

@@ -7,7 +7,13 @@ import (
 )
 
 // Where lists are separated by semicolons, a spreadsheet begins a new cell at one, and may drop the spaces and quotation marks after it.
-var formula = regexp.MustCompile(`(^|;)([\p{Z}\p{Cc}"]*[-=+@＝＋－＠])`)
+const formulaStart = `([\p{Z}\p{Cc}"]*[-=+@＝＋－＠])`
+
+var (
+	formula = regexp.MustCompile(`(^|;)` + formulaStart)
+	// markedAsText matches whatever Write has changed, and what spreadsheets put before text.
+	markedAsText = regexp.MustCompile(`^'|^="|;'` + formulaStart)
+)
 
 // Write writes one row. A cell that a spreadsheet would run as a formula gets an apostrophe before it.
 func Write(to io.Writer, cells ...string) error {

@@ -47,12 +47,12 @@ func (w *Wallet) newestBalance(ctx context.Context) (uint64, error) {
 	if err != nil {
 		return 0, sentNothing(err)
 	}
-	last, _, height, err := w.lastWithdrawal(ctx)
+	last, height, err := w.lastWithdrawals(ctx)
 	if err != nil {
 		return 0, sentNothing(err)
 	}
 	if !w.named() && w.After == (chain.MoveID{}) {
-		w.After = last
+		w.After = last[0]
 	}
 	ctx, cancel := context.WithTimeout(ctx, w.Timeout)
 	defer cancel()
@@ -69,33 +69,44 @@ func (w *Wallet) newestBalance(ctx context.Context) (uint64, error) {
 	}
 }
 
-// lastWithdrawal is zero if the ledger keeps none of the account's, as of a height.
-func (w *Wallet) lastWithdrawal(ctx context.Context) (id chain.MoveID, to string, height uint64, err error) {
+// lastWithdrawals gives the account's newest two, as of a height. Those that the ledger lacks are zero.
+func (w *Wallet) lastWithdrawals(ctx context.Context) (ids [2]chain.MoveID, height uint64, err error) {
 	list, err := ask(ctx, w, func(ctx context.Context) (*api.WithdrawalsResponse, error) {
-		return w.Ledger.Withdrawals(ctx, w.Key(), chain.MoveID{}, 1)
+		return w.Ledger.Withdrawals(ctx, w.Key(), chain.MoveID{}, 2)
 	})
-	if len(list.GetWithdrawals()) > 0 {
-		to, err = list.Withdrawals[0].To, id.UnmarshalText([]byte(list.Withdrawals[0].Id))
+	for i := range min(len(list.GetWithdrawals()), len(ids)) {
+		err = cmp.Or(err, ids[i].UnmarshalText([]byte(list.Withdrawals[i].Id)))
 	}
-	return id, to, list.GetHeight(), err
+	return ids, list.GetHeight(), err
 }
 
 // NothingToWithdraw ends a withdrawal of everything from an empty account. This may be the retry of the one that
-// emptied it, so if it is to wait, it waits for the account's last. It is no retry if it has a name, or another recipient.
-func (w *Wallet) NothingToWithdraw(ctx context.Context, to chain.Key, untilFinal bool) error {
+// emptied it, so if it is to wait, it waits for that.
+func (w *Wallet) NothingToWithdraw(ctx context.Context, move chain.Withdraw, untilFinal bool) error {
 	if w.PrintOnly {
 		return errors.New("the account holds nothing in Kestrel, so there is no request to print")
 	}
-	last, paidTo, _, err := w.lastWithdrawal(ctx)
-	if err != nil {
-		return err
-	}
 	w.note("The account holds nothing in Kestrel, so nothing was sent.")
-	if !untilFinal || w.named() || paidTo != to.String() {
-		return w.report(struct {
-			Amount uint64 `json:"amount"`
-		}{}, "")
+	if untilFinal && !w.named() {
+		if last, same, err := w.lastIsLike(ctx, move); err != nil {
+			return err
+		} else if same {
+			w.note("Its last withdrawal is %s.", last)
+			return w.Track(ctx, last, true)
+		}
 	}
-	w.note("Its last withdrawal is %s.", last)
-	return w.Track(ctx, last, true)
+	return w.report(struct {
+		Amount uint64 `json:"amount"`
+	}{}, "")
+}
+
+// lastIsLike reports whether the account's last withdrawal has the reference that this command would have given it.
+func (w *Wallet) lastIsLike(ctx context.Context, move chain.Withdraw) (id chain.MoveID, same bool, _ error) {
+	last, _, err := w.lastWithdrawals(ctx)
+	if err != nil || last[0] == (chain.MoveID{}) {
+		return id, false, err
+	}
+	saved, err := ask(ctx, w, func(ctx context.Context) (*api.MoveResponse, error) { return w.Ledger.Move(ctx, last[0]) })
+	move.Amount = saved.GetMove().GetAmount()
+	return last[0], saved.GetMove().GetReference() == w.referenceAfter(&job{asked: move}, last[1].String()).String(), err
 }

@@ -41,9 +41,9 @@ func whyForgotten(height uint64) string {
 	return fmt.Sprintf("it was sent at block %d and may have been paid, but that is older than the ledger's memory; delete the row", height)
 }
 
-// rememberFoundRows stores the references that the ledger has and this machine did not know of.
+// rememberFoundRows stores the references that the ledger has, unless this machine knows of as early a try. After a restore its own may be later.
 func (w *Wallet) rememberFoundRows(status *api.StatusResponse, rows []*RowResult) error {
-	found := slices.DeleteFunc(slices.Clone(rows), func(r *RowResult) bool { return r.takenAt == 0 || r.since != 0 })
+	found := slices.DeleteFunc(slices.Clone(rows), func(r *RowResult) bool { return r.takenAt == 0 || r.since != 0 && r.since <= r.takenAt })
 	if len(found) == 0 {
 		return nil
 	}
