@@ -29,7 +29,10 @@ type faultyChain struct {
 }
 
 func startFaulty(t *testing.T, contract uint32) faultyChain {
-	elf := guesttest.Faulty(t, contract)
+	return startWithGuest(t, guesttest.Faulty(t, contract))
+}
+
+func startWithGuest(t *testing.T, elf []byte) faultyChain {
 	term := startChainWith(t, func(p *setup.Plan) { p.Guest = elf })
 	term.run("kestrel pay $(kestrel key new user.key) 1000")
 	c := faultyChain{terminal: term, ledger: term.ledger(), watcher: client.DialWatcher(term.chain.Watchers[0].API), treasury: term.secret(setup.TreasuryKey), user: term.secret("user.key")}
@@ -132,6 +135,16 @@ func TestADepositComesBackWhenTheGuestStopsBeforeIt(t *testing.T) {
 	if after, err := c.ledger.Status(c.ctx); err != nil || after.Escrow != before.Escrow+15_00 {
 		t.Errorf("the escrow went from %d to %d: %v", before.Escrow, after.GetEscrow(), err)
 	}
+}
+
+// The guest stops between a record's status and its amount, so the record pays nothing (bug 1365).
+func TestAFeedAddsUpThoughTheGuestStopsInTheMiddleOfARecord(t *testing.T) {
+	c := startWithGuest(t, guesttest.FaultyWith(t, abi.RefundContract, "r->to = m->to,", "r->to = m->to, m->amount == 1400 ? fault() : (void)0,"))
+	me := chain.KeyOf(c.user)
+	c.send(c.user, chain.Deposit{To: me, Amount: 100_00})
+	c.awaitRecord(int(c.send(c.user, chain.Withdraw{To: me, Amount: 14_00}).Message.Epoch))
+	c.expectMoney(899_99, 86_00)
+	c.awaitAlarm("of $14.00, was taken from its sender")
 }
 
 func TestAWatcherRaisesALastingAlarmWhenAGuestWithNoRefundsLosesADeposit(t *testing.T) {

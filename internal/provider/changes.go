@@ -109,8 +109,10 @@ func (e *executor) verdictOn(m chain.Message, deltas map[chain.Account]delta) by
 	switch {
 	case m.Refundable():
 		status = machine.DepositStatus(e.live, m.Seed, uint32(len(e.open.deposits)))
-	case e.live.Ended() && m.Kind == abi.Withdraw:
-		status = machine.Status(e.live, m.Seed, e.open.withdrawals)
+	case m.Kind == abi.Withdraw:
+		if recorded := e.recordedStatus(m); recorded != abi.Unanswered || e.live.Ended() {
+			status = recorded
+		}
 	case e.live.Ended() && m.Kind == abi.Transfer && deltas[m.To] == delta{gain: m.Amount}:
 		status = abi.Accepted // It moved the money before it stopped.
 	case e.live.Ended():
@@ -121,6 +123,15 @@ func (e *executor) verdictOn(m chain.Message, deltas map[chain.Account]delta) by
 		return e.open.judgeDeposit(number, m, status, deltas[m.To], e.live.Ended())
 	}
 	return e.open.judgeOther(number, m, status, deltas, e.live.Ended())
+}
+
+// recordedStatus is that of a withdrawal's record, which is what the ledger goes by. One that will not pay it in full does not accept it.
+func (e *executor) recordedStatus(m chain.Message) uint32 {
+	status := machine.Status(e.live, m.Seed, e.open.withdrawals)
+	if to, amount := machine.Payee(e.live, e.open.withdrawals); status == abi.Accepted && (chain.Account(to) != m.To || amount < m.Amount) {
+		return abi.Invalid
+	}
+	return status
 }
 
 // judgeOther returns the verdict on a message that is no deposit, and notes if its sender has paid for nothing.

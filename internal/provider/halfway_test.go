@@ -28,6 +28,9 @@ func TestNoVerdictHidesWhatAGuestDidHalfWay(t *testing.T) {
 		"it stops between a deposit's record and its credit":   {credit, "fault();", chain.Deposit{To: alice, Amount: 30}, 100, true, "will not be refunded"},
 		"it debits a withdrawal that it rejects":               {move, "return *from -= amount, INVALID;", withdrawal, 70, true, "was taken from its sender"},
 		"it charges for a rejection":                           {move, "return *from -= 1, INVALID;", withdrawal, 99, true, ""},
+		"it stops in the middle of a record (bug 1365)":        {", r->to = m->to,", ", fault(),", withdrawal, 70, true, "of $0.30, was taken from its sender"},
+		"it records less than it debits":                       {"r->amount = m->amount;", "r->amount = 1;", withdrawal, 70, true, "was taken from its sender"},
+		"its record belies its verdict":                        {"<< 8 | status", "<< 8 | OVERDRAFT", withdrawal, 70, true, "was taken from its sender"},
 		"it stops before the debit":                            {move, "fault();", withdrawal, 100, false, ""},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -195,6 +195,13 @@ func Status(m Memory, epoch uint64, record uint32) uint32 {
 	return uint32(word[0])
 }
 
+// Payee reads whom a record of the outbox pays, and how much.
+func Payee(m Memory, record uint32) (account uint32, amount uint64) {
+	var b [abi.RecordSize]byte
+	m.Read(abi.Outbox+uint64(record)*abi.RecordSize, b[:])
+	return binary.LittleEndian.Uint32(b[4:]), binary.LittleEndian.Uint64(b[8:])
+}
+
 // DepositStatus is the Status of the record of an epoch's number'th deposit.
 func DepositStatus(m Memory, epoch uint64, number uint32) uint32 {
 	return Status(m, epoch, abi.FirstDepositRecord+number)
