@@ -65,7 +65,7 @@ func (m *model) paid() uint64 {
 // record takes the next header's word on which state the replicas hold, and
 // reports false if no leader could have said that.
 func (m *model) record(epoch uint64) bool {
-	allowed := epoch == m.target && m.ticks >= m.keptUntil
+	allowed := epoch == m.target && (m.ticks >= m.keptUntil || m.oldTermsPaid())
 	if m.RecordEpochs == 0 {
 		allowed = epoch == m.paid()
 	}
@@ -76,6 +76,8 @@ func (m *model) record(epoch uint64) bool {
 	return true
 }
 
+func (m *model) oldTermsPaid() bool { return m.beginsTerms() && m.paid() == m.open.epoch-1 }
+
 // endRecords makes the header's record, and then picks the next target.
 func (m *model) endRecords() {
 	if m.recording != m.recorded && m.RecordEpochs > 0 {
@@ -85,8 +87,7 @@ func (m *model) endRecords() {
 	if m.RecordEpochs == 0 || m.target != m.recorded {
 		return
 	}
-	lastOfTerms := m.beginsTerms() && m.paid() == m.open.epoch-1
-	if sum := m.unrecorded(m.paid()); lastOfTerms || sum.bytes >= targetBytes || sum.steps >= m.EpochSteps()/4 || m.paid()-m.recorded >= m.RecordEpochs {
+	if sum := m.unrecorded(m.paid()); m.oldTermsPaid() || sum.bytes >= targetBytes || sum.steps >= m.EpochSteps()/4 || m.paid()-m.recorded >= m.RecordEpochs {
 		m.target = m.paid()
 	}
 }

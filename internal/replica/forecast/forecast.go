@@ -32,7 +32,6 @@ type View struct {
 	notBefore uint64    // An earlier epoch is expected to be confirmed in this block.
 	agreement agreement
 	newTerms  uint64 // This epoch began the terms in force, so it closes only once all before it are paid and recorded.
-	draining  uint64 // While it is open, that takes at least so many more ticks.
 
 	last      ledger.Epoch // the one before the open one
 	unpaid    ledger.Epoch // the oldest that is closed and not paid, or zero
@@ -56,7 +55,7 @@ func Of(l *ledger.Ledger, seen Observed) View {
 	f.Open, _ = l.Epoch(l.OpenEpoch())
 	f.unpaid, f.agreement = oldestUnpaid(l), foreseeAgreement(l, seen.Endorsers)
 	if f.newTerms = l.EnactmentOf(l.OpenEpoch()).Since; f.newTerms == l.OpenEpoch() {
-		f.earlier, f.draining = new(l.Played()), l.DrainTicks()
+		f.earlier = new(l.Played())
 	}
 	if l.Game() != nil {
 		f.inPlay, _ = l.Epoch(l.ConfirmedEpoch() + 1)

@@ -10,7 +10,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
 
-// Bug 1103. The one seat claims and signs each epoch at once, and each state is recorded as soon as the rules let it.
+// Bugs 1103 and 1366. The one seat claims and signs each epoch at once, and each state is recorded as soon as the rules let it.
 func TestTheFirstEpochOfNewTermsKeepsItsForecast(t *testing.T) {
 	c := replicatest.Constants()
 	c.Window, c.CensorshipBudget, c.AbsenceBudget, c.Seats, c.ClaimQuota = 60, 1, 1, 1, 1
@@ -25,8 +25,8 @@ func TestTheFirstEpochOfNewTermsKeepsItsForecast(t *testing.T) {
 			}
 		}
 	}
-	if longest < c.Window/2 {
-		t.Errorf("no epoch waited for more than %d blocks", longest)
+	if longest > 6 { // Two records, a close and a claim take no more.
+		t.Errorf("an epoch waited for %d blocks", longest)
 	}
 }
 

@@ -206,14 +206,6 @@ func (l *Ledger) beginsTerms() bool { return l.inForce().Since == l.OpenEpoch() 
 // longerWindow is that of the terms in force, or of the played ones.
 func (l *Ledger) longerWindow() uint64 { return max(l.constants.Window, l.Played().Window) }
 
-// DrainTicks is the fewest ticks before the last closed epoch can be recorded. No rule reads it.
-func (l *Ledger) DrainTicks() uint64 {
-	if l.target > l.RecordedEpoch() && l.target+1 < l.OpenEpoch() {
-		return l.keeping + 1 + l.longerWindow()
-	}
-	return l.keeping
-}
-
 func (a *amendments) writeAmendments(w *wire.Writer) {
 	if a.amendment == 0 {
 		return

@@ -23,12 +23,16 @@ import (
 // record is the leader's word in a block's header. There is no move for it.
 
 // Record has the block record the state after an epoch. It does nothing unless an earlier
-// block made that epoch the target, and the state before the recorded one has been let go.
+// block made that epoch the target, and the state before the recorded one may be let go.
 func (d *Draft) Record(epoch uint64) {
-	if epoch == d.before.target && d.before.keeping == 0 {
+	if epoch == d.before.target && d.l.mayLetGo(d.unpaid) {
 		d.recorded = epoch
 	}
 }
+
+// mayLetGo reports whether no game can need the state before the recorded one. None does once all that
+// came before new terms is paid, since the next will start from a recorded state, as an hourly one does.
+func (l *Ledger) mayLetGo(unpaid bool) bool { return l.keeping == 0 || l.drains() && !unpaid }
 
 // RecordedEpoch is the newest epoch whose end state is recorded, or 0 for the genesis.
 func (l *Ledger) RecordedEpoch() uint64 {
@@ -41,7 +45,7 @@ func (l *Ledger) TargetEpoch() uint64 { return l.target }
 // RecordDue reports whether the next record waits only for validators, and not for the state before the recorded one to be let go.
 func (l *Ledger) RecordDue() bool {
 	kept := l.KeptStates()
-	return len(kept) > 0 && kept[len(kept)-1].RecordedAt == 0 && l.keeping == 0
+	return len(kept) > 0 && kept[len(kept)-1].RecordedAt == 0 && l.mayLetGo(l.PaidEpoch()+1 < l.OpenEpoch())
 }
 
 // drains reports whether the open epoch may close only once all before it are paid and recorded.

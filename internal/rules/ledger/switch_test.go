@@ -32,6 +32,25 @@ func TestAShorterWindowDoesNotTakeAStateFromTheOldGames(t *testing.T) {
 	}
 }
 
+// Bug 1366. An older state is kept for validators that have games or pages left. Once the old terms' epochs are paid, none has.
+func TestTheFirstEpochOfNewTermsWaitsForPaymentsAndNotForKeptStates(t *testing.T) {
+	w := newWorld(t, batched())
+	for range 6 {
+		w.pass()
+	}
+	w.expect(chain.OK, stranger, w.amendment(w.proposal(func(t *chain.Terms) { t.Constants.MoveFee++ }), authority))
+	w.until(func(o *chain.Outcome) bool { return o.Amended.NoticeLeft == 0 })
+	page := w.owe(1)
+	w.expect(chain.OK, alice, chain.Withdraw{To: bob, Amount: 1})
+	if w.expect(chain.OK, alice, page); w.Amended().InForce.Since != 8 || w.OldestKept() != 0 || w.RecordedEpoch() != 3 || !w.RecordDue() {
+		t.Fatalf("as the last epoch is paid, %d is recorded, and states are kept from %d", w.RecordedEpoch(), w.OldestKept())
+	}
+	paid := w.Height()
+	if waited := w.until(closed).Height - paid; waited != 2 {
+		t.Fatalf("two records took %d blocks", waited)
+	}
+}
+
 // Bug 1105. These constants are valid only because they understate what a move can take.
 func TestTheRulesRefuseAWindowThatNoLongerAllowsForSlowMoves(t *testing.T) {
 	c := chain.Reference()
