@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
@@ -101,4 +102,13 @@ func TestAReceiptFromBeforeARestoreFailsAgainstARecentOne(t *testing.T) { // bug
 	verify := "$kestrel verify --chain " + anID.FindString(term.run(`grep '"chain"' recent.json`))
 	term.fail(verify+" lost.json --roster recent.json", "restored")
 	term.run(verify+" recent.json --roster lost.json", "$3.00 was paid")
+
+	restart("cp -a cluster images")
+	attest("4", "lost.json")
+	restart("for name in replica{1,2,3}; do rm -r cluster/$name/data; cp -a images/$name/data cluster/$name; sed -i '1i restored = true' cluster/$name/config.toml; done")
+	attest("5", "recent.json")
+	bug := known.Bug(t, 1364)
+	if said := term.run(verify + " lost.json --roster recent.json || true"); strings.Contains(said, "$4.00 was paid") {
+		bug.Errorf("a payment that old images have undone is still vouched for:\n%s", said)
+	}
 }
