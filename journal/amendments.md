@@ -33,7 +33,23 @@ A wrong guess: a test had a liar install the running guest a second time, and ex
 
 ## Costs
 Every image that was ever in force stays in the snapshot, so that a watcher can audit from the genesis. At most that is 1 MiB a week. Today's guests have a few KB.
-The first epoch of new terms can wait for two records, each of which waits a window for the state before it to be let go.
+The first epoch of new terms can wait for two records. Until [bug 1366](bug-1366-a-switch-stopped-withdrawals.md), each of those waited for a window.
+
+## Defenders on real processes
+`tools/repro/defenders.sh` plays them with a window of 60 and a `lapse_ticks` of 240. Two liars post true claims first, lie and sign nothing. Both honest validators are killed four times.
+
+| chain | the absent seat lapsed after | the honest seats | the stipend |
+|---|---|---|---|
+| pipelined | 261 blocks | kept | exact in every block |
+| continuous, no pipeline | 250 blocks | kept | exact in every block |
+| hourly | never | kept | none |
+
+**No liar can make an honest seat lapse, with or without a pipeline.** Absence goes by rolls and counted ticks alone. Every counted tick that fails to clear it is listed, or follows a listed one of its own.
+So it grows without end only if the seat loses half of its counted ticks, and the budgets are less than one window in two. An hourly chain has no rolls, and may not set `lapse_ticks`.
+
+The other side of that: only counted ticks count. On a chain that is mostly idle, an absent seat takes far more than a week to lapse, and its stipend stops later too.
+
+A wrong guess: the script first expected that strangers would find no seat after the amendment. But each new defender adds a seat, even one who has a seat already.
 
 ## Tests that changed
 The ledger's test world now has an authority, counts locked bonds by `Played`, and leaves amendments and pieces out of its count of slots and its comparison with the work list. Its model names a game by the terms of the epoch before. No assertion about any other move changed.

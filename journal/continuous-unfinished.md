@@ -9,8 +9,7 @@ The designs are in [continuous-settlement](continuous-settlement.md), [continuou
 - The mutation tests on the new files of the hearing, and on amendments.
 - 100,000 epochs in a whole replica or a validator. The test covers the ledger, the inboxes and the archive.
 - A replica that is behind fetching annals from its peers.
-- Replayed endorsements, false heads, twins, forced dormancy and a restore across a switch of terms, on real processes. They held by reading.
-- Whether liars can make an honest seat lapse on a continuous chain that has no pipeline.
+- Replayed endorsements and false heads, on real processes. They held by reading.
 
 ## Failures that are not traced, and have no marked test
 

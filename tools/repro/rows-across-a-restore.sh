@@ -18,5 +18,6 @@ saved=$(status height)
 floor() { for port in 7401 7402 7403 7404 7405; do ledger Replica '{}' $port | jq -r '.disk.floor // 0'; done | sort -n | head -1; }
 until [ "$(floor)" -gt "$saved" ]; do epoch || exit 2; done
 say "the row was lost at block $lost, and saved again by $saved, which is forgotten at $(status height)"
-[ "$(status height)" -lt $((lost + $(status reference_blocks) / 2)) ] || { say "that is too late to show anything"; exit 2; }
+# Further from the first try than this, the ledger itself would refuse the retry.
+await "the height of the first try" 60 '[ $(status height) -ge $((lost - 50)) ]' && [ "$(status height)" -lt "$lost" ] || { say "that is too late to show anything"; exit 2; }
 payout first | grep -q "older than the ledger's memory" || { say "THE ROW WAS PAID TWICE: $(tail -2 payout.log)"; exit 1; }
