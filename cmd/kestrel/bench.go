@@ -36,6 +36,7 @@ func (c *benchCommitCmd) Run(ctx context.Context) error {
 	fmt.Printf("steps       %d\n", r.Steps)
 	fmt.Printf("one hash    %.1f ns by the stock routine, and %.1f by the one used\n", r.HashNs, r.UsedHashNs)
 	fmt.Printf("executing   %.2f ns a step (%.3f stock hashes)\n", r.ExecNsPerStep, r.ExecNsPerStep/r.HashNs)
+	fmt.Printf("catching up %.2f s on %d cores\n", r.CatchUpS, r.Cores)
 	fmt.Printf("committing  %.2f ns a step (%.3f stock hashes), and %.2f s on %d cores\n", r.CommitNsPerStep, r.CommitNsPerStep/r.HashNs, r.WallS, r.Cores)
 	fmt.Printf("one lie     %.2f ms\n", r.LieMs)
 	fmt.Printf("kept        %.0f MiB\n", r.KeptMiB)

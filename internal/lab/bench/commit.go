@@ -19,7 +19,8 @@ type CommitReport struct {
 	Cores           int        `json:"cores"`
 	HashNs          float64    `json:"hash_ns"`            // one 64-byte SHA-256 node in a batch, by the library's stock routine
 	UsedHashNs      float64    `json:"used_hash_ns"`       // the same by the routine that the history uses, which may be quicker
-	ExecNsPerStep   float64    `json:"exec_ns_per_step"`   // executing alone, on one core
+	ExecNsPerStep   float64    `json:"exec_ns_per_step"`   // interpreting alone, on one core
+	CatchUpS        float64    `json:"catch_up_s"`         // executing without a history, as for a confirmed epoch, on all the cores
 	CommitNsPerStep float64    `json:"commit_ns_per_step"` // executing and hashing; CPU time over all cores
 	WallS           float64    `json:"wall_s"`             // from nothing to the claim's span
 	LieMs           float64    `json:"lie_ms"`             // CPU time for every midpoint on one path, and its witness
@@ -40,13 +41,11 @@ func Commit(ctx context.Context, w Workload, cores int) (CommitReport, error) {
 	var hashes hashTimer
 	hashes.sample()
 
-	began := cpuTime()
-	end, steps, err := epoch.Execute(ctx)
+	report := CommitReport{Cores: cores}
+	endRoot, err := report.timeExecution(ctx, epoch)
 	if err != nil {
 		return CommitReport{}, err
 	}
-	report := CommitReport{Steps: steps, Cores: cores, ExecNsPerStep: float64(cpuTime()-began) / float64(steps)}
-	endRoot := end.Root()
 
 	heapBefore := liveMiB()
 	h, err := report.timeHistory(ctx, epoch)
@@ -57,10 +56,36 @@ func Commit(ctx context.Context, w Workload, cores int) (CommitReport, error) {
 	report.HashNs, report.UsedHashNs = median(hashes.stock), median(hashes.used)
 	report.KeptMiB = liveMiB() - heapBefore
 	runtime.KeepAlive(epoch)
-	if h.Steps() != steps || h.Span(1<<w.Bits-1, 0) != endRoot.Seal() {
+	if h.Steps() != report.Steps || h.Span(1<<w.Bits-1, 0) != endRoot.Seal() {
 		return CommitReport{}, errors.New("the history does not end as plain execution does")
 	}
 	return report, report.timeLies(ctx, h, w)
+}
+
+// timeExecution returns the root in which the plain interpreter ends.
+func (r *CommitReport) timeExecution(ctx context.Context, epoch machine.Epoch) (root trace.StateRoot, err error) {
+	cpuBefore := cpuTime()
+	plain, err := machine.NewLive(epoch.Start, epoch.Program, epoch.Bits)
+	if err != nil {
+		return root, err
+	}
+	plain.Append(epoch.Inbox...)
+	plain.CloseInbox()
+	for !plain.Run(1 << 20) {
+		if err := ctx.Err(); err != nil {
+			return root, err
+		}
+	}
+	root, r.Steps = plain.End().Root(), plain.Steps()
+	r.ExecNsPerStep = float64(cpuTime()-cpuBefore) / float64(r.Steps)
+
+	began := time.Now()
+	end, steps, err := epoch.Execute(ctx)
+	r.CatchUpS = time.Since(began).Seconds()
+	if err == nil && (steps != r.Steps || end.Root() != root) {
+		err = errors.New("catching up does not end as the interpreter does")
+	}
+	return root, err
 }
 
 // timeHistory returns the history finished and closed.

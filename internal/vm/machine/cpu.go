@@ -65,13 +65,16 @@ var noTiles [Tiles]*Tile
 // NewCPU is a CPU for code. It must be Reset before it runs.
 func NewCPU(code *Code) *CPU { return &CPU{code: *code, tiles: &noTiles} }
 
+// mostSpare bounds the tiles that a CPU keeps for its next run.
+const mostSpare = 1 << 10
+
 // Reset forgets everything, and moves the CPU to start.
 func (c *CPU) Reset(start Start) {
 	if c.tiles == &noTiles {
 		c.tiles = new([Tiles]*Tile)
 	}
 	for _, id := range c.used {
-		if c.tiles[id] != &zeroTile {
+		if c.tiles[id] != &zeroTile && len(c.spare) < mostSpare {
 			c.spare = append(c.spare, c.tiles[id])
 		}
 		c.tiles[id] = nil
@@ -87,6 +90,9 @@ func (c *CPU) setRegisters(r *trace.Registers) {
 
 // Steps is how many instructions have completed since Reset.
 func (c *CPU) Steps() uint64 { return c.steps }
+
+// Tile is one of the CPU's own, or nil if it has not touched it. The caller must not change it.
+func (c *CPU) Tile(id TileID) *Tile { return c.tiles[id] }
 
 // Halted reports whether a step has halted since Reset.
 func (c *CPU) Halted() bool { return c.halted }
@@ -123,6 +129,14 @@ func (c *CPU) End(start *State) *State {
 	slices.Sort(c.used)
 	end.SetTiles(c.used, func(id TileID) *Tile { return c.tiles[id] })
 	return end
+}
+
+// runTo runs until so many steps have completed in all, or to the halt.
+func (c *CPU) runTo(steps uint64) {
+	var unused Frame
+	for c.steps < steps && !c.halted {
+		c.runFrame(&unused, trace.FrameSteps-uint(min(steps-c.steps, trace.FrameSteps)))
+	}
 }
 
 // runFrame runs the steps of a frame from the i'th.

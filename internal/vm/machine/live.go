@@ -1,7 +1,6 @@
 package machine
 
 import (
-	"context"
 	"encoding/binary"
 	"iter"
 
@@ -18,7 +17,7 @@ import (
 // guest finishes each message before it reads the next, so memory then holds
 // the balances, verdicts and records that the messages so far lead to.
 //
-// It has no goroutine of its own, and serves one at a time. It holds the open
+// It serves one goroutine at a time. It holds the open
 // inbox, and a copy of each tile that the guest has touched, unless it only read zeros there.
 type Live struct {
 	start *State
@@ -27,6 +26,12 @@ type Live struct {
 
 	inbox  []merkle.Hash
 	closed bool
+
+	// These are for CatchUp.
+	cutOff int
+	scout  *Scout      // Its memory is always the same as the CPU's, unless it has gone wrong.
+	shares chan *share // These are free.
+	undo   []trace.Effect
 
 	// OnBalance, if it is set, is told of every store to an account's balance.
 	OnBalance func(account uint32)
@@ -82,7 +87,7 @@ func (l *Live) Run(steps uint64) (idle bool) {
 		if stopped == trace.FrameSteps {
 			continue
 		}
-		if l.waitsForMessage() {
+		if !l.closed && c.loadsPast(len(l.inbox), opLoad) {
 			return true
 		}
 		switch c.assist(&frame[stopped]) {
@@ -97,7 +102,20 @@ func (l *Live) Run(steps uint64) (idle bool) {
 	return l.Ended()
 }
 
+// report follows some interpreted steps.
 func (l *Live) report(effects []trace.Effect) {
+	l.reportBalances(effects)
+	if l.scout == nil {
+		return
+	}
+	for _, e := range effects {
+		if e.Word.IsMemory() {
+			l.scout.memory.store(e.Word, e.Value)
+		}
+	}
+}
+
+func (l *Live) reportBalances(effects []trace.Effect) {
 	if l.OnBalance == nil {
 		return
 	}
@@ -108,29 +126,14 @@ func (l *Live) report(effects []trace.Effect) {
 	}
 }
 
-// waitsForMessage reports whether the next step loads from a part of the inbox
-// that a later block could still fill.
-func (l *Live) waitsForMessage() bool {
-	c := l.cpu
-	if l.closed || int(c.pc/4) >= len(c.code.instructions) {
+// loadsPast reports whether the next step loads from the inbox, past its first so many messages, and is of one kind.
+func (c *CPU) loadsPast(messages int, kind op) bool {
+	if int(c.pc/4) >= len(c.code.instructions) {
 		return false
 	}
 	in := c.code.instructions[c.pc/4]
 	address := c.x.a(in) + in.imm()
-	return in.op() == opLoad && address >= abi.Inbox+uint64(len(l.inbox))*abi.MessageSize && address < abi.InboxEnd
-}
-
-// liveSlice is the steps between two looks at a context: a few milliseconds.
-const liveSlice = 1 << 20
-
-// CatchUp calls Run until there is nothing more to do, or ctx ends.
-func (l *Live) CatchUp(ctx context.Context) error {
-	for !l.Run(liveSlice) {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-	}
-	return nil
+	return in.op() == kind && address >= abi.Inbox+uint64(messages)*abi.MessageSize && address < abi.InboxEnd
 }
 
 // NextEpoch begins the following epoch, with an empty inbox. It panics unless
@@ -142,10 +145,16 @@ func (l *Live) NextEpoch() {
 	c := l.cpu
 	c.pc, c.steps, c.halted = uint32(c.code.program.Entry), 0, false
 	l.inbox, l.closed = nil, false
+	if l.scout != nil {
+		l.scout.copied = 0
+	}
 }
 
 // End hashes the state in which an epoch has ended. That is the last use of l.
-func (l *Live) End() *State { return l.cpu.End(l.start) }
+func (l *Live) End() *State {
+	l.stopScout()
+	return l.cpu.End(l.start)
+}
 
 // Read fills buf from an address, as State.Read does. Until Run reports true,
 // the guest may be half-way through a message.

@@ -81,8 +81,10 @@ func (n *native) load(text []byte, blocks []uintptr) (err error) {
 	return nil
 }
 
+// close may be called twice.
 func (n *native) close() {
 	_, _ = unix.Munmap(n.text), unix.Munmap(n.mapped) // They fail only for what was never mapped.
+	*n = native{}
 }
 
 // run executes whole blocks, but no step past the end'th. It reports false if it could not execute any step.
@@ -92,9 +94,10 @@ func (n *native) run(s *Scout, log *Log, end uint64) bool {
 		return false
 	}
 	x := (*hostContext)(unsafe.Pointer(&n.mapped[belowFlat-unsafe.Sizeof(hostContext{})]))
-	for ; x.inboxBytes < uint64(len(s.messages))*abi.MessageSize; x.inboxBytes += abi.MessageSize {
-		copy(n.mapped[belowFlat+abi.Inbox+x.inboxBytes:], s.messages[x.inboxBytes/abi.MessageSize][:])
+	for ; s.copied < min(len(s.messages), abi.MaxMessages); s.copied++ {
+		copy(n.mapped[belowFlat+abi.Inbox+s.copied*abi.MessageSize:], s.messages[s.copied][:])
 	}
+	x.inboxBytes = uint64(s.copied) * abi.MessageSize
 	steps := min(end-c.steps, stepsPerEntry)
 	log.Accesses = slices.Grow(log.Accesses, accessesPerStep*stepsPerEntry)
 	first := uintptr(unsafe.Pointer(unsafe.SliceData(log.Accesses)))

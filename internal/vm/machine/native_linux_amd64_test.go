@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 )
 
 func counter(t *testing.T) (*State, *Code) {
@@ -27,7 +28,7 @@ func counter(t *testing.T) (*State, *Code) {
 func passes(scout *Scout, start *State, code *Code) bool {
 	defer scout.Close()
 	var log Log
-	scout.Run(&log, 10)
+	scout.Run(&log, 10*trace.FrameSteps)
 	verifier := NewVerifier(code)
 	verifier.Begin(&start.registers, &log, nil)
 	verifier.Run(new(Tape), 10)

@@ -18,6 +18,8 @@ type Scout struct {
 
 	messages []merkle.Hash
 	await    func(n int) []merkle.Hash
+	stops    bool // It stops before a load from a later message, in place of waiting. Only a translated one can.
+	copied   int  // So many of the messages are in the flat memory.
 }
 
 // NewScout starts in a state whose pc is that of the next step. Await returns the
@@ -36,16 +38,25 @@ func (s *Scout) Close() {
 	}
 }
 
-// Run executes some frames, or up to the halt, and overwrites a log with what they did.
-func (s *Scout) Run(log *Log, frames int) {
-	c, end := s.cpu, uint64(frames)*trace.FrameSteps
+// resume moves s to another point, perhaps of another epoch, with the memory that it has.
+func (s *Scout) resume(from *trace.Registers, inbox []merkle.Hash, open bool) {
+	s.cpu.setRegisters(from)
+	s.cpu.halted, s.messages, s.stops = false, inbox, open
+}
+
+// Run executes some steps, or up to the halt, and overwrites a log with what they did.
+func (s *Scout) Run(log *Log, steps uint64) {
+	c := s.cpu
 	s.log, log.Accesses, c.steps = log, log.Accesses[:0], 0
-	var unused Frame
-	for c.steps < end && !c.halted {
-		if s.native == nil {
-			c.runFrame(&unused, 0)
-		} else if !s.native.run(s, log, end) {
-			c.runFrame(&unused, trace.FrameSteps-1) // One step, of any kind that translated code leaves alone.
+	if s.native == nil {
+		c.runTo(steps)
+	}
+	for c.steps < steps && !c.halted {
+		if s.stops && (c.loadsPast(len(s.messages), opLoad) || c.loadsPast(len(s.messages), opProbe)) {
+			break
+		}
+		if !s.native.run(s, log, steps) {
+			c.runTo(c.steps + 1)
 		}
 	}
 	log.End, log.Steps = c.registers(), c.steps
@@ -56,7 +67,7 @@ func (s *Scout) load(word trace.Word) uint64 {
 	if word.IsMemory() {
 		a.Value = s.memory.load(word)
 	} else {
-		if n := int(messageOf(word)) + 1; n > len(s.messages) {
+		if n := int(messageOf(word)) + 1; n > len(s.messages) && s.await != nil {
 			s.messages = s.await(n)
 		}
 		a.Value = inboxWord(s.messages, word)

@@ -96,7 +96,7 @@ func FuzzScout(f *testing.F) {
 			want.Reset()
 			got.Reset()
 			plain.Run(&want, frames)
-			scout.Run(&log, frames)
+			scout.Run(&log, uint64(frames)*trace.FrameSteps)
 			if log.End != plain.registers() || log.Steps != plain.steps {
 				t.Fatalf("from %x, the scout ends in\n%x after %d steps, and the interpreter in\n%x after %d", from, log.End, log.Steps, plain.registers(), plain.steps)
 			}
@@ -124,7 +124,7 @@ func TestAScoutWithAWrongMemoryOrInboxIsCaught(t *testing.T) {
 		_ = scout.Translate() // It must be caught either way.
 		scout.memory.store(abi.Balances/8, uint64(wrong.memory))
 		var log Log
-		scout.Run(&log, 1)
+		scout.Run(&log, trace.FrameSteps)
 		scout.Close()
 		verifier := NewVerifier(code)
 		verifier.Begin(&start.registers, &log, nil)
