@@ -129,6 +129,6 @@ func (r *recorder) checkpointDue(halted bool) bool {
 	tl := r.timeline
 	last := halted || r.stretches == tl.stretches()
 	far := len(r.spans) >= tl.gapStretches || len(r.roots.entries) >= tl.gapRoots
-	affordable := tl.size <= tl.baseBytes+tl.bytesPerStretch*r.stretches
-	return last || far && affordable
+	affords := func(perStretch int) bool { return tl.size <= tl.baseBytes+perStretch*r.stretches }
+	return last || far && (affords(tl.bytesPerStretch) || len(r.spans) >= tl.sparseStretches && affords(tl.sparseBytesPerStretch))
 }

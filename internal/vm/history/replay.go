@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
@@ -15,7 +16,11 @@ type replayer struct {
 	*timeline
 	messages []merkle.Hash
 
-	cpu       *machine.CPU
+	lead   *machine.CPU        // It runs from a checkpoint to where seek stops, and then holds the memory as it is there.
+	stored [machine.Tiles]bool // These are false outside seek.
+	nodes  machine.TileTree
+
+	cpu       *machine.CPU // It goes on from there.
 	tape      machine.Tape
 	registers trace.Registers // where seek left the CPU
 	hasher    hasher
@@ -25,7 +30,7 @@ type replayer struct {
 }
 
 func newReplayer(tl *timeline, messages []merkle.Hash) *replayer {
-	return &replayer{timeline: tl, messages: messages, cpu: machine.NewCPU(tl.code)}
+	return &replayer{timeline: tl, messages: messages, lead: machine.NewCPU(tl.code), cpu: machine.NewCPU(tl.code)}
 }
 
 // run leaves the next frames, and only those, on the tape.
@@ -34,29 +39,52 @@ func (r *replayer) run(frames int) {
 	r.cpu.Run(&r.tape, frames)
 }
 
-// rewindCPU moves the CPU to a checkpoint.
-func (r *replayer) rewindCPU(checkpoint int, message func(uint32) merkle.Hash) {
-	r.registers = r.checkpoints[checkpoint].registers
-	r.cpu.Reset(machine.Start{Registers: r.registers, Message: message, Tile: func(id machine.TileID, into *machine.Tile) {
+// rewind moves the lead to a checkpoint.
+func (r *replayer) rewind(checkpoint int, message func(uint32) merkle.Hash) {
+	r.lead.Reset(machine.Start{Registers: r.checkpoints[checkpoint].registers, Message: message, Tile: func(id machine.TileID, into *machine.Tile) {
 		r.readTile(checkpoint, machine.Tiles+machine.Node(id), into)
 	}})
 }
 
-// seek moves the CPU and the tree to the start of a frame, which
-// must be in the timeline, or in the first idle stretch.
+// seek moves the CPU and the tree to the start of a frame, which must be in the timeline,
+// or in the first idle stretch. However many stores lie on the way, it hashes each tile once.
 func (r *replayer) seek(frame int) {
 	checkpoint := r.checkpointBefore(frame / r.stretchFrames())
-	r.rewindCPU(checkpoint, func(index uint32) merkle.Hash { return machine.Message(r.messages, index) })
-	r.tree.reset(func(name machine.Node, into *machine.Tile) { r.readTile(checkpoint, name, into) })
-	for left := frame - r.checkpoints[checkpoint].stretch*r.stretchFrames(); left > 0; left -= len(r.tape.Frames) {
-		r.run(min(left, 4*framesAtOnce))
+	message := func(index uint32) merkle.Hash { return machine.Message(r.messages, index) }
+	r.rewind(checkpoint, message)
+	r.registers = r.checkpoints[checkpoint].registers
+	c := &r.climb
+	c.height, c.changes = machine.TileHeight, c.changes[:0]
+	for left := frame - r.checkpoints[checkpoint].stretch*r.stretchFrames(); left > 0; left -= framesAtOnce {
+		r.tape.Reset()
+		r.lead.Run(&r.tape, min(left, framesAtOnce))
 		r.registers = r.tape.Registers[len(r.tape.Registers)-1]
-		for i := range r.tape.Stores {
-			r.tape.Stores[i].Frame = 0 // only the last root matters, so they can share their paths
+		for _, s := range r.tape.Stores {
+			if id := machine.Node(s.Word / tileWords); !r.stored[id] {
+				r.stored[id], c.changes = true, append(c.changes, change{node: machine.Tiles + id})
+			}
 		}
-		r.tree.store(&r.climb, r.tape.Stores)
-		r.tree.finish(&r.climb, nil)
 	}
+
+	read := func(name machine.Node, into *machine.Tile) {
+		if tile := r.lead.Tile(machine.TileID(name - machine.Tiles)); tile != nil && name >= machine.Tiles {
+			*into = *tile
+		} else {
+			r.readTile(checkpoint, name, into)
+		}
+	}
+	r.cpu.Reset(machine.Start{Registers: r.registers, Message: message, Tile: func(id machine.TileID, into *machine.Tile) {
+		read(machine.Tiles+machine.Node(id), into)
+	}})
+	r.tree.reset(read)
+	slices.SortFunc(c.changes, func(a, b change) int { return cmp.Compare(a.node, b.node) })
+	c.hashes = resize(c.hashes, len(c.changes))
+	for i, at := range c.changes {
+		id := machine.TileID(at.node - machine.Tiles)
+		r.nodes.Build(r.lead.Tile(id))
+		c.hashes[i], r.stored[id] = r.nodes[1], false
+	}
+	r.tree.finish(c, nil)
 }
 
 // replayed is all that is in one stretch, by frame.
@@ -96,14 +124,15 @@ func (s *replayed) span(frame int, start uint64, height int) trace.Span {
 // or a later one, which must come between the given checkpoint and the next.
 func (r *replayer) firstRead(checkpoint, i int) uint64 {
 	steps, found := uint64(r.checkpoints[checkpoint].stretch*r.stretchFrames())*trace.FrameSteps, false
-	r.rewindCPU(checkpoint, func(index uint32) merkle.Hash {
+	r.rewind(checkpoint, func(index uint32) merkle.Hash {
 		if !found && int(index) >= i {
-			steps, found = steps+r.cpu.Steps(), true
+			steps, found = steps+r.lead.Steps(), true
 		}
 		return machine.Message(r.messages, index)
 	})
 	for s := r.checkpoints[checkpoint].stretch; s < r.checkpoints[checkpoint+1].stretch && !found; s++ {
-		r.run(r.stretchFrames())
+		r.tape.Reset()
+		r.lead.Run(&r.tape, r.stretchFrames())
 	}
 	return steps
 }

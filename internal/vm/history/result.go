@@ -92,6 +92,7 @@ func (r *result) replayer() *replayer {
 }
 
 func (r *result) release(replay *replayer) {
+	replay.lead.Reset(machine.Start{}) // It may hold all of memory.
 	select {
 	case r.replayers <- replay:
 	default:

@@ -20,7 +20,8 @@ type timeline struct {
 	last        boundary     // This is of the last checkpoint.
 	words       [machine.Tiles]tileLog[word]
 	roots       [upperTiles]tileLog[merkle.Hash]
-	size        int // The logs take this many bytes.
+	size        int      // The logs take this many bytes.
+	counts      []uint16 // These are by tile, and zero outside addWords.
 }
 
 type checkpoint struct {
@@ -42,23 +43,48 @@ func (tl *timeline) complete() bool { return tl.last.halted || len(tl.spans) == 
 
 func (tl *timeline) add(s *segment) {
 	next := len(tl.checkpoints)
-	for _, w := range s.words {
-		var value word
-		binary.LittleEndian.PutUint64(value[:], w.value)
-		id := machine.Node(w.key / tileWords)
-		tl.words[id].append(tl.epoch, machine.Tiles+id, newStamp(next, uint32(w.key%tileWords)), value)
-	}
+	copied := machine.TileSize / writesPerSlab / tl.copySlabs
+	tl.addWords(next, s.words, bytesPerWord+copied)
 	for _, root := range s.roots {
 		name := root.key / machine.TileChunks
 		tl.roots[name].append(tl.epoch, name, newStamp(next, uint32(root.key%machine.TileChunks)), root.value)
 	}
-	copied := machine.TileSize / writesPerSlab / tl.copySlabs
-	tl.size += (bytesPerWord+copied)*len(s.words) + (bytesPerRoot+copied)*len(s.roots)
+	tl.size += (bytesPerRoot + copied) * len(s.roots)
 	had := len(tl.spans)
 	tl.spans, tl.last = resize(tl.spans, had+len(s.spans)), s.end
 	copy(tl.spans[had:], s.spans)
 	tl.checkpoints = resize(tl.checkpoints, next+1)
 	tl.checkpoints[next] = checkpoint{registers: s.end.registers, stretch: len(tl.spans), read: s.end.read}
+}
+
+// addWords logs each word, but keeps a copy of any tile for which that is smaller.
+func (tl *timeline) addWords(checkpoint int, words []entry[trace.Word, uint64], bytesEach int) {
+	if len(words)*bytesEach > machine.TileSize {
+		tl.counts = resize(tl.counts, machine.Tiles)
+		for _, w := range words {
+			tl.counts[w.key/tileWords]++
+		}
+		for _, w := range words {
+			id := machine.Node(w.key / tileWords)
+			if int(tl.counts[id])*bytesEach > machine.TileSize {
+				tl.words[id].copyAt(tl.epoch, machine.Tiles+id, checkpoint)
+				tl.words[id].wholeAt = checkpoint
+				tl.size += machine.TileSize
+			}
+			tl.counts[id] = 0
+		}
+	}
+	for _, w := range words {
+		var value word
+		binary.LittleEndian.PutUint64(value[:], w.value)
+		id, place := machine.Node(w.key/tileWords), uint32(w.key%tileWords)
+		if l := &tl.words[id]; l.wholeAt == checkpoint {
+			valuesOf[word](l.copies[len(l.copies)-1].tile)[place] = value
+		} else {
+			l.append(tl.epoch, machine.Tiles+id, newStamp(checkpoint, place), value)
+			tl.size += bytesEach
+		}
+	}
 }
 
 // checkpointBefore is the number of the last checkpoint at or before a stretch's start.
@@ -79,7 +105,7 @@ func (tl *timeline) readTile(checkpoint int, name machine.Node, into *machine.Ti
 func (tl *timeline) lastState() *machine.State {
 	var written []machine.TileID
 	for id := range tl.words {
-		if tl.words[id].len > 0 {
+		if tl.words[id].len > 0 || tl.words[id].wholeAt > 0 {
 			written = append(written, machine.TileID(id))
 		}
 	}
@@ -97,10 +123,11 @@ func (tl *timeline) lastState() *machine.State {
 // every few slabs of them, which bounds the work of reading it. Its methods
 // are told the tile's name, and the epoch in which the writes were made.
 type tileLog[V word | merkle.Hash] struct {
-	len    int
-	tail   *logSlab[V] // This is the last of slabs. Appends are scattered, and it saves each a cache miss.
-	slabs  []*logSlab[V]
-	copies []tileCopy
+	len     int
+	wholeAt int         // The writes of this checkpoint went straight into a copy.
+	tail    *logSlab[V] // This is the last of slabs. Appends are scattered, and it saves each a cache miss.
+	slabs   []*logSlab[V]
+	copies  []tileCopy
 }
 
 type logSlab[V any] [writesPerSlab]struct {
@@ -109,7 +136,8 @@ type logSlab[V any] [writesPerSlab]struct {
 }
 
 type tileCopy struct {
-	last stamp // This is of the last write that it shows.
+	last stamp // This has the checkpoint of the last write that it shows.
+	next int   // This is the place in the log of the first that it does not.
 	tile *machine.Tile
 }
 
@@ -128,24 +156,29 @@ func (l *tileLog[V]) append(e *epoch, name machine.Node, at stamp, value V) {
 	l.tail[i].stamp, l.tail[i].value = at, value
 	l.len++
 	if l.len%(e.copySlabs*writesPerSlab) == 0 {
-		tile := new(machine.Tile)
-		l.read(e, name, int(at/tileWords), tile)
-		l.copies = append(l.copies, tileCopy{at, tile})
+		l.copyAt(e, name, int(at/tileWords))
 	}
+}
+
+func (l *tileLog[V]) copyAt(e *epoch, name machine.Node, checkpoint int) {
+	tile := new(machine.Tile)
+	l.read(e, name, checkpoint, tile)
+	l.copies = append(l.copies, tileCopy{newStamp(checkpoint, 0), l.len, tile})
 }
 
 func (l *tileLog[V]) read(e *epoch, name machine.Node, checkpoint int, into *machine.Tile) {
 	later := newStamp(checkpoint+1, 0)
 	copies := sort.Search(len(l.copies), func(i int) bool { return l.copies[i].last >= later })
+	next := 0
 	if copies == 0 {
 		readStateTile(e.start, name, into)
 	} else {
-		*into = *l.copies[copies-1].tile
+		*into, next = *l.copies[copies-1].tile, l.copies[copies-1].next
 	}
 	values := valuesOf[V](into)
-	for i := copies * e.copySlabs * writesPerSlab; i < l.len; i += writesPerSlab {
+	for i := next - next%writesPerSlab; i < l.len; i += writesPerSlab {
 		slab := l.slabs[i/writesPerSlab]
-		for j := range min(writesPerSlab, l.len-i) {
+		for j := max(next-i, 0); j < min(writesPerSlab, l.len-i); j++ {
 			if slab[j].stamp >= later {
 				return
 			}
