@@ -13,13 +13,14 @@
 | **all** | | **86, or 65.5 s** |
 
 Zstandard made 103.8 MB of that, and coding by columns makes 87.6, which is 0.98 of the roofline. `go test ./internal/lab/bench -run '^$' -bench AWipe -benchtime 1x` measures it, and times a recovery alone.
+Each figure here is one run on crowded cores, so only bytes, paced downloads and memory mean anything. The whole wipe then took 85 s.
 
 ## Options
 
 | | what it gains by itself | |
 |---|---|---|
 | **columns of bytes, each with its own entropy coder** | `cold`'s download falls from 79.4 s to 66.6, and that at the guard's limits from 96.1 s to 80.9 | chosen. Memory takes the shorter of that and Zstandard, so stored parts open, and code packs as before |
-| **borrowing the strangers' fifth of the link while it is idle** | a fifth of the download's time | chosen; see below |
+| **borrowing the strangers' fifth of the link while it is idle** | from 66.6 s to 53.1, in a benchmark that assumes the loan | chosen; see below |
 | **a least price of 8 KiB for a part, where it was 32** | 11 s for 512 short epochs, by arithmetic. An exodus's parts, which pack to less than 32 KiB, would otherwise gain nothing | chosen. A missing part still costs 32 |
 | **downloading 512 confirmed epochs ahead, where it was 32** | the guard's last quarter arrives during the execution: 14 s of the worst case | chosen |
 | fetching only the parts that an epoch touches | 7 s in `cold`, for the outbox, and nothing at worst | not built: a state with holes reaches every part of the machine |
