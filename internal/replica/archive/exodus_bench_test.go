@@ -9,12 +9,14 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
@@ -84,6 +86,12 @@ func spent(b *testing.B) (written, seconds float64) {
 	return float64(io.WChar), stat.CPUTime()
 }
 
+func threadTime(b *testing.B) time.Duration {
+	var now unix.Timespec
+	must(b, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &now))
+	return time.Duration(now.Nano())
+}
+
 // BenchmarkExodus stores and pays withdrawals on a real disk. For each million it prints what one cost, which includes
 // making it up. It then times lookups, and checks each answer. Run it with -benchtime 1x.
 func BenchmarkExodus(b *testing.B) {
@@ -118,7 +126,11 @@ func BenchmarkExodus(b *testing.B) {
 		nowWritten, nowSeconds := spent(b)
 		fmt.Printf("million %d: %.0f bytes written, %.1f µs of processor, %.2f µs on the commit path\n", million+1, (nowWritten-written)/1e6, nowSeconds-seconds, waited.Seconds())
 	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	samples = samples[a.Floor()-1:]
+	b.ReportMetric(float64(len(a.index.current.Load().contents.Load().runs)), "runs")
+	b.ReportMetric(float64(a.index.current.Load().db.Metrics().ReadAmp()), "levels")
 	b.ReportMetric(float64(a.index.current.Load().db.Metrics().Total().TablesSize)/float64(len(samples)*exodusMoves), "index-B/move")
 	for name, right := range map[string]func(sample) (bool, error){
 		"id": func(s sample) (bool, error) {
@@ -141,12 +153,12 @@ func BenchmarkExodus(b *testing.B) {
 			return slices.ContainsFunc(events, func(e Event) bool { return e.Kind == Moved && e.Move.ID == s.ID(testChain) }), err
 		},
 	} {
-		start := time.Now()
+		start := threadTime(b)
 		for _, s := range samples {
 			if ok, err := right(s); !ok || err != nil {
 				b.Fatalf("the lookup by %s in block %d is wrong, with the error %v", name, s.height, err)
 			}
 		}
-		b.ReportMetric(float64(time.Since(start).Microseconds())/float64(len(samples)), "µs/"+name)
+		b.ReportMetric(float64((threadTime(b)-start).Microseconds())/float64(len(samples)), "µs/"+name)
 	}
 }
