@@ -1641,7 +1641,9 @@ type Disk struct {
 	// The oldest block from which it keeps every one. Those below are pruned, or lie in or below a gap, and do not count as lacking.
 	Floor uint64 `protobuf:"varint,6,opt,name=floor,proto3" json:"floor,omitempty"`
 	// Blocks within its retention that no replica could supply, the oldest first.
-	Gaps          []*Gap `protobuf:"bytes,7,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	Gaps []*Gap `protobuf:"bytes,7,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	// Whether it answers users' moves "unavailable", because the replicas' disks are nearly full.
+	Refusing      bool `protobuf:"varint,8,opt,name=refusing,proto3" json:"refusing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1723,6 +1725,13 @@ func (x *Disk) GetGaps() []*Gap {
 		return x.Gaps
 	}
 	return nil
+}
+
+func (x *Disk) GetRefusing() bool {
+	if x != nil {
+		return x.Refusing
+	}
+	return false
 }
 
 type Gap struct {
@@ -5110,7 +5119,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\rR\n" +
 	"generation\x12\x10\n" +
-	"\x03key\x18\x03 \x01(\tR\x03key\"\xde\x01\n" +
+	"\x03key\x18\x03 \x01(\tR\x03key\"\xfa\x01\n" +
 	"\x04Disk\x12\x12\n" +
 	"\x04lost\x18\x01 \x01(\bR\x04lost\x12%\n" +
 	"\x0eblocks_lacking\x18\x02 \x01(\x04R\rblocksLacking\x12%\n" +
@@ -5118,7 +5127,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\fdamage_found\x18\x04 \x01(\x04R\vdamageFound\x12\x16\n" +
 	"\x06scrubs\x18\x05 \x01(\x04R\x06scrubs\x12\x14\n" +
 	"\x05floor\x18\x06 \x01(\x04R\x05floor\x12#\n" +
-	"\x04gaps\x18\a \x03(\v2\x0f.kestrel.v1.GapR\x04gaps\"/\n" +
+	"\x04gaps\x18\a \x03(\v2\x0f.kestrel.v1.GapR\x04gaps\x12\x1a\n" +
+	"\brefusing\x18\b \x01(\bR\brefusing\"/\n" +
 	"\x03Gap\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\"B\n" +

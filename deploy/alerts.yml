@@ -325,6 +325,15 @@ groups:
             Add room, or shorten the retention (docs/runbook.md#the-disk-and-its-retention). If kestrel_ledger_floor stands still, see
             StateNotRecorded.
 
+      - alert: DisksRefuseUsers
+        expr: kestrel_ledger_disks_refusing == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} refuses users' moves, because no majority of the replicas is running with room to spare."
+          description: >-
+            Games and payouts go on, in the room that kestrel_ledger_disk_reserve_bytes keeps for them. Start any replica that is down, add
+            room, or shorten the retention (docs/runbook.md#the-disk-and-its-retention).
+
       - alert: TwoDisksLost
         expr: sum(kestrel_ledger_disk_lost) >= 2
         for: 1m

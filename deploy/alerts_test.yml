@@ -256,6 +256,8 @@ tests:
       - {series: 'kestrel_ledger_disk_free_bytes{instance="flooded"}', values: 90000-10x120}
       - {series: 'kestrel_ledger_disk_size_bytes{instance="full"}', values: 100000x120}
       - {series: 'kestrel_ledger_disk_free_bytes{instance="full"}', values: 50000x115 4900x4}
+      - {series: 'kestrel_ledger_disks_refusing{instance="steady"}', values: 0x120}
+      - {series: 'kestrel_ledger_disks_refusing{instance="full"}', values: 0x119 1}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 2h
@@ -263,6 +265,7 @@ tests:
           - {labels: '{alertname="DiskFilling", instance="tight"}', value: 1}
           - {labels: '{alertname="DiskFilling", instance="flooded"}', value: 1}
           - {labels: '{alertname="DiskNearlyFull", instance="full"}', value: 1}
+          - {labels: '{alertname="DisksRefuseUsers", instance="full"}', value: 1}
 
   - name: a watcher pages at once for a cent that the escrow does not cover, and may take some minutes to start
     interval: 1m

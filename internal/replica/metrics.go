@@ -1,13 +1,9 @@
 package replica
 
 import (
-	"context"
-	"log/slog"
-	"math"
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -20,7 +16,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 	"github.com/kestrel-bridge/kestrel/internal/sys/scrape"
-	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 const metricPrefix = "kestrel_ledger_"
@@ -93,6 +88,7 @@ func (r *Replica) scrape(s *scrape.Readings) {
 		s.Gauge("probe_pace", "The share of its usual speed at which the probes let this replica's rounds run.", link.Pace)
 		s.Gauge("probed_peers", "The other replicas that echo this one's probes.", float64(link.Sound))
 	}
+	r.room.Scrape(s)
 	s.Gauge("block_age_seconds", "Time since a block was applied.", r.applied.BlockAge().Seconds())
 	s.Gauge("state_parts_lacking", "Parts of the recorded states that this replica's disk lacks.", float64(len(r.supply.Store().Unsaved())))
 	s.Gauge("linked_peers", "The other replicas with which this one has a link for heads and parts.", float64(r.links.Linked()))
@@ -154,28 +150,4 @@ func scrapeSeats(s *scrape.Readings, c *seatport.Counts) {
 	s.Counter("seat_loop_seconds", "Time for which the seats' loop has worked.", time.Duration(c.SweepTime.Load()).Seconds())
 	s.Flag("seat_flows_full", "1 while a firewall that tracks the seats' port has no room for a new connection.", c.TableFull.Load())
 	s.Gauge("seats_connected", "Seats' playing connections to this replica.", float64(c.Playing.Load()))
-}
-
-// keepMeasuringSpace asks the disk apart from any scrape, since the call may hang.
-func (m *metrics) keepMeasuringSpace(ctx context.Context, disk vfs.FS, dir string, needed float64, log *slog.Logger) error {
-	const every = 10 * time.Second
-	// A vector without labels shows nothing until it is set, so a disk that cannot say does not pass for a full one.
-	gauge := func(name, help string) *prometheus.GaugeVec {
-		return promauto.With(m.registry).NewGaugeVec(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, nil)
-	}
-	free := gauge("disk_free_bytes", "The room left on the disk that holds the data directory.")
-	size := gauge("disk_size_bytes", "The size of that disk.")
-	gauge("disk_needed_bytes", "The size that full blocks can reach within the retention, or 0 if that is forever.").WithLabelValues().Set(needed)
-	warned := false
-	for ; ctx.Err() == nil; wait.For(ctx, every) {
-		if usage, err := disk.GetDiskUsage(dir); err == nil {
-			free.WithLabelValues().Set(float64(usage.AvailBytes))
-			size.WithLabelValues().Set(float64(usage.TotalBytes))
-			if !warned && float64(usage.TotalBytes) < needed {
-				warned = true
-				log.Warn("full blocks could fill this disk within the retention, which would stop the replica", "disk_gb", usage.TotalBytes/1e9, "needed_gb", math.Ceil(needed/1e9))
-			}
-		}
-	}
-	return nil
 }

@@ -25,7 +25,7 @@ func (r *Replica) openReadSide() {
 
 func (r *Replica) openIntake() {
 	r.intake = &intake.Service{
-		Chain: r.chain, Constants: r.constants, Applied: r.applied, Reads: r.reads, References: r.references, Member: r.member,
+		Chain: r.chain, Constants: r.constants, Applied: r.applied, Reads: r.reads, References: r.references, Room: r.room, Member: r.member,
 		Refused: r.metrics.refused, AnswerSeconds: r.metrics.answerSeconds, Log: r.log,
 		Leader: leader.Config{
 			BlockTime: r.blockTime, Applied: r.applied, Member: r.member, Seats: r.seats,

@@ -38,17 +38,27 @@ func MostBytes(c chain.Constants, blocks uint64) float64 {
 	// The rest of a block is withdrawals without quotes.
 	sales := min(c.BlockMoves, chain.MaxBlockSales)
 	moves := float64(sales)*sale + float64(c.BlockMoves-sales)*(storedBytes(unquoted)-empty)/sample
-	// A claim or a split is stored twice over again in the outcome at most, since each bisection there takes two of its spans.
-	// The moves of the game are also counted among a block's sales, which covers their senders and their keys.
-	pages := c.EpochMessages()/abi.PageRecords + 1
-	game := float64((3*bounds.SmallMoves+pages)*chain.MaxMoveSize + bounds.Proofs*chain.MaxProofSize)
 	if c.Continuous() {
 		// Liars get their places back once an epoch is paid, and any block may hold an agreement, a roll, a claim and a page.
 		shortestEpoch = min(shortestEpoch, c.Window)
 		everySeat := chain.Size(chain.Agreement{Signers: make([]chain.Signer, c.Seats)}) + chain.Size(chain.Roll{Absent: make([]chain.Account, c.Seats)})
 		empty += float64(everySeat + 2*chain.MaxMoveSize)
 	}
-	return kept * (empty + moves + game/float64(shortestEpoch))
+	return kept * (empty + moves + gameBytes(c)/float64(shortestEpoch))
+}
+
+// gameBytes is the most that one game adds to the blocks.
+func gameBytes(c chain.Constants) float64 {
+	// A claim or a split is stored twice over again in the outcome at most, since each bisection there takes two of its spans.
+	// The moves of the game are also counted among a block's sales, which covers their senders and their keys.
+	bounds, pages := c.Bounds(), c.EpochMessages()/abi.PageRecords+1
+	return float64((3*bounds.SmallMoves+pages)*chain.MaxMoveSize + bounds.Proofs*chain.MaxProofSize)
+}
+
+// SettlingBytes is the room that it takes to settle what is pending, if users make no more moves: two epochs, each with the longest game and a full outbox.
+func SettlingBytes(c chain.Constants) float64 {
+	page := &chain.Block{Outcome: chain.Outcome{Payouts: blockOfSales(abi.PageRecords, chain.Extras{}).Outcome.Payouts}}
+	return 2 * (gameBytes(c) + float64(c.EpochMessages()/abi.PageRecords)*storedBytes(page))
 }
 
 // blockOfSales has the dearest moves of the users' lane, which are withdrawals with a reference and the most quotes, and pays out as many.

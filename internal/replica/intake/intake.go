@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/replica/leader"
 	"github.com/kestrel-bridge/kestrel/internal/replica/references"
+	"github.com/kestrel-bridge/kestrel/internal/replica/room"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
@@ -31,6 +32,7 @@ type Service struct {
 	Applied    *applied.Chain
 	Reads      *barrier.Reader
 	References *references.Index
+	Room       *room.Guard
 	Member     *consensus.Member
 	Leader     leader.Config
 

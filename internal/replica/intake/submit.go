@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/replica/leader"
 	"github.com/kestrel-bridge/kestrel/internal/replica/pool"
 	"github.com/kestrel-bridge/kestrel/internal/replica/query"
+	"github.com/kestrel-bridge/kestrel/internal/replica/room"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
@@ -171,10 +172,31 @@ func (in *Service) decide(ctx context.Context, all []*item) error {
 	if err != nil {
 		return err
 	}
-	if err := in.sendToLeader(ctx, those(all, func(f *item) bool { return !f.decided })); err != nil {
+	open := those(all, func(f *item) bool { return !f.decided })
+	if err := in.checkRoom(open); err != nil {
+		return err
+	}
+	if err := in.sendToLeader(ctx, open); err != nil {
 		return err
 	}
 	return sideBySide(ctx, those(all, (*item).doubtful), in.review)
+}
+
+// checkRoom fails if the disks are too full for any of some moves.
+func (in *Service) checkRoom(some []*item) error {
+	if !in.Room.Refusing() {
+		return nil
+	}
+	in.Applied.RLock()
+	defer in.Applied.RUnlock()
+	for _, f := range some {
+		for _, e := range f.Entries {
+			if err := room.Check(in.Applied.Ledger, e); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // those lists the items that need a step.

@@ -1,0 +1,61 @@
+package room
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
+	"github.com/kestrel-bridge/kestrel/internal/replica/peerport"
+)
+
+type diskOfSize struct {
+	vfs.FS
+	bytes uint64
+}
+
+func (d diskOfSize) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: d.bytes, TotalBytes: d.bytes}, nil
+}
+
+func TestAReplicaSaysOnceThatItsEmptyDiskIsTooSmall(t *testing.T) {
+	for size, want := range map[uint64]int{600e9: 1, 7000e9: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			var said bytes.Buffer
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			g := Guard{Disk: diskOfSize{bytes: size}, Replicas: 1, Needed: applied.DefaultRetention.MostBytes(chain.Reference()), Log: slog.New(slog.NewTextHandler(&said, nil))}
+			if err := g.Run(ctx, peerport.Peers{}); err != nil || g.Refusing() {
+				t.Errorf("it ended with %v, and refusing is %t", err, g.Refusing())
+			}
+			if got := strings.Count(said.String(), "could fill this disk"); got != want {
+				t.Errorf("with %d bytes it warned %d times", size, got)
+			}
+		})
+	}
+}
+
+func TestUsersAreRefusedOnlyIfTheMajorityNeedsAShortDisk(t *testing.T) {
+	for states, want := range map[[5]state]bool{
+		{short, short, roomy, roomy, roomy}:     false,
+		{short, silent, roomy, roomy, roomy}:    false,
+		{roomy, silent, silent, silent, silent}: false,
+		{roomy, roomy, short, short, short}:     true,
+		{roomy, roomy, short, silent, silent}:   true,
+	} {
+		g := Guard{Replicas: 5, Log: slog.New(slog.DiscardHandler), states: map[int]state{}}
+		for replica, s := range states {
+			g.note(replica, s)
+		}
+		if g.Refusing() != want {
+			t.Errorf("with %v refusing is %t", states, !want)
+		}
+	}
+}
