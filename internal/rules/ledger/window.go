@@ -1,9 +1,9 @@
 package ledger
 
 import (
+	"cmp"
 	"hash/maphash"
 	"slices"
-	"sort"
 
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
@@ -49,7 +49,10 @@ func (w *window[K]) heightOf(key K) uint64 {
 			continue
 		}
 		number, oldest := s.at(i).number, w.blocks[0].first
-		b := w.blocks[sort.Search(len(w.blocks), func(j int) bool { return w.blocks[j].first-oldest > number-oldest })-1]
+		j, _ := slices.BinarySearchFunc(w.blocks, number-oldest, func(b windowBlock[K], place uint32) int {
+			return cmp.Compare(b.first-oldest+uint32(len(b.keys))-1, place)
+		})
+		b := w.blocks[j]
 		if b.keys[number-b.first] == key {
 			return b.height
 		}
