@@ -344,7 +344,7 @@ func TestAPaymentThatThePageCalledRefusedIsMadeOnceHoweverItIsRepeated(t *testin
 	b.loadTreasury(term)
 	b.holds(`(window.answered = new Set(), window.fetch = (real => async (url, init) => {
 		const answer = await real(url, init)
-		if (url.endsWith('/Submit')) answered.add(String([window.clicked, init.body]))
+		if (url.endsWith('/Submit')) answered.add(String(init.body))
 		return answer })(window.fetch), true)`)
 	pay := func(dollars string) {
 		b.fill("pay", dollars, friend)
@@ -352,12 +352,15 @@ func TestAPaymentThatThePageCalledRefusedIsMadeOnceHoweverItIsRepeated(t *testin
 	}
 	pay("10.00")
 	b.see(`Payment of \$10\.00\s+refused`)
+	term.awaitBlocks(2) // Each repeat then has another expiry and id, so only its reference can stop it.
 	pay("10.00")
 	b.holds("answered.size === 2")
 	term.run("kestrel balance "+friend, "Ledger   $10.00")
 
 	pay("7.00")
-	b.holds(`(e => /7\.00\s+refused/.test(e.innerText) && (window.clicked = true, e.querySelector('button').click(), true))(document.querySelector('#activity li'))`)
+	b.see(`Payment of \$7\.00\s+refused`)
+	term.awaitBlocks(2)
+	b.holds(`(e => /7\.00\s+refused/.test(e.innerText) && (e.querySelector('button').click(), true))(document.querySelector('#activity li'))`)
 	b.holds("answered.size === 4")
 	term.run("kestrel balance "+friend, "Ledger   $17.00")
 	term.run("kestrel feed "+friend, " reference ")

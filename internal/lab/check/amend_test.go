@@ -8,12 +8,17 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
 // Both are offered amendments among moves of every kind, on chains that begin hourly or continuous.
 func TestTheModelAndTheLedgerTakeTheSameAmendments(t *testing.T) {
 	var enacted, installed, turned, stipends int
-	for seed := range uint64(60) {
+	dozens := 2
+	if needs.Long() {
+		dozens = 5
+	}
+	for seed := range uint64(12 * dozens) {
 		s := newStage(t)
 		s.Genesis.Authority, s.Genesis.Program.Contract = key(alice), uint32(seed/4%2)
 		s.Genesis.Accounts[alice].Kestrel, s.Genesis.Seats[2].Stake = 1<<30, 500*bond
@@ -37,7 +42,7 @@ func TestTheModelAndTheLedgerTakeTheSameAmendments(t *testing.T) {
 			}
 		}
 	}
-	if enacted < 150 || installed < 25 || turned < 15 || stipends < 500 {
+	if enacted < 30*dozens || installed < 5*dozens || turned < 3*dozens || stipends < 100*dozens {
 		t.Errorf("only %d amendments took effect, of which %d had a guest and %d ended an hourly chain, and %d stipends were paid", enacted, installed, turned, stipends)
 	}
 }
