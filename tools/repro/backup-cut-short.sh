@@ -18,7 +18,7 @@ pays_again() {
   [ "$(status height)" -ge "$1" ] || fail "THE LEDGER IS OLDER THAN THE LAST GOOD BACKUP"
   start validator1
   await "the game that the backup caught" 40 '[ $(status recorded_epoch) = $(($(status open_epoch) - 1)) ]' && epoch ||
-    fail "THE CHAIN IS STUCK; the validator says: $(validator)"
+    fail "THE CHAIN IS STUCK; the validator says: $(validator); the ledger: $(ledger Status | jq -c "del(.constants)"); its game: $(ledger Game)"
   say "a new withdrawal was paid"
 }
 

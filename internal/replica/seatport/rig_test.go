@@ -149,6 +149,7 @@ func startRig(t testing.TB, replicas int, blockTime time.Duration, configure fun
 	_, credentials, err := place.Found(replicas)
 	must(t, err)
 	r := &rig{authority: credentials[0].Authority, credentials: credentials, view: firstView(), pile: 1}
+	var simulated atomic.Bool
 	var roster place.Roster
 	var meshes []*links.Mesh
 	for _, own := range credentials {
@@ -156,6 +157,11 @@ func startRig(t testing.TB, replicas int, blockTime time.Duration, configure fun
 		meshes = append(meshes, links.New(links.Config{
 			Credentials: own, Rate: links.MaxRate, Log: log, Roster: func() place.Roster { return roster }, Learn: func(place.Certificate) {},
 			Dial: func(ctx context.Context, peer uint8) (net.Conn, error) {
+				if simulated.Load() {
+					near, far := net.Pipe()
+					go meshes[peer-1].Serve(t.Context(), own.Place, far)
+					return near, nil
+				}
 				return connectTo(func(conn *net.TCPConn) { meshes[peer-1].Serve(ctx, own.Place, conn) })
 			},
 		}))
@@ -168,6 +174,7 @@ func startRig(t testing.TB, replicas int, blockTime time.Duration, configure fun
 		c.Own, c.Links, c.Parts = own.Certificate, meshes[i], new(shelf)
 		c.Valid = func(*worklist.Index, chain.Move) bool { return r.taken.Add(1) > 0 }
 		configure(&c)
+		simulated.Store(!c.Env.HasKernel())
 		p := New(c)
 		listener, err := listen(i)
 		must(t, err)
