@@ -50,6 +50,8 @@ type reticent struct {
 
 	mu  sync.Mutex
 	ids map[chain.MoveID]bool
+
+	opened sync.Map // the id of each envelope whose signature has been checked
 }
 
 func (*reticent) Replica(context.Context, *api.ReplicaRequest) (*api.ReplicaResponse, error) {
@@ -61,11 +63,16 @@ func (*reticent) Attest(context.Context, *api.AttestRequest) (*api.AttestRespons
 }
 
 func (l *reticent) Submit(ctx context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {
-	e, reason := chain.Open(request.Envelope, chain.ID{})
-	if reason != chain.OK {
-		return nil, connect.NewError(connect.CodeInvalidArgument, reason)
+	opened, repeated := l.opened.Load(string(request.Envelope))
+	if !repeated {
+		e, reason := chain.Open(request.Envelope, chain.ID{})
+		if reason != chain.OK {
+			return nil, connect.NewError(connect.CodeInvalidArgument, reason)
+		}
+		opened = e.Entries()[0].ID(e.Chain)
+		l.opened.Store(string(request.Envelope), opened)
 	}
-	id := e.Entries()[0].ID(e.Chain)
+	id := opened.(chain.MoveID)
 	l.mu.Lock()
 	l.ids[id] = true
 	l.mu.Unlock()

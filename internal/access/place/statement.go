@@ -39,7 +39,12 @@ func (c Credentials) State(id chain.ID, topic Topic, serial uint64, body []byte)
 // Genuine reports whether the authority certified the signer, and the signer made the statement for this chain.
 // The caller must also ask its roster, since the signer may have been replaced.
 func (s Statement) Genuine(id chain.ID, authority chain.Key) bool {
-	return s.Signer.SignedBy(authority) && ed25519.Verify(s.Signer.Key[:], s.signed(id), s.Signature[:])
+	return s.Signer.SignedBy(authority) && s.SignedFor(id)
+}
+
+// SignedFor is Genuine for a signer whose certificate has been checked already.
+func (s Statement) SignedFor(id chain.ID) bool {
+	return ed25519.Verify(s.Signer.Key[:], s.signed(id), s.Signature[:])
 }
 
 func (s Statement) signed(id chain.ID) []byte {

@@ -27,13 +27,15 @@ func Test(t *testing.T, test func(*testing.T)) {
 	go func() { watchClock(t.Name(), <-bubble, ended) }()
 	synctest.Test(t, func(t *testing.T) {
 		bubble <- regexp.MustCompile(`synctest bubble \d+]`).FindString(stacks(false))
+		// A client's watch on its replica ends a moment after its last call. If it were abandoned, it would keep every disk of the test in memory.
+		t.Cleanup(func() { time.Sleep(10 * time.Second) })
 		test(t)
 	})
 }
 
 // watchClock looks at a bubble's goroutines now and then. One that only lacks a core is runnable, so a busy machine cannot set it off.
 func watchClock(test, bubble string, ended <-chan struct{}) {
-	const pause = 15 * time.Second
+	const pause = time.Minute // Each look stops every test in the process for a while.
 	for before := ""; ; {
 		select {
 		case <-ended:

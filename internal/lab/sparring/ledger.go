@@ -15,6 +15,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/lab/instant"
 	"github.com/kestrel-bridge/kestrel/internal/replica/partstore"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
@@ -50,7 +51,8 @@ type Ledger struct {
 	first  map[parts.ID][]byte
 	annals []parts.Annal // That of epoch 1 comes first.
 	echoes map[chain.Key]ed25519.PrivateKey
-	lines  []*line // These are the playing connections.
+	lines  []*line         // These are the playing connections.
+	signed place.Statement // This is the last head.
 }
 
 // New returns a ledger before its first block.

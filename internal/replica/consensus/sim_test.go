@@ -58,6 +58,8 @@ type storm struct {
 	misdirected uint64
 	// ambush, if set, runs at each moment, so that it can time a fault by what the replicas are doing.
 	ambush func()
+
+	spare []packet // The network takes turns with this.
 }
 
 const stormMoments = 2500
@@ -133,7 +135,7 @@ func (s *storm) live(r *replica) {
 
 func (s *storm) carry() {
 	flying := s.network
-	s.network = nil
+	s.network, s.spare = s.spare[:0], flying
 	for _, p := range flying {
 		if p.due == 0 {
 			p.due = s.now + s.delay()

@@ -220,7 +220,9 @@ func (w *world) post(from *replica, s send) {
 
 func (w *world) deliver(p packet) {
 	if w.bend != nil {
-		w.bend(&p)
+		bent := p // Only this copy goes to the heap.
+		w.bend(&bent)
+		p = bent
 	}
 	r := w.at(p.to)
 	for _, old := range w.ousted {

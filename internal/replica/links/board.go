@@ -112,10 +112,11 @@ func (m *Mesh) hearStatement(from uint8, s place.Statement, age time.Duration) e
 	if !news {
 		return nil
 	}
-	if !s.Genuine(m.config.Chain, m.config.Credentials.Authority) {
+	known := slices.Contains(m.config.Roster(), s.Signer)
+	if !known && !s.Signer.SignedBy(m.config.Credentials.Authority) || !s.SignedFor(m.config.Chain) {
 		return fmt.Errorf("checking a statement of %s: %w", s.Signer, errForged)
 	}
-	if m.config.Roster().Holder(s.Signer.Place) != s.Signer {
+	if !known {
 		m.config.Learn(s.Signer)
 	}
 	roster := m.config.Roster()

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -14,7 +15,25 @@ import (
 // story is a short history, with a number for each leaf.
 type story []uint64
 
+// eights remembers the spans of eight leaves, which random games ask for again and again.
+var eights sync.Map
+
 func (s story) span(start uint64, height int) chain.Span {
+	if height != 3 {
+		return s.join(start, height)
+	}
+	key := struct {
+		start  uint64
+		leaves [8]uint64
+	}{start, [8]uint64(s[start:])}
+	span, known := eights.Load(key)
+	if !known {
+		span, _ = eights.LoadOrStore(key, s.join(start, height))
+	}
+	return span.(chain.Span)
+}
+
+func (s story) join(start uint64, height int) chain.Span {
 	if height == 0 {
 		return trace.Effect{Word: 1, Value: s[start]}.Leaf()
 	}

@@ -99,6 +99,9 @@ func (r Roster) Refuses(c Certificate) bool { return r.Holder(c.Place).replaces(
 // With returns the roster after it has been told of some certificates, and whether that is
 // another one. It gives up at the first forgery, so that a liar costs it one signature.
 func (r Roster) With(authority chain.Key, told ...Certificate) (_ Roster, changed bool) {
+	if slices.Equal(r, told) { // Nearly every message between replicas tells the same.
+		return r, false
+	}
 	for _, c := range told {
 		known := r.Holder(c.Place)
 		if known.Place != 0 && !c.replaces(known) {

@@ -110,7 +110,19 @@ func (x *Index) Root() trace.StateRoot {
 	for _, e := range x.Entries {
 		level[e.Place] = e.Hash
 	}
-	return trace.NewStateRoot(x.Registers.Root(), merkle.Root(level, IndexHeight))
+	return trace.NewStateRoot(x.Registers.Root(), merkle.RootBy(pairRuns, level, IndexHeight))
+}
+
+// pairRuns hashes a run of equal pairs once, since most of a state is empty.
+func pairRuns(parents, children []merkle.Hash) {
+	var left, right, parent merkle.Hash
+	for i := range len(children) / 2 {
+		if i == 0 || children[2*i] != left || children[2*i+1] != right {
+			left, right = children[2*i], children[2*i+1]
+			parent = merkle.Pair(left, right)
+		}
+		parents[i] = parent
+	}
 }
 
 // IDs names the parts that x lists, each once.
