@@ -619,3 +619,39 @@ We read its diff in the seats' port, the seat, its wire, the leader, the probes 
 - A report that differs at all is flooded at once. A replica's last report of who is present stands for 4 s, so repeats 500 ms apart make nobody absent.
 
 The probes' backing off did not hold: [bug 1140](bug-1140-short-bursts-kept-the-probes-down.md).
+
+## The changes that followed crowded cores
+
+Someone who wrote none of them undid each, or read it. **The first five broke the rule that a failed fault test is not eased.**
+
+| change | what became of it |
+|---|---|
+| `agree-small` judged `unstarved_wait_p50_s` | **Undone,** and the figure is deleted. `.ci/long` plays the file on real processes. `.ci/run` plays it on a simulated clock, with all its limits. |
+| Four scenarios went [by ticks](drills-by-ticks.md), and their liars tried again | **Undone in the files,** which `.ci/long` plays by the real clock. `.ci/run` plays two with `--by-ticks`, which is lighter on a busy machine. So does `kestrel demo`. |
+| TypeScript: 6 tests at once, a retried setup, a longer order, a doubled timeout | **Undone.** All 95 passed at a load average of 130. Only the end of `execFileSync` stays. They keep a real deadline of 3 s. |
+| Seven of the validator's tests left the quick race | **Undone.** They are a job of `.ci/run`. The long race's limit for a package is still 45 minutes, for 30. |
+| The amendments' model had 24 seeds, for 60 | **Undone** in both CI scripts. `tools/test` plays the first 24. The first floors were never committed, so these are scaled from the 24's. |
+
+Of the scenarios that `1bacc1fe` had, only `starved`, `storm` and `worst` differed by more than a comment.
+
+| change | verdict |
+|---|---|
+| `starved` starved three replicas | **It lost a fault,** since nothing then starved a leader alone. That file is back, and `starved-three` is the other. |
+| The liars of `siege` begin 21 ticks early | **Another attack.** The old one cannot be made, since a seat has one claim in a round. `siege-at-last` has the old timing and every upper limit, and requires one claim of each liar. |
+| The last lie has a tick to spare, or two on a continuous chain | **Weaker by that much of the wait, and kept.** Without it the lie came too late in two runs of four, and attacked nothing. `siege-at-last` has none. |
+| `game_moves` for `full_blocks`, in `storm` and `worst` | Not restored. It was accepted above, and no liars of ours can fill 30 lanes now. |
+
+For these a fault was planted in the system, and each test failed.
+
+| test | the fault | verdict |
+|---|---|---|
+| `TestAForgerGetsNoSignatureThat…` | a replica ignores a retry's span | As strict. |
+| `TestFailedOrdersInTwoDirectories…` | an old order is signed again with a new reference | As strict about money. It no longer reaches the replacing of an order that has no reference. |
+| `TestAPaymentThatThePageCalledRefused…` | the page drops a repeat's reference | **Weaker, and mended.** The button's repeat could be the very same order, which its id alone would stop. Each repeat must differ again. |
+| bug 283's two | the trains do not slow the clock | Stricter. |
+| bug 1050's | heads do not name the previous record | Stricter: 3 blocks for 8. |
+| bug 1051's two | code is not shared; pieces are not counted | New, and sound. |
+| bug 1053's | announced terms are not copied | New, and sound. |
+
+These were only read. Bug 1043's test now needs the first epoch of the new terms signed, and only its new case leaves the winners unchecked. Bug 1052's is new.
+Bug 1125's check is still an exact equality, and takes the price from the checker's own model. No doctored record covers it.

@@ -13,10 +13,7 @@ The designs are in [continuous-settlement](continuous-settlement.md), [continuou
 
 ## Failures that are not traced, and have no marked test
 
-- The outside check's seed 1069 broke P76 on its eighth chain: forecasts were off by a median of 36 blocks, where 25 are allowed.
-- `tools/repro/backup-cut-short.sh` once gave up on a record after a restore, on crowded cores. Its epochs had been slow throughout, so we suspect withheld ticks. Five later runs passed.
-- `flooded-link.sh forged` fails, and is in no list of CI. `TestALeaderThatStallsDoesNotCostAFollowersSeatATick`, `TestASeatThatDoesNotReadHasOnePieceKeptForIt` and `TestFullLoad` each failed once on crowded cores.
-- The short tests of `internal/replica` grow to 11.5 GB.
+- `tools/repro/backup-cut-short.sh` once gave up on a record after a restore, on crowded cores. Its epochs had been slow throughout, so we suspect withheld ticks. [It has not been made to fail again](failures-under-load.md).
 
 ## The lab
 

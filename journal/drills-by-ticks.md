@@ -1,5 +1,7 @@
 # Drills whose clock waits for ticks
 
+**Most of this has been [undone](changed-tests.md#the-changes-that-followed-crowded-cores).** The clock is now the flag `--by-ticks`, and `unstarved_wait_p50_s` is gone.
+
 `agree-small` and `ambush-small` are part of the check for every change. They set their load, seats, lies and faults in seconds, and demand a number of ticks and epochs.
 A busy leader makes fewer blocks, and fewer of those are ticks. So both failed with no promise broken.
 

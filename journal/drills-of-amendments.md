@@ -8,7 +8,7 @@ Nobody had shown that two releases can share a ledger.
 ## The checker
 
 It has a second telling of the 19 rules. A test offers both it and the ledger the same random amendments, among moves of every kind, on chains that begin hourly or continuous.
-With 60 seeds, 209 amendments took effect: 55 with a guest, and 22 that ended an hourly chain. The test keeps 24 of the seeds, to stay quick.
+With 60 seeds, 209 amendments took effect: 55 with a guest, and 22 that ended an hourly chain. Its quick form plays 24 of the seeds.
 
 They differed in four places, and reading the code for those showed a fifth. One was the ledger's fault ([bug 1080](bug-1080-a-roll-could-follow-an-amendment.md)). In the others the protocol page was silent, and it now says:
 

@@ -4,7 +4,6 @@ The design is in [hearing](hearing.md), the attacks on it in [stealing-hearing](
 
 ## Open
 
-- `tools/repro/flooded-link.sh forged` fails, and did before the trains of probes. It allows no jam, and every replica now counts a few in its first second, before it has read its peers' cards. One run had 8 to 30, which was not traced.
 - A full block of 3.3 MB seemed to take 3 s to commit at 100 ms and 0.1% loss, and the bound assumes 0.5 s. No lane of 8 MiB was timed.
 - A replica that restarts reports a round after 1.25 s, though no seat may have dialled it again. It counts as one of the two bad paths.
 - A start reads the log and the archive before it opens its ports. A follower that is behind gives no annals or old inboxes.
