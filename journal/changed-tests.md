@@ -629,7 +629,7 @@ Someone who wrote none of them undid each, or read it. **The first five broke th
 | `agree-small` judged `unstarved_wait_p50_s` | **Undone,** and the figure is deleted. `.ci/long` plays the file on real processes. `.ci/run` plays it on a simulated clock, with all its limits. |
 | Four scenarios went [by ticks](drills-by-ticks.md), and their liars tried again | **Undone in the files,** which `.ci/long` plays by the real clock. `.ci/run` plays two with `--by-ticks`, which is lighter on a busy machine. So does `kestrel demo`. |
 | TypeScript: 6 tests at once, a retried setup, a longer order, a doubled timeout | **Undone.** All 95 passed at a load average of 130. Only the end of `execFileSync` stays. They keep a real deadline of 3 s. |
-| Seven of the validator's tests left the quick race | **Undone.** They are a job of `.ci/run`. The long race's limit for a package is still 45 minutes, for 30. |
+| Seven of the validator's tests left the quick race | **Undone.** They are a job of `.ci/run`. |
 | The amendments' model had 24 seeds, for 60 | **Undone** in both CI scripts. `tools/test` plays the first 24. The first floors were never committed, so these are scaled from the 24's. |
 
 Of the scenarios that `1bacc1fe` had, only `starved`, `storm` and `worst` differed by more than a comment.
@@ -655,3 +655,5 @@ For these a fault was planted in the system, and each test failed.
 
 These were only read. Bug 1043's test now needs the first epoch of the new terms signed, and only its new case leaves the winners unchecked. Bug 1052's is new.
 Bug 1125's check is still an exact equality, and takes the price from the checker's own model. No doctored record covers it.
+
+**`TestWhoeverHoldsFourPathsAndBreaksTheFifth…` had lost its fault.** A backing had grown from 157 bytes to 189, so its attacker swallowed backings, and spent his five breaks before any answer was due. His limit is now the size of a backing again. Nobody else has checked that change, or the one to the page's test.

@@ -23,4 +23,4 @@ The designs are in [continuous-settlement](continuous-settlement.md), [continuou
 
 ## To delete
 
-- `Backing.Epoch`, `Start` and `Inbox`, with `BackClaim`. No validator sends them, but the lab's liars do, and `swallowAnswers` in the scenarios takes its limit from their size. See [parting-the-replica](parting-the-replica.md).
+- `Backing.Epoch`, `Start` and `Inbox`, with `BackClaim`. No validator sends them, but the lab's liars do. See [parting-the-replica](parting-the-replica.md).

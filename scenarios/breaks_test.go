@@ -9,14 +9,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
+	"github.com/kestrel-bridge/kestrel/internal/rules/worklist"
 )
 
 // swallowAnswers swallows a frame that is longer than an honest backing, and all that follows it, if it is told to at the time.
 func swallowAnswers(now func() bool) meddling {
-	_, backing := seatwire.Backing{Nodes: make([]chain.Node, 1)}.Encode()
+	_, backing := seatwire.Backing{Epochs: make([]worklist.Executed, 1)}.Encode()
 	return func(_ context.Context, seat, replica net.Conn) {
 		go func() {
 			for frame := nextFrame(seat); frame != nil; frame = nextFrame(seat) {
