@@ -68,11 +68,15 @@ func New(cfg Config, term uint64) *Leader {
 	return l
 }
 
-// firstDue is when the term's first block is due. The last leader's schedule goes on, so what that block
-// has no time to take of an election's backlog soon gets a second.
+// firstDue is when the term's first block is due. One that is late counts as half a block late, so a
+// second soon takes what the first had no time for of an election's backlog.
 func (l *Leader) firstDue() time.Time {
 	head, _ := l.Applied.Head.Get()
-	return time.Now().Add(max(l.BlockTime-time.Since(head.AppliedAt), -l.BlockTime/2))
+	left := l.BlockTime - time.Since(head.AppliedAt)
+	if left < 0 {
+		left = -l.BlockTime / 2
+	}
+	return time.Now().Add(left)
 }
 
 // nextDue is when the block after one is due, if that one was due at due and built at built.
