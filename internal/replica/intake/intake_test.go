@@ -22,6 +22,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/replica/barrier"
 	"github.com/kestrel-bridge/kestrel/internal/replica/leader"
+	"github.com/kestrel-bridge/kestrel/internal/replica/room"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon/daemontest"
@@ -31,7 +32,7 @@ import (
 func unplugged(t *testing.T, constants chain.Constants) *Service {
 	l, err := ledger.New(replicatest.Genesis(t, constants), nil)
 	must(t, err)
-	in := &Service{Applied: &applied.Chain{Ledger: l}, Log: slog.New(slog.DiscardHandler)}
+	in := &Service{Applied: &applied.Chain{Ledger: l}, Room: new(room.Guard), Log: slog.New(slog.DiscardHandler)}
 	in.Reads = barrier.New(replicatest.CurrentLog{}, in.Applied, time.Duration(constants.BlockTime), in.Log)
 	return in
 }
