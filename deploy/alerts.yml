@@ -296,9 +296,9 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: Full blocks could fill the disk of {{ $labels.instance }} within its retention. Give it kestrel_ledger_disk_needed_bytes.
+          summary: Disputes and ordinary use could fill the disk of {{ $labels.instance }} within its retention. Give it kestrel_ledger_disk_needed_bytes.
           description: >-
-            Full blocks could fill a replica's disk within its retention. Give it the room that it needs
+            Give it the room that it needs, or shorten the retention
             (docs/runbook.md#the-disk-and-its-retention).
 
       # Every replica stores the same blocks, so their disks fill together. The trend is taken over
@@ -331,7 +331,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses users' moves, because no majority of the replicas is running with room to spare."
           description: >-
-            Games and payouts go on, in the room that kestrel_ledger_disk_reserve_bytes keeps for them. Start any replica that is down, add
+            Games, payouts and at first free withdrawals go on, in kestrel_ledger_disk_reserve_bytes. Start any replica that is down, add
             room, or shorten the retention (docs/runbook.md#the-disk-and-its-retention).
 
       - alert: TwoDisksLost

@@ -231,7 +231,7 @@ tests:
           - {labels: '{alertname="DiskHangs", instance="a"}', value: 1}
           - {labels: '{alertname="LogDropping", instance="b"}', value: 1}
 
-  - name: a disk that full blocks could fill raises a ticket while it is still empty
+  - name: a disk that is too small raises a ticket while it is still empty
     interval: 1m
     input_series:
       - {series: 'kestrel_ledger_disk_size_bytes{instance="small"}', values: 600x20}

@@ -29,23 +29,20 @@ func TestTheRunbookAsksForTheDiskThatTheConstantsNeed(t *testing.T) { // bug 50
 			t.Fatalf("the runbook does not say %q", phrase)
 		}
 		asked, _ := strconv.ParseFloat(string(advice[1]), 64)
-		if needed := applied.DefaultRetention.MostBytes(c) / 1e9; asked < needed || asked > 1.25*needed {
+		if needed := applied.DefaultRetention.NeededBytes(c) / 1e9; asked < needed || asked > 1.25*needed {
 			t.Errorf("the runbook asks for %.0f GB, and the default retention needs %.0f", asked, needed)
 		}
 	}
 }
 
-// measuredDisk has a terabyte, of which a gigabyte is left while it is short.
+// measuredDisk has 1,000 gigabytes.
 type measuredDisk struct {
 	vfs.FS
-	short *atomic.Bool
+	usedGB *atomic.Uint64
 }
 
 func (d measuredDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	if d.short.Load() {
-		return vfs.DiskUsage{AvailBytes: 1e9, TotalBytes: 1e12}, nil
-	}
-	return vfs.DiskUsage{AvailBytes: 1e12, TotalBytes: 1e12}, nil
+	return vfs.DiskUsage{AvailBytes: 1e12 - 1e9*d.usedGB.Load(), TotalBytes: 1e12}, nil
 }
 
 func TestDisksThatAreNearlyFullStopUsersButNoGame(t *testing.T) {
@@ -66,14 +63,30 @@ func TestDisksThatAreNearlyFullStopUsersButNoGame(t *testing.T) {
 			c.await("the guard", func() bool { return c.diskOf(roomy).GetRefusing() == want })
 		}
 
-		others[0].shortOfRoom.Store(true)
+		others[0].usedGB.Store(999)
 		time.Sleep(5 * time.Second)
 		saved, refused := pay(), pay()
 		must(t, submit(saved))
 		c.deposit()
 
-		others[1].shortOfRoom.Store(true)
+		others[1].usedGB.Store(990)
 		awaitRefusing(true)
+		withdraw := func(sender int) error { return submit(c.sign(sender, chain.Withdraw{To: account(sender), Amount: 1})) }
+		if must(t, withdraw(1)); withdraw(1) == nil || submit(refused) == nil {
+			t.Error("a move that is not free took the room of those that are")
+		}
+		both := make(chan error)
+		for range 2 {
+			go func() { both <- withdraw(3) }()
+		}
+		if (<-both == nil) == (<-both == nil) {
+			t.Error("of two withdrawals that each seemed free, not just one was saved")
+		}
+		others[1].usedGB.Store(999)
+		time.Sleep(5 * time.Second)
+		if withdraw(2) == nil {
+			t.Error("a free withdrawal took the room of the games")
+		}
 		if err := submit(refused); connect.CodeOf(err) != connect.CodeUnavailable || !strings.Contains(err.Error(), "disks are nearly full") {
 			t.Errorf("a payment gave %v", err)
 		}
@@ -87,7 +100,7 @@ func TestDisksThatAreNearlyFullStopUsersButNoGame(t *testing.T) {
 		player.stop()
 		must(t, submit(c.sign(seated, chain.Rekey{Key: account(77)})))
 
-		others[1].shortOfRoom.Store(false)
+		others[1].usedGB.Store(0)
 		awaitRefusing(false)
 		must(t, submit(refused))
 

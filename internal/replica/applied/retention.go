@@ -69,11 +69,16 @@ func (r Retention) Blocks(blockTime chain.Duration) uint64 {
 const roomBesideTheArchive = 20e9
 
 // MostBytes is the size of a disk that no use of the chain fills, while its epochs are recorded. It is 0 if the retention has no end.
-func (r Retention) MostBytes(c chain.Constants) float64 {
+func (r Retention) MostBytes(c chain.Constants) float64 { return r.bytes(c, archive.MostBytes) }
+
+// NeededBytes is the same for any game, ordinary use and one exodus. Users who would fill such a disk are refused.
+func (r Retention) NeededBytes(c chain.Constants) float64 { return r.bytes(c, archive.UsualBytes) }
+
+func (r Retention) bytes(c chain.Constants, ofArchive func(chain.Constants, uint64) float64) float64 {
 	if r == Forever {
 		return 0
 	}
-	return archive.MostBytes(c, r.Span(c)) + roomBesideTheArchive
+	return ofArchive(c, r.Span(c)) + roomBesideTheArchive
 }
 
 // Span is how many blocks are kept at least. A move may lie a lifetime before its expiry, and its sender gets as long again to hear that it has expired.

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"math"
+	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
@@ -45,6 +46,21 @@ func MostBytes(c chain.Constants, blocks uint64) float64 {
 		empty += float64(everySeat + 2*chain.MaxMoveSize)
 	}
 	return kept * (empty + moves + gameBytes(c)/float64(shortestEpoch))
+}
+
+// UsualBytes is MostBytes for the longest games, but for users who make only 40,000 moves an hour, and all leave once.
+func UsualBytes(c chain.Constants, blocks uint64) float64 {
+	c.BlockMoves = min(c.BlockMoves, 1+uint64(40_000*time.Duration(c.BlockTime).Hours()))
+	return MostBytes(c, blocks) + ExodusBytes()
+}
+
+// ExodusBytes is the room for a withdrawal by each of the most accounts, and for its payout.
+func ExodusBytes() float64 {
+	b := blockOfSales(abi.PageRecords, chain.Extras{})
+	for i := range b.Entries {
+		b.Entries[i].Move = chain.Withdraw{}
+	}
+	return abi.MaxAccounts / abi.PageRecords * storedBytes(b)
 }
 
 // gameBytes is the most that one game adds to the blocks.

@@ -16,7 +16,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/replica/leader"
 	"github.com/kestrel-bridge/kestrel/internal/replica/pool"
 	"github.com/kestrel-bridge/kestrel/internal/replica/query"
-	"github.com/kestrel-bridge/kestrel/internal/replica/room"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
@@ -191,7 +190,7 @@ func (in *Service) checkRoom(some []*item) error {
 	defer in.Applied.RUnlock()
 	for _, f := range some {
 		for _, e := range f.Entries {
-			if err := room.Check(in.Applied.Ledger, e); err != nil {
+			if err := in.Room.Check(in.Applied.Ledger, e); err != nil {
 				return err
 			}
 		}

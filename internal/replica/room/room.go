@@ -3,16 +3,20 @@
 // Every replica stores every block, so what matters is not the disk of the replica that takes a move. The ledger goes on while a
 // majority runs. So users' moves are refused when some running replica is short of room, and those that have room are no majority
 // without it. One small disk then stops nobody, unless two other replicas are down.
+// Free withdrawals have room of their own, so whoever fills the disks with paid moves cannot keep anyone from leaving.
 package room
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"io"
 	"log/slog"
+	"maps"
 	"math"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,25 +36,31 @@ const (
 	patience = 10 * time.Second
 	// workingRoom is for a snapshot, a state and a compaction that are being written, the log, and the moves that were taken before the refusals began.
 	workingRoom = 3e9
+	// exoduses is the room for free withdrawals. It is more than one, since an account gets another every period.
+	exoduses = 8
 )
 
 // ErrShort is the refusal. The same move may be sent again.
-var ErrShort = errors.New("the replicas' disks are nearly full, so the ledger takes no user's move until they have room")
+var ErrShort = errors.New("the replicas' disks are nearly full, so the ledger cannot take this move until they have room")
 
 // Guard is one replica's view of all the disks. Its exported fields are set before its first use.
 type Guard struct {
-	Disk     vfs.FS
-	Dir      string
-	ForGames float64 // The games and the payouts can take so many bytes once users have stopped.
-	Replicas int
-	Needed   float64 // Full blocks can take so many bytes within the retention. It is 0 if that has no end.
-	Log      *slog.Logger
+	Disk      vfs.FS
+	Dir       string
+	ForGames  float64 // The games and the payouts can take so many bytes once users have stopped.
+	ForExodus float64 // A withdrawal by every account takes so many.
+	Replicas  int
+	Needed    float64 // Games and ordinary use can take so many bytes within the retention. It is 0 if that has no end.
+	Log       *slog.Logger
 
-	own      atomic.Pointer[measure]
-	refusing atomic.Bool
+	own    atomic.Pointer[measure]
+	ledger atomic.Uint32 // the state that the majority can count on
 
 	mu     sync.Mutex
 	states map[int]state // of this replica at 0, and then of the peers
+	// free has the free move that each sender has been allowed in this stretch of blocks.
+	free    map[chain.Key]chain.MoveID
+	stretch uint64
 }
 
 type measure struct {
@@ -63,47 +73,71 @@ type state uint8
 const (
 	silent state = iota // The replica is down or cut off, or its disk hangs.
 	roomy
-	short
+	short // There is room only for games and free withdrawals.
+	full  // There is room only for games.
 )
 
-// reserve is the room that users may not take. A small disk gives no more than a twentieth of itself.
-func (g *Guard) reserve(m *measure) float64 {
-	return min(g.ForGames+workingRoom, float64(m.TotalBytes)/20)
+// reserve is the room below which a disk is short, or full. A small disk gives no more than a twentieth of itself.
+func (g *Guard) reserve(m *measure, s state) float64 {
+	if s == full {
+		return min(g.ForGames+workingRoom, float64(m.TotalBytes)/40)
+	}
+	return min(g.ForGames+workingRoom+exoduses*g.ForExodus, float64(m.TotalBytes)/20)
 }
 
-// Check is for a guard that is refusing. It returns ErrShort, but not for the moves of a game, nor for the two that a seat needs to play:
-// its free rekey, and a stake of at least a bond. Nobody can make many of those.
-func Check(l *ledger.Ledger, e chain.Entry) error {
-	needed := e.Move.Kind().Game()
+// Check returns ErrShort if there is no room for a move. There always is for those of a game, and for
+// the two that a seat needs to play: its free rekey, and a stake of at least a bond. Nobody can make many of those.
+func (g *Guard) Check(l *ledger.Ledger, e chain.Entry) error {
+	fits := !g.Refusing() || e.Move.Kind().Game()
+	free := func() bool { estimate, _ := l.Estimate(e); return estimate.Free && g.onlyOne(l, e) }
 	switch m := e.Move.(type) {
 	case chain.Stake:
-		needed = m.Amount >= l.Constants().Bond
+		fits = fits || m.Amount >= l.Constants().Bond
 	case chain.Rekey:
-		estimate, _ := l.Estimate(e)
-		needed = estimate.Free
+		fits = fits || free()
+	case chain.Withdraw:
+		fits = fits || state(g.ledger.Load()) == short && e.Tip == 0 && len(m.Quotes) == 0 && free()
 	}
-	if !needed {
+	if !fits {
 		return ErrShort
 	}
 	return nil
 }
 
-// Refusing reports whether users' moves are refused.
-func (g *Guard) Refusing() bool { return g.refusing.Load() }
+// onlyOne reports whether a sender has had no other free move allowed lately. Each of many would seem free until one was saved, and the rest would then pay.
+func (g *Guard) onlyOne(l *ledger.Ledger, e chain.Entry) bool {
+	const stretchBlocks = 32
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if stretch := 1 + l.Height()/stretchBlocks; stretch != g.stretch {
+		g.stretch, g.free = stretch, map[chain.Key]chain.MoveID{}
+	}
+	id := e.ID(l.ID())
+	g.free[e.Sender] = cmp.Or(g.free[e.Sender], id)
+	return g.free[e.Sender] == id
+}
+
+// Refusing reports whether any move is refused.
+func (g *Guard) Refusing() bool { return state(g.ledger.Load()) > roomy }
+
+// ofMajority is the worst state among the best majority of some replicas, or among those that run, if they are fewer.
+func ofMajority(states map[int]state, replicas int) state {
+	running := slices.DeleteFunc(slices.Sorted(maps.Values(states)), func(s state) bool { return s == silent })
+	if len(running) == 0 {
+		return roomy
+	}
+	return running[min(replicas/2, len(running)-1)]
+}
 
 func (g *Guard) note(replica int, s state) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.states[replica] = s
-	count := map[state]int{}
-	for _, s := range g.states {
-		count[s]++
-	}
-	switch refusing := count[short] > 0 && count[roomy] <= g.Replicas/2; {
-	case g.refusing.Swap(refusing) == refusing:
-	case refusing:
-		g.Log.Error("refusing users' moves, since the replicas' disks are nearly full; add room, or shorten the retention", "short", count[short], "with_room", count[roomy])
-	default:
+	now := ofMajority(g.states, g.Replicas)
+	switch before := state(g.ledger.Swap(uint32(now))); {
+	case now > roomy && now != before:
+		g.Log.Error("refusing users' moves, since the replicas' disks are nearly full; add room, or shorten the retention", "free_withdrawals_too", now == full)
+	case now == roomy && before > roomy:
 		g.Log.Info("taking users' moves again")
 	}
 }
@@ -125,7 +159,7 @@ func (g *Guard) Run(ctx context.Context, peers peerport.Peers) error {
 		usage, err := g.Disk.GetDiskUsage(g.Dir)
 		if err == nil && !warned && float64(usage.TotalBytes) < g.Needed {
 			warned = true
-			g.Log.Warn("full blocks could fill this disk within the retention, and users' moves would then be refused", "disk_gb", usage.TotalBytes/1e9, "needed_gb", math.Ceil(g.Needed/1e9))
+			g.Log.Warn("disputes and ordinary use could fill this disk within the retention", "disk_gb", usage.TotalBytes/1e9, "needed_gb", math.Ceil(g.Needed/1e9))
 		}
 		g.own.Store(&measure{usage, time.Now()})
 		g.note(0, g.ownState())
@@ -138,7 +172,9 @@ func (g *Guard) ownState() state {
 	switch m := g.own.Load(); {
 	case m == nil || time.Since(m.at) > patience:
 		return silent
-	case float64(m.AvailBytes) < g.reserve(m):
+	case float64(m.AvailBytes) < g.reserve(m, full):
+		return full
+	case float64(m.AvailBytes) < g.reserve(m, short):
 		return short
 	}
 	return roomy
@@ -154,10 +190,10 @@ func (g *Guard) Mount(mux *http.ServeMux) {
 // Scrape gives the metrics. A disk that cannot say has no size there, so that it does not pass for a full one.
 func (g *Guard) Scrape(s *scrape.Readings) {
 	s.Flag("disks_refusing", "1 while users' moves are refused, because the replicas' disks are nearly full.", g.Refusing())
-	s.Gauge("disk_needed_bytes", "The size that full blocks can reach within the retention, or 0 if that is forever.", g.Needed)
+	s.Gauge("disk_needed_bytes", "The size that disputes, ordinary use and one exodus can reach within the retention, or 0 if that is forever.", g.Needed)
 	if m := g.own.Load(); m != nil && m.TotalBytes > 0 {
 		s.Gauge("disk_free_bytes", "The room left on the disk that holds the data directory.", float64(m.AvailBytes))
 		s.Gauge("disk_size_bytes", "The size of that disk.", float64(m.TotalBytes))
-		s.Gauge("disk_reserve_bytes", "The room that is kept there for games.", g.reserve(m))
+		s.Gauge("disk_reserve_bytes", "The room that is kept there for games and free withdrawals.", g.reserve(m, short))
 	}
 }

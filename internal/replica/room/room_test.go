@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"log/slog"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -43,19 +45,15 @@ func TestAReplicaSaysOnceThatItsEmptyDiskIsTooSmall(t *testing.T) {
 }
 
 func TestUsersAreRefusedOnlyIfTheMajorityNeedsAShortDisk(t *testing.T) {
-	for states, want := range map[[5]state]bool{
-		{short, short, roomy, roomy, roomy}:     false,
-		{short, silent, roomy, roomy, roomy}:    false,
-		{roomy, silent, silent, silent, silent}: false,
-		{roomy, roomy, short, short, short}:     true,
-		{roomy, roomy, short, silent, silent}:   true,
+	for states, want := range map[[5]state]state{
+		{full, short, roomy, roomy, roomy}:      roomy,
+		{short, silent, roomy, roomy, roomy}:    roomy,
+		{roomy, silent, silent, silent, silent}: roomy,
+		{roomy, roomy, short, full, full}:       short,
+		{roomy, roomy, full, silent, silent}:    full,
 	} {
-		g := Guard{Replicas: 5, Log: slog.New(slog.DiscardHandler), states: map[int]state{}}
-		for replica, s := range states {
-			g.note(replica, s)
-		}
-		if g.Refusing() != want {
-			t.Errorf("with %v refusing is %t", states, !want)
+		if got := ofMajority(maps.Collect(slices.All(states[:])), 5); got != want {
+			t.Errorf("%v count as %v", states, got)
 		}
 	}
 }
