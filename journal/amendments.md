@@ -50,6 +50,7 @@ So it grows without end only if the seat loses half of its counted ticks, and th
 The other side of that: only counted ticks count. On a chain that is mostly idle, an absent seat takes far more than a week to lapse, and its stipend stops later too.
 
 A wrong guess: the script first expected that strangers would find no seat after the amendment. But each new defender adds a seat, even one who has a seat already.
+An hourly run also failed because no liar had posted a true claim first. There the honest validators now miss the first close, and the check is unchanged.
 
 ## Tests that changed
 The ledger's test world now has an authority, counts locked bonds by `Played`, and leaves amendments and pieces out of its count of slots and its comparison with the work list. Its model names a game by the terms of the epoch before. No assertion about any other move changed.

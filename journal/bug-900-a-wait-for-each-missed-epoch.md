@@ -16,3 +16,6 @@ The time that executing takes still [grows with the absence](bug-548-a-catch-up-
 
 **The test.** `TestAKeeperThatKeepsFailingCannotHoldAWatcherBeyondTheAbsenceBudget` failed before. It also requires some wait, and that every epoch is checked in the end. Seed 331 was not played again.
 `TestAWatcherChecksTheEpochsThatItMissedOnceTheirKeeperIsBack` now gives its watcher the reference's budget, so that it still waits 30 s. Its checks are unchanged.
+
+**On real processes,** with blocks of 100 ms and a budget of 30, a watcher was ready after 12 blocks when its only keeper was dead, and after 52 when that hung.
+One try of a hung replica takes 4 s, whatever the blocks. So a trial whose budget is only a few seconds can still pass it.

@@ -44,6 +44,8 @@ squats() {
 
 minted=$(money) squatters=0
 kestrel pay "$latecomer" 200000 >>pay.log 2>&1 || exit 2
+# An hourly epoch closes while the honest validators are up, and they claim at once. So they miss the first close.
+[ $stipend -gt 0 ] || stop validator1 validator2 validator3
 until [ -e quiet ]; do
   id=$(kestrel withdraw "$((RANDOM % 900 + 1))" --anew --json 2>>withdraw.log | jq -r .id) && ledger Withdrawal "{\"id\": \"$id\"}" | jq -r '.withdrawal | "\(.id) \(.latest.height // .settled.height)"'
   sleep 0.3
@@ -52,6 +54,10 @@ users=$!
 until [ -e quiet ]; do
   kestrel attack --genesis cluster/genesis --members 2 --claims 1 --lies 1 --start before_honest --tactics copy,walk_away --cores 1 >>attack.log 2>&1 || sleep 1
 done &
+if [ $stipend = 0 ]; then
+  await "the liars' two claims" 30 '[ $(ledger Seats | jq "[.seats[].claims | . // 0 | tonumber] | add") = 2 ]' || exit 2
+  for name in validator1 validator2 validator3; do start $name; done
+fi
 
 amend --defenders "$player,$absentee,$latecomer" $([ $stipend = 0 ] || echo --stipend 0.0$stipend)
 await "their first close" 60 '[ $(status open_epoch) -gt $(status amendments.since) ]' || exit 1
