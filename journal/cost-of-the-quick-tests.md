@@ -12,6 +12,7 @@ These figures are from profiles on a crowded machine, with one run each.
 | `game` | 18 | 9 | Random games hashed the same spans at each move. |
 
 **The memory was no leak of the product.** A client's watch on its replica ends a moment after its last call. A simulated clock stops when its test ends, so those goroutines never woke.
-Each held the network, whose rule held the cluster, and so every disk. `simnet.Test` now lets ten seconds pass at the end, and the package peaks at 1.7 GB.
+Each held the network, whose rule held the cluster, and so every disk. `simnet.Test` now lets ten seconds pass at the end, and the package peaks at 1.7 GB. `TestSearch` had grown to 24 GB, and now holds 5 MB after three seeds.
 
 What is left is flat: signatures and handshakes that real nodes also make, and switches between goroutines. No seed, workload or assertion changed.
+The forms for few cores still came to about 700 s, which leaves no slack. So with fewer than eight cores `tools/test` now skips eight heavy tests, of about 120 s. `.ci/run` gives it eight, where it gave six, and so plays all of them.

@@ -4,11 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/lab/partstoretest"
 )
 
 // Its files are all in place, and it takes half a minute to sync and read them (bug 833).
 func TestAWipedSeatGetsEveryPartFromAReplicaThatIsStillReadingItsOwn(t *testing.T) {
+	needs.TimeOrCores(t)
 	simulate(t, func(t *testing.T) {
 		c := startQuickEpochs(t, 4096)
 		state := partstoretest.Noise(1, 24)

@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/lab/sparring"
 	"github.com/kestrel-bridge/kestrel/internal/sys/cache"
@@ -305,6 +306,7 @@ func firstTime(fault func() error) func() error {
 }
 
 func TestTheAlarmOutlastsAFaultOfTheDiskAtTheStart(t *testing.T) {
+	needs.TimeOrCores(t)
 	sound := func() error { return nil }
 	slow := func() error { time.Sleep(3 * time.Second); return nil }
 	broken := func() error { return os.ErrPermission }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/lab/sparring"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
@@ -43,6 +44,7 @@ func anyHead(r *rand.Rand, w *world, truth chain.Standing, first chain.StateRoot
 }
 
 func TestNoHeadsOfAnOldKeyCostMoreThanOneRebuild(t *testing.T) {
+	needs.TimeOrCores(t)
 	for seed := range uint64(24) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			play(t, func(w *world) {

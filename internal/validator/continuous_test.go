@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/guest/guesttest"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/lab/sparring"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
@@ -152,6 +153,7 @@ func (w *world) lieInTheNewestGame(liar chain.Account, at uint64) {
 }
 
 func TestComesBackAfterManyUnrecordedEpochs(t *testing.T) {
+	needs.TimeOrCores(t)
 	for _, wiped := range []bool{false, true} {
 		for _, stop := range []progress{{confirmed: 38}, {paid: 40}, {confirmed: 78}} { // The second has a target, of which no replica has a part.
 			t.Run(fmt.Sprintf("wiped %t at %+v", wiped, stop), func(t *testing.T) {

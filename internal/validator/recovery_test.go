@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/lab/sparring"
 	"github.com/kestrel-bridge/kestrel/internal/sys/cache"
 	"github.com/kestrel-bridge/kestrel/internal/validator"
@@ -52,6 +53,7 @@ func (w *world) holds(dir string, want ...string) {
 }
 
 func TestComesBackInMidGameWithAnyDisk(t *testing.T) {
+	needs.TimeOrCores(t)
 	t.Run("after the first wide splits", func(t *testing.T) { comeBackWithAnyDisk(t, chain.Reference().SplitLevels, 2) })
 	t.Run("deep in a game of halves", func(t *testing.T) { comeBackWithAnyDisk(t, 1, 8) })
 }
