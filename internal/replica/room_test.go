@@ -79,7 +79,7 @@ func TestDisksThatAreNearlyFullStopUsersButNoGame(t *testing.T) {
 		for range 2 {
 			go func() { both <- withdraw(3) }()
 		}
-		if (<-both == nil) == (<-both == nil) {
+		if first, second := <-both, <-both; (first == nil) == (second == nil) {
 			t.Error("of two withdrawals that each seemed free, not just one was saved")
 		}
 		others[1].usedGB.Store(999)
