@@ -75,6 +75,7 @@ func (f *follower) keepRuns(epochs []uint64) {
 	}
 	for epoch, r := range f.runs {
 		r.tell(f.tidings(epoch))
+		r.oldest.Store(epoch <= f.agenda.Paid+1)
 		switch {
 		case r.begun:
 		case slices.Contains(epochs, epoch):
