@@ -42,7 +42,7 @@ func (s *schedule) park(now time.Duration, c *caller, bytes int) bool {
 		return c.spaces > 0
 	}
 	spaces := 1 + bytes/spaceBytes
-	if !s.clearSpaces(now, spaces) {
+	if !s.clearSpaces(now, spaces, c.host) {
 		return false
 	}
 	s.leave(c)
@@ -53,22 +53,46 @@ func (s *schedule) park(now time.Duration, c *caller, bytes int) bool {
 
 // widen gives a parked caller the spaces for more bytes, or puts it out.
 func (s *schedule) widen(now time.Duration, c *caller, bytes int) {
-	if more := bytes / spaceBytes; !s.clearSpaces(now, more) {
+	if more := bytes / spaceBytes; !s.clearSpaces(now, more, c.host) {
 		s.evict(c)
 	} else if c.spaces > 0 { // it may have been the one to make room
 		c.spaces, s.parking.taken = c.spaces+more, s.parking.taken+more
 	}
 }
 
-// clearSpaces puts out callers that have been parked for long until so many spaces are free, and reports whether they are.
-func (s *schedule) clearSpaces(now time.Duration, spaces int) bool {
-	p := &s.parking
-	for tries := sampled; tries > 0 && len(p.callers) > 0 && p.taken+spaces > p.spaces; tries-- {
-		if c := p.callers[s.random.IntN(len(p.callers))]; now-c.began > longParked {
-			s.evict(c)
+// clearSpaces puts callers out until a host can have so many more spaces, and reports whether it can.
+func (s *schedule) clearSpaces(now time.Duration, spaces int, h *host) bool {
+	for s.parking.taken+spaces > s.parking.spaces {
+		victim := s.parkedVictim(now, max(bearable, h.cost(now)))
+		if victim == nil {
+			return false
+		}
+		s.evict(victim)
+	}
+	return true
+}
+
+// parkedVictim is one of a sample that has been parked for long. Or else it is the one whose host has cost
+// most, if hosts that have cost more than least hold a quarter of the sample's spaces. So a crowd spares a gateway among it.
+func (s *schedule) parkedVictim(now, least time.Duration) (worst *caller) {
+	parked, spaces, dear, most := s.parking.callers, 0, 0, least
+	for range min(sampled, len(parked)) {
+		c := parked[s.random.IntN(len(parked))]
+		if now-c.began > longParked {
+			return c
+		}
+		cost := c.host.cost(now)
+		if spaces += c.spaces; cost > least {
+			dear += c.spaces
+		}
+		if cost > most {
+			worst, most = c, cost
 		}
 	}
-	return p.taken+spaces <= p.spaces
+	if 4*dear < spaces {
+		return nil
+	}
+	return worst
 }
 
 // unpark follows each handler, and reports whether the connection has a place for another call. One of a

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"testing"
+	"time"
 )
 
 func TestCallersThatWaitForABlockLeaveThePlacesToOthers(t *testing.T) {
@@ -68,4 +69,17 @@ func TestAPaddedRequestTakesSpacesForItsSize(t *testing.T) {
 	}))
 	send(t, addr, 1, fmt.Sprintf("POST / HTTP/1.1\r\nHost: x\r\nContent-Length: %d\r\n\r\n%s", maxBodyBytes, make([]byte, maxBodyBytes)))
 	p.await(t, func(s *schedule) bool { return s.parking.taken > requestCopies*maxBodyBytes/spaceBytes })
+}
+
+// Bug 1382.
+func TestOneDearHostCannotKeepTheParking(t *testing.T) {
+	r := rehearse(1, 8)
+	r.parking.spaces = 4
+	dear, user, twin := r.seat(1, 0, aside), r.seat(2, 0, aside), r.seat(1, time.Second, aside)
+	if !r.park(r.now, dear, 3*spaceBytes) || r.park(r.now, twin, 0) || dear.isOut() {
+		t.Fatal("a host's call is put out for another of its own")
+	}
+	if !r.park(r.now, user, 0) || !dear.isOut() {
+		t.Error("a user finds no space beside a host that has cost a second")
+	}
 }
