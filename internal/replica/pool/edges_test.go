@@ -348,3 +348,16 @@ func TestAFreeWithdrawalTakesNoTurnFromTheBids(t *testing.T) {
 	b.add("b", 4, payment)
 	b.expect("b", "a")
 }
+
+// Bug 1380.
+func TestATipDoesNotHoldBackAnExodus(t *testing.T) {
+	const users = 20_000
+	m := newMarket(t, chain.ReferenceContinuous(), users)
+	for i := range users {
+		m.bid("free", firstPauper+i, 0, exit)
+	}
+	m.bid("a cent", 1, 1, pay)
+	if got := len(m.block()) - 1; got != users {
+		t.Errorf("the block holds %d of %d free withdrawals", got, users)
+	}
+}

@@ -15,14 +15,14 @@ func (m *userMove[T]) bid() uint64 { return m.entry.Tip / m.units }
 func (f *filling[T]) price() (p rates.Rates) {
 	u, c := f.lane, f.ledger.Constants()
 	paid := f.bidsTaken(u.paying()...)
-	if f.draft.Room() == 0 {
+	if f.room() == 0 {
 		p.Slot = outbid(paid)
 		if len(f.taken[&u.free]) > len(paid)+1 {
 			p.Slot = 1 // Free withdrawals get more than their half only when no bidder is left.
 		}
 	}
 	// A dispute may take all of a block but this.
-	least := max(int(c.BlockMoves-c.LaneMoves)/2, 1)
+	least := max((int(c.BlockMoves-c.LaneMoves)-f.withheld)/2, 1)
 	if len(paid) >= least {
 		p.UrgentSlot = paid[len(paid)-least] + 1
 	}
