@@ -657,3 +657,19 @@ These were only read. Bug 1043's test now needs the first epoch of the new terms
 Bug 1125's check is still an exact equality, and takes the price from the checker's own model. No doctored record covers it.
 
 **`TestWhoeverHoldsFourPathsAndBreaksTheFifth…` had lost its fault.** A backing had grown from 157 bytes to 189, so its attacker swallowed backings, and spent his five breaks before any answer was due. His limit is now the size of a backing again. Nobody else has checked that change, or the one to the page's test.
+
+## A second reading of the intake's tests, and of packing
+
+| change | verdict |
+|---|---|
+| Bug 1052's test names 32 epochs | As strict in memory, with the same 96 MiB for each. But epochs may now wait, and no test had a true chain meet the ceiling. That was [bug 1381](bug-1381-a-validator-waited-for-memory-that-could-not-come.md). |
+| The sums of `kestrel params` | As strict, since they are still exact. We redid 207 s and 202 s by hand. Both assume commits of 500 ms. With commits of a second, which full blocks can cause, the 202 would be 218. |
+| `anyheads` | As strict. It makes the same draws in the same order, and the agenda gets the same annals. |
+| `share_test.go` | The prices are still exact. The test that downloads and strangers cannot fill the link now leaves out the loan, and the loan's own test allows one overfull sweep. **That is laxer,** and accepted, since it queues 4 ms. |
+| `block_moves = 2048` in `ambush`, `ambush-small` and the search | As strict, since they play the chain that they did. But **no drill has a censor or a large dispute beside full blocks of the default size,** which is where [bug 1383](bug-1383-full-blocks-outlast-the-commit.md) lay. |
+| `TestARefusalThatOutrunsItsBlockDoesNotHoldTheCall` | As strict. Only its call changed. |
+| `TestCallersThatWaitForABlockLeaveThePlacesToOthers` | As strict. It held the kept connections to exactly half of the places. It now holds a crowd's to none, and has a lone user keep one. |
+| `TestAValidatorHasNoOtherWayOutOfItsProcess` | As strict. The entropy coder reaches nothing. |
+
+`tools/peerfaults/thin-link` **failed once** meanwhile, at a load average of 150: the wiped replica's gate opened, and it then stood at one height for 35 s. To find whether that was new, we ran it by turns with `9d7437e7`.
+That was sound after 19, 17, 26 and 36 s, and this code after 30, 25 and 30. Both fill 79 to 88% of the link, with the same traffic, and the loan has no part in it. The failure is not traced. One suspect is the fix of bug 1320, which restarts the probes at their full rate once more.
