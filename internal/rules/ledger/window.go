@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"hash/maphash"
+	"math/bits"
 	"slices"
 
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
@@ -16,8 +17,10 @@ type window[K comparable] struct {
 
 	// The index is in shards, each of which grows and shrinks by itself, so that no block has to move every slot.
 	seed   maphash.Seed
-	shards [256]windowShard
+	shards [windowShards]windowShard
 }
+
+const windowShards = 256
 
 type windowBlock[K comparable] struct {
 	height uint64
@@ -36,9 +39,14 @@ type windowSlot struct{ hash, number uint32 }
 
 func newWindow[K comparable]() *window[K] { return &window[K]{seed: maphash.MakeSeed()} }
 
-func (w *window[K]) locate(key K) (_ *windowShard, hash uint32) {
+func (w *window[K]) hash(key K) (shard uint64, hash uint32) {
 	h := maphash.Comparable(w.seed, key)
-	return &w.shards[h>>56], uint32(h) | 1<<31
+	return h >> 32 % windowShards, uint32(h) | 1<<31
+}
+
+func (w *window[K]) locate(key K) (*windowShard, uint32) {
+	shard, hash := w.hash(key)
+	return &w.shards[shard], hash
 }
 
 // heightOf is the height of the block that added a key, or 0.
@@ -67,10 +75,6 @@ func (w *window[K]) add(key K, height uint64) {
 	}
 	b := &w.blocks[len(w.blocks)-1]
 	b.keys = append(b.keys, key)
-	w.index(key)
-}
-
-func (w *window[K]) index(key K) {
 	s, hash := w.locate(key)
 	s.insert(windowSlot{hash, w.next})
 	w.next++
@@ -155,14 +159,22 @@ func (w *window[K]) write(to *wire.Writer, key func(K, *wire.Writer)) {
 	})
 }
 
+// read fills an empty window. It builds one shard at a time, which then fits in the processor's cache.
 func (w *window[K]) read(r *wire.Reader, keySize int, key func(*wire.Reader) K) {
+	var byShard [windowShards][]windowSlot
 	for range r.Len(8 + 4) {
 		b := windowBlock[K]{r.U64(), w.next, wire.ReadList(r, keySize, key)}
 		if len(b.keys) > 0 {
 			w.blocks = append(w.blocks, b)
 		}
 		for _, key := range b.keys {
-			w.index(key)
+			shard, hash := w.hash(key)
+			byShard[shard] = append(byShard[shard], windowSlot{hash, w.next})
+			w.next++
 		}
+	}
+	for shard, slots := range byShard {
+		w.shards[shard].slots = slots
+		w.shards[shard].resize(max(8, 1<<bits.Len(uint(len(slots)*4/3))))
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
@@ -50,5 +51,21 @@ func TestAWindowAgreesWithAMap(t *testing.T) {
 	}
 	if size := len(w.shards[0].slots); size > 1024 {
 		t.Errorf("a shard keeps %d slots for %d keys", size, w.shards[0].used)
+	}
+}
+
+// BenchmarkReadingAFullWindow is the part of a restart that grows with the load.
+func BenchmarkReadingAFullWindow(b *testing.B) {
+	var written wire.Writer
+	written.Len(170)
+	for height := range uint64(170) {
+		written.U64(height + 1)
+		written.Len(48 << 10)
+		for range 48 << 10 * idSize / 8 {
+			written.U64(rand.Uint64())
+		}
+	}
+	for b.Loop() {
+		newWindow[chain.MoveID]().read(wire.NewReader(written), idSize, readID)
 	}
 }

@@ -1,0 +1,23 @@
+# How many moves the ledger remembers
+
+**The problem.** A retry is safe because the ledger remembers the id of every move of the last `move_lifetime` blocks, and its reference. They are in memory and in each snapshot. With 1,000 blocks of 49,152 moves that is 49 million: about 7 GB of maps and lists, and 2.6 GB in a snapshot.
+
+| option | why not |
+|---|---|
+| Keep 8 bytes of each id. | Anyone can make two moves that share them, and be told that the second is saved. It is still 800 MB with references. |
+| Forget a move when it expires. | Senders choose the expiry, so the worst case stays. |
+| Under load, refuse early expiries, or far ones. | Someone who pays for full blocks could then have every ordinary order refused. |
+| Slow the blocks once the ledger remembers 2^23 moves. | That is 4,200 moves a second for good. |
+| Leave the ids out of snapshots, and read them from the blocks. | One damaged block would spoil both snapshots, and a restart would hash 49 million moves. |
+| Remember fewer blocks, and look older ids up in the index, as for references. | It keeps the lifetime, and may be the next step. But it costs a lookup for each move, and under load alone it moves "paid once" out of the rules. |
+| **A lifetime that follows from the size of a block, and a compact table.** | Chosen. No rule, wire or stored byte changes. |
+
+None of the others was built. A new chain's lifetime is 1,000 blocks, or 2^23 moves if that is less: 170 blocks by default. Stored chains keep theirs, and so do small or quick blocks. A founder who names a longer one pays about 80 bytes of memory for each move.
+
+**What users lose.** The clients sign for half a lifetime, so an order on a new default chain lasts 2 minutes 50 s, and not 17 minutes. One that waits longer expires, and must be signed again.
+
+**The table** keeps each key once, by block, and an index of 8 bytes a slot. Ids and references share its code. Freezing it for a snapshot copies 170 pointers.
+Reading it back was the larger part of a restart, since each key missed the cache. Building one shard at a time took 8.4 million ids from 3.7 and 4.5 s to 0.8 and 1.1, by turns on a busy machine.
+
+**Snapshots** were taken when a replay would cost twice their size. So ids made both longer. A replay is now at most 128 MiB. That costs writes: at 10,000 withdrawals a second, snapshots come to about 200 bytes for each, where they were 85.
+
