@@ -55,7 +55,7 @@ func (s *stage) openMarket() error {
 		if err != nil {
 			return err
 		}
-		s.market.Honest = append(s.market.Honest, client.DialProvider(addr, client.AsExempt()))
+		s.market.Honest = append(s.market.Honest, client.DialProvider(s.dialled(addr), client.AsExempt()))
 	}
 	for range s.Providers.Hostile {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
