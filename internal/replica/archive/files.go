@@ -139,6 +139,11 @@ func (f Files) Put(r Marked) error {
 	return nil
 }
 
+// IsAbsent reports whether a disk has answered, but without a good copy of a block.
+func IsAbsent(err error) bool {
+	return slices.ContainsFunc([]error{fs.ErrNotExist, storage.ErrDigest, io.EOF, io.ErrUnexpectedEOF}, func(e error) bool { return errors.Is(err, e) })
+}
+
 // Place moves a file of a draft into an archive. A file of blocks is added to the one of its
 // name, which keeps its other blocks. If that is cut short, it can be done again.
 func Place(disk vfs.FS, from, to string) error {
@@ -148,7 +153,7 @@ func Place(disk vfs.FS, from, to string) error {
 	s := segments{fs: disk, dir: disk.PathDir(to), dirty: map[string]bool{}}
 	for at := int64(0); at < segmentBlocks*slotSize; at += slotSize {
 		r, digest, err := s.readAt(from, at)
-		if errors.Is(err, fs.ErrNotExist) {
+		if IsAbsent(err) { // Damage to one block must not keep the backup from being restored.
 			continue
 		}
 		if err == nil {

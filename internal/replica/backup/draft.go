@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"math"
 	"slices"
 	"time"
@@ -118,8 +116,7 @@ type foundBlock struct {
 func (d *backupDraft) find(height uint64) (foundBlock, error) {
 	if height <= d.kept.Last {
 		b, marked, err := d.held.Block(height)
-		absent := slices.ContainsFunc([]error{fs.ErrNotExist, storage.ErrDigest, io.EOF, io.ErrUnexpectedEOF}, func(e error) bool { return errors.Is(err, e) })
-		if !absent {
+		if !archive.IsAbsent(err) {
 			return foundBlock{b, marked, true}, err
 		}
 	}
