@@ -21,3 +21,16 @@ Reading it back was the larger part of a restart, since each key missed the cach
 
 **Snapshots** were taken when a replay would cost twice their size. So ids made both longer. A replay is now at most 128 MiB. That costs writes: at 10,000 withdrawals a second, snapshots come to about 200 bytes for each, where they were 85.
 
+## What it comes to
+
+`BenchmarkFullBlocks` builds and applies blocks of 49,152 payments, each with a reference, on 3 million accounts. It takes snapshots, and exports one at each stop. It has no ports, pool or log. The machine's load average was over 100, so these are seconds of processor, from one run each.
+
+| restart at block | 5 | 60 | 175 | 260 |
+|---|---|---|---|---|
+| snapshot, MB | 48 | 189 | 470 | 470 |
+| peak memory so far, MiB | 813 | 1,288 | 2,602 | 2,602 |
+| restart | 1.4 | 7.2 | 11.7 | 7.8 |
+| restart, one shard at a time | 1.5 | 6.8 | 7.9, with a peak of 2,799 MiB | not run |
+
+So a restart is bounded, but **it still grows with the load** up to that bound: half is the replay, and half the snapshot.
+The slowest block took 17 s by the clock in the first run, and 4.9 s in the second. The process had less than half a core, and neither was traced. So these runs do not show that no block stalls.
