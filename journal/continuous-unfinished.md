@@ -7,7 +7,6 @@ The designs are in [continuous-settlement](continuous-settlement.md), [continuou
 - `guard`, in which a validator is wiped at the guard's limits. Only a smaller copy has run, and [a benchmark](packing.md) of the recovery alone.
 - `agree`, `weekday` and `holdout` on the finished code. Each ran once, before bugs 1040 to 1141 were mended.
 - The mutation tests on the new files of the hearing, and on amendments.
-- 100,000 epochs in a whole replica or a validator. The test covers the ledger, the inboxes and the archive.
 - A replica that is behind fetching annals from its peers.
 - Replayed endorsements and false heads, on real processes. They held by reading.
 
