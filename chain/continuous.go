@@ -13,7 +13,7 @@ func (c Constants) Continuous() bool { return c.CloseBlocks > 0 }
 func ReferenceContinuous() Constants {
 	c := Continuous.Base()
 	c.DormantTicks, c.CloseBlocks, c.CarrySteps, c.RecordEpochs, c.PipelineTicks = 300, 2, 1<<27, 256, 30
-	c.LapseTicks, c.Rules = c.UnbondBlocks, KnownRules
+	c.LapseTicks, c.Rules = c.UnbondBlocks, DefaultRules
 	return c
 }
 

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
@@ -33,12 +34,15 @@ type GameChanges struct {
 // A bisection is written as its node's place and its halves, from which the
 // node's span follows. Every watcher is sent thousands in a block,
 // and nearly all are of a rival or a child of the node before. So a first byte
-// names such a place, and only any other is written out.
+// names such a place, and only any other is written out. A streamed frame's span does
+// not follow from its halves, so it comes after them, and the first byte has withSpan added.
 const (
 	elsewhere = iota
 	samePlace
 	leftChild
 	rightChild
+
+	withSpan = 4
 
 	minBisectionSize = 1 + 2*32
 	maxBisectionSize = minBisectionSize + NodeSize - 32
@@ -68,6 +72,11 @@ func (b Bisection) firstByte(n Node) uint8 {
 	return elsewhere
 }
 
+// isStreamed reports whether b's node is a frame whose span is not the Join of its halves.
+func (b Bisection) isStreamed() bool {
+	return b.Node.Height == trace.FrameBits && b.Node.Span != Span(merkle.Pair(Hash(b.Left), Hash(b.Right)))
+}
+
 func (c *GameChanges) size() int {
 	return 3*4 + 32*len(c.Claims) + maxBisectionSize*len(c.Bisections) + NodeSize*len(c.Proofs)
 }
@@ -77,12 +86,20 @@ func (c *GameChanges) write(w *wire.Writer) {
 	wire.WriteList(w, c.Claims, writeSpan)
 	wire.WriteList(w, c.Bisections, func(b Bisection, w *wire.Writer) {
 		first := last.firstByte(b.Node)
-		w.U8(first)
+		streamed := b.isStreamed()
+		if streamed {
+			w.U8(first + withSpan)
+		} else {
+			w.U8(first)
+		}
 		if first == elsewhere {
 			b.Node.writePlace(w)
 		}
 		w.B32(b.Left)
 		w.B32(b.Right)
+		if streamed {
+			w.B32(b.Node.Span)
+		}
 		last = b
 	})
 	wire.WriteList(w, c.Proofs, Node.Write)
@@ -100,6 +117,7 @@ func readGameChanges(r *wire.Reader) GameChanges {
 // readBisection refuses any first byte but the one that would be written, so that a block has one encoding.
 func readBisection(r *wire.Reader, last Bisection) (b Bisection) {
 	first := r.U8()
+	first, streamed := first&^withSpan, first&withSpan != 0
 	if first == elsewhere {
 		b.Node = readPlace(r)
 	} else if last.Node.Height > 0 {
@@ -107,8 +125,11 @@ func readBisection(r *wire.Reader, last Bisection) (b Bisection) {
 	}
 	b.Left, b.Right = r.B32(), r.B32()
 	span, ok := trace.Join(b.Node.Start, b.Node.Height, b.Left, b.Right)
+	if streamed {
+		span = r.B32()
+	}
 	b.Node.Span = span
-	if !ok || b.Node.Height == 0 || last.firstByte(b.Node) != first {
+	if !ok || streamed != b.isStreamed() || b.Node.Height == 0 || last.firstByte(b.Node) != first {
 		r.Fail()
 	}
 	return b

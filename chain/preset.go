@@ -61,7 +61,7 @@ func (p Preset) Fill(c Constants) Constants {
 	c.CarrySteps = cmp.Or(c.CarrySteps, 2*c.BlockSteps)
 	c.PipelineTicks = cmp.Or(c.PipelineTicks, max(ceilDiv(c.Window*ref.PipelineTicks, ref.Window), 2*c.TicksPerMove))
 	c.LapseTicks = cmp.Or(c.LapseTicks, max(c.UnbondBlocks, c.DormantTicks*(ref.LapseTicks/ref.DormantTicks)))
-	c.Rules = KnownRules
+	c.Rules = DefaultRules
 	least := ceilDiv(c.Window, c.CloseBlocks) + c.Bounds().PendingEpochs
 	c.RecordEpochs = cmp.Or(c.RecordEpochs, max(least, min(c.Window*ref.RecordEpochs/ref.Window, maxRecordEpochs)))
 	return c

@@ -13,8 +13,15 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
-// KnownRules is the highest Constants.Rules that this release can play. New chains get it.
-const KnownRules = 1
+// KnownRules is the highest Constants.Rules that this release can play.
+const KnownRules = 2
+
+// StreamRules is the first edition with streamed frames; see Constants.Streamed.
+const StreamRules = 2
+
+// DefaultRules is what new chains get. StreamRules would nearly halve a rebuild without AVX-512. It is off until
+// someone other than its author has tried to break it; then set this to KnownRules. See journal/streamed-frames.md.
+const DefaultRules = 1
 
 // Limits on terms.
 const (

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/lab/bench"
 )
 
@@ -13,9 +15,10 @@ type benchCmd struct {
 }
 
 type benchCommitCmd struct {
-	StepsLog2 int `name:"steps-log2" default:"28" help:"The history has 2^this leaves; 32 is a real epoch."`
-	Cores     int `default:"8" help:"Cores to use."`
-	Accounts  int `default:"3000000" help:"Funded accounts."`
+	Rules     *uint64 `help:"The edition of the rules, if not that of a new chain. From 2, frames are streamed."`
+	StepsLog2 int     `name:"steps-log2" default:"28" help:"The history has 2^this leaves; 32 is a real epoch."`
+	Cores     int     `default:"8" help:"Cores to use."`
+	Accounts  int     `default:"3000000" help:"Funded accounts."`
 
 	// Worst measures the costliest epoch, whose history kept 776 MiB where an ordinary one kept 181. It is off by default so that the
 	// figures are an ordinary epoch's. Turn it on to size a validator's machine. See journal/history.md and journal/guest.md.
@@ -26,7 +29,7 @@ type benchCommitCmd struct {
 }
 
 func (c *benchCommitCmd) Run(ctx context.Context) error {
-	r, err := bench.Commit(ctx, bench.Workload{Bits: c.StepsLog2, Accounts: c.Accounts, Seed: c.Seed, Worst: c.Worst}, c.Cores)
+	r, err := bench.Commit(ctx, bench.Workload{Bits: c.StepsLog2, Accounts: c.Accounts, Seed: c.Seed, Worst: c.Worst, Rules: *cmp.Or(c.Rules, new(uint64(chain.DefaultRules)))}, c.Cores)
 	if err != nil {
 		return err
 	}

@@ -217,7 +217,7 @@ func (f chainFlags) plan(name string, constants chain.Constants, preset chain.Pr
 		Name: cmp.Or(f.Name, name), Constants: constants, Guest: f.elf(), Funds: f.Funds, OwnerFunds: f.OwnerFunds, Capital: f.Capital,
 	}
 	if preset != "" && f.Preset != chain.Hourly {
-		p.Constants.Rules = chain.KnownRules
+		p.Constants.Rules = chain.DefaultRules
 	}
 	users, attackers := f.Accounts, attack.Plan{Seed: f.Seed, Dishonest: f.Dishonest}
 	if f.Scenario != "" {

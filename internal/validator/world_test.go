@@ -208,7 +208,7 @@ func (w *world) execute(c chain.Close) {
 		}).Of(w.Context(), l.EnactmentOf(c.Epoch), c.Epoch)
 	})
 	w.must(err)
-	h, err := history.New(w.state, t.Program, history.Options{Image: t.Install, Bits: w.genesis.Constants.TraceBits, Cores: 1})
+	h, err := history.New(w.state, t.Program, history.Options{Image: t.Install, Streamed: t.Constants.Streamed(), Bits: w.genesis.Constants.TraceBits, Cores: 1})
 	w.must(err)
 	defer h.Close()
 	h.Append(w.messages)

@@ -37,7 +37,7 @@ import (
 var guarded = map[string][]string{
 	"chain":    {"check", "ledger"},
 	"game":     {"ledger", "check"},
-	"judge":    nil,
+	"judge":    {"terms"},
 	"ledger":   {"check"},
 	"merkle":   {"judge"},
 	"pool":     nil,

@@ -125,7 +125,7 @@ func (x *executor) take(ctx context.Context, o *chain.Outcome, attacked bool) (t
 // begin starts a history of the open epoch.
 func (x *executor) begin(t terms.Epoch) (*history.History, error) {
 	options := x.options
-	options.Image = t.Install
+	options.Image, options.Streamed = t.Install, t.Constants.Streamed()
 	return history.New(x.state, t.Program, options)
 }
 

@@ -148,7 +148,11 @@ func altered(at uint64, leaf chain.Span, salt uint64) chain.Span {
 		effect.Word = scratchRegister
 	}
 	effect.Value += salt + 1
-	return effect.Leaf()
+	other := effect.Leaf()
+	if salt%2 == 0 {
+		copy(other[trace.EffectSize:], leaf[trace.EffectSize:]) // Half of the lies keep the mark of a streamed frame.
+	}
+	return other
 }
 
 // buildSpans follows the last change to the forgery's leaves.
@@ -165,7 +169,9 @@ func (f *forgery) build(p position, forged []uint64) (span chain.Span) {
 	case p.height == 0:
 		span = f.leaves[p.start]
 	default:
-		span = join(p, func(half position) chain.Span { return f.build(half, forged) })
+		f.build(position{p.start, p.height - 1}, forged)
+		f.build(position{p.start + 1<<(p.height-1), p.height - 1}, forged)
+		span, _ = trace.Spans(f.Span).Join(p.start, p.height) // A forger's leaves are all well formed.
 	}
 	f.spans[p] = span
 	return span
@@ -196,7 +202,7 @@ func (f *forgery) Span(start uint64, height int) chain.Span {
 // before the first false one, and of the seals of forged frames.
 func (f *forgery) Witness(at uint64) []byte {
 	if f.nest != nil && slices.Contains(f.nest.forks, at) {
-		return largestFrame().witness(f, at)
+		return f.nest.frame.witness(f, at)
 	}
 	return f.truth.Witness(at)
 }

@@ -23,6 +23,7 @@ import (
 // claims can have. Each fork ends a forged frame, whose seal the judge accepts
 // from one of each two rivals. A nest is safe for concurrent use.
 type nest struct {
+	frame  *forgedFrame
 	forks  []uint64        // from the last to the first
 	shared func() *forgery // the false leaf and the forged frames
 }
@@ -32,7 +33,7 @@ func newNest(t *truth, at, salt uint64, claims int) (*nest, bool) {
 	// The last fork parts the most claims, so it gets the history's second half
 	// to itself, the one before it the second quarter, and so on. A part needs
 	// two frames, since its last seal is where the next forged frame starts from.
-	n := new(nest)
+	n := &nest{frame: largestFrame(t.Inputs().Streamed)}
 	for height := t.bits - 1; height > trace.FrameBits && len(n.forks) < bits.Len(uint(claims-1)); height-- {
 		if start := (at>>height | 1) << height; start > at+1 {
 			n.forks = append(n.forks, start+trace.FrameSteps)
@@ -42,7 +43,7 @@ func newNest(t *truth, at, salt uint64, claims int) (*nest, bool) {
 		f := &forgery{truth: t, sketch: sketch{kind: HistoryOnly, at: at}}
 		f.leaves = map[uint64]chain.Span{at: altered(at, t.Span(at, 0), salt)}
 		for _, fork := range n.forks {
-			largestFrame().write(f.leaves, fork)
+			n.frame.write(f.leaves, fork)
 		}
 		f.buildSpans()
 		return f
@@ -60,7 +61,7 @@ func (n *nest) ownLeaves(i int) map[uint64]chain.Span {
 			variant %= 2
 		}
 		if variant > 0 {
-			leaves[fork] = altered(fork, largestFrame().after, variant)
+			leaves[fork] = altered(fork, n.frame.after, variant)
 		}
 	}
 	return leaves
@@ -69,21 +70,22 @@ func (n *nest) ownLeaves(i int) map[uint64]chain.Span {
 // provable reports whether the judge accepts a leaf of one of the nest's claims
 // as the end of a forged frame.
 func (n *nest) provable(leaf chain.Node) bool {
-	return slices.Contains(n.forks, leaf.Start) && leaf.Span == largestFrame().after
+	return slices.Contains(n.forks, leaf.Start) && leaf.Span == n.frame.after
 }
 
 // forgedFrame is a frame that no program executed. Under a false base that does
 // not matter: the judge checks only that a seal follows from the seal and the
 // effects before it.
 type forgedFrame struct {
+	streamed      bool
 	effects       []trace.Effect
 	before, after chain.Span // the seals
 }
 
 // largestFrame stores to chunks that lie evenly apart, so that its seal has the
 // largest witness that there is.
-var largestFrame = sync.OnceValue(func() *forgedFrame {
-	f := new(forgedFrame)
+func largestFrame(streamed bool) *forgedFrame {
+	f := &forgedFrame{streamed: streamed}
 	var chunks []uint32
 	for i := range uint32(trace.FrameSteps) {
 		chunk := i<<(trace.MemoryHeight-trace.FrameBits) + abi.MemoryStart/32
@@ -93,7 +95,7 @@ var largestFrame = sync.OnceValue(func() *forgedFrame {
 	memory := merkle.Prove(forgedMemory, trace.MemoryHeight, chunks)
 	seal := func() chain.Span {
 		root, _ := memory.Root(trace.MemoryHeight)
-		return trace.NewStateRoot(new(trace.Registers).Root(), root).Seal()
+		return trace.SealOf(new(trace.Registers), root, streamed)
 	}
 	f.before = seal()
 	for i, e := range f.effects {
@@ -101,7 +103,7 @@ var largestFrame = sync.OnceValue(func() *forgedFrame {
 	}
 	f.after = seal()
 	return f
-})
+}
 
 // forgedMemory is noise. It is no tree, but a witness never shows a node together
 // with its children.
@@ -114,7 +116,7 @@ func (f *forgedFrame) write(leaves map[uint64]chain.Span, end uint64) {
 	start := end - trace.FrameSteps
 	leaves[start-1], leaves[end] = f.before, f.after
 	for i, e := range f.effects {
-		leaves[start+uint64(i)] = e.Leaf()
+		leaves[start+uint64(i)] = e.LeafAt(uint64(i), f.streamed)
 	}
 }
 

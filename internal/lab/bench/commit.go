@@ -17,6 +17,7 @@ import (
 type CommitReport struct {
 	Steps           uint64     `json:"steps"`
 	Cores           int        `json:"cores"`
+	Streamed        bool       `json:"streamed"`           // the format of the frames
 	HashNs          float64    `json:"hash_ns"`            // one 64-byte SHA-256 node in a batch, by the library's stock routine
 	UsedHashNs      float64    `json:"used_hash_ns"`       // the same by the routine that the history uses, which may be quicker
 	ExecNsPerStep   float64    `json:"exec_ns_per_step"`   // interpreting alone, on one core
@@ -41,7 +42,7 @@ func Commit(ctx context.Context, w Workload, cores int) (CommitReport, error) {
 	var hashes hashTimer
 	hashes.sample()
 
-	report := CommitReport{Cores: cores}
+	report := CommitReport{Cores: cores, Streamed: w.streamed()}
 	endRoot, err := report.timeExecution(ctx, epoch)
 	if err != nil {
 		return CommitReport{}, err
@@ -91,7 +92,7 @@ func (r *CommitReport) timeExecution(ctx context.Context, epoch machine.Epoch) (
 // timeHistory returns the history finished and closed.
 func (r *CommitReport) timeHistory(ctx context.Context, epoch machine.Epoch) (*history.History, error) {
 	began, cpuBefore := time.Now(), cpuTime()
-	h, err := history.New(epoch.Start, epoch.Program, history.Options{Bits: epoch.Bits, Cores: r.Cores})
+	h, err := history.New(epoch.Start, epoch.Program, history.Options{Bits: epoch.Bits, Streamed: r.Streamed, Cores: r.Cores})
 	if err != nil {
 		return nil, err
 	}

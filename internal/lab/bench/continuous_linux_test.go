@@ -21,7 +21,7 @@ func BenchmarkAContinuousChain(b *testing.B) {
 	for name, worst := range map[string]bool{"ordinary": false, "worst": true} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				playContinuous(b, Workload{Bits: 32, Accounts: 3_000_000, Seed: 1, Worst: worst})
+				playContinuous(b, Workload{Bits: 32, Accounts: 3_000_000, Seed: 1, Rules: chain.KnownRules, Worst: worst})
 			}
 		})
 	}
@@ -40,6 +40,7 @@ func playContinuous(b *testing.B, w Workload) {
 	g, err := genesisOf(hour, w.Accounts)
 	must(err)
 	g.Constants, g.Seats = chain.ReferenceContinuous(), g.Seats[:1]
+	g.Constants.Rules = w.Rules
 	must(g.Finalize())
 	l, err := sparring.New(g)
 	must(err)

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"crypto/sha256"
 	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -13,11 +14,33 @@ func width(height, splitLevels int) int {
 	return int(roundUp(uint64(height), movesLeft))
 }
 
+// streamed reports whether an epoch's frames are: from edition 2, if the last split takes in a whole frame.
+func streamed(c chain.Constants) bool {
+	last := c.TraceBits
+	for last > c.SplitLevels {
+		last -= width(last, c.SplitLevels)
+	}
+	return c.Rules >= 2 && last >= trace.FrameBits
+}
+
+// foldStream is the span of a streamed frame, by docs/machine.md.
+func foldStream(leaves []chain.Span) (chain.Span, bool) {
+	effects, ok := sha256.New(), true
+	for i, leaf := range leaves[:63] {
+		effects.Write(leaf[:16])
+		ok = ok && (i == 62 || [16]byte(leaf[16:]) == [16]byte{})
+	}
+	return sha256.Sum256(slices.Concat(effects.Sum(nil), leaves[63][:], []byte{1})), ok
+}
+
 // fold is the span of the 2^height leaves from start, given the spans of equal
 // parts of them. It reports false if any join on the way fails.
 func fold(start uint64, height int, parts []chain.Span) (chain.Span, bool) {
 	if len(parts) == 1 {
 		return parts[0], true
+	}
+	if height == 6 && len(parts) == 64 && string(parts[62][16:]) == "streamed frame 1" {
+		return foldStream(parts)
 	}
 	left, leftOK := fold(start, height-1, parts[:len(parts)/2])
 	right, rightOK := fold(start+1<<(height-1), height-1, parts[len(parts)/2:])

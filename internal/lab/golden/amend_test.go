@@ -54,7 +54,7 @@ func TestAGoldenClusterBecomesContinuousByOneAmendment(t *testing.T) {
 		r.expectBalances(map[chain.Key]uint64{s.Disputed: 41_00, s.Named: map[bool]uint64{false: 15_00, true: 85_00}[s.References]})
 
 		status := r.status()
-		if c := status.Constants.Chain(); status.Chain != id || !c.Pipelined() || c.Rules != chain.KnownRules || status.Program.Contract < abi.RefundContract {
+		if c := status.Constants.Chain(); status.Chain != id || !c.Pipelined() || c.Rules != chain.DefaultRules || status.Program.Contract < abi.RefundContract {
 			t.Errorf("the chain is now %v", status)
 		}
 		answer, err := r.ledger.Epoch(r.ctx, last)

@@ -16,12 +16,28 @@ import (
 type Epoch struct {
 	*history.History
 	EpochInputs trace.EpochInputs
+
+	start *machine.State
+	inbox []merkle.Hash
 }
 
 // Run executes an epoch of 2^bits leaves. It is closed when the test ends.
 func Run(t testing.TB, start *machine.State, p trace.Program, bits int, inbox []merkle.Hash) *Epoch {
 	t.Helper()
-	h, err := history.New(start, p, history.Options{Bits: bits, Cores: 1})
+	return run(t, trace.EpochInputs{Program: p, Start: start.Root(), Inbox: merkle.Root(inbox, trace.InboxHeight), Bits: bits}, start, inbox)
+}
+
+// Streamed is the same epoch, with streamed frames.
+func (e *Epoch) Streamed(t testing.TB) *Epoch {
+	t.Helper()
+	inputs := e.EpochInputs
+	inputs.Streamed = true
+	return run(t, inputs, e.start, e.inbox)
+}
+
+func run(t testing.TB, inputs trace.EpochInputs, start *machine.State, inbox []merkle.Hash) *Epoch {
+	t.Helper()
+	h, err := history.New(start, inputs.Program, history.Options{Bits: inputs.Bits, Streamed: inputs.Streamed, Cores: 1})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -31,7 +47,7 @@ func Run(t testing.TB, start *machine.State, p trace.Program, bits int, inbox []
 	if err := h.Wait(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	return &Epoch{h, trace.EpochInputs{Program: p, Start: start.Root(), Inbox: merkle.Root(inbox, trace.InboxHeight), Bits: bits}}
+	return &Epoch{h, inputs, start, inbox}
 }
 
 // ProveLeaf fails the test unless the judge accepts the true leaf at a position

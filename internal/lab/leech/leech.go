@@ -112,8 +112,8 @@ func (h rebased) Witness(at uint64) []byte {
 			w.Base = trace.RightBase(w.Base, h.Span(frame>>(height+1)<<(height+1), height))
 		}
 	}
-	for height := range w.Path {
-		w.Path[height] = h.Span(frame-2<<height, height)
+	if frame > 0 {
+		w.Path = trace.Spans(h.Span).PathBefore(frame)
 	}
 	return w.Bytes()
 }

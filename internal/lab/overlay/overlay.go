@@ -19,8 +19,7 @@ type history struct {
 func Leaf(h strategy.History, bits int, at uint64, leaf chain.Span) strategy.History {
 	o := &history{h, at, append(make([]chain.Span, 0, bits+1), leaf)}
 	for height := 1; height <= bits; height++ {
-		start, half := at>>height<<height, height-1
-		span, ok := trace.Join(start, height, o.Span(start, half), o.Span(start+1<<half, half))
+		span, ok := trace.Spans(o.Span).Join(at>>height<<height, height)
 		if !ok {
 			panic("overlay: a leaf is not well formed")
 		}

@@ -51,10 +51,11 @@ func Check(inputs trace.EpochInputs, at uint64, base trace.Base, leaf trace.Span
 	if root, ok := w.Inbox.Root(trace.InboxHeight); !ok || root != inputs.Inbox {
 		return ErrInbox
 	}
-	if !opens(w, inputs.Start, first, at, base) {
+	streamed := inputs.Streams(at)
+	if !opens(w, inputs.Start, first, at, base, streamed) {
 		return ErrBase
 	}
-	if want := decide(inputs.Program, at, w); want != leaf {
+	if want := decide(inputs.Program, at, w, streamed); want != leaf {
 		return fmt.Errorf("%w: want %v", ErrLeaf, want)
 	}
 	return nil
@@ -80,54 +81,45 @@ func parse(p trace.Program, at uint64, witness []byte) (*trace.Witness, error) {
 }
 
 // opens reports whether base commits to the witness's state and effects.
-func opens(w *trace.Witness, start, first trace.StateRoot, at uint64, base trace.Base) bool {
+func opens(w *trace.Witness, start, first trace.StateRoot, at uint64, base trace.Base, streamed bool) bool {
 	memory, ok := w.Memory.Root(trace.MemoryHeight)
 	if !ok {
 		return false
 	}
-	seal, frame := trace.NewStateRoot(w.Registers.Root(), memory), at&^trace.FrameSteps
 
 	// First the base of the frame, from the seal before it.
 	chain := start.Base()
-	if frame == 0 {
-		ok = seal == first
+	if frame := at &^ trace.FrameSteps; frame == 0 {
+		ok = trace.NewStateRoot(w.Registers.Root(), memory) == first
 	} else {
 		var span trace.Span
-		span, ok = trace.SpanEndingWith(frame-1<<len(w.Path), seal, w.Path)
+		span, ok = w.SpanBefore(frame, memory)
 		chain = trace.RightBase(w.Base, span)
 	}
 
 	// Then one span of the frame's leaves for each set bit of their number.
-	for effects, height := w.Effects, trace.FrameBits-1; ok && height >= 0; height-- {
-		if n := 1 << height; len(effects) >= n {
+	var leaves []trace.Span
+	for i, e := range w.Effects {
+		leaves = append(leaves, e.LeafAt(uint64(i), streamed))
+	}
+	for height := trace.FrameBits - 1; ok && height >= 0; height-- {
+		if n := 1 << height; len(leaves) >= n {
 			var span trace.Span
-			span, ok = spanOf(at-uint64(len(effects)), height, effects[:n])
-			chain, effects = trace.RightBase(chain, span), effects[n:]
+			span, ok = trace.Fold(at-uint64(len(leaves)), height, leaves[:n])
+			chain, leaves = trace.RightBase(chain, span), leaves[n:]
 		}
 	}
 	return ok && chain == base
 }
 
-// spanOf is the span of the 2^height steps from start.
-func spanOf(start uint64, height int, effects []trace.Effect) (trace.Span, bool) {
-	if height == 0 {
-		return effects[0].Leaf(), true
-	}
-	half := len(effects) / 2
-	left, leftOK := spanOf(start, height-1, effects[:half])
-	right, rightOK := spanOf(start+uint64(half), height-1, effects[half:])
-	span, ok := trace.Join(start, height, left, right)
-	return span, leftOK && rightOK && ok
-}
-
 // decide is the leaf that follows from a witness.
-func decide(p trace.Program, at uint64, w *trace.Witness) trace.Span {
+func decide(p trace.Program, at uint64, w *trace.Witness, streamed bool) trace.Span {
 	m := replay(p, at, w)
 	if !trace.IsSeal(at) {
-		return m.step().Leaf()
+		return m.step().LeafAt(at, streamed)
 	}
 	memory, _ := m.memory.Root(trace.MemoryHeight) // its shape is that of the proof that opens checked
-	return trace.NewStateRoot(m.registers.Root(), memory).Seal()
+	return trace.SealOf(&m.registers, memory, streamed)
 }
 
 // replay brings the witness's state forward over the frame's earlier leaves.

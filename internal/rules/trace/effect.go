@@ -73,7 +73,7 @@ func (e Effect) Leaf() (leaf Span) {
 	return leaf
 }
 
-// ParseEffect undoes Leaf. It reports false for a leaf that no step can have.
+// ParseEffect undoes Leaf and LeafAt. It reports false for a leaf that no step can have.
 func ParseEffect(leaf Span) (Effect, bool) {
 	e := Effect{
 		PC:    binary.LittleEndian.Uint32(leaf[0:]),
@@ -81,7 +81,7 @@ func ParseEffect(leaf Span) (Effect, bool) {
 		Value: binary.LittleEndian.Uint64(leaf[8:]),
 	}
 	writesOrNot := e.Word.IsRegister() || e.Word.IsMemory() || e.Word == NoWord && e.Value == 0
-	return e, writesOrNot && e.Leaf() == leaf
+	return e, writesOrNot && (e.Leaf() == leaf || spare(leaf) == streamMark)
 }
 
 // IsSeal reports whether the leaf at a position is a seal.

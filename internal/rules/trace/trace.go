@@ -41,6 +41,8 @@ type EpochInputs struct {
 	Inbox   merkle.Hash
 	Bits    int         // the history has 2^Bits leaves
 	Install merkle.Hash // the root of the Image that the epoch installs, or zero
+
+	Streamed bool // see Streams
 }
 
 // Steps is how many instructions fit in a history of 2^bits leaves.
@@ -53,7 +55,7 @@ func Steps(bits int) uint64 { return FrameSteps << (bits - FrameBits) }
 // An effect fills half a leaf, so two of them are not hashed but packed side
 // by side, which halves the work of committing to a history. Their leaves must
 // then be zero in the half that is dropped. Every other span is a hash, and that
-// includes a frame's last effect with its seal.
+// includes a frame's last effect with its seal. Only Fold can make the span of a whole streamed frame.
 func Join(start uint64, height int, left, right Span) (Span, bool) {
 	if height != 1 || IsSeal(start+1) {
 		return Span(merkle.Pair(merkle.Hash(left), merkle.Hash(right))), true
@@ -75,6 +77,10 @@ func Fold(start uint64, height int, spans []Span) (Span, bool) {
 	}
 	if len(spans) == 0 || len(spans)%2 == 1 || height <= 0 {
 		return Span{}, false
+	}
+	if height == FrameBits && len(spans) == FrameLeaves && spare(spans[lastStep]) == streamMark {
+		digest, ok := effectsDigest(spans[:FrameSteps])
+		return streamedSpan(digest, spans[FrameSteps]), ok
 	}
 	half := len(spans) / 2
 	left, leftOK := Fold(start, height-1, spans[:half])

@@ -38,7 +38,7 @@ func SealHeight(at uint64) int {
 // Source is what a prover knows about the frame of the leaf to be proved.
 type Source struct {
 	// Span is asked only for spans that end at or before the frame's start.
-	Span    func(start uint64, height int) Span
+	Span    Spans
 	Effects []Effect // the frame's steps, at least up to the leaf
 
 	// The state as the frame starts. In the first frame that is the state under
@@ -60,9 +60,7 @@ func NewWitness(inputs EpochInputs, at uint64, src Source) *Witness {
 				w.Base = RightBase(w.Base, src.Span(frame>>(h+1)<<(h+1), h))
 			}
 		}
-		for h := range height {
-			w.Path = append(w.Path, src.Span(frame-2<<h, h))
-		}
+		w.Path = src.Span.PathBefore(frame)
 	}
 	memory, inbox := w.Needs(inputs.Program, at, func(index uint32) merkle.Hash {
 		return src.Memory(0, uint64(index))

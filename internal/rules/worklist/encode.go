@@ -63,6 +63,8 @@ func (g Game) write(w *wire.Writer) {
 	w.B32(g.Inputs.Start)
 	w.B32(g.Inputs.Inbox)
 	w.U8(uint8(g.Inputs.Bits))
+	w.B32(g.Inputs.Install)
+	w.Bool(g.Inputs.Streamed)
 	w.U64(g.Ticks)
 	w.Bool(g.EntryOpen)
 	wire.WriteList(w, g.Due, game.WorkNode.Write)
@@ -83,8 +85,11 @@ func readGame(r *wire.Reader) Game {
 		Epoch:  r.U64(),
 		Parent: chain.ReadNode(r),
 		Movers: wire.ReadList(r, 4, func(r *wire.Reader) Slot { return Slot(r.U32()) }),
-		Inputs: trace.EpochInputs{Program: trace.Program{Entry: r.U64(), DataStart: r.U64(), Contract: r.U32()}, Start: r.B32(), Inbox: r.B32(), Bits: int(r.U8())},
-		Ticks:  r.U64(), EntryOpen: r.Bool(),
+		Inputs: trace.EpochInputs{
+			Program: trace.Program{Entry: r.U64(), DataStart: r.U64(), Contract: r.U32()},
+			Start:   r.B32(), Inbox: r.B32(), Bits: int(r.U8()), Install: r.B32(), Streamed: r.Bool(),
+		},
+		Ticks: r.U64(), EntryOpen: r.Bool(),
 	}
 	g.Due = wire.ReadList(r, chain.NodeSize, func(r *wire.Reader) game.WorkNode { return game.WorkNode{Node: chain.ReadNode(r)} })
 	g.Claims = wire.ReadList(r, len(chain.Span{}), func(r *wire.Reader) game.WorkClaim { return game.WorkClaim{Span: r.B32()} })

@@ -6,6 +6,8 @@
 package batchhash
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"time"
 	"unsafe"
 
@@ -21,8 +23,25 @@ var hasWide, hasNarrow bool
 // The two slices may start at the same element.
 func Pairs(parents, children []merkle.Hash) {
 	parents = parents[:len(children)/2]
-	if done := hashMost(parents, children, true); done < len(parents) {
+	if done := hashMost(parents, children, 1, true); done < len(parents) {
 		hashStock(parents[done:], children[2*done:])
+	}
+}
+
+// Sums sets each digest to the SHA-256 of a message of size bytes. The messages
+// lie one after another, each with just the room for its padding, which Sums writes.
+func Sums(digests, messages []merkle.Hash, size int) {
+	blocks := (size+8)/sha256.BlockSize + 1
+	messages = messages[:2*blocks*len(digests)]
+	padded := func(i int) []byte { return unsafe.Slice(&messages[2*blocks*i][0], blocks*sha256.BlockSize) }
+	for i := range digests {
+		padding := padded(i)[size:]
+		clear(padding)
+		padding[0] = 0x80
+		binary.BigEndian.PutUint64(padding[len(padding)-8:], uint64(8*size))
+	}
+	for i := hashMost(digests, messages, blocks, false); i < len(digests); i++ {
+		digests[i] = sha256.Sum256(padded(i)[:size])
 	}
 }
 

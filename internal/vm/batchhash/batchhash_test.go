@@ -1,6 +1,7 @@
 package batchhash
 
 import (
+	"crypto/sha256"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -15,6 +16,28 @@ func routines(yield func(int) bool) {
 	for i := range 4 {
 		if hasWide, hasNarrow = wide && i&1 != 0, narrow && i&2 != 0; !yield(i) {
 			return
+		}
+	}
+}
+
+func TestSumsAreSHA256(t *testing.T) {
+	random := rand.NewChaCha8([32]byte{})
+	for routine := range routines {
+		for size, chunks := range map[int]int{0: 2, 55: 2, 56: 4, 64: 4, 65: 4, 288: 10, 1008: 32} {
+			for _, n := range []int{0, 1, 2, 31, 32, 64, 67} {
+				messages, want, got := make([]merkle.Hash, n*chunks), make([]merkle.Hash, n+1), make([]merkle.Hash, n+1)
+				for i := range n {
+					message := make([]byte, 32*chunks)
+					_, _ = random.Read(message)
+					for c := range chunks {
+						messages[i*chunks+c] = merkle.Hash(message[32*c:])
+					}
+					want[i] = sha256.Sum256(message[:size])
+				}
+				if Sums(got[:n], messages, size); !slices.Equal(got, want) {
+					t.Fatalf("routine %d is wrong about %d messages of %d bytes", routine, n, size)
+				}
+			}
 		}
 	}
 }

@@ -15,14 +15,15 @@ func init() {
 	hasNarrow = cpu.X86.HasAVX && cpuid.CPU.Supports(cpuid.SHA)
 }
 
-// hashMost computes as many of the first parents as our own routines can, and returns their number.
-func hashMost(parents, children []merkle.Hash, padded bool) (done int) {
-	if n := len(parents) &^ 31; hasWide && n > 0 {
-		hashWide(&parents[0], &children[0], n, padded)
+// hashMost computes as many of the first digests as our own routines can, and returns their number. Each
+// message has so many blocks of 64 bytes. If pad is set, the block that pads a message of one follows.
+func hashMost(digests, messages []merkle.Hash, blocks int, pad bool) (done int) {
+	if n := len(digests) &^ 31; hasWide && n > 0 {
+		hashWide(&digests[0], &messages[0], n, blocks, pad)
 		done = n
 	}
-	if n := (len(parents) - done) &^ 1; hasNarrow && n > 0 {
-		hashNarrow(&parents[done], &children[2*done], n, padded)
+	if n := (len(digests) - done) &^ 1; hasNarrow && n > 0 {
+		hashNarrow(&digests[done], &messages[2*blocks*done], n, blocks, pad)
 		done += n
 	}
 	return done
@@ -31,12 +32,12 @@ func hashMost(parents, children []merkle.Hash, padded bool) (done int) {
 // hashWide needs AVX-512, and n to be a positive multiple of 32.
 //
 //go:noescape
-func hashWide(parents, children *merkle.Hash, n int, padded bool)
+func hashWide(digests, messages *merkle.Hash, n, blocks int, pad bool)
 
 // hashNarrow needs the SHA extensions and AVX, and n to be a positive multiple of 2.
 //
 //go:noescape
-func hashNarrow(parents, children *merkle.Hash, n int, padded bool)
+func hashNarrow(digests, messages *merkle.Hash, n, blocks int, pad bool)
 
 // The assembly reads these tables.
 //

@@ -1,7 +1,7 @@
 #include "textflag.h"
 
-// SHA-256 of 64-byte messages, by FIPS 180-4. The second block of each is only padding,
-// so its schedule is a table. If padded is false that block is left out.
+// SHA-256 of many messages of one length, by FIPS 180-4. R11 is that length, and R12 what is left of it.
+// The block that pads a message of 64 bytes is always the same, so its schedule is a table.
 
 // With AVX-512, a register holds one word of 16 messages. Two such groups take turns, since one would
 // wait for its own results. Their states are Z0-Z7 and Z8-Z15, and their schedules alternate on the stack.
@@ -13,13 +13,13 @@
 #define EACH8(F, i, a, b, c, d, e, f, g, h) F(i, a); F(i+1, b); F(i+2, c); F(i+3, d); F(i+4, e); F(i+5, f); F(i+6, g); F(i+7, h)
 #define EACH(F) EACH8(F, 0, Z0, Z1, Z2, Z3, Z4, Z5, Z6, Z7); EACH8(F, 8, Z8, Z9, Z10, Z11, Z12, Z13, Z14, Z15)
 
-#define READ(i, z) VMOVDQU32 ((i)*64)(SI), z; VPSHUFB Z31, z, z
+#define READ(i, z) VMOVDQU32 (R10), z; ADDQ R11, R10; VPSHUFB Z31, z, z
 #define WRITE(i, z) VPSHUFB Z31, z, z; VMOVDQU32 z, ((i)*64)(DI)
 #define TO_SCHEDULE(i, z) VMOVDQA32 z, ((i)*128)(AX)
 #define INITIAL(i, z) VPBROADCASTD (((i)&7)*4)(R9), z
-#define ADD_INITIAL(i, z) VPADDD.BCST (((i)&7)*4)(R9), z, z
-#define SAVE(i, z) VMOVDQA32 z, ((i)*64)(R8)
-#define ADD_SAVED(i, z) VPADDD ((i)*64)(R8), z, z
+#define RESTORE(i, z) VMOVDQA32 (8192+(i)*64)(R8), z
+#define SAVE(i, z) VMOVDQA32 z, (8192+(i)*64)(R8)
+#define ADD_SAVED(i, z) VPADDD (8192+(i)*64)(R8), z, z
 
 // SIGMA puts the XOR of two rotations of x, and a third or a shift, in Z16.
 #define SIGMA(x, p, q, LAST, r) VPRORD $p, x, Z16; VPRORD $q, x, Z17; LAST $r, x, Z18; VPTERNLOGD $0x96, Z18, Z17, Z16
@@ -54,11 +54,13 @@
 	R(7, 0, Z1, Z2, Z3, Z4, Z5, Z6, Z7, Z0); R(7, 1, Z9, Z10, Z11, Z12, Z13, Z14, Z15, Z8); \
 	ADDQ $(8*128), AX; ADDQ $(8*4), BX; DECQ DX
 
-// func hashWide(parents, children *merkle.Hash, n int, padded bool)
-TEXT ·hashWide(SB), 0, $8256-25
-	MOVQ parents+0(FP), DI
-	MOVQ children+8(FP), SI
+// func hashWide(digests, messages *merkle.Hash, n, blocks int, pad bool)
+TEXT ·hashWide(SB), 0, $9280-33
+	MOVQ digests+0(FP), DI
+	MOVQ messages+8(FP), SI
 	MOVQ n+16(FP), CX
+	MOVQ blocks+24(FP), R11
+	SHLQ $6, R11
 	LEAQ 63(SP), R8
 	ANDQ $~63, R8
 	LEAQ ·initial(SB), R9
@@ -67,6 +69,12 @@ TEXT ·hashWide(SB), 0, $8256-25
 next:
 	VMOVDQU32 ·deals+0(SB), Z29
 	VMOVDQU32 ·deals+64(SB), Z30
+	EACH(INITIAL)
+	MOVQ R11, R12
+
+block:
+	EACH(SAVE)
+	MOVQ SI, R10
 	MOVQ R8, AX
 	MOVQ $2, DX
 
@@ -77,12 +85,11 @@ transpose:
 	DEAL4(Z0, Z4, Z1, Z5, Z2, Z6, Z3, Z7); DEAL4(Z8, Z12, Z9, Z13, Z10, Z14, Z11, Z15)
 	DEAL4(Z0, Z8, Z1, Z9, Z2, Z10, Z3, Z11); DEAL4(Z4, Z12, Z5, Z13, Z6, Z14, Z7, Z15)
 	EACH(TO_SCHEDULE)
-	ADDQ $1024, SI
 	ADDQ $64, AX
 	DECQ DX
 	JNZ  transpose
 
-	EACH(INITIAL)
+	EACH(RESTORE)
 	MOVQ R8, AX
 	LEAQ ·constants(SB), BX
 	MOVQ $6, DX
@@ -95,17 +102,22 @@ early:
 late:
 	ROUNDS8(LATE_ROUND)
 	JNZ  late
-	EACH(ADD_INITIAL)
-	CMPB padded+24(FP), $0
+	EACH(ADD_SAVED)
+	ADDQ $64, SI
+	SUBQ $64, R12
+	JNZ  block
+	LEAQ 64(R10), SI
+	SUBQ R11, SI
+	CMPB pad+32(FP), $0
 	JEQ  write
 
 	EACH(SAVE)
 	LEAQ ·padding(SB), BX
 	MOVQ $8, DX
 
-pad:
+padding:
 	ROUNDS8(ROUND)
-	JNZ pad
+	JNZ padding
 	EACH(ADD_SAVED)
 
 write:
@@ -135,26 +147,34 @@ write:
 	VMOVQ (i*16)(BX), X0; SHA256RNDS2 X0, X1, X2; SHA256RNDS2 X0, X3, X4; \
 	VMOVQ (i*16+8)(BX), X0; SHA256RNDS2 X0, X2, X1; SHA256RNDS2 X0, X4, X3
 
-#define READ4(i, x) VMOVDQU ((i)*16)(SI), x; VPSHUFB X14, x, x
+#define READ4(at, x, y) VMOVDQU at(SI), x; VPSHUFB X14, x, x; VMOVDQU at(SI)(R11*1), y; VPSHUFB X14, y, y
+#define SAVE_BOTH VMOVDQU X1, 0(SP); VMOVDQU X2, 16(SP); VMOVDQU X3, 32(SP); VMOVDQU X4, 48(SP)
+#define ADD_BOTH VPADDD 0(SP), X1, X1; VPADDD 16(SP), X2, X2; VPADDD 32(SP), X3, X3; VPADDD 48(SP), X4, X4
 
 #define DIGEST(at, abef, cdgh) \
 	VSHUFPS $0xbb, cdgh, abef, X13; VPSHUFB X14, X13, X13; VMOVDQU X13, at(DI); \
 	VSHUFPS $0x11, cdgh, abef, X13; VPSHUFB X14, X13, X13; VMOVDQU X13, (at+16)(DI)
 
-// func hashNarrow(parents, children *merkle.Hash, n int, padded bool)
-TEXT ·hashNarrow(SB), NOSPLIT, $0-25
-	MOVQ parents+0(FP), DI
-	MOVQ children+8(FP), SI
+// func hashNarrow(digests, messages *merkle.Hash, n, blocks int, pad bool)
+TEXT ·hashNarrow(SB), NOSPLIT, $64-33
+	MOVQ digests+0(FP), DI
+	MOVQ messages+8(FP), SI
 	MOVQ n+16(FP), CX
+	MOVQ blocks+24(FP), R11
+	SHLQ $6, R11
 	VMOVDQU ·byteSwap(SB), X14
 
 next:
-	EACH8(READ4, 0, X5, X6, X7, X8, X9, X10, X11, X12)
 	VMOVDQU ·initial+16(SB), X13
 	VSHUFPS $0x11, ·initial(SB), X13, X1
 	VSHUFPS $0xbb, ·initial(SB), X13, X2
 	VMOVDQA X1, X3
 	VMOVDQA X2, X4
+	MOVQ R11, R12
+
+block:
+	SAVE_BOTH
+	READ4(0, X5, X9); READ4(16, X6, X10); READ4(32, X7, X11); READ4(48, X8, X12)
 	LEAQ ·constants(SB), BX
 	MOVQ $3, DX
 
@@ -168,27 +188,27 @@ early:
 	JNZ  early
 
 	BOTH(0, X5, X9); BOTH(1, X6, X10); BOTH(2, X7, X11); BOTH(3, X8, X12)
-	VMOVDQU ·initial+16(SB), X13
-	VSHUFPS $0x11, ·initial(SB), X13, X5
-	VSHUFPS $0xbb, ·initial(SB), X13, X6
-	VPADDD X5, X1, X1; VPADDD X6, X2, X2; VPADDD X5, X3, X3; VPADDD X6, X4, X4
-	CMPB padded+24(FP), $0
+	ADD_BOTH
+	ADDQ $64, SI
+	SUBQ $64, R12
+	JNZ  block
+	CMPB pad+32(FP), $0
 	JEQ  write
 
-	VMOVDQA X1, X5; VMOVDQA X2, X6; VMOVDQA X3, X7; VMOVDQA X4, X8
+	SAVE_BOTH
 	LEAQ ·padding(SB), BX
 	MOVQ $4, DX
 
-pad:
+padding:
 	PAD4(0); PAD4(1); PAD4(2); PAD4(3)
 	ADDQ $64, BX
 	DECQ DX
-	JNZ  pad
-	VPADDD X5, X1, X1; VPADDD X6, X2, X2; VPADDD X7, X3, X3; VPADDD X8, X4, X4
+	JNZ  padding
+	ADD_BOTH
 
 write:
 	DIGEST(0, X1, X2); DIGEST(32, X3, X4)
-	ADDQ $128, SI
+	ADDQ R11, SI
 	ADDQ $64, DI
 	SUBQ $2, CX
 	JNZ  next

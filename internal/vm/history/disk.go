@@ -18,7 +18,7 @@ func (h *History) restore(ctx context.Context) (*timeline, *machine.State) {
 		return tl, e.start
 	}
 	state := tl.lastState()
-	if len(tl.spans) > 0 && state.Root() != trace.StateRoot(tl.last.seal) {
+	if len(tl.spans) > 0 && trace.SealOf(&tl.last.registers, state.Node(1), e.Streamed) != trace.Span(tl.last.seal) {
 		tl, err = newTimeline(e), errDamaged
 		state = tl.lastState()
 		e.File.Rewind()

@@ -12,9 +12,10 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
-// hasher does what trace.Registers.Root and trace.Join do, for many frames in
+// hasher does what trace.SealOf and trace.Fold do, for many frames in
 // each batch of hashes. What it returns lasts until the same method's next call.
 type hasher struct {
+	streamed          bool
 	states, ends, row []merkle.Hash
 }
 
@@ -37,6 +38,17 @@ func valuesOf[V word | merkle.Hash](tile *machine.Tile) []V {
 
 // seals is the seal of each frame, given its registers and its memory's root.
 func (h *hasher) seals(registers []trace.Registers, memory []merkle.Hash) []merkle.Hash {
+	if h.streamed {
+		const each = 10 // chunks: the registers, the root of memory, and room for padding
+		h.row = resize(h.row, each*len(registers))
+		for f := range registers {
+			n := copy(h.row[each*f:], chunks(registers[f:f+1]))
+			h.row[each*f+n] = memory[f]
+		}
+		h.states = resize(h.states, len(registers))
+		batchhash.Sums(h.states, h.row, 32*(each-1))
+		return h.states
+	}
 	h.states = resize(h.states, len(registers)<<(trace.RegistersHeight-1))
 	batchhash.Pairs(h.states, chunks(registers))
 	reduce(h.states, trace.RegistersHeight-1)
@@ -50,6 +62,9 @@ func (h *hasher) seals(registers []trace.Registers, memory []merkle.Hash) []merk
 // frames are the row at height 1, once the last chunk of each is overwritten
 // with the hash of its last effect and its seal.
 func (h *hasher) spans(frames []machine.Frame, seals []merkle.Hash) []merkle.Hash {
+	if h.streamed {
+		return h.streamedSpans(frames, seals)
+	}
 	h.ends = resize(h.ends, 2*len(frames))
 	for f := range frames {
 		h.ends[2*f], h.ends[2*f+1] = merkle.Hash(frames[f][trace.FrameSteps-1].Leaf()), seals[f]
@@ -61,6 +76,17 @@ func (h *hasher) spans(frames []machine.Frame, seals []merkle.Hash) []merkle.Has
 	h.row = resize(h.row, len(packed)/2)
 	batchhash.Pairs(h.row, packed)
 	return reduce(h.row, trace.FrameBits-2)
+}
+
+// streamedSpans pads each frame in the place of its seal.
+func (h *hasher) streamedSpans(frames []machine.Frame, seals []merkle.Hash) []merkle.Hash {
+	h.ends, h.row = resize(h.ends, len(frames)), resize(h.row, 4*len(frames))
+	batchhash.Sums(h.ends, chunks(frames), trace.FrameSteps*trace.EffectSize)
+	for f := range frames {
+		h.row[4*f], h.row[4*f+1], h.row[4*f+2][0] = h.ends[f], seals[f], 1
+	}
+	batchhash.Sums(h.ends, h.row, 2*32+1)
+	return h.ends
 }
 
 // reduce replaces a row of nodes by the row that lies some heights above it.

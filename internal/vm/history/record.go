@@ -41,6 +41,9 @@ type inputDigest struct {
 func newInputDigest(e *epoch) *inputDigest {
 	d := &inputDigest{inbox: e.inbox, hash: sha256.New()}
 	fmt.Fprintln(d.hash, fileFormat, e.Bits, e.stretchBits, e.program.Entry, e.program.DataStart, e.start.Root())
+	if e.Streamed {
+		fmt.Fprintln(d.hash, "streamed")
+	}
 	return d
 }
 

@@ -30,7 +30,7 @@ type replayer struct {
 }
 
 func newReplayer(tl *timeline, messages []merkle.Hash) *replayer {
-	return &replayer{timeline: tl, messages: messages, lead: machine.NewCPU(tl.code), cpu: machine.NewCPU(tl.code)}
+	return &replayer{timeline: tl, messages: messages, lead: machine.NewCPU(tl.code), cpu: machine.NewCPU(tl.code), hasher: hasher{streamed: tl.Streamed}}
 }
 
 // run leaves the next frames, and only those, on the tape.
@@ -89,6 +89,7 @@ func (r *replayer) seek(frame int) {
 
 // replayed is all that is in one stretch, by frame.
 type replayed struct {
+	streamed     bool
 	effects      []machine.Frame
 	seals, spans []merkle.Hash
 }
@@ -97,7 +98,7 @@ func (r *replayer) stretch(number int) *replayed {
 	frames := r.stretchFrames()
 	r.seek(number * frames)
 	r.run(frames)
-	s := &replayed{effects: slices.Clone(r.tape.Frames), seals: make([]merkle.Hash, frames)}
+	s := &replayed{streamed: r.Streamed, effects: slices.Clone(r.tape.Frames), seals: make([]merkle.Hash, frames)}
 	r.tree.store(&r.climb, r.tape.Stores)
 	r.tree.finish(&r.climb, s.seals)
 	copy(s.seals, r.hasher.seals(r.tape.Registers, s.seals))
@@ -117,7 +118,7 @@ func (s *replayed) span(frame int, start uint64, height int) trace.Span {
 	case trace.IsSeal(start):
 		return trace.Span(s.seals[frame])
 	}
-	return s.effects[frame][start%trace.FrameLeaves].Leaf()
+	return s.effects[frame][start%trace.FrameLeaves].LeafAt(start, s.streamed)
 }
 
 // firstRead is the number of steps before the first load from the i'th message

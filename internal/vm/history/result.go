@@ -21,6 +21,10 @@ type result struct {
 	inboxTree pyramid // the inbox's nodes of height inboxKept and more
 	end       *machine.State
 
+	// The last frame is never streamed, though it was hashed like the rest. These take the place of all that it is in.
+	lastFrame *replayed
+	lastSpans [machine.MaxBits + 1]trace.Span // by height, from a frame's up
+
 	replayers chan *replayer // idle ones; a sync.Pool would keep the whole timeline alive after its last use
 	// recent has the stretches that were last replayed. Callers who ask for one at once share one replay.
 	recent *lru.Cache[int, func() *replayed]
@@ -50,7 +54,18 @@ func newResult(tl *timeline, messages []merkle.Hash, end *machine.State) *result
 		idle = batchhash.Root(r.stretch(len(tl.spans)).spans, tl.stretchBits-trace.FrameBits)
 	}
 	tl.top.finish(tl.spans, idle)
+	r.hashLastFrame()
 	return r
+}
+
+func (r *result) hashLastFrame() {
+	end := uint64(1) << r.Bits
+	frame := r.frameOf(end - 1)
+	effects := r.stretch(frame / r.stretchFrames()).effects[frame%r.stretchFrames()]
+	r.lastFrame = &replayed{effects: []machine.Frame{effects}, seals: []merkle.Hash{merkle.Hash(r.end.Root())}}
+	for height := trace.FrameBits; height <= r.Bits; height++ {
+		r.lastSpans[height], _ = trace.Spans(r.span).Join(end-1<<height, height) // True leaves are well formed.
+	}
 }
 
 // frameOf is the frame of the leaf at a position. The first idle frame stands for all the rest.
@@ -59,7 +74,12 @@ func (r *result) frameOf(at uint64) int {
 }
 
 func (r *result) span(start uint64, height int) trace.Span {
-	if height >= r.stretchBits {
+	switch left := 1<<r.Bits - start; {
+	case height >= trace.FrameBits && left == 1<<height:
+		return r.lastSpans[height]
+	case left <= trace.FrameLeaves:
+		return r.lastFrame.span(0, start, height)
+	case height >= r.stretchBits:
 		return trace.Span(r.top.node(height-r.stretchBits, start>>height))
 	}
 	frame := r.frameOf(start)
