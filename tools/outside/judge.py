@@ -2,7 +2,7 @@
 
 It shares nothing with the bridge. From the orders that the record shows as saved it works out every verdict
 and every balance at every height, and compares each answer with those."""
-import argparse, bisect, collections, datetime, functools, itertools, json, math, multiprocessing, re, statistics, sys
+import argparse, bisect, collections, datetime, itertools, json, math, multiprocessing, re, statistics, sys
 from judge_continuous import Continuous
 
 QUERIES = {'Ledger/' + m for m in 'Status Account Epoch Game Move Withdrawals Feed Rates'.split()}
@@ -625,7 +625,6 @@ class Judge:
     def forecasts(self):
         """The stages, causes and times of withdrawals, epochs and the chain, against what then happened."""
         times = {c['got']['height']: clock(c['got']['time']) for c in self.calls['Ledger/Status'] if 'time' in c['got']}
-        unforeseen = functools.cache(self.unforeseen)
         next_epoch, misses, held = {o['height']: o['move']['message']['epoch'] for o in reversed(self.saved) if o['kind'] == 'withdraw'}, [], set()
         for c in self.calls['Ledger/Status']:
             f, height = c['got']['forecast'], c['got']['height']
@@ -651,13 +650,14 @@ class Judge:
                 self.must('P75 payout is what the escrow paid', w.get('payout') == (dict(to=sale.get('buyer', o['to']), amount=o['amount']) if o['valid'] else None), c)
             else:
                 self.forecast(w, c, w['epoch'], o['settled'])
-                misses += [(o['settled'] - w['expected'], unforeseen(height, o['settled']))] if w.get('expected') and o['settled'] else []
+                misses += [abs(w['expected'] - o['settled'])] if w.get('expected') and o['settled'] else []
                 if w['overdue'] and not w.get('closed'):
                     held.add(height)
         for c in (c for c in self.calls['Ledger/Status'] if c['got']['height'] in held):
             self.must('P77 while the open epoch is overdue, a new withdrawal is promised no time', c['got']['forecast']['delayed'], c)
         if misses:
-            self.likely(misses)
+            self.figures['median error of expected, blocks'] = statistics.median(misses)
+            self.must('P76 the expected block is likely', statistics.median(misses) <= LIKELY_BLOCKS, statistics.median(misses))
         for e in self.events['shown']:
             first, last = self.heard.at(e['began'] - 0.001), self.heard.at(e['t'] + 1)
             self.cause(e['said'], first, last, e)
@@ -670,19 +670,6 @@ class Judge:
             self.must('P0 some forecasts were read while the clock stood', said, f)
             for x, c in said:
                 self.must('P77 a clock that has stopped is named, and no time is given', 'stopped the clock' in x['why'] and x['delayed'] and not x.get('expected'), c)
-
-    def unforeseen(self, height, settled):
-        """The blocks in which the leading claim was seen to gain no tick, after a fault on the clock or the validator that a forecast at a height came before."""
-        starts = [self.heard.at(f['t']) for f in self.faults if f['name'] == 'no_probes' or any(n.startswith('validator') for n in f['who'])]
-        seen = [self.polls[h] for h in range(min((s for s in starts if s >= height), default=settled), settled) if h in self.polls]
-        def lag(game): return game['height'] - max((c['total'] for c in game['claims']), default=0)
-        return max(0, sum(lag(b) - lag(a) for a, b in zip(seen, seen[1:]) if a['epoch'] == b['epoch']))
-
-    def likely(self, misses):
-        """Each miss is how late a payout came, and the blocks that later faults took. A forecast that allowed for those in advance was wrong too."""
-        self.figures['median error of expected, blocks'] = statistics.median(abs(late) for late, _ in misses)
-        self.figures['the same, less what later faults took'] = error = statistics.median(abs(late - taken) for late, taken in misses)
-        self.must('P76 the expected block is likely', error <= LIKELY_BLOCKS, error)
 
     def kept_open(self, epoch, height): return epoch['opened'] + self.constants['epoch_blocks'] - 1 <= height < epoch['closed']
 
