@@ -331,10 +331,11 @@ func (j *job) isAheadOfTheLedger(o client.Order) bool {
 }
 
 // outlivesTheLedger reports whether the ledger may forget a file's reference before an order that is signed now has expired.
+// That order lasts half a lifetime. If it is signed later, the ledger checks its retry span.
 func (j *job) outlivesTheLedger(k *kept) bool {
 	s, lifetime := j.status, j.status.Constants.GetMoveLifetime()
 	earliest := k.Expiry - min(k.Expiry, lifetime) // It cannot have been saved before this block.
-	return !k.Reference.IsZero() && k.Expiry <= s.Height && s.Height+lifetime-earliest > s.ReferenceBlocks
+	return !k.Reference.IsZero() && k.Expiry <= s.Height && s.Height+1+lifetime/2-earliest > s.ReferenceBlocks
 }
 
 // failure says why a saved move is thought to have moved no money, and is otherwise empty. The ledger's
