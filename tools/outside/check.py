@@ -3,9 +3,19 @@ import argparse, json, os, random, signal, subprocess, sys, time, traceback
 from cluster import ACCOUNTS, CONSTANTS, PATH_MOVES, RETENTION_S, Cluster, allowed_delay, listed, sh, succeeds
 from customers import Customers
 from faults import FIRST_THEMES, LATEST_THEMES, THEMES, Faults, until
+from gateway import Gateway
 from record import Record
 from spells import SPELLS, Spells
+from upkeep import Upkeep
 from users import Users, spawn
+
+
+class HourlyThemes(Upkeep, Faults):
+    pass
+
+
+class ContinuousThemes(Upkeep, Spells):
+    pass
 
 
 def tool(name, *command):
@@ -36,26 +46,37 @@ def found(c):
 
 def play(c, args):
     record = c.record = Record('record.jsonl', 'ca.pem')
-    hourly, rng = args.chain == 'hourly', random.Random(args.seed)
+    hourly, rng = args.chain in ('hourly', 'upgraded'), random.Random(args.seed)
     u = Users(c) if hourly else Customers(c)
-    faults = Faults(c, u) if hourly else Spells(c, u)
+    faults = HourlyThemes(c, u) if hourly else ContinuousThemes(c, u)
+    old = args.chain == 'upgraded'
+    for node in c.replicas * old:
+        sh(f'{c.program} found --config {node.dir}/config.toml --data-dir {os.path.abspath(node.data)}')
     for node in c.replicas + c.executors + c.validators[:not (args.control and hourly)]:
         node.start()
-    found(c)
+    if not old:
+        found(c)
     u.watch()
     if not until(lambda: u.height > 0, 30):
         sys.exit('the chain did not start: see logs/')
-    record.event('chain', seed=args.seed, kind=args.chain, id=c.genesis['chain'], control=args.control, picky=c.picky, began=time.time() - record.now(), path_moves=PATH_MOVES, bound=allowed_delay(u.status), constants=u.status['constants'],
+    record.event('chain', seed=args.seed, kind=args.chain, id=c.genesis['chain'], control=args.control, picky=c.picky, guest=c.guest, began=time.time() - record.now(), path_moves=PATH_MOVES, bound=allowed_delay(u.status), constants=u.status['constants'],
                  stated_bound=u.status['dispute_bound'], retention={n.name: RETENTION_S for n in c.pruning}, capital=u.ask('Ledger/Account', {'key': u.provider.address})['account']['balance'])
+    if old:
+        u.fund()
+        faults.live_and_upgrade()
     tools = []
-    modelled = not args.control and not c.picky  # `kestrel load` and `kestrel check` assume the built-in guest.
+    modelled = not args.control and not c.guest  # `kestrel load` and `kestrel check` assume the built-in guest.
     by_epoch = '--epochs=100', '--withdrawals=' + ','.join(['200'] * 100), '--trace-steps=' + ','.join(['3000000'] * 100)
     steady = '--for=1h', '--per-s=5', '--steps-per-s=60000'
     if modelled:
         tools.append(tool('load', 'bin/kestrel', 'load', '--genesis=cluster/genesis', '--record=lab', f'--seed={args.seed}', f'--accounts={ACCOUNTS}', *(by_epoch if hourly else steady),
                           '--zipf=1.1', '--overdraft=0.1', '--replay=0.05', '--bad-signature=0.02', '--collect-twice=0.1',
                           '--tip=7', '--fast-share=0.3', '--providers=' + c.providers[0].address))
+    if not old:
+        u.fund()
     u.start()
+    if args.batches:
+        Gateway(u).start()
     for node in c.nodes:
         if node.wanted:
             faults.keep_copy(node)
@@ -102,18 +123,23 @@ if __name__ == '__main__':
     parser.add_argument('--seed', type=int, default=1)
     # --themes, --half and --rest choose a share of the themes, so that several chains can play side by side, or one theme again.
     # --picky is for refunds, adjustments and alarms, and is off because `kestrel check` cannot judge that guest.
+    # --tally is for calls, and is off for the same reason. --batches is off so that the older chains keep their workload.
     # --control shows that the check can fail, and is off because a lie must then win. The script run sets each where it is needed.
     # No gain was measured. journal/changed-tests.md reviews how the chains and the control are run.
     parser.add_argument('--themes', help='play these, in this order: ' + ', '.join(THEMES | SPELLS))
-    parser.add_argument('--chain', choices=['hourly', 'continuous', 'amended'], default='hourly', help='an amended chain is hourly until the theme `amended`')
+    parser.add_argument('--chain', choices=['hourly', 'continuous', 'amended', 'upgraded'], default='hourly',
+                        help='an amended chain is hourly until the theme `amended`; an upgraded one is hourly, and founded by bin/old/kestrel')
+    parser.add_argument('--batches', action='store_true', help='add users who send batches')
+    parser.add_argument('--set', action='append', default=[], metavar='KEY=VALUE', help='change a constant')
+    parser.add_argument('--tally', dest='guest', action='store_const', const='tally', help='run the application in testdata/tally.c; its callers come with --batches')
     parser.add_argument('--half', action='store_true', help='play half of the first themes')
     parser.add_argument('--rest', action='store_true', help='play the themes that neither half has')
     parser.add_argument('--control', action='store_true', help='run no honest validator')
-    parser.add_argument('--picky', action='store_true', help='run the guest in testdata/picky.c, which refuses some deposits, and is stopped in the end')
+    parser.add_argument('--picky', dest='guest', action='store_const', const='picky', help='run the guest in testdata/picky.c, which refuses some deposits, and is stopped in the end')
     args = parser.parse_args()
     for s in signal.SIGTERM, signal.SIGINT, signal.SIGHUP:  # A shell's background job ignores SIGINT, and so would every command that this starts.
         signal.signal(s, signal.default_int_handler)
-    cluster = Cluster(args.seed, args.picky, args.chain)
+    cluster = Cluster(args.seed, args.guest, args.chain, args.set)
     try:
         play(cluster, args)
     except BaseException:

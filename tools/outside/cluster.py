@@ -95,13 +95,13 @@ class Node:
 
     def __repr__(self): return self.name
 
-    def start(self):
+    def start(self, program=None):
         with self.lock:
             settings = self.settings | dict(data_dir=os.path.abspath(self.data), listen=self.address)
             env = os.environ | {'KESTREL_DAEMON_' + k.upper(): str(v) for k, v in settings.items()}
             with open(f'logs/{self.name}.log', 'a') as log:
                 print(f'==== started at {self.cluster.record.now()}', file=log, flush=True)
-                self.process = subprocess.Popen(['nsenter', f'--net=ram/{self.name}.net', 'bin/kestrel', self.kind, '--config', f'{self.dir}/config.toml'],
+                self.process = subprocess.Popen(['nsenter', f'--net=ram/{self.name}.net', program or self.cluster.program, self.kind, '--config', f'{self.dir}/config.toml'],
                                                 env=env, stdout=self.hung_log or log, stderr=self.hung_log or log)
             self.wanted = True
 
@@ -131,14 +131,16 @@ class Node:
 
 
 class Cluster:
-    def __init__(self, seed, picky=False, chain='hourly'):
+    def __init__(self, seed, guest=None, chain='hourly', changes=()):
         os.makedirs('logs')
-        if picky:
-            sh(f'riscv64-unknown-elf-gcc -march=rv64im -mabi=lp64 -mno-relax -O2 -ffreestanding -nostdlib -s -o picky.elf {HERE}/testdata/picky.c')
+        if guest:
+            sh(f'riscv64-unknown-elf-gcc -march=rv64im -mabi=lp64 -mno-relax -O2 -ffreestanding -nostdlib -s -I {HERE}/../../guest/include -o guest.elf {HERE}/testdata/{guest}.c')
         sh('mkdir ram && mount -t tmpfs ram ram && ip link set lo up && ip route add local 10.78.0.0/15 dev lo')  # users, and then strangers
         sh('sysctl -w net.ipv4.ip_forward=1 net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.default.rp_filter=0')
         sh('nft add table ip cuts')
-        self.seed, self.picky, self.serial, self.record = seed, picky, itertools.count(100), None
+        self.seed, self.guest, self.picky, self.serial, self.record = seed, guest, guest == 'picky', itertools.count(100), None
+        self.program = 'bin/old/kestrel' if chain == 'upgraded' else 'bin/kestrel'
+        preset = dict(continuous='--preset continuous --trial', upgraded='--unsafe-timing').get(chain, '--preset hourly --trial')
         numbers = itertools.count(1)
         self.replicas, self.validators, self.watchers, self.providers = (
             [Node(self, f'{kind}{i + 1}', next(numbers), port) for i in range(count)]
@@ -146,9 +148,9 @@ class Cluster:
         self.nodes = self.replicas + self.validators + self.watchers + self.providers
         self.ghost = Node(self, 'replica0', next(numbers), 7401)  # an old machine that comes back with a replaced key
         self.executors = self.watchers + self.providers
-        sh(f'''bin/kestrel init --preset {'continuous' if chain == 'continuous' else 'hourly'} --trial --replicas {listed(self.replicas)} --validators {listed(self.validators[:1])} --watchers {listed(self.watchers)} \
+        sh(f'''{self.program} init {preset} --replicas {listed(self.replicas)} --validators {listed(self.validators[:1])} --watchers {listed(self.watchers)} \
             --providers {listed(self.providers[:2])} --seed {seed} --accounts {ACCOUNTS} --dishonest {LIARS} '''
-           + '--guest picky.elf ' * picky + '--set rules=0 ' * (chain == 'amended') + ' '.join(f'--set {k}={v}' for k, v in CONSTANTS.items()))
+           + '--guest guest.elf ' * bool(guest) + '--set rules=0 ' * (chain == 'amended') + ' '.join(f'--set {k}={v}' for k, v in (CONSTANTS | dict(c.split('=') for c in changes)).items()))
         self.genesis = json.load(open('cluster/genesis/genesis.json'))
         # The second validator has the first's key, and the third provider the second's. Init can issue no certificate for those later.
         for twin, model in (self.validators[1], self.validators[0]), (self.providers[2], self.providers[1]):

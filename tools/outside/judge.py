@@ -4,11 +4,12 @@ It shares nothing with the bridge. From the orders that the record shows as save
 and every balance at every height, and compares each answer with those."""
 import argparse, bisect, collections, datetime, itertools, json, math, multiprocessing, re, statistics, sys
 from judge_continuous import Continuous
+from judge_upkeep import Upkeep
 
 QUERIES = {'Ledger/' + m for m in 'Status Account Epoch Game Move Withdrawals Feed Rates'.split()}
 QUOTE_FAILED = {'bad_quote', 'stale_quote', 'provider_dry', 'uncovered'}
 SPOILING = {'wipe', 'roll_back', 'restore', 'corrupt', 'rot', 'rekey'}
-REFUSED_AS = dict(late={'late', 'wrong_port'}, paid_page={'duplicate', 'late'}, forged_page={'early', 'bad_proof', 'duplicate'}, bad_tag={'malformed'})
+REFUSED_AS = dict(kept_seat={'seats_full'}, late={'late', 'wrong_port'}, paid_page={'duplicate', 'late'}, forged_page={'early', 'bad_proof', 'duplicate'}, bad_tag={'malformed'})
 SECOND_MODEL = dict(false_claim='P1', true_refuted='P1', wrong_payout='P2', paid_early='P2', wrong_sale='P28', wrong_balance='P14', wrong_outcome='P14',
                     conservation='P14', deadline='P3', wrong_refusal='P25', lost='P16', paid_twice='P17', applied_twice='P17', fork='P18 P40',
                     unbonded_move='P11', late_move='P12', illegal_move='P13', refusal_applied='P13', stale_read='P20', wrong_read='P21')
@@ -39,10 +40,10 @@ def rising(pairs):
 
 
 def clock(time): return datetime.datetime.fromisoformat(time).timestamp()
-def kind_of(call): return 'by reference' if 'reference' in call['ask'] else call['call']
+def kind_of(call): return 'by reference' if 'reference' in call['ask'] else 'tally' if 'tally' in call['ask'] else call['call']
 
 
-class Judge:
+class Judge(Upkeep):
     def __init__(self, lines):
         self.tested, self.broken, self.figures = collections.Counter(), collections.defaultdict(list), {}
         self.events, self.calls, self.failed = (collections.defaultdict(list) for _ in range(3))
@@ -53,15 +54,21 @@ class Judge:
                 (self.failed if 'error' in line['got'] else self.calls)[kind_of(line)].append(line)
         self.chain, self.cast = self.events['chain'][0], self.events['cast'][0]
         self.constants, self.block = self.chain['constants'], self.chain['constants']['block_time_ns'] / 1e9
+        self.old = self.chain['kind'] == 'upgraded'  # The release that founded it had no trials, and no refunds.
         self.promised = self.constants['window'] + self.chain['bound']
         over = {e['number']: e['t'] for e in self.events['over']}
         self.faults = [f | {'over': over.get(f['number'], 1e9)} for f in self.events['fault']]
         self.heard = rising((c['t'], c['got']['height']) for m in QUERIES | {'Ledger/Submit', 'Ledger/Replica'} for c in self.calls[m])
         self.epochs = {e['number']: e for c in sorted(self.calls['Ledger/Epoch'], key=lambda c: c['got']['height']) if (e := c['got'].get('epoch'))}
         for step in (self.receipts, self.replay, self.moves, self.sales, self.balances, self.feeds, self.histories, self.freshness, self.pruning,
-                     self.games, self.waits, self.bids, self.stalls, self.nodes, self.streams, self.readiness, self.references,
-                     self.other_clients, self.commands, self.kept, self.refunds, self.alarms, self.forecasts, self.operators):
+                     self.games, self.waits, self.bids, self.stalls, self.nodes, self.streams, self.readiness, self.leave_the_old_release, self.references,
+                     self.other_clients, self.commands, self.kept, self.refunds, self.alarms, self.forecasts, self.operators, self.upkeep):
             step()
+
+    def leave_the_old_release(self):
+        """It made none of the later promises."""
+        for e, calls in itertools.product(self.events['upgraded'], [*self.calls.values(), *self.failed.values()]):
+            calls[:] = [c for c in calls if c['t'] > e['t']]
 
     def must(self, rule, held, *evidence):
         self.tested[rule] += 1
@@ -88,7 +95,7 @@ class Judge:
             r = c['receipt'] = (c['got']['receipts'] or [dict(reason=c['got']['refusal'], height=0)])[0]
             o, flaw, reason = self.orders.get(c['ask']['id']), c['ask'].get('flaw'), r['reason']
             if flaw:
-                promise = dict(unbonded='P11', expired='P12', late='P12', paid_page='P15', forged_page='P15', bad_tag='P92', not_enabled='P92', account_too_dear='P93').get(flaw, 'P13')
+                promise = dict(kept_seat='P98', unbonded='P11', expired='P12', late='P12', paid_page='P15', forged_page='P15', bad_tag='P92', not_enabled='P92', account_too_dear='P93').get(flaw, 'P13')
                 self.must(f'{promise} refused: {flaw}', not r['height'] and reason in REFUSED_AS.get(flaw, {flaw}) | {'busy', 'expired'}, c)
             elif o and 'reference' in o and (reason == 'reference_taken' or r['height'] and r['id'] != o['id']):
                 continue  # It speaks of another order: see `references`.
@@ -253,7 +260,7 @@ class Judge:
                         net = change(self.received) - change(self.sent)
                         self.must('P74 what was received, less what was sent, is the change in both balances', f['received'] - f['sent'] == net, c, f['received'] - f['sent'], net)
                     # A custom guest's watcher sees only balances, so it may set what one message gave an account against what that took from it.
-                    if method == 'Watcher/Feed' and not (self.chain['picky'] and self.sent[key].keys):
+                    if method == 'Watcher/Feed' and not (self.chain['guest'] and self.sent[key].keys):
                         self.must('P33 what it says was received is all the real money', f['received'] == change(self.received), c, f['received'], change(self.received))
 
     def histories(self):
@@ -597,7 +604,7 @@ class Judge:
         for c in (c for c in self.calls['Ledger/Move'] if c['got'].get('move', {}).get('kind') == 'deposit'):
             o, m, height = self.orders[c['ask']['id']], c['got']['move'], c['got']['height']
             epoch, at = self.epochs.get(m['message']['epoch'], {}), m.get('refund', {}).get('at', 0)
-            self.must('P73 a deposit is refundable, and is refunded only if it was not accepted', m['refundable'] and not (at and o['valid']), c)
+            self.must('P73 a deposit is refundable, and is refunded only if it was not accepted', m['refundable'] != self.old and not (at and o['valid']), c)
             if not o['valid'] and epoch.get('paid'):
                 self.must('P73 and then with its epoch, for good', epoch['confirmed'] <= o['refunded'] <= epoch['paid'] and at == (o['refunded'] if o['refunded'] <= height else 0), c, epoch)
         for c in self.calls['Watcher/Verdict']:
@@ -662,7 +669,7 @@ class Judge:
             first, last = self.heard.at(e['began'] - 0.001), self.heard.at(e['t'] + 1)
             self.cause(e['said'], first, last, e)
             self.must('P77 status promises no time while it says overdue', 'overdue' not in e['said'] or not re.search('at the latest|^Promise', e['said'], re.M), e)
-            self.must('P79 status says that the chain is a trial', e['id'] or 'is a trial' in e['said'], e)
+            self.must('P79 status says that the chain is a trial', e['id'] or ('is a trial' in e['said']) != self.old, e)
         self.must('P0 kestrel status was read', len(self.events['shown']) >= 10)
         for f in (f for f in self.faults if f['name'] == 'no_probes'):
             late = [c for c in self.calls['Ledger/Epoch'] + self.calls['Ledger/Status'] if f['t'] < c['began'] and self.heard.at(f['t']) + 35 <= c['got']['height'] and c['t'] < f['over']]
@@ -704,7 +711,7 @@ class Judge:
         for e in self.events['refused']:
             self.must('P71 P72 only the authority founds or recovers, and only when it means to', not e['done'], e)
         for c in self.calls['Ledger/Status'] + self.calls['Watcher/Status']:
-            self.must('P79 every node that has heard the ledger says that it is a trial', c['got']['trial'] or not c['got']['height'], c)
+            self.must('P79 every node that has heard the ledger says that it is a trial', c['got']['trial'] != self.old or not c['got']['height'], c)
         first = {}
         for c in self.calls['Ledger/Rates']:
             self.must('P80 every replica gives all three rates alike', first.setdefault(c['got']['height'], c['got']) == c['got'], c)
@@ -730,7 +737,7 @@ class ContinuousJudge(Continuous, Judge):
 
 
 def judged(lines):
-    hourly = next(e for e in lines if e.get('event') == 'chain')['kind'] == 'hourly'
+    hourly = next(e for e in lines if e.get('event') == 'chain')['kind'] in ('hourly', 'upgraded')
     return Judge(lines) if hourly else ContinuousJudge(lines)
 
 
@@ -738,7 +745,7 @@ def judged(lines):
 def answer(call, fits=lambda c: True): return lambda c: 'call' in c and kind_of(c) == call and 'error' not in c['got'] and fits(c)
 def add(table, key, amount): table[key] += amount
 def is_paid(c): return c['got'].get('move', {}).get('withdrawal', {}).get('stage') == 'STAGE_PAID'
-def continuous(): return JUDGE.chain['kind'] != 'hourly'
+def continuous(): return JUDGE.chain['kind'] in ('continuous', 'amended')
 def is_of_a_theme(c): return c['got'].get('game', {}).get('claims') and (continuous() and JUDGE.is_continuous(c['got']['game']['epoch']) or c['got']['game']['epoch'] in {theme['epoch'] for theme in JUDGE.events['theme']})
 def honest_seat(c): return next(s for s in c['got']['seats'] if s['key'] == JUDGE.cast['owner'])
 def last_word(fits): return answer('Ledger/Epoch', lambda c: (e := c['got'].get('epoch')) and e is JUDGE.epochs[e['number']] and fits(e))
@@ -753,6 +760,7 @@ def is_last_lookup_of_a_saved_order(c):
 
 
 def told(reason): return answer('Ledger/Submit', lambda c: 'reference' in JUDGE.orders.get(c['ask']['id'], {}) and c['receipt']['reason'] == reason)
+def is_a_late_copy(c): return 'batch' in c['ask'] and c['receipt']['height'] and any(d['t'] < c['began'] and d.get('receipt', {}).get('height') for d in JUDGE.orders[c['ask']['id']]['copies'])
 def event(name, fits=lambda e: True): return lambda e: e.get('event') == name and fits(e)
 def waiting(c): return c['got'].get('move', {}).get('withdrawal', {}).get('stage') in ('STAGE_CLAIMED', 'STAGE_DISPUTED')
 def withdrawal_of(c): return c['got']['move']['withdrawal']
@@ -803,7 +811,7 @@ DOCTORINGS = [
     ('P76', answer('Ledger/Move', is_paid), lambda c: add(withdrawal_of(c), 'closed', 1)),
     ('P77', event('shown'), lambda e: add(e, 'said', 'No honest validator has kept within its budgets.')),
     ('P77', answer('Ledger/Move', waiting), lambda c: withdrawal_of(c).update(why=f'It waits for epoch {withdrawal_of(c)["epoch"]} to close.')),
-    ('P79', answer('Watcher/Status', lambda c: c['got']['height']), lambda c: c['got'].update(trial=False)),
+    ('P79', answer('Watcher/Status', lambda c: c['got']['height']), lambda c: c['got'].update(trial=not c['got']['trial'])),
     ('P80', answer('Ledger/Rates', lambda c: sum(r['got']['height'] == c['got']['height'] for r in JUDGE.calls['Ledger/Rates']) > 1), lambda c: add(c['got'], 'urgent_slot', 1)),
 ]
 # These need what only some chains have. Each comes with whether this chain has it.
@@ -828,13 +836,22 @@ SPECIAL_DOCTORINGS = [
     (continuous, 'P93', answer('Ledger/Account', lambda c: 'opened_by' in c['ask'] and 'account' in c['got']), lambda c: c['got'].pop('account')),
     (continuous, 'P94', event('receipt', lambda e: '"saved"' in e['receipt']), lambda e: e.update(receipt=e['receipt'].replace('"era"', '"age"'))),
     (continuous, 'P95', event('receipt', lambda e: '"expired"' in e['receipt']), lambda e: add(e, 'expiry', 10**6)),
+    (lambda: JUDGE.events['other_version'], 'P65', event('other_version'), lambda e: e['changed'].append('archive/label')),
+    (lambda: JUDGE.events['called'], 'P97', event('called', lambda e: e['number'] % 4), lambda e: add(e, 'number', 4)),
+    (lambda: JUDGE.events['defended'], 'P98', event('defended'), lambda e: e['defenders'].pop()),
+    (lambda: JUDGE.events['defended'], 'P98', answer('Ledger/Submit', lambda c: c['ask'].get('flaw') == 'kept_seat'), lambda c: c['got'].update(receipts=[dict(reason='ok', height=9)])),
+    (lambda: JUDGE.calls['Ledger/SubmitBatch'], 'P99', answer('Ledger/SubmitBatch'), lambda c: c['got']['answers'].pop()),
+    (lambda: JUDGE.calls['Ledger/SubmitBatch'], 'P100', answer('Ledger/Move', lambda c: c['ask'].get('at_once')), say_not_found),
+    (lambda: JUDGE.calls['Ledger/SubmitBatch'], 'P101', answer('Ledger/Submit', is_a_late_copy), lambda c: c['got']['receipts'][0].update(reason='busy', height=0)),
+    (lambda: JUDGE.played('filling'), 'P103', event('fault', lambda e: e['name'] == 'nearly_full'), lambda e: add(e, 't', -30)),
+    (lambda: JUDGE.events['backups'], 'P104', event('backups'), lambda e: e['said'].reverse()),
 ]
 
 
 def catches(i):
     """Runs in a process of its own, so the record stays as it was. An error that fits no line of the record counts as missed."""
     promise, fits, change = DOCTORINGS[i]
-    found = [line for line in LINES if fits(line)]
+    found = [line for line in LINES if fits(line) and all(line['t'] > e['t'] for e in JUDGE.events['upgraded'])]
     if not found:
         return f'{promise} (no line to plant it in)', False
     change(found[len(found) // 2])

@@ -22,8 +22,8 @@ class Continuous:
     def early(self): return [e for e in self.epochs.values() if e['confirmed'] and e['confirmed'] - e['closed'] < self.constants['window']]
 
     def bound(self, epoch):
-        """The first epoch of new terms waits for those before it, and for up to two windows more."""
-        return REQUEST_BOUND + (self.promised + 2 * self.constants['window']) * (epoch in self.enacted)
+        """The first epoch of new terms waits for those before it, and for up to two windows more. Larger blocks allow more pages, and so a longer wait."""
+        return max(REQUEST_BOUND, self.promised) + (self.promised + 2 * self.constants['window']) * (epoch in self.enacted)
 
     # In place of the hourly rules
 

@@ -12,6 +12,7 @@ NEVER = dict(at='1h')
 # For each theme that only these chains have: the promise that keeps a lie's timer short, the liars' flags, and whether there are volleys.
 SPELLS = dict(
     agree=('P7', NEVER, False), stormy=('P51', NEVER, True), silent=('P7', NEVER, False), restored=('P51', NEVER, False), joined=('P7', NEVER, False),
+    defended=('P7', NEVER, False), lapsed=('P7', NEVER, False),
     holdout=('P7', dict(epochs=8, claims=0, lies=0, lie_at='', lie_kind='', tactics='copy'), False),
     ambush=('P53', dict(epochs=3, members=LIARS, claims=3, lies=3, lie_at='last', lie_kind='steal', tactics='endorse,build_on_false'), False),
     theft=('P7', dict(epochs=4, members=LIARS, claims=4, lies=4, lie_at='last', lie_kind='steal', tactics='endorse', start='mid_window'), False))

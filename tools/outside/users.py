@@ -281,7 +281,7 @@ class Users(Client):
         s = self.call(node, 'Ledger/Status')
         if 'error' not in s:
             fresh, self.status = s['height'] > self.height, max(self.status, s, key=lambda s: s['height'])
-            self.memory = max(self.memory, int(s['reference_blocks']))
+            self.memory = max(self.memory, int(s.get('reference_blocks', 0)))
             if fresh:
                 self.game = self.call(node, 'Ledger/Game').get('game', {})
 
@@ -475,12 +475,16 @@ class Users(Client):
     def pay_twice_on_purpose(self, amounts):
         """Runs a command until it exits 3, and then runs it with the `--after` that it names until that exits 3 too. So it pays twice, and no more."""
         amount, after, codes, until = next(amounts), [], [], self.height + int(self.status['reference_blocks']) - 50
+        since = self.height
         while codes.count(3) < 2 and self.height < until and self.sending:
             p = begin('pay', self.sinks['after'].address, f'{amount / 100:.2f}', '--key', 'after.key', '--yes', '--timeout=15s', *after)
             with contextlib.suppress(subprocess.TimeoutExpired):
                 p.wait(random.choice([random.uniform(0.02, 0.6), 20]))
             p.kill()
             said = p.communicate()[0]
+            if p.returncode == 3 and outcome(said, 3) == 'unknown':
+                self.record.event('client', name='after', amount=amount, result='unknown', since=since)
+                break
             codes.append(p.returncode)
             if p.returncode == 3:
                 after = re.findall(r'(--after) (\w{64})', said)[-1]
@@ -530,7 +534,6 @@ class Users(Client):
         self.repeat('reading', 1, lambda: [node.supervise() for node in self.c.nodes])
 
     def start(self):
-        self.fund()
         self.try_weak_tls()
         self.record.event('cast', modelled=[k.address for k in self.modelled], treasury=self.treasury.address, owner=self.owner.address, rival=self.rival.address,
                           provider=self.provider.address, staker=self.staker.address, sinks={k.address: name for name, k in self.sinks.items()})
