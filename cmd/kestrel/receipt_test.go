@@ -10,7 +10,6 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
@@ -107,8 +106,6 @@ func TestAReceiptFromBeforeARestoreFailsAgainstARecentOne(t *testing.T) { // bug
 	attest("4", "lost.json")
 	restart("for name in replica{1,2,3}; do rm -r cluster/$name/data; cp -a images/$name/data cluster/$name; sed -i '1i restored = true' cluster/$name/config.toml; done")
 	attest("5", "recent.json")
-	bug := known.Bug(t, 1364)
-	if said := term.run(verify + " lost.json --roster recent.json || true"); strings.Contains(said, "$4.00 was paid") {
-		bug.Errorf("a payment that old images have undone is still vouched for:\n%s", said)
-	}
+	term.fail(verify+" lost.json --roster recent.json", "restored") // bug 1364
+	term.run(verify+" recent.json --roster lost.json", "$5.00 was paid")
 }

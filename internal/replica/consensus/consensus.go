@@ -103,6 +103,8 @@ type Config struct {
 	// fetch something from the peers that the log does not hold. Handler and
 	// [Member.Peers] do not wait for that. A ledger of one is never held.
 	Held bool
+	// Restored says that the disk has been put back to an earlier time. If a majority have forgotten so, a new era begins.
+	Restored bool
 
 	// ElectionTimeout is the least silence after which a leader is replaced;
 	// each follower waits up to twice as long. Heartbeats go ten times as

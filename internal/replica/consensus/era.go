@@ -23,3 +23,15 @@ func firstTermAfterLoss(highest uint64, unixTime int64) uint64 {
 	byClock := uint64(min(max(unixTime-firstEraAt, 0), latestEra))
 	return max(highest>>eraShift+2, byClock) << eraShift
 }
+
+// mostHaveForgotten reports whether committed entries may be missing from every log. It takes a majority, since
+// a replica gives up its own entries to a later era. Whoever stops saying so has stored a term of that era first.
+func mostHaveForgotten(all map[ID]report) bool {
+	forgetful := 0
+	for _, r := range all {
+		if r.Lost || r.Restored {
+			forgetful++
+		}
+	}
+	return 2*forgetful > len(all)
+}

@@ -50,3 +50,33 @@ func TestTwoLossesThatAreAcceptedFromOneBackupHaveErasOfTheirOwn(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1364. A replica gives up its own entries to a later era, so a minority's word must begin none.
+func TestOldImagesBeginAnEraOnlyIfAMajoritySaysSo(t *testing.T) {
+	for told := range 6 {
+		must(t, play(t, 5, uint64(told), func(w *world) {
+			w.found()
+			for _, r := range w.replicas {
+				w.crash(r, 0)
+			}
+			for i, r := range w.replicas {
+				w.boot(r)
+				r.core.restored = i < told
+			}
+			w.recover()
+			era := w.at(5).log.last().Era()
+			if era > 0 != (told >= 3) {
+				t.Errorf("%d replicas were told, and the era is %d", told, era)
+			}
+			for _, r := range w.replicas { // The setting is left on, but one disk at a time loses nothing.
+				w.crash(r, 0)
+				w.boot(r)
+				r.core.restored = true
+				w.recover()
+			}
+			if now := w.at(5).log.last().Era(); now != era {
+				t.Errorf("a rolling restart went from era %d to %d", era, now)
+			}
+		}))
+	}
+}

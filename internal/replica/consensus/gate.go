@@ -179,9 +179,11 @@ func (c *core) endRound() {
 	if g.lost != nil && c.consented(all, best.last) {
 		if begun {
 			c.logger.Error("going on without the entries that may be lost, as the authority allowed", "after", best.last.Index, "lost", g.lost)
-			best.term = firstTermAfterLoss(max(best.term, c.term()), c.bootedAt)
 		}
 		g.lost = nil
+	}
+	if begun && mostHaveForgotten(all) {
+		best.term = firstTermAfterLoss(max(best.term, c.term()), c.bootedAt)
 	}
 	switch {
 	case g.lost != nil: // Only the authority, or a disk that is put back, can help.
@@ -377,7 +379,8 @@ func (c *core) answerProbe(from ID, p probe) {
 // report counts entries that are still on their way to the disk: a leader
 // sends those, and may hold the prober's old acknowledgement.
 func (c *core) report(p probe) report {
-	return report{Probe: p, Nonce: c.nonce, Boot: c.boot, Term: c.term(), Last: c.log.last(), Open: c.raft != nil, Lost: c.lost}
+	open := c.raft != nil
+	return report{Probe: p, Nonce: c.nonce, Boot: c.boot, Term: c.term(), Last: c.log.last(), Open: open, Lost: c.lost, Restored: c.restored && !open}
 }
 
 // rejoin proposes a peer's Rejoin, once a term. It returns the position once

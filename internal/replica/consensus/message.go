@@ -41,6 +41,8 @@ type report struct {
 	Open bool
 	// Lost says that the reporter may have forgotten anything that it promised.
 	Lost bool
+	// Restored says that the reporter's gate is shut, and that its operator has put its disk back to an earlier time.
+	Restored bool
 }
 
 // fetch asks for the entries that lead from After towards Target.
