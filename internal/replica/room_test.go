@@ -109,3 +109,39 @@ func TestDisksThatAreNearlyFullStopUsersButNoGame(t *testing.T) {
 		awaitRefusing(true)
 	})
 }
+
+// Bug 1420. A gateway's batch holds strangers' moves, and any of those strangers may send one that is not free.
+func TestAMoveThatHasNoRoomRefusesOnlyItselfInABatch(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		constants := quickEpochs()
+		constants.MoveLifetime = 1 << 20
+		c := startCluster(t, 3, constants)
+		withdraw := func(sender int) []byte {
+			return c.sign(sender, chain.Withdraw{To: account(sender), Amount: 1}).Encode()
+		}
+		pay := func() []byte { return c.sign(1, chain.Pay{To: account(2), Amount: 1}).Encode() }
+		expect := func(want string, envelopes ...[]byte) {
+			t.Helper()
+			answer, err := once(c.members[0]).SubmitBatch(c.ctx, &api.SubmitBatchRequest{Envelopes: envelopes})
+			var got []string
+			for _, a := range answer.GetAnswers() {
+				got = append(got, a.Receipts[0].Reason)
+			}
+			if strings.Join(got, " ") != want {
+				t.Fatalf("the batch gave %v, %v, and not %s", got, err, want)
+			}
+		}
+		fill := func(gb uint64) {
+			for _, m := range c.members {
+				m.usedGB.Store(gb)
+			}
+			c.await("the guard", func() bool { return c.diskOf(c.members[0]).GetRefusing() == (gb > 0) })
+		}
+		batch := [][]byte{pay(), pay(), withdraw(2), withdraw(3), withdraw(3)}
+		expect("ok", batch[0])
+		fill(990)
+		expect("duplicate busy ok ok busy", batch...)
+		fill(0)
+		expect("duplicate ok duplicate duplicate ok", batch...)
+	})
+}

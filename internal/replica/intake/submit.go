@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/replica/leader"
 	"github.com/kestrel-bridge/kestrel/internal/replica/pool"
 	"github.com/kestrel-bridge/kestrel/internal/replica/query"
+	"github.com/kestrel-bridge/kestrel/internal/replica/room"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
@@ -171,32 +172,35 @@ func (in *Service) decide(ctx context.Context, all []*item) error {
 	if err != nil {
 		return err
 	}
-	open := those(all, func(f *item) bool { return !f.decided })
-	if err := in.checkRoom(open); err != nil {
+	if err := in.checkRoom(all); err != nil {
 		return err
 	}
-	if err := in.sendToLeader(ctx, open); err != nil {
+	if err := in.sendToLeader(ctx, those(all, (*item).open)); err != nil {
 		return err
 	}
 	return sideBySide(ctx, those(all, (*item).doubtful), in.review)
 }
 
-// checkRoom fails if the disks are too full for any of some moves.
-func (in *Service) checkRoom(some []*item) error {
+// checkRoom decides as busy each item that the disks are too full for. If that is all of them it fails, so that the caller hears why.
+func (in *Service) checkRoom(all []*item) error {
 	if !in.Room.Refusing() {
 		return nil
 	}
 	in.Applied.RLock()
 	defer in.Applied.RUnlock()
-	for _, f := range some {
-		for _, e := range f.Entries {
-			if err := in.Room.Check(in.Applied.Ledger, e); err != nil {
-				return err
-			}
-		}
+	refused := those(all, func(f *item) bool {
+		return f.open() && slices.ContainsFunc(f.Entries, func(e chain.Entry) bool { return in.Room.Check(in.Applied.Ledger, e) != nil })
+	})
+	if len(refused) > 0 && len(refused) == len(all) {
+		return room.ErrShort
+	}
+	for _, f := range refused {
+		f.Receipts, f.decided = slices.Repeat([]chain.Receipt{{Reason: chain.Busy}}, len(f.Entries)), true
 	}
 	return nil
 }
+
+func (f *item) open() bool { return !f.decided }
 
 // those lists the items that need a step.
 func those(all []*item, needs func(*item) bool) (some []*item) {
