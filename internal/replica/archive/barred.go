@@ -43,7 +43,11 @@ func (a *Archive) wantedOrBarred() heights {
 	for _, gone := range a.unkept() {
 		barred = barred.without(gone)
 	}
-	lacking := a.wanted()
+	height := a.Height()
+	if height > 0 && a.index.busy() { // A disk that hangs would keep it so.
+		height--
+	}
+	lacking := a.wantedAsItIs(Range{1, height})
 	for _, r := range barred {
 		lacking = lacking.with(Range{max(r.First, 1), min(r.Last, a.Height())})
 	}
