@@ -6,7 +6,7 @@ found
 for name in $replicas validator1; do start $name; done
 await "a block" 60 '[ $(status height) -gt 20 ]' || exit 2
 refusing() { for port in 7401 7402 7403 7404 7405; do [ "$(ledger Replica {} $port | jq '.disk.refusing // false')" = "$1" ] || return 1; done; }
-fallocate -l $(($(df -B1 --output=avail cluster | tail -1) - 100000000)) cluster/filler || exit 2
+fallocate -l $(($(df -B1 --output=avail cluster | tail -1) - 300000000)) cluster/filler || exit 2
 await "the refusals" 30 'refusing true' || { say "NOBODY REFUSES"; exit 1; }
 kestrel deposit 1.00 --yes >deposit.log 2>&1 &
 deposit=$!

@@ -63,6 +63,14 @@ func ExodusBytes() float64 {
 	return abi.MaxAccounts / abi.PageRecords * storedBytes(b)
 }
 
+// CompactionBytes is the size of the index's largest run. A compaction may write all of a run again before it deletes the old copy.
+func (a *Archive) CompactionBytes() (most uint64) {
+	for _, r := range a.index.current.Load().contents.Load().runs {
+		most = max(most, r.bytes)
+	}
+	return most
+}
+
 // gameBytes is the most that one game adds to the blocks.
 func gameBytes(c chain.Constants) float64 {
 	// A claim or a split is stored twice over again in the outcome at most, since each bisection there takes two of its spans.

@@ -34,8 +34,10 @@ const (
 	path     = "/room/1"
 	every    = 2 * time.Second
 	patience = 10 * time.Second
-	// workingRoom is for a snapshot, a state and a compaction that are being written, the log, and the moves that were taken before the refusals began.
+	// workingRoom is for a snapshot and a state that are being written, the log, and the moves that were taken before the refusals began.
 	workingRoom = 3e9
+	// leastWorkingRoom is what even a tiny chain needs. The log takes its room 35 MB at a time, and the index may hold back 128 MiB.
+	leastWorkingRoom = 256e6
 	// exoduses is the room for free withdrawals. It is more than one, since an account gets another every period.
 	exoduses = 8
 )
@@ -52,6 +54,8 @@ type Guard struct {
 	Replicas  int
 	Needed    float64 // Games and ordinary use can take so many bytes within the retention. It is 0 if that has no end.
 	Log       *slog.Logger
+	// Compaction, if set, is how many bytes the index may write before it deletes any. That grows with the index.
+	Compaction func() uint64
 
 	own    atomic.Pointer[measure]
 	ledger atomic.Uint32 // the state that the majority can count on
@@ -66,6 +70,7 @@ type Guard struct {
 type measure struct {
 	vfs.DiskUsage // It is zero if the disk cannot say, which then counts as having room.
 	at            time.Time
+	compaction    float64
 }
 
 type state uint8
@@ -77,12 +82,15 @@ const (
 	full  // There is room only for games.
 )
 
-// reserve is the room below which a disk is short, or full. A small disk gives no more than a twentieth of itself.
+// reserve is the room below which a disk is short, or full. A small disk gives a fortieth
+// of itself to the games, if a replica can work in that, and as much to free withdrawals.
 func (g *Guard) reserve(m *measure, s state) float64 {
+	size := float64(m.TotalBytes)
+	share := max(size/40, min(leastWorkingRoom, size/4))
 	if s == full {
-		return min(g.ForGames+workingRoom, float64(m.TotalBytes)/40)
+		return m.compaction + min(g.ForGames+workingRoom, share)
 	}
-	return min(g.ForGames+workingRoom+exoduses*g.ForExodus, float64(m.TotalBytes)/20)
+	return m.compaction + min(g.ForGames+workingRoom+exoduses*g.ForExodus, share+size/40)
 }
 
 // Check returns ErrShort if there is no room for a move. There always is for those of a game, and for
@@ -161,7 +169,11 @@ func (g *Guard) Run(ctx context.Context, peers peerport.Peers) error {
 			warned = true
 			g.Log.Warn("disputes and ordinary use could fill this disk within the retention", "disk_gb", usage.TotalBytes/1e9, "needed_gb", math.Ceil(g.Needed/1e9))
 		}
-		g.own.Store(&measure{usage, time.Now()})
+		m := measure{DiskUsage: usage, at: time.Now()}
+		if g.Compaction != nil {
+			m.compaction = float64(g.Compaction())
+		}
+		g.own.Store(&m)
 		g.note(0, g.ownState())
 	}
 	asking.Wait()

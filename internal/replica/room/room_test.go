@@ -57,3 +57,18 @@ func TestUsersAreRefusedOnlyIfTheMajorityNeedsAShortDisk(t *testing.T) {
 		}
 	}
 }
+
+func TestGamesKeepRoomForTheLogAndForACompaction(t *testing.T) { // bug 1422
+	for _, m := range []measure{
+		{DiskUsage: vfs.DiskUsage{TotalBytes: 1e9, AvailBytes: 200e6}},
+		{DiskUsage: vfs.DiskUsage{TotalBytes: 4e12, AvailBytes: 60e9}, compaction: 60e9},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var g Guard
+			m.at = time.Now()
+			if g.own.Store(&m); g.ownState() != full {
+				t.Errorf("users may go on filling %+v", m)
+			}
+		})
+	}
+}
