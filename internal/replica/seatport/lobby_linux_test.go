@@ -48,9 +48,17 @@ func (r *rig) knockOf(caller *seatwire.Caller) []byte {
 	return packet
 }
 
+// awaitLobbies returns once the kernel sorts calls by their badges. While the lobbies are being opened, it sends a stranger to any of them.
+func (r *rig) awaitLobbies() {
+	for range 2 { // There is room for the second token only when the port has finished with the one that Tell left.
+		r.ports[0].reseated <- struct{}{}
+	}
+}
+
 // fill stops the port judging knocks, and repeats some until their queues are full. A queue that is
 // never served stands for one that a flood fills faster than it is served.
 func (r *rig) fill(packets ...[]byte) (resume func()) {
+	r.awaitLobbies()
 	must(r.t, lobby.Control(r.listeners[0], func(fd int) error { return unix.Listen(fd, 1) }))
 	r.ports[0].judging <- struct{}{}
 	resume = sync.OnceFunc(func() { <-r.ports[0].judging })
@@ -262,12 +270,16 @@ func TestHailsFromHostsThatDoNotExistHoldUpNoOther(t *testing.T) {
 func TestABadgeThatComesAfterABareSYNStillReachesItsLobby(t *testing.T) {
 	r := newRig(t, 125e6, nil)
 	caller := r.caller(0)
-	r.knockOf(caller)
+	r.awaitLobbies()
 	r.ports[0].judging <- struct{}{}
 	defer func() { <-r.ports[0].judging }()
+	// The port takes one call before it waits to judge. If it took that from a full queue, it would leave a place.
+	must(t, say(t, r.addresses[0], []byte{0}, patience))
+	r.await("the port to take a call", func() bool { waiting, _ := queueOf(r.listeners[0]); return waiting == 0 })
 	for waiting := 0; waiting <= crowd; waiting, _ = queueOf(r.listeners[0]) {
 		_ = say(t, r.addresses[0], []byte{0}, 500*time.Millisecond) // The queue's length says whether it got in.
 	}
+	r.await("the port to see the crowd", func() bool { _, room := queueOf(r.listeners[0]); return room == crowd })
 	acknowledged := func(packet []byte) (yes bool) {
 		conn, err := net.DialTimeout("tcp", r.addresses[0], 500*time.Millisecond)
 		if err != nil {
