@@ -62,7 +62,7 @@ func TestEachFolderIsBuiltOnlyFromThoseBeforeIt(t *testing.T) {
 
 // replicaParts lists the packages of internal/replica, each of which may import only those after it.
 var replicaParts = strings.Fields(`
-	intake leader pool
+	intake leader pool room
 	attest query forecast references
 	supply heads uplink seatport hearing links echo
 	backup datadir keydir directory
