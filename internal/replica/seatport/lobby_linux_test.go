@@ -64,7 +64,10 @@ func (r *rig) fill(packets ...[]byte) (resume func()) {
 	resume = sync.OnceFunc(func() { <-r.ports[0].judging })
 	r.t.Cleanup(resume)
 	for _, packet := range packets {
-		r.await("a full queue", func() bool { return say(r.t, r.addresses[0], packet, 500*time.Millisecond) != nil })
+		dropped := func() bool { return say(r.t, r.addresses[0], packet, 500*time.Millisecond) != nil }
+		for range 2 { // The port takes one call before it waits to judge, and may do so just after the first SYN has been dropped.
+			r.await("a full queue", dropped)
+		}
 	}
 	return resume
 }
