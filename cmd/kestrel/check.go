@@ -40,8 +40,11 @@ func (c *checkCmd) Run(ctx context.Context) error {
 	} else {
 		_, err = fmt.Print(report)
 	}
-	if err == nil && !report.OK {
-		err = errors.New("a promise was broken")
+	switch {
+	case err != nil || report.OK:
+		return err
+	case len(report.Violations) == 0:
+		return errors.New("the record is incomplete, since its load was stopped; let a small load with the same --record fetch the rest")
 	}
-	return err
+	return errors.New("a promise was broken")
 }

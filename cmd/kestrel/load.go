@@ -71,15 +71,18 @@ func (c *loadCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	observer.MayBeStopped()
 	display := progress.New(os.Stderr)
 	stop := display.Show(l.Task, display.Line)
 	err = l.Run(ctx, c.Replicas, c.Record)
 	stop()
 
-	// Even an interrupted run leaves a record that can be judged.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 10*time.Second)
-	defer cancel()
+	const patience = 10 * time.Second
 	p := l.Progress()
+	observer.CatchUp(ctx, p.Height, patience)
+	// Even an interrupted run leaves a complete record, unless its observer is far behind.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), patience)
+	defer cancel()
 	if err := errors.Join(err, observer.Stop(ctx, p.Height)); err != nil {
 		return err
 	}

@@ -24,6 +24,15 @@ func TestALoadLeavesARecordThatChecks(t *testing.T) {
 	term.fail("rm run/observer-*; kestrel check run", "needs an observer")
 }
 
+// Cutting the observer's file stands for a load that was stopped before it had fetched the last blocks (bug 1400).
+func TestAStoppedLoadsRecordIsIncompleteUntilAnotherLoadFetchesTheRest(t *testing.T) {
+	term := startChainWith(t, func(p *setup.Plan) { p.Users = load.Accounts(1, 1000) })
+	const load = "kestrel load --genesis genesis --record run --withdrawals 10"
+	term.run(load + " && truncate --size $(($(cat run/observer-* | wc -c) / 2)) run/observer-*")
+	term.fail("kestrel check run", "the record is incomplete")
+	term.run(load+" && kestrel check run --json", `"ok":true`, `"unjudged":0`, `"paid":20`)
+}
+
 func TestTwoLoadsShareTheUsersAndComeThroughGateways(t *testing.T) {
 	term := startChainWith(t, func(p *setup.Plan) { p.Users = load.Accounts(1, 1000) })
 	const load = "kestrel load --genesis genesis --for 1s --per-s 100 --gateways 2 --own-share 0.2 --each-once --overdraft 0.1 --replay 0.05 --bad-signature 0.05 --parts 2"

@@ -42,7 +42,7 @@ func (c *checker) checkReplicas() map[string]uint64 {
 	for _, client := range c.Clients {
 		for _, s := range client.Served {
 			served[s.Replica] = max(served[s.Replica], s.Height)
-			if !c.holds(s.Height, s.Hash) {
+			if !c.holds(s.Height, s.Hash) && !c.setAside(s.Height) {
 				c.report(Fork, s.Height, "replica %s served header %s at %s, which the chain does not hold", s.Replica, s.Hash, clock(s.At))
 			}
 		}

@@ -49,6 +49,7 @@ type checker struct {
 	keys      func() []chain.Key  // of the accounts
 	timelines map[string]timeline // by host
 	excused   int                 // as in Report; only the goroutine that called Record changes it
+	unjudged  int                 // likewise
 	findings
 }
 
@@ -126,12 +127,21 @@ func Record(ctx context.Context, r *record.Record) (*Report, error) {
 		report.addUp()
 	}
 	report.WatcherReads = c.checkWatchers()
-	report.Excused = c.excused
+	report.Excused, report.Unjudged = c.excused, c.unjudged
 	report.Violations = c.violations()
-	report.OK = len(report.Violations) == 0
+	report.OK = len(report.Violations) == 0 && report.Unjudged == 0
 	return report, nil
 }
 
 func (c *checker) height() uint64 { return uint64(len(c.blocks)) }
+
+// setAside counts an answer as unjudged, and reports true, if it rests on a block that an observer was stopped before it could fetch.
+func (c *checker) setAside(height uint64) bool {
+	if c.Note.Unfinished == 0 || height <= c.height() {
+		return false
+	}
+	c.unjudged++
+	return true
+}
 
 func (c *checker) block(height uint64) *chain.Block { return c.blocks[height-1] }

@@ -593,3 +593,23 @@ func TestARecordWithoutBlocksIsNoPass(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestOnlyAnIncompleteRecordHasAnswersBeyondItsEndSetAside(t *testing.T) { // bug 1400
+	s := newStage(t)
+	s.play()
+	acknowledge := func(height uint64) {
+		s.submit(s.sign(bob, chain.Withdraw{To: key(bob), Amount: height}), chain.Receipt{Height: height})
+	}
+	acknowledge(s.height() + 1)
+	s.read(s.height()+1, record.Read{Head: new(chain.Hash)})
+	s.link()
+	wantViolation(t, s.judge(), Lost)
+	wantViolation(t, s.judge(), WrongRead)
+
+	s.Note.Unfinished = 1
+	if r := s.judge(); r.OK || r.Unjudged != 2 || len(r.Violations) > 0 {
+		t.Errorf("the incomplete record gives:\n%s", r)
+	}
+	acknowledge(s.height())
+	wantViolation(t, s.judge(), Lost)
+}

@@ -256,6 +256,7 @@ func (c *checker) checkReceipt(s *opened, r chain.Receipt, applied map[chain.Mov
 	switch at, ok := applied[r.ID]; {
 	case s.fault != chain.OK:
 		c.report(Unsigned, r.Height, acknowledged+"its envelope is %s", s.Replica, r.ID, clock(s.Answered), s.fault.String())
+	case !ok && c.setAside(r.Height):
 	case !ok:
 		c.report(Lost, r.Height, acknowledged+"no block up to %d holds it", s.Replica, r.ID, clock(s.Answered), c.height())
 	case at.height != r.Height:

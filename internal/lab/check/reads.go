@@ -68,6 +68,7 @@ func (c *checker) checkReads(applied map[chain.MoveID]place, settled settlements
 					r.Replica, clock(r.Began), seen.replica, seen.height, clock(seen.at))
 			}
 			switch {
+			case c.setAside(r.Height):
 			case r.Height > c.height():
 				c.report(WrongRead, r.Height, "replica %s answered from it at %s, but the chain ends at block %d", r.Replica, clock(r.Ended), c.height())
 			case r.Head != nil && r.Height > 0 && !c.holds(r.Height, *r.Head):

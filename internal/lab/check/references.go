@@ -107,6 +107,7 @@ func (c *checker) checkNamedReceipt(s *opened, r chain.Receipt, paid map[payment
 	first, saved := useAt(paid[payment{s.sender, s.named.Reference}], cmp.Or(r.Height, s.named.Expiry))
 	same := saved && asksTheSame(first.Move, s.named.Move)
 	switch {
+	case !saved && (r.Saved() || r.Reason == chain.ReferenceTaken) && c.setAside(cmp.Or(r.Height, s.named.Expiry)):
 	case r.Saved() && !same:
 		report(Lost, "no block holds that payment")
 	case r.Saved() && (r.ID != first.id || r.Salt != first.Salt):

@@ -16,6 +16,8 @@ type Report struct {
 	Violations []Violation `json:"violations"`
 	// Excused counts the slow moves, and the runs without ticks, that would be violations but for measured starvation.
 	Excused int `json:"excused"`
+	// Unjudged counts the answers that lie beyond the last block of an incomplete record. A record that has any does not pass.
+	Unjudged int `json:"unjudged"`
 	// Figures are those of the worst epoch, each for itself, except that the
 	// counts of withdrawals, and their shares, are over all epochs. On a continuous chain so are those of steps and moves.
 	Figures
@@ -226,6 +228,9 @@ func (r *Report) String() string {
 	_ = table.Flush() // a Builder cannot fail
 	for _, v := range r.Violations {
 		fmt.Fprintln(&text, v)
+	}
+	if r.Unjudged > 0 {
+		fmt.Fprintf(&text, "%d answers were not judged, since the record ends at block %d.\n", r.Unjudged, r.Blocks)
 	}
 	if r.OK {
 		fmt.Fprintf(&text, "Every promise held, through block %d.\n", r.Blocks)

@@ -464,6 +464,7 @@ func (r *run) alone(receipt chain.Receipt, err error) chain.Receipt {
 	if r.connected.Add(1); err != nil {
 		r.fail(err)
 	}
+	r.reader.saw(receipt.Height)
 	return receipt
 }
 

@@ -20,6 +20,8 @@ type Observer struct {
 	cancel  context.CancelFunc
 	stopped sync.WaitGroup
 
+	stoppable bool // See MayBeStopped.
+
 	mu     sync.Mutex
 	kept   map[chain.Hash]bool // the headers whose blocks are in the record
 	height uint64              // of the highest
@@ -42,6 +44,12 @@ func Observe(dir string, addrs []string, options ...client.Option) (*Observer, e
 		o.stopped.Go(func() { o.follow(ctx, cluster.Pin(i), addr) })
 	}
 	return o, nil
+}
+
+// MayBeStopped marks the record as incomplete until Stop succeeds. Without that mark, the checker takes the last block for the chain's end.
+func (o *Observer) MayBeStopped() {
+	o.stoppable = true
+	o.writer.Note(Note{Unfinished: 1})
 }
 
 // follow starts over after a fork, because the block that the client would
@@ -89,6 +97,18 @@ func (o *Observer) keep(b *chain.Block) {
 	}
 }
 
+// CatchUp waits for the blocks up to a height, as far as the ledger has them now. It gives up when ctx ends, or if one takes longer than patience.
+func (o *Observer) CatchUp(ctx context.Context, height uint64, patience time.Duration) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stalled := time.AfterFunc(patience, cancel)
+	defer stalled.Stop()
+	status, _ := o.cluster.Status(ctx) // Stop reports whatever is missing.
+	for next := uint64(1); next <= min(height, status.GetHeight()) && o.await(ctx, next) == nil; next++ {
+		stalled.Reset(patience)
+	}
+}
+
 // Stop ends the observer once the record holds the block at height, or when
 // ctx ends. Call it last, with a height that no recorded answer is above.
 func (o *Observer) Stop(ctx context.Context, height uint64) error {
@@ -96,6 +116,9 @@ func (o *Observer) Stop(ctx context.Context, height uint64) error {
 	o.cancel()
 	o.stopped.Wait()
 	o.cluster.Close()
+	if err == nil && o.stoppable {
+		o.writer.Note(Note{Unfinished: -1})
+	}
 	return errors.Join(err, o.writer.Close())
 }
 
@@ -110,7 +133,7 @@ func (o *Observer) await(ctx context.Context, height uint64) error {
 		select {
 		case <-grown:
 		case <-ctx.Done():
-			return fmt.Errorf("the record ends at block %d, before %d: %w", reached, height, ctx.Err())
+			return fmt.Errorf("the record is incomplete, since its blocks end at %d and its answers at %d: %w", reached, height, ctx.Err())
 		}
 	}
 }

@@ -149,6 +149,8 @@ type Note struct {
 	Providers []chain.Key `json:"providers,omitempty"`
 	// Complete says that everyone else's submissions are.
 	Complete bool `json:"complete,omitempty"`
+	// Unfinished counts the observers that have yet to fetch every block that an answer names. Each adds 1 as it starts, and -1 when it has.
+	Unfinished int `json:"unfinished,omitempty"`
 	// Epochs says that the run lasted until this many epochs should have been
 	// paid in full.
 	Epochs uint64 `json:"epochs,omitempty"`
@@ -175,6 +177,7 @@ func (n *Note) add(more Note) {
 	n.Honest = append(n.Honest, more.Honest...)
 	n.Providers = append(n.Providers, more.Providers...)
 	n.Complete = n.Complete || more.Complete
+	n.Unfinished += more.Unfinished
 	n.Epochs = max(n.Epochs, more.Epochs)
 	n.Imposed = append(n.Imposed, more.Imposed...)
 	n.Faulted = append(n.Faulted, more.Faulted...)
