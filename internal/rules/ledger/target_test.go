@@ -155,6 +155,26 @@ func step(t testing.TB, l *ledger.Ledger, record bool, entries ...chain.Entry) {
 	}
 }
 
+// kestrel params gives 2,586 a second as the steady rate of a chain with this window (bug 1401).
+func TestTheGuardSustainsWhatItHoldsInTwoWindows(t *testing.T) {
+	for perS, want := range map[uint32]bool{2586: true, 2650: false, 10_000: false} {
+		c := batched()
+		c.TraceBits, c.RecordEpochs, c.CloseBlocks, c.Window, c.DormantTicks = 32, 256, 1, 300, 300
+		c.BlockMoves, c.EpochBlocks = 20_000, 1800
+		w, truth, sustained := newWorld(t, c), story{32, chain.StateRoot{'t'}}, true
+		for perEpoch := 4 * perS; sustained && w.Height() < 6*c.Window; {
+			room, _ := w.Room()
+			sustained = room >= uint64(perEpoch)
+			w.Fill(0, perEpoch/2) // A transfer weighs two withdrawals, and needs no page.
+			step(t, w.Ledger, true)
+			step(t, w.Ledger, true, w.entry(honest, truth.claim(w.OpenEpoch()-1)), w.agree(truth, honestSeat, liarSeat))
+		}
+		if sustained != want {
+			t.Errorf("at %d a second the run ended at block %d, in epoch %d, with %d paid", perS, w.Height(), w.OpenEpoch(), w.PaidEpoch())
+		}
+	}
+}
+
 func TestTheGuardCountsPackedBytesSoThatThreeMillionWithdrawalsPassIt(t *testing.T) {
 	c := batched()
 	c.TraceBits, c.RecordEpochs, c.CloseBlocks = 32, 100, 1

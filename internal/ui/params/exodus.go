@@ -8,11 +8,12 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 )
 
-// Exodus is how many withdrawals a pipelined chain's rules admit while no epoch is confirmed early, if every block is a tick.
+// Exodus is how many withdrawals a pipelined chain's rules admit, if every block is a tick.
 type Exodus struct {
 	PeakPerS   float64 `json:"peak_withdrawals_s,omitzero"`
-	SteadyPerS float64 `json:"steady_withdrawals_s,omitzero"`
-	AtOnce     uint64  `json:"withdrawals_at_once,omitzero"` // The guard lets so many go unrecorded before it slows them.
+	BurstPerS  float64 `json:"burst_withdrawals_s,omitzero"`  // This holds until AtOnce are in, though no epoch is confirmed early.
+	SteadyPerS float64 `json:"steady_withdrawals_s,omitzero"` // This holds for ever, while the seats agree.
+	AtOnce     uint64  `json:"withdrawals_at_once,omitzero"`  // The guard lets so many go unrecorded before it slows them.
 
 	Blocks   uint64 `json:"-"` // An epoch stays open for so many,
 	PerEpoch uint64 `json:"-"` // and has room for so many withdrawals by then.
@@ -28,6 +29,9 @@ func exodusOf(c chain.Constants) Exodus {
 	perS := func(perBlock uint64) float64 {
 		return math.Floor(float64(perBlock) / time.Duration(c.BlockTime).Seconds())
 	}
-	x.PeakPerS, x.SteadyPerS = perS(c.BlockMoves), perS(min(c.BlockMoves, x.PerEpoch/x.Blocks))
+	x.PeakPerS, x.BurstPerS = perS(c.BlockMoves), perS(min(c.BlockMoves, x.PerEpoch/x.Blocks))
+	// A state is recorded a window after it was named, and the next a window later. So the guard must hold two windows' withdrawals, and the unpaid ones.
+	const closeToPayout = 4
+	x.SteadyPerS = min(x.PeakPerS, perS(x.AtOnce/(2*(c.Window+1)+c.CloseBlocks+closeToPayout)))
 	return x
 }

@@ -47,7 +47,7 @@ func TestTheWorstRecoveryCountsEveryStage(t *testing.T) {
 // By hand: 125.8 MB of state and 50.6 of inboxes take 157.7 s, 3,355 million steps 37.7 s, and the epochs 5.9 s.
 func TestANewChainsRecoveryAndExodus(t *testing.T) {
 	p, err := Derive(chain.ReferenceContinuous(), assumed, reference)
-	if err != nil || p.WorstRecoveryS != 202 || p.SteadyPerS != 19_848 || p.AtOnce != 3<<20 {
+	if err != nil || p.WorstRecoveryS != 202 || p.BurstPerS != 19_848 || p.SteadyPerS != 2586 || p.AtOnce != 3<<20 {
 		t.Errorf("%+v, %v", p, err)
 	}
 }
