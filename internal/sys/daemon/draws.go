@@ -48,7 +48,7 @@ func (s *schedule) swamped(now time.Duration) bool {
 // Call rerank first, or a host could be judged dearer than its own waiting calls.
 func (s *schedule) hasHope(now time.Duration, c *caller) bool {
 	if c.fresh {
-		return s.fresh < maxFresh
+		return s.fresh < min(maxFresh*s.turns, maxPlaces/2)
 	}
 	// The head of the queue counts by its rank and not by its host, since the winner of a draw may be dearer than anyone.
 	return !s.swamped(now) || c.host.lightAt <= max(s.backlog.reached, s.heavy[0].rank)+rankLag
