@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"net"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -344,4 +345,32 @@ type quickAndForgetful struct{ distant }
 
 func (quickAndForgetful) Status(context.Context, *api.StatusRequest) (*api.StatusResponse, error) {
 	return nil, errOutOfRange
+}
+
+func TestADeadReplicasCallersSpreadOverTheOthers(t *testing.T) { // bug 1403
+	addrs, neighbours := []string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3", "127.0.0.1:4", "127.0.0.1:5"}, map[string]bool{}
+	for range 200 {
+		synctest.Test(t, func(t *testing.T) {
+			dialled := make(chan string, len(addrs))
+			c, err := client.Dial(addrs, client.WithDialer(func(_ context.Context, _, addr string) (net.Conn, error) {
+				dialled <- addr
+				return nil, net.ErrClosed
+			}))
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer c.Close()
+			oneRound, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+			defer cancel()
+			_, _ = c.Status(oneRound) // Only its dialling matters.
+			var order []string
+			for range addrs {
+				order = append(order, <-dialled)
+			}
+			neighbours[order[(slices.Index(order, addrs[0])+1)%len(addrs)]] = true
+		})
+	}
+	if len(neighbours) != len(addrs)-1 {
+		t.Errorf("they went on to %v", neighbours)
+	}
 }

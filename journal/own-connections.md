@@ -19,3 +19,10 @@ The replicas named those machines in `shared`. All five runs were on one chain, 
 | 5 | 10,000 for 60 s | the leader is killed for good | 4 | 78.4 | 14.2 | Saving nearly stopped for about 50 s. |
 
 We guessed from runs 2 and 3 that the two turns were the limit. Runs 4 and 5 do not bear that out. The machines were gone before we had read those two, and so were their logs and records.
+
+## The next questions
+
+1. With downloads held to a quarter of the link, and four turns by default, do 10,000 a second hold while a replica is dead, and what happens beyond that rate?
+2. What stops the blocks for 14 s when the guard binds, users keep coming, and the leader dies?
+
+Both need the same machines, for the same reasons. Each has a fresh chain, and every replica's metrics are kept for each second.

@@ -28,7 +28,7 @@ import { gatherFrom, Unproven } from './receipt.js';
 export interface ClientOptions {
   replicas: string[];
   /**
-   * Starts with the first of them, and not with a random one, for a caller that lists the nearest first.
+   * Tries them in their order, and not in a random one, for a caller that lists the nearest first.
    *
    * It lets calls go to the nearest replica. It is off by default so that clients spread over the replicas. The gain was not
    * measured, and no journal entry covers it.

@@ -32,3 +32,18 @@ test('does not take a replica for silent while its own thread is busy', async ()
   replicas.blockMs = 100;
   assert.equal(await replicas.retry(() => probed), false);
 });
+
+test("spreads a dead replica's callers over the others, and asks each once in a round (bug 1403)", async () => {
+  const neighbours = new Set();
+  for (const count of [4, 5]) {
+    const addresses = Array.from({ length: count }, (_, i) => `127.0.0.1:${i + 1}`);
+    for (let caller = 0; caller < 200; caller++) {
+      const asked = [];
+      const replicas = new Failover(addresses, (url) => (asked.push(new URL(url).port), Promise.reject(new Error('down'))));
+      await replicas.retry((replica) => replica.status({}).catch((error) => asked.length === count || Promise.reject(error)));
+      assert.equal(new Set(asked).size, count);
+      if (count === 5) neighbours.add(asked[(asked.indexOf('1') + 1) % count]);
+    }
+  }
+  assert.equal(neighbours.size, 4);
+});

@@ -21,6 +21,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/lab/record"
+	"github.com/kestrel-bridge/kestrel/internal/sys/failover"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
@@ -52,11 +53,12 @@ func newCrowd(ctx context.Context, addrs []string) *crowd {
 	return c
 }
 
-// insist asks one replica after another until it has an answer, and pauses as the Go client does.
+// insist asks one replica after another until it has an answer, and steps and pauses as the Go client does.
 func (c *crowd) insist(ctx context.Context, w *record.Writer, via int, envelope []byte, due time.Time, blockTime time.Duration) (chain.Receipt, error) {
+	stride := failover.Stride(len(c.replicas), uint64(via/len(c.replicas)))
 	for tries := 1; ; tries++ {
 		c.greeter.awaitCore()
-		receipt, err := c.submit(ctx, w, via+tries, envelope, due)
+		receipt, err := c.submit(ctx, w, via+tries*stride, envelope, due)
 		switch {
 		case err != nil || receipt.Reason != chain.Busy || ctx.Err() != nil:
 			return receipt, err
@@ -95,7 +97,7 @@ func (c *crowd) submit(ctx context.Context, w *record.Writer, via int, envelope 
 
 // Do implements connect.HTTPClient. The library's transport would take three goroutines for each call.
 func (c *crowd) Do(request *http.Request) (*http.Response, error) {
-	var dialer net.Dialer
+	dialer := net.Dialer{KeepAliveConfig: failover.KeepAlive}
 	// Other source addresses can be had only on loopback. These lie apart from a flood's.
 	if to, err := netip.ParseAddr(request.URL.Hostname()); err == nil && to.Is4() && to.IsLoopback() {
 		n := c.dialled.Add(1)
