@@ -24,5 +24,6 @@ We guessed from runs 2 and 3 that the two turns were the limit. Runs 4 and 5 do 
 
 1. With downloads held to a quarter of the link, and four turns by default, do 10,000 a second hold while a replica is dead, and what happens beyond that rate?
 2. What stops the blocks for 14 s when the guard binds, users keep coming, and the leader dies?
+3. Do a random order of failover, early keepalives and a longer queue remove the tail that the answer to the first showed?
 
-Both need the same machines, for the same reasons. Each has a fresh chain, and every replica's metrics are kept for each second.
+All need the same machines, for the same reasons. Each has a fresh chain, and every replica's metrics are kept for each second.
