@@ -673,3 +673,7 @@ Bug 1125's check is still an exact equality, and takes the price from the checke
 
 `tools/peerfaults/thin-link` **failed once** meanwhile, at a load average of 150: the wiped replica's gate opened, and it then stood at one height for 35 s. To find whether that was new, we ran it by turns with `9d7437e7`.
 That was sound after 19, 17, 26 and 36 s, and this code after 30, 25 and 30. Both fill 79 to 88% of the link, with the same traffic, and the loan has no part in it. The failure is not traced. One suspect is the fix of bug 1320, which restarts the probes at their full rate once more.
+
+## The lobbies
+
+The tests that [bug 1500](bug-1500-tests-filled-the-lobbies-too-soon.md) changed were read by someone else. They gain only waits in their setup, and keep every assertion, size and deadline.

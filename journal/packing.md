@@ -32,6 +32,11 @@ Its cost is that strangers who all start at once overfill the link by a fifth fo
 
 **A wrong guess.** The first version put all of a part's messages in one table. In a mixture of kinds every column then tells the kind again, and random mixtures reached 0.944 of what the guard counts. With a table for each kind they reach 0.867.
 
+## On real processes
+
+`cold` at `a7c9aa3a`, with every process on 8 cores, recovered in **66.0 s, which misses the target of 65.** The state took 32.2 s, the inbox 21.9, and the calls that come last in it 11.1. We did not run it again.
+`guard` at `046d27d3`, on 18 cores, recovered in 55.8 s, with 63.96 MiB and 3.29 billion steps unrecorded. Its state took 17 s, so it is far from the worst state that the next section allows.
+
 ## The worst case
 
 A column costs its entropy, so a field with few values has a bound. `pack_test.go` packs the most random data of each sort.
