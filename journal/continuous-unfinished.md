@@ -12,7 +12,7 @@ The designs are in [continuous-settlement](continuous-settlement.md), [continuou
 
 ## Failures that are not traced, and have no marked test
 
-- `starved`, as it was at `1bacc1fe`, was played twice on crowded cores. Its wait was 51 ticks and then 41, where 42 are allowed. The old program took 37. No promise broke, and no lie gained a tick.
+- `starved`, as it was at `1bacc1fe`, was played twice on crowded cores. Its wait was 51 ticks and then 41, where 42 are allowed. The old program took 37. No promise broke, and no lie gained a tick. Its own liars can be that slow: see [bug 1501](bug-1501-starved-counts-slow-liars.md).
   We suspect that a starved leader now gives each of the 17 moves two ticks, which leaves the window of 37 no slack. An [earlier run](hearing.md) missed its floor of 900 ms on a late tick.
 - `tools/repro/backup-cut-short.sh` once gave up on a record after a restore, on crowded cores. Its epochs had been slow throughout, so we suspect withheld ticks. [It has not been made to fail again](failures-under-load.md).
 

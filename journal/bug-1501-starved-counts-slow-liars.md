@@ -1,0 +1,20 @@
+# Bug 1501: `starved` counts the time that its own liars take
+
+**Seen.** `wait_ticks` was 51 once on crowded cores, and 42 are allowed. Four more runs, on ten cores with a load of over 100, gave 39, 40, 40 and 46.
+
+**Cause of the 46.** The game outlasted the window, and the liars held it up. The record shows who moved in each tick after the close.
+
+| wait | true claim | first lie | fourth lie | last proof |
+|---|---|---|---|---|
+| 39 | 1 | 3 | 12 | 29 |
+| 40 | 2 | 3 | 10 | 31 |
+| 40 | 2 | 10 | 15 | 37 |
+| 46 | 3 | 10 | 26 | 44 |
+
+A game of 16 levels took 17 to 22 ticks from the last lie, so the limit holds only if that lie is told by about tick 22. In the run that failed, the liars made no move between ticks 14 and 26, while the lead changed.
+At most one tick passed between a liar's move and the next honest one. The best lie reached 1 tick of 37, and no promise broke.
+The liars are one process on the same cores, and no tick waits for a seat to tell a lie.
+
+**Not known.** Why the liars were silent for those ticks. They may have lacked a core, or been following the starved replica. The record of the 51 was not examined.
+
+**Nothing was changed.** The drill needs cores of its own, which `.ci/long` gives it.
