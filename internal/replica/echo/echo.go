@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/internal/sys/defence"
+	"github.com/kestrel-bridge/kestrel/internal/sys/nowait"
 )
 
 // Config is what a replica gives its prober.
@@ -328,7 +329,7 @@ func (p *peer) send(buffer []byte, r route, m message) {
 func (p *Prober) listen(ctx context.Context, peer *peer) {
 	datagram, note := make([]byte, largest), make([]byte, 128)
 	for ctx.Err() == nil {
-		n, noted, _, _, err := peer.socket.ReadMsgUDPAddrPort(datagram, note)
+		n, noted, err := nowait.Receive(peer.socket, datagram, note)
 		if err != nil {
 			continue
 		}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-bridge/kestrel/internal/sys/lobby"
+	"github.com/kestrel-bridge/kestrel/internal/sys/nowait"
 )
 
 // Supported says whether this system can sort datagrams among the sockets of one port.
@@ -77,10 +78,6 @@ func tune(socket *net.UDPConn, program []unix.SockFilter) error {
 // sendNow sends a datagram, or reports that the socket has no room for it. After any
 // other failure it is lost, like any datagram. The kernel takes an address of IPv4 at a socket of either family.
 func sendNow(socket *net.UDPConn, datagram []byte, to netip.AddrPort, exit Exit) (full bool) {
-	var address unix.Sockaddr = &unix.SockaddrInet6{Addr: to.Addr().As16(), Port: int(to.Port())}
-	if to.Addr().Is4() {
-		address = &unix.SockaddrInet4{Addr: to.Addr().As4(), Port: int(to.Port())}
-	}
 	var way []byte
 	switch {
 	case exit == Exit{}:
@@ -91,7 +88,7 @@ func sendNow(socket *net.UDPConn, datagram []byte, to netip.AddrPort, exit Exit)
 	default:
 		way = unix.PktInfo4(&unix.Inet4Pktinfo{Ifindex: int32(exit.Interface)})
 	}
-	err := lobby.Control(socket, func(fd int) error { return unix.Sendmsg(fd, datagram, way, address, unix.MSG_DONTWAIT) })
+	err := lobby.Control(socket, func(fd int) error { return nowait.Send(fd, datagram, way, to) })
 	return errors.Is(err, unix.EAGAIN)
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+	"github.com/kestrel-bridge/kestrel/internal/sys/nowait"
 )
 
 // TLS proves only that each end holds the key in its X.509 certificate, which it signs
@@ -35,7 +36,7 @@ type peerConn struct {
 
 func (c *peerConn) Write(b []byte) (int, error) {
 	if c.unsent == nil {
-		return c.Conn.Write(b)
+		return nowait.Stream(c.Conn).Write(b)
 	}
 	token := c.unsent
 	c.unsent = nil
@@ -53,7 +54,7 @@ func (c *peerConn) Read(b []byte) (n int, err error) {
 		n = copy(b, c.unread)
 		c.unread = c.unread[n:]
 	case c.allowance == 0:
-		n, err = c.Conn.Read(b)
+		n, err = nowait.Stream(c.Conn).Read(b)
 	case c.allowance == 1:
 		err = errors.New("the handshake is too long")
 	default:
