@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/kestrel-bridge/kestrel/chain"
 )
 
@@ -36,6 +38,12 @@ func (l *Ledger) Draft() *Draft {
 
 // Room is how many more moves the block can hold.
 func (d *Draft) Room() int { return int(d.l.constants.BlockMoves - d.used.moves) }
+
+// Grow sets memory aside for so many more moves.
+func (d *Draft) Grow(moves int) {
+	const undosOfAWithdrawal = 3
+	d.entries, d.undo = slices.Grow(d.entries, moves), slices.Grow(d.undo, undosOfAWithdrawal*moves)
+}
 
 // Size is how many bytes the block's entries take so far.
 func (d *Draft) Size() (bytes int) {

@@ -104,6 +104,7 @@ func (l *Ledger) Execute(h chain.Header, entries []chain.Entry) (*chain.Block, e
 	d := l.Draft()
 	d.Record(h.Recorded)
 	d.noTick = !h.Tick
+	d.Grow(len(entries))
 	for i, e := range entries {
 		if reason := d.replay(e); reason != chain.OK {
 			d.rollBack()

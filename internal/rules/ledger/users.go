@@ -101,15 +101,16 @@ func checkUserMove(v view, used usage, e chain.Entry) (effect, chain.Reason) {
 		chain.Quoted(e.Move) && used.sales == chain.MaxBlockSales:
 		return nil, chain.Busy
 	}
+	move, named := e.Move, e.Reference // The whole entry would go to the heap.
 	return func(d *Draft) {
 		l := d.l
 		d.setBalance(t.payer.Index, t.payer.Balance-t.cost())
 		l.totals.Fees += t.fee
 		d.outcome.Charges = append(d.outcome.Charges, chain.Charge{Fee: t.fee, Debit: t.cost()})
-		d.applyUserMove(t, e.Move)
+		d.applyUserMove(t, move)
 		l.applied.add(id, d.height)
-		if !e.Reference.IsZero() {
-			l.references.add(reference{t.sender.Index, e.Reference}, d.height)
+		if !named.IsZero() {
+			l.references.add(reference{t.sender.Index, named}, d.height)
 		}
 		d.onUndo(func() {
 			l.applied.forget(d.height)
