@@ -49,3 +49,45 @@ func TestAFollowerIsNotSparedOnceBarriersNeedIt(t *testing.T) {
 		}
 	}))
 }
+
+// The follower has missed some entries. Its heartbeats then pass, while the entries wait on their slow stream (bug 1460).
+func TestAFollowerIsSentWhatItLacksOnceThoughItAnswersManyHeartbeatsMeanwhile(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		must(t, play(t, 5, 1, func(w *world) {
+			w.found()
+			const missed = 20
+			for range missed {
+				w.propose(w.at(1), 500)
+				w.settle(func(p packet) bool { return p.to != 5 })
+			}
+			w.network = nil
+			var queued []packet
+			stuck := false
+			for range electionTicks {
+				w.step(w.at(1), (*core).tick)
+				w.settle(func(p packet) bool {
+					slow := p.to == 5 && bulky(p.m)
+					stuck = stuck || slow && entriesIn(p) > 0
+					return !slow || !stuck
+				})
+				queued, w.network = append(queued, w.network...), nil
+			}
+			sent := 0
+			for _, p := range queued {
+				sent += entriesIn(p)
+			}
+			if sent != missed {
+				t.Errorf("it lacks %d entries, and was sent %d", missed, sent)
+			}
+			if !lost {
+				w.network = queued
+			}
+			w.pass(1, everything)
+			if got, want := w.at(5).core.log.last(), w.at(1).core.log.last(); got != want {
+				t.Errorf("its log ends at %v, and not at %v; the first entries were lost: %v", got, want, lost)
+			}
+		}))
+	}
+}
+
+func entriesIn(p packet) int { return len(p.m.(*pb.Message).Entries) }

@@ -349,6 +349,8 @@ type prober struct {
 	copyingUntil uint64
 	beats        beats
 	keep         keep
+	// probedAt has the term of the last probing append that it was sent, and the index which that followed.
+	probedAt Position
 	// rejoin is where this replica, as leader, put the Rejoin for nonce.
 	nonce  nonce
 	rejoin Position
