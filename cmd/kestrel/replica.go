@@ -4,9 +4,9 @@ import (
 	"context"
 	"log/slog"
 	"os"
-	"runtime/debug"
 
 	"github.com/kestrel-bridge/kestrel/internal/replica"
+	"github.com/kestrel-bridge/kestrel/internal/sys/collector"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
 
@@ -18,8 +18,9 @@ type replicaCmd struct {
 func (c *replicaCmd) Run(ctx context.Context) error {
 	// Left alone, the collector doubles whatever a flood makes the replica hold.
 	// Most of the heap is accounts, which have no pointers, so collecting sooner costs little.
+	// But a small heap would then be collected several times in each busy block.
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(50)
+		collector.Policy{LeastPercent: 50, LeastGarbage: 192 << 20, SmallHeapLimit: 896 << 20}.Keep()
 	}
 	return c.Settings.Logged(os.Stderr, func(log *slog.Logger) error { return replica.Run(ctx, c.Settings, log) })
 }

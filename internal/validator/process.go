@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"sync"
 
@@ -18,6 +17,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/access/seat"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/cache"
+	"github.com/kestrel-bridge/kestrel/internal/sys/collector"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 	"github.com/kestrel-bridge/kestrel/internal/sys/defence"
 	"github.com/kestrel-bridge/kestrel/internal/sys/scrape"
@@ -42,18 +42,16 @@ func machineMemory() uint64 {
 	return bytes
 }
 
+// leastGCPercent suits a large heap, which is long-lived and almost free of pointers.
+const leastGCPercent = 25
+
 var pacing sync.Once
 
 // LimitProcess keeps this process to some cores, and its garbage collector to some memory.
 func LimitProcess(cores, memoryMiB int) {
 	runtime.GOMAXPROCS(cores)
-	pacing.Do(func() {
-		memoryLimit.Store(debug.SetMemoryLimit(-1)) // That only reads the limit, which the environment may have set.
-		if memoryMiB > 0 {
-			memoryLimit.Store(int64(memoryMiB) << 20)
-		}
-		paceCollector(pace{})
-	})
+	// A collection holds up every answer, on crowded cores for a whole round. A small heap would otherwise have one in each round.
+	pacing.Do(collector.Policy{LeastPercent: leastGCPercent, LeastGarbage: 64 << 20, SmallHeapLimit: 512 << 20, Limit: int64(memoryMiB) << 20}.Keep)
 }
 
 // strangersRate is the bytes a second that callers of the status and the metrics share.
