@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/guest/guesttest"
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/vm/bare"
 )
@@ -113,5 +114,20 @@ func TestAGuestThatWouldOutlastAValidatorsClockFailsItsTrial(t *testing.T) {
 	}
 	if err := guesttest.Pace(guest.ELF(), chain.Call{Allowance: 1 << 20, Argument: guest.CostliestCall}); err != nil {
 		t.Errorf("the built-in guest: %v", err)
+	}
+}
+
+// Told which call to make, the trial counts too many stores. Founding and amending are not told.
+func TestAGuestThatStoresWidelyOnlyForOneArgumentIsRefused(t *testing.T) {
+	elf := edited(t, "return on_call(call);", `if (m->amount == 77) for (uint64_t n = (m->allowance - CALL_STEPS) / 8, x = m->seed; n > 0; n--) {
+		x = x * 6364136223846793005 + 1; scratch[x >> 42] = x; } return on_call(call);`)
+	bug := known.Bug(t, 1482)
+	if err := guesttest.Pace(elf, chain.Call{Allowance: 1 << 20, Argument: 77}); !errors.Is(err, bare.ErrTooManyStores) {
+		t.Fatalf("the guest's stores are within a validator's allowance: %v", err)
+	}
+	if err := bare.TryGuest(elf); err == nil {
+		bug.Errorf("a chain can be founded with a guest that outlasts a validator's clocks")
+	} else if !errors.Is(err, bare.ErrTooManyStores) {
+		t.Error(err)
 	}
 }

@@ -25,7 +25,7 @@ So for any guest the gap is at most 2^24 leaves, or about two for each of those 
 
 ## What is left
 
-**A guest can still outlast the clocks.** The bound is on the steps of one replay, and on memory.
+**A guest can still outlast the clocks.** That is bug 1482, which is open: its test hides the stores behind one argument, and founding's trial passes it. The bound is on the steps of one replay, and on memory.
 
 - The rebuild grows with the rate of stores, and so does a replay. The last row would not fit the budgets.
 - Liars can ask for thousands of proofs at once. At half a second each, 3,000 take three minutes on 8 cores.

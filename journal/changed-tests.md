@@ -677,3 +677,20 @@ That was sound after 19, 17, 26 and 36 s, and this code after 30, 25 and 30. Bot
 ## The lobbies
 
 The tests that [bug 1500](bug-1500-tests-filled-the-lobbies-too-soon.md) changed were read by someone else. They gain only waits in their setup, and keep every assertion, size and deadline.
+
+## A second reading of the scout's tests, and of streamed frames
+
+These were read against their diffs, and run.
+
+| change | verdict |
+|---|---|
+| `TestEveryRoutineHashesAlike` | Stricter: four settings for three, and up to 99 nodes for 64. It covers only the routines that the processor has. |
+| `TestHashingLeavesTheUpperRegistersClear` | Stricter: every routine must be clean. |
+| `TestAValidatorHasNoOtherWayOutOfItsProcess` | Sound. Its exception covers a whole file, which only maps, protects, advises on and unmaps anonymous memory. |
+| the histories' tests | Stricter. The draws are the same, and a silent return to the interpreter now fails them. |
+| the validator's test world | As strict. It takes the format from each epoch's terms. |
+| `TestAGoldenClusterBecomesContinuousByOneAmendment` | As strict. It expects exactly the default edition. Neither entry had listed it. |
+| `BenchmarkAContinuousChain` | It now times edition 2, so it says nothing of a stored chain. |
+| bug 1280's test | New, and sound. It holds the encoding, and no test has a follower judge an installing epoch. |
+
+With bug 1480, the tests that call `Fold` name the format, and `TestNoTheftAtAnyTraceLengthOrWidth` names edition 0. Their draws and assertions are the same. Nobody else has checked that.

@@ -24,7 +24,7 @@ We first decided against any format. It saves 8 s of a budget of 240, and seemed
 
 A streamed frame's span does not follow from its halves, so its bisection carries 32 more bytes in a block.
 
-**On a chain of an earlier edition** no true history changes. One thing does: a liar's frame with the mark folds as a stream, where an earlier release would have made a tree of it. No stored block can be expected to hold those 16 bytes.
+**On a chain of an earlier edition** no true history changes. At first a liar's frame with the mark folded as a stream there too, which was [bug 1480](bug-1480-a-mark-changed-old-rules.md). So the game does know whether its epoch has streams.
 
 **The models** in `proofs/` assume only that a span has one opening, and that the judge accepts only the true leaf, so none changed. Tests flip every bit of a frame and every byte of seven witnesses.
 The checker has its own fold. Half of the liars keep the mark, nested ones forge streamed frames, and `scenarios/streamed.toml` crosses the switch with a wipe.

@@ -80,7 +80,7 @@ func (t *truth) answer(n chain.Node) (chain.Move, *UnprovableError) {
 	case chain.Prove:
 		err = judge.Check(t.judged, n.Start, n.Base, n.Span, m.Witness)
 	case chain.Split:
-		if span, ok := trace.Fold(n.Start, n.Height, m.Spans); !ok || span != n.Span {
+		if span, ok := trace.Fold(n.Start, n.Height, m.Spans, t.judged.Streamed); !ok || span != n.Span {
 			err = errors.New("the published spans do not make the span")
 		}
 	}
@@ -113,7 +113,7 @@ func (t *truth) rehearse(cores int) error {
 
 func (t *truth) checkClaim() error {
 	c, bits := t.claim, t.judged.Bits
-	if span, ok := trace.Fold(0, bits, c.Spans); !ok || span != c.Span {
+	if span, ok := trace.Fold(0, bits, c.Spans, t.judged.Streamed); !ok || span != c.Span {
 		return errors.New("the spans that its claim publishes do not make the claim")
 	}
 	if c.End != t.end.Root() || !trace.EndsWith(c.Spans[len(c.Spans)-1], 1<<bits-1<<len(c.Path), c.End, c.Path) {

@@ -35,15 +35,15 @@ func foldStream(leaves []chain.Span) (chain.Span, bool) {
 
 // fold is the span of the 2^height leaves from start, given the spans of equal
 // parts of them. It reports false if any join on the way fails.
-func fold(start uint64, height int, parts []chain.Span) (chain.Span, bool) {
+func fold(start uint64, height int, parts []chain.Span, streams bool) (chain.Span, bool) {
 	if len(parts) == 1 {
 		return parts[0], true
 	}
-	if height == 6 && len(parts) == 64 && string(parts[62][16:]) == "streamed frame 1" {
+	if streams && height == 6 && len(parts) == 64 && string(parts[62][16:]) == "streamed frame 1" {
 		return foldStream(parts)
 	}
-	left, leftOK := fold(start, height-1, parts[:len(parts)/2])
-	right, rightOK := fold(start+1<<(height-1), height-1, parts[len(parts)/2:])
+	left, leftOK := fold(start, height-1, parts[:len(parts)/2], streams)
+	right, rightOK := fold(start+1<<(height-1), height-1, parts[len(parts)/2:], streams)
 	span, ok := trace.Join(start, height, left, right)
 	return span, leftOK && rightOK && ok
 }
@@ -53,7 +53,7 @@ func (g *game) checkSpans(n chain.Node, spans []chain.Span) *breach {
 	if want := 1 << width(n.Height, g.splitLevels); len(spans) != want {
 		return broke(IllegalMove, "it publishes %d spans below node %+v, not %d", len(spans), n, want)
 	}
-	if span, ok := fold(n.Start, n.Height, spans); !ok || span != n.Span {
+	if span, ok := fold(n.Start, n.Height, spans, g.inputs.Streamed); !ok || span != n.Span {
 		return broke(IllegalMove, "its spans do not fold to node %+v", n)
 	}
 	return nil
@@ -69,8 +69,8 @@ func (g *game) bisectAt(at *position) {
 		half, first, second := n.Height-1, n.published[:len(n.published)/2], n.published[len(n.published)/2:]
 		left, right := n.Node, n.Node
 		left.Height, right.Height, right.Start = half, half, n.Start+1<<half
-		left.Span, _ = fold(left.Start, half, first) // checkSpans has seen every join succeed
-		right.Span, _ = fold(right.Start, half, second)
+		left.Span, _ = fold(left.Start, half, first, g.inputs.Streamed) // checkSpans has seen every join succeed
+		right.Span, _ = fold(right.Start, half, second, g.inputs.Streamed)
 		right.Base = trace.RightBase(n.Base, left.Span)
 
 		n.left, n.right = g.add(left, first), g.add(right, second)

@@ -19,9 +19,11 @@ func TestTheModelStreamsFramesAsTheRulesDo(t *testing.T) {
 			leaves[i] = trace.Effect{PC: uint32(i)}.LeafAt(uint64(i), true)
 		}
 		leaves[spoiled/32][spoiled%32]++
-		got, ok := fold(0, 7, leaves)
-		if want, wantOK := trace.Fold(0, 7, leaves); ok != wantOK || ok && got != want {
-			t.Fatalf("they differ with byte %d changed", spoiled)
+		for _, streams := range []bool{false, true} {
+			got, ok := fold(0, 7, leaves, streams)
+			if want, wantOK := trace.Fold(0, 7, leaves, streams); ok != wantOK || ok && got != want {
+				t.Fatalf("they differ with byte %d changed", spoiled)
+			}
 		}
 	}
 }

@@ -116,9 +116,9 @@ func (d *dispute) describe(proof chain.Prove, program trace.Program) string {
 		}
 		return fmt.Sprintf("%.8s", h)
 	}
-	text := fmt.Sprintf("step %s seals the state as %s", phrase.Number(proof.Node.Start), leaf(step.Leaf))
+	text := fmt.Sprintf("step %s seals the state as %s", phrase.Number(proof.Node.Start), leaf(proof.Node.Span))
 	if !step.Seal {
-		text = fmt.Sprintf("step %s, `%s`, gives %s", phrase.Number(proof.Node.Start), disasm.Instruction(step.Registers[0], step.Instruction), leaf(step.Leaf))
+		text = fmt.Sprintf("step %s, `%s`, gives %s", phrase.Number(proof.Node.Start), disasm.Instruction(step.Registers[0], step.Instruction), leaf(proof.Node.Span))
 	}
 	for rival := range d.game.Rivals(proof.Node) {
 		return text + "; the lie said " + leaf(rival.Span)

@@ -37,6 +37,9 @@ import (
 // 4N nodes at each height, and the published spans to those of 2N moves at each
 // height at which one is legal.
 type Game struct {
+	// Streamed is the epoch's trace.EpochInputs.Streamed. It is in no snapshot, and a mirror does not need it.
+	Streamed bool
+
 	epoch  uint64
 	start  chain.StateRoot
 	window uint64
@@ -80,7 +83,7 @@ func (g *Game) CheckClaim(span chain.Span, spans []chain.Span) (Effect, chain.Re
 	if reason := g.CanClaim(span); reason != chain.OK {
 		return nil, reason
 	}
-	if !FoldsTo(root, spans) {
+	if !FoldsTo(root, spans, g.Streamed) {
 		return nil, chain.BadProof
 	}
 	return func(g *Game) {
@@ -103,15 +106,15 @@ func (g *Game) CheckSplit(s chain.Split) (Effect, chain.Reason) {
 	if reason := g.CanSplit(s.Node); reason != chain.OK {
 		return nil, reason
 	}
-	if len(s.Spans) < 2 || !FoldsTo(s.Node, s.Spans) {
+	if len(s.Spans) < 2 || !FoldsTo(s.Node, s.Spans, g.Streamed) {
 		return nil, chain.BadProof
 	}
 	return func(g *Game) { g.bisect(s.Node.Height, g.find(s.Node), s.Spans) }, chain.OK
 }
 
-// FoldsTo reports whether some spans, all of one height, make up a node.
-func FoldsTo(n chain.Node, spans []chain.Span) bool {
-	span, ok := trace.Fold(n.Start, n.Height, spans)
+// FoldsTo reports whether some spans, all of one height, make up a node. Streams is as in trace.Fold.
+func FoldsTo(n chain.Node, spans []chain.Span, streams bool) bool {
+	span, ok := trace.Fold(n.Start, n.Height, spans, streams)
 	return ok && span == n.Span
 }
 
@@ -122,8 +125,8 @@ func FoldsTo(n chain.Node, spans []chain.Span) bool {
 func (g *Game) bisect(height int, id nodeID, spans []chain.Span) {
 	n, half := g.node(height, id), len(spans)/2
 	b := chain.Bisection{Node: n}
-	b.Left, _ = trace.Fold(n.Start, height-1, spans[:half]) // the spans folded when they were published
-	b.Right, _ = trace.Fold(n.Start+1<<(height-1), height-1, spans[half:])
+	b.Left, _ = trace.Fold(n.Start, height-1, spans[:half], g.Streamed) // the spans folded when they were published
+	b.Right, _ = trace.Fold(n.Start+1<<(height-1), height-1, spans[half:], g.Streamed)
 	g.changes.Bisections = append(g.changes.Bisections, b)
 	left, right := g.addChildren(id, b, spans[:half], spans[half:])
 	g.bisectRivals(height-1, left)

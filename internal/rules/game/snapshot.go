@@ -120,7 +120,7 @@ func (g *Game) readNode(r *wire.Reader, height int) (n savedNode) {
 // restore makes a height's next node as if it had run for its whole timer up
 // to now. If it has a rival, that comes later and stops the timer there.
 func (g *Game) restore(n savedNode) bool {
-	if n.published != nil && !FoldsTo(n.Node, n.published) {
+	if n.published != nil && !FoldsTo(n.Node, n.published, false) && !FoldsTo(n.Node, n.published, true) {
 		return false
 	}
 	l := &g.levels[n.Height]

@@ -96,7 +96,7 @@ func TestPublishedSpansAreNeverLookedUpBySpan(t *testing.T) {
 	copy(madeUp[1][:], target.Span[trace.EffectSize:])
 	claim := truth.wideClaim()
 	claim.Spans[0] = chain.Span(merkle.Pair(chain.Hash(target.Span), chain.Hash{}))
-	claim.Span, _ = trace.Fold(0, 4, claim.Spans)
+	claim.Span, _ = trace.Fold(0, 4, claim.Spans, false)
 	planted := chain.Split{Node: chain.Node{Epoch: 1, Height: 2, Span: claim.Spans[0]}, Spans: madeUp[:]}
 
 	g.block(truth.wideClaim(), claim, planted, truth.wideSplit(0))
@@ -137,8 +137,8 @@ func TestAFailedJoinIsNotAZeroSpan(t *testing.T) {
 	for _, dirty := range []int{0, 3} {
 		g, spans := newWideTable(t), make([]chain.Span, 4)
 		claim := counting().wideClaim()
-		claim.Spans[0], _ = trace.Fold(0, 2, spans)
-		claim.Span, _ = trace.Fold(0, 4, claim.Spans)
+		claim.Spans[0], _ = trace.Fold(0, 2, spans, false)
+		claim.Span, _ = trace.Fold(0, 4, claim.Spans, false)
 		g.block(counting().wideClaim(), claim)
 		spans[dirty][31] = 1
 		g.want(chain.Split{Node: chain.Node{Epoch: 1, Height: 2, Span: claim.Spans[0]}, Spans: spans}, chain.BadProof)

@@ -51,11 +51,10 @@ func Check(inputs trace.EpochInputs, at uint64, base trace.Base, leaf trace.Span
 	if root, ok := w.Inbox.Root(trace.InboxHeight); !ok || root != inputs.Inbox {
 		return ErrInbox
 	}
-	streamed := inputs.Streams(at)
-	if !opens(w, inputs.Start, first, at, base, streamed) {
+	if !opens(w, inputs, first, at, base) {
 		return ErrBase
 	}
-	if want := decide(inputs.Program, at, w, streamed); want != leaf {
+	if want := decide(inputs.Program, at, w, inputs.Streams(at)); want != leaf {
 		return fmt.Errorf("%w: want %v", ErrLeaf, want)
 	}
 	return nil
@@ -81,31 +80,31 @@ func parse(p trace.Program, at uint64, witness []byte) (*trace.Witness, error) {
 }
 
 // opens reports whether base commits to the witness's state and effects.
-func opens(w *trace.Witness, start, first trace.StateRoot, at uint64, base trace.Base, streamed bool) bool {
+func opens(w *trace.Witness, inputs trace.EpochInputs, first trace.StateRoot, at uint64, base trace.Base) bool {
 	memory, ok := w.Memory.Root(trace.MemoryHeight)
 	if !ok {
 		return false
 	}
 
 	// First the base of the frame, from the seal before it.
-	chain := start.Base()
+	chain := inputs.Start.Base()
 	if frame := at &^ trace.FrameSteps; frame == 0 {
 		ok = trace.NewStateRoot(w.Registers.Root(), memory) == first
 	} else {
 		var span trace.Span
-		span, ok = w.SpanBefore(frame, memory)
+		span, ok = w.SpanBefore(frame, memory, inputs.Streamed)
 		chain = trace.RightBase(w.Base, span)
 	}
 
 	// Then one span of the frame's leaves for each set bit of their number.
 	var leaves []trace.Span
 	for i, e := range w.Effects {
-		leaves = append(leaves, e.LeafAt(uint64(i), streamed))
+		leaves = append(leaves, e.LeafAt(uint64(i), inputs.Streams(at)))
 	}
 	for height := trace.FrameBits - 1; ok && height >= 0; height-- {
 		if n := 1 << height; len(leaves) >= n {
 			var span trace.Span
-			span, ok = trace.Fold(at-uint64(len(leaves)), height, leaves[:n])
+			span, ok = trace.Fold(at-uint64(len(leaves)), height, leaves[:n], inputs.Streamed)
 			chain, leaves = trace.RightBase(chain, span), leaves[n:]
 		}
 	}

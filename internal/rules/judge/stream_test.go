@@ -62,3 +62,19 @@ func TestNoByteOfAStreamedWitnessCanChange(t *testing.T) {
 		}
 	}
 }
+
+// Only a liar's base has a streamed frame in an epoch without them. The verdict is in the chain's blocks all the same, so it cannot change.
+func TestAnEpochWithoutStreamsReadsEveryPathAsATree(t *testing.T) {
+	const at = trace.FrameLeaves
+	plain := accumulate(t)
+	streamed := plain.Streamed(t)
+	witness, leaf := streamed.Witness(at), plain.Span(at, 0)
+	if err := judge.Check(plain.EpochInputs, at, streamed.Base(at), leaf, witness); !errors.Is(err, judge.ErrBase) {
+		t.Errorf("after a stream got %v, want %v", err, judge.ErrBase)
+	}
+	w, _ := trace.ParseWitness(at, witness)
+	tree, _ := trace.SpanEndingWith(0, trace.StateRoot(plain.Span(at-1, 0)), w.Path)
+	if err := judge.Check(plain.EpochInputs, at, trace.RightBase(w.Base, tree), leaf, witness); err != nil {
+		t.Errorf("after a tree with the same path: %v", err)
+	}
+}

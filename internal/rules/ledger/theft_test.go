@@ -25,7 +25,7 @@ func TestNoTheftAtAnyTraceLengthOrWidth(t *testing.T) {
 			t.Parallel()
 			room, full := uint64(1000), uint64(0)
 			for bits := 10; bits <= 32; bits++ {
-				d := newDuel(t, bits, levels)
+				d := newDuel(t, bits, levels, 0)
 				for d.ConfirmedEpoch() == 0 {
 					d.block()
 				}
@@ -60,12 +60,12 @@ type duel struct {
 	moves                          map[chain.Kind]uint64
 }
 
-func newDuel(t *testing.T, bits, levels int) *duel {
+func newDuel(t *testing.T, bits, levels int, rules uint64) *duel {
 	d := &duel{t: t, random: rand.New(rand.NewPCG(uint64(bits), uint64(levels))), waited: map[chain.Name]uint64{}, moves: map[chain.Kind]uint64{}}
 	c := small()
 	c.TraceBits, c.SplitLevels, c.TicksPerMove, c.CensorshipBudget, c.AbsenceBudget = bits, levels, 2, 5, 0
 	c.Seats, c.ClaimQuota, c.Bond, c.LaneMoves = 2, 12, 1, []uint64{3, 7, 100}[bits%3]
-	c.Window = c.Bounds().StallTicks + 1
+	c.Window, c.Rules = c.Bounds().StallTicks+1, rules
 	d.c, d.bounds, d.world = c, c.Bounds(), disputing(t, c, 1)
 	d.truth = d.alter(overlay.Blank{}, 1<<bits-1)
 	d.invent()
@@ -94,7 +94,8 @@ func (d *duel) invent() {
 }
 
 func (d *duel) alter(h strategy.History, at uint64) strategy.History {
-	return overlay.Leaf(h, d.c.TraceBits, at, trace.Effect{Word: 1, Value: d.random.Uint64()}.Leaf())
+	e := trace.Effect{Word: 1, Value: d.random.Uint64()}
+	return overlay.Leaf(h, d.c.TraceBits, at, e.LeafAt(at, d.c.Streamed() && e.Value%2 == 0))
 }
 
 // judge is the weakest that the rules allow for. Under a false base it takes any leaf.
@@ -194,7 +195,7 @@ func (d *duel) forge(move chain.Move) {
 func (d *duel) spoil(spans []chain.Span, start uint64, height int) [][]chain.Span {
 	var narrower []chain.Span
 	for i, size := 0, uint64(1)<<height/uint64(len(spans)); i < len(spans); i += 2 {
-		span, _ := trace.Fold(start+uint64(i)*size, height-d.c.SplitWidth(height)+1, spans[i:i+2])
+		span, _ := trace.Fold(start+uint64(i)*size, height-d.c.SplitWidth(height)+1, spans[i:i+2], false)
 		narrower = append(narrower, span)
 	}
 	dirty := slices.Clone(spans)

@@ -53,6 +53,7 @@ func (l *Ledger) regrow() {
 		if g == nil {
 			g = &dispute{Game: game.New(id, start, l.constants.TraceBits, l.Played().Window)}
 		}
+		g.Streamed = l.enactedFor(chain.EpochOf(id)).terms.Constants.Streamed()
 		g.parent, l.games, l.gameByID[id] = parent, append(l.games, g), g
 	}
 	add(l.rootID(), l.state, claimAt{})

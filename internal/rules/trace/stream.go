@@ -14,8 +14,8 @@ import (
 //   - Its seal is one hash; see SealOf.
 //   - Its span is not the Join of its halves, but SHA-256(SHA-256(its 63 effects), its seal, 0x01).
 //
-// The spans within it are as in any frame. The leaves alone say how a frame is hashed, so the game needs
-// no context, and only the judge knows which kind is true. The last hash is of 65 bytes and every Join's
+// The spans within it are as in any frame. In an epoch that has streams, the leaves alone say how a frame is
+// hashed, and only the judge knows which kind is true. The last hash is of 65 bytes and every Join's
 // is of 64, so nobody can open one span in both ways.
 
 var streamMark = [EffectSize]byte([]byte("streamed frame 1"))
@@ -90,11 +90,11 @@ func (span Spans) streamedSteps(start uint64) (steps []Span) {
 	return steps
 }
 
-// Join works out a span of a positive height from lower ones. It reports false as Fold does.
+// Join works out a span of a positive height from lower ones, and takes any marked frame for a stream. It reports false as Fold does.
 func (span Spans) Join(start uint64, height int) (Span, bool) {
 	if height == FrameBits {
 		if steps := span.streamedSteps(start); steps != nil {
-			return Fold(start, height, append(steps, span(start+FrameSteps, 0)))
+			return Fold(start, height, append(steps, span(start+FrameSteps, 0)), true)
 		}
 	}
 	return Join(start, height, span(start, height-1), span(start+1<<(height-1), height-1))
@@ -112,9 +112,9 @@ func (span Spans) PathBefore(frame uint64) (path []Span) {
 	return path
 }
 
-// SpanBefore is the span that w's Path leads to, in a frame other than the first, given the root of its memory.
-func (w *Witness) SpanBefore(frame uint64, memory merkle.Hash) (Span, bool) {
-	if !slices.Equal(w.Path[:FrameBits], streamedPath(w.Path[1])) {
+// SpanBefore is the span that w's Path leads to, in a frame other than the first, given the root of its memory. Streams is as in Fold.
+func (w *Witness) SpanBefore(frame uint64, memory merkle.Hash, streams bool) (Span, bool) {
+	if !streams || !slices.Equal(w.Path[:FrameBits], streamedPath(w.Path[1])) {
 		return SpanEndingWith(frame-1<<len(w.Path), NewStateRoot(w.Registers.Root(), memory), w.Path)
 	}
 	span := merkle.Hash(streamedSpan(w.Path[1], SealOf(&w.Registers, memory, true)))

@@ -71,20 +71,21 @@ func Join(start uint64, height int, left, right Span) (Span, bool) {
 // Fold is the span of the 2^height leaves from start, given the spans of its
 // equal parts from left to right. It reports false if their number is not a power
 // of two that fits the height, or if any Join on the way up fails.
-func Fold(start uint64, height int, spans []Span) (Span, bool) {
+// Streams is the epoch's EpochInputs.Streamed. Without it, a frame's mark means nothing.
+func Fold(start uint64, height int, spans []Span, streams bool) (Span, bool) {
 	if len(spans) == 1 {
 		return spans[0], true
 	}
 	if len(spans) == 0 || len(spans)%2 == 1 || height <= 0 {
 		return Span{}, false
 	}
-	if height == FrameBits && len(spans) == FrameLeaves && spare(spans[lastStep]) == streamMark {
+	if streams && height == FrameBits && len(spans) == FrameLeaves && spare(spans[lastStep]) == streamMark {
 		digest, ok := effectsDigest(spans[:FrameSteps])
 		return streamedSpan(digest, spans[FrameSteps]), ok
 	}
 	half := len(spans) / 2
-	left, leftOK := Fold(start, height-1, spans[:half])
-	right, rightOK := Fold(start+1<<(height-1), height-1, spans[half:])
+	left, leftOK := Fold(start, height-1, spans[:half], streams)
+	right, rightOK := Fold(start+1<<(height-1), height-1, spans[half:], streams)
 	span, ok := Join(start, height, left, right)
 	return span, leftOK && rightOK && ok
 }

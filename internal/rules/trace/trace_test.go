@@ -40,7 +40,7 @@ func TestFoldingAndClimbingAgreeWithJoiningLevelByLevel(t *testing.T) {
 					}
 				}
 				want, sound := naiveSpan(start, leaves)
-				if got, ok := trace.Fold(start, height, leaves); ok != sound || ok && got != want {
+				if got, ok := trace.Fold(start, height, leaves, false); ok != sound || ok && got != want {
 					t.Fatalf("Fold of %d leaves from %d, with leaf %d large: %v, %v", size, start, large, got, ok)
 				}
 				var path []trace.Span
@@ -60,12 +60,12 @@ func TestFoldingAndClimbingAgreeWithJoiningLevelByLevel(t *testing.T) {
 }
 
 func TestOnlyAPowerOfTwoOfSpansFolds(t *testing.T) {
-	if _, ok := trace.Fold(0, -1, make([]trace.Span, 2)); ok {
+	if _, ok := trace.Fold(0, -1, make([]trace.Span, 2), false); ok {
 		t.Error("two spans fold below a leaf")
 	}
 	for height := range 5 {
 		for n := range 40 {
-			if _, ok := trace.Fold(0, height, make([]trace.Span, n)); ok != (n > 0 && n&(n-1) == 0 && n <= 1<<height) {
+			if _, ok := trace.Fold(0, height, make([]trace.Span, n), false); ok != (n > 0 && n&(n-1) == 0 && n <= 1<<height) {
 				t.Errorf("%d spans under height %d: %v", n, height, ok)
 			}
 		}

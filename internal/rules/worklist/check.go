@@ -38,9 +38,10 @@ func (c Checker) Valid(x *Index, move chain.Move) bool {
 	}
 	switch m := move.(type) {
 	case chain.Claim:
-		return ledger.CheckEnd(c.Constants, m) == chain.OK && game.FoldsTo(x.games[m.Epoch].Root(m.Span), m.Spans)
+		g := x.games[m.Epoch]
+		return ledger.CheckEnd(c.Constants, m) == chain.OK && game.FoldsTo(g.Root(m.Span), m.Spans, g.Inputs.Streamed)
 	case chain.Split:
-		return len(m.Spans) == 1<<c.Constants.SplitWidth(m.Node.Height) && game.FoldsTo(m.Node, m.Spans)
+		return len(m.Spans) == 1<<c.Constants.SplitWidth(m.Node.Height) && game.FoldsTo(m.Node, m.Spans, x.games[m.Node.Epoch].Inputs.Streamed)
 	case chain.Prove:
 		return c.Judge(x.games[m.Node.Epoch].Inputs, m.Node.Start, m.Node.Base, m.Node.Span, m.Witness) == nil
 	case chain.PayPage:

@@ -114,7 +114,7 @@ func finish(t *testing.T, g *game.Game, players ...blank) (moves int) {
 func TestTheClaimShowsItsLastLeaf(t *testing.T) {
 	h := lieAt(1<<bits - 1)
 	c := Claim(reference, 1, h)
-	if span, _ := trace.Fold(0, bits, c.Spans); span != c.Span || c.End != chain.StateRoot(h.spans[0]) || !trace.EndsWith(c.Spans[127], 127<<25, c.End, c.Path) {
+	if span, _ := trace.Fold(0, bits, c.Spans, false); span != c.Span || c.End != chain.StateRoot(h.spans[0]) || !trace.EndsWith(c.Spans[127], 127<<25, c.End, c.Path) {
 		t.Errorf("%+v does not hold", c)
 	}
 }

@@ -20,7 +20,7 @@ func TestEverySpanOfAStreamedHistoryFollowsTheRules(t *testing.T) {
 		}
 		for height := range e.Bits + 1 {
 			for start := uint64(0); start < 1<<e.Bits; start += 1 << height {
-				if want, ok := trace.Fold(start, height, leaves[start:][:1<<height]); !ok || h.Span(start, height) != want || other.Span(start, height) != want {
+				if want, ok := trace.Fold(start, height, leaves[start:][:1<<height], true); !ok || h.Span(start, height) != want || other.Span(start, height) != want {
 					t.Fatalf("the span of height %d at %d is not that of its leaves", height, start)
 				}
 			}

@@ -3,6 +3,7 @@ package machine
 import (
 	"errors"
 	"fmt"
+	"runtime/debug"
 	"slices"
 	"unsafe"
 
@@ -47,6 +48,9 @@ func enter(text, memory *byte)
 func (s *Scout) Translate() error {
 	if len(s.cpu.code.instructions) > mostTranslated {
 		return errors.New("the guest has too much code to translate")
+	}
+	if crashed.Load() {
+		return errors.New("translated code has crashed before")
 	}
 	n := new(native)
 	if err := n.load(translate(&s.cpu.code)); err != nil {
@@ -105,10 +109,22 @@ func (n *native) run(s *Scout, log *Log, end uint64) bool {
 	x.log = first + uintptr(len(log.Accesses))*unsafe.Sizeof(Access{})
 	x.entry, x.table = n.blocks[c.pc/4], uintptr(unsafe.Pointer(&n.blocks[0]))
 
-	enter(&n.text[0], &n.mapped[belowFlat])
+	if n.faults() {
+		log.Accesses, c.halted = append(log.Accesses, Access{}), true // No step loads the word 0, so no Verifier agrees.
+		return true
+	}
 
 	log.Accesses = log.Accesses[:(x.log-first)/unsafe.Sizeof(Access{})]
 	c.setRegisters(&x.registers)
 	c.steps += steps - x.left
 	return x.left < steps
+}
+
+// faults enters the code, and reports whether the processor stopped it at a bad address or a division.
+// The code never touches the stack, so the runtime takes such a fault for one of enter's own.
+func (n *native) faults() (faulted bool) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() { faulted = recover() != nil }()
+	enter(&n.text[0], &n.mapped[belowFlat])
+	return false
 }

@@ -74,3 +74,67 @@ func TestTheScoutInterpretsWhereExecutableMemoryIsForbidden(t *testing.T) {
 		t.Fatalf("Translate returned %v, or the scout went wrong after that", err)
 	}
 }
+
+// breakText puts some bytes at the start of a translation, after others that spoil the registers which Go relies on.
+func breakText(t *testing.T, n *native, with ...byte) {
+	if err := unix.Mprotect(n.text, unix.PROT_READ|unix.PROT_WRITE); err != nil {
+		t.Fatal(err)
+	}
+	var a assembler
+	a.set(true, inReg(r14), 1)
+	a.set(true, inReg(rbp), 1)
+	a.set(true, inReg(rcx), 0)
+	copy(n.text, append(a.text, with...))
+	if err := unix.Mprotect(n.text, unix.PROT_READ|unix.PROT_EXEC); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestAFaultInTranslatedCodeCostsOnlyTime(t *testing.T) {
+	for name, text := range map[string][]byte{
+		"a load from nil":     {0x48, 0x8b, 0x01},
+		"a store to its code": {0x48, 0x89, 0x00},
+		"a division by zero":  {0x48, 0xf7, 0xf1},
+		"a jump to nil":       {0xff, 0xe1},
+		"a jump into data":    {0x41, 0xff, 0xe7},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if catchUpBeside(t, func(l *Live) { breakText(t, l.scout.native, text...) }) {
+				t.Error("the scout was kept")
+			}
+			start, code := counter(t)
+			scout := NewScout(code, start, nil)
+			if err := scout.Translate(); err != nil {
+				t.Fatal(err)
+			}
+			if breakText(t, scout.native, text...); passes(scout, start, code) {
+				t.Error("a history would take its log")
+			}
+		})
+	}
+}
+
+// Go lets no process survive an illegal instruction.
+func TestAfterACrashInTranslatedCodeTheScoutInterprets(t *testing.T) {
+	const child = "KESTREL_TEST_ILLEGAL"
+	start, code := counter(t)
+	scout := NewScout(code, start, nil)
+	if err := scout.Translate(); err != nil {
+		t.Skip(err)
+	}
+	defer scout.Close()
+	if os.Getenv(child) != "" {
+		breakText(t, scout.native, 0x0f, 0x0b)
+		passes(scout, start, code)
+		return
+	}
+	t.Setenv(child, "1")
+	report, err := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$").CombinedOutput()
+	defer crashed.Store(false)
+	if err == nil || LearnFromCrash([]byte("panic: runtime error: index out of range")) || !LearnFromCrash(report) {
+		t.Fatalf("only this crash should stop translation: %v\n%s", err, report)
+	}
+	if next := NewScout(code, start, nil); next.Translate() == nil || !passes(next, start, code) {
+		t.Error("the next scout is translated, or wrong")
+	}
+}

@@ -1,7 +1,9 @@
 package machine
 
 import (
+	"bytes"
 	"encoding/binary"
+	"sync/atomic"
 
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
@@ -29,6 +31,16 @@ func NewScout(code *Code, start *State, await func(n int) []merkle.Hash) *Scout 
 	s.cpu.setRegisters(&start.registers)
 	s.cpu.bus = s
 	return s
+}
+
+// crashed makes Translate fail.
+var crashed atomic.Bool
+
+// LearnFromCrash is given what the Go runtime printed as an earlier process died. If that was in translated
+// code, which is the only code that the runtime does not know, it reports true, and this process only interprets.
+func LearnFromCrash(report []byte) bool {
+	crashed.Store(bytes.Contains(report, []byte("unknown pc")))
+	return crashed.Load()
 }
 
 // Close frees what Translate mapped.
