@@ -19,9 +19,8 @@ const KnownRules = 2
 // StreamRules is the first edition with streamed frames; see Constants.Streamed.
 const StreamRules = 2
 
-// DefaultRules is what new chains get. StreamRules would nearly halve a rebuild without AVX-512. It is off until
-// someone other than its author has tried to break it; then set this to KnownRules. See journal/streamed-frames.md.
-const DefaultRules = 1
+// DefaultRules is what new continuous chains get.
+const DefaultRules = StreamRules
 
 // Limits on terms.
 const (

@@ -693,4 +693,5 @@ These were read against their diffs, and run.
 | `BenchmarkAContinuousChain` | It now times edition 2, so it says nothing of a stored chain. |
 | bug 1280's test | New, and sound. It holds the encoding, and no test has a follower judge an installing epoch. |
 
-With bug 1480, the tests that call `Fold` name the format, and `TestNoTheftAtAnyTraceLengthOrWidth` names edition 0. Their draws and assertions are the same. Nobody else has checked that.
+With bug 1480, the tests that call `Fold` name the format, and `TestNoTheftAtAnyTraceLengthOrWidth` names edition 0. The replicas' continuous tests and the provider's decoys take their truth's format from the chain.
+Their draws and assertions are the same. Continuous scenarios now play edition 2. Nobody else has checked these.

@@ -46,5 +46,8 @@ With AVX-512, on a loaded machine, one run of each took 6.9 s and 12.1 s.
 The ordinary epoch's hashing floor is now 4.0 s, so it takes 2.6 times that. Interpreting is 2 s, and the scout and the second memory 1 s.
 **The continuous chain misses half.** It keeps under five cores busy. We take that to be its confirmed epochs, which wait for the one scout, and each pending epoch's start and end. We did not profile it.
 
-`chain.DefaultRules` stays 1 until someone else has attacked this. Mutation tests ran on the new code of `trace`, `judge` and `chain`.
+New continuous chains have had edition 2 since someone else [attacked it](bug-1480-a-mark-changed-old-rules.md). Mutation tests ran on the new code of `trace`, `judge` and `chain`.
 `BenchmarkAContinuousChain` now uses the latest edition, and the validator's test world follows each epoch's format.
+
+**As the default,** they passed `streamed`, `amend` and the demo, on eight shared cores at a load over 200. There `ambush-small` **failed**: the leader waited for a core for half of the run, so the attacks and the wipe fell short of the scenario's least figures.
+We then ran it twice under each edition, by turns. Edition 1 failed twice and edition 2 once, each only because the wipe lasted 7 or 8 ticks, where 10 are expected. No lie passed 18 of 70 ticks. It still needs a run on quiet cores.

@@ -35,7 +35,7 @@ func TestNoQuoteIsAliveWhenALieWins(t *testing.T) {
 			withDecoy := attack.withDecoy
 			w := newJudgedWorld(t)
 			c := w.genesis.Constants
-			truth, err := history.New(w.start, w.genesis.Program, history.Options{Bits: c.TraceBits, Cores: 1})
+			truth, err := history.New(w.start, w.genesis.Program, history.Options{Bits: c.TraceBits, Streamed: c.Streamed(), Cores: 1})
 			w.must(err)
 			defer truth.Close()
 			truth.Append([]chain.Hash{w.block(alice, selling(60)).Outcome.Messages[0].Chunk()})
@@ -82,7 +82,7 @@ func TestNoQuoteIsAliveWhenALieWins(t *testing.T) {
 func TestAProviderQuotesInEveryBlockOfAQuietGame(t *testing.T) {
 	w := newJudgedWorld(t)
 	c := w.genesis.Constants
-	truth, err := history.New(w.start, w.genesis.Program, history.Options{Bits: c.TraceBits, Cores: 1})
+	truth, err := history.New(w.start, w.genesis.Program, history.Options{Bits: c.TraceBits, Streamed: c.Streamed(), Cores: 1})
 	w.must(err)
 	defer truth.Close()
 	truth.Append([]chain.Hash{w.block(alice, selling(60)).Outcome.Messages[0].Chunk()})

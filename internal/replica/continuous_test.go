@@ -154,6 +154,9 @@ func (s *stream) execute(closed chain.Close) {
 	bits := s.genesis.Constants.TraceBits
 	start := s.start.Root()
 	truth := judgetest.Run(s.t, s.start, s.genesis.Program, bits, s.messages)
+	if s.genesis.Constants.Streamed() {
+		truth = truth.Streamed(s.t)
+	}
 	s.start, s.messages = truth.End(), nil
 	if s.onClose != nil {
 		closed.Start = start
