@@ -44,8 +44,6 @@ squats() {
 
 minted=$(money) squatters=0
 kestrel pay "$latecomer" 200000 >>pay.log 2>&1 || exit 2
-# An hourly epoch closes while the honest validators are up, and they claim at once. So they miss the first close.
-[ $stipend -gt 0 ] || stop validator1 validator2 validator3
 until [ -e quiet ]; do
   id=$(kestrel withdraw "$((RANDOM % 900 + 1))" --anew --json 2>>withdraw.log | jq -r .id) && ledger Withdrawal "{\"id\": \"$id\"}" | jq -r '.withdrawal | "\(.id) \(.latest.height // .settled.height)"'
   sleep 0.3
@@ -54,13 +52,18 @@ users=$!
 until [ -e quiet ]; do
   kestrel attack --genesis cluster/genesis --members 2 --claims 1 --lies 1 --start before_honest --tactics copy,walk_away --cores 1 >>attack.log 2>&1 || sleep 1
 done &
-if [ $stipend = 0 ]; then
-  await "the liars' two claims" 30 '[ $(ledger Seats | jq "[.seats[].claims | . // 0 | tonumber] | add") = 2 ]' || exit 2
-  for name in validator1 validator2 validator3; do start $name; done
-fi
 
 amend --defenders "$player,$absentee,$latecomer" $([ $stipend = 0 ] || echo --stipend 0.0$stipend)
 await "their first close" 60 '[ $(status open_epoch) -gt $(status amendments.since) ]' || exit 1
+# An hourly epoch closes while the honest validators are up, and they claim at once. So they miss one close under the new terms.
+if [ $stipend = 0 ]; then
+  kill -STOP $users
+  await "an idle chain" 90 'open=$(status open_epoch); [ $(status recorded_epoch) = $((open - 1)) ] && ledger Epoch "{\"number\": $open}" | jq -e ".epoch.messages == 0"' || exit 2
+  stop validator1 validator2 validator3
+  kill -CONT $users
+  await "the liars' two claims" 30 '[ $(ledger Seats | jq "[.seats[].claims | . // 0 | tonumber] | add") = 2 ]' || exit 2
+  for name in validator1 validator2 validator3; do start $name; done
+fi
 squats 1
 before=$(unearned) burnt=$(status burnt)
 stop validator3
@@ -79,7 +82,7 @@ while [ "$(status height)" -lt $((left + 2 * lapse)) ] || { [ $stipend -gt 0 ] &
   sleep 0.2
 done
 [ "$(status burnt)" -gt "$burnt" ] || fail "NO LIAR LOST A BOND: $(tail -1 attack.log)"
-for n in $(seq "$(status confirmed_epoch)"); do ledger Epoch "{\"number\": $n}"; done | jq -r .epoch.claimant >claimants.log
+for n in $(seq "$(status amendments.since)" "$(status confirmed_epoch)"); do ledger Epoch "{\"number\": $n}"; done | jq -r .epoch.claimant >claimants.log
 grep -qvE "$player|$unnamed|$absentee" claimants.log || fail "NO LIAR POSTED A TRUE CLAIM FIRST, SO THIS RUN SHOWS NOTHING"
 [ "$(unearned)" = "$before" ] || fail "THE STIPENDS ARE OFF BY $(($(unearned) - before)) CENTS"
 if [ $stipend = 0 ]; then
