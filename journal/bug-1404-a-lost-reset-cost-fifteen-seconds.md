@@ -6,4 +6,4 @@
 
 **Fix.** The Go client and the load's users send a keepalive after 3 s of silence, and then every 2 s. An orderly close would be repeated by the server, but would let a flood keep state in its kernel.
 
-**Not mended.** The TypeScript client has no sockets to set, and still waits for its 15 s. No test in the repository loses a reset: the evidence is [the runs](own-connections.md).
+**Not mended.** The TypeScript client has no sockets to set, and still waits for its 15 s. No test in the repository loses a reset: the evidence is [runs 9 and 10](own-connections.md). Once the backlog had gone, about 140 moves straggled in with the fix, and 2,400 without. The worst p99 did not improve.
