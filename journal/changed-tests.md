@@ -695,3 +695,24 @@ These were read against their diffs, and run.
 
 With bug 1480, the tests that call `Fold` name the format, and `TestNoTheftAtAnyTraceLengthOrWidth` names edition 0. The replicas' continuous tests and the provider's decoys take their truth's format from the chain.
 Their draws and assertions are the same. Continuous scenarios now play edition 2. Nobody else has checked these.
+
+## A second reading of the storage's tests, and of the replica's parting
+
+A star marks a test that failed when a fault was planted. The others were read.
+
+| test | verdict |
+|---|---|
+| `expectKeys`* (no run is deleted) | It allows a pruned block's keys while its run lives, which is the design. It is still an exact equality. |
+| `TestATableOfTheSameNameAndSize…`* (tables have no salt) | As strict. |
+| `TestAPageThatWasIndexedWithoutItsPayees…` | Rightly deleted, since such an index is now built again. No other test's name has gone since `9d7437e7`. |
+| the callers of `Withdrawals`, `Put` and `RunOn`; `TestAnOlderIndexIsBuiltAgain…`; the alerts' tests | As strict. Only calls and names changed, or a case was added. The table of ids changed no test. |
+| `TestALargeBlockWaitsForOneFlushOfTheLog`, and its new neighbour* (the directory is not flushed) | Stricter, since its mark is gone. |
+| `TestTheRunbookAsksForTheDiskThatTheConstantsNeed` | **Weaker, as the promise is.** The advised disk no longer holds 30 days of full blocks. The refusal of users stands in for that, and had [bug 1422](bug-1422-the-reserve-was-too-small-to-work-in.md). |
+| `TestAReplicaSaysOnceThatItsEmptyDiskIsTooSmall` | As strict about the warning. It passes the old size, which no replica now uses. |
+| the two tests of a barrier | Stricter, since the barrier is real. |
+| the peers' listener; `TestReplicasComeBackWhileStrangersCall` | As strict. The 42 bytes match today's preauth, though nothing ties them to it. The listener's patience went from 0.8 to 2 s unlisted, and no assertion there is about time. |
+| the two tests of heads; `TestASeatThatDoesNotReadHasOnePieceKeptForIt` | As strict. The last sums over every seat, and still requires a full buffer first. |
+| `TestTheFirstEpochOfNewTermsKeepsItsForecast`* (the old rule) | Stricter about the wait. No case now has a slow upload, so nothing there comes near the latest block that is promised. |
+| `swallowAnswers` | Its fault is back. We printed the frames: 43 backings of exactly its limit passed, the longer ones had over 2,000 bytes, and all five breaks were spent. |
+| the wallet page's repeats | Stricter. Four different bodies must be answered, and the balances are still exact. |
+| `defenders.sh hourly` | **Weaker, and mended.** The validators missed the first close, so the liar's true claim came before any defender was named. They now miss a close under the new terms, and only those epochs count. |
