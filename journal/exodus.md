@@ -76,7 +76,12 @@ At 15,000, `1bacc1fe` took 156 and 111. The [roofline](intake.md) is 13 and 10, 
 | batches on one goroutine, and parking | 500 to 850 | 6,126 | 2,734 | 1,752 |
 | and answers at the commit, and the index in runs | 300 to 430 | 2,765 | 2,406 | 628 |
 
-Before either, on starved cores, batches kept the ledger from making a block for 96 s.
+Before either, on starved cores, batches kept the ledger from making a block for 96 s. All the changes together, by turns on 12 cores of a quiet machine, with three runs of `gateways.toml` each:
+
+| | leader, µs | follower, µs | bytes written | p99 after the first epoch, ms |
+|---|---|---|---|---|
+| `3a21db14` | 106 to 109 | 75 to 80 | 1,573 to 1,685 | 2,617 to 3,192 |
+| `046d27d3` | 74 to 79 | 51 | 420 to 426 | 2,250 to 2,292 |
 
 **One tip stopped the exodus.** With two providers and `fast_share = 0.02`, blocks held 2,750 withdrawals and the p99 was 38 s. That was bug 1380. After its fix all 6,006 offers were bought, with a p99 of 3.9 s, for under a twentieth of a core at each provider.
 
@@ -85,5 +90,8 @@ Before either, on starved cores, batches kept the ledger from making a block for
 - **The moment of the kill matters.** Six kills at the full rate left gaps of 2.1 to 3.2 s. After the longest, the first block took only half of the backlog, and saves took up to 4.7 s.
   By our estimate that is 2% of a full epoch, so such a kill would pass the limit on gaps and miss that on `save_p99_ms`. Followers could stand for election as soon as the leader's connections are reset.
   We did not build that, since whoever can reset or crowd out connections could then depose a leader at once.
+  We then cut the exodus to 64 s, with a window of 32 and one full epoch, and moved the kill by thirds of a block. At `e3085c89` the gaps were 2.4, 2.9 and 2.3 s, and the p99s 2.4, 2.75 and 2.3 s.
+- **Twelve cores leave little to spare.** By turns with those runs, `0ff22be7` had p99s of **17.5, 6.1** and 2.3 s. In the first two the host withheld 196 and 66 core-seconds, and the load itself left late.
+  But a run of the later commit lost 87 and kept up, so the cause is not proved. All six paid everyone rightly.
 - A replica that restarts listens before it has read its disk, which took 5 s. Users who dialled it meanwhile waited up to 4.3 s.
 - In one small run, which other programs disturbed, a block that paid 120,579 withdrawals was followed by a gap of 3.9 s. The whole run's 15 larger ones were on time.
