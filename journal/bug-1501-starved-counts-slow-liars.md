@@ -17,4 +17,18 @@ The liars are one process on the same cores, and no tick waits for a seat to tel
 
 **Not known.** Why the liars were silent for those ticks. They may have lacked a core, or been following the starved replica. The record of the 51 was not examined.
 
-**Nothing was changed.** The drill needs cores of its own, which `.ci/long` gives it.
+**That limit was not changed.** The drill needs cores of its own, which `.ci/long` gives it.
+
+## The floor of 900 ms, and its heir
+
+On cores of its own the drill met every upper limit, and missed its floor: the longest gap between ticks was 649 ms, and had to be 900. That floor showed that the fault bit while each tick waited for the leader's own round of the seats.
+Ticks no longer wait for that. `starved-three` keeps the floor.
+
+The heir has the same seed, load, fault and upper limits, and two floors. `leader_frozen_s` must be 45, of the 56 that the fault should give. It is sampled from the kernel's view of the process, so crowded cores cannot meet it by accident.
+And some gap must be 300 ms, which is two of the leader's pauses. A floor on `elections` would not do, since the leader hands over in some runs and not in others.
+
+| run, on crowded cores | `leader_frozen_s` | `tick_gap_max_ms` | verdict |
+|---|---|---|---|
+| as written | 54.9 | 1,877 | passes |
+| no fault | 0 | 110 | misses both floors |
+| a follower is starved instead | 0 | 105 | misses both floors |

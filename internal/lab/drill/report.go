@@ -73,6 +73,9 @@ type Report struct {
 	Damage        []Damage `json:"damage"`
 	WholeArchives int      `json:"whole_archives"` // 0 unless they were audited
 
+	// LeaderFrozenS is for how long the first leader that was found frozen was so, by samples.
+	LeaderFrozenS float64 `json:"leader_frozen_s"`
+
 	// HangsFelt counts the Hangs that kept some call waiting. DiskCalls are the kinds
 	// of call that were made by the nodes that a hang could have hit.
 	HangsFelt int      `json:"hangs_felt"`
@@ -142,6 +145,7 @@ func (s *supervisor) report() *Report {
 		Recoveries: []Recovery{}, Notes: []string{}, Derived: append([]string{}, s.Derived...),
 	}
 	r.Machine.StarvedLeaderMS, r.Machine.StarvedHonestMS = s.starvedLeader.total(), s.starvedHonest.total()
+	r.LeaderFrozenS = s.frozenLeader.total.Round(pollTime).Seconds()
 	slices.Sort(s.lags)
 	if len(s.lags) > 0 {
 		r.Machine.LagP99MS = s.lags[len(s.lags)*99/100].Milliseconds()

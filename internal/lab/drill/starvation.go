@@ -1,10 +1,12 @@
 package drill
 
 import (
+	"cmp"
 	"os"
 	"slices"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/internal/lab/process"
 	"github.com/kestrel-bridge/kestrel/internal/lab/record"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
@@ -69,6 +71,19 @@ func (s *starvation) total() (millis int64) {
 	return millis
 }
 
+// freeze follows the first leader that is found frozen, even once it has handed over. It shows that a fault took effect.
+type freeze struct {
+	pid   int
+	total time.Duration
+}
+
+// sample counts a span if the process is frozen at its end.
+func (f *freeze) sample(leader int, span time.Duration) {
+	if pid := cmp.Or(f.pid, leader); process.Frozen(pid) {
+		f.pid, f.total = pid, f.total+span
+	}
+}
+
 // watchStarvation samples until the run ends. Where the system does not say who waited, nothing is excused.
 func (s *supervisor) watchStarvation() error {
 	recent := []cpuUse{s.cpuUse()}
@@ -84,7 +99,9 @@ func (s *supervisor) watchStarvation() error {
 		if needsTaps(s.Scenario) || s.cutsLinks() { // Their answers then go through this process.
 			honest = append(honest, os.Getpid())
 		}
-		s.starvedLeader.sample(last.at, now.at, waitsOf(s.replicas[s.leading()].PID()), share)
+		leader := s.replicas[s.leading()].PID()
+		s.frozenLeader.sample(leader, now.at.Sub(last.at))
+		s.starvedLeader.sample(last.at, now.at, waitsOf(leader), share)
 		s.starvedHonest.sample(last.at, now.at, waitsOf(honest...), share)
 	}
 	return nil

@@ -29,6 +29,7 @@ type supervisor struct {
 
 	// These belong to watchStarvation until it returns.
 	starvedLeader, starvedHonest starvation
+	frozenLeader                 freeze
 
 	// The rest belongs to the goroutine that called Run.
 	stopStuffing      func()

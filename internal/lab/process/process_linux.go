@@ -87,6 +87,11 @@ func liveUsage(pid int) (Usage, bool) {
 	return Usage{time.Duration(user+system) * clockTick, peak << 10, written}, true
 }
 
+// Frozen reports whether the kernel says that a signal has stopped a process.
+func Frozen(pid int) bool {
+	return strings.HasPrefix(procField(fmt.Sprintf("/proc/%d/status", pid), "State"), "T")
+}
+
 // Processor names this machine's processor.
 func Processor() string { return procField("/proc/cpuinfo", "model name") }
 

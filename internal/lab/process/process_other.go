@@ -29,5 +29,8 @@ func confine(int, []int) error { return errNotLinux }
 
 func liveUsage(int) (Usage, bool) { return Usage{}, false }
 
+// Frozen reports false, since only Linux is asked.
+func Frozen(int) bool { return false }
+
 // Processor names this machine's processor.
 func Processor() string { return runtime.GOARCH }

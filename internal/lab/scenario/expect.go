@@ -51,6 +51,7 @@ type Limits struct {
 	ReplayedEpochs   *float64 `toml:"replayed_epochs"`
 	DamagedFiles     *float64 `toml:"damaged_files"`
 	HangsFelt        *float64 `toml:"hangs_felt"`
+	LeaderFrozenS    *float64 `toml:"leader_frozen_s"`
 	WholeArchives    *float64 `toml:"whole_archives"`
 	Bought           *float64 `toml:"bought"`
 	BoughtOverdrafts *float64 `toml:"bought_overdrafts"`
