@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -15,9 +16,11 @@ func TestEveryFileReplacedByAnother(t *testing.T) {
 	h := newHistory()
 	whole := h.stored(t, 10*busyEvery)
 	files := slices.DeleteFunc(storagetest.Files(whole, "/archive"), func(path string) bool { return sizeOf(t, whole, path) == 0 })
+	cases := 0
 	for _, path := range files {
 		for _, other := range slices.DeleteFunc(slices.Clone(files), func(other string) bool { return other == path }) {
-			t.Run(path+" by "+other, func(t *testing.T) {
+			cases++ // By its last digit, .ci/race shares them among processes.
+			t.Run(fmt.Sprintf("%d %s by %s", cases%10, path, other), func(t *testing.T) {
 				t.Parallel()
 				disk := clone(whole)
 				must(t, vfs.Copy(disk, other, path))
