@@ -96,7 +96,8 @@ class Judge(Upkeep):
             o, flaw, reason = self.orders.get(c['ask']['id']), c['ask'].get('flaw'), r['reason']
             if flaw:
                 promise = dict(kept_seat='P98', unbonded='P11', expired='P12', late='P12', paid_page='P15', forged_page='P15', bad_tag='P92', not_enabled='P92', account_too_dear='P93').get(flaw, 'P13')
-                self.must(f'{promise} refused: {flaw}', not r['height'] and reason in REFUSED_AS.get(flaw, {flaw}) | {'busy', 'expired'}, c)
+                no_such_page = flaw == 'forged_page' and reason == 'malformed' and self.pays_only_deposits(c['got']['height'])
+                self.must(f'{promise} refused: {flaw}', not r['height'] and (no_such_page or reason in REFUSED_AS.get(flaw, {flaw}) | {'busy', 'expired'}), c)
             elif o and 'reference' in o and (reason == 'reference_taken' or r['height'] and r['id'] != o['id']):
                 continue  # It speaks of another order: see `references`.
             elif o and r['height']:
@@ -106,6 +107,11 @@ class Judge(Upkeep):
                 self.must('P19 an expired order is in no block', not o['height'] and self.heard.at(c['t'] + 1) >= o['expiry'], c, o.get('move'))
             elif o:
                 self.must('P25 a valid move is not turned away', reason == 'busy' or reason in QUOTE_FAILED and 'quotes' in c['ask'], c)
+
+    def pays_only_deposits(self, height):
+        """Whether the oldest unpaid epoch has no withdrawal, and so no page 0."""
+        unpaid = [n for n, e in self.epochs.items() if 0 < e['confirmed'] <= height < e['paid']]
+        return bool(unpaid) and not self.epochs[min(unpaid)]['withdrawals']
 
     def replay(self):
         ledger, kestrel, received, sent = (collections.defaultdict(list) for _ in range(4))
