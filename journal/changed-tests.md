@@ -716,3 +716,15 @@ A star marks a test that failed when a fault was planted. The others were read.
 | `swallowAnswers` | Its fault is back. We printed the frames: 43 backings of exactly its limit passed, the longer ones had over 2,000 bytes, and all five breaks were spent. |
 | the wallet page's repeats | Stricter. Four different bodies must be answered, and the balances are still exact. |
 | `defenders.sh hourly` | **Weaker, and mended.** The validators missed the first close, so the liar's true claim came before any defender was named. They now miss a close under the new terms, and only those epochs count. |
+
+## A starved leader, full disks and streamed frames
+
+These were read by someone who did not change them.
+
+| test | verdict |
+|---|---|
+| `starved`: its floor on the gap between ticks falls from 900 ms to 300, and it gains `leader_frozen_s` | It had failed with 649 ms, on cores of its own. That floor required ticks to wait for the leader's own round, which they no longer do. The fault, the seed and every upper limit are the same, and `starved-three` keeps the 900. |
+| `disks-nearly-full.sh`, `disks-fill-in-a-dispute.sh` | Each starts with more room, since the reserve that it probes has grown. The second still fills the disks until users are refused. Nothing now plays a game on a disk that something else has filled beyond the reserve. |
+| `defenders.sh hourly` | Stricter: the liar's true claim must fall under the new terms. |
+| the outside check's forged page | It still needs a refusal with no height, and takes `malformed` only where the epoch has no such page. |
+| the provider's decoys, and the replica's continuous tests | They build their histories in the chain's own format. No assertion changed. |
