@@ -672,7 +672,7 @@ Bug 1125's check is still an exact equality, and takes the price from the checke
 | `TestAValidatorHasNoOtherWayOutOfItsProcess` | As strict. The entropy coder reaches nothing. |
 
 `tools/peerfaults/thin-link` **failed once** meanwhile, at a load average of 150: the wiped replica's gate opened, and it then stood at one height for 35 s. To find whether that was new, we ran it by turns with `9d7437e7`.
-That was sound after 19, 17, 26 and 36 s, and this code after 30, 25 and 30. Both fill 79 to 88% of the link, with the same traffic, and the loan has no part in it. The failure is not traced. One suspect is the fix of bug 1320, which restarts the probes at their full rate once more.
+That was sound after 19, 17, 26 and 36 s, and this code after 30, 25 and 30. Both fill 79 to 88% of the link, with the same traffic, and the loan has no part in it. [Bug 1460](bug-1460-copies-of-an-append-filled-a-thin-link.md) has the likely cause.
 
 ## The lobbies
 
