@@ -374,3 +374,28 @@ func TestADeadReplicasCallersSpreadOverTheOthers(t *testing.T) { // bug 1403
 		t.Errorf("they went on to %v", neighbours)
 	}
 }
+
+// Otherwise one dead replica would send it back to the liar each time (bug 1520).
+func TestAClientThatStartsAfreshAsksTheLiarLast(t *testing.T) {
+	addrs := []string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"}
+	for range 50 {
+		synctest.Test(t, func(t *testing.T) {
+			dialled := make(chan string, len(addrs))
+			c, err := client.Dial(addrs, client.WithDialer(func(_ context.Context, _, addr string) (net.Conn, error) {
+				dialled <- addr
+				return nil, net.ErrClosed
+			}))
+			if err != nil {
+				t.Fatal(err)
+			}
+			liar, fresh := c.Addr(), c.Afresh()
+			defer fresh.Close()
+			oneRound, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+			defer cancel()
+			_, _ = fresh.Status(oneRound) // Only its dialling matters.
+			if order := []string{<-dialled, <-dialled, <-dialled}; order[2] != liar {
+				t.Fatalf("it left %s, and then asked %v", liar, order)
+			}
+		})
+	}
+}
