@@ -728,3 +728,17 @@ These were read by someone who did not change them.
 | `defenders.sh hourly` | Stricter: the liar's true claim must fall under the new terms. |
 | the outside check's forged page | It still needs a refusal with no height, and takes `malformed` only where the epoch has no such page. |
 | the provider's decoys, and the replica's continuous tests | They build their histories in the chain's own format. No assertion changed. |
+
+## A crowd's turns, strides and incomplete records
+
+Someone who did not make them read the fixes of bugs 1400 and 1402 to 1404. They edit no existing assertion and no scenario's file, but change what some of those meet. No scenario was run for this reading.
+
+| test | verdict |
+|---|---|
+| the outside check's use of `kestrel check` | **Weaker, and mended** as [bug 1521](bug-1521-an-incomplete-record-passed.md). Nobody else has checked the mending. |
+| drills | As strict. Only `kestrel load` marks a record as incomplete, and `kestrel check` fails if any answer is unjudged. |
+| `rush`, `mob`, `burst`, `overload` | As strict. They set two turns, and their users try once. 1,024 callers may now wait to start, where 512 could, under the same limits on the p99. |
+| other floods of the public port | As strict. On a replica of 6 to 15 cores the flood gets more turns than it did, and so do the users. |
+| `exodus`, `exodus-small` | **The workload is kinder after a replica dies.** Users with their own connections spread over the survivors, and notice a lost reset in 3 s. The Go client does both, the TypeScript client only the first. No scenario now has such a crowd fall on one neighbour, as clients with `InOrder` would. |
+| the two tests of `maxFresh` | As strict. They have one turn, so they still reach the bound. |
+| tests that dial `InOrder` | As strict. Their stride is 1, in both clients. |

@@ -23,6 +23,12 @@ def tool(name, *command):
         return subprocess.Popen(command, stdout=log, stderr=log)
 
 
+def violations(report):
+    """An answer whose block is not in the record counts as lost, since a ledger that had dropped its last blocks would look the same."""
+    beyond = [dict(rule='lost', unjudged=report['unjudged'])] if report.get('unjudged') else []
+    return (report.get('violations') or []) + beyond
+
+
 def deal(seed, half, rest):
     """Shuffles the themes. Two chains whose seeds are 2n - 1 and 2n play one half each of the first ones."""
     themes = sorted(THEMES.keys() - FIRST_THEMES - LATEST_THEMES.keys() if rest else FIRST_THEMES if half else THEMES)
@@ -109,7 +115,7 @@ def play(c, args):
         checked = subprocess.run(['bin/kestrel', 'check', 'lab', '--json', f'--reference-blocks={memory}'], capture_output=True, text=True)
         open('logs/kestrel-check.json', 'w').write(checked.stdout + checked.stderr)
         report = json.loads(checked.stdout or '{}')
-        record.event('second_model', memory=memory, epochs=len(report.get('epochs') or []), violations=report.get('violations') or [])
+        record.event('second_model', memory=memory, epochs=len(report.get('epochs') or []), violations=violations(report))
     u.reading = False
     for node in reversed(c.nodes):
         if node.wanted:

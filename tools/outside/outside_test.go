@@ -12,6 +12,8 @@ func TestAWaitGoesOnAfterALapse(t *testing.T) { python(t, "faults_test.py") }
 
 func TestTheJudgePlantsALostOrderThoughAllIsPruned(t *testing.T) { python(t, "judge_test.py") }
 
+func TestAnIncompleteRecordIsNoPass(t *testing.T) { python(t, "check_test.py") }
+
 func python(t *testing.T, file string) {
 	said, err := exec.CommandContext(t.Context(), "python3", "-B", file).CombinedOutput()
 	if err != nil {
