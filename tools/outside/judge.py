@@ -766,6 +766,7 @@ def is_last_lookup_of_a_saved_order(c):
 
 
 def told(reason): return answer('Ledger/Submit', lambda c: 'reference' in JUDGE.orders.get(c['ask']['id'], {}) and c['receipt']['reason'] == reason)
+def has_its_name_alone(o): return sum(s.get('reference') == o['reference'] for s in JUDGE.saved) == 1
 def is_a_late_copy(c): return 'batch' in c['ask'] and c['receipt']['height'] and any(d['t'] < c['began'] and d.get('receipt', {}).get('height') for d in JUDGE.orders[c['ask']['id']]['copies'])
 def event(name, fits=lambda e: True): return lambda e: e.get('event') == name and fits(e)
 def waiting(c): return c['got'].get('move', {}).get('withdrawal', {}).get('stage') in ('STAGE_CLAIMED', 'STAGE_DISPUTED')
@@ -805,7 +806,7 @@ DOCTORINGS = [
     ('P40', lambda e: e.get('event') == 'stream' and len(e['blocks']) > 2, lambda e: e['blocks'].pop(1)),
     ('P67', event('order', has_a_twin), lambda e: e.update(reference=twin(e)['reference'])),
     ('P68', told('duplicate'), lambda c: add(c['got']['receipts'][0], 'salt', 1)),
-    ('P68', told('ok'), lambda c: c['got']['receipts'][0].update(reason='reference_taken', height=0)),
+    ('P68', lambda c: told('ok')(c) and has_its_name_alone(JUDGE.orders[c['ask']['id']]), lambda c: c['got']['receipts'][0].update(reason='reference_taken', height=0)),
     ('P69', answer('by reference', lambda c: c['got'].get('move', {}).get('saved', 0) > max(0, c['got']['height'] - 100)), lambda c: c['got'].pop('move')),
     ('P70', event('twice', lambda e: e['codes'].count(3) == 2), lambda e: e.update(codes=[0])),
     ('P70', event('client', lambda e: e['name'] == 'command'), lambda e: e.update(result='unknown', since=10**9)),

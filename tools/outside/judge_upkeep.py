@@ -42,7 +42,7 @@ class Upkeep:
         for f in spells:
             for o in (o for o in self.orders.values() if f['t'] + NOTICE_S < o['t'] < f['over'] - 1 and o['kind'] != 'stake'):
                 taken = 0 < o['height'] <= self.heard.at(f['over'] - 1)
-                self.must('P103 they take no paid move, and at last no free one', not taken or f['detail'] == '25' and o['kind'] == 'withdraw' and o['move']['fee'] + o['move']['tip'] == 0, f, o.get('move'))
+                self.must('P103 they take no paid move, and at last no free one', not taken or f['detail'] == 'free withdrawals' and o['kind'] == 'withdraw' and o['move']['fee'] + o['move']['tip'] == 0, f, o.get('move'))
             self.must('P103 and meanwhile a game is won and paid', any(self.heard.at(f['t']) < e['paid'] <= self.heard.at(f['over']) for e in self.epochs.values()), f)
         for o in (o for o in self.orders.values() if any('leaving' in c['ask'] for c in o['copies'])):
             self.must('P103 a free withdrawal is saved while paid moves are refused', o['height'], o['copies'])

@@ -1,5 +1,5 @@
 """Themes for what an operator meets over a chain's life: a rush, disks that fill, a backup that rots, another release, and defenders."""
-import glob, hashlib, os, pathlib, signal, subprocess, threading, time
+import contextlib, glob, hashlib, http.client, os, pathlib, re, signal, subprocess, threading, time
 from cluster import sh
 from faults import WINDOW, until
 from gateway import Gateway
@@ -31,25 +31,31 @@ class Upkeep:
         for thread in threads:
             thread.join()
 
-    def nearly_full(self, _, part):
-        """Leaves so small a part of each replica's disk. A small disk keeps a twentieth for free withdrawals and games, and a fortieth for games."""
+    def nearly_full(self, _, room):
+        """Leaves each replica a hundredth of its disk less than the reserve that it states, or else only a forty-fifth of the disk."""
         for node in self.c.replicas:
             s = os.statvfs(node.disk.path)
-            sh(f'fallocate -l {(s.f_bavail - s.f_blocks // part) * s.f_frsize} {node.disk.path}/ballast{part}')
+            left = s.f_blocks * s.f_frsize // 45 if room == 'games' else self.reserve(node) - s.f_blocks * s.f_frsize // 100
+            sh(f'fallocate -l {s.f_bavail * s.f_frsize - left} "{node.disk.path}/ballast-{room}"')
         yield
         for node in self.c.replicas:
-            os.remove(f'{node.disk.path}/ballast{part}')
+            os.remove(f'{node.disk.path}/ballast-{room}')
+
+    def reserve(self, node):
+        with contextlib.closing(http.client.HTTPSConnection(node.host, node.port, timeout=8, context=self.record.tls)) as c:
+            c.request('GET', '/metrics')
+            return int(float(re.search(r'^kestrel_ledger_disk_reserve_bytes (\S+)', c.getresponse().read().decode(), re.M)[1]))
 
     def theme_filling(self):
         """The fault names no replica, so the judge excuses no late block and no exit."""
         u, leavers = self.users, [self.new_account(1) for _ in range(3)]
         until(lambda: self.reached(WINDOW // 2), 150)
-        with self.fault('nearly_full', [], 25):
+        with self.fault('nearly_full', [], 'free withdrawals'):
             time.sleep(7)
             for key in leavers:
                 o = u.order(key, 'withdraw', key.address, 5, life=10)
                 u.deliver(o, lambda: [u.submit(o, leaving=True)], tips=[0])
-            with self.fault('nearly_full', [], 45):
+            with self.fault('nearly_full', [], 'games'):
                 time.sleep(7)
                 yield
 
