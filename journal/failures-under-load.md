@@ -21,4 +21,6 @@ The same chain, played again, had a median of 8. A quarter of its forecasts were
 | Leave out the forecasts that a fault overtook | Nothing would judge them. |
 | **Take off the ticks that the game was seen to lose after a later fault began** | Chosen. The overtaken ones are then off by 17. The limit is the same, and the record fails it if every forecast is moved by 35 blocks either way. |
 
+Its second reader found that rule less strict, and put the old one back: see [bug 1440](bug-1440-a-forecast-that-a-fault-overtakes.md).
+
 **This rule was changed after it failed, and needs a second reader.** It is the old rule where no fault on the clock or the validator follows a forecast. Otherwise it is laxer by the ticks that were lost, and stricter with a forecast that is too late.

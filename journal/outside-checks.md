@@ -2,6 +2,59 @@
 
 [The present state](../docs/promises.md) is in the manual. This is the record of every run, the newest first.
 
+## The check of 62beefe4
+
+It was run once, to its end, with the new seed 1331, in 26 minutes on 16 cores. **It failed on two rules and one planted error, and all three were the check's own faults.**
+No lie won, no saved order was seen to be lost, and nothing was paid twice. Both controls' lies won, and 553 of 554 planted errors were caught.
+Whoever ran it had written none of the bridge but the fix of [bug 1441](bug-1441-in-doubt-half-a-lifetime-early.md). Streamed frames were not yet the default, and bug 1460 was not yet fixed.
+
+| chain | themes | lies | faults | recorded calls | orders saved | rules held | rules broken |
+|---|---|---|---|---|---|---|---|
+| first | 10 | 210 | 98 | 151,229 | 5,750 | 160 | 0 |
+| second | 10 | 169 | 83 | 156,601 | 5,034 | 170 | 0 |
+| third | 10 | 132 | 40 | 157,551 | 5,824 | 158 | 0 |
+| fourth | 3 | 14 | 11 | 70,557 | 2,677 | 148 | 0 |
+| fifth | 3 | 14 | 12 | 69,403 | 2,250 | 149 | 0 |
+| sixth | 3 | 42 | 12 | 85,685 | 2,474 | 158 | 0 |
+| seventh | 4 | 26 | 17 | 101,222 | 3,714 | 145 | 0 |
+| eighth | 3 | 53 | 8 | 81,278 | 3,057 | 155 | 0 |
+| ninth | 2 | 13 | 56 | 70,964 | 1,836 | 154 | 0 |
+| continuous | 10 | 67 | 85 | 172,159 | 6,428 | 181 | 0 |
+| amended | 5 | 45 | 100 | 130,731 | 3,907 | 193 | 0 |
+| application | 4 | 40 | 31 | 72,285 | 2,732 | 189 | 1 |
+| large | 4 | 56 | 44 | 122,436 | 7,471 | 186 | 1 |
+| upgraded | 4 | 93 | 42 | 98,572 | 4,452 | 169 | 1 |
+
+| failed | what happened | what changed |
+|---|---|---|
+| P15, once, in `application` | A forged page 0 was refused as `malformed`, which the rule did not list. Its epoch had only deposits, and so no such page. | That reason is allowed only while the oldest unpaid epoch has no withdrawal. The same record then passed. |
+| P103, in `large` and `upgraded` | Free withdrawals were refused with about 85 MB left. The theme had copied its thresholds from the code, and the fix of bug 1422 then kept 256 MB for games. | The theme leaves the reserve that each replica states, less the same hundredth of the disk. No rule changed. |
+| An error planted for P68, in `third` | It called a name taken which a move had indeed had, 727 blocks before. So it was no error. | It avoids such names, and is caught in the same record. |
+
+**All three were changed after they failed,** and someone else read each change.
+
+The longest gap between blocks with no fault was 0.65 s, of 0.8. The worst median error of `expected` was 8 blocks, of 25, by [the old rule, which is back](bug-1440-a-forecast-that-a-fault-overtakes.md). One block took 3,078 of the check's orders.
+
+### The two chains again
+
+They were played with the same seeds at `a61d01fb`, which has streamed frames, on four cores. `upgraded` had only its first two themes. They had 47 faults and 177,666 calls, and P103 held in both, as did every other promise.
+**But `large` failed a rule of the check itself:** in `filling` the liars made no claim in time, so no lie met the full disks there. That was not traced, and not played again. In `upgraded`, 40 lies did.
+
+Two tries before that crashed on slips in the changed theme: a missing import, and a space in a path. Four other chains that began beside the first were stopped to free the cores, after the continuous control had failed as it must.
+The second try's cut records break many rules, of balances among them. The users had not yet looked up 626 settlements, and every balance below the first of those was exact. Nor had they looked up the two orders whose receipts were traced. With both chains on four cores, one block also took 0.83 s.
+
+### What was new
+
+P99 to P108 were listed from the documents, and P65, P97 and P98 got rules. Three new chains play them, so the older ones keep their workload. P107 and P108 have no rule.
+Short trials found bug 1441, and one block of 1.16 s on cores that were 97% busy, which was not traced. They also showed three wrong guesses of the check's:
+
+- A chain that `1bacc1fe` founded is no trial, so it must not say that it is one. Its clock stood until the replicas got `without = ["uplink"]`, as the changelog says that they must.
+- A backup counts a block that it mends among its new ones.
+- `lapse_ticks` does not shrink with `unbond_blocks`, so that chain sets it to 400.
+
+When the runbook was shortened it lost some promises, which [the list](../tools/outside/PROMISES.md#batches-large-blocks-and-upkeep) keeps. Three others grew weaker in the same days.
+The wait of 700 blocks gained two exceptions in the README. The stated disk no longer holds 30 days of full blocks. And a backup reads all of itself only with `--verify`.
+
 ## The check of 6d73c935
 
 It was run once, to its end, with the new seed 1076, in 21 minutes on 16 cores. **It failed on two rules, both on the amended chain, and both rules were wrong.**
