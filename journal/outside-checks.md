@@ -38,7 +38,7 @@ The longest gap between blocks with no fault was 0.65 s, of 0.8. The worst media
 ### The two chains again
 
 They were played with the same seeds at `a61d01fb`, which has streamed frames, on four cores. `upgraded` had only its first two themes. They had 47 faults and 177,666 calls, and P103 held in both, as did every other promise.
-**But `large` failed a rule of the check itself:** in `filling` the liars made no claim in time, so no lie met the full disks there. That was not traced, and not played again. In `upgraded`, 40 lies did.
+**But `large` failed a rule of the check itself:** in `filling` the liars made no claim in time, so no lie met the full disks there. That was not traced, and not played again. In `upgraded`, 40 lies did. That chain had no line in which to plant the error for P71, since its restore was left out.
 
 Two tries before that crashed on slips in the changed theme: a missing import, and a space in a path. Four other chains that began beside the first were stopped to free the cores, after the continuous control had failed as it must.
 The second try's cut records break many rules, of balances among them. The users had not yet looked up 626 settlements, and every balance below the first of those was exact. Nor had they looked up the two orders whose receipts were traced. With both chains on four cores, one block also took 0.83 s.
