@@ -184,6 +184,8 @@ func (g *Guard) ownState() state {
 	switch m := g.own.Load(); {
 	case m == nil || time.Since(m.at) > patience:
 		return silent
+	case m.TotalBytes == 0:
+		return roomy
 	case float64(m.AvailBytes) < g.reserve(m, full):
 		return full
 	case float64(m.AvailBytes) < g.reserve(m, short):

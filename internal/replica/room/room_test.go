@@ -72,3 +72,14 @@ func TestGamesKeepRoomForTheLogAndForACompaction(t *testing.T) { // bug 1422
 		})
 	}
 }
+
+// Bug 1502.
+func TestADiskThatCannotSayHasRoomForACompactionToo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var g Guard
+		g.own.Store(&measure{at: time.Now(), compaction: 1})
+		if got := g.ownState(); got != roomy {
+			t.Errorf("its state is %d", got)
+		}
+	})
+}
