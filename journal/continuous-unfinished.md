@@ -4,7 +4,6 @@ The designs are in [continuous-settlement](continuous-settlement.md), [continuou
 
 ## Not run
 
-- `guard`, in which a validator is wiped at the guard's limits. Only a smaller copy has run, and [a benchmark](packing.md) of the recovery alone.
 - `agree`, `weekday` and `holdout` on the finished code. Each ran once, before bugs 1040 to 1141 were mended.
 - The mutation tests on the new files of the hearing, and on amendments.
 - A replica that is behind fetching annals from its peers.
@@ -12,8 +11,6 @@ The designs are in [continuous-settlement](continuous-settlement.md), [continuou
 
 ## Failures that are not traced, and have no marked test
 
-- `starved`, as it was at `1bacc1fe`, was played twice on crowded cores. Its wait was 51 ticks and then 41, where 42 are allowed. The old program took 37. No promise broke, and no lie gained a tick. Its own liars can be that slow: see [bug 1501](bug-1501-starved-counts-slow-liars.md).
-  We suspect that a starved leader now gives each of the 17 moves two ticks, which leaves the window of 37 no slack. An [earlier run](hearing.md) missed its floor of 900 ms on a late tick.
 - `tools/repro/backup-cut-short.sh` once gave up on a record after a restore, on crowded cores. Its epochs had been slow throughout, so we suspect withheld ticks. [It has not been made to fail again](failures-under-load.md).
 
 ## The lab
