@@ -17,7 +17,8 @@ func TestADownloadMovesToTheNewRecordIfTheOldStateHasGone(t *testing.T) {
 		w.busyUntil(300, func(now progress) bool { return now.paid >= 38 })
 		released := make(chan struct{})
 		w.intercept(func(s sparring.Step) {
-			if want, ok := s.Message.(seatwire.Want); ok && parts.ID(want) == parts.IndexOf(w.genesis.Start) {
+			// The inboxes are asked for beside the state. If they all came first, it would need no newer state.
+			if want, ok := s.Message.(seatwire.Want); ok && (parts.ID(want) == parts.IndexOf(w.genesis.Start) || want.Epoch == 1) {
 				<-released
 			}
 		})
