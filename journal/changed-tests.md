@@ -742,3 +742,4 @@ Someone who did not make them read the fixes of bugs 1400 and 1402 to 1404. They
 | `exodus`, `exodus-small` | **The workload is kinder after a replica dies.** Users with their own connections spread over the survivors, and notice a lost reset in 3 s. The Go client does both, the TypeScript client only the first. No scenario now has such a crowd fall on one neighbour, as clients with `InOrder` would. |
 | the two tests of `maxFresh` | As strict. They have one turn, so they still reach the bound. |
 | tests that dial `InOrder` | As strict. Their stride is 1, in both clients. |
+| `TestADownloadMovesToTheNewRecordIfTheOldStateHasGone` | It holds back one more part, so that it always meets its fault. The assertion is the same. |

@@ -5,6 +5,8 @@ The designs are in [continuous-settlement](continuous-settlement.md), [continuou
 ## Not run
 
 - `agree`, `weekday` and `holdout` on the finished code. Each ran once, before bugs 1040 to 1141 were mended.
+- The searches in their long form, and `tools/plant`. `TestSearch` was stopped at 31 GB, before the harness's leak was mended.
+- `siege`, `siege-at-last`, `worst`, `storm` and `dawdle`, since the intake, the index and the scout changed.
 - The mutation tests on the new files of the hearing, and on amendments.
 - A replica that is behind fetching annals from its peers.
 - Replayed endorsements and false heads, on real processes. They held by reading.

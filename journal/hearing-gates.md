@@ -16,6 +16,10 @@ Of `tools/repro`: `stopped-ticks`, `flooded-link`, `full-firewall`, `jam-under-s
 | `hung-source` | A wiped validator that reached only a follower with a hung disk claimed after 11 blocks, of 20. |
 | `far-seat lone 800` | Every true move was in by its second tick. |
 | `far-seat hung 800`, `gate 800` | So it was here, but on two cores only 350 and 347 lies had entered when five quiet ticks ended the measure. In `gate` some blocks were 5 s apart, which was not traced. |
+| `far-seat hung`, `gate` and `lone`, at `ce3c16ed` on 8 cores of their own | With 3,184 lies, all 12,864 true moves were in by their second tick in each. |
+
+`flood` failed at `9d7437e7`, on cores that other programs took from its leader for 319 s. Blocks came 15 s apart, the wait was 342 blocks, and the checker found four blocks in a row with no tick. We did not trace that further.
+At `62beefe4`, on cores of its own, it passed with a wait of 306 blocks and a best lie of 108.
 
 ## Attacks that lost their teeth
 

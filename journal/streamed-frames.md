@@ -41,7 +41,7 @@ Without AVX-512, by turns on the same 8 cores, in seconds:
 | the same, worst | 19.4, 18.3, 18.7 | 13.1, 13.0, 13.7 | 11.7, 12.4, 11.5 | **0.62** |
 
 Old is `1bacc1fe` in the first two rows. It has no continuous chains, so in the others it is the commit before the scout, and their last column was run later, by itself.
-With AVX-512, on a loaded machine, one run of each took 6.9 s and 12.1 s.
+With AVX-512, on 8 cores of their own, `1bacc1fe` took 22.4, 21.5 and 21.0 s, and `ce3c16ed` 6.0, 6.2 and 6.0. With `--worst` those were 27.1, 26.8 and 26.3, against 9.9, 9.2 and 9.7.
 
 The ordinary epoch's hashing floor is now 4.0 s, so it takes 2.6 times that. Interpreting is 2 s, and the scout and the second memory 1 s.
 **The continuous chain misses half.** It keeps under five cores busy. We take that to be its confirmed epochs, which wait for the one scout, and each pending epoch's start and end. We did not profile it.
