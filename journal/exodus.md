@@ -9,7 +9,7 @@ A wait counted from the sending, so a load that fell behind hid the ledger's del
 
 | option | verdict |
 |---|---|
-| A second, lean generator, as the earlier study had: 13 to 33 µs for each withdrawal | It had no replays, bad signatures, faults or record, so the checker could not have judged it. |
+| A second, lean generator, as a prototype had: 13 to 33 µs for each withdrawal | It had no replays, bad signatures, faults or record, so the checker could not have judged it. |
 | Several load processes in each drill | 2,000 connections a second need only 4,000 to 6,000 files. |
 | **The same script and one goroutine for each request, with gateways that gather them** | Chosen. Every key of `[load]` keeps working. The whole drill takes 80 to 110 µs for each withdrawal through a gateway, of which 30 are the signature. With the handshakes and 199 seats it takes 3 cores. |
 

@@ -13,7 +13,7 @@ checked against the blocks, and none was wrong in any run. The chain was continu
 
 | µs for each withdrawal | leader | follower |
 |---|---|---|
-| `1bacc1fe`, a call each (an earlier study) | 156 | 111 |
+| `1bacc1fe`, a call each (measured earlier) | 156 | 111 |
 | `SubmitBatch` as a goroutine for each envelope | 86, 93 | 60, 68 |
 | one goroutine, queues, and signatures together | 85, 57 | 59, 38 |
 | with the day's other changes, in the two runs of three that kept up | 52, 52 | 33, 33 |
@@ -33,7 +33,7 @@ So the ratios are 0.25 and 0.30. The rest is the index, the pool, the links, and
 
 ## What each change gained
 
-**Signatures, 16 at a time.** In the leader's profile they fell from 59 to 43 µs each. The study had 32 against 63 for groups of 64. But one bad signature wastes its whole group. With 0.5% bad,
+**Signatures, 16 at a time.** In the leader's profile they fell from 59 to 43 µs each. A prototype had 32 against 63 for groups of 64. But one bad signature wastes its whole group. With 0.5% bad,
 that is 27% of the groups of 64, and 8% of those of 16. And 16 fit one turn of the public port. A batch in which every group is spoilt costs 126 µs an envelope, against 68 alone, and less than the 145 of a
 call of its own. A stranger's host is charged for that time. Both checks follow ZIP 215, and a test compares them on points of small and mixed order, and on encodings that are not canonical.
 

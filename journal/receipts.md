@@ -6,12 +6,12 @@
 
 | option | cost | verdict |
 |---|---|---|
-| A Merkle tree of each block's moves, and signed headers | A study measured 0.7 ms at each replica for a full block, and 72 ms for one of payouts | Old blocks have no such tree, and no tree shows that a move is in no block. |
+| A Merkle tree of each block's moves, and signed headers | We measured 0.7 ms at each replica for a full block, and 72 ms for one of payouts | Old blocks have no such tree, and no tree shows that a move is in no block. |
 | Signatures in consensus | A round of them in every block | It changes the log, for something that is seldom asked for. |
-| **Each replica signs a fact when asked, and the client gathers a majority** | The study measured 30 µs to sign, 0.4 ms to check, and 1 ms for a balance's path | Built. It works for every block that is kept. |
+| **Each replica signs a fact when asked, and the client gathers a majority** | A prototype took 30 µs to sign, 0.4 ms to check, and 1 ms for a balance's path | Built. It works for every block that is kept. |
 
 With five replicas on loopback, in three runs each, the whole command took 28 to 32 ms for a move's receipt and 32 to 39 ms for a balance's. `kestrel verify` took 21 to 23 ms, with the program's start.
-The files have 3.2 and 5.0 KB, with the manifest and three certificates. The study's binary form would have had 800 bytes.
+The files have 3.2 and 5.0 KB, with the manifest and three certificates. A binary form would have had 800 bytes.
 
 ## What had to be decided
 
