@@ -89,7 +89,7 @@ The validator's memory was down to about 400 MiB at `e5cb0bb`, and that gain is 
 
 `tools/sweep/run` plays these at full size, with no fault and no censorship. Each is one run at `764ad2e`, which had the same game but the earlier seats' port.
 
-![Honest moves, CPU, bonds and the wait, against 1 to 3,184 lies](../../docs/lies.svg)
+![Honest moves, CPU, bonds and the wait, against 1 to 3,184 lies](lies.svg)
 
 ### On separate machines
 
