@@ -1,6 +1,6 @@
 """One run: found a chain, play its users and its faults, and keep the record. `run` starts this in namespaces of its own."""
 import argparse, json, os, random, signal, subprocess, sys, time, traceback
-from cluster import ACCOUNTS, CONSTANTS, PATH_MOVES, RETENTION_S, Cluster, allowed_delay, listed, sh, succeeds
+from cluster import ACCOUNTS, PATH_MOVES, RETENTION_S, Cluster, allowed_delay, listed, sh, succeeds
 from customers import Customers
 from faults import FIRST_THEMES, LATEST_THEMES, THEMES, Faults, until
 from gateway import Gateway

@@ -1,6 +1,6 @@
 """A chain, founded as the runbook says. Each node has its own process, network namespace and ext4 disk.
 This process's namespace is the router between them, and holds the clients."""
-import contextlib, ctypes, fcntl, itertools, json, os, shutil, signal, struct, subprocess, sys, threading, time
+import contextlib, ctypes, fcntl, itertools, json, os, shutil, signal, struct, subprocess, sys, threading
 
 CONSTANTS = dict(block_time='400ms', epoch_blocks=120, trace_bits=24, block_steps=1 << 21, block_moves=64, lane_moves=32,
                  reserved_withdrawals=32, seats=16, claim_quota=8, window=100, censorship_budget=30, absence_budget=50,

@@ -1,6 +1,6 @@
 """The clients. They only send, ask and write down; judge.py decides what was right."""
 import base64, concurrent.futures, contextlib, http.client, itertools, json, os, random, re, shutil, signal, struct, subprocess, sys, tempfile, threading, time, traceback
-from cluster import CONSTANTS, HERE, listed
+from cluster import HERE, listed
 from sign import Key, Order, sha, sign_quote, u32, u64
 
 CROWD_TIP = 5

@@ -6,6 +6,7 @@
 # plays the fault itself; give "control" to see that the fault is what causes a failure. They have no gain to measure. The scripts
 # are named in their bugs' journal entries, such as journal/bug-28-strangers-at-the-peers-port.md and
 # journal/bug-29-a-leader-that-cannot-commit.md.
+# shellcheck shell=bash disable=SC2034 # The scripts that source this file read its variables.
 set -eu
 if [ -z "${INSIDE:-}" ]; then
   named=${RUN:-}
@@ -29,10 +30,12 @@ for n in 1 2 3 4 5 6; do # The sixth is the validator's.
   ip -n r$n addr add 10.77.0.$n/24 dev eth0 && ip -n r$n link set eth0 up && ip -n r$n link set lo up
 done
 C=$RUN/cluster
-export XDG_STATE_HOME=$(realpath "$RUN")/state # A command that signs would otherwise write to the user's home.
+XDG_STATE_HOME=$(realpath "$RUN")/state # A command that signs would otherwise write to the user's home.
+export XDG_STATE_HOME
 ALL=10.77.0.1:7401,10.77.0.2:7401,10.77.0.3:7401,10.77.0.4:7401,10.77.0.5:7401
 say() { printf '%4ds  %s\n' $SECONDS "$*"; }
 flags() { :; }
+# shellcheck disable=SC2046 # Each flag is an argument.
 start() { ip netns exec r$1 "$KESTREL" replica --config "$C/replica$1/config.toml" $(flags $1) >>"$RUN/replica$1.log" 2>&1 & pid[$1]=$!; }
 validator() { ip netns exec r6 "$KESTREL" validator --config "$C/validator1/config.toml" >>"$RUN/validator.log" 2>&1 & pid[validator]=$!; }
 stop() { kill -9 "${pid[$1]}"; wait "${pid[$1]}" 2>/dev/null || true; unset "pid[$1]"; }
@@ -56,7 +59,9 @@ launch() {
 }
 # watch follows a replica for some seconds, and sets gap to the longest time for which its height stood.
 watch() {
-  local end=$((SECONDS + $2)) last=$(height $1) since=$SECONDS now
+  local end=$((SECONDS + $2)) last since now
+  last=$(height $1) || true
+  since=$SECONDS
   gap=0
   while [ $SECONDS -lt $end ]; do
     sleep 0.5; now=$(height $1)
@@ -66,7 +71,8 @@ watch() {
 }
 # part drops all packets between one host and some others.
 part() {
-  local others=$(printf '10.77.0.%s\n' "${@:2}" | paste -sd,)
+  local others
+  others=$(printf '10.77.0.%s\n' "${@:2}" | paste -sd,)
   ip netns exec r$1 nft "table inet part { chain in { type filter hook input priority 0; ip saddr { $others } drop; }; chain out { type filter hook output priority 0; ip daddr { $others } drop; }; }"
 }
 # hang_disk restarts a replica on a disk of its own. Once it is ready, no read or write of that returns until the script ends.

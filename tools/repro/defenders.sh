@@ -17,7 +17,8 @@ kestrel init --trial --replicas "$KESTREL_REPLICAS" --validators 127.0.0.1:7601,
 unset KESTREL_PRESET
 for name in $replicas validator1 validator2 validator3; do start $name; done
 await "the validators" 30 'ready 7601 && ready 7602 && ready 7603' || exit 2
-export KESTREL_CHAIN=$(status chain) KESTREL_YES=true
+KESTREL_CHAIN=$(status chain) KESTREL_YES=true
+export KESTREL_CHAIN KESTREL_YES
 
 player=$(kestrel key show cluster/owner1.key) unnamed=$(kestrel key show cluster/owner2.key) absentee=$(kestrel key show cluster/owner3.key)
 latecomer=$(kestrel key new latecomer.key 2>>pay.log)
@@ -53,6 +54,7 @@ until [ -e quiet ]; do
   kestrel attack --genesis cluster/genesis --members 2 --claims 1 --lies 1 --start before_honest --tactics copy,walk_away --cores 1 >>attack.log 2>&1 || sleep 1
 done &
 
+# shellcheck disable=SC2046 # The flag and its value are two arguments, or none.
 amend --defenders "$player,$absentee,$latecomer" $([ $stipend = 0 ] || echo --stipend 0.0$stipend)
 await "their first close" 60 '[ $(status open_epoch) -gt $(status amendments.since) ]' || exit 1
 # An hourly epoch closes while the honest validators are up, and they claim at once. So they miss one close under the new terms.
@@ -101,6 +103,7 @@ touch quiet
 wait $users
 while read -r id latest; do
   await "withdrawal $id" 90 'paid=$(ledger Withdrawal "{\"id\": \"$id\"}" | jq -er ".withdrawal | select(.stage == \"STAGE_PAID\") | .settled.height")' || exit 1
+  # shellcheck disable=SC2154 # The condition of await sets it.
   [ "$paid" -le "$latest" ] || fail "WITHDRAWAL $id WAS PROMISED BY BLOCK $latest, AND PAID IN $paid"
 done <promised.log
 [ $stipend = 0 ] || [ "$(status fees)" -lt 3 ] || fail "$(status fees) CENTS OF FEES WERE NOT PAID OUT"

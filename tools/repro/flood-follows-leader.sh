@@ -1,7 +1,8 @@
 #!/bin/bash
 # A flood follows the leader's link to the seats, while Raft has a private network. It fails unless ticks keep 90% of their rate.
 set -e
-export KEEP=$(mktemp -d) WINDOW=40 FLOOD=120 PRIVATE=1
+KEEP=$(mktemp -d) WINDOW=40 FLOOD=120 PRIVATE=1
+export KEEP WINDOW FLOOD PRIVATE
 trap 'rm -rf "$KEEP"' EXIT
 "$(dirname "$0")/flooded-link.sh" upstream
 grep -q 'dropped [0-9]\{5\}' "$KEEP/queues.log" # The flood was felt.

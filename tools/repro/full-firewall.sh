@@ -45,7 +45,8 @@ END
 }
 [ "$mode" = shipped ] || [ "$mode" = late ] || usual
 
-export KESTREL_REPLICAS=$(echo 127.0.0.1:740{1..5} | tr ' ' ,) KESTREL_SEAT_PORTS=$(echo 10.77.0.1:770{1..5} | tr ' ' ,) KESTREL_KEY=cluster/treasury.key
+KESTREL_REPLICAS=$(echo 127.0.0.1:740{1..5} | tr ' ' ,) KESTREL_SEAT_PORTS=$(echo 10.77.0.1:770{1..5} | tr ' ' ,) KESTREL_KEY=cluster/treasury.key
+export KESTREL_REPLICAS KESTREL_SEAT_PORTS KESTREL_KEY
 KESTREL_PRESET=hourly kestrel init --trial --replicas "$KESTREL_REPLICAS" --validators 127.0.0.1:7601 --accounts 100 --dishonest 1 \
   --set epoch_blocks=10 --set trace_bits=18 --set window=30 --set censorship_budget=6 --set absence_budget=6 >init.log || exit 2
 for n in 1 2 3 4 5; do kestrel replica --config cluster/replica$n/config.toml 2>replica$n.log & done

@@ -5,7 +5,8 @@
 limit=${1:-300}
 kestrel devnet --preset hourly --json --providers 0 --set block_time=2s >nodes.json 2>devnet.log &
 await "the devnet" 120 '[ -s nodes.json ]' || exit 2
-export KESTREL_REPLICAS=$(jq -r '.replicas | join(",")' nodes.json) KESTREL_WATCHERS=$(jq -r '.watchers[0]' nodes.json) KESTREL_KEY=devnet/treasury.key
+KESTREL_REPLICAS=$(jq -r '.replicas | join(",")' nodes.json) KESTREL_WATCHERS=$(jq -r '.watchers[0]' nodes.json) KESTREL_KEY=devnet/treasury.key
+export KESTREL_REPLICAS KESTREL_WATCHERS KESTREL_KEY
 kestrel balance || exit 2
 watcher=$(ss -Hltnp "sport = :${KESTREL_WATCHERS##*:}" | grep -oP 'pid=\K\d+' | head -1)
 # Each line gives a connection's two ports, and the bytes sent on it. A watcher that met a replica as it was starting has moved on to another.

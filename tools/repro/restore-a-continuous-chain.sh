@@ -5,7 +5,9 @@
 fail() { say "$*"; exit 1; }
 height() { ledger Epoch "{\"number\": $1}" | jq -r ".epoch.$2 // 0"; }
 passes_a_record() {
-  local recorded; recorded=$(status recorded_epoch)
+  local recorded
+  # shellcheck disable=SC2034 # The condition of await reads it.
+  recorded=$(status recorded_epoch)
   await "a record" 100 '[ $(status recorded_epoch) -gt $recorded ]' || fail "THE CHAIN IS STUCK; the validator says: $(validator)"
 }
 is_wary() {

@@ -11,7 +11,8 @@ cp -a cluster/validator1 cluster/validator3
 for name in $replicas validator1 validator2 watcher1; do start $name; done
 start validator3 --listen 127.0.0.1:7603
 await "the validators" 30 'ready 7601 && ready 7602 && ready 7603' || exit 2
-export KESTREL_CHAIN=$(status chain) KESTREL_YES=true
+KESTREL_CHAIN=$(status chain) KESTREL_YES=true
+export KESTREL_CHAIN KESTREL_YES
 
 seat() { ledger Account "{\"key\": \"$(kestrel key show cluster/owner$1.key)\"}" | jq -r ".account.seat.$2 // 0"; }
 announce() {

@@ -9,6 +9,7 @@ for name in $replicas validator1 watcher1 provider1; do start $name; done
 await "the daemons" 30 'ready 7601 && ready 7901 && ready 7801' && epoch || exit 2
 await "a snapshot" 60 'ls cluster/replica1/data/archive/snapshot-?' && backup >/dev/null && epoch && epoch || exit 2
 chain=$(status chain) key=$(kestrel key show "$KESTREL_KEY")
+# shellcheck disable=SC2034 # The condition of await reads them.
 message="{\"chain\": \"$chain\", \"epoch\": 2}" feed="{\"key\": \"$key\", \"newest_first\": true}"
 await "the watcher's answers" 30 'ask 7901 Verdict "$message" | grep -q accepted && ask 7901 Feed "$feed" | grep -q events' || exit 2
 old=$(status height)
@@ -33,6 +34,7 @@ await "the daemons to follow" 10 'follows 7601 && follows 7901 && follows 7801 &
 say "all three follow, $(($(status height) - height)) blocks later"
 if [ "${1:-}" = past ]; then
   await "the watcher's last word" 10 'verdict=$(ask 7901 Verdict "$message") && ! grep -q unavailable <<<"$verdict"'
+  # shellcheck disable=SC2154 # The condition of await sets it.
   jq -e '.confirmed and (.accepted | not)' >/dev/null <<<"$verdict" || fail "the new epoch 2 began with an overdraft, and the watcher says: $verdict"
 fi
 attack || exit 1

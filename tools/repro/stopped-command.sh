@@ -5,12 +5,13 @@
 . "$(dirname "$0")/lib.sh"
 kestrel devnet --preset hourly --json --providers 0 --set block_time=2s >nodes.json 2>devnet.log &
 await "the devnet" 120 '[ -s nodes.json ]' || exit 2
-export KESTREL_REPLICAS=$(jq -r '.replicas | join(",")' nodes.json) KESTREL_WATCHERS=$(jq -r '.watchers[0]' nodes.json) KESTREL_KEY=devnet/treasury.key
+KESTREL_REPLICAS=$(jq -r '.replicas | join(",")' nodes.json) KESTREL_WATCHERS=$(jq -r '.watchers[0]' nodes.json) KESTREL_KEY=devnet/treasury.key
+export KESTREL_REPLICAS KESTREL_WATCHERS KESTREL_KEY
 broken=0
 for key in shared copied; do for signal in KILL TERM; do
   to=$(kestrel key new $key$signal.key)
   kestrel pay "$to" 1 -y >/dev/null || exit 2
-  for try in 1 2 3 4; do
+  for _ in 1 2 3 4; do
     home=$(mktemp -dp "$PWD") file=$KESTREL_KEY
     [ $key = shared ] || { cp "$KESTREL_KEY" "$home/key" && file=$home/key; }
     HOME=$home XDG_STATE_HOME=$home/state timeout -s $signal 5 kestrel transfer "$to" 10 -y --key "$file" --watchers 127.0.0.1:9 >/dev/null 2>&1
