@@ -35,15 +35,22 @@ func TestTheDocumentsQuoteWhatParamsDerives(t *testing.T) {
 	c := chain.Reference()
 	p, err := params.Derive(c, command.Economy, command.Hardware)
 	must(t, err)
-	texts := documents(t)
+	continuous, texts := chain.ReferenceContinuous(), documents(t)
+	b := continuous.Bounds()
 	for phrase, want := range map[string]any{
 		"paid within # blocks":                   c.Window + p.DisputeBound,
 		"blocks, or # s, of the end":             p.WaitBoundS,
-		"at most # blocks after it is saved":     chain.ReferenceContinuous().Bounds().RequestBound,
+		"at most # blocks after it is saved":     b.RequestBound,
+		"`request_bound`, is #":                  b.RequestBound,
 		"blocks take at most # s":                p.WaitBoundS,
-		"dispute bound D | [0-9]+, #":            p.DisputeBound,
-		"dispute bound D | #,":                   p.WorstDelay,
-		"before the last payout: # blocks":       p.DisputeBound,
+		"dispute bound D | #,":                   b.WorstDelay,
+		"dispute bound D | [0-9]+, #":            b.DisputeBound,
+		"dispute bound D | [0-9, ]+ | #,":        p.WorstDelay,
+		"dispute bound D | [0-9, ]+ | [0-9]+, #": p.DisputeBound,
+		"before the last payout: # blocks":       b.DisputeBound,
+		"neither full nor ticks | #":             b.SlowBlocks,
+		"neither full nor ticks | [0-9]+ | #":    p.SlowBlocks,
+		"allows liars # blocks":                  b.SlowBlocks,
 		"for at most # of the":                   p.StallTicks,
 		"C \\+ R = #":                            p.StallTicks,
 		"an honest move is due | #":              p.StallTicks,
@@ -56,12 +63,13 @@ func TestTheDocumentsQuoteWhatParamsDerives(t *testing.T) {
 		"any of # validators":                    c.Seats,
 		"at most N = # claims":                   p.MaxClaims,
 		"is a #-second block":                    time.Duration(c.BlockTime).Seconds(),
-		"`block_moves` | #":                      c.BlockMoves,
+		"`block_moves` | #":                      continuous.BlockMoves,
 		"`lane_moves`, `lane_bytes` | #,":        c.LaneMoves,
 		"`epoch_blocks` | #":                     c.EpochBlocks,
-		"`move_lifetime` | # blocks":             c.MoveLifetime,
+		"`move_lifetime` | # blocks":             continuous.MoveLifetime,
 		"`bond` | \\$#":                          p.Bond,
-		"blocks filled by claims and splits | #": p.SmallMoveBlocks,
+		"blocks filled by claims and splits | #": b.SmallMoveBlocks,
+		"claims and splits | [0-9]+ | #":         p.SmallMoveBlocks,
 	} {
 		found := false
 		pattern := regexp.MustCompile(strings.NewReplacer("|", `\|`, "#", `([0-9]+(?:,[0-9]{3})*)`).Replace(phrase))

@@ -11,7 +11,11 @@ import (
 
 // States and inboxes are tables of numbers. They have few repeats for Zstandard to find, but each byte of a row has
 // its own narrow range. So each column of bytes is coded by itself, which comes close to their entropy.
-// That also bounds the size of a table whose fields are bounded. docs/protocol.md has the format.
+// That also bounds the size of a table whose fields are bounded.
+//
+// A table with any rows has, for each word of a row, a column with the bitmap of the rows where that word is not 0,
+// and then eight columns with those words' bytes. A column is 0 and its bytes, or 1 and the byte that it repeats,
+// or 2, a length of 2 bytes and a block of Finite State Entropy.
 
 // How a column of bytes is stored.
 const (

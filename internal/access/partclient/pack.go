@@ -39,7 +39,14 @@ const (
 // inColumns begins a part of memory that is packed by columns. No frame of Zstandard begins so.
 const inColumns = 0
 
-// Pack is a part as a download carries it. Hashes do not compress.
+// Pack is a part as a download carries it. columns.go defines a table and a column.
+//
+//   - Memory is a frame of Zstandard, or the byte 0 and a table with rows of 16 bytes.
+//   - A full part of an inbox has its proof, a column of its messages' kinds modulo 8,
+//     and then a table for each kind, with `to` XORed by `from`.
+//   - A shorter one has its proof, a bitmap with the lowest bit first, and the messages. One whose
+//     bit is set has only its bytes 8 to 23, and takes the rest from the last withdrawal before it.
+//   - Everything else travels as it is, since hashes do not compress.
 func Pack(id parts.ID, data []byte) []byte {
 	switch id.Kind {
 	case parts.OfMemory:

@@ -13,7 +13,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
-// The file has a record for each segment, whose contents docs/machine.md lists.
+// The file has a record for each segment. A restart takes them up to the first whose checksum fails or whose
+// inputs are not this epoch's. The memory that they add up to must give the last one's seal, or all are dropped.
 // Change fileFormat whenever the same inputs would give other bytes.
 const fileFormat = "kestrel history 5"
 

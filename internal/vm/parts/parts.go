@@ -10,6 +10,10 @@
 // A part of memory is named by its hash and not by its place or its epoch. One that
 // two states share is therefore stored once and sent once.
 //
+// It is encoded as the byte 1 and its memory, without the zeros at the end. An index
+// is the byte 1, the 32 registers (8 bytes each), a count (4), and the place (4) and
+// hash (32) of each part, in order. Integers are little-endian.
+//
 // An inbox grows with every block, so it has no index. Each of its parts carries
 // the hashes that lead from its messages to the root (see inbox.go).
 package parts
