@@ -239,8 +239,8 @@ groups:
         annotations:
           summary: Several leaders have lately lacked their connections with the other replicas. The logs say which.
           description: >-
-            One leader after another cannot be reported to, forwarded to or answered. See A link that half works
-            (docs/runbook.md#a-link-that-half-works).
+            One leader after another cannot be reported to, forwarded to or answered. See A slow disk or link
+            (docs/runbook.md#a-slow-disk-or-link).
 
       - alert: DiskHangs
         expr: kestrel_ledger_disk_hangs == 1
@@ -266,7 +266,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has found damage on its disk. It mends that by itself, but the disk may be failing."
           description: >-
-            It mends itself, unless the disk refuses a file (docs/runbook.md#a-disk-that-refuses-a-file). If damage keeps coming, replace the
+            It mends itself, unless the disk refuses a file (docs/runbook.md#a-damaged-disk). If damage keeps coming, replace the
             disk.
 
       # A replica that is refilled may want an epoch that its peers have only just pruned, until it prunes that itself.
@@ -287,7 +287,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not yet hold all that it should, and counts as a lost disk."
           description: >-
-            It mends itself, unless the disk refuses a file (docs/runbook.md#a-disk-that-refuses-a-file). If damage keeps coming, replace the
+            It mends itself, unless the disk refuses a file (docs/runbook.md#a-damaged-disk). If damage keeps coming, replace the
             disk.
 
       # This needs no trend, so it fires on the first day, long before anyone fills the blocks.

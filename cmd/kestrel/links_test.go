@@ -41,3 +41,19 @@ func TestEveryLinkInTheManualLeadsSomewhere(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryLinkInAnAlertLeadsToASectionOfTheRunbook(t *testing.T) {
+	alerts, err := os.ReadFile("../../deploy/alerts.yml")
+	must(t, err)
+	runbook, err := os.ReadFile("../../docs/runbook.md")
+	must(t, err)
+	links := regexp.MustCompile(`runbook\.md#([\w-]+)`).FindAllStringSubmatch(string(alerts), -1)
+	if len(links) == 0 {
+		t.Fatal("no alert links to the runbook")
+	}
+	for _, link := range links {
+		if !slices.Contains(anchors(string(runbook)), link[1]) {
+			t.Errorf("the runbook has no %q", link[1])
+		}
+	}
+}
