@@ -1,8 +1,12 @@
 import assert from 'node:assert/strict';
+import { once } from 'node:events';
+import { readFileSync } from 'node:fs';
+import { createServer } from 'node:http';
 import { test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 
-import { Failover } from '../dist/failover.js';
+import { dial, Failover } from '../dist/failover.js';
+import { Ledger } from '../dist/gen/ledger_pb.js';
 
 // Each call takes a second, and is late after so many blocks of two seconds.
 async function probesDuring(calls, blocks) {
@@ -46,4 +50,19 @@ test("spreads a dead replica's callers over the others, and asks each once in a 
     }
   }
   assert.equal(neighbours.size, 4);
+});
+
+test('has the kernel send a keepalive within 3 s of silence (bug 1404)', { skip: process.platform !== 'linux' }, async (t) => {
+  const server = createServer().listen(0, '127.0.0.1');
+  t.after(() => server.close().closeAllConnections());
+  await once(server, 'listening');
+  const replica = dial(Ledger, `127.0.0.1:${server.address().port}`);
+  replica.status({}).catch(() => {});
+  const [{ socket }] = await once(server, 'request');
+
+  const port = (number) => number.toString(16).padStart(4, '0');
+  const keepalive = new RegExp(`:${port(socket.remotePort)} \\w+:${port(socket.localPort)} \\S+ \\S+ 02:(\\w+)`, 'i');
+  let timer;
+  while (!(timer = readFileSync('/proc/net/tcp', 'utf8').match(keepalive))) await sleep(10, null, { signal: t.signal });
+  assert.ok(parseInt(timer[1], 16) <= 300, `it is due in ${parseInt(timer[1], 16) / 100} s`);
 });

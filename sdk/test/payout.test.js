@@ -1,0 +1,50 @@
+// A payout starts with no tip, and raises it only while none of its rows gets in.
+
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+
+import { create } from '@bufbuild/protobuf';
+import { Key, payout, RatesResponseSchema, StatusResponseSchema } from '@kestrel-bridge/client';
+
+// It pays three rows, of which a block holds one, through a ledger that saves no tip under 6 cents. So the going rate is 7.
+// It gives up once the payout has looked at the rates three times while its bids wait.
+async function bids({ balance = 1000n, maxTip }) {
+  const [key, stop, sent] = [Key.generate(), new AbortController(), []];
+  const constants = { blockTimeNs: 10_000_000n, blockMoves: 1n, moveLifetime: 1000n, moveFee: 1n };
+  let looks = 0;
+  const client = {
+    ledger: {
+      status: async () => create(StatusResponseSchema, { chain: 'ab'.repeat(32), constants }),
+      account: async () => ({ account: { balance } }),
+      rates: async () => (sent.at(-1)?.tip < 6n && ++looks === 3 && stop.abort(), create(RatesResponseSchema, { slot: 7n })),
+    },
+    submitBatch: ([{ order, tip }], { signal }) =>
+      new Promise((resolve, reject) => {
+        sent.push({ id: order.id, tip });
+        if (tip >= 6n) resolve([{ id: order.id, height: 2n }]);
+        signal.addEventListener('abort', () => reject(signal.reason));
+      }),
+  };
+  const rows = ['a', 'b', 'c'].map((reference) => ({ reference, to: key.address, amount: 100n }));
+  const results = await payout(client, key, rows, { maxTip, signal: stop.signal }).catch((error) =>
+    assert.equal(error, stop.signal.reason),
+  );
+  return { results, ids: [...new Set(sent.map((s) => s.id))], tips: [...new Set(sent.map((s) => s.tip))] };
+}
+
+test('matches the best bid that waits, with the same orders', async () => {
+  const { results, ids, tips } = await bids({});
+  assert.deepEqual(tips, [0n, 6n]);
+  assert.deepEqual(results.map((r) => r.saved.id).sort(), ids.sort());
+});
+
+test('tips no more than maxTip, or than the ledger balance leaves', async () => {
+  const [capped, poor] = await Promise.all([bids({ maxTip: 4n }), bids({ balance: 3n })]);
+  assert.deepEqual(
+    [capped.tips, poor.tips],
+    [
+      [0n, 4n],
+      [0n, 2n],
+    ],
+  );
+});
