@@ -16,8 +16,11 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/guest/guesttest"
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
+	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/setup"
+	"github.com/kestrel-bridge/kestrel/internal/ui/council"
+	"github.com/kestrel-bridge/kestrel/internal/ui/params"
 	"github.com/kestrel-bridge/kestrel/internal/vm/bare"
 )
 
@@ -103,13 +106,35 @@ func TestASwapThatBreaksThePromiseToProvidersIsCaught(t *testing.T) {
 	}
 }
 
+func found(t *testing.T, c chain.Constants, elf []byte, timed bool) (*genesis.Genesis, error) {
+	layout := setup.Layout{Replicas: []string{"r1:7401", "r2:7401", "r3:7401", "r4:7401", "r5:7401"}, WithoutUplink: true}
+	g, _, err := setup.Init(t.TempDir(), setup.Plan{Name: "swap", Constants: c, Guest: elf, TimedGuest: timed}, layout)
+	return g, err
+}
+
+// install tries both ways of giving a guest to a chain for real money.
+func install(t *testing.T, c chain.Constants, elf []byte, timed bool) map[string]error {
+	g, err := found(t, c, guest.ELF(), false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	p := council.Proposal{Genesis: g, Serial: 1, Terms: new(*g.Terms())}
+	if err := errors.Join(p.Install(elf), p.Check()); err != nil {
+		t.Fatal(err)
+	}
+	_, err = found(t, c, elf, timed)
+	return map[string]error{"founding": err, "amending": p.CheckPace(timed)}
+}
+
 // With a scattered store in every 42 steps a proof takes seconds, and with one in 426 milliseconds.
 func TestAGuestThatWouldOutlastAValidatorsClockFailsItsTrial(t *testing.T) {
 	for steps, refused := range map[int]bool{42: true, 426: false} {
 		scatter := fmt.Sprintf(`for (uint64_t n = (m->allowance - CALL_STEPS) / %d, x = m->seed; n > 0; n--) {
 			x = x * 6364136223846793005 + 1; scratch[x >> 42] = x; } return on_call(call);`, steps)
-		if err := bare.TryGuest(edited(t, "return on_call(call);", scatter)); errors.Is(err, bare.ErrTooManyStores) != refused || !refused && err != nil {
-			t.Errorf("with a store in %d steps: %v", steps, err)
+		for how, err := range install(t, chain.ReferenceContinuous(), edited(t, "return on_call(call);", scatter), true) {
+			if errors.Is(err, bare.ErrTooManyStores) != refused || !refused && err != nil {
+				t.Errorf("%s, with a store in %d steps: %v", how, steps, err)
+			}
 		}
 	}
 	if err := guesttest.Pace(guest.ELF(), chain.Call{Allowance: 1 << 20, Argument: guest.CostliestCall}); err != nil {
@@ -118,16 +143,43 @@ func TestAGuestThatWouldOutlastAValidatorsClockFailsItsTrial(t *testing.T) {
 }
 
 // Told which call to make, the trial counts too many stores. Founding and amending are not told.
-func TestAGuestThatStoresWidelyOnlyForOneArgumentIsRefused(t *testing.T) {
+func TestAGuestThatStoresWidelyOnlyForOneArgumentIsRefused(t *testing.T) { // bug 1482
 	elf := edited(t, "return on_call(call);", `if (m->amount == 77) for (uint64_t n = (m->allowance - CALL_STEPS) / 8, x = m->seed; n > 0; n--) {
 		x = x * 6364136223846793005 + 1; scratch[x >> 42] = x; } return on_call(call);`)
-	bug := known.Bug(t, 1482)
 	if err := guesttest.Pace(elf, chain.Call{Allowance: 1 << 20, Argument: 77}); !errors.Is(err, bare.ErrTooManyStores) {
 		t.Fatalf("the guest's stores are within a validator's allowance: %v", err)
 	}
-	if err := bare.TryGuest(elf); err == nil {
-		bug.Errorf("a chain can be founded with a guest that outlasts a validator's clocks")
-	} else if !errors.Is(err, bare.ErrTooManyStores) {
-		t.Error(err)
+	bounded := params.ForAnyGuest(chain.Reference(), params.UsualHardware())
+	for c, want := range map[chain.Constants]error{chain.Reference(): params.ErrSlowGuest, chain.ReferenceContinuous(): params.ErrSlowGuest, bounded: nil} {
+		for how, err := range install(t, c, elf, false) {
+			if !errors.Is(err, want) {
+				t.Errorf("%s with %+v: got %v, want %v", how, c, err, want)
+			}
+		}
+	}
+}
+
+func TestNoAmendmentTakesAwayAGuestsBoundUnnoticed(t *testing.T) {
+	g, err := found(t, params.ForAnyGuest(chain.Reference(), params.UsualHardware()), swap, false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, c := range map[string]struct {
+		change func(*chain.Constants)
+		want   error
+	}{
+		"a higher fee":     {func(c *chain.Constants) { c.MoveFee++ }, nil},
+		"a shorter budget": {func(c *chain.Constants) { c.AbsenceBudget-- }, params.ErrSlowGuest},
+		"more seats":       {func(c *chain.Constants) { c.Seats += 10 }, params.ErrSlowGuest},
+		"continuous":       {func(c *chain.Constants) { *c = chain.Continuous.Fill(*c) }, params.ErrSlowGuest},
+	} {
+		p := council.Proposal{Genesis: g, Serial: 1, Terms: new(*g.Terms())}
+		c.change(&p.Terms.Constants)
+		if err := errors.Join(p.Check(), p.CheckPace(true)); err != nil {
+			t.Errorf("%s, for a timed guest: %v", name, err)
+		}
+		if err := p.CheckPace(false); !errors.Is(err, c.want) || strings.Contains(p.Describe(), "do not bound the guest") != (c.want != nil) {
+			t.Errorf("%s: got %v, and the council reads:\n%s", name, err, p.Describe())
+		}
 	}
 }

@@ -25,11 +25,11 @@ So for any guest the gap is at most 2^24 leaves, or about two for each of those 
 
 ## What is left
 
-**A guest can still outlast the clocks.** That is bug 1482, which is open: its test hides the stores behind one argument, and founding's trial passes it. The bound is on the steps of one replay, and on memory.
+**With a full history, a guest can still outlast the clocks.** The bound is on the steps of one replay, and on memory.
 
 - The rebuild grows with the rate of stores, and so does a replay. The last row would not fit the budgets.
 - Liars can ask for thousands of proofs at once. At half a second each, 3,000 take three minutes on 8 cores.
 - A guest needs no stores to be slow. One that chases pointers waits about 100 ns in every step, which is seven minutes for 2^32. Metering stores would not stop it.
 - Each pending epoch has its own allowance, so such a guest can need more than a validator's 4 GiB.
 
-So the trial at founding stays, and so does the advice to time a guest. A true bound needs a price for cache misses in the machine itself.
+That was [bug 1482](bug-1482-a-guest-that-outlasts-the-clocks.md), whose fix took the shorter histories after all.

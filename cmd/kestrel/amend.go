@@ -94,6 +94,7 @@ type amendProposeCmd struct {
 
 	Guest        []byte `env:"-" xor:"guest" type:"filecontent" placeholder:"FILE.elf" help:"A new guest."`
 	BuiltInGuest bool   `env:"-" xor:"guest" help:"Install this release's own guest."`
+	timedGuestFlag
 
 	Council []chain.Key `env:"-" placeholder:"ADDRESS" help:"The keys of a new council."`
 	Quorum  *int        `env:"-" placeholder:"N" help:"How many of the council must sign."`
@@ -120,7 +121,10 @@ func (c *amendProposeCmd) Run(ctx context.Context) error {
 		if p.Terms.Hash() == unchanged {
 			return errors.New("that changes nothing; kestrel amend propose --help lists what can change")
 		}
-		return p.Check()
+		if err := p.Check(); err != nil {
+			return err
+		}
+		return p.CheckPace(c.TimedGuest)
 	})
 }
 

@@ -72,6 +72,13 @@ func (f guestFlag) elf() []byte {
 	return f.Guest
 }
 
+// timedGuestFlag lets a custom guest have a full history and continuous settlement, which is over 100 times the steps in an hour.
+// It is off by default because a slow guest can then let a lie win. Turn it on once you have timed the guest's
+// costliest calls. See journal/bug-1482-a-guest-that-outlasts-the-clocks.md.
+type timedGuestFlag struct {
+	TimedGuest bool `env:"-" help:"State that no call makes the guest too slow to defend, as docs/applications.md has you check. Without it, any chain but a trial needs constants that bound every guest."`
+}
+
 // presetFlag gives a command --preset. It is empty unless one was named.
 type presetFlag struct {
 	Preset chain.Preset `placeholder:"continuous|hourly" help:"How the chain settles: in seconds while the seats agree, or once in each epoch_blocks."`

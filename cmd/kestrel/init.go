@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/replica/keydir"
 	"github.com/kestrel-bridge/kestrel/internal/setup"
 	"github.com/kestrel-bridge/kestrel/internal/sys/textfile"
+	"github.com/kestrel-bridge/kestrel/internal/ui/params"
 )
 
 type initCmd struct {
@@ -69,6 +70,7 @@ type initCmd struct {
 	Trial *bool `negatable:"" aliases:"unsafe-timing" env:"-" help:"Found a trial, which is only for play money. It may have quick blocks and no beacon. By default a chain is one if all its addresses are on loopback."`
 
 	chainFlags
+	timedGuestFlag
 }
 
 // tls is nil if the operator leaves the choice to the addresses.
@@ -95,11 +97,6 @@ func (c *initCmd) tls() (*setup.TLS, error) {
 }
 
 func (c *initCmd) Run(context.Context) error {
-	plan, err := c.plan("kestrel", cmp.Or(c.Preset, chain.DefaultPreset).Base(), chain.DefaultPreset)
-	if err != nil {
-		return err
-	}
-	plan.Trial = c.Trial
 	tls, err := c.tls()
 	if err != nil {
 		return err
@@ -108,11 +105,16 @@ func (c *initCmd) Run(context.Context) error {
 	if err != nil {
 		return fmt.Errorf("--beacons: %w", err)
 	}
-	plan.Brought = setup.Brought{Authority: c.Authority, Treasury: c.Treasury, Validators: c.ValidatorKeys, Owners: c.Owners, Providers: c.ProviderKeys}
-	g, written, err := setup.Init(c.Dir, plan, setup.Layout{
+	layout := setup.Layout{
 		Replicas: c.Replicas, Peers: c.Peers, SeatPorts: c.SeatPorts, Beacons: c.Beacons, WithoutUplink: len(c.Without) > 0,
 		Validators: c.Validators, Watchers: c.Watchers, Providers: c.Providers, TLS: tls,
-	})
+	}
+	bounded := params.IsCustom(c.elf()) && !c.TimedGuest && !layout.IsTrial(c.Trial) && c.Scenario == ""
+	plan, err := c.planFor(layout, bounded)
+	if err != nil {
+		return err
+	}
+	g, written, err := setup.Init(c.Dir, plan, layout)
 	if err != nil {
 		return err
 	}
@@ -130,6 +132,11 @@ func (c *initCmd) Run(context.Context) error {
 		wait = fmt.Sprintf("%d blocks of its request", b.RequestBound)
 	}
 	fmt.Printf("With links of a gigabit, a withdrawal is paid within %s. kestrel params shows the arithmetic, and what else it assumes.\n", wait)
+	if bounded {
+		fmt.Printf("\nSo that no guest can outlast a validator, an epoch has only %d steps, which is %d withdrawals, and the window is %d ticks.\n"+
+			"No amendment can add steps. For a full history, and payouts in seconds, time the guest and run init again with --timed-guest.\n",
+			plan.Constants.EpochSteps(), plan.Constants.EpochMessages(), plan.Constants.Window)
+	}
 	c.explainKeys()
 	fmt.Printf("Users' commands need:\n\n  export KESTREL_CHAIN=%s KESTREL_REPLICAS=%s", g.ID(), strings.Join(setup.URLs(written.Replicas), ","))
 	if ca := c.caFile(); exists(ca) {
@@ -143,6 +150,23 @@ func (c *initCmd) Run(context.Context) error {
 		fmt.Println("\nBrowsers do not know the authority that init made. For the wallet page, give your own certificates with --tls-cert.")
 	}
 	return nil
+}
+
+// planFor gives a chain that is to be bounded the constants for any guest, but for those that were typed.
+func (c *initCmd) planFor(l setup.Layout, bounded bool) (setup.Plan, error) {
+	preset := chain.DefaultPreset
+	if bounded {
+		preset = chain.Hourly
+	}
+	plan, err := c.plan("kestrel", cmp.Or(c.Preset, preset).Base(), preset)
+	plan.Trial, plan.TimedGuest = c.Trial, c.TimedGuest
+	plan.Brought = setup.Brought{Authority: c.Authority, Treasury: c.Treasury, Validators: c.ValidatorKeys, Owners: c.Owners, Providers: c.ProviderKeys}
+	if err != nil || !bounded {
+		return plan, err
+	}
+	plan.Constants = params.ForAnyGuest(plan.Constants, l.Hardware())
+	err = c.override(&plan.Constants)
+	return plan, err
 }
 
 // explainStart says how the chain comes to make its first block.

@@ -23,7 +23,7 @@ func TestParamsDefaultToTheReference(t *testing.T) {
 	if err != nil || p.Bond*100 != float64(chain.Reference().Bond) {
 		t.Errorf("the default inputs give a bond of $%v, %v", p.Bond, err)
 	}
-	if p.WorstRecoveryS != 207 || !p.RecoveryFits {
+	if p.WorstRecoveryS != 207 || !p.RecoveryFits || c.Hardware != params.UsualHardware() {
 		t.Errorf("the default hardware recovers in %g s", p.WorstRecoveryS)
 	}
 }

@@ -169,7 +169,7 @@ func (c *Chain) adopt(live *machine.Live, sender chain.Account, status uint8) er
 }
 
 // Pace fails if an epoch full of one of the calls could keep a validator from proving a step in time.
-// Check tries only calls that it can guess, so give this your costliest. A Seed of 0 stands for any.
+// Give it your costliest before you pass --timed-guest. A Seed of 0 stands for any.
 func Pace(elf []byte, calls ...chain.Call) error { return bare.TryPace(elf, calls...) }
 
 // apply is the table in docs/machine.md.

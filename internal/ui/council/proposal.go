@@ -15,9 +15,11 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 	"github.com/kestrel-bridge/kestrel/internal/sys/textfile"
+	"github.com/kestrel-bridge/kestrel/internal/ui/params"
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 	"github.com/kestrel-bridge/kestrel/internal/vm/bare"
 	"github.com/kestrel-bridge/kestrel/internal/vm/image"
@@ -89,6 +91,16 @@ func (p *Proposal) Check() error {
 		return err
 	}
 	return bare.TryGuest(p.Guest)
+}
+
+// CheckPace refuses terms that would let a guest outlast a validator, unless the proposer has timed it. That
+// takes a new guest, or new constants where the old ones were a bound. The ledger knows nothing of this.
+func (p *Proposal) CheckPace(timed bool) error {
+	h, kept := params.UsualHardware(), p.Terms.Guest == p.old().Guest
+	if p.Genesis.Trial || guest.IsBuiltIn(p.Terms.Guest) || kept && (timed || params.CheckAnyGuest(p.old().Constants, h) != nil) {
+		return nil
+	}
+	return params.CheckGuest(p.Terms.Constants, h, p.Guest, timed)
 }
 
 // Install has the proposal replace the guest.
@@ -177,6 +189,9 @@ func (p *Proposal) Describe() string {
 		fmt.Fprintf(&text, "Notice   %s, or about %s\n", phrase.Count(c.UnbondBlocks, "block"), time.Duration(c.UnbondBlocks)*time.Duration(c.BlockTime))
 		if len(p.Guest) > 0 {
 			fmt.Fprintf(&text, "Guest    It passes its trial. Its file has the SHA-256 %x.\n", sha256.Sum256(p.Guest))
+		}
+		if p.CheckPace(false) != nil {
+			text.WriteString("Warning  These constants do not bound the guest, and a slow one lets a lie win. Sign only if it has been timed.\n")
 		}
 	}
 	approvals := p.Move().Approvals

@@ -11,7 +11,7 @@ import (
 
 var assumed = Economy{SlotCost: 0.01, SafetyRatio: 10, HourlyOutflow: 100e6, Interest: 0.1, Escrow: 1e9, AbsenceChance: 1e-4}
 
-var reference = Hardware{Replicas: 5, LinkMbit: 1000, Cores: 8, HashNs: 40, StepNs: 5}
+var reference = UsualHardware()
 
 func TestTheReferenceConstantsKeepThePromiseInSeconds(t *testing.T) {
 	p, err := Derive(chain.Reference(), assumed, reference)

@@ -77,8 +77,9 @@ func changed(start *machine.State, live *machine.Live) (words, tiles int) {
 	return words, tiles
 }
 
-// likelyCalls are short and long ones, with a small number where an application is likely to look for an operation.
-func likelyCalls() (calls []chain.Call) {
+// LikelyCalls are short and long ones, with a small number where an application is likely to look for an operation.
+// They can show that a guest is too slow, and never that it is fast enough.
+func LikelyCalls() (calls []chain.Call) {
 	for _, allowance := range []uint32{2 * leastShare, 1 << 20} {
 		for _, n := range []uint64{0, 1, 2, 3, 1000, 1<<64 - 1} {
 			data, _ := binary.Append(nil, binary.LittleEndian, [abi.DataSize / 8]uint64{n, 1000}) // Its size is fixed.

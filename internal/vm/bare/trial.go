@@ -1,12 +1,10 @@
 package bare
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
@@ -48,15 +46,8 @@ var trialEpochs = [][]attempt{{
 
 // TryGuest deposits money with the guest in an ELF file, and withdraws it again.
 // A chain whose guest fails here would keep its users' money for ever, or would
-// refund deposits that it had also credited, or could not be defended.
+// refund deposits that it had also credited.
 func TryGuest(file []byte) error {
-	if err := tryMoney(file); err != nil || guest.IsBuiltIn(sha256.Sum256(file)) {
-		return err
-	}
-	return TryPace(file, likelyCalls()...)
-}
-
-func tryMoney(file []byte) error {
 	start, program, err := machine.Genesis(file, []uint64{100_00, 0})
 	if err != nil {
 		return err

@@ -1,0 +1,99 @@
+package params
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/vm/bare"
+	"github.com/kestrel-bridge/kestrel/internal/vm/history"
+)
+
+// The machine enforces no allowance. So a guest of which nothing is known may fill all memory with random bytes,
+// and spend every leaf of every epoch on the dearest instructions. BenchmarkTheCostliestGuests in package history prices those.
+const (
+	// worstLeaf is all the work on one leaf, as if it fell on one core.
+	worstLeaf = 5 * time.Microsecond
+	// worstAnswer is a move that needs two cold replays.
+	worstAnswer = 64 * time.Millisecond
+	// replayedHeight is that of the highest node whose move needs a replay.
+	replayedHeight = 12
+	// fullState leaves room for the parts' names and headers.
+	fullState = abi.MemoryEnd + abi.MemoryEnd/128
+)
+
+// ErrSlowGuest marks constants under which a custom guest could keep the honest validator from answering in time.
+var ErrSlowGuest = errors.New("a custom guest could outlast the honest validator's clocks")
+
+// UsualHardware is what kestrel params assumes by default.
+func UsualHardware() Hardware {
+	return Hardware{Replicas: 5, LinkMbit: 1000, Cores: 8, HashNs: 40, StepNs: 5}
+}
+
+// IsCustom reports whether a file is other than a built-in guest's.
+func IsCustom(file []byte) bool { return !guest.IsBuiltIn(sha256.Sum256(file)) }
+
+// CheckGuest is CheckAnyGuest for a custom guest, unless someone states that it has been timed. That is believed unless it is seen to be false.
+func CheckGuest(c chain.Constants, h Hardware, file []byte, timed bool) error {
+	switch {
+	case !IsCustom(file):
+		return nil
+	case timed:
+		return bare.TryPace(file, bare.LikelyCalls()...)
+	}
+	if err := CheckAnyGuest(c, h); err != nil {
+		return fmt.Errorf("%w: %w. If you have timed it as docs/applications.md says, add --timed-guest", ErrSlowGuest, err)
+	}
+	return nil
+}
+
+// CheckAnyGuest returns nil if, whatever the guest does, a validator can lose its disk and then answer every lie within the absence budget.
+func CheckAnyGuest(c chain.Constants, h Hardware) error {
+	if err := checkHistories(c); err != nil {
+		return err
+	}
+	if needed := absenceForAnyGuest(c, h); c.AbsenceBudget < needed {
+		return fmt.Errorf("absence_budget is %d, and a validator can need %d", c.AbsenceBudget, needed)
+	}
+	return nil
+}
+
+func checkHistories(c chain.Constants) error {
+	switch {
+	case c.Continuous():
+		return errors.New("the chain is continuous, so a validator may have many full histories to execute")
+	case c.TraceBits > history.DenseBits:
+		return fmt.Errorf("trace_bits is %d, which is over %d", c.TraceBits, history.DenseBits)
+	}
+	return nil
+}
+
+// ForAnyGuest shortens the history of a valid hourly chain, and lengthens its clocks, until CheckAnyGuest passes.
+// Each epoch then follows the last at once, which wins back some of the steps.
+func ForAnyGuest(c chain.Constants, h Hardware) chain.Constants {
+	if c.Continuous() {
+		return c
+	}
+	c.TraceBits = min(c.TraceBits, history.DenseBits)
+	more := max(absenceForAnyGuest(c, h), c.AbsenceBudget) - c.AbsenceBudget
+	c.AbsenceBudget, c.Window = c.AbsenceBudget+more, c.Window+more
+	c.EpochBlocks = min(c.EpochBlocks, c.Window)
+	return c
+}
+
+func absenceForAnyGuest(c chain.Constants, h Hardware) (ticks uint64) {
+	r, answers := anyGuest(c, h)
+	return uint64((r.Total()+answers)/time.Duration(c.BlockTime)) + 1
+}
+
+// anyGuest holds only for constants that pass checkHistories.
+func anyGuest(c chain.Constants, h Hardware) (r Recovery, answers time.Duration) {
+	r = WorstRecovery(c, h, fullState)
+	r.History = max(r.History, worstLeaf<<c.TraceBits)
+	deepMoves := chain.Constants{TraceBits: replayedHeight, SplitLevels: c.SplitLevels}.PathMoves()
+	return r, time.Duration(c.Seats*c.ClaimQuota*deepMoves) * worstAnswer / time.Duration(h.Cores)
+}
