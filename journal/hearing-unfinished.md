@@ -4,7 +4,7 @@ The design is in [hearing](hearing.md), the attacks on it in [stealing-hearing](
 
 ## Open
 
-- A full block of 3.3 MB seemed to take 3 s to commit at 100 ms and 0.1% loss, and the bound assumes 0.5 s. No lane of 8 MiB was timed.
+- A block of 4 MB takes about 0.9 s to commit at 100 ms and 0.1% loss, and the bound assumes 0.5 s. Simulated liars then [reach 696 of the 700 blocks](links.md#on-real-tcp). No lane of 8 MiB was timed.
 - A replica that restarts reports a round after 1.25 s, though no seat may have dialled it again. It counts as one of the two bad paths.
 - A start reads the log and the archive before it opens its ports. A follower that is behind gives no annals or old inboxes.
 - Pooled moves are held both decoded and encoded, which is up to 250 MB.

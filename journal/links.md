@@ -55,7 +55,19 @@ Each row is one run, with all the processes on four cores.
 The relays do well against that last fault, since one of them is sound and is not held to a fifth of the link. The gain of hearing is in the faults that relays cannot meet, and not in speed.
 
 **A full lane.** Liars cannot make a lane of the true moves fall due at once, so the rig pauses the validator until one has. That was 1,551 splits in 3.3 MB, and they were all in blocks 5.9 s after it went on.
-The first block, after 2.2 s, was a full lane with 992 of them. The next came 3.3 s later, and two followers reported that they were catching up meanwhile. So a full block seems to take about 3 s to commit over such links, where the bound on the wait assumes 0.5 s.
+The first block, after 2.2 s, was a full lane with 992 of them. The next came 3.3 s later, from which we guessed that a full block takes 3 s to commit over such links. The bound on the wait assumes 0.5 s.
+
+The leader's own timings in a later run did not bear that out. That was one run, at the lowest priority on eight cores that four other drills were using. Every block kept its schedule, and no leader handed over.
+The ten blocks of 3.6 to 4.5 MB took 0.59 to 1.17 s from the cut until they were applied, and the slowest of all took 1.35 s. A line through all fifty gives 0.13 s, and 0.19 s more for each MB.
+So a block of over 2 MB does take more than the bound assumes, and an empty one much less. We gave such commits to the greedy liars of `hearing/greedy_test.go`, on a continuous chain, and added the 30 blocks until the close:
+
+| a commit takes | plans tried | the longest wait, of 700 blocks |
+|---|---|---|
+| 500 ms | 3 | 683 |
+| 160 ms, and 170 for each MB in the lane | 4 | 676 |
+| 380 ms, which allows for a megabyte of users' moves in every block, and 190 for each MB | 4 | 696 |
+
+The promise held in each, but the last leaves little room, and a better plan may exist.
 These splits take 2 KB each. A lane of 8 MiB, which needs proofs of seals, was not timed.
 
 **What failed.**
