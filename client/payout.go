@@ -169,17 +169,24 @@ type payout struct {
 func (p *payout) patience() time.Duration { return max(rebidBlocks*p.client.pace(), rebidTime) }
 
 // send has each of some rows saved or refused.
+//
+// The ledger keeps an earlier bid when the money does not cover a later one. So rows that
+// are refused for that go back through their earlier tips, and only a refusal with no tip counts.
 func (p *payout) send(ctx context.Context, rows []PayoutRow, results []PayoutResult) error {
 	orders, open := make([]Order, len(rows)), make([]int, len(rows))
 	for i := range open {
 		open[i] = i
 	}
-	for len(open) > 0 {
-		envelopes, err := p.sign(ctx, rows, orders, open)
+	for tips, raising := []uint64{0}, true; len(open) > 0; {
+		if raising {
+			tips = slices.Compact(append(tips, p.tip(ctx)))
+		}
+		tip, earlier := tips[len(tips)-1], tips[:len(tips)-1]
+		envelopes, err := p.sign(ctx, rows, orders, open, tip)
 		if err != nil {
 			return err
 		}
-		receipts, outbid, err := p.submit(ctx, envelopes)
+		receipts, outbid, err := p.submit(ctx, envelopes, raising)
 		if outbid {
 			continue
 		} else if err != nil {
@@ -187,11 +194,13 @@ func (p *payout) send(ctx context.Context, rows []PayoutRow, results []PayoutRes
 		}
 		var again []int
 		for at, i := range open {
-			switch receipts[at].Reason {
-			case chain.Expired:
+			switch reason := receipts[at].Reason; {
+			case reason == chain.NoFunds && tip > 0:
+				again, tips, raising = append(again, i), earlier, false
+			case reason == chain.Expired:
 				orders[i].Move = nil // Its next try needs the rest.
 				fallthrough
-			case chain.Busy:
+			case reason == chain.Busy:
 				again = append(again, i)
 			default:
 				results[i].Receipt = receipts[at]
@@ -205,9 +214,8 @@ func (p *payout) send(ctx context.Context, rows []PayoutRow, results []PayoutRes
 	return nil
 }
 
-// sign makes the orders that are missing, and signs those at the open places with the present tip.
-func (p *payout) sign(ctx context.Context, rows []PayoutRow, orders []Order, open []int) (envelopes []chain.Envelope, err error) {
-	tip := p.tip(ctx)
+// sign makes the orders that are missing, and signs those at the open places.
+func (p *payout) sign(ctx context.Context, rows []PayoutRow, orders []Order, open []int, tip uint64) (envelopes []chain.Envelope, err error) {
 	status, err := p.client.Status(ctx)
 	if err != nil {
 		return nil, err
@@ -237,14 +245,14 @@ func (p *payout) sign(ctx context.Context, rows []PayoutRow, orders []Order, ope
 	return envelopes, nil
 }
 
-// submit gives up on a batch, and says so, once the tip has risen above the batch's.
-func (p *payout) submit(ctx context.Context, envelopes []chain.Envelope) (_ []chain.Receipt, outbid bool, _ error) {
+// submit gives up on a batch that is still raising its tip, and says so, once the tip has risen above the batch's.
+func (p *payout) submit(ctx context.Context, envelopes []chain.Envelope, raising bool) (_ []chain.Receipt, outbid bool, _ error) {
 	waiting, stop := context.WithCancel(ctx)
 	rose := make(chan bool)
 	go func() {
 		found := false
 		for !found && wait.For(waiting, p.patience()/rebidBlocks) {
-			found = p.tip(waiting) > envelopes[0].Tip
+			found = raising && p.tip(waiting) > envelopes[0].Tip
 		}
 		stop()
 		rose <- found

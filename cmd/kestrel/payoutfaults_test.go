@@ -36,3 +36,17 @@ func TestEachRowIsPaidOnceWhileReplicasAreKilled(t *testing.T) {
 	// This chain's inbox keeps filling, and the machines must not answer that by outbidding each other.
 	term.run("kestrel balance --watchers=", "Ledger   $999,9")
 }
+
+// The inbox fills, so the payout bids a cent. The ledger refuses that bid, since the fees take all the money, and keeps the first (bug 1720).
+func TestARowIsNotCalledRefusedWhileItsFirstBidWaits(t *testing.T) {
+	needs.Time(t)
+	term := startChainWith(t, func(p *setup.Plan) { p.Constants.BlockMoves, p.Constants.LaneMoves = 16, 8 })
+	shop := term.payroll(100)
+	payer := term.run("kestrel key new payer.key")
+	term.run(fmt.Sprintf("kestrel pay %[1]s 1; kestrel deposit 100 --to %[1]s", payer))
+	_, complaint, err := term.try("kestrel payout rows.csv --key payer.key --timeout 1m --wait")
+	if err != nil {
+		t.Errorf("%v: %s", err, complaint)
+	}
+	term.holds(shop, 101)
+}

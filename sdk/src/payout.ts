@@ -137,9 +137,13 @@ export async function payout(client: Client, signer: Signer, rows: PayoutRow[], 
 
   const results: PayoutResult[] = rows.map(() => ({}));
   const expired = new Set<number>();
+  // The ledger keeps an earlier bid when the money does not cover a later one. So rows that
+  // are refused for that go back through their earlier tips, and only a refusal with no tip counts.
   async function send(open: number[], signal: AbortSignal) {
+    let [tips, raising] = [[0n], true];
     while (open.length > 0) {
-      const [bid, batch] = [await currentTip(signal), [] as Signed[]];
+      if (raising) tips = [...new Set([...tips, await currentTip(signal)])];
+      const [bid, earlier, batch] = [tips.at(-1)!, tips.slice(0, -1), [] as Signed[]];
       const now = await client.ledger.status({}, { signal });
       for (const i of open) {
         const [last, { since }] = [orders[i]!, rows[i]!];
@@ -150,10 +154,14 @@ export async function payout(client: Client, signer: Signer, rows: PayoutRow[], 
         }
         batch.push(await orders[i]!.seeing(now).sign(signer, bid));
       }
-      const receipts = await submit(batch, signal);
+      const receipts = await (raising ? submit(batch, signal) : client.submitBatch(batch, { signal }));
       if (!receipts) continue;
       open = open.filter((i, at) => {
         const { id, reason, height } = receipts[at]!;
+        if (reason === 'no_funds' && bid > 0n) {
+          [tips, raising] = [earlier, false];
+          return true;
+        }
         if (reason === 'expired') expired.add(i);
         if (reason === 'expired' || reason === 'busy') return true;
         results[i] = height > 0n ? { saved: { id, height } } : { refusal: reason };

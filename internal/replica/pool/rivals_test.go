@@ -46,3 +46,15 @@ func TestARivalInAnotherQueueLeavesOnceOneIsSaved(t *testing.T) {
 		t.Errorf("%d moves still wait", b.pool.Len())
 	}
 }
+
+// A payout that is run again starts with no tip, while the bids of the run that was stopped still wait (bug 1720).
+func TestMoneyThatARivalInAnotherQueueHoldsIsNotCalledLacking(t *testing.T) {
+	b := newBench(t, 4, 2)
+	w := chain.Withdraw{To: key(9), Amount: 5}
+	b.pool.Add(b.ledger, chain.Entry{Sender: key(9), Expiry: 100, Move: w}, "free")
+	b.expect("free")
+	account, _ := b.ledger.Account(key(9))
+	b.rival("abandoned", account.Balance-b.ledger.Constants().MoveFee, w, chain.OK)
+	b.rival("retry", 0, w, chain.Busy)
+	b.expect("abandoned")
+}

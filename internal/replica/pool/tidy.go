@@ -52,9 +52,11 @@ func (u *userLane[T]) expire(height uint64, most int) {
 	}
 }
 
-// excuse corrects the refusal of a move whose sender can pay for it, but whose money may be held for moves that have expired.
+// excuse corrects the refusal of a move whose sender can pay for it, but whose money may be held for moves that have expired, or for a rival.
 func (u *userLane[T]) excuse(l *ledger.Ledger, m *userMove[T], reason chain.Reason) chain.Reason {
-	if reason != chain.NoFunds || u.oldestExpired(l.Height()) == nil {
+	rival := u.byID[bidKey{m.key.name, m.key.reference, tipped}]
+	outbid := rival != nil && rival.id != m.id && m.key.way == untipped
+	if reason != chain.NoFunds || !outbid && u.oldestExpired(l.Height()) == nil {
 		return reason
 	}
 	if _, alone := l.Estimate(m.entry); alone != chain.OK {
