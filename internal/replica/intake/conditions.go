@@ -76,6 +76,9 @@ func (in *Service) recallReference(ctx context.Context, e chain.Entry, height ui
 	if !found {
 		return leader.Decision{}, false, err
 	}
+	if saved.Height > height { // The index may have outlived that block, and an accepted loss may have given it up.
+		return in.recallReference(ctx, e, saved.Height)
+	}
 	receipt := chain.Receipt{ID: saved.ID, Reason: chain.Duplicate, Height: saved.Height, Salt: saved.Salt}
 	if saved.Intent != e.Intent() {
 		receipt = chain.Receipt{Reason: chain.ReferenceTaken}

@@ -135,7 +135,7 @@ func TestAnExpiredMoveIsRefusedOnlyByAReplicaThatHoldsItsWholeLifetime(t *testin
 	in := &Service{Applied: s, Constants: g.Constants}
 	for expiry, want := range map[uint64]error{100 + g.Constants.MoveLifetime: archive.ErrIncomplete, 101 + g.Constants.MoveLifetime: nil} {
 		move := leader.Submission{Entries: []chain.Entry{{Expiry: expiry, Move: chain.Pay{}}}, Ids: []chain.MoveID{{1}}}
-		if _, err := in.recall(move, 0); !errors.Is(err, want) {
+		if _, err := in.recall(t.Context(), move, 0, 1200); !errors.Is(err, want) {
 			t.Errorf("a move that expires at %d gave %v, not %v", expiry, err, want)
 		}
 	}

@@ -264,7 +264,7 @@ func (in *Service) review(ctx context.Context, f *item) error {
 		if receipt.Saved() {
 			continue
 		}
-		height, err := in.recall(f.Submission, i)
+		height, err := in.recall(ctx, f.Submission, i, f.Height)
 		if err != nil {
 			return err
 		}
@@ -276,8 +276,16 @@ func (in *Service) review(ctx context.Context, f *item) error {
 }
 
 // recall is the height of the committed block that holds one of a submission's moves, or 0 if none does.
-func (in *Service) recall(s leader.Submission, move int) (uint64, error) {
-	return in.Applied.Archive.HeightOf(s.Ids[move], applied.Earliest(in.Constants, s.Entries[move].Expiry))
+// Like recallReference, it believes the index only of blocks that the ledger has reached.
+func (in *Service) recall(ctx context.Context, s leader.Submission, move int, reached uint64) (uint64, error) {
+	height, err := in.Applied.Archive.HeightOf(s.Ids[move], applied.Earliest(in.Constants, s.Entries[move].Expiry))
+	if err != nil || height <= reached {
+		return height, err
+	}
+	if err := in.Reads.Reach(ctx, height); err != nil {
+		return 0, err
+	}
+	return in.recall(ctx, s, move, height)
 }
 
 // screenEach gives up its turn while a block is built or executed. A large one would otherwise stop the whole port.
