@@ -1,7 +1,7 @@
 # Bug 1720: a row that was waiting to be paid was called refused
 
 **Seen.** A payout had just the money for its fees. The inbox filled, so it raised its tip to a cent. Twenty rows of 100 were then written down as `refused`, for `no_funds`.
-Their first bids were still in the pool, for the next epoch to take. Whoever believed the file, and paid those rows another way, would pay twice.
+Their first bids were still in the pool, and all twenty were paid after the command had ended. Whoever believed the file, and paid those rows another way, would pay twice.
 
 **Cause.** The pool keeps an earlier bid when it refuses a later one. `SendOrder` goes back to its first bid for that reason, and `Payout` did not.
 A bid with a tip and one without wait side by side, and each reserves its cost. So this needed only a balance below twice the fees of the rows on their way, plus their tips.
@@ -17,4 +17,4 @@ The reverse held for a run that followed a stopped one. It starts with no tip, a
 
 **A wrong first fix** ended the goroutine that watches the tip, which cancels the call. The test on real processes caught it.
 
-**Tests.** `TestARowIsNotCalledRefusedWhileItsFirstBidWaits`, on real processes, and `TestMoneyThatARivalInAnotherQueueHoldsIsNotCalledLacking` failed before. `sdk/test/payout.test.js` covers the TypeScript client, against a stand-in.
+**Tests.** `TestARowIsNotCalledRefusedWhileItsFirstBidWaits`, on real processes, and `TestMoneyThatARivalInAnotherQueueHoldsIsNotCalledLacking` failed before. `sdk/test/rebid.test.js` covers the TypeScript client, against a stand-in.

@@ -5,7 +5,7 @@
 **Cause.** An index that has outlived its blocks is replaced only when the ledger stores another block at one of their heights. Until then a lookup found their moves.
 `Move` and `Lookup` compared the result with the ledger's height. The search for a reference on the way in did not, and it needs only an open gate.
 
-That lasts from the gate's opening to the first new block, which is when the clients that have been retrying get through. In one run the chain could not go on, since blocks after its last record were lost too, and then it lasted for good.
+That lasts from the gate's opening to the first new block, which is when the clients that have been retrying get through. In one run the chain could not go on, since blocks after its last record were lost too, so nothing would have ended it.
 
 **Fix.** If the intake finds a move in a block that its ledger has not reached, it waits for that height and looks again. It does so for ids too.
 

@@ -9,7 +9,7 @@ The designs are in [continuous-settlement](continuous-settlement.md), [continuou
 - `siege`, `siege-at-last`, `worst`, `storm` and `dawdle`, since the intake, the index and the scout changed.
 - The mutation tests on the new files of the hearing, and on amendments.
 - A replica that is behind fetching annals from its peers.
-- Replayed endorsements and false heads, on real processes. They held by reading.
+- Heads that name false terms, on real processes. [Other false heads, and replayed endorsements, held](stealing-answers.md).
 
 ## Failures that are not traced, and have no marked test
 

@@ -42,7 +42,7 @@ var (
 )
 
 // replaceKey stops the devnet, gives a replica a key of the next generation, and starts it again. It returns the old credentials.
-func (x *target) replaceKey(number uint8) place.Credentials {
+func (x *target) replaceKey(number uint8, args ...string) place.Credentials {
 	_, _ = x.Process.Signal(os.Interrupt), x.Wait()
 	dir := filepath.Join(x.dir, "replica"+strconv.Itoa(int(number)), setup.CredentialsDir)
 	old, authority := must(keydir.Load(dir)), must(client.ReadKey(filepath.Join(x.dir, setup.AuthorityKey)))
@@ -52,7 +52,7 @@ func (x *target) replaceKey(number uint8) place.Credentials {
 	if err := keydir.Save(dir, must(place.Draw(authority, old.Replicas, number, old.Generation+1))); err != nil {
 		x.Fatal(err)
 	}
-	x.devnet = startDevnet(x.T, "--dir", x.dir)
+	x.devnet = startDevnet(x.T, append(args, "--dir", x.dir)...)
 	x.Cancel = func() error { return x.Process.Signal(os.Interrupt) }
 	return old
 }

@@ -51,7 +51,7 @@ func TestARivalInAnotherQueueLeavesOnceOneIsSaved(t *testing.T) {
 func TestMoneyThatARivalInAnotherQueueHoldsIsNotCalledLacking(t *testing.T) {
 	b := newBench(t, 4, 2)
 	w := chain.Withdraw{To: key(9), Amount: 5}
-	b.pool.Add(b.ledger, chain.Entry{Sender: key(9), Expiry: 100, Move: w}, "free")
+	_ = b.pool.Add(b.ledger, chain.Entry{Sender: key(9), Expiry: 100, Move: w}, "free") // The block shows that it was kept.
 	b.expect("free")
 	account, _ := b.ledger.Account(key(9))
 	b.rival("abandoned", account.Balance-b.ledger.Constants().MoveFee, w, chain.OK)
