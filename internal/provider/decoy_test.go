@@ -146,9 +146,10 @@ func splitsOf(moves []chain.Move) (kept []chain.Move) {
 // claims is what a session knows of the game, if a replica has answered it after the last block.
 func (w *world) claims(closedAt uint64, end chain.StateRoot) claims {
 	g := w.ledger.Game()
+	_, claimed := w.ledger.GameByID(g.Epoch())
 	var all []*api.Claim
 	for i, c := range g.Claims() {
-		all = append(all, &api.Claim{End: w.ledger.ClaimedEnd(i).String(), Total: c.Total, Refuted: c.Refuted})
+		all = append(all, &api.Claim{End: claimed[i].End.String(), Total: c.Total, Refuted: c.Refuted})
 	}
 	return claims{epoch: g.Epoch(), closedAt: closedAt, asOf: w.ledger.Height(), tally: api.NewTally(all, end.String()), ticks: g.Ticks()}
 }

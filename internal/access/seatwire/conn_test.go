@@ -61,7 +61,7 @@ func TestAReplyThatNoKnockCouldHaveEarnedIsRefused(t *testing.T) {
 func TestABackingIsAboutOneGameWithOneStartAndOneInbox(t *testing.T) {
 	game := chain.Standing{Stage: chain.Disputing, State: chain.StateRoot{1}, Closed: chain.Inbox{Epoch: 2, Root: chain.Hash{3}}}
 	b := seatwire.BackClaim(game, 32, chain.Span{4})
-	if !b.About(game) || b.Nodes[0] != (chain.Node{Epoch: 2, Height: 32, Base: game.State.Base(), Span: chain.Span{4}}) {
+	if !b.Backs(seatwire.SettlementOf(game)) || b.Nodes[0] != (chain.Node{Epoch: 2, Height: 32, Base: game.State.Base(), Span: chain.Span{4}}) {
 		t.Errorf("the backing is %+v", b)
 	}
 	for name, change := range map[string]func(*chain.Standing, *seatwire.Backing){
@@ -73,7 +73,7 @@ func TestABackingIsAboutOneGameWithOneStartAndOneInbox(t *testing.T) {
 	} {
 		s, b := game, b
 		change(&s, &b)
-		if b.About(s) {
+		if b.Backs(seatwire.SettlementOf(s)) {
 			t.Errorf("%s, and yet it is about the game", name)
 		}
 	}

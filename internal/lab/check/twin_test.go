@@ -265,8 +265,9 @@ func (w *twins) compareNodes() {
 			w.t.Fatalf("after block %d the ledger has %+v, and the model %+v", m.height, info, n)
 		}
 	}
+	_, claimed := w.ledger.GameByID(g.Epoch())
 	for i, c := range m.oldest().claims {
-		if w.ledger.Claimant(i) != c.claimant || w.ledger.ClaimedEnd(i) != c.End {
+		if w.ledger.AccountAt(claimed[i].By).Key != c.claimant || claimed[i].End != c.End {
 			w.t.Fatalf("after block %d they differ about claim %d", m.height, i)
 		}
 	}

@@ -107,7 +107,7 @@ func (l *Ledger) due(n *line) (questions []seatwire.Question) {
 		for _, id := range l.lacking(l.wanted()) {
 			questions = append(questions, seatwire.Question{Part: id})
 		}
-	case n.backing.About(s):
+	case n.backing.Backs(seatwire.SettlementOf(s)):
 		g, span := l.rules.Game(), l.backedSpan(n)
 		if strategy.Unclaimed(g, span) && l.canClaim(n.seat, span) == chain.OK {
 			ask(chain.NameOf(chain.Claim{Epoch: g.Epoch(), Span: span}))

@@ -122,7 +122,7 @@ func (p *Prober) Starting() bool {
 }
 
 func (p *Prober) reroute(ctx context.Context, peer *peer, c card) error {
-	r, err := p.routeTo(ctx, addressOf(c.Address, p.Peers[peer.index]))
+	r, err := p.routeTo(ctx, WithHostOf(c.Address, p.Peers[peer.index]))
 	peer.mu.Lock()
 	if err != nil { // A peer that has restarted is most likely where it was.
 		r = peer.route
@@ -144,11 +144,11 @@ func (p *Prober) reroute(ctx context.Context, peer *peer, c card) error {
 	return err
 }
 
-// addressOf completes the address on a card with the host at which that replica's peers call it.
-func addressOf(told, asPeer string) string {
-	host, port, _ := net.SplitHostPort(told) // A bad address fails when it is looked up.
+// WithHostOf completes an address that names no host, or every interface, with the host of another.
+func WithHostOf(address, other string) string {
+	host, port, _ := net.SplitHostPort(address) // A bad address fails when it is looked up.
 	if host == "" || net.ParseIP(host).IsUnspecified() {
-		host, _, _ = net.SplitHostPort(asPeer)
+		host, _, _ = net.SplitHostPort(other)
 	}
 	return net.JoinHostPort(host, port)
 }

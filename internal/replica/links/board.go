@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
-	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // MaxStatement is the length of the longest body of a statement.
@@ -82,8 +81,6 @@ func (m *Mesh) post(message Message) {
 	m.board.held[slotOf(message.Statement)] = p
 	if message.Kind == Seats || message.Kind == Head {
 		m.headsChanged.Set(struct{}{})
-	} else {
-		wait.Wake(m.arrived)
 	}
 	m.wakeAll()
 }

@@ -76,9 +76,8 @@ type Message struct {
 
 // Mesh is one replica's links. It is safe for concurrent use, and only Run and Serve wait.
 type Mesh struct {
-	config  Config
-	arrived chan struct{}
-	room    *semaphore.Weighted // It counts the bytes of the inbox.
+	config Config
+	room   *semaphore.Weighted // It counts the bytes of the inbox.
 
 	floodBytes, partBytes atomic.Uint64
 	headsChanged          wait.Latest[struct{}]
@@ -94,7 +93,7 @@ type Mesh struct {
 
 // New returns a mesh that is linked to nobody until it is run.
 func New(c Config) *Mesh {
-	m := &Mesh{config: c, arrived: make(chan struct{}, 1), room: semaphore.NewWeighted(maxInbox), peers: map[uint8]*peer{}}
+	m := &Mesh{config: c, room: semaphore.NewWeighted(maxInbox), peers: map[uint8]*peer{}}
 	m.board = board{held: map[slot]*posted{}, serial: uint64(max(time.Now().UnixNano(), 0))}
 	m.pool.byKey = map[string]*pooled{}
 	for i := range c.Credentials.Replicas {
@@ -148,9 +147,6 @@ func (m *Mesh) Take() []Message {
 	taken, m.inbox = append(taken, m.inbox...), nil
 	return taken
 }
-
-// Arrived holds a token whenever Take may have something new.
-func (m *Mesh) Arrived() <-chan struct{} { return m.arrived }
 
 // Refuses reports whether a signer's key is known to have been replaced.
 func (m *Mesh) Refuses(signer place.Certificate) bool { return m.config.Roster().Refuses(signer) }

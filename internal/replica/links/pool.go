@@ -5,8 +5,6 @@ import (
 	"context"
 	"slices"
 	"time"
-
-	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 const (
@@ -90,6 +88,5 @@ func (m *Mesh) hearMove(ctx context.Context, from uint8, move []byte) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.inbox = append(m.inbox, message)
-	wait.Wake(m.arrived)
 	return nil
 }

@@ -19,7 +19,6 @@ type view interface {
 	Constants() chain.Constants
 	Played() chain.Constants
 	Height() uint64
-	Totals() Totals
 	AppliedAt(chain.MoveID) uint64
 	referenceUsed(reference) bool
 	blockHash(height uint64) chain.Hash

@@ -160,12 +160,3 @@ func (l *Ledger) Game() *game.Game {
 	}
 	return l.games[0].Game
 }
-
-// GameInputs is all that decides the true history of Game. There must be one.
-func (l *Ledger) GameInputs() trace.EpochInputs { return l.inputsOf(l.Game().Epoch()) }
-
-// Claimant is who posted the i'th claim of Game.
-func (l *Ledger) Claimant(i int) chain.Key { return l.accounts.key(l.games[0].claims[i].by) }
-
-// ClaimedEnd is the end state that the i'th claim of Game asserts.
-func (l *Ledger) ClaimedEnd(i int) chain.StateRoot { return l.games[0].claims[i].end }

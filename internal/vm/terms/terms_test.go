@@ -141,7 +141,7 @@ func (w *world) execute(start *machine.State, as uint64) *history.History {
 func (w *world) play(start *machine.State, liarsEpoch uint64) *machine.State {
 	epoch, burnt := w.Game().Epoch(), w.Totals().Burnt
 	truth, lie := w.execute(start, epoch), w.execute(start, liarsEpoch)
-	inputs := w.GameInputs()
+	inputs := w.Disputes()[0].Inputs
 	if truth.Inputs() != inputs {
 		w.Fatalf("the ledger has the inputs %+v, and the history %+v", inputs, truth.Inputs())
 	}
