@@ -12,7 +12,8 @@
 //
 // One loop (follow.go) reads each head (agenda.go), and decides which recorded state to work from (base.go), which epochs to
 // execute (runs.go), and what to back (back.go). Beside it run the search for that state (state.go), the epochs' execution
-// (execute.go), and the answers (oracle.go). The status is worked out from the newest head whenever it is asked for (status.go).
+// (execute.go) as their messages arrive (inbox.go), and the answers (oracle.go).
+// The status is worked out from the newest head whenever it is asked for (status.go).
 package validator
 
 import (

@@ -1,8 +1,8 @@
 // Package pool holds the moves that came by the public port, and builds blocks.
 //
 // Users bid for their lane (users.go), and anyone may send a payout page
-// (pages.go). The seats' moves never wait here. The leader asks for those (package
-// round), and they go first in the block, so nothing in the pool can keep one out.
+// (pages.go). The seats' moves never wait here. The replicas ask for those (package
+// hearing), and they go first in the block, so nothing in the pool can keep one out.
 package pool
 
 import (
