@@ -73,15 +73,15 @@ func (e evidence) encode() []byte {
 	return w
 }
 
-// dossier is all the evidence that is not void, oldest first. Evidence that is denied stays, since the denial may be a thief's.
+// evidenceList is all the evidence that is not void, oldest first. Evidence that is denied stays, since the denial may be a thief's.
 // Nothing in it is changed in place.
-type dossier []evidence
+type evidenceList []evidence
 
-// mostEvidence bounds a dossier. A thief's word takes one place, however often he gives it.
+// mostEvidence bounds an evidenceList. A thief's word takes one place, however often he gives it.
 const mostEvidence = 8
 
 // alarm returns that of the oldest evidence that stands, since the first lie is the one that an operator must look into.
-func (d dossier) alarm() error {
+func (d evidenceList) alarm() error {
 	for _, e := range d {
 		if err := e.alarm(); err != nil {
 			return err
@@ -91,7 +91,7 @@ func (d dossier) alarm() error {
 }
 
 // lie names the false end that the alarm is about, if one stands.
-func (d dossier) lie() (name chain.Hash, stands bool) {
+func (d evidenceList) lie() (name chain.Hash, stands bool) {
 	for _, e := range d {
 		if e.alarm() != nil {
 			return e.lie(), true
@@ -100,8 +100,8 @@ func (d dossier) lie() (name chain.Hash, stands bool) {
 	return name, false
 }
 
-// after returns the dossier in the light of some news, whose newest head serves.
-func (d dossier) after(news seat.News, a agenda) (kept dossier) {
+// after returns the list in the light of some news, whose newest head serves.
+func (d evidenceList) after(news seat.News, a agenda) (kept evidenceList) {
 	for _, e := range d {
 		e = e.after(news, a)
 		if len(e.raisedBy) > 0 {
@@ -112,7 +112,7 @@ func (d dossier) after(news seat.News, a agenda) (kept dossier) {
 }
 
 // with adds evidence, unless an alarm stands. It takes the place of any that is denied by all who gave it.
-func (d dossier) with(found evidence) dossier {
+func (d evidenceList) with(found evidence) evidenceList {
 	if d.alarm() != nil {
 		return d
 	}
@@ -121,7 +121,7 @@ func (d dossier) with(found evidence) dossier {
 	return append(d[:min(len(d), mostEvidence-1)], found)
 }
 
-func (d dossier) records() (records [][]byte) {
+func (d evidenceList) records() (records [][]byte) {
 	for _, e := range d {
 		records = append(records, e.encode())
 	}
@@ -140,7 +140,7 @@ func (f *follower) raise(found evidence) {
 }
 
 // keepEvidence writes nothing until the file has been read, which would lose what an earlier process left there.
-func (f *follower) keepEvidence(d dossier) {
+func (f *follower) keepEvidence(d evidenceList) {
 	if records := d.records(); f.recalled && !slices.EqualFunc(records, f.evidence.records(), slices.Equal) {
 		f.alarmNote.Set(records)
 	}
@@ -150,7 +150,7 @@ func (f *follower) keepEvidence(d dossier) {
 // recallAlarm reads what an earlier process left. That may take for ever, so it holds nothing up.
 func (f *follower) recallAlarm() {
 	f.tasks.Go(func() {
-		var saved dossier
+		var saved evidenceList
 		records, exists := f.alarmNote.Read(f.ctx)
 		for _, record := range records {
 			r := wire.NewReader(record)

@@ -94,7 +94,7 @@ var errOutdated = errors.New("the heads name another inbox now")
 
 // whileWanted returns a context for the download of an inbox. Nobody has the parts of one that a thief has made up, or that a
 // restore has undone. So it ends once the heads name another, if there has been a retraction or if no more messages come.
-func (r *run) whileWanted(ctx context.Context, first tidings, patience time.Duration) (_ context.Context, stop func()) {
+func (r *run) whileWanted(ctx context.Context, first epochNews, patience time.Duration) (_ context.Context, stop func()) {
 	ctx, end := context.WithCancelCause(ctx)
 	go func() {
 		look := time.NewTicker(patience)

@@ -74,7 +74,7 @@ func (f *follower) keepRuns(epochs []uint64) {
 		}
 	}
 	for epoch, r := range f.runs {
-		r.tell(f.tidings(epoch))
+		r.tell(f.epochNews(epoch))
 		r.oldest.Store(epoch <= f.agenda.Paid+1)
 		switch {
 		case r.begun:
@@ -86,13 +86,13 @@ func (f *follower) keepRuns(epochs []uint64) {
 	}
 }
 
-// tidings is zero for an epoch whose annal is still to come.
-func (f *follower) tidings(epoch uint64) tidings {
+// epochNews is zero for an epoch whose annal is still to come.
+func (f *follower) epochNews(epoch uint64) epochNews {
 	said, known := f.agenda.inputs(epoch)
 	if !known {
-		return tidings{}
+		return epochNews{}
 	}
-	return tidings{said.inbox, epoch != f.agenda.open.Epoch, f.news.Newest.Height, f.news.Retractions}
+	return epochNews{said.inbox, epoch != f.agenda.open.Epoch, f.news.Newest.Height, f.news.Retractions}
 }
 
 // begin gives a run the end of the epoch before, if that is there. It does not wait for the ledger to confirm it.
@@ -128,7 +128,7 @@ func (f *follower) startRun(epoch uint64) {
 	said, _ := f.agenda.inputs(epoch)
 	r, book := newRun(epoch, said.terms), f.rulebook
 	f.runs[epoch], r.repeated = r, f.suspects[epoch]
-	r.tell(f.tidings(epoch))
+	r.tell(f.epochNews(epoch))
 	r.stop = f.spawn(func(ctx context.Context) func() error {
 		res, err := f.execute(ctx, book, r)
 		return func() error {

@@ -118,7 +118,7 @@ func TestExecutionWaitsUntilATurnOfQuestionsIsOver(t *testing.T) {
 		yielded := func(closed bool) time.Duration {
 			began := time.Now()
 			r, messages := newRun(2, chain.Enactment{}), make(chan []chain.Hash)
-			r.tell(tidings{closed: closed})
+			r.tell(epochNews{closed: closed})
 			r.begin(origin{state: start, proves: true})
 			close(messages)
 			if _, err := v.compute(t.Context(), small, r, messages); err != nil {

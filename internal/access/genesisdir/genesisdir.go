@@ -117,13 +117,13 @@ const (
 	maxManifestText = 4 * genesis.MaxManifest // It is indented.
 )
 
-// rationed fails once it has been asked for more bytes than are left.
-type rationed struct {
+// limitedReaderAt fails once it has been asked for more bytes than are left.
+type limitedReaderAt struct {
 	from io.ReaderAt
 	left int
 }
 
-func (r *rationed) ReadAt(b []byte, offset int64) (int, error) {
+func (r *limitedReaderAt) ReadAt(b []byte, offset int64) (int, error) {
 	r.left -= len(b)
 	if r.left < 0 {
 		return 0, errors.New("it is larger than a genesis can be")
@@ -133,7 +133,7 @@ func (r *rationed) ReadAt(b []byte, offset int64) (int, error) {
 
 // Unzip reads what Zip wrote, and refuses anything but the genesis of the given chain.
 func Unzip(zipped []byte, id chain.ID) (*genesis.Genesis, error) {
-	source := &rationed{bytes.NewReader(zipped), maxListing}
+	source := &limitedReaderAt{bytes.NewReader(zipped), maxListing}
 	z, err := zip.NewReader(source, int64(len(zipped)))
 	if err != nil {
 		return nil, fmt.Errorf("unzipping a genesis: %w", err)

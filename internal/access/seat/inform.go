@@ -8,14 +8,14 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
-// errand says that the holder at an address trusts a key which news has replaced. That key may be its own.
-type errand struct {
+// keyUpdate says that the holder at an address trusts a key which news has replaced. That key may be its own.
+type keyUpdate struct {
 	address      string
 	holder, news place.Certificate
 }
 
 // noteOutdated has a replica informed, if the seat's roster refuses any certificate that it trusts. It never
-// waits. If an errand is waiting for that port already, the replica's next head or notice brings this one up again.
+// waits. If an update is waiting for that port already, the replica's next head or notice brings this one up again.
 func (c *Client) noteOutdated(port int, address string, holder place.Certificate, trusted place.Roster) {
 	roster := c.caller.Learn(nil)
 	i := slices.IndexFunc(trusted, roster.Refuses)
@@ -23,15 +23,15 @@ func (c *Client) noteOutdated(port int, address string, holder place.Certificate
 		return
 	}
 	select {
-	case c.errands[port] <- errand{address, holder, roster.Holder(trusted[i].Place)}:
+	case c.keyUpdates[port] <- keyUpdate{address, holder, roster.Holder(trusted[i].Place)}:
 	default:
 	}
 }
 
-// inform runs one port's errands until ctx ends. Each port has its own, so that whoever holds one path delays no other.
+// inform delivers one port's key updates until ctx ends. Each port has its own, so that whoever holds one path delays no other.
 func (c *Client) inform(ctx context.Context, port int) {
 	for {
-		e, err := receive(ctx, c.errands[port])
+		e, err := receive(ctx, c.keyUpdates[port])
 		if err != nil {
 			return
 		}

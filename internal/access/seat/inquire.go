@@ -16,8 +16,8 @@ type Ruling struct {
 	By place.Certificate
 }
 
-// door is how one port has been treating the seat.
-type door struct {
+// portState is how one port has been treating the seat.
+type portState struct {
 	refusal  error     // It is seatwire.Unseated or seatwire.Unproved if the last direct call met that, and otherwise nil.
 	inquired time.Time // The last inquiry began then.
 }
@@ -29,12 +29,12 @@ func (c *Client) Stand(epochs []uint64) {
 
 // noteRefusal takes the result of a direct call, with the lock held, and returns News.Refusal.
 func (c *Client) noteRefusal(port int, err error) (refusal error) {
-	c.doors[port].refusal = nil
+	c.portStates[port].refusal = nil
 	for _, why := range []error{seatwire.Unproved, seatwire.Unseated} {
 		if errors.Is(err, why) {
-			c.doors[port].refusal = why
+			c.portStates[port].refusal = why
 		}
-		if slices.ContainsFunc(c.doors, func(d door) bool { return errors.Is(d.refusal, why) }) {
+		if slices.ContainsFunc(c.portStates, func(d portState) bool { return errors.Is(d.refusal, why) }) {
 			refusal = why
 		}
 	}
@@ -46,7 +46,7 @@ func (c *Client) noteRefusal(port int, err error) (refusal error) {
 func (c *Client) inquire(ctx context.Context, port int) {
 	epochs, _ := c.stood.Get()
 	c.mu.Lock()
-	d := &c.doors[port]
+	d := &c.portStates[port]
 	due := len(epochs) > 0 && d.refusal != nil && time.Since(d.inquired) >= callPatience
 	if due {
 		d.inquired = time.Now()

@@ -34,7 +34,7 @@ func (p *pair) request(salt uint64, process uint32) Badge {
 }
 
 // show returns what a process puts in a badge's place, and whether that is a badge.
-func (h *acquaintance) show(owner chain.Key, process uint32) (_ Badge, granted bool) {
+func (h *knownHost) show(owner chain.Key, process uint32) (_ Badge, granted bool) {
 	for lobby := range twins {
 		if h.grant == h.pair.grant(h.salt, process, lobby) {
 			return h.pair.badge(owner, h.salt, lobby), true

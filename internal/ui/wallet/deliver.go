@@ -12,7 +12,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 )
 
-// atTheGoingRate is the courier of every move but a fast withdrawal.
+// atTheGoingRate is the deliverFunc of every move but a fast withdrawal.
 func (w *Wallet) atTheGoingRate(ctx context.Context, j *job) (chain.Receipt, error) {
 	if err := w.limitAccountFee(ctx, j); err != nil {
 		return chain.Receipt{}, j.stopped(err)

@@ -55,9 +55,9 @@ type Monitor struct {
 	leeway  int
 	logger  *slog.Logger
 
-	pace   pace
-	reign  reign
-	trials trials
+	pace    pace
+	leading leaderState
+	trials  trials
 }
 
 // New takes the other replicas in order. The leeway is how many ticks an entry may take until it is applied, or zero for the default.

@@ -81,8 +81,8 @@ type pace struct {
 	ledTerm           uint64 // This is the last term whose leader it knew, or the one in which its gate opened.
 }
 
-// reign is what a leader knows of its own term. It is zero in a replica that does not lead.
-type reign struct {
+// leaderState is what a leader knows of its own term. It is zero in a replica that does not lead.
+type leaderState struct {
 	term      uint64
 	began     uint64
 	followers map[ID]*follower
@@ -132,7 +132,7 @@ func (m *Monitor) awaitsFirstAnswers() bool {
 	if !m.leads() {
 		return false
 	}
-	r := &m.reign
+	r := &m.leading
 	r.answered = r.answered || len(m.heard())+1 >= m.quorum()
 	return !r.answered && m.now() > r.began+ElectionTicks/2 && m.now()%unansweredPace != 0
 }
@@ -154,7 +154,7 @@ func (m *Monitor) tickPace() {
 	}
 }
 
-// leads reports whether this replica is Raft's leader, and keeps m.reign to that term.
+// leads reports whether this replica is Raft's leader, and keeps m.leading to that term.
 func (m *Monitor) leads() bool {
 	if m.raft() == nil {
 		return false
@@ -162,12 +162,12 @@ func (m *Monitor) leads() bool {
 	s := m.raft().BasicStatus()
 	switch {
 	case s.RaftState != raft.StateLeader:
-		m.reign = reign{}
-	case m.reign.term != s.GetTerm():
-		m.reign = reign{term: s.GetTerm(), began: m.now(), followers: make(map[ID]*follower), passed: m.replica.Applied().Index}
+		m.leading = leaderState{}
+	case m.leading.term != s.GetTerm():
+		m.leading = leaderState{term: s.GetTerm(), began: m.now(), followers: make(map[ID]*follower), passed: m.replica.Applied().Index}
 		m.pace.behind = 0
 	}
-	return m.reign.term != 0
+	return m.leading.term != 0
 }
 
 // Tell adds to a heartbeat, or to the answer, an entry that Raft does not read.
@@ -175,7 +175,7 @@ func (m *Monitor) Tell(beat *pb.Message) {
 	data, _ := binary.Append(nil, binary.BigEndian, fitness{ // Its size is fixed, so this cannot fail.
 		Last: m.replica.Last().Index, Storing: uint32(m.pace.storing.value()), Applying: uint32(m.pace.applying.value()),
 		Record: uint32(m.pace.record), Unfit: uint32(max(m.pace.unfitUntil, m.now()) - m.now()),
-		Hangs: m.replica.Hangs(), Prompt: m.leads() && m.reign.promptRun >= promptEntries,
+		Hangs: m.replica.Hangs(), Prompt: m.leads() && m.leading.promptRun >= promptEntries,
 		Unreached: m.unreached(), Reach: uint32(m.reach()),
 	})
 	beat.Entries = []*pb.Entry{{Data: data}}
@@ -198,10 +198,10 @@ func (m *Monitor) Hear(beat *pb.Message) (caughtUp bool) {
 		last := m.replica.Last()
 		return last.Term == beat.GetTerm() && last.Index >= told.Last
 	case m.leads():
-		f := cmp.Or(m.reign.followers[from], &follower{id: from})
-		m.reign.refuted = m.reign.refuted || f.Record > 0 && told.Record == 0
+		f := cmp.Or(m.leading.followers[from], &follower{id: from})
+		m.leading.refuted = m.leading.refuted || f.Record > 0 && told.Record == 0
 		f.fitness, f.heardAt = told, m.now()
-		m.reign.followers[from] = f
+		m.leading.followers[from] = f
 		return true
 	}
 	return false
@@ -212,7 +212,7 @@ func (m *Monitor) heard() []*follower { return m.heardWithin(ElectionTicks) }
 
 func (m *Monitor) heardWithin(ticks uint64) (followers []*follower) {
 	for _, id := range m.peers {
-		f := m.reign.followers[id]
+		f := m.leading.followers[id]
 		if f != nil && m.now() <= f.heardAt+ticks {
 			followers = append(followers, f)
 		}
@@ -275,7 +275,7 @@ func (m *Monitor) yieldIfLate() {
 	if !m.leads() {
 		return
 	}
-	r := &m.reign
+	r := &m.leading
 	m.watchEntries()
 	p := parOf(m.heard(), m.id, m.pace.storing.value(), m.raft().BasicStatus().GetCommit(), len(m.peers)+1)
 	toApply := max(PromptTicks, aboutAs(p.applying))
@@ -335,7 +335,7 @@ func addUp(sum int, late, forgiven bool) int {
 
 // watchEntries times one entry after another, from its proposal until it is applied.
 func (m *Monitor) watchEntries() {
-	r := &m.reign
+	r := &m.leading
 	if m.replica.Applied().Index >= r.watched {
 		if m.replica.Applied().Index > r.passed {
 			r.promptRun++
@@ -352,14 +352,14 @@ func (m *Monitor) watchEntries() {
 }
 
 func (m *Monitor) giveWay(why string) {
-	m.pace.record, m.pace.recordUntil = max(m.pace.record, m.reign.waiting.value(), m.pace.behind), m.now()+recordTicks
+	m.pace.record, m.pace.recordUntil = max(m.pace.record, m.leading.waiting.value(), m.pace.behind), m.now()+recordTicks
 	m.handOver(why)
 }
 
 // handOver offers the lead to a follower, if this replica leads. Call it for as long as the reason holds.
 // It makes one offer in each election timeout, by when Raft has given up on the last.
 func (m *Monitor) handOver(why string) {
-	r := &m.reign
+	r := &m.leading
 	if !m.leads() || r.heir != 0 && m.now() < r.offeredAt+ElectionTicks {
 		return
 	}
@@ -391,10 +391,10 @@ func bestHeir(followers []*follower, commit uint64) *follower {
 	})
 }
 
-// SilentFor is the time since a follower last answered a heartbeat of this replica's reign.
+// SilentFor is the time since a follower last answered a heartbeat of this replica's term.
 func (m *Monitor) SilentFor(peer ID) uint64 {
 	if !m.leads() {
 		return 0
 	}
-	return m.now() - cmp.Or(m.reign.followers[peer], &follower{heardAt: m.reign.began}).heardAt
+	return m.now() - cmp.Or(m.leading.followers[peer], &follower{heardAt: m.leading.began}).heardAt
 }
