@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// A leader is late once it has taken promptTicks to apply what is committed. That is less than
+	// A leader is late once it has taken PromptTicks to apply what is committed. That is less than
 	// a block leaves beside its round. One tick of its lateness is forgiven in each forgiveTicks.
 	PromptTicks, forgiveTicks = 4, 200
 	// An entry is overdue once it has taken the leeway since its proposal. The leeway then counts too.
