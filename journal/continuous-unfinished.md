@@ -20,7 +20,3 @@ The designs are in [continuous-settlement](continuous-settlement.md), [continuou
 - The checker does not model stamps.
 - Continuous scenarios refuse sybils, `copies`, `illegal`, `double_bond` and `forged_payout`. A drill cannot make an hourly chain continuous.
 - The censor's tap shares a process with the liars, so `ambush` needs quiet cores.
-
-## To delete
-
-- `Backing.Epoch`, `Start` and `Inbox`, with `BackClaim`. No validator sends them, but the lab's liars do. See [parting-the-replica](parting-the-replica.md).
