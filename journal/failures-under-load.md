@@ -23,4 +23,4 @@ The same chain, played again, had a median of 8. A quarter of its forecasts were
 
 Its second reader found that rule less strict, and put the old one back: see [bug 1440](bug-1440-a-forecast-that-a-fault-overtakes.md).
 
-**This rule was changed after it failed, and needs a second reader.** It is the old rule where no fault on the clock or the validator follows a forecast. Otherwise it is laxer by the ticks that were lost, and stricter with a forecast that is too late.
+That rule was the old one where no fault on the clock or the validator followed a forecast. Otherwise it was laxer by the ticks that were lost, and stricter with a forecast that is too late.

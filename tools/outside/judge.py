@@ -2,13 +2,14 @@
 
 It shares nothing with the bridge. From the orders that the record shows as saved it works out every verdict
 and every balance at every height, and compares each answer with those."""
-import argparse, bisect, collections, datetime, itertools, json, math, multiprocessing, re, statistics, sys
+import argparse, bisect, collections, datetime, functools, itertools, json, math, multiprocessing, re, statistics, sys
 from judge_continuous import Continuous
 from judge_upkeep import Upkeep
 
 QUERIES = {'Ledger/' + m for m in 'Status Account Epoch Game Move Withdrawals Feed Rates'.split()}
 QUOTE_FAILED = {'bad_quote', 'stale_quote', 'provider_dry', 'uncovered'}
 SPOILING = {'wipe', 'roll_back', 'restore', 'corrupt', 'rot', 'rekey'}
+STOPPING = {'kill', 'restart', 'pause', 'power', 'wipe', 'roll_back', 'corrupt', 'cut_off'}
 REFUSED_AS = dict(kept_seat={'seats_full'}, late={'late', 'wrong_port'}, paid_page={'duplicate', 'late'}, forged_page={'early', 'bad_proof', 'duplicate'}, bad_tag={'malformed'})
 SECOND_MODEL = dict(false_claim='P1', true_refuted='P1', wrong_payout='P2', paid_early='P2', wrong_sale='P28', wrong_balance='P14', wrong_outcome='P14',
                     conservation='P14', deadline='P3', wrong_refusal='P25', lost='P16', paid_twice='P17', applied_twice='P17', fork='P18 P40',
@@ -663,14 +664,13 @@ class Judge(Upkeep):
                 self.must('P75 payout is what the escrow paid', w.get('payout') == (dict(to=sale.get('buyer', o['to']), amount=o['amount']) if o['valid'] else None), c)
             else:
                 self.forecast(w, c, w['epoch'], o['settled'])
-                misses += [abs(w['expected'] - o['settled'])] if w.get('expected') and o['settled'] else []
+                misses += [self.miss(w['expected'], o['settled'], w['epoch'], c['t'])] if w.get('expected') and o['settled'] else []
                 if w['overdue'] and not w.get('closed'):
                     held.add(height)
         for c in (c for c in self.calls['Ledger/Status'] if c['got']['height'] in held):
             self.must('P77 while the open epoch is overdue, a new withdrawal is promised no time', c['got']['forecast']['delayed'], c)
         if misses:
-            self.figures['median error of expected, blocks'] = statistics.median(misses)
-            self.must('P76 the expected block is likely', statistics.median(misses) <= LIKELY_BLOCKS, statistics.median(misses))
+            self.likely('expected', misses)
         for e in self.events['shown']:
             first, last = self.heard.at(e['began'] - 0.001), self.heard.at(e['t'] + 1)
             self.cause(e['said'], first, last, e)
@@ -683,6 +683,33 @@ class Judge(Upkeep):
             self.must('P0 some forecasts were read while the clock stood', said, f)
             for x, c in said:
                 self.must('P77 a clock that has stopped is named, and no time is given', 'stopped the clock' in x['why'] and x['delayed'] and not x.get('expected'), c)
+
+    @functools.cached_property
+    def stoppages(self):
+        """When each fault began that stopped the clock or the only validator, and the blocks that the game was seen to lose to it while it lasted.
+        An absent validator stops no clock that has begun to run, so it answers only for the ticks that its claim did not gain."""
+        def total(game): return sum(c['total'] for c in game['claims'] if c['span'] == self.epochs.get(game['epoch'], {}).get('span'))
+        found = []
+        for f in self.faults:
+            seen = [self.polls[h] for h in range(self.heard.at(f['t']), self.heard.at(f['over']) + 1) if h in self.polls]
+            steps = [(a, b, b['height'] - a['height'], b['ticks'] - a['ticks']) for a, b in zip(seen, seen[1:]) if a['epoch'] == b['epoch']]
+            away = 'validator1' in f['who'] and (f['name'] in STOPPING or f['name'] in ('mute', 'deaf') and not f['detail'])
+            if f['name'] == 'no_probes':
+                found += [(f['t'], b['height'], blocks - ticks) for _, b, blocks, ticks in steps]
+            elif away and not any(c['node'] == 'validator2' and f['t'] < c['t'] < f['over'] + 1 for c in self.calls['Watcher/Status']):
+                found += [(f['t'], b['height'], ticks - (total(b) - total(a)) if b['claims'] else blocks) for a, b, blocks, ticks in steps]
+        return found
+
+    def miss(self, expected, paid, number, t):
+        """How far a forecast was off, had it known of the stoppages that began after it. Those count only as far as its epoch really ran over."""
+        e, k = self.epochs.get(number), self.constants
+        overrun = e['confirmed'] - (e['opened'] + k['epoch_blocks'] + k['window']) if e else 0
+        lost = sum(blocks for began, height, blocks in self.stoppages if t < began and height <= paid)
+        return abs(paid - expected - max(0, min(lost, overrun)))
+
+    def likely(self, what, misses):
+        self.figures[f'median error of {what}, blocks'] = median = statistics.median(misses)
+        self.must(f'P76 the {what} block is likely', median <= LIKELY_BLOCKS, median)
 
     def kept_open(self, epoch, height): return epoch['opened'] + self.constants['epoch_blocks'] - 1 <= height < epoch['closed']
 
@@ -783,6 +810,12 @@ def twin(e):
     return next((o for o in JUDGE.saved if 'reference' in o and o['id'] != e['id'] and o['sender'] == e['sender'] and abs(o['height'] - height) < 100), None)
 
 
+def move_forecasts(blocks):
+    for w in (c['got'].get('move', {}).get('withdrawal', {}) for c in JUDGE.calls['Ledger/Move']):
+        if w.get('expected'):
+            add(w, 'expected', blocks)
+
+
 def say_not_found(c): c['got'] = dict(height=c['got'].get('height', JUDGE.heard.at(c['t'])))
 
 
@@ -816,6 +849,7 @@ DOCTORINGS = [
     ('P75', answer('Ledger/Move', is_paid), lambda c: add(withdrawal_of(c)['payout'], 'amount', -1)),
     ('P76', answer('Ledger/Move', waiting), lambda c: withdrawal_of(c).update(overdue=True, delayed=True)),
     ('P76', answer('Ledger/Move', is_paid), lambda c: add(withdrawal_of(c), 'closed', 1)),
+    ('likely', event('end'), lambda _: move_forecasts(-2 * LIKELY_BLOCKS - 1)),
     ('P77', event('shown'), lambda e: add(e, 'said', 'No honest validator has kept within its budgets.')),
     ('P77', answer('Ledger/Move', waiting), lambda c: withdrawal_of(c).update(why=f'It waits for epoch {withdrawal_of(c)["epoch"]} to close.')),
     ('P79', answer('Watcher/Status', lambda c: c['got']['height']), lambda c: c['got'].update(trial=not c['got']['trial'])),

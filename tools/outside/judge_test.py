@@ -1,5 +1,5 @@
-"""The error for P16 must find its place in a record whose last lookups were all told "pruned"."""
-import types, unittest
+"""Rules and planted errors that need a record which few runs give."""
+import collections, types, unittest
 import judge
 
 PRUNED = dict(error='out_of_range')
@@ -24,6 +24,46 @@ class PlantingTest(unittest.TestCase):
     def test_an_error_that_fits_no_line_counts_as_missed(self):
         judge.LINES = [last_lookup('expired', PRUNED), last_lookup('saved', dict(error='timeout'))]
         self.assertFalse(judge.catches(self.number)[1])
+
+
+def fault(name, first, last, *who, detail=''): return dict(name=name, t=first, over=last, who=who, detail=detail)
+
+
+class ForecastTest(unittest.TestCase):
+    """Bug 1440. An epoch is claimed in block 121, and a forecast in block 130 says that it is paid in 222. A block takes a second."""
+
+    def miss(self, *faults, no_tick=(), no_gain=(), expected=222, twin=False, by_elimination=False):
+        j, ticks, total, height = judge.Judge.__new__(judge.Judge), 0, 0, 121
+        j.constants, j.faults, j.polls = dict(epoch_blocks=120, window=100), faults, {}
+        while (ticks if by_elimination else total) < 100:
+            j.polls[height] = dict(epoch=1, height=height, ticks=ticks, claims=[dict(span='true', total=total), dict(span='lie', total=ticks - total)])
+            height += 1
+            ticks, total = ticks + (height not in no_tick), total + (height not in no_tick and height not in no_gain)
+        j.epochs, j.heard = {1: dict(span='true', opened=1, confirmed=height)}, judge.rising((h, h) for h in range(500))
+        j.calls = collections.defaultdict(list, {'Watcher/Status': [dict(node='validator2', t=t) for t in range(500 * twin)]})
+        return j.miss(expected, height + 1, 1, 130)
+
+    def test_a_stoppage_hides_no_error_of_the_forecast(self):
+        for error in range(-80, 81):
+            self.assertEqual(self.miss(expected=222 + error), abs(error))
+            self.assertEqual(self.miss(fault('no_probes', 140, 205), no_tick=range(141, 206), expected=222 + error), abs(error))
+            for by_elimination in False, True:
+                self.assertEqual(self.miss(fault('wipe', 140, 180, 'validator1'), no_gain=range(141, 181), expected=222 + error, by_elimination=by_elimination), abs(error))
+
+    def test_a_ledger_that_ticks_in_half_of_its_blocks_is_excused_by_no_validator(self):
+        for f in fault('hang_writes', 131, 131.1, 'validator2'), fault('kill', 131, 131.1, 'validator1'), fault('kill', 131, 400, 'validator1'), fault('no_probes', 131, 131.1):
+            self.assertEqual(self.miss(f, no_tick=range(0, 500, 2)), 100, f)
+
+    def test_faults_that_must_cost_no_tick_excuse_nothing(self):
+        for name, who, detail in ('hang_writes', 'validator1', ''), ('mute', 'validator1', '[replica1]'), ('kill', 'validator2', ''), ('kill', 'replica1', ''):
+            for lost in 'no_tick', 'no_gain':
+                self.assertEqual(self.miss(fault(name, 140, 180, who, detail=detail), **{lost: range(141, 181)}), 40)
+        self.assertEqual(self.miss(fault('kill', 140, 180, 'validator1'), no_gain=range(141, 181), twin=True), 40)
+
+    def test_only_what_is_lost_during_a_later_fault_is_excused(self):
+        self.assertEqual(self.miss(fault('no_probes', 129, 180), no_tick=range(141, 181)), 40)
+        self.assertEqual(self.miss(fault('no_probes', 150, 160), no_tick=range(141, 181)), 30)
+        self.assertEqual(self.miss(fault('wipe', 150, 160, 'validator1'), no_gain=range(141, 181)), 30)
 
 
 if __name__ == '__main__':

@@ -10,7 +10,9 @@ func TestTheCrowdTakesNoTimeFromTheTimedClient(t *testing.T) { python(t, "crowd_
 
 func TestAWaitGoesOnAfterALapse(t *testing.T) { python(t, "faults_test.py") }
 
-func TestTheJudgePlantsALostOrderThoughAllIsPruned(t *testing.T) { python(t, "judge_test.py") }
+func TestTheJudgeIsStrictWithPrunedOrdersAndOvertakenForecasts(t *testing.T) {
+	python(t, "judge_test.py")
+}
 
 func TestAnIncompleteRecordIsNoPass(t *testing.T) { python(t, "check_test.py") }
 
