@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"regexp"
 	"runtime"
+	"runtime/metrics"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -35,12 +36,17 @@ func Test(t *testing.T, test func(*testing.T)) {
 
 // watchClock looks at a bubble's goroutines now and then. One that only lacks a core is runnable, so a busy machine cannot set it off.
 func watchClock(test, bubble string, ended <-chan struct{}) {
-	const pause = time.Minute // Each look stops every test in the process for a while.
+	const pause = time.Minute
 	for before := ""; ; {
+		started := goroutinesStarted()
 		select {
 		case <-ended:
 			return
 		case <-time.After(pause):
+		}
+		// A look stops every test in the process for seconds. A stopped clock stays so, and can wait until the others have ended.
+		if goroutinesStarted() != started {
+			continue
 		}
 		now := stuckOnMutexes(stacks(true), bubble)
 		if now != "" && now == before {
@@ -48,6 +54,12 @@ func watchClock(test, bubble string, ended <-chan struct{}) {
 		}
 		before = now
 	}
+}
+
+func goroutinesStarted() uint64 {
+	count := []metrics.Sample{{Name: "/sched/goroutines-created:goroutines"}}
+	metrics.Read(count)
+	return count[0].Value.Uint64()
 }
 
 // stuckOnMutexes returns the stacks of a bubble's goroutines that wait for a mutex, or nothing if any other can go on by itself.
