@@ -101,12 +101,14 @@ func (m *Image) Parts() (trace.StateRoot, map[parts.ID][]byte) {
 	return root, all
 }
 
-// read fills in the memory from an address, and reports whether any segment reaches into it.
+// read fills in the memory from an address, and reports whether any segment reaches into it. If none does, it writes nothing.
 func (m *Image) read(address uint64, into *[parts.Span]byte) (reached bool) {
-	clear(into[:])
 	for _, s := range m.Segments {
 		from, to := max(s.Address, address), min(s.Address+uint64(len(s.Data)), address+parts.Span)
 		if from < to {
+			if !reached {
+				clear(into[:])
+			}
 			copy(into[from-address:], s.Data[from-s.Address:to-s.Address])
 			reached = true
 		}
