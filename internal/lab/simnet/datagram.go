@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -69,14 +70,14 @@ func (p *Process) dialUDP(address string) (net.Conn, error) {
 	return c, nil
 }
 
-func (c *packetConn) lock() func() {
+func (c *packetConn) lock() *sync.Mutex {
 	c.process.host.network.mu.Lock()
-	return c.process.host.network.mu.Unlock
+	return &c.process.host.network.mu
 }
 
 func (c *packetConn) WriteTo(data []byte, address net.Addr) (int, error) {
 	const largest = 65507
-	defer c.lock()()
+	defer c.lock().Unlock()
 	n := c.process.host.network
 	to, port, err := c.process.host.resolve(address.String())
 	switch {
@@ -108,11 +109,11 @@ func (c *packetConn) receive(d datagram) {
 		place--
 	}
 	c.queue = slices.Insert(c.queue, place, d)
-	c.wake()
+	c.changed.fireBy(d.arrival)
 }
 
 func (c *packetConn) ReadFrom(into []byte) (int, net.Addr, error) {
-	defer c.lock()()
+	defer c.lock().Unlock()
 	for {
 		err := overdue(c.readBy)
 		if c.closed {
@@ -141,7 +142,7 @@ func (c *packetConn) Read(into []byte) (int, error) {
 func (c *packetConn) Write(data []byte) (int, error) { return c.WriteTo(data, c.RemoteAddr()) }
 
 func (c *packetConn) Close() error {
-	defer c.lock()()
+	defer c.lock().Unlock()
 	if c.closed {
 		return net.ErrClosed
 	}
@@ -164,7 +165,7 @@ func (c *packetConn) RemoteAddr() net.Addr { return net.UDPAddrFromAddrPort(c.pe
 func (c *packetConn) SetDeadline(t time.Time) error { return c.SetReadDeadline(t) }
 
 func (c *packetConn) SetReadDeadline(t time.Time) error {
-	defer c.lock()()
+	defer c.lock().Unlock()
 	c.readBy = t
 	c.wake()
 	return nil

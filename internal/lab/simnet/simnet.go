@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/internal/sys/env"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // Link is the way from one host to another, in one direction.
@@ -62,6 +63,7 @@ type Network struct {
 	rule    Rule
 	held    []*pipe // These have bytes that wait for a link to be mended.
 	changed signal  // It fires when a link, the rule or a process changes.
+	idle    []*waiter
 }
 
 // path is the state of a link.
@@ -179,34 +181,57 @@ func (n *Network) loses(p *path) bool {
 }
 
 // signal wakes all who wait for it.
-type signal struct{ waiting chan struct{} }
+type signal struct{ waiting []*waiter }
+
+// waiter is what a goroutine sleeps on. Most of a quiet cluster's work is such sleep, so the network reuses them.
+type waiter struct {
+	woken chan struct{}
+	timer *time.Timer
+	due   time.Time // It is zero unless the timer is set.
+}
+
+func (w *waiter) wakeBy(t time.Time) {
+	if !t.IsZero() && (w.due.IsZero() || t.Before(w.due)) {
+		w.due = t
+		w.timer.Reset(time.Until(t))
+	}
+}
 
 func (s *signal) fire() {
-	if s.waiting != nil {
-		close(s.waiting)
-		s.waiting = nil
+	for _, w := range s.waiting {
+		wait.Wake(w.woken)
+	}
+}
+
+// fireBy wakes those who wait now, at that time or sooner.
+func (s *signal) fireBy(t time.Time) {
+	for _, w := range s.waiting {
+		w.wakeBy(t)
 	}
 }
 
 // await lets go of the lock until the signal fires, ctx ends, or the first of the times that are not zero.
 func (n *Network) await(ctx context.Context, s *signal, times ...time.Time) {
-	if s.waiting == nil {
-		s.waiting = make(chan struct{})
+	if len(n.idle) == 0 {
+		n.idle = append(n.idle, &waiter{woken: make(chan struct{}, 1), timer: time.NewTimer(time.Hour)})
 	}
-	fired := s.waiting
+	w := n.idle[len(n.idle)-1]
+	n.idle, s.waiting, w.due = n.idle[:len(n.idle)-1], append(s.waiting, w), time.Time{}
+	w.timer.Stop()
+	for _, t := range times {
+		w.wakeBy(t)
+	}
 	n.mu.Unlock()
-	defer n.mu.Lock()
-	var due <-chan time.Time
-	if times = slices.DeleteFunc(times, time.Time.IsZero); len(times) > 0 {
-		timer := time.NewTimer(time.Until(slices.MinFunc(times, time.Time.Compare)))
-		defer timer.Stop()
-		due = timer.C
-	}
 	select {
-	case <-fired:
-	case <-due:
+	case <-w.woken:
+	case <-w.timer.C:
 	case <-ctx.Done():
 	}
+	n.mu.Lock()
+	if len(w.woken) > 0 {
+		<-w.woken
+	}
+	n.idle, s.waiting = append(n.idle, w), slices.DeleteFunc(s.waiting, func(other *waiter) bool { return other == w })
 }
 
 func later(a, b time.Time) time.Time {

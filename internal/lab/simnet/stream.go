@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -55,8 +56,8 @@ func (p *pipe) release() bool {
 		}
 		p.sent = append(p.sent, s)
 	}
-	p.unsent = nil
-	p.changed.fire()
+	p.unsent = slices.Delete(p.unsent, 0, len(p.unsent))
+	p.changed.fireBy(p.next())
 	return true
 }
 
@@ -181,10 +182,10 @@ type conn struct {
 	detached bool
 }
 
-// lock takes the network's lock, and returns the function that lets go of it.
-func (c *conn) lock() func() {
+// lock takes the network's lock, and returns it.
+func (c *conn) lock() *sync.Mutex {
 	c.in.network.mu.Lock()
-	return c.in.network.mu.Unlock
+	return &c.in.network.mu
 }
 
 func (c *conn) failure(op string, err error) error {
@@ -195,7 +196,7 @@ func (c *conn) failure(op string, err error) error {
 }
 
 func (c *conn) Read(into []byte) (int, error) {
-	defer c.lock()()
+	defer c.lock().Unlock()
 	for {
 		if err := overdue(c.readBy); err != nil && !c.closed {
 			return 0, c.failure("read", err)
@@ -216,7 +217,7 @@ func (c *conn) awaitArrival() {
 }
 
 func (c *conn) Write(data []byte) (sent int, err error) {
-	defer c.lock()()
+	defer c.lock().Unlock()
 	for {
 		if err := overdue(c.writeBy); err != nil {
 			return sent, c.failure("write", err)
@@ -230,19 +231,19 @@ func (c *conn) Write(data []byte) (sent int, err error) {
 }
 
 func (c *conn) TryRead(into []byte) (int, error) {
-	defer c.lock()()
+	defer c.lock().Unlock()
 	n, err := c.tryRead(into)
 	return n, c.failure("read", err)
 }
 
 func (c *conn) TryWrite(data []byte) (int, error) {
-	defer c.lock()()
+	defer c.lock().Unlock()
 	n, err := c.tryWrite(data)
 	return n, c.failure("write", err)
 }
 
 func (c *conn) AwaitData() error {
-	defer c.lock()()
+	defer c.lock().Unlock()
 	for !c.closed && overdue(c.readBy) == nil && (c.process.paused || !c.in.readable()) {
 		c.awaitArrival()
 	}
@@ -250,7 +251,7 @@ func (c *conn) AwaitData() error {
 }
 
 func (c *conn) AwaitRoom() error {
-	defer c.lock()()
+	defer c.lock().Unlock()
 	for !c.closed && overdue(c.writeBy) == nil && !c.peer.closed && c.out.room() <= 0 {
 		c.in.network.await(context.Background(), &c.out.changed, c.writeBy)
 	}
@@ -258,13 +259,13 @@ func (c *conn) AwaitRoom() error {
 }
 
 func (c *conn) Detach() env.Stream {
-	defer c.lock()()
+	defer c.lock().Unlock()
 	c.detached = true
 	return &conn{stream: c.stream}
 }
 
 func (c *conn) Close() error {
-	defer c.lock()()
+	defer c.lock().Unlock()
 	switch {
 	case c.detached:
 	case c.closed:
@@ -278,7 +279,7 @@ func (c *conn) Close() error {
 }
 
 func (c *conn) CloseWrite() error {
-	defer c.lock()()
+	defer c.lock().Unlock()
 	if !c.writeClosed {
 		c.writeClosed = true
 		c.out.push(segment{end: io.EOF})
@@ -287,7 +288,7 @@ func (c *conn) CloseWrite() error {
 }
 
 func (c *conn) SetLinger(seconds int) error {
-	defer c.lock()()
+	defer c.lock().Unlock()
 	c.resets = seconds == 0
 	return nil
 }
@@ -300,14 +301,14 @@ func (c *conn) SetDeadline(t time.Time) error {
 }
 
 func (c *conn) SetReadDeadline(t time.Time) error {
-	defer c.lock()()
+	defer c.lock().Unlock()
 	c.readBy = t
 	c.in.changed.fire()
 	return nil
 }
 
 func (c *conn) SetWriteDeadline(t time.Time) error {
-	defer c.lock()()
+	defer c.lock().Unlock()
 	c.writeBy = t
 	c.out.changed.fire()
 	return nil
