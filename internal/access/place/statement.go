@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/rules/roster"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
@@ -44,11 +45,11 @@ func (s Statement) Genuine(id chain.ID, authority chain.Key) bool {
 
 // SignedFor is Genuine for a signer whose certificate has been checked already.
 func (s Statement) SignedFor(id chain.ID) bool {
-	return ed25519.Verify(s.Signer.Key[:], s.signed(id), s.Signature[:])
+	return roster.Verify(s.Signer.Key, s.signed(id), s.Signature)
 }
 
 func (s Statement) signed(id chain.ID) []byte {
-	w := wire.Writer("kestrel statement\x00")
+	w := append(make(wire.Writer, 0, 256), "kestrel statement\x00"...)
 	w.B32(id)
 	s.Signer.Write(&w)
 	w.U8(uint8(s.Topic))
