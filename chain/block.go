@@ -123,7 +123,7 @@ type Close struct {
 
 // Hash names the header.
 func (h Header) Hash() Hash {
-	var w wire.Writer
+	w := make(wire.Writer, 0, 128)
 	h.write(&w)
 	return sha256.Sum256(w)
 }

@@ -5,6 +5,8 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -21,9 +23,15 @@ const (
 
 // Secret is the key of a numbered account.
 func Secret(i int) ed25519.PrivateKey {
-	seed := sha256.Sum256(fmt.Append(nil, i))
-	return ed25519.NewKeyFromSeed(seed[:])
+	secret, made := secrets.Load(i)
+	if !made {
+		seed := sha256.Sum256(fmt.Append(nil, i))
+		secret, _ = secrets.LoadOrStore(i, ed25519.NewKeyFromSeed(seed[:]))
+	}
+	return slices.Clone(secret.(ed25519.PrivateKey))
 }
+
+var secrets sync.Map // Tests ask for the same few keys at every block.
 
 // Account is the address of a numbered account.
 func Account(i int) chain.Key { return chain.KeyOf(Secret(i)) }

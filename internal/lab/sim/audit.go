@@ -121,7 +121,7 @@ func (w *world) audit(b *chain.Block) {
 }
 
 func (w *world) auditGame(r *round, b *chain.Block) {
-	stall := w.Constants.Bounds().StallTicks
+	stall := w.bounds.StallTicks
 	if _, lie := r.totals(); lie > w.result.FalseTotal {
 		w.result.FalseTotal = lie
 		if lie > stall {
@@ -170,10 +170,10 @@ func (w *world) auditVerdict(r *round, winner int) {
 	w.result.Moves += r.moves
 	w.result.FalseClaims += uint64(len(claims) - 1)
 	w.result.Ticks = max(w.result.Ticks, r.ticks)
-	if bound := c.Window + c.Bounds().StallTicks; r.ticks > bound {
+	if bound := c.Window + w.bounds.StallTicks; r.ticks > bound {
 		w.broke(TickBound, "epoch %d took %d ticks, and the bound is %d", r.Epoch, r.ticks, bound)
 	}
-	if bound := moveBound(c, len(claims)); r.moves > min(bound, c.Bounds().SmallMoves+c.Bounds().Proofs) {
+	if bound := moveBound(c, len(claims)); r.moves > min(bound, w.bounds.SmallMoves+w.bounds.Proofs) {
 		w.broke(MoveBound, "%d claims caused %d moves, and the bound is %d", len(claims), r.moves, bound)
 	}
 }
@@ -189,7 +189,7 @@ func (w *world) auditPayouts(payouts []chain.Payout) {
 	c, height := w.Constants, w.ledger.Height()
 	for _, r := range w.rounds {
 		// No block is slow here, since there is no link for answers to hold.
-		wait, bound := height-r.closedAt, c.Window+c.Bounds().WorstDelay-c.Bounds().SlowBlocks
+		wait, bound := height-r.closedAt, c.Window+w.bounds.WorstDelay-w.bounds.SlowBlocks
 		w.result.Wait = max(w.result.Wait, wait)
 		if wait > bound {
 			w.broke(WaitBound, "epoch %d is unpaid after %d blocks", r.Epoch, bound)

@@ -34,6 +34,7 @@ func keyOf(a chain.Account) chain.Key { return chain.Key{'k', byte(a), byte(a >>
 // world is a ledger, its pool and everyone who sends to it.
 type world struct {
 	Scenario
+	bounds chain.Bounds
 	rng    *rand.Rand
 	ledger *ledger.Ledger
 	pool   *instant.Pool[ticket]
@@ -78,7 +79,7 @@ type round struct {
 // Play plays a scenario to its last payout. It writes each block to log, if there is one.
 func Play(s Scenario, log io.Writer) Result {
 	w := &world{
-		Scenario: s, rng: rand.New(rand.NewPCG(s.Seed, ^s.Game)), pool: instant.New[ticket](),
+		Scenario: s, bounds: s.Constants.Bounds(), rng: rand.New(rand.NewPCG(s.Seed, ^s.Game)), pool: instant.New[ticket](),
 		user: newOutbox(), defender: defender{outbox: newOutbox()}, witness: make([]byte, s.ProofSize),
 	}
 	w.result.Violations = []Violation{}

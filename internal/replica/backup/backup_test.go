@@ -99,6 +99,14 @@ func (r *backupRig) open(dir string) *stores {
 
 func stateAfter(epoch uint64) *machine.State { return partstoretest.Noise(byte(epoch), 1) }
 
+// rootsAfter has the root of each such state. A chain claims many more states than it stores.
+var rootsAfter = func() (roots [256]func() chain.StateRoot) {
+	for epoch := range roots {
+		roots[epoch] = sync.OnceValue(func() chain.StateRoot { return stateAfter(uint64(epoch)).Root() })
+	}
+	return roots
+}()
+
 // grow makes blocks up to a height. Each epoch ends in a state of its own, which is deleted at the next record.
 func (s *stores) grow(until uint64) {
 	l := s.Ledger
@@ -107,7 +115,7 @@ func (s *stores) grow(until uint64) {
 		d.Record(l.ConfirmedEpoch())
 		entries := []chain.Entry{{Sender: replicatest.Account(1), Move: chain.Transfer{To: replicatest.Account(2), Amount: 1}}}
 		if game := l.Game(); game != nil && len(game.Claims()) == 0 {
-			claim := overlay.BlankClaim(l.Constants(), game.Epoch(), stateAfter(game.Epoch()).Root())
+			claim := overlay.BlankClaim(l.Constants(), game.Epoch(), rootsAfter[byte(game.Epoch())]())
 			entries = append([]chain.Entry{{Sender: replicatest.Account(replicatest.Seated), Move: claim}}, entries...)
 		}
 		for _, e := range entries {

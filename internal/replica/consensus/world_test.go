@@ -20,6 +20,8 @@ import (
 // flight, of writes that are not yet durable and of jobs not yet done. Whoever
 // holds it decides what happens next. It panics when a promise is broken.
 type world struct {
+	encoded []byte // Each message is encoded here.
+
 	replicas []*replica // replica i+1
 	// ousted holds the processes whose keys have been replaced. They never hear of it, and run on.
 	ousted []*replica
@@ -208,8 +210,8 @@ func (w *world) step(r *replica, input func(*core)) {
 
 // post passes a message through its encoding, so that replicas share nothing that can change.
 func (w *world) post(from *replica, s send) {
-	encoded, err := appendMessage(nil, s.m)
-	if err == nil {
+	encoded, err := appendMessage(w.encoded[:0], s.m)
+	if w.encoded = encoded; err == nil {
 		s.m, err = parseMessage(encoded)
 	}
 	if err != nil {
