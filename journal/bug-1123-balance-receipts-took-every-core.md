@@ -14,5 +14,5 @@ One host kept 1,000 such calls open against a devnet on four cores. Another host
 | blocks a second, of 4 | 3.1 | 4.1 |
 | cores that the five replicas used | 2.7 | 1.5 |
 
-An honest receipt for a balance still waits behind such a flood. No payment needs one. Caching a part's tree would make proofs cheap, but a flood could ask for more parts than the cache holds.
+An honest receipt for a balance still waits behind such a flood. No payment needs one. Caching a part's tree would make proofs cheap, but a flood could ask for more parts than the cache holds. [A later cache](timing-receipts-and-calls.md) holds them all.
 `TestReceiptsForBalancesTakeTurnsAndHoldUpNoOther` covers only the queues, and no test repeats the flood.

@@ -26,9 +26,11 @@ These are processor times, from two runs on a busy machine. The last three rows 
 | 2^23 | 60 stores | 1,338 | 5 | 52 | 2,048 |
 | 2^24 | 2 stores, to two tiles | 2,192 | 228, on average | 654 | **4,595,712** |
 
+Eight threads that made 2,048 cold witnesses of the fourth row spent 43 ms on each, in both of two runs. They held 1.2 GiB, and with no limit on the collector took 3.3 GiB. A chain of jumps through 32 MiB of code cost 413 ns a leaf.
+
 We had guessed that a store in every step would be dearest, and that 2^26 leaves would do. But new tiles cost more than stores, and at 2^24 the checkpoints already thin out.
 
-`params.CheckAnyGuest` charges about twice the worst of those: 5 µs a leaf, all on one core, and 64 ms an answer. At the reference's hardware, with 200 seats:
+`params.CheckAnyGuest` leaves a margin over the worst of those. It charges 5 µs a leaf, all on one core, and 64 ms an answer. At the reference's hardware, with 200 seats:
 
 | | s |
 |---|---|
@@ -57,7 +59,7 @@ A guest is trusted with all of the escrow anyway. So a founder or a council may 
 `trace_bits` cannot be amended, so a chain with a full history takes a custom guest only with that statement. Each signer reads a warning. The same holds for new constants that would end a bound.
 
 **What it does not cover.** Trials, and stored chains that have a custom guest already. The commands make the check, and the ledger does not, since it rests on hardware. An amendment assumes five replicas.
-The prices are measured and doubled, and not proved. No drill has played 3,200 lies against the costliest guest.
+The prices are measured, and not proved. No drill has played 3,200 lies against the costliest guest.
 
 ## Tests
 

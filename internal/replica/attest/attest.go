@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"slices"
 	"strconv"
 	"time"
 
@@ -16,7 +15,6 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
 	"github.com/kestrel-bridge/kestrel/internal/replica/barrier"
@@ -25,7 +23,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/replica/references"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
-	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 	"github.com/kestrel-bridge/kestrel/receipt"
@@ -35,6 +32,7 @@ import (
 type Service struct {
 	Config
 	gatherings gatherings
+	trees      trees
 }
 
 // Config is what a replica signs with, and where it looks up the facts.
@@ -53,7 +51,7 @@ type Config struct {
 }
 
 // New makes the service.
-func New(cfg Config) *Service { return &Service{cfg, newGatherings()} }
+func New(cfg Config) *Service { return &Service{cfg, newGatherings(), newTrees(cfg.ReadPart)} }
 
 // A statement holds only committed facts, and nothing that depends on who is asked or on the height of
 // the answer. So replicas that are asked one after another sign the same bytes, unless the fact moves on meanwhile.
@@ -209,7 +207,7 @@ func (a *Service) stateBalance(ctx context.Context, address string, signed *api.
 	}
 	at, offset := receipt.BalanceAt(account.Index)
 	began := time.Now()
-	chunk, path, err := a.proveChunk(epoch.End, at)
+	chunk, path, err := a.trees.proveChunk(epoch.End, at)
 	*proving = time.Since(began)
 	if err != nil {
 		return 0, connect.NewError(connect.CodeUnavailable, err)
@@ -223,49 +221,4 @@ func (a *Service) stateBalance(ctx context.Context, address string, signed *api.
 		"epoch": decimal(epoch.Number), "closed_height": decimal(epoch.ClosedAt), "state": epoch.End.String(),
 	}
 	return height, nil
-}
-
-// proveChunk returns a chunk of a kept state's memory, and its siblings up to the state's root.
-func (a *Service) proveChunk(root chain.StateRoot, at uint64) (chunk merkle.Hash, path []merkle.Hash, _ error) {
-	read := func(id parts.ID) ([]byte, error) {
-		packed, ok := a.ReadPart(id)
-		if !ok {
-			return nil, fmt.Errorf("this replica lacks %s; ask another", id)
-		}
-		return partclient.Unpack(id, packed)
-	}
-	data, err := read(parts.IndexOf(root))
-	if err != nil {
-		return chunk, nil, err
-	}
-	index, err := parts.DecodeIndex(root, data)
-	if err != nil {
-		return chunk, nil, err
-	}
-	chunks, subtrees := make([]merkle.Hash, 1<<parts.Height), slices.Repeat([]merkle.Hash{merkle.Zero(parts.Height)}, parts.Places)
-	for _, e := range index.Entries {
-		if subtrees[e.Place] = e.Hash; uint64(e.Place) != at>>parts.Height {
-			continue
-		}
-		if data, err = read(e.ID()); err == nil {
-			data, err = parts.Memory(data)
-		}
-		if err != nil {
-			return chunk, nil, err
-		}
-		for i := 0; 32*i < len(data); i++ {
-			copy(chunks[i][:], data[32*i:])
-		}
-	}
-	within := at % uint64(len(chunks))
-	return chunks[within], slices.Concat(siblings(chunks, within), siblings(subtrees, at>>parts.Height), []merkle.Hash{index.Registers.Root()}), nil
-}
-
-// siblings is the path from one node of a full level up to its root.
-func siblings(level []merkle.Hash, at uint64) (path []merkle.Hash) {
-	for height := 0; 1<<height < len(level); height++ {
-		first := (at>>height ^ 1) << height
-		path = append(path, merkle.Root(level[first:first+1<<height], height))
-	}
-	return path
 }
