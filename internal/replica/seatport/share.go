@@ -19,12 +19,13 @@ type share struct {
 // The kernel is told the pace because seats could otherwise stop reading until their
 // buffers were full, and then draw them all onto the link at once, or during a commit.
 // The pace never falls to nothing, since the kernel would not take back the pause after a packet.
-func shareOf(rate float64, t seatwire.Timing, gap time.Duration, sent, downloading int, committing bool) share {
-	each := rate / float64(downloading)
+// It has an eighth of the downloads' own rate to spare. What is lent adds nothing to that, or the link would overfill.
+func shareOf(own, lent float64, t seatwire.Timing, gap time.Duration, sent, downloading int, committing bool) share {
+	rate, spare := own+lent, own/8
 	if committing {
-		return share{pace: int(each / 8)}
+		return share{pace: int(spare) / downloading}
 	}
-	return share{bytes: max(int(rate*min(gap, 2*t.Sweep).Seconds())-sent, 0) / downloading, pace: int(each * 9 / 8)}
+	return share{bytes: max(int(rate*min(gap, 2*t.Sweep).Seconds())-sent, 0) / downloading, pace: int(rate+spare) / downloading}
 }
 
 // loan is what downloads borrow of the strangers' fifth of the link, while those leave it unused. See journal/packing.md.
