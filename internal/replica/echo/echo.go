@@ -282,14 +282,7 @@ func (p *Prober) keepProbing(ctx context.Context) {
 		return
 	}
 	datagram := make([]byte, largest)
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	for next := time.Now(); ; {
-		select {
-		case <-timer.C:
-		case <-ctx.Done():
-			return
-		}
+	for sleep, next := nowait.Sleeper(ctx), time.Now(); sleep(time.Until(next)); {
 		now := time.Now()
 		peer, number := p.nextProbe(now)
 		peer.mu.Lock()
@@ -299,7 +292,6 @@ func (p *Prober) keepProbing(ctx context.Context) {
 		peer.send(datagram, route, message{number: number, echo: slices.Contains(p.beacons, peer)})
 
 		if peer.inTrain() {
-			timer.Reset(0)
 			continue
 		}
 		gap := p.gap()
@@ -307,7 +299,6 @@ func (p *Prober) keepProbing(ctx context.Context) {
 			next = now
 		}
 		next = next.Add(rand.N(2 * gap))
-		timer.Reset(time.Until(next))
 	}
 }
 

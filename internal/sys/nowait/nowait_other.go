@@ -3,9 +3,18 @@
 package nowait
 
 import (
+	"context"
 	"io"
 	"net"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
+
+// Sleeper returns wait.For.
+func Sleeper(ctx context.Context) func(time.Duration) bool {
+	return func(d time.Duration) bool { return wait.For(ctx, d) }
+}
 
 // Stream is the connection itself.
 func Stream(conn net.Conn) io.ReadWriter { return conn }
