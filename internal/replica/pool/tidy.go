@@ -39,8 +39,8 @@ func (p *Pool[T]) Tidy(l *ledger.Ledger) {
 
 // oldestExpired returns a move that no block after a height can take, or nil.
 func (u *userLane[T]) oldestExpired(height uint64) *userMove[T] {
-	if m, ok := u.byExpiry.Min(); ok && m.entry.Expiry <= height {
-		return m
+	if first, ok := u.byExpiry.heights.Min(); ok && first <= height {
+		return u.byExpiry.rings[first].next
 	}
 	return nil
 }
