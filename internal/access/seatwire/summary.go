@@ -32,7 +32,7 @@ func (s Summary) OldestBase() uint64 {
 
 // Encode returns the body of the leader's statement.
 func (s Summary) Encode() []byte {
-	var w wire.Writer
+	w := make(wire.Writer, 0, 512)
 	w.U64(s.Term)
 	w.U64(s.Height)
 	s.Standing.Write(&w)

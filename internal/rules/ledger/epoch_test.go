@@ -72,8 +72,9 @@ func (w *world) checkEpochs(b *chain.Block) {
 }
 
 func sameExportedFields(a, b ledger.Epoch) bool {
-	for field, value := range reflect.ValueOf(a).Fields() {
-		if field.IsExported() && !value.Equal(reflect.ValueOf(b).FieldByIndex(field.Index)) {
+	first, second := reflect.ValueOf(a), reflect.ValueOf(b)
+	for i := range first.NumField() {
+		if field := first.Field(i); field.CanInterface() && !field.Equal(second.Field(i)) {
 			return false
 		}
 	}

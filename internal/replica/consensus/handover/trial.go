@@ -159,7 +159,7 @@ func (m *Monitor) TakeTrialAnswer(from ID, a TrialAnswer) {
 
 // reach is how long it takes until enough peers for a majority have answered a trial.
 func (m *Monitor) reach() int {
-	var times []int
+	times := make([]int, 0, len(m.peers))
 	for _, id := range m.peers {
 		waiting := m.now() - cmp.Or(m.trials.silentSince[id], m.now())
 		times = append(times, int(min(max(m.trials.took[id], waiting), mostLeeway)))

@@ -264,7 +264,9 @@ func nthGreatest(values []int, n int) int {
 	if n > len(values) {
 		return 0
 	}
-	return slices.Sorted(slices.Values(values))[len(values)-n]
+	values = slices.Clone(values)
+	slices.Sort(values)
+	return values[len(values)-n]
 }
 
 // aboutAs is the most that counts as no slower than some ticks. Reports are a tick or two old, and no two machines are alike.
