@@ -30,11 +30,12 @@ type pendingEpoch struct {
 	closedAt time.Duration // since the attack began
 	claims   uint32        // in all its games, and so the next serial
 	next     uint64        // the id of the game that builds on its true claim, once that is made
+	winner   string        // Only the recorded epoch has this address, since the attacker knows none of its games.
 }
 
 // followContinuous executes and takes each block after the close of the recorded epoch.
 func (a *Attacker) followContinuous(ctx context.Context, c *client.Client, recorded *api.Epoch, dispatch func([]order)) error {
-	first := &pendingEpoch{Pending: Pending{Epoch: recorded.Number}}
+	first := &pendingEpoch{Pending: Pending{Epoch: recorded.Number}, winner: recorded.Claimant}
 	if recorded.Number == 0 {
 		first.next = 1
 	} else if err := first.Truth.UnmarshalText([]byte(recorded.GetSpan())); err != nil {
@@ -174,7 +175,7 @@ func (a *Attacker) countClaim(sender chain.Key, claim chain.Claim) {
 	inTrueGame := p.Game != nil && p.Game.Epoch() == claim.Epoch
 	member, ours := a.ours[sender]
 	switch tip := a.branches[member]; {
-	case claim.Span == p.Truth && p.next == 0 && (inTrueGame || p.campaign == nil):
+	case claim.Span == p.Truth && p.next == 0 && (inTrueGame || p.campaign == nil && sender.String() == p.winner):
 		p.next = next
 	case !ours:
 	case claim.Epoch == tip.game:
