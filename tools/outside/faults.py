@@ -816,6 +816,7 @@ LATEST_THEMES = dict(  # The short chains play these: see `run`.
     uncalled_follower=('P55', 'soonest', 'trickle', False), second_hand=('P55', 'soonest', 'trickle', False),
     only_a_bad_disk=('P53', 'soonest', 'on_fault', False), no_ticks=('P51', 'soonest', 'trickle', False), gap=('P51', 'soonest', 'trickle', False),
     rush=('P53', 'soonest', 'trickle', False), filling=('P7', 'soonest', 'trickle', False), rotten_backup=('P7', 'soonest', 'at_once', False),
-    other_version=('P51', 'soonest', 'trickle', False),  # Those four are in upkeep.py.
+    few_hosts=('P62', 'soonest', 'trickle', False), parked=('P62', 'soonest', 'trickle', False), rolling=('P51', 'soonest', 'trickle', False),
+    other_version=('P51', 'soonest', 'trickle', False),  # Those seven are in upkeep.py.
     amended=('P53', 'soonest', 'trickle', False))  # That one is in spells.py.
 THEMES |= LATEST_THEMES

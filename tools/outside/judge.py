@@ -4,6 +4,7 @@ It shares nothing with the bridge. From the orders that the record shows as save
 and every balance at every height, and compares each answer with those."""
 import argparse, bisect, collections, datetime, functools, itertools, json, math, multiprocessing, re, statistics, sys
 from judge_continuous import Continuous
+from judge_status import Status
 from judge_upkeep import Upkeep
 
 QUERIES = {'Ledger/' + m for m in 'Status Account Epoch Game Move Withdrawals Feed Rates'.split()}
@@ -44,7 +45,7 @@ def clock(time): return datetime.datetime.fromisoformat(time).timestamp()
 def kind_of(call): return 'by reference' if 'reference' in call['ask'] else 'tally' if 'tally' in call['ask'] else call['call']
 
 
-class Judge(Upkeep):
+class Judge(Status, Upkeep):
     def __init__(self, lines):
         self.tested, self.broken, self.figures = collections.Counter(), collections.defaultdict(list), {}
         self.events, self.calls, self.failed = (collections.defaultdict(list) for _ in range(3))
@@ -63,7 +64,7 @@ class Judge(Upkeep):
         self.epochs = {e['number']: e for c in sorted(self.calls['Ledger/Epoch'], key=lambda c: c['got']['height']) if (e := c['got'].get('epoch'))}
         for step in (self.receipts, self.replay, self.moves, self.sales, self.balances, self.feeds, self.histories, self.freshness, self.pruning,
                      self.games, self.waits, self.bids, self.stalls, self.nodes, self.streams, self.readiness, self.leave_the_old_release, self.references,
-                     self.other_clients, self.commands, self.kept, self.refunds, self.alarms, self.forecasts, self.operators, self.upkeep):
+                     self.other_clients, self.commands, self.kept, self.refunds, self.alarms, self.forecasts, self.printed, self.operators, self.upkeep):
             step()
 
     def leave_the_old_release(self):
@@ -603,7 +604,11 @@ class Judge(Upkeep):
                 self.must('P78 a gap is reported only once its blocks may be lost', not disk['gaps'] or c['t'] > self.lost, c)
             if c['node'] in self.keepers and c['got']['serving'] and not disk['lost']:
                 self.must('P78 a replica that keeps everything has every block, or reports the gap', disk['floor'] <= 1 or disk['gaps'], c)
+        floors = {n: rising((c['began'], c['got']['disk']['floor']) for c in self.calls['Ledger/Replica'] if c['node'] == n and 'disk' in c['got'] and c['began'] > self.events['drained'][0]['t'])
+                  for n in self.chain['retention'].keys() | self.keepers}
         for c in self.failed['Ledger/Move']:
+            if 'audit' in c['ask'] and c['got']['error'] == 'out_of_range' and (height := self.orders[c['ask']['id']]['height']):
+                self.must('P16 P23 a last lookup is told pruned only below the floor that its replica states', height < floors[c['node']].at(c['t'] + 2), c, height)
             if c['node'] in self.keepers:
                 self.must('P78 and does not call what it lacks pruned', 'pruned' not in c['got'].get('message', ''), c)
 
@@ -733,6 +738,7 @@ class Judge(Upkeep):
     def cause(self, why, first, last, evidence):
         """What a sentence blames must have been so at some height from first to last."""
         self.must('P77 a validator that keeps within its budgets is not blamed', not re.search('no honest validator|too late', why, re.I), evidence)
+        self.sentences(why, first, last, evidence)
         if 'stopped the clock' in why:
             ticks = [{self.polls[h]['ticks'] for h in range(end - 15, end + 1) if h in self.polls} for end in range(first, last + 1)]
             self.must('P77 the clock is said to have stopped only if it has', any(len(t) <= 1 for t in ticks), evidence)
@@ -816,6 +822,8 @@ def move_forecasts(blocks):
             add(w, 'expected', blocks)
 
 
+def shown(words): return event('shown', lambda e: words in e['said'] and (not e['id'] or JUDGE.orders[e['id']]['settled']))
+def reword(pattern, words): return lambda e: e.update(said=re.sub(pattern, words, e['said']))
 def say_not_found(c): c['got'] = dict(height=c['got'].get('height', JUDGE.heard.at(c['t'])))
 
 
@@ -850,6 +858,9 @@ DOCTORINGS = [
     ('P76', answer('Ledger/Move', waiting), lambda c: withdrawal_of(c).update(overdue=True, delayed=True)),
     ('P76', answer('Ledger/Move', is_paid), lambda c: add(withdrawal_of(c), 'closed', 1)),
     ('likely', event('end'), lambda _: move_forecasts(-2 * LIKELY_BLOCKS - 1)),
+    ('P76', shown('at the latest'), reword(r'(at the latest .*block )\d+', r'\g<1>1')),
+    ('P76', event('end'), lambda _: [reword(r':\d\d:', ':61:')(e) for e in JUDGE.events['shown']]),
+    ('P77', answer('Ledger/Move', waiting), lambda c: withdrawal_of(c).update(why=f'Epoch {withdrawal_of(c)["epoch"]} is confirmed, and the payouts are being sent.')),
     ('P77', event('shown'), lambda e: add(e, 'said', 'No honest validator has kept within its budgets.')),
     ('P77', answer('Ledger/Move', waiting), lambda c: withdrawal_of(c).update(why=f'It waits for epoch {withdrawal_of(c)["epoch"]} to close.')),
     ('P79', answer('Watcher/Status', lambda c: c['got']['height']), lambda c: c['got'].update(trial=not c['got']['trial'])),
@@ -886,6 +897,12 @@ SPECIAL_DOCTORINGS = [
     (lambda: JUDGE.calls['Ledger/SubmitBatch'], 'P101', answer('Ledger/Submit', is_a_late_copy), lambda c: c['got']['receipts'][0].update(reason='busy', height=0)),
     (lambda: JUDGE.played('filling'), 'P103', event('fault', lambda e: e['name'] == 'nearly_full'), lambda e: add(e, 't', -30)),
     (lambda: JUDGE.events['backups'], 'P104', event('backups'), lambda e: e['said'].reverse()),
+    (lambda: JUDGE.played('parked'), 'P108', event('stranger', lambda e: e['how'] == 'wait'), lambda e: e['done'].update(answered=e['done'].get('waiting', 0) - 1)),
+    (lambda: JUDGE.played('few_hosts'), 'P108', answer('Ledger/Submit', lambda c: 'batch' in c['ask'] and c['ask']['id'] in JUDGE.flooded), lambda c: c.update(began=JUDGE.orders[c['ask']['id']]['t'] - STALL_S)),
+    (lambda: JUDGE.played('rolling'), 'P109', event('order', lambda e: any(r['began'] < e['t'] < r['t'] for r in JUDGE.events['rolled']) and not JUDGE.orders[e['id']]['height']),
+     lambda e: (e.pop('reference', None), add(e, 'expiry', 50))),
+    (lambda: JUDGE.played('rolling'), 'P110', event('payout'), lambda e: add(e, 'total', -1)),
+    (lambda: JUDGE.events['other_chain'], 'P111', event('other_chain'), lambda e: e.update(code='')),
 ]
 
 

@@ -2,11 +2,13 @@
 import base64, collections, math, re
 
 NOTICE_S = 6  # for a replica to measure its disk, and for its peers to ask
+SERVED_S = 8  # what "served" is taken to mean, for a batch that is sent again until it is saved
+PLACES = 4096  # of a public port
 
 
 class Upkeep:
     def upkeep(self):
-        for step in self.batches, self.room, self.backups, self.releases, self.application, self.defenders:
+        for step in self.batches, self.room, self.backups, self.releases, self.application, self.defenders, self.port, self.rolling:
             step()
 
     def played(self, name): return any(t['name'] == name for t in self.events['theme'])
@@ -31,6 +33,31 @@ class Upkeep:
         if self.played('rush'):
             self.most('most orders in a block', max(collections.Counter(o['height'] for o in self.saved).values()))
             self.must('P0 P102 some block took several full batches', self.figures['most orders in a block'] >= 512)
+
+    def port(self):
+        floods = [f for f in self.faults if f['name'] == 'stranger' and f['detail'].startswith('few')]
+        self.flooded = {o['id']: o for f in floods for o in self.orders.values() if f['t'] < o['t'] < f['over'] and any('batch' in c['ask'] and c['began'] < o['t'] + 1 for c in o['copies'])}
+        for o in self.flooded.values():
+            tries = [c for c in o['copies'] if 'batch' in c['ask']]
+            answered = min((c['t'] for c in tries if c.get('receipt', {}).get('height')), default=math.inf)
+            self.must('P108 a batch is served beside a flood from a few hosts', answered - min(c['began'] for c in tries) <= SERVED_S, tries)
+        if floods:
+            self.must('P0 some batches met the flood', len(self.flooded) >= 20)
+        for e in (e for e in self.events['stranger'] if e['how'] == 'wait'):
+            self.must('P108 more callers than there are places wait for a block at once, and each is answered', e['done'].get('answered') == e['done'].get('waiting', 0) > PLACES, e)
+        for e in self.events['other_chain']:
+            self.must('P111 a node refuses a call that names another chain', e['code'] == 'failed_precondition', e)
+
+    def rolling(self):
+        for e in self.events['rolled']:
+            heard = [t for t in self.heard.keys if e['began'] - 1 <= t <= e['t'] + 5]
+            self.must('P109 in a rolling restart no gap between blocks passes 4 s', max(b - a for a, b in zip(heard, heard[1:])) <= 4, e)
+            for o in self.orders.values():  # Some users give their orders only a few blocks, or race them under one reference.
+                if e['began'] < o['t'] < e['t'] and 'reference' not in o and o['expiry'] > self.heard.at(o['t']) + 40:
+                    self.must('P109 and no order fails', o['height'], o['id'], o['copies'][-1:])
+        for e in self.events['payout']:
+            paid = [c['got']['account']['balance'] - e['before'] for c in self.calls['Ledger/Account'] if c['ask']['key'] == e['to']]
+            self.must('P110 a payout that is killed and run again pays each row once', e['codes'][-2:] == [0, 0] and max(paid) == e['total'], e, max(paid))
 
     def room(self):
         spells = [f for f in self.faults if f['name'] == 'nearly_full']

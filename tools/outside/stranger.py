@@ -1,13 +1,16 @@
 """Strangers, who hold no key of the chain. Each runs until it is killed, and prints once a second how much it has done.
 
     stranger.py flood SEED PORT HOST...                 calls to a port of each host, from 30,000 addresses
+    stranger.py few SEED PORT HOST...                   the same, from four addresses
+    stranger.py wait SEED HOST FILE                     callers, each with an address, who each submit a line of the file and await its receipt
     stranger.py jam SEED KBIT_PER_S HOST                datagrams to a port of that host on which nothing listens
     stranger.py forge SEED DEVICE VALIDATOR HOST...     someone who reads the validator's link, and holds its paths to those hosts"""
-import collections, contextlib, itertools, json, os, random, resource, socket, ssl, struct, sys, time
+import collections, concurrent.futures, contextlib, itertools, json, os, random, resource, socket, ssl, struct, sys, time
 
 SEATS, PEERS = 7701, 7501
 CALLS_A_SECOND, MOST_OPEN = 1000, 15_000
 rng, done, held = random.Random(int(sys.argv[2])), collections.Counter(), collections.deque()
+own_addresses = []  # It has all 30,000, unless these are listed.
 
 
 def tls_hello():
@@ -25,7 +28,7 @@ def flipped(data):
 
 def from_anywhere(kind):
     s = socket.socket(socket.AF_INET, kind | socket.SOCK_NONBLOCK)
-    s.bind((f'10.79.{rng.randrange(120)}.{rng.randint(1, 250)}', 0))
+    s.bind((rng.choice(own_addresses) if own_addresses else f'10.79.{rng.randrange(120)}.{rng.randint(1, 250)}', 0))
     return s
 
 
@@ -67,6 +70,43 @@ def flood(port, *hosts):
             if int(port) == SEATS:  # That port takes hails and probes too.
                 with contextlib.suppress(OSError), from_anywhere(socket.SOCK_DGRAM) as s:
                     s.sendto(os.urandom(rng.choice([16, 100, 1280])), (rng.choice(hosts), SEATS))
+
+
+def few(port, *hosts):
+    own_addresses.extend(f'10.79.0.{n}' for n in range(1, 5))
+    flood(port, *hosts)
+
+
+def wait(host, file):
+    """It counts the callers that have heard nothing a second after the last has called, and then those of them that get a receipt."""
+    def dial(n, body):
+        try:
+            s = tls.wrap_socket(socket.create_connection((host, 7401), 4, (f'10.79.{120 + n // 250}.{n % 250 + 1}', 0)), server_hostname=host)
+            s.sendall(f'POST /kestrel.v1.Ledger/Submit HTTP/1.1\r\nHost: {host}\r\nContent-Type: application/json\r\nContent-Length: {len(body)}\r\n\r\n{body}'.encode())
+            callers.append(s)
+        except OSError as e:  # A newcomer may be turned away.
+            done[type(e).__name__] += 1
+    def waits(s):
+        s.settimeout(0)
+        try:
+            s.recv(1)
+        except OSError as e:
+            return isinstance(e, ssl.SSLWantReadError)
+    tls, callers, bodies = ssl.create_default_context(cafile='ca.pem'), [], list(open(file))
+    with concurrent.futures.ThreadPoolExecutor(32) as pool:
+        for first, _ in zip(range(0, len(bodies), 12), paced(25)):
+            pool.map(dial, range(first, first + 12), bodies[first:first + 12])
+            done['called'] = len(callers)
+    time.sleep(1)
+    waiting = list(filter(waits, callers))
+    done['waiting'] = len(waiting)
+    print(json.dumps(done), flush=True)
+    for s in waiting:
+        s.settimeout(120)
+        with contextlib.suppress(OSError):
+            done['answered'] += b'"receipts":[{' in s.recv(4096)
+    for _ in paced(1):
+        pass
 
 
 def jam(kbit, host):
@@ -142,4 +182,4 @@ def forge(device, validator, *paths):
 
 
 resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-dict(flood=flood, jam=jam, forge=forge)[sys.argv[1]](*sys.argv[3:])
+dict(flood=flood, few=few, wait=wait, jam=jam, forge=forge)[sys.argv[1]](*sys.argv[3:])

@@ -1,10 +1,10 @@
-"""Themes for what an operator meets over a chain's life: a rush, disks that fill, a backup that rots, another release, and defenders."""
-import contextlib, glob, hashlib, http.client, os, pathlib, re, signal, subprocess, threading, time
+"""Themes for what an operator meets over a chain's life: a rush, a busy port, a rolling restart, disks that fill, a backup that rots, another release, and defenders."""
+import base64, contextlib, glob, hashlib, http.client, json, os, pathlib, re, signal, subprocess, threading, time
 from cluster import sh
 from faults import WINDOW, until
 from gateway import Gateway
-from sign import Key, Order, sha, u32
-from users import spawn
+from sign import Key, Order, sha, u32, u64
+from users import begin, spawn
 
 
 def digests(directory): return {str(p): hashlib.sha256(p.read_bytes()).hexdigest() for p in pathlib.Path(directory).rglob('*') if p.is_file()}
@@ -30,6 +30,57 @@ class Upkeep:
         yield
         for thread in threads:
             thread.join()
+
+    def theme_few_hosts(self): yield from self.throughout('stranger', [], 'few', 7401, *(n.host for n in self.c.replicas))
+
+    def theme_parked(self):
+        """Forty dear calls take more steps than five epochs have. So 4,500 cheaper ones wait behind them until they expire, each with a caller of its own.
+        They can take a minute to connect, so the chain needs a `move_lifetime` of about 250."""
+        u, k = self.users, self.users.status['constants']
+        steps, expiry = k['block_steps'], u.height + 80 + k['move_lifetime']
+        def call(tip): return base64.b64encode(Order(u.chain, u.crowd[1], expiry, 'raw', b'\x07' + u32(steps) + u64(0) + u64(0)).envelope(tip)).decode()
+        pathlib.Path('calls.jsonl').write_text(''.join(json.dumps({'envelope': call(0)}) + '\n' for _ in range(4500)))
+        until(lambda: u.height >= expiry - k['move_lifetime'] + 2, 150)
+        spawn(lambda: u.call(u.leader(), 'Ledger/SubmitBatch', {'envelopes': [call(1) for _ in range(40)]}, count=40))
+        time.sleep(1)
+        with self.fault('stranger', [], 'wait', self.rng.choice(self.c.replicas).host, 'calls.jsonl'):
+            until(lambda: u.height > expiry + 30, 150)
+        yield
+
+    def theme_rolling(self):
+        """All nodes are restarted as the runbook says, while someone pays many. Then each is asked about another chain."""
+        payout, began = spawn(self.pay_many), self.record.now()
+        for node in self.c.replicas:
+            sh(f'bin/kestrel safe-to-stop {node.number} --wait')
+            self.hold('restart', node, 0)
+        for node in [self.validator] + self.c.executors:
+            self.hold('restart', node, 0)
+            until(lambda: self.users.call(node, 'Watcher/Status').get('ready'), 30)
+        self.record.event('rolled', began=began)
+        self.mend()
+        yield payout.join()
+        for node in self.c.replicas + self.c.executors:
+            with contextlib.closing(http.client.HTTPSConnection(node.host, node.port, timeout=8, context=self.record.tls)) as c:
+                c.request('POST', '/kestrel.v1.' + ('Ledger/Rates' if node.kind == 'replica' else 'Watcher/Status'), '{}', {'Content-Type': 'application/json', 'Kestrel-Chain': 'ab' * 32})
+                self.record.event('other_chain', node=node.name, code=json.load(c.getresponse()).get('code', ''))
+
+    def pay_many(self):
+        """`kestrel payout` is killed three times, and then runs until it has succeeded twice. Each try has a new copy of the key."""
+        u, payer, to, amounts, codes = self.users, self.new_account(10**6), self.new_account(1).address, range(101, 201), []
+        while not u.deliver(u.order(u.treasury, 'transfer', payer.address, 10 * sum(amounts))):
+            pass
+        while codes[-2:] != [0, 0] and len(codes) < 12:
+            os.mkdir(box := f'payout{next(self.c.serial)}')
+            payer.save(box + '/key')
+            pathlib.Path(box, 'rows.csv').write_text('reference,to,amount\n' + ''.join(f'row-{a},{to},{a / 100:.2f}\n' for a in amounts))
+            p = begin('payout', box + '/rows.csv', '--key', box + '/key', '--yes', '--force')
+            if len(codes) < 3:
+                time.sleep(0.3)
+                p.kill()
+            said = p.communicate()[0]
+            codes.append(p.returncode)
+        self.record.event('payout', to=to, before=1, total=sum(amounts), codes=codes, said=said[-300:])
+        u.repeat('reading', 2, u.ask, 'Ledger/Account', {'key': to})
 
     def nearly_full(self, _, room):
         """Leaves each replica a hundredth of its disk less than the reserve that it states, or else only a forty-fifth of the disk."""
