@@ -34,3 +34,17 @@ Reading it back was the larger part of a restart, since each key missed the cach
 
 So a restart is bounded, but **it still grows with the load** up to that bound: half is the replay, and half the snapshot.
 The slowest block took 17 s by the clock in the first run, and 4.9 s in the second. The process had less than half a core, and neither was traced. So these runs do not show that no block stalls.
+
+## With withdrawals and their payouts
+
+`BenchmarkALongExodus`, in `internal/lab/bench`, has a real ledger, archive and snapshots follow a chain whose validator pays 20,000 withdrawals a block. It restarts after each million. **It was run only to two million,** since each takes about 20 s.
+
+| three runs | bytes written for each | restart, s of processor | with [senders prefetched](prefetched-senders.patch) |
+|---|---|---|---|
+| first million | 716 | 3.0, 3.0, 3.9 | 3.0, 3.7, 3.6 |
+| second | 1,019 to 1,025 | 2.7, 2.6, 3.3 | 2.8, 3.7, 3.3 |
+
+We guessed that a replay waits for the table of accounts. The prefetch showed no gain, and was left out. With it, a restart of 3.8 s spent 2.4 on the replay, and 1.1 on the snapshot, of which 0.6 built the accounts' index.
+Halving the longest replay would save about 1.5 s, and write about 220 bytes more for each withdrawal, so it stays.
+
+By arithmetic, snapshots stop growing at 3.4 million withdrawals, and the [archive](index-in-runs.md) is level from 5 million. `-millions 30 -retention 20m` would check both together.

@@ -62,3 +62,16 @@ The next things to try are the pool's two trees (3.2 µs), the third check, and 
 - **The leader's third check** is 4 µs. It stays, for [the same reason](intake.md).
 - **The sweep over the seats** was a wrong guess. It takes 0.4 µs, since one `poll` serves them all. Heads take less.
 - **Reading echoes only when the next probe goes** would spare a fifth of the wakings. It needs a second socket for each peer, and a verdict would see echoes late. Not built.
+
+## A second round, which did not close the gap
+
+- **Probes sleep on a timer of the kernel's.** By our reading of the runtime, one of Go's wakes three threads of an idle process, and this wakes one. While every processor is busy a probe may leave 10 ms late.
+- **The pool keeps a list for each expiry,** in place of its second tree, and takes a queue's first move out without comparing. The two trees were 2.7 µs.
+
+| three runs each, by turns | leader, µs | follower, µs | a follower's whole run, s |
+|---|---|---|---|
+| before | 62.9, 53.3, 63.6 | 43.8, 36.1, 41.6 | 22.6, 20.3, 21.4 |
+| after | 57.3, 54.3, **65.6** | 38.8, 37.0, **43.8** | 20.2, 20.2, 21.8 |
+
+The scenario passed twice in three, and once before. **The medians lie within the old range, so no gain is shown,** and the changes were not timed apart. Another benchmark ran on other cores meanwhile.
+The second row also had [a prefetch of senders](prefetched-senders.patch), which was then left out. Idling still takes about 11 µs. The largest other item is the signatures, and no quicker library was tried.

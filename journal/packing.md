@@ -64,3 +64,12 @@ The same run pays all the withdrawals. Pages cannot hold up a game, since each t
 | `TestNoHeadsOfAnOldKeyCostMoreThanOneRebuild` | makes the same draws, and puts them in the settlement, where the deleted fallback did |
 | `TestAValidatorHasNoOtherWayOutOfItsProcess` | allows the entropy coder's package |
 | the seats' port's `share_test.go` | passes the downloads' rate in place of the link's |
+
+## Lending the whole fifth
+
+The loan was eight ninths of the strangers' fifth, since the kernel's pace added an eighth to it. The pace now takes its slack from the downloads' own share alone. So its ceiling is the same, and downloads get 90% of the link where they had 87.8%.
+`AWipe/cold`, which assumes the loan, then downloaded in 51.8 s twice, against the 53.1 above. Its wipe took 62.2 and 62.5 s on 8 cores without AVX-512. A third run, and all three of the old commit, were cut off by our time limit of 108 s, set-up included.
+`cold` ends at a block, so 1.3 s may or may not take it from 66 to 64. Its test of the loan now asks for 19.9% of the link, where it asked for 17%.
+
+Execution already overlaps the inbox's download, and the link idles only in the last 11 s. Fetching the outbox then would gain 6 s. We did not build that: the translated scout copies all of memory, and a guest that read a missing part would fall back to the interpreter.
+`cold` also plays an hourly chain, which has no [streamed frames](streamed-frames.md).
