@@ -62,6 +62,9 @@ type Group struct {
 	Start   Start    `toml:"start" placeholder:"WHEN" help:"soonest, before_honest, after_honest, mid_window, last_block or all_at_last."`
 	Timing  Timing   `toml:"timing" placeholder:"WHEN" help:"at_once, last_moment, trickle or on_fault."`
 	Tactics []Tactic `toml:"tactics" placeholder:"TACTIC" help:"Any of copy, claim_abandon, copy_abandon, self_play, borrow_time, build_on_false, walk_away, illegal, double_bond, forged_payout, prove, endorse."`
+
+	// Gather is how many games a fault waits to see at once, if any does.
+	Gather int `toml:"-" kong:"-"`
 }
 
 func (g Group) uses(tactics ...Tactic) bool {

@@ -115,7 +115,7 @@ func (c *campaign) mayMove(l *lie, n chain.Node) bool {
 	var released bool
 	switch s.Timing {
 	case AtOnce:
-		released = true
+		released = !s.gathering(c.constants)
 	case Trickle:
 		released = ticks >= c.along(l.postedTick, bits-n.Height+1, bits+1)
 	case OnFault:
@@ -126,6 +126,13 @@ func (c *campaign) mayMove(l *lie, n chain.Node) bool {
 		released = false // until the nodes that it will share have aged
 	}
 	return released || c.lastMoment(l)
+}
+
+// gathering reports whether a squad holds its splits until all its claims are in. A seat makes one claim in
+// a round, so with few members the first games would be over before enough had begun for the fault that awaits them.
+func (s *squad) gathering(c chain.Constants) bool {
+	atOnce := len(s.members) * int(c.PathMoves())
+	return s.Start < MidWindow && atOnce < s.Gather && s.Gather <= len(s.claimants) && s.outcome.Claims < len(s.claimants)
 }
 
 func (c *campaign) faulted(s *squad) bool {

@@ -98,7 +98,7 @@ func (d *director) observeGames(b *chain.Block, pending []attack.Pending) {
 		}
 		f.oldest, p.game = p.told, nil
 	}
-	if disputed >= manyGames || disputed < f.peak {
+	if disputed >= scenario.ManyGames || disputed < f.peak {
 		d.fire(cue{1, scenario.Games500})
 	}
 	f.peak = max(f.peak, disputed)

@@ -8,9 +8,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/game"
 )
 
-// manyGames is the 500 of games_500.
-const manyGames = 500
-
 // lastParting is the least height at which lies count as different games: that of
 // the last split, and at least 2. Those that part lower down are proved as they
 // part, and a fault that waited for them would find the games over.
@@ -169,7 +166,7 @@ func (d *dispute) peaked(tick bool, paths int) bool {
 	case now > 0 && tick && len(d.game.Due(root)) == 0:
 		d.lull++
 	}
-	return now >= min(manyGames, max(paths, 1)) || now < before ||
+	return now >= min(scenario.ManyGames, max(paths, 1)) || now < before ||
 		d.lull > int(d.game.Window()/8) || d.confirmed > 0 && now > 0
 }
 

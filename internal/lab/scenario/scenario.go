@@ -172,7 +172,13 @@ func (s *Scenario) LoadPlan() load.Plan {
 
 // AttackPlan is the attackers' part of the scenario.
 func (s *Scenario) AttackPlan() attack.Plan {
-	return attack.Plan{Seed: s.Seed, Dishonest: s.Validators.Dishonest, Groups: s.Attacks, StandIns: s.StandIns, Sybils: s.Stuffing.Accounts, Tip: s.Stuffing.Tip}
+	groups := slices.Clone(s.Attacks)
+	for i, g := range groups {
+		if slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.On == Games500 && f.Epoch == g.Epoch }) {
+			groups[i].Gather = ManyGames
+		}
+	}
+	return attack.Plan{Seed: s.Seed, Dishonest: s.Validators.Dishonest, Groups: groups, StandIns: s.StandIns, Sybils: s.Stuffing.Accounts, Tip: s.Stuffing.Tip}
 }
 
 // ReadFile reads the scenario in a file.

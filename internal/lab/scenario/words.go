@@ -141,3 +141,6 @@ func (w *Who) UnmarshalText(text []byte) error {
 	}
 	return nil
 }
+
+// ManyGames is the 500 of games_500.
+const ManyGames = 500
