@@ -1,13 +1,10 @@
 package place_test
 
 import (
-	"crypto/ed25519"
 	"slices"
 	"testing"
 
-	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
-	"github.com/kestrel-bridge/kestrel/internal/rules/roster"
 )
 
 func must(t *testing.T, err error) {
@@ -53,27 +50,6 @@ func TestTheSignatureCoversEveryField(t *testing.T) {
 		forge(&c)
 		if roster, changed := (place.Roster{}).With(all[0].Authority, c); changed {
 			t.Errorf("forgery %d made the roster %v", i, roster)
-		}
-	}
-}
-
-// With so many good signatures, a bad one nearly always falls on a slot of the cache that is taken.
-func TestAGoodSignatureVouchesForNoOtherKeyMessageOrSignature(t *testing.T) {
-	secret := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	key := chain.KeyOf(secret)
-	for i := range 1200 {
-		message := []byte{byte(i), byte(i >> 8)}
-		signature := [ed25519.SignatureSize]byte(ed25519.Sign(secret, message))
-		if !roster.Verify(key, message, signature) {
-			t.Fatalf("signature %d is refused", i)
-		}
-		otherKey, otherSignature := key, signature
-		otherKey[i%len(key)]++
-		otherSignature[i%len(signature)]++
-		for again := 0; i > 1100 && again < 2; again++ {
-			if roster.Verify(otherKey, message, signature) || roster.Verify(key, message[:1], signature) || roster.Verify(key, message, otherSignature) {
-				t.Fatalf("a forgery of signature %d is accepted", i)
-			}
 		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/rules/roster"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
@@ -45,7 +44,7 @@ func (s Statement) Genuine(id chain.ID, authority chain.Key) bool {
 
 // SignedFor is Genuine for a signer whose certificate has been checked already.
 func (s Statement) SignedFor(id chain.ID) bool {
-	return roster.Verify(s.Signer.Key, s.signed(id), s.Signature)
+	return verify(s.Signer.Key, s.signed(id), s.Signature)
 }
 
 func (s Statement) signed(id chain.ID) []byte {

@@ -43,7 +43,7 @@ func (c Certificate) Sign(authority ed25519.PrivateKey) (Certificate, error) {
 
 // SignedBy reports whether the authority issued the certificate.
 func (c Certificate) SignedBy(authority chain.Key) bool {
-	return Verify(authority, c.signed(), c.Signature)
+	return ed25519.Verify(authority[:], c.signed(), c.Signature[:])
 }
 
 func (c Certificate) signed() []byte {
