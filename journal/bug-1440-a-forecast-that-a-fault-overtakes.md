@@ -31,6 +31,7 @@ The limit is still a median of 25 blocks, either way, over the same forecasts. E
 - The fault began after the forecast was answered, and the block was made while it lasted.
 - It was `no_probes`, and the block was no tick. Or it took the only running validator wholly away, and the block had no claim, or was a tick that the true claim did not gain.
 - The withdrawal's epoch really ran over by as much. A game that ends by elimination loses nothing, and a continuous epoch next to never gets any excuse.
+- If it was an earlier epoch's game, the withdrawal's epoch closed late by as much. A first version lacked this, and its second reader showed an error of 40 that it took for 0.
 
 The time that the clock or the validator needs to come back is not excused.
 

@@ -706,11 +706,15 @@ class Judge(Status, Upkeep):
         return found
 
     def miss(self, expected, paid, number, t):
-        """How far a forecast was off, had it known of the stoppages that began after it. Those count only as far as its epoch really ran over."""
+        """How far a forecast was off, had it known of the stoppages that began after it. Those count only as far as its epoch really ran over,
+        and those of earlier games only as far as it closed late."""
+        def lost(after, until): return sum(blocks for began, height, blocks in self.stoppages if t < began and after < height <= until)
         e, k = self.epochs.get(number), self.constants
-        overrun = e['confirmed'] - (e['opened'] + k['epoch_blocks'] + k['window']) if e else 0
-        lost = sum(blocks for began, height, blocks in self.stoppages if t < began and height <= paid)
-        return abs(paid - expected - max(0, min(lost, overrun)))
+        if not e:
+            return abs(paid - expected)
+        due = e['opened'] + k['epoch_blocks'] - 1
+        excused = min(lost(0, e['closed']), max(0, e['closed'] - due)) + lost(e['closed'], paid)
+        return abs(paid - expected - max(0, min(excused, e['confirmed'] - (due + 1 + k['window']))))
 
     def likely(self, what, misses):
         self.figures[f'median error of {what}, blocks'] = median = statistics.median(misses)

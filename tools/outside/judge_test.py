@@ -39,7 +39,7 @@ class ForecastTest(unittest.TestCase):
             j.polls[height] = dict(epoch=1, height=height, ticks=ticks, claims=[dict(span='true', total=total), dict(span='lie', total=ticks - total)])
             height += 1
             ticks, total = ticks + (height not in no_tick), total + (height not in no_tick and height not in no_gain)
-        j.epochs, j.heard = {1: dict(span='true', opened=1, confirmed=height)}, judge.rising((h, h) for h in range(500))
+        j.epochs, j.heard = {1: dict(span='true', opened=1, closed=120, confirmed=height)}, judge.rising((h, h) for h in range(500))
         j.calls = collections.defaultdict(list, {'Watcher/Status': [dict(node='validator2', t=t) for t in range(500 * twin)]})
         return j.miss(expected, height + 1, 1, 130)
 
@@ -64,6 +64,13 @@ class ForecastTest(unittest.TestCase):
         self.assertEqual(self.miss(fault('no_probes', 129, 180), no_tick=range(141, 181)), 40)
         self.assertEqual(self.miss(fault('no_probes', 150, 160), no_tick=range(141, 181)), 30)
         self.assertEqual(self.miss(fault('wipe', 150, 160, 'validator1'), no_gain=range(141, 181)), 30)
+
+    def test_an_earlier_game_excuses_only_as_long_as_it_kept_the_epoch_open(self):
+        for kept_open in 0, 10, 40:
+            j = judge.Judge.__new__(judge.Judge)
+            j.constants, j.stoppages = dict(epoch_blocks=120, window=100), [(140, 180, 40)]
+            j.epochs = {2: dict(opened=121, closed=240 + kept_open, confirmed=381)}
+            self.assertEqual(j.miss(342, 382, 2, 130), 40 - kept_open)
 
 
 if __name__ == '__main__':
