@@ -221,8 +221,8 @@ type SubmitResponse struct {
 	Receipts []*Receipt `protobuf:"bytes,2,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	// The block that decided the last of the moves; 0 if the envelope was refused whole.
 	Height uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
-	// Only in a batch: the envelope has no answer, since this replica has pruned the blocks that would
-	// show whether it was saved before. If that is so of them all, the call fails with "out_of_range".
+	// Only in a batch: the envelope has no answer, since this replica has pruned or lacks the blocks that would
+	// show whether it was saved before. Send it again. If that is so of them all, the call fails as Submit does.
 	Pruned        bool `protobuf:"varint,4,opt,name=pruned,proto3" json:"pruned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

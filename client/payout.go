@@ -189,7 +189,7 @@ func (p *payout) send(ctx context.Context, rows []PayoutRow, results []PayoutRes
 		receipts, outbid, err := p.submit(ctx, envelopes, raising)
 		if outbid {
 			continue
-		} else if err != nil {
+		} else if err != nil && !errors.Is(err, ErrUndecided) {
 			return err
 		}
 		var again []int
@@ -200,7 +200,7 @@ func (p *payout) send(ctx context.Context, rows []PayoutRow, results []PayoutRes
 			case reason == chain.Expired:
 				orders[i].Move = nil // Its next try needs the rest.
 				fallthrough
-			case reason == chain.Busy:
+			case reason == chain.Busy, reason == chain.OK && receipts[at].Height == 0:
 				again = append(again, i)
 			default:
 				results[i].Receipt = receipts[at]

@@ -4,7 +4,7 @@ import { bytesToHex, randomBytes } from '@noble/hashes/utils.js';
 
 import { chooseTip, DEFAULT_MAX_TIP, goingRate, limitAccountFee, mostCost, rebidMs, type Market } from './bid.js';
 import { hashText } from './bytes.js';
-import { dial, Failover, naming, OtherChain, pause, type CallOptions } from './failover.js';
+import { dial, Failover, naming, OtherChain, pause, Pruned, Undecided, type CallOptions } from './failover.js';
 import { Selling, WORTH_ANOTHER_TRY, type Known, type Terms } from './fast.js';
 import { addChanges, agreedVerdict, DISAGREE, judge } from './feed.js';
 import { Ledger, ReceiptSchema, Stage } from './gen/ledger_pb.js';
@@ -369,6 +369,7 @@ export class Client {
   /**
    * Sends up to MAX_BATCH signed moves in one call, and gives each one's receipt when all are decided. A move is
    * saved if its receipt's `height` is above 0. One that is refused has that as its `reason`, and does not affect the others.
+   * If no replica has the blocks that decide some of them, it throws an Undecided or a Pruned, with the others' `receipts`.
    */
   async submitBatch(batch: Signed[], options: CallOptions = {}): Promise<Receipt[]> {
     if (batch.length === 0) return [];
@@ -376,14 +377,32 @@ export class Client {
     const request = { envelopes: batch.map(({ envelope }) => envelope) };
     checkEncodes(Ledger.method.submitBatch, request);
     const { answers } = await this.#replicas.retry((replica, o) => replica.submitBatch(request, o), options, 9 / 4);
-    // A replica fails the call if it has pruned what every move needs, and the others are then asked.
-    const pruned = batch.filter((_, i) => answers[i]?.pruned);
-    const later = pruned.length < batch.length ? await this.submitBatch(pruned, options) : [];
-    return batch.map(({ order }, i) => {
+    // A replica fails the call if it lacks what every move needs, and the others are then asked.
+    const open = batch.filter((_, i) => answers[i]?.pruned);
+    const known = batch.map(({ order }, i) => {
       const { refusal, receipts = [], height = 0n, pruned } = answers[i] ?? {};
       this.#saw(height);
-      return refusal ? create(ReceiptSchema, { id: order.id, reason: refusal }) : receiptFor(order, pruned ? later.shift() : receipts[0]);
+      if (pruned && open.length < batch.length) return undefined;
+      return refusal ? create(ReceiptSchema, { id: order.id, reason: refusal }) : receiptFor(order, receipts[0]);
     });
+    if (open.length === 0) return known as Receipt[];
+    const patience = new AbortController();
+    const timer = setTimeout(() => patience.abort(), Math.max(5 * this.#replicas.blockMs, 5000));
+    try {
+      const later = await this.submitBatch(open, {
+        ...options,
+        signal: AbortSignal.any([patience.signal, options.signal ?? patience.signal]),
+      });
+      return known.map((receipt) => receipt ?? later.shift()!);
+    } catch (cause) {
+      const partial = cause instanceof Pruned || cause instanceof Undecided;
+      if (!partial && !patience.signal.aborted) throw cause;
+      const error = partial ? cause : new Undecided(cause);
+      error.receipts = known.map((receipt) => receipt ?? error.receipts?.shift());
+      throw error;
+    } finally {
+      clearTimeout(timer);
+    }
   }
 
   /** Gives the terms on which an address could sell a withdrawal now, or throws an Unsold. It sends nothing, so it serves to show a price. */

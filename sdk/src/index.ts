@@ -14,7 +14,7 @@ export {
   type Sold,
 } from './client.js';
 export { formatDollars, parseDollars } from './dollars.js';
-export { GatewayError, OtherChain, Pruned, type CallOptions } from './failover.js';
+export { GatewayError, OtherChain, Pruned, Undecided, type CallOptions } from './failover.js';
 export { Unsold, type Terms } from './fast.js';
 export { followFeed, type FollowOptions } from './follow.js';
 export { Key, type Signer } from './key.js';

@@ -4,7 +4,7 @@ import { bytesToHex, randomBytes } from '@noble/hashes/utils.js';
 
 import { chooseTip, DEFAULT_MAX_TIP, goingRate, rebidMs } from './bid.js';
 import type { Client } from './client.js';
-import { pause, type CallOptions } from './failover.js';
+import { pause, Undecided, type CallOptions } from './failover.js';
 import type { Move as SavedMove, Receipt } from './gen/ledger_pb.js';
 import type { Signer } from './key.js';
 import { hashReference, Order, type Signed } from './move.js';
@@ -154,10 +154,15 @@ export async function payout(client: Client, signer: Signer, rows: PayoutRow[], 
         }
         batch.push(await orders[i]!.seeing(now).sign(signer, bid));
       }
-      const receipts = await (raising ? submit(batch, signal) : client.submitBatch(batch, { signal }));
+      const receipts = await (raising ? submit(batch, signal) : client.submitBatch(batch, { signal })).catch((error: unknown) => {
+        if (error instanceof Undecided) return error.receipts;
+        throw error;
+      });
       if (!receipts) continue;
       open = open.filter((i, at) => {
-        const { id, reason, height } = receipts[at]!;
+        const receipt = receipts[at];
+        if (!receipt) return true;
+        const { id, reason, height } = receipt;
         if (reason === 'no_funds' && bid > 0n) {
           [tips, raising] = [earlier, false];
           return true;

@@ -81,11 +81,15 @@ func (r *run) sendBatch(ctx context.Context, c *client.Client, batch []queued) {
 	}
 	// The client waits out every fault, so an error is a wrong answer. Only a replay can be older than the retention.
 	receipts, err := r.writer.SubmitBatch(ctx, c, envelopes, due)
-	if err != nil && !errors.Is(err, client.ErrPruned) {
+	undecided := errors.Is(err, client.ErrUndecided)
+	if err != nil && !undecided && !errors.Is(err, client.ErrPruned) {
 		r.fail(fmt.Errorf("a gateway's batch: %w", err))
 		return
 	}
 	for i, q := range batch {
+		if undecided && receipts[i].Reason == chain.OK && receipts[i].Height == 0 {
+			receipts[i].Reason = chain.Busy // It is sent again.
+		}
 		q.answer <- receipts[i]
 	}
 }

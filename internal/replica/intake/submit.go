@@ -31,7 +31,7 @@ type item struct {
 	final           bool   // No further step can change its answer.
 	screened        uint64 // The ledger had this height before the first copy went to a leader.
 	copies          int    // So many went.
-	pruned          error  // It is set if this replica has pruned the blocks that would decide it.
+	lack            error  // It is set if this replica has pruned or is missing the blocks that would decide it.
 }
 
 // Submit implements api.LedgerHandler.
@@ -69,8 +69,8 @@ func (in *Service) submit(ctx context.Context, envelopes [][]byte, usersOnly boo
 	if err := in.decide(ctx, those(all, func(f *item) bool { return f.refusal == chain.OK })); err != nil {
 		return nil, undecided(err, in.Ready())
 	}
-	if len(all) > 0 && !slices.ContainsFunc(all, func(f *item) bool { return f.pruned == nil }) {
-		return nil, undecided(all[0].pruned, nil)
+	if len(all) > 0 && !slices.ContainsFunc(all, func(f *item) bool { return f.lack == nil }) {
+		return nil, undecided(all[max(0, slices.IndexFunc(all, (*item).unavailable))].lack, nil)
 	}
 	answers, took := make([]*api.SubmitResponse, len(all)), time.Since(start)
 	for i, f := range all {
@@ -100,7 +100,7 @@ func (in *Service) answer(f *item, took time.Duration) *api.SubmitResponse {
 	case f.refusal != chain.OK:
 		in.Refused(f.refusal)
 		return &api.SubmitResponse{Refusal: f.refusal.String()}
-	case f.pruned != nil:
+	case f.lack != nil:
 		return &api.SubmitResponse{Pruned: true}
 	}
 	answer := &api.SubmitResponse{Height: f.Height, Receipts: make([]*api.Receipt, len(f.Receipts))}
@@ -202,6 +202,8 @@ func (in *Service) checkRoom(all []*item) error {
 
 func (f *item) open() bool { return !f.decided }
 
+func (f *item) unavailable() bool { return errors.Is(f.lack, archive.ErrIncomplete) }
+
 // those lists the items that need a step.
 func those(all []*item, needs func(*item) bool) (some []*item) {
 	for _, f := range all {
@@ -216,8 +218,8 @@ func those(all []*item, needs func(*item) bool) (some []*item) {
 func sideBySide(ctx context.Context, some []*item, step func(context.Context, *item) error) error {
 	work := func(ctx context.Context, i int) error {
 		err := step(ctx, some[i])
-		if _, ok := errors.AsType[archive.Pruned](err); ok {
-			some[i].pruned, some[i].final = err, true
+		if _, ok := errors.AsType[archive.Pruned](err); ok || errors.Is(err, archive.ErrIncomplete) {
+			some[i].lack, some[i].final = err, true
 			return nil
 		}
 		return err

@@ -9,6 +9,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -119,7 +120,7 @@ func (x *Index) Find(sender chain.Key, reference chain.ReferenceHash, height uin
 	m, found, err := x.Applied.Archive.MoveByReference(sender, reference, height+1-min(x.Searched(height), height))
 	// A client gives up if every replica says "pruned". So that is said only of a retention that is known to be shorter than the majority's.
 	if below, ok := errors.AsType[archive.Pruned](err); ok && (below.Gap || !heardAll) {
-		err = connect.NewError(connect.CodeUnavailable, errors.New("it cannot yet tell whether the reference is new: "+below.Error()))
+		err = fmt.Errorf("it cannot yet tell whether the reference is new (%s): %w", below.Error(), archive.ErrIncomplete)
 	}
 	return m, found, err
 }

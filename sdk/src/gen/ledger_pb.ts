@@ -57,8 +57,8 @@ export type SubmitResponse = Message<"kestrel.v1.SubmitResponse"> & {
   height: bigint;
 
   /**
-   * Only in a batch: the envelope has no answer, since this replica has pruned the blocks that would
-   * show whether it was saved before. If that is so of them all, the call fails with "out_of_range".
+   * Only in a batch: the envelope has no answer, since this replica has pruned or lacks the blocks that would
+   * show whether it was saved before. Send it again. If that is so of them all, the call fails as Submit does.
    *
    * @generated from field: bool pruned = 4;
    */
