@@ -17,9 +17,10 @@ type Founding struct {
 	Trial     bool
 
 	Users      []genesis.Account // they come first, so they keep their indexes
-	Validators []chain.Key       // each plays for a seat that has exactly one bond
+	Validators []chain.Key       // each plays for a seat
 	Owners     []chain.Key       // who own those seats, in the same order
 	OwnerFunds uint64            // what each of those has on the ledger, for fees and tips
+	Stake      uint64            // Each validator stakes this, or one bond if that is more.
 	Others     []genesis.Founder // such as the attackers of a drill
 	Providers  []genesis.Account // they come last
 }
@@ -34,7 +35,7 @@ func (f Founding) Genesis() (*genesis.Genesis, error) {
 		g.Accounts = append(g.Accounts, a)
 	}
 	for i, key := range f.Validators {
-		add(genesis.Account{Key: f.Owners[i], Ledger: f.OwnerFunds}, f.Constants.Bond, key)
+		add(genesis.Account{Key: f.Owners[i], Ledger: f.OwnerFunds}, max(f.Stake, f.Constants.Bond), key)
 	}
 	for _, a := range f.Others {
 		add(a.Account, a.Stake, chain.Key{})

@@ -135,6 +135,9 @@ func (d *director) observeGame(b *chain.Block, p *dispute) {
 	for _, trigger := range p.reached() {
 		d.fire(cue{1, trigger})
 	}
+	if p.confirmed == b.Height {
+		d.excuseProof(1, p)
+	}
 	for _, owed := range p.duties() {
 		d.flow.due[owed] = true
 	}

@@ -165,9 +165,8 @@ func (d *director) advance(p *dispute, b *chain.Block) error {
 		d.note("games_500 fired in epoch %d with %d honest nodes under dispute", p.Epoch, p.peak)
 		d.fire(many)
 	}
-	if proof := (cue{p.Epoch, scenario.StepProof}); p.confirmed == b.Height && d.awaited(proof) && cutShort(p.Epoch, d.Attacks, p.tally().lies) {
-		d.note("step_proof fired at the confirmation of epoch %d, whose dispute was decided before any proof", p.Epoch)
-		d.fire(proof)
+	if p.confirmed == b.Height {
+		d.excuseProof(p.Epoch, p)
 	}
 	if p.confirmed > 0 {
 		p.game = nil
@@ -176,6 +175,14 @@ func (d *director) advance(p *dispute, b *chain.Block) error {
 		d.settle(p.Epoch)
 	}
 	return nil
+}
+
+// excuseProof fires step_proof at a confirmation, if the liars of the scenario's epoch came too late to reach one.
+func (d *director) excuseProof(epoch uint64, p *dispute) {
+	if proof := (cue{epoch, scenario.StepProof}); d.awaited(proof) && cutShort(epoch, d.Attacks, p.tally().lies) {
+		d.note("step_proof fired at the confirmation of epoch %d, whose dispute was decided before any proof", p.Epoch)
+		d.fire(proof)
+	}
 }
 
 // cutShort reports whether liars who meant to play on to a proof were beaten

@@ -72,9 +72,19 @@ func (s *stage) openMarket() error {
 	return nil
 }
 
-// undercut runs the i'th hostile provider, counting from 0.
+// undercut runs the i'th hostile provider, counting from 0. It withdraws in every block,
+// so a continuous chain would never have paid everything if it stayed once the users have their answers.
 func (s *supervisor) undercut(i int) error {
-	return undercut.New(s.genesis, s.secretOf(hostileProvider, i+1), s.record).Run(s.ctx, s.hostile[i], s.public)
+	ctx, stop := context.WithCancel(s.ctx)
+	defer stop()
+	go func() {
+		for s.flow != nil && wait.For(ctx, pollTime) {
+			if sent := s.load.Progress(); sent.Saved+sent.Refused >= sent.Planned {
+				stop()
+			}
+		}
+	}()
+	return undercut.New(s.genesis, s.secretOf(hostileProvider, i+1), s.record).Run(ctx, s.hostile[i], s.public)
 }
 
 // Against sybils, the drill plays two more users, who have money only in Kestrel and so nothing

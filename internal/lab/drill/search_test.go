@@ -287,7 +287,7 @@ func (w *world) hire(t *testing.T, log io.Writer) {
 	w.stuffer = attack.NewStuffer(w.AttackPlan(), w.genesis, w.record) // It never runs, but the director tells it of censors.
 	w.attack, err = attack.New(w.AttackPlan(), w.genesis, attack.Options{
 		Observe: w.observeGames, SeatPorts: w.layout.SeatPorts, Cores: 1, Env: w.network.Host(clients).Start().Env(),
-		Record: w.record, Log: slog.New(slog.NewTextHandler(log, nil)),
+		Constants: w.AtHighestBond(), Record: w.record, Log: slog.New(slog.NewTextHandler(log, nil)),
 	})
 	must(t, err)
 }
@@ -324,6 +324,9 @@ func (w *world) perform(faults func(*world)) error {
 	running.Go(func() { w.fail(w.askWatcher(w.from(onlooker))) })
 	act("the users", func() error { return w.load.Run(w.ctx, w.layout.Replicas, w.out, w.from(clients), client.AsExempt()) })
 	act("the attackers", func() error { return w.attack.Run(w.ctx, w.layout.Replicas) })
+	if len(w.Faults) == 0 { // The simulation has its own.
+		act(theTimetable, w.keepTime)
+	}
 	act("the faults", func() error {
 		faults(w)
 		return nil
@@ -338,5 +341,6 @@ func (w *world) perform(faults func(*world)) error {
 	err = context.Cause(w.ctx)
 	w.stop(errOver)
 	running.Wait()
+	w.busy.Wait()
 	return errors.Join(err, w.closeRecord(observer))
 }

@@ -98,8 +98,8 @@ func (s *stage) found(guest []byte) (err error) {
 		}
 	}
 	s.genesis, err = setup.Founding{
-		Name: "drill", Constants: s.Chain, Guest: guest, Authority: authority, Trial: true,
-		Users: users, Validators: keysOf(s.keys), Owners: s.layout.Owners, Providers: providers, Others: s.AttackPlan().Accounts(s.Chain),
+		Name: "drill", Constants: s.Chain, Guest: guest, Authority: authority, Trial: true, Stake: s.AtHighestBond().Bond,
+		Users: users, Validators: keysOf(s.keys), Owners: s.layout.Owners, Providers: providers, Others: s.AttackPlan().Accounts(s.AtHighestBond()),
 	}.Genesis()
 	if err != nil {
 		return err
@@ -154,7 +154,7 @@ func (s *stage) hire(observe func(*chain.Block, []attack.Pending)) error {
 		}
 	}
 	s.attack, err = attack.New(s.AttackPlan(), s.genesis, attack.Options{
-		Clock: s.clock, Retry: s.ByTicks,
+		Clock: s.clock, Retry: s.ByTicks, Constants: s.AtHighestBond(),
 		Observe: observe, SeatPorts: s.seatPorts, Cores: cores, Record: s.record, Log: slog.New(slog.NewTextHandler(log, nil)),
 	})
 	return err

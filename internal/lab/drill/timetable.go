@@ -39,6 +39,11 @@ func (d *director) timetable() (all []appointment) {
 	for i, r := range d.Rolls {
 		all = append(all, appointment{r.At, func() { d.roller.start(i%2 == 1) }})
 	}
+	for _, seats := range d.StandIns {
+		if last := max(seats.Join, seats.Leave); last > 0 { // The attacker sends those moves, and the run must last until they are in a block.
+			all = append(all, appointment{last + 5*d.Chain.BlockTime, func() {}})
+		}
+	}
 	slices.SortStableFunc(all, func(a, b appointment) int { return cmp.Compare(a.at, b.at) })
 	return all
 }

@@ -52,6 +52,15 @@ func (s *Scenario) settleAmends(d *document, dir string) error {
 	return nil
 }
 
+// AtHighestBond is the chain's constants, with the highest bond that it will have. Seats stake by those, so that no amendment unseats them.
+func (s *Scenario) AtHighestBond() chain.Constants {
+	c := s.Chain
+	for _, a := range s.Amends {
+		c.Bond = max(c.Bond, a.Constants.Bond)
+	}
+	return c
+}
+
 func (a *Amend) readGuest(dir string) (err error) {
 	switch {
 	case a.Guest == "":

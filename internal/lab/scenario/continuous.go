@@ -28,7 +28,7 @@ func (p *Preset) UnmarshalText(text []byte) error {
 // These keys mean something on one kind of chain alone. Those of a list of tables stand for each of its items.
 var (
 	hourlyKeys = []string{
-		"epochs", "trace_steps", "load.withdrawals", "load.small_calls", "load.per_s", "load.burst_share", "load.background",
+		"epochs", "trace_steps", "load.withdrawals", "load.small_calls", "load.per_s", "load.burst_share", "load.burst_s", "load.background",
 		"attack.epoch", "censor.epoch", "fault.epoch", "flood.epoch", "stuffing.accounts",
 	}
 	continuousKeys = []string{"chain.close_blocks", "seats", "load.phase", "attack.at_s", "attack.epochs", "censor.at_s"}
