@@ -93,14 +93,14 @@ func (g *Guard) reserve(m *measure, s state) float64 {
 	return m.compaction + min(g.ForGames+workingRoom+exoduses*g.ForExodus, share+size/40)
 }
 
-// Check returns ErrShort if there is no room for a move. There always is for those of a game, and for
-// the two that a seat needs to play: its free rekey, and a stake of at least a bond. Nobody can make many of those.
+// Check returns ErrShort if there is no room for a move. There always is for those of a game or the council, and for those that
+// a seat needs to play: its free rekey, and a stake of a bond or of what it lacks of one. Nobody can make many of those.
 func (g *Guard) Check(l *ledger.Ledger, e chain.Entry) error {
 	fits := !g.Refusing() || e.Move.Kind().Game()
 	free := func() bool { estimate, _ := l.Estimate(e); return estimate.Free && g.onlyOne(l, e) }
 	switch m := e.Move.(type) {
 	case chain.Stake:
-		fits = fits || m.Amount >= l.Constants().Bond
+		fits = fits || m.Amount >= l.Constants().Bond || completesBond(l, e.Sender, m.Amount) && g.onlyOne(l, e)
 	case chain.Rekey:
 		fits = fits || free()
 	case chain.Withdraw:
@@ -110,6 +110,16 @@ func (g *Guard) Check(l *ledger.Ledger, e chain.Entry) error {
 		return ErrShort
 	}
 	return nil
+}
+
+// completesBond reports whether a seat needs a stake to hold the bond in force, or the one that has been announced.
+func completesBond(l *ledger.Ledger, owner chain.Key, amount uint64) bool {
+	seat, seated := l.Seat(owner)
+	held := seat.Free + seat.Claims*l.Played().Bond
+	completes := func(t *chain.Terms) bool {
+		return t != nil && held < t.Constants.Bond && amount >= t.Constants.Bond-held
+	}
+	return seated && (completes(l.Terms()) || completes(l.PendingTerms()))
 }
 
 // onlyOne reports whether a sender has had no other free move allowed lately. Each of many would seem free until one was saved, and the rest would then pay.

@@ -1,0 +1,102 @@
+package room
+
+import (
+	"crypto/ed25519"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
+	"github.com/kestrel-bridge/kestrel/internal/lab/replicatest"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+)
+
+const oldBond, newBond, notice = 1000, 1500, 100
+
+// amending is a ledger whose disks are full, and whose council has just announced a higher bond.
+type amending struct {
+	*ledger.Ledger
+	t     *testing.T
+	guard Guard
+}
+
+func newAmending(t *testing.T) *amending {
+	const council = 1
+	c := replicatest.QuickEpochs()
+	c.Bond, c.UnbondBlocks = oldBond, notice
+	g := replicatest.Genesis(t, c)
+	g.Authority = replicatest.Account(council)
+	l, err := ledger.New(g, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	a, terms := &amending{Ledger: l, t: t}, *l.Terms()
+	a.guard.ledger.Store(uint32(full))
+	terms.Constants.Bond = newBond
+	m := chain.Amend{Serial: 1, Terms: terms.Encode()}
+	m.Approvals = []chain.Approval{{Key: g.Authority, Signature: chain.Signature(ed25519.Sign(replicatest.Secret(council), m.ToSign(l.ID())))}}
+	if a.block(m) != 1 {
+		t.Fatal("the amendment was refused")
+	}
+	return a
+}
+
+// block offers moves to the guard, all at once, and saves those that it lets through. The seat's owner sends all but withdrawals.
+func (a *amending) block(moves ...chain.Move) (saved int) {
+	var entries []chain.Entry
+	for i, m := range moves {
+		e := chain.Entry{Sender: replicatest.Account(replicatest.Seated), Expiry: a.Height() + 1 + uint64(i), Move: m}
+		if w, ok := m.(chain.Withdraw); ok {
+			e.Sender = w.To
+		}
+		if a.guard.Check(a.Ledger, e) == nil {
+			entries = append(entries, e)
+		}
+	}
+	d := a.Draft()
+	for _, e := range entries {
+		if reason := d.Try(e); reason != chain.OK {
+			a.t.Fatal(reason)
+		}
+	}
+	if err := a.Apply(d.BuildAndUndo(0)); err != nil {
+		a.t.Fatal(err)
+	}
+	return len(entries)
+}
+
+func TestFullDisksLetASeatStakeUpToAHigherBond(t *testing.T) { // bug 1840
+	for _, enacted := range []bool{false, true} {
+		a := newAmending(t)
+		if enacted {
+			for range notice {
+				a.block()
+			}
+			a.guard.ledger.Store(uint32(short))
+			if a.block(chain.Withdraw{To: replicatest.Account(2), Amount: 1}); a.Constants().Bond != newBond {
+				t.Fatal("the terms have not changed")
+			}
+		}
+		lacking := chain.Stake{Amount: newBond - oldBond}
+		if a.block(chain.Stake{Amount: lacking.Amount - 1}) != 0 {
+			t.Error("a stake that left the seat short took the room of the games")
+		}
+		if saved := a.block(lacking, lacking); saved != 1 {
+			t.Errorf("enacted is %t, and %d of two stakes of what the seat lacks were saved", enacted, saved)
+		}
+		for range notice {
+			if a.block(lacking) != 0 {
+				t.Fatal("a seat that lacks nothing took the room of the games")
+			}
+		}
+	}
+}
+
+func TestANoticeDoesNotRunOutWhileFullDisksRefuseEveryWithdrawal(t *testing.T) {
+	a, bug, saved := newAmending(t), known.Bug(t, 1841), 0
+	for range notice {
+		saved += a.block(chain.Withdraw{To: replicatest.Account(2), Amount: 1})
+	}
+	if saved == 0 && a.Amended().NoticeLeft == 0 {
+		bug.Errorf("the notice is over, and no withdrawal was taken in any of its %d blocks", notice)
+	}
+}
