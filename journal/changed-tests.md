@@ -743,3 +743,21 @@ Someone who did not make them read the fixes of bugs 1400 and 1402 to 1404. They
 | the two tests of `maxFresh` | As strict. They have one turn, so they still reach the bound. |
 | tests that dial `InOrder` | As strict. Their stride is 1, in both clients. |
 | `TestADownloadMovesToTheNewRecordIfTheOldStateHasGone` | It holds back one more part, so that it always meets its fault. The assertion is the same. |
+
+## Overtaken forecasts, linted scripts and a quicker network
+
+Someone who did not make them read these changes, and ran only the judge's case below.
+
+| test | verdict |
+|---|---|
+| P76 of the outside check ([bug 1440](bug-1440-a-forecast-that-a-fault-overtakes.md)) | The old rule was wrong, since no forecast can know of a later fault. The new one closes the hole of the first attempt, but **was weaker in one case.** Ticks lost in one epoch's game excused the next epoch, even if that closed on time. A planted error of 40 blocks came out as 0. |
+| `TestMostForecastsAreNearThoughTheClockStopsLater` | As strict. Each forecast from before the stop must now be exact. |
+| the scripts that were edited for the linter | No workload, limit or check changed. A failed `mktemp` or `realpath` now ends a script that has `set -e`. `watch` still survives a replica that does not answer, and the two lists that gained quotes hold no spaces. |
+| `far-seat hung`, `gate` and `lone` | Stricter: 3,184 lies in place of 800. |
+| the simulated network's wakeups | Packets arrive when they did. Goroutines wake in another order, so an old seed need not repeat its run. |
+| the watch for a stopped clock | It names a stuck test later, once the others are idle. Such a test still cannot pass. |
+| `tools/plant` | Its findings and its 60 seeds are the same. Go's time limit, which hid findings, is longer. |
+| cached keys, bounds, roots and buffers | No assertion changed. |
+| the tests of a guest's pace | Stricter, since they found and amend. `guesttest.Check` is weaker, as its entry says: it tries no pace. |
+| the documents' figures | Stricter: both presets are checked. |
+| the callers of `About`, `Claimant`, `ClaimedEnd`, `GameInputs`, `recall` and `replaceKey` | Only calls changed. |
