@@ -183,3 +183,19 @@ func TestNoAmendmentTakesAwayAGuestsBoundUnnoticed(t *testing.T) {
 		}
 	}
 }
+
+// Three replicas serve a state more slowly than five, so init gave their chain a longer budget.
+func TestAnAmendmentKeepsTheBoundThatFewerReplicasNeed(t *testing.T) { // bug 1843
+	three := params.UsualHardware().With(3)
+	g, err := found(t, params.ForAnyGuest(chain.Reference(), three), swap, false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for replicas, want := range map[int]error{3: params.ErrSlowGuest, 5: nil} {
+		p := council.Proposal{Genesis: g, Serial: 1, Terms: new(*g.Terms()), Replicas: replicas}
+		p.Terms.Constants = params.ForAnyGuest(chain.Reference(), params.UsualHardware())
+		if err := p.CheckPace(false); !errors.Is(err, want) {
+			t.Errorf("with %d replicas, a budget of %d in place of %d gave %v", replicas, p.Terms.Constants.AbsenceBudget, g.Constants.AbsenceBudget, err)
+		}
+	}
+}

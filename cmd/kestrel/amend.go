@@ -69,6 +69,11 @@ func (f amendFlags) propose(ctx context.Context, change func(*council.Proposal) 
 		if err != nil {
 			return err
 		}
+		replica, err := ledger.Replica(ctx)
+		if err != nil {
+			return fmt.Errorf("asking how many replicas there are: %w", err)
+		}
+		p.Replicas = int(replica.Replicas)
 		if err := change(p); err != nil {
 			return err
 		}

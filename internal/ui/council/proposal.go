@@ -34,6 +34,9 @@ type Proposal struct {
 	Terms   *chain.Terms     `json:"terms,omitempty"`    // It is nil if the proposal only cancels.
 	Guest   []byte           `json:"guest,omitempty"`    // the ELF file, if the terms install one
 
+	// Replicas is how many the chain has. Nothing vouches for it, and it can only add a warning.
+	Replicas int `json:"replicas,omitzero"`
+
 	Signatures map[chain.Key]string `json:"signatures"` // in hexadecimal
 }
 
@@ -100,7 +103,7 @@ func (p *Proposal) CheckPace(timed bool) error {
 	if p.Genesis.Trial || guest.IsBuiltIn(p.Terms.Guest) || kept && (timed || params.CheckAnyGuest(p.old().Constants, h) != nil) {
 		return nil
 	}
-	return params.CheckGuest(p.Terms.Constants, h, p.Guest, timed)
+	return params.CheckGuest(p.Terms.Constants, h.With(p.Replicas), p.Guest, timed)
 }
 
 // Install has the proposal replace the guest.

@@ -34,6 +34,14 @@ func UsualHardware() Hardware {
 	return Hardware{Replicas: 5, LinkMbit: 1000, Cores: 8, HashNs: 40, StepNs: 5}
 }
 
+// With is the hardware of a chain that may have fewer replicas to download from.
+func (h Hardware) With(replicas int) Hardware {
+	if replicas > 0 {
+		h.Replicas = min(h.Replicas, replicas)
+	}
+	return h
+}
+
 // IsCustom reports whether a file is other than a built-in guest's.
 func IsCustom(file []byte) bool { return !guest.IsBuiltIn(sha256.Sum256(file)) }
 
