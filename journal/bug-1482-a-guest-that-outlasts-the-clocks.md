@@ -58,7 +58,7 @@ That serves a small application, and not a large one. It is the default because 
 A guest is trusted with all of the escrow anyway. So a founder or a council may state that they have timed it, as they may state that no uplink is shared. The 24 calls are tried only then, to catch a statement that is plainly false.
 `trace_bits` cannot be amended, so a chain with a full history takes a custom guest only with that statement. Each signer reads a warning. The same holds for new constants that would end a bound.
 
-**What it does not cover.** Trials, and stored chains that have a custom guest already. The commands make the check, and the ledger does not, since it rests on hardware. An amendment assumes five replicas.
+**What it does not cover.** Trials, and stored chains that have a custom guest already. The commands make the check, and the ledger does not, since it rests on hardware.
 The prices are measured, and not proved. No drill has played 3,200 lies against the costliest guest.
 
 ## Tests

@@ -7,4 +7,4 @@ The statement also said nothing of deposits, transfers and withdrawals, which th
 **Fix.** [The statement](../docs/applications.md#for-real-money) now covers every message, and allows the guest 16 MiB of its own outside `scratch`. That adds 15 s to a recovery.
 Nothing enforces it, as nothing enforces the rest.
 
-**Test.** `TestAValidatorRecoversInTimeFromAllThatATimedGuestMayKeep` reads the limit from the guide, and puts it to the estimate. It fails with the old guide. No such recovery was played.
+**Test.** `TestAValidatorRecoversInTimeFromAllThatATimedGuestMayKeep` reads the limit from the guide, and puts it to the estimate. With the old guide it finds 332 s, of a budget of 240. No such recovery was played.

@@ -760,4 +760,4 @@ Someone who did not make them read these changes, and ran only the judge's case 
 | cached keys, bounds, roots and buffers | No assertion changed. |
 | the tests of a guest's pace | Stricter, since they found and amend. `guesttest.Check` is weaker, as its entry says: it tries no pace. |
 | the documents' figures | Stricter: both presets are checked. |
-| the callers of `About`, `Claimant`, `ClaimedEnd`, `GameInputs`, `recall` and `replaceKey` | Only calls changed. |
+| the callers of `About`, `Claimant`, `ClaimedEnd`, `GameInputs`, `recall`, `shareOf` and `replaceKey` | Only calls changed. |
