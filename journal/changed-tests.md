@@ -750,9 +750,12 @@ Someone who did not make them read these changes, and ran only the judge's case 
 
 | test | verdict |
 |---|---|
-| P76 of the outside check ([bug 1440](bug-1440-a-forecast-that-a-fault-overtakes.md)) | The old rule was wrong, since no forecast can know of a later fault. The new one closes the hole of the first attempt, but **was weaker in one case.** Ticks lost in one epoch's game excused the next epoch, even if that closed on time. A planted error of 40 blocks came out as 0. |
+| P76 of the outside check ([bug 1440](bug-1440-a-forecast-that-a-fault-overtakes.md)) | The old rule was wrong, since no forecast can know of a later fault. The new one closes the hole of the first attempt, but **was weaker in one case.** Ticks lost in one epoch's game excused the next epoch, even if that closed on time. A planted error of 40 blocks came out as 0. Its author mended that in `5104c8c7`, and it is now as strict. |
 | `TestMostForecastsAreNearThoughTheClockStopsLater` | As strict. Each forecast from before the stop must now be exact. |
 | the scripts that were edited for the linter | No workload, limit or check changed. A failed `mktemp` or `realpath` now ends a script that has `set -e`. `watch` still survives a replica that does not answer, and the two lists that gained quotes hold no spaces. |
+| the liars who gather their claims (bug 1600) | Their timing changes, only where a `games_500` fault could not otherwise meet 500 games. No file, seed or limit does. |
+| the liars who join (bug 1700), and the outside check's three new themes | Stricter. No rule or theme was taken out. |
+| the loan to downloads | Stricter: it must reach 19.9% of the link, and still never overfill it. |
 | `far-seat hung`, `gate` and `lone` | Stricter: 3,184 lies in place of 800. |
 | the simulated network's wakeups | Packets arrive when they did. Goroutines wake in another order, so an old seed need not repeat its run. |
 | the watch for a stopped clock | It names a stuck test later, once the others are idle. Such a test still cannot pass. |
