@@ -61,6 +61,15 @@ func run(t *testing.T, answer any, args ...string) bool {
 func play(t *testing.T, file string) (r drill.Report, out string, passed bool) {
 	t.Helper()
 	out = t.TempDir()
+	// With -artifacts, a failed test leaves its drills' records and logs.
+	kept := filepath.Join(t.ArtifactDir(), filepath.Base(out))
+	t.Cleanup(func() {
+		if t.Failed() {
+			if err := os.CopyFS(kept, os.DirFS(out)); err != nil {
+				t.Log(err)
+			}
+		}
+	})
 	passed = run(t, &r, "drill", file, "--out", out)
 	return r, out, passed
 }
