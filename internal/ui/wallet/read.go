@@ -124,7 +124,7 @@ func (w *Wallet) Chain(ctx context.Context, providers ...*client.Watcher) error 
 		fmt.Fprintf(&text, "Promise  paid within %s, if one honest validator keeps within its budgets\n", within)
 	}
 	if awaited := s.Forecast.GetAwaited(); len(awaited) > 0 {
-		fmt.Fprintf(&text, "Awaited  payouts would take seconds if these seats signed:\n         %s\n", strings.Join(awaited, "\n         "))
+		fmt.Fprintf(&text, "Awaited  payouts cannot take seconds until these seats have signed:\n         %s\n", strings.Join(awaited, "\n         "))
 	}
 	if len(w.Watchers)+len(providers) == 0 {
 		text.WriteString("Alarms   only a watcher can tell that a lie has won; name one with --watchers or KESTREL_WATCHERS\n")

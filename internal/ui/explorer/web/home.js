@@ -44,7 +44,7 @@ function pendingCard({ status, epochs }) {
   const awaited = status.forecast.awaited ?? [];
   return status.constants.close_blocks > 0 && card('Pending epochs',
     pending.length ? timeline(pending, status, epoch => epochStanding(epoch, status)) : h('p.note', 'Every closed epoch is confirmed.'),
-    awaited.length > 0 && h('p', `Payouts would take seconds if ${count(awaited.length, 'more seat')} signed: `, awaited.map(owner => [findLink(owner), ' '])));
+    awaited.length > 0 && h('p', `For payouts to take seconds, ${count(awaited.length, 'more seat')} must sign: `, awaited.map(owner => [findLink(owner), ' '])));
 }
 
 function epochRow(epoch, { status }) {
