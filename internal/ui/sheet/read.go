@@ -13,6 +13,8 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/sys/textfile"
@@ -242,6 +244,8 @@ func checkReference(text string) error {
 		return fmt.Errorf("the reference %.80q is not UTF-8; save the file as CSV UTF-8", text)
 	case strings.ContainsFunc(text, unicode.IsControl):
 		return fmt.Errorf("the reference %.80q has a line break or another control character in it", text)
+	case !norm.NFC.IsNormalString(text):
+		return fmt.Errorf("the reference %+.80q is not in Unicode's composed form (NFC), so it may look like one that was paid; type its accented letters again", text)
 	case mangled.MatchString(text):
 		return fmt.Errorf("the reference %q is what a spreadsheet shows in place of a value; make the column text, and enter it again", text)
 	case markedAsText.MatchString(text):
