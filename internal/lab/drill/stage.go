@@ -183,6 +183,11 @@ func (s *stage) layOut(g gate) error {
 	}
 	// This address stands for all the users' hosts at once. Floods come from other addresses.
 	layout.Exempt, layout.PublicCores = []string{"127.0.0.1"}, s.Ledger.PublicCores
+	for _, a := range s.Amends {
+		if a.ELF != nil {
+			layout.ApprovedGuests = append(layout.ApprovedGuests, a.Hash)
+		}
+	}
 	s.taps = newTaps(g)
 	layout.Route = func(from, to setup.Listing, addr string) (_ string, err error) {
 		if r := slices.Index(layout.SeatPorts, addr); r >= 0 && needsTaps(s.Scenario) {

@@ -20,6 +20,7 @@ type Amend struct {
 
 	Constants chain.Constants // with all that this table and those before it set
 	ELF       []byte          // It is nil if the guest stays.
+	Hash      string          // of that guest
 }
 
 const builtInGuest = "built-in"
@@ -73,7 +74,9 @@ func (a *Amend) readGuest(dir string) (err error) {
 		a.ELF, err = os.ReadFile(filepath.Join(dir, a.Guest))
 	}
 	if err == nil {
-		_, err = image.Install(new(chain.Terms), a.ELF)
+		var terms chain.Terms
+		_, err = image.Install(&terms, a.ELF)
+		a.Hash = terms.Guest.String()
 	}
 	return err
 }
