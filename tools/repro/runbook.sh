@@ -1,7 +1,9 @@
 #!/bin/bash
 # The runbook's first start and its restore, with its own commands. Each node is on a machine of its own, with a name, TLS and the
 # firewall in deploy/, and the beacons are 5 ms away. It fails unless a fast withdrawal is paid, and is still there after every disk is lost.
+# The chain is hourly, or with the argument "continuous", the default one.
 . "$(dirname "$0")/lib.sh"
+[ "${1:-}" != continuous ] || unset KESTREL_PRESET
 unset KESTREL_KEY KESTREL_REPLICAS
 export no_proxy='*'
 # written prints the runbook's command that starts with some words.
@@ -39,6 +41,9 @@ follow 'export KESTREL_REPLICAS' && follow 'kestrel found' && mv cluster/authori
 all_ready
 follow 'curl --cacert' && follow 'kestrel withdraw' </dev/null || exit 1
 balance() { kestrel balance --key cluster/treasury.key --watchers w1:7901 | grep -oP '\$[\d,.]+' | xargs; }
+# On a continuous chain the confirmed balance moves on within seconds, so that is the one to keep.
+[ "${1:-}" != continuous ] || await "the withdrawal to be confirmed" 30 \
+  'kestrel balance --key cluster/treasury.key --watchers w1:7901 --json | jq -e ".kestrel == 9999997500"' || exit 1
 paid=$(balance)
 sleep 4
 eval "$(written 'kestrel backup' | sed 's|/etc/kestrel|r1/replica1|; s|/var/lib/kestrel/ledger|r1/replica1/data|; s|/mnt/backup/kestrel|backup|')" || exit 1
