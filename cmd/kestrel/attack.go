@@ -11,7 +11,10 @@ import (
 	"os/signal"
 	"syscall"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
 	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
@@ -51,6 +54,13 @@ func (c *attackCmd) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	dishonest := attack.Dishonest(c.Seed, g)
+	if dishonest == 0 {
+		return fmt.Errorf("the genesis seats no dishonest validators with seed %d; make one with kestrel init --dishonest", c.Seed)
+	}
+	if err := c.takeSeats(ctx, dishonest); err != nil {
+		return err
+	}
 	status, err := statusAt(ctx, c.Replicas)
 	if err != nil {
 		return err
@@ -70,10 +80,7 @@ func (c *attackCmd) Run(ctx context.Context) (err error) {
 		}
 		defer func() { err = errors.Join(err, options.Record.Close()) }()
 	}
-	plan := attack.Plan{Seed: c.Seed, Dishonest: attack.Dishonest(c.Seed, g), Groups: []attack.Group{c.Group}}
-	if plan.Dishonest == 0 {
-		return fmt.Errorf("the genesis seats no dishonest validators with seed %d; make one with kestrel init --dishonest", c.Seed)
-	}
+	plan := attack.Plan{Seed: c.Seed, Dishonest: dishonest, Groups: []attack.Group{c.Group}}
 	attacker, err := attack.New(plan, g, options)
 	if err != nil {
 		return err
@@ -84,6 +91,31 @@ func (c *attackCmd) Run(ctx context.Context) (err error) {
 		return err
 	}
 	return c.print(attacker.Report()[0])
+}
+
+// takeSeats stakes for the attackers that have no seat. It comes before the choice of an epoch, or the others could agree on that without them.
+func (c *attackCmd) takeSeats(ctx context.Context, dishonest int) error {
+	ledger, err := client.Dial(c.Replicas)
+	if err != nil {
+		return err
+	}
+	defer ledger.Close()
+	status, err := ledger.Status(ctx)
+	if err != nil {
+		return err
+	}
+	var stakes errgroup.Group
+	for i := range dishonest {
+		stakes.Go(func() error {
+			secret := attack.Secret(c.Seed, i)
+			answer, err := ledger.Account(ctx, chain.KeyOf(secret))
+			if err == nil && answer.GetAccount().GetSeat() == nil {
+				_, err = ledger.Send(ctx, secret, chain.Stake{Amount: status.Constants.Bond})
+			}
+			return err
+		})
+	}
+	return stakes.Wait()
 }
 
 func statusAt(ctx context.Context, replicas []string) (*api.StatusResponse, error) {

@@ -2,7 +2,6 @@ package main
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,6 +30,10 @@ type devnetCmd struct {
 	Providers  int    `default:"1" env:"-" help:"Providers, which buy withdrawals."`
 	chainFlags
 	jsonFlag
+}
+
+func (*devnetCmd) Help() string {
+	return "By default it funds 1,000 users for kestrel load, and ten attackers for kestrel attack. Seats that --dishonest asks for are silent, so they delay payouts for the first window."
 }
 
 func (c *devnetCmd) Run(ctx context.Context, typed *kong.Context) (err error) {
@@ -62,10 +65,22 @@ func (c *devnetCmd) open(typed *kong.Context) (*cluster.Cluster, error) {
 	case !errors.Is(err, fs.ErrNotExist):
 		return nil, err
 	}
-	c.Accounts, c.Dishonest = cmp.Or(c.Accounts, 1000), cmp.Or(c.Dishonest, 10)
+	if !given(typed, "accounts") {
+		c.Accounts = 1000
+	}
+	if !given(typed, "dishonest") {
+		c.Dishonest = 10
+	}
 	plan, err := c.plan("devnet", cluster.DevnetConstants(), chain.DefaultPreset)
 	if err != nil {
 		return nil, err
+	}
+	// Silent seats would hold up every agreement for a window. So attackers that nobody asked for keep their bonds, for kestrel attack to stake.
+	if plan.Constants.Continuous() && !given(typed, "dishonest") && c.Scenario == "" {
+		for i := range plan.Others {
+			a := &plan.Others[i]
+			a.Ledger, a.Stake = a.Ledger+a.Stake, 0
+		}
 	}
 	plan.Faucet, plan.Trial = playMoney, new(true)
 	if _, _, err := setup.Init(c.Dir, plan, cluster.DevnetLayout(c.Port, c.Validators, c.Providers)); err != nil {
@@ -93,12 +108,11 @@ func (c *devnetCmd) checkFlags(typed *kong.Context, devnet *cluster.Cluster) err
 		"validators": c.Validators != len(devnet.Validators), "providers": c.Providers != len(devnet.Providers),
 	}
 	for _, flag := range typed.Selected().Flags {
-		onLine := slices.ContainsFunc(typed.Path, func(p *kong.Path) bool { return p.Flag == flag })
-		given := onLine || slices.ContainsFunc(flag.Envs, func(name string) bool { return os.Getenv(name) != "" })
 		switch other, compared := differs[flag.Name]; {
-		case given && other:
+		case !given(typed, flag.Name):
+		case other:
 			return fmt.Errorf("%s holds a chain already, and --%s asks for another; leave that out, name a new --dir, or delete this one", c.Dir, flag.Name)
-		case given && !compared:
+		case !compared:
 			fmt.Fprintf(os.Stderr, "%s holds a chain already, so --%s has no effect.\n", c.Dir, flag.Name)
 		}
 	}

@@ -2,9 +2,11 @@ package main
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"os"
+	"slices"
+
+	"github.com/alecthomas/kong"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
@@ -64,8 +66,14 @@ func (c *paramsCmd) constants() chain.Constants {
 	return preset.Fill(typed)
 }
 
-func (c *paramsCmd) Run(context.Context) error {
-	p, err := params.Derive(c.constants(), c.Economy, c.Hardware)
+func (c *paramsCmd) Run(typed *kong.Context) error {
+	// As in kestrel init, the preset does not change a 0 that was typed.
+	zeros := slices.DeleteFunc(typed.Flags(), func(f *kong.Flag) bool { return !f.Target.IsZero() || !given(typed, f.Name) })
+	c.Constants = constantFlags(c.constants())
+	for _, flag := range zeros {
+		flag.Target.SetZero()
+	}
+	p, err := params.Derive(chain.Constants(c.Constants), c.Economy, c.Hardware)
 	if err != nil {
 		return err
 	}

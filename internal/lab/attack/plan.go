@@ -122,15 +122,14 @@ func keySeed(seed uint64, i int) []byte {
 	return digest[:]
 }
 
-// Dishonest counts the validators with this seed that a genesis seats.
+// Dishonest counts the validators with this seed that a genesis funds, with seats or without.
 func Dishonest(seed uint64, g *genesis.Genesis) int {
-	seated := map[chain.Key]bool{}
-	for _, seat := range g.Seats {
-		seated[g.Accounts[seat.Account].Key] = true
-	}
-	n := 0
-	for seated[chain.KeyOf(Secret(seed, n))] {
-		n++
+	n, next := 0, chain.KeyOf(Secret(seed, 0))
+	for _, account := range g.Accounts { // They are in the order that Accounts gives.
+		if account.Key == next {
+			n++
+			next = chain.KeyOf(Secret(seed, n))
+		}
 	}
 	return n
 }

@@ -1,0 +1,44 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
+	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
+	"github.com/kestrel-bridge/kestrel/internal/setup"
+)
+
+func TestADevnetSeatsNoSilentAttackersUnlessAsked(t *testing.T) { // bug 1800
+	for flags, want := range map[string]string{
+		"":                           "1 seats, 10 attackers, users true",
+		"--dishonest 3":              "4 seats, 3 attackers, users true",
+		"--preset hourly":            "11 seats, 10 attackers, users true",
+		"--dishonest 0 --accounts 0": "1 seats, 0 attackers, users false",
+	} {
+		dir := t.TempDir()
+		var c devnetCmd
+		typed, err := kong.Must(&c, moneyTypes()...).Parse(append([]string{"--dir", dir}, strings.Fields(flags)...))
+		must(t, err)
+		devnet, err := c.open(typed)
+		must(t, err)
+		must(t, devnet.Stop())
+		g, err := genesisdir.Read(filepath.Join(dir, setup.GenesisDir))
+		must(t, err)
+		if got := fmt.Sprintf("%d seats, %d attackers, users %t", len(g.Seats), attack.Dishonest(1, g), len(g.Accounts) >= 1000); got != want {
+			t.Errorf("devnet %s has %s, and should have %s", flags, got, want)
+		}
+	}
+}
+
+func TestParamsKeepsAZeroThatWasTyped(t *testing.T) { // bug 1800
+	term := offline(t)
+	term.fail("$kestrel params --dormant-ticks 0", "dormant_ticks is 0")
+	if term.run("$kestrel params --json --pipeline-ticks 0") == term.run("$kestrel params --json") {
+		t.Error("--pipeline-ticks 0 changed nothing")
+	}
+}
