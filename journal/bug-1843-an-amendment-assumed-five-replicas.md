@@ -22,4 +22,4 @@ These were read, and not played.
 | A genesis that is made by hand | No node checks it. |
 | Back to the built-in guest, with a shorter budget | It is not checked, though what the old guest left above the balances stays. |
 | A long game beside the short epochs | An epoch is due after 361 blocks, and the game before it may last 741. So a saved withdrawal can wait 50 minutes, where the README said 25. |
-| Filling such an epoch | Each block keeps room for 89 withdrawals, but only until the epoch is due. A few cents' worth of calls take the rest, and withdrawals then wait for the close to be saved. Epochs of 741 blocks would end that, but halve the steps and lengthen every wait. |
+| Filling such an epoch | Each block keeps room for 89 withdrawals, but only until the epoch is due. Less than a dollar's worth of calls takes the rest, and withdrawals then wait for the close to be saved. Epochs of 741 blocks would end that, but halve the steps and lengthen every wait. |

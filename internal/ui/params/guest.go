@@ -22,6 +22,8 @@ const (
 	worstAnswer = 64 * time.Millisecond
 	// replayedHeight is that of the highest node whose move needs a replay.
 	replayedHeight = 12
+	// largestCall is the reference's share of a history. A call that never fits would hold up all others, and never pay.
+	largestCall = 1 << history.DenseBits / 64
 	// fullState leaves room for the parts' names and headers.
 	fullState = abi.MemoryEnd + abi.MemoryEnd/128
 )
@@ -86,7 +88,7 @@ func ForAnyGuest(c chain.Constants, h Hardware) chain.Constants {
 	if c.Continuous() {
 		return c
 	}
-	c.TraceBits = min(c.TraceBits, history.DenseBits)
+	c.TraceBits, c.BlockSteps = min(c.TraceBits, history.DenseBits), min(c.BlockSteps, largestCall)
 	more := max(absenceForAnyGuest(c, h), c.AbsenceBudget) - c.AbsenceBudget
 	c.AbsenceBudget, c.Window = c.AbsenceBudget+more, c.Window+more
 	c.EpochBlocks = min(c.EpochBlocks, c.Window)
