@@ -5,9 +5,9 @@ The designs are in [continuous-settlement](continuous-settlement.md), [continuou
 ## Not run
 
 - `agree`, `weekday` and `holdout` on the finished code. Each ran once, before bugs 1040 to 1141 were mended.
-- The searches in their long form, and `tools/plant`. `TestSearch` was stopped at 31 GB, before the harness's leak was mended.
+- The searches to their ends. 84 of the 200 continuous seeds were played, and passed, in at most 7.5 GB for eight at a time. `TestSearch` finished none.
 - `siege`, `siege-at-last`, `worst`, `storm` and `dawdle`, since the intake, the index and the scout changed.
-- The mutation tests on the new files of the hearing, and on amendments.
+- The mutation tests on the ledger's new rules and on amendments. The hearing has only [a sample](mutation.md#a-sample-of-the-hearing).
 - A replica that is behind fetching annals from its peers.
 - Heads that name false terms, on real processes. [Other false heads, and replayed endorsements, held](stealing-answers.md).
 

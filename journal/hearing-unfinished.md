@@ -16,5 +16,5 @@ The design is in [hearing](hearing.md), the attacks on it in [stealing-hearing](
 - The bound. [About thirty of the greedy liars' plans](changed-tests.md#the-bound) were tried, each in a single game. The liars on the real ledger are much weaker.
 - The cap on debt, and late claims.
 - A head's `Claimed`, `Rival` and `Ticks` come from the followed call, which can be a long round old.
-- `go run -C tools ./mutate hearing` was run only on its first 750 edits, which leave out `pool`, `round`, `seat` and `turn`.
+- `go run -C tools ./mutate hearing` was run only on its first 750 edits, and on [196](mutation.md#a-sample-of-the-hearing) of the 1,139 in `pool`, `round`, `seat` and `turn`.
 - Scenario files cannot aim the liars at one replica. `kestrel attack --leech --seat-ports none,ADDR,none,none,none` can.

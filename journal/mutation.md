@@ -187,6 +187,14 @@ The test now also has one that cannot, and at 0f5264e all 25 were caught. So a w
 
 **What is left.** The shell was not sampled again, and has no lists. `chain` explains every edit of three functions that size buffers, by the function and not one by one.
 
+## A sample of the hearing
+
+196 of the 1,139 edits to `pool`, `round`, `seat` and `turn` were tried against the package's own tests. 148 were caught, 46 survived, and 2 did not compile. Reading the survivors showed no fault in the code.
+But no test there had a seat play with another key than its own, a move come before any call, or a pass send the next turn to a twin. `edges_test.go` has twelve tests for such gaps. They pass, and have not been run against the edits.
+
+The tool also ends tests by the clock, so on a very crowded machine a catch may be false. A sample of the ledger's and `chain`'s new rules was begun on such a machine, and was stopped with no result.
+23 lines of the ledger's list name edits that no longer exist, so the command fails on that package.
+
 ## Review of changed fault tests
 
 Two changes had made a check weaker, and both are mended.
