@@ -42,3 +42,8 @@ Goroutines are still preempted, but no two run at the same instant, so a data ra
 Keeping the linked programs would only move their cost, since Go already skips a package whose result is cached. `promtool` takes about 12 s, and could evaluate three long cases less often, but that would change a test.
 
 No seed, workload or assertion changed, and the eight heavy tests are still skipped on few cores.
+
+**The result,** from one run on two cores: 630 s of processor time, and 6 min 25 s. Other programs took about 96 s of those cores, so the six minutes are likely on quiet ones, but not shown.
+
+**One test failed in that run, and is not mended.** `TestEachEnvelopeOfABatchIsAnsweredByItselfThoughTheLeaderDies` allows 3.9 s between two blocks across the leader's death, and saw 4.57 s.
+The two survivors went from term 1 to term 4, as if they had twice split the vote. Every receipt was right. The test had passed in the three earlier runs of its package.
