@@ -59,7 +59,8 @@ The first block, after 2.2 s, was a full lane with 992 of them. The next came 3.
 
 The leader's own timings in a later run did not bear that out. That was one run, at the lowest priority on eight cores that four other drills were using. Every block kept its schedule, and no leader handed over.
 The ten blocks of 3.6 to 4.5 MB took 0.59 to 1.17 s from the cut until they were applied, and the slowest of all took 1.35 s. A line through all fifty gives 0.13 s, and 0.19 s more for each MB.
-So a block of over 2 MB does take more than the bound assumes, and an empty one much less. We gave such commits to the greedy liars of `hearing/greedy_test.go`, on a continuous chain, and added the 30 blocks until the close:
+A third run had four cores to itself, and its thirteen blocks of over 3 MB took 0.43 to 0.93 s.
+So a large block does take more than the bound assumes, and an empty one much less. We gave such commits to the greedy liars of `hearing/greedy_test.go`, on a continuous chain, and added the 30 blocks until the close:
 
 | a commit takes | plans tried | the longest wait, of 700 blocks |
 |---|---|---|
