@@ -836,7 +836,7 @@ DOCTORINGS = [
     ('P6', answer('Ledger/Game', is_of_a_theme), lambda c: c['got']['game']['claims'].append(dict(span='lie', total=99))),
     ('P11', answer('Ledger/Submit', lambda c: c['ask'].get('flaw') == 'unbonded'), lambda c: c['got'].update(receipts=[dict(reason='ok', height=9)])),
     ('P16', is_last_lookup_of_a_saved_order, say_not_found),
-    ('P17', answer('Ledger/Account', lambda c: 'opened_by' not in c['ask'] and c['got']['account']['balance'] < 10**7 and 'seat' not in c['got']['account']), lambda c: add(c['got']['account'], 'balance', 777)),
+    ('P17', answer('Ledger/Account', lambda c: c['ask']['key'] in JUDGE.ledger and c['got']['account']['balance'] < 10**7 and 'seat' not in c['got']['account']), lambda c: add(c['got']['account'], 'balance', 777)),
     ('P18', answer('Ledger/Status'), lambda c: c['got'].update(head='fork')),
     ('P19', answer('Ledger/Submit', lambda c: 'bid' in c['ask'] and c['got']['receipts'][0]['height']), lambda c: c['got']['receipts'][0].update(reason='expired', height=0)),
     ('P20', answer('Ledger/Rates'), lambda c: c['got'].update(height=JUDGE.heard.at(c['began'] - 0.001) - 1)),
