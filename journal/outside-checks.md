@@ -2,6 +2,43 @@
 
 [The present state](../docs/promises.md) is in the manual. This is the record of every run, the newest first.
 
+## The check of 1351a27e
+
+It was run once, to its end, with the new seed 1747, in 28 minutes on 16 cores. **No rule was broken, but the run failed on one planted error of 661.** Both controls' lies won.
+Whoever ran it had written none of the bridge, and of its tools only the fix of [bug 1700](bug-1700-liars-who-joined-lost-the-true-game.md).
+
+| chain | lies | faults | recorded calls | orders saved | found at the end | rules held | rules broken |
+|---|---|---|---|---|---|---|---|
+| first | 110 | 110 | 161,841 | 5,478 | 5,478 | 172 | 0 |
+| second | 208 | 102 | 159,785 | 5,292 | 1,041 | 172 | 0 |
+| third | 221 | 37 | 167,015 | 6,112 | 6,112 | 172 | 0 |
+| fourth | 120 | 11 | 71,262 | 2,720 | 2,720 | 161 | 0 |
+| fifth | 120 | 12 | 74,250 | 2,352 | 2,352 | 162 | 0 |
+| sixth | 64 | 12 | 86,979 | 2,681 | 636 | 163 | 0 |
+| seventh | 132 | 17 | 105,385 | 3,694 | 3,694 | 158 | 0 |
+| eighth | 92 | 8 | 81,321 | 3,059 | 3,059 | 160 | 0 |
+| ninth | 80 | 40 | 72,512 | 1,848 | 1,848 | 165 | 0 |
+| tenth | 92 | 14 | 109,907 | 5,234 | 5,234 | 166 | 0 |
+| continuous | 39 | 86 | 190,538 | 6,553 | 1,952 | 194 | 0 |
+| amended | 56 | 102 | 122,982 | 3,942 | 3,942 | 198 | 0 |
+| application | 40 | 38 | 76,854 | 2,965 | 1,073 | 195 | 0 |
+| large | 56 | 63 | 126,598 | 7,428 | 7,428 | 193 | 0 |
+| upgraded | 26 | 27 | 84,627 | 4,201 | 4,201 | 175 | 0 |
+
+The error for P17 in `application` fell in the balance of a seat that had lapsed. The rule for P98 caught it, but P17's does not read that account. It is now planted only in those that it reads. **That was changed after it failed.**
+
+The longest gap between blocks with no fault was 0.47 s, of 0.8. The worst median error of `expected` was 8 blocks, of 25, by [the new rule](bug-1440-a-forecast-that-a-fault-overtakes.md). Both chains with filling disks met lies.
+
+### What was new
+
+- **P109 to P125 were listed.** Only the first four have rules. P108 got two, which leave out `shared`. P107 has none, since it needs millions of withdrawals. `kestrel check` has one, but the code's authors wrote that.
+- **`status` had been half judged.** The times in the API's answers had rules, but those that the command prints had none, and nor had most causes. They have now.
+- **"Pruned" is mostly gone.** Every saved order was found again, after 110 blocks or at the end. But 12,789 of 63,559 were pruned by the end, all on the four chains where every replica prunes.
+  That answer must now lie below the floor that its replica states. There, an order that is lost after those 110 blocks, and before it may be pruned, could still be missed.
+
+Short trials on four shared cores found bug 1700. Two of them broke P42, with six late blocks and gaps of up to 1.25 s, while those cores were about 99% busy. That was not traced further.
+The theme `parked` failed four times before its rule had anything to judge. Copies of one order did not wait, so each caller needs its own. And the callers took longer to connect than their orders lived, so that chain's lifetime is 250 blocks.
+
 ## The check of 62beefe4
 
 It was run once, to its end, with the new seed 1331, in 26 minutes on 16 cores. **It failed on two rules and one planted error, and all three were the check's own faults.**
@@ -38,7 +75,7 @@ The longest gap between blocks with no fault was 0.65 s, of 0.8. The worst media
 ### The two chains again
 
 They were played with the same seeds at `a61d01fb`, which has streamed frames, on four cores. `upgraded` had only its first two themes. They had 47 faults and 177,666 calls, and P103 held in both, as did every other promise.
-**But `large` failed a rule of the check itself:** in `filling` the liars made no claim in time, so no lie met the full disks there. That was not traced, and not played again. In `upgraded`, 40 lies did. That chain had no line in which to plant the error for P71, since its restore was left out.
+**But `large` failed a rule of the check itself:** in `filling` the liars made no claim in time, so no lie met the full disks there. That was later traced to [bug 1700](bug-1700-liars-who-joined-lost-the-true-game.md). In `upgraded`, 40 lies did. That chain had no line in which to plant the error for P71, since its restore was left out.
 
 Two tries before that crashed on slips in the changed theme: a missing import, and a space in a path. Four other chains that began beside the first were stopped to free the cores, after the continuous control had failed as it must.
 The second try's cut records break many rules, of balances among them. The users had not yet looked up 626 settlements, and every balance below the first of those was exact. Nor had they looked up the two orders whose receipts were traced. With both chains on four cores, one block also took 0.83 s.
