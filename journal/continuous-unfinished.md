@@ -4,9 +4,8 @@ The designs are in [continuous-settlement](continuous-settlement.md), [continuou
 
 ## Not run
 
-- `agree`, `weekday` and `holdout` on the finished code. Each ran once, before bugs 1040 to 1141 were mended.
+- [Some scenarios](every-scenario.md) on the finished code.
 - The searches to their ends. 84 of the 200 continuous seeds were played, and passed, in at most 7.5 GB for eight at a time. `TestSearch` finished none.
-- `siege`, `siege-at-last`, `worst`, `storm` and `dawdle`, since the intake, the index and the scout changed.
 - The mutation tests on the ledger's new rules and on amendments. The hearing has only [a sample](mutation.md#a-sample-of-the-hearing).
 - A replica that is behind fetching annals from its peers.
 - Heads that name false terms, on real processes. [Other false heads, and replayed endorsements, held](stealing-answers.md).
@@ -14,6 +13,11 @@ The designs are in [continuous-settlement](continuous-settlement.md), [continuou
 ## Failures that are not traced, and have no marked test
 
 - `tools/repro/backup-cut-short.sh` once gave up on a record after a restore, on crowded cores. Its epochs had been slow throughout, so we suspect withheld ticks. [It has not been made to fail again](failures-under-load.md).
+
+## Found by reading, and not mended
+
+- `amend` does not check a return to the built-in guest with a shorter budget.
+- On a chain with a bounded custom guest, an overdue epoch keeps no room for withdrawals.
 
 ## The lab
 
