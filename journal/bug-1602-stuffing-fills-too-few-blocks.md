@@ -1,0 +1,8 @@
+# Bug 1602: `stuffing` fills too few blocks
+
+Open. `scenarios/stuffing.toml` wants at least 10 full blocks, and had one in each of two runs. The likely cause is that a tick now [stops one move short of a full lane](hearing-gates.md), as in [bug 1860](bug-1860-a-late-return-with-over-a-lane.md).
+
+On 14 cores of its own it broke nothing else, and the wait was 106 blocks. On 8 cores that two other drills shared, the leader was starved for a minute, and 152 blocks of 500 ms were no ticks.
+The wait was then 255 blocks, within the 480 that those constants derive, but past the drill's deadline. `save_p99_ms` was 3,604. We have not traced that run further.
+
+The scenario is unchanged, and `TestStuffingFillsTheGameLane` is marked.
