@@ -52,6 +52,7 @@ const (
 	BadTerms
 	UnknownRules
 	UnknownPiece
+	FeeRaised
 )
 
 type reasonText struct{ name, meaning string }
@@ -99,6 +100,8 @@ var reasons = []reasonText{
 	BadTerms:     {"bad_terms", "the terms are unsafe, change what is fixed, or follow others than those in force; kestrel amend show says which"},
 	UnknownRules: {"unknown_rules", "the terms need a later release than this replica's"},
 	UnknownPiece: {"unknown_piece", "the pending terms name no such piece"},
+
+	FeeRaised: {"fee_raised", "the fee has risen since the move was signed; to pay the new fee, sign it again"},
 }
 
 func (r Reason) text() reasonText {
