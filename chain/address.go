@@ -41,6 +41,8 @@ func (k *Key) UnmarshalText(text []byte) error {
 	switch {
 	case !strings.HasPrefix(strings.ToLower(string(text)), addressPrefix+"1") || err == nil && prefix != addressPrefix:
 		return fmt.Errorf("%w of this bridge, whose addresses start with %s1", ErrAddress, addressPrefix)
+	case errors.As(err, new(bech32.ErrMixedCase)):
+		return fmt.Errorf("%w: it mixes capitals and small letters; write it all in small ones", ErrAddress)
 	case err != nil || checksum != bech32.VersionM:
 		return fmt.Errorf("%w: its checksum fails, so a character is wrong; copy it again", ErrAddress)
 	case groups[0] != addressVersion:

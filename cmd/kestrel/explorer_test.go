@@ -49,6 +49,7 @@ func TestTheExplorerInABrowser(t *testing.T) {
 	term.run("kestrel game --watchers $KESTREL_WATCHERS,"+term.chain.Validators[0].API,
 		"Epoch 1 is disputed", "7 proofs", "a liar said", "it really did", "agrees with the leading claim", "sees no false claim ahead")
 
+	b.see("Rival B") // Numbers are for claims (bug 2034).
 	b.click("Later →")
 	b.see("2 of 7")
 	b.click("Show more")

@@ -92,6 +92,7 @@ func TestEveryoneIsToldOfALieThatWon(t *testing.T) {
 	b.visit(replica + "/")
 	b.see("An alarm stands", "confirmed a false claim", "promises may no longer hold")
 	b.lacks("calm")
+	b.see(`Epoch 1\s+1 withdrawal\.[^\n]*may be false\.\s+in doubt`) // Bug 2034.
 	b.onBothScreens("lie-explorer")
 	b.find(id)
 	b.see(`\$25\.00 was not paid`, "Paid in its place")

@@ -12,6 +12,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/setup"
@@ -248,9 +249,19 @@ func (b browser) depositHeldUp(dollars, meanwhile string) {
 func openWallet(t *testing.T) (*terminal, browser) { return openWalletWhereMovesLast(t, 3000) }
 
 func openWalletWhereMovesLast(t *testing.T, blocks uint64) (*terminal, browser) {
+	return openWalletWith(t, func(c *chain.Constants) { c.MoveLifetime = blocks })
+}
+
+// openWalletWithTags is openWallet on a chain where moves have tags, and any of them may open an account.
+func openWalletWithTags(t *testing.T) (*terminal, browser) {
+	return openWalletWith(t, func(c *chain.Constants) { c.MoveLifetime, c.Rules = 3000, 1 })
+}
+
+func openWalletWith(t *testing.T, change func(*chain.Constants)) (*terminal, browser) {
 	program := needs.Program(t, "chromium")
 	term := startChainWith(t, func(p *setup.Plan) {
-		p.Name, p.Capital, p.Faucet, p.Constants.MoveLifetime = markup, 10_000_00, 10_000_00, blocks
+		p.Name, p.Capital, p.Faucet = markup, 10_000_00, 10_000_00
+		change(&p.Constants)
 	})
 	b := openBrowser(term, program)
 	b.do(chromedp.EmulateViewport(1040, 740))
@@ -267,6 +278,8 @@ func (b browser) loadTreasuryHolding(term *terminal, pattern string) {
 	b.t.Helper()
 	b.see("Choose its file")
 	b.do(chromedp.SetUploadFiles(chromedp.CSS("#key-file"), []string{filepath.Join(term.dir, setup.TreasuryKey)}))
+	b.see("anyone can take what is paid")
+	b.press("#use-anyway")
 	b.see(term.run("kestrel key show $KESTREL_KEY"), `In Kestrel\s+\$`+pattern)
 }
 

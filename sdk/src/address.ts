@@ -20,6 +20,8 @@ export function parseAddress(text: string): Uint8Array {
   }
   const foreign = new Error(`not an address of this bridge, whose addresses start with ${PREFIX}1`);
   if (!text.toLowerCase().startsWith(`${PREFIX}1`)) throw foreign;
+  if (/[a-z]/.test(text) && /[A-Z]/.test(text))
+    throw new Error('not an address: it mixes capitals and small letters; write it all in small ones');
   const decoded = /^[0-9a-zA-Z]+$/.test(text) && bech32m.decodeUnsafe(text);
   if (!decoded) throw new Error('not an address: its checksum fails, so a character is wrong; copy it again');
   const [version, ...words] = decoded.words;

@@ -26,7 +26,7 @@ const { outputFiles } = await build({
   ],
 });
 const page = await import(`data:text/javascript,${encodeURIComponent(outputFiles[0].text)}`);
-const { activity, Key, Order, Outbox, preview, Refusal, Store, Unsold } = page;
+const { activity, Key, Order, Outbox, preview, Refusal, Store, storedActivity, Unsold } = page;
 
 const key = Key.generate();
 const move = { kind: 'withdraw', to: key.address, amount: 25_00n };
@@ -67,7 +67,11 @@ test('draws an entry that an older page left unsold, with no price', () => {
     for (const refusal of ['no_funds', undefined]) {
       const entry = { ...fast, least: undefined, unsold: ['It did not answer.'], state, refusal };
       const drawn = JSON.stringify(
-        activity(key.address, undefined, { entries: [entry], standing: { status: { height: 1n }, constants: { moveFee: 1n } } }),
+        activity(key.address, undefined, {
+          entries: [entry],
+          maxTip: 0n,
+          standing: { status: { height: 1n }, constants: { moveFee: 1n }, rates: { slot: 0n, withdrawalSlot: 0n } },
+        }),
       );
       assert.match(drawn, refusal ? /The ledger refused it/ : /No provider bought it\. It did not answer/);
     }
@@ -87,5 +91,6 @@ test('shows the going tip for a payment of all that the balance allows', () => {
 test('lists an order that was not made, however many came after it', async () => {
   const entries = [...Array(20).fill('saved'), ...Array(10).fill('expired'), 'forgotten'].map((state) => ({ ...fast, state }));
   const listed = await new Outbox({}, { list: async () => entries }, key.address, [key], () => {}).list(order.chain);
-  assert.deepEqual(listed, [...entries.slice(0, 8), ...entries.slice(20)]);
+  const words = JSON.stringify(storedActivity(listed)).match(/(?<=")(saved|not made|too old to tell)(?=")/g);
+  assert.deepEqual(words, [...Array(8).fill('saved'), ...Array(10).fill('not made'), 'too old to tell']);
 });

@@ -2,17 +2,18 @@
 
 import { formatDollars as dollars, parseAddress, parseDollars, parseTag, Unsold, type Client } from '../src/index.js';
 import { facts, h, show } from './dom.js';
+import { SentAlready, type Request } from './outbox.js';
 import { element, on } from './page.js';
-import { NO_DEPOSITS, preview, type Facts } from './preview.js';
+import { largestAmount, NO_DEPOSITS, preview, type Facts } from './preview.js';
 import { review, type Proposal } from './review.js';
-import { sameMove, type Entry, type Payment, type Terms } from './store.js';
+import { mayRetry, sameMove, type Entry, type Payment } from './store.js';
 import { duration, sentence } from './words.js';
 
 const KINDS = {
   withdraw: { verb: 'Withdraw', about: 'From Kestrel to the ledger.', toSelf: true },
   deposit: { verb: 'Deposit', about: 'From the ledger into Kestrel.', toSelf: true },
   transfer: { verb: 'Transfer', about: 'To someone else, within Kestrel.', toSelf: false },
-  pay: { verb: 'Pay', about: 'To someone else, on the ledger. This also opens a new account.', toSelf: false },
+  pay: { verb: 'Pay', about: 'To someone else, on the ledger.', toSelf: false },
 };
 
 /** How old a quote may grow before it is asked for again. */
@@ -32,13 +33,14 @@ export class Form {
   #drawn?: Proposal; // set only while it may be signed
   #last?: { amount: bigint; arrives: bigint };
   #again?: Entry; // The form was filled in from this, and the user has typed no other move since.
+  #warnings = 0; // how many are shown
   #restUntil = 0;
   #signing = false;
 
   constructor(
     private readonly client: Client,
     private readonly me: string,
-    private readonly sign: (move: Payment, terms: Terms, again?: Entry) => Promise<void>,
+    private readonly sign: (request: Request) => Promise<void>,
   ) {
     on('move', 'input', 'move-failure', ({ target }) => {
       const { name } = target as HTMLInputElement;
@@ -55,6 +57,7 @@ export class Form {
 
   update(facts: Facts) {
     this.#facts = facts;
+    if (this.#again && !facts.entries.some((e) => e.serial === this.#again!.serial && mayRetry(e))) this.#empty();
     this.#draw();
   }
 
@@ -78,16 +81,11 @@ export class Form {
     return this.#fields.kind.value as keyof typeof KINDS;
   }
 
-  #takeAll() {
-    if (!this.#facts) return;
-    const { standing, inKestrel } = this.#facts;
-    let amount = inKestrel?.unconfirmed?.balance ?? inKestrel?.balance ?? 0n;
-    if (this.#kind === 'deposit' || this.#kind === 'pay') {
-      const recipientExists = this.#kind === 'deposit' || Boolean(this.#recipient?.exists);
-      const { fee, tip } = preview({ kind: this.#kind, to: this.me, amount: 1n }, { ...this.#facts, recipientExists });
-      amount = (standing.account?.balance ?? 0n) - fee - tip;
-    }
-    this.#fields.amount.value = dollars(amount > 0n ? amount : 0n).slice(1);
+  async #takeAll() {
+    const [kind, { to }] = [this.#kind, this.#read()];
+    const recipientExists = to === undefined ? undefined : to === this.me || (await this.#lookUp(to));
+    if (!this.#facts || kind !== this.#kind || to !== this.#read().to) return;
+    this.#fields.amount.value = dollars(largestAmount(kind, this.#facts, recipientExists)).slice(1);
     this.#fields.amount.dispatchEvent(new Event('input', { bubbles: true }));
   }
 
@@ -98,18 +96,22 @@ export class Form {
     this.#draw();
     try {
       if (drawn.move.kind === 'deposit' && this.#facts?.alarmed) throw new Error(NO_DEPOSITS);
-      const again = this.#again && sameMove(this.#again.order.move, drawn.move) ? this.#again : undefined;
-      await this.sign(drawn.move, drawn.terms, again);
-      this.#quote = this.#again = undefined;
-      this.#asked.about = '';
-      this.#fields.amount.value = this.#fields.to.value = this.#fields.tag.value = '';
-      this.#fields.anyway.checked = false;
+      await this.sign(drawn);
+      this.#empty();
     } catch (error) {
-      throw new Error(`Nothing was sent. ${sentence(error)}`);
+      this.#fields.anyway.checked = false;
+      throw error instanceof SentAlready ? error : new Error(`Nothing was sent. ${sentence(error)}`);
     } finally {
       this.#signing = false;
       this.#draw();
     }
+  }
+
+  #empty() {
+    this.#quote = this.#again = undefined;
+    this.#asked.about = '';
+    this.#fields.amount.value = this.#fields.to.value = this.#fields.tag.value = '';
+    this.#fields.anyway.checked = false;
   }
 
   // read takes the typed fields, and shows at once what is wrong with each. That is not in red while more typing could mend it.
@@ -154,13 +156,16 @@ export class Form {
           ({ least }) => (this.#quote = { amount, least }),
           (error) => (this.#quote = { amount, whyNot: whyNotFast(error) }),
         ),
-      address &&
-        this.client.ledger
-          .account({ by: { case: 'key', value: address } })
-          .then(({ account }) => (this.#recipient = { address, exists: Boolean(account) })),
+      address && this.#lookUp(address),
     ]);
     this.#asked.pending = false;
     this.#draw();
+  }
+
+  async #lookUp(address: string): Promise<boolean> {
+    const { account } = await this.client.ledger.account({ by: { case: 'key', value: address } });
+    this.#recipient = { address, exists: Boolean(account) };
+    return Boolean(account);
   }
 
   #draw() {
@@ -175,9 +180,9 @@ export class Form {
 
     const fast = kind === 'withdraw' && this.#fields.speed.value === 'fast';
     const { least, whyNot } = (amount && this.#quote?.amount === amount && this.#quote) || {};
-    if (kind === 'withdraw') drawSpeeds(this.#facts, this.me, amount, least, whyNot);
     const arrives = fast ? least : amount;
     const recipientExists = to === this.me || (this.#recipient?.address === to ? this.#recipient?.exists : undefined);
+    if (kind === 'withdraw') drawSpeeds(this.#facts, recipientExists, amount, least, whyNot);
     const move: Payment | undefined =
       amount !== undefined && to !== undefined && tag !== undefined && recipientExists !== undefined
         ? { kind, to, amount, ...(tag && { tag }) }
@@ -199,6 +204,8 @@ export class Form {
       warnings.map((warning) => h('p.alert.warn', warning)),
     ];
     show(element('preview'), problem ? h('p.alert.bad', problem) : costs());
+    if (warnings.length > this.#warnings) this.#fields.anyway.checked = false; // The tick was not for a warning that came later.
+    this.#warnings = warnings.length;
     element('anyway').hidden = warnings.length === 0 || !priced;
 
     if (priced && this.#last && this.#last.amount === amount && arrives < this.#last.arrives) this.#restUntil = Date.now() + NOTICE_MS;
@@ -221,6 +228,8 @@ export class Form {
         ? {
             move: move.kind === 'pay' || p.maxAccountFee ? { ...move, maxAccountFee: p.maxAccountFee } : move,
             terms: { ...p.terms, least: fast ? least : undefined },
+            seen: this.#facts.entries,
+            again: this.#again && sameMove(this.#again.order.move, move) ? this.#again : undefined,
             about: KINDS[kind].about,
             toSelf: to === this.me,
             chain: this.#facts.standing.status.name,
@@ -233,10 +242,11 @@ export class Form {
   }
 }
 
-function drawSpeeds(facts: Facts, me: string, amount?: bigint, least?: bigint, whyNot?: string) {
+function drawSpeeds(facts: Facts, recipientExists: boolean | undefined, amount?: bigint, least?: bigint, whyNot?: string) {
   const { status, constants } = facts.standing;
   const option = (id: string, cost: string, time: string | false, note: string) =>
     show(element(id), h('span.price', cost), time && h('span', time), h('span.note', note));
+  if (recipientExists === false) whyNot = 'That address has no account yet.';
   if (facts.silent || whyNot) option('fast', 'Not now', false, facts.silent ? 'The ledger does not answer.' : whyNot!);
   else {
     const cost = amount ? (least ? dollars(amount - least) : '…') : 'Small fee';
@@ -248,15 +258,17 @@ function drawSpeeds(facts: Facts, me: string, amount?: bigint, least?: bigint, w
     );
   }
 
-  const { fee, tip } = preview({ kind: 'withdraw', to: me, amount: amount ?? 1n }, { ...facts, recipientExists: true });
+  const { fee, tip } = preview({ kind: 'withdraw', to: '', amount: amount ?? 1n }, { ...facts, recipientExists: recipientExists ?? true });
   const cost = facts.standing.account ? fee + tip : 0n;
   const { expected, latest, delayed, why } = status.forecast!;
   const until = (height: bigint) => duration(height - status.height, constants);
   const doubt = facts.silent ? 'The ledger does not answer.' : facts.alarmed ? 'An alarm stands, so it may never be paid.' : delayed && why;
   const charged =
-    cost > 0n && tip === 0n
-      ? ` Only one in each ${status.constants!.closeBlocks ? duration(constants.epochBlocks, constants) : 'epoch'} is free.`
-      : '';
+    fee > constants.moveFee
+      ? ' The price includes opening the recipient’s account.'
+      : cost > 0n && tip === 0n && recipientExists !== false
+        ? ` Only one in each ${status.constants!.closeBlocks ? duration(constants.epochBlocks, constants) : 'epoch'} is free.`
+        : '';
   show(element('usual'), cost > 0n ? 'Standard' : 'Free');
   if (doubt) option('free', dollars(cost), 'No time can be promised', doubt);
   else

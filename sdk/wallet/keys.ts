@@ -20,13 +20,18 @@ async function keyIn(input: HTMLInputElement): Promise<Key | undefined> {
  *
  * An id has 64 digits as a key does, and whoever knows it can spend from its account. The ledger is not asked whether
  * the digits are a move's id, since that would send it a secret. It is asked only whether their address has an account.
- * Anyone can open one for a public id, so that vouches only for a key's file. Ids come by the clipboard, and pasted digits always get a question.
+ * Anyone can open one for a public id, so only the user can vouch for a key, and is always asked.
  */
 export function askForKey(store: Store, client: Client, known: { chain: string; faucet: string }): Promise<void> {
   element('welcome').hidden = false;
   return new Promise((resolve) => {
-    const take = (key: Key, backedUp: boolean) => store.set('key', (old) => old ?? { secret: key.export(), backedUp }).then(resolve);
-    const load = async (key: Key | undefined, pasted: boolean) => {
+    const take = async (key: Key, backedUp: boolean) => {
+      // Its moves stopped when it was forgotten, and the user may have made them elsewhere since.
+      if (!(await store.get('key'))) await store.holdBack(known.chain, key.address);
+      await store.set('key', (old) => old ?? { secret: key.export(), backedUp });
+      resolve();
+    };
+    const load = async (key?: Key) => {
       if (!key) return;
       element('unknown-key').hidden = true;
       const digits = key.export().trim();
@@ -36,12 +41,9 @@ export function askForKey(store: Store, client: Client, known: { chain: string; 
         .account({ by: { case: 'key', value: key.address } }, { signal: AbortSignal.timeout(LOOKUP_MS) })
         .then(
           ({ account }) =>
-            account
-              ? pasted && 'It has an account, but anyone can open one, so check that it is your address.'
-              : 'It has no account on this chain.',
+            account ? 'It has an account, but anyone can open one, so check that it is your address.' : 'It has no account on this chain.',
           () => 'The ledger does not answer, so it is not known whether it has an account.',
         );
-      if (!doubt) return take(key, true);
       show(element('unknown-why'), 'Those digits give the address ', h('span.hex', key.address), `. ${doubt}`);
       element('use-anyway').onclick = () => take(key, true);
       element('unknown-key').hidden = false;
@@ -49,9 +51,9 @@ export function askForKey(store: Store, client: Client, known: { chain: string; 
     };
     on('generate', 'click', 'welcome-failure', () => take(Key.generate(), false));
     on('choose', 'click', 'welcome-failure', () => element('key-file').click());
-    on('key-file', 'change', 'welcome-failure', async () => load(await keyIn(element('key-file')), false));
+    on('key-file', 'change', 'welcome-failure', async () => load(await keyIn(element('key-file'))));
     on('paste', 'submit', 'welcome-failure', async () => {
-      await load(Key.import(element<HTMLInputElement>('secret').value), true);
+      await load(Key.import(element<HTMLInputElement>('secret').value));
       element<HTMLInputElement>('secret').value = '';
     });
   });

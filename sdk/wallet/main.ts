@@ -12,16 +12,16 @@ import {
   type BalanceResponse,
   type StatusResponse,
 } from '../src/index.js';
-import { activity } from './activity.js';
+import { activity, storedActivity } from './activity.js';
 import { h, number, show } from './dom.js';
 import { Form } from './form.js';
 import { History } from './history.js';
 import { askForKey, askToKeepStorage, offerCopies } from './keys.js';
 import { showNotices } from './notices.js';
-import { Outbox } from './outbox.js';
-import { element, on, repeat } from './page.js';
+import { Outbox, type Request } from './outbox.js';
+import { DOUBLE_CLICK_MS, element, on, repeat } from './page.js';
 import type { Standing } from './preview.js';
-import { Store, type Entry, type Payment, type Terms } from './store.js';
+import { mayRetry, Store, type Entry } from './store.js';
 import { blockMs, sentence } from './words.js';
 
 /** The node's explorer.WalletConfig. */
@@ -41,7 +41,7 @@ const ALARMS_MS = 2000;
 /** How long the page's own node has to name the others. */
 const NODES_MS = 30_000;
 
-/** The page once it has a key. A loop each asks the ledger, and for the balance in Kestrel, the feed and the alarms. */
+/** The page once it has a key. A loop each reads the storage, asks the ledger, and asks for the balance in Kestrel, the feed and the alarms. */
 class Wallet {
   readonly #outbox: Outbox;
   readonly #history: History;
@@ -52,7 +52,10 @@ class Wallet {
   #silent = false;
   #watcherFailed = false;
   #entries: Entry[] = [];
+  #recipients = new Map<string, boolean>();
   #maxTip = DEFAULT_MAX_TIP;
+  /** A hidden tab's timers are slow, so it is told here that the key is forgotten. */
+  readonly #tabs = new BroadcastChannel('kestrel-wallet');
 
   constructor(
     private readonly nodes: Nodes,
@@ -69,7 +72,7 @@ class Wallet {
       async () => (await this.#askAlarms(await client.ledger.status({}))).raised.length > 0,
     );
     this.#history = new History(this.client, key.address);
-    this.#form = new Form(this.client, key.address, (move, terms, again) => this.#start(key, move, terms, again));
+    this.#form = new Form(this.client, key.address, (request) => this.#start(key, request));
   }
 
   async run() {
@@ -80,6 +83,7 @@ class Wallet {
     void askToKeepStorage();
     const rest = () => Math.min(Math.max(this.#standing ? blockMs(this.#standing.constants) / 2 : 0, 250), 1000);
     await Promise.all([
+      repeat(rest, () => this.#followKey().then(() => this.#draw())),
       repeat(rest, () => this.#askLedger()),
       repeat(rest, () => this.#askWatchers()),
       repeat(rest, () => this.#askFeed()),
@@ -90,8 +94,8 @@ class Wallet {
     ]);
   }
 
-  async #start(signer: Key, move: Payment, terms: Terms, again?: Entry) {
-    const serial = await this.#outbox.start(signer.address, move, terms, again);
+  async #start(signer: Key, request: Request) {
+    const serial = await this.#outbox.start(signer.address, request);
     this.#history.showNewest();
     await this.#draw();
     element('activity').querySelector(`[data-serial="${serial}"]`)?.scrollIntoView({ block: 'nearest', behavior: 'smooth' });
@@ -100,14 +104,20 @@ class Wallet {
   #listen() {
     on('faucet', 'click', 'key-failure', async () => {
       if (!this.#standing?.account) this.#form.choose('deposit'); // a new account has nothing in Kestrel to withdraw
-      await this.#start(Key.import(this.nodes.faucet), { kind: 'pay', to: this.key.address, amount: PLAY_MONEY }, { maxTip: this.#maxTip });
+      const [button, move] = [element<HTMLButtonElement>('faucet'), { kind: 'pay', to: this.key.address, amount: PLAY_MONEY } as const];
+      button.disabled = true;
+      await this.#start(Key.import(this.nodes.faucet), { move, terms: { maxTip: this.#maxTip }, seen: this.#entries }).finally(() =>
+        setTimeout(() => (button.disabled = false), DOUBLE_CLICK_MS),
+      );
     });
     on('activity', 'click', 'move-failure', ({ target }) => {
-      const { resend, requote, turn, maxTip, free } = (target as HTMLElement).dataset;
+      const { resend, requote, turn, maxTip, free, accountFee } = (target as HTMLElement).dataset;
       if (turn) return this.#history.turn(turn === 'older');
       const entry = this.#entries.find((e) => String(e.serial) === (resend ?? requote));
-      if (entry && requote) return this.#form.fill(entry);
-      return entry && this.#outbox.retry(entry, { maxTip: BigInt(maxTip!), free: Boolean(free) });
+      if (!entry) return;
+      if (requote) return this.#form.fill(entry);
+      const move = { ...entry.order.move, ...(accountFee && { maxAccountFee: BigInt(accountFee) }) };
+      return this.#outbox.retry(entry, { maxTip: BigInt(maxTip!), free: Boolean(free) }, move, this.#entries);
     });
     on('copy', 'click', 'key-failure', async () => {
       getSelection()?.selectAllChildren(element('address'));
@@ -124,13 +134,14 @@ class Wallet {
     on('keep', 'click', 'settings-failure', () => element<HTMLDialogElement>('forgetting').close());
     on('really-forget', 'click', 'settings-failure', async () => {
       await this.store.set('key', (stored) => (stored?.secret === this.key.export() ? undefined : stored));
+      this.#tabs.postMessage('forgotten');
       location.reload();
     });
+    this.#tabs.onmessage = () => void this.#followKey();
   }
 
   async #askLedger() {
     const timer = setTimeout(() => this.#setSilent(true), SILENCE_MS);
-    await this.#followKey();
     const status = await this.client.ledger.status({});
     if (status.height !== this.#standing?.status.height) this.#standing = await this.#askStanding(status);
     clearTimeout(timer);
@@ -146,6 +157,11 @@ class Wallet {
   async #askStanding(status: StatusResponse): Promise<Standing> {
     const { ledger } = this.client;
     const [rates, { account }] = await Promise.all([ledger.rates({}), ledger.account({ by: { case: 'key', value: this.key.address } })]);
+    const unmade = this.#entries.filter((e) => e.state === 'sending' || mayRetry(e));
+    const unknown = new Set(unmade.map((e) => e.order.move.to).filter((to) => !this.#recipients.get(to)));
+    await Promise.all(
+      [...unknown].map(async (to) => this.#recipients.set(to, Boolean((await ledger.account({ by: { case: 'key', value: to } })).account))),
+    );
     return { status, constants: status.constants!, rates, account };
   }
 
@@ -184,8 +200,8 @@ class Wallet {
   async #drawAll() {
     const trouble = this.#silent && 'The ledger does not answer, so this page may be out of date. It keeps trying, and pays nothing twice.';
     showNotices({ status: this.#standing?.status, alarms: this.#alarms, trouble });
-    if (!this.#standing) return;
-    this.#entries = await this.#outbox.list(this.#standing.status.chain);
+    this.#entries = await this.#outbox.list(this.nodes.chain);
+    if (!this.#standing) return show(element('activity'), storedActivity(this.#entries));
     const [standing, inKestrel] = [this.#standing, this.#inKestrel];
     const { status, account } = standing;
     show(element('pulse'), `${status.name} · block ${number(status.height)}`);
@@ -200,6 +216,7 @@ class Wallet {
       standing,
       inKestrel,
       entries: this.#entries,
+      recipients: this.#recipients,
       maxTip: this.#maxTip,
       alarmed: Boolean(this.#alarms?.raised.length),
       silent: this.#silent,
@@ -222,7 +239,7 @@ async function main() {
   if (!isSecureContext) throw new Error('this page came from another machine without TLS, so anyone on the way could have changed it');
   const named = await (await fetch('explorer/nodes', { signal: AbortSignal.timeout(NODES_MS) })).json();
   if (!named.replicas?.length) throw new Error('this node serves no wallet, since its operator has not set wallet_replicas');
-  const nodes: Nodes = { ...named, watchers: named.watchers ?? [], providers: named.providers ?? [] };
+  const nodes: Nodes = { ...named, chain: named.chain.toLowerCase(), watchers: named.watchers ?? [], providers: named.providers ?? [] };
   const store = await Store.open().catch((error) => {
     throw new Error(`the wallet cannot open its storage in this browser, and has changed nothing: ${error.message}`);
   });

@@ -3,6 +3,9 @@
 import { h, show } from './dom.js';
 import { sentence } from './words.js';
 
+/** A button that signs rests this long, so that the second half of a double click cannot press it. */
+export const DOUBLE_CLICK_MS = 600;
+
 export const element = <T extends HTMLElement = HTMLElement>(id: string) => document.getElementById(id) as T;
 
 /** Handles an event, and shows any failure in the element named `complaints`. */

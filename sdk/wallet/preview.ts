@@ -2,7 +2,7 @@
 
 import { chooseTip, goingRate, formatDollars as dollars } from '../src/index.js';
 import type { Account, BalanceResponse, Constants, RatesResponse, StatusResponse } from '../src/index.js';
-import { mayUseFreeWithdrawal, sameMove, type Entry, type Payment, type Terms } from './store.js';
+import { mayUseFreeWithdrawal, sameMove, THIS_TAB, type Entry, type Payment, type Terms } from './store.js';
 
 /** What the page last heard from the ledger. */
 export interface Standing {
@@ -17,6 +17,8 @@ export interface Facts {
   standing: Standing;
   inKestrel?: BalanceResponse;
   entries: Entry[];
+  /** Whether they have accounts, for the recipients of entries that may be sent again. */
+  recipients: Map<string, boolean>;
   maxTip: bigint;
   alarmed: boolean;
   /** The ledger has stopped answering. */
@@ -105,9 +107,48 @@ function problem(
   return `With its fee, this ${lack}${fromKestrel(move) ? ' First withdraw that much to yourself.' : ''}`;
 }
 
-function warnings(move: Payment, { inKestrel, entries }: Known): string[] {
-  const sending = entries.filter((e) => e.order.sender === e.owner && e.state === 'sending').map((e) => e.order.move);
-  const leaving = sending.filter(fromKestrel).reduce((sum, m) => sum + m.amount, 0n);
+/** The account's own moves that a balance as of some block does not count. */
+const uncounted = (entries: Entry[], height?: bigint) =>
+  entries.filter(
+    (e) => e.order.sender === e.owner && (e.state === 'sending' || (e.state === 'saved' && e.height! > (height ?? e.height!))),
+  );
+
+const sum = (amounts: bigint[]) => amounts.reduce((a, b) => a + b, 0n);
+
+function leavingKestrel({ entries, inKestrel }: Facts): bigint {
+  return sum(uncounted(entries, inKestrel?.unconfirmed?.height).map(({ order: { move } }) => (fromKestrel(move) ? move.amount : 0n)));
+}
+
+/** The most that the moves under way may take from the ledger balance. */
+function leavingLedger({ entries, standing: { status, constants } }: Facts): bigint {
+  const charged = uncounted(entries, status.height).filter((e) => !e.free && e.least === undefined);
+  return sum(
+    charged.map(
+      ({ order: { move }, maxTip }) => (fromKestrel(move) ? 0n : move.amount) + constants.moveFee + (move.maxAccountFee ?? 0n) + maxTip,
+    ),
+  );
+}
+
+/** Gives the largest amount for a kind of move, after its fee and the moves under way. It throws if that is not known. */
+export function largestAmount(kind: Payment['kind'], facts: Facts, recipientExists?: boolean): bigint {
+  const move = { kind, to: '', amount: 1n };
+  let left;
+  if (fromKestrel(move)) {
+    if (facts.standing.account && !facts.inKestrel?.unconfirmed)
+      throw new Error('no watcher says how much you hold in Kestrel now, so type the amount');
+    left = (facts.inKestrel?.unconfirmed?.balance ?? 0n) - leavingKestrel(facts);
+  } else {
+    if (recipientExists === undefined) throw new Error('type the recipient’s address first, since the fee depends on it');
+    const { fee, tip } = preview(move, { ...facts, recipientExists });
+    left = (facts.standing.account?.balance ?? 0n) - leavingLedger(facts) - fee - tip;
+  }
+  return left > 0n ? left : 0n;
+}
+
+function warnings(move: Payment, known: Known): string[] {
+  const { inKestrel, entries } = known;
+  const equal = entries.filter((e) => e.order.sender === e.owner && sameMove(e.order.move, move));
+  const leaving = leavingKestrel(known);
   const held = inKestrel?.unconfirmed?.balance ?? inKestrel?.balance;
   return [
     fromKestrel(move) &&
@@ -115,7 +156,9 @@ function warnings(move: Payment, { inKestrel, entries }: Known): string[] {
       move.amount + leaving > held &&
       `This is an overdraft. You hold ${dollars(held)} in Kestrel${inKestrel?.unconfirmed ? '' : ' as of the last confirmed epoch'}` +
         `${leaving > 0n ? `, of which ${dollars(leaving)} is already being sent` : ''}, so Kestrel would reject it and no money would move.`,
-    sending.some((m) => sameMove(m, move)) &&
+    equal.some((e) => e.state === 'sending') &&
       'You have signed the same move already, and it could still be made. Signing another could pay twice.',
+    equal.some((e) => e.state === 'saved' && e.tab !== THIS_TAB && e.time > performance.timeOrigin) &&
+      'Another tab has made the same move since this one was opened. Signing another would pay twice.',
   ].filter(isText);
 }

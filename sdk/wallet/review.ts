@@ -2,17 +2,12 @@
 
 import { formatDollars as dollars } from '../src/index.js';
 import { h, show } from './dom.js';
-import { element } from './page.js';
-import type { Payment, Terms } from './store.js';
+import type { Request } from './outbox.js';
+import { DOUBLE_CLICK_MS, element } from './page.js';
 import { NOUNS } from './words.js';
 
-/** The button that signs waits this long, so that the second half of a double click cannot press it. */
-const DOUBLE_CLICK_MS = 600;
-
 /** A move that the form would sign, and all that it showed with it. */
-export interface Proposal {
-  move: Payment;
-  terms: Terms;
+export interface Proposal extends Request {
   about: string;
   toSelf: boolean;
   /** The chain's name. */

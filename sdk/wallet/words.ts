@@ -1,5 +1,7 @@
 // Putting times, addresses and errors into words.
 
+import { ConnectError } from '@connectrpc/connect';
+
 import type { Constants } from '../src/index.js';
 
 export const NOUNS = { pay: 'Payment', deposit: 'Deposit', transfer: 'Transfer', withdraw: 'Withdrawal' };
@@ -16,6 +18,6 @@ export function duration(blocks: bigint, c: Constants): string {
 export const short = (address: string) => `${address.slice(0, 10)}…${address.slice(-6)}`;
 
 export function sentence(error: unknown): string {
-  const text = error instanceof Error ? error.message : String(error);
+  const text = error instanceof ConnectError ? error.rawMessage : error instanceof Error ? error.message : String(error);
   return text.charAt(0).toUpperCase() + text.slice(1) + (text.endsWith('.') ? '' : '.');
 }

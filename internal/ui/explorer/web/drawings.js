@@ -58,7 +58,8 @@ const STATES = {
   refuted: ['bad', () => 'refuted'],
 };
 
-// bisection draws rivals down the middle, and their halves to either side.
+// bisection draws up to five rivals down the middle, and their halves to either side.
+// Many claims can share a rival, so rivals have letters and claims have numbers.
 export function bisection({ rivals, halves }) {
   const row = 44, box = 106, columns = [0, 142, 284], top = 22;
   const height = rivals.length * row;
@@ -76,7 +77,7 @@ export function bisection({ rivals, halves }) {
   return svg('svg.bisection', { viewBox: `-1 0 392 ${top + height}`, role: 'img', 'aria-label': 'Rivals and their halves' },
     ['first half', 'the rivals', 'second half'].map((label, i) => svg('text', { x: columns[i] + box / 2, y: 12 }, label)),
     svg('g.branches', svg('path', { d: edges.join(''), 'stroke-width': 1.5 })),
-    rivals.map((r, i) => node(1, top + i * row, rivals.length > 1 ? `Rival ${i + 1}` : 'No rival', r)),
+    rivals.map((r, i) => node(1, top + i * row, rivals.length > 1 ? `Rival ${'ABCDE'[i]}` : 'No rival', r)),
     halves.map((list, side) => list.map((half, i) =>
       node(2 * side, halfY(side, i), half.shared ? `${number(half.shared + 1)} merged` : 'Its own', half))));
 }

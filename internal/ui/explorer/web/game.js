@@ -2,14 +2,14 @@
 
 import { card, count, findLink, h, lead, meter, number, tag } from './dom.js';
 import { bisection, blockChart, tree } from './drawings.js';
-import { epochStanding, watcherCard } from './home.js';
+import { epochStanding, IN_DOUBT, watcherCard } from './home.js';
 
 const TONES = { confirmed: 'good', standing: 'live', lost: 'plain', refuted: 'bad' };
 const FIRST_CLAIMS = 5;
 
 let finished; // the last game that was seen decided, which cannot change
 
-export async function epochPage({ ask, overview, argument: epoch, choices, width }) {
+export async function epochPage({ ask, overview, alarms, argument: epoch, choices, width }) {
   const key = `${overview.status?.chain} ${epoch}`;
   const game = finished?.key === key ? finished.game : await ask('game', { epoch }).catch(error => {
     if (error.status !== 404) throw error;
@@ -27,6 +27,7 @@ export async function epochPage({ ask, overview, argument: epoch, choices, width
   return [
     neighbours(game.epoch),
     lead(game.headline, game.story),
+    game.decided && alarms.raised.length > 0 && h('p.notice', IN_DOUBT),
     forecast?.delayed && h('p.notice', forecast.why),
     focus && traceCard(game, focus, inner),
     closeup && h('div.pair', stepCard(game, focus, closeup.step), bisectionCard(game, focus, closeup)),

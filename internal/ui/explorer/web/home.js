@@ -10,7 +10,7 @@ export function homePage({ overview, alarms }) {
   return [
     status ? summary(overview, alarms) : lead('The ledger does not answer.', 'It makes blocks while most of its replicas are running and can reach each other.'),
     status && pendingCard(overview),
-    status && card('Epochs', h('ul.rows', epochs.slice(0, LISTED).map(epoch => epochRow(epoch, overview)))),
+    status && card('Epochs', h('ul.rows', epochs.slice(0, LISTED).map(epoch => epochRow(epoch, overview, alarms)))),
     h('div.pair', status && money(status, bonds), replicaCard(replicas)),
     watcher && watcherCard(watcher),
   ];
@@ -47,8 +47,11 @@ function pendingCard({ status, epochs }) {
     awaited.length > 0 && h('p', `For payouts to take seconds, ${count(awaited.length, 'more seat')} must sign: `, awaited.map(owner => [findLink(owner), ' '])));
 }
 
-function epochRow(epoch, { status }) {
-  const [tone, word, sentence] = epochStanding(epoch, status);
+// An alarm does not always say which epochs it concerns.
+export const IN_DOUBT = 'The ledger has confirmed a result, but while an alarm stands that may be false.';
+
+function epochRow(epoch, { status }, alarms) {
+  const [tone, word, sentence] = epoch.confirmed > 0 && alarms.raised.length ? ['warn', 'in doubt', IN_DOUBT] : epochStanding(epoch, status);
   return h('li', h('a.row', { href: `#/epoch/${epoch.number}` },
     h('b', `Epoch ${number(epoch.number)}`), h('span.grow', `${count(epoch.withdrawals, 'withdrawal')}. ${sentence}`), tag(tone, word)));
 }

@@ -1,0 +1,134 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+)
+
+// These tests hold the wallet page to signing and sending only what its user has asked for.
+
+// newTab opens the wallet in another tab, which shares the browser's storage.
+func (b browser) newTab(term *terminal) browser {
+	ctx, _ := chromedp.NewContext(b.ctx) // It ends with the browser.
+	tab := browser{b.t, ctx}
+	tab.visit(term.chain.Watchers[0].URL() + "/wallet")
+	return tab
+}
+
+// pressEnabled waits until a button can be pressed, and presses it.
+func (b browser) pressEnabled(selector string) {
+	b.t.Helper()
+	b.holds(fmt.Sprintf(`(e => !!e && !e.disabled && (e.click(), true))(document.querySelector(%q))`, selector))
+}
+
+// cutOff makes the page's calls of one method fail, until it is reloaded or reconnected.
+func (b browser) cutOff(method string) {
+	b.t.Helper()
+	b.holds(fmt.Sprintf(`(window.cut = true, window.fetch = (real => (url, init) =>
+		cut && url.endsWith(%q) ? Promise.reject(new Error('cut')) : real(url, init))(window.fetch), true)`, "/"+method))
+}
+
+func (b browser) reconnect() { b.holds("(window.cut = false, true)") }
+
+// newAccount opens an account with $1 on the ledger, and returns its address.
+func (term *terminal) newAccount(name string) string {
+	address := term.run("kestrel key new " + name + ".key")
+	term.run("kestrel pay " + address + " 1")
+	return address
+}
+
+func TestTheWalletAsksBeforeASecondTabPaysTheSame(t *testing.T) { // bug 2032
+	for _, first := range []string{"sending", "done"} {
+		t.Run(first, func(t *testing.T) {
+			term, b := openWallet(t)
+			shop := term.newAccount("shop")
+			b.loadTreasury(term)
+			b.cutOff("Submit")
+			b.fill("pay", "7", shop)
+			b.pressEnabled("#sign")
+
+			other := b.newTab(term)
+			other.see(`In Kestrel\s+\$1,000,000\.00`)
+			if first == "sending" {
+				other.cutOff("Submit")
+			}
+			other.fill("pay", "7", shop)
+			other.sign("Pay $7.00")
+			other.see(`Payment of \$7\.00\s+` + first)
+			must(t, chromedp.Cancel(other.ctx))
+
+			b.pressEnabled("#confirm")
+			b.see("Nothing was sent", "pay twice")
+			b.reconnect()
+			b.see(`Payment of \$7\.00\s+done`, "Another tab has made the same move")
+			b.holds(deadButton)
+			term.run("kestrel balance "+shop, "Ledger   $8.00")
+
+			b.press("[name=anyway]")
+			b.sign("Pay $7.00")
+			b.see(`Payment of \$7\.00\s+done[^]*Payment of \$7\.00\s+done`)
+			term.run("kestrel balance "+shop, "Ledger   $15.00")
+		})
+	}
+}
+
+func TestTheWalletSendsNothingUnaskedThatForgettingItsKeyStopped(t *testing.T) { // bug 2033
+	term, b := openWallet(t)
+	shop := term.newAccount("shop")
+	b.loadTreasury(term)
+	b.cutOff("Submit")
+	b.fill("pay", "6.66", shop)
+	b.sign("Pay $6.66")
+	b.see("not yet in a block")
+	b.press("#forget")
+	said, err := chromedp.Run(b.ctx, chromedp.Evaluate[string]("document.querySelector('#forgetting').innerText"))
+	must(t, err)
+	b.press("#really-forget")
+
+	b.loadTreasury(term)
+	b.see(`Payment of \$6\.66\s+held back`)
+	b.holds(fmt.Sprintf("/stops sending/.test(%q)", said))
+	term.awaitBlocks(10)
+	term.run("kestrel balance "+shop, "Ledger   $1.00")
+	b.click("Send the same move again")
+	b.see(`Payment of \$6\.66\s+done`)
+	term.run("kestrel balance "+shop, "Ledger   $7.66")
+}
+
+func TestTheWalletForgetsItsKeyInEveryTabThoughTheLedgerIsSilent(t *testing.T) { // bug 2033
+	term, b := openWallet(t)
+	b.loadTreasury(term)
+	b.cutOff("Status")
+	b.see("The ledger does not answer")
+	other := b.newTab(term)
+	other.see(`In Kestrel\s+\$1,000,000\.00`)
+	other.press("#forget")
+	other.press("#really-forget")
+	b.see("Make a new key")
+}
+
+func TestTheWalletAsksBeforeItTakesAFileThatHoldsAPublicId(t *testing.T) { // bug 2012
+	term, b := openWallet(t)
+	address := term.run("(umask 077; kestrel withdraw 1 --json | jq -r .id >public.key); kestrel key show public.key")
+	term.run("kestrel pay " + address + " 1")
+	b.see("Choose its file")
+	b.do(chromedp.SetUploadFiles(chromedp.CSS("#key-file"), []string{filepath.Join(term.dir, "public.key")}))
+	b.see(address, "anyone can open one", "anyone can take what is paid")
+	b.holds(`document.querySelector('#wallet').hidden`)
+}
+
+func TestTheWalletGivesPlayMoneyOnceForADoubleClick(t *testing.T) { // bug 2034
+	term, b := openWallet(t)
+	b.see("Make a new key")
+	b.click("Make a new key")
+	b.see("Your account opens when")
+	b.holds(`(e => (e.click(), e.click(), true))(document.querySelector('#faucet'))`)
+	b.see(`Payment of \$1,000\.00\s+done`)
+	term.awaitBlocks(10)
+	b.see(`On the ledger\s+\$1,000\.00`)
+	b.pressEnabled("#faucet")
+	b.see(`On the ledger\s+\$2,000\.00`)
+}
