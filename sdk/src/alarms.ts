@@ -20,8 +20,10 @@ export interface Alarms {
   raised: Alarm[];
   /** The watchers that see a false claim ahead of the true one. That is no alarm yet, and is usual early in a dispute. */
   threats: Alarm[];
-  /** The watchers that gave no answer, and why. They may have an alarm too. */
+  /** The watchers that gave no answer, or are not ready to give one, and why. They may have an alarm too. */
   unheard: Alarm[];
+  /** Watchers were named, and all are unheard. That is not "all is well", so deposit nothing. */
+  unknown: boolean;
 }
 
 /** Whom to ask. A `ClientOptions` will do. */
@@ -47,17 +49,23 @@ export async function gatherAlarms(
     sources.map(async (source) => dial(Watcher, source, send, MAX_ANSWER_BYTES).status({}, { signal, timeoutMs: PATIENCE_MS })),
   );
   signal?.throwIfAborted();
-  const all: Alarms = { raised: status?.alarm ? [{ source: 'the ledger', text: status.alarm }] : [], threats: [], unheard: [] };
+  const all: Alarms = {
+    raised: status?.alarm ? [{ source: 'the ledger', text: status.alarm }] : [],
+    threats: [],
+    unheard: [],
+    unknown: false,
+  };
   answers.forEach((answer, i) => {
     const add = (list: Alarm[], text: string) => list.push({ source: sources[i]!, text: text.slice(0, MAX_TEXT) });
     if (answer.status === 'rejected') return add(all.unheard, String(answer.reason));
-    const { alarm, agrees, falseClaims, epoch, ticksLeft } = answer.value;
-    if (alarm) add(all.raised, alarm);
-    else if (!agrees && falseClaims > 0)
+    const { alarm, ready, why, agrees, falseClaims, epoch, ticksLeft } = answer.value;
+    if (alarm) return add(all.raised, alarm);
+    if (!ready) add(all.unheard, `it is not ready: ${why}`);
+    if (!agrees && falseClaims > 0)
       add(
         all.threats,
         `a false claim about epoch ${epoch} is ahead, and can win in ${ticksLeft} ticks unless an honest validator answers it`,
       );
   });
-  return all;
+  return { ...all, unknown: sources.length > 0 && all.unheard.length === sources.length };
 }

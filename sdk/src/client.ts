@@ -1,12 +1,14 @@
-import { create, toBinary, type DescMethod } from '@bufbuild/protobuf';
+import { create } from '@bufbuild/protobuf';
 import type { Client as Rpc } from '@connectrpc/connect';
 import { bytesToHex, randomBytes } from '@noble/hashes/utils.js';
 
+import { checkBigints, checkRequest } from './arguments.js';
+import { submitInParts } from './batch.js';
 import { chooseTip, DEFAULT_MAX_TIP, goingRate, limitAccountFee, mostCost, rebidMs, type Market } from './bid.js';
 import { hashText } from './bytes.js';
 import { dial, Failover, naming, OtherChain, pause, Pruned, Undecided, type CallOptions } from './failover.js';
 import { Selling, WORTH_ANOTHER_TRY, type Known, type Terms } from './fast.js';
-import { addChanges, agreedVerdict, DISAGREE, judge } from './feed.js';
+import { addChanges, agreedVerdict, DISAGREE, judge, NoVerdict, placeOf } from './feed.js';
 import { Ledger, ReceiptSchema, Stage } from './gen/ledger_pb.js';
 import type {
   FeedResponse,
@@ -114,15 +116,6 @@ function receiptFor(order: Order, receipt?: Receipt): Receipt {
   return receipt;
 }
 
-// A call that fails on its way out would be taken for a replica's failure, and made again for ever.
-function checkEncodes({ input, name }: DescMethod, request: object) {
-  try {
-    toBinary(input, create(input, request as {}));
-  } catch (cause) {
-    throw new TypeError(`the request for ${name} cannot be encoded: ${(cause as Error).message}`, { cause });
-  }
-}
-
 /** How long a watcher has to answer. */
 const PATIENCE_MS = 4000;
 /** Anyone can run a watcher or a provider. This is far more bytes than a quote, a balance or a verdict takes. */
@@ -167,8 +160,8 @@ export class Client {
     ) as Client['ledger'];
   }
 
-  async #query(name: keyof Queries, request: object, options?: CallOptions) {
-    checkEncodes(Ledger.method[name], request);
+  async #query(name: keyof Queries, request: object = {}, options?: CallOptions) {
+    checkRequest(Ledger.method[name], request);
     const floor = this.#height;
     const call = async (replica: Rpc<typeof Ledger>, options: CallOptions) => {
       const answer = await replica[name](request, options);
@@ -266,6 +259,7 @@ export class Client {
    * the ledger refuses it. It is safe to call again at any time, and however often.
    */
   async sendOrder(signer: Signer, order: Order, options: SendOptions = {}): Promise<Saved> {
+    checkBigints({ maxTip: options.maxTip });
     this.#keepTo(order);
     const status = await this.ledger.status({}, options);
     order = new Order({ ...order, move: limitAccountFee(order.move, status.accountPrice) }).seeing(status);
@@ -357,7 +351,7 @@ export class Client {
 
   async #submit({ order, envelope }: Signed, options: CallOptions): Promise<Receipt> {
     this.#keepTo(order);
-    checkEncodes(Ledger.method.submit, { envelope });
+    checkRequest(Ledger.method.submit, { envelope });
     const { refusal, receipts, height } = await this.#replicas.retry((replica, o) => replica.submit({ envelope }, o), options, 5 / 4);
     if (refusal === 'expired' || receipts[0]?.reason === 'expired') await this.confirmExpired(order, options);
     if (refusal) throw new Refusal(refusal, order);
@@ -367,16 +361,22 @@ export class Client {
   }
 
   /**
-   * Sends up to MAX_BATCH signed moves in one call, and gives each one's receipt when all are decided. A move is
+   * Sends up to MAX_BATCH signed moves together, and gives each one's receipt when all are decided. A move is
    * saved if its receipt's `height` is above 0. One that is refused has that as its `reason`, and does not affect the others.
    * If no replica has the blocks that decide some of them, it throws an Undecided or a Pruned, with the others' `receipts`.
    */
   async submitBatch(batch: Signed[], options: CallOptions = {}): Promise<Receipt[]> {
     if (batch.length === 0) return [];
     for (const { order } of batch) this.#keepTo(order);
-    const request = { envelopes: batch.map(({ envelope }) => envelope) };
-    checkEncodes(Ledger.method.submitBatch, request);
-    const { answers } = await this.#replicas.retry((replica, o) => replica.submitBatch(request, o), options, 9 / 4);
+    const submit = async (envelopes: Uint8Array[], signal: AbortSignal) => {
+      checkRequest(Ledger.method.submitBatch, { envelopes });
+      return (await this.#replicas.retry((replica, o) => replica.submitBatch({ envelopes }, o), { signal }, 9 / 4)).answers;
+    };
+    const answers = await submitInParts(
+      batch.map(({ envelope }) => envelope),
+      submit,
+      options.signal,
+    );
     // A replica fails the call if it lacks what every move needs, and the others are then asked.
     const open = batch.filter((_, i) => answers[i]?.pruned);
     const known = batch.map(({ order }, i) => {
@@ -444,6 +444,7 @@ export class Client {
   }
 
   async #startSelling(sender: string, amount: bigint, options: SellOptions, patient = false, accountFee = 0n): Promise<Selling> {
+    checkBigints({ amount: amount ?? null, least: options.least, maxTip: options.maxTip });
     const [{ chain, constants }, { account }] = await Promise.all([
       this.ledger.status({}, options),
       this.ledger.account({ by: { case: 'key', value: sender } }, options),
@@ -475,6 +476,7 @@ export class Client {
    */
   async balance(account: number, options: CallOptions = {}): Promise<BalanceResponse> {
     const request = { chain: await this.#chainId(options), account, unconfirmed: true };
+    checkRequest(Watcher.method.balance, request);
     let partial: BalanceResponse | undefined;
     let failure: unknown = new Error(NO_WATCHER);
     for (const watcher of [...this.#watchers]) {
@@ -508,9 +510,9 @@ export class Client {
         if (!query.newestFirst) throw error;
       }
     }
-    return judge(feed, query, async (message) => {
-      const name = `${message.epoch} ${message.number}`;
-      const verdict = this.#confirmed.get(name) ?? (await this.verdict(message, options));
+    return judge(feed, query, async (move) => {
+      const name = placeOf(move);
+      const verdict = this.#confirmed.get(name) ?? (await this.verdict(move.message!, options));
       if (this.#confirmed.size === KEPT_VERDICTS) this.#confirmed.clear();
       if (verdict.confirmed) this.#confirmed.set(name, verdict);
       return verdict;
@@ -522,16 +524,18 @@ export class Client {
    * Nothing proves a verdict, so this throws unless every watcher gives the same one, and the words are its own.
    */
   async verdict(message: MessageID, { signal }: CallOptions = {}): Promise<VerdictResponse> {
+    checkRequest(Watcher.method.verdict, message);
     const answers = await Promise.all(this.#watchers.map((watcher) => watcher.verdict(message, { signal, timeoutMs: PATIENCE_MS })));
-    if (answers.length === 0) throw new Error(NO_WATCHER);
+    if (answers.length === 0) throw new NoVerdict(NO_WATCHER);
     return agreedVerdict(message, answers);
   }
 
   /** Is `verdict` for a call, with the bytes that the application answered. A call that was rejected may have some too, to say why. */
   async result(message: MessageID, { signal }: CallOptions = {}): Promise<{ verdict: VerdictResponse; result: Uint8Array }> {
+    checkRequest(Watcher.method.result, message);
     const answers = await Promise.all(this.#watchers.map((watcher) => watcher.result(message, { signal, timeoutMs: PATIENCE_MS })));
-    if (answers.length === 0) throw new Error(NO_WATCHER);
-    if (new Set(answers.map((a) => bytesToHex(a.result))).size > 1) throw new Error(DISAGREE);
+    if (answers.length === 0) throw new NoVerdict(NO_WATCHER);
+    if (new Set(answers.map((a) => bytesToHex(a.result))).size > 1) throw new NoVerdict(DISAGREE);
     const verdicts = answers.map((a) => a.verdict!);
     return { verdict: agreedVerdict(message, verdicts), result: answers[0]!.result };
   }
@@ -539,6 +543,7 @@ export class Client {
   /** Reads up to 4,096 bytes of the application's own state as of the newest block. That is the word of the first watcher to answer. */
   async read(offset: number, length: number, options: CallOptions = {}): Promise<ReadResponse> {
     const request = { chain: await this.#chainId(options), offset, length };
+    checkRequest(Watcher.method.read, request);
     let failure: unknown = new Error(NO_WATCHER);
     for (const watcher of this.#watchers) {
       try {

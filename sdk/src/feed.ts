@@ -2,10 +2,19 @@
 
 import { create } from '@bufbuild/protobuf';
 
-import { EventKind, EventSchema, type Event, type FeedResponse, type MessageID, type VerdictResponse } from './gen/ledger_pb.js';
+import { EventKind, EventSchema, type Event, type FeedResponse, type MessageID, type Move, type VerdictResponse } from './gen/ledger_pb.js';
 
 /** How many verdicts are asked for at once. */
 const AT_ONCE = 16;
+
+/** The client's watchers will give no verdict, however often they are asked: it has none, or they disagree. */
+export class NoVerdict extends Error {
+  override readonly name = 'NoVerdict';
+}
+
+/** Names a saved move in one history. After a restore, its id, its height, and its message's epoch and number can each be used again. */
+export const placeOf = ({ id, saved }: Pick<Move, 'id' | 'saved'>) =>
+  `${id} ${saved?.height} ${saved?.time?.seconds}.${saved?.time?.nanos}`;
 
 export const DISAGREE = 'the watchers disagree, so one of them lies';
 const REJECTIONS: Record<string, string> = {
@@ -33,7 +42,7 @@ function gist(v: VerdictResponse): { rejection: string; fate: keyof typeof FATES
 
 /** Throws unless one or more watchers all give the same verdict. The words are its own. */
 export function agreedVerdict({ epoch }: MessageID, answers: VerdictResponse[]): VerdictResponse {
-  if (new Set(answers.map((a) => JSON.stringify(gist(a)))).size > 1) throw new Error(DISAGREE);
+  if (new Set(answers.map((a) => JSON.stringify(gist(a)))).size > 1) throw new NoVerdict(DISAGREE);
   const { rejection, fate } = gist(answers[0]!);
   const confirmed = answers.every((a) => a.confirmed);
   const what = rejection ? `Kestrel rejected it: ${REJECTIONS[rejection]}. ${FATES[fate]}` : 'Kestrel accepted it.';
@@ -55,7 +64,7 @@ export function agreedVerdict({ epoch }: MessageID, answers: VerdictResponse[]):
 /** Orders cursors. A height alone stands for the end of its block. */
 function position(cursor: string): bigint {
   const [, height, index = '4294967295'] = /^(\d+)(?:-(\d+))?$/.exec(cursor) ?? [];
-  if (height === undefined) throw new Error("a watcher's feed has a malformed cursor");
+  if (height === undefined) throw new NoVerdict("a watcher's feed has a malformed cursor");
   return (BigInt(height) << 32n) + BigInt(index);
 }
 
@@ -72,7 +81,7 @@ export function addChanges(feed: FeedResponse, query: { cursor: string; newestFi
   const within = (e: Event) => order(e, end) <= 0 && (!query.cursor || order(e, query) > 0);
   const told = pages.map((page) => page.events.filter((e) => within(e) && (isMessage(e) || e.kind === EventKind.ADJUSTMENT)));
   const sums = told.map((events) => events.map((e) => [e.cursor, e.kind, e.received, e.sent]).join(' '));
-  if (new Set(sums).size > 1) throw new Error(DISAGREE);
+  if (new Set(sums).size > 1) throw new NoVerdict(DISAGREE);
   const events = feed.events.filter(within).map((e) => {
     if (!isMessage(e)) return e;
     const theirs = told.flatMap((list) => list.find((other) => other.cursor === e.cursor) ?? []);
@@ -91,11 +100,11 @@ export function addChanges(feed: FeedResponse, query: { cursor: string; newestFi
 export async function judge(
   feed: FeedResponse,
   { key = '', newestFirst }: { key?: string; newestFirst?: boolean },
-  verdictOn: (message: MessageID) => Promise<VerdictResponse>,
+  verdictOn: (move: Move) => Promise<VerdictResponse>,
 ): Promise<FeedResponse> {
   for (const waiting = feed.events.filter(unjudged); waiting.length > 0;) {
     const batch = waiting.splice(0, AT_ONCE);
-    const answers = await Promise.allSettled(batch.map(async (e) => count(e, key.toLowerCase(), await verdictOn(e.move!.message!))));
+    const answers = await Promise.allSettled(batch.map(async (e) => count(e, key.toLowerCase(), await verdictOn(e.move!))));
     const failure = answers.find((answer) => answer.status === 'rejected');
     if (!failure || newestFirst) continue;
     const events = feed.events.slice(0, feed.events.findIndex(unjudged));

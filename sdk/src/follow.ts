@@ -4,6 +4,7 @@ import { Code, ConnectError } from '@connectrpc/connect';
 
 import type { Client } from './client.js';
 import { GatewayError, OtherChain, pause, Pruned, type CallOptions } from './failover.js';
+import { NoVerdict } from './feed.js';
 import type { FeedResponse } from './gen/ledger_pb.js';
 
 const PAUSE_MS = 500;
@@ -13,9 +14,23 @@ export interface FollowOptions extends CallOptions {
   onError?: (error: unknown) => void;
 }
 
-const endsFeed = (error: unknown) =>
-  [Pruned, OtherChain, GatewayError].some((kind) => error instanceof kind) ||
-  [Code.InvalidArgument, Code.FailedPrecondition, Code.DataLoss, Code.OutOfRange].includes(ConnectError.from(error).code);
+/** The last four come from a watcher that has lost a verdict for good, or from something else at its address. */
+const LASTING_CODES = [
+  Code.InvalidArgument,
+  Code.FailedPrecondition,
+  Code.DataLoss,
+  Code.OutOfRange,
+  Code.NotFound,
+  Code.Unimplemented,
+  Code.Unauthenticated,
+  Code.PermissionDenied,
+];
+
+function endsFeed(error: unknown): boolean {
+  if (error instanceof Pruned) return !error.unheard;
+  if (error instanceof ConnectError) return LASTING_CODES.includes(error.code) || error.cause instanceof GatewayError;
+  return [OtherChain, GatewayError, NoVerdict].some((kind) => error instanceof kind);
+}
 
 /**
  * Yields the pages of `client.feed` after a cursor, and then each new one. Store a page's `cursor` together with what its events

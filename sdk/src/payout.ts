@@ -2,6 +2,8 @@
 
 import { bytesToHex, randomBytes } from '@noble/hashes/utils.js';
 
+import { checkBigints } from './arguments.js';
+import { MAX_BATCH } from './batch.js';
 import { chooseTip, DEFAULT_MAX_TIP, goingRate, rebidMs } from './bid.js';
 import type { Client } from './client.js';
 import { pause, Undecided, type CallOptions } from './failover.js';
@@ -9,8 +11,6 @@ import type { Move as SavedMove, Receipt } from './gen/ledger_pb.js';
 import type { Signer } from './key.js';
 import { hashReference, Order, type Signed } from './move.js';
 
-/** The most moves in one `submitBatch`. */
-export const MAX_BATCH = 256;
 const MOST_BATCHES = 32;
 const LOOKUPS_AT_ONCE = 4;
 
@@ -45,8 +45,9 @@ export interface PayoutOptions extends CallOptions {
 /** Makes each row's order, which has yet to be given its expiry and salt. It throws at the first row that no ledger would take. */
 function draft(chain: string, sender: string, rows: PayoutRow[]): Order[] {
   const seen = new Set<string>();
-  return rows.map(({ reference, to, amount, tag, maxAccountFee }, i) => {
+  return rows.map(({ reference, to, amount, tag, maxAccountFee, since }, i) => {
     try {
+      checkBigints({ since });
       if (typeof amount !== 'bigint' || amount <= 0n) throw new Error('the amount must be a bigint of cents, above zero');
       if (seen.has(reference)) throw new Error(`an earlier row has the reference ${JSON.stringify(reference)} too`);
       seen.add(reference);
@@ -101,6 +102,7 @@ export async function checkPayout(client: Client, sender: string, rows: PayoutRo
  * balance: a row that this does not cover is saved, and then rejected. After an error, call it again.
  */
 export async function payout(client: Client, signer: Signer, rows: PayoutRow[], options: PayoutOptions = {}): Promise<PayoutResult[]> {
+  checkBigints({ maxTip: options.maxTip });
   const status = await client.ledger.status({}, options);
   const constants = status.constants!;
   const orders = draft(status.chain, signer.address, rows);

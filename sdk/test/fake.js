@@ -1,0 +1,27 @@
+// Nodes that are stood in for by functions.
+
+import { create, fromBinary, toBinary } from '@bufbuild/protobuf';
+import { Client, Ledger, Provider, Watcher } from '@kestrel-bridge/client';
+
+export const chain = 'ab'.repeat(32);
+export const constants = { blockTimeNs: 10_000_000n, blockMoves: 1000n, moveLifetime: 100n, moveFee: 1n };
+
+export const failure = (code, status) => Response.json({ code, message: code }, { status });
+
+/** Returns a fetch that gives each request to the function named after its method. That returns the answer's fields, or a Response. */
+export function nodes(methods) {
+  methods = { Status: () => ({ chain, head: chain, constants }), Replica: () => ({ serving: true, blockTimeMs: 10n }), ...methods };
+  return async (url, init) => {
+    const [service, name] = url.split('/').slice(-2);
+    const { input, output } = [Ledger, Watcher, Provider].find((s) => s.typeName === service).methods.find((m) => m.name === name);
+    if (init.body.length > 96 << 10) return failure('resource_exhausted', 429);
+    const answer = await methods[name]?.(fromBinary(input, init.body), Number(new URL(url).port));
+    if (answer instanceof Response) return answer;
+    return new Response(toBinary(output, create(output, answer)), { headers: { 'content-type': 'application/proto' } });
+  };
+}
+
+export const clientOf = (methods, options) => new Client({ replicas: ['127.0.0.1:1'], inOrder: true, fetch: nodes(methods), ...options });
+
+/** A call that would go on for ever fails its test with this. */
+export const patience = () => ({ signal: AbortSignal.timeout(20_000) });
