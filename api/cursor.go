@@ -2,30 +2,35 @@ package api
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"strconv"
 	"strings"
+
+	"connectrpc.com/connect"
 )
 
-// EndOfBlock is the index of a cursor that is only a height.
-const EndOfBlock = math.MaxUint32
+const (
+	// FirstAdjustment is the index of a block's first adjustment. It lies after all the events that the ledger numbers.
+	FirstAdjustment = 1 << 31
+	// EndOfBlock is the index that lies after all of a block's events.
+	EndOfBlock = math.MaxUint32
+)
 
 // Position is the place in a feed that a cursor names.
 type Position struct{ Height, Index uint64 }
 
-// PositionOf reads a cursor that a feed has given or accepted. A part that is not a number counts as 0.
+// PositionOf reads a cursor that a feed has given or accepted. One that is malformed counts as the end of block 0.
 func PositionOf(cursor string) Position {
-	height, index, ofEvent := strings.Cut(cursor, "-")
-	p := Position{Index: EndOfBlock}
-	p.Height, _ = strconv.ParseUint(height, 10, 64)
-	if ofEvent {
-		p.Index, _ = strconv.ParseUint(index, 10, 32)
+	p, _, err := ParseCursor(cursor)
+	if err != nil {
+		return Position{Index: EndOfBlock}
 	}
 	return p
 }
 
-// Cursor is the inverse of PositionOf.
+// Cursor is the bare cursor of a position, which names no history.
 func (p Position) Cursor() string {
 	if p.Index == EndOfBlock {
 		return fmt.Sprint(p.Height)
@@ -40,3 +45,78 @@ func (p Position) Compare(q Position) int {
 
 // Position is the event's place in its feed.
 func (e *Event) Position() Position { return PositionOf(e.Cursor) }
+
+// Stamp tells a block from any other that has had its height. A hash would do
+// that too, but these also show where two histories part. The genesis has the zero Stamp.
+type Stamp struct {
+	Time uint64 // That of its header, in Unix milliseconds.
+	Era  uint64
+}
+
+// Cursor names a position in the stamp's block.
+func (s Stamp) Cursor(p Position) string {
+	if s == (Stamp{}) {
+		return p.Cursor()
+	}
+	return fmt.Sprintf("%d-%d-%d-%d", p.Height, p.Index, s.Time, s.Era)
+}
+
+// Place gives an event its two cursors. Programs know an event by its own,
+// so that stays bare until a restore may have given its position to another.
+func (e *Event) Place(p Position, block Stamp) {
+	e.Cursor, e.Resume = p.Cursor(), block.Cursor(p)
+	if block.Era > 0 {
+		e.Cursor = e.Resume
+	}
+}
+
+// ErrBadCursor is the error for a text that no feed of the chain can have given.
+var ErrBadCursor = errors.New("cursor must come from this chain's feed, or be the height of one of its blocks")
+
+// ParseCursor reads HEIGHT, HEIGHT-INDEX or HEIGHT-INDEX-TIME-ERA. The first two are bare, and have the zero Stamp.
+func ParseCursor(cursor string) (Position, Stamp, error) {
+	numbers := [4]uint64{1: EndOfBlock}
+	parts := strings.SplitN(cursor, "-", len(numbers))
+	for i, part := range parts {
+		var err error
+		if numbers[i], err = strconv.ParseUint(part, 10, 64); err != nil {
+			return Position{}, Stamp{}, ErrBadCursor
+		}
+	}
+	p := Position{numbers[0], numbers[1]}
+	if len(parts) == 3 || p.Index > EndOfBlock || p.Height == 0 && len(parts) > 1 {
+		return Position{}, Stamp{}, ErrBadCursor
+	}
+	return p, Stamp{numbers[2], numbers[3]}, nil
+}
+
+// Sentence says what has happened, and what to do.
+func (u *Undone) Sentence() string {
+	what := "the ledger has been restored, and has lost the block of this cursor"
+	if u.Doubtful {
+		what = "this cursor names no history, and may be of a block that a restore of the ledger has lost"
+	}
+	return fmt.Sprintf("undone: %s; take back what came after block %d, and go on from the cursor %s", what, u.Height, u.BackTo)
+}
+
+// Refusal is the error with which Feed says so.
+func (u *Undone) Refusal() error {
+	refusal := connect.NewError(connect.CodeInvalidArgument, errors.New(u.Sentence()))
+	if detail, err := connect.NewErrorDetail(u); err == nil {
+		refusal.AddDetail(detail)
+	}
+	return refusal
+}
+
+// UndoneIn is the inverse of Refusal. It is nil for any other error.
+func UndoneIn(err error) *Undone {
+	if refusal, ok := errors.AsType[*connect.Error](err); ok {
+		for _, detail := range refusal.Details() {
+			value, _ := detail.Value() // One that cannot be read is no Undone.
+			if undone, ok := value.(*Undone); ok {
+				return undone
+			}
+		}
+	}
+	return nil
+}

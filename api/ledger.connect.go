@@ -60,6 +60,8 @@ const (
 	LedgerWithdrawalsProcedure = "/kestrel.v1.Ledger/Withdrawals"
 	// LedgerFeedProcedure is the fully-qualified name of the Ledger's Feed RPC.
 	LedgerFeedProcedure = "/kestrel.v1.Ledger/Feed"
+	// LedgerHistoryProcedure is the fully-qualified name of the Ledger's History RPC.
+	LedgerHistoryProcedure = "/kestrel.v1.Ledger/History"
 	// LedgerAttestProcedure is the fully-qualified name of the Ledger's Attest RPC.
 	LedgerAttestProcedure = "/kestrel.v1.Ledger/Attest"
 	// LedgerRatesProcedure is the fully-qualified name of the Ledger's Rates RPC.
@@ -101,6 +103,9 @@ type LedgerClient interface {
 	// Feed lists all that has touched an account. The ledger does not know what Kestrel
 	// made of a deposit or a transfer, so whoever credits those reads a watcher's Feed.
 	Feed(context.Context, *FeedRequest) (*FeedResponse, error)
+	// History says whether a block that the caller has seen is still the ledger's. A restore from a backup or from old
+	// disks undoes blocks, and their heights are used again. So keep a cursor, and not a height, with whatever you store.
+	History(context.Context, *HistoryRequest) (*HistoryResponse, error)
 	// Attest signs a committed fact. The signatures of a majority of the replicas for one statement make a receipt.
 	Attest(context.Context, *AttestRequest) (*AttestResponse, error)
 	// Rates says what to bid for a place in the next block.
@@ -202,6 +207,12 @@ func NewLedgerClient(httpClient connect.HTTPClient, baseURL string, opts ...conn
 			connect.WithSchema(ledgerMethods.ByName("Feed")),
 			connect.WithClientOptions(opts...),
 		),
+		history: connect.NewClient[HistoryRequest, HistoryResponse](
+			httpClient,
+			baseURL+LedgerHistoryProcedure,
+			connect.WithSchema(ledgerMethods.ByName("History")),
+			connect.WithClientOptions(opts...),
+		),
 		attest: connect.NewClient[AttestRequest, AttestResponse](
 			httpClient,
 			baseURL+LedgerAttestProcedure,
@@ -233,6 +244,7 @@ type ledgerClient struct {
 	withdrawal  *connect.Client[WithdrawalRequest, WithdrawalResponse]
 	withdrawals *connect.Client[WithdrawalsRequest, WithdrawalsResponse]
 	feed        *connect.Client[FeedRequest, FeedResponse]
+	history     *connect.Client[HistoryRequest, HistoryResponse]
 	attest      *connect.Client[AttestRequest, AttestResponse]
 	rates       *connect.Client[RatesRequest, RatesResponse]
 }
@@ -359,6 +371,15 @@ func (c *ledgerClient) Feed(ctx context.Context, req *FeedRequest) (*FeedRespons
 	return nil, err
 }
 
+// History calls kestrel.v1.Ledger.History.
+func (c *ledgerClient) History(ctx context.Context, req *HistoryRequest) (*HistoryResponse, error) {
+	response, err := c.history.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Attest calls kestrel.v1.Ledger.Attest.
 func (c *ledgerClient) Attest(ctx context.Context, req *AttestRequest) (*AttestResponse, error) {
 	response, err := c.attest.CallUnary(ctx, connect.NewRequest(req))
@@ -412,6 +433,9 @@ type LedgerHandler interface {
 	// Feed lists all that has touched an account. The ledger does not know what Kestrel
 	// made of a deposit or a transfer, so whoever credits those reads a watcher's Feed.
 	Feed(context.Context, *FeedRequest) (*FeedResponse, error)
+	// History says whether a block that the caller has seen is still the ledger's. A restore from a backup or from old
+	// disks undoes blocks, and their heights are used again. So keep a cursor, and not a height, with whatever you store.
+	History(context.Context, *HistoryRequest) (*HistoryResponse, error)
 	// Attest signs a committed fact. The signatures of a majority of the replicas for one statement make a receipt.
 	Attest(context.Context, *AttestRequest) (*AttestResponse, error)
 	// Rates says what to bid for a place in the next block.
@@ -509,6 +533,12 @@ func NewLedgerHandler(svc LedgerHandler, opts ...connect.HandlerOption) (string,
 		connect.WithSchema(ledgerMethods.ByName("Feed")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerHistoryHandler := connect.NewUnaryHandlerSimple(
+		LedgerHistoryProcedure,
+		svc.History,
+		connect.WithSchema(ledgerMethods.ByName("History")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerAttestHandler := connect.NewUnaryHandlerSimple(
 		LedgerAttestProcedure,
 		svc.Attest,
@@ -551,6 +581,8 @@ func NewLedgerHandler(svc LedgerHandler, opts ...connect.HandlerOption) (string,
 			ledgerWithdrawalsHandler.ServeHTTP(w, r)
 		case LedgerFeedProcedure:
 			ledgerFeedHandler.ServeHTTP(w, r)
+		case LedgerHistoryProcedure:
+			ledgerHistoryHandler.ServeHTTP(w, r)
 		case LedgerAttestProcedure:
 			ledgerAttestHandler.ServeHTTP(w, r)
 		case LedgerRatesProcedure:
@@ -618,6 +650,10 @@ func (UnimplementedLedgerHandler) Withdrawals(context.Context, *WithdrawalsReque
 
 func (UnimplementedLedgerHandler) Feed(context.Context, *FeedRequest) (*FeedResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Ledger.Feed is not implemented"))
+}
+
+func (UnimplementedLedgerHandler) History(context.Context, *HistoryRequest) (*HistoryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Ledger.History is not implemented"))
 }
 
 func (UnimplementedLedgerHandler) Attest(context.Context, *AttestRequest) (*AttestResponse, error) {

@@ -640,6 +640,10 @@ type StatusResponse struct {
 	AccountPrice uint64 `protobuf:"varint,20,opt,name=account_price,json=accountPrice,proto3" json:"account_price,omitempty"`
 	// For how many blocks a reference is remembered at least, whichever replica takes the move.
 	ReferenceBlocks uint64 `protobuf:"varint,39,opt,name=reference_blocks,json=referenceBlocks,proto3" json:"reference_blocks,omitempty"`
+	// The end of the newest block, for Feed and History.
+	Cursor string `protobuf:"bytes,40,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// That of the newest block, as in a receipt. It is 0 until a restore, and rises with each that the replicas were told of.
+	Era uint64 `protobuf:"varint,41,opt,name=era,proto3" json:"era,omitempty"`
 	// Set while the escrow is too short to pay a confirmed epoch. Do not deposit then. The
 	// ledger cannot tell that a lie has won, so ask the watchers for their alarms too.
 	Alarm string `protobuf:"bytes,50,opt,name=alarm,proto3" json:"alarm,omitempty"`
@@ -805,6 +809,20 @@ func (x *StatusResponse) GetAccountPrice() uint64 {
 func (x *StatusResponse) GetReferenceBlocks() uint64 {
 	if x != nil {
 		return x.ReferenceBlocks
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *StatusResponse) GetEra() uint64 {
+	if x != nil {
+		return x.Era
 	}
 	return 0
 }
@@ -3594,9 +3612,11 @@ type WithdrawalsResponse struct {
 	Withdrawals []*Withdrawal          `protobuf:"bytes,2,rep,name=withdrawals,proto3" json:"withdrawals,omitempty"`
 	More        bool                   `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
 	// If this is above 1, the withdrawals that were saved before this block are pruned, and not listed.
-	Floor         uint64 `protobuf:"varint,4,opt,name=floor,proto3" json:"floor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Floor uint64 `protobuf:"varint,4,opt,name=floor,proto3" json:"floor,omitempty"`
+	// As in FeedResponse.
+	OlderElsewhere bool `protobuf:"varint,5,opt,name=older_elsewhere,json=olderElsewhere,proto3" json:"older_elsewhere,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WithdrawalsResponse) Reset() {
@@ -3655,6 +3675,13 @@ func (x *WithdrawalsResponse) GetFloor() uint64 {
 		return x.Floor
 	}
 	return 0
+}
+
+func (x *WithdrawalsResponse) GetOlderElsewhere() bool {
+	if x != nil {
+		return x.OlderElsewhere
+	}
+	return false
 }
 
 type Withdrawal struct {
@@ -3994,6 +4021,224 @@ func (x *Sale) GetArrived() uint64 {
 	return 0
 }
 
+type HistoryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Any cursor, or a bare height, as in FeedRequest. Empty checks nothing. One that is pruned fails with "out_of_range".
+	Cursor string `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The height whose cursor is wanted; 0 means the newest block.
+	At            uint64 `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryRequest) Reset() {
+	*x = HistoryRequest{}
+	mi := &file_ledger_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryRequest) ProtoMessage() {}
+
+func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
+func (*HistoryRequest) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *HistoryRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *HistoryRequest) GetAt() uint64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+type HistoryResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// Left out if the request's block, and so every one before it, is still the ledger's.
+	Undone *Undone `protobuf:"bytes,2,opt,name=undone,proto3" json:"undone,omitempty"`
+	// The end of the block that was asked for, in the ledger as it is now. With undone, it is that of the newest block.
+	Cursor        string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryResponse) Reset() {
+	*x = HistoryResponse{}
+	mi := &file_ledger_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryResponse) ProtoMessage() {}
+
+func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
+func (*HistoryResponse) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *HistoryResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *HistoryResponse) GetUndone() *Undone {
+	if x != nil {
+		return x.Undone
+	}
+	return nil
+}
+
+func (x *HistoryResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+// Undone says that a cursor is of blocks that a restore has undone. It is also the detail of Feed's error.
+type Undone struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Where to go back to. Take back what you had from the events after it, and go on from it. It may lie
+	// below the last block that survived, and is "0" if the ledger cannot tell. The events between are then listed again.
+	BackTo string `protobuf:"bytes,1,opt,name=back_to,json=backTo,proto3" json:"back_to,omitempty"`
+	// The height of that cursor.
+	Height uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	// The cursor names no history, as a bare height does not, and may be of either.
+	Doubtful      bool `protobuf:"varint,3,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Undone) Reset() {
+	*x = Undone{}
+	mi := &file_ledger_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Undone) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Undone) ProtoMessage() {}
+
+func (x *Undone) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Undone.ProtoReflect.Descriptor instead.
+func (*Undone) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *Undone) GetBackTo() string {
+	if x != nil {
+		return x.BackTo
+	}
+	return ""
+}
+
+func (x *Undone) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *Undone) GetDoubtful() bool {
+	if x != nil {
+		return x.Doubtful
+	}
+	return false
+}
+
+// OlderElsewhere is a detail of Feed's "out_of_range", and means what FeedResponse's older_elsewhere does.
+type OlderElsewhere struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OlderElsewhere) Reset() {
+	*x = OlderElsewhere{}
+	mi := &file_ledger_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OlderElsewhere) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OlderElsewhere) ProtoMessage() {}
+
+func (x *OlderElsewhere) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OlderElsewhere.ProtoReflect.Descriptor instead.
+func (*OlderElsewhere) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{49}
+}
+
 type FeedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -4002,6 +4247,8 @@ type FeedRequest struct {
 	// Where to go on from: the cursor of an answer or of an event, or a block's height,
 	// which stands for the end of that block. Empty is the answer's floor, or with
 	// newest_first the newest block. A cursor below the floor fails with "out_of_range".
+	// One that a restore has undone fails for good, with "invalid_argument" and the detail Undone.
+	// Oldest first, so does a bare height that the undone blocks may have reached. History gives a height's cursor.
 	Cursor        string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	NewestFirst   bool   `protobuf:"varint,4,opt,name=newest_first,json=newestFirst,proto3" json:"newest_first,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4010,7 +4257,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_ledger_proto_msgTypes[46]
+	mi := &file_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4022,7 +4269,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[46]
+	mi := &file_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4035,7 +4282,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{46}
+	return file_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *FeedRequest) GetKey() string {
@@ -4073,20 +4320,24 @@ type FeedResponse struct {
 	// Whether blocks up to that height hold more.
 	More bool `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
 	// Where to go on from. Store this, and not the last event's: it keeps up with the
-	// blocks while nothing touches the account, and so does not fall below the floor.
+	// blocks while nothing touches the account, and so does not fall below the floor. Oldest first, it names its history.
 	Cursor string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// The first block that is listed. Those before it have been pruned.
 	Floor uint64 `protobuf:"varint,5,opt,name=floor,proto3" json:"floor,omitempty"`
 	// The chain's guest is not the built-in one, so a verdict does not say what a message moved.
 	// Only a watcher's Feed then has the right amounts, and the adjustments.
-	CustomGuest   bool `protobuf:"varint,6,opt,name=custom_guest,json=customGuest,proto3" json:"custom_guest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CustomGuest bool `protobuf:"varint,6,opt,name=custom_guest,json=customGuest,proto3" json:"custom_guest,omitempty"`
+	// As in StatusResponse.
+	Era uint64 `protobuf:"varint,7,opt,name=era,proto3" json:"era,omitempty"`
+	// Another replica keeps older blocks, or has not said what it keeps. A list that reaches the floor may then be cut short.
+	OlderElsewhere bool `protobuf:"varint,8,opt,name=older_elsewhere,json=olderElsewhere,proto3" json:"older_elsewhere,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_ledger_proto_msgTypes[47]
+	mi := &file_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4098,7 +4349,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[47]
+	mi := &file_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4111,7 +4362,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{47}
+	return file_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *FeedResponse) GetHeight() uint64 {
@@ -4156,7 +4407,21 @@ func (x *FeedResponse) GetCustomGuest() bool {
 	return false
 }
 
-// Event is something that touched an account. It is never taken back.
+func (x *FeedResponse) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *FeedResponse) GetOlderElsewhere() bool {
+	if x != nil {
+		return x.OlderElsewhere
+	}
+	return false
+}
+
+// Event is something that touched an account. Only a restore takes one back, and the cursors from it on are then refused.
 type Event struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its place in the feed. It never changes, and is the same at every replica and watcher.
@@ -4167,22 +4432,25 @@ type Event struct {
 	Move *Move `protobuf:"bytes,4,opt,name=move,proto3" json:"move,omitempty"`
 	// What the event gave the account and took from it, on the ledger or in Kestrel, without fees
 	// or what it staked. What needs a verdict is counted only once that is given, and accepts it.
-	// Credit what was received, and never the move's amount, which may be an overdraft.
+	// Never credit the move's amount, which may be an overdraft. Credit what was received, and only for an adjustment,
+	// or if the move is to the account from another and the event is not the payout of a withdrawal that was sold.
 	Received uint64 `protobuf:"varint,5,opt,name=received,proto3" json:"received,omitempty"`
 	Sent     uint64 `protobuf:"varint,6,opt,name=sent,proto3" json:"sent,omitempty"`
 	// What Kestrel made of a move that is a message. The ledger knows only a settled withdrawal's, and a refunded deposit's.
 	Verdict *VerdictResponse `protobuf:"bytes,7,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	// All that the event added to the account's ledger balance and took from it, with fees, tips and stakes.
 	// These need no verdict. Over any stretch of blocks, they add up exactly to the change in that balance.
-	LedgerIn      uint64 `protobuf:"varint,8,opt,name=ledger_in,json=ledgerIn,proto3" json:"ledger_in,omitempty"`
-	LedgerOut     uint64 `protobuf:"varint,9,opt,name=ledger_out,json=ledgerOut,proto3" json:"ledger_out,omitempty"`
+	LedgerIn  uint64 `protobuf:"varint,8,opt,name=ledger_in,json=ledgerIn,proto3" json:"ledger_in,omitempty"`
+	LedgerOut uint64 `protobuf:"varint,9,opt,name=ledger_out,json=ledgerOut,proto3" json:"ledger_out,omitempty"`
+	// The cursor to store if you stop after this event. It always names its history, as the event's own does only after a restore.
+	Resume        string `protobuf:"bytes,10,opt,name=resume,proto3" json:"resume,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_ledger_proto_msgTypes[48]
+	mi := &file_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4194,7 +4462,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[48]
+	mi := &file_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4207,7 +4475,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{48}
+	return file_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Event) GetCursor() string {
@@ -4273,6 +4541,13 @@ func (x *Event) GetLedgerOut() uint64 {
 	return 0
 }
 
+func (x *Event) GetResume() string {
+	if x != nil {
+		return x.Resume
+	}
+	return ""
+}
+
 type VerdictResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Accepted bool                   `protobuf:"varint,1,opt,name=accepted,proto3" json:"accepted,omitempty"`
@@ -4293,7 +4568,7 @@ type VerdictResponse struct {
 
 func (x *VerdictResponse) Reset() {
 	*x = VerdictResponse{}
-	mi := &file_ledger_proto_msgTypes[49]
+	mi := &file_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4305,7 +4580,7 @@ func (x *VerdictResponse) String() string {
 func (*VerdictResponse) ProtoMessage() {}
 
 func (x *VerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[49]
+	mi := &file_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4318,7 +4593,7 @@ func (x *VerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictResponse.ProtoReflect.Descriptor instead.
 func (*VerdictResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{49}
+	return file_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *VerdictResponse) GetAccepted() bool {
@@ -4379,7 +4654,7 @@ type AttestRequest struct {
 
 func (x *AttestRequest) Reset() {
 	*x = AttestRequest{}
-	mi := &file_ledger_proto_msgTypes[50]
+	mi := &file_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4391,7 +4666,7 @@ func (x *AttestRequest) String() string {
 func (*AttestRequest) ProtoMessage() {}
 
 func (x *AttestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[50]
+	mi := &file_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4404,7 +4679,7 @@ func (x *AttestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestRequest.ProtoReflect.Descriptor instead.
 func (*AttestRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{50}
+	return file_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *AttestRequest) GetAbout() isAttestRequest_About {
@@ -4485,7 +4760,7 @@ type AttestResponse struct {
 
 func (x *AttestResponse) Reset() {
 	*x = AttestResponse{}
-	mi := &file_ledger_proto_msgTypes[51]
+	mi := &file_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4497,7 +4772,7 @@ func (x *AttestResponse) String() string {
 func (*AttestResponse) ProtoMessage() {}
 
 func (x *AttestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[51]
+	mi := &file_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4510,7 +4785,7 @@ func (x *AttestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestResponse.ProtoReflect.Descriptor instead.
 func (*AttestResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{51}
+	return file_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *AttestResponse) GetHeight() uint64 {
@@ -4545,7 +4820,7 @@ type SignedReceipt struct {
 
 func (x *SignedReceipt) Reset() {
 	*x = SignedReceipt{}
-	mi := &file_ledger_proto_msgTypes[52]
+	mi := &file_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4557,7 +4832,7 @@ func (x *SignedReceipt) String() string {
 func (*SignedReceipt) ProtoMessage() {}
 
 func (x *SignedReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[52]
+	mi := &file_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4570,7 +4845,7 @@ func (x *SignedReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedReceipt.ProtoReflect.Descriptor instead.
 func (*SignedReceipt) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{52}
+	return file_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *SignedReceipt) GetStatement() map[string]string {
@@ -4618,7 +4893,7 @@ type ReplicaSignature struct {
 
 func (x *ReplicaSignature) Reset() {
 	*x = ReplicaSignature{}
-	mi := &file_ledger_proto_msgTypes[53]
+	mi := &file_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4630,7 +4905,7 @@ func (x *ReplicaSignature) String() string {
 func (*ReplicaSignature) ProtoMessage() {}
 
 func (x *ReplicaSignature) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[53]
+	mi := &file_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4643,7 +4918,7 @@ func (x *ReplicaSignature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaSignature.ProtoReflect.Descriptor instead.
 func (*ReplicaSignature) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{53}
+	return file_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ReplicaSignature) GetSigner() *Certificate {
@@ -4674,7 +4949,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_ledger_proto_msgTypes[54]
+	mi := &file_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4686,7 +4961,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[54]
+	mi := &file_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4699,7 +4974,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{54}
+	return file_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Certificate) GetReplicas() uint32 {
@@ -4748,7 +5023,7 @@ type BalanceProof struct {
 
 func (x *BalanceProof) Reset() {
 	*x = BalanceProof{}
-	mi := &file_ledger_proto_msgTypes[55]
+	mi := &file_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4760,7 +5035,7 @@ func (x *BalanceProof) String() string {
 func (*BalanceProof) ProtoMessage() {}
 
 func (x *BalanceProof) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[55]
+	mi := &file_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4773,7 +5048,7 @@ func (x *BalanceProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceProof.ProtoReflect.Descriptor instead.
 func (*BalanceProof) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{55}
+	return file_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *BalanceProof) GetChunk() string {
@@ -4798,7 +5073,7 @@ type RatesRequest struct {
 
 func (x *RatesRequest) Reset() {
 	*x = RatesRequest{}
-	mi := &file_ledger_proto_msgTypes[56]
+	mi := &file_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4810,7 +5085,7 @@ func (x *RatesRequest) String() string {
 func (*RatesRequest) ProtoMessage() {}
 
 func (x *RatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[56]
+	mi := &file_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4823,7 +5098,7 @@ func (x *RatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RatesRequest.ProtoReflect.Descriptor instead.
 func (*RatesRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{56}
+	return file_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 // Tips, in cents, that outbid what recent blocks left waiting. The leader states
@@ -4850,7 +5125,7 @@ type RatesResponse struct {
 
 func (x *RatesResponse) Reset() {
 	*x = RatesResponse{}
-	mi := &file_ledger_proto_msgTypes[57]
+	mi := &file_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4862,7 +5137,7 @@ func (x *RatesResponse) String() string {
 func (*RatesResponse) ProtoMessage() {}
 
 func (x *RatesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[57]
+	mi := &file_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4875,7 +5150,7 @@ func (x *RatesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RatesResponse.ProtoReflect.Descriptor instead.
 func (*RatesResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{57}
+	return file_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *RatesResponse) GetHeight() uint64 {
@@ -4931,7 +5206,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_ledger_proto_msgTypes[58]
+	mi := &file_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4943,7 +5218,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[58]
+	mi := &file_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4956,7 +5231,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{58}
+	return file_ledger_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Moment) GetHeight() uint64 {
@@ -5003,7 +5278,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\"\n" +
 	"\rblock_time_ms\x18\x03 \x01(\x04R\vblockTimeMs\x12\x12\n" +
 	"\x04rest\x18\x04 \x01(\rR\x04rest\"\x0f\n" +
-	"\rStatusRequest\"\xf7\x05\n" +
+	"\rStatusRequest\"\xa1\x06\n" +
 	"\x0eStatusResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\tR\x04head\x12.\n" +
@@ -5024,7 +5299,9 @@ const file_ledger_proto_rawDesc = "" +
 	"\aprogram\x18\x0f \x01(\v2\x13.kestrel.v1.ProgramR\aprogram\x12%\n" +
 	"\x0erecorded_epoch\x18\x10 \x01(\x04R\rrecordedEpoch\x12#\n" +
 	"\raccount_price\x18\x14 \x01(\x04R\faccountPrice\x12)\n" +
-	"\x10reference_blocks\x18' \x01(\x04R\x0freferenceBlocks\x12\x14\n" +
+	"\x10reference_blocks\x18' \x01(\x04R\x0freferenceBlocks\x12\x16\n" +
+	"\x06cursor\x18( \x01(\tR\x06cursor\x12\x10\n" +
+	"\x03era\x18) \x01(\x04R\x03era\x12\x14\n" +
 	"\x05alarm\x182 \x01(\tR\x05alarm\x120\n" +
 	"\bforecast\x183 \x01(\v2\x14.kestrel.v1.ForecastR\bforecast\x12\x14\n" +
 	"\x05trial\x18< \x01(\bR\x05trial\x126\n" +
@@ -5277,12 +5554,13 @@ const file_ledger_proto_rawDesc = "" +
 	"\x12WithdrawalsRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
-	"\x06before\x18\x03 \x01(\tR\x06before\"\x91\x01\n" +
+	"\x06before\x18\x03 \x01(\tR\x06before\"\xba\x01\n" +
 	"\x13WithdrawalsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x128\n" +
 	"\vwithdrawals\x18\x02 \x03(\v2\x16.kestrel.v1.WithdrawalR\vwithdrawals\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12\x14\n" +
-	"\x05floor\x18\x04 \x01(\x04R\x05floor\"\xc0\x05\n" +
+	"\x05floor\x18\x04 \x01(\x04R\x05floor\x12'\n" +
+	"\x0folder_elsewhere\x18\x05 \x01(\bR\x0eolderElsewhere\"\xc0\x05\n" +
 	"\n" +
 	"Withdrawal\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
@@ -5313,19 +5591,33 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04Sale\x12\x14\n" +
 	"\x05buyer\x18\x01 \x01(\tR\x05buyer\x12\x14\n" +
 	"\x05price\x18\x02 \x01(\x04R\x05price\x12\x18\n" +
-	"\aarrived\x18\x03 \x01(\x04R\aarrived\"p\n" +
+	"\aarrived\x18\x03 \x01(\x04R\aarrived\"8\n" +
+	"\x0eHistoryRequest\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\x04R\x02at\"m\n" +
+	"\x0fHistoryResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12*\n" +
+	"\x06undone\x18\x02 \x01(\v2\x12.kestrel.v1.UndoneR\x06undone\x12\x16\n" +
+	"\x06cursor\x18\x03 \x01(\tR\x06cursor\"U\n" +
+	"\x06Undone\x12\x17\n" +
+	"\aback_to\x18\x01 \x01(\tR\x06backTo\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1a\n" +
+	"\bdoubtful\x18\x03 \x01(\bR\bdoubtful\"\x10\n" +
+	"\x0eOlderElsewhere\"p\n" +
 	"\vFeedRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12!\n" +
-	"\fnewest_first\x18\x04 \x01(\bR\vnewestFirst\"\xb6\x01\n" +
+	"\fnewest_first\x18\x04 \x01(\bR\vnewestFirst\"\xf1\x01\n" +
 	"\fFeedResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12)\n" +
 	"\x06events\x18\x02 \x03(\v2\x11.kestrel.v1.EventR\x06events\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12\x16\n" +
 	"\x06cursor\x18\x04 \x01(\tR\x06cursor\x12\x14\n" +
 	"\x05floor\x18\x05 \x01(\x04R\x05floor\x12!\n" +
-	"\fcustom_guest\x18\x06 \x01(\bR\vcustomGuest\"\xb7\x02\n" +
+	"\fcustom_guest\x18\x06 \x01(\bR\vcustomGuest\x12\x10\n" +
+	"\x03era\x18\a \x01(\x04R\x03era\x12'\n" +
+	"\x0folder_elsewhere\x18\b \x01(\bR\x0eolderElsewhere\"\xcf\x02\n" +
 	"\x05Event\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12)\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x15.kestrel.v1.EventKindR\x04kind\x12\"\n" +
@@ -5336,7 +5628,9 @@ const file_ledger_proto_rawDesc = "" +
 	"\averdict\x18\a \x01(\v2\x1b.kestrel.v1.VerdictResponseR\averdict\x12\x1b\n" +
 	"\tledger_in\x18\b \x01(\x04R\bledgerIn\x12\x1d\n" +
 	"\n" +
-	"ledger_out\x18\t \x01(\x04R\tledgerOut\"\xab\x01\n" +
+	"ledger_out\x18\t \x01(\x04R\tledgerOut\x12\x16\n" +
+	"\x06resume\x18\n" +
+	" \x01(\tR\x06resume\"\xab\x01\n" +
 	"\x0fVerdictResponse\x12\x1a\n" +
 	"\baccepted\x18\x01 \x01(\bR\baccepted\x12\x1c\n" +
 	"\trejection\x18\x02 \x01(\tR\trejection\x12\x1c\n" +
@@ -5411,7 +5705,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x11EVENT_KIND_RETURN\x10\b\x12\x15\n" +
 	"\x11EVENT_KIND_REFUND\x10\t\x12\x19\n" +
 	"\x15EVENT_KIND_ADJUSTMENT\x10\n" +
-	"2\xaf\b\n" +
+	"2\xf3\b\n" +
 	"\x06Ledger\x12?\n" +
 	"\x06Submit\x12\x19.kestrel.v1.SubmitRequest\x1a\x1a.kestrel.v1.SubmitResponse\x12N\n" +
 	"\vSubmitBatch\x12\x1e.kestrel.v1.SubmitBatchRequest\x1a\x1f.kestrel.v1.SubmitBatchResponse\x12A\n" +
@@ -5427,7 +5721,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"Withdrawal\x12\x1d.kestrel.v1.WithdrawalRequest\x1a\x1e.kestrel.v1.WithdrawalResponse\x12N\n" +
 	"\vWithdrawals\x12\x1e.kestrel.v1.WithdrawalsRequest\x1a\x1f.kestrel.v1.WithdrawalsResponse\x129\n" +
-	"\x04Feed\x12\x17.kestrel.v1.FeedRequest\x1a\x18.kestrel.v1.FeedResponse\x12?\n" +
+	"\x04Feed\x12\x17.kestrel.v1.FeedRequest\x1a\x18.kestrel.v1.FeedResponse\x12B\n" +
+	"\aHistory\x12\x1a.kestrel.v1.HistoryRequest\x1a\x1b.kestrel.v1.HistoryResponse\x12?\n" +
 	"\x06Attest\x12\x19.kestrel.v1.AttestRequest\x1a\x1a.kestrel.v1.AttestResponse\x12<\n" +
 	"\x05Rates\x12\x18.kestrel.v1.RatesRequest\x1a\x19.kestrel.v1.RatesResponseB'Z%github.com/kestrel-bridge/kestrel/apib\x06proto3"
 
@@ -5444,7 +5739,7 @@ func file_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
 var file_ledger_proto_goTypes = []any{
 	(Stage)(0),                    // 0: kestrel.v1.Stage
 	(EventKind)(0),                // 1: kestrel.v1.EventKind
@@ -5494,26 +5789,30 @@ var file_ledger_proto_goTypes = []any{
 	(*Withdrawal)(nil),            // 45: kestrel.v1.Withdrawal
 	(*Payout)(nil),                // 46: kestrel.v1.Payout
 	(*Sale)(nil),                  // 47: kestrel.v1.Sale
-	(*FeedRequest)(nil),           // 48: kestrel.v1.FeedRequest
-	(*FeedResponse)(nil),          // 49: kestrel.v1.FeedResponse
-	(*Event)(nil),                 // 50: kestrel.v1.Event
-	(*VerdictResponse)(nil),       // 51: kestrel.v1.VerdictResponse
-	(*AttestRequest)(nil),         // 52: kestrel.v1.AttestRequest
-	(*AttestResponse)(nil),        // 53: kestrel.v1.AttestResponse
-	(*SignedReceipt)(nil),         // 54: kestrel.v1.SignedReceipt
-	(*ReplicaSignature)(nil),      // 55: kestrel.v1.ReplicaSignature
-	(*Certificate)(nil),           // 56: kestrel.v1.Certificate
-	(*BalanceProof)(nil),          // 57: kestrel.v1.BalanceProof
-	(*RatesRequest)(nil),          // 58: kestrel.v1.RatesRequest
-	(*RatesResponse)(nil),         // 59: kestrel.v1.RatesResponse
-	(*Moment)(nil),                // 60: kestrel.v1.Moment
-	nil,                           // 61: kestrel.v1.SignedReceipt.StatementEntry
-	(*timestamppb.Timestamp)(nil), // 62: google.protobuf.Timestamp
+	(*HistoryRequest)(nil),        // 48: kestrel.v1.HistoryRequest
+	(*HistoryResponse)(nil),       // 49: kestrel.v1.HistoryResponse
+	(*Undone)(nil),                // 50: kestrel.v1.Undone
+	(*OlderElsewhere)(nil),        // 51: kestrel.v1.OlderElsewhere
+	(*FeedRequest)(nil),           // 52: kestrel.v1.FeedRequest
+	(*FeedResponse)(nil),          // 53: kestrel.v1.FeedResponse
+	(*Event)(nil),                 // 54: kestrel.v1.Event
+	(*VerdictResponse)(nil),       // 55: kestrel.v1.VerdictResponse
+	(*AttestRequest)(nil),         // 56: kestrel.v1.AttestRequest
+	(*AttestResponse)(nil),        // 57: kestrel.v1.AttestResponse
+	(*SignedReceipt)(nil),         // 58: kestrel.v1.SignedReceipt
+	(*ReplicaSignature)(nil),      // 59: kestrel.v1.ReplicaSignature
+	(*Certificate)(nil),           // 60: kestrel.v1.Certificate
+	(*BalanceProof)(nil),          // 61: kestrel.v1.BalanceProof
+	(*RatesRequest)(nil),          // 62: kestrel.v1.RatesRequest
+	(*RatesResponse)(nil),         // 63: kestrel.v1.RatesResponse
+	(*Moment)(nil),                // 64: kestrel.v1.Moment
+	nil,                           // 65: kestrel.v1.SignedReceipt.StatementEntry
+	(*timestamppb.Timestamp)(nil), // 66: google.protobuf.Timestamp
 }
 var file_ledger_proto_depIdxs = []int32{
 	6,  // 0: kestrel.v1.SubmitResponse.receipts:type_name -> kestrel.v1.Receipt
 	3,  // 1: kestrel.v1.SubmitBatchResponse.answers:type_name -> kestrel.v1.SubmitResponse
-	62, // 2: kestrel.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
+	66, // 2: kestrel.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
 	14, // 3: kestrel.v1.StatusResponse.constants:type_name -> kestrel.v1.Constants
 	13, // 4: kestrel.v1.StatusResponse.program:type_name -> kestrel.v1.Program
 	12, // 5: kestrel.v1.StatusResponse.forecast:type_name -> kestrel.v1.Forecast
@@ -5535,72 +5834,75 @@ var file_ledger_proto_depIdxs = []int32{
 	32, // 21: kestrel.v1.Game.tally:type_name -> kestrel.v1.Tally
 	38, // 22: kestrel.v1.MoveResponse.move:type_name -> kestrel.v1.Move
 	38, // 23: kestrel.v1.LookupResponse.moves:type_name -> kestrel.v1.Move
-	60, // 24: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
+	64, // 24: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
 	40, // 25: kestrel.v1.Move.message:type_name -> kestrel.v1.MessageID
 	45, // 26: kestrel.v1.Move.withdrawal:type_name -> kestrel.v1.Withdrawal
 	39, // 27: kestrel.v1.Move.refund:type_name -> kestrel.v1.Refund
-	60, // 28: kestrel.v1.Refund.at:type_name -> kestrel.v1.Moment
+	64, // 28: kestrel.v1.Refund.at:type_name -> kestrel.v1.Moment
 	45, // 29: kestrel.v1.WithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
 	45, // 30: kestrel.v1.WithdrawalsResponse.withdrawals:type_name -> kestrel.v1.Withdrawal
 	0,  // 31: kestrel.v1.Withdrawal.stage:type_name -> kestrel.v1.Stage
-	60, // 32: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
-	60, // 33: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
-	60, // 34: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
-	60, // 35: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
-	60, // 36: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
-	60, // 37: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
+	64, // 32: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
+	64, // 33: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
+	64, // 34: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
+	64, // 35: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
+	64, // 36: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
+	64, // 37: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
 	47, // 38: kestrel.v1.Withdrawal.sale:type_name -> kestrel.v1.Sale
 	46, // 39: kestrel.v1.Withdrawal.payout:type_name -> kestrel.v1.Payout
 	40, // 40: kestrel.v1.Withdrawal.message:type_name -> kestrel.v1.MessageID
-	50, // 41: kestrel.v1.FeedResponse.events:type_name -> kestrel.v1.Event
-	1,  // 42: kestrel.v1.Event.kind:type_name -> kestrel.v1.EventKind
-	60, // 43: kestrel.v1.Event.at:type_name -> kestrel.v1.Moment
-	38, // 44: kestrel.v1.Event.move:type_name -> kestrel.v1.Move
-	51, // 45: kestrel.v1.Event.verdict:type_name -> kestrel.v1.VerdictResponse
-	54, // 46: kestrel.v1.AttestResponse.receipt:type_name -> kestrel.v1.SignedReceipt
-	61, // 47: kestrel.v1.SignedReceipt.statement:type_name -> kestrel.v1.SignedReceipt.StatementEntry
-	55, // 48: kestrel.v1.SignedReceipt.signatures:type_name -> kestrel.v1.ReplicaSignature
-	56, // 49: kestrel.v1.SignedReceipt.roster:type_name -> kestrel.v1.Certificate
-	57, // 50: kestrel.v1.SignedReceipt.proof:type_name -> kestrel.v1.BalanceProof
-	56, // 51: kestrel.v1.ReplicaSignature.signer:type_name -> kestrel.v1.Certificate
-	62, // 52: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
-	2,  // 53: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
-	4,  // 54: kestrel.v1.Ledger.SubmitBatch:input_type -> kestrel.v1.SubmitBatchRequest
-	7,  // 55: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
-	9,  // 56: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
-	15, // 57: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
-	20, // 58: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
-	24, // 59: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
-	26, // 60: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
-	29, // 61: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
-	34, // 62: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
-	36, // 63: kestrel.v1.Ledger.Lookup:input_type -> kestrel.v1.LookupRequest
-	41, // 64: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
-	43, // 65: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
-	48, // 66: kestrel.v1.Ledger.Feed:input_type -> kestrel.v1.FeedRequest
-	52, // 67: kestrel.v1.Ledger.Attest:input_type -> kestrel.v1.AttestRequest
-	58, // 68: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
-	3,  // 69: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
-	5,  // 70: kestrel.v1.Ledger.SubmitBatch:output_type -> kestrel.v1.SubmitBatchResponse
-	8,  // 71: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
-	10, // 72: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
-	16, // 73: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
-	21, // 74: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
-	25, // 75: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
-	27, // 76: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
-	30, // 77: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
-	35, // 78: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
-	37, // 79: kestrel.v1.Ledger.Lookup:output_type -> kestrel.v1.LookupResponse
-	42, // 80: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
-	44, // 81: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
-	49, // 82: kestrel.v1.Ledger.Feed:output_type -> kestrel.v1.FeedResponse
-	53, // 83: kestrel.v1.Ledger.Attest:output_type -> kestrel.v1.AttestResponse
-	59, // 84: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
-	69, // [69:85] is the sub-list for method output_type
-	53, // [53:69] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	50, // 41: kestrel.v1.HistoryResponse.undone:type_name -> kestrel.v1.Undone
+	54, // 42: kestrel.v1.FeedResponse.events:type_name -> kestrel.v1.Event
+	1,  // 43: kestrel.v1.Event.kind:type_name -> kestrel.v1.EventKind
+	64, // 44: kestrel.v1.Event.at:type_name -> kestrel.v1.Moment
+	38, // 45: kestrel.v1.Event.move:type_name -> kestrel.v1.Move
+	55, // 46: kestrel.v1.Event.verdict:type_name -> kestrel.v1.VerdictResponse
+	58, // 47: kestrel.v1.AttestResponse.receipt:type_name -> kestrel.v1.SignedReceipt
+	65, // 48: kestrel.v1.SignedReceipt.statement:type_name -> kestrel.v1.SignedReceipt.StatementEntry
+	59, // 49: kestrel.v1.SignedReceipt.signatures:type_name -> kestrel.v1.ReplicaSignature
+	60, // 50: kestrel.v1.SignedReceipt.roster:type_name -> kestrel.v1.Certificate
+	61, // 51: kestrel.v1.SignedReceipt.proof:type_name -> kestrel.v1.BalanceProof
+	60, // 52: kestrel.v1.ReplicaSignature.signer:type_name -> kestrel.v1.Certificate
+	66, // 53: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
+	2,  // 54: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
+	4,  // 55: kestrel.v1.Ledger.SubmitBatch:input_type -> kestrel.v1.SubmitBatchRequest
+	7,  // 56: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
+	9,  // 57: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
+	15, // 58: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
+	20, // 59: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
+	24, // 60: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
+	26, // 61: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
+	29, // 62: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
+	34, // 63: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
+	36, // 64: kestrel.v1.Ledger.Lookup:input_type -> kestrel.v1.LookupRequest
+	41, // 65: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
+	43, // 66: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
+	52, // 67: kestrel.v1.Ledger.Feed:input_type -> kestrel.v1.FeedRequest
+	48, // 68: kestrel.v1.Ledger.History:input_type -> kestrel.v1.HistoryRequest
+	56, // 69: kestrel.v1.Ledger.Attest:input_type -> kestrel.v1.AttestRequest
+	62, // 70: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
+	3,  // 71: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
+	5,  // 72: kestrel.v1.Ledger.SubmitBatch:output_type -> kestrel.v1.SubmitBatchResponse
+	8,  // 73: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
+	10, // 74: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
+	16, // 75: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
+	21, // 76: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
+	25, // 77: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
+	27, // 78: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
+	30, // 79: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
+	35, // 80: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
+	37, // 81: kestrel.v1.Ledger.Lookup:output_type -> kestrel.v1.LookupResponse
+	42, // 82: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
+	44, // 83: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
+	53, // 84: kestrel.v1.Ledger.Feed:output_type -> kestrel.v1.FeedResponse
+	49, // 85: kestrel.v1.Ledger.History:output_type -> kestrel.v1.HistoryResponse
+	57, // 86: kestrel.v1.Ledger.Attest:output_type -> kestrel.v1.AttestResponse
+	63, // 87: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
+	71, // [71:88] is the sub-list for method output_type
+	54, // [54:71] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -5612,7 +5914,7 @@ func file_ledger_proto_init() {
 		(*AccountRequest_Key)(nil),
 		(*AccountRequest_Index)(nil),
 	}
-	file_ledger_proto_msgTypes[50].OneofWrappers = []any{
+	file_ledger_proto_msgTypes[54].OneofWrappers = []any{
 		(*AttestRequest_Id)(nil),
 		(*AttestRequest_Envelope)(nil),
 		(*AttestRequest_Account)(nil),
@@ -5623,7 +5925,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   60,
+			NumMessages:   64,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,6 +1,7 @@
 package provider
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/access/feedpage"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
 
@@ -55,7 +57,19 @@ func (w watcher) Feed(ctx context.Context, r *api.FeedRequest) (*api.FeedRespons
 	} else if holder == nil {
 		return feed, nil
 	}
-	return feed, w.addChanges(ctx, v, r, chain.Account(holder.Index), feed)
+	given := feed.Cursor
+	if err := w.addChanges(ctx, v, r, chain.Account(holder.Index), feed); err != nil {
+		return nil, err
+	}
+	err = daemon.Aside(ctx, func() error {
+		ctx, cancel := context.WithTimeout(ctx, feedPatience)
+		defer cancel()
+		return feedpage.Tie(ctx, w.feeds, feed, given, r.NewestFirst)
+	})
+	if err != nil {
+		return nil, errBusy()
+	}
+	return feed, nil
 }
 
 func (w watcher) fetchFeed(ctx context.Context, r *api.FeedRequest) (feed *api.FeedResponse, err error) {
@@ -71,6 +85,8 @@ func (w watcher) fetchFeed(ctx context.Context, r *api.FeedRequest) (feed *api.F
 	switch {
 	case err == nil:
 		return feed, nil
+	case api.UndoneIn(err) != nil:
+		return nil, api.UndoneIn(err).Refusal()
 	case errors.Is(err, client.ErrPruned):
 		return nil, connect.NewError(connect.CodeOutOfRange, err)
 	case connect.CodeOf(err) == connect.CodeInvalidArgument:
@@ -98,7 +114,7 @@ func addVerdicts(feed *api.FeedResponse, account chain.Key, newestFirst bool, ve
 			e.Judge(account, verdict)
 		case newestFirst:
 		case i > 0:
-			feed.Events, feed.Cursor, feed.More = feed.Events[:i], feed.Events[i-1].Cursor, true
+			feed.Events, feed.Cursor, feed.More = feed.Events[:i], cmp.Or(feed.Events[i-1].Resume, feed.Events[i-1].Cursor), true
 			return nil
 		case connect.CodeOf(err) == connect.CodeNotFound:
 			return connect.NewError(connect.CodeDataLoss, fmt.Errorf(

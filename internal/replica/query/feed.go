@@ -5,8 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strconv"
-	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -24,16 +23,26 @@ func (q *Service) Feed(ctx context.Context, request *api.FeedRequest) (*api.Feed
 	if err != nil {
 		return nil, err
 	}
+	blocks, err := q.timeline(now.Head)
+	if err != nil {
+		return nil, err
+	}
 	floor, err := q.Applied.ListedFrom()
 	if err != nil {
 		return nil, err
 	}
-	answer := &api.FeedResponse{Height: now.Head.Height, Floor: floor, Cursor: fmt.Sprint(now.Head.Height), CustomGuest: q.Applied.HadCustomGuest()}
-	query, err := feedQuery(request, answer.Floor, answer.Height)
-	if pruned, ok := errors.AsType[archive.Pruned](err); ok {
-		err = q.Applied.Archive.Below(pruned.Floor)
+	if err := q.checkCursor(blocks, account, request); err != nil {
+		return nil, err
 	}
-	if err != nil || account == nil {
+	query, err := feedQuery(request, floor, blocks.head)
+	if pruned, ok := errors.AsType[archive.Pruned](err); ok {
+		pruned.Gap = q.Applied.Archive.Below(blocks.floor).Gap // A feed's floor lies above the archive's, with no gap between them.
+		return nil, pruned
+	} else if err != nil {
+		return nil, err
+	}
+	answer := &api.FeedResponse{Height: blocks.head, Floor: floor, Era: blocks.eraOf(blocks.head), CustomGuest: q.Applied.HadCustomGuest()}
+	if answer.Cursor, err = blocks.endOf(blocks.head); err != nil || account == nil {
 		return answer, err
 	}
 	limit := int(min(cmp.Or(request.Limit, MaxListed), MaxListed))
@@ -43,23 +52,57 @@ func (q *Service) Feed(ctx context.Context, request *api.FeedRequest) (*api.Feed
 		return nil, err
 	}
 	for _, e := range events[:min(len(events), limit)] {
-		described, err := q.describeEvent(now, *account, e)
+		described, err := q.describeEvent(now, blocks, *account, e)
 		if err != nil {
 			return nil, err
 		}
 		answer.Events = append(answer.Events, described)
 	}
-	answer.More = len(events) > limit
-	if answer.More {
+	switch answer.More = len(events) > limit; {
+	case answer.More && request.NewestFirst:
 		answer.Cursor = answer.Events[limit-1].Cursor
-	} else if request.NewestFirst {
+	case answer.More:
+		answer.Cursor = answer.Events[limit-1].Resume
+	case request.NewestFirst:
 		answer.Cursor = fmt.Sprint(answer.Floor - 1)
 	}
 	return answer, nil
 }
 
-func badCursor() error {
-	return connect.NewError(connect.CodeInvalidArgument, errors.New("cursor must come from this chain's feed, or be the height of one of its blocks"))
+func badCursor() error { return connect.NewError(connect.CodeInvalidArgument, api.ErrBadCursor) }
+
+// checkCursor refuses one that may be of another history. Whoever reads back from a bare one skips nothing by it.
+func (q *Service) checkCursor(blocks timeline, account *ledger.Account, request *api.FeedRequest) error {
+	position, stamp, err := api.ParseCursor(cmp.Or(request.Cursor, "0"))
+	if err != nil {
+		return badCursor()
+	}
+	bare := stamp == api.Stamp{}
+	if bare && (request.NewestFirst || position.Height+1 < blocks.floor) {
+		return nil
+	}
+	undone, err := blocks.check(position.Height, stamp)
+	switch {
+	case err != nil:
+		return err
+	case undone != nil:
+		return undone.Refusal()
+	case bare && position.Index < api.FirstAdjustment:
+		return q.checkEvent(account, archive.EventID(position))
+	}
+	return nil
+}
+
+// checkEvent refuses the bare cursor of an event that the account does not have. Only that shows a restore which began no era.
+func (q *Service) checkEvent(account *ledger.Account, id archive.EventID) error {
+	if account != nil {
+		next := archive.EventID{Height: id.Height, Index: id.Index + 1}
+		found, err := q.Applied.Archive.Feed(archive.FeedQuery{Key: account.Key, Account: account.Index, From: id, Until: next, Limit: 1})
+		if err != nil || len(found) > 0 {
+			return err
+		}
+	}
+	return (&api.Undone{BackTo: "0", Doubtful: true}).Refusal()
 }
 
 // feedQuery asks for the stretch of the blocks from floor to head that lies beyond a request's cursor.
@@ -68,18 +111,13 @@ func feedQuery(request *api.FeedRequest, floor, head uint64) (archive.FeedQuery,
 	if request.Cursor == "" {
 		return query, nil
 	}
-	heightText, indexText, ofEvent := strings.Cut(request.Cursor, "-")
-	height, err := strconv.ParseUint(heightText, 10, 64)
-	if err != nil || height > head {
+	at, _, err := api.ParseCursor(request.Cursor)
+	if err != nil || at.Height > head {
 		return query, badCursor()
 	}
-	before, after := archive.EventID{Height: height + 1}, archive.EventID{Height: height + 1}
-	if ofEvent {
-		index, err := strconv.ParseUint(indexText, 10, 32)
-		if err != nil || height == 0 {
-			return query, badCursor()
-		}
-		before, after = archive.EventID{Height: height, Index: index}, archive.EventID{Height: height, Index: index + 1}
+	before, after := archive.EventID{Height: at.Height + 1}, archive.EventID{Height: at.Height + 1}
+	if at.Index != api.EndOfBlock {
+		before, after = archive.EventID(at), archive.EventID{Height: at.Height, Index: at.Index + 1}
 	}
 	switch {
 	case after.Height < floor:
@@ -98,12 +136,13 @@ var eventKinds = map[chain.Kind]api.EventKind{
 }
 
 // describeEvent counts what moved on the ledger. What moved within Kestrel is counted with the verdict.
-func (q *Service) describeEvent(now forecast.View, account ledger.Account, e archive.Event) (*api.Event, error) {
-	at, err := q.Applied.Archive.Time(e.Height)
+func (q *Service) describeEvent(now forecast.View, blocks timeline, account ledger.Account, e archive.Event) (*api.Event, error) {
+	stamp, err := blocks.stamp(e.Height)
 	if err != nil {
 		return nil, err
 	}
-	described, m := &api.Event{Cursor: fmt.Sprintf("%d-%d", e.Height, e.Index), At: &api.Moment{Height: e.Height, Time: timestamppb.New(at)}}, e.Move
+	described, m := &api.Event{At: &api.Moment{Height: e.Height, Time: timestamppb.New(time.UnixMilli(int64(stamp.Time)))}}, e.Move
+	described.Place(api.Position(e.EventID), stamp)
 	if e.Kind != archive.Returned {
 		described.Move, err = q.describeMove(now, m)
 		if err != nil {

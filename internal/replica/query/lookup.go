@@ -17,7 +17,9 @@ func (q *Service) Lookup(ctx context.Context, request *api.LookupRequest) (*api.
 	if err := CheckBatch("references or keys", max(len(request.References), len(request.Keys))); err != nil {
 		return nil, err
 	}
-	daemon.Dear(ctx)
+	if max(len(request.References), len(request.Keys)) >= lookupsPerTurn { // One payment's references cost no more than any query.
+		daemon.Dear(ctx)
+	}
 	var now forecast.View
 	if err := q.Reads.Read(ctx, func(l *ledger.Ledger) { now = q.forecast(l) }); err != nil {
 		return nil, err

@@ -41,6 +41,7 @@ type Service struct {
 
 	streams   atomic.Int64
 	game      describedGames
+	eras      atomic.Pointer[[]era] // See keptEras.
 	endorsers atomic.Pointer[forecast.Endorsers]
 }
 
@@ -79,8 +80,9 @@ func ParseKey(address string) (key chain.Key, err error) {
 func (q *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.StatusResponse, error) {
 	answer := &api.StatusResponse{Chain: q.Chain.String(), Name: q.Name, Trial: q.Trial}
 	err := q.Reads.Read(ctx, func(l *ledger.Ledger) {
-		answer.Height = l.Height()
+		answer.Height, answer.Era, answer.Cursor = l.Height(), q.Applied.Era, "0"
 		if answer.Height > 0 {
+			answer.Cursor = api.Stamp{Time: uint64(l.Head().Time), Era: answer.Era}.Cursor(api.Position{Height: answer.Height, Index: api.EndOfBlock})
 			answer.Head, answer.Time = l.Head().Hash().String(), timestamppb.New(time.UnixMilli(l.Head().Time))
 		}
 		answer.OpenEpoch, answer.ConfirmedEpoch, answer.Accounts = l.OpenEpoch(), l.ConfirmedEpoch(), uint32(l.Accounts())

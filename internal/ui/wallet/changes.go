@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/internal/access/feedpage"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
@@ -44,6 +45,7 @@ func changesIn(page *api.FeedResponse, end api.Position) (changes []change) {
 // addChanges puts into a page of the ledger's feed what a custom guest did, if every
 // watcher tells the same. It cuts the page short where the shortest of theirs ends.
 func (w *Wallet) addChanges(ctx context.Context, request *api.FeedRequest, page *api.FeedResponse) error {
+	given := page.Cursor
 	pages, end := make([]*api.FeedResponse, len(w.Watchers)), api.PositionOf(page.Cursor)
 	for i, watcher := range w.Watchers {
 		var err error
@@ -98,5 +100,10 @@ func (w *Wallet) addChanges(ctx context.Context, request *api.FeedRequest, page 
 		}
 	}
 	slices.SortFunc(page.Events, func(a, b *api.Event) int { return a.Position().Compare(b.Position()) })
+	asking, cancel := context.WithTimeout(ctx, w.Timeout)
+	defer cancel()
+	if err := feedpage.Tie(asking, w.Ledger, page, given, false); err != nil {
+		return fmt.Errorf("the ledger gave no cursor for the page: %v", err) //nolint:errorlint // If the page is undone, the request's cursor need not be.
+	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strconv"
@@ -56,7 +57,7 @@ func (w *Wallet) Feed(ctx context.Context, key chain.Key, cursor string, style F
 			w.note("Waiting, since %v", err)
 		case !more && !style.Follow:
 			if listed == 0 {
-				w.note("There is nothing to list, up to block %s.", cursor)
+				w.note("There is nothing to list, up to block %d.", api.PositionOf(cursor).Height)
 			}
 			return nil
 		}
@@ -92,7 +93,7 @@ func (w *Wallet) feedPage(ctx context.Context, key chain.Key, cursor *string, em
 		if err := emit(e); err != nil {
 			return false, err
 		}
-		*cursor = e.Cursor
+		*cursor = cmp.Or(e.Resume, e.Cursor)
 	}
 	*cursor = answer.Cursor
 	return answer.More, nil

@@ -1,0 +1,125 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+)
+
+// images copies every disk at one instant.
+func (c *cluster) images() (disks []*vfs.MemFS) {
+	for _, m := range c.members {
+		disks = append(disks, copyOf(m.disk))
+	}
+	return disks
+}
+
+// restoreImages starts every replica on a copy of its image.
+func (c *cluster) restoreImages(disks []*vfs.MemFS, told bool) {
+	for _, m := range c.members {
+		m.stop()
+	}
+	for i, m := range c.members {
+		m.disk, m.cfg.Restored = copyOf(disks[i]), told
+	}
+	c.startAll()
+}
+
+// payAndList pays account 2, and returns its feed from a cursor.
+func (c *cluster) payAndList(amount uint64, cursor string) *api.FeedResponse {
+	c.t.Helper()
+	cl := c.dial()
+	_, err := cl.Send(c.ctx, secret(1), chain.Pay{To: account(2), Amount: amount})
+	must(c.t, err)
+	page, err := cl.Feed(c.ctx, &api.FeedRequest{Key: account(2).String(), Cursor: cursor})
+	must(c.t, err)
+	return page
+}
+
+// expectUndone checks that every replica refuses a cursor, and names one that it takes, between two heights.
+func (c *cluster) expectUndone(cursor string, least, most uint64) {
+	c.t.Helper()
+	for _, m := range c.members {
+		cl := c.dial(m)
+		_, err := cl.Feed(c.ctx, &api.FeedRequest{Key: account(2).String(), Cursor: cursor})
+		undone := api.UndoneIn(err)
+		if undone == nil || undone.Height < least || undone.Height > most {
+			c.t.Fatalf("%s answers the cursor %s with %v, and should go back to between %d and %d", m.name, cursor, err, least, most)
+		}
+		_, err = cl.Feed(c.ctx, &api.FeedRequest{Key: account(2).String(), Cursor: undone.BackTo})
+		must(c.t, err)
+	}
+}
+
+// A cursor was good again once the restored chain had its height, and the feed left out all that lay between (bug 2020).
+func TestACursorOfUndoneBlocksIsRefusedForGood(t *testing.T) {
+	for name, told := range map[string]bool{"the replicas are told": true, "they are not": false} {
+		simulateCase(t, name, func(t *testing.T) {
+			c := startCluster(t, 5, testConstants())
+			kept := c.payAndList(1, "")
+			c.awaitBlocks(3)
+			images := c.images()
+			lost := c.payAndList(2, kept.Cursor)
+			parted := lost.Events[0].At.Height - 1
+			c.awaitBlocks(20)
+			lost = c.payAndList(3, lost.Cursor)
+			undone := []string{lost.Cursor, lost.Events[0].Resume, lost.Events[0].Cursor}
+			if told {
+				undone = append(undone, fmt.Sprint(lost.Height))
+			}
+
+			c.restoreImages(images, told)
+			c.expectUndone(lost.Cursor, kept.Height, parted)
+			if page := c.payAndList(4, fmt.Sprint(kept.Height)); len(page.Events) != 1 || page.Events[0].Received != 4 {
+				t.Fatalf("after a bare height that stands comes %v", page)
+			}
+			c.blocks(c.dial(), lost.Height+5)
+			c.expectUndone(lost.Cursor, kept.Height, parted)
+			for _, cursor := range undone {
+				c.expectUndone(cursor, 0, parted)
+			}
+			second := c.payAndList(5, kept.Events[0].Cursor)
+
+			c.restoreImages(images, told)
+			c.blocks(c.dial(), second.Height+5)
+			for _, cursor := range append(undone, second.Cursor, second.Events[1].Cursor) {
+				c.expectUndone(cursor, 0, parted)
+			}
+			cl := c.dial()
+			if _, err := cl.History(c.ctx, kept.Cursor); err != nil {
+				t.Errorf("a block that stands: %v", err)
+			}
+			now, err := cl.History(c.ctx, second.Cursor)
+			if !errors.Is(err, client.ErrUndone) {
+				t.Errorf("a block that is undone: %v", err)
+			}
+			same, err := cl.CursorAt(c.ctx, now, lost.Height)
+			must(t, err)
+			if page := c.payAndList(6, same); len(page.Events) != 1 {
+				t.Errorf("after the new block %d comes %v", lost.Height, page)
+			}
+		})
+	}
+}
+
+func TestEveryCursorOutlastsAnOutageThatLosesNothing(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		c := startCluster(t, 5, testConstants())
+		for _, told := range []bool{false, true} {
+			page := c.payAndList(1, "")
+			last := page.Events[len(page.Events)-1]
+			c.restoreImages(c.images(), told)
+			for i, cursor := range []string{page.Cursor, last.Resume, last.Cursor, fmt.Sprint(page.Height)} {
+				if next := c.payAndList(2, cursor); len(next.Events) != i+1 {
+					t.Errorf("after %s come %d events of %d", cursor, len(next.Events), i+1)
+				}
+			}
+		}
+	})
+}
