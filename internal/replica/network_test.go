@@ -33,6 +33,7 @@ func simulate(t *testing.T, test func(*testing.T)) {
 	t.Parallel()
 	simnet.Test(t, func(t *testing.T) {
 		markSimulated(t)
+		failOnLeftovers(t)
 		test(t)
 	})
 }

@@ -74,8 +74,19 @@ func (a *Service) gather(ctx context.Context, request *api.AttestRequest, signed
 			replies <- reply{answer.GetReceipt(), err}
 		}()
 	}
-	for failures, pruned := 0, 0; len(signed.Signatures) <= a.Replicas/2; {
-		theirs := <-replies
+	for awaited, pruned := len(peers.IDs), 0; len(signed.Signatures) <= a.Replicas/2; awaited-- {
+		switch {
+		case a.Replicas-pruned <= a.Replicas/2:
+			return connect.NewError(connect.CodeOutOfRange, errors.New("too many replicas have pruned those blocks for a majority to sign"))
+		case awaited == 0: // The fact may have moved on between two answers.
+			return noMajority()
+		}
+		var theirs reply
+		select {
+		case theirs = <-replies:
+		case <-ctx.Done():
+			return noMajority()
+		}
 		for _, c := range theirs.GetRoster() {
 			if !slices.ContainsFunc(signed.Roster, func(known *api.Certificate) bool { return proto.Equal(known, c) }) {
 				signed.Roster = append(signed.Roster, c)
@@ -83,17 +94,13 @@ func (a *Service) gather(ctx context.Context, request *api.AttestRequest, signed
 		}
 		if maps.Equal(theirs.GetStatement(), signed.Statement) {
 			signed.Signatures = append(signed.Signatures, theirs.Signatures...)
-			continue
-		}
-		if failures++; connect.CodeOf(theirs.err) == connect.CodeOutOfRange {
+		} else if connect.CodeOf(theirs.err) == connect.CodeOutOfRange {
 			pruned++
-		}
-		switch {
-		case a.Replicas-pruned <= a.Replicas/2:
-			return connect.NewError(connect.CodeOutOfRange, errors.New("too many replicas have pruned those blocks for a majority to sign"))
-		case failures+len(signed.Signatures) == a.Replicas: // The fact may have moved on between two answers.
-			return connect.NewError(connect.CodeUnavailable, errors.New("no majority of the replicas has signed; ask again"))
 		}
 	}
 	return nil
+}
+
+func noMajority() error {
+	return connect.NewError(connect.CodeUnavailable, errors.New("no majority of the replicas has signed; ask again"))
 }
