@@ -7,8 +7,6 @@ import (
 	"math"
 	"strconv"
 	"strings"
-
-	"connectrpc.com/connect"
 )
 
 const (
@@ -88,35 +86,4 @@ func ParseCursor(cursor string) (Position, Stamp, error) {
 		return Position{}, Stamp{}, ErrBadCursor
 	}
 	return p, Stamp{numbers[2], numbers[3]}, nil
-}
-
-// Sentence says what has happened, and what to do.
-func (u *Undone) Sentence() string {
-	what := "the ledger has been restored, and has lost the block of this cursor"
-	if u.Doubtful {
-		what = "this cursor names no history, and may be of a block that a restore of the ledger has lost"
-	}
-	return fmt.Sprintf("undone: %s; take back what came after block %d, and go on from the cursor %s", what, u.Height, u.BackTo)
-}
-
-// Refusal is the error with which Feed says so.
-func (u *Undone) Refusal() error {
-	refusal := connect.NewError(connect.CodeInvalidArgument, errors.New(u.Sentence()))
-	if detail, err := connect.NewErrorDetail(u); err == nil {
-		refusal.AddDetail(detail)
-	}
-	return refusal
-}
-
-// UndoneIn is the inverse of Refusal. It is nil for any other error.
-func UndoneIn(err error) *Undone {
-	if refusal, ok := errors.AsType[*connect.Error](err); ok {
-		for _, detail := range refusal.Details() {
-			value, _ := detail.Value() // One that cannot be read is no Undone.
-			if undone, ok := value.(*Undone); ok {
-				return undone
-			}
-		}
-	}
-	return nil
 }

@@ -22,6 +22,7 @@ const feedPause = 500 * time.Millisecond
 
 // FollowFeed yields the pages of an account's feed after a cursor, and then each new one. Store a page's Cursor together with what its events
 // have done. A page may have no events. After a failure it yields the error and asks again, unless ctx is over or EndsFeed is true of it.
+// After a restore that has undone its cursor, it ends with an *UndoneError.
 func FollowFeed(ctx context.Context, source FeedSource, key chain.Key, cursor string) iter.Seq2[*api.FeedResponse, error] {
 	return func(yield func(*api.FeedResponse, error) bool) {
 		for cursor := cursor; ; {
@@ -51,5 +52,5 @@ func FollowFeed(ctx context.Context, source FeedSource, key chain.Key, cursor st
 func EndsFeed(err error) bool {
 	code := connect.CodeOf(err)
 	return errors.Is(err, ErrGap) || errors.Is(err, ErrPruned) && !errors.Is(err, ErrUnheard) || errors.Is(err, ErrOtherChain) || errors.Is(err, ErrGateway) ||
-		code == connect.CodeInvalidArgument || code == connect.CodeFailedPrecondition || code == connect.CodeDataLoss
+		code == connect.CodeInvalidArgument || code == connect.CodeFailedPrecondition || code == connect.CodeDataLoss || code == connect.CodeNotFound
 }

@@ -9,6 +9,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
@@ -19,11 +20,16 @@ var ErrPruned = errors.New("that may be older than the history that these replic
 // ErrUnheard comes with ErrPruned if some replica did not say what it keeps. That one may have the answer when it is back.
 var ErrUnheard = errors.New("not every replica has answered")
 
+// ErrOlderElsewhere comes with ErrUnheard, unless the replicas know that none of them keeps more.
+var ErrOlderElsewhere = errors.New("some may keep older blocks")
+
 func isPruned(err error) bool { return connect.CodeOf(err) == connect.CodeOutOfRange }
 
 func explainPruned(said error, unheard int) error {
 	coded, _ := errors.AsType[*connect.Error](said)
-	if unheard > 0 {
+	if unheard > 0 && api.IsOlderElsewhere(said) {
+		return fmt.Errorf("%w (%s); %w, and %w", ErrPruned, coded.Message(), ErrUnheard, ErrOlderElsewhere)
+	} else if unheard > 0 {
 		return fmt.Errorf("%w (%s); %w", ErrPruned, coded.Message(), ErrUnheard)
 	}
 	return fmt.Errorf("%w (%s)", ErrPruned, coded.Message())

@@ -82,6 +82,7 @@ func (r *Replica) scrape(s *scrape.Readings) {
 	r.applied.Look(func(l *ledger.Ledger) { scrapeLedger(s, l) })
 	scrapeConsensus(s, r.member.Status())
 	scrapeDisk(s, r.disk())
+	s.Flag("references_blocked", "Whether lost blocks keep it from taking any move with a new reference.", r.references.Blocked())
 	scrapeSeats(s, &r.seats.Counts)
 	if r.seats.Probes != nil {
 		link := r.seats.Probes.Verdict()

@@ -19,6 +19,25 @@ func (a *Archive) Gaps() []Range {
 	return a.gaps.without(Range{1, a.KeptFrom() - 1})
 }
 
+// Excuse says that the ledger as a whole has let go of the blocks before a height. If all the gaps lie there, they count as pruned from now on.
+func (a *Archive) Excuse(before uint64) {
+	if floor := a.Floor(); floor <= before && a.excused.Swap(floor) < floor {
+		a.poke()
+	}
+}
+
+// Begins is where the archive's history starts. A gap that comes first, or that was pruned on purpose, lies before that, whatever
+// older blocks have come back. Any other gap is a loss within the history, and only then is this below the floor.
+func (a *Archive) Begins() uint64 {
+	first := a.KeptFrom()
+	for _, gap := range a.Gaps() {
+		if gap.First <= first || gap.Last < a.notes.pruned.Load() {
+			first = max(first, gap.Last+1)
+		}
+	}
+	return first
+}
+
 // hearing is what came of asking every peer for some blocks.
 type hearing struct {
 	floor   uint64 // the highest that a peer named

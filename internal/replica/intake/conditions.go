@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
+	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/replica/leader"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
@@ -79,9 +81,27 @@ func (in *Service) recallReference(ctx context.Context, e chain.Entry, height ui
 	if saved.Height > height { // The index may have outlived that block, and an accepted loss may have given it up.
 		return in.recallReference(ctx, e, saved.Height)
 	}
-	receipt := chain.Receipt{ID: saved.ID, Reason: chain.Duplicate, Height: saved.Height, Salt: saved.Salt}
-	if saved.Intent != e.Intent() {
-		receipt = chain.Receipt{Reason: chain.ReferenceTaken}
+	receipt, err := in.answerRival(ctx, e, saved)
+	return leader.Decision{Height: height, Receipts: []chain.Receipt{receipt}}, err == nil, err
+}
+
+// answerRival answers a move, given the newest that is saved under its reference.
+func (in *Service) answerRival(ctx context.Context, e chain.Entry, saved archive.Move) (chain.Receipt, error) {
+	same := saved.Intent == e.Intent()
+	// The move may have been saved itself, before its reference was forgotten and used again.
+	if earliest := applied.Earliest(in.Constants, e.Expiry); earliest < saved.Height {
+		own, err := in.Applied.Archive.HeightOf(e.ID(in.Chain), earliest)
+		if own > 0 && own <= saved.Height || err != nil && !same {
+			return chain.Receipt{Reason: chain.Duplicate, Height: own}, err
+		}
 	}
-	return leader.Decision{Height: max(height, saved.Height), Receipts: []chain.Receipt{receipt}}, true, nil
+	if same {
+		return chain.Receipt{ID: saved.ID, Reason: chain.Duplicate, Height: saved.Height, Salt: saved.Salt}, nil
+	}
+	// "reference_taken" is final, so every replica must remember the other move for as long as this one can be saved.
+	remembered, err := in.References.Remembered(ctx)
+	if e.Expiry > saved.Height+remembered {
+		return chain.Receipt{Reason: chain.ReferenceForgotten}, err
+	}
+	return chain.Receipt{Reason: chain.ReferenceTaken}, err
 }

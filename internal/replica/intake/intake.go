@@ -134,14 +134,18 @@ var errUndecided = errors.New("an earlier copy of the move may still be waiting"
 
 // reconcile corrects the decision on a second copy, of which the sender knows nothing. A move may
 // have been refused only because the first copy was applied. The archive has the decision's block.
+// Such a move is a duplicate: the ledger that screened it may have been old, so an earlier call may have saved it.
 func (in *Service) reconcile(f *item) error {
 	for i, id := range f.Ids {
+		if f.Receipts[i].Reason == chain.OK {
+			continue
+		}
 		height, err := in.Applied.Archive.HeightOf(id, f.screened+1)
 		if err != nil {
 			return err
 		}
 		if height > f.screened {
-			f.Receipts[i] = chain.Receipt{Reason: chain.OK, Height: height}
+			f.Receipts[i] = chain.Receipt{Reason: chain.Duplicate, Height: height}
 		} else if f.Receipts[i].Reason == chain.Busy {
 			return errUndecided
 		}

@@ -37,11 +37,14 @@ func (q *Service) Feed(ctx context.Context, request *api.FeedRequest) (*api.Feed
 	query, err := feedQuery(request, floor, blocks.head)
 	if pruned, ok := errors.AsType[archive.Pruned](err); ok {
 		pruned.Gap = q.Applied.Archive.Below(blocks.floor).Gap // A feed's floor lies above the archive's, with no gap between them.
-		return nil, pruned
+		return nil, api.NewPruned(pruned.Error(), q.References.OlderElsewhere())
 	} else if err != nil {
 		return nil, err
 	}
-	answer := &api.FeedResponse{Height: blocks.head, Floor: floor, Era: blocks.eraOf(blocks.head), CustomGuest: q.Applied.HadCustomGuest()}
+	answer := &api.FeedResponse{
+		Height: blocks.head, Era: blocks.eraOf(blocks.head), CustomGuest: q.Applied.HadCustomGuest(),
+		Floor: floor, OlderElsewhere: account != nil && q.References.OlderElsewhere(),
+	}
 	if answer.Cursor, err = blocks.endOf(blocks.head); err != nil || account == nil {
 		return answer, err
 	}

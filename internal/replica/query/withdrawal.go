@@ -61,7 +61,7 @@ func (q *Service) Withdrawals(ctx context.Context, request *api.WithdrawalsReque
 	if err != nil {
 		return nil, err
 	}
-	answer.More, answer.Floor = len(list) > limit, q.Applied.Archive.Floor()
+	answer.More, answer.Floor, answer.OlderElsewhere = len(list) > limit, q.Applied.Archive.Floor(), q.References.OlderElsewhere()
 	for _, w := range list[:min(len(list), limit)] {
 		described, err := q.describeWithdrawal(now, w)
 		if err != nil {

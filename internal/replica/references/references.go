@@ -7,13 +7,11 @@ package references
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
-	"net/http"
+	"math"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -21,17 +19,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
-	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
-	"github.com/kestrel-bridge/kestrel/internal/replica/peerport"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
-	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
-)
-
-const (
-	retentionPath = "/retention/1"
-	// AskEvery is how often each peer is asked.
-	AskEvery          = 2 * time.Second
-	retentionPatience = 5 * time.Second
 )
 
 // Index searches a replica's archive. It is safe for concurrent use.
@@ -41,77 +29,58 @@ type Index struct {
 	Replicas  int
 	Patience  time.Duration // It is how long a call waits for the peers after a start.
 
-	retentions peerRetentions
+	retentions peerRetentions // Each is that peer's own word. Only those may shorten a search.
+	reported   peerRetentions // It has those too, and for each other peer what a third has heard.
+	impatient  atomic.Bool    // A call has waited for the peers in vain.
 }
 
-// peerRetentions is how many blocks each peer last said that it keeps.
-type peerRetentions struct {
-	mu     sync.Mutex
-	blocks map[consensus.ID]uint64
-	count  wait.Latest[int] // of the peers that have said
-}
-
-func (p *peerRetentions) hear(peer consensus.ID, blocks uint64) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.blocks == nil {
-		p.blocks = map[consensus.ID]uint64{}
-	}
-	p.blocks[peer] = blocks
-	p.count.Set(len(p.blocks))
-}
-
-func (p *peerRetentions) heard() int {
-	count, _ := p.count.Get()
-	return count
-}
-
-// ofMajority is the most blocks that a majority keeps, if the peers that have not said keep so many.
-func (p *peerRetentions) ofMajority(replicas int, own, unheard uint64) uint64 {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	all := append(make([]uint64, 0, replicas), own)
-	for _, blocks := range p.blocks {
-		all = append(all, blocks)
-	}
-	for len(all) < replicas {
-		all = append(all, unheard)
-	}
-	slices.Sort(all)
-	return all[(replicas-1)/2]
-}
-
-// keptBlocks is how many blocks up to a height this replica's history spans. That is less than the retention if this has
-// just been made longer, or old blocks have been given up. A gap within the history does not shorten it, so until the operator
+// span is how many blocks up to a height this replica's history spans. That is less than the retention if this has
+// just been made longer, or old blocks have been given up. A loss within the history does not shorten it, so until the operator
 // gives that up, the replica takes no new reference.
-func (x *Index) keptBlocks(height uint64) uint64 {
-	blocks := min(x.Applied.Retention.Span(x.Constants), applied.DefaultRetention.Span(x.Constants))
-	oldest := x.Applied.Archive.KeptFrom()
-	if gaps := x.Applied.Archive.Gaps(); len(gaps) > 0 && gaps[0].First <= oldest {
-		oldest = max(oldest, gaps[0].Last+1)
-	}
-	if oldest > 1 {
+func (x *Index) span(height uint64) uint64 {
+	blocks := x.Applied.Retention.Span(x.Constants)
+	if oldest := x.Applied.Archive.Begins(); oldest > 1 {
 		return min(blocks, height+1-min(oldest, height+1))
 	}
 	return blocks
 }
 
+// memory is for how many blocks the ledger remembers a reference, given what some peers keep, and if the others keep so many.
+func (x *Index) memory(height uint64, peers *peerRetentions, unheard uint64) uint64 {
+	return max(min(peers.ofMajority(x.Replicas, x.span(height), unheard), applied.DefaultRetention.Span(x.Constants)), x.Constants.MoveLifetime)
+}
+
 // Remembered is for how many blocks every replica remembers a reference, at least. The ledger's own memory needs no archive.
-// After a start it waits for a majority to say what it keeps. Those peers have just answered the boot gate, so that takes a round trip.
+// After a start it waits until no further peer's word could change that. Peers pass on what they have heard, so that takes
+// a round trip even if some are down. If it takes longer than Patience, a majority's word must do.
 func (x *Index) Remembered(ctx context.Context) (uint64, error) {
-	if enough := func(peers int) bool { return peers >= x.Replicas/2 }; !enough(x.retentions.heard()) {
-		ctx, cancel := context.WithTimeout(ctx, x.Patience)
+	enough := func(peers int) bool {
+		height := x.Applied.Height()
+		return x.memory(height, &x.reported, 0) == x.memory(height, &x.reported, math.MaxUint64) || x.impatient.Load() && peers >= x.Replicas/2
+	}
+	if !enough(x.reported.heard()) {
+		patient, cancel := context.WithTimeout(ctx, x.Patience)
 		defer cancel()
-		if daemon.Aside(ctx, func() error { return x.retentions.count.Await(ctx, enough) }) != nil {
+		if daemon.Aside(ctx, func() error { return x.reported.count.Await(patient, enough) }) != nil {
+			x.impatient.Store(true)
+		}
+		if !enough(x.reported.heard()) {
 			return 0, connect.NewError(connect.CodeUnavailable, errors.New("the replica has yet to hear how many blocks its peers keep"))
 		}
 	}
-	return max(x.retentions.ofMajority(x.Replicas, x.keptBlocks(x.Applied.Height()), 0), x.Constants.MoveLifetime), nil
+	return x.memory(x.Applied.Height(), &x.reported, 0), nil
+}
+
+// OlderElsewhere reports whether some peer may keep blocks below this replica's floor.
+func (x *Index) OlderElsewhere() bool {
+	floor := x.Applied.Archive.Floor()
+	own, others := x.Applied.Height()+1-floor, x.reported.all()
+	return floor > 1 && (len(others) < x.Replicas-1 || slices.ContainsFunc(others, func(r report) bool { return r.Blocks > own }))
 }
 
 // Searched is how many blocks this replica must search before it says that a reference is new.
 func (x *Index) Searched(height uint64) uint64 {
-	return max(x.retentions.ofMajority(x.Replicas, x.keptBlocks(height), applied.DefaultRetention.Span(x.Constants)), x.Constants.MoveLifetime)
+	return x.memory(height, &x.retentions, math.MaxUint64)
 }
 
 // Find looks in the blocks for which the ledger remembers references, up to a height that the archive has reached.
@@ -120,34 +89,25 @@ func (x *Index) Find(sender chain.Key, reference chain.ReferenceHash, height uin
 	m, found, err := x.Applied.Archive.MoveByReference(sender, reference, height+1-min(x.Searched(height), height))
 	// A client gives up if every replica says "pruned". So that is said only of a retention that is known to be shorter than the majority's.
 	if below, ok := errors.AsType[archive.Pruned](err); ok && (below.Gap || !heardAll) {
-		err = fmt.Errorf("it cannot yet tell whether the reference is new (%s): %w", below.Error(), archive.ErrIncomplete)
+		err = unsure{below}
 	}
 	return m, found, err
 }
 
-// Run asks each peer what it keeps, on a goroutine of its own, so that none can hold up another's answer.
-func (x *Index) Run(ctx context.Context, peers peerport.Peers) error {
-	var asking sync.WaitGroup
-	for _, peer := range peers.IDs {
-		asking.Go(func() {
-			for pause := time.Duration(0); wait.For(ctx, pause); {
-				var blocks uint64
-				err := peers.Get(ctx, peer, retentionPath, retentionPatience, func(from io.Reader) error { return binary.Read(from, binary.LittleEndian, &blocks) })
-				pause = min(time.Duration(x.Constants.BlockTime), AskEvery) // Package consensus logs a peer that cannot be reached.
-				if err == nil {
-					x.retentions.hear(peer, blocks)
-					pause = AskEvery
-				}
-			}
-		})
+// unsure is archive.ErrIncomplete with its true cause.
+type unsure struct{ below archive.Pruned }
+
+func (unsure) Unwrap() error { return archive.ErrIncomplete }
+
+func (u unsure) Error() string {
+	if u.below.Gap {
+		return fmt.Sprintf("it cannot tell whether the reference is new, until its operator restores some lost blocks or gives them up (%v)", u.below)
 	}
-	asking.Wait()
-	return nil
+	return fmt.Sprintf("it cannot yet tell whether the reference is new (%v)", u.below)
 }
 
-// Mount has the handler of the peers' port say what this replica keeps.
-func (x *Index) Mount(mux *http.ServeMux) { mux.HandleFunc("GET "+retentionPath, x.serveRetention) }
-
-func (x *Index) serveRetention(w http.ResponseWriter, _ *http.Request) {
-	_ = binary.Write(w, binary.LittleEndian, x.keptBlocks(x.Applied.Height())) // The peer asks again.
+// Blocked reports whether a loss within its history keeps this replica from taking any new reference.
+func (x *Index) Blocked() bool {
+	floor, height := x.Applied.Archive.Floor(), x.Applied.Height()
+	return x.Applied.Archive.Begins() < floor && height+1-floor < x.Searched(height)
 }

@@ -43,11 +43,11 @@ func TestAStartDoesNotShortenTheStatedMemoryOfReferences(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := replicatest.Genesis(t, replicatest.Constants())
 		r, kept := &Index{Applied: replicatest.Open(t, vfs.NewMem(), g), Constants: g.Constants, Replicas: 5, Patience: 4 * time.Second}, applied.DefaultRetention.Span(g.Constants)
-		r.retentions.hear(2, kept)
+		r.hear(2, kept)
 		if stated, err := r.Remembered(t.Context()); connect.CodeOf(err) != connect.CodeUnavailable {
 			t.Errorf("with one peer's word it gives %d, %v", stated, err)
 		}
-		time.AfterFunc(time.Second, func() { r.retentions.hear(3, kept) })
+		time.AfterFunc(time.Second, func() { r.hear(3, kept) })
 		if stated, err := r.Remembered(t.Context()); err != nil || stated != kept {
 			t.Errorf("it gives %d, %v, and every replica keeps %d blocks", stated, err, kept)
 		}

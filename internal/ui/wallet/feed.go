@@ -26,6 +26,16 @@ type FeedStyle struct {
 // followPause is how long a feed that has reached the newest block waits before it asks again.
 const followPause = 500 * time.Millisecond
 
+// PartialError says that a list may lack its oldest part, which a replica that did not answer may have.
+type PartialError struct{ Floor uint64 }
+
+func (e *PartialError) Error() string {
+	return fmt.Sprintf("the list lacks what came before block %d, and a replica that may keep that was not heard; ask again when it is back, or use --after", e.Floor)
+}
+
+// ExitCode tells a script that the answer is not known.
+func (*PartialError) ExitCode() int { return 4 }
+
 // Feed reports all that has touched an account after a cursor, oldest first.
 // The watchers may be strangers, so the events are the ledger's, and a verdict is one that they all give.
 // If any are named, it stops at an event that they do not judge, lest a script pass over a deposit.
@@ -36,7 +46,7 @@ func (w *Wallet) Feed(ctx context.Context, key chain.Key, cursor string, style F
 		}
 	}
 	listed, answered, failing := 0, false, false
-	var unwritten error
+	var unwritten, partial error
 	emit := func(e *api.Event) error {
 		if listed++; style.CSV {
 			unwritten = sheet.Write(w.Out, eventRow(e)...)
@@ -46,18 +56,25 @@ func (w *Wallet) Feed(ctx context.Context, key chain.Key, cursor string, style F
 		return unwritten
 	}
 	for {
-		more, err := w.feedPage(ctx, key, &cursor, emit)
+		fromFloor := cursor == ""
+		page, err := w.feedPage(ctx, key, &cursor, emit)
+		if fromFloor && cursor != "" && page.GetOlderElsewhere() {
+			partial = &PartialError{page.Floor}
+		}
+		more := err == nil && page.More
 		answered = answered || err == nil || listed > 0
 		switch {
 		case style.Follow && ctx.Err() != nil:
-			return nil
+			return partial
 		case err != nil && (!style.Follow || !answered || unwritten != nil || client.EndsFeed(err)):
 			return err
 		case err != nil && !failing:
 			w.note("Waiting, since %v", err)
+		case err == nil && !more && partial != nil:
+			return partial
 		case !more && !style.Follow:
 			if listed == 0 {
-				w.note("There is nothing to list, up to block %d.", api.PositionOf(cursor).Height)
+				w.note("There is nothing to list, up to block %d. To go on from there, use --after %s", api.PositionOf(cursor).Height, cursor)
 			}
 			return nil
 		}
@@ -67,16 +84,16 @@ func (w *Wallet) Feed(ctx context.Context, key chain.Key, cursor string, style F
 	}
 }
 
-// feedPage moves the cursor past all that it has emitted, even if it then fails.
-func (w *Wallet) feedPage(ctx context.Context, key chain.Key, cursor *string, emit func(*api.Event) error) (more bool, _ error) {
+// feedPage moves the cursor past all that it has emitted, and returns the page, even if it then fails.
+func (w *Wallet) feedPage(ctx context.Context, key chain.Key, cursor *string, emit func(*api.Event) error) (*api.FeedResponse, error) {
 	request := &api.FeedRequest{Key: key.String(), Cursor: *cursor}
 	answer, err := askOf(ctx, w, w.Ledger.Feed, request)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	if answer.CustomGuest && len(w.Watchers) > 0 {
 		if err := w.addChanges(ctx, request, answer); err != nil {
-			return false, fmt.Errorf("what Kestrel did to the account is not known: %w; to list only what the ledger knows, use --watchers=", err)
+			return answer, fmt.Errorf("what Kestrel did to the account is not known: %w; to list only what the ledger knows, use --watchers=", err)
 		}
 	}
 	if *cursor == "" && answer.Floor > 1 {
@@ -86,21 +103,21 @@ func (w *Wallet) feedPage(ctx context.Context, key chain.Key, cursor *string, em
 		if e.Unjudged() && len(w.Watchers) > 0 {
 			v := w.askVerdict(ctx, e.Move.Message)
 			if v.unknown != nil {
-				return false, fmt.Errorf("the verdict on the %s at %s is not known: %w; to go past it, use --after %[2]s, or --watchers=", e.Move.Kind, e.Cursor, v.unknown)
+				return answer, fmt.Errorf("the verdict on the %s at %s is not known: %w; to go past it, use --after %[2]s, or --watchers=", e.Move.Kind, e.Cursor, v.unknown)
 			}
 			e.Judge(key, v.answer)
 		}
 		if err := emit(e); err != nil {
-			return false, err
+			return answer, err
 		}
 		*cursor = cmp.Or(e.Resume, e.Cursor)
 	}
 	*cursor = answer.Cursor
-	return answer.More, nil
+	return answer, nil
 }
 
 var eventColumns = []string{
-	"height", "time", "kind", "id", "sender", "to", "amount", "received", "sent", "ledger_in", "ledger_out", "verdict", "reference", "cursor", "tag",
+	"height", "time", "kind", "id", "sender", "to", "amount", "received", "sent", "ledger_in", "ledger_out", "verdict", "reference", "cursor", "tag", "resume",
 }
 
 // eventRow has money in dollars.
@@ -118,7 +135,7 @@ func eventRow(e *api.Event) []string {
 	for _, cents := range []uint64{m.GetAmount(), e.Received, e.Sent, e.LedgerIn, e.LedgerOut} {
 		row = append(row, receipt.Dollars(cents))
 	}
-	return append(row, verdict, m.GetReference(), e.Cursor, m.GetTag())
+	return append(row, verdict, m.GetReference(), e.Cursor, m.GetTag(), e.Resume)
 }
 
 func kindOf(e *api.Event) string {
