@@ -74,10 +74,10 @@ groups:
         expr: kestrel_validator_stake_short == 1
         labels: {severity: page}
         annotations:
-          summary: An amendment will raise the bond above the stake of {{ $labels.instance }}, which could then make no claim. Run kestrel bond.
+          summary: The stake of {{ $labels.instance }} is below the bond that is announced or in force. Run kestrel bond.
           description: >-
-            An amendment has been announced whose bond is above the seat's stake. With the owner's key, run kestrel bond before the notice
-            ends.
+            A seat whose stake is below the bond can make no claim. With the owner's key, run kestrel bond. If the validator is still ready, the
+            bond has only been announced, and there is time until the notice ends. If not, it is defending nothing.
 
       - alert: ValidatorTooOld
         expr: kestrel_validator_too_old == 1
@@ -279,6 +279,16 @@ groups:
           description: >-
             A replica has lacked blocks within its retention for three hours, and no other has them. Restore them, or give them up
             (docs/runbook.md#giving-up-a-block). That is also needed after a retention is made longer.
+
+      - alert: ReferencesBlocked
+        expr: kestrel_ledger_references_blocked > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} takes no named payment, since it has lost blocks that no replica has. Restore them from a backup, or set keep_from."
+          description: >-
+            A lost block may hold any reference, so no command can pay until the block is restored or given up
+            (docs/runbook.md#giving-up-a-block).
 
       - alert: DiskLost
         expr: kestrel_ledger_disk_lost == 1

@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -28,8 +29,14 @@ func (e evidence) alarm() error {
 	if len(e.deniedBy) > 0 {
 		return nil
 	}
+	if e.onlyHistory() {
+		return fmt.Errorf("%w: a false history has won epoch %d, though no false end has been found", ErrFalseConfirmed, e.epoch)
+	}
 	return audit.Lie{Epoch: e.epoch, Own: e.own, Confirmed: e.confirmed}
 }
+
+// onlyHistory reports whether the false claim is not known to differ from the true one in its end.
+func (e evidence) onlyHistory() bool { return e.own == e.confirmed }
 
 // lie names the false end that the evidence is about.
 func (e evidence) lie() chain.Hash { return nameLie(e.epoch, e.own, e.confirmed) }
@@ -44,6 +51,8 @@ func (e evidence) after(news seat.News, a agenda) evidence {
 	// A ledger that has been restored to before the lie denies it.
 	root, known := a.end(e.epoch)
 	switch {
+	case e.onlyHistory() && len(e.deniedBy) > 0: // A true end does not show that the lie has won again.
+		e.deniedBy = joined(e.deniedBy, news.Believed)
 	case known && root == e.confirmed:
 		e.raisedBy, e.deniedBy = joined(e.raisedBy, news.Believed), nil
 	case known, e.epoch > a.Confirmed, len(e.deniedBy) > 0:
@@ -80,22 +89,27 @@ type evidenceList []evidence
 // mostEvidence bounds an evidenceList. A thief's word takes one place, however often he gives it.
 const mostEvidence = 8
 
-// alarm returns that of the oldest evidence that stands, since the first lie is the one that an operator must look into.
-func (d evidenceList) alarm() error {
+// standing returns the evidence that an operator must look into: the first false end that stands, or else the first false history.
+func (d evidenceList) standing() (worst evidence, stands bool) {
 	for _, e := range d {
-		if err := e.alarm(); err != nil {
-			return err
+		if e.alarm() != nil && (!stands || worst.onlyHistory() && !e.onlyHistory()) {
+			worst, stands = e, true
 		}
+	}
+	return worst, stands
+}
+
+func (d evidenceList) alarm() error {
+	if e, stands := d.standing(); stands {
+		return e.alarm()
 	}
 	return nil
 }
 
-// lie names the false end that the alarm is about, if one stands.
+// lie names the false end that the alarm is about, if one stands. A false history does not count, so that it cannot hide a theft.
 func (d evidenceList) lie() (name chain.Hash, stands bool) {
-	for _, e := range d {
-		if e.alarm() != nil {
-			return e.lie(), true
-		}
+	if e, stands := d.standing(); stands && !e.onlyHistory() {
+		return e.lie(), true
 	}
 	return name, false
 }
@@ -111,9 +125,9 @@ func (d evidenceList) after(news seat.News, a agenda) (kept evidenceList) {
 	return kept
 }
 
-// with adds evidence, unless an alarm stands. It takes the place of any that is denied by all who gave it.
+// with adds evidence, unless as grave an alarm stands. It takes the place of any that is denied by all who gave it.
 func (d evidenceList) with(found evidence) evidenceList {
-	if d.alarm() != nil {
+	if e, stands := d.standing(); stands && (found.onlyHistory() || !e.onlyHistory()) {
 		return d
 	}
 	withdrawn := func(e evidence) bool { return len(joined(slices.Clone(e.deniedBy), e.raisedBy)) == len(e.deniedBy) }

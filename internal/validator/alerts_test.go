@@ -73,3 +73,20 @@ func TestAlertsPassPromtool(t *testing.T) {
 		t.Fatalf("%v\n%s", err, out)
 	}
 }
+
+// Bug 2079.
+func TestTakesAsLongARequestAsAReplica(t *testing.T) {
+	play(t, func(w *world) {
+		port, err := daemon.NewPort(daemon.Public{}, slog.New(slog.DiscardHandler))
+		w.must(err)
+		handler := w.startAfresh().Handler(port)
+		for size, taken := range map[int]bool{96 << 10: true, 96<<10 + 1: false} {
+			body := strings.NewReader("{}" + strings.Repeat(" ", size-2))
+			answer, request := httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/kestrel.v1.Watcher/Status", body)
+			request.Header.Set("Content-Type", "application/json")
+			if handler.ServeHTTP(answer, request); (answer.Code == http.StatusOK) != taken {
+				w.Errorf("it answers %d bytes with %s", size, answer.Body)
+			}
+		}
+	})
+}

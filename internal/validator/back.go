@@ -14,39 +14,57 @@ func (h holdings) lineage(a agenda) (truths []*truth) {
 	return truths
 }
 
-// uncovered returns how much more Kestrel owes after some pending epochs than the escrow holds, given the last such figure.
-// It is never above 0 unless the guest has made money, or a lie has been paid. Later deposits can hide as much as they add.
-func uncovered(last uint64, a agenda, truths []*truth) uint64 {
-	if len(truths) == 0 {
-		return last
+// owed returns what Kestrel owes after the last epoch that has been executed: its balances, and all pages that are unpaid.
+func (h holdings) owed(a agenda, last uint64) (sum uint64, known bool) {
+	if h.states[last] == nil {
+		return 0, false
 	}
-	owed := truths[len(truths)-1].balances
-	for _, t := range truths {
-		owed = audit.Add(owed, t.due)
+	sum = h.states[last].balances
+	for epoch := last; epoch > a.Paid; epoch-- {
+		end := h.states[epoch]
+		if end == nil {
+			return 0, false
+		}
+		for page, due := range end.dues {
+			if epoch > a.Confirmed || epoch > a.Paid+1 || a.Owed.Has(page) {
+				sum = audit.Add(sum, due)
+			}
+		}
 	}
-	short := owed - min(owed, a.Escrow)
-	if a.Paid < a.Confirmed { // The escrow still holds some unknown part of what those epochs pay.
-		return max(last, short)
+	return sum, true
+}
+
+// weighEscrow works out how much more Kestrel owes than the escrow holds, and reports whether that is known to be nothing. It is
+// never above 0 unless the guest has made money, or a lie has been paid. Later deposits can hide as much as they add.
+func (f *follower) weighEscrow(truths []*truth) (covered bool) {
+	a, last, c := f.agenda, f.uncovered, f.constants
+	if len(truths) > 0 {
+		c = &truths[0].constants
 	}
-	return short
+	if c == nil || !c.Continuous() {
+		return false
+	}
+	owed, known := f.owed(a, a.Confirmed+uint64(len(truths)))
+	if known {
+		f.uncovered = owed - min(owed, a.Escrow)
+	}
+	if f.uncovered = max(f.uncovered, a.Shortfall); f.uncovered > 0 && last == 0 {
+		f.log.Error("ALARM: Kestrel owes more than the escrow holds, so no epoch is endorsed", "by", phrase.Dollars(f.uncovered))
+	}
+	return known && f.uncovered == 0
 }
 
 // back publishes the holdings, and then backs every pending epoch that it has executed, since the first question can come at once.
-// It endorses none while the escrow is short. Each then waits for its window, which gives people time to act.
+// It endorses none while the escrow may be short. Each then waits for its window, which gives people time to act.
 func (f *follower) back() {
 	truths := f.lineage(f.agenda)
-	if len(truths) > 0 && truths[0].constants.Continuous() {
-		last := f.uncovered
-		if f.uncovered = uncovered(last, f.agenda, truths); f.uncovered > 0 && last == 0 {
-			f.log.Error("ALARM: Kestrel owes more than the escrow holds, so no epoch is endorsed", "by", phrase.Dollars(f.uncovered))
-		}
-	}
+	covered := f.weighEscrow(truths)
 	f.publish()
 	backing := make([]seat.Executed, len(truths))
 	for i, t := range truths {
 		backing[i] = seat.Executed{
 			Epoch: t.inbox.Epoch, Terms: t.terms, Start: t.start, Inbox: t.inbox.Root, Span: t.claim.Span,
-			Endorse: t.constants.Continuous() && f.uncovered == 0,
+			Endorse: covered,
 		}
 	}
 	f.seat.BackEpochs(backing)

@@ -82,7 +82,8 @@ func (f *follower) endSearch() {
 // save writes the state after an epoch to the disk, if it is held and is not there yet.
 func (f *follower) save(epoch uint64) {
 	if held := f.states[epoch]; held != nil && !held.saved {
-		saved := *held
+		f.distrustUncompared(epoch) // The next process will not have those.
+		saved := *f.states[epoch]
 		saved.saved, f.states[epoch] = true, &saved
 		f.file(epoch, stateFile).Save(saved.records)
 	}
@@ -91,10 +92,12 @@ func (f *follower) save(epoch uint64) {
 // dropSpent lets go of the states after the base that neither the ledger needs, nor the run of a lacking epoch.
 // One that has yet to be compared with the ledger's stays, while there is room.
 func (f *follower) dropSpent(lacking []uint64) {
-	maps.DeleteFunc(f.states, func(epoch uint64, _ *state) bool {
+	for epoch := range f.states {
 		idle := epoch > f.base.epoch && !f.agenda.needs(epoch) && !slices.Contains(lacking, epoch+1)
-		return idle && (f.agenda.reaches(f.base.epoch) || len(f.states) > 2*chain.MaxUnpaid)
-	})
+		if idle && (f.agenda.reaches(f.base.epoch) || len(f.states) > 2*chain.MaxUnpaid) {
+			f.dropState(epoch)
+		}
+	}
 }
 
 // kept says which files are left on the disk: the states before one epoch, all from the base on, but no history from before the newest confirmed epoch.

@@ -36,7 +36,7 @@ func nameLie(epoch uint64, own, confirmed chain.StateRoot) chain.Hash {
 	return sha256.Sum256(evidence{epoch: epoch, own: own, confirmed: confirmed}.encode())
 }
 
-// check names one attempt to close a gap. It is of no more use once the newest head or the holdings name another.
+// check names one attempt to close a gap. It is of no more use once its heads have been retracted.
 type check struct {
 	trusted     uint64
 	retractions int
@@ -44,8 +44,9 @@ type check struct {
 
 // keepChecking starts or stops the check of the states from the base on, which is held. It reports whether that has yet to end.
 func (f *follower) keepChecking() (owed bool) {
-	if lie, stands := f.evidence.lie(); stands {
-		f.rebase(func(b basis) basis { return basis{b.trusted, lie} })
+	reported, stands := f.evidence.lie()
+	if stands {
+		f.rebase(f.base.epoch, func(b basis) basis { return basis{b.trusted, reported} })
 	}
 	wanted := check{f.trusted(f.base.epoch), f.news.Retractions}
 	// An alarm that an old key's retraction has made void was not cleared by an operator.
@@ -53,9 +54,11 @@ func (f *follower) keepChecking() (owed bool) {
 		f.excused = nil
 		f.raiseAlarm(lie.Epoch, lie.Own, lie.Confirmed)
 	}
-	owed = wanted.trusted > 0 && wanted != f.hopeless && f.alarm == nil
-	if f.stopCheck != nil && (!owed || wanted != f.check) {
+	owed = wanted.trusted > 0 && wanted != f.hopeless && !stands
+	// A check goes on though later epochs have been missed since, or on a long chain none might ever end.
+	if f.dropUndoneCheck(); !owed || wanted.trusted < f.check.trusted {
 		f.endCheck()
+		f.reached = nil
 	}
 	// A check does not count as lingering, so that a defence never waits for one.
 	if !owed || f.stopCheck != nil || f.checking.Load() {
@@ -63,11 +66,15 @@ func (f *follower) keepChecking() (owed bool) {
 	}
 	c := &checker{Validator: f.Validator, rulebook: f.rulebook, agenda: f.agenda}
 	older, lie := maps.Clone(f.states), f.states[f.base.epoch].lie
+	before := wanted.trusted
+	if r := f.reached; r != nil && r.upTo < before {
+		older[r.upTo], before = r.end, r.upTo+1
+	}
 	ctx, stop := context.WithCancel(f.ctx)
 	f.check, f.stopCheck = wanted, stop
 	f.checking.Store(true)
 	f.tasks.Go(func() {
-		found, err := c.checkUpTo(ctx, wanted.trusted, older)
+		found, err := c.checkUpTo(ctx, before, wanted.trusted, older)
 		found.from.lie = cmp.Or(lie, found.from.lie)
 		f.checking.Store(false)
 		wait.Wake(f.returned)
@@ -90,6 +97,14 @@ func (h holdings) trusted(from uint64) (newest uint64) {
 	return newest
 }
 
+// dropUndoneCheck ends a check whose heads have been retracted.
+func (f *follower) dropUndoneCheck() {
+	if f.check.retractions != f.news.Retractions {
+		f.endCheck()
+		f.reached = nil
+	}
+}
+
 func (f *follower) endCheck() {
 	if f.stopCheck != nil {
 		f.stopCheck()
@@ -106,7 +121,8 @@ func (f *follower) checked(c check, found finding, err error) {
 		f.log.Warn("cannot check all that it missed, so it takes a state on the ledger's word", "epoch", c.trusted, "error", err)
 	case found.lie == nil:
 		f.log.Info("checked the epochs that it had missed", "up_to", c.trusted)
-		f.rebase(func(b basis) basis {
+		f.reached = &found
+		f.rebase(f.base.epoch, func(b basis) basis {
 			if b.trusted != c.trusted {
 				return b
 			}
@@ -120,12 +136,12 @@ func (f *follower) checked(c check, found finding, err error) {
 	}
 }
 
-// rebase changes the basis of the base's state and of those after it, in memory and on the disk.
-func (f *follower) rebase(change func(basis) basis) {
+// rebase changes the basis of the states from one epoch on, in memory and on the disk.
+func (f *follower) rebase(from uint64, change func(basis) basis) {
 	for epoch, held := range f.states {
 		next := *held
 		next.basis = change(held.basis)
-		if epoch < f.base.epoch || next.basis == held.basis {
+		if epoch < from || next.basis == held.basis {
 			continue
 		}
 		if f.states[epoch] = &next; next.saved {
@@ -138,6 +154,9 @@ func (f *follower) rebase(change func(basis) basis) {
 type finding struct {
 	lie  *audit.Lie // It is nil if every epoch ended as the ledger says.
 	from basis      // This is that of the state from which the check began.
+	// With no lie, it has reached this state after this epoch.
+	end  *state
+	upTo uint64
 }
 
 var (
@@ -145,19 +164,24 @@ var (
 	errNoAnnal      = errors.New("no replica has supplied it, perhaps since a restore has undone its epoch")
 )
 
-// checkUpTo executes the epochs up to a confirmed one. It waits for messages for as long as it takes.
-func (c *checker) checkUpTo(ctx context.Context, last uint64, held map[uint64]*state) (finding, error) {
+// checkUpTo executes the epochs up to a confirmed one, from a state before that of another. It waits for messages for as long as it takes.
+func (c *checker) checkUpTo(ctx context.Context, before, last uint64, held map[uint64]*state) (finding, error) {
 	if len(c.annals) == 0 || last > c.Confirmed {
 		return finding{}, errors.New("the head does not name the epochs")
 	}
-	epoch, start, err := c.findStart(ctx, last, held)
+	epoch, start, err := c.findStart(ctx, before, held)
 	if err != nil {
 		return finding{}, err
 	}
 	found := finding{from: start.basis}
 	clear(held) // A long check must not keep states that the loop has let go of.
-	for cursor := (audit.Cursor{Epoch: epoch, End: start.State}); err == nil && cursor.Epoch < last; {
+	cursor := audit.Cursor{Epoch: epoch, End: start.State}
+	for err == nil && cursor.Epoch < last {
 		err = cursor.Advance(ctx, c.epoch)
+	}
+	if err == nil {
+		found.end, found.upTo = newState(cursor.End), last
+		found.end.basis = found.from
 	}
 	if lie, ok := errors.AsType[audit.Lie](err); ok {
 		found.lie, err = &lie, nil

@@ -185,13 +185,14 @@ func (f *follower) weighRulings(rulings []seat.Ruling) {
 		c := f.claims[beaten]
 		found := evidence{epoch: c.Inbox.Epoch, own: c.End, confirmed: r.Outcome.End, raisedBy: place.Roster{r.By}}
 		known := slices.IndexFunc(f.evidence, func(e evidence) bool { return e.lie() == found.lie() })
+		_, stands := f.evidence.lie()
 		cleared := c.defeat(r) == c.reported && !f.uncleared
 		switch {
 		case known >= 0:
 			d := slices.Clone(f.evidence)
 			d[known].raisedBy, d[known].deniedBy = joined(slices.Clone(d[known].raisedBy), found.raisedBy), nil
 			f.keepEvidence(d)
-		case f.alarm == nil && !cleared:
+		case !stands && !cleared:
 			f.raise(found)
 		}
 	}

@@ -103,13 +103,12 @@ func (v *Validator) checkMachine(c Config) error {
 // Handler serves the status, the metrics, and health and readiness. None of them
 // costs more than reading the newest head, so no stranger can make the validator work.
 func (v *Validator) Handler(port *daemon.Port) http.Handler {
-	const maxRequest = 1 << 10
 	registry := daemon.NewRegistry()
 	scrape.Register(registry, "kestrel_validator_", v.scrape)
 	port.Register(registry)
 	v.defences.Register(registry)
 	mux := daemon.NewMux(registry, port.Ready(v.Ready))
-	mux.Handle(api.NewWatcherHandler(service{v: v}, daemon.RPCOptions(maxRequest), api.OnlyFor(v.options.Seat.Chain)))
+	mux.Handle(api.NewWatcherHandler(service{v: v}, daemon.RPCOptions(daemon.MaxRequest), api.OnlyFor(v.options.Seat.Chain)))
 	return mux
 }
 

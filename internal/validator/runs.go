@@ -170,7 +170,10 @@ func (f *follower) executed(res result, from basis) {
 		from = start.basis // A check may have ended meanwhile.
 	}
 	end := newState(res.end)
-	end.inputs, end.basis = res.inputs, from
+	end.inputs, end.basis, end.money, end.uncompared = res.inputs, from, res.money, true
+	if res.truth != nil {
+		end.claim = seatwire.WinnerOf(epoch, res.truth.claim.Span)
+	}
 	f.states[epoch] = end
 	if res.recordsAll {
 		f.save(epoch)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/vm/batchhash"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
@@ -20,6 +21,16 @@ type state struct {
 	inputs      // The validator computed it from these. They are zero if it was only fetched.
 	saved  bool // It has been given to the disk.
 	basis
+	money
+	// uncompared says that the validator computed it, and has yet to see it confirmed. The bases of later states leave that out; see distrustAfter.
+	uncompared bool
+	claim      seatwire.Winner // This is the history that led to it. It is zero if none was made.
+}
+
+// money is what Kestrel owes in a state.
+type money struct {
+	balances uint64
+	dues     []uint64 // Each page of its epoch pays so much. A state that was fetched has none, since they are all paid.
 }
 
 func newState(s *machine.State) *state {
@@ -86,7 +97,7 @@ func (v *Validator) findState(ctx context.Context, epoch uint64, root chain.Stat
 		return nil, err
 	}
 	found := newState(assembled)
-	found.basis, found.saved = known, true
+	found.basis, found.saved, found.balances = known, true, v.supply.Of(assembled)
 	if downloaded {
 		v.file(epoch, stateFile).Save(found.records)
 	}

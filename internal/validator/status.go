@@ -82,7 +82,17 @@ func (o outlook) readiness() error {
 	case o.gameOpen() && len(o.lineage(a)) < max(len(a.Pending)-1, 1): // The newest of several has only just closed.
 		return fmt.Errorf("executing epoch %d", a.Confirmed+1+uint64(len(o.lineage(a))))
 	case o.gameOpen():
-		return cmp.Or(o.defence(), o.keptOut())
+		return cmp.Or(o.unbonded(), o.defence(), o.keptOut())
+	}
+	return o.unbonded()
+}
+
+var errUnbonded = errors.New("its seat is unbonded: the stake is below the bond, so it can make no claim; have its owner add to that with kestrel bond")
+
+// unbonded returns nil if the seat's stake covers the bond of the open epoch.
+func (o outlook) unbonded() error {
+	if !o.seatless() && slices.Contains(o.Newest.Settlement.Unbonded, seatwire.OwnerPrefix(o.owner)) {
+		return errUnbonded
 	}
 	return nil
 }
@@ -144,7 +154,7 @@ func (o outlook) defence() error {
 // defending reports whether it is being asked for the moves of the open game or, on a continuous chain, is ready for the next.
 func (o outlook) defending() bool {
 	if o.gameOpen() {
-		return o.defence() == nil
+		return o.unbonded() == nil && o.defence() == nil
 	}
 	return o.constants != nil && o.constants.Continuous() && o.readiness() == nil
 }
@@ -158,9 +168,9 @@ func (o outlook) silentTicks(started time.Time) uint64 {
 	return uint64(o.now.Sub(cmp.Or(o.NewestAt, started)) / cmp.Or(o.Newest.BlockTime, time.Duration(chain.Reference().BlockTime)))
 }
 
-// stakeShort reports whether an amendment has been announced whose bond is above the seat's stake.
+// stakeShort reports whether the seat's stake is below the bond that is in force, or one that has been announced.
 func (o outlook) stakeShort() bool {
-	return slices.Contains(o.Newest.Settlement.Short, seatwire.OwnerPrefix(o.owner))
+	return o.unbonded() != nil || slices.Contains(o.Newest.Settlement.Short, seatwire.OwnerPrefix(o.owner))
 }
 
 // lieAhead reports whether ticks have passed while the true claim is not even in the game, or its moves are being kept out.
@@ -233,7 +243,7 @@ func (v *Validator) Rebuilding() (label string, share float64) {
 
 // narrate logs what an operator should know, whenever that changes.
 func (v *Validator) narrate(ctx context.Context) {
-	var seatless, short bool
+	var seatless, short, unbonded bool
 	var disputed uint64
 	for ctx.Err() == nil {
 		_, heard := v.seat.News()
@@ -245,10 +255,12 @@ func (v *Validator) narrate(ctx context.Context) {
 		if o.seatless() && !seatless {
 			v.log.Error(o.whySeatless().Error())
 		}
-		if o.stakeShort() && !short {
+		if err := o.unbonded(); err != nil && !unbonded {
+			v.log.Error("ALARM: " + err.Error())
+		} else if o.stakeShort() && !short {
 			v.log.Error("ALARM: an amendment will raise the bond above this seat's stake; add to that with kestrel bond")
 		}
-		seatless, short = o.seatless(), o.stakeShort()
+		seatless, short, unbonded = o.seatless(), o.stakeShort(), o.unbonded() != nil
 		if epoch := o.Newest.Settlement.Oldest().Inbox.Epoch; o.game().Backed && o.game().Rival > 0 && epoch > disputed {
 			disputed = epoch
 			v.log.Warn("ALARM: a false claim has been made", "epoch", epoch, "ticks_left", o.ticksLeft())

@@ -49,8 +49,6 @@ type truth struct {
 	judged    trace.EpochInputs
 	end       *machine.State
 	claim     chain.Claim
-
-	balances, due uint64 // These are the sums in its end, and of what its pages pay.
 }
 
 func newTruth(c chain.Constants, from inputs, h finished) *truth {

@@ -25,7 +25,49 @@ type Settlement struct {
 	Short []uint64
 	// Previous is the state that was recorded before the newest, while the replicas keep it. It is zero otherwise.
 	Previous Previous
+
+	// Unbonded names the owners whose stakes are below the bond of OpenTerms, by OwnerPrefix.
+	Unbonded []uint64
+	// Owed has the pages that the escrow has yet to pay of the epoch after Paid. No later epoch has had any paid.
+	Owed PageBits
+	// Shortfall is how much the escrow lacks for those of them that have been proved.
+	Shortfall uint64
+	// Winners are the claims that have lately been confirmed by their windows, newest first.
+	Winners []Winner
 }
+
+// PageBits has a bit for each page of an epoch, in the order of chain.PagesOf.
+type PageBits []uint64
+
+// PageBitsOf packs a flag for each page.
+func PageBitsOf(flags []bool) (bits PageBits) {
+	for i, set := range flags {
+		if i%64 == 0 {
+			bits = append(bits, 0)
+		}
+		if set {
+			bits[i/64] |= 1 << (i % 64)
+		}
+	}
+	return bits
+}
+
+// Has reports whether the bit of the i'th page is set.
+func (b PageBits) Has(i int) bool { return i/64 < len(b) && b[i/64]>>(i%64)&1 == 1 }
+
+// Winner is enough of an epoch's confirmed claim to tell it from another that has the same end.
+type Winner struct{ Epoch, SpanPrefix uint64 }
+
+// WinnerOf describes a claim.
+func WinnerOf(epoch uint64, span chain.Span) Winner {
+	return Winner{epoch, binary.LittleEndian.Uint64(span[:])}
+}
+
+func writeWords(w *wire.Writer, words []uint64) {
+	wire.WriteList(w, words, func(word uint64, w *wire.Writer) { w.U64(word) })
+}
+
+func readWords(r *wire.Reader) []uint64 { return wire.ReadList(r, 8, (*wire.Reader).U64) }
 
 // Previous names a state from which a validator may still be recovering.
 type Previous struct {
@@ -84,11 +126,14 @@ func (s Settlement) write(w *wire.Writer) {
 	writeEnactment(w, s.OpenTerms)
 	writeOptional(w, s.NextTerms)
 	w.U64(s.Escrow)
-	wire.WriteList(w, s.Short, func(owner uint64, w *wire.Writer) { w.U64(owner) })
+	writeWords(w, s.Short)
 }
 
 func (s *Settlement) read(r *wire.Reader) {
-	*s = Settlement{r.U64(), r.U64(), r.U64(), r.B32(), readEpoch(r), r.B32(), wire.ReadList(r, leastEpochSize, readEpoch), readEnactment(r), readOptional(r), r.U64(), wire.ReadList(r, 8, (*wire.Reader).U64), Previous{}}
+	*s = Settlement{
+		Confirmed: r.U64(), Paid: r.U64(), Target: r.U64(), TargetEnd: r.B32(), Latest: readEpoch(r), Before: r.B32(),
+		Pending: wire.ReadList(r, leastEpochSize, readEpoch), OpenTerms: readEnactment(r), NextTerms: readOptional(r), Escrow: r.U64(), Short: readWords(r),
+	}
 	if len(s.Pending) > chain.MaxUnpaid || s.Paid > s.Confirmed || s.Target > s.Paid || s.Latest.Inbox.Epoch != s.Confirmed {
 		r.Fail()
 	}

@@ -22,6 +22,9 @@ type Summary struct {
 const (
 	sectionSettlement = 1
 	sectionPrevious   = 2
+	sectionUnbonded   = 3
+	sectionOwed       = 4
+	sectionWinners    = 5
 )
 
 // OldestBase is the oldest epoch from whose end a validator may be recovering.
@@ -44,6 +47,17 @@ func (s Summary) Encode() []byte {
 	if p := s.Settlement.Previous; p != (Previous{}) {
 		w.Section(sectionPrevious, func(w *wire.Writer) { w.U64(p.Back); w.B32(p.Root) })
 	}
+	if owners := s.Settlement.Unbonded; len(owners) > 0 {
+		w.Section(sectionUnbonded, func(w *wire.Writer) { writeWords(w, owners) })
+	}
+	if pages := s.Settlement.Owed; len(pages) > 0 {
+		w.Section(sectionOwed, func(w *wire.Writer) { writeWords(w, pages); w.U64(s.Settlement.Shortfall) })
+	}
+	if winners := s.Settlement.Winners; len(winners) > 0 {
+		w.Section(sectionWinners, func(w *wire.Writer) {
+			wire.WriteList(w, winners, func(c Winner, w *wire.Writer) { w.U64(c.Epoch); w.U64(c.SpanPrefix) })
+		})
+	}
 	return w
 }
 
@@ -55,6 +69,11 @@ func SummaryOf(signed place.Statement) (Summary, error) {
 	r.SectionsOrSkip(wire.Sections{
 		sectionSettlement: s.Settlement.read,
 		sectionPrevious:   func(r *wire.Reader) { s.Settlement.Previous = Previous{r.U64(), r.B32()} },
+		sectionUnbonded:   func(r *wire.Reader) { s.Settlement.Unbonded = readWords(r) },
+		sectionOwed:       func(r *wire.Reader) { s.Settlement.Owed, s.Settlement.Shortfall = readWords(r), r.U64() },
+		sectionWinners: func(r *wire.Reader) {
+			s.Settlement.Winners = wire.ReadList(r, 16, func(r *wire.Reader) Winner { return Winner{r.U64(), r.U64()} })
+		},
 	})
 	if signed.Topic != place.OfHead {
 		r.Fail()

@@ -1,19 +1,40 @@
 package seatport
 
 import (
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
 
-// Announce adds to a settlement how a ledger's amendments stand.
+// Announce adds to a settlement how a ledger's amendments stand, and the facts on which a validator's alarms rest.
 func Announce(s *seatwire.Settlement, l *ledger.Ledger) {
 	amended, next := l.Amended(), l.PendingTerms()
-	if s.OpenTerms, s.NextTerms = amended.InForce, amended.Pending; next == nil {
-		return
-	}
+	s.OpenTerms, s.NextTerms = amended.InForce, amended.Pending
+	bond, locked := l.Constants().Bond, l.Played().Bond
 	for _, seat := range l.Seats() {
-		if seat.Free+seat.Claims*l.Played().Bond < next.Constants.Bond {
+		stake := seat.Free + seat.Claims*locked
+		if next != nil && stake < next.Constants.Bond {
 			s.Short = append(s.Short, seatwire.OwnerPrefix(seat.Key))
 		}
+		if stake < bond {
+			s.Unbonded = append(s.Unbonded, seatwire.OwnerPrefix(seat.Key))
+		}
 	}
+	s.Owed, s.Shortfall, s.Winners = seatwire.PageBitsOf(l.OwedPages()), l.Shortfall(), winners(l)
+}
+
+// winners leaves out the epochs that were confirmed within a window, since every seat that was awake has signed those.
+func winners(l *ledger.Ledger) (found []seatwire.Winner) {
+	const lookBack = 8 * chain.MaxUnpaid
+	newest := l.ConfirmedEpoch()
+	for number := newest; number > newest-min(newest, lookBack) && len(found) < chain.MaxUnpaid; number-- {
+		e, kept := l.Epoch(number)
+		if !kept {
+			break
+		}
+		if e.ConfirmedAt-e.ClosedAt >= l.TermsOf(number).Constants.Window {
+			found = append(found, seatwire.WinnerOf(number, e.Span))
+		}
+	}
+	return found
 }

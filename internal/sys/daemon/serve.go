@@ -95,6 +95,9 @@ func (h health) Check(_ context.Context, r *grpchealth.CheckRequest) (*grpchealt
 	return &grpchealth.CheckResponse{Status: status}, nil
 }
 
+// MaxRequest is the most bytes that the body of a request may have, at any daemon.
+const MaxRequest = maxBodyBytes
+
 // RPCOptions are the options of a daemon's ConnectRPC handlers: a limit on the
 // size of a request, no compression or nesting, and JSON that spells out every field.
 func RPCOptions(maxRequest int) connect.HandlerOption {

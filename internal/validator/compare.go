@@ -1,0 +1,72 @@
+package validator
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+)
+
+// The validator executes an epoch before the ledger confirms it, and may not hear that confirmation. That a later end is the ledger's
+// shows nothing, since the next epoch overwrites a false payout. So each end is either compared itself, or is left to a check (check.go).
+
+func (f *follower) markCompared(epoch uint64) {
+	if held := f.states[epoch]; held.uncompared {
+		compared := *held
+		compared.uncompared, f.states[epoch] = false, &compared
+	}
+}
+
+// compareHistories follows the confirmation of a true end, and raises the alarm if a false history has won that epoch or one that led to it.
+// Only then is it sure that the validator has executed the ledger's messages, and not some that a restore has undone.
+func (f *follower) compareHistories(last uint64) {
+	if said, known := f.agenda.inputs(last); !f.states[last].uncompared || known && said.inbox != f.states[last].inbox {
+		return
+	}
+	for _, epoch := range slices.Sorted(maps.Keys(f.states)) {
+		if own := f.states[epoch]; epoch <= last && own.uncompared && f.agenda.beats(own.claim) && f.alarm == nil {
+			f.raiseAlarm(epoch, own.Root(), own.Root())
+		}
+	}
+}
+
+// beats reports whether another claim is known to have won the epoch of one.
+func (a agenda) beats(claim seatwire.Winner) bool {
+	return claim.Epoch > 0 && slices.ContainsFunc(a.Winners, func(w seatwire.Winner) bool { return w.Epoch == claim.Epoch && w != claim })
+}
+
+// dropState lets go of the state after an epoch.
+func (f *follower) dropState(epoch uint64) {
+	f.distrustAfter(epoch)
+	delete(f.states, epoch)
+}
+
+// distrustUncompared calls distrustAfter for each state before an epoch.
+func (f *follower) distrustUncompared(before uint64) {
+	for epoch := range f.states {
+		if epoch < before {
+			f.distrustAfter(epoch)
+		}
+	}
+}
+
+// distrustAfter gives up waiting to compare the end of a confirmed epoch. All that follows it then rests on the ledger's word, until a check has gone over it.
+func (f *follower) distrustAfter(epoch uint64) {
+	own := f.states[epoch]
+	if !own.uncompared || epoch > f.agenda.Confirmed {
+		return
+	}
+	f.markCompared(epoch)
+	raise := func(b basis) basis { return basis{max(b.trusted, epoch), b.lie} }
+	f.rebase(epoch+1, raise)
+	for later, r := range f.runs {
+		if later > epoch {
+			r.basis = raise(r.basis)
+		}
+	}
+	// A check that was under way may have begun after the epoch.
+	if epoch <= f.check.trusted {
+		f.endCheck()
+		f.reached = nil
+	}
+}
