@@ -16,9 +16,7 @@ func TestAGoldenClusterBecomesContinuousByOneAmendment(t *testing.T) {
 	program := program(t)
 	forEachRelease(t, func(t *testing.T, s Stored) {
 		r := open(t, s, program)
-		for _, d := range slices.Concat(r.Validators, r.Watchers, r.Providers, r.Replicas) {
-			must(t, d.Start())
-		}
+		r.startAll()
 		must(t, r.AwaitReady(r.ctx, r.Daemons()))
 		id := r.status().Chain
 

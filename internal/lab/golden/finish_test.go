@@ -32,6 +32,7 @@ type running struct {
 	ctx     context.Context
 	program string
 	ledger  *client.Client
+	moving  []string // the fields of stored answers that change as the chain goes on
 }
 
 // program is $KESTREL, or else a build of this tree.
@@ -65,7 +66,7 @@ func open(t *testing.T, s Stored, program string) *running {
 			return []byte(moved[string(addr)])
 		}), 0))
 	}
-	r := &running{Stored: s, t: t, program: program}
+	r := &running{Stored: s, t: t, program: program, moving: []string{"cursor"}}
 	r.Cluster, err = cluster.Open(s.Path("cluster"))
 	must(t, err)
 	for _, d := range r.Daemons() {
@@ -104,11 +105,13 @@ func (r *running) command(args ...string) (string, error) {
 	return string(out), err
 }
 
-func (r *running) run(args ...string) {
+func (r *running) run(args ...string) string {
 	r.t.Helper()
-	if out, err := r.command(args...); err != nil {
+	out, err := r.command(args...)
+	if err != nil {
 		r.t.Fatalf("kestrel %v: %v\n%s", args, err, out)
 	}
+	return strings.TrimSpace(out)
 }
 
 // awaitWhole waits until a replica has read all of its disk twice, and fails if it took any of it for damage.
@@ -144,7 +147,7 @@ func (r *running) expectAnswers(of string, daemons ...*cluster.Daemon) {
 		for _, d := range daemons {
 			asked++
 			got := r.ask(d, stored.Call, stored.Question)
-			if where := differs(stored.Answer, got); where != "" {
+			if where := r.differs(stored.Answer, got); where != "" {
 				r.t.Errorf("%s answers %s %s otherwise, at %s", d.Name, stored.Call, stored.Question, where)
 			}
 		}
@@ -166,13 +169,13 @@ func (r *running) ask(d *cluster.Daemon, call string, question []byte) (answer a
 	return answer
 }
 
-// differs says where a later answer fails to keep an earlier one, or is empty. A list may have grown at its end, and a feed's cursor moves with it.
-func differs(was, is any) string {
+// differs says where a later answer fails to keep an earlier one, or is empty. A list may have grown at its end.
+func (r *running) differs(was, is any) string {
 	switch was := was.(type) {
 	case map[string]any:
 		fields, _ := is.(map[string]any)
 		for name, value := range was {
-			if where := differs(value, fields[name]); where != "" && name != "cursor" {
+			if where := r.differs(value, fields[name]); where != "" && !slices.Contains(r.moving, name) {
 				return "." + name + where
 			}
 		}
@@ -182,7 +185,7 @@ func differs(was, is any) string {
 			return fmt.Sprintf(": %d items, which were %d", len(items), len(was))
 		}
 		for i, value := range was {
-			if where := differs(value, items[i]); where != "" {
+			if where := r.differs(value, items[i]); where != "" {
 				return fmt.Sprintf("[%d]%s", i, where)
 			}
 		}
@@ -214,11 +217,36 @@ func (r *running) status() *api.StatusResponse {
 func (r *running) expectDefended(number uint64) {
 	r.t.Helper()
 	r.await(fmt.Sprint("the record of epoch ", number), func() bool { return r.status().RecordedEpoch >= number })
+	r.expectWon(number)
+}
+
+func (r *running) expectWon(number uint64) {
+	r.t.Helper()
 	answer, err := r.ledger.Epoch(r.ctx, number)
 	must(r.t, err)
 	if e := answer.Epoch; e.Claimant != r.Defender.String() || e.Claims < 2 {
 		r.t.Fatalf("the honest seat is %s, and epoch %d ended as %v", r.Defender, number, e)
 	}
+}
+
+func (r *running) startAll() {
+	r.t.Helper()
+	for _, d := range slices.Concat(r.Validators, r.Watchers, r.Providers, r.Replicas) {
+		must(r.t, d.Start())
+	}
+}
+
+// expectBackupOpens puts the backup in a replica's place as it is, and brings a copy of it up to date.
+func (r *running) expectBackupOpens() {
+	r.t.Helper()
+	restored := r.Replicas[4]
+	restored.Kill()
+	must(r.t, os.RemoveAll(restored.Data()))
+	must(r.t, os.CopyFS(restored.Data(), os.DirFS(r.Path("backup"))))
+	must(r.t, r.Start(r.ctx, []*cluster.Daemon{restored}))
+	r.awaitWhole(4, 0)
+	r.expectAnswers("replica", restored)
+	r.run("backup", "--genesis", "cluster/genesis", r.Replicas[0].Data(), "backup")
 }
 
 func TestGoldenClustersFinishTheirDisputes(t *testing.T) {
@@ -230,9 +258,7 @@ func TestGoldenClustersFinishTheirDisputes(t *testing.T) {
 		if _, err := os.Stat(s.Path("cluster/replica1/data/archive/index/salt")); err != nil {
 			unsalted = 1
 		}
-		for _, d := range slices.Concat(r.Validators, r.Watchers, r.Providers, r.Replicas) {
-			must(t, d.Start())
-		}
+		r.startAll()
 		must(t, r.AwaitReady(r.ctx, r.Daemons()))
 		r.expectAnswers("replica", r.Replicas[0], r.Replicas[2], r.Replicas[3], r.Replicas[4])
 		r.expectAnswers("watcher", r.Watchers[0], r.Providers[0])
@@ -268,14 +294,6 @@ func TestGoldenClustersFinishTheirDisputes(t *testing.T) {
 			}
 		}
 
-		// The backup is put in a replica's place as it is, and a copy of it is brought up to date.
-		restored := r.Replicas[4]
-		restored.Kill()
-		must(t, os.RemoveAll(restored.Data()))
-		must(t, os.CopyFS(restored.Data(), os.DirFS(s.Path("backup"))))
-		must(t, r.Start(r.ctx, []*cluster.Daemon{restored}))
-		r.awaitWhole(4, 0)
-		r.expectAnswers("replica", restored)
-		r.run("backup", "--genesis", "cluster/genesis", r.Replicas[0].Data(), "backup")
+		r.expectBackupOpens()
 	})
 }

@@ -1,5 +1,5 @@
 // Package golden holds what each release stored, for the tests which show that every later release still opens it.
-// tools/golden/freeze made each zip in testdata, with that release's own program. A zip is never changed.
+// The scripts in tools/golden made each zip in testdata, with that release's own program. A zip is never changed.
 package golden
 
 import (
@@ -30,14 +30,23 @@ type Release struct {
 var Releases = []Release{
 	{"a70a977", "19bfef3c7e63af54ed8710b0eea2d44e58adb9bb0e6041810a42a5fd3915ca51"},
 	{"1bacc1fe", "3cf453d475f7ee7cc13fac09703a977fff1b43a56129f0b9fd5493b792e909aa"},
+	{"3fddd8af", "d4199707c427ac72262ce5af3563129c410dc0889d4b0aaaa1e93aa80a91a9a6"},
 }
+
+// These are continuous chains. Each was killed in mid-dispute, with several epochs pending and a new guest in its notice.
+var (
+	// Swap has gone from the built-in guest to examples/swap, whose next version is pending.
+	Swap = Release{"3fddd8af-swap", "1efd3770cd692577e119ad0740b7b6cd8c63d2a5a02aea890291e1cba9f0eea4"}
+	// BuiltIn has been restored from a backup. A stranger has written into its scratch, and examples/swap is pending.
+	BuiltIn = Release{"3fddd8af-built-in", "b4ac0d7918550062967e9bf1f36542c3c4f98cf3ab26ad98400d998af01f69eb"}
+)
 
 // Stored is a copy of a release's files. Its directory holds
 //
 //	cluster/       five replicas, a validator, a watcher and a provider, as kestrel init laid them out, killed in mid-dispute.
-//	               Replica 2 has pruned its first blocks, and the log of replica 3 is ahead of its archive.
+//	               On an hourly chain, replica 2 has pruned its first blocks, and the log of replica 3 is ahead of its archive.
 //	backup/        an earlier backup of replica 1
-//	user/, home/   a user's keys, orders and references
+//	user/, home/   a user's keys, orders and references; on a continuous chain, also a payout's log, receipts and cursors
 //	answers.jsonl  questions about settled matters, with that release's answers
 type Stored struct {
 	Dir string
@@ -54,6 +63,12 @@ type Stored struct {
 
 	// References says that the release had references. If not, Named was sent nothing.
 	References bool
+
+	// Only continuous chains have the rest. There, Named was also paid $3 under a name whose accent is not composed,
+	// and $30,000 under the name "replaced", after a try that Kestrel rejected.
+	Payroll  chain.Key // opened with $1, and paid $11 and $12 by user/rows.csv, after the cursors were stored
+	Stranger chain.Key // opened with $1, with the key user/stranger.key
+	Word     string    // what kestrel read 0 printed, if the chain had an application
 }
 
 // Unpack copies the release's files to a directory of the test's own.

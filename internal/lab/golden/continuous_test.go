@@ -1,0 +1,75 @@
+package golden
+
+import (
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
+)
+
+func (r *running) cursor(name string) string {
+	text, err := os.ReadFile(r.Path("user", name+".cursor"))
+	must(r.t, err)
+	return strings.TrimSpace(string(text))
+}
+
+// goOn has today's program finish a continuous chain's dispute and its notice, and use all that its user has stored.
+func goOn(t *testing.T, release Release) *running {
+	needs.Time(t)
+	t.Parallel()
+	r := open(t, release.Unpack(t), program(t))
+	r.startAll()
+	must(t, r.AwaitReady(r.ctx, slices.Concat(r.Replicas, r.Validators, r.Watchers))) // The provider has not approved the application.
+	r.expectAnswers("replica", r.Replicas...)
+	r.expectAnswers("watcher", r.Watchers[0], r.Providers[0])
+	for _, name := range []string{"paid", "balance"} {
+		r.run("verify", "user/"+name+".receipt", "--chain", r.Chain.String())
+	}
+
+	// Each of these repeats a stored command, and must pay nothing.
+	named := r.Named.String()
+	r.run("withdraw", "60", "--to", r.Stopped.String())
+	r.run("withdraw", "70", "--to", named, "--reference", "row-17", "--tag", "customer-17")
+	r.run("withdraw", "3", "--to", named, "--reference", "cafe\u0301")
+	r.run("withdraw", "30000", "--to", named, "--reference", "replaced")
+	r.run("payout", "user/rows.csv")
+
+	r.run("amend", "announce", "pending.json", "--wait")
+	r.await("the new terms", func() bool {
+		r.run("deposit", "0.01", "--anew")
+		return r.status().Constants.MoveFee == 2
+	})
+	r.run("withdraw", "5", "--to", named, "--wait")
+	r.expectWon(r.Epoch)
+	r.expectBalances(map[chain.Key]uint64{r.Disputed: 41_00, r.Stopped: 61_00, r.Named: 30_079_00, r.Payroll: 24_00})
+
+	for i := range r.Replicas {
+		r.awaitWhole(i, 0)
+	}
+	r.moving = append(r.moving, "custom_guest")
+	r.expectBackupOpens()
+	return r
+}
+
+func TestGoldenApplicationKeepsItsStateAndItsCursors(t *testing.T) {
+	r := goOn(t, Swap)
+	if word := r.run("read", "0"); word != r.Word {
+		t.Errorf("the pool held %s cents, and holds %s under the next version", r.Word, word)
+	}
+	if said := r.run("call", "2", "4000", "1"); !strings.Contains(said, "Result: 4063") {
+		t.Errorf("selling tokens that the last version sold gives:\n%s", said)
+	}
+	for _, from := range []string{"replica", "watcher"} {
+		events := r.run("feed", r.Payroll.String(), "--csv", "--after", r.cursor(from))
+		if !strings.Contains(events, ",11.00,") || !strings.Contains(events, ",12.00,") || strings.Contains(events, ",1.00,") {
+			t.Errorf("after the %s's stored cursor, the feed has:\n%s", from, events)
+		}
+	}
+}
+
+func TestGoldenRestoredChainTakesItsPendingGuest(t *testing.T) {
+	goOn(t, BuiltIn)
+}
