@@ -3,10 +3,8 @@ package sheet
 
 import (
 	"cmp"
-	"encoding/csv"
 	"errors"
 	"fmt"
-	"io"
 	"regexp"
 	"slices"
 	"strings"
@@ -18,13 +16,16 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/sys/textfile"
-	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 )
 
 // Row is one payment of a file.
 type Row struct {
 	Line int // The first is 1.
 	client.PayoutRow
+
+	// Unended says that the file stops within the row's reference, amount or tag, with no line ending.
+	// Some programs save every file so, but one that was cut short looks the same.
+	Unended bool
 }
 
 // Problem is what is wrong with one row.
@@ -91,37 +92,6 @@ func checkQuoted(records []record, separator rune) error {
 	return nil
 }
 
-type record struct {
-	line  int
-	cells []string
-	err   error
-}
-
-// split leaves out empty rows, and trims each cell.
-func split(text string, separator rune) (records []record) {
-	r := csv.NewReader(strings.NewReader(text))
-	r.Comma, r.FieldsPerRecord, r.TrimLeadingSpace = separator, -1, separator != '\t'
-	for {
-		cells, err := r.Read()
-		if errors.Is(err, io.EOF) {
-			return records
-		}
-		if malformed, ok := errors.AsType[*csv.ParseError](err); ok {
-			records = append(records, record{line: malformed.StartLine, err: malformed.Err})
-			continue
-		}
-		for i, cell := range cells {
-			cells[i] = strings.TrimFunc(cell, func(r rune) bool { return unicode.IsSpace(r) || r == '\ufeff' || r == '\u200b' })
-		}
-		if !blank(cells) {
-			line, _ := r.FieldPos(0)
-			records = append(records, record{line: line, cells: cells})
-		}
-	}
-}
-
-func blank(cells []string) bool { return strings.Join(cells, "") == "" }
-
 var columnNames = [...]string{"reference", "to", "amount"}
 
 // tagColumn may be left out, and its cells may be empty.
@@ -166,6 +136,7 @@ func (l layout) readRows(records []record) (rows []Row, _ error) {
 		}
 	}
 	var total uint64
+	var whole []record // those of rows
 	lineOf := map[string]int{}
 	for i, r := range records {
 		if r.err == nil && slices.Equal(r.cells, l.header.cells) {
@@ -176,6 +147,8 @@ func (l layout) readRows(records []record) (rows []Row, _ error) {
 		case err != nil && i == len(records)-1 && l.isTotal(r, total):
 			continue
 		case err != nil:
+		case r.unended && l.looksCut(r, whole):
+			err = errCutShort
 		case lineOf[row.Reference] != 0:
 			err = fmt.Errorf("the reference %q is also that of row %d; each payment needs its own", row.Reference, lineOf[row.Reference])
 		case total+row.Amount < total:
@@ -185,7 +158,11 @@ func (l layout) readRows(records []record) (rows []Row, _ error) {
 			problems = append(problems, Problem{r.line, err.Error()})
 			continue
 		}
-		rows, lineOf[row.Reference], total = append(rows, Row{r.line, row}), r.line, total+row.Amount
+		rows, whole = append(rows, Row{r.line, row, r.unended && l.endsInPayment(r)}), append(whole, r)
+		lineOf[row.Reference], total = r.line, total+row.Amount
+	}
+	if problems == nil && l.header.cells == nil && mayBeReversed(whole) {
+		problems = Problems{{whole[0].line, "the file has no header, and either its first column or its third may be the amounts; begin it with a row such as reference,to,amount"}}
 	}
 	if problems != nil {
 		return nil, problems
@@ -210,6 +187,8 @@ func (l layout) readRow(r record) (row client.PayoutRow, err error) {
 	switch {
 	case r.err != nil:
 		return row, fmt.Errorf("its quotation marks do not pair up: %w", r.err)
+	case !r.quoted[0] && commentMark.MatchString(r.cells[0]):
+		return row, fmt.Errorf("it begins with %q, so it may be commented out; delete the row, or put quotation marks around that cell if it is to be paid", commentMark.FindString(r.cells[0]))
 	case len(r.cells) <= slices.Max(l.columns[:]):
 		return row, fmt.Errorf("it has %d of the %d cells that a row needs; fill it in, or delete it", len(r.cells), l.width)
 	case len(r.cells) > l.width && (!blank(r.cells[l.width:]) || l.columns[2] != l.width-1):
@@ -230,7 +209,7 @@ func (l layout) readRow(r record) (row client.PayoutRow, err error) {
 		}
 	}
 	row.Amount, err = readAmount(r.cells[l.columns[2]])
-	return row, err
+	return row, cmp.Or(l.checkSplit(r), err, l.checkUnread(r, row.Tag))
 }
 
 var mangled = regexp.MustCompile(`^(\d([.,]\d+)?[Ee]\+\d+|#+|#(REF!|VALUE!|NAME\?|DIV/0!|NUM!|N/A))$`)
@@ -252,33 +231,4 @@ func checkReference(text string) error {
 		return fmt.Errorf("the reference %.80q has a spreadsheet's mark for text, such as an apostrophe, which may or may not belong to it; remove the mark", text)
 	}
 	return nil
-}
-
-var (
-	currency  = regexp.MustCompile(`^(?:US\$|\$|USD)\p{Zs}*(.*)$|^(.*?)\p{Zs}*(?:\$|USD)$`)
-	ambiguous = regexp.MustCompile(`^\d{1,3}[.,]\d{3}$`)
-	// The first has a decimal point, and the second a decimal comma.
-	spellings = []*regexp.Regexp{
-		regexp.MustCompile(`^(\d+|[1-9]\d{0,2}(?:[,'’\p{Zs}]\d{3})+)(?:\.(\d\d?)0*)?$`),
-		regexp.MustCompile(`^(\d+|[1-9]\d{0,2}(?:[.'’\p{Zs}]\d{3})+)(?:,(\d\d?)0*)?$`),
-	}
-	notDigit = regexp.MustCompile(`\D`)
-)
-
-// readAmount reads dollars as any country writes them, and returns cents. It never rounds.
-func readAmount(cell string) (uint64, error) {
-	text := currency.ReplaceAllString(cell, "$1$2")
-	if ambiguous.MatchString(text) {
-		return 0, fmt.Errorf("the amount %q is ambiguous, since its last three digits may be whole dollars or a fraction; write it with two places for cents", cell)
-	}
-	for _, spelling := range spellings {
-		if parts := spelling.FindStringSubmatch(text); parts != nil {
-			cents, err := phrase.ParseDollars(notDigit.ReplaceAllString(parts[1], "") + "." + (parts[2] + "00")[:2])
-			if err == nil && cents == 0 {
-				err = errors.New("its amount is zero, and the least is 0.01")
-			}
-			return cents, err
-		}
-	}
-	return 0, fmt.Errorf("%.80q is not an amount; write dollars, with no sign and at most two places for cents, such as 25.50", cell)
 }

@@ -83,7 +83,7 @@ func TestNoCellIsAFormulaWhereSemicolonsSeparate(t *testing.T) { // bug 844
 }
 
 func TestATagColumnIsNeverPassedOver(t *testing.T) { // bug 1122
-	rows, err := read("reference,to,amount,Tag\na,@,1,007\nb,@,1,\nc,@,1\n")
+	rows, err := read("reference,to,amount,Tag\na,@,1.00,007\nb,@,1,\nc,@,1\n")
 	if err != nil || len(rows) != 3 || rows[0].Tag != "007" || rows[1].Tag != "" || rows[2].Tag != "" {
 		t.Errorf("%v, %v", rows, err)
 	}
