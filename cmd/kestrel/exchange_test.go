@@ -41,7 +41,7 @@ type exchangeTrial struct {
 // refusedRequests is how many withdrawals the exchange is asked for from the start, and must never pay.
 const refusedRequests = 2
 
-func TestTheExampleExchangeMovesMoneyOnceHoweverItIsKilled(t *testing.T) {
+func startExchangeTrial(t *testing.T) *exchangeTrial {
 	needs.Time(t)
 	program := filepath.Join(t.TempDir(), "exchange")
 	if out, err := exec.Command("go", "build", "-o", program, module+"examples/exchange").CombinedOutput(); err != nil {
@@ -50,7 +50,11 @@ func TestTheExampleExchangeMovesMoneyOnceHoweverItIsKilled(t *testing.T) {
 	x := &exchangeTrial{program: program, credited: map[string]uint64{}, debited: map[string]uint64{}}
 	x.terminal = startChainWith(t, func(p *setup.Plan) { p.Capital, p.Constants.MoveLifetime = 10_000_00, 60 })
 	x.open()
+	return x
+}
 
+func TestTheExampleExchangeMovesMoneyOnceHoweverItIsKilled(t *testing.T) {
+	x := startExchangeTrial(t)
 	x.trade(24)
 	x.expectBooks()
 	if strings.Contains(x.log.String(), "settling") {

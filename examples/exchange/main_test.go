@@ -2,9 +2,12 @@ package main
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"slices"
 	"testing"
 
@@ -31,7 +34,12 @@ func TestAnAddressWithoutAnAccountMeetsAGapOnlyOnce(t *testing.T) {
 	replica := func(context.Context, *api.ReplicaRequest) (*api.ReplicaResponse, error) {
 		return &api.ReplicaResponse{Serving: true}, nil
 	}
+	history := func(context.Context, *api.HistoryRequest) (*api.HistoryResponse, error) {
+		return &api.HistoryResponse{Height: 900, Cursor: "900"}, nil
+	}
+	t.Chdir(t.TempDir())
 	mux := http.NewServeMux()
+	mux.Handle(api.LedgerHistoryProcedure, connect.NewUnaryHandlerSimple(api.LedgerHistoryProcedure, history))
 	mux.Handle(api.WatcherFeedProcedure, connect.NewUnaryHandlerSimple(api.WatcherFeedProcedure, feed))
 	mux.Handle(api.LedgerAccountProcedure, connect.NewUnaryHandlerSimple(api.LedgerAccountProcedure, account))
 	mux.Handle(api.LedgerReplicaProcedure, connect.NewUnaryHandlerSimple(api.LedgerReplicaProcedure, replica))
@@ -42,7 +50,7 @@ func TestAnAddressWithoutAnAccountMeetsAGapOnlyOnce(t *testing.T) {
 		t.Fatal(err)
 	}
 
-	x := exchange{books: books{Address: map[string]chain.Key{}, Cursor: map[string]string{}}, ledger: ledger, watcher: client.DialWatcher(server.URL)}
+	x := exchange{books: newBooks(), ledger: ledger, watcher: client.DialWatcher(server.URL)}
 	for range 2 {
 		if err := x.credit(t.Context(), "ann", chain.Key{1}); err != nil {
 			t.Fatal(err)
@@ -61,8 +69,7 @@ func TestACustomerAndAnAddressKeepToEachOther(t *testing.T) {
 	}
 	server := httptest.NewServer(connect.NewUnaryHandlerSimple(api.WatcherFeedProcedure, feed))
 	defer server.Close()
-	x := exchange{watcher: client.DialWatcher(server.URL)}
-	x.Address, x.Cursor, x.Credited = map[string]chain.Key{}, map[string]string{}, map[string]uint64{}
+	x := exchange{books: newBooks(), watcher: client.DialWatcher(server.URL)}
 	if err := x.credit(t.Context(), "ann", chain.Key{1}); err != nil {
 		t.Fatal(err)
 	}
@@ -83,5 +90,18 @@ func TestAnOrderIsFollowedThoughItsRequestIsGone(t *testing.T) {
 	due := x.due(map[string]request{"new": {Customer: "bob", Amount: 1}})
 	if _, followed := due["dropped"]; !followed || len(due) != 2 || due["new"].Amount != 1 {
 		t.Errorf("it would follow %v", due)
+	}
+}
+
+// Bug 2130.
+func TestOneMistypedAddressHoldsUpNoOtherRequest(t *testing.T) {
+	t.Chdir(t.TempDir())
+	text := fmt.Sprintf(`{"Addresses": {"ann": %[1]q, "bob": "kes1oops", "cy": null},
+		"Withdrawals": {"good": {"To": %[1]q, "Amount": 1}, "bad": {"To": "kes1oops"}, "negative": {"To": %[1]q, "Amount": -1}}}`, chain.KeyOf(ed25519.NewKeyFromSeed(make([]byte, 32))))
+	if err := os.WriteFile("requests.json", []byte(text), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	if got := readRequests(); len(got.Addresses) != 1 || len(got.Withdrawals) != 1 || got.Withdrawals["good"].Amount != 1 {
+		t.Errorf("it reads %v", got)
 	}
 }

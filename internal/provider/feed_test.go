@@ -73,16 +73,17 @@ func TestAFeedNeverPassesATransferThatItCannotJudge(t *testing.T) {
 // prunedOrHung stands in for replicas. The one named "pruned" has pruned every cursor, and the others hang.
 type prunedOrHung struct {
 	api.UnimplementedLedgerHandler
-	blockTime time.Duration
+	blockTime      time.Duration
+	olderElsewhere bool
 }
 
 func (p prunedOrHung) Replica(context.Context, *api.ReplicaRequest) (*api.ReplicaResponse, error) {
 	return &api.ReplicaResponse{Serving: true, BlockTimeMs: uint64(p.blockTime.Milliseconds())}, nil
 }
 
-func (prunedOrHung) Feed(context.Context, *api.FeedRequest) (*api.FeedResponse, error) {
+func (p prunedOrHung) Feed(context.Context, *api.FeedRequest) (*api.FeedResponse, error) {
 	time.Sleep(time.Millisecond) // Meanwhile the client learns the block time.
-	return nil, connect.NewError(connect.CodeOutOfRange, errors.New("pruned"))
+	return nil, api.NewPruned("pruned", p.olderElsewhere)
 }
 
 func (p prunedOrHung) RoundTrip(r *http.Request) (*http.Response, error) {
@@ -110,4 +111,19 @@ func TestAWatcherTellsOfAPrunedCursorThoughTwoReplicasHang(t *testing.T) {
 			}
 		})
 	}
+}
+
+// An exchange gives up what lies in a gap, so there is none while the replica that keeps most is only away (bug 2042).
+func TestAWatcherTellsOfNoGapWhileAReplicaThatKeepsMoreIsAway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		replicas := prunedOrHung{blockTime: time.Second, olderElsewhere: true}
+		ledger, err := client.Dial([]string{"pruned", "hung"}, client.WithHTTPClient(&http.Client{Transport: replicas}))
+		if err != nil {
+			t.Fatal(err)
+		}
+		w := newWatcher(&provider{ledger: ledger, genesis: &genesis.Genesis{Constants: chain.Constants{BlockTime: chain.Duration(time.Second)}}})
+		if _, err := w.fetchFeed(t.Context(), &api.FeedRequest{Cursor: "0"}); connect.CodeOf(err) != connect.CodeUnavailable {
+			t.Errorf("it answers %v", err)
+		}
+	})
 }

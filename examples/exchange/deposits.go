@@ -1,0 +1,195 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+)
+
+// statement is what has been booked from one address. It says what to take back after a restore of the ledger.
+type statement struct {
+	Unlisted string   // If set, credits were booked up to this cursor that are not among those below.
+	Credits  []credit // The oldest comes first.
+	Swept    bool     // Money has left the address.
+}
+
+type credit struct {
+	Cursor, Customer string
+	Amount           uint64
+}
+
+// bind keeps a customer to one address, and an address to one customer. A cursor holds only for the
+// address that it came from, and a second customer would be credited with all that the first was.
+func (x *exchange) bind(customer string, address chain.Key) error {
+	if own, bound := x.Address[customer]; bound {
+		if own != address {
+			return fmt.Errorf("the books have the address %s, which cannot be changed", own)
+		}
+		return nil
+	}
+	if address == x.Shared {
+		return errors.New("that address is shared by all customers")
+	}
+	for other, taken := range x.Address {
+		if taken == address {
+			return fmt.Errorf("that address belongs to %s", other)
+		}
+	}
+	x.Address[customer] = address // It is saved with the first credit.
+	return nil
+}
+
+// statementOf begins a statement at an address's cursor, unless there is one.
+func (x *exchange) statementOf(address chain.Key, cursor string, credited bool) *statement {
+	if x.Statements[address] == nil {
+		x.Statements[address], x.changed = new(statement), true
+		if credited {
+			x.Statements[address].Unlisted = cursor
+		}
+	}
+	return x.Statements[address]
+}
+
+// credit books the feed of a customer's own address.
+func (x *exchange) credit(ctx context.Context, customer string, address chain.Key) (err error) {
+	if err := x.bind(customer, address); err != nil {
+		return err
+	}
+	defer x.saveChanges()
+	s := x.statementOf(address, x.Cursor[customer], x.Credited[customer] > 0)
+	// An empty cursor would pass over whatever has been pruned.
+	x.Cursor[customer], err = x.read(ctx, address, s, cmp.Or(x.Cursor[customer], "0"), func(*api.Event) string { return customer })
+	if errors.Is(err, client.ErrGap) {
+		log.Printf("settling %s by its balances, since %v", customer, err)
+		return x.settle(ctx, customer, address, s)
+	}
+	return err
+}
+
+// creditTagged books the shared address's feed, so a round costs the same however many customers there are. Money with no
+// tag is booked to the customer "", for a person to sort out. No balance says whose a gap's deposits were, so a gap takes a watcher that has none.
+func (x *exchange) creditTagged(ctx context.Context) (err error) {
+	defer x.saveChanges()
+	s := x.statementOf(x.Shared, x.SharedCursor, len(x.Credited) > 0)
+	if x.SharedCursor == "" {
+		if x.SharedCursor, err = x.ledger.CursorAt(ctx, "", x.since); err != nil {
+			return err
+		}
+	}
+	x.SharedCursor, err = x.read(ctx, x.Shared, s, x.SharedCursor, func(e *api.Event) string { return e.Move.GetTag() })
+	return err
+}
+
+const pagesPerSave = 32
+
+// read books some pages of a feed. It returns the cursor up to which it has booked, even if it fails.
+func (x *exchange) read(ctx context.Context, address chain.Key, s *statement, cursor string, customerOf func(*api.Event) string) (string, error) {
+	for range pagesPerSave {
+		feed, err := x.watcher.Feed(ctx, &api.FeedRequest{Key: address.String(), Cursor: cursor})
+		if undone := api.UndoneIn(err); undone != nil {
+			return x.rewind(ctx, s, cursor, undone)
+		} else if err != nil {
+			return cursor, err
+		}
+		own := sync.OnceValue(x.sweepers)
+		for _, e := range feed.Events {
+			x.book(s, credit{e.Resume, customerOf(e), e.Credit(address, own()...)})
+			s.Swept = s.Swept || e.Sent > 0 || e.LedgerOut > 0
+		}
+		if cursor = feed.Cursor; !feed.More {
+			break
+		}
+	}
+	return cursor, nil
+}
+
+// sweepers lists the addresses whose money has been credited already. What the paying account sends was debited first, so that is new money.
+func (x *exchange) sweepers() []chain.Key {
+	return slices.DeleteFunc(slices.AppendSeq([]chain.Key{x.Shared}, maps.Values(x.Address)), func(address chain.Key) bool { return address == x.payer })
+}
+
+func (x *exchange) book(s *statement, c credit) {
+	if c.Amount > 0 {
+		x.Credited[c.Customer] += c.Amount
+		s.Credits, x.changed = append(s.Credits, c), true
+	}
+}
+
+// rewind takes back the credits that a restore has undone, and returns the cursor to go on from.
+// The ledger may name an earlier block than it need, so each later credit is checked by its own cursor.
+func (x *exchange) rewind(ctx context.Context, s *statement, cursor string, undone *api.Undone) (string, error) {
+	lost := func(at string) (bool, error) {
+		if api.PositionOf(at).Height <= undone.Height {
+			return false, nil
+		}
+		_, err := x.ledger.History(ctx, at)
+		if errors.Is(err, client.ErrUndone) {
+			return true, nil
+		}
+		return false, err
+	}
+	for kept := len(s.Credits); kept >= 0; kept-- {
+		last := s.Unlisted
+		if kept > 0 {
+			last = s.Credits[kept-1].Cursor
+		}
+		if gone, err := lost(last); err != nil {
+			return cursor, err
+		} else if gone {
+			continue
+		}
+		for _, c := range s.Credits[kept:] {
+			log.Printf("taking %d cents back from %q, since a restore has undone the deposit at %s", c.Amount, c.Customer, c.Cursor)
+			x.Credited[c.Customer] -= min(c.Amount, x.Credited[c.Customer])
+		}
+		s.Credits, x.changed = s.Credits[:kept], true
+		if api.PositionOf(last).Height > undone.Height {
+			return last, nil
+		}
+		return undone.BackTo, nil
+	}
+	return cursor, fmt.Errorf("the books do not list the credits up to %s, so a person must correct them: %s", s.Unlisted, undone.Sentence())
+}
+
+// settle gets past a gap. An address from which nothing is spent holds all that it has received, so the gap brought whatever is not yet credited.
+func (x *exchange) settle(ctx context.Context, customer string, address chain.Key, s *statement) error {
+	now, err := x.ledger.History(ctx, "")
+	if err != nil {
+		return err
+	}
+	onLedger, err := x.ledger.Account(ctx, address)
+	if err != nil {
+		return err
+	}
+	var held, booked uint64
+	if onLedger.Account != nil { // Otherwise it has received nothing, and must not meet the same gap in every round.
+		inKestrel, err := x.watcher.NewestBalance(ctx, x.chain, chain.Account(onLedger.Account.Index))
+		if height := api.PositionOf(now).Height; err != nil || onLedger.Height != height || inKestrel.Unconfirmed.GetHeight() != height {
+			return err // If a block came between the answers, the next round tries again.
+		}
+		held = onLedger.Account.Balance + inKestrel.Unconfirmed.Balance
+	}
+	for _, c := range s.Credits {
+		booked += c.Amount
+	}
+	if x.Shared == (chain.Key{}) {
+		booked = x.Credited[customer]
+	} else if s.Unlisted != "" {
+		return errors.New("the books do not say how much of its credit came by its address, so that takes a watcher with no gap, or a person")
+	}
+	if s.Swept || held < booked {
+		return errors.New("money has left its address, so that takes a watcher with no gap, or a person")
+	}
+	x.book(s, credit{now, customer, held - booked})
+	x.Cursor[customer], x.changed = now, true
+	return nil
+}

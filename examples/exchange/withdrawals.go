@@ -1,0 +1,158 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log"
+	"maps"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+)
+
+// pay saves the debit and the order together, before anything is signed. An order is applied at most once.
+func (x *exchange) pay(ctx context.Context, id string, r request) error {
+	debtor := cmp.Or(x.Debtor[id], r.Customer) // Older books name none.
+	if x.Doubted[id] {
+		return x.recheck(ctx, id, debtor)
+	}
+	order, ordered := x.Orders[id]
+	credited, debited := x.Credited[r.Customer], x.Debited[r.Customer]
+	if x.Paid[id] || !ordered && (debited > credited || r.Amount > credited-debited) {
+		return nil
+	}
+	if !ordered {
+		// The payer bears the price of a new account, so a customer could drain the exchange a cent at a time.
+		payee, err := x.ledger.Account(ctx, r.To)
+		if err != nil || payee.Account == nil {
+			return cmp.Or(err, error(chain.UnknownAccount))
+		}
+		if order, err = x.ledger.Prepare(ctx, x.payer, chain.Pay{To: r.To, Amount: r.Amount}); err != nil {
+			return err
+		}
+		if err := x.creditsStand(ctx, r.Customer); err != nil {
+			return err
+		}
+		order.Reference = chain.HashReference(x.payer, x.Name+id) // A second restore may bring back a payment that the first had undone.
+		x.Orders[id], x.Debtor[id], x.Debited[r.Customer] = order, r.Customer, debited+r.Amount
+		x.save()
+	}
+	receipt, err := x.ledger.SendOrder(ctx, x.signer, order)
+	if errors.Is(err, chain.Expired) { // No other answer makes a new order safe.
+		x.giveBack(id, debtor)
+	}
+	if err != nil {
+		return err
+	}
+	return x.notePaid(ctx, id, receipt.ID)
+}
+
+// creditsStand fails unless the ledger has all that a customer is credited with. A feed says so too, but only while its watcher answers.
+func (x *exchange) creditsStand(ctx context.Context, customer string) error {
+	for _, cursor := range []string{x.SharedCursor, x.Cursor[customer]} {
+		if _, err := x.ledger.History(ctx, cursor); err != nil && !errors.Is(err, client.ErrPruned) {
+			return err
+		}
+	}
+	return nil
+}
+
+// due adds to the requests each open order whose own has been dropped. Its customer has been debited, so it must be paid or given back.
+func (x *exchange) due(wanted map[string]request) map[string]request {
+	due := map[string]request{}
+	for id, customer := range x.Debtor {
+		if !x.Paid[id] || x.Doubted[id] {
+			due[id] = request{Customer: customer}
+		}
+	}
+	maps.Copy(due, wanted)
+	return due
+}
+
+// watchLedger moves Seen to the newest block. If a restore has undone the last, it doubts each order that may have been paid since.
+func (x *exchange) watchLedger(ctx context.Context) error {
+	var standing uint64
+	now, err := x.ledger.History(ctx, x.Seen)
+	switch undone, restored := errors.AsType[*client.UndoneError](err); {
+	case restored:
+		log.Printf("the ledger has been restored to block %d or a later one", undone.Height)
+		standing = undone.Height
+	case errors.Is(err, client.ErrPruned):
+		x.Seen = ""
+		return x.watchLedger(ctx)
+	case err != nil:
+		return err
+	case x.Seen != "":
+		x.Seen = now
+		return nil
+	}
+	for id, order := range x.Orders {
+		if order.Expiry > standing {
+			x.Doubted[id] = true
+		}
+	}
+	x.Seen = now
+	x.save()
+	return nil
+}
+
+// notePaid marks an order as paid if its move lies at or below Seen, so that no restore can undo it unnoticed.
+func (x *exchange) notePaid(ctx context.Context, id string, move chain.MoveID) error {
+	if err := x.watchLedger(ctx); err != nil {
+		return err
+	}
+	found, err := x.ledger.Move(ctx, move)
+	if err != nil || found.Move == nil || found.Move.Saved.GetHeight() > api.PositionOf(x.Seen).Height {
+		return err
+	}
+	if order := x.Orders[id]; order.ID() != move { // An earlier order for the same withdrawal has paid it.
+		order.Expiry, order.Salt = found.Move.Expiry, found.Move.Salt
+		x.Orders[id] = order
+	}
+	x.Paid[id] = true
+	x.save()
+	return nil
+}
+
+// recheck looks an order up after a restore. It leaves in doubt only one that must not be sent yet.
+func (x *exchange) recheck(ctx context.Context, id, debtor string) error {
+	order := x.Orders[id]
+	found, err := x.ledger.FindOrder(ctx, order)
+	if found.GetMove() != nil || errors.Is(err, client.ErrPruned) { // What may have been paid is never ordered again.
+		delete(x.Doubted, id)
+		return nil
+	} else if err != nil {
+		return err
+	}
+	status, err := x.ledger.Status(ctx)
+	if err != nil {
+		return err
+	}
+	if x.Paid[id] {
+		log.Printf("a restore has undone the payment of %s", id)
+		x.Paid[id] = false
+		x.save()
+	}
+	switch {
+	case order.Conditions.SeenHash != chain.Hash{} && order.Expiry > status.Height+1+status.Constants.GetMoveLifetime():
+		x.giveBack(id, debtor) // Each of its signatures names a block that is gone, so none is good any more.
+	case x.Debited[debtor] <= x.Credited[debtor] || status.Height >= order.Expiry: // Its customer's deposit may be undone too.
+		if err := x.creditsStand(ctx, debtor); err != nil {
+			return err
+		}
+		delete(x.Doubted, id)
+	}
+	return nil
+}
+
+// giveBack drops an order that can never be paid. The request may have been amended since, so only the books say what was debited.
+func (x *exchange) giveBack(id, debtor string) {
+	_, amount := chain.Money(x.Orders[id].Move)
+	x.Debited[debtor] -= amount
+	delete(x.Orders, id)
+	delete(x.Debtor, id)
+	delete(x.Doubted, id)
+	x.save()
+}

@@ -1,0 +1,75 @@
+package wallet
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
+)
+
+// onePage is a ledger whose every feed is the same.
+type onePage struct {
+	api.UnimplementedLedgerHandler
+	page *api.FeedResponse
+}
+
+func (onePage) Replica(context.Context, *api.ReplicaRequest) (*api.ReplicaResponse, error) {
+	return &api.ReplicaResponse{Serving: true}, nil
+}
+
+func (l onePage) Feed(context.Context, *api.FeedRequest) (*api.FeedResponse, error) {
+	return l.page, nil
+}
+
+// listPage lists that feed, with a watcher that has lost every verdict.
+func listPage(t *testing.T, page *api.FeedResponse, style FeedStyle) (lines int, _ error) {
+	needs.RealClock(t)
+	verdict := func(context.Context, *api.MessageID) (*api.VerdictResponse, error) {
+		return nil, connect.NewError(connect.CodeNotFound, errors.New("forgotten"))
+	}
+	mux := http.NewServeMux()
+	mux.Handle(api.NewLedgerHandler(onePage{page: page}))
+	mux.Handle(api.WatcherVerdictProcedure, connect.NewUnaryHandlerSimple(api.WatcherVerdictProcedure, verdict))
+	server := httptest.NewServer(mux)
+	defer server.Close()
+	ledger, err := client.Dial([]string{server.URL})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer ledger.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	var out strings.Builder
+	w := Wallet{Ledger: ledger, Watchers: []*client.Watcher{client.DialWatcher(server.URL)}, Timeout: time.Minute, Out: &out, Notes: io.Discard}
+	err = w.Feed(ctx, chain.Key{1}, "", style)
+	return strings.Count(out.String(), "\n"), err
+}
+
+// Bug 2042.
+func TestAFeedThatMayBeCutShortIsNoSuccess(t *testing.T) {
+	for _, elsewhere := range []bool{false, true} {
+		lines, err := listPage(t, &api.FeedResponse{Cursor: "9", Floor: 5, OlderElsewhere: elsewhere, Events: []*api.Event{{Cursor: "6-0"}}}, FeedStyle{})
+		if _, partial := errors.AsType[*PartialError](err); lines != 1 || partial != elsewhere || !partial && err != nil {
+			t.Errorf("older elsewhere is %t, and it lists %d events and ends with %v", elsewhere, lines, err)
+		}
+	}
+}
+
+// Bug 2056.
+func TestFollowingEndsAtAVerdictThatIsLost(t *testing.T) {
+	events := []*api.Event{{Cursor: "6-0"}, {Cursor: "7-0", Move: &api.Move{Message: new(api.MessageID)}}}
+	if lines, err := listPage(t, &api.FeedResponse{Cursor: "9", Events: events}, FeedStyle{Follow: true}); lines != 1 || connect.CodeOf(err) != connect.CodeNotFound {
+		t.Errorf("it lists %d events, and ends with %v", lines, err)
+	}
+}

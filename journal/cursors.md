@@ -1,0 +1,39 @@
+# A cursor names its history
+
+**The problem.** A restore undoes blocks, and others take their heights. A cursor was a height, so it was good again once the chain had regrown ([bug 2020](bug-2020-a-height-was-taken-for-a-history.md)).
+A fix must refuse it for good, say where to go back to, and cope with the cursors that users have stored. After a restore from a backup, no replica knows anything of the lost blocks.
+
+## What a cursor carries
+
+Only the last of these was built. The others were argued.
+
+| beside its position | sees a restore with no flag | says where to go back to |
+|---|---|---|
+| the era | no | yes, if the chain still has that era |
+| the block's hash | yes | no |
+| Raft's term | not always, since old images use terms again | not if the lost blocks had an election |
+| **the block's time and era** | yes, unless two histories make one height in the same millisecond | yes |
+
+The index has each block's time, and the archive its term, so no stored format changes. On a chain that has had no restore, a check costs one read of the index. It was not timed.
+
+**Where to go back to.** A block of the cursor's era that is older than the cursor came before it, and whatever replaced the lost blocks is younger. So a binary search finds the last common block.
+If the cursor's whole era is gone, as after two restores from one backup, the schedule gives a bound: its history cannot have made more blocks than the time allowed. Where nothing is known, the answer is 0.
+An early answer only lists events again. A client that keeps a cursor with each credit finds the exact place through `History`, as the example does.
+
+## Cursors that name no history
+
+**A bare height** is good if its block is of era 0. Above the first restore it may be of either history, so it is refused as far as any history could have grown before the last restore.
+Once the first restore is pruned nothing shows how far that is, and every bare height is refused. To accept them then would have ended the refusal after 30 days. `History` turns a height into a cursor.
+
+**An event's own cursor stays bare in era 0.** The first plan was to lengthen every cursor. But the schema promises that an event's never changes, and a program that knows events by it would have credited each again after the upgrade.
+So events have a second cursor, `resume`. After a restore the two are the same, since the position may now be another event's. A bare one is also refused if the account has no such event.
+
+**The code is `invalid_argument`,** with a detail. Clients of the last release end a feed on that code, and their watchers pass it on.
+
+## What cannot be seen
+
+- After images are put back with no flag, the ledger's blocks are just what a power cut would have left. A bare height must go on working after a power cut, so it cannot be refused. Nor can an event's bare cursor, if the account has another event at that very place.
+- If the ledger is put back into a history that it had lost, it shows nothing of the one between. A stamped cursor of that one is still refused, but if that history began with no flag, the block that is named may be too late. A bare height below the last restore is accepted.
+- Clocks that go back across a restore, by more than it took, can do the same.
+
+`TestNoCursorLeadsPastWhereItsHistoryPartsFromTheLedgers` checks the rest on 3,000 random families of up to five histories, with and without pruning.
