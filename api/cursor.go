@@ -59,12 +59,24 @@ func (s Stamp) Cursor(p Position) string {
 	return fmt.Sprintf("%d-%d-%d-%d", p.Height, p.Index, s.Time, s.Era)
 }
 
-// Place gives an event its two cursors. Programs know an event by its own,
-// so that stays bare until a restore may have given its position to another.
+// shortCursor is bare until a restore may have given its position to another. Programs know events by these, and read heights from them.
+func (s Stamp) shortCursor(p Position) string {
+	if s.Era == 0 {
+		return p.Cursor()
+	}
+	return s.Cursor(p)
+}
+
+// Place gives an event its two cursors.
 func (e *Event) Place(p Position, block Stamp) {
-	e.Cursor, e.Resume = p.Cursor(), block.Cursor(p)
-	if block.Era > 0 {
-		e.Cursor = e.Resume
+	e.Cursor, e.Resume = block.shortCursor(p), block.Cursor(p)
+}
+
+// EndAt gives a page that is read oldest first its two cursors, from one that names its history.
+func (f *FeedResponse) EndAt(resume string) {
+	f.Cursor, f.Resume = resume, resume
+	if p, block, err := ParseCursor(resume); err == nil {
+		f.Cursor = block.shortCursor(p)
 	}
 }
 

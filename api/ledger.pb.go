@@ -4320,7 +4320,7 @@ type FeedResponse struct {
 	// Whether blocks up to that height hold more.
 	More bool `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
 	// Where to go on from. Store this, and not the last event's: it keeps up with the
-	// blocks while nothing touches the account, and so does not fall below the floor. Oldest first, it names its history.
+	// blocks while nothing touches the account, and so does not fall below the floor.
 	Cursor string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// The first block that is listed. Those before it have been pruned.
 	Floor uint64 `protobuf:"varint,5,opt,name=floor,proto3" json:"floor,omitempty"`
@@ -4331,8 +4331,10 @@ type FeedResponse struct {
 	Era uint64 `protobuf:"varint,7,opt,name=era,proto3" json:"era,omitempty"`
 	// Another replica keeps older blocks, or has not said what it keeps. A list that reaches the floor may then be cut short.
 	OlderElsewhere bool `protobuf:"varint,8,opt,name=older_elsewhere,json=olderElsewhere,proto3" json:"older_elsewhere,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Oldest first, the same place as cursor, and the better one to store: see Event's resume. The clients return it as the cursor.
+	Resume        string `protobuf:"bytes,9,opt,name=resume,proto3" json:"resume,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedResponse) Reset() {
@@ -4421,6 +4423,13 @@ func (x *FeedResponse) GetOlderElsewhere() bool {
 	return false
 }
 
+func (x *FeedResponse) GetResume() string {
+	if x != nil {
+		return x.Resume
+	}
+	return ""
+}
+
 // Event is something that touched an account. Only a restore takes one back, and the cursors from it on are then refused.
 type Event struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4442,7 +4451,8 @@ type Event struct {
 	// These need no verdict. Over any stretch of blocks, they add up exactly to the change in that balance.
 	LedgerIn  uint64 `protobuf:"varint,8,opt,name=ledger_in,json=ledgerIn,proto3" json:"ledger_in,omitempty"`
 	LedgerOut uint64 `protobuf:"varint,9,opt,name=ledger_out,json=ledgerOut,proto3" json:"ledger_out,omitempty"`
-	// The cursor to store if you stop after this event. It always names its history, as the event's own does only after a restore.
+	// The cursor to store if you stop after this event. It always names its history, so it shows any restore.
+	// The event's own does that only after the first restore that the replicas were told of.
 	Resume        string `protobuf:"bytes,10,opt,name=resume,proto3" json:"resume,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -5608,7 +5618,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12!\n" +
-	"\fnewest_first\x18\x04 \x01(\bR\vnewestFirst\"\xf1\x01\n" +
+	"\fnewest_first\x18\x04 \x01(\bR\vnewestFirst\"\x89\x02\n" +
 	"\fFeedResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12)\n" +
 	"\x06events\x18\x02 \x03(\v2\x11.kestrel.v1.EventR\x06events\x12\x12\n" +
@@ -5617,7 +5627,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05floor\x18\x05 \x01(\x04R\x05floor\x12!\n" +
 	"\fcustom_guest\x18\x06 \x01(\bR\vcustomGuest\x12\x10\n" +
 	"\x03era\x18\a \x01(\x04R\x03era\x12'\n" +
-	"\x0folder_elsewhere\x18\b \x01(\bR\x0eolderElsewhere\"\xcf\x02\n" +
+	"\x0folder_elsewhere\x18\b \x01(\bR\x0eolderElsewhere\x12\x16\n" +
+	"\x06resume\x18\t \x01(\tR\x06resume\"\xcf\x02\n" +
 	"\x05Event\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12)\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x15.kestrel.v1.EventKindR\x04kind\x12\"\n" +

@@ -20,6 +20,13 @@ type FeedSource interface {
 
 const feedPause = 500 * time.Millisecond
 
+// preferResume has callers store the cursor that shows any restore.
+func preferResume(page *api.FeedResponse) {
+	if resume := page.GetResume(); resume != "" {
+		page.Cursor = resume
+	}
+}
+
 // FollowFeed yields the pages of an account's feed after a cursor, and then each new one. Store a page's Cursor together with what its events
 // have done. A page may have no events. After a failure it yields the error and asks again, unless ctx is over or EndsFeed is true of it.
 // After a restore that has undone its cursor, it ends with an *UndoneError.

@@ -107,6 +107,9 @@ func list[Request any, Page page](
 		if giver.floor == nil || p.GetFloor() < best.GetFloor() {
 			best, giver = p, r
 		}
+		if feed, ok := any(p).(*api.FeedResponse); ok {
+			preferResume(feed)
+		}
 	})
 	if err := c.retry(ctx, c.pace()/4, call); err != nil {
 		return best, err

@@ -25,8 +25,9 @@ An early answer only lists events again. A client that keeps a cursor with each 
 **A bare height** is good if its block is of era 0. Above the first restore it may be of either history, so it is refused as far as any history could have grown before the last restore.
 Once the first restore is pruned nothing shows how far that is, and every bare height is refused. To accept them then would have ended the refusal after 30 days. `History` turns a height into a cursor.
 
-**An event's own cursor stays bare in era 0.** The first plan was to lengthen every cursor. But the schema promises that an event's never changes, and a program that knows events by it would have credited each again after the upgrade.
-So events have a second cursor, `resume`. After a restore the two are the same, since the position may now be another event's. A bare one is also refused if the account has no such event.
+**The field `cursor` stays bare in era 0.** The first plan was to lengthen every cursor. But the schema promises that an event's never changes, and a program that knows events by it would have credited each again after the upgrade.
+The first build lengthened only a page's. That broke `feed-skips-after-restore.py`, which reads a height from it, and an older replica would have refused it during a rolling upgrade.
+So events and pages have a second cursor, `resume`, which the clients return as a page's cursor. After a restore the two are the same, since the position may now be another event's. An event's bare cursor is also refused if the account has no such event.
 
 **The code is `invalid_argument`,** with a detail. Clients of the last release end a feed on that code, and their watchers pass it on.
 

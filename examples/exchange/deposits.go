@@ -105,7 +105,7 @@ func (x *exchange) read(ctx context.Context, address chain.Key, s *statement, cu
 			x.book(s, credit{e.Resume, customerOf(e), e.Credit(address, own()...)})
 			s.Swept = s.Swept || e.Sent > 0 || e.LedgerOut > 0
 		}
-		if cursor = feed.Cursor; !feed.More {
+		if cursor = cmp.Or(feed.Resume, feed.Cursor); !feed.More {
 			break
 		}
 	}

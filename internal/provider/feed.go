@@ -25,6 +25,14 @@ const (
 
 // Feed takes the events from the ledger, which keeps them, and adds the verdicts and the changes, which only it knows.
 func (w watcher) Feed(ctx context.Context, r *api.FeedRequest) (*api.FeedResponse, error) {
+	feed, err := w.judgedFeed(ctx, r)
+	if err == nil && !r.NewestFirst {
+		feed.EndAt(feed.Cursor)
+	}
+	return feed, err
+}
+
+func (w watcher) judgedFeed(ctx context.Context, r *api.FeedRequest) (*api.FeedResponse, error) {
 	var account chain.Key
 	if err := account.UnmarshalText([]byte(r.Key)); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("key: %w", err))

@@ -114,6 +114,10 @@ func TestEveryCursorOutlastsAnOutageThatLosesNothing(t *testing.T) {
 		for _, told := range []bool{false, true} {
 			page := c.payAndList(1, "")
 			last := page.Events[len(page.Events)-1]
+			plain, err := once(c.members[0]).Feed(c.ctx, &api.FeedRequest{Key: account(2).String()})
+			if err != nil || plain.Cursor != fmt.Sprint(plain.Height) || last.Cursor != last.Position().Cursor() {
+				t.Errorf("before any restore, the cursors are %s and %s: %v", plain.GetCursor(), last.Cursor, err)
+			}
 			c.restoreImages(c.images(), told)
 			for i, cursor := range []string{page.Cursor, last.Resume, last.Cursor, fmt.Sprint(page.Height)} {
 				if next := c.payAndList(2, cursor); len(next.Events) != i+1 {

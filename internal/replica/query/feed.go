@@ -45,7 +45,8 @@ func (q *Service) Feed(ctx context.Context, request *api.FeedRequest) (*api.Feed
 		Height: blocks.head, Era: blocks.eraOf(blocks.head), CustomGuest: q.Applied.HadCustomGuest(),
 		Floor: floor, OlderElsewhere: account != nil && q.References.OlderElsewhere(),
 	}
-	if answer.Cursor, err = blocks.endOf(blocks.head); err != nil || account == nil {
+	end, err := blocks.endOf(blocks.head)
+	if answer.EndAt(end); err != nil || account == nil {
 		return answer, err
 	}
 	limit := int(min(cmp.Or(request.Limit, MaxListed), MaxListed))
@@ -63,11 +64,11 @@ func (q *Service) Feed(ctx context.Context, request *api.FeedRequest) (*api.Feed
 	}
 	switch answer.More = len(events) > limit; {
 	case answer.More && request.NewestFirst:
-		answer.Cursor = answer.Events[limit-1].Cursor
+		answer.Cursor, answer.Resume = answer.Events[limit-1].Cursor, ""
 	case answer.More:
-		answer.Cursor = answer.Events[limit-1].Resume
+		answer.EndAt(answer.Events[limit-1].Resume)
 	case request.NewestFirst:
-		answer.Cursor = fmt.Sprint(answer.Floor - 1)
+		answer.Cursor, answer.Resume = fmt.Sprint(answer.Floor-1), ""
 	}
 	return answer, nil
 }
