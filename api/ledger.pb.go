@@ -1435,7 +1435,9 @@ type ReplicaResponse struct {
 	// The highest certificate that it has seen for each replica's place, in their order.
 	Holders []*Holder `protobuf:"bytes,41,rep,name=holders,proto3" json:"holders,omitempty"`
 	// The highest value of the constant `rules` that its build can play.
-	KnownRules    uint64 `protobuf:"varint,70,opt,name=known_rules,json=knownRules,proto3" json:"known_rules,omitempty"`
+	KnownRules uint64 `protobuf:"varint,70,opt,name=known_rules,json=knownRules,proto3" json:"known_rules,omitempty"`
+	// If its probes let none of its rounds count towards a tick, a sentence that says why.
+	CannotTick    string `protobuf:"bytes,80,opt,name=cannot_tick,json=cannotTick,proto3" json:"cannot_tick,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1580,6 +1582,13 @@ func (x *ReplicaResponse) GetKnownRules() uint64 {
 		return x.KnownRules
 	}
 	return 0
+}
+
+func (x *ReplicaResponse) GetCannotTick() string {
+	if x != nil {
+		return x.CannotTick
+	}
+	return ""
 }
 
 // The key that holds a replica's place. A higher generation replaces a lower.
@@ -5381,7 +5390,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05rules\x18\x1a \x01(\x04R\x05rules\x12\x1f\n" +
 	"\vlapse_ticks\x18\x1b \x01(\x04R\n" +
 	"lapseTicks\"\x10\n" +
-	"\x0eReplicaRequest\"\xcb\x03\n" +
+	"\x0eReplicaRequest\"\xec\x03\n" +
 	"\x0fReplicaResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x16\n" +
@@ -5400,7 +5409,9 @@ const file_ledger_proto_rawDesc = "" +
 	"\aversion\x18( \x01(\tR\aversion\x12,\n" +
 	"\aholders\x18) \x03(\v2\x12.kestrel.v1.HolderR\aholders\x12\x1f\n" +
 	"\vknown_rules\x18F \x01(\x04R\n" +
-	"knownRules\"T\n" +
+	"knownRules\x12\x1f\n" +
+	"\vcannot_tick\x18P \x01(\tR\n" +
+	"cannotTick\"T\n" +
 	"\x06Holder\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x1e\n" +
 	"\n" +
