@@ -2,12 +2,15 @@ package provider
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"sync"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 )
 
@@ -62,6 +65,19 @@ func (p *provider) knowsOf(alarm error) bool {
 	case <-time.After(readPatience):
 		return false
 	}
+}
+
+// awaitStateAfterLie follows a start, at some block, that has met a lie whose alarm an operator has cleared. No execution leads
+// to a false end, so the watcher can go on only once the ledger has recorded a later state, or has been restored.
+func (p *provider) awaitStateAfterLie(ctx context.Context, b *chain.Block, epoch uint64) error {
+	why := fmt.Errorf("its alarm has been cleared, but it cannot compute the false end of epoch %d, so it waits until the ledger records that or a later state, or is restored", epoch)
+	p.log.Warn("not ready", "why", why)
+	p.show(why)
+	ctx, stop := context.WithCancelCause(ctx)
+	var guards sync.WaitGroup
+	p.guardStart(ctx, b, &guards, stop)
+	guards.Wait()
+	return context.Cause(ctx)
 }
 
 // alarmIn returns the gravest reason not to deposit, or nil.

@@ -102,7 +102,7 @@ func (e *executor) noteResult(m chain.Message) {
 const droppedResults = abi.MaxAccounts + abi.MaxMessages
 
 func (e *epoch) dropResults(turn uint32) {
-	if !e.dropsResults && len(e.changes) < mostChanges {
+	if !e.dropsResults {
 		e.changes, e.dropsResults = append(e.changes, change{account: droppedResults, turn: turn, named: true}), true
 	}
 }

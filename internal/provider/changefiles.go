@@ -1,8 +1,7 @@
 package provider
 
 import (
-	"cmp"
-	"errors"
+	"io/fs"
 	"math"
 	"path/filepath"
 	"slices"
@@ -21,10 +20,8 @@ const (
 	changeSize = 32
 	namedFlag  = 1 << 31
 	lossFlag   = 1 << 30
-	uncounted  = math.MaxUint32 // It stands for the number when there were more than mostChanges.
+	uncounted  = math.MaxUint32 // An earlier release wrote this, and no changes, if there were more than mostChanges.
 )
-
-var errTooManyChanges = errors.New("the guest changed too many balances in it")
 
 // ofChanges returns the files of changes that go with those of verdicts.
 func (f verdictFiles) ofChanges() verdictFiles {
@@ -32,15 +29,17 @@ func (f verdictFiles) ofChanges() verdictFiles {
 	return f
 }
 
-func encodeChanges(changes []change, tooMany bool) []byte {
-	count := uint32(len(changes))
-	if tooMany {
-		changes, count = nil, uncounted
-	}
+func encodeChanges(changes []change) []byte {
 	w := make(wire.Writer, 0, changeSize*(1+len(changes)))
-	w.U32(count)
+	w.U32(uint32(len(changes)))
 	w.Raw(make([]byte, changeSize-len(w)))
-	for _, c := range slices.SortedStableFunc(slices.Values(changes), func(a, b change) int { return cmp.Compare(a.account, b.account) }) {
+	order := make([]uint64, len(changes)) // There may be millions, so they are neither copied nor moved.
+	for i, c := range changes {
+		order[i] = uint64(c.account)<<32 | uint64(i)
+	}
+	slices.Sort(order)
+	for _, key := range order {
+		c := changes[uint32(key)]
 		if c.named {
 			c.turn |= namedFlag
 		}
@@ -82,7 +81,7 @@ func (f verdictFiles) readChanges(epoch uint64, account chain.Account) (changes 
 	}
 	count := entry(0).U32()
 	if count == uncounted {
-		return nil, errTooManyChanges
+		return nil, fs.ErrNotExist // So the epoch is executed again.
 	}
 	first := sort.Search(int(count), func(i int) bool { return decodeChange(entry(1+i)).account >= account })
 	for i := first; i < int(count) && err == nil; i++ {

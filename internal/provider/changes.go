@@ -30,7 +30,13 @@ type delta struct{ gain, loss uint64 }
 
 func between(before, after uint64) delta { return delta{less(after, before), less(before, after)} }
 
-// mostChanges bounds the memory that one epoch's changes take, to 150 MB. If there are more, no feed passes that epoch.
+// plus returns the sum of two changes to one balance.
+func (d delta) plus(next delta) delta {
+	return between(less(d.loss, next.gain)+less(next.loss, d.gain), less(d.gain, next.loss)+less(next.gain, d.loss))
+}
+
+// mostChanges take 150 MB. After so many in an epoch, the changes to an account by messages that do not name it are
+// summed up into one at the epoch's end. So there is at most one more for each account, and two for each message.
 const mostChanges = 3 << 20
 
 // stoppedFirst stands for abi.Unanswered among the verdicts, where 0 means that a running guest wrote none.
@@ -54,6 +60,8 @@ type tracer struct {
 	start  balances
 	since  map[chain.Account]uint64 // It has the balances that have been stored to since the start.
 	deltas map[chain.Account]delta  // It is of the last run.
+	// These say whether the last run stored the newest message's verdict, and a result's length. Otherwise memory holds older ones.
+	gaveVerdict, gaveResult bool
 }
 
 func newTracer(live *machine.Live, start balances) *tracer {
@@ -63,6 +71,11 @@ func newTracer(live *machine.Live, start balances) *tracer {
 func (t *tracer) run(ctx context.Context) error {
 	t.deltas = map[chain.Account]delta{}
 	t.live.OnBalance = func(account uint32) { t.deltas[chain.Account(account)] = delta{} }
+	t.gaveVerdict, t.gaveResult = false, false
+	verdictWord := (abi.Verdicts + uint64(t.live.Messages()) - 1) &^ 7
+	t.live.OnAnswer = func(address uint64) {
+		t.gaveVerdict, t.gaveResult = t.gaveVerdict || address == verdictWord, t.gaveResult || address == abi.Result
+	}
 	err := t.live.CatchUp(ctx)
 	for account := range t.deltas {
 		before, stored := t.since[account]
@@ -93,8 +106,10 @@ func (e *executor) executeEach(ctx context.Context, messages []chain.Hash) error
 		if m.IsData() {
 			m = chain.Message{} // It names no account.
 		}
-		e.noteResult(m)
-		verdict := e.verdictOn(m, t.deltas)
+		if t.gaveResult {
+			e.noteResult(m)
+		}
+		verdict := e.verdictOn(m, t)
 		e.open.count(e.live.Messages()-1, m)
 		e.open.verdicts = append(e.open.verdicts, verdict)
 		e.open.note(e.live.Messages(), m, verdict, t.deltas)
@@ -102,21 +117,24 @@ func (e *executor) executeEach(ctx context.Context, messages []chain.Hash) error
 	return nil
 }
 
-// verdictOn is called once the guest has had its last message, which is not yet counted, and has changed some balances.
-func (e *executor) verdictOn(m chain.Message, deltas map[chain.Account]delta) byte {
-	number := e.live.Messages() - 1
-	status := uint32(machine.Verdicts(e.live, number, number+1)[0])
+// verdictOn is called once the guest has had its last message, which is not yet counted.
+func (e *executor) verdictOn(m chain.Message, t *tracer) byte {
+	number, deltas := e.live.Messages()-1, t.deltas
+	var status uint32 = abi.Unanswered
+	if t.gaveVerdict {
+		status = uint32(machine.Verdicts(e.live, number, number+1)[0])
+	}
 	switch {
 	case m.Refundable():
 		status = machine.DepositStatus(e.live, m.Seed, uint32(len(e.open.deposits)))
 	case m.Kind == abi.Withdraw:
-		if recorded := e.recordedStatus(m); recorded != abi.Unanswered || e.live.Ended() {
+		if recorded := e.recordedStatus(m); recorded != abi.Unanswered || e.live.Ended() || status == abi.Accepted {
 			status = recorded
 		}
 	case e.live.Ended() && m.Kind == abi.Transfer && deltas[m.To] == delta{gain: m.Amount}:
 		status = abi.Accepted // It moved the money before it stopped.
 	case e.live.Ended():
-		status = abi.Unanswered // The table may still hold an older epoch's verdict.
+		status = abi.Unanswered // It may have stopped between a verdict and what that promises.
 	}
 	status = min(status, abi.Invalid)
 	if m.Kind == abi.Deposit {
@@ -136,12 +154,19 @@ func (e *executor) recordedStatus(m chain.Message) uint32 {
 
 // judgeOther returns the verdict on a message that is no deposit, and notes if its sender has paid for nothing.
 func (e *epoch) judgeOther(number uint32, m chain.Message, status uint32, deltas map[chain.Account]delta, stopped bool) byte {
-	if status == abi.Accepted || status == abi.Unanswered && !stopped {
+	belied := status == abi.Accepted && m.Kind == abi.Transfer && m.From != m.To && m.Amount > 0 && deltas[m.To].gain == 0
+	if belied {
+		status = abi.Invalid
+	}
+	// A guest need give no verdict, but a withdrawal with no record is not paid.
+	if status == abi.Accepted || status == abi.Unanswered && !stopped && m.Kind != abi.Withdraw {
 		return byte(status)
 	}
 	// A guest that runs on may take a part of the amount as a fee.
 	if taken := deltas[m.From].loss; m.Kind != abi.Call && taken > 0 && (stopped || taken >= m.Amount) {
 		e.mishandle(deposit{number, taken}, "was taken from its sender, and is not paid to its recipient")
+	} else if belied {
+		e.mishandle(deposit{number, m.Amount}, "was called accepted, but its recipient got nothing")
 	}
 	for account, d := range deltas {
 		if d != (delta{}) && (stopped || account == m.From) {
@@ -187,12 +212,26 @@ func (e *epoch) note(turn uint32, m chain.Message, verdict byte, deltas map[chai
 	for _, account := range slices.Compact(accounts) {
 		switch {
 		case deltas[account] == plainDelta(m, verdict, account):
-		case len(e.changes) == mostChanges:
-			e.tooManyChanges = true
+		case len(e.changes) >= mostChanges && !named(account):
+			if e.summed == nil {
+				e.summed = map[chain.Account]delta{}
+			}
+			e.summed[account] = e.summed[account].plus(deltas[account])
 		default:
 			e.changes = append(e.changes, change{account: account, turn: turn, named: named(account), delta: deltas[account]})
 		}
 	}
+}
+
+// noteEnd is note for the turn after the last message. That also gets the changes that have been summed up.
+func (e *epoch) noteEnd(turn uint32, deltas map[chain.Account]delta) {
+	e.note(turn, chain.Message{}, 0, deltas)
+	for _, account := range slices.Sorted(maps.Keys(e.summed)) {
+		if sum := e.summed[account]; sum != (delta{}) {
+			e.changes = append(e.changes, change{account: account, turn: turn, delta: sum})
+		}
+	}
+	e.summed = nil
 }
 
 // place gives their block to the changes up to the end of that block. No copy of the epoch may have been shown since they were noted.

@@ -2,7 +2,6 @@ package provider
 
 import (
 	"bytes"
-	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
@@ -89,11 +88,11 @@ func TestAFileOfChangesGivesEachAccountItsOwn(t *testing.T) {
 			})
 		}
 		epoch := uint64(number)
-		if err := files.write(epoch, encodeChanges(kept.changes, false)); err != nil {
+		if err := files.write(epoch, encodeChanges(kept.changes)); err != nil {
 			t.Fatal(err)
 		}
 		for account := range chain.Account(21) {
-			want, _ := kept.changesOf(account)
+			want := kept.changesOf(account)
 			if got, err := files.readChanges(epoch, account); err != nil || !slices.Equal(got, want) {
 				t.Fatalf("of %d changes account %d gets %v, and not %v: %v", count, account, got, want, err)
 			}
@@ -102,9 +101,9 @@ func TestAFileOfChangesGivesEachAccountItsOwn(t *testing.T) {
 	if _, err := files.endingIn(chain.StateRoot{1}).readChanges(4, 0); !lostForGood(err) {
 		t.Errorf("a file of another history gives %v", err)
 	}
-	written := files.write(9, encodeChanges(nil, true))
-	if _, err := files.readChanges(9, 0); written != nil || !errors.Is(err, errTooManyChanges) {
-		t.Errorf("a file of too many gives %v, %v", written, err)
+	written := files.write(9, []byte{0xff, 0xff, 0xff, 0xff})
+	if _, err := files.readChanges(9, 0); written != nil || !lostForGood(err) {
+		t.Errorf("an earlier release's file of too many gives %v, %v", written, err)
 	}
 }
 

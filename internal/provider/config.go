@@ -58,7 +58,12 @@ type Config struct {
 	Listen string `toml:"listen" default:"127.0.0.1:7801" help:"The address of its quotes, its book, a watcher's API and its metrics."`
 	Watching
 
-	ApprovedGuests []string `toml:"approved_guests,omitempty" placeholder:"HASH" help:"The guests of amendments under which it buys, besides that of the genesis."`
+	ApprovedGuests    []string `toml:"approved_guests,omitempty" placeholder:"HASH" help:"The guests of amendments under which it buys, besides that of the genesis."`
+	ApprovedConstants []string `toml:"approved_constants,omitempty" placeholder:"NAME=VALUE" help:"The amended constants under which it buys, such as window=900. Fees and the edition of the rules need no approval."`
+
+	// TrustUpTo lets a provider that has lost its disk buy before it has executed the old epochs again, or though they are pruned. It is 0
+	// by default, since a lie may have won one. Set it once a watcher has checked them. See journal/what-a-provider-buys-on.md.
+	TrustUpTo uint64 `toml:"trust_up_to,omitzero" placeholder:"EPOCH" help:"The newest epoch whose end it may take on the ledger's word, and still buy."`
 
 	FlatFee   uint64 `toml:"-" type:"dollars" default:"0.05" help:"The part of its fee that is the same for every withdrawal."`
 	FeeBps    uint64 `toml:"-" default:"10" help:"The rest of its fee, in ten-thousandths of the amount, while it has all its capital."`
@@ -78,6 +83,11 @@ func (c Config) validate() error {
 		return daemon.BadKey("fee_bps", "is the whole amount or more; 10 is a thousandth of it")
 	case c.DryFeeBps >= wholeBps:
 		return daemon.BadKey("dry_fee_bps", "is the whole amount or more; 100 is a hundredth of it")
+	}
+	for _, text := range c.ApprovedConstants {
+		if !isConstant(text) {
+			return daemon.BadKey("approved_constants", "%q is not a constant with a whole number; write each as in window=900, with money in cents", text)
+		}
 	}
 	return nil
 }

@@ -55,14 +55,10 @@ func TestCatchesUpAmongManyUnpaidEpochsAndOwesExactlyTheEscrow(t *testing.T) {
 	w.pipeline(0)
 	var mostPending, mostUnpaid int
 	for i, at := range w.blocks {
-		e, joined := w.executor(at, w.start), at.Outcome.Progress
+		e := w.executor(at, w.start)
 		for _, b := range w.blocks[i+1:] {
 			w.must(w.feed(e, b))
-			var unseen uint64 // It does not count the epoch that was being paid when it started.
-			if joined.Paid < joined.Confirmed && b.Outcome.Progress.Paid == joined.Paid {
-				unseen = 5
-			}
-			if e.owed+unseen != e.escrow || e.alarm != nil || e.confirmed.number != b.Outcome.Progress.Confirmed {
+			if e.owed != e.escrow || e.alarm != nil || e.confirmed.number != b.Outcome.Progress.Confirmed {
 				t.Fatalf("from block %d, it finds %d owed after block %d, and %d in escrow: %v", at.Height, e.owed, e.height, e.escrow, e.alarm)
 			}
 			mostPending, mostUnpaid = max(mostPending, len(e.pending)), max(mostUnpaid, len(e.unpaid))
@@ -123,11 +119,11 @@ func TestBuysOnlyUnderGuestsThatAreApproved(t *testing.T) {
 		buys bool
 	}{
 		"the first":             {first, announcement{}, true},
-		"an approved one":       {approved, announcement{soon, approved, pending}, true},
+		"an approved one":       {approved, announcement{soon, &chain.Terms{Guest: approved}, pending}, true},
 		"another":               {other, announcement{}, false},
-		"another, much later":   {first, announcement{later, other, pending}, true},
-		"another, soon":         {first, announcement{soon, other, pending}, false},
-		"terms that are unread": {first, announcement{soon, approved, other}, false},
+		"another, much later":   {first, announcement{later, &chain.Terms{Guest: other}, pending}, true},
+		"another, soon":         {first, announcement{soon, &chain.Terms{Guest: other}, pending}, false},
+		"terms that are unread": {first, announcement{soon, &chain.Terms{Guest: approved}, other}, false},
 	} {
 		if err := p.unapproved(&chain.Terms{Guest: c.open}, c.next); (err == nil) != c.buys {
 			t.Errorf("%s: %v", name, err)

@@ -112,7 +112,7 @@ func (e *executor) endEpoch(ctx context.Context, closedAt uint64) error {
 	if err := t.run(ctx); err != nil {
 		return err
 	}
-	e.open.note(e.live.Messages()+1, chain.Message{}, 0, t.deltas)
+	e.open.noteEnd(e.live.Messages()+1, t.deltas)
 	e.copyScratch()
 	// A faulty guest may have changed a balance or a record after its last message.
 	e.balances, e.open.closedAt = e.balances.after(e.live), closedAt
@@ -128,6 +128,7 @@ type unrecorded struct {
 	messages []chain.Hash
 	closedAt uint64
 	end      chain.StateRoot // It may be zero unless the epoch is confirmed.
+	paidOut  uint64          // The escrow has paid so much for it, if it is still being paid.
 }
 
 // progressOf fills in an outcome's progress from its standing, if it has none.
@@ -163,11 +164,7 @@ func (e *executor) join(ctx context.Context, b *chain.Block, closed []unrecorded
 			e.reach(b)
 			return nil
 		}
-		// It has not seen which pages are paid, and must not raise a false alarm. If the
-		// escrow cannot cover those that are left, the replicas raise one of their own.
-		if u.inbox.Epoch <= progress.Paid+1 {
-			e.confirmed.unpaid = 0
-		}
+		e.confirmed.unpaid = less(e.confirmed.unpaid, u.paidOut)
 		e.dropPaid(progress.Paid)
 	}
 	if err := e.execute(ctx, open); err != nil {
@@ -198,13 +195,8 @@ func (e *executor) follow(ctx context.Context, b *chain.Block) error {
 		}
 	}
 	e.unpaid = slices.Clone(e.unpaid)
-	for _, p := range out.Payouts {
-		if p.Paid() {
-			e.pay(p.Epoch, p.Amount)
-		}
-	}
-	for _, r := range out.Refunds {
-		e.pay(r.Epoch, r.Amount)
+	for number, sum := range paidOut(out) {
+		e.pay(number, sum)
 	}
 	e.closing, e.inForce = out.Closed != nil, out.Amended.InForce
 	e.reach(b)
@@ -235,6 +227,20 @@ func (e *executor) confirm(end chain.StateRoot) {
 	if e.onConfirmed != nil {
 		e.onConfirmed(oldest)
 	}
+}
+
+// paidOut sums up what a block has taken from the escrow, by epoch.
+func paidOut(out *chain.Outcome) map[uint64]uint64 {
+	sums := map[uint64]uint64{}
+	for _, p := range out.Payouts {
+		if p.Paid() {
+			sums[p.Epoch] += p.Amount
+		}
+	}
+	for _, r := range out.Refunds {
+		sums[r.Epoch] += r.Amount
+	}
+	return sums
 }
 
 // pay notes that the escrow has paid some of what a confirmed epoch owes. No copy may share the list of unpaid epochs.

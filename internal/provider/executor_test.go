@@ -97,7 +97,11 @@ func (w *world) executor(at *chain.Block, state *machine.State) *executor {
 	var closed []unrecorded
 	for n := s.RecordedEpoch() + 1; n < s.Open.Epoch; n++ {
 		said, _ := w.ledger.Epoch(n)
-		closed = append(closed, unrecorded{inbox: chain.Inbox{Epoch: n}, messages: inboxes[n], end: said.End})
+		u := unrecorded{inbox: chain.Inbox{Epoch: n}, messages: inboxes[n], end: said.End}
+		for _, b := range w.blocks[:at.Height] {
+			u.paidOut += paidOut(&b.Outcome)[n]
+		}
+		closed = append(closed, u)
 	}
 	w.must(e.join(w.Context(), at, closed, inboxes[s.Open.Epoch]))
 	return e
@@ -198,8 +202,7 @@ func TestCatchesUpAtEveryStageAndOwesExactlyTheEscrow(t *testing.T) {
 		stages[s.Stage] = true
 		e := w.executor(at, map[chain.StateRoot]*machine.State{w.start.Root(): w.start, end.Root(): end}[s.State])
 		for _, b := range w.blocks[i+1:] {
-			// One that starts while pages are being paid does not count those.
-			if missed := s.Stage == chain.Paying && e.confirmed.number == 1 && e.escrow-e.owed == 60; e.owed != e.escrow && !missed {
+			if e.owed != e.escrow {
 				t.Errorf("from block %d, it finds %d owed after block %d, and %d in escrow", at.Height, e.owed, e.height, e.escrow)
 			}
 			w.must(w.feed(e, b))

@@ -102,7 +102,7 @@ func withChanges(events []*api.Event, epoch uint64, changes []change, after, bef
 func (w watcher) changesIn(ctx context.Context, v view, number uint64, account chain.Account) (changes []change, err error) {
 	mayYet := w.auditProgress().mayYetExecute(v, number) // This comes first, since the audit may get there at any moment.
 	if e, ok := v.executedEpoch(number); ok {
-		changes, err = e.outcome().changesOf(account)
+		changes = e.outcome().changesOf(account)
 	} else if t, termsErr := w.rulebook().Of(ctx, v.inForce, number); termsErr != nil {
 		return nil, errBusy()
 	} else if isPlain(t.Terms) {
@@ -115,7 +115,6 @@ func (w watcher) changesIn(ctx context.Context, v view, number uint64, account c
 	switch {
 	case err == nil:
 		return changes, nil
-	case errors.Is(err, errTooManyChanges):
 	case !lostForGood(err), mayYet:
 		return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("cannot say just now what epoch %d did to the account", number))
 	default:

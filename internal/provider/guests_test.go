@@ -37,7 +37,7 @@ func TestNoQuoteLastsIntoAnEpochOfAnUnapprovedGuest(t *testing.T) {
 	for _, approved := range [][]string{nil, {next.Guest.String()}} {
 		p := &provider{genesis: w.genesis, approved: approved, log: slog.New(slog.DiscardHandler)}
 		s := started(&session{provider: p, executor: w.executor(w.blocks[0], w.start), book: newBook(1), head: math.MaxUint64})
-		s.announcement.guest, s.announcement.of = next.Guest, next.Hash()
+		s.announcement.terms, s.announcement.of = next, next.Hash()
 		check := func() {
 			v := s.current()
 			stopped := v.doubt != nil && strings.Contains(v.doubt.Error(), "approved_guests")

@@ -10,7 +10,7 @@ import (
 
 const (
 	// unwrittenEpochs is how many epochs' verdicts may wait for the disk. One of more than
-	// ordinaryEpoch messages counts as several, so that they take at most 128 MiB. Any more are dropped.
+	// ordinaryEpoch messages counts as several, so that they take at most 128 MiB beside one that is larger still. Any more are dropped.
 	unwrittenEpochs = 2048
 	ordinaryEpoch   = 1 << 16
 
@@ -33,25 +33,21 @@ type epochVerdicts struct {
 	statuses []byte
 	bundled  bool // The epoch is a continuous chain's.
 
-	traced         bool // Otherwise the guest is the built-in one, and there are no changes to keep.
-	changes        []change
-	tooManyChanges bool
+	traced  bool // Otherwise the guest is the built-in one, and there are no changes to keep.
+	changes []change
 }
 
 func (e epoch) outcome() epochVerdicts {
-	return epochVerdicts{statuses: e.verdicts, bundled: e.continuous, traced: e.traced, changes: e.changes, tooManyChanges: e.tooManyChanges}
+	return epochVerdicts{statuses: e.verdicts, bundled: e.continuous, traced: e.traced, changes: e.changes}
 }
 
-func (v epochVerdicts) changesOf(account chain.Account) (changes []change, err error) {
-	if v.tooManyChanges {
-		return nil, errTooManyChanges
-	}
+func (v epochVerdicts) changesOf(account chain.Account) (changes []change) {
 	for _, c := range v.changes {
 		if c.account == account {
 			changes = append(changes, c)
 		}
 	}
-	return changes, nil
+	return changes
 }
 
 func (v epochVerdicts) writeTo(files verdictFiles, epoch uint64) error {
@@ -63,7 +59,7 @@ func (v epochVerdicts) writeTo(files verdictFiles, epoch uint64) error {
 		return files.write(epoch, data)
 	}
 	if v.traced {
-		if err := write(files.ofChanges(), encodeChanges(v.changes, v.tooManyChanges)); err != nil {
+		if err := write(files.ofChanges(), encodeChanges(v.changes)); err != nil {
 			return err
 		}
 	}
@@ -119,7 +115,8 @@ func (p *provider) keepVerdicts(epoch uint64, verdicts epochVerdicts) {
 	p.held.mu.Lock()
 	defer p.held.mu.Unlock()
 	_, queued := p.held.epochs[epoch]
-	if !queued && !p.unwritten.Add(1+(len(verdicts.statuses)+changeSize*len(verdicts.changes))/ordinaryEpoch, func() { p.writeHeld(epoch) }) {
+	weight := min(1+(len(verdicts.statuses)+changeSize*len(verdicts.changes))/ordinaryEpoch, unwrittenEpochs/4*3)
+	if !queued && !p.unwritten.Add(weight, func() { p.writeHeld(epoch) }) {
 		p.log.Error("the disk has failed for so long that an epoch's verdicts will be forgotten", "epoch", epoch)
 		return
 	}
@@ -171,7 +168,7 @@ func (p *provider) pastVerdict(epoch uint64, end chain.StateRoot, message uint32
 // pastChanges finds an account's changes in an epoch that the executor no longer has.
 func (p *provider) pastChanges(epoch uint64, end chain.StateRoot, account chain.Account) ([]change, error) {
 	if verdicts, held := p.held.get(epoch); held && verdicts.end == end {
-		return verdicts.changesOf(account)
+		return verdicts.changesOf(account), nil
 	}
 	return p.verdicts.endingIn(end).ofChanges().readChanges(epoch, account)
 }

@@ -47,15 +47,15 @@ type epoch struct {
 	end         *machine.State // It is nil while the epoch is open.
 
 	// The rest is for a guest other than the built-in one; see changes.go.
-	traced         bool
-	unknown        bool // The state was downloaded, and says nothing sure of its epoch's messages.
-	stopped        bool // The guest has ended before its inbox did.
-	mishandled     []mishandling
-	mishandledSum  uint64
-	changes        []change
-	placed         int // So many of the changes have their blocks.
-	tooManyChanges bool
-	dropsResults   bool
+	traced        bool
+	unknown       bool // The state was downloaded, and says nothing sure of its epoch's messages.
+	stopped       bool // The guest has ended before its inbox did.
+	mishandled    []mishandling
+	mishandledSum uint64
+	changes       []change
+	placed        int                     // So many of the changes have their blocks.
+	summed        map[chain.Account]delta // See mostChanges. Only the executor may use it, since it changes in place.
+	dropsResults  bool
 }
 
 // deposit has a message's place in the inbox, and its amount.

@@ -12,12 +12,21 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 )
 
-// These files are in the data directory, and have a line for each epoch in which the guest has mishandled money.
+// These files are in the data directory, and have a line for each epoch in which the guest has mishandled money, up to a bound.
 const (
 	// depositFile keeps up the alarm until an operator deletes it, since no later block shows that somebody is owed money.
 	depositFile = "mishandled-deposit"
 	// knownDepositsFile has every line that has been reported, and stays. An epoch that is executed again would otherwise bring back an alarm that was cleared.
 	knownDepositsFile = "reported-deposits"
+)
+
+// A guest may mishandle money in every epoch, so the files are bounded. The log has all.
+const (
+	// mostStanding lines are followed by moreEpochs, and no others.
+	mostStanding = 32
+	moreEpochs   = "more epochs: the log lists them, and " + knownDepositsFile + " has the newest"
+	// mostKnown is more than a start executes again. An older epoch brings back a cleared alarm if the chain is replayed.
+	mostKnown = 4096
 )
 
 var errMishandled = errors.New("Kestrel's program has mishandled money") //nolint:staticcheck // It starts with a name.
@@ -60,10 +69,15 @@ func readReports(text []byte) reports {
 	return strings.FieldsFunc(string(text), func(r rune) bool { return r == '\n' })
 }
 
+func epochOf(line string) string {
+	epoch, _, _ := strings.Cut(line, ":")
+	return epoch
+}
+
 // with returns a copy in which a line takes the place of its epoch's earlier one.
 func (r reports) with(line string) reports {
-	epoch, _, _ := strings.Cut(line, ":")
-	if i := slices.IndexFunc(r, func(old string) bool { return strings.HasPrefix(old, epoch+":") }); i >= 0 {
+	epoch := epochOf(line)
+	if i := slices.IndexFunc(r, func(old string) bool { return epochOf(old) == epoch }); i >= 0 {
 		return slices.Concat(r[:i], reports{line}, r[i+1:])
 	}
 	return slices.Concat(r, reports{line})
@@ -73,20 +87,35 @@ func (r reports) with(line string) reports {
 type depositAlarms struct {
 	mu              sync.Mutex
 	standing, known reports        // These are the lines of the two files.
-	logged          map[uint64]int // So many of an epoch's are in this process's log.
+	logged          map[string]int // So many of an epoch's are in this process's log.
 	queued          bool           // A job in the backlog has yet to take the lines.
 }
 
 func (a *depositAlarms) alarm() error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	switch len(a.standing) {
-	case 0:
+	switch n := len(a.standing); {
+	case n == 0:
 		return nil
-	case 1:
+	case slices.Contains(a.standing, moreEpochs):
+		return fmt.Errorf("%w in more than %d epochs, such as %s", errMishandled, n-1, a.standing[0])
+	case n == 1:
 		return fmt.Errorf("%w in %s", errMishandled, a.standing[0])
 	}
 	return fmt.Errorf("%w in %d epochs, such as %s", errMishandled, len(a.standing), a.standing[0])
+}
+
+// add needs the lock.
+func (a *depositAlarms) add(line string) {
+	if next := a.standing.with(line); len(next) <= max(len(a.standing), mostStanding) {
+		a.standing = next
+	} else {
+		a.standing = a.standing.with(moreEpochs)
+	}
+	if a.known = a.known.with(line); len(a.known) > mostKnown {
+		delete(a.logged, epochOf(a.known[0]))
+		a.known = a.known[1:]
+	}
 }
 
 // readDepositAlarms takes up what an earlier process reported.
@@ -111,16 +140,16 @@ func (p *provider) noteMishandled(epochs ...epoch) {
 		}
 		line := e.mishandledLine()
 		if a.logged == nil {
-			a.logged = map[uint64]int{}
+			a.logged = map[string]int{}
 		}
-		logged := min(a.logged[e.number], len(e.mishandled))
-		if a.logged[e.number] = len(e.mishandled); slices.Contains(a.known, line) {
+		logged := min(a.logged[epochOf(line)], len(e.mishandled))
+		if a.logged[epochOf(line)] = len(e.mishandled); slices.Contains(a.known, line) {
 			continue
 		}
 		for _, m := range e.mishandled[logged:] {
 			p.log.Error("ALARM: stop deposits", "epoch", e.number, "mishandled", m)
 		}
-		a.standing, a.known = a.standing.with(line), a.known.with(line)
+		a.add(line)
 		if !a.queued {
 			a.queued = p.unwritten.Add(0, p.writeDepositAlarms)
 		}

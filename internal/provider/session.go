@@ -47,6 +47,9 @@ func (p *provider) followLedger(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if lie := s.executor.alarm; lie != nil && p.alarm == nil && p.knowsOf(lie) {
+		return p.awaitStateAfterLie(ctx, first, s.executor.oldest().number)
+	}
 	go p.fresh.keepAsking(ctx, p.ledger, p.callPatience())
 	p.pace.Set(firstPace) // This comes before the session's first view.
 	if err := s.conclude(ctx); err != nil {
@@ -183,7 +186,7 @@ func (s *session) publish() {
 	if v.unready == nil && (!s.nearHead() || s.buys() && s.book.fundsAt == 0) {
 		v.unready = errCatchingUp
 	}
-	v.doubt = cmp.Or(k.shortfall(), s.claims.doubt(k.height, s.stallTicks()), s.silence.doubt(k, s.stallTicks()), k.open.stop(), k.anyUnconfirmed(epoch.depositAlarm), s.unapproved(k.open.terms, s.announcement))
+	v.doubt = cmp.Or(k.shortfall(), s.claims.doubt(k.height, s.stallTicks()), s.silence.doubt(k, s.stallTicks()), k.open.stop(), k.anyUnconfirmed(epoch.depositAlarm), s.unapproved(k.open.terms, s.announcement), s.unchecked(v))
 	s.noteMishandled(k.epochs()...)
 	s.view.Set(v)
 	s.note(v)

@@ -38,8 +38,7 @@ func (p *provider) catchUp(ctx context.Context, b *chain.Block, keep func(epoch)
 	downloading, stop := context.WithCancelCause(ctx)
 	var guards sync.WaitGroup
 	defer guards.Wait()
-	guards.Go(func() { stop(p.awaitNewerRecord(downloading, standing.RecordedEpoch())) })
-	guards.Go(func() { stop(p.awaitOtherBlock(downloading, b)) })
+	p.guardStart(downloading, b, &guards, stop)
 	var closed []unrecorded
 	var open []chain.Hash
 	base, err := p.restore(downloading, standing, b.Outcome.Amended.InForce)
@@ -81,6 +80,12 @@ func (p *provider) catchUp(ctx context.Context, b *chain.Block, keep func(epoch)
 	return e, unplaced
 }
 
+// guardStart calls stop once a start should be made from another block than b.
+func (p *provider) guardStart(ctx context.Context, b *chain.Block, guards *sync.WaitGroup, stop context.CancelCauseFunc) {
+	guards.Go(func() { stop(p.awaitNewerRecord(ctx, b.Outcome.Standing.RecordedEpoch())) })
+	guards.Go(func() { stop(p.awaitOtherBlock(ctx, b)) })
+}
+
 // downloadClosed returns the closed epochs that follow the state which a block names, and holds their inboxes to that block.
 func (p *provider) downloadClosed(ctx context.Context, b *chain.Block) ([]unrecorded, error) {
 	const atOnce, most = 4, 1 << 18
@@ -112,6 +117,11 @@ func (p *provider) lookUpClosed(ctx context.Context, b *chain.Block, number uint
 		return u, fmt.Errorf("looking up epoch %d: %w", number, err)
 	}
 	said, s := answer.GetEpoch(), b.Outcome.Standing
+	if progress := progressOf(&b.Outcome); number == progress.Paid+1 && number <= progress.Confirmed {
+		if u.paidOut, err = p.paidSoFar(ctx, number, said.GetConfirmed(), b); err != nil {
+			return u, err
+		}
+	}
 	if u.closedAt = min(said.GetClosed(), b.Height); number == s.Closed.Epoch {
 		u.inbox, u.end = s.Closed, s.End
 		return u, nil
@@ -125,6 +135,29 @@ func (p *provider) lookUpClosed(ctx context.Context, b *chain.Block, number uint
 		return u, fmt.Errorf("%w: epoch %d is not as block %d left it", errRestored, number, b.Height)
 	}
 	return u, nil
+}
+
+// paidSoFar sums up what the escrow has paid for an epoch, from the block that confirmed it up to a last one.
+func (p *provider) paidSoFar(ctx context.Context, number, confirmedAt uint64, last *chain.Block) (sum uint64, _ error) {
+	if confirmedAt == 0 || confirmedAt > last.Height {
+		return 0, errRestored
+	}
+	var parent chain.Hash
+	for b, err := range p.ledger.Follow(ctx, confirmedAt, client.GameOnly()) {
+		if err != nil {
+			return 0, fmt.Errorf("reading the payouts of epoch %d: %w", number, err)
+		}
+		if b.Results != b.Outcome.Digest() || b.Height > confirmedAt && b.Parent != parent {
+			return 0, errFalseBlocks
+		}
+		if sum, parent = sum+paidOut(&b.Outcome)[number], b.Hash(); b.Height >= last.Height {
+			break
+		}
+	}
+	if parent != last.Hash() {
+		return 0, errRestored
+	}
+	return sum, nil
 }
 
 // placeChanges reads an epoch's blocks up to the last that was joined, if a feed needs them. An inbox does not say which block brought a message.

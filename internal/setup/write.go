@@ -41,8 +41,8 @@ type Layout struct {
 	Watchers   []string
 	Providers  []string
 
-	// ApprovedGuests is each provider's setting of that name.
-	ApprovedGuests []string
+	// These are each provider's settings of those names.
+	ApprovedGuests, ApprovedConstants []string
 	// WithoutUplink is the operator's statement that no three replicas share an uplink, so that they need no beacon.
 	WithoutUplink bool
 	// Credentials are the replicas'. Without them, the replicas' operators bring their own.
@@ -102,7 +102,7 @@ func Write(dir string, g *genesis.Genesis, l Layout) error {
 		w.writeDaemon(d, provider.WatcherConfig{Listen: listenAddr(d.API), Watching: w.watching(i, d), WalletConfig: w.wallet()})
 	}
 	for i, d := range w.daemons.Providers {
-		w.writeDaemon(d, provider.Config{Key: filepath.Base(d.KeyFile()), Listen: listenAddr(d.API), Watching: w.watching(i, d), ApprovedGuests: l.ApprovedGuests})
+		w.writeDaemon(d, provider.Config{Key: filepath.Base(d.KeyFile()), Listen: listenAddr(d.API), Watching: w.watching(i, d), ApprovedGuests: l.ApprovedGuests, ApprovedConstants: l.ApprovedConstants})
 	}
 	for file, secret := range l.Secrets {
 		w.note(client.WriteKey(filepath.Join(dir, file), secret))

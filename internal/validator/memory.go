@@ -11,7 +11,7 @@ import (
 
 // awaitMemory holds up an execution while the heap takes over three quarters of the machine's memory. Each epoch can
 // change all of the guest's memory, and a thief's heads can name 32 that do. The games of the executed epochs go on,
-// and room comes as those are paid, or when true heads come. The oldest unpaid epoch never waits, since no room could come.
+// and room comes as those are paid, or when true heads come.
 // See journal/bug-1052-a-thiefs-guest-fills-the-memory.md.
 func (v *Validator) awaitMemory(ctx context.Context, r *run) {
 	full := func() bool {
@@ -19,13 +19,22 @@ func (v *Validator) awaitMemory(ctx context.Context, r *run) {
 		metrics.Read(heap)
 		return heap[0].Value.Uint64() > v.options.Memory/4*3
 	}
-	for waited := false; v.options.Memory > 0 && ctx.Err() == nil && !r.oldest.Load() && full(); waited = true {
+	for waited := false; v.options.Memory > 0 && ctx.Err() == nil && !r.urgent.Load() && full(); waited = true {
 		if runtime.GC(); !full() {
 			return
 		}
 		if !waited {
-			v.log.Error("ALARM: memory is nearly used up, so later epochs wait and a lie could win them; give this validator more", "mib", v.options.Memory>>20)
+			v.log.Error("ALARM: memory is nearly used up, and if it runs out a lie could win; give this validator more", "mib", v.options.Memory>>20)
 		}
 		wait.For(ctx, time.Second)
 	}
+}
+
+// isUrgent reports whether a run must go on though memory is short. No room could come for the oldest unpaid epoch. A later one
+// that is closed has a game, whose budgets would be gone after a wait of a window. So it waits only as long as agreements
+// take to make room, unless a single replica tells of it, whose key may be a thief's.
+func (f *follower) isUrgent(r *run) bool {
+	patience := min(10, f.constants.AbsenceBudget/4)
+	overdue := r.closed != nil && f.news.Newest.Height >= r.closedAt+patience
+	return r.epoch <= f.agenda.Paid+1 || overdue && len(f.news.PassedBy) > 1
 }

@@ -75,7 +75,7 @@ func (f *follower) keepRuns(epochs []uint64) {
 	}
 	for epoch, r := range f.runs {
 		r.tell(f.epochNews(epoch))
-		r.oldest.Store(epoch <= f.agenda.Paid+1)
+		r.urgent.Store(f.isUrgent(r))
 		switch {
 		case r.begun:
 		case slices.Contains(epochs, epoch):

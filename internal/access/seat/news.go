@@ -15,6 +15,8 @@ type News struct {
 	NewestAt time.Time
 	// NamedBy lists those whose heads have named the same recorded state, confirmed end and oldest pending epoch as Newest. It is never changed in place.
 	NamedBy []place.Certificate
+	// PassedBy lists the places of the replicas that have sent such heads, whoever signed them. It is never changed in place either.
+	PassedBy []uint8
 	// Leader is the head that shows whether the seat is being asked. It may be from any replica.
 	Leader   seatwire.Head
 	LeaderAt time.Time
@@ -46,9 +48,12 @@ func (n News) withHeadOf(holder place.Certificate, h seatwire.Head, now time.Tim
 		s, t := a.Settlement, b.Settlement
 		return a.Standing.State == b.Standing.State && a.Standing.Closed == b.Standing.Closed && s.Latest == t.Latest && s.Oldest() == t.Oldest()
 	}
-	next, holder := n.with(h, now), authorOf(h, holder)
+	next, sender, holder := n.with(h, now), holder.Place, authorOf(h, holder)
 	if !namesTheSame(n.Newest, next.Newest) {
-		next.NamedBy = nil
+		next.NamedBy, next.PassedBy = nil, nil
+	}
+	if h.Serving && namesTheSame(h, next.Newest) && !slices.Contains(next.PassedBy, sender) {
+		next.PassedBy = append(slices.Clip(next.PassedBy), sender)
 	}
 	if h.Serving && namesTheSame(h, next.Newest) && !slices.Contains(next.NamedBy, holder) {
 		next.NamedBy = append(slices.Clip(next.NamedBy), holder)

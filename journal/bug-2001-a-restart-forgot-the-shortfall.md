@@ -1,0 +1,18 @@
+# Bug 2001: a restart forgot that the escrow was short
+
+**Found by** the tester who checked the record against each promise, with `restart-forgets-shortfall.py`. The watcher's part was a known limit.
+
+**How it showed.** A guest had made $3,000, and a confirmed epoch could not be paid. After a plain restart the provider paid out $899 that could not come back. The validator endorsed again, and its `uncovered_cents` fell to 0. A watcher that started then had no alarm.
+
+**The cause.** No daemon knew how much of the oldest unpaid epoch had been paid, so each guessed. The watcher took it for paid. The validator left out all confirmed epochs, and kept its last figure in memory.
+
+**The fix.** Neither guesses now.
+
+- A head lists the pages that are still owed, with the ledger's own shortfall ([design](what-a-head-states.md)). The validator keeps each page's sum beside each state, so its figure follows from the newest head. It endorses only while that is known to be 0.
+- A watcher that starts reads the blocks since that epoch's confirmation, checks their hashes, and sums up its payouts.
+
+**What would not do.** Going by the ledger's alarm alone gives $2,000 where the truth is $3,000, and nothing until a page has been proved. `Epoch.unpaid_pages` leaves out just the pages that the escrow cannot cover.
+
+**The cost.** A head is a few dozen bytes longer while pages are owed. A watcher's start reads one block more for each that a shortfall has lasted, which was not timed. No stored format changed.
+
+**The tests.** `TestNoAbsenceMakesItForgetThatTheEscrowIsShort` failed after a restart and after a wipe. `TestAStartCountsWhatHasBeenPaidOfAnEpoch` is the watcher's. The two tests named `TestCatchesUp…OwesExactlyTheEscrow` no longer excuse the uncounted epoch. The script now exits 0, and so does row W5 of `known.py`.

@@ -1,0 +1,26 @@
+# Bug 2002: a lie won, and the returning validator raised no alarm
+
+**Found by** the tester of the validator, with `missed-alarm.sh`.
+
+**How it showed.** The validator was paused beyond its budgets, with epochs pending. A thief won the first, and claimed the true end for the next, which overwrites the false payout. The validator came back ready, with no alarm.
+
+**The causes.** It let go of an end that it had never compared with the ledger's, and still counted all later states as checked. It did so if the end differed before the epoch's annal had come, and if a record had passed the epoch.
+
+**The fix.** Each state that it computes is marked until it has been compared. If a marked one is dropped or passed by a record, or a later one is written to the disk, all later states take that epoch on trust. The usual check then goes over it.
+Keeping the differing state until its annal came was not chosen, since the next epoch's run could begin from it.
+
+Three of the tester's leads were followed too.
+
+| lead | outcome |
+|---|---|
+| A validator that hears the heads, but whose moves are kept out. | It meets the same head, which confirms two epochs at once. It was not played apart. |
+| A false history with the true end wins, and burns the bond. | It raised no alarm. Heads now [name the claims](what-a-head-states.md) that have won by their windows, and the validator compares those with its own. Such an alarm neither stops the check nor hides a false end, which takes its place. |
+| A check began again whenever more epochs were missed. | It did, so on a long chain none might end. It now goes on, and the next begins where it ended. |
+
+**What is left.** A false history with the true end is seen only by a process that had computed the true one, and only while heads name the epoch. Nobody can compare histories that nobody computed, and no user's money moves. A seat that has lost its bond is unready in any case.
+A restart still begins a check again.
+
+**The cost.** After a pause across a record, the validator executes the epochs since its last compared state once more, on one core. A check that outlives a record holds one more state.
+
+**The tests.** All four cases of `TestALieThatWinsDuringAPauseRaisesTheAlarmWhateverFollowsIt` failed before, as did `TestACheckGoesOnFromWhereItWasThoughMoreEpochsAreMissed`. The script exits 0, also with `RECORD=1`.
+The first version of the fix failed that test: a false history of a later epoch raised the alarm first, and so hid the theft.
