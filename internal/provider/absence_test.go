@@ -56,3 +56,21 @@ func TestAWatcherThatWasLongAwayIsReadyOnlyOnceItHasCheckedEveryEpoch(t *testing
 		t.Errorf("after %d epochs it takes %d blocks", missed, blocks)
 	}
 }
+
+// Others see the audit's progress after each step, so none may leave it ready on an epoch that it still takes on trust (bug 2120).
+func TestTheStepThatChecksTheLastEpochAlsoEndsTheTrust(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute) // The client's probes end.
+		w := newWorld(t)
+		state := w.recordEpoch(w.start, false)
+		p, _ := providerOf(w)
+		p.verdicts.dir = dir
+		started(&session{provider: p, book: newBook(0), from: 1, executor: w.executor(w.block(alice), state)}).publish()
+		a := &auditor{past{p, p.ledger}, progress{phase: checking}}
+		a.cursor.End = w.start
+		if a.step(t.Context(), p.current()); a.doubt(1) != nil || a.trustedEpoch(p.current()) != 0 {
+			t.Errorf("it takes epoch %d on trust, and its doubt is %v", a.trustedEpoch(p.current()), a.doubt(1))
+		}
+	})
+}

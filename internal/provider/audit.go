@@ -159,14 +159,18 @@ func (a *auditor) step(ctx context.Context, v view) {
 	began := time.Now()
 	if a.cursor.Epoch < v.from {
 		err = a.advance(ctx, &a.cursor, v)
-	} else if err = a.compare(ctx, v); err == nil {
-		a.join(v, a.trusted)
-		return
+		if err == nil && (!v.open.continuous || a.cursor.Epoch == v.from) { // There may be thousands.
+			a.log.Info("checked an epoch that it had missed", "epoch", a.cursor.Epoch)
+		}
+	}
+	reached := err == nil && a.cursor.Epoch >= v.from
+	if reached {
+		err = a.compare(ctx, v)
 	}
 	switch {
-	case err == nil && v.open.continuous && a.cursor.Epoch < v.from: // There may be thousands.
+	case err == nil && reached:
+		a.join(v, a.trusted)
 	case err == nil:
-		a.log.Info("checked an epoch that it had missed", "epoch", a.cursor.Epoch)
 	case errors.Is(err, errFalseConfirmed) && !a.knowsOf(err):
 		a.phase, a.alarm = alarmed, err
 	case errors.Is(err, audit.ErrOtherStart) && a.cursor.Epoch > 0:
