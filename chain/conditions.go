@@ -12,6 +12,7 @@ type Conditions struct {
 	// SeenHeight and SeenHash are those of the newest block that the signer knew. The move is refused as UnknownBlock if the chain
 	// has no such block, and as FarExpiry if that block is too old for the expiry. Nobody can foresee a hash, so a signature
 	// lasts for one lifetime from when it was really made, and it does not outlive a restore that loses what the signer saw.
+	// A move that is not free is refused as FeeRaised if move_fee has risen since that block.
 	SeenHeight uint64 `json:"seenHeight,omitempty,string"`
 	SeenHash   Hash   `json:"seenHash,omitzero"`
 	// Free has the move refused as NotFree unless it is its sender's free withdrawal or free rekey.

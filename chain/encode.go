@@ -101,6 +101,8 @@ func readFields(r *wire.Reader, kind Kind) Move {
 		return readAmend(r)
 	case KindPiece:
 		return Piece{r.Bytes()}
+	case KindHold:
+		return Hold{r.U64(), HoldAction(r.U8())}
 	}
 	r.FailUnknown("move kind", uint8(kind))
 	return nil

@@ -52,11 +52,12 @@ const (
 	KindAgreement
 	KindAmend
 	KindPiece
+	KindHold
 )
 
 var kindNames = [...]string{
 	"", "pay", "stake", "unstake", "deposit", "transfer", "withdraw", "call", "rekey", "claim", "split", "prove", "pay_page",
-	"roll", "agreement", "amend", "piece",
+	"roll", "agreement", "amend", "piece", "hold",
 }
 
 func (k Kind) String() string { return kindNames[k] }
@@ -65,7 +66,7 @@ func (k Kind) String() string { return kindNames[k] }
 func (k Kind) Game() bool { return k >= KindClaim }
 
 // Leaders reports whether only the leader makes entries of this kind. They take no slot, and no envelope may hold one.
-func (k Kind) Leaders() bool { return k == KindRoll || k == KindAgreement }
+func (k Kind) Leaders() bool { return k == KindRoll || k == KindAgreement || k == KindHold }
 
 // Amending reports whether moves of this kind announce terms, or supply their image. A block holds at most one.
 func (k Kind) Amending() bool { return k == KindAmend || k == KindPiece }

@@ -14,13 +14,17 @@ import (
 )
 
 // KnownRules is the highest Constants.Rules that this release can play.
-const KnownRules = 2
+const KnownRules = 3
 
 // StreamRules is the first edition with streamed frames; see Constants.Streamed.
 const StreamRules = 2
 
+// ClearingRules is the first edition in which a new guest starts on cleared memory; see Terms.Clears.
+// In it, too, only an unstake moves the date of money that is unbonding.
+const ClearingRules = 3
+
 // DefaultRules is what new continuous chains get.
-const DefaultRules = StreamRules
+const DefaultRules = ClearingRules
 
 // Limits on terms.
 const (
@@ -44,6 +48,8 @@ type Terms struct {
 	Program trace.Program `json:"program"`
 	// Image, unless it is empty, replaces all memory below abi.Balances in the first epoch of these terms.
 	Image []PieceAt `json:"image,omitempty"`
+	// KeepScratch says that the image is the next version of the application in force, and so goes on from its memory. See Clears.
+	KeepScratch bool `json:"keep_scratch,omitzero"`
 
 	// Council may amend these terms, if Quorum of its keys sign.
 	Council []Key `json:"council"`
@@ -52,6 +58,26 @@ type Terms struct {
 	// Defenders are owners for whom seats are kept. Each earns Stipend cents a block, out of the fees.
 	Defenders []Key  `json:"defenders,omitempty"`
 	Stipend   uint64 `json:"stipend,omitzero"`
+}
+
+// Clears reports whether the first epoch of these terms finds all memory above the balances zero.
+func (t *Terms) Clears() bool {
+	return len(t.Image) > 0 && t.Constants.Rules >= ClearingRules && !t.KeepScratch
+}
+
+// Upgraded is the same terms, in an edition that can clear memory.
+func (t *Terms) Upgraded() *Terms {
+	next := *t
+	next.Constants.Rules = max(next.Constants.Rules, ClearingRules)
+	return &next
+}
+
+// OnlyReplacesGuestOf reports whether t installs a guest, and changes nothing else of old but the edition.
+func (t *Terms) OnlyReplacesGuestOf(old *Terms) bool {
+	c := t.Constants
+	c.Rules = old.Constants.Rules
+	return len(t.Image) > 0 && c == old.Constants && t.Quorum == old.Quorum && t.Stipend == old.Stipend &&
+		slices.Equal(t.Council, old.Council) && slices.Equal(t.Defenders, old.Defenders)
 }
 
 // Enactment names terms, and the first epoch that had them. It is zero for those of the genesis.
@@ -163,7 +189,7 @@ func (c Constants) MayFollow(old Constants) error {
 			return fmt.Errorf("%s cannot %s", f.key, f.why)
 		}
 	}
-	// A signed move does not name its fee, so one that is on its way at the switch pays the new one.
+	// A move that names no block which its signer saw pays the new fee, even if it was on its way at the switch.
 	if most := max(10*old.MoveFee, 100); c.MoveFee > most {
 		return fmt.Errorf("move_fee is %d; one amendment can raise it to at most %d", c.MoveFee, most)
 	}
@@ -190,6 +216,8 @@ func checkKeys(what string, keys []Key, most int) error {
 
 func (t *Terms) checkGuest(old *Terms) error {
 	switch p := t.Program; {
+	case t.KeepScratch && (len(t.Image) == 0 || t.Constants.Rules < ClearingRules):
+		return fmt.Errorf("keep_scratch needs an image, and rules of at least %d", ClearingRules)
 	case len(t.Image) == 0 && (p != old.Program || t.Guest != old.Guest):
 		return errors.New("a new guest needs an image")
 	case len(t.Image) == 0:

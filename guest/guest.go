@@ -57,3 +57,8 @@ func CallSteps(allowance uint32) uint64 {
 	const unspent = meter.Round + meter.Store
 	return uint64(max(allowance, meter.Overhead-1+unspent) - unspent)
 }
+
+// InheritsOpenScratch reports whether next would start an application on the built-in guest's scratch, any word of which any caller can write.
+func InheritsOpenScratch(old, next *chain.Terms) bool {
+	return len(next.Image) > 0 && !next.Clears() && IsBuiltIn(old.Guest) && !IsBuiltIn(next.Guest)
+}

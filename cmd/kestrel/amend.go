@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -60,7 +61,7 @@ func (f amendFlags) withLedger(ctx context.Context, do func(context.Context, *cl
 }
 
 // propose writes the chain's next amendment, as change makes it.
-func (f amendFlags) propose(ctx context.Context, change func(*council.Proposal) error) error {
+func (f amendFlags) propose(ctx context.Context, change func(context.Context, *client.Client, *council.Proposal) error) error {
 	if exists(f.File) {
 		return fmt.Errorf("%s exists, and may hold signatures; name a new file", f.File)
 	}
@@ -74,7 +75,7 @@ func (f amendFlags) propose(ctx context.Context, change func(*council.Proposal) 
 			return fmt.Errorf("asking how many replicas there are: %w", err)
 		}
 		p.Replicas = int(replica.Replicas)
-		if err := change(p); err != nil {
+		if err := change(ctx, ledger, p); err != nil {
 			return err
 		}
 		seats, err := p.ShortSeats(ctx, ledger)
@@ -96,9 +97,11 @@ type amendProposeCmd struct {
 	Preset    chain.Preset      `env:"-" placeholder:"continuous" help:"Make an hourly chain continuous, with the newest rules."`
 	Constants []byte            `env:"-" type:"filecontent" placeholder:"FILE" help:"A TOML file of the constants that change."`
 	Set       map[string]string `env:"-" placeholder:"KEY=VALUE" help:"One constant, as that file would have it, with money in cents."`
+	Replace   bool              `env:"-" help:"Drop the pending amendment, and announce this one in its place."`
 
 	Guest        []byte `env:"-" xor:"guest" type:"filecontent" placeholder:"FILE.elf" help:"A new guest."`
 	BuiltInGuest bool   `env:"-" xor:"guest" help:"Install this release's own guest."`
+	Scratch      string `env:"-" enum:",keep,clear" default:"" placeholder:"keep|clear" help:"Keep the application's state for its next version, or clear it for another application. After the built-in guest it is always cleared."`
 	timedGuestFlag
 
 	Council []chain.Key `env:"-" placeholder:"ADDRESS" help:"The keys of a new council."`
@@ -110,18 +113,16 @@ type amendProposeCmd struct {
 }
 
 func (c *amendProposeCmd) Run(ctx context.Context) error {
-	return c.propose(ctx, func(p *council.Proposal) error {
+	return c.propose(ctx, func(ctx context.Context, ledger *client.Client, p *council.Proposal) error {
+		if p.Replaces != nil && !c.Replace {
+			return fmt.Errorf("amendment %d is pending, and this one would drop it. kestrel status shows it. Wait until it is in force, or add --replace", p.Serial-1)
+		}
 		unchanged := p.Terms.Hash()
 		if err := c.change(p.Terms); err != nil {
 			return err
 		}
-		if c.BuiltInGuest {
-			c.Guest = guest.ELF()
-		}
-		if c.Guest != nil {
-			if err := p.Install(c.Guest); err != nil {
-				return fmt.Errorf("--guest: %w", err)
-			}
+		if err := c.install(ctx, ledger, p); err != nil {
+			return err
 		}
 		if p.Terms.Hash() == unchanged {
 			return errors.New("that changes nothing; kestrel amend propose --help lists what can change")
@@ -129,8 +130,32 @@ func (c *amendProposeCmd) Run(ctx context.Context) error {
 		if err := p.Check(); err != nil {
 			return err
 		}
-		return p.CheckPace(c.TimedGuest)
+		return cmp.Or(p.CheckPace(c.TimedGuest), p.CheckBudget())
 	})
+}
+
+func (c *amendProposeCmd) install(ctx context.Context, ledger *client.Client, p *council.Proposal) (err error) {
+	if c.BuiltInGuest {
+		c.Guest = guest.ELF()
+	}
+	if c.Guest == nil && c.Scratch != "" {
+		return errors.New("--scratch needs --guest")
+	}
+	if c.Guest == nil {
+		return nil
+	}
+	if err := p.Install(c.Guest); err != nil {
+		return fmt.Errorf("--guest: %w", err)
+	}
+	keep := c.Scratch == "keep"
+	if c.Scratch == "" {
+		keep, err = p.IsNextVersion(ctx, ledger)
+	}
+	if keep {
+		return p.KeepScratch()
+	}
+	p.ClearScratch()
+	return err
 }
 
 func (c *amendProposeCmd) change(t *chain.Terms) (err error) {
@@ -167,7 +192,7 @@ func (c *amendProposeCmd) change(t *chain.Terms) (err error) {
 type amendCancelCmd struct{ amendFlags }
 
 func (c *amendCancelCmd) Run(ctx context.Context) error {
-	return c.propose(ctx, func(p *council.Proposal) error {
+	return c.propose(ctx, func(_ context.Context, _ *client.Client, p *council.Proposal) error {
 		p.Terms = nil
 		return nil
 	})
@@ -224,6 +249,9 @@ func (c *amendAnnounceCmd) Run(unlimited context.Context) error {
 	return c.withLedger(unlimited, func(ctx context.Context, ledger *client.Client) error {
 		if short := p.ShortReplicas(ctx, ledger); len(short) > 0 {
 			return fmt.Errorf("nothing was sent, since a replica that lacks the new rules would stop. %s", strings.Join(short, " "))
+		}
+		if err := p.CheckBudget(); err != nil {
+			return fmt.Errorf("nothing was sent, since %w", err)
 		}
 		if err := p.Announce(ctx, ledger); err != nil {
 			return err

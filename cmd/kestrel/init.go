@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
 	"github.com/kestrel-bridge/kestrel/internal/lab/load"
 	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
@@ -114,6 +115,11 @@ func (c *initCmd) Run(context.Context) error {
 	if err != nil {
 		return err
 	}
+	if !bounded && c.needsBudget(layout, plan) {
+		if err := params.CheckAbsence(plan.Constants, layout.Hardware(), params.IsCustom(plan.Guest)); err != nil {
+			return fmt.Errorf("no chain was founded: %w. For play money, add --trial", err)
+		}
+	}
 	g, written, err := setup.Init(c.Dir, plan, layout)
 	if err != nil {
 		return err
@@ -152,13 +158,23 @@ func (c *initCmd) Run(context.Context) error {
 	return nil
 }
 
-// planFor gives a chain that is to be bounded the constants for any guest, but for those that were typed.
+// planFor gives a real chain clocks in which a validator can recover, and one that is to be bounded the constants for any guest. It changes none that were typed.
 func (c *initCmd) planFor(l setup.Layout, bounded bool) (setup.Plan, error) {
 	preset := chain.DefaultPreset
 	if bounded {
 		preset = chain.Hourly
 	}
-	plan, err := c.plan("kestrel", cmp.Or(c.Preset, preset).Base(), preset)
+	base := cmp.Or(c.Preset, preset).Base()
+	plan, err := c.plan("kestrel", base, preset)
+	// A longer window lets more epochs go unrecorded, which lengthens the recovery a little in turn.
+	for err == nil && !bounded && c.needsBudget(l, plan) && plan.Constants.AbsenceBudget == base.AbsenceBudget {
+		more := params.AbsenceLacking(plan.Constants, l.Hardware(), params.IsCustom(plan.Guest))
+		if more == 0 {
+			break
+		}
+		base.AbsenceBudget, base.Window = base.AbsenceBudget+more, base.Window+more
+		plan, err = c.plan("kestrel", base, preset)
+	}
 	plan.Trial, plan.TimedGuest = c.Trial, c.TimedGuest
 	plan.Brought = setup.Brought{Authority: c.Authority, Treasury: c.Treasury, Validators: c.ValidatorKeys, Owners: c.Owners, Providers: c.ProviderKeys}
 	if err != nil || !bounded {
@@ -167,6 +183,11 @@ func (c *initCmd) planFor(l setup.Layout, bounded bool) (setup.Plan, error) {
 	plan.Constants = params.ForAnyGuest(plan.Constants, l.Hardware())
 	err = c.override(&plan.Constants)
 	return plan, err
+}
+
+// needsBudget is false for a trial, and for a chain whose blocks are too quick for any other, which setup.Init gives as the cause.
+func (c *initCmd) needsBudget(l setup.Layout, p setup.Plan) bool {
+	return !l.IsTrial(c.Trial) && seatwire.CheckTiming(p.Constants) == nil
 }
 
 // explainStart says how the chain comes to make its first block.

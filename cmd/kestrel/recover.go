@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
+	"github.com/kestrel-bridge/kestrel/internal/ui/council"
 	"github.com/kestrel-bridge/kestrel/internal/ui/upkeep"
 )
 
@@ -47,6 +49,21 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 			return err
 		}
 		fmt.Printf("The ledger goes on from entry %d of replica %d. Send again any later change of a seat or its playing key.\n", best.Index, best.Replica)
+		if err := c.showPending(ctx); err != nil {
+			fmt.Printf("It is not known whether an amendment is pending, so look at kestrel status: %v\n", err)
+		}
 		return nil
+	})
+}
+
+// showPending names the amendment that the surviving blocks leave pending, since a lost one may have cancelled it.
+func (c *recoverCmd) showPending(ctx context.Context) error {
+	flags := amendFlags{Replicas: c.Replicas, Timeout: c.Timeout, caFlag: c.caFlag}
+	return flags.withLedger(ctx, func(ctx context.Context, ledger *client.Client) error {
+		p, err := council.Begin(ctx, ledger)
+		if err == nil && p.Replaces != nil {
+			fmt.Printf("Amendment %d is pending, and its whole notice begins again. If the council had cancelled or replaced it, announce that again.\n%s", p.Serial-1, p.DescribePending())
+		}
+		return err
 	})
 }

@@ -3,4 +3,4 @@
 # compiler is gcc-riscv64-unknown-elf.
 here=$(dirname "$0")
 exec riscv64-unknown-elf-gcc -march=rv64im -mabi=lp64 -mno-relax -O2 -Wall -Wextra -Werror \
-	-ffreestanding -nostdlib -s -I "$here/../../guest/include" -o "${1:-$here/swap.elf}" "$here/swap.c"
+	-ffile-prefix-map="$here/"= -ffreestanding -nostdlib -s -I "$here/../../guest/include" -o "${1:-$here/swap.elf}" "$here/swap.c"

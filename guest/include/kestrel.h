@@ -26,7 +26,10 @@ struct call {
 // on_call may debit only the caller, and credit only what calls have debited.
 static enum status on_call(const struct call *call);
 
-// The application's state. Unlike a global variable it outlasts a new version, and `kestrel read` shows it.
+// On a trial, `kestrel amend` takes a guest with the same source file's name for the application's next version.
+static const char kestrel_source[] __attribute__((used)) = "kestrel source:" __BASE_FILE__;
+
+// The application's state, which is all zeros at first. Unlike a global variable it can outlast a new version, and `kestrel read` shows it.
 static uint64_t *const scratch = (void *)0x06000000;
 
 static uint64_t *const balances = (void *)0x02000000;

@@ -59,7 +59,7 @@ func forge(t *truth, s sketch) *forgery {
 	switch {
 	case wrong != nil && wrong.Span(0, t.bits) != t.span:
 		s.at = t.parting(wrong)
-	case s.kind == OldGuest || s.kind == NewGuest:
+	case s.kind.atSwitch():
 		s.kind, wrong = Steal, nil // In this epoch no other guest gives another history.
 	case s.nest != nil && s.kind == OutboxOnly:
 		s.kind = Steal // a nest's claims agree up to their forks, so they keep only the end of their kind
@@ -114,7 +114,7 @@ func (f *forgery) tell() {
 	case Garbage:
 		noise := trace.Effect{PC: uint32(f.draw), Word: scratchRegister, Value: f.leafSalt}
 		f.tail = newTail(t.bits, noise, altered(t.lastLeaf(), chain.Span{}, f.salt))
-	case HistoryOnly, OldGuest, NewGuest:
+	case HistoryOnly, OldGuest, NewGuest, OldScratch:
 	}
 }
 

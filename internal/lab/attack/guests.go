@@ -13,10 +13,12 @@ import (
 
 // NeedsSwitch reports whether the group lies only where an amendment changes the guest.
 func (g Group) NeedsSwitch() bool {
-	return slices.Contains(g.LieKind, OldGuest) || slices.Contains(g.LieKind, NewGuest)
+	return slices.ContainsFunc(g.LieKind, Kind.atSwitch)
 }
 
-// wrongGuests executes the epoch that is closing with the guest before it, if it installs one, and with the next epoch's, if that does.
+func (k Kind) atSwitch() bool { return k == OldGuest || k == NewGuest || k == OldScratch }
+
+// wrongGuests executes the epoch that is closing with the guest or the memory before it, if it installs a guest, and with the next epoch's guest, if that does.
 func (x *executor) wrongGuests(ctx context.Context, o *chain.Outcome, own terms.Epoch) (map[Kind]*history.History, error) {
 	wrong := map[Kind]terms.Epoch{}
 	if len(own.Install) > 0 {
@@ -25,6 +27,9 @@ func (x *executor) wrongGuests(ctx context.Context, o *chain.Outcome, own terms.
 			return nil, err
 		}
 		wrong[OldGuest] = terms.Epoch{Terms: before}
+	}
+	if own.Install.Clears() {
+		wrong[OldScratch] = terms.Epoch{Terms: own.Terms, Install: own.Install[:len(own.Image)]}
 	}
 	next, err := x.terms.Of(ctx, o.Amended.InForce, o.Epoch+1)
 	if err != nil {

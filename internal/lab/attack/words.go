@@ -36,6 +36,7 @@ const (
 	Garbage                 // no execution lies behind the rest
 	OldGuest                // the first epoch of a new guest is executed by the old one
 	NewGuest                // the last epoch of the old guest installs the new one
+	OldScratch              // a new guest starts on the memory that its installation should clear
 )
 
 // Start is when a group posts its false claims.
@@ -85,7 +86,7 @@ const (
 
 var (
 	placeWords  = []string{"uniform", "first", "last", "clustered", "pow2", "after_halt", "withdrawal", "spread", "costliest", "nested"}
-	kindWords   = []string{"steal", "omit", "redirect", "history_only", "outbox_only", "wrong_length", "wrong_input", "garbage", "old_guest", "new_guest"}
+	kindWords   = []string{"steal", "omit", "redirect", "history_only", "outbox_only", "wrong_length", "wrong_input", "garbage", "old_guest", "new_guest", "old_scratch"}
 	startWords  = []string{"soonest", "before_honest", "after_honest", "mid_window", "last_block", "all_at_last"}
 	timingWords = []string{"at_once", "last_moment", "trickle", "on_fault"}
 	tacticWords = []string{

@@ -14,11 +14,14 @@ import (
 
 // lead applies an entry that only the leader makes.
 func (m *model) lead(e chain.Entry) *breach {
+	hold, holds := e.Move.(chain.Hold)
 	switch {
-	case m.CloseBlocks == 0, m.played().CloseBlocks == 0 && e.Move.Kind() == chain.KindAgreement:
+	case m.CloseBlocks == 0 && !holds, m.played().CloseBlocks == 0 && e.Move.Kind() == chain.KindAgreement:
 		return broke(IllegalMove, "the chain is hourly")
 	case e.Sender != chain.Key{} || e.Expiry|e.Salt|e.Tip != 0:
 		return broke(IllegalMove, "it has a sender, an expiry, a salt or a tip")
+	case holds:
+		return m.hold(hold)
 	}
 	if roll, ok := e.Move.(chain.Roll); ok {
 		return m.roll(roll)

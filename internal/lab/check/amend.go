@@ -19,6 +19,8 @@ const (
 	mostPieces  = 32
 	pieceBytes  = 32 << 10
 	mostStipend = 1 << 32
+
+	thirdEdition = 3
 )
 
 func amends(kind chain.Kind) bool { return kind == chain.KindAmend || kind == chain.KindPiece }
@@ -115,6 +117,9 @@ func keysMayFollow(old, next *terms) bool {
 
 func guestMayFollow(old, next *terms) bool {
 	p := next.Program
+	if next.KeepScratch && (len(next.Image) == 0 || next.Constants.Rules < thirdEdition) {
+		return false
+	}
 	if len(next.Image) == 0 {
 		return p == old.Program && next.Guest == old.Guest
 	}
@@ -140,7 +145,25 @@ func (m *model) piece(move chain.Piece) *breach {
 	return nil
 }
 
+func (m *model) hold(move chain.Hold) *breach {
+	switch t := m.announced; {
+	case t == nil || m.held || move.Height != m.height:
+		return broke(IllegalMove, "no terms are pending, the block has a hold already, or it is for another block")
+	case move.Action == chain.PauseNotice:
+		m.notice = max(m.notice, m.noticeAtStart, 1)
+	case move.Action == chain.RestartNotice:
+		m.notice = m.UnbondBlocks
+	case move.Action == chain.UpgradeTerms && len(t.Image) > 0 && t.Constants.Rules < thirdEdition:
+		m.announced, m.notice = t.inThirdEdition(), m.UnbondBlocks
+	default:
+		return broke(IllegalMove, "the pending terms allow no hold of kind %d", move.Action)
+	}
+	m.held = true
+	return nil
+}
+
 func (m *model) countNotice() {
+	m.noticeAtStart, m.held = m.notice, false
 	if m.notice > 0 && m.announced.lacking() == 0 && m.roomFor(chain.Message{Kind: abi.Withdraw, Allowance: abi.BasicAllowance}) == nil {
 		m.notice--
 	}

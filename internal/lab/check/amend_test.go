@@ -47,6 +47,66 @@ func TestTheModelAndTheLedgerTakeTheSameAmendments(t *testing.T) {
 	}
 }
 
+// Each is offered holds, and terms of the old edition and the new, while seats come and go.
+func TestTheModelAndTheLedgerKeepTheThirdEditionAlike(t *testing.T) {
+	var upgraded, cleared, kept, apart int
+	for seed := range uint64(12) {
+		s := newStage(t)
+		s.Genesis.Authority, s.Genesis.Accounts[alice].Kestrel, s.Genesis.Seats[2].Stake = key(alice), 1<<30, 500*bond
+		c := &s.Genesis.Constants
+		c.TraceBits, c.EpochBlocks, c.UnbondBlocks, c.Rules = 17, 3+seed%11, 3+4*seed, []uint64{0, 3, 3}[seed%3]
+		c.Window, c.CensorshipBudget, c.AbsenceBudget, c.MoveLifetime = 9, 0, 0, 4
+		c.Seats, c.ClaimQuota, c.LaneMoves, c.BlockMoves, c.BlockSteps = 4, 3, 12, 100, c.EpochSteps()/8
+		if seed%2 == 0 {
+			c.CarrySteps, c.DormantTicks, c.CloseBlocks = c.EpochSteps()/7, 9, 1
+		}
+		w := newTwins(s, seed)
+		w.sound = true
+		for range 400 {
+			hold := chain.Hold{Height: w.near(w.model.height + 1), Action: pick(w, 0, 4, chain.PauseNotice, chain.UpgradeTerms)}
+			if w.random.IntN(100) == 0 {
+				hold.Action = chain.RestartNotice
+			}
+			entries := slices.Insert(w.drawContinuous(), 1, w.drawAmending()...)
+			for i, e := range entries {
+				entries[i].Move = w.maybeKeepingScratch(e.Move)
+			}
+			before, serial := w.model.announced, w.model.serial
+			w.offer(slices.Insert(entries, w.random.IntN(len(entries)+1), chain.Entry{Move: hold}, chain.Entry{Move: hold}))
+			if after := w.model.announced; after != nil && after != before && serial == w.model.serial {
+				upgraded++
+			}
+			for _, l := range w.model.leaving {
+				apart += min(len(l.since)-1, 1)
+			}
+		}
+		for _, next := range w.model.terms[1:] {
+			if next.KeepScratch {
+				kept++
+			} else if next.Clears() {
+				cleared++
+			}
+		}
+	}
+	if min(upgraded, cleared, kept, apart) == 0 {
+		t.Errorf("%d terms were upgraded, %d cleared scratch and %d kept it, and %d blocks had two sums of one owner unbonding", upgraded, cleared, kept, apart)
+	}
+}
+
+func (w *twins) maybeKeepingScratch(move chain.Move) chain.Move {
+	m, _ := move.(chain.Amend)
+	t, err := chain.ParseTerms(m.Terms)
+	if err != nil {
+		return move
+	}
+	t.KeepScratch = w.random.IntN(8) < 1+len(t.Image)
+	m.Terms, m.Approvals = t.Encode(), nil
+	for _, signer := range []int{alice, bob}[:len(w.model.inForce().Council)] {
+		m.Approvals = append(m.Approvals, chain.Approval{Key: key(signer), Signature: chain.Signature(ed25519.Sign(secret(signer), m.ToSign(w.model.id)))})
+	}
+	return m
+}
+
 func (w *twins) drawAmending() (entries []chain.Entry) {
 	m := w.model
 	if w.random.IntN(3) == 0 {

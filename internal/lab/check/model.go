@@ -31,6 +31,8 @@ type model struct {
 	taken             int  // legal entries
 	unpaidAtStart     bool // so it is a counted tick, if it is a tick
 	amended           bool // It has taken an amendment or a piece.
+	held              bool // It has taken a hold.
+	noticeAtStart     uint64
 	outcome           chain.Outcome
 
 	terms          enactments
@@ -83,7 +85,10 @@ type seat struct {
 }
 
 // leaving is what an account has unbonding.
-type leaving struct{ amount, since uint64 }
+type leaving struct {
+	amount uint64
+	since  map[uint64]uint64 // how much of it began to wait in each block
+}
 
 // inbox is the open epoch.
 type inbox struct {
@@ -197,10 +202,11 @@ func (m *model) endBlock(tick bool) chain.Outcome {
 	m.endSeats(tick && m.unpaidAtStart)
 	m.payStipends()
 	for _, account := range slices.Sorted(maps.Keys(m.leaving)) {
-		if l := m.leaving[account]; m.height-l.since >= m.UnbondBlocks {
-			m.balances[account] += l.amount
-			m.outcome.Returns = append(m.outcome.Returns, chain.Return{Account: account, Amount: l.amount})
-			delete(m.leaving, account)
+		began := m.height - min(m.height, m.UnbondBlocks)
+		if due := m.leaving[account].since[began]; due > 0 {
+			m.balances[account] += due
+			m.outcome.Returns = append(m.outcome.Returns, chain.Return{Account: account, Amount: due})
+			m.stopLeaving(account, began, due)
 		}
 	}
 	m.endRecords()
@@ -262,14 +268,38 @@ func (m *model) apply(e chain.Entry) *breach {
 func (m *model) short(s *seat) bool { return s.stake < min(m.Bond, m.played().Bond) }
 
 func (m *model) vacate(key chain.Key) {
-	m.leave(m.accounts[key], m.seats[key].stake)
+	if m.Rules >= thirdEdition {
+		m.startLeaving(m.accounts[key], m.seats[key].stake)
+	} else {
+		m.leave(m.accounts[key], m.seats[key].stake)
+	}
 	delete(m.seats, key)
 }
 
 // leave adds to what an account has unbonding, all of which then waits from this block.
 func (m *model) leave(account chain.Account, amount uint64) {
 	if amount != 0 {
-		m.leaving[account] = leaving{m.leaving[account].amount + amount, m.height}
+		amount += m.leaving[account].amount
+		delete(m.leaving, account)
+		m.startLeaving(account, amount)
+	}
+}
+
+// startLeaving adds a sum that waits from this block.
+func (m *model) startLeaving(account chain.Account, amount uint64) {
+	l := leaving{m.leaving[account].amount + amount, map[uint64]uint64{}}
+	maps.Copy(l.since, m.leaving[account].since)
+	if l.since[m.height] += amount; amount > 0 {
+		m.leaving[account] = l
+	}
+}
+
+// stopLeaving takes from the sum that began to wait in a block.
+func (m *model) stopLeaving(account chain.Account, began, amount uint64) {
+	l := m.leaving[account]
+	l.amount, l.since[began] = l.amount-amount, l.since[began]-amount
+	if m.leaving[account] = l; l.amount == 0 {
+		delete(m.leaving, account)
 	}
 }
 

@@ -36,7 +36,17 @@ func (t *terms) installedBy(epoch uint64) (image trace.Image) {
 			image = append(image, trace.Piece{Address: p.Address, Data: t.pieces[p.Hash]})
 		}
 	}
+	if len(image) > 0 && t.Constants.Rules >= thirdEdition && !t.KeepScratch {
+		return image.Clearing()
+	}
 	return image
+}
+
+// inThirdEdition is what a hold that upgrades the terms makes of them.
+func (t *terms) inThirdEdition() *terms {
+	next := *t.Terms
+	next.Constants.Rules = thirdEdition
+	return &terms{&next, chain.Enactment{Terms: sha256.Sum256(next.Encode())}, t.pieces}
 }
 
 // enactments are all the terms that have been in force, from the genesis's on.
@@ -61,6 +71,10 @@ func (c *checker) listTerms() enactments {
 			case chain.Amend:
 				if t, err := parseTerms(move.Terms); err == nil {
 					announced = t
+				}
+			case chain.Hold:
+				if announced != nil && move.Action == chain.UpgradeTerms {
+					announced = announced.inThirdEdition()
 				}
 			case chain.Piece:
 				if announced != nil {

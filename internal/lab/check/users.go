@@ -1,6 +1,9 @@
 package check
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 )
@@ -116,9 +119,12 @@ func (m *model) stake(sender chain.Key, amount, fee uint64) *breach {
 	if b := m.charge(owner, fee, amount-min(amount, waiting.amount)); b != nil {
 		return b
 	}
-	delete(m.leaving, owner)
-	if waiting.amount > amount {
-		m.leaving[owner] = leaving{waiting.amount - amount, waiting.since}
+	wanted := amount
+	for _, began := range slices.Backward(slices.Sorted(maps.Keys(waiting.since))) {
+		if taken := min(wanted, waiting.since[began]); taken > 0 {
+			m.stopLeaving(owner, began, taken)
+			wanted -= taken
+		}
 	}
 	if !seated {
 		m.seats[sender] = &seat{playing: sender}
@@ -145,6 +151,10 @@ func (m *model) unstake(sender chain.Key, amount, fee uint64) *breach {
 	m.outcome.Fees += fee
 	m.outcome.Charges = append(m.outcome.Charges, chain.Charge{Fee: fee, Debit: fee - forFee})
 	m.leave(m.accounts[sender], amount-forFee)
+	if m.Rules >= thirdEdition && m.short(s) {
+		m.leave(m.accounts[sender], s.stake)
+		s.stake = 0
+	}
 	if m.CloseBlocks == 0 && m.short(s) {
 		m.vacate(sender)
 	}

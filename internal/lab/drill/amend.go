@@ -33,6 +33,7 @@ func (d *director) amend(number int) error {
 	p.Terms.Constants.Seats += uint64(len(p.Terms.Defenders))
 	if a.ELF != nil {
 		err = p.Install(a.ELF)
+		p.ClearScratch()
 	}
 	if err = errors.Join(err, p.Check(), p.Sign(d.layout.Secrets[setup.AuthorityKey])); err == nil {
 		err = p.Announce(d.ctx, d.direct)

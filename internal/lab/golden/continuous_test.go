@@ -70,6 +70,12 @@ func TestGoldenApplicationKeepsItsStateAndItsCursors(t *testing.T) {
 	}
 }
 
-func TestGoldenRestoredChainTakesItsPendingGuest(t *testing.T) {
-	goOn(t, BuiltIn)
+func TestGoldenRestoredChainTakesItsPendingGuest(t *testing.T) { // bug 2000
+	r := goOn(t, BuiltIn)
+	if said, err := r.command("call", "2", "1", "0", "--key", "user/stranger.key"); err == nil || !strings.Contains(said+err.Error(), "too few tokens") {
+		t.Errorf("the stranger's sale of a token that he planted gives %v:\n%s", err, said)
+	}
+	if word := r.run("read", "0"); word != "0" {
+		t.Errorf("the pool starts with %s cents", word)
+	}
 }

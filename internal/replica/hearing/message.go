@@ -138,7 +138,7 @@ func DecodeMove(data []byte) (Move, error) {
 	r := wire.NewReader(data)
 	m := Move{readCallID(r), r.B32(), chain.ReadMove(r)}
 	a, endorses := m.Move.(chain.Agreement)
-	if endorses && len(a.Signers) != 1 || m.Move != nil && (!m.Move.Kind().Game() || m.Move.Kind() == chain.KindRoll) {
+	if endorses && len(a.Signers) != 1 || m.Move != nil && (!m.Move.Kind().Game() || m.Move.Kind().Leaders() && !endorses) {
 		r.Fail()
 	}
 	return m, finish(r, "move")

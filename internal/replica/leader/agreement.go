@@ -9,14 +9,16 @@ import (
 
 // These are the leader's own two entries in a block of a continuous chain. The caller holds the ledger's lock.
 
+// lossAccepted reports whether the next block is the first since the operators gave up lost ones.
+func (l *Leader) lossAccepted() bool { return consensus.Position{Term: l.term}.Era() != l.Applied.Era }
+
 // callRoll begins a block.
 func (l *Leader) callRoll(d *ledger.Draft, lane hearing.Lane) {
 	rules := l.Applied.Ledger
 	if !rules.Constants().Continuous() {
 		return
 	}
-	lossAccepted := consensus.Position{Term: l.term}.Era() != l.Applied.Era
-	roll := chain.Roll{Height: rules.Height() + 1, Restored: lossAccepted || lane.Restored}
+	roll := chain.Roll{Height: rules.Height() + 1, Restored: l.lossAccepted() || lane.Restored}
 	for _, s := range rules.Seats() {
 		if !roll.Restored && !lane.Present.Has(s.Key) {
 			roll.Absent = append(roll.Absent, s.Account)

@@ -15,6 +15,7 @@ func (l *Leader) Run(ctx context.Context) error {
 	last := l.lastBlock()
 	term := l.Seats.BeginTerm(l.term, last.Height, last.List)
 	defer term.Resign()
+	l.pool.TurnAway(l.Room.Surplus)
 	// The last block kept the leader from its pool for this long. At first that leaves the followers a moment to send their waiting moves again.
 	away := l.BlockTime / 2
 	for due := l.firstDue(); ; {
@@ -24,7 +25,10 @@ func (l *Leader) Run(ctx context.Context) error {
 		lane, now, refused := term.Cut(), time.Now(), false
 		l.Metrics.DelaySeconds.Observe(max(now.Sub(due), 0).Seconds())
 		due = nextDue(due, now, l.BlockTime)
-		l.pool.EndWith(func(d *ledger.Draft) { l.agree(d, lane.Endorsements) })
+		l.pool.EndWith(func(d *ledger.Draft) {
+			l.hold(d)
+			l.agree(d, lane.Endorsements)
+		})
 		err := l.commitBlock(ctx, now, func(d *ledger.Draft) { refused = l.place(d, lane) })
 		if err != nil {
 			return err

@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/replica/pool"
+	"github.com/kestrel-bridge/kestrel/internal/replica/room"
 	"github.com/kestrel-bridge/kestrel/internal/replica/seatport"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
@@ -26,6 +27,7 @@ type Config struct {
 	Seats     *seatport.Port
 	// HeldByMajority is the newest epoch whose state may be recorded, or 0.
 	HeldByMajority func() uint64
+	Room           *room.Guard
 	Metrics        Metrics
 	Log            *slog.Logger
 }

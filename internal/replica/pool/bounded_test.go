@@ -11,8 +11,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/ui/params"
 )
 
-func TestTheLargestCallCannotHoldUpABoundedGuestForNothing(t *testing.T) { // bug 1844
-	c := params.ForAnyGuest(chain.Reference(), params.UsualHardware())
+func benchOf(t *testing.T, c chain.Constants) *bench {
 	g := &genesis.Genesis{Constants: c}
 	for i := range accounts {
 		g.Accounts = append(g.Accounts, genesis.Account{Key: key(i), Ledger: 1e6})
@@ -21,9 +20,41 @@ func TestTheLargestCallCannotHoldUpABoundedGuestForNothing(t *testing.T) { // bu
 	if err != nil {
 		t.Fatal(err)
 	}
-	b := &bench{T: t, ledger: l, pool: instant.New[string]()}
+	return &bench{T: t, ledger: l, pool: instant.New[string]()}
+}
+
+func TestACallThatNeverFitsHoldsUpNoOther(t *testing.T) { // bug 2062
+	c := chain.Reference()
+	c.TraceBits, c.EpochBlocks = 20, 100
+	b := benchOf(t, c)
+	huge := chain.Call{Allowance: uint32(c.EpochSteps() - c.BlockReserve())}
+	if reason := b.pool.Add(b.ledger, chain.Entry{Sender: key(1), Expiry: c.MoveLifetime, Tip: 50, Move: huge}, "huge"); reason != chain.OK {
+		t.Fatal(reason)
+	}
+	b.add("small", 3, chain.Call{Allowance: 1000})
+	b.expect("small")
+}
+
+func TestCallsLeaveAnOverdueEpochRoomForWithdrawals(t *testing.T) { // bug 2062
+	c := params.ForAnyGuest(chain.Reference(), params.UsualHardware())
+	b := benchOf(t, c)
+	b.closeEpoch() // Nobody claims it, so the next stays open.
+	for range c.Window + c.Bounds().DisputeBound {
+		for allowance := c.BlockSteps; allowance >= 128; allowance /= 2 {
+			_ = b.pool.Add(b.ledger, chain.Entry{Sender: key(1), Expiry: b.ledger.Height() + 1, Tip: c.BlockSteps / allowance / 64, Move: chain.Call{Allowance: uint32(allowance)}}, "call") // The sender may run out of money.
+		}
+		b.add("withdrawal", 2, withdrawal)
+		if !slices.Contains(b.block(), "withdrawal") {
+			t.Fatalf("block %d took no withdrawal", b.ledger.Height())
+		}
+	}
+}
+
+func TestTheLargestCallCannotHoldUpABoundedGuestForNothing(t *testing.T) { // bug 1844
+	c := params.ForAnyGuest(chain.Reference(), params.UsualHardware())
+	b := benchOf(t, c)
 	largest := chain.Call{Allowance: uint32(min(c.BlockSteps, c.EpochSteps()-c.BlockReserve()))}
-	if reason := b.pool.Add(l, chain.Entry{Sender: key(1), Expiry: c.MoveLifetime, Tip: 1000, Move: largest}, "largest"); reason != chain.OK {
+	if reason := b.pool.Add(b.ledger, chain.Entry{Sender: key(1), Expiry: c.MoveLifetime, Tip: 1000, Move: largest}, "largest"); reason != chain.OK {
 		t.Fatal(reason)
 	}
 	b.add("withdrawal", 2, withdrawal)

@@ -16,7 +16,8 @@ import (
 // Pool is not safe for concurrent use. T is whatever the caller needs to
 // deliver an answer.
 type Pool[T any] struct {
-	last     func(*ledger.Draft) // See EndWith.
+	last     func(*ledger.Draft)                    // See EndWith.
+	turnAway func(*ledger.Ledger, chain.Entry) bool // It may be nil.
 	pages    pageQueue[T]
 	amending amendingSlot[T]
 	users    *userLane[T]
@@ -81,6 +82,9 @@ func (p *Pool[T]) Record(epoch uint64) { p.held = epoch }
 // EndWith has the blocks to come end with whatever a function adds to them.
 func (p *Pool[T]) EndWith(last func(*ledger.Draft)) { p.last = last }
 
+// TurnAway has the blocks to come answer Busy to each user's move that a function picks. The ledger shows it the block so far.
+func (p *Pool[T]) TurnAway(picks func(*ledger.Ledger, chain.Entry) bool) { p.turnAway = picks }
+
 // Build drafts the next block, leaving l unchanged. seats puts the seats' moves in first. The moves that it answers
 // leave the pool. No answer is true until the block is committed; if it never
 // is, the caller must send those moves again.
@@ -91,7 +95,7 @@ func (p *Pool[T]) Build(l *ledger.Ledger, timeMillis int64, seats func(*ledger.D
 	seats(d)
 	answers := p.pages.fill(d, l.Height()+1)
 	answers = append(answers, p.amending.fill(d, l.Height()+1)...)
-	answers = append(answers, p.users.fill(l, d)...)
+	answers = append(answers, p.users.fill(l, d, p.turnAway)...)
 	if p.last != nil {
 		p.last(d)
 	}

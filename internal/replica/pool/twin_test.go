@@ -163,6 +163,8 @@ func (b *plainBlock) serve(slots int, queues ...string) {
 			}
 			b.taken = append(b.taken, fmt.Sprint(m.Salt))
 			b.waiting = slices.DeleteFunc(b.waiting, func(o *plainMove) bool { return o == m })
+		case steps > c.EpochSteps()/2:
+			b.passed[m] = true
 		case isCall && (b.kept > 0 || steps <= released):
 			b.passed[m], b.kept = true, cmp.Or(b.kept, steps)
 		default:

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/lab/replicatest"
+	"github.com/kestrel-bridge/kestrel/internal/replica/pool"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
 
@@ -91,12 +91,44 @@ func TestFullDisksLetASeatStakeUpToAHigherBond(t *testing.T) { // bug 1840
 	}
 }
 
-func TestANoticeDoesNotRunOutWhileFullDisksRefuseEveryWithdrawal(t *testing.T) {
-	a, bug, saved := newAmending(t), known.Bug(t, 1841), 0
-	for range notice {
-		saved += a.block(chain.Withdraw{To: replicatest.Account(2), Amount: 1})
+// Bug 1841. The leader holds a notice back by RefusingWithdrawals, so that must say just when Check takes none.
+func TestTheGuardSaysWheneverItRefusesEveryWithdrawal(t *testing.T) {
+	for s := range full + 1 {
+		a := newAmending(t)
+		a.guard.ledger.Store(uint32(s))
+		if saved := a.block(chain.Withdraw{To: replicatest.Account(2), Amount: 1}); a.guard.RefusingWithdrawals() != (saved == 0) {
+			t.Errorf("in state %d it saved %d withdrawals, and refusing is %t", s, saved, a.guard.RefusingWithdrawals())
+		}
 	}
-	if saved == 0 && a.Amended().NoticeLeft == 0 {
-		bug.Errorf("the notice is over, and no withdrawal was taken in any of its %d blocks", notice)
+}
+
+func TestFullDisksLetAnOwnerBePaidWhatItsSeatLacks(t *testing.T) { // bug 2006
+	a, owner, friend := newAmending(t), replicatest.Account(replicatest.Seated), replicatest.Account(2)
+	a.guard.ledger.Store(uint32(roomy))
+	had, _ := a.Account(owner)
+	a.block(chain.Pay{To: friend, Amount: had.Balance - a.Constants().MoveFee})
+	a.guard.ledger.Store(uint32(full))
+
+	waiting := pool.New[int]()
+	waiting.TurnAway(a.guard.Surplus)
+	payTenAtOnce := func(from, to chain.Key, amount uint64, want int) {
+		t.Helper()
+		for i := range 10 {
+			if e := (chain.Entry{Sender: from, Expiry: a.Height() + 1, Salt: uint64(i), Move: chain.Pay{To: to, Amount: amount}}); a.guard.Check(a.Ledger, e) == nil {
+				_ = waiting.Add(a.Ledger, e, i) // The count below shows a refusal.
+			}
+		}
+		b, _ := waiting.Build(a.Ledger, 0, func(*ledger.Draft) {})
+		if err := a.Apply(b); err != nil || len(b.Entries) != want {
+			t.Fatalf("%d payments of %d were saved, and not %d: %v", len(b.Entries), amount, want, err)
+		}
 	}
+	payTenAtOnce(friend, replicatest.Account(3), newBond, 0)
+	payTenAtOnce(friend, owner, 1, 0)
+	payTenAtOnce(friend, owner, newBond-oldBond+a.Constants().MoveFee, 1)
+	payTenAtOnce(owner, friend, 1, 0)
+	if a.block(chain.Stake{Amount: newBond - oldBond}) != 1 {
+		t.Error("the seat was not topped up")
+	}
+	payTenAtOnce(friend, owner, newBond, 0)
 }

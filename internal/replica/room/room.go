@@ -68,7 +68,8 @@ type Guard struct {
 }
 
 type measure struct {
-	vfs.DiskUsage // It is zero if the disk cannot say, which then counts as having room.
+	vfs.DiskUsage      // It is zero if the disk cannot say, which then counts as full.
+	inMemory      bool // The files are on no disk, as in a simulation.
 	at            time.Time
 	compaction    float64
 }
@@ -94,11 +95,13 @@ func (g *Guard) reserve(m *measure, s state) float64 {
 }
 
 // Check returns ErrShort if there is no room for a move. There always is for those of a game or the council, and for those that
-// a seat needs to play: its free rekey, and a stake of a bond or of what it lacks of one. Nobody can make many of those.
+// a seat needs to play: its free rekey, a stake of a bond or of what it lacks of one, and the money for that. Nobody can make many of those.
 func (g *Guard) Check(l *ledger.Ledger, e chain.Entry) error {
 	fits := !g.Refusing() || e.Move.Kind().Game()
 	free := func() bool { estimate, _ := l.Estimate(e); return estimate.Free && g.onlyOne(l, e) }
 	switch m := e.Move.(type) {
+	case chain.Pay:
+		fits = fits || topsUp(l, e, m)
 	case chain.Stake:
 		fits = fits || m.Amount >= l.Constants().Bond || completesBond(l, e.Sender, m.Amount) && g.onlyOne(l, e)
 	case chain.Rekey:
@@ -115,7 +118,7 @@ func (g *Guard) Check(l *ledger.Ledger, e chain.Entry) error {
 // completesBond reports whether a seat needs a stake to hold the bond in force, or the one that has been announced.
 func completesBond(l *ledger.Ledger, owner chain.Key, amount uint64) bool {
 	seat, seated := l.Seat(owner)
-	held := seat.Free + seat.Claims*l.Played().Bond
+	held := stakeOf(l, seat)
 	completes := func(t *chain.Terms) bool {
 		return t != nil && held < t.Constants.Bond && amount >= t.Constants.Bond-held
 	}
@@ -137,6 +140,9 @@ func (g *Guard) onlyOne(l *ledger.Ledger, e chain.Entry) bool {
 
 // Refusing reports whether any move is refused.
 func (g *Guard) Refusing() bool { return state(g.ledger.Load()) > roomy }
+
+// RefusingWithdrawals reports whether even free withdrawals are.
+func (g *Guard) RefusingWithdrawals() bool { return state(g.ledger.Load()) >= full }
 
 // ofMajority is the worst state among the best majority of some replicas, or among those that run, if they are fewer.
 func ofMajority(states map[int]state, replicas int) state {
@@ -175,11 +181,14 @@ func (g *Guard) Run(ctx context.Context, peers peerport.Peers) error {
 	}
 	for warned := false; ctx.Err() == nil; wait.For(ctx, every) {
 		usage, err := g.Disk.GetDiskUsage(g.Dir)
-		if err == nil && !warned && float64(usage.TotalBytes) < g.Needed {
+		if usage.TotalBytes > 0 && !warned && float64(usage.TotalBytes) < g.Needed {
 			warned = true
 			g.Log.Warn("disputes and ordinary use could fill this disk within the retention", "disk_gb", usage.TotalBytes/1e9, "needed_gb", math.Ceil(g.Needed/1e9))
 		}
-		m := measure{DiskUsage: usage, at: time.Now()}
+		m := measure{DiskUsage: usage, inMemory: errors.Is(err, vfs.ErrUnsupported), at: time.Now()}
+		if last := g.own.Load(); m.TotalBytes == 0 && !m.inMemory && (last == nil || last.TotalBytes > 0) {
+			g.Log.Error("this disk cannot be measured, so it counts as full", "dir", g.Dir, "error", err)
+		}
 		if g.Compaction != nil {
 			m.compaction = float64(g.Compaction())
 		}
@@ -194,9 +203,9 @@ func (g *Guard) ownState() state {
 	switch m := g.own.Load(); {
 	case m == nil || time.Since(m.at) > patience:
 		return silent
-	case m.TotalBytes == 0:
+	case m.inMemory:
 		return roomy
-	case float64(m.AvailBytes) < g.reserve(m, full):
+	case m.TotalBytes == 0, float64(m.AvailBytes) < g.reserve(m, full):
 		return full
 	case float64(m.AvailBytes) < g.reserve(m, short):
 		return short

@@ -74,12 +74,32 @@ func TestGamesKeepRoomForTheLogAndForACompaction(t *testing.T) { // bug 1422
 }
 
 // Bug 1502.
-func TestADiskThatCannotSayHasRoomForACompactionToo(t *testing.T) {
+func TestFilesInMemoryHaveRoomForACompactionToo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var g Guard
-		g.own.Store(&measure{at: time.Now(), compaction: 1})
+		g.own.Store(&measure{inMemory: true, at: time.Now(), compaction: 1})
 		if got := g.ownState(); got != roomy {
 			t.Errorf("its state is %d", got)
 		}
 	})
+}
+
+type failingDisk struct{ vfs.FS }
+
+func (failingDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{}, context.DeadlineExceeded
+}
+
+func TestADiskThatCannotBeMeasuredHasNoRoom(t *testing.T) { // bug 1841
+	for _, disk := range []vfs.FS{failingDisk{}, diskOfSize{}} {
+		synctest.Test(t, func(t *testing.T) {
+			var said bytes.Buffer
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			g := Guard{Disk: disk, Replicas: 1, Log: slog.New(slog.NewTextHandler(&said, nil))}
+			if err := g.Run(ctx, peerport.Peers{}); err != nil || !g.RefusingWithdrawals() || strings.Count(said.String(), "cannot be measured") != 1 {
+				t.Errorf("with a %T it ended with %v, refusing is %t, and it said %s", disk, err, g.RefusingWithdrawals(), &said)
+			}
+		})
+	}
 }

@@ -13,7 +13,7 @@ import (
 // The leader adds two entries for this, which take no slot. The roll is its word, as a tick is.
 // The agreement is not, since the rules check its signatures.
 
-// Lead adds a roll or an agreement to the block, or says why not. Try takes neither, so nobody can send one.
+// Lead adds a roll, a hold or an agreement to the block, or says why not. Try takes none of them, so nobody can send one.
 func (d *Draft) Lead(m chain.Move) chain.Reason {
 	apply, reason := checkLeaders(d.l, d.used, m)
 	if reason == chain.OK {
@@ -24,6 +24,9 @@ func (d *Draft) Lead(m chain.Move) chain.Reason {
 }
 
 func checkLeaders(v view, used usage, move chain.Move) (effect, chain.Reason) {
+	if m, ok := move.(chain.Hold); ok && used.agreed == nil {
+		return checkHold(v, used, m)
+	}
 	if v.Constants().Continuous() && used.agreed == nil {
 		switch m := move.(type) {
 		case chain.Roll:
@@ -37,7 +40,7 @@ func checkLeaders(v view, used usage, move chain.Move) (effect, chain.Reason) {
 
 // checkRoll takes only seats that the last block left, so one that is taken in this block is awake.
 func checkRoll(v view, used usage, m chain.Roll) (effect, chain.Reason) {
-	if used.moves > 0 || used.amended || used.roll.Height > 0 || m.Height != v.Height()+1 || m.Restored == (len(m.Absent) > 0) {
+	if used.moves > 0 || used.amended || used.held || used.roll.Height > 0 || m.Height != v.Height()+1 || m.Restored == (len(m.Absent) > 0) {
 		return nil, chain.Malformed
 	}
 	for i, a := range m.Absent {

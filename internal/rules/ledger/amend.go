@@ -22,6 +22,8 @@ type amendments struct {
 	enacted    []enacted // The first are the terms of the genesis.
 	pending    *enacted  // Its Since is not yet set.
 	noticeLeft uint64
+
+	feeRaisedAt uint64 // the recent block that enacted a higher move_fee, or 0
 }
 
 // enacted is terms, with all that they name.

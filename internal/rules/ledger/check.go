@@ -39,7 +39,7 @@ type view interface {
 	Stage() chain.Stage
 	unrecorded() load
 	Period() uint64
-	inboxSteps() uint64
+	UsedSteps() uint64
 	stepsDrawn() uint64
 	payee(epoch uint64, number uint32, r chain.Record) chain.Account
 	refundsOf(chain.PayPage) []chain.Refund
@@ -57,6 +57,8 @@ type view interface {
 	councilSigned(chain.Amend) bool
 	mayEnact(*chain.Terms) bool
 	wantsPiece(chain.Hash) chain.Reason
+	upgradable() bool
+	signedAtLowerFee(chain.Conditions) bool
 }
 
 // An effect does all that a valid move does. It must run before anything else
@@ -71,6 +73,7 @@ type usage struct {
 	withdrawals          uint64
 	sales                int
 	amended              bool // It has an amendment or a piece.
+	held                 bool // It has a hold.
 
 	claimers []chain.Account // the seats that have claimed
 	roll     chain.Roll      // It is zero if the block has none.

@@ -110,6 +110,7 @@ func (d *Draft) endBlock(timeMillis int64) *chain.Block {
 		d.close()
 	}
 	d.keepPace()
+	d.noteFee()
 	out.Escrow, out.Fees, out.Burnt = l.totals.Escrow, l.totals.Fees, l.totals.Burnt
 	out.Standing, out.Progress, out.Amended = l.Standing(), l.Progress(), l.Amended()
 

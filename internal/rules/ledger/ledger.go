@@ -31,10 +31,10 @@ type Ledger struct {
 	counters
 	accounts  *accounts
 	seats     map[chain.Account]Seat
-	unbonding map[chain.Account]Unbonding
-	epochs    []Epoch    // all that are not pruned; the last is open
-	retired   []Epoch    // See Recall.
-	games     []*dispute // by their epochs
+	unbonding map[chain.Account][]Unbonding // by their dates; no list ever changes
+	epochs    []Epoch                       // all that are not pruned; the last is open
+	retired   []Epoch                       // See Recall.
+	games     []*dispute                    // by their epochs
 	gameByID  map[uint64]*dispute
 	applied   appliedMoves
 
@@ -68,7 +68,7 @@ func New(g *genesis.Genesis, judge Judge) (*Ledger, error) {
 		counters:  counters{state: g.Start, constants: g.Constants, amendments: amendments{enacted: []enacted{{terms: g.Terms()}}}},
 		accounts:  &accounts{founders: make([]chain.Key, len(g.Accounts))},
 		seats:     map[chain.Account]Seat{},
-		unbonding: map[chain.Account]Unbonding{},
+		unbonding: map[chain.Account][]Unbonding{},
 		epochs:    []Epoch{{Number: 1, OpenedAt: 1, Contract: g.Program.Contract}},
 		applied:   newWindow[chain.MoveID](),
 

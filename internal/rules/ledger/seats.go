@@ -69,7 +69,11 @@ func (d *Draft) putSeat(seat Seat) {
 func (d *Draft) vacate(seat Seat) {
 	rememberEntry(d, d.l.seats, seat.Account)
 	delete(d.l.seats, seat.Account)
-	d.unbond(seat.Account, seat.Free)
+	if d.l.constants.Rules >= chain.ClearingRules {
+		d.unbondApart(seat.Account, seat.Free)
+	} else {
+		d.unbond(seat.Account, seat.Free)
+	}
 }
 
 // leaving reports whether a seat holds a bond neither by the terms of the open epoch, nor by those of the closed ones.
@@ -134,6 +138,11 @@ func (d *Draft) unstake(t terms) {
 	seat := d.l.seats[t.sender.Index]
 	seat.Free -= t.staked
 	d.unbond(seat.Account, t.staked-min(t.staked, t.fee))
+	// What is left can back no claim. It goes now, since a quiet chain may not vacate the seat for a long time.
+	if d.l.constants.Rules >= chain.ClearingRules && d.l.leaving(seat) {
+		d.unbond(seat.Account, seat.Free)
+		seat.Free = 0
+	}
 	d.putSeat(seat)
 }
 

@@ -22,6 +22,8 @@ const (
 	gamesSection      = 4
 	amendmentsSection = 5
 	absencesSection   = 6
+	feeRiseSection    = 8
+	unbondingSection  = 9
 )
 
 // CheckSnapshotVersion returns wire.ErrVersion for a snapshot from a release with another format.
@@ -75,8 +77,8 @@ func (l *Ledger) Snapshot() []byte {
 	wire.WriteList(&w, l.Seats(), Seat.write)
 	wire.WriteList(&w, slices.Sorted(maps.Keys(l.unbonding)), func(a chain.Account, w *wire.Writer) {
 		w.U32(uint32(a))
-		w.U64(l.unbonding[a].Amount)
-		w.U64(l.unbonding[a].Due)
+		w.U64(l.unbonding[a][0].Amount)
+		w.U64(l.unbonding[a][0].Due)
 	})
 	wire.WriteList(&w, l.epochs, Epoch.write)
 	wire.WriteList(&w, claims, claimed.write)
@@ -90,6 +92,8 @@ func (l *Ledger) Snapshot() []byte {
 	tail.Section(amendmentsSection, l.writeAmendments)
 	tail.Section(absencesSection, l.writeAbsences)
 	tail.Section(annalsSection, l.writeAnnals)
+	tail.Section(feeRiseSection, l.writeFeeRise)
+	tail.Section(unbondingSection, l.writeLaterUnbonding)
 	sales, references, deposits := 0, 0, l.depositsSize()
 	if len(l.references.blocks) > 0 {
 		references = 1 + 4 + l.references.size(referenceSize)
@@ -149,10 +153,10 @@ func (l *Ledger) Load(snapshot []byte) (*Ledger, error) {
 	for _, seat := range wire.ReadList(r, 92, readSeat) {
 		next.seats[seat.Account] = seat
 	}
-	next.unbonding = map[chain.Account]Unbonding{}
+	next.unbonding = map[chain.Account][]Unbonding{}
 	for range r.Len(20) {
 		a := chain.Account(r.U32())
-		next.unbonding[a] = Unbonding{r.U64(), r.U64()}
+		next.unbonding[a] = []Unbonding{{r.U64(), r.U64()}}
 	}
 	next.epochs = wire.ReadList(r, 200, readEpoch)
 	claims := wire.ReadList(r, claimedSize, l.readClaimed)
@@ -180,6 +184,7 @@ func (l *Ledger) Load(snapshot []byte) (*Ledger, error) {
 		referencesSection: next.readReferences, depositsSection: next.readDeposits, paceSection: next.readPace, gamesSection: next.readGames,
 		annalsSection:     next.readAnnals,
 		amendmentsSection: next.readAmendments, absencesSection: next.readAbsences,
+		feeRiseSection: next.readFeeRise, unbondingSection: next.readLaterUnbonding,
 	})
 	err := r.Done()
 	if err == nil {

@@ -148,7 +148,7 @@ func (l *Ledger) inputsOf(id uint64) trace.EpochInputs {
 	inputs := trace.EpochInputs{Program: e.terms.Program, Start: l.gameByID[id].Start(), Inbox: l.epoch(epoch).Inbox, Bits: l.constants.TraceBits}
 	inputs.Streamed = e.terms.Constants.Streamed()
 	if e.Since == epoch {
-		inputs.Install = e.install
+		inputs.Install, inputs.Clears = e.install, e.terms.Clears()
 	}
 	return inputs
 }

@@ -59,6 +59,9 @@ func termsOf(v view, e chain.Entry) (terms, chain.Reason) {
 	if e.Conditions.Free && (!t.free || e.Tip > 0) {
 		return t, chain.NotFree
 	}
+	if !t.free && v.signedAtLowerFee(e.Conditions) {
+		return t, chain.FeeRaised
+	}
 	// All the money there is fits in a uint64, so a sum that does not is more than anyone has.
 	fee, feeOverflow := bits.Add64(t.fee, e.Tip, 0)
 	cost, costOverflow := bits.Add64(fee, t.amount, 0)
@@ -79,10 +82,14 @@ type Estimate struct {
 
 // Estimate checks a user move that has passed Screen, as a draft would. It leaves
 // out only whether the move was applied before, and whether a block has room.
+// It also refuses a sale that was quoted before a rise of the fee.
 func (l *Ledger) Estimate(e chain.Entry) (Estimate, chain.Reason) {
 	t, reason := termsOf(l, e)
 	if reason != chain.OK {
 		return Estimate{}, reason
+	}
+	if l.quotedAtLowerFee(e.Move) {
+		return Estimate{}, chain.FeeRaised
 	}
 	return Estimate{Cost: t.cost(), Free: t.free}, chain.OK
 }

@@ -1,6 +1,8 @@
 package trace
 
 import (
+	"slices"
+
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
@@ -8,6 +10,7 @@ import (
 
 // An epoch may install a guest. Its start is still the last epoch's end, and its first base is made from that.
 // But its first step finds fresh registers, and the new image in place of all memory below abi.Balances.
+// If the image clears, that step also finds zeros from abi.Scratch up, so that only the balances are left.
 
 // The memory below abi.Balances is the leftmost subtree of GuestHeight, and a piece of an image lies in one of PieceHeight.
 const (
@@ -25,10 +28,19 @@ type Piece struct {
 	Data    []byte
 }
 
+// Clearing is m with a last, empty piece at abi.Scratch, which stands for zeros from there to the end of memory.
+func (m Image) Clearing() Image { return append(slices.Clip(m), Piece{Address: abi.Scratch}) }
+
+// Clears reports whether Clearing made m.
+func (m Image) Clears() bool { return len(m) > 0 && m[len(m)-1].Address == abi.Scratch }
+
 // Root is the root of the memory below abi.Balances, or zero for an image with no pieces.
 func (m Image) Root() merkle.Hash {
 	if len(m) == 0 {
 		return merkle.Hash{}
+	}
+	if m.Clears() {
+		m = m[:len(m)-1]
 	}
 	roots := make([]merkle.Hash, abi.Balances/PieceSize)
 	for i := range roots {
@@ -54,10 +66,19 @@ func FreshRegisters() Registers {
 type Opening struct {
 	Registers, Guest merkle.Hash
 	Kept             [MemoryHeight - GuestHeight]merkle.Hash
+	// Halves are those of Kept[1], if the image clears: the later balances, and scratch. Kept[0] is the earlier balances, and Kept[2] all the rest.
+	Halves []merkle.Hash
 }
 
-// OpeningSize is the length of an encoded Opening.
+// OpeningSize is the length of an encoded Opening without Halves.
 const OpeningSize = 32 * (2 + MemoryHeight - GuestHeight)
+
+func openingSize(clears bool) int {
+	if clears {
+		return OpeningSize + 2*32
+	}
+	return OpeningSize
+}
 
 func (o Opening) root() StateRoot {
 	return NewStateRoot(o.Registers, merkle.Climb(o.Guest, 0, o.Kept[:]))
@@ -66,10 +87,15 @@ func (o Opening) root() StateRoot {
 // Bytes encodes o.
 func (o Opening) Bytes() []byte {
 	var w wire.Writer
-	for _, h := range append([]merkle.Hash{o.Registers, o.Guest}, o.Kept[:]...) {
+	for _, h := range slices.Concat([]merkle.Hash{o.Registers, o.Guest}, o.Kept[:], o.Halves) {
 		w.B32(h)
 	}
 	return w
+}
+
+// readOpening stops before any Halves.
+func readOpening(r *wire.Reader) Opening {
+	return Opening{Registers: r.B32(), Guest: r.B32(), Kept: [...]merkle.Hash{r.B32(), r.B32(), r.B32()}}
 }
 
 // First is the state that an epoch's first step finds, as far as the leaf at a position depends on it.
@@ -78,18 +104,28 @@ func (in EpochInputs) First(at uint64, witness []byte) (first StateRoot, rest []
 	if in.Install == (merkle.Hash{}) || at >= FrameLeaves {
 		return in.Start, witness, true
 	}
-	if len(witness) < OpeningSize {
+	if len(witness) < openingSize(in.Clears) {
 		return first, nil, false
 	}
 	r, fresh := wire.NewReader(witness), FreshRegisters()
-	o := Opening{r.B32(), r.B32(), [...]merkle.Hash{r.B32(), r.B32(), r.B32()}}
-	return Opening{fresh.Root(), in.Install, o.Kept}.root(), witness[OpeningSize:], o.root() == in.Start
+	before := readOpening(r)
+	after := Opening{Registers: fresh.Root(), Guest: in.Install, Kept: before.Kept}
+	ok = before.root() == in.Start
+	if in.Clears {
+		balances, scratch := r.B32(), r.B32()
+		ok = ok && merkle.Pair(balances, scratch) == before.Kept[1]
+		after.Kept[1], after.Kept[2] = merkle.Pair(balances, merkle.Zero(GuestHeight)), merkle.Zero(MemoryHeight-1)
+	}
+	return after.root(), witness[openingSize(in.Clears):], ok
 }
 
 // WithoutOpening takes any opening off a witness that the judge has accepted.
 func WithoutOpening(installs bool, at uint64, witness []byte) []byte {
-	if installs && at < FrameLeaves {
-		return witness[min(OpeningSize, len(witness)):]
+	if !installs || at >= FrameLeaves {
+		return witness
 	}
-	return witness
+	// Nothing but an opening's Halves can hash to its Kept[1].
+	r := wire.NewReader(witness)
+	kept := readOpening(r).Kept[1]
+	return witness[min(openingSize(merkle.Pair(r.B32(), r.B32()) == kept), len(witness)):]
 }

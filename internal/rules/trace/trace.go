@@ -41,6 +41,7 @@ type EpochInputs struct {
 	Inbox   merkle.Hash
 	Bits    int         // the history has 2^Bits leaves
 	Install merkle.Hash // the root of the Image that the epoch installs, or zero
+	Clears  bool        // see Image.Clears
 
 	Streamed bool // see Streams
 }

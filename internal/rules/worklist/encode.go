@@ -64,7 +64,7 @@ func (g Game) write(w *wire.Writer) {
 	w.B32(g.Inputs.Inbox)
 	w.U8(uint8(g.Inputs.Bits))
 	w.B32(g.Inputs.Install)
-	w.Bool(g.Inputs.Streamed)
+	w.U8(flagsOf(g.Inputs))
 	w.U64(g.Ticks)
 	w.Bool(g.EntryOpen)
 	wire.WriteList(w, g.Due, game.WorkNode.Write)
@@ -85,11 +85,8 @@ func readGame(r *wire.Reader) Game {
 		Epoch:  r.U64(),
 		Parent: chain.ReadNode(r),
 		Movers: wire.ReadList(r, 4, func(r *wire.Reader) Slot { return Slot(r.U32()) }),
-		Inputs: trace.EpochInputs{
-			Program: trace.Program{Entry: r.U64(), DataStart: r.U64(), Contract: r.U32()},
-			Start:   r.B32(), Inbox: r.B32(), Bits: int(r.U8()), Install: r.B32(), Streamed: r.Bool(),
-		},
-		Ticks: r.U64(), EntryOpen: r.Bool(),
+		Inputs: readInputs(r),
+		Ticks:  r.U64(), EntryOpen: r.Bool(),
 	}
 	g.Due = wire.ReadList(r, chain.NodeSize, func(r *wire.Reader) game.WorkNode { return game.WorkNode{Node: chain.ReadNode(r)} })
 	g.Claims = wire.ReadList(r, len(chain.Span{}), func(r *wire.Reader) game.WorkClaim { return game.WorkClaim{Span: r.B32()} })
@@ -106,6 +103,34 @@ func readGame(r *wire.Reader) Game {
 		g.Claims[i].Total = r.U64()
 	}
 	return g
+}
+
+// A game's inputs end in a byte of these flags.
+const (
+	streamedFlag = 1 << iota
+	clearsFlag
+)
+
+func flagsOf(in trace.EpochInputs) (flags uint8) {
+	if in.Streamed {
+		flags |= streamedFlag
+	}
+	if in.Clears {
+		flags |= clearsFlag
+	}
+	return flags
+}
+
+func readInputs(r *wire.Reader) trace.EpochInputs {
+	in := trace.EpochInputs{
+		Program: trace.Program{Entry: r.U64(), DataStart: r.U64(), Contract: r.U32()},
+		Start:   r.B32(), Inbox: r.B32(), Bits: int(r.U8()), Install: r.B32(),
+	}
+	flags := r.U8()
+	if in.Streamed, in.Clears = flags&streamedFlag != 0, flags&clearsFlag != 0; flags != flagsOf(in) {
+		r.Fail()
+	}
+	return in
 }
 
 func readPointer(r *wire.Reader, below int) int32 {

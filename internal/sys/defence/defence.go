@@ -29,6 +29,7 @@ const (
 	Buffers   Name = "buffers"   // The kernel allows buffers that fill a lane in time.
 	Paths     Name = "paths"     // Each of a validator's addresses leads to the replica that its settings say.
 	Timing    Name = "timing"    // The chain's constants leave a distant validator time for its moves.
+	Recovery  Name = "recovery"  // The chain's constants leave a validator time to recover from a lost disk.
 	Files     Name = "files"     // A replica may open a file for each caller that it admits.
 )
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
@@ -43,8 +44,17 @@ func Begin(ctx context.Context, ledger *client.Client) (*Proposal, error) {
 	if err != nil {
 		return nil, fmt.Errorf("fetching the terms in force: %w", err)
 	}
+	if now.Pending != (chain.Hash{}) {
+		text, err := partclient.Over(ledger.Parts()).Part(ctx, parts.TermsOf(now.Pending))
+		if err != nil {
+			return nil, fmt.Errorf("fetching the pending terms: %w", err)
+		}
+		if p.Replaces, err = chain.ParseTerms(text); err != nil {
+			return nil, err
+		}
+	}
 	p.Terms = new(*p.old())
-	p.Terms.Follows, p.Terms.Image = now.InForce, nil
+	p.Terms.Follows, p.Terms.Image, p.Terms.KeepScratch = now.InForce, nil, false
 	return p, nil
 }
 
@@ -96,6 +106,9 @@ func (p *Proposal) Announce(ctx context.Context, ledger *client.Client) error {
 	if err != nil {
 		return err
 	}
+	if err := p.checkReplaces(ctx, ledger); err != nil {
+		return err
+	}
 	if err := p.send(ctx, ledger, m); err != nil && !errors.Is(err, chain.WrongSerial) {
 		return err
 	}
@@ -109,6 +122,22 @@ func (p *Proposal) Announce(ctx context.Context, ledger *client.Client) error {
 		}
 	}
 	return nil
+}
+
+// checkReplaces refuses to drop pending terms that the signers were not shown. Others can become pending only with the proposal's own serial.
+func (p *Proposal) checkReplaces(ctx context.Context, ledger *client.Client) error {
+	status, err := ledger.Status(ctx)
+	if err != nil {
+		return err
+	}
+	now, err := status.Amendments.Chain()
+	switch {
+	case err != nil, p.Terms == nil, now.Serial+1 != p.Serial, now.Pending == chain.Hash{}:
+		return err
+	case p.Replaces != nil && (p.Replaces.Hash() == now.Pending || p.Replaces.Upgraded().Hash() == now.Pending):
+		return nil
+	}
+	return fmt.Errorf("nothing was sent, since it would drop the pending amendment %d, and its file does not show that; propose it again with --replace", now.Serial)
 }
 
 // send signs with a new key, since the rules do not ask who sent such a move.
@@ -139,6 +168,9 @@ func (p *Proposal) standing(ctx context.Context, ledger *client.Client) (chain.A
 		hash = p.Terms.Hash()
 	}
 	now, err := status.Amendments.Chain()
+	if p.Terms != nil && guest.InheritsOpenScratch(p.old(), p.Terms) && now.Pending != hash && now.InForce.Terms != hash {
+		hash = p.Terms.Upgraded().Hash() // The leader does that to such terms.
+	}
 	if err == nil && p.Terms == nil && now.InForce.Terms != p.follows() {
 		return now, errors.New("it is too late to cancel, since the terms are in force; propose others")
 	}

@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest"
@@ -20,19 +19,23 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 	"github.com/kestrel-bridge/kestrel/internal/sys/textfile"
 	"github.com/kestrel-bridge/kestrel/internal/ui/params"
+	"github.com/kestrel-bridge/kestrel/internal/ui/params/pace"
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 	"github.com/kestrel-bridge/kestrel/internal/vm/bare"
 	"github.com/kestrel-bridge/kestrel/internal/vm/image"
 )
 
-// Proposal is the file that the members pass around. What they sign fixes all of it by hashes,
-// so a member with no network can trust what Describe says.
+// Proposal is the file that the members pass around. What they sign fixes the chain and the terms by hashes,
+// so a member with no network can trust what Describe says of those.
 type Proposal struct {
 	Genesis *genesis.Genesis `json:"genesis"`
 	Serial  uint64           `json:"serial"`
 	InForce *chain.Terms     `json:"in_force,omitempty"` // It is nil while those of the genesis are.
 	Terms   *chain.Terms     `json:"terms,omitempty"`    // It is nil if the proposal only cancels.
 	Guest   []byte           `json:"guest,omitempty"`    // the ELF file, if the terms install one
+
+	// Replaces is the terms that were pending when it was written, and that it drops. The signatures do not cover it, so Announce holds it against the ledger.
+	Replaces *chain.Terms `json:"replaces,omitempty"`
 
 	// Replicas is how many the chain has. Nothing vouches for it, and it can only add a warning.
 	Replicas int `json:"replicas,omitzero"`
@@ -90,6 +93,9 @@ func (p *Proposal) Check() error {
 	if len(p.Terms.Image)+len(p.Guest) == 0 {
 		return nil
 	}
+	if p.Terms.KeepScratch && guest.InheritsOpenScratch(p.old(), p.Terms) {
+		return ErrOpenScratch
+	}
 	if _, err := p.pieces(); err != nil {
 		return err
 	}
@@ -103,10 +109,13 @@ func (p *Proposal) CheckPace(timed bool) error {
 	if p.Genesis.Trial || guest.IsBuiltIn(p.Terms.Guest) || kept && (timed || params.CheckAnyGuest(p.old().Constants, h) != nil) {
 		return nil
 	}
-	return params.CheckGuest(p.Terms.Constants, h.With(p.Replicas), p.Guest, timed)
+	return pace.CheckGuest(p.Terms.Constants, h.With(p.Replicas), p.Guest, timed)
 }
 
-// Install has the proposal replace the guest.
+// CheckBudget refuses terms under which a validator could not recover in time. The ledger knows nothing of this either.
+func (p *Proposal) CheckBudget() error { return params.CheckBudget(p.Genesis, p.Replicas, p.Terms) }
+
+// Install has the proposal replace the guest. KeepScratch or ClearScratch must follow.
 func (p *Proposal) Install(file []byte) error {
 	_, err := image.Install(p.Terms, file)
 	p.Guest = file
@@ -179,6 +188,17 @@ func (p *Proposal) Move() chain.Amend {
 	return m
 }
 
+// DescribePending lists what the terms in Replaces change.
+func (p *Proposal) DescribePending() string { return p.describeChanges(p.Replaces) }
+
+func (p *Proposal) describeChanges(next *chain.Terms) string {
+	var text strings.Builder
+	for _, change := range phrase.Changes(p.old(), next) {
+		fmt.Fprintf(&text, "  %s\n", change)
+	}
+	return text.String()
+}
+
 // Describe puts the proposal in plain words.
 func (p *Proposal) Describe() string {
 	var text strings.Builder
@@ -186,16 +206,22 @@ func (p *Proposal) Describe() string {
 	if c := p.Genesis.Constants; p.Terms == nil {
 		text.WriteString("  It cancels whatever is pending, at once.\n")
 	} else {
-		for _, change := range phrase.Changes(p.old(), p.Terms) {
-			fmt.Fprintf(&text, "  %s\n", change)
-		}
-		fmt.Fprintf(&text, "Notice   %s, or about %s\n", phrase.Count(c.UnbondBlocks, "block"), time.Duration(c.UnbondBlocks)*time.Duration(c.BlockTime))
+		text.WriteString(p.describeChanges(p.Terms))
+		fmt.Fprintf(&text, "Notice   %s\n", phrase.Blocks(c.UnbondBlocks, c.BlockTime))
 		if len(p.Guest) > 0 {
 			fmt.Fprintf(&text, "Guest    It passes its trial. Its file has the SHA-256 %x.\n", sha256.Sum256(p.Guest))
+		}
+		if err := p.CheckBudget(); err != nil {
+			fmt.Fprintf(&text, "Warning  Under these terms %v.\n", err)
 		}
 		if p.CheckPace(false) != nil {
 			text.WriteString("Warning  These constants do not bound the guest, and a slow one lets a lie win. Sign only if it has been timed.\n")
 		}
+	}
+	if p.Replaces != nil {
+		fmt.Fprintf(&text, "Drops    the pending amendment %d, so none of this will happen:\n%s", p.Serial-1, p.DescribePending())
+	} else if p.Terms != nil && p.Serial > 1 {
+		fmt.Fprintf(&text, "Drops    amendment %d, if that is still pending. This file says that it is not, and kestrel status can confirm it.\n", p.Serial-1)
 	}
 	approvals := p.Move().Approvals
 	fmt.Fprintf(&text, "Message  %x\nSigned   by %d, and %d must\n", p.Message(), len(approvals), p.old().Quorum)

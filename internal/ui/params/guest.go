@@ -9,8 +9,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
-	"github.com/kestrel-bridge/kestrel/internal/vm/bare"
-	"github.com/kestrel-bridge/kestrel/internal/vm/history"
 )
 
 // The machine enforces no allowance. So a guest of which nothing is known may fill all memory with random bytes,
@@ -23,10 +21,13 @@ const (
 	// replayedHeight is that of the highest node whose move needs a replay.
 	replayedHeight = 12
 	// largestCall is the reference's share of a history. A call that never fits would hold up all others, and never pay.
-	largestCall = 1 << history.DenseBits / 64
+	largestCall = 1 << BoundedBits / 64
 	// fullState leaves room for the parts' names and headers.
 	fullState = abi.MemoryEnd + abi.MemoryEnd/128
 )
+
+// BoundedBits is the longest history in which any guest can be bounded. It equals history.DenseBits, which a replica may not import.
+const BoundedBits = 23
 
 // ErrSlowGuest marks constants under which a custom guest could keep the honest validator from answering in time.
 var ErrSlowGuest = errors.New("a custom guest could outlast the honest validator's clocks")
@@ -47,20 +48,6 @@ func (h Hardware) With(replicas int) Hardware {
 // IsCustom reports whether a file is other than a built-in guest's.
 func IsCustom(file []byte) bool { return !guest.IsBuiltIn(sha256.Sum256(file)) }
 
-// CheckGuest is CheckAnyGuest for a custom guest, unless someone states that it has been timed. That is believed unless it is seen to be false.
-func CheckGuest(c chain.Constants, h Hardware, file []byte, timed bool) error {
-	switch {
-	case !IsCustom(file):
-		return nil
-	case timed:
-		return bare.TryPace(file, bare.LikelyCalls()...)
-	}
-	if err := CheckAnyGuest(c, h); err != nil {
-		return fmt.Errorf("%w: %w. If you have timed it as docs/applications.md says, add --timed-guest", ErrSlowGuest, err)
-	}
-	return nil
-}
-
 // CheckAnyGuest returns nil if, whatever the guest does, a validator can lose its disk and then answer every lie within the absence budget.
 func CheckAnyGuest(c chain.Constants, h Hardware) error {
 	if err := checkHistories(c); err != nil {
@@ -76,8 +63,8 @@ func checkHistories(c chain.Constants) error {
 	switch {
 	case c.Continuous():
 		return errors.New("the chain is continuous, so a validator may have many full histories to execute")
-	case c.TraceBits > history.DenseBits:
-		return fmt.Errorf("trace_bits is %d, which is over %d", c.TraceBits, history.DenseBits)
+	case c.TraceBits > BoundedBits:
+		return fmt.Errorf("trace_bits is %d, which is over %d", c.TraceBits, BoundedBits)
 	}
 	return nil
 }
@@ -88,7 +75,7 @@ func ForAnyGuest(c chain.Constants, h Hardware) chain.Constants {
 	if c.Continuous() {
 		return c
 	}
-	c.TraceBits, c.BlockSteps = min(c.TraceBits, history.DenseBits), min(c.BlockSteps, largestCall)
+	c.TraceBits, c.BlockSteps = min(c.TraceBits, BoundedBits), min(c.BlockSteps, largestCall)
 	more := max(absenceForAnyGuest(c, h), c.AbsenceBudget) - c.AbsenceBudget
 	c.AbsenceBudget, c.Window = c.AbsenceBudget+more, c.Window+more
 	c.EpochBlocks = min(c.EpochBlocks, c.Window)

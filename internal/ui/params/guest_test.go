@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/vm/history"
 )
 
 // Bug 1842. A guest that stores seldom can still fill all of its memory in time.
@@ -24,5 +25,11 @@ func TestAValidatorRecoversInTimeFromAllThatATimedGuestMayKeep(t *testing.T) {
 		if r := WorstRecovery(c, UsualHardware(), state); !r.Fits() {
 			t.Errorf("a state of %d MiB takes %s, and the budget is %s", state>>20, r.Total(), r.Budget)
 		}
+	}
+}
+
+func TestOnlyDenseHistoriesBoundAnyGuest(t *testing.T) {
+	if BoundedBits != history.DenseBits {
+		t.Errorf("BoundedBits is %d, and history.DenseBits %d", BoundedBits, history.DenseBits)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest"
 )
 
 // Changes says how some terms differ from those that they follow, in a sentence for each difference. The gravest come first.
@@ -15,6 +16,11 @@ func Changes(old, next *chain.Terms) (changes []string) {
 	say := func(format string, args ...any) { changes = append(changes, fmt.Sprintf(format, args...)) }
 	if len(next.Image) > 0 {
 		say("The guest, which decides every balance in Kestrel, is replaced by %s.", next.Guest)
+		if next.Clears() || !next.KeepScratch && guest.InheritsOpenScratch(old, next) {
+			say("Scratch is cleared, so all that an application has stored there is lost. The balances stay.")
+		} else {
+			say("Scratch is kept, and the new guest takes it for its own state.")
+		}
 	}
 	if old.Quorum != next.Quorum || !slices.Equal(old.Council, next.Council) {
 		say("The council becomes any %d of %s.", next.Quorum, keys(next.Council))
@@ -52,9 +58,23 @@ func keys(list []chain.Key) string {
 	return strings.Join(names, ", ")
 }
 
+// Blocks writes "302,400 blocks, or about 7 days". It rounds down, so that nobody counts on more time than there is.
+func Blocks(n uint64, block chain.Duration) string {
+	took, unit, name := time.Duration(n)*time.Duration(block), time.Second, "second"
+	switch {
+	case took >= 72*time.Hour:
+		unit, name = 24*time.Hour, "day"
+	case took >= 3*time.Hour:
+		unit, name = time.Hour, "hour"
+	case took >= 3*time.Minute:
+		unit, name = time.Minute, "minute"
+	}
+	return fmt.Sprintf("%s, or about %s", Count(n, "block"), Count(int(took/unit), name))
+}
+
 // Notice says when a pending amendment takes effect.
 func Notice(a chain.Amended, block chain.Duration) string {
-	notice := fmt.Sprintf("%s, or about %s", Count(a.NoticeLeft, "block"), (time.Duration(a.NoticeLeft) * time.Duration(block)).Round(time.Second))
+	notice := Blocks(a.NoticeLeft, block)
 	switch {
 	case a.PiecesLeft > 0:
 		return fmt.Sprintf("Amendment %d lacks %s of its guest. Once those are sent, its notice lasts %s.", a.Serial, Count(a.PiecesLeft, "piece"), notice)

@@ -136,7 +136,7 @@ func (r *result) witnesses(from, to uint64) iter.Seq2[uint64, []byte] {
 		if from < trace.FrameLeaves {
 			source.Registers = r.start.Registers()
 			if len(r.Image) > 0 {
-				opening = r.before.Opening().Bytes()
+				opening = r.before.Opening(r.Image).Bytes()
 			}
 		}
 		for at := from; at < to; at++ {

@@ -22,16 +22,29 @@ func (s *State) Installed(image trace.Image) *State {
 		}
 	}
 	next := &State{registers: trace.FreshRegisters(), memory: s.memory}
+	if image.Clears() {
+		var used []TileID
+		for id := range s.TileRoots() {
+			if id.Address() >= abi.Scratch {
+				used = append(used, id)
+			}
+		}
+		next.SetTiles(used, func(TileID) *Tile { return &zeroTile })
+	}
 	next.SetTiles(ids, func(id TileID) *Tile { return tiles[id] })
 	return next
 }
 
 // Opening shows the judge what Installed keeps of s.
-func (s *State) Opening() trace.Opening {
+func (s *State) Opening(image trace.Image) trace.Opening {
 	guest := NodeAt(trace.GuestHeight, 0)
 	o := trace.Opening{Registers: s.registers.Root(), Guest: s.Node(guest)}
 	for h := range o.Kept {
 		o.Kept[h] = s.Node(guest>>h ^ 1)
+	}
+	if image.Clears() {
+		scratch := NodeAt(trace.GuestHeight, abi.Scratch/abi.Balances)
+		o.Halves = append(o.Halves, s.Node(scratch^1), s.Node(scratch))
 	}
 	return o
 }

@@ -64,6 +64,9 @@ func (c *Cache) Of(ctx context.Context, inForce chain.Enactment, epoch uint64) (
 		}
 		e.Install = append(e.Install, trace.Piece{Address: p.Address, Data: data})
 	}
+	if t.Clears() {
+		e.Install = e.Install.Clearing()
+	}
 	return e, nil
 }
 

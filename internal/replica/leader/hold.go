@@ -1,0 +1,39 @@
+package leader
+
+import (
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+)
+
+// hold delays the pending terms, if they must wait. It follows the block's moves, since one of those may show that the escrow is short.
+// The caller holds the ledger's lock.
+func (l *Leader) hold(d *ledger.Draft) {
+	rules := l.Applied.Ledger
+	action, due := holdFor(rules, l.lossAccepted(), l.Room.RefusingWithdrawals())
+	if !due {
+		return
+	}
+	if reason := d.Lead(chain.Hold{Height: rules.Height() + 1, Action: action}); reason != chain.OK {
+		l.Log.Error("a block refuses its hold", "reason", reason)
+	} else if action != chain.PauseNotice {
+		l.Log.Warn("the notice of the pending amendment begins again", "amendment", rules.Amended().Serial, "now_clears_scratch", action == chain.UpgradeTerms)
+	}
+}
+
+// holdFor decides the hold of a block whose moves the ledger shows.
+func holdFor(l *ledger.Ledger, blocksLost, disksFull bool) (_ chain.HoldAction, due bool) {
+	switch next := l.PendingTerms(); {
+	case next == nil:
+		return 0, false
+	case l.Amended().NoticeLeft == 0 && next.Constants.Rules < chain.ClearingRules && guest.InheritsOpenScratch(l.Terms(), next):
+		// This waits for the last block, since replicas of an older release stop at a hold.
+		return chain.UpgradeTerms, true
+	case blocksLost:
+		// A cancellation may be among them, and so may the withdrawals of those who objected.
+		return chain.RestartNotice, true
+	default:
+		// If a repair waited for the escrow too, a thief could keep it short with the broken guest for ever.
+		return chain.PauseNotice, disksFull || l.Shortfall() > 0 && !next.OnlyReplacesGuestOf(l.Terms())
+	}
+}

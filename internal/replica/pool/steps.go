@@ -1,0 +1,39 @@
+package pool
+
+import (
+	"math"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/ui/params"
+)
+
+// mostSavedFor is the largest call for which lower bids wait while steps are released. On an hourly chain a
+// larger one may never fit beside the epoch's other messages. It would then keep out all calls, and never pay.
+func mostSavedFor(c chain.Constants) uint64 {
+	if c.Continuous() {
+		return math.MaxUint64
+	}
+	return c.EpochSteps() / 2
+}
+
+// commonSteps is how many of the open epoch's steps may go to anything but withdrawals.
+//
+// The rules keep steps for withdrawals only until an epoch is due. A bounded guest's is no longer than the window, and so is overdue
+// during any dispute, and its short history can be bought up for a dollar. So it keeps its last quarter for withdrawals.
+func commonSteps(c chain.Constants) uint64 {
+	if c.EpochBlocks > c.Window || params.CheckAnyGuest(c, params.UsualHardware()) != nil {
+		return math.MaxUint64
+	}
+	return c.EpochSteps() / 4 * 3
+}
+
+func (f *filling[T]) commonStepsLeft() uint64 { return f.common - min(f.common, f.ledger.UsedSteps()) }
+
+// needsCommonSteps is how many of those a move takes.
+func (m *userMove[T]) needsCommonSteps() uint64 {
+	if kind := m.entry.Move.Kind(); kind == chain.KindTransfer || kind == chain.KindDeposit {
+		return abi.BasicAllowance
+	}
+	return m.steps
+}

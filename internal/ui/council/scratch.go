@@ -1,0 +1,118 @@
+package council
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"path"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/guest"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
+	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
+	"github.com/kestrel-bridge/kestrel/internal/vm/terms"
+)
+
+var (
+	// ErrScratchUnstated means that only the proposer can know whether one application is the next version of another.
+	// Keeping a stranger's state lets its users steal, and clearing an application's own loses what they hold.
+	ErrScratchUnstated = errors.New("say what becomes of the application's state: --scratch keep if this guest is its next version, or --scratch clear if it is another application")
+	// ErrOpenScratch refuses to keep what the built-in guest leaves.
+	ErrOpenScratch = errors.New("scratch cannot be kept after the built-in guest, which lets anyone write any word of it")
+)
+
+// KeepScratch has the guest that Install named go on from the memory of the one in force.
+func (p *Proposal) KeepScratch() error {
+	p.Terms.KeepScratch = p.Terms.Constants.Rules >= chain.ClearingRules // Older editions always keep it.
+	if guest.InheritsOpenScratch(p.old(), p.Terms) {
+		return ErrOpenScratch
+	}
+	return nil
+}
+
+// ClearScratch has it start from nothing but the balances, which may take a newer edition. The built-in guest needs none to follow itself.
+func (p *Proposal) ClearScratch() {
+	if p.Terms.KeepScratch = false; !guest.IsBuiltIn(p.Terms.Guest) || !guest.IsBuiltIn(p.old().Guest) {
+		p.Terms = p.Terms.Upgraded()
+	}
+}
+
+// IsNextVersion answers for a proposer who has not said, or returns ErrScratchUnstated.
+// Between two applications it goes by the names of their source files, and does so only on a trial.
+func (p *Proposal) IsNextVersion(ctx context.Context, ledger *client.Client) (bool, error) {
+	switch {
+	case guest.IsBuiltIn(p.old().Guest) || guest.IsBuiltIn(p.Terms.Guest):
+		return false, nil
+	case !p.Genesis.Trial:
+		return false, ErrScratchUnstated
+	}
+	running, err := p.runningImage(ctx, partclient.Over(ledger.Parts()))
+	if err != nil {
+		return false, fmt.Errorf("fetching the guest in force: %w", err)
+	}
+	old, next := sourceName(running), sourceName(p.Guest)
+	if old == "" || next != "" && next != old {
+		return false, ErrScratchUnstated
+	}
+	return next == old, nil
+}
+
+// sourceName finds the name that kestrel.h puts into a guest. It is empty if there is none.
+func sourceName(image []byte) string {
+	_, rest, _ := bytes.Cut(image, []byte("kestrel source:"))
+	name, _, _ := bytes.Cut(rest, []byte{0})
+	if len(name) == 0 {
+		return ""
+	}
+	return path.Base(string(name))
+}
+
+// runningImage fetches the memory with which the guest in force was loaded, less the stretches that are all zeros.
+func (p *Proposal) runningImage(ctx context.Context, from *partclient.Downloader) (image []byte, _ error) {
+	cache := terms.NewCache(p.Genesis.Terms(), from.Part)
+	for at := p.Terms.Follows; len(image) == 0; {
+		if at.Since == 0 {
+			return firstImage(ctx, from, p.Genesis.Start)
+		}
+		t, err := cache.Of(ctx, at, at.Since)
+		if err != nil {
+			return nil, err
+		}
+		for _, piece := range t.Install {
+			var whole [chain.PieceSize]byte
+			copy(whole[:], piece.Data)
+			image = append(image, whole[:]...)
+		}
+		at = t.Follows
+	}
+	return image, nil
+}
+
+func firstImage(ctx context.Context, from *partclient.Downloader, start chain.StateRoot) (image []byte, _ error) {
+	data, err := from.Part(ctx, parts.IndexOf(start))
+	if err != nil {
+		return nil, err
+	}
+	index, err := parts.DecodeIndex(start, data)
+	if err != nil {
+		return nil, err
+	}
+	for _, e := range index.Entries {
+		if e.Place >= abi.Balances/parts.Span {
+			break
+		}
+		if data, err = from.Part(ctx, e.ID()); err == nil {
+			data, err = parts.Memory(data)
+		}
+		if err != nil {
+			return nil, err
+		}
+		var whole [parts.Span]byte
+		copy(whole[:], data)
+		image = append(image, whole[:]...)
+	}
+	return image, nil
+}

@@ -1,0 +1,20 @@
+# Bug 2011: a move paid a fee that its signer was never shown
+
+**Found by** the tester who kept the record, as row M7. A payment that was signed at a fee of 1 cent paid $1 after a switch. A provider also went on buying under an epoch of 15 million blocks.
+
+**Cause.** A move does not name its fee.
+
+| option | verdict |
+|---|---|
+| A signed limit on the fee | It takes the last bit of a move's options, and replicas of earlier releases would refuse every such order. |
+| Charge the old fee to any move whose expiry allows that it was signed before | It needs an edition, and fresh moves would not be charged by the terms in force. |
+| **Go by the block that the signer saw** | Chosen. Orders name one already, and it fixes the fee that was shown. |
+
+**Fix.** The ledger remembers the block that raised the fee, for a move's lifetime. It refuses as `fee_raised` a move that is not free and names an earlier block, and a sale that was quoted at one.
+Blocks hold no conditions, so this needs no edition. A payment that 3fddd8af had printed before a switch was refused after the upgrade, and without the upgrade it was saved.
+
+Row M7 signs by hand and names no block, so it still pays the new fee, and exits 1. Nothing in such an envelope says when it was signed.
+
+**Cost.** A snapshot has a new section for one lifetime after a rise, which an earlier release cannot read. A rise that only an earlier release's snapshot covers is not known.
+
+**Test.** `TestAMoveNeverPaysAFeeThatRoseAfterItsSignerLooked`.
