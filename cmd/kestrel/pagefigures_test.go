@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/kestrel-bridge/kestrel/chain"
 )
 
 // These tests hold the pages' figures and sentences to what really happens (bug 2034).
@@ -139,4 +141,30 @@ func TestTheWalletAndTheExplorerAgreeOnWhatAFastWithdrawalCost(t *testing.T) {
 	b.see(`Fees took \$0\.10`)
 	b.holds(`(location = document.querySelector('#activity a').href, true)`)
 	b.see(`Arrived\s+\$24\.90`, `Fees\s+\$0\.10`)
+}
+
+func TestTheWalletOpensAnAccountThatCostsNothingByATransfer(t *testing.T) { // bug 2073
+	term, b := openWalletWith(t, func(c *chain.Constants) { c.MoveLifetime, c.Rules, c.AccountFee = 3000, 1, 0 })
+	b.loadTreasury(term)
+	b.fill("transfer", "3", term.run("kestrel key new nobody.key"))
+	b.sign("Transfer $3.00")
+	b.see(`Transfer of \$3\.00\s+(accepted|done)`, `On the ledger\s+\$999,999\.99`)
+}
+
+func TestTheWalletNamesTheWholePriceOfAPlaceInCrowdedBlocks(t *testing.T) {
+	term, b := openWalletWithTags(t)
+	b.loadTreasury(term)
+	b.cutOff("Submit")
+	b.fill("transfer", "3", term.run("kestrel key new nobody.key"))
+	b.sign("Transfer $3.00")
+	// The two bytes that are added to each answer of Rates make a slot cost 6 cents.
+	b.holds(`(window.fetch = (real => async (url, init) => {
+		const answer = await real(url, init)
+		return url.endsWith('/Rates') ? new Response(new Blob([await answer.blob(), new Uint8Array([16, 6])]), answer) : answer })(window.fetch), true)`)
+	b.see("Blocks are crowded: pay")
+	b.onBothScreens("crowded")
+	b.click("Blocks are crowded: pay $1.01 and a tip of up to $1.00")
+	b.lacks("Blocks are crowded: pay")
+	b.reconnect()
+	b.see(`Transfer of \$3\.00\s+(accepted|done)`, `fee \$1\.07`)
 }

@@ -132,3 +132,72 @@ func TestTheWalletGivesPlayMoneyOnceForADoubleClick(t *testing.T) { // bug 2034
 	b.pressEnabled("#faucet")
 	b.see(`On the ledger\s+\$2,000\.00`)
 }
+
+func TestTheWalletTellsOfAPaymentThatARestoreHasLost(t *testing.T) { // bug 2021
+	for _, page := range []string{"open", "closed"} {
+		t.Run(page, func(t *testing.T) {
+			term, b := openWallet(t)
+			shop := term.newAccount("shop")
+			restore := term.backUp()
+			b.loadTreasury(term)
+			b.fill("pay", "7", shop)
+			b.sign("Pay $7.00")
+			b.see(`Payment of \$7\.00\s+done`, `On the ledger\s+\$999,990\.98`)
+			lost, err := term.ledger().Status(term.ctx)
+			must(t, err)
+			if page == "closed" {
+				b.visit("about:blank")
+			}
+			restore()
+			if page == "closed" {
+				term.run(fmt.Sprintf("until (( $(kestrel status --json | jq -r .height) > %d )); do sleep 0.1; done", lost.Height))
+				b.visit(term.chain.Watchers[0].URL() + "/wallet")
+			}
+
+			b.see(`Payment of \$7\.00\s+undone`, `On the ledger\s+\$999,997\.99`)
+			b.onBothScreens("undone")
+			b.click("Send the same move again, for $0.01")
+			b.see(`Payment of \$7\.00\s+done`)
+			term.run("kestrel balance "+shop, "Ledger   $8.00")
+		})
+	}
+}
+
+func TestTheWalletOrdersAWithdrawalAgainThatWaitsBeyondItsExpiry(t *testing.T) { // bug 2068
+	term, b := openWalletWhereMovesLast(t, 100) // An order lasts half as long.
+	b.loadTreasury(term)
+	b.cutOff("Submit")
+	b.fill("withdraw", "25", "")
+	b.press("[value=free]")
+	b.sign("Withdraw $25.00")
+	term.awaitBlocks(52)
+	b.reconnect()
+	b.see(`\$25\.00 reached your ledger balance`, `In Kestrel\s+\$999,975\.00`)
+	b.holds(`document.querySelectorAll('#activity li').length === 1`)
+}
+
+func TestTheWalletSendsNoDepositWhileNoWatcherIsHeard(t *testing.T) { // bug 2007
+	term, b := openWallet(t)
+	b.loadTreasury(term)
+	b.fill("deposit", "7", "")
+	b.pressEnabled("#sign")
+	b.cutOff("kestrel.v1.Watcher/Status")
+	b.see("An alarm may go unseen")
+	b.pressEnabled("#confirm")
+	b.see("Nothing was sent", "no watcher can say")
+	b.holds(deadButton)
+	b.reconnect()
+	b.sign("Deposit $7.00")
+	b.see(`In Kestrel\s+\$1,000,007\.00`)
+}
+
+func TestTheWalletNamesAPortalAndGoesOnAfterIt(t *testing.T) { // bug 2059
+	term, b := openWallet(t)
+	b.loadTreasury(term)
+	b.holds(`(window.cut = true, window.fetch = (real => async (url, init) => cut ? new Response('Log in') : real(url, init))(window.fetch), true)`)
+	b.see("The ledger does not answer", "not a replica's answer", "On the ledger")
+	b.reconnect()
+	term.newAccount("shop")
+	b.see(`On the ledger\s+\$999,997\.99`)
+	b.lacks("does not answer")
+}

@@ -1,6 +1,6 @@
 import { create } from '@bufbuild/protobuf';
 import type { Client as Rpc } from '@connectrpc/connect';
-import { bytesToHex, randomBytes } from '@noble/hashes/utils.js';
+import { bytesToHex } from '@noble/hashes/utils.js';
 
 import { checkBigints, checkRequest } from './arguments.js';
 import { submitInParts } from './batch.js';
@@ -8,12 +8,12 @@ import { chooseTip, DEFAULT_MAX_TIP, goingRate, limitAccountFee, mostCost, rebid
 import { hashText } from './bytes.js';
 import { dial, Failover, naming, OtherChain, pause, Pruned, Undecided, type CallOptions } from './failover.js';
 import { Selling, WORTH_ANOTHER_TRY, type Known, type Terms } from './fast.js';
-import { addChanges, agreedVerdict, DISAGREE, judge, NoVerdict, placeOf } from './feed.js';
+import { addChanges, agreedVerdict, DISAGREE, END_OF_BLOCK, judge, NoVerdict, placeOf } from './feed.js';
 import { Ledger, ReceiptSchema, Stage } from './gen/ledger_pb.js';
 import type {
   FeedResponse,
   MessageID,
-  MoveResponse,
+  Move as SavedMove,
   Receipt,
   StatusResponse,
   VerdictResponse,
@@ -22,8 +22,10 @@ import type {
 } from './gen/ledger_pb.js';
 import { Provider } from './gen/provider_pb.js';
 import { Watcher, type BalanceResponse, type ReadResponse } from './gen/watcher_pb.js';
+import { explainUndone, UndoneError, undoneTo } from './history.js';
 import type { Signer } from './key.js';
-import { hashReference, Order, type Move, type Signed } from './move.js';
+import { Order, type Move, type Signed } from './move.js';
+import { findPayments, referencesOf, triesOf } from './names.js';
 import { gatherFrom, Unproven } from './receipt.js';
 
 /** Each address is a host:port or a URL, and any host but loopback needs TLS. The watchers are in order of preference. */
@@ -82,7 +84,7 @@ export interface Saved {
   /** It is not the order's own if the same payment was saved under its reference with another salt or expiry. */
   id: string;
   height: bigint;
-  /** The saved move's, if that has a reference. It tells whether this order made the payment. */
+  /** The saved move's, if the payment has a name. It tells whether this order made the payment. */
   salt?: bigint;
 }
 
@@ -108,10 +110,12 @@ export class Refusal extends Error {
   }
 }
 
-const saved = (order: Order, { id, height, salt }: Required<Saved>): Saved => (order.reference ? { id, height, salt } : { id, height });
+const isNamed = (order: Order) => order.reference !== order.ownReference;
+
+const saved = (order: Order, { id, height, salt }: Required<Saved>): Saved => (isNamed(order) ? { id, height, salt } : { id, height });
 
 function receiptFor(order: Order, receipt?: Receipt): Receipt {
-  if (!receipt || (receipt.id !== order.id && !(order.reference && receipt.height > 0n)))
+  if (!receipt || (receipt.id !== order.id && !(isNamed(order) && receipt.height > 0n)))
     throw new Error(`the ledger's answer holds no receipt for move ${order.id}`);
   return receipt;
 }
@@ -130,7 +134,10 @@ type Queries = Omit<Rpc<typeof Ledger>, 'submit' | 'submitBatch' | 'follow' | 'r
 type FeedQuery = Parameters<Queries['feed']>[0];
 type Failing<F> = F extends (request: infer Request) => infer Answer ? (request: Request, options?: CallOptions) => Answer : never;
 
-/** Talks to one chain. Calls may overlap. No answer of the ledger's is older than one that was given before the call began. */
+/**
+ * Talks to one chain. Calls may overlap. No answer of the ledger's is older than one that was given
+ * before the call began, unless a feed or `ledger.history` has told of a restore since.
+ */
 export class Client {
   /** The ledger's queries, as in api/ledger.proto, each of which fails over between the replicas. */
   readonly ledger: { [Name in keyof Queries]: Failing<Queries[Name]> };
@@ -166,17 +173,26 @@ export class Client {
     const call = async (replica: Rpc<typeof Ledger>, options: CallOptions) => {
       const answer = await replica[name](request, options);
       if (answer.$typeName === 'kestrel.v1.StatusResponse') this.#learn(answer);
-      if (answer.height < floor) throw new Error('the replica is behind an earlier answer');
+      if (answer.$typeName === 'kestrel.v1.FeedResponse') answer.cursor = answer.resume || answer.cursor; // It then names its history.
+      if (answer.$typeName === 'kestrel.v1.HistoryResponse') {
+        if (answer.undone) this.#height = 0n;
+      } else if (answer.height < floor && answer.height < this.#height) throw new Error('the replica is behind an earlier answer');
       this.#saw(answer.height);
       return answer;
     };
     if (name !== 'feed' && name !== 'withdrawals') return this.#replicas.retry(call, options);
     const { cursor, newestFirst } = request as FeedQuery;
-    return this.#replicas.list(
-      async (replica, options) => (await call(replica, options)) as FeedResponse | WithdrawalsResponse,
-      (page) => (name === 'feed' && !newestFirst ? !cursor : !page.more),
-      options,
-    );
+    return this.#replicas
+      .list(
+        async (replica, options) => (await call(replica, options)) as FeedResponse | WithdrawalsResponse,
+        (page) => (name === 'feed' && !newestFirst ? !cursor : !page.more),
+        options,
+      )
+      .catch((said) => {
+        const error = explainUndone(said);
+        if (error instanceof UndoneError) this.#height = 0n;
+        throw error;
+      });
   }
 
   #learn(status: StatusResponse) {
@@ -200,10 +216,16 @@ export class Client {
   /** Makes a new order from an address, which lasts half a move's lifetime. It sends nothing. */
   async prepare(sender: string, move: Move, options: PrepareOptions = {}): Promise<Order> {
     // A name that is given as undefined is a slip, and must not turn into a payment that has none.
-    const reference = 'reference' in options ? hashReference(sender, options.reference!) : undefined;
-    const { chain, height, constants } = await this.ledger.status({}, options);
-    const salt = BigInt(`0x${bytesToHex(randomBytes(8))}`);
-    return new Order({ chain, sender, expiry: height + 1n + constants!.moveLifetime / 2n, salt, move, reference });
+    const references = 'reference' in options ? referencesOf(sender, options.reference!) : [];
+    const status = await this.ledger.status({}, options);
+    const [made] = await findPayments(this.ledger, sender, [references], options);
+    const order = Order.at(status, sender, move, made?.reference ?? references[0]);
+    return made ? order.retrying({ expiry: made.expiry }) : order;
+  }
+
+  /** Finds the move that a payment's name means, for as long as the status's `referenceBlocks` says. */
+  async findPayment(sender: string, name: string, options: CallOptions = {}): Promise<SavedMove | undefined> {
+    return (await findPayments(this.ledger, sender, [referencesOf(sender, name)], options))[0];
   }
 
   /**
@@ -213,14 +235,20 @@ export class Client {
    * cannot tell. After any other error, call it again.
    */
   async sendOnce(signer: Signer, reference: string, move: Move, options: SendOptions = {}): Promise<Saved> {
-    for (let order: Order | undefined; ;) {
-      const fresh = await this.prepare(signer.address, move, { ...options, reference });
-      order = order ? fresh.retrying(order) : fresh;
+    return this.#sendAndRenew(signer, move, { ...options, reference });
+  }
+
+  // A majority has signed that an expired order was never saved, so another cannot pay twice.
+  async #sendAndRenew(signer: Signer, move: Move, options: SendOptions & PrepareOptions): Promise<Saved> {
+    for (let order = await this.prepare(signer.address, move, options); ;) {
       try {
         return await this.sendOrder(signer, order, options);
       } catch (error) {
         if (!(error instanceof Refusal && error.reason === 'expired')) throw error;
       }
+      const fresh = await this.prepare(signer.address, move, options);
+      if (order.isDearerAt(fresh.moveFee)) throw new Refusal('fee_raised', order);
+      order = isNamed(order) ? fresh.retrying(order) : fresh;
     }
   }
 
@@ -238,19 +266,34 @@ export class Client {
     return move && saved(order, { ...move, height: move.saved!.height });
   }
 
-  async #find(order: Order, options: CallOptions): Promise<MoveResponse> {
+  // If it finds nothing, no block up to the height holds the payment.
+  async #find(order: Order, options: CallOptions): Promise<{ move?: SavedMove; height: bigint }> {
     this.#keepTo(order);
     const { id, expiry, sender, reference } = order;
-    const answer = await this.ledger.move(reference ? { sender, reference } : { id, expiry }, options);
-    if (reference && answer.move && answer.move.intent !== order.intent) throw new Refusal('reference_taken', order);
-    return answer;
+    if (!isNamed(order)) return this.ledger.move({ id, expiry }, options);
+    const { height } = await this.ledger.status({}, options);
+    const [move] = await findPayments(this.ledger, sender, [triesOf(sender, reference!)], options);
+    if (move && move.intent !== order.intent) throw new Refusal('reference_taken', order);
+    return { move, height };
+  }
+
+  // It brings an order's conditions up to date. After a restore, the expiries of its earlier tries say nothing of when it may have been paid.
+  async #asOf(status: StatusResponse, order: Order, options: CallOptions): Promise<Order> {
+    const { expiry, cursor, conditions } = order;
+    const signed = expiry - status.constants!.moveLifetime;
+    const since =
+      conditions?.retrySpan && status.cursor ? await undoneTo(this.ledger, signed - conditions.retrySpan, cursor, options) : undefined;
+    if (since === undefined) return order.seeing(status);
+    return new Order({ ...order, conditions: { ...conditions, retrySpan: signed > since ? signed - since : 0n } }).seeing(status);
   }
 
   /**
    * Prepares a new order and sends it. After an error the move may still be saved, and a second `send` would be
-   * a second payment. A program that may want to try again should use `prepare` and `sendOrder`.
+   * a second payment. A program that may want to try again should use `prepare` and `sendOrder`. A withdrawal
+   * can wait for its turn longer than an order lasts, and is then ordered again.
    */
   async send(signer: Signer, move: Move, options: SendOptions = {}): Promise<Saved> {
+    if (move.kind === 'withdraw') return this.#sendAndRenew(signer, move, options);
     return this.sendOrder(signer, await this.prepare(signer.address, move, options), options);
   }
 
@@ -262,7 +305,7 @@ export class Client {
     checkBigints({ maxTip: options.maxTip });
     this.#keepTo(order);
     const status = await this.ledger.status({}, options);
-    order = new Order({ ...order, move: limitAccountFee(order.move, status.accountPrice) }).seeing(status);
+    order = await this.#asOf(status, new Order({ ...order, move: limitAccountFee(order.move, status.accountPrice) }), options);
     const bid = (signed: Signed, signal = options.signal) => {
       options.onBid?.(signed.tip);
       return this.deliver(signed, { signal });
@@ -310,14 +353,26 @@ export class Client {
    * `no_funds` while that is spent. It is safe to call again, since it first waits for such a withdrawal that is under way.
    */
   async coverFees(signer: Signer, move: Move, options: SendOptions = {}): Promise<void> {
-    for (const me = signer.address; ;) {
+    const me = signer.address;
+    for (let refused = false; ;) {
       const [last] = (await this.ledger.withdrawals({ key: me, limit: 1 }, options)).withdrawals;
       const status = await this.ledger.status({}, options);
       const balance = (await this.ledger.account({ by: { case: 'key', value: me } }, options)).account?.balance ?? 0n;
-      const [cost, fee] = [mostCost(status.constants!, move, await this.#accountFee(status, move, options)), status.constants!.moveFee];
+      const limited = limitAccountFee(move, status.accountPrice);
+      const [cost, fee] = [
+        mostCost(status.constants!, limited, await this.#accountFee(status, limited, options)),
+        status.constants!.moveFee,
+      ];
       if (balance >= cost + fee) return;
       const underWay = last?.to === me && !last.sale && last.stage < Stage.PAID;
-      const { id } = underWay ? last : await this.send(signer, { kind: 'withdraw', to: me, amount: cost + 10n * fee - balance }, options);
+      let id;
+      try {
+        ({ id } = underWay ? last : await this.send(signer, { kind: 'withdraw', to: me, amount: cost + 10n * fee - balance }, options));
+      } catch (error) {
+        if (refused || !(error instanceof Refusal && error.reason === 'no_funds')) throw error;
+        refused = true; // Another call's refill may have come first.
+        continue;
+      }
       const { stage, rejection } = await this.awaitWithdrawal(id, options);
       if (stage !== Stage.PAID) throw new Error(`the withdrawal that was to pay the fees is rejected: ${rejection}`);
     }
@@ -423,6 +478,7 @@ export class Client {
     if (move.kind !== 'withdraw') throw new Error('only a withdrawal can be sold');
     this.#keepTo(order);
     const selling = await this.#startSelling(sender, move.amount, options, false, move.maxAccountFee);
+    order = await this.#asOf(await this.ledger.status({}, options), order, options);
     let sold = false;
     for (; ; await pause(this.#replicas.blockMs / 2, options.signal)) {
       const terms = await selling.nextTerms(await this.ledger.rates({}, options), options.signal);
@@ -505,9 +561,12 @@ export class Client {
       const same = { ...query, cursor: query.cursor || (query.newestFirst ? String(feed.height) : '') };
       const asked = this.#feeds.map((watcher) => watcher.feed(same, { signal: options.signal, timeoutMs: PATIENCE_MS }));
       try {
-        return addChanges(feed, same, await Promise.all(asked));
+        const page = addChanges(feed, same, await Promise.all(asked));
+        if (query.newestFirst || page.cursor === feed.cursor) return page;
+        const cursor = await this.#vouchFor(page.cursor, feed.cursor, options);
+        return { ...page, cursor, resume: cursor };
       } catch (error) {
-        if (!query.newestFirst) throw error;
+        if (!query.newestFirst) throw explainUndone(error);
       }
     }
     return judge(feed, query, async (move) => {
@@ -517,6 +576,14 @@ export class Client {
       if (verdict.confirmed) this.#confirmed.set(name, verdict);
       return verdict;
     });
+  }
+
+  // A watcher may say where a page ends, but only the ledger says of which history that block is.
+  async #vouchFor(end: string, later: string, options: CallOptions): Promise<string> {
+    const [height, index = END_OF_BLOCK] = end.split('-');
+    const { undone, cursor } = await this.ledger.history({ cursor: later, at: BigInt(height!) }, options);
+    if (undone) throw new Error('the ledger was restored while the page was read');
+    return height === '0' ? height : [height, index, ...cursor.split('-').slice(2)].join('-');
   }
 
   /**

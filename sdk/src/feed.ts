@@ -2,6 +2,7 @@
 
 import { create } from '@bufbuild/protobuf';
 
+import { formatAddress, parseAddress } from './address.js';
 import { EventKind, EventSchema, type Event, type FeedResponse, type MessageID, type Move, type VerdictResponse } from './gen/ledger_pb.js';
 
 /** How many verdicts are asked for at once. */
@@ -61,9 +62,12 @@ export function agreedVerdict({ epoch }: MessageID, answers: VerdictResponse[]):
   };
 }
 
+/** The index in a cursor that comes after every event of its block. */
+export const END_OF_BLOCK = '4294967295';
+
 /** Orders cursors. A height alone stands for the end of its block. */
 function position(cursor: string): bigint {
-  const [, height, index = '4294967295'] = /^(\d+)(?:-(\d+))?$/.exec(cursor) ?? [];
+  const [, height, index = END_OF_BLOCK] = /^(\d+)(?:-(\d+)(?:-\d+-\d+)?)?$/.exec(cursor) ?? [];
   if (height === undefined) throw new NoVerdict("a watcher's feed has a malformed cursor");
   return (BigInt(height) << 32n) + BigInt(index);
 }
@@ -80,7 +84,7 @@ export function addChanges(feed: FeedResponse, query: { cursor: string; newestFi
   if (more && query.cursor && order(end, query) <= 0) throw new Error("a watcher's feed does not go on");
   const within = (e: Event) => order(e, end) <= 0 && (!query.cursor || order(e, query) > 0);
   const told = pages.map((page) => page.events.filter((e) => within(e) && (isMessage(e) || e.kind === EventKind.ADJUSTMENT)));
-  const sums = told.map((events) => events.map((e) => [e.cursor, e.kind, e.received, e.sent]).join(' '));
+  const sums = told.map((events) => events.map((e) => [e.cursor, e.resume, e.kind, e.received, e.sent]).join(' '));
   if (new Set(sums).size > 1) throw new NoVerdict(DISAGREE);
   const events = feed.events.filter(within).map((e) => {
     if (!isMessage(e)) return e;
@@ -90,8 +94,8 @@ export function addChanges(feed: FeedResponse, query: { cursor: string; newestFi
     const verdicts = theirs.map((other) => other.verdict!);
     return { ...e, verdict: e.verdict ?? agreedVerdict(e.move!.message!, verdicts), received: theirs[0]!.received, sent: theirs[0]!.sent };
   });
-  for (const { kind, cursor, at, received, sent } of told[0]!) {
-    if (kind === EventKind.ADJUSTMENT) events.push(create(EventSchema, { kind, cursor, at, received, sent }));
+  for (const { kind, cursor, resume, at, received, sent } of told[0]!) {
+    if (kind === EventKind.ADJUSTMENT) events.push(create(EventSchema, { kind, cursor, resume, at, received, sent }));
   }
   return { ...feed, events: events.sort(order), cursor: end.cursor, more };
 }
@@ -109,9 +113,22 @@ export async function judge(
     if (!failure || newestFirst) continue;
     const events = feed.events.slice(0, feed.events.findIndex(unjudged));
     if (events.length === 0) throw failure.reason;
-    return { ...feed, events, cursor: events.at(-1)!.cursor, more: true };
+    const { cursor, resume } = events.at(-1)!;
+    return { ...feed, events, cursor: resume || cursor, resume, more: true };
   }
   return feed;
+}
+
+/**
+ * Says what an event of an address's feed has brought it from someone else, which is what to credit a customer.
+ * That leaves out the address's own money as it comes back, and a provider's repayment, which carries the seller's tag.
+ * Name your other deposit addresses as `own`, so that what you sweep from them is not credited again.
+ */
+export function creditOf({ kind, move, received }: Event, address: string, own: string[] = []): bigint {
+  const me = formatAddress(parseAddress(address));
+  if (kind === EventKind.ADJUSTMENT) return received;
+  if (move?.to !== me || [me, ...own].some((mine) => mine.toLowerCase() === move.sender)) return 0n;
+  return kind === EventKind.PAYOUT && move.withdrawal?.sale ? 0n : received;
 }
 
 // count gives an event its verdict, and counts what that moved within Kestrel.

@@ -6,6 +6,7 @@ import type { Client } from './client.js';
 import { GatewayError, OtherChain, pause, Pruned, type CallOptions } from './failover.js';
 import { NoVerdict } from './feed.js';
 import type { FeedResponse } from './gen/ledger_pb.js';
+import { UndoneError } from './history.js';
 
 const PAUSE_MS = 500;
 
@@ -29,7 +30,7 @@ const LASTING_CODES = [
 function endsFeed(error: unknown): boolean {
   if (error instanceof Pruned) return !error.unheard;
   if (error instanceof ConnectError) return LASTING_CODES.includes(error.code) || error.cause instanceof GatewayError;
-  return [OtherChain, GatewayError, NoVerdict].some((kind) => error instanceof kind);
+  return [OtherChain, GatewayError, NoVerdict, UndoneError].some((kind) => error instanceof kind);
 }
 
 /**

@@ -3,7 +3,7 @@
 export { formatAddress, parseAddress } from './address.js';
 export { gatherAlarms, type Alarm, type Alarms, type AlarmSources } from './alarms.js';
 export { MAX_BATCH } from './batch.js';
-export { chooseTip, DEFAULT_MAX_TIP, goingRate, limitAccountFee, type Market } from './bid.js';
+export { accountFeeLimit, chooseTip, DEFAULT_MAX_TIP, goingRate, limitAccountFee, type Market } from './bid.js';
 export {
   Client,
   Refusal,
@@ -17,8 +17,9 @@ export {
 export { formatDollars, parseDollars } from './dollars.js';
 export { GatewayError, OtherChain, Pruned, Undecided, type CallOptions } from './failover.js';
 export { Unsold, type Terms } from './fast.js';
-export { NoVerdict } from './feed.js';
+export { creditOf, NoVerdict } from './feed.js';
 export { followFeed, type FollowOptions } from './follow.js';
+export { UndoneError } from './history.js';
 export { Key, type Signer } from './key.js';
 export { hashReference, Order, parseTag, type Conditions, type Move, type OrderFields, type Signed } from './move.js';
 export { checkPayout, payout, type PayoutOptions, type PayoutResult, type PayoutRow } from './payout.js';
@@ -30,6 +31,7 @@ export {
   parseReceipt,
   Unproven,
   verifyReceipt,
+  verifyReceiptAgainst,
   type ReceiptSources,
   type ReceiptSubject,
 } from './receipt.js';

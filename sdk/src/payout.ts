@@ -1,15 +1,15 @@
 // Paying many named withdrawals, each once. client/payout.go is the original.
 
-import { bytesToHex, randomBytes } from '@noble/hashes/utils.js';
-
 import { checkBigints } from './arguments.js';
 import { MAX_BATCH } from './batch.js';
 import { chooseTip, DEFAULT_MAX_TIP, goingRate, rebidMs } from './bid.js';
 import type { Client } from './client.js';
 import { pause, Undecided, type CallOptions } from './failover.js';
-import type { Move as SavedMove, Receipt } from './gen/ledger_pb.js';
+import type { Move as SavedMove, Receipt, StatusResponse } from './gen/ledger_pb.js';
+import { undoneTo } from './history.js';
 import type { Signer } from './key.js';
-import { hashReference, Order, type Signed } from './move.js';
+import { Order, type Signed } from './move.js';
+import { findPayments, referencesOf } from './names.js';
 
 const MOST_BATCHES = 32;
 const LOOKUPS_AT_ONCE = 4;
@@ -17,8 +17,10 @@ const LOOKUPS_AT_ONCE = 4;
 /** A withdrawal that has a name, as for `sendOnce`. */
 export interface PayoutRow {
   reference: string;
-  /** The height at which the row was first tried, if that is known. It is refused as `reference_forgotten` if the ledger's memory is shorter. */
+  /** The height at which the row was first tried, if that is known. It is `forgotten` if the ledger's memory is shorter. */
   since?: bigint;
+  /** The status's cursor at that height, which tells whether a restore has undone it. */
+  cursor?: string;
   to: string;
   amount: bigint;
   tag?: string;
@@ -26,11 +28,13 @@ export interface PayoutRow {
   maxAccountFee?: bigint;
 }
 
-/** What has become of a row. It is empty if the row is neither saved nor refused. */
+/** What has become of a row. It is empty if the row is still to be paid. */
 export interface PayoutResult {
   saved?: { id: string; height: bigint };
   /** A name from chain/reason.go, such as `reference_taken` for a row that has been changed. */
   refusal?: string;
+  /** The ledger no longer knows whether the row was paid, so it is not sent. That is no refusal: go by your own records. */
+  forgotten?: true;
   /** What `checkPayout` found under the row's reference. */
   move?: SavedMove;
 }
@@ -38,30 +42,31 @@ export interface PayoutResult {
 export interface PayoutOptions extends CallOptions {
   /** The most to tip for each row, in cents. */
   maxTip?: bigint;
-  /** Is told how many rows have their results. */
-  onProgress?: (done: number) => void;
+  /** Is told how many rows have their results, and all the results so far. Those stay true if the call then fails. */
+  onProgress?: (done: number, results: PayoutResult[]) => void;
 }
 
-/** Makes each row's order, which has yet to be given its expiry and salt. It throws at the first row that no ledger would take. */
-function draft(chain: string, sender: string, rows: PayoutRow[]): Order[] {
+/** Gives what each row asks for, and the references of its name. It throws at the first row that no ledger would take. */
+function draft(chain: string, sender: string, rows: PayoutRow[]): { order: Order; references: string[] }[] {
   const seen = new Set<string>();
   return rows.map(({ reference, to, amount, tag, maxAccountFee, since }, i) => {
     try {
       checkBigints({ since });
       if (typeof amount !== 'bigint' || amount <= 0n) throw new Error('the amount must be a bigint of cents, above zero');
-      if (seen.has(reference)) throw new Error(`an earlier row has the reference ${JSON.stringify(reference)} too`);
-      seen.add(reference);
+      const references = referencesOf(sender, reference);
+      if (seen.has(references[0]!)) throw new Error(`an earlier row has the reference ${JSON.stringify(reference)} too`);
+      seen.add(references[0]!);
       const move = { kind: 'withdraw', to, amount, tag, maxAccountFee } as const;
-      return new Order({ chain, sender, expiry: 0n, salt: 0n, move, reference: hashReference(sender, reference) });
+      return { order: new Order({ chain, sender, expiry: 0n, salt: 0n, move }), references };
     } catch (cause) {
       throw new TypeError(`rows[${i}]: ${(cause as Error).message}`, { cause });
     }
   });
 }
 
-/** Gives `work` the places of `size` rows at a time. The first failure stops the rest. */
+/** Gives `work` so many of some rows' places at a time. The first failure stops the rest. */
 async function inBatches(
-  count: number,
+  places: number[],
   size: number,
   atOnce: number,
   options: CallOptions,
@@ -71,29 +76,57 @@ async function inBatches(
   const signal = options.signal ? AbortSignal.any([options.signal, stop.signal]) : stop.signal;
   let next = 0;
   const worker = async () => {
-    while (next < count) {
-      const places = Array.from({ length: Math.min(size, count - next) }, () => next++);
-      await work(places, AbortSignal.any([signal]));
-    }
+    while (next < places.length) await work(places.slice(next, (next += size)), AbortSignal.any([signal]));
   };
   await Promise.all(Array.from({ length: atOnce }, worker)).finally(() => stop.abort());
 }
 
-/** Says of each row whether it is saved, has been changed since it was, or names a recipient who has no account. It sends nothing. */
-export async function checkPayout(client: Client, sender: string, rows: PayoutRow[], options: CallOptions = {}): Promise<PayoutResult[]> {
-  const orders = draft((await client.ledger.status({}, options)).chain, sender, rows);
-  const results: PayoutResult[] = rows.map(() => ({}));
-  await inBatches(rows.length, MAX_BATCH, LOOKUPS_AT_ONCE, options, async (places, signal) => {
-    const request = { sender, references: places.map((i) => orders[i]!.reference!), keys: places.map((i) => rows[i]!.to) };
-    const { moves, unknownKeys } = await client.ledger.lookup(request, { signal });
-    for (const i of places) {
-      const move = moves.find((m) => m.reference === orders[i]!.reference);
-      if (move?.intent === orders[i]!.intent) results[i] = { saved: { id: move.id, height: move.saved!.height }, move };
-      else if (move) results[i] = { refusal: 'reference_taken', move };
-      else if (unknownKeys.includes(rows[i]!.to) && !rows[i]!.maxAccountFee) results[i] = { refusal: 'unknown_account' };
+const isOpen = ({ saved, refusal, forgotten }: PayoutResult) => !saved && refusal === undefined && !forgotten;
+
+/** Gives the results that the ledger has already, the height from which each other row may have been paid, and the recipients with no account. */
+async function lookUp(
+  { ledger }: Client,
+  status: StatusResponse,
+  rows: PayoutRow[],
+  drafts: ReturnType<typeof draft>,
+  options: CallOptions,
+) {
+  const found = { results: rows.map((): PayoutResult => ({})), since: [] as (bigint | undefined)[], unopened: new Set<string>() };
+  const remembered = status.height + 1n + status.constants!.moveLifetime / 2n - status.referenceBlocks;
+  const restores = new Map<string | bigint, Promise<bigint | undefined>>(); // Most rows share their first try.
+  const firstTry = async ({ since, cursor }: PayoutRow, signal: AbortSignal) => {
+    if (!since || !status.cursor) return since || undefined;
+    if (!restores.has(cursor || since)) restores.set(cursor || since, undoneTo(ledger, since, cursor, { signal }));
+    const back = await restores.get(cursor || since);
+    return back !== undefined && back < since ? back : since;
+  };
+  await inBatches([...rows.keys()], MAX_BATCH, LOOKUPS_AT_ONCE, options, async (places, signal) => {
+    const { sender } = drafts[0]!.order;
+    const { unknownKeys } = await ledger.lookup({ sender, keys: places.map((i) => rows[i]!.to.toLowerCase()) }, { signal });
+    for (const key of unknownKeys) found.unopened.add(key);
+    const moves = await findPayments(
+      ledger,
+      sender,
+      places.map((i) => drafts[i]!.references),
+      { signal },
+    );
+    for (const [at, i] of places.entries()) {
+      const move = moves[at];
+      if (move?.intent === drafts[i]!.order.intent) found.results[i] = { saved: { id: move.id, height: move.saved!.height }, move };
+      else if (move) found.results[i] = { refusal: 'reference_taken', move };
+      else found.since[i] = await firstTry(rows[i]!, signal);
+      if ((found.since[i] ?? remembered) < remembered) found.results[i] = { forgotten: true };
     }
   });
-  return results;
+  return found;
+}
+
+/** Says of each row whether it is saved or forgotten, has been changed since it was saved, or names a recipient who has no account. It sends nothing. */
+export async function checkPayout(client: Client, sender: string, rows: PayoutRow[], options: CallOptions = {}): Promise<PayoutResult[]> {
+  const status = await client.ledger.status({}, options);
+  const { results, unopened } = await lookUp(client, status, rows, draft(status.chain, sender, rows), options);
+  const unpayable = ({ to, maxAccountFee }: PayoutRow) => unopened.has(to.toLowerCase()) && !maxAccountFee;
+  return results.map((result, i) => (isOpen(result) && unpayable(rows[i]!) ? { refusal: 'unknown_account' } : result));
 }
 
 /**
@@ -105,9 +138,10 @@ export async function payout(client: Client, signer: Signer, rows: PayoutRow[], 
   checkBigints({ maxTip: options.maxTip });
   const status = await client.ledger.status({}, options);
   const constants = status.constants!;
-  const orders = draft(status.chain, signer.address, rows);
+  const drafts = draft(status.chain, signer.address, rows);
   if (rows.length === 0) return [];
-  const { move } = orders[0]!;
+  const found = await lookUp(client, status, rows, drafts, options);
+  const { move } = drafts[0]!.order;
   const [patience, blockMs] = [rebidMs(constants, move), Number(constants.blockTimeNs / 1_000_000n)];
   let [tip, done, movedAt] = [0n, 0, performance.now()];
 
@@ -137,8 +171,23 @@ export async function payout(client: Client, signer: Signer, rows: PayoutRow[], 
     return Promise.race([client.submitBatch(batch, { signal }), outbidden()]).finally(() => round.abort());
   }
 
-  const results: PayoutResult[] = rows.map(() => ({}));
-  const expired = new Set<number>();
+  const results = found.results.map(({ move, ...result }): PayoutResult => result);
+  const [orders, expired] = [new Map<number, Order>(), new Set<number>()];
+  function orderOf(i: number, now: StatusResponse): Order {
+    const [last, { order, references }, since] = [orders.get(i), drafts[i]!, found.since[i]];
+    if (last && !expired.delete(i)) return last.seeing(now);
+    let fresh = Order.at(now, signer.address, order.move, references[0]);
+    if (last) fresh = fresh.retrying(last);
+    else if (since !== undefined && since + constants.moveLifetime < fresh.expiry)
+      fresh = fresh.retrying({ expiry: since + constants.moveLifetime });
+    orders.set(i, fresh);
+    return fresh;
+  }
+  function settle(i: number, result: PayoutResult) {
+    [results[i], done, movedAt] = [result, done + 1, performance.now()];
+    if (result.saved) found.unopened.delete(rows[i]!.to.toLowerCase());
+  }
+
   // The ledger keeps an earlier bid when the money does not cover a later one. So rows that
   // are refused for that go back through their earlier tips, and only a refusal with no tip counts.
   async function send(open: number[], signal: AbortSignal) {
@@ -147,15 +196,12 @@ export async function payout(client: Client, signer: Signer, rows: PayoutRow[], 
       if (raising) tips = [...new Set([...tips, await currentTip(signal)])];
       const [bid, earlier, batch] = [tips.at(-1)!, tips.slice(0, -1), [] as Signed[]];
       const now = await client.ledger.status({}, { signal });
-      for (const i of open) {
-        const [last, { since }] = [orders[i]!, rows[i]!];
-        if (last.expiry === 0n || expired.delete(i)) {
-          const expiry = now.height + 1n + constants.moveLifetime / 2n;
-          const fresh = new Order({ ...last, expiry, salt: BigInt(`0x${bytesToHex(randomBytes(8))}`) });
-          orders[i] = last.expiry > 0n ? fresh.retrying(last) : since ? fresh.retrying({ ...last, expiry: since }) : fresh;
-        }
-        batch.push(await orders[i]!.seeing(now).sign(signer, bid));
+      if (now.constants!.moveFee > constants.moveFee) {
+        for (const i of open) if (!orders.has(i) || expired.has(i)) settle(i, { refusal: 'fee_raised' });
+        options.onProgress?.(done, results);
+        open = open.filter((i) => isOpen(results[i]!));
       }
+      for (const i of open) batch.push(await orderOf(i, now).sign(signer, bid));
       const receipts = await (raising ? submit(batch, signal) : client.submitBatch(batch, { signal })).catch((error: unknown) => {
         if (error instanceof Undecided) return error.receipts;
         throw error;
@@ -171,19 +217,31 @@ export async function payout(client: Client, signer: Signer, rows: PayoutRow[], 
         }
         if (reason === 'expired') expired.add(i);
         if (reason === 'expired' || reason === 'busy') return true;
-        results[i] = height > 0n ? { saved: { id, height } } : { refusal: reason };
+        settle(i, height > 0n ? { saved: { id, height } } : reason === 'reference_forgotten' ? { forgotten: true } : { refusal: reason });
         return false;
       });
-      if (open.length < batch.length) {
-        [done, movedAt] = [done + batch.length - open.length, performance.now()];
-        options.onProgress?.(done);
-      }
+      if (open.length < batch.length) options.onProgress?.(done, results);
       if (open.length > 0) await pause(blockMs / 2, signal);
     }
   }
 
   // Two blocks' worth are on their way, so that every block is full and no call waits for long.
   const size = Math.min(Number(constants.blockMoves), MAX_BATCH);
-  await inBatches(rows.length, size, Math.min(Math.floor((2 * Number(constants.blockMoves)) / size), MOST_BATCHES), options, send);
+  const unsettled = () => [...rows.keys()].filter((i) => isOpen(results[i]!));
+  done = rows.length - unsettled().length;
+  if (done > 0) options.onProgress?.(done, results);
+  while (done < rows.length) {
+    const ready = readyRows(rows, unsettled(), found.unopened);
+    await inBatches(ready, size, Math.min(Math.floor((2 * Number(constants.blockMoves)) / size), MOST_BATCHES), options, send);
+  }
   return results;
+}
+
+/** The ledger sets an account's price aside for each waiting row that could open it. So one such row goes first, and its recipient's others wait. */
+function readyRows(rows: PayoutRow[], open: number[], unopened: Set<string>): number[] {
+  const recipient = (i: number) => rows[i]!.to.toLowerCase();
+  const openers = new Map<string, number>();
+  for (const i of open)
+    if (rows[i]!.maxAccountFee && unopened.has(recipient(i)) && !openers.has(recipient(i))) openers.set(recipient(i), i);
+  return open.filter((i) => (openers.get(recipient(i)) ?? i) === i);
 }

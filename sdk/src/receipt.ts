@@ -19,7 +19,7 @@ const MEMORY_HEIGHT = 23;
 /** A receipt does not hold. */
 export class BadReceipt extends Error {
   override readonly name = 'BadReceipt';
-  constructor(readonly reason: 'malformed' | 'other-chain' | 'certificate' | 'signature' | 'too-few' | 'replaced' | 'proof') {
+  constructor(readonly reason: 'malformed' | 'other-chain' | 'certificate' | 'signature' | 'too-few' | 'replaced' | 'proof' | 'restored') {
     super(`the receipt is refused: ${reason}`);
   }
 }
@@ -108,6 +108,19 @@ export function verifyReceipt(receipt: SignedReceipt, chain: string, newer: Cert
   throw new BadReceipt(counted.length < signatures.length ? 'replaced' : 'too-few');
 }
 
+const eraOf = ({ statement }: SignedReceipt) => BigInt(statement.era ?? 0);
+
+/**
+ * Is `verifyReceipt` in the light of any recent receipt of the chain. The keys that this knows to be replaced do not
+ * count. The reason is `restored` if the ledger has been restored in between, so that the statement may no longer be true.
+ */
+export function verifyReceiptAgainst(receipt: SignedReceipt, chain: string, recent: SignedReceipt): Record<string, string> {
+  verifyReceipt(recent, chain);
+  const statement = verifyReceipt(receipt, chain, [...recent.roster, ...recent.signatures.map((s) => s.signer!)]);
+  if (eraOf(receipt) < eraOf(recent)) throw new BadReceipt('restored');
+  return statement;
+}
+
 /** One of `replicas` must be within reach. */
 export interface ReceiptSources {
   replicas: string[];
@@ -141,9 +154,10 @@ export async function gatherReceipt(sources: ReceiptSources, subject: ReceiptSub
 export async function gatherFrom(replicas: Failover, tries: number, chain: string, subject: ReceiptSubject, options: CallOptions) {
   const [request, name, want] = question(subject);
   const result = await replicas.retry(async (replica, options) => {
+    const { era } = await replica.status({}, options);
     const { receipt, height } = await replica.attest({ about: request.about, majority: true }, options);
     if (!receipt) return new Unproven(`the replicas have nothing to sign as of block ${height}`);
-    if (holds(() => verifyReceipt(receipt, chain)[name] === want)) return receipt;
+    if (holds(() => verifyReceipt(receipt, chain)[name] === want && eraOf(receipt) >= era)) return receipt;
     const failure = new Unproven('no majority of the replicas has signed for that');
     if (--tries > 0) throw failure;
     return failure;

@@ -103,7 +103,7 @@ async function lightPayer(to) {
   const pkcs8 = Buffer.from(`302e020100300506032b657004220420${treasury.export().trim()}`, 'hex');
   const secret = createPrivateKey({ key: pkcs8, format: 'der', type: 'pkcs8' });
   signer.sign = async (message) => sign(null, message, secret);
-  const first = await client.prepare(treasury.address, pay(to, 1n));
+  const { reference, conditions, ...first } = await client.prepare(treasury.address, pay(to, 1n));
   let { expiry, salt } = first;
   return async () => {
     const { envelope } = await new Order({ ...first, expiry, salt: (salt = BigInt.asUintN(64, salt + 1n)) }).sign(signer, 0n);

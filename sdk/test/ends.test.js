@@ -66,7 +66,12 @@ describe('followFeed (bug 2056)', { concurrency: true }, () => {
   });
   test('waits for the replica that keeps most', async () => {
     let [back, told] = [false, 0];
-    const Feed = (_, port) => (port === 1 ? failure('out_of_range', 400) : back ? { cursor: '9' } : failure('unavailable', 503));
+    const Feed = (_, port) =>
+      port === 1
+        ? failure('out_of_range', 400, [{ type: 'kestrel.v1.OlderElsewhere', value: '' }])
+        : back
+          ? { cursor: '9' }
+          : failure('unavailable', 503);
     const client = clientOf({ Feed }, { replicas: ['127.0.0.1:1', '127.0.0.1:2'] });
     const onError = () => ([back, told] = [true, told + 1]);
     const { value } = await followFeed(client, { key: key.address, cursor: '3' }, { ...patience(), onError }).next();

@@ -15,6 +15,7 @@ async function bids({ balance = 1000n, maxTip }) {
   const client = {
     ledger: {
       status: async () => create(StatusResponseSchema, { chain: 'ab'.repeat(32), constants }),
+      lookup: async () => ({ moves: [], unknownKeys: [] }),
       account: async () => ({ account: { balance } }),
       rates: async () => (sent.at(-1)?.tip < 6n && ++looks === 3 && stop.abort(), create(RatesResponseSchema, { slot: 7n })),
     },

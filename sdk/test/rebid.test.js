@@ -15,7 +15,8 @@ test('goes back to the first bid of a row if the money does not cover a later on
     const constants = create(ConstantsSchema, { blockTimeNs: 10_000_000n, blockMoves: 16n, moveLifetime: 100n, moveFee: 1n });
     const client = {
       ledger: {
-        status: async () => ({ chain: hash, head: hash, height: 1n, constants }),
+        status: async () => ({ chain: hash, head: hash, height: 1n, referenceBlocks: 1000n, constants }),
+        lookup: async () => ({ moves: [], unknownKeys: [] }),
         account: async () => ({ account: create(AccountSchema, { balance: 2n }) }),
         rates: async () => create(RatesResponseSchema, { slot: 1n }),
       },

@@ -94,3 +94,8 @@ test('lists an order that was not made, however many came after it', async () =>
   const words = JSON.stringify(storedActivity(listed)).match(/(?<=")(saved|not made|too old to tell)(?=")/g);
   assert.deepEqual(words, [...Array(8).fill('saved'), ...Array(10).fill('not made'), 'too old to tell']);
 });
+
+test('stores no move under a higher fee than was shown (bug 2011)', async () => {
+  const outbox = new Outbox({ prepare: async () => new Order({ ...order, moveFee: 1_00n }) }, {}, key.address, [key], () => {});
+  await assert.rejects(outbox.start(key.address, { move, terms: { maxTip: 0n, moveFee: 1n }, seen: [] }), /fee has just risen/);
+});

@@ -4,7 +4,7 @@ import { formatDollars as dollars, parseAddress, parseDollars, parseTag, Unsold,
 import { facts, h, show } from './dom.js';
 import { SentAlready, type Request } from './outbox.js';
 import { element, on } from './page.js';
-import { largestAmount, NO_DEPOSITS, preview, type Facts } from './preview.js';
+import { depositBar, largestAmount, preview, type Facts } from './preview.js';
 import { review, type Proposal } from './review.js';
 import { mayRetry, sameMove, type Entry, type Payment } from './store.js';
 import { duration, sentence } from './words.js';
@@ -95,7 +95,8 @@ export class Form {
     this.#signing = true;
     this.#draw();
     try {
-      if (drawn.move.kind === 'deposit' && this.#facts?.alarmed) throw new Error(NO_DEPOSITS);
+      const bar = depositBar(drawn.move.kind, this.#facts!);
+      if (bar) throw new Error(bar);
       await this.sign(drawn);
       this.#empty();
     } catch (error) {
@@ -188,7 +189,7 @@ export class Form {
         ? { kind, to, amount, ...(tag && { tag }) }
         : undefined;
     const p = move && preview(move, { ...this.#facts, recipientExists: recipientExists! }, fast);
-    const problem = p?.problem ?? (kind === 'deposit' && this.#facts.alarmed && NO_DEPOSITS);
+    const problem = p?.problem ?? depositBar(kind, this.#facts);
     const warnings = p && !problem ? p.warnings : [];
     const priced = p && arrives !== undefined;
     const costs = () => [

@@ -1,5 +1,6 @@
 // Reading the account's feed, a page at a time. Nothing of it is stored, so every browser shows the same.
 
+import { placeOf } from '../src/feed.js';
 import { EventKind, type Client, type Event } from '../src/index.js';
 import { idOf, type Entry } from './store.js';
 
@@ -30,7 +31,7 @@ export interface Page {
 export class History {
   page?: Page;
   readonly #cursors: string[] = []; // The last is that of the page to show, unless that is the newest.
-  #shown?: string;
+  #shown?: string; // the hash of the newest block when the page was read, and its cursor
 
   constructor(
     private readonly client: Client,
@@ -47,10 +48,10 @@ export class History {
     if (this.page?.newer) this.page = undefined;
   }
 
-  /** Reads the page again unless it is as new as a block, and says whether it did. Without a watcher, it lacks verdicts. */
-  async refresh(newest: bigint, last?: Entry): Promise<boolean> {
+  /** Reads the page again unless the newest block's hash is the same, and says whether it did. Without a watcher, it lacks verdicts. */
+  async refresh(head: string, last?: Entry): Promise<boolean> {
     const cursor = this.#cursors.at(-1);
-    if (this.page && this.page.height >= newest && cursor === this.#shown) return false;
+    if (this.page && `${head} ${cursor}` === this.#shown) return false;
     const feed = await this.client.feed({ key: this.key, cursor, limit: PAGE_EVENTS, newestFirst: true });
     const items = new Map<string, Item>();
     // A crowd of other people's small payments must not push the account's own money out of sight, nor the result of its last move.
@@ -63,7 +64,7 @@ export class History {
       items.set(move.id, { move, verdict: e.verdict ?? items.get(move.id)?.verdict, change });
     }
     this.page = { height: feed.height, items: [...items.values()], newer: Boolean(cursor), older: feed.more ? feed.cursor : undefined };
-    this.#shown = cursor;
+    this.#shown = `${head} ${cursor}`;
     return true;
   }
 
@@ -79,7 +80,9 @@ export class History {
   }
 
   /** A verdict that the page already shows is not asked for again. */
-  async #verdictOn({ id, message }: Item['move']): Promise<Item['verdict']> {
-    return this.page?.items.find((item) => item.move.id === id)?.verdict ?? (message && this.client.verdict(message));
+  async #verdictOn(move: Item['move']): Promise<Item['verdict']> {
+    return (
+      this.page?.items.find((item) => placeOf(item.move) === placeOf(move))?.verdict ?? (move.message && this.client.verdict(move.message))
+    );
   }
 }

@@ -5,6 +5,7 @@ import {
   Client,
   DEFAULT_MAX_TIP,
   formatDollars as dollars,
+  GatewayError,
   gatherAlarms,
   Key,
   parseDollars,
@@ -13,6 +14,7 @@ import {
   type StatusResponse,
 } from '../src/index.js';
 import { activity, storedActivity } from './activity.js';
+import { Audit } from './audit.js';
 import { h, number, show } from './dom.js';
 import { Form } from './form.js';
 import { History } from './history.js';
@@ -36,7 +38,7 @@ interface Nodes {
 const PLAY_MONEY = 1000_00n;
 /** How long the ledger may be silent before the user is told. */
 const SILENCE_MS = 6000;
-/** How often the watchers are asked for alarms. */
+/** How often the watchers are asked for alarms, and the ledger whether it has been restored. */
 const ALARMS_MS = 2000;
 /** How long the page's own node has to name the others. */
 const NODES_MS = 30_000;
@@ -48,8 +50,10 @@ class Wallet {
   readonly #form: Form;
   #standing?: Standing;
   #inKestrel?: BalanceResponse;
+  #balanceAsOf?: string; // the hash of the newest block when that was asked for
   #alarms?: Alarms;
   #silent = false;
+  #turnedAway?: GatewayError;
   #watcherFailed = false;
   #entries: Entry[] = [];
   #recipients = new Map<string, boolean>();
@@ -69,7 +73,7 @@ class Wallet {
       key.address,
       nodes.faucet ? [key, Key.import(nodes.faucet)] : [key],
       () => void this.#draw(),
-      async () => (await this.#askAlarms(await client.ledger.status({}))).raised.length > 0,
+      async () => this.#askAlarms(await client.ledger.status({})),
     );
     this.#history = new History(this.client, key.address);
     this.#form = new Form(this.client, key.address, (request) => this.#start(key, request));
@@ -81,6 +85,7 @@ class Wallet {
     show(element('address'), this.key.address);
     this.#listen();
     void askToKeepStorage();
+    const audit = new Audit(this.client, this.store);
     const rest = () => Math.min(Math.max(this.#standing ? blockMs(this.#standing.constants) / 2 : 0, 250), 1000);
     await Promise.all([
       repeat(rest, () => this.#followKey().then(() => this.#draw())),
@@ -91,6 +96,10 @@ class Wallet {
         () => ALARMS_MS,
         () => this.#askAlarms(),
       ),
+      repeat(
+        () => ALARMS_MS,
+        () => audit.check(this.#entries).catch(() => {}),
+      ), // The next round tries again.
     ]);
   }
 
@@ -117,7 +126,12 @@ class Wallet {
       if (!entry) return;
       if (requote) return this.#form.fill(entry);
       const move = { ...entry.order.move, ...(accountFee && { maxAccountFee: BigInt(accountFee) }) };
-      return this.#outbox.retry(entry, { maxTip: BigInt(maxTip!), free: Boolean(free) }, move, this.#entries);
+      return this.#outbox.retry(
+        entry,
+        { maxTip: BigInt(maxTip!), free: Boolean(free), moveFee: free ? undefined : this.#standing?.constants.moveFee },
+        move,
+        this.#entries,
+      );
     });
     on('copy', 'click', 'key-failure', async () => {
       getSelection()?.selectAllChildren(element('address'));
@@ -142,9 +156,17 @@ class Wallet {
 
   async #askLedger() {
     const timer = setTimeout(() => this.#setSilent(true), SILENCE_MS);
-    const status = await this.client.ledger.status({});
-    if (status.height !== this.#standing?.status.height) this.#standing = await this.#askStanding(status);
-    clearTimeout(timer);
+    try {
+      const status = await this.client.ledger.status({});
+      if (status.head !== this.#standing?.status.head) this.#standing = await this.#askStanding(status);
+    } catch (error) {
+      if (!(error instanceof GatewayError)) throw error;
+      this.#turnedAway = error; // The moves under way must stay in sight, and a portal lets go once the user has logged in.
+      return this.#setSilent(true);
+    } finally {
+      clearTimeout(timer);
+    }
+    this.#turnedAway = undefined;
     await this.#setSilent(false);
     this.#outbox.follow(this.#entries);
   }
@@ -179,15 +201,16 @@ class Wallet {
   }
 
   async #askWatchers() {
-    const account = this.#standing?.account;
-    if (!account || (this.#inKestrel?.unconfirmed?.height ?? -1n) >= this.#standing!.status.height) return;
+    const [account, head] = [this.#standing?.account, this.#standing?.status.head];
+    if (!account || (this.#inKestrel?.unconfirmed && head === this.#balanceAsOf)) return;
+    this.#balanceAsOf = head;
     this.#inKestrel = await this.client.balance(account.index).catch(() => undefined);
     this.#watcherFailed = !this.#inKestrel;
     await this.#draw();
   }
 
   async #askFeed() {
-    if (this.#standing && (await this.#history.refresh(this.#standing.status.height, this.#entries[0]).catch(() => false)))
+    if (this.#standing && (await this.#history.refresh(this.#standing.status.head, this.#entries[0]).catch(() => false)))
       await this.#draw();
   }
 
@@ -198,7 +221,9 @@ class Wallet {
   }
 
   async #drawAll() {
-    const trouble = this.#silent && 'The ledger does not answer, so this page may be out of date. It keeps trying, and pays nothing twice.';
+    const trouble =
+      this.#silent &&
+      `The ledger does not answer, so this page may be out of date. It keeps trying, and pays nothing twice. ${this.#turnedAway ? sentence(this.#turnedAway) : ''}`;
     showNotices({ status: this.#standing?.status, alarms: this.#alarms, trouble });
     this.#entries = await this.#outbox.list(this.nodes.chain);
     if (!this.#standing) return show(element('activity'), storedActivity(this.#entries));
@@ -219,6 +244,7 @@ class Wallet {
       recipients: this.#recipients,
       maxTip: this.#maxTip,
       alarmed: Boolean(this.#alarms?.raised.length),
+      unwatched: Boolean(this.#alarms?.unknown),
       silent: this.#silent,
     };
     show(element('activity'), activity(this.key.address, this.#history.page, facts));

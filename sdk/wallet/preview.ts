@@ -1,6 +1,6 @@
 // What a move would cost and do, and why it should not be signed. Nothing here calls the network or touches the page.
 
-import { chooseTip, goingRate, formatDollars as dollars } from '../src/index.js';
+import { accountFeeLimit, chooseTip, goingRate, formatDollars as dollars } from '../src/index.js';
 import type { Account, BalanceResponse, Constants, RatesResponse, StatusResponse } from '../src/index.js';
 import { mayUseFreeWithdrawal, sameMove, THIS_TAB, type Entry, type Payment, type Terms } from './store.js';
 
@@ -21,6 +21,8 @@ export interface Facts {
   recipients: Map<string, boolean>;
   maxTip: bigint;
   alarmed: boolean;
+  /** No watcher can say whether there is an alarm. */
+  unwatched: boolean;
   /** The ledger has stopped answering. */
   silent: boolean;
 }
@@ -57,7 +59,7 @@ export function preview(move: Payment, known: Known, fast = false): Preview {
   const opens = !known.recipientExists && (move.kind === 'pay' || Boolean(constants.rules));
   const accountFee = opens ? status.accountPrice : 0n;
   const rises = opens && status.accountPrice > constants.accountFee;
-  const maxAccountFee = rises ? accountFee + accountFee / 4n : accountFee;
+  const maxAccountFee = rises || (opens && accountFee === 0n) ? accountFeeLimit(accountFee) : accountFee;
   const tip = chooseTip({ constants, rates, sender: account, accountFee }, { ...move, maxAccountFee }, known.maxTip);
   const free =
     move.kind === 'withdraw' && !opens && tip === 0n && Boolean(account?.freeWithdrawal) && !known.entries.some(mayUseFreeWithdrawal);
@@ -74,7 +76,7 @@ export function preview(move: Payment, known: Known, fast = false): Preview {
   return {
     fee,
     tip,
-    terms: { maxTip: tip > 0n ? known.maxTip : 0n, free },
+    terms: { maxTip: tip > 0n ? known.maxTip : 0n, free, moveFee: free ? undefined : constants.moveFee },
     maxAccountFee,
     problem: problem(move, known, fee + tip, opens),
     warnings: warnings(move, known),
@@ -82,18 +84,19 @@ export function preview(move: Payment, known: Known, fast = false): Preview {
   };
 }
 
-export const NO_DEPOSITS = 'No deposit is taken while an alarm stands, since the money could be lost. The top of this page says why.';
+/** Says why no deposit is taken now, if the move is one. */
+export function depositBar(kind: Payment['kind'], { alarmed, unwatched }: Facts): string | undefined {
+  if (kind !== 'deposit' || !(alarmed || unwatched)) return undefined;
+  const cause = alarmed ? 'an alarm stands' : 'no watcher can say whether all is well';
+  return `No deposit is taken while ${cause}, since the money could be lost. The top of this page says why.`;
+}
 
 const isText = (text: unknown) => typeof text === 'string';
 const fromKestrel = (move: Payment) => move.kind === 'withdraw' || move.kind === 'transfer';
 
-function problem(
-  move: Payment,
-  { standing: { account, constants }, recipientExists, alarmed }: Known,
-  charges: bigint,
-  opens: boolean,
-): string | undefined {
-  if (alarmed && move.kind === 'deposit') return NO_DEPOSITS;
+function problem(move: Payment, known: Known, charges: bigint, opens: boolean): string | undefined {
+  const [{ recipientExists }, { account, constants }, bar] = [known, known.standing, depositBar(move.kind, known)];
+  if (bar) return bar;
   if (!account) return 'You have no account yet. It opens when somebody pays your address.';
   if (move.amount === 0n) return 'The amount must be at least $0.01.';
   if (!recipientExists && !opens)

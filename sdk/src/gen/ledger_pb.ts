@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file ledger.proto.
  */
 export const file_ledger: GenFile = /*@__PURE__*/
-  fileDesc("CgxsZWRnZXIucHJvdG8SCmtlc3RyZWwudjEiIQoNU3VibWl0UmVxdWVzdBIQCghlbnZlbG9wZRgBIAEoDCJoCg5TdWJtaXRSZXNwb25zZRIPCgdyZWZ1c2FsGAEgASgJEiUKCHJlY2VpcHRzGAIgAygLMhMua2VzdHJlbC52MS5SZWNlaXB0Eg4KBmhlaWdodBgDIAEoBBIOCgZwcnVuZWQYBCABKAgiJwoSU3VibWl0QmF0Y2hSZXF1ZXN0EhEKCWVudmVsb3BlcxgBIAMoDCJCChNTdWJtaXRCYXRjaFJlc3BvbnNlEisKB2Fuc3dlcnMYASADKAsyGi5rZXN0cmVsLnYxLlN1Ym1pdFJlc3BvbnNlIkMKB1JlY2VpcHQSCgoCaWQYASABKAkSDgoGcmVhc29uGAIgASgJEg4KBmhlaWdodBgDIAEoBBIMCgRzYWx0GAQgASgEIjAKDUZvbGxvd1JlcXVlc3QSDAoEZnJvbRgBIAEoBBIRCglnYW1lX29ubHkYAiABKAgiUgoORm9sbG93UmVzcG9uc2USDQoFYmxvY2sYASABKAwSDAoEaGVhZBgCIAEoBBIVCg1ibG9ja190aW1lX21zGAMgASgEEgwKBHJlc3QYBCABKA0iDwoNU3RhdHVzUmVxdWVzdCKaBAoOU3RhdHVzUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEgwKBGhlYWQYAiABKAkSKAoEdGltZRgDIAEoCzIaLmdvb2dsZS5wcm90b2J1Zi5UaW1lc3RhbXASDQoFY2hhaW4YBCABKAkSDAoEbmFtZRgFIAEoCRIoCgljb25zdGFudHMYBiABKAsyFS5rZXN0cmVsLnYxLkNvbnN0YW50cxIVCg1kaXNwdXRlX2JvdW5kGAcgASgEEhIKCm9wZW5fZXBvY2gYCCABKAQSFwoPY29uZmlybWVkX2Vwb2NoGAkgASgEEhAKCGFjY291bnRzGAogASgNEg4KBmVzY3JvdxgLIAEoBBIMCgRmZWVzGAwgASgEEg0KBWJ1cm50GA0gASgEEhUKDXVucGFpZF9lcG9jaHMYDiADKAQSJAoHcHJvZ3JhbRgPIAEoCzITLmtlc3RyZWwudjEuUHJvZ3JhbRIWCg5yZWNvcmRlZF9lcG9jaBgQIAEoBBIVCg1hY2NvdW50X3ByaWNlGBQgASgEEhgKEHJlZmVyZW5jZV9ibG9ja3MYJyABKAQSDQoFYWxhcm0YMiABKAkSJgoIZm9yZWNhc3QYMyABKAsyFC5rZXN0cmVsLnYxLkZvcmVjYXN0Eg0KBXRyaWFsGDwgASgIEioKCmFtZW5kbWVudHMYRiABKAsyFi5rZXN0cmVsLnYxLkFtZW5kbWVudHMilgEKCkFtZW5kbWVudHMSDgoGc2VyaWFsGAEgASgEEg0KBXRlcm1zGAIgASgJEg0KBXNpbmNlGAMgASgEEg8KB3BlbmRpbmcYBCABKAkSEwoLcGllY2VzX2xlZnQYBSABKA0SEwoLbm90aWNlX2xlZnQYBiABKAQSDgoGbm90aWNlGAcgASgJEg8KB2NoYW5nZXMYCCADKAkijgEKCEZvcmVjYXN0EiAKBXN0YWdlGAEgASgOMhEua2VzdHJlbC52MS5TdGFnZRILCgN3aHkYAiABKAkSEAoIZXhwZWN0ZWQYAyABKAQSDgoGbGF0ZXN0GAQgASgEEg8KB292ZXJkdWUYBSABKAgSDwoHZGVsYXllZBgGIAEoCBIPCgdhd2FpdGVkGAcgAygJIj4KB1Byb2dyYW0SDQoFZW50cnkYASABKAQSEgoKZGF0YV9zdGFydBgCIAEoBBIQCghjb250cmFjdBgDIAEoDSLJBAoJQ29uc3RhbnRzEhUKDWJsb2NrX3RpbWVfbnMYASABKAQSEwoLYmxvY2tfbW92ZXMYAiABKAQSEgoKbGFuZV9tb3ZlcxgDIAEoBBISCgpsYW5lX2J5dGVzGAQgASgEEhQKDGVwb2NoX2Jsb2NrcxgFIAEoBBISCgp0cmFjZV9iaXRzGAYgASgNEhMKC2Jsb2NrX3N0ZXBzGAcgASgEEhwKFHJlc2VydmVkX3dpdGhkcmF3YWxzGAggASgEEg0KBXNlYXRzGAkgASgEEhMKC2NsYWltX3F1b3RhGAogASgEEg4KBndpbmRvdxgLIAEoBBIWCg50aWNrc19wZXJfbW92ZRgMIAEoBBIZChFjZW5zb3JzaGlwX2J1ZGdldBgNIAEoBBIWCg5hYnNlbmNlX2J1ZGdldBgOIAEoBBIMCgRib25kGA8gASgEEhAKCG1vdmVfZmVlGBAgASgEEhMKC2FjY291bnRfZmVlGBEgASgEEhUKDW1vdmVfbGlmZXRpbWUYEiABKAQSFAoMc3BsaXRfbGV2ZWxzGBMgASgNEhUKDXVuYm9uZF9ibG9ja3MYFCABKAQSFQoNZG9ybWFudF90aWNrcxgVIAEoBBIUCgxjbG9zZV9ibG9ja3MYFiABKAQSEwoLY2Fycnlfc3RlcHMYFyABKAQSFQoNcmVjb3JkX2Vwb2NocxgYIAEoBBIWCg5waXBlbGluZV90aWNrcxgZIAEoBBINCgVydWxlcxgaIAEoBBITCgtsYXBzZV90aWNrcxgbIAEoBCIQCg5SZXBsaWNhUmVxdWVzdCLDAgoPUmVwbGljYVJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIKCgJpZBgCIAEoBBIOCgZsZWFkZXIYAyABKAQSDAoEdGVybRgEIAEoBBIQCghyZXBsaWNhcxgFIAEoDRIRCglnYXRlX29wZW4YBiABKAgSDwoHc2VydmluZxgHIAEoCBILCgN3aHkYCCABKAkSDQoFY2hhaW4YCSABKAkSFQoNYmxvY2tfdGltZV9tcxgKIAEoBBIPCgd3YWl0aW5nGAsgASgEEhEKCXVucmVhY2hlZBgMIAMoBBIeCgRkaXNrGBQgASgLMhAua2VzdHJlbC52MS5EaXNrEg8KB3ZlcnNpb24YKCABKAkSIwoHaG9sZGVycxgpIAMoCzISLmtlc3RyZWwudjEuSG9sZGVyEhMKC2tub3duX3J1bGVzGEYgASgEIjoKBkhvbGRlchIPCgdyZXBsaWNhGAEgASgEEhIKCmdlbmVyYXRpb24YAiABKA0SCwoDa2V5GAMgASgJIqoBCgREaXNrEgwKBGxvc3QYASABKAgSFgoOYmxvY2tzX2xhY2tpbmcYAiABKAQSFgoOYmxvY2tzX2ZldGNoZWQYAyABKAQSFAoMZGFtYWdlX2ZvdW5kGAQgASgEEg4KBnNjcnVicxgFIAEoBBINCgVmbG9vchgGIAEoBBIdCgRnYXBzGAcgAygLMg8ua2VzdHJlbC52MS5HYXASEAoIcmVmdXNpbmcYCCABKAgiIgoDR2FwEg0KBWZpcnN0GAEgASgEEgwKBGxhc3QYAiABKAQiNgoOQWNjb3VudFJlcXVlc3QSDQoDa2V5GAEgASgJSAASDwoFaW5kZXgYAiABKA1IAEIECgJieSJHCg9BY2NvdW50UmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEiQKB2FjY291bnQYAiABKAsyEy5rZXN0cmVsLnYxLkFjY291bnQiqwEKB0FjY291bnQSCwoDa2V5GAEgASgJEg0KBWluZGV4GAIgASgNEg8KB2JhbGFuY2UYAyABKAQSHgoEc2VhdBgEIAEoCzIQLmtlc3RyZWwudjEuU2VhdBIXCg9mcmVlX3dpdGhkcmF3YWwYBSABKAgSEAoIZXhwb3N1cmUYBiABKAQSEQoJdW5ib25kaW5nGAcgASgEEhUKDXVuYm9uZGluZ19kdWUYCCABKAQifAoEU2VhdBILCgNrZXkYASABKAkSDQoFaW5kZXgYAiABKA0SDQoFc3Rha2UYAyABKAQSDgoGbG9ja2VkGAQgASgEEg4KBmNsYWltcxgFIAEoBBITCgtwbGF5aW5nX2tleRgGIAEoCRIUCgxzaWxlbnRfdGlja3MYByABKAQiDgoMU2VhdHNSZXF1ZXN0IkAKDVNlYXRzUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEh8KBXNlYXRzGAIgAygLMhAua2VzdHJlbC52MS5TZWF0Ih4KDEVwb2NoUmVxdWVzdBIOCgZudW1iZXIYASABKAQiQQoNRXBvY2hSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSIAoFZXBvY2gYAiABKAsyES5rZXN0cmVsLnYxLkVwb2NoIowDCgVFcG9jaBIOCgZudW1iZXIYASABKAQSDgoGb3BlbmVkGAIgASgEEg4KBmNsb3NlZBgDIAEoBBIRCgljb25maXJtZWQYBCABKAQSEAoIbWVzc2FnZXMYBSABKA0SEwoLd2l0aGRyYXdhbHMYBiABKA0SDQoFc3RhcnQYByABKAkSDQoFaW5ib3gYCCABKAkSDAoEc3BhbhgJIAEoCRILCgNlbmQYCiABKAkSEAoIY2xhaW1hbnQYCyABKAkSFAoMdW5wYWlkX3BhZ2VzGAwgAygNEgwKBHBhaWQYDSABKAQSDgoGY2xhaW1zGA4gASgNEhAKCHJlY29yZGVkGA8gASgEEiYKCGZvcmVjYXN0GDIgASgLMhQua2VzdHJlbC52MS5Gb3JlY2FzdBIoCgljb25zdGFudHMYRiABKAsyFS5rZXN0cmVsLnYxLkNvbnN0YW50cxIkCgdwcm9ncmFtGEcgASgLMhMua2VzdHJlbC52MS5Qcm9ncmFtEhAKCGluc3RhbGxzGEggASgIIi4KC0dhbWVSZXF1ZXN0EgsKA2VuZBgBIAEoCRISCgpsYXRlcl9lbmRzGAIgAygJIl8KDEdhbWVSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSHgoEZ2FtZRgCIAEoCzIQLmtlc3RyZWwudjEuR2FtZRIfCgVsYXRlchgDIAMoCzIQLmtlc3RyZWwudjEuR2FtZSKMAQoER2FtZRINCgVlcG9jaBgBIAEoBBINCgV0aWNrcxgCIAEoBBISCgplbnRyeV9vcGVuGAMgASgIEiEKBmNsYWltcxgEIAMoCzIRLmtlc3RyZWwudjEuQ2xhaW0SDQoFbm9kZXMYBSABKAQSIAoFdGFsbHkYBiABKAsyES5rZXN0cmVsLnYxLlRhbGx5IkwKBVRhbGx5Eg8KB2NsYWltZWQYASABKAgSDQoFdG90YWwYAiABKAQSDgoGcml2YWxzGAMgASgNEhMKC3JpdmFsX3RvdGFsGAQgASgEIlQKBUNsYWltEgwKBHNwYW4YASABKAkSCwoDZW5kGAIgASgJEhAKCGNsYWltYW50GAMgASgJEg0KBXRvdGFsGAQgASgEEg8KB3JlZnV0ZWQYBSABKAgiTAoLTW92ZVJlcXVlc3QSCgoCaWQYASABKAkSDgoGZXhwaXJ5GAIgASgEEg4KBnNlbmRlchgDIAEoCRIRCglyZWZlcmVuY2UYBCABKAkiPgoMTW92ZVJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIeCgRtb3ZlGAIgASgLMhAua2VzdHJlbC52MS5Nb3ZlIkEKDUxvb2t1cFJlcXVlc3QSDgoGc2VuZGVyGAEgASgJEhIKCnJlZmVyZW5jZXMYAiADKAkSDAoEa2V5cxgDIAMoCSJXCg5Mb29rdXBSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSHwoFbW92ZXMYAiADKAsyEC5rZXN0cmVsLnYxLk1vdmUSFAoMdW5rbm93bl9rZXlzGAMgAygJIvgCCgRNb3ZlEgoKAmlkGAEgASgJEgwKBGtpbmQYAiABKAkSDgoGc2VuZGVyGAMgASgJEgoKAnRvGAQgASgJEg4KBmFtb3VudBgFIAEoBBIhCgVzYXZlZBgGIAEoCzISLmtlc3RyZWwudjEuTW9tZW50EiYKB21lc3NhZ2UYByABKAsyFS5rZXN0cmVsLnYxLk1lc3NhZ2VJRBIqCgp3aXRoZHJhd2FsGAggASgLMhYua2VzdHJlbC52MS5XaXRoZHJhd2FsEgsKA2ZlZRgJIAEoBBILCgN0aXAYCiABKAQSEwoLcGxheWluZ19rZXkYCyABKAkSEQoJcmVmZXJlbmNlGCQgASgJEg4KBmludGVudBglIAEoCRIMCgRzYWx0GCYgASgEEg4KBmV4cGlyeRgnIAEoBBISCgpyZWZ1bmRhYmxlGB4gASgIEiIKBnJlZnVuZBgfIAEoCzISLmtlc3RyZWwudjEuUmVmdW5kEgsKA3RhZxgoIAEoCSJICgZSZWZ1bmQSHgoCYXQYASABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIRCglyZWplY3Rpb24YAiABKAkSCwoDd2h5GAMgASgJIjkKCU1lc3NhZ2VJRBINCgVjaGFpbhgBIAEoCRINCgVlcG9jaBgCIAEoBBIOCgZudW1iZXIYAyABKA0iLwoRV2l0aGRyYXdhbFJlcXVlc3QSCgoCaWQYASABKAkSDgoGZXhwaXJ5GAIgASgEIlAKEldpdGhkcmF3YWxSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSKgoKd2l0aGRyYXdhbBgCIAEoCzIWLmtlc3RyZWwudjEuV2l0aGRyYXdhbCJAChJXaXRoZHJhd2Fsc1JlcXVlc3QSCwoDa2V5GAEgASgJEg0KBWxpbWl0GAIgASgNEg4KBmJlZm9yZRgDIAEoCSJvChNXaXRoZHJhd2Fsc1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIrCgt3aXRoZHJhd2FscxgCIAMoCzIWLmtlc3RyZWwudjEuV2l0aGRyYXdhbBIMCgRtb3JlGAMgASgIEg0KBWZsb29yGAQgASgEIp4ECgpXaXRoZHJhd2FsEgoKAmlkGAEgASgJEg4KBnNlbmRlchgCIAEoCRIKCgJ0bxgDIAEoCRIOCgZhbW91bnQYBCABKAQSDQoFZXBvY2gYBSABKAQSDgoGbnVtYmVyGAYgASgNEgwKBHBhZ2UYByABKA0SIAoFc3RhZ2UYCCABKA4yES5rZXN0cmVsLnYxLlN0YWdlEhEKCXJlamVjdGlvbhgJIAEoCRILCgN3aHkYCiABKAkSIQoFc2F2ZWQYCyABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIiCgZjbG9zZWQYDCABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIlCgljb25maXJtZWQYDSABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIjCgdzZXR0bGVkGA4gASgLMhIua2VzdHJlbC52MS5Nb21lbnQSJAoIZXhwZWN0ZWQYDyABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIiCgZsYXRlc3QYECABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIPCgdvdmVyZHVlGBEgASgIEh4KBHNhbGUYFCABKAsyEC5rZXN0cmVsLnYxLlNhbGUSDwoHZGVsYXllZBgyIAEoCBIiCgZwYXlvdXQYMyABKAsyEi5rZXN0cmVsLnYxLlBheW91dBImCgdtZXNzYWdlGDQgASgLMhUua2VzdHJlbC52MS5NZXNzYWdlSUQiJAoGUGF5b3V0EgoKAnRvGAEgASgJEg4KBmFtb3VudBgCIAEoBCI1CgRTYWxlEg0KBWJ1eWVyGAEgASgJEg0KBXByaWNlGAIgASgEEg8KB2Fycml2ZWQYAyABKAQiTwoLRmVlZFJlcXVlc3QSCwoDa2V5GAEgASgJEg0KBWxpbWl0GAIgASgNEg4KBmN1cnNvchgDIAEoCRIUCgxuZXdlc3RfZmlyc3QYBCABKAgihAEKDEZlZWRSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSIQoGZXZlbnRzGAIgAygLMhEua2VzdHJlbC52MS5FdmVudBIMCgRtb3JlGAMgASgIEg4KBmN1cnNvchgEIAEoCRINCgVmbG9vchgFIAEoBBIUCgxjdXN0b21fZ3Vlc3QYBiABKAgi8QEKBUV2ZW50Eg4KBmN1cnNvchgBIAEoCRIjCgRraW5kGAIgASgOMhUua2VzdHJlbC52MS5FdmVudEtpbmQSHgoCYXQYAyABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIeCgRtb3ZlGAQgASgLMhAua2VzdHJlbC52MS5Nb3ZlEhAKCHJlY2VpdmVkGAUgASgEEgwKBHNlbnQYBiABKAQSLAoHdmVyZGljdBgHIAEoCzIbLmtlc3RyZWwudjEuVmVyZGljdFJlc3BvbnNlEhEKCWxlZGdlcl9pbhgIIAEoBBISCgpsZWRnZXJfb3V0GAkgASgEInYKD1ZlcmRpY3RSZXNwb25zZRIQCghhY2NlcHRlZBgBIAEoCBIRCglyZWplY3Rpb24YAiABKAkSEQoJY29uZmlybWVkGAMgASgIEgsKA3doeRgEIAEoCRIQCghyZWZ1bmRlZBgFIAEoCBIMCgRsb3N0GAYgASgIIl8KDUF0dGVzdFJlcXVlc3QSDAoCaWQYASABKAlIABISCghlbnZlbG9wZRgCIAEoDEgAEhEKB2FjY291bnQYAyABKAlIABIQCghtYWpvcml0eRgEIAEoCEIHCgVhYm91dCJMCg5BdHRlc3RSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSKgoHcmVjZWlwdBgCIAEoCzIZLmtlc3RyZWwudjEuU2lnbmVkUmVjZWlwdCKUAgoNU2lnbmVkUmVjZWlwdBI7CglzdGF0ZW1lbnQYASADKAsyKC5rZXN0cmVsLnYxLlNpZ25lZFJlY2VpcHQuU3RhdGVtZW50RW50cnkSMAoKc2lnbmF0dXJlcxgCIAMoCzIcLmtlc3RyZWwudjEuUmVwbGljYVNpZ25hdHVyZRInCgZyb3N0ZXIYAyADKAsyFy5rZXN0cmVsLnYxLkNlcnRpZmljYXRlEicKBXByb29mGAQgASgLMhgua2VzdHJlbC52MS5CYWxhbmNlUHJvb2YSEAoIbWFuaWZlc3QYBSABKAkaMAoOU3RhdGVtZW50RW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgJOgI4ASJOChBSZXBsaWNhU2lnbmF0dXJlEicKBnNpZ25lchgBIAEoCzIXLmtlc3RyZWwudjEuQ2VydGlmaWNhdGUSEQoJc2lnbmF0dXJlGAIgASgMImQKC0NlcnRpZmljYXRlEhAKCHJlcGxpY2FzGAEgASgNEg8KB3JlcGxpY2EYAiABKA0SEgoKZ2VuZXJhdGlvbhgDIAEoDRILCgNrZXkYBCABKAkSEQoJc2lnbmF0dXJlGAUgASgMIisKDEJhbGFuY2VQcm9vZhINCgVjaHVuaxgBIAEoCRIMCgRwYXRoGAIgAygJIg4KDFJhdGVzUmVxdWVzdCKFAQoNUmF0ZXNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSDAoEc2xvdBgCIAEoBBIRCgljYWxsX3VuaXQYAyABKAQSEwoLdXJnZW50X3Nsb3QYBCABKAQSFwoPd2l0aGRyYXdhbF9zbG90GAUgASgEEhUKDXRyYW5zZmVyX3Nsb3QYBiABKAQiQgoGTW9tZW50Eg4KBmhlaWdodBgBIAEoBBIoCgR0aW1lGAIgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcCqPAQoFU3RhZ2USFQoRU1RBR0VfVU5TUEVDSUZJRUQQABIPCgtTVEFHRV9TQVZFRBABEhEKDVNUQUdFX0NMQUlNRUQQAhISCg5TVEFHRV9ESVNQVVRFRBADEhMKD1NUQUdFX0NPTkZJUk1FRBAEEg4KClNUQUdFX1BBSUQQBRISCg5TVEFHRV9SRUpFQ1RFRBAGKpYCCglFdmVudEtpbmQSGgoWRVZFTlRfS0lORF9VTlNQRUNJRklFRBAAEhYKEkVWRU5UX0tJTkRfUEFZTUVOVBABEhYKEkVWRU5UX0tJTkRfREVQT1NJVBACEhcKE0VWRU5UX0tJTkRfVFJBTlNGRVIQAxIZChVFVkVOVF9LSU5EX1dJVEhEUkFXQUwQBBITCg9FVkVOVF9LSU5EX1NBTEUQBRIVChFFVkVOVF9LSU5EX1BBWU9VVBAGEhQKEEVWRU5UX0tJTkRfT1RIRVIQBxIVChFFVkVOVF9LSU5EX1JFVFVSThAIEhUKEUVWRU5UX0tJTkRfUkVGVU5EEAkSGQoVRVZFTlRfS0lORF9BREpVU1RNRU5UEAoyrwgKBkxlZGdlchI/CgZTdWJtaXQSGS5rZXN0cmVsLnYxLlN1Ym1pdFJlcXVlc3QaGi5rZXN0cmVsLnYxLlN1Ym1pdFJlc3BvbnNlEk4KC1N1Ym1pdEJhdGNoEh4ua2VzdHJlbC52MS5TdWJtaXRCYXRjaFJlcXVlc3QaHy5rZXN0cmVsLnYxLlN1Ym1pdEJhdGNoUmVzcG9uc2USQQoGRm9sbG93Ehkua2VzdHJlbC52MS5Gb2xsb3dSZXF1ZXN0Ghoua2VzdHJlbC52MS5Gb2xsb3dSZXNwb25zZTABEj8KBlN0YXR1cxIZLmtlc3RyZWwudjEuU3RhdHVzUmVxdWVzdBoaLmtlc3RyZWwudjEuU3RhdHVzUmVzcG9uc2USQgoHUmVwbGljYRIaLmtlc3RyZWwudjEuUmVwbGljYVJlcXVlc3QaGy5rZXN0cmVsLnYxLlJlcGxpY2FSZXNwb25zZRJCCgdBY2NvdW50Ehoua2VzdHJlbC52MS5BY2NvdW50UmVxdWVzdBobLmtlc3RyZWwudjEuQWNjb3VudFJlc3BvbnNlEjwKBVNlYXRzEhgua2VzdHJlbC52MS5TZWF0c1JlcXVlc3QaGS5rZXN0cmVsLnYxLlNlYXRzUmVzcG9uc2USPAoFRXBvY2gSGC5rZXN0cmVsLnYxLkVwb2NoUmVxdWVzdBoZLmtlc3RyZWwudjEuRXBvY2hSZXNwb25zZRI5CgRHYW1lEhcua2VzdHJlbC52MS5HYW1lUmVxdWVzdBoYLmtlc3RyZWwudjEuR2FtZVJlc3BvbnNlEjkKBE1vdmUSFy5rZXN0cmVsLnYxLk1vdmVSZXF1ZXN0Ghgua2VzdHJlbC52MS5Nb3ZlUmVzcG9uc2USPwoGTG9va3VwEhkua2VzdHJlbC52MS5Mb29rdXBSZXF1ZXN0Ghoua2VzdHJlbC52MS5Mb29rdXBSZXNwb25zZRJLCgpXaXRoZHJhd2FsEh0ua2VzdHJlbC52MS5XaXRoZHJhd2FsUmVxdWVzdBoeLmtlc3RyZWwudjEuV2l0aGRyYXdhbFJlc3BvbnNlEk4KC1dpdGhkcmF3YWxzEh4ua2VzdHJlbC52MS5XaXRoZHJhd2Fsc1JlcXVlc3QaHy5rZXN0cmVsLnYxLldpdGhkcmF3YWxzUmVzcG9uc2USOQoERmVlZBIXLmtlc3RyZWwudjEuRmVlZFJlcXVlc3QaGC5rZXN0cmVsLnYxLkZlZWRSZXNwb25zZRI/CgZBdHRlc3QSGS5rZXN0cmVsLnYxLkF0dGVzdFJlcXVlc3QaGi5rZXN0cmVsLnYxLkF0dGVzdFJlc3BvbnNlEjwKBVJhdGVzEhgua2VzdHJlbC52MS5SYXRlc1JlcXVlc3QaGS5rZXN0cmVsLnYxLlJhdGVzUmVzcG9uc2VCJ1olZ2l0aHViLmNvbS9rZXN0cmVsLWJyaWRnZS9rZXN0cmVsL2FwaWIGcHJvdG8z", [file_google_protobuf_timestamp]);
+  fileDesc("CgxsZWRnZXIucHJvdG8SCmtlc3RyZWwudjEiIQoNU3VibWl0UmVxdWVzdBIQCghlbnZlbG9wZRgBIAEoDCJoCg5TdWJtaXRSZXNwb25zZRIPCgdyZWZ1c2FsGAEgASgJEiUKCHJlY2VpcHRzGAIgAygLMhMua2VzdHJlbC52MS5SZWNlaXB0Eg4KBmhlaWdodBgDIAEoBBIOCgZwcnVuZWQYBCABKAgiJwoSU3VibWl0QmF0Y2hSZXF1ZXN0EhEKCWVudmVsb3BlcxgBIAMoDCJCChNTdWJtaXRCYXRjaFJlc3BvbnNlEisKB2Fuc3dlcnMYASADKAsyGi5rZXN0cmVsLnYxLlN1Ym1pdFJlc3BvbnNlIkMKB1JlY2VpcHQSCgoCaWQYASABKAkSDgoGcmVhc29uGAIgASgJEg4KBmhlaWdodBgDIAEoBBIMCgRzYWx0GAQgASgEIjAKDUZvbGxvd1JlcXVlc3QSDAoEZnJvbRgBIAEoBBIRCglnYW1lX29ubHkYAiABKAgiUgoORm9sbG93UmVzcG9uc2USDQoFYmxvY2sYASABKAwSDAoEaGVhZBgCIAEoBBIVCg1ibG9ja190aW1lX21zGAMgASgEEgwKBHJlc3QYBCABKA0iDwoNU3RhdHVzUmVxdWVzdCK3BAoOU3RhdHVzUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEgwKBGhlYWQYAiABKAkSKAoEdGltZRgDIAEoCzIaLmdvb2dsZS5wcm90b2J1Zi5UaW1lc3RhbXASDQoFY2hhaW4YBCABKAkSDAoEbmFtZRgFIAEoCRIoCgljb25zdGFudHMYBiABKAsyFS5rZXN0cmVsLnYxLkNvbnN0YW50cxIVCg1kaXNwdXRlX2JvdW5kGAcgASgEEhIKCm9wZW5fZXBvY2gYCCABKAQSFwoPY29uZmlybWVkX2Vwb2NoGAkgASgEEhAKCGFjY291bnRzGAogASgNEg4KBmVzY3JvdxgLIAEoBBIMCgRmZWVzGAwgASgEEg0KBWJ1cm50GA0gASgEEhUKDXVucGFpZF9lcG9jaHMYDiADKAQSJAoHcHJvZ3JhbRgPIAEoCzITLmtlc3RyZWwudjEuUHJvZ3JhbRIWCg5yZWNvcmRlZF9lcG9jaBgQIAEoBBIVCg1hY2NvdW50X3ByaWNlGBQgASgEEhgKEHJlZmVyZW5jZV9ibG9ja3MYJyABKAQSDgoGY3Vyc29yGCggASgJEgsKA2VyYRgpIAEoBBINCgVhbGFybRgyIAEoCRImCghmb3JlY2FzdBgzIAEoCzIULmtlc3RyZWwudjEuRm9yZWNhc3QSDQoFdHJpYWwYPCABKAgSKgoKYW1lbmRtZW50cxhGIAEoCzIWLmtlc3RyZWwudjEuQW1lbmRtZW50cyKWAQoKQW1lbmRtZW50cxIOCgZzZXJpYWwYASABKAQSDQoFdGVybXMYAiABKAkSDQoFc2luY2UYAyABKAQSDwoHcGVuZGluZxgEIAEoCRITCgtwaWVjZXNfbGVmdBgFIAEoDRITCgtub3RpY2VfbGVmdBgGIAEoBBIOCgZub3RpY2UYByABKAkSDwoHY2hhbmdlcxgIIAMoCSKOAQoIRm9yZWNhc3QSIAoFc3RhZ2UYASABKA4yES5rZXN0cmVsLnYxLlN0YWdlEgsKA3doeRgCIAEoCRIQCghleHBlY3RlZBgDIAEoBBIOCgZsYXRlc3QYBCABKAQSDwoHb3ZlcmR1ZRgFIAEoCBIPCgdkZWxheWVkGAYgASgIEg8KB2F3YWl0ZWQYByADKAkiPgoHUHJvZ3JhbRINCgVlbnRyeRgBIAEoBBISCgpkYXRhX3N0YXJ0GAIgASgEEhAKCGNvbnRyYWN0GAMgASgNIskECglDb25zdGFudHMSFQoNYmxvY2tfdGltZV9ucxgBIAEoBBITCgtibG9ja19tb3ZlcxgCIAEoBBISCgpsYW5lX21vdmVzGAMgASgEEhIKCmxhbmVfYnl0ZXMYBCABKAQSFAoMZXBvY2hfYmxvY2tzGAUgASgEEhIKCnRyYWNlX2JpdHMYBiABKA0SEwoLYmxvY2tfc3RlcHMYByABKAQSHAoUcmVzZXJ2ZWRfd2l0aGRyYXdhbHMYCCABKAQSDQoFc2VhdHMYCSABKAQSEwoLY2xhaW1fcXVvdGEYCiABKAQSDgoGd2luZG93GAsgASgEEhYKDnRpY2tzX3Blcl9tb3ZlGAwgASgEEhkKEWNlbnNvcnNoaXBfYnVkZ2V0GA0gASgEEhYKDmFic2VuY2VfYnVkZ2V0GA4gASgEEgwKBGJvbmQYDyABKAQSEAoIbW92ZV9mZWUYECABKAQSEwoLYWNjb3VudF9mZWUYESABKAQSFQoNbW92ZV9saWZldGltZRgSIAEoBBIUCgxzcGxpdF9sZXZlbHMYEyABKA0SFQoNdW5ib25kX2Jsb2NrcxgUIAEoBBIVCg1kb3JtYW50X3RpY2tzGBUgASgEEhQKDGNsb3NlX2Jsb2NrcxgWIAEoBBITCgtjYXJyeV9zdGVwcxgXIAEoBBIVCg1yZWNvcmRfZXBvY2hzGBggASgEEhYKDnBpcGVsaW5lX3RpY2tzGBkgASgEEg0KBXJ1bGVzGBogASgEEhMKC2xhcHNlX3RpY2tzGBsgASgEIhAKDlJlcGxpY2FSZXF1ZXN0ItgCCg9SZXBsaWNhUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEgoKAmlkGAIgASgEEg4KBmxlYWRlchgDIAEoBBIMCgR0ZXJtGAQgASgEEhAKCHJlcGxpY2FzGAUgASgNEhEKCWdhdGVfb3BlbhgGIAEoCBIPCgdzZXJ2aW5nGAcgASgIEgsKA3doeRgIIAEoCRINCgVjaGFpbhgJIAEoCRIVCg1ibG9ja190aW1lX21zGAogASgEEg8KB3dhaXRpbmcYCyABKAQSEQoJdW5yZWFjaGVkGAwgAygEEh4KBGRpc2sYFCABKAsyEC5rZXN0cmVsLnYxLkRpc2sSDwoHdmVyc2lvbhgoIAEoCRIjCgdob2xkZXJzGCkgAygLMhIua2VzdHJlbC52MS5Ib2xkZXISEwoLa25vd25fcnVsZXMYRiABKAQSEwoLY2Fubm90X3RpY2sYUCABKAkiOgoGSG9sZGVyEg8KB3JlcGxpY2EYASABKAQSEgoKZ2VuZXJhdGlvbhgCIAEoDRILCgNrZXkYAyABKAkiqgEKBERpc2sSDAoEbG9zdBgBIAEoCBIWCg5ibG9ja3NfbGFja2luZxgCIAEoBBIWCg5ibG9ja3NfZmV0Y2hlZBgDIAEoBBIUCgxkYW1hZ2VfZm91bmQYBCABKAQSDgoGc2NydWJzGAUgASgEEg0KBWZsb29yGAYgASgEEh0KBGdhcHMYByADKAsyDy5rZXN0cmVsLnYxLkdhcBIQCghyZWZ1c2luZxgIIAEoCCIiCgNHYXASDQoFZmlyc3QYASABKAQSDAoEbGFzdBgCIAEoBCI2Cg5BY2NvdW50UmVxdWVzdBINCgNrZXkYASABKAlIABIPCgVpbmRleBgCIAEoDUgAQgQKAmJ5IkcKD0FjY291bnRSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSJAoHYWNjb3VudBgCIAEoCzITLmtlc3RyZWwudjEuQWNjb3VudCKrAQoHQWNjb3VudBILCgNrZXkYASABKAkSDQoFaW5kZXgYAiABKA0SDwoHYmFsYW5jZRgDIAEoBBIeCgRzZWF0GAQgASgLMhAua2VzdHJlbC52MS5TZWF0EhcKD2ZyZWVfd2l0aGRyYXdhbBgFIAEoCBIQCghleHBvc3VyZRgGIAEoBBIRCgl1bmJvbmRpbmcYByABKAQSFQoNdW5ib25kaW5nX2R1ZRgIIAEoBCJ8CgRTZWF0EgsKA2tleRgBIAEoCRINCgVpbmRleBgCIAEoDRINCgVzdGFrZRgDIAEoBBIOCgZsb2NrZWQYBCABKAQSDgoGY2xhaW1zGAUgASgEEhMKC3BsYXlpbmdfa2V5GAYgASgJEhQKDHNpbGVudF90aWNrcxgHIAEoBCIOCgxTZWF0c1JlcXVlc3QiQAoNU2VhdHNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSHwoFc2VhdHMYAiADKAsyEC5rZXN0cmVsLnYxLlNlYXQiHgoMRXBvY2hSZXF1ZXN0Eg4KBm51bWJlchgBIAEoBCJBCg1FcG9jaFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIgCgVlcG9jaBgCIAEoCzIRLmtlc3RyZWwudjEuRXBvY2gijAMKBUVwb2NoEg4KBm51bWJlchgBIAEoBBIOCgZvcGVuZWQYAiABKAQSDgoGY2xvc2VkGAMgASgEEhEKCWNvbmZpcm1lZBgEIAEoBBIQCghtZXNzYWdlcxgFIAEoDRITCgt3aXRoZHJhd2FscxgGIAEoDRINCgVzdGFydBgHIAEoCRINCgVpbmJveBgIIAEoCRIMCgRzcGFuGAkgASgJEgsKA2VuZBgKIAEoCRIQCghjbGFpbWFudBgLIAEoCRIUCgx1bnBhaWRfcGFnZXMYDCADKA0SDAoEcGFpZBgNIAEoBBIOCgZjbGFpbXMYDiABKA0SEAoIcmVjb3JkZWQYDyABKAQSJgoIZm9yZWNhc3QYMiABKAsyFC5rZXN0cmVsLnYxLkZvcmVjYXN0EigKCWNvbnN0YW50cxhGIAEoCzIVLmtlc3RyZWwudjEuQ29uc3RhbnRzEiQKB3Byb2dyYW0YRyABKAsyEy5rZXN0cmVsLnYxLlByb2dyYW0SEAoIaW5zdGFsbHMYSCABKAgiLgoLR2FtZVJlcXVlc3QSCwoDZW5kGAEgASgJEhIKCmxhdGVyX2VuZHMYAiADKAkiXwoMR2FtZVJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIeCgRnYW1lGAIgASgLMhAua2VzdHJlbC52MS5HYW1lEh8KBWxhdGVyGAMgAygLMhAua2VzdHJlbC52MS5HYW1lIowBCgRHYW1lEg0KBWVwb2NoGAEgASgEEg0KBXRpY2tzGAIgASgEEhIKCmVudHJ5X29wZW4YAyABKAgSIQoGY2xhaW1zGAQgAygLMhEua2VzdHJlbC52MS5DbGFpbRINCgVub2RlcxgFIAEoBBIgCgV0YWxseRgGIAEoCzIRLmtlc3RyZWwudjEuVGFsbHkiTAoFVGFsbHkSDwoHY2xhaW1lZBgBIAEoCBINCgV0b3RhbBgCIAEoBBIOCgZyaXZhbHMYAyABKA0SEwoLcml2YWxfdG90YWwYBCABKAQiVAoFQ2xhaW0SDAoEc3BhbhgBIAEoCRILCgNlbmQYAiABKAkSEAoIY2xhaW1hbnQYAyABKAkSDQoFdG90YWwYBCABKAQSDwoHcmVmdXRlZBgFIAEoCCJMCgtNb3ZlUmVxdWVzdBIKCgJpZBgBIAEoCRIOCgZleHBpcnkYAiABKAQSDgoGc2VuZGVyGAMgASgJEhEKCXJlZmVyZW5jZRgEIAEoCSI+CgxNb3ZlUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEh4KBG1vdmUYAiABKAsyEC5rZXN0cmVsLnYxLk1vdmUiQQoNTG9va3VwUmVxdWVzdBIOCgZzZW5kZXIYASABKAkSEgoKcmVmZXJlbmNlcxgCIAMoCRIMCgRrZXlzGAMgAygJIlcKDkxvb2t1cFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIfCgVtb3ZlcxgCIAMoCzIQLmtlc3RyZWwudjEuTW92ZRIUCgx1bmtub3duX2tleXMYAyADKAki+AIKBE1vdmUSCgoCaWQYASABKAkSDAoEa2luZBgCIAEoCRIOCgZzZW5kZXIYAyABKAkSCgoCdG8YBCABKAkSDgoGYW1vdW50GAUgASgEEiEKBXNhdmVkGAYgASgLMhIua2VzdHJlbC52MS5Nb21lbnQSJgoHbWVzc2FnZRgHIAEoCzIVLmtlc3RyZWwudjEuTWVzc2FnZUlEEioKCndpdGhkcmF3YWwYCCABKAsyFi5rZXN0cmVsLnYxLldpdGhkcmF3YWwSCwoDZmVlGAkgASgEEgsKA3RpcBgKIAEoBBITCgtwbGF5aW5nX2tleRgLIAEoCRIRCglyZWZlcmVuY2UYJCABKAkSDgoGaW50ZW50GCUgASgJEgwKBHNhbHQYJiABKAQSDgoGZXhwaXJ5GCcgASgEEhIKCnJlZnVuZGFibGUYHiABKAgSIgoGcmVmdW5kGB8gASgLMhIua2VzdHJlbC52MS5SZWZ1bmQSCwoDdGFnGCggASgJIkgKBlJlZnVuZBIeCgJhdBgBIAEoCzISLmtlc3RyZWwudjEuTW9tZW50EhEKCXJlamVjdGlvbhgCIAEoCRILCgN3aHkYAyABKAkiOQoJTWVzc2FnZUlEEg0KBWNoYWluGAEgASgJEg0KBWVwb2NoGAIgASgEEg4KBm51bWJlchgDIAEoDSIvChFXaXRoZHJhd2FsUmVxdWVzdBIKCgJpZBgBIAEoCRIOCgZleHBpcnkYAiABKAQiUAoSV2l0aGRyYXdhbFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIqCgp3aXRoZHJhd2FsGAIgASgLMhYua2VzdHJlbC52MS5XaXRoZHJhd2FsIkAKEldpdGhkcmF3YWxzUmVxdWVzdBILCgNrZXkYASABKAkSDQoFbGltaXQYAiABKA0SDgoGYmVmb3JlGAMgASgJIogBChNXaXRoZHJhd2Fsc1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIrCgt3aXRoZHJhd2FscxgCIAMoCzIWLmtlc3RyZWwudjEuV2l0aGRyYXdhbBIMCgRtb3JlGAMgASgIEg0KBWZsb29yGAQgASgEEhcKD29sZGVyX2Vsc2V3aGVyZRgFIAEoCCKeBAoKV2l0aGRyYXdhbBIKCgJpZBgBIAEoCRIOCgZzZW5kZXIYAiABKAkSCgoCdG8YAyABKAkSDgoGYW1vdW50GAQgASgEEg0KBWVwb2NoGAUgASgEEg4KBm51bWJlchgGIAEoDRIMCgRwYWdlGAcgASgNEiAKBXN0YWdlGAggASgOMhEua2VzdHJlbC52MS5TdGFnZRIRCglyZWplY3Rpb24YCSABKAkSCwoDd2h5GAogASgJEiEKBXNhdmVkGAsgASgLMhIua2VzdHJlbC52MS5Nb21lbnQSIgoGY2xvc2VkGAwgASgLMhIua2VzdHJlbC52MS5Nb21lbnQSJQoJY29uZmlybWVkGA0gASgLMhIua2VzdHJlbC52MS5Nb21lbnQSIwoHc2V0dGxlZBgOIAEoCzISLmtlc3RyZWwudjEuTW9tZW50EiQKCGV4cGVjdGVkGA8gASgLMhIua2VzdHJlbC52MS5Nb21lbnQSIgoGbGF0ZXN0GBAgASgLMhIua2VzdHJlbC52MS5Nb21lbnQSDwoHb3ZlcmR1ZRgRIAEoCBIeCgRzYWxlGBQgASgLMhAua2VzdHJlbC52MS5TYWxlEg8KB2RlbGF5ZWQYMiABKAgSIgoGcGF5b3V0GDMgASgLMhIua2VzdHJlbC52MS5QYXlvdXQSJgoHbWVzc2FnZRg0IAEoCzIVLmtlc3RyZWwudjEuTWVzc2FnZUlEIiQKBlBheW91dBIKCgJ0bxgBIAEoCRIOCgZhbW91bnQYAiABKAQiNQoEU2FsZRINCgVidXllchgBIAEoCRINCgVwcmljZRgCIAEoBBIPCgdhcnJpdmVkGAMgASgEIiwKDkhpc3RvcnlSZXF1ZXN0Eg4KBmN1cnNvchgBIAEoCRIKCgJhdBgCIAEoBCJVCg9IaXN0b3J5UmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEiIKBnVuZG9uZRgCIAEoCzISLmtlc3RyZWwudjEuVW5kb25lEg4KBmN1cnNvchgDIAEoCSI7CgZVbmRvbmUSDwoHYmFja190bxgBIAEoCRIOCgZoZWlnaHQYAiABKAQSEAoIZG91YnRmdWwYAyABKAgiEAoOT2xkZXJFbHNld2hlcmUiTwoLRmVlZFJlcXVlc3QSCwoDa2V5GAEgASgJEg0KBWxpbWl0GAIgASgNEg4KBmN1cnNvchgDIAEoCRIUCgxuZXdlc3RfZmlyc3QYBCABKAgiugEKDEZlZWRSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSIQoGZXZlbnRzGAIgAygLMhEua2VzdHJlbC52MS5FdmVudBIMCgRtb3JlGAMgASgIEg4KBmN1cnNvchgEIAEoCRINCgVmbG9vchgFIAEoBBIUCgxjdXN0b21fZ3Vlc3QYBiABKAgSCwoDZXJhGAcgASgEEhcKD29sZGVyX2Vsc2V3aGVyZRgIIAEoCBIOCgZyZXN1bWUYCSABKAkigQIKBUV2ZW50Eg4KBmN1cnNvchgBIAEoCRIjCgRraW5kGAIgASgOMhUua2VzdHJlbC52MS5FdmVudEtpbmQSHgoCYXQYAyABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIeCgRtb3ZlGAQgASgLMhAua2VzdHJlbC52MS5Nb3ZlEhAKCHJlY2VpdmVkGAUgASgEEgwKBHNlbnQYBiABKAQSLAoHdmVyZGljdBgHIAEoCzIbLmtlc3RyZWwudjEuVmVyZGljdFJlc3BvbnNlEhEKCWxlZGdlcl9pbhgIIAEoBBISCgpsZWRnZXJfb3V0GAkgASgEEg4KBnJlc3VtZRgKIAEoCSJ2Cg9WZXJkaWN0UmVzcG9uc2USEAoIYWNjZXB0ZWQYASABKAgSEQoJcmVqZWN0aW9uGAIgASgJEhEKCWNvbmZpcm1lZBgDIAEoCBILCgN3aHkYBCABKAkSEAoIcmVmdW5kZWQYBSABKAgSDAoEbG9zdBgGIAEoCCJfCg1BdHRlc3RSZXF1ZXN0EgwKAmlkGAEgASgJSAASEgoIZW52ZWxvcGUYAiABKAxIABIRCgdhY2NvdW50GAMgASgJSAASEAoIbWFqb3JpdHkYBCABKAhCBwoFYWJvdXQiTAoOQXR0ZXN0UmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEioKB3JlY2VpcHQYAiABKAsyGS5rZXN0cmVsLnYxLlNpZ25lZFJlY2VpcHQilAIKDVNpZ25lZFJlY2VpcHQSOwoJc3RhdGVtZW50GAEgAygLMigua2VzdHJlbC52MS5TaWduZWRSZWNlaXB0LlN0YXRlbWVudEVudHJ5EjAKCnNpZ25hdHVyZXMYAiADKAsyHC5rZXN0cmVsLnYxLlJlcGxpY2FTaWduYXR1cmUSJwoGcm9zdGVyGAMgAygLMhcua2VzdHJlbC52MS5DZXJ0aWZpY2F0ZRInCgVwcm9vZhgEIAEoCzIYLmtlc3RyZWwudjEuQmFsYW5jZVByb29mEhAKCG1hbmlmZXN0GAUgASgJGjAKDlN0YXRlbWVudEVudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoCToCOAEiTgoQUmVwbGljYVNpZ25hdHVyZRInCgZzaWduZXIYASABKAsyFy5rZXN0cmVsLnYxLkNlcnRpZmljYXRlEhEKCXNpZ25hdHVyZRgCIAEoDCJkCgtDZXJ0aWZpY2F0ZRIQCghyZXBsaWNhcxgBIAEoDRIPCgdyZXBsaWNhGAIgASgNEhIKCmdlbmVyYXRpb24YAyABKA0SCwoDa2V5GAQgASgJEhEKCXNpZ25hdHVyZRgFIAEoDCIrCgxCYWxhbmNlUHJvb2YSDQoFY2h1bmsYASABKAkSDAoEcGF0aBgCIAMoCSIOCgxSYXRlc1JlcXVlc3QihQEKDVJhdGVzUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEgwKBHNsb3QYAiABKAQSEQoJY2FsbF91bml0GAMgASgEEhMKC3VyZ2VudF9zbG90GAQgASgEEhcKD3dpdGhkcmF3YWxfc2xvdBgFIAEoBBIVCg10cmFuc2Zlcl9zbG90GAYgASgEIkIKBk1vbWVudBIOCgZoZWlnaHQYASABKAQSKAoEdGltZRgCIAEoCzIaLmdvb2dsZS5wcm90b2J1Zi5UaW1lc3RhbXAqjwEKBVN0YWdlEhUKEVNUQUdFX1VOU1BFQ0lGSUVEEAASDwoLU1RBR0VfU0FWRUQQARIRCg1TVEFHRV9DTEFJTUVEEAISEgoOU1RBR0VfRElTUFVURUQQAxITCg9TVEFHRV9DT05GSVJNRUQQBBIOCgpTVEFHRV9QQUlEEAUSEgoOU1RBR0VfUkVKRUNURUQQBiqWAgoJRXZlbnRLaW5kEhoKFkVWRU5UX0tJTkRfVU5TUEVDSUZJRUQQABIWChJFVkVOVF9LSU5EX1BBWU1FTlQQARIWChJFVkVOVF9LSU5EX0RFUE9TSVQQAhIXChNFVkVOVF9LSU5EX1RSQU5TRkVSEAMSGQoVRVZFTlRfS0lORF9XSVRIRFJBV0FMEAQSEwoPRVZFTlRfS0lORF9TQUxFEAUSFQoRRVZFTlRfS0lORF9QQVlPVVQQBhIUChBFVkVOVF9LSU5EX09USEVSEAcSFQoRRVZFTlRfS0lORF9SRVRVUk4QCBIVChFFVkVOVF9LSU5EX1JFRlVORBAJEhkKFUVWRU5UX0tJTkRfQURKVVNUTUVOVBAKMvMICgZMZWRnZXISPwoGU3VibWl0Ehkua2VzdHJlbC52MS5TdWJtaXRSZXF1ZXN0Ghoua2VzdHJlbC52MS5TdWJtaXRSZXNwb25zZRJOCgtTdWJtaXRCYXRjaBIeLmtlc3RyZWwudjEuU3VibWl0QmF0Y2hSZXF1ZXN0Gh8ua2VzdHJlbC52MS5TdWJtaXRCYXRjaFJlc3BvbnNlEkEKBkZvbGxvdxIZLmtlc3RyZWwudjEuRm9sbG93UmVxdWVzdBoaLmtlc3RyZWwudjEuRm9sbG93UmVzcG9uc2UwARI/CgZTdGF0dXMSGS5rZXN0cmVsLnYxLlN0YXR1c1JlcXVlc3QaGi5rZXN0cmVsLnYxLlN0YXR1c1Jlc3BvbnNlEkIKB1JlcGxpY2ESGi5rZXN0cmVsLnYxLlJlcGxpY2FSZXF1ZXN0Ghsua2VzdHJlbC52MS5SZXBsaWNhUmVzcG9uc2USQgoHQWNjb3VudBIaLmtlc3RyZWwudjEuQWNjb3VudFJlcXVlc3QaGy5rZXN0cmVsLnYxLkFjY291bnRSZXNwb25zZRI8CgVTZWF0cxIYLmtlc3RyZWwudjEuU2VhdHNSZXF1ZXN0Ghkua2VzdHJlbC52MS5TZWF0c1Jlc3BvbnNlEjwKBUVwb2NoEhgua2VzdHJlbC52MS5FcG9jaFJlcXVlc3QaGS5rZXN0cmVsLnYxLkVwb2NoUmVzcG9uc2USOQoER2FtZRIXLmtlc3RyZWwudjEuR2FtZVJlcXVlc3QaGC5rZXN0cmVsLnYxLkdhbWVSZXNwb25zZRI5CgRNb3ZlEhcua2VzdHJlbC52MS5Nb3ZlUmVxdWVzdBoYLmtlc3RyZWwudjEuTW92ZVJlc3BvbnNlEj8KBkxvb2t1cBIZLmtlc3RyZWwudjEuTG9va3VwUmVxdWVzdBoaLmtlc3RyZWwudjEuTG9va3VwUmVzcG9uc2USSwoKV2l0aGRyYXdhbBIdLmtlc3RyZWwudjEuV2l0aGRyYXdhbFJlcXVlc3QaHi5rZXN0cmVsLnYxLldpdGhkcmF3YWxSZXNwb25zZRJOCgtXaXRoZHJhd2FscxIeLmtlc3RyZWwudjEuV2l0aGRyYXdhbHNSZXF1ZXN0Gh8ua2VzdHJlbC52MS5XaXRoZHJhd2Fsc1Jlc3BvbnNlEjkKBEZlZWQSFy5rZXN0cmVsLnYxLkZlZWRSZXF1ZXN0Ghgua2VzdHJlbC52MS5GZWVkUmVzcG9uc2USQgoHSGlzdG9yeRIaLmtlc3RyZWwudjEuSGlzdG9yeVJlcXVlc3QaGy5rZXN0cmVsLnYxLkhpc3RvcnlSZXNwb25zZRI/CgZBdHRlc3QSGS5rZXN0cmVsLnYxLkF0dGVzdFJlcXVlc3QaGi5rZXN0cmVsLnYxLkF0dGVzdFJlc3BvbnNlEjwKBVJhdGVzEhgua2VzdHJlbC52MS5SYXRlc1JlcXVlc3QaGS5rZXN0cmVsLnYxLlJhdGVzUmVzcG9uc2VCJ1olZ2l0aHViLmNvbS9rZXN0cmVsLWJyaWRnZS9rZXN0cmVsL2FwaWIGcHJvdG8z", [file_google_protobuf_timestamp]);
 
 /**
  * @generated from message kestrel.v1.SubmitRequest
@@ -338,6 +338,20 @@ export type StatusResponse = Message<"kestrel.v1.StatusResponse"> & {
    * @generated from field: uint64 reference_blocks = 39;
    */
   referenceBlocks: bigint;
+
+  /**
+   * The end of the newest block, for Feed and History.
+   *
+   * @generated from field: string cursor = 40;
+   */
+  cursor: string;
+
+  /**
+   * That of the newest block, as in a receipt. It is 0 until a restore, and rises with each that the replicas were told of.
+   *
+   * @generated from field: uint64 era = 41;
+   */
+  era: bigint;
 
   /**
    * Set while the escrow is too short to pay a confirmed epoch. Do not deposit then. The
@@ -791,6 +805,13 @@ export type ReplicaResponse = Message<"kestrel.v1.ReplicaResponse"> & {
    * @generated from field: uint64 known_rules = 70;
    */
   knownRules: bigint;
+
+  /**
+   * If its probes let none of its rounds count towards a tick, a sentence that says why.
+   *
+   * @generated from field: string cannot_tick = 80;
+   */
+  cannotTick: string;
 };
 
 /**
@@ -1883,6 +1904,13 @@ export type WithdrawalsResponse = Message<"kestrel.v1.WithdrawalsResponse"> & {
    * @generated from field: uint64 floor = 4;
    */
   floor: bigint;
+
+  /**
+   * As in FeedResponse.
+   *
+   * @generated from field: bool older_elsewhere = 5;
+   */
+  olderElsewhere: boolean;
 };
 
 /**
@@ -2094,6 +2122,114 @@ export const SaleSchema: GenMessage<Sale> = /*@__PURE__*/
   messageDesc(file_ledger, 45);
 
 /**
+ * @generated from message kestrel.v1.HistoryRequest
+ */
+export type HistoryRequest = Message<"kestrel.v1.HistoryRequest"> & {
+  /**
+   * Any cursor, or a bare height, as in FeedRequest. Empty checks nothing. One that is pruned fails with "out_of_range".
+   *
+   * @generated from field: string cursor = 1;
+   */
+  cursor: string;
+
+  /**
+   * The height whose cursor is wanted; 0 means the newest block.
+   *
+   * @generated from field: uint64 at = 2;
+   */
+  at: bigint;
+};
+
+/**
+ * Describes the message kestrel.v1.HistoryRequest.
+ * Use `create(HistoryRequestSchema)` to create a new message.
+ */
+export const HistoryRequestSchema: GenMessage<HistoryRequest> = /*@__PURE__*/
+  messageDesc(file_ledger, 46);
+
+/**
+ * @generated from message kestrel.v1.HistoryResponse
+ */
+export type HistoryResponse = Message<"kestrel.v1.HistoryResponse"> & {
+  /**
+   * @generated from field: uint64 height = 1;
+   */
+  height: bigint;
+
+  /**
+   * Left out if the request's block, and so every one before it, is still the ledger's.
+   *
+   * @generated from field: kestrel.v1.Undone undone = 2;
+   */
+  undone?: Undone | undefined;
+
+  /**
+   * The end of the block that was asked for, in the ledger as it is now. With undone, it is that of the newest block.
+   *
+   * @generated from field: string cursor = 3;
+   */
+  cursor: string;
+};
+
+/**
+ * Describes the message kestrel.v1.HistoryResponse.
+ * Use `create(HistoryResponseSchema)` to create a new message.
+ */
+export const HistoryResponseSchema: GenMessage<HistoryResponse> = /*@__PURE__*/
+  messageDesc(file_ledger, 47);
+
+/**
+ * Undone says that a cursor is of blocks that a restore has undone. It is also the detail of Feed's error.
+ *
+ * @generated from message kestrel.v1.Undone
+ */
+export type Undone = Message<"kestrel.v1.Undone"> & {
+  /**
+   * Where to go back to. Take back what you had from the events after it, and go on from it. It may lie
+   * below the last block that survived, and is "0" if the ledger cannot tell. The events between are then listed again.
+   *
+   * @generated from field: string back_to = 1;
+   */
+  backTo: string;
+
+  /**
+   * The height of that cursor.
+   *
+   * @generated from field: uint64 height = 2;
+   */
+  height: bigint;
+
+  /**
+   * The cursor names no history, as a bare height does not, and may be of either.
+   *
+   * @generated from field: bool doubtful = 3;
+   */
+  doubtful: boolean;
+};
+
+/**
+ * Describes the message kestrel.v1.Undone.
+ * Use `create(UndoneSchema)` to create a new message.
+ */
+export const UndoneSchema: GenMessage<Undone> = /*@__PURE__*/
+  messageDesc(file_ledger, 48);
+
+/**
+ * OlderElsewhere is a detail of Feed's "out_of_range", and means what FeedResponse's older_elsewhere does.
+ *
+ * @generated from message kestrel.v1.OlderElsewhere
+ */
+export type OlderElsewhere = Message<"kestrel.v1.OlderElsewhere"> & {
+};
+
+/**
+ * Describes the message kestrel.v1.OlderElsewhere.
+ * Use `create(OlderElsewhereSchema)` to create a new message.
+ */
+export const OlderElsewhereSchema: GenMessage<OlderElsewhere> = /*@__PURE__*/
+  messageDesc(file_ledger, 49);
+
+/**
  * @generated from message kestrel.v1.FeedRequest
  */
 export type FeedRequest = Message<"kestrel.v1.FeedRequest"> & {
@@ -2113,6 +2249,8 @@ export type FeedRequest = Message<"kestrel.v1.FeedRequest"> & {
    * Where to go on from: the cursor of an answer or of an event, or a block's height,
    * which stands for the end of that block. Empty is the answer's floor, or with
    * newest_first the newest block. A cursor below the floor fails with "out_of_range".
+   * One that a restore has undone fails for good, with "invalid_argument" and the detail Undone.
+   * Oldest first, so does a bare height that the undone blocks may have reached. History gives a height's cursor.
    *
    * @generated from field: string cursor = 3;
    */
@@ -2129,7 +2267,7 @@ export type FeedRequest = Message<"kestrel.v1.FeedRequest"> & {
  * Use `create(FeedRequestSchema)` to create a new message.
  */
 export const FeedRequestSchema: GenMessage<FeedRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 46);
+  messageDesc(file_ledger, 50);
 
 /**
  * @generated from message kestrel.v1.FeedResponse
@@ -2174,6 +2312,27 @@ export type FeedResponse = Message<"kestrel.v1.FeedResponse"> & {
    * @generated from field: bool custom_guest = 6;
    */
   customGuest: boolean;
+
+  /**
+   * As in StatusResponse.
+   *
+   * @generated from field: uint64 era = 7;
+   */
+  era: bigint;
+
+  /**
+   * Another replica keeps older blocks, or has not said what it keeps. A list that reaches the floor may then be cut short.
+   *
+   * @generated from field: bool older_elsewhere = 8;
+   */
+  olderElsewhere: boolean;
+
+  /**
+   * Oldest first, the same place as cursor, and the better one to store: see Event's resume. The clients return it as the cursor.
+   *
+   * @generated from field: string resume = 9;
+   */
+  resume: string;
 };
 
 /**
@@ -2181,10 +2340,10 @@ export type FeedResponse = Message<"kestrel.v1.FeedResponse"> & {
  * Use `create(FeedResponseSchema)` to create a new message.
  */
 export const FeedResponseSchema: GenMessage<FeedResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 47);
+  messageDesc(file_ledger, 51);
 
 /**
- * Event is something that touched an account. It is never taken back.
+ * Event is something that touched an account. Only a restore takes one back, and the cursors from it on are then refused.
  *
  * @generated from message kestrel.v1.Event
  */
@@ -2216,7 +2375,8 @@ export type Event = Message<"kestrel.v1.Event"> & {
   /**
    * What the event gave the account and took from it, on the ledger or in Kestrel, without fees
    * or what it staked. What needs a verdict is counted only once that is given, and accepts it.
-   * Credit what was received, and never the move's amount, which may be an overdraft.
+   * Never credit the move's amount, which may be an overdraft. Credit what was received, and only for an adjustment,
+   * or if the move is to the account from another and the event is not the payout of a withdrawal that was sold.
    *
    * @generated from field: uint64 received = 5;
    */
@@ -2246,6 +2406,14 @@ export type Event = Message<"kestrel.v1.Event"> & {
    * @generated from field: uint64 ledger_out = 9;
    */
   ledgerOut: bigint;
+
+  /**
+   * The cursor to store if you stop after this event. It always names its history, so it shows any restore.
+   * The event's own does that only after the first restore that the replicas were told of.
+   *
+   * @generated from field: string resume = 10;
+   */
+  resume: string;
 };
 
 /**
@@ -2253,7 +2421,7 @@ export type Event = Message<"kestrel.v1.Event"> & {
  * Use `create(EventSchema)` to create a new message.
  */
 export const EventSchema: GenMessage<Event> = /*@__PURE__*/
-  messageDesc(file_ledger, 48);
+  messageDesc(file_ledger, 52);
 
 /**
  * @generated from message kestrel.v1.VerdictResponse
@@ -2306,7 +2474,7 @@ export type VerdictResponse = Message<"kestrel.v1.VerdictResponse"> & {
  * Use `create(VerdictResponseSchema)` to create a new message.
  */
 export const VerdictResponseSchema: GenMessage<VerdictResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 49);
+  messageDesc(file_ledger, 53);
 
 /**
  * @generated from message kestrel.v1.AttestRequest
@@ -2354,7 +2522,7 @@ export type AttestRequest = Message<"kestrel.v1.AttestRequest"> & {
  * Use `create(AttestRequestSchema)` to create a new message.
  */
 export const AttestRequestSchema: GenMessage<AttestRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 50);
+  messageDesc(file_ledger, 54);
 
 /**
  * @generated from message kestrel.v1.AttestResponse
@@ -2379,7 +2547,7 @@ export type AttestResponse = Message<"kestrel.v1.AttestResponse"> & {
  * Use `create(AttestResponseSchema)` to create a new message.
  */
 export const AttestResponseSchema: GenMessage<AttestResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 51);
+  messageDesc(file_ledger, 55);
 
 /**
  * SignedReceipt can be checked with nothing but the chain's id. docs/api.md says how.
@@ -2426,7 +2594,7 @@ export type SignedReceipt = Message<"kestrel.v1.SignedReceipt"> & {
  * Use `create(SignedReceiptSchema)` to create a new message.
  */
 export const SignedReceiptSchema: GenMessage<SignedReceipt> = /*@__PURE__*/
-  messageDesc(file_ledger, 52);
+  messageDesc(file_ledger, 56);
 
 /**
  * @generated from message kestrel.v1.ReplicaSignature
@@ -2448,7 +2616,7 @@ export type ReplicaSignature = Message<"kestrel.v1.ReplicaSignature"> & {
  * Use `create(ReplicaSignatureSchema)` to create a new message.
  */
 export const ReplicaSignatureSchema: GenMessage<ReplicaSignature> = /*@__PURE__*/
-  messageDesc(file_ledger, 53);
+  messageDesc(file_ledger, 57);
 
 /**
  * Certificate is the authority's word that a key holds one of so many replicas' places.
@@ -2487,7 +2655,7 @@ export type Certificate = Message<"kestrel.v1.Certificate"> & {
  * Use `create(CertificateSchema)` to create a new message.
  */
 export const CertificateSchema: GenMessage<Certificate> = /*@__PURE__*/
-  messageDesc(file_ledger, 54);
+  messageDesc(file_ledger, 58);
 
 /**
  * BalanceProof is the 32 bytes of Kestrel's memory that hold a balance, and their 24 siblings up to the state's root.
@@ -2511,7 +2679,7 @@ export type BalanceProof = Message<"kestrel.v1.BalanceProof"> & {
  * Use `create(BalanceProofSchema)` to create a new message.
  */
 export const BalanceProofSchema: GenMessage<BalanceProof> = /*@__PURE__*/
-  messageDesc(file_ledger, 55);
+  messageDesc(file_ledger, 59);
 
 /**
  * @generated from message kestrel.v1.RatesRequest
@@ -2524,7 +2692,7 @@ export type RatesRequest = Message<"kestrel.v1.RatesRequest"> & {
  * Use `create(RatesRequestSchema)` to create a new message.
  */
 export const RatesRequestSchema: GenMessage<RatesRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 56);
+  messageDesc(file_ledger, 60);
 
 /**
  * Tips, in cents, that outbid what recent blocks left waiting. The leader states
@@ -2581,7 +2749,7 @@ export type RatesResponse = Message<"kestrel.v1.RatesResponse"> & {
  * Use `create(RatesResponseSchema)` to create a new message.
  */
 export const RatesResponseSchema: GenMessage<RatesResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 57);
+  messageDesc(file_ledger, 61);
 
 /**
  * Moment is a block and its time, which for a block to come is an estimate.
@@ -2605,7 +2773,7 @@ export type Moment = Message<"kestrel.v1.Moment"> & {
  * Use `create(MomentSchema)` to create a new message.
  */
 export const MomentSchema: GenMessage<Moment> = /*@__PURE__*/
-  messageDesc(file_ledger, 58);
+  messageDesc(file_ledger, 62);
 
 /**
  * @generated from enum kestrel.v1.Stage
@@ -2905,6 +3073,17 @@ export const Ledger: GenService<{
     methodKind: "unary";
     input: typeof FeedRequestSchema;
     output: typeof FeedResponseSchema;
+  },
+  /**
+   * History says whether a block that the caller has seen is still the ledger's. A restore from a backup or from old
+   * disks undoes blocks, and their heights are used again. So keep a cursor, and not a height, with whatever you store.
+   *
+   * @generated from rpc kestrel.v1.Ledger.History
+   */
+  history: {
+    methodKind: "unary";
+    input: typeof HistoryRequestSchema;
+    output: typeof HistoryResponseSchema;
   },
   /**
    * Attest signs a committed fact. The signatures of a majority of the replicas for one statement make a receipt.

@@ -7,10 +7,11 @@ import { epochStanding, IN_DOUBT, watcherCard } from './home.js';
 const TONES = { confirmed: 'good', standing: 'live', lost: 'plain', refuted: 'bad' };
 const FIRST_CLAIMS = 5;
 
-let finished; // the last game that was seen decided, which cannot change
+let finished; // the last game that was seen decided, which only a restore can change
 
 export async function epochPage({ ask, overview, alarms, argument: epoch, choices, width }) {
-  const key = `${overview.status?.chain} ${epoch}`;
+  if (!overview.status) finished = undefined; // The ledger may come back from old disks, in the same era.
+  const key = `${overview.status?.chain} ${overview.status?.era} ${epoch}`;
   const game = finished?.key === key ? finished.game : await ask('game', { epoch }).catch(error => {
     if (error.status !== 404) throw error;
   });

@@ -1,0 +1,52 @@
+// What a payment's name means. The cases in client/testdata/names.json hold this file and the Go client to one meaning.
+//
+// A name can stand for several references. Earlier releases hashed it as it was spelt, and the kestrel command
+// can replace a payment that Kestrel has rejected. Of the moves under all those references, the name means the newest.
+
+import { MAX_BATCH } from './batch.js';
+import type { Client } from './client.js';
+import type { CallOptions } from './failover.js';
+import { Stage, type Move } from './gen/ledger_pb.js';
+import { hashReference } from './move.js';
+
+/** A name's first try, and its replacements. */
+const MAX_TRIES = 4;
+
+/** Lists a reference and those of its replacements. */
+export function triesOf(sender: string, first: string): string[] {
+  const tries = [first];
+  while (tries.length < MAX_TRIES) tries.push(hashReference(sender, `\0follows ${tries.at(-1)}`));
+  return tries;
+}
+
+/** Lists the references under which a name may be saved. A new payment takes the first. */
+export function referencesOf(sender: string, name: string): string[] {
+  const given = hashReference(sender, name);
+  const spelt = (form: string) => (name.normalize(form) === name ? given : hashReference(sender, name.normalize(form)));
+  return [...new Set([spelt('NFC'), given, spelt('NFD'), ...triesOf(sender, spelt('NFC'))])];
+}
+
+const mayBeReplaced = ({ message, withdrawal }: Move) => message && !withdrawal?.sale && withdrawal?.stage !== Stage.PAID;
+
+/** Finds the move that each list of references means, if the ledger has one. */
+export async function findPayments(
+  ledger: Client['ledger'],
+  sender: string,
+  lists: string[][],
+  options: CallOptions,
+): Promise<(Move | undefined)[]> {
+  const newest: (Move | undefined)[] = lists.map(() => undefined);
+  const wanted = lists.flatMap((references, place) => references.map((reference) => ({ reference, place })));
+  while (wanted.length > 0) {
+    const asked = wanted.splice(0, MAX_BATCH);
+    const { moves } = await ledger.lookup({ sender, references: asked.map(({ reference }) => reference) }, options);
+    for (const { reference, place } of asked) {
+      const move = moves.find((m) => m.reference === reference);
+      if (!move) continue;
+      if (move.saved!.height > (newest[place]?.saved!.height ?? 0n)) newest[place] = move;
+      // Earlier releases named a replacement after the move that it replaces.
+      if (mayBeReplaced(move)) wanted.push({ reference: hashReference(sender, `\0replaces ${move.id}`), place });
+    }
+  }
+  return newest;
+}
