@@ -201,3 +201,22 @@ func TestTheWalletNamesAPortalAndGoesOnAfterIt(t *testing.T) { // bug 2059
 	b.see(`On the ledger\s+\$999,997\.99`)
 	b.lacks("does not answer")
 }
+
+func TestTheWalletAsksBeforeItRepeatsARefusedMoveThatWasMadeAfterAll(t *testing.T) { // bug 2150
+	term, b := openWallet(t)
+	shop := term.newAccount("shop")
+	b.loadTreasury(term)
+	// The page is told no_funds, and whoever saw the move sends it later.
+	b.holds(`(window.fetch = (real => async (url, init) => {
+		if (!url.endsWith('/Submit')) return real(url, init)
+		window.sendCopy = () => real(url, {...init, signal: undefined})
+		return new Response('\x0a\x08no_funds', {headers: {'content-type': 'application/proto'}}) })(window.fetch), true)`)
+	b.fill("pay", "7", shop)
+	b.sign("Pay $7.00")
+	b.see(`Payment of \$7\.00\s+refused`, "cannot make it twice")
+	b.holds("!!sendCopy()")
+	b.see(`Payment of \$7\.00\s+done`)
+	b.fill("pay", "7", shop)
+	b.see("made after all")
+	b.holds(deadButton)
+}

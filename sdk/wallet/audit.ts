@@ -2,7 +2,8 @@
 //
 // Each is looked up once after the page has taken a cursor. It then stands for as long as that cursor does.
 
-import { Order, Pruned, type Client } from '../src/index.js';
+import { Pruned, type Client } from '../src/index.js';
+import { findSaved } from './outbox.js';
 import { idOf, outcomeOf, type Entry, type Store } from './store.js';
 
 export class Audit {
@@ -43,9 +44,8 @@ export class Audit {
   }
 
   async #lookUp(entry: Entry, height: bigint): Promise<Partial<Entry> | undefined> {
-    const saved = await this.client.recall(new Order(entry.order)).catch(unlessPruned);
-    if (saved)
-      return saved.height === entry.height && saved.id === idOf(entry) ? undefined : { state: 'saved', id: saved.id, height: saved.height };
+    const saved = await findSaved(this.client, entry).catch(unlessPruned);
+    if (saved) return saved.height === entry.height && saved.id === idOf(entry) ? undefined : saved;
     if (saved === null || (entry.state === 'expired' && height >= entry.order.expiry)) return undefined;
     if (dateOf(entry) <= (await this.#oldestRemembered())) return undefined; // It was forgotten meanwhile.
     return { state: 'refused', refusal: 'undone', unsold: undefined, id: undefined, height: undefined };

@@ -21,7 +21,7 @@ import { History } from './history.js';
 import { askForKey, askToKeepStorage, offerCopies } from './keys.js';
 import { showNotices } from './notices.js';
 import { Outbox, type Request } from './outbox.js';
-import { DOUBLE_CLICK_MS, element, on, repeat } from './page.js';
+import { DOUBLE_CLICK_MS, element, on, reload, repeat } from './page.js';
 import type { Standing } from './preview.js';
 import { mayRetry, Store, type Entry } from './store.js';
 import { blockMs, sentence } from './words.js';
@@ -149,7 +149,7 @@ class Wallet {
     on('really-forget', 'click', 'settings-failure', async () => {
       await this.store.set('key', (stored) => (stored?.secret === this.key.export() ? undefined : stored));
       this.#tabs.postMessage('forgotten');
-      location.reload();
+      reload();
     });
     this.#tabs.onmessage = () => void this.#followKey();
   }
@@ -196,7 +196,7 @@ class Wallet {
   // Another tab may have saved the key's file, or forgotten the key.
   async #followKey() {
     const stored = await this.store.get('key');
-    if (stored?.secret !== this.key.export()) location.reload();
+    if (stored?.secret !== this.key.export()) reload();
     element('unsaved').hidden = Boolean(stored?.backedUp);
   }
 

@@ -21,6 +21,14 @@ export function on(id: string, type: string, complaints: string, handle: (event:
   });
 }
 
+let reloading = false;
+
+/** Reloads the page once, however often it is called. Each further request would begin the load again. */
+export function reload() {
+  if (!reloading) location.reload();
+  reloading = true;
+}
+
 /** Calls `work` again and again, with a rest after each call. A hidden tab asks seldom. */
 export async function repeat(restMs: () => number, work: () => Promise<unknown>) {
   for (;;) {

@@ -163,5 +163,8 @@ function warnings(move: Payment, known: Known): string[] {
       'You have signed the same move already, and it could still be made. Signing another could pay twice.',
     equal.some((e) => e.state === 'saved' && e.tab !== THIS_TAB && e.time > performance.timeOrigin) &&
       'Another tab has made the same move since this one was opened. Signing another would pay twice.',
+    equal[0]?.state === 'saved' &&
+      (equal[0].refusal || equal[0].unsold) &&
+      'The last such move was said to have failed, but was made after all. Signing another would pay twice.',
   ].filter(isText);
 }
