@@ -180,7 +180,8 @@ export type BookResponse = Message<"kestrel.v1.BookResponse"> & {
   key: string;
 
   /**
-   * The last block that it has executed.
+   * The last block that it has executed. It is 0 if it has none that the ledger vouches for,
+   * as after a restore. Its balance and its exposure are then not known.
    *
    * @generated from field: uint64 height = 3;
    */
