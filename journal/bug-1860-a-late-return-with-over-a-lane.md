@@ -1,4 +1,4 @@
-# Bug 1860: a validator that returns just before a block, owing over a lane, takes a tick more (open)
+# Bug 1860: a validator that returns just before a block, owing over a lane, takes a tick more
 
 **How it showed.** At `5104c8c7` the flood at a quarter of the time, with seed 6321, broke `slow_move` in one of three runs on a quiet machine. That was in block 206, for nodes of height 18. We did not have its record.
 
@@ -36,7 +36,11 @@ So by our reasoning, which no model has checked, such a return uses one tick mor
 | Do so only if a move that stays behind has been due for two ticks | It is narrower, but the leader must then know each move's age. |
 | Have the checker spare a tick after a return whose lane is one short of full, within the absence budget | That weakens the rule, and needs a second reader. |
 
-None is built. The checker and the scenario are unchanged, so `flood` can fail in this way again.
+**The fix** is the first, which the design review chose: a block is a tick only if it takes the leader's whole queue. Otherwise it fills its lane. That only withholds ticks, so it helps no lie, and the bound already counts every block that liars can fill.
+The checker and the scenario are unchanged, and the test has lost its mark.
+
+**What the fix costs.** The largest games take up to one block more for each lane of their moves, which is at most 40. `TestARoundClosesOnlyOnceItsMovesFitOneLaneAndATickLeavesNoneBehind` asserted the old behaviour, and now follows the queue to its end.
+`TestEachRuleIsNeeded` takes each rule out of the simulation, and wants a late move. Without debt, and with three sound paths, none is late any more: the moves fill lanes, which are no ticks. That case now has one sound path, on which a move waits 30 ticks.
 
 **This is not [the slow move of seed 4](long-suite-by-the-real-clock.md).** There one move was due, and the validator had not been away.
 A spread censor had begun one block earlier. It holds answers back until the drill has seen the next tick, but only that one block is noted as imposed.

@@ -120,6 +120,12 @@ active proctype lead() {
 	do
 	:: d_step { era && !out && call <= height -> out = 1; sent[era] = sent[era] | 1 << call; hold(leader, era, call) }
 	:: d_step { out && REPORTED(0) + REPORTED(1) + REPORTED(2) >= 2 -> heard = call; closed = 1; h = (heard + 1 > height -> heard + 1 : height); open(h) }
+	/* It gives up a call whose rounds are void. Here it may do so at any time. */
+#ifdef WITHOUT_CLOSING
+	:: d_step { out && height > call -> heard = call; closed = 1; open(height) }
+#else
+	:: d_step { out && height > call -> open(height) }
+#endif
 	:: atomic { era && height < LAST -> height++;
 		if
 		:: !LISTED(height - 1) || !(queue & (HONEST | LIAR))

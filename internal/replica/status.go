@@ -31,6 +31,11 @@ func (r *Replica) Replica(context.Context, *api.ReplicaRequest) (*api.ReplicaRes
 	for _, c := range status.Roster {
 		answer.Holders = append(answer.Holders, &api.Holder{Replica: uint64(c.Place), Generation: c.Generation, Key: c.Key.String()})
 	}
+	if probes := r.seats.Probes; probes != nil {
+		if halt := probes.Verdict().Halt(); halt != nil {
+			answer.CannotTick = halt.Error()
+		}
+	}
 	if err := r.intake.Ready(); err != nil {
 		answer.Serving, answer.Why = false, err.Error()
 	}

@@ -158,7 +158,7 @@ func (a *Chain) Apply(at consensus.Position, data []byte) error {
 		return fmt.Errorf("applying block %d: %w", proposed.Height, err)
 	}
 	a.Head.Set(LastBlock{Height: b.Height, AppliedAt: time.Now(), FromLog: true, Rates: going})
-	a.Withheld.Store(withheldAfter(b, a.Withheld.Load()))
+	a.Look(func(l *ledger.Ledger) { a.Withheld.Store(withheldAfter(l.Constants(), b, a.Withheld.Load())) })
 	a.Absent.Store(new(absentIn(b)))
 	if a.OnApply != nil {
 		a.OnApply(b, time.Since(start))
@@ -301,16 +301,19 @@ func (a *Chain) RecallRates(entry []byte) {
 	a.Head.Set(head)
 }
 
-// withheldAfter counts the blocks since the last tick that could have been one. A block
-// with game moves may have had a full lane, which is an ordinary part of a dispute.
-func withheldAfter(b *chain.Block, before uint64) uint64 {
+// withheldAfter counts the blocks since the last tick that could have been one. One whose lane is full could not.
+func withheldAfter(c chain.Constants, b *chain.Block, before uint64) uint64 {
 	if b.Tick {
 		return 0
 	}
+	var moves, bytes uint64
 	for _, e := range b.Entries {
-		if e.Move.Kind().Game() {
-			return before
+		if k := e.Move.Kind(); k.Game() && !k.Leaders() && !k.Amending() {
+			moves, bytes = moves+1, bytes+uint64(chain.Size(e.Move))
 		}
+	}
+	if c.LaneFull(moves, bytes) {
+		return before
 	}
 	return before + 1
 }

@@ -134,7 +134,11 @@ func (f View) awaitingPayout(e ledger.Epoch, page uint32) Outlook {
 	case e.ConfirmedAt > 0 && next <= e.ConfirmedAt+usualPayoutBlocks:
 		o.Expected, o.Why = next, fmt.Sprintf("Epoch %d is confirmed, and the payouts are being sent.", e.Number)
 	case e.ConfirmedAt > 0:
-		o.Expected, o.Why = 0, fmt.Sprintf("Epoch %d is confirmed, but no validator has paid page %d. Anyone can, with: kestrel pay-page %[1]d %[2]d", e.Number, page)
+		cause := "no validator has paid"
+		if f.withheld >= usualPayoutBlocks {
+			cause = "the replicas cannot be sure that they hear the validators, and have not been sent"
+		}
+		o.Expected, o.Why = 0, fmt.Sprintf("Epoch %d is confirmed, but %s page %d. Anyone can pay it, with: kestrel pay-page %[1]d %[3]d", e.Number, cause, page)
 	case min(f.withheld, waited) >= usualWithheld:
 		o.Expected, o.Why = 0, f.whyTicksStopped(e)
 	case f.claims == 0 && (next > e.ClosedAt+c.AbsenceBudget+c.CensorshipBudget || o.Expected > o.Latest):

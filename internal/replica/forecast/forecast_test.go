@@ -143,3 +143,13 @@ func TestAWithdrawalYetToBeMadeIsPromisedNoTimeWhileAStateIsAwaited(t *testing.T
 		}
 	}
 }
+
+func TestValidatorsAreNotBlamedForAPageWhileTheyMayBeUnheard(t *testing.T) { // bug 2055
+	e := ledger.Epoch{Number: 1, OpenedAt: 1, ClosedAt: 1800, ConfirmedAt: 1801}
+	for withheld, cause := range map[uint64]string{0: "no validator has paid", 12: "replicas cannot be sure"} {
+		now := View{constants: chain.Reference(), Head: chain.Header{Height: 1813}, last: e, withheld: withheld}
+		if o := now.Outlook(e, 1, 0); !o.Delayed() || !strings.Contains(o.Why, cause) || !strings.Contains(o.Why, "pay-page 1 0") {
+			t.Errorf("with %d ticks withheld: %+v", withheld, o)
+		}
+	}
+}

@@ -122,5 +122,6 @@ func (h *Hearer) follow(c *Call) {
 	h.Peers.Keep(h.pool.flooded())
 	h.relistEndorsements()
 	h.clock.newCall()
+	h.round.newCall()
 	h.beginRound()
 }

@@ -99,7 +99,8 @@ type Sweep struct {
 	// Jammed says that bytes which nobody asked for have filled the link; see Gauge. Blind adds that the probes cannot show whether that lost packets.
 	Jammed, Blind bool
 	Refused       bool // Some call was turned away.
-	Shut          bool // A firewall has no room for a new connection.
+	Shut          bool // No seat can connect: a firewall has no room, or the replica has yet to learn who the seats are.
+	JustOpened    bool // The replica has admitted seats for less than Timing.Redial, so one that runs may have yet to call.
 }
 
 // Swept ends a sweep.

@@ -88,10 +88,10 @@ type Entry struct {
 	Playing chain.Key
 }
 
-// Cut takes the moves for the next block off the queue. A tick stops short of a full lane. Blocks never wait for a round.
+// Cut takes the moves for the next block off the queue. A tick leaves none behind. Blocks never wait for a round.
 func (h *Hearer) Cut() Lane {
 	l := h.lead
-	lane := Lane{Tick: l.mayTick(), Present: h.cutPresence(), Restored: h.Restored || l.restore == restoreUnsaid}
+	lane := Lane{Tick: l.mayTick() && h.queueFits(), Present: h.cutPresence(), Restored: h.Restored || l.restore == restoreUnsaid}
 	if l.answered {
 		lane.Endorsements = maps.Clone(h.endorsements)
 	}
@@ -105,6 +105,9 @@ func (h *Hearer) Cut() Lane {
 }
 
 func (l *lead) mayTick() bool { return l.closed && l.heard+1 >= l.ticked && !l.refused }
+
+// queueFits reports whether one block can take the whole queue, and not fill its lane.
+func (h *Hearer) queueFits() bool { return h.laneHolds(h.lead.queue, true) == len(h.lead.queue) }
 
 // laneHolds is how many moves from the front of a queue one block can take, with or without room to spare. Of equal claims it can take only one.
 func (h *Hearer) laneHolds(queue []*pooled, spare bool) int {
@@ -183,7 +186,10 @@ func (h *Hearer) leadOn() {
 	if l.state == awaitingReports && h.mayClose() {
 		l.close()
 	}
-	if l.state == awaitingBlock && !l.building && (!l.closed || l.next.Height > l.heard) {
+	switch {
+	case l.building:
+	case l.state == awaitingBlock && (!l.closed || l.next.Height > l.heard),
+		l.state == awaitingReports && l.next.Height > l.open.Height && h.mayGiveUp():
 		h.makeCall()
 	}
 }
@@ -225,7 +231,15 @@ func (h *Hearer) mayClose() bool {
 		l.movedAt = h.now
 		return false
 	}
-	return h.holdsReports() && h.laneHolds(l.queue, true) == len(l.queue)
+	return h.holdsReports() && h.queueFits()
+}
+
+// mayGiveUp reports whether void rounds leave the open call with no majority. A later call may then take its place, so that the
+// seats are asked for claims and pages that have fallen due since. No round has closed, so that allows no tick.
+func (h *Hearer) mayGiveUp() bool {
+	void := func(s signer) bool { return s.report.Call == h.lead.open && s.report.Void }
+	return slices.ContainsFunc(h.signers, void) && h.queueFits() &&
+		!h.majority(func(s *signer) bool { return !s.report.Void && h.now-s.reportedAt < h.Timing.Patience })
 }
 
 func (h *Hearer) holdsReports() bool {

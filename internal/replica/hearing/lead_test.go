@@ -115,18 +115,26 @@ func TestARoundClosesOnlyOnAMajoritysReportsWhoseMovesTheLeaderHolds(t *testing.
 	}
 }
 
-func TestARoundClosesOnlyOnceItsMovesFitOneLaneAndATickStopsShortOfFillingIt(t *testing.T) {
+func TestARoundClosesOnlyOnceItsMovesFitOneLaneAndATickLeavesNoneBehind(t *testing.T) {
 	moves := seals(900)
 	b := leading(t, listOf(moves...))
 	b.fromPeer(moves[:400]...)
-	b.closeRound()
-	first := b.block(listOf(moves...))
-	b.fromPeer(moves[400:]...)
-	second := b.Cut()
-	if first.Tick || len(first.Entries) != 215 || !second.Tick || len(second.Entries) != 214 {
-		t.Fatalf("the blocks have %d and %d moves, and their ticks are %v and %v", len(first.Entries), len(second.Entries), first.Tick, second.Tick)
+	if b.closeRound(); b.lead.closed {
+		t.Fatal("the round has closed on more than a lane")
 	}
-	for i, e := range slices.Concat(first.Entries, second.Entries)[:400] {
+	first := b.block(listOf(moves[215:]...))
+	b.fromPeer(moves[400:]...)
+	if first.Tick || len(first.Entries) != 215 || !b.lead.closed {
+		t.Fatalf("the first block has %d moves, its tick is %v, and the round has closed: %v", len(first.Entries), first.Tick, b.lead.closed)
+	}
+	entries := first.Entries
+	for _, want := range []int{215, 215, 215, 40} {
+		lane := b.Cut()
+		if entries = append(entries, lane.Entries...); len(lane.Entries) != want || lane.Tick != (len(entries) == len(moves)) {
+			t.Fatalf("a block has %d moves, want %d, and its tick is %v", len(lane.Entries), want, lane.Tick)
+		}
+	}
+	for i, e := range entries {
 		if chain.NameOf(e.Move) != chain.NameOf(moves[i]) {
 			t.Fatalf("move %d is not the oldest", i)
 		}

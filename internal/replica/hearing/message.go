@@ -12,7 +12,7 @@ import (
 // Each message ends in sections, which a reader skips if it does not know them.
 
 // These are in a report.
-const sectionPresent, sectionRestore = 1, 2
+const sectionPresent, sectionRestore, sectionVoid = 1, 2, 3
 
 // Term is one spell of one leader.
 type Term struct {
@@ -43,6 +43,7 @@ type Report struct {
 
 	Present []Fingerprint // These seats are connected to it; see presence.go.
 	Restore Restore
+	Void    bool // It has had to hold its round on this call again, and is not done.
 }
 
 // Move is a right answer or an endorsement on its way between replicas.
@@ -106,13 +107,16 @@ func (p Report) Encode() []byte {
 	if p.Restore != noRestore {
 		w.Section(sectionRestore, func(w *wire.Writer) { w.U8(uint8(p.Restore)) })
 	}
+	if p.Void {
+		w.Section(sectionVoid, func(w *wire.Writer) { w.Bool(true) })
+	}
 	return w
 }
 
 // DecodeReport reads a report.
 func DecodeReport(data []byte) (Report, error) {
 	r := wire.NewReader(data)
-	p := Report{readCallID(r), r.Bool(), time.Duration(r.U64()), r.Bool(), r.Bytes(), nil, noRestore}
+	p := Report{readCallID(r), r.Bool(), time.Duration(r.U64()), r.Bool(), r.Bytes(), nil, noRestore, false}
 	if p.Held < 0 {
 		r.Fail()
 	}
@@ -121,6 +125,7 @@ func DecodeReport(data []byte) (Report, error) {
 			p.Present = wire.ReadList(r, 8, func(r *wire.Reader) Fingerprint { return Fingerprint(r.U64()) })
 		},
 		sectionRestore: func(r *wire.Reader) { p.Restore = Restore(r.U8()) },
+		sectionVoid:    func(r *wire.Reader) { p.Void = r.Bool() },
 	})
 	return p, finish(r, "report")
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 )
 
 // comeBack has a validator that owes some moves connect so long before a block, and give each answer in the next sweep.
@@ -54,15 +53,10 @@ func comeBack(t *testing.T, owed int, before time.Duration) (lanes []int, ticks 
 
 // This is what the checker's slow_move asks. A round ends 750 ms before its block.
 func TestAValidatorThatComesBackHasAllItsMovesInByTheNextTick(t *testing.T) {
-	bug := known.Bug(t, 1860)
 	for _, owed := range []int{500, 1741, 2247, 3184} {
 		for before := 40 * ms; before < 2*time.Second; before += 320 * ms {
-			fail := t.Errorf
-			if owed >= int(reference.LaneMoves) && before < 750*ms {
-				fail = bug.Errorf
-			}
 			if lanes, ticks := comeBack(t, owed, before); ticks > 1 {
-				fail("%d moves, from %v before a block, came in lanes of %v, and took %d more ticks", owed, before, lanes, ticks)
+				t.Errorf("%d moves, from %v before a block, came in lanes of %v, and took %d more ticks", owed, before, lanes, ticks)
 			}
 		}
 	}

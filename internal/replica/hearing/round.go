@@ -41,9 +41,17 @@ type round struct {
 	supplied map[parts.ID]bool // Seats have given these parts in it.
 
 	// These outlast a round.
+	void       bool          // A round on the followed call has ended without its proof, and none with it.
 	doubtLeft  time.Duration // A round that begins within this time needs everyCaller.
 	callsUntil int           // Until the round of this number, a seat that is not connected may be calling in vain.
 	reportedAt time.Duration
+}
+
+// newCall comes before the call's first round. One that it cuts short does not count as time for a seat to call again.
+func (r *round) newCall() {
+	if r.void = false; r.state == listening && r.number < r.callsUntil {
+		r.callsUntil++
+	}
 }
 
 // beginRound follows each new call, and each round that ended without its proof.
@@ -74,9 +82,10 @@ func (h *Hearer) runRound(s Sweep, seats []*Seat) {
 	if !h.proved(seats) {
 		h.floodLateClaims()
 		h.beginRound()
+		r.void = true
 		return
 	}
-	r.state, r.named = done, h.inTime()
+	r.state, r.named, r.void = done, h.inTime(), false
 	for _, seat := range seats {
 		seat.noteMissed(r.number)
 	}
@@ -96,7 +105,7 @@ func (r *round) weigh(s Sweep) {
 	switch {
 	case s.Shut || s.Pace == 0 && !s.RollCall:
 		r.needs = impossible
-	case s.RollCall:
+	case s.RollCall || s.JustOpened:
 		r.needs = max(r.needs, everySeat)
 	case r.doubtLeft > 0:
 		r.needs = max(r.needs, everyCaller)
@@ -138,7 +147,7 @@ func (h *Hearer) mostDebt() time.Duration {
 func (h *Hearer) report(seats []*Seat) {
 	r := &h.round
 	// Reports themselves hold a link for microseconds. That must not make each differ from the last, or the links would flood them all.
-	report := Report{Call: h.followed(), Leads: h.lead != nil, Held: h.clock.held.Truncate(time.Millisecond), Done: r.state == done, Pool: r.named}
+	report := Report{Call: h.followed(), Leads: h.lead != nil, Held: h.clock.held.Truncate(time.Millisecond), Done: r.state == done, Pool: r.named, Void: r.void}
 	if last := h.signerOf(h.Own).report; last.Done == report.Done && h.now-r.reportedAt < h.Timing.Report {
 		return
 	}

@@ -34,6 +34,8 @@ type Timing struct {
 	Report time.Duration
 	// Patience is how long a leader may be silent, or go unheard: 4 s.
 	Patience time.Duration
+	// Redial is how long a seat may take to call a replica that has begun to admit it: 6 s.
+	Redial time.Duration
 }
 
 // TimingOf scales the times to a chain's blocks. The floors leave a chain with very quick blocks time for its round trips.
@@ -47,6 +49,7 @@ func TimingOf(c chain.Constants) Timing {
 		LeastDebt: block / time.Duration(max(c.LaneMoves-1, 1)),
 		Report:    min(max(block/20, 25*time.Millisecond), 100*time.Millisecond),
 		Patience:  max(2*block, leastPatience),
+		Redial:    min(3*block, doubtLasts),
 	}
 }
 

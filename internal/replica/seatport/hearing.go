@@ -26,6 +26,7 @@ func (l *loop) sweep(now time.Time) {
 	l.swept, l.answerBytes, l.sentBytes = now, 0, 0
 	if v := l.told.Load(); v != l.view {
 		l.show(v)
+		l.noteOpening(now)
 		l.hearer.TakeHead(v.Signed.Signer.Key, v.Term, v.Settlement)
 	}
 	refused := l.refused
@@ -55,6 +56,16 @@ func (l *loop) sweep(now time.Time) {
 	l.Counts.SweepTime.Add(int64(time.Since(now)))
 }
 
+// noteOpening looks for the first live head, since only that shows whom to admit. At block 0 no seat has had a game to come back to.
+func (l *loop) noteOpening(now time.Time) {
+	if !l.calledBy.IsZero() || !l.view.Serving {
+		return
+	}
+	if l.calledBy = now; l.view.Height > 0 {
+		l.calledBy = now.Add(l.hearer.Timing.Redial)
+	}
+}
+
 // watchLink gathers what may show that an honest answer was kept out: the probes, the interface's counter and the firewall's table.
 func (l *loop) watchLink(now time.Time, gap time.Duration) hearing.Sweep {
 	flooded := l.Links.Received() + l.Links.Fetched()
@@ -68,7 +79,7 @@ func (l *loop) watchLink(now time.Time, gap time.Duration) hearing.Sweep {
 		}
 	}
 	l.recheckTracking(now)
-	s.Shut = l.Counts.TableFull.Load()
+	s.Shut, s.JustOpened = l.Counts.TableFull.Load() || l.calledBy.IsZero(), now.Before(l.calledBy)
 	if l.Received != nil && l.hearer.Jammed(&l.gauge, s, l.Received) {
 		s.Jammed, s.Blind = true, l.Probes == nil || l.Probes.Blind()
 		l.Counts.Jams.Add(1)

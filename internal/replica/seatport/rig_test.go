@@ -142,8 +142,12 @@ func newRigOf(t *testing.T, replicas int, blockTime time.Duration, configure fun
 	return r
 }
 
-// startRig has the first replica lead.
+// startRig founds a chain, and has the first replica lead.
 func startRig(t testing.TB, replicas int, blockTime time.Duration, configure func(*Config), listen func(port int) (net.Listener, error)) *rig {
+	return startRigAt(t, 0, replicas, blockTime, configure, listen)
+}
+
+func startRigAt(t testing.TB, height uint64, replicas int, blockTime time.Duration, configure func(*Config), listen func(port int) (net.Listener, error)) *rig {
 	constants, log := chain.Reference(), slog.New(slog.DiscardHandler)
 	constants.BlockTime = chain.Duration(blockTime)
 	_, credentials, err := place.Found(replicas)
@@ -166,7 +170,7 @@ func startRig(t testing.TB, replicas int, blockTime time.Duration, configure fun
 			},
 		}))
 	}
-	r.view.Roster = roster
+	r.view.Roster, r.view.Height = roster, height
 	var serving sync.WaitGroup
 	t.Cleanup(serving.Wait)
 	for i, own := range credentials {

@@ -45,7 +45,7 @@ type Advice struct {
 	Others []Condition `json:"others"`
 }
 
-// Condition is how one replica stands. It is sound if it serves, has stored a
+// Condition is how one replica stands. It is sound if it serves, can count towards a tick, has stored a
 // block that is newer than the first survey, and holds the recorded states and every block from its floor on.
 type Condition struct {
 	Replica uint64 `json:"replica"`
@@ -69,7 +69,11 @@ func Advise(ctx context.Context, ledger *client.Client, stop Stop) (Advice, erro
 	deadline := time.Now().Add(callPatience + patientBlocks*time.Duration(answers[0].BlockTimeMs)*time.Millisecond)
 	behind := func(a *api.ReplicaResponse) bool { return a.Id != stop.Replica && a.Serving && a.Height <= newest }
 	// A replica that has just restarted may serve a moment before all the others have dialled it again.
-	unsettled := func() bool { return slices.ContainsFunc(answers, behind) || len(stop.brokenLinks(answers)) > 0 }
+	// Its probes need that moment too.
+	deaf := func(a *api.ReplicaResponse) bool { return a.Id != stop.Replica && a.Serving && a.CannotTick != "" }
+	unsettled := func() bool {
+		return slices.ContainsFunc(answers, behind) || slices.ContainsFunc(answers, deaf) || len(stop.brokenLinks(answers)) > 0
+	}
 	for unsettled() && time.Now().Before(deadline) && wait.For(ctx, pollTime) {
 		answers, _ = survey(ctx, ledger)
 	}
@@ -130,6 +134,10 @@ func (stop Stop) judge(answers []*api.ReplicaResponse, newest uint64) (Advice, e
 			continue
 		}
 		c := conditionOf(number, byNumber[number], newest)
+		// Stopping a replica that counts towards no tick costs none. Otherwise a bad setting could never be taken back.
+		if why := byNumber[number].GetCannotTick(); c.Sound && why != "" && byNumber[stop.Replica].GetCannotTick() == "" {
+			c.Sound, c.Why = false, "can count towards no tick: "+why
+		}
 		advice.Others = append(advice.Others, c)
 		switch {
 		case slices.Contains(stop.Despite, number): // It is not counted even if it looks sound.
