@@ -199,3 +199,24 @@ func TestAnAmendmentKeepsTheBoundThatFewerReplicasNeed(t *testing.T) { // bug 18
 		}
 	}
 }
+
+func TestAGuestThatTakesDataForACallFailsItsTrial(t *testing.T) { // bug 2101
+	needs.Program(t, "riscv64-unknown-elf-gcc")
+	source, err := os.ReadFile("../guest/guesttest/testdata/faulty.c")
+	if err != nil {
+		t.Fatal(err)
+	}
+	file := filepath.Join(t.TempDir(), "pay.elf")
+	gcc := exec.Command("riscv64-unknown-elf-gcc", "-march=rv64im", "-mabi=lp64", "-mno-relax", "-O2", "-ffreestanding", "-nostdlib", "-DCONTRACT=1", "-o", file, "-xc", "-")
+	gcc.Stdin = strings.NewReader(strings.Replace(string(source), "status = call(m);", "status = move(&balances[m->from], &balances[m->to], m->amount);", 1))
+	if out, err := gcc.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	elf, err := os.ReadFile(file)
+	if err := errors.Join(err, bare.TryGuestFor(chain.Reference(), elf)); err != nil {
+		t.Fatalf("with no data in calls: %v", err)
+	}
+	if _, err := found(t, chain.ReferenceContinuous(), elf, true); !errors.Is(err, bare.ErrObeysData) {
+		t.Errorf("founding says %v", err)
+	}
+}

@@ -13,6 +13,8 @@
 **Fix.** The ledger remembers the block that raised the fee, for a move's lifetime. It refuses as `fee_raised` a move that is not free and names an earlier block, and a sale that was quoted at one.
 Blocks hold no conditions, so this needs no edition. A payment that 3fddd8af had printed before a switch was refused after the upgrade, and without the upgrade it was saved.
 
+**TypeScript and the page.** An order stores the fee under which it was prepared, and keeps its old block once that has risen. `sendOnce`, `send` and `payout` renew nothing under a higher fee, and the page stores no move whose fee has risen since it was shown (`sdk/test/orders.test.js`, `sdk/test/wallet.test.js`; both use stand-ins for the ledger).
+
 Row M7 signs by hand and names no block, so it still pays the new fee, and exits 1. Nothing in such an envelope says when it was signed.
 
 **Cost.** A snapshot has a new section for one lifetime after a rise, which an earlier release cannot read. A rise that only an earlier release's snapshot covers is not known.

@@ -9,4 +9,4 @@ Joining the earlier date would have been simpler, but a cent that was unbonded i
 
 **Cost.** A snapshot has a new section while an account has two sums. The account shows their total, and the later date. Older editions keep the old rule until they are amended, since their blocks must replay.
 
-**Test.** `TestOnlyAnUnstakeMovesTheDateOfWhatIsUnbonding`. The script now exits 0.
+**Test.** `TestOnlyAnUnstakeMovesTheDateOfWhatIsUnbonding`. The script now exits 0, and so does `defender-unbonds.sh`, in which a stipend's cents were what was left.

@@ -118,8 +118,12 @@ func (c *amendProposeCmd) Run(ctx context.Context) error {
 			return fmt.Errorf("amendment %d is pending, and this one would drop it. kestrel status shows it. Wait until it is in force, or add --replace", p.Serial-1)
 		}
 		unchanged := p.Terms.Hash()
+		window := p.Terms.Constants.Window
 		if err := c.change(p.Terms); err != nil {
 			return err
+		}
+		if next := p.Terms.Constants; next.Window < window && next.RecordEpochs > 0 {
+			p.Terms = p.Terms.Upgraded() // In older editions, closes could then stop for the old window.
 		}
 		if err := c.install(ctx, ledger, p); err != nil {
 			return err

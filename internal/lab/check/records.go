@@ -82,6 +82,9 @@ func (m *model) oldTermsPaid() bool { return m.beginsTerms() && m.paid() == m.op
 func (m *model) endRecords() {
 	if m.recording != m.recorded && m.RecordEpochs > 0 {
 		m.keptUntil = m.ticks + max(m.Window, m.played().Window)
+		if m.Rules >= thirdEdition && m.recording == m.open.epoch-1 {
+			m.keptUntil = m.ticks + m.Window
+		}
 	}
 	m.recorded = m.recording
 	if m.RecordEpochs == 0 || m.target != m.recorded {

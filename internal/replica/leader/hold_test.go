@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest/guesttest"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/lab/replicatest"
+	"github.com/kestrel-bridge/kestrel/internal/replica/pool"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 	"github.com/kestrel-bridge/kestrel/internal/vm/image"
@@ -28,7 +29,7 @@ func newHeld(t *testing.T, first []byte) held {
 	c := chain.Reference()
 	c.TraceBits, c.Window, c.CensorshipBudget, c.AbsenceBudget, c.UnbondBlocks = 20, 20, 0, 0, notice
 	c = chain.Continuous.Fill(c)
-	c.Rules = 1
+	c.Rules = 0
 	g := replicatest.Genesis(t, c)
 	g.Authority, g.GuestDigest = replicatest.Account(councillor), sha256.Sum256(first)
 	l, err := ledger.New(g, nil)
@@ -126,6 +127,26 @@ func TestWhileTheEscrowIsShortOnlyTheGuestCanChange(t *testing.T) { // bug 2010
 		}
 		if h.block(chain.Pay{To: chain.Escrow, Amount: 5}); !c.repair && (h.Amended().NoticeLeft != notice-1 || !h.enacts()) {
 			t.Errorf("%s: once the escrow is whole, amendments stand at %+v", name, h.Amended())
+		}
+	}
+}
+
+func TestAGuestFromBeforeCallsHadDataGetsNone(t *testing.T) { // bug 2101
+	for name, c := range map[string]struct {
+		first, next []byte
+		want        chain.Reason
+	}{
+		"a kept application":        {guesttest.Minting(), nil, chain.NotEnabled},
+		"a reinstalled application": {guesttest.Minting(), guesttest.Minting(), chain.OK},
+		"the built-in guest":        {guest.ELF(), nil, chain.OK},
+	} {
+		h := newHeld(t, c.first)
+		if h.announce(c.next, func(t *chain.Terms) { t.Constants.Rules = chain.StreamRules }); !h.enacts() {
+			t.Fatal("the edition has not changed")
+		}
+		call := chain.Entry{Sender: replicatest.Account(2), Expiry: h.Height() + 1, Move: chain.Call{Allowance: 4000, Data: "data"}}
+		if got := pool.Screen(h.Ledger, call); got != c.want {
+			t.Errorf("with %s, a call with data is answered %s", name, got.String())
 		}
 	}
 }

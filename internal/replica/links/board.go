@@ -9,11 +9,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
 )
 
-// MaxStatement is the length of the longest body of a statement.
-const MaxStatement = 4 << 20
+// MaxStatement is the length of the longest body of a statement. That is a call, with the largest tree of games that any constants allow.
+const MaxStatement = chain.MaxWorkList
 
 // repeatEvery spaces statements that say nothing new. Each replica receives every statement four times, and 4 s of silence are borne.
 const repeatEvery = 500 * time.Millisecond

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/internal/replica/rates"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
@@ -40,7 +41,11 @@ const maxTickets, maxPageTickets = 16, 256
 
 // Screen gives the reason why a pool would not keep a move, whatever room it had.
 func Screen(l *ledger.Ledger, e chain.Entry) chain.Reason {
-	if reason := l.Screen(e); reason != chain.OK || !e.Move.Kind().Game() {
+	switch reason := l.Screen(e); {
+	case reason == chain.OK && chain.DataMessages(e.Move) > 0 && l.GuestPredatesData() && !guest.IsBuiltIn(l.Terms().Guest):
+		// Such a guest may take data for a call, and the caller's own bytes for its sender.
+		return chain.NotEnabled
+	case reason != chain.OK || !e.Move.Kind().Game():
 		return reason
 	}
 	if page, ok := e.Move.(chain.PayPage); ok {

@@ -77,6 +77,15 @@ func (l *Ledger) TermsOf(epoch uint64) *chain.Terms { return l.enactedFor(epoch)
 // EnactmentOf names the terms of any epoch that has opened.
 func (l *Ledger) EnactmentOf(epoch uint64) chain.Enactment { return l.enactedFor(epoch).Enactment }
 
+// GuestPredatesData reports whether the guest in force came under rules 0, in which no call has data.
+func (l *Ledger) GuestPredatesData() bool {
+	i := len(l.enacted) - 1
+	for i > 0 && len(l.enacted[i].terms.Image) == 0 {
+		i--
+	}
+	return l.enacted[i].terms.Constants.Rules == 0
+}
+
 // PendingTerms are those that have been announced and are not yet in force, or nil.
 func (l *Ledger) PendingTerms() *chain.Terms {
 	if l.pending == nil {

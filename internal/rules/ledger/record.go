@@ -63,6 +63,10 @@ func (d *Draft) endRecord(tick bool) {
 	}
 	if d.recorded > was && c.RecordEpochs > 0 {
 		l.previous, l.keeping = was, l.longerWindow()
+		// No game of older terms is left, and record_epochs outlasts only the window in force.
+		if c.Rules >= chain.ClearingRules && d.recorded+1 == l.OpenEpoch() {
+			l.keeping = c.Window
+		}
 	}
 	if l.target > d.recorded {
 		return

@@ -109,6 +109,15 @@ func checkUnstake(v view, t *terms, amount uint64) chain.Reason {
 	return chain.OK
 }
 
+// disarms reports whether an unstake would leave a seat with the bond in force, and yet unable to claim in a pending game of older terms.
+// Stored blocks may hold such an unstake, so only Estimate asks.
+func (l *Ledger) disarms(owner chain.Key, amount uint64) bool {
+	before, _ := l.Seat(owner)
+	after := before
+	after.Free -= amount
+	return l.Game() != nil && !before.Leaving(l.Played()) && after.Leaving(l.Played()) && !after.Leaving(l.constants)
+}
+
 // checkRekey charges no fee for a seat's first in each period, so that an owner
 // with an empty account can still shut out a thief.
 func checkRekey(v view, t *terms, key chain.Key) chain.Reason {

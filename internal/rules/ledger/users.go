@@ -82,7 +82,7 @@ type Estimate struct {
 
 // Estimate checks a user move that has passed Screen, as a draft would. It leaves
 // out only whether the move was applied before, and whether a block has room.
-// It also refuses a sale that was quoted before a rise of the fee.
+// It also refuses a sale that was quoted before a rise of the fee, and an unstake that disarms a seat.
 func (l *Ledger) Estimate(e chain.Entry) (Estimate, chain.Reason) {
 	t, reason := termsOf(l, e)
 	if reason != chain.OK {
@@ -90,6 +90,9 @@ func (l *Ledger) Estimate(e chain.Entry) (Estimate, chain.Reason) {
 	}
 	if l.quotedAtLowerFee(e.Move) {
 		return Estimate{}, chain.FeeRaised
+	}
+	if m, ok := e.Move.(chain.Unstake); ok && l.disarms(e.Sender, m.Amount) {
+		return Estimate{}, chain.Locked
 	}
 	return Estimate{Cost: t.cost(), Free: t.free}, chain.OK
 }

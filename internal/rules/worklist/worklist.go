@@ -59,7 +59,7 @@ func Of(l *ledger.Ledger) *List {
 	if l.Game() != nil {
 		for i, s := range l.Seats() {
 			slots[s.Account] = Slot(i)
-			list.Seats = append(list.Seats, Seat{s.Key, s.Playing, s.CanBack(l.Played()), s.Leaving(l.Played())})
+			list.Seats = append(list.Seats, Seat{s.Key, s.Playing, s.CanBack(l.Played()), s.Leaving(l.Played()) && s.Leaving(l.Constants())})
 		}
 	}
 	if l.Game() != nil && l.Played().Continuous() {

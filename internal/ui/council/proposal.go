@@ -99,7 +99,7 @@ func (p *Proposal) Check() error {
 	if _, err := p.pieces(); err != nil {
 		return err
 	}
-	return bare.TryGuest(p.Guest)
+	return bare.TryGuestFor(p.Terms.Constants, p.Guest)
 }
 
 // CheckPace refuses terms that would let a guest outlast a validator, unless the proposer has timed it. That

@@ -1,0 +1,12 @@
+# Bug 2101: a call's data forged a sender
+
+**Found by** the tester of the core, with `data-forges-sender.sh`. A guest that was right under `rules` 0 took any other kind of message for a call. An amendment raised `rules`, and a user's data then spent the treasury's money.
+
+**Cause.** The edition alone decided whether calls have data, whatever the guest was written for.
+
+**Fix.** Replicas refuse data as `not_enabled` while the guest is a custom one that came under `rules` 0. That is no rule, so it covers stored chains. On any later edition, `init` and `propose` give a guest data that names a funded account, and refuse it if that account is debited.
+We did not have guests declare that they take data, since every stored application would have lost its data.
+
+**Cost.** Such a guest must be installed again before it gets data. One that an earlier release installed or announced together with higher `rules` was never tried so, and neither was one whose terms [a hold](holds.md) upgrades from `rules` 0. The trial is one message, and so no proof.
+
+**Tests.** `TestAGuestFromBeforeCallsHadDataGetsNone` and `TestAGuestThatTakesDataForACallFailsItsTrial`. The script now exits 0.
