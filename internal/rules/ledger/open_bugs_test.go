@@ -1,0 +1,94 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
+)
+
+func newest() chain.Constants {
+	c := early()
+	c.Rules, c.RecordEpochs, c.PipelineTicks = chain.DefaultRules, 64, 4
+	return c
+}
+
+// holdOut makes a block in which the honest seat claims what it can, and nothing is agreed.
+func (w *world) holdOut(entries ...chain.Entry) []chain.Reason {
+	for _, d := range w.Disputes() {
+		entries = append(entries, w.entry(honest, anyStory('t').claim(d.Game.Epoch())))
+	}
+	_, reasons := w.try(entries...)
+	return reasons
+}
+
+func TestANewFeeCostsNoSecondDispute(t *testing.T) {
+	w, bug := newWorld(t, newest()), known.Bug(t, 2066)
+	w.enact(func(t *chain.Terms) { t.Constants.MoveFee++ })
+	saved := w.expect(chain.OK, alice, chain.Transfer{To: bob, Amount: 1}).Height
+	for w.ConfirmedEpoch() < 2 {
+		w.holdOut()
+	}
+	if c, waited := w.Constants(), w.Height()-saved; waited > c.PipelineTicks+c.Window+2 {
+		bug.Errorf("a message waited %d blocks, with a window of %d", waited, c.Window)
+	}
+}
+
+func TestAHoldoutCannotKeepABondStaked(t *testing.T) {
+	w, bug := newWorld(t, newest()), known.Bug(t, 2080)
+	w.closeOne()
+	w.holdOut()
+	for range 4 * w.Constants().Window {
+		if w.holdOut(w.entry(honest, chain.Unstake{Amount: bond}), w.entry(alice, chain.Transfer{To: bob, Amount: 1}))[0] == chain.OK {
+			return
+		}
+	}
+	bug.Errorf("every unstake of four windows was refused")
+}
+
+func TestASeatWithABondAndAFreshKeyCanClaim(t *testing.T) {
+	w, bug, truth := newWorld(t, newest()), known.Bug(t, 2105), anyStory('t')
+	w.closeOne()
+	w.expect(chain.OK, liar, anyStory('x').claim(1))
+	w.expect(chain.OK, liar, anyStory('y').claim(1))
+	w.last(chain.OK, w.entry(honest, truth.claim(1)), w.agree(truth, honestSeat, liarSeat))
+	w.expect(chain.OK, liar, chain.Rekey{Key: playing('n')})
+	w.closeOne()
+	if _, reasons := w.try(w.entry(liar, truth.claim(w.Game().Epoch()))); reasons[0] == chain.OverQuota {
+		bug.Errorf("the claim is over the quota that the old key used up")
+	}
+}
+
+func TestANewLeaderWakesNoDormantSeat(t *testing.T) {
+	w, bug := newWorld(t, newest()), known.Bug(t, 2106)
+	w.closeOne()
+	w.miss(liarSeat, w.Constants().DormantTicks+1)
+	w.noTicks = true
+	w.try() // A term's first block has no roll, and is no tick.
+	if seat, _ := w.Seat(liar); !seat.Dormant(w.Played()) {
+		bug.Errorf("its silence is %d", seat.Silent)
+	}
+}
+
+func TestNoValidConstantsMakeAnAgreedEpochWaitForARecord(t *testing.T) {
+	c := newest()
+	c.PipelineTicks, c.RecordEpochs = 0, 2
+	w, bug, truth := newWorld(t, c), known.Bug(t, 2108), anyStory('t')
+	for range 8 {
+		from := w.Height()
+		if w.closeOne(); w.Height()-from > c.CloseBlocks+1 {
+			bug.Errorf("epoch %d stayed open for %d blocks", w.OpenEpoch()-1, w.Height()-from)
+		}
+		w.last(chain.OK, w.entry(honest, truth.claim(w.Game().Epoch())), w.agree(truth, honestSeat, liarSeat))
+	}
+}
+
+func TestASeatDoesNotOutlastTheReturnOfItsStake(t *testing.T) {
+	c := newest()
+	c.UnbondBlocks = 3 * c.Window
+	w, bug := newWorld(t, c), known.Bug(t, 2109)
+	w.expect(chain.OK, honest, chain.Unstake{Amount: bond})
+	if w.until(func(o *chain.Outcome) bool { return len(o.Returns) > 0 }); w.Seated(honest) {
+		bug.Errorf("the owner has its money, and its seat")
+	}
+}
