@@ -3,6 +3,7 @@ package leader
 import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest"
+	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
 
@@ -10,7 +11,9 @@ import (
 // The caller holds the ledger's lock.
 func (l *Leader) hold(d *ledger.Draft) {
 	rules := l.Applied.Ledger
-	action, due := holdFor(rules, l.lossAccepted(), l.Room.RefusingWithdrawals())
+	// Only a new era counts. If any outage did, each power cut would cost an amendment its whole notice.
+	newEra := consensus.Position{Term: l.term}.Era() != l.Applied.Era
+	action, due := holdFor(rules, newEra, l.Room.RefusingWithdrawals())
 	if !due {
 		return
 	}
