@@ -30,7 +30,6 @@ func (d *director) amend(number int) error {
 	if a.Stipend > 0 {
 		p.Terms.Defenders, p.Terms.Stipend = d.layout.Owners, a.Stipend
 	}
-	p.Terms.Constants.Seats += uint64(len(p.Terms.Defenders))
 	if a.ELF != nil {
 		err = p.Install(a.ELF)
 		p.ClearScratch()

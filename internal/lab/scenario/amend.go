@@ -18,7 +18,7 @@ type Amend struct {
 	// Stipend, unless it is 0, makes the honest validators defenders. The drill adds seats for them.
 	Stipend uint64 `toml:"stipend"`
 
-	Constants chain.Constants // with all that this table and those before it set
+	Constants chain.Constants // with all that this table and those before it set, and the defenders' seats
 	ELF       []byte          // It is nil if the guest stays.
 	Hash      string          // of that guest
 }
@@ -32,7 +32,7 @@ type Roll struct {
 
 // settleAmends works out what each amendment announces. Files are looked for from dir.
 func (s *Scenario) settleAmends(d *document, dir string) error {
-	old := s.Chain
+	old, defended := s.Chain, false
 	for i := range s.Amends {
 		a, table := &s.Amends[i], item("amend", i)
 		a.Constants = old
@@ -48,7 +48,10 @@ func (s *Scenario) settleAmends(d *document, dir string) error {
 		if err := a.readGuest(dir); err != nil {
 			return d.errorf(member(table, "guest"), "%v", err)
 		}
-		old = a.Constants
+		old, defended = a.Constants, defended || a.Stipend > 0
+		if defended {
+			a.Constants.Seats += uint64(s.Validators.Honest)
+		}
 	}
 	return nil
 }
