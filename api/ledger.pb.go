@@ -1670,7 +1670,9 @@ type Disk struct {
 	// Blocks within its retention that no replica could supply, the oldest first.
 	Gaps []*Gap `protobuf:"bytes,7,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	// Whether it answers users' moves "unavailable", because the replicas' disks are nearly full.
-	Refusing      bool `protobuf:"varint,8,opt,name=refusing,proto3" json:"refusing,omitempty"`
+	Refusing bool `protobuf:"varint,8,opt,name=refusing,proto3" json:"refusing,omitempty"`
+	// Whether its own disk is into the room that is kept for games and free withdrawals.
+	NearlyFull    bool `protobuf:"varint,9,opt,name=nearly_full,json=nearlyFull,proto3" json:"nearly_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1757,6 +1759,13 @@ func (x *Disk) GetGaps() []*Gap {
 func (x *Disk) GetRefusing() bool {
 	if x != nil {
 		return x.Refusing
+	}
+	return false
+}
+
+func (x *Disk) GetNearlyFull() bool {
+	if x != nil {
+		return x.NearlyFull
 	}
 	return false
 }
@@ -5417,7 +5426,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\rR\n" +
 	"generation\x12\x10\n" +
-	"\x03key\x18\x03 \x01(\tR\x03key\"\xfa\x01\n" +
+	"\x03key\x18\x03 \x01(\tR\x03key\"\x9b\x02\n" +
 	"\x04Disk\x12\x12\n" +
 	"\x04lost\x18\x01 \x01(\bR\x04lost\x12%\n" +
 	"\x0eblocks_lacking\x18\x02 \x01(\x04R\rblocksLacking\x12%\n" +
@@ -5426,7 +5435,9 @@ const file_ledger_proto_rawDesc = "" +
 	"\x06scrubs\x18\x05 \x01(\x04R\x06scrubs\x12\x14\n" +
 	"\x05floor\x18\x06 \x01(\x04R\x05floor\x12#\n" +
 	"\x04gaps\x18\a \x03(\v2\x0f.kestrel.v1.GapR\x04gaps\x12\x1a\n" +
-	"\brefusing\x18\b \x01(\bR\brefusing\"/\n" +
+	"\brefusing\x18\b \x01(\bR\brefusing\x12\x1f\n" +
+	"\vnearly_full\x18\t \x01(\bR\n" +
+	"nearlyFull\"/\n" +
 	"\x03Gap\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\"B\n" +
