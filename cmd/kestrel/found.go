@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
+	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/ui/upkeep"
 )
@@ -34,23 +36,31 @@ func (*foundCmd) Help() string {
 
 func (c *foundCmd) Run(ctx context.Context) error {
 	return c.withLogs(ctx, func(logs upkeep.Logs, consent func(place.Action) error) error {
+		founded, boots, err := c.record().Founding(logs.Chain)
+		// No chain begins until every replica has a log. So if one still waits in the boot that was given consent, that came to nothing.
+		cutShort := slices.ContainsFunc(logs.Replicas, func(r *api.InspectResponse) bool { return r.Lost && slices.Contains(boots, r.Boot) })
 		switch {
+		case err != nil:
+			return err
 		case !logs.NeedConsent():
 			fmt.Printf("Chain %s has begun already, so nothing was signed.\n", logs.Chain)
+			return c.record().AddFounding(logs.Chain)
 		case logs.Begun():
 			return fmt.Errorf("the chain has begun, and replicas %v have lost their logs; put a disk back, or run kestrel recover", logs.Lost())
-		case c.record().Founded(logs.Chain) && !c.Again:
+		case founded && !cutShort && !c.Again:
 			return fmt.Errorf("the chain has begun before, as %s records, and every log is now empty; mount the disks, or restore a backup. "+
 				"To start a second history, in which old orders can be paid twice, add --again", c.record())
 		case !c.record().FromTheStart(len(logs.Replicas)) && !c.Again:
 			return fmt.Errorf("%s records no certificate of generation 1 for some replica, so it cannot show that the chain has never begun; name the authority's record with --issued. "+
 				"If there is none, and you are sure that the chain has never run, add --again", c.record())
 		default:
+			if err := c.record().AddFounding(logs.Chain, logs.Consent(place.ActionFound).Boots...); err != nil {
+				return fmt.Errorf("nothing was signed: %w", err)
+			}
 			if err := consent(place.ActionFound); err != nil {
 				return err
 			}
 			fmt.Printf("Chain %s is founded.\n", logs.Chain)
-			c.noteFounding(logs)
 		}
 		return nil
 	})

@@ -122,3 +122,20 @@ func TestATrialStartsByItselfButNotASecondTime(t *testing.T) {
 	term.fail("$kestrel found", "has begun before")
 	term.run("$kestrel found --again", "is founded")
 }
+
+// A link to itself can be neither read nor made, whoever runs the test.
+func TestNoChainIsFoundedUnlessThatIsRecorded(t *testing.T) { // bug 2003
+	term, restart := unstarted(t, "--no-trial --without uplink")
+	const note = "cluster/authority.key.issued/founded-$(jq -r .chain cluster/genesis/genesis.json)"
+	restart("true")
+	for _, target := range []string{"$PWD/" + note, "nowhere/at-all"} {
+		term.run("ln -sfn " + target + " " + note)
+		term.fail("$kestrel found", "the authority's record")
+		term.run(awaitReadyz("run kestrel found"))
+	}
+	// A run that was killed after it had made its note may be repeated, for as long as one of those replicas waits.
+	term.run("rm " + note + "; curl -s --json {} ${KESTREL_REPLICAS%%,*}/kestrel.v1.Gate/Inspect | jq -r .boot >" + note)
+	term.run("$kestrel found", "is founded")
+	restart("rm -r cluster/replica?/data")
+	term.fail("$kestrel found", "has begun before")
+}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
@@ -28,7 +29,7 @@ func (f joinFlags) join(ctx context.Context, dir string, n setup.Newcomer) error
 		return err
 	}
 	defer replica.Close()
-	n.Chain = chain.ID(f.Chain)
+	n.Chain, n.Ask = chain.ID(f.Chain), f.askAddresses
 	if f.CA != "" {
 		if n.CA, err = os.ReadFile(f.CA); err != nil {
 			return err
@@ -39,6 +40,15 @@ func (f joinFlags) join(ctx context.Context, dir string, n setup.Newcomer) error
 	}
 	fmt.Printf("Wrote %s. Start it with:\n\n    kestrel %s --config %q\n", dir, n.Command(), filepath.Join(dir, setup.ConfigFile))
 	return nil
+}
+
+func (f joinFlags) askAddresses(ctx context.Context, address string) (*api.AddressesResponse, error) {
+	replica, _, err := f.dial([]string{address})
+	if err != nil {
+		return nil, err
+	}
+	defer replica.Close()
+	return replica.Directory().Addresses(ctx, &api.AddressesRequest{})
 }
 
 type joinWatcherCmd struct {

@@ -42,3 +42,17 @@ func TestAWatcherAndAValidatorJoinFromOneAddressAndTheChainsId(t *testing.T) {
 	term.run(`[[ ! -e other && -z $(compgen -G '.joining*') ]]`)
 	term.run(`curl -s --json '{"name":"../credentials/replica.key"}' $R/kestrel.v1.Directory/GenesisFile`, "invalid_argument")
 }
+
+func TestJoinWritesNoKeyAndNoDeadAddresses(t *testing.T) {
+	term, restart := unstarted(t, "--tls --set block_time=100ms")
+	const join = "$kestrel join watcher ${KESTREL_REPLICAS%%,*} --ca both.pem --chain $(jq -r .chain cluster/genesis/genesis.json)"
+	const known = `until [[ $(curl -s --cacert cluster/genesis/ca.pem --json {} https://${KESTREL_REPLICAS%%,*}/kestrel.v1.Directory/Addresses | jq '[.replicas[] | select(.api != "")] | length') = 3 ]]; do sleep 0.1; done`
+	restart(`cat cluster/genesis/ca.pem cluster/replica1/tls.key >both.pem`)
+	term.run(known)
+	term.run(join + " --out $PWD/joined/")                                                  // bug 2076
+	term.run("grep CERTIFICATE joined/ca.pem && [[ -z $(grep -rl 'PRIVATE KEY' joined) ]]") // bug 2008
+
+	restart(`sed -i '/^wallet_replicas /s/127.0.0.1/127.0.0.2/g' cluster/replica?/config.toml`)
+	term.run(known)
+	term.fail(join, "wallet_replicas") // bug 2071
+}

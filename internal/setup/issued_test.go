@@ -41,3 +41,26 @@ func TestTheAuthoritysRecordKnowsTheNewestKeysAndIssuesNoGenerationTwice(t *test
 		t.Errorf("with its newest certificate damaged, it says %v", err)
 	}
 }
+
+func TestAChainKeepsItsSizeUntilEveryPlaceHasACertificateOfTheNew(t *testing.T) { // bug 2060
+	secret, record := newKey(), Issued(t.TempDir())
+	authority, generation := chain.KeyOf(secret), uint32(0)
+	draw := func(replica, of uint8) place.Certificate {
+		generation++
+		return must(place.Draw(secret, of, replica, generation)).Certificate
+	}
+	for replica := range uint8(5) {
+		if err := record.Add(draw(replica+1, 5), authority); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for replica := uint8(1); replica <= 7; replica++ {
+		if err := record.Grow(draw(replica, 7), authority); err != nil {
+			t.Fatal(err)
+		}
+		five, seven := record.Add(draw(3, 5), authority), record.Add(draw(1, 7), authority)
+		if grown := replica == 7; (five != nil) != grown || (seven == nil) != grown {
+			t.Fatalf("with %d of seven certified, one of five gives %v, and one of seven %v", replica, five, seven)
+		}
+	}
+}

@@ -9,6 +9,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -27,6 +29,8 @@ type Newcomer struct {
 	Chain  chain.ID
 	Listen string
 	CA     []byte // vouches for the replicas' public ports, unless the system's roots do
+	// Ask puts Addresses to another replica, as the node would reach it. Only a watcher needs it.
+	Ask func(ctx context.Context, address string) (*api.AddressesResponse, error)
 
 	// Playing is a validator's playing key, and nil for a watcher.
 	Playing ed25519.PrivateKey
@@ -46,6 +50,7 @@ func (n Newcomer) Command() string {
 
 // Join writes a new node's directory from what one replica says. The directory appears whole or not at all.
 func Join(ctx context.Context, dir string, replica api.DirectoryClient, n Newcomer) error {
+	dir = filepath.Clean(dir)
 	if _, err := os.Lstat(dir); !errors.Is(err, fs.ErrNotExist) {
 		return errors.Join(err, fmt.Errorf("%s is taken; name a new directory with --out", dir))
 	}
@@ -85,7 +90,34 @@ func Join(ctx context.Context, dir string, replica api.DirectoryClient, n Newcom
 	if w.err != nil {
 		return w.err
 	}
+	if n.Playing == nil {
+		if err := n.reachMost(ctx, list.Replicas); err != nil {
+			return err
+		}
+	}
 	return os.Rename(filepath.Join(draft, node.Name), dir)
+}
+
+// reachMost fails unless most of the addresses lead to the chain. A replica announces what its settings say, and it may have moved since.
+func (n Newcomer) reachMost(ctx context.Context, replicas []*api.ReplicaAddresses) error {
+	failures := make([]error, len(replicas))
+	var asking sync.WaitGroup
+	for i, r := range replicas {
+		asking.Go(func() {
+			if r.Api == "" {
+				failures[i] = fmt.Errorf("replica %d has announced none", i+1)
+			} else if answer, err := persist(ctx, n.Ask, r.Api); err != nil {
+				failures[i] = fmt.Errorf("%s: %w", r.Api, err)
+			} else if answer.Chain != n.Chain.String() {
+				failures[i] = fmt.Errorf("%s is of another chain", r.Api)
+			}
+		})
+	}
+	asking.Wait()
+	if failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil }); 2*len(failures) >= len(replicas) {
+		return fmt.Errorf("most of the addresses that the replicas announce do not answer; if they have moved, their operators must correct wallet_replicas:\n%w", errors.Join(failures...))
+	}
+	return nil
 }
 
 func (w *writer) joinAsWatcher(node Listing, n Newcomer, replicas []*api.ReplicaAddresses) {
@@ -101,7 +133,7 @@ func (w *writer) joinAsWatcher(node Listing, n Newcomer, replicas []*api.Replica
 	}
 	if n.CA != nil {
 		config.CA = CAFile
-		w.writeFile(node.Name, CAFile, n.CA, 0o644)
+		w.writeFile(node.Name, CAFile, certificatesIn(n.CA), 0o644)
 	}
 	w.writeDaemon(node, config)
 }
