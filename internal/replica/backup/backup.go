@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -42,6 +43,7 @@ const (
 
 var (
 	errOtherHistory = errors.New("the replica has another history than the backup, as it would after a restore: keep this backup, and give the new history a new directory")
+	errInside       = errors.New("that is within the replica's own directory, so it is not a backup: name a directory on another disk")
 	errSourceLacks  = errors.New("the replica lacks what the backup needs")
 	errRot          = errors.New("a block of the backup has been damaged since it was last read")
 	errLeftOut      = errors.New("the backup was written, and restores, but leaves out some of the replica's blocks")
@@ -53,8 +55,8 @@ type Config struct {
 	DataDir string `arg:"" type:"path" help:"The replica's data directory, which is only read."`
 	To      string `arg:"" type:"path" name:"backup-dir" help:"The backup, which is made if it is not there."`
 	Genesis string `required:"" type:"path" placeholder:"DIR" help:"The chain's genesis."`
-	// Verify finds any rot at once. It is off because it reads the whole backup. Use it every week or so; see journal/further-backups.md.
-	Verify bool `help:"Read every block of the backup, and not only the next 256 MiB, to find and mend damage."`
+	// Verify finds any rot at once. Turn it off only for runs that come too often to read the whole backup; see journal/further-backups.md.
+	Verify bool `default:"true" negatable:"" help:"Read every block of the backup, to find and mend damage. --no-verify reads only the next 256 MiB."`
 
 	scrubBytes int // Tests set it, in place of the constant.
 }
@@ -76,10 +78,32 @@ type Report struct {
 // Run brings a backup up to date from the data directory of a replica, which may be running.
 // It returns both a report and an error if it wrote the backup, but had to leave blocks out.
 func Run(ctx context.Context, cfg Config) (Report, error) {
+	if liesWithin(cfg.To, cfg.DataDir) {
+		return Report{}, fmt.Errorf("%s: %w", cfg.To, errInside)
+	}
 	if err := readMountTables().checkMounted(cfg.To); err != nil {
 		return Report{}, err
 	}
 	return RunOn(ctx, vfs.Default, cfg)
+}
+
+// liesWithin reports whether a path, which need not exist, is a directory or lies under it, by whatever links it is named.
+func liesWithin(path, dir string) bool {
+	outer, err := os.Stat(dir)
+	if err != nil {
+		return false // Whoever reads it says why.
+	}
+	for path, _ = filepath.Abs(path); ; path = filepath.Dir(path) {
+		if resolved, err := filepath.EvalSymlinks(path); err == nil {
+			path = resolved
+		}
+		if info, err := os.Stat(path); err == nil && os.SameFile(info, outer) {
+			return true
+		}
+		if path == filepath.Dir(path) {
+			return false
+		}
+	}
 }
 
 // RunOn is [Run] on any disk, without the check that it is mounted.
