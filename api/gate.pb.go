@@ -76,7 +76,9 @@ type InspectResponse struct {
 	// If its gate is shut, a sentence that says why.
 	Waiting string `protobuf:"bytes,10,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	// The highest certificate that it has seen for each place, in package place's encoding.
-	Roster        []byte `protobuf:"bytes,11,opt,name=roster,proto3" json:"roster,omitempty"`
+	Roster []byte `protobuf:"bytes,11,opt,name=roster,proto3" json:"roster,omitempty"`
+	// Whether its disk lacks a part of the newest recorded state, or it has yet to read that.
+	LacksState    bool `protobuf:"varint,12,opt,name=lacks_state,json=lacksState,proto3" json:"lacks_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -188,6 +190,13 @@ func (x *InspectResponse) GetRoster() []byte {
 	return nil
 }
 
+func (x *InspectResponse) GetLacksState() bool {
+	if x != nil {
+		return x.LacksState
+	}
+	return false
+}
+
 type ConsentRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A consent, in package place's encoding.
@@ -276,7 +285,7 @@ const file_gate_proto_rawDesc = "" +
 	"\n" +
 	"gate.proto\x12\n" +
 	"kestrel.v1\"\x10\n" +
-	"\x0eInspectRequest\"\x97\x02\n" +
+	"\x0eInspectRequest\"\xb8\x02\n" +
 	"\x0fInspectResponse\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x1c\n" +
 	"\tauthority\x18\x02 \x01(\tR\tauthority\x12\x18\n" +
@@ -289,7 +298,9 @@ const file_gate_proto_rawDesc = "" +
 	"\x06height\x18\t \x01(\x04R\x06height\x12\x18\n" +
 	"\awaiting\x18\n" +
 	" \x01(\tR\awaiting\x12\x16\n" +
-	"\x06roster\x18\v \x01(\fR\x06roster\"*\n" +
+	"\x06roster\x18\v \x01(\fR\x06roster\x12\x1f\n" +
+	"\vlacks_state\x18\f \x01(\bR\n" +
+	"lacksState\"*\n" +
 	"\x0eConsentRequest\x12\x18\n" +
 	"\aconsent\x18\x01 \x01(\fR\aconsent\"\x11\n" +
 	"\x0fConsentResponse2\x8e\x01\n" +

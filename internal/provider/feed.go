@@ -53,7 +53,7 @@ func (w watcher) judgedFeed(ctx context.Context, r *api.FeedRequest) (*api.FeedR
 		}
 		return w.verdict(ctx, v, m)
 	})
-	if err != nil || !v.traced {
+	if err != nil || !v.traced && !feed.CustomGuest { // A watcher that is behind may have yet to see the first such guest.
 		return feed, err
 	}
 	if !current {

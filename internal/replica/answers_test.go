@@ -168,3 +168,27 @@ func TestAReferenceIsTakenOnlyIfNoReplicaWillSaveTheOrder(t *testing.T) {
 		}
 	})
 }
+
+// Bug 2176.
+func TestReplicasThatKeepLessStillSignThatAnOrderHasExpired(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		c := startAgedKeeping(t, applied.Forever, applied.Forever, applied.Forever, brief, brief)
+		c.awaitFloor(c.members[3], true)
+		pay := chain.Pay{To: account(2), Amount: 1}
+		_, err := c.payOnce("paid", pay)
+		must(t, err)
+		time.Sleep(2 * references.AskEvery)
+		c.members[0].stop()
+		c.restart(c.members[4], c.members[4].disk) // It has not heard from the one that is down.
+		c.awaitFloor(c.members[4], true)
+		c.members[1].stop()
+		for name, expired := range map[string]bool{"never sent": true, "paid": false} {
+			e := c.sign(1, pay)
+			e.Expiry, e.Reference = c.status().Height, chain.HashReference(account(1), name)
+			answer, err := once(c.members[2]).Attest(c.ctx, &api.AttestRequest{Majority: true, About: &api.AttestRequest_Envelope{Envelope: e.Encode()}})
+			if (answer.GetReceipt().GetStatement()["fact"] == "expired") != expired {
+				t.Errorf("the payment %q gets %v, %v", name, answer, err)
+			}
+		}
+	})
+}

@@ -23,7 +23,7 @@ func (r *Replica) Inspect(context.Context, *api.InspectRequest) (*api.InspectRes
 	return &api.InspectResponse{
 		Chain: r.chain.String(), Authority: r.authority.String(), Replica: uint32(r.member.ID()), Replicas: uint32(r.replicas),
 		Boot: status.Boot, Lost: status.Lost, Term: status.Last.Term, Index: status.Last.Index,
-		Height: r.applied.Height(), Waiting: status.Waiting, Roster: roster,
+		Height: r.applied.Height(), Waiting: status.Waiting, Roster: roster, LacksState: r.supply.LacksRecorded(),
 	}, nil
 }
 

@@ -49,11 +49,12 @@ type Chain struct {
 	// OnApply, if set, is told of each block and of the time that it took.
 	OnApply func(*chain.Block, time.Duration)
 
-	// The lock guards Ledger and Era, and is never held while waiting for the disk, or for work
+	// The lock guards Ledger, Era and Outages, and is never held while waiting for the disk, or for work
 	// that grows with the accounts or the inbox. So the ledger can be a block ahead of the archive, and of head.
 	sync.RWMutex
-	Ledger *ledger.Ledger
-	Era    uint64 // that of the ledger's newest block
+	Ledger  *ledger.Ledger
+	Era     uint64 // that of the ledger's newest block
+	Outages uint64 // likewise; see consensus.Position
 	// advancing is held from a change to the ledger until the archive has it.
 	advancing wait.Lock
 	mark      archive.Mark
@@ -119,7 +120,7 @@ func Open(ctx context.Context, l *ledger.Ledger, onDisk *archive.Archive, keep R
 	if err != nil {
 		return nil, fmt.Errorf("replaying the archive: %w", err)
 	}
-	a.Era = a.mark.Era()
+	a.Era, a.Outages = a.mark.Era(), a.mark.Outages()
 	a.Prune()
 	log.Info("read the disk", "floor", onDisk.Floor(), "height", l.Height(), "replayed", l.Height()-from)
 	a.saved.Store(new(a.mark.Position))
@@ -178,7 +179,7 @@ func (a *Chain) execute(at consensus.Position, proposed *chain.Block) (*chain.Bl
 	a.Lock()
 	b, err := a.Ledger.Execute(proposed.Header, proposed.Entries)
 	if err == nil {
-		a.Era = at.Era()
+		a.Era, a.Outages = at.Era(), at.Outages()
 		// Whoever reads the ledger's standing can then fetch the inbox that it names.
 		a.Inboxes.KeepFrom(a.Ledger.OldestKept())
 		a.Inboxes.Extend(b.Outcome.Epoch, b.Outcome.FirstMessage, b.Outcome.Messages)

@@ -82,7 +82,7 @@ func (a *Chain) adopt(next *ledger.Ledger, mark archive.Mark) {
 	a.advancing.Lock()
 	defer a.advancing.Unlock()
 	a.Lock()
-	*a.Ledger, a.Era = *next, mark.Era()
+	*a.Ledger, a.Era, a.Outages = *next, mark.Era(), mark.Outages()
 	a.Unlock()
 	a.mark = mark
 	a.Archive.Reach(mark.Height)

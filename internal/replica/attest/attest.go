@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
+	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/replica/barrier"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/replica/query"
@@ -71,7 +72,7 @@ func (a *Service) attest(ctx context.Context, request *api.AttestRequest) (_ *ap
 		found, err = a.Queries.Move(ctx, &api.MoveRequest{Id: about.Id})
 		answer.Height, signed.Statement = found.GetHeight(), stateMove(found.GetMove())
 	case *api.AttestRequest_Envelope:
-		answer.Height, signed.Statement, err = a.stateOrder(ctx, about.Envelope)
+		answer.Height, signed.Statement, err = a.stateOrder(ctx, about.Envelope, request.Majority)
 	case *api.AttestRequest_Account:
 		answer.Height, err = a.stateBalance(ctx, about.Account, signed, &proving)
 	default:
@@ -143,7 +144,7 @@ func stateMove(m *api.Move) statement {
 }
 
 // stateOrder works the id out itself. If it trusted a caller for an id's expiry, it would call any waiting move expired.
-func (a *Service) stateOrder(ctx context.Context, encoded []byte) (height uint64, _ statement, _ error) {
+func (a *Service) stateOrder(ctx context.Context, encoded []byte, gathering bool) (height uint64, _ statement, _ error) {
 	envelope, reason := chain.DecodeEnvelope(encoded)
 	if reason != chain.OK || envelope.Chain != a.Chain || envelope.Moves[0].Kind().Game() {
 		return 0, nil, connect.NewError(connect.CodeInvalidArgument, errors.New("the envelope must hold one user's move for this chain"))
@@ -156,6 +157,10 @@ func (a *Service) stateOrder(ctx context.Context, encoded []byte) (height uint64
 	}
 	if !e.Reference.IsZero() { // That this try has expired would be true, and would mislead.
 		other, saved, err := a.References.Find(e.Sender, e.Reference, found.Height)
+		// Every majority has a replica that has searched all of the ledger's memory, so one that keeps less may join it.
+		if _, pruned := errors.AsType[archive.Pruned](err); (pruned || errors.Is(err, archive.ErrIncomplete)) && !gathering && a.References.KeepsLess() {
+			err = nil
+		}
 		if saved && other.Intent == e.Intent() {
 			err = connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("another try of that payment is saved, as move %s", other.ID))
 		}

@@ -123,10 +123,10 @@ func TestAColdGoalHasTheHighestTermOfAnyPeerAndOnlyItsSourceIsHeard(t *testing.T
 		last := Position{Term: 1, Index: 9}
 		for range 2 {
 			p := c.currentProbe()
-			c.takeReport(1, report{Probe: p, Nonce: 1, Term: 7})
+			c.takeReport(1, report{Probe: p, Nonce: 1, Term: 7000})
 			c.takeReport(2, report{Probe: p, Nonce: 2, Term: 1, Last: last})
 		}
-		if want := (goal{exit: "cold", source: 2, last: last, term: 7}); c.gate.goal != want {
+		if want := (goal{exit: "cold", source: 2, last: last, term: 7000}); c.gate.goal != want {
 			t.Errorf("the goal is %+v", c.gate.goal)
 		}
 		c.takeFetched(1, fetched{fetchedHeader: fetchedHeader{Fetch: c.gate.asked, Supply: supplyCompacted}})

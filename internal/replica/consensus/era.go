@@ -24,6 +24,16 @@ func firstTermAfterLoss(highest uint64, unixTime int64) uint64 {
 	return max(highest>>eraShift+2, byClock) << eraShift
 }
 
+// outageShift parts an era's terms into runs. To run over into the next costs only a needless window of care.
+const outageShift = 10
+
+// Outages differs between two committed positions if a majority was down between them, or a loss was accepted. Their disks
+// may have been put back to an earlier time then, and they cannot tell. The term holds that fact, so it reaches whoever leads.
+func (p Position) Outages() uint64 { return p.Term >> outageShift }
+
+// firstTermAfterOutage follows from the best log alone, so replicas that open their gates one after another agree on it.
+func firstTermAfterOutage(best Position) uint64 { return (best.Outages() + 1) << outageShift }
+
 // mostHaveForgotten reports whether committed entries may be missing from every log. It takes a majority, since
 // a replica gives up its own entries to a later era. Whoever stops saying so has stored a term of that era first.
 func mostHaveForgotten(all map[ID]report) bool {

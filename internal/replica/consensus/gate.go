@@ -184,6 +184,8 @@ func (c *core) endRound() {
 	}
 	if begun && mostHaveForgotten(all) {
 		best.term = firstTermAfterLoss(max(best.term, c.term()), c.bootedAt)
+	} else if begun && len(c.running()) < c.quorum() {
+		best.term = max(best.term, firstTermAfterOutage(best.last))
 	}
 	switch {
 	case g.lost != nil: // Only the authority, or a disk that is put back, can help.

@@ -98,7 +98,9 @@ func (m *Member) serveLink(from place.Certificate, conn net.Conn) {
 }
 
 // Roster holds the highest certificate that the replica has seen for each place.
-func (m *Member) Roster() place.Roster { return m.transport.Roster() }
+func (m *Member) Roster() place.Roster {
+	return ofPlaces(m.transport.Roster(), m.Credentials().Replicas)
+}
 
 // Credentials are those with which the member was opened.
 func (m *Member) Credentials() place.Credentials { return m.transport.Credentials() }

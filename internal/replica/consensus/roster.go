@@ -42,6 +42,15 @@ func (c *core) meet(peer place.Certificate, told place.Roster) error {
 	return c.out.err
 }
 
+// ofPlaces leaves out any place beyond a ledger's own. The authority may have certified one for a growth
+// that was called off, and whoever saw that certificate would ask for a larger majority.
+func ofPlaces(roster place.Roster, replicas uint8) place.Roster {
+	if beyond := slices.IndexFunc(roster, func(c place.Certificate) bool { return c.Place > replicas }); beyond >= 0 {
+		return roster[:beyond:beyond]
+	}
+	return roster
+}
+
 // learn stores each certificate that is higher than any seen before for its place.
 func (c *core) learn(told ...place.Certificate) {
 	before := c.log.roster

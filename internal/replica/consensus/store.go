@@ -144,7 +144,7 @@ func (s *store) readUpTo(synced uint64) (summary, memLog, error) {
 
 // read reads the log as a boot would find it, and changes no file.
 func (s *store) read() (h summary, log memLog, err error) {
-	if names, err := s.fs.List(s.dir); errors.Is(err, fs.ErrNotExist) || err == nil && len(names) == 0 {
+	if names, err := s.files(); errors.Is(err, fs.ErrNotExist) || err == nil && len(names) == 0 {
 		return h, log, nil
 	}
 	defer storage.Catch(&err)
@@ -213,20 +213,12 @@ func (s *store) replace(damage error) error {
 	s.synced.Store(0)
 	s.moves.Add(1)
 	defer s.damage.Add(1)
-	aside := s.dir + ".damaged-1"
-	for n := 2; s.exists(aside); n++ {
-		aside = fmt.Sprint(s.dir, ".damaged-", n)
-	}
+	aside, err := s.moveAside()
 	s.logger.Warn("found damage", "in", "the log", "error", damage.Error(), "moved_to", aside)
-	if err := s.fs.Rename(s.dir, aside); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil {
 		return err
 	}
 	return s.open() // which syncs the directory that holds both
-}
-
-func (s *store) exists(path string) bool {
-	_, err := s.fs.Stat(path)
-	return err == nil
 }
 
 // rewrite replaces a log that was found damaged while it was open.

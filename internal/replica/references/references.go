@@ -71,6 +71,12 @@ func (x *Index) Remembered(ctx context.Context) (uint64, error) {
 	return x.memory(x.Applied.Height(), &x.reported, 0), nil
 }
 
+// KeepsLess reports whether a majority is known to remember references for longer than this replica does.
+func (x *Index) KeepsLess() bool {
+	height := x.Applied.Height()
+	return x.span(height) < x.memory(height, &x.reported, 0)
+}
+
 // OlderElsewhere reports whether some peer may keep blocks below this replica's floor.
 func (x *Index) OlderElsewhere() bool {
 	floor := x.Applied.Archive.Floor()

@@ -22,11 +22,43 @@ const pebbleFormat = pebble.FormatValueSeparation
 // CheckPebbleFormat refuses a database that a later release has raised to another format. It changes nothing,
 // and leaves any other trouble to whoever opens the database.
 func CheckPebbleFormat(disk vfs.FS, dir string) error {
-	marker, _ := atomicfs.ReadMarker(disk, dir, "format-version")
-	if found, _ := strconv.ParseUint(marker, 10, 64); found > uint64(pebbleFormat) {
-		return fmt.Errorf("%w: the store in %s has Pebble's format %d, and this release knows only format %d", errors.ErrUnsupported, dir, found, uint64(pebbleFormat))
+	if err := checkMarker(disk, dir); !IsDamage(err) {
+		return err
 	}
 	return nil
+}
+
+// checkMarker tells a later format from damage. The marker is a file's name, and has no checksum.
+// But whoever raises it also writes the format into the file of options, having first deleted the old one.
+func checkMarker(disk vfs.FS, dir string) error {
+	marker, _ := atomicfs.ReadMarker(disk, dir, "format-version")
+	found, _ := strconv.ParseUint(marker, 10, 64)
+	switch {
+	case found <= uint64(pebbleFormat):
+		return nil
+	case optionsHaveOurFormat(disk, dir):
+		return fmt.Errorf("the marker in %s says format %d, and the options say %d", dir, found, uint64(pebbleFormat))
+	}
+	return fmt.Errorf("%w: the store in %s has Pebble's format %d, and this release knows only format %d", errors.ErrUnsupported, dir, found, uint64(pebbleFormat))
+}
+
+func optionsHaveOurFormat(disk vfs.FS, dir string) bool {
+	if hiding, ok := disk.(unlocked); ok {
+		disk = hiding.FS
+	}
+	names, _ := disk.List(dir) // What cannot be read vouches for nothing.
+	names = slices.DeleteFunc(names, func(name string) bool { return !isOptions(name) })
+	for _, name := range names {
+		file, err := disk.Open(disk.PathJoin(dir, name))
+		if err != nil {
+			return false
+		}
+		text, err := io.ReadAll(file)
+		if errors.Join(err, file.Close()) != nil || !bytes.Contains(text, fmt.Appendf(nil, "format_major_version=%d\n", uint64(pebbleFormat))) {
+			return false
+		}
+	}
+	return len(names) > 0
 }
 
 // PebbleOptions are the options from which a store's own begin. Whatever goes
@@ -49,7 +81,7 @@ func PebbleOptions(disk vfs.FS, log *slog.Logger, failed func(error)) *pebble.Op
 // refuse a damaged one, though it reads it only to compare it with the options given.
 func OpenPebble(dir string, options *pebble.Options) (db *pebble.DB, err error) {
 	defer Catch(&err)
-	if err := CheckPebbleFormat(options.FS, dir); err != nil {
+	if err := checkMarker(options.FS, dir); err != nil {
 		return nil, err
 	}
 	names, _ := options.FS.List(dir) // Pebble reports the error, if it is one

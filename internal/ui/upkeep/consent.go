@@ -56,6 +56,12 @@ func (l Logs) Best() *api.InspectResponse {
 // Begun reports whether any log has an entry.
 func (l Logs) Begun() bool { return l.Best().Index > 0 }
 
+// LackState reports whether no replica that is as far as the best has the recorded state, without which no validator can go on.
+func (l Logs) LackState() bool {
+	height := l.Best().Height
+	return !slices.ContainsFunc(l.Replicas, func(r *api.InspectResponse) bool { return r.Height >= height && !r.LacksState })
+}
+
 // Consent is the unsigned consent that fits these logs.
 func (l Logs) Consent(action place.Action) place.Consent {
 	consent := place.Consent{Chain: l.Chain, Action: action, Term: l.Best().Term, Index: l.Best().Index, Roster: l.Roster}
