@@ -14,6 +14,10 @@ import (
 // admitNamed decides a move with a reference that has passed the screen at a height, unless it may go on to the leader.
 // Two of its conditions need the archive, so they are checked here and not by the rules.
 func (in *Service) admitNamed(ctx context.Context, e chain.Entry, height uint64) (d leader.Decision, decided bool, err error) {
+	if e.Conditions.RetrySpan == 0 && e.Reference == e.OwnReference(in.Chain) { // Its id alone keeps it from being applied twice.
+		reason, err := in.checkSeen(ctx, e, height)
+		return leader.Decision{Height: height, Receipts: []chain.Receipt{{Reason: reason}}}, reason != chain.OK, err
+	}
 	before := in.References.Searched(height)
 	if d, decided, err = in.recallReference(ctx, e, height); decided || err != nil {
 		return d, decided, err
