@@ -8,6 +8,8 @@
 
 **The fix.** [Every head lists](what-a-head-states.md) the seats that lack the bond in force, whatever the reason. Such a validator is not ready or defending, logs an alarm, and keeps `stake_short` at 1. It still executes, endorses and pays pages.
 
+A tester of the core found two more ways to be ready with no claim possible: to lack the higher bond of an older game that is still open, and to have lost the whole quota. Both now make it unready. `TestASeatNeedsTheOldBondWhileAnOldGameIsOpen` and `TestASeatWhoseQuotaIsBurntIsUnreadyBeforeItsNextClaim` failed before.
+
 With full disks the guard refused every payment, so an owner without the difference could not get it. It now takes a payment that brings such an owner at least half of what it lacks and leaves no other owner short. Each halves a debt that only a burnt bond or an amendment renews, so nobody can make many.
 The leader checks each again as it fills the block, since any number could pass the guard at once. An owner whose whole stake was burnt, and who has no kept seat, counts as a stranger.
 

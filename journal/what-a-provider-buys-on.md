@@ -14,4 +14,6 @@
 | Approve the terms by their hash. | Each new fee or council would stop every provider, and a hash tells the operator nothing. |
 | **`approved_constants`, each as `name=value`.** | Chosen. It must list each constant that differs from the genesis's, but for the two fees and the edition. A constant that a later release adds is covered by itself. |
 
+A quote also ends within `unbond_blocks`, or two blocks if that is less, since unknown terms could take effect after that.
+
 Both cost availability. Users can still withdraw the free way while no provider buys.

@@ -63,7 +63,7 @@ func (w watcher) Read(ctx context.Context, r *api.ReadRequest) (*api.ReadRespons
 	case !newest:
 		return nil, connect.NewError(connect.CodeUnavailable, errors.New("has yet to execute the newest block"))
 	case v.scratch == nil:
-		return nil, connect.NewError(connect.CodeFailedPrecondition, errors.New("this chain has run only the built-in guest, which has no application"))
+		return nil, connect.NewError(connect.CodeFailedPrecondition, errors.New("this chain runs the built-in guest, which has no application"))
 	}
 	answer := &api.ReadResponse{Data: make([]byte, r.Length), Height: v.height}
 	for i := range r.Length {
@@ -111,7 +111,7 @@ func (e *epoch) dropResults(turn uint32) {
 func (w watcher) Result(ctx context.Context, m *api.MessageID) (*api.ResultResponse, error) {
 	verdict, err := w.Verdict(ctx, m)
 	v := w.current()
-	if err != nil || v.height > 0 && v.scratch == nil {
+	if err != nil || v.height > 0 && !v.traced {
 		return &api.ResultResponse{Verdict: verdict}, err
 	}
 	if !v.executed(m) {

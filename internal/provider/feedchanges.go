@@ -36,8 +36,12 @@ func (w watcher) addChanges(ctx context.Context, v view, r *api.FeedRequest, acc
 	if after.Compare(before) >= 0 {
 		return nil
 	}
-	first, firstErr := w.epochAt(ctx, v, after.Height+after.Index/api.EndOfBlock)
-	last, lastErr := w.epochAt(ctx, v, before.Height)
+	oldest, err := w.epochOfFloor(ctx, v, feed.Floor)
+	if err != nil {
+		return errBusy()
+	}
+	first, firstErr := w.epochAt(ctx, v, oldest, after.Height+after.Index/api.EndOfBlock)
+	last, lastErr := w.epochAt(ctx, v, oldest, before.Height)
 	if firstErr != nil || lastErr != nil {
 		return errBusy()
 	}
@@ -108,7 +112,7 @@ func (w watcher) changesIn(ctx context.Context, v view, number uint64, account c
 	} else if isPlain(t.Terms) {
 		return nil, nil
 	} else if end, endErr := w.endOf(ctx, v, number); endErr != nil {
-		return nil, errBusy()
+		return nil, errUnplaced(connect.CodeDataLoss, number, endErr)
 	} else {
 		changes, err = w.pastChanges(number, end, account)
 	}
@@ -139,16 +143,35 @@ func (w watcher) closeOf(ctx context.Context, v view, epoch uint64) (uint64, err
 	return said.Closed, nil
 }
 
-// epochAt returns the epoch that was open in one of a view's blocks.
-func (w watcher) epochAt(ctx context.Context, v view, height uint64) (epoch uint64, err error) {
-	older := sort.Search(int(v.open.number-1), func(i int) bool {
+// epochOfFloor returns the epoch that was open in the oldest block of a feed. The ledger may have forgotten all before it.
+func (w watcher) epochOfFloor(ctx context.Context, v view, floor uint64) (epoch uint64, _ error) {
+	epoch, known := v.ends.floors.Get(floor)
+	if known || floor <= 1 {
+		return max(epoch, 1), nil
+	}
+	err := daemon.Aside(ctx, func() error {
+		ctx, cancel := context.WithTimeout(ctx, feedPatience)
+		defer cancel()
+		b, err := w.blockAt(ctx, floor)
+		if err == nil {
+			epoch = b.Outcome.Epoch
+			v.ends.floors.Add(floor, epoch)
+		}
+		return err
+	})
+	return epoch, err
+}
+
+// epochAt returns the epoch that was open in one of a view's blocks, or the oldest that it may if that is later.
+func (w watcher) epochAt(ctx context.Context, v view, oldest, height uint64) (epoch uint64, err error) {
+	older := sort.Search(int(less(v.open.number, oldest)), func(i int) bool {
 		var closed uint64
 		if err == nil {
-			closed, err = w.closeOf(ctx, v, uint64(i+1))
+			closed, err = w.closeOf(ctx, v, oldest+uint64(i))
 		}
 		return closed >= height
 	})
-	return uint64(older + 1), err
+	return oldest + uint64(older), err
 }
 
 // lookUpAccount asks the ledger for a key's account, which is nil if it has none.

@@ -88,6 +88,9 @@ func (p *provider) keepMending(ctx context.Context, ledger *client.Client) {
 func (w watcher) mend(ctx context.Context, v view, m *api.MessageID) error {
 	// A sound file also ends before a message that never was, and a stranger must not start a replay by asking about one.
 	said, err := w.lookUpEpoch(ctx, m.Epoch)
+	if prunedByAll(err) {
+		return nil
+	}
 	if err != nil {
 		return errBusy()
 	}

@@ -225,3 +225,18 @@ func (s worldParts) Part(_ context.Context, id parts.ID) ([]byte, error) {
 	}
 	return partclient.Pack(id, index.Encode()), nil
 }
+
+// Terms that are announced just after a quote must not take effect while it lasts (bug 2011).
+func TestNoQuoteOutlastsAShortNotice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.genesis.Constants.Window, w.genesis.Constants.UnbondBlocks = 300, 10
+		p, _ := providerOf(w)
+		p.life = quoteLife(w.genesis.Constants)
+		started(&session{provider: p, book: &book{funds: funds{balance: 1000}, fundsAt: 1}, executor: w.executor(w.block(alice), w.start)}).publish()
+		answer, err := p.Quote(t.Context(), &api.QuoteRequest{Chain: p.chain.String(), Amount: 50})
+		if answer.GetQuote().GetExpiry() != 11 {
+			t.Errorf("it answers %v, %v", answer, err)
+		}
+	})
+}

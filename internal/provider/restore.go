@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"connectrpc.com/connect"
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/kestrel-bridge/kestrel/api"
@@ -119,25 +120,33 @@ func (w watcher) stillStands(ctx context.Context, v view, head ledgerHead) bool 
 
 // hashAt is the hash of one of the ledger's blocks, or zero if no replica gives it.
 func (w watcher) hashAt(ctx context.Context, height uint64) chain.Hash {
-	for b, err := range w.feeds.Follow(ctx, height, client.GameOnly()) {
-		if err == nil {
-			return b.Hash()
-		}
+	b, err := w.blockAt(ctx, height)
+	if err != nil {
+		return chain.Hash{}
 	}
-	return chain.Hash{}
+	return b.Hash()
+}
+
+func (w watcher) blockAt(ctx context.Context, height uint64) (*chain.Block, error) {
+	for b, err := range w.feeds.Follow(ctx, height, client.GameOnly()) {
+		return b, err
+	}
+	return nil, ctx.Err() // Follow yields a block or an error, so this is never reached.
 }
 
 // ends is what a session has lately learned of past epochs, by their numbers. It is safe for concurrent use.
 type ends struct {
 	roots  *lru.Cache[uint64, chain.StateRoot]
 	closes *lru.Cache[uint64, uint64] // These are heights.
+	floors *lru.Cache[uint64, uint64] // These are epochs, by the heights at which feeds have begun.
 }
 
 func newEnds() *ends {
 	const size = 1 << 15 // Only a size below 1 is refused.
 	roots, _ := lru.New[uint64, chain.StateRoot](size)
 	closes, _ := lru.New[uint64, uint64](size)
-	return &ends{roots, closes}
+	floors, _ := lru.New[uint64, uint64](size)
+	return &ends{roots, closes, floors}
 }
 
 // endOf returns the root of the state in which a past epoch ended on the ledger as it is now. Verdicts on the
@@ -155,6 +164,18 @@ func (w watcher) endOf(ctx context.Context, v view, epoch uint64) (end chain.Sta
 	}
 	v.ends.roots.Add(epoch, end)
 	return end, nil
+}
+
+func prunedByAll(err error) bool {
+	return errors.Is(err, client.ErrPruned) && !errors.Is(err, client.ErrUnheard)
+}
+
+// errUnplaced answers a call for which endOf has failed. It has a final code if the ledger will never give that end again.
+func errUnplaced(final connect.Code, epoch uint64, cause error) error {
+	if !prunedByAll(cause) {
+		return errBusy()
+	}
+	return connect.NewError(final, fmt.Errorf("the replicas have pruned epoch %d, so it cannot tell whether its files are of the ledger's history", epoch))
 }
 
 // lookUpEpoch asks the ledger about an epoch, for a call.

@@ -225,3 +225,52 @@ func TestASeatWithNoBondIsUnreadyUntilItIsToppedUp(t *testing.T) {
 		})
 	}
 }
+
+// Bug 2001.
+func TestADepositInTheOpenEpochHidesNoShortfall(t *testing.T) {
+	program := guesttest.Faulty(t, abi.RefundContract)
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorldOf(t, program, continuous)
+		w.othersAgree()
+		p := w.startAfresh()
+		w.offer(firstUser, guesttest.Mint.Call(50, 0))
+		w.closeBusyEpoch()
+		for range 10 {
+			w.offer(firstUser, chain.Deposit{To: w.key(firstUser), Amount: 1000})
+			w.block()
+			w.expectMetrics(p, "uncovered_cents 50")
+		}
+		if now := w.progress(); now.confirmed > 0 {
+			w.Errorf("the ledger stands at %+v", now)
+		}
+	})
+}
+
+// Bug 2172.
+func TestATrueAlarmOutlastsNewKeysForEveryReplica(t *testing.T) {
+	for _, later := range []int{0, 6} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t)
+			w.recordEpochs(1, 1)
+			o, _ := w.options()
+			p := w.start(o)
+			w.expectAlarm(p, "epoch 1 ", "at first")
+			w.must(p.Stop())
+			w.passEpochs(later)
+			for place := range uint8(5) {
+				_, err := w.Rekey(1 + place)
+				w.must(err)
+			}
+			w.intercept(func(s sparring.Step) { // No check can find the lie again.
+				if want, ok := s.Message.(seatwire.Want); ok && want.Kind == parts.OfInbox && want.Epoch == 1 {
+					<-w.over
+				}
+			})
+			for range 2 {
+				p = w.start(o)
+				w.expectAlarm(p, "epoch 1 ", "with the new keys")
+				w.must(p.Stop())
+			}
+		})
+	}
+}

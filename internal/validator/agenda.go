@@ -95,12 +95,12 @@ func (a agenda) withAnnals(heard map[uint64]parts.Annal) agenda {
 
 // keepAnnals remembers the annals back to the base, and fetches any that the heads have passed over.
 func (f *follower) keepAnnals() {
-	a := f.agenda
-	maps.DeleteFunc(f.annals, func(epoch uint64, _ parts.Annal) bool { return epoch < f.base.epoch || epoch > a.Confirmed })
+	a, oldest := f.agenda, f.evidence.oldestNeeded(f.base.epoch)
+	maps.DeleteFunc(f.annals, func(epoch uint64, _ parts.Annal) bool { return epoch < oldest || epoch > a.Confirmed })
 	var lacking parts.ID
 	if n := len(a.annals); n > 0 {
 		f.annals[a.Confirmed] = a.annals[0]
-		if !a.reaches(f.base.epoch) && len(f.annals) < mostUnrecorded {
+		if !a.reaches(oldest) && len(f.annals) < mostUnrecorded {
 			lacking = a.annals[n-1].Previous()
 		}
 	}

@@ -22,6 +22,9 @@ type evidence struct {
 	epoch              uint64
 	own, confirmed     chain.StateRoot
 	raisedBy, deniedBy place.Roster
+	// orphaned says that all of raisedBy have been replaced, and their heirs have yet to name the epoch's end. It is not stored.
+	// The alarm stands meanwhile, but keeps out no other.
+	orphaned bool
 }
 
 // alarm returns nil unless the evidence stands.
@@ -44,12 +47,20 @@ func (e evidence) lie() chain.Hash { return nameLie(e.epoch, e.own, e.confirmed)
 // after returns the evidence in the light of some news, whose newest head serves. It is void if nobody is left in raisedBy.
 func (e evidence) after(news seat.News, a agenda) evidence {
 	unreplaced := func(r place.Roster) place.Roster { return slices.DeleteFunc(slices.Clone(r), news.Roster.Refuses) }
-	e.raisedBy, e.deniedBy = unreplaced(e.raisedBy), unreplaced(e.deniedBy)
+	raisers := e.raisedBy
+	e.raisedBy, e.deniedBy, e.orphaned = unreplaced(raisers), unreplaced(e.deniedBy), false
+	root, known := a.end(e.epoch)
 	if len(e.raisedBy) == 0 {
-		return e
+		// No end tells whether a history was false, so that takes the word of more keys than a thief has.
+		if len(e.deniedBy) > 0 || e.epoch > a.Confirmed || known && root != e.confirmed || e.onlyHistory() && len(raisers) < 2 {
+			return e
+		}
+		if !known {
+			e.raisedBy, e.orphaned = raisers, true
+			return e
+		}
 	}
 	// A ledger that has been restored to before the lie denies it.
-	root, known := a.end(e.epoch)
 	switch {
 	case e.onlyHistory() && len(e.deniedBy) > 0: // A true end does not show that the lie has won again.
 		e.deniedBy = joined(e.deniedBy, news.Believed)
@@ -92,7 +103,7 @@ const mostEvidence = 8
 // standing returns the evidence that an operator must look into: the first false end that stands, or else the first false history.
 func (d evidenceList) standing() (worst evidence, stands bool) {
 	for _, e := range d {
-		if e.alarm() != nil && (!stands || worst.onlyHistory() && !e.onlyHistory()) {
+		if e.alarm() != nil && !e.orphaned && (!stands || worst.onlyHistory() && !e.onlyHistory()) {
 			worst, stands = e, true
 		}
 	}
@@ -103,7 +114,23 @@ func (d evidenceList) alarm() error {
 	if e, stands := d.standing(); stands {
 		return e.alarm()
 	}
+	if i := slices.IndexFunc(d, func(e evidence) bool { return e.orphaned }); i >= 0 {
+		return d[i].alarm()
+	}
 	return nil
+}
+
+// oldestNeeded returns the oldest epoch whose end the validator needs to know, given its base. It looks back only so far
+// for orphaned evidence, since every head costs a pass over the annals. An older alarm stands until an operator clears it.
+func (d evidenceList) oldestNeeded(base uint64) uint64 {
+	const lookBack = 4096
+	oldest := base
+	for _, e := range d {
+		if e.orphaned && e.epoch+lookBack >= base {
+			oldest = min(oldest, e.epoch)
+		}
+	}
+	return oldest
 }
 
 // lie names the false end that the alarm is about, if one stands. A false history does not count, so that it cannot hide a theft.
@@ -168,7 +195,7 @@ func (f *follower) recallAlarm() {
 		records, exists := f.alarmNote.Read(f.ctx)
 		for _, record := range records {
 			r := wire.NewReader(record)
-			read := evidence{r.U64(), r.B32(), r.B32(), place.ReadRoster(r), place.ReadRoster(r)}
+			read := evidence{r.U64(), r.B32(), r.B32(), place.ReadRoster(r), place.ReadRoster(r), false}
 			if r.Done() == nil && len(read.raisedBy) > 0 && len(saved) < mostEvidence {
 				saved = append(saved, read)
 			}

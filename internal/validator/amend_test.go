@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -116,4 +117,27 @@ func TestExecutesNothingByTermsThatItCannotPlay(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Bug 2005.
+func TestPlaysOnAndSaysSoIfItCouldNotRecoverWithinTheBudget(t *testing.T) {
+	play(t, func(w *world) {
+		p := w.startAfresh()
+		expect := func(off int) {
+			w.Helper()
+			w.block()
+			if line := fmt.Sprintln(`kestrel_defence_off{defence="recovery"}`, off); !strings.Contains(w.get(p, "/metrics").Body.String(), line) {
+				w.Errorf("the metrics lack %s", line)
+			}
+		}
+		expect(0)
+		w.amend(func(c *chain.Constants) { c.AbsenceBudget = 1 }, guest.ELF())
+		expect(1)
+		w.must(p.Stop())
+		p = w.startAfresh()
+		expect(1)
+		w.until(chain.Disputing)
+		w.lie(0)
+		w.confirmTruth()
+	}, func(c *chain.Constants) { c.Window, c.AbsenceBudget = 150, 120 })
 }

@@ -14,12 +14,17 @@ func (h holdings) lineage(a agenda) (truths []*truth) {
 	return truths
 }
 
-// owed returns what Kestrel owes after the last epoch that has been executed: its balances, and all pages that are unpaid.
+// owed returns what Kestrel owes after the last epoch that has been executed: its balances, all pages that are unpaid, and the later deposits.
 func (h holdings) owed(a agenda, last uint64) (sum uint64, known bool) {
 	if h.states[last] == nil {
 		return 0, false
 	}
 	sum = h.states[last].balances
+	for i, deposits := range a.Deposited {
+		if a.Confirmed+uint64(i) >= last {
+			sum = audit.Add(sum, deposits)
+		}
+	}
 	for epoch := last; epoch > a.Paid; epoch-- {
 		end := h.states[epoch]
 		if end == nil {
@@ -35,7 +40,7 @@ func (h holdings) owed(a agenda, last uint64) (sum uint64, known bool) {
 }
 
 // weighEscrow works out how much more Kestrel owes than the escrow holds, and reports whether that is known to be nothing. It is
-// never above 0 unless the guest has made money, or a lie has been paid. Later deposits can hide as much as they add.
+// never above 0 unless the guest has made money, or a lie has been paid. Later deposits that cannot be refunded hide as much until they are executed.
 func (f *follower) weighEscrow(truths []*truth) (covered bool) {
 	a, last, c := f.agenda, f.uncovered, f.constants
 	if len(truths) > 0 {

@@ -190,7 +190,7 @@ func (f *follower) weighRulings(rulings []seat.Ruling) {
 		switch {
 		case known >= 0:
 			d := slices.Clone(f.evidence)
-			d[known].raisedBy, d[known].deniedBy = joined(slices.Clone(d[known].raisedBy), found.raisedBy), nil
+			d[known].raisedBy, d[known].deniedBy, d[known].orphaned = joined(slices.Clone(d[known].raisedBy), found.raisedBy), nil, false
 			f.keepEvidence(d)
 		case !stands && !cleared:
 			f.raise(found)

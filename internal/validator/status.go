@@ -82,7 +82,15 @@ func (o outlook) readiness() error {
 	case o.gameOpen() && len(o.lineage(a)) < max(len(a.Pending)-1, 1): // The newest of several has only just closed.
 		return fmt.Errorf("executing epoch %d", a.Confirmed+1+uint64(len(o.lineage(a))))
 	case o.gameOpen():
-		return cmp.Or(o.unbonded(), o.defence(), o.keptOut())
+		return cmp.Or(o.cannotClaim(), o.defence(), o.keptOut())
+	}
+	return o.cannotClaim()
+}
+
+// cannotClaim says why the ledger would refuse the seat's next claim, if it would.
+func (o outlook) cannotClaim() error {
+	if o.unbonded() == nil && slices.Contains(o.Newest.Settlement.OverQuota, seatwire.OwnerPrefix(o.owner)) {
+		return fmt.Errorf("burnt bonds have taken its seat's quota, so it can make no claim until their epochs are paid: %w", chain.OverQuota)
 	}
 	return o.unbonded()
 }
@@ -154,7 +162,7 @@ func (o outlook) defence() error {
 // defending reports whether it is being asked for the moves of the open game or, on a continuous chain, is ready for the next.
 func (o outlook) defending() bool {
 	if o.gameOpen() {
-		return o.unbonded() == nil && o.defence() == nil
+		return o.cannotClaim() == nil && o.defence() == nil
 	}
 	return o.constants != nil && o.constants.Continuous() && o.readiness() == nil
 }

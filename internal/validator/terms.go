@@ -11,6 +11,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+	"github.com/kestrel-bridge/kestrel/internal/sys/defence"
+	"github.com/kestrel-bridge/kestrel/internal/ui/params"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 	"github.com/kestrel-bridge/kestrel/internal/vm/terms"
 )
@@ -57,10 +59,14 @@ func (f *follower) keepTerms() {
 	}
 	f.stopTerms = f.spawn(func(ctx context.Context) func() error {
 		played, err := book.of(ctx, named.played, named.played.Since+1)
-		_, newest := book.cache.Named(ctx, cmp.Or(named.next, named.open)) // No amendment lowers the rules.
+		coming, newest := book.cache.Named(ctx, cmp.Or(named.next, named.open)) // No amendment lowers the rules.
+		if newest != nil || coming.Constants.Validate() != nil { // A thief's head can name any.
+			coming = nil
+		}
 		return func() error {
 			if err == nil {
 				f.constants = &played.Constants
+				f.checkBudget(played.Terms, coming)
 			}
 			if f.tooOld = nil; errors.Is(newest, wire.ErrVersion) {
 				f.tooOld = newest
@@ -69,4 +75,9 @@ func (f *follower) keepTerms() {
 			return nil
 		}
 	})
+}
+
+// checkBudget only warns of terms that leave it no time to recover, since a validator that stopped would let the lie win.
+func (f *follower) checkBudget(all ...*chain.Terms) {
+	f.defences.Report(f.log, defence.Recovery, params.CheckBudget(f.manifest, len(f.seat.Sources()), all...))
 }

@@ -25,6 +25,7 @@ const (
 	sectionUnbonded   = 3
 	sectionOwed       = 4
 	sectionWinners    = 5
+	sectionDeposited  = 6
 )
 
 // OldestBase is the oldest epoch from whose end a validator may be recovering.
@@ -47,8 +48,8 @@ func (s Summary) Encode() []byte {
 	if p := s.Settlement.Previous; p != (Previous{}) {
 		w.Section(sectionPrevious, func(w *wire.Writer) { w.U64(p.Back); w.B32(p.Root) })
 	}
-	if owners := s.Settlement.Unbonded; len(owners) > 0 {
-		w.Section(sectionUnbonded, func(w *wire.Writer) { writeWords(w, owners) })
+	if t := s.Settlement; len(t.Unbonded)+len(t.OverQuota) > 0 {
+		w.Section(sectionUnbonded, func(w *wire.Writer) { writeWords(w, t.Unbonded); writeWords(w, t.OverQuota) })
 	}
 	if pages := s.Settlement.Owed; len(pages) > 0 {
 		w.Section(sectionOwed, func(w *wire.Writer) { writeWords(w, pages); w.U64(s.Settlement.Shortfall) })
@@ -57,6 +58,9 @@ func (s Summary) Encode() []byte {
 		w.Section(sectionWinners, func(w *wire.Writer) {
 			wire.WriteList(w, winners, func(c Winner, w *wire.Writer) { w.U64(c.Epoch); w.U64(c.SpanPrefix) })
 		})
+	}
+	if sums := s.Settlement.Deposited; len(sums) > 0 {
+		w.Section(sectionDeposited, func(w *wire.Writer) { writeWords(w, sums) })
 	}
 	return w
 }
@@ -69,7 +73,8 @@ func SummaryOf(signed place.Statement) (Summary, error) {
 	r.SectionsOrSkip(wire.Sections{
 		sectionSettlement: s.Settlement.read,
 		sectionPrevious:   func(r *wire.Reader) { s.Settlement.Previous = Previous{r.U64(), r.B32()} },
-		sectionUnbonded:   func(r *wire.Reader) { s.Settlement.Unbonded = readWords(r) },
+		sectionUnbonded:   func(r *wire.Reader) { s.Settlement.Unbonded, s.Settlement.OverQuota = readWords(r), readWords(r) },
+		sectionDeposited:  func(r *wire.Reader) { s.Settlement.Deposited = readWords(r) },
 		sectionOwed:       func(r *wire.Reader) { s.Settlement.Owed, s.Settlement.Shortfall = readWords(r), r.U64() },
 		sectionWinners: func(r *wire.Reader) {
 			s.Settlement.Winners = wire.ReadList(r, 16, func(r *wire.Reader) Winner { return Winner{r.U64(), r.U64()} })

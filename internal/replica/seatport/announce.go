@@ -1,6 +1,8 @@
 package seatport
 
 import (
+	"slices"
+
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
@@ -10,17 +12,36 @@ import (
 func Announce(s *seatwire.Settlement, l *ledger.Ledger) {
 	amended, next := l.Amended(), l.PendingTerms()
 	s.OpenTerms, s.NextTerms = amended.InForce, amended.Pending
-	bond, locked := l.Constants().Bond, l.Played().Bond
+	open, played := l.Constants(), l.Played()
+	bond, quota := open.Bond, open.ClaimQuota
+	if l.ConfirmedEpoch()+1 < l.OpenEpoch() {
+		bond, quota = max(bond, played.Bond), min(quota, played.ClaimQuota)
+	}
 	for _, seat := range l.Seats() {
-		stake := seat.Free + seat.Claims*locked
+		stake := seat.Free + seat.Claims*played.Bond
 		if next != nil && stake < next.Constants.Bond {
 			s.Short = append(s.Short, seatwire.OwnerPrefix(seat.Key))
 		}
 		if stake < bond {
 			s.Unbonded = append(s.Unbonded, seatwire.OwnerPrefix(seat.Key))
 		}
+		if seat.Claims == 0 && seat.Lost >= quota {
+			s.OverQuota = append(s.OverQuota, seatwire.OwnerPrefix(seat.Key))
+		}
 	}
+	s.Deposited = deposited(l)
 	s.Owed, s.Shortfall, s.Winners = seatwire.PageBitsOf(l.OwedPages()), l.Shortfall(), winners(l)
+}
+
+func deposited(l *ledger.Ledger) (sums []uint64) {
+	for number := l.ConfirmedEpoch() + 1; number <= l.OpenEpoch(); number++ {
+		e, _ := l.Epoch(number)
+		sums = append(sums, e.Deposited())
+	}
+	if slices.Max(sums) == 0 {
+		return nil
+	}
+	return sums
 }
 
 // winners leaves out the epochs that were confirmed within a window, since every seat that was awake has signed those.

@@ -14,3 +14,6 @@ func (l *Ledger) OwedPages() (owed []bool) {
 	}
 	return owed
 }
+
+// Deposited is the sum of an unpaid epoch's refundable deposits.
+func (e Epoch) Deposited() uint64 { return e.held }
