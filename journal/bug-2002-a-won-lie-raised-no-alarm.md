@@ -18,6 +18,7 @@ Three of the tester's leads were followed too.
 | A check began again whenever more epochs were missed. | It did, so on a long chain none might end. It now goes on, and the next begins where it ended. |
 
 **What is left.** A false history with the true end is seen only by a process that had computed the true one, and only while heads name the epoch. Nobody can compare histories that nobody computed, and no user's money moves. A seat that has lost its bond is unready in any case.
+So a watcher never sees one: it has one core, and a history takes eight. `TestAWatcherReportsAFalseHistoryThatWinsWithTheTrueEnd` shows that, and is marked.
 A restart still begins a check again.
 
 **The cost.** After a pause across a record, the validator executes the epochs since its last compared state once more, on one core. A check that outlives a record holds one more state.

@@ -13,4 +13,4 @@ Dropping the bound would not do: an epoch has steps for hundreds of millions of 
 
 **The cost.** Such an epoch holds up to one more change for each account and two for each message, at 48 bytes each. Within it, an adjustment can be listed after the move that spends it. The files' format is the same.
 
-**The test.** `TestAnEpochsChangesAddUpHoweverManyTheyAre` failed with `data_loss`.
+**The test.** `TestAnEpochsChangesAddUpHoweverManyTheyAre` failed with `data_loss`. Row H4 exits 0. A first run, on crowded cores, got `unavailable` from a watcher that was still behind. The sorting of changes for their file was then made cheaper, and the row was run once more.

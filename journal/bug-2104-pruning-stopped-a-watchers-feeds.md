@@ -11,4 +11,4 @@ If every replica has pruned an epoch whose end it has forgotten, a verdict is `n
 
 **What is left.** Its file may still hold that verdict, but only the epoch's end can show that the file is of the ledger's history.
 
-**The test.** `TestPrunedEpochsStopNoFeedAndMakeNoWatcherBusy` failed before.
+**The test.** `TestPrunedEpochsStopNoFeedAndMakeNoWatcherBusy` failed before. Both scripts exit 0.

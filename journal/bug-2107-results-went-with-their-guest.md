@@ -8,4 +8,4 @@
 
 **The fix.** It skips that only on a chain that has never had another. `Read` no longer claims that of a chain which has. It costs nothing.
 
-**The test.** `TestAResultOutlastsItsGuest` failed before.
+**The test.** `TestAResultOutlastsItsGuest` failed before. The script exits 0.

@@ -60,7 +60,7 @@ func (f *follower) keepTerms() {
 	f.stopTerms = f.spawn(func(ctx context.Context) func() error {
 		played, err := book.of(ctx, named.played, named.played.Since+1)
 		coming, newest := book.cache.Named(ctx, cmp.Or(named.next, named.open)) // No amendment lowers the rules.
-		if newest != nil || coming.Constants.Validate() != nil { // A thief's head can name any.
+		if newest != nil || coming.Constants.Validate() != nil {                // A thief's head can name any.
 			coming = nil
 		}
 		return func() error {
