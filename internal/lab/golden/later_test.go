@@ -59,6 +59,13 @@ func TestGoldenStoresInALaterFormatStopTheStartAndAreLeftAlone(t *testing.T) {
 		data := r.Replicas[0].Data()
 		marker := formatMarker(t, filepath.Join(data, store))
 		must(t, os.Rename(marker, strings.TrimSuffix(marker, filepath.Ext(marker))+".099"))
+		options, err := filepath.Glob(filepath.Join(data, store, "OPTIONS-*"))
+		must(t, err)
+		for _, file := range options {
+			text, err := os.ReadFile(file)
+			must(t, err)
+			must(t, os.WriteFile(file, []byte(strings.ReplaceAll(string(text), "format_major_version=24", "format_major_version=99")), 0o644))
+		}
 		before := contents(t, data)
 		said, err := r.command("replica", "--config", "cluster/replica1/config.toml")
 		if err == nil || !strings.Contains(said, "has Pebble's format 99") || strings.Contains(said, "damage") {
