@@ -764,3 +764,14 @@ Someone who did not make them read these changes, and ran only the judge's case 
 | the tests of a guest's pace | Stricter, since they found and amend. `guesttest.Check` is weaker, as its entry says: it tries no pace. |
 | the documents' figures | Stricter: both presets are checked. |
 | the callers of `About`, `Claimant`, `ClaimedEnd`, `GameInputs`, `recall`, `shareOf` and `replaceKey` | Only calls changed. |
+
+## The outside check's last copies, forged pages, cursors and references
+
+Their author wrote these lines. They still need a second reader.
+
+| test | change |
+|---|---|
+| mending ([bug 2090](bug-2090-the-outside-check-demanded-blocks-that-it-had-destroyed.md)) | It gives up a block whose every copy it has destroyed, and P78 then goes by that replica's `keep_from`. The faults, their seeds and the time limit are the same. The chain `eighth` has one more theme, at its end. |
+| P15 ([bug 2091](bug-2091-a-right-refusal-of-a-page-broke-p15.md)) | It goes by the epoch that the page names. So it passes `malformed` for a paid epoch with no withdrawal, and no longer for one that has some. |
+| P24, P33 | Readers go on from either cursor of a page, and past a gap from the status's cursor in place of a height. New rules: both name one place, and none is refused. |
+| P25, P68 | `reference_forgotten` passes in place of `reference_taken`, only if the other move may be forgotten before the order expires. A new rule: an order that was told `reference_taken` is never saved. |

@@ -127,6 +127,16 @@ class Node:
                 self.cluster.record.event('exit', node=self.name, code=self.process.returncode, log=self.last_words())
                 self.start()
 
+    def follow_log(self):
+        """Returns a function that gives all that it has logged from now on."""
+        def read():
+            with open(path, errors='replace') as log:
+                log.seek(start)
+                return log.read()
+        path = f'logs/{self.name}.log'
+        start = os.path.getsize(path)
+        return read
+
     def last_words(self): return sh(f'tail -n 2 logs/{self.name}.log')[-400:]
 
 

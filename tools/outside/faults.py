@@ -3,6 +3,7 @@
 Each fault is a generator that does the harm, yields, and undoes it. They stay within the documents' assumptions:
 at most two replicas' disks are spoilt at a time, and the honest side is away for less than its budget."""
 import contextlib, glob, json, os, random, re, shutil, signal, subprocess, sys, threading, time
+import losses
 from cluster import CONSTANTS, HERE, LIARS, allowed_delay, both_ways, sh, succeeds
 from page import pay_by_page
 from users import spawn
@@ -79,6 +80,7 @@ class Faults:
     # Disks
 
     def keep_copy(self, node):
+        self.record.event('copied', node=node.name, height=self.users.views.get(node.name, {}).get('height', self.users.height))
         node.tell(signal.SIGSTOP)
         sh(f'rm -rf ram/{node.name}.old; cp -a {node.data} ram/{node.name}.old || mkdir -p ram/{node.name}.old')
         node.tell(signal.SIGCONT)
@@ -250,8 +252,15 @@ class Faults:
 
     def mend(self):
         """Waits until the runbook would allow the next fault. The judge sees how long that took."""
-        began = self.record.now()
-        safe = until(lambda: succeeds('safe-to-stop', 1) and succeeds('safe-to-stop', 2), 90)
+        began, floors, logs = self.record.now(), {}, {n.name: n.follow_log() for n in self.c.replicas}
+        def sound():
+            if succeeds('safe-to-stop', 1) and succeeds('safe-to-stop', 2):
+                return True
+            floors.update(floors or self.floors())  # What is pruned once all five serve again could have been fetched first.
+            for node in self.c.replicas if floors else []:
+                self.give_up_lost_blocks(node, logs[node.name](), floors)
+            return False
+        safe = until(sound, 90)
         self.record.event('mended', ok=safe, took=round(self.record.now() - began, 1))
         if self.c.ghost.wanted:
             known = until(lambda: succeeds('generations'), 20)
@@ -260,6 +269,22 @@ class Faults:
             self.c.ghost.stop()
         if not safe:
             raise RuntimeError('the replicas did not mend, so no more faults are allowed')
+
+    def floors(self):
+        """The floor that each replica states, if all five serve."""
+        views = {n.name: self.users.call(n, 'Ledger/Replica') for n in self.c.replicas}
+        return {name: v['disk']['floor'] for name, v in views.items()} if all(v.get('serving') for v in views.values()) else {}
+
+    def give_up_lost_blocks(self, node, log, floors):
+        """The runbook's "Giving up a block", for a block whose every copy these faults have destroyed."""
+        block = max(map(int, losses.UNSUPPLIED.findall(log)), default=0)
+        if block < node.settings.get('keep_from', 1) or not losses.may_give_up(self.record.events[:], floors, node.name, block):
+            return
+        advice = json.loads(sh(f'bin/kestrel safe-to-stop {node.number} --json; true'))
+        if advice['others'] and all(other['sound'] or re.fullmatch(r'still lacks \S+ blocks?', other['why']) for other in advice['others']):
+            self.record.event('given_up', node=node.name, block=block, floors=floors)
+            node.settings['keep_from'] = block + 1
+            self.hold('restart', node, 0)
 
     # Games
 
@@ -792,6 +817,32 @@ class Faults:
         self.mend()
         yield
 
+    def theme_last_copies(self):
+        """Those that prune are wiped in turn, so that no file of theirs holds a pruned block. Then one of the two that
+        keep everything loses a file of such blocks, while the other is rolled back to before them. The chain needs three that prune."""
+        first, second = (n for n in self.c.replicas if n not in self.c.pruning)
+        self.keep_copy(first)
+        copied = self.users.height
+        yield
+        until(lambda: all(self.users.views[n.name].get('disk', {}).get('floor', 0) > copied + 20 for n in self.c.pruning), 150)
+        for node in self.c.pruning:
+            for _ in range(8):  # An emptied replica may fetch every block before it first prunes.
+                self.hold('wipe', node, 0.1)
+                self.mend()
+                view = self.users.call(node, 'Ledger/Replica')
+                if view['disk']['blocks_fetched'] < view['height'] - copied - 10:
+                    break
+        with self.fault('roll_back', first):
+            self.hold('lose_file', second, 1, copied + 10)
+        self.mend()
+
+    def lose_file(self, node, block):
+        node.stop()
+        os.remove('ram/' + losses.file_of(node.name, block))
+        self.record.event('damage', file=losses.file_of(node.name, block), how='delete', at=0)
+        yield
+        node.start()
+
 
 # For each theme: the promise that keeps a lie's timer short, when the liars start, how they move, and whether volleys hit the replicas meanwhile.
 THEMES = dict(
@@ -815,6 +866,7 @@ LATEST_THEMES = dict(  # The short chains play these: see `run`.
     stale_followers=('P55', 'soonest', 'trickle', False), lone_follower=('P55', 'soonest', 'trickle', False),
     uncalled_follower=('P55', 'soonest', 'trickle', False), second_hand=('P55', 'soonest', 'trickle', False),
     only_a_bad_disk=('P53', 'soonest', 'on_fault', False), no_ticks=('P51', 'soonest', 'trickle', False), gap=('P51', 'soonest', 'trickle', False),
+    last_copies=('P7', 'soonest', 'at_once', False),
     rush=('P53', 'soonest', 'trickle', False), filling=('P7', 'soonest', 'trickle', False), rotten_backup=('P7', 'soonest', 'at_once', False),
     few_hosts=('P62', 'soonest', 'trickle', False), parked=('P62', 'soonest', 'trickle', False), rolling=('P51', 'soonest', 'trickle', False),
     other_version=('P51', 'soonest', 'trickle', False),  # Those seven are in upkeep.py.

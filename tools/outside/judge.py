@@ -3,13 +3,14 @@
 It shares nothing with the bridge. From the orders that the record shows as saved it works out every verdict
 and every balance at every height, and compares each answer with those."""
 import argparse, bisect, collections, datetime, functools, itertools, json, math, multiprocessing, re, statistics, sys
+import losses
 from judge_continuous import Continuous
 from judge_status import Status
 from judge_upkeep import Upkeep
 
 QUERIES = {'Ledger/' + m for m in 'Status Account Epoch Game Move Withdrawals Feed Rates'.split()}
 QUOTE_FAILED = {'bad_quote', 'stale_quote', 'provider_dry', 'uncovered'}
-SPOILING = {'wipe', 'roll_back', 'restore', 'corrupt', 'rot', 'rekey'}
+SPOILING = {'wipe', 'roll_back', 'restore', 'corrupt', 'rot', 'rekey', 'lose_file'}
 STOPPING = {'kill', 'restart', 'pause', 'power', 'wipe', 'roll_back', 'corrupt', 'cut_off'}
 REFUSED_AS = dict(kept_seat={'seats_full'}, late={'late', 'wrong_port'}, paid_page={'duplicate', 'late'}, forged_page={'early', 'bad_proof', 'duplicate'}, bad_tag={'malformed'})
 SECOND_MODEL = dict(false_claim='P1', true_refuted='P1', wrong_payout='P2', paid_early='P2', wrong_sale='P28', wrong_balance='P14', wrong_outcome='P14',
@@ -18,6 +19,7 @@ SECOND_MODEL = dict(false_claim='P1', true_refuted='P1', wrong_payout='P2', paid
 BACKUP_EXCUSES = 'lacks what the backup needs', 'leaves out some of the replica', 'nothing shows that its chain continues'  # from the runbook
 CROWD_TIP, STOPPING_AMOUNT = 5, 666_666
 STALL_S, MEND_S = 8, 45  # what "within seconds" is taken to mean, for a new leader and for five sound replicas
+END_OF_BLOCK = 2**32 - 1
 LIKELY_BLOCKS = 25  # what "likely" is taken to mean: half of all expected heights are this near
 
 
@@ -39,6 +41,11 @@ def rising(pairs):
             changes.append((t, value - top))
             top = value
     return Steps(changes)
+
+
+def place(cursor):
+    """The height and the index of a cursor, whatever history it names. A height stands for the end of its block."""
+    return (*map(int, cursor.split('-')), END_OF_BLOCK)[:2]
 
 
 def clock(time): return datetime.datetime.fromisoformat(time).timestamp()
@@ -64,7 +71,7 @@ class Judge(Status, Upkeep):
         self.epochs = {e['number']: e for c in sorted(self.calls['Ledger/Epoch'], key=lambda c: c['got']['height']) if (e := c['got'].get('epoch'))}
         for step in (self.receipts, self.replay, self.moves, self.sales, self.balances, self.feeds, self.histories, self.freshness, self.pruning,
                      self.games, self.waits, self.bids, self.stalls, self.nodes, self.streams, self.readiness, self.leave_the_old_release, self.references,
-                     self.other_clients, self.commands, self.kept, self.refunds, self.alarms, self.forecasts, self.printed, self.operators, self.upkeep):
+                     self.other_clients, self.commands, self.given_up, self.kept, self.refunds, self.alarms, self.forecasts, self.printed, self.operators, self.upkeep):
             step()
 
     def leave_the_old_release(self):
@@ -98,9 +105,9 @@ class Judge(Status, Upkeep):
             o, flaw, reason = self.orders.get(c['ask']['id']), c['ask'].get('flaw'), r['reason']
             if flaw:
                 promise = dict(kept_seat='P98', unbonded='P11', expired='P12', late='P12', paid_page='P15', forged_page='P15', bad_tag='P92', not_enabled='P92', account_too_dear='P93').get(flaw, 'P13')
-                no_such_page = flaw == 'forged_page' and reason == 'malformed' and self.pays_only_deposits(c['got']['height'])
+                no_such_page = flaw == 'forged_page' and reason == 'malformed' and self.has_no_page(c['ask']['epoch'], c['got']['height'])
                 self.must(f'{promise} refused: {flaw}', not r['height'] and (no_such_page or reason in REFUSED_AS.get(flaw, {flaw}) | {'busy', 'expired'}), c)
-            elif o and 'reference' in o and (reason == 'reference_taken' or r['height'] and r['id'] != o['id']):
+            elif o and 'reference' in o and (reason in ('reference_taken', 'reference_forgotten') or r['height'] and r['id'] != o['id']):
                 continue  # It speaks of another order: see `references`.
             elif o and r['height']:
                 self.must('P16 P17 every receipt names the one block that holds the order', r['height'] == o['height'] and r['id'] == o['id'], c, o.get('move'))
@@ -110,10 +117,10 @@ class Judge(Status, Upkeep):
             elif o:
                 self.must('P25 a valid move is not turned away', reason == 'busy' or reason in QUOTE_FAILED and 'quotes' in c['ask'], c)
 
-    def pays_only_deposits(self, height):
-        """Whether the oldest unpaid epoch has no withdrawal, and so no page 0."""
-        unpaid = [n for n, e in self.epochs.items() if 0 < e['confirmed'] <= height < e['paid']]
-        return bool(unpaid) and not self.epochs[min(unpaid)]['withdrawals']
+    def has_no_page(self, number, height):
+        """Whether an epoch has no withdrawal, and so no page 0. Until its turn to be paid has come, any page of it is early."""
+        e, before = self.epochs.get(number), self.epochs.get(number - 1)
+        return bool(e and before) and not e['withdrawals'] and 0 < e['confirmed'] <= height and 0 < before['paid'] <= height
 
     def replay(self):
         ledger, kestrel, received, sent = (collections.defaultdict(list) for _ in range(4))
@@ -242,17 +249,20 @@ class Judge(Status, Upkeep):
     def feeds(self):
         self.payments, self.gaps, self.paid_at = collections.defaultdict(collections.Counter), set(), {}
         for method, promise in ('Ledger/Feed', 'P24'), ('Watcher/Feed', 'P33'):
+            for c in self.calls[method] + self.failed[method]:
+                self.must(f'{promise} no cursor is refused, since no block was undone', c['got'].get('error') != 'invalid_argument', c)
             chains = {}
             for c in (c for c in self.calls[method] if 'newest_first' not in c['ask']):
                 key, a = c['ask']['key'], c['got']
-                if chains.get(key, {}).get('cursor') != c['ask']['cursor']:
+                if chains.get(key, {}).get('end') != place(c['ask']['cursor']):
                     self.gaps |= {key} if key in chains else set()
-                    chains[key] = dict(base=int(c['ask']['cursor']), ledger=0, received=0, sent=0, seen=set())
+                    chains[key] = dict(base=place(c['ask']['cursor'])[0], ledger=0, received=0, sent=0, seen=set())
                 f = chains[key]
-                f['cursor'] = a['cursor']
+                f['end'] = place(a['cursor'])
+                self.must(f'{promise} both cursors of a page or an event name one place', all(place(x['resume']) == place(x['cursor']) for x in [a, *a['events']]), c)
                 for e in a['events']:
-                    self.must(f'{promise} a feed lists nothing twice', e['cursor'] not in f['seen'], c)
-                    f['seen'].add(e['cursor'])
+                    self.must(f'{promise} a feed lists nothing twice', place(e['cursor']) not in f['seen'], c)
+                    f['seen'].add(place(e['cursor']))
                     f['ledger'] += e['ledger_in'] - e['ledger_out']
                     f['received'] += e['received']
                     f['sent'] += e['sent']
@@ -273,7 +283,6 @@ class Judge(Status, Upkeep):
 
     def histories(self):
         """Compares each page that was read newest first with what was read oldest first, which `feeds` has added up."""
-        def place(cursor): return (*map(int, cursor.split('-')), math.inf)[:2]  # A height stands for the end of its block.
         def facts(e): return e['cursor'], e['kind'], e['at'], e.get('move'), e['ledger_in'], e['ledger_out']
         forwards = collections.defaultdict(list)  # for each key, the stretches that were read without a gap
         for c in (c for c in self.calls['Ledger/Feed'] if 'newest_first' not in c['ask']):
@@ -285,7 +294,7 @@ class Judge(Status, Upkeep):
         for method, promise in ('Ledger/Feed', 'P24'), ('Watcher/Feed', 'P33'):
             for c in (c for c in self.calls[method] if 'newest_first' in c['ask']):
                 a, limit = c['got'], c['ask']['limit']
-                top, bottom = place(c['ask']['cursor'] or str(a['height'])), (a['floor'] - 1, math.inf)
+                top, bottom = place(c['ask']['cursor'] or str(a['height'])), (a['floor'] - 1, END_OF_BLOCK)
                 self.must(f'P23 {promise} a feed does not pass off what is pruned as its end', top >= bottom, c)
                 if self.chain['picky'] and method == 'Watcher/Feed':
                     continue  # It has adjustments, which the ledger's feed lacks.
@@ -562,8 +571,12 @@ class Judge(Status, Upkeep):
                     self.must('P68 only the order that was saved is told ok', r['reason'] == 'duplicate' or r['id'] == o['id'], c)
                 if r['reason'] == 'reference_taken':
                     self.must('P68 a reference is called taken only if another move was saved with it', len(same) < len(holders), c)
+                    self.must('P68 and that refusal is final', not o['height'], c, o.get('move'))
+                fading = any(s['height'] + memory < o['expiry'] for s in holders if s not in same)
+                if r['reason'] == 'reference_forgotten':
+                    self.must('P25 P68 it is in doubt only if that other move may be forgotten before the order expires', fading, c, o['expiry'], [s['height'] for s in holders])
                 if len(holders) == 1 and after - memory < holders[0]['height'] <= before:
-                    due = {'duplicate'} if same else {'reference_taken', 'expired'}
+                    due = {'duplicate'} if same else {'reference_taken', 'expired'} | ({'reference_forgotten'} if fading else set())
                     self.must('P68 later, the same payment is a duplicate, and another is refused', r['reason'] in due, c, holders[0]['move'])
         for c in self.calls['by reference']:
             height, found = c['got']['height'], c['got'].get('move', {}).get('id')
@@ -587,6 +600,17 @@ class Judge(Status, Upkeep):
             if 'since' in e:
                 self.must('P70 a command is in doubt only once the ledger may have forgotten', e['result'] != 'unknown' or self.heard.at(e['t'] + 1) - e['since'] >= self.memory - self.constants['move_lifetime'], e)
 
+    def given_up(self):
+        events = sorted((e for name in ('fault', 'damage', 'copied', 'mended') for e in self.events[name]), key=lambda e: e['t'])
+        for e in self.events['given_up']:
+            self.must('P44 P47 a block is given up only if the check destroyed its every copy', losses.may_give_up([x for x in events if x['t'] < e['t']], e['floors'], e['node'], e['block']), e)
+        if self.played('last_copies'):
+            self.must('P0 some blocks had to be given up', self.events['given_up'])
+
+    def kept_from(self, c):
+        """The `keep_from` of the replica that answered a call."""
+        return max((e['block'] + 1 for e in self.events['given_up'] if e['node'] == c['node'] and e['t'] < c['t']), default=1)
+
     def kept(self):
         """A lookup that is told "pruned" proves nothing, so nearly every order must have been found late in its life."""
         late = {c['ask']['id'] for c in self.calls['Ledger/Move'] if 'move' in c['got'] and c['ask'].keys() & {'again', 'audit'}}
@@ -603,14 +627,16 @@ class Judge(Status, Upkeep):
             if self.keepers:
                 self.must('P78 a gap is reported only once its blocks may be lost', not disk['gaps'] or c['t'] > self.lost, c)
             if c['node'] in self.keepers and c['got']['serving'] and not disk['lost']:
-                self.must('P78 a replica that keeps everything has every block, or reports the gap', disk['floor'] <= 1 or disk['gaps'], c)
+                self.must('P78 a replica that keeps everything has every block, or reports the gap', disk['floor'] <= self.kept_from(c) or disk['gaps'], c)
         floors = {n: rising((c['began'], c['got']['disk']['floor']) for c in self.calls['Ledger/Replica'] if c['node'] == n and 'disk' in c['got'] and c['began'] > self.events['drained'][0]['t'])
                   for n in self.chain['retention'].keys() | self.keepers}
         for c in self.failed['Ledger/Move']:
             if 'audit' in c['ask'] and c['got']['error'] == 'out_of_range' and (height := self.orders[c['ask']['id']]['height']):
                 self.must('P16 P23 a last lookup is told pruned only below the floor that its replica states', height < floors[c['node']].at(c['t'] + 2), c, height)
             if c['node'] in self.keepers:
-                self.must('P78 and does not call what it lacks pruned', 'pruned' not in c['got'].get('message', ''), c)
+                o = self.orders[c['ask']['id']]
+                given_up = max(1, o['height'] or o['expiry'] - self.constants['move_lifetime']) < self.kept_from(c)
+                self.must('P78 and does not call what it lacks pruned', given_up or 'pruned' not in c['got'].get('message', ''), c)
 
     def refunds(self):
         for c in (c for c in self.calls['Ledger/Move'] if c['got'].get('move', {}).get('kind') == 'deposit'):
@@ -842,6 +868,8 @@ DOCTORINGS = [
     ('P20', answer('Ledger/Rates'), lambda c: c['got'].update(height=JUDGE.heard.at(c['began'] - 0.001) - 1)),
     ('P24', answer('Ledger/Feed', lambda c: 'newest_first' not in c['ask'] and any(e['ledger_out'] for e in c['got']['events'])), lambda c: c['got']['events'].clear()),
     ('P24', answer('Ledger/Feed', lambda c: 'newest_first' in c['ask'] and c['got']['more']), lambda c: c['got'].update(more=False)),
+    ('P24', answer('Ledger/Feed', lambda c: 'newest_first' in c['ask']), lambda c: c.update(got=dict(error='invalid_argument'))),
+    ('P25', lambda c: told('ok')(c) and has_its_name_alone(JUDGE.orders[c['ask']['id']]), lambda c: c['got']['receipts'][0].update(reason='reference_forgotten', height=0)),
     ('P23', answer('Ledger/Withdrawals'), lambda c: c['got'].update(floor=c['got']['height'])),
     ('P31', answer('Watcher/Verdict'), lambda c: c['got'].update(accepted=not c['got']['accepted'])),
     ('P32', answer('Watcher/Balance', lambda c: 'unconfirmed' in c['got']), lambda c: add(c['got']['unconfirmed'], 'balance', 1)),
@@ -876,7 +904,8 @@ SPECIAL_DOCTORINGS = [
     (lambda: JUDGE.events['second_model'], 'P17', event('second_model'), lambda e: e['violations'].append(dict(rule='paid_twice'))),
     (lambda: JUDGE.chain['picky'], 'P73', answer('Ledger/Move', lambda c: 'refund' in c['got'].get('move', {})), lambda c: c['got']['move'].pop('refund')),
     (lambda: JUDGE.chain['picky'], 'P75', event('alarm'), lambda e: e.update(code=0)),
-    (lambda: JUDGE.keepers, 'P78', answer('Ledger/Replica', lambda c: c['node'] in JUDGE.keepers and c['got']['serving'] and not c['got']['disk']['lost']), lambda c: c['got']['disk'].update(floor=9, gaps=[])),
+    (lambda: JUDGE.keepers, 'P78', answer('Ledger/Replica', lambda c: c['node'] in JUDGE.keepers and c['got']['serving'] and not c['got']['disk']['lost']), lambda c: c['got']['disk'].update(floor=JUDGE.kept_from(c) + 1, gaps=[])),
+    (lambda: JUDGE.events['given_up'], 'P44', event('given_up'), lambda e: e.update(block=max(e['floors'].values()))),
     (lambda: JUDGE.events['recovered'], 'P81', event('recovered'), lambda e: e.update(blocks=51)),
     (continuous, 'P82', answer('Ledger/Move', lambda c: is_paid(c) and c['got']['move'] is JUDGE.orders[c['ask']['id']]['move'] and withdrawal_of(c)['epoch'] >= JUDGE.since), lambda c: add(withdrawal_of(c), 'settled', 900)),
     (lambda: JUDGE.events['unsigned'], 'P83', event('agreed'), lambda e: e.update(JUDGE.events['unsigned'][0], event='agreed')),

@@ -26,6 +26,33 @@ class PlantingTest(unittest.TestCase):
         self.assertFalse(judge.catches(self.number)[1])
 
 
+class ForgedPageTest(unittest.TestCase):
+    """Bug 2091. Page 0 of epoch 1 is sent as that of epoch 2, and is answered in block 50."""
+
+    def passes(self, reason, height=0, first_paid=10, **second):
+        j = judge.Judge.__new__(judge.Judge)
+        j.tested, (j.broken, j.events, j.calls, j.failed) = collections.Counter(), (collections.defaultdict(list) for _ in range(4))
+        j.epochs = {1: dict(withdrawals=1, confirmed=9, paid=first_paid), 2: second, 3: dict(withdrawals=1 - second['withdrawals'], confirmed=45, paid=90)}
+        j.calls['Ledger/Submit'] = [dict(ask=dict(id='page', flaw='forged_page', epoch=2), got=dict(height=50, receipts=[dict(reason=reason, height=height)]))]
+        j.receipts()
+        return not j.broken
+
+    def test_an_epoch_with_no_withdrawal_has_no_such_page_whether_or_not_it_is_paid(self):
+        for paid in 20, 50, 60:
+            self.assertTrue(self.passes('malformed', withdrawals=0, confirmed=20, paid=paid), paid)
+
+    def test_no_other_epoch_excuses_that_reason(self):
+        for paid in 20, 60:
+            self.assertFalse(self.passes('malformed', withdrawals=1, confirmed=20, paid=paid), paid)
+
+    def test_nor_does_one_whose_turn_has_not_come(self):
+        self.assertFalse(self.passes('malformed', withdrawals=0, confirmed=51, paid=51))
+        self.assertFalse(self.passes('malformed', first_paid=51, withdrawals=0, confirmed=20, paid=60))
+
+    def test_it_is_never_saved(self):
+        self.assertFalse(self.passes('ok', 50, withdrawals=0, confirmed=20, paid=20))
+
+
 def fault(name, first, last, *who, detail=''): return dict(name=name, t=first, over=last, who=who, detail=detail)
 
 

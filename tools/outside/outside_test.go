@@ -8,16 +8,24 @@ import (
 
 func TestTheCrowdTakesNoTimeFromTheTimedClient(t *testing.T) { python(t, "crowd_test.py") }
 
-func TestAWaitGoesOnAfterALapse(t *testing.T) { python(t, "faults_test.py") }
+func TestAWaitGoesOnAfterALapse(t *testing.T) { python(t, "faults_test.py", "UntilTest") }
+
+func TestOnlyBlocksWhoseEveryCopyWasDestroyedAreGivenUp(t *testing.T) {
+	python(t, "faults_test.py", "LastCopiesTest")
+}
+
+func TestAForgedPageIsJudgedByTheEpochThatItNames(t *testing.T) {
+	python(t, "judge_test.py", "ForgedPageTest")
+}
 
 func TestTheJudgeIsStrictWithPrunedOrdersAndOvertakenForecasts(t *testing.T) {
-	python(t, "judge_test.py")
+	python(t, "judge_test.py", "PlantingTest", "ForecastTest")
 }
 
 func TestAnIncompleteRecordIsNoPass(t *testing.T) { python(t, "check_test.py") }
 
-func python(t *testing.T, file string) {
-	said, err := exec.CommandContext(t.Context(), "python3", "-B", file).CombinedOutput()
+func python(t *testing.T, file string, classes ...string) {
+	said, err := exec.CommandContext(t.Context(), "python3", append([]string{"-B", file}, classes...)...).CombinedOutput()
 	if err != nil {
 		t.Fatalf("%v\n%s", err, said)
 	}

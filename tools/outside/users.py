@@ -253,7 +253,7 @@ class Users(Client):
                 bad['paid_page'] = raw(key, move)
                 bad['forged_page'] = raw(key, b'\x0c' + u64(epoch + 1) + move[9:])
         for flaw, o in bad.items():
-            self.submit(o, flaw=flaw)
+            self.submit(o, flaw=flaw, **dict(epoch=epoch + 1) if flaw == 'forged_page' else {})
         o = withdrawal()
         self.submit(o, envelope=o.envelope()[:-64] + Key().sign(b''), flaw='bad_signature')
         self.submit(o, envelope=o.envelope()[:-70], flaw='malformed')
@@ -355,14 +355,14 @@ class Users(Client):
             self.record.event('shown', began=began, id=o and o.id, said=said)
 
     def read_feeds(self, method, nodes, cursors):
-        """Takes each page of each feed from another node. Past a gap, it goes on from a height, as the documents say."""
+        """Takes each page of each feed from another node. It goes on from either cursor of a page, and past a gap from that of the status."""
         for key, (cursor, failed) in cursors.items():
             node = random.choice(nodes)
             a = self.call(node, method, {'key': key, 'cursor': cursor, 'limit': random.choice([2, 20, 100])})
             if 'error' not in a:
-                cursors[key] = a['cursor'], set()
+                cursors[key] = a[random.choice(['cursor', 'resume'])], set()
             elif a['error'] in ('data_loss', 'out_of_range') and len(failed | {node}) == len(nodes):
-                cursors[key] = str(self.height), set()
+                cursors[key] = self.status['cursor'], set()
             elif a['error'] in ('data_loss', 'out_of_range'):
                 failed.add(node)
 
