@@ -289,6 +289,7 @@ func TestAfterARestoreNothingIsConfirmedEarlyForAWindow(t *testing.T) {
 			}
 			s.startAllWithoutLogs()
 		},
+		"nobody says so": func(s *stream) { s.startAll() }, // bug 2013
 		"the operator says so": func(s *stream) {
 			for _, m := range s.members {
 				m.cfg.Restored = true

@@ -9,8 +9,11 @@ import (
 
 // These are the leader's own two entries in a block of a continuous chain. The caller holds the ledger's lock.
 
-// lossAccepted reports whether the next block is the first since the operators gave up lost ones.
-func (l *Leader) lossAccepted() bool { return consensus.Position{Term: l.term}.Era() != l.Applied.Era }
+// lossAccepted reports whether the next block is the first since the operators gave up lost ones, or may have.
+// They need not say that they have put old disks back, so every outage of a majority counts.
+func (l *Leader) lossAccepted() bool {
+	return consensus.Position{Term: l.term}.Outages() != l.Applied.Outages
+}
 
 // callRoll begins a block.
 func (l *Leader) callRoll(d *ledger.Draft, lane hearing.Lane) {
