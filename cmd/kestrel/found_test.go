@@ -139,3 +139,18 @@ func TestNoChainIsFoundedUnlessThatIsRecorded(t *testing.T) { // bug 2003
 	restart("rm -r cluster/replica?/data")
 	term.fail("$kestrel found", "has begun before")
 }
+
+func TestARecoveryNeedsTheRecordedState(t *testing.T) { // bug 2175
+	term := startChain(t)
+	term.run(`until (( $(kestrel status --json | jq -r .recorded_epoch) > 0 )); do kestrel deposit 1 --anew; done`)
+	for _, d := range term.chain.Daemons() {
+		d.Kill()
+	}
+	for _, r := range term.chain.Replicas {
+		term.run(fmt.Sprintf("cd %q; rm -r log states", r.Data()))
+		must(t, r.Start())
+	}
+	const accept = "kestrel recover --yes --authority-key authority.key"
+	term.fail(accept, "nothing was signed", "the recorded state")
+	term.run(accept+" --without-state", "The ledger goes on")
+}

@@ -16,6 +16,8 @@ type recoverCmd struct {
 
 	// Yes is off by default so that the operator first sees what would be lost. See journal/live-consent.md.
 	Yes bool `short:"y" env:"-" help:"Accept the loss. Without it, the command only shows what is left."`
+	// WithoutState is off by default, since nothing is paid until someone supplies that state. See journal/bug-2175-recover-without-the-state.md.
+	WithoutState bool `env:"-" help:"Go on though no replica has the recorded state. Nothing is paid until a validator or a backup supplies it."`
 }
 
 // Help is kong's hook for a longer description.
@@ -40,6 +42,10 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 			}
 			fmt.Printf("replica %d %s, is at entry %d and block %d, and has a key of generation %d\n",
 				r.Replica, log, r.Index, r.Height, logs.Roster.Holder(uint8(r.Replica)).Generation)
+		}
+		if logs.LackState() && !c.WithoutState {
+			return errors.New("nothing was signed, since no replica has all of the recorded state. Copy the whole backup again, or if the replicas have only just started, " +
+				"run this again. If only a validator still has that state, add --without-state")
 		}
 		best := logs.Best()
 		if !c.Yes {
