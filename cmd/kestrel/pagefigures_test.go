@@ -168,3 +168,18 @@ func TestTheWalletNamesTheWholePriceOfAPlaceInCrowdedBlocks(t *testing.T) {
 	b.reconnect()
 	b.see(`Transfer of \$3\.00\s+(accepted|done)`, `fee \$1\.07`)
 }
+
+func TestTheWalletPaysNoFeeThatRoseAfterItWasShown(t *testing.T) { // bug 2011
+	term, b := openWalletWith(t, func(c *chain.Constants) { c.MoveLifetime, c.UnbondBlocks = 3000, 10 })
+	shop := term.newAccount("shop")
+	b.loadTreasury(term)
+	b.cutOff("Submit")
+	b.fill("pay", "7", shop)
+	b.sign("Pay $7.00")
+	term.run(`kestrel amend propose a.json --set move_fee=7; kestrel amend sign a.json --key authority.key; kestrel amend announce a.json --wait`)
+	term.run("kestrel withdraw 1 --wait --to " + shop)
+	b.visit(term.chain.Watchers[0].URL() + "/wallet") // It signs the order afresh.
+	b.see(`Payment of \$7\.00\s+refused`, "the fee has risen", `On the ledger\s+\$999,997\.99`)
+	b.click("Send the same move again, for $0.07")
+	b.see(`Payment of \$7\.00\s+done`, `On the ledger\s+\$999,990\.92`)
+}

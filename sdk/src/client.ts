@@ -22,7 +22,7 @@ import type {
 } from './gen/ledger_pb.js';
 import { Provider } from './gen/provider_pb.js';
 import { Watcher, type BalanceResponse, type ReadResponse } from './gen/watcher_pb.js';
-import { explainUndone, UndoneError, undoneTo } from './history.js';
+import { explainUndone, isRestoredBelow, UndoneError, undoneTo } from './history.js';
 import type { Signer } from './key.js';
 import { Order, type Move, type Signed } from './move.js';
 import { findPayments, referencesOf, triesOf } from './names.js';
@@ -136,7 +136,7 @@ type Failing<F> = F extends (request: infer Request) => infer Answer ? (request:
 
 /**
  * Talks to one chain. Calls may overlap. No answer of the ledger's is older than one that was given
- * before the call began, unless a feed or `ledger.history` has told of a restore since.
+ * before the call began, unless the ledger has been restored since.
  */
 export class Client {
   /** The ledger's queries, as in api/ledger.proto, each of which fails over between the replicas. */
@@ -176,7 +176,10 @@ export class Client {
       if (answer.$typeName === 'kestrel.v1.FeedResponse') answer.cursor = answer.resume || answer.cursor; // It then names its history.
       if (answer.$typeName === 'kestrel.v1.HistoryResponse') {
         if (answer.undone) this.#height = 0n;
-      } else if (answer.height < floor && answer.height < this.#height) throw new Error('the replica is behind an earlier answer');
+      } else if (answer.height < floor && answer.height < this.#height) {
+        if (!(await isRestoredBelow(replica, floor, options))) throw new Error('the replica is behind an earlier answer');
+        this.#height = 0n;
+      }
       this.#saw(answer.height);
       return answer;
     };

@@ -27,6 +27,12 @@ export function explainUndone(error: unknown): unknown {
   return undone ? new UndoneError(error, undone) : error;
 }
 
+/** Says whether a replica lacks a block because the ledger has been restored, and not because its answer was stale. */
+export async function isRestoredBelow(replica: Pick<Client['ledger'], 'history'>, height: bigint, options: CallOptions): Promise<boolean> {
+  const answer = await replica.history({ cursor: String(height) }, options).catch(() => undefined);
+  return Boolean(answer?.undone) && answer!.height < height;
+}
+
 /**
  * Gives the height to which the ledger went back, if a restore has undone the block at which a payment was tried. Another
  * machine may have made it at any height since. With no cursor it goes by the try's height, which may be of either history.

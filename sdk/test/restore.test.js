@@ -7,7 +7,7 @@ import { test } from 'node:test';
 import { create, toBinary } from '@bufbuild/protobuf';
 import * as kestrel from '@kestrel-bridge/client';
 
-import { chain, clientOf, constants, patience } from './fake.js';
+import { chain, clientOf, constants, failure, patience } from './fake.js';
 
 const { EventKind, followFeed, Key, Order, parseAddress } = kestrel;
 const key = Key.generate();
@@ -38,6 +38,15 @@ test('a feed ends at a cursor that is undone, and the same client can go back', 
   await feed.next();
   await assert.rejects(feed.next(), { name: 'UndoneError', backTo: '20-0-1-0' });
   assert.equal((await client.feed({ key: key.address, cursor: '20-0-1-0' }, patience())).height, 30n);
+});
+
+test('a client goes on with a lower ledger once that says it was restored, and not before (bug 2191)', async () => {
+  let [height, asked] = [90n, 0];
+  const History = ({ cursor }) => (cursor === '90' && ++asked === 3 ? { height, undone: {} } : failure('invalid_argument', 400));
+  const { ledger } = clientOf({ Rates: () => ({ height }), History });
+  await ledger.rates({});
+  height = 20n;
+  assert.deepEqual([(await ledger.rates({}, patience())).height, asked], [20n, 3]);
 });
 
 test("a page that is cut short ends at a cursor that names the ledger's history", async () => {
