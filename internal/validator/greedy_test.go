@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
@@ -38,10 +39,10 @@ type falseTerms func(w *world, epoch uint64) (_ *chain.Terms, since uint64)
 
 // heapWith is how many MiB are held once an old key has told a new validator of some pending epochs, with no messages.
 // It runs beside no other test, so the heap is its own.
-func heapWith(t *testing.T, pending uint64, termsOf falseTerms) int64 {
+func heapWith(t *testing.T, pending uint64, termsOf falseTerms, changes ...func(*chain.Constants)) int64 {
 	var m runtime.MemStats
 	synctest.Test(t, func(t *testing.T) {
-		w := newWorldOf(t, guest.ELF(), continuous, func(c *chain.Constants) { c.TraceBits = 22 })
+		w := newWorldOf(t, guest.ELF(), append([]func(*chain.Constants){continuous}, changes...)...)
 		defer w.holdHeads()()
 		head := seatwire.Head{Replica: 3, BlockTime: w.timing.Block, Serving: true, Standing: w.Standing(), Settlement: seatwire.SettlementOf(w.Standing())}
 		s, empty := &head.Settlement, merkle.Root(nil, trace.InboxHeight)
@@ -65,8 +66,8 @@ func heapWith(t *testing.T, pending uint64, termsOf falseTerms) int64 {
 	return int64(m.HeapAlloc >> 20)
 }
 
-func costOfAnEpoch(t *testing.T, termsOf falseTerms) int64 {
-	one, three := heapWith(t, 1, termsOf), heapWith(t, 3, termsOf)
+func costOfAnEpoch(t *testing.T, termsOf falseTerms, changes ...func(*chain.Constants)) int64 {
+	one, three := heapWith(t, 1, termsOf, changes...), heapWith(t, 3, termsOf, changes...)
 	t.Logf("it holds %d MiB with one pending epoch, and %d with three", one, three)
 	return (three - one) / 2
 }
@@ -97,22 +98,40 @@ func TestAThiefsTermsDoNotCostTheirCodeForEachEpoch(t *testing.T) {
 // Bug 1052.
 func TestAThiefsGuestCannotFillAValidatorsMemory(t *testing.T) {
 	needs.Time(t)
-	// It changes a word in every 4 KiB from the balances on, and then halts.
+	one, all := heapWith(t, 1, greedy(every4096)), heapWith(t, chain.MaxUnpaid, greedy(every4096))
+	t.Logf("it holds %d MiB with one pending epoch, and %d with all that a head can name", one, all)
+	if cost := (all - one) / (chain.MaxUnpaid - 1); cost > shareMiB {
+		t.Errorf("each epoch costs %d MiB", cost)
+	}
+}
+
+// These instructions set a greedy guest's stride.
+const (
+	every4096 = 0x00001137 // lui x2, 1
+	every64   = 0x04000113 // li x2, 64
+)
+
+// greedy has a guest that changes a word in every stride from the balances on, and then halts.
+func greedy(setStride uint32) falseTerms {
 	code, _ := binary.Append(nil, binary.LittleEndian, []uint32{
 		0x020000b7, // lui x1, 0x2000
-		0x00001137, // lui x2, 1
+		setStride,
 		0x0000b183, // ld x3, 0(x1)
 		0x00118193, // addi x3, x3, 1
 		0x0030b023, // sd x3, 0(x1)
 		0x002080b3, // add x1, x1, x2
 		0xff9ff06f, // j -8
 	})
-	greedy := func(w *world, _ uint64) (*chain.Terms, uint64) {
+	return func(w *world, _ uint64) (*chain.Terms, uint64) {
 		return w.installing(2*chain.PieceSize, trace.Piece{Address: chain.PieceSize, Data: code}), 1
 	}
-	one, all := heapWith(t, 1, greedy), heapWith(t, chain.MaxUnpaid, greedy)
-	t.Logf("it holds %d MiB with one pending epoch, and %d with all that a head can name", one, all)
-	if cost := (all - one) / (chain.MaxUnpaid - 1); cost > shareMiB {
-		t.Errorf("each epoch costs %d MiB", cost)
+}
+
+// A chain's own guest may do the same, and the validator must then hold every pending epoch.
+func TestAllPendingEpochsOfAnyGuestFitAValidatorsMemory(t *testing.T) {
+	needs.Time(t)
+	bug := known.Bug(t, 2064)
+	if cost := costOfAnEpoch(t, greedy(every64), func(c *chain.Constants) { c.TraceBits = 24 }); cost > shareMiB {
+		bug.Errorf("each epoch costs %d MiB, and may cost %d", cost, shareMiB)
 	}
 }
