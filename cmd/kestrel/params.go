@@ -29,14 +29,14 @@ type constantFlags struct {
 	LaneMoves  uint64         `default:"1536" help:"Game moves in a block."`
 	LaneBytes  uint64         `default:"8388608" help:"Bytes of game moves in a block."`
 
-	EpochBlocks         uint64 `default:"1800" help:"Blocks in an epoch."`
+	EpochBlocks         uint64 `default:"1800" help:"Blocks in an hourly epoch, and between the free withdrawals of an account."`
 	TraceBits           int    `default:"32" help:"A history has 2^N leaves."`
 	SplitLevels         int    `default:"7" help:"Levels of halves that one move publishes."`
 	BlockSteps          uint64 `default:"67108864" help:"Steps admitted in a block."`
 	ReservedWithdrawals uint64 `default:"512" help:"Withdrawals for which each block to come keeps steps."`
 
 	Seats      uint64 `default:"200" help:"Validators."`
-	ClaimQuota uint64 `default:"16" help:"Claims for each seat and epoch."`
+	ClaimQuota uint64 `default:"16" help:"Bonded claims for each seat, over all unpaid epochs."`
 
 	Window           uint64 `default:"300" help:"Ticks that confirm a claim."`
 	TicksPerMove     uint64 `default:"2" help:"Ticks allowed for each honest move."`

@@ -28,7 +28,7 @@ type safeToStopCmd struct {
 
 // Help is kong's hook for a longer description.
 func (*safeToStopCmd) Help() string {
-	return "It exits 0 only if every other replica serves, stores a new block, can count towards a tick unless this one cannot either, and holds the recorded states and every block within its retention. " +
+	return "It exits 0 only if every other replica serves, stores a new block, is no worse off than this one for ticks or for room, and holds the recorded states and every block within its retention. " +
 		"The replica may then be restarted, emptied or replaced. Ask again before the next one."
 }
 

@@ -144,6 +144,9 @@ func (g *Guard) Refusing() bool { return state(g.ledger.Load()) > roomy }
 // RefusingWithdrawals reports whether even free withdrawals are.
 func (g *Guard) RefusingWithdrawals() bool { return state(g.ledger.Load()) >= full }
 
+// NearlyFull reports whether this replica's own disk is into its reserve.
+func (g *Guard) NearlyFull() bool { return g.ownState() > roomy }
+
 // ofMajority is the worst state among the best majority of some replicas, or among those that run, if they are fewer.
 func ofMajority(states map[int]state, replicas int) state {
 	running := slices.DeleteFunc(slices.Sorted(maps.Values(states)), func(s state) bool { return s == silent })

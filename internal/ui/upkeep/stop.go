@@ -45,7 +45,7 @@ type Advice struct {
 	Others []Condition `json:"others"`
 }
 
-// Condition is how one replica stands. It is sound if it serves, can count towards a tick, has stored a
+// Condition is how one replica stands. It is sound if it serves, can count towards a tick, has room, has stored a
 // block that is newer than the first survey, and holds the recorded states and every block from its floor on.
 type Condition struct {
 	Replica uint64 `json:"replica"`
@@ -133,11 +133,7 @@ func (stop Stop) judge(answers []*api.ReplicaResponse, newest uint64) (Advice, e
 		if number == stop.Replica {
 			continue
 		}
-		c := conditionOf(number, byNumber[number], newest)
-		// Stopping a replica that counts towards no tick costs none. Otherwise a bad setting could never be taken back.
-		if why := byNumber[number].GetCannotTick(); c.Sound && why != "" && byNumber[stop.Replica].GetCannotTick() == "" {
-			c.Sound, c.Why = false, "can count towards no tick: "+why
-		}
+		c := conditionOf(number, byNumber[number], byNumber[stop.Replica], newest)
 		advice.Others = append(advice.Others, c)
 		switch {
 		case slices.Contains(stop.Despite, number): // It is not counted even if it looks sound.
@@ -196,8 +192,9 @@ func (stop Stop) loneHistory(byNumber map[uint64]*api.ReplicaResponse) string {
 	return fmt.Sprintf("; but it alone keeps blocks %d to %d, so back it up before you empty it", own, others-1)
 }
 
-// conditionOf judges one replica. Its answer is nil if it gave none.
-func conditionOf(number uint64, a *api.ReplicaResponse, newest uint64) Condition {
+// conditionOf judges one replica. An answer is nil if the replica gave none.
+// A handicap that the replica to be stopped shares does not count. That stop makes nothing worse, and may be how it is mended.
+func conditionOf(number uint64, a, stopped *api.ReplicaResponse, newest uint64) Condition {
 	c := Condition{Replica: number}
 	switch {
 	case a == nil:
@@ -210,6 +207,10 @@ func conditionOf(number uint64, a *api.ReplicaResponse, newest uint64) Condition
 		c.Why = "still lacks part of a recorded state"
 	case a.Height <= newest:
 		c.Why = fmt.Sprintf("has not stored block %d", newest+1)
+	case a.CannotTick != "" && stopped.GetCannotTick() == "":
+		c.Why = "can count towards no tick: " + a.CannotTick
+	case a.Disk.GetNearlyFull() && !stopped.GetDisk().GetNearlyFull():
+		c.Why = "has a nearly full disk"
 	default:
 		c.Sound, c.Why = true, "is sound"
 	}

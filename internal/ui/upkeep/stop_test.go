@@ -31,6 +31,8 @@ func TestWhenAReplicaIsSafeToStop(t *testing.T) {
 		{"one lacks a state", nil, func(a answers) answers { a[2].Disk.Lost = true; return a }, false, "recorded state"},
 		{"one can make no tick", nil, func(a answers) answers { a[2].CannotTick = "no beacon answers"; return a }, false, "no beacon answers"},
 		{"nor can it", nil, func(a answers) answers { a[0].CannotTick, a[2].CannotTick = "no beacon", "no beacon"; return a }, true, "4 others"},
+		{"two are nearly full", nil, func(a answers) answers { a[3].Disk.NearlyFull, a[4].Disk.NearlyFull = true, true; return a }, false, "nearly full"},
+		{"so is it", nil, func(a answers) answers { a[0].Disk.NearlyFull, a[4].Disk.NearlyFull = true, true; return a }, true, "4 others"},
 		{"one stores no new block", nil, func(a answers) answers { a[2].Height = newest; return a }, false, "block 101"},
 		{"one does not reach another", nil, func(a answers) answers { a[2].Unreached = []uint64{5}; return a }, false, "3 does not reach replica 5"},
 		{"one does not reach it", nil, func(a answers) answers { a[2].Unreached = []uint64{1}; return a }, true, "4 others"},
