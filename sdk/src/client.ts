@@ -6,7 +6,7 @@ import { checkBigints, checkRequest } from './arguments.js';
 import { submitInParts } from './batch.js';
 import { chooseTip, DEFAULT_MAX_TIP, goingRate, limitAccountFee, mostCost, rebidMs, type Market } from './bid.js';
 import { hashText } from './bytes.js';
-import { dial, Failover, naming, OtherChain, pause, Pruned, Undecided, type CallOptions } from './failover.js';
+import { dial, Failover, naming, OtherChain, pause, Pruned, Restored, Undecided, type CallOptions } from './failover.js';
 import { Selling, WORTH_ANOTHER_TRY, type Known, type Terms } from './fast.js';
 import { addChanges, agreedVerdict, DISAGREE, END_OF_BLOCK, judge, NoVerdict, placeOf } from './feed.js';
 import { Ledger, ReceiptSchema, Stage } from './gen/ledger_pb.js';
@@ -176,9 +176,12 @@ export class Client {
       if (answer.$typeName === 'kestrel.v1.FeedResponse') answer.cursor = answer.resume || answer.cursor; // It then names its history.
       if (answer.$typeName === 'kestrel.v1.HistoryResponse') {
         if (answer.undone) this.#height = 0n;
-      } else if (answer.height < floor && answer.height < this.#height) {
-        if (!(await isRestoredBelow(replica, floor, options))) throw new Error('the replica is behind an earlier answer');
-        this.#height = 0n;
+      } else if (answer.height < floor) {
+        // Only a restore lowers the client's height, so another call may have found that out already.
+        if (floor <= this.#height && !(await isRestoredBelow(replica, floor, options)))
+          throw new Error('the replica is behind an earlier answer');
+        if (floor <= this.#height) this.#height = answer.height;
+        throw new Restored();
       }
       this.#saw(answer.height);
       return answer;

@@ -15,7 +15,7 @@ export {
   type Sold,
 } from './client.js';
 export { formatDollars, parseDollars } from './dollars.js';
-export { GatewayError, OtherChain, Pruned, Undecided, type CallOptions } from './failover.js';
+export { GatewayError, OtherChain, Pruned, Restored, Undecided, type CallOptions } from './failover.js';
 export { Unsold, type Terms } from './fast.js';
 export { creditOf, NoVerdict } from './feed.js';
 export { followFeed, type FollowOptions } from './follow.js';

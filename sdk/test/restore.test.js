@@ -46,6 +46,7 @@ test('a client goes on with a lower ledger once that says it was restored, and n
   const { ledger } = clientOf({ Rates: () => ({ height }), History });
   await ledger.rates({});
   height = 20n;
+  await assert.rejects(ledger.rates({}, patience()), { name: 'Restored' });
   assert.deepEqual([(await ledger.rates({}, patience())).height, asked], [20n, 3]);
 });
 

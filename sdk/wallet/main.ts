@@ -9,6 +9,7 @@ import {
   gatherAlarms,
   Key,
   parseDollars,
+  Restored,
   type Alarms,
   type BalanceResponse,
   type StatusResponse,
@@ -160,6 +161,7 @@ class Wallet {
       const status = await this.client.ledger.status({});
       if (status.head !== this.#standing?.status.head) this.#standing = await this.#askStanding(status);
     } catch (error) {
+      if (error instanceof Restored) return; // The audit corrects the entries.
       if (!(error instanceof GatewayError)) throw error;
       this.#turnedAway = error; // The moves under way must stay in sight, and a portal lets go once the user has logged in.
       return this.#setSilent(true);
