@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
@@ -47,7 +49,10 @@ func (w *Wallet) Feed(ctx context.Context, key chain.Key, cursor string, style F
 	}
 	listed, answered, failing := 0, false, false
 	var unwritten, partial error
+	shown, resumed := api.PositionOf(cursor).Height, cursor != "" && (style.CSV || w.JSON)
+	var kept uint64
 	emit := func(e *api.Event) error {
+		shown = e.Position().Height
 		if listed++; style.CSV {
 			unwritten = sheet.Write(w.Out, eventRow(e)...)
 		} else {
@@ -60,6 +65,11 @@ func (w *Wallet) Feed(ctx context.Context, key chain.Key, cursor string, style F
 		page, err := w.feedPage(ctx, key, &cursor, emit)
 		if fromFloor && cursor != "" && page.GetOlderElsewhere() {
 			partial = &PartialError{page.Floor}
+		}
+		if err == nil && resumed && !page.More {
+			if kept, err = w.keptBlocks(ctx, kept); err == nil && page.Height > shown+kept/2 {
+				err = emit(bookmark(cursor))
+			}
 		}
 		more := err == nil && page.More
 		answered = answered || err == nil || listed > 0
@@ -82,6 +92,25 @@ func (w *Wallet) Feed(ctx context.Context, key chain.Key, cursor string, style F
 			wait.For(ctx, followPause)
 		}
 	}
+}
+
+// keptBlocks is how many blocks a majority keeps at least. It asks only if that is not yet known.
+func (w *Wallet) keptBlocks(ctx context.Context, known uint64) (uint64, error) {
+	if known > 0 {
+		return known, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, w.Timeout)
+	defer cancel()
+	status, err := w.Ledger.Status(ctx)
+	return status.GetReferenceBlocks(), err
+}
+
+// bookmark is an event with no kind, move or money. A script goes on from its last line, so on a quiet account it would otherwise fall below the floor.
+func bookmark(cursor string) *api.Event {
+	at, block, _ := api.ParseCursor(cursor) // The ledger gave it.
+	e := &api.Event{At: &api.Moment{Height: at.Height, Time: timestamppb.New(time.UnixMilli(int64(block.Time)))}}
+	e.Place(at, block)
+	return e
 }
 
 // feedPage moves the cursor past all that it has emitted, and returns the page, even if it then fails.

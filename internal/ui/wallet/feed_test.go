@@ -28,12 +28,16 @@ func (onePage) Replica(context.Context, *api.ReplicaRequest) (*api.ReplicaRespon
 	return &api.ReplicaResponse{Serving: true}, nil
 }
 
+func (l onePage) Status(context.Context, *api.StatusRequest) (*api.StatusResponse, error) {
+	return &api.StatusResponse{Height: l.page.Height, Chain: chain.ID{1}.String(), ReferenceBlocks: 100}, nil
+}
+
 func (l onePage) Feed(context.Context, *api.FeedRequest) (*api.FeedResponse, error) {
 	return l.page, nil
 }
 
 // listPage lists that feed, with a watcher that has lost every verdict.
-func listPage(t *testing.T, page *api.FeedResponse, style FeedStyle) (lines int, _ error) {
+func listPage(t *testing.T, page *api.FeedResponse, after string, style FeedStyle) (lines int, _ error) {
 	needs.RealClock(t)
 	verdict := func(context.Context, *api.MessageID) (*api.VerdictResponse, error) {
 		return nil, connect.NewError(connect.CodeNotFound, errors.New("forgotten"))
@@ -52,14 +56,14 @@ func listPage(t *testing.T, page *api.FeedResponse, style FeedStyle) (lines int,
 	defer cancel()
 	var out strings.Builder
 	w := Wallet{Ledger: ledger, Watchers: []*client.Watcher{client.DialWatcher(server.URL)}, Timeout: time.Minute, Out: &out, Notes: io.Discard}
-	err = w.Feed(ctx, chain.Key{1}, "", style)
+	err = w.Feed(ctx, chain.Key{1}, after, style)
 	return strings.Count(out.String(), "\n"), err
 }
 
 // Bug 2042.
 func TestAFeedThatMayBeCutShortIsNoSuccess(t *testing.T) {
 	for _, elsewhere := range []bool{false, true} {
-		lines, err := listPage(t, &api.FeedResponse{Cursor: "9", Floor: 5, OlderElsewhere: elsewhere, Events: []*api.Event{{Cursor: "6-0"}}}, FeedStyle{})
+		lines, err := listPage(t, &api.FeedResponse{Cursor: "9", Floor: 5, OlderElsewhere: elsewhere, Events: []*api.Event{{Cursor: "6-0"}}}, "", FeedStyle{})
 		if _, partial := errors.AsType[*PartialError](err); lines != 1 || partial != elsewhere || !partial && err != nil {
 			t.Errorf("older elsewhere is %t, and it lists %d events and ends with %v", elsewhere, lines, err)
 		}
@@ -69,7 +73,16 @@ func TestAFeedThatMayBeCutShortIsNoSuccess(t *testing.T) {
 // Bug 2056.
 func TestFollowingEndsAtAVerdictThatIsLost(t *testing.T) {
 	events := []*api.Event{{Cursor: "6-0"}, {Cursor: "7-0", Move: &api.Move{Message: new(api.MessageID)}}}
-	if lines, err := listPage(t, &api.FeedResponse{Cursor: "9", Events: events}, FeedStyle{Follow: true}); lines != 1 || connect.CodeOf(err) != connect.CodeNotFound {
+	if lines, err := listPage(t, &api.FeedResponse{Cursor: "9", Events: events}, "", FeedStyle{Follow: true}); lines != 1 || connect.CodeOf(err) != connect.CodeNotFound {
 		t.Errorf("it lists %d events, and ends with %v", lines, err)
+	}
+}
+
+// Bug 2194.
+func TestAScriptGetsANewCursorBeforeItsOwnIsPruned(t *testing.T) {
+	for after, rows := range map[string]int{"990": 0, "940": 1} {
+		if lines, err := listPage(t, &api.FeedResponse{Height: 1000, Cursor: "1000"}, after, FeedStyle{CSV: true}); lines != 1+rows || err != nil {
+			t.Errorf("after %s it writes %d lines, and ends with %v", after, lines, err)
+		}
 	}
 }
