@@ -14,6 +14,9 @@ import (
 // ErrAlarm says that money which is deposited now may be lost.
 var ErrAlarm = errors.New("an alarm stands")
 
+// ErrAlarmUnknown says that watchers were asked, and that none could tell whether an alarm stands.
+var ErrAlarmUnknown = errors.New("no watcher can say whether an alarm stands")
+
 // alarmPatience is how long a watcher has to say whether it has an alarm.
 const alarmPatience = 4 * time.Second
 
@@ -29,8 +32,10 @@ type Alarms struct {
 	// Threats has the watchers that see a false claim ahead of the true one. That is no alarm
 	// yet: it is usual early in a dispute, and any seat could otherwise stop all deposits.
 	Threats []Alarm `json:"threats"`
-	// Unheard has the watchers that gave no answer, and why. They may have an alarm too.
+	// Unheard has the watchers that gave no answer, or are behind or cut off from the ledger, and why. They may have an alarm too.
 	Unheard []Alarm `json:"unheard"`
+	// Unknown says that watchers were asked, and that all are unheard.
+	Unknown bool `json:"unknown,omitempty"`
 }
 
 // GatherAlarms takes the ledger's alarm from its status, which may be nil, and asks
@@ -56,22 +61,30 @@ func GatherAlarms(ctx context.Context, status *api.StatusResponse, watchers ...*
 			all.Unheard = append(all.Unheard, Alarm{w.Addr(), failures[i].Error()})
 		case s.Alarm != "":
 			all.Raised = append(all.Raised, Alarm{w.Addr(), s.Alarm})
-		case !s.Agrees && s.FalseClaims > 0:
+		case !s.Ready:
+			all.Unheard = append(all.Unheard, Alarm{w.Addr(), "it is not ready: " + s.Why})
+		}
+		if s := answers[i]; s.GetAlarm() == "" && !s.GetAgrees() && s.GetFalseClaims() > 0 {
 			text := fmt.Sprintf("a false claim about epoch %d is ahead, and can win in %d ticks unless an honest validator answers it", s.Epoch, s.TicksLeft)
 			all.Threats = append(all.Threats, Alarm{w.Addr(), text})
 		}
 	}
+	all.Unknown = len(watchers) > 0 && len(all.Unheard) == len(watchers)
 	return all
 }
 
-// Err is nil unless an alarm is raised. It is then an ErrAlarm that names each.
+// Err is an ErrAlarm that names each alarm that is raised, or else ErrAlarmUnknown if no watcher was heard. Deposit only if it is nil.
 func (a Alarms) Err() error {
+	cause, list, line := ErrAlarm, a.Raised, "\n  %s says: %s"
 	if len(a.Raised) == 0 {
-		return nil
+		if !a.Unknown {
+			return nil
+		}
+		cause, list, line = ErrAlarmUnknown, a.Unheard, "\n  %s: %s"
 	}
 	var each strings.Builder
-	for _, alarm := range a.Raised {
-		fmt.Fprintf(&each, "\n  %s says: %s", alarm.Source, alarm.Text)
+	for _, alarm := range list {
+		fmt.Fprintf(&each, line, alarm.Source, alarm.Text)
 	}
-	return fmt.Errorf("%w:%s", ErrAlarm, &each)
+	return fmt.Errorf("%w:%s", cause, &each)
 }

@@ -30,12 +30,16 @@ func (c *Client) MaxTip() uint64 { return c.maxTip }
 // Send prepares a new order and sends it. After an error the move may still be saved,
 // and a second Send would be a second payment. A caller who may want to try again
 // should use Prepare and SendOrder.
+//
+// A withdrawal may have to wait for longer than an order lasts. It is ordered again once a majority of the replicas has signed that it expired.
 func (c *Client) Send(ctx context.Context, signer crypto.Signer, move chain.Move) (chain.Receipt, error) {
 	o, err := c.prepareFor(ctx, signer, move)
-	if err != nil {
-		return chain.Receipt{}, err
+	for ; err == nil; o, err = c.redate(ctx, o) {
+		if receipt, err := c.SendOrder(ctx, signer, o); !errors.Is(err, chain.Expired) || move.Kind() != chain.KindWithdraw {
+			return receipt, err
+		}
 	}
-	return c.SendOrder(ctx, signer, o)
+	return chain.Receipt{}, err
 }
 
 // SendOrder signs an order at the going rate, and bids again while it waits, until it is
@@ -99,7 +103,7 @@ func (c *Client) Bid(ctx context.Context, signer crypto.Signer, o Order) (chain.
 // present price of an account, which may rise while it waits. It returns any other move as it is.
 func LimitAccountFee(move chain.Move, price uint64) chain.Move {
 	if pay, ok := move.(chain.Pay); ok && pay.MaxAccountFee == 0 {
-		pay.MaxAccountFee = price + price/4
+		pay.MaxAccountFee = max(price+price/4, 1) // On any other move, a limit of 0 opens no account, even a free one.
 		return pay
 	}
 	return move
@@ -108,6 +112,7 @@ func LimitAccountFee(move chain.Move, price uint64) chain.Move {
 // auction is one order's bidding for a place in a block.
 type auction struct {
 	client    *Client
+	status    *api.StatusResponse // as the bidding began
 	constants chain.Constants
 	price     uint64 // of an account, as the bidding began
 	order     Order
@@ -130,7 +135,7 @@ func (c *Client) openAuction(ctx context.Context, o Order) (*auction, error) {
 	if !o.NoAccountFee {
 		o.Move = LimitAccountFee(o.Move, status.AccountPrice)
 	}
-	a := &auction{client: c, constants: status.Constants.Chain(), price: status.AccountPrice, order: o}
+	a := &auction{client: c, status: status, constants: status.Constants.Chain(), price: status.AccountPrice, order: o}
 	a.tip, _, err = a.currentTip(ctx)
 	return a, err
 }

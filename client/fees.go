@@ -74,6 +74,7 @@ func (c *Client) CoverFees(ctx context.Context, signer crypto.Signer, move chain
 			}
 			r.UnderWay = saved.ID
 		}
+		refused = false
 		w, err := c.AwaitWithdrawal(ctx, r.UnderWay, nil)
 		if err != nil {
 			return err

@@ -25,8 +25,10 @@ type PayoutRow struct {
 	Tag       chain.Tag
 	// MaxAccountFee is the most to pay for opening the recipient's account. With 0, the recipient must have one.
 	MaxAccountFee uint64
-	// Since is the height at which the row was first tried, or 0 if that is not known. It is refused as chain.ReferenceForgotten if the ledger's memory is shorter.
-	Since uint64
+	// Since and Cursor are the height and the cursor of the ledger's status when the row was first tried, or zero if they
+	// are not known. Unless the ledger has the row, its Reason is chain.ReferenceForgotten if the ledger's memory is shorter.
+	Since  uint64
+	Cursor string
 }
 
 // PayoutResult is what has become of a row. It is zero if the row is not known to be saved or refused.
@@ -37,82 +39,93 @@ type PayoutResult struct {
 	Move *api.Move
 	// Opens is set by CheckPayout if the row would open its recipient's account.
 	Opens bool
+
+	since *uint64 // the first block that may hold an earlier try, if there was one
 }
 
 // Refused reports whether the ledger will not take the row as it is.
-func (r PayoutResult) Refused() bool { return !r.Saved() && r.Reason != chain.OK }
+func (r PayoutResult) Refused() bool { return !r.Saved() && r.Reason != chain.OK && !r.Forgotten() }
+
+// Forgotten reports whether the row may have been paid longer ago than the ledger remembers. It is neither saved nor refused.
+func (r PayoutResult) Forgotten() bool { return r.Reason == chain.ReferenceForgotten }
 
 func (r PayoutRow) order(sender chain.Key) Order {
-	return Order{Sender: sender, Reference: chain.HashReference(sender, r.Reference), Move: chain.Withdraw{To: r.To, Amount: r.Amount, Tag: r.Tag, MaxAccountFee: r.MaxAccountFee}}
+	return Order{Sender: sender, Reference: FirstReference(sender, r.Reference), Move: chain.Withdraw{To: r.To, Amount: r.Amount, Tag: r.Tag, MaxAccountFee: r.MaxAccountFee}}
 }
 
 func checkRows(rows []PayoutRow) error {
 	seen := make(map[string]bool, len(rows))
 	for i, row := range rows {
-		switch {
-		case row.Reference == "":
+		name := Spellings(row.Reference)[0]
+		switch err := (chain.Extras{Tag: row.Tag}).Validate(); {
+		case err != nil:
+			return fmt.Errorf("rows[%d]: %w", i, err)
+		case name == "":
 			return fmt.Errorf("rows[%d]: %w", i, errNoReference)
 		case row.Amount == 0:
 			return fmt.Errorf("rows[%d]: the amount is zero", i)
-		case seen[row.Reference]:
+		case seen[name]:
 			return fmt.Errorf("rows[%d]: an earlier row has the reference %q too", i, row.Reference)
 		}
-		seen[row.Reference] = true
+		seen[name] = true
 	}
 	return nil
 }
 
 const lookupsAtOnce = 4
 
-// CheckPayout says of each row whether it is saved, has been changed since it was, or names a recipient who has no account. It sends nothing.
+// CheckPayout says of each row whether it is saved, has been changed since it was, may have been forgotten, or names a recipient who has no account. It sends nothing.
 func (c *Client) CheckPayout(ctx context.Context, sender chain.Key, rows []PayoutRow) ([]PayoutResult, error) {
 	if err := checkRows(rows); err != nil {
 		return nil, err
 	}
-	results := make([]PayoutResult, len(rows))
+	status, err := c.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	results, memory := make([]PayoutResult, len(rows)), c.Memory(status)
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(lookupsAtOnce)
 	for first := 0; first < len(rows); first += api.MaxBatch {
 		calls.Go(func() error {
-			return c.lookUp(ctx, sender, rows[first:min(first+api.MaxBatch, len(rows))], results[first:])
+			return c.lookUp(ctx, memory, sender, rows[first:min(first+api.MaxBatch, len(rows))], results[first:])
 		})
 	}
 	return results, calls.Wait()
 }
 
-func (c *Client) lookUp(ctx context.Context, sender chain.Key, rows []PayoutRow, results []PayoutResult) error {
-	request := &api.LookupRequest{Sender: sender.String()}
-	for _, row := range rows {
-		request.References = append(request.References, row.order(sender).Reference.String())
-		request.Keys = append(request.Keys, row.To.String())
-	}
-	answer, err := query(ctx, c, api.LedgerClient.Lookup, request)
-	if err != nil {
-		return err
-	}
-	saved := map[string]*api.Move{}
-	for _, m := range answer.Moves {
-		saved[m.Reference] = m
-	}
+func (c *Client) lookUp(ctx context.Context, memory *Memory, sender chain.Key, rows []PayoutRow, results []PayoutResult) error {
+	payments, recipients := make([]*Payment, len(rows)), make([]string, len(rows))
 	for i, row := range rows {
-		m := saved[request.References[i]]
-		results[i].Move = m
-		switch {
-		case m == nil && slices.Contains(answer.UnknownKeys, request.Keys[i]):
-			if results[i].Opens = row.MaxAccountFee > 0; !results[i].Opens {
-				results[i].Reason = chain.UnknownAccount
-			}
-		case m == nil:
-		case m.Intent != row.order(sender).Intent().String():
-			results[i].Reason = chain.ReferenceTaken
-		default:
-			results[i].Receipt = chain.Receipt{Reason: chain.Duplicate, Height: m.Saved.GetHeight(), Salt: m.Salt}
-			if err := results[i].ID.UnmarshalText([]byte(m.Id)); err != nil {
-				return err
-			}
+		payments[i], recipients[i] = paymentNamed(sender, row.Reference), row.To.String()
+	}
+	unknown, err := c.findPayments(ctx, sender, payments, recipients)
+	for i := 0; i < len(rows) && err == nil; i++ {
+		if m := payments[i].Move; m != nil {
+			results[i].Move = m
+			results[i].Receipt, err = receiptFor(rows[i].order(sender), m)
+		} else {
+			results[i], err = rows[i].unsaved(ctx, memory, slices.Contains(unknown, recipients[i]))
 		}
 	}
-	return nil
+	return err
+}
+
+// unsaved is the result of a row that the ledger does not have.
+func (r PayoutRow) unsaved(ctx context.Context, memory *Memory, newRecipient bool) (result PayoutResult, _ error) {
+	if try := (Try{r.Since, r.Cursor}); try != (Try{}) {
+		since, _, err := memory.Since(ctx, try)
+		if errors.As(err, &result.Reason) {
+			return result, nil
+		} else if err != nil {
+			return result, err
+		}
+		result.since = &since
+	}
+	if result.Opens = newRecipient && r.MaxAccountFee > 0; newRecipient && !result.Opens {
+		result.Reason = chain.UnknownAccount
+	}
+	return result, nil
 }
 
 // Payout is SendOnce for many withdrawals. Any number of machines may call it with the same rows, at once or in turn, and each row is saved once.
@@ -135,13 +148,13 @@ func (c *Client) Payout(ctx context.Context, signer crypto.Signer, rows []Payout
 		return results, err
 	}
 	a.tip = 0
-	p := &payout{client: c, signer: signer, auction: a, movedAt: time.Now(), onProgress: onProgress}
+	p := &payout{client: c, signer: signer, memory: c.Memory(a.status), auction: a, movedAt: time.Now(), onProgress: onProgress, opening: map[chain.Key]chan struct{}{}}
 	// Two blocks' worth are on their way, so that every block is full and no call waits for long.
 	size := int(min(a.constants.BlockMoves, api.MaxBatch))
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(min(2*int(a.constants.BlockMoves)/size, mostBatches))
 	for first := 0; first < len(rows) && ctx.Err() == nil; first += size {
-		calls.Go(func() error { return p.send(ctx, rows[first:min(first+size, len(rows))], results[first:]) })
+		calls.Go(func() error { return p.pay(ctx, rows[first:min(first+size, len(rows))], results[first:]) })
 	}
 	stopped := ctx.Err()
 	if err := calls.Wait(); err != nil {
@@ -158,31 +171,71 @@ const mostBatches = 32
 type payout struct {
 	client     *Client
 	signer     crypto.Signer
+	memory     *Memory
 	onProgress func(int)
 
 	mu      sync.Mutex // It is held while signing too, since a signer need not be safe for concurrent use.
 	auction *auction
 	movedAt time.Time // A row last had its result then, or the tip was last considered.
+	// opening has each recipient who had no account. The channel is closed once the row that opens it has its result.
+	opening map[chain.Key]chan struct{}
 	done    int
 }
 
 func (p *payout) patience() time.Duration { return max(rebidBlocks*p.client.pace(), rebidTime) }
 
-// send has each of some rows saved or refused.
+// pay looks some rows up, and sends those that are due. The ledger sets aside the price of an account
+// for each waiting row that may open it, so of the rows to one new recipient, one goes before the others.
+func (p *payout) pay(ctx context.Context, rows []PayoutRow, results []PayoutResult) error {
+	found := make([]PayoutResult, len(rows))
+	if err := p.client.lookUp(ctx, p.memory, p.auction.order.Sender, rows, found); err != nil {
+		return err
+	}
+	var now, later []int
+	sent, awaited := make(chan struct{}), []chan struct{}{}
+	p.mu.Lock()
+	for i, f := range found {
+		opened := p.opening[rows[i].To]
+		switch {
+		case f.Move != nil || f.Forgotten():
+			results[i].Receipt = f.Receipt
+		case opened != nil && (f.Opens || f.Reason == chain.UnknownAccount):
+			later, awaited = append(later, i), append(awaited, opened)
+		case f.Opens:
+			p.opening[rows[i].To] = sent
+			fallthrough
+		default:
+			now = append(now, i)
+		}
+	}
+	p.mu.Unlock()
+	p.count(len(rows) - len(now) - len(later))
+	if err := p.send(ctx, rows, found, now, results); err != nil {
+		return err // That ends the context of whoever waits.
+	}
+	close(sent)
+	for _, opened := range awaited {
+		select {
+		case <-opened:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return p.send(ctx, rows, found, later, results)
+}
+
+// send has the rows at the open places saved or refused.
 //
 // The ledger keeps an earlier bid when the money does not cover a later one. So rows that
 // are refused for that go back through their earlier tips, and only a refusal with no tip counts.
-func (p *payout) send(ctx context.Context, rows []PayoutRow, results []PayoutResult) error {
-	orders, open := make([]Order, len(rows)), make([]int, len(rows))
-	for i := range open {
-		open[i] = i
-	}
+func (p *payout) send(ctx context.Context, rows []PayoutRow, found []PayoutResult, open []int, results []PayoutResult) error {
+	orders := make([]Order, len(rows))
 	for tips, raising := []uint64{0}, true; len(open) > 0; {
 		if raising {
 			tips = slices.Compact(append(tips, p.tip(ctx)))
 		}
 		tip, earlier := tips[len(tips)-1], tips[:len(tips)-1]
-		envelopes, err := p.sign(ctx, rows, orders, open, tip)
+		envelopes, err := p.sign(ctx, rows, found, orders, open, tip)
 		if err != nil {
 			return err
 		}
@@ -215,7 +268,7 @@ func (p *payout) send(ctx context.Context, rows []PayoutRow, results []PayoutRes
 }
 
 // sign makes the orders that are missing, and signs those at the open places.
-func (p *payout) sign(ctx context.Context, rows []PayoutRow, orders []Order, open []int, tip uint64) (envelopes []chain.Envelope, err error) {
+func (p *payout) sign(ctx context.Context, rows []PayoutRow, found []PayoutResult, orders []Order, open []int, tip uint64) (envelopes []chain.Envelope, err error) {
 	status, err := p.client.Status(ctx)
 	if err != nil {
 		return nil, err
@@ -228,11 +281,15 @@ func (p *payout) sign(ctx context.Context, rows []PayoutRow, orders []Order, ope
 		if o := &orders[i]; o.Move == nil {
 			expired := *o
 			*o = rows[i].order(a.order.Sender)
-			o.Chain, o.Salt, o.Expiry = a.order.Chain, rand.Uint64(), status.Height+1+a.constants.MoveLifetime/2
-			for _, earlier := range []Order{expired, {Expiry: rows[i].Since}} {
-				if earlier.Expiry != 0 {
-					*o = o.Retrying(earlier)
-				}
+			o.Chain, o.Salt, o.MoveFee = a.order.Chain, rand.Uint64(), a.order.MoveFee
+			if *o, err = o.datedBy(status); err != nil {
+				return nil, err
+			}
+			if expired.Expiry != 0 {
+				*o = o.Retrying(expired)
+			}
+			if since := found[i].since; since != nil {
+				*o = o.RetryingSince(*since, status.Constants)
 			}
 		}
 		if orders[i], err = orders[i].Seeing(status); err != nil {

@@ -38,6 +38,10 @@ func (*market) Account(context.Context, *api.AccountRequest) (*api.AccountRespon
 	return &api.AccountResponse{Height: 1, Account: &api.Account{Balance: 1000_00}}, nil
 }
 
+func (*market) Lookup(context.Context, *api.LookupRequest) (*api.LookupResponse, error) {
+	return &api.LookupResponse{Height: 1}, nil
+}
+
 func (l *market) Rates(context.Context, *api.RatesRequest) (*api.RatesResponse, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -96,6 +100,27 @@ func TestAPayoutMatchesOthersBidsAndNeverOutbidsItsOwn(t *testing.T) {
 					t.Errorf("the results are %+v", results)
 				}
 			})
+		})
+	}
+}
+
+func TestAPayoutWithABadRowSendsNothing(t *testing.T) { // bugs 2031 and 2193
+	for name, bad := range map[string]client.PayoutRow{
+		"a tag":                        {Reference: "other", Amount: 1, Tag: "two words"},
+		"another form of row 0's name": {Reference: "e\u03010", Amount: 1},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var rows []client.PayoutRow
+			for i := range api.MaxBatch {
+				rows = append(rows, client.PayoutRow{Reference: fmt.Sprint("\u00e9", i), Amount: 1})
+			}
+			rows = append(rows, bad)
+			ledger := new(market)
+			c := dialDirect(t, ledger)
+			_, checking := c.CheckPayout(t.Context(), chain.KeyOf(payer), rows)
+			if _, paying := c.Payout(t.Context(), payer, rows, nil); checking == nil || paying == nil || len(ledger.tips) > 0 {
+				t.Errorf("%s: the check gives %v, and the payout %v after %d bids", name, checking, paying, len(ledger.tips))
+			}
 		})
 	}
 }

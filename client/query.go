@@ -26,7 +26,7 @@ func query[Request any, Answer interface{ GetHeight() uint64 }](
 func asking[Request any, Answer interface{ GetHeight() uint64 }](
 	c *Client, method func(api.LedgerClient, context.Context, Request) (Answer, error), request Request, take func(Answer, replica),
 ) func(context.Context, replica) error {
-	floor := c.Height()
+	began, floor := c.landmarksNow(), c.Height()
 	return func(ctx context.Context, r replica) error {
 		var a Answer
 		err := r.desks.holding(ctx, func() (err error) {
@@ -37,7 +37,7 @@ func asking[Request any, Answer interface{ GetHeight() uint64 }](
 			return err
 		}
 		if a.GetHeight() < floor {
-			return errBehind
+			return c.whyBehind(ctx, r, began)
 		}
 		c.saw(a.GetHeight())
 		take(a, r)
@@ -56,6 +56,9 @@ func (c *Client) Status(ctx context.Context) (*api.StatusResponse, error) {
 		return status, c.chain.meet("the replica", status.ChainID())
 	}
 	status, err := query(ctx, c, ofOwnChain, &api.StatusRequest{})
+	if err == nil {
+		c.sawStatus(status)
+	}
 	if constants := status.GetConstants(); constants != nil {
 		c.heard(constants.BlockTimeNs / uint64(time.Millisecond))
 	}
@@ -144,12 +147,13 @@ func (c *Client) Feed(ctx context.Context, request *api.FeedRequest) (*api.FeedR
 	if _, err := proto.Marshal(request); err != nil { // Such a call would be taken for a replica's failure, and made again for ever.
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	return list(ctx, c, api.LedgerClient.Feed, request, func(a *api.FeedResponse) bool {
+	page, err := list(ctx, c, api.LedgerClient.Feed, request, func(a *api.FeedResponse) bool {
 		if request.GetNewestFirst() {
 			return !a.More
 		}
 		return request.GetCursor() == ""
 	})
+	return page, c.noteUndone(err)
 }
 
 // Rates says what to bid for a place in the next block.

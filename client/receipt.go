@@ -25,7 +25,7 @@ func (c *Client) OrderReceipt(ctx context.Context, o Order) (*api.SignedReceipt,
 	if err := c.chain.meet("the order", o.Chain); err != nil {
 		return nil, err
 	}
-	unsigned := chain.Envelope{Chain: o.Chain, Sender: o.Sender, Expiry: o.Expiry, Salt: o.Salt, Reference: o.Reference, Moves: []chain.Move{o.Move}}
+	unsigned := chain.Envelope{Chain: o.Chain, Sender: o.Sender, Expiry: o.Expiry, Salt: o.Salt, Reference: o.entry().Reference, Moves: []chain.Move{o.Move}}
 	return c.gather(ctx, &api.AttestRequest{About: &api.AttestRequest_Envelope{Envelope: unsigned.Encode()}}, "id", o.ID().String())
 }
 
@@ -49,13 +49,15 @@ func (c *Client) ConfirmExpired(ctx context.Context, o Order) error {
 	return fmt.Errorf("a replica says that the move can no longer be made: %w", err)
 }
 
-// gather returns a receipt whose field of some name has the wanted value. It gives up after as many false ones as it has addresses.
+// gather returns a receipt whose field of some name has the wanted value, and that no known restore has outdated.
+// It gives up after as many false ones as it has addresses.
 func (c *Client) gather(ctx context.Context, request *api.AttestRequest, name, want string) (signed *api.SignedReceipt, failure error) {
 	status, err := c.Status(ctx)
 	if err != nil {
 		return nil, err
 	}
 	request.Majority = true
+	era := c.landmarksNow().era
 	tries := len(c.replicas)
 	err = c.retry(ctx, c.pace()/2, func(ctx context.Context, r replica) error {
 		var answer *api.AttestResponse
@@ -65,7 +67,7 @@ func (c *Client) gather(ctx context.Context, request *api.AttestRequest, name, w
 			return err
 		case signed == nil:
 			failure = fmt.Errorf("%w as of block %d", ErrNothingToAttest, answer.Height)
-		case signed.Statement[name] != want || receipt.Verify(signed, status.ChainID()) != nil:
+		case signed.Statement[name] != want || receipt.Verify(signed, status.ChainID()) != nil || receipt.Era(signed) < era:
 			if signed, failure, tries = nil, ErrUnproven, tries-1; tries > 0 {
 				return failure
 			}

@@ -10,47 +10,51 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 )
 
-var errNoReference = errors.New("the reference is empty; give the payment a name, such as an invoice's number")
-
 // SendOnce makes the payment that has a name, unless the ledger has it already. Any number of machines may call it, at once or
 // in turn, with nothing stored. All get the id and the height of one move, for as long as Status's ReferenceBlocks says.
 //
 // The error is chain.ReferenceTaken if the sender has used the name for another move. After chain.ReferenceForgotten the payment
 // may have been made, and the ledger cannot tell. After any other error, call it again.
-// A move that is saved keeps its name even if Kestrel then rejects it.
+// A move that is saved keeps its name even if Kestrel then rejects it, unless the command's --anew replaces it.
 func (c *Client) SendOnce(ctx context.Context, signer crypto.Signer, reference string, move chain.Move) (chain.Receipt, error) {
 	sender, err := KeyOf(signer)
 	if err != nil {
 		return chain.Receipt{}, err
 	}
-	for last := (*Order)(nil); ; {
-		o, err := c.PrepareOnce(ctx, sender, reference, move)
-		if err != nil {
-			return chain.Receipt{}, err
-		}
-		if last != nil {
-			o = o.Retrying(*last)
-		}
-		last = &o
+	o, err := c.PrepareOnce(ctx, sender, reference, move)
+	for ; err == nil; o, err = c.Renew(ctx, o) {
 		// The reference makes another try safe, so this needs no proof that the last has expired.
 		if receipt, err := c.SendOrderWith(ctx, signer, o, c.deliver); !errors.Is(err, chain.Expired) {
 			return receipt, err
 		}
 	}
+	return chain.Receipt{}, err
 }
 
-// PrepareOnce is Prepare for a payment that has a name.
+// PrepareOnce is Prepare for a payment that has a name. If the ledger has a move under that name, the order
+// takes that move's reference, and is answered with its receipt, or as chain.ReferenceTaken.
 func (c *Client) PrepareOnce(ctx context.Context, sender chain.Key, reference string, move chain.Move) (Order, error) {
 	if reference == "" {
 		return Order{}, errNoReference
 	}
 	o, err := c.Prepare(ctx, sender, move)
-	o.Reference = chain.HashReference(sender, reference)
-	return o, err
+	if err != nil {
+		return Order{}, err
+	}
+	p, err := c.FindPayment(ctx, sender, reference)
+	switch {
+	case err != nil:
+		return Order{}, err
+	case p.Move == nil:
+		o.Reference = p.tries[0]
+		return o, nil
+	}
+	err = o.Reference.UnmarshalText([]byte(p.Move.Reference))
+	return o.Retrying(Order{Expiry: p.Move.Expiry}), err // The ledger may forget that move before this order comes.
 }
 
 // FindReference finds the move that a sender saved under a reference. The answer's Move
-// is nil if there is none in the blocks for which the ledger remembers references.
+// is nil if there is none in the blocks for which the ledger remembers references. For a name, use FindPayment.
 func (c *Client) FindReference(ctx context.Context, sender chain.Key, reference chain.ReferenceHash) (*api.MoveResponse, error) {
 	return query(ctx, c, api.LedgerClient.Move, &api.MoveRequest{Sender: sender.String(), Reference: reference.String()})
 }
@@ -65,16 +69,15 @@ func (c *Client) Recall(ctx context.Context, o Order) (chain.Receipt, error) {
 	if err := c.chain.meet("the order", o.Chain); err != nil {
 		return receipt, err
 	}
-	answer, err := c.FindReference(ctx, o.Sender, o.Reference)
-	saved := answer.GetMove()
-	switch {
-	case saved == nil:
+	p := &Payment{tries: triesFrom(o.Sender, o.Reference)}
+	if _, err := c.findPayments(ctx, o.Sender, []*Payment{p}, nil); err != nil || p.Move == nil {
 		return receipt, err
-	case saved.Intent != o.Intent().String():
-		receipt.Reason = chain.ReferenceTaken
+	}
+	found, err := receiptFor(o, p.Move)
+	if receipt.Reason = found.Reason; receipt.Reason == chain.ReferenceTaken {
 		return receipt, receipt.Reason
 	}
-	return (&api.Receipt{Id: saved.Id, Reason: chain.Duplicate.String(), Height: saved.Saved.GetHeight(), Salt: saved.Salt}).Chain()
+	return found, err
 }
 
 // SellOnce is SendOnce for a fast exit of x.Amount. It is the same payment as a plain withdrawal of

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/api"
@@ -28,8 +29,11 @@ func (*remembering) Account(context.Context, *api.AccountRequest) (*api.AccountR
 	return &api.AccountResponse{Height: 9}, nil
 }
 
-func (r *remembering) Move(context.Context, *api.MoveRequest) (*api.MoveResponse, error) {
-	return &api.MoveResponse{Height: 9, Move: r.saved}, nil
+func (r *remembering) Lookup(_ context.Context, request *api.LookupRequest) (*api.LookupResponse, error) {
+	if slices.Contains(request.References, r.saved.GetReference()) {
+		return &api.LookupResponse{Height: 9, Moves: []*api.Move{r.saved}}, nil
+	}
+	return &api.LookupResponse{Height: 9}, nil
 }
 
 func (r *remembering) Submit(_ context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {
@@ -101,7 +105,7 @@ func TestANamedSaleIsFoundThoughNobodyWouldBuyItAgain(t *testing.T) {
 		t.Errorf("while no block holds it: %v", err)
 	}
 	want := chain.Receipt{ID: first.ID(r.exit.Chain), Reason: chain.Duplicate, Height: 9, Salt: first.Salt}
-	r.saved = &api.Move{Id: want.ID.String(), Intent: first.Intent().String(), Salt: first.Salt, Saved: &api.Moment{Height: 9}}
+	r.saved = &api.Move{Id: want.ID.String(), Reference: first.Reference.String(), Intent: first.Intent().String(), Salt: first.Salt, Saved: &api.Moment{Height: 9}}
 	if got, err := r.dial().SellOnce(t.Context(), seller, "row-17", to, r.exit); got != want || err != nil {
 		t.Errorf("once a block does: %+v, %v", got, err)
 	}
@@ -117,5 +121,32 @@ func TestAStoredOrderKeepsItsReferenceInAFormatOfItsOwn(t *testing.T) {
 	var head struct{ Format int }
 	if err := errors.Join(err, json.Unmarshal(text, &read), json.Unmarshal(text, &head)); err != nil || read.ID() != o.ID() || read.Reference != o.Reference || head.Format != 3 {
 		t.Errorf("%s is read as %+v, %v", text, read, err)
+	}
+}
+
+func TestAPreparedOrderNamesItsBlockAndIsStillToldApartByItsSalt(t *testing.T) { // bug 2004
+	o, err := (&remembering{bazaar: newBazaar(t)}).dial().Prepare(t.Context(), chain.KeyOf(seller), chain.Stake{Amount: 1})
+	text, marshalling := json.Marshal(o)
+	var read Order
+	if err := errors.Join(err, marshalling, json.Unmarshal(text, &read)); err != nil || read != o {
+		t.Fatalf("%s is read as %+v, %v", text, read, err)
+	}
+	read.Salt++
+	first, _ := o.Sign(seller, 0)
+	second, _ := read.Sign(seller, 0)
+	if first.Conditions.SeenHash != (chain.Hash{9}) || OrderOf(first).ID() != o.ID() || first.Reference == second.Reference {
+		t.Errorf("it signs %+v, and with another salt %+v", first, second)
+	}
+}
+
+func TestAnOrderIsNotSignedAgainPastARiseOfTheFee(t *testing.T) { // bug 2011
+	r := &remembering{bazaar: newBazaar(t)}
+	o := Order{Reference: chain.ReferenceHash{1}, Move: chain.Stake{Amount: 1}, Conditions: chain.Conditions{SeenHeight: 3, SeenHash: chain.Hash{3}}, Cursor: "3"}
+	status, _ := r.Status(t.Context(), nil)
+	if seen, err := o.Seeing(status); err != nil || seen != o {
+		t.Errorf("it becomes %+v, %v", seen, err)
+	}
+	if _, err := r.dial().Renew(t.Context(), o); !errors.Is(err, chain.FeeRaised) {
+		t.Errorf("renewing it gives %v", err)
 	}
 }

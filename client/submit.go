@@ -32,7 +32,7 @@ func (c *Client) SubmitRaw(ctx context.Context, envelope []byte) ([]chain.Receip
 	var answer *api.SubmitResponse
 	err := c.retry(ctx, c.pace()*5/4, func(ctx context.Context, r replica) (err error) {
 		answer, err = r.Submit(ctx, &api.SubmitRequest{Envelope: envelope})
-		if connect.CodeOf(err) == connect.CodeResourceExhausted && len(envelope) > surelyFits {
+		if errors.Is(err, errTooLarge) || connect.CodeOf(err) == connect.CodeResourceExhausted && len(envelope) > surelyFits {
 			return chain.Oversized
 		}
 		return err
@@ -44,7 +44,7 @@ func (c *Client) SubmitRaw(ctx context.Context, envelope []byte) ([]chain.Receip
 	return answer.Chain()
 }
 
-// Sign prepares a new order, and signs it with no tip.
+// Sign prepares a new order, and signs it with no tip. The envelope has a reference, so a copy with another salt is the same payment.
 func (c *Client) Sign(ctx context.Context, signer crypto.Signer, move chain.Move) (chain.Envelope, error) {
 	o, err := c.prepareFor(ctx, signer, move)
 	if err != nil {

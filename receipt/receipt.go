@@ -43,6 +43,7 @@ var (
 	ErrSignature   = errors.New("a signature does not hold, so the receipt has been altered")
 	ErrTooFew      = errors.New("too few replicas have signed the receipt")
 	ErrReplaced    = errors.New("the receipt is signed by keys that have been replaced; ask for a new one")
+	ErrRestored    = errors.New("the ledger has been restored since this was signed, so it may no longer be true; ask for a new receipt")
 	ErrProof       = errors.New("the receipt's proof does not give its balance")
 )
 
@@ -67,6 +68,7 @@ func Message(statement map[string]string) []byte {
 
 // Verify returns nil if a majority of a chain's replicas has signed the receipt's statement, and all else in it holds.
 // A key does not count if the receipt's roster knows its successor, or if one of the newer certificates is that.
+// No receipt knows of a later restore, so prefer VerifyAgainst.
 func Verify(r *api.SignedReceipt, id chain.ID, newer ...*api.Certificate) error {
 	var manifest struct{ Authority chain.Key }
 	if sha256.Sum256([]byte(r.GetManifest())) != id || r.Statement["chain"] != id.String() || json.Unmarshal([]byte(r.Manifest), &manifest) != nil {
@@ -106,6 +108,31 @@ func Verify(r *api.SignedReceipt, id chain.ID, newer ...*api.Certificate) error 
 		return ErrReplaced
 	}
 	return fmt.Errorf("%w: %d of %d", ErrTooFew, len(counted), replicas)
+}
+
+// VerifyAgainst is Verify for a caller who also has a recent receipt of the chain, about anything.
+// The keys that it knows to be replaced do not count, and a receipt of an earlier era is ErrRestored.
+func VerifyAgainst(r *api.SignedReceipt, id chain.ID, recent *api.SignedReceipt) error {
+	if err := Verify(recent, id); err != nil {
+		return fmt.Errorf("the recent receipt does not hold: %w", err)
+	}
+	newer := slices.Clone(recent.Roster)
+	for _, s := range recent.Signatures {
+		newer = append(newer, s.Signer)
+	}
+	if err := Verify(r, id, newer...); err != nil {
+		return err
+	}
+	if Era(r) < Era(recent) {
+		return ErrRestored
+	}
+	return nil
+}
+
+// Era is that of a receipt that holds. It rises with each restore of the ledger.
+func Era(r *api.SignedReceipt) uint64 {
+	era, _ := strconv.ParseUint(r.GetStatement()["era"], 10, 64) // The replicas wrote it.
+	return era
 }
 
 func readCertificate(written *api.Certificate) (c roster.Certificate, ok bool) {

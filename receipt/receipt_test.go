@@ -78,6 +78,23 @@ func TestAVerifiersOwnRosterRefusesReplacedKeys(t *testing.T) {
 	}
 }
 
+func TestARecentReceiptRefusesAnEarlierEraAndReplacedKeys(t *testing.T) { // bug 2037
+	old, restored := signedBy(paid(), 1, 1, 2, 3), paid()
+	restored.Statement["era"] = "2"
+	if err := VerifyAgainst(old, chainID, restored); !errors.Is(err, ErrTooFew) {
+		t.Errorf("against a receipt that nobody signed: %v", err)
+	}
+	signedBy(restored, 1, 1, 2, 3)
+	for i, c := range []struct {
+		r, recent *api.SignedReceipt
+		want      error
+	}{{old, old, nil}, {restored, old, nil}, {old, restored, ErrRestored}, {old, signedBy(paid(), 2, 1, 2, 3), ErrReplaced}} {
+		if err := VerifyAgainst(c.r, chainID, c.recent); !errors.Is(err, c.want) {
+			t.Errorf("case %d gives %v, want %v", i, err, c.want)
+		}
+	}
+}
+
 func certificate(by ed25519.PrivateKey, place, generation uint8) *api.Certificate {
 	c, _ := roster.Certificate{Replicas: 5, Place: place, Generation: uint32(generation), Key: chain.KeyOf(secret(16*generation + place))}.Sign(by)
 	return &api.Certificate{Replicas: 5, Replica: uint32(place), Generation: c.Generation, Key: c.Key.String(), Signature: c.Signature[:]}

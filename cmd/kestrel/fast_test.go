@@ -245,6 +245,7 @@ func (term *terminal) stuff(tip *atomic.Uint64) {
 	ctx, cancel := context.WithCancel(term.ctx)
 	template, err := ledger.Sign(ctx, secret, chain.Pay{To: chain.KeyOf(secret), Amount: 1})
 	must(term.t, err)
+	template.Reference, template.Conditions = chain.ReferenceHash{}, chain.Conditions{} // Its copies would otherwise all be one payment.
 	var stuffers sync.WaitGroup
 	for range 60 {
 		stuffers.Go(func() {

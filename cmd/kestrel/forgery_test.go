@@ -231,7 +231,7 @@ func TestOneWatchersLieIsNotReportedAgainstAnothersWord(t *testing.T) {
 	term.run("kestrel pay " + thief + " 1")
 	id := anID.FindString(term.run("kestrel transfer " + thief + " 7"))
 	term.run("kestrel status --wait "+id, "Kestrel accepted it")
-	term.run("kestrel status "+id+" --watchers "+liar.Listener.Addr().String()+","+term.chain.Watchers[0].API, "is not known", "disagree")
+	term.exits(1, "kestrel status "+id+" --watchers "+liar.Listener.Addr().String()+","+term.chain.Watchers[0].API, "is not known", "disagree")
 
 	// With only the liar to ask, a script that retries still makes one transfer.
 	again := "kestrel transfer " + thief + " 9 --watchers " + liar.Listener.Addr().String()

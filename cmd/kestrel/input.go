@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding"
+	"errors"
 	"reflect"
 	"strings"
 	"unicode"
@@ -27,7 +28,11 @@ func pastedTypes() (options []kong.Option) {
 			target.Set(reflect.New(target.Type().Elem()))
 			target = target.Elem()
 		}
-		return target.Addr().Interface().(encoding.TextUnmarshaler).UnmarshalText([]byte(trimmed(text)))
+		err := target.Addr().Interface().(encoding.TextUnmarshaler).UnmarshalText([]byte(trimmed(text)))
+		if err == nil && target.IsZero() && target.Type() != reflect.TypeFor[chain.Key]() { // It would count as left out.
+			return errors.New("no id is all zeros")
+		}
+		return err
 	})
 	for _, t := range []reflect.Type{reflect.TypeFor[chain.Key](), reflect.TypeFor[*chain.Key](), reflect.TypeFor[chain.ID](), reflect.TypeFor[chain.MoveID]()} {
 		options = append(options, kong.TypeMapper(t, read))

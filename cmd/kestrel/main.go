@@ -73,7 +73,7 @@ func main() {
 		os.Args = slices.Concat(os.Args[:1], os.Args[2:], []string{"--help"})
 	}
 	cli := kong.Parse(&commands{}, append(moneyTypes(),
-		typedLists(), typedPaths(),
+		typedLists(), typedPaths(), typedNumbers(),
 		kong.Name("kestrel"),
 		kong.Description("The withdrawal bridge for Kestrel."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),

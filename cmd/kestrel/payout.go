@@ -1,7 +1,7 @@
 package main
 
 import (
-	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -9,12 +9,14 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 	"github.com/kestrel-bridge/kestrel/internal/ui/sheet"
+	"github.com/kestrel-bridge/kestrel/internal/ui/wallet"
 )
 
 type payoutCmd struct {
 	File string `arg:"" type:"path" help:"A CSV file with the columns reference, to and amount, in dollars, and perhaps tag."`
-	Out  string `type:"path" env:"-" placeholder:"FILE" help:"Where to write each row's result. By default, rows.results.csv for rows.csv."`
+	Out  string `type:"path" notempty:"" env:"-" placeholder:"FILE" help:"Where to write each row's result. By default, rows.results.csv for rows.csv."`
 
 	// Wait, Yes and Force are off by default for the same reasons as a single withdrawal's. See journal/payouts.md.
 	Wait  bool `help:"Wait until each row is paid or rejected."`
@@ -23,7 +25,7 @@ type payoutCmd struct {
 
 	MaxAccountFee uint64 `type:"dollars" placeholder:"DOLLARS" help:"Open an account for each recipient who has none, for at most this much."`
 	MaxTip        uint64 `type:"dollars" default:"1.00" help:"The most dollars to bid for each row's place in a crowded block."`
-	OrdersDir     string `type:"path" placeholder:"DIR" help:"Where to keep this key's orders. By default, beside the key file."`
+	OrdersDir     string `type:"path" notempty:"" placeholder:"DIR" help:"Where to keep this key's orders. By default, beside the key file."`
 	walletFlags
 }
 
@@ -50,24 +52,54 @@ func (c *payoutCmd) Run(ctx context.Context) error {
 	}
 	defer out.Close()
 
+	for _, row := range rows {
+		if row.Unended {
+			fmt.Fprintln(w.Notes, describeUnended(row))
+		}
+	}
 	results, failure := w.Payout(ctx, rows, c.Wait)
-	_ = out.Truncate(0) // A pipe or a device has nothing to cut.
-	buffered := bufio.NewWriter(out)
-	if err := errors.Join(w.ReportPayout(results, buffered), buffered.Flush(), out.Close()); err != nil {
+	if err := writeResults(w, results, out); err != nil {
 		return errors.Join(failure, fmt.Errorf("writing the results, which another run can do: %w", err))
 	}
 	fmt.Fprintf(w.Notes, "Each row's result is in %s.\n", c.Out)
 	return failure
 }
 
+// describeUnended shows how a last row was read that may have been cut short.
+func describeUnended(row sheet.Row) string {
+	text := fmt.Sprintf("Row %d has no line ending. If the file is whole, it pays %s under the reference %q", row.Line, phrase.Dollars(row.Amount), row.Reference)
+	if row.Tag != "" {
+		text += fmt.Sprintf(", with the tag %q", row.Tag)
+	}
+	return text + "."
+}
+
+// writeResults replaces an earlier run's results, but keeps what only that run knew. It closes the file.
+func writeResults(w *wallet.Wallet, results []*wallet.RowResult, out *os.File) error {
+	info, err := out.Stat()
+	if err != nil {
+		return err
+	}
+	if !info.Mode().IsRegular() { // A pipe or a device has nothing to keep, or to cut.
+		return errors.Join(w.ReportPayout(results, out), out.Close())
+	}
+	earlier, err := os.ReadFile(out.Name())
+	if err != nil {
+		return err
+	}
+	wallet.KeepResults(results, earlier)
+	var text bytes.Buffer
+	reporting := w.ReportPayout(results, &text)
+	if _, err := out.Write(text.Bytes()); err != nil {
+		return err
+	}
+	return errors.Join(reporting, out.Truncate(int64(text.Len())), out.Close())
+}
+
 // openResults leaves an earlier run's results as they are, and never opens the rows or the key.
 func (c *payoutCmd) openResults() (*os.File, error) {
-	if out, err := os.Stat(c.Out); err == nil {
-		for _, path := range []string{c.File, c.Key} {
-			if input, err := os.Stat(path); err == nil && os.SameFile(input, out) {
-				return nil, fmt.Errorf("that would overwrite %s", path)
-			}
-		}
+	if err := refuseOverwrite(c.Out, c.File, c.Key, c.CA); err != nil {
+		return nil, err
 	}
 	return os.OpenFile(c.Out, os.O_WRONLY|os.O_CREATE, 0o644)
 }

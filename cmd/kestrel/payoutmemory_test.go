@@ -47,6 +47,7 @@ func TestAPayoutDoesNotRepeatWhatAnEarlierReleasePaid(t *testing.T) { // bug 842
 	me := chain.KeyOf(secret)
 	o, err := ledger.Prepare(term.ctx, me, chain.Withdraw{To: chain.KeyOf(term.secret("shop.key")), Amount: 1_00})
 	must(t, err)
+	o = asBefore(o)
 	_, err = ledger.SendOrder(term.ctx, secret, o)
 	must(t, err)
 	text, err := json.Marshal(o)
@@ -54,6 +55,14 @@ func TestAPayoutDoesNotRepeatWhatAnEarlierReleasePaid(t *testing.T) { // bug 842
 	dir := fmt.Sprintf("treasury.key.orders/references/%x", sha256.Sum256(append(me[:], "row-1"...)))
 	term.run(fmt.Sprintf("mkdir -p %s; echo '%s' >%[1]s/%[3]s.json", dir, text, o.ID()))
 	term.fail("kestrel payout rows.csv", "an earlier release ordered it, as "+o.ID().String())
+}
+
+func TestAPayoutFindsWhatAnEarlierReleasePaidFromAnotherDirectory(t *testing.T) { // bug 2030
+	term := startChain(t)
+	term.payroll(1)
+	id := term.storeAsBefore("job", "row-1", chain.Withdraw{To: chain.KeyOf(term.secret("shop.key")), Amount: 1_00}, true)
+	term.repeat("kestrel payout rows.csv", "an earlier release ordered it, as "+id)
+	term.repeat("rm -r job; kestrel payout rows.csv", "an earlier release ordered it, as "+id)
 }
 
 func TestAFileOfResultsPaysNoRowAgain(t *testing.T) { // bug 1362

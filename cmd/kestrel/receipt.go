@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"strconv"
 	"strings"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -20,8 +19,8 @@ import (
 
 type receiptCmd struct {
 	Of    string `arg:"" name:"id" help:"A move's id, or an address for its confirmed balance in Kestrel."`
-	Order string `type:"path" env:"-" placeholder:"FILE" help:"The move's order, or the request that --print wrote, to show that it has expired. By default, one beside the key."`
-	Out   string `type:"path" env:"-" placeholder:"FILE" help:"Where to write it. By default, ID.receipt.json."`
+	Order string `type:"path" notempty:"" env:"-" placeholder:"FILE" help:"The move's order, or the request that --print wrote, to show that it has expired. By default, one beside the key."`
+	Out   string `type:"path" notempty:"" env:"-" placeholder:"FILE" help:"Where to write it. By default, ID.receipt.json."`
 	walletFlags
 }
 
@@ -39,6 +38,9 @@ func (c *receiptCmd) Run(ctx context.Context, w *wallet.Wallet) error {
 		return err
 	}
 	path := cmp.Or(c.Out, trimmed(c.Of)+".receipt.json")
+	if err := refuseOverwrite(path, c.Key, c.Order, c.CA); err != nil {
+		return fmt.Errorf("%w; name another file with --out", err)
+	}
 	if err := os.WriteFile(path, file.Bytes(), 0o644); err != nil {
 		return err
 	}
@@ -76,7 +78,7 @@ func (f jsonFlag) show(signed *api.SignedReceipt) error {
 type verifyCmd struct {
 	File   string   `arg:"" type:"path" help:"What kestrel receipt wrote."`
 	Chain  chain.ID `required:"" placeholder:"ID" help:"The chain's id. Get it from someone you trust, and never from the receipt."`
-	Roster string   `type:"path" placeholder:"FILE" help:"Any recent receipt of that chain. The keys that it knows to be replaced do not count, nor does an earlier era."`
+	Roster string   `type:"path" notempty:"" placeholder:"FILE" help:"Any recent receipt of that chain. The keys that it knows to be replaced do not count, nor does an earlier era."`
 	jsonFlag
 }
 
@@ -85,31 +87,19 @@ func (c *verifyCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	var newer []*api.Certificate
-	var recent *api.SignedReceipt
-	if c.Roster != "" {
-		if recent, err = wallet.ReadReceipt(c.Roster); err != nil {
-			return err
-		}
-		if err := receipt.Verify(recent, c.Chain); err != nil {
-			return fmt.Errorf("%s: %w", c.Roster, err)
-		}
-		newer = recent.Roster
-		for _, s := range recent.Signatures {
-			newer = append(newer, s.Signer)
-		}
-	}
-	if err := receipt.Verify(signed, c.Chain, newer...); err != nil {
+	if err := c.verify(signed); err != nil {
 		return fmt.Errorf("%s: %w", c.File, err)
-	}
-	if eraOf(signed) < eraOf(recent) {
-		return fmt.Errorf("%s: the ledger has been restored since this was signed, so it may no longer be true; ask for a new receipt", c.File)
 	}
 	return c.show(signed)
 }
 
-// eraOf is for a receipt that holds, or for none.
-func eraOf(r *api.SignedReceipt) uint64 {
-	era, _ := strconv.ParseUint(r.GetStatement()["era"], 10, 64) // The replicas wrote it.
-	return era
+func (c *verifyCmd) verify(signed *api.SignedReceipt) error {
+	if c.Roster == "" {
+		return receipt.Verify(signed, c.Chain)
+	}
+	recent, err := wallet.ReadReceipt(c.Roster)
+	if err != nil {
+		return err
+	}
+	return receipt.VerifyAgainst(signed, c.Chain, recent)
 }

@@ -125,12 +125,18 @@ func TestAFileThatIsOlderThanTheLedgersMemoryStopsItsPayment(t *testing.T) {
 	term.noOrderIsLeft()
 }
 
+// asBefore is an order as release 1bacc1fe prepared it, with no reference.
+func asBefore(o client.Order) client.Order {
+	return client.Order{Chain: o.Chain, Sender: o.Sender, Expiry: o.Expiry, Salt: o.Salt, Move: o.Move}
+}
+
 // storeAsBefore writes an order with no reference where release 1bacc1fe would, with its note in the home.
 func (term *terminal) storeAsBefore(dir, reference string, move chain.Move, send bool) string {
 	secret := term.secret(setup.TreasuryKey)
 	key := chain.KeyOf(secret)
 	o, err := term.ledger().Prepare(term.ctx, key, move)
 	must(term.t, err)
+	o = asBefore(o)
 	dir, payment := filepath.Join(term.dir, dir), "move-"+client.Order{Sender: key, Move: move}.ID().String()
 	if reference != "" {
 		name := fmt.Sprintf("%x", sha256.Sum256(append(key[:], reference...)))

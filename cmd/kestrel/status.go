@@ -12,7 +12,7 @@ import (
 )
 
 type statusCmd struct {
-	Subject string `arg:"" optional:"" name:"id" help:"The id of any move, or an address, whose withdrawals are listed. Without it, or a flag below, the chain is shown."`
+	Subject subject `arg:"" optional:"" name:"id" help:"The id of any move, or an address, whose withdrawals are listed. Without it, or a flag below, the chain is shown."`
 
 	// Wait, Account and Mine choose only what is shown. They are off so that the plain command answers at once, about its subject or
 	// the chain. Use Wait to follow a move to its end, and the others to list withdrawals. No gain was measured, and no journal entry
@@ -28,12 +28,27 @@ type statusCmd struct {
 	walletFlags
 }
 
+// subject is never given empty. A script that has no id, since its payment failed, would otherwise be shown the chain, and get exit 0.
+type subject string
+
+func (s *subject) UnmarshalText(text []byte) error {
+	if *s = subject(trimmed(string(text))); *s == "" {
+		return errors.New("it is empty; give an id or an address, or leave it out to see the chain")
+	}
+	return nil
+}
+
+// isAddress goes by the first letter, which no hexadecimal id has.
+func (s subject) isAddress() bool { return strings.HasPrefix(strings.ToLower(string(s)), "k") }
+
 func (c *statusCmd) Run(ctx context.Context, w *wallet.Wallet) error {
 	providers, err := c.providers(c.CA, w)
 	if err != nil {
 		return err
 	}
-	c.Subject = trimmed(c.Subject)
+	if c.Wait && c.Reference == "" && (c.Subject == "" || c.Subject.isAddress()) {
+		return errors.New("--wait follows one move; give its id, or --reference")
+	}
 	if c.Subject == "" && c.Account == nil && !c.Mine && c.Reference == "" {
 		return w.Chain(ctx, providers...)
 	}
@@ -57,12 +72,14 @@ func (c *statusCmd) subject(w *wallet.Wallet) (func(context.Context) error, erro
 	switch {
 	case c.Reference != "" && c.Subject != "":
 		return nil, errors.New("give an id or --reference, and not both")
+	case (c.Account != nil || c.Mine) && c.Subject != "":
+		return nil, errors.New("--account and --mine take no id or address beside them")
 	case c.Reference != "":
 		var err error
 		w.Reference = string(c.Reference)
 		w.Secret, err = c.secret()
 		return func(ctx context.Context) error { return w.TrackReference(ctx, c.Wait) }, err
-	case strings.HasPrefix(strings.ToLower(c.Subject), "k"): // No id does, since it is hexadecimal.
+	case c.Subject.isAddress():
 		c.Account = new(chain.Key)
 		if err := c.Account.UnmarshalText([]byte(c.Subject)); err != nil {
 			return nil, err

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -19,13 +20,14 @@ func given(typed *kong.Context, name string) bool {
 }
 
 // typedPaths takes an empty path, as from a shell's variable that is not set, for none. The parser would take it for the working directory.
+// It is refused if the path is required, or has the tag notempty because something is left undone without it.
 func typedPaths() kong.Option {
 	usual := kong.NewRegistry().RegisterDefaults().ForNamedType("path", nil)
 	return kong.NamedMapper("path", kong.MapperFunc(func(ctx *kong.DecodeContext, target reflect.Value) error {
 		switch {
 		case ctx.Scan.Peek().Value != "":
 			return usual.Decode(ctx, target)
-		case ctx.Value.Required:
+		case ctx.Value.Required || ctx.Value.Tag.Has("notempty"):
 			return errors.New("is empty; name a file or a directory")
 		}
 		ctx.Scan.Pop()
@@ -46,4 +48,23 @@ func typedLists() kong.Option {
 		}
 		return nil
 	}))
+}
+
+var leadingZeros = regexp.MustCompile(`^([+-]?)0[0_]*(\d)`)
+
+// typedNumbers reads a whole number with leading zeros as decimal. The parser would take it for octal.
+func typedNumbers() kong.Option {
+	return kong.OptionFunc(func(k *kong.Kong) (err error) {
+		for _, number := range []any{0, int8(0), int16(0), int32(0), int64(0), uint(0), uint8(0), uint16(0), uint32(0), uint64(0)} {
+			usual := kong.NewRegistry().RegisterDefaults().ForType(reflect.TypeOf(number))
+			decimal := kong.MapperFunc(func(ctx *kong.DecodeContext, target reflect.Value) error {
+				if text, ok := ctx.Scan.Peek().Value.(string); ok {
+					ctx.Scan.PushTyped(leadingZeros.ReplaceAllString(text, "$1$2"), ctx.Scan.Pop().Type)
+				}
+				return usual.Decode(ctx, target)
+			})
+			err = errors.Join(err, kong.KindMapper(reflect.TypeOf(number).Kind(), decimal).Apply(k))
+		}
+		return err
+	})
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"golang.org/x/text/encoding/unicode"
@@ -83,4 +84,38 @@ func TestADrillRefusesBlocksThatNoReplicaCanCarry(t *testing.T) { // bug 614
 
 func TestHelpIsACommand(t *testing.T) { // bug 614
 	offline(t).run("$kestrel help; $kestrel help recover", "For operators:", "--authority-key")
+}
+
+func TestNoEmptyOrOddArgumentIsReadAsSomethingElse(t *testing.T) { // bug 2039
+	term := startChainWith(t, withNewRules)
+	shop, pay := term.shop()
+	id := anID.FindString(term.run(pay))
+	term.run("kestrel receipt " + id + " --out paid.json")
+	for command, complaint := range map[string]string{
+		`kestrel status "" --wait`:                  "it is empty",
+		`kestrel status " "`:                        "it is empty",
+		"kestrel status --wait":                     "follows one move",
+		"kestrel status --wait " + shop:             "follows one move",
+		"kestrel status --mine " + id:               "take no id",
+		pay + ` --anew --orders-dir ""`:             "is empty",
+		`kestrel receipt --order "" ` + id:          "is empty",
+		"kestrel balance --chain $(printf %064d 0)": "all zeros",
+		`kestrel verify paid.json --roster "" --chain $(cat treasury.key.orders/chain)`: "is empty",
+	} {
+		if out, said, err := term.try(command); err == nil || !strings.Contains(said, complaint) {
+			t.Errorf("%s: %v\n%s\n%s", command, err, out, said)
+		}
+	}
+	sent := term.run(`kestrel call 0010000 0x10 08 --argument 0100 --print | cut -d'"' -f4 | base64 -d | od -An -v -tx1 | tr -d ' \n'`)
+	term.expect("the call", sent, []string{"6400000000000000", "1027000000000000" + "1000000000000000" + "0800000000000000"})
+}
+
+func TestNoOutputReplacesAKey(t *testing.T) { // bug 2195
+	term := startChain(t)
+	id := anID.FindString(term.run("kestrel pay " + term.payroll(1) + " 2"))
+	for _, command := range []string{"kestrel receipt " + id, "kestrel payout rows.csv"} {
+		for _, key := range []string{"shop.key", "treasury.key"} {
+			term.fail(command+" --out "+key, "overwrite")
+		}
+	}
 }

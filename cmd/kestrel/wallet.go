@@ -49,7 +49,7 @@ type signFlags struct {
 	Print bool `help:"Print the signed request, as a body for curl, and do not send it. With --reference, all requests that are printed for that name pay once."`
 
 	MaxTip    uint64 `type:"dollars" default:"1.00" help:"The most dollars to bid for a place in a crowded block."`
-	OrdersDir string `type:"path" placeholder:"DIR" help:"Where to keep this key's orders. By default, beside the key file."`
+	OrdersDir string `type:"path" notempty:"" placeholder:"DIR" help:"Where to keep this key's orders. By default, beside the key file."`
 
 	// Yes saves the question before signing. It is off by default so that a person sees the terms first. Turn it on in a script whose
 	// input is a terminal. The gain was not measured, and no journal entry covers it.
@@ -65,7 +65,7 @@ type signFlags struct {
 	After chain.MoveID `env:"-" xor:"name" placeholder:"ID" help:"Make this payment though an equal one, with this id, has been made. It is safe to retry."`
 
 	// Anew is off by default because a payment that is made twice cannot be taken back. Turn it on once a move has been rejected.
-	Anew bool `env:"-" help:"Replace a payment that Kestrel rejected. If an equal one succeeded and this has no --reference, make another; do not retry such a command."`
+	Anew bool `env:"-" help:"Replace a payment that Kestrel rejected, up to three times for one --reference. If an equal one succeeded and this has no --reference, make another; do not retry such a command."`
 
 	// Force keeps a lying watcher from holding anyone's money. It is off by default because an overdraft spends the epoch's free
 	// withdrawal, and a lost seat may be taken. Turn it on when the warning is wrong. See journal/bug-614-small-slips-of-the-command.md.

@@ -25,8 +25,7 @@ func TestAnEnvelopeThatNeedsAMissingBlockCostsItsNeighboursNoAnswer(t *testing.T
 		c.awaitServing(wiped, true)
 		c.await("all that the peers have", func() bool { return c.diskOf(wiped).GetBlocksLacking() == 1023 })
 
-		good, err := c.dial().Sign(c.ctx, secret(1), chain.Pay{To: account(2), Amount: 1})
-		must(t, err)
+		good := c.signBare(chain.Pay{To: account(2), Amount: 1})
 		stale := good
 		stale.Expiry = 1
 		stale = stale.Sign(secret(2))

@@ -2,6 +2,7 @@ package wallet
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,15 +13,19 @@ import (
 
 const trialLine = "Trial    this chain is a trial; use it only for play money"
 
-// RefuseDuringAlarm fails while the ledger, a watcher or a provider has an alarm, and with DespiteAlarm only tells of it. A watcher that
-// does not answer only gets a note, or anyone who could flood it could stop all deposits.
+// RefuseDuringAlarm fails while the ledger, a watcher or a provider has an alarm, or if watchers are named and none of them all can say.
+// With DespiteAlarm it only tells of that. While another is heard, one that is not only gets a note, so no single watcher can stop all deposits by silence.
 func (w *Wallet) RefuseDuringAlarm(ctx context.Context, providers ...*client.Watcher) error {
 	status, err := w.status(ctx)
 	if err != nil {
 		return err
 	}
 	alarms := w.alarms(ctx, status, providers)
+	alarms.Unknown = alarms.Unknown && len(w.Watchers) > 0 // Providers may be named only for their quotes.
 	if err := alarms.Err(); err != nil && !w.DespiteAlarm {
+		if errors.Is(err, client.ErrAlarmUnknown) {
+			err = fmt.Errorf("%w\nName another watcher, or to take the risk, pass --despite-alarm", err)
+		}
 		return fmt.Errorf("nothing was deposited, since the money could be lost while %w", err)
 	}
 	w.noteAlarms(alarms)
@@ -68,6 +73,9 @@ func describeAlarms(alarms client.Alarms) string {
 	}
 	for _, a := range alarms.Unheard {
 		fmt.Fprintf(&text, "Unheard  %s could not be asked for its alarm: %s\n", a.Source, a.Text)
+	}
+	if alarms.Unknown && len(alarms.Raised) == 0 {
+		text.WriteString("         Whether an alarm stands is not known. Do not deposit until a watcher can say.\n")
 	}
 	return text.String()
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
@@ -16,6 +15,7 @@ import (
 // been paid keeps its amount. With no name, the withdrawal follows the account's last one, so
 // commands that see the same balance make one payment, and the same balance on a later day makes another.
 func (w *Wallet) WholeBalance(ctx context.Context) (uint64, error) {
+	w.wholeBalance = true
 	if amount, err := w.namedAmount(ctx); amount > 0 || err != nil {
 		return amount, err
 	}
@@ -27,18 +27,33 @@ func (w *Wallet) WholeBalance(ctx context.Context) (uint64, error) {
 	return cmp.Or(amount, balance), err
 }
 
-// namedAmount is that of the payment with the wallet's reference, or 0 if there is none.
-func (w *Wallet) namedAmount(ctx context.Context) (uint64, error) {
+// namedAmount is that of the payment with the wallet's reference. It is 0 if there is none, or if that has failed and is to be replaced.
+func (w *Wallet) namedAmount(ctx context.Context) (_ uint64, err error) {
 	if !w.named() {
 		return 0, nil
 	}
-	earlier, err := w.lookUp(ctx, client.Order{Reference: chain.HashReference(w.Key(), w.Reference)})
+	j := new(job)
+	if j.status, err = w.checkChain(ctx); err != nil {
+		return 0, sentNothing(err)
+	}
+	p, err := w.namedPayment(ctx, j)
+	if stop, ok := errors.AsType[*RepeatError](err); ok && !w.PrintOnly {
+		err = errors.Join(err, w.report(stop, ""))
+	}
 	if err != nil {
 		return 0, sentNothing(err)
-	} else if earlier == nil {
+	} else if p.Move == nil {
 		return 0, nil
 	}
-	return max(earlier.Amount, 1), nil // A move of another kind is refused when it is compared.
+	if w.Anew || w.Confirm != nil {
+		if why, err := w.failure(ctx, j, p.Move); err != nil {
+			return 0, sentNothing(err)
+		} else if why != "" {
+			return 0, nil
+		}
+	}
+	w.keptAmount = true
+	return max(p.Move.Amount, 1), nil // A move of another kind is refused when it is compared.
 }
 
 // newestBalance is what the account holds after its last withdrawal, which it has an unnamed one follow.

@@ -38,7 +38,7 @@ func (w *Wallet) Call(ctx context.Context, call chain.Call, as Notation) error {
 		v := w.verdictOn(ctx, receipt.ID)
 		text := savedIn(receipt) + v.why() + "\n"
 		if v.answer == nil {
-			return w.report(receipt, text)
+			return errors.Join(w.report(receipt, text), v.err())
 		}
 		result, err := w.resultOf(ctx, receipt.ID)
 		switch {
@@ -88,4 +88,16 @@ func (w *Wallet) ReadState(ctx context.Context, offset, length uint32, as Notati
 		return err
 	}
 	return w.report(answer, as.show(answer.Data)+"\n")
+}
+
+// describeCall shows the numbers that are signed, since they may be sums of money.
+func describeCall(call chain.Call) string {
+	text := "a call"
+	if call.Argument != 0 {
+		text += fmt.Sprintf(" with the argument %d", call.Argument)
+	}
+	if call.Data != "" {
+		text += " whose data, as words, is " + Notation("words").show([]byte(call.Data))
+	}
+	return text
 }

@@ -20,14 +20,18 @@ func (w *Wallet) atTheGoingRate(ctx context.Context, j *job) (chain.Receipt, err
 	if err := w.checkOverdraft(ctx, j); err != nil {
 		return w.unlessSaved(ctx, j, j.stopped(err))
 	}
-	err := w.agree(ctx, j, w.usualTerms(j))
-	if err == nil && w.FeeFromKestrel {
-		err = w.coverFees(ctx, j)
+	if err := w.agree(ctx, j, w.usualTerms(j)); err != nil {
+		return chain.Receipt{}, j.stopped(err)
 	}
-	if err == nil {
-		err = w.commit(ctx, j)
+	if w.FeeFromKestrel {
+		return w.bidFromKestrel(ctx, j)
 	}
-	if err != nil {
+	return w.bid(ctx, j)
+}
+
+// bid signs and sends a job whose terms are agreed.
+func (w *Wallet) bid(ctx context.Context, j *job) (chain.Receipt, error) {
+	if err := w.commit(ctx, j); err != nil {
 		return chain.Receipt{}, j.stopped(err)
 	}
 	j.order.NoAccountFee = client.AccountFeeLimit(j.move) == 0
@@ -40,6 +44,15 @@ func (w *Wallet) atTheGoingRate(ctx context.Context, j *job) (chain.Receipt, err
 	}
 	w.announce(j)
 	receipt, err := w.deliverPatiently(ctx, j.order)
+	// In a rush, a withdrawal waits for longer than an order lasts.
+	for errors.Is(err, chain.Expired) && j.move.Kind() == chain.KindWithdraw && !j.order.Reference.IsZero() {
+		var renewed client.Order
+		if renewed, err = askOf(ctx, w, w.Ledger.Renew, j.order); err == nil {
+			w.note("Its turn did not come by block %d. It is signed again with the same reference, as %s.", j.order.Expiry, renewed.ID())
+			j.order = renewed
+			receipt, err = w.deliverPatiently(ctx, j.order)
+		}
+	}
 	return receipt, w.explainFailure(j, receipt, err)
 }
 
@@ -118,8 +131,8 @@ func (w *Wallet) deliverPatiently(ctx context.Context, o client.Order) (chain.Re
 // awaitCalm returns once the timeout has passed and crowding no longer explains the wait.
 func (w *Wallet) awaitCalm(ctx context.Context, kind chain.Kind) error {
 	for told := false; wait.For(ctx, w.Timeout); told = true {
-		rates, _ := ask(ctx, w, w.Ledger.Rates) // A ledger that does not answer gives no reason to wait.
-		if rates.GetSlot() == 0 {
+		rates, crowded := w.crowding(ctx)
+		if !crowded {
 			break
 		}
 		if !told {
@@ -128,4 +141,10 @@ func (w *Wallet) awaitCalm(ctx context.Context, kind chain.Kind) error {
 		}
 	}
 	return fmt.Errorf("no answer came within %s", w.Timeout)
+}
+
+// crowding reports whether moves are waiting for room.
+func (w *Wallet) crowding(ctx context.Context) (*api.RatesResponse, bool) {
+	rates, _ := ask(ctx, w, w.Ledger.Rates) // A ledger that does not answer gives no reason to wait.
+	return rates, rates.GetSlot() > 0
 }

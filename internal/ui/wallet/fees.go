@@ -4,9 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/gofrs/flock"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 )
 
@@ -29,7 +34,52 @@ func (w *Wallet) limitAccountFee(ctx context.Context, j *job) error {
 	return nil
 }
 
-// coverFees may wait for an epoch, so it brings the job's status up to date.
+// mostRefills ends a command that keeps losing its refill to others.
+const mostRefills = 32
+
+// bidFromKestrel is bid for a job whose fee may have to be withdrawn first. Commands that ran at once would all count on the same
+// refill, so those that share a directory take turns. If one elsewhere spends the refill first, this one makes another.
+func (w *Wallet) bidFromKestrel(ctx context.Context, j *job) (chain.Receipt, error) {
+	if !w.PrintOnly {
+		turn := flock.New(filepath.Join(w.OrdersDir, feesLock))
+		defer turn.Close()
+		err := makeDir(w.OrdersDir)
+		if err == nil {
+			_, err = turn.TryLockContext(ctx, askAgainAfter)
+		}
+		if err != nil {
+			return chain.Receipt{}, j.stopped(fmt.Errorf("waiting for other commands that pay fees from Kestrel: %w", err))
+		}
+	}
+	for tries := 1; ; tries++ {
+		if err := w.coverFees(ctx, j); err != nil {
+			return w.unlessSaved(ctx, j, j.stopped(err))
+		}
+		if err := w.catchUp(ctx, j); err != nil {
+			return chain.Receipt{}, j.stopped(err)
+		}
+		receipt, err := w.bid(ctx, j)
+		if !errors.Is(err, chain.NoFunds) || tries == mostRefills {
+			return receipt, err
+		}
+		// The ledger also sets money aside for moves that wait, so the balance shows what is left only after a block.
+		wait.For(ctx, 2*time.Duration(j.status.Constants.GetBlockTimeNs()))
+	}
+}
+
+// catchUp brings the status of a job that has waited up to date, unless the fee that was agreed no longer holds.
+func (w *Wallet) catchUp(ctx context.Context, j *job) error {
+	status, err := w.checkChain(ctx)
+	if err != nil {
+		return err
+	} else if status.Constants.GetMoveFee() > j.status.Constants.GetMoveFee() {
+		return chain.FeeRaised
+	}
+	j.status = status
+	return nil
+}
+
+// coverFees may wait for an epoch.
 func (w *Wallet) coverFees(ctx context.Context, j *job) error {
 	refill, err := ask(ctx, w, func(ctx context.Context) (client.Refill, error) { return w.Ledger.PlanRefill(ctx, w.Key(), j.move) })
 	if err != nil || refill.Amount == 0 {
@@ -55,14 +105,8 @@ func (w *Wallet) coverFees(ctx context.Context, j *job) error {
 		w.note("First withdrawing %s to your own ledger balance, for this fee and later ones. That takes as long as any withdrawal.", short)
 		j.refilling = true
 	}
-	if err := w.Ledger.CoverFees(ctx, w.Secret, j.move); errors.Is(err, chain.NoFunds) {
+	if err = w.Ledger.CoverFees(ctx, w.Secret, j.move); errors.Is(err, chain.NoFunds) {
 		return fmt.Errorf("%w\nThe free withdrawal is spent. Wait for the next, or get ledger money at once with kestrel withdraw --fast", err)
-	} else if err != nil {
-		return err
-	}
-	status, err := w.checkChain(ctx)
-	if err == nil {
-		j.status = status
 	}
 	return err
 }

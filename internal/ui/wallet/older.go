@@ -33,15 +33,18 @@ func (w *Wallet) addOlderOrders(j *job, orders []*kept) (_ []*kept, lost error) 
 	if w.OlderState == "" || w.After != (chain.MoveID{}) {
 		return orders, nil
 	}
-	prefix := "reference-" + w.referenceDirName()
-	if !w.named() {
-		prefix = "move-" + client.Order{Sender: w.Key(), Move: j.typed}.ID().String()
-	}
 	notes := filepath.Join(w.OlderState, w.Key().String(), j.status.ChainID().String()+".traces")
-	entries, _ := os.ReadDir(notes) // Those releases paid without a home that they could read, too.
-	for _, entry := range entries {
+	if j.olderNotes == nil {
+		entries, _ := os.ReadDir(notes) // Those releases paid without a home that they could read, too.
+		j.olderNotes = append([]os.DirEntry{}, entries...)
+	}
+	prefixes := w.notePrefixes(j)
+	for _, entry := range j.olderNotes {
+		if !slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(entry.Name(), prefix) }) {
+			continue
+		}
 		parts := strings.Split(entry.Name(), ".") // They are the payment, the order's id and "open".
-		if len(parts) != 3 || !strings.HasPrefix(parts[0], prefix) {
+		if len(parts) != 3 {
 			continue
 		}
 		isIt := func(k *kept) bool { return k.ID().String() == parts[1] }
@@ -58,4 +61,15 @@ func (w *Wallet) addOlderOrders(j *job, orders []*kept) (_ []*kept, lost error) 
 		}
 	}
 	return orders, lost
+}
+
+// notePrefixes lists how the names of the notes of this command's payment begin.
+func (w *Wallet) notePrefixes(j *job) (prefixes []string) {
+	if !w.named() {
+		return []string{"move-" + client.Order{Sender: w.Key(), Move: j.typed}.ID().String()}
+	}
+	for _, spelling := range client.Spellings(w.Reference) {
+		prefixes = append(prefixes, "reference-"+w.referenceDirName(spelling))
+	}
+	return prefixes
 }

@@ -19,7 +19,7 @@ import (
 //  3. Without, only the command whose order has the payment's salt reports it. Any other exits 3.
 //  4. The order is in a file from before it is signed. A rerun takes over the file of a command that is dead.
 //  5. Without --reference, the file is deleted before exit 0. With it, the file stays.
-//  6. If the ledger has no payment, and a file is older than the ledger's memory, the command exits 3.
+//  6. If the ledger has no payment, and a file is older than the ledger's memory (client.Memory), the command exits 3.
 //  7. An order signs the newest block, and how far it lies from the tries in the files. The ledger checks both, since answers may be forged or undone.
 
 // RepeatError stops a command whose payment has been made, or may have been. It has paid nothing.
@@ -70,46 +70,54 @@ func (w *Wallet) find(ctx context.Context, j *job) (*api.Move, error) {
 	return w.findUnnamed(ctx, j)
 }
 
-// namedPayments lists the payments from the newest file of the wallet's reference that the ledger has, or else from the name
-// itself. It goes back past the files that are unsaved, since a restore may have lost the move that one of them was to replace.
-func (w *Wallet) namedPayments(ctx context.Context, j *job, files []*kept) (unsaved []*kept, saved []*api.Move, err error) {
-	first, asked := w.firstReference(j), false
-	for _, k := range files {
-		j.order, asked = k.Order, asked || k.Reference == first
-		saved, err = w.payments(ctx, j, j.order)
-		switch {
-		case errors.Is(err, client.ErrPruned) && k.Reference.IsZero(), err == nil && len(saved) == 0 && j.outlivesTheLedger(k):
-			return nil, nil, w.errForgotten(k.Order)
-		case err != nil || len(saved) > 0:
-			return unsaved, saved, err
-		}
-		unsaved = append(unsaved, k)
-	}
-	if !asked {
-		saved, err = w.payments(ctx, j, client.Order{Reference: first})
-	}
-	return unsaved, saved, err
-}
-
-func (w *Wallet) findNamed(ctx context.Context, j *job) (*api.Move, error) {
+// namedPayment is what the wallet's reference means. If the ledger has nothing under that name, the files may
+// lead to a move that an earlier release made, or show that one may have been forgotten.
+func (w *Wallet) namedPayment(ctx context.Context, j *job) (*client.Payment, error) {
 	files, err := w.readOrders(j)
 	if err != nil {
 		return nil, err
 	}
-	unsaved, saved, err := w.namedPayments(ctx, j, files)
+	p, err := ask(ctx, w, func(ctx context.Context) (*client.Payment, error) {
+		return w.Ledger.FindPayment(ctx, w.Key(), w.Reference)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("asking whether the move has been made: %w", err)
+	}
+	for ; p.Move == nil && len(files) > 0; files = files[1:] {
+		k := files[0]
+		saved, err := w.payments(ctx, j, k.Order)
+		if len(saved) > 0 {
+			p.Move, j.order = saved[len(saved)-1], k.Order
+		} else if err == nil {
+			err = w.date(ctx, j, k)
+		}
+		if k.forgotten || errors.Is(err, client.ErrPruned) && k.Reference.IsZero() {
+			return nil, w.errForgotten(k.Order)
+		} else if err != nil {
+			return nil, err
+		}
+		if p.Move == nil && !k.Reference.IsZero() {
+			j.triedSince(k.since)
+		}
+	}
+	return p, nil
+}
+
+func (w *Wallet) findNamed(ctx context.Context, j *job) (*api.Move, error) {
+	p, err := w.namedPayment(ctx, j)
 	if err != nil {
 		return nil, err
 	}
+	files, why := j.tries, ""
 	if len(files) > 0 && files[0].Reference.IsZero() && !j.isFor(files[0]) {
 		return nil, w.errReferenceTaken(files[0].ID().String())
 	}
-	next, why := w.firstReference(j), ""
-	if len(saved) > 0 {
-		last := saved[len(saved)-1]
-		if last.Reference != "" && last.Intent != intentOf(j.move) && (!j.wholeStake() || last.Kind != chain.KindUnstake.String()) {
+	if last := p.Move; last != nil {
+		move := w.asSaved(j, last)
+		if last.Reference != "" && last.Intent != intentOf(move) {
 			return nil, w.errReferenceTaken(last.Id)
 		}
-		if err := w.keepFound(j, last); err != nil {
+		if err := w.keepFound(j, last, move); err != nil {
 			return nil, err
 		}
 		if why, err = w.failure(ctx, j, last); err != nil {
@@ -117,22 +125,55 @@ func (w *Wallet) findNamed(ctx context.Context, j *job) (*api.Move, error) {
 		} else if why == "" {
 			return last, nil
 		}
-		next = w.referenceAfter(j, last.Id)
-	} else if err := w.heedPayouts(j); err != nil {
+		j.triedSince(last.Saved.GetHeight()) // The ledger must have one of the two at all times.
+	} else if err := w.heedPayouts(ctx, j); err != nil {
 		return nil, err
+	}
+	next, ok := p.Next()
+	if !ok {
+		return nil, fmt.Errorf("%s\nIts reference has had %d tries, which is the most. To try again, give it another", why, client.MaxTries)
 	}
 	j.file.release()
 	j.file = nil
-	at := slices.IndexFunc(unsaved, func(k *kept) bool { return (k.Reference == next || k.Reference.IsZero()) && j.isFor(k) })
+	at := slices.IndexFunc(files, func(k *kept) bool { return j.isFor(k) && w.isNext(j, k, p) })
 	switch {
 	case at >= 0:
-		j.file, j.order = unsaved[at], unsaved[at].Order
+		j.file, j.order = files[at], files[at].Order
+		if err := w.date(ctx, j, files...); err != nil {
+			return nil, err
+		}
 		return nil, w.resume(ctx, j)
 	case why != "":
 		return nil, w.replace(j, next, why)
 	}
 	j.start(next)
 	return nil, nil //nolint:nilnil // Nothing is saved.
+}
+
+// isNext reports whether a file's order would be a named payment's next move. Earlier releases gave that no reference, or
+// the hash of the name as it was typed, or one that follows from the move that it replaces. Such an order may still be on its way.
+func (w *Wallet) isNext(j *job, k *kept, p *client.Payment) bool {
+	next, _ := p.Next()
+	switch {
+	case k.Reference == next:
+		return true
+	case p.Move == nil:
+		return k.Reference.IsZero() || slices.Contains(w.hashesOf(w.Reference), k.Reference)
+	}
+	return k.Reference.IsZero() && k.Expiry > p.Move.Expiry || k.Reference == w.referenceAfter(j, p.Move.Id)
+}
+
+// asSaved is the job's move. If its amount was left to the command, it has that of a saved one.
+func (w *Wallet) asSaved(j *job, saved *api.Move) chain.Move {
+	if withdrawal, ok := j.move.(chain.Withdraw); ok && w.wholeBalance {
+		withdrawal.Amount = saved.Amount
+		return withdrawal
+	} else if j.wholeStake() {
+		return chain.Unstake{Amount: saved.Amount}
+	} else if j.typed == (chain.Stake{}) {
+		return chain.Stake{Amount: saved.Amount}
+	}
+	return j.move
 }
 
 func (w *Wallet) findUnnamed(ctx context.Context, j *job) (*api.Move, error) {
@@ -150,17 +191,20 @@ func (w *Wallet) findUnnamed(ctx context.Context, j *job) (*api.Move, error) {
 	}
 	saved, err := w.unnamedPayments(ctx, j, files)
 	pruned := errors.Is(err, client.ErrPruned) && j.order.Reference.IsZero()
+	if err == nil && len(saved) == 0 {
+		err = w.date(ctx, j, append(slices.Clone(files), j.file)...)
+	}
 	switch {
 	case err != nil && !pruned:
 		return nil, err
 	case len(saved) > 0:
 		return w.judge(ctx, j, saved)
-	case pruned || j.file != nil && j.outlivesTheLedger(j.file):
+	case pruned || j.file != nil && j.file.forgotten:
 		forgotten := w.errForgotten(j.order)
 		j.start(cmp.Or(j.order.Reference, w.firstReference(j)))
 		return nil, w.repeat(j, forgotten)
 	}
-	if at := slices.IndexFunc(files, j.outlivesTheLedger); at >= 0 { // Another command owns it, or will.
+	if at := slices.IndexFunc(files, func(k *kept) bool { return k.forgotten }); at >= 0 { // Another command owns it, or will.
 		return nil, w.repeat(j, w.errForgotten(files[at].Order))
 	}
 	if due, err := w.stillDue(ctx, j); err != nil {
@@ -284,11 +328,25 @@ func (w *Wallet) repeat(j *job, stop *RepeatError) error {
 // retrying has an order sign how far it lies from the other tries of its payment.
 func (j *job) retrying(o client.Order) client.Order {
 	for _, k := range j.tries {
-		if k.Reference == o.Reference && !o.Reference.IsZero() {
+		switch {
+		case k.Reference != o.Reference || o.Reference.IsZero():
+		case k.undone:
+			o = o.RetryingSince(k.since, j.status.Constants)
+		default:
 			o = o.Retrying(k.Order)
 		}
 	}
+	if j.since != nil && !o.Reference.IsZero() {
+		o = o.RetryingSince(*j.since, j.status.Constants)
+	}
 	return o
+}
+
+// triedSince notes that a named payment may have been saved from a height on.
+func (j *job) triedSince(height uint64) {
+	if j.since == nil || height < *j.since {
+		j.since = &height
+	}
 }
 
 // replace leaves it to the owner to pay in place of a move that has failed. If a script
@@ -296,6 +354,9 @@ func (j *job) retrying(o client.Order) client.Order {
 func (w *Wallet) replace(j *job, next chain.ReferenceHash, why string) error {
 	if !w.Anew && w.Confirm == nil {
 		return fmt.Errorf("%s\nTo make a new payment in its place, run the command again with --anew", why)
+	}
+	if w.keptAmount {
+		return fmt.Errorf("%s\nThat has only just become known. Run the command again, to withdraw what the account holds now", why)
 	}
 	w.note("This is a new payment. An earlier run asked for the same, but its %s", why)
 	j.start(next)
@@ -306,8 +367,8 @@ func (w *Wallet) replace(j *job, next chain.ReferenceHash, why string) error {
 func (w *Wallet) resume(ctx context.Context, j *job) error {
 	switch {
 	case j.order.Expiry == 0:
-	case j.isAheadOfTheLedger(j.order):
-		w.note("An earlier run ordered this move, for a block that is far ahead, as after a restore. It is ordered again with the same reference, so it cannot be made twice.")
+	case j.file != nil && j.file.undone, j.isAheadOfTheLedger(j.order):
+		w.note("An earlier run ordered this move, after a block that the ledger does not have, as after a restore. It is ordered again with the same reference, so it cannot be made twice.")
 		j.start(j.order.Reference)
 	case j.status.Height < j.order.Expiry:
 		w.note("An earlier run ordered this move, and it is not in a block. The same order is sent again, so it cannot be made twice.")
@@ -330,12 +391,33 @@ func (j *job) isAheadOfTheLedger(o client.Order) bool {
 	return !o.Reference.IsZero() && o.Expiry > s.Height+1+s.Constants.GetMoveLifetime() && o.Expiry+s.Constants.GetMoveLifetime()/2 <= s.Height+s.ReferenceBlocks
 }
 
-// outlivesTheLedger reports whether the ledger may forget a file's reference before an order that is signed now has expired.
-// That order lasts half a lifetime. If it is signed later, the ledger checks its retry span.
-func (j *job) outlivesTheLedger(k *kept) bool {
-	s, lifetime := j.status, j.status.Constants.GetMoveLifetime()
-	earliest := k.Expiry - min(k.Expiry, lifetime) // It cannot have been saved before this block.
-	return !k.Reference.IsZero() && k.Expiry <= s.Height && s.Height+1+lifetime/2-earliest > s.ReferenceBlocks
+// date places the files of payments that the ledger does not have in its history and its memory.
+func (w *Wallet) date(ctx context.Context, j *job, files ...*kept) (err error) {
+	for _, k := range files {
+		if k != nil && !k.Reference.IsZero() && err == nil {
+			k.age, err = w.ageOf(ctx, j, k.Try(j.status.Constants))
+		}
+	}
+	return err
+}
+
+// age is what client.Memory says of a try.
+type age struct {
+	since             uint64
+	undone, forgotten bool
+}
+
+func (w *Wallet) ageOf(ctx context.Context, j *job, try client.Try) (age, error) {
+	if j.memory == nil {
+		j.memory = w.Ledger.Memory(j.status)
+	}
+	return ask(ctx, w, func(ctx context.Context) (age, error) {
+		since, undone, err := j.memory.Since(ctx, try)
+		if errors.Is(err, chain.ReferenceForgotten) {
+			return age{since, undone, true}, nil
+		}
+		return age{since, undone, false}, err
+	})
 }
 
 // failure says why a saved move is thought to have moved no money, and is otherwise empty. The ledger's
@@ -354,15 +436,16 @@ func (w *Wallet) failure(ctx context.Context, j *job, m *api.Move) (why string, 
 		return why, nil
 	}
 	v := w.askVerdict(ctx, m.Message)
-	if v.answer != nil {
-		w.markRejected(m.Id, v.err() != nil)
+	if v.answer != nil || v.rejected() {
+		w.markRejected(m.Id, v.rejected())
 	}
 	switch {
-	case v.err() == nil && (v.answer != nil || !w.wasRejected(j, m.Id)):
+	case !v.rejected() && (v.answer != nil || !w.wasRejected(j, m.Id)):
 		return "", nil
 	case v.answer == nil && w.named():
-		return "", fmt.Errorf("order %s was said to be rejected, and that cannot be confirmed: %w", m.Id, v.unknown)
+		return "", fmt.Errorf("order %s was said to be rejected, and that cannot be confirmed: %w\n"+
+			"It can be replaced once every watcher that is named says so", m.Id, v.unknown)
 	}
 	return fmt.Sprintf("order %s is said to have been rejected by Kestrel: %s.\nThat may be only a watcher's word. To see how it ends, run kestrel status --wait %[1]s",
-		m.Id, cmp.Or(v.answer.GetRejection(), "no watcher says why")), nil
+		m.Id, cmp.Or(v.answer.GetRejection(), v.objection, "no watcher says why")), nil
 }

@@ -27,11 +27,14 @@ import (
 //	REFERENCE.ID.json          the order of a command with no --reference, until it is reported; named after its first reference
 //	                           (if it is in place of a failed payment, replaces-REFERENCE comes before the id)
 //	references/HASH/ID.json    an order with a --reference, for good
-//	ID.rejected                says that the watchers have called a move rejected
+//	ID.rejected                says that a watcher has called a move rejected
+//	payouts-CHAIN/             the rows that payouts have sent or found (payoutlog.go)
+//	fees.lock                  held by the command whose turn it is to pay a fee from Kestrel
 //
 // The ledger keeps a payment from being made twice. The files only let a retry exit 0, and outlast the ledger's memory.
 const (
 	chainFile      = "chain"
+	feesLock       = "fees.lock"
 	referencesDir  = "references"
 	orderSuffix    = ".json"
 	rejectedSuffix = ".rejected"
@@ -41,6 +44,7 @@ const (
 // kept is an order's file.
 type kept struct {
 	client.Order
+	age  // It is zero until the file has been dated.
 	path string
 	lock *flock.Flock // nil unless this command owns the file; the lock ends with its process
 }
@@ -100,20 +104,24 @@ func takeOver(orders []*kept) (*kept, error) {
 // place gives the directory for the command's orders, and how their names begin.
 func (w *Wallet) place(j *job) (dir, prefix string) {
 	if w.named() {
-		return filepath.Join(w.OrdersDir, referencesDir, w.referenceDirName()), ""
+		return filepath.Join(w.OrdersDir, referencesDir, w.referenceDirName(client.Spellings(w.Reference)[0])), ""
 	}
 	return w.OrdersDir, w.firstReference(j).String() + "."
 }
 
-func (w *Wallet) referenceDirName() string {
+func (w *Wallet) referenceDirName(name string) string {
 	key := w.Key()
-	return fmt.Sprintf("%x", sha256.Sum256(append(key[:], w.Reference...)))
+	return fmt.Sprintf("%x", sha256.Sum256(append(key[:], name...)))
 }
 
 // readOrders lists the orders that equal commands have made, newest first. With a *RepeatError the list is whole, but an order has been lost.
 func (w *Wallet) readOrders(j *job) ([]*kept, error) {
 	dir, prefix := w.place(j)
 	orders, err := readOrdersIn(dir)
+	for _, spelling := range client.Spellings(w.Reference)[1:] {
+		more, failure := readOrdersIn(filepath.Join(filepath.Dir(dir), w.referenceDirName(spelling)))
+		orders, err = append(orders, more...), errors.Join(err, failure)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("reading the orders that were made earlier: %w", err)
 	}
@@ -185,19 +193,16 @@ func (w *Wallet) keep(j *job, o client.Order) (*kept, error) {
 }
 
 // keepFound stores a named payment that another machine may have made, so that this one knows of it once the ledger has forgotten.
-func (w *Wallet) keepFound(j *job, m *api.Move) error {
+func (w *Wallet) keepFound(j *job, m *api.Move, move chain.Move) error {
 	if m.Reference == "" {
 		return nil // An earlier release made it, and its file is how it was found.
 	}
-	o := client.Order{Chain: j.status.ChainID(), Sender: w.Key(), Expiry: m.Expiry, Salt: m.Salt, Move: j.move}
-	if j.wholeStake() {
-		o.Move = chain.Unstake{Amount: m.Amount}
-	}
+	o := client.Order{Chain: j.status.ChainID(), Sender: w.Key(), Expiry: m.Expiry, Salt: m.Salt, Move: move, Cursor: j.status.Cursor, MoveFee: j.status.Constants.GetMoveFee()}
 	if err := o.Reference.UnmarshalText([]byte(m.Reference)); err != nil {
 		return err
 	}
 	j.order = o
-	if dir, _ := w.place(j); w.PrintOnly || exists(filepath.Join(dir, o.ID().String()+orderSuffix)) {
+	if dir, _ := w.place(j); exists(filepath.Join(dir, o.ID().String()+orderSuffix)) {
 		return nil
 	}
 	k, err := w.keep(j, o)
@@ -212,13 +217,13 @@ func errUnusable(cause error) error {
 	return fmt.Errorf("%w; mend that, or name another directory with --orders-dir", cause)
 }
 
-// markRejected remembers the watchers' verdict for a run that cannot reach them. If that fails, such a run says that the verdict is not known.
+// markRejected remembers the watchers' verdict for a run that cannot reach them.
 func (w *Wallet) markRejected(id string, rejected bool) {
 	path := filepath.Join(w.OrdersDir, filepath.Base(id)+rejectedSuffix)
-	if rejected {
-		_ = os.WriteFile(path, nil, 0o600)
-	} else {
-		_ = os.Remove(path)
+	if !rejected {
+		_ = os.Remove(path) // A mark that stays only has such a run fail.
+	} else if err := cmp.Or(makeDir(w.OrdersDir), os.WriteFile(path, nil, 0o600), syncDir(w.OrdersDir)); err != nil {
+		w.note("Warning: the rejection could not be noted, so a run that names no watcher will say only that the move is saved: %v", err)
 	}
 }
 

@@ -1,13 +1,14 @@
 package wallet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
-	"strconv"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -15,17 +16,17 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 	"github.com/kestrel-bridge/kestrel/internal/ui/sheet"
-	"github.com/kestrel-bridge/kestrel/receipt"
 )
 
 // The results that a row can have.
 const (
-	rowUnsent   = "unsent"   // This run did not send it, and the ledger did not have it.
-	rowUnknown  = "unknown"  // It may be saved, or may yet be.
-	rowRefused  = "refused"  // The ledger does not take it as it is.
-	rowSaved    = "saved"    // It is in a block, and Kestrel may still reject it.
-	rowPaid     = "paid"     // The recipient has the money.
-	rowRejected = "rejected" // It was saved, and the recipient will never have the money.
+	rowUnsent    = "unsent"    // This run did not send it, and the ledger did not have it.
+	rowUnknown   = "unknown"   // It may be saved, or may yet be.
+	rowForgotten = "forgotten" // It may have been paid, and the ledger can no longer tell.
+	rowRefused   = "refused"   // The ledger does not take it as it is.
+	rowSaved     = "saved"     // It is in a block, and Kestrel may still reject it.
+	rowPaid      = "paid"      // The recipient has the money.
+	rowRejected  = "rejected"  // It was saved, and the recipient will never have the money.
 )
 
 // RowResult is what has become of a row of a payout.
@@ -42,8 +43,11 @@ type RowResult struct {
 
 	maxAccountFee uint64
 	opens         bool
-	since         uint64 // the height from which this machine knows of it, or 0
-	takenAt       uint64 // the block of the move that has its reference, or 0
+	asked         bool           // The ledger has said whether it has the row.
+	undone        bool           // A restore has undone one of this machine's tries.
+	tried         *client.Try    // the first that this machine knows of, or nil
+	message       *api.MessageID // nil until the row is found saved
+	takenAt       uint64         // the block of the move that has its reference, or 0
 }
 
 // Payout withdraws to each row once. It sends nothing unless the ledger would take every row. The results are whole even after an error.
@@ -61,12 +65,66 @@ func (w *Wallet) Payout(ctx context.Context, rows []sheet.Row, untilFinal bool) 
 	if err := w.sendRows(ctx, having(all, rowUnsent)); err != nil {
 		return all, fmt.Errorf("%w\nRun the command again, here or anywhere. It pays no row twice", err)
 	}
-	if untilFinal {
-		if err := w.awaitRows(ctx, having(all, rowSaved)); err != nil {
-			return all, fmt.Errorf("waiting for the payouts: %w", err)
-		}
+	var doubts error
+	if !untilFinal {
+		doubts = w.judgeRows(ctx, having(all, rowSaved))
+	} else if err := w.awaitRows(ctx, having(all, rowSaved)); err != nil {
+		return all, fmt.Errorf("waiting for the payouts: %w", err)
 	}
-	return all, problemsOf(having(all, rowRefused, rowRejected))
+	return all, cmp.Or(problemsOf(all), doubts)
+}
+
+const verdictsAtOnce = 16
+
+// judgeRows asks the watchers about rows that are saved. One that a watcher rejects gets that as its Why. It stays saved, since that
+// is only a watcher's word, and its owner would pay a rejected row again. The error says that no watcher has answered for some row.
+func (w *Wallet) judgeRows(ctx context.Context, rows []*RowResult) error {
+	if len(w.Watchers) == 0 {
+		return nil
+	}
+	if err := w.lookUpSaved(ctx, slices.DeleteFunc(slices.Clone(rows), func(r *RowResult) bool { return r.message != nil })); err != nil {
+		return err
+	}
+	if rows = having(rows, rowSaved); len(rows) == 0 {
+		return nil
+	}
+	// Only the watchers that have reached the last row are asked for the others, so one that is down is waited for once.
+	v, answering := w.askVerdict(ctx, lastSaved(rows).message), *w
+	if answering.Watchers = v.heard; v.unheard {
+		return fmt.Errorf("row %d is saved, but %w", lastSaved(rows).Row, v.err())
+	}
+	var asking errgroup.Group
+	asking.SetLimit(verdictsAtOnce)
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	for _, r := range rows {
+		asking.Go(func() error {
+			v := answering.askVerdict(ctx, r.message)
+			if v.unheard {
+				giveUp()
+				return fmt.Errorf("row %d is saved, but %w", r.Row, v.err())
+			} else if v.rejected() {
+				r.Why = fmt.Sprintf("a watcher says that Kestrel rejected it (%s); keep its reference until a run with --wait confirms that", v.objection)
+			}
+			return nil
+		})
+	}
+	return asking.Wait()
+}
+
+func lastSaved(rows []*RowResult) *RowResult {
+	return slices.MaxFunc(rows, func(a, b *RowResult) int { return cmp.Compare(a.Height, b.Height) })
+}
+
+// lookUpSaved brings rows that were saved up to date.
+func (w *Wallet) lookUpSaved(ctx context.Context, rows []*RowResult) error {
+	if err := w.lookUpRows(ctx, rows, rowUnknown); err != nil {
+		return err
+	}
+	if lost := having(rows, rowUnknown, rowRefused, rowForgotten); len(lost) > 0 {
+		return fmt.Errorf("the ledger no longer has row %d", lost[0].Row)
+	}
+	return nil
 }
 
 // preparePayout checks every row, shows the terms, and notes which rows are about to be sent.
@@ -87,7 +145,7 @@ func (w *Wallet) preparePayout(ctx context.Context, all []*RowResult) error {
 	if err := w.lookUpRows(ctx, all, rowUnsent); err != nil {
 		return err
 	}
-	if err := w.refuseForgottenRows(status, all); err != nil {
+	if err := w.dateRows(ctx, status, all); err != nil {
 		return err
 	}
 	if err := w.rememberFoundRows(status, all); err != nil {
@@ -95,7 +153,7 @@ func (w *Wallet) preparePayout(ctx context.Context, all []*RowResult) error {
 	}
 	due, saved := having(all, rowUnsent), having(all, rowSaved, rowPaid, rowRejected)
 	w.note("The file has %s. Saved before: %s. To pay now: %s.", tally(all), tally(saved), tally(due))
-	if err := problemsOf(having(all, rowRefused)); err != nil || len(due) == 0 {
+	if err := problemsOf(having(all, rowRefused, rowForgotten)); err != nil || len(due) == 0 {
 		return err
 	}
 	if status.Constants.GetRules() == 0 && slices.ContainsFunc(due, func(r *RowResult) bool { return r.Tag != "" }) {
@@ -149,17 +207,6 @@ func (w *Wallet) lookUpRows(ctx context.Context, rows []*RowResult, absent strin
 		}
 		for i, r := range some {
 			r.takenAt, r.opens = found[i].Move.GetSaved().GetHeight(), found[i].Opens
-			if found[i].Saved() && found[i].Move.Withdrawal.GetStage() == api.Stage_STAGE_REJECTED {
-				// A withdrawal with the row's reference and --anew may have replaced it.
-				named := *w
-				named.Reference = r.Reference
-				later, err := named.payments(ctx, nil, client.Order{Reference: named.referenceAfter(nil, found[i].Move.Id)})
-				if err != nil {
-					return err
-				} else if len(later) > 0 {
-					found[i].Move = later[len(later)-1]
-				}
-			}
 			r.take(found[i], absent)
 		}
 	}
@@ -169,6 +216,7 @@ func (w *Wallet) lookUpRows(ctx context.Context, rows []*RowResult, absent strin
 func (r *RowResult) take(found client.PayoutResult, absent string) {
 	r.Result, r.ID, r.Height, r.Why = absent, "", 0, ""
 	m := found.Move
+	r.asked, r.message = true, m.GetMessage()
 	switch {
 	case found.Saved() && m == nil:
 		r.Result, r.ID, r.Height = rowSaved, found.ID.String(), found.Height
@@ -185,8 +233,8 @@ func (r *RowResult) take(found client.PayoutResult, absent string) {
 			r.Why += fmt.Sprintf(", %s, with id %s", describe(m), m.Id)
 		}
 		r.Why += "; put the row back as it was, and pay any difference in a new one"
-	case found.Reason == chain.ReferenceForgotten:
-		r.Result, r.Why = rowRefused, whyForgotten(r.since)
+	case found.Forgotten():
+		r.Result, r.Why = rowForgotten, whyForgotten(r.asRow().Since)
 	case found.Reason == chain.UnknownAccount:
 		r.Result, r.Why = rowRefused, "the recipient has no account; kestrel pay opens one, and so does --max-account-fee"
 	case found.Refused():
@@ -194,14 +242,13 @@ func (r *RowResult) take(found client.PayoutResult, absent string) {
 	}
 }
 
-// sendRows gives up once no row has had a result for the wallet's timeout.
+// sendRows gives up once no row has had a result for the wallet's timeout, unless the ledger says that moves are waiting for room.
 func (w *Wallet) sendRows(ctx context.Context, due []*RowResult) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	stall := time.AfterFunc(w.Timeout, func() {
-		cancel(fmt.Errorf("no row has been saved for %s: the ledger is down, or blocks are crowded beyond --max-tip", w.Timeout))
-	})
+	stall := time.NewTicker(w.Timeout)
 	defer stall.Stop()
+	go func() { cancel(w.awaitStall(ctx, stall.C)) }()
 	var shown time.Time
 	found, err := w.Ledger.Payout(ctx, w.Secret, asPayout(due), func(done int) {
 		stall.Reset(w.Timeout)
@@ -219,11 +266,26 @@ func (w *Wallet) sendRows(ctx context.Context, due []*RowResult) error {
 	return err
 }
 
+// awaitStall returns at the first tick that crowding does not explain.
+func (w *Wallet) awaitStall(ctx context.Context, ticks <-chan time.Time) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticks:
+		}
+		if _, crowded := w.crowding(ctx); !crowded {
+			return fmt.Errorf("no row has been saved for %s, and the ledger does not say that it is crowded", w.Timeout)
+		}
+		w.note("Blocks are crowded beyond --max-tip. The rows are waiting their turn, and this command keeps trying.")
+	}
+}
+
 // awaitRows follows one row at a time, the last saved first, and looks at the others only when that one is settled.
 func (w *Wallet) awaitRows(ctx context.Context, open []*RowResult) error {
 	for len(open) > 0 {
 		w.note("Waiting for the payout of %s.", tally(open))
-		last := slices.MaxFunc(open, func(a, b *RowResult) int { return int(a.Height) - int(b.Height) })
+		last := lastSaved(open)
 		var id chain.MoveID
 		if err := id.UnmarshalText([]byte(last.ID)); err != nil {
 			return err
@@ -231,11 +293,8 @@ func (w *Wallet) awaitRows(ctx context.Context, open []*RowResult) error {
 		if _, err := w.Ledger.AwaitWithdrawal(ctx, id, func(d *api.Withdrawal) { w.note("Row %d: %s", last.Row, d.Why) }); err != nil {
 			return err
 		}
-		if err := w.lookUpRows(ctx, open, rowUnknown); err != nil {
+		if err := w.lookUpSaved(ctx, open); err != nil {
 			return err
-		}
-		if lost := having(open, rowUnknown, rowRefused); len(lost) > 0 {
-			return fmt.Errorf("the ledger no longer has row %d", lost[0].Row)
 		}
 		if open = having(open, rowSaved); len(open) > 0 && !wait.For(ctx, time.Second) {
 			return ctx.Err()
@@ -244,33 +303,21 @@ func (w *Wallet) awaitRows(ctx context.Context, open []*RowResult) error {
 	return nil
 }
 
-// ReportPayout writes every row's result to a CSV file. It prints them too if JSON is wanted, and otherwise their totals.
-func (w *Wallet) ReportPayout(all []*RowResult, file io.Writer) error {
-	err := sheet.Write(file, "row", "reference", "to", "amount", "result", "id", "height", "why", "tag")
-	for _, r := range all {
-		height := ""
-		if r.Height > 0 {
-			height = strconv.FormatUint(r.Height, 10)
-		}
-		if err == nil {
-			err = errors.Join(sheet.Write(file, strconv.Itoa(r.Row), r.Reference, r.To.String(), receipt.Dollars(r.Amount), r.Result, r.ID, height, r.Why, string(r.Tag)), w.report(r, ""))
-		}
-	}
-	for _, result := range []string{rowPaid, rowSaved, rowRejected, rowRefused, rowUnsent, rowUnknown} {
-		if some := having(all, result); len(some) > 0 {
-			w.note("%-8s %s", result, tally(some))
-		}
-	}
-	return err
-}
-
 func having(rows []*RowResult, results ...string) []*RowResult {
 	return slices.DeleteFunc(slices.Clone(rows), func(r *RowResult) bool { return !slices.Contains(results, r.Result) })
 }
 
+func (r *RowResult) asRow() client.PayoutRow {
+	row := client.PayoutRow{Reference: r.Reference, To: r.To, Amount: r.Amount, Tag: r.Tag, MaxAccountFee: r.maxAccountFee}
+	if r.tried != nil {
+		row.Since, row.Cursor = r.tried.Since, r.tried.Cursor
+	}
+	return row
+}
+
 func asPayout(rows []*RowResult) (payout []client.PayoutRow) {
 	for _, r := range rows {
-		payout = append(payout, client.PayoutRow{Reference: r.Reference, To: r.To, Amount: r.Amount, Tag: r.Tag, Since: r.since, MaxAccountFee: r.maxAccountFee})
+		payout = append(payout, r.asRow())
 	}
 	return payout
 }
@@ -291,13 +338,19 @@ func tally(rows []*RowResult) string {
 	return fmt.Sprintf("%s %s, %s", phrase.Number(uint64(len(rows))), noun, phrase.Dollars(totalOf(rows)))
 }
 
+// problemsOf names each row that has a Why. If all of those are forgotten, another run will not help, and it is a *RepeatError.
 func problemsOf(rows []*RowResult) error {
 	var problems sheet.Problems
 	for _, r := range rows {
-		problems = append(problems, sheet.Problem{Line: r.Row, Cause: r.Why})
+		if r.Why != "" {
+			problems = append(problems, sheet.Problem{Line: r.Row, Cause: r.Why})
+		}
 	}
-	if problems == nil {
+	switch len(problems) {
+	case 0:
 		return nil
+	case len(having(rows, rowForgotten)):
+		return &RepeatError{what: problems.Error(), advice: "To pay any others, run the file again without those rows"}
 	}
 	return problems
 }

@@ -152,8 +152,10 @@ func (w *Wallet) Withdrawals(ctx context.Context, key chain.Key) error {
 		switch {
 		case d.Sale != nil:
 			standing = "bought for " + phrase.Dollars(d.Sale.Arrived)
-		case v.err() != nil:
+		case v.rejected() && v.answer != nil:
 			standing += ", will be rejected: " + v.answer.Rejection
+		case v.rejected():
+			standing += ", and one watcher rejects it: " + v.objection
 		case d.Overdue:
 			standing += ", overdue"
 		case d.Delayed:
@@ -168,5 +170,8 @@ func (w *Wallet) Withdrawals(ctx context.Context, key chain.Key) error {
 	} else if len(answer.Withdrawals) == 0 {
 		text.WriteString("The account has sent no withdrawals.\n")
 	}
-	return w.report(answer, text.String())
+	if err := w.report(answer, text.String()); err != nil || answer.More || !answer.OlderElsewhere {
+		return err
+	}
+	return &PartialError{answer.Floor}
 }

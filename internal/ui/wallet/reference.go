@@ -11,7 +11,7 @@ import (
 )
 
 // Every payment has a reference, and the ledger saves one move for each. If the user gives none, it is derived from the move.
-// A saved move keeps its reference even if Kestrel rejects it, so whatever follows it has one that is derived from its id.
+// Package client says what a name means. Whatever follows an unnamed payment has a reference that is derived from that one's id.
 // Any machine can therefore find them all. A derived name begins with a zero byte, which no argument of a command can hold.
 
 func (w *Wallet) named() bool { return w.Reference != "" }
@@ -19,12 +19,20 @@ func (w *Wallet) named() bool { return w.Reference != "" }
 // firstReference is where a command starts to look for its payment.
 func (w *Wallet) firstReference(j *job) chain.ReferenceHash {
 	if w.named() {
-		return chain.HashReference(w.Key(), w.Reference)
+		return client.FirstReference(w.Key(), w.Reference)
 	}
 	return w.referenceAfter(j, w.After.String())
 }
 
-// referenceAfter is that of the payment which follows the one with an id, or replaces it.
+// hashesOf lists the references that a name's first try may have.
+func (w *Wallet) hashesOf(name string) (hashes []chain.ReferenceHash) {
+	for _, spelling := range client.Spellings(name) {
+		hashes = append(hashes, chain.HashReference(w.Key(), spelling))
+	}
+	return hashes
+}
+
+// referenceAfter is that of the payment which follows the one with an id, or replaces it. Only earlier releases gave it to a named one.
 func (w *Wallet) referenceAfter(j *job, id string) chain.ReferenceHash {
 	if w.named() {
 		return chain.HashReference(w.Key(), "\x00replaces "+id)
@@ -69,20 +77,16 @@ func (w *Wallet) TrackReference(ctx context.Context, untilFinal bool) (err error
 	if j.status, err = ask(ctx, w, w.Ledger.Status); err != nil {
 		return err
 	}
-	files, err := w.readOrders(j)
+	p, err := w.namedPayment(ctx, j)
 	if err != nil {
 		return err
 	}
-	_, saved, err := w.namedPayments(ctx, j, files)
-	if err != nil {
-		return err
-	}
-	if len(saved) == 0 {
+	if p.Move == nil {
 		return fmt.Errorf("%s has no move with the reference %q in the last %d blocks, which the ledger remembers\n"+
 			"One may still be on its way. If it was first tried within those blocks, run its command again, which pays it once", w.Key(), w.Reference, j.status.ReferenceBlocks)
 	}
 	var id chain.MoveID
-	if err := id.UnmarshalText([]byte(saved[len(saved)-1].Id)); err != nil {
+	if err := id.UnmarshalText([]byte(p.Move.Id)); err != nil {
 		return err
 	}
 	return w.Track(ctx, id, untilFinal)

@@ -156,6 +156,9 @@ func describe(m *api.Move) string {
 }
 
 func describeMove(move chain.Move) string {
+	if call, ok := move.(chain.Call); ok {
+		return describeCall(call)
+	}
 	to, amount := chain.Money(move)
 	if rekey, ok := move.(chain.Rekey); ok {
 		to = rekey.Key

@@ -5,100 +5,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
-
-	"connectrpc.com/connect"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 )
-
-// ErrRejected is the error for a move that is saved, but that Kestrel did not accept.
-var ErrRejected = errors.New("the move was rejected")
-
-const (
-	// verdictPatience is how long a command waits for watchers that are down or behind.
-	verdictPatience = 5 * time.Second
-	askAgainAfter   = 250 * time.Millisecond
-)
-
-// verdict is the watchers' answer, or else the reason that there is none.
-type verdict struct {
-	answer  *api.VerdictResponse
-	unknown error
-}
-
-func (v verdict) why() string {
-	if v.answer == nil {
-		return fmt.Sprintf("Whether Kestrel accepted it is not known: %v.", v.unknown)
-	}
-	return v.answer.Why
-}
-
-func (v verdict) err() error {
-	switch {
-	case v.answer == nil || v.answer.Accepted:
-		return nil
-	case v.answer.Confirmed:
-		return fmt.Errorf("%w: %s", ErrRejected, v.answer.Rejection)
-	}
-	return fmt.Errorf("%w: %s (unconfirmed)", ErrRejected, v.answer.Rejection)
-}
-
-func (w *Wallet) verdictOn(ctx context.Context, id chain.MoveID) verdict {
-	answer, err := askOf(ctx, w, w.Ledger.Move, id)
-	if err != nil {
-		return verdict{unknown: err}
-	}
-	return w.verdictOf(ctx, answer.Move)
-}
-
-// verdictOf needs no watcher for a deposit that the ledger has refunded.
-func (w *Wallet) verdictOf(ctx context.Context, m *api.Move) verdict {
-	if refund := m.GetRefund(); refund != nil {
-		return verdict{answer: refund.Verdict()}
-	}
-	return w.askVerdict(ctx, m.GetMessage())
-}
-
-func (w *Wallet) askVerdict(ctx context.Context, message *api.MessageID) (v verdict) {
-	for giveUp := time.Now().Add(min(w.Timeout, verdictPatience)); ; {
-		v = w.askEveryWatcher(ctx, message)
-		if connect.CodeOf(v.unknown) != connect.CodeUnavailable || time.Now().After(giveUp) || !wait.For(ctx, askAgainAfter) {
-			return v
-		}
-	}
-}
-
-// askEveryWatcher gives only a verdict that they all give, and in its own words. Nothing
-// proves one, and a liar may choose a moment when the honest watcher is down or behind.
-func (w *Wallet) askEveryWatcher(ctx context.Context, message *api.MessageID) verdict {
-	ctx, cancel := context.WithTimeout(ctx, min(w.Timeout, verdictPatience))
-	defer cancel()
-	verdicts := make([]verdict, len(w.Watchers))
-	var asking sync.WaitGroup
-	for i, watcher := range w.Watchers {
-		asking.Go(func() { verdicts[i].answer, verdicts[i].unknown = watcher.Verdict(ctx, message) })
-	}
-	asking.Wait()
-	if len(verdicts) == 0 {
-		return verdict{unknown: errNoWatcher}
-	}
-	status, confirmed := verdicts[0].answer.GuestStatus(), true
-	for i, v := range verdicts {
-		switch {
-		case v.unknown != nil:
-			return verdict{unknown: fmt.Errorf("the watcher at %s: %w", w.Watchers[i].Addr(), v.unknown)}
-		case v.answer.GuestStatus() != status:
-			return verdict{unknown: fmt.Errorf("the watchers at %s and %s disagree, so one of them lies", w.Watchers[0].Addr(), w.Watchers[i].Addr())}
-		}
-		confirmed = confirmed && v.answer.Confirmed
-	}
-	return verdict{answer: api.NewVerdict(status, message.GetEpoch(), confirmed)}
-}
 
 // reportWith is report, with the verdict as one more field of the JSON.
 func (w *Wallet) reportWith(value any, v verdict, text string) error {
@@ -212,7 +125,7 @@ func describeStage(d *api.Withdrawal, v verdict) string {
 		stage, when = "bought", fmt.Sprintf("That is %s less than the amount, and it came at %s.", phrase.Dollars(d.Amount-d.Sale.Arrived), moment(d.Saved))
 	case d.Stage.Final():
 		when = fmt.Sprintf("Settled at %s.", moment(d.Settled))
-	case v.err() != nil:
+	case v.answer != nil && v.rejected():
 		when = "Expect no payout: the ledger will record the rejection once the epoch is confirmed."
 	case d.Expected.GetHeight() > d.Latest.GetHeight():
 		when = fmt.Sprintf("Expected at %s, although promised by %s.", moment(d.Expected), moment(d.Latest))
