@@ -13,3 +13,16 @@
 **The cost.** A provider with an empty disk buys only once it has replayed the chain. If that is pruned, its operator must vouch for the state.
 
 **The test.** `TestAProviderBuysOnNoStateThatNobodyHasChecked` covers all three cases, each over four starts. Row W6 waits for the provider to buy, so with the fix its set-up fails.
+
+## The clients
+
+**How it showed.** With its only watcher cut off from the ledger, `deposit` paid with no warning, and `status` gave none.
+
+**The cause.** `GatherAlarms` did not read `ready`, and "nobody was heard" was no error.
+
+**The fix.** A watcher that is not ready is unheard. If all are, `Alarms.Err` is `ErrAlarmUnknown`, `status` says so, and `deposit` needs `--despite-alarm`. The page sends no deposit either.
+One node that is heard is enough, so no single watcher can stop deposits by silence. We first refused when only providers were named too, but those are often named just for their quotes.
+
+**The cost.** Whoever floods all of a user's watchers holds up that user's deposits. A command that names no watcher still deposits on the ledger's word.
+
+**The tests.** `TestNothingIsDepositedWhileNoWatcherCanSayWhetherAnAlarmStands` and `TestTheWalletSendsNoDepositWhileNoWatcherIsHeard` failed before.

@@ -1,0 +1,17 @@
+# Bug 2040: a rerun erased a payout's results
+
+**Found by** the tester of the clients and connectors, and the design review.
+
+**How it showed.** A rerun that reached no replica turned each `paid` into `unknown`. Once the ledger had forgotten a row, it became `refused`, which invites paying it again.
+
+**Cause.** Each run wrote only what it had learnt itself, and "forgotten" had no value of its own.
+
+**Fix.** A row of which a run learns nothing keeps the earlier file's result, if that has an id and is of the same reference, recipient, amount and tag. Otherwise a forgotten row is `forgotten`, and either way the run exits 3.
+An earlier `paid` is not kept for a forgotten row that a restore undid. In Go, `Refused` is false for such a row, and `Forgotten` is true.
+Leaving the whole file alone in an outage would have left results of rows that had since been changed.
+
+**What is left.** A run that reaches no replica cannot know of a restore, so it keeps a `paid` that one has undone, until the next run that does.
+
+**Test.** `TestARerunThatLearnsNothingKeepsAPayoutsResults` failed before.
+
+**TypeScript.** A forgotten row is `forgotten`, and is not sent. `onProgress` gets the results so far (`sdk/test/orders.test.js`).
