@@ -14,3 +14,5 @@ A bare height still passes after a restore that the replicas were not told of, a
 
 **Tests.** `TestACursorOfUndoneBlocksIsRefusedForGood`, `TestEveryCursorOutlastsAnOutageThatLosesNothing`, `TestNoCursorLeadsPastWhereItsHistoryPartsFromTheLedgers` and `TestTheExampleExchangeComesThroughARestoreAndASweep`.
 On real processes, a chain of 3fddd8af was upgraded and then restored twice from one backup. Its old cursors worked until the restore, the lost one was refused after each, and the running exchange ended with the right credits and payouts.
+
+**TypeScript** returns a page's `resume` as its cursor, throws `UndoneError`, and takes the history of a watcher's cursor from the ledger (`sdk/test/restore.test.js`, which failed before).

@@ -11,3 +11,5 @@
 **Cost.** A payout that a faulty guest sent to the wrong account is not credited.
 
 **Tests.** `TestOnlyNewMoneyFromAnotherIsCredited` and `TestTheExampleExchangeComesThroughARestoreAndASweep`.
+
+**TypeScript** has `creditOf`, and `sdk/test/names.test.js` runs the same table.

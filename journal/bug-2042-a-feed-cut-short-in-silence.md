@@ -12,3 +12,5 @@ To fail whenever any replica is silent would have needed no new field, but would
 **Cost.** A watcher's feed from an old cursor waits until that replica is back or replaced.
 
 **Tests.** `TestAFeedThatMayBeCutShortIsNoSuccess`, `TestAReplicaThatStartsKnowsWhatAnAbsentOneKeeps` and `TestAWatcherTellsOfNoGapWhileAReplicaThatKeepsMoreIsAway`.
+
+**TypeScript's** `followFeed` waits while the replica that keeps most is away (`sdk/test/ends.test.js`).

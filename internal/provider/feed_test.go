@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -124,6 +125,40 @@ func TestAWatcherTellsOfNoGapWhileAReplicaThatKeepsMoreIsAway(t *testing.T) {
 		w := newWatcher(&provider{ledger: ledger, genesis: &genesis.Genesis{Constants: chain.Constants{BlockTime: chain.Duration(time.Second)}}})
 		if _, err := w.fetchFeed(t.Context(), &api.FeedRequest{Cursor: "0"}); connect.CodeOf(err) != connect.CodeUnavailable {
 			t.Errorf("it answers %v", err)
+		}
+	})
+}
+
+// amendedWorld has had its first custom guest by its newest block.
+type amendedWorld struct{ servedWorld }
+
+func (s amendedWorld) Feed(context.Context, *api.FeedRequest) (*api.FeedResponse, error) {
+	return &api.FeedResponse{Height: s.world.ledger.Height(), Cursor: fmt.Sprint(s.world.ledger.Height()), CustomGuest: true}, nil
+}
+
+func (s amendedWorld) RoundTrip(r *http.Request) (*http.Response, error) {
+	_, handler := api.NewLedgerHandler(s)
+	answer := httptest.NewRecorder()
+	handler.ServeHTTP(answer, r)
+	return answer.Result(), nil
+}
+
+// Bug 2190.
+func TestAWatcherThatHasYetToSeeTheFirstCustomGuestPassesNoBlockOfIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		for range 9 {
+			w.block(alice)
+		}
+		ledger, err := client.Dial([]string{"a"}, client.WithHTTPClient(&http.Client{Transport: amendedWorld{servedWorld{world: w}}}))
+		w.must(err)
+		defer time.Sleep(time.Minute) // The probes end by themselves.
+		p := &provider{genesis: w.genesis, chain: w.genesis.ID(), ledger: ledger, log: slog.New(slog.DiscardHandler), fresh: freshness{wanted: make(chan struct{}, 1)}}
+		s := started(&session{provider: p, book: newBook(0), executor: w.executor(w.blocks[0], w.start)})
+		s.publish()
+		time.AfterFunc(time.Millisecond, func() { p.fresh.keepAsking(t.Context(), ledger, p.callPatience()) })
+		if page, err := newWatcher(p).Feed(t.Context(), &api.FeedRequest{Key: w.genesis.Accounts[0].Key.String()}); connect.CodeOf(err) != connect.CodeUnavailable {
+			t.Errorf("it has executed one block, and answers %v, %v", page, err)
 		}
 	})
 }
