@@ -50,7 +50,7 @@ const inColumns = 0
 func Pack(id parts.ID, data []byte) []byte {
 	switch id.Kind {
 	case parts.OfMemory:
-		return packMemory(data)
+		return inColumnsIfShorter(data, PackStored(id, data))
 	case parts.OfInbox:
 		return slices.Concat(data[:id.ProofSize()], PackMessages(data[id.ProofSize():]))
 	default:
@@ -58,9 +58,8 @@ func Pack(id parts.ID, data []byte) []byte {
 	}
 }
 
-// packMemory takes the shorter of two forms, since a guest's code and its own data need not be tables.
-func packMemory(data []byte) []byte {
-	compressed := packer.EncodeAll(data, nil)
+// inColumnsIfShorter takes the shorter of two forms of memory, since a guest's code and its own data need not be tables.
+func inColumnsIfShorter(data, compressed []byte) []byte {
 	memory, err := parts.Memory(data)
 	if err != nil {
 		return compressed

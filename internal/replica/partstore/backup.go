@@ -53,6 +53,9 @@ func (b *Backup) add(id parts.ID) (packed []byte, err error) {
 	b.needed[id] = true
 	for _, copied := range []files{b.held, b.draft} {
 		packed, err = copied.readChecked(id)
+		if err == nil && !partclient.IsStored(id, packed) {
+			return packed, b.write(id, packed)
+		}
 		if !storage.IsDamage(err) {
 			return packed, err
 		}
@@ -61,16 +64,21 @@ func (b *Backup) add(id parts.ID) (packed []byte, err error) {
 	if storage.IsDamage(err) {
 		return nil, fmt.Errorf("%w: %w", ErrLacking, err)
 	}
-	if err == nil {
-		err = b.draft.write(id, packed)
+	if err != nil {
+		return nil, fmt.Errorf("reading %s: %w", id, err)
 	}
+	return packed, b.write(id, packed)
+}
+
+func (b *Backup) write(id parts.ID, packed []byte) error {
+	err := b.draft.write(id, packed)
 	if err == nil {
 		err = storage.Check(b.draft.fs, b.draft.path(id))
 	}
 	if err != nil {
-		return nil, fmt.Errorf("copying %s: %w", id, err)
+		return fmt.Errorf("copying %s: %w", id, err)
 	}
-	return packed, nil
+	return nil
 }
 
 // Prune deletes the backup's parts that belong to no state that was added. The draft must be in place.

@@ -49,23 +49,35 @@ func (s *Store) Load(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("listing the stored states: %w", err)
 	}
+	var outdated []parts.ID
 	for _, id := range ids {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if err := s.load(id); errors.Is(err, wire.ErrVersion) {
-			return fmt.Errorf("reading the stored states: %w", err)
-		} else if err != nil {
-			s.report(id, err)
+		stored, err := s.files.read(id)
+		if err == nil {
+			err = s.load(id, stored)
 		}
+		switch {
+		case errors.Is(err, wire.ErrVersion):
+			return fmt.Errorf("reading the stored states: %w", err)
+		case err != nil:
+			s.report(id, err)
+		case !partclient.IsStored(id, stored):
+			outdated = append(outdated, id)
+		}
+	}
+	// Release 3fddd8af stored memory in columns, which the one before it takes for damage.
+	if err := s.saveAll(ctx, outdated); err != nil {
+		s.log.Warn("cannot store some parts again in the form that earlier releases read", "error", err)
 	}
 	<-s.writing
 	return nil
 }
 
 // load syncs the file too, since it may be a copy that is still only in memory. If that fails, Save writes it again.
-func (s *Store) load(id parts.ID) error {
-	packed, err := s.files.read(id)
+func (s *Store) load(id parts.ID, stored []byte) error {
+	packed, err := partclient.FromStored(id, stored)
 	if err != nil {
 		return err
 	}
@@ -129,15 +141,19 @@ func (s *Store) Save(ctx context.Context) error {
 		s.mu.Lock()
 		ids := s.unsaved(s.kept...)
 		s.mu.Unlock()
-		saving, ctx := errgroup.WithContext(ctx)
-		saving.SetLimit(writers)
-		for _, id := range ids {
-			if packed, ok := s.Get(id); ok {
-				saving.Go(func() error { return s.save(ctx, id, packed) })
-			}
-		}
-		return saving.Wait()
+		return s.saveAll(ctx, ids)
 	})
+}
+
+func (s *Store) saveAll(ctx context.Context, ids []parts.ID) error {
+	saving, ctx := errgroup.WithContext(ctx)
+	saving.SetLimit(writers)
+	for _, id := range ids {
+		if packed, ok := s.Get(id); ok {
+			saving.Go(func() error { return s.save(ctx, id, packed) })
+		}
+	}
+	return saving.Wait()
 }
 
 // save reads the part back, or a disk that takes every write and fails every read would count as a copy.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
@@ -14,7 +15,7 @@ import (
 
 // files is a directory with one file for each part. A file is named after its
 // part, so there is no list of files to be damaged. It holds a version, the
-// packed part, and the digest that package storage adds, which covers the name.
+// part as partclient.PackStored packs it, and the digest that package storage adds, which covers the name.
 type files struct {
 	fs  vfs.FS
 	dir string
@@ -69,7 +70,11 @@ func (f files) read(id parts.ID) (packed []byte, err error) {
 
 // write replaces a part's file, durably. Only one may run for each part.
 func (f files) write(id parts.ID, packed []byte) error {
-	return storage.Write(f.fs, f.path(id), []byte{fileVersion}, packed)
+	stored, err := partclient.ToStored(id, packed)
+	if err != nil {
+		return err
+	}
+	return storage.Write(f.fs, f.path(id), []byte{fileVersion}, stored)
 }
 
 // removeAllBut deletes drafts and the parts that are not needed. It leaves any
