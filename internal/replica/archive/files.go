@@ -39,23 +39,21 @@ func (f Files) Lock() (io.Closer, error) {
 
 // Chain reads the label, which names the chain that the archive was started for.
 func (f Files) Chain() (chain.ID, error) {
-	label, err := storage.Read(f.fs, f.fs.PathJoin(f.dir, labelFile))
-	if err != nil {
-		return chain.ID{}, fmt.Errorf("reading the label of %s: %w", f.dir, err)
-	}
-	r := wire.NewReader(label)
-	if err := wire.CheckVersion(f.dir, r.U32(), format); err != nil {
-		return chain.ID{}, err
-	}
-	return r.B32(), r.Done()
+	id, _, err := readLabel(f.fs, f.dir)
+	return id, err
 }
 
-// PutLabel writes the label, durably.
-func (f Files) PutLabel() error {
-	var label wire.Writer
-	label.U32(format)
-	label.B32(f.blocks.chain)
-	return storage.Write(f.fs, f.fs.PathJoin(f.dir, labelFile), label)
+// PutLabel writes the label, durably, with the highest format among the archives that the blocks have come from.
+func (f Files) PutLabel(sources ...Files) error {
+	newest := chain.FirstEncoding
+	for _, source := range sources {
+		_, encoding, err := readLabel(source.fs, source.dir)
+		if err != nil && !storage.IsDamage(err) {
+			return err
+		}
+		newest = max(newest, encoding)
+	}
+	return writeLabel(f.fs, f.dir, f.blocks.chain, newest)
 }
 
 // PutFloorOf copies another archive's note of how far it has pruned, if it has a good one. Without it, replicas
