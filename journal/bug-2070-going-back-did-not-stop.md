@@ -11,3 +11,7 @@
 **What it costs.** The archive's label has a second format. A block's entries are passed over once more, and a replica makes one more synced write after each start.
 
 **The tests** are `TestTheLogStopsTheFirstReleasesOnceABlockHoldsAReference`, which failed before, and `TestTheLabelRisesWithTheFirstBlockThatEarlierReleasesCannotRead`.
+
+**On real processes** the script exits 0, since 1bacc1fe stops. The same steps, but going back to 3fddd8af, leave sound replicas that find the withdrawal. A `hold` was not played on real processes.
+
+**Still open:** a restored backup does not stop 1bacc1fe. The end of the first test marks that.

@@ -14,3 +14,5 @@ Raising the files' version would have cost nothing, but would end going back at 
 **What it costs.** For one part of 128 KiB with random balances below 100,000, as the mean of 50 calls on a busy machine: 1.1 ms more to save, 0.5 ms more to load, and 45.7 kB on the disk in place of 34.7.
 
 **The test** is `TestMemoryIsStoredAsZstandardAndServedInColumns`, which failed with the old release's own "magic number mismatch".
+
+**On real processes** the script exits 0: no replica finds damage, and a withdrawal is paid.

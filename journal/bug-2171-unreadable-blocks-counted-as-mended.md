@@ -14,3 +14,5 @@ The file is not replaced: it may be the last copy of some block, and its disk ma
 **What it cannot see.** The kernel may answer the read from its cache. A medium that has dropped the write is then found by a later scrub, as for new blocks and parts.
 
 **The test** is `TestBlocksThatCannotBeReadBackStayLacking`. Before, the archive lacked 0 blocks, and the file had doubled.
+
+**On real processes** the script exits 0: the replica lacks 1,023 blocks, `safe-to-stop` refuses, and the file has grown by 1,672 bytes.

@@ -13,3 +13,5 @@ An exit at the first failure would turn a moment without file descriptors into a
 **What it costs.** The replica is down until its disk is put right. For those 5 s it spins on one core and counts as sound, which its blocks are.
 
 **The test** is `TestAnIndexThatStaysUnwritableEndsKeepAndLogsLittle`. Before, it ran on and logged 3.8 MB.
+
+**On real processes** the script exits 0, with 1,145 bytes of log.

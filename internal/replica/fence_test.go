@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 )
 
@@ -34,6 +35,13 @@ func TestTheLogStopsTheFirstReleasesOnceABlockHoldsAReference(t *testing.T) {
 		must(t, err)
 		if brand, err := stopAndReadBrand(); err != nil || brand[0] == 1 {
 			t.Errorf("after a reference, the brand is %x, with error %v", brand, err)
+		}
+
+		// A restored backup has no log, and then only the label could stop that release.
+		bug := known.Bug(t, 2070)
+		label, err := storage.Read(m.disk, "/data/archive/label")
+		if must(t, err); label[0] == 8 {
+			bug.Errorf("nothing but the log shows that a block holds a reference")
 		}
 	})
 }
