@@ -12,3 +12,5 @@ Going on in silence would have given the caller an older answer with no sign. It
 **What is left.** If disks are put back with no flag, a client whose last status is older than they are sees no sign, and still waits for the old height.
 
 **Test.** `TestARunningClientGoesOnAfterARestore`.
+
+**TypeScript** asks the replica whether its highest block is undone, throws `Restored` from the calls that were waiting, and then goes on (`sdk/test/restore.test.js`). After a restore that the replicas were not told of, it waits until a feed or `ledger.history` reports an undone cursor.
