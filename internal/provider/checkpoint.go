@@ -51,7 +51,7 @@ func (f checkpointFile) write(a progress) error {
 	w.U64(a.storedTrust())
 	w.B32(root)
 	add := func(id parts.ID, data []byte) {
-		packed := partclient.Pack(id, data)
+		packed := partclient.PackStored(id, data)
 		w.U32(uint32(len(packed)))
 		w.Raw(packed)
 	}
