@@ -8,6 +8,7 @@
 
 **Fix.** Replicas already tell each other what they keep, so a list now says `older_elsewhere`. If the client finds no replica without it, `kestrel feed` lists what it has and exits 4. A watcher answers an old cursor `unavailable` then, so no exchange gives those events up as a gap.
 To fail whenever any replica is silent would have needed no new field, but would have failed on every pruned chain with one replica down.
+The first fix said so only of a bare cursor, since one with a stamp fails at an earlier check. A run on real processes showed that.
 
 **Cost.** A watcher's feed from an old cursor waits until that replica is back or replaced.
 

@@ -108,6 +108,13 @@ func TestAReplicaThatStartsKnowsWhatAnAbsentOneKeeps(t *testing.T) {
 		if status, err := c.dial(short).Status(c.ctx); err != nil || status.ReferenceBlocks != long {
 			t.Errorf("it promises %d blocks of %d: %v", status.GetReferenceBlocks(), long, err)
 		}
+		stamped, err := c.dial(c.members[1]).CursorAt(c.ctx, "", 7)
+		must(t, err)
+		for _, cursor := range []string{"7", "7-0", stamped} {
+			if _, err := once(short).Feed(c.ctx, &api.FeedRequest{Key: account(1).String(), Cursor: cursor}); !api.IsOlderElsewhere(err) {
+				t.Errorf("the cursor %s is answered only %v", cursor, err)
+			}
+		}
 		for m, want := range map[*member]bool{short: true, c.members[1]: false} {
 			feed, err := c.dial(m).Feed(c.ctx, &api.FeedRequest{Key: account(1).String()})
 			must(t, err)

@@ -19,6 +19,14 @@ import (
 
 // Feed implements api.LedgerHandler.
 func (q *Service) Feed(ctx context.Context, request *api.FeedRequest) (*api.FeedResponse, error) {
+	answer, err := q.feed(ctx, request)
+	if pruned, ok := errors.AsType[archive.Pruned](err); ok {
+		return nil, api.NewPruned(pruned.Error(), q.References.OlderElsewhere())
+	}
+	return answer, err
+}
+
+func (q *Service) feed(ctx context.Context, request *api.FeedRequest) (*api.FeedResponse, error) {
 	now, account, err := q.readAccount(ctx, request.Key)
 	if err != nil {
 		return nil, err
@@ -37,7 +45,7 @@ func (q *Service) Feed(ctx context.Context, request *api.FeedRequest) (*api.Feed
 	query, err := feedQuery(request, floor, blocks.head)
 	if pruned, ok := errors.AsType[archive.Pruned](err); ok {
 		pruned.Gap = q.Applied.Archive.Below(blocks.floor).Gap // A feed's floor lies above the archive's, with no gap between them.
-		return nil, api.NewPruned(pruned.Error(), q.References.OlderElsewhere())
+		return nil, pruned
 	} else if err != nil {
 		return nil, err
 	}
