@@ -621,7 +621,7 @@ type StatusResponse struct {
 	Name  string                 `protobuf:"bytes,5,opt,name=name,proto3" json:"name,omitempty"`
 	// Those of the open epoch. An amendment can change them.
 	Constants *Constants `protobuf:"bytes,6,opt,name=constants,proto3" json:"constants,omitempty"`
-	// A withdrawal is paid within window + dispute_bound blocks of its epoch's close.
+	// A withdrawal is paid within window + dispute_bound blocks of its epoch's close, on the conditions of the README's second promise.
 	DisputeBound uint64 `protobuf:"varint,7,opt,name=dispute_bound,json=disputeBound,proto3" json:"dispute_bound,omitempty"`
 	// The epoch whose inbox is open, and the last that is confirmed (0 if none is).
 	OpenEpoch      uint64 `protobuf:"varint,8,opt,name=open_epoch,json=openEpoch,proto3" json:"open_epoch,omitempty"`
@@ -634,7 +634,8 @@ type StatusResponse struct {
 	UnpaidEpochs []uint64 `protobuf:"varint,14,rep,packed,name=unpaid_epochs,json=unpaidEpochs,proto3" json:"unpaid_epochs,omitempty"`
 	Program      *Program `protobuf:"bytes,15,opt,name=program,proto3" json:"program,omitempty"`
 	// The newest epoch whose end state a majority of the replicas has stored, or
-	// 0. The open epoch cannot close while it is more than two ahead of this.
+	// 0. The open epoch cannot close while it is more than two ahead of this, or on a
+	// continuous chain more than twice record_epochs.
 	RecordedEpoch uint64 `protobuf:"varint,16,opt,name=recorded_epoch,json=recordedEpoch,proto3" json:"recorded_epoch,omitempty"`
 	// What a payment must add to open the next account. It rises past 5 million accounts.
 	AccountPrice uint64 `protobuf:"varint,20,opt,name=account_price,json=accountPrice,proto3" json:"account_price,omitempty"`
@@ -1437,9 +1438,11 @@ type ReplicaResponse struct {
 	// The highest value of the constant `rules` that its build can play.
 	KnownRules uint64 `protobuf:"varint,70,opt,name=known_rules,json=knownRules,proto3" json:"known_rules,omitempty"`
 	// If its probes let none of its rounds count towards a tick, a sentence that says why.
-	CannotTick    string `protobuf:"bytes,80,opt,name=cannot_tick,json=cannotTick,proto3" json:"cannot_tick,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CannotTick string `protobuf:"bytes,80,opt,name=cannot_tick,json=cannotTick,proto3" json:"cannot_tick,omitempty"`
+	// Seats' playing connections to it.
+	SeatsConnected uint32 `protobuf:"varint,81,opt,name=seats_connected,json=seatsConnected,proto3" json:"seats_connected,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaResponse) Reset() {
@@ -1589,6 +1592,13 @@ func (x *ReplicaResponse) GetCannotTick() string {
 		return x.CannotTick
 	}
 	return ""
+}
+
+func (x *ReplicaResponse) GetSeatsConnected() uint32 {
+	if x != nil {
+		return x.SeatsConnected
+	}
+	return 0
 }
 
 // The key that holds a replica's place. A higher generation replaces a lower.
@@ -1963,7 +1973,7 @@ type Account struct {
 	// On the ledger, without the stake.
 	Balance uint64 `protobuf:"varint,3,opt,name=balance,proto3" json:"balance,omitempty"`
 	Seat    *Seat  `protobuf:"bytes,4,opt,name=seat,proto3" json:"seat,omitempty"`
-	// Whether it still has the open epoch's free withdrawal: its first without a tip.
+	// Whether it still has the free withdrawal of these epoch_blocks: its first without a tip.
 	FreeWithdrawal bool `protobuf:"varint,5,opt,name=free_withdrawal,json=freeWithdrawal,proto3" json:"free_withdrawal,omitempty"`
 	// What it has paid as a provider, for the withdrawals of epochs that are not yet paid in full.
 	Exposure uint64 `protobuf:"varint,6,opt,name=exposure,proto3" json:"exposure,omitempty"`
@@ -4830,7 +4840,7 @@ func (x *AttestResponse) GetReceipt() *SignedReceipt {
 	return nil
 }
 
-// SignedReceipt can be checked with nothing but the chain's id. docs/api.md says how.
+// SignedReceipt can be checked with nothing but the chain's id. docs/receipts.md says how.
 type SignedReceipt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The figures that are signed. Its "fact" is "saved", "paid", "rejected", "expired" or "balance".
@@ -5399,7 +5409,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05rules\x18\x1a \x01(\x04R\x05rules\x12\x1f\n" +
 	"\vlapse_ticks\x18\x1b \x01(\x04R\n" +
 	"lapseTicks\"\x10\n" +
-	"\x0eReplicaRequest\"\xec\x03\n" +
+	"\x0eReplicaRequest\"\x95\x04\n" +
 	"\x0fReplicaResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x16\n" +
@@ -5420,7 +5430,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\vknown_rules\x18F \x01(\x04R\n" +
 	"knownRules\x12\x1f\n" +
 	"\vcannot_tick\x18P \x01(\tR\n" +
-	"cannotTick\"T\n" +
+	"cannotTick\x12'\n" +
+	"\x0fseats_connected\x18Q \x01(\rR\x0eseatsConnected\"T\n" +
 	"\x06Holder\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x1e\n" +
 	"\n" +

@@ -9,6 +9,8 @@
 **Fix.** A row whose first cell begins with a comment's mark, and is not quoted, is refused by its number. The marks are those of shells, C, SQL, INI files, batch files, TeX and HTML.
 Passing over such rows would be the opposite guess: `#1041` is a common name for an order.
 
-**Cost.** A file with such names in its first column must quote them, or put another column first. The reference stays the same either way, so a row that was paid is still found.
+**A bug in the first fix.** The message advised quotation marks. The tester of this fix showed that a spreadsheet saves typed marks as part of the cell, so a row that had been paid was paid again as `"#1041"`. The message now advises another first column, and such a reference is refused.
+
+**Cost.** A file with such names in its first column must put another column first, or be quoted by whatever writes it.
 
 **Tests.** `TestARowWithTwoReadingsIsNamed` and `TestNoDamagedRowIsReadAsAnotherPayment`.

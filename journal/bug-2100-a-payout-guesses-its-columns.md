@@ -6,7 +6,8 @@
 
 **Cause.** A file with no header was taken to be in the documented order, and columns that are not read were taken not to matter.
 
-**Fix.** A file with no header is refused if every first cell is an amount, unless those are bare digits and the third column has cents. A row whose currency is not the dollar is refused.
+**Fix.** A file with no header is refused if any first cell is an amount, unless that is bare digits and the third column has cents. A row whose currency is not the dollar is refused, under any name that has that word in one of six languages.
+The first fix asked it of every first cell, and knew only the name `currency`. Its tester got past both.
 
 **Cost.** A file with no header, numbers for references and whole dollars needs a header.
 

@@ -21,7 +21,7 @@ func (r *Replica) Replica(context.Context, *api.ReplicaRequest) (*api.ReplicaRes
 		Replicas: uint32(r.replicas), GateOpen: view.Open, Serving: true, Version: daemon.Version(), KnownRules: chain.KnownRules,
 		Chain: r.chain.String(), BlockTimeMs: uint64(r.blockTime.Milliseconds()), Waiting: uint64(r.intake.Waiting()),
 	}
-	answer.Disk = r.disk()
+	answer.Disk, answer.SeatsConnected = r.disk(), uint32(r.seats.Counts.Playing.Load())
 	status := r.member.Status()
 	for _, peer := range status.Peers {
 		if !peer.Connected {

@@ -236,11 +236,13 @@ func (h *Hearer) mayClose() bool {
 
 // mayGiveUp reports whether void rounds leave the open call with no majority. A later call may then take its place, so that the
 // seats are asked for claims and pages that have fallen due since. No round has closed, so that allows no tick.
+// A call that no majority has answered stays open, since its leader must hand over.
 func (h *Hearer) mayGiveUp() bool {
-	void := func(s signer) bool { return s.report.Call == h.lead.open && s.report.Void }
-	return slices.ContainsFunc(h.signers, void) && h.queueFits() &&
-		!h.majority(func(s *signer) bool { return !s.report.Void && h.now-s.reportedAt < h.Timing.Patience })
+	return h.majority(h.heardLately) && h.queueFits() &&
+		!h.majority(func(s *signer) bool { return h.heardLately(s) && !s.report.Void })
 }
+
+func (h *Hearer) heardLately(s *signer) bool { return h.now-s.reportedAt < h.Timing.Patience }
 
 func (h *Hearer) holdsReports() bool {
 	return h.followed() == h.lead.open && h.majority(func(s *signer) bool { return s.report.Done && s.report.Pool.within(h.pool.settled) })
@@ -267,7 +269,7 @@ func (h *Hearer) Unfit() error {
 		return ErrRefused
 	case l.state != awaitingReports:
 		return nil
-	case h.now-l.calledAt >= patience && !h.majority(func(s *signer) bool { return h.now-s.reportedAt < patience }):
+	case h.now-l.calledAt >= patience && !h.majority(h.heardLately):
 		return ErrUnheard
 	case h.now-l.movedAt >= patience && !h.holdsReports():
 		return ErrMissing

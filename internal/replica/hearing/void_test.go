@@ -1,6 +1,7 @@
 package hearing
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -77,5 +78,17 @@ func TestNewCallsDoNotShortenTheWaitForASeatThatWasTurnedAway(t *testing.T) {
 	b.called(12, listOf())
 	if took := b.untilDone(); took < 3*b.Timing.Round {
 		t.Errorf("a round counted after %v", took)
+	}
+}
+
+func TestALeaderWhoseRoundsAreVoidAndWhomNobodyAnswersHandsOver(t *testing.T) { // bug 2200
+	b := leading(t, listOf())
+	b.usual.Pace = 0
+	for range 3 {
+		b.pass(2 * time.Second)
+		b.block(listOf())
+	}
+	if !errors.Is(b.Unfit(), ErrUnheard) {
+		t.Errorf("it is unfit for %v", b.Unfit())
 	}
 }

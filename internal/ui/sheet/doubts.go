@@ -15,24 +15,48 @@ import (
 // commentMark matches what people put before a row that is not to count. A name such as #1041 begins so too, so the row can be neither paid nor passed over.
 var commentMark = regexp.MustCompile(`^(?:[#＃;%!']|//|/\*|--|::|~~|<!--|(?i:rem)\s)`)
 
-// checkSplit refuses an amount that the next cell would continue, if the comma between them were no separator.
+// quotedComment matches such a cell once someone has typed quotation marks around it in a spreadsheet.
+var quotedComment = regexp.MustCompile(`^["“„«‘]` + strings.TrimPrefix(commentMark.String(), "^"))
+
+// thousands matches what follows an amount's first comma, even if the whole could not be paid.
+var thousands = regexp.MustCompile(`^\D*\d{1,3},\d{3}(\.\d*)?(\s?\p{Lu}{3}|\s?dollars|[^\d\pL]*)$`)
+
+// maySplitAmount reports whether a cell and the next would be one amount, if the comma between them were no separator.
+func (r record) maySplitAmount(at int) bool {
+	if r.separator != ',' || at < 0 || at+1 >= len(r.cells) || r.quoted[at] || r.quoted[at+1] {
+		return false
+	}
+	joined := r.cells[at] + "," + r.cells[at+1]
+	return mayBeAmount(joined) || thousands.MatchString(joined)
+}
+
+// checkSplit refuses a row whose payment would be another if one of its commas were no separator. Its last cell would then have been left out.
 func (l layout) checkSplit(r record) error {
 	at := l.columns[2]
-	if r.separator != ',' || at+1 == len(r.cells) || r.quoted[at] || r.quoted[at+1] {
-		return nil
+	if r.maySplitAmount(at) {
+		return fmt.Errorf("its amount may be %.80s,%.80s, or %.80[1]s with the next cell %.80[2]q; write the amount with two places for cents, and in quotation marks if it has a comma",
+			r.cells[at], r.cells[at+1])
 	}
-	if joined := r.cells[at] + "," + r.cells[at+1]; mayBeAmount(joined) {
-		return fmt.Errorf("its amount may be %.80s, or %.80s with the next cell %.80q; write the amount with two places for cents, and in quotation marks if it has a comma",
-			joined, r.cells[at], r.cells[at+1])
+	if r.maySplitAmount(at-1) && mayBeAmount(r.cell(at+1)) && !l.numbersFollow {
+		return fmt.Errorf("its amount may be %.80s, or %.80s if the cell before it has a comma; put quotation marks around the amount, and any cell that has a comma", r.cells[at], r.cells[at+1])
+	}
+	if at := slices.Index(r.spaced, true); r.separator == ',' && at > 0 && !slices.Contains(r.spaced[at+1:], true) &&
+		l.reads(at) && !l.reads(at-1) && r.cells[at] != "" && r.cells[at-1] != "" && !r.quoted[at-1] {
+		return fmt.Errorf("\"%.80s, %.80s\" may be one cell; put quotation marks around it, or remove the space", r.cells[at-1], r.cells[at])
 	}
 	return nil
 }
 
+func (l layout) reads(at int) bool {
+	return slices.Contains(l.columns[:], at) || at == column(l.header.cells, tagColumn)
+}
+
 var (
 	// otherNameForTag matches what exchanges and banks call the text by which a recipient places money.
-	otherNameForTag = regexp.MustCompile(`(?i)tag($|[^e])|memo|message|remittance|verwendungszweck|sub.?account|(payment|extra|deposit|dest\w*).?id|^dt$`)
-	currencyColumn  = regexp.MustCompile(`(?i)^(currency(.?code)?|ccy)$`)
-	dollarsByName   = regexp.MustCompile(`(?i)^(|usd|(us)?\$|(us )?dollars?|840)$`)
+	otherNameForTag = regexp.MustCompile(`\p{Ll}Tag|(?i)(^|\PL|dest\w*|deposit|payment|customer|address)tag($|[^e])|memo|message|remittance|verwendungszweck|sub.?account|(payment|extra|deposit|dest\w*).?id|^dt$`)
+	currencyColumn  = regexp.MustCompile(`(?i)currenc|ccy|währung|devise|moneda|moeda|valuta`)
+	// noOtherCurrency matches the dollar's names, and the numbers of a column such as "Amount in local currency".
+	noOtherCurrency = regexp.MustCompile(`(?i)^(|usd|(us)?\$|(us )?dollars?)$|\d`)
 )
 
 // checkUnread refuses a row if a column that is not read may change what its payment is.
@@ -40,7 +64,7 @@ func (l layout) checkUnread(r record, tag chain.Tag) error {
 	for at, name := range l.header.cells {
 		cell := r.cell(at)
 		switch {
-		case currencyColumn.MatchString(name) && !dollarsByName.MatchString(cell):
+		case currencyColumn.MatchString(name) && !noOtherCurrency.MatchString(cell):
 			return fmt.Errorf("its currency is %.80q, and only US dollars can be paid", cell)
 		case tag != "" || cell == "":
 		case otherNameForTag.MatchString(name):
@@ -54,10 +78,10 @@ func (l layout) checkUnread(r record, tag chain.Tag) error {
 
 // mayBeReversed reports whether rows with no header could as well be amount, address, reference. Bare digits are no rival to a column with cents.
 func mayBeReversed(rows []record) bool {
-	hasMarks := func(column int) bool {
-		return slices.ContainsFunc(rows, func(r record) bool { return notDigit.MatchString(r.cells[column]) })
-	}
-	return len(rows) > 0 && every(rows, func(r record) bool { return mayBeAmount(r.cells[0]) }) && (hasMarks(0) || !hasMarks(2))
+	wholeDollars := every(rows, func(r record) bool { return !notDigit.MatchString(r.cells[2]) })
+	return slices.ContainsFunc(rows, func(r record) bool {
+		return mayBeAmount(r.cells[0]) && (wholeDollars || notDigit.MatchString(r.cells[0]))
+	})
 }
 
 func every(rows []record, holds func(record) bool) bool {
@@ -70,31 +94,29 @@ var errCutShort = errors.New("it has no line ending, and less in it than the hea
 // endsInPayment reports whether a cut within the row's last cell could leave a well-formed row for another payment.
 func (l layout) endsInPayment(r record) bool {
 	last := len(r.cells) - 1
-	return !r.quoted[last] && (last == l.columns[0] || last == l.columns[2] || last == column(l.header.cells, tagColumn))
+	return !r.quoted[last] && l.reads(last) && last != l.columns[1] // An address has a checksum.
 }
 
-// ending matches an amount's cents, with their mark and whatever follows them.
-var ending = regexp.MustCompile(`([.,]\d+)?\D*$`)
+var (
+	// endings match an amount's cents with their mark, and a currency's sign after it.
+	endings = []*regexp.Regexp{regexp.MustCompile(`[.,]\d{2,}\D*$`), regexp.MustCompile(`\D+$`)}
+	digit   = regexp.MustCompile(`\d`)
+)
 
 // looksCut reports whether a row with no line ending falls short of the header, or of a form that all the rows above it share.
 func (l layout) looksCut(r record, above []record) bool {
 	last := len(r.cells) - 1
 	switch {
-	case last+1 < len(l.header.cells) && !blank(l.header.cells[last+1:]):
+	case last+1 < len(l.header.cells):
 		return true
 	case len(above) == 0 || !l.endsInPayment(r):
 		return false
 	case last == l.columns[2]:
-		form := func(r record) string {
-			return strings.Map(func(c rune) rune {
-				if '0' <= c && c <= '9' {
-					return '0'
-				}
-				return c
-			}, ending.FindString(r.cells[last]))
-		}
-		usual := form(above[0])
-		return len(usual) >= len(".00") && form(r) != usual && every(above, func(a record) bool { return form(a) == usual })
+		return slices.ContainsFunc(endings, func(ending *regexp.Regexp) bool {
+			form := func(r record) string { return digit.ReplaceAllString(ending.FindString(r.cells[last]), "0") }
+			usual := form(above[0])
+			return usual != "" && form(r) != usual && every(above, func(a record) bool { return form(a) == usual })
+		})
 	case len(above) == 1: // One name shows no pattern.
 		return false
 	case r.cells[last] == "":

@@ -106,6 +106,8 @@ type layout struct {
 	header  record // It has no cells if the file has none.
 	columns [len(columnNames)]int
 	width   int
+	// numbersFollow says that the column after the amounts has a number in each of several rows.
+	numbersFollow bool
 }
 
 // findLayout passes over a title, and returns the records that may be payments.
@@ -135,6 +137,8 @@ func (l layout) readRows(records []record) (rows []Row, _ error) {
 			problems = append(problems, Problem{l.header.line, fmt.Sprintf("two columns are named %q; rename one", name)})
 		}
 	}
+	payments := slices.DeleteFunc(slices.Clone(records), func(r record) bool { return !looksLikeAddress(r.cell(l.columns[1])) })
+	l.numbersFollow = len(payments) > 1 && every(payments, func(r record) bool { return mayBeAmount(r.cell(l.columns[2] + 1)) })
 	var total uint64
 	var whole []record // those of rows
 	lineOf := map[string]int{}
@@ -188,7 +192,7 @@ func (l layout) readRow(r record) (row client.PayoutRow, err error) {
 	case r.err != nil:
 		return row, fmt.Errorf("its quotation marks do not pair up: %w", r.err)
 	case !r.quoted[0] && commentMark.MatchString(r.cells[0]):
-		return row, fmt.Errorf("it begins with %q, so it may be commented out; delete the row, or put quotation marks around that cell if it is to be paid", commentMark.FindString(r.cells[0]))
+		return row, fmt.Errorf("it begins with the mark %q, so it may be commented out; delete the row, or if it is to be paid, make another column the first", commentMark.FindString(r.cells[0]))
 	case len(r.cells) <= slices.Max(l.columns[:]):
 		return row, fmt.Errorf("it has %d of the %d cells that a row needs; fill it in, or delete it", len(r.cells), l.width)
 	case len(r.cells) > l.width && (!blank(r.cells[l.width:]) || l.columns[2] != l.width-1):
@@ -227,6 +231,8 @@ func checkReference(text string) error {
 		return fmt.Errorf("the reference %+.80q is not in Unicode's composed form (NFC), so it may look like one that was paid; type its accented letters again", text)
 	case mangled.MatchString(text):
 		return fmt.Errorf("the reference %q is what a spreadsheet shows in place of a value; make the column text, and enter it again", text)
+	case quotedComment.MatchString(text):
+		return fmt.Errorf("the reference %.80s has quotation marks of its own, so it is not the one that may have been paid without them; remove them, and make another column the first", text)
 	case markedAsText.MatchString(text):
 		return fmt.Errorf("the reference %.80q has a spreadsheet's mark for text, such as an apostrophe, which may or may not belong to it; remove the mark", text)
 	}

@@ -13,6 +13,7 @@ type record struct {
 	line      int
 	cells     []string
 	quoted    []bool // for each cell, whether it stood in quotation marks
+	spaced    []bool // for each cell, whether a space stood before it
 	separator rune
 	unended   bool // It is the last, and has no line ending.
 	err       error
@@ -32,16 +33,17 @@ func split(text string, separator rune) (records []record) {
 			records = append(records, record{line: malformed.StartLine, err: malformed.Err})
 			continue
 		}
-		quoted := make([]bool, len(cells))
+		quoted, spaced := make([]bool, len(cells)), make([]bool, len(cells))
 		for i, cell := range cells {
 			line, column := r.FieldPos(i)
-			quoted[i] = column <= len(lines[line-1]) && lines[line-1][column-1] == '"'
+			at := min(column-1, len(lines[line-1]))
+			quoted[i], spaced[i] = strings.HasPrefix(lines[line-1][at:], `"`), strings.HasSuffix(lines[line-1][:at], " ")
 			cells[i] = strings.TrimFunc(cell, func(r rune) bool { return unicode.IsSpace(r) || r == '\ufeff' || r == '\u200b' })
 		}
 		if !blank(cells) {
 			line, _ := r.FieldPos(0)
 			unended := text[r.InputOffset()-1] != '\n'
-			records = append(records, record{line: line, cells: cells, quoted: quoted, separator: separator, unended: unended})
+			records = append(records, record{line: line, cells: cells, quoted: quoted, spaced: spaced, separator: separator, unended: unended})
 		}
 	}
 }

@@ -1,0 +1,13 @@
+# Bug 2200: a leader that nobody heard never handed over
+
+**Found by** the tester of [bug 2051's](bug-2051-void-rounds-stop-payouts.md) fix, with `unheard-leader-stays.sh`. No release had it.
+
+**How it showed.** The leader lost probes, and then its links were jammed. It led for as long as that lasted, and made no tick.
+
+**Cause.** Missing reports counted against the open call, so the leader's own void round was enough to give it up. Each new call restarted the four seconds after which an unheard leader hands over.
+
+**Fix.** A call is given up only if a majority has lately reported on it.
+
+**Cost.** None.
+
+**Test.** `TestALeaderWhoseRoundsAreVoidAndWhomNobodyAnswersHandsOver`.
