@@ -775,3 +775,4 @@ Their author wrote these lines. They still need a second reader.
 | P15 ([bug 2091](bug-2091-a-right-refusal-of-a-page-broke-p15.md)) | It goes by the epoch that the page names. So it passes `malformed` for a paid epoch with no withdrawal, and no longer for one that has some. |
 | P24, P33 | Readers go on from either cursor of a page, and past a gap from the status's cursor in place of a height. New rules: both name one place, and none is refused. |
 | P25, P68 | `reference_forgotten` passes in place of `reference_taken`, only if the other move may be forgotten before the order expires. A new rule: an order that was told `reference_taken` is never saved. |
+| the providers | Where replicas prune they have a `trust_up_to`, and after an amendment they are restarted with its terms approved, so that they go on buying. New rules: they stop until then, and one still quotes in the last theme. |

@@ -219,6 +219,8 @@ class Judge(Status, Upkeep):
                     self.must('P30 no honest provider buys an overdraft', o['valid'] or sale['buyer'] == self.cast['rival'], m)
                 else:
                     self.must('P28 only a copy without quotes is saved unsold', any('quotes' not in c['ask'] for c in o['copies']), m)
+        last = max((theme['t'] for theme in self.events['theme']), default=0)
+        self.must('P0 an honest provider still quoted in the last theme', any('quote' in c['got'] and c['t'] > last for c in self.calls['Provider/Quote']))
 
     def balances(self):
         for c in self.calls['Ledger/Account']:

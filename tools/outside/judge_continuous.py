@@ -152,6 +152,8 @@ class Continuous:
         fees = [(0, self.constants['move_fee'])]  # each with the last block before it
         for e in self.events['usurped']:
             self.must('P89 only the council amends', not e['done'], e)
+        for e in self.events['unapproved']:
+            self.must('P30 a provider stops buying under terms that its operator has not approved', e['stopped'], e)
         self.must('P89 what is announced and not cancelled takes effect, and nothing else does', len(self.enacted) == len(self.events['announced']), self.enacted)
         for e, number in zip(self.events['announced'], self.enacted):
             last, notice = self.epochs[number - 1], self.constants['unbond_blocks']

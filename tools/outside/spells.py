@@ -1,7 +1,7 @@
 """Themes on a continuous chain. Its epochs are too short to plan by, so a theme lasts as long as one process of liars does.
 
 The liars first sign the truth, and then attack several epochs in a row. Any theme of faults.py can be played so."""
-import contextlib, filecmp, os, random, signal, subprocess, time
+import contextlib, filecmp, os, random, re, signal, subprocess, time
 from cluster import LIARS, succeeds
 from faults import THEMES, WINDOW, Faults, until
 from users import spawn
@@ -139,11 +139,24 @@ class Spells(Faults):
         with self.fault('wipe', self.validator):
             self.hold('power', u.leader(), 2)
         self.mend()
+        for provider in self.c.providers:
+            self.approve_terms(provider)
         self.volley(self.rng)
         yield
         end = u.height + 4 * WINDOW
         while u.status['open_epoch'] <= u.status['amendments']['since'] and u.height < end:  # The first epoch of new terms waits for the record of the last.
             self.volley(self.rng)
+
+    def approve_terms(self, provider):
+        """It must have stopped buying under the new terms. It is restarted with what it says that it lacks."""
+        def lacking():
+            why = self.users.call(provider, 'Provider/Quote', {'chain': self.users.chain, 'seller': self.users.people[0].index, 'amount': 100}).get('why', '')
+            return re.search(r'an amendment (?:sets|installs the guest) (\S+), which .*(approved_\w+)', why)
+        found = until(lacking, 20)
+        self.record.event('unapproved', node=provider.name, stopped=bool(found))
+        if found:
+            provider.settings[found[2]] = ','.join(filter(None, [provider.settings.get(found[2]), found[1]]))
+            self.hold('restart', provider, 0)
 
     def amend(self, key, verb, *flags):
         file = f'amendment{next(self.c.serial)}.json'
