@@ -776,3 +776,4 @@ Their author wrote these lines. They still need a second reader.
 | P24, P33 | Readers go on from either cursor of a page, and past a gap from the status's cursor in place of a height. New rules: both name one place, and none is refused. |
 | P25, P68 | `reference_forgotten` passes in place of `reference_taken`, only if the other move may be forgotten before the order expires. A new rule: an order that was told `reference_taken` is never saved. |
 | the providers | Where replicas prune they have a `trust_up_to`, and after an amendment they are restarted with its terms approved, so that they go on buying. New rules: they stop until then, and one still quotes in the last theme. |
+| P83 | **Weaker, with the promise** ([bug 2013](bug-2013-old-images-with-no-flag.md)). Its stretch of quick payouts begins a window after the last mending in which three replicas had started again. That counts three that were not down at the same instant. New rules: nothing is confirmed early for a window after all five lose their power, and an outage is blamed only after one. |

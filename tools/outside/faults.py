@@ -25,6 +25,7 @@ def until(holds, seconds):
 class Faults:
     def __init__(self, cluster, users):
         self.c, self.users, self.record, self.generation = cluster, users, cluster.record, 1
+        self.wary_until = 0  # For a window after an outage of a majority, nothing is confirmed early.
 
     @contextlib.contextmanager
     def fault(self, name, who, *args):
@@ -261,6 +262,8 @@ class Faults:
                 self.give_up_lost_blocks(node, logs[node.name](), floors)
             return False
         safe = until(sound, 90)
+        if any(losses.outages(losses.since_last_mended(self.record.events[:]))):
+            self.wary_until = self.users.height + WINDOW
         self.record.event('mended', ok=safe, took=round(self.record.now() - began, 1))
         if self.c.ghost.wanted:
             known = until(lambda: succeeds('generations'), 20)

@@ -1,7 +1,7 @@
 """How the check waits, and what it does for replicas that cannot mend."""
 import json, types, unittest
 from unittest import mock
-import faults
+import faults, losses
 
 
 class UntilTest(unittest.TestCase):
@@ -30,7 +30,7 @@ class LastCopiesTest(unittest.TestCase):
         def node(n): return types.SimpleNamespace(name=f'replica{n}', number=n, settings={}, follow_log=lambda: lambda: f'error="{error}"' * (n <= 2))
         record, restarted = mock.Mock(events=list(events), now=lambda: 0), []
         cluster = mock.Mock(record=record, replicas=[node(n) for n in range(1, 6)], ghost=mock.Mock(wanted=False))
-        f = faults.Faults(cluster, mock.Mock(call=lambda n, _: dict(serving=True, disk=dict(floor=floors[n.number - 1]))))
+        f = faults.Faults(cluster, mock.Mock(height=400, call=lambda n, _: dict(serving=True, disk=dict(floor=floors[n.number - 1]))))
         f.hold = lambda _, n, seconds: restarted.append((n.name, dict(n.settings)))
         advice = json.dumps(dict(others=[dict(sound=False, why=why)]))
         with mock.patch.multiple(faults, succeeds=lambda *_: bool(restarted), sh=lambda _: advice, until=lambda holds, _: holds() or holds()):
@@ -58,6 +58,14 @@ class LastCopiesTest(unittest.TestCase):
     def test_it_waits_while_anything_else_is_wrong(self):
         self.assertEqual(self.mend(*self.VOLLEY, why='still lacks part of a recorded state'), [])
         self.assertEqual(self.mend(*self.VOLLEY, error=r'no peer supplied block 107\nconnection refused'), [])
+
+
+class OutageTest(unittest.TestCase):
+    def test_it_takes_three_replicas_that_start_again_before_a_mending(self):
+        two, third = [fault('kill', 'replica1'), dict(event='exit', node='replica2')], fault('wipe', 'replica3')
+        self.assertEqual(list(losses.outages([*two, third, fault('kill', 'replica4')])), [third])
+        for rest in [fault('pause', 'replica3')], [fault('kill', 'watcher1')], [fault('wipe', 'replica1')], [dict(event='mended'), third]:
+            self.assertEqual(list(losses.outages(two + rest)), [], rest)
 
 
 if __name__ == '__main__':

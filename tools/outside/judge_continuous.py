@@ -136,6 +136,10 @@ class Continuous:
             last = self.heard.at(f['t'] + 8)  # The gates are shut by then.
             hasty = [e for e in early if last + 1 < e['confirmed'] <= last + k['window']]
             self.must('P88 after a restore nothing is confirmed early for a window', not hasty, f, last, hasty[:1])
+        for f in (f for f in self.faults if f['name'] == 'power' and sum(n.startswith('replica') for n in f['who']) == 5):
+            last = self.heard.at(f['t'])
+            hasty = [e for e in early if self.heard.at(f['over']) + 3 < e['confirmed'] <= last + k['window']]  # The last blocks before the cut may have gone unheard.
+            self.must('P88 nor after all five have lost their power', not hasty, f, last, hasty[:1])
 
     def backlog(self):
         for c in (c for c in self.calls['Ledger/Status'] if self.is_continuous(c['got']['open_epoch'])):

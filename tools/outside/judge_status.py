@@ -1,5 +1,6 @@
 """The rules for the sentences of forecasts, and for what `kestrel status` prints: more of P76 and P77."""
-import datetime, re
+import datetime, functools, math, re
+import losses
 
 MOMENT = r'(?:[\d-]+ )?([\d:]+) \(block (\d+)\)'
 # A sentence, the steps of its epoch between which it is true, and how many claims it says that there are.
@@ -30,6 +31,13 @@ class Status:
                     self.must('P77 and has as many claims', int(claims) in [len(g['claims']) for g in games], evidence)
         if 'has been restored' in why:
             self.must('P77 a restore is blamed only after one', any(f['name'] == 'lose_all' and f['t'] < evidence['t'] for f in self.faults), evidence)
+        if 'most of its replicas were down' in why:
+            self.must('P77 an outage is blamed only after one', self.first_outage < evidence['t'], evidence)
+
+    @functools.cached_property
+    def first_outage(self):
+        events = sorted((e for name in ('fault', 'exit', 'mended') for e in self.events[name]), key=lambda e: e['t'])
+        return next((e['t'] for e in losses.outages(events)), math.inf)
 
     def printed(self):
         times = {c['got']['height']: datetime.datetime.fromisoformat(c['got']['time']).timestamp() for c in self.calls['Ledger/Status'] if 'time' in c['got']}

@@ -14,6 +14,8 @@ func TestOnlyBlocksWhoseEveryCopyWasDestroyedAreGivenUp(t *testing.T) {
 	python(t, "faults_test.py", "LastCopiesTest")
 }
 
+func TestOnlyRestartsOfAMajorityAreAnOutage(t *testing.T) { python(t, "faults_test.py", "OutageTest") }
+
 func TestAForgedPageIsJudgedByTheEpochThatItNames(t *testing.T) {
 	python(t, "judge_test.py", "ForgedPageTest")
 }

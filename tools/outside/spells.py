@@ -73,8 +73,8 @@ class Spells(Faults):
         super().ask_what_it_missed(watcher)
 
     def quick_payouts(self, blocks):
-        """Leaves a block for each epoch that may be pending, and then marks a stretch in which every seat that is awake signs."""
-        self.for_blocks(25)
+        """Waits out the window after an outage and a block for each epoch that may be pending, and then marks a stretch in which every seat that is awake signs."""
+        self.for_blocks(25 + max(0, self.wary_until - self.users.height))
         first = self.users.height
         self.for_blocks(blocks)
         self.record.event('agreed', first=first, last=self.users.height - 5)
