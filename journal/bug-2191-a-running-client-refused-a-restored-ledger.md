@@ -14,3 +14,6 @@ Going on in silence would have given the caller an older answer with no sign. It
 **Test.** `TestARunningClientGoesOnAfterARestore`.
 
 **TypeScript** asks the replica whether its highest block is undone, throws `Restored` from the calls that were waiting, and then goes on (`sdk/test/restore.test.js`). After a restore that the replicas were not told of, it waits until a feed or `ledger.history` reports an undone cursor.
+
+**TypeScript** asks the replica whether its highest block is undone, throws `Restored` from the calls that were waiting, and then goes on (`sdk/test/restore.test.js`, which failed before).
+After a restore that the replicas were not told of, it waits until a feed or `ledger.history` reports an undone cursor.
