@@ -13,3 +13,5 @@ Our first version put the check beside the guest's trial, which would have linke
 **Cost.** A real chain of under four replicas has a longer window. A stored one reports the defence as off, and its next amendment must raise the budget.
 
 **Test.** `TestARealChainKeepsTimeForAValidatorToRecover`, on real processes.
+
+A validator reports the defence as off for the terms in force or announced, and plays on (`TestPlaysOnAndSaysSoIfItCouldNotRecoverWithinTheBudget`).

@@ -11,3 +11,5 @@
 **Cost.** A watcher cannot join while most replicas are down.
 
 **Test.** `TestJoinWritesNoKeyAndNoDeadAddresses`.
+
+A validator with fewer `seat_ports` than the ledger has replicas said nothing. It now reports the defence `paths` as off, and plays on (`TestSaysThatADefenceIsOffIfTheLedgerHasMoreReplicasThanItHasPorts`).

@@ -51,8 +51,8 @@ func (e evidence) after(news seat.News, a agenda) evidence {
 	e.raisedBy, e.deniedBy, e.orphaned = unreplaced(raisers), unreplaced(e.deniedBy), false
 	root, known := a.end(e.epoch)
 	if len(e.raisedBy) == 0 {
-		// No end tells whether a history was false, so that takes the word of more keys than a thief has.
-		if len(e.deniedBy) > 0 || e.epoch > a.Confirmed || known && root != e.confirmed || e.onlyHistory() && len(raisers) < 2 {
+		// The heirs name only the end, and a thief can give that with false inputs. So they take up only the word of several keys.
+		if len(e.deniedBy) > 0 || e.epoch > a.Confirmed || known && root != e.confirmed || len(raisers) < 2 {
 			return e
 		}
 		if !known {

@@ -30,17 +30,6 @@ func (o *Outbox) Count(m chain.Message) {
 	}
 }
 
-// Due is what the escrow must pay for the epoch, if it ends in a state.
-func (o *Outbox) Due(end machine.Memory) uint64 {
-	sum := Accepted(end, o.stamp, 0, o.withdrawals)
-	for n, amount := range o.deposits {
-		if machine.DepositStatus(end, o.stamp, uint32(n)) != abi.Accepted {
-			sum = Add(sum, amount)
-		}
-	}
-	return sum
-}
-
 // Accepted sums up what some of the records of the epoch with a stamp tell the ledger to pay.
 func Accepted(m machine.Memory, stamp uint64, first, end uint32) (sum uint64) {
 	page := new(chain.Page)
