@@ -23,3 +23,5 @@ Row M7 signs by hand and names no block, so it still pays the new fee, and exits
 
 **The provider** compared only the guest, so it bought under an epoch of 15 million blocks. It now stops, from a quote's lifetime before the switch, for each constant that differs from the genesis's and is not in `approved_constants`, but for the fees and `rules` ([design](what-a-provider-buys-on.md)).
 In row M7 it was owed $49.90, and now buys nothing. `TestAProviderBuysUnderNoConstantThatItHasNotApproved` and `TestNoQuoteOutlastsAShortNotice` cover it.
+
+**The clients.** In Go an order keeps the fee that it was prepared under (`TestAnOrderIsNotSignedAgainPastARiseOfTheFee`). `TestTheWalletPaysNoFeeThatRoseAfterItWasShown` plays a real amendment against the page.

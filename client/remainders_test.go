@@ -1,0 +1,36 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
+)
+
+func TestAnEarlierReleasesReplacementIsFoundOnceItsFirstTryIsForgotten(t *testing.T) {
+	bug, me := known.Bug(t, 2029), chain.KeyOf(seller)
+	r := &remembering{bazaar: newBazaar(t), saved: &api.Move{Reference: chain.HashReference(me, "\x00replaces "+chain.MoveID{1}.String()).String()}}
+	p, err := r.dial().FindPayment(t.Context(), me, "rent")
+	if err != nil {
+		t.Fatal(err)
+	} else if p.Move == nil {
+		bug.Errorf("the name looks new")
+	}
+}
+
+// putBack is a ledger whose disks were put back with no flag. It still has the block of its client's last status.
+type putBack struct{ api.LedgerClient }
+
+func (putBack) History(context.Context, *api.HistoryRequest) (*api.HistoryResponse, error) {
+	return &api.HistoryResponse{Height: 9, Cursor: "9-4294967295-9000-0"}, nil
+}
+
+func TestAClientWithAnOldStatusNoticesDisksThatWerePutBack(t *testing.T) {
+	bug := known.Bug(t, 2191)
+	if err := new(Client).whyBehind(t.Context(), replica{LedgerClient: putBack{}}, landmarks{cursor: "3-4294967295-3000-0"}); !errors.Is(err, ErrRestored) {
+		bug.Errorf("a lower answer gives %v", err)
+	}
+}
