@@ -184,8 +184,12 @@ groups:
             For five minutes, a replica's probes to some that are running have been lost or late. Check their seat_address, and that UDP
             passes between their seats' ports. /readyz says if a beacon (docs/runbook.md#replicas-that-share-a-site) is lacking.
 
+      # While most replicas are down, the others lose their probes to them. That is no jam, and the stall has its own alert.
       - alert: LinkJammed
-        expr: increase(kestrel_ledger_seat_jams_total[1m]) > 0 or kestrel_ledger_seat_flows_full == 1
+        expr: >-
+          increase(kestrel_ledger_seat_jams_total[1m]) > 0
+          unless on (instance) (kestrel_ledger_probed_peers >= kestrel_ledger_peers_connected and on () min(kestrel_ledger_block_age_seconds) > 20)
+          or kestrel_ledger_seat_flows_full == 1
         for: 2m
         labels: {severity: page}
         annotations:

@@ -313,6 +313,18 @@ tests:
           - {labels: '{alertname="LinkJammed", instance="flooded"}', value: 1}
           - {labels: '{alertname="LinkJammed", instance="tracked"}', value: 1}
 
+  - name: the survivors of three dead replicas are not called jammed
+    interval: 10s
+    input_series:
+      - {series: 'kestrel_ledger_seat_jams_total{instance="survivor"}', values: 0+5x30}
+      - {series: 'kestrel_ledger_peers_connected{instance="survivor"}', values: 1x30}
+      - {series: 'kestrel_ledger_probed_peers{instance="survivor"}', values: 1x30}
+      - {series: 'kestrel_ledger_block_age_seconds{instance="survivor"}', values: 0+10x30}
+    promql_expr_test:
+      - expr: ALERTS{alertname="LinkJammed"}
+        eval_time: 5m
+        exp_samples: []
+
   - name: lost probes are reported, but not those to a replica that is down
     interval: 1m
     input_series:

@@ -1,6 +1,6 @@
 # Bug 2079: a cleared alarm came back, and daemons took only 1 KiB
 
-**Found by** the tester who checked the record against each promise, with `promises.py`. These are two of the bug's four parts.
+**Found by** the tester who checked the record against each promise, with `promises.py`. The tester of the operator's tools found the last two parts.
 
 ## The file `false-claim`
 
@@ -18,3 +18,8 @@ Going on from its own end would make it ready at once, with balances that the le
 Watchers, providers and validators each had a limit of 1 KiB, where the API promises 96. They now use the port's own. The port already read that much, so the cost is only in parsing it.
 
 **The tests.** `TestTakesAsLongARequestAsAReplica`, in both packages.
+
+## `LinkJammed` with no flood
+
+With three replicas paused, the other two lost most of their probes, and paged for a flood. The alert now leaves out a replica whose probes reach every peer that it is connected to, while the whole ledger is stalled. A flood that cuts every replica off is then paged only as a stall.
+`deploy/alerts_test.yml` has the case. It was not replayed under Prometheus.

@@ -25,7 +25,7 @@ type commands struct {
 	Deposit  depositCmd  `cmd:"" group:"users" help:"Move money from the ledger into Kestrel."`
 	Transfer transferCmd `cmd:"" group:"users" help:"Pay someone within Kestrel."`
 	Withdraw withdrawCmd `cmd:"" group:"users" help:"Move money from Kestrel to the ledger."`
-	Payout   payoutCmd   `cmd:"" group:"users" help:"Withdraw to each row of a CSV file, exactly once."`
+	Payout   payoutCmd   `cmd:"" group:"users" help:"Withdraw to each row of a CSV file, once within the ledger's memory."`
 	Call     callCmd     `cmd:"" group:"users" help:"Call the chain's application, and show its result."`
 	Read     readCmd     `cmd:"" group:"users" help:"Show a part of the application's own state."`
 	Status   statusCmd   `cmd:"" group:"users" help:"Show the chain, a move, or an account's withdrawals."`

@@ -58,7 +58,7 @@ type signFlags struct {
 	// Reference lets any machine retry a payment, and lets equal payments be told apart. It is empty by default because only the
 	// caller has a name for its payment. Give one in every script. It costs a small file for each payment, for good.
 	// See journal/payment-names.md, which has the measurements for this flag and the next two.
-	Reference reference `env:"-" xor:"name" placeholder:"TEXT" help:"Your own name for this payment. Commands that give the same name make one payment, from any machine, for as long as the ledger keeps its blocks."`
+	Reference reference `env:"-" xor:"name" placeholder:"TEXT" help:"Your own name for this payment. Commands that give the same name make one payment, from any machine, for as long as the ledger keeps its blocks, up to 30 days."`
 
 	// After makes a second equal payment that is safe to retry. It is empty by default because an equal command may be a retry.
 	// Give it the id that exit 3 names.
