@@ -12,7 +12,7 @@ import (
 // Each message ends in sections, which a reader skips if it does not know them.
 
 // These are in a report.
-const sectionPresent, sectionRestore, sectionVoid = 1, 2, 3
+const sectionPresent, sectionRestore, sectionVoid, sectionRelease = 1, 2, 3, 4
 
 // Term is one spell of one leader.
 type Term struct {
@@ -44,6 +44,8 @@ type Report struct {
 	Present []Fingerprint // These seats are connected to it; see presence.go.
 	Restore Restore
 	Void    bool // It has had to hold its round on this call again, and is not done.
+
+	Release Release
 }
 
 // Move is a right answer or an endorsement on its way between replicas.
@@ -110,13 +112,16 @@ func (p Report) Encode() []byte {
 	if p.Void {
 		w.Section(sectionVoid, func(w *wire.Writer) { w.Bool(true) })
 	}
+	if p.Release != oldRelease {
+		w.Section(sectionRelease, func(w *wire.Writer) { w.U8(uint8(p.Release)) })
+	}
 	return w
 }
 
 // DecodeReport reads a report.
 func DecodeReport(data []byte) (Report, error) {
 	r := wire.NewReader(data)
-	p := Report{readCallID(r), r.Bool(), time.Duration(r.U64()), r.Bool(), r.Bytes(), nil, noRestore, false}
+	p := Report{readCallID(r), r.Bool(), time.Duration(r.U64()), r.Bool(), r.Bytes(), nil, noRestore, false, oldRelease}
 	if p.Held < 0 {
 		r.Fail()
 	}
@@ -126,6 +131,7 @@ func DecodeReport(data []byte) (Report, error) {
 		},
 		sectionRestore: func(r *wire.Reader) { p.Restore = Restore(r.U8()) },
 		sectionVoid:    func(r *wire.Reader) { p.Void = r.Bool() },
+		sectionRelease: func(r *wire.Reader) { p.Release = Release(r.U8()) },
 	})
 	return p, finish(r, "report")
 }

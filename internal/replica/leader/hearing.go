@@ -22,14 +22,20 @@ func (l *Leader) Run(ctx context.Context) error {
 		if err := l.gather(ctx, time.After(time.Until(cutAt(due, time.Now(), away, l.BlockTime)))); err != nil {
 			return err
 		}
+		mayHold, err := l.mayHold(ctx, term.Upgrade)
+		if err != nil {
+			return err
+		}
 		lane, now, refused := term.Cut(), time.Now(), false
 		l.Metrics.DelaySeconds.Observe(max(now.Sub(due), 0).Seconds())
 		due = nextDue(due, now, l.BlockTime)
 		l.pool.EndWith(func(d *ledger.Draft) {
-			l.hold(d)
+			if mayHold {
+				l.hold(d)
+			}
 			l.agree(d, lane.Endorsements)
 		})
-		err := l.commitBlock(ctx, now, func(d *ledger.Draft) { refused = l.place(d, lane) })
+		err = l.commitBlock(ctx, now, func(d *ledger.Draft) { refused = l.place(d, lane) })
 		if err != nil {
 			return err
 		}

@@ -1,11 +1,30 @@
 package leader
 
 import (
+	"context"
+	"time"
+
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
+	"github.com/kestrel-bridge/kestrel/internal/replica/hearing"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
+
+// mayHold reports whether the ledger would go on after a hold in the next block. While terms are pending, it waits until that is known.
+// Until most replicas are upgraded a notice thus runs as it does whenever one of the others leads.
+func (l *Leader) mayHold(ctx context.Context, ask func() hearing.Upgrade) (bool, error) {
+	var pending bool
+	l.Applied.Look(func(l *ledger.Ledger) { pending = l.PendingTerms() != nil })
+	for {
+		if u := ask(); u != hearing.UpgradeUnknown || !pending {
+			return u == hearing.MostKnowHolds, nil
+		}
+		if err := l.gather(ctx, time.After(l.BlockTime/16)); err != nil {
+			return false, err
+		}
+	}
+}
 
 // hold delays the pending terms, if they must wait. It follows the block's moves, since one of those may show that the escrow is short.
 // The caller holds the ledger's lock.

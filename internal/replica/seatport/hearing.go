@@ -49,7 +49,7 @@ func (l *loop) sweep(now time.Time) {
 	l.serveDownloads(gap)
 
 	s := l.watchLink(now, gap)
-	s.Refused = l.refused != refused
+	s.Refused, s.Starting = l.refused != refused, !l.view.GateOpen
 	l.hearer.Swept(s, seats)
 	l.unfit.Store(new(l.hearer.Unfit()))
 	l.Counts.BytesOut.Add(uint64(l.sentBytes))

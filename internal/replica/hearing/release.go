@@ -1,0 +1,54 @@
+package hearing
+
+// A replica of an older release stops at a block with a hold. So each report says whether its replica knows holds.
+
+// Release is what it says.
+type Release uint8
+
+const (
+	oldRelease     Release = iota
+	newAndStarting         // It may need the old ones to open its gate.
+	newAndRunning
+)
+
+func (h *Hearer) ownRelease() Release {
+	if h.starting {
+		return newAndStarting
+	}
+	return newAndRunning
+}
+
+// Upgrade is how far the replicas have come.
+type Upgrade uint8
+
+// The leader's three answers.
+const (
+	UpgradeUnknown Upgrade = iota // No majority has reported in this term, and earlier reports may be from before an upgrade.
+	MostAreOld                    // A hold would leave no majority running.
+	MostKnowHolds                 // A replica that has never reported counts as one of them, since a missing hold can cost money.
+)
+
+// Upgrade is for the leader. A replica's last report stands, since one that is down may come back as it was.
+func (h *Hearer) Upgrade() Upgrade {
+	var old, starting, running int
+	for i := range h.signers {
+		switch s := &h.signers[i]; {
+		case s.holder.Place == 0:
+		case s.report.Release == oldRelease:
+			old++
+		case s.report.Release == newAndStarting:
+			starting++
+		default:
+			running++
+		}
+	}
+	switch all := len(h.signers); {
+	case running > all/2:
+		return MostKnowHolds
+	case !h.lead.answered:
+		return UpgradeUnknown
+	case old > 0 && all-old-starting <= all/2:
+		return MostAreOld
+	}
+	return MostKnowHolds
+}

@@ -1,0 +1,15 @@
+# Bug 2212: a hold stopped the ledger in a rolling upgrade
+
+**Found by** the tester of edition 3, with `hold-stops-rolling-upgrade.sh`. One of two upgraded replicas came to lead, its first block had [a hold](holds.md), and the other three exited. No release had this.
+
+**Cause.** The leader did not ask whether its peers could apply a hold.
+
+**Fix.** Each report of the hearing says that its replica knows holds, and whether its gate is open. Older replicas skip that section, and send none.
+The leader adds no hold while the last reports show that it would leave no majority past their gates. A replica that is still behind its gate does not count, since it needs a running majority to open that.
+A replica that has never reported counts as upgraded. While terms are pending, a leader that lacks a known majority builds nothing until a majority has reported in its term. So a report from before an upgrade lets no terms through.
+
+We did not hand the lead to an old replica. That adds no hold either, and costs an election.
+
+**Cost.** Until most replicas are upgraded, and whenever an old one leads, a notice runs as it did in 3fddd8af. From then on a hold stops the old replicas and watchers that are left, and the ledger goes on.
+
+**Test.** `TestAHoldWaitsOnlyWhileItWouldStopTheLedger`. The script exits 0 in both of its cases.
