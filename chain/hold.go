@@ -18,7 +18,7 @@ const (
 	PauseNotice HoldAction = iota + 1
 	// RestartNotice begins the whole notice again.
 	RestartNotice
-	// UpgradeTerms does that too, and replaces the pending terms by their Upgraded form.
+	// UpgradeTerms does that too, and replaces the pending terms by their UpgradedByHold form.
 	UpgradeTerms
 )
 

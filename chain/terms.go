@@ -50,6 +50,8 @@ type Terms struct {
 	Image []PieceAt `json:"image,omitempty"`
 	// KeepScratch says that the image is the next version of the application in force, and so goes on from its memory. See Clears.
 	KeepScratch bool `json:"keep_scratch,omitzero"`
+	// NoData says that the image was approved for rules 0, in which no call has data. Replicas then give its guest none.
+	NoData bool `json:"no_data,omitzero"`
 
 	// Council may amend these terms, if Quorum of its keys sign.
 	Council []Key `json:"council"`
@@ -70,6 +72,13 @@ func (t *Terms) Upgraded() *Terms {
 	next := *t
 	next.Constants.Rules = max(next.Constants.Rules, ClearingRules)
 	return &next
+}
+
+// UpgradedByHold is Upgraded for terms with an image that are signed already, so that nobody approves their guest for the new edition.
+func (t *Terms) UpgradedByHold() *Terms {
+	next := t.Upgraded()
+	next.NoData = t.NoData || t.Constants.Rules == 0
+	return next
 }
 
 // OnlyReplacesGuestOf reports whether t installs a guest, and changes nothing else of old but the edition.
@@ -216,8 +225,8 @@ func checkKeys(what string, keys []Key, most int) error {
 
 func (t *Terms) checkGuest(old *Terms) error {
 	switch p := t.Program; {
-	case t.KeepScratch && (len(t.Image) == 0 || t.Constants.Rules < ClearingRules):
-		return fmt.Errorf("keep_scratch needs an image, and rules of at least %d", ClearingRules)
+	case (t.KeepScratch || t.NoData) && (len(t.Image) == 0 || t.Constants.Rules < ClearingRules):
+		return fmt.Errorf("keep_scratch and no_data need an image, and rules of at least %d", ClearingRules)
 	case len(t.Image) == 0 && (p != old.Program || t.Guest != old.Guest):
 		return errors.New("a new guest needs an image")
 	case len(t.Image) == 0:

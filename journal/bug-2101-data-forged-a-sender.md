@@ -7,6 +7,7 @@
 **Fix.** Replicas refuse data as `not_enabled` while the guest is a custom one that came under `rules` 0. That is no rule, so it covers stored chains. On any later edition, `init` and `propose` give a guest data that names a funded account, and refuse it if that account is debited.
 We did not have guests declare that they take data, since every stored application would have lost its data.
 
-**Cost.** Such a guest must be installed again before it gets data. One that an earlier release installed or announced together with higher `rules` was never tried so, and neither was one whose terms [a hold](holds.md) upgrades from `rules` 0. The trial is one message, and so no proof.
+**Cost.** Such a guest must be installed again before it gets data. One that an earlier release installed or announced together with higher `rules` was never tried so. The trial is one message, and so no proof.
+Bugs [2210](bug-2210-a-hold-gave-a-guest-data.md) and [2211](bug-2211-an-upgrade-froze-an-application.md) changed which guests are refused.
 
 **Tests.** `TestAGuestFromBeforeCallsHadDataGetsNone` and `TestAGuestThatTakesDataForACallFailsItsTrial`. The script now exits 0.

@@ -15,4 +15,6 @@ A pause leaves at least one block of notice, so that one number both stops the e
 
 The council did not sign that edition. It brings only what every new chain has, and gives the guest the empty scratch on which it passed its trial.
 
+A guest that was signed for `rules` 0 [gets no data](bug-2210-a-hold-gave-a-guest-data.md) by it. No hold is added [while most replicas are old](bug-2212-a-hold-stopped-a-rolling-upgrade.md).
+
 **Cost.** A hold is a new kind of entry, so a replica or a watcher of an earlier release stops at the first. The entry is 66 bytes. `TestTheModelAndTheLedgerKeepTheThirdEditionAlike` holds the checker's model to the rule.

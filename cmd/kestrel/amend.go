@@ -128,6 +128,7 @@ func (c *amendProposeCmd) Run(ctx context.Context) error {
 		if err := c.install(ctx, ledger, p); err != nil {
 			return err
 		}
+		p.GuardKeptGuest()
 		if p.Terms.Hash() == unchanged {
 			return errors.New("that changes nothing; kestrel amend propose --help lists what can change")
 		}

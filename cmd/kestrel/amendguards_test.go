@@ -72,6 +72,27 @@ func TestARealChainKeepsTimeForAValidatorToRecover(t *testing.T) { // bug 2005
 	term.run(`until [[ $(` + metric + `) == *'"recovery"} 1'* ]]; do sleep 0.1; done`)
 }
 
+func TestAGuestThatIsKeptFromRules0SkipsTheEditionsThatGiveItData(t *testing.T) { // bug 2211
+	swap, err := filepath.Abs("../../examples/swap/swap.elf")
+	must(t, err)
+	term, restart := unstarted(t, "--preset hourly --guest "+swap)
+	restart("true")
+	term.run("$kestrel amend propose a.json --set rules=1", "rules goes from 0 to 3")
+}
+
+func TestAPowerCutLeavesThePendingNoticeAsItWas(t *testing.T) {
+	term, restart := unstarted(t, "--set block_time=50ms")
+	restart("true")
+	term.run("$kestrel amend propose a.json --set move_fee=100; $kestrel amend sign a.json --key cluster/authority.key; $kestrel amend announce a.json")
+	const ends = `$kestrel deposit 1 --anew --key cluster/treasury.key >/dev/null 2>&1
+		$kestrel status --json | jq '(.height | tonumber) + (.amendments.notice_left | tonumber)'`
+	before := term.run(ends)
+	restart("true")
+	if after := term.run(ends); after != before {
+		t.Errorf("the notice was to end with block %s, and now ends with %s", before, after)
+	}
+}
+
 func TestARestoreBeginsThePendingNoticeAgain(t *testing.T) { // bug 2015
 	term, restart := unstarted(t, "--set block_time=50ms")
 	restart("true")

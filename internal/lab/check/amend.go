@@ -117,7 +117,7 @@ func keysMayFollow(old, next *terms) bool {
 
 func guestMayFollow(old, next *terms) bool {
 	p := next.Program
-	if next.KeepScratch && (len(next.Image) == 0 || next.Constants.Rules < thirdEdition) {
+	if (next.KeepScratch || next.NoData) && (len(next.Image) == 0 || next.Constants.Rules < thirdEdition) {
 		return false
 	}
 	if len(next.Image) == 0 {

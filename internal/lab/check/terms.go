@@ -45,7 +45,7 @@ func (t *terms) installedBy(epoch uint64) (image trace.Image) {
 // inThirdEdition is what a hold that upgrades the terms makes of them.
 func (t *terms) inThirdEdition() *terms {
 	next := *t.Terms
-	next.Constants.Rules = thirdEdition
+	next.Constants.Rules, next.NoData = thirdEdition, t.Constants.Rules == 0
 	return &terms{&next, chain.Enactment{Terms: sha256.Sum256(next.Encode())}, t.pieces}
 }
 

@@ -91,7 +91,7 @@ func TestNoOldEditionStartsAnApplicationOnTheBuiltInGuestsScratch(t *testing.T) 
 	if h.enacts() {
 		t.Fatal("validators got no notice of the new edition")
 	}
-	if !h.enacts() || !h.Terms().Clears() || h.Amended().InForce.Terms != signed.Upgraded().Hash() {
+	if !h.enacts() || !h.Terms().Clears() || h.Amended().InForce.Terms != signed.UpgradedByHold().Hash() {
 		t.Errorf("after a second notice the terms are %+v", h.Terms())
 	}
 
@@ -134,14 +134,19 @@ func TestWhileTheEscrowIsShortOnlyTheGuestCanChange(t *testing.T) { // bug 2010
 func TestAGuestFromBeforeCallsHadDataGetsNone(t *testing.T) { // bug 2101
 	for name, c := range map[string]struct {
 		first, next []byte
+		rules       uint64
 		want        chain.Reason
 	}{
-		"a kept application":        {guesttest.Minting(), nil, chain.NotEnabled},
-		"a reinstalled application": {guesttest.Minting(), guesttest.Minting(), chain.OK},
-		"the built-in guest":        {guest.ELF(), nil, chain.OK},
+		"a kept application": {guesttest.Minting(), nil, chain.ClearingRules, chain.NotEnabled},
+		"an application whose terms a hold upgrades from rules 0": {guest.ELF(), guesttest.Minting(), 0, chain.NotEnabled}, // bug 2210
+		"an application whose terms a hold upgrades from rules 2": {guest.ELF(), guesttest.Minting(), chain.StreamRules, chain.OK},
+		"a kept application that has had data":                    {guesttest.Minting(), nil, chain.StreamRules, chain.OK}, // bug 2211
+		"a reinstalled application":                               {guesttest.Minting(), guesttest.Minting(), chain.ClearingRules, chain.OK},
+		"the built-in guest":                                      {guest.ELF(), nil, chain.ClearingRules, chain.OK},
 	} {
 		h := newHeld(t, c.first)
-		if h.announce(c.next, func(t *chain.Terms) { t.Constants.Rules = chain.StreamRules }); !h.enacts() {
+		old := h.Terms()
+		if signed := h.announce(c.next, func(t *chain.Terms) { t.Constants.Rules = c.rules }); !h.enacts() && (!guest.InheritsOpenScratch(old, signed) || !h.enacts()) {
 			t.Fatal("the edition has not changed")
 		}
 		call := chain.Entry{Sender: replicatest.Account(2), Expiry: h.Height() + 1, Move: chain.Call{Allowance: 4000, Data: "data"}}

@@ -77,13 +77,18 @@ func (l *Ledger) TermsOf(epoch uint64) *chain.Terms { return l.enactedFor(epoch)
 // EnactmentOf names the terms of any epoch that has opened.
 func (l *Ledger) EnactmentOf(epoch uint64) chain.Enactment { return l.enactedFor(epoch).Enactment }
 
-// GuestPredatesData reports whether the guest in force came under rules 0, in which no call has data.
+// GuestPredatesData reports whether the guest in force was approved for rules 0, in which no call has data, and has never been given any.
+// Editions 1 and 2 give data to every guest, and an application's users may need it from then on to get their money out.
 func (l *Ledger) GuestPredatesData() bool {
 	i := len(l.enacted) - 1
 	for i > 0 && len(l.enacted[i].terms.Image) == 0 {
 		i--
 	}
-	return l.enacted[i].terms.Constants.Rules == 0
+	first := l.enacted[i].terms
+	givesData := func(e enacted) bool {
+		return e.terms.Constants.Rules > 0 && e.terms.Constants.Rules < chain.ClearingRules
+	}
+	return first.NoData || first.Constants.Rules == 0 && !slices.ContainsFunc(l.enacted[i:], givesData)
 }
 
 // PendingTerms are those that have been announced and are not yet in force, or nil.

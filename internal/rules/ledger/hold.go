@@ -21,7 +21,7 @@ func checkHold(v view, used usage, m chain.Hold) (effect, chain.Reason) {
 		l.noticeLeft = l.constants.UnbondBlocks
 		if m.Action == chain.UpgradeTerms {
 			next := *l.pending
-			next.terms = next.terms.Upgraded()
+			next.terms = next.terms.UpgradedByHold()
 			next.Terms = next.terms.Hash()
 			l.pending = &next
 		}

@@ -54,7 +54,7 @@ func Begin(ctx context.Context, ledger *client.Client) (*Proposal, error) {
 		}
 	}
 	p.Terms = new(*p.old())
-	p.Terms.Follows, p.Terms.Image, p.Terms.KeepScratch = now.InForce, nil, false
+	p.Terms.Follows, p.Terms.Image, p.Terms.KeepScratch, p.Terms.NoData = now.InForce, nil, false, false
 	return p, nil
 }
 
@@ -134,7 +134,7 @@ func (p *Proposal) checkReplaces(ctx context.Context, ledger *client.Client) err
 	switch {
 	case err != nil, p.Terms == nil, now.Serial+1 != p.Serial, now.Pending == chain.Hash{}:
 		return err
-	case p.Replaces != nil && (p.Replaces.Hash() == now.Pending || p.Replaces.Upgraded().Hash() == now.Pending):
+	case p.Replaces != nil && (p.Replaces.Hash() == now.Pending || p.Replaces.UpgradedByHold().Hash() == now.Pending):
 		return nil
 	}
 	return fmt.Errorf("nothing was sent, since it would drop the pending amendment %d, and its file does not show that; propose it again with --replace", now.Serial)
@@ -169,7 +169,7 @@ func (p *Proposal) standing(ctx context.Context, ledger *client.Client) (chain.A
 	}
 	now, err := status.Amendments.Chain()
 	if p.Terms != nil && guest.InheritsOpenScratch(p.old(), p.Terms) && now.Pending != hash && now.InForce.Terms != hash {
-		hash = p.Terms.Upgraded().Hash() // The leader does that to such terms.
+		hash = p.Terms.UpgradedByHold().Hash() // The leader does that to such terms.
 	}
 	if err == nil && p.Terms == nil && now.InForce.Terms != p.follows() {
 		return now, errors.New("it is too late to cancel, since the terms are in force; propose others")

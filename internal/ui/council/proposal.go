@@ -102,6 +102,13 @@ func (p *Proposal) Check() error {
 	return bare.TryGuestFor(p.Terms.Constants, p.Guest)
 }
 
+// GuardKeptGuest skips editions 1 and 2 for a custom guest that is kept from rules 0, since those would give it data untried.
+func (p *Proposal) GuardKeptGuest() {
+	if t := p.Terms; len(t.Image) == 0 && !guest.IsBuiltIn(t.Guest) && p.old().Constants.Rules == 0 && t.Constants.Rules > 0 {
+		p.Terms = t.Upgraded()
+	}
+}
+
 // CheckPace refuses terms that would let a guest outlast a validator, unless the proposer has timed it. That
 // takes a new guest, or new constants where the old ones were a bound. The ledger knows nothing of this.
 func (p *Proposal) CheckPace(timed bool) error {
