@@ -61,6 +61,10 @@ func (e *executor) beginAfter(ctx context.Context, last epoch) error {
 	e.open, e.closing = epoch{number: last.number + 1, terms: t.Terms, traced: !isPlain(t.Terms), continuous: t.Constants.Continuous()}, false
 	e.traced = e.traced || e.open.traced
 	e.live, err = machine.NewLive(last.end.Installed(t.Install), t.Program, t.Constants.TraceBits)
+	if err == nil && len(t.Install) > 0 {
+		e.scratch = nil // An installation may clear tiles that the guest never touches.
+		e.copyScratch()
+	}
 	return err
 }
 
