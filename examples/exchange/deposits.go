@@ -20,7 +20,10 @@ type statement struct {
 	Unlisted string   // If set, credits were booked up to this cursor that are not among those below.
 	Credits  []credit // The oldest comes first.
 	Swept    bool     // Money has left the address.
+	Gaps     []gap    // These were settled by balances. The oldest comes first.
 }
+
+type gap struct{ From, To string }
 
 type credit struct {
 	Cursor, Customer string
@@ -147,15 +150,25 @@ func (x *exchange) rewind(ctx context.Context, s *statement, cursor string, undo
 		} else if gone {
 			continue
 		}
+		next, settled := undone.BackTo, len(s.Gaps)
+		if api.PositionOf(last).Height > undone.Height {
+			next = last
+		}
+		// A gap's whole credit goes with its last block, so the feed must meet that gap again.
+		for ; settled > 0; settled-- {
+			if gone, err := lost(s.Gaps[settled-1].To); err != nil {
+				return cursor, err
+			} else if !gone {
+				break
+			}
+			next = s.Gaps[settled-1].From
+		}
 		for _, c := range s.Credits[kept:] {
 			log.Printf("taking %d cents back from %q, since a restore has undone the deposit at %s", c.Amount, c.Customer, c.Cursor)
 			x.Credited[c.Customer] -= min(c.Amount, x.Credited[c.Customer])
 		}
-		s.Credits, x.changed = s.Credits[:kept], true
-		if api.PositionOf(last).Height > undone.Height {
-			return last, nil
-		}
-		return undone.BackTo, nil
+		s.Credits, s.Gaps, x.changed = s.Credits[:kept], s.Gaps[:settled], true
+		return next, nil
 	}
 	return cursor, fmt.Errorf("the books do not list the credits up to %s, so a person must correct them: %s", s.Unlisted, undone.Sentence())
 }
@@ -189,7 +202,12 @@ func (x *exchange) settle(ctx context.Context, customer string, address chain.Ke
 	if s.Swept || held < booked {
 		return errors.New("money has left its address, so that takes a watcher with no gap, or a person")
 	}
-	x.book(s, credit{now, customer, held - booked})
-	x.Cursor[customer], x.changed = now, true
+	x.passGap(s, credit{now, customer, held - booked})
 	return nil
+}
+
+func (x *exchange) passGap(s *statement, c credit) {
+	x.book(s, c)
+	s.Gaps = append(s.Gaps, gap{cmp.Or(x.Cursor[c.Customer], "0"), c.Cursor})
+	x.Cursor[c.Customer], x.changed = c.Cursor, true
 }

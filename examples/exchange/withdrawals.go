@@ -88,6 +88,9 @@ func (x *exchange) watchLedger(ctx context.Context) error {
 		x.Seen = now
 		return nil
 	}
+	if err := x.debitReturned(ctx, standing); err != nil {
+		return err
+	}
 	for id, order := range x.Orders {
 		if order.Expiry > standing {
 			x.Doubted[id] = true
@@ -147,10 +150,35 @@ func (x *exchange) recheck(ctx context.Context, id, debtor string) error {
 	return nil
 }
 
-// giveBack drops an order that can never be paid. The request may have been amended since, so only the books say what was debited.
+// givenBack is an order that one history did not pay. Another may have, and a restore may bring that back.
+type givenBack struct {
+	ID, Debtor string
+	Order      client.Order
+}
+
+// debitReturned takes up again each such order that the ledger now has. A newer order for the same withdrawal finds it by its reference.
+func (x *exchange) debitReturned(ctx context.Context, standing uint64) error {
+	for _, g := range x.GivenBack {
+		if _, ordered := x.Orders[g.ID]; ordered || g.Order.Expiry <= standing {
+			continue
+		}
+		found, err := x.ledger.FindOrder(ctx, g.Order)
+		if err != nil && !errors.Is(err, client.ErrPruned) {
+			return err
+		}
+		if _, amount := chain.Money(g.Order.Move); found.GetMove() != nil {
+			x.Orders[g.ID], x.Debtor[g.ID] = g.Order, g.Debtor
+			x.Debited[g.Debtor] += amount
+		}
+	}
+	return nil
+}
+
+// giveBack drops an order that this history can never pay. The request may have been amended since, so only the books say what was debited.
 func (x *exchange) giveBack(id, debtor string) {
 	_, amount := chain.Money(x.Orders[id].Move)
 	x.Debited[debtor] -= amount
+	x.GivenBack = append(x.GivenBack, givenBack{id, debtor, x.Orders[id]})
 	delete(x.Orders, id)
 	delete(x.Debtor, id)
 	delete(x.Doubted, id)
