@@ -1439,10 +1439,10 @@ type ReplicaResponse struct {
 	KnownRules uint64 `protobuf:"varint,70,opt,name=known_rules,json=knownRules,proto3" json:"known_rules,omitempty"`
 	// If its probes let none of its rounds count towards a tick, a sentence that says why.
 	CannotTick string `protobuf:"bytes,80,opt,name=cannot_tick,json=cannotTick,proto3" json:"cannot_tick,omitempty"`
-	// Seats' playing connections to it.
-	SeatsConnected uint32 `protobuf:"varint,81,opt,name=seats_connected,json=seatsConnected,proto3" json:"seats_connected,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Whether no seat has a playing connection to it.
+	NoSeats       bool `protobuf:"varint,81,opt,name=no_seats,json=noSeats,proto3" json:"no_seats,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaResponse) Reset() {
@@ -1594,11 +1594,11 @@ func (x *ReplicaResponse) GetCannotTick() string {
 	return ""
 }
 
-func (x *ReplicaResponse) GetSeatsConnected() uint32 {
+func (x *ReplicaResponse) GetNoSeats() bool {
 	if x != nil {
-		return x.SeatsConnected
+		return x.NoSeats
 	}
-	return 0
+	return false
 }
 
 // The key that holds a replica's place. A higher generation replaces a lower.
@@ -5409,7 +5409,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05rules\x18\x1a \x01(\x04R\x05rules\x12\x1f\n" +
 	"\vlapse_ticks\x18\x1b \x01(\x04R\n" +
 	"lapseTicks\"\x10\n" +
-	"\x0eReplicaRequest\"\x95\x04\n" +
+	"\x0eReplicaRequest\"\x87\x04\n" +
 	"\x0fReplicaResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x16\n" +
@@ -5430,8 +5430,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\vknown_rules\x18F \x01(\x04R\n" +
 	"knownRules\x12\x1f\n" +
 	"\vcannot_tick\x18P \x01(\tR\n" +
-	"cannotTick\x12'\n" +
-	"\x0fseats_connected\x18Q \x01(\rR\x0eseatsConnected\"T\n" +
+	"cannotTick\x12\x19\n" +
+	"\bno_seats\x18Q \x01(\bR\anoSeats\"T\n" +
 	"\x06Holder\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x1e\n" +
 	"\n" +

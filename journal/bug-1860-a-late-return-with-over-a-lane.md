@@ -40,7 +40,7 @@ So by our reasoning, which no model has checked, such a return uses one tick mor
 The checker and the scenario are unchanged, and the test has lost its mark.
 
 **What the fix costs.** The largest games take up to one block more for each lane of their moves, which is at most 40. `TestARoundClosesOnlyOnceItsMovesFitOneLaneAndATickLeavesNoneBehind` asserted the old behaviour, and now follows the queue to its end.
-`TestEachRuleIsNeeded` takes each rule out of the simulation, and wants a late move. Without debt, and with three sound paths, none is late any more: the moves fill lanes, which are no ticks. That case now has one sound path, on which a move waits 30 ticks.
+`TestEachRuleIsNeeded` takes each rule out of the simulation, and wants a late move. Without debt, and with three sound paths, none is late any more: the moves fill lanes, which are no ticks. We first gave that case one sound path. Its second reader found that the next case implies that, and proposed trouble at every replica instead, with which a move waits 15 ticks.
 
 **This is not [the slow move of seed 4](long-suite-by-the-real-clock.md).** There one move was due, and the validator had not been away.
 A spread censor had begun one block earlier. It holds answers back until the drill has seen the next tick, but only that one block is noted as imposed.

@@ -10,7 +10,7 @@
 
 The finder suggested the stall that `/readyz` reports. That is set only after three seconds, and only if no other replica is sound, so the loop would have gone on to the last. The answer has the verdict as it is now, and a replica that has yet to probe counts as unsound.
 
-The tester of this fix carried a mistyped `seat_listen` through the same loop, since probes follow the new port. The command now also refuses to stop the last replica to which any validator is connected. It cannot refuse sooner, because a validator may reach only some replicas by design.
+The tester of this fix carried a mistyped `seat_listen` through the same loop, since probes follow the new port. The command now also refuses to stop the last replica to which any validator is connected. It cannot refuse sooner, because a validator may reach only some replicas by design. We first sent a count, which an older peer seemed to give as zero, so that the first upgraded replica could never be stopped. A replica now says when it has none.
 
 **Cost.** The command waits for a restarted replica's first probes.
 

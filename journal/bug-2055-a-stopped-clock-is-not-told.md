@@ -8,6 +8,8 @@
 
 **Fix.** It now adds up the lane, and skips a block only if that was full. An unpaid page is not blamed on the validators if the last ten ticks were withheld. Since [bug 2051](bug-2051-void-rounds-stop-payouts.md), such a page is paid unless they really are kept out.
 
+The tester of this fix found that a restart forgot the count, so a replica promised a time for 20 blocks more. It now counts back through its last 32 blocks when it starts.
+
 **Cost.** None measured: one more pass over the entries of a block that is no tick.
 
 **Tests.** `TestOnlyAFullLaneExcusesABlockThatIsNoTick` and `TestValidatorsAreNotBlamedForAPageWhileTheyMayBeUnheard`.

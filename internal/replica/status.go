@@ -21,7 +21,7 @@ func (r *Replica) Replica(context.Context, *api.ReplicaRequest) (*api.ReplicaRes
 		Replicas: uint32(r.replicas), GateOpen: view.Open, Serving: true, Version: daemon.Version(), KnownRules: chain.KnownRules,
 		Chain: r.chain.String(), BlockTimeMs: uint64(r.blockTime.Milliseconds()), Waiting: uint64(r.intake.Waiting()),
 	}
-	answer.Disk, answer.SeatsConnected = r.disk(), uint32(r.seats.Counts.Playing.Load())
+	answer.Disk, answer.NoSeats = r.disk(), r.seats.Counts.Playing.Load() == 0
 	status := r.member.Status()
 	for _, peer := range status.Peers {
 		if !peer.Connected {

@@ -71,7 +71,7 @@ type Chain struct {
 	below      atomic.Pointer[floorEpoch]
 	saved      atomic.Pointer[consensus.Position]
 	replayCost atomic.Int64                    // of the blocks since the last snapshot
-	Withheld   atomic.Uint64                   // This is withheldAfter, over the blocks that this process has applied.
+	Withheld   atomic.Uint64                   // This is withheldAfter, over the newest blocks.
 	Absent     atomic.Pointer[[]chain.Account] // The last of those lists these seats in its roll.
 }
 
@@ -300,6 +300,22 @@ func (a *Chain) RecallRates(entry []byte) {
 	head.Rates, _ = rates.Cut(entry)
 	head.FromLog = entry != nil
 	a.Head.Set(head)
+}
+
+// RecallWithheld has a replica that has just started count back to the last tick, or as far as a forecast needs to tell of a stopped clock.
+func (a *Chain) RecallWithheld() {
+	const lookBack = 32
+	var c chain.Constants
+	var withheld uint64
+	head := a.Look(func(l *ledger.Ledger) { c = l.Constants() })
+	for back := range min(head, lookBack) {
+		b, err := a.Archive.Block(head - back)
+		if err != nil || b.Tick {
+			break
+		}
+		withheld = withheldAfter(c, b, withheld)
+	}
+	a.Withheld.Store(withheld)
 }
 
 // withheldAfter counts the blocks since the last tick that could have been one. One whose lane is full could not.

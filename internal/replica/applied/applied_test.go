@@ -284,3 +284,19 @@ func must(t testing.TB, err error) {
 		t.Fatal(err)
 	}
 }
+
+func TestARestartRemembersThatTheClockStands(t *testing.T) { // bug 2055
+	g, disk := replicatest.Genesis(t, replicatest.Constants()), vfs.NewCrashableMem()
+	s := replicatest.Open(t, disk, g)
+	replicatest.Extend(t, s, 3, 1)
+	for range 25 {
+		d, height := s.Ledger.Draft(), s.Height()+1
+		d.WithholdTick()
+		must(t, s.Apply(consensus.Position{Term: 1, Index: 2 * height}, applied.Proposal(d.BuildAndUndo(int64(height)))))
+	}
+	must(t, s.Sync())
+	restarted := replicatest.Open(t, replicatest.Crash(disk), g)
+	if restarted.RecallWithheld(); restarted.Withheld.Load() != 25 {
+		t.Errorf("it counts %d withheld ticks of 25", restarted.Withheld.Load())
+	}
+}

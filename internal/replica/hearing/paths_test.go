@@ -112,7 +112,7 @@ func TestWorsePathsCostNoMoreThanTheBudget(t *testing.T) {
 func TestEachRuleIsNeeded(t *testing.T) {
 	needs.Time(t)
 	each(t, []setting{
-		{name: "no debt", paths: cutOff, withoutDebt: true},
+		{name: "no debt", paths: twoHeld, trouble: everyone, withoutDebt: true},
 		{name: "no debt for the peers' moves", paths: cutOff, withoutPeersDebt: true},
 		{name: "no time for the peers' held links", paths: cutOff, copies: 1200 * ms, keepsWindow: true, withoutPeersHeld: true},
 		{name: "a round that is one block older will do", paths: twoHeld, trouble: everyone, withoutNewestRound: true},

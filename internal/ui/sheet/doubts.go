@@ -47,6 +47,11 @@ func (l layout) checkSplit(r record) error {
 	return nil
 }
 
+func (l layout) tagsHaveCents(rows []record) bool {
+	at := column(l.header.cells, tagColumn)
+	return slices.ContainsFunc(rows, func(r record) bool { return mayBeAmount(r.cell(at)) && notDigit.MatchString(r.cell(at)) })
+}
+
 func (l layout) reads(at int) bool {
 	return slices.Contains(l.columns[:], at) || at == column(l.header.cells, tagColumn)
 }
@@ -55,8 +60,10 @@ var (
 	// otherNameForTag matches what exchanges and banks call the text by which a recipient places money.
 	otherNameForTag = regexp.MustCompile(`\p{Ll}Tag|(?i)(^|\PL|dest\w*|deposit|payment|customer|address)tag($|[^e])|memo|message|remittance|verwendungszweck|sub.?account|(payment|extra|deposit|dest\w*).?id|^dt$`)
 	currencyColumn  = regexp.MustCompile(`(?i)currenc|ccy|währung|devise|moneda|moeda|valuta`)
-	// noOtherCurrency matches the dollar's names, and the numbers of a column such as "Amount in local currency".
-	noOtherCurrency = regexp.MustCompile(`(?i)^(|usd|(us)?\$|(us )?dollars?)$|\d`)
+	// noOtherCurrency matches the dollar's names.
+	noOtherCurrency = regexp.MustCompile(`(?i)^(|usd|(us)?\$|(us )?dollars?|840)$`)
+	// moneyColumn matches a name such as "Amount in local currency".
+	moneyColumn = regexp.MustCompile(`(?i)\bin\b|rate`)
 )
 
 // checkUnread refuses a row if a column that is not read may change what its payment is.
@@ -64,7 +71,7 @@ func (l layout) checkUnread(r record, tag chain.Tag) error {
 	for at, name := range l.header.cells {
 		cell := r.cell(at)
 		switch {
-		case currencyColumn.MatchString(name) && !noOtherCurrency.MatchString(cell):
+		case currencyColumn.MatchString(name) && !moneyColumn.MatchString(name) && !noOtherCurrency.MatchString(cell):
 			return fmt.Errorf("its currency is %.80q, and only US dollars can be paid", cell)
 		case tag != "" || cell == "":
 		case otherNameForTag.MatchString(name):

@@ -138,7 +138,7 @@ func (l layout) readRows(records []record) (rows []Row, _ error) {
 		}
 	}
 	payments := slices.DeleteFunc(slices.Clone(records), func(r record) bool { return !looksLikeAddress(r.cell(l.columns[1])) })
-	l.numbersFollow = len(payments) > 1 && every(payments, func(r record) bool { return mayBeAmount(r.cell(l.columns[2] + 1)) })
+	l.numbersFollow = len(payments) > 1 && !l.tagsHaveCents(payments) && every(payments, func(r record) bool { return mayBeAmount(r.cell(l.columns[2] + 1)) })
 	var total uint64
 	var whole []record // those of rows
 	lineOf := map[string]int{}

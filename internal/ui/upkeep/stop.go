@@ -127,7 +127,8 @@ func (stop Stop) judge(answers []*api.ReplicaResponse, newest uint64) (Advice, e
 		}
 	}
 
-	var sound, seats int
+	var sound int
+	var seated bool
 	var awaited []uint64
 	for number := uint64(1); number <= replicas; number++ {
 		if number == stop.Replica {
@@ -138,7 +139,7 @@ func (stop Stop) judge(answers []*api.ReplicaResponse, newest uint64) (Advice, e
 		switch {
 		case slices.Contains(stop.Despite, number): // It is not counted even if it looks sound.
 		case c.Sound:
-			sound, seats = sound+1, seats+int(byNumber[number].SeatsConnected)
+			sound, seated = sound+1, seated || !byNumber[number].NoSeats
 		default:
 			awaited = append(awaited, number)
 		}
@@ -150,7 +151,7 @@ func (stop Stop) judge(answers []*api.ReplicaResponse, newest uint64) (Advice, e
 		advice.Why = fmt.Sprintf("it would leave %s, and the ledger needs %d", phrase.Count(sound, "sound replica"), majority)
 	case len(awaited) > 0:
 		advice.Why = fmt.Sprintf("one more failure would then stop the ledger; wait for replica %d, or do without it by giving --despite %[1]d", awaited[0])
-	case seats == 0 && byNumber[stop.Replica].GetSeatsConnected() > 0:
+	case !seated && byNumber[stop.Replica] != nil && !byNumber[stop.Replica].NoSeats:
 		advice.Why = "no validator is connected to any of the others; check their seat_listen, and the validators' seat_ports"
 	case len(broken) > 0:
 		advice.Why = fmt.Sprintf("replica %d does not reach replica %d, so the others may not make blocks by themselves; "+

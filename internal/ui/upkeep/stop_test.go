@@ -11,6 +11,11 @@ import (
 func TestWhenAReplicaIsSafeToStop(t *testing.T) {
 	const newest = 100
 	type answers = []*api.ReplicaResponse
+	unseat := func(some answers) {
+		for _, a := range some {
+			a.NoSeats = true
+		}
+	}
 	for _, c := range []struct {
 		name    string
 		despite []uint64
@@ -33,8 +38,8 @@ func TestWhenAReplicaIsSafeToStop(t *testing.T) {
 		{"nor can it", nil, func(a answers) answers { a[0].CannotTick, a[2].CannotTick = "no beacon", "no beacon"; return a }, true, "4 others"},
 		{"two are nearly full", nil, func(a answers) answers { a[3].Disk.NearlyFull, a[4].Disk.NearlyFull = true, true; return a }, false, "nearly full"},
 		{"so is it", nil, func(a answers) answers { a[0].Disk.NearlyFull, a[4].Disk.NearlyFull = true, true; return a }, true, "4 others"},
-		{"validators reach only it", nil, func(a answers) answers { a[0].SeatsConnected = 1; return a }, false, "no validator is connected"},
-		{"they reach another too", nil, func(a answers) answers { a[0].SeatsConnected, a[4].SeatsConnected = 1, 1; return a }, true, "4 others"},
+		{"validators reach only it", nil, func(a answers) answers { unseat(a[1:]); return a }, false, "no validator is connected"},
+		{"they reach another too", nil, func(a answers) answers { unseat(a[2:]); return a }, true, "4 others"},
 		{"one stores no new block", nil, func(a answers) answers { a[2].Height = newest; return a }, false, "block 101"},
 		{"one does not reach another", nil, func(a answers) answers { a[2].Unreached = []uint64{5}; return a }, false, "3 does not reach replica 5"},
 		{"one does not reach it", nil, func(a answers) answers { a[2].Unreached = []uint64{1}; return a }, true, "4 others"},
