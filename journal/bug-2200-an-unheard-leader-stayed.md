@@ -8,6 +8,8 @@
 
 **Fix.** A call is given up only if a majority has lately reported on it.
 
+The tester then stopped every tick again, with `late-third-report.sh`: two void replicas, and a sound one whose reports took over a block. It was counted against each call because it had not answered yet. A replica that is heard, and has not said that it is void, now keeps the call open.
+
 **Cost.** None.
 
-**Test.** `TestALeaderWhoseRoundsAreVoidAndWhomNobodyAnswersHandsOver`.
+**Tests.** `TestALeaderWhoseRoundsAreVoidAndWhomNobodyAnswersHandsOver` and `TestACallWaitsForASoundReplicaThatHasYetToHearIt`.

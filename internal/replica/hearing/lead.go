@@ -238,8 +238,13 @@ func (h *Hearer) mayClose() bool {
 // seats are asked for claims and pages that have fallen due since. No round has closed, so that allows no tick.
 // A call that no majority has answered stays open, since its leader must hand over.
 func (h *Hearer) mayGiveUp() bool {
-	return h.majority(h.heardLately) && h.queueFits() &&
-		!h.majority(func(s *signer) bool { return h.heardLately(s) && !s.report.Void })
+	hopeful := 0 // These include any that has yet to hear the call.
+	for i := range h.signers {
+		if s := &h.signers[i]; s.holder.Place != 0 && h.heardLately(s) && !s.report.Void {
+			hopeful++
+		}
+	}
+	return hopeful <= len(h.signers)/2 && h.majority(h.heardLately) && h.queueFits()
 }
 
 func (h *Hearer) heardLately(s *signer) bool { return h.now-s.reportedAt < h.Timing.Patience }

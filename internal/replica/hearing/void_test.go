@@ -92,3 +92,18 @@ func TestALeaderWhoseRoundsAreVoidAndWhomNobodyAnswersHandsOver(t *testing.T) { 
 		t.Errorf("it is unfit for %v", b.Unfit())
 	}
 }
+
+func TestACallWaitsForASoundReplicaThatHasYetToHearIt(t *testing.T) { // bug 2200
+	b := leading(t, listOf())
+	b.pass(200 * ms)
+	for _, id := range twoPeers {
+		b.TakeReport(holder(id), Report{Call: b.followed(), Void: true}, 0)
+	}
+	b.reportDone([]int{3})
+	b.TakeReport(holder(4), Report{}, 0)
+	b.block(listOf())
+	b.reportDone([]int{4})
+	if b.untilDone(); !b.Cut().Tick {
+		t.Errorf("no tick follows the calls %v", b.calledHeights())
+	}
+}
