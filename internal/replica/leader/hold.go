@@ -32,7 +32,7 @@ func (l *Leader) hold(d *ledger.Draft) {
 	rules := l.Applied.Ledger
 	// Only a new era counts. If any outage did, each power cut would cost an amendment its whole notice.
 	newEra := consensus.Position{Term: l.term}.Era() != l.Applied.Era
-	action, due := holdFor(rules, newEra, l.Room.RefusingWithdrawals())
+	action, due := holdFor(rules, newEra, refusals{calls: l.Room.Refusing(), withdrawals: l.Room.RefusingWithdrawals()})
 	if !due {
 		return
 	}
@@ -43,8 +43,11 @@ func (l *Leader) hold(d *ledger.Draft) {
 	}
 }
 
+// refusals are the moves for which the replicas' disks have no room.
+type refusals struct{ calls, withdrawals bool }
+
 // holdFor decides the hold of a block whose moves the ledger shows.
-func holdFor(l *ledger.Ledger, blocksLost, disksFull bool) (_ chain.HoldAction, due bool) {
+func holdFor(l *ledger.Ledger, blocksLost bool, refused refusals) (_ chain.HoldAction, due bool) {
 	switch next := l.PendingTerms(); {
 	case next == nil:
 		return 0, false
@@ -54,8 +57,11 @@ func holdFor(l *ledger.Ledger, blocksLost, disksFull bool) (_ chain.HoldAction, 
 	case blocksLost:
 		// A cancellation may be among them, and so may the withdrawals of those who objected.
 		return chain.RestartNotice, true
+	case refused.withdrawals, refused.calls && !guest.IsBuiltIn(l.Terms().Guest):
+		// It takes a call to get money out of an application.
+		return chain.PauseNotice, true
 	default:
 		// If a repair waited for the escrow too, a thief could keep it short with the broken guest for ever.
-		return chain.PauseNotice, disksFull || l.Shortfall() > 0 && !next.OnlyReplacesGuestOf(l.Terms())
+		return chain.PauseNotice, l.Shortfall() > 0 && !next.OnlyReplacesGuestOf(l.Terms())
 	}
 }

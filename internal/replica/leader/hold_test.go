@@ -41,7 +41,7 @@ func (h held) block(m chain.Move) {
 	h.t.Helper()
 	d := h.Draft()
 	reason := d.Try(chain.Entry{Sender: replicatest.Account(replicatest.Seated), Expiry: h.Height() + 1, Move: m})
-	if action, due := holdFor(h.Ledger, false, false); due && reason == chain.OK {
+	if action, due := holdFor(h.Ledger, false, refusals{}); due && reason == chain.OK {
 		reason = d.Lead(chain.Hold{Height: h.Height() + 1, Action: action})
 	}
 	if reason != chain.OK {
@@ -127,6 +127,16 @@ func TestWhileTheEscrowIsShortOnlyTheGuestCanChange(t *testing.T) { // bug 2010
 		}
 		if h.block(chain.Pay{To: chain.Escrow, Amount: 5}); !c.repair && (h.Amended().NoticeLeft != notice-1 || !h.enacts()) {
 			t.Errorf("%s: once the escrow is whole, amendments stand at %+v", name, h.Amended())
+		}
+	}
+}
+
+func TestANoticeStandsWhileAnApplicationsUsersCannotCallIt(t *testing.T) { // bug 2215
+	for want, first := range map[bool][]byte{true: guesttest.Minting(), false: guest.ELF()} {
+		h := newHeld(t, first)
+		h.announce(nil, func(t *chain.Terms) { t.Constants.MoveFee++ })
+		if action, due := holdFor(h.Ledger, false, refusals{calls: true}); due != want || action != chain.PauseNotice {
+			t.Errorf("with an application %v, hold %d is due: %v", want, action, due)
 		}
 	}
 }
