@@ -345,11 +345,8 @@ func (m *model) payPage(move chain.PayPage) *breach {
 	case trace.SealWithPage(move.Number, move.Page, &move.Path) != out.end:
 		return broke(IllegalMove, "page %d is not in the confirmed state of epoch %d", move.Number, move.Epoch)
 	}
-	var owed, sum uint64
-	for _, amount := range out.uncovered {
-		owed = saturatingSum(owed, amount)
-	}
-	escrow := m.outcome.Escrow - m.depositedAfter(move.Epoch)
+	var sum uint64
+	owed, escrow := m.uncovered(move.Epoch), m.outcome.Escrow-m.depositedAfter(move.Epoch)
 	if out.uncovered[move.Number] > 0 && owed > escrow {
 		return broke(Conservation, "page %d of epoch %d waits for an escrow of %d, which holds %d", move.Number, move.Epoch, owed, escrow)
 	}

@@ -108,12 +108,27 @@ func (m *model) closes() bool {
 		return unrecorded == 0
 	case closed-m.paid() >= mostUnpaid || unrecorded >= 2*m.RecordEpochs:
 		return false
+	case closed-m.paid() == mostUnpaid-1 && m.Rules >= thirdEdition && m.escrowIsShort() && (m.announced == nil || m.notice > 0):
+		return false
 	case m.PipelineTicks == 0:
 		return closed == m.confirmed
 	default:
 		amongLast := 2*m.RecordEpochs-unrecorded <= 2*(roundUp(m.Window, m.PipelineTicks)+1)
 		return closed == m.confirmed && !amongLast || m.ticks >= m.ticksAtClose+m.PipelineTicks
 	}
+}
+
+func (m *model) escrowIsShort() bool {
+	oldest := m.paid() + 1
+	return oldest <= m.confirmed && m.uncovered(oldest) > m.outcome.Escrow-m.depositedAfter(oldest)
+}
+
+// uncovered sums up the pages of a confirmed epoch that wait for the escrow.
+func (m *model) uncovered(epoch uint64) (owed uint64) {
+	for _, amount := range m.outboxes[epoch-1].uncovered {
+		owed = saturatingSum(owed, amount)
+	}
+	return owed
 }
 
 // standing is what a node needs to catch up after this block.

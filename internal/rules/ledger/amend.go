@@ -207,9 +207,11 @@ func (d *Draft) countNotice() {
 	}
 }
 
+func (l *Ledger) noticeIsOver() bool { return l.pending != nil && l.noticeLeft == 0 }
+
 // enact gives the pending terms to an epoch that is opening, if their notice has run out.
 func (d *Draft) enact(epoch uint64) {
-	if l := d.l; l.pending != nil && l.noticeLeft == 0 {
+	if l := d.l; l.noticeIsOver() {
 		next := *l.pending
 		next.Since = epoch
 		l.enacted, l.pending, l.constants = append(slices.Clip(l.enacted), next), nil, next.terms.Constants

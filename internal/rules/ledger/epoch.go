@@ -115,7 +115,16 @@ func (l *Ledger) mayClose(height uint64) bool {
 	closesLeft := left(2*c.RecordEpochs, closed-l.RecordedEpoch())
 	atOnce := l.ConfirmedEpoch() == closed && closesLeft > c.SpacedCloses()
 	spaced := c.Pipelined() && l.sinceClose >= c.PipelineTicks
-	return (atOnce || spaced) && closesLeft > 0 && closed-l.PaidEpoch() < chain.MaxUnpaid
+	return (atOnce || spaced) && closesLeft > 0 && closed-l.PaidEpoch() < l.mostUnpaid()
+}
+
+// mostUnpaid keeps the last place for the close that enacts a repair, while the escrow is
+// short. Otherwise any traffic during its notice would use up all places, and keep the broken guest.
+func (l *Ledger) mostUnpaid() uint64 {
+	if l.constants.Rules >= chain.ClearingRules && l.Shortfall() > 0 && !l.noticeIsOver() {
+		return chain.MaxUnpaid - 1
+	}
+	return chain.MaxUnpaid
 }
 
 func (d *Draft) close() {

@@ -142,3 +142,34 @@ func TestARepairTakesNothingFromThoseWhoWithdrewInItsNotice(t *testing.T) {
 	}
 	w.until(closed)
 }
+
+// Bug 2214.
+func TestTrafficInAShortfallLeavesACloseForTheRepair(t *testing.T) {
+	if w := repairedUnderTraffic(t, chain.ClearingRules); w.Amended().InForce.Since != chain.MaxUnpaid+1 || w.OpenEpoch() != chain.MaxUnpaid+1 {
+		t.Errorf("epoch %d is open, and amendments stand at %+v", w.OpenEpoch(), w.Amended())
+	}
+}
+
+func repairedUnderTraffic(t *testing.T, rules uint64) *world {
+	c := newest()
+	c.Rules, c.RecordEpochs = rules, 200
+	w := disputing(t, c, 1)
+	confirm := func(s story) {
+		w.last(chain.OK, w.entry(honest, s.claim(w.Game().Epoch())), w.agree(s, honestSeat, liarSeat))
+	}
+	traffic := func() {
+		for range 4 * chain.MaxUnpaid {
+			if w.expect(chain.OK, alice, chain.Transfer{To: bob, Amount: 1}); w.Game() != nil {
+				confirm(anyStory('t'))
+			}
+		}
+	}
+	minted, thiefs := outbox(1, accepted(1, 3*funds+10))
+	confirm(minted)
+	w.expect(chain.OK, honest, thiefs)
+	traffic()
+	w.expect(chain.OK, stranger, w.amendment(w.proposal(func(t *chain.Terms) { withImage(t, []byte{1}) }), authority))
+	w.expect(chain.OK, stranger, chain.Piece{Data: []byte{1}})
+	traffic()
+	return w
+}

@@ -1,0 +1,14 @@
+# Bug 2214: traffic in a shortfall blocked the repair
+
+**Found by** the tester of edition 3, with `repair-blocked.sh`. One transfer an epoch during a repair's notice left 32 epochs unpaid. The notice ran out, and the broken guest stayed. This is the rest of [bug 2010](bug-2010-new-terms-while-the-escrow-was-short.md).
+
+**Cause.** Only a close enacts terms, and none comes behind 32 unpaid epochs.
+
+**Fix,** in edition 3. While the escrow is short, only a close that enacts terms may take the last place. The bound on the wait is untouched, since it promises nothing in a shortfall.
+Keeping the place only once a repair is announced would come too late, since a thief can fill all places in a minute. Keeping it always would stop closes that `Validate` allows for.
+
+**Cost.** In a shortfall, closes stop one epoch sooner.
+
+**Open** on an hourly chain, which has no second place, and in older editions, whose stored blocks must replay. There the repair comes with the first close after the shortfall is covered.
+
+**Test.** `TestTrafficInAShortfallLeavesACloseForTheRepair`. The script exits 0.
