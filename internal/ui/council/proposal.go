@@ -120,7 +120,17 @@ func (p *Proposal) CheckPace(timed bool) error {
 }
 
 // CheckBudget refuses terms under which a validator could not recover in time. The ledger knows nothing of this either.
-func (p *Proposal) CheckBudget() error { return params.CheckBudget(p.Genesis, p.Replicas, p.Terms) }
+// A repair may keep a budget that is too short already, since one that raised it would have to wait for the escrow.
+func (p *Proposal) CheckBudget() error {
+	if p.Terms != nil && p.Terms.OnlyReplacesGuestOf(p.old()) && p.shortBudget(p.old()) != nil {
+		return nil
+	}
+	return p.shortBudget(p.Terms)
+}
+
+func (p *Proposal) shortBudget(t *chain.Terms) error {
+	return params.CheckBudget(p.Genesis, p.Replicas, t)
+}
 
 // Install has the proposal replace the guest. KeepScratch or ClearScratch must follow.
 func (p *Proposal) Install(file []byte) error {
@@ -218,7 +228,7 @@ func (p *Proposal) Describe() string {
 		if len(p.Guest) > 0 {
 			fmt.Fprintf(&text, "Guest    It passes its trial. Its file has the SHA-256 %x.\n", sha256.Sum256(p.Guest))
 		}
-		if err := p.CheckBudget(); err != nil {
+		if err := p.shortBudget(p.Terms); err != nil {
 			fmt.Fprintf(&text, "Warning  Under these terms %v.\n", err)
 		}
 		if p.CheckPace(false) != nil {

@@ -1,0 +1,26 @@
+package council
+
+import (
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest"
+	"github.com/kestrel-bridge/kestrel/internal/lab/replicatest"
+)
+
+func TestABudgetThatIsTooShortAlreadyBlocksNoRepair(t *testing.T) { // bug 2217
+	c := chain.Reference()
+	c.AbsenceBudget = 1
+	g := replicatest.Genesis(t, c)
+	g.Trial = false
+	p := &Proposal{Genesis: g, Serial: 1, Terms: g.Terms()}
+	if err := p.Install(guest.ELF()); err != nil {
+		t.Fatal(err)
+	}
+	if err := p.CheckBudget(); err != nil || p.shortBudget(p.Terms) == nil {
+		t.Errorf("the repair has no warning, or is refused: %v", err)
+	}
+	if p.Terms.Constants.MoveFee++; p.CheckBudget() == nil {
+		t.Error("terms that are no repair may keep that budget")
+	}
+}
