@@ -31,7 +31,7 @@ func (a *Attacker) backing(w way) (b seatwire.Backing) {
 	for _, c := range a.playing() {
 		b.Nodes = append(b.Nodes, c.backing(w, a.leeching).Nodes...)
 	}
-	if root, _, ok := a.nextOnBranch(w.signer); ok {
+	if root, _, ok := a.nextOnBranch(w.signer); ok && !w.illegal {
 		b.Nodes = append(b.Nodes, root)
 	}
 	b.Nodes = b.Nodes[:min(len(b.Nodes), seatwire.MaxNodes-len(b.Epochs))]

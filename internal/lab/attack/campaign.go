@@ -168,9 +168,6 @@ func (c *campaign) orders() []order {
 	} else {
 		c.pushChampion(&b)
 	}
-	if c.constants.Continuous() {
-		return b.orders // With many games, most of the tricks would be legal.
-	}
 	return append(b.orders, c.tricks(b.orders)...)
 }
 
@@ -257,7 +254,7 @@ func (c *campaign) decided(confirmed *chain.Confirmation) []order {
 	case winner != nil:
 		winner.squad.outcome.Won = true
 		return winner.collect()
-	case c.truth == nil || c.constants.Continuous():
+	case c.truth == nil:
 		return nil
 	}
 	return c.lastTricks()

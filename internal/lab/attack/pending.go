@@ -111,7 +111,7 @@ func (a *Attacker) takeContinuous(b *chain.Block) (pending []Pending, last []ord
 		}
 		a.line, a.decided = slices.Delete(a.line, 0, 1), won.Epoch
 		c := a.line[0].campaign
-		if last = c.stamp(c.decided(&won)); won.Span != c.truth.span {
+		if last = append(last, c.stamp(c.decided(&won))...); won.Span != c.truth.span {
 			return pending, last, a.standDown()
 		}
 	}
@@ -119,9 +119,9 @@ func (a *Attacker) takeContinuous(b *chain.Block) (pending []Pending, last []ord
 		a.sendIn(b.Outcome.Standing.Open.Epoch, func(s *squad) bool { return !s.NeedsSwitch() })
 	}
 	if a.observe == nil && !slices.ContainsFunc(a.squads, a.awaits) {
-		return pending, nil, errOver
+		return pending, last, errOver
 	}
-	return pending, nil, nil
+	return pending, last, nil
 }
 
 // awaits reports whether a squad's epoch has yet to come, or to be decided.

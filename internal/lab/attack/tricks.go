@@ -35,7 +35,7 @@ func (s *squad) trick(moves ...chain.Move) order {
 // withDecoys adds well-formed claims to an illegal order. A correct ledger does not ask for them.
 func (c *campaign) withDecoys(o order, numbers ...int) order {
 	for _, number := range numbers {
-		claim := c.decoyClaim(o.squad, number, c.truth.epoch)
+		claim := c.decoyClaim(o.squad, number, c.game.Epoch())
 		o.tasks = append(o.tasks, task{key: taskKey{c.game.Root(claim.Span), true}, move: func() chain.Move { return claim }})
 	}
 	return o
@@ -142,10 +142,15 @@ func (c *campaign) onFalseState(s *squad) chain.Move {
 	return strategy.Answer(c.constants, root, next)
 }
 
+// buildsEarly reports whether a squad moves in a game that has not begun. On a continuous chain it has, and those moves are legal.
+func (c *campaign) buildsEarly(s *squad) bool {
+	return s.uses(BuildOnFalse) && !c.constants.Continuous()
+}
+
 // jumpTheGun acts as if a theft had been confirmed, when the game has only begun.
 func (c *campaign) jumpTheGun(s *squad) []order {
 	var orders []order
-	if s.uses(BuildOnFalse) && !c.lastCall(c.game.Ticks()) {
+	if c.buildsEarly(s) && !c.lastCall(c.game.Ticks()) {
 		o := s.trick(c.decoyClaim(s, 0, c.truth.epoch+1), c.onFalseState(s))
 		o.expiry = min(c.height+c.constants.Window-c.game.Ticks(), expiry(c.constants, c.height)) // any later, and the claim might be legal
 		orders = append(orders, o)
@@ -163,13 +168,17 @@ func (c *campaign) stretchBonds() []order {
 	var orders []order
 	for _, s := range c.squads {
 		for _, member := range s.members {
-			abandons := s.uses(ClaimAbandon) && slices.Contains(s.truthTeller, member)
+			truthful := slices.Contains(s.truthTeller, member)
+			if truthful && c.constants.Continuous() {
+				continue // An agreement may free a true claim's bond in any block.
+			}
+			abandons := s.uses(ClaimAbandon) && truthful
 			if s.doubled[member] || !abandons && !s.uses(DoubleBond) || !c.hasPosted(member) || s.uses(DoubleBond) && !c.idle(member) {
 				continue
 			}
 			o := s.trick(chain.Unstake{Amount: c.constants.Bond})
 			o.signer, o.bare, s.doubled[member] = member, true, true
-			if slices.Contains(s.truthTeller, member) && c.lastCall(c.game.Ticks()) {
+			if truthful && c.lastCall(c.game.Ticks()) {
 				o.illegal = false // its claim may have won by then, which frees the bond
 			}
 			if s.uses(DoubleBond) {
@@ -200,9 +209,9 @@ func (c *campaign) lastTricks() []order {
 	for _, s := range c.squads {
 		if s.uses(Illegal) {
 			root := c.game.Root(t.span)
-			orders = append(orders, s.trick(c.decoyClaim(s, 0, t.epoch), strategy.Answer(c.constants, root, t)))
+			orders = append(orders, s.trick(c.decoyClaim(s, 0, c.game.Epoch()), strategy.Answer(c.constants, root, t)))
 		}
-		if s.uses(BuildOnFalse) {
+		if c.buildsEarly(s) {
 			orders = append(orders, s.trick(c.onFalseState(s)))
 		}
 		if s.uses(ForgedPayout) {

@@ -191,8 +191,8 @@ func TestAgreeSmallOnASimulatedCluster(t *testing.T) {
 	})
 }
 
-// simulate plays a scenario's load, seats and lies beside some faults, and judges the record and the scenario's limits.
-func simulate(t *testing.T, text, out string, random *rand.Rand, faults func(*world)) {
+// simulate plays a scenario's load, seats and lies beside some faults, and judges the record and the scenario's limits. It returns what the liars did.
+func simulate(t *testing.T, text, out string, random *rand.Rand, faults func(*world)) []attack.Outcome {
 	plan, err := scenario.Parse([]byte(text))
 	must(t, err)
 	log, err := os.Create(filepath.Join(out, "log"))
@@ -226,6 +226,7 @@ func simulate(t *testing.T, text, out string, random *rand.Rand, faults func(*wo
 	if t.Failed() {
 		t.Logf("the scenario:\n%s\nwhat happened:\n%s", text, story)
 	}
+	return w.attack.Report()
 }
 
 // layOut writes the daemons' settings as kestrel init does.

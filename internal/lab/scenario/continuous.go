@@ -37,10 +37,8 @@ var (
 // checkPreset refuses what the scenario's kind of chain cannot play.
 func (s *Scenario) checkPreset(d *document) error {
 	foreign, why := continuousKeys, `needs preset = "continuous"`
-	tactics := []attack.Tactic{attack.Endorse}
 	if s.Preset == Continuous {
 		foreign, why = hourlyKeys, "is for an hourly chain; a continuous one goes by at_s and [[load.phase]]"
-		tactics = []attack.Tactic{attack.Illegal, attack.DoubleBond, attack.ForgedPayout}
 	}
 	for _, key := range foreign {
 		if path, found := d.findInAnyItem(key); found {
@@ -48,8 +46,8 @@ func (s *Scenario) checkPreset(d *document) error {
 		}
 	}
 	for i, g := range s.Attacks {
-		if j := slices.IndexFunc(g.Tactics, func(t attack.Tactic) bool { return slices.Contains(tactics, t) }); j >= 0 {
-			return d.errorf(member(item("attack", i), "tactics"), "%s is not played with this preset", g.Tactics[j])
+		if s.Preset != Continuous && slices.Contains(g.Tactics, attack.Endorse) {
+			return d.errorf(member(item("attack", i), "tactics"), "%s is not played with this preset", attack.Endorse)
 		}
 	}
 	if s.Preset == Continuous {

@@ -15,7 +15,6 @@ func TestEachKindOfChainRefusesTheKeysOfTheOther(t *testing.T) {
 		"fault = { at_s = 1, on = 'close' }":                  "takes the place of on",
 		continuous + "epochs = 2":                             "line 3: epochs: is for an hourly chain",
 		continuous + "load.burst_s = 2":                       "load.burst_s: is for an hourly chain",
-		continuous + "attack.tactics = 'illegal'":             "illegal is not played",
 		continuous + "seats = { count = 1, does = 'late' }":   "seats[1].lag_s",
 		continuous + "seats = { count = 1, in_turns = true }": "needs every_s",
 	} {
