@@ -1,11 +1,9 @@
 # Bug 2161: an outage was called a restore
 
-**Found by** reading the fix of bug 2013, and then by the outside check. It was in no release.
+**Found by** the outside check, in 949 answers of one chain. The fix of bug 2013 made it, and no release had it.
 
-**Seen.** After all five replicas lost their power, 949 answers said "The ledger has been restored".
+**Cause.** A roll's one flag now also follows an outage of a majority, and the forecast still read it as a restore.
 
-**Cause.** That fix made every outage of a majority start the wait that had followed only a restore. The forecast kept its sentence.
+**Fix.** The forecast names both causes. That costs nothing.
 
-**Fix.** The sentence names both causes.
-
-**Test.** P77 of the outside check, "a restore is blamed only after one", failed before. A second rule holds the new sentence to a real outage.
+**Test.** The outside check's rule for P77.

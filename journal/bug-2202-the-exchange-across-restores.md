@@ -8,6 +8,8 @@
 
 **Fix.** The books keep where each gap began, and the feed goes back there. They also keep each order that was given back, and look it up after every restore.
 
+The same tester found that undoing stuck for good on a credit that the ledger had pruned (`rewind-stuck-on-pruned-credit.py`). Such a credit now stands (`TestAPrunedCreditStandsAfterARestore`).
+
 **Cost.** The books grow by an entry for each.
 
 **Tests.** `TestAGapIsSettledAgainIfARestoreUndoesItsSettling` and `TestAPaymentThatASecondRestoreBringsBackIsDebitedAgain`.

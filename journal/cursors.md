@@ -38,3 +38,12 @@ So events and pages have a second cursor, `resume`, which the clients return as 
 - Clocks that go back across a restore, by more than it took, can do the same.
 
 `TestNoCursorLeadsPastWhereItsHistoryPartsFromTheLedgers` checks the rest on 3,000 random families of up to five histories, with and without pruning.
+
+## What its tester refuted
+
+The first two points above say too much, so bug 2020 stays open for restores that the replicas are not told of.
+
+- Since bug 2013, a term marks every outage of a majority. A stamp that held that count would show that a cursor's whole run is gone. `back-to-too-late.py` was sent back to block 215 for 57, and skipped $7,000.
+- Heights that users have stored cannot be told apart. But a page's `cursor` is bare by our choice, so a program that stores it, and not `resume`, still skips (`page-cursor-still-skips.py`). It could be lengthened once every replica is new.
+
+The upgrade also lengthens the cursors of events that followed a restore by `3fddd8af`. The changelog has the step.

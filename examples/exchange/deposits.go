@@ -135,8 +135,8 @@ func (x *exchange) rewind(ctx context.Context, s *statement, cursor string, undo
 			return false, nil
 		}
 		_, err := x.ledger.History(ctx, at)
-		if errors.Is(err, client.ErrUndone) {
-			return true, nil
+		if gone := errors.Is(err, client.ErrUndone); gone || errors.Is(err, client.ErrPruned) { // The restored ledger has had what it has pruned.
+			return gone, nil
 		}
 		return false, err
 	}

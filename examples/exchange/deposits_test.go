@@ -26,7 +26,12 @@ func (restoredLedger) Account(context.Context, *api.AccountRequest) (*api.Accoun
 	return &api.AccountResponse{Height: 50, Account: &api.Account{Balance: 5_00}}, nil
 }
 
+const prunedCursor = "3-0"
+
 func (restoredLedger) History(_ context.Context, r *api.HistoryRequest) (*api.HistoryResponse, error) {
+	if r.Cursor == prunedCursor {
+		return nil, api.NewPruned("pruned", false)
+	}
 	answer := &api.HistoryResponse{Height: 50, Cursor: "50"}
 	if api.PositionOf(r.Cursor).Height > 50 {
 		answer.Undone = &api.Undone{BackTo: "0"}

@@ -34,3 +34,13 @@ func TestAPaymentThatASecondRestoreBringsBackIsDebitedAgain(t *testing.T) { // b
 		}
 	}
 }
+
+func TestAPrunedCreditStandsAfterARestore(t *testing.T) { // bug 2202
+	x := failingWith(t, (&api.Undone{BackTo: "0"}).Refusal())
+	s := x.statementOf(chain.Key{1}, "", false)
+	x.book(s, credit{prunedCursor, "bob", 5_00})
+	x.book(s, credit{"60-0", "bob", 1_00})
+	if err := x.credit(t.Context(), "bob", chain.Key{1}); err != nil || x.Credited["bob"] != 5_00 {
+		t.Errorf("he is credited with %d: %v", x.Credited["bob"], err)
+	}
+}

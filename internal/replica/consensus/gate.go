@@ -184,7 +184,7 @@ func (c *core) endRound() {
 	}
 	if begun && mostHaveForgotten(all) {
 		best.term = firstTermAfterLoss(max(best.term, c.term()), c.bootedAt)
-	} else if begun && len(c.running()) < c.quorum() {
+	} else if best.last.Index > 1 && len(c.running()) < c.quorum() { // The first entry is no block.
 		best.term = max(best.term, firstTermAfterOutage(best.last))
 	}
 	switch {
