@@ -6,3 +6,5 @@ On 14 cores of its own it broke nothing else, and the wait was 106 blocks. On 8 
 The wait was then 255 blocks, within the 480 that those constants derive, but past the drill's deadline. `save_p99_ms` was 3,604. We have not traced that run further.
 
 The scenario is unchanged, and `TestStuffingFillsTheGameLane` is marked.
+
+**That guess was wrong, or not the whole cause.** With bug 1860 fixed, its tester got no full block, on crowded cores. `worst` and `storm` have their floor of 30 full blocks back, and have not been played since.
