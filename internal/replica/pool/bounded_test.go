@@ -35,6 +35,20 @@ func TestACallThatNeverFitsHoldsUpNoOther(t *testing.T) { // bug 2062
 	b.expect("small")
 }
 
+func TestACallThatExpiresBeforeItFitsHoldsUpNoOther(t *testing.T) { // bug 2218
+	c := chain.Reference()
+	c.TraceBits, c.EpochBlocks = 20, 100
+	for expiry, want := range map[uint64][]string{39: {"small"}, 40: nil} {
+		b := benchOf(t, c)
+		large := chain.Entry{Sender: key(1), Expiry: expiry, Tip: 50, Move: chain.Call{Allowance: uint32(c.ReleasedSteps(40))}}
+		if reason := b.pool.Add(b.ledger, large, "large"); reason != chain.OK {
+			t.Fatal(reason)
+		}
+		b.add("small", 3, chain.Call{Allowance: 1000})
+		b.expect(want...)
+	}
+}
+
 func TestCallsLeaveAnOverdueEpochRoomForWithdrawals(t *testing.T) { // bug 2062
 	c := params.ForAnyGuest(chain.Reference(), params.UsualHardware())
 	b := benchOf(t, c)

@@ -17,6 +17,16 @@ func mostSavedFor(c chain.Constants) uint64 {
 	return c.EpochSteps() / 2
 }
 
+// expiresBeforeItFits reports whether an hourly epoch releases a call's steps too late. Nobody waits for such a call either.
+func (f *filling[T]) expiresBeforeItFits(m *userMove[T]) bool {
+	if m.queue != &f.lane.calls || f.ledger.Constants().Continuous() {
+		return false
+	}
+	c := f.ledger.Constants()
+	open, _ := f.ledger.Epoch(f.ledger.OpenEpoch())
+	return m.entry.Expiry < open.DueAt(c) && f.ledger.UsedSteps()+m.steps > c.ReleasedSteps(max(m.entry.Expiry, f.height)+1-open.OpenedAt)
+}
+
 // commonSteps is how many of the open epoch's steps may go to anything but withdrawals.
 //
 // The rules keep steps for withdrawals only until an epoch is due. A bounded guest's is no longer than the window, and so is overdue
