@@ -11,7 +11,8 @@
 | **Go by the block that the signer saw** | Chosen. Orders name one already, and it fixes the fee that was shown. |
 
 **Fix.** The ledger remembers the block that raised the fee, for a move's lifetime. It refuses as `fee_raised` a move that is not free and names an earlier block, and a sale that was quoted at one.
-Blocks hold no conditions, so this needs no edition. A payment that 3fddd8af had printed before a switch was refused after the upgrade, and without the upgrade it was saved.
+Blocks hold no conditions, so this needs no edition. A payment with a reference that 3fddd8af had printed before a switch was refused after the upgrade, and without the upgrade it was saved.
+What 3fddd8af prints with no reference names no block, and still pays the higher fee. Refusing by the expiry would also refuse fresh moves that name no block, for up to a lifetime after each rise.
 
 **TypeScript and the page.** An order stores the fee under which it was prepared, and keeps its old block once that has risen. `sendOnce`, `send` and `payout` renew nothing under a higher fee, and the page stores no move whose fee has risen since it was shown (`sdk/test/orders.test.js`, `sdk/test/wallet.test.js`; both use stand-ins for the ledger).
 

@@ -32,6 +32,8 @@ type View struct {
 	notBefore uint64    // An earlier epoch is expected to be confirmed in this block.
 	agreement agreement
 	newTerms  uint64 // This epoch began the terms in force, so it closes only once all before it are paid and recorded.
+	// recordAt is 0 unless the open epoch must wait for the next record. It is then the first block that can have that.
+	recordAt uint64
 
 	last      ledger.Epoch // the one before the open one
 	unpaid    ledger.Epoch // the oldest that is closed and not paid, or zero
@@ -56,6 +58,12 @@ func Of(l *ledger.Ledger, seen Observed) View {
 	f.unpaid, f.agreement = oldestUnpaid(l), foreseeAgreement(l, seen.Endorsers)
 	if f.newTerms = l.EnactmentOf(l.OpenEpoch()).Since; f.newTerms == l.OpenEpoch() {
 		f.earlier = new(l.Played())
+	}
+	if most := 2 * f.constants.RecordEpochs; most > 0 && f.last.Number-l.RecordedEpoch() >= most {
+		f.recordAt = f.Open.OpenedAt
+		if recorded, ok := l.Epoch(l.RecordedEpoch()); ok {
+			f.recordAt = recorded.RecordedAt + f.constants.Window + 1
+		}
 	}
 	if l.Game() != nil {
 		f.inPlay, _ = l.Epoch(l.ConfirmedEpoch() + 1)
@@ -207,13 +215,19 @@ func (f View) awaitingFunds(e ledger.Epoch) Outlook {
 // open until the one before it is confirmed, paid and recorded.
 func (f View) awaitingClose(e ledger.Epoch, saved uint64) Outlook {
 	next, promised := f.Head.Height+1, Promise(f.constants)
-	due := max(e.DueAt(f.constants), saved)
+	due := max(e.DueAt(f.constants), saved, f.recordAt)
 	o := Outlook{
 		Stage: api.Stage_STAGE_SAVED, Why: fmt.Sprintf("It waits for epoch %d to close.", e.Number),
 		Expected: max(due, next, f.confirmation()) + 1 + f.constants.Window + 1, Latest: max(due, next) + promised,
 	}
 	if f.agreement.likely {
 		o.Expected -= f.constants.Window
+	}
+	if f.recordAt > 0 {
+		o.Why = fmt.Sprintf("Epoch %d cannot close until an earlier epoch's state is recorded.", e.Number)
+		if next > max(due, f.last.ConfirmedAt)+usualPayoutBlocks {
+			o.Expected = 0
+		}
 	}
 	if f.inPlay.Number == 0 {
 		drains := f.constants.RecordEpochs == 0 || e.Number == f.newTerms
