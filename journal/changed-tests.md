@@ -767,7 +767,15 @@ Someone who did not make them read these changes, and ran only the judge's case 
 
 ## The outside check's last copies, forged pages, cursors and references
 
-Their author wrote these lines. They still need a second reader.
+Their author wrote the table. A second reader found P15, P25, P68 and the providers as strict, and five things weaker, which were then changed on its advice:
+
+- A block may be given up only if every other copy was cut or deleted, and not merely in a file with a flipped bit.
+- An outage may be blamed only for a window after it. The reader proposed `window` blocks, and we allow twice that, since the window counts only some ticks. Nobody else has read that.
+- A rolling restart is no outage.
+- Readers again go on from a bare height, half of the time.
+- The test of a later format also has a release that died before it wrote its options.
+
+The whole check on seed 2027 then failed because the theme `defended` adds seats, which its providers had not approved. It now approves them, as `amended` does.
 
 | test | change |
 |---|---|

@@ -17,7 +17,7 @@ class UntilTest(unittest.TestCase):
 
 
 def fault(name, *who, detail=''): return dict(event='fault', name=name, who=who, detail=detail)
-def damage(node, file='blocks/000000000000.blocks'): return dict(event='damage', file=f'{node}/data/archive/{file}')
+def damage(node, file='blocks/000000000000.blocks'): return dict(event='damage', how='delete', file=f'{node}/data/archive/{file}')
 def copied(height): return dict(event='copied', node='replica1', height=height)
 
 

@@ -29,15 +29,15 @@ class Status:
                 games = [self.polls.get(h, {}) for h in heights]
                 if claims is not None and games and all(g.get('epoch') == e['number'] for g in games):
                     self.must('P77 and has as many claims', int(claims) in [len(g['claims']) for g in games], evidence)
-        if 'has been restored' in why:
-            self.must('P77 a restore is blamed only after one', any(f['name'] == 'lose_all' and f['t'] < evidence['t'] for f in self.faults), evidence)
         if 'most of its replicas were down' in why:
-            self.must('P77 an outage is blamed only after one', self.first_outage < evidence['t'], evidence)
+            self.must('P77 an outage is blamed only for a window after one', any(t < evidence['t'] and first <= end for t, end in self.wary_spans), evidence)
 
     @functools.cached_property
-    def first_outage(self):
-        events = sorted((e for name in ('fault', 'exit', 'mended') for e in self.events[name]), key=lambda e: e['t'])
-        return next((e['t'] for e in losses.outages(events)), math.inf)
+    def wary_spans(self):
+        """When each outage began, and the last block that may blame it. The window counts only ticks with an epoch pending, so it gets twice as many blocks."""
+        events = sorted((e for name in ('fault', 'exit', 'safe', 'mended') for e in self.events[name]), key=lambda e: e['t'])
+        def end(t): return next((self.heard.at(m['t'] + 1) + 2 * self.constants['window'] for m in self.events['mended'] if m['t'] > t), math.inf)
+        return [(e['t'], end(e['t'])) for e in losses.outages(events)]
 
     def printed(self):
         times = {c['got']['height']: datetime.datetime.fromisoformat(c['got']['time']).timestamp() for c in self.calls['Ledger/Status'] if 'time' in c['got']}

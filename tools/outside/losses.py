@@ -14,8 +14,8 @@ def since_last_mended(events):
 def file_of(node, block): return f'{node}/data/archive/blocks/{block - block % FILE_BLOCKS:012}.blocks'
 
 
-def damaged(events, node, block):
-    return any(e['event'] == 'damage' and e['file'] == file_of(node, block) for e in since_last_mended(events))
+def damaged(events, node, block, hows=('flip', 'zero', 'cut', 'delete')):
+    return any(e['event'] == 'damage' and e['how'] in hows and e['file'] == file_of(node, block) for e in since_last_mended(events))
 
 
 def removed(events, node, block):
@@ -31,7 +31,7 @@ def removed(events, node, block):
 def may_give_up(events, floors, node, block):
     """The check has damaged this replica's copy, and every other replica had let go of the block or has lost it to the same faults.
     A replica whose copy was only removed must settle for a gap by itself. The events are those so far, in order."""
-    return damaged(events, node, block) and all(block < floor or damaged(events, n, block) or removed(events, n, block) for n, floor in floors.items())
+    return damaged(events, node, block) and all(n == node or block < floor or damaged(events, n, block, ('cut', 'delete')) or removed(events, n, block) for n, floor in floors.items())
 
 
 def outages(events):
@@ -39,6 +39,6 @@ def outages(events):
     down = set()
     for e in events:
         stopped = e['who'] if e['event'] == 'fault' and e['name'] in RESTARTING else [e['node']] if e['event'] == 'exit' else []
-        before, down = down, set() if e['event'] == 'mended' else down | {n for n in stopped if n.startswith('replica')}
+        before, down = down, set() if e['event'] in ('mended', 'safe') else down | {n for n in stopped if n.startswith('replica')}
         if len(before) < 3 <= len(down):
             yield e

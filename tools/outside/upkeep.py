@@ -52,6 +52,7 @@ class Upkeep:
         payout, began = spawn(self.pay_many), self.record.now()
         for node in self.c.replicas:
             sh(f'bin/kestrel safe-to-stop {node.number} --wait')
+            self.record.event('safe')
             self.hold('restart', node, 0)
         for node in [self.validator] + self.c.executors:
             self.hold('restart', node, 0)
@@ -192,6 +193,8 @@ class Upkeep:
             raise RuntimeError('the council could not name defenders: see logs/amend.log')
         self.record.event('announced', after=before, by=u.ask('Ledger/Status')['height'], fee=fee)
         until(lambda: 0 < u.status.get('amendments', {}).get('since', 0) <= u.status['confirmed_epoch'], 150)
+        for provider in self.c.providers:
+            self.approve_terms(provider)
         def sit(key):
             while not u.deliver(u.order(key, 'stake', '', k['bond'])):
                 pass

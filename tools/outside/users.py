@@ -355,14 +355,15 @@ class Users(Client):
             self.record.event('shown', began=began, id=o and o.id, said=said)
 
     def read_feeds(self, method, nodes, cursors):
-        """Takes each page of each feed from another node. It goes on from either cursor of a page, and past a gap from that of the status."""
+        """Takes each page of each feed from another node. It goes on from either cursor of a page, and past a gap from that of the status or, before any restore, its height."""
         for key, (cursor, failed) in cursors.items():
             node = random.choice(nodes)
             a = self.call(node, method, {'key': key, 'cursor': cursor, 'limit': random.choice([2, 20, 100])})
             if 'error' not in a:
                 cursors[key] = a[random.choice(['cursor', 'resume'])], set()
             elif a['error'] in ('data_loss', 'out_of_range') and len(failed | {node}) == len(nodes):
-                cursors[key] = self.status['cursor'], set()
+                cursor = self.status['cursor']
+                cursors[key] = random.choice([cursor, cursor.split('-')[0]]) if cursor.endswith('-0') else cursor, set()
             elif a['error'] in ('data_loss', 'out_of_range'):
                 failed.add(node)
 

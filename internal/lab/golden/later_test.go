@@ -54,7 +54,8 @@ func TestGoldenStoresInALaterFormatStopTheStartAndAreLeftAlone(t *testing.T) {
 	needs.Time(t)
 	t.Parallel()
 	program := program(t)
-	for _, store := range []string{"log", "archive/index"} {
+	for i, store := range []string{"log", "archive/index", "log", "archive/index"} {
+		diedAtItsStart := i >= 2 // It has raised the marker, and written no options.
 		r := open(t, Releases[len(Releases)-1].Unpack(t), program)
 		data := r.Replicas[0].Data()
 		marker := formatMarker(t, filepath.Join(data, store))
@@ -62,6 +63,10 @@ func TestGoldenStoresInALaterFormatStopTheStartAndAreLeftAlone(t *testing.T) {
 		options, err := filepath.Glob(filepath.Join(data, store, "OPTIONS-*"))
 		must(t, err)
 		for _, file := range options {
+			if diedAtItsStart {
+				must(t, os.Remove(file))
+				continue
+			}
 			text, err := os.ReadFile(file)
 			must(t, err)
 			must(t, os.WriteFile(file, []byte(strings.ReplaceAll(string(text), "format_major_version=24", "format_major_version=99")), 0o644))
