@@ -10,4 +10,6 @@ We did not have guests declare that they take data, since every stored applicati
 **Cost.** Such a guest must be installed again before it gets data. One that an earlier release installed or announced together with higher `rules` was never tried so. The trial is one message, and so no proof.
 Bugs [2210](bug-2210-a-hold-gave-a-guest-data.md) and [2211](bug-2211-an-upgrade-froze-an-application.md) changed which guests are refused.
 
+**Open** where an earlier release's proposal raises `rules` from 0, or has. Only a trial can tell such a guest from one whose users need data, and replicas run no guest. `TestAGuestThatAnEarlierReleaseGaveDataIsTriedFirst` shows it.
+
 **Tests.** `TestAGuestFromBeforeCallsHadDataGetsNone` and `TestAGuestThatTakesDataForACallFailsItsTrial`. The script now exits 0.

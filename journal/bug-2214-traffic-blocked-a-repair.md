@@ -9,6 +9,6 @@ Keeping the place only once a repair is announced would come too late, since a t
 
 **Cost.** In a shortfall, closes stop one epoch sooner.
 
-**Open** on an hourly chain, which has no second place, and in older editions, whose stored blocks must replay. There the repair comes with the first close after the shortfall is covered.
+**Open** on an hourly chain, which has no second place, and in older editions, whose stored blocks must replay. There the repair comes with the first close after the shortfall is covered. `TestAnOlderEditionLeavesACloseForTheRepair` shows the second.
 
 **Test.** `TestTrafficInAShortfallLeavesACloseForTheRepair`. The script exits 0.

@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/guest/guesttest"
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/lab/replicatest"
 	"github.com/kestrel-bridge/kestrel/internal/replica/pool"
@@ -163,5 +164,22 @@ func TestAGuestFromBeforeCallsHadDataGetsNone(t *testing.T) { // bug 2101
 		if got := pool.Screen(h.Ledger, call); got != c.want {
 			t.Errorf("with %s, a call with data is answered %s", name, got.String())
 		}
+	}
+}
+
+func TestAGuestThatAnEarlierReleaseGaveDataIsTriedFirst(t *testing.T) {
+	h, bug := newHeld(t, []byte("a guest that can pass no trial")), known.Bug(t, 2101)
+	if h.announce(nil, func(t *chain.Terms) { t.Constants.Rules = chain.StreamRules }); !h.enacts() {
+		t.Fatal("the edition has not changed")
+	}
+	if pool.Screen(h.Ledger, chain.Entry{Sender: replicatest.Account(2), Expiry: h.Height() + 1, Move: chain.Call{Allowance: 4000, Data: "data"}}) == chain.OK {
+		bug.Errorf("it gets data")
+	}
+}
+
+func TestNoOldEditionStartsAnApplicationOnAnothersScratch(t *testing.T) {
+	h, bug := newHeld(t, []byte("another application")), known.Bug(t, 2216)
+	if h.announce(guesttest.Minting(), func(*chain.Terms) {}); h.enacts() && !h.Terms().Clears() {
+		bug.Errorf("scratch is kept, though the council never said that this is the next version")
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 )
 
 func (w *world) hold(action chain.HoldAction) chain.Entry {
@@ -147,6 +148,12 @@ func TestARepairTakesNothingFromThoseWhoWithdrewInItsNotice(t *testing.T) {
 func TestTrafficInAShortfallLeavesACloseForTheRepair(t *testing.T) {
 	if w := repairedUnderTraffic(t, chain.ClearingRules); w.Amended().InForce.Since != chain.MaxUnpaid+1 || w.OpenEpoch() != chain.MaxUnpaid+1 {
 		t.Errorf("epoch %d is open, and amendments stand at %+v", w.OpenEpoch(), w.Amended())
+	}
+}
+
+func TestAnOlderEditionLeavesACloseForTheRepair(t *testing.T) {
+	if bug := known.Bug(t, 2214); repairedUnderTraffic(t, chain.StreamRules).PendingTerms() != nil {
+		bug.Errorf("the broken guest stays")
 	}
 }
 
