@@ -12,3 +12,5 @@ A follower that hears nothing cannot tell whether the block came before the call
 **Cost.** A first try may be answered `duplicate` if its leader dies. `TestAMoveWhoseAnswerDiedWithTheLeaderIsNotRefused` demanded `ok` there, and now demands `duplicate` with the same height.
 
 **Test.** `TestAFollowerThatLagsCallsASavedOrderADuplicate`, which failed 8 times of 8 before.
+
+The outside check on seed 2027 then broke the checker's rule `refusal_applied`, which took any first answer but `ok` for a refusal. A `duplicate` that names the move's own id and its block is now none. So the checker no longer notices a first try that is needlessly called a duplicate.

@@ -353,6 +353,10 @@ var doctored = []struct {
 		s.play()
 		s.users.Submissions[0].Receipts[0] = chain.Receipt{ID: s.firstID(), Reason: chain.Busy}
 	}},
+	{"a request is applied that was called a duplicate of no block", RefusalApplied, func(s *stage) {
+		s.play()
+		s.users.Submissions[0].Receipts[0] = chain.Receipt{ID: s.firstID(), Reason: chain.Duplicate}
+	}},
 	{"a request is applied, and its second attempt is told that it expired", RefusalApplied, func(s *stage) {
 		s.play()
 		s.users.Submissions[0].Receipts[0] = chain.Receipt{ID: s.firstID(), Reason: chain.Expired}
@@ -516,6 +520,10 @@ func TestRecordsAtTheEdgePass(t *testing.T) {
 			s.block(s.sign(honest, spans(truth.Span).claim()))
 			s.block(s.sign(honest, ours[0]))
 			s.Note.Imposed = []uint64{6, 7, 8, 9}
+		},
+		"a first try that is called a duplicate, with its block": func(s *stage) {
+			s.play()
+			s.users.Submissions[0].Receipts[0].Reason = chain.Duplicate
 		},
 		"a few blocks that are no ticks": func(s *stage) { rivalClaims(s); stall(s, mostIdle, 0) },
 		"no ticks from a starved leader": func(s *stage) { rivalClaims(s); s.Note.Hindered = stall(s, 200, 2*time.Second) },

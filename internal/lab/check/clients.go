@@ -184,7 +184,9 @@ func (f *fate) add(s *opened, move int) {
 	if receipt.Reason == chain.Expired {
 		f.expired = s
 	}
-	if receipt.Reason == chain.OK || s.Attempts != 1 {
+	// A replica that has forwarded a move to two leaders names its block, but cannot say whose copy that holds.
+	forwardedTwice := receipt.Reason == chain.Duplicate && receipt.Saved() && receipt.ID == s.ids[move]
+	if receipt.Reason == chain.OK || forwardedTwice || s.Attempts != 1 {
 		f.open = true
 	} else {
 		f.refusal, f.reason = s, receipt.Reason
