@@ -13,4 +13,4 @@ None goes on past a rise of the fee. `SendOrder` and a printed request still end
 
 **Test.** `TestAWithdrawalThatWaitsForLongerThanItsOrderLastsIsSavedOnce` failed in all three ways before.
 
-**TypeScript and the page.** `send` orders a withdrawal again after a proven expiry. The page does so if it was sending it before the expiry; one that it finds expired on opening is "not made" (`TestTheWalletOrdersAWithdrawalAgainThatWaitsBeyondItsExpiry`).
+**TypeScript and the page.** `send` orders a withdrawal again after a proven expiry. The page does so if it has been in touch with the ledger since before the expiry ([bug 2230](bug-2230-an-offline-page-renewed-a-withdrawal.md)); one that it finds expired on opening is "not made" (`TestTheWalletOrdersAWithdrawalAgainThatWaitsBeyondItsExpiry`).

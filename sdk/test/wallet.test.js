@@ -99,3 +99,17 @@ test('stores no move under a higher fee than was shown (bug 2011)', async () => 
   const outbox = new Outbox({ prepare: async () => new Order({ ...order, moveFee: 1_00n }) }, {}, key.address, [key], () => {});
   await assert.rejects(outbox.start(key.address, { move, terms: { maxTip: 0n, moveFee: 1n }, seen: [] }), /fee has just risen/);
 });
+
+test('drops a renewal once another tab has said that the move was not made (bug 2232)', async () => {
+  const expired = { ...fast, state: 'expired' };
+  const db = database(expired);
+  await new Store(db).note(fast, { order: { ...new Order({ ...order, expiry: 600n }) } });
+  assert.deepEqual(db.entry, expired);
+});
+
+test('says that it keeps trying only a move that it orders again (bug 2234)', () => {
+  const standing = { status: {}, constants: { moveFee: 1n }, rates: { slot: 6n, withdrawalSlot: 6n }, account: { balance: 100_00n } };
+  const said = (kind) => preview({ ...move, kind }, { standing, recipientExists: true, entries: [], maxTip: 0n }).notes.join();
+  assert.match(said('withdraw'), /keeps trying while it is open/);
+  for (const kind of ['pay', 'deposit', 'transfer']) assert.match(said(kind), /until its order expires/);
+});

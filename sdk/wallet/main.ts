@@ -159,6 +159,7 @@ class Wallet {
     const timer = setTimeout(() => this.#setSilent(true), SILENCE_MS);
     try {
       const status = await this.client.ledger.status({});
+      this.#outbox.hear(status);
       if (status.head !== this.#standing?.status.head) this.#standing = await this.#askStanding(status);
     } catch (error) {
       if (error instanceof Restored) return; // The audit corrects the entries.
@@ -182,9 +183,11 @@ class Wallet {
     const { ledger } = this.client;
     const [rates, { account }] = await Promise.all([ledger.rates({}), ledger.account({ by: { case: 'key', value: this.key.address } })]);
     const unmade = this.#entries.filter((e) => e.state === 'sending' || mayRetry(e));
-    const unknown = new Set(unmade.map((e) => e.order.move.to).filter((to) => !this.#recipients.get(to)));
+    const recipients = new Set(unmade.map((e) => e.order.move.to)); // A restore can take an account away, so all are asked after.
     await Promise.all(
-      [...unknown].map(async (to) => this.#recipients.set(to, Boolean((await ledger.account({ by: { case: 'key', value: to } })).account))),
+      [...recipients].map(async (to) =>
+        this.#recipients.set(to, Boolean((await ledger.account({ by: { case: 'key', value: to } })).account)),
+      ),
     );
     return { status, constants: status.constants!, rates, account };
   }

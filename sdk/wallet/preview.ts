@@ -71,7 +71,8 @@ export function preview(move: Payment, known: Known, fast = false): Preview {
     tip > 0n && `Blocks are crowded. If others outbid it, the tip may rise as far as your limit of ${dollars(known.maxTip)}.`,
     tip < going &&
       `Blocks are crowded, and the going tip of ${dollars(going)} is more than your limit or your ledger balance allows. ` +
-        'The move may wait long for its turn. This page keeps trying while it is open.',
+        'The move may wait long for its turn. This page keeps trying ' +
+        (move.kind === 'withdraw' ? 'while it is open and online.' : 'until its order expires, and then says that it was not made.'),
   ];
   return {
     fee,
