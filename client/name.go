@@ -41,6 +41,11 @@ func triesFrom(sender chain.Key, first chain.ReferenceHash) []chain.ReferenceHas
 	return tries
 }
 
+// References lists those that are derived from a name alone. A move under any other is found only through the one that it replaced.
+func References(sender chain.Key, name string) []chain.ReferenceHash {
+	return paymentNamed(sender, name).references()
+}
+
 // Payment is what the ledger remembers under a name.
 type Payment struct {
 	// Move is the one that the name means, or nil if there is none. Kestrel may have rejected it.
@@ -49,6 +54,11 @@ type Payment struct {
 	tries     []chain.ReferenceHash // There are MaxTries of them.
 	spellings []chain.ReferenceHash // A first try may be under one of these too.
 	spent     int                   // The last try that was found is tries[spent-1].
+	namedAt   uint64                // the block of the newest move under one of those references
+}
+
+func (p *Payment) references() []chain.ReferenceHash {
+	return slices.Concat(p.tries[:1], p.spellings, p.tries[1:])
 }
 
 func paymentNamed(sender chain.Key, name string) *Payment {
@@ -70,6 +80,9 @@ func (p *Payment) Next() (chain.ReferenceHash, bool) {
 // take adds a move that was found under one of the payment's references.
 func (p *Payment) take(reference chain.ReferenceHash, m *api.Move) {
 	p.spent = max(p.spent, 1, slices.Index(p.tries, reference)+1)
+	if slices.Contains(p.references(), reference) {
+		p.namedAt = max(p.namedAt, m.Saved.GetHeight())
+	}
 	if p.Move == nil || m.Saved.GetHeight() > p.Move.Saved.GetHeight() {
 		p.Move = m
 	}
@@ -95,7 +108,7 @@ func (c *Client) findPayments(ctx context.Context, sender chain.Key, payments []
 	}
 	var queue []search
 	for _, p := range payments {
-		queue = append(queue, search{p, slices.Concat(p.tries[:1], p.spellings, p.tries[1:])})
+		queue = append(queue, search{p, p.references()})
 	}
 	for ; len(queue) > 0; addresses = nil {
 		request, asked := &api.LookupRequest{Sender: sender.String(), Keys: addresses}, map[chain.ReferenceHash]*Payment{}

@@ -37,6 +37,8 @@ type PayoutResult struct {
 	chain.Receipt
 	// Move is what CheckPayout found under the row's reference, or nil.
 	Move *api.Move
+	// NamedAt is set with Move. The name finds that for as long as the ledger remembers this block, so keep it as the row's Since.
+	NamedAt uint64
 	// Opens is set by CheckPayout if the row would open its recipient's account.
 	Opens bool
 
@@ -102,7 +104,7 @@ func (c *Client) lookUp(ctx context.Context, memory *Memory, sender chain.Key, r
 	unknown, err := c.findPayments(ctx, sender, payments, recipients)
 	for i := 0; i < len(rows) && err == nil; i++ {
 		if m := payments[i].Move; m != nil {
-			results[i].Move = m
+			results[i].Move, results[i].NamedAt = m, payments[i].namedAt
 			results[i].Receipt, err = receiptFor(rows[i].order(sender), m)
 		} else {
 			results[i], err = rows[i].unsaved(ctx, memory, slices.Contains(unknown, recipients[i]))

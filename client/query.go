@@ -172,7 +172,9 @@ func (c *Client) AwaitWithdrawal(ctx context.Context, id chain.MoveID, onStage f
 			return nil, err
 		}
 		w := answer.Withdrawal
-		if w == nil {
+		if w == nil && last != nil {
+			return nil, ErrRestored
+		} else if w == nil {
 			return nil, fmt.Errorf("no block up to %d holds a withdrawal %s", answer.Height, id)
 		}
 		if w.Differs(last) && onStage != nil {

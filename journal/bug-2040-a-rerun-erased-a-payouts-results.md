@@ -10,6 +10,8 @@
 An earlier `paid` is not kept for a forgotten row that a restore undid. In Go, `Refused` is false for such a row, and `Forgotten` is true.
 Leaving the whole file alone in an outage would have left results of rows that had since been changed.
 
+[Bug 2235](bug-2235-a-payout-reported-results-that-were-no-longer-true.md) undid a part of this: a forgotten row is now always `forgotten`.
+
 **What is left.** A run that reaches no replica cannot know of a restore, so it keeps a `paid` that one has undone, until the next run that does.
 
 **Test.** `TestARerunThatLearnsNothingKeepsAPayoutsResults` failed before.

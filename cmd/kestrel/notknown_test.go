@@ -90,8 +90,11 @@ func TestARerunThatLearnsNothingKeepsAPayoutsResults(t *testing.T) { // bug 2040
 
 	term.awaitBlocks(61)
 	forgetful := " --replicas " + term.forgetful(60)
-	term.exits(3, "kestrel payout rows.csv"+forgetful, "older than the ledger's memory")
-	term.exits(0, "cmp first.csv rows.results.csv")
+	for range 2 { // A restore may have lost a forgotten row, so only its result and its why change (bug 2235).
+		term.exits(3, "kestrel payout rows.csv"+forgetful, "older than the ledger's memory")
+		term.exits(0, "cmp <(cut -d, -f1-4,6,7 first.csv) <(cut -d, -f1-4,6,7 rows.results.csv)")
+		term.run("grep -c ',1.00,forgotten,.*an earlier run found it paid' rows.results.csv", "2")
+	}
 	term.exits(3, "kestrel payout rows.csv --out new.csv"+forgetful)
 	term.run("grep -c ,1.00,forgotten, new.csv", "2")
 }

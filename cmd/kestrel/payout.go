@@ -81,15 +81,14 @@ func writeResults(w *wallet.Wallet, results []*wallet.RowResult, out *os.File) e
 		return err
 	}
 	if !info.Mode().IsRegular() { // A pipe or a device has nothing to keep, or to cut.
-		return errors.Join(w.ReportPayout(results, out), out.Close())
+		return errors.Join(w.ReportPayout(results, nil, out), out.Close())
 	}
 	earlier, err := os.ReadFile(out.Name())
 	if err != nil {
 		return err
 	}
-	wallet.KeepResults(results, earlier)
 	var text bytes.Buffer
-	reporting := w.ReportPayout(results, &text)
+	reporting := w.ReportPayout(results, earlier, &text)
 	if _, err := out.Write(text.Bytes()); err != nil {
 		return err
 	}

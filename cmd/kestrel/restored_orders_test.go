@@ -23,12 +23,17 @@ func (term *terminal) forgetful(blocks uint64) string {
 		status, err := ledger.Status(ctx)
 		return &api.LookupResponse{Height: status.GetHeight()}, err
 	})
+	return term.forgetfulWith(blocks, nothing)
+}
+
+// forgetfulWith is forgetful with other answers to Lookup.
+func (term *terminal) forgetfulWith(blocks uint64, lookup http.Handler) string {
 	return term.link("", func(w http.ResponseWriter, r *http.Request, replica http.Handler) {
 		switch r.URL.Path {
 		case api.LedgerStatusProcedure:
 			forgetsAfter(term.t, blocks)(w, r, replica)
 		case api.LedgerLookupProcedure:
-			nothing.ServeHTTP(w, r)
+			lookup.ServeHTTP(w, r)
 		default:
 			replica.ServeHTTP(w, r)
 		}

@@ -44,10 +44,9 @@ type RowResult struct {
 	maxAccountFee uint64
 	opens         bool
 	asked         bool           // The ledger has said whether it has the row.
-	undone        bool           // A restore has undone one of this machine's tries.
 	tried         *client.Try    // the first that this machine knows of, or nil
 	message       *api.MessageID // nil until the row is found saved
-	takenAt       uint64         // the block of the move that has its reference, or 0
+	takenAt       uint64         // the block through which its name finds a move, or 0
 }
 
 // Payout withdraws to each row once. It sends nothing unless the ledger would take every row. The results are whole even after an error.
@@ -59,19 +58,31 @@ func (w *Wallet) Payout(ctx context.Context, rows []sheet.Row, untilFinal bool) 
 			all[i].maxAccountFee = *w.MaxAccountFee
 		}
 	}
+	err := w.payRows(ctx, all, untilFinal)
+	if errors.Is(err, client.ErrRestored) { // Nothing that the ledger has said of a row can be relied on.
+		for _, r := range having(all, rowSaved, rowPaid, rowRejected, rowUnknown) {
+			r.take(client.PayoutResult{}, rowUnknown)
+		}
+	}
+	return all, err
+}
+
+const runAgain = "Run the command again, here or anywhere. It pays no row twice"
+
+func (w *Wallet) payRows(ctx context.Context, all []*RowResult, untilFinal bool) error {
 	if err := w.preparePayout(ctx, all); err != nil {
-		return all, sentNothing(err)
+		return sentNothing(err)
 	}
 	if err := w.sendRows(ctx, having(all, rowUnsent)); err != nil {
-		return all, fmt.Errorf("%w\nRun the command again, here or anywhere. It pays no row twice", err)
+		return fmt.Errorf("%w\n%s", err, runAgain)
 	}
 	var doubts error
 	if !untilFinal {
 		doubts = w.judgeRows(ctx, having(all, rowSaved))
 	} else if err := w.awaitRows(ctx, having(all, rowSaved)); err != nil {
-		return all, fmt.Errorf("waiting for the payouts: %w", err)
+		return fmt.Errorf("waiting for the payouts: %w\n%s", err, runAgain)
 	}
-	return all, cmp.Or(problemsOf(all), doubts)
+	return cmp.Or(problemsOf(all), doubts)
 }
 
 const verdictsAtOnce = 16
@@ -135,7 +146,9 @@ func (w *Wallet) preparePayout(ctx context.Context, all []*RowResult) error {
 	}
 	// The balances are read before the rows. Otherwise what another machine pays meanwhile would look like an overdraft.
 	account, err := w.account(ctx, w.Key())
-	if err != nil {
+	if err != nil && account != nil { // The key has no account, so any earlier results are not of this key and chain.
+		return errors.Join(err, w.lookUpRows(ctx, all, rowUnsent))
+	} else if err != nil {
 		return err
 	}
 	var inKestrel *api.UnconfirmedBalance
@@ -206,7 +219,7 @@ func (w *Wallet) lookUpRows(ctx context.Context, rows []*RowResult, absent strin
 			return fmt.Errorf("asking which rows have been paid: %w", err)
 		}
 		for i, r := range some {
-			r.takenAt, r.opens = found[i].Move.GetSaved().GetHeight(), found[i].Opens
+			r.takenAt, r.opens = found[i].NamedAt, found[i].Opens
 			r.take(found[i], absent)
 		}
 	}

@@ -92,7 +92,7 @@ func (w *Wallet) dateRows(ctx context.Context, status *api.StatusResponse, rows 
 		if r.tried == nil || a.since < r.tried.Since {
 			r.tried = &client.Try{Since: a.since, Cursor: status.Cursor}
 		}
-		if r.undone = r.undone || a.undone; a.forgotten && r.takenAt == 0 {
+		if a.forgotten && r.takenAt == 0 {
 			r.Result, r.Why = rowForgotten, whyForgotten(a.since)
 		}
 		return err
@@ -113,7 +113,7 @@ func (w *Wallet) dateRows(ctx context.Context, status *api.StatusResponse, rows 
 			return errUnusable(err)
 		}
 		for _, k := range orders {
-			if k.Reference.IsZero() {
+			if !slices.Contains(client.References(w.Key(), r.Reference), k.Reference) {
 				r.orderedEarlier(k.ID().String())
 			} else if err := tried(r, k.Try(status.Constants)); err != nil {
 				return err
@@ -128,7 +128,7 @@ func (w *Wallet) dateRows(ctx context.Context, status *api.StatusResponse, rows 
 	})
 }
 
-// orderedEarlier is for a row whose order has no reference, so that the ledger cannot find it by its name.
+// orderedEarlier is for a row whose order has none of its name's references, so that the ledger cannot find it by its name.
 func (r *RowResult) orderedEarlier(id string) {
 	r.Result, r.Why = rowForgotten, fmt.Sprintf("an earlier release ordered it, as %s; finish that with its own command, and delete the row", id)
 }

@@ -37,12 +37,14 @@ func (r *RowResult) write(file io.Writer) error {
 }
 
 // ReportPayout writes every row's result to a CSV file. It prints them too if JSON is wanted, and otherwise their totals.
-func (w *Wallet) ReportPayout(all []*RowResult, file io.Writer) error {
+// The file keeps what only an earlier one knew. What is printed is this run's word alone.
+func (w *Wallet) ReportPayout(all []*RowResult, earlierFile []byte, file io.Writer) error {
+	earlier := readResults(earlierFile)
 	err := sheet.Write(file, "row", "reference", "to", "amount", "result", "id", "height", "why", "tag")
 	var printing error
 	for _, r := range all {
 		if err == nil {
-			err = r.write(file)
+			err = r.keeping(earlier).write(file)
 		}
 		if printing == nil {
 			printing = w.report(r, "")
@@ -56,24 +58,32 @@ func (w *Wallet) ReportPayout(all []*RowResult, file io.Writer) error {
 	return errors.Join(err, printing)
 }
 
-// KeepResults gives each row of which a run has learnt nothing what an earlier file of results says of the same payment,
-// if that was saved. A run learns nothing if it could not ask, or if the ledger has forgotten blocks that no restore has undone.
-func KeepResults(all []*RowResult, earlierFile []byte) {
-	earlier := readResults(earlierFile)
-	for _, r := range all {
-		if r.asked && (r.Result != rowForgotten || r.undone) {
+// keeping adds what an earlier file of results says of the same payment, if that was saved and this run has learnt nothing of it.
+//
+// If the run could not ask, the line stays as it was. A forgotten row may since have been lost by a restore, or
+// paid after a rejection. So it keeps its id and its height, and the earlier result is only mentioned.
+func (r *RowResult) keeping(earlier map[[4]string][]string) *RowResult {
+	if r.asked && r.Result != rowForgotten {
+		return r
+	}
+	// Writing may mark a cell as text, so the row is compared as it would be written.
+	var line bytes.Buffer
+	_ = r.write(&line) // A buffer takes it.
+	kept := *r
+	for payment := range readResults(line.Bytes()) {
+		cells := earlier[payment]
+		if cells == nil || cells[columnID] == "" {
 			continue
 		}
-		// Writing may mark a cell as text, so the row is compared as it would be written.
-		var line bytes.Buffer
-		_ = r.write(&line) // A buffer takes it.
-		for payment := range readResults(line.Bytes()) {
-			if cells := earlier[payment]; cells != nil && cells[columnID] != "" {
-				r.Result, r.ID, r.Why = cells[columnResult], cells[columnID], cells[columnWhy]
-				r.Height, _ = strconv.ParseUint(cells[columnHeight], 10, 64) // It is left out if it cannot be read.
-			}
+		kept.ID = cells[columnID]
+		kept.Height, _ = strconv.ParseUint(cells[columnHeight], 10, 64) // It is left out if it cannot be read.
+		if r.asked && cells[columnResult] != rowForgotten {
+			kept.Why += " (an earlier run found it " + cells[columnResult] + ", which can no longer be checked)"
+		} else {
+			kept.Result, kept.Why = cells[columnResult], cells[columnWhy]
 		}
 	}
+	return &kept
 }
 
 // readResults lists the whole lines of a file of results, by the cells that say which payment each is.
