@@ -1682,7 +1682,9 @@ type Disk struct {
 	// Whether it answers users' moves "unavailable", because the replicas' disks are nearly full.
 	Refusing bool `protobuf:"varint,8,opt,name=refusing,proto3" json:"refusing,omitempty"`
 	// Whether its own disk is into the room that is kept for games and free withdrawals.
-	NearlyFull    bool `protobuf:"varint,9,opt,name=nearly_full,json=nearlyFull,proto3" json:"nearly_full,omitempty"`
+	NearlyFull bool `protobuf:"varint,9,opt,name=nearly_full,json=nearlyFull,proto3" json:"nearly_full,omitempty"`
+	// Whether it has room only for games.
+	Full          bool `protobuf:"varint,10,opt,name=full,proto3" json:"full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1776,6 +1778,13 @@ func (x *Disk) GetRefusing() bool {
 func (x *Disk) GetNearlyFull() bool {
 	if x != nil {
 		return x.NearlyFull
+	}
+	return false
+}
+
+func (x *Disk) GetFull() bool {
+	if x != nil {
+		return x.Full
 	}
 	return false
 }
@@ -5437,7 +5446,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\rR\n" +
 	"generation\x12\x10\n" +
-	"\x03key\x18\x03 \x01(\tR\x03key\"\x9b\x02\n" +
+	"\x03key\x18\x03 \x01(\tR\x03key\"\xaf\x02\n" +
 	"\x04Disk\x12\x12\n" +
 	"\x04lost\x18\x01 \x01(\bR\x04lost\x12%\n" +
 	"\x0eblocks_lacking\x18\x02 \x01(\x04R\rblocksLacking\x12%\n" +
@@ -5448,7 +5457,9 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04gaps\x18\a \x03(\v2\x0f.kestrel.v1.GapR\x04gaps\x12\x1a\n" +
 	"\brefusing\x18\b \x01(\bR\brefusing\x12\x1f\n" +
 	"\vnearly_full\x18\t \x01(\bR\n" +
-	"nearlyFull\"/\n" +
+	"nearlyFull\x12\x12\n" +
+	"\x04full\x18\n" +
+	" \x01(\bR\x04full\"/\n" +
 	"\x03Gap\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\"B\n" +

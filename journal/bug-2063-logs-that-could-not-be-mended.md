@@ -11,3 +11,5 @@
 **Cost.** If both witnesses are damaged, the replica still stops. A release that raises the format must delete the old options first, as this one does at each start. The golden test of a later format now changes both.
 
 **Test.** `TestALogWithADamagedMarkerIsSetAsideEvenOnADiskOfItsOwn`.
+
+The tester of this fix found two more of its kind, with `own-disk-again.sh`. An index that is a mount point is now emptied, and a log that is a link stays one (`TestADamagedLogThatIsALinkStaysOnItsDisk`). A damaged index that is a link is still built again beside the blocks.

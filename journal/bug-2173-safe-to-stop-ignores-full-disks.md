@@ -6,7 +6,7 @@
 
 **Cause.** A replica's answer said only whether the majority was refusing. As in [bug 2054](bug-2054-safe-to-stop-ignores-ticks.md), a fact about the whole ledger cannot say what happens when one replica goes.
 
-**Fix.** Each replica says whether its own disk is nearly full. It is then unsound, unless the one to be stopped is so too.
+**Fix.** Each replica says whether its own disk is nearly full. It is then unsound, unless the one to be stopped is as full. The first fix knew only one level, and its tester ended the free withdrawals by stopping a short replica beside two full ones.
 
 **Cost.** With one full disk, other stops need `--despite`.
 

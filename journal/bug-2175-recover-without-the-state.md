@@ -11,3 +11,5 @@
 **Cost.** It waits up to a quarter of its timeout for replicas that are still reading their states. Missing blocks are not checked for. In the tester's one run those made `recover` time out, with advice that did not fit.
 
 **Test.** `TestARecoveryNeedsTheRecordedState`.
+
+**Open for blocks.** The tester of this fix restored a copy without its blocks (`restore-lacks-blocks.sh`). `recover` signed, and the ledger did not go on, even with the whole backup on another replica. `TestARecoveryNeedsTheBlocksSinceTheRecordedState` shows it. No fix was tried.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/internal/lab/cluster"
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
@@ -153,4 +154,20 @@ func TestARecoveryNeedsTheRecordedState(t *testing.T) { // bug 2175
 	const accept = "kestrel recover --yes --authority-key authority.key"
 	term.fail(accept, "nothing was signed", "the recorded state")
 	term.run(accept+" --without-state", "The ledger goes on")
+}
+
+func TestARecoveryNeedsTheBlocksSinceTheRecordedState(t *testing.T) {
+	term, bug := startChain(t), known.Bug(t, 2175)
+	first := term.chain.Replicas[0]
+	term.run(fmt.Sprintf(`until (( $(kestrel status --json | jq -r .recorded_epoch) > 0 )) && ls %q/archive/snapshot-?; do kestrel deposit 1 --anew; done`, first.Data()))
+	for _, d := range term.chain.Daemons() {
+		d.Kill()
+	}
+	for _, r := range term.chain.Replicas {
+		term.run(fmt.Sprintf("cd %q; rm -r log archive/index archive/blocks/*", r.Data()))
+		must(t, r.Start())
+	}
+	if said := term.run("kestrel recover --yes --authority-key authority.key --timeout 20s 2>&1 || true"); !strings.Contains(said, "nothing was signed") {
+		bug.Errorf("it says: %s", said)
+	}
 }

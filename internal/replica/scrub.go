@@ -50,7 +50,7 @@ func (r *Replica) disk() *api.Disk {
 	return &api.Disk{
 		Lost: status.Lost || health.Lacking > 0 || !r.supply.Store().Whole(), BlocksLacking: health.Lacking, BlocksFetched: health.Fetched,
 		DamageFound: status.Damage + health.Damage + r.supply.Store().Damaged(), Scrubs: health.Scrubs, Floor: r.applied.Archive.Floor(),
-		Gaps: gaps, Refusing: r.room.Refusing(), NearlyFull: r.room.NearlyFull(),
+		Gaps: gaps, Refusing: r.room.Refusing(), NearlyFull: r.room.NearlyFull(), Full: r.room.OwnDiskFull(),
 	}
 }
 

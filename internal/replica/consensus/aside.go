@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"slices"
 	"strings"
 	"syscall"
@@ -19,14 +20,16 @@ func (s *store) files() ([]string, error) {
 	return slices.DeleteFunc(names, func(name string) bool { return name == "lost+found" || strings.HasPrefix(name, asidePrefix) }), err
 }
 
-// moveAside renames the log's directory. A mount point cannot be renamed, so its files go into a directory within it.
+// moveAside renames the log's directory. A mount point or a link must stay, so its files go into a directory within it.
 func (s *store) moveAside() (aside string, _ error) {
-	aside = s.unusedName(s.dir + "." + asidePrefix)
-	switch err := s.fs.Rename(s.dir, aside); {
-	case errors.Is(err, fs.ErrNotExist):
-		return aside, nil
-	case !errors.Is(err, syscall.EBUSY):
-		return aside, err
+	if _, notLink := os.Readlink(s.dir); notLink != nil {
+		aside = s.unusedName(s.dir + "." + asidePrefix)
+		switch err := s.fs.Rename(s.dir, aside); {
+		case errors.Is(err, fs.ErrNotExist):
+			return aside, nil
+		case !errors.Is(err, syscall.EBUSY):
+			return aside, err
+		}
 	}
 	aside = s.unusedName(s.fs.PathJoin(s.dir, asidePrefix))
 	if err := storage.MakeDir(s.fs, aside); err != nil {

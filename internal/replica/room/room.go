@@ -147,6 +147,9 @@ func (g *Guard) RefusingWithdrawals() bool { return state(g.ledger.Load()) >= fu
 // NearlyFull reports whether this replica's own disk is into its reserve.
 func (g *Guard) NearlyFull() bool { return g.ownState() > roomy }
 
+// OwnDiskFull reports whether this replica's own disk has room only for games.
+func (g *Guard) OwnDiskFull() bool { return g.ownState() == full }
+
 // ofMajority is the worst state among the best majority of some replicas, or among those that run, if they are fewer.
 func ofMajority(states map[int]state, replicas int) state {
 	running := slices.DeleteFunc(slices.Sorted(maps.Values(states)), func(s state) bool { return s == silent })

@@ -92,3 +92,16 @@ func TestASeatDoesNotOutlastTheReturnOfItsStake(t *testing.T) {
 		bug.Errorf("the owner has its money, and its seat")
 	}
 }
+
+func TestAgreementsResumeAfterAnOutageThoughNoBlockIsATick(t *testing.T) {
+	w, bug, truth := newWorld(t, newest()), known.Bug(t, 2204), anyStory('t')
+	w.noTicks = true
+	w.last(chain.OK, chain.Entry{Move: chain.Roll{Height: 1, Restored: true}})
+	w.closeOne()
+	for range 4 * w.Constants().Window {
+		w.try()
+	}
+	if _, reasons := w.try(w.entry(honest, truth.claim(1)), w.agree(truth, honestSeat, liarSeat)); reasons[1] == chain.Early {
+		bug.Errorf("an agreement is still early after four windows of blocks")
+	}
+}

@@ -212,7 +212,7 @@ func conditionOf(number uint64, a, stopped *api.ReplicaResponse, newest uint64) 
 		c.Why = fmt.Sprintf("has not stored block %d", newest+1)
 	case a.CannotTick != "" && stopped.GetCannotTick() == "":
 		c.Why = "can count towards no tick: " + a.CannotTick
-	case a.Disk.GetNearlyFull() && !stopped.GetDisk().GetNearlyFull():
+	case a.Disk.GetNearlyFull() && !stopped.GetDisk().GetNearlyFull(), a.Disk.GetFull() && !stopped.GetDisk().GetFull():
 		c.Why = "has a nearly full disk"
 	default:
 		c.Sound, c.Why = true, "is sound"

@@ -37,6 +37,10 @@ func TestWhenAReplicaIsSafeToStop(t *testing.T) {
 		{"one can make no tick", nil, func(a answers) answers { a[2].CannotTick = "no beacon answers"; return a }, false, "no beacon answers"},
 		{"nor can it", nil, func(a answers) answers { a[0].CannotTick, a[2].CannotTick = "no beacon", "no beacon"; return a }, true, "4 others"},
 		{"two are nearly full", nil, func(a answers) answers { a[3].Disk.NearlyFull, a[4].Disk.NearlyFull = true, true; return a }, false, "nearly full"},
+		{"one is fuller than it", nil, func(a answers) answers {
+			a[0].Disk.NearlyFull, a[4].Disk = true, &api.Disk{NearlyFull: true, Full: true}
+			return a
+		}, false, "nearly full"},
 		{"so is it", nil, func(a answers) answers { a[0].Disk.NearlyFull, a[4].Disk.NearlyFull = true, true; return a }, true, "4 others"},
 		{"validators reach only it", nil, func(a answers) answers { unseat(a[1:]); return a }, false, "no validator is connected"},
 		{"they reach another too", nil, func(a answers) answers { unseat(a[2:]); return a }, true, "4 others"},
