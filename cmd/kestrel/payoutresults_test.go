@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"errors"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync"
@@ -81,4 +83,24 @@ func TestACommandThatWaitsThroughARestoreDoesNotCallItsLostMoveSaved(t *testing.
 		t.Errorf("withdraw says:\n%s", said)
 	}
 	term.run("cat rows.results.csv", ",1.00,unknown,,")
+}
+
+func TestAPayoutStopsAskingAWatcherThatDies(t *testing.T) { // bug 2238
+	term := startChainWith(t, withLongEpochs)
+	term.payroll(40)
+	var mu sync.Mutex
+	asked := map[string]bool{}
+	dying := httptest.NewServer(connect.NewUnaryHandlerSimple(api.WatcherVerdictProcedure, func(_ context.Context, m *api.MessageID) (*api.VerdictResponse, error) {
+		mu.Lock()
+		defer mu.Unlock()
+		if asked[m.String()] = true; len(asked) > 1 {
+			return nil, connect.NewError(connect.CodeUnavailable, errors.New("it is stopping"))
+		}
+		return &api.VerdictResponse{Accepted: true}, nil
+	}))
+	term.exits(0, "kestrel payout rows.csv --watchers $KESTREL_WATCHERS,"+dying.URL)
+	dying.Close()
+	if len(asked) > 1+16 { // That is the row which it answered, and those that are asked about at once.
+		t.Errorf("it was asked about %d rows", len(asked))
+	}
 }

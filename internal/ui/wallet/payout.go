@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -99,9 +100,9 @@ func (w *Wallet) judgeRows(ctx context.Context, rows []*RowResult) error {
 	if rows = having(rows, rowSaved); len(rows) == 0 {
 		return nil
 	}
-	// Only the watchers that have reached the last row are asked for the others, so one that is down is waited for once.
-	v, answering := w.askVerdict(ctx, lastSaved(rows).message), *w
-	if answering.Watchers = v.heard; v.unheard {
+	// Only the watchers that have reached the last row are asked for the others.
+	watchers := &watcherPoll{wallet: *w}
+	if v := watchers.ask(ctx, lastSaved(rows).message); v.unheard {
 		return fmt.Errorf("row %d is saved, but %w", lastSaved(rows).Row, v.err())
 	}
 	var asking errgroup.Group
@@ -110,7 +111,7 @@ func (w *Wallet) judgeRows(ctx context.Context, rows []*RowResult) error {
 	defer giveUp()
 	for _, r := range rows {
 		asking.Go(func() error {
-			v := answering.askVerdict(ctx, r.message)
+			v := watchers.ask(ctx, r.message)
 			if v.unheard {
 				giveUp()
 				return fmt.Errorf("row %d is saved, but %w", r.Row, v.err())
@@ -121,6 +122,25 @@ func (w *Wallet) judgeRows(ctx context.Context, rows []*RowResult) error {
 		})
 	}
 	return asking.Wait()
+}
+
+// watcherPoll asks for many verdicts. It drops a watcher that fails to give one, so that each is waited for once.
+type watcherPoll struct {
+	mu     sync.Mutex
+	wallet Wallet // Its watchers are those that are left.
+}
+
+func (p *watcherPoll) ask(ctx context.Context, message *api.MessageID) verdict {
+	p.mu.Lock()
+	w := p.wallet
+	p.mu.Unlock()
+	v := w.askVerdict(ctx, message)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !v.unheard && len(v.heard) < len(p.wallet.Watchers) {
+		p.wallet.Watchers = v.heard
+	}
+	return v
 }
 
 func lastSaved(rows []*RowResult) *RowResult {
