@@ -23,6 +23,6 @@ Likewise, an unquoted comma in a text column before the amount, in a row that al
 The tester pointed out that the command need not tell: it could leave every unended row unsent until a flag confirms it. That would stop every script that is fed by Google Sheets, so we did not. It remains the only way to close this.
 
 **Cost.** With commas as separators, whole dollars before any short number, such as a tag or a count of hours (`25,50`), have two readings, and are refused until the amount has cents.
-`TestATagColumnIsNeverPassedOver` had the row `1,007`, and now has `1.00,007`.
+`TestATagColumnIsNeverPassedOver` had the row `1,007`, and now has `1.00,007`. `TestAPayoutSendsItsRowsTags` changed likewise.
 
 **Tests.** `TestARowWithTwoReadingsIsNamed` and `TestARowWithOneReadingIsPaid`. `TestNoDamagedRowIsReadAsAnotherPayment` unquotes, widens and comments out rows, and cuts the last at every byte.

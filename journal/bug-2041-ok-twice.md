@@ -13,4 +13,4 @@ A follower that hears nothing cannot tell whether the block came before the call
 
 **Test.** `TestAFollowerThatLagsCallsASavedOrderADuplicate`, which failed 8 times of 8 before.
 
-The outside check on seed 2027 then broke the checker's rule `refusal_applied`, which took any first answer but `ok` for a refusal. A `duplicate` that names the move's own id and its block is now none. So the checker no longer notices a first try that is needlessly called a duplicate.
+The outside check on seed 2027 then broke the checker's rule `refusal_applied`, which took any first answer but `ok` for a refusal. A `duplicate` that names the move's own id and its block is now none. Its second reader found that a first try could then be called a duplicate for no reason. The checker has no terms to go by, so the outside check has a new rule for that.

@@ -1,6 +1,6 @@
 # Bug 2162: a founding was taken for an outage
 
-**Found by** the outside check, once. The fix of bug 2013 made it, and no release had it.
+**Found by** the outside check, twice. The second time it spoilt the continuous control of seed 2027. The fix of bug 2013 made it, and no release had it.
 
 **How it showed.** A new chain confirmed nothing early for a window, and blamed an outage.
 

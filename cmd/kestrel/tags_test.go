@@ -73,7 +73,7 @@ func TestMoneyReachesNewAccountsAndLeavesThemWithNothingOnTheLedger(t *testing.T
 func TestAPayoutSendsItsRowsTags(t *testing.T) { // bug 1122
 	term := startChainWith(t, withNewRules)
 	ann := term.run("kestrel key new ann.key")
-	payout := `printf 'reference,to,amount,tag\nr,` + ann + `,3,%s\n' $tag >rows.csv; kestrel payout rows.csv --max-account-fee 1`
+	payout := `printf 'reference,to,amount,tag\nr,` + ann + `,3.00,%s\n' $tag >rows.csv; kestrel payout rows.csv --max-account-fee 1`
 	term.run("tag=007; " + payout)
 	term.run("kestrel status --reference r", `with the tag "007"`)
 	term.fail("tag=7; "+payout, "it has been changed")

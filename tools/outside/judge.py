@@ -388,6 +388,12 @@ class Judge(Status, Upkeep):
         self.must('P3 P25 P61 in the end every order is decided, and every withdrawal settled', self.events['drained'][0]['ok'])
         gaps = list(zip(self.heard.keys, self.heard.keys[1:]))
         term = rising((c['t'], c['got']['term']) for c in self.calls['Ledger/Replica'])
+        for o in self.orders.values():
+            first, *later = sorted(o['copies'], key=lambda c: c['began']) or [{}]
+            r = first.get('receipt', {})
+            if r.get('height') and r['id'] == o['id'] and all(c['began'] > first['t'] for c in later):
+                troubled = self.faults_on('replica', first['began'] - 5, first['t']) or term.at(first['t'] + 1) > term.at(first['began'] - 1)
+                self.must('P17 a first try is a duplicate only if a replica was at fault or the lead changed', r['reason'] == 'ok' or troubled, first)
         leaderless = [(a, b) for a, b in gaps if b - a > 0.8 and (term.at(b + 1) > term.at(a) or len({n for f in self.faults_on('replica', a, b) for n in f['who']}) > 2)]
         for e in self.epochs.values():
             if e['paid']:
