@@ -1,0 +1,14 @@
+# Bug 2239 (open): a young file of `3fddd8af` is called older than the ledger's memory
+
+**Found by** the tester of the commands' fixes. The fix of bug 2030 made it.
+
+**How it shows.** On a chain whose restore is older than its retention, an unsaved order of `3fddd8af` that is seconds old ends with exit 3 (`old-files-on-a-restored-chain.sh`). Nothing is paid twice, and `3fddd8af` can finish it.
+By our reading, that release's payout logs and stored TypeScript orders meet the same doubt.
+
+**Cause.** Such a file has a height and no cursor. That ledger doubts every bare height, so the try is counted from block 0.
+
+**What failed.** We had the client compare the hash of the block that the order saw with the ledger's. Its test passed, and the script still failed: the command adds that hash when it signs, and does not store it. We took the change out.
+
+**What we rejected.** Trusting the height brings back bug 2030. The file may be of a lost history that had grown that high, and its payment may since have been made and forgotten. Paying twice is worse than stopping. A file's time proves nothing, since a copy gets a new one.
+
+**Test.** `TestAYoungTryWithNoCursorCanBeFinishedLongAfterARestore` is marked as expected to fail.
