@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 )
 
@@ -21,6 +23,9 @@ const (
 	// knownFile is a copy of the last alarm, which stays. The audit would otherwise raise that again once it was cleared.
 	knownFile = "last-false-claim"
 )
+
+// alarmPlace is the second line of knownFile. It has a height and a hash.
+const alarmPlace = "raised at block %d %s"
 
 func (p *provider) dataFile(name string) string {
 	return filepath.Join(filepath.Dir(p.alarmPath), name)
@@ -40,30 +45,52 @@ func (p *provider) readAlarms() error {
 	return err
 }
 
-func (p *provider) noteAlarm() {
+// noteAlarm takes a block by which the lie had been confirmed.
+func (p *provider) noteAlarm(height uint64, hash chain.Hash) {
 	p.log.Error("ALARM: it buys nothing more, and answers for no state", "error", p.alarm)
 	if err := storage.Write(p.env.Disk(), p.alarmPath, []byte(p.alarm.Error()+"\n")); err != nil {
 		p.log.Error("cannot note the alarm, so a restart may clear it", "error", err)
 		return
 	}
-	if err := storage.Write(p.env.Disk(), p.dataFile(knownFile), []byte(p.alarm.Error())); err != nil {
+	if err := storage.Write(p.env.Disk(), p.dataFile(knownFile), fmt.Appendf(nil, "%v\n"+alarmPlace, p.alarm, height, hash)); err != nil {
 		p.log.Warn("cannot keep a copy of the alarm, so it may come back once it is cleared", "error", err)
 	}
 }
 
-// knowsOf reports whether an operator has cleared this very alarm.
-func (p *provider) knowsOf(alarm error) bool {
-	// A disk that hangs must not keep the alarm back.
-	read := make(chan bool, 1)
+// knowsOf reports whether an operator has cleared this very alarm. After a restore the same lie can win anew, so the
+// ledger must not have lost the block at which the alarm was raised. If the ledger does not answer, the alarm stands.
+func (p *provider) knowsOf(ctx context.Context, ledger *client.Client, alarm error) bool {
+	text, place, _ := strings.Cut(p.lastAlarm(), "\n")
+	if text != alarm.Error() {
+		return false
+	}
+	var height uint64
+	var hash string
+	if _, err := fmt.Sscanf(place, alarmPlace, &height, &hash); err != nil {
+		return true // An earlier release named no block.
+	}
+	ctx, cancel := context.WithTimeout(ctx, feedPatience)
+	defer cancel()
+	for b, err := range ledger.Follow(ctx, height, client.GameOnly()) {
+		return errors.Is(err, client.ErrPruned) || err == nil && b.Hash().String() == hash
+	}
+	return false
+}
+
+// lastAlarm returns what knownFile holds, or nothing. A disk that hangs must not keep an alarm back.
+func (p *provider) lastAlarm() string {
+	read := make(chan string, 1)
 	go func() {
-		text, err := storage.Read(p.env.Disk(), p.dataFile(knownFile))
-		read <- err == nil && string(text) == alarm.Error()
+		defer close(read)
+		if text, err := storage.Read(p.env.Disk(), p.dataFile(knownFile)); err == nil {
+			read <- string(text)
+		}
 	}()
 	select {
-	case known := <-read:
-		return known
+	case text := <-read:
+		return text
 	case <-time.After(readPatience):
-		return false
+		return ""
 	}
 }
 

@@ -16,7 +16,8 @@ import (
 // was away: it has no verdicts for those epochs, and would not know if a lie had won one. The auditor closes the gap, beside the session.
 //
 // It has one cursor, which only execution advances: its own, or that of a session whose start it has reached. It gives that
-// up for the session's state only when no epoch can ever be executed from it, and then says which epoch it took on trust.
+// up for the session's state only when no epoch can ever be executed from it, or its keeper stays away and the operator
+// vouches for that state. It then says which epoch it took on trust.
 
 // phase is what the auditor is doing.
 type phase int
@@ -171,17 +172,35 @@ func (a *auditor) step(ctx context.Context, v view) {
 	case err == nil && reached:
 		a.join(v, a.trusted)
 	case err == nil:
-	case errors.Is(err, errFalseConfirmed) && !a.knowsOf(err):
+	case errors.Is(err, errFalseConfirmed) && !a.knowsOf(ctx, a.ledger, err):
 		a.phase, a.alarm = alarmed, err
+	case errors.Is(err, audit.ErrOtherStart) && a.passedStartOf(v):
+		a.join(v, min(a.trusted, v.from))
 	case errors.Is(err, audit.ErrOtherStart) && a.cursor.Epoch > 0:
 		a.log.Warn("the last state that it checked is not the ledger's, as after a restore", "epoch", a.cursor.Epoch)
 		a.progress = progress{phase: replaying, mayWrite: a.mayWrite}
-	case unreachable(err), errors.Is(err, audit.ErrOtherStart):
+	case unreachable(err), errors.Is(err, audit.ErrOtherStart), errors.Is(err, errKeeperAway) && a.maySkipTo(v):
 		a.log.Warn("cannot check all that it missed, so it takes a state on the ledger's word", "after", a.cursor.Epoch, "up_to", v.from, "error", err)
 		a.join(v, v.from)
 	default:
 		a.pause(ctx, began, err)
 	}
+}
+
+// passedStartOf reports whether the cursor came by way of the state from which a view's session began, as it has after most restores.
+func (a *auditor) passedStartOf(v view) bool {
+	if a.progress.session == nil || v.from > a.cursor.Epoch {
+		return false
+	}
+	own, passed := a.progress.session.roots.Get(v.from)
+	start, known := v.ends.roots.Get(v.from)
+	return passed && known && own == start
+}
+
+// maySkipTo reports whether it has waited long enough for epochs that its operator vouches for. The cursor
+// must then move on, or a restart would forget that the later ones have been executed.
+func (a *auditor) maySkipTo(v view) bool {
+	return a.cursor.Epoch < v.from && v.from <= a.trustedUpTo && a.waited > a.keeperPatience()
 }
 
 // compare returns audit.ErrOtherStart unless the cursor is at an end that a view's session has passed through.

@@ -154,7 +154,7 @@ func (e *executor) recordedStatus(m chain.Message) uint32 {
 
 // judgeOther returns the verdict on a message that is no deposit, and notes if its sender has paid for nothing.
 func (e *epoch) judgeOther(number uint32, m chain.Message, status uint32, deltas map[chain.Account]delta, stopped bool) byte {
-	belied := status == abi.Accepted && m.Kind == abi.Transfer && m.From != m.To && m.Amount > 0 && deltas[m.To].gain == 0
+	belied := status == abi.Accepted && m.Kind == abi.Transfer && m.From != m.To && m.Amount > 0 && deltas[m.To].gain == 0 && !spentOnFees(m, deltas)
 	if belied {
 		status = abi.Invalid
 	}
@@ -177,6 +177,15 @@ func (e *epoch) judgeOther(number uint32, m chain.Message, status uint32, deltas
 		return stoppedFirst
 	}
 	return byte(status)
+}
+
+// spentOnFees reports whether a transfer's sender paid its amount, and other accounts gained all that was paid.
+func spentOnFees(m chain.Message, deltas map[chain.Account]delta) bool {
+	var sum delta
+	for _, d := range deltas {
+		sum = sum.plus(d)
+	}
+	return deltas[m.From].loss >= m.Amount && sum == delta{}
 }
 
 // judgeDeposit returns a deposit's verdict, and notes if the money is neither credited nor refunded, or is both.

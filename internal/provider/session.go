@@ -47,7 +47,7 @@ func (p *provider) followLedger(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if lie := s.executor.alarm; lie != nil && p.alarm == nil && p.knowsOf(lie) {
+	if lie := s.executor.alarm; lie != nil && p.alarm == nil && p.knowsOf(ctx, p.ledger, lie) {
 		return p.awaitStateAfterLie(ctx, first, s.executor.oldest().number)
 	}
 	go p.fresh.keepAsking(ctx, p.ledger, p.callPatience())
@@ -163,7 +163,7 @@ func (s *session) conclude(ctx context.Context) error {
 	s.alarm = cmp.Or(s.alarm, found)
 	s.publish()
 	if newAlarm {
-		s.noteAlarm()
+		s.noteAlarm(s.executor.height, s.executor.hash)
 	}
 	// It cannot tell that blocks are waiting in its socket, since each names the head as it was when it was sent.
 	// So it rests between looks, or slow answers would leave it further behind with every block.
@@ -207,10 +207,18 @@ func (s *session) note(v view) {
 	case !s.buys():
 	case why == nil && s.why != nil:
 		s.log.Info("buying", "height", v.height)
-	case why != nil && (s.why == nil || errors.Is(s.why, errCatchingUp) && !errors.Is(why, errCatchingUp)):
+	case why != nil && (s.why == nil || kindOf(why) != kindOf(s.why) && !errors.Is(why, errCatchingUp)):
 		s.log.Warn("not buying", "height", v.height, "why", why)
 	}
 	s.why = why
+}
+
+// kindOf is a reason without the details that are wrapped around it, which may change with each block.
+func kindOf(why error) string {
+	for errors.Unwrap(why) != nil {
+		why = errors.Unwrap(why)
+	}
+	return why.Error()
 }
 
 // look asks the ledger for what the blocks' outcomes do not show.

@@ -1,6 +1,8 @@
 package validator
 
 import (
+	"slices"
+
 	"github.com/kestrel-bridge/kestrel/internal/access/seat"
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 	"github.com/kestrel-bridge/kestrel/internal/vm/audit"
@@ -39,6 +41,12 @@ func (h holdings) owed(a agenda, last uint64) (sum uint64, known bool) {
 	return sum, true
 }
 
+// omitsOwedPages reports whether a head does not say how much of an unpaid epoch is owed, as an older leader's does not. Then owed may be too low.
+func (h holdings) omitsOwedPages(a agenda) bool {
+	end := h.states[a.Paid+1]
+	return a.Paid < a.Confirmed && len(a.Owed) == 0 && end != nil && slices.ContainsFunc(end.dues, func(due uint64) bool { return due > 0 })
+}
+
 // weighEscrow works out how much more Kestrel owes than the escrow holds, and reports whether that is known to be nothing. It is
 // never above 0 unless the guest has made money, or a lie has been paid. Later deposits that cannot be refunded hide as much until they are executed.
 func (f *follower) weighEscrow(truths []*truth) (covered bool) {
@@ -52,6 +60,9 @@ func (f *follower) weighEscrow(truths []*truth) (covered bool) {
 	owed, known := f.owed(a, a.Confirmed+uint64(len(truths)))
 	if known {
 		f.uncovered = owed - min(owed, a.Escrow)
+	}
+	if f.omitsOwedPages(a) {
+		f.uncovered = max(f.uncovered, last)
 	}
 	if f.uncovered = max(f.uncovered, a.Shortfall); f.uncovered > 0 && last == 0 {
 		f.log.Error("ALARM: Kestrel owes more than the escrow holds, so no epoch is endorsed", "by", phrase.Dollars(f.uncovered))

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 )
 
@@ -17,15 +18,38 @@ func (f *follower) markCompared(epoch uint64) {
 	}
 }
 
-// compareHistories follows the confirmation of a true end, and raises the alarm if a false history has won that epoch or one that led to it.
-// Only then is it sure that the validator has executed the ledger's messages, and not some that a restore has undone.
-func (f *follower) compareHistories(last uint64) {
-	if said, known := f.agenda.inputs(last); !f.states[last].uncompared || known && said.inbox != f.states[last].inbox {
+// beatenClaim is a history of the validator's own, in place of which the ledger has confirmed another.
+type beatenClaim struct {
+	inputs
+	end   chain.StateRoot
+	claim seatwire.Winner
+}
+
+// noteBeaten follows the confirmation of a true end, and notes if another history has won that epoch or one that led to it.
+func (f *follower) noteBeaten(last uint64) {
+	if !f.states[last].uncompared {
 		return
 	}
-	for _, epoch := range slices.Sorted(maps.Keys(f.states)) {
-		if own := f.states[epoch]; epoch <= last && own.uncompared && f.agenda.beats(own.claim) && f.alarm == nil {
-			f.raiseAlarm(epoch, own.Root(), own.Root())
+	for epoch, own := range f.states {
+		if epoch <= last && own.uncompared && f.agenda.beats(own.claim) {
+			f.beaten[epoch] = beatenClaim{own.inputs, own.Root(), own.claim}
+		}
+	}
+}
+
+// compareHistories raises the alarm for a beaten claim once its inputs are known to be the ledger's.
+// An equal end does not show that, since a restore may have put the same messages in another order.
+func (f *follower) compareHistories() {
+	for _, epoch := range slices.Sorted(maps.Keys(f.beaten)) {
+		own := f.beaten[epoch]
+		said, known := f.agenda.inputs(epoch)
+		beaten := f.agenda.beats(own.claim)
+		if known || !beaten {
+			delete(f.beaten, epoch)
+		}
+		if known && beaten && said.start == own.start && said.inbox == own.inbox && f.alarm == nil {
+			end, _ := f.agenda.end(epoch) // It is known whenever the inputs are.
+			f.raiseAlarm(epoch, own.end, end)
 		}
 	}
 }

@@ -1,0 +1,46 @@
+package validator
+
+import (
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
+)
+
+// Epochs 1 and 2 are confirmed during a pause. A restore may have given the first another inbox, with the same end (bug 2251).
+func TestAnotherHistoryIsFalseOnlyIfItsInputsAreTheSame(t *testing.T) {
+	h, _ := smallHistory(t)
+	for messages, lie := range map[uint32]bool{1: true, 2: false} {
+		own := newState(h.End())
+		own.inbox, own.uncompared, own.claim = chain.Inbox{Epoch: 1, Messages: 1}, true, seatwire.Winner{Epoch: 1, SpanPrefix: 1}
+		f := newFollower(t.Context(), idle(t), nil)
+		f.constants, f.states[1] = new(chain.Reference()), own
+		f.agenda.Confirmed, f.agenda.open.Epoch, f.agenda.Winners = 2, 3, []seatwire.Winner{{Epoch: 1, SpanPrefix: 2}}
+		f.agenda.annals = []parts.Annal{{Start: own.Root(), Inbox: chain.Inbox{Epoch: 2}}}
+		if f.keepOnlyProved(); f.alarm != nil {
+			t.Fatalf("before it knows the inbox, its alarm is %v", f.alarm)
+		}
+		f.dropState(1)
+		f.agenda.annals = append(f.agenda.annals, parts.Annal{Inbox: chain.Inbox{Epoch: 1, Messages: messages}})
+		if f.keepOnlyProved(); (f.alarm != nil) != lie {
+			t.Errorf("that the inbox is its own is %t, and its alarm is %v", lie, f.alarm)
+		}
+		f.alarmNote.Flush()
+	}
+}
+
+// An older leader's heads do not say which pages are owed (bug 2252).
+func TestAShortfallOutlastsHeadsThatListNoOwedPages(t *testing.T) {
+	f := newFollower(t.Context(), idle(t), nil)
+	f.constants = new(chain.Reference())
+	f.constants.CloseBlocks = 1
+	f.states[1], f.uncovered = &state{money: money{balances: 100, dues: []uint64{300}}}, 300
+	f.agenda.Confirmed, f.agenda.Escrow = 1, 100
+	if f.weighEscrow(nil) || f.uncovered != 300 {
+		t.Errorf("while the epoch is unpaid, it finds %d uncovered", f.uncovered)
+	}
+	if f.agenda.Paid = 1; !f.weighEscrow(nil) {
+		t.Errorf("once it is paid, it finds %d uncovered", f.uncovered)
+	}
+}
