@@ -11,6 +11,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"connectrpc.com/connect"
+
+	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/guest/guesttest"
@@ -115,5 +118,31 @@ func TestAProviderLogsEachNewReasonNotToBuyOnce(t *testing.T) {
 	}
 	if said := log.String(); strings.Count(said, "not buying") != 2 || !strings.Contains(said, "window=13") {
 		t.Errorf("it logs:\n%s", said)
+	}
+}
+
+// The watcher has executed epoch 1, and starts again once that is pruned. A restore may have undone it meanwhile (bug 2257).
+func TestARestartKeepsTheVerdictsOfAPrunedEpochUnlessThatWasUndone(t *testing.T) {
+	for _, undone := range []bool{false, true} {
+		dir := t.TempDir()
+		synctest.Test(t, func(t *testing.T) {
+			defer time.Sleep(time.Minute)
+			w := newWorld(t)
+			state := w.recordEpoch(w.recordEpoch(w.start, false), false)
+			p, stop := w.auditFrom(dir, servedWorld{world: w})
+			w.followFrom(p, state)
+			if stop(); undone {
+				w = newWorld(t)
+				state = w.recordEpoch(w.recordEpoch(w.start, true), false)
+			}
+			w.floor = w.ledger.Height()
+			p, stop = w.auditFrom(dir, forgetfulWorld{servedWorld{world: w}})
+			defer stop()
+			w.followFrom(p, state)
+			answer, err := newWatcher(p).verdict(t.Context(), p.current(), &api.MessageID{Epoch: 1})
+			if answer.GetAccepted() == undone || (connect.CodeOf(err) == connect.CodeNotFound) != undone {
+				t.Errorf("that it was undone is %t, and the answer is %v, %v", undone, answer, err)
+			}
+		})
 	}
 }
