@@ -12,4 +12,4 @@
 
 **The cost.** A file of an earlier release names no block, and a pruned block cannot be compared. In both cases the epoch and the ends decide, as before.
 
-**The test.** `A cleared alarm comes back if no replica gives the block within 5 s, if a restore undoes that block and keeps the lie, or on going back to an earlier release.` failed before.
+**The test.** `A cleared alarm comes back if no replica gives the block within 5 s, if a restore undoes that block and keeps the lie, or on going back to an earlier release.` failed before. The script now exits 0.

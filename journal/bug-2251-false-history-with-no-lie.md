@@ -8,6 +8,8 @@
 
 **The fix.** It notes each claim of its own that another has beaten, and raises the alarm once the annal shows the same start and inbox. The note is apart from the state, which may be dropped first.
 
-**The cost.** If a record passes the epoch before its annal has come, the histories may never be compared. The end is still checked.
+A first version named the newest beaten epoch, and failed `TestALieThatWinsDuringAPauseRaisesTheAlarmWhateverFollowsIt`. It now fetches the annals back to the oldest, even past a record.
 
-**The test.** `TestAnotherHistoryIsFalseOnlyIfItsInputsAreTheSame` failed before.
+**The cost.** The alarm waits for those annals. If no replica keeps one, that history is never compared.
+
+**The test.** `TestAnotherHistoryIsFalseOnlyIfItsInputsAreTheSame` failed before. The script now exits 0.

@@ -12,4 +12,4 @@
 
 **The cost.** None under a new leader.
 
-**The test.** `TestAShortfallOutlastsHeadsThatListNoOwedPages` failed before.
+**The test.** `TestAShortfallOutlastsHeadsThatListNoOwedPages` failed before. The script now exits 0.

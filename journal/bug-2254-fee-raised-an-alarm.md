@@ -10,4 +10,4 @@
 
 **The cost.** A guest that pays a whole transfer to a wrong account raises no alarm, since that looks like a fee. The feed's `received` has the true sum.
 
-**The test.** `TestATransferThatAFeeUsesUpRaisesNoAlarm` failed before.
+**The test.** `TestATransferThatAFeeUsesUpRaisesNoAlarm` failed before. The script now exits 0.

@@ -10,4 +10,4 @@
 
 **The cost.** That provider never executes the skipped epochs, even if the keeper returns. It lacks their verdicts, and the setting must stay. A record between the advice and the restart still calls for a higher number.
 
-**The test.** `TestWhatAnOperatorVouchesForOutlastsARestartWhileTheKeeperIsAway` failed before.
+**The test.** `TestWhatAnOperatorVouchesForOutlastsARestartWhileTheKeeperIsAway` failed before. The script now exits 0.

@@ -10,4 +10,4 @@
 
 **The cost.** A few more lines of log.
 
-**The test.** `TestAProviderLogsEachNewReasonNotToBuyOnce` failed before.
+**The test.** `TestAProviderLogsEachNewReasonNotToBuyOnce` failed before. The script now exits 0.

@@ -189,10 +189,10 @@ func (a *auditor) step(ctx context.Context, v view) {
 
 // passedStartOf reports whether the cursor came by way of the state from which a view's session began, as it has after most restores.
 func (a *auditor) passedStartOf(v view) bool {
-	if a.progress.session == nil || v.from > a.cursor.Epoch {
+	if a.session == nil || v.from > a.cursor.Epoch {
 		return false
 	}
-	own, passed := a.progress.session.roots.Get(v.from)
+	own, passed := a.session.roots.Get(v.from)
 	start, known := v.ends.roots.Get(v.from)
 	return passed && known && own == start
 }

@@ -96,6 +96,9 @@ func (a agenda) withAnnals(heard map[uint64]parts.Annal) agenda {
 // keepAnnals remembers the annals back to the base, and fetches any that the heads have passed over.
 func (f *follower) keepAnnals() {
 	a, oldest := f.agenda, f.evidence.oldestNeeded(f.base.epoch)
+	for epoch := range f.beaten {
+		oldest = min(oldest, epoch-1)
+	}
 	maps.DeleteFunc(f.annals, func(epoch uint64, _ parts.Annal) bool { return epoch < oldest || epoch > a.Confirmed })
 	var lacking parts.ID
 	if n := len(a.annals); n > 0 {

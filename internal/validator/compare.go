@@ -44,10 +44,11 @@ func (f *follower) compareHistories() {
 		own := f.beaten[epoch]
 		said, known := f.agenda.inputs(epoch)
 		beaten := f.agenda.beats(own.claim)
-		if known || !beaten {
-			delete(f.beaten, epoch)
+		if beaten && !known {
+			return // The alarm is to name the first.
 		}
-		if known && beaten && said.start == own.start && said.inbox == own.inbox && f.alarm == nil {
+		delete(f.beaten, epoch)
+		if beaten && said.start == own.start && said.inbox == own.inbox && f.alarm == nil {
 			end, _ := f.agenda.end(epoch) // It is known whenever the inputs are.
 			f.raiseAlarm(epoch, own.end, end)
 		}
