@@ -11,7 +11,7 @@
 - A head lists the pages that are still owed, with the ledger's own shortfall ([design](what-a-head-states.md)). The validator keeps each page's sum beside each state, so its figure follows from the newest head. It endorses only while that is known to be 0.
 - A watcher that starts reads the blocks since that epoch's confirmation, checks their hashes, and sums up its payouts.
 
-A tester of the core also saw that a deposit in the open epoch hides a shortfall, since it is in the escrow and in no state. The validator then endorsed. Heads now give those sums too, for deposits that can be refunded. `TestADepositInTheOpenEpochHidesNoShortfall` failed before. Under a guest of contract 0 the ledger keeps no such sum, so there a deposit still hides as much until its epoch closes.
+A tester of the core also saw that a deposit in the open epoch hides a shortfall, since it is in the escrow and in no state. The validator then endorsed. Heads now give those sums too, for deposits that can be refunded. `TestADepositInTheOpenEpochHidesNoShortfall` failed before. Under a guest of contract 0 the ledger keeps no such sum, so there a deposit still hides as much until its epoch closes. `TestADepositThatCannotBeRefundedHidesNoShortfall` shows that, and is marked.
 
 **What would not do.** Going by the ledger's alarm alone gives $2,000 where the truth is $3,000, and nothing until a page has been proved. `Epoch.unpaid_pages` leaves out just the pages that the escrow cannot cover.
 

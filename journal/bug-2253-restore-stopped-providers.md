@@ -8,7 +8,7 @@
 
 **The fix.** If the last session passed through the state from which the new one begins, the audit goes on from there, and trusts no more than before.
 
-**What is left.** Those ends are in memory. A provider that restarts with a checkpoint which the restore has undone still needs `trust_up_to` on a pruned chain.
+**What is left.** Those ends are in memory. A provider that restarts with a checkpoint which the restore has undone still needs `trust_up_to` on a pruned chain. `TestARestoreCostsNoTrustThoughTheProviderRestarts` shows that, and is marked.
 
 **The cost.** None. It also saves a replay of the chain.
 
