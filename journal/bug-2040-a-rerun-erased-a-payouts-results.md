@@ -17,3 +17,5 @@ Leaving the whole file alone in an outage would have left results of rows that h
 **Test.** `TestARerunThatLearnsNothingKeepsAPayoutsResults` failed before.
 
 **TypeScript.** A forgotten row is `forgotten`, and is not sent. `onProgress` gets the results so far (`sdk/test/orders.test.js`).
+
+**Measured cost** of this round's changes to `payout`, by their tester, on a crowded machine: 3,000 rows took 7 s against 2 s, and a rerun 2.6 to 5.5 s against 0.4 s.

@@ -13,3 +13,5 @@ We did not hand the lead to an old replica. That adds no hold either, and costs 
 **Cost.** Until most replicas are upgraded, and whenever an old one leads, a notice runs as it did in 3fddd8af. From then on a hold stops the old replicas and watchers that are left, and the ledger goes on.
 
 **Test.** `TestAHoldWaitsOnlyWhileItWouldStopTheLedger`. The script exits 0 in both of its cases.
+
+**Open with a dead replica.** The tester of this fix killed one of three upgraded replicas. Its last report stood, a hold came, and the two old ones stopped. Not counting a silent replica would let the terms through unheld, which can be a theft, so we left it. `TestNoHoldStopsTheOldReplicasThatAMajorityNeeds` shows it.

@@ -9,3 +9,5 @@
 **Cost.** Steps are saved only for a large call that is signed to last until they are there.
 
 **Test.** `TestACallThatExpiresBeforeItFitsHoldsUpNoOther`. In the script the small call now waits one block.
+
+**Still open, with no marked test.** The tester of this fix held other calls up for 83 blocks, for 2 cents, by a large call that expires just as it would fit. It proposes to keep steps only for calls that last until the epoch is due.

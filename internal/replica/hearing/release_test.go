@@ -1,6 +1,10 @@
 package hearing
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
+)
 
 func TestAHoldWaitsOnlyWhileItWouldStopTheLedger(t *testing.T) { // bug 2212
 	const old, starting, running = oldRelease, newAndStarting, newAndRunning
@@ -30,5 +34,18 @@ func TestAHoldWaitsOnlyWhileItWouldStopTheLedger(t *testing.T) { // bug 2212
 		if got := b.Upgrade(); got != c.want {
 			t.Errorf("when %s the answer is %d, and not %d", name, got, c.want)
 		}
+	}
+}
+
+func TestNoHoldStopsTheOldReplicasThatAMajorityNeeds(t *testing.T) {
+	b, bug := newTable(t), known.Bug(t, 2212)
+	b.Lead(2, 1, listOf())
+	b.TakeReport(holder(1), Report{Call: b.followed(), Release: newAndRunning}, 0)
+	b.pass(5 * b.Timing.Patience) // That one has died.
+	for i, r := range []Release{newAndRunning, oldRelease, oldRelease} {
+		b.TakeReport(holder(i+2), Report{Call: b.followed(), Release: r}, 0)
+	}
+	if b.Upgrade() == MostKnowHolds {
+		bug.Errorf("a hold would leave two replicas running")
 	}
 }
