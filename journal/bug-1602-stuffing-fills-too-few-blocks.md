@@ -7,4 +7,4 @@ The wait was then 255 blocks, within the 480 that those constants derive, but pa
 
 The scenario is unchanged, and `TestStuffingFillsTheGameLane` is marked.
 
-**That guess was wrong, or not the whole cause.** With bug 1860 fixed, its tester got no full block, on crowded cores. `worst` and `storm` have their floor of 30 full blocks back, and have not been played since.
+**That guess was wrong, or not the whole cause.** With bug 1860 fixed, its tester got no full block, on crowded cores. One run on 13 quiet cores had 3, and broke nothing else. The next guess is that a seat makes only one claim in each call, which spreads the lies over 20 blocks. `worst` and `storm` have their floor of 30 full blocks back, and have not been played since.
