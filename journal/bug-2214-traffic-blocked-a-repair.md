@@ -13,4 +13,4 @@ Keeping the place only once a repair is announced would come too late, since a t
 
 **Test.** `TestTrafficInAShortfallLeavesACloseForTheRepair`. The script exits 0.
 
-The tester of this fix blocked the repair in edition 3 too, twice each: by a top-up of one cent at 31 unpaid epochs while the validator was away, and with no pipeline and `record_epochs` of 2. It proposes to keep the place whenever the oldest unpaid epoch was confirmed over a window ago. That was not tried.
+The tester of this fix blocked the repair in edition 3 too, twice each: by a top-up of one cent at 31 unpaid epochs while the validator was away, and with no pipeline and `record_epochs` of 2. It proposes to keep the place whenever the oldest unpaid epoch was confirmed over a window ago, and likewise the last close before a record. That was not tried.

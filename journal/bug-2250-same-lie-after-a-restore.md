@@ -8,8 +8,8 @@
 
 **The fix.** The file also names the block at which the alarm was raised. The alarm counts as cleared only if the ledger still has that block, or has pruned it. Deleting the file on seeing a restore was not chosen, since a stopped watcher sees none.
 
-**What is left.** TestALieThatWinsAgainAfterARestoreRaisesTheAlarmAgain
+**What is left.** A file of an earlier release names no block, and a pruned block cannot be compared. In both cases the epoch and the ends decide, as before.
 
-**The cost.** A file of an earlier release names no block, and a pruned block cannot be compared. In both cases the epoch and the ends decide, as before.
+**The cost.** A cleared alarm comes back if no replica gives the block within 5 s, if a restore undoes that block and keeps the lie, or on going back to an earlier release.
 
-**The test.** `A cleared alarm comes back if no replica gives the block within 5 s, if a restore undoes that block and keeps the lie, or on going back to an earlier release.` failed before. The script now exits 0.
+**The test.** `TestALieThatWinsAgainAfterARestoreRaisesTheAlarmAgain` failed before. The script now exits 0.

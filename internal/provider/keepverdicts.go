@@ -52,9 +52,6 @@ func (v epochVerdicts) changesOf(account chain.Account) (changes []change) {
 
 func (v epochVerdicts) writeTo(files verdictFiles, epoch uint64) error {
 	files = files.endingIn(v.end)
-	if err := files.writeEnd(epoch); err != nil {
-		return err
-	}
 	write := func(files verdictFiles, data []byte) error {
 		if v.bundled {
 			return files.addToBundle(files.env.Disk(), epoch, data)

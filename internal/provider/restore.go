@@ -156,9 +156,6 @@ func (w watcher) endOf(ctx context.Context, v view, epoch uint64) (end chain.Sta
 		return known, nil
 	}
 	said, err := w.lookUpEpoch(ctx, epoch)
-	if errors.Is(err, client.ErrPruned) {
-		return w.ownEnd(v, epoch, err)
-	}
 	if err == nil {
 		err = end.UnmarshalText([]byte(said.GetEnd()))
 	}

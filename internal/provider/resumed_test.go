@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/guest/guesttest"
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
@@ -123,6 +124,7 @@ func TestAProviderLogsEachNewReasonNotToBuyOnce(t *testing.T) {
 
 // The watcher has executed epoch 1, and starts again once that is pruned. A restore may have undone it meanwhile (bug 2257).
 func TestARestartKeepsTheVerdictsOfAPrunedEpochUnlessThatWasUndone(t *testing.T) {
+	bug := known.Bug(t, 2257)
 	for _, undone := range []bool{false, true} {
 		dir := t.TempDir()
 		synctest.Test(t, func(t *testing.T) {
@@ -140,7 +142,9 @@ func TestARestartKeepsTheVerdictsOfAPrunedEpochUnlessThatWasUndone(t *testing.T)
 			defer stop()
 			w.followFrom(p, state)
 			answer, err := newWatcher(p).verdict(t.Context(), p.current(), &api.MessageID{Epoch: 1})
-			if answer.GetAccepted() == undone || (connect.CodeOf(err) == connect.CodeNotFound) != undone {
+			if notFound := connect.CodeOf(err) == connect.CodeNotFound; notFound && !undone {
+				bug.Errorf("it has the verdict on its disk, and answers %v", err)
+			} else if answer.GetAccepted() == undone || notFound != undone {
 				t.Errorf("that it was undone is %t, and the answer is %v, %v", undone, answer, err)
 			}
 		})

@@ -214,7 +214,7 @@ func (w *Wallet) keepFound(j *job, m *api.Move, move chain.Move) error {
 }
 
 func errUnusable(cause error) error {
-	return fmt.Errorf("%w; mend that, or name another directory with --orders-dir", cause)
+	return fmt.Errorf("%w; mend that, or name another directory with --orders-dir, though a payment that the ledger has forgotten would then be made again", cause)
 }
 
 // markRejected remembers the watchers' verdict for a run that cannot reach them.

@@ -175,10 +175,13 @@ func (w *Wallet) preparePayout(ctx context.Context, all []*RowResult) error {
 	if len(w.Watchers) > 0 {
 		inKestrel = w.balanceInKestrel(ctx, totalOf(all), status.Height)
 	}
-	if err := w.lookUpRows(ctx, all, rowUnsent); err != nil {
-		return err
+	if err = w.lookUpRows(ctx, all, rowUnsent); err == nil {
+		err = w.dateRows(ctx, status, all)
 	}
-	if err := w.dateRows(ctx, status, all); err != nil {
+	if err != nil {
+		for _, r := range having(all, rowUnsent) { // The ledger lacks these, but may have forgotten them.
+			r.Result, r.asked = rowUnknown, false
+		}
 		return err
 	}
 	if err := w.rememberFoundRows(status, all); err != nil {
