@@ -2,6 +2,19 @@
 
 [The present state](../docs/promises.md) is in the manual. This is the record of every run, the newest first.
 
+## The check of 1d12ac3a
+
+It was run once, to its end, with the new seed 2027, in about half an hour on 16 cores: 620 faults and 1,792,383 recorded calls. **It failed.** Twelve of the 15 chains passed, and the hourly control's lie won.
+
+| chain | what broke | cause |
+|---|---|---|
+| `continuous` | P31, P59 | [Bug 2257](bug-2257-verdicts-of-pruned-epochs.md), which is open. |
+| `second` | P13, by the lab's checker | It took a first try's `duplicate` for a refusal. [Its rule was replaced](bug-2041-ok-twice.md). |
+| `application` | No provider quoted in the last theme. | The check had [not approved the new seats](changed-tests.md). |
+| the continuous control | The lie won, but too late to be paid. | [Bug 2162](bug-2162-a-founding-was-taken-for-an-outage.md), since fixed. |
+
+Those four were played once more with that seed at `c9f5c685`, after a change for each, and passed. The change for bug 2257 was then undone, so `continuous` may fail again.
+
 ## The check of 1351a27e
 
 It was run once, to its end, with the new seed 1747, in 28 minutes on 16 cores. **No rule was broken, but the run failed on one planted error of 661.** Both controls' lies won.
