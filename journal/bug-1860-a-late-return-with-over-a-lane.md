@@ -37,7 +37,7 @@ So by our reasoning, which no model has checked, such a return uses one tick mor
 | Have the checker spare a tick after a return whose lane is one short of full, within the absence budget | That weakens the rule, and needs a second reader. |
 
 **The fix** is the first, which the design review chose: a block is a tick only if it takes the leader's whole queue. Otherwise it fills its lane. That only withholds ticks, so it helps no lie, and the bound already counts every block that liars can fill.
-The checker and the scenario are unchanged, and the test has lost its mark.
+The checker and the scenario are unchanged, and the test has lost its mark. `flood` then passed once at full size, with a longest wait of 312 blocks. Seed 6321 at a quarter of the time was not replayed.
 
 **What the fix costs.** The largest games take up to one block more for each lane of their moves, which is at most 40. `TestARoundClosesOnlyOnceItsMovesFitOneLaneAndATickLeavesNoneBehind` asserted the old behaviour, and now follows the queue to its end.
 `TestEachRuleIsNeeded` takes each rule out of the simulation, and wants a late move. Without debt, and with three sound paths, none is late any more: the moves fill lanes, which are no ticks. We first gave that case one sound path. Its second reader found that the next case implies that, and proposed trouble at every replica instead, with which a move waits 15 ticks.
