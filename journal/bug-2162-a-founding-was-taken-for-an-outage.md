@@ -6,6 +6,8 @@
 
 **Cause.** Four gates opened and elected a leader while the fifth was gathering reports. It saw a log that had begun, and too few replicas running.
 
-**Fix.** A log counts only once it holds more than the first leader's empty entry. With very quick blocks the same race could still meet a block, and would cost that one window.
+**A first fix failed.** It counted a log only once that held more than the first leader's empty entry. Three of 65 new chains, started side by side on crowded cores, still waited a window.
+
+**Fix.** A replica whose log is empty, and was never lost, is still at the founding, and counts no outage. So an image from before its first start counts none either, which is the cost.
 
 **Test.** `TestAGateThatIsLateAtTheFoundingSeesNoOutage`.

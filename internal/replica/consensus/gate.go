@@ -184,7 +184,7 @@ func (c *core) endRound() {
 	}
 	if begun && mostHaveForgotten(all) {
 		best.term = firstTermAfterLoss(max(best.term, c.term()), c.bootedAt)
-	} else if best.last.Index > 1 && len(c.running()) < c.quorum() { // The first entry is no block.
+	} else if founding := c.log.vouched && c.log.last().Index == 0; begun && !founding && len(c.running()) < c.quorum() {
 		best.term = max(best.term, firstTermAfterOutage(best.last))
 	}
 	switch {
