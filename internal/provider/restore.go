@@ -28,6 +28,9 @@ func (p *provider) awaitRestore(ctx context.Context) error {
 	asker := p.ledger.Fork(0)
 	for last := uint64(0); wait.For(ctx, max(p.blockTime(), restartPause)); {
 		seen := p.ledger.Height()
+		if seen < last { // Another call has met the restore first, and the client has gone back.
+			return fmt.Errorf("%w: from block %d to %d", errRestored, last, seen)
+		}
 		if seen != last {
 			last = seen // While blocks come, there is nothing to ask.
 			continue
