@@ -14,7 +14,7 @@ import (
 )
 
 // KnownRules is the highest Constants.Rules that this release can play.
-const KnownRules = 3
+const KnownRules = 4
 
 // StreamRules is the first edition with streamed frames; see Constants.Streamed.
 const StreamRules = 2
@@ -23,8 +23,11 @@ const StreamRules = 2
 // In it, too, only an unstake moves the date of money that is unbonding.
 const ClearingRules = 3
 
+// ProgressRules is the first edition without several waits that nobody needed, which the protocol marks "from edition 4".
+const ProgressRules = 4
+
 // DefaultRules is what new continuous chains get.
-const DefaultRules = ClearingRules
+const DefaultRules = ProgressRules
 
 // Limits on terms.
 const (
