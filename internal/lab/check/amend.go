@@ -20,7 +20,8 @@ const (
 	pieceBytes  = 32 << 10
 	mostStipend = 1 << 32
 
-	thirdEdition = 3
+	thirdEdition  = 3
+	fourthEdition = 4
 )
 
 func amends(kind chain.Kind) bool { return kind == chain.KindAmend || kind == chain.KindPiece }
