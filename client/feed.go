@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -20,11 +21,26 @@ type FeedSource interface {
 
 const feedPause = 500 * time.Millisecond
 
-// preferResume has callers store the cursor that shows any restore.
+// preferResume has callers store the cursor that shows any restore. A watcher that knows nothing of
+// Resume hands on the ledger's even if it has cut the page short, so the page's Cursor says where that ends.
 func preferResume(page *api.FeedResponse) {
-	if resume := page.GetResume(); resume != "" {
-		page.Cursor = resume
+	if page.GetResume() == "" {
+		return
 	}
+	end := api.PositionOf(page.Cursor)
+	if api.PositionOf(page.Resume) == end {
+		page.Cursor = page.Resume
+	} else if last := len(page.Events) - 1; last >= 0 && api.PositionOf(page.Events[last].Resume) == end {
+		page.Cursor = page.Events[last].Resume
+	}
+	page.Resume = page.Cursor
+}
+
+// repeatsAdjustment reports whether a watcher has misread a request's cursor, so that its page would be credited twice.
+func repeatsAdjustment(request *api.FeedRequest, page *api.FeedResponse) bool {
+	return !request.GetNewestFirst() && slices.ContainsFunc(page.GetEvents(), func(e *api.Event) bool {
+		return e.Kind == api.EventKind_EVENT_KIND_ADJUSTMENT && e.Position().Compare(api.PositionOf(request.GetCursor())) <= 0
+	})
 }
 
 // FollowFeed yields the pages of an account's feed after a cursor, and then each new one. Store a page's Cursor together with what its events
