@@ -62,6 +62,19 @@ type tracer struct {
 	deltas map[chain.Account]delta  // It is of the last run.
 	// These say whether the last run stored the newest message's verdict, and a result's length. Otherwise memory holds older ones.
 	gaveVerdict, gaveResult bool
+	debits                  debits // These are of the last transfer's sender.
+}
+
+// debits sums up what single stores take from one balance. A sender who also collects the guest's fee may have paid, and lost nothing.
+type debits struct {
+	account      chain.Account
+	balance, sum uint64
+}
+
+func (d *debits) note(account chain.Account, stored uint64) {
+	if account == d.account {
+		d.balance, d.sum = stored, add(d.sum, less(d.balance, stored))
+	}
 }
 
 func newTracer(live *machine.Live, start balances) *tracer {
@@ -70,7 +83,10 @@ func newTracer(live *machine.Live, start balances) *tracer {
 
 func (t *tracer) run(ctx context.Context) error {
 	t.deltas = map[chain.Account]delta{}
-	t.live.OnBalance = func(account uint32) { t.deltas[chain.Account(account)] = delta{} }
+	t.live.OnBalance = func(account uint32, stored uint64) {
+		t.deltas[chain.Account(account)] = delta{}
+		t.debits.note(chain.Account(account), stored)
+	}
 	t.gaveVerdict, t.gaveResult = false, false
 	verdictWord := (abi.Verdicts + uint64(t.live.Messages()) - 1) &^ 7
 	t.live.OnAnswer = func(address uint64) {
@@ -98,13 +114,16 @@ func (e *executor) executeEach(ctx context.Context, messages []chain.Hash) error
 			}
 			e.open.note(0, chain.Message{}, 0, t.deltas)
 		}
-		e.live.Append(chunk)
-		if err := t.run(ctx); err != nil {
-			return err
-		}
 		m := chain.ParseMessage(chunk)
 		if m.IsData() {
 			m = chain.Message{} // It names no account.
+		}
+		if m.Kind == abi.Transfer {
+			t.debits = debits{account: m.From, balance: machine.Balance(e.live, uint32(m.From))}
+		}
+		e.live.Append(chunk)
+		if err := t.run(ctx); err != nil {
+			return err
 		}
 		if t.gaveResult {
 			e.noteResult(m)
@@ -140,7 +159,7 @@ func (e *executor) verdictOn(m chain.Message, t *tracer) byte {
 	if m.Kind == abi.Deposit {
 		return e.open.judgeDeposit(number, m, status, deltas[m.To], e.live.Ended())
 	}
-	return e.open.judgeOther(number, m, status, deltas, e.live.Ended())
+	return e.open.judgeOther(number, m, status, t)
 }
 
 // recordedStatus is that of a withdrawal's record, which is what the ledger goes by. One that will not pay it in full does not accept it.
@@ -153,8 +172,9 @@ func (e *executor) recordedStatus(m chain.Message) uint32 {
 }
 
 // judgeOther returns the verdict on a message that is no deposit, and notes if its sender has paid for nothing.
-func (e *epoch) judgeOther(number uint32, m chain.Message, status uint32, deltas map[chain.Account]delta, stopped bool) byte {
-	belied := status == abi.Accepted && m.Kind == abi.Transfer && m.From != m.To && m.Amount > 0 && deltas[m.To].gain == 0 && !spentOnFees(m, deltas)
+func (e *epoch) judgeOther(number uint32, m chain.Message, status uint32, t *tracer) byte {
+	deltas, stopped := t.deltas, t.live.Ended()
+	belied := status == abi.Accepted && m.Kind == abi.Transfer && m.From != m.To && m.Amount > 0 && deltas[m.To].gain == 0 && !t.spentOnFees(m)
 	if belied {
 		status = abi.Invalid
 	}
@@ -179,13 +199,13 @@ func (e *epoch) judgeOther(number uint32, m chain.Message, status uint32, deltas
 	return byte(status)
 }
 
-// spentOnFees reports whether a transfer's sender paid its amount, and other accounts gained all that was paid.
-func spentOnFees(m chain.Message, deltas map[chain.Account]delta) bool {
+// spentOnFees reports whether a transfer's sender paid its amount, and some accounts gained all that was paid.
+func (t *tracer) spentOnFees(m chain.Message) bool {
 	var sum delta
-	for _, d := range deltas {
+	for _, d := range t.deltas {
 		sum = sum.plus(d)
 	}
-	return deltas[m.From].loss >= m.Amount && sum == delta{}
+	return t.debits.sum >= m.Amount && sum == delta{}
 }
 
 // judgeDeposit returns a deposit's verdict, and notes if the money is neither credited nor refunded, or is both.

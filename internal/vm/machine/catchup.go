@@ -133,7 +133,13 @@ func (l *Live) apply(log *Log) bool {
 			return false
 		}
 	}
-	l.reportBalances(l.undo)
+	if l.OnBalance != nil {
+		for _, a := range log.Accesses {
+			if a.Word&Stored != 0 {
+				l.reportBalances([]trace.Effect{{Word: a.Word &^ Stored, Value: a.Value}})
+			}
+		}
+	}
 	c.setRegisters(&log.End)
 	c.steps += log.Steps
 	return true
