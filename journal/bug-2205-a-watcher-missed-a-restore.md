@@ -8,4 +8,4 @@
 
 **Fix.** The watcher also takes its client's going back for a restore. That costs nothing.
 
-**Test.** Only row M3b shows it. It still needs a test of its own.
+**Test.** `TestASessionEndsThoughItsClientMetTheRestoreFirst` fails without the fix.

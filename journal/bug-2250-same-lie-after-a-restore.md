@@ -6,10 +6,10 @@
 
 **The cause.** `last-false-claim` named an epoch and two ends, which can recur in another history.
 
-**The fix.** The file also names the block at which the alarm was raised. The alarm counts as cleared only if the ledger still has that block, or has pruned it. Deleting the file on seeing a restore was not chosen, since a stopped watcher sees none.
+**The fix.** The file also names the block at which the alarm was raised. The alarm counts as cleared only if the ledger still has that block. Deleting the file on seeing a restore was not chosen, since a stopped watcher sees none.
 
-**What is left.** A file of an earlier release names no block, and a pruned block cannot be compared. In both cases the epoch and the ends decide, as before.
+At first a pruned block, or an earlier release's file that names none, also counted as cleared. Neither shows that the lie is the old one, so both now raise the alarm again, at a newer block.
 
-**The cost.** A cleared alarm comes back if no replica gives the block within 5 s, if a restore undoes that block and keeps the lie, or on going back to an earlier release.
+**The cost.** A cleared alarm comes back once in those two cases, if no replica gives the block in time, if a restore undoes that block and keeps the lie, or on going back to an earlier release.
 
 **The test.** `TestALieThatWinsAgainAfterARestoreRaisesTheAlarmAgain` failed before. The script now exits 0.

@@ -8,8 +8,10 @@
 
 **The fix.** If the last session passed through the state from which the new one begins, the audit goes on from there, and trusts no more than before.
 
-**What is left.** Those ends are in memory. A provider that restarts with a checkpoint which the restore has undone still needs `trust_up_to` on a pruned chain. `TestARestoreCostsNoTrustThoughTheProviderRestarts` shows that, and is marked.
+**A restart.** Those ends were in memory, so a provider that was stopped across the restore still needed `trust_up_to`. It now reads them from its log.
+If the chain has gone on to states that it never saw, it executes from [a spare checkpoint](ends-of-pruned-epochs.md#spare-checkpoints).
 
-**The cost.** None. It also saves a replay of the chain.
+**The cost.** Two more copies of the state on its disk.
 
-**The test.** `TestARestoreToACheckedStateCostsNoTrustThoughTheChainIsPruned` failed before. The script now exits 0.
+**The tests.** `TestARestoreToACheckedStateCostsNoTrustThoughTheChainIsPruned`, `TestARestoreCostsNoTrustThoughTheProviderRestarts` and `TestAProviderGoesOnFromASpareAndKeepsTheVerdictsThatARestoreLeft` each failed before.
+On real processes, a provider that was stopped across a restore bought again within 10 s of its start.

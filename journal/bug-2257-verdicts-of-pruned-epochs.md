@@ -8,4 +8,8 @@
 
 **A fix that we undid.** The watcher wrote each end beside the verdicts, and used that for a pruned epoch after its `trusted_epoch`. That made [bug 2270](bug-2270-an-undone-verdict-was-given.md), a wrong answer, which is worse than a missing one.
 
-**Open.** A sound fix must keep something that names the history, such as the closing block's hash. Until then the outside check's chain `continuous` can break P31 and P59. `TestARestartKeepsTheVerdictsOfAPrunedEpochUnlessThatWasUndone` shows it.
+**The fix.** The watcher keeps [a log of ends](ends-of-pruned-epochs.md), each with the hash of a block. It uses only those up to the last block that the ledger still has.
+
+**The cost.** 88 bytes for each epoch, or for each 16 blocks if that is more, and at most one more sync in a block.
+
+**The tests.** `TestARestartKeepsTheVerdictsOfAPrunedEpochUnlessThatWasUndone` failed before, and bug 2270's still passes. On real processes, a pruned epoch's verdict now outlasts a kill, and then a restore.

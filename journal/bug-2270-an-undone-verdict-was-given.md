@@ -6,6 +6,6 @@
 
 **Cause.** An equal end was taken for an equal history.
 
-**Fix.** We undid the fix of bug 2257, which is open again. That is the cost.
+**Fix.** We undid the fix of bug 2257. [The next](ends-of-pruned-epochs.md) goes by the hashes of blocks.
 
 **Test.** `TestGivesNoUndoneVerdictThoughBothHistoriesReachOneState`.

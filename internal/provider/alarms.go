@@ -58,7 +58,7 @@ func (p *provider) noteAlarm(height uint64, hash chain.Hash) {
 }
 
 // knowsOf reports whether an operator has cleared this very alarm. After a restore the same lie can win anew, so the
-// ledger must not have lost the block at which the alarm was raised. If the ledger does not answer, the alarm stands.
+// ledger must still have the block at which the alarm was raised. If that is not known, the alarm is raised again, at a newer block.
 func (p *provider) knowsOf(ctx context.Context, ledger *client.Client, alarm error) bool {
 	text, place, _ := strings.Cut(p.lastAlarm(), "\n")
 	if text != alarm.Error() {
@@ -67,14 +67,11 @@ func (p *provider) knowsOf(ctx context.Context, ledger *client.Client, alarm err
 	var height uint64
 	var hash string
 	if _, err := fmt.Sscanf(place, alarmPlace, &height, &hash); err != nil {
-		return true // An earlier release named no block.
+		return false // An earlier release named no block.
 	}
 	ctx, cancel := context.WithTimeout(ctx, feedPatience)
 	defer cancel()
-	for b, err := range ledger.Follow(ctx, height, client.GameOnly()) {
-		return errors.Is(err, client.ErrPruned) || err == nil && b.Hash().String() == hash
-	}
-	return false
+	return p.checkBlock(ctx, ledger, height, hash) == nil
 }
 
 // lastAlarm returns what knownFile holds, or nothing. A disk that hangs must not keep an alarm back.

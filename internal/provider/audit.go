@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/vm/audit"
@@ -29,7 +30,7 @@ const (
 	checking
 	// replaying began at the genesis for lack of a checkpoint. That can take hours, and a watcher must recover by being started, so it serves meanwhile.
 	replaying
-	// stranded has waited keeperPatience for the only replicas that may keep its epochs. It serves, and goes on asking.
+	// stranded has waited keeperPatience for the only replicas that may keep its epochs, or has gone back to a spare. It serves, and goes on.
 	stranded
 	// alarmed has found a lie, and does no more.
 	alarmed
@@ -51,6 +52,8 @@ type progress struct {
 	waited  time.Duration // The present gap has cost it so much time in waiting for replicas.
 	// mayWrite is false while the disk has yet to give the checkpoint, which may be ahead of the cursor.
 	mayWrite bool
+	// recalled is set while the cursor is an earlier process's, and has yet to be compared with the ledger.
+	recalled bool
 }
 
 func (p *provider) auditProgress() progress {
@@ -135,6 +138,7 @@ func (a *auditor) recall(ctx context.Context, stored storedCheckpoint) {
 	}
 	if err == nil {
 		// Putting a state together must not slow the first session's start, which needs only to know if there is a gap.
+		recalled.recalled = true
 		a.audited.Set(recalled)
 		err = a.view.Await(ctx, func(v view) bool { return v.confirmed.end != nil })
 	}
@@ -142,7 +146,7 @@ func (a *auditor) recall(ctx context.Context, stored storedCheckpoint) {
 		recalled, err = a.checkpoint.decode(stored.data)
 	}
 	if err == nil {
-		own, own.mayWrite = recalled, true
+		own, own.mayWrite, own.recalled = recalled, true, true
 	} else if !errors.Is(err, fs.ErrNotExist) && ctx.Err() == nil {
 		a.log.Warn("has lost the last state that it checked, so it executes the chain from its genesis", "error", err)
 	}
@@ -172,13 +176,14 @@ func (a *auditor) step(ctx context.Context, v view) {
 	case err == nil && reached:
 		a.join(v, a.trusted)
 	case err == nil:
+		a.recalled = false
 	case errors.Is(err, errFalseConfirmed) && !a.knowsOf(ctx, a.ledger, err):
 		a.phase, a.alarm = alarmed, err
 	case errors.Is(err, audit.ErrOtherStart) && a.passedStartOf(v):
 		a.join(v, min(a.trusted, v.from))
 	case errors.Is(err, audit.ErrOtherStart) && a.cursor.Epoch > 0:
 		a.log.Warn("the last state that it checked is not the ledger's, as after a restore", "epoch", a.cursor.Epoch)
-		a.progress = progress{phase: replaying, mayWrite: a.mayWrite}
+		a.fallBack()
 	case unreachable(err), errors.Is(err, audit.ErrOtherStart), errors.Is(err, errKeeperAway) && a.maySkipTo(v):
 		a.log.Warn("cannot check all that it missed, so it takes a state on the ledger's word", "after", a.cursor.Epoch, "up_to", v.from, "error", err)
 		a.join(v, v.from)
@@ -189,12 +194,19 @@ func (a *auditor) step(ctx context.Context, v view) {
 
 // passedStartOf reports whether the cursor came by way of the state from which a view's session began, as it has after most restores.
 func (a *auditor) passedStartOf(v view) bool {
-	if a.session == nil || v.from > a.cursor.Epoch {
-		return false
-	}
-	own, passed := a.session.roots.Get(v.from)
+	own, passed := a.passed(v.from)
 	start, known := v.ends.roots.Get(v.from)
-	return passed && known && own == start
+	return v.from <= a.cursor.Epoch && passed && known && own == start
+}
+
+// passed returns the end of an epoch in the history that led to the cursor.
+func (a *auditor) passed(epoch uint64) (end chain.StateRoot, known bool) {
+	if a.session != nil {
+		return a.session.roots.Get(epoch)
+	}
+	last, lastErr := a.endLog().endOf(a.cursor.Epoch)
+	end, err := a.endLog().endOf(epoch)
+	return end, a.recalled && lastErr == nil && err == nil && last == a.cursor.End.Root()
 }
 
 // maySkipTo reports whether it has waited long enough for epochs that its operator vouches for. The cursor

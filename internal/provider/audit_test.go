@@ -74,6 +74,8 @@ func (w *world) watch(dir string, recorded *machine.State) error {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { p.keepAuditing(ctx, ledger) })
 	tasks.Go(func() { p.keepCheckpoint(ctx) })
+	tasks.Go(func() { p.keepSpares(ctx, ledger.Fork(0)) })
+	tasks.Go(func() { p.keepEnds(ctx, ledger.Fork(0)) })
 	s := started(&session{provider: p, book: newBook(0), from: w.ledger.RecordedEpoch(), executor: w.executor(w.block(alice), recorded)})
 	for range 60 {
 		w.must(s.conclude(ctx))

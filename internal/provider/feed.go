@@ -82,9 +82,7 @@ func (w watcher) judgedFeed(ctx context.Context, r *api.FeedRequest) (*api.FeedR
 
 func (w watcher) fetchFeed(ctx context.Context, r *api.FeedRequest) (feed *api.FeedResponse, err error) {
 	err = daemon.Aside(ctx, func() error {
-		// To learn that a cursor is pruned, the client waits one block time and then two for each of two replicas that hang.
-		// With quick blocks it asks them more often, but is done within twice feedPatience.
-		ctx, cancel := context.WithTimeout(ctx, 2*feedPatience+6*w.blockTime())
+		ctx, cancel := context.WithTimeout(ctx, w.prunedPatience())
 		defer cancel()
 		feed, err = w.feeds.Feed(ctx, r)
 		return err

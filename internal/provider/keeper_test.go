@@ -121,6 +121,8 @@ func (w *world) auditFrom(dir string, replicas http.RoundTripper) (_ *provider, 
 	var tasks sync.WaitGroup
 	tasks.Go(func() { p.keepAuditing(ctx, ledger.Fork(0)) })
 	tasks.Go(func() { p.keepCheckpoint(ctx) })
+	tasks.Go(func() { p.keepSpares(ctx, ledger.Fork(0)) })
+	tasks.Go(func() { p.keepEnds(ctx, ledger.Fork(0)) })
 	return p, func() { cancel(); tasks.Wait() }
 }
 

@@ -5,11 +5,12 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
+	"github.com/kestrel-bridge/kestrel/api"
 )
 
+// Bug 2253.
 func TestARestoreCostsNoTrustThoughTheProviderRestarts(t *testing.T) {
-	dir, bug := t.TempDir(), known.Bug(t, 2253)
+	dir := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		defer time.Sleep(time.Minute)
 		w, restored := newWorld(t), newWorld(t)
@@ -19,7 +20,35 @@ func TestARestoreCostsNoTrustThoughTheProviderRestarts(t *testing.T) {
 		restored.floor = restored.ledger.Height()
 		trusted, alarm := restored.replay(dir, state)
 		if w.must(alarm); trusted > 0 {
-			bug.Errorf("it takes epoch %d on trust, though it has executed that", trusted)
+			t.Errorf("it takes epoch %d on trust, though it has executed that", trusted)
+		}
+	})
+}
+
+// Epoch 1 is in the backup. While the provider is stopped, the restored chain goes on to states that it has never seen (bugs 2253 and 2257).
+func TestAProviderGoesOnFromASpareAndKeepsTheVerdictsThatARestoreLeft(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute)
+		var p *provider
+		for _, amounts := range [][]uint64{{1}, {1, 2}, {1, 5, 6}} {
+			w := newWorld(t)
+			state := w.recordTransfers(amounts...)
+			if second, _ := w.ledger.Epoch(2); len(amounts) == 3 {
+				w.floor = second.OpenedAt
+			}
+			var stop func()
+			p, stop = w.auditFrom(dir, forgetfulWorld{servedWorld{world: w}})
+			if trusted := w.followFrom(p, state); trusted > 0 {
+				t.Errorf("after the transfers %v it takes epoch %d on trust", amounts, trusted)
+			}
+			stop()
+			w.floor = w.ledger.Height()
+		}
+		for epoch := range uint64(2) {
+			if answer, err := newWatcher(p).verdict(t.Context(), p.current(), &api.MessageID{Epoch: epoch + 1}); !answer.GetAccepted() {
+				t.Errorf("of epoch %d it answers %v, %v", epoch+1, answer, err)
+			}
 		}
 	})
 }

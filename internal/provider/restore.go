@@ -59,6 +59,23 @@ func (p *provider) awaitOtherBlock(ctx context.Context, b *chain.Block) error {
 	return nil
 }
 
+// checkBlock returns nil if the ledger has a block of some hash at a height, and errRestored if it has another.
+func (p *provider) checkBlock(ctx context.Context, ledger *client.Client, height uint64, hash string) error {
+	ctx, cancel := context.WithTimeout(ctx, p.prunedPatience())
+	defer cancel()
+	for b, err := range ledger.Follow(ctx, height, client.GameOnly()) {
+		if err == nil && b.Hash().String() != hash {
+			return errRestored
+		}
+		return err
+	}
+	return ctx.Err() // Follow yields a block or an error, so this is never reached.
+}
+
+// prunedPatience is enough to learn that something is pruned. The client waits one block time, and then two for each of two
+// replicas that hang. With quick blocks it asks them more often, but is done within twice feedPatience.
+func (p *provider) prunedPatience() time.Duration { return 2*feedPatience + 6*p.blockTime() }
+
 // trail is the hashes of the last blocks that a session has executed. It is only appended to, so a copy stays true.
 type trail struct {
 	height uint64 // This is of the last.
@@ -161,6 +178,8 @@ func (w watcher) endOf(ctx context.Context, v view, epoch uint64) (end chain.Sta
 	said, err := w.lookUpEpoch(ctx, epoch)
 	if err == nil {
 		err = end.UnmarshalText([]byte(said.GetEnd()))
+	} else if errors.Is(err, client.ErrPruned) {
+		end, err = w.prunedEnd(v, epoch, err)
 	}
 	if err != nil {
 		return end, fmt.Errorf("looking up epoch %d: %w", epoch, err)

@@ -64,6 +64,29 @@ func TestOnlyALedgerThatIsLowerThanBeforeEndsASession(t *testing.T) {
 	})
 }
 
+// Another call meets the restore first, so the client has gone back before the session asks (bug 2205).
+func TestASessionEndsThoughItsClientMetTheRestoreFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, replica := &world{T: t}, new(slowLedger)
+		ledger, err := client.Dial([]string{"a"}, client.WithHTTPClient(&http.Client{Transport: replica}))
+		w.must(err)
+		p := &provider{ledger: ledger, genesis: &genesis.Genesis{Constants: chain.Reference()}}
+		ended := make(chan error, 1)
+		go func() { ended <- p.awaitRestore(t.Context()) }()
+		for _, height := range []uint64{200, 50} {
+			replica.height.Store(height)
+			ledger.Forget()
+			_, err := ledger.Status(t.Context())
+			w.must(err)
+			time.Sleep(3 * time.Second)
+		}
+		time.Sleep(time.Minute)
+		if len(ended) == 0 || !errors.Is(<-ended, errRestored) {
+			t.Error("the ledger has gone back, and the session goes on")
+		}
+	})
+}
+
 func TestTheVerdictsOfAnUndoneEpochAreNotGiven(t *testing.T) {
 	p := &provider{
 		genesis: &genesis.Genesis{}, verdicts: verdictFiles{dir: t.TempDir()}, log: slog.New(slog.DiscardHandler), unwritten: wait.Backlog{Limit: unwrittenEpochs},

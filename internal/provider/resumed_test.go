@@ -12,34 +12,42 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/guest/guesttest"
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
+	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
 // Bug 2250.
 func TestALieThatWinsAgainAfterARestoreRaisesTheAlarmAgain(t *testing.T) {
-	dir := t.TempDir()
-	synctest.Test(t, func(t *testing.T) {
-		defer time.Sleep(time.Minute)
-		for history := range 2 {
-			w := newWorld(t)
-			w.firstEpoch()
-			for range history {
-				w.block(alice)
+	for _, block := range []string{"another", "pruned", "unnamed"} {
+		dir := t.TempDir()
+		synctest.Test(t, func(t *testing.T) {
+			defer time.Sleep(time.Minute)
+			for history := range 2 {
+				w := newWorld(t)
+				w.firstEpoch()
+				for range history {
+					w.block(alice)
+				}
+				w.claim(chain.StateRoot{1})
+				if w.confirm(); block == "pruned" {
+					w.floor = w.ledger.Height()
+				}
+				v := w.runSession(dir)
+				if !errors.Is(v.unready, errFalseConfirmed) {
+					t.Fatalf("the alarm's block is %s, and in history %d it says %v", block, history, v.unready)
+				}
+				if w.must(os.Remove(filepath.Join(dir, alarmFile))); block == "unnamed" {
+					w.must(storage.Write(vfs.Default, filepath.Join(dir, knownFile), []byte(v.unready.Error())))
+				}
 			}
-			w.claim(chain.StateRoot{1})
-			w.confirm()
-			if v := w.runSession(dir); !errors.Is(v.unready, errFalseConfirmed) {
-				t.Fatalf("in history %d it says %v", history, v.unready)
-			}
-			w.must(os.Remove(filepath.Join(dir, alarmFile)))
-		}
-	})
+		})
+	}
 }
 
 // followFrom gives a provider a new session at the recorded state, for a minute, and returns the epoch that it then takes on trust.
@@ -124,7 +132,6 @@ func TestAProviderLogsEachNewReasonNotToBuyOnce(t *testing.T) {
 
 // The watcher has executed epoch 1, and starts again once that is pruned. A restore may have undone it meanwhile (bug 2257).
 func TestARestartKeepsTheVerdictsOfAPrunedEpochUnlessThatWasUndone(t *testing.T) {
-	bug := known.Bug(t, 2257)
 	for _, undone := range []bool{false, true} {
 		dir := t.TempDir()
 		synctest.Test(t, func(t *testing.T) {
@@ -143,7 +150,7 @@ func TestARestartKeepsTheVerdictsOfAPrunedEpochUnlessThatWasUndone(t *testing.T)
 			w.followFrom(p, state)
 			answer, err := newWatcher(p).verdict(t.Context(), p.current(), &api.MessageID{Epoch: 1})
 			if notFound := connect.CodeOf(err) == connect.CodeNotFound; notFound && !undone {
-				bug.Errorf("it has the verdict on its disk, and answers %v", err)
+				t.Errorf("it has the verdict on its disk, and answers %v", err)
 			} else if answer.GetAccepted() == undone || notFound != undone {
 				t.Errorf("that it was undone is %t, and the answer is %v, %v", undone, answer, err)
 			}
