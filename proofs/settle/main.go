@@ -47,7 +47,9 @@ func main() {
 	base, wrong := sized(int8(*window), int8(*spacing), int8(*budget), int8(*places)), false
 	expect := func(holds bool, name string, change func(*rules)) {
 		r := base
-		change(&r)
+		if change(&r); r.amended {
+			r.places = 1 // An amendment triples the states.
+		}
 		failure, states, longest := search(r)
 		verdict := "ok   "
 		if holds != (failure == "") {
@@ -64,6 +66,11 @@ func main() {
 	twice := 2 * (base.window + pathMoves + base.budget)
 	expect(true, "self-clocked", func(r *rules) { r.shape, r.bound = selfClocked, twice })
 	expect(true, "dropping later claims", func(r *rules) { r.shape, r.bound = dropLater, twice+r.spacing })
+	expect(true, "new fees overlap the old", func(r *rules) { r.amended = true })
+	expect(true, "a new game drains, to twice the bound", func(r *rules) { r.amended, r.drains, r.bound = true, true, 2*r.bound })
+	expect(true, "hostile terms drain", func(r *rules) { r.amended, r.hostile, r.drains = true, true, true })
+	expect(false, "hostile terms overlap the old", func(r *rules) { r.amended, r.hostile, r.bound = true, true, 0 })
+	expect(false, "new fees drain", func(r *rules) { r.amended, r.drains = true, true })
 	expect(false, "self-clocked, to the design's bound", func(r *rules) { r.shape = selfClocked })
 	expect(false, "dropping, to the design's bound", func(r *rules) { r.shape = dropLater })
 	expect(false, "presence from reports, and no lost tick", func(r *rules) { r.budget, r.without = 0, "presence from every replica" })

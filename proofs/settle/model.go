@@ -32,7 +32,18 @@ type rules struct {
 	bound   int8 // the ticks within which a request must be confirmed; 0 only measures
 	willing bool // The other seats endorse whatever the honest one does.
 	without string
+
+	amended bool // The adversary may have any one close enact new terms.
+	hostile bool // Under those a true claim loses, as it can with another window or guest. Otherwise they play as the old ones do.
+	drains  bool // Their first epoch closes only once none is pending.
 }
+
+// The terms of the open epoch.
+const (
+	oldTerms = iota
+	firstOfNewTerms
+	newTerms
+)
 
 // The stages of a dispute between the truth and a lie.
 const (
@@ -51,6 +62,7 @@ type game struct {
 	decided    bool // The truth has won, and waits only for its ancestors.
 	owed       int8 // places of the quota that come back with this epoch
 	bonded     bool // The honest bond is on the true claim.
+	hostile    bool // Its terms are, so nothing is promised of it.
 }
 
 var fresh = game{truth: none, lie: none, stray: none}
@@ -64,6 +76,8 @@ type state struct {
 	lost     uint16
 	silent   int8
 	newTerm  bool
+	terms    int8
+	burnt    bool // The honest seat has lost its bond, and is asked for no moves.
 
 	// One request is watched. It is in the epoch of this index, which is the open one if that equals pending.
 	request int8
@@ -171,7 +185,7 @@ func (r rules) block(s state, tick, heard bool, v *visitor) {
 		s.silent = min(s.silent+1, r.dormant+1)
 	}
 	s.newTerm = false
-	if heard {
+	if heard && !s.burnt {
 		r.play(&s)
 	}
 	excused := s.silent > r.dormant || !heard && r.without == "waiting for absent seats"
@@ -179,7 +193,7 @@ func (r rules) block(s state, tick, heard bool, v *visitor) {
 		g := &s.games[i]
 		eliminated := !r.entryOpen(g) && (g.truth == none || g.lie == none || g.stage == refuted)
 		switch {
-		case g.decided:
+		case g.decided, g.hostile:
 		case g.lie >= r.window, eliminated && g.truth == none, g.lie != none && excused:
 			v.fail("a lie was confirmed")
 			return
@@ -239,6 +253,7 @@ func (r rules) play(s *state) {
 			continue
 		}
 		g.truth, g.bonded = 0, r.without == "moving the bond" // Otherwise its place is never read.
+		s.burnt = s.burnt || g.hostile
 	}
 	r.dropAfterRival(s)
 }
@@ -286,7 +301,11 @@ func (r rules) confirm(s *state, v *visitor) {
 
 // closeOrNot ends a block. An epoch that may close does so if it has a message, which it surely has if the request is in it.
 func (r rules) closeOrNot(s state, v *visitor) {
-	may := s.pending == 0 || r.shape != selfClocked && s.since >= r.spacing
+	if r.hostile && s.terms != oldTerms && (s.pending == 0 || s.games[0].hostile) {
+		return // All who left during the notice have been paid.
+	}
+	waits := r.shape == selfClocked || r.drains && s.terms == firstOfNewTerms
+	may := s.pending == 0 || !waits && s.since >= r.spacing
 	for _, g := range s.games[:s.pending] {
 		may = may && (r.shape != dropLater || !g.rivaled())
 	}
@@ -302,8 +321,15 @@ func (r rules) closeOrNot(s state, v *visitor) {
 	}
 	s.games[s.pending] = fresh
 	s.games[s.pending].owed, s.owedOpen = s.owedOpen, 0
+	if s.terms != oldTerms {
+		s.games[s.pending].hostile, s.terms = r.hostile, newTerms
+	}
 	s.pending, s.since = s.pending+1, 0
 	v.next(s)
+	if r.amended && s.terms == oldTerms {
+		s.terms = firstOfNewTerms
+		v.next(s)
+	}
 }
 
 func ones(bits uint16) (n int8) {
