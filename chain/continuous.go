@@ -23,6 +23,15 @@ func (c Constants) StepRate() uint64 { return ceilDiv(c.EpochSteps(), c.EpochBlo
 // maxRecordEpochs bounds the epochs over which each block passes.
 const maxRecordEpochs = 1 << 12
 
+// MostUnrecorded is how many closed epochs may follow the recorded state. Records are a window apart, so it must outlast two windows.
+// Validate sees to that only where there is a pipeline.
+func (c Constants) MostUnrecorded() uint64 {
+	if c.Rules < ProgressRules || c.RecordEpochs == 0 || c.Pipelined() || !c.Continuous() {
+		return 2 * c.RecordEpochs
+	}
+	return 2 * max(c.RecordEpochs, ceilDiv(c.Window, c.CloseBlocks)+MaxUnpaid)
+}
+
 // checkContinuous passes any constants whose new ones are all zero.
 func (c Constants) checkContinuous() error {
 	switch {
@@ -42,6 +51,8 @@ func (c Constants) checkContinuous() error {
 		return fmt.Errorf("carry_steps is %d; set it between block_steps, %d, and %d", c.CarrySteps, c.BlockSteps, c.EpochSteps())
 	case c.RecordEpochs > maxRecordEpochs:
 		return fmt.Errorf("record_epochs is %d; set it to at most %d", c.RecordEpochs, maxRecordEpochs)
+	case c.MostUnrecorded() > 2*maxRecordEpochs:
+		return fmt.Errorf("close_blocks is %d; set it to at least %d, or closes may wait for records", c.CloseBlocks, ceilDiv(c.Window, maxRecordEpochs-MaxUnpaid))
 	case c.PipelineTicks > c.Window:
 		return fmt.Errorf("pipeline_ticks is %d; set it to at most window, %d", c.PipelineTicks, c.Window)
 	case !c.Pipelined():

@@ -92,6 +92,14 @@ func (t *Terms) OnlyReplacesGuestOf(old *Terms) bool {
 		slices.Equal(t.Council, old.Council) && slices.Equal(t.Defenders, old.Defenders)
 }
 
+// Overlaps reports whether epochs of t may be pending beside those of old. They may only if both are executed and played alike.
+// The honest bond moves to the newest epoch. Another window or guest could burn it there, and a lie would then win an older epoch.
+func (t *Terms) Overlaps(old *Terms) bool {
+	c := t.Constants
+	c.MoveFee, c.AccountFee = old.Constants.MoveFee, old.Constants.AccountFee
+	return c.Rules >= ProgressRules && c.Pipelined() && c == old.Constants && len(t.Image) == 0
+}
+
 // Enactment names terms, and the first epoch that had them. It is zero for those of the genesis.
 type Enactment struct {
 	Terms Hash   `json:"terms"`

@@ -118,7 +118,10 @@ func (f *follower) bornOut(r *run) bool {
 		return false
 	case !known:
 		return r.epoch <= a.Confirmed
-	case r.terms != said.terms, r.closed != nil && (*r.closed != said.inbox || r.epoch == a.open.Epoch):
+	case !f.rulebook.cache.KnownSame(r.terms, said.terms, r.epoch):
+		// A replay goes on when later terms are confirmed, or a recovery could take twice its time.
+		return false
+	case r.closed != nil && (*r.closed != said.inbox || r.epoch == a.open.Epoch):
 		return false
 	}
 	return r.from == chain.StateRoot{} || r.from == said.start

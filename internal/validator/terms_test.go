@@ -25,3 +25,21 @@ func TestTermsWhoseCodeCoversTheBalancesAreRefused(t *testing.T) {
 		}
 	}
 }
+
+// Bug 2066. Epochs of the old terms may still be unrecorded when the first of the new is confirmed.
+func TestAReplayGoesOnWhenLaterTermsAreConfirmed(t *testing.T) {
+	g := &genesis.Genesis{Constants: chain.ReferenceContinuous()}
+	for follows, want := range map[chain.Enactment]bool{{}: true, {Terms: chain.Hash{'x'}, Since: 1}: false} {
+		next := g.Terms()
+		next.Follows = follows
+		f := &follower{rulebook: rulebook{g, terms.NewCache(g.Terms(), func(context.Context, parts.ID) ([]byte, error) { return next.Encode(), nil })}}
+		if _, err := f.rulebook.cache.Named(t.Context(), next.Hash()); err != nil {
+			t.Fatal(err)
+		}
+		a := &f.agenda
+		a.Confirmed, a.open.Epoch, a.annals, a.Latest.Terms = 2, 3, make([]parts.Annal, 2), chain.Enactment{Terms: next.Hash(), Since: 2}
+		if got := f.bornOut(newRun(1, chain.Enactment{})); got != want {
+			t.Errorf("under terms that follow %v, the run of epoch 1 is kept: %v", follows, got)
+		}
+	}
+}

@@ -141,8 +141,8 @@ func (s *Settlement) read(r *wire.Reader) {
 		r.Fail()
 	}
 	for i, e := range s.Pending {
-		// The first epoch of new terms closes only once all before it are recorded.
-		if e.Inbox.Epoch != s.Confirmed+1+uint64(i) || e.Terms != s.Pending[0].Terms {
+		keepsTerms, beginsTerms := i == 0 || e.Terms == s.Pending[i-1].Terms, e.Terms.Since == e.Inbox.Epoch
+		if e.Inbox.Epoch != s.Confirmed+1+uint64(i) || !keepsTerms && !beginsTerms {
 			r.Fail()
 		}
 	}

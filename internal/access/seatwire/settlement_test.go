@@ -38,6 +38,8 @@ func readBack(s seatwire.Settlement) (seatwire.Settlement, error) {
 
 func TestAHeadCarriesOnlyPendingEpochsThatALedgerCouldHave(t *testing.T) {
 	full := settlementWith(chain.MaxUnpaid)
+	last := &full.Pending[chain.MaxUnpaid-1]
+	last.Terms = chain.Enactment{Terms: chain.Hash{6}, Since: last.Inbox.Epoch}
 	if got, err := readBack(full); err != nil || !reflect.DeepEqual(got, full) {
 		t.Errorf("%+v is read as %+v: %v", full, got, err)
 	}

@@ -93,6 +93,35 @@ func TestTheModelAndTheLedgerKeepTheThirdEditionAlike(t *testing.T) {
 	}
 }
 
+func TestTheModelAndTheLedgerOverlapTheSameTerms(t *testing.T) { // bug 2066
+	var mixed, drained int
+	for seed := range uint64(12) {
+		s := newStage(t)
+		s.Genesis.Authority, s.Genesis.Accounts[alice].Kestrel, s.Genesis.Seats[2].Stake = key(alice), 1<<30, 500*bond
+		c := &s.Genesis.Constants
+		c.TraceBits, c.EpochBlocks, c.UnbondBlocks, c.Rules = 24, 3+seed%11, 1+seed, fourthEdition
+		c.Window, c.CensorshipBudget, c.AbsenceBudget, c.MoveLifetime = 9, 0, 0, 4
+		c.Seats, c.ClaimQuota, c.LaneMoves, c.BlockMoves, c.BlockSteps = 4, 3, 12, 100, c.EpochSteps()/8
+		c.CarrySteps, c.DormantTicks, c.CloseBlocks, c.RecordEpochs, c.PipelineTicks = c.EpochSteps()/7, 9, 1, 20, 2
+		if seed%4 == 0 {
+			c.RecordEpochs, c.PipelineTicks = 2, 0
+		}
+		w := newTwins(s, seed)
+		w.sound = true
+		for range 400 {
+			w.offer(slices.Insert(w.drawContinuous(), 1, w.drawAmending()...))
+			if m := w.model; m.confirmed+2 < m.open.epoch && m.terms.of(m.confirmed+1) != m.terms.of(m.open.epoch-1) {
+				mixed++
+			} else if m.terms.drained(m.open.epoch) {
+				drained++
+			}
+		}
+	}
+	if min(mixed, drained) < 50 {
+		t.Errorf("%d blocks had two terms pending, and %d drained", mixed, drained)
+	}
+}
+
 func (w *twins) maybeKeepingScratch(move chain.Move) chain.Move {
 	m, _ := move.(chain.Amend)
 	t, err := chain.ParseTerms(m.Terms)
@@ -130,6 +159,10 @@ func (w *twins) drawTerms() *chain.Terms {
 	t := *old.Terms
 	t.Follows, t.Image = pick(w, old.Enactment, old.Enactment, old.Enactment, old.Follows), nil
 	c := &t.Constants
+	if c.Rules >= fourthEdition && w.random.IntN(4) > 0 {
+		c.MoveFee, c.AccountFee, t.Stipend = pick[uint64](w, 1, 2, 3), pick[uint64](w, 1, 5), pick[uint64](w, 0, 1)
+		return &t
+	}
 	c.Window, c.Bond, c.ClaimQuota = pick[uint64](w, 9, 11, 13), pick[uint64](w, bond, bond/2, 2*bond), pick[uint64](w, 2, 3, 4)
 	c.MoveFee, c.EpochBlocks, c.Seats = pick[uint64](w, 1, 1, 2, 2, 3, 101), pick[uint64](w, 4, 7, 12), c.Seats+pick[uint64](w, 0, 1, 2)
 	c.UnbondBlocks += w.random.Uint64N(20) / 19

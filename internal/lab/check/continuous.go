@@ -78,7 +78,7 @@ func slidingLoss(counted, imposed heights, last, span uint64) []uint64 {
 
 // checkRequests holds each withdrawal of a pipelined chain to the bound, from the block that saved it. What the run
 // imposed beyond the budgets, within the wait or in any span that ends in it, is outside the promise and adds to it.
-// So does the time for which the first epoch of new terms may be held open.
+// So does the time for which an epoch that is drained was held open, up to the stated number.
 func (c *checker) checkRequests(e *epoch, withdrawals []settlement, lost []uint64, held uint64) {
 	constants := e.terms.Constants
 	budgets := constants.CensorshipBudget + constants.AbsenceBudget
@@ -90,7 +90,10 @@ func (c *checker) checkRequests(e *epoch, withdrawals []settlement, lost []uint6
 		_, imposed := c.imposed(s.saved, end)
 		imposed = max(imposed, slices.Max(lost[s.saved:end+1]))
 		lostBlocks, lostMillis := c.lostTo(s.saved, end)
-		promised := requestBound(constants) + c.furtherBlocks(s.saved) + imposed - min(imposed, budgets) + held - min(held, s.saved)
+		promised := requestBound(constants) + c.furtherBlocks(s.saved) + imposed - min(imposed, budgets)
+		if held > s.saved {
+			promised += min(held-s.saved, c.mostHeld(e))
+		}
 		deadline := s.saved + promised + lostBlocks
 		took, allowed := c.block(end).Time-c.block(s.saved).Time, c.blockMillis(promised)+c.blockMillis(1)/2
 

@@ -217,6 +217,31 @@ func TestAWithdrawalIsDue700BlocksAfterItIsSaved(t *testing.T) {
 	}
 }
 
+func TestANewGameIsAllowed2000BlocksAndANewFee700(t *testing.T) { // bug 2066
+	fee, game := func(c *chain.Constants) { c.MoveFee++ }, func(c *chain.Constants) { c.Bond++ }
+	for name, test := range map[string]struct {
+		change            func(*chain.Constants)
+		paid, closed, due uint64
+	}{
+		"a new fee":                  {fee, 600, 610, 710},
+		"quick uploads":              {game, 600, 610, 1310},
+		"uploads of three windows":   {game, 100, 1000, 1400},
+		"a dispute that outlasts it": {game, 900, 1500, 2010},
+	} {
+		for _, settled := range []uint64{test.due, test.due + 1} {
+			c := emptyChain(2020, record.Note{})
+			next := &terms{Terms: &chain.Terms{Constants: c.constants}, Enactment: chain.Enactment{Since: 2}}
+			test.change(&next.Constants)
+			c.terms = enactments{{Terms: &chain.Terms{Constants: c.constants}}, next}
+			e := &epoch{number: 2, terms: next, closed: test.closed}
+			c.checkRequests(e, []settlement{{saved: 10, settled: settled}}, make([]uint64, 2021), c.heldUntil(e, test.paid))
+			if found := c.violations(); len(found) > 0 != (settled > test.due) {
+				t.Errorf("%s: settled in block %d: %v", name, settled, found)
+			}
+		}
+	}
+}
+
 func TestEach1500PagesBeyondAFullEpochAddABlock(t *testing.T) {
 	c := emptyChain(4, record.Note{})
 	c.block(1).Outcome = chain.Outcome{FirstWithdrawal: 1 << 21, Closed: &chain.Close{Withdrawals: 1 << 21}}

@@ -45,7 +45,7 @@ func (m *model) guard(message chain.Message) *breach {
 		limit = burden{reserveBytes, m.EpochSteps()}
 	}
 	sum := m.open.plus(burdenOf(message))
-	if !m.beginsTerms() {
+	if !m.terms.drained(m.open.epoch) {
 		sum = sum.plus(m.unrecorded(m.open.epoch - 1))
 	}
 	if sum.bytes > limit.bytes || sum.steps > limit.steps {
@@ -76,7 +76,9 @@ func (m *model) record(epoch uint64) bool {
 	return true
 }
 
-func (m *model) oldTermsPaid() bool { return m.beginsTerms() && m.paid() == m.open.epoch-1 }
+func (m *model) oldTermsPaid() bool {
+	return m.terms.drained(m.open.epoch) && m.paid() == m.open.epoch-1
+}
 
 // endRecords makes the header's record, and then picks the next target.
 func (m *model) endRecords() {
@@ -104,9 +106,11 @@ func (m *model) closes() bool {
 	switch unrecorded := closed - m.recorded; {
 	case !due || messages == 0:
 		return false
-	case m.RecordEpochs == 0 || m.beginsTerms():
+	case m.RecordEpochs == 0 || m.terms.drained(m.open.epoch):
 		return unrecorded == 0
-	case closed-m.paid() >= mostUnpaid || unrecorded >= 2*m.RecordEpochs:
+	case m.Rules >= fourthEdition && m.escrowIsShort() && m.announced != nil && m.notice == 0 && len(m.announced.Image) > 0:
+		return closed == m.confirmed || m.PipelineTicks > 0 && m.ticks >= m.ticksAtClose+m.PipelineTicks
+	case closed-m.paid() >= mostUnpaid || unrecorded >= m.mostUnrecorded():
 		return false
 	case closed-m.paid() == mostUnpaid-1 && m.Rules >= thirdEdition && m.escrowIsShort() && (m.announced == nil || m.notice > 0):
 		return false
@@ -116,6 +120,13 @@ func (m *model) closes() bool {
 		amongLast := 2*m.RecordEpochs-unrecorded <= 2*(roundUp(m.Window, m.PipelineTicks)+1)
 		return closed == m.confirmed && !amongLast || m.ticks >= m.ticksAtClose+m.PipelineTicks
 	}
+}
+
+func (m *model) mostUnrecorded() uint64 {
+	if m.Rules >= fourthEdition && m.PipelineTicks == 0 {
+		return 2 * max(m.RecordEpochs, roundUp(m.Window, m.CloseBlocks)+mostUnpaid)
+	}
+	return 2 * m.RecordEpochs
 }
 
 func (m *model) escrowIsShort() bool {

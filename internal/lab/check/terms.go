@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"slices"
 
@@ -95,10 +96,35 @@ func (c *checker) playedAt(height uint64) *chain.Constants {
 	return &c.terms.of(c.block(min(max(height, 1), c.height())).Outcome.Epoch - 1).Constants
 }
 
-// heldUntil is the block up to which the first epoch of new terms may be kept open, given the one that paid the epoch before. It is 0 for any other epoch.
+// drained reports whether an epoch closes only once all before it are recorded, since it begins terms that change more than fees and keys.
+func (all enactments) drained(epoch uint64) bool {
+	t := all.of(epoch)
+	if t.Since != epoch {
+		return false
+	}
+	old, next := all.of(epoch-1).Constants, t.Constants
+	old.MoveFee, old.AccountFee, next.MoveFee, next.AccountFee = 0, 0, 0, 0
+	return old != next || len(t.Image) > 0 || next.PipelineTicks == 0 || next.Rules < fourthEdition
+}
+
+// heldUntil is the block from which the bound counts for an epoch that is drained, given the one that paid the epoch before. It is 0 for any other epoch.
+// That is its close, unless the uploads took over two windows.
 func (c *checker) heldUntil(e *epoch, paid uint64) uint64 {
-	if e.terms.Since != e.number {
+	if !c.terms.drained(e.number) {
 		return 0
 	}
-	return paid + 2*max(e.terms.Constants.Window, c.terms.of(e.number-1).Constants.Window)
+	return min(cmp.Or(e.closed, c.height()), paid+c.uploadBlocks(e))
+}
+
+func (c *checker) uploadBlocks(e *epoch) uint64 {
+	return 2 * max(e.terms.Constants.Window, c.terms.of(e.number-1).Constants.Window)
+}
+
+// mostHeld is what the stated number adds to the bound of an epoch that is drained: one bound of the old terms, and the uploads.
+func (c *checker) mostHeld(e *epoch) uint64 {
+	old := c.terms.of(e.number - 1).Constants
+	if old.PipelineTicks == 0 {
+		return old.Window + disputeBound(old) + c.uploadBlocks(e)
+	}
+	return requestBound(old) + c.uploadBlocks(e)
 }

@@ -31,7 +31,8 @@ type View struct {
 	later     []contest // in the epochs after it
 	notBefore uint64    // An earlier epoch is expected to be confirmed in this block.
 	agreement agreement
-	newTerms  uint64 // This epoch began the terms in force, so it closes only once all before it are paid and recorded.
+	// switchBounds has the SwitchBound of each unpaid epoch that changes the game, and so closes only once all before it are paid and recorded.
+	switchBounds map[uint64]uint64
 	// recordAt is 0 unless the open epoch must wait for the next record. It is then the first block that can have that.
 	recordAt uint64
 
@@ -56,10 +57,11 @@ func Of(l *ledger.Ledger, seen Observed) View {
 	f.last, _ = l.Epoch(l.OpenEpoch() - 1)
 	f.Open, _ = l.Epoch(l.OpenEpoch())
 	f.unpaid, f.agreement = oldestUnpaid(l), foreseeAgreement(l, seen.Endorsers)
-	if f.newTerms = l.EnactmentOf(l.OpenEpoch()).Since; f.newTerms == l.OpenEpoch() {
+	if l.ChangesGame(l.OpenEpoch()) {
 		f.earlier = new(l.Played())
 	}
-	if most := 2 * f.constants.RecordEpochs; most > 0 && f.last.Number-l.RecordedEpoch() >= most {
+	f.switchBounds = switchBoundsOf(l)
+	if most := f.constants.MostUnrecorded(); most > 0 && f.last.Number-l.RecordedEpoch() >= most {
 		f.recordAt = f.Open.OpenedAt
 		if recorded, ok := l.Epoch(l.RecordedEpoch()); ok {
 			f.recordAt = recorded.RecordedAt + f.constants.Window + 1
@@ -103,7 +105,9 @@ func (f View) Outlook(e ledger.Epoch, saved uint64, page uint32) Outlook {
 		return f.awaitingFunds(e)
 	}
 	var o Outlook
-	fromRequest := f.termsOf(e).Pipelined() && e.Number != f.newTerms
+	bound, changesGame := f.switchBounds[e.Number]
+	pipelined := f.termsOf(e).Pipelined()
+	fromRequest := pipelined && !changesGame
 	switch {
 	case e.ClosedAt > 0:
 		o = f.about(e).awaitingPayout(e, page)
@@ -114,13 +118,18 @@ func (f View) Outlook(e ledger.Epoch, saved uint64, page uint32) Outlook {
 		o = f.awaitingTurn(e, saved)
 	case f.earlier != nil && f.earlier.RecordEpochs > 0 && f.last.RecordedAt == 0:
 		o = f.awaitingRecords(e, saved)
+	case pipelined:
+		o = f.awaitingClose(e, saved)
 	default:
 		return f.awaitingClose(e, saved)
+	}
+	if pipelined && changesGame {
+		o.Latest = min(o.Latest, saved+bound)
 	}
 	if e.ConfirmedAt == 0 {
 		o.awaited = f.agreement.names()
 	}
-	if f.Head.Height >= o.Latest {
+	if f.Head.Height >= o.Latest && !o.Overdue {
 		o.Overdue, o.Why = true, fmt.Sprintf("It is overdue: it was promised by block %d. %s", o.Latest, o.Why)
 	}
 	return o
@@ -230,7 +239,7 @@ func (f View) awaitingClose(e ledger.Epoch, saved uint64) Outlook {
 		}
 	}
 	if f.inPlay.Number == 0 {
-		drains := f.constants.RecordEpochs == 0 || e.Number == f.newTerms
+		drains := f.constants.RecordEpochs == 0 || f.earlier != nil
 		if stage := f.last.Stage(); drains && stage != chain.Resting && next > f.last.ConfirmedAt+usualPayoutBlocks && (stage == chain.Paying || next > e.DueAt(f.constants)) {
 			needs := map[chain.Stage]string{chain.Paying: "paid the pages of", chain.Recording: "given the ledger the state after"}[stage]
 			o.Overdue, o.Expected = next > due, 0
@@ -257,6 +266,25 @@ func (f View) awaitingClose(e ledger.Epoch, saved uint64) Outlook {
 func Promise(c chain.Constants) uint64 {
 	b := c.Bounds()
 	return cmp.Or(b.RequestBound, c.Window+b.DisputeBound)
+}
+
+// SwitchBound takes the place of Promise for the first epoch of a new guest, or of new constants for the game.
+// That waits for the last dispute of the old terms, then for the uploads, and then for its own dispute.
+func SwitchBound(old, next chain.Constants) uint64 {
+	return Promise(old) + uploadBlocks(old, next) + Promise(next)
+}
+
+// uploadBlocks allows a window for each of two states: one that was a target already, and the last of the old terms.
+func uploadBlocks(old, next chain.Constants) uint64 { return 2 * max(old.Window, next.Window) }
+
+func switchBoundsOf(l *ledger.Ledger) map[uint64]uint64 {
+	bounds := map[uint64]uint64{}
+	for number := l.PaidEpoch() + 1; number <= l.OpenEpoch(); number++ {
+		if l.ChangesGame(number) {
+			bounds[number] = SwitchBound(l.TermsOf(number-1).Constants, l.TermsOf(number).Constants)
+		}
+	}
+	return bounds
 }
 
 func oldestUnpaid(l *ledger.Ledger) (e ledger.Epoch) {

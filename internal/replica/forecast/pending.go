@@ -163,11 +163,11 @@ func (f View) awaitingTurn(e ledger.Epoch, saved uint64) Outlook {
 	return o
 }
 
-// awaitingRecords is the outlook of a withdrawal in the first epoch of new terms, on a chain that records only some states.
-// That epoch waits for those before it to be paid, and then for up to two records. Validators are allowed a window to upload each.
+// awaitingRecords is the outlook of a withdrawal in an epoch that changes the game, on a chain that records only some states.
+// That epoch waits for those before it to be paid, and then for up to two records.
 func (f View) awaitingRecords(e ledger.Epoch, saved uint64) Outlook {
 	c, next := f.constants, f.Head.Height+1
-	due, records := max(e.DueAt(c), saved), 2*(max(c.Window, f.earlier.Window)+usualPayoutBlocks)
+	due, records := max(e.DueAt(c), saved), uploadBlocks(*f.earlier, c)
 	closes, confirming := max(due, next), uint64(1)
 	if !f.agreement.likely {
 		confirming += c.Window

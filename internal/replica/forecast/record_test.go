@@ -14,7 +14,7 @@ func TestAForecastCountsTheWaitForARecord(t *testing.T) { // bug 2108
 	c := replicatest.Constants()
 	c.Window, c.CensorshipBudget, c.AbsenceBudget = 60, 1, 1
 	c = chain.Continuous.Fill(c)
-	c.PipelineTicks, c.RecordEpochs = 0, 2
+	c.Rules, c.PipelineTicks, c.RecordEpochs = chain.ClearingRules, 0, 2
 	l, err := ledger.New(replicatest.Genesis(t, c), nil)
 	must(t, err)
 	outlook := func() Outlook {

@@ -17,11 +17,16 @@ func TestTheFirstEpochOfNewTermsKeepsItsForecast(t *testing.T) {
 	c = chain.Continuous.Fill(c)
 	var longest uint64
 	for c.UnbondBlocks = 1; c.UnbondBlocks < 4*c.RecordEpochs; c.UnbondBlocks += 15 {
-		told, paid := forecastsAcrossASwitch(t, c)
-		longest = max(longest, uint64(len(told)))
-		for _, o := range told {
-			if o.Delayed() || o.Latest < paid || o.Latest > told[0].Latest || o.Expected+3 < paid || o.Expected > paid+3 {
-				t.Fatalf("after a notice of %d it can be paid in block %d, and its owner is told %+v", c.UnbondBlocks, paid, o)
+		fee, game := c, c
+		fee.AccountFee++
+		game.Bond--
+		for next, bound := range map[chain.Constants]uint64{fee: Promise(c), game: SwitchBound(c, game)} {
+			told, saved, paid := forecastsAcrossASwitch(t, c, next)
+			longest = max(longest, uint64(len(told)))
+			for _, o := range told {
+				if o.Delayed() || o.Latest < paid || o.Latest > min(told[0].Latest, saved+bound) || o.Expected+3 < paid || o.Expected > paid+3 {
+					t.Fatalf("after a notice of %d it can be paid in block %d, and its owner is told %+v", c.UnbondBlocks, paid, o)
+				}
 			}
 		}
 	}
@@ -30,14 +35,20 @@ func TestTheFirstEpochOfNewTermsKeepsItsForecast(t *testing.T) {
 	}
 }
 
+func TestTheStatedWaitForANewGameIs2000Blocks(t *testing.T) {
+	if c := chain.ReferenceContinuous(); SwitchBound(c, c) != 2000 {
+		t.Errorf("it is %d", SwitchBound(c, c))
+	}
+}
+
 // forecastsAcrossASwitch follows a withdrawal of the first block of new terms, until its epoch is confirmed.
-func forecastsAcrossASwitch(t *testing.T, c chain.Constants) (told []Outlook, paid uint64) {
+func forecastsAcrossASwitch(t *testing.T, c, amended chain.Constants) (told []Outlook, saved, paid uint64) {
 	g := replicatest.Genesis(t, c)
 	g.Authority = replicatest.Account(0)
 	l, err := ledger.New(g, nil)
 	must(t, err)
 	next := g.Terms()
-	next.Constants.AccountFee++
+	next.Constants = amended
 	amend := chain.Amend{Serial: 1, Terms: next.Encode()}
 	amend.Approvals = []chain.Approval{{Key: replicatest.Account(0), Signature: chain.Signature(ed25519.Sign(replicatest.Secret(0), amend.ToSign(g.ID())))}}
 	for {
@@ -56,7 +67,7 @@ func forecastsAcrossASwitch(t *testing.T, c chain.Constants) (told []Outlook, pa
 		must(t, l.Apply(d.BuildAndUndo(0)))
 		switch first, opened := l.Epoch(l.Amended().InForce.Since); {
 		case first.ConfirmedAt > 0:
-			return told, first.ConfirmedAt + 1
+			return told, first.OpenedAt, first.ConfirmedAt + 1
 		case opened:
 			told = append(told, Of(l, Observed{}).Outlook(first, first.OpenedAt, 0))
 		}

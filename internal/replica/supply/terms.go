@@ -25,8 +25,9 @@ func (s *Service) keepTermsCopied(ctx context.Context) {
 	}
 }
 
-// mostPreimages bounds what a thief's head can have a replica hold. New terms wait for a record, so only three can follow a kept state.
-const mostPreimages = 4 * (1 + chain.MaxPieces)
+// mostPreimageBytes bounds what a thief's head can have a replica hold. A new guest waits for a record,
+// so only three images can follow a kept state. The rest is room for over a thousand terms with no image.
+const mostPreimageBytes = 8 * chain.MaxPieces * chain.PieceSize
 
 type namedTerms struct {
 	open chain.Enactment
@@ -36,7 +37,7 @@ type namedTerms struct {
 
 // copyTerms fails if no peer supplies some part soon. It keeps those that it has got, for the next attempt.
 func (s *Service) copyTerms(ctx context.Context, named namedTerms) error {
-	got := map[chain.Hash][]byte{}
+	got, size := map[chain.Hash][]byte{}, 0
 	defer s.copies.SetPreimages(got)
 	finder := terms.NewCache(new(chain.Terms), func(ctx context.Context, id parts.ID) (_ []byte, err error) {
 		data, held := s.ReadPart(id)
@@ -47,7 +48,7 @@ func (s *Service) copyTerms(ctx context.Context, named namedTerms) error {
 				return nil, err
 			}
 		}
-		got[id.Hash] = data
+		got[id.Hash], size = data, size+len(data)
 		return data, nil
 	})
 	for e := named.open; ; {
@@ -55,7 +56,7 @@ func (s *Service) copyTerms(ctx context.Context, named namedTerms) error {
 		if err != nil {
 			return err
 		}
-		if e.Since <= named.base || len(got) > mostPreimages {
+		if e.Since <= named.base || size > mostPreimageBytes {
 			break
 		}
 		e = t.Follows

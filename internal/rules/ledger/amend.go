@@ -13,8 +13,8 @@ import (
 )
 
 // An epoch keeps the terms under which it opened. So an amendment changes no game, no saved withdrawal and no date
-// that has been given. The first epoch of new terms closes only once all before it are paid and recorded.
-// At most two terms are therefore in use: those of the open epoch, and those of the closed ones that are not recorded.
+// that has been given. Unless new terms overlap the old, their first epoch closes only once all before it are paid and recorded.
+// So all the closed epochs that are not recorded have one guest, and the same constants but for the fees.
 
 // amendments is among the counters. Nothing that it points to ever changes.
 type amendments struct {
@@ -209,6 +209,9 @@ func (d *Draft) countNotice() {
 
 func (l *Ledger) noticeIsOver() bool { return l.pending != nil && l.noticeLeft == 0 }
 
+// guestIsDue reports whether the next close enacts a new guest.
+func (l *Ledger) guestIsDue() bool { return l.noticeIsOver() && len(l.pending.terms.Image) > 0 }
+
 // enact gives the pending terms to an epoch that is opening, if their notice has run out.
 func (d *Draft) enact(epoch uint64) {
 	if l := d.l; l.noticeIsOver() {
@@ -218,8 +221,11 @@ func (d *Draft) enact(epoch uint64) {
 	}
 }
 
-// beginsTerms reports whether the open epoch is the first of an amendment's terms.
-func (l *Ledger) beginsTerms() bool { return l.inForce().Since == l.OpenEpoch() }
+// ChangesGame reports whether an epoch that has opened is the first of terms which do not overlap those before.
+func (l *Ledger) ChangesGame(epoch uint64) bool {
+	e := l.enactedFor(epoch)
+	return epoch > 0 && e.Since == epoch && !e.terms.Overlaps(l.TermsOf(epoch-1))
+}
 
 // longerWindow is that of the terms in force, or of the played ones.
 func (l *Ledger) longerWindow() uint64 { return max(l.constants.Window, l.Played().Window) }

@@ -112,9 +112,13 @@ func (l *Ledger) mayClose(height uint64) bool {
 	case l.drains():
 		return l.RecordedEpoch() == closed
 	}
-	closesLeft := left(2*c.RecordEpochs, closed-l.RecordedEpoch())
-	atOnce := l.ConfirmedEpoch() == closed && closesLeft > c.SpacedCloses()
-	spaced := c.Pipelined() && l.sinceClose >= c.PipelineTicks
+	nonePending, spaced := l.ConfirmedEpoch() == closed, c.Pipelined() && l.sinceClose >= c.PipelineTicks
+	if c.Rules >= chain.ProgressRules && l.Shortfall() > 0 && l.guestIsDue() {
+		// Neither count falls in a shortfall. This passes each by one at most, since the next epoch drains.
+		return nonePending || spaced
+	}
+	closesLeft := left(c.MostUnrecorded(), closed-l.RecordedEpoch())
+	atOnce := nonePending && closesLeft > c.SpacedCloses()
 	return (atOnce || spaced) && closesLeft > 0 && closed-l.PaidEpoch() < l.mostUnpaid()
 }
 

@@ -161,22 +161,29 @@ func repairedUnderTraffic(t *testing.T, rules uint64) *world {
 	c := newest()
 	c.Rules, c.RecordEpochs = rules, 200
 	w := disputing(t, c, 1)
-	confirm := func(s story) {
-		w.last(chain.OK, w.entry(honest, s.claim(w.Game().Epoch())), w.agree(s, honestSeat, liarSeat))
-	}
-	traffic := func() {
-		for range 4 * chain.MaxUnpaid {
-			if w.expect(chain.OK, alice, chain.Transfer{To: bob, Amount: 1}); w.Game() != nil {
-				confirm(anyStory('t'))
-			}
+	minted, thiefs := outbox(1, accepted(1, 3*funds+10))
+	w.confirm(minted)
+	w.expect(chain.OK, honest, thiefs)
+	w.traffic()
+	w.announceRepair()
+	w.traffic()
+	return w
+}
+
+func (w *world) confirm(s story) {
+	w.last(chain.OK, w.entry(honest, s.claim(w.Game().Epoch())), w.agree(s, honestSeat, liarSeat))
+}
+
+// traffic closes and confirms as many epochs as the rules allow.
+func (w *world) traffic() {
+	for range 8 * chain.MaxUnpaid {
+		if w.expect(chain.OK, alice, chain.Transfer{To: bob, Amount: 1}); w.Game() != nil {
+			w.confirm(anyStory('t'))
 		}
 	}
-	minted, thiefs := outbox(1, accepted(1, 3*funds+10))
-	confirm(minted)
-	w.expect(chain.OK, honest, thiefs)
-	traffic()
+}
+
+func (w *world) announceRepair() {
 	w.expect(chain.OK, stranger, w.amendment(w.proposal(func(t *chain.Terms) { withImage(t, []byte{1}) }), authority))
 	w.expect(chain.OK, stranger, chain.Piece{Data: []byte{1}})
-	traffic()
-	return w
 }

@@ -22,18 +22,6 @@ func (w *world) holdOut(entries ...chain.Entry) []chain.Reason {
 	return reasons
 }
 
-func TestANewFeeCostsNoSecondDispute(t *testing.T) {
-	w, bug := newWorld(t, newest()), known.Bug(t, 2066)
-	w.enact(func(t *chain.Terms) { t.Constants.MoveFee++ })
-	saved := w.expect(chain.OK, alice, chain.Transfer{To: bob, Amount: 1}).Height
-	for w.ConfirmedEpoch() < 2 {
-		w.holdOut()
-	}
-	if c, waited := w.Constants(), w.Height()-saved; waited > c.PipelineTicks+c.Window+2 {
-		bug.Errorf("a message waited %d blocks, with a window of %d", waited, c.Window)
-	}
-}
-
 func TestAHoldoutCannotKeepABondStaked(t *testing.T) {
 	w, bug := newWorld(t, newest()), known.Bug(t, 2080)
 	w.closeOne()
@@ -67,19 +55,6 @@ func TestANewLeaderWakesNoDormantSeat(t *testing.T) {
 	w.try() // A term's first block has no roll, and is no tick.
 	if seat, _ := w.Seat(liar); !seat.Dormant(w.Played()) {
 		bug.Errorf("its silence is %d", seat.Silent)
-	}
-}
-
-func TestNoValidConstantsMakeAnAgreedEpochWaitForARecord(t *testing.T) {
-	c := newest()
-	c.PipelineTicks, c.RecordEpochs = 0, 2
-	w, bug, truth := newWorld(t, c), known.Bug(t, 2108), anyStory('t')
-	for range 8 {
-		from := w.Height()
-		if w.closeOne(); w.Height()-from > c.CloseBlocks+1 {
-			bug.Errorf("epoch %d stayed open for %d blocks", w.OpenEpoch()-1, w.Height()-from)
-		}
-		w.last(chain.OK, w.entry(honest, truth.claim(w.Game().Epoch())), w.agree(truth, honestSeat, liarSeat))
 	}
 }
 

@@ -49,7 +49,7 @@ func (l *Ledger) RecordDue() bool {
 }
 
 // drains reports whether the open epoch may close only once all before it are paid and recorded.
-func (l *Ledger) drains() bool { return l.constants.RecordEpochs == 0 || l.beginsTerms() }
+func (l *Ledger) drains() bool { return l.constants.RecordEpochs == 0 || l.ChangesGame(l.OpenEpoch()) }
 
 // endRecord makes the block's record, and then may name a new target. A download of the state
 // that was recorded before may be under way, so that state is kept for a window of any ticks.

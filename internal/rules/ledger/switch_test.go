@@ -6,61 +6,91 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 )
 
-// Bug 1101. The bound on a game's moves, and so the promised wait, go by the seats of its own terms.
-func TestAnOpenGameGetsNoMoreSeatsThanItsTermsAllow(t *testing.T) {
-	for _, c := range []chain.Constants{small(), pipelined()} {
-		w := newWorld(t, c)
-		w.enact(func(t *chain.Terms) { t.Constants.Seats, t.Constants.ClaimQuota = 4096, 1 })
-		w.expect(chain.OK, alice, chain.Stake{Amount: bond})
-		w.expect(chain.SeatsFull, bob, chain.Stake{Amount: bond})
-		w.win()
-		w.expect(chain.OK, bob, chain.Stake{Amount: bond})
-	}
-}
-
-// Bug 1102. A validator that has lost its disk may be downloading that state, for a game of the old terms.
-func TestAShorterWindowDoesNotTakeAStateFromTheOldGames(t *testing.T) {
-	c := pipelined()
+// waitAfterSwitch is how long a message of the first epoch of new terms waits, while a seat holds out.
+func waitAfterSwitch(t *testing.T, c chain.Constants, change func(*chain.Terms)) (waited uint64, overlapped bool) {
 	w := newWorld(t, c)
-	w.enact(func(t *chain.Terms) { t.Constants.Window = 12 })
-	w.win()
-	w.until(func(*chain.Outcome) bool { return w.RecordedEpoch() == 1 })
-	recorded := w.Height()
-	w.until(func(*chain.Outcome) bool { return w.OldestKept() == 1 })
-	if kept := w.Height() - recorded; kept != c.Window {
-		t.Fatalf("the state before the record was kept for %d ticks, and not %d", kept, c.Window)
+	next := w.proposal(change)
+	if w.expect(chain.OK, stranger, w.amendment(next, authority)); len(next.Image) > 0 {
+		w.expect(chain.OK, stranger, chain.Piece{Data: []byte{1}})
 	}
-}
-
-// Bug 1366. An older state is kept for validators that have games or pages left. Once the old terms' epochs are paid, none has.
-func TestTheFirstEpochOfNewTermsWaitsForPaymentsAndNotForKeptStates(t *testing.T) {
-	w := newWorld(t, batched())
-	for range 6 {
-		w.pass()
-	}
-	w.expect(chain.OK, stranger, w.amendment(w.proposal(func(t *chain.Terms) { t.Constants.MoveFee++ }), authority))
 	w.until(func(o *chain.Outcome) bool { return o.Amended.NoticeLeft == 0 })
-	page := w.owe(1)
-	w.expect(chain.OK, alice, chain.Withdraw{To: bob, Amount: 1})
-	if w.expect(chain.OK, alice, page); w.Amended().InForce.Since != 8 || w.OldestKept() != 0 || w.RecordedEpoch() != 3 || !w.RecordDue() {
-		t.Fatalf("as the last epoch is paid, %d is recorded, and states are kept from %d", w.RecordedEpoch(), w.OldestKept())
+	w.closeOne()
+	saved := w.expect(chain.OK, alice, chain.Transfer{To: bob, Amount: 1}).Height
+	for w.ConfirmedEpoch() < 2 {
+		w.holdOut()
+		w.restart()
+		overlapped = overlapped || w.OpenEpoch() == 3 && w.ConfirmedEpoch() == 0
 	}
-	paid := w.Height()
-	if waited := w.until(closed).Height - paid; waited != 2 {
-		t.Fatalf("two records took %d blocks", waited)
+	return w.Height() - saved, overlapped
+}
+
+func TestANewFeeCostsNoSecondDispute(t *testing.T) { // bug 2066
+	c := newest()
+	for name, change := range map[string]func(*chain.Terms){
+		"fees":    func(t *chain.Terms) { t.Constants.MoveFee++; t.Constants.AccountFee++ },
+		"council": func(t *chain.Terms) { t.Council = []chain.Key{alice} },
+		"stipend": func(t *chain.Terms) { t.Stipend++ },
+	} {
+		if waited, _ := waitAfterSwitch(t, c, change); waited > c.PipelineTicks+c.Window+2 {
+			t.Errorf("%s: a message waited %d blocks, with a window of %d", name, waited, c.Window)
+		}
 	}
 }
 
-// Bug 1105. These constants are valid only because they understate what a move can take.
-func TestTheRulesRefuseAWindowThatNoLongerAllowsForSlowMoves(t *testing.T) {
-	c := chain.Reference()
-	c.Bond = bond
-	w := newWorld(t, c)
-	for window, want := range map[uint64]chain.Reason{217: chain.BadTerms, 222: chain.BadTerms, 223: chain.OK} {
-		terms := w.proposal(func(t *chain.Terms) { t.Constants.TicksPerMove, t.Constants.Window = 1, window })
-		if err := terms.Constants.Validate(); err != nil {
-			t.Fatal(err)
+func TestNoOtherGameIsPendingBesideTheOldOne(t *testing.T) {
+	third := newest()
+	third.Rules = chain.ClearingRules
+	for name, s := range map[string]struct {
+		from   chain.Constants
+		change func(*chain.Terms)
+	}{
+		"window":         {newest(), func(t *chain.Terms) { t.Constants.Window++; t.Constants.DormantTicks++ }},
+		"bond":           {newest(), func(t *chain.Terms) { t.Constants.Bond-- }},
+		"quota":          {newest(), func(t *chain.Terms) { t.Constants.ClaimQuota++ }},
+		"seats":          {newest(), func(t *chain.Terms) { t.Constants.Seats++ }},
+		"guest":          {newest(), func(t *chain.Terms) { withImage(t, []byte{1}) }},
+		"edition":        {third, func(t *chain.Terms) { t.Constants.Rules++ }},
+		"an old edition": {third, func(t *chain.Terms) { t.Constants.MoveFee++ }},
+	} {
+		if _, overlapped := waitAfterSwitch(t, s.from, s.change); overlapped {
+			t.Errorf("%s: both epochs were pending at once", name)
 		}
-		w.expect(want, stranger, w.amendment(terms, authority))
+	}
+}
+
+func TestNoValidConstantsMakeAnAgreedEpochWaitForARecord(t *testing.T) { // bug 2108
+	c := newest()
+	c.PipelineTicks = 0
+	for _, c.RecordEpochs = range []uint64{1, 2, 64} {
+		w, truth := newWorld(t, c), anyStory('t')
+		for range 300 {
+			from := w.Height()
+			if w.closeOne(); w.Height()-from > c.CloseBlocks+1 {
+				t.Fatalf("with record_epochs of %d, epoch %d stayed open for %d blocks", c.RecordEpochs, w.OpenEpoch()-1, w.Height()-from)
+			}
+			w.last(chain.OK, w.entry(honest, truth.claim(w.Game().Epoch())), w.agree(truth, honestSeat, liarSeat))
+		}
+	}
+}
+
+// Bug 2214. The places are used up before the ledger knows of the shortfall, as they are after a small top-up.
+func TestNoCountOfEpochsKeepsOutARepair(t *testing.T) {
+	for _, pipeline := range []uint64{0, 4} {
+		c := newest()
+		c.PipelineTicks = pipeline
+		for c.RecordEpochs = 2; c.Validate() != nil; {
+			c.RecordEpochs++
+		}
+		w := disputing(t, c, 1)
+		minted, thiefs := outbox(1, accepted(1, 3*funds+10))
+		w.confirm(minted)
+		w.traffic()
+		w.expect(chain.OK, honest, thiefs)
+		stuck := w.OpenEpoch()
+		w.announceRepair()
+		w.traffic()
+		if w.restart(); w.Amended().InForce.Since != stuck+1 || w.OpenEpoch() != stuck+1 {
+			t.Errorf("pipeline_ticks %d: epoch %d was open and now %d is, and amendments stand at %+v", pipeline, stuck, w.OpenEpoch(), w.Amended())
+		}
 	}
 }

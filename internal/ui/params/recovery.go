@@ -92,13 +92,13 @@ func WorstRecovery(c chain.Constants, h Hardware, stateBytes uint64) Recovery {
 		const perGuarded = partclient.MostPerGuarded + proofPerMessage/16
 		guarded := float64(min(c.EpochSteps()/abi.BasicAllowance*abi.MessageSize, chain.MaxUnrecordedBytes))
 		// The guard's last quarter takes only withdrawals, so it arrives while the calls before it are executed.
-		if last := guarded - chain.MaxUnrecordedBytes/4*3; last > 0 && 2*c.RecordEpochs <= MostReplays {
+		if last := guarded - chain.MaxUnrecordedBytes/4*3; last > 0 && c.MostUnrecorded() <= MostReplays {
 			guarded, r.History = guarded-last, download(last*perGuarded)
 			r.Steps = min(r.Steps, r.Steps/4*3+uint64(last)/chain.PackedSize(abi.Withdraw)*abi.BasicAllowance)
 		}
 		// An epoch's last part is not compressed, and costs the least price however short it is.
-		inbox = guarded*perGuarded + float64(2*c.RecordEpochs+1)*seatwire.LeastPrice
-		trips := 2*c.RecordEpochs/uint64(partclient.Outstanding*h.majority()) + 2*c.RecordEpochs/parts.MostAnnals + 2
+		inbox = guarded*perGuarded + float64(c.MostUnrecorded()+1)*seatwire.LeastPrice
+		trips := c.MostUnrecorded()/uint64(partclient.Outstanding*h.majority()) + c.MostUnrecorded()/parts.MostAnnals + 2
 		ends := float64((chain.MaxUnpaid+2)*stateBytes/32) * worstHashesPerStep * h.HashNs / float64(h.Cores)
 		r.Epochs = time.Duration(trips)*roundTrip + time.Duration(ends)
 	}

@@ -24,12 +24,14 @@ type Cache struct {
 	first   *chain.Terms
 	fetch   Fetch
 	fetched *lru.Cache[chain.Hash, []byte]
+	follows *lru.Cache[chain.Hash, chain.Enactment] // It has the Follows of the terms that were read last.
 }
 
 // NewCache takes the terms of the genesis. On a chain that was never amended, it fetches nothing.
 func NewCache(first *chain.Terms, fetch Fetch) *Cache {
 	fetched, _ := lru.New[chain.Hash, []byte](8 * chain.MaxPieces) // It fails only for a size of 0.
-	return &Cache{first, fetch, fetched}
+	follows, _ := lru.New[chain.Hash, chain.Enactment](8 * chain.MaxPieces)
+	return &Cache{first, fetch, fetched, follows}
 }
 
 // Epoch is how one epoch is executed and played.
@@ -79,7 +81,28 @@ func (c *Cache) Named(ctx context.Context, hash chain.Hash) (*chain.Terms, error
 	if err != nil {
 		return nil, err
 	}
-	return chain.ParseTerms(text)
+	t, err := chain.ParseTerms(text)
+	if err == nil {
+		c.follows.Add(hash, t.Follows)
+	}
+	return t, err
+}
+
+// KnownSame reports whether Of is known to give an epoch the same terms from a as from b. It fetches nothing.
+func (c *Cache) KnownSame(a, b chain.Enactment, epoch uint64) bool {
+	return a == b || c.rewound(a, epoch) == c.rewound(b, epoch)
+}
+
+// rewound goes back towards the terms of an epoch, as far as terms have been read.
+func (c *Cache) rewound(e chain.Enactment, epoch uint64) chain.Enactment {
+	for e.Since > epoch {
+		before, known := c.follows.Get(e.Terms)
+		if !known {
+			break
+		}
+		e = before
+	}
+	return e
 }
 
 func (c *Cache) preimage(ctx context.Context, hash chain.Hash) ([]byte, error) {
