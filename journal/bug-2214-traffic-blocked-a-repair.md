@@ -13,4 +13,7 @@ Keeping the place only once a repair is announced would come too late, since a t
 
 **Test.** `TestTrafficInAShortfallLeavesACloseForTheRepair`. The script exits 0.
 
-The tester of this fix blocked the repair in edition 3 too, twice each: by a top-up of one cent at 31 unpaid epochs while the validator was away, and with no pipeline and `record_epochs` of 2. It proposes to keep the place whenever the oldest unpaid epoch was confirmed over a window ago, and likewise the last close before a record. That was not tried.
+The tester of this fix blocked the repair in edition 3 too, twice each: by a top-up of one cent at 31 unpaid epochs while the validator was away, and with no pipeline and `record_epochs` of 2.
+Both had one cause: the places can be used up while the ledger knows of no shortfall. Keeping more places would guess again at when one is coming.
+So from edition 4, in a shortfall, the close that enacts a guest is held to neither count. It passes each by one at most, since the next epoch drains. At most 32 are still pending, and the guard has counted the epoch's load already.
+`TestNoCountOfEpochsKeepsOutARepair` shows it.

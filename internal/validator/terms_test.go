@@ -32,7 +32,8 @@ func TestAReplayGoesOnWhenLaterTermsAreConfirmed(t *testing.T) {
 	for follows, want := range map[chain.Enactment]bool{{}: true, {Terms: chain.Hash{'x'}, Since: 1}: false} {
 		next := g.Terms()
 		next.Follows = follows
-		f := &follower{rulebook: rulebook{g, terms.NewCache(g.Terms(), func(context.Context, parts.ID) ([]byte, error) { return next.Encode(), nil })}}
+		f := new(follower)
+		f.rulebook = rulebook{g, terms.NewCache(g.Terms(), func(context.Context, parts.ID) ([]byte, error) { return next.Encode(), nil })}
 		if _, err := f.rulebook.cache.Named(t.Context(), next.Hash()); err != nil {
 			t.Fatal(err)
 		}
