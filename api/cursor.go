@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"sort"
 	"strconv"
 	"strings"
 )
@@ -49,6 +50,7 @@ func (e *Event) Position() Position { return PositionOf(e.Cursor) }
 type Stamp struct {
 	Time uint64 // That of its header, in Unix milliseconds.
 	Era  uint64
+	Past Past // It is written as so many zeros before the era, which any reader of numbers takes.
 }
 
 // Cursor names a position in the stamp's block.
@@ -56,12 +58,12 @@ func (s Stamp) Cursor(p Position) string {
 	if s == (Stamp{}) {
 		return p.Cursor()
 	}
-	return fmt.Sprintf("%d-%d-%d-%d", p.Height, p.Index, s.Time, s.Era)
+	return fmt.Sprintf("%d-%d-%d-%s%d", p.Height, p.Index, s.Time, strings.Repeat("0", int(s.Past)), s.Era)
 }
 
-// shortCursor is bare until a restore may have given its position to another. Programs know events by these, and read heights from them.
+// shortCursor is bare unless a lost history may have had its position. Programs know events by these, and read heights from them.
 func (s Stamp) shortCursor(p Position) string {
-	if s.Era == 0 {
+	if s.Era == 0 && s.Past != Past_PAST_REUSED_HEIGHT {
 		return p.Cursor()
 	}
 	return s.Cursor(p)
@@ -97,5 +99,19 @@ func ParseCursor(cursor string) (Position, Stamp, error) {
 	if len(parts) == 3 || p.Index > EndOfBlock || p.Height == 0 && len(parts) > 1 {
 		return Position{}, Stamp{}, ErrBadCursor
 	}
-	return p, Stamp{numbers[2], numbers[3]}, nil
+	stamp := Stamp{Time: numbers[2], Era: numbers[3]}
+	if len(parts) == len(numbers) {
+		stamp.Past = Past(min(len(parts[3])-len(strconv.FormatUint(stamp.Era, 10)), int(Past_PAST_REUSED_HEIGHT)))
+	}
+	return p, stamp, nil
+}
+
+// StretchAt returns the one of some stretches that holds a height, or else the first. There must be one.
+func StretchAt(stretches []*Stretch, height uint64) *Stretch {
+	return stretches[max(sort.Search(len(stretches), func(i int) bool { return stretches[i].First > height })-1, 0)]
+}
+
+// Stamp is that of one of the stretch's blocks.
+func (s *Stretch) Stamp(unixMillis uint64) Stamp {
+	return Stamp{unixMillis, s.Era, min(max(s.Past, 0), Past_PAST_REUSED_HEIGHT)}
 }

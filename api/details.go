@@ -12,7 +12,7 @@ import (
 func (u *Undone) Sentence() string {
 	what := "the ledger has been restored, and has lost the block of this cursor"
 	if u.Doubtful {
-		what = "this cursor names no history, and may be of a block that a restore has lost (History gives the cursor of a height as it is now)"
+		what = "this cursor names no history, and may be of a block that was lost in a restore, or while most replicas were down (History gives the cursor of a height as it is now)"
 	}
 	return fmt.Sprintf("undone: %s; take back what came after block %d, and go on from the cursor %s", what, u.Height, u.BackTo)
 }

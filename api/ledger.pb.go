@@ -88,6 +88,58 @@ func (Stage) EnumDescriptor() ([]byte, []int) {
 	return file_ledger_proto_rawDescGZIP(), []int{0}
 }
 
+// Past says what has happened between the start of a block's era and that block.
+type Past int32
+
+const (
+	Past_PAST_UNBROKEN Past = 0
+	// A majority of the replicas has been down. They cannot tell whether older disks were put back meanwhile.
+	Past_PAST_OUTAGE Past = 1
+	// Likewise, and the blocks that such disks lacked may have had this height.
+	Past_PAST_REUSED_HEIGHT Past = 2
+)
+
+// Enum value maps for Past.
+var (
+	Past_name = map[int32]string{
+		0: "PAST_UNBROKEN",
+		1: "PAST_OUTAGE",
+		2: "PAST_REUSED_HEIGHT",
+	}
+	Past_value = map[string]int32{
+		"PAST_UNBROKEN":      0,
+		"PAST_OUTAGE":        1,
+		"PAST_REUSED_HEIGHT": 2,
+	}
+)
+
+func (x Past) Enum() *Past {
+	p := new(Past)
+	*p = x
+	return p
+}
+
+func (x Past) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Past) Descriptor() protoreflect.EnumDescriptor {
+	return file_ledger_proto_enumTypes[1].Descriptor()
+}
+
+func (Past) Type() protoreflect.EnumType {
+	return &file_ledger_proto_enumTypes[1]
+}
+
+func (x Past) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Past.Descriptor instead.
+func (Past) EnumDescriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{1}
+}
+
 type EventKind int32
 
 const (
@@ -153,11 +205,11 @@ func (x EventKind) String() string {
 }
 
 func (EventKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_ledger_proto_enumTypes[1].Descriptor()
+	return file_ledger_proto_enumTypes[2].Descriptor()
 }
 
 func (EventKind) Type() protoreflect.EnumType {
-	return &file_ledger_proto_enumTypes[1]
+	return &file_ledger_proto_enumTypes[2]
 }
 
 func (x EventKind) Number() protoreflect.EnumNumber {
@@ -166,7 +218,7 @@ func (x EventKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use EventKind.Descriptor instead.
 func (EventKind) EnumDescriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{1}
+	return file_ledger_proto_rawDescGZIP(), []int{2}
 }
 
 type SubmitRequest struct {
@@ -4285,7 +4337,8 @@ type FeedRequest struct {
 	// which stands for the end of that block. Empty is the answer's floor, or with
 	// newest_first the newest block. A cursor below the floor fails with "out_of_range".
 	// One that a restore has undone fails for good, with "invalid_argument" and the detail Undone.
-	// Oldest first, so does a bare height that the undone blocks may have reached. History gives a height's cursor.
+	// Oldest first, so does a bare height that undone blocks may have reached, after a restore or any outage of a majority.
+	// History gives a height's cursor.
 	Cursor        string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	NewestFirst   bool   `protobuf:"varint,4,opt,name=newest_first,json=newestFirst,proto3" json:"newest_first,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4369,7 +4422,9 @@ type FeedResponse struct {
 	// Another replica keeps older blocks, or has not said what it keeps. A list that reaches the floor may then be cut short.
 	OlderElsewhere bool `protobuf:"varint,8,opt,name=older_elsewhere,json=olderElsewhere,proto3" json:"older_elsewhere,omitempty"`
 	// Oldest first, the same place as cursor, and the better one to store: see Event's resume. The clients return it as the cursor.
-	Resume        string `protobuf:"bytes,9,opt,name=resume,proto3" json:"resume,omitempty"`
+	Resume string `protobuf:"bytes,9,opt,name=resume,proto3" json:"resume,omitempty"`
+	// What the cursors of the kept blocks say beside their times, oldest first. A watcher makes those of its adjustments from this.
+	Stretches     []*Stretch `protobuf:"bytes,10,rep,name=stretches,proto3" json:"stretches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4467,6 +4522,74 @@ func (x *FeedResponse) GetResume() string {
 	return ""
 }
 
+func (x *FeedResponse) GetStretches() []*Stretch {
+	if x != nil {
+		return x.Stretches
+	}
+	return nil
+}
+
+// Stretch is the blocks from one height up to the next stretch.
+type Stretch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Era           uint64                 `protobuf:"varint,2,opt,name=era,proto3" json:"era,omitempty"`
+	Past          Past                   `protobuf:"varint,3,opt,name=past,proto3,enum=kestrel.v1.Past" json:"past,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stretch) Reset() {
+	*x = Stretch{}
+	mi := &file_ledger_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stretch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stretch) ProtoMessage() {}
+
+func (x *Stretch) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stretch.ProtoReflect.Descriptor instead.
+func (*Stretch) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *Stretch) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Stretch) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *Stretch) GetPast() Past {
+	if x != nil {
+		return x.Past
+	}
+	return Past_PAST_UNBROKEN
+}
+
 // Event is something that touched an account. Only a restore takes one back, and the cursors from it on are then refused.
 type Event struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4489,7 +4612,7 @@ type Event struct {
 	LedgerIn  uint64 `protobuf:"varint,8,opt,name=ledger_in,json=ledgerIn,proto3" json:"ledger_in,omitempty"`
 	LedgerOut uint64 `protobuf:"varint,9,opt,name=ledger_out,json=ledgerOut,proto3" json:"ledger_out,omitempty"`
 	// The cursor to store if you stop after this event. It always names its history, so it shows any restore.
-	// The event's own does that only after the first restore that the replicas were told of.
+	// The event's own does that only where a bare one might be refused.
 	Resume        string `protobuf:"bytes,10,opt,name=resume,proto3" json:"resume,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4497,7 +4620,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_ledger_proto_msgTypes[52]
+	mi := &file_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4509,7 +4632,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[52]
+	mi := &file_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4522,7 +4645,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{52}
+	return file_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Event) GetCursor() string {
@@ -4615,7 +4738,7 @@ type VerdictResponse struct {
 
 func (x *VerdictResponse) Reset() {
 	*x = VerdictResponse{}
-	mi := &file_ledger_proto_msgTypes[53]
+	mi := &file_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4627,7 +4750,7 @@ func (x *VerdictResponse) String() string {
 func (*VerdictResponse) ProtoMessage() {}
 
 func (x *VerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[53]
+	mi := &file_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4640,7 +4763,7 @@ func (x *VerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictResponse.ProtoReflect.Descriptor instead.
 func (*VerdictResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{53}
+	return file_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *VerdictResponse) GetAccepted() bool {
@@ -4701,7 +4824,7 @@ type AttestRequest struct {
 
 func (x *AttestRequest) Reset() {
 	*x = AttestRequest{}
-	mi := &file_ledger_proto_msgTypes[54]
+	mi := &file_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4713,7 +4836,7 @@ func (x *AttestRequest) String() string {
 func (*AttestRequest) ProtoMessage() {}
 
 func (x *AttestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[54]
+	mi := &file_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4726,7 +4849,7 @@ func (x *AttestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestRequest.ProtoReflect.Descriptor instead.
 func (*AttestRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{54}
+	return file_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *AttestRequest) GetAbout() isAttestRequest_About {
@@ -4807,7 +4930,7 @@ type AttestResponse struct {
 
 func (x *AttestResponse) Reset() {
 	*x = AttestResponse{}
-	mi := &file_ledger_proto_msgTypes[55]
+	mi := &file_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4819,7 +4942,7 @@ func (x *AttestResponse) String() string {
 func (*AttestResponse) ProtoMessage() {}
 
 func (x *AttestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[55]
+	mi := &file_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4832,7 +4955,7 @@ func (x *AttestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestResponse.ProtoReflect.Descriptor instead.
 func (*AttestResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{55}
+	return file_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *AttestResponse) GetHeight() uint64 {
@@ -4867,7 +4990,7 @@ type SignedReceipt struct {
 
 func (x *SignedReceipt) Reset() {
 	*x = SignedReceipt{}
-	mi := &file_ledger_proto_msgTypes[56]
+	mi := &file_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4879,7 +5002,7 @@ func (x *SignedReceipt) String() string {
 func (*SignedReceipt) ProtoMessage() {}
 
 func (x *SignedReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[56]
+	mi := &file_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4892,7 +5015,7 @@ func (x *SignedReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedReceipt.ProtoReflect.Descriptor instead.
 func (*SignedReceipt) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{56}
+	return file_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *SignedReceipt) GetStatement() map[string]string {
@@ -4940,7 +5063,7 @@ type ReplicaSignature struct {
 
 func (x *ReplicaSignature) Reset() {
 	*x = ReplicaSignature{}
-	mi := &file_ledger_proto_msgTypes[57]
+	mi := &file_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4952,7 +5075,7 @@ func (x *ReplicaSignature) String() string {
 func (*ReplicaSignature) ProtoMessage() {}
 
 func (x *ReplicaSignature) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[57]
+	mi := &file_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4965,7 +5088,7 @@ func (x *ReplicaSignature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaSignature.ProtoReflect.Descriptor instead.
 func (*ReplicaSignature) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{57}
+	return file_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ReplicaSignature) GetSigner() *Certificate {
@@ -4996,7 +5119,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_ledger_proto_msgTypes[58]
+	mi := &file_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5008,7 +5131,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[58]
+	mi := &file_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5021,7 +5144,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{58}
+	return file_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Certificate) GetReplicas() uint32 {
@@ -5070,7 +5193,7 @@ type BalanceProof struct {
 
 func (x *BalanceProof) Reset() {
 	*x = BalanceProof{}
-	mi := &file_ledger_proto_msgTypes[59]
+	mi := &file_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5082,7 +5205,7 @@ func (x *BalanceProof) String() string {
 func (*BalanceProof) ProtoMessage() {}
 
 func (x *BalanceProof) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[59]
+	mi := &file_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5095,7 +5218,7 @@ func (x *BalanceProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceProof.ProtoReflect.Descriptor instead.
 func (*BalanceProof) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{59}
+	return file_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *BalanceProof) GetChunk() string {
@@ -5120,7 +5243,7 @@ type RatesRequest struct {
 
 func (x *RatesRequest) Reset() {
 	*x = RatesRequest{}
-	mi := &file_ledger_proto_msgTypes[60]
+	mi := &file_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5132,7 +5255,7 @@ func (x *RatesRequest) String() string {
 func (*RatesRequest) ProtoMessage() {}
 
 func (x *RatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[60]
+	mi := &file_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5145,7 +5268,7 @@ func (x *RatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RatesRequest.ProtoReflect.Descriptor instead.
 func (*RatesRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{60}
+	return file_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 // Tips, in cents, that outbid what recent blocks left waiting. The leader states
@@ -5172,7 +5295,7 @@ type RatesResponse struct {
 
 func (x *RatesResponse) Reset() {
 	*x = RatesResponse{}
-	mi := &file_ledger_proto_msgTypes[61]
+	mi := &file_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5184,7 +5307,7 @@ func (x *RatesResponse) String() string {
 func (*RatesResponse) ProtoMessage() {}
 
 func (x *RatesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[61]
+	mi := &file_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5197,7 +5320,7 @@ func (x *RatesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RatesResponse.ProtoReflect.Descriptor instead.
 func (*RatesResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{61}
+	return file_ledger_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *RatesResponse) GetHeight() uint64 {
@@ -5253,7 +5376,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_ledger_proto_msgTypes[62]
+	mi := &file_ledger_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5265,7 +5388,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[62]
+	mi := &file_ledger_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5278,7 +5401,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{62}
+	return file_ledger_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Moment) GetHeight() uint64 {
@@ -5662,7 +5785,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12!\n" +
-	"\fnewest_first\x18\x04 \x01(\bR\vnewestFirst\"\x89\x02\n" +
+	"\fnewest_first\x18\x04 \x01(\bR\vnewestFirst\"\xbc\x02\n" +
 	"\fFeedResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12)\n" +
 	"\x06events\x18\x02 \x03(\v2\x11.kestrel.v1.EventR\x06events\x12\x12\n" +
@@ -5672,7 +5795,13 @@ const file_ledger_proto_rawDesc = "" +
 	"\fcustom_guest\x18\x06 \x01(\bR\vcustomGuest\x12\x10\n" +
 	"\x03era\x18\a \x01(\x04R\x03era\x12'\n" +
 	"\x0folder_elsewhere\x18\b \x01(\bR\x0eolderElsewhere\x12\x16\n" +
-	"\x06resume\x18\t \x01(\tR\x06resume\"\xcf\x02\n" +
+	"\x06resume\x18\t \x01(\tR\x06resume\x121\n" +
+	"\tstretches\x18\n" +
+	" \x03(\v2\x13.kestrel.v1.StretchR\tstretches\"W\n" +
+	"\aStretch\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
+	"\x03era\x18\x02 \x01(\x04R\x03era\x12$\n" +
+	"\x04past\x18\x03 \x01(\x0e2\x10.kestrel.v1.PastR\x04past\"\xcf\x02\n" +
 	"\x05Event\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12)\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x15.kestrel.v1.EventKindR\x04kind\x12\"\n" +
@@ -5747,7 +5876,11 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0fSTAGE_CONFIRMED\x10\x04\x12\x0e\n" +
 	"\n" +
 	"STAGE_PAID\x10\x05\x12\x12\n" +
-	"\x0eSTAGE_REJECTED\x10\x06*\x96\x02\n" +
+	"\x0eSTAGE_REJECTED\x10\x06*B\n" +
+	"\x04Past\x12\x11\n" +
+	"\rPAST_UNBROKEN\x10\x00\x12\x0f\n" +
+	"\vPAST_OUTAGE\x10\x01\x12\x16\n" +
+	"\x12PAST_REUSED_HEIGHT\x10\x02*\x96\x02\n" +
 	"\tEventKind\x12\x1a\n" +
 	"\x16EVENT_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12EVENT_KIND_PAYMENT\x10\x01\x12\x16\n" +
@@ -5793,171 +5926,175 @@ func file_ledger_proto_rawDescGZIP() []byte {
 	return file_ledger_proto_rawDescData
 }
 
-var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
+var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
 var file_ledger_proto_goTypes = []any{
 	(Stage)(0),                    // 0: kestrel.v1.Stage
-	(EventKind)(0),                // 1: kestrel.v1.EventKind
-	(*SubmitRequest)(nil),         // 2: kestrel.v1.SubmitRequest
-	(*SubmitResponse)(nil),        // 3: kestrel.v1.SubmitResponse
-	(*SubmitBatchRequest)(nil),    // 4: kestrel.v1.SubmitBatchRequest
-	(*SubmitBatchResponse)(nil),   // 5: kestrel.v1.SubmitBatchResponse
-	(*Receipt)(nil),               // 6: kestrel.v1.Receipt
-	(*FollowRequest)(nil),         // 7: kestrel.v1.FollowRequest
-	(*FollowResponse)(nil),        // 8: kestrel.v1.FollowResponse
-	(*StatusRequest)(nil),         // 9: kestrel.v1.StatusRequest
-	(*StatusResponse)(nil),        // 10: kestrel.v1.StatusResponse
-	(*Amendments)(nil),            // 11: kestrel.v1.Amendments
-	(*Forecast)(nil),              // 12: kestrel.v1.Forecast
-	(*Program)(nil),               // 13: kestrel.v1.Program
-	(*Constants)(nil),             // 14: kestrel.v1.Constants
-	(*ReplicaRequest)(nil),        // 15: kestrel.v1.ReplicaRequest
-	(*ReplicaResponse)(nil),       // 16: kestrel.v1.ReplicaResponse
-	(*Holder)(nil),                // 17: kestrel.v1.Holder
-	(*Disk)(nil),                  // 18: kestrel.v1.Disk
-	(*Gap)(nil),                   // 19: kestrel.v1.Gap
-	(*AccountRequest)(nil),        // 20: kestrel.v1.AccountRequest
-	(*AccountResponse)(nil),       // 21: kestrel.v1.AccountResponse
-	(*Account)(nil),               // 22: kestrel.v1.Account
-	(*Seat)(nil),                  // 23: kestrel.v1.Seat
-	(*SeatsRequest)(nil),          // 24: kestrel.v1.SeatsRequest
-	(*SeatsResponse)(nil),         // 25: kestrel.v1.SeatsResponse
-	(*EpochRequest)(nil),          // 26: kestrel.v1.EpochRequest
-	(*EpochResponse)(nil),         // 27: kestrel.v1.EpochResponse
-	(*Epoch)(nil),                 // 28: kestrel.v1.Epoch
-	(*GameRequest)(nil),           // 29: kestrel.v1.GameRequest
-	(*GameResponse)(nil),          // 30: kestrel.v1.GameResponse
-	(*Game)(nil),                  // 31: kestrel.v1.Game
-	(*Tally)(nil),                 // 32: kestrel.v1.Tally
-	(*Claim)(nil),                 // 33: kestrel.v1.Claim
-	(*MoveRequest)(nil),           // 34: kestrel.v1.MoveRequest
-	(*MoveResponse)(nil),          // 35: kestrel.v1.MoveResponse
-	(*LookupRequest)(nil),         // 36: kestrel.v1.LookupRequest
-	(*LookupResponse)(nil),        // 37: kestrel.v1.LookupResponse
-	(*Move)(nil),                  // 38: kestrel.v1.Move
-	(*Refund)(nil),                // 39: kestrel.v1.Refund
-	(*MessageID)(nil),             // 40: kestrel.v1.MessageID
-	(*WithdrawalRequest)(nil),     // 41: kestrel.v1.WithdrawalRequest
-	(*WithdrawalResponse)(nil),    // 42: kestrel.v1.WithdrawalResponse
-	(*WithdrawalsRequest)(nil),    // 43: kestrel.v1.WithdrawalsRequest
-	(*WithdrawalsResponse)(nil),   // 44: kestrel.v1.WithdrawalsResponse
-	(*Withdrawal)(nil),            // 45: kestrel.v1.Withdrawal
-	(*Payout)(nil),                // 46: kestrel.v1.Payout
-	(*Sale)(nil),                  // 47: kestrel.v1.Sale
-	(*HistoryRequest)(nil),        // 48: kestrel.v1.HistoryRequest
-	(*HistoryResponse)(nil),       // 49: kestrel.v1.HistoryResponse
-	(*Undone)(nil),                // 50: kestrel.v1.Undone
-	(*OlderElsewhere)(nil),        // 51: kestrel.v1.OlderElsewhere
-	(*FeedRequest)(nil),           // 52: kestrel.v1.FeedRequest
-	(*FeedResponse)(nil),          // 53: kestrel.v1.FeedResponse
-	(*Event)(nil),                 // 54: kestrel.v1.Event
-	(*VerdictResponse)(nil),       // 55: kestrel.v1.VerdictResponse
-	(*AttestRequest)(nil),         // 56: kestrel.v1.AttestRequest
-	(*AttestResponse)(nil),        // 57: kestrel.v1.AttestResponse
-	(*SignedReceipt)(nil),         // 58: kestrel.v1.SignedReceipt
-	(*ReplicaSignature)(nil),      // 59: kestrel.v1.ReplicaSignature
-	(*Certificate)(nil),           // 60: kestrel.v1.Certificate
-	(*BalanceProof)(nil),          // 61: kestrel.v1.BalanceProof
-	(*RatesRequest)(nil),          // 62: kestrel.v1.RatesRequest
-	(*RatesResponse)(nil),         // 63: kestrel.v1.RatesResponse
-	(*Moment)(nil),                // 64: kestrel.v1.Moment
-	nil,                           // 65: kestrel.v1.SignedReceipt.StatementEntry
-	(*timestamppb.Timestamp)(nil), // 66: google.protobuf.Timestamp
+	(Past)(0),                     // 1: kestrel.v1.Past
+	(EventKind)(0),                // 2: kestrel.v1.EventKind
+	(*SubmitRequest)(nil),         // 3: kestrel.v1.SubmitRequest
+	(*SubmitResponse)(nil),        // 4: kestrel.v1.SubmitResponse
+	(*SubmitBatchRequest)(nil),    // 5: kestrel.v1.SubmitBatchRequest
+	(*SubmitBatchResponse)(nil),   // 6: kestrel.v1.SubmitBatchResponse
+	(*Receipt)(nil),               // 7: kestrel.v1.Receipt
+	(*FollowRequest)(nil),         // 8: kestrel.v1.FollowRequest
+	(*FollowResponse)(nil),        // 9: kestrel.v1.FollowResponse
+	(*StatusRequest)(nil),         // 10: kestrel.v1.StatusRequest
+	(*StatusResponse)(nil),        // 11: kestrel.v1.StatusResponse
+	(*Amendments)(nil),            // 12: kestrel.v1.Amendments
+	(*Forecast)(nil),              // 13: kestrel.v1.Forecast
+	(*Program)(nil),               // 14: kestrel.v1.Program
+	(*Constants)(nil),             // 15: kestrel.v1.Constants
+	(*ReplicaRequest)(nil),        // 16: kestrel.v1.ReplicaRequest
+	(*ReplicaResponse)(nil),       // 17: kestrel.v1.ReplicaResponse
+	(*Holder)(nil),                // 18: kestrel.v1.Holder
+	(*Disk)(nil),                  // 19: kestrel.v1.Disk
+	(*Gap)(nil),                   // 20: kestrel.v1.Gap
+	(*AccountRequest)(nil),        // 21: kestrel.v1.AccountRequest
+	(*AccountResponse)(nil),       // 22: kestrel.v1.AccountResponse
+	(*Account)(nil),               // 23: kestrel.v1.Account
+	(*Seat)(nil),                  // 24: kestrel.v1.Seat
+	(*SeatsRequest)(nil),          // 25: kestrel.v1.SeatsRequest
+	(*SeatsResponse)(nil),         // 26: kestrel.v1.SeatsResponse
+	(*EpochRequest)(nil),          // 27: kestrel.v1.EpochRequest
+	(*EpochResponse)(nil),         // 28: kestrel.v1.EpochResponse
+	(*Epoch)(nil),                 // 29: kestrel.v1.Epoch
+	(*GameRequest)(nil),           // 30: kestrel.v1.GameRequest
+	(*GameResponse)(nil),          // 31: kestrel.v1.GameResponse
+	(*Game)(nil),                  // 32: kestrel.v1.Game
+	(*Tally)(nil),                 // 33: kestrel.v1.Tally
+	(*Claim)(nil),                 // 34: kestrel.v1.Claim
+	(*MoveRequest)(nil),           // 35: kestrel.v1.MoveRequest
+	(*MoveResponse)(nil),          // 36: kestrel.v1.MoveResponse
+	(*LookupRequest)(nil),         // 37: kestrel.v1.LookupRequest
+	(*LookupResponse)(nil),        // 38: kestrel.v1.LookupResponse
+	(*Move)(nil),                  // 39: kestrel.v1.Move
+	(*Refund)(nil),                // 40: kestrel.v1.Refund
+	(*MessageID)(nil),             // 41: kestrel.v1.MessageID
+	(*WithdrawalRequest)(nil),     // 42: kestrel.v1.WithdrawalRequest
+	(*WithdrawalResponse)(nil),    // 43: kestrel.v1.WithdrawalResponse
+	(*WithdrawalsRequest)(nil),    // 44: kestrel.v1.WithdrawalsRequest
+	(*WithdrawalsResponse)(nil),   // 45: kestrel.v1.WithdrawalsResponse
+	(*Withdrawal)(nil),            // 46: kestrel.v1.Withdrawal
+	(*Payout)(nil),                // 47: kestrel.v1.Payout
+	(*Sale)(nil),                  // 48: kestrel.v1.Sale
+	(*HistoryRequest)(nil),        // 49: kestrel.v1.HistoryRequest
+	(*HistoryResponse)(nil),       // 50: kestrel.v1.HistoryResponse
+	(*Undone)(nil),                // 51: kestrel.v1.Undone
+	(*OlderElsewhere)(nil),        // 52: kestrel.v1.OlderElsewhere
+	(*FeedRequest)(nil),           // 53: kestrel.v1.FeedRequest
+	(*FeedResponse)(nil),          // 54: kestrel.v1.FeedResponse
+	(*Stretch)(nil),               // 55: kestrel.v1.Stretch
+	(*Event)(nil),                 // 56: kestrel.v1.Event
+	(*VerdictResponse)(nil),       // 57: kestrel.v1.VerdictResponse
+	(*AttestRequest)(nil),         // 58: kestrel.v1.AttestRequest
+	(*AttestResponse)(nil),        // 59: kestrel.v1.AttestResponse
+	(*SignedReceipt)(nil),         // 60: kestrel.v1.SignedReceipt
+	(*ReplicaSignature)(nil),      // 61: kestrel.v1.ReplicaSignature
+	(*Certificate)(nil),           // 62: kestrel.v1.Certificate
+	(*BalanceProof)(nil),          // 63: kestrel.v1.BalanceProof
+	(*RatesRequest)(nil),          // 64: kestrel.v1.RatesRequest
+	(*RatesResponse)(nil),         // 65: kestrel.v1.RatesResponse
+	(*Moment)(nil),                // 66: kestrel.v1.Moment
+	nil,                           // 67: kestrel.v1.SignedReceipt.StatementEntry
+	(*timestamppb.Timestamp)(nil), // 68: google.protobuf.Timestamp
 }
 var file_ledger_proto_depIdxs = []int32{
-	6,  // 0: kestrel.v1.SubmitResponse.receipts:type_name -> kestrel.v1.Receipt
-	3,  // 1: kestrel.v1.SubmitBatchResponse.answers:type_name -> kestrel.v1.SubmitResponse
-	66, // 2: kestrel.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
-	14, // 3: kestrel.v1.StatusResponse.constants:type_name -> kestrel.v1.Constants
-	13, // 4: kestrel.v1.StatusResponse.program:type_name -> kestrel.v1.Program
-	12, // 5: kestrel.v1.StatusResponse.forecast:type_name -> kestrel.v1.Forecast
-	11, // 6: kestrel.v1.StatusResponse.amendments:type_name -> kestrel.v1.Amendments
+	7,  // 0: kestrel.v1.SubmitResponse.receipts:type_name -> kestrel.v1.Receipt
+	4,  // 1: kestrel.v1.SubmitBatchResponse.answers:type_name -> kestrel.v1.SubmitResponse
+	68, // 2: kestrel.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
+	15, // 3: kestrel.v1.StatusResponse.constants:type_name -> kestrel.v1.Constants
+	14, // 4: kestrel.v1.StatusResponse.program:type_name -> kestrel.v1.Program
+	13, // 5: kestrel.v1.StatusResponse.forecast:type_name -> kestrel.v1.Forecast
+	12, // 6: kestrel.v1.StatusResponse.amendments:type_name -> kestrel.v1.Amendments
 	0,  // 7: kestrel.v1.Forecast.stage:type_name -> kestrel.v1.Stage
-	18, // 8: kestrel.v1.ReplicaResponse.disk:type_name -> kestrel.v1.Disk
-	17, // 9: kestrel.v1.ReplicaResponse.holders:type_name -> kestrel.v1.Holder
-	19, // 10: kestrel.v1.Disk.gaps:type_name -> kestrel.v1.Gap
-	22, // 11: kestrel.v1.AccountResponse.account:type_name -> kestrel.v1.Account
-	23, // 12: kestrel.v1.Account.seat:type_name -> kestrel.v1.Seat
-	23, // 13: kestrel.v1.SeatsResponse.seats:type_name -> kestrel.v1.Seat
-	28, // 14: kestrel.v1.EpochResponse.epoch:type_name -> kestrel.v1.Epoch
-	12, // 15: kestrel.v1.Epoch.forecast:type_name -> kestrel.v1.Forecast
-	14, // 16: kestrel.v1.Epoch.constants:type_name -> kestrel.v1.Constants
-	13, // 17: kestrel.v1.Epoch.program:type_name -> kestrel.v1.Program
-	31, // 18: kestrel.v1.GameResponse.game:type_name -> kestrel.v1.Game
-	31, // 19: kestrel.v1.GameResponse.later:type_name -> kestrel.v1.Game
-	33, // 20: kestrel.v1.Game.claims:type_name -> kestrel.v1.Claim
-	32, // 21: kestrel.v1.Game.tally:type_name -> kestrel.v1.Tally
-	38, // 22: kestrel.v1.MoveResponse.move:type_name -> kestrel.v1.Move
-	38, // 23: kestrel.v1.LookupResponse.moves:type_name -> kestrel.v1.Move
-	64, // 24: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
-	40, // 25: kestrel.v1.Move.message:type_name -> kestrel.v1.MessageID
-	45, // 26: kestrel.v1.Move.withdrawal:type_name -> kestrel.v1.Withdrawal
-	39, // 27: kestrel.v1.Move.refund:type_name -> kestrel.v1.Refund
-	64, // 28: kestrel.v1.Refund.at:type_name -> kestrel.v1.Moment
-	45, // 29: kestrel.v1.WithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
-	45, // 30: kestrel.v1.WithdrawalsResponse.withdrawals:type_name -> kestrel.v1.Withdrawal
+	19, // 8: kestrel.v1.ReplicaResponse.disk:type_name -> kestrel.v1.Disk
+	18, // 9: kestrel.v1.ReplicaResponse.holders:type_name -> kestrel.v1.Holder
+	20, // 10: kestrel.v1.Disk.gaps:type_name -> kestrel.v1.Gap
+	23, // 11: kestrel.v1.AccountResponse.account:type_name -> kestrel.v1.Account
+	24, // 12: kestrel.v1.Account.seat:type_name -> kestrel.v1.Seat
+	24, // 13: kestrel.v1.SeatsResponse.seats:type_name -> kestrel.v1.Seat
+	29, // 14: kestrel.v1.EpochResponse.epoch:type_name -> kestrel.v1.Epoch
+	13, // 15: kestrel.v1.Epoch.forecast:type_name -> kestrel.v1.Forecast
+	15, // 16: kestrel.v1.Epoch.constants:type_name -> kestrel.v1.Constants
+	14, // 17: kestrel.v1.Epoch.program:type_name -> kestrel.v1.Program
+	32, // 18: kestrel.v1.GameResponse.game:type_name -> kestrel.v1.Game
+	32, // 19: kestrel.v1.GameResponse.later:type_name -> kestrel.v1.Game
+	34, // 20: kestrel.v1.Game.claims:type_name -> kestrel.v1.Claim
+	33, // 21: kestrel.v1.Game.tally:type_name -> kestrel.v1.Tally
+	39, // 22: kestrel.v1.MoveResponse.move:type_name -> kestrel.v1.Move
+	39, // 23: kestrel.v1.LookupResponse.moves:type_name -> kestrel.v1.Move
+	66, // 24: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
+	41, // 25: kestrel.v1.Move.message:type_name -> kestrel.v1.MessageID
+	46, // 26: kestrel.v1.Move.withdrawal:type_name -> kestrel.v1.Withdrawal
+	40, // 27: kestrel.v1.Move.refund:type_name -> kestrel.v1.Refund
+	66, // 28: kestrel.v1.Refund.at:type_name -> kestrel.v1.Moment
+	46, // 29: kestrel.v1.WithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
+	46, // 30: kestrel.v1.WithdrawalsResponse.withdrawals:type_name -> kestrel.v1.Withdrawal
 	0,  // 31: kestrel.v1.Withdrawal.stage:type_name -> kestrel.v1.Stage
-	64, // 32: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
-	64, // 33: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
-	64, // 34: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
-	64, // 35: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
-	64, // 36: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
-	64, // 37: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
-	47, // 38: kestrel.v1.Withdrawal.sale:type_name -> kestrel.v1.Sale
-	46, // 39: kestrel.v1.Withdrawal.payout:type_name -> kestrel.v1.Payout
-	40, // 40: kestrel.v1.Withdrawal.message:type_name -> kestrel.v1.MessageID
-	50, // 41: kestrel.v1.HistoryResponse.undone:type_name -> kestrel.v1.Undone
-	54, // 42: kestrel.v1.FeedResponse.events:type_name -> kestrel.v1.Event
-	1,  // 43: kestrel.v1.Event.kind:type_name -> kestrel.v1.EventKind
-	64, // 44: kestrel.v1.Event.at:type_name -> kestrel.v1.Moment
-	38, // 45: kestrel.v1.Event.move:type_name -> kestrel.v1.Move
-	55, // 46: kestrel.v1.Event.verdict:type_name -> kestrel.v1.VerdictResponse
-	58, // 47: kestrel.v1.AttestResponse.receipt:type_name -> kestrel.v1.SignedReceipt
-	65, // 48: kestrel.v1.SignedReceipt.statement:type_name -> kestrel.v1.SignedReceipt.StatementEntry
-	59, // 49: kestrel.v1.SignedReceipt.signatures:type_name -> kestrel.v1.ReplicaSignature
-	60, // 50: kestrel.v1.SignedReceipt.roster:type_name -> kestrel.v1.Certificate
-	61, // 51: kestrel.v1.SignedReceipt.proof:type_name -> kestrel.v1.BalanceProof
-	60, // 52: kestrel.v1.ReplicaSignature.signer:type_name -> kestrel.v1.Certificate
-	66, // 53: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
-	2,  // 54: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
-	4,  // 55: kestrel.v1.Ledger.SubmitBatch:input_type -> kestrel.v1.SubmitBatchRequest
-	7,  // 56: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
-	9,  // 57: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
-	15, // 58: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
-	20, // 59: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
-	24, // 60: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
-	26, // 61: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
-	29, // 62: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
-	34, // 63: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
-	36, // 64: kestrel.v1.Ledger.Lookup:input_type -> kestrel.v1.LookupRequest
-	41, // 65: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
-	43, // 66: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
-	52, // 67: kestrel.v1.Ledger.Feed:input_type -> kestrel.v1.FeedRequest
-	48, // 68: kestrel.v1.Ledger.History:input_type -> kestrel.v1.HistoryRequest
-	56, // 69: kestrel.v1.Ledger.Attest:input_type -> kestrel.v1.AttestRequest
-	62, // 70: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
-	3,  // 71: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
-	5,  // 72: kestrel.v1.Ledger.SubmitBatch:output_type -> kestrel.v1.SubmitBatchResponse
-	8,  // 73: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
-	10, // 74: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
-	16, // 75: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
-	21, // 76: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
-	25, // 77: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
-	27, // 78: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
-	30, // 79: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
-	35, // 80: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
-	37, // 81: kestrel.v1.Ledger.Lookup:output_type -> kestrel.v1.LookupResponse
-	42, // 82: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
-	44, // 83: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
-	53, // 84: kestrel.v1.Ledger.Feed:output_type -> kestrel.v1.FeedResponse
-	49, // 85: kestrel.v1.Ledger.History:output_type -> kestrel.v1.HistoryResponse
-	57, // 86: kestrel.v1.Ledger.Attest:output_type -> kestrel.v1.AttestResponse
-	63, // 87: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
-	71, // [71:88] is the sub-list for method output_type
-	54, // [54:71] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	66, // 32: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
+	66, // 33: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
+	66, // 34: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
+	66, // 35: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
+	66, // 36: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
+	66, // 37: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
+	48, // 38: kestrel.v1.Withdrawal.sale:type_name -> kestrel.v1.Sale
+	47, // 39: kestrel.v1.Withdrawal.payout:type_name -> kestrel.v1.Payout
+	41, // 40: kestrel.v1.Withdrawal.message:type_name -> kestrel.v1.MessageID
+	51, // 41: kestrel.v1.HistoryResponse.undone:type_name -> kestrel.v1.Undone
+	56, // 42: kestrel.v1.FeedResponse.events:type_name -> kestrel.v1.Event
+	55, // 43: kestrel.v1.FeedResponse.stretches:type_name -> kestrel.v1.Stretch
+	1,  // 44: kestrel.v1.Stretch.past:type_name -> kestrel.v1.Past
+	2,  // 45: kestrel.v1.Event.kind:type_name -> kestrel.v1.EventKind
+	66, // 46: kestrel.v1.Event.at:type_name -> kestrel.v1.Moment
+	39, // 47: kestrel.v1.Event.move:type_name -> kestrel.v1.Move
+	57, // 48: kestrel.v1.Event.verdict:type_name -> kestrel.v1.VerdictResponse
+	60, // 49: kestrel.v1.AttestResponse.receipt:type_name -> kestrel.v1.SignedReceipt
+	67, // 50: kestrel.v1.SignedReceipt.statement:type_name -> kestrel.v1.SignedReceipt.StatementEntry
+	61, // 51: kestrel.v1.SignedReceipt.signatures:type_name -> kestrel.v1.ReplicaSignature
+	62, // 52: kestrel.v1.SignedReceipt.roster:type_name -> kestrel.v1.Certificate
+	63, // 53: kestrel.v1.SignedReceipt.proof:type_name -> kestrel.v1.BalanceProof
+	62, // 54: kestrel.v1.ReplicaSignature.signer:type_name -> kestrel.v1.Certificate
+	68, // 55: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
+	3,  // 56: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
+	5,  // 57: kestrel.v1.Ledger.SubmitBatch:input_type -> kestrel.v1.SubmitBatchRequest
+	8,  // 58: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
+	10, // 59: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
+	16, // 60: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
+	21, // 61: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
+	25, // 62: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
+	27, // 63: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
+	30, // 64: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
+	35, // 65: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
+	37, // 66: kestrel.v1.Ledger.Lookup:input_type -> kestrel.v1.LookupRequest
+	42, // 67: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
+	44, // 68: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
+	53, // 69: kestrel.v1.Ledger.Feed:input_type -> kestrel.v1.FeedRequest
+	49, // 70: kestrel.v1.Ledger.History:input_type -> kestrel.v1.HistoryRequest
+	58, // 71: kestrel.v1.Ledger.Attest:input_type -> kestrel.v1.AttestRequest
+	64, // 72: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
+	4,  // 73: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
+	6,  // 74: kestrel.v1.Ledger.SubmitBatch:output_type -> kestrel.v1.SubmitBatchResponse
+	9,  // 75: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
+	11, // 76: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
+	17, // 77: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
+	22, // 78: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
+	26, // 79: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
+	28, // 80: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
+	31, // 81: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
+	36, // 82: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
+	38, // 83: kestrel.v1.Ledger.Lookup:output_type -> kestrel.v1.LookupResponse
+	43, // 84: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
+	45, // 85: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
+	54, // 86: kestrel.v1.Ledger.Feed:output_type -> kestrel.v1.FeedResponse
+	50, // 87: kestrel.v1.Ledger.History:output_type -> kestrel.v1.HistoryResponse
+	59, // 88: kestrel.v1.Ledger.Attest:output_type -> kestrel.v1.AttestResponse
+	65, // 89: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
+	73, // [73:90] is the sub-list for method output_type
+	56, // [56:73] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -5969,7 +6106,7 @@ func file_ledger_proto_init() {
 		(*AccountRequest_Key)(nil),
 		(*AccountRequest_Index)(nil),
 	}
-	file_ledger_proto_msgTypes[54].OneofWrappers = []any{
+	file_ledger_proto_msgTypes[55].OneofWrappers = []any{
 		(*AttestRequest_Id)(nil),
 		(*AttestRequest_Envelope)(nil),
 		(*AttestRequest_Account)(nil),
@@ -5979,8 +6116,8 @@ func file_ledger_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   64,
+			NumEnums:      3,
+			NumMessages:   65,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -37,7 +37,7 @@ func asking[Request any, Answer interface{ GetHeight() uint64 }](
 			return err
 		}
 		if a.GetHeight() < floor {
-			return c.whyBehind(ctx, r, began)
+			return c.whyBehind(ctx, r, began, floor)
 		}
 		c.saw(a.GetHeight())
 		take(a, r)
@@ -57,7 +57,7 @@ func (c *Client) Status(ctx context.Context) (*api.StatusResponse, error) {
 	}
 	status, err := query(ctx, c, ofOwnChain, &api.StatusRequest{})
 	if err == nil {
-		c.sawStatus(status)
+		c.sawEra(status.Era)
 	}
 	if constants := status.GetConstants(); constants != nil {
 		c.heard(constants.BlockTimeNs / uint64(time.Millisecond))

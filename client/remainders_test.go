@@ -28,9 +28,8 @@ func (putBack) History(context.Context, *api.HistoryRequest) (*api.HistoryRespon
 	return &api.HistoryResponse{Height: 9, Cursor: "9-4294967295-9000-0"}, nil
 }
 
-func TestAClientWithAnOldStatusNoticesDisksThatWerePutBack(t *testing.T) {
-	bug := known.Bug(t, 2191)
-	if err := new(Client).whyBehind(t.Context(), replica{LedgerClient: putBack{}}, landmarks{cursor: "3-4294967295-3000-0"}); !errors.Is(err, ErrRestored) {
-		bug.Errorf("a lower answer gives %v", err)
+func TestAClientWithAnOldStatusNoticesDisksThatWerePutBack(t *testing.T) { // bug 2191
+	if err := new(Client).whyBehind(t.Context(), replica{LedgerClient: putBack{}}, landmarks{}, 20); !errors.Is(err, ErrRestored) {
+		t.Errorf("a lower answer gives %v", err)
 	}
 }

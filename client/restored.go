@@ -14,7 +14,6 @@ var ErrRestored = errors.New("the ledger has been restored, and has lost blocks 
 // landmarks say which history a client's answers have been of. Client.mu guards them.
 type landmarks struct {
 	era      uint64 // the latest in any status
-	cursor   string // that of the last status
 	restores int    // how often the client has forgotten its height
 }
 
@@ -24,23 +23,24 @@ func (c *Client) landmarksNow() landmarks {
 	return c.landmarks
 }
 
-func (c *Client) sawStatus(status *api.StatusResponse) {
+func (c *Client) sawEra(era uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.landmarks.era, c.landmarks.cursor = max(c.landmarks.era, status.Era), status.Cursor
+	c.landmarks.era = max(c.landmarks.era, era)
 }
 
-// whyBehind is for a replica whose answer is lower than one that the client had when a call began.
-func (c *Client) whyBehind(ctx context.Context, r replica, began landmarks) error {
+// whyBehind is for a replica whose answer is lower than a height that the client had seen when a call began. A replica answers History only
+// once it has every block that was committed before it was asked. So if that answer is lower too, the ledger has lost blocks.
+func (c *Client) whyBehind(ctx context.Context, r replica, began landmarks, seen uint64) error {
 	if c.landmarksNow().restores != began.restores {
 		return ErrRestored
 	}
-	answer, _ := r.History(ctx, &api.HistoryRequest{Cursor: began.cursor}) // With no answer, it is only behind.
-	_, stamp, _ := api.ParseCursor(answer.GetCursor())
-	if answer.GetUndone() == nil && stamp.Era <= began.era {
+	answer, err := r.History(ctx, &api.HistoryRequest{})
+	if err != nil || answer.Height >= seen {
 		return errBehind
 	}
-	c.sawStatus(&api.StatusResponse{Era: stamp.Era, Cursor: answer.Cursor})
+	_, stamp, _ := api.ParseCursor(answer.Cursor)
+	c.sawEra(stamp.Era)
 	c.Forget()
 	return ErrRestored
 }

@@ -69,10 +69,7 @@ func TestACursorOfUndoneBlocksIsRefusedForGood(t *testing.T) {
 			parted := lost.Events[0].At.Height - 1
 			c.awaitBlocks(20)
 			lost = c.payAndList(3, lost.Cursor)
-			undone := []string{lost.Cursor, lost.Events[0].Resume, lost.Events[0].Cursor}
-			if told {
-				undone = append(undone, fmt.Sprint(lost.Height))
-			}
+			undone := []string{lost.Cursor, lost.Events[0].Resume, lost.Events[0].Cursor, fmt.Sprint(lost.Height)}
 
 			c.restoreImages(images, told)
 			c.expectUndone(lost.Cursor, kept.Height, parted)
@@ -112,6 +109,9 @@ func TestEveryCursorOutlastsAnOutageThatLosesNothing(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		c := startCluster(t, 5, testConstants())
 		for _, told := range []bool{false, true} {
+			if told {
+				c.awaitBlocks(100) // It passes the heights that the first outage has left in doubt.
+			}
 			page := c.payAndList(1, "")
 			last := page.Events[len(page.Events)-1]
 			plain, err := once(c.members[0]).Feed(c.ctx, &api.FeedRequest{Key: account(2).String()})

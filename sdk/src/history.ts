@@ -27,10 +27,10 @@ export function explainUndone(error: unknown): unknown {
   return undone ? new UndoneError(error, undone) : error;
 }
 
-/** Says whether a replica lacks a block because the ledger has been restored, and not because its answer was stale. */
+/** Says whether the ledger has lost a block. A replica answers History only once it has every block that was committed before. */
 export async function isRestoredBelow(replica: Pick<Client['ledger'], 'history'>, height: bigint, options: CallOptions): Promise<boolean> {
-  const answer = await replica.history({ cursor: String(height) }, options).catch(() => undefined);
-  return Boolean(answer?.undone) && answer!.height < height;
+  const answer = await replica.history({}, options).catch(() => undefined);
+  return answer !== undefined && answer.height < height;
 }
 
 /**

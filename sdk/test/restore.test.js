@@ -40,9 +40,9 @@ test('a feed ends at a cursor that is undone, and the same client can go back', 
   assert.equal((await client.feed({ key: key.address, cursor: '20-0-1-0' }, patience())).height, 30n);
 });
 
-test('a client goes on with a lower ledger once that says it was restored, and not before (bug 2191)', async () => {
+test('a client goes on with a lower ledger once its History is lower too, and not before (bug 2191)', async () => {
   let [height, asked] = [90n, 0];
-  const History = ({ cursor }) => (cursor === '90' && ++asked === 3 ? { height, undone: {} } : failure('invalid_argument', 400));
+  const History = () => [failure('invalid_argument', 400), { height: 90n }, { height }][asked++];
   const { ledger } = clientOf({ Rates: () => ({ height }), History });
   await ledger.rates({});
   height = 20n;

@@ -21,7 +21,9 @@ func Tie(ctx context.Context, ledger *client.Client, page *api.FeedResponse, giv
 		if e.Kind != api.EventKind_EVENT_KIND_ADJUSTMENT {
 			continue
 		}
-		if stamp.Era != page.Era { // Eras only rise, so none is asked for once the newest is reached.
+		if len(page.Stretches) > 0 {
+			stamp = api.StretchAt(page.Stretches, e.At.GetHeight()).Stamp(0)
+		} else if stamp.Era != page.Era { // An older replica must be asked. Eras only rise, so that ends once the newest is reached.
 			if stamp, err = stampAt(ctx, ledger, given, e.At.GetHeight()); err != nil {
 				return err
 			}

@@ -50,7 +50,7 @@ func (q *Service) feed(ctx context.Context, request *api.FeedRequest) (*api.Feed
 		return nil, err
 	}
 	answer := &api.FeedResponse{
-		Height: blocks.head, Era: blocks.eraOf(blocks.head), CustomGuest: q.Applied.HadCustomGuest(),
+		Height: blocks.head, Era: blocks.runOf(blocks.head).Era(), Stretches: blocks.keptStretches(), CustomGuest: q.Applied.HadCustomGuest(),
 		Floor: floor, OlderElsewhere: account != nil && q.References.OlderElsewhere(),
 	}
 	end, err := blocks.endOf(blocks.head)
@@ -105,7 +105,7 @@ func (q *Service) checkCursor(blocks timeline, account *ledger.Account, request 
 	return nil
 }
 
-// checkEvent refuses the bare cursor of an event that the account does not have. Only that shows a restore which began no era.
+// checkEvent refuses the bare cursor of an event that the account does not have. That shows even a restore of which nothing is known.
 func (q *Service) checkEvent(account *ledger.Account, id archive.EventID) error {
 	if account != nil {
 		next := archive.EventID{Height: id.Height, Index: id.Index + 1}

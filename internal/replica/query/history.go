@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"sort"
 
 	"connectrpc.com/connect"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
 
@@ -43,9 +43,18 @@ func (q *Service) History(ctx context.Context, request *api.HistoryRequest) (*ap
 
 // timeline is the kept blocks up to one that has been archived.
 func (q *Service) timeline(head chain.Header) (timeline, error) {
-	eras, err := q.keptEras()
+	runs, err := q.keptRuns()
+	if err != nil {
+		return timeline{}, err
+	}
+	t := q.blocksUpTo(head, runs)
+	t.resuming = consensus.Position{Term: q.Reads.Term()}.Outages() != t.runOf(t.head).Outages()
+	return t, nil
+}
+
+func (q *Service) blocksUpTo(head chain.Header, runs []run) timeline {
 	return timeline{
-		floor: q.Applied.Archive.Floor(), head: head.Height, eras: eras, blockTime: q.BlockTime,
+		floor: q.Applied.Archive.Floor(), head: head.Height, runs: runs, blockTime: q.BlockTime,
 		timeOf: func(height uint64) (uint64, error) {
 			if height == head.Height {
 				return uint64(head.Time), nil
@@ -53,38 +62,16 @@ func (q *Service) timeline(head chain.Header) (timeline, error) {
 			at, err := q.Applied.Archive.Time(height)
 			return uint64(at.UnixMilli()), err
 		},
-	}, err
+	}
 }
 
-// keptEras searches the archive once for each era that the ledger enters. On a chain that has had no restore it reads nothing.
-func (q *Service) keptEras() ([]era, error) {
-	var newest uint64
-	head := q.Applied.Look(func(*ledger.Ledger) { newest = q.Applied.Era })
-	if newest == 0 {
-		return []era{{first: 1}}, nil
+// newestStamp is called with the ledger's lock held, so it reads no block. Until the newest run has been found, it counts the height as reused.
+func (q *Service) newestStamp(head chain.Header) api.Stamp {
+	stamp := api.Stamp{Time: uint64(head.Time), Era: q.Applied.Era}
+	if known := q.runs.Load(); known.endIn(q.Applied.Outages) {
+		stamp.Past = api.StretchAt(timeline{runs: known.runs}.stretches(), head.Height).Past
+	} else if q.Applied.Outages > 0 {
+		stamp.Past = api.Past_PAST_REUSED_HEIGHT
 	}
-	if known := q.eras.Load(); known != nil && (*known)[len(*known)-1].number == newest {
-		return *known, nil
-	}
-	var failure error
-	eraOf := func(height uint64) uint64 {
-		if height >= head || failure != nil {
-			return newest
-		}
-		block, err := q.Applied.Archive.Read(height)
-		failure = err
-		return block.Era()
-	}
-	floor := q.Applied.Archive.Floor()
-	eras := []era{{floor, eraOf(floor)}}
-	for last := eras[0]; last.number < newest; last = eras[len(eras)-1] {
-		first := last.first + uint64(sort.Search(int(head-last.first), func(i int) bool { return eraOf(last.first+uint64(i)) > last.number }))
-		eras = append(eras, era{first, eraOf(first)})
-	}
-	if failure == nil {
-		q.eras.Store(&eras)
-	} else if q.Applied.Archive.Floor() > floor {
-		return q.keptEras()
-	}
-	return eras, failure
+	return stamp
 }

@@ -2,23 +2,26 @@ package query
 
 import (
 	"cmp"
+	"errors"
+	"slices"
 	"sort"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 )
 
 // A restore undoes the ledger's last blocks, and others take their heights. Nothing of the undone
 // blocks is left, so all that can be said of a cursor follows from its stamp and from the blocks that stand.
 // journal/cursors.md has the arguments.
 
-// era is a stretch of blocks between two restores that the replicas were told of.
-type era struct{ first, number uint64 }
-
 // timeline is the stamps of the blocks from floor to head.
 type timeline struct {
 	floor, head uint64
-	eras        []era // The oldest comes first, and begins at or below the floor.
+	runs        []run // The oldest comes first, and begins at or below the floor.
+	resuming    bool  // The next run has begun, and has yet to make a block.
 	blockTime   time.Duration
 	timeOf      func(height uint64) (unixMillis uint64, _ error)
 }
@@ -28,12 +31,47 @@ func (t timeline) stamp(height uint64) (api.Stamp, error) {
 		return api.Stamp{}, nil
 	}
 	at, err := t.timeOf(height)
-	return api.Stamp{Time: at, Era: t.eraOf(height)}, err
+	return api.StretchAt(t.stretches(), height).Stamp(at), err
 }
 
-func (t timeline) eraOf(height uint64) uint64 {
-	later := sort.Search(len(t.eras), func(i int) bool { return t.eras[i].first > height })
-	return t.eras[max(later-1, 0)].number
+func (t timeline) runOf(height uint64) consensus.Position {
+	later := sort.Search(len(t.runs), func(i int) bool { return t.runs[i].First > height })
+	return t.runs[max(later-1, 0)].position()
+}
+
+// reaches has, for each run, the highest block that any history can have had before that began.
+// Only one history grows at a time, so the others grew only while this one's majority was down.
+func (t timeline) reaches() []uint64 {
+	reaches, highest := make([]uint64, len(t.runs)), uint64(0)
+	for i, r := range t.runs {
+		highest = max(highest, r.First-1) + r.Missed
+		reaches[i] = highest
+	}
+	return reaches
+}
+
+// stretches parts the blocks by what their stamps say beside the time.
+func (t timeline) stretches() (all []*api.Stretch) {
+	for i, reach := range t.reaches() {
+		first, at := t.runs[i].First, t.runs[i].position()
+		if last := len(all) - 1; last >= 0 && all[last].First >= first {
+			all = all[:last]
+		}
+		switch {
+		case !at.AfterOutage():
+			all = append(all, &api.Stretch{First: first, Era: at.Era()})
+		case at.Era() == 0 && reach >= first:
+			all = append(all, &api.Stretch{First: first, Past: api.Past_PAST_REUSED_HEIGHT}, &api.Stretch{First: reach + 1, Past: api.Past_PAST_OUTAGE})
+		default:
+			all = append(all, &api.Stretch{First: first, Era: at.Era(), Past: api.Past_PAST_OUTAGE})
+		}
+	}
+	return all
+}
+
+func (t timeline) keptStretches() []*api.Stretch {
+	all := t.stretches()
+	return all[slices.Index(all, api.StretchAt(all, t.floor)):]
 }
 
 // endOf is the cursor of a block's end.
@@ -45,28 +83,32 @@ func (t timeline) endOf(height uint64) (string, error) {
 // check says where to go back to, unless a cursor's block is one of the timeline's.
 func (t timeline) check(height uint64, theirs api.Stamp) (undone *api.Undone, err error) {
 	bare := theirs == api.Stamp{}
-	shared := height
+	var shared uint64
 	if !bare {
 		shared, err = t.sharedWith(height, theirs)
-	} else if height > 0 && t.eraOf(height) > 0 {
-		shared, err = t.sharedWithAny(height)
+	} else {
+		shared = t.sharedWithAny(height)
 	}
 	switch {
 	case err != nil:
+	case shared < height && shared < t.floor:
+		undone = &api.Undone{BackTo: "0", Doubtful: bare}
 	case shared < height:
 		undone = &api.Undone{Height: shared, Doubtful: bare}
 		undone.BackTo, err = t.endOf(shared)
+	case height > t.head && t.resuming:
+		err = connect.NewError(connect.CodeUnavailable, errors.New("the ledger has yet to make its first block after an outage, so it cannot place this cursor"))
 	case height > t.head:
 		err = badCursor()
 	}
 	return undone, err
 }
 
-// sharedWith is a height up to which the history of a block is the timeline's. It is 0 if no kept block is known to be in both.
+// sharedWith is a height up to which the history of a block is the timeline's.
 func (t timeline) sharedWith(height uint64, theirs api.Stamp) (uint64, error) {
 	if height <= t.head {
 		ours, err := t.stamp(height)
-		if err != nil || ours.Time == theirs.Time && (ours.Era == theirs.Era || height < t.eras[0].first) {
+		if err != nil || ours.Time == theirs.Time && (ours.Era == theirs.Era || height < t.runs[0].First) {
 			return height, err
 		}
 		if ours.Era == theirs.Era && ours.Time < theirs.Time {
@@ -83,49 +125,44 @@ func (t timeline) sharedWith(height uint64, theirs api.Stamp) (uint64, error) {
 	if failure != nil || older == 0 {
 		return 0, failure
 	}
-	if last := t.floor + uint64(older) - 1; t.eraOf(last) == theirs.Era {
-		return last, nil
+	last := t.floor + uint64(older) - 1
+	if ours := t.runOf(last); ours.Era() == theirs.Era && !ours.AfterOutage() && theirs.Past == api.Past_PAST_UNBROKEN {
+		return last, nil // An era has only one first run.
 	}
-	// Their whole era is gone. If it left the first era below where ours does, it has made all its own blocks since that time.
-	end, endedAt, err := t.endOfFirstEra()
-	if shared := min(end, height-min(height, t.mostBlocks(endedAt, theirs.Time))); shared >= t.floor {
-		return shared, err
+	// Their run may have begun anywhere. But they can have made blocks of their own only since that one, or during our outages.
+	lastAt, err := t.timeOf(last)
+	shared := min(last, height-min(height, t.mostBlocks(lastAt, theirs.Time)))
+	if theirs.Time <= lastAt {
+		shared = 0 // A clock that has gone back bounds nothing.
 	}
-	return 0, err
+	for i, reach := range slices.Backward(t.reaches()) {
+		if r := t.runs[i]; r.First <= last && shared <= reach {
+			shared = min(r.First-1, shared-min(shared, r.Missed))
+		}
+	}
+	return shared, err
 }
 
-// sharedWithAny is sharedWith for a bare height above the first restore. That may be of any history which could grow so high before the last.
-func (t timeline) sharedWithAny(height uint64) (uint64, error) {
-	end, endedAt, err := t.endOfFirstEra()
-	if err != nil || end == 0 {
-		return 0, err
+// sharedWithAny is sharedWith for a bare height, which may be of any history that could grow so high.
+func (t timeline) sharedWithAny(height uint64) uint64 {
+	restored := slices.IndexFunc(t.runs, func(r run) bool { return r.position().Era() > 0 })
+	shared, parted, before := height, uint64(0), uint64(0)
+	for i, reach := range t.reaches() {
+		if r := t.runs[i]; restored >= 0 && i > restored && r.position().Era() > t.runs[i-1].position().Era() {
+			parted = min(parted, t.runs[restored].First-1) // It may have gone back to a history that an earlier restore had lost.
+		} else if r.First-1 > before {
+			parted = r.First - 1
+		}
+		if before = reach; height <= reach {
+			shared = min(shared, parted)
+		}
 	}
-	restoredAt, err := t.timeOf(t.eras[len(t.eras)-1].first)
-	if height-end > t.mostBlocks(endedAt, restoredAt) {
-		return height, err
-	}
-	return end, err
-}
-
-// endOfFirstEra is the last block that no restore came before, and its time. Both are 0 if that block is pruned.
-func (t timeline) endOfFirstEra() (height, unixMillis uint64, _ error) {
-	height = t.head
-	if len(t.eras) > 1 {
-		height = t.eras[1].first - 1
-	}
-	if t.eras[0].number > 0 || height < t.floor {
-		return 0, 0, nil
-	}
-	at, err := t.timeOf(height)
-	return height, at, err
+	return shared
 }
 
 // mostBlocks is more than any ledger makes between two times. Blocks keep a schedule, and missed ones are not made up.
-// The slack is for new leaders, which may start early, and for their clocks. One that has gone back bounds nothing.
+// The slack is for new leaders, which may start early, and for their clocks.
 func (t timeline) mostBlocks(from, to uint64) uint64 {
-	if to <= from {
-		return 1 << 63
-	}
-	scheduled := min(to-from, 1<<62) / uint64(max(t.blockTime.Milliseconds(), 1))
+	scheduled := min(to-min(to, from), 1<<48) / uint64(max(t.blockTime.Milliseconds(), 1))
 	return scheduled + scheduled/16 + 2
 }

@@ -8,23 +8,34 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
+	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 )
 
-// history is the stamps of a chain's blocks, by their heights.
-type history []api.Stamp
+// A term rises to the next multiple of one of these after an outage of a majority, or after a restore.
+const oneOutage, oneEra = 1 << 10, 1 << 24
 
+type block struct{ time, term uint64 }
+
+// history is a chain's blocks, by their heights.
+type history []block
+
+func (h history) timeOf(height uint64) (uint64, error) { return h[height].time, nil }
+
+func (h history) positionOf(height uint64) (consensus.Position, error) {
+	return consensus.Position{Term: h[height].term}, nil
+}
+
+// timeline is that of a replica which has had every block, and has pruned those below a floor.
 func (h history) timeline(floor uint64) timeline {
-	t := timeline{floor: floor, head: uint64(len(h) - 1), blockTime: time.Second, timeOf: func(height uint64) (uint64, error) {
+	t := timeline{floor: 1, head: uint64(len(h) - 1), blockTime: time.Second, timeOf: h.timeOf}
+	t.runs, _ = t.completed(h.positionOf)
+	t.floor, t.timeOf = floor, func(height uint64) (uint64, error) {
 		if height < floor {
 			return 0, archive.Pruned{Floor: floor}
 		}
-		return h[height].Time, nil
-	}}
-	for height := floor; height <= t.head; height++ {
-		if height == floor || h[height].Era != h[height-1].Era {
-			t.eras = append(t.eras, era{height, h[height].Era})
-		}
+		return h.timeOf(height)
 	}
+	t.runs, _ = t.completed(h.positionOf)
 	return t
 }
 
@@ -37,17 +48,17 @@ func (h history) shares(other history) (height uint64) {
 
 // restores makes histories, each from a part of an earlier one. Only if the replicas are told may that be other than the last.
 func restores(random *rand.Rand, told bool) (all []history) {
-	now, next := api.Stamp{Time: 1}, history{{}}
+	now, next := block{time: 1}, history{{}}
 	for range 1 + random.IntN(5) {
 		for range 1 + random.IntN(40) {
-			now.Time += 1000 * uint64(1+random.IntN(12)/11)
+			now.time += 1000 * uint64(1+random.IntN(12)/11)
 			next = append(next, now)
 		}
 		all = append(all, next)
 		if told {
-			now.Era, next = now.Era+2, all[random.IntN(len(all))]
+			now.term, next = now.term+2*oneEra, all[random.IntN(len(all))]
 		}
-		now.Time, next = now.Time+random.Uint64N(5000), slices.Clone(next[:2+random.IntN(len(next)-1)])
+		now.time, next = now.time+random.Uint64N(5000), slices.Clone(next[:2+random.IntN(len(next)-1)])
 	}
 	return all
 }
@@ -64,14 +75,14 @@ func TestNoCursorLeadsPastWhereItsHistoryPartsFromTheLedgers(t *testing.T) {
 		for _, theirs := range all {
 			shared := ours.shares(theirs)
 			for height := floor; height < uint64(len(theirs)); height++ {
-				undone, err := blocks.check(height, theirs[height])
+				undone, err := blocks.check(height, api.Stamp{Time: theirs[height].time, Era: theirs[height].term / oneEra})
 				exact := len(all) == 2 && shared >= floor && height > shared
 				if err != nil || (undone != nil) != (height > shared) || undone.GetHeight() > shared || exact && undone.Height != shared {
 					t.Fatalf("seed %d: block %d of a history that shares %d gives %v, %v", seed, height, shared, undone, err)
 				}
 				undone, err = blocks.check(height, api.Stamp{})
 				if told && height > shared && (undone == nil || err != nil) || len(all) == 1 && (undone != nil || err != nil) {
-					if blocks.eraOf(height) == 0 && height > shared {
+					if blocks.runOf(height).Era() == 0 && height > shared {
 						continue // The ledger has gone back to a history that it had lost, which shows nothing of the other.
 					}
 					t.Fatalf("seed %d: the bare height %d of a history that shares %d gives %v, %v", seed, height, shared, undone, err)
@@ -82,9 +93,9 @@ func TestNoCursorLeadsPastWhereItsHistoryPartsFromTheLedgers(t *testing.T) {
 }
 
 func TestABareHeightThatNoLostHistoryCanHaveReachedIsGood(t *testing.T) {
-	ours := history{{}, {Time: 1000}, {Time: 2000}}
+	ours := history{{}, {time: 1000}, {time: 2000}}
 	for second := range uint64(20) {
-		ours = append(ours, api.Stamp{Time: 12_000 + 1000*second, Era: 2})
+		ours = append(ours, block{12_000 + 1000*second, 2 * oneEra})
 	}
 	for height, refused := range map[uint64]bool{0: false, 2: false, 3: true, 12: true, 15: false} {
 		undone, err := ours.timeline(1).check(height, api.Stamp{})

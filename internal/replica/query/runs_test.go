@@ -1,0 +1,111 @@
+package query
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
+)
+
+// grown returns a copy with so many more blocks in some term, one each second from some second on.
+func (h history) grown(blocks, second, term uint64) history {
+	h = slices.Clone(h)
+	for i := range blocks {
+		h = append(h, block{1000 * (second + i), term})
+	}
+	return h
+}
+
+// Images of block 50 were put back with no flag, and made other blocks from second 300 on. Then the first history was restored (bug 2020).
+func TestACursorOfAnUnflaggedHistoryIsSentBackFarEnough(t *testing.T) {
+	first := history{{}}.grown(200, 1, 1)
+	theirs, _ := first[:51].grown(200, 300, oneOutage).timeline(1).stamp(250)
+	if undone, err := first.grown(10, 600, 7*oneEra).timeline(1).check(250, theirs); err != nil || undone == nil || undone.Height > 50 {
+		t.Errorf("the cursor gives %v, %v", undone, err)
+	}
+}
+
+// Any history may follow a part of any other, with or without a flag. A program stores whichever cursor a page gives it (bug 2020).
+func TestNoCursorThatAFeedGaveOutSkipsAnotherHistorysBlocks(t *testing.T) {
+	for seed := range uint64(2000) {
+		random, second, era := rand.New(rand.NewPCG(seed, 1)), uint64(50), uint64(0)
+		all := []history{history{{}}.grown(40, 1, 1)}
+		for range random.IntN(5) {
+			image, blocks := all[random.IntN(len(all))], 1+random.Uint64N(150)
+			image = image[:min(2+random.IntN(2*len(image)), len(image))]
+			term := (image[len(image)-1].term/oneOutage + 1) * oneOutage
+			if random.IntN(4) == 0 {
+				era += 2
+				term = era * oneEra
+			}
+			all, second = append(all, image.grown(blocks, second, term)), second+blocks+random.Uint64N(5)
+		}
+		ours := all[len(all)-1]
+		floor := 1 + random.Uint64N(uint64(len(ours)-1))*(seed%2)
+		blocks := ours.timeline(floor)
+		for _, theirs := range all {
+			giver, shared := theirs.timeline(1), ours.shares(theirs)
+			for height := floor; height < uint64(len(theirs)); height++ {
+				var page api.FeedResponse
+				end, _ := giver.endOf(height)
+				page.EndAt(end)
+				for _, cursor := range []string{page.Cursor, page.Resume} {
+					_, stamp, _ := api.ParseCursor(cursor)
+					if undone, err := blocks.check(height, stamp); err != nil || (undone != nil) != (height > shared) || undone.GetHeight() > shared {
+						t.Fatalf("seed %d: the cursor %s of a history that shares %d gives %v, %v", seed, cursor, shared, undone, err)
+					}
+				}
+			}
+		}
+	}
+}
+
+// Bug 2380.
+func TestALostHeightIsNotCalledMalformedBeforeTheRestoredLedgersFirstBlock(t *testing.T) {
+	blocks := history{{}}.grown(20, 1, 1).timeline(1)
+	for resuming, want := range map[bool]connect.Code{true: connect.CodeUnavailable, false: connect.CodeInvalidArgument} {
+		blocks.resuming = resuming
+		if _, err := blocks.check(40, api.Stamp{}); connect.CodeOf(err) != want {
+			t.Errorf("that it is resuming is %t, and it answers %v", resuming, err)
+		}
+	}
+}
+
+// afterUnrecordedRestore has kept blocks 1,000 to 2,000. It has no record of its restore, which came so many seconds before the first.
+func afterUnrecordedRestore(t *testing.T, seconds uint64) timeline {
+	t.Helper()
+	restoredAt := uint64(run{Term: 7 * oneEra}.position().EraBegan().Unix())
+	ours := make(history, 1000).grown(1001, restoredAt+seconds, 7*oneEra)
+	blocks := timeline{floor: 1000, head: 2000, blockTime: time.Second, timeOf: ours.timeOf}
+	var err error
+	if blocks.runs, err = blocks.completed(ours.positionOf); err != nil {
+		t.Fatal(err)
+	}
+	return blocks
+}
+
+// Bugs 2203 and 2239.
+func TestAHeightFromLongAfterAPrunedRestoreIsAccepted(t *testing.T) {
+	for seconds, doubted := range map[uint64]uint64{100: 1399, 5000: 0} {
+		for _, height := range []uint64{1000, 1399, 1400, 2000} {
+			if undone, err := afterUnrecordedRestore(t, seconds).check(height, api.Stamp{}); err != nil || (undone != nil) != (height <= doubted) {
+				t.Errorf("%d s after the restore comes block 1000, and height %d gives %v, %v", seconds, height, undone, err)
+			}
+		}
+	}
+}
+
+// The backup was of block 899, and the lost history had reached block 1,900.
+func TestAHeightThatAnUnrecordedRestoreLostIsRefused(t *testing.T) {
+	bug := known.Bug(t, 2020)
+	if undone, err := afterUnrecordedRestore(t, 100).check(1900, api.Stamp{}); err != nil {
+		t.Fatal(err)
+	} else if undone == nil {
+		bug.Errorf("it is accepted")
+	}
+}
