@@ -135,27 +135,25 @@ func (t timeline) sharedWith(height uint64, theirs api.Stamp) (uint64, error) {
 	if theirs.Time <= lastAt {
 		shared = 0 // A clock that has gone back bounds nothing.
 	}
+	return t.beforeOutages(shared, last), err
+}
+
+// beforeOutages takes a height that some history had reached when one of our blocks was made, and takes off what it may have made during our outages until then.
+func (t timeline) beforeOutages(shared, ours uint64) uint64 {
 	for i, reach := range slices.Backward(t.reaches()) {
-		if r := t.runs[i]; r.First <= last && shared <= reach {
+		if r := t.runs[i]; r.First <= ours && shared <= reach {
 			shared = min(r.First-1, shared-min(shared, r.Missed))
 		}
 	}
-	return shared, err
+	return shared
 }
 
 // sharedWithAny is sharedWith for a bare height, which may be of any history that could grow so high.
 func (t timeline) sharedWithAny(height uint64) uint64 {
-	restored := slices.IndexFunc(t.runs, func(r run) bool { return r.position().Era() > 0 })
-	shared, parted, before := height, uint64(0), uint64(0)
-	for i, reach := range t.reaches() {
-		if r := t.runs[i]; restored >= 0 && i > restored && r.position().Era() > t.runs[i-1].position().Era() {
-			parted = min(parted, t.runs[restored].First-1) // It may have gone back to a history that an earlier restore had lost.
-		} else if r.First-1 > before {
-			parted = r.First - 1
-		}
-		if before = reach; height <= reach {
-			shared = min(shared, parted)
-		}
+	shared := t.beforeOutages(height, height)
+	if era := t.runOf(height).Era(); era > 0 && era < t.runOf(t.head).Era() { // A later restore may have lost any history that began with the first.
+		first := t.runs[slices.IndexFunc(t.runs, func(r run) bool { return r.position().Era() > 0 })].First
+		shared = min(shared, first-1)
 	}
 	return shared
 }

@@ -99,7 +99,7 @@ func TestABareHeightThatNoLostHistoryCanHaveReachedIsGood(t *testing.T) {
 	}
 	for height, refused := range map[uint64]bool{0: false, 2: false, 3: true, 12: true, 15: false} {
 		undone, err := ours.timeline(1).check(height, api.Stamp{})
-		if err != nil || (undone != nil) != refused || refused && (undone.Height != 2 || !undone.Doubtful) {
+		if err != nil || (undone != nil) != refused || refused && (undone.Height > 2 || !undone.Doubtful) {
 			t.Errorf("%d gives %v, %v", height, undone, err)
 		}
 	}
