@@ -12,7 +12,7 @@ A machine that had kept `KEY.orders` paid a name twice in three ways.
 
 **Cost.** A named `--print` needs a directory that it can write. An order's JSON gains `cursor` and `moveFee`, and a log's name ends with its cursor. Earlier releases ignore all three.
 
-**What is left.** A file of an earlier release has only a height. If disks were put back with no flag, and the chain has grown past that height again, nothing shows that it was undone.
+**An earlier release's file** has only a height, which looked recent again after a restore with no flag. The ledger now [doubts such a height](cursors.md#every-outage-is-a-possible-restore), so that try counts from the restore too.
 
 **Tests.** These failed before: `TestANamedPaymentThatWasPrintedIsNotMadeAgainOnceItIsForgotten`, `TestWhatAMachineKeptIsDatedByTheRestoreThatLostIt` and `TestAPayoutFindsWhatAnEarlierReleasePaidFromAnotherDirectory`.
 

@@ -6,14 +6,11 @@
 
 **Cause.** A client kept the highest height that it had seen, and not its history.
 
-**Fix.** It also keeps the era and the cursor of its last status. If a replica is lower, and says that the cursor is undone or the era has risen, the waiting calls end with `ErrRestored`, and later ones go on from the new height.
+**Fix.** If an answer is lower, the client asks that replica for `History`, which is answered only after a read barrier. If that is lower too, blocks have been lost. The waiting calls end with `ErrRestored`, or in TypeScript `Restored`, and later ones go on from the new height.
 Going on in silence would have given the caller an older answer with no sign. It is not `ErrUndone`, since a follower would then go back to the client's cursor, and not to its own.
 
-**What is left.** If disks are put back with no flag, a client whose last status is older than they are sees no sign, and still waits for the old height.
+The first fix went by the era and by the cursor of the last status. It missed disks that were put back with no flag, if that status was older than they were.
 
-**Test.** `TestARunningClientGoesOnAfterARestore`.
+**Cost.** None.
 
-**TypeScript** asks the replica whether its highest block is undone, throws `Restored` from the calls that were waiting, and then goes on (`sdk/test/restore.test.js`). After a restore that the replicas were not told of, it waits until a feed or `ledger.history` reports an undone cursor.
-
-**TypeScript** asks the replica whether its highest block is undone, throws `Restored` from the calls that were waiting, and then goes on (`sdk/test/restore.test.js`, which failed before).
-After a restore that the replicas were not told of, it waits until a feed or `ledger.history` reports an undone cursor.
+**Tests.** `TestARunningClientGoesOnAfterARestore`, `TestAClientWithAnOldStatusNoticesDisksThatWerePutBack` and `sdk/test/restore.test.js`.

@@ -1,4 +1,4 @@
-# Bug 2239 (open): a young file of `3fddd8af` is called older than the ledger's memory
+# Bug 2239: a young file of `3fddd8af` is called older than the ledger's memory
 
 **Found by** the tester of the commands' fixes. The fix of bug 2030 made it.
 
@@ -11,4 +11,6 @@ By our reading, that release's payout logs and stored TypeScript orders meet the
 
 **What we rejected.** Trusting the height brings back bug 2030. The file may be of a lost history that had grown that high, and its payment may since have been made and forgotten. Paying twice is worse than stopping. A file's time proves nothing, since a copy gets a new one.
 
-**Test.** `TestAYoungTryWithNoCursorCanBeFinishedLongAfterARestore` is marked as expected to fail.
+**Fix.** The cause was the ledger's, and went with [bug 2203](bug-2203-a-pruned-restore-refuses-old-cursors.md). The client is unchanged.
+
+**Test.** `TestAHeightFromLongAfterAPrunedRestoreIsAccepted`. It replaces a test of the client, whose fake ledger doubted every height.

@@ -41,9 +41,45 @@ So events and pages have a second cursor, `resume`, which the clients return as 
 
 ## What its tester refuted
 
-The first two points above say too much, so bug 2020 stays open for restores that the replicas are not told of.
+The first two points above said too much.
 
 - Since bug 2013, a term marks every outage of a majority. A stamp that held that count would show that a cursor's whole run is gone. `back-to-too-late.py` was sent back to block 215 for 57, and skipped $7,000.
 - Heights that users have stored cannot be told apart. But a page's `cursor` is bare by our choice, so a program that stores it, and not `resume`, still skips (`page-cursor-still-skips.py`). It could be lengthened once every replica is new.
 
 The upgrade also lengthens the cursors of events that followed a restore by `3fddd8af`. The changelog has the step.
+
+## Every outage is a possible restore
+
+This replaces the rules above for bare heights. Their cause was that only a flag counted as a break in the history, and that the ledger forgot a break when it pruned its blocks.
+
+The blocks are now parted into **runs**, between outages of a majority, which their terms show. Only one history grows at a time, so a lost one grew only during this one's outages.
+That gives each run a **reach**: the highest block that any history can have had when it began. A bare height between a run's first block and its reach is refused, and no feed gives one out.
+`3fddd8af` marks no outage, so its cursors are of the first run, and go on working unless they were lost.
+
+| where `cursor` is lengthened | verdict |
+|---|---|
+| everywhere | Programs know events by it, and read heights from it. |
+| from the first outage on | The same, after any power cut. Commands and watchers of `3fddd8af` also misread such a cursor under a custom guest. |
+| **up to the reach** | Built. That lasts as long as the outage did, and a sixteenth more. |
+
+**Where to go back to.** A stamp says whether its block followed an outage. Only an era's first run is known to be one line, since two sets of images can begin runs of the same number.
+Any other cursor goes back by all that it can have grown during the outages. Our first try sent a bare height back to the block before the outage, and the random test refuted that at its 17th family.
+The mark is a zero or two before the era, and not a fifth number, so that replicas and clients which read four go on working through an upgrade.
+
+**Past pruning.** A reach can outlast the blocks that show it.
+
+| option | verdict |
+|---|---|
+| Refuse every bare height from then on | That was bug 2203, and would now follow any power cut. |
+| Prune nothing until the reach can go too | A month's outage would double the disk. |
+| Put the reach in the ledger's state | It needs an edition, and no rule reads the time. |
+| **Keep the runs in a file, and ask the peers for it** | Built. It takes 33 bytes for each outage. |
+
+**What it costs.** After a power cut that lost nothing, a height that a user types is refused if its block came within the outage's length. Cursors that a feed gave out are not.
+A chain also enters a new run at every 1,024th election, which puts a few heights in doubt.
+
+**What is left.** No replica has a record of a restore that an earlier release pruned, nor does a backup hold the file. Two chains can then have the same disks, though one lost a minute and the other a year, so no rule is right for both.
+A replica takes the backup to have been at most half the retention old, and accepts all after a restore with no flag. A bare cursor that was lost beyond that, and has rested for longer than the retention, is accepted. `TestAHeightThatAnUnrecordedRestoreLostIsRefused` is marked for it.
+Images that include memory pass no gate, and a clock that goes back across an outage shortens its reach. Only `resume` shows those.
+
+`TestNoCursorThatAFeedGaveOutSkipsAnotherHistorysBlocks` tries both cursors of every block in 2,000 random families, in which any history may follow any other, with or without a flag.

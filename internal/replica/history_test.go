@@ -108,18 +108,19 @@ func TestACursorOfUndoneBlocksIsRefusedForGood(t *testing.T) {
 func TestEveryCursorOutlastsAnOutageThatLosesNothing(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		c := startCluster(t, 5, testConstants())
-		for _, told := range []bool{false, true} {
+		for round, told := range []bool{false, false, true} {
 			if told {
-				c.awaitBlocks(100) // It passes the heights that the first outage has left in doubt.
+				c.awaitBlocks(100) // It passes the heights that the outages have left in doubt.
 			}
 			page := c.payAndList(1, "")
 			last := page.Events[len(page.Events)-1]
 			plain, err := once(c.members[0]).Feed(c.ctx, &api.FeedRequest{Key: account(2).String()})
-			if err != nil || plain.Cursor != fmt.Sprint(plain.Height) || last.Cursor != last.Position().Cursor() {
-				t.Errorf("before any restore, the cursors are %s and %s: %v", plain.GetCursor(), last.Cursor, err)
+			must(t, err)
+			if doubted := round == 1; !doubted && (plain.Cursor != fmt.Sprint(plain.Height) || last.Cursor != last.Position().Cursor()) {
+				t.Errorf("before any restore, the cursors are %s and %s", plain.Cursor, last.Cursor)
 			}
 			c.restoreImages(c.images(), told)
-			for i, cursor := range []string{page.Cursor, last.Resume, last.Cursor, fmt.Sprint(page.Height)} {
+			for i, cursor := range []string{page.Cursor, last.Resume, last.Cursor, plain.Cursor} {
 				if next := c.payAndList(2, cursor); len(next.Events) != i+1 {
 					t.Errorf("after %s come %d events of %d", cursor, len(next.Events), i+1)
 				}
