@@ -42,6 +42,7 @@ type Service struct {
 	streams   atomic.Int64
 	game      describedGames
 	runs      atomic.Pointer[knownRuns]
+	writeRuns func([]byte) error
 	endorsers atomic.Pointer[forecast.Endorsers]
 }
 

@@ -37,8 +37,7 @@ type run struct {
 func (r run) position() consensus.Position { return consensus.Position{Term: r.Term} }
 
 const (
-	// RunsFile is the name of the file, in the archive's directory.
-	RunsFile = "runs.v1"
+	runsFile = "runs.v1"
 	runsPath = "/runs/1"
 
 	runsPatience  = 5 * time.Second
@@ -157,15 +156,17 @@ func (t timeline) guess(r run) run {
 	return r
 }
 
-// RecallRuns reads the file that KeepRuns wrote. If that is lost, the peers make up for it.
-func (q *Service) RecallRuns(disk vfs.FS, path string) {
+// RecallRuns reads the file in a directory, and must come before KeepRuns. If the file is lost, the peers make up for it.
+func (q *Service) RecallRuns(disk vfs.FS, dir string) {
+	path := disk.PathJoin(dir, runsFile)
+	q.writeRuns = func(data []byte) error { return storage.Write(disk, path, data) }
 	if data, err := storage.Read(disk, path); err == nil {
 		q.runs.Store(&knownRuns{runs: decodeRuns(data)})
 	}
 }
 
 // KeepRuns writes each run to a file long before its first block is pruned. It returns when ctx ends.
-func (q *Service) KeepRuns(ctx context.Context, disk vfs.FS, path string, peers peerport.Peers, log *slog.Logger) error {
+func (q *Service) KeepRuns(ctx context.Context, peers peerport.Peers, log *slog.Logger) error {
 	written := encodeRuns([]run{{First: 1}})
 	for turn, warned := 0, false; wait.For(ctx, q.BlockTime); turn++ {
 		runs, err := q.keptRuns()
@@ -173,7 +174,7 @@ func (q *Service) KeepRuns(ctx context.Context, disk vfs.FS, path string, peers 
 			q.askForRuns(ctx, peers, peers.IDs[turn%len(peers.IDs)], runs)
 		}
 		if data := encodeRuns(runs); err == nil && !bytes.Equal(data, written) {
-			if err = storage.Write(disk, path, data); err == nil {
+			if err = q.writeRuns(data); err == nil {
 				written = data
 			} else if !warned {
 				log.Warn("cannot note an outage of the majority, and will keep trying", "error", err)
