@@ -92,6 +92,13 @@ type Stake struct{ Amount uint64 }
 // A seat left with less than a bond is vacated, and the rest of its stake leaves too.
 type Unstake struct{ Amount uint64 }
 
+// WholeStake is the amount of an Unstake that takes all the free stake now, and each
+// locked bond as it is freed.
+const WholeStake uint64 = 1<<64 - 1
+
+// MayResign reports whether the rules take an Unstake of WholeStake.
+func (c Constants) MayResign() bool { return c.Continuous() && c.Rules >= ProgressRules }
+
 // Rekey names the key that may play for the sender's seat, in place of the last.
 // Until its first Rekey, a seat is played with its owner's own key.
 type Rekey struct{ Key Key }

@@ -18,6 +18,10 @@ type Roll struct {
 	Absent   []Account // the seats' owners, in rising order
 }
 
+// Outage reports whether the roll neither says Restored nor lists a seat. From ProgressRules on, that
+// says that a majority of the replicas was down, and that nobody has said that blocks were lost.
+func (m Roll) Outage() bool { return !m.Restored && len(m.Absent) == 0 }
+
 // Endorsement is what a seat signs with its playing key: from these inputs it has executed this history.
 type Endorsement struct {
 	Chain ID

@@ -230,6 +230,9 @@ func fromStake(sender *api.Account, move chain.Move) uint64 {
 	case chain.Stake:
 		return min(m.Amount, sender.GetUnbonding())
 	case chain.Unstake:
+		if seat := sender.GetSeat(); m.Amount == chain.WholeStake && seat.GetLocked() > 0 {
+			return seat.GetStake() - seat.GetLocked()
+		}
 		return m.Amount
 	}
 	return 0

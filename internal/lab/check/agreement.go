@@ -43,7 +43,7 @@ func (m *model) roll(move chain.Roll) *breach {
 		return broke(WrongRoll, "it is not the block's first entry")
 	case move.Height != m.height:
 		return broke(WrongRoll, "it is for block %d", move.Height)
-	case move.Restored == (len(move.Absent) > 0):
+	case move.Restored && len(move.Absent) > 0, !move.Restored && len(move.Absent) == 0 && m.Rules < fourthEdition:
 		return broke(WrongRoll, "it must either list seats or say restored")
 	}
 	seats := m.seatsByAccount()
@@ -55,7 +55,11 @@ func (m *model) roll(move chain.Roll) *breach {
 	for _, account := range move.Absent {
 		seats[account].listed = true
 	}
-	if move.Restored {
+	if len(move.Absent) == 0 {
+		fixed := move.Restored || m.wary > 0 && m.vouched == nil
+		if m.vouched = nil; !fixed {
+			m.vouched = map[chain.Key]bool{}
+		}
 		m.wary = max(m.Window, m.played().Window) + 1
 	}
 	return nil
@@ -112,18 +116,58 @@ func (m *model) endSeats(counted bool) {
 			*counter = 0
 		}
 	}
-	m.wary -= min(m.wary, step)
+	if m.wary -= min(m.wary, step); m.wary == 0 || m.ownersEndWait() {
+		m.wary, m.vouched = 0, nil
+	}
 	for key, s := range m.seats {
 		if s.listed || counted && s.silence == 0 {
 			count(&s.absence, s.listed)
 		}
 		count(&s.silence, s.listed)
 		count(&s.leavingFor, m.short(s))
-		s.listed = false
+		s.listed, s.resigned = false, s.resigned && (s.claims > 0 || m.short(s))
+		if m.Rules >= fourthEdition && m.played().Rules < fourthEdition {
+			s.inherited = s.claims + m.lostPlaces(s)
+		}
 		s.movedInto = slices.DeleteFunc(s.movedInto, func(epoch uint64) bool { return epoch <= m.confirmed })
 		waited := m.CloseBlocks == 0 || s.leavingFor > max(m.Window, m.played().Window) && m.lostPlaces(s) == 0
 		if m.short(s) && waited || m.lapsed(s) {
 			m.vacate(key)
+		}
+	}
+	m.endResigned()
+}
+
+func (m *model) ownersEndWait() bool {
+	all := m.vouched != nil
+	for key, s := range m.seats {
+		all = all && (m.vouched[key] || s.playing == key)
+	}
+	for _, key := range m.inForce().Defenders {
+		all = all && m.seats[key] != nil
+	}
+	return all
+}
+
+// endResigned vacates the resigned seats that have nothing locked, and nothing unbonding after this block.
+func (m *model) endResigned() {
+	for key, s := range m.seats {
+		waits := !s.resigned || s.claims > 0
+		for began, sum := range m.leaving[m.accounts[key]].since {
+			waits = waits || sum > 0 && began+m.UnbondBlocks > m.height
+		}
+		if waits {
+			continue
+		}
+		quiet := !m.unpaidAtStart && len(m.open.chunks) == 0
+		if !quiet && m.lostPlaces(s) > 0 {
+			continue
+		}
+		m.vacate(key)
+		for _, other := range m.seats {
+			if other.silence = 0; quiet {
+				other.burntIn = nil
+			}
 		}
 	}
 }

@@ -53,9 +53,10 @@ type model struct {
 	periodFrom  uint64             // the block at whose end it began
 	bucket      uint64             // of steps
 
-	ticks, ticksAtClose uint64 // that have ended; that had by the last close
-	keptUntil           uint64 // No block records before so many ticks have ended.
-	wary                uint64 // So many counted ticks must end before an agreement.
+	ticks, ticksAtClose uint64             // that have ended; that had by the last close
+	keptUntil           uint64             // No block records before so many ticks have ended.
+	wary                uint64             // So many counted ticks must end before an agreement.
+	vouched             map[chain.Key]bool // These owners have vouched since an outage. It is nil unless they can end that wait.
 
 	last       *claim // the last confirmed, or one that stands for the genesis
 	lastAnnal  chain.Hash
@@ -81,7 +82,9 @@ type seat struct {
 	silence, absence, leavingFor uint64   // in counted ticks
 	claimedAt                    uint64   // the height of its last claim
 	movedInto                    []uint64 // the pending epochs into which it has moved a bond
-	burntIn                      []uint64 // for each of its burnt bonds, the epoch that was open
+	burntIn                      []uint64 // for each of its lost places, the epoch that was open
+	inherited                    uint64   // places that do not count against its playing key's share
+	resigned                     bool
 }
 
 // leaving is what an account has unbonding.
@@ -274,6 +277,7 @@ func (m *model) vacate(key chain.Key) {
 		m.leave(m.accounts[key], m.seats[key].stake)
 	}
 	delete(m.seats, key)
+	m.vouched = nil
 }
 
 // leave adds to what an account has unbonding, all of which then waits from this block.

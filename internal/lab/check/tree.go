@@ -36,15 +36,21 @@ func (m *model) claim(sender chain.Key, move chain.Claim) *breach {
 		return b
 	}
 	donor := g.parent.nearestBondOf(sender)
-	if slices.Contains(s.movedInto, g.epoch) {
+	again, taken, limit := slices.Contains(s.movedInto, g.epoch), s.claims+m.lostPlaces(s), m.played().ClaimQuota
+	if again && (m.played().Rules < fourthEdition || s.stake >= (s.claims+1)*m.played().Bond) {
 		donor = nil
 	}
+	if s.inherited = min(s.inherited, taken); m.played().Rules >= fourthEdition && s.playing != sender {
+		limit = min(limit, s.inherited+max(limit/2, 1))
+	}
 	switch {
+	case s.resigned:
+		return broke(UnbondedMove, "its seat has resigned")
 	case m.played().PipelineTicks > 0 && s.claimedAt == m.height:
 		return broke(IllegalMove, "its seat has made a claim in this block")
 	case donor == nil && s.stake < (s.claims+1)*m.played().Bond:
 		return broke(UnbondedMove, "a stake of %d does not cover %d bonds", s.stake, s.claims+1)
-	case donor == nil && s.claims+m.lostPlaces(s) >= m.played().ClaimQuota:
+	case (donor == nil || again) && taken >= limit:
 		return broke(IllegalMove, "its seat has %d bonds locked and %d lost places", s.claims, m.lostPlaces(s))
 	}
 	if b := g.claim(move, sender); b != nil {
@@ -62,6 +68,10 @@ func (m *model) claim(sender chain.Key, move chain.Claim) *breach {
 	} else {
 		s.claims++
 	}
+	if donor != nil && again {
+		s.burntIn = append(s.burntIn, m.open.epoch)
+	}
+	s.inherited = min(s.inherited, s.claims+m.lostPlaces(s)-1)
 	if m.honest[sender] {
 		g.honestPeak = max(g.honestPeak+1, s.claims)
 	}
@@ -126,8 +136,11 @@ func (m *model) lose(c *claim) {
 
 func (m *model) confirm(g *game) {
 	winner := g.won
-	if winner.bonded {
-		m.seats[winner.claimant].claims--
+	if s := m.seats[winner.claimant]; winner.bonded {
+		if s.claims--; s.resigned {
+			s.stake -= m.played().Bond
+			m.startLeaving(m.accounts[winner.claimant], m.played().Bond)
+		}
 	}
 	winner.confirmed, winner.bonded = true, false
 	confirmation := chain.Confirmation{Epoch: g.epoch, Span: winner.Span, End: winner.End, Claimant: winner.claimant}

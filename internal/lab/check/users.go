@@ -129,14 +129,22 @@ func (m *model) stake(sender chain.Key, amount, fee uint64) *breach {
 	if !seated {
 		m.seats[sender] = &seat{playing: sender}
 	}
-	m.seats[sender].stake += amount
+	s := m.seats[sender]
+	s.stake += amount
+	s.resigned = s.resigned && m.short(s)
 	return nil
 }
 
 func (m *model) unstake(sender chain.Key, amount, fee uint64) *breach {
-	s := m.seats[sender]
+	s, mayResign := m.seats[sender], m.Rules >= fourthEdition && m.CloseBlocks > 0
+	whole := mayResign && amount == 1<<64-1 && s != nil && !s.resigned
+	if whole {
+		if amount = s.stake - s.claims*m.played().Bond; s.claims > 0 {
+			fee -= m.MoveFee
+		}
+	}
 	switch {
-	case amount == 0:
+	case amount == 0 && !whole:
 		return noAmount
 	case s == nil:
 		return broke(UnbondedMove, "its sender has no seat")
@@ -155,6 +163,7 @@ func (m *model) unstake(sender chain.Key, amount, fee uint64) *breach {
 		m.leave(m.accounts[sender], s.stake)
 		s.stake = 0
 	}
+	s.resigned = whole || mayResign && m.short(s)
 	if m.CloseBlocks == 0 && m.short(s) {
 		m.vacate(sender)
 	}
@@ -174,6 +183,12 @@ func (m *model) rekey(sender, key chain.Key, tip uint64) *breach {
 	}
 	if b := m.charge(m.accounts[sender], fee, 0); b != nil {
 		return b
+	}
+	if m.vouched != nil && key == s.playing {
+		m.vouched[sender] = true
+	}
+	if m.Rules >= fourthEdition {
+		s.inherited = s.claims + m.lostPlaces(s)
 	}
 	s.rekeyedIn, s.playing = m.period, key
 	return nil

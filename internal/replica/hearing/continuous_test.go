@@ -196,7 +196,7 @@ func TestASeatIsAbsentOnlyIfNoReplicaHasNamedItSinceTheLastBlock(t *testing.T) {
 		lane := b.Cut()
 		height++
 		b.Applied(Block{Height: height, List: list})
-		return lane.Present.Has(honest)
+		return lane.First || lane.Present.Has(honest) // for a seat that is not silent already
 	}
 	named := Report{Present: []Fingerprint{fingerprintOf(honest)}} // Its replica has not even heard a call.
 	if !present() || present() {

@@ -51,6 +51,7 @@ type lead struct {
 	queue []*pooled // These are yet to be offered to a block. They are oldest first.
 
 	present  Presence // Reports have named these since the last cut.
+	begun    bool     // A block of this term has been cut.
 	answered bool     // A majority has reported on some call of this term.
 	restore  Restore
 }
@@ -62,7 +63,7 @@ type arrival struct {
 
 // Lead starts a term, on the last block that the replica has applied. From then on the leader calls Cut and Applied in turn, and at last Resign.
 func (h *Hearer) Lead(term, height uint64, list *worklist.List) {
-	h.lead = &lead{next: Call{CallID{Term{term, h.Own.Key, h.Random.Uint64()}, height}, list}, ticked: height}
+	h.lead = &lead{next: Call{CallID{Term{term, h.Own.Key, h.Random.Uint64()}, height}, list}, ticked: height, present: Presence{}}
 	h.leadOn()
 }
 
@@ -76,6 +77,7 @@ type Lane struct {
 
 	// These are for the roll and the agreement of a continuous chain.
 	Present      Presence
+	First        bool // It is the term's first block, so its leader may have missed some reports.
 	Restored     bool
 	Endorsements Endorsements
 }
@@ -91,7 +93,7 @@ type Entry struct {
 // Cut takes the moves for the next block off the queue. A tick leaves none behind. Blocks never wait for a round.
 func (h *Hearer) Cut() Lane {
 	l := h.lead
-	lane := Lane{Tick: l.mayTick() && h.queueFits(), Present: h.cutPresence(), Restored: h.Restored || l.restore == restoreUnsaid}
+	lane := Lane{Tick: l.mayTick() && h.queueFits(), Present: h.cutPresence(), First: !l.begun, Restored: h.Restored || l.restore == restoreUnsaid}
 	if l.answered {
 		lane.Endorsements = maps.Clone(h.endorsements)
 	}
@@ -100,7 +102,7 @@ func (h *Hearer) Cut() Lane {
 		m.placed = true
 		lane.Entries = append(lane.Entries, Entry{m.Seat, m.Move.Move, m.playing})
 	}
-	l.queue, l.building = slices.Delete(l.queue, 0, taken), true
+	l.queue, l.building, l.begun = slices.Delete(l.queue, 0, taken), true, true
 	return lane
 }
 

@@ -19,16 +19,13 @@ func fingerprintOf(owner chain.Key) Fingerprint {
 	return Fingerprint(binary.LittleEndian.Uint64(owner[:]))
 }
 
-// Presence is the seats that some replica has named since the last block. The nil Presence has every seat.
+// Presence is the seats that some replica has named since the last block.
 type Presence map[Fingerprint]bool
 
 // Has reports whether a seat must be left off the roll.
-func (p Presence) Has(owner chain.Key) bool { return p == nil || p[fingerprintOf(owner)] }
+func (p Presence) Has(owner chain.Key) bool { return p[fingerprintOf(owner)] }
 
 func (p Presence) add(seats []Fingerprint) {
-	if p == nil {
-		return
-	}
 	for _, s := range seats {
 		p[s] = true
 	}
@@ -58,7 +55,7 @@ func (h *Hearer) connected(seats []*Seat) (named []Fingerprint) {
 	return named
 }
 
-// cutPresence is for the block that is being cut. A term's first block has every seat, since its leader may have missed some reports.
+// cutPresence is for the block that is being cut.
 // A replica's last report stands until its next, unless that takes longer than a leader may be silent.
 func (h *Hearer) cutPresence() Presence {
 	present := h.lead.present

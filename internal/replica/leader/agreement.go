@@ -9,26 +9,32 @@ import (
 
 // These are the leader's own two entries in a block of a continuous chain. The caller holds the ledger's lock.
 
-// lossAccepted reports whether the next block is the first since the operators gave up lost ones, or may have.
-// They need not say that they have put old disks back, so every outage of a majority counts.
-func (l *Leader) lossAccepted() bool {
-	return consensus.Position{Term: l.term}.Outages() != l.Applied.Outages
-}
-
-// callRoll begins a block.
+// callRoll begins a block. Operators need not say that they have put old disks back, so it tells of every outage of a majority.
+//
+// A term's first block lists only seats that are silent already, and is then no tick. So it adds to no silence, and wakes no dead seat.
 func (l *Leader) callRoll(d *ledger.Draft, lane hearing.Lane) {
 	rules := l.Applied.Ledger
 	if !rules.Constants().Continuous() {
 		return
 	}
-	roll := chain.Roll{Height: rules.Height() + 1, Restored: l.lossAccepted() || lane.Restored}
-	for _, s := range rules.Seats() {
-		if !roll.Restored && !lane.Present.Has(s.Key) {
-			roll.Absent = append(roll.Absent, s.Account)
+	now, roll := consensus.Position{Term: l.term}, chain.Roll{Height: rules.Height() + 1}
+	switch {
+	case lane.Restored || now.Era() != l.Applied.Era:
+		roll.Restored = true
+	case now.Outages() != l.Applied.Outages:
+		roll.Restored = rules.Constants().Rules < chain.ProgressRules
+	default:
+		for _, s := range rules.Seats() {
+			if !lane.Present.Has(s.Key) && (!lane.First || s.Silent > 0) {
+				roll.Absent = append(roll.Absent, s.Account)
+			}
 		}
-	}
-	if !roll.Restored && len(roll.Absent) == 0 {
-		return
+		if len(roll.Absent) == 0 {
+			return
+		}
+		if lane.First {
+			d.WithholdTick()
+		}
 	}
 	if reason := d.Lead(roll); reason != chain.OK {
 		l.Log.Error("a block refuses its roll", "reason", reason)

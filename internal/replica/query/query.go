@@ -145,7 +145,10 @@ func (q *Service) Seats(ctx context.Context, _ *api.SeatsRequest) (*api.SeatsRes
 
 func describeSeat(l *ledger.Ledger, s ledger.Seat) *api.Seat {
 	locked := s.Claims * l.Played().Bond
-	return &api.Seat{Key: s.Key.String(), PlayingKey: s.Playing.String(), Index: uint32(s.Account), Stake: s.Free + locked, Locked: locked, Claims: s.Claims, SilentTicks: s.Silent}
+	return &api.Seat{
+		Key: s.Key.String(), PlayingKey: s.Playing.String(), Index: uint32(s.Account), Stake: s.Free + locked, Locked: locked, Claims: s.Claims,
+		SilentTicks: s.Silent, Resigned: s.Resigned, Unvouched: l.Unvouched(s),
+	}
 }
 
 // Epoch implements api.LedgerHandler.

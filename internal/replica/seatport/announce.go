@@ -13,19 +13,19 @@ func Announce(s *seatwire.Settlement, l *ledger.Ledger) {
 	amended, next := l.Amended(), l.PendingTerms()
 	s.OpenTerms, s.NextTerms = amended.InForce, amended.Pending
 	open, played := l.Constants(), l.Played()
-	bond, quota := open.Bond, open.ClaimQuota
+	oldest := open // the constants of the next game to be decided
 	if l.ConfirmedEpoch()+1 < l.OpenEpoch() {
-		bond, quota = max(bond, played.Bond), min(quota, played.ClaimQuota)
+		oldest = played
 	}
 	for _, seat := range l.Seats() {
 		stake := seat.Free + seat.Claims*played.Bond
 		if next != nil && stake < next.Constants.Bond {
 			s.Short = append(s.Short, seatwire.OwnerPrefix(seat.Key))
 		}
-		if stake < bond {
+		if stake < max(open.Bond, oldest.Bond) || seat.Resigned {
 			s.Unbonded = append(s.Unbonded, seatwire.OwnerPrefix(seat.Key))
 		}
-		if seat.Claims == 0 && seat.Lost >= quota {
+		if seat.Claims == 0 && (!seat.HasPlace(open) || !seat.HasPlace(oldest)) {
 			s.OverQuota = append(s.OverQuota, seatwire.OwnerPrefix(seat.Key))
 		}
 	}

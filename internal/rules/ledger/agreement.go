@@ -40,7 +40,10 @@ func checkLeaders(v view, used usage, move chain.Move) (effect, chain.Reason) {
 
 // checkRoll takes only seats that the last block left, so one that is taken in this block is awake.
 func checkRoll(v view, used usage, m chain.Roll) (effect, chain.Reason) {
-	if used.moves > 0 || used.amended || used.held || used.roll.Height > 0 || m.Height != v.Height()+1 || m.Restored == (len(m.Absent) > 0) {
+	if used.moves > 0 || used.amended || used.held || used.roll.Height > 0 || m.Height != v.Height()+1 {
+		return nil, chain.Malformed
+	}
+	if m.Restored && len(m.Absent) > 0 || m.Outage() && v.Constants().Rules < chain.ProgressRules {
 		return nil, chain.Malformed
 	}
 	for i, a := range m.Absent {
@@ -50,8 +53,8 @@ func checkRoll(v view, used usage, m chain.Roll) (effect, chain.Reason) {
 	}
 	return func(d *Draft) {
 		d.used.roll = m
-		if m.Restored {
-			d.l.wary = d.l.longerWindow() + 1 // This block's own tick is no part of the window.
+		if len(m.Absent) == 0 {
+			d.beWary(m.Outage())
 		}
 	}, chain.OK
 }
@@ -70,9 +73,6 @@ func (d *Draft) Awake() []Seat { return awake(d.l, d.used) }
 func awake(v view, used usage) []Seat {
 	return slices.DeleteFunc(v.Seats(), func(s Seat) bool { return s.Dormant(v.Played()) && used.absent(s.Account) })
 }
-
-// WaryTicks is for how many more ticks no agreement is taken, because the ledger was restored.
-func (l *Ledger) WaryTicks() uint64 { return l.wary }
 
 // Endorsement is what the seats must sign to confirm a claim of the oldest pending epoch. There must be one.
 //
@@ -124,7 +124,7 @@ func checkAgreement(v view, used usage, m chain.Agreement) (effect, chain.Reason
 // It also stays while it has lost places, which a newcomer to its seat would otherwise get afresh.
 func (d *Draft) ageSeats(heard uint64) {
 	l := d.l
-	l.wary -= min(l.wary, heard)
+	d.ageWariness(heard)
 	for _, was := range l.seats {
 		seat := was
 		seat.Silent, seat.Unbonded = 0, 0
@@ -134,11 +134,39 @@ func (d *Draft) ageSeats(heard uint64) {
 		seat.Absent = was.absence(d.used.absent(seat.Account), heard)
 		if l.leaving(seat) {
 			seat.Unbonded = was.Unbonded + heard
+		} else if seat.Claims == 0 {
+			seat.Resigned = false // An amendment has made a bond of what it holds.
+		}
+		if l.sharesBegin() {
+			seat.Inherited = seat.places()
 		}
 		if (seat.Unbonded > l.longerWindow() || l.lapsed(seat)) && seat.Lost == 0 {
 			d.vacate(seat)
 		} else if seat != was {
 			d.putSeat(seat)
+		}
+	}
+	d.vacateResigned()
+}
+
+// vacateResigned ends each seat whose owner has all its stake back by this block's end, however few ticks have passed.
+// All silence is then forgotten, so any other honest seat has as long to come back as if this one had stayed.
+func (d *Draft) vacateResigned() {
+	l := d.l
+	for a, seat := range l.seats {
+		if !seat.Resigned || seat.Claims > 0 || l.Unbonding(a).Due > d.height {
+			continue
+		}
+		if !d.unpaid && l.open().Messages == 0 {
+			d.returnPlaces(l.open()) // No request is waiting, and so no epoch will be paid.
+		}
+		if l.seats[a].Lost > 0 {
+			continue
+		}
+		d.vacate(seat)
+		for _, other := range l.seats {
+			other.Silent = 0
+			d.putSeat(other)
 		}
 	}
 }

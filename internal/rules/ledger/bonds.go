@@ -10,14 +10,13 @@ import (
 // A bond lies on one claim, and is freed when that is confirmed, or burnt when it loses. A seat that claims
 // a descendant of its own bonded claim moves the bond there. So the honest seat needs one bond for all the pending
 // epochs, whoever posted the true claims between. A liar gains nothing: a descendant loses with its ancestor.
-//
-// The quota counts bonds. On a pipelined chain a burnt one keeps its place until the epoch that was
-// open at the burning is paid, so one request's wait meets at most Seats x ClaimQuota that lose.
 
 // CanBack says whether the seat has the quota and the free stake for one more bond.
 func (s Seat) CanBack(c chain.Constants) chain.Reason {
 	switch {
-	case s.Claims+s.Lost >= c.ClaimQuota:
+	case s.Resigned:
+		return chain.Unbonded
+	case !s.HasPlace(c):
 		return chain.OverQuota
 	case s.Free < c.Bond:
 		return chain.Unbonded
@@ -25,17 +24,22 @@ func (s Seat) CanBack(c chain.Constants) chain.Reason {
 	return chain.OK
 }
 
-// movableBonds yields the claims whose bonds could move into a game, nearest first. A seat
-// moves only one into each epoch, which bounds the claims that lock nothing new.
+// movableBonds yields the claims whose bonds could move into a game, nearest first.
 func (l *Ledger) movableBonds(id uint64) iter.Seq[claimAt] {
 	return func(yield func(claimAt) bool) {
 		moved := l.epoch(chain.EpochOf(id)).movers
 		for at := l.gameByID[id].parent; at.game != 0; at = l.gameByID[at.game].parent {
-			if c := l.claim(at); c.bond > 0 && !slices.Contains(moved, c.by) && !yield(at) {
+			if c := l.claim(at); c.bond > 0 && l.seats[c.by].mayMove(l.Played(), slices.Contains(moved, c.by)) && !yield(at) {
 				return
 			}
 		}
 	}
+}
+
+// mayMove lets a seat move one bond into each epoch, which bounds the claims that lock nothing new. A stolen
+// key may have used that move up, so a seat with no free bond may move one again, for a place of its quota.
+func (s Seat) mayMove(c chain.Constants, again bool) bool {
+	return !s.Resigned && (!again || c.Rules >= chain.ProgressRules && s.CanBack(c) == chain.Unbonded)
 }
 
 func (l *Ledger) movableBond(seat chain.Account, id uint64) (from claimAt, ok bool) {
@@ -48,16 +52,21 @@ func (l *Ledger) movableBond(seat chain.Account, id uint64) (from claimAt, ok bo
 }
 
 // bondFor finds the bond for a seat's new claim in a game, and returns its sum.
-func (d *Draft) bondFor(seat Seat, id uint64) uint64 {
-	if from, ok := d.l.movableBond(seat.Account, id); ok {
-		e := d.remember(chain.EpochOf(id))
-		e.movers = append(e.movers, seat.Account)
-		return d.takeBond(from)
+func (d *Draft) bondFor(seat Seat, id uint64) (sum uint64) {
+	from, moves := d.l.movableBond(seat.Account, id)
+	switch e := d.remember(chain.EpochOf(id)); {
+	case !moves:
+		sum = d.l.Played().Bond
+		seat.Free, seat.Claims = seat.Free-sum, seat.Claims+1
+	case slices.Contains(e.movers, seat.Account):
+		sum = d.takeBond(from)
+		d.losePlace(&seat)
+	default:
+		sum, e.movers = d.takeBond(from), append(e.movers, seat.Account)
 	}
-	seat.Free -= d.l.Played().Bond
-	seat.Claims++
+	seat.Inherited = min(seat.Inherited, seat.places()-1) // This bond's place is the key's own.
 	d.putSeat(seat)
-	return d.l.Played().Bond
+	return sum
 }
 
 // takeBond takes a claim's bond off it, and returns its sum.
@@ -73,7 +82,11 @@ func (d *Draft) freeBond(at claimAt) {
 	if c := d.l.claim(at); c.bond > 0 {
 		seat := d.l.seats[c.by]
 		seat.Claims--
-		seat.Free += d.takeBond(at)
+		if seat.Resigned {
+			d.unbondApart(seat.Account, d.takeBond(at))
+		} else {
+			seat.Free += d.takeBond(at)
+		}
 		d.putSeat(seat)
 	}
 }
@@ -87,18 +100,7 @@ func (d *Draft) burnBond(at claimAt) {
 	seat.Claims--
 	l.totals.Burnt += d.takeBond(at)
 	if l.Played().Pipelined() {
-		seat.Lost++
-		l.open().losers = append(l.open().losers, seat.Account)
+		d.losePlace(&seat)
 	}
 	d.putSeat(seat)
-}
-
-// returnPlaces follows the payment of an epoch.
-func (d *Draft) returnPlaces(e *Epoch) {
-	for _, a := range e.losers {
-		seat := d.l.seats[a]
-		seat.Lost--
-		d.putSeat(seat)
-	}
-	e.losers = nil
 }

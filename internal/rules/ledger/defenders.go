@@ -26,7 +26,7 @@ func (l *Ledger) seatFor(owner chain.Key) bool {
 	return taken < l.constants.Seats
 }
 
-// absence is a seat's Absent after a block. A leader's first block has no roll, so it takes a second block without the seat to show that it is back.
+// absence is a seat's Absent after a block. A leader's first block may list nobody, so it takes a second block without the seat to show that it is back.
 func (s Seat) absence(listed bool, heard uint64) uint64 {
 	switch {
 	case listed:
@@ -49,7 +49,7 @@ func (d *Draft) payStipends() {
 	l, t := d.l, d.l.Terms()
 	share := min(t.Stipend, l.totals.Fees/uint64(max(len(t.Defenders), 1)))
 	for _, owner := range t.Defenders {
-		if seat, ok := l.Seat(owner); ok && share > 0 && seat.Absent <= max(l.constants.DormantTicks, l.Played().Window) && !l.leaving(seat) {
+		if seat, ok := l.Seat(owner); ok && share > 0 && seat.Absent <= max(l.constants.DormantTicks, l.Played().Window) && !l.leaving(seat) && !seat.Resigned {
 			l.totals.Fees, seat.Free = l.totals.Fees-share, seat.Free+share
 			d.putSeat(seat)
 			d.outcome.Stipends = append(d.outcome.Stipends, chain.Stipend{Account: seat.Account, Amount: share})

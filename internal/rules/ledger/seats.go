@@ -22,6 +22,11 @@ type Seat struct {
 	Claims  uint64 // how many of its claims have a bond on them
 	Lost    uint64 // how many of its burnt bonds still count against its quota
 
+	// These are zero before chain.ProgressRules.
+	Inherited uint64 // how many of its places were taken before its playing key was named
+	VouchedAt uint64 // the last block in which its owner vouched for that key
+	Resigned  bool   // Its owner has asked for the whole stake, so it makes no more claims.
+
 	// These count ticks in which something was unpaid, and are 0 on an hourly chain.
 	Silent   uint64 // since the last block that did not list it as absent
 	Unbonded uint64 // since it began leaving
@@ -62,6 +67,7 @@ func (d *Draft) putSeat(seat Seat) {
 		d.vacate(seat)
 		return
 	}
+	seat.Inherited = min(seat.Inherited, seat.places())
 	rememberEntry(d, d.l.seats, seat.Account)
 	d.l.seats[seat.Account] = seat
 }
@@ -69,6 +75,7 @@ func (d *Draft) putSeat(seat Seat) {
 func (d *Draft) vacate(seat Seat) {
 	rememberEntry(d, d.l.seats, seat.Account)
 	delete(d.l.seats, seat.Account)
+	d.l.outageAt = 0 // It may have made way for a seat that old disks lack.
 	if d.l.constants.Rules >= chain.ClearingRules {
 		d.unbondApart(seat.Account, seat.Free)
 	} else {
@@ -93,13 +100,17 @@ func checkStake(v view, t *terms, amount uint64) chain.Reason {
 }
 
 // checkUnstake lets the fee come out of the stake that leaves, so that a
-// validator with an empty account can still leave.
+// validator with an empty account can still leave. No fee can come out of a locked bond, so resigning with one has none.
 func checkUnstake(v view, t *terms, amount uint64) chain.Reason {
 	switch seat, seated := v.Seat(t.sender.Key); {
 	case amount == 0:
 		return chain.Malformed
 	case !seated:
 		return chain.Unbonded
+	case amount == chain.WholeStake && v.Constants().MayResign() && !seat.Resigned:
+		if amount = seat.Free; seat.Claims > 0 {
+			t.fee = 0
+		}
 	case amount > seat.Free && seat.Claims > 0:
 		return chain.Locked
 	case amount > seat.Free:
@@ -120,12 +131,14 @@ func (l *Ledger) disarms(owner chain.Key, amount uint64) bool {
 
 // checkRekey charges no fee for a seat's first in each period, so that an owner
 // with an empty account can still shut out a thief.
-func checkRekey(v view, t *terms, key chain.Key) chain.Reason {
+func checkRekey(v view, t *terms, key chain.Key, signed chain.Conditions) chain.Reason {
 	switch seat, seated := v.Seat(t.sender.Key); {
 	case !seated:
 		return chain.Unbonded
 	case key.SmallOrder():
 		return chain.UnsafeKey
+	case v.vouches(seat, key) && v.signedBeforeOutage(signed):
+		return chain.UnknownBlock // The key may have been replaced since, in a block that is lost.
 	case seat.Rekeyed < v.Period():
 		t.fee, t.free = 0, true
 	}
@@ -139,11 +152,12 @@ func (d *Draft) stake(t terms) {
 		seat = Seat{Account: owner.Index, Key: owner.Key, Playing: owner.Key}
 	}
 	seat.Free += t.amount
+	seat.Resigned = seat.Resigned && d.l.leaving(seat)
 	d.rebond(owner.Index, t.staked)
 	d.putSeat(seat)
 }
 
-func (d *Draft) unstake(t terms) {
+func (d *Draft) unstake(t terms, whole bool) {
 	seat := d.l.seats[t.sender.Index]
 	seat.Free -= t.staked
 	d.unbond(seat.Account, t.staked-min(t.staked, t.fee))
@@ -152,11 +166,18 @@ func (d *Draft) unstake(t terms) {
 		d.unbond(seat.Account, seat.Free)
 		seat.Free = 0
 	}
+	seat.Resigned = d.l.constants.MayResign() && (whole || d.l.leaving(seat))
 	d.putSeat(seat)
 }
 
 func (d *Draft) rekey(owner chain.Account, key chain.Key) {
 	seat := d.l.seats[owner]
+	if d.l.vouches(seat, key) {
+		seat.VouchedAt = d.height
+	}
+	if d.l.constants.Rules >= chain.ProgressRules {
+		seat.Inherited = seat.places()
+	}
 	seat.Playing, seat.Rekeyed = key, d.l.period
 	d.putSeat(seat)
 }

@@ -24,6 +24,7 @@ const (
 	absencesSection   = 6
 	feeRiseSection    = 8
 	unbondingSection  = 9
+	ownersSection     = 10
 )
 
 // CheckSnapshotVersion returns wire.ErrVersion for a snapshot from a release with another format.
@@ -94,6 +95,7 @@ func (l *Ledger) Snapshot() []byte {
 	tail.Section(annalsSection, l.writeAnnals)
 	tail.Section(feeRiseSection, l.writeFeeRise)
 	tail.Section(unbondingSection, l.writeLaterUnbonding)
+	tail.Section(ownersSection, l.writeOwners)
 	sales, references, deposits := 0, 0, l.depositsSize()
 	if len(l.references.blocks) > 0 {
 		references = 1 + 4 + l.references.size(referenceSize)
@@ -184,7 +186,7 @@ func (l *Ledger) Load(snapshot []byte) (*Ledger, error) {
 		referencesSection: next.readReferences, depositsSection: next.readDeposits, paceSection: next.readPace, gamesSection: next.readGames,
 		annalsSection:     next.readAnnals,
 		amendmentsSection: next.readAmendments, absencesSection: next.readAbsences,
-		feeRiseSection: next.readFeeRise, unbondingSection: next.readLaterUnbonding,
+		feeRiseSection: next.readFeeRise, unbondingSection: next.readLaterUnbonding, ownersSection: next.readOwners,
 	})
 	err := r.Done()
 	if err == nil {
@@ -305,6 +307,28 @@ func (s Seat) write(w *wire.Writer) {
 
 func readSeat(r *wire.Reader) Seat {
 	return Seat{Account: chain.ReadAccount(r), Key: r.B32(), Playing: r.B32(), Rekeyed: r.U64(), Free: r.U64(), Claims: r.U64()}
+}
+
+// writeOwners writes what the seats' owners have done under chain.ProgressRules, if anything.
+func (l *Ledger) writeOwners(w *wire.Writer) {
+	seats := l.Seats()
+	if l.outageAt == 0 && !slices.ContainsFunc(seats, func(s Seat) bool { return s.Inherited|s.VouchedAt != 0 || s.Resigned }) {
+		return
+	}
+	w.U64(l.outageAt)
+	for _, s := range seats {
+		w.U64(s.Inherited)
+		w.U64(s.VouchedAt)
+		w.Bool(s.Resigned)
+	}
+}
+
+func (l *Ledger) readOwners(r *wire.Reader) {
+	l.outageAt = r.U64()
+	for _, s := range l.Seats() {
+		s.Inherited, s.VouchedAt, s.Resigned = r.U64(), r.U64(), r.Bool()
+		l.seats[s.Account] = s
+	}
 }
 
 func (e Epoch) write(w *wire.Writer) {

@@ -43,7 +43,7 @@ func termsOf(v view, e chain.Entry) (terms, chain.Reason) {
 	case chain.Unstake:
 		reason = checkUnstake(v, &t, m.Amount)
 	case chain.Rekey:
-		reason = checkRekey(v, &t, m.Key)
+		reason = checkRekey(v, &t, m.Key, e.Conditions)
 	case chain.Deposit:
 		t.amount, reason = m.Amount, checkMessage(v, &t, abi.Deposit, m.To, m.Amount, m.MaxAccountFee)
 	case chain.Transfer:
@@ -91,7 +91,7 @@ func (l *Ledger) Estimate(e chain.Entry) (Estimate, chain.Reason) {
 	if l.quotedAtLowerFee(e.Move) {
 		return Estimate{}, chain.FeeRaised
 	}
-	if m, ok := e.Move.(chain.Unstake); ok && l.disarms(e.Sender, m.Amount) {
+	if e.Move.Kind() == chain.KindUnstake && l.disarms(e.Sender, t.staked) {
 		return Estimate{}, chain.Locked
 	}
 	return Estimate{Cost: t.cost(), Free: t.free}, chain.OK
@@ -142,7 +142,7 @@ func (d *Draft) applyUserMove(t terms, move chain.Move) {
 	case chain.Stake:
 		d.stake(t)
 	case chain.Unstake:
-		d.unstake(t)
+		d.unstake(t, m.Amount == chain.WholeStake)
 	case chain.Rekey:
 		d.rekey(t.sender.Index, m.Key)
 	case chain.Deposit:

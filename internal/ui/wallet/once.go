@@ -305,10 +305,10 @@ func (w *Wallet) stateReached(ctx context.Context, j *job) (reached, asked bool,
 	}
 	seat, err := w.seat(ctx)
 	if isRekey {
-		return seat.GetPlayingKey() == rekey.Key.String(), true, err
+		return seat.GetPlayingKey() == rekey.Key.String() && !seat.GetUnvouched(), true, err
 	}
-	j.move = chain.Unstake{Amount: seat.GetStake()}
-	return seat.GetStake() == 0, true, err
+	j.takeAll(seat)
+	return seat.GetStake() == 0 || seat.Resigned && seat.Locked > 0, true, err
 }
 
 // repeat lets a payment be made beside an equal one only with --anew, or if its owner is there to be asked.

@@ -123,6 +123,9 @@ func (w *Wallet) checkSeat(ctx context.Context, j *job) error {
 	}
 	_, amount := chain.Money(j.move)
 	bond := j.status.Constants.GetBond()
+	if amount == chain.WholeStake {
+		w.note("Warning: this gives up your seat. Claims lock %s of your stake, which begins unbonding once they are confirmed. Keep your validator running until then.", phrase.Dollars(seat.GetLocked()))
+	}
 	if amount > seat.GetStake() || seat.GetStake()-amount >= bond {
 		return nil
 	}
@@ -143,7 +146,9 @@ var nouns = map[string]string{
 // describe writes, for example, "a transfer of $25.00 to kes1...".
 func describe(m *api.Move) string {
 	text := cmp.Or(nouns[m.Kind], "a "+m.Kind)
-	if m.Amount > 0 {
+	if m.Kind == chain.KindUnstake.String() && m.Amount == chain.WholeStake {
+		text += " in full"
+	} else if m.Amount > 0 {
 		text += " of " + phrase.Dollars(m.Amount)
 	}
 	if to := cmp.Or(m.To, m.PlayingKey); to != "" {

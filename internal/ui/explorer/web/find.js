@@ -30,13 +30,17 @@ function unsaved(id, height) {
 
 const NOUNS = { pay: 'payment', withdraw: 'withdrawal', pay_page: 'payout of a page', prove: 'proof', rekey: 'change of playing key' };
 
+// An unstake of this amount asks for the whole stake, whatever that is.
+const WHOLE_STAKE = '18446744073709551615';
+const hasSum = (m) => m.amount > 0 && !(m.kind === 'unstake' && m.amount === WHOLE_STAKE);
+
 function verdictTag(verdict) {
   const word = verdict.accepted ? 'accepted' : `rejected: ${verdict.rejection}`;
   return tag(!verdict.accepted ? 'bad' : verdict.confirmed ? 'good' : 'live', verdict.confirmed ? word : `${word} (unconfirmed)`);
 }
 
 function move(m, verdict, watcher) {
-  const noun = NOUNS[m.kind] ?? m.kind, what = m.amount > 0 ? `${noun} of ${dollars(m.amount)}` : noun;
+  const noun = NOUNS[m.kind] ?? m.kind, what = hasSum(m) ? `${noun} of ${dollars(m.amount)}` : noun;
   const unknown = 'Kestrel may yet have rejected it, as it does an overdraft. ' +
     (watcher ? 'This node does not have the verdict now; another watcher may.' : 'The ledger does not know: look it up on the page of a watcher.');
   return [
@@ -166,7 +170,7 @@ function event({ kind, at, move, received, sent, verdict, ledger_in: added, ledg
   const settles = ['sale', 'payout', 'refund'].includes(word), needsVerdict = m.message && !settles;
   const fee = m.sender === me && !settles && BigInt(m.fee ?? 0) + BigInt(m.tip ?? 0), change = BigInt(added) - BigInt(taken);
   return h('li', h('a.row', { href: `#/find/${m.id}` },
-    h('b', capital(word), ' ', moved || m.amount > 0 && `(${dollars(m.amount)})`),
+    h('b', capital(word), ' ', moved || hasSum(m) && `(${dollars(m.amount)})`),
     h('span.grow', clock(at.time), other && [` · ${side} `, h('span.hex', { title: other }, `${other.slice(0, 10)}…${other.slice(-6)}`)],
       m.tag && ` · tag ${m.tag}`, fee > 0 && ` · fee ${dollars(fee)}`, change !== 0n && ` · ledger ${change > 0 ? '+' + dollars(change) : '−' + dollars(-change)}`),
     verdict ? verdictTag(verdict) : needsVerdict && tag('plain', 'no verdict')));
