@@ -1,14 +1,25 @@
 # Bug 2105: lost places outlast a stolen key
 
-Open. The tester of the core found it, with `lost-places.sh`. A thief of the playing key burnt 16 of a seat's 17 bonds. With a fresh key and a bond, the seat could not claim, and a lie won.
+**Found by** the tester of the core.
 
-**Cause.** A burnt bond keeps its place in the quota until the epoch that was then open is paid, and that needs a claim.
+**How it showed.** A thief of the playing key burnt 16 of a seat's 17 bonds. With a fresh key and a bond, the seat could not claim, and a lie won.
 
-| option | why it was not built |
+**The cause.** One key could use up all that the seat is allowed. A burnt bond keeps its place in the quota until the epoch that was then open is paid, and that needs a claim.
+
+The same mistake had a second form, which needs only the advised single bond. A seat moves one bond into each epoch. Once the thief had made those moves, the fresh key's bond could not follow the pending epochs.
+
+**The fix,** in edition 4. A key other than the owner's may take only half the quota, beyond what was taken when it was named. A seat with no free bond may move one into an epoch again, for a place.
+No seat passes `claim_quota`, so no bound changes. The drills' liars play with their owners' keys, and keep their 3,184 lies.
+
+| option | why not |
 |---|---|
-| A rekey returns one place | Liars can rekey too, so the count of claims behind every bound rises. With 17 places `kestrel params` gives a `request_bound` of 710, against the promised 700. |
-| One key may use all places but the last | It needs a count for each key, and changes what every attack drill's liars can do. |
+| A rekey returns one place | Liars can rekey too. With 17 places `request_bound` is 710, against the promised 700. |
+| A rekey forgets the seat's moves | Liars would get 7,800 more claims. |
+| Keep back only the last place | That was our first guess. Eight epochs can close within the budgets, and the thief can move a bond into each, so the next key needs eight places. `proofs/places` refutes it. |
 
-The ledger cannot tell this seat from a liar who has rekeyed. So any fix either gives liars a 17th place, or takes the 16th from every key.
+**What it does not cover.** Two keys that are stolen one after the other, before the first thief's epochs are paid, can take both halves. Any finite quota has such a limit.
+A quota below 16 lets one bond follow fewer epochs, and a quota of 1 cannot be shared. A chain on an earlier edition keeps the old rule until it is amended.
 
-A seat with fewer than `claim_quota` bonds is safe, and the runbook advises one. `TestASeatWithABondAndAFreshKeyCanClaim` shows it.
+**The cost.** A validator whose key is not the owner's can lose 8 bonds in one wait, and not 16. An honest one locks one.
+
+**The tests.** `TestASeatWithABondAndAFreshKeyCanClaim` and `TestAFreshKeysOneBondFollowsEpochsIntoWhichAThiefMovedAnother` failed before. Both cases also show on real processes before the fix, and not after.

@@ -1,8 +1,20 @@
 # Bug 2204: after an outage of a majority, nothing is paid while the beacons are down
 
-Open. The tester of the operator's fixes found it, with `outage-without-beacons.sh`. With no beacon answering, withdrawals were paid until three replicas restarted together. `3fddd8af` pays none in either case.
+**Found by** the tester of the operator's fixes. The fix of bug 2013 had made it.
 
-**Cause.** The fix of bug 2013 confirms nothing early for a window of ticks after such an outage, and there are no ticks. So it undoes the fix of bug 2051 until a beacon is back.
+**How it showed.** With no beacon answering, withdrawals were paid until three replicas restarted together.
 
-Counting blocks would be unsafe, since an owner's new key may be kept out for just as long. The tester proposes to let the owners of all awake seats end the wait. That was not built.
-`TestAgreementsResumeAfterAnOutageThoughNoBlockIsATick` shows it.
+**The cause.** Nothing is confirmed early for a window of ticks after such an outage, and there were no ticks. Nothing else could end that wait.
+
+**The fix,** in edition 4. The wait gives owners time to replace a key that old disks have brought back. So it ends once every owner has vouched for its playing key, by naming it again, or plays with its own key.
+The roll now tells an outage from a restore that somebody has stated, and the wait after a restore cannot be shortened. An owner's word from before the outage is refused, since a lost block may have replaced that key.
+
+`proofs/seats` now has the wait itself, which no model had. It refutes counting blocks, taking a playing key's word, taking only some owners' word, and keeping that over a second outage.
+
+**Why the owners must act.** Take two ledgers. One has had a power cut, and its beacons are down. The other has had old disks put back, a thief holds the old playing key, and a flood keeps out the beacons and the owner.
+The replicas see the same in both: no probes, and a signature of every playing key. Paying in the first is a theft in the second. Counting a round in which every seat finished its turn fails in the same way.
+
+**What it gives up.** Old disks may also lack the block in which the only honest seat was taken. If every owner on them is hostile, and nobody says that they were put back, those owners can now end the wait. They could already keep that seat out by taking the vacancies.
+A seat that is kept for a defender cannot be taken, so the wait goes on while one is empty. It also goes on once any seat has been vacated.
+
+**The tests.** `TestAgreementsResumeAfterAnOutageThoughNoBlockIsATick` and `TestOnlyOwnersEndTheWaitAndOnlyAfterAnOutage` failed before. On real processes with both beacons down, nothing is paid after the first owner's `kestrel playing-key`, and all is after the second's.
