@@ -183,8 +183,9 @@ func TestACallThatIsOutbidInEveryBlockDoesNotHoldUpLowerCalls(t *testing.T) {
 		m.bid("largest", 2, 64, chain.Call{Allowance: uint32(c.BlockSteps)})
 	}
 	attack := func() { m.bid("higher", 3, 2, small) }
-	m.blocksUntil(m.entry(1, 0, small), 29, attack)
-	m.blocksUntil(m.entry(1, 0, small), 1, attack)
+	for range 30 {
+		m.blocksUntil(m.entry(1, 0, small), 1, attack)
+	}
 
 	// The lower calls leave it its steps, so it goes as soon as it is not outbid.
 	for range 20 {

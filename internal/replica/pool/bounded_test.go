@@ -38,13 +38,13 @@ func TestACallThatNeverFitsHoldsUpNoOther(t *testing.T) { // bug 2062
 func TestACallThatExpiresBeforeItFitsHoldsUpNoOther(t *testing.T) { // bug 2218
 	c := chain.Reference()
 	c.TraceBits, c.EpochBlocks = 20, 100
-	for expiry, want := range map[uint64][]string{39: {"small"}, 40: nil} {
+	for expiry, want := range map[uint64][]string{39: {"small"}, 40: nil} { // The small call is more than a quarter of a block's steps.
 		b := benchOf(t, c)
 		large := chain.Entry{Sender: key(1), Expiry: expiry, Tip: 50, Move: chain.Call{Allowance: uint32(c.ReleasedSteps(40))}}
 		if reason := b.pool.Add(b.ledger, large, "large"); reason != chain.OK {
 			t.Fatal(reason)
 		}
-		b.add("small", 3, chain.Call{Allowance: 1000})
+		b.add("small", 3, chain.Call{Allowance: 5000})
 		b.expect(want...)
 	}
 }
@@ -77,7 +77,32 @@ func TestTheLargestCallCannotHoldUpABoundedGuestForNothing(t *testing.T) { // bu
 	for range c.EpochBlocks {
 		answers = append(answers, b.block()...)
 	}
-	if want := []string{"withdrawal", "largest", "swap"}; !slices.Equal(answers, want) {
+	if want := []string{"withdrawal", "swap", "largest"}; !slices.Equal(answers, want) {
 		t.Errorf("a whole epoch answered %q, and not %q", answers, want)
+	}
+}
+
+// Bug 2218. The large call pays nothing while it waits, and its sender can void it at the last moment.
+func TestACallWaitsForItsOwnStepsAndNotForThoseOfALargerOne(t *testing.T) {
+	hourly, continuous := chain.Reference(), chain.ReferenceContinuous()
+	for _, c := range []chain.Constants{hourly, continuous} {
+		for steps, blocks := range map[uint64]int{1000: 1, c.ReleasedSteps(2): 9} {
+			b, largest := benchOf(t, c), chain.Call{Allowance: uint32(c.BlockSteps)}
+			for _, released := b.ledger.Room(); released >= c.BlockSteps; _, released = b.ledger.Room() {
+				b.add("drain", 2, largest)
+				b.expect("drain")
+			}
+			if reason := b.pool.Add(b.ledger, chain.Entry{Sender: key(1), Expiry: c.MoveLifetime, Tip: 1, Move: largest}, "large"); reason != chain.OK {
+				t.Fatal(reason)
+			}
+			b.add("small", 3, chain.Call{Allowance: uint32(steps)})
+			var answers []string
+			for range blocks {
+				answers = append(answers, b.block()...)
+			}
+			if !slices.Equal(answers, []string{"small"}) {
+				t.Errorf("continuous %t: beside a call of %d steps, %d blocks answered %q", c.Continuous(), steps, blocks, answers)
+			}
+		}
 	}
 }

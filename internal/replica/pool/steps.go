@@ -8,8 +8,18 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/ui/params"
 )
 
+// saveFor keeps three quarters of each block's new steps for a call whose own are not yet released. If it kept none, small
+// calls with low bids would use them up, and a large one would never fit. If it kept all, a call that has paid nothing yet,
+// and that its sender can still void, would stop every other.
+func (f *filling[T]) saveFor(m *userMove[T], released uint64) {
+	if !f.saving {
+		f.lane.spare = min(f.lane.spare+f.ledger.Constants().ReleasedSteps(1)/4, released)
+	}
+	f.passed[m.queue], f.saving = m, true
+}
+
 // mostSavedFor is the largest call for which lower bids wait while steps are released. On an hourly chain a
-// larger one may never fit beside the epoch's other messages. It would then keep out all calls, and never pay.
+// larger one may never fit beside the epoch's other messages. It would then slow all calls, and never pay.
 func mostSavedFor(c chain.Constants) uint64 {
 	if c.Continuous() {
 		return math.MaxUint64

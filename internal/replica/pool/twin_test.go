@@ -52,6 +52,7 @@ type plainLane struct {
 	ledger   *ledger.Ledger
 	waiting  []*plainMove // in the order of arrival
 	turn     uint64
+	spare    uint64 // the steps that lower calls may take while one waits for its own
 	lastTurn map[chain.Key]uint64
 }
 
@@ -141,6 +142,7 @@ type plainBlock struct {
 	stopped map[string]bool // the queues that wait behind their first move
 	spent   uint64          // the steps of the calls that were taken
 	kept    uint64          // the steps of the first call that was passed
+	saving  bool            // a call waits for its steps
 }
 
 func (b *plainBlock) serve(slots int, queues ...string) {
@@ -152,21 +154,28 @@ func (b *plainBlock) serve(slots int, queues ...string) {
 		steps := uint64(call.Allowance)
 		_, released := b.ledger.Room()
 		leavesKeptSteps := !isCall || b.kept == 0 || b.kept+steps <= released
+		if b.saving {
+			leavesKeptSteps = steps <= b.spare
+		}
 		c := b.ledger.Constants()
 		open, _ := b.ledger.Epoch(b.ledger.OpenEpoch())
 		delaysClaim := b.ledger.Height()+1 == open.DueAt(c) && b.spent+steps > max(c.BlockSteps/4, c.ReleasedSteps(1))
 		switch {
 		case leavesKeptSteps && !delaysClaim && b.draft.Try(m.Entry) == chain.OK:
-			b.spent += steps
+			if b.spent += steps; b.saving {
+				b.spare -= steps
+			}
 			if slots--; m.queue != "free" {
 				b.turn = max(b.turn, m.turn)
 			}
 			b.taken = append(b.taken, fmt.Sprint(m.Salt))
 			b.waiting = slices.DeleteFunc(b.waiting, func(o *plainMove) bool { return o == m })
-		case steps > c.EpochSteps()/2:
+		case steps > c.EpochSteps()/2, isCall && b.saving:
 			b.passed[m] = true
 		case isCall && (b.kept > 0 || steps <= released):
 			b.passed[m], b.kept = true, cmp.Or(b.kept, steps)
+		case isCall:
+			b.passed[m], b.saving, b.spare = true, true, min(b.spare+c.ReleasedSteps(1)/4, released)
 		default:
 			b.stopped[m.queue] = true
 		}

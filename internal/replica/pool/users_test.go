@@ -185,10 +185,10 @@ func TestALargeCallIsNotStarvedByLowerBidsOrFreeWithdrawals(t *testing.T) {
 	c := chain.Reference()
 	m := newMarket(t, c, 100)
 	m.bid("large", 1, 64, chain.Call{Allowance: uint32(c.BlockSteps)})
-	for block := range 29 {
+	for block := range 39 { // 29 blocks release its steps, and lower bids get a quarter.
 		m.bid("free", firstPauper+block, 0, exit)
 		m.bid("small", 2, 0, chain.Call{Allowance: 2 * chain.UnitSteps})
-		if got := m.block(); slices.Contains(got, "large") != (block == 28) {
+		if got := m.block(); slices.Contains(got, "large") != (block == 37) {
 			t.Fatalf("block %d answers %v", block+1, got)
 		}
 	}
