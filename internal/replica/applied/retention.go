@@ -71,8 +71,8 @@ const roomBesideTheArchive = 20e9
 // MostBytes is the size of a disk that no use of the chain fills, while its epochs are recorded. It is 0 if the retention has no end.
 func (r Retention) MostBytes(c chain.Constants) float64 { return r.bytes(c, archive.MostBytes) }
 
-// NeededBytes is the same for any game, ordinary use and one exodus. Users who would fill such a disk are refused.
-func (r Retention) NeededBytes(c chain.Constants) float64 { return r.bytes(c, archive.UsualBytes) }
+// NeededBytes is the same for users whom the leader rations, as it does once no more room than this is left.
+func (r Retention) NeededBytes(c chain.Constants) float64 { return r.bytes(c, archive.RationedBytes) }
 
 func (r Retention) bytes(c chain.Constants, ofArchive func(chain.Constants, uint64) float64) float64 {
 	if r == Forever {

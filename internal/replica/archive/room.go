@@ -19,39 +19,68 @@ const (
 // MostBytes is the room that an archive needs if it keeps a number of blocks, and each is as dear to store as the rules allow.
 // It assumes that epochs are recorded, since nothing is pruned otherwise. The result is a float because no constants can make that overflow.
 func MostBytes(c chain.Constants, blocks uint64) float64 {
-	bounds := c.Bounds()
+	var extras chain.Extras
+	if c.Rules > 0 {
+		extras = longestExtras()
+	}
+	// The rest of a block is withdrawals without quotes.
+	sale, withdrawal := moveBytes(extras)
+	sales := min(c.BlockMoves, chain.MaxBlockSales)
+	return bytesWith(c, blocks, float64(sales)*sale+float64(c.BlockMoves-sales)*withdrawal)
+}
+
+// RationBurst is how many free withdrawals, and how many other moves, users can save up of their rations. It is more than the rules take at once.
+const RationBurst = 1 << 22
+
+// Rations are what each block gives users while the disks are tight; see package room.
+type Rations struct {
+	Free, Paid float64 // These count free withdrawals, and all other moves.
+	Bytes      float64 // One of those takes at most this, in any edition.
+}
+
+// RationsOf gives a chain of large blocks more, and any chain a third more than 40,000 moves an hour of each sort.
+func RationsOf(c chain.Constants) Rations {
+	least, slots := 40_000*4/3*time.Duration(c.BlockTime).Hours(), float64(c.BlockMoves)
+	_, withdrawal := moveBytes(longestExtras())
+	return Rations{Free: math.Ceil(max(least, slots/192)), Paid: math.Ceil(max(least, slots/384)), Bytes: withdrawal}
+}
+
+// RationedBytes is MostBytes for the longest games, but for users who take only their rations, both bursts, and one exodus beyond those.
+func RationedBytes(c chain.Constants, blocks uint64) float64 {
+	r := RationsOf(c)
+	c.BlockMoves = min(c.BlockMoves, uint64(r.Free+r.Paid))
+	return bytesWith(c, blocks, (r.Free+r.Paid)*r.Bytes) + (2*RationBurst+abi.MaxAccounts)*r.Bytes
+}
+
+// bytesWith is MostBytes for blocks to which users add so many bytes.
+func bytesWith(c chain.Constants, blocks uint64, bytes float64) float64 {
 	// An epoch whose inbox is nearly full closes early, so every block can be full of withdrawals, and the games come that much more often.
 	shortestEpoch := min(c.EpochBlocks, max(1, chain.MaxEpochMessages/c.BlockMoves-1))
 	// The floor lies up to two epochs further back, and a file goes only once all of its blocks have.
-	kept := float64(blocks) + float64(2*max(c.EpochBlocks, c.Window+bounds.DisputeBound)+segmentBlocks)
-
-	var extras chain.Extras
-	if c.Rules > 0 {
-		extras = chain.Extras{Tag: chain.Tag(make([]byte, chain.MaxTag)), MaxAccountFee: 1}
-	}
-	empty := storedBytes(blockOfSales(0, extras))
-	const sample = abi.PageRecords
-	sale := (storedBytes(blockOfSales(sample, extras)) - empty) / sample
-	unquoted := blockOfSales(sample, extras)
-	for i := range unquoted.Entries {
-		unquoted.Entries[i].Move = extras.On(chain.Withdraw{To: chain.Key{1}, Amount: math.MaxUint64})
-	}
-	// The rest of a block is withdrawals without quotes.
-	sales := min(c.BlockMoves, chain.MaxBlockSales)
-	moves := float64(sales)*sale + float64(c.BlockMoves-sales)*(storedBytes(unquoted)-empty)/sample
+	kept := float64(blocks) + float64(2*max(c.EpochBlocks, c.Window+c.Bounds().DisputeBound)+segmentBlocks)
+	empty := storedBytes(blockOfSales(0, chain.Extras{}))
 	if c.Continuous() {
 		// Liars get their places back once an epoch is paid, and any block may hold an agreement, a roll, a claim and a page.
 		shortestEpoch = min(shortestEpoch, c.Window)
 		everySeat := chain.Size(chain.Agreement{Signers: make([]chain.Signer, c.Seats)}) + chain.Size(chain.Roll{Absent: make([]chain.Account, c.Seats)})
 		empty += float64(everySeat + 2*chain.MaxMoveSize)
 	}
-	return kept * (empty + moves + gameBytes(c)/float64(shortestEpoch))
+	return kept * (empty + bytes + gameBytes(c)/float64(shortestEpoch))
 }
 
-// UsualBytes is MostBytes for the longest games, but for users who make only 40,000 moves an hour, and all leave once.
-func UsualBytes(c chain.Constants, blocks uint64) float64 {
-	c.BlockMoves = min(c.BlockMoves, 1+uint64(40_000*time.Duration(c.BlockTime).Hours()))
-	return MostBytes(c, blocks) + ExodusBytes()
+func longestExtras() chain.Extras {
+	return chain.Extras{Tag: chain.Tag(make([]byte, chain.MaxTag)), MaxAccountFee: 1}
+}
+
+// moveBytes is the most room that a withdrawal takes with its payout, if it has quotes and if it has none.
+func moveBytes(extras chain.Extras) (sale, withdrawal float64) {
+	const sample = abi.PageRecords
+	b, empty := blockOfSales(sample, extras), storedBytes(blockOfSales(0, extras))
+	sale = (storedBytes(b) - empty) / sample
+	for i := range b.Entries {
+		b.Entries[i].Move = extras.On(chain.Withdraw{To: chain.Key{1}, Amount: math.MaxUint64})
+	}
+	return sale, (storedBytes(b) - empty) / sample
 }
 
 // ExodusBytes is the room for a withdrawal by each of the most accounts, and for its payout.

@@ -50,3 +50,23 @@ func TestFullBlocksTakeNoMoreRoomThanIsAllowedForThem(t *testing.T) {
 		t.Errorf("the blocks take %.0f bytes, where %.0f are allowed for them", taken, allowed)
 	}
 }
+
+// The pool counts a sale twice against the ration, a call once more for each message of data, and any other move once.
+func TestNoMoveTakesMoreRoomThanItsShareOfTheRation(t *testing.T) {
+	r, extras, to := RationsOf(chain.ReferenceContinuous()), longestExtras(), chain.Key{1}
+	if sale, _ := moveBytes(extras); sale > 2*r.Bytes {
+		t.Errorf("a sale takes %.0f bytes, and a withdrawal %.0f", sale, r.Bytes)
+	}
+	for _, move := range []chain.Move{extras.On(chain.Pay{To: to}), extras.On(chain.Deposit{To: to}), extras.On(chain.Transfer{To: to}), chain.Call{}, chain.Rekey{}} {
+		b := blockOfSales(128, extras)
+		for i := range b.Entries {
+			b.Entries[i].Move = move
+		}
+		if move.Kind() != chain.KindDeposit { // A deposit may be refunded.
+			b.Outcome.Payouts = nil
+		}
+		if b.Outcome.Sales = nil; storedBytes(b) > 128*r.Bytes {
+			t.Errorf("a %v takes %.0f bytes, and a withdrawal %.0f", move.Kind(), storedBytes(b)/128, r.Bytes)
+		}
+	}
+}

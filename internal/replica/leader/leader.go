@@ -157,7 +157,11 @@ func (l *Leader) admit(p *Pending) {
 func (l *Leader) commitBlock(ctx context.Context, start time.Time, placeLane func(*ledger.Draft)) error {
 	l.Applied.Lock()
 	l.pool.Record(l.HeldByMajority())
-	b, answers := l.pool.Build(l.Applied.Ledger, start.UnixMilli(), placeLane)
+	rules := l.Applied.Ledger
+	ration := l.Room.Ration(rules.Height()+1, rules.Period(), rules.Constants().EpochBlocks)
+	l.pool.SetRation(ration)
+	b, answers := l.pool.Build(rules, start.UnixMilli(), placeLane)
+	l.Room.Spend(b.Height, ration, l.pool.RationLeft())
 	l.Applied.Unlock()
 	data := l.pool.Rates().Prefix(applied.Proposal(b))
 	built := time.Now()

@@ -21,6 +21,9 @@ func (f *filling[T]) price() (p rates.Rates) {
 			p.Slot = 1 // Free withdrawals get more than their half only when no bidder is left.
 		}
 	}
+	if u.ration.Paid <= 0 {
+		p.Slot = outbid(paid)
+	}
 	// A dispute may take all of a block but this.
 	least := max((int(c.BlockMoves-c.LaneMoves)-f.withheld)/2, 1)
 	if len(paid) >= least {

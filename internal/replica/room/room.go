@@ -3,7 +3,7 @@
 // Every replica stores every block, so what matters is not the disk of the replica that takes a move. The ledger goes on while a
 // majority runs. So users' moves are refused when some running replica is short of room, and those that have room are no majority
 // without it. One small disk then stops nobody, unless two other replicas are down.
-// Free withdrawals have room of their own, so whoever fills the disks with paid moves cannot keep anyone from leaving.
+// Free withdrawals have room of their own. Long before that users are rationed (ration.go), so they cannot fill a disk of the advised size.
 package room
 
 import (
@@ -24,6 +24,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/replica/peerport"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/sys/scrape"
@@ -52,7 +53,9 @@ type Guard struct {
 	ForGames  float64 // The games and the payouts can take so many bytes once users have stopped.
 	ForExodus float64 // A withdrawal by every account takes so many.
 	Replicas  int
-	Needed    float64 // Games and ordinary use can take so many bytes within the retention. It is 0 if that has no end.
+	Needed    float64 // Games and rationed users can take so many bytes within the retention. It is 0 if that has no end.
+	Rations   archive.Rations
+	Height    func() uint64 // It gives this replica's last block, and is needed only if there are peers.
 	Log       *slog.Logger
 	// Compaction, if set, is how many bytes the index may write before it deletes any. That grows with the index.
 	Compaction func() uint64
@@ -62,6 +65,10 @@ type Guard struct {
 
 	mu     sync.Mutex
 	states map[int]state // of this replica at 0, and then of the peers
+	// tight is like states, but calls a disk short as soon as it is tight. If the majority needs such a disk, it is rationing.
+	tight     map[int]state
+	rationing bool
+	buckets   buckets
 	// free has the free move that each sender has been allowed in this stretch of blocks.
 	free    map[chain.Key]chain.MoveID
 	stretch uint64
@@ -159,10 +166,30 @@ func ofMajority(states map[int]state, replicas int) state {
 	return running[min(replicas/2, len(running)-1)]
 }
 
-func (g *Guard) note(replica int, s state) {
+// rationReport follows the state in a replica's answer. Earlier releases neither send nor read it.
+type rationReport struct {
+	Tight   state
+	Buckets buckets
+}
+
+func (g *Guard) ask(ctx context.Context, peers peerport.Peers, index int) {
+	var s state // Both stay silent after an error, which package consensus logs.
+	var report rationReport
+	_ = peers.Get(ctx, peers.IDs[index], path, patience, func(from io.Reader) error {
+		return errors.Join(binary.Read(from, binary.LittleEndian, &s), binary.Read(from, binary.LittleEndian, &report))
+	})
+	g.note(index+1, s, report.Tight)
+	next := g.Height() + 1
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.states[replica] = s
+	g.buckets = g.buckets.merged(report.Buckets, next)
+}
+
+func (g *Guard) note(replica int, s, tight state) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.states[replica], g.tight[replica] = s, tight
+	g.rationing = ofMajority(g.tight, g.Replicas) > roomy
 	now := ofMajority(g.states, g.Replicas)
 	switch before := state(g.ledger.Swap(uint32(now))); {
 	case now > roomy && now != before:
@@ -174,14 +201,12 @@ func (g *Guard) note(replica int, s state) {
 
 // Run measures this disk and asks the peers about theirs, until ctx ends. Each has a goroutine, since any may hang.
 func (g *Guard) Run(ctx context.Context, peers peerport.Peers) error {
-	g.states = map[int]state{}
+	g.states, g.tight = map[int]state{}, map[int]state{}
 	var asking sync.WaitGroup
-	for i, peer := range peers.IDs {
+	for i := range peers.IDs {
 		asking.Go(func() {
 			for ; ctx.Err() == nil; wait.For(ctx, every) {
-				var s state // It stays silent after an error, which package consensus logs.
-				_ = peers.Get(ctx, peer, path, patience, func(from io.Reader) error { return binary.Read(from, binary.LittleEndian, &s) })
-				g.note(i+1, s)
+				g.ask(ctx, peers, i)
 			}
 		})
 	}
@@ -189,7 +214,7 @@ func (g *Guard) Run(ctx context.Context, peers peerport.Peers) error {
 		usage, err := g.Disk.GetDiskUsage(g.Dir)
 		if usage.TotalBytes > 0 && !warned && float64(usage.TotalBytes) < g.Needed {
 			warned = true
-			g.Log.Warn("disputes and ordinary use could fill this disk within the retention", "disk_gb", usage.TotalBytes/1e9, "needed_gb", math.Ceil(g.Needed/1e9))
+			g.Log.Warn("disputes and users could fill this disk within the retention", "disk_gb", usage.TotalBytes/1e9, "needed_gb", math.Ceil(g.Needed/1e9))
 		}
 		m := measure{DiskUsage: usage, inMemory: errors.Is(err, vfs.ErrUnsupported), at: time.Now()}
 		if last := g.own.Load(); m.TotalBytes == 0 && !m.inMemory && (last == nil || last.TotalBytes > 0) {
@@ -199,7 +224,7 @@ func (g *Guard) Run(ctx context.Context, peers peerport.Peers) error {
 			m.compaction = float64(g.Compaction())
 		}
 		g.own.Store(&m)
-		g.note(0, g.ownState())
+		g.note(0, g.ownState(), g.ownTightness())
 	}
 	asking.Wait()
 	return nil
@@ -219,17 +244,34 @@ func (g *Guard) ownState() state {
 	return roomy
 }
 
+// ownTightness is short if the room that is left would not last a retention in which users were not rationed.
+func (g *Guard) ownTightness() state {
+	s, m := g.ownState(), g.own.Load()
+	switch {
+	case s == silent:
+		return silent
+	case g.Needed > 0 && !m.inMemory && float64(m.AvailBytes) < g.Needed+g.reserve(m, short):
+		return short
+	}
+	return roomy
+}
+
 // Mount has the handler of the peers' port say how this disk stands.
 func (g *Guard) Mount(mux *http.ServeMux) {
 	mux.HandleFunc("GET "+path, func(w http.ResponseWriter, _ *http.Request) {
+		g.mu.Lock()
+		report := rationReport{g.ownTightness(), g.buckets}
+		g.mu.Unlock()
 		_ = binary.Write(w, binary.LittleEndian, g.ownState()) // The peer asks again.
+		_ = binary.Write(w, binary.LittleEndian, report)
 	})
 }
 
 // Scrape gives the metrics. A disk that cannot say has no size there, so that it does not pass for a full one.
 func (g *Guard) Scrape(s *scrape.Readings) {
 	s.Flag("disks_refusing", "1 while users' moves are refused, because the replicas' disks are nearly full.", g.Refusing())
-	s.Gauge("disk_needed_bytes", "The size that disputes, ordinary use and one exodus can reach within the retention, or 0 if that is forever.", g.Needed)
+	s.Flag("disks_rationing", "1 while users' moves beyond a burst are rationed, so that the replicas' disks last the retention.", g.isRationing())
+	s.Gauge("disk_needed_bytes", "The size that disputes and rationed users can reach within the retention, or 0 if that is forever.", g.Needed)
 	if m := g.own.Load(); m != nil && m.TotalBytes > 0 {
 		s.Gauge("disk_free_bytes", "The room left on the disk that holds the data directory.", float64(m.AvailBytes))
 		s.Gauge("disk_size_bytes", "The size of that disk.", float64(m.TotalBytes))

@@ -6,15 +6,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/lab/known"
-	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
 )
-
-func TestTheAdvisedDiskHoldsFullBlocksForTheDefaultRetention(t *testing.T) {
-	c, bug := chain.ReferenceContinuous(), known.Bug(t, 2067)
-	if most, advised := applied.DefaultRetention.MostBytes(c), applied.DefaultRetention.NeededBytes(c); most > advised {
-		bug.Errorf("full blocks take %.0f GB, and the advice rests on %.0f", most/1e9, advised/1e9)
-	}
-}
 
 func TestTheBoundAllowsForTheCommitsOfThePromisedNetwork(t *testing.T) {
 	const measured = 900 * time.Millisecond // for a block of 4 MB, with round trips of 100 ms and a loss of 0.1%
