@@ -24,6 +24,27 @@ func firstTermAfterLoss(highest uint64, unixTime int64) uint64 {
 	return max(highest>>eraShift+2, byClock) << eraShift
 }
 
+// agreedTermAfterLoss gives every gate a term of the same era, whenever it opens. If each chose its own, the last to open
+// would begin a second era on a ledger that already ran, and that would outdate receipts and cursors for nothing.
+func agreedTermAfterLoss(all map[ID]report) uint64 {
+	highest, lastBoot, begun := uint64(0), int64(0), false
+	for _, r := range all {
+		highest, lastBoot, begun = max(highest, r.Term), max(lastBoot, r.BootedAt), begun || r.EraBegunFor == bootsOf(all)
+	}
+	if begun {
+		return highest
+	}
+	return firstTermAfterLoss(highest, lastBoot)
+}
+
+// bootsOf names a set of processes. No disk can be put back while that stays the same.
+func bootsOf(all map[ID]report) (sum nonce) {
+	for _, r := range all {
+		sum += r.Boot
+	}
+	return sum
+}
+
 // outageShift parts an era's terms into runs. To run over into the next costs only a needless window of care.
 const outageShift = 10
 

@@ -80,3 +80,35 @@ func TestOldImagesBeginAnEraOnlyIfAMajoritySaysSo(t *testing.T) {
 		}))
 	}
 }
+
+// Bug 2340. The last replica started a few seconds after the others, and its disk is slow to take the new term.
+func TestOneRestoreBeginsOneEra(t *testing.T) {
+	for _, late := range []string{"disk", "reports"} {
+		must(t, play(t, 5, 1, func(w *world) {
+			w.found()
+			before := len(w.committed)
+			for _, r := range w.replicas {
+				w.crash(r, 0)
+			}
+			for i, r := range w.replicas {
+				w.boot(r)
+				r.core.restored, r.core.bootedAt = true, firstEraAt+1000+int64(i)
+			}
+			if late == "reports" { // Two gates open before the others have their reports, which then show the new term.
+				w.pass(electionTicks, func(p packet) bool { _, isReport := p.m.(report); return !isReport || p.to <= 2 })
+			}
+			eras := map[uint64]bool{}
+			w.at(5).diskHangs = true
+			w.pass(5*electionTicks, everything)
+			w.at(5).diskHangs = false
+			w.pass(5*electionTicks, everything)
+			w.recover()
+			for _, e := range w.committed[before:] {
+				eras[positionOf(e).Era()] = true
+			}
+			if delete(eras, 0); len(eras) != 1 || !eras[1004] {
+				t.Errorf("with late %s, the eras are %v", late, eras)
+			}
+		}))
+	}
+}

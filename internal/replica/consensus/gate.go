@@ -71,6 +71,8 @@ type goal struct {
 	source ID
 	last   Position
 	term   uint64
+	// eraBegunFor is [report.EraBegunFor], once the term is stored.
+	eraBegunFor nonce
 }
 
 const maxPatience = 32 * electionTicks
@@ -183,7 +185,7 @@ func (c *core) endRound() {
 		g.lost = nil
 	}
 	if begun && mostHaveForgotten(all) {
-		best.term = firstTermAfterLoss(max(best.term, c.term()), c.bootedAt)
+		best.term, best.eraBegunFor = agreedTermAfterLoss(all), bootsOf(all)
 	} else if founding := c.log.vouched && c.log.last().Index == 0; begun && !founding && len(c.running()) < c.quorum() {
 		best.term = max(best.term, firstTermAfterOutage(best.last))
 	}
@@ -243,7 +245,7 @@ func (c *core) fetchAfter(after Position) {
 			c.logger.Warn("every log is empty, so the chain begins from its genesis")
 		}
 		c.store(c.vouching(g.goal.term))
-		g.phase = phaseSealing
+		g.phase, c.eraBegunFor = phaseSealing, g.goal.eraBegunFor
 		return
 	}
 	g.phase, g.deadline = phaseFetching, c.now+g.patience
@@ -384,7 +386,10 @@ func (c *core) answerProbe(from ID, p probe) {
 // sends those, and may hold the prober's old acknowledgement.
 func (c *core) report(p probe) report {
 	open := c.raft != nil
-	return report{Probe: p, Nonce: c.nonce, Boot: c.boot, Term: c.term(), Last: c.log.last(), Open: open, Lost: c.lost, Restored: c.restored && !open}
+	return report{
+		Probe: p, Nonce: c.nonce, Boot: c.boot, Term: c.term(), Last: c.log.last(), Open: open, Lost: c.lost, Restored: c.restored && !open,
+		BootedAt: c.bootedAt, EraBegunFor: c.eraBegunFor,
+	}
 }
 
 // rejoin proposes a peer's Rejoin, once a term. It returns the position once

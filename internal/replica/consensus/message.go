@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -43,7 +44,16 @@ type report struct {
 	Lost bool
 	// Restored says that the reporter's gate is shut, and that its operator has put its disk back to an earlier time.
 	Restored bool
+
+	// These two travel in a section, and are zero from an earlier release.
+	// BootedAt is when the reporter started, in seconds of Unix time.
+	BootedAt int64
+	// EraBegunFor is zero unless the reporter's gate has stored the term of a new era. It is then [bootsOf] the reports that led to that.
+	EraBegunFor nonce
 }
+
+// reportSection is the tag of that section, and reportSectionSize its length.
+const reportSection, reportSectionSize = 1, 16
 
 // fetch asks for the entries that lead from After towards Target.
 type fetch struct {
@@ -145,7 +155,7 @@ func appendMessage(b []byte, m message) ([]byte, error) {
 	case probe:
 		return binary.Append(append(b, kindProbe), binary.BigEndian, m)
 	case report:
-		return binary.Append(append(b, kindReport), binary.BigEndian, m)
+		return appendReport(append(b, kindReport), m)
 	case rejoinRequest:
 		return binary.Append(append(b, kindRejoinRequest), binary.BigEndian, m)
 	case rejoinReply:
@@ -180,7 +190,7 @@ func parseMessage(b []byte) (message, error) {
 	case kindProbe:
 		return stream.ParseFixed[probe](body)
 	case kindReport:
-		return stream.ParseFixed[report](body)
+		return parseReport(body)
 	case kindRejoinRequest:
 		return stream.ParseFixed[rejoinRequest](body)
 	case kindRejoinReply:
@@ -198,6 +208,31 @@ func parseMessage(b []byte) (message, error) {
 	default:
 		return nil, fmt.Errorf("%w: unknown kind of message %d", wire.ErrVersion, kind)
 	}
+}
+
+func appendReport(b []byte, m report) ([]byte, error) {
+	all, err := binary.Append(nil, binary.BigEndian, m)
+	if err != nil {
+		return nil, err
+	}
+	fixed := len(all) - reportSectionSize
+	w := wire.Writer(append(b, all[:fixed]...))
+	if m.BootedAt != 0 || m.EraBegunFor != 0 {
+		w.Section(reportSection, func(w *wire.Writer) { *w = append(*w, all[fixed:]...) })
+	}
+	return w, nil
+}
+
+func parseReport(b []byte) (report, error) {
+	fixed, section := min(len(b), binary.Size(report{})-reportSectionSize), make([]byte, reportSectionSize)
+	rest := wire.NewReader(b[fixed:])
+	rest.SectionsOrSkip(wire.Sections{reportSection: func(r *wire.Reader) {
+		for i := range section {
+			section[i] = r.U8()
+		}
+	}})
+	m, err := stream.ParseFixed[report](slices.Concat(b[:fixed], section))
+	return m, errors.Join(err, rest.Done())
 }
 
 func parseFetched(b []byte) (m fetched, err error) {
