@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
+	"github.com/kestrel-bridge/kestrel/internal/replica/backup"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 )
 
@@ -37,11 +37,20 @@ func TestTheLogStopsTheFirstReleasesOnceABlockHoldsAReference(t *testing.T) {
 			t.Errorf("after a reference, the brand is %x, with error %v", brand, err)
 		}
 
-		// A restored backup has no log, and then only the label could stop that release.
-		bug := known.Bug(t, 2070)
-		label, err := storage.Read(m.disk, "/data/archive/label")
-		if must(t, err); label[0] == 8 {
-			bug.Errorf("nothing but the log shows that a block holds a reference")
+		// A backup has none of the replica's log, so it needs a brand of its own. A second run must accept that.
+		for range 2 {
+			_, err = backup.RunOn(c.ctx, m.disk, backup.Config{DataDir: "/data", To: backupDir, Genesis: m.cfg.Genesis})
+			must(t, err)
+		}
+		must(t, m.disk.RemoveAll("/data"))
+		must(t, m.disk.Rename(backupDir, "/data"))
+		if brand, err := stopAndReadBrand(); err != nil || brand[0] == 1 {
+			t.Errorf("after a restore, the brand is %x, with error %v", brand, err)
+		}
+		c.start(m)
+		c.awaitServing(m, true)
+		if found := c.diskOf(m).GetDamageFound(); found > 0 {
+			t.Errorf("this release finds %d pieces of damage in the backup", found)
 		}
 	})
 }

@@ -2,7 +2,7 @@
 //
 // A backup is a data directory without a log or an index. It holds the genesis, a snapshot of its last
 // block, the states that the ledger kept at that block, and all the blocks that it has ever been given.
-// Once a key has been replaced, it also holds the roster.
+// Once a key has been replaced, it also holds the roster. Once a block needs it, it holds an empty log that stops the first releases; see consensus.Fencer.
 // Nothing else is read from the replica, so no key or other secret of an operator can end up in it.
 //
 // A run writes all that is new to a draft (draft.go), and commits the draft in one step once that
@@ -28,6 +28,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
+	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/replica/datadir"
 	"github.com/kestrel-bridge/kestrel/internal/replica/partstore"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
@@ -132,6 +133,9 @@ func RunOn(ctx context.Context, disk vfs.FS, cfg Config) (Report, error) {
 	}
 
 	d, err := cfg.writeDraft(ctx, disk, g, zipped)
+	if err == nil && d.encoding > chain.FirstEncoding {
+		err = cfg.draftFence(disk, draft.Path())
+	}
 	if err != nil {
 		return Report{}, errors.Join(fmt.Errorf("the backup is unchanged: %w", err), draft.Discard())
 	}
@@ -246,6 +250,9 @@ func checkIsBackup(disk vfs.FS, dir string) error {
 		return fmt.Errorf("listing the backup: %w", err)
 	}
 	known := []string{datadir.Archive, datadir.States, datadir.SpareGenesis, datadir.Roster, storage.DraftDir, storage.CommittedDir, "lost+found"}
+	if _, used := consensus.InspectLog(disk, filepath.Join(dir, datadir.Log)); !used {
+		known = append(known, datadir.Log)
+	}
 	for _, name := range names {
 		if !slices.Contains(known, name) && !strings.HasPrefix(name, ".") {
 			return fmt.Errorf("%s holds %q, so it is not a backup: name the data directory first, and then a directory of the backup's own", dir, name)
@@ -291,4 +298,13 @@ func (c Config) draftRoster(disk vfs.FS, authority chain.Key, draft string) erro
 		return nil
 	}
 	return datadir.WriteRoster(disk, draft, roster)
+}
+
+// draftFence adds the log that stops the first releases, unless the backup has a good one.
+func (c Config) draftFence(disk vfs.FS, draft string) error {
+	held := filepath.Join(c.To, datadir.Log)
+	if fenced, used := consensus.InspectLog(disk, held); fenced || used {
+		return nil
+	}
+	return errors.Join(disk.RemoveAll(held), consensus.WriteFence(disk, filepath.Join(draft, datadir.Log)))
 }

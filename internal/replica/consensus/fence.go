@@ -1,7 +1,13 @@
 package consensus
 
 import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 )
@@ -28,4 +34,37 @@ func (f *fence) raiseIfNeeded(s *store, machine StateMachine) (err error) {
 	defer storage.Catch(&err)
 	f.written = s.db
 	return s.db.Set(fenceKey, fenceValue, pebble.Sync)
+}
+
+// WriteFence makes a log in a new directory that holds only the fence, for a backup. Later releases take it for an empty log.
+func WriteFence(disk vfs.FS, dir string) (err error) {
+	defer storage.Catch(&err)
+	db, err := storage.OpenPebble(dir, fenceOptions(disk))
+	if err != nil {
+		return fmt.Errorf("making %s: %w", dir, err)
+	}
+	return errors.Join(db.Set(fenceKey, fenceValue, pebble.Sync), db.Close())
+}
+
+// InspectLog reports whether the log in a directory has a readable fence, and whether it shows that a replica has run on it.
+func InspectLog(disk vfs.FS, dir string) (fenced, used bool) {
+	if _, err := disk.Stat(disk.PathJoin(dir, serialFile)); !errors.Is(err, fs.ErrNotExist) {
+		return false, true // Its replica may be running, so it is not opened.
+	}
+	var damage error
+	defer storage.Catch(&damage)
+	db, damage := storage.OpenPebble(dir, storage.ReadOnly(fenceOptions(disk)))
+	if damage != nil {
+		return false, false
+	}
+	defer db.Close()
+	_, noFence := storage.Get(db, fenceKey)
+	_, noSummary := storage.Get(db, summaryKey)
+	return noFence == nil, noSummary == nil
+}
+
+func fenceOptions(disk vfs.FS) *pebble.Options {
+	options := storage.PebbleOptions(disk, slog.New(slog.DiscardHandler), func(error) {}) // A call that fails says so itself.
+	options.MemTableSize = 64 << 10                                                       // Pebble sets aside as much on the disk.
+	return options
 }
