@@ -78,7 +78,11 @@ type InspectResponse struct {
 	// The highest certificate that it has seen for each place, in package place's encoding.
 	Roster []byte `protobuf:"bytes,11,opt,name=roster,proto3" json:"roster,omitempty"`
 	// Whether its disk lacks a part of the newest recorded state, or it has yet to read that.
-	LacksState    bool `protobuf:"varint,12,opt,name=lacks_state,json=lacksState,proto3" json:"lacks_state,omitempty"`
+	LacksState bool `protobuf:"varint,12,opt,name=lacks_state,json=lacksState,proto3" json:"lacks_state,omitempty"`
+	// No other replica can go on from this one's height without the blocks from this one on.
+	FirstNeeded uint64 `protobuf:"varint,13,opt,name=first_needed,json=firstNeeded,proto3" json:"first_needed,omitempty"`
+	// Those of them that its disk lacks, or that it has yet to read, the oldest first.
+	LacksBlocks   []*BlockRange `protobuf:"bytes,14,rep,name=lacks_blocks,json=lacksBlocks,proto3" json:"lacks_blocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -197,6 +201,72 @@ func (x *InspectResponse) GetLacksState() bool {
 	return false
 }
 
+func (x *InspectResponse) GetFirstNeeded() uint64 {
+	if x != nil {
+		return x.FirstNeeded
+	}
+	return 0
+}
+
+func (x *InspectResponse) GetLacksBlocks() []*BlockRange {
+	if x != nil {
+		return x.LacksBlocks
+	}
+	return nil
+}
+
+type BlockRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BlockRange) Reset() {
+	*x = BlockRange{}
+	mi := &file_gate_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BlockRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BlockRange) ProtoMessage() {}
+
+func (x *BlockRange) ProtoReflect() protoreflect.Message {
+	mi := &file_gate_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BlockRange.ProtoReflect.Descriptor instead.
+func (*BlockRange) Descriptor() ([]byte, []int) {
+	return file_gate_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *BlockRange) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *BlockRange) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 type ConsentRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A consent, in package place's encoding.
@@ -207,7 +277,7 @@ type ConsentRequest struct {
 
 func (x *ConsentRequest) Reset() {
 	*x = ConsentRequest{}
-	mi := &file_gate_proto_msgTypes[2]
+	mi := &file_gate_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -219,7 +289,7 @@ func (x *ConsentRequest) String() string {
 func (*ConsentRequest) ProtoMessage() {}
 
 func (x *ConsentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gate_proto_msgTypes[2]
+	mi := &file_gate_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -232,7 +302,7 @@ func (x *ConsentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsentRequest.ProtoReflect.Descriptor instead.
 func (*ConsentRequest) Descriptor() ([]byte, []int) {
-	return file_gate_proto_rawDescGZIP(), []int{2}
+	return file_gate_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ConsentRequest) GetConsent() []byte {
@@ -250,7 +320,7 @@ type ConsentResponse struct {
 
 func (x *ConsentResponse) Reset() {
 	*x = ConsentResponse{}
-	mi := &file_gate_proto_msgTypes[3]
+	mi := &file_gate_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -262,7 +332,7 @@ func (x *ConsentResponse) String() string {
 func (*ConsentResponse) ProtoMessage() {}
 
 func (x *ConsentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gate_proto_msgTypes[3]
+	mi := &file_gate_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -275,7 +345,7 @@ func (x *ConsentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsentResponse.ProtoReflect.Descriptor instead.
 func (*ConsentResponse) Descriptor() ([]byte, []int) {
-	return file_gate_proto_rawDescGZIP(), []int{3}
+	return file_gate_proto_rawDescGZIP(), []int{4}
 }
 
 var File_gate_proto protoreflect.FileDescriptor
@@ -285,7 +355,7 @@ const file_gate_proto_rawDesc = "" +
 	"\n" +
 	"gate.proto\x12\n" +
 	"kestrel.v1\"\x10\n" +
-	"\x0eInspectRequest\"\xb8\x02\n" +
+	"\x0eInspectRequest\"\x96\x03\n" +
 	"\x0fInspectResponse\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x1c\n" +
 	"\tauthority\x18\x02 \x01(\tR\tauthority\x12\x18\n" +
@@ -300,7 +370,13 @@ const file_gate_proto_rawDesc = "" +
 	" \x01(\tR\awaiting\x12\x16\n" +
 	"\x06roster\x18\v \x01(\fR\x06roster\x12\x1f\n" +
 	"\vlacks_state\x18\f \x01(\bR\n" +
-	"lacksState\"*\n" +
+	"lacksState\x12!\n" +
+	"\ffirst_needed\x18\r \x01(\x04R\vfirstNeeded\x129\n" +
+	"\flacks_blocks\x18\x0e \x03(\v2\x16.kestrel.v1.BlockRangeR\vlacksBlocks\"6\n" +
+	"\n" +
+	"BlockRange\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"*\n" +
 	"\x0eConsentRequest\x12\x18\n" +
 	"\aconsent\x18\x01 \x01(\fR\aconsent\"\x11\n" +
 	"\x0fConsentResponse2\x8e\x01\n" +
@@ -320,23 +396,25 @@ func file_gate_proto_rawDescGZIP() []byte {
 	return file_gate_proto_rawDescData
 }
 
-var file_gate_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_gate_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_gate_proto_goTypes = []any{
 	(*InspectRequest)(nil),  // 0: kestrel.v1.InspectRequest
 	(*InspectResponse)(nil), // 1: kestrel.v1.InspectResponse
-	(*ConsentRequest)(nil),  // 2: kestrel.v1.ConsentRequest
-	(*ConsentResponse)(nil), // 3: kestrel.v1.ConsentResponse
+	(*BlockRange)(nil),      // 2: kestrel.v1.BlockRange
+	(*ConsentRequest)(nil),  // 3: kestrel.v1.ConsentRequest
+	(*ConsentResponse)(nil), // 4: kestrel.v1.ConsentResponse
 }
 var file_gate_proto_depIdxs = []int32{
-	0, // 0: kestrel.v1.Gate.Inspect:input_type -> kestrel.v1.InspectRequest
-	2, // 1: kestrel.v1.Gate.Consent:input_type -> kestrel.v1.ConsentRequest
-	1, // 2: kestrel.v1.Gate.Inspect:output_type -> kestrel.v1.InspectResponse
-	3, // 3: kestrel.v1.Gate.Consent:output_type -> kestrel.v1.ConsentResponse
-	2, // [2:4] is the sub-list for method output_type
-	0, // [0:2] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	2, // 0: kestrel.v1.InspectResponse.lacks_blocks:type_name -> kestrel.v1.BlockRange
+	0, // 1: kestrel.v1.Gate.Inspect:input_type -> kestrel.v1.InspectRequest
+	3, // 2: kestrel.v1.Gate.Consent:input_type -> kestrel.v1.ConsentRequest
+	1, // 3: kestrel.v1.Gate.Inspect:output_type -> kestrel.v1.InspectResponse
+	4, // 4: kestrel.v1.Gate.Consent:output_type -> kestrel.v1.ConsentResponse
+	3, // [3:5] is the sub-list for method output_type
+	1, // [1:3] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_gate_proto_init() }
@@ -350,7 +428,7 @@ func file_gate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gate_proto_rawDesc), len(file_gate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -61,8 +61,8 @@ func (f consentFlags) withLogs(ctx context.Context, decide func(logs upkeep.Logs
 	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
 	defer cancel()
 	logs, err := upkeep.InspectLogs(ctx, ledger, chain.KeyOf(secret), issued)
-	// Replicas that have just started may still be reading their states, or fetching them from each other.
-	for giveUp := time.Now().Add(f.Timeout / 4); err == nil && logs.NeedConsent() && logs.Begun() && logs.LackState() && time.Now().Before(giveUp); {
+	// Replicas that have just started may still be reading their states and blocks, or fetching them from each other.
+	for giveUp := time.Now().Add(f.Timeout / 4); err == nil && logs.NeedConsent() && logs.Begun() && (logs.LackState() || logs.LackingBlock() > 0) && time.Now().Before(giveUp); {
 		wait.For(ctx, 100*time.Millisecond)
 		logs, err = upkeep.InspectLogs(ctx, ledger, chain.KeyOf(secret), issued)
 	}

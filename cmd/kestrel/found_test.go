@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/internal/lab/cluster"
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
@@ -157,7 +156,7 @@ func TestARecoveryNeedsTheRecordedState(t *testing.T) { // bug 2175
 }
 
 func TestARecoveryNeedsTheBlocksSinceTheRecordedState(t *testing.T) {
-	term, bug := startChain(t), known.Bug(t, 2175)
+	term := startChain(t)
 	first := term.chain.Replicas[0]
 	term.run(fmt.Sprintf(`until (( $(kestrel status --json | jq -r .recorded_epoch) > 0 )) && ls %q/archive/snapshot-?; do kestrel deposit 1 --anew; done`, first.Data()))
 	for _, d := range term.chain.Daemons() {
@@ -167,7 +166,5 @@ func TestARecoveryNeedsTheBlocksSinceTheRecordedState(t *testing.T) {
 		term.run(fmt.Sprintf("cd %q; rm -r log archive/index archive/blocks/*", r.Data()))
 		must(t, r.Start())
 	}
-	if said := term.run("kestrel recover --yes --authority-key authority.key --timeout 20s 2>&1 || true"); !strings.Contains(said, "nothing was signed") {
-		bug.Errorf("it says: %s", said)
-	}
+	term.fail("kestrel recover --yes --authority-key authority.key --timeout 20s", "nothing was signed", "no replica has block")
 }

@@ -17,7 +17,7 @@ type recoverCmd struct {
 	// Yes is off by default so that the operator first sees what would be lost. See journal/live-consent.md.
 	Yes bool `short:"y" env:"-" help:"Accept the loss. Without it, the command only shows what is left."`
 	// WithoutState is off by default, since nothing is paid until someone supplies that state. See journal/bug-2175-recover-without-the-state.md.
-	WithoutState bool `env:"-" help:"Go on though no replica has the recorded state. Nothing is paid until a validator or a backup supplies it."`
+	WithoutState bool `env:"-" help:"Go on though no replica has the recorded state, or the blocks since. Nothing is paid until a validator or a backup makes up for that."`
 }
 
 // Help is kong's hook for a longer description.
@@ -48,6 +48,11 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 				"run this again. If only a validator still has that state, add --without-state")
 		}
 		best := logs.Best()
+		if lacking := logs.LackingBlock(); lacking > 0 && (!c.WithoutState || !logs.MostAreLevel()) {
+			return fmt.Errorf("nothing was signed, since no replica has block %d, which the ledger needs to go on from replica %d. "+
+				"Stop that one and copy the whole backup again, or if the replicas have only just started, run this again. "+
+				"If no copy has the block, put that replica's data on a majority, keep the validators' disks, and add --without-state", lacking, best.Replica)
+		}
 		if !c.Yes {
 			return fmt.Errorf("nothing was signed. To go on from entry %d of replica %d, and give up any later block, add --yes", best.Index, best.Replica)
 		}

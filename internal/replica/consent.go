@@ -9,6 +9,9 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
+	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
+	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
@@ -20,10 +23,17 @@ func (r *Replica) Inspect(context.Context, *api.InspectRequest) (*api.InspectRes
 	status := r.member.Status()
 	var roster wire.Writer
 	status.Roster.Write(&roster)
+	var needed archive.Range
+	r.applied.Look(func(l *ledger.Ledger) { needed = applied.NeededBlocks(l) })
+	var lacking []*api.BlockRange
+	for _, blocks := range r.applied.Archive.Lacking(needed) {
+		lacking = append(lacking, &api.BlockRange{First: blocks.First, Last: blocks.Last})
+	}
 	return &api.InspectResponse{
 		Chain: r.chain.String(), Authority: r.authority.String(), Replica: uint32(r.member.ID()), Replicas: uint32(r.replicas),
 		Boot: status.Boot, Lost: status.Lost, Term: status.Last.Term, Index: status.Last.Index,
 		Height: r.applied.Height(), Waiting: status.Waiting, Roster: roster, LacksState: r.supply.LacksRecorded(),
+		FirstNeeded: needed.First, LacksBlocks: lacking,
 	}, nil
 }
 

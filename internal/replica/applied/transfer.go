@@ -51,10 +51,9 @@ func (a *Chain) Import(exported []byte) error {
 		}
 	}
 	a.Archive.Expect(next.Head(), snapshot.Mark)
-	// A validator that has lost its disk needs no message from before the oldest state that is kept.
-	recorded, _ := next.Epoch(next.OldestKept()) // The genesis has no epoch, and closed at height 0.
-	a.log.Info("fetching blocks from the peers", "from", recorded.ClosedAt+1, "to", snapshot.Height)
-	if err := a.Fetch(archive.Range{First: recorded.ClosedAt + 1, Last: snapshot.Height}); err != nil {
+	needed := NeededBlocks(next)
+	a.log.Info("fetching blocks from the peers", "from", needed.First, "to", snapshot.Height)
+	if err := a.Fetch(needed); err != nil {
 		return fmt.Errorf("fetching the blocks before the peer's snapshot: %w", err)
 	}
 	if err := a.Archive.SaveSnapshot(snapshot); err != nil {
@@ -67,6 +66,12 @@ func (a *Chain) Import(exported []byte) error {
 	}
 	a.adopt(next, snapshot.Mark)
 	return nil
+}
+
+// NeededBlocks are those that must come with a ledger's snapshot. A validator that has lost its disk needs no message from before the oldest state that is kept.
+func NeededBlocks(l *ledger.Ledger) archive.Range {
+	recorded, _ := l.Epoch(l.OldestKept()) // The genesis has no epoch, and closed at height 0.
+	return archive.Range{First: recorded.ClosedAt + 1, Last: l.Height()}
 }
 
 // forgetBlocks drops all that is kept in memory of the blocks so far. Its caller holds filling.

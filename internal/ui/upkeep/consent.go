@@ -62,6 +62,32 @@ func (l Logs) LackState() bool {
 	return !slices.ContainsFunc(l.Replicas, func(r *api.InspectResponse) bool { return r.Height >= height && !r.LacksState })
 }
 
+// LackingBlock is the first block that must come with the best replica's state, and that no replica has. It is 0 if there is none.
+func (l Logs) LackingBlock() uint64 {
+	best := l.Best()
+	for _, lacking := range best.LacksBlocks {
+		for height := lacking.First; height <= lacking.Last; height++ {
+			if !slices.ContainsFunc(l.Replicas, func(r *api.InspectResponse) bool { return holdsBlock(r, height) }) {
+				return height
+			}
+		}
+	}
+	return 0
+}
+
+// holdsBlock is false for an earlier release, which does not say.
+func holdsBlock(r *api.InspectResponse, height uint64) bool {
+	lacks := func(b *api.BlockRange) bool { return b.First <= height && height <= b.Last }
+	return r.FirstNeeded > 0 && r.FirstNeeded <= height && height <= r.Height && !slices.ContainsFunc(r.LacksBlocks, lacks)
+}
+
+// MostAreLevel reports whether a majority is as far as the best, and so can go on without copying its state.
+func (l Logs) MostAreLevel() bool {
+	best := l.Best()
+	behind := func(r *api.InspectResponse) bool { return r.Term != best.Term || r.Index != best.Index }
+	return 2*len(slices.DeleteFunc(slices.Clone(l.Replicas), behind)) > len(l.Replicas)
+}
+
 // Consent is the unsigned consent that fits these logs.
 func (l Logs) Consent(action place.Action) place.Consent {
 	consent := place.Consent{Chain: l.Chain, Action: action, Term: l.Best().Term, Index: l.Best().Index, Roster: l.Roster}
