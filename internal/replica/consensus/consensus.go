@@ -87,7 +87,7 @@ type Config struct {
 	// Peers holds the address at which this replica dials each other one. It
 	// is empty for a ledger of one. An entry for the replica itself is ignored.
 	Peers map[ID]string
-	// Listener accepts the peers' TCP connections. The member closes it.
+	// Listener accepts the peers' TCP connections. The member closes it. It may come later, by [Member.ListenOn].
 	Listener net.Listener
 	// Env is the machine from which it dials.
 	Env env.Env
@@ -98,6 +98,8 @@ type Config struct {
 	// Link, if set, serves a connection that the holder of a place opened with [Member.DialLink].
 	// It must return when the context ends.
 	Link func(ctx context.Context, from uint8, conn net.Conn)
+	// LinksOnly keeps the member out of the log: it neither sends nor takes a message, so its gate never opens, and its peers find it down.
+	LinksOnly bool
 
 	// Held keeps the gate shut until [Member.Release], for a program that must first
 	// fetch something from the peers that the log does not hold. Handler and

@@ -181,12 +181,15 @@ func (w *world) mostlyLost() bool {
 func TestSimulationOfLostMajorities(t *testing.T) {
 	for _, n := range []int{3, 5} {
 		tally, forks := make(map[string]int), 0
+		story := func(w *world, seed uint64) { s := newStorm(w, seed); s.anyNumberLost = true; s.run() }
 		for seed, end := seeds(); seed < end; seed++ {
-			story := func(w *world) { s := newStorm(w, seed); s.anyNumberLost = true; s.run() }
-			if err := play(t, n, seed, func(w *world) { w.tally = tally; story(w) }); err != nil {
+			if err := play(t, n, seed, func(w *world) { w.tally = tally; story(w, seed) }); err != nil {
 				t.Errorf("%d replicas; replay with -first %d -seeds 1: %v", n, seed, err)
 			}
-			if forks == 0 && errors.Is(play(t, n, seed, func(w *world) { w.tamper = hideLosses; story(w) }), errForked) {
+		}
+		// Only about one storm in twenty forks a gate that lacks the rule, so this control may need more seeds than the quickest run has.
+		for seed := uint64(0); seed < 300 && forks == 0 && *seedCount == 0; seed++ {
+			if errors.Is(play(t, n, seed, func(w *world) { w.tamper = hideLosses; story(w, seed) }), errForked) {
 				forks++
 			}
 		}

@@ -54,11 +54,14 @@ func (s streams) connected() bool { return s.control.Connected() && s.bulk.Conne
 func (m *Member) runNetwork() {
 	var dialling sync.WaitGroup
 	defer dialling.Wait()
-	for id, s := range m.streams {
-		dialling.Go(func() { s.control.Run(m.life, m.failureLogger(id, s)) })
-		dialling.Go(func() { s.bulk.Run(m.life, func(error) {}) })
+	protocols := peerport.Protocols{protocolLink: m.serveLink}
+	if !m.linksOnly {
+		protocols[protocolStream] = m.serveStream
+		for id, s := range m.streams {
+			dialling.Go(func() { s.control.Run(m.life, m.failureLogger(id, s)) })
+			dialling.Go(func() { s.bulk.Run(m.life, func(error) {}) })
+		}
 	}
-	protocols := peerport.Protocols{protocolStream: m.serveStream, protocolLink: m.serveLink}
 	if err := m.transport.Serve(m.life, m.listener, m.handler, protocols); err != nil {
 		m.stop(err)
 	}
