@@ -210,6 +210,15 @@ groups:
             with a seat. If one is ready, see whether its parts_uploaded_total rises, and look for cannot store in the replicas' logs.
 
       # Promise 2. A replica that lags may not have seen the payouts, so only those that serve count.
+      - alert: PayoutsStopped
+        expr: max(kestrel_ledger_payouts_stopped and kestrel_ledger_serving == 1) == 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: Withdrawals cannot be paid. kestrel safe-to-stop and kestrel status say why.
+          description: >-
+            If the replicas have stopped the clock, their /readyz says what to mend. Otherwise see WithdrawalsOverdue and EscrowShort.
+
       - alert: WithdrawalsOverdue
         expr: max(kestrel_ledger_payout_wait_blocks and kestrel_ledger_serving == 1) >= max(kestrel_ledger_payout_promise_blocks)
         labels: {severity: page}

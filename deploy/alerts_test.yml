@@ -128,6 +128,22 @@ tests:
         exp_samples:
           - {labels: '{alertname="HistoryHasAGap", instance="lasting"}', value: 1}
 
+  - name: stopped payouts page after two minutes, but not on the word of a replica that is cut off
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_ledger_payouts_stopped{instance="a"}', values: 0x4 1x4}
+      - {series: 'kestrel_ledger_payouts_stopped{instance="b"}', values: 1x9}
+      - {series: 'kestrel_ledger_serving{instance="a"}', values: 1x9}
+      - {series: 'kestrel_ledger_serving{instance="b"}', values: 0x9}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="PayoutsStopped", alertstate="firing"})
+        eval_time: 6m
+        exp_samples: []
+      - expr: count(ALERTS{alertname="PayoutsStopped", alertstate="firing"})
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{}', value: 1}
+
   - name: withdrawals are overdue once the promise has run out, but not on the word of a replica that is cut off
     interval: 10s
     input_series:

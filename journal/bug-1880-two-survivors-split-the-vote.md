@@ -12,4 +12,18 @@ Simulated replicas tick together, so real ones probably tie less often.
 | before | 438 | 3 | 173 | 247 | 18 |
 | after | 153 | 0 | 88 | 65 | 0 |
 
-A replica that grants a pre-vote just before it stands can still tie, so a gap under 4 s is likely, and not certain.
+## The rest of it
+
+A replica that granted a pre-vote just before it stood could still tie. And one that asked a moment before the others had given up on the leader was ignored. Raft answers both with a whole new timeout, of up to 1.5 s.
+
+| option | verdict |
+|---|---|
+| A replica that has granted a pre-vote does not stand for a while. | With unequal delays two can still get a majority of pre-votes each. |
+| It grants only one pre-vote at a time. | Then the pre-vote splits instead. |
+| **Let it fail, and stand again after three ticks.** | Chosen, in `consensus/election.go`. Rivals hear each other's requests, so only the best does, and it cannot tie. |
+
+A first version repeated every request after three ticks. `TestReplicasWhoseLinksAreAllSlowerThanTheTimeoutKeepALeader` showed that this unsettles slow links. Now only the first request after a leader's loss is repeated, and the wait after a split grows with the time that the election took.
+
+**Cost.** A candidate whose votes are just slow may hold one needless election.
+
+**Tests.** `TestASplitVoteCostsNoSecondTimeout` and `TestACandidateThatAskedAMomentTooSoonCostsNoSecondTimeout` deliver each message by hand. Both failed before.

@@ -1,8 +1,14 @@
-# Bug 2067: full blocks outgrow the advised disk
+# Bug 2067: full blocks outgrew the advised disk
 
-Open. It is row H2 of the known limits. Thirty days of the dearest full blocks take 95 TB, and the runbook advises 4. Once the disks are full, withdrawals are refused.
+**Found by** the owner's review, as row H2 of the known limits.
 
-**Cause.** Blocks grew to 49,152 moves, and nothing limits the bytes that paid moves may add within the retention.
+**How it showed.** Thirty days of the dearest full blocks take 95 TB, and the runbook advises 4. Once the disks were full, withdrawals were refused until those blocks were pruned.
 
-Pruning early would shorten how long a reference guards a payment, so the leader would have to ration paid moves' bytes. No fix was tried. A notice [no longer runs](bug-1841-a-notice-runs-on-full-disks.md) meanwhile.
-`TestTheAdvisedDiskHoldsFullBlocksForTheDefaultRetention` shows the arithmetic.
+**Cause.** Blocks grew to 49,152 moves, and nothing limited the bytes that users may add within the retention.
+
+**Fix.** The leader [rations users' moves](rationing-the-disks.md) once the room that is left would not last otherwise. That is policy, so it covers stored chains. Nothing is pruned early.
+
+**Cost.** While the disks are tight, users who have used up their bursts get 256 free withdrawals and 128 other moves in a block, or 30 of each on an hourly chain. So an attacker can raise the price of a paid place far more cheaply.
+The size that a replica asks for rose from 3,260 to 3,839 GB, and on an hourly chain from 510 to 551. The advice is unchanged.
+
+**Tests.** `TestTheAdvisedDiskHoldsFullBlocksForTheDefaultRetention` compared two formulas. It now plays three retentions of full blocks against the guard, and fails without the ration. The pool's part is in `pool/ration_test.go`.

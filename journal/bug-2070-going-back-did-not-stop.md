@@ -14,4 +14,5 @@
 
 **On real processes** the script exits 0, since 1bacc1fe stops. The same steps, but going back to 3fddd8af, leave sound replicas that find the withdrawal. A `hold` was not played on real processes.
 
-**Still open:** a restored backup does not stop 1bacc1fe. The end of the first test marks that.
+**A restored backup** did not stop 1bacc1fe, since it had no log. A run that reads such a block now adds a log that holds only the brand, and takes 84 KB. The end of the first test shows that.
+The cost is that the `backup` command of an earlier release refuses to add to such a backup. A replica of 3fddd8af restores it.

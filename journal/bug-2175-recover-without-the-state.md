@@ -8,8 +8,13 @@
 
 **Fix.** It also says whether it lacks the recorded state, and `recover` signs nothing unless one of the furthest has it. `--without-state` is for when only a validator does.
 
-**Cost.** It waits up to a quarter of its timeout for replicas that are still reading their states. Missing blocks are not checked for. In the tester's one run those made `recover` time out, with advice that did not fit.
+**Cost.** It waits up to a quarter of its timeout for replicas that are still reading their states.
 
 **Test.** `TestARecoveryNeedsTheRecordedState`.
 
-**Open for blocks.** The tester of this fix restored a copy without its blocks (`restore-lacks-blocks.sh`). `recover` signed, and the ledger did not go on, even with the whole backup on another replica. `TestARecoveryNeedsTheBlocksSinceTheRecordedState` shows it. No fix was tried.
+## Blocks
+
+The tester of that fix restored a copy without its blocks (`restore-lacks-blocks.sh`). `recover` signed, and the ledger did not go on, since the other replicas take a snapshot only with the blocks since the recorded state.
+
+Each replica now says which of those it lacks, and `recover` signs nothing unless each is on some replica. On real processes it refused such a copy, and went on once another replica had the whole backup.
+`--without-state` overrides that only if a majority is as far as the best, and so needs no copy. `TestARecoveryNeedsTheBlocksSinceTheRecordedState` failed before.

@@ -1,14 +1,16 @@
-# Bug 2178: a disk that hangs at a start keeps the seats' port shut (open)
+# Bug 2178: a disk that hung at a start kept the seats' port shut
 
 **Found by** the tester of the operator's tools, with `hung-disk-at-start.sh`. [Bug 833](bug-833-a-slow-disk-kept-the-ports-shut.md) had left it.
 
-**How it shows.** A wiped validator reaches only one replica, whose archive hangs and which is restarted. It gets nothing in 40 s. With the same hang and no restart it is ready at once.
+**How it showed.** A wiped validator reached only one replica, whose archive hung and which was restarted. It got nothing in 40 s.
 
-**The cause.** The ports open after the archive and the log. The links that bring heads and parts run over the consensus member's transport, and take their roster from its log. The member opens only on a ledger that stands at its saved position.
+**The cause.** The ports open after the archive and the log.
 
-**Why it is open.** No fix was built. Two were thought through.
+**The fix.** Once a call to the disk has taken 4 s, or the start 30 s, the process runs a relay (`replica/relay.go`): a replica on an empty disk in memory. It gives up the ports when the real stores are open.
 
-- Run a stand-in on an empty disk in memory until the real one answers. Its peers would count it as a lost disk at the boot gate, where operators consent to losses. That risks data for the sake of availability.
-- Take the transport and the roster out of the member, and let the heads' teller and the supply of parts run before there is a ledger. That is the right fix. It changes who vouches for replaced keys during a start, so it needs the tests with a thief, and there was no time for it.
+That had been rejected, since peers would count it as a lost disk at the boot gate. But they need not hear of it there. The relay keeps only its links and its seats' port, and refuses the log's streams and every request.
+It learns of replaced keys from its peers' handshakes, as a replica with a lost disk does. The other design, links that run before there is a ledger, would have changed every start.
 
-**The test** is `TestAWipedSeatGetsTheStateFromAReplicaWhoseDiskHangsAtItsStart`, which is marked as expected to fail.
+**What it costs.** While it relays, the process holds a second genesis and the recorded states in memory. Seats are dropped once, when the real replica takes over. A genesis or credentials on the disk that hangs still stop it, since it cannot know its chain without them.
+
+**The tests** are `TestAWipedSeatGetsTheStateFromAReplicaWhoseDiskHangsAtItsStart`, which failed before, and `TestAReplicaWhoseDiskHangsAtItsStartDoesNotPassForAnEmptyOne`.

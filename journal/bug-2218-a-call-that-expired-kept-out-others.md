@@ -10,4 +10,14 @@
 
 **Test.** `TestACallThatExpiresBeforeItFitsHoldsUpNoOther`. In the script the small call now waits one block.
 
-**Still open, with no marked test.** The tester of this fix held other calls up for 83 blocks, for 2 cents, by a large call that expires just as it would fit. It proposes to keep steps only for calls that last until the epoch is due.
+## The rest of it
+
+The tester of that fix held other calls up for 83 blocks, for 2 cents, by a large call that expires just as it would fit. Spending the sender's money at the last moment does the same, so no rule about expiries can help.
+
+**Cause.** All lower bids waited for a call that had paid nothing yet.
+
+**Fix.** While a call waits for its steps, lower bids get a quarter of those that are released, and may save that up. So a call waits for four times its own steps at most, unless it is outbid by calls that pay.
+
+**Cost.** A large call can wait a third longer: 38 blocks in place of 29 for the largest, on an hourly chain.
+
+**Test.** `TestACallWaitsForItsOwnStepsAndNotForThoseOfALargerOne` failed before, on both kinds of chain. On real processes a small call's command took 7 blocks, where it had taken 117.

@@ -16,5 +16,5 @@
 **What is left.**
 
 - 1bacc1fe opens the log last. Before it stops, it makes an index in place of the deleted one, and may call a snapshot damaged or a block malformed.
-- A backup has no log, so nothing stops 1bacc1fe on a restored backup that has references and no `hold`.
+- A backup has a log that holds only the brand, but not until a run of this release has read such a block.
 - The brand is written when a replica stores, replays or indexes such a block. A log that is lost, or that only 3fddd8af has written, lacks it until the next. So does a label that is damaged while the replica is down.

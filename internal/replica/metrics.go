@@ -96,6 +96,7 @@ func (r *Replica) scrape(s *scrape.Readings) {
 	s.Counter("link_flooded_bytes", "Bytes of heads, calls, reports and moves that came on the links.", float64(r.links.Received()))
 	s.Counter("link_fetched_bytes", "Bytes of parts that came on the links.", float64(r.links.Fetched()))
 	s.Flag("serving", "1 while the replica is in touch with a leader, and can forward moves to it.", r.intake.Ready() == nil)
+	s.Flag("payouts_stopped", "1 while withdrawals cannot be paid, as far as this replica knows.", r.queries.Stoppage().Why != "")
 	s.Flag("leader_unfit", "1 while the replica leads, and too few followers can report to it, forward to it or answer it.", r.member.Unfit() != nil || r.seats.Unfit() != nil)
 	s.Gauge("waiting_moves", "Moves taken from clients and not yet answered.", float64(r.intake.Waiting()))
 	s.Gauge("followers", "Open streams of blocks.", float64(r.queries.Streams()))

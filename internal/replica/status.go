@@ -42,14 +42,13 @@ func (r *Replica) Replica(context.Context, *api.ReplicaRequest) (*api.ReplicaRes
 	return answer, nil
 }
 
-// readyForTicks is ready, and also fails while the probes allow no tick. The replica still answers
-// its clients then, but no withdrawal will be paid, and whoever asks whether all is well must hear of it.
+// readyForTicks is ready, and also fails while the replicas stop the ticks. The replica still answers its clients then, but whoever
+// asks whether all is well must hear of it. Other stoppages do not count: no replica can mend them, and withdrawals must still be saved.
 func (r *Replica) readyForTicks() error {
-	err := r.intake.Ready()
-	if err != nil {
+	if err := r.intake.Ready(); err != nil {
 		return err
 	}
-	stall := r.stalled()
+	stall := r.queries.Stoppage().NoTicks
 	switch {
 	case stall == nil:
 		return nil

@@ -156,7 +156,7 @@ func (f View) awaitingPayout(e ledger.Epoch, page uint32) Outlook {
 			cause = "the replicas cannot be sure that they hear the validators, and have not been sent"
 		}
 		o.Expected, o.Why = 0, fmt.Sprintf("Epoch %d is confirmed, but %s page %d. Anyone can pay it, with: kestrel pay-page %[1]d %[3]d", e.Number, cause, page)
-	case min(f.withheld, waited) >= usualWithheld:
+	case f.ticksStopped(e):
 		o.Expected, o.Why = 0, f.whyTicksStopped(e)
 	case f.claims == 0 && (next > e.ClosedAt+c.AbsenceBudget+c.CensorshipBudget || o.Expected > o.Latest):
 		o.Expected = 0

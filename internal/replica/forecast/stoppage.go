@@ -1,40 +1,44 @@
 package forecast
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
 
-// Stoppage says why withdrawals cannot be paid just now. It is zero if they can.
+// Stoppage says whether withdrawals can be paid. It is zero if nothing is in their way.
 // /readyz, kestrel safe-to-stop and the alerts all go by it, and it goes by what a waiting user is told.
 type Stoppage struct {
+	// Why is empty unless withdrawals wait, and there is no telling when they will be paid.
 	Why string
-	// OfTicks says that the replicas make no tick, which is for their operators to mend. Otherwise it takes a validator, or money.
-	OfTicks bool
+	// NoTicks is nil unless the replicas keep the game's clock from running. The probes know of that before any withdrawal waits.
+	NoTicks error
 }
 
-// Stoppage is that of the oldest unpaid epoch, since every later withdrawal waits for that.
+var errUnheard = errors.New("the replicas cannot be sure that they hear every validator")
+
+// Stoppage goes by the oldest unpaid epoch, since every later withdrawal waits for that.
 func (f View) Stoppage() Stoppage {
-	e := f.unpaid
-	if f.whyWithheld != nil { // The probes know of this before any withdrawal waits.
-		return Stoppage{Why: fmt.Sprintf("The probes allow no tick: %v.", f.whyWithheld), OfTicks: true}
-	}
+	s, e := Stoppage{NoTicks: f.whyWithheld}, f.unpaid
 	if e.Number == 0 {
-		return Stoppage{}
+		return s
 	}
 	switch o := f.Outlook(e, e.ClosedAt, 0); {
 	case o.Expected > 0:
-		return Stoppage{}
-	case f.shortfall > 0:
-		return Stoppage{Why: o.Why}
-	case e.ConfirmedAt > 0: // The outlook would name a page that may have been paid.
-		return Stoppage{Why: fmt.Sprintf("Epoch %d is confirmed, but not all of its pages have been paid.", e.Number)}
+	case e.ConfirmedAt > 0 && f.shortfall == 0: // The outlook would name a page that may have been paid.
+		s.Why = fmt.Sprintf("Epoch %d is confirmed, but not all of its pages have been paid.", e.Number)
 	default:
-		return Stoppage{Why: o.Why, OfTicks: f.ticksStopped(e)}
+		s.Why = o.Why
 	}
+	if s.Why != "" && f.ticksStopped(e) {
+		s.NoTicks = cmp.Or(s.NoTicks, errUnheard)
+	}
+	return s
 }
 
+// ticksStopped reports whether a closed epoch has waited unusually long for a tick.
 func (f View) ticksStopped(e ledger.Epoch) bool {
 	return min(f.withheld, f.Head.Height-e.ClosedAt) >= usualWithheld
 }
