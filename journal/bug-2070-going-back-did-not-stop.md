@@ -15,4 +15,5 @@
 **On real processes** the script exits 0, since 1bacc1fe stops. The same steps, but going back to 3fddd8af, leave sound replicas that find the withdrawal. A `hold` was not played on real processes.
 
 **A restored backup** did not stop 1bacc1fe, since it had no log. A run that reads such a block now adds a log that holds only the brand, and takes 84 KB. The end of the first test shows that.
+A first try passed its test and failed on real processes, since 1bacc1fe reads the brand only of a log that has a summary.
 The cost is that the `backup` command of an earlier release refuses to add to such a backup. A replica of 3fddd8af restores it.

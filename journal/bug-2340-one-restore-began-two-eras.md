@@ -11,4 +11,4 @@ We did not let one replica choose for all, since its slow disk would then hold u
 
 **Cost.** A report has a section of 16 bytes, which earlier releases skip. Their gates still choose for themselves.
 
-**Test.** `TestOneRestoreBeginsOneEra` failed before.
+**Test.** `TestOneRestoreBeginsOneEra` failed before. On real processes, with one replica paused as it opened, the gates chose different eras in 7 of 8 restores, and two eras had leaders in one. Now they agree in all 8.

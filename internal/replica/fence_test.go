@@ -24,6 +24,9 @@ func TestTheLogStopsTheFirstReleasesOnceABlockHoldsAReference(t *testing.T) {
 			db, err := storage.OpenPebble("/data/log", storage.ReadOnly(storage.PebbleOptions(m.disk, slog.New(slog.DiscardHandler), func(error) {})))
 			must(t, err)
 			defer db.Close()
+			if _, err := storage.Get(db, []byte("header")); err != nil { // That release reads no further without this.
+				return nil, err
+			}
 			return storage.Get(db, []byte("brand"))
 		}
 		if brand, err := stopAndReadBrand(); !errors.Is(err, pebble.ErrNotFound) {

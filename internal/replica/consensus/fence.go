@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -36,14 +37,17 @@ func (f *fence) raiseIfNeeded(s *store, machine StateMachine) (err error) {
 	return s.db.Set(fenceKey, fenceValue, pebble.Sync)
 }
 
-// WriteFence makes a log in a new directory that holds only the fence, for a backup. Later releases take it for an empty log.
+// WriteFence makes an empty log with the fence in a new directory, for a backup. Nobody has vouched for it, so it counts as lost.
 func WriteFence(disk vfs.FS, dir string) (err error) {
 	defer storage.Catch(&err)
 	db, err := storage.OpenPebble(dir, fenceOptions(disk))
 	if err != nil {
 		return fmt.Errorf("making %s: %w", dir, err)
 	}
-	return errors.Join(db.Set(fenceKey, fenceValue, pebble.Sync), db.Close())
+	// The first releases look for the fence only in a log that has a summary.
+	empty, err := binary.Append(nil, binary.BigEndian, summaryOf(&memLog{}, 0))
+	return errors.Join(err, db.Set(rosterKey, encodeRoster(nil), pebble.NoSync), db.Set(summaryKey, empty, pebble.NoSync),
+		db.Set(fenceKey, fenceValue, pebble.Sync), db.Close())
 }
 
 // InspectLog reports whether the log in a directory has a readable fence, and whether it shows that a replica has run on it.
@@ -59,8 +63,8 @@ func InspectLog(disk vfs.FS, dir string) (fenced, used bool) {
 	}
 	defer db.Close()
 	_, noFence := storage.Get(db, fenceKey)
-	_, noSummary := storage.Get(db, summaryKey)
-	return noFence == nil, noSummary == nil
+	written, _, damage := load(db)
+	return noFence == nil && damage == nil, written.Serial > 0
 }
 
 func fenceOptions(disk vfs.FS) *pebble.Options {
