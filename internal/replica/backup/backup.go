@@ -250,7 +250,10 @@ func checkIsBackup(disk vfs.FS, dir string) error {
 		return fmt.Errorf("listing the backup: %w", err)
 	}
 	known := []string{datadir.Archive, datadir.States, datadir.SpareGenesis, datadir.Roster, storage.DraftDir, storage.CommittedDir, "lost+found"}
-	if _, used := consensus.InspectLog(disk, filepath.Join(dir, datadir.Log)); !used {
+	// A backup's own log has never been used, and is without files only while a commit moves them in.
+	log := filepath.Join(dir, datadir.Log)
+	files, _ := disk.List(log) // One that cannot be listed is refused.
+	if _, used := consensus.InspectLog(disk, log); !used && (len(files) > 0 || draftOf(disk, dir).Unfinished()) {
 		known = append(known, datadir.Log)
 	}
 	for _, name := range names {
