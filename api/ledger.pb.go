@@ -1492,7 +1492,9 @@ type ReplicaResponse struct {
 	// If its probes let none of its rounds count towards a tick, a sentence that says why.
 	CannotTick string `protobuf:"bytes,80,opt,name=cannot_tick,json=cannotTick,proto3" json:"cannot_tick,omitempty"`
 	// Whether no seat has a playing connection to it.
-	NoSeats       bool `protobuf:"varint,81,opt,name=no_seats,json=noSeats,proto3" json:"no_seats,omitempty"`
+	NoSeats bool `protobuf:"varint,81,opt,name=no_seats,json=noSeats,proto3" json:"no_seats,omitempty"`
+	// If it serves, and withdrawals wait with no telling when they will be paid, a sentence that says why.
+	Unpaid        string `protobuf:"bytes,89,opt,name=unpaid,proto3" json:"unpaid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1651,6 +1653,13 @@ func (x *ReplicaResponse) GetNoSeats() bool {
 		return x.NoSeats
 	}
 	return false
+}
+
+func (x *ReplicaResponse) GetUnpaid() string {
+	if x != nil {
+		return x.Unpaid
+	}
+	return ""
 }
 
 // The key that holds a replica's place. A higher generation replaces a lower.
@@ -5559,7 +5568,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05rules\x18\x1a \x01(\x04R\x05rules\x12\x1f\n" +
 	"\vlapse_ticks\x18\x1b \x01(\x04R\n" +
 	"lapseTicks\"\x10\n" +
-	"\x0eReplicaRequest\"\x87\x04\n" +
+	"\x0eReplicaRequest\"\x9f\x04\n" +
 	"\x0fReplicaResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x16\n" +
@@ -5581,7 +5590,8 @@ const file_ledger_proto_rawDesc = "" +
 	"knownRules\x12\x1f\n" +
 	"\vcannot_tick\x18P \x01(\tR\n" +
 	"cannotTick\x12\x19\n" +
-	"\bno_seats\x18Q \x01(\bR\anoSeats\"T\n" +
+	"\bno_seats\x18Q \x01(\bR\anoSeats\x12\x16\n" +
+	"\x06unpaid\x18Y \x01(\tR\x06unpaid\"T\n" +
 	"\x06Holder\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x1e\n" +
 	"\n" +

@@ -38,6 +38,8 @@ func (r *Replica) Replica(context.Context, *api.ReplicaRequest) (*api.ReplicaRes
 	}
 	if err := r.intake.Ready(); err != nil {
 		answer.Serving, answer.Why = false, err.Error()
+	} else {
+		answer.Unpaid = r.queries.Stoppage().Why
 	}
 	return answer, nil
 }

@@ -160,6 +160,10 @@ func (stop Stop) judge(answers []*api.ReplicaResponse, newest uint64) (Advice, e
 		advice.Safe, advice.Why = true, fmt.Sprintf("%d others make blocks, and each holds every block that it keeps and every recorded state", sound)
 		advice.Why += stop.loneHistory(byNumber)
 	}
+	// That is no reason to refuse, since a restart may be the cure.
+	if i := slices.IndexFunc(answers, func(a *api.ReplicaResponse) bool { return a.Unpaid != "" }); i >= 0 {
+		advice.Why += "; note that withdrawals cannot be paid just now. " + answers[i].Unpaid
+	}
 	return advice, nil
 }
 
