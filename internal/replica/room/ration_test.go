@@ -1,7 +1,10 @@
 package room
 
 import (
+	"context"
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,6 +15,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
+	"github.com/kestrel-bridge/kestrel/internal/replica/peerport"
+	"github.com/kestrel-bridge/kestrel/internal/replica/pool"
 )
 
 // Bug 2067. For three retentions an attacker fills every block as far as he is let, beside the longest games.
@@ -69,4 +74,41 @@ func TestWhatARestoreHasUndoneIsNotCountedAsSpent(t *testing.T) {
 	if own.merged(undone, 8) != own || undone.merged(peers, 8) != peers {
 		t.Error("a block that lies ahead has spent")
 	}
+}
+
+type served struct{ *http.ServeMux }
+
+func (s served) RoundTrip(request *http.Request) (*http.Response, error) {
+	answer := httptest.NewRecorder()
+	s.ServeHTTP(answer, request)
+	return answer.Result(), nil
+}
+
+func TestAnExodusFitsTheBucketsAndANewLeaderDoesNotRefillThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const height = 100
+		run := func(peers peerport.Peers) *Guard {
+			g := &Guard{
+				Disk: diskOfSize{bytes: 1e12}, Replicas: 3, Needed: 2e12, Rations: archive.RationsOf(chain.ReferenceContinuous()),
+				Height: func() uint64 { return height }, Log: slog.New(slog.DiscardHandler),
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			if err := g.Run(ctx, peers); err != nil {
+				t.Fatal(err)
+			}
+			return g
+		}
+		leader, mux := run(peerport.Peers{}), http.NewServeMux()
+		given := leader.Ration(height, 1, 1800)
+		if given == pool.Unrationed || min(given.Free, given.Paid) < 3_145_728 {
+			t.Errorf("full buckets give %+v", given)
+		}
+		leader.Spend(height, given, pool.Ration{})
+		leader.Mount(mux)
+		heir := run(peerport.Peers{IDs: []peerport.ID{1}, Client: &http.Client{Transport: served{mux}}})
+		if got := heir.Ration(height+1, 1, 1800); got != (pool.Ration{Free: 256, Paid: 128}) {
+			t.Errorf("the next leader gives %+v", got)
+		}
+	})
 }
