@@ -6,8 +6,10 @@
 
 **The cause.** Nothing is confirmed early for a window of ticks after such an outage, and there were no ticks. Nothing else could end that wait.
 
-**The fix,** in edition 4. The wait gives owners time to replace a key that old disks have brought back. So it ends once every owner has vouched for its playing key, by naming it again, or plays with its own key.
+**The fix,** in edition 4. The wait gives owners time to replace a key that old disks have brought back. So it ends once every owner has vouched for its playing key, by naming it again.
 The roll now tells an outage from a restore that somebody has stated, and the wait after a restore cannot be shortened. An owner's word from before the outage is refused, since a lost block may have replaced that key.
+
+At first a seat that played with its owner's own key needed no word. `TestAfterARestoreNothingIsConfirmedEarlyForAWindow` failed with that, so nothing now ends the wait unasked.
 
 `proofs/seats` now has the wait itself, which no model had. It refutes counting blocks, taking a playing key's word, taking only some owners' word, and keeping that over a second outage.
 

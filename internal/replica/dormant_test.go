@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/access/seat"
 )
 
 // Bug 2106.
@@ -26,26 +25,20 @@ func TestANewLeaderWakesNoDormantSeat(t *testing.T) {
 	})
 }
 
-// Bugs 2204 and 2013. The seats are played with their owners' own keys, unless the case names another.
+// Bugs 2204 and 2013.
 func TestOnlyOwnersEndTheWaitAndOnlyAfterAnOutage(t *testing.T) {
-	for name, test := range map[string]struct{ delegated, restored, waits bool }{
-		"no key can have been replaced": {},
-		"one can":                       {delegated: true, waits: true},
-		"the operator says restored":    {restored: true, waits: true},
+	for name, test := range map[string]struct {
+		vouching        int
+		restored, waits bool
+	}{
+		"all owners vouch":           {vouching: streamSeats},
+		"one does not":               {vouching: streamSeats - 1, waits: true},
+		"the operator says restored": {vouching: streamSeats, restored: true, waits: true},
 	} {
 		simulateCase(t, name, func(t *testing.T) {
-			s := newStream(t, func(c *chain.Constants) { c.Rules = chain.ProgressRules })
-			s.connect(streamSeats - 1)
-			if test.delegated {
-				_, err := s.dial(s.leader).Deliver(s.ctx, s.sign(streamSeats-1, chain.Rekey{Key: account(streamUser)}))
-				must(t, err)
-				s.seats = append(s.seats, s.seatOf(streamUser, "liars", s.trueMove, func(c *seat.Config) { c.Owner = account(streamSeats - 1) }))
-			} else {
-				s.seats = append(s.seats, s.seatOf(streamSeats-1, "liars", s.trueMove))
-			}
-			if len(agreements(s.run(8))) == 0 {
-				t.Fatal("a new chain is wary")
-			}
+			s := newStream(t)
+			s.connect(streamSeats)
+			s.run(4)
 			for _, m := range s.members {
 				m.stop()
 				m.cfg.Restored = test.restored
@@ -53,8 +46,13 @@ func TestOnlyOwnersEndTheWaitAndOnlyAfterAnOutage(t *testing.T) {
 			s.startAll()
 			s.leader, s.followers = s.roles()
 			window := s.genesis.Constants.Window
-			blocks := s.run(int(window) + 8)
-			said, agreed := heightsOf(blocks, func(r chain.Roll) bool { return len(r.Absent) == 0 }), agreements(blocks)
+			blocks := s.run(2)
+			for owner := range test.vouching {
+				_, err := s.dial(s.leader).Deliver(s.ctx, s.sign(owner, chain.Rekey{Key: account(owner)}))
+				must(t, err)
+			}
+			blocks = append(blocks, s.run(int(window)+10)...)
+			said, agreed := heightsOf(blocks, func(r chain.Roll) bool { return r.Restored }), agreements(blocks)
 			if len(said) != 1 || len(agreed) == 0 || agreed[0] > said[0]+window != test.waits {
 				t.Errorf("blocks %v tell of the outage, and the agreements are in %v", said, agreed)
 			}

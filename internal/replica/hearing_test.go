@@ -105,11 +105,8 @@ func (d *duel) repeat(on func(), onFor time.Duration, off func(), offFor time.Du
 }
 
 // seatOf connects a seat that makes the moves of some histories.
-func (d *duel) seatOf(i int, host string, answer func(chain.Name) chain.Move, changes ...func(*seat.Config)) *seat.Client {
+func (d *duel) seatOf(i int, host string, answer func(chain.Name) chain.Move) *seat.Client {
 	config := seat.Config{Secret: secret(i), Chain: d.genesis.ID(), Authority: d.genesis.Authority, Env: d.network.machine(host)}
-	for _, change := range changes {
-		change(&config)
-	}
 	for _, m := range d.members {
 		config.Ports = append(config.Ports, m.seatAddr)
 	}

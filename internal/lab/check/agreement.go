@@ -43,7 +43,9 @@ func (m *model) roll(move chain.Roll) *breach {
 		return broke(WrongRoll, "it is not the block's first entry")
 	case move.Height != m.height:
 		return broke(WrongRoll, "it is for block %d", move.Height)
-	case move.Restored && len(move.Absent) > 0, !move.Restored && len(move.Absent) == 0 && m.Rules < fourthEdition:
+	case move.Outage && (!move.Restored || m.Rules < fourthEdition):
+		return broke(WrongRoll, "it tells of an outage before edition 4, or without saying restored")
+	case move.Restored == (len(move.Absent) > 0):
 		return broke(WrongRoll, "it must either list seats or say restored")
 	}
 	seats := m.seatsByAccount()
@@ -55,8 +57,8 @@ func (m *model) roll(move chain.Roll) *breach {
 	for _, account := range move.Absent {
 		seats[account].listed = true
 	}
-	if len(move.Absent) == 0 {
-		fixed := move.Restored || m.wary > 0 && m.vouched == nil
+	if move.Restored {
+		fixed := !move.Outage || m.wary > 0 && m.vouched == nil
 		if m.vouched = nil; !fixed {
 			m.vouched = map[chain.Key]bool{}
 		}
@@ -140,8 +142,8 @@ func (m *model) endSeats(counted bool) {
 
 func (m *model) ownersEndWait() bool {
 	all := m.vouched != nil
-	for key, s := range m.seats {
-		all = all && (m.vouched[key] || s.playing == key)
+	for key := range m.seats {
+		all = all && m.vouched[key]
 	}
 	for _, key := range m.inForce().Defenders {
 		all = all && m.seats[key] != nil

@@ -33,7 +33,7 @@ func TestTheModelAndTheLedgerTreatOwnersAlike(t *testing.T) {
 				}
 			}
 			if w.random.IntN(25) == 0 {
-				entries[0] = chain.Entry{Move: chain.Roll{Height: w.model.height + 1}}
+				entries[0] = chain.Entry{Move: chain.Roll{Height: w.model.height + 1, Restored: true, Outage: true}}
 			}
 			if w.offer(entries); w.model.wary != w.ledger.WaryTicks() {
 				t.Fatalf("the model waits for %d ticks, and the ledger for %d", w.model.wary, w.ledger.WaryTicks())

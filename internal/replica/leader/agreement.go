@@ -22,7 +22,7 @@ func (l *Leader) callRoll(d *ledger.Draft, lane hearing.Lane) {
 	case lane.Restored || now.Era() != l.Applied.Era:
 		roll.Restored = true
 	case now.Outages() != l.Applied.Outages:
-		roll.Restored = rules.Constants().Rules < chain.ProgressRules
+		roll.Restored, roll.Outage = true, rules.Constants().Rules >= chain.ProgressRules
 	default:
 		for _, s := range rules.Seats() {
 			if !lane.Present.Has(s.Key) && (!lane.First || s.Silent > 0) {

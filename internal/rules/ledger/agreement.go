@@ -43,7 +43,7 @@ func checkRoll(v view, used usage, m chain.Roll) (effect, chain.Reason) {
 	if used.moves > 0 || used.amended || used.held || used.roll.Height > 0 || m.Height != v.Height()+1 {
 		return nil, chain.Malformed
 	}
-	if m.Restored && len(m.Absent) > 0 || m.Outage() && v.Constants().Rules < chain.ProgressRules {
+	if m.Restored == (len(m.Absent) > 0) || m.Outage && (!m.Restored || v.Constants().Rules < chain.ProgressRules) {
 		return nil, chain.Malformed
 	}
 	for i, a := range m.Absent {
@@ -53,8 +53,8 @@ func checkRoll(v view, used usage, m chain.Roll) (effect, chain.Reason) {
 	}
 	return func(d *Draft) {
 		d.used.roll = m
-		if len(m.Absent) == 0 {
-			d.beWary(m.Outage())
+		if m.Restored {
+			d.beWary(m.Outage)
 		}
 	}, chain.OK
 }

@@ -158,7 +158,9 @@ func TestASeatThatGoesWithItsStakeWakesTheDormant(t *testing.T) {
 
 // Bugs 2204 and 2013.
 func TestAgreementsResumeAfterAnOutageThoughNoBlockIsATick(t *testing.T) {
-	outage := func(w *world) { w.last(chain.OK, w.roll()) }
+	outage := func(w *world) {
+		w.last(chain.OK, chain.Entry{Move: chain.Roll{Height: w.Height() + 1, Restored: true, Outage: true}})
+	}
 	restore := func(w *world) {
 		w.last(chain.OK, chain.Entry{Move: chain.Roll{Height: w.Height() + 1, Restored: true}})
 	}

@@ -35,7 +35,7 @@ func (l *Ledger) allVouch() bool {
 }
 
 // Unvouched reports whether the wait after an outage could end sooner, but needs the word of a seat's owner.
-func (l *Ledger) Unvouched(s Seat) bool { return s.Playing != s.Key && s.VouchedAt < l.outageAt }
+func (l *Ledger) Unvouched(s Seat) bool { return s.VouchedAt < l.outageAt }
 
 // vouches reports whether a rekey would vouch for a seat's key.
 func (l *Ledger) vouches(s Seat, key chain.Key) bool { return l.outageAt > 0 && key == s.Playing }
