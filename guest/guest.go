@@ -62,3 +62,8 @@ func CallSteps(allowance uint32) uint64 {
 func InheritsOpenScratch(old, next *chain.Terms) bool {
 	return len(next.Image) > 0 && !next.Clears() && IsBuiltIn(old.Guest) && !IsBuiltIn(next.Guest)
 }
+
+// ScratchIsUnstated reports whether next would start an application on another's scratch, in an edition whose terms cannot say that it is the next version.
+func ScratchIsUnstated(old, next *chain.Terms) bool {
+	return next.Constants.Rules < chain.ClearingRules && next.Guest != old.Guest && !IsBuiltIn(old.Guest) && !IsBuiltIn(next.Guest)
+}

@@ -16,7 +16,17 @@ What 3fddd8af prints with no reference names no block, and still pays the higher
 
 **TypeScript and the page.** An order stores the fee under which it was prepared, and keeps its old block once that has risen. `sendOnce`, `send` and `payout` renew nothing under a higher fee, and the page stores no move whose fee has risen since it was shown (`sdk/test/orders.test.js`, `sdk/test/wallet.test.js`; both use stand-ins for the ledger).
 
-Row M7 signs by hand and names no block, so it still pays the new fee, and exits 1. Nothing in such an envelope says when it was signed.
+Row M7 signs by hand and names no block, so it still pays the new fee, and exits 1.
+
+**Open** for such an envelope. One that was signed before the rise has the very same bytes as one that was signed after it with a shorter life. So whatever the ledger does to the first, it does to the second.
+
+| for both | what it breaks |
+|---|---|
+| Charge the new fee, as now | The first pays more than it was shown: at most ten times as much, or $1. |
+| Refuse them | Programs that follow 3fddd8af's docs fail for 17 to 33 minutes after each rise, and their paid withdrawals with them. |
+| Charge the old fee | The second is not charged the fee in force. It also takes an edition, which the chains of those programs lack. |
+
+Naming a block avoids it, and this release's clients do. `TestAMoveThatNamesNoBlockPaysNoFeeThatRoseAfterItWasSigned` shows it.
 
 **Cost.** A snapshot has a new section for one lifetime after a rise, which an earlier release cannot read. A rise that only an earlier release's snapshot covers is not known.
 

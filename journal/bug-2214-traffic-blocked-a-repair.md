@@ -9,11 +9,16 @@ Keeping the place only once a repair is announced would come too late, since a t
 
 **Cost.** In a shortfall, closes stop one epoch sooner.
 
-**Open** on an hourly chain, which has no second place, and in older editions, whose stored blocks must replay. There the repair comes with the first close after the shortfall is covered. `TestAnOlderEditionLeavesACloseForTheRepair` shows the second.
-
 **Test.** `TestTrafficInAShortfallLeavesACloseForTheRepair`. The script exits 0.
 
 The tester of this fix blocked the repair in edition 3 too, twice each: by a top-up of one cent at 31 unpaid epochs while the validator was away, and with no pipeline and `record_epochs` of 2.
 Both had one cause: the places can be used up while the ledger knows of no shortfall. Keeping more places would guess again at when one is coming.
 So from edition 4, in a shortfall, the close that enacts a guest is held to neither count. It passes each by one at most, since the next epoch drains. At most 32 are still pending, and the guard has counted the epoch's load already.
 `TestNoCountOfEpochsKeepsOutARepair` shows it.
+
+**Open** on an hourly chain, in an epoch that drains, and in older editions. There the repair comes with the first close after the shortfall is covered. `TestAnOlderEditionLeavesACloseForTheRepair` shows the last.
+A second close would have a wiped validator of an hourly chain execute two hours within the budget for one. In an epoch that drains it would [mix terms](overlapping-terms.md). Either can let a lie win. The older editions' blocks must replay.
+
+The harm was that the broken guest went on getting messages, so that a thief could answer each top-up. Now the leader answers `busy` to every message from the block in which the epoch would have closed, until it does.
+The broken guest thus gets just the messages that it would have got. It costs that withdrawals are refused meanwhile, where they would have been saved and left waiting. A leader that is elected between the top-up and the close admits them again.
+`TestNoMessageReachesAGuestWhoseRepairIsShutOut` shows it.

@@ -9,7 +9,7 @@ An application's next version needs its state. Another application must not get 
 | Go by the source file's name | Two applications may both be `main.c`. |
 | **Refuse** | Chosen for real money. It loses nothing, and costs one flag. |
 
-A trial goes by the name, so that editing and reinstalling a guest takes no flag. The same name keeps. A guest with no name clears after one that had a name. All else is refused there too.
+A trial goes by the name, so that editing and reinstalling a guest takes no flag. The same name keeps. A guest with no name and no use for scratch clears after one that had a name. All else is refused there too.
 `kestrel.h` puts the name into the image, so a guest that is built again has another hash. Signers and users are told the choice in either case.
 
 Keeping keeps all memory above the balances, as older editions do. We did not split that further: the outbox and the verdicts are the same application's too.

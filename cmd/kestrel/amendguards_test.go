@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/setup"
 	"github.com/kestrel-bridge/kestrel/internal/ui/council"
@@ -81,15 +80,12 @@ func TestAGuestThatIsKeptFromRules0SkipsTheEditionsThatGiveItData(t *testing.T) 
 	term.run("$kestrel amend propose a.json --set rules=1", "rules goes from 0 to 3")
 }
 
-func TestATrialClearsNoScratchForAnOlderBuildUnasked(t *testing.T) {
+func TestATrialClearsNoScratchForAnOlderBuildUnasked(t *testing.T) { // bug 2219
 	swap, err := filepath.Abs("../../examples/swap/swap.elf")
 	must(t, err)
 	term, restart := unstarted(t, "--guest "+swap)
 	restart("true")
-	shown := term.run("LC_ALL=C sed 's/kestrel source:/kestrel source /' " + swap + " >nameless.elf; $kestrel amend propose a.json --guest nameless.elf || true")
-	if bug := known.Bug(t, 2219); strings.Contains(shown, "Scratch is cleared") {
-		bug.Errorf("the swap would lose its pool")
-	}
+	term.fail("LC_ALL=C sed 's/kestrel source:/kestrel source /' "+swap+" >nameless.elf; $kestrel amend propose a.json --guest nameless.elf", "--scratch keep")
 }
 
 func TestAPowerCutLeavesThePendingNoticeAsItWas(t *testing.T) {

@@ -21,16 +21,17 @@ func (h *Hearer) ownRelease() Release {
 // Upgrade is how far the replicas have come.
 type Upgrade uint8
 
-// The leader's three answers.
+// The leader's answers.
 const (
 	UpgradeUnknown Upgrade = iota // No majority has reported in this term, and earlier reports may be from before an upgrade.
 	MostAreOld                    // A hold would leave no majority running.
-	MostKnowHolds                 // A replica that has never reported counts as one of them, since a missing hold can cost money.
+	OldAreNeeded                  // Most may know holds, but so many of those are silent that a hold would stop the ledger.
+	MostKnowHolds
 )
 
-// Upgrade is for the leader. A replica's last report stands, since one that is down may come back as it was.
+// Upgrade is for the leader. Only reports show that most are old, and never a silence, since a missing hold can cost money.
 func (h *Hearer) Upgrade() Upgrade {
-	var old, starting, running int
+	var old, starting, running int // The last are those that still report.
 	for i := range h.signers {
 		switch s := &h.signers[i]; {
 		case s.holder.Place == 0:
@@ -38,7 +39,7 @@ func (h *Hearer) Upgrade() Upgrade {
 			old++
 		case s.report.Release == newAndStarting:
 			starting++
-		default:
+		case h.now-s.reportedAt <= h.Timing.Patience:
 			running++
 		}
 	}
@@ -49,6 +50,8 @@ func (h *Hearer) Upgrade() Upgrade {
 		return UpgradeUnknown
 	case old > 0 && all-old-starting <= all/2:
 		return MostAreOld
+	case old > 0:
+		return OldAreNeeded
 	}
 	return MostKnowHolds
 }

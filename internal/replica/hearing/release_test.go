@@ -1,10 +1,6 @@
 package hearing
 
-import (
-	"testing"
-
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
-)
+import "testing"
 
 func TestAHoldWaitsOnlyWhileItWouldStopTheLedger(t *testing.T) { // bug 2212
 	const old, starting, running = oldRelease, newAndStarting, newAndRunning
@@ -17,7 +13,7 @@ func TestAHoldWaitsOnlyWhileItWouldStopTheLedger(t *testing.T) { // bug 2212
 		"the third is behind its gate":    {[]Release{running, starting, old, old}, false, MostAreOld},
 		"three are upgraded":              {[]Release{running, running, old, old}, true, MostKnowHolds},
 		"none is old":                     {[]Release{starting, starting, starting, starting}, false, MostKnowHolds},
-		"two have yet to report":          {[]Release{old, old}, false, MostKnowHolds},
+		"two have yet to report":          {[]Release{old, old}, false, OldAreNeeded},
 		"the old may have been restarted": {[]Release{running, old, old, old}, true, UpgradeUnknown},
 		"nobody has reported":             {nil, false, UpgradeUnknown},
 	} {
@@ -37,15 +33,15 @@ func TestAHoldWaitsOnlyWhileItWouldStopTheLedger(t *testing.T) { // bug 2212
 	}
 }
 
-func TestNoHoldStopsTheOldReplicasThatAMajorityNeeds(t *testing.T) {
-	b, bug := newTable(t), known.Bug(t, 2212)
+func TestTheLeaderKnowsWhenAMajorityNeedsTheOldReplicas(t *testing.T) { // bug 2212
+	b := newTable(t)
 	b.Lead(2, 1, listOf())
 	b.TakeReport(holder(1), Report{Call: b.followed(), Release: newAndRunning}, 0)
 	b.pass(5 * b.Timing.Patience) // That one has died.
 	for i, r := range []Release{newAndRunning, oldRelease, oldRelease} {
 		b.TakeReport(holder(i+2), Report{Call: b.followed(), Release: r}, 0)
 	}
-	if b.Upgrade() == MostKnowHolds {
-		bug.Errorf("a hold would leave two replicas running")
+	if b.Upgrade() != OldAreNeeded {
+		t.Errorf("a hold would leave two replicas running")
 	}
 }

@@ -15,24 +15,25 @@ func (l *Leader) Run(ctx context.Context) error {
 	last := l.lastBlock()
 	term := l.Seats.BeginTerm(l.term, last.Height, last.List)
 	defer term.Resign()
-	l.pool.TurnAway(l.Room.Surplus)
+	var owed owedPauses
+	var gate repairGate
+	l.pool.TurnAway(func(rules *ledger.Ledger, e chain.Entry) bool { return gate.bars(e.Move) || l.Room.Surplus(rules, e) })
 	// The last block kept the leader from its pool for this long. At first that leaves the followers a moment to send their waiting moves again.
 	away := l.BlockTime / 2
 	for due := l.firstDue(); ; {
 		if err := l.gather(ctx, time.After(time.Until(cutAt(due, time.Now(), away, l.BlockTime)))); err != nil {
 			return err
 		}
-		mayHold, err := l.mayHold(ctx, term.Upgrade)
+		upgrade, err := l.awaitUpgrade(ctx, term.Upgrade)
 		if err != nil {
 			return err
 		}
+		l.Applied.Look(gate.look)
 		lane, now, refused := term.Cut(), time.Now(), false
 		l.Metrics.DelaySeconds.Observe(max(now.Sub(due), 0).Seconds())
 		due = nextDue(due, now, l.BlockTime)
 		l.pool.EndWith(func(d *ledger.Draft) {
-			if mayHold {
-				l.hold(d)
-			}
+			l.hold(d, &owed, upgrade)
 			l.agree(d, lane.Endorsements)
 		})
 		err = l.commitBlock(ctx, now, func(d *ledger.Draft) { refused = l.place(d, lane) })

@@ -11,29 +11,28 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
 
-// mayHold reports whether the ledger would go on after a hold in the next block. While terms are pending, it waits until that is known.
-// Until most replicas are upgraded a notice thus runs as it does whenever one of the others leads.
-func (l *Leader) mayHold(ctx context.Context, ask func() hearing.Upgrade) (bool, error) {
+// awaitUpgrade says whether the ledger would go on after a hold in the next block. While terms are pending, it waits until that is known.
+func (l *Leader) awaitUpgrade(ctx context.Context, ask func() hearing.Upgrade) (hearing.Upgrade, error) {
 	var pending bool
 	l.Applied.Look(func(l *ledger.Ledger) { pending = l.PendingTerms() != nil })
 	for {
 		if u := ask(); u != hearing.UpgradeUnknown || !pending {
-			return u == hearing.MostKnowHolds, nil
+			return u, nil
 		}
 		if err := l.gather(ctx, time.After(l.BlockTime/16)); err != nil {
-			return false, err
+			return hearing.UpgradeUnknown, err
 		}
 	}
 }
 
 // hold delays the pending terms, if they must wait. It follows the block's moves, since one of those may show that the escrow is short.
 // The caller holds the ledger's lock.
-func (l *Leader) hold(d *ledger.Draft) {
+func (l *Leader) hold(d *ledger.Draft, owed *owedPauses, upgrade hearing.Upgrade) {
 	rules := l.Applied.Ledger
 	// Only a new era counts. If any outage did, each power cut would cost an amendment its whole notice.
 	newEra := consensus.Position{Term: l.term}.Era() != l.Applied.Era
 	action, due := holdFor(rules, newEra, refusals{calls: l.Room.Refusing(), withdrawals: l.Room.RefusingWithdrawals()})
-	if !due {
+	if action, due = owed.schedule(rules.Amended(), upgrade, action, due); !due {
 		return
 	}
 	if reason := d.Lead(chain.Hold{Height: rules.Height() + 1, Action: action}); reason != chain.OK {
@@ -41,6 +40,28 @@ func (l *Leader) hold(d *ledger.Draft) {
 	} else if action != chain.PauseNotice {
 		l.Log.Warn("the notice of the pending amendment begins again", "amendment", rules.Amended().Serial, "now_clears_scratch", action == chain.UpgradeTerms)
 	}
+}
+
+// owedPauses are those that a term's leader has put off, since they would have stopped replicas that the ledger needed.
+type owedPauses struct{ serial, blocks uint64 }
+
+// schedule says which hold a block gets, given the one that is due. Until most replicas are upgraded there is none, as when one of the others leads.
+// While the old ones are only needed, a pause waits for the notice's last block. Stopping the ledger then is better than enacting the terms.
+func (o *owedPauses) schedule(a chain.Amended, upgrade hearing.Upgrade, action chain.HoldAction, due bool) (chain.HoldAction, bool) {
+	if o.serial != a.Serial || a.Pending == (chain.Hash{}) {
+		*o = owedPauses{serial: a.Serial}
+	}
+	if due && action != chain.PauseNotice {
+		return action, upgrade == hearing.OldAreNeeded || upgrade == hearing.MostKnowHolds
+	}
+	if due && a.PiecesLeft == 0 {
+		o.blocks++
+	}
+	if o.blocks == 0 || upgrade == hearing.MostAreOld || upgrade != hearing.MostKnowHolds && a.NoticeLeft > 0 {
+		return 0, false
+	}
+	o.blocks--
+	return chain.PauseNotice, true
 }
 
 // refusals are the moves for which the replicas' disks have no room.
@@ -57,11 +78,19 @@ func holdFor(l *ledger.Ledger, blocksLost bool, refused refusals) (_ chain.HoldA
 	case blocksLost:
 		// A cancellation may be among them, and so may the withdrawals of those who objected.
 		return chain.RestartNotice, true
+	case l.Amended().NoticeLeft == 0 && guest.ScratchIsUnstated(l.Terms(), next):
+		// Keeping another's scratch is a theft, and clearing an application's own is a loss. Only the council knows which this is.
+		return chain.PauseNotice, true
 	case refused.withdrawals, refused.calls && !guest.IsBuiltIn(l.Terms().Guest):
 		// It takes a call to get money out of an application.
+		return chain.PauseNotice, true
+	case !guest.IsBuiltIn(l.Terms().Guest) && !l.RoomForCalls() && (l.Shortfall() == 0 || !keepsHoldings(next)):
+		// A thief can use up that room for as long as the escrow is short, so the application's next version must not wait for it.
 		return chain.PauseNotice, true
 	default:
 		// If a repair waited for the escrow too, a thief could keep it short with the broken guest for ever.
 		return chain.PauseNotice, l.Shortfall() > 0 && !next.OnlyReplacesGuestOf(l.Terms())
 	}
 }
+
+func keepsHoldings(next *chain.Terms) bool { return next.KeepScratch && !guest.IsBuiltIn(next.Guest) }

@@ -3,6 +3,7 @@ package leader
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
+	"os"
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -12,6 +13,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/lab/replicatest"
+	"github.com/kestrel-bridge/kestrel/internal/replica/hearing"
 	"github.com/kestrel-bridge/kestrel/internal/replica/pool"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
@@ -32,7 +34,7 @@ func newHeld(t *testing.T, first []byte) held {
 	c = chain.Continuous.Fill(c)
 	c.Rules = 0
 	g := replicatest.Genesis(t, c)
-	g.Authority, g.GuestDigest = replicatest.Account(councillor), sha256.Sum256(first)
+	g.Authority, g.Guest, g.GuestDigest = replicatest.Account(councillor), first, sha256.Sum256(first)
 	l, err := ledger.New(g, nil)
 	must(t, err)
 	return held{l, t}
@@ -65,7 +67,7 @@ func (h held) announce(file []byte, change func(*chain.Terms)) *chain.Terms {
 		pieces, err = image.Install(&next, file)
 		must(h.t, err)
 	}
-	m := chain.Amend{Serial: 1, Terms: next.Encode()}
+	m := chain.Amend{Serial: h.Amended().Serial + 1, Terms: next.Encode()}
 	signature := ed25519.Sign(replicatest.Secret(councillor), m.ToSign(h.ID()))
 	m.Approvals = []chain.Approval{{Key: replicatest.Account(councillor), Signature: chain.Signature(signature)}}
 	h.block(m)
@@ -95,11 +97,19 @@ func TestNoOldEditionStartsAnApplicationOnTheBuiltInGuestsScratch(t *testing.T) 
 	if !h.enacts() || !h.Terms().Clears() || h.Amended().InForce.Terms != signed.UpgradedByHold().Hash() {
 		t.Errorf("after a second notice the terms are %+v", h.Terms())
 	}
+}
 
-	h = newHeld(t, []byte("an application"))
-	if signed = h.announce(guesttest.Minting(), func(*chain.Terms) {}); !h.enacts() || h.Terms().Clears() || h.Terms().Hash() != signed.Hash() {
-		t.Errorf("an application's next version has the terms %+v", h.Terms())
+// overdraw confirms an epoch that pays 5 cents more than the escrow holds.
+func (h held) overdraw() {
+	page := chain.PayPage{Epoch: 1, Page: new(chain.Page)}
+	copy(page.Page[:], chain.Record{Status: abi.Accepted, To: 2, Amount: h.Totals().Escrow + 5}.Append(nil, 1))
+	for h.block(chain.Withdraw{To: replicatest.Account(2), Amount: 1}); h.OpenEpoch() == 1; {
+		h.block(pay)
 	}
+	for h.block(overlay.BlankClaim(h.Constants(), 1, trace.SealWithPage(0, page.Page, &page.Path))); h.ConfirmedEpoch() == 0; {
+		h.block(pay)
+	}
+	h.block(page)
 }
 
 func TestWhileTheEscrowIsShortOnlyTheGuestCanChange(t *testing.T) { // bug 2010
@@ -114,15 +124,7 @@ func TestWhileTheEscrowIsShortOnlyTheGuestCanChange(t *testing.T) { // bug 2010
 		"a guest":               {guest.ELF(), func(t *chain.Terms) { t.Constants.Rules = chain.ClearingRules }, true},
 	} {
 		h := newHeld(t, guesttest.Minting())
-		page := chain.PayPage{Epoch: 1, Page: new(chain.Page)}
-		copy(page.Page[:], chain.Record{Status: abi.Accepted, To: 2, Amount: h.Totals().Escrow + 5}.Append(nil, 1))
-		for h.block(chain.Withdraw{To: replicatest.Account(2), Amount: 1}); h.OpenEpoch() == 1; {
-			h.block(pay)
-		}
-		for h.block(overlay.BlankClaim(h.Constants(), 1, trace.SealWithPage(0, page.Page, &page.Path))); h.ConfirmedEpoch() == 0; {
-			h.block(pay)
-		}
-		h.block(page)
+		h.overdraw()
 		if h.announce(c.guest, c.change); h.enacts() != c.repair || h.Shortfall() != 5 {
 			t.Errorf("%s: the escrow lacks %d, and amendments stand at %+v", name, h.Shortfall(), h.Amended())
 		}
@@ -148,11 +150,11 @@ func TestAGuestFromBeforeCallsHadDataGetsNone(t *testing.T) { // bug 2101
 		rules       uint64
 		want        chain.Reason
 	}{
-		"a kept application": {guesttest.Minting(), nil, chain.ClearingRules, chain.NotEnabled},
-		"an application whose terms a hold upgrades from rules 0": {guest.ELF(), guesttest.Minting(), 0, chain.NotEnabled}, // bug 2210
-		"an application whose terms a hold upgrades from rules 2": {guest.ELF(), guesttest.Minting(), chain.StreamRules, chain.OK},
-		"a kept application that has had data":                    {guesttest.Minting(), nil, chain.StreamRules, chain.OK}, // bug 2211
-		"a reinstalled application":                               {guesttest.Minting(), guesttest.Minting(), chain.ClearingRules, chain.OK},
+		"a kept application": {swap(t), nil, chain.ClearingRules, chain.NotEnabled},
+		"an application whose terms a hold upgrades from rules 0": {guest.ELF(), swap(t), 0, chain.NotEnabled}, // bug 2210
+		"an application whose terms a hold upgrades from rules 2": {guest.ELF(), swap(t), chain.StreamRules, chain.OK},
+		"a kept application that has had data":                    {swap(t), nil, chain.StreamRules, chain.OK}, // bug 2211
+		"a reinstalled application":                               {swap(t), swap(t), chain.ClearingRules, chain.OK},
 		"the built-in guest":                                      {guest.ELF(), nil, chain.ClearingRules, chain.OK},
 	} {
 		h := newHeld(t, c.first)
@@ -160,26 +162,112 @@ func TestAGuestFromBeforeCallsHadDataGetsNone(t *testing.T) { // bug 2101
 		if signed := h.announce(c.next, func(t *chain.Terms) { t.Constants.Rules = c.rules }); !h.enacts() && (!guest.InheritsOpenScratch(old, signed) || !h.enacts()) {
 			t.Fatal("the edition has not changed")
 		}
-		call := chain.Entry{Sender: replicatest.Account(2), Expiry: h.Height() + 1, Move: chain.Call{Allowance: 4000, Data: "data"}}
-		if got := pool.Screen(h.Ledger, call); got != c.want {
+		if got := h.screenData(); got != c.want {
 			t.Errorf("with %s, a call with data is answered %s", name, got.String())
 		}
 	}
 }
 
-func TestAGuestThatAnEarlierReleaseGaveDataIsTriedFirst(t *testing.T) {
-	h, bug := newHeld(t, []byte("a guest that can pass no trial")), known.Bug(t, 2101)
-	if h.announce(nil, func(t *chain.Terms) { t.Constants.Rules = chain.StreamRules }); !h.enacts() {
-		t.Fatal("the edition has not changed")
-	}
-	if pool.Screen(h.Ledger, chain.Entry{Sender: replicatest.Account(2), Expiry: h.Height() + 1, Move: chain.Call{Allowance: 4000, Data: "data"}}) == chain.OK {
-		bug.Errorf("it gets data")
+func swap(t *testing.T) []byte {
+	file, err := os.ReadFile("../../../examples/swap/swap.elf")
+	must(t, err)
+	return file
+}
+
+func (h held) screenData() chain.Reason {
+	return pool.Screen(h.Ledger, chain.Entry{Sender: replicatest.Account(2), Expiry: h.Height() + 1, Move: chain.Call{Allowance: 4000, Data: "data"}})
+}
+
+func TestAGuestThatAnEarlierReleaseGaveDataIsTriedFirst(t *testing.T) { // bug 2101
+	pays := guesttest.FaultyWith(t, 1, "status = call(m);", "status = m->seed == 1 ? call(m) : move(&balances[m->from], &balances[m->to], m->amount);")
+	for name, c := range map[string]struct{ first, next []byte }{
+		"kept":                      {pays, nil},
+		"installed":                 {guest.ELF(), pays},
+		"pays only for other seeds": {guesttest.Faulty(t, 1), nil},
+		"cannot be loaded":          {[]byte("no guest"), nil},
+	} {
+		h := newHeld(t, c.first)
+		if h.announce(c.next, func(t *chain.Terms) { t.Constants.Rules = chain.StreamRules }); !h.enacts() && (c.next == nil || !h.enacts()) {
+			t.Fatal("the edition has not changed")
+		}
+		if got := h.screenData(); got != chain.NotEnabled {
+			t.Errorf("%s: a call with data is answered %s", name, got.String())
+		}
 	}
 }
 
-func TestNoOldEditionStartsAnApplicationOnAnothersScratch(t *testing.T) {
-	h, bug := newHeld(t, []byte("another application")), known.Bug(t, 2216)
-	if h.announce(guesttest.Minting(), func(*chain.Terms) {}); h.enacts() && !h.Terms().Clears() {
-		bug.Errorf("scratch is kept, though the council never said that this is the next version")
+func TestNoOldEditionStartsAnApplicationOnAnothersScratch(t *testing.T) { // bug 2216
+	for _, keep := range []bool{false, true} {
+		h := newHeld(t, []byte("another application"))
+		if h.announce(guesttest.Minting(), func(*chain.Terms) {}); h.enacts() {
+			t.Fatal("scratch is kept, though the council never said that this is the next version")
+		}
+		h.announce(guesttest.Minting(), func(t *chain.Terms) { t.Constants.Rules, t.KeepScratch = chain.ClearingRules, keep })
+		if !h.enacts() || h.Terms().Clears() == keep {
+			t.Errorf("the council has said that keeping is %v, and the terms are %+v", keep, h.Terms())
+		}
+	}
+}
+
+func TestAPauseThatWouldStopTheLedgerIsMadeUpLater(t *testing.T) { // bug 2212
+	const needed, upgraded = hearing.OldAreNeeded, hearing.MostKnowHolds
+	var owed owedPauses
+	for i, b := range []struct {
+		serial, notice uint64
+		upgrade        hearing.Upgrade
+		due, want      bool
+	}{
+		{1, 9, needed, true, false}, {1, 8, hearing.MostAreOld, true, false}, {1, 7, needed, false, false},
+		{1, 6, upgraded, true, true}, {1, 6, upgraded, false, true}, {1, 6, upgraded, false, true}, {1, 6, upgraded, false, false},
+		{1, 2, needed, true, false}, {1, 1, needed, true, false}, {1, 0, needed, false, true}, // Nothing is enacted while a pause is owed.
+		{2, 9, upgraded, false, false},
+	} {
+		a := chain.Amended{Serial: b.serial, Pending: chain.Hash{1}, NoticeLeft: b.notice}
+		if _, got := owed.schedule(a, b.upgrade, chain.PauseNotice, b.due); got != b.want {
+			t.Errorf("block %d, %+v, has a pause: %v", i, b, got)
+		}
+	}
+}
+
+func TestNoMessageReachesAGuestWhoseRepairIsShutOut(t *testing.T) { // bug 2214
+	h := newHeld(t, guesttest.Minting())
+	var gate repairGate
+	h.overdraw()
+	for range 40 * h.Constants().PipelineTicks {
+		h.block(transfer)
+	}
+	for h.announce(guest.ELF(), func(*chain.Terms) {}); h.Amended().NoticeLeft > 0; h.block(pay) {
+		if gate.look(h.Ledger); gate.bars(transfer) {
+			t.Fatal("a transfer is barred during the notice")
+		}
+	}
+	for _, m := range []chain.Move{pay, chain.Pay{To: chain.Escrow, Amount: 5}} {
+		h.block(m)
+		if gate.look(h.Ledger); !gate.bars(transfer) || gate.bars(pay) {
+			t.Errorf("with a shortfall of %d, a transfer is barred: %v, and a payment: %v", h.Shortfall(), gate.bars(transfer), gate.bars(pay))
+		}
+	}
+}
+
+func TestNoHoldStopsTheOldReplicasThatAMajorityNeeds(t *testing.T) {
+	bug, lastBlock := known.Bug(t, 2212), chain.Amended{Serial: 1, Pending: chain.Hash{1}}
+	if _, held := new(owedPauses).schedule(lastBlock, hearing.OldAreNeeded, chain.PauseNotice, true); held {
+		bug.Errorf("the notice's last block has a hold")
+	}
+}
+
+func TestANoticeThatEndsAnApplicationStandsWhileCallsHaveNoRoom(t *testing.T) { // bug 2300
+	for _, keep := range []bool{false, true} {
+		h := newHeld(t, guesttest.Minting())
+		for h.overdraw(); h.RoomForCalls(); {
+			h.block(transfer)
+		}
+		h.announce(swap(t), func(t *chain.Terms) { t.Constants.Rules, t.KeepScratch = chain.ClearingRules, keep })
+		for range notice {
+			h.block(pay)
+		}
+		if ran := h.Amended().NoticeLeft == 0; ran != keep {
+			t.Errorf("with keep_scratch %v, amendments stand at %+v", keep, h.Amended())
+		}
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/internal/replica/rates"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
@@ -42,8 +41,7 @@ const maxTickets, maxPageTickets = 16, 256
 // Screen gives the reason why a pool would not keep a move, whatever room it had.
 func Screen(l *ledger.Ledger, e chain.Entry) chain.Reason {
 	switch reason := l.Screen(e); {
-	case reason == chain.OK && chain.DataMessages(e.Move) > 0 && l.GuestPredatesData() && !guest.IsBuiltIn(l.Terms().Guest):
-		// Such a guest may take data for a call, and the caller's own bytes for its sender.
+	case reason == chain.OK && chain.DataMessages(e.Move) > 0 && !guestTakesData(l):
 		return chain.NotEnabled
 	case reason != chain.OK || !e.Move.Kind().Game():
 		return reason

@@ -1,12 +1,14 @@
 package pool_test
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"math"
 	"slices"
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/internal/lab/instant"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
@@ -27,7 +29,7 @@ func userKey(i int) (k chain.Key) {
 type market struct{ *bench }
 
 func newMarket(t *testing.T, c chain.Constants, paupers int) market {
-	g := &genesis.Genesis{Constants: c}
+	g := &genesis.Genesis{Constants: c, GuestDigest: sha256.Sum256(guest.ELF())}
 	for i := range firstPauper + paupers {
 		g.Accounts = append(g.Accounts, genesis.Account{Key: userKey(i)})
 		if i < firstPauper {

@@ -19,7 +19,7 @@ func Describe(p trace.Program, at uint64, witness []byte) (Description, error) {
 	if err != nil {
 		return Description{}, err
 	}
-	m := replay(p, at, w)
+	m, _ := replay(p, at, w)
 	d := Description{Seal: trace.IsSeal(at), Registers: m.registers, Leaf: decide(p, at, w, false)}
 	if !d.Seal {
 		in, _ := m.fetch()

@@ -113,22 +113,23 @@ func opens(w *trace.Witness, inputs trace.EpochInputs, first trace.StateRoot, at
 
 // decide is the leaf that follows from a witness.
 func decide(p trace.Program, at uint64, w *trace.Witness, streamed bool) trace.Span {
-	m := replay(p, at, w)
+	m, written := replay(p, at, w)
 	if !trace.IsSeal(at) {
 		return m.step().LeafAt(at, streamed)
 	}
-	memory, _ := m.memory.Root(trace.MemoryHeight) // its shape is that of the proof that opens checked
+	memory, _ := written.Root(trace.MemoryHeight) // its shape is that of the proof that opens checked
 	return trace.SealOf(&m.registers, memory, streamed)
 }
 
 // replay brings the witness's state forward over the frame's earlier leaves.
-func replay(p trace.Program, at uint64, w *trace.Witness) *machine {
-	m := &machine{program: p, registers: w.Before(p, at), memory: w.Memory, inbox: w.Inbox}
-	m.memory.Chunks = slices.Clone(m.memory.Chunks)
+func replay(p trace.Program, at uint64, w *trace.Witness) (m *machine, memory *merkle.Multiproof) {
+	memory = new(w.Memory)
+	memory.Chunks = slices.Clone(memory.Chunks)
+	m = &machine{program: p, registers: w.Before(p, at), memory: memory, inbox: &w.Inbox}
 	for _, e := range w.Effects {
 		if chunk := m.memory.Chunk(uint32(e.Word / 4)); chunk != nil && e.Word.IsMemory() {
 			binary.LittleEndian.PutUint64(chunk[e.Word%4*8:], e.Value)
 		}
 	}
-	return m
+	return m, memory
 }

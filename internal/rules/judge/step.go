@@ -12,7 +12,12 @@ import (
 type machine struct {
 	program       trace.Program
 	registers     trace.Registers
-	memory, inbox merkle.Multiproof
+	memory, inbox chunks
+}
+
+// chunks gives nil for a chunk that it does not have.
+type chunks interface {
+	Chunk(index uint32) *merkle.Hash
 }
 
 // The major opcodes of RV64IM. SYSTEM is absent, since all of it halts.

@@ -77,13 +77,27 @@ func (l *Ledger) TermsOf(epoch uint64) *chain.Terms { return l.enactedFor(epoch)
 // EnactmentOf names the terms of any epoch that has opened.
 func (l *Ledger) EnactmentOf(epoch uint64) chain.Enactment { return l.enactedFor(epoch).Enactment }
 
-// GuestPredatesData reports whether the guest in force was approved for rules 0, in which no call has data, and has never been given any.
-// Editions 1 and 2 give data to every guest, and an application's users may need it from then on to get their money out.
-func (l *Ledger) GuestPredatesData() bool {
+// installer is the index of the terms with which the guest in force came.
+func (l *Ledger) installer() int {
 	i := len(l.enacted) - 1
 	for i > 0 && len(l.enacted[i].terms.Image) == 0 {
 		i--
 	}
+	return i
+}
+
+// Guest returns the guest in force, for reading only: the genesis's file, or else the image that an amendment installed.
+func (l *Ledger) Guest() (file []byte, installed trace.Image) {
+	if i := l.installer(); i > 0 {
+		return nil, l.enacted[i].image()
+	}
+	return l.file, nil
+}
+
+// GuestPredatesData reports whether the guest in force was approved for rules 0, in which no call has data, and has never been given any.
+// Editions 1 and 2 give data to every guest, and an application's users may need it from then on to get their money out.
+func (l *Ledger) GuestPredatesData() bool {
+	i := l.installer()
 	first := l.enacted[i].terms
 	givesData := func(e enacted) bool {
 		return e.terms.Constants.Rules > 0 && e.terms.Constants.Rules < chain.ClearingRules
@@ -211,6 +225,13 @@ func (l *Ledger) noticeIsOver() bool { return l.pending != nil && l.noticeLeft =
 
 // guestIsDue reports whether the next close enacts a new guest.
 func (l *Ledger) guestIsDue() bool { return l.noticeIsOver() && len(l.pending.terms.Image) > 0 }
+
+// RepairIsShutOut reports whether only a shortfall keeps the open epoch from closing, and so from enacting a new guest. Ask it between blocks.
+func (l *Ledger) RepairIsShutOut() bool {
+	due := l.open().Messages > 0 && l.Height() >= l.open().DueAt(l.constants)
+	spaced := l.constants.Pipelined() && l.sinceClose >= l.constants.PipelineTicks
+	return due && l.guestIsDue() && l.Shortfall() > 0 && (l.drains() || l.Game() == nil || spaced)
+}
 
 // enact gives the pending terms to an epoch that is opening, if their notice has run out.
 func (d *Draft) enact(epoch uint64) {

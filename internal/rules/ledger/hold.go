@@ -1,6 +1,9 @@
 package ledger
 
-import "github.com/kestrel-bridge/kestrel/chain"
+import (
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+)
 
 // Whether users can leave depends on things that the rules cannot see, such as the replicas' disks. So the
 // leader states it, as it does a tick. A hold only ever delays terms. Package leader decides when to add one.
@@ -32,4 +35,10 @@ func checkHold(v view, used usage, m chain.Hold) (effect, chain.Reason) {
 func (l *Ledger) upgradable() bool {
 	t := l.pending.terms
 	return len(t.Image) > 0 && t.Constants.Rules < chain.ClearingRules
+}
+
+// RoomForCalls reports whether the open epoch and the guard leave room for a large call with all its data. No rule reads it.
+func (l *Ledger) RoomForCalls() bool {
+	r := roomFor(l, usage{}, abi.Call)
+	return r.places > abi.MaxData/abi.DataSize && r.steps >= min(l.constants.BlockSteps, l.constants.EpochSteps()/4)
 }

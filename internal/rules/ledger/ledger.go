@@ -27,6 +27,7 @@ type Ledger struct {
 	id    chain.ID
 	judge Judge
 	first *chain.Terms // those of the genesis
+	file  []byte       // of its guest
 
 	counters
 	accounts  *accounts
@@ -64,7 +65,7 @@ func New(g *genesis.Genesis, judge Judge) (*Ledger, error) {
 		return nil, fmt.Errorf("reading the genesis: %w", err)
 	}
 	l := &Ledger{
-		id: g.ID(), judge: judge, first: g.Terms(),
+		id: g.ID(), judge: judge, first: g.Terms(), file: g.Guest,
 		counters:  counters{state: g.Start, constants: g.Constants, amendments: amendments{enacted: []enacted{{terms: g.Terms()}}}},
 		accounts:  &accounts{founders: make([]chain.Key, len(g.Accounts))},
 		seats:     map[chain.Account]Seat{},

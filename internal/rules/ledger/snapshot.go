@@ -148,7 +148,7 @@ func (l *Ledger) Load(snapshot []byte) (*Ledger, error) {
 	if r.B32() != l.id {
 		return nil, errors.New("the snapshot is of another chain")
 	}
-	next := &Ledger{id: l.id, first: l.first, judge: l.judge, gameByID: map[uint64]*dispute{}}
+	next := &Ledger{id: l.id, first: l.first, file: l.file, judge: l.judge, gameByID: map[uint64]*dispute{}}
 	next.counters = readCounters(r)
 	next.enacted = []enacted{{terms: l.first}}
 	next.seats = map[chain.Account]Seat{}

@@ -96,6 +96,9 @@ func (p *Proposal) Check() error {
 	if p.Terms.KeepScratch && guest.InheritsOpenScratch(p.old(), p.Terms) {
 		return ErrOpenScratch
 	}
+	if guest.ScratchIsUnstated(p.old(), p.Terms) {
+		return fmt.Errorf("an earlier release wrote it, and the ledger would hold it back; propose it again, and %w", ErrScratchUnstated)
+	}
 	if _, err := p.pieces(); err != nil {
 		return err
 	}

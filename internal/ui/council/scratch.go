@@ -3,6 +3,7 @@ package council
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"path"
@@ -12,6 +13,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
+	"github.com/kestrel-bridge/kestrel/internal/vm/image"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 	"github.com/kestrel-bridge/kestrel/internal/vm/terms"
 )
@@ -24,8 +26,11 @@ var (
 	ErrOpenScratch = errors.New("scratch cannot be kept after the built-in guest, which lets anyone write any word of it")
 )
 
-// KeepScratch has the guest that Install named go on from the memory of the one in force.
+// KeepScratch has the guest that Install named go on from the memory of the one in force. Saying so may take a newer edition.
 func (p *Proposal) KeepScratch() error {
+	if guest.ScratchIsUnstated(p.old(), p.Terms) {
+		p.Terms = p.Terms.Upgraded()
+	}
 	p.Terms.KeepScratch = p.Terms.Constants.Rules >= chain.ClearingRules // Older editions always keep it.
 	if guest.InheritsOpenScratch(p.old(), p.Terms) {
 		return ErrOpenScratch
@@ -54,10 +59,29 @@ func (p *Proposal) IsNextVersion(ctx context.Context, ledger *client.Client) (bo
 		return false, fmt.Errorf("fetching the guest in force: %w", err)
 	}
 	old, next := sourceName(running), sourceName(p.Guest)
-	if old == "" || next != "" && next != old {
+	if old == "" || next != old && (next != "" || mayUseScratch(p.Guest)) {
 		return false, ErrScratchUnstated
 	}
 	return next == old, nil
+}
+
+// mayUseScratch is false only for a guest that holds no address in scratch, as an instruction or as a pointer. That is no version of an application with state.
+func mayUseScratch(file []byte) bool {
+	loaded, err := image.Genesis(file, nil)
+	if err != nil {
+		return true
+	}
+	const lui, page = 0x37, 1 << 12
+	inScratch := func(address uint64) bool { return abi.Scratch <= address && address < abi.Scratch+8*abi.ScratchWords }
+	for _, s := range loaded.Segments {
+		for data := s.Data; len(data) >= 4; data = data[4:] {
+			word := uint64(binary.LittleEndian.Uint32(data))
+			if word&0x7f == lui && inScratch(word-word%page) || len(data) >= 8 && inScratch(binary.LittleEndian.Uint64(data)) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // sourceName finds the name that kestrel.h puts into a guest. It is empty if there is none.

@@ -16,9 +16,13 @@ func Changes(old, next *chain.Terms) (changes []string) {
 	say := func(format string, args ...any) { changes = append(changes, fmt.Sprintf(format, args...)) }
 	if len(next.Image) > 0 {
 		say("The guest, which decides every balance in Kestrel, is replaced by %s.", next.Guest)
-		if next.Clears() || !next.KeepScratch && guest.InheritsOpenScratch(old, next) {
+		switch {
+		case guest.ScratchIsUnstated(old, next):
+			say("These terms are held back, since they do not say whether that guest may keep the application's scratch. " +
+				"The council must propose them again, with --replace and --scratch.")
+		case next.Clears() || !next.KeepScratch && guest.InheritsOpenScratch(old, next):
 			say("Scratch is cleared, so all that an application has stored there is lost. The balances stay.")
-		} else {
+		default:
 			say("Scratch is kept, and the new guest takes it for its own state.")
 		}
 	}

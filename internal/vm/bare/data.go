@@ -4,9 +4,7 @@ import (
 	"errors"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/guest/abi"
-	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
-	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
+	"github.com/kestrel-bridge/kestrel/internal/vm/image"
 )
 
 // ErrObeysData marks a guest with which any caller could spend any account's money.
@@ -17,21 +15,9 @@ func TryGuestFor(c chain.Constants, file []byte) error {
 	if err := TryGuest(file); err != nil || c.Rules == 0 {
 		return err
 	}
-	const funds, thief = 100_00, 100
-	start, program, err := machine.Genesis(file, []uint64{funds})
-	if err != nil {
-		return err
-	}
-	live, err := machine.NewLive(start, program, trialBits)
-	if err != nil {
-		return err
-	}
-	forged := basic(abi.Data|abi.DataSize<<abi.KindBits, 0, thief, 1_00)
-	forged.Seed = thief
-	live.Append(forged.Chunk())
-	live.CloseInbox()
-	if live.Run(trace.Steps(trialBits)); machine.Balance(live, 0) < funds {
+	loaded, err := image.Genesis(file, nil)
+	if err == nil && loaded.ObeysData() {
 		return ErrObeysData
 	}
-	return nil
+	return err
 }
