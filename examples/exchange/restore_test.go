@@ -2,7 +2,11 @@ package main
 
 import (
 	"context"
+	"crypto/ed25519"
+	"errors"
 	"testing"
+
+	"connectrpc.com/connect"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -42,5 +46,33 @@ func TestAPrunedCreditStandsAfterARestore(t *testing.T) { // bug 2202
 	x.book(s, credit{"60-0", "bob", 1_00})
 	if err := x.credit(t.Context(), "bob", chain.Key{1}); err != nil || x.Credited["bob"] != 5_00 {
 		t.Errorf("he is credited with %d: %v", x.Credited["bob"], err)
+	}
+}
+
+func (restoredLedger) Status(context.Context, *api.StatusRequest) (*api.StatusResponse, error) {
+	return &api.StatusResponse{Height: 50, Chain: chain.ID{1}.String(), Head: chain.Hash{1}.String(), Constants: &api.Constants{MoveLifetime: 100}}, nil
+}
+
+func (restoredLedger) Rates(context.Context, *api.RatesRequest) (*api.RatesResponse, error) {
+	return &api.RatesResponse{Height: 50}, nil
+}
+
+func (restoredLedger) Submit(context.Context, *api.SubmitRequest) (*api.SubmitResponse, error) {
+	return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("the order was sent"))
+}
+
+// The order is open when the ledger comes back, and the exchange has yet to doubt it (bug 2361).
+func TestAnOpenOrderIsNotPaidOutOfAnUndoneDeposit(t *testing.T) {
+	for credited, want := range map[uint64]error{5_00: client.ErrUndone, 0: errUncovered} {
+		x := failingWith(t, nil)
+		secret := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+		x.signer, x.Debtor["w"], x.Debited["bob"], x.Credited["bob"] = secret, "bob", 5_00, credited
+		x.Orders["w"] = client.Order{Chain: chain.ID{1}, Sender: chain.KeyOf(secret), Expiry: 90, Move: chain.Pay{To: x.Shared, Amount: 5_00}}
+		if credited > 0 {
+			x.SharedCursor = "60"
+		}
+		if err := x.pay(t.Context(), "w", request{Customer: "bob"}); !errors.Is(err, want) {
+			t.Errorf("with %d cents credited: %v", credited, err)
+		}
 	}
 }

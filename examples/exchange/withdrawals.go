@@ -39,7 +39,9 @@ func (x *exchange) pay(ctx context.Context, id string, r request) error {
 		x.Orders[id], x.Debtor[id], x.Debited[r.Customer] = order, r.Customer, debited+r.Amount
 		x.save()
 	}
-	receipt, err := x.ledger.SendOrder(ctx, x.signer, order)
+	receipt, err := x.ledger.SendOrderWith(ctx, x.signer, order, func(ctx context.Context, signed chain.Envelope) (chain.Receipt, error) {
+		return x.deliver(ctx, signed, debtor)
+	})
 	if errors.Is(err, chain.Expired) { // No other answer makes a new order safe.
 		x.giveBack(id, debtor)
 	}
@@ -47,6 +49,19 @@ func (x *exchange) pay(ctx context.Context, id string, r request) error {
 		return err
 	}
 	return x.notePaid(ctx, id, receipt.ID)
+}
+
+var errUncovered = errors.New("a restore has undone the deposit that was to pay for it")
+
+// deliver checks the credits after the order is signed. The signature is good only in the history of the block that it names, so no later restore can slip in.
+func (x *exchange) deliver(ctx context.Context, signed chain.Envelope, debtor string) (chain.Receipt, error) {
+	if err := x.creditsStand(ctx, debtor); err != nil {
+		return chain.Receipt{}, err
+	}
+	if x.Debited[debtor] > x.Credited[debtor] && signed.Conditions.SeenHeight < signed.Expiry {
+		return chain.Receipt{}, errUncovered
+	}
+	return x.ledger.Deliver(ctx, signed)
 }
 
 // creditsStand fails unless the ledger has all that a customer is credited with. A feed says so too, but only while its watcher answers.
