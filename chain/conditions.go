@@ -17,6 +17,8 @@ type Conditions struct {
 	SeenHash   Hash   `json:"seenHash,omitzero"`
 	// Free has the move refused as NotFree unless it is its sender's free withdrawal or free rekey.
 	Free bool `json:"free,omitempty"`
+	// LeavesFee has the move refused as NoFunds unless it leaves one more move_fee on its payer's ledger balance. Set it only from ProgressRules on, since older replicas cannot read it.
+	LeavesFee bool `json:"leavesFee,omitempty"`
 }
 
 // These bits of a move's options are for envelopes alone.
@@ -24,8 +26,9 @@ const (
 	optionRetrySpan = 1 << 1
 	optionSeen      = 1 << 2
 	optionFree      = 1 << 3
+	optionLeavesFee = 1 << 7
 
-	conditionOptions = optionRetrySpan | optionSeen | optionFree
+	conditionOptions = optionRetrySpan | optionSeen | optionFree | optionLeavesFee
 )
 
 func (c Conditions) options() (options uint8) {
@@ -37,6 +40,9 @@ func (c Conditions) options() (options uint8) {
 	}
 	if c.Free {
 		options |= optionFree
+	}
+	if c.LeavesFee {
+		options |= optionLeavesFee
 	}
 	return options
 }
@@ -58,6 +64,6 @@ func readConditions(r *wire.Reader, options uint8) (c Conditions) {
 	if options&optionSeen != 0 {
 		c.SeenHeight, c.SeenHash = r.U64(), r.B32()
 	}
-	c.Free = options&optionFree != 0
+	c.Free, c.LeavesFee = options&optionFree != 0, options&optionLeavesFee != 0
 	return c
 }

@@ -153,6 +153,9 @@ func (a *auction) currentTip(ctx context.Context) (tip, rate uint64, err error) 
 	if err != nil {
 		return 0, 0, err
 	}
+	if own := account.Account; own != nil && a.order.Conditions.LeavesFee {
+		own.Balance -= min(own.Balance, a.constants.MoveFee)
+	}
 	move := a.order.Move
 	if AccountFeeLimit(move) > 0 && rates.For(move.Kind()) > 0 {
 		if move, err = a.asCharged(ctx, move); err != nil {

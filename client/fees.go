@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // spareFees is how many fees CoverFees leaves on the ledger, so that only one move in so many has to wait for it.
@@ -68,6 +69,7 @@ func (c *Client) CoverFees(ctx context.Context, signer crypto.Signer, move chain
 			saved, err := c.Send(ctx, signer, chain.Withdraw{To: me, Amount: r.Amount})
 			if errors.Is(err, chain.NoFunds) && !refused { // Another call's refill may have come first.
 				refused = true
+				wait.For(ctx, 2*c.pace()) // That shows only once it is in a block.
 				continue
 			} else if err != nil {
 				return fmt.Errorf("withdrawing %s for fees: %w", dollars(r.Amount), err)

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"sync"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -55,6 +56,18 @@ func TestCommandsAtOnceEachGetTheirFeeFromKestrel(t *testing.T) { // bug 2080
 	term.run("kestrel transfer $(kestrel key new ann.key) 100")
 	term.run(`for n in 1 2 3; do kestrel transfer $(kestrel key new $n.key) 1 --key ann.key --fee-from-kestrel & pids="${pids:-} $!"; done
 		kestrel transfer $(kestrel key new 4.key) 1 --key ann.key --orders-dir elsewhere --fee-from-kestrel
+		for pid in $pids; do wait $pid; done`)
+}
+
+func TestCommandsOnManyMachinesLeaveTheFeeOfTheNextRefill(t *testing.T) { // bug 2141
+	term := startChainWith(t, func(p *setup.Plan) {
+		p.Constants = chain.ReferenceContinuous() // No second withdrawal is free for 1,800 blocks.
+		p.Constants.BlockTime = chain.Duration(100 * time.Millisecond)
+	})
+	term.run("kestrel transfer $(kestrel key new ann.key) 100")
+	shop := term.run("kestrel key new shop.key")
+	term.run("kestrel pay " + shop + " 1")
+	term.run(`for n in $(seq 16); do kestrel transfer ` + shop + ` 1 --reference $n --key ann.key --orders-dir machine$n --fee-from-kestrel & pids="${pids:-} $!"; done
 		for pid in $pids; do wait $pid; done`)
 }
 

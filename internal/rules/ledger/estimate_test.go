@@ -70,3 +70,14 @@ func TestRoomIsWhatTheNextBlockCouldTake(t *testing.T) {
 		w.try(entries...)
 	}
 }
+
+func TestAMoveCanAskToLeaveOneMoreFee(t *testing.T) { // bug 2141
+	w := newWorld(t, small())
+	for left, want := range []chain.Reason{chain.NoFunds, chain.OK} {
+		e := w.entry(alice, chain.Pay{To: bob, Amount: w.balance(alice) - 1 - uint64(left)})
+		e.Reference, e.Conditions.LeavesFee = chain.ReferenceHash{1}, true
+		if _, got := w.Estimate(e); got != want {
+			t.Errorf("a move that leaves %d cents gets %v", left, got)
+		}
+	}
+}

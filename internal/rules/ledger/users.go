@@ -68,6 +68,9 @@ func termsOf(v view, e chain.Entry) (terms, chain.Reason) {
 	if feeOverflow+costOverflow > 0 || cost > t.payer.Balance+t.staked {
 		return t, chain.NoFunds
 	}
+	if e.Conditions.LeavesFee && t.payer.Balance+t.staked-cost < v.Constants().MoveFee {
+		return t, chain.NoFunds
+	}
 	t.fee = fee
 	return t, chain.OK
 }

@@ -34,7 +34,7 @@ func (w *Wallet) bid(ctx context.Context, j *job) (chain.Receipt, error) {
 	if err := w.commit(ctx, j); err != nil {
 		return chain.Receipt{}, j.stopped(err)
 	}
-	j.order.NoAccountFee = client.AccountFeeLimit(j.move) == 0
+	j.order.NoAccountFee, j.order.Conditions.LeavesFee = client.AccountFeeLimit(j.move) == 0, j.leavesFee && !j.order.Reference.IsZero()
 	if w.PrintOnly {
 		e, err := ask(ctx, w, func(ctx context.Context) (chain.Envelope, error) { return w.Ledger.Bid(ctx, w.Secret, j.order) })
 		if err != nil {

@@ -39,6 +39,7 @@ const mostRefills = 32
 
 // bidFromKestrel is bid for a job whose fee may have to be withdrawn first. Commands that ran at once would all count on the same
 // refill, so those that share a directory take turns. If one elsewhere spends the refill first, this one makes another.
+// So that it can, each has the ledger see to it that its move leaves the fee of that withdrawal.
 func (w *Wallet) bidFromKestrel(ctx context.Context, j *job) (chain.Receipt, error) {
 	if !w.PrintOnly {
 		turn := flock.New(filepath.Join(w.OrdersDir, feesLock))
@@ -52,6 +53,7 @@ func (w *Wallet) bidFromKestrel(ctx context.Context, j *job) (chain.Receipt, err
 		}
 	}
 	for tries := 1; ; tries++ {
+		j.leavesFee = j.status.Constants.Chain().Rules >= chain.ProgressRules
 		if err := w.coverFees(ctx, j); err != nil {
 			return w.unlessSaved(ctx, j, j.stopped(err))
 		}
@@ -96,6 +98,7 @@ func (w *Wallet) coverFees(ctx context.Context, j *job) error {
 			switch held := w.balanceInKestrel(ctx, amount+refill.Amount, j.status.Height); {
 			case held == nil || held.Balance >= amount+refill.Amount:
 			case refill.Spare:
+				j.leavesFee = false
 				return nil
 			default:
 				return fmt.Errorf("the account holds %s in Kestrel, of which %s must go to the ledger for fees; give a lower amount, of at most %s",
