@@ -12,12 +12,14 @@ import (
 )
 
 // An epoch's changes are kept in the sections of a file like that of its verdicts. It is a row of entries of equal size.
-// The first holds the number of the others, and those are in the order of their accounts, so that one account's are a few short reads.
+// The first holds the number of the others and the start of the inbox's root, or zeros from an earlier release.
+// The others are in the order of their accounts, so that one account's are a few short reads.
 //
 //	account (4) | turn (4), with the flags | gain or loss (8) | height (8) | time (8)
 const (
 	changesDir = "changes"
 	changeSize = 32
+	inboxBytes = changeSize - 4
 	namedFlag  = 1 << 31
 	lossFlag   = 1 << 30
 	uncounted  = math.MaxUint32 // An earlier release wrote this, and no changes, if there were more than mostChanges.
@@ -29,10 +31,10 @@ func (f verdictFiles) ofChanges() verdictFiles {
 	return f
 }
 
-func encodeChanges(changes []change) []byte {
+func encodeChanges(inbox chain.Hash, changes []change) []byte {
 	w := make(wire.Writer, 0, changeSize*(1+len(changes)))
 	w.U32(uint32(len(changes)))
-	w.Raw(make([]byte, changeSize-len(w)))
+	w.Raw(inbox[:inboxBytes])
 	order := make([]uint64, len(changes)) // There may be millions, so they are neither copied nor moved.
 	for i, c := range changes {
 		order[i] = uint64(c.account)<<32 | uint64(i)
@@ -64,8 +66,13 @@ func decodeChange(r *wire.Reader) change {
 	return c
 }
 
-// readChanges returns one account's changes in an epoch, in their order.
-func (f verdictFiles) readChanges(epoch uint64, account chain.Account) (changes []change, err error) {
+// otherInbox reports whether two roots are both known, and differ. Other messages can lead to the same end, and changes go by their order.
+func otherInbox(a, b chain.Hash) bool {
+	return a != chain.Hash{} && b != chain.Hash{} && [inboxBytes]byte(a[:]) != [inboxBytes]byte(b[:])
+}
+
+// readChanges returns one account's changes in an epoch, in their order. The inbox's root may be zero, if it is not known.
+func (f verdictFiles) readChanges(epoch uint64, inbox chain.Hash, account chain.Account) (changes []change, err error) {
 	const perSection = sectionStatuses / changeSize
 	var section []byte
 	var held int
@@ -79,8 +86,10 @@ func (f verdictFiles) readChanges(epoch uint64, account chain.Account) (changes 
 		}
 		return wire.NewReader(section[i%perSection*changeSize:])
 	}
-	count := entry(0).U32()
-	if count == uncounted {
+	var written chain.Hash
+	header := entry(0)
+	count := header.U32()
+	if header.Raw(written[:inboxBytes]); count == uncounted || otherInbox(written, inbox) {
 		return nil, fs.ErrNotExist // So the epoch is executed again.
 	}
 	first := sort.Search(int(count), func(i int) bool { return decodeChange(entry(1+i)).account >= account })

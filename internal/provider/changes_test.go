@@ -88,21 +88,21 @@ func TestAFileOfChangesGivesEachAccountItsOwn(t *testing.T) {
 			})
 		}
 		epoch := uint64(number)
-		if err := files.write(epoch, encodeChanges(kept.changes)); err != nil {
+		if err := files.write(epoch, encodeChanges(chain.Hash{1}, kept.changes)); err != nil {
 			t.Fatal(err)
 		}
 		for account := range chain.Account(21) {
 			want := kept.changesOf(account)
-			if got, err := files.readChanges(epoch, account); err != nil || !slices.Equal(got, want) {
+			if got, err := files.readChanges(epoch, chain.Hash{1}, account); err != nil || !slices.Equal(got, want) {
 				t.Fatalf("of %d changes account %d gets %v, and not %v: %v", count, account, got, want, err)
 			}
 		}
 	}
-	if _, err := files.endingIn(chain.StateRoot{1}).readChanges(4, 0); !lostForGood(err) {
+	if _, err := files.endingIn(chain.StateRoot{1}).readChanges(4, chain.Hash{}, 0); !lostForGood(err) {
 		t.Errorf("a file of another history gives %v", err)
 	}
 	written := files.write(9, []byte{0xff, 0xff, 0xff, 0xff})
-	if _, err := files.readChanges(9, 0); written != nil || !lostForGood(err) {
+	if _, err := files.readChanges(9, chain.Hash{}, 0); written != nil || !lostForGood(err) {
 		t.Errorf("an earlier release's file of too many gives %v, %v", written, err)
 	}
 }

@@ -110,7 +110,7 @@ func (e *epoch) readRecords(m machine.Memory) (refunds uint64) {
 }
 
 // endEpoch runs the open epoch to its end, hashes all that it changed, and begins the next.
-func (e *executor) endEpoch(ctx context.Context, closedAt uint64) error {
+func (e *executor) endEpoch(ctx context.Context, closedAt uint64, inbox chain.Hash) error {
 	e.live.CloseInbox()
 	t := newTracer(e.live, e.balances)
 	if err := t.run(ctx); err != nil {
@@ -119,7 +119,7 @@ func (e *executor) endEpoch(ctx context.Context, closedAt uint64) error {
 	e.open.noteEnd(e.live.Messages()+1, t.deltas)
 	e.copyScratch()
 	// A faulty guest may have changed a balance or a record after its last message.
-	e.balances, e.open.closedAt = e.balances.after(e.live), closedAt
+	e.balances, e.open.closedAt, e.open.inbox = e.balances.after(e.live), closedAt, inbox
 	e.open.unpaid = add(e.open.readRecords(e.live), audit.Accepted(e.live, e.open.stamp, 0, e.open.withdrawals))
 	e.open.end = e.live.End()
 	e.pending = append(e.pending, e.open)
@@ -158,7 +158,7 @@ func (e *executor) join(ctx context.Context, b *chain.Block, closed []unrecorded
 		if err := e.execute(ctx, u.messages); err != nil {
 			return err
 		}
-		if err := e.endEpoch(ctx, u.closedAt); err != nil {
+		if err := e.endEpoch(ctx, u.closedAt, u.inbox.Root); err != nil {
 			return err
 		}
 		if u.inbox.Epoch > progress.Confirmed {
@@ -283,7 +283,7 @@ func (e *executor) finish(ctx context.Context, b *chain.Block) error {
 	if b.Outcome.Closed == nil || e.alarm != nil {
 		return nil
 	}
-	if err := e.endEpoch(ctx, b.Height); err != nil {
+	if err := e.endEpoch(ctx, b.Height, b.Outcome.Closed.Inbox); err != nil {
 		return err
 	}
 	e.pending[len(e.pending)-1].place(b)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sort"
 	"time"
@@ -14,6 +15,8 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
 
@@ -114,7 +117,7 @@ func (w watcher) changesIn(ctx context.Context, v view, number uint64, account c
 	} else if end, endErr := w.endOf(ctx, v, number); endErr != nil {
 		return nil, errUnplaced(connect.CodeDataLoss, number, endErr)
 	} else {
-		changes, err = w.pastChanges(number, end, account)
+		changes, err = w.standingChanges(ctx, v, number, end, account)
 	}
 	switch {
 	case err == nil:
@@ -128,6 +131,54 @@ func (w watcher) changesIn(ctx context.Context, v view, number uint64, account c
 		err = errors.New("it did not execute that; ask a watcher that was running then")
 	}
 	return nil, connect.NewError(connect.CodeDataLoss, fmt.Errorf("does not know what epoch %d did to the account, since %w", number, err))
+}
+
+// standingChanges is pastChanges, but counts those of a lost history as missing. Messages that are sent
+// again after a restore can lead to the same end, in another order or in other blocks.
+func (w watcher) standingChanges(ctx context.Context, v view, epoch uint64, end chain.StateRoot, account chain.Account) ([]change, error) {
+	inbox, known := v.ends.inboxes.Get(epoch)
+	if !known {
+		said, err := w.lookUpEpoch(ctx, epoch)
+		if err == nil {
+			inbox = v.ends.noteInbox(said)
+		} else if !errors.Is(err, client.ErrPruned) {
+			return nil, errBusy()
+		}
+	}
+	changes, err := w.pastChanges(epoch, end, inbox, account)
+	if err != nil || account >= abi.MaxAccounts { // A result has no place in a feed.
+		return changes, err
+	}
+	for _, c := range slices.Backward(changes) {
+		if !c.named {
+			return changes, w.checkTime(ctx, v, c) // If its block stands, so do the earlier ones.
+		}
+	}
+	return changes, nil
+}
+
+// checkTime fails with fs.ErrNotExist unless the ledger has the block of a change.
+func (w watcher) checkTime(ctx context.Context, v view, c change) error {
+	at, known := v.ends.times.Get(c.height)
+	if !known && c.height <= v.height {
+		var cursor string
+		err := daemon.Aside(ctx, func() (err error) {
+			ctx, cancel := context.WithTimeout(ctx, feedPatience)
+			defer cancel()
+			cursor, err = w.feeds.CursorAt(ctx, "", c.height)
+			return err
+		})
+		if err != nil && !prunedByAll(err) {
+			return errBusy()
+		}
+		_, block, _ := api.ParseCursor(cursor) // A pruned block has no time.
+		at = int64(block.Time)
+		v.ends.times.Add(c.height, at)
+	}
+	if at != c.time {
+		return fs.ErrNotExist
+	}
+	return nil
 }
 
 // closeOf returns the height at which an epoch closed.

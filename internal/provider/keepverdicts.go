@@ -32,13 +32,15 @@ type epochVerdicts struct {
 	end      chain.StateRoot
 	statuses []byte
 	bundled  bool // The epoch is a continuous chain's.
+	version  int  // It rises whenever held verdicts are replaced, even by some with the same end.
 
 	traced  bool // Otherwise the guest is the built-in one, and there are no changes to keep.
+	inbox   chain.Hash
 	changes []change
 }
 
 func (e epoch) outcome() epochVerdicts {
-	return epochVerdicts{statuses: e.verdicts, bundled: e.continuous, traced: e.traced, changes: e.changes}
+	return epochVerdicts{statuses: e.verdicts, bundled: e.continuous, traced: e.traced, inbox: e.inbox, changes: e.changes}
 }
 
 func (v epochVerdicts) changesOf(account chain.Account) (changes []change) {
@@ -59,7 +61,7 @@ func (v epochVerdicts) writeTo(files verdictFiles, epoch uint64) error {
 		return files.write(epoch, data)
 	}
 	if v.traced {
-		if err := write(files.ofChanges(), encodeChanges(v.changes)); err != nil {
+		if err := write(files.ofChanges(), encodeChanges(v.inbox, v.changes)); err != nil {
 			return err
 		}
 	}
@@ -92,10 +94,10 @@ func (h *heldVerdicts) anyUpTo(last uint64) bool {
 }
 
 // release forgets an epoch, unless it now holds other verdicts than those that were written.
-func (h *heldVerdicts) release(epoch uint64, written chain.StateRoot) bool {
+func (h *heldVerdicts) release(epoch uint64, written int) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.epochs[epoch].end != written {
+	if h.epochs[epoch].version != written {
 		return false
 	}
 	delete(h.epochs, epoch)
@@ -123,6 +125,7 @@ func (p *provider) keepVerdicts(epoch uint64, verdicts epochVerdicts) {
 	if p.held.epochs == nil {
 		p.held.epochs = map[uint64]epochVerdicts{}
 	}
+	verdicts.version = p.held.epochs[epoch].version + 1
 	p.held.epochs[epoch] = verdicts
 	if n := len(p.held.epochs); n > 1 && (!verdicts.bundled || n == unwrittenEpochs/2) {
 		p.log.Warn("several epochs' verdicts are waiting for the disk", "epochs", len(p.held.epochs))
@@ -134,7 +137,7 @@ func (p *provider) writeHeld(epoch uint64) {
 	for warned := false; !p.held.abandoned.Load(); {
 		verdicts, _ := p.held.get(epoch)
 		err := verdicts.writeTo(p.verdicts, epoch)
-		if err == nil && p.held.release(epoch, verdicts.end) {
+		if err == nil && p.held.release(epoch, verdicts.version) {
 			return
 		}
 		if err != nil && !warned {
@@ -166,9 +169,9 @@ func (p *provider) pastVerdict(epoch uint64, end chain.StateRoot, message uint32
 }
 
 // pastChanges finds an account's changes in an epoch that the executor no longer has.
-func (p *provider) pastChanges(epoch uint64, end chain.StateRoot, account chain.Account) ([]change, error) {
-	if verdicts, held := p.held.get(epoch); held && verdicts.end == end {
+func (p *provider) pastChanges(epoch uint64, end chain.StateRoot, inbox chain.Hash, account chain.Account) ([]change, error) {
+	if verdicts, held := p.held.get(epoch); held && verdicts.end == end && !otherInbox(verdicts.inbox, inbox) {
 		return verdicts.changesOf(account), nil
 	}
-	return p.verdicts.endingIn(end).ofChanges().readChanges(epoch, account)
+	return p.verdicts.endingIn(end).ofChanges().readChanges(epoch, inbox, account)
 }

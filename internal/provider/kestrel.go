@@ -37,6 +37,7 @@ type epoch struct {
 	number      uint64
 	stamp       uint64       // Its records name it by this.
 	closedAt    uint64       // It closed in the block of this height.
+	inbox       chain.Hash   // This is the root of its messages, once it has closed.
 	terms       *chain.Terms // They are nil if it was not executed.
 	continuous  bool
 	verdicts    []byte // There is one for each message, and it is 0 if the guest gave none.

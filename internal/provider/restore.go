@@ -156,9 +156,11 @@ func (w watcher) blockAt(ctx context.Context, height uint64) (*chain.Block, erro
 
 // ends is what a session has lately learned of past epochs, by their numbers. It is safe for concurrent use.
 type ends struct {
-	roots  *lru.Cache[uint64, chain.StateRoot]
-	closes *lru.Cache[uint64, uint64] // These are heights.
-	floors *lru.Cache[uint64, uint64] // These are epochs, by the heights at which feeds have begun.
+	roots   *lru.Cache[uint64, chain.StateRoot]
+	closes  *lru.Cache[uint64, uint64] // These are heights.
+	floors  *lru.Cache[uint64, uint64] // These are epochs, by the heights at which feeds have begun.
+	inboxes *lru.Cache[uint64, chain.Hash]
+	times   *lru.Cache[uint64, int64] // These are of blocks, by their heights.
 }
 
 func newEnds() *ends {
@@ -166,7 +168,17 @@ func newEnds() *ends {
 	roots, _ := lru.New[uint64, chain.StateRoot](size)
 	closes, _ := lru.New[uint64, uint64](size)
 	floors, _ := lru.New[uint64, uint64](size)
-	return &ends{roots, closes, floors}
+	inboxes, _ := lru.New[uint64, chain.Hash](size)
+	times, _ := lru.New[uint64, int64](size)
+	return &ends{roots, closes, floors, inboxes, times}
+}
+
+// noteInbox takes what the ledger has said of a closed epoch.
+func (e *ends) noteInbox(said *api.Epoch) (root chain.Hash) {
+	if root.UnmarshalText([]byte(said.GetInbox())) == nil {
+		e.inboxes.Add(said.Number, root)
+	}
+	return root
 }
 
 // endOf returns the root of the state in which a past epoch ended on the ledger as it is now. Verdicts on the
@@ -177,6 +189,7 @@ func (w watcher) endOf(ctx context.Context, v view, epoch uint64) (end chain.Sta
 	}
 	said, err := w.lookUpEpoch(ctx, epoch)
 	if err == nil {
+		v.ends.noteInbox(said)
 		err = end.UnmarshalText([]byte(said.GetEnd()))
 	} else if errors.Is(err, client.ErrPruned) {
 		end, err = w.prunedEnd(v, epoch, err)

@@ -53,3 +53,20 @@ func TestAStartDoesNotShortenTheStatedMemoryOfReferences(t *testing.T) {
 		}
 	})
 }
+
+// A majority has spoken, but the last two peers decide the answer (bug 2043).
+func TestTheStatedMemoryWaitsForEachPeerThatCouldChangeIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := replicatest.Genesis(t, replicatest.Constants())
+		r, kept := &Index{Applied: replicatest.Open(t, vfs.NewMem(), g), Constants: g.Constants, Replicas: 5, Patience: 4 * time.Second}, applied.DefaultRetention.Span(g.Constants)
+		r.hear(2, 1)
+		r.hear(3, 1)
+		time.AfterFunc(time.Second, func() {
+			r.hear(4, kept)
+			r.hear(5, kept)
+		})
+		if stated, err := r.Remembered(t.Context()); stated != kept || err != nil {
+			t.Errorf("it gives %d blocks of %d: %v", stated, kept, err)
+		}
+	})
+}
