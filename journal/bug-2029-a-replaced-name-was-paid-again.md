@@ -11,4 +11,13 @@ With nothing forgotten, `SendOnce` and `Payout` gave the rejected move for a nam
 
 **Tests.** `TestANameMeansTheSameToEveryPayer` failed before for all four payers, and so did `TestAReplacementsReferenceFollowsFromItsNameAlone`.
 
+**Open for replacements that `3fddd8af` made.** Their reference is a hash of the rejected move's id, which covers a random salt. Once that move is pruned, nothing on the ledger ties the replacement to its name.
+It then looks just like an equal payment under another name, which must not stop this one. So no fix exists for a try that was pruned before the upgrade. These were weighed for the others, and not built:
+
+| option | against it |
+|---|---|
+| Keep the try's blocks while its replacement is remembered | Anyone could double the disks' need for two fees, and a rebuilt replica would not fetch them. |
+| Note each such pair before pruning, and pass the notes to rebuilt replicas | It would work. But pruning would wait for a search of the index for each named message, for good, though the risk ends one retention after the last older command. |
+| Stop at any equal payment of the sender's | Every weekly wage would stop. |
+
 **TypeScript.** `sdk/src/names.ts` holds the same rule for `sendOnce`, `recall`, `payout` and `checkPayout`. `sdk/test/names.test.js` runs the table through all four, and 10 of its 16 cases failed before.

@@ -11,6 +11,9 @@ Retrying alone would not do: enough commands could spend the last cent, which th
 
 **Cost.** Such commands save one move in a block, and one that is paused holds up the others.
 
-**What is left.** Commands on many machines can still spend that cent together. They then say to wait for the next free withdrawal. A program that calls `CoverFees` calls it again after `no_funds`.
+**On many machines** commands could still spend that cent together. No client can prevent that, since each sees a balance that is enough. So the command signs the condition `leavesFee`, and the ledger refuses a move that would leave less than one fee.
+To have each command make a refill of its own would have needed no condition, but each would then wait for an epoch and pay two fees.
 
-**Test.** `TestCommandsAtOnceEachGetTheirFeeFromKestrel` failed before.
+Blocks hold no conditions, so replays are unchanged. Older replicas cannot read this one, so the command sets it only from `rules` 4 on, which a stored chain gets by an amendment. It takes the last bit of the byte of options.
+
+**Tests.** `TestCommandsAtOnceEachGetTheirFeeFromKestrel` and `TestCommandsOnManyMachinesLeaveTheFeeOfTheNextRefill` failed before. `TestAMoveCanAskToLeaveOneMoreFee` has the rule.

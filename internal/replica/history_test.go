@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
 )
 
 // images copies every disk at one instant.
@@ -125,6 +127,31 @@ func TestEveryCursorOutlastsAnOutageThatLosesNothing(t *testing.T) {
 					t.Errorf("after %s come %d events of %d", cursor, len(next.Events), i+1)
 				}
 			}
+		}
+	})
+}
+
+// After block 100 the ledger was down for 2,000 blocks' time. At first one replica keeps the blocks that show it, and then none does (bugs 2020, 2030 and 2203).
+func TestTheHeightsThatAnOutageLeftInDoubtOutlastItsBlocks(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		c := startAgedBy(t, func(height uint64) (uint64, int64) {
+			if height <= 100 {
+				return unbroken(height)
+			}
+			return 1 << 10, int64(height) + 2000*time.Duration(testConstants().BlockTime).Milliseconds()
+		}, brief, brief, applied.Forever)
+		for range 2 {
+			c.awaitFloor(c.members[0], true)
+			c.awaitBlocks(10)
+			for _, m := range c.members {
+				for cursor, doubtful := range map[string]bool{"2200": true, "2400": false} {
+					if answer, err := once(m).History(c.ctx, &api.HistoryRequest{Cursor: cursor}); err != nil || answer.Undone.GetDoubtful() != doubtful {
+						t.Errorf("%s answers the cursor %s with %v, %v", m.name, cursor, answer, err)
+					}
+				}
+				m.cfg.Retention = brief
+			}
+			c.restoreImages(c.images(), false)
 		}
 	})
 }
