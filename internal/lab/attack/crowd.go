@@ -16,13 +16,13 @@ type crowd struct {
 	tip      uint64
 	random   *rand.Rand
 
-	height, epoch uint64   // the last block, and the epoch that is open after it
-	hadFreeIn     []uint64 // for each sybil, the epoch of its last free withdrawal
-	sentFreeAt    []uint64 // and the height at which it sent the one that may be waiting
-	lostBefore    uint64   // moves sent before this height are not in the pool any more
-	cursor        int      // the next sybil to send a free withdrawal
-	parked        bool
-	fullBlocks    uint64
+	height, period uint64   // the last block, and the period of free withdrawals that is open after it
+	hadFreeIn      []uint64 // for each sybil, the period of its last free withdrawal
+	sentFreeAt     []uint64 // and the height at which it sent the one that may be waiting
+	lostBefore     uint64   // moves sent before this height are not in the pool any more
+	cursor         int      // the next sybil to send a free withdrawal
+	parked         bool
+	fullBlocks     uint64
 
 	landed  [queues]uint64 // in the last block
 	fullAt  [queues]uint64 // the height at which each queue last refused a move as busy
@@ -62,7 +62,7 @@ type refusal struct {
 
 func newCrowd(p Plan, c chain.Constants, accounts []genesis.Account) *crowd {
 	return &crowd{
-		Constants: c, accounts: accounts, tip: p.Tip, random: rand.New(rand.NewPCG(p.Seed, math.MaxUint64)),
+		Constants: c, period: 1, accounts: accounts, tip: p.Tip, random: rand.New(rand.NewPCG(p.Seed, math.MaxUint64)),
 		hadFreeIn: make([]uint64, len(accounts)), sentFreeAt: make([]uint64, len(accounts)),
 		traffic: [queues]SybilTraffic{bids: {Kind: "payments"}, calls: {Kind: "calls"}, free: {Kind: "free_overdrafts"}},
 	}
@@ -71,7 +71,7 @@ func newCrowd(p Plan, c chain.Constants, accounts []genesis.Account) *crowd {
 func (c *crowd) blockTime() time.Duration { return time.Duration(c.BlockTime) }
 
 func (c *crowd) follow(b *chain.Block) {
-	c.height, c.epoch, c.landed = b.Height, b.Outcome.Epoch, [queues]uint64{}
+	c.height, c.landed = b.Height, [queues]uint64{}
 	for _, e := range b.Entries {
 		from := int(uint32(e.Salt))
 		if from >= len(c.accounts) || c.accounts[from].Key != e.Sender {
@@ -81,13 +81,13 @@ func (c *crowd) follow(b *chain.Block) {
 		if kind := e.Move.Kind(); kind == chain.KindCall {
 			q = calls
 		} else if kind == chain.KindWithdraw {
-			q, c.hadFreeIn[from], c.sentFreeAt[from] = free, c.epoch, 0
+			q, c.hadFreeIn[from], c.sentFreeAt[from] = free, c.period, 0
 		}
 		c.landed[q]++
 		c.traffic[q].Applied++
 	}
-	if b.Outcome.Closed != nil {
-		c.epoch++
+	if c.Continuous() && b.Height%c.EpochBlocks == 0 || !c.Continuous() && b.Outcome.Closed != nil {
+		c.period++
 	}
 	if uint64(len(b.Entries)) >= c.BlockMoves {
 		c.fullBlocks++
@@ -147,7 +147,7 @@ func (c *crowd) overdrafts(most uint64) (batch []shot) {
 		if c.cursor++; c.cursor == len(c.accounts) {
 			c.cursor, c.parked = 0, true
 		}
-		if c.hadFreeIn[from] < c.epoch && c.sentFreeAt[from] < lost {
+		if c.hadFreeIn[from] < c.period && c.sentFreeAt[from] < lost {
 			c.sentFreeAt[from] = c.height
 			batch = append(batch, c.aim(from, free, chain.Withdraw{To: c.accounts[from].Key, Amount: 1}))
 		}

@@ -88,7 +88,9 @@ func (c *campaign) deal(o order, moves []chain.Move) {
 	if !w.illegal {
 		h.coming -= len(moves)
 		cards = slices.DeleteFunc(cards, c.needless)
-		c.ration.add(c.constants, cards)
+		if !o.squad.Fill {
+			c.ration.add(c.constants, cards)
+		}
 	}
 	h.cards = append(h.cards, cards...)
 }
@@ -117,8 +119,9 @@ func (c *campaign) redeal() {
 		h := c.hand(way{signer: inTurn(k.squad.players(), i+int(c.height))})
 		h.cards = append(h.cards, k)
 	}
+	offered := c.volley(shared)
 	c.ration = newRation()
-	c.ration.add(c.constants, shared)
+	c.ration.add(c.constants, offered)
 }
 
 // ration is the shared moves that the liars offer in one round. They keep the rest back.
@@ -144,7 +147,7 @@ func (r *ration) add(c chain.Constants, cards []card) {
 	var added []card
 	for _, k := range cards {
 		spent := k.squad.uses(Dawdle) && r.weight >= dawdledWeight
-		if k.shared() && !spent && !c.LaneFull(uint64(len(r.moves))*2/3, r.size*2/3) {
+		if k.shared() && !spent && (k.squad.Fill || !c.LaneFull(uint64(len(r.moves))*2/3, r.size*2/3)) {
 			r.weight += worklist.Weight(c, chain.NameOf(k.move))
 			r.moves[k.taskKey], r.size = k.move, r.size+uint64(chain.Size(k.move))
 			added = append(added, k)

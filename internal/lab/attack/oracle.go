@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/rules/game"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/validator/strategy"
 )
@@ -27,6 +28,33 @@ func (a *Attacker) TrueHistory(epoch uint64) (Truth, bool) {
 		return c.truth.export(), true
 	}
 	return Truth{}, false
+}
+
+// Lister is told of a move, with the way to work it out.
+type Lister func(chain.Name, func() chain.Move)
+
+// ListDue lists what the honest side owes in a game, and returns the root of the true claim.
+func (t Truth) ListDue(c chain.Constants, g *game.Game, list Lister) chain.Node {
+	id, span := g.Epoch(), t.Span(0, c.TraceBits)
+	if strategy.Unclaimed(g, span) {
+		list(chain.NameOf(chain.Claim{Epoch: id, Span: span}), func() chain.Move { return strategy.Claim(c, id, t) })
+	}
+	for _, due := range g.Due(g.Root(span)) {
+		list(taskKey{node: due.Node}.name(), func() chain.Move { return strategy.Answer(c, due.Node, t) })
+	}
+	return g.Root(span)
+}
+
+// ListPending does as ListDue in each game of a continuous chain that builds on true claims alone.
+func (a *Attacker) ListPending(list Lister) (roots []chain.Node) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, p := range a.line {
+		if p.playable() {
+			roots = append(roots, p.campaign.truth.export().ListDue(p.Constants, p.Game, list))
+		}
+	}
+	return roots
 }
 
 // Oracle works out true histories without attacking them. It is safe for concurrent use.

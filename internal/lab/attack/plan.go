@@ -65,6 +65,8 @@ type Group struct {
 
 	// Gather is how many games a fault waits to see at once, if any does.
 	Gather int `toml:"-" kong:"-"`
+	// Fill has the group save up its moves, so that they fill blocks. A scenario that expects full blocks sets it.
+	Fill bool `toml:"-" kong:"-"`
 }
 
 func (g Group) uses(tactics ...Tactic) bool {

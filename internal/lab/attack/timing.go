@@ -130,9 +130,11 @@ func (c *campaign) mayMove(l *lie, n chain.Node) bool {
 
 // gathering reports whether a squad holds its splits until all its claims are in. A seat makes one claim in
 // a round, so with few members the first games would be over before enough had begun for the fault that awaits them.
+// Nor do the splits of one round's claims fill a block.
 func (s *squad) gathering(c chain.Constants) bool {
 	atOnce := len(s.members) * int(c.PathMoves())
-	return s.Start < MidWindow && atOnce < s.Gather && s.Gather <= len(s.claimants) && s.outcome.Claims < len(s.claimants)
+	awaited := atOnce < s.Gather && s.Gather <= len(s.claimants)
+	return s.Start < MidWindow && (awaited || s.Fill) && s.outcome.Claims < len(s.claimants)
 }
 
 func (c *campaign) faulted(s *squad) bool {

@@ -154,7 +154,7 @@ func (d *director) flowScene() string {
 
 // flowIsPaid reports whether the whole load has been answered and paid, or else why that cannot be expected any more.
 func (s *supervisor) flowIsPaid() (bool, error) {
-	f, sent := s.flow, s.load.Progress()
+	f := s.flow
 	switch {
 	case f.loadIsPaid:
 		return true, nil
@@ -164,7 +164,7 @@ func (s *supervisor) flowIsPaid() (bool, error) {
 		return false, s.overdue(&dispute{Close: chain.Close{Epoch: f.paidEpoch + 1}, closed: f.closes[f.paidEpoch]})
 	case f.hasOpen:
 		return false, s.overdue(&dispute{Close: chain.Close{Epoch: f.paidEpoch + 1}, closed: max(f.paidAt, f.emptyAt)})
-	case sent.Saved+sent.Refused < sent.Planned || s.now.height < sent.Answered:
+	case !s.loadIsAnswered():
 		return false, nil
 	case slices.ContainsFunc(s.attack.Report(), func(o attack.Outcome) bool { return o.Epoch == 0 || o.Epoch > f.paidEpoch }):
 		return false, errors.New("the load ended before every attack had its epochs")

@@ -45,7 +45,7 @@ type FloodReport struct {
 
 // needsOracle reports whether a flood needs the true history of an epoch that no attacker computes.
 func (s *stage) needsOracle(epoch uint64) bool {
-	return !slices.ContainsFunc(s.Attacks, func(g attack.Group) bool { return g.Epoch == epoch }) &&
+	return s.Preset != scenario.Continuous && !slices.ContainsFunc(s.Attacks, func(g attack.Group) bool { return g.Epoch == epoch }) &&
 		slices.ContainsFunc(s.Floods, func(f scenario.Flood) bool {
 			return f.Epoch == epoch && slices.ContainsFunc(f.How, flood.Kind.NeedsTruth)
 		})
@@ -164,10 +164,14 @@ func (fl *flooder) flood(ctx context.Context, number int, f scenario.Flood) (Flo
 	parts, ctx := errgroup.WithContext(ctx) // which ends once both parts have
 	if len(here) > 0 {
 		parts.Go(func() (err error) {
-			didHere, err = flood.Run(ctx, f.Plan, flood.Options{
+			o := flood.Options{
 				Genesis: fl.genesis, Seed: fl.Seed, Replicas: fl.apis, SeatPorts: fl.layout.SeatPorts, Truth: fl.trueHistory,
 				Record: fl.record, For: time.Duration(f.For), Lying: fl.lying(f.Epoch), Except: apart, At: at,
-			})
+			}
+			if fl.Preset == scenario.Continuous {
+				o.Pending = fl.attack.ListPending
+			}
+			didHere, err = flood.Run(ctx, f.Plan, o)
 			return err
 		})
 	}

@@ -117,6 +117,9 @@ func (s *supervisor) over(survey []*api.ReplicaResponse) (bool, error) {
 	isPaid := s.epochsArePaid
 	if s.flow != nil {
 		isPaid = s.flowIsPaid
+		if s.sybils != nil && s.loadIsAnswered() && !s.pennilessUsersWait() {
+			s.stopStuffing() // or some epoch would always be unpaid
+		}
 	}
 	if paid, err := isPaid(); !paid {
 		return false, err
@@ -125,7 +128,7 @@ func (s *supervisor) over(survey []*api.ReplicaResponse) (bool, error) {
 		close(s.paid)
 		time.AfterFunc(patience, func() { close(s.longPaid) })
 	})
-	if s.injector.pending+s.flooder.flooding > 0 || slices.Contains(s.acting, freeUser) || slices.Contains(s.acting, fastUser) {
+	if s.injector.pending+s.flooder.flooding > 0 || s.pennilessUsersWait() {
 		return false, nil
 	}
 	if s.Stuffing.Tip > 0 || s.Stuffing.Accounts > 0 {
@@ -154,6 +157,15 @@ func (s *supervisor) over(survey []*api.ReplicaResponse) (bool, error) {
 		return false, fmt.Errorf("%s has not caught up%s", s.replicas[behind].Name, whyNotServing(survey))
 	}
 	return behind < 0, nil
+}
+
+func (s *supervisor) pennilessUsersWait() bool {
+	return slices.Contains(s.acting, freeUser) || slices.Contains(s.acting, fastUser)
+}
+
+func (s *supervisor) loadIsAnswered() bool {
+	sent := s.load.Progress()
+	return sent.Saved+sent.Refused >= sent.Planned && s.now.height >= sent.Answered
 }
 
 func (s *supervisor) epochsArePaid() (bool, error) {

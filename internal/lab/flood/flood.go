@@ -88,6 +88,8 @@ type Options struct {
 
 	// Truth gives an epoch's true history, once that is known. It may be nil.
 	Truth func(epoch uint64) (attack.Truth, bool)
+	// Pending, if set, takes the place of Truth on a continuous chain. See attack.Attacker.ListPending.
+	Pending func(attack.Lister) []chain.Node
 	// Record, if set, is told of the moves that may have reached a block. The rest would fill a disk.
 	Record *record.Writer
 	// For, if set, ends the flood so long after it has got going, for which the ledger must have answered it.

@@ -173,12 +173,7 @@ func (l *line) sendGarbageFrames(ctx context.Context) error {
 func (l *line) giveCopies(ctx context.Context) error {
 	return l.play(ctx, conduct{
 		wavers: true, // The truth may become known between two blocks.
-		backs: func(v view) []chain.Node {
-			if v.truth == (chain.Span{}) {
-				return nil
-			}
-			return []chain.Node{l.root(v, v.truth)}
-		},
+		backs:  func(v view) []chain.Node { return v.roots[:min(len(v.roots), seatwire.MaxNodes)] },
 		answer: func(conn *seatwire.Conn, q seatwire.Question, asked time.Time) error {
 			brief, cancel := context.WithDeadline(ctx, asked.Add(l.blockTime()/2))
 			defer cancel()

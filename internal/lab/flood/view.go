@@ -15,7 +15,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
 	"github.com/kestrel-bridge/kestrel/internal/rules/game"
-	"github.com/kestrel-bridge/kestrel/internal/validator/strategy"
 )
 
 // view is what the tactics know of the ledger. It is replaced after each block, and never changed.
@@ -28,7 +27,7 @@ type view struct {
 	largest  []chain.Node // These are some of the nodes that are due, those with the longest answers first.
 
 	// The rest is set only if copies are made, and the truth is known.
-	truth   chain.Span
+	roots   []chain.Node // These are the true claims.
 	moves   []chain.Move // These are the true moves that are due.
 	answers map[chain.Name]chain.Move
 }
@@ -88,7 +87,7 @@ func (m *mirror) take(b *chain.Block) error {
 			return err
 		}
 	}
-	if g := b.Outcome.Game; len(g.Claims)+len(g.Bisections)+len(g.Proofs) > 0 || b.Outcome.Closed != nil {
+	if g := b.Outcome.Game; len(g.Claims)+len(g.Bisections)+len(g.Proofs)+len(b.Outcome.LaterGames) > 0 || b.Outcome.Closed != nil {
 		m.stirred = b.Height
 	}
 	if c := b.Outcome.Confirmed; c != nil {
@@ -111,13 +110,6 @@ func pageName(epoch uint64, page uint32) chain.Name {
 	return chain.NameOf(chain.PayPage{Epoch: epoch, Number: page})
 }
 
-func nodeName(n chain.Node) chain.Name {
-	if n.Height == 0 {
-		return chain.NameOf(chain.Prove{Node: n})
-	}
-	return chain.NameOf(chain.Split{Node: n})
-}
-
 func (m *mirror) still(height uint64) bool {
 	const notice = 3 // A backing can take its seat's turn for so many ticks after the view that it went by.
 	lastLies := m.game != nil && m.game.EntryOpen() && attack.LastCall(m.Genesis.Constants, m.game.Ticks()+notice)
@@ -130,7 +122,7 @@ func (m *mirror) describe(b *chain.Block) view {
 		return v
 	}
 	var jobs []func() chain.Move
-	v.truth = m.listTrue(v.standing.Closed.Epoch, func(name chain.Name, work func() chain.Move) {
+	v.roots = m.listTrue(v.standing.Closed.Epoch, func(name chain.Name, work func() chain.Move) {
 		if known := m.moves[name]; known != nil {
 			work = func() chain.Move { return known }
 		}
@@ -174,28 +166,23 @@ func workOut(jobs []func() chain.Move) []chain.Move {
 	return moves
 }
 
-// listTrue names the honest side's moves, with the way to work each out. It returns the true span, if that is known.
-func (m *mirror) listTrue(epoch uint64, list func(chain.Name, func() chain.Move)) chain.Span {
+// listTrue lists the honest side's moves. It returns the roots of the true claims, as far as those are known.
+func (m *mirror) listTrue(epoch uint64, list attack.Lister) []chain.Node {
+	if m.Pending != nil {
+		return m.Pending(list)
+	}
 	if m.truth.History == nil && m.Truth != nil {
 		m.truth, _ = m.Truth(epoch)
 	}
 	t := m.truth
 	if t.History == nil {
-		return chain.Span{}
+		return nil
 	}
 	for page := range m.unpaid {
 		list(pageName(epoch, page), func() chain.Move { return t.PayPage(page) })
 	}
 	if m.game == nil {
-		return chain.Span{}
+		return nil
 	}
-	c := m.Genesis.Constants
-	span := t.Span(0, c.TraceBits)
-	if strategy.Unclaimed(m.game, span) {
-		list(chain.NameOf(chain.Claim{Epoch: m.epoch, Span: span}), func() chain.Move { return strategy.Claim(c, m.epoch, t) })
-	}
-	for _, due := range m.game.Due(m.game.Root(span)) {
-		list(nodeName(due.Node), func() chain.Move { return strategy.Answer(c, due.Node, t) })
-	}
-	return span
+	return []chain.Node{t.ListDue(m.Genesis.Constants, m.game, list)}
 }

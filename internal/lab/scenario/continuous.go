@@ -6,7 +6,6 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
-	"github.com/kestrel-bridge/kestrel/internal/lab/flood"
 	"github.com/kestrel-bridge/kestrel/internal/lab/setting"
 )
 
@@ -29,7 +28,7 @@ func (p *Preset) UnmarshalText(text []byte) error {
 var (
 	hourlyKeys = []string{
 		"epochs", "trace_steps", "load.withdrawals", "load.small_calls", "load.per_s", "load.burst_share", "load.burst_s", "load.background",
-		"attack.epoch", "censor.epoch", "fault.epoch", "flood.epoch", "stuffing.accounts",
+		"attack.epoch", "censor.epoch", "fault.epoch", "flood.epoch",
 	}
 	continuousKeys = []string{"chain.close_blocks", "seats", "load.phase", "attack.at_s", "attack.epochs", "censor.at_s"}
 )
@@ -67,11 +66,6 @@ func (s *Scenario) checkContinuous(d *document) error {
 		const mostSteps = 1 << 42 // which keeps the script within a million calls
 		if phase.For <= 0 || phase.StepsPerS*time.Duration(phase.For).Seconds() > mostSteps {
 			return d.errorf(member(item("load.phase", i), "for_s"), "must be more than 0, and hold at most 2^42 steps")
-		}
-	}
-	for i, f := range s.Floods {
-		if slices.ContainsFunc(f.How, flood.Kind.NeedsTruth) {
-			return d.errorf(member(item("flood", i), "how"), "copies are played only on an hourly chain")
 		}
 	}
 	return nil

@@ -177,6 +177,7 @@ func (s *Scenario) AttackPlan() attack.Plan {
 		if slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.On == Games500 && f.Epoch == g.Epoch }) {
 			groups[i].Gather = ManyGames
 		}
+		groups[i].Fill = s.Expect.AtLeast.FullBlocks != nil && uint64(g.Claims) >= s.Chain.LaneMoves
 	}
 	return attack.Plan{Seed: s.Seed, Dishonest: s.Validators.Dishonest, Groups: groups, StandIns: s.StandIns, Sybils: s.Stuffing.Accounts, Tip: s.Stuffing.Tip}
 }
