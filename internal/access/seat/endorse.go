@@ -15,6 +15,7 @@ type Executed struct {
 	Start chain.StateRoot
 	Inbox chain.Hash
 	Span  chain.Span
+	Setup uint64 // See worklist.SetupOf.
 	// Endorse lets the playing key sign the epoch. That can confirm it at once, so an honest seat sets it only for what it has executed itself.
 	Endorse bool
 }
@@ -52,7 +53,7 @@ func (c *Client) backExecuted(confirmed uint64) {
 		if e.Epoch <= confirmed || len(b.Epochs) == seatwire.MaxNodes {
 			continue
 		}
-		b.Epochs = append(b.Epochs, worklist.Executed{Epoch: e.Epoch, Start: e.Start, Inbox: e.Inbox, Span: e.Span})
+		b.Epochs = append(b.Epochs, worklist.Executed{Epoch: e.Epoch, Start: e.Start, Inbox: e.Inbox, Span: e.Span, Setup: e.Setup})
 		if id := c.config.Chain; e.Endorse && e.Epoch == confirmed+1 {
 			statement := chain.Endorsement{Chain: id, Epoch: e.Epoch, Terms: e.Terms.Name(id), Start: e.Start, Inbox: e.Inbox, Span: e.Span}
 			b.Endorsement = seatwire.Endorsement{Epoch: e.Epoch, Signature: statement.Sign(c.config.Secret)}

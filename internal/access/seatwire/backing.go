@@ -16,12 +16,13 @@ type Endorsement struct {
 }
 
 // These are the sections of a backing.
-const sectionEpochs, sectionEndorsement = 1, 2
+const sectionEpochs, sectionEndorsement, sectionSetups = 1, 2, 3
 
 const (
 	executedSize = 3 * 32
+	setupRunSize = 1 + 8
 	// backingSectionsSize is what the sections take, apart from the epochs themselves.
-	backingSectionsSize = (1 + 4 + 8 + 4) + (1 + 4 + 8 + ed25519.SignatureSize)
+	backingSectionsSize = (1 + 4 + 8 + 4) + (1 + 4 + 8 + ed25519.SignatureSize) + (1 + 4 + 4 + MaxNodes*setupRunSize)
 )
 
 // Backs reports whether b backs anything in the game of the oldest pending epoch.
@@ -47,6 +48,35 @@ func (b Backing) ShownBy(h Head) bool {
 	return (h.Backed || !b.Backs(h.Settlement)) && h.BackedTo >= b.LastEpoch()
 }
 
+// setupRun gives the Setup of a backing's epochs from one index on. Only a switch changes that, so the runs fit the Slack.
+type setupRun struct {
+	first uint8
+	setup uint64
+}
+
+func setupRuns(epochs []worklist.Executed) (runs []setupRun) {
+	var last uint64
+	for i, e := range epochs {
+		if e.Setup != last {
+			runs, last = append(runs, setupRun{uint8(i), e.Setup}), e.Setup
+		}
+	}
+	return runs
+}
+
+// readSetups takes only the runs that writeSections would give.
+func (b *Backing) readSetups(r *wire.Reader) {
+	runs := wire.ReadList(r, setupRunSize, func(r *wire.Reader) setupRun { return setupRun{r.U8(), r.U64()} })
+	for _, run := range runs {
+		for i := int(run.first); i < len(b.Epochs); i++ {
+			b.Epochs[i].Setup = run.setup
+		}
+	}
+	if len(runs) == 0 || !slices.Equal(runs, setupRuns(b.Epochs)) {
+		r.Fail()
+	}
+}
+
 func (b Backing) writeSections(w *wire.Writer) {
 	if len(b.Epochs) > 0 {
 		w.Section(sectionEpochs, func(w *wire.Writer) {
@@ -56,6 +86,11 @@ func (b Backing) writeSections(w *wire.Writer) {
 	}
 	if e := b.Endorsement; e.Epoch != 0 {
 		w.Section(sectionEndorsement, func(w *wire.Writer) { w.U64(e.Epoch); w.Raw(e.Signature[:]) })
+	}
+	if runs := setupRuns(b.Epochs); len(runs) > 0 {
+		w.Section(sectionSetups, func(w *wire.Writer) {
+			wire.WriteList(w, runs, func(run setupRun, w *wire.Writer) { w.U8(run.first); w.U64(run.setup) })
+		})
 	}
 }
 
@@ -77,5 +112,6 @@ func (b *Backing) readSections(r *wire.Reader) {
 				r.Fail()
 			}
 		},
+		sectionSetups: b.readSetups,
 	})
 }

@@ -13,7 +13,7 @@ import (
 func longestBacking() seatwire.Backing {
 	b := seatwire.Backing{Endorsement: seatwire.Endorsement{Epoch: 7, Signature: chain.Signature{1}}}
 	for i := range byte(seatwire.MaxNodes) {
-		b.Epochs = append(b.Epochs, worklist.Executed{Epoch: 7 + uint64(i), Start: chain.StateRoot{i}, Inbox: chain.Hash{2}, Span: chain.Span{3}})
+		b.Epochs = append(b.Epochs, worklist.Executed{Epoch: 7 + uint64(i), Start: chain.StateRoot{i}, Inbox: chain.Hash{2}, Span: chain.Span{3}, Setup: 1 + uint64(i)})
 	}
 	return b
 }

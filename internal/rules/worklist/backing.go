@@ -1,6 +1,13 @@
 package worklist
 
-import "github.com/kestrel-bridge/kestrel/chain"
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+)
 
 // Executed is an epoch that a validator has executed, and so backs.
 type Executed struct {
@@ -8,6 +15,22 @@ type Executed struct {
 	Start chain.StateRoot
 	Inbox chain.Hash
 	Span  chain.Span
+	// Setup is SetupOf the inputs, or 0 if the seat does not say.
+	Setup uint64
+}
+
+// SetupOf is a digest of all that decides a history besides its start and its inbox: the guest, its installation and the form of the trace.
+// A restore can give an epoch the same start and inbox again, under other terms.
+func SetupOf(in trace.EpochInputs) uint64 {
+	var w wire.Writer
+	in.Start, in.Inbox = chain.StateRoot{}, chain.Hash{}
+	writeInputs(&w, in)
+	sum := sha256.Sum256(w)
+	return binary.LittleEndian.Uint64(sum[:]) | 1
+}
+
+func (e Executed) ranOn(in trace.EpochInputs) bool {
+	return e.Start == in.Start && e.Inbox == in.Inbox && (e.Setup == 0 || e.Setup == SetupOf(in))
 }
 
 // Follow walks a backing of consecutive epochs down from the confirmed state, and returns the root that it backs in each game on the
@@ -23,7 +46,7 @@ func (x *Index) Follow(backing []Executed) (roots []chain.Node) {
 			return roots
 		case e.Epoch < chain.EpochOf(g.Epoch):
 			continue
-		case e.Epoch > chain.EpochOf(g.Epoch) || e.Start != g.Inputs.Start || e.Inbox != g.Inputs.Inbox:
+		case e.Epoch > chain.EpochOf(g.Epoch) || !e.ranOn(g.Inputs):
 			return roots
 		}
 		roots = append(roots, g.Root(e.Span))

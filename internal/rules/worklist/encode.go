@@ -57,14 +57,7 @@ func (g Game) write(w *wire.Writer) {
 	w.U64(g.Epoch)
 	g.Parent.Write(w)
 	wire.WriteList(w, g.Movers, func(s Slot, w *wire.Writer) { w.U32(uint32(s)) })
-	w.U64(g.Inputs.Program.Entry)
-	w.U64(g.Inputs.Program.DataStart)
-	w.U32(g.Inputs.Program.Contract)
-	w.B32(g.Inputs.Start)
-	w.B32(g.Inputs.Inbox)
-	w.U8(uint8(g.Inputs.Bits))
-	w.B32(g.Inputs.Install)
-	w.U8(flagsOf(g.Inputs))
+	writeInputs(w, g.Inputs)
 	w.U64(g.Ticks)
 	w.Bool(g.EntryOpen)
 	wire.WriteList(w, g.Due, game.WorkNode.Write)
@@ -119,6 +112,17 @@ func flagsOf(in trace.EpochInputs) (flags uint8) {
 		flags |= clearsFlag
 	}
 	return flags
+}
+
+func writeInputs(w *wire.Writer, in trace.EpochInputs) {
+	w.U64(in.Program.Entry)
+	w.U64(in.Program.DataStart)
+	w.U32(in.Program.Contract)
+	w.B32(in.Start)
+	w.B32(in.Inbox)
+	w.U8(uint8(in.Bits))
+	w.B32(in.Install)
+	w.U8(flagsOf(in))
 }
 
 func readInputs(r *wire.Reader) trace.EpochInputs {
