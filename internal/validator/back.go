@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-bridge/kestrel/internal/access/seat"
+	"github.com/kestrel-bridge/kestrel/internal/rules/worklist"
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 	"github.com/kestrel-bridge/kestrel/internal/vm/audit"
 )
@@ -80,7 +81,7 @@ func (f *follower) back() {
 	for i, t := range truths {
 		backing[i] = seat.Executed{
 			Epoch: t.inbox.Epoch, Terms: t.terms, Start: t.start, Inbox: t.inbox.Root, Span: t.claim.Span,
-			Endorse: covered,
+			Setup: worklist.SetupOf(t.judged), Endorse: covered,
 		}
 	}
 	f.seat.BackEpochs(backing)
