@@ -11,6 +11,9 @@ const (
 	LinkRate = 125e6
 	// CommitShare is the share of a block's time that passes from its cut until it is applied.
 	CommitShare = 1.0 / 4
+	// With round trips of 100 ms, a commit takes FarCommitShare of a block's time, which allows for a megabyte of
+	// users' moves, and FarSharePerMB more for each million bytes in the lane. docs/results.md has the measurement.
+	FarCommitShare, FarSharePerMB = 0.16, 0.08
 	// SoundBytes is how much a seat delivers in one block's time on a sound path.
 	SoundBytes = 4.4e6
 	// foresight is how many times more copies liars get by choosing each move after they have seen their questions, and by mixing kinds of move.
@@ -23,24 +26,32 @@ const (
 type delays struct {
 	Constants
 	block, linkRate float64
+	perByte         float64 // Each byte of the lane makes its block's commit so much longer.
 	cost            float64 // A round must be so much longer for a block to be no tick.
 }
 
 // slowBlocks is how many blocks can be neither full nor ticks, if liars spend every move of the game on slowing its rounds.
-func (c Constants) slowBlocks(b Bounds, pages uint64, linkRate float64) uint64 {
+// A commit takes one share of a block's time, and another for each million bytes in its lane.
+func (c Constants) slowBlocks(b Bounds, linkRate, commitShare, sharePerMB float64) uint64 {
 	block := time.Duration(c.BlockTime).Seconds()
 	// Though no move is made, a call waits for a commit, and its round takes the clock, the trips between replicas and each seat's first credit.
-	least := block*CommitShare + max(block*5/8, 0.024) + block*0.11 + MaxProofSize*float64(c.Seats)/linkRate
+	least := block*commitShare + max(block*5/8, 0.024) + block*0.11 + MaxProofSize*float64(c.Seats)/linkRate
 	// A tick needs a round in every two blocks. If those leave less than half a block to spare, rounds are late with no move at all.
-	d := delays{Constants: c, block: block, linkRate: linkRate, cost: max(2*block-least, block/2)}
+	d := delays{Constants: c, block: block, linkRate: linkRate, perByte: block * sharePerMB / 1e6, cost: max(2*block-least, block/2)}
 	ticks := float64(c.untilClose() + c.Window + b.StallTicks + b.CatchUpTicks + b.SendTicks)
-	blocks := ticks*max(least-1.5*block, 0)/block + d.worst(b.Proofs, MaxProofSize) + d.worst(pages+b.MaxClaims+b.MovedClaims, MaxMoveSize)
+	blocks := ticks*max(least-1.5*block, 0)/block + d.worst(b.Proofs, MaxProofSize) + d.worst(c.epochPages()+b.MaxClaims+b.MovedClaims, MaxMoveSize)
 	for height := c.TraceBits - c.SplitWidth(c.TraceBits); height > 0; height -= c.SplitWidth(height) {
 		blocks += d.worst(2*(b.MaxClaims-1), float64(Size(Split{})+len(Span{})<<c.SplitWidth(height)))
 	}
 	// The bound counts every move as filling a lane. Those that are rationed instead leave their lanes' blocks over.
 	full := float64(b.SmallMoveBlocks + b.ProofBlocks + b.PayoutBlocks)
 	return uint64(math.Ceil(min(max(blocks-full, 0), 1<<48)))
+}
+
+// FarDelay is what WorstDelay becomes between distant replicas, where a large block takes longer than CommitShare.
+func (c Constants) FarDelay(linkRate float64) uint64 {
+	b := c.BoundsOn(linkRate)
+	return b.WorstDelay - b.SlowBlocks + max(b.SlowBlocks, c.slowBlocks(b, linkRate, FarCommitShare, FarSharePerMB))
 }
 
 // worst is how many blocks so many moves of one weight can keep from being ticks, if each round gets the least ration that costs one.
@@ -56,7 +67,7 @@ func (d delays) worst(moves uint64, weight float64) float64 {
 	return float64(moves) / high
 }
 
-// added is how much longer a round takes for so many moves of one weight: they add debt, and their copies hold the link.
+// added is how much longer a round takes for so many moves of one weight: they add debt, their copies hold the link, and the next call waits for their commit.
 //
 // A seat's first credit covers some of them. It is asked for the ith of the rest only if that is still open when the first i/4
 // of its order are settled, which has a chance of 1 in 1 + i/4. The logarithm is a little more than the sum of those chances.
@@ -64,5 +75,5 @@ func (d delays) added(moves, weight float64) float64 {
 	debt := moves * d.block * max(weight/SoundBytes, 1/float64(max(d.LaneMoves-1, 1)))
 	rest := max(moves-MaxProofSize/weight, 0)
 	copies := min(foresight*CreditGrowth*math.Log1p(rest/(1.5*CreditGrowth)), rest)
-	return debt + (copies*float64(d.Seats)+floods*moves)*weight/d.linkRate
+	return debt + (copies*float64(d.Seats)+floods*moves)*weight/d.linkRate + moves*weight*d.perByte
 }

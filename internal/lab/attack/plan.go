@@ -65,8 +65,8 @@ type Group struct {
 
 	// Gather is how many games a fault waits to see at once, if any does.
 	Gather int `toml:"-" kong:"-"`
-	// Fill has the group save up its moves, so that they fill blocks. A scenario that expects full blocks sets it.
-	Fill bool `toml:"-" kong:"-"`
+	// A scenario that expects full blocks sets Fill; see volley.go.
+	Fill bool `toml:"-" name:"volleys" help:"Save up the moves, so that they fill blocks."`
 }
 
 func (g Group) uses(tactics ...Tactic) bool {

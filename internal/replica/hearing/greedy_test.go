@@ -38,6 +38,7 @@ type greedy struct {
 	plan
 	constants    chain.Constants
 	commit, away time.Duration // The majority's round trip to the leader takes the second.
+	perMB        time.Duration // A commit takes so much longer for each million bytes in its lane.
 	callSize     int
 
 	leader, follower *Hearer
@@ -291,8 +292,12 @@ func (g *greedy) wait() (blocks uint64) {
 		g.leader.Swept(Sweep{Gap: step, Pace: 1}, nil)
 		if g.now >= time.Duration(height+1)*block {
 			height++
-			applied := Block{Height: height, Tick: g.leader.Cut().Tick}
-			g.post(g.commit, func() { g.leader.Applied(applied) })
+			lane, commit := g.leader.Cut(), g.commit
+			for _, e := range lane.Entries {
+				commit += g.perMB * time.Duration(worklist.Weight(c, chain.NameOf(e.Move))) / 1e6
+			}
+			applied := Block{Height: height, Tick: lane.Tick}
+			g.post(commit, func() { g.leader.Applied(applied) })
 			if !applied.Tick {
 				blocks++
 			}

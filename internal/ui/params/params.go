@@ -38,6 +38,9 @@ type Params struct {
 	// WaitBoundS is the same in seconds, leaving out time in which the ledger has no leader, or that is starved or jammed.
 	WaitBoundS float64 `json:"wait_bound_s"`
 
+	// FarBlocks is how many blocks the promised wait grows by if the replicas are far apart.
+	FarBlocks uint64 `json:"far_blocks"`
+
 	Exodus
 	Disk
 
@@ -73,6 +76,7 @@ func Derive(c chain.Constants, e Economy, h Hardware) (Params, error) {
 	p.Bounds = c.BoundsOn(p.linkRate())
 	p.LongestWait = c.Window + p.DisputeBound
 	p.WaitBoundS = (p.time(p.LongestWait) + p.grace()).Seconds()
+	p.FarBlocks = c.FarDelay(p.linkRate()) - p.WorstDelay
 	if c.Pipelined() {
 		p.Exodus = exodusOf(c)
 	}
