@@ -18,6 +18,7 @@ type opened struct {
 	whole chain.Hash // the digest of a user's move with its tip and its price, which its id leaves out
 	host  string
 	named *chain.Entry // the move, if it has a reference
+	saw   []uint64 // the blocks that its conditions and its quotes name
 
 	// timed says that it is a well-formed withdrawal of an ordinary user.
 	timed     bool
@@ -56,6 +57,7 @@ func (c *checker) openOne(client *record.Client, s *record.Submission) opened {
 		if !entry.Reference.IsZero() {
 			o.named = &entry
 		}
+		o.saw = append(o.saw, blocksSeen(entry)...)
 		w, ok := entry.Move.(chain.Withdraw)
 		o.timed, o.quoted, o.cost = ok && w.Amount > 0 && client.Name == record.Users, len(w.Quotes) > 0, c.mostCost(entry)
 	}
@@ -239,6 +241,8 @@ func (c *checker) checkEnvelopeAnswer(s *opened) {
 	}
 	switch answer {
 	case chain.OK, chain.Busy, chain.Expired, chain.FarExpiry, chain.NoFunds:
+	case chain.FeeRaised:
+		c.checkFeeRaised(s)
 	case chain.BadSignature, chain.WrongChain:
 		c.report(WrongRefusal, 0, "replica %s refused the well-signed move %s as %s", s.Replica, s.ids[0], answer.String())
 	default:
