@@ -27,5 +27,5 @@ The host took 79 to 179 s from the first three of those six runs, and `1bacc1fe`
 **A simulated clock stopped** in `TestWhenEveryReplicaHearsNoTwinOrLateLeaderCostsATick`, where the leader's disk hangs. The sync of the archive waited for a mutex that the hung append held, and synctest does not pass time during such a wait.
 That lock is now a channel (`wait.Lock`), and the test is unchanged. Other mutexes are held across a call to the disk, and could do the same.
 
-**A kernel test in the quick tier.** `TestASeatWhoseKernelWillNotSendItsBadgeIsTold` failed once in `.ci/run`: a call with a badge was not answered in its 4 s. The cause is not known, and may be a bug.
+**A kernel test in the quick tier.** `TestASeatWhoseKernelWillNotSendItsBadgeIsTold` failed once in `.ci/run`: a call with a badge was not answered in its 4 s. That was later traced to [a race in the test](bug-2382-a-test-called-before-the-lobbies-were-open.md).
 It has a real deadline, so it is now with the other such tests in `.ci/long`, and is otherwise unchanged.
