@@ -6,4 +6,4 @@
 
 **Fix.** The test holds back the first epoch's inbox too. Its assertion and its seven blocks are unchanged.
 
-**Not traced.** In the runs that failed, a validator also logged that it took epoch 39 on the ledger's word, since epoch 1 was pruned.
+**[Traced later](replayed-on-trust.md).** In the runs that failed, a validator also logged that it took epoch 39 on the ledger's word, since epoch 1 was pruned.

@@ -6,7 +6,7 @@
 | `TestASeatThatDoesNotRead…` | The test looked at the port's seats before the first sweep had made any, and panicked. That came in the 27th run on busy cores. | It looks at whatever seats there are. |
 | `TestFullLoad` | Its epoch closes at block 25, and must hold 200,000 withdrawals. At a load average of 130 the five replicas got 1.2 cores, and it held 130,888. | Nothing. It measures speed, and `.ci/long` gives it the whole machine. |
 | `TestALeaderThatStalls…` | Likely a seat with no core. Eight more runs on busy cores lost no tick. On a simulated clock none is lost, wherever the stall begins, nor if the seat stands still for half a block. Ticks are lost if it stands for two. | The test is unchanged, and `TestALeadersStallCostsATickOnlyIfTheSeatStandsStillToo` is new. |
-| `backup-cut-short.sh` | **Not found.** Of six runs on crowded cores, four passed. Two gave up before any restore, when a backup under `strace` had not reached its label in 20 s. Beside 14 busy loops on two cores, epochs took up to 14 s of the 40 allowed. Bug 1320 could stop the clock just after a restore, but only for about 8 s. | It now prints the ledger's status and game when it is stuck. |
+| `backup-cut-short.sh` | **Not found.** Of six runs on crowded cores, four passed. Two gave up before any restore, when a backup under `strace` had not reached its label in 20 s. Beside 14 busy loops on two cores, epochs took up to 14 s of the 40 allowed. Bug 1320 could stop the clock just after a restore, but only for about 8 s. | It now prints the ledger's status and game when it is stuck. [It was made to fail later](a-slow-restore.md). |
 
 We had no log of any of the first failures, so a cause here is that of a failure which we made again.
 

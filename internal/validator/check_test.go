@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -126,6 +127,37 @@ func TestACheckWhoseCallsHangHoldsUpNoDefence(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A recovery hashes none of the ends that it only replays. So having executed an epoch is no check of it.
+func TestSaysThatItTookReplayedEpochsOnTrustIfTheyArePrunedBeforeItsCheck(t *testing.T) {
+	play(t, func(w *world) {
+		w.othersAgree()
+		twin := w.startAfresh()
+		w.busyUntil(100, func(now progress) bool { return now.paid >= 10 })
+		w.must(twin.Stop())
+		var asked sync.Map
+		pruned := make(chan struct{})
+		w.intercept(func(s sparring.Step) {
+			if want, ok := s.Message.(seatwire.Want); ok && want.Epoch == 1 {
+				if _, again := asked.LoadOrStore(want, true); again { // The check fetches what the recovery has used.
+					<-pruned
+				}
+			}
+		})
+		p := w.startAfresh()
+		w.block()
+		w.Prune(2)
+		close(pruned)
+		w.block()
+		time.Sleep(2 * time.Minute)
+		if s := p.Status(); s.ReplayedEpochs < 10 || s.TrustedEpoch < 9 || !s.Ready {
+			w.Errorf("it should have replayed ten epochs, and compared only the last end, and says %v", s)
+		}
+		w.must(p.Stop())
+		w.Prune(0)
+		w.expectTrusted(w.startAfresh(), 0, "with nothing pruned")
+	}, continuous)
 }
 
 // Nothing can show a lie in an epoch whose messages are gone. The validator says how far its word goes, also after a restart.

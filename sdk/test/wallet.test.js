@@ -100,6 +100,12 @@ test('stores no move under a higher fee than was shown (bug 2011)', async () => 
   await assert.rejects(outbox.start(key.address, { move, terms: { maxTip: 0n, moveFee: 1n }, seen: [] }), /fee has just risen/);
 });
 
+test("counts as away once it has missed more than half of a move's lifetime (bug 2230)", () => {
+  const outbox = new Outbox({}, {}, key.address, [key], () => {});
+  const since = [10n, 60n, 110n, 161n, 162n].map((height) => outbox.hear({ height, constants: { moveLifetime: 100n } }));
+  assert.deepEqual(since, [10n, 10n, 10n, 161n, 161n]);
+});
+
 test('drops a renewal once another tab has said that the move was not made (bug 2232)', async () => {
   const expired = { ...fast, state: 'expired' };
   const db = database(expired);

@@ -11,6 +11,8 @@ killed_at() {
   UNDER="strace -f -o /dev/null $* -e trace=$call -e inject=$call:signal=KILL" backup >>backup.log 2>&1
   [ $? = 137 ] || { say "the backup was not killed at $call $*: $(tail -1 backup.log)"; exit 2; }
 }
+# Replicas that are short of cores withhold ticks, so a stuck chain says whether they were.
+core_waits() { cat /proc/"${pid[replica1]}"/task/*/schedstat | awk '{ ran += $1; waited += $2 } END { printf "ran for %.1f s, and waited %.1f s for a core", ran / 1e9, waited / 1e9 }'; }
 pays_again() {
   stop validator1
   rm -rf cluster/validator1/data
@@ -18,7 +20,7 @@ pays_again() {
   [ "$(status height)" -ge "$1" ] || fail "THE LEDGER IS OLDER THAN THE LAST GOOD BACKUP"
   start validator1
   await "the game that the backup caught" 40 '[ $(status recorded_epoch) = $(($(status open_epoch) - 1)) ]' && epoch ||
-    fail "THE CHAIN IS STUCK; the validator says: $(validator); the ledger: $(ledger Status | jq -c "del(.constants)"); its game: $(ledger Game)"
+    fail "THE CHAIN IS STUCK; replica 1 $(core_waits); the validator says: $(validator); the ledger: $(ledger Status | jq -c "del(.constants)"); its game: $(ledger Game)"
   say "a new withdrawal was paid"
 }
 

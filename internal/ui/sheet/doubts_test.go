@@ -24,6 +24,7 @@ func TestAnAmountHasOneKindOfGroupingMark(t *testing.T) { // bug 2022
 func TestARowWithTwoReadingsIsNamed(t *testing.T) { // bugs 2023, 2024, 2025 and 2100
 	for text, cause := range map[string]string{
 		"reference,to,amount,tag\na,@,1.00,x\nb,@,1,234.50\n":                           "may be 1,234.50",
+		"reference,to,amount,tag\na,@,1.00,x\nb,@,1,007\n":                              "may be 1,007",
 		"reference,to,amount,note\na,@,1.00,x\nb,@,25,50\n":                             "may be 25,50",
 		"reference,to,amount,a,b\na,@,1.00\nb,@,$1,234,567.00\n":                        "may be $1,234",
 		"reference,to,amount,,\na,@,1.00,,\nb,@,1,234,\n":                               "may be 1,234",
