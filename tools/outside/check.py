@@ -50,21 +50,48 @@ def found(c):
     sh('bin/kestrel found --authority-key cluster/authority.key')
 
 
+def begin(c, u, nodes, founded=False):
+    for node in nodes:
+        node.start()
+    if not founded:
+        found(c)
+    u.watch()
+    if not until(lambda: u.height > 0, 30):
+        sys.exit('the chain did not start: see logs/')
+
+
+def end(c, u):
+    u.reading = False
+    for node in reversed(c.nodes):
+        if node.wanted:
+            node.stop(signal.SIGTERM)
+    crashes = subprocess.run(r"grep -E -m1 '^(panic:|fatal error:)' logs/replica* logs/validator* logs/watcher* logs/provider*", shell=True, capture_output=True, text=True)
+    c.record.event('end', crashes=crashes.stdout.splitlines(), harness_failures=spawn.failures)
+
+
+def in_namespaces(cluster, play):
+    """Keeps the record of a play, and ends the process, and so its namespaces."""
+    for s in signal.SIGTERM, signal.SIGINT, signal.SIGHUP:  # A shell's background job ignores SIGINT, and so would every command that this starts.
+        signal.signal(s, signal.default_int_handler)
+    cluster.record = Record('record.jsonl', 'ca.pem')
+    try:
+        play(cluster)
+    except BaseException:
+        traceback.print_exc()  # The record then has no end, and the judge says so.
+    cluster.close()  # A frozen disk would outlive the namespaces.
+    cluster.record.close()
+    os._exit(0)
+
+
 def play(c, args):
-    record = c.record = Record('record.jsonl', 'ca.pem')
+    record = c.record
     hourly, rng = args.chain in ('hourly', 'upgraded'), random.Random(args.seed)
     u = Users(c) if hourly else Customers(c)
     faults = HourlyThemes(c, u) if hourly else ContinuousThemes(c, u)
     old = args.chain == 'upgraded'
     for node in c.replicas * old:
         sh(f'{c.program} found --config {node.dir}/config.toml --data-dir {os.path.abspath(node.data)}')
-    for node in c.replicas + c.executors + c.validators[:not (args.control and hourly)]:
-        node.start()
-    if not old:
-        found(c)
-    u.watch()
-    if not until(lambda: u.height > 0, 30):
-        sys.exit('the chain did not start: see logs/')
+    begin(c, u, c.replicas + c.executors + c.validators[:not (args.control and hourly)], founded=old)
     record.event('chain', seed=args.seed, kind=args.chain, id=c.genesis['chain'], control=args.control, picky=c.picky, guest=c.guest, began=time.time() - record.now(), path_moves=PATH_MOVES, bound=allowed_delay(u.status), constants=u.status['constants'],
                  stated_bound=u.status['dispute_bound'], retention={n.name: RETENTION_S for n in c.pruning}, capital=u.ask('Ledger/Account', {'key': u.provider.address})['account']['balance'])
     if old:
@@ -116,12 +143,7 @@ def play(c, args):
         open('logs/kestrel-check.json', 'w').write(checked.stdout + checked.stderr)
         report = json.loads(checked.stdout or '{}')
         record.event('second_model', memory=memory, epochs=len(report.get('epochs') or []), violations=violations(report))
-    u.reading = False
-    for node in reversed(c.nodes):
-        if node.wanted:
-            node.stop(signal.SIGTERM)
-    crashes = subprocess.run(r"grep -E -m1 '^(panic:|fatal error:)' logs/replica* logs/validator* logs/watcher* logs/provider*", shell=True, capture_output=True, text=True)
-    record.event('end', crashes=crashes.stdout.splitlines(), harness_failures=spawn.failures)
+    end(c, u)
 
 
 if __name__ == '__main__':
@@ -143,13 +165,4 @@ if __name__ == '__main__':
     parser.add_argument('--control', action='store_true', help='run no honest validator')
     parser.add_argument('--picky', dest='guest', action='store_const', const='picky', help='run the guest in testdata/picky.c, which refuses some deposits, and is stopped in the end')
     args = parser.parse_args()
-    for s in signal.SIGTERM, signal.SIGINT, signal.SIGHUP:  # A shell's background job ignores SIGINT, and so would every command that this starts.
-        signal.signal(s, signal.default_int_handler)
-    cluster = Cluster(args.seed, args.guest, args.chain, args.set)
-    try:
-        play(cluster, args)
-    except BaseException:
-        traceback.print_exc()  # The record then has no end, and the judge says so.
-    cluster.close()  # A frozen disk would outlive the namespaces.
-    cluster.record.close()
-    os._exit(0)
+    in_namespaces(Cluster(args.seed, args.guest, args.chain, args.set), lambda c: play(c, args))

@@ -1,6 +1,6 @@
 """A chain, founded as the runbook says. Each node has its own process, network namespace and ext4 disk.
 This process's namespace is the router between them, and holds the clients."""
-import contextlib, ctypes, fcntl, itertools, json, os, shutil, signal, struct, subprocess, sys, threading
+import contextlib, ctypes, fcntl, glob, itertools, json, os, shutil, signal, struct, subprocess, sys, threading
 
 CONSTANTS = dict(block_time='400ms', epoch_blocks=120, trace_bits=24, block_steps=1 << 21, block_moves=64, lane_moves=32,
                  reserved_withdrawals=32, seats=16, claim_quota=8, window=100, censorship_budget=30, absence_budget=50,
@@ -32,6 +32,11 @@ def sh(command, given=None):
     if done.returncode:
         raise RuntimeError(f'{command}: {done.stderr}')
     return done.stdout
+
+
+def compile_guest(source, elf, flags=''):
+    sh(f'riscv64-unknown-elf-gcc -march=rv64im -mabi=lp64 -mno-relax -O2 -ffreestanding -nostdlib -s {flags} -I {HERE}/../../guest/include -o {elf} {HERE}/testdata/{source}.c')
+    return elf
 
 
 class Disk:
@@ -95,13 +100,15 @@ class Node:
 
     def __repr__(self): return self.name
 
+    def arguments(self): return [self.kind, '--config', f'{self.dir}/config.toml']
+
     def start(self, program=None):
         with self.lock:
             settings = self.settings | dict(data_dir=os.path.abspath(self.data), listen=self.address)
             env = os.environ | {'KESTREL_DAEMON_' + k.upper(): str(v) for k, v in settings.items()}
             with open(f'logs/{self.name}.log', 'a') as log:
                 print(f'==== started at {self.cluster.record.now()}', file=log, flush=True)
-                self.process = subprocess.Popen(['nsenter', f'--net=ram/{self.name}.net', program or self.cluster.program, self.kind, '--config', f'{self.dir}/config.toml'],
+                self.process = subprocess.Popen(['nsenter', f'--net=ram/{self.name}.net', program or self.cluster.program, *self.arguments()],
                                                 env=env, stdout=self.hung_log or log, stderr=self.hung_log or log)
             self.wanted = True
 
@@ -127,6 +134,14 @@ class Node:
                 self.cluster.record.event('exit', node=self.name, code=self.process.returncode, log=self.last_words())
                 self.start()
 
+    def waits_for_a_core(self):
+        """For how many seconds each of its threads has been ready to run, and not run."""
+        waits = {}
+        for path in glob.glob(f'/proc/{self.process.pid}/task/*/schedstat') if self.process else []:
+            with contextlib.suppress(OSError), open(path) as f:
+                waits[path] = int(f.read().split()[1]) / 1e9
+        return waits
+
     def follow_log(self):
         """Returns a function that gives all that it has logged from now on."""
         def read():
@@ -141,10 +156,10 @@ class Node:
 
 
 class Cluster:
-    def __init__(self, seed, guest=None, chain='hourly', changes=()):
+    def __init__(self, seed, guest=None, chain='hourly', changes=(), flags=f'--accounts {ACCOUNTS} --dishonest {LIARS}', prunes=True):
         os.makedirs('logs')
         if guest:
-            sh(f'riscv64-unknown-elf-gcc -march=rv64im -mabi=lp64 -mno-relax -O2 -ffreestanding -nostdlib -s -I {HERE}/../../guest/include -o guest.elf {HERE}/testdata/{guest}.c')
+            compile_guest(guest, 'guest.elf')
         sh('mkdir ram && mount -t tmpfs ram ram && ip link set lo up && ip route add local 10.78.0.0/15 dev lo')  # users, and then strangers
         sh('sysctl -w net.ipv4.ip_forward=1 net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.default.rp_filter=0')
         sh('nft add table ip cuts')
@@ -159,7 +174,7 @@ class Cluster:
         self.ghost = Node(self, 'replica0', next(numbers), 7401)  # an old machine that comes back with a replaced key
         self.executors = self.watchers + self.providers
         sh(f'''{self.program} init {preset} --replicas {listed(self.replicas)} --validators {listed(self.validators[:1])} --watchers {listed(self.watchers)} \
-            --providers {listed(self.providers[:2])} --seed {seed} --accounts {ACCOUNTS} --dishonest {LIARS} '''
+            --providers {listed(self.providers[:2])} --seed {seed} {flags} '''
            + '--guest guest.elf ' * bool(guest) + '--set rules=0 ' * (chain == 'amended') + ' '.join(f'--set {k}={v}' for k, v in (CONSTANTS | dict(c.split('=') for c in changes)).items()))
         self.genesis = json.load(open('cluster/genesis/genesis.json'))
         # The second validator has the first's key, and the third provider the second's. Init can issue no certificate for those later.
@@ -173,7 +188,7 @@ class Cluster:
             node.settings['exempt'] = '10.77.0.0/16'
         for node in self.validators:
             node.settings['cores'] = 2
-        self.pruning = self.replicas[(2, 0, 5)[(seed - 1) % 3]:]  # three of them, all, or none
+        self.pruning = self.replicas[(2, 0, 5)[(seed - 1) % 3]:] * prunes  # three of them, all, or none
         for node in self.replicas:
             node.settings |= dict(retain_entries=32, retention=f'{RETENTION_S}s' if node in self.pruning else 'forever')
         for node in self.providers * bool(self.pruning):  # A wiped one may find the epochs that it must check pruned.

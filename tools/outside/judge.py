@@ -7,8 +7,8 @@ import losses
 from judge_continuous import Continuous
 from judge_status import Status
 from judge_upkeep import Upkeep
+from rules import END_OF_BLOCK, QUERIES, Rules, Steps, kind_of, place, read_record, rising
 
-QUERIES = {'Ledger/' + m for m in 'Status Account Epoch Game Move Withdrawals Feed Rates'.split()}
 QUOTE_FAILED = {'bad_quote', 'stale_quote', 'provider_dry', 'uncovered'}
 SPOILING = {'wipe', 'roll_back', 'restore', 'corrupt', 'rot', 'rekey', 'lose_file'}
 STOPPING = {'kill', 'restart', 'pause', 'power', 'wipe', 'roll_back', 'corrupt', 'cut_off'}
@@ -19,56 +19,18 @@ SECOND_MODEL = dict(false_claim='P1', true_refuted='P1', wrong_payout='P2', paid
 BACKUP_EXCUSES = 'lacks what the backup needs', 'leaves out some of the replica', 'nothing shows that its chain continues'  # from the runbook
 CROWD_TIP, STOPPING_AMOUNT = 5, 666_666
 STALL_S, MEND_S = 8, 45  # what "within seconds" is taken to mean, for a new leader and for five sound replicas
-END_OF_BLOCK = 2**32 - 1
 LIKELY_BLOCKS = 25  # what "likely" is taken to mean: half of all expected heights are this near
 
 
-class Steps:
-    """A sum that changes at some heights or times."""
-
-    def __init__(self, changes):
-        changes = sorted(changes)
-        self.keys, self.sums = [k for k, _ in changes], [0, *itertools.accumulate(v for _, v in changes)]
-
-    def at(self, key): return self.sums[bisect.bisect_right(self.keys, key)]
-
-
-def rising(pairs):
-    """The highest value that had been heard by each time."""
-    top, changes = 0, []
-    for t, value in sorted(pairs):
-        if value > top:
-            changes.append((t, value - top))
-            top = value
-    return Steps(changes)
-
-
-def place(cursor):
-    """The height and the index of a cursor, whatever history it names. A height stands for the end of its block."""
-    return (*map(int, cursor.split('-')), END_OF_BLOCK)[:2]
-
-
 def clock(time): return datetime.datetime.fromisoformat(time).timestamp()
-def kind_of(call): return 'by reference' if 'reference' in call['ask'] else 'tally' if 'tally' in call['ask'] else call['call']
 
 
-class Judge(Status, Upkeep):
+class Judge(Status, Upkeep, Rules):
     def __init__(self, lines):
-        self.tested, self.broken, self.figures = collections.Counter(), collections.defaultdict(list), {}
-        self.events, self.calls, self.failed = (collections.defaultdict(list) for _ in range(3))
-        for line in lines:
-            if 'event' in line:
-                self.events[line['event']].append(line)
-            else:
-                (self.failed if 'error' in line['got'] else self.calls)[kind_of(line)].append(line)
-        self.chain, self.cast = self.events['chain'][0], self.events['cast'][0]
-        self.constants, self.block = self.chain['constants'], self.chain['constants']['block_time_ns'] / 1e9
+        super().__init__(lines)
+        self.cast = self.events['cast'][0]
         self.old = self.chain['kind'] == 'upgraded'  # The release that founded it had no trials, and no refunds.
         self.promised = self.constants['window'] + self.chain['bound']
-        over = {e['number']: e['t'] for e in self.events['over']}
-        self.faults = [f | {'over': over.get(f['number'], 1e9)} for f in self.events['fault']]
-        self.heard = rising((c['t'], c['got']['height']) for m in QUERIES | {'Ledger/Submit', 'Ledger/Replica'} for c in self.calls[m])
-        self.epochs = {e['number']: e for c in sorted(self.calls['Ledger/Epoch'], key=lambda c: c['got']['height']) if (e := c['got'].get('epoch'))}
         for step in (self.receipts, self.replay, self.moves, self.sales, self.balances, self.feeds, self.histories, self.freshness, self.pruning,
                      self.games, self.waits, self.bids, self.stalls, self.nodes, self.streams, self.readiness, self.leave_the_old_release, self.references,
                      self.other_clients, self.commands, self.given_up, self.kept, self.refunds, self.alarms, self.forecasts, self.printed, self.operators, self.upkeep):
@@ -78,17 +40,6 @@ class Judge(Status, Upkeep):
         """It made none of the later promises."""
         for e, calls in itertools.product(self.events['upgraded'], [*self.calls.values(), *self.failed.values()]):
             calls[:] = [c for c in calls if c['t'] > e['t']]
-
-    def must(self, rule, held, *evidence):
-        self.tested[rule] += 1
-        if not held:
-            self.broken[rule].append(evidence)
-
-    def most(self, figure, value): self.figures[figure] = max(self.figures.get(figure, 0), round(value, 2))
-    def when(self, height): return self.heard.keys[min(bisect.bisect_left(self.heard.sums, height), len(self.heard.keys)) - 1]
-
-    def faults_on(self, who, start, end):
-        return [f for f in self.faults if f['t'] <= end and start <= f['over'] and any(n.startswith(who) for n in f['who'])]
 
     # The orders, and the model
 
@@ -114,8 +65,14 @@ class Judge(Status, Upkeep):
                 self.must('P12 no order is saved after its expiry', r['height'] <= o['expiry'], c)
             elif o and reason == 'expired':
                 self.must('P19 an expired order is in no block', not o['height'] and self.heard.at(c['t'] + 1) >= o['expiry'], c, o.get('move'))
+            elif o and reason == 'fee_raised':
+                self.must('P25 a sale is refused as fee_raised only if the fee rose after one of its quotes', any(self.fee_rose(q[2], c['t']) for q in c['ask'].get('quotes', [])), c)
             elif o:
                 self.must('P25 a valid move is not turned away', reason == 'busy' or reason in QUOTE_FAILED and 'quotes' in c['ask'], c)
+
+    def fee_rose(self, height, t):
+        """Whether an amendment has raised the fee after a block, by some time. These chains have none."""
+        return False
 
     def has_no_page(self, number, height):
         """Whether an epoch has no withdrawal, and so no page 0. Until its turn to be paid has come, any page of it is early."""
@@ -443,10 +400,13 @@ class Judge(Status, Upkeep):
                 self.must('P41 P45 P48 three sound replicas make blocks', stall <= STALL_S, a, b, self.faults_on('replica', a, b))
                 self.most('longest stall with three sound replicas, s', stall)
         times = {c['got']['height']: c['got']['time'] for c in self.calls['Ledger/Status'] if 'time' in c['got']}
+        def leader_waited(h):
+            first, last = (bisect.bisect(self.events['load'], t, key=lambda e: e['t']) for t in (self.when(h), self.when(h + 1)))
+            return {'the leader waited for a core, in each second': [e.get('waited') for e in self.events['load'][first:last + 1]]}
         for h in times:
             if h > 1 and h + 1 in times and not any(s <= self.when(h + 1) and self.when(h) <= e + 5 for _, s, e in unsound):
                 gap = (datetime.datetime.fromisoformat(times[h + 1]) - datetime.datetime.fromisoformat(times[h])).total_seconds()
-                self.must('P42 with no fault on the replicas, no block is late by a whole block', gap <= 2 * self.block, h, self.when(h), gap)
+                self.must('P42 with no fault on the replicas, no block is late by a whole block', gap <= 2 * self.block, h, self.when(h), gap, leader_waited(h))
                 self.most('longest gap between blocks with no fault, s', gap)
         for shut, opens in zip(self.events['gates_must_be_shut'], self.events['gates_may_open']):
             self.must('P50 with three logs lost, no gate opens', not any(c['got']['gate_open'] for c in self.calls['Ledger/Replica'] if shut['t'] < c['began'] < c['t'] < opens['t']), shut)
@@ -467,11 +427,7 @@ class Judge(Status, Upkeep):
             full = e['node'].startswith('replica') and any(f['name'] == 'fill_disk' for f in self.faults_on(e['node'], e['t'] - 3, e['t']))
             damaged = e['node'].startswith('replica') and 'storing the log' in e['log'] and any(f['name'] == 'rot' for f in self.faults_on(e['node'], e['t'] - 3, e['t']))
             self.must('P46 P52 only a replica with a full disk exits unasked', full or damaged, e)
-        for e in self.events['terminated']:
-            self.must('P52 SIGTERM stops a node cleanly', e['code'] == 0, e)
-        for e in self.events['end']:
-            self.must('P52 no node panics', not e['crashes'], e)
-        self.must('P0 the harness ran to its end', self.events['end'] and not self.events['end'][0]['harness_failures'], self.events['end'])
+        self.ending()
         for f in self.faults:
             for n in (n for n in f['who'] if not n.startswith('replica') and n != 'validator2'):
                 ready = next((c['t'] for c in self.calls['Watcher/Status'] if c['node'] == n and c['began'] > f['over'] and c['got']['ready']), 1e9)
@@ -504,7 +460,13 @@ class Judge(Status, Upkeep):
                 self.must('P18 P40 and each is the one block of its height', hashes.setdefault(height, digest) == digest and heads.get(height - 1, parent) == parent, e['node'], e['t'], height)
             stale = [t for t, head in e['beats'] if head < self.heard.at(t - 2)]  # A replica that was paused may still send what it had made sure of before.
             self.must('P40 a replica that is behind sends no heartbeats', not any(1 < b - a < 3 for a, b in itertools.combinations(stale, 2)), e['node'], stale)
+        for height, action in self.holds.items():
+            self.must('P90 a block holds a notice only for a cause that the documents give', self.may_hold(height, action), height, action)
         self.must('P0 the streams brought blocks and heartbeats', len(hashes) > self.heard.sums[-1] / 2 and any(e['beats'] for e in self.events['stream']))
+
+    def may_hold(self, height, action):
+        """Only pending terms can be held, and these chains have none."""
+        return False
 
     def readiness(self):
         shut = [(a['t'], b['t']) for a, b in zip(self.events['gates_must_be_shut'], self.events['gates_may_open'])]
@@ -537,6 +499,8 @@ class Judge(Status, Upkeep):
                 continue
             if e['result'] != 'unknown' and sinks[e['name']] not in self.gaps:
                 self.must(f'{promises[e["name"]]} the {e["name"]} says truly whether it paid', (e['result'] == 'saved') == (e['amount'] in self.payments[sinks[e['name']]]), e)
+        for e in (e for e in self.events['client'] if e['result'] == 'fee_raised'):
+            self.must('P25 P36 a client is told fee_raised only of an order that a rise overtook', self.fee_rose(self.heard.at(e['t']) - self.constants['move_lifetime'], e['t']), e)
         for e in (e for e in self.events['client'] if e.get('stored')):
             self.must('P38 after a reload the page says what became of a stored order', e['result'] != 'unknown', e)
         if any(t['name'] == 'page' for t in self.events['theme']):
@@ -797,17 +761,6 @@ class Judge(Status, Upkeep):
 
     def promises_broken(self): return {word for rule in self.broken for word in rule.split() if word[0] == 'P' and word[1:].isdigit()}
 
-    def report(self):
-        for rule in sorted(self.tested, key=lambda r: (int(r.split()[0][1:]), r)):
-            print(f'{rule:92} {self.tested[rule]:7} tested', f'{len(self.broken[rule]):5} BROKEN' if rule in self.broken else '')
-        print(*self.table, self.figures, sep='\n')
-        kinds = collections.Counter(f['name'] for f in self.faults)
-        answered, failed = (sum(map(len, calls.values())) for calls in (self.calls, self.failed))
-        print(f'{len(self.faults)} faults: {dict(kinds.most_common())}\n{answered + failed} calls, of which {failed} failed; {len(self.saved)} orders saved')
-        for rule, cases in self.broken.items():
-            for evidence in cases[:3]:
-                print(f'BROKEN {rule}: {json.dumps(evidence)[:1200]}')
-
 
 class ContinuousJudge(Continuous, Judge):
     pass
@@ -925,6 +878,8 @@ SPECIAL_DOCTORINGS = [
     (lambda: JUDGE.events['announced'], 'P89', event('usurped'), lambda e: e.update(done=True)),
     (lambda: JUDGE.events['announced'], 'P90', event('announced'), lambda e: add(e, 'after', 200)),
     (lambda: JUDGE.events['announced'], 'P91', event('announced'), lambda e: add(e, 'fee', 1)),
+    (lambda: JUDGE.events['announced'], 'P90', event('stream', lambda e: e['blocks']), lambda e: e['holds'].append([e['blocks'][0][0], 'upgrade'])),
+    (lambda: JUDGE.events['announced'], 'P25', answer('Ledger/Submit', lambda c: 'bid' in c['ask'] and c['receipt']['height']), lambda c: c['got']['receipts'][0].update(reason='fee_raised', height=0)),
     (continuous, 'P92', answer('Ledger/Move', lambda c: c['got'].get('move', {}).get('tag')), lambda c: c['got']['move'].update(tag=c['got']['move']['tag'].upper())),
     (continuous, 'P93', answer('Ledger/Account', lambda c: 'opened_by' in c['ask'] and 'account' in c['got']), lambda c: c['got'].pop('account')),
     (continuous, 'P94', event('receipt', lambda e: '"saved"' in e['receipt']), lambda e: e.update(receipt=e['receipt'].replace('"era"', '"age"'))),
@@ -978,9 +933,7 @@ if __name__ == '__main__':
     parser.add_argument('--doctor', action='store_true', help='also plant errors in the record, each of which must be caught')
     parser.add_argument('--control', action='store_true', help='the run had no honest validator, and must fail')
     args = parser.parse_args()
-    LINES = [json.loads(line) for line in open(args.run + '/record.jsonl') if line.endswith('\n')]
-    if not any(line.get('event') == 'drained' for line in LINES):
-        LINES.append(dict(event='drained', t=LINES[-1]['t'], ok=False))
+    LINES = read_record(args.run)
     JUDGE = judged(LINES)
     if args.control:
         sys.exit(0 if control(JUDGE) else 'The control did not fail as it must.')

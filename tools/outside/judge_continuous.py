@@ -5,6 +5,7 @@ import collections, itertools, json, math, re, statistics
 import receipts
 
 REQUEST_BOUND, MOST_PENDING = 290, 22  # for the check's constants: see kestrel params
+HOLD_S = 10  # how long after its cause has ended a hold may come
 USUAL_BLOCKS, QUICK_BLOCKS = 3, 5  # from the saving to the payout while the seats agree: for half of the withdrawals, and for 99%
 
 
@@ -12,6 +13,8 @@ class Continuous:
     def __init__(self, lines):
         statuses = [c['got'] for c in lines if c.get('call') == 'Ledger/Status']
         self.enacted = sorted({s['amendments']['since'] for s in statuses if 'amendments' in s} - {0})
+        announced = [e for e in lines if e.get('event') == 'announced']
+        self.draining = set(self.enacted) - {number for e, number in zip(announced, self.enacted) if e.get('only_fees')}  # Each waits for all epochs before it.
         born_so = next(e for e in lines if e.get('event') == 'chain')['constants']['close_blocks']
         self.since = 1 if born_so else min(self.enacted, default=math.inf)
         super().__init__(lines)
@@ -22,8 +25,8 @@ class Continuous:
     def early(self): return [e for e in self.epochs.values() if e['confirmed'] and e['confirmed'] - e['closed'] < self.constants['window']]
 
     def bound(self, epoch):
-        """The first epoch of new terms waits for those before it, and for up to two windows more. Larger blocks allow more pages, and so a longer wait."""
-        return max(REQUEST_BOUND, self.promised) + (self.promised + 2 * self.constants['window']) * (epoch in self.enacted)
+        """Unless only fees change, the first epoch of new terms waits for those before it, and for up to two windows more. Larger blocks allow more pages, and so a longer wait."""
+        return max(REQUEST_BOUND, self.promised) + (self.promised + 2 * self.constants['window']) * (epoch in self.draining)
 
     # In place of the hourly rules
 
@@ -39,9 +42,26 @@ class Continuous:
         for step in (s for s in ('closed', 'confirmed', 'paid', 'recorded') if e[s] and before.get(s)):
             self.must('P86 epochs are closed, confirmed, paid and recorded in order', before[step] <= e[step], step, before, e)
 
+    def fee_rose(self, height, t): return any(height < self.epochs[number - 1]['closed'] <= self.heard.at(t + 1) for number in self.enacted)  # Each amendment raises it.
+
+    def may_hold(self, height, action):
+        """Full disks pause a notice, and a restore begins it again. The escrow is never short here, and no terms need an upgrade."""
+        causes, t = dict(pause={'fill_disk', 'nearly_full'}, restart={'lose_all'}).get(action, ()), self.when(height)
+        pending = any(e['after'] < height <= self.epochs[number - 1]['closed'] for e, number in zip(self.events['announced'], self.enacted)) or any(
+            c['got'].get('amendments', {}).get('pending') and abs(c['got']['height'] - height) <= 1 for c in self.calls['Ledger/Status'])
+        return pending and any(f['name'] in causes and f['t'] <= t <= f['over'] + HOLD_S for f in self.faults)
+
+    def notice_ends(self, announced, enacted):
+        """The last block in which it can have run out. A block that no stream brought may have had any hold that had a cause."""
+        streamed, end = {b[0] for e in self.events['stream'] for b in e['blocks']}, announced + self.constants['unbond_blocks']
+        for height in range(announced + 1, enacted + 1):
+            actions = [self.holds.get(height)] if height in streamed else [a for a in ('pause', 'restart') if self.may_hold(height, a)]
+            end = height + self.constants['unbond_blocks'] if 'restart' in actions else max(end, height) + 1 if 'pause' in actions else end
+        return end
+
     def kept_open(self, epoch, height):
         """The first epoch of new terms is due at once, and is kept open while the record of the one before it is awaited."""
-        before = self.epochs[epoch['number'] - 1] if epoch['number'] in self.enacted else None
+        before = self.epochs[epoch['number'] - 1] if epoch['number'] in self.draining else None
         return super().kept_open(epoch, height) or before and before['confirmed'] <= height < before['recorded']
 
     def forecast(self, f, c, number, settled):
@@ -55,7 +75,7 @@ class Continuous:
         if found := re.search(r"[Ee]poch (\d+) is the first of an amendment's terms, so it closes only once the state after epoch (\d+) is recorded", why):
             number, e, why = int(found[1]), self.epochs[int(found[2])], why.replace(found[0], '')
             self.must('P77 P90 what the first epoch of new terms is said to wait for has yet to happen',
-                      number in self.enacted and e['number'] == number - 1 and e['closed'] <= last and first <= (e['recorded'] or math.inf), evidence, e)
+                      number in self.draining and e['number'] == number - 1 and e['closed'] <= last and first <= (e['recorded'] or math.inf), evidence, e)
         super().cause(why, first, last, evidence)
 
     # The rest
@@ -163,8 +183,11 @@ class Continuous:
             last, notice = self.epochs[number - 1], self.constants['unbond_blocks']
             fees.append((last['closed'], e['fee']))
             self.must('P90 new terms begin with the first epoch to open after the whole notice', e['after'] + notice <= last['closed']
-                      and self.epochs.get(number - 2, {'closed': 0})['closed'] <= e['by'] + notice, e, last)
-            self.must('P90 their first epoch closes only once all before it are recorded', 0 < last['recorded'] <= self.epochs[number]['closed'], last, self.epochs[number])
+                      and self.epochs.get(number - 2, {'closed': 0})['closed'] <= self.notice_ends(e['by'], last['closed']), e, last)
+            if number in self.draining:
+                self.must('P90 their first epoch closes only once all before it are recorded', 0 < last['recorded'] <= self.epochs[number]['closed'], last, self.epochs[number])
+            else:
+                self.must('P82 P90 the first epoch of new fees does not wait for the window of the one before', 0 < self.epochs[number]['closed'] < last['confirmed'], last, self.epochs[number])
             for c in (c for c in self.calls['Ledger/Status'] if e['by'] <= c['got']['height'] < last['closed']):
                 self.must('P90 until then every status says what is coming', any('move_fee' in change for change in c['got'].get('amendments', {}).get('changes', [])), c)
             for shown in (s for s in self.events['shown'] if not s['id'] and e['t'] < s['began'] and self.heard.at(s['t'] + 1) < last['closed']):

@@ -100,5 +100,27 @@ class ForecastTest(unittest.TestCase):
             self.assertEqual(j.miss(342, 382, 2, 130), 40 - kept_open)
 
 
+class HoldTest(unittest.TestCase):
+    """Terms are announced in block 10 with a notice of 40, and enacted in block 100. Block n is heard at time n."""
+
+    def judge(self, holds, fault=None, unseen=()):
+        j = object.__new__(judge.ContinuousJudge)
+        j.constants, j.holds, j.enacted, j.epochs = dict(unbond_blocks=40), holds, [2], {1: dict(closed=100)}
+        j.events = dict(announced=[dict(after=9)], stream=[dict(blocks=[[h] for h in range(200) if h not in unseen])])
+        j.calls, j.heard = collections.defaultdict(list), judge.rising((h, h) for h in range(200))
+        j.faults = [dict(name=fault, t=t, over=t + 5) for t in (20, 120) if fault]
+        return j
+
+    def test_a_hold_needs_its_own_cause_and_pending_terms(self):
+        for fault, height, action, allowed in [('fill_disk', 22, 'pause', True), ('lose_all', 22, 'restart', True), ('fill_disk', 22, 'restart', False), ('power', 22, 'restart', False),
+                                               ('fill_disk', 19, 'pause', False), ('fill_disk', 40, 'pause', False), ('fill_disk', 122, 'pause', False)]:
+            self.assertEqual(self.judge({}, fault).may_hold(height, action), allowed, (fault, height, action))
+
+    def test_only_holds_lengthen_a_notice(self):
+        for j, end in [(self.judge({}, 'fill_disk'), 50), (self.judge({21: 'pause', 22: 'pause'}), 52), (self.judge({22: 'restart'}), 62),
+                       (self.judge({}, 'fill_disk', unseen=[19, 21]), 51), (self.judge({}, unseen=[21]), 50)]:
+            self.assertEqual(j.notice_ends(10, 100), end)
+
+
 if __name__ == '__main__':
     unittest.main()

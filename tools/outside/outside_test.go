@@ -24,6 +24,8 @@ func TestTheJudgeIsStrictWithPrunedOrdersAndOvertakenForecasts(t *testing.T) {
 	python(t, "judge_test.py", "PlantingTest", "ForecastTest")
 }
 
+func TestOnlyAHoldWithACauseLengthensANotice(t *testing.T) { python(t, "judge_test.py", "HoldTest") }
+
 func TestAnIncompleteRecordIsNoPass(t *testing.T) { python(t, "check_test.py") }
 
 func python(t *testing.T, file string, classes ...string) {

@@ -14,6 +14,7 @@ SPELLS = dict(
     agree=('P7', NEVER, False), stormy=('P51', NEVER, True), silent=('P7', NEVER, False), restored=('P51', NEVER, False), joined=('P7', NEVER, False),
     defended=('P7', NEVER, False), lapsed=('P7', NEVER, False),
     holdout=('P7', dict(epochs=8, claims=0, lies=0, lie_at='', lie_kind='', tactics='copy'), False),
+    repriced=('P7', dict(epochs=16, claims=0, lies=0, lie_at='', lie_kind='', tactics='copy'), False),
     ambush=('P53', dict(epochs=3, members=LIARS, claims=3, lies=3, lie_at='last', lie_kind='steal', tactics='endorse,build_on_false'), False),
     theft=('P7', dict(epochs=4, members=LIARS, claims=4, lies=4, lie_at='last', lie_kind='steal', tactics='endorse', start='mid_window'), False))
 
@@ -146,6 +147,17 @@ class Spells(Faults):
         end = u.height + 4 * WINDOW
         while u.status['open_epoch'] <= u.status['amendments']['since'] and u.height < end:  # The first epoch of new terms waits for the record of the last.
             self.volley(self.rng)
+
+    def theme_repriced(self):
+        """The liars sign nothing, and meanwhile the council raises the fee and changes nothing else."""
+        u, fee, before = self.users, self.users.status['constants']['move_fee'] + 1, self.users.height
+        self.record.event('usurped', done=self.amend('stranger.key', 'propose', '--set=move_fee=9'))
+        self.announce(f'--set=move_fee={fee}')
+        yield self.record.event('announced', after=before, by=u.ask('Ledger/Status')['height'], fee=fee, only_fees=True)
+
+    def announce(self, *flags):
+        if not self.amend('cluster/authority.key', 'propose', *flags):
+            raise RuntimeError(f'the council could not propose {flags}: see logs/amend.log')
 
     def approve_terms(self, provider):
         """It must have stopped buying under the new terms. It is restarted with what it says that it lacks."""

@@ -4,6 +4,7 @@ from cluster import HERE, listed
 from sign import Key, Order, sha, sign_quote, u32, u64
 
 CROWD_TIP = 5
+HOLDS = {1: 'pause', 2: 'restart', 3: 'upgrade'}
 STOPPING_AMOUNT = 666_666  # see testdata/picky.c
 
 
@@ -34,6 +35,13 @@ def outcome(said, code=None):
     if code == 0 or 'An equal move is saved already' in said:
         return 'saved'
     return 'expired' if 'expired unsaved' in said else 'unknown' if code == 3 or 'pruned' in said else None
+
+
+def holds_in(block):
+    """The height and the action of a block's hold. That entry has no sender, expiry, salt or tip, is of kind 17, and repeats its block's height."""
+    at = block.find(bytes(56) + b'\x11' + block[1:9])
+    action = HOLDS.get(block[at + 65]) if 0 <= at < len(block) - 65 else None
+    return [[int.from_bytes(block[1:9], 'little'), action]] if action else []
 
 
 class Client:
@@ -267,14 +275,16 @@ class Users(Client):
         self.views[node.name] = self.call(node, 'Ledger/Replica' if node.kind == 'replica' else 'Watcher/Status') if node.wanted else {}
 
     def note_load(self):
-        """How busy the chain's cores are. That excuses nothing, but helps whoever traces a late block."""
+        """How busy the chain's cores are, and the longest that a thread of the leader waited for one. That excuses nothing, but helps whoever traces a late block."""
         def times():
             rows = [[int(n) for n in line.split()[1:9]] for line in open('/proc/stat') if line.split()[0] in {f'cpu{n}' for n in os.sched_getaffinity(0)}]
             return sum(r[3] + r[4] for r in rows), sum(map(sum, rows))
-        before = times()
+        leader = self.leader()
+        before, waits = times(), leader.waits_for_a_core()
         time.sleep(1)
         idle, whole = (b - a for a, b in zip(before, times()))
-        self.record.event('load', busy=round(1 - idle / whole, 2))
+        waited = max((wait - waits.get(thread, wait) for thread, wait in leader.waits_for_a_core().items()), default=0)
+        self.record.event('load', busy=round(1 - idle / whole, 2), waited=round(waited, 2))
 
     def follow_game(self):
         node = self.some_replica()
@@ -312,9 +322,10 @@ class Users(Client):
             c.close()
 
     def read_stream(self):
-        """Follows any replica for up to ten seconds. Of each block it keeps the height, the parent and a hash, and of each heartbeat the time and the head."""
+        """Follows any replica for up to ten seconds. Of each block it keeps the height, the parent, a hash and any hold, and of each heartbeat the time and the head."""
         node, start, began = random.choice(self.replicas), max(1, self.height - 3), self.record.now()
         c, request, blocks, beats, block = self.record.connection(node), json.dumps({'from': start}).encode(), [], [], b''
+        holds = []
         with contextlib.suppress(OSError, http.client.HTTPException, struct.error, json.JSONDecodeError):
             c.request('POST', '/kestrel.v1.Ledger/Follow', struct.pack('>BI', 0, len(request)) + request, {'Content-Type': 'application/connect+json'})
             response = c.getresponse()
@@ -328,9 +339,10 @@ class Users(Client):
                     beats.append([self.record.now(), int(message.get('head', 0))])
                 elif not message.get('rest'):
                     blocks.append([int.from_bytes(block[1:9], 'little'), block[17:49].hex(), sha(block).hex()[:16]])
+                    holds += holds_in(block)
                     block = b''
         c.close()
-        self.record.event('stream', node=node.name, start=start, blocks=blocks, beats=beats)
+        self.record.event('stream', node=node.name, start=start, blocks=blocks, beats=beats, holds=holds)
 
     def see_settled(self):
         while self.unsettled and (epoch := self.unsettled[0].found['message']['epoch']) <= self.status['confirmed_epoch']:
@@ -355,7 +367,7 @@ class Users(Client):
             self.record.event('shown', began=began, id=o and o.id, said=said)
 
     def read_feeds(self, method, nodes, cursors):
-        """Takes each page of each feed from another node. It goes on from either cursor of a page, and past a gap from that of the status or, before any restore, its height."""
+        """Takes each page of each feed from another node. It goes on from either cursor of a page, and past a gap from that of the status or, before any restore or outage, its height."""
         for key, (cursor, failed) in cursors.items():
             node = random.choice(nodes)
             a = self.call(node, method, {'key': key, 'cursor': cursor, 'limit': random.choice([2, 20, 100])})
