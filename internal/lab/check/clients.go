@@ -18,7 +18,7 @@ type opened struct {
 	whole chain.Hash // the digest of a user's move with its tip and its price, which its id leaves out
 	host  string
 	named *chain.Entry // the move, if it has a reference
-	saw   []uint64 // the blocks that its conditions and its quotes name
+	saw   []uint64     // the blocks that its conditions and its quotes name
 
 	// timed says that it is a well-formed withdrawal of an ordinary user.
 	timed     bool
