@@ -12,3 +12,4 @@
 The size that a replica asks for rose from 3,260 to 3,839 GB, and on an hourly chain from 510 to 551. The advice is unchanged.
 
 **Tests.** `TestTheAdvisedDiskHoldsFullBlocksForTheDefaultRetention` compared two formulas. It now plays three retentions of full blocks against the guard, and fails without the ration. The pool's part is in `pool/ration_test.go`.
+On real processes, with 330 MB to spare on each disk, one key had users refused in 20 s. Now it gets 128 moves a block, also across a restart of the leader, and after 90 s a free and a paid withdrawal were saved. With only 60 MB to spare, users are refused within seconds as before.

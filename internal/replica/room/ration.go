@@ -5,7 +5,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
-	"github.com/kestrel-bridge/kestrel/internal/replica/pool"
+	"github.com/kestrel-bridge/kestrel/internal/replica/rates"
 )
 
 // Full blocks would fill any disk of a sensible size within the retention. So once a disk is tight, which means that it has less
@@ -32,11 +32,11 @@ func (b buckets) merged(other buckets, next uint64) (all buckets) {
 }
 
 // Ration is what users may add to the block at a height, which lies in a period of so many blocks.
-func (g *Guard) Ration(height, period, periodBlocks uint64) pool.Ration {
+func (g *Guard) Ration(height, period, periodBlocks uint64) rates.Ration {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if !g.rationing {
-		return pool.Unrationed
+		return rates.Unrationed
 	}
 	burst := float64(archive.RationBurst)
 	if m := g.own.Load(); m != nil && m.TotalBytes > 0 {
@@ -47,14 +47,14 @@ func (g *Guard) Ration(height, period, periodBlocks uint64) pool.Ration {
 	}
 	// A withdrawal may have come at the very end of its period, hence one more.
 	rest := 1 + uint64(math.Ceil(abi.MaxAccounts/g.Rations.Free/float64(periodBlocks)))
-	return pool.Ration{
+	return rates.Ration{
 		Free: tokens(g.buckets.FreeFullAt, g.Rations.Free), Paid: tokens(g.buckets.PaidFullAt, g.Rations.Paid), RestedSince: period - min(period, rest),
 	}
 }
 
 // Spend notes what the block at a height has left of the ration that it was given.
-func (g *Guard) Spend(height uint64, given, left pool.Ration) {
-	if given == pool.Unrationed {
+func (g *Guard) Spend(height uint64, given, left rates.Ration) {
+	if given == rates.Unrationed {
 		return
 	}
 	g.mu.Lock()

@@ -16,7 +16,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/replica/peerport"
-	"github.com/kestrel-bridge/kestrel/internal/replica/pool"
+	"github.com/kestrel-bridge/kestrel/internal/replica/rates"
 )
 
 // Bug 2067. For three retentions an attacker fills every block as far as he is let, beside the longest games.
@@ -101,13 +101,13 @@ func TestAnExodusFitsTheBucketsAndANewLeaderDoesNotRefillThem(t *testing.T) {
 		}
 		leader, mux := run(peerport.Peers{}), http.NewServeMux()
 		given := leader.Ration(height, 1, 1800)
-		if given == pool.Unrationed || min(given.Free, given.Paid) < 3_145_728 {
+		if given == rates.Unrationed || min(given.Free, given.Paid) < 3_145_728 {
 			t.Errorf("full buckets give %+v", given)
 		}
-		leader.Spend(height, given, pool.Ration{})
+		leader.Spend(height, given, rates.Ration{})
 		leader.Mount(mux)
 		heir := run(peerport.Peers{IDs: []peerport.ID{1}, Client: &http.Client{Transport: served{mux}}})
-		if got := heir.Ration(height+1, 1, 1800); got != (pool.Ration{Free: 256, Paid: 128}) {
+		if got := heir.Ration(height+1, 1, 1800); got != (rates.Ration{Free: 256, Paid: 128}) {
 			t.Errorf("the next leader gives %+v", got)
 		}
 	})
