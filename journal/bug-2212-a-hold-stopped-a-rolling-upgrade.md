@@ -16,7 +16,7 @@ We did not hand the lead to an old replica. That adds no hold either, and costs 
 
 **With a dead replica.** The tester of this fix killed one of three upgraded replicas. Its last report stood, a hold came, and the two old ones stopped.
 The leader now knows when the upgraded replicas that still report are no majority. It then puts each pause off, and makes it up once they are, or else in the notice's last block. It also makes up those that it left out while most were old.
-`TestTheLeaderKnowsWhenAMajorityNeedsTheOldReplicas` and `TestAPauseThatWouldStopTheLedgerIsMadeUpLater` show that. A new leader does not know what the last one owed, just as it knows nothing of what an old one left out.
+`TestTheLeaderKnowsWhenAMajorityNeedsTheOldReplicas` and `TestAPauseThatWouldStopTheLedgerIsMadeUpLater` show that. On real processes the ledger went on through a shortfall with one of three upgraded replicas dead, and the notice stood still afterwards. A new leader does not know what the last one owed, just as it knows nothing of what an old one left out.
 
 **Open** if the notice runs out in that very state, or must begin again. The old replicas then stop, until the dead one is back or they are upgraded.
 No hold can avoid that. They accept only blocks by which the first close after the notice enacts the terms. So with them as part of the majority, either the terms go through, which can be a theft, or no epoch closes and no further withdrawal is paid.
