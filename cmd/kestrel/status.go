@@ -7,6 +7,8 @@ import (
 	"os"
 	"strings"
 
+	"github.com/alecthomas/kong"
+
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/ui/wallet"
 )
@@ -41,13 +43,16 @@ func (s *subject) UnmarshalText(text []byte) error {
 // isAddress goes by the first letter, which no hexadecimal id has.
 func (s subject) isAddress() bool { return strings.HasPrefix(strings.ToLower(string(s)), "k") }
 
-func (c *statusCmd) Run(ctx context.Context, w *wallet.Wallet) error {
+func (c *statusCmd) Run(ctx context.Context, typed *kong.Context, w *wallet.Wallet) error {
 	providers, err := c.providers(c.CA, w)
 	if err != nil {
 		return err
 	}
 	if c.Wait && c.Reference == "" && (c.Subject == "" || c.Subject.isAddress()) {
-		return errors.New("--wait follows one move; give its id, or --reference")
+		if onLine(typed, "wait") {
+			return errors.New("--wait follows one move; give its id, or --reference")
+		}
+		c.Wait = false // KESTREL_WAIT is meant for other commands.
 	}
 	if c.Subject == "" && c.Account == nil && !c.Mine && c.Reference == "" {
 		return w.Chain(ctx, providers...)

@@ -13,10 +13,14 @@ import (
 
 // given reports whether a flag was typed or came from its variable, and so tells a 0 that was asked for from a flag that was left out.
 func given(typed *kong.Context, name string) bool {
-	return slices.ContainsFunc(typed.Flags(), func(flag *kong.Flag) bool {
-		onLine := slices.ContainsFunc(typed.Path, func(p *kong.Path) bool { return p.Flag == flag })
-		return flag.Name == name && (onLine || slices.ContainsFunc(flag.Envs, func(env string) bool { return os.Getenv(env) != "" }))
+	return onLine(typed, name) || slices.ContainsFunc(typed.Flags(), func(flag *kong.Flag) bool {
+		return flag.Name == name && slices.ContainsFunc(flag.Envs, func(env string) bool { return os.Getenv(env) != "" })
 	})
+}
+
+// onLine reports whether a flag was typed.
+func onLine(typed *kong.Context, name string) bool {
+	return slices.ContainsFunc(typed.Path, func(p *kong.Path) bool { return p.Flag != nil && p.Flag.Name == name })
 }
 
 // typedPaths takes an empty path, as from a shell's variable that is not set, for none. The parser would take it for the working directory.

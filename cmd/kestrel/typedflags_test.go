@@ -91,6 +91,7 @@ func TestNoEmptyOrOddArgumentIsReadAsSomethingElse(t *testing.T) { // bug 2039
 	shop, pay := term.shop()
 	id := anID.FindString(term.run(pay))
 	term.run("kestrel receipt " + id + " --out paid.json")
+	term.run("export KESTREL_WAIT=1; kestrel status && kestrel status --mine") // bug 2366
 	for command, complaint := range map[string]string{
 		`kestrel status "" --wait`:                  "it is empty",
 		`kestrel status " "`:                        "it is empty",

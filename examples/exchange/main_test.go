@@ -105,3 +105,22 @@ func TestOneMistypedAddressHoldsUpNoOtherRequest(t *testing.T) {
 		t.Errorf("it reads %v", got)
 	}
 }
+
+// Bug 2363.
+func TestASweepFromAnAddressThatIsNewlyListedIsNotCredited(t *testing.T) {
+	x := failingWith(t, nil)
+	own := chain.KeyOf(ed25519.NewKeyFromSeed(slices.Repeat([]byte{1}, ed25519.SeedSize)))
+	feed := func(_ context.Context, r *api.FeedRequest) (*api.FeedResponse, error) {
+		move := &api.Move{Sender: chain.KeyOf(ed25519.NewKeyFromSeed(own[:])).String(), To: r.Key, Tag: "bob"}
+		if r.Key == x.Shared.String() {
+			move.Sender = own.String()
+		}
+		return &api.FeedResponse{Cursor: "9", Events: []*api.Event{{Received: 5, Move: move}}}, nil
+	}
+	server := httptest.NewServer(connect.NewUnaryHandlerSimple(api.WatcherFeedProcedure, feed))
+	defer server.Close()
+	x.watcher = client.DialWatcher(server.URL)
+	if x.round(requests{Addresses: map[string]chain.Key{"bob": own}}); x.Credited["bob"] != 5 {
+		t.Errorf("a deposit of 5 cents is credited with %d", x.Credited["bob"])
+	}
+}

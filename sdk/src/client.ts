@@ -8,7 +8,7 @@ import { chooseTip, DEFAULT_MAX_TIP, goingRate, limitAccountFee, mostCost, rebid
 import { hashText } from './bytes.js';
 import { dial, Failover, naming, OtherChain, pause, Pruned, Restored, Undecided, type CallOptions } from './failover.js';
 import { Selling, WORTH_ANOTHER_TRY, type Known, type Terms } from './fast.js';
-import { addChanges, agreedVerdict, DISAGREE, END_OF_BLOCK, judge, NoVerdict, placeOf } from './feed.js';
+import { addChanges, agreedVerdict, DISAGREE, END_OF_BLOCK, judge, NoVerdict, placeOf, shareFloor } from './feed.js';
 import { Ledger, ReceiptSchema, Stage } from './gen/ledger_pb.js';
 import type {
   FeedResponse,
@@ -567,7 +567,9 @@ export class Client {
       const same = { ...query, cursor: query.cursor || (query.newestFirst ? String(feed.height) : '') };
       const asked = this.#feeds.map((watcher) => watcher.feed(same, { signal: options.signal, timeoutMs: PATIENCE_MS }));
       try {
-        const page = addChanges(feed, same, await Promise.all(asked));
+        const pages = await Promise.all(asked);
+        if (!same.cursor) await shareFloor(feed, pages, () => this.ledger.status({}, options));
+        const page = addChanges(feed, same, pages);
         if (query.newestFirst || page.cursor === feed.cursor) return page;
         const cursor = await this.#vouchFor(page.cursor, feed.cursor, options);
         return { ...page, cursor, resume: cursor };

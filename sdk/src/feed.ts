@@ -3,7 +3,16 @@
 import { create } from '@bufbuild/protobuf';
 
 import { formatAddress, parseAddress } from './address.js';
-import { EventKind, EventSchema, type Event, type FeedResponse, type MessageID, type Move, type VerdictResponse } from './gen/ledger_pb.js';
+import {
+  EventKind,
+  EventSchema,
+  type Event,
+  type FeedResponse,
+  type MessageID,
+  type Move,
+  type StatusResponse,
+  type VerdictResponse,
+} from './gen/ledger_pb.js';
 
 /** How many verdicts are asked for at once. */
 const AT_ONCE = 16;
@@ -70,6 +79,19 @@ function position(cursor: string): bigint {
   const [, height, index = END_OF_BLOCK] = /^(\d+)(?:-(\d+)(?:-\d+-\d+)?)?$/.exec(cursor) ?? [];
   if (height === undefined) throw new NoVerdict("a watcher's feed has a malformed cursor");
   return (BigInt(height) << 32n) + BigInt(index);
+}
+
+/**
+ * Has the ledger's page and the watchers', if they had no cursor, all begin at the highest floor, since replicas prune at different
+ * moments. No watcher's word drops a block of the ledger's memory, or any if nothing has been pruned.
+ */
+export async function shareFloor(feed: FeedResponse, pages: FeedResponse[], status: () => Promise<StatusResponse>) {
+  const highest = pages.reduce((floor, page) => (page.floor > floor ? page.floor : floor), feed.floor);
+  if (highest > feed.floor && feed.floor > 1n) {
+    const { height, referenceBlocks } = await status();
+    if (highest + referenceBlocks <= height + 1n) feed.floor = highest;
+  }
+  for (const page of [feed, ...pages]) page.events = page.events.filter((e) => position(e.cursor) >> 32n >= feed.floor);
 }
 
 /**

@@ -63,6 +63,17 @@ test("a page that is cut short ends at a cursor that names the ledger's history"
   assert.deepEqual(await ends(client), ['3-7-30-0', '3-7-30-0']);
 });
 
+test('a watcher whose replica has pruned more is no liar (bug 2364)', async () => {
+  const read = (floor) => {
+    const events = [{ cursor: `${floor - 1n}-0`, kind: EventKind.TRANSFER, move: { message: {} } }];
+    const Feed = (_, port) => ({ height: 1000n, cursor: '1000', ...(port === 1 ? { customGuest: true, floor: 300n, events } : { floor }) });
+    const Status = () => ({ chain: id, constants, height: 1000n, referenceBlocks: 100n });
+    return clientOf({ Feed, Status }, { watchers }).feed({ key: key.address });
+  };
+  assert.equal((await read(309n)).floor, 309n);
+  await assert.rejects(read(990n), /no verdict/);
+});
+
 // The chain's authority is also its one replica.
 const manifest = JSON.stringify({ authority: key.address });
 const id = createHash('sha256').update(manifest).digest('hex');

@@ -62,6 +62,19 @@ test("a tab's late failure to sell does not overwrite what the user has asked fo
   assert.deepEqual(db.entry, refused);
 });
 
+test('an equal move is a new payment once the one that was not made is too old to retry (bug 2365)', async () => {
+  const expired = { ...fast, state: 'expired', order: { ...order, reference: '22'.repeat(16) } };
+  for (const age of [900n, 901n]) {
+    let entered;
+    const prepare = async () => new Order({ ...order, expiry: order.expiry + age, reference: '33'.repeat(16) });
+    const enter = async (_, __, make) => ({ ...(entered = make([expired])), state: 'saved' });
+    const outbox = new Outbox({ prepare }, { enter }, key.address, [key], () => {});
+    outbox.hear({ height: 1n, constants: { moveLifetime: 100n }, referenceBlocks: 1000n });
+    await outbox.start(key.address, { move, terms: {}, seen: [] });
+    assert.equal(entered.order.reference === expired.order.reference, age === 900n);
+  }
+});
+
 test('draws an entry that an older page left unsold, with no price', () => {
   for (const state of ['refused', 'expired']) {
     for (const refusal of ['no_funds', undefined]) {

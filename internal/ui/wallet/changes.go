@@ -42,6 +42,26 @@ func changesIn(page *api.FeedResponse, end api.Position) (changes []change) {
 	return changes
 }
 
+// shareFloor has pages that were asked for with no cursor all begin at the highest of their floors, since replicas prune at different
+// moments. No watcher's word drops a block of the ledger's memory, or any if nothing has been pruned.
+func (w *Wallet) shareFloor(ctx context.Context, page *api.FeedResponse, others []*api.FeedResponse) error {
+	floor := page.Floor
+	for _, other := range others {
+		floor = max(floor, other.Floor)
+	}
+	if floor > page.Floor && page.Floor > 1 {
+		status, err := ask(ctx, w, w.Ledger.Status)
+		if err != nil {
+			return err
+		}
+		page.Floor = max(page.Floor, min(floor, status.Height+1-min(status.Height, status.ReferenceBlocks)))
+	}
+	for _, p := range append([]*api.FeedResponse{page}, others...) {
+		p.Events = slices.DeleteFunc(p.Events, func(e *api.Event) bool { return e.Position().Height < page.Floor })
+	}
+	return nil
+}
+
 // addChanges puts into a page of the ledger's feed what a custom guest did, if every
 // watcher tells the same. It cuts the page short where the shortest of theirs ends.
 func (w *Wallet) addChanges(ctx context.Context, request *api.FeedRequest, page *api.FeedResponse) error {
@@ -62,6 +82,11 @@ func (w *Wallet) addChanges(ctx context.Context, request *api.FeedRequest, page 
 		}
 		if theirs := api.PositionOf(pages[i].Cursor); theirs.Compare(end) < 0 {
 			end, page.Cursor, page.More = theirs, theirs.Cursor(), true
+		}
+	}
+	if request.Cursor == "" {
+		if err := w.shareFloor(ctx, page, pages); err != nil {
+			return err
 		}
 	}
 	after := api.PositionOf(request.Cursor)

@@ -86,3 +86,28 @@ func TestAScriptGetsANewCursorBeforeItsOwnIsPruned(t *testing.T) {
 		}
 	}
 }
+
+// Bug 2364.
+func TestAWatcherWhoseReplicaHasPrunedMoreIsNoLiar(t *testing.T) {
+	needs.RealClock(t)
+	for floor, honest := range map[uint64]bool{309: true, 990: false} {
+		deposit := &api.Event{Cursor: api.Position{Height: floor - 1}.Cursor(), Move: &api.Move{Message: new(api.MessageID)}}
+		page := &api.FeedResponse{Height: 1000, Cursor: "1000", Floor: 300, Events: []*api.Event{deposit}}
+		feed := func(context.Context, *api.FeedRequest) (*api.FeedResponse, error) {
+			return &api.FeedResponse{Cursor: "1000", Floor: floor}, nil
+		}
+		mux := http.NewServeMux()
+		mux.Handle(api.NewLedgerHandler(onePage{page: page}))
+		mux.Handle(api.WatcherFeedProcedure, connect.NewUnaryHandlerSimple(api.WatcherFeedProcedure, feed))
+		server := httptest.NewServer(mux)
+		t.Cleanup(server.Close)
+		ledger, err := client.Dial([]string{server.URL})
+		if err != nil {
+			t.Fatal(err)
+		}
+		w := Wallet{Ledger: ledger, Watchers: []*client.Watcher{client.DialWatcher(server.URL)}, Timeout: time.Minute}
+		if err := w.addChanges(t.Context(), new(api.FeedRequest), page); (err == nil) != honest {
+			t.Errorf("its floor is %d, and the error is %v", floor, err)
+		}
+	}
+}
