@@ -8,7 +8,7 @@
 
 **The fix.** If the last session passed through the state from which the new one begins, the audit goes on from there, and trusts no more than before.
 
-**A restart.** Those ends were in memory, so a provider that was stopped across the restore still needed `trust_up_to`. It now reads them from its log.
+**A restart.** Those ends were in memory, so a provider that was stopped across the restore still needed `trust_up_to`. So did one that had restarted since the backup, as the tester of the clients found (`TestARestoreCostsNoTrustThoughTheProviderRestartedSinceTheBackup`). Both now read them from the log.
 If the chain has gone on to states that it never saw, it executes from [a spare checkpoint](ends-of-pruned-epochs.md#spare-checkpoints).
 
 **The cost.** Two more copies of the state on its disk.

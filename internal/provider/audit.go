@@ -201,12 +201,12 @@ func (a *auditor) passedStartOf(v view) bool {
 
 // passed returns the end of an epoch in the history that led to the cursor.
 func (a *auditor) passed(epoch uint64) (end chain.StateRoot, known bool) {
-	if a.session != nil {
+	if a.session != nil && a.session.roots.Contains(epoch) {
 		return a.session.roots.Get(epoch)
 	}
 	last, lastErr := a.endLog().endOf(a.cursor.Epoch)
 	end, err := a.endLog().endOf(epoch)
-	return end, a.recalled && lastErr == nil && err == nil && last == a.cursor.End.Root()
+	return end, (a.recalled || a.session != nil) && lastErr == nil && err == nil && last == a.cursor.End.Root()
 }
 
 // maySkipTo reports whether it has waited long enough for epochs that its operator vouches for. The cursor

@@ -64,7 +64,11 @@ func (c *endCopier) place(ctx context.Context, v view) error {
 			return err
 		}
 		// The auditor needs the undone ends, to tell whether it had passed through the session's start.
-		if err := c.audited.Await(ctx, func(a progress) bool { return a.phase != opening && !a.recalled }); err != nil {
+		compared := func(a progress) bool {
+			now, _ := c.view.Get()
+			return a.phase != opening && !a.recalled && (a.session == nil || a.session == now.ends)
+		}
+		if err := c.audited.Await(ctx, compared); err != nil {
 			return err
 		}
 		if err := log.cut(places); err != nil {

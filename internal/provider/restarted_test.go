@@ -1,6 +1,8 @@
 package provider
 
 import (
+	"net/http"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -51,4 +53,30 @@ func TestAProviderGoesOnFromASpareAndKeepsTheVerdictsThatARestoreLeft(t *testing
 			}
 		}
 	})
+}
+
+// Its session began after the backup's state, and runs until the restore (bug 2253).
+func TestARestoreCostsNoTrustThoughTheProviderRestartedSinceTheBackup(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute)
+		w, restored := newWorld(t), newWorld(t)
+		lost, state := w.recordTransfers(1, 2), restored.recordTransfers(1)
+		restored.floor = restored.ledger.Height()
+		var ledger replaceable
+		ledger.Store(w)
+		p, stop := w.auditFrom(dir, &ledger)
+		defer stop()
+		w.followFrom(p, lost)
+		ledger.Store(restored)
+		if trusted := restored.followFrom(p, state); trusted > 0 {
+			t.Errorf("it takes epoch %d on trust, though it has executed that", trusted)
+		}
+	})
+}
+
+type replaceable struct{ atomic.Pointer[world] }
+
+func (l *replaceable) RoundTrip(r *http.Request) (*http.Response, error) {
+	return servedWorld{world: l.Load()}.RoundTrip(r)
 }
