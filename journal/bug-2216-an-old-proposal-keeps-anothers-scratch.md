@@ -15,3 +15,4 @@
 **Cost.** Such an amendment takes a second notice, even if it is a repair. One that takes effect before most replicas are upgraded, or while an old one leads, is not held.
 
 **Test.** `TestNoOldEditionStartsAnApplicationOnAnothersScratch`. On real processes the swap that 3fddd8af left pending stayed so, and started once it was proposed again.
+`TestGoldenApplicationKeepsItsStateAndItsCursors` expected its stored next version to start by itself. It now requires the hold, proposes that guest again, and checks the same state.

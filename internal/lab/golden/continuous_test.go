@@ -1,6 +1,7 @@
 package golden
 
 import (
+	"encoding/json"
 	"os"
 	"slices"
 	"strings"
@@ -37,7 +38,11 @@ func goOn(t *testing.T, release Release) *running {
 	r.run("withdraw", "30000", "--to", named, "--reference", "replaced")
 	r.run("payout", "user/rows.csv")
 
-	r.run("amend", "announce", "pending.json", "--wait")
+	pending := "pending.json"
+	if release == Swap {
+		pending = r.proposeAsNextVersion(pending)
+	}
+	r.run("amend", "announce", pending, "--wait")
 	r.await("the new terms", func() bool {
 		r.run("deposit", "0.01", "--anew")
 		return r.status().Constants.MoveFee == 2
@@ -52,6 +57,27 @@ func goOn(t *testing.T, release Release) *running {
 	r.moving = append(r.moving, "custom_guest")
 	r.expectBackupOpens()
 	return r
+}
+
+// proposeAsNextVersion sees that a stored proposal between two applications is held back (bug 2216), and signs one that says what it meant.
+func (r *running) proposeAsNextVersion(stored string) (file string) {
+	r.await("the notice's last block", func() bool { return r.status().Amendments.NoticeLeft == 1 })
+	open := r.status().OpenEpoch
+	r.await("a close", func() bool {
+		r.run("deposit", "0.01", "--anew")
+		return r.status().OpenEpoch > open
+	})
+	if a := r.status().Amendments; a.Pending == "" || a.NoticeLeft != 1 {
+		r.t.Fatalf("amendments stand at %v", a)
+	}
+	var proposal struct{ Guest []byte }
+	text, err := os.ReadFile(r.Path(stored))
+	must(r.t, err)
+	must(r.t, json.Unmarshal(text, &proposal))
+	must(r.t, os.WriteFile(r.Path("next.elf"), proposal.Guest, 0o644))
+	r.run("amend", "propose", "again.json", "--replace", "--guest", "next.elf", "--scratch", "keep", "--timed-guest", "--set", "move_fee=2")
+	r.run("amend", "sign", "again.json", "--key", "cluster/authority.key")
+	return "again.json"
 }
 
 func TestGoldenApplicationKeepsItsStateAndItsCursors(t *testing.T) {
