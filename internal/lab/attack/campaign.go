@@ -30,13 +30,12 @@ type campaign struct {
 	// side is away.
 	foremost *lie
 
-	owners     map[chain.Node]*lie // of the nodes that a lie means to defend
-	pending    []chain.Node        // owned and rivaled; some have been answered
-	ordered    map[taskKey]bool    // Each legal move is ordered once, and stays in a hand until it is needed no more.
-	hands      map[way]*hand
-	ration     ration
-	volleyTick uint64                           // The last volley was still under way at this tick.
-	raced      map[chain.Node]func() chain.Move // the true moves that racers have been asked for
+	owners  map[chain.Node]*lie // of the nodes that a lie means to defend
+	pending []chain.Node        // owned and rivaled; some have been answered
+	ordered map[taskKey]bool    // Each legal move is ordered once, and stays in a hand until it is needed no more.
+	hands   map[way]*hand
+	ration  ration
+	raced   map[chain.Node]func() chain.Move // the true moves that racers have been asked for
 
 	falseLeaves []chain.Node // reached by lies that will try to prove them
 	bonded      map[int]bool // validators who have a bond locked
