@@ -1,10 +1,23 @@
-# Bug 1602: `stuffing` fills too few blocks
+# Bug 1602: `stuffing` filled too few blocks
 
-Open. `scenarios/stuffing.toml` wants at least 10 full blocks, and had one in each of two runs. The likely cause is that a tick now [stops one move short of a full lane](hearing-gates.md), as in [bug 1860](bug-1860-a-late-return-with-over-a-lane.md).
+**Found by** playing every scenario. `stuffing` wants 10 full blocks, and had one. `worst` and `storm` had lost their floor of 30.
 
-On 14 cores of its own it broke nothing else, and the wait was 106 blocks. On 8 cores that two other drills shared, the leader was starved for a minute, and 152 blocks of 500 ms were no ticks.
-The wait was then 255 blocks, within the 480 that those constants derive, but past the drill's deadline. `save_p99_ms` was 3,604. We have not traced that run further.
+**Wrong guess.** We blamed [bug 1860](bug-1860-a-late-return-with-over-a-lane.md). With that fixed, a run on 13 quiet cores had 3.
 
-The scenario is unchanged, and `TestStuffingFillsTheGameLane` is marked.
+**Cause.** The liars had become weak, and the ledger was sound. A count of each block's moves showed two reasons.
 
-**That guess was wrong, or not the whole cause.** With bug 1860 fixed, its tester got no full block, on crowded cores. One run on 13 quiet cores had 3, and broke nothing else. The next guess is that a seat makes only one claim in each call, which spreads the lies over 20 blocks. `worst` and `storm` have their floor of 30 full blocks back, and have not been played since.
+- Since [the hearing](hearing.md), a seat makes one claim in a round. The liars split each lie as soon as it was in, which spread 19,104 moves over the 16 rounds of claims and those after.
+- They offered a lane and a half in each round. A round lasts longer the more it brings, so that gave one full block and a half-empty one.
+
+**Fix.** In a scenario with a floor on `full_blocks`, a group with a lane of claims waits until all are in. It then gives all its due moves together, just after a block. No scenario's file changed, and no other scenario's liars did.
+
+| `stuffing` | full blocks, of 12 that its moves could fill |
+|---|---|
+| a simulated cluster, volleys two ticks apart | 12 |
+| five cores, the same | 2, since the liars could not work their moves out in time |
+| 15 quiet cores, the same | 9, since each wave of honest answers began in mid-block |
+| **15 quiet cores, no pause between volleys** | **10,** and every promise held |
+
+Each row is one run. Without the pause, the liars' next moves top up the block in which the honest ones begin. Ten leaves no margin, and half of those moves are the validator's, so the drill needs its 14 cores.
+
+**Test.** `scenarios/stuffing.toml`, which `.ci/long` plays.

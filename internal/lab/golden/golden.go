@@ -39,6 +39,8 @@ var (
 	Swap = Release{"3fddd8af-swap", "1efd3770cd692577e119ad0740b7b6cd8c63d2a5a02aea890291e1cba9f0eea4"}
 	// BuiltIn has been restored from a backup. A stranger has written into its scratch, and examples/swap is pending.
 	BuiltIn = Release{"3fddd8af-built-in", "b4ac0d7918550062967e9bf1f36542c3c4f98cf3ab26ad98400d998af01f69eb"}
+	// ThirdEdition is as BuiltIn, under edition 3 of the rules.
+	ThirdEdition = Release{"24dc9ac1-built-in", "a207673f0b7442acbea90694a6044bae8d8899974075b4c3513b663de770b01b"}
 )
 
 // Stored is a copy of a release's files. Its directory holds
