@@ -60,14 +60,16 @@ func (p *provider) noteAlarm(height uint64, hash chain.Hash) {
 // knowsOf reports whether an operator has cleared this very alarm. After a restore the same lie can win anew, so the
 // ledger must still have the block at which the alarm was raised. If that is not known, the alarm is raised again, at a newer block.
 func (p *provider) knowsOf(ctx context.Context, ledger *client.Client, alarm error) bool {
+	return p.hasRaised(ctx, ledger, func(text string, _ uint64) bool { return text == alarm.Error() })
+}
+
+// hasRaised reports whether the last alarm has such a text and height, and the ledger still has that block.
+func (p *provider) hasRaised(ctx context.Context, ledger *client.Client, such func(text string, height uint64) bool) bool {
 	text, place, _ := strings.Cut(p.lastAlarm(), "\n")
-	if text != alarm.Error() {
-		return false
-	}
 	var height uint64
 	var hash string
-	if _, err := fmt.Sscanf(place, alarmPlace, &height, &hash); err != nil {
-		return false // An earlier release named no block.
+	if _, err := fmt.Sscanf(place, alarmPlace, &height, &hash); err != nil || !such(text, height) { // An earlier release named no block.
+		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, feedPatience)
 	defer cancel()

@@ -147,6 +147,7 @@ func (a *auditor) recall(ctx context.Context, stored storedCheckpoint) {
 	}
 	if err == nil {
 		own, own.mayWrite, own.recalled = recalled, true, true
+		a.checkpointed.Store(&recalled.cursor)
 	} else if !errors.Is(err, fs.ErrNotExist) && ctx.Err() == nil {
 		a.log.Warn("has lost the last state that it checked, so it executes the chain from its genesis", "error", err)
 	}

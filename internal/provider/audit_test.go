@@ -56,7 +56,7 @@ func (w *world) payPages(epoch uint64, end *machine.State) {
 }
 
 // watch runs a watcher for a minute, as one that has just started from the recorded state, and returns its alarm.
-func (w *world) watch(dir string, recorded *machine.State) error {
+func (w *world) watch(dir string, recorded *machine.State, more ...func(*provider, context.Context, *client.Client)) error {
 	ledger, err := client.Dial([]string{"a"}, client.WithHTTPClient(&http.Client{Transport: servedWorld{world: w}}))
 	w.must(err)
 	p := &provider{
@@ -73,6 +73,9 @@ func (w *world) watch(dir string, recorded *machine.State) error {
 	ctx, stop := context.WithCancel(w.Context())
 	var tasks sync.WaitGroup
 	tasks.Go(func() { p.keepAuditing(ctx, ledger) })
+	for _, task := range more {
+		tasks.Go(func() { task(p, ctx, ledger.Fork(0)) })
+	}
 	tasks.Go(func() { p.keepCheckpoint(ctx) })
 	tasks.Go(func() { p.keepSpares(ctx, ledger.Fork(0)) })
 	tasks.Go(func() { p.keepEnds(ctx, ledger.Fork(0)) })

@@ -143,7 +143,7 @@ func (p *provider) isDue(now, written audit.Cursor) bool {
 	return now != written && (passedARecord || written.End == nil || now.Epoch <= written.Epoch || now.Epoch >= written.Epoch+2*p.played().RecordEpochs)
 }
 
-// keepCheckpoint writes the states that the audit reaches, but only after the verdicts up to there.
+// keepCheckpoint writes the states that the audit reaches, but only after the verdicts and the check of the histories up to there.
 // So whichever of those a crash loses, the next start works out again.
 func (p *provider) keepCheckpoint(ctx context.Context) {
 	var written progress
@@ -153,7 +153,7 @@ func (p *provider) keepCheckpoint(ctx context.Context) {
 			now = next
 			return now.mayWrite && now.cursor.End != nil && (p.isDue(now.cursor, written.cursor) || now.storedTrust() != written.storedTrust())
 		})
-		if err != nil {
+		if err != nil || p.awaitHistories(ctx, now.cursor.Epoch) != nil {
 			return
 		}
 		if p.held.anyUpTo(now.cursor.Epoch) {

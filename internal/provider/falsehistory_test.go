@@ -1,17 +1,60 @@
 package provider
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/validator/strategy"
+	"github.com/kestrel-bridge/kestrel/internal/vm/history"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
-func TestAWatcherReportsAFalseHistoryThatWinsWithTheTrueEnd(t *testing.T) {
-	w, bug := newWorld(t), known.Bug(t, 2002)
-	w.claim(w.firstEpoch().Root()) // Every leaf of that claim but the last is blank.
-	e := w.executor(w.block(alice), w.start)
-	w.confirm()
-	if w.must(w.feed(e, w.blocks[e.height:]...)); e.alarm == nil {
-		bug.Errorf("epoch %d is confirmed, with no alarm", e.confirmed.number)
+// recordTrueHistory is recordEpoch with the true claim. That one's has the true end, and is otherwise blank.
+func (w *world) recordTrueHistory(start *machine.State) *machine.State {
+	number, c := w.ledger.OpenEpoch(), w.genesis.Constants
+	h, err := history.New(start, w.genesis.Program, history.Options{Bits: c.TraceBits, Streamed: c.Streamed()})
+	w.must(err)
+	defer h.Close()
+	h.Append([]chain.Hash{w.block(alice, chain.Deposit{To: bob, Amount: 5}).Outcome.Messages[0].Chunk()})
+	h.CloseInbox()
+	for w.ledger.OpenEpoch() == number {
+		w.block(alice)
 	}
+	w.block(seated, strategy.Claim(c, number, h))
+	w.confirm()
+	w.payPages(number, h.End())
+	w.record = number
+	w.block(alice)
+	return h.End()
+}
+
+// Bug 2002.
+func TestAWatcherReportsAFalseHistoryThatWinsWithTheTrueEnd(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute) // The client's probes end.
+		w := newWorld(t)
+		watch := func(recorded *machine.State) error { return w.watch(dir, recorded, (*provider).keepCheckingHistories) }
+		w.must(watch(w.start))
+		state := w.recordTrueHistory(w.start)
+		w.must(watch(state))
+
+		state = w.recordTrueHistory(w.recordEpoch(w.recordEpoch(state, false), false))
+		if alarm := watch(state); !errors.Is(alarm, errFalseConfirmed) || !strings.Contains(alarm.Error(), "a false history has won epoch 2,") {
+			t.Fatalf("its alarm is: %v", alarm)
+		}
+		w.must(os.Remove(filepath.Join(dir, alarmFile)))
+		if alarm := watch(state); alarm != nil {
+			t.Fatalf("once its operator has cleared that, it says: %v", alarm)
+		}
+		if alarm := watch(w.recordEpoch(state, false)); !errors.Is(alarm, errFalseHistory) {
+			t.Errorf("after the next such lie, its alarm is: %v", alarm)
+		}
+	})
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
@@ -22,13 +23,21 @@ type past struct {
 }
 
 var (
-	errNoGenesis  = errors.New("it cannot make the first state")
-	errKeeperAway = errors.New("the replicas that answer have pruned its blocks, but one that does not answer may keep them")
+	errOtherBlocks = errors.New("its blocks do not have its inbox's root")
+	errNoGenesis   = errors.New("it cannot make the first state")
+	errKeeperAway  = errors.New("the replicas that answer have pruned its blocks, but one that does not answer may keep them")
 )
 
 // advance checks the epoch after a cursor, which has no end yet if it is at the genesis.
 // It fails with client.ErrPruned, which is final, only if every replica has said so.
 func (p past) advance(ctx context.Context, cursor *audit.Cursor, v view) error {
+	return p.advanceBy(ctx, cursor, v, past.execute)
+}
+
+// An execution runs a confirmed epoch from its start, and returns its end.
+type execution func(p past, ctx context.Context, start *machine.State, said *api.Epoch) (*machine.State, error)
+
+func (p past) advanceBy(ctx context.Context, cursor *audit.Cursor, v view, run execution) error {
 	// A restore ends the session, and could leave this waiting for blocks that never come.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -42,7 +51,7 @@ func (p past) advance(ctx context.Context, cursor *audit.Cursor, v view) error {
 		cursor.End, err = p.first(ctx)
 	}
 	if err == nil {
-		err = cursor.Advance(ctx, p.epoch)
+		err = cursor.Advance(ctx, func(ctx context.Context, number uint64) (audit.Epoch, error) { return p.epochBy(ctx, number, run) })
 	}
 	if errors.Is(err, client.ErrUnheard) {
 		return errKeeperAway
@@ -84,7 +93,11 @@ func firstStateIn(dir string) (*machine.State, error) {
 }
 
 // epoch is an audit.Source.
-func (p past) epoch(ctx context.Context, number uint64) (e audit.Epoch, err error) {
+func (p past) epoch(ctx context.Context, number uint64) (audit.Epoch, error) {
+	return p.epochBy(ctx, number, past.execute)
+}
+
+func (p past) epochBy(ctx context.Context, number uint64, run execution) (e audit.Epoch, err error) {
 	answer, err := p.ledger.Epoch(ctx, number)
 	if err != nil {
 		return e, err
@@ -94,46 +107,63 @@ func (p past) epoch(ctx context.Context, number uint64) (e audit.Epoch, err erro
 		return e, errRestored
 	}
 	e.Execute = func(ctx context.Context, start *machine.State) (*machine.State, error) {
-		return p.execute(ctx, start, said)
+		return run(p, ctx, start, said)
 	}
 	err = errors.Join(e.Start.UnmarshalText([]byte(said.Start)), e.End.UnmarshalText([]byte(said.End)))
 	return e, err
 }
 
-// execute executes an epoch from its blocks, and keeps its verdicts. It holds the messages to
+// readEpoch passes on an epoch's blocks, and returns the last. It holds their messages to
 // the inbox's root, so that neither a restore nor a damaged block can raise a false alarm.
-func (p past) execute(ctx context.Context, start *machine.State, said *api.Epoch) (*machine.State, error) {
-	var e *executor
+func (p past) readEpoch(ctx context.Context, said *api.Epoch, take func(*chain.Block) error) (*chain.Block, error) {
 	var inbox merkle.Frontier
 	for b, err := range p.ledger.Follow(ctx, max(said.Opened, 1), client.GameOnly()) {
-		if err == nil && e == nil {
-			e, err = newExecutor(ctx, p.rulebook(), b.Outcome.Amended.InForce, epoch{number: said.Number - 1, end: start})
+		if err == nil && b.Outcome.Epoch != said.Number {
+			err = errOtherBlocks
 		}
-		if err == nil && b.Outcome.Epoch == said.Number && len(b.Outcome.Messages) > 0 {
-			for _, m := range b.Outcome.Messages {
-				inbox.Append(m.Chunk())
-			}
-			err = e.executeBlock(ctx, b)
+		if err == nil {
+			err = take(b)
 		}
 		if err != nil {
 			return nil, err
+		}
+		for _, m := range b.Outcome.Messages {
+			inbox.Append(m.Chunk())
 		}
 		if b.Height < said.Closed {
 			continue
 		}
 		if b.Outcome.Closed == nil || inbox.Root(trace.InboxHeight).String() != said.Inbox {
-			return nil, errors.New("its blocks do not have its inbox's root")
+			return nil, errOtherBlocks
 		}
-		if err := e.finish(ctx, b); err != nil {
-			return nil, err
-		}
-		closed := e.closed()
-		p.noteMishandled(closed) // This comes first, so that no checkpoint is written ahead of the alarm.
-		p.keepEpoch(closed)
-		if p.held.count() == unwrittenEpochs/4 {
-			p.unwritten.Flush(time.Minute) // Short epochs are executed faster than a sound disk takes them.
-		}
-		return closed.end, nil
+		return b, nil
 	}
 	return nil, ctx.Err() // Follow yields a block or an error, so this is never reached.
+}
+
+// execute executes an epoch from its blocks, and keeps its verdicts.
+func (p past) execute(ctx context.Context, start *machine.State, said *api.Epoch) (*machine.State, error) {
+	var e *executor
+	last, err := p.readEpoch(ctx, said, func(b *chain.Block) (err error) {
+		if e == nil {
+			e, err = newExecutor(ctx, p.rulebook(), b.Outcome.Amended.InForce, epoch{number: said.Number - 1, end: start})
+		}
+		if err == nil && len(b.Outcome.Messages) > 0 {
+			err = e.executeBlock(ctx, b)
+		}
+		return err
+	})
+	if err == nil {
+		err = e.finish(ctx, last)
+	}
+	if err != nil {
+		return nil, err
+	}
+	closed := e.closed()
+	p.noteMishandled(closed) // This comes first, so that no checkpoint is written ahead of the alarm.
+	p.keepEpoch(closed)
+	if p.held.count() == unwrittenEpochs/4 {
+		p.unwritten.Flush(time.Minute) // Short epochs are executed faster than a sound disk takes them.
+	}
+	return closed.end, nil
 }

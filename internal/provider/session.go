@@ -158,7 +158,8 @@ func (s *session) keepConfirmed(e epoch) {
 
 // conclude shows what a block has led to, before it does anything that might wait.
 func (s *session) conclude(ctx context.Context) error {
-	found := cmp.Or(s.executor.alarm, s.auditProgress().alarm)
+	histories, _ := s.histories.Get()
+	found := cmp.Or(s.executor.alarm, s.auditProgress().alarm, histories.alarm)
 	newAlarm := s.alarm == nil && found != nil
 	s.alarm = cmp.Or(s.alarm, found)
 	s.publish()

@@ -47,7 +47,7 @@ func (s servedWorld) Epoch(_ context.Context, r *api.EpochRequest) (*api.EpochRe
 	e, _ := s.world.ledger.Epoch(r.Number)
 	return &api.EpochResponse{Height: s.world.ledger.Height(), Epoch: &api.Epoch{
 		Number: e.Number, Opened: e.OpenedAt, Closed: e.ClosedAt, Confirmed: e.ConfirmedAt, Messages: e.Messages,
-		Start: e.Start.String(), Inbox: e.Inbox.String(), End: e.End.String(),
+		Start: e.Start.String(), Inbox: e.Inbox.String(), End: e.End.String(), Span: e.Span.String(),
 	}}, nil
 }
 

@@ -23,6 +23,7 @@ type beatenClaim struct {
 	inputs
 	end   chain.StateRoot
 	claim seatwire.Winner
+	noted bool // It is only from the note of claims, so a false end is left to the check, which knows what an operator has cleared.
 }
 
 // noteBeaten follows the confirmation of a true end, and notes if another history has won that epoch or one that led to it.
@@ -32,7 +33,16 @@ func (f *follower) noteBeaten(last uint64) {
 	}
 	for epoch, own := range f.states {
 		if epoch <= last && own.uncompared && f.agenda.beats(own.claim) {
-			f.beaten[epoch] = beatenClaim{own.inputs, own.Root(), own.claim}
+			f.beaten[epoch] = beatenClaim{own.inputs, own.Root(), own.claim, false}
+		}
+	}
+}
+
+// noteBeatenClaims does the same for the noted claims, whose histories a restart has lost.
+func (f *follower) noteBeatenClaims() {
+	for _, c := range f.claims {
+		if _, known := f.beaten[c.Inbox.Epoch]; !known && f.agenda.beats(c.history()) {
+			f.beaten[c.Inbox.Epoch] = beatenClaim{inputs{start: c.Start, inbox: c.Inbox}, c.End, c.history(), true}
 		}
 	}
 }
@@ -48,8 +58,8 @@ func (f *follower) compareHistories() {
 			return // The alarm is to name the first.
 		}
 		delete(f.beaten, epoch)
-		if beaten && said.start == own.start && said.inbox == own.inbox && f.alarm == nil {
-			end, _ := f.agenda.end(epoch) // It is known whenever the inputs are.
+		end, _ := f.agenda.end(epoch) // It is known whenever the inputs are.
+		if beaten && said.start == own.start && said.inbox == own.inbox && f.alarm == nil && (!own.noted || end == own.end) {
 			f.raiseAlarm(epoch, own.end, end)
 		}
 	}

@@ -44,3 +44,18 @@ func TestAShortfallOutlastsHeadsThatListNoOwedPages(t *testing.T) {
 		t.Errorf("once it is paid, it finds %d uncovered", f.uncovered)
 	}
 }
+
+// A process that has just started has no earlier figure to go by (bug 2252).
+func TestAnEscrowIsNotCalledCoveredWhileThatIsNotKnown(t *testing.T) {
+	for escrow, want := range map[uint64]struct {
+		covered   bool
+		uncovered uint64
+	}{100: {false, 50}, 150: {false, 0}, 449: {false, 0}, 450: {true, 0}} {
+		f := newFollower(t.Context(), idle(t), nil)
+		f.constants, f.states[1] = new(chain.ReferenceContinuous()), &state{money: money{balances: 100, dues: []uint64{300, 50}}}
+		f.agenda.Confirmed, f.agenda.Escrow = 1, escrow
+		if covered := f.weighEscrow(nil); covered != want.covered || f.uncovered != want.uncovered {
+			t.Errorf("with %d in the escrow, covered is %t, and it finds %d uncovered", escrow, covered, f.uncovered)
+		}
+	}
+}

@@ -163,7 +163,7 @@ func (f *follower) executed(res result, from basis) {
 	} else {
 		f.truths[epoch], f.replayed = res.truth, 0
 		expected := seatwire.Outcome{Inputs: seatwire.Inputs{Start: res.start, Inbox: res.inbox}, End: res.end.Root()}
-		f.keepClaims(f.claims.with(expected).after(f.news))
+		f.keepClaims(f.claims.with(expected, seatwire.WinnerOf(epoch, res.truth.claim.Span).SpanPrefix).after(f.news))
 	}
 	if res.end == nil {
 		f.handover = handover{res.live, epoch, basis{max(epoch, from.trusted), from.lie}}

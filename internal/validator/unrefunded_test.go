@@ -7,11 +7,11 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/guest/guesttest"
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 )
 
+// Bug 2001.
 func TestADepositThatCannotBeRefundedHidesNoShortfall(t *testing.T) {
-	program, bug := guesttest.Faulty(t, abi.FirstContract), known.Bug(t, 2001)
+	program := guesttest.Faulty(t, abi.FirstContract)
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorldOf(t, program, continuous)
 		w.othersAgree()
@@ -23,7 +23,7 @@ func TestADepositThatCannotBeRefundedHidesNoShortfall(t *testing.T) {
 			w.block()
 		}
 		if now := w.progress(); now.confirmed > 0 {
-			bug.Errorf("it has endorsed an epoch that made money, and the ledger stands at %+v", now)
+			t.Errorf("it has endorsed an epoch that made money, and the ledger stands at %+v", now)
 		}
 	})
 }

@@ -26,6 +26,9 @@ import (
 // no chain reaches, is answered with the certificates that have replaced others. A replica that does not know of that sends none.
 const keysEpoch = math.MaxUint64
 
+// withSpan, added to an inquiry's epoch, asks for the winner's span too. An older replica has no ruling on such an epoch.
+const withSpan = 1 << 62
+
 // mostKeys keeps that reply shorter than half a hail.
 const mostKeys = 5
 
@@ -51,11 +54,16 @@ type Ruling struct {
 	Outcome Outcome
 	// Era is that of the replica's newest block. It changes whenever the ledger accepts a loss, after which the epoch may have been played again.
 	Era uint64
+	// SpanPrefix is that of the Winner. It is 0 if an older replica has not said.
+	SpanPrefix uint64
 }
 
 func (r Ruling) write(w *wire.Writer) {
 	r.Outcome.Write(w)
 	w.U64(r.Era)
+	if r.SpanPrefix != 0 {
+		w.U64(r.SpanPrefix)
+	}
 }
 
 // signed is what a replica signs.
@@ -79,10 +87,10 @@ type rulings struct {
 
 type signedRuling struct {
 	Ruling
-	signature []byte // It is nil until someone has inquired.
+	signature, spanless []byte // Each is nil until someone has inquired. The second is of the ruling without its span.
 }
 
-// mostRulings take 1.7 MB. They cover a year of hourly epochs, or nine hours of the shortest.
+// mostRulings take 2 MB. They cover a year of hourly epochs, or nine hours of the shortest.
 const mostRulings = 1 << 13
 
 // Rule brings the rulings into line with a ledger, of which some epochs are confirmed. That may have
@@ -121,16 +129,21 @@ func (h *Host) answerInquiry(k knock) []byte {
 		from := k.ticket % n
 		slices.Concat(r.newKeys[from:], r.newKeys[:from])[:min(n, mostKeys)].Write(&w)
 	}
-	if epoch > r.last || r.last-epoch >= uint64(len(r.all)) {
+	wantsSpan := epoch&withSpan != 0
+	if epoch &^= withSpan; epoch > r.last || r.last-epoch >= uint64(len(r.all)) {
 		return w
 	}
 	found := &r.all[len(r.all)-1-int(r.last-epoch)]
-	if found.signature == nil {
-		found.signature = ed25519.Sign(r.secret, found.signed(h.chain))
+	ruling, signature := found.Ruling, &found.signature
+	if !wantsSpan {
+		ruling.SpanPrefix, signature = 0, &found.spanless
 	}
-	w.Raw(found.signature)
+	if *signature == nil {
+		*signature = ed25519.Sign(r.secret, ruling.signed(h.chain))
+	}
+	w.Raw(*signature)
 	h.certificate.Write(&w)
-	found.write(&w)
+	ruling.write(&w)
 	return w
 }
 
@@ -139,7 +152,10 @@ var ErrNoRuling = errors.New("the replica has no ruling on that epoch")
 
 // Inquire asks the replica at an address how an epoch was decided, and returns the answer and whose word it is. It needs no seat.
 func (c *Caller) Inquire(ctx context.Context, address string, epoch uint64) (Ruling, place.Certificate, error) {
-	body, err := c.inquire(ctx, address, epoch)
+	body, err := c.inquire(ctx, address, epoch|withSpan)
+	if err == nil && len(body) <= ed25519.SignatureSize {
+		body, err = c.inquire(ctx, address, epoch)
+	}
 	if err != nil {
 		return Ruling{}, place.Certificate{}, fmt.Errorf("inquiring at %s: %w", address, err)
 	}
@@ -192,7 +208,10 @@ func (c *Caller) readRuling(body []byte, epoch uint64) (Ruling, place.Certificat
 		return Ruling{}, place.Certificate{}, ErrNoRuling
 	}
 	r := wire.NewReader(body[signatureEnd:])
-	holder, ruling := place.ReadCertificate(r), Ruling{ReadOutcome(r), r.U64()}
+	holder, ruling := place.ReadCertificate(r), Ruling{Outcome: ReadOutcome(r), Era: r.U64()}
+	if rest := *r; rest.Done() != nil {
+		ruling.SpanPrefix = r.U64()
+	}
 	vouched := r.Done() == nil && holder.Place != 0 && c.Learn(place.Roster{holder}).Holder(holder.Place) == holder
 	if !vouched || ruling.Outcome.Inbox.Epoch != epoch || !ed25519.Verify(holder.Key[:], ruling.signed(c.chain), body[1:signatureEnd]) {
 		return Ruling{}, place.Certificate{}, errors.New("no replica of this chain has signed that ruling on the epoch")

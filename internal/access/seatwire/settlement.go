@@ -29,7 +29,7 @@ type Settlement struct {
 	// Unbonded names the owners whose stakes are below the bond of the open epoch or of a pending one, by OwnerPrefix.
 	// OverQuota names those whose burnt bonds have taken all the places of their quotas.
 	Unbonded, OverQuota []uint64
-	// Deposited has the sum of the refundable deposits in each pending epoch, and then in the open one. It is empty if all are 0.
+	// Deposited has the sum of the deposits in each pending epoch, and then in the open one. It is empty if all are 0.
 	Deposited []uint64
 	// Owed has the pages that the escrow has yet to pay of the epoch after Paid. No later epoch has had any paid.
 	Owed PageBits

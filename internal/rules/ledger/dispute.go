@@ -133,7 +133,7 @@ func (d *Draft) confirm(g *dispute, claim int) {
 	e := d.remember(chain.EpochOf(g.Epoch()))
 	e.ConfirmedAt, e.Claims, e.accounts = d.height, uint32(len(g.claims)), uint32(l.Accounts())
 	e.Span, e.End, e.Claimant = g.Claims()[claim].Span, winner.end, l.accounts.key(winner.by)
-	e.serials, e.movers = 0, nil
+	e.serials, e.movers, e.unrefundable = 0, nil, 0
 	pages := chain.PagesOf(e.Withdrawals, e.Deposits)
 	e.PagesLeft, e.unpaid = uint32(len(pages)), pageSetOf(pages)
 	l.state, l.serial = e.End, uint64(winner.serial)

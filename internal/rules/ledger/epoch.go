@@ -44,8 +44,9 @@ type Epoch struct {
 	held     uint64 // their sum
 
 	// These are 0 on an hourly chain.
-	steps   uint64 // the sum of its allowances, from the close
-	skipped uint64 // See Stamp.
+	steps        uint64 // the sum of its allowances, from the close
+	skipped      uint64 // See Stamp.
+	unrefundable uint64 // the sum of its other deposits, until it is confirmed; no rule reads it
 
 	// These are zero unless the chain is pipelined. The lists are undone as sales are.
 	serials uint64          // how many claims have been made in it, until it is confirmed

@@ -1,6 +1,11 @@
 package ledger
 
-import "github.com/kestrel-bridge/kestrel/chain"
+import (
+	"slices"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+)
 
 // OwedPages says of each page of the oldest unpaid epoch, in the order of chain.PagesOf, whether the escrow has
 // yet to pay it. That includes the pages that it cannot cover. It is empty unless that epoch is confirmed.
@@ -15,5 +20,19 @@ func (l *Ledger) OwedPages() (owed []bool) {
 	return owed
 }
 
-// Deposited is the sum of an unpaid epoch's refundable deposits.
-func (e Epoch) Deposited() uint64 { return e.held }
+// Deposited is the sum of an unconfirmed epoch's deposits. On an hourly chain it leaves out those that cannot be refunded.
+func (e Epoch) Deposited() uint64 { return e.held + e.unrefundable }
+
+func (l *Ledger) writeUnrefundable(w *wire.Writer) {
+	if slices.ContainsFunc(l.epochs, func(e Epoch) bool { return e.unrefundable > 0 }) {
+		for _, e := range l.epochs {
+			w.U64(e.unrefundable)
+		}
+	}
+}
+
+func (l *Ledger) readUnrefundable(r *wire.Reader) {
+	for i := range l.epochs {
+		l.epochs[i].unrefundable = r.U64()
+	}
+}

@@ -16,15 +16,16 @@ const snapshotVersion = 5
 
 // The tags of a snapshot's sections.
 const (
-	referencesSection = 1
-	depositsSection   = 2
-	paceSection       = 3
-	gamesSection      = 4
-	amendmentsSection = 5
-	absencesSection   = 6
-	feeRiseSection    = 8
-	unbondingSection  = 9
-	ownersSection     = 10
+	referencesSection   = 1
+	depositsSection     = 2
+	paceSection         = 3
+	gamesSection        = 4
+	amendmentsSection   = 5
+	absencesSection     = 6
+	feeRiseSection      = 8
+	unbondingSection    = 9
+	ownersSection       = 10
+	unrefundableSection = 11
 )
 
 // CheckSnapshotVersion returns wire.ErrVersion for a snapshot from a release with another format.
@@ -96,6 +97,7 @@ func (l *Ledger) Snapshot() []byte {
 	tail.Section(feeRiseSection, l.writeFeeRise)
 	tail.Section(unbondingSection, l.writeLaterUnbonding)
 	tail.Section(ownersSection, l.writeOwners)
+	tail.Section(unrefundableSection, l.writeUnrefundable)
 	sales, references, deposits := 0, 0, l.depositsSize()
 	if len(l.references.blocks) > 0 {
 		references = 1 + 4 + l.references.size(referenceSize)
@@ -187,6 +189,7 @@ func (l *Ledger) Load(snapshot []byte) (*Ledger, error) {
 		annalsSection:     next.readAnnals,
 		amendmentsSection: next.readAmendments, absencesSection: next.readAbsences,
 		feeRiseSection: next.readFeeRise, unbondingSection: next.readLaterUnbonding, ownersSection: next.readOwners,
+		unrefundableSection: next.readUnrefundable,
 	})
 	err := r.Done()
 	if err == nil {

@@ -1,0 +1,107 @@
+package provider
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+	"github.com/kestrel-bridge/kestrel/internal/vm/audit"
+	"github.com/kestrel-bridge/kestrel/internal/vm/history"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
+)
+
+// A false history may end in the true state. If one wins it takes no user's money, but it burns the honest bond, and shows that nobody
+// was defending. Only the true history tells it apart, and hashing that takes far longer than executing. So each confirmed
+// epoch is read and hashed afterwards, on one core, with a cursor of its own. Only the checkpoint waits for that.
+
+// historyCheck is how far that has come.
+type historyCheck struct {
+	next  uint64 // This epoch is the next to be checked. It is 0 unless the check runs.
+	alarm error
+}
+
+var errFalseHistory = errors.New("a false history has won")
+
+// awaitHistories returns once an epoch's history has been checked, or a restore has undone it.
+func (p *provider) awaitHistories(ctx context.Context, epoch uint64) error {
+	return p.histories.Await(ctx, func(c historyCheck) bool { return c.next == 0 || c.next > min(epoch, p.auditProgress().cursor.Epoch) })
+}
+
+// keepCheckingHistories returns when ctx ends, or it has found a false history.
+func (p *provider) keepCheckingHistories(ctx context.Context, ledger *client.Client) {
+	p.histories.Set(historyCheck{next: 1})
+	if p.audited.Await(ctx, func(a progress) bool { return a.mayWrite || a.session != nil }) != nil {
+		return
+	}
+	var cursor audit.Cursor
+	if stored := p.checkpointed.Swap(nil); stored != nil {
+		cursor = *stored
+	}
+	for ctx.Err() == nil {
+		p.histories.Set(historyCheck{next: cursor.Epoch + 1})
+		audited, changed := p.audited.Get()
+		if cursor.Epoch >= audited.cursor.Epoch {
+			cursor = audited.cursor // After a restore, that may have gone back.
+			select {
+			case <-changed:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		v, _ := p.view.Get()
+		switch err := (past{p, ledger}).advanceBy(ctx, &cursor, v, past.checkHistory); {
+		case err == nil:
+		case errors.Is(err, errFalseHistory):
+			p.histories.Set(historyCheck{next: cursor.Epoch + 1, alarm: errors.Unwrap(err)})
+			return
+		case unreachable(err), errors.Is(err, audit.ErrOtherStart), errors.Is(err, errKeeperAway):
+			p.log.Warn("cannot check some epochs' histories", "after", cursor.Epoch, "up_to", audited.cursor.Epoch, "error", err)
+			cursor = audited.cursor
+		default:
+			p.log.Debug("cannot check an epoch's history, and will try again", "epoch", cursor.Epoch+1, "error", err)
+			wait.For(ctx, max(p.blockTime(), restartPause))
+		}
+	}
+}
+
+// checkHistory computes an epoch's history, and returns its end. A false end is left to its caller, and so
+// is a lie that had won when the last alarm was raised, since an operator has cleared that.
+func (p past) checkHistory(ctx context.Context, start *machine.State, said *api.Epoch) (*machine.State, error) {
+	var messages []chain.Hash
+	last, err := p.readEpoch(ctx, said, func(b *chain.Block) error {
+		for _, m := range b.Outcome.Messages {
+			messages = append(messages, m.Chunk())
+		}
+		if len(messages) > chain.MaxEpochMessages {
+			return errOtherBlocks
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	t, err := p.rulebook().Of(ctx, last.Outcome.Amended.InForce, said.Number)
+	if err != nil {
+		return nil, fmt.Errorf("finding its terms: %w", err)
+	}
+	c := t.Constants
+	h, err := history.New(start, t.Program, history.Options{Bits: c.TraceBits, Image: t.Install, Streamed: c.Streamed(), Cores: 1})
+	if err != nil {
+		return nil, err
+	}
+	defer h.Close()
+	h.Append(messages)
+	h.CloseInbox()
+	if err := h.Wait(ctx); err != nil {
+		return nil, err
+	}
+	end, since := h.End(), func(_ string, height uint64) bool { return height >= said.Confirmed }
+	if end.Root().String() == said.End && h.Span(0, c.TraceBits).String() != said.Span && !p.hasRaised(ctx, p.ledger, since) {
+		return nil, fmt.Errorf("%w: %w epoch %d, though its end is true", errFalseConfirmed, errFalseHistory, said.Number)
+	}
+	return end, nil
+}

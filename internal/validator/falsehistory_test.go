@@ -1,0 +1,65 @@
+package validator_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
+	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+	"github.com/kestrel-bridge/kestrel/internal/validator/strategy"
+)
+
+// With a seat it hears of the winner from a head, and with none from a ruling (bug 2002).
+func TestARestartedValidatorReportsTheFalseHistoryThatBurntItsBond(t *testing.T) {
+	for name, seated := range map[string]bool{"it has lost its seat": false, "it has another bond": true} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(w *world) {
+				c := w.genesis.Constants
+				if seated {
+					w.offer(0, chain.Stake{Amount: c.Bond})
+				}
+				o, dir := w.options()
+				p := w.start(o)
+				w.closeEpoch()
+				w.blockHoldsTheClaim()
+				w.must(p.Stop())
+
+				lie := overlay.Leaf(w.truth, bits, 0, trace.Effect{PC: 4}.Leaf())
+				claim := strategy.Claim(c, 1, lie)
+				root := chain.Node{Epoch: 1, Height: bits, Base: w.closed.Start.Base(), Span: claim.Span}
+				w.offer(firstLiar, claim)
+				w.offer(firstLiar, strategy.Answer(c, strategy.Path(c, root, lie, 0)[0], lie))
+				for range 2 * c.Window {
+					_, err := w.Commit()
+					w.must(err)
+				}
+				w.Look(func(l *ledger.Ledger) {
+					if e, _ := l.Epoch(1); e.Span != claim.Span || l.Seated(w.key(0)) != seated {
+						w.Fatalf("the epoch is %+v", e)
+					}
+				})
+				p = w.start(o)
+				w.expectAlarm(p, "a false history has won epoch 1,", "after the restart")
+				w.must(p.Stop())
+				w.must(os.Remove(filepath.Join(dir, "alarm")))
+				w.expectAlarm(w.start(o), "", "after the operator has cleared it")
+			}, func(c *chain.Constants) { c.Bond = 100 })
+		})
+	}
+}
+
+func TestAValidatorReportsAFalseHistoryOfAnEpochThatItMissed(t *testing.T) {
+	bug := known.Bug(t, 2002)
+	play(t, func(w *world) {
+		w.confirmUnopposed(w.closeBusyEpoch())
+		p := w.startAfresh()
+		if time.Sleep(time.Minute); p.Status().Alarm == "" {
+			bug.Errorf("it says %v", p.Status())
+		}
+	}, continuous)
+}
