@@ -18,14 +18,14 @@ import (
 // The thief of a replaced key can have it execute an epoch that is made up. So a claim is kept beside the
 // later ones until all who named its inputs have named a later one's, or until most of the replicas have.
 
-// claimFile holds that note. Each claim has two records, newest first: its outcome with reported, and then namedBy with spanPrefix.
+// claimFile holds that note. Each claim has two records, newest first: its outcome with reported, and then namedBy with history.
 const claimFile = "claim"
 
 // claim is the outcome that the validator expects on an epoch that it has executed.
 type claim struct {
 	seatwire.Outcome
-	// spanPrefix names its history, as a seatwire.Winner does. It is 0 once an alarm for its defeat is on the disk, or if an earlier release noted it.
-	spanPrefix uint64
+	// history is how a head would name it if it won. It is zero once an alarm for its defeat is on the disk, or if an earlier release noted it.
+	history seatwire.Winner
 	// reported names its defeat, once the alarm for that is on the disk. So an operator can clear that alarm.
 	reported chain.Hash
 	// namedBy lists those whose heads have named its inputs, and no later claim's. It is empty until a head has.
@@ -43,7 +43,7 @@ func (cs claims) index(inputs seatwire.Inputs) int {
 }
 
 // with makes an outcome the last claim. It replaces any other end of the same inputs, which only a fault can have given.
-func (cs claims) with(o seatwire.Outcome, spanPrefix uint64) claims {
+func (cs claims) with(o seatwire.Outcome, history seatwire.Winner) claims {
 	last := claim{Outcome: o}
 	if i := cs.index(o.Inputs); i >= 0 {
 		if cs[i].End == o.End {
@@ -51,7 +51,7 @@ func (cs claims) with(o seatwire.Outcome, spanPrefix uint64) claims {
 		}
 		cs = slices.Concat(cs[:i], cs[i+1:])
 	}
-	last.spanPrefix = spanPrefix
+	last.history = history
 	return slices.Concat(claims{last}, cs[:min(len(cs), mostClaims-1)])
 }
 
@@ -96,7 +96,7 @@ func (cs claims) records() (records [][]byte) {
 		c.Write(&outcome)
 		outcome.B32(c.reported)
 		c.namedBy.Write(&namedBy)
-		namedBy.U64(c.spanPrefix)
+		c.history.Write(&namedBy)
 		records = append(records, outcome, namedBy)
 	}
 	return records
@@ -111,7 +111,7 @@ func readClaims(records [][]byte) (cs claims) {
 			break
 		}
 		r = wire.NewReader(pair[1])
-		c.namedBy, c.spanPrefix = place.ReadRoster(r), r.U64()
+		c.namedBy, c.history = place.ReadRoster(r), seatwire.ReadWinner(r)
 		cs = append(cs, c)
 	}
 	return cs
@@ -119,16 +119,8 @@ func readClaims(records [][]byte) (cs claims) {
 
 // beatenBy reports whether a ruling confirms another end or another history for the claim's inputs.
 func (c claim) beatenBy(r seat.Ruling) bool {
-	otherHistory := min(r.SpanPrefix, c.spanPrefix) > 0 && r.SpanPrefix != c.spanPrefix
-	return r.Outcome.Inputs == c.Inputs && (r.Outcome.End != c.End || otherHistory)
-}
-
-// history is how a head would name the claim if it won. It is zero if that is not known.
-func (c claim) history() (w seatwire.Winner) {
-	if c.spanPrefix > 0 {
-		w = seatwire.Winner{Epoch: c.Inbox.Epoch, SpanPrefix: c.spanPrefix}
-	}
-	return w
+	otherTerms := r.Winner.Epoch == c.history.Epoch && r.Winner.TermsPrefix != c.history.TermsPrefix
+	return r.Outcome.Inputs == c.Inputs && !otherTerms && (r.Outcome.End != c.End || r.Winner.Beats(c.history))
 }
 
 // lie names the false end in a ruling that has beaten the claim.
@@ -145,7 +137,7 @@ func (c claim) defeat(r seat.Ruling) chain.Hash {
 // keepClaims replaces the claims, in memory and on the disk.
 func (f *follower) keepClaims(cs claims) {
 	same := func(a, b claim) bool {
-		return a.Outcome == b.Outcome && a.spanPrefix == b.spanPrefix && a.reported == b.reported && slices.Equal(a.namedBy, b.namedBy)
+		return a.Outcome == b.Outcome && a.history == b.history && a.reported == b.reported && slices.Equal(a.namedBy, b.namedBy)
 	}
 	if slices.EqualFunc(cs, f.claims, same) {
 		return
@@ -217,9 +209,9 @@ func (f *follower) noteReported(rulings []seat.Ruling) {
 	marked := slices.Clone(f.claims)
 	for i, c := range marked {
 		marked[i].reported = f.reportedOf(c, rulings)
-		lost := f.agenda.beats(c.history()) || slices.ContainsFunc(rulings, c.beatenBy)
+		lost := f.agenda.beats(c.history) || slices.ContainsFunc(rulings, c.beatenBy)
 		if lost && f.alarm != nil && f.recalled && f.alarmNote.Saved() {
-			marked[i].spanPrefix = 0
+			marked[i].history = seatwire.Winner{}
 		}
 	}
 	f.keepClaims(marked)

@@ -34,7 +34,7 @@ func TestAClaimIsKeptUntilThoseWhoNamedItHaveMovedOn(t *testing.T) {
 		for _, at := range step.places {
 			news.NamedBy = append(news.NamedBy, place.Certificate{Replicas: 5, Place: at, Generation: 1})
 		}
-		cs = readClaims(cs.with(outcome(step.epoch), 1).after(news).records())
+		cs = readClaims(cs.with(outcome(step.epoch), seatwire.Winner{}).after(news).records())
 		if !slices.Equal(cs.epochs(), step.kept) {
 			t.Fatalf("after step %d it keeps the claims of the epochs %v, and not %v", i, cs.epochs(), step.kept)
 		}
@@ -43,12 +43,12 @@ func TestAClaimIsKeptUntilThoseWhoNamedItHaveMovedOn(t *testing.T) {
 	// A ruling for the right end would beat a wrong one that was kept, and raise a false alarm.
 	corrected := outcome(8)
 	corrected.End = chain.StateRoot{1}
-	cs = cs.with(corrected, 1)
+	cs = cs.with(corrected, seatwire.Winner{})
 	if len(cs) != 1 || cs[0].Outcome != corrected {
 		t.Errorf("after another end of the same inputs it keeps %v", cs)
 	}
 	for epoch := range uint64(2 * mostClaims) {
-		cs = cs.with(outcome(epoch), 1)
+		cs = cs.with(outcome(epoch), seatwire.Winner{})
 	}
 	if len(cs) != mostClaims {
 		t.Errorf("it keeps %d claims", len(cs))

@@ -41,8 +41,8 @@ func (f *follower) noteBeaten(last uint64) {
 // noteBeatenClaims does the same for the noted claims, whose histories a restart has lost.
 func (f *follower) noteBeatenClaims() {
 	for _, c := range f.claims {
-		if _, known := f.beaten[c.Inbox.Epoch]; !known && f.agenda.beats(c.history()) {
-			f.beaten[c.Inbox.Epoch] = beatenClaim{inputs{start: c.Start, inbox: c.Inbox}, c.End, c.history(), true}
+		if _, known := f.beaten[c.Inbox.Epoch]; !known && f.agenda.beats(c.history) {
+			f.beaten[c.Inbox.Epoch] = beatenClaim{inputs{start: c.Start, inbox: c.Inbox}, c.End, c.history, true}
 		}
 	}
 }
@@ -67,7 +67,7 @@ func (f *follower) compareHistories() {
 
 // beats reports whether another claim is known to have won the epoch of one.
 func (a agenda) beats(claim seatwire.Winner) bool {
-	return claim.Epoch > 0 && slices.ContainsFunc(a.Winners, func(w seatwire.Winner) bool { return w.Epoch == claim.Epoch && w != claim })
+	return slices.ContainsFunc(a.Winners, func(w seatwire.Winner) bool { return w.Beats(claim) })
 }
 
 // dropState lets go of the state after an epoch.

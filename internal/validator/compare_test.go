@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/seat"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
@@ -56,6 +57,20 @@ func TestAnEscrowIsNotCalledCoveredWhileThatIsNotKnown(t *testing.T) {
 		f.agenda.Confirmed, f.agenda.Escrow = 1, escrow
 		if covered := f.weighEscrow(nil); covered != want.covered || f.uncovered != want.uncovered {
 			t.Errorf("with %d in the escrow, covered is %t, and it finds %d uncovered", escrow, covered, f.uncovered)
+		}
+	}
+}
+
+// A restore may have given an epoch the same start and inbox, and other terms (bug 2320).
+func TestNoClaimIsBeatenByOneOfOtherTerms(t *testing.T) {
+	amended := chain.Enactment{Terms: chain.Hash{1}, Since: 1}
+	own := claim{history: seatwire.WinnerOf(1, amended, chain.Span{1})}
+	for terms, lie := range map[chain.Enactment]bool{amended: true, {}: false} {
+		var a agenda
+		var r seat.Ruling
+		r.Winner, r.Outcome.End = seatwire.WinnerOf(1, terms, chain.Span{2}), chain.StateRoot{2}
+		if a.Winners = []seatwire.Winner{r.Winner}; a.beats(own.history) != lie || own.beatenBy(r) != lie {
+			t.Errorf("that the terms are its own is %t; a head beats it: %t; a ruling does: %t", lie, a.beats(own.history), own.beatenBy(r))
 		}
 	}
 }

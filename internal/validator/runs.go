@@ -157,13 +157,15 @@ func (f *follower) endRun(epoch uint64) {
 // executed takes the result of a run, and the basis of its start as it was then.
 func (f *follower) executed(res result, from basis) {
 	epoch := res.inbox.Epoch
+	var claim seatwire.Winner
 	if res.truth == nil {
 		f.replayed++
 		f.mostReplayed = max(f.mostReplayed, f.replayed)
 	} else {
 		f.truths[epoch], f.replayed = res.truth, 0
 		expected := seatwire.Outcome{Inputs: seatwire.Inputs{Start: res.start, Inbox: res.inbox}, End: res.end.Root()}
-		f.keepClaims(f.claims.with(expected, seatwire.WinnerOf(epoch, res.truth.claim.Span).SpanPrefix).after(f.news))
+		claim = seatwire.WinnerOf(epoch, res.terms, res.truth.claim.Span)
+		f.keepClaims(f.claims.with(expected, claim).after(f.news))
 	}
 	if res.end == nil {
 		f.handover = handover{res.live, epoch, basis{max(epoch, from.trusted), from.lie}}
@@ -173,10 +175,7 @@ func (f *follower) executed(res result, from basis) {
 		from = start.basis // A check may have ended meanwhile.
 	}
 	end := newState(res.end)
-	end.inputs, end.basis, end.money, end.uncompared = res.inputs, from, res.money, true
-	if res.truth != nil {
-		end.claim = seatwire.WinnerOf(epoch, res.truth.claim.Span)
-	}
+	end.inputs, end.basis, end.money, end.uncompared, end.claim = res.inputs, from, res.money, true, claim
 	f.states[epoch] = end
 	if res.recordsAll {
 		f.save(epoch)

@@ -54,15 +54,15 @@ type Ruling struct {
 	Outcome Outcome
 	// Era is that of the replica's newest block. It changes whenever the ledger accepts a loss, after which the epoch may have been played again.
 	Era uint64
-	// SpanPrefix is that of the Winner. It is 0 if an older replica has not said.
-	SpanPrefix uint64
+	// Winner is zero if an older replica has not said.
+	Winner Winner
 }
 
 func (r Ruling) write(w *wire.Writer) {
 	r.Outcome.Write(w)
 	w.U64(r.Era)
-	if r.SpanPrefix != 0 {
-		w.U64(r.SpanPrefix)
+	if r.Winner.Epoch != 0 {
+		r.Winner.Write(w)
 	}
 }
 
@@ -136,7 +136,7 @@ func (h *Host) answerInquiry(k knock) []byte {
 	found := &r.all[len(r.all)-1-int(r.last-epoch)]
 	ruling, signature := found.Ruling, &found.signature
 	if !wantsSpan {
-		ruling.SpanPrefix, signature = 0, &found.spanless
+		ruling.Winner, signature = Winner{}, &found.spanless
 	}
 	if *signature == nil {
 		*signature = ed25519.Sign(r.secret, ruling.signed(h.chain))
@@ -210,7 +210,7 @@ func (c *Caller) readRuling(body []byte, epoch uint64) (Ruling, place.Certificat
 	r := wire.NewReader(body[signatureEnd:])
 	holder, ruling := place.ReadCertificate(r), Ruling{Outcome: ReadOutcome(r), Era: r.U64()}
 	if rest := *r; rest.Done() != nil {
-		ruling.SpanPrefix = r.U64()
+		ruling.Winner = ReadWinner(r)
 	}
 	vouched := r.Done() == nil && holder.Place != 0 && c.Learn(place.Roster{holder}).Holder(holder.Place) == holder
 	if !vouched || ruling.Outcome.Inbox.Epoch != epoch || !ed25519.Verify(holder.Key[:], ruling.signed(c.chain), body[1:signatureEnd]) {

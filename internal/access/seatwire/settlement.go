@@ -59,11 +59,29 @@ func PageBitsOf(flags []bool) (bits PageBits) {
 func (b PageBits) Has(i int) bool { return i/64 < len(b) && b[i/64]>>(i%64)&1 == 1 }
 
 // Winner is enough of an epoch's confirmed claim to tell it from another that has the same end.
-type Winner struct{ Epoch, SpanPrefix uint64 }
+type Winner struct {
+	Epoch, SpanPrefix uint64
+	TermsPrefix       uint64 // It stands for the epoch's terms.
+}
+
+// Beats reports whether w is another history than a claim's, of the same epoch and terms. After a restore, an epoch may have other terms.
+func (w Winner) Beats(claim Winner) bool {
+	return w.Epoch == claim.Epoch && w.TermsPrefix == claim.TermsPrefix && w.SpanPrefix != claim.SpanPrefix
+}
+
+// Write encodes w in a fixed number of bytes.
+func (w Winner) Write(to *wire.Writer) {
+	to.U64(w.Epoch)
+	to.U64(w.SpanPrefix)
+	to.U64(w.TermsPrefix)
+}
+
+// ReadWinner reads what Winner.Write wrote.
+func ReadWinner(r *wire.Reader) Winner { return Winner{r.U64(), r.U64(), r.U64()} }
 
 // WinnerOf describes a claim.
-func WinnerOf(epoch uint64, span chain.Span) Winner {
-	return Winner{epoch, binary.LittleEndian.Uint64(span[:])}
+func WinnerOf(epoch uint64, terms chain.Enactment, span chain.Span) Winner {
+	return Winner{epoch, binary.LittleEndian.Uint64(span[:]), binary.LittleEndian.Uint64(terms.Terms[:]) + terms.Since}
 }
 
 func writeWords(w *wire.Writer, words []uint64) {

@@ -24,8 +24,8 @@ const (
 	sectionPrevious   = 2
 	sectionUnbonded   = 3
 	sectionOwed       = 4
-	sectionWinners    = 5
 	sectionDeposited  = 6
+	sectionWinners    = 7 // Section 5 had them without their terms.
 )
 
 // OldestBase is the oldest epoch from whose end a validator may be recovering.
@@ -54,13 +54,11 @@ func (s Summary) Encode() []byte {
 	if pages := s.Settlement.Owed; len(pages) > 0 {
 		w.Section(sectionOwed, func(w *wire.Writer) { writeWords(w, pages); w.U64(s.Settlement.Shortfall) })
 	}
-	if winners := s.Settlement.Winners; len(winners) > 0 {
-		w.Section(sectionWinners, func(w *wire.Writer) {
-			wire.WriteList(w, winners, func(c Winner, w *wire.Writer) { w.U64(c.Epoch); w.U64(c.SpanPrefix) })
-		})
-	}
 	if sums := s.Settlement.Deposited; len(sums) > 0 {
 		w.Section(sectionDeposited, func(w *wire.Writer) { writeWords(w, sums) })
+	}
+	if winners := s.Settlement.Winners; len(winners) > 0 {
+		w.Section(sectionWinners, func(w *wire.Writer) { wire.WriteList(w, winners, Winner.Write) })
 	}
 	return w
 }
@@ -76,9 +74,7 @@ func SummaryOf(signed place.Statement) (Summary, error) {
 		sectionUnbonded:   func(r *wire.Reader) { s.Settlement.Unbonded, s.Settlement.OverQuota = readWords(r), readWords(r) },
 		sectionDeposited:  func(r *wire.Reader) { s.Settlement.Deposited = readWords(r) },
 		sectionOwed:       func(r *wire.Reader) { s.Settlement.Owed, s.Settlement.Shortfall = readWords(r), r.U64() },
-		sectionWinners: func(r *wire.Reader) {
-			s.Settlement.Winners = wire.ReadList(r, 16, func(r *wire.Reader) Winner { return Winner{r.U64(), r.U64()} })
-		},
+		sectionWinners:    func(r *wire.Reader) { s.Settlement.Winners = wire.ReadList(r, 24, ReadWinner) },
 	})
 	if signed.Topic != place.OfHead {
 		r.Fail()

@@ -54,7 +54,7 @@ func winners(l *ledger.Ledger) (found []seatwire.Winner) {
 			break
 		}
 		if e.ConfirmedAt-e.ClosedAt >= l.TermsOf(number).Constants.Window {
-			found = append(found, seatwire.WinnerOf(number, e.Span))
+			found = append(found, seatwire.WinnerOf(number, l.EnactmentOf(number), e.Span))
 		}
 	}
 	return found
