@@ -11,10 +11,10 @@
 - A head lists the pages that are still owed, with the ledger's own shortfall ([design](what-a-head-states.md)). The validator keeps each page's sum beside each state, so its figure follows from the newest head. It endorses only while that is known to be 0.
 - A watcher that starts reads the blocks since that epoch's confirmation, checks their hashes, and sums up its payouts.
 
-A tester of the core also saw that a deposit in the open epoch hides a shortfall, since it is in the escrow and in no state. The validator then endorsed. Heads now give those sums too, for deposits that can be refunded. `TestADepositInTheOpenEpochHidesNoShortfall` failed before. Under a guest of contract 0 the ledger keeps no such sum, so there a deposit still hides as much until its epoch closes. `TestADepositThatCannotBeRefundedHidesNoShortfall` shows that, and is marked.
+A tester of the core also saw that a deposit in the open epoch hides a shortfall, since it is in the escrow and in no state. The validator then endorsed. Heads now give those sums too, for deposits that can be refunded. `TestADepositInTheOpenEpochHidesNoShortfall` failed before. Under a guest of contract 0 the ledger kept no such sum, so a deposit still hid as much. It now keeps one until the epoch is confirmed. No rule reads that, so it needs no edition, but a snapshot with such a deposit has a new section. `TestADepositThatCannotBeRefundedHidesNoShortfall` failed before, and on real processes ten epochs were endorsed before and none after.
 
 **What would not do.** Going by the ledger's alarm alone gives $2,000 where the truth is $3,000, and nothing until a page has been proved. `Epoch.unpaid_pages` leaves out just the pages that the escrow cannot cover.
 
-**The cost.** A head is a few dozen bytes longer while pages are owed. A watcher's start reads one block more for each that a shortfall has lasted, which was not timed. No stored format changed.
+**The cost.** A head is a few dozen bytes longer while pages are owed. A watcher's start reads one block more for each that a shortfall has lasted, which was not timed.
 
 **The tests.** `TestNoAbsenceMakesItForgetThatTheEscrowIsShort` failed after a restart and after a wipe. `TestAStartCountsWhatHasBeenPaidOfAnEpoch` is the watcher's. The two tests named `TestCatchesUp…OwesExactlyTheEscrow` no longer excuse the uncounted epoch. The script now exits 0, and so does row W5 of `known.py`.

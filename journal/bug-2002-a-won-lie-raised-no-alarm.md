@@ -17,8 +17,16 @@ Three of the tester's leads were followed too.
 | A false history with the true end wins, and burns the bond. | It raised no alarm. Heads now [name the claims](what-a-head-states.md) that have won by their windows, and the validator compares those with its own. Such an alarm neither stops the check nor hides a false end, which takes its place. |
 | A check began again whenever more epochs were missed. | It did, so on a long chain none might end. It now goes on, and the next begins where it ended. |
 
-**What is left.** A false history with the true end is seen only by a process that had computed the true one, and only while heads name the epoch. Nobody can compare histories that nobody computed, and no user's money moves. A seat that has lost its bond is unready in any case.
-So a watcher never sees one: it has one core, and a history takes eight. `TestAWatcherReportsAFalseHistoryThatWinsWithTheTrueEnd` shows that, and is marked.
+**A false history with the true end** was at first seen only by a process that had computed the true one. Two more nodes see it now.
+
+- **A restarted validator.** Its note of each claim names the history, and it compares that with the heads. If it has lost its seat, the replicas' rulings name the winner.
+- **A watcher.** We had thought that it could not, since it has one core and a history takes eight. But those eight are for a deadline. An hour's 2^32 steps take about 400 core-seconds by the figures of `kestrel params`, so a watcher now hashes each confirmed epoch afterwards.
+  That reads and executes each epoch a second time, and holds one history in memory, which was not timed. Its checkpoint waits for that, so a restart skips nothing.
+
+`TestARestartedValidatorReportsTheFalseHistoryThatBurntItsBond` failed before. `TestAWatcherReportsAFalseHistoryThatWinsWithTheTrueEnd` now plays a whole watcher. On real processes neither node raised the alarm before, and both do now.
+
+**What is left.** A validator that never executed an epoch while it was pending compares only its end. It had no bond there, and no user's money moves. Annals hold no spans, and their hashes are frozen, so it has no winner to compare with for most missed epochs.
+`TestAValidatorReportsAFalseHistoryOfAnEpochThatItMissed` shows that, and is marked.
 A restart still begins a check again.
 
 **The cost.** After a pause across a record, the validator executes the epochs since its last compared state once more, on one core. A check that outlives a record holds one more state.

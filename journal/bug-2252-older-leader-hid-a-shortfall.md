@@ -8,8 +8,8 @@
 
 **The fix.** While an unpaid epoch has dues and the head lists no page, the figure cannot fall. Counting every page as owed would raise false alarms while a sound epoch is being paid.
 
-**What is left.** Under an older leader a restart still forgets the figure, so the fix of bug 2001 needs the replicas upgraded.
+That left a restart, which has no earlier figure and took "not known" for "covered". At least one page of an unpaid epoch is owed, and at most all. The figure now stays between those two, and the validator endorses only if even the larger is covered.
 
-**The cost.** None under a new leader.
+**The cost.** None under a new leader. Under an older one, an epoch is endorsed only once the one before is paid. After a restart there, `uncovered_cents` may be too low if the epoch has several pages.
 
-**The test.** `TestAShortfallOutlastsHeadsThatListNoOwedPages` failed before. The script now exits 0.
+**The test.** `TestAShortfallOutlastsHeadsThatListNoOwedPages` failed before. The script now exits 0. `TestAnEscrowIsNotCalledCoveredWhileThatIsNotKnown` failed before too, as did a restart on real processes with replicas of `3fddd8af`.

@@ -11,7 +11,7 @@ import (
 )
 
 // claims is how a pending epoch's game stood after some block.
-// A watcher keeps no history, so it knows a lie only by its end state, or
+// A watcher has no history of a pending epoch, so it knows a lie only by its end state, or
 // by a proof against it. One that ends in the true state can take no money, but may be a decoy for one that does.
 type claims struct {
 	epoch, closedAt uint64
