@@ -15,7 +15,7 @@ func (r *Replica) openReadSide() {
 	r.references = &references.Index{Applied: r.applied, Constants: r.constants, Replicas: r.replicas, Patience: r.reads.CallTimeout()}
 	r.queries = &query.Service{
 		Chain: r.chain, Name: r.name, Trial: r.trial, Constants: r.constants, BlockTime: r.blockTime,
-		Applied: r.applied, Reads: r.reads, References: r.references, Endorsers: r.seats.Endorsers, Stall: r.stalled,
+		Applied: r.applied, Reads: r.reads, References: r.references, Endorsers: r.seats.Endorsers, Stall: r.stalled, DisksFull: r.room.RefusingWithdrawals,
 	}
 	r.receipts = attest.New(attest.Config{
 		Chain: r.chain, Trial: r.trial, Manifest: r.manifest, Replicas: r.replicas, Member: r.member,

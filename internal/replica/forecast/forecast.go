@@ -42,18 +42,20 @@ type View struct {
 
 	withheld    uint64 // The leader has withheld so many ticks since it last made one.
 	whyWithheld error  // It is nil unless this replica knows of a cause.
+	disksFull   bool
 }
 
 // Observed is what a replica knows that its ledger does not. It may be zero.
 type Observed struct {
 	Withheld    uint64 // The leader has withheld so many ticks since it last made one.
 	WhyWithheld error
+	DisksFull   bool // The replicas' disks have no room even for free withdrawals.
 	Endorsers   *Endorsers
 }
 
 // Of reads a ledger. The view keeps no reference to it.
 func Of(l *ledger.Ledger, seen Observed) View {
-	f := View{constants: l.Constants(), Head: l.Head(), shortfall: l.Shortfall(), withheld: seen.Withheld, whyWithheld: seen.WhyWithheld}
+	f := View{constants: l.Constants(), Head: l.Head(), shortfall: l.Shortfall(), withheld: seen.Withheld, whyWithheld: seen.WhyWithheld, disksFull: seen.DisksFull}
 	f.last, _ = l.Epoch(l.OpenEpoch() - 1)
 	f.Open, _ = l.Epoch(l.OpenEpoch())
 	f.unpaid, f.agreement = oldestUnpaid(l), foreseeAgreement(l, seen.Endorsers)

@@ -23,19 +23,39 @@ type contest struct {
 	bestTotal, ticks uint64
 }
 
-// contestsOf follows the leading claims from the oldest pending epoch on, for as long as there is a game.
+// contestsOf has a contest for each pending epoch that has a game, from the oldest on. An epoch has a game for each claim
+// about the one before. The leading claims may be lies on which nobody builds, so it takes the first game that has a claim.
 func contestsOf(l *ledger.Ledger) (all []contest) {
-	for g, claimed := l.GameByID(l.Game().Epoch()); g != nil; {
-		c, next := contest{claims: len(claimed), ticks: g.Ticks()}, uint64(0)
-		for i, claim := range g.Claims() {
-			if !claim.Refuted && (next == 0 || claim.Total > c.bestTotal) {
-				c.bestTotal, next = claim.Total, claimed[i].Next
+	for games := []uint64{l.Game().Epoch()}; len(games) > 0; {
+		var chosen contest
+		var later []uint64
+		for _, id := range games {
+			c, next := contestOf(l, id)
+			if later = append(later, next...); chosen.claims == 0 {
+				chosen = c
 			}
 		}
-		all = append(all, c)
-		g, claimed = l.GameByID(next)
+		all, games = append(all, chosen), later
 	}
 	return all
+}
+
+// contestOf also lists the games that follow a game's unrefuted claims, the leading one's first. Both are zero if there is no such game yet.
+func contestOf(l *ledger.Ledger, id uint64) (c contest, next []uint64) {
+	g, claimed := l.GameByID(id)
+	if g == nil {
+		return c, nil
+	}
+	c = contest{claims: len(claimed), ticks: g.Ticks()}
+	for i, claim := range g.Claims() {
+		if claim.Refuted {
+			continue
+		}
+		if next = append(next, claimed[i].Next); claim.Total > c.bestTotal {
+			c.bestTotal, next[0], next[len(next)-1] = claim.Total, claimed[i].Next, next[0]
+		}
+	}
+	return c, next
 }
 
 // about returns the forecast with a pending epoch's game in the place of the oldest one's.

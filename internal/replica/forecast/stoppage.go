@@ -19,9 +19,23 @@ type Stoppage struct {
 
 var errUnheard = errors.New("the replicas cannot be sure that they hear every validator")
 
+const whyNoRoom = "The replicas' disks are full, so no withdrawal is saved until their operators make room. The notice of any amendment stands still meanwhile."
+
+// OfNewWithdrawal is the outlook of a withdrawal that is sent now.
+func (f View) OfNewWithdrawal() Outlook {
+	o := f.Outlook(f.Open, f.Head.Height+1, 0)
+	if f.disksFull && f.shortfall == 0 {
+		o.Expected, o.Why = 0, whyNoRoom
+	}
+	return o
+}
+
 // Stoppage goes by the oldest unpaid epoch, since every later withdrawal waits for that.
 func (f View) Stoppage() Stoppage {
 	s, e := Stoppage{NoTicks: f.whyWithheld}, f.unpaid
+	if f.disksFull {
+		s.Why = whyNoRoom
+	}
 	if e.Number == 0 {
 		return s
 	}

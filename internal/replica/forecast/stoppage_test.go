@@ -33,3 +33,12 @@ func TestOperatorsHearOfAStoppageJustWhenUsersDo(t *testing.T) { // bug 2342
 		}
 	}
 }
+
+func TestNoTimeIsPromisedWhileTheDisksRefuseEveryWithdrawal(t *testing.T) { // bug 2344
+	for _, full := range []bool{false, true} {
+		now := View{constants: chain.Reference(), Open: ledger.Epoch{Number: 1, OpenedAt: 1}, disksFull: full}
+		if o := now.OfNewWithdrawal(); o.Delayed() != full || strings.Contains(o.Why, "disks") != full || (now.Stoppage().Why == o.Why) != full {
+			t.Errorf("with full disks %t, the user hears %+v, and the operator %+v", full, o, now.Stoppage())
+		}
+	}
+}

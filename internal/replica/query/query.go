@@ -38,6 +38,7 @@ type Service struct {
 	// Endorsers lists the seats that have signed the oldest pending epoch. Stall says why no tick can be made, or is nil.
 	Endorsers func() (epoch uint64, owners []chain.Key)
 	Stall     func() error
+	DisksFull func() bool // See forecast.Observed.
 
 	streams   atomic.Int64
 	game      describedGames
@@ -50,7 +51,7 @@ type Service struct {
 func (q *Service) Streams() int64 { return q.streams.Load() }
 
 func (q *Service) forecast(l *ledger.Ledger) forecast.View {
-	return forecast.Of(l, forecast.Observed{Withheld: q.Applied.Withheld.Load(), WhyWithheld: q.Stall(), Endorsers: q.endorsers.Load()})
+	return forecast.Of(l, forecast.Observed{Withheld: q.Applied.Withheld.Load(), WhyWithheld: q.Stall(), DisksFull: q.DisksFull(), Endorsers: q.endorsers.Load()})
 }
 
 // CheckBatch refuses a list that is too long for one call.
@@ -90,7 +91,7 @@ func (q *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 		answer.RecordedEpoch, answer.AccountPrice = l.RecordedEpoch(), l.Constants().AccountPrice(l.Accounts())
 		describeTerms(l, answer)
 		now := q.forecast(l)
-		answer.Alarm, answer.Forecast = now.Alarm(), now.Outlook(now.Open, answer.Height+1, 0).Describe()
+		answer.Alarm, answer.Forecast = now.Alarm(), now.OfNewWithdrawal().Describe()
 		totals := l.Totals()
 		answer.Escrow, answer.Fees, answer.Burnt = totals.Escrow, totals.Fees, totals.Burnt
 		for n := l.PaidEpoch() + 1; n <= l.ConfirmedEpoch(); n++ {

@@ -43,16 +43,7 @@ func (w *Wallet) bid(ctx context.Context, j *job) (chain.Receipt, error) {
 		return chain.Receipt{}, w.printRequest(e)
 	}
 	w.announce(j)
-	receipt, err := w.deliverPatiently(ctx, j.order)
-	// In a rush, a withdrawal waits for longer than an order lasts.
-	for errors.Is(err, chain.Expired) && j.move.Kind() == chain.KindWithdraw && !j.order.Reference.IsZero() {
-		var renewed client.Order
-		if renewed, err = askOf(ctx, w, w.Ledger.Renew, j.order); err == nil {
-			w.note("Its turn did not come by block %d. It is signed again with the same reference, as %s.", j.order.Expiry, renewed.ID())
-			j.order = renewed
-			receipt, err = w.deliverPatiently(ctx, j.order)
-		}
-	}
+	receipt, err := w.deliverPatiently(ctx, j)
 	return receipt, w.explainFailure(j, receipt, err)
 }
 
@@ -107,19 +98,29 @@ func (w *Wallet) retryAdvice() string {
 
 // deliverPatiently goes on past the timeout for as long as the ledger says that
 // it is crowded. A move that cannot meet the rate may have to wait until it expires.
-func (w *Wallet) deliverPatiently(ctx context.Context, o client.Order) (chain.Receipt, error) {
+func (w *Wallet) deliverPatiently(ctx context.Context, j *job) (chain.Receipt, error) {
 	sending, giveUp := context.WithCancelCause(ctx)
 	watched := make(chan struct{})
 	go func() {
 		defer close(watched)
-		giveUp(w.awaitCalm(sending, o.Move.Kind()))
+		giveUp(w.awaitCalm(sending, j.move.Kind()))
 	}()
-	receipt, err := w.Ledger.SendOrderWith(sending, w.Secret, o, func(ctx context.Context, e chain.Envelope) (chain.Receipt, error) {
+	send := func(ctx context.Context, e chain.Envelope) (chain.Receipt, error) {
 		if e.Tip > 0 {
 			w.note("Blocks are crowded, so it is signed with a tip of %s.", phrase.Dollars(e.Tip))
 		}
 		return w.Ledger.Deliver(ctx, e)
-	})
+	}
+	receipt, err := w.Ledger.SendOrderWith(sending, w.Secret, j.order, send)
+	// In a rush, a withdrawal waits for longer than an order lasts. All its orders share the one timeout.
+	for errors.Is(err, chain.Expired) && j.move.Kind() == chain.KindWithdraw && !j.order.Reference.IsZero() && sending.Err() == nil {
+		var renewed client.Order
+		if renewed, err = askOf(ctx, w, w.Ledger.Renew, j.order); err == nil {
+			w.note("It was not saved by block %d. It is signed again with the same reference, as %s.", j.order.Expiry, renewed.ID())
+			j.order = renewed
+			receipt, err = w.Ledger.SendOrderWith(sending, w.Secret, j.order, send)
+		}
+	}
 	giveUp(nil)
 	<-watched
 	if errors.Is(err, context.Canceled) && ctx.Err() == nil {
