@@ -74,13 +74,6 @@ type Guard struct {
 	stretch uint64
 }
 
-type measure struct {
-	vfs.DiskUsage      // It is zero if the disk cannot say, which then counts as full.
-	inMemory      bool // The files are on no disk, as in a simulation.
-	at            time.Time
-	compaction    float64
-}
-
 type state uint8
 
 const (
@@ -210,19 +203,16 @@ func (g *Guard) Run(ctx context.Context, peers peerport.Peers) error {
 			}
 		})
 	}
-	for warned := false; ctx.Err() == nil; wait.For(ctx, every) {
-		usage, err := g.Disk.GetDiskUsage(g.Dir)
-		if usage.TotalBytes > 0 && !warned && float64(usage.TotalBytes) < g.Needed {
+	for warned, failing := false, false; ctx.Err() == nil; wait.For(ctx, every) {
+		m, err := g.measureAll()
+		if m.TotalBytes > 0 && !warned && float64(m.TotalBytes) < g.Needed {
 			warned = true
-			g.Log.Warn("disputes and users could fill this disk within the retention", "disk_gb", usage.TotalBytes/1e9, "needed_gb", math.Ceil(g.Needed/1e9))
+			g.Log.Warn("disputes and users could fill this disk within the retention", "disk_gb", m.TotalBytes/1e9, "needed_gb", math.Ceil(g.Needed/1e9))
 		}
-		m := measure{DiskUsage: usage, inMemory: errors.Is(err, vfs.ErrUnsupported), at: time.Now()}
-		if last := g.own.Load(); m.TotalBytes == 0 && !m.inMemory && (last == nil || last.TotalBytes > 0) {
-			g.Log.Error("this disk cannot be measured, so it counts as full", "dir", g.Dir, "error", err)
+		if err != nil && !failing {
+			g.Log.Error("this disk cannot be measured, so it counts as full", "error", err)
 		}
-		if g.Compaction != nil {
-			m.compaction = float64(g.Compaction())
-		}
+		failing = err != nil
 		g.own.Store(&m)
 		g.note(0, g.ownState(), g.ownTightness())
 	}
@@ -230,19 +220,7 @@ func (g *Guard) Run(ctx context.Context, peers peerport.Peers) error {
 	return nil
 }
 
-func (g *Guard) ownState() state {
-	switch m := g.own.Load(); {
-	case m == nil || time.Since(m.at) > patience:
-		return silent
-	case m.inMemory:
-		return roomy
-	case m.TotalBytes == 0, float64(m.AvailBytes) < g.reserve(m, full):
-		return full
-	case float64(m.AvailBytes) < g.reserve(m, short):
-		return short
-	}
-	return roomy
-}
+func (g *Guard) ownState() state { return g.stateOf(g.own.Load()) }
 
 // ownTightness is short if the room that is left would not last a retention in which users were not rationed.
 func (g *Guard) ownTightness() state {
@@ -273,7 +251,7 @@ func (g *Guard) Scrape(s *scrape.Readings) {
 	s.Flag("disks_rationing", "1 while users' moves beyond a burst are rationed, so that the replicas' disks last the retention.", g.isRationing())
 	s.Gauge("disk_needed_bytes", "The size that disputes and rationed users can reach within the retention, or 0 if that is forever.", g.Needed)
 	if m := g.own.Load(); m != nil && m.TotalBytes > 0 {
-		s.Gauge("disk_free_bytes", "The room left on the disk that holds the data directory.", float64(m.AvailBytes))
+		s.Gauge("disk_free_bytes", "The room left on the disk that holds the blocks.", float64(m.AvailBytes))
 		s.Gauge("disk_size_bytes", "The size of that disk.", float64(m.TotalBytes))
 		s.Gauge("disk_reserve_bytes", "The room that is kept there for games and free withdrawals.", g.reserve(m, short))
 	}

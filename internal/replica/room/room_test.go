@@ -3,6 +3,7 @@ package room
 import (
 	"bytes"
 	"context"
+	"io/fs"
 	"log/slog"
 	"maps"
 	"slices"
@@ -99,6 +100,35 @@ func TestADiskThatCannotBeMeasuredHasNoRoom(t *testing.T) { // bug 1841
 			g := Guard{Disk: disk, Replicas: 1, Log: slog.New(slog.NewTextHandler(&said, nil))}
 			if err := g.Run(ctx, peerport.Peers{}); err != nil || !g.RefusingWithdrawals() || strings.Count(said.String(), "cannot be measured") != 1 {
 				t.Errorf("with a %T it ended with %v, refusing is %t, and it said %s", disk, err, g.RefusingWithdrawals(), &said)
+			}
+		})
+	}
+}
+
+// fullMount has one directory on a full disk of its own. It has no directory of blocks yet.
+type fullMount struct {
+	vfs.FS
+	dir string
+}
+
+func (d fullMount) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	switch {
+	case path == d.dir:
+		return vfs.DiskUsage{TotalBytes: 1e12}, nil
+	case strings.HasSuffix(path, "blocks"):
+		return vfs.DiskUsage{}, fs.ErrNotExist
+	}
+	return vfs.DiskUsage{TotalBytes: 1e12, AvailBytes: 1e12}, nil
+}
+
+func TestAStoreOnADiskOfItsOwnHasAReserveToo(t *testing.T) { // bug 2347
+	for _, dir := range []string{"/other", "/data", "/data/archive", "/data/archive/blocks", "/data/archive/index", "/data/log", "/data/states"} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			g := Guard{Disk: fullMount{dir: dir}, Dir: "/data", Replicas: 1, Log: slog.New(slog.DiscardHandler)}
+			if err := g.Run(ctx, peerport.Peers{}); err != nil || g.Refusing() != (dir != "/other") {
+				t.Errorf("with %s full it ended with %v, and refusing is %t", dir, err, g.Refusing())
 			}
 		})
 	}
