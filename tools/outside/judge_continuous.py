@@ -45,11 +45,12 @@ class Continuous:
     def fee_rose(self, height, t): return any(height < self.epochs[number - 1]['closed'] <= self.heard.at(t + 1) for number in self.enacted)  # Each amendment raises it.
 
     def may_hold(self, height, action):
-        """Full disks pause a notice, and a restore begins it again. The escrow is never short here, and no terms need an upgrade."""
+        """Full disks pause a notice, and a restore begins it again. The escrow is never short here, and no terms need an upgrade.
+        Under an application any pause passes, since no answer shows whether a large call had room."""
         causes, t = dict(pause={'fill_disk', 'nearly_full'}, restart={'lose_all'}).get(action, ()), self.when(height)
         pending = any(e['after'] < height <= self.epochs[number - 1]['closed'] for e, number in zip(self.events['announced'], self.enacted)) or any(
             c['got'].get('amendments', {}).get('pending') and abs(c['got']['height'] - height) <= 1 for c in self.calls['Ledger/Status'])
-        return pending and any(f['name'] in causes and f['t'] <= t <= f['over'] + HOLD_S for f in self.faults)
+        return pending and (action == 'pause' and bool(self.chain['guest']) or any(f['name'] in causes and f['t'] <= t <= f['over'] + HOLD_S for f in self.faults))
 
     def notice_ends(self, announced, enacted):
         """The last block in which it can have run out. A block that no stream brought may have had any hold that had a cause."""

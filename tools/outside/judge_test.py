@@ -107,7 +107,7 @@ class HoldTest(unittest.TestCase):
         j = object.__new__(judge.ContinuousJudge)
         j.constants, j.holds, j.enacted, j.epochs = dict(unbond_blocks=40), holds, [2], {1: dict(closed=100)}
         j.events = dict(announced=[dict(after=9)], stream=[dict(blocks=[[h] for h in range(200) if h not in unseen])])
-        j.calls, j.heard = collections.defaultdict(list), judge.rising((h, h) for h in range(200))
+        j.chain, j.calls, j.heard = dict(guest=None), collections.defaultdict(list), judge.rising((h, h) for h in range(200))
         j.faults = [dict(name=fault, t=t, over=t + 5) for t in (20, 120) if fault]
         return j
 
