@@ -14,7 +14,7 @@ It had nine epochs to execute, and waited about 12 s for each of two, since the 
 Once that is spent the watcher serves on the ledger's word, says so in `trusted_epoch`, and goes on checking, as it already did after 30 s. So it can now reach that state sooner than it did.
 The time that executing takes still [grows with the absence](bug-548-a-catch-up-that-grows-with-the-absence.md).
 
-**The test.** `TestAKeeperThatKeepsFailingCannotHoldAWatcherBeyondTheAbsenceBudget` failed before. It also requires some wait, and that every epoch is checked in the end. Seed 331 was not played again.
+**The test.** `TestAKeeperThatKeepsFailingCannotHoldAWatcherBeyondTheAbsenceBudget` failed before. It also requires some wait, and that every epoch is checked in the end. Seed 331 was [played again later](seed-331.md).
 `TestAWatcherChecksTheEpochsThatItMissedOnceTheirKeeperIsBack` now gives its watcher the reference's budget, so that it still waits 30 s. Its checks are unchanged.
 
 **On real processes,** with blocks of 100 ms and a budget of 30, a watcher was ready after 12 blocks when its only keeper was dead, and after 52 when that hung.

@@ -39,3 +39,13 @@ The first run of `undone` on today's code found [bug 2380](bug-2380-a-lost-curso
 - **Holds.** The users who follow the stream note each hold, which must have a documented cause. The latest end of a notice moves by the holds. Under an application any pause passes, since no answer shows whether a large call had room. Only a unit test has met a hold there.
 - **`fee_raised`** is allowed only for a sale or an order that a rise overtook. The TypeScript user would have tried such an order for ever, and now goes on. The lab's checker [did not know it either](bug-2381-the-checker-did-not-know-fee-raised.md).
 - **Edition 4.** The first epoch of new fees has no excuse under P82. The chain `repriced` plays that while seats hold out. The main judge cannot read `3fddd8af`, whose feeds have no `resume`, so that rule was shown to break at `24dc9ac1`.
+
+## Trials that did not pass
+
+These shared three cores with builds and with each other. No rule of money or of true answers broke.
+
+| chain | broke |
+|---|---|
+| `repriced` | P42, once. |
+| `application`, with `defended` and `lapsed` | P42 twice, and P76's likely block: for minutes only half to three quarters of its blocks were ticks. In `lapsed` the twelve liars were heard but signed nothing in time, which was not traced. |
+| `amended`, with `holdout` and `silent` between two amendments | P3's "each game ends", P4, P42, P43, P59, P76 and P83, at as little as one block a second. In its last theme the liars never lied, which was not traced. |

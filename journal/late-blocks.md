@@ -1,0 +1,27 @@
+# Late blocks (P42)
+
+Many runs of [the outside check](outside-checks.md) had blocks that were late by a whole block. They were blamed on the cores, and nobody had measured the leader. A lock, a timer or a disk would have looked the same.
+
+**The leader's threads.** We read each one's times from the kernel ten times a second, during [the first replay of seed 331](seed-331.md). More and more of our other work joined it on its three cores. These are medians, in seconds for each second.
+
+| blocks | late | the leader ran | its threads waited for a core |
+|---|---|---|---|
+| 414 in the first 230 s | 0 | 0.29 | 1.2 |
+| 871 later ones that were on time | 0 | 0.14 | 3.0 |
+| the late ones | 64 | 0.10 | 4.0 |
+
+In every late gap, some thread of the leader waited for a core for two thirds of it or more. In most, no sample found a thread waiting for a disk.
+Alone on those cores, the same chain had no late block in 1,105, and its longest gap was 0.66 s.
+
+**Busy cores, with and without priority.** Five replicas ran for 25 s at a time, with blocks of 400 ms and no users, beside busy loops on three cores.
+
+| busy loops | replicas' priority | blocks | longest gap |
+|---|---|---|---|
+| 0 | equal | 62 | 0.40 s |
+| 150 | equal | 61 | 0.70 s |
+| 300 | equal | 50 | 0.74 s, of the 13 that its slow answers let us see |
+| 150, and 300 | nice -20 | 62, and 63 | 0.40 s, and 0.41 s |
+
+**Cause.** The replicas wait for a core. It is their share that matters, and not how busy the machine is. The old runs' records are lost, so this is shown only for ours.
+
+**What was changed.** P42 leaves out time in which the leader is starved, but the check still excuses none. It now prints, with each late block, how long the leader waited. A replica needs cores of its own, and the systemd units give it no priority.
