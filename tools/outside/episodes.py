@@ -4,8 +4,8 @@ They only play and write down; judge_episodes.py decides what was right."""
 import argparse, http.client, itertools, json, os, random, re, subprocess, time
 from check import begin, end, in_namespaces
 from cluster import LIARS, Cluster, Node, compile_guest, listed, sh
-from faults import WINDOW, until
-from sign import Order, sha, u32, u64
+from faults import until
+from sign import Order, u32, u64
 from spells import NEVER, Spells
 from users import Users
 
