@@ -50,7 +50,7 @@ func (e *Event) Position() Position { return PositionOf(e.Cursor) }
 type Stamp struct {
 	Time uint64 // That of its header, in Unix milliseconds.
 	Era  uint64
-	Past Past // It is written as so many zeros before the era, which any reader of numbers takes.
+	Past Past // An outage is written as a zero before the era, which any reader of numbers takes.
 }
 
 // Cursor names a position in the stamp's block.
@@ -61,9 +61,9 @@ func (s Stamp) Cursor(p Position) string {
 	return fmt.Sprintf("%d-%d-%d-%s%d", p.Height, p.Index, s.Time, strings.Repeat("0", int(s.Past)), s.Era)
 }
 
-// shortCursor is bare unless a lost history may have had its position. Programs know events by these, and read heights from them.
+// shortCursor is bare until the chain is restored. Programs know events by these, and read heights from them.
 func (s Stamp) shortCursor(p Position) string {
-	if s.Era == 0 && s.Past != Past_PAST_REUSED_HEIGHT {
+	if s.Era == 0 {
 		return p.Cursor()
 	}
 	return s.Cursor(p)
@@ -101,7 +101,7 @@ func ParseCursor(cursor string) (Position, Stamp, error) {
 	}
 	stamp := Stamp{Time: numbers[2], Era: numbers[3]}
 	if len(parts) == len(numbers) {
-		stamp.Past = Past(min(len(parts[3])-len(strconv.FormatUint(stamp.Era, 10)), int(Past_PAST_REUSED_HEIGHT)))
+		stamp.Past = Past(min(len(parts[3])-len(strconv.FormatUint(stamp.Era, 10)), int(Past_PAST_OUTAGE)))
 	}
 	return p, stamp, nil
 }
@@ -113,5 +113,5 @@ func StretchAt(stretches []*Stretch, height uint64) *Stretch {
 
 // Stamp is that of one of the stretch's blocks.
 func (s *Stretch) Stamp(unixMillis uint64) Stamp {
-	return Stamp{unixMillis, s.Era, min(max(s.Past, 0), Past_PAST_REUSED_HEIGHT)}
+	return Stamp{unixMillis, s.Era, min(max(s.Past, 0), Past_PAST_OUTAGE)}
 }

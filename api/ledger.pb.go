@@ -95,8 +95,6 @@ const (
 	Past_PAST_UNBROKEN Past = 0
 	// A majority of the replicas has been down. They cannot tell whether older disks were put back meanwhile.
 	Past_PAST_OUTAGE Past = 1
-	// Likewise, and the blocks that such disks lacked may have had this height.
-	Past_PAST_REUSED_HEIGHT Past = 2
 )
 
 // Enum value maps for Past.
@@ -104,12 +102,10 @@ var (
 	Past_name = map[int32]string{
 		0: "PAST_UNBROKEN",
 		1: "PAST_OUTAGE",
-		2: "PAST_REUSED_HEIGHT",
 	}
 	Past_value = map[string]int32{
-		"PAST_UNBROKEN":      0,
-		"PAST_OUTAGE":        1,
-		"PAST_REUSED_HEIGHT": 2,
+		"PAST_UNBROKEN": 0,
+		"PAST_OUTAGE":   1,
 	}
 )
 
@@ -4140,6 +4136,7 @@ func (x *Sale) GetArrived() uint64 {
 type HistoryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Any cursor, or a bare height, as in FeedRequest. Empty checks nothing. One that is pruned fails with "out_of_range".
+	// Unlike Feed, History also doubts a bare one from just after an outage of a majority.
 	Cursor string `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// The height whose cursor is wanted; 0 means the newest block.
 	At            uint64 `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
@@ -4364,7 +4361,7 @@ type FeedRequest struct {
 	// which stands for the end of that block. Empty is the answer's floor, or with
 	// newest_first the newest block. A cursor below the floor fails with "out_of_range".
 	// One that a restore has undone fails for good, with "invalid_argument" and the detail Undone.
-	// Oldest first, so does a bare height that undone blocks may have reached, after a restore or any outage of a majority.
+	// Oldest first, so does a bare height that undone blocks may have reached, after a restore that the replicas were told of.
 	// History gives a height's cursor.
 	Cursor        string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	NewestFirst   bool   `protobuf:"varint,4,opt,name=newest_first,json=newestFirst,proto3" json:"newest_first,omitempty"`
@@ -4639,7 +4636,7 @@ type Event struct {
 	LedgerIn  uint64 `protobuf:"varint,8,opt,name=ledger_in,json=ledgerIn,proto3" json:"ledger_in,omitempty"`
 	LedgerOut uint64 `protobuf:"varint,9,opt,name=ledger_out,json=ledgerOut,proto3" json:"ledger_out,omitempty"`
 	// The cursor to store if you stop after this event. It always names its history, so it shows any restore.
-	// The event's own does that only where a bare one might be refused.
+	// The event's own does that only after a restore that the replicas were told of.
 	Resume        string `protobuf:"bytes,10,opt,name=resume,proto3" json:"resume,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -5906,11 +5903,10 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0fSTAGE_CONFIRMED\x10\x04\x12\x0e\n" +
 	"\n" +
 	"STAGE_PAID\x10\x05\x12\x12\n" +
-	"\x0eSTAGE_REJECTED\x10\x06*B\n" +
+	"\x0eSTAGE_REJECTED\x10\x06**\n" +
 	"\x04Past\x12\x11\n" +
 	"\rPAST_UNBROKEN\x10\x00\x12\x0f\n" +
-	"\vPAST_OUTAGE\x10\x01\x12\x16\n" +
-	"\x12PAST_REUSED_HEIGHT\x10\x02*\x96\x02\n" +
+	"\vPAST_OUTAGE\x10\x01*\x96\x02\n" +
 	"\tEventKind\x12\x1a\n" +
 	"\x16EVENT_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12EVENT_KIND_PAYMENT\x10\x01\x12\x16\n" +

@@ -185,7 +185,7 @@ func (e *epoch) judgeOther(number uint32, m chain.Message, status uint32, t *tra
 	// A guest that runs on may take a part of the amount as a fee.
 	if taken := deltas[m.From].loss; m.Kind != abi.Call && taken > 0 && (stopped || taken >= m.Amount) {
 		e.mishandle(deposit{number, taken}, "was taken from its sender, and is not paid to its recipient")
-	} else if belied {
+	} else if belied && !t.tookOwnFee(m) {
 		e.mishandle(deposit{number, m.Amount}, "was called accepted, but its recipient got nothing")
 	}
 	for account, d := range deltas {
@@ -199,13 +199,24 @@ func (e *epoch) judgeOther(number uint32, m chain.Message, status uint32, t *tra
 	return byte(status)
 }
 
-// spentOnFees reports whether a transfer's sender paid its amount, and some accounts gained all that was paid.
+// spentOnFees reports whether a transfer's sender paid its amount, and other accounts gained all that was paid.
 func (t *tracer) spentOnFees(m chain.Message) bool {
+	return t.deltas[m.From].loss >= m.Amount && t.keptTotal()
+}
+
+// keptTotal reports whether the last run neither made nor lost money.
+func (t *tracer) keptTotal() bool {
 	var sum delta
 	for _, d := range t.deltas {
 		sum = sum.plus(d)
 	}
-	return t.debits.sum >= m.Amount && sum == delta{}
+	return sum == delta{}
+}
+
+// tookOwnFee reports whether a transfer's sender may have paid its amount in fees, and collected them. That needs no alarm.
+// But a guest that hands the money back makes the same stores, so the transfer does not count as accepted.
+func (t *tracer) tookOwnFee(m chain.Message) bool {
+	return t.debits.sum >= m.Amount && t.keptTotal()
 }
 
 // judgeDeposit returns a deposit's verdict, and notes if the money is neither credited nor refunded, or is both.

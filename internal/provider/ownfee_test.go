@@ -15,3 +15,11 @@ func TestATransferThatItsSendersOwnFeeUsesUpRaisesNoAlarm(t *testing.T) {
 		t.Errorf("the alarm is: %v", e.open.depositAlarm())
 	}
 }
+
+// Bug 2462.
+func TestATransferThatGoesBackToItsSenderIsNotCalledAccepted(t *testing.T) {
+	w := newWorldOf(t, guesttest.FaultyWith(t, abi.RefundContract, "*from -= amount, *to += amount;", `{ *from -= amount; __asm__ volatile("" ::: "memory"); *from += amount; }`))
+	if e := w.executor(w.block(alice, chain.Transfer{To: bob, Amount: 7}), w.start); e.open.verdicts[0] != abi.Invalid {
+		t.Errorf("the verdict is %d", e.open.verdicts[0])
+	}
+}

@@ -71,7 +71,10 @@ func TestACursorOfUndoneBlocksIsRefusedForGood(t *testing.T) {
 			parted := lost.Events[0].At.Height - 1
 			c.awaitBlocks(20)
 			lost = c.payAndList(3, lost.Cursor)
-			undone := []string{lost.Cursor, lost.Events[0].Resume, lost.Events[0].Cursor, fmt.Sprint(lost.Height)}
+			undone := []string{lost.Cursor, lost.Events[0].Resume, lost.Events[0].Cursor}
+			if told { // TestAFeedRefusesAHeightThatAnUnflaggedRestoreLost has the other case.
+				undone = append(undone, fmt.Sprint(lost.Height))
+			}
 
 			c.restoreImages(images, told)
 			c.expectUndone(lost.Cursor, kept.Height, parted)
@@ -79,6 +82,9 @@ func TestACursorOfUndoneBlocksIsRefusedForGood(t *testing.T) {
 				t.Fatalf("after a bare height that stands comes %v", page)
 			}
 			c.blocks(c.dial(), lost.Height+5)
+			if _, err := c.dial().History(c.ctx, fmt.Sprint(lost.Height)); !errors.Is(err, client.ErrUndone) {
+				t.Errorf("a height that is undone: %v", err)
+			}
 			c.expectUndone(lost.Cursor, kept.Height, parted)
 			for _, cursor := range undone {
 				c.expectUndone(cursor, 0, parted)
@@ -107,18 +113,16 @@ func TestACursorOfUndoneBlocksIsRefusedForGood(t *testing.T) {
 	}
 }
 
+// Those of the blocks just after an outage were long, and bare ones were refused (bug 2460).
 func TestEveryCursorOutlastsAnOutageThatLosesNothing(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		c := startCluster(t, 5, testConstants())
-		for round, told := range []bool{false, false, true} {
-			if told {
-				c.awaitBlocks(100) // It passes the heights that the outages have left in doubt.
-			}
+		for _, told := range []bool{false, false, true} {
 			page := c.payAndList(1, "")
 			last := page.Events[len(page.Events)-1]
 			plain, err := once(c.members[0]).Feed(c.ctx, &api.FeedRequest{Key: account(2).String()})
 			must(t, err)
-			if doubted := round == 1; !doubted && (plain.Cursor != fmt.Sprint(plain.Height) || last.Cursor != last.Position().Cursor()) {
+			if plain.Cursor != fmt.Sprint(plain.Height) || last.Cursor != last.Position().Cursor() {
 				t.Errorf("before any restore, the cursors are %s and %s", plain.Cursor, last.Cursor)
 			}
 			c.restoreImages(c.images(), told)

@@ -50,8 +50,8 @@ func TestAdjustmentsAndAShortenedPageNameTheirHistory(t *testing.T) {
 	if got != [...]string{"9-2147483648", "9-2147483648-9000-0", "10-2147483648-10000-2", "15-4294967295-15000-2"} {
 		t.Errorf("the cursors are %q", got)
 	}
-	page = &api.FeedResponse{Cursor: "10-2147483648", Events: []*api.Event{adjustment(9), adjustment(10)}, Stretches: []*api.Stretch{{First: 1}, {First: 10, Past: api.Past_PAST_REUSED_HEIGHT}}}
-	if err := Tie(t.Context(), ledger, page, "", false); err != nil || page.Events[0].Cursor != "9-2147483648" || page.Events[1].Cursor != "10-2147483648-10000-000" {
+	page = &api.FeedResponse{Cursor: "10-2147483648", Events: []*api.Event{adjustment(9), adjustment(10)}, Stretches: []*api.Stretch{{First: 1}, {First: 10, Past: api.Past_PAST_OUTAGE}}}
+	if err := Tie(t.Context(), ledger, page, "", false); err != nil || page.Events[0].Cursor != "9-2147483648" || page.Events[1].Resume != "10-2147483648-10000-00" {
 		t.Errorf("across an outage the page becomes %v: %v", page, err)
 	}
 	if err := Tie(t.Context(), ledger, &api.FeedResponse{Cursor: "15"}, "99-4294967295-99000-0", false); !errors.Is(err, client.ErrUndone) {

@@ -93,13 +93,14 @@ func (q *Service) checkCursor(blocks timeline, account *ledger.Account, request 
 	if bare && (request.NewestFirst || position.Height+1 < blocks.floor) {
 		return nil
 	}
-	undone, err := blocks.check(position.Height, stamp)
-	switch {
-	case err != nil:
-		return err
-	case undone != nil:
-		return undone.Refusal()
-	case bare && position.Index < api.FirstAdjustment:
+	if !bare || !blocks.clearOfRestores(position.Height) {
+		if undone, err := blocks.check(position.Height, stamp); err != nil {
+			return err
+		} else if undone != nil {
+			return undone.Refusal()
+		}
+	}
+	if bare && position.Index < api.FirstAdjustment {
 		return q.checkEvent(account, archive.EventID(position))
 	}
 	return nil

@@ -43,12 +43,13 @@ func (q *Service) History(ctx context.Context, request *api.HistoryRequest) (*ap
 
 // timeline is the kept blocks up to one that has been archived.
 func (q *Service) timeline(head chain.Header) (timeline, error) {
-	runs, err := q.keptRuns()
+	known, err := q.keptRuns()
 	if err != nil {
 		return timeline{}, err
 	}
-	t := q.blocksUpTo(head, runs)
+	t := q.blocksUpTo(head, known.runs)
 	t.resuming = consensus.Position{Term: q.Reads.Term()}.Outages() != t.runOf(t.head).Outages()
+	t.asking = t.runs[0].Guessed && !known.peersAsked
 	return t, nil
 }
 
@@ -65,13 +66,7 @@ func (q *Service) blocksUpTo(head chain.Header, runs []run) timeline {
 	}
 }
 
-// newestStamp is called with the ledger's lock held, so it reads no block. Until the newest run has been found, it counts the height as reused.
+// newestStamp is called with the ledger's lock held, so it reads no block.
 func (q *Service) newestStamp(head chain.Header) api.Stamp {
-	stamp := api.Stamp{Time: uint64(head.Time), Era: q.Applied.Era}
-	if known := q.runs.Load(); known.endIn(q.Applied.Outages) {
-		stamp.Past = api.StretchAt(timeline{runs: known.runs}.stretches(), head.Height).Past
-	} else if q.Applied.Outages > 0 {
-		stamp.Past = api.Past_PAST_REUSED_HEIGHT
-	}
-	return stamp
+	return stretchFrom(head.Height, consensus.StartOfRun(q.Applied.Outages)).Stamp(uint64(head.Time))
 }

@@ -61,8 +61,9 @@ func decodeRuns(data []byte) []run {
 
 // knownRuns is what a replica last knew. It is checked once it has been held against the blocks.
 type knownRuns struct {
-	runs    []run
-	checked bool
+	runs       []run
+	checked    bool
+	peersAsked bool // None has made up for what is guessed.
 }
 
 func (k *knownRuns) endIn(outages uint64) bool {
@@ -70,22 +71,22 @@ func (k *knownRuns) endIn(outages uint64) bool {
 }
 
 // keptRuns reads the archive once for each run that the ledger enters.
-func (q *Service) keptRuns() ([]run, error) {
+func (q *Service) keptRuns() (*knownRuns, error) {
 	var newest uint64
 	q.Applied.Look(func(*ledger.Ledger) { newest = q.Applied.Outages })
 	if newest == 0 {
-		return []run{{First: 1}}, nil
+		return &knownRuns{runs: []run{{First: 1}}}, nil
 	}
 	before := q.runs.Load()
 	known := cmp.Or(before, new(knownRuns))
 	if known.endIn(newest) {
-		return known.runs, nil
+		return known, nil
 	}
 	runs, err := q.completeRuns(known.runs)
-	if err == nil {
-		q.runs.CompareAndSwap(before, &knownRuns{runs, true})
+	if known = (&knownRuns{runs: runs, checked: true}); err == nil {
+		q.runs.CompareAndSwap(before, known)
 	}
-	return runs, err
+	return known, err
 }
 
 // completeRuns is timeline.completed for the archive as it is now.
@@ -139,19 +140,17 @@ func (t timeline) completed(positionOf func(height uint64) (consensus.Position, 
 		first := last + 1 - uint64(sort.Search(int(min(span, last+1-t.floor)), func(i int) bool { return at(last-uint64(i)).Outages() != outages }))
 		r := run{First: first, Term: at(first).Term, Time: timeOf(first)}
 		if first <= t.floor || failure != nil {
-			return append([]run{t.guess(r)}, later...), failure
+			return append([]run{guess(r)}, later...), failure
 		}
 		r.Missed = t.mostBlocks(timeOf(first-1), r.Time)
 		later = append([]run{r}, later...)
 	}
 }
 
-// guess completes a run that the floor cuts. If a restore is behind it, it takes the backup to have been at most half as old as the
-// kept blocks are. So a cursor that is in use goes on working, and one that has rested since the restore is mostly refused.
-func (t timeline) guess(r run) run {
+// guess completes a run that the floor cuts. If a restore is behind it, nothing shows how high the lost blocks reached.
+func guess(r run) run {
 	if r.Guessed = r.First > 1; r.Guessed && r.position().Era() > 0 {
-		lost, since := (t.head-t.floor)/2, time.UnixMilli(int64(r.Time)).Sub(r.position().EraBegan())
-		r.Missed = lost - min(lost, uint64(max(since, 0)/t.blockTime))
+		r.Missed = 1 << 62
 	}
 	return r
 }
@@ -168,10 +167,17 @@ func (q *Service) RecallRuns(disk vfs.FS, dir string) {
 // KeepRuns writes each run to a file long before its first block is pruned. It returns when ctx ends.
 func (q *Service) KeepRuns(ctx context.Context, peers peerport.Peers, log *slog.Logger) error {
 	written := encodeRuns([]run{{First: 1}})
-	for turn, warned := 0, false; wait.For(ctx, q.BlockTime); turn++ {
-		runs, err := q.keptRuns()
-		if (err != nil || runs[0].Guessed) && len(peers.IDs) > 0 {
-			q.askForRuns(ctx, peers, peers.IDs[turn%len(peers.IDs)], runs)
+	for asked, warned := 0, false; wait.For(ctx, q.BlockTime); {
+		known, err := q.keptRuns()
+		runs := known.runs
+		if err == nil && !runs[0].Guessed {
+			asked = 0
+		} else if len(peers.IDs) > 0 {
+			q.askForRuns(ctx, peers, peers.IDs[asked%len(peers.IDs)], runs)
+			asked++
+		}
+		if asked >= 2*len(peers.IDs) { // A peer that has just started may have no answer the first time.
+			q.runs.CompareAndSwap(known, &knownRuns{runs: runs, checked: true, peersAsked: true})
 		}
 		if data := encodeRuns(runs); err == nil && !bytes.Equal(data, written) {
 			if err = q.writeRuns(data); err == nil {
@@ -195,7 +201,7 @@ func (q *Service) askForRuns(ctx context.Context, peers peerport.Peers, peer con
 			return err
 		}
 		if theirs, err = q.completeRuns(theirs); err == nil && older(theirs) {
-			q.runs.Store(&knownRuns{theirs, true})
+			q.runs.Store(&knownRuns{runs: theirs, checked: true})
 		}
 		return err
 	})

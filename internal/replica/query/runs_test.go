@@ -3,6 +3,7 @@ package query
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -30,8 +31,8 @@ func TestACursorOfAnUnflaggedHistoryIsSentBackFarEnough(t *testing.T) {
 	}
 }
 
-// Any history may follow a part of any other, with or without a flag. A program stores whichever cursor a page gives it (bug 2020).
-func TestNoCursorThatAFeedGaveOutSkipsAnotherHistorysBlocks(t *testing.T) {
+// Any history may follow a part of any other, with or without a flag. A program asks History about whichever cursor a page gave it (bug 2020).
+func TestHistoryPassesNoCursorOfAnotherHistorysBlocks(t *testing.T) {
 	for seed := range uint64(2000) {
 		random, second, era := rand.New(rand.NewPCG(seed, 1)), uint64(50), uint64(0)
 		all := []history{history{{}}.grown(40, 1, 1)}
@@ -56,12 +57,57 @@ func TestNoCursorThatAFeedGaveOutSkipsAnotherHistorysBlocks(t *testing.T) {
 				page.EndAt(end)
 				for _, cursor := range []string{page.Cursor, page.Resume} {
 					_, stamp, _ := api.ParseCursor(cursor)
-					if undone, err := blocks.check(height, stamp); err != nil || (undone != nil) != (height > shared) || undone.GetHeight() > shared {
+					undone, err := blocks.check(height, stamp)
+					if err != nil || !undone.GetDoubtful() && (undone != nil) != (height > shared) || undone.GetHeight() > shared {
 						t.Fatalf("seed %d: the cursor %s of a history that shares %d gives %v, %v", seed, cursor, shared, undone, err)
 					}
 				}
 			}
 		}
+	}
+}
+
+// Power cuts lose nothing, and the replicas are told of each restore (bug 2460).
+func TestAFeedRefusesABareHeightOnlyAfterARestoreAndPassesNoLostOne(t *testing.T) {
+	for seed := range uint64(2000) {
+		random, second, era := rand.New(rand.NewPCG(seed, 2)), uint64(50), uint64(0)
+		all := []history{history{{}}.grown(40, 1, 1)}
+		for range random.IntN(7) {
+			image, blocks := all[len(all)-1], 1+random.Uint64N(150)
+			term := (image[len(image)-1].term/oneOutage + 1) * oneOutage
+			if random.IntN(3) == 0 {
+				era += 2
+				term, image = era*oneEra, image[:2+random.IntN(len(image)-1)]
+			}
+			all, second = append(all, image.grown(blocks, second, term)), second+blocks+random.Uint64N(50)
+		}
+		ours := all[len(all)-1]
+		blocks := ours.timeline(1)
+		for _, theirs := range all {
+			for height, shared := uint64(1), ours.shares(theirs); height < uint64(len(theirs)); height++ {
+				if passes := blocks.clearOfRestores(height); passes && height > shared || !passes && height <= shared && ours[height].term < oneEra {
+					t.Fatalf("seed %d: that height %d of a history that shares %d passes is %t", seed, height, shared, passes)
+				}
+			}
+		}
+	}
+}
+
+// Images of block 50 were put back in second 300, and the lost history had reached block 200.
+func TestAFeedRefusesAHeightThatAnUnflaggedRestoreLost(t *testing.T) {
+	bug := known.Bug(t, 2020)
+	if (history{{}}).grown(50, 1, 1).grown(200, 300, oneOutage).timeline(1).clearOfRestores(200) {
+		bug.Errorf("it is accepted")
+	}
+}
+
+// Release 3fddd8af takes all after the first dash for the index, or else 0, and matches a watcher's amounts to events by that.
+func TestAnEarlierReleaseTellsApartTheEventsOfABlockAfterARestore(t *testing.T) {
+	bug := known.Bug(t, 2464)
+	var e api.Event
+	e.Place(api.Position{Height: 9, Index: 1}, api.Stamp{Time: 9000, Era: 7})
+	if _, index, _ := strings.Cut(e.Cursor, "-"); index != "1" {
+		bug.Errorf("it reads the index of %s as 0", e.Cursor)
 	}
 }
 
@@ -76,11 +122,10 @@ func TestALostHeightIsNotCalledMalformedBeforeTheRestoredLedgersFirstBlock(t *te
 	}
 }
 
-// afterUnrecordedRestore has kept blocks 1,000 to 2,000. It has no record of its restore, which came so many seconds before the first.
-func afterUnrecordedRestore(t *testing.T, seconds uint64) timeline {
+// afterUnrecordedRestore has kept blocks 1,000 to 2,000. It has no record of its restore, which came before them.
+func afterUnrecordedRestore(t *testing.T) timeline {
 	t.Helper()
-	restoredAt := uint64(run{Term: 7 * oneEra}.position().EraBegan().Unix())
-	ours := make(history, 1000).grown(1001, restoredAt+seconds, 7*oneEra)
+	ours := make(history, 1000).grown(1001, 5000, 7*oneEra)
 	blocks := timeline{floor: 1000, head: 2000, blockTime: time.Second, timeOf: ours.timeOf}
 	var err error
 	if blocks.runs, err = blocks.completed(ours.positionOf); err != nil {
@@ -89,23 +134,24 @@ func afterUnrecordedRestore(t *testing.T, seconds uint64) timeline {
 	return blocks
 }
 
-// Bugs 2203 and 2239.
-func TestAHeightFromLongAfterAPrunedRestoreIsAccepted(t *testing.T) {
-	for seconds, doubted := range map[uint64]uint64{100: 1399, 5000: 0} {
-		for _, height := range []uint64{1000, 1399, 1400, 2000} {
-			if undone, err := afterUnrecordedRestore(t, seconds).check(height, api.Stamp{}); err != nil || (undone != nil) != (height <= doubted) {
-				t.Errorf("%d s after the restore comes block 1000, and height %d gives %v, %v", seconds, height, undone, err)
-			}
-		}
+// The backup was of block 899, and the lost history had reached block 1,900 (bug 2461).
+func TestAHeightThatAnUnrecordedRestoreLostIsRefused(t *testing.T) {
+	blocks := afterUnrecordedRestore(t)
+	if undone, err := blocks.check(1900, api.Stamp{}); err != nil || undone == nil || blocks.clearOfRestores(1900) {
+		t.Errorf("it gives %v, %v", undone, err)
+	}
+	blocks.asking = true
+	if _, err := blocks.check(1900, api.Stamp{}); connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Errorf("a replica that has yet to ask its peers answers %v", err)
 	}
 }
 
-// The backup was of block 899, and the lost history had reached block 1,900.
-func TestAHeightThatAnUnrecordedRestoreLostIsRefused(t *testing.T) {
-	bug := known.Bug(t, 2020)
-	if undone, err := afterUnrecordedRestore(t, 100).check(1900, api.Stamp{}); err != nil {
+// The lost history had reached only block 900. A client doubts the height in an earlier release's file likewise (bug 2239).
+func TestAHeightFromLongAfterAPrunedRestoreIsAccepted(t *testing.T) {
+	bug := known.Bug(t, 2203)
+	if undone, err := afterUnrecordedRestore(t).check(2000, api.Stamp{}); err != nil {
 		t.Fatal(err)
-	} else if undone == nil {
-		bug.Errorf("it is accepted")
+	} else if undone != nil {
+		bug.Errorf("it is refused: %s", undone.Sentence())
 	}
 }

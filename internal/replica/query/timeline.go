@@ -22,6 +22,7 @@ type timeline struct {
 	floor, head uint64
 	runs        []run // The oldest comes first, and begins at or below the floor.
 	resuming    bool  // The next run has begun, and has yet to make a block.
+	asking      bool  // A peer may yet tell where the oldest run began.
 	blockTime   time.Duration
 	timeOf      func(height uint64) (unixMillis uint64, _ error)
 }
@@ -52,21 +53,19 @@ func (t timeline) reaches() []uint64 {
 
 // stretches parts the blocks by what their stamps say beside the time.
 func (t timeline) stretches() (all []*api.Stretch) {
-	for i, reach := range t.reaches() {
-		first, at := t.runs[i].First, t.runs[i].position()
-		if last := len(all) - 1; last >= 0 && all[last].First >= first {
-			all = all[:last]
-		}
-		switch {
-		case !at.AfterOutage():
-			all = append(all, &api.Stretch{First: first, Era: at.Era()})
-		case at.Era() == 0 && reach >= first:
-			all = append(all, &api.Stretch{First: first, Past: api.Past_PAST_REUSED_HEIGHT}, &api.Stretch{First: reach + 1, Past: api.Past_PAST_OUTAGE})
-		default:
-			all = append(all, &api.Stretch{First: first, Era: at.Era(), Past: api.Past_PAST_OUTAGE})
+	for _, r := range t.runs {
+		if next := stretchFrom(r.First, r.position()); len(all) == 0 || all[len(all)-1].Stamp(0) != next.Stamp(0) {
+			all = append(all, next)
 		}
 	}
 	return all
+}
+
+func stretchFrom(first uint64, at consensus.Position) *api.Stretch {
+	if at.AfterOutage() {
+		return &api.Stretch{First: first, Era: at.Era(), Past: api.Past_PAST_OUTAGE}
+	}
+	return &api.Stretch{First: first, Era: at.Era()}
 }
 
 func (t timeline) keptStretches() []*api.Stretch {
@@ -91,6 +90,8 @@ func (t timeline) check(height uint64, theirs api.Stamp) (undone *api.Undone, er
 	}
 	switch {
 	case err != nil:
+	case shared < height && bare && t.asking:
+		err = connect.NewError(connect.CodeUnavailable, errors.New("the replica is asking its peers which heights a restore has left in doubt"))
 	case shared < height && shared < t.floor:
 		undone = &api.Undone{BackTo: "0", Doubtful: bare}
 	case shared < height:
@@ -156,6 +157,18 @@ func (t timeline) sharedWithAny(height uint64) uint64 {
 		shared = min(shared, first-1)
 	}
 	return shared
+}
+
+// clearOfRestores reports whether the chain has a height, and no restore that the replicas were told of can have lost it.
+// A feed goes on from such a height, since a restore of which they were not told looks just like a power cut.
+func (t timeline) clearOfRestores(height uint64) bool {
+	t.runs = slices.Clone(t.runs)
+	for i := 1; i < len(t.runs); i++ {
+		if t.runs[i].position().Era() == t.runs[i-1].position().Era() {
+			t.runs[i].Missed = 0
+		}
+	}
+	return height <= t.head && t.sharedWithAny(height) == height
 }
 
 // mostBlocks is more than any ledger makes between two times. Blocks keep a schedule, and missed ones are not made up.
