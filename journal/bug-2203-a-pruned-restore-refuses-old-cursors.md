@@ -4,8 +4,9 @@ The tester of bug 2020's fix found it, with `upgrade-of-restored-pruned-chain.py
 
 **Cause.** How far the lost blocks reached is worked out from the last block before the restore. Once that is pruned, [any height may be a lost one](cursors.md).
 
-**Fix.** Replicas [remember how far the lost blocks reached](cursors.md#every-outage-is-a-possible-restore). For a restore that an earlier release has pruned, the era's number gives its date, and the backup is taken to have been at most half the retention old.
+**Fix.** Replicas [remember how far the lost blocks reached](cursors.md#every-outage-is-a-possible-restore).
 
-**Cost.** That guess is what is left of bug 2020.
+**Open** where no replica has that record: an earlier release pruned the restore, or a backup from after the pruning was restored.
+We guessed the backup's age there, and undid that, since it [accepted lost cursors](bug-2461-a-guess-accepted-a-lost-cursor.md). A chain that lost a minute and one that lost a year can have the same blocks and state.
 
-**Test.** `TestAHeightFromLongAfterAPrunedRestoreIsAccepted` failed before.
+**Tests.** `TestTheHeightsThatAnOutageLeftInDoubtOutlastItsBlocks` covers the record. `TestAHeightFromLongAfterAPrunedRestoreIsAccepted` is marked.

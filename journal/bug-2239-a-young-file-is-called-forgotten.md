@@ -11,6 +11,4 @@ By our reading, that release's payout logs and stored TypeScript orders meet the
 
 **What we rejected.** Trusting the height brings back bug 2030. The file may be of a lost history that had grown that high, and its payment may since have been made and forgotten. Paying twice is worse than stopping. A file's time proves nothing, since a copy gets a new one.
 
-**Fix.** The cause was the ledger's, and went with [bug 2203](bug-2203-a-pruned-restore-refuses-old-cursors.md). The client is unchanged.
-
-**Test.** `TestAHeightFromLongAfterAPrunedRestoreIsAccepted`. It replaces a test of the client, whose fake ledger doubted every height.
+**Fix.** The cause is the ledger's, so this is fixed just as far as [bug 2203](bug-2203-a-pruned-restore-refuses-old-cursors.md) is, and shares its marked test.

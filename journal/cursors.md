@@ -83,3 +83,19 @@ A replica takes the backup to have been at most half the retention old, and acce
 Images that include memory pass no gate, and a clock that goes back across an outage shortens its reach. Only `resume` shows those.
 
 `TestNoCursorThatAFeedGaveOutSkipsAnotherHistorysBlocks` tries both cursors of every block in 2,000 random families, in which any history may follow any other, with or without a flag.
+
+## A power cut comes first
+
+The last section's costs were worse than it says, and two of its choices are undone ([bug 2460](bug-2460-a-power-cut-broke-old-cursors.md), [bug 2461](bug-2461-a-guess-accepted-a-lost-cursor.md)).
+We had assumed that only people type heights, and that `3fddd8af` gives out cursors only in the first run. Its documents tell programs to store heights, and its replicas serve during an upgrade.
+
+**No rule serves both cases.** Take images at block 50. In one world the power then fails until second 300. In the other the chain grows to block 200, and the images are put back in second 300 with no flag.
+Both then have the same disks, and both are asked for the cursor `200`. The first must accept it, and the second refuse it. A power cut is an ordinary fault, and the other breaks the runbook.
+
+| a bare cursor from just after an outage | is |
+|---|---|
+| in `Feed` | given out and accepted, unless the chain lacks its block or the account its event |
+| in `History` | doubted, as before. No older program calls that, and it keeps an older release's file from paying twice (bug 2030). |
+
+**The guess is gone.** Where no replica has a record of a pruned restore, every bare cursor is refused, since a loud stop is better than a silent skip.
+The random test of the last section is now `TestHistoryPassesNoCursorOfAnotherHistorysBlocks`.

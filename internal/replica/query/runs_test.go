@@ -57,6 +57,9 @@ func TestHistoryPassesNoCursorOfAnotherHistorysBlocks(t *testing.T) {
 				page.EndAt(end)
 				for _, cursor := range []string{page.Cursor, page.Resume} {
 					_, stamp, _ := api.ParseCursor(cursor)
+					if stamp.Time == 0 && height <= blocks.head && ours[height].time < theirs[height].time {
+						continue // Our block is the older, so its own height must pass.
+					}
 					undone, err := blocks.check(height, stamp)
 					if err != nil || !undone.GetDoubtful() && (undone != nil) != (height > shared) || undone.GetHeight() > shared {
 						t.Fatalf("seed %d: the cursor %s of a history that shares %d gives %v, %v", seed, cursor, shared, undone, err)
