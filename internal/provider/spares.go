@@ -36,7 +36,7 @@ func (p *provider) keepSpares(ctx context.Context, ledger *client.Client) {
 	}
 }
 
-// renewSpare writes over the older spare, once the newer is due to be followed.
+// renewSpare writes over the older spare, once the newer is due to be followed. But if a restore has undone only the newer, that one goes.
 func (p *provider) renewSpare(ctx context.Context, ledger *client.Client, now progress) error {
 	spares := p.checkpoint.spares()
 	var written [len(spares)]time.Time
@@ -56,26 +56,47 @@ func (p *provider) renewSpare(ctx context.Context, ledger *client.Client, now pr
 	if err != nil || uint64(max(time.Since(written[1-older]), 0)/p.blockTime()) <= max(status.ReferenceBlocks/4, p.played().Window) {
 		return err
 	}
+	if logged, _ := p.logged.Get(); logged != now.session && !written[older].IsZero() {
+		return nil // The log of ends may yet be cut.
+	}
 	for p.held.anyUpTo(now.cursor.Epoch) {
 		if !wait.For(ctx, p.blockTime()/4) {
 			return ctx.Err()
 		}
 	}
-	if err = spares[older].write(now); err != nil {
-		_ = p.env.Disk().Remove(spares[older].path + ".new") // The verdicts need the room more.
+	next := spares[older]
+	if !p.isPassed(spares[1-older]) && p.isPassed(next) {
+		next = spares[1-older]
+	}
+	if err = next.write(now); err != nil {
+		_ = p.env.Disk().Remove(next.path + ".new") // The verdicts need the room more.
 	}
 	return err
+}
+
+// isPassed reports whether a spare is sound, and the chain is known to have come by way of its state.
+func (p *provider) isPassed(spare checkpointFile) bool {
+	found, err := p.readSpare(spare)
+	if err != nil {
+		return false
+	}
+	end, err := p.endLog().endOf(found.cursor.Epoch)
+	return err == nil && end == found.cursor.End.Root()
+}
+
+func (p *provider) readSpare(spare checkpointFile) (progress, error) {
+	data, err := storage.Read(p.env.Disk(), spare.path)
+	if err != nil {
+		return progress{}, err
+	}
+	return spare.decode(data)
 }
 
 // fallBack takes up the newest spare that lies before the cursor, or else the genesis.
 func (a *auditor) fallBack() {
 	best := progress{phase: replaying}
 	for _, spare := range a.checkpoint.spares() {
-		data, err := storage.Read(a.env.Disk(), spare.path)
-		if err != nil {
-			continue
-		}
-		if found, err := spare.decode(data); err == nil && best.cursor.Epoch < found.cursor.Epoch && found.cursor.Epoch < a.cursor.Epoch {
+		if found, err := a.readSpare(spare); err == nil && best.cursor.Epoch < found.cursor.Epoch && found.cursor.Epoch < a.cursor.Epoch {
 			best, best.phase = found, stranded
 		}
 	}
