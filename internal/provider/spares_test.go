@@ -42,10 +42,10 @@ func TestAWatcherThatWasAwayForTheRetentionKeepsItsVerdicts(t *testing.T) {
 	var failures []error
 	synctest.Test(t, func(t *testing.T) {
 		defer time.Sleep(time.Minute)
-		for _, amounts := range [][]uint64{{1}, {1, 2, 3}} {
+		for _, amounts := range [][]uint64{{1, 2}, {1, 2, 3, 4}} {
 			w := newWorld(t)
 			state := w.recordTransfers(amounts...)
-			if len(amounts) > 1 {
+			if len(amounts) > 2 {
 				w.floor = w.ledger.Height()
 			}
 			p, stop := w.auditFrom(dir, forgetfulWorld{servedWorld{world: w}})
