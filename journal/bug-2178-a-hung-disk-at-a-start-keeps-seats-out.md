@@ -14,3 +14,6 @@ It learns of replaced keys from its peers' handshakes, as a replica with a lost 
 **What it costs.** While it relays, the process holds a second genesis and the recorded states in memory. Seats are dropped once, when the real replica takes over. A genesis or credentials on the disk that hangs still stop it, since it cannot know its chain without them.
 
 **The tests** are `TestAWipedSeatGetsTheStateFromAReplicaWhoseDiskHangsAtItsStart`, which failed before, and `TestAReplicaWhoseDiskHangsAtItsStartDoesNotPassForAnEmptyOne`.
+
+**What is still open.** Since [bug 2480](bug-2480-the-relay-took-a-replaced-key.md), a relay that cannot dial a majority links to nobody. With no disk to read, it cannot tell one sound peer from the holder of a replaced key, since their handshakes are alike.
+`TestAReplicaWhoseDiskHangsAtItsStartRelaysThroughOnePeer` is marked for that.

@@ -6,9 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/lab/partstoretest"
+	"github.com/kestrel-bridge/kestrel/internal/replica/keydir"
 )
 
 func TestAWipedSeatGetsTheStateFromAReplicaWhoseDiskHangsAtItsStart(t *testing.T) { // bug 2178
@@ -32,6 +36,7 @@ func TestAWipedSeatGetsTheStateFromAReplicaWhoseDiskHangsAtItsStart(t *testing.T
 		if took := time.Since(began); took > 6*time.Second {
 			t.Errorf("the seat had the state only %v after the replica's start", took)
 		}
+		c.awaitServing(m, true)
 	})
 }
 
@@ -57,5 +62,52 @@ func TestAReplicaWhoseDiskHangsAtItsStartDoesNotPassForAnEmptyOne(t *testing.T) 
 		for _, m := range c.members {
 			c.awaitServing(m, true)
 		}
+	})
+}
+
+// The second relay has no roster either, so it must not count as one of those who would know.
+func TestNoReplacedKeyLinksToAReplicaWhoseDiskHangsAtItsStart(t *testing.T) { // bug 2480
+	simulate(t, func(t *testing.T) {
+		c := startCluster(t, 3, testConstants())
+		stolen, thief := c.stealKey(), c.members[1]
+		hung := []*member{c.members[0], c.members[2]}
+		c.cutPower(hung...)
+		for _, m := range hung {
+			m.hung.Lock()
+			c.start(m)
+		}
+		thief.cfg.Credentials, thief.disk = t.TempDir(), vfs.NewCrashableMem()
+		must(t, keydir.Save(thief.cfg.Credentials, stolen))
+		c.start(thief)
+		time.Sleep(30 * time.Second)
+		if links, bytes := c.metric(thief, "linked_peers"), c.metric(thief, "link_flooded_bytes_total"); links+bytes > 0 {
+			t.Errorf("the old key has %v links, and was sent %v bytes", links, bytes)
+		}
+		thief.stop()
+		for _, m := range hung {
+			m.hung.Unlock()
+			c.await("the start to end", func() bool { _, err := once(m).Replica(c.ctx, &api.ReplicaRequest{}); return err == nil })
+		}
+	})
+}
+
+func TestAReplicaWhoseDiskHangsAtItsStartRelaysThroughOnePeer(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		bug := known.Bug(t, 2178)
+		c := startCluster(t, 3, testConstants())
+		leader, followers := c.roles()
+		m := followers[0]
+		m.stop()
+		c.cut([2]*member{m, followers[1]})
+		m.hung.Lock()
+		c.start(m)
+		time.Sleep(30 * time.Second)
+		if links := c.metric(leader, "linked_peers"); links != 2 {
+			bug.Errorf("its one peer has %v links", links)
+		}
+		c.heal()
+		c.await("the relay to link", func() bool { return c.metric(leader, "linked_peers") == 2 })
+		m.hung.Unlock()
+		c.awaitServing(m, true)
 	})
 }

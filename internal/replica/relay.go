@@ -20,6 +20,7 @@ import (
 //
 // The relay says nothing about the real disk. It takes no part in the log or the boot gate, and refuses every request of
 // a peer or a client. So nobody takes it for a lost disk, and to the ledger and its operators the replica is still down.
+// It cannot read which keys have been replaced, so its links begin only once it has asked a majority.
 
 const (
 	relayTick = 100 * time.Millisecond

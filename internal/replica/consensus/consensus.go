@@ -99,6 +99,7 @@ type Config struct {
 	// It must return when the context ends.
 	Link func(ctx context.Context, from uint8, conn net.Conn)
 	// LinksOnly keeps the member out of the log: it neither sends nor takes a message, so its gate never opens, and its peers find it down.
+	// It has no stored roster, so it links to nobody until a majority of the places have told it theirs.
 	LinksOnly bool
 
 	// Held keeps the gate shut until [Member.Release], for a program that must first

@@ -55,12 +55,17 @@ func (m *Member) runNetwork() {
 	var dialling sync.WaitGroup
 	defer dialling.Wait()
 	protocols := peerport.Protocols{protocolLink: m.serveLink}
-	if !m.linksOnly {
+	if m.linksOnly {
+		m.learnRoster()
+	} else {
 		protocols[protocolStream] = m.serveStream
 		for id, s := range m.streams {
 			dialling.Go(func() { s.control.Run(m.life, m.failureLogger(id, s)) })
 			dialling.Go(func() { s.bulk.Run(m.life, func(error) {}) })
 		}
+	}
+	if m.life.Err() == nil {
+		close(m.mayLink)
 	}
 	if err := m.transport.Serve(m.life, m.listener, m.handler, protocols); err != nil {
 		m.stop(err)
@@ -87,6 +92,13 @@ func (m *Member) serveStream(from place.Certificate, conn net.Conn) {
 // DialLink connects to a peer, which hands its end to [Config.Link]. It does not wait for the gate.
 // Like any connection here, it fails once the key at either end is known to have been replaced.
 func (m *Member) DialLink(ctx context.Context, to uint8) (net.Conn, error) {
+	if m.linksOnly {
+		select {
+		case <-m.mayLink:
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
 	conn, err := m.transport.Dial(ctx, ID(to), protocolLink)
 	if err != nil {
 		return nil, err
