@@ -234,12 +234,7 @@ func (f View) awaitingClose(e ledger.Epoch, saved uint64) Outlook {
 	if f.agreement.likely {
 		o.Expected -= f.constants.Window
 	}
-	if f.recordAt > 0 {
-		o.Why = fmt.Sprintf("Epoch %d cannot close until an earlier epoch's state is recorded.", e.Number)
-		if next > max(due, f.last.ConfirmedAt)+usualPayoutBlocks {
-			o.Expected = 0
-		}
-	}
+	o = f.withRecordAwaited(o, due)
 	if f.inPlay.Number == 0 {
 		drains := f.constants.RecordEpochs == 0 || f.earlier != nil
 		if stage := f.last.Stage(); drains && stage != chain.Resting && next > f.last.ConfirmedAt+usualPayoutBlocks && (stage == chain.Paying || next > e.DueAt(f.constants)) {
@@ -260,6 +255,17 @@ func (f View) awaitingClose(e ledger.Epoch, saved uint64) Outlook {
 	}
 	if o.Overdue {
 		o.Why = "It is overdue: " + strings.ToLower(o.Why[:1]) + o.Why[1:]
+	}
+	return o
+}
+
+// withRecordAwaited amends the outlook of the open epoch, which is due at some height, if too many before it are unrecorded for it to close.
+func (f View) withRecordAwaited(o Outlook, due uint64) Outlook {
+	if f.recordAt > 0 {
+		o.Why = fmt.Sprintf("Epoch %d cannot close until an earlier epoch's state is recorded.", f.Open.Number)
+		if f.Head.Height >= max(due, f.last.ConfirmedAt)+usualPayoutBlocks {
+			o.Expected = 0
+		}
 	}
 	return o
 }

@@ -161,7 +161,8 @@ func (a agreement) names() (owners []string) {
 // awaitingTurn is the outlook of a withdrawal in an open epoch that may close while earlier ones are pending.
 func (f View) awaitingTurn(e ledger.Epoch, saved uint64) Outlook {
 	c, next := f.constants, f.Head.Height+1
-	closes, confirming := max(e.DueAt(c), saved, next), uint64(1)
+	due := max(e.DueAt(c), saved, f.recordAt)
+	closes, confirming := max(due, next), uint64(1)
 	if !f.agreement.likely {
 		if f.inPlay.Number > 0 {
 			closes = max(closes, f.last.ClosedAt+c.PipelineTicks)
@@ -172,6 +173,7 @@ func (f View) awaitingTurn(e ledger.Epoch, saved uint64) Outlook {
 		Stage: api.Stage_STAGE_SAVED, Why: fmt.Sprintf("It waits for epoch %d to close.", e.Number) + f.agreement.why(),
 		Expected: max(closes+confirming, f.about(f.last).confirmation()) + 1, Latest: saved + c.Bounds().RequestBound,
 	}
+	o = f.withRecordAwaited(o, due)
 	if f.unpaid.Number > 0 {
 		if earlier := f.Outlook(f.unpaid, f.unpaid.ClosedAt, 0); earlier.Delayed() {
 			o.behind, o.Why = true, fmt.Sprintf("It cannot be paid until epoch %d is. %s", f.unpaid.Number, earlier.Why)

@@ -30,9 +30,16 @@ func (f View) OfNewWithdrawal() Outlook {
 	return o
 }
 
-// Stoppage goes by the oldest unpaid epoch, since every later withdrawal waits for that.
+// Stoppage goes by the oldest unpaid epoch, since every later withdrawal waits for that, and then by the open one, which may be unable to close.
 func (f View) Stoppage() Stoppage {
 	s, e := Stoppage{NoTicks: f.whyWithheld}, f.unpaid
+	saved := f.Head.Height + 1
+	if f.Open.Messages > 0 {
+		saved = f.Open.OpenedAt
+	}
+	if o := f.Outlook(f.Open, saved, 0); o.Expected == 0 {
+		s.Why = o.Why
+	}
 	if f.disksFull {
 		s.Why = whyNoRoom
 	}

@@ -42,3 +42,25 @@ func TestNoTimeIsPromisedWhileTheDisksRefuseEveryWithdrawal(t *testing.T) { // b
 		}
 	}
 }
+
+func TestOperatorsHearOfAnEpochThatCannotClose(t *testing.T) { // bug 2481
+	hourly, pipelined := chain.Reference(), chain.ReferenceContinuous()
+	oneAtATime := pipelined
+	oneAtATime.PipelineTicks = 0
+	for name, now := range map[string]View{
+		"hourly":        {constants: hourly},
+		"one at a time": {constants: oneAtATime, recordAt: 2100},
+		"pipelined":     {constants: pipelined, recordAt: 2100},
+		"a new game":    {constants: pipelined, earlier: &pipelined, switchBounds: map[uint64]uint64{2: 2000}},
+	} {
+		now.last = ledger.Epoch{Number: 1, OpenedAt: 1, ClosedAt: 1800, ConfirmedAt: 2100, PaidAt: 2101}
+		now.Open = ledger.Epoch{Number: 2, OpenedAt: 1801, Messages: 1}
+		for height, stopped := range map[uint64]bool{2102: false, 4000: true} {
+			now.Head.Height = height
+			got, told := now.Stoppage(), now.Outlook(now.Open, 1900, 0)
+			if (told.Expected == 0) != stopped || (got.Why != "") != stopped || strings.Contains(got.Why, "state") != stopped || got.NoTicks != nil {
+				t.Errorf("%s, in block %d: the operator hears %+v, and the user %+v", name, height, got, told)
+			}
+		}
+	}
+}
