@@ -315,11 +315,11 @@ groups:
 
       # This needs no trend, so it fires on the first day, long before anyone fills the blocks.
       - alert: DiskTooSmall
-        expr: kestrel_ledger_disk_size_bytes < kestrel_ledger_disk_needed_bytes
+        expr: kestrel_ledger_disk_usable_bytes < kestrel_ledger_disk_needed_bytes
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: Disputes and ordinary use could fill the disk of {{ $labels.instance }} within its retention. Give it kestrel_ledger_disk_needed_bytes.
+          summary: Disputes and ordinary use could fill the disk of {{ $labels.instance }} within its retention. Raise its disk_usable_bytes to disk_needed_bytes.
           description: >-
             Give it the room that it needs, or shorten the retention
             (docs/runbook.md#the-disk-and-its-retention).

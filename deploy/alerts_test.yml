@@ -250,10 +250,11 @@ tests:
   - name: a disk that is too small raises a ticket while it is still empty
     interval: 1m
     input_series:
-      - {series: 'kestrel_ledger_disk_size_bytes{instance="small"}', values: 600x20}
-      - {series: 'kestrel_ledger_disk_free_bytes{instance="small"}', values: 600x20}
+      - {series: 'kestrel_ledger_disk_size_bytes{instance="small"}', values: 6200x20}
+      - {series: 'kestrel_ledger_disk_free_bytes{instance="small"}', values: 5900x20}
+      - {series: 'kestrel_ledger_disk_usable_bytes{instance="small"}', values: 5800x20}
       - {series: 'kestrel_ledger_disk_needed_bytes{instance="small"}', values: 6000x20}
-      - {series: 'kestrel_ledger_disk_size_bytes{instance="large"}', values: 7000x20}
+      - {series: 'kestrel_ledger_disk_usable_bytes{instance="large"}', values: 7000x20}
       - {series: 'kestrel_ledger_disk_needed_bytes{instance="large"}', values: 6000x20}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})

@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/alecthomas/kong"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
+	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/ui/params"
 )
 
@@ -78,6 +80,10 @@ func (c *paramsCmd) Run(typed *kong.Context) error {
 		return err
 	}
 	p.Disk = params.DiskOf(p.Constants, c.Retention.Blocks(p.Constants.BlockTime), c.Retention.MostBytes(p.Constants))
+	if p.RationBytes = c.Retention.RationBytes(p.Constants); p.RationBytes > 0 {
+		r := archive.RationsOf(p.Constants)
+		p.RationedPerS = (r.Free + r.Paid) / time.Duration(p.Constants.BlockTime).Seconds()
+	}
 	if !p.RecoveryFits {
 		fmt.Fprintf(os.Stderr, "warning: a validator that loses its disk can need %g s, and the absence budget is %g s\n", p.WorstRecoveryS, p.Recovery.Budget.Seconds())
 	}

@@ -71,8 +71,16 @@ const roomBesideTheArchive = 20e9
 // MostBytes is the size of a disk that no use of the chain fills, while its epochs are recorded. It is 0 if the retention has no end.
 func (r Retention) MostBytes(c chain.Constants) float64 { return r.bytes(c, archive.MostBytes) }
 
-// NeededBytes is the same for users whom the leader rations, as it does once no more room than this is left.
-func (r Retention) NeededBytes(c chain.Constants) float64 { return r.bytes(c, archive.RationedBytes) }
+// NeededBytes is the same for users who take no more than the leader's rations.
+func (r Retention) NeededBytes(c chain.Constants) float64 { return r.rationedBytes(c, 1) }
+
+// RationBytes is the room that is left when those rations begin. It lasts if the longest games fill no more than a tenth of the retention.
+// To keep room for all of them would slow the users of a nearly empty disk; see journal/rationing-the-disks.md.
+func (r Retention) RationBytes(c chain.Constants) float64 { return r.rationedBytes(c, 0.1) }
+
+func (r Retention) rationedBytes(c chain.Constants, games float64) float64 {
+	return r.bytes(c, func(c chain.Constants, blocks uint64) float64 { return archive.RationedBytes(c, blocks, games) })
+}
 
 func (r Retention) bytes(c chain.Constants, ofArchive func(chain.Constants, uint64) float64) float64 {
 	if r == Forever {

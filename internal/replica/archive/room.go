@@ -26,7 +26,7 @@ func MostBytes(c chain.Constants, blocks uint64) float64 {
 	// The rest of a block is withdrawals without quotes.
 	sale, withdrawal := moveBytes(extras)
 	sales := min(c.BlockMoves, chain.MaxBlockSales)
-	return bytesWith(c, blocks, float64(sales)*sale+float64(c.BlockMoves-sales)*withdrawal)
+	return bytesWith(c, blocks, float64(sales)*sale+float64(c.BlockMoves-sales)*withdrawal, 1)
 }
 
 // RationBurst is how many free withdrawals, and how many other moves, users can save up of their rations. It is more than the rules take at once.
@@ -39,21 +39,23 @@ type Rations struct {
 }
 
 // RationsOf gives a chain of large blocks more, and any chain a third more than 40,000 moves an hour of each sort.
+// Free withdrawals get no less than the half of the reserve that the pool promises them.
 func RationsOf(c chain.Constants) Rations {
 	least, slots := 40_000*4/3*time.Duration(c.BlockTime).Hours(), float64(c.BlockMoves)
 	_, withdrawal := moveBytes(longestExtras())
-	return Rations{Free: math.Ceil(max(least, slots/192)), Paid: math.Ceil(max(least, slots/384)), Bytes: withdrawal}
+	promised := min(slots, float64(c.BlockReserve()/abi.BasicAllowance)) / 2
+	return Rations{Free: math.Ceil(max(least, slots/192, promised)), Paid: math.Ceil(max(least, slots/384)), Bytes: withdrawal}
 }
 
-// RationedBytes is MostBytes for the longest games, but for users who take only their rations, both bursts, and one exodus beyond those.
-func RationedBytes(c chain.Constants, blocks uint64) float64 {
+// RationedBytes is MostBytes for a share of the longest games, and for users who take only their rations, both bursts, and one exodus beyond those.
+func RationedBytes(c chain.Constants, blocks uint64, games float64) float64 {
 	r := RationsOf(c)
 	c.BlockMoves = min(c.BlockMoves, uint64(r.Free+r.Paid))
-	return bytesWith(c, blocks, (r.Free+r.Paid)*r.Bytes) + (2*RationBurst+abi.MaxAccounts)*r.Bytes
+	return bytesWith(c, blocks, (r.Free+r.Paid)*r.Bytes, games) + (2*RationBurst+abi.MaxAccounts)*r.Bytes
 }
 
-// bytesWith is MostBytes for blocks to which users add so many bytes.
-func bytesWith(c chain.Constants, blocks uint64, bytes float64) float64 {
+// bytesWith is MostBytes for blocks to which users add so many bytes, and for a share of the longest games.
+func bytesWith(c chain.Constants, blocks uint64, bytes, games float64) float64 {
 	// An epoch whose inbox is nearly full closes early, so every block can be full of withdrawals, and the games come that much more often.
 	shortestEpoch := min(c.EpochBlocks, max(1, chain.MaxEpochMessages/c.BlockMoves-1))
 	// The floor lies up to two epochs further back, and a file goes only once all of its blocks have.
@@ -65,7 +67,7 @@ func bytesWith(c chain.Constants, blocks uint64, bytes float64) float64 {
 		everySeat := chain.Size(chain.Agreement{Signers: make([]chain.Signer, c.Seats)}) + chain.Size(chain.Roll{Absent: make([]chain.Account, c.Seats)})
 		empty += float64(everySeat + 2*chain.MaxMoveSize)
 	}
-	return kept * (empty + bytes + gameBytes(c)/float64(shortestEpoch))
+	return kept * (empty + bytes + games*gameBytes(c)/float64(shortestEpoch))
 }
 
 func longestExtras() chain.Extras {
@@ -98,6 +100,19 @@ func (a *Archive) CompactionBytes() (most uint64) {
 		most = max(most, r.bytes)
 	}
 	return most
+}
+
+// HeldBytes is the room that the blocks and the index take. It leaves out any file that cannot be measured, which the scrub will find.
+func (a *Archive) HeldBytes() (held uint64) {
+	for _, dir := range []string{a.blocks.dir, a.indexDir()} {
+		names, _ := a.fs.List(dir)
+		for _, name := range names {
+			if info, err := a.fs.Stat(a.fs.PathJoin(dir, name)); err == nil {
+				held += uint64(info.Size())
+			}
+		}
+	}
+	return held
 }
 
 // gameBytes is the most that one game adds to the blocks.

@@ -38,12 +38,16 @@ func TestFullBlocksTakeNoMoreRoomThanIsAllowedForThem(t *testing.T) {
 			t.Fatal("the index was not written")
 		}
 	}
+	held := float64(a.HeldBytes())
 	must(t, a.Close())
 	var taken float64
 	for _, path := range storagetest.Files(disk, "/archive") {
 		info, err := disk.Stat(path)
 		must(t, err)
 		taken += float64(info.Size())
+	}
+	if held < 0.9*taken || held > 1.5*taken { // A compaction may have been under way.
+		t.Errorf("it says that it holds %.0f bytes, and its files take %.0f", held, taken)
 	}
 	t.Logf("a full block takes %.0f bytes, and is allowed %.0f", taken/blocks, allowed/blocks)
 	if taken > allowed || MostBytes(c, blocks)-MostBytes(c, 0) < allowed {

@@ -17,6 +17,8 @@ type measure struct {
 	inMemory      bool // The files are on no disk, as in a simulation.
 	at            time.Time
 	compaction    float64
+	held          float64 // The archive took so many bytes at heldAt.
+	heldAt        time.Time
 	others        state // This is the worst among the disks of the other stores, since any may be a mount point or a link.
 }
 
@@ -30,6 +32,11 @@ func (g *Guard) measureAll() (measure, error) {
 	for dir, compaction := range map[string]float64{filepath.Join(datadir.Archive, "index"): compaction, datadir.Archive: 0, datadir.Log: 0, datadir.States: 0, ".": 0} {
 		other, err := g.measureDir(dir, compaction)
 		m.others, failures = max(m.others, g.stateOf(&other)), errors.Join(failures, err)
+	}
+	if last := g.own.Load(); last != nil && m.at.Sub(last.heldAt) < time.Minute {
+		m.held, m.heldAt = last.held, last.heldAt
+	} else if g.Held != nil && !m.inMemory {
+		m.held, m.heldAt = float64(g.Held()), m.at
 	}
 	return m, failures
 }

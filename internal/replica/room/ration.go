@@ -8,9 +8,9 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/replica/rates"
 )
 
-// Full blocks would fill any disk of a sensible size within the retention. So once a disk is tight, which means that it has less
-// room left than Guard.Needed, the leader rations users' moves by two token buckets: one for free withdrawals, and one for the rest.
-// Needed holds a whole retention of those rations and of the longest games, and by then all that came before has been pruned.
+// Full blocks would fill any disk of a sensible size within the retention. So once a disk is tight (tight.go),
+// the leader rations users' moves by two token buckets: one for free withdrawals, and one for the rest.
+// Guard.ForRations holds a whole retention of those rations, and by then all that came before has been pruned.
 //
 // An account that has rested needs no token for its free withdrawal, but it still spends one. A rest is as long as
 // the bucket needs to serve every account, so the debt never passes one exodus. See journal/rationing-the-disks.md.

@@ -13,35 +13,96 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/replica/peerport"
 	"github.com/kestrel-bridge/kestrel/internal/replica/rates"
 )
 
-// Bug 2067. For three retentions an attacker fills every block as far as he is let, beside the longest games.
+// advised has the sizes of disk that the runbook asks for.
+var advised = map[float64]chain.Constants{4400e9: chain.ReferenceContinuous(), 1050e9: chain.Reference()}
+
+// formatted is a disk with the defaults of ext4, on which the archive holds some bytes.
+func formatted(size, held float64) *measure {
+	return &measure{DiskUsage: vfs.DiskUsage{TotalBytes: uint64(0.984 * size), AvailBytes: uint64(max(0.933*size-held, 0))}, held: held, at: time.Now()}
+}
+
+func guardOf(c chain.Constants) *Guard {
+	return &Guard{
+		Replicas: 1, Log: slog.New(slog.DiscardHandler), states: map[int]state{}, tight: map[int]state{}, Rations: archive.RationsOf(c),
+		ForGames: archive.SettlingBytes(c), ForExodus: archive.ExodusBytes(),
+		Needed: applied.DefaultRetention.NeededBytes(c), ForRations: applied.DefaultRetention.RationBytes(c),
+	}
+}
+
+func (g *Guard) see(m *measure) {
+	g.own.Store(m)
+	g.note(0, g.ownState(), g.ownTightness())
+}
+
+// Bug 2067. For three retentions an attacker fills every block as far as he is let, beside a tenth of the longest games.
 func TestTheAdvisedDiskHoldsFullBlocksForTheDefaultRetention(t *testing.T) {
-	for size, c := range map[float64]chain.Constants{4000e9: chain.ReferenceContinuous(), 600e9: chain.Reference()} {
+	for size, c := range advised {
 		for _, accounts := range []int{0, 500_000, abi.MaxAccounts} {
-			synctest.Test(t, func(t *testing.T) { stuffBlocks(t, c, size, accounts) })
+			synctest.Test(t, func(t *testing.T) { stuffBlocks(t, c, size, accounts, 0.1, t.Errorf) })
 		}
 	}
 }
 
-func stuffBlocks(t *testing.T, c chain.Constants, size float64, accounts int) {
-	span, r := applied.DefaultRetention.Span(c), archive.RationsOf(c)
-	g := Guard{
-		Replicas: 1, Log: slog.New(slog.DiscardHandler), states: map[int]state{}, tight: map[int]state{}, Rations: r,
-		ForGames: archive.SettlingBytes(c), ForExodus: archive.ExodusBytes(), Needed: applied.DefaultRetention.NeededBytes(c),
+func TestTheAdvisedDiskHoldsFullBlocksBesideAllTheLongestGames(t *testing.T) {
+	bug := known.Bug(t, 2067)
+	for size, c := range advised {
+		synctest.Test(t, func(t *testing.T) { stuffBlocks(t, c, size, abi.MaxAccounts, 1, bug.Errorf) })
 	}
-	games := (archive.RationedBytes(c, span)-archive.RationedBytes(c, 0))/float64(span) - (r.Free+r.Paid)*r.Bytes
+}
+
+func TestADiskWithRoomIsNotRationed(t *testing.T) { // bug 2483
+	reference, devnet := chain.ReferenceContinuous(), chain.ReferenceContinuous()
+	devnet.BlockTime /= 8
+	const steadyMonth = 2586 * 30 * 86400 * 380 // the rules' steady rate, of ordinary withdrawals
+	for _, row := range []struct {
+		c          chain.Constants
+		size, held float64
+		rationed   bool
+	}{
+		{reference, 4000e9, 0, false}, {reference, 4000e9, steadyMonth, false}, {reference, 4000e9, 2800e9, true},
+		{chain.Reference(), 600e9, 200e9, false},
+		{devnet, 20e9, 0, false}, {devnet, 100e9, 40e9, false}, {devnet, 100e9, 50e9, true}, {devnet, 1e9, 0, true},
+	} {
+		g := guardOf(row.c)
+		if g.see(formatted(row.size, row.held)); (g.Ration(1, 1, 1800) != rates.Unrationed) != row.rationed {
+			t.Errorf("with %.0f of %.0f GB used, rationing is not %t", row.held/1e9, row.size/1e9, row.rationed)
+		}
+	}
+	g, shared := guardOf(devnet), formatted(1000e9, 800e9)
+	shared.held = 0
+	if g.see(shared); g.isRationing() {
+		t.Error("an empty archive is rationed for the other files on its disk")
+	}
+}
+
+func TestADiskIsJudgedByWhatTheArchiveCanUseOfIt(t *testing.T) { // bug 2484
+	for size, c := range advised {
+		g := guardOf(c)
+		for _, held := range []float64{0, size / 2} {
+			if g.warnIfTooSmall(formatted(size, held)) || !g.warnIfTooSmall(formatted(1.04*g.Needed, held)) {
+				t.Errorf("with %.0f GB held, a disk of %.0f GB is too small, or one of barely %.0f is not", held/1e9, size/1e9, g.Needed/1e9)
+			}
+		}
+	}
+}
+
+func stuffBlocks(t *testing.T, c chain.Constants, size float64, accounts int, ofGames float64, fail func(string, ...any)) {
+	span, r, g := applied.DefaultRetention.Span(c), archive.RationsOf(c), guardOf(c)
+	games := (archive.RationedBytes(c, span, ofGames)-archive.RationedBytes(c, 0, ofGames))/float64(span) - (r.Free+r.Paid)*r.Bytes
 	kept, used, most := make([]float64, span), 0.0, 0.0
 	lastFree, oldest := map[uint64]int{0: accounts}, uint64(0) // So many accounts last withdrew in each period.
 	for height := uint64(1); height < 3*span; height++ {
 		if height%16 == 1 {
-			g.own.Store(&measure{DiskUsage: vfs.DiskUsage{TotalBytes: uint64(size), AvailBytes: uint64(size - used)}, at: time.Now()})
-			if g.note(0, g.ownState(), g.ownTightness()); g.Refusing() {
-				t.Fatalf("with %d hostile accounts, users are refused at block %d, when %.0f of %.0f GB are used", accounts, height, used/1e9, size/1e9)
+			if g.see(formatted(size, used)); g.Refusing() {
+				fail("with %d hostile accounts, users are refused at block %d, when %.0f of %.0f GB are used", accounts, height, used/1e9, size/1e9)
+				return
 			}
 		}
 		period := 1 + height/c.EpochBlocks
@@ -63,7 +124,7 @@ func stuffBlocks(t *testing.T, c chain.Constants, size float64, accounts int) {
 		used, kept[height%span] = used+bytes-kept[height%span], bytes
 		most = max(most, used)
 	}
-	t.Logf("%+v, %d hostile accounts: at most %.0f GB were used, and %.0f are asked for", r, accounts, most/1e9, g.Needed/1e9)
+	t.Logf("%+v, %d hostile accounts: at most %.0f GB were used, %.0f are asked for, and %.0f kept for rations", r, accounts, most/1e9, g.Needed/1e9, g.ForRations/1e9)
 }
 
 func TestWhatARestoreHasUndoneIsNotCountedAsSpent(t *testing.T) {
@@ -89,7 +150,8 @@ func TestAnExodusFitsTheBucketsAndANewLeaderDoesNotRefillThem(t *testing.T) {
 		const height = 100
 		run := func(peers peerport.Peers) *Guard {
 			g := &Guard{
-				Disk: diskOfSize{bytes: 1e12}, Replicas: 3, Needed: 2e12, Rations: archive.RationsOf(chain.ReferenceContinuous()),
+				Disk: diskOfSize{bytes: 1e12}, Held: func() uint64 { return 3e12 },
+				Replicas: 3, ForRations: 2e12, Rations: archive.RationsOf(chain.ReferenceContinuous()),
 				Height: func() uint64 { return height }, Log: slog.New(slog.DiscardHandler),
 			}
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
@@ -111,4 +173,12 @@ func TestAnExodusFitsTheBucketsAndANewLeaderDoesNotRefillThem(t *testing.T) {
 			t.Errorf("the next leader gives %+v", got)
 		}
 	})
+}
+
+func TestNoRationSlowsFreeWithdrawalsBelowTheirPromise(t *testing.T) { // bug 2482
+	for _, c := range []chain.Constants{chain.Reference(), chain.ReferenceContinuous()} {
+		if free := archive.RationsOf(c).Free; free < 256 {
+			t.Errorf("with %d moves in a block, H hostile accounts delay a free withdrawal by H / %v blocks", c.BlockMoves, free)
+		}
+	}
 }

@@ -14,7 +14,6 @@ import (
 	"io"
 	"log/slog"
 	"maps"
-	"math"
 	"net/http"
 	"slices"
 	"sync"
@@ -48,17 +47,20 @@ var ErrShort = errors.New("the replicas' disks are nearly full, so the ledger ca
 
 // Guard is one replica's view of all the disks. Its exported fields are set before its first use.
 type Guard struct {
-	Disk      vfs.FS
-	Dir       string
-	ForGames  float64 // The games and the payouts can take so many bytes once users have stopped.
-	ForExodus float64 // A withdrawal by every account takes so many.
-	Replicas  int
-	Needed    float64 // Games and rationed users can take so many bytes within the retention. It is 0 if that has no end.
-	Rations   archive.Rations
-	Height    func() uint64 // It gives this replica's last block, and is needed only if there are peers.
-	Log       *slog.Logger
+	Disk       vfs.FS
+	Dir        string
+	ForGames   float64 // The games and the payouts can take so many bytes once users have stopped.
+	ForExodus  float64 // A withdrawal by every account takes so many.
+	Replicas   int
+	Needed     float64 // Games and rationed users can take so many bytes within the retention. It is 0 if that has no end.
+	ForRations float64 // Users are rationed once only so many are left. It is 0 if the retention has no end.
+	Rations    archive.Rations
+	Height     func() uint64 // It gives this replica's last block, and is needed only if there are peers.
+	Log        *slog.Logger
 	// Compaction, if set, is how many bytes the index may write before it deletes any. That grows with the index.
 	Compaction func() uint64
+	// Held, if set, is how many bytes the archive takes now. It may be slow, and is asked once a minute.
+	Held func() uint64
 
 	own    atomic.Pointer[measure]
 	ledger atomic.Uint32 // the state that the majority can count on
@@ -205,10 +207,7 @@ func (g *Guard) Run(ctx context.Context, peers peerport.Peers) error {
 	}
 	for warned, failing := false, false; ctx.Err() == nil; wait.For(ctx, every) {
 		m, err := g.measureAll()
-		if m.TotalBytes > 0 && !warned && float64(m.TotalBytes) < g.Needed {
-			warned = true
-			g.Log.Warn("disputes and users could fill this disk within the retention", "disk_gb", m.TotalBytes/1e9, "needed_gb", math.Ceil(g.Needed/1e9))
-		}
+		warned = warned || g.warnIfTooSmall(&m)
 		if err != nil && !failing {
 			g.Log.Error("this disk cannot be measured, so it counts as full", "error", err)
 		}
@@ -221,18 +220,6 @@ func (g *Guard) Run(ctx context.Context, peers peerport.Peers) error {
 }
 
 func (g *Guard) ownState() state { return g.stateOf(g.own.Load()) }
-
-// ownTightness is short if the room that is left would not last a retention in which users were not rationed.
-func (g *Guard) ownTightness() state {
-	s, m := g.ownState(), g.own.Load()
-	switch {
-	case s == silent:
-		return silent
-	case g.Needed > 0 && !m.inMemory && float64(m.AvailBytes) < g.Needed+g.reserve(m, short):
-		return short
-	}
-	return roomy
-}
 
 // Mount has the handler of the peers' port say how this disk stands.
 func (g *Guard) Mount(mux *http.ServeMux) {
@@ -249,10 +236,12 @@ func (g *Guard) Mount(mux *http.ServeMux) {
 func (g *Guard) Scrape(s *scrape.Readings) {
 	s.Flag("disks_refusing", "1 while users' moves are refused, because the replicas' disks are nearly full.", g.Refusing())
 	s.Flag("disks_rationing", "1 while users' moves beyond a burst are rationed, so that the replicas' disks last the retention.", g.isRationing())
-	s.Gauge("disk_needed_bytes", "The size that disputes and rationed users can reach within the retention, or 0 if that is forever.", g.Needed)
+	s.Gauge("disk_needed_bytes", "The room that disputes and rationed users can take within the retention, or 0 if that is forever.", g.Needed)
 	if m := g.own.Load(); m != nil && m.TotalBytes > 0 {
 		s.Gauge("disk_free_bytes", "The room left on the disk that holds the blocks.", float64(m.AvailBytes))
 		s.Gauge("disk_size_bytes", "The size of that disk.", float64(m.TotalBytes))
 		s.Gauge("disk_reserve_bytes", "The room that is kept there for games and free withdrawals.", g.reserve(m, short))
+		s.Gauge("disk_usable_bytes", "What the archive holds, and the room left there beside that reserve.", g.usable(m))
+		s.Gauge("disk_ration_bytes", "The room beside that reserve below which users are rationed.", g.tightBelow(m))
 	}
 }

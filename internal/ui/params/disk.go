@@ -9,6 +9,9 @@ import (
 type Disk struct {
 	DiskBytes float64 `json:"disk_bytes,omitzero"`
 	FillPrice float64 `json:"fill_price,omitzero"` // This is the least that it costs to fill those blocks, in dollars.
+	// Once only RationBytes are left beside the reserve, users get RationedPerS moves a second.
+	RationBytes  float64 `json:"ration_bytes,omitzero"`
+	RationedPerS float64 `json:"rationed_moves_s,omitzero"`
 
 	KeptBlocks, FillAccounts uint64 `json:"-"`
 }
