@@ -2152,9 +2152,7 @@ type Seat struct {
 	// Above dormant_ticks, no agreement waits for it.
 	SilentTicks uint64 `protobuf:"varint,7,opt,name=silent_ticks,json=silentTicks,proto3" json:"silent_ticks,omitempty"`
 	// Its owner has asked for the whole stake, so it makes no more claims.
-	Resigned bool `protobuf:"varint,8,opt,name=resigned,proto3" json:"resigned,omitempty"`
-	// After an outage, early confirmation waits for its owner to name the playing key again, or else for a window.
-	Unvouched     bool `protobuf:"varint,9,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
+	Resigned      bool `protobuf:"varint,8,opt,name=resigned,proto3" json:"resigned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2241,13 +2239,6 @@ func (x *Seat) GetSilentTicks() uint64 {
 func (x *Seat) GetResigned() bool {
 	if x != nil {
 		return x.Resigned
-	}
-	return false
-}
-
-func (x *Seat) GetUnvouched() bool {
-	if x != nil {
-		return x.Unvouched
 	}
 	return false
 }
@@ -5626,7 +5617,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0ffree_withdrawal\x18\x05 \x01(\bR\x0efreeWithdrawal\x12\x1a\n" +
 	"\bexposure\x18\x06 \x01(\x04R\bexposure\x12\x1c\n" +
 	"\tunbonding\x18\a \x01(\x04R\tunbonding\x12#\n" +
-	"\runbonding_due\x18\b \x01(\x04R\funbondingDue\"\xf2\x01\n" +
+	"\runbonding_due\x18\b \x01(\x04R\funbondingDue\"\xd4\x01\n" +
 	"\x04Seat\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x14\n" +
@@ -5636,8 +5627,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\vplaying_key\x18\x06 \x01(\tR\n" +
 	"playingKey\x12!\n" +
 	"\fsilent_ticks\x18\a \x01(\x04R\vsilentTicks\x12\x1a\n" +
-	"\bresigned\x18\b \x01(\bR\bresigned\x12\x1c\n" +
-	"\tunvouched\x18\t \x01(\bR\tunvouched\"\x0e\n" +
+	"\bresigned\x18\b \x01(\bR\bresigned\"\x0e\n" +
 	"\fSeatsRequest\"O\n" +
 	"\rSeatsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12&\n" +

@@ -86,12 +86,17 @@ func (c Constants) pipelineBounds(b Bounds) (p PipelineBounds) {
 	if !c.Pipelined() {
 		return p
 	}
-	p.CatchUpTicks = c.TicksPerMove * (ceilDiv(c.CensorshipBudget+c.AbsenceBudget, c.PipelineTicks) + 1)
+	p.CatchUpTicks = c.TicksPerMove * c.missedEpochs()
 	pending := c.Window + b.StallTicks + p.CatchUpTicks
 	p.PendingEpochs = ceilDiv(pending, c.PipelineTicks) + 1
 	p.MovedClaims = c.Seats * (2*p.PendingEpochs + 1)
 	p.BudgetTicks = max(2*c.Window, c.untilClose()+pending+b.SendTicks)
 	return p
+}
+
+// missedEpochs is how many epochs of a pipelined chain can lack a true claim at once, within the budgets.
+func (c Constants) missedEpochs() uint64 {
+	return ceilDiv(c.CensorshipBudget+c.AbsenceBudget, c.PipelineTicks) + 1
 }
 
 // SpacedCloses is how many of the last closes before the limit on unrecorded epochs are PipelineTicks apart, even if the seats agree.

@@ -15,9 +15,7 @@ type Roll struct {
 	// Restored says that blocks may have been lost, and a rekey with them. Nothing is
 	// then confirmed early for a window. Such a roll lists nobody.
 	Restored bool
-	// Outage adds that this is said only because a majority was down. It needs Restored, and ProgressRules.
-	Outage bool      `json:",omitzero"`
-	Absent []Account // the seats' owners, in rising order
+	Absent   []Account // the seats' owners, in rising order
 }
 
 // Endorsement is what a seat signs with its playing key: from these inputs it has executed this history.
@@ -75,26 +73,13 @@ func (Roll) Kind() Kind { return KindRoll }
 // Kind implements Move.
 func (Agreement) Kind() Kind { return KindAgreement }
 
-// outageByte takes the place of the 0 or 1 of Restored.
-const outageByte = 2
-
 func (m Roll) write(w *wire.Writer) {
 	w.U64(m.Height)
-	if m.Outage {
-		w.U8(outageByte)
-	} else {
-		w.Bool(m.Restored)
-	}
+	w.Bool(m.Restored)
 	wire.WriteList(w, m.Absent, Account.Write)
 }
 
-func readRoll(r *wire.Reader) Roll {
-	height, says := r.U64(), r.U8()
-	if says > outageByte {
-		r.Fail()
-	}
-	return Roll{height, says > 0, says == outageByte, wire.ReadList(r, 4, ReadAccount)}
-}
+func readRoll(r *wire.Reader) Roll { return Roll{r.U64(), r.Bool(), wire.ReadList(r, 4, ReadAccount)} }
 
 func (m Agreement) write(w *wire.Writer) {
 	w.U64(m.Epoch)

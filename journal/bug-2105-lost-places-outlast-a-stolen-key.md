@@ -8,18 +8,24 @@
 
 The same mistake had a second form, which needs only the advised single bond. A seat moves one bond into each epoch. Once the thief had made those moves, the fresh key's bond could not follow the pending epochs.
 
-**The fix,** in edition 4. A key other than the owner's may take only half the quota, beyond what was taken when it was named. A seat with no free bond may move one into an epoch again, for a place.
+**The fix,** in edition 4. A key other than the owner's may take only half of the places that were left when it was named, or what an honest key needs if that is more.
+A seat may move a bond into an epoch again, for [a ninth of a place](bug-2421-a-fresh-key-could-follow-only-eight-epochs.md).
 No seat passes `claim_quota`, so no bound changes. The drills' liars play with their owners' keys, and keep their 3,184 lies.
 
 | option | why not |
 |---|---|
 | A rekey returns one place | Liars can rekey too. With 17 places `request_bound` is 710, against the promised 700. |
 | A rekey forgets the seat's moves | Liars would get 7,800 more claims. |
-| Keep back only the last place | That was our first guess. Eight epochs can close within the budgets, and the thief can move a bond into each, so the next key needs eight places. `proofs/places` refutes it. |
+| Keep back only the last place | That was our first guess. Eight epochs can close within the budgets, and the thief can move a bond into each, so the next key needs more. |
+| Half the quota for every key | That was the first fix. Two thefts in a row took both halves. |
 
-**What it does not cover.** Two keys that are stolen one after the other, before the first thief's epochs are paid, can take both halves. Any finite quota has such a limit.
-A quota below 16 lets one bond follow fewer epochs, and a quota of 1 cannot be shared. A chain on an earlier edition keeps the old rule until it is amended.
+**What is open.** Stolen keys take at most 8, 4, 2 and 2 places in turn. So four thefts, all before the first thief's epochs are paid, leave none, at a cost of up to 16 bonds to the owner.
+With a smaller quota, or more than 9 epochs within the budgets, fewer thefts do. A quota of 1 cannot be shared. A chain on an earlier edition keeps the old rule until it is amended.
+
+**Why no rule covers every number of thefts.** The ledger cannot tell a robbed owner from a liar who changes keys. If a fresh key could always claim, one liar could make a false claim after every rekey.
+One wait would then meet any number of lies, and their moves could fill any number of blocks. So a bounded wait needs a last place, and a thief can take it.
 
 **The cost.** A validator whose key is not the owner's can lose 8 bonds in one wait, and not 16. An honest one locks one.
 
 **The tests.** `TestASeatWithABondAndAFreshKeyCanClaim` and `TestAFreshKeysOneBondFollowsEpochsIntoWhichAThiefMovedAnother` failed before. Both cases also show on real processes before the fix, and not after.
+`TestASeatCanClaimAfterThreeTheftsInOneWait` failed with the first fix. `TestASeatCanClaimAfterFourTheftsInOneWait` shows what is open, and is marked.

@@ -25,37 +25,27 @@ func TestANewLeaderWakesNoDormantSeat(t *testing.T) {
 	})
 }
 
-// Bugs 2204 and 2013.
-func TestOnlyOwnersEndTheWaitAndOnlyAfterAnOutage(t *testing.T) {
-	for name, test := range map[string]struct {
-		vouching        int
-		restored, waits bool
-	}{
-		"all owners vouch":           {vouching: streamSeats},
-		"one does not":               {vouching: streamSeats - 1, waits: true},
-		"the operator says restored": {vouching: streamSeats, restored: true, waits: true},
-	} {
-		simulateCase(t, name, func(t *testing.T) {
-			s := newStream(t)
-			s.connect(streamSeats)
-			s.run(4)
-			for _, m := range s.members {
-				m.stop()
-				m.cfg.Restored = test.restored
-			}
-			s.startAll()
-			s.leader, s.followers = s.roles()
-			window := s.genesis.Constants.Window
-			blocks := s.run(2)
-			for owner := range test.vouching {
-				_, err := s.dial(s.leader).Deliver(s.ctx, s.sign(owner, chain.Rekey{Key: account(owner)}))
-				must(t, err)
-			}
-			blocks = append(blocks, s.run(int(window)+10)...)
-			said, agreed := heightsOf(blocks, func(r chain.Roll) bool { return r.Restored }), agreements(blocks)
-			if len(said) != 1 || len(agreed) == 0 || agreed[0] > said[0]+window != test.waits {
-				t.Errorf("blocks %v tell of the outage, and the agreements are in %v", said, agreed)
-			}
-		})
-	}
+// Bugs 2013 and 2420. Old disks may name an owner whose key has since been stolen.
+func TestNoOwnersWordEndsTheWaitAfterAnOutage(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		s := newStream(t)
+		s.connect(streamSeats)
+		s.run(4)
+		for _, m := range s.members {
+			m.stop()
+		}
+		s.startAll()
+		s.leader, s.followers = s.roles()
+		window := s.genesis.Constants.Window
+		blocks := s.run(2)
+		for owner := range streamSeats {
+			_, err := s.dial(s.leader).Deliver(s.ctx, s.sign(owner, chain.Rekey{Key: account(owner)}))
+			must(t, err)
+		}
+		blocks = append(blocks, s.run(int(window)+10)...)
+		said, agreed := heightsOf(blocks, func(r chain.Roll) bool { return r.Restored }), agreements(blocks)
+		if len(said) != 1 || len(agreed) == 0 || agreed[0] <= said[0]+window {
+			t.Errorf("blocks %v tell of the outage, and the agreements are in %v", said, agreed)
+		}
+	})
 }

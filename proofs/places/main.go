@@ -1,85 +1,92 @@
-// Command places searches every use that a thief can make of one seat's quota. It requires that the next key, with one
+// Command places searches every use that thieves can make of one seat's quota. It requires that the next key, with one
 // bond, can always make its claims, and that the seat never passes its quota. Each planted error must break one of those.
 //
-// The honest key holds at most one bond. It may have to repeat the thief's moves of a bond, into the epochs
+// The honest key holds at most one bond. It may have to repeat a thief's moves of a bond, into the epochs
 // that closed while the thief played. Any place may be returned at any time, or never.
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 )
 
-// These are the reference's. Within the budgets, so many epochs can close with no true claim.
-const quota, missed = 16, 8
+const quota = 16
+
+type setting struct {
+	missed   int // Within the budgets, so many epochs can close with no true claim.
+	thefts   int // So many keys are replaced before the seat has all its places back.
+	perPlace int // So many repeated moves take one place.
+	without  string
+}
 
 type state struct {
 	hostile   bool // Its owner is a liar too, so no rekey ends the attack.
-	others    int8 // the places that are taken, apart from the honest bond's
-	locked    int8 // the honest bond's place, if it has one
-	inherited int8
-	repeats   int8 // The honest key has yet to repeat so many moves.
-	played    bool // The key has made a claim since it was named, and since a place was last returned.
+	others    int  // the places of bonds other than the honest one
+	locked    int  // the honest bond's place, if it has one
+	repeated  int
+	inherited int
+	due       int // The honest key has yet to repeat so many moves.
+	thefts    int
 }
 
-func (s state) taken() int8 { return s.others + s.locked }
-
 type search struct {
-	without string
+	setting
 	seen    map[state]bool
 	queue   []state
 	failure string
 }
 
+func (x setting) placesOf(repeats int) int { return (repeats + x.perPlace - 1) / x.perPlace }
+
+func (x setting) taken(s state) int { return s.others + s.locked + x.placesOf(s.repeated) }
+
+func (x setting) limit(s state) int {
+	need := min(1+x.placesOf(x.missed), quota/2)
+	switch x.without {
+	case "a key's share":
+		return quota
+	case "halving the rest":
+		return min(s.inherited+quota/2, quota)
+	case "a least share":
+		need = 1
+	case "the seat's own limit":
+		return s.inherited + need
+	}
+	return min(s.inherited+max((quota-s.inherited)/2, need), quota)
+}
+
 func (x *search) visit(s state) {
-	s.inherited = min(s.inherited, s.taken())
-	if s.taken() > quota {
+	s.inherited = min(s.inherited, x.taken(s))
+	if x.taken(s) > quota {
 		x.failure = "the seat passed its quota"
+	}
+	if s.others+s.repeated+s.due == 0 {
+		s.thefts = 0
 	}
 	if !x.seen[s] {
 		x.seen[s], x.queue = true, append(x.queue, s)
 	}
 }
 
-func (x *search) hasPlace(s state) bool {
-	switch x.without {
-	case "a key's share":
-		return s.taken() < quota
-	case "keeping more than one place":
-		return s.taken() < min(s.inherited+quota-1, quota)
-	case "the seat's own limit":
-		return s.taken() < s.inherited+quota/2
-	}
-	return s.taken() < min(s.inherited+quota/2, quota)
-}
-
-// claimed follows each claim, which holds a place of the key's own.
-func (x *search) claimed(s state) {
-	if s.played = true; x.without != "counting a moved bond as the key's own" {
-		s.inherited = min(s.inherited, s.taken()-1)
-	}
-	x.visit(s)
-}
-
 func (x *search) successors(s state) {
 	if t := s; s.others > 0 {
-		t.others, t.played = s.others-1, false
+		t.others--
 		x.visit(t)
 	}
-	rekeyed := s
-	rekeyed.inherited, rekeyed.played = s.taken(), false
-	x.visit(rekeyed) // A liar may rekey as often as he likes, and an owner as a routine.
-	if s.hostile {
-		x.liar(s)
-	} else {
-		x.honest(s)
+	if t := s; s.repeated > 0 {
+		t.repeated--
+		x.visit(t)
 	}
-}
-
-func (x *search) liar(s state) {
-	if t := s; x.hasPlace(s) {
+	if t := s; s.thefts == 0 {
+		t.inherited = x.taken(s)
+		x.visit(t) // A liar may rekey as often as he likes, and an owner as a routine.
+	}
+	if !s.hostile {
+		x.honest(s)
+	} else if t := s; x.taken(s) < x.limit(s) {
 		t.others++
-		x.claimed(t)
+		x.visit(t)
 	}
 }
 
@@ -88,52 +95,53 @@ func (x *search) honest(s state) {
 	switch {
 	case s.locked == 0:
 		t.locked = 1
-	case s.repeats > 0:
-		t.repeats, t.others = s.repeats-1, s.others+1
+	case s.due > 0:
+		t.due, t.repeated = s.due-1, s.repeated+1
 	}
-	if t.taken() > s.taken() && !x.hasPlace(s) {
+	if x.taken(t) > max(x.taken(s), x.limit(s)) {
 		x.failure = "the honest key cannot claim"
 		return
 	}
-	x.claimed(t)
+	t.inherited = min(t.inherited, x.taken(t)-1)
+	x.visit(t)
 	t = s
 	t.locked = 0
 	x.visit(t)
-	if s.others == 0 && s.repeats == 0 && (s.played || s.locked == 0) {
+	if s.thefts < x.thefts {
 		x.steal(s)
 	}
 }
 
-// steal has a thief take as many places as he likes, until the owner names a new key.
+// steal has a thief lock as many bonds and repeat as many moves as he likes, until the owner names a new key.
 func (x *search) steal(s state) {
-	s.others, s.locked = s.taken(), 0
-	for ; ; s.others++ {
-		x.visit(state{others: s.others, inherited: s.others, repeats: missed - 1})
+	most := max(x.taken(s), x.limit(s))
+	for s.others, s.locked = s.others+s.locked, 0; x.taken(s) <= most; s.others++ {
 		x.visit(state{others: s.others, inherited: s.inherited, hostile: true})
-		if !x.hasPlace(s) {
-			return
+		for t := s; x.taken(t) <= most; t.repeated++ {
+			x.visit(state{others: t.others, repeated: t.repeated, inherited: x.taken(t), due: x.missed - 1, thefts: s.thefts + 1})
 		}
 	}
 }
 
 func main() {
 	surprised := false
-	for _, without := range []string{"", "a key's share", "keeping more than one place", "the seat's own limit", "counting a moved bond as the key's own"} {
-		x := &search{without: without, seen: map[state]bool{}}
+	expect := func(holds bool, name string, s setting) {
+		x := &search{setting: s, seen: map[state]bool{}}
 		for x.visit(state{}); len(x.queue) > 0 && x.failure == ""; x.queue = x.queue[1:] {
 			x.successors(x.queue[0])
 		}
-		verdict, name := "ok   ", "without "+without
-		if (without == "") != (x.failure == "") {
+		verdict := "ok   "
+		if holds != (x.failure == "") {
 			verdict, surprised = "WRONG", true
 		}
-		if without == "" {
-			name = "the design"
-		}
-		if x.failure == "" {
-			x.failure = "holds"
-		}
-		fmt.Printf("%s %-48s %6d states: %s\n", verdict, name, len(x.seen), x.failure)
+		fmt.Printf("%s %-48s %7d states: %s\n", verdict, name, len(x.seen), cmp.Or(x.failure, "holds"))
+	}
+	expect(true, "the reference, after three thefts", setting{missed: 8, thefts: 3, perPlace: 9})
+	expect(true, "16 missed epochs, after two thefts", setting{missed: 16, thefts: 2, perPlace: 9})
+	expect(false, "the reference, after four thefts", setting{missed: 8, thefts: 4, perPlace: 9})
+	expect(false, "9 missed epochs, and a place for each repeat", setting{missed: 9, thefts: 1, perPlace: 1})
+	for _, without := range []string{"a key's share", "halving the rest", "a least share", "the seat's own limit"} {
+		expect(false, "without "+without, setting{missed: 8, thefts: 3, perPlace: 9, without: without})
 	}
 	if surprised {
 		os.Exit(1)

@@ -15,15 +15,13 @@ const window, budget = 4, 2 // in ticks; a seat is dormant after a window of sil
 type seat struct {
 	resigned, vacated bool
 	stolen            bool // The adversary has its playing key, which old disks have brought back.
-	vouched           bool
 	silent, leaving   int8
 }
 
 type state struct {
-	seats  [2]seat
-	lost   int8 // the ticks in a row in which no honest seat has played
-	wary   int8
-	outage bool // Nobody has said that blocks were lost, so the owners may end the wait.
+	seats [2]seat
+	lost  int8 // the ticks in a row in which no honest seat has played
+	wary  int8
 }
 
 type search struct {
@@ -42,18 +40,13 @@ func (x *search) visit(s state) {
 func (s seat) plays() bool { return !s.resigned && !s.stolen }
 
 // mayAgree reports whether the rules take an agreement that no honest validator has signed.
-func (x *search) mayAgree(s state) bool {
-	all := true
+func (s state) mayAgree() bool {
 	for _, h := range s.seats {
-		if h.vacated {
-			continue
-		}
-		if !h.stolen && h.silent <= window {
+		if !h.vacated && !h.stolen && h.silent <= window {
 			return false
 		}
-		all = all && h.vouched
 	}
-	return s.wary == 0 || s.outage && (all || x.without == "every owner's word") // The adversary's owners always give theirs.
+	return s.wary == 0
 }
 
 func (x *search) successors(s state) {
@@ -113,10 +106,7 @@ func (x *search) ownerMoves(s state, i int) {
 		change(&t, &t.seats[i])
 		x.visit(t)
 	}
-	try(func(_ *state, h *seat) { h.stolen, h.vouched = false, false })
-	if !s.seats[i].stolen || x.without == "the owner's own signature" {
-		try(func(_ *state, h *seat) { h.vouched = true })
-	}
+	try(func(_ *state, h *seat) { h.stolen = false })
 	if !s.seats[1-i].resigned {
 		try(func(_ *state, h *seat) { h.resigned = true })
 	}
@@ -136,11 +126,10 @@ func (x *search) ownerMoves(s state, i int) {
 func (x *search) outages(s state) {
 	for stolen := range 4 {
 		t := s
-		t.wary, t.outage = window+1, true
+		t.wary = window + 1
 		for i := range t.seats {
 			h := &t.seats[i]
 			h.stolen, h.silent = stolen>>i&1 == 1, 0
-			h.vouched = h.vouched && x.without == "forgetting the owners' word at an outage"
 		}
 		if x.without == "waiting after an outage" {
 			t.wary = 0
@@ -152,7 +141,7 @@ func (x *search) outages(s state) {
 func run(without string) (failure string, states int) {
 	x := &search{without: without, seen: map[state]bool{}}
 	for x.visit(state{}); len(x.queue) > 0 && x.failure == ""; x.queue = x.queue[1:] {
-		if x.mayAgree(x.queue[0]) {
+		if x.queue[0].mayAgree() {
 			x.failure = "the adversary can agree alone"
 		}
 		x.successors(x.queue[0])
@@ -164,8 +153,7 @@ func main() {
 	surprised := false
 	for _, without := range []string{
 		"", "withholding a term's first tick", "waking when a stake returns", "waking seats that are not yet dormant",
-		"waiting after an outage", "counting the wait in ticks", "the owner's own signature", "every owner's word",
-		"forgetting the owners' word at an outage",
+		"waiting after an outage", "counting the wait in ticks",
 	} {
 		failure, states := run(without)
 		verdict, name := "ok   ", "without "+without

@@ -43,8 +43,6 @@ func (m *model) roll(move chain.Roll) *breach {
 		return broke(WrongRoll, "it is not the block's first entry")
 	case move.Height != m.height:
 		return broke(WrongRoll, "it is for block %d", move.Height)
-	case move.Outage && (!move.Restored || m.Rules < fourthEdition):
-		return broke(WrongRoll, "it tells of an outage before edition 4, or without saying restored")
 	case move.Restored == (len(move.Absent) > 0):
 		return broke(WrongRoll, "it must either list seats or say restored")
 	}
@@ -58,10 +56,6 @@ func (m *model) roll(move chain.Roll) *breach {
 		seats[account].listed = true
 	}
 	if move.Restored {
-		fixed := !move.Outage || m.wary > 0 && m.vouched == nil
-		if m.vouched = nil; !fixed {
-			m.vouched = map[chain.Key]bool{}
-		}
 		m.wary = max(m.Window, m.played().Window) + 1
 	}
 	return nil
@@ -104,6 +98,9 @@ func (m *model) agree(move chain.Agreement) *breach {
 		}
 	}
 	g.agreed = g.claims[index]
+	if g.epoch > m.closedAtRecord {
+		m.signedSinceAt = m.height
+	}
 	return nil
 }
 
@@ -118,9 +115,7 @@ func (m *model) endSeats(counted bool) {
 			*counter = 0
 		}
 	}
-	if m.wary -= min(m.wary, step); m.wary == 0 || m.ownersEndWait() {
-		m.wary, m.vouched = 0, nil
-	}
+	m.wary -= min(m.wary, step)
 	for key, s := range m.seats {
 		if s.listed || counted && s.silence == 0 {
 			count(&s.absence, s.listed)
@@ -140,17 +135,6 @@ func (m *model) endSeats(counted bool) {
 	m.endResigned()
 }
 
-func (m *model) ownersEndWait() bool {
-	all := m.vouched != nil
-	for key := range m.seats {
-		all = all && m.vouched[key]
-	}
-	for _, key := range m.inForce().Defenders {
-		all = all && m.seats[key] != nil
-	}
-	return all
-}
-
 // endResigned vacates the resigned seats that have nothing locked, and nothing unbonding after this block.
 func (m *model) endResigned() {
 	for key, s := range m.seats {
@@ -168,7 +152,7 @@ func (m *model) endResigned() {
 		m.vacate(key)
 		for _, other := range m.seats {
 			if other.silence = 0; quiet {
-				other.burntIn = nil
+				other.burntIn, other.repeatedIn = nil, nil
 			}
 		}
 	}

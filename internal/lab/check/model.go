@@ -53,10 +53,12 @@ type model struct {
 	periodFrom  uint64             // the block at whose end it began
 	bucket      uint64             // of steps
 
-	ticks, ticksAtClose uint64             // that have ended; that had by the last close
-	keptUntil           uint64             // No block records before so many ticks have ended.
-	wary                uint64             // So many counted ticks must end before an agreement.
-	vouched             map[chain.Key]bool // These owners have vouched since an outage. It is nil unless they can end that wait.
+	ticks, ticksAtClose uint64 // that have ended; that had by the last close
+	keptUntil           uint64 // No block records before so many ticks have ended.
+	wary                uint64 // So many counted ticks must end before an agreement.
+	recordedAt          uint64 // the block that made the last record
+	closedAtRecord      uint64 // the newest epoch that was closed by the end of that block
+	signedSinceAt       uint64 // the last block that agreed on a later epoch
 
 	last       *claim // the last confirmed, or one that stands for the genesis
 	lastAnnal  chain.Hash
@@ -82,7 +84,7 @@ type seat struct {
 	silence, absence, leavingFor uint64   // in counted ticks
 	claimedAt                    uint64   // the height of its last claim
 	movedInto                    []uint64 // the pending epochs into which it has moved a bond
-	burntIn                      []uint64 // for each of its lost places, the epoch that was open
+	burntIn, repeatedIn          []uint64 // for each burnt bond and each repeated move, the epoch that was open
 	inherited                    uint64   // places that do not count against its playing key's share
 	resigned                     bool
 }
@@ -216,6 +218,9 @@ func (m *model) endBlock(tick bool) chain.Outcome {
 	if m.closes() {
 		m.close()
 	}
+	if m.recordedAt == m.height {
+		m.closedAtRecord = m.open.epoch - 1
+	}
 	m.growTree()
 	m.bucket = min(m.bucket+roundUp(m.EpochSteps(), m.EpochBlocks), m.CarrySteps)
 	if m.CloseBlocks > 0 && m.height >= m.periodFrom+m.EpochBlocks || m.CloseBlocks == 0 && m.outcome.Closed != nil {
@@ -277,7 +282,6 @@ func (m *model) vacate(key chain.Key) {
 		m.leave(m.accounts[key], m.seats[key].stake)
 	}
 	delete(m.seats, key)
-	m.vouched = nil
 }
 
 // leave adds to what an account has unbonding, all of which then waits from this block.

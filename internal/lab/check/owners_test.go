@@ -9,7 +9,7 @@ import (
 
 // These chains are of edition 4, and their owners resign, stake again, and name playing keys between outages.
 func TestTheModelAndTheLedgerTreatOwnersAlike(t *testing.T) {
-	var resigned, inherited, vouched int
+	var resigned, inherited, repeats int
 	for seed := range uint64(16) {
 		s := newStage(t)
 		c := &s.Genesis.Constants
@@ -21,28 +21,27 @@ func TestTheModelAndTheLedgerTreatOwnersAlike(t *testing.T) {
 		w := newTwins(s, seed)
 		w.sound = true
 		for range 300 {
-			entries, wary := w.drawContinuous(), w.model.wary
+			entries := w.drawContinuous()
 			for _, seat := range w.ledger.Seats() {
 				if w.random.IntN(3) == 0 {
 					move := pick[chain.Move](w, chain.Unstake{Amount: chain.WholeStake}, chain.Stake{Amount: c.Bond}, chain.Stake{Amount: c.Bond},
 						chain.Rekey{Key: seat.Playing}, chain.Rekey{Key: seat.Playing}, chain.Rekey{Key: key(alice)})
 					entries = slices.Insert(entries, 1, w.entry(key(alice), chain.Pay{To: seat.Key, Amount: 1}), w.entry(seat.Key, move))
 				}
+				repeats += int(seat.Repeats)
 				if inherited += int(seat.Inherited); seat.Resigned && seat.Claims > 0 {
 					resigned++
 				}
 			}
 			if w.random.IntN(25) == 0 {
-				entries[0] = chain.Entry{Move: chain.Roll{Height: w.model.height + 1, Restored: true, Outage: true}}
+				entries[0] = chain.Entry{Move: chain.Roll{Height: w.model.height + 1, Restored: true}}
 			}
 			if w.offer(entries); w.model.wary != w.ledger.WaryTicks() {
 				t.Fatalf("the model waits for %d ticks, and the ledger for %d", w.model.wary, w.ledger.WaryTicks())
-			} else if wary > 1 && w.model.wary == 0 {
-				vouched++
 			}
 		}
 	}
-	if min(resigned, inherited, vouched) < 10 {
-		t.Errorf("there were only %d resigned seats with a bond, %d inherited places and %d waits that owners ended", resigned, inherited, vouched)
+	if min(resigned, inherited, repeats) < 10 {
+		t.Errorf("there were only %d resigned seats with a bond, %d inherited places and %d repeated moves", resigned, inherited, repeats)
 	}
 }

@@ -82,7 +82,11 @@ func (m *model) oldTermsPaid() bool {
 
 // endRecords makes the header's record, and then picks the next target.
 func (m *model) endRecords() {
+	if m.Rules >= fourthEdition && m.signedSinceAt == m.height && m.target != m.recorded && m.height-m.recordedAt >= max(m.Window, m.played().Window) {
+		m.keptUntil = 0
+	}
 	if m.recording != m.recorded && m.RecordEpochs > 0 {
+		m.recordedAt = m.height
 		m.keptUntil = m.ticks + max(m.Window, m.played().Window)
 		if m.Rules >= thirdEdition && m.recording == m.open.epoch-1 {
 			m.keptUntil = m.ticks + m.Window

@@ -36,12 +36,16 @@ func (m *model) claim(sender chain.Key, move chain.Claim) *breach {
 		return b
 	}
 	donor := g.parent.nearestBondOf(sender)
-	again, taken, limit := slices.Contains(s.movedInto, g.epoch), s.claims+m.lostPlaces(s), m.played().ClaimQuota
-	if again && (m.played().Rules < fourthEdition || s.stake >= (s.claims+1)*m.played().Bond) {
+	s.inherited = min(s.inherited, s.claims+m.lostPlaces(s))
+	again, after := slices.Contains(s.movedInto, g.epoch), *s
+	locksFirst := s.playing == sender && s.inherited == 0 && s.stake >= (s.claims+1)*m.played().Bond
+	if again && (m.played().Rules < fourthEdition || locksFirst) {
 		donor = nil
 	}
-	if s.inherited = min(s.inherited, taken); m.played().Rules >= fourthEdition && s.playing != sender {
-		limit = min(limit, s.inherited+max(limit/2, 1))
+	if donor == nil {
+		after.claims++
+	} else if again {
+		after.repeatedIn = append(slices.Clone(s.repeatedIn), m.open.epoch)
 	}
 	switch {
 	case s.resigned:
@@ -50,7 +54,7 @@ func (m *model) claim(sender chain.Key, move chain.Claim) *breach {
 		return broke(IllegalMove, "its seat has made a claim in this block")
 	case donor == nil && s.stake < (s.claims+1)*m.played().Bond:
 		return broke(UnbondedMove, "a stake of %d does not cover %d bonds", s.stake, s.claims+1)
-	case (donor == nil || again) && taken >= limit:
+	case (donor == nil || again) && after.claims+m.lostPlaces(&after) > m.mostPlaces(sender, s):
 		return broke(IllegalMove, "its seat has %d bonds locked and %d lost places", s.claims, m.lostPlaces(s))
 	}
 	if b := g.claim(move, sender); b != nil {
@@ -68,9 +72,7 @@ func (m *model) claim(sender chain.Key, move chain.Claim) *breach {
 	} else {
 		s.claims++
 	}
-	if donor != nil && again {
-		s.burntIn = append(s.burntIn, m.open.epoch)
-	}
+	s.repeatedIn = after.repeatedIn
 	s.inherited = min(s.inherited, s.claims+m.lostPlaces(s)-1)
 	if m.honest[sender] {
 		g.honestPeak = max(g.honestPeak+1, s.claims)
@@ -88,13 +90,33 @@ func (c *claim) nearestBondOf(seat chain.Key) *claim {
 	return nil
 }
 
-func (m *model) lostPlaces(s *seat) (places uint64) {
-	for _, epoch := range s.burntIn {
-		if epoch > m.paid() {
-			places++
-		}
+// mostPlaces is the limit of rule 25.
+func (m *model) mostPlaces(owner chain.Key, s *seat) uint64 {
+	c := m.played()
+	if c.Rules < fourthEdition || s.playing == owner || s.inherited >= c.ClaimQuota {
+		return c.ClaimQuota
 	}
-	return places
+	least := uint64(1)
+	if c.PipelineTicks > 0 && c.ClaimQuota > 1 {
+		least = min(1+m.placesOf(roundUp(c.CensorshipBudget+c.AbsenceBudget, c.PipelineTicks)+1), c.ClaimQuota/2)
+	}
+	return min(s.inherited+max((c.ClaimQuota-s.inherited)/2, least), c.ClaimQuota)
+}
+
+func (m *model) placesOf(repeats uint64) uint64 {
+	return roundUp(repeats, 2*m.played().PathMoves()-3)
+}
+
+func (m *model) lostPlaces(s *seat) uint64 {
+	unpaid := func(epochs []uint64) (n uint64) {
+		for _, epoch := range epochs {
+			if epoch > m.paid() {
+				n++
+			}
+		}
+		return n
+	}
+	return unpaid(s.burntIn) + m.placesOf(unpaid(s.repeatedIn))
 }
 
 // endGames runs every game's timers, oldest epoch first, and settles the bonds.

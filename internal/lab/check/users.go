@@ -184,10 +184,7 @@ func (m *model) rekey(sender, key chain.Key, tip uint64) *breach {
 	if b := m.charge(m.accounts[sender], fee, 0); b != nil {
 		return b
 	}
-	if m.vouched != nil && key == s.playing {
-		m.vouched[sender] = true
-	}
-	if m.Rules >= fourthEdition {
+	if m.Rules >= fourthEdition && key != s.playing {
 		s.inherited = s.claims + m.lostPlaces(s)
 	}
 	s.rekeyedIn, s.playing = m.period, key

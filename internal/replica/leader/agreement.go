@@ -18,12 +18,9 @@ func (l *Leader) callRoll(d *ledger.Draft, lane hearing.Lane) {
 		return
 	}
 	now, roll := consensus.Position{Term: l.term}, chain.Roll{Height: rules.Height() + 1}
-	switch {
-	case lane.Restored || now.Era() != l.Applied.Era:
+	if lane.Restored || now.Era() != l.Applied.Era || now.Outages() != l.Applied.Outages {
 		roll.Restored = true
-	case now.Outages() != l.Applied.Outages:
-		roll.Restored, roll.Outage = true, rules.Constants().Rules >= chain.ProgressRules
-	default:
+	} else {
 		for _, s := range rules.Seats() {
 			if !lane.Present.Has(s.Key) && (!lane.First || s.Silent > 0) {
 				roll.Absent = append(roll.Absent, s.Account)

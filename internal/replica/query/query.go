@@ -148,7 +148,7 @@ func describeSeat(l *ledger.Ledger, s ledger.Seat) *api.Seat {
 	locked := s.Claims * l.Played().Bond
 	return &api.Seat{
 		Key: s.Key.String(), PlayingKey: s.Playing.String(), Index: uint32(s.Account), Stake: s.Free + locked, Locked: locked, Claims: s.Claims,
-		SilentTicks: s.Silent, Resigned: s.Resigned, Unvouched: l.Unvouched(s),
+		SilentTicks: s.Silent, Resigned: s.Resigned,
 	}
 }
 

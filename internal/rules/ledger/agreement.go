@@ -43,7 +43,7 @@ func checkRoll(v view, used usage, m chain.Roll) (effect, chain.Reason) {
 	if used.moves > 0 || used.amended || used.held || used.roll.Height > 0 || m.Height != v.Height()+1 {
 		return nil, chain.Malformed
 	}
-	if m.Restored == (len(m.Absent) > 0) || m.Outage && (!m.Restored || v.Constants().Rules < chain.ProgressRules) {
+	if m.Restored == (len(m.Absent) > 0) {
 		return nil, chain.Malformed
 	}
 	for i, a := range m.Absent {
@@ -54,10 +54,14 @@ func checkRoll(v view, used usage, m chain.Roll) (effect, chain.Reason) {
 	return func(d *Draft) {
 		d.used.roll = m
 		if m.Restored {
-			d.beWary(m.Outage)
+			d.l.wary = d.l.longerWindow() + 1 // This block's own tick is no part of the window.
 		}
 	}, chain.OK
 }
+
+// WaryTicks is for how many more ticks no agreement is taken, because the ledger may have been restored.
+// Nobody can end that wait sooner. See journal/bug-2420-a-thief-vouched.md.
+func (l *Ledger) WaryTicks() uint64 { return l.wary }
 
 func (u usage) absent(a chain.Account) bool {
 	_, listed := slices.BinarySearch(u.roll.Absent, a)
@@ -124,7 +128,7 @@ func checkAgreement(v view, used usage, m chain.Agreement) (effect, chain.Reason
 // It also stays while it has lost places, which a newcomer to its seat would otherwise get afresh.
 func (d *Draft) ageSeats(heard uint64) {
 	l := d.l
-	d.ageWariness(heard)
+	l.wary -= min(l.wary, heard)
 	for _, was := range l.seats {
 		seat := was
 		seat.Silent, seat.Unbonded = 0, 0
@@ -138,9 +142,9 @@ func (d *Draft) ageSeats(heard uint64) {
 			seat.Resigned = false // An amendment has made a bond of what it holds.
 		}
 		if l.sharesBegin() {
-			seat.Inherited = seat.places()
+			seat.Inherited = seat.places(l.Played())
 		}
-		if (seat.Unbonded > l.longerWindow() || l.lapsed(seat)) && seat.Lost == 0 {
+		if (seat.Unbonded > l.longerWindow() || l.lapsed(seat)) && !seat.hasLostPlaces() {
 			d.vacate(seat)
 		} else if seat != was {
 			d.putSeat(seat)
@@ -160,7 +164,7 @@ func (d *Draft) vacateResigned() {
 		if !d.unpaid && l.open().Messages == 0 {
 			d.returnPlaces(l.open()) // No request is waiting, and so no epoch will be paid.
 		}
-		if l.seats[a].Lost > 0 {
+		if l.seats[a].hasLostPlaces() {
 			continue
 		}
 		d.vacate(seat)

@@ -37,9 +37,18 @@ func (l *Ledger) movableBonds(id uint64) iter.Seq[claimAt] {
 }
 
 // mayMove lets a seat move one bond into each epoch, which bounds the claims that lock nothing new. A stolen
-// key may have used that move up, so a seat with no free bond may move one again, for a place of its quota.
+// key may have used that move up, so a seat may repeat it, for a part of a place of its quota.
+// An owner who plays with its own key, and has inherited nothing, locks its free bonds first.
 func (s Seat) mayMove(c chain.Constants, again bool) bool {
-	return !s.Resigned && (!again || c.Rules >= chain.ProgressRules && s.CanBack(c) == chain.Unbonded)
+	switch {
+	case s.Resigned:
+		return false
+	case !again:
+		return true
+	case c.Rules < chain.ProgressRules, s.Playing == s.Key && s.Inherited == 0 && s.Free >= c.Bond:
+		return false
+	}
+	return s.Repeats%c.RepeatsPerPlace() != 0 || s.HasPlace(c)
 }
 
 func (l *Ledger) movableBond(seat chain.Account, id uint64) (from claimAt, ok bool) {
@@ -60,11 +69,11 @@ func (d *Draft) bondFor(seat Seat, id uint64) (sum uint64) {
 		seat.Free, seat.Claims = seat.Free-sum, seat.Claims+1
 	case slices.Contains(e.movers, seat.Account):
 		sum = d.takeBond(from)
-		d.losePlace(&seat)
+		d.countRepeat(&seat)
 	default:
 		sum, e.movers = d.takeBond(from), append(e.movers, seat.Account)
 	}
-	seat.Inherited = min(seat.Inherited, seat.places()-1) // This bond's place is the key's own.
+	seat.Inherited = min(seat.Inherited, seat.places(d.l.Played())-1) // This bond's place is the key's own.
 	d.putSeat(seat)
 	return sum
 }

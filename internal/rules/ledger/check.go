@@ -52,8 +52,6 @@ type view interface {
 	oldestClaim(chain.Span) (claim int, ok bool)
 	Endorsement(chain.Span) chain.Endorsement
 	WaryTicks() uint64
-	vouches(Seat, chain.Key) bool
-	signedBeforeOutage(chain.Conditions) bool
 
 	Amended() chain.Amended
 	councilSigned(chain.Amend) bool

@@ -52,6 +52,8 @@ type Epoch struct {
 	serials uint64          // how many claims have been made in it, until it is confirmed
 	movers  []chain.Account // the seats that have moved a bond into it, until then too
 	losers  []chain.Account // the seat of each bond that was burnt while it was open, until it is paid
+
+	repeaters []chain.Account // as losers, for each repeated move of a bond
 }
 
 // DueAt is the last block that the epoch is scheduled to run.
@@ -65,7 +67,7 @@ func (l *Ledger) Epoch(number uint64) (Epoch, bool) {
 		return Epoch{}, false
 	}
 	e := *l.epoch(number)
-	e.sales, e.spent, e.deposits, e.movers, e.losers = nil, nil, nil, nil, nil // or the caller could change the ledger's
+	e.sales, e.spent, e.deposits, e.movers, e.losers, e.repeaters = nil, nil, nil, nil, nil, nil // or the caller could change the ledger's
 	return e, true
 }
 

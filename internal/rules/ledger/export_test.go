@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 )
@@ -75,7 +76,7 @@ func (l *Ledger) Fill(withdrawals, others uint32) {
 func (l *Ledger) checkBonds() error {
 	counts := map[chain.Account][2]uint64{}
 	for _, s := range l.seats {
-		if counts[s.Account] = [2]uint64{s.Claims, s.Lost}; s.Claims+s.Lost > l.Played().ClaimQuota {
+		if counts[s.Account] = [2]uint64{s.Claims, s.Lost + s.Repeats}; s.places(l.Played()) > l.Played().ClaimQuota {
 			return fmt.Errorf("a seat is over its quota: %+v", s)
 		}
 	}
@@ -85,7 +86,7 @@ func (l *Ledger) checkBonds() error {
 		}
 	}
 	for _, e := range l.epochs {
-		for _, a := range e.losers {
+		for _, a := range slices.Concat(e.losers, e.repeaters) {
 			counts[a] = [2]uint64{counts[a][0], counts[a][1] - 1}
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 )
 
 func newest() chain.Constants {
@@ -61,25 +62,85 @@ func TestASeatWithABondAndAFreshKeyCanClaim(t *testing.T) {
 	w.expect(chain.OverQuota, liar, anyStory('z').claim(id))
 }
 
-// Bug 2105. The thief has used the seat's one move of a bond into each pending epoch.
+// Bugs 2105 and 2421. The thief has used the seat's one move of a bond into each pending epoch.
 func TestAFreshKeysOneBondFollowsEpochsIntoWhichAThiefMovedAnother(t *testing.T) {
+	const epochs = 4
+	for _, bonds := range []uint64{1, epochs} {
+		c := newest()
+		c.ClaimQuota = 4
+		w := newWorld(t, c)
+		follow := func(s story) {
+			for id, n := uint64(1), 0; n < epochs; id, n = w.gameAfter(id, s), n+1 {
+				w.expect(chain.OK, honest, s.claim(id))
+				w.reload()
+			}
+		}
+		for range epochs {
+			w.closeOne()
+		}
+		follow(anyStory('x'))
+		w.expect(chain.OK, alice, chain.Pay{To: honest, Amount: bonds*bond + c.MoveFee})
+		w.last(chain.OK, w.entry(honest, chain.Rekey{Key: playing('n')}), w.entry(honest, chain.Stake{Amount: bonds * bond}))
+		follow(anyStory('t'))
+		w.expect(chain.OverQuota, honest, anyStory('y').claim(w.gameAfter(1, anyStory('t')))) // The repeated moves have cost a place.
+	}
+}
+
+// richWorld has the reference's quota, a pending epoch, and an honest seat with a bond for each place and one more.
+func richWorld(t *testing.T) *world {
 	c := newest()
-	c.ClaimQuota = 6
-	w, truth, lie := newWorld(t, c), anyStory('t'), anyStory('x')
-	for range 4 {
-		w.closeOne()
+	c.ClaimQuota, c.Bond = 16, bond/10
+	w := newWorld(t, c)
+	w.noTicks = true
+	w.expect(chain.OK, alice, chain.Pay{To: honest, Amount: c.ClaimQuota*c.Bond + 10*c.MoveFee})
+	w.expect(chain.OK, honest, chain.Stake{Amount: c.ClaimQuota * c.Bond})
+	w.closeOne()
+	return w
+}
+
+// steal makes as many false claims as the honest seat's playing key may, and counts them.
+func (w *world) steal() (lies int) {
+	for ; ; lies++ {
+		seat, _ := w.Seat(honest)
+		if _, reasons := w.try(w.entry(honest, anyStory('A'+byte(seat.Claims)).claim(1))); reasons[0] != chain.OK {
+			return lies
+		}
 	}
-	for id, n := uint64(1), 0; n < 4; id, n = w.gameAfter(id, lie), n+1 {
-		w.expect(chain.OK, honest, lie.claim(id))
+}
+
+// Bug 2422.
+func TestNamingTheSameKeyAgainGivesItNoMorePlaces(t *testing.T) {
+	w := richWorld(t)
+	first := w.steal()
+	w.expect(chain.OK, honest, chain.Rekey{Key: playing(honestSeat)})
+	if more := w.steal(); first != 8 || more != 0 {
+		t.Errorf("the key made %d claims, and then %d", first, more)
 	}
-	w.expect(chain.OK, alice, chain.Pay{To: honest, Amount: bond + c.MoveFee})
-	w.last(chain.OK, w.entry(honest, chain.Rekey{Key: playing('n')}), w.entry(honest, chain.Stake{Amount: bond}))
-	id := uint64(1)
-	for range c.ClaimQuota / 2 {
-		w.expect(chain.OK, honest, truth.claim(id))
-		id = w.gameAfter(id, truth)
+}
+
+// claimAfter has so many of the honest seat's keys stolen in a row, and then tries the true claim with the next.
+func claimAfter(t *testing.T, thefts byte) chain.Reason {
+	w := richWorld(t)
+	for n := range thefts {
+		w.steal()
+		w.expect(chain.OK, honest, chain.Rekey{Key: playing(chain.Account('a' + n))})
 	}
-	w.expect(chain.OverQuota, honest, truth.claim(id)) // Each repeated move has cost a place.
+	_, reasons := w.try(w.entry(honest, anyStory('t').claim(1)))
+	return reasons[0]
+}
+
+// Bug 2105.
+func TestASeatCanClaimAfterThreeTheftsInOneWait(t *testing.T) {
+	if reason := claimAfter(t, 3); reason != chain.OK {
+		t.Errorf("the true claim is refused as %v", reason)
+	}
+}
+
+func TestASeatCanClaimAfterFourTheftsInOneWait(t *testing.T) {
+	bug := known.Bug(t, 2105)
+	if reason := claimAfter(t, 4); reason != chain.OK {
+		bug.Errorf("the true claim is refused as %v", reason)
+	}
 }
 
 func TestTheOwnersOwnKeyMayTakeTheWholeQuota(t *testing.T) {
@@ -153,54 +214,5 @@ func TestASeatThatGoesWithItsStakeWakesTheDormant(t *testing.T) {
 	w.last(chain.OK, w.roll(liarSeat), w.entry(honest, chain.Unstake{Amount: bond}))
 	if w.miss(liarSeat, w.Constants().UnbondBlocks); w.Seated(honest) || w.seat(liar).silent > 0 {
 		t.Errorf("the leaver is seated: %v; the other's silence is %d", w.Seated(honest), w.seat(liar).silent)
-	}
-}
-
-// Bugs 2204 and 2013.
-func TestAgreementsResumeAfterAnOutageThoughNoBlockIsATick(t *testing.T) {
-	outage := func(w *world) {
-		w.last(chain.OK, chain.Entry{Move: chain.Roll{Height: w.Height() + 1, Restored: true, Outage: true}})
-	}
-	restore := func(w *world) {
-		w.last(chain.OK, chain.Entry{Move: chain.Roll{Height: w.Height() + 1, Restored: true}})
-	}
-	names := func(owner, key chain.Key) func(*world) {
-		return func(w *world) { w.expect(chain.OK, owner, chain.Rekey{Key: key}) }
-	}
-	first, second := names(honest, playing(honestSeat)), names(liar, playing(liarSeat))
-	stale := func(w *world) {
-		e := w.entry(liar, chain.Rekey{Key: playing(liarSeat)})
-		e.Conditions = chain.Conditions{SeenHeight: 1, SeenHash: chain.Hash{1}}
-		w.last(chain.UnknownBlock, e)
-	}
-	leaves := func(w *world) {
-		for w.expect(chain.OK, liar, chain.Unstake{Amount: 3 * bond}); w.Seated(liar); {
-			w.try()
-		}
-		w.try()
-	}
-	for name, test := range map[string]struct {
-		steps []func(*world)
-		want  chain.Reason
-	}{
-		"all owners vouch":                  {[]func(*world){outage, first, second}, chain.OK},
-		"none does":                         {[]func(*world){outage}, chain.Early},
-		"one does not":                      {[]func(*world){outage, first}, chain.Early},
-		"one did before another outage":     {[]func(*world){outage, first, outage, second}, chain.Early},
-		"one signed before the outage":      {[]func(*world){outage, first, stale}, chain.Early},
-		"one that did not has left":         {[]func(*world){outage, first, leaves}, chain.Early},
-		"the operator says it was restored": {[]func(*world){outage, restore, first, second}, chain.Early},
-		"an outage follows a restore":       {[]func(*world){restore, outage, first, second}, chain.Early},
-	} {
-		t.Run(name, func(t *testing.T) {
-			w, truth := newWorld(t, newest()), anyStory('t')
-			w.noTicks = true
-			w.closeOne()
-			for _, step := range test.steps {
-				step(w)
-				w.reload()
-			}
-			w.last(test.want, w.entry(honest, truth.claim(1)), w.agree(truth, honestSeat, liarSeat))
-		})
 	}
 }

@@ -11,7 +11,6 @@ type pace struct {
 	periodAge uint64 // in blocks
 	drawn     uint64 // the steps that are missing from a full bucket
 	wary      uint64 // See WaryTicks.
-	outageAt  uint64 // the block that began that wait, if the owners may end it, and else 0
 
 	target     uint64 // See TargetEpoch.
 	previous   uint64 // the epoch that was recorded before the newest

@@ -6,16 +6,20 @@ import "github.com/kestrel-bridge/kestrel/chain"
 // open at the burning is paid, so one request's wait meets at most Seats x ClaimQuota that lose.
 //
 // A playing key can be stolen, and the next key must still find places. So only the owner's own key may take
-// the whole quota. Any other may take half of it, beyond what was taken when the owner named that key.
+// the whole quota. Any other may take a share of what was left when the owner named that key.
 
-func (s Seat) places() uint64 { return s.Claims + s.Lost }
+func (s Seat) places(c chain.Constants) uint64 {
+	return s.Claims + s.Lost + c.PlacesOfRepeats(s.Repeats)
+}
+
+func (s Seat) hasLostPlaces() bool { return s.Lost+s.Repeats > 0 }
 
 // HasPlace reports whether the seat's playing key may take one more place of the quota.
 func (s Seat) HasPlace(c chain.Constants) bool {
 	if c.Rules < chain.ProgressRules || s.Playing == s.Key {
-		return s.places() < c.ClaimQuota
+		return s.places(c) < c.ClaimQuota
 	}
-	return s.places() < min(s.Inherited+max(c.ClaimQuota/2, 1), c.ClaimQuota)
+	return s.places(c) < c.KeyQuota(s.Inherited)
 }
 
 // sharesBegin reports whether the next close brings the limit on each key. What was taken before that counts against none.
@@ -28,6 +32,11 @@ func (d *Draft) losePlace(seat *Seat) {
 	d.l.open().losers = append(d.l.open().losers, seat.Account)
 }
 
+func (d *Draft) countRepeat(seat *Seat) {
+	seat.Repeats++
+	d.l.open().repeaters = append(d.l.open().repeaters, seat.Account)
+}
+
 // returnPlaces follows the payment of an epoch.
 func (d *Draft) returnPlaces(e *Epoch) {
 	for _, a := range e.losers {
@@ -35,5 +44,10 @@ func (d *Draft) returnPlaces(e *Epoch) {
 		seat.Lost--
 		d.putSeat(seat)
 	}
-	e.losers = nil
+	for _, a := range e.repeaters {
+		seat := d.l.seats[a]
+		seat.Repeats--
+		d.putSeat(seat)
+	}
+	e.losers, e.repeaters = nil, nil
 }

@@ -58,6 +58,9 @@ func (d *Draft) endRecord(tick bool) {
 	if tick && l.keeping > 0 {
 		l.keeping--
 	}
+	if d.downloadsAreOver() {
+		l.keeping = 0
+	}
 	for number := was + 1; number <= d.recorded; number++ {
 		d.remember(number).RecordedAt = d.height
 	}
@@ -76,6 +79,19 @@ func (d *Draft) endRecord(tick bool) {
 	if l.drains() && paid+1 == l.OpenEpoch() || paid-d.recorded >= c.RecordEpochs || ready.bytes >= chain.MaxUnrecordedBytes/4 || ready.steps >= c.EpochSteps()/4 {
 		l.target = paid
 	}
+}
+
+// downloadsAreOver reports whether the next record need wait for no more ticks, which may have stopped.
+//
+// A seat that has signed an epoch which closed after the last record is not fetching the state before that.
+// Other nodes sign nothing, and get a window of blocks, which is what they get when every block is a tick.
+func (d *Draft) downloadsAreOver() bool {
+	l := d.l
+	if l.constants.Rules < chain.ProgressRules || l.keeping == 0 || d.used.agreed == nil || l.target == l.RecordedEpoch() {
+		return false
+	}
+	recordedAt := l.epoch(l.RecordedEpoch()).RecordedAt
+	return l.epoch(d.outcome.Confirmed.Epoch).ClosedAt > recordedAt && d.height >= recordedAt+l.longerWindow()
 }
 
 // OldestKept is the epoch from whose end state a node may still be catching up.

@@ -24,7 +24,7 @@ type Seat struct {
 
 	// These are zero before chain.ProgressRules.
 	Inherited uint64 // how many of its places were taken before its playing key was named
-	VouchedAt uint64 // the last block in which its owner vouched for that key
+	Repeats   uint64 // how many of its repeated moves of a bond still count against its quota
 	Resigned  bool   // Its owner has asked for the whole stake, so it makes no more claims.
 
 	// These count ticks in which something was unpaid, and are 0 on an hourly chain.
@@ -67,7 +67,7 @@ func (d *Draft) putSeat(seat Seat) {
 		d.vacate(seat)
 		return
 	}
-	seat.Inherited = min(seat.Inherited, seat.places())
+	seat.Inherited = min(seat.Inherited, seat.places(d.l.Played()))
 	rememberEntry(d, d.l.seats, seat.Account)
 	d.l.seats[seat.Account] = seat
 }
@@ -75,7 +75,6 @@ func (d *Draft) putSeat(seat Seat) {
 func (d *Draft) vacate(seat Seat) {
 	rememberEntry(d, d.l.seats, seat.Account)
 	delete(d.l.seats, seat.Account)
-	d.l.outageAt = 0 // It may have made way for a seat that old disks lack.
 	if d.l.constants.Rules >= chain.ClearingRules {
 		d.unbondApart(seat.Account, seat.Free)
 	} else {
@@ -131,14 +130,12 @@ func (l *Ledger) disarms(owner chain.Key, amount uint64) bool {
 
 // checkRekey charges no fee for a seat's first in each period, so that an owner
 // with an empty account can still shut out a thief.
-func checkRekey(v view, t *terms, key chain.Key, signed chain.Conditions) chain.Reason {
+func checkRekey(v view, t *terms, key chain.Key) chain.Reason {
 	switch seat, seated := v.Seat(t.sender.Key); {
 	case !seated:
 		return chain.Unbonded
 	case key.SmallOrder():
 		return chain.UnsafeKey
-	case v.vouches(seat, key) && v.signedBeforeOutage(signed):
-		return chain.UnknownBlock // The key may have been replaced since, in a block that is lost.
 	case seat.Rekeyed < v.Period():
 		t.fee, t.free = 0, true
 	}
@@ -172,11 +169,8 @@ func (d *Draft) unstake(t terms, whole bool) {
 
 func (d *Draft) rekey(owner chain.Account, key chain.Key) {
 	seat := d.l.seats[owner]
-	if d.l.vouches(seat, key) {
-		seat.VouchedAt = d.height
-	}
-	if d.l.constants.Rules >= chain.ProgressRules {
-		seat.Inherited = seat.places()
+	if d.l.constants.Rules >= chain.ProgressRules && key != seat.Playing {
+		seat.Inherited = seat.places(d.l.Played())
 	}
 	seat.Playing, seat.Rekeyed = key, d.l.period
 	d.putSeat(seat)

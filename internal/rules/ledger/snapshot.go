@@ -315,22 +315,26 @@ func readSeat(r *wire.Reader) Seat {
 // writeOwners writes what the seats' owners have done under chain.ProgressRules, if anything.
 func (l *Ledger) writeOwners(w *wire.Writer) {
 	seats := l.Seats()
-	if l.outageAt == 0 && !slices.ContainsFunc(seats, func(s Seat) bool { return s.Inherited|s.VouchedAt != 0 || s.Resigned }) {
+	if !slices.ContainsFunc(seats, func(s Seat) bool { return s.Inherited|s.Repeats != 0 || s.Resigned }) {
 		return
 	}
-	w.U64(l.outageAt)
 	for _, s := range seats {
 		w.U64(s.Inherited)
-		w.U64(s.VouchedAt)
+		w.U64(s.Repeats)
 		w.Bool(s.Resigned)
+	}
+	for _, e := range l.epochs {
+		wire.WriteList(w, e.repeaters, chain.Account.Write)
 	}
 }
 
 func (l *Ledger) readOwners(r *wire.Reader) {
-	l.outageAt = r.U64()
 	for _, s := range l.Seats() {
-		s.Inherited, s.VouchedAt, s.Resigned = r.U64(), r.U64(), r.Bool()
+		s.Inherited, s.Repeats, s.Resigned = r.U64(), r.U64(), r.Bool()
 		l.seats[s.Account] = s
+	}
+	for i := range l.epochs {
+		l.epochs[i].repeaters = wire.ReadList(r, 4, chain.ReadAccount)
 	}
 }
 

@@ -43,7 +43,7 @@ func termsOf(v view, e chain.Entry) (terms, chain.Reason) {
 	case chain.Unstake:
 		reason = checkUnstake(v, &t, m.Amount)
 	case chain.Rekey:
-		reason = checkRekey(v, &t, m.Key, e.Conditions)
+		reason = checkRekey(v, &t, m.Key)
 	case chain.Deposit:
 		t.amount, reason = m.Amount, checkMessage(v, &t, abi.Deposit, m.To, m.Amount, m.MaxAccountFee)
 	case chain.Transfer:

@@ -305,7 +305,7 @@ func (w *Wallet) stateReached(ctx context.Context, j *job) (reached, asked bool,
 	}
 	seat, err := w.seat(ctx)
 	if isRekey {
-		return seat.GetPlayingKey() == rekey.Key.String() && !seat.GetUnvouched(), true, err
+		return seat.GetPlayingKey() == rekey.Key.String(), true, err
 	}
 	j.takeAll(seat)
 	return seat.GetStake() == 0 || seat.Resigned && seat.Locked > 0, true, err
