@@ -205,6 +205,19 @@ func (e *Event) Settles() bool {
 	return e.Kind == EventKind_EVENT_KIND_SALE || e.Kind == EventKind_EVENT_KIND_PAYOUT || e.Kind == EventKind_EVENT_KIND_REFUND
 }
 
+// AsksWholeStake reports whether the move is an unstake whose amount is no sum of money, but stands for all of the stake.
+func (m *Move) AsksWholeStake() bool {
+	return m.GetKind() == chain.KindUnstake.String() && m.GetAmount() == chain.WholeStake
+}
+
+// Sum is the money that the move names, or 0 if it names none.
+func (m *Move) Sum() uint64 {
+	if m.AsksWholeStake() {
+		return 0
+	}
+	return m.GetAmount()
+}
+
 // Unjudged reports whether the event is a message to Kestrel, and lacks its verdict.
 func (e *Event) Unjudged() bool {
 	return e.GetMove().GetMessage() != nil && e.Verdict == nil && !e.Settles()

@@ -113,7 +113,7 @@ func stateMove(m *api.Move) statement {
 		return nil
 	}
 	s := statement{"fact": receipt.Saved, "id": m.Id, "kind": m.Kind, "sender": m.Sender, "to": m.To, "reference": m.Reference, "tag": m.Tag}
-	if m.Amount > 0 {
+	if m.Sum() > 0 {
 		s["dollars"] = receipt.Dollars(m.Amount)
 	}
 	at := func(name string, when *api.Moment) {
@@ -174,7 +174,7 @@ func (a *Service) stateOrder(ctx context.Context, encoded []byte, gathering bool
 	if to != (chain.Key{}) {
 		s["to"] = to.String()
 	}
-	if amount > 0 {
+	if amount > 0 && e.Move != (chain.Unstake{Amount: chain.WholeStake}) {
 		s["dollars"] = receipt.Dollars(amount)
 	}
 	if !e.Reference.IsZero() {

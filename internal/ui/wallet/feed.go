@@ -161,7 +161,7 @@ func eventRow(e *api.Event) []string {
 		verdict = "rejected: " + e.Verdict.Rejection
 	}
 	row := []string{strconv.FormatUint(e.At.GetHeight(), 10), e.At.GetTime().AsTime().Format(time.RFC3339), kindOf(e), m.GetId(), m.GetSender(), m.GetTo()}
-	for _, cents := range []uint64{m.GetAmount(), e.Received, e.Sent, e.LedgerIn, e.LedgerOut} {
+	for _, cents := range []uint64{m.Sum(), e.Received, e.Sent, e.LedgerIn, e.LedgerOut} {
 		row = append(row, receipt.Dollars(cents))
 	}
 	return append(row, verdict, m.GetReference(), e.Cursor, m.GetTag(), e.Resume)
@@ -184,7 +184,7 @@ func eventLine(e *api.Event, account chain.Key) string {
 	if e.Sent > 0 {
 		words = append(words, "-"+phrase.Dollars(e.Sent))
 	}
-	if amount := e.Move.GetAmount(); len(words) == 0 && amount > 0 {
+	if amount := e.Move.Sum(); len(words) == 0 && amount > 0 {
 		words = append(words, "("+phrase.Dollars(amount)+")")
 	}
 	if key := e.Move.GetPlayingKey(); key != "" {

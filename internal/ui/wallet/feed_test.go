@@ -111,3 +111,14 @@ func TestAWatcherWhoseReplicaHasPrunedMoreIsNoLiar(t *testing.T) {
 		}
 	}
 }
+
+// Bug 2423.
+func TestTheFeedGivesNoSumForAnUnstakeOfTheWholeStake(t *testing.T) {
+	for amount, want := range map[uint64]string{chain.WholeStake: "0.00", 25_00: "25.00"} {
+		e := &api.Event{Kind: api.EventKind_EVENT_KIND_OTHER, At: new(api.Moment), Move: &api.Move{Kind: "unstake", Amount: amount}}
+		row, line := eventRow(e), eventLine(e, chain.Key{})
+		if row[6] != want || strings.Contains(line, "$") == (amount == chain.WholeStake) {
+			t.Errorf("the row is %q, and the line %q", row, line)
+		}
+	}
+}

@@ -146,7 +146,7 @@ var nouns = map[string]string{
 // describe writes, for example, "a transfer of $25.00 to kes1...".
 func describe(m *api.Move) string {
 	text := cmp.Or(nouns[m.Kind], "a "+m.Kind)
-	if m.Kind == chain.KindUnstake.String() && m.Amount == chain.WholeStake {
+	if m.AsksWholeStake() {
 		text += " in full"
 	} else if m.Amount > 0 {
 		text += " of " + phrase.Dollars(m.Amount)
