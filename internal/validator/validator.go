@@ -32,6 +32,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/defence"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/vm/audit"
+	"github.com/kestrel-bridge/kestrel/internal/vm/history"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
@@ -55,6 +56,7 @@ type Validator struct {
 	seat      *seat.Client
 	downloads *partclient.Downloader
 	cache     *cache.Cache
+	replays   *history.Cache
 	supply    audit.Supply
 
 	held     wait.Latest[holdings] // Only the loop replaces it.
@@ -75,6 +77,7 @@ func New(o Options) *Validator {
 		options: o, log: o.Log, started: time.Now(), playing: chain.KeyOf(o.Seat.Secret),
 		doubts: make(chan *UnprovableError, 1), cores: make(chan struct{}, o.Cores),
 	}
+	v.replays = history.NewCache(v.Cores())
 	o.Seat.Oracle, o.Seat.Log = v.answer, o.Log
 	o.Seat.Misplaced = func(why error) { v.defences.Report(v.log, defence.Paths, why) }
 	v.seat = seat.New(o.Seat)

@@ -29,8 +29,9 @@ type replayer struct {
 	climb climb
 }
 
-func newReplayer(tl *timeline, messages []merkle.Hash) *replayer {
-	return &replayer{timeline: tl, messages: messages, lead: machine.NewCPU(tl.code), cpu: machine.NewCPU(tl.code), hasher: hasher{streamed: tl.Streamed}}
+func (r *replayer) setCode(code *machine.Code) {
+	r.lead.SetCode(code)
+	r.cpu.SetCode(code)
 }
 
 // run leaves the next frames, and only those, on the tape.

@@ -4,9 +4,6 @@ import (
 	"iter"
 	"slices"
 	"sort"
-	"sync"
-
-	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
@@ -14,7 +11,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
-// result is a finished history. Only its caches change.
+// result is a finished history. It never changes.
 type result struct {
 	*timeline
 	messages  []merkle.Hash
@@ -25,25 +22,16 @@ type result struct {
 	lastFrame *replayed
 	lastSpans [machine.MaxBits + 1]trace.Span // by height, from a frame's up
 
-	replayers chan *replayer // idle ones; a sync.Pool would keep the whole timeline alive after its last use
-	// recent has the stretches that were last replayed. Callers who ask for one at once share one replay.
-	recent *lru.Cache[int, func() *replayed]
+	id uint64 // in its Cache
 }
 
-const (
-	// inboxKept is the lowest height at which the inbox's tree is kept.
-	inboxKept = 6
-	// recentLeaves bounds the stretches that are remembered, to 68 MiB.
-	recentLeaves = 1 << 22
-)
+// inboxKept is the lowest height at which the inbox's tree is kept.
+const inboxKept = 6
 
 // newResult takes a complete timeline and its last state.
 func newResult(tl *timeline, messages []merkle.Hash, end *machine.State) *result {
-	r := &result{
-		timeline: tl, messages: messages, end: end,
-		replayers: make(chan *replayer, 2*tl.Cores), // A witness can need two.
-	}
-	r.recent, _ = lru.New[int, func() *replayed](recentLeaves >> tl.stretchBits) // Only a size below 1 is refused.
+	r := &result{timeline: tl, messages: messages, end: end}
+	r.id = tl.Cache.admit(r)
 	var bottom []merkle.Hash
 	for group := range slices.Chunk(messages, 1<<inboxKept) {
 		bottom = append(bottom, batchhash.Root(group, inboxKept))
@@ -84,39 +72,6 @@ func (r *result) span(start uint64, height int) trace.Span {
 	}
 	frame := r.frameOf(start)
 	return r.stretch(frame/r.stretchFrames()).span(frame%r.stretchFrames(), start, height)
-}
-
-// stretch only peeks, since a split asks a hundred times, and every core would wait for the lock.
-func (r *result) stretch(number int) *replayed {
-	if known, ok := r.recent.Peek(number); ok {
-		return known()
-	}
-	own := sync.OnceValue(func() *replayed {
-		replay := r.replayer()
-		defer r.release(replay)
-		return replay.stretch(number)
-	})
-	if other, ok, _ := r.recent.PeekOrAdd(number, own); ok {
-		return other()
-	}
-	return own()
-}
-
-func (r *result) replayer() *replayer {
-	select {
-	case replay := <-r.replayers:
-		return replay
-	default:
-		return newReplayer(r.timeline, r.messages)
-	}
-}
-
-func (r *result) release(replay *replayer) {
-	replay.lead.Reset(machine.Start{}) // It may hold all of memory.
-	select {
-	case r.replayers <- replay:
-	default:
-	}
 }
 
 // witnesses yields the witnesses of the leaves from one position up to

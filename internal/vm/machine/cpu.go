@@ -65,6 +65,9 @@ var noTiles [Tiles]*Tile
 // NewCPU is a CPU for code. It must be Reset before it runs.
 func NewCPU(code *Code) *CPU { return &CPU{code: *code, tiles: &noTiles} }
 
+// SetCode gives the CPU another program. It must be Reset before it runs.
+func (c *CPU) SetCode(code *Code) { c.code = *code }
+
 // mostSpare bounds the tiles that a CPU keeps for its next run.
 const mostSpare = 1 << 10
 
