@@ -61,6 +61,22 @@ func TestReplaysCostNoMemoryForEachPendingEpoch(t *testing.T) {
 	runtime.KeepAlive(append(first, later...))
 }
 
+// Bug 2064. This has an eighth of the table and of the stores of BenchmarkAllPendingEpochs.
+func TestScatteredStoresLeaveRoomForAllPendingEpochs(t *testing.T) {
+	const bits, epochs, stores = 19, 16, 1 << 32 / 400 / chain.MaxUnpaid / 8
+	const mostMiB = 6 + 48/8 // At full size that makes 54 an epoch, and under half of a validator's memory for all.
+	e, shared, before := scatterer(bits, 1<<bits/stores, 21), NewCache(1), heapMiB()
+	var pending []*History
+	for range epochs {
+		h := whole(t, e, Options{Cache: shared}, layoutOf(Options{Bits: 32}))
+		pending, e.Start = append(pending, h), h.End()
+	}
+	if held := heapMiB() - before; held > mostMiB*len(pending) {
+		t.Errorf("%d epochs take %d MiB", epochs, held)
+	}
+	runtime.KeepAlive(pending)
+}
+
 func TestHistoriesOfOtherGuestsAndFormsShareACache(t *testing.T) {
 	shared := NewCache(1)
 	var all []*History

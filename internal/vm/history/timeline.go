@@ -105,7 +105,7 @@ func (tl *timeline) readTile(checkpoint int, name machine.Node, into *machine.Ti
 func (tl *timeline) lastState() *machine.State {
 	var written []machine.TileID
 	for id := range tl.words {
-		if tl.words[id].len > 0 || tl.words[id].wholeAt > 0 {
+		if tl.words[id].len() > 0 || tl.words[id].wholeAt > 0 {
 			written = append(written, machine.TileID(id))
 		}
 	}
@@ -123,14 +123,13 @@ func (tl *timeline) lastState() *machine.State {
 // every few slabs of them, which bounds the work of reading it. Its methods
 // are told the tile's name, and the epoch in which the writes were made.
 type tileLog[V word | merkle.Hash] struct {
-	len     int
-	wholeAt int         // The writes of this checkpoint went straight into a copy.
-	tail    *logSlab[V] // This is the last of slabs. Appends are scattered, and it saves each a cache miss.
-	slabs   []*logSlab[V]
+	wholeAt int                        // The writes of this checkpoint went straight into a copy.
+	slabs   []*[writesPerSlab]write[V] // Each is full.
+	tail    []write[V]                 // These follow the slabs. The first tail grows as it fills, since most tiles get few writes.
 	copies  []tileCopy
 }
 
-type logSlab[V any] [writesPerSlab]struct {
+type write[V any] struct {
 	stamp stamp
 	value V
 }
@@ -147,15 +146,19 @@ const (
 	bytesPerRoot  = 4 + 32
 )
 
+func (l *tileLog[V]) len() int { return len(l.slabs)*writesPerSlab + len(l.tail) }
+
 func (l *tileLog[V]) append(e *epoch, name machine.Node, at stamp, value V) {
-	i := l.len % writesPerSlab
-	if i == 0 {
-		l.tail = new(logSlab[V])
-		l.slabs = append(l.slabs, l.tail)
+	if l.tail == nil && len(l.slabs) > 0 {
+		l.tail = make([]write[V], 0, writesPerSlab)
+	} else if len(l.tail) == cap(l.tail) {
+		l.tail = append(make([]write[V], 0, max(2*len(l.tail), 4)), l.tail...)
 	}
-	l.tail[i].stamp, l.tail[i].value = at, value
-	l.len++
-	if l.len%(e.copySlabs*writesPerSlab) == 0 {
+	if l.tail = append(l.tail, write[V]{at, value}); len(l.tail) < writesPerSlab {
+		return
+	}
+	l.slabs, l.tail = append(l.slabs, (*[writesPerSlab]write[V])(l.tail)), nil
+	if len(l.slabs)%e.copySlabs == 0 {
 		l.copyAt(e, name, int(at/tileWords))
 	}
 }
@@ -163,7 +166,7 @@ func (l *tileLog[V]) append(e *epoch, name machine.Node, at stamp, value V) {
 func (l *tileLog[V]) copyAt(e *epoch, name machine.Node, checkpoint int) {
 	tile := new(machine.Tile)
 	l.read(e, name, checkpoint, tile)
-	l.copies = append(l.copies, tileCopy{newStamp(checkpoint, 0), l.len, tile})
+	l.copies = append(l.copies, tileCopy{newStamp(checkpoint, 0), l.len(), tile})
 }
 
 func (l *tileLog[V]) read(e *epoch, name machine.Node, checkpoint int, into *machine.Tile) {
@@ -176,9 +179,12 @@ func (l *tileLog[V]) read(e *epoch, name machine.Node, checkpoint int, into *mac
 		*into, next = *l.copies[copies-1].tile, l.copies[copies-1].next
 	}
 	values := valuesOf[V](into)
-	for i := next - next%writesPerSlab; i < l.len; i += writesPerSlab {
-		slab := l.slabs[i/writesPerSlab]
-		for j := max(next-i, 0); j < min(writesPerSlab, l.len-i); j++ {
+	for i := next - next%writesPerSlab; i < l.len(); i += writesPerSlab {
+		slab := l.tail
+		if i/writesPerSlab < len(l.slabs) {
+			slab = l.slabs[i/writesPerSlab][:]
+		}
+		for j := max(next-i, 0); j < len(slab); j++ {
 			if slab[j].stamp >= later {
 				return
 			}

@@ -60,7 +60,30 @@ type subtree struct {
 	// A tile that differs in few words from an earlier version shares that, and lists those words. A validator
 	// holds the end of each pending epoch, and a few writes can touch every tile. See journal/packing.md.
 	tile  *Tile
-	patch []patchedWord
+	patch *patch
+}
+
+// patch is some words to write over a tile, after those of an earlier patch, which an earlier version shares.
+type patch struct {
+	earlier *patch
+	words   []patchedWord
+}
+
+func (p *patch) apply(tile *Tile) {
+	if p != nil {
+		p.earlier.apply(tile)
+		for _, w := range p.words {
+			copy(tile[w.offset:], w.value[:])
+		}
+	}
+}
+
+// size counts the patches of a chain, and their words.
+func (p *patch) size() (patches, words int) {
+	for ; p != nil; p = p.earlier {
+		patches, words = patches+1, words+len(p.words)
+	}
+	return patches, words
 }
 
 type patchedWord struct {
@@ -68,7 +91,18 @@ type patchedWord struct {
 	value  [8]byte
 }
 
-const mostPatched = TileSize / 8 / 4
+// These bound a chain of patches.
+const mostPatched, mostPatches = TileSize / 8 / 4, 8
+
+// appendChanges appends the words of tile that differ from old's, but stops once they are too many for a patch.
+func appendChanges(words []patchedWord, old, tile *Tile) []patchedWord {
+	for at := 0; at < TileSize && len(words) <= mostPatched; at += 8 {
+		if value := [8]byte(tile[at:]); value != [8]byte(old[at:]) {
+			words = append(words, patchedWord{uint16(at), value})
+		}
+	}
+	return words
+}
 
 var zeroTile Tile
 
@@ -101,7 +135,7 @@ func (n *subtree) find(id TileID) *Tile {
 	if leaf == nil {
 		return &zeroTile
 	}
-	if len(leaf.patch) == 0 {
+	if leaf.patch == nil {
 		return leaf.tile
 	}
 	tile := new(Tile)
@@ -116,9 +150,7 @@ func (n *subtree) read(into *Tile) {
 		return
 	}
 	*into = *n.tile
-	for _, w := range n.patch {
-		copy(into[w.offset:], w.value[:])
-	}
+	n.patch.apply(into)
 }
 
 // tilesPerCore is about a millisecond's hashing, which is worth handing to another core.
@@ -156,17 +188,17 @@ func (n *subtree) withTile(tile *Tile) *subtree {
 	}
 	leaf := subtree{tile: tile}
 	if n != nil {
-		patch := make([]patchedWord, 0, mostPatched+1)
-		for at := 0; at < TileSize && len(patch) <= mostPatched; at += 8 {
-			if value := [8]byte(tile[at:]); value != [8]byte(n.tile[at:]) {
-				patch = append(patch, patchedWord{uint16(at), value})
-			}
-		}
-		if slices.Equal(patch, n.patch) {
+		var old Tile
+		n.read(&old)
+		if old == *tile {
 			return n
 		}
-		if len(patch) <= mostPatched {
-			leaf.tile, leaf.patch = n.tile, append([]patchedWord(nil), patch...)
+		changes := appendChanges(make([]patchedWord, 0, mostPatched+1), &old, tile)
+		if patches, words := n.patch.size(); patches < mostPatches && words+len(changes) <= mostPatched {
+			leaf.tile, leaf.patch = n.tile, &patch{n.patch, append([]patchedWord(nil), changes...)}
+		} else if all := appendChanges(changes[:0], n.tile, tile); len(all) <= min(max(mostPatched/2, 2*len(changes)), mostPatched) {
+			// The chain becomes one patch. A long one of mostly old words would leave no room, and be copied at each change.
+			leaf.tile, leaf.patch = n.tile, &patch{nil, append([]patchedWord(nil), all...)}
 		}
 	}
 	var nodes TileTree
