@@ -1,6 +1,7 @@
 package provider
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -55,6 +56,37 @@ func TestAWatcherReportsAFalseHistoryThatWinsWithTheTrueEnd(t *testing.T) {
 		}
 		if alarm := watch(w.recordEpoch(state, false)); !errors.Is(alarm, errFalseHistory) {
 			t.Errorf("after the next such lie, its alarm is: %v", alarm)
+		}
+	})
+}
+
+// Bug 2424.
+func TestAWatcherChecksTheHistoriesThatARestoreHasPlayedAgain(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute)
+		w, restored := newWorld(t), newWorld(t)
+		last := w.recordTrueHistory(w.recordTrueHistory(w.start))
+		p, stop := w.auditFrom(dir, servedWorld{world: w})
+		defer stop()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		go p.keepCheckingHistories(ctx, p.ledger.Fork(0))
+		w.followFrom(p, last)
+		if checked, _ := p.histories.Get(); checked.next != 3 || checked.alarm != nil {
+			t.Fatalf("before the restore, the check stands at %+v", checked)
+		}
+
+		first := restored.recordTrueHistory(restored.start)
+		begun := len(restored.blocks)
+		restored.recordEpoch(first, false)
+		*w = *restored
+		s := started(&session{provider: p, book: newBook(0), from: 1, executor: w.executor(w.blocks[begun-1], first)})
+		w.must(w.feed(s.executor, w.blocks[begun:]...))
+		s.publish()
+		time.Sleep(time.Minute)
+		if checked, _ := p.histories.Get(); !errors.Is(checked.alarm, errFalseHistory) {
+			t.Errorf("the check stands at %+v", checked)
 		}
 	})
 }

@@ -31,6 +31,15 @@ func (p *provider) awaitHistories(ctx context.Context, epoch uint64) error {
 	return p.histories.Await(ctx, func(c historyCheck) bool { return c.next == 0 || c.next > min(epoch, p.auditProgress().cursor.Epoch) })
 }
 
+// recheckHistories has the check go back to a state, if it has passed that. A restore may have had the later epochs played again.
+func (p *provider) recheckHistories(from audit.Cursor) {
+	for c, _ := p.histories.Get(); c.next > 0 && c.alarm == nil; {
+		if asked := p.recheck.Load(); asked != nil && asked.Epoch < from.Epoch || p.recheck.CompareAndSwap(asked, &from) {
+			return
+		}
+	}
+}
+
 // keepCheckingHistories returns when ctx ends, or it has found a false history.
 func (p *provider) keepCheckingHistories(ctx context.Context, ledger *client.Client) {
 	p.histories.Set(historyCheck{next: 1})
@@ -42,10 +51,15 @@ func (p *provider) keepCheckingHistories(ctx context.Context, ledger *client.Cli
 		cursor = *stored
 	}
 	for ctx.Err() == nil {
-		p.histories.Set(historyCheck{next: cursor.Epoch + 1})
 		audited, changed := p.audited.Get()
+		if from := p.recheck.Swap(nil); from != nil && from.Epoch <= cursor.Epoch {
+			cursor = *from
+		}
+		p.histories.Set(historyCheck{next: cursor.Epoch + 1})
 		if cursor.Epoch >= audited.cursor.Epoch {
-			cursor = audited.cursor // After a restore, that may have gone back.
+			if cursor.Epoch == audited.cursor.Epoch && cursor.Epoch > 0 && cursor.End.Root() == audited.cursor.End.Root() {
+				cursor = audited.cursor // One copy of the state is enough.
+			}
 			select {
 			case <-changed:
 			case <-ctx.Done():

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/vm/audit"
 )
 
 // session follows the ledger from one start.
@@ -151,6 +152,9 @@ func (s *session) followGame(last *chain.Block) {
 
 // keepConfirmed is called before any view shows the epoch as confirmed, so that no checkpoint is written ahead of its verdicts.
 func (s *session) keepConfirmed(e epoch) {
+	if s.ends.roots.Len() == 0 {
+		s.recheckHistories(audit.Cursor{Epoch: e.number, End: e.end})
+	}
 	s.ends.roots.Add(e.number, e.end.Root())
 	s.noteMishandled(e)
 	s.keepEpoch(e)

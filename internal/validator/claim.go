@@ -209,7 +209,8 @@ func (f *follower) noteReported(rulings []seat.Ruling) {
 	marked := slices.Clone(f.claims)
 	for i, c := range marked {
 		marked[i].reported = f.reportedOf(c, rulings)
-		lost := f.agenda.beats(c.history) || slices.ContainsFunc(rulings, c.beatenBy)
+		overdue := f.overdueOf(c)
+		lost := f.agenda.beats(c.history) || slices.ContainsFunc(rulings, c.beatenBy) || overdue != nil && overdue.beaten
 		if lost && f.alarm != nil && f.recalled && f.alarmNote.Saved() {
 			marked[i].history = seatwire.Winner{}
 		}

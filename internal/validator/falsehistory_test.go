@@ -14,9 +14,13 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/validator/strategy"
 )
 
-// With a seat it hears of the winner from a head, and with none from a ruling (bug 2002).
+// With a seat it hears of the winner from a head, and with none, or much later, from a ruling (bugs 2002 and 2425).
 func TestARestartedValidatorReportsTheFalseHistoryThatBurntItsBond(t *testing.T) {
-	for name, seated := range map[string]bool{"it has lost its seat": false, "it has another bond": true} {
+	for name, test := range map[string]struct {
+		seated bool
+		later  int
+	}{"it has lost its seat": {}, "it has another bond": {seated: true}, "no head names the winner": {true, chain.MaxUnpaid}} {
+		seated := test.seated
 		t.Run(name, func(t *testing.T) {
 			play(t, func(w *world) {
 				c := w.genesis.Constants
@@ -43,6 +47,13 @@ func TestARestartedValidatorReportsTheFalseHistoryThatBurntItsBond(t *testing.T)
 						w.Fatalf("the epoch is %+v", e)
 					}
 				})
+				if test.later > 0 {
+					w.state = w.truth.End()
+					w.payAsAStranger()
+					w.Supply(w.state)
+					w.block()
+					w.passEpochs(test.later)
+				}
 				p = w.start(o)
 				w.expectAlarm(p, "a false history has won epoch 1,", "after the restart")
 				w.must(p.Stop())

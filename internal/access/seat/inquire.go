@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
@@ -25,6 +26,25 @@ type portState struct {
 // Stand names the epochs of the seat's last claims. Each replica that turns the seat away is then asked for its rulings on those.
 func (c *Client) Stand(epochs []uint64) {
 	c.stood.Set(slices.Compact(slices.Sorted(slices.Values(epochs))))
+}
+
+// RulingsOn asks every replica for its ruling on an epoch, and returns those that come in time. They do not go into the news.
+func (c *Client) RulingsOn(ctx context.Context, epoch uint64) []Ruling {
+	ctx, cancel := context.WithTimeout(ctx, callPatience)
+	defer cancel()
+	rulings := make([]Ruling, len(c.config.Ports))
+	var inquiries sync.WaitGroup
+	for i, address := range c.config.Ports {
+		if address != NoPort {
+			inquiries.Go(func() {
+				if ruling, by, err := c.caller.Inquire(ctx, address, epoch); err == nil {
+					rulings[i] = Ruling{ruling, by}
+				}
+			})
+		}
+	}
+	inquiries.Wait()
+	return slices.DeleteFunc(rulings, func(r Ruling) bool { return r.By.Place == 0 })
 }
 
 // noteRefusal takes the result of a direct call, with the lock held, and returns News.Refusal.

@@ -43,6 +43,9 @@ func (w *Wallet) Balance(ctx context.Context, key chain.Key) error {
 	if b.Stake > 0 {
 		text += fmt.Sprintf("Stake    %s, of which claims lock %s\nPlayer   %s\n", phrase.Dollars(b.Stake), phrase.Dollars(b.Locked), b.PlayingKey)
 	}
+	if a.Seat.GetResigned() {
+		text += "Seat     resigned, so it makes no more claims\n"
+	}
 	if b.Unbonding > 0 {
 		text += fmt.Sprintf("Leaving  %s, which block %d will add to the ledger balance\n", phrase.Dollars(b.Unbonding), b.UnbondingDue)
 	}

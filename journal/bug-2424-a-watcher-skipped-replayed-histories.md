@@ -1,0 +1,13 @@
+# Bug 2424: a watcher skipped the histories of epochs that a restore had played again
+
+**Found by** the tester of the changes to seats, in the fix of [bug 2002](bug-2002-a-won-lie-raised-no-alarm.md).
+
+**How it showed.** A watcher was paused while old disks were put back. A false history won an epoch whose number it had checked before, and it raised no alarm.
+
+**The cause.** The check of histories noticed a restore only if it saw the audit's epoch fall below its own.
+
+**The fix.** It is now told. It goes back to the state from which each session starts, and to any spare that the audit falls back on.
+
+**The cost.** After each start of a session, it hashes the unrecorded epochs again. That is at most one full history, on one core, and the checkpoint waits for it.
+
+**The test.** `TestAWatcherChecksTheHistoriesThatARestoreHasPlayedAgain` failed before.
