@@ -64,9 +64,9 @@ func (p *provider) renewSpare(ctx context.Context, ledger *client.Client, now pr
 			return ctx.Err()
 		}
 	}
-	next := spares[older]
-	if !p.isPassed(spares[1-older]) && p.isPassed(next) {
-		next = spares[1-older]
+	next, newer := spares[older], spares[1-older] // Go 1.26.8 miscompiles a second spares[1-older] after these calls (bug 2465).
+	if !p.isPassed(newer) && p.isPassed(next) {
+		next = newer
 	}
 	if err = next.write(now); err != nil {
 		_ = p.env.Disk().Remove(next.path + ".new") // The verdicts need the room more.
