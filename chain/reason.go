@@ -53,6 +53,7 @@ const (
 	UnknownRules
 	UnknownPiece
 	FeeRaised
+	EscrowShort
 )
 
 type reasonText struct{ name, meaning string }
@@ -102,6 +103,8 @@ var reasons = []reasonText{
 	UnknownPiece: {"unknown_piece", "the pending terms name no such piece"},
 
 	FeeRaised: {"fee_raised", "the fee has risen since the move was signed; to pay the new fee, sign it again"},
+
+	EscrowShort: {"escrow_short", "the escrow has run short, so no deposit, transfer, withdrawal or call is taken until the operator has covered that or a repair of the guest is in force; send it again then"},
 }
 
 func (r Reason) text() reasonText {

@@ -17,7 +17,12 @@ func (l *Leader) Run(ctx context.Context) error {
 	defer term.Resign()
 	var owed owedPauses
 	var gate repairGate
-	l.pool.TurnAway(func(rules *ledger.Ledger, e chain.Entry) bool { return gate.bars(e.Move) || l.Room.Surplus(rules, e) })
+	l.pool.TurnAway(func(rules *ledger.Ledger, e chain.Entry) chain.Reason {
+		if l.Room.Surplus(rules, e) {
+			return chain.Busy
+		}
+		return gate.check(rules, e.Move)
+	})
 	// The last block kept the leader from its pool for this long. At first that leaves the followers a moment to send their waiting moves again.
 	away := l.BlockTime / 2
 	for due := l.firstDue(); ; {
@@ -28,12 +33,16 @@ func (l *Leader) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		l.Applied.Look(gate.look)
+		cannotLeave := refusals{calls: l.Room.Refusing(), withdrawals: l.Room.RefusingWithdrawals()}
+		l.Applied.Look(func(rules *ledger.Ledger) {
+			gate.look(rules)
+			cannotLeave = refusalsBefore(rules, cannotLeave)
+		})
 		lane, now, refused := term.Cut(), time.Now(), false
 		l.Metrics.DelaySeconds.Observe(max(now.Sub(due), 0).Seconds())
 		due = nextDue(due, now, l.BlockTime)
 		l.pool.EndWith(func(d *ledger.Draft) {
-			l.hold(d, &owed, upgrade)
+			l.hold(d, &owed, upgrade, cannotLeave)
 			l.agree(d, lane.Endorsements)
 		})
 		err = l.commitBlock(ctx, now, func(d *ledger.Draft) { refused = l.place(d, lane) })

@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/replica/hearing"
+	"github.com/kestrel-bridge/kestrel/internal/replica/pool"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
 
@@ -27,11 +28,11 @@ func (l *Leader) awaitUpgrade(ctx context.Context, ask func() hearing.Upgrade) (
 
 // hold delays the pending terms, if they must wait. It follows the block's moves, since one of those may show that the escrow is short.
 // The caller holds the ledger's lock.
-func (l *Leader) hold(d *ledger.Draft, owed *owedPauses, upgrade hearing.Upgrade) {
+func (l *Leader) hold(d *ledger.Draft, owed *owedPauses, upgrade hearing.Upgrade, refused refusals) {
 	rules := l.Applied.Ledger
 	// Only a new era counts. If any outage did, each power cut would cost an amendment its whole notice.
 	newEra := consensus.Position{Term: l.term}.Era() != l.Applied.Era
-	action, due := holdFor(rules, newEra, refusals{calls: l.Room.Refusing(), withdrawals: l.Room.RefusingWithdrawals()})
+	action, due := holdFor(rules, newEra, refused)
 	if action, due = owed.schedule(rules.Amended(), upgrade, action, due); !due {
 		return
 	}
@@ -64,8 +65,21 @@ func (o *owedPauses) schedule(a chain.Amended, upgrade hearing.Upgrade, action c
 	return chain.PauseNotice, true
 }
 
-// refusals are the moves for which the replicas' disks have no room.
-type refusals struct{ calls, withdrawals bool }
+// refusals are what keeps users from leaving in one block of a notice.
+type refusals struct {
+	calls, withdrawals bool // The replicas' disks have no room for them.
+	largeCalls         bool // The open epoch or the guard has none.
+}
+
+// refusalsBefore adds what the ledger shows before a block to the disks' refusals. Once a notice has run out there are none, since
+// users have had all of it. A pause would then only keep the terms from the next close, and an epoch is fullest when it closes.
+func refusalsBefore(l *ledger.Ledger, disks refusals) refusals {
+	if l.Amended().NoticeLeft == 0 {
+		return refusals{}
+	}
+	disks.largeCalls = !pool.RoomForCalls(l)
+	return disks
+}
 
 // holdFor decides the hold of a block whose moves the ledger shows.
 func holdFor(l *ledger.Ledger, blocksLost bool, refused refusals) (_ chain.HoldAction, due bool) {
@@ -84,7 +98,7 @@ func holdFor(l *ledger.Ledger, blocksLost bool, refused refusals) (_ chain.HoldA
 	case refused.withdrawals, refused.calls && !guest.IsBuiltIn(l.Terms().Guest):
 		// It takes a call to get money out of an application.
 		return chain.PauseNotice, true
-	case !guest.IsBuiltIn(l.Terms().Guest) && !l.RoomForCalls() && (l.Shortfall() == 0 || !keepsHoldings(next)):
+	case refused.largeCalls && !guest.IsBuiltIn(l.Terms().Guest) && (l.Shortfall() == 0 || !keepsHoldings(next)):
 		// A thief can use up that room for as long as the escrow is short, so the application's next version must not wait for it.
 		return chain.PauseNotice, true
 	default:

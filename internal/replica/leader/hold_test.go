@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/replica/pool"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+	"github.com/kestrel-bridge/kestrel/internal/ui/params"
 	"github.com/kestrel-bridge/kestrel/internal/vm/image"
 )
 
@@ -33,6 +34,10 @@ func newHeld(t *testing.T, first []byte) held {
 	c.TraceBits, c.Window, c.CensorshipBudget, c.AbsenceBudget, c.UnbondBlocks = 20, 20, 0, 0, notice
 	c = chain.Continuous.Fill(c)
 	c.Rules = 0
+	return newHeldOf(t, c, first)
+}
+
+func newHeldOf(t *testing.T, c chain.Constants, first []byte) held {
 	g := replicatest.Genesis(t, c)
 	g.Authority, g.Guest, g.GuestDigest = replicatest.Account(councillor), first, sha256.Sum256(first)
 	l, err := ledger.New(g, nil)
@@ -42,9 +47,10 @@ func newHeld(t *testing.T, first []byte) held {
 
 func (h held) block(m chain.Move) {
 	h.t.Helper()
+	refused := refusalsBefore(h.Ledger, refusals{})
 	d := h.Draft()
 	reason := d.Try(chain.Entry{Sender: replicatest.Account(replicatest.Seated), Expiry: h.Height() + 1, Move: m})
-	if action, due := holdFor(h.Ledger, false, refusals{}); due && reason == chain.OK {
+	if action, due := holdFor(h.Ledger, false, refused); due && reason == chain.OK {
 		reason = d.Lead(chain.Hold{Height: h.Height() + 1, Action: action})
 	}
 	if reason != chain.OK {
@@ -237,14 +243,14 @@ func TestNoMessageReachesAGuestWhoseRepairIsShutOut(t *testing.T) { // bug 2214
 		h.block(transfer)
 	}
 	for h.announce(guest.ELF(), func(*chain.Terms) {}); h.Amended().NoticeLeft > 0; h.block(pay) {
-		if gate.look(h.Ledger); gate.bars(transfer) {
+		if gate.look(h.Ledger); gate.check(h.Ledger, transfer) != chain.OK {
 			t.Fatal("a transfer is barred during the notice")
 		}
 	}
 	for _, m := range []chain.Move{pay, chain.Pay{To: chain.Escrow, Amount: 5}} {
 		h.block(m)
-		if gate.look(h.Ledger); !gate.bars(transfer) || gate.bars(pay) {
-			t.Errorf("with a shortfall of %d, a transfer is barred: %v, and a payment: %v", h.Shortfall(), gate.bars(transfer), gate.bars(pay))
+		if gate.look(h.Ledger); gate.check(h.Ledger, transfer) != chain.EscrowShort || gate.check(h.Ledger, pay) != chain.OK { // bug 2444
+			t.Errorf("with a shortfall of %d, a transfer gets %v, and a payment %v", h.Shortfall(), gate.check(h.Ledger, transfer), gate.check(h.Ledger, pay))
 		}
 	}
 }
@@ -259,8 +265,8 @@ func TestNoHoldStopsTheOldReplicasThatAMajorityNeeds(t *testing.T) {
 func TestANoticeThatEndsAnApplicationStandsWhileCallsHaveNoRoom(t *testing.T) { // bug 2300
 	for _, keep := range []bool{false, true} {
 		h := newHeld(t, guesttest.Minting())
-		for h.overdraw(); h.RoomForCalls(); {
-			h.block(transfer)
+		for h.overdraw(); pool.RoomForCalls(h.Ledger); {
+			h.buyAllSteps()
 		}
 		h.announce(swap(t), func(t *chain.Terms) { t.Constants.Rules, t.KeepScratch = chain.ClearingRules, keep })
 		for range notice {
@@ -269,5 +275,178 @@ func TestANoticeThatEndsAnApplicationStandsWhileCallsHaveNoRoom(t *testing.T) { 
 		if ran := h.Amended().NoticeLeft == 0; ran != keep {
 			t.Errorf("with keep_scratch %v, amendments stand at %+v", keep, h.Amended())
 		}
+	}
+}
+
+func hourly() chain.Constants {
+	c := chain.Reference()
+	c.TraceBits, c.Window, c.CensorshipBudget, c.AbsenceBudget, c.UnbondBlocks, c.EpochBlocks = 16, 20, 0, 0, notice, 4*notice
+	return c
+}
+
+// buyAllSteps makes a block with the largest call that fits.
+func (h held) buyAllSteps() {
+	d := h.Draft()
+	largest := d.LargestCall()
+	if d.BuildAndUndo(0); largest < abi.BasicAllowance {
+		h.block(pay)
+	} else {
+		h.block(chain.Call{Allowance: uint32(largest)})
+	}
+}
+
+func TestASoldOutEpochEnactsTermsWhoseNoticeHasRunOut(t *testing.T) { // bug 2440
+	h := newHeldOf(t, hourly(), guesttest.Minting())
+	for h.announce(nil, func(t *chain.Terms) { t.Constants.MoveFee++ }); h.Amended().NoticeLeft > 0; {
+		h.block(pay)
+	}
+	if _, due := holdFor(h.Ledger, false, refusalsBefore(h.Ledger, refusals{calls: true, withdrawals: true})); due {
+		t.Error("full disks take back a notice that users have had")
+	}
+	for h.OpenEpoch() == 1 {
+		h.buyAllSteps()
+	}
+	if h.PendingTerms() != nil {
+		t.Errorf("after a close, amendments stand at %+v", h.Amended())
+	}
+}
+
+func TestANoticeStandsWhileThePoolKeepsTheLastStepsForWithdrawals(t *testing.T) { // bug 2443
+	c := params.ForAnyGuest(chain.Reference(), params.UsualHardware())
+	h := newHeldOf(t, c, guesttest.Minting())
+	for h.overdraw(); h.UsedSteps() < c.EpochSteps()/4*3; {
+		h.buyAllSteps()
+	}
+	h.announce(guest.ELF(), func(*chain.Terms) {})
+	if h.block(pay); h.Amended().NoticeLeft != c.UnbondBlocks {
+		t.Errorf("amendments stand at %+v", h.Amended())
+	}
+}
+
+func TestWithdrawalsInAShortfallLeaveRoomForTheRepair(t *testing.T) { // bug 2441
+	withdrawal := chain.Withdraw{To: replicatest.Account(2), Amount: 1}
+	for _, c := range []chain.Constants{hourly(), chain.Continuous.Fill(hourly())} {
+		h := newHeldOf(t, c, guesttest.Minting())
+		var gate repairGate
+		offer := func() chain.Reason {
+			gate.look(h.Ledger)
+			reason := gate.check(h.Ledger, withdrawal)
+			if reason == chain.OK {
+				h.block(withdrawal)
+			} else {
+				h.block(pay)
+			}
+			return reason
+		}
+		for h.overdraw(); offer() == chain.OK; {
+		}
+		if left, _ := h.Room(); left != 1 {
+			t.Fatalf("withdrawals are refused with room for %d", left)
+		}
+		h.announceNextVersion()
+		for range notice + 1 {
+			offer()
+		}
+		if h.Amended().NoticeLeft > 0 || c.Continuous() && h.PendingTerms() != nil {
+			t.Errorf("continuous %v: amendments stand at %+v", c.Continuous(), h.Amended())
+		}
+	}
+}
+
+func (h held) announceNextVersion() {
+	h.announce(swap(h.t), func(t *chain.Terms) { t.Constants.Rules, t.KeepScratch = chain.ProgressRules, true })
+}
+
+func TestTheKeptPlaceClosesAnEmptyEpochForTheRepair(t *testing.T) { // bug 2441
+	h := newHeldOf(t, chain.Continuous.Fill(hourly()), guesttest.Minting())
+	var gate repairGate
+	flood := func() {
+		gate.look(h.Ledger)
+		d := h.Draft()
+		for m := (chain.Withdraw{To: replicatest.Account(2), Amount: 1}); gate.check(h.Ledger, m) == chain.OK; m.Amount++ {
+			if d.Try(chain.Entry{Sender: replicatest.Account(replicatest.Seated), Expiry: h.Height() + 1, Move: m}) != chain.OK {
+				break
+			}
+		}
+		must(t, h.Apply(d.BuildAndUndo(0)))
+	}
+	h.overdraw()
+	for range 10 * notice {
+		flood()
+	}
+	if open, _ := h.Epoch(h.OpenEpoch()); open.Messages > 0 {
+		t.Fatal("the open epoch is not empty")
+	}
+	h.announceNextVersion()
+	for range notice + 1 {
+		flood()
+	}
+	if h.PendingTerms() != nil {
+		t.Errorf("amendments stand at %+v", h.Amended())
+	}
+}
+
+func TestARepairsNoticeRunsThoughTheRoomWasGoneBeforeALeaderKeptAny(t *testing.T) {
+	bug, h := known.Bug(t, 2441), newHeldOf(t, hourly(), guesttest.Minting())
+	h.overdraw()
+	for left, _ := h.Room(); left > 0; left, _ = h.Room() {
+		h.block(chain.Withdraw{To: replicatest.Account(2), Amount: 1})
+	}
+	h.announceNextVersion()
+	if h.block(pay); h.Amended().NoticeLeft == notice {
+		bug.Errorf("the notice stands still")
+	}
+}
+
+// serving is a guest that makes its calls only for some messages.
+func serving(t *testing.T, condition string) []byte {
+	return guesttest.FaultyWith(t, 1, "status = call(m);", "status = "+condition+" ? call(m) : INVALID;")
+}
+
+// givenData raises the edition under a guest of rules 0, either by installing it again, or as an earlier release did.
+func givenData(t *testing.T, file []byte, installed bool) held {
+	h := newHeld(t, file)
+	if installed {
+		h.announce(file, func(t *chain.Terms) { t.Constants.Rules, t.KeepScratch = chain.ClearingRules, true })
+	} else {
+		h.announce(nil, func(t *chain.Terms) { t.Constants.Rules = chain.StreamRules })
+	}
+	if !h.enacts() {
+		t.Fatal("the edition has not changed")
+	}
+	return h
+}
+
+const looksAtKindLast = "m->seed >> 32 == 0x12345678 && m->kind == CALL"
+
+func TestOnlyAForgeryTakesDataFromAGuestThatWasApprovedForIt(t *testing.T) { // bug 2442
+	tokens := guesttest.FaultyWith(t, 1, "status = call(m);", "status = m->seed == 9 ? ((volatile uint64_t *)0x06000000)[m->from] = m->amount, ACCEPTED : m->kind == CALL ? call(m) : INVALID;")
+	for name, c := range map[string]struct {
+		guest     []byte
+		installed bool
+		want      chain.Reason
+	}{
+		"looks at the allowance first":          {serving(t, "m->allowance >= 4000 && m->kind == CALL"), true, chain.OK},
+		"does so, and is kept from rules 0":     {serving(t, "m->allowance >= 4000 && m->kind == CALL"), false, chain.OK},
+		"looks at the seed first":               {serving(t, looksAtKindLast), true, chain.OK},
+		"pays for data with one seed":           {guesttest.Faulty(t, 1), true, chain.NotEnabled},
+		"writes the named account's scratch":    {tokens, true, chain.NotEnabled},
+		"is kept, and pays for an untried seed": {serving(t, "m->seed >> 32 == 0x12345678"), false, chain.NotEnabled},
+	} {
+		if got := givenData(t, c.guest, c.installed).screenData(); got != c.want {
+			t.Errorf("a call with data to a guest that %s is answered %s", name, got.String())
+		}
+	}
+}
+
+func TestEveryRightGuestThatWasKeptFromRules0KeepsItsData(t *testing.T) {
+	if bug := known.Bug(t, 2442); givenData(t, serving(t, looksAtKindLast), false).screenData() != chain.OK {
+		bug.Errorf("it gets none until it is installed again")
+	}
+}
+
+func TestNoGuestThatIsInstalledAgainTakesDataForACall(t *testing.T) {
+	if bug := known.Bug(t, 2101); givenData(t, serving(t, "m->seed >> 32 == 0x12345678"), true).screenData() == chain.OK {
+		bug.Errorf("one that does so only for a seed that no trial has gets data")
 	}
 }

@@ -5,23 +5,35 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
 
-// repairGate admits no more messages to an epoch that would have closed and enacted a new guest, but for a shortfall.
-// They would go to the broken guest, with which a thief could take whatever is paid in to cover it.
-type repairGate struct{ shut uint64 } // that epoch, or 0
+// repairGate refuses the messages with which a thief could defeat the repair of a guest that has left the escrow short.
+type repairGate struct {
+	// shut is an epoch that would have closed and enacted a new guest, but for a shortfall, or 0. More
+	// messages would go to the broken guest, with which a thief could take whatever is paid in to cover it.
+	shut uint64
+	// needsMessage says that a notice has run out, and that the open epoch cannot close since it is empty.
+	needsMessage bool
+}
 
 // look comes before each block. The gate stays shut once the shortfall is covered, since the close takes some blocks more.
 func (g *repairGate) look(l *ledger.Ledger) {
+	open, _ := l.Epoch(l.OpenEpoch())
+	noticeIsOver := l.PendingTerms() != nil && l.Amended().NoticeLeft == 0
 	if l.RepairIsShutOut() {
-		g.shut = l.OpenEpoch()
-	} else if g.shut != l.OpenEpoch() || l.PendingTerms() == nil || l.Amended().NoticeLeft > 0 {
+		g.shut = open.Number
+	} else if g.shut != open.Number || !noticeIsOver {
 		g.shut = 0
 	}
+	g.needsMessage = noticeIsOver && open.Messages == 0
 }
 
-func (g *repairGate) bars(m chain.Move) bool {
+// check also keeps the last room for a withdrawal, since no more is made until the shortfall
+// is covered. Without it a repair's notice would not run, and an empty epoch could not close.
+func (g *repairGate) check(l *ledger.Ledger, m chain.Move) chain.Reason {
 	switch m.(type) {
 	case chain.Deposit, chain.Transfer, chain.Withdraw, chain.Call:
-		return g.shut > 0
+		if g.shut > 0 || l.Shortfall() > 0 && !g.needsMessage && l.WouldStopNotice(m) {
+			return chain.EscrowShort
+		}
 	}
-	return false
+	return chain.OK
 }

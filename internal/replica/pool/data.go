@@ -11,8 +11,13 @@ import (
 // dataTrials remembers each guest's trial by the guest's hash. Only an amendment can add one.
 var dataTrials sync.Map
 
+// dataTrial is what a guest was seen to do. See image.DataTrial.
+type dataTrial struct{ forges, tellsDataFromCalls bool }
+
 // guestTakesData reports whether calls may have data. A guest that took it for a call would take the caller's own bytes for the sender.
-// An earlier release installed guests and raised the edition with no such trial, so each replica makes it for itself.
+//
+// A guest that was approved for data loses it only for a forgery that the replica has seen, since its users may need data to get their money out.
+// One that was not approved has had data only if an earlier release raised the edition under it. It keeps that only if it is also seen to know data.
 func guestTakesData(l *ledger.Ledger) bool {
 	hash := l.Terms().Guest
 	if guest.IsBuiltIn(hash) {
@@ -21,13 +26,16 @@ func guestTakesData(l *ledger.Ledger) bool {
 	if l.GuestPredatesData() {
 		return false
 	}
-	passed, tried := dataTrials.Load(hash)
+	stored, _ := dataTrials.Load(hash)
+	seen, tried := stored.(dataTrial)
 	if !tried {
-		loaded, err := guestInForce(l)
-		passed = err == nil && !loaded.TakesDataForACall()
-		dataTrials.Store(hash, passed)
+		if loaded, err := guestInForce(l); err == nil {
+			trial := loaded.DataTrial()
+			seen = dataTrial{trial.Forges(), trial.TellsDataFromCalls()}
+		}
+		dataTrials.Store(hash, seen)
 	}
-	return passed == true
+	return !seen.forges && (l.GuestWasApprovedForData() || seen.tellsDataFromCalls)
 }
 
 func guestInForce(l *ledger.Ledger) (*image.Image, error) {

@@ -16,8 +16,8 @@ import (
 // Pool is not safe for concurrent use. T is whatever the caller needs to
 // deliver an answer.
 type Pool[T any] struct {
-	last     func(*ledger.Draft)                    // See EndWith.
-	turnAway func(*ledger.Ledger, chain.Entry) bool // It may be nil.
+	last     func(*ledger.Draft)                            // See EndWith.
+	turnAway func(*ledger.Ledger, chain.Entry) chain.Reason // It may be nil.
 	pages    pageQueue[T]
 	amending amendingSlot[T]
 	users    *userLane[T]
@@ -85,8 +85,8 @@ func (p *Pool[T]) Record(epoch uint64) { p.held = epoch }
 // EndWith has the blocks to come end with whatever a function adds to them.
 func (p *Pool[T]) EndWith(last func(*ledger.Draft)) { p.last = last }
 
-// TurnAway has the blocks to come answer Busy to each user's move that a function picks. The ledger shows it the block so far.
-func (p *Pool[T]) TurnAway(picks func(*ledger.Ledger, chain.Entry) bool) { p.turnAway = picks }
+// TurnAway has the blocks to come refuse each user's move for which a function gives a reason. The ledger shows it the block so far.
+func (p *Pool[T]) TurnAway(check func(*ledger.Ledger, chain.Entry) chain.Reason) { p.turnAway = check }
 
 // Build drafts the next block, leaving l unchanged. seats puts the seats' moves in first. The moves that it answers
 // leave the pool. No answer is true until the block is committed; if it never

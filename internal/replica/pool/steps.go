@@ -5,6 +5,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/ui/params"
 )
 
@@ -46,6 +47,14 @@ func commonSteps(c chain.Constants) uint64 {
 		return math.MaxUint64
 	}
 	return c.EpochSteps() / 4 * 3
+}
+
+// RoomForCalls reports whether the rules and the pool leave the open epoch room for a large call with all its data.
+func RoomForCalls(l *ledger.Ledger) bool {
+	c := l.Constants()
+	places, steps := l.RoomForCalls()
+	large := min(c.BlockSteps, c.EpochSteps()/4)
+	return places > min(abi.MaxData/abi.DataSize, c.EpochMessages()/4) && steps >= large && l.UsedSteps()+large <= commonSteps(c)
 }
 
 func (f *filling[T]) commonStepsLeft() uint64 { return f.common - min(f.common, f.ledger.UsedSteps()) }

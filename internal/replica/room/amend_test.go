@@ -110,7 +110,12 @@ func TestFullDisksLetAnOwnerBePaidWhatItsSeatLacks(t *testing.T) { // bug 2006
 	a.guard.ledger.Store(uint32(full))
 
 	waiting := pool.New[int]()
-	waiting.TurnAway(a.guard.Surplus)
+	waiting.TurnAway(func(l *ledger.Ledger, e chain.Entry) chain.Reason {
+		if a.guard.Surplus(l, e) {
+			return chain.Busy
+		}
+		return chain.OK
+	})
 	payTenAtOnce := func(from, to chain.Key, amount uint64, want int) {
 		t.Helper()
 		for i := range 10 {

@@ -20,19 +20,31 @@ func (s Sparse) Chunk(index uint32) *merkle.Hash {
 	return s[index]
 }
 
-// Run executes a program from fresh registers until it halts, for at most so many steps. It returns the address that each step led to.
-func Run(p trace.Program, memory, inbox Sparse, steps int) (path []uint32) {
-	m := &machine{program: p, registers: trace.FreshRegisters(), memory: memory, inbox: inbox}
-	m.registers[0] = p.Entry
+// copyOnUse leaves the memory under it as it was.
+type copyOnUse struct{ under, used Sparse }
+
+func (c copyOnUse) Chunk(index uint32) *merkle.Hash {
+	if c.used[index] == nil && c.under[index] != nil {
+		c.used[index] = new(*c.under[index])
+	}
+	return c.used.Chunk(index)
+}
+
+// Run executes a program from fresh registers until it halts, for at most so many steps, and leaves memory unchanged.
+// It returns the address that each step led to, and the last value of each word of memory that was written.
+func Run(p trace.Program, memory, inbox Sparse, steps int) (path []uint32, written map[trace.Word]uint64) {
+	m := &machine{program: p, registers: trace.FreshRegisters(), memory: copyOnUse{memory, Sparse{}}, inbox: inbox}
+	m.registers[0], written = p.Entry, map[trace.Word]uint64{}
 	for range steps {
 		e := m.step()
 		if e == (trace.Effect{PC: uint32(m.pc())}) {
 			break
 		}
 		if m.registers.Apply(e); e.Word.IsMemory() {
-			binary.LittleEndian.PutUint64(memory.Chunk(uint32(e.Word / 4))[e.Word%4*8:], e.Value)
+			binary.LittleEndian.PutUint64(m.memory.Chunk(uint32(e.Word / 4))[e.Word%4*8:], e.Value)
+			written[e.Word] = e.Value
 		}
 		path = append(path, e.PC)
 	}
-	return path
+	return path, written
 }

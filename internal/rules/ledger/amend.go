@@ -94,6 +94,12 @@ func (l *Ledger) Guest() (file []byte, installed trace.Image) {
 	return l.file, nil
 }
 
+// GuestWasApprovedForData reports whether the guest in force came with an edition in which calls have data.
+func (l *Ledger) GuestWasApprovedForData() bool {
+	first := l.enacted[l.installer()].terms
+	return first.Constants.Rules > 0 && !first.NoData
+}
+
 // GuestPredatesData reports whether the guest in force was approved for rules 0, in which no call has data, and has never been given any.
 // Editions 1 and 2 give data to every guest, and an application's users may need it from then on to get their money out.
 func (l *Ledger) GuestPredatesData() bool {
@@ -216,9 +222,13 @@ func (l *Ledger) CheckAmending(m chain.Move) chain.Reason {
 // countNotice counts only blocks that begin with the whole image published, and with room for a withdrawal.
 func (d *Draft) countNotice() {
 	l := d.l
-	if l.noticeLeft > 0 && l.pending.piecesLeft() == 0 && fits(l, usage{}, chain.Message{Kind: abi.Withdraw, Allowance: abi.BasicAllowance}, 0) {
+	if l.noticeLeft > 0 && l.pending.piecesLeft() == 0 && roomToWithdraw(l) {
 		l.noticeLeft--
 	}
+}
+
+func roomToWithdraw(v view) bool {
+	return fits(v, usage{}, chain.Message{Kind: abi.Withdraw, Allowance: abi.BasicAllowance}, 0)
 }
 
 func (l *Ledger) noticeIsOver() bool { return l.pending != nil && l.noticeLeft == 0 }

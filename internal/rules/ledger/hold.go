@@ -37,8 +37,41 @@ func (l *Ledger) upgradable() bool {
 	return len(t.Image) > 0 && t.Constants.Rules < chain.ClearingRules
 }
 
-// RoomForCalls reports whether the open epoch and the guard leave room for a large call with all its data. No rule reads it.
-func (l *Ledger) RoomForCalls() bool {
+// RoomForCalls is how many messages and steps the open epoch and the guard leave for calls, released or not. No rule reads it.
+func (l *Ledger) RoomForCalls() (places, steps uint64) {
 	r := roomFor(l, usage{}, abi.Call)
-	return r.places > abi.MaxData/abi.DataSize && r.steps >= min(l.constants.BlockSteps, l.constants.EpochSteps()/4)
+	return r.places, r.steps
+}
+
+// WouldStopNotice reports whether the block after a draft would have no room for a withdrawal, if the draft took
+// one more deposit, transfer, withdrawal or call. No rule reads it.
+func (l *Ledger) WouldStopNotice(m chain.Move) bool {
+	next := blockAfter{Ledger: l, messages: 1 + chain.DataMessages(m), steps: abi.BasicAllowance}
+	if call, ok := m.(chain.Call); ok {
+		next.steps = uint64(call.Allowance)
+	}
+	return !roomToWithdraw(next)
+}
+
+// blockAfter shows roomFor the ledger one block later, with some more messages in the open epoch.
+type blockAfter struct {
+	*Ledger
+	messages, steps uint64
+}
+
+func (b blockAfter) Height() uint64 { return b.Ledger.Height() + 1 }
+
+func (b blockAfter) UsedSteps() uint64 { return b.Ledger.UsedSteps() + b.steps }
+
+func (b blockAfter) Epoch(number uint64) (Epoch, bool) {
+	e, kept := b.Ledger.Epoch(number)
+	if number == b.OpenEpoch() {
+		e.Messages += uint32(b.messages)
+	}
+	return e, kept
+}
+
+func (b blockAfter) unrecorded() load {
+	now, size := b.Ledger.unrecorded(), max(chain.PackedSize(abi.Withdraw), chain.PackedSize(abi.Transfer))
+	return load{now.bytes + b.messages*size, now.steps + b.steps}
 }

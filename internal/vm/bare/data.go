@@ -16,7 +16,7 @@ func TryGuestFor(c chain.Constants, file []byte) error {
 		return err
 	}
 	loaded, err := image.Genesis(file, nil)
-	if err == nil && loaded.ObeysData() {
+	if err == nil && loaded.DataTrial().PaysThief() {
 		return ErrObeysData
 	}
 	return err

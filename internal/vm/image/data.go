@@ -2,39 +2,34 @@ package image
 
 import (
 	"encoding/binary"
+	"maps"
 	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/rules/judge"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 )
 
 // A guest that was written before calls had data may take every kind of message that it does not know for a call.
 // A piece of data has its caller's own bytes where a call has its sender, so anyone could then call in any account's name.
 
-// ObeysData reports whether a piece of data makes the guest debit the account that it names.
-func (m *Image) ObeysData() bool {
-	_, named := m.give(dataKind, victim)
-	_, unnamed := m.give(dataKind, thief)
-	return named < unnamed
-}
-
-// TakesDataForACall reports that too, or that the guest executes the very same instructions for a piece of data as for a call.
-// Such a guest can have no honest use for data.
-func (m *Image) TakesDataForACall() bool {
-	data, _ := m.give(dataKind, victim)
-	call, _ := m.give(abi.Call, victim)
-	return len(data) < trialSteps && slices.Equal(data, call) || m.ObeysData()
+// DataTrial gives a guest single messages, each on the memory with which it starts.
+type DataTrial struct {
+	program trace.Program
+	memory  judge.Sparse
 }
 
 const (
-	dataKind      = abi.Data | abi.DataSize<<abi.KindBits
-	victim, thief = 0, 100
-	trialSteps    = 1 << 18 // far more than an epoch of one message is allowed
+	dataKind             = abi.Data | abi.DataSize<<abi.KindBits
+	victim, other, thief = 0, 1, 100
+	funds                = 100_00 // of victim, and of other
+	trialSeeds           = 256
+	trialSteps           = 1 << 12 // ten times what an epoch of one piece of data is allowed
 )
 
-// give runs the guest on one message, and returns its path and the victim's balance.
-func (m *Image) give(kind uint32, from chain.Account) (path []uint32, balance uint64) {
+// DataTrial loads the guest.
+func (m *Image) DataTrial() DataTrial {
 	memory := judge.Sparse{}
 	for _, s := range m.Segments {
 		for done := uint64(0); done < uint64(len(s.Data)); {
@@ -42,9 +37,59 @@ func (m *Image) give(kind uint32, from chain.Account) (path []uint32, balance ui
 			done += uint64(copy(memory.Chunk(uint32(at / 32))[at%32:], s.Data[done:]))
 		}
 	}
-	funds := memory.Chunk(abi.Balances / 32)[8*victim:]
-	binary.LittleEndian.PutUint64(funds, 100_00)
-	message := chain.Message{Kind: kind, Allowance: abi.BasicAllowance, From: from, To: thief, Amount: 1_00, Seed: thief}
-	path = judge.Run(m.Program, memory, judge.Sparse{0: new(message.Chunk())}, trialSteps)
-	return path, binary.LittleEndian.Uint64(funds)
+	for _, account := range []int{victim, other} {
+		binary.LittleEndian.PutUint64(memory.Chunk(abi.Balances / 32)[8*account:], funds)
+	}
+	return DataTrial{m.Program, memory}
+}
+
+// PaysThief reports whether data that looks like a payment makes the guest debit the account that it names.
+func (t DataTrial) PaysThief() bool { return t.debits(thief) }
+
+// Forges reports whether some piece of data is seen to act for the account that it names: it debits that
+// account, or writes to the places that a call of that account would, and another account's would not.
+func (t DataTrial) Forges() bool {
+	samePlaces := func(a, b map[trace.Word]uint64) bool {
+		return maps.EqualFunc(a, b, func(_, _ uint64) bool { return true })
+	}
+	for seed := range uint64(trialSeeds) {
+		dataPath, named := t.give(dataKind, abi.BasicAllowance, victim, seed)
+		_, unnamed := t.give(dataKind, abi.BasicAllowance, other, seed)
+		callPath, called := t.give(abi.Call, abi.BasicAllowance, victim, seed)
+		if t.debits(seed) || slices.Equal(dataPath, callPath) && samePlaces(named, called) && !samePlaces(named, unnamed) {
+			return true
+		}
+	}
+	return false
+}
+
+// TellsDataFromCalls reports whether the guest is seen to branch on that difference alone. One that
+// rejects all of the trial's messages before it looks at their kind is not, though it may be right.
+func (t DataTrial) TellsDataFromCalls() bool {
+	for seed := range uint64(trialSeeds) {
+		for _, allowance := range []uint32{abi.BasicAllowance, 1 << 24} {
+			data, _ := t.give(dataKind, allowance, victim, seed)
+			if call, _ := t.give(abi.Call, allowance, victim, seed); !slices.Equal(data, call) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// debits allows for a guest that takes from the victim's account whoever is named.
+func (t DataTrial) debits(seed uint64) bool {
+	left := func(named chain.Account) uint64 {
+		_, written := t.give(dataKind, abi.BasicAllowance, named, seed)
+		if balance, ok := written[abi.Balances/8+victim]; ok {
+			return balance
+		}
+		return funds
+	}
+	return left(victim) < min(funds, left(other))
+}
+
+func (t DataTrial) give(kind, allowance uint32, from chain.Account, seed uint64) (path []uint32, written map[trace.Word]uint64) {
+	message := chain.Message{Kind: kind, Allowance: allowance, From: from, To: thief, Amount: 1_00, Seed: seed}
+	return judge.Run(t.program, t.memory, judge.Sparse{0: new(message.Chunk())}, trialSteps)
 }
