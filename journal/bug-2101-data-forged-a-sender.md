@@ -15,4 +15,7 @@ It refuses data if that debits the account that it names, or if the guest execut
 Holding such terms back would have left out those that are in force already. `init` and `propose` refuse only for the debit, since the other kind of guest is safe with no data.
 A guest that tells data from calls, and misuses only other data than the trial's, still passes. `TestAGuestThatAnEarlierReleaseGaveDataIsTriedFirst` shows the fix.
 
+That trial froze a right guest, so [bug 2442](bug-2442-a-guess-froze-an-application.md) narrowed it.
+**Open:** a guest that is installed under `rules` 1 or more, and takes data for a call only with a seed or a state that the trial lacks, gets data. `TestNoGuestThatIsInstalledAgainTakesDataForACall` shows it.
+
 **Tests.** `TestAGuestFromBeforeCallsHadDataGetsNone` and `TestAGuestThatTakesDataForACallFailsItsTrial`. The script now exits 0.

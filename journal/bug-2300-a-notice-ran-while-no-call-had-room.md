@@ -10,4 +10,6 @@ In a shortfall the application's next version does not wait. It keeps every user
 **Cost.** A thief who uses up that room holds back a repair that clears scratch, or installs the built-in guest, until the shortfall is covered. The council can propose a next version in its place.
 On an hourly chain whose steps are sold out, a notice stands still for the end of each hour.
 
+This fix caused [bug 2440](bug-2440-a-sold-out-hour-kept-terms-out.md), and missed [bug 2443](bug-2443-the-pool-had-no-room-for-calls.md).
+
 **Test.** `TestANoticeThatEndsAnApplicationStandsWhileCallsHaveNoRoom`.

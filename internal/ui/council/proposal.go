@@ -237,6 +237,9 @@ func (p *Proposal) Describe() string {
 		if p.CheckPace(false) != nil {
 			text.WriteString("Warning  These constants do not bound the guest, and a slow one lets a lie win. Sign only if it has been timed.\n")
 		}
+		if loaded, err := image.Genesis(p.Guest, nil); err == nil && p.Terms.Constants.Rules > 0 && !loaded.DataTrial().TellsDataFromCalls() {
+			text.WriteString("Warning  The guest was not seen to tell data from a call. Sign only if it checks each message's kind, or anyone can call in any account's name.\n")
+		}
 	}
 	if p.Replaces != nil {
 		fmt.Fprintf(&text, "Drops    the pending amendment %d, so none of this will happen:\n%s", p.Serial-1, p.DescribePending())
