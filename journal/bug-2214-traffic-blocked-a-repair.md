@@ -20,6 +20,6 @@ So from edition 4, in a shortfall, the close that enacts a guest is held to neit
 A second close would have a wiped validator of an hourly chain execute two hours within the budget for one. In an epoch that drains it would [mix terms](overlapping-terms.md). Either can let a lie win. The older editions' blocks must replay.
 
 The harm was that the broken guest went on getting messages, so that a thief could answer each top-up. Now the leader answers `busy` to every message from the block in which the epoch would have closed, until it does.
-The broken guest thus gets just the messages that it would have got. It costs that withdrawals are refused meanwhile, where they would have been saved and left waiting. A leader that is elected between the top-up and the close admits them again.
+The broken guest thus gets just the messages that it would have got. It costs that withdrawals are refused meanwhile, where they would have been saved and left waiting. A leader that is elected between the top-up and the close [admitted them again](bug-2445-a-new-leader-forgot-a-repair.md).
 `TestNoMessageReachesAGuestWhoseRepairIsShutOut` shows it.
 That answer is now [`escrow_short`](bug-2444-busy-hid-a-shortfall.md). [Bug 2441](bug-2441-a-full-guard-stopped-a-repair.md) is another way to block the repair.

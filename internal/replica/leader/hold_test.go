@@ -247,9 +247,14 @@ func TestNoMessageReachesAGuestWhoseRepairIsShutOut(t *testing.T) { // bug 2214
 			t.Fatal("a transfer is barred during the notice")
 		}
 	}
-	for _, m := range []chain.Move{pay, chain.Pay{To: chain.Escrow, Amount: 5}} {
+	for i, m := range []chain.Move{pay, chain.Pay{To: chain.Escrow, Amount: 5}} {
 		h.block(m)
-		if gate.look(h.Ledger); gate.check(h.Ledger, transfer) != chain.EscrowShort || gate.check(h.Ledger, pay) != chain.OK { // bug 2444
+		var nextLeaders repairGate
+		want := []chain.Reason{chain.EscrowShort, chain.Busy}[i]
+		if nextLeaders.look(h.Ledger); nextLeaders.check(h.Ledger, transfer) != want { // bug 2445
+			t.Errorf("with a shortfall of %d, a new leader answers %v", h.Shortfall(), nextLeaders.check(h.Ledger, transfer))
+		}
+		if gate.look(h.Ledger); gate.check(h.Ledger, transfer) != want || gate.check(h.Ledger, pay) != chain.OK { // bug 2444
 			t.Errorf("with a shortfall of %d, a transfer gets %v, and a payment %v", h.Shortfall(), gate.check(h.Ledger, transfer), gate.check(h.Ledger, pay))
 		}
 	}

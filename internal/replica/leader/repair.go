@@ -12,18 +12,20 @@ type repairGate struct {
 	shut uint64
 	// needsMessage says that a notice has run out, and that the open epoch cannot close since it is empty.
 	needsMessage bool
+	looked       bool
 }
 
 // look comes before each block. The gate stays shut once the shortfall is covered, since the close takes some blocks more.
+// A new leader cannot know whether one has just been covered, so it takes it that one has.
 func (g *repairGate) look(l *ledger.Ledger) {
 	open, _ := l.Epoch(l.OpenEpoch())
 	noticeIsOver := l.PendingTerms() != nil && l.Amended().NoticeLeft == 0
-	if l.RepairIsShutOut() {
+	if (l.Shortfall() > 0 || !g.looked) && l.RepairAwaitsPayouts() && l.PendingTerms().OnlyReplacesGuestOf(l.Terms()) {
 		g.shut = open.Number
 	} else if g.shut != open.Number || !noticeIsOver {
 		g.shut = 0
 	}
-	g.needsMessage = noticeIsOver && open.Messages == 0
+	g.needsMessage, g.looked = noticeIsOver && open.Messages == 0, true
 }
 
 // check also keeps the last room for a withdrawal, since no more is made until the shortfall
@@ -31,8 +33,11 @@ func (g *repairGate) look(l *ledger.Ledger) {
 func (g *repairGate) check(l *ledger.Ledger, m chain.Move) chain.Reason {
 	switch m.(type) {
 	case chain.Deposit, chain.Transfer, chain.Withdraw, chain.Call:
-		if g.shut > 0 || l.Shortfall() > 0 && !g.needsMessage && l.WouldStopNotice(m) {
+		if l.Shortfall() > 0 && (g.shut > 0 || !g.needsMessage && l.WouldStopNotice(m)) {
 			return chain.EscrowShort
+		}
+		if g.shut > 0 {
+			return chain.Busy // The close is near, and clients send the move again by themselves.
 		}
 	}
 	return chain.OK

@@ -236,11 +236,12 @@ func (l *Ledger) noticeIsOver() bool { return l.pending != nil && l.noticeLeft =
 // guestIsDue reports whether the next close enacts a new guest.
 func (l *Ledger) guestIsDue() bool { return l.noticeIsOver() && len(l.pending.terms.Image) > 0 }
 
-// RepairIsShutOut reports whether only a shortfall keeps the open epoch from closing, and so from enacting a new guest. Ask it between blocks.
-func (l *Ledger) RepairIsShutOut() bool {
+// RepairAwaitsPayouts reports whether confirmed epochs that are unpaid or unrecorded keep the open one from closing, and
+// so from enacting a new guest. That is so during a shortfall, and for some blocks after it. Ask it between blocks.
+func (l *Ledger) RepairAwaitsPayouts() bool {
 	due := l.open().Messages > 0 && l.Height() >= l.open().DueAt(l.constants)
 	spaced := l.constants.Pipelined() && l.sinceClose >= l.constants.PipelineTicks
-	return due && l.guestIsDue() && l.Shortfall() > 0 && (l.drains() || l.Game() == nil || spaced)
+	return due && l.guestIsDue() && l.RecordedEpoch() < l.ConfirmedEpoch() && (l.drains() || l.Game() == nil || spaced)
 }
 
 // enact gives the pending terms to an epoch that is opening, if their notice has run out.

@@ -1,10 +1,12 @@
 package council
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest"
+	"github.com/kestrel-bridge/kestrel/guest/guesttest"
 	"github.com/kestrel-bridge/kestrel/internal/lab/replicatest"
 )
 
@@ -22,5 +24,18 @@ func TestABudgetThatIsTooShortAlreadyBlocksNoRepair(t *testing.T) { // bug 2217
 	}
 	if p.Terms.Constants.MoveFee++; p.CheckBudget() == nil {
 		t.Error("terms that are no repair may keep that budget")
+	}
+}
+
+func TestTheCouncilIsWarnedOfAGuestThatIgnoresKinds(t *testing.T) { // bug 2442
+	for want, file := range map[bool][]byte{true: guesttest.Faulty(t, 1), false: guest.ELF()} {
+		g := replicatest.Genesis(t, chain.ReferenceContinuous())
+		p := &Proposal{Genesis: g, Serial: 1, Terms: g.Terms()}
+		if err := p.Install(file); err != nil {
+			t.Fatal(err)
+		}
+		if text := p.Describe(); strings.Contains(text, "tell data from a call") != want {
+			t.Errorf("a warning is wanted: %v\n%s", want, text)
+		}
 	}
 }
