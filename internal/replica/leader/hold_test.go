@@ -350,7 +350,7 @@ func TestWithdrawalsInAShortfallLeaveRoomForTheRepair(t *testing.T) { // bug 244
 		}
 		h.announceNextVersion()
 		for range notice + 1 {
-			offer()
+			_ = offer() // Only an empty epoch takes it.
 		}
 		if h.Amended().NoticeLeft > 0 || c.Continuous() && h.PendingTerms() != nil {
 			t.Errorf("continuous %v: amendments stand at %+v", c.Continuous(), h.Amended())

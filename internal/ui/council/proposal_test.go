@@ -28,7 +28,7 @@ func TestABudgetThatIsTooShortAlreadyBlocksNoRepair(t *testing.T) { // bug 2217
 }
 
 func TestTheCouncilIsWarnedOfAGuestThatIgnoresKinds(t *testing.T) { // bug 2442
-	for want, file := range map[bool][]byte{true: guesttest.Faulty(t, 1), false: guest.ELF()} {
+	for want, file := range map[bool][]byte{true: guesttest.FaultyWith(t, 1, " && m->kind != CALL", ""), false: guest.ELF()} {
 		g := replicatest.Genesis(t, chain.ReferenceContinuous())
 		p := &Proposal{Genesis: g, Serial: 1, Terms: g.Terms()}
 		if err := p.Install(file); err != nil {
