@@ -12,3 +12,7 @@ By our reading, that release's payout logs and stored TypeScript orders meet the
 **What we rejected.** Trusting the height brings back bug 2030. The file may be of a lost history that had grown that high, and its payment may since have been made and forgotten. Paying twice is worse than stopping. A file's time proves nothing, since a copy gets a new one.
 
 **Fix.** The cause is the ledger's, so this is fixed just as far as [bug 2203](bug-2203-a-pruned-restore-refuses-old-cursors.md) is, and shares its marked test.
+
+**Open after long outages too,** as the tester of that fix found with `files.py`. With a retention of 40 s, the third power cut of 14 s had a file of 20 s called forgotten.
+`History` doubts a height from just after an outage, and the try then counts from before it. [The disks cannot show](cursors.md#a-power-cut-comes-first) that nothing was lost, and to trust the height would pay twice after a restore with no flag.
+`TestAYoungHeightIsDatedWithinTheKeptBlocksAfterLongPowerCuts` is marked.

@@ -4,9 +4,7 @@ The tester of bug 2254's fix found it, with `fee-alarm-kinds.py`. Under a guest 
 
 **Cause.** No balance changes, which is also how a guest looks that accepts a transfer and moves nothing. Bug 2035 asks for an alarm there.
 
-**Fix.** The two guests differ in their stores. The watcher now sums what each store takes from the sender, and believes the verdict if that covers the amount and no money is made or lost.
-To call such a transfer rejected with no alarm, as the tester proposed, would have undone bug 2035's fix.
+**Open. A fix was undone.** The watcher summed what each store took from the sender, and believed the verdict if that covered the amount.
+But a guest that hands the money back makes the same stores, which was [bug 2462](bug-2462-a-returned-transfer-was-accepted.md). A false alarm, which only the fee's own account can raise, is the lesser harm.
 
-**Cost.** A guest that debits the sender and credits the same back raises no alarm, since nobody is owed anything. It was also [called accepted](bug-2462-a-returned-transfer-was-accepted.md), and is now rejected.
-
-**Test.** `TestATransferThatItsSendersOwnFeeUsesUpRaisesNoAlarm` failed before, and so did the case on real processes. `TestBelievesNoVerdictThatTheMoneyBelies` is unchanged.
+**Test.** `TestATransferThatItsSendersOwnFeeUsesUpRaisesNoAlarm` is marked.

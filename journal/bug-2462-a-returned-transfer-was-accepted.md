@@ -6,8 +6,8 @@
 
 **Cause.** Those are also the stores of a sender who collects a fee of the whole amount, so the watcher believed the verdict.
 
-**Fix.** Such a transfer is rejected, which is true of both: no money moved. The stores now only spare the alarm. To bring that back too would bring back bug 2272, which stops deposits under a sound guest.
+**Fix.** Bug 2272's fix is undone. At first we called such a transfer rejected and spared the alarm, but a guest whose verdicts are false must raise one (bug 2035).
 
-**Cost.** None.
+**Cost.** [Bug 2272](bug-2272-the-fee-accounts-own-cent.md) is open again.
 
 **Test.** `TestATransferThatGoesBackToItsSenderIsNotCalledAccepted` failed before.

@@ -62,19 +62,6 @@ type tracer struct {
 	deltas map[chain.Account]delta  // It is of the last run.
 	// These say whether the last run stored the newest message's verdict, and a result's length. Otherwise memory holds older ones.
 	gaveVerdict, gaveResult bool
-	debits                  debits // These are of the last transfer's sender.
-}
-
-// debits sums up what single stores take from one balance. A sender who also collects the guest's fee may have paid, and lost nothing.
-type debits struct {
-	account      chain.Account
-	balance, sum uint64
-}
-
-func (d *debits) note(account chain.Account, stored uint64) {
-	if account == d.account {
-		d.balance, d.sum = stored, add(d.sum, less(d.balance, stored))
-	}
 }
 
 func newTracer(live *machine.Live, start balances) *tracer {
@@ -83,10 +70,7 @@ func newTracer(live *machine.Live, start balances) *tracer {
 
 func (t *tracer) run(ctx context.Context) error {
 	t.deltas = map[chain.Account]delta{}
-	t.live.OnBalance = func(account uint32, stored uint64) {
-		t.deltas[chain.Account(account)] = delta{}
-		t.debits.note(chain.Account(account), stored)
-	}
+	t.live.OnBalance = func(account uint32) { t.deltas[chain.Account(account)] = delta{} }
 	t.gaveVerdict, t.gaveResult = false, false
 	verdictWord := (abi.Verdicts + uint64(t.live.Messages()) - 1) &^ 7
 	t.live.OnAnswer = func(address uint64) {
@@ -114,16 +98,13 @@ func (e *executor) executeEach(ctx context.Context, messages []chain.Hash) error
 			}
 			e.open.note(0, chain.Message{}, 0, t.deltas)
 		}
-		m := chain.ParseMessage(chunk)
-		if m.IsData() {
-			m = chain.Message{} // It names no account.
-		}
-		if m.Kind == abi.Transfer {
-			t.debits = debits{account: m.From, balance: machine.Balance(e.live, uint32(m.From))}
-		}
 		e.live.Append(chunk)
 		if err := t.run(ctx); err != nil {
 			return err
+		}
+		m := chain.ParseMessage(chunk)
+		if m.IsData() {
+			m = chain.Message{} // It names no account.
 		}
 		if t.gaveResult {
 			e.noteResult(m)
@@ -159,7 +140,7 @@ func (e *executor) verdictOn(m chain.Message, t *tracer) byte {
 	if m.Kind == abi.Deposit {
 		return e.open.judgeDeposit(number, m, status, deltas[m.To], e.live.Ended())
 	}
-	return e.open.judgeOther(number, m, status, t)
+	return e.open.judgeOther(number, m, status, deltas, e.live.Ended())
 }
 
 // recordedStatus is that of a withdrawal's record, which is what the ledger goes by. One that will not pay it in full does not accept it.
@@ -172,9 +153,8 @@ func (e *executor) recordedStatus(m chain.Message) uint32 {
 }
 
 // judgeOther returns the verdict on a message that is no deposit, and notes if its sender has paid for nothing.
-func (e *epoch) judgeOther(number uint32, m chain.Message, status uint32, t *tracer) byte {
-	deltas, stopped := t.deltas, t.live.Ended()
-	belied := status == abi.Accepted && m.Kind == abi.Transfer && m.From != m.To && m.Amount > 0 && deltas[m.To].gain == 0 && !t.spentOnFees(m)
+func (e *epoch) judgeOther(number uint32, m chain.Message, status uint32, deltas map[chain.Account]delta, stopped bool) byte {
+	belied := status == abi.Accepted && m.Kind == abi.Transfer && m.From != m.To && m.Amount > 0 && deltas[m.To].gain == 0 && !spentOnFees(m, deltas)
 	if belied {
 		status = abi.Invalid
 	}
@@ -185,7 +165,7 @@ func (e *epoch) judgeOther(number uint32, m chain.Message, status uint32, t *tra
 	// A guest that runs on may take a part of the amount as a fee.
 	if taken := deltas[m.From].loss; m.Kind != abi.Call && taken > 0 && (stopped || taken >= m.Amount) {
 		e.mishandle(deposit{number, taken}, "was taken from its sender, and is not paid to its recipient")
-	} else if belied && !t.tookOwnFee(m) {
+	} else if belied {
 		e.mishandle(deposit{number, m.Amount}, "was called accepted, but its recipient got nothing")
 	}
 	for account, d := range deltas {
@@ -200,23 +180,12 @@ func (e *epoch) judgeOther(number uint32, m chain.Message, status uint32, t *tra
 }
 
 // spentOnFees reports whether a transfer's sender paid its amount, and other accounts gained all that was paid.
-func (t *tracer) spentOnFees(m chain.Message) bool {
-	return t.deltas[m.From].loss >= m.Amount && t.keptTotal()
-}
-
-// keptTotal reports whether the last run neither made nor lost money.
-func (t *tracer) keptTotal() bool {
+func spentOnFees(m chain.Message, deltas map[chain.Account]delta) bool {
 	var sum delta
-	for _, d := range t.deltas {
+	for _, d := range deltas {
 		sum = sum.plus(d)
 	}
-	return sum == delta{}
-}
-
-// tookOwnFee reports whether a transfer's sender may have paid its amount in fees, and collected them. That needs no alarm.
-// But a guest that hands the money back makes the same stores, so the transfer does not count as accepted.
-func (t *tracer) tookOwnFee(m chain.Message) bool {
-	return t.debits.sum >= m.Amount && t.keptTotal()
+	return deltas[m.From].loss >= m.Amount && sum == delta{}
 }
 
 // judgeDeposit returns a deposit's verdict, and notes if the money is neither credited nor refunded, or is both.

@@ -158,3 +158,14 @@ func TestAHeightFromLongAfterAPrunedRestoreIsAccepted(t *testing.T) {
 		bug.Errorf("it is refused: %s", undone.Sentence())
 	}
 }
+
+// The power was off for 300 s after block 400, and again after block 450. The last 200 blocks are kept.
+func TestAYoungHeightIsDatedWithinTheKeptBlocksAfterLongPowerCuts(t *testing.T) {
+	bug := known.Bug(t, 2239)
+	blocks := history{{}}.grown(400, 1, 1).grown(50, 700, oneOutage).grown(50, 1050, 2*oneOutage).timeline(300)
+	if undone, err := blocks.check(490, api.Stamp{}); err != nil {
+		t.Fatal(err)
+	} else if undone != nil && undone.Height < blocks.floor {
+		bug.Errorf("a try at that height counts from block %d", undone.Height)
+	}
+}

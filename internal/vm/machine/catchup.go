@@ -133,13 +133,7 @@ func (l *Live) apply(log *Log) bool {
 			return false
 		}
 	}
-	if l.OnBalance != nil {
-		for _, a := range log.Accesses {
-			if a.Word&Stored != 0 {
-				l.reportBalances([]trace.Effect{{Word: a.Word &^ Stored, Value: a.Value}})
-			}
-		}
-	}
+	l.reportBalances(l.undo)
 	c.setRegisters(&log.End)
 	c.steps += log.Steps
 	return true

@@ -23,12 +23,12 @@ func catchUpBeside(t *testing.T, spoil func(*Live)) (scouting bool) {
 		t.Fatal(err)
 	}
 	var lives [2]*Live
-	var told [2][]uint64
+	var told [2][]uint32
 	for i := range lives {
 		if lives[i], err = NewLive(start, program, 21); err != nil {
 			t.Fatal(err)
 		}
-		lives[i].OnBalance = func(account uint32, balance uint64) { told[i] = append(told[i], uint64(account), balance) }
+		lives[i].OnBalance = func(account uint32) { told[i] = append(told[i], account) }
 	}
 	quick, plain, random := lives[0], lives[1], rand.New(rand.NewPCG(1, 2))
 	for epoch, blocks := range []int{3, 3, 1, 9, 2} {

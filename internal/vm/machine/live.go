@@ -33,8 +33,8 @@ type Live struct {
 	shares chan *share // These are free.
 	undo   []trace.Effect
 
-	// OnBalance, if it is set, is told of every store to an account's balance, in their order.
-	OnBalance func(account uint32, balance uint64)
+	// OnBalance, if it is set, is told of every store to an account's balance.
+	OnBalance func(account uint32)
 	// OnAnswer, if it is set beside OnBalance, is told the address of every word that is stored among the verdicts and the result.
 	OnAnswer func(address uint64)
 }
@@ -123,7 +123,7 @@ func (l *Live) reportBalances(effects []trace.Effect) {
 	}
 	for _, e := range effects {
 		if account := uint32(e.Word) - abi.Balances/8; account < abi.MaxAccounts {
-			l.OnBalance(account, e.Value)
+			l.OnBalance(account)
 		} else if address := 8 * uint64(e.Word); l.OnAnswer != nil && abi.Verdicts <= address && address < abi.Result+8+abi.MaxResult {
 			l.OnAnswer(address)
 		}
