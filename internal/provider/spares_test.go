@@ -2,9 +2,13 @@ package provider
 
 import (
 	"os"
+	"runtime"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/internal/lab/known"
@@ -19,6 +23,41 @@ func TestASpareThatARestoreUndidIsTheNextToGo(t *testing.T) {
 			if trusted := followRestored(t, dir, amounts); trusted > 0 {
 				t.Errorf("after the transfers %v it takes epoch %d on trust", amounts, trusted)
 			}
+		}
+	})
+}
+
+// collectingDisk frees all garbage whenever a file is opened, and writes over what was as long as its name.
+type collectingDisk struct {
+	vfs.FS
+	filler []string
+}
+
+func (d *collectingDisk) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	runtime.GC()
+	for range 10_000 {
+		d.filler = append(d.filler, strings.Repeat("\x00", len(name)))
+	}
+	return d.FS.Open(name, options...)
+}
+
+// Bug 2465.
+func TestADamagedSpareIsReplacedThoughTheCollectorRunsMeanwhile(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute)
+		followRestored(t, dir, []uint64{1})
+		w := newWorld(t)
+		p, stop := w.auditFrom(dir, servedWorld{world: w})
+		stop()
+		spares := p.checkpoint.spares()
+		w.must(os.WriteFile(spares[1].path, nil, 0o600))
+		w.must(os.Chtimes(spares[1].path, time.Time{}, time.Now().AddDate(0, -6, 0)))
+		now, err := p.readSpare(spares[0])
+		w.must(err)
+		p.env.FS = &collectingDisk{FS: vfs.Default}
+		if err := p.renewSpare(t.Context(), p.ledger, now); err != nil || !p.isPassed(spares[1]) {
+			t.Errorf("it is not replaced: %q", err)
 		}
 	})
 }
