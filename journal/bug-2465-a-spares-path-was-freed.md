@@ -8,4 +8,4 @@
 
 **Fix.** Both spares are copied before the calls. It costs nothing. Other code was not searched for the same pattern.
 
-**Test.** `TestADamagedSpareIsReplacedThoughTheCollectorRunsMeanwhile`.
+**Test.** `TestADamagedSpareIsReplacedThoughTheCollectorRunsMeanwhile` failed before.
