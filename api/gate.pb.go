@@ -81,8 +81,10 @@ type InspectResponse struct {
 	LacksState bool `protobuf:"varint,12,opt,name=lacks_state,json=lacksState,proto3" json:"lacks_state,omitempty"`
 	// No other replica can go on from this one's height without the blocks from this one on.
 	FirstNeeded uint64 `protobuf:"varint,13,opt,name=first_needed,json=firstNeeded,proto3" json:"first_needed,omitempty"`
-	// Those of them that its disk lacks, or that it has yet to read, the oldest first.
-	LacksBlocks   []*BlockRange `protobuf:"bytes,14,rep,name=lacks_blocks,json=lacksBlocks,proto3" json:"lacks_blocks,omitempty"`
+	// The blocks from first_kept on that its disk lacks, or that it has yet to read, the oldest first.
+	LacksBlocks []*BlockRange `protobuf:"bytes,14,rep,name=lacks_blocks,json=lacksBlocks,proto3" json:"lacks_blocks,omitempty"`
+	// The oldest block that it means to keep. It is never after first_needed.
+	FirstKept     uint64 `protobuf:"varint,15,opt,name=first_kept,json=firstKept,proto3" json:"first_kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -213,6 +215,13 @@ func (x *InspectResponse) GetLacksBlocks() []*BlockRange {
 		return x.LacksBlocks
 	}
 	return nil
+}
+
+func (x *InspectResponse) GetFirstKept() uint64 {
+	if x != nil {
+		return x.FirstKept
+	}
+	return 0
 }
 
 type BlockRange struct {
@@ -355,7 +364,7 @@ const file_gate_proto_rawDesc = "" +
 	"\n" +
 	"gate.proto\x12\n" +
 	"kestrel.v1\"\x10\n" +
-	"\x0eInspectRequest\"\x96\x03\n" +
+	"\x0eInspectRequest\"\xb5\x03\n" +
 	"\x0fInspectResponse\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x1c\n" +
 	"\tauthority\x18\x02 \x01(\tR\tauthority\x12\x18\n" +
@@ -372,7 +381,9 @@ const file_gate_proto_rawDesc = "" +
 	"\vlacks_state\x18\f \x01(\bR\n" +
 	"lacksState\x12!\n" +
 	"\ffirst_needed\x18\r \x01(\x04R\vfirstNeeded\x129\n" +
-	"\flacks_blocks\x18\x0e \x03(\v2\x16.kestrel.v1.BlockRangeR\vlacksBlocks\"6\n" +
+	"\flacks_blocks\x18\x0e \x03(\v2\x16.kestrel.v1.BlockRangeR\vlacksBlocks\x12\x1d\n" +
+	"\n" +
+	"first_kept\x18\x0f \x01(\x04R\tfirstKept\"6\n" +
 	"\n" +
 	"BlockRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +

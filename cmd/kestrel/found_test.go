@@ -168,3 +168,28 @@ func TestARecoveryNeedsTheBlocksSinceTheRecordedState(t *testing.T) {
 	}
 	term.fail("kestrel recover --yes --authority-key authority.key --timeout 20s", "nothing was signed", "no replica has block")
 }
+
+func TestARecoverySaysThatAnOlderBlockIsLacking(t *testing.T) { // bug 2485
+	term := startChain(t)
+	first := term.chain.Replicas[0]
+	term.run(fmt.Sprintf(`until (( $(curl -s --json {} ${KESTREL_REPLICAS%%%%,*}/kestrel.v1.Gate/Inspect | jq -r .first_needed) > 1 )) && ls %q/archive/snapshot-?; do kestrel deposit 1 --anew; done`, first.Data()))
+	for _, d := range term.chain.Daemons() {
+		d.Kill()
+	}
+	const note = "No replica has read block"
+	shown := func(damage, settled string) string {
+		for _, r := range term.chain.Replicas {
+			term.run(fmt.Sprintf("cd %q; rm -r log archive/index; %s", r.Data(), damage))
+			must(t, r.Start())
+			defer r.Kill()
+		}
+		return term.run(`until said=$(kestrel recover --authority-key authority.key 2>&1) || [[ $said = *"add --yes"* && ` + settled + ` ]]; do sleep 0.1; done; echo "$said"`)
+	}
+	// The oldest blocks are read last.
+	if said := shown("true", `($said != *"`+note+`"* || $SECONDS -gt 30)`); strings.Contains(said, note) {
+		t.Errorf("of whole copies it says: %s", said)
+	}
+	if said := shown("dd if=/dev/zero of=$(ls archive/blocks/* | head -1) bs=256 count=1 conv=notrunc", "true"); !strings.Contains(said, note+" 1.") {
+		t.Errorf("of copies without their first blocks it says: %s", said)
+	}
+}

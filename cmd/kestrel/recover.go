@@ -53,6 +53,10 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 				"Stop that one and copy the whole backup again, or if the replicas have only just started, run this again. "+
 				"If no copy has the block, put that replica's data on a majority, keep the validators' disks, and add --without-state", lacking, best.Replica)
 		}
+		if lacking := logs.LackingHistory(); lacking > 0 {
+			fmt.Printf("No replica has read block %d. If they are not still reading their disks, the copy lacks it, and commands may be unable to pay "+
+				"until you copy the whole backup again or give that block up (docs/runbook.md#giving-up-a-block).\n", lacking)
+		}
 		if !c.Yes {
 			return fmt.Errorf("nothing was signed. To go on from entry %d of replica %d, and give up any later block, add --yes", best.Index, best.Replica)
 		}

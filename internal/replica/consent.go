@@ -25,15 +25,16 @@ func (r *Replica) Inspect(context.Context, *api.InspectRequest) (*api.InspectRes
 	status.Roster.Write(&roster)
 	var needed archive.Range
 	r.applied.Look(func(l *ledger.Ledger) { needed = applied.NeededBlocks(l) })
+	kept := archive.Range{First: min(r.applied.Archive.KeptFrom(), needed.First), Last: needed.Last}
 	var lacking []*api.BlockRange
-	for _, blocks := range r.applied.Archive.Lacking(needed) {
+	for _, blocks := range r.applied.Archive.Lacking(kept) {
 		lacking = append(lacking, &api.BlockRange{First: blocks.First, Last: blocks.Last})
 	}
 	return &api.InspectResponse{
 		Chain: r.chain.String(), Authority: r.authority.String(), Replica: uint32(r.member.ID()), Replicas: uint32(r.replicas),
 		Boot: status.Boot, Lost: status.Lost, Term: status.Last.Term, Index: status.Last.Index,
 		Height: r.applied.Height(), Waiting: status.Waiting, Roster: roster, LacksState: r.supply.LacksRecorded(),
-		FirstNeeded: needed.First, LacksBlocks: lacking,
+		FirstNeeded: needed.First, FirstKept: kept.First, LacksBlocks: lacking,
 	}, nil
 }
 

@@ -63,10 +63,14 @@ func (l Logs) LackState() bool {
 }
 
 // LackingBlock is the first block that must come with the best replica's state, and that no replica has. It is 0 if there is none.
-func (l Logs) LackingBlock() uint64 {
-	best := l.Best()
-	for _, lacking := range best.LacksBlocks {
-		for height := lacking.First; height <= lacking.Last; height++ {
+func (l Logs) LackingBlock() uint64 { return l.lackingFrom(l.Best().FirstNeeded) }
+
+// LackingHistory is the same for all the blocks that the best replica means to keep. The ledger can go on without the older ones.
+func (l Logs) LackingHistory() uint64 { return l.lackingFrom(l.Best().FirstKept) }
+
+func (l Logs) lackingFrom(first uint64) uint64 {
+	for _, lacking := range l.Best().LacksBlocks {
+		for height := max(first, lacking.First); height <= lacking.Last; height++ {
 			if !slices.ContainsFunc(l.Replicas, func(r *api.InspectResponse) bool { return holdsBlock(r, height) }) {
 				return height
 			}
@@ -78,7 +82,7 @@ func (l Logs) LackingBlock() uint64 {
 // holdsBlock is false for an earlier release, which does not say.
 func holdsBlock(r *api.InspectResponse, height uint64) bool {
 	lacks := func(b *api.BlockRange) bool { return b.First <= height && height <= b.Last }
-	return r.FirstNeeded > 0 && r.FirstNeeded <= height && height <= r.Height && !slices.ContainsFunc(r.LacksBlocks, lacks)
+	return r.FirstKept > 0 && r.FirstKept <= height && height <= r.Height && !slices.ContainsFunc(r.LacksBlocks, lacks)
 }
 
 // MostAreLevel reports whether a majority is as far as the best, and so can go on without copying its state.
