@@ -126,7 +126,7 @@ func TestAColdGoalHasTheHighestTermOfAnyPeerAndOnlyItsSourceIsHeard(t *testing.T
 			c.takeReport(1, report{Probe: p, Nonce: 1, Term: 7000})
 			c.takeReport(2, report{Probe: p, Nonce: 2, Term: 1, Last: last})
 		}
-		if want := (goal{exit: "cold", source: 2, last: last, term: 7000}); c.gate.goal != want {
+		if want := (goal{exit: "cold", source: 2, last: last, term: 7000, eraBegunFor: outageOf(c.allReports())}); c.gate.goal != want {
 			t.Errorf("the goal is %+v", c.gate.goal)
 		}
 		c.takeFetched(1, fetched{fetchedHeader: fetchedHeader{Fetch: c.gate.asked, Supply: supplyCompacted}})

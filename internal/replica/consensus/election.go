@@ -24,7 +24,8 @@ type election struct {
 	term    uint64
 	// outrankedIn is the last term in which it was a candidate beside a better one.
 	outrankedIn uint64
-	hadLeader   bool // It has known a leader since it last stood.
+	hadLeader   bool   // It has known a leader since it last stood.
+	run         uint64 // This is Outages of its term at the last tick.
 }
 
 // stood notes a request for pre-votes. Only the first after the loss of a leader can have come too soon.
@@ -68,7 +69,12 @@ func (c *core) winsTie(m *pb.Message) bool {
 }
 
 func (c *core) tickElection() {
-	switch s, e := c.raft.BasicStatus(), &c.election; {
+	s, e := c.raft.BasicStatus(), &c.election
+	if run := (Position{Term: s.GetTerm()}).Outages(); run != e.run {
+		e.run = run
+		c.monitor.Opened(s.GetTerm())
+	}
+	switch {
 	case s.Lead != raft.None:
 		e.hadLeader = true
 	case c.now == e.retryAt && s.RaftState == e.state && s.GetTerm() == e.term:

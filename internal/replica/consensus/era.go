@@ -52,8 +52,21 @@ const outageShift = 10
 // may have been put back to an earlier time then, and they cannot tell. The term holds that fact, so it reaches whoever leads.
 func (p Position) Outages() uint64 { return p.Term >> outageShift }
 
-// firstTermAfterOutage follows from the best log alone, so replicas that open their gates one after another agree on it.
 func firstTermAfterOutage(best Position) uint64 { return (best.Outages() + 1) << outageShift }
+
+// agreedTermAfterOutage gives every gate a term of the same run. A round's reports are from different
+// moments, so the best log may be in the new run already, though most reports are from behind the gates.
+func agreedTermAfterOutage(all map[ID]report, best goal) uint64 {
+	for _, r := range all {
+		if r.EraBegunFor == outageOf(all) || r.EraBegunFor == bootsOf(all) {
+			return best.term
+		}
+	}
+	return max(best.term, firstTermAfterOutage(best.last))
+}
+
+// outageOf differs from bootsOf, since a new run does not stand for a new era.
+func outageOf(all map[ID]report) nonce { return ^bootsOf(all) }
 
 // mostHaveForgotten reports whether committed entries may be missing from every log. It takes a majority, since
 // a replica gives up its own entries to a later era. Whoever stops saying so has stored a term of that era first.

@@ -187,7 +187,7 @@ func (c *core) endRound() {
 	if begun && mostHaveForgotten(all) {
 		best.term, best.eraBegunFor = agreedTermAfterLoss(all), bootsOf(all)
 	} else if founding := c.log.vouched && c.log.last().Index == 0; begun && !founding && len(c.running()) < c.quorum() {
-		best.term = max(best.term, firstTermAfterOutage(best.last))
+		best.term, best.eraBegunFor = agreedTermAfterOutage(all, best), outageOf(all)
 	}
 	switch {
 	case g.lost != nil: // Only the authority, or a disk that is put back, can help.

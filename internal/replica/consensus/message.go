@@ -48,7 +48,7 @@ type report struct {
 	// These two travel in a section, and are zero from an earlier release.
 	// BootedAt is when the reporter started, in seconds of Unix time.
 	BootedAt int64
-	// EraBegunFor is zero unless the reporter's gate has stored the term of a new era. It is then [bootsOf] the reports that led to that.
+	// EraBegunFor is zero unless the reporter's gate has stored the term of a new era or run. It is then [bootsOf] or [outageOf] the reports that led to that.
 	EraBegunFor nonce
 }
 

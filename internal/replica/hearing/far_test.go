@@ -9,7 +9,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
-// Commits take as long as the slowest that far-seat has timed.
+// Every commit takes as long as the bound allows.
 func TestGreedyLiarsStayWithinTheBoundOfDistantReplicas(t *testing.T) {
 	needs.Time(t)
 	c := chain.ReferenceContinuous()

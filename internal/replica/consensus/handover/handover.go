@@ -72,7 +72,7 @@ func (m *Monitor) now() uint64         { return m.replica.Now() }
 func (m *Monitor) raft() *raft.RawNode { return m.replica.Raft() }
 func (m *Monitor) quorum() int         { return (len(m.peers)+1)/2 + 1 }
 
-// Opened says that Raft has started, in a term.
+// Opened says that Raft has started in a term, or that another replica's gate has raised it to that. No election has failed on the way.
 func (m *Monitor) Opened(term uint64) { m.pace.ledTerm = term }
 
 // Tick lets time pass, for Raft too. A replica whose log is full of unfinished writes stands for no election.
