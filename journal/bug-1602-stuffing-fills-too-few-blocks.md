@@ -20,4 +20,6 @@
 
 Each row is one run. Without the pause, the liars' next moves top up the block in which the honest ones begin. Ten leaves no margin, and half of those moves are the validator's, so the drill needs its 14 cores.
 
+**A second reader** played a smaller `worst` twice on each build. The volleys filled 21 and 24 blocks against 8 and 10, and the wait was 124 and 134 s against 107. But in blocks it was 90 and 91 against 94 and 96, since steady liars slow more rounds. So `worst-steady` keeps the old attack.
+
 **Test.** `scenarios/stuffing.toml`, which `.ci/long` plays.

@@ -9,8 +9,9 @@
 | a block of | blocks | from its cut until it was applied |
 |---|---|---|
 | under 7 KB | 3 | 0.10 to 0.11 s |
+| 0.3 MB | 3 | 0.14 to 0.15 s |
 | 0.5 MB | 17 | 0.16 to 0.57 s |
-| 3.4 MB | 6 | 0.38 to 0.63 s |
+| 3.4 to 3.7 MB | 7 | 0.38 to 0.63 s |
 | 6.5 MB | 2 | 0.97 to 1.01 s |
 | 8 MiB, the largest lane | 7 | 0.90 to 1.42 s |
 
@@ -26,5 +27,7 @@ Five plans of the greedy liars reached at most 692 blocks with those commits. So
 | State 720 for every chain | It weakens a promise that holds for near replicas. |
 
 **Cost.** None at run time. A forecast's `latest` is still that of near replicas, so in those 18 blocks it would say that the withdrawal is overdue.
+
+**Open.** A second reader held that a true bound of 718 does not keep the promise of 700. So `TestDistantReplicasKeepTheDisputeBound` stays marked.
 
 **Tests.** `TestTheBoundAllowsForTheCommitsOfThePromisedNetwork` and `TestGreedyLiarsStayWithinTheBoundOfDistantReplicas`.
