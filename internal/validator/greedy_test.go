@@ -127,11 +127,11 @@ func greedy(setStride uint32) falseTerms {
 	}
 }
 
-// A chain's own guest may do the same, and the validator must then hold every pending epoch.
+// A chain's own guest may do the same, if its founder was wrong to say that it was timed, and the validator must then hold every pending epoch.
 func TestAllPendingEpochsOfAnyGuestFitAValidatorsMemory(t *testing.T) {
 	needs.Time(t)
 	bug := known.Bug(t, 2064)
-	if cost := costOfAnEpoch(t, greedy(every64), func(c *chain.Constants) { c.TraceBits = 24 }); cost > shareMiB {
+	if cost := costOfAnEpoch(t, greedy(every64), func(c *chain.Constants) { c.TraceBits = 25 }); cost > shareMiB {
 		bug.Errorf("each epoch costs %d MiB, and may cost %d", cost, shareMiB)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+	"github.com/kestrel-bridge/kestrel/internal/vm/terms"
 )
 
 // awaitMemory holds up an execution while the heap takes over three quarters of the machine's memory. Each epoch can
@@ -28,6 +29,15 @@ func (v *Validator) awaitMemory(ctx context.Context, r *run) {
 		}
 		wait.For(ctx, time.Second)
 	}
+}
+
+// awaitOldGuest holds up a closed epoch that changes the guest, while the one before is pending. No ledger
+// closes such an epoch, and a thief's heads could otherwise have it keep a decoded guest for each.
+func (r *run) awaitOldGuest(ctx context.Context, t terms.Epoch) error {
+	if r.oldProgram == nil || len(t.Install) == 0 && t.Program == *r.oldProgram {
+		return nil
+	}
+	return r.told.Await(ctx, func(news epochNews) bool { return !news.overlaps })
 }
 
 // isUrgent reports whether a run must go on though memory is short. No room could come for the oldest unpaid epoch. A later one

@@ -92,7 +92,8 @@ func (f *follower) epochNews(epoch uint64) epochNews {
 	if !known {
 		return epochNews{}
 	}
-	return epochNews{said.inbox, epoch != f.agenda.open.Epoch, f.news.Newest.Height, f.news.Retractions}
+	overlaps := f.agenda.pending(epoch) && f.agenda.pending(epoch-1) && said.terms.Since == epoch
+	return epochNews{said.inbox, epoch != f.agenda.open.Epoch, overlaps, f.news.Newest.Height, f.news.Retractions}
 }
 
 // begin gives a run the end of the epoch before, if that is there. It does not wait for the ledger to confirm it.
@@ -105,6 +106,9 @@ func (f *follower) begin(r *run) {
 		o.live, r.basis, f.handover = h.live, h.basis, handover{}
 	} else {
 		return
+	}
+	if before := f.truths[r.epoch-1]; before != nil {
+		r.oldProgram = new(before.judged.Program)
 	}
 	r.begin(o)
 }
