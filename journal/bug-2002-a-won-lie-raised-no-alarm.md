@@ -27,7 +27,7 @@ Three of the tester's leads were followed too.
 
 **What is left.** A validator that never executed an epoch while it was pending compares only its end. It had no bond there, and no user's money moves. Annals hold no spans, and their hashes are frozen, so it has no winner to compare with for most missed epochs.
 `TestAValidatorReportsAFalseHistoryOfAnEpochThatItMissed` shows that, and is marked.
-A restart still begins a check again.
+A restart still begins a check again. And a validator that [comes back late](bug-2425-a-late-validator-missed-its-burnt-bond.md) needs a replica that remembers the ruling.
 
 **The cost.** After a pause across a record, the validator executes the epochs since its last compared state once more, on one core. A check that outlives a record holds one more state.
 

@@ -132,3 +132,12 @@ test('says that it keeps trying only a move that it orders again (bug 2234)', ()
   assert.match(said('withdraw'), /keeps trying while it is open/);
   for (const kind of ['pay', 'deposit', 'transfer']) assert.match(said(kind), /until its order expires/);
 });
+
+test('gives no sum for an unstake of the whole stake (bug 2423)', () => {
+  const saved = { time: { seconds: 0n, nanos: 0 } };
+  const title = (amount) => {
+    const items = [{ move: { id: '22', kind: 'unstake', sender: key.address, to: '', amount, saved } }];
+    return JSON.stringify(activity(key.address, { items }, { entries: [] })).match(/"b\.grow","(.*?)"/)[1];
+  };
+  assert.deepEqual([2n ** 64n - 1n, 25_00n].map(title), ['unstake of the whole stake', 'unstake of $25.00']);
+});
