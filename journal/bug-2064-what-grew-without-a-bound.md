@@ -50,7 +50,7 @@ A chain whose guest is not timed is hourly, and has one pending epoch. The flag'
 
 ## Open: a guest that is not what its founder stated
 
-A guest that outruns its allowances can change a word in every 64 bytes of memory in each epoch. That costs over 100 MiB an epoch, where 4 GiB leave 96. So can one that rewrites its tables in a row, faster than the flag allows.
+A guest that outruns its allowances can change a word in every 64 bytes of memory in each epoch. That still costs 99 MiB an epoch, where 4 GiB leave 96, and denser stores cost more.
 
 | option | why it was not built |
 |---|---|

@@ -108,7 +108,7 @@ func TestAThiefsGuestCannotFillAValidatorsMemory(t *testing.T) {
 // These instructions set a greedy guest's stride.
 const (
 	every4096 = 0x00001137 // lui x2, 1
-	every64   = 0x04000113 // li x2, 64
+	every32   = 0x02000113 // li x2, 32
 )
 
 // greedy has a guest that changes a word in every stride from the balances on, and then halts.
@@ -131,7 +131,7 @@ func greedy(setStride uint32) falseTerms {
 func TestAllPendingEpochsOfAnyGuestFitAValidatorsMemory(t *testing.T) {
 	needs.Time(t)
 	bug := known.Bug(t, 2064)
-	if cost := costOfAnEpoch(t, greedy(every64), func(c *chain.Constants) { c.TraceBits = 25 }); cost > shareMiB {
+	if cost := costOfAnEpoch(t, greedy(every32), func(c *chain.Constants) { c.TraceBits = 25 }); cost > shareMiB {
 		bug.Errorf("each epoch costs %d MiB, and may cost %d", cost, shareMiB)
 	}
 }
