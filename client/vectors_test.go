@@ -130,7 +130,7 @@ func (v *vectors) references(t *testing.T) {
 		move, described := v.move(turn, chain.KeyOf(v.secret()), 25_00)
 		o := Order{Chain: chain.ID(v.secret().Seed()), Sender: chain.KeyOf(secret), Expiry: v.random.Uint64(), Salt: v.random.Uint64(), Move: move}
 		o.Reference = chain.HashReference(o.Sender, name)
-		o.Conditions = chain.Conditions{RetrySpan: uint64(turn&1) * (1<<53 + 1), Free: turn&4 != 0}
+		o.Conditions = chain.Conditions{RetrySpan: uint64(turn&1) * (1<<53 + 1), Free: turn&4 != 0, LeavesFee: turn == 3}
 		if turn&2 != 0 {
 			o.Conditions.SeenHeight, o.Conditions.SeenHash = uint64(turn&1)*77, chain.Hash{1, 2, 31: 3}
 		}

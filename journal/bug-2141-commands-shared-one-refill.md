@@ -17,3 +17,5 @@ To have each command make a refill of its own would have needed no condition, bu
 Blocks hold no conditions, so replays are unchanged. Older replicas cannot read this one, so the command sets it only from `rules` 4 on, which a stored chain gets by an amendment. It takes the last bit of the byte of options.
 
 **Tests.** `TestCommandsAtOnceEachGetTheirFeeFromKestrel` and `TestCommandsOnManyMachinesLeaveTheFeeOfTheNextRefill` failed before. `TestAMoveCanAskToLeaveOneMoreFee` has the rule.
+
+**The libraries** leave the sending to their caller, who sets the condition. TypeScript could not, and dropped it from a stored order. The shared vectors now have it, and failed before.

@@ -342,6 +342,7 @@ export class Client {
       this.ledger.account({ by: { case: 'key', value: order.sender } }, options),
       this.ledger.rates({}, options),
     ]);
+    if (sender && order.conditions?.leavesFee) sender.balance -= status.constants!.moveFee;
     const market: Market = { constants: status.constants!, rates, sender };
     if (goingRate(rates, order.move.kind) > 0n) market.accountFee = await this.#accountFee(status, order.move, options);
     const maxTip = order.conditions?.free ? 0n : (options.maxTip ?? DEFAULT_MAX_TIP);
