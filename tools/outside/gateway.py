@@ -75,14 +75,14 @@ class Gateway:
 
     def call_the_application(self, calls):
         """See testdata/tally.c. Then it asks for the result of this call and of an older one, and for the tally."""
-        u, number = self.u, random.getrandbits(48)
-        move = u32(10_000) + u64(0) + u64(0) + b'\x40' + u32(8) + u64(number)
+        u, number, allowance = self.u, random.getrandbits(48), 10_000
+        move = u32(allowance) + u64(0) + u64(0) + b'\x40' + u32(8) + u64(number)
         o = Order(u.chain, random.choice(u.crowd), u.height + 30, 'raw', b'\x87' + move)
         o.id = sha(o.head + b'\x07' + move).hex()
         while not u.submit(o, tally=True)['height'] and u.height <= o.expiry:
             time.sleep(0.2)
         if found := u.ask('Ledger/Move', {'id': o.id, 'expiry': o.expiry}, tally=True).get('move'):
-            self.record.event('called', id=o.id, number=number, height=found['saved'], message=found['message'])
+            self.record.event('called', id=o.id, number=number, allowance=allowance, height=found['saved'], message=found['message'])
             calls.append(found)
         for found in calls[-1:] + random.sample(calls, min(1, len(calls))):
             u.call(random.choice(u.c.executors), 'Watcher/Result', found['message'], id=found['id'])

@@ -45,19 +45,27 @@ class Continuous:
     def fee_rose(self, height, t): return any(height < self.epochs[number - 1]['closed'] <= self.heard.at(t + 1) for number in self.enacted)  # Each amendment raises it.
 
     def may_hold(self, height, action):
-        """Full disks pause a notice, and a restore begins it again. The escrow is never short here, and no terms need an upgrade.
-        Under an application any pause passes, since no answer shows whether a large call had room."""
+        """The escrow is never short here, and no terms need an upgrade. A restore begins a notice again, and full disks pause it.
+        Under an application, so does a guard with no room for a large call."""
         causes, t = dict(pause={'fill_disk', 'nearly_full'}, restart={'lose_all'}).get(action, ()), self.when(height)
         pending = any(e['after'] < height <= self.epochs[number - 1]['closed'] for e, number in zip(self.events['announced'], self.enacted)) or any(
             c['got'].get('amendments', {}).get('pending') and abs(c['got']['height'] - height) <= 1 for c in self.calls['Ledger/Status'])
-        return pending and (action == 'pause' and bool(self.chain['guest']) or any(f['name'] in causes and f['t'] <= t <= f['over'] + HOLD_S for f in self.faults))
+        return pending and (action == 'pause' and bool(self.chain['guest']) and self.guard_is_full(height) or any(f['name'] in causes and f['t'] <= t <= f['over'] + HOLD_S for f in self.faults))
+
+    def guard_is_full(self, height):
+        """Whether what was unrecorded before a block may have left no room for a large call. All of the open epoch's messages count, since only calls are dated."""
+        k, leaves = self.constants, 1 << self.constants['trace_bits']
+        unrecorded = {n for n, e in self.epochs.items() if e['opened'] < height <= (e['recorded'] or math.inf)}
+        calls = sum(e['allowance'] for e in self.events['called'] if e['message']['epoch'] in unrecorded and e['height'] < height)
+        steps = leaves - leaves // 64 - 256
+        return calls + 128 * sum(self.epochs[n]['messages'] for n in unrecorded) + min(k['block_steps'], steps // 4) > steps // 4 * 3
 
     def notice_ends(self, announced, enacted):
-        """The last block in which it can have run out. A block that no stream brought may have had any hold that had a cause."""
+        """The last block in which it can have run out. A block that no stream brought may have had any hold that had a cause. No pause counts once it has."""
         streamed, end = {b[0] for e in self.events['stream'] for b in e['blocks']}, announced + self.constants['unbond_blocks']
         for height in range(announced + 1, enacted + 1):
             actions = [self.holds.get(height)] if height in streamed else [a for a in ('pause', 'restart') if self.may_hold(height, a)]
-            end = height + self.constants['unbond_blocks'] if 'restart' in actions else max(end, height) + 1 if 'pause' in actions else end
+            end = height + self.constants['unbond_blocks'] if 'restart' in actions else end + 1 if 'pause' in actions and height <= end else end
         return end
 
     def kept_open(self, epoch, height):

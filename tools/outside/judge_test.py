@@ -118,8 +118,17 @@ class HoldTest(unittest.TestCase):
 
     def test_only_holds_lengthen_a_notice(self):
         for j, end in [(self.judge({}, 'fill_disk'), 50), (self.judge({21: 'pause', 22: 'pause'}), 52), (self.judge({22: 'restart'}), 62),
-                       (self.judge({}, 'fill_disk', unseen=[19, 21]), 51), (self.judge({}, unseen=[21]), 50)]:
+                       (self.judge({}, 'fill_disk', unseen=[19, 21]), 51), (self.judge({}, unseen=[21]), 50), (self.judge({50: 'pause'}), 51), (self.judge({51: 'pause'}), 50)]:
             self.assertEqual(j.notice_ends(10, 100), end)
+
+    def test_an_application_pauses_a_notice_only_while_its_guard_is_full(self):
+        for guest, allowance, height, allowed in [('tally', 11_000_000, 22, True), ('tally', 9_000_000, 22, False), (None, 11_000_000, 22, False),
+                                                  ('tally', 11_000_000, 20, False), ('tally', 11_000_000, 31, False)]:
+            j = self.judge({})
+            j.chain, j.events['called'] = dict(guest=guest), [dict(allowance=allowance, height=20, message=dict(epoch=1))]
+            j.constants |= dict(trace_bits=24, block_steps=1 << 21)
+            j.epochs[1] |= dict(opened=1, recorded=30, messages=100)
+            self.assertEqual(j.may_hold(height, 'pause'), allowed, (guest, allowance, height))
 
 
 if __name__ == '__main__':
