@@ -20,4 +20,7 @@ The leader now knows when the upgraded replicas that still report are no majorit
 
 **Open** if the notice runs out in that very state, or must begin again. The old replicas then stop, until the dead one is back or they are upgraded.
 No hold can avoid that. They accept only blocks by which the first close after the notice enacts the terms. So with them as part of the majority, either the terms go through, which can be a theft, or no epoch closes and no further withdrawal is paid.
-Refusing all messages would keep ledger payments going, but only until an old replica came to lead and enacted the terms. So we let them stop. `TestNoHoldStopsTheOldReplicasThatAMajorityNeeds` shows it.
+`TestNoHoldStopsTheOldReplicasThatAMajorityNeeds` shows it.
+
+We thought that refusing all messages would help only until an old replica came to lead. A tester showed that to be wrong: two old replicas cannot elect a leader without an upgraded one's vote.
+So withholding that vote, and refusing messages, could keep ledger payments and games going, while new withdrawals wait. That has not been tried.

@@ -16,5 +16,8 @@
 
 **Tests.** `TestWithdrawalsInAShortfallLeaveRoomForTheRepair` and `TestTheKeptPlaceClosesAnEmptyEpochForTheRepair`. The script exits 0.
 
-**Open** if the room was gone before the shortfall showed, or under an earlier release. The notice then waits until the shortfall is covered. `TestARepairsNoticeRunsThoughTheRoomWasGoneBeforeALeaderKeptAny` shows it.
-Keeping the place at all times would let a notice run on a full chain that has no shortfall.
+**For a cent.** The tester of this fix, with `shortfall.py cent`, paid the one cent that the oldest unpaid epoch lacked. Until the next page was proved there was no shortfall, and a withdrawal took the kept place.
+So the leader keeps it until the epoch that was open during the shortfall is recorded. A new leader takes a pending repair for a sign of one. While the escrow is not short, the answer is `busy`, and any notice stands still. `TestTheLastPlaceIsKeptWhileAnotherShortfallMayFollow` shows it.
+
+**Open** if the room went while the leader knew of no shortfall, or under an earlier release. The notice then waits until the shortfall is covered. `TestARepairsNoticeRunsThoughTheRoomWasGoneBeforeALeaderKeptAny` shows it.
+Keeping the place at all times would close most of that. It is not tried yet, since the pool would have to keep the withdrawals waiting that are now turned away.

@@ -36,7 +36,7 @@ func (l *Leader) Run(ctx context.Context) error {
 		cannotLeave := refusals{calls: l.Room.Refusing(), withdrawals: l.Room.RefusingWithdrawals()}
 		l.Applied.Look(func(rules *ledger.Ledger) {
 			gate.look(rules)
-			cannotLeave = refusalsBefore(rules, cannotLeave)
+			cannotLeave = refusalsBefore(rules, &gate, cannotLeave)
 		})
 		lane, now, refused := term.Cut(), time.Now(), false
 		l.Metrics.DelaySeconds.Observe(max(now.Sub(due), 0).Seconds())

@@ -67,16 +67,17 @@ func (o *owedPauses) schedule(a chain.Amended, upgrade hearing.Upgrade, action c
 
 // refusals are what keeps users from leaving in one block of a notice.
 type refusals struct {
-	calls, withdrawals bool // The replicas' disks have no room for them.
+	calls, withdrawals bool // The replicas' disks have no room for them, or only the kept place is left.
 	largeCalls         bool // The open epoch or the guard has none.
 }
 
 // refusalsBefore adds what the ledger shows before a block to the disks' refusals. Once a notice has run out there are none, since
 // users have had all of it. A pause would then only keep the terms from the next close, and an epoch is fullest when it closes.
-func refusalsBefore(l *ledger.Ledger, disks refusals) refusals {
+func refusalsBefore(l *ledger.Ledger, gate *repairGate, disks refusals) refusals {
 	if l.Amended().NoticeLeft == 0 {
 		return refusals{}
 	}
+	disks.withdrawals = disks.withdrawals || gate.check(l, chain.Withdraw{}) == chain.Busy // The rules take the kept place for room.
 	disks.largeCalls = !pool.RoomForCalls(l)
 	return disks
 }

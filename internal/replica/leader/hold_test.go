@@ -47,7 +47,7 @@ func newHeldOf(t *testing.T, c chain.Constants, first []byte) held {
 
 func (h held) block(m chain.Move) {
 	h.t.Helper()
-	refused := refusalsBefore(h.Ledger, refusals{})
+	refused := refusalsBefore(h.Ledger, new(repairGate), refusals{})
 	d := h.Draft()
 	reason := d.Try(chain.Entry{Sender: replicatest.Account(replicatest.Seated), Expiry: h.Height() + 1, Move: m})
 	if action, due := holdFor(h.Ledger, false, refused); due && reason == chain.OK {
@@ -305,7 +305,7 @@ func TestASoldOutEpochEnactsTermsWhoseNoticeHasRunOut(t *testing.T) { // bug 244
 	for h.announce(nil, func(t *chain.Terms) { t.Constants.MoveFee++ }); h.Amended().NoticeLeft > 0; {
 		h.block(pay)
 	}
-	if _, due := holdFor(h.Ledger, false, refusalsBefore(h.Ledger, refusals{calls: true, withdrawals: true})); due {
+	if _, due := holdFor(h.Ledger, false, refusalsBefore(h.Ledger, new(repairGate), refusals{calls: true, withdrawals: true})); due {
 		t.Error("full disks take back a notice that users have had")
 	}
 	for h.OpenEpoch() == 1 {
@@ -453,5 +453,24 @@ func TestEveryRightGuestThatWasKeptFromRules0KeepsItsData(t *testing.T) {
 func TestNoGuestThatIsInstalledAgainTakesDataForACall(t *testing.T) {
 	if bug := known.Bug(t, 2101); givenData(t, serving(t, "m->seed >> 32 == 0x12345678"), true).screenData() == chain.OK {
 		bug.Errorf("one that does so only for a seed that no trial has gets data")
+	}
+}
+
+func TestTheLastPlaceIsKeptWhileAnotherShortfallMayFollow(t *testing.T) { // bug 2441
+	h, withdrawal := newHeldOf(t, chain.Continuous.Fill(hourly()), guesttest.Minting()), chain.Withdraw{To: replicatest.Account(2), Amount: 1}
+	var gate repairGate
+	h.overdraw()
+	for gate.look(h.Ledger); gate.check(h.Ledger, withdrawal) == chain.OK; gate.look(h.Ledger) {
+		h.block(withdrawal)
+	}
+	h.announceNextVersion()
+	h.block(chain.Pay{To: chain.Escrow, Amount: 5})
+	for leader, g := range map[string]*repairGate{"the same": &gate, "a new": {}} {
+		if g.look(h.Ledger); g.check(h.Ledger, withdrawal) != chain.Busy {
+			t.Errorf("%s leader gives out the last place", leader)
+		}
+		if !refusalsBefore(h.Ledger, g, refusals{}).withdrawals {
+			t.Errorf("%s leader lets a notice run with no shortfall and no room", leader)
+		}
 	}
 }

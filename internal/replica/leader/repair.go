@@ -10,6 +10,9 @@ type repairGate struct {
 	// shut is an epoch that would have closed and enacted a new guest, but for a shortfall, or 0. More
 	// messages would go to the broken guest, with which a thief could take whatever is paid in to cover it.
 	shut uint64
+	// suspect is the epoch that was open at the last sight of a shortfall, or 0. Until it is recorded,
+	// another may follow, since the ledger learns of each epoch's debts only in its turn.
+	suspect uint64
 	// needsMessage says that a notice has run out, and that the open epoch cannot close since it is empty.
 	needsMessage bool
 	looked       bool
@@ -20,7 +23,14 @@ type repairGate struct {
 func (g *repairGate) look(l *ledger.Ledger) {
 	open, _ := l.Epoch(l.OpenEpoch())
 	noticeIsOver := l.PendingTerms() != nil && l.Amended().NoticeLeft == 0
-	if (l.Shortfall() > 0 || !g.looked) && l.RepairAwaitsPayouts() && l.PendingTerms().OnlyReplacesGuestOf(l.Terms()) {
+	repairing := l.PendingTerms() != nil && l.PendingTerms().OnlyReplacesGuestOf(l.Terms())
+	short := l.Shortfall() > 0 || repairing && !g.looked
+	if short {
+		g.suspect = open.Number
+	} else if g.suspect <= l.RecordedEpoch() {
+		g.suspect = 0
+	}
+	if short && repairing && l.RepairAwaitsPayouts() {
 		g.shut = open.Number
 	} else if g.shut != open.Number || !noticeIsOver {
 		g.shut = 0
@@ -33,11 +43,13 @@ func (g *repairGate) look(l *ledger.Ledger) {
 func (g *repairGate) check(l *ledger.Ledger, m chain.Move) chain.Reason {
 	switch m.(type) {
 	case chain.Deposit, chain.Transfer, chain.Withdraw, chain.Call:
-		if l.Shortfall() > 0 && (g.shut > 0 || !g.needsMessage && l.WouldStopNotice(m)) {
+		short := l.Shortfall() > 0
+		keepsPlace := !g.needsMessage && (short || g.suspect > 0)
+		switch barred := g.shut > 0 || keepsPlace && l.WouldStopNotice(m); {
+		case barred && short:
 			return chain.EscrowShort
-		}
-		if g.shut > 0 {
-			return chain.Busy // The close is near, and clients send the move again by themselves.
+		case barred:
+			return chain.Busy // Payouts are under way, and clients send the move again by themselves.
 		}
 	}
 	return chain.OK
