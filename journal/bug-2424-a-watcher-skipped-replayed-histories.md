@@ -8,6 +8,9 @@
 
 **The fix.** It is now told. It goes back to the state from which each session starts, and to any spare that the audit falls back on.
 
+The tester of that fix showed that it was not enough. An epoch that was pending in the backup has the same end again, and may be recorded before the watcher is back.
+So the watcher also keeps the last 1,024 true winners beside its checkpoint, and compares the 32 up to that state with the ledger's. An epoch that it has forgotten, or that lies further back behind equal ends, is not checked again.
+
 **The cost.** After each start of a session, it hashes the unrecorded epochs again. That is at most one full history, on one core, and the checkpoint waits for it.
 
-**The test.** `TestAWatcherChecksTheHistoriesThatARestoreHasPlayedAgain` failed before.
+**The tests.** `TestAWatcherChecksTheHistoriesThatARestoreHasPlayedAgain` and `TestAWatcherNoticesThatAnEpochWhichItCheckedHasAnotherWinner` failed before.

@@ -160,7 +160,10 @@ func (p *provider) keepCheckpoint(ctx context.Context) {
 			wait.For(ctx, p.blockTime()/4)
 			continue
 		}
-		err = p.checkpoint.write(now)
+		checked, _ := p.histories.Get()
+		if err = p.checkpoint.writeWinners(checked.winners); err == nil {
+			err = p.checkpoint.write(now)
+		}
 		if err == nil {
 			written, warned = now, false
 			continue

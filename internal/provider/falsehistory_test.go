@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/validator/strategy"
 	"github.com/kestrel-bridge/kestrel/internal/vm/history"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
@@ -88,5 +89,35 @@ func TestAWatcherChecksTheHistoriesThatARestoreHasPlayedAgain(t *testing.T) {
 		if checked, _ := p.histories.Get(); !errors.Is(checked.alarm, errFalseHistory) {
 			t.Errorf("the check stands at %+v", checked)
 		}
+	})
+}
+
+// Bug 2424. The epoch has the same end after the restore, and is recorded before the watcher is back.
+func TestAWatcherNoticesThatAnEpochWhichItCheckedHasAnotherWinner(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute)
+		w, restored := newWorld(t), newWorld(t)
+		w.must(w.watch(dir, w.start, (*provider).keepCheckingHistories))
+		end := w.recordTrueHistory(w.start)
+		for range 2 {
+			w.must(w.watch(dir, end, (*provider).keepCheckingHistories))
+		}
+
+		restored.block(alice)
+		restored.block(alice, chain.Deposit{To: bob, Amount: 5})
+		for restored.ledger.OpenEpoch() == 1 {
+			restored.block(alice)
+		}
+		restored.block(seated, overlay.BlankClaim(w.genesis.Constants, 1, end.Root()))
+		restored.confirm()
+		restored.payPages(1, end)
+		restored.record = 1
+		restored.block(alice)
+		if alarm := restored.watch(dir, end, (*provider).keepCheckingHistories); !errors.Is(alarm, errFalseHistory) {
+			t.Fatalf("its alarm is: %v", alarm)
+		}
+		w.must(os.Remove(filepath.Join(dir, alarmFile)))
+		w.must(restored.watch(dir, end, (*provider).keepCheckingHistories))
 	})
 }

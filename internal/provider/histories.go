@@ -20,8 +20,9 @@ import (
 
 // historyCheck is how far that has come.
 type historyCheck struct {
-	next  uint64 // This epoch is the next to be checked. It is 0 unless the check runs.
-	alarm error
+	next    uint64 // This epoch is the next to be checked. It is 0 unless the check runs.
+	alarm   error
+	winners trueWinners
 }
 
 var errFalseHistory = errors.New("a false history has won")
@@ -47,15 +48,41 @@ func (p *provider) keepCheckingHistories(ctx context.Context, ledger *client.Cli
 		return
 	}
 	var cursor audit.Cursor
+	var winners trueWinners
+	var uncompared uint64 // Unless it is 0, the winners up to this epoch have yet to be compared with the ledger's.
 	if stored := p.checkpointed.Swap(nil); stored != nil {
-		cursor = *stored
+		cursor, winners = *stored, p.checkpoint.readWinners()
+	}
+	check := func(p past, ctx context.Context, start *machine.State, said *api.Epoch) (*machine.State, error) {
+		h, err := p.historyOf(ctx, start, said)
+		switch {
+		case err != nil:
+			return nil, err
+		case h.Span(0, h.Inputs().Bits).String() == said.Span:
+			winners = winners.with(winnerOf(said))
+		case h.End().Root().String() == said.End: // A false end is left to the caller.
+			err = p.falseHistory(ctx, said)
+		}
+		return h.End(), err
 	}
 	for ctx.Err() == nil {
 		audited, changed := p.audited.Get()
-		if from := p.recheck.Swap(nil); from != nil && from.Epoch <= cursor.Epoch {
-			cursor = *from
+		if from := p.recheck.Swap(nil); from != nil {
+			if from.Epoch <= cursor.Epoch {
+				cursor = *from
+			}
+			uncompared = cursor.Epoch
 		}
-		p.histories.Set(historyCheck{next: cursor.Epoch + 1})
+		// If the ledger does not answer, this is tried again at the next epoch.
+		if uncompared > 0 {
+			if err := (past{p, ledger}).compareWinners(ctx, winners, uncompared); errors.Is(err, errFalseHistory) {
+				p.histories.Set(historyCheck{next: cursor.Epoch + 1, alarm: err})
+				return
+			} else if err == nil {
+				uncompared = 0
+			}
+		}
+		p.histories.Set(historyCheck{next: cursor.Epoch + 1, winners: winners})
 		if cursor.Epoch >= audited.cursor.Epoch {
 			if cursor.Epoch == audited.cursor.Epoch && cursor.Epoch > 0 && cursor.End.Root() == audited.cursor.End.Root() {
 				cursor = audited.cursor // One copy of the state is enough.
@@ -67,7 +94,7 @@ func (p *provider) keepCheckingHistories(ctx context.Context, ledger *client.Cli
 			continue
 		}
 		v, _ := p.view.Get()
-		switch err := (past{p, ledger}).advanceBy(ctx, &cursor, v, past.checkHistory); {
+		switch err := (past{p, ledger}).advanceBy(ctx, &cursor, v, check); {
 		case err == nil:
 		case errors.Is(err, errFalseHistory):
 			p.histories.Set(historyCheck{next: cursor.Epoch + 1, alarm: errors.Unwrap(err)})
@@ -82,9 +109,8 @@ func (p *provider) keepCheckingHistories(ctx context.Context, ledger *client.Cli
 	}
 }
 
-// checkHistory computes an epoch's history, and returns its end. A false end is left to its caller, and so
-// is a lie that had won when the last alarm was raised, since an operator has cleared that.
-func (p past) checkHistory(ctx context.Context, start *machine.State, said *api.Epoch) (*machine.State, error) {
+// historyOf computes an epoch's history.
+func (p past) historyOf(ctx context.Context, start *machine.State, said *api.Epoch) (*history.History, error) {
 	var messages []chain.Hash
 	last, err := p.readEpoch(ctx, said, func(b *chain.Block) error {
 		for _, m := range b.Outcome.Messages {
@@ -110,12 +136,13 @@ func (p past) checkHistory(ctx context.Context, start *machine.State, said *api.
 	defer h.Close()
 	h.Append(messages)
 	h.CloseInbox()
-	if err := h.Wait(ctx); err != nil {
-		return nil, err
+	return h, h.Wait(ctx)
+}
+
+// falseHistory is the alarm for an epoch's winner. It is nil if that had won when the last alarm was raised, since an operator has cleared that.
+func (p past) falseHistory(ctx context.Context, said *api.Epoch) error {
+	if p.hasRaised(ctx, p.ledger, func(_ string, height uint64) bool { return height >= said.Confirmed }) {
+		return nil
 	}
-	end, since := h.End(), func(_ string, height uint64) bool { return height >= said.Confirmed }
-	if end.Root().String() == said.End && h.Span(0, c.TraceBits).String() != said.Span && !p.hasRaised(ctx, p.ledger, since) {
-		return nil, fmt.Errorf("%w: %w epoch %d, though its end is true", errFalseConfirmed, errFalseHistory, said.Number)
-	}
-	return end, nil
+	return fmt.Errorf("%w: %w epoch %d, though its end is true", errFalseConfirmed, errFalseHistory, said.Number)
 }
