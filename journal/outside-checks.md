@@ -2,6 +2,12 @@
 
 [The present state](../docs/promises.md) is in the manual. This is the record of every run, the newest first.
 
+## The check of f82f12c9
+
+It was run once, to its end, with the new seed 20270109, in 36 minutes on 13 cores, with 709 faults. **It failed.** Fourteen of the 16 chains and all four episodes passed, and both controls' lies won.
+
+`continuous` and `upgraded` each broke one rule, since no block came for 9 s after all five replicas had restarted. Both logs show [bug 2401](bug-2401-one-outage-counted-twice.md). Those chains were not played again after its fix, and edition 4 changed after this run.
+
 ## The check of 1d12ac3a
 
 It was run once, to its end, with the new seed 2027, in about half an hour on 16 cores: 620 faults and 1,792,383 recorded calls. **It failed.** Twelve of the 15 chains passed, and the hourly control's lie won.
