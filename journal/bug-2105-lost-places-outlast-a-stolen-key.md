@@ -20,7 +20,8 @@ No seat passes `claim_quota`, so no bound changes. The drills' liars play with t
 | Half the quota for every key | That was the first fix. Two thefts in a row took both halves. |
 
 **What is open.** Stolen keys take at most 8, 4, 2 and 2 places in turn. So four thefts, all before the first thief's epochs are paid, leave none, at a cost of up to 16 bonds to the owner.
-With a smaller quota, or more than 9 epochs within the budgets, fewer thefts do. A quota of 1 cannot be shared. A chain on an earlier edition keeps the old rule until it is amended.
+A key that is replaced meanwhile counts too, though it was not stolen, since it hands on its places. The tester of this fix had a false end win with three thefts and two such changes.
+With a smaller quota, a shorter history, or more than 9 epochs within the budgets, fewer keys do. A quota of 1 cannot be shared. A chain on an earlier edition keeps the old rule until it is amended.
 
 **Why no rule covers every number of thefts.** The ledger cannot tell a robbed owner from a liar who changes keys. If a fresh key could always claim, one liar could make a false claim after every rekey.
 One wait would then meet any number of lies, and their moves could fill any number of blocks. So a bounded wait needs a last place, and a thief can take it.
