@@ -14,8 +14,11 @@
 **Fix.** A guest that came under `rules` 1 or more was approved for data. It loses that only if a replica sees data act for the account that it names, with a seed up to 255: by a debit, or by the instructions and writes of that account's call.
 A guest that came under `rules` 0 was not approved. It must also be seen to branch on the kind, for one of those seeds with a small or a large allowance. Installing it again approves it.
 
-**Cost.** An approved guest that takes data for a call only outside the trial gets data again, as it does in every release. It breaks the rules for guests in `docs/machine.md`, and `amend show` warns of it.
-A replica makes up to 2,304 runs of at most 4,096 steps, once for each guest.
+That first let a plain vault be robbed again, as the tester of this fix showed with `data-spends-holdings.py`. It ignored kinds, and wrote nothing in the trial, since the victim held nothing. So the trial is also made with funds in every blank word.
+That vault still passed, since it took its amount from the upper half of the argument. A third pass fills both halves. Another guest can be written to pass any such trial.
+
+**Cost.** An approved guest that takes data for a call only outside the trial gets data again, as it does in every release. It breaks the rules for guests in `docs/machine.md`, and `amend show` warns of it. `init` does not.
+A replica makes up to 4,864 runs of at most 4,096 steps, once for each guest.
 
 **Test.** `TestOnlyAForgeryTakesDataFromAGuestThatWasApprovedForIt`. The script exits 0.
 

@@ -425,6 +425,7 @@ func givenData(t *testing.T, file []byte, installed bool) held {
 const looksAtKindLast = "m->seed >> 32 == 0x12345678 && m->kind == CALL"
 
 func TestOnlyAForgeryTakesDataFromAGuestThatWasApprovedForIt(t *testing.T) { // bug 2442
+	vault := guesttest.FaultyWith(t, 1, "status = call(m);", "status = m->seed == 2 ? move((uint64_t *)0x06000000 + m->from, &locked, m->amount) : m->kind == CALL ? call(m) : INVALID;")
 	tokens := guesttest.FaultyWith(t, 1, "status = call(m);", "status = m->seed == 9 ? ((volatile uint64_t *)0x06000000)[m->from] = m->amount, ACCEPTED : m->kind == CALL ? call(m) : INVALID;")
 	for name, c := range map[string]struct {
 		guest     []byte
@@ -436,6 +437,7 @@ func TestOnlyAForgeryTakesDataFromAGuestThatWasApprovedForIt(t *testing.T) { // 
 		"looks at the seed first":               {serving(t, looksAtKindLast), true, chain.OK},
 		"pays for data with one seed":           {guesttest.Faulty(t, 1), true, chain.NotEnabled},
 		"writes the named account's scratch":    {tokens, true, chain.NotEnabled},
+		"spends the named account's holdings":   {vault, true, chain.NotEnabled},
 		"is kept, and pays for an untried seed": {serving(t, "m->seed >> 32 == 0x12345678"), false, chain.NotEnabled},
 	} {
 		if got := givenData(t, c.guest, c.installed).screenData(); got != c.want {

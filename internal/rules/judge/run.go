@@ -21,18 +21,21 @@ func (s Sparse) Chunk(index uint32) *merkle.Hash {
 }
 
 // copyOnUse leaves the memory under it as it was.
-type copyOnUse struct{ under, used Sparse }
+type copyOnUse struct {
+	under func(index uint32) merkle.Hash
+	used  Sparse
+}
 
 func (c copyOnUse) Chunk(index uint32) *merkle.Hash {
-	if c.used[index] == nil && c.under[index] != nil {
-		c.used[index] = new(*c.under[index])
+	if c.used[index] == nil {
+		c.used[index] = new(c.under(index))
 	}
 	return c.used.Chunk(index)
 }
 
-// Run executes a program from fresh registers until it halts, for at most so many steps, and leaves memory unchanged.
+// Run executes a program from fresh registers until it halts, for at most so many steps.
 // It returns the address that each step led to, and the last value of each word of memory that was written.
-func Run(p trace.Program, memory, inbox Sparse, steps int) (path []uint32, written map[trace.Word]uint64) {
+func Run(p trace.Program, memory func(chunk uint32) merkle.Hash, inbox Sparse, steps int) (path []uint32, written map[trace.Word]uint64) {
 	m := &machine{program: p, registers: trace.FreshRegisters(), memory: copyOnUse{memory, Sparse{}}, inbox: inbox}
 	m.registers[0], written = p.Entry, map[trace.Word]uint64{}
 	for range steps {

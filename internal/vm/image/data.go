@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/rules/judge"
+	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 )
 
@@ -16,8 +17,10 @@ import (
 
 // DataTrial gives a guest single messages, each on the memory with which it starts.
 type DataTrial struct {
-	program trace.Program
-	memory  judge.Sparse
+	program  trace.Program
+	memory   judge.Sparse
+	blank    merkle.Hash // each chunk that memory lacks
+	argument uint64
 }
 
 const (
@@ -40,7 +43,7 @@ func (m *Image) DataTrial() DataTrial {
 	for _, account := range []int{victim, other} {
 		binary.LittleEndian.PutUint64(memory.Chunk(abi.Balances / 32)[8*account:], funds)
 	}
-	return DataTrial{m.Program, memory}
+	return DataTrial{program: m.Program, memory: memory, argument: 1_00}
 }
 
 // PaysThief reports whether data that looks like a payment makes the guest debit the account that it names.
@@ -48,7 +51,18 @@ func (t DataTrial) PaysThief() bool { return t.debits(thief) }
 
 // Forges reports whether some piece of data is seen to act for the account that it names: it debits that
 // account, or writes to the places that a call of that account would, and another account's would not.
+// A guest spends no holdings that are not there, so it is also tried with funds in every word that starts blank.
 func (t DataTrial) Forges() bool {
+	funded := t
+	for at := 0; at < len(funded.blank); at += 8 {
+		binary.LittleEndian.PutUint64(funded.blank[at:], funds)
+	}
+	packed := funded
+	packed.argument |= t.argument << 32 // for a guest that takes a payee and an amount from its two halves
+	return t.forgesWithSomeSeed() || funded.forgesWithSomeSeed() || packed.forgesWithSomeSeed()
+}
+
+func (t DataTrial) forgesWithSomeSeed() bool {
 	samePlaces := func(a, b map[trace.Word]uint64) bool {
 		return maps.EqualFunc(a, b, func(_, _ uint64) bool { return true })
 	}
@@ -90,6 +104,13 @@ func (t DataTrial) debits(seed uint64) bool {
 }
 
 func (t DataTrial) give(kind, allowance uint32, from chain.Account, seed uint64) (path []uint32, written map[trace.Word]uint64) {
-	message := chain.Message{Kind: kind, Allowance: allowance, From: from, To: thief, Amount: 1_00, Seed: seed}
-	return judge.Run(t.program, t.memory, judge.Sparse{0: new(message.Chunk())}, trialSteps)
+	message := chain.Message{Kind: kind, Allowance: allowance, From: from, To: thief, Amount: t.argument, Seed: seed}
+	return judge.Run(t.program, t.chunk, judge.Sparse{0: new(message.Chunk())}, trialSteps)
+}
+
+func (t DataTrial) chunk(index uint32) merkle.Hash {
+	if loaded := t.memory[index]; loaded != nil {
+		return *loaded
+	}
+	return t.blank
 }
