@@ -1,35 +1,30 @@
 package attack
 
-import (
-	"slices"
+import "slices"
 
-	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
-)
-
-// A block takes whatever has come when it is cut, and a seat has one turn in a round, which lasts longer the
-// more moves it brings. So liars who give each move as soon as they have it fill few blocks. A squad that is
-// to fill them gives its moves in volleys: just after a block, and only once all that are due have been worked out.
+// A block takes whatever has come when it is cut, and a seat has one turn in a round. So liars who give each
+// move as soon as they have it fill few blocks. A squad that is to fill them gives its moves in volleys, just after
+// a block. Mostly a volley is all that is due, which also tops up the blocks in which the honest answers begin. Liars
+// who prove get no answers. So their splits go a lane at a time, and the last few with the proofs, which fill a lane by their size.
 
 // volley follows each block, and returns those of the shared cards that may be offered until the next. The highest come first.
-//
-// Splits go in whole lanes, as many as the squad can back at once. The last few go with the proofs, which fill a lane by their size.
 func (c *campaign) volley(shared []card) []card {
 	saved := func(k card) bool { return k.squad.Fill && c.ration.keepsBack(k) }
-	var offered, ready, most int // These count splits.
+	var offered, ready, more int // These count splits.
 	for _, k := range shared {
-		if k.squad.Fill && k.node.Height > 0 {
-			if most = len(k.squad.players()) * seatwire.MaxNodes; saved(k) {
-				ready++
-			} else {
-				offered++
-			}
+		switch {
+		case !k.squad.Fill || !k.squad.uses(Prove) || k.node.Height == 0:
+		case saved(k):
+			ready++
+		default:
+			offered++
 		}
 	}
-	lane := int(c.constants.LaneMoves)
-	more := min(ready, most-offered) / lane * lane
-	if c.working() {
-		more = 0
-	} else if offered+more == 0 {
+	switch lane := int(c.constants.LaneMoves); {
+	case offered > 0:
+	case ready >= lane:
+		more = lane
+	case !c.working():
 		return shared
 	}
 	return slices.DeleteFunc(shared, func(k card) bool {
