@@ -37,6 +37,8 @@ type campaign struct {
 	ration  ration
 	raced   map[chain.Node]func() chain.Move // the true moves that racers have been asked for
 
+	nextVolley uint64 // Liars who prove wait for this tick.
+
 	falseLeaves []chain.Node // reached by lies that will try to prove them
 	bonded      map[int]bool // validators who have a bond locked
 }
