@@ -20,15 +20,16 @@
 
 Each row is one run. Without the pause, the liars' next moves top up the block in which the honest ones begin. Ten leaves no margin, and half of those moves are the validator's, so the drill needs its 14 cores.
 
-**`worst`** needs 30 of the 31 lanes that its moves can fill, and nobody answers its liars. Each row is one run on 13 cores. The first two were stopped once they had missed the floor.
+**`worst`** needs 30 of the 31 lanes that its moves can fill, and nobody answers its liars. Each row is one run on 13 cores. The first two were not followed to the end.
 
 | liars who prove give | full blocks |
 |---|---|
 | all that is due, with no pause | 28, since splits and proofs shared nine blocks, and two waves ended in mid-block |
-| one lane at a time, with no pause | 3 of the first 7 lanes, since rounds began in mid-block |
-| **whole lanes of splits, two ticks apart, and then the proofs** | **31** |
+| one lane at a time, with no pause | 3 of the first 7 lanes, probably since rounds began in mid-block |
+| **whole lanes of splits, two ticks apart, and then the proofs** | **30** |
 
 `stuffing` had 9 with whole lanes and 6 with single ones, on 13 cores, so its liars still give all that is due.
+We had failed to stop each earlier run of `worst`, so every run after the first row shared its cores with up to three of those. That may explain some of the differences, and these options deserve another try.
 
 **A second reader** saw only the first of those, and played a smaller `worst` twice on each build. The volleys filled 21 and 24 blocks against 8 and 10, and the wait was 124 and 134 s against 107. But in blocks it was 90 and 91 against 94 and 96, since steady liars slow more rounds. So `worst-steady` keeps the old attack.
 

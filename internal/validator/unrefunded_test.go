@@ -13,7 +13,7 @@ import (
 func TestADepositThatCannotBeRefundedHidesNoShortfall(t *testing.T) {
 	program := guesttest.Faulty(t, abi.FirstContract)
 	synctest.Test(t, func(t *testing.T) {
-		w := newWorldOf(t, program, continuous)
+		w := newWorldOf(t, program, continuous, func(c *chain.Constants) { c.Rules = chain.ProgressRules })
 		w.othersAgree()
 		w.startAfresh()
 		w.offer(firstUser, guesttest.Mint.Call(50, 0))
