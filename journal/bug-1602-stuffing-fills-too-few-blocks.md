@@ -26,7 +26,7 @@ Each row is one run. Without the pause, the liars' next moves top up the block i
 |---|---|
 | all that is due, with no pause | 28, since splits and proofs shared nine blocks, and two waves ended in mid-block |
 | one lane at a time, with no pause | 3 of the first 7 lanes, probably since rounds began in mid-block |
-| **whole lanes of splits, two ticks apart, and then the proofs** | **30** |
+| **whole lanes of splits, two ticks apart, and then the proofs** | **30,** and it passed with a wait of 545 blocks |
 
 `stuffing` had 9 with whole lanes and 6 with single ones, on 13 cores, so its liars still give all that is due.
 We had failed to stop each earlier run of `worst`, so every run after the first row shared its cores with up to three of those. That may explain some of the differences, and these options deserve another try.
