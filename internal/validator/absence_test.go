@@ -257,6 +257,7 @@ func TestATrueAlarmOutlastsNewKeysForEveryReplica(t *testing.T) {
 			w.expectAlarm(p, "epoch 1 ", "at first")
 			w.must(p.Stop())
 			w.passEpochs(later)
+			synctest.Wait() // The old connections still read the credentials as they end.
 			for place := range uint8(5) {
 				_, err := w.Rekey(1 + place)
 				w.must(err)
