@@ -3,7 +3,6 @@ package validator
 import (
 	"context"
 	"maps"
-	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
@@ -97,7 +96,7 @@ func (a agenda) withAnnals(heard map[uint64]parts.Annal) agenda {
 // keepAnnals remembers the annals back to the base, and fetches any that the heads have passed over.
 func (f *follower) keepAnnals() {
 	a, oldest := f.agenda, f.evidence.oldestNeeded(f.base.epoch)
-	for _, epoch := range slices.Sorted(maps.Keys(f.beaten)) { // The alarm names the oldest.
+	for epoch := range f.beaten {
 		oldest = min(oldest, epoch-1)
 	}
 	maps.DeleteFunc(f.annals, func(epoch uint64, _ parts.Annal) bool { return epoch < oldest || epoch > a.Confirmed })
