@@ -4,4 +4,4 @@ Open. CI found it: `TestAWatcherNoticesThatAnEpochWhichItCheckedHasAnotherWinner
 
 The cause is not traced. Our guess is that `recheck` can be set after the check of histories has last woken.
 
-The same run showed two other faults, which are mended. A validator's alarm named any of several beaten epochs, by a map's order, and now names the oldest. And a test replaced a mock's keys while its old connections still read them.
+The same run showed a race, which is mended: a test replaced a mock's keys while its old connections still read them.
