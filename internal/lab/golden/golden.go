@@ -41,6 +41,8 @@ var (
 	BuiltIn = Release{"3fddd8af-built-in", "b4ac0d7918550062967e9bf1f36542c3c4f98cf3ab26ad98400d998af01f69eb"}
 	// ThirdEdition is as BuiltIn, under edition 3 of the rules.
 	ThirdEdition = Release{"24dc9ac1-built-in", "a207673f0b7442acbea90694a6044bae8d8899974075b4c3513b663de770b01b"}
+	// FourthEdition is as BuiltIn, under edition 4.
+	FourthEdition = Release{"e527ebdc-built-in", "013d7176a50cd35a79119860a0b76c0a6f240b54dd44f30826c79c6576ab1243"}
 )
 
 // Stored is a copy of a release's files. Its directory holds

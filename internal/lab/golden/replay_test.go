@@ -85,7 +85,7 @@ func TestGoldenBlocksAndSnapshotsAreReproduced(t *testing.T) {
 }
 
 func TestGoldenContinuousBlocksAndSnapshotsAreReproduced(t *testing.T) {
-	forEach(t, []Release{Swap, BuiltIn, ThirdEdition}, func(t *testing.T, s Stored) {
+	forEach(t, []Release{Swap, BuiltIn, ThirdEdition, FourthEdition}, func(t *testing.T, s Stored) {
 		l, kinds, sales, _ := replay(t, s)
 		if !kinds[chain.KindAmend] || sales == 0 || l.Game() == nil {
 			t.Errorf("the chain has kinds %v and %d sales, and ends in a game: %t", kinds, sales, l.Game() != nil)
