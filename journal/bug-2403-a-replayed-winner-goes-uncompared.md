@@ -1,7 +1,17 @@
-# Bug 2403: now and then a replayed epoch's winner goes uncompared
+# Bug 2403: now and then a replayed epoch's winner went uncompared
 
-Open. CI found it: `TestAWatcherNoticesThatAnEpochWhichItCheckedHasAnotherWinner` once got no alarm. That outcome is marked.
+**Found by** CI: `TestAWatcherNoticesThatAnEpochWhichItCheckedHasAnotherWinner` once got no alarm. With `-cpu 1,8,32` on busy cores, 198 of 295 runs got none.
 
-The cause is not traced. Our guess is that `recheck` can be set after the check of histories has last woken.
+**Cause.** A session asks the check of histories to go back to its start. That request was dropped unless the check's goroutine had already begun.
+A real session first calls the ledger, so it seldom wins that race. Two slips beside it need less luck:
 
-The same run showed a race, which is mended: a test replaced a mock's keys while its old connections still read them.
+- If the ledger failed a look-up of the winners, it was asked again only at the next epoch, which a quiet chain never has.
+- The checkpoint did not wait for a request that the check had yet to take. A kill then left no state from which to hash the replayed epochs.
+
+**Fix.** The request is now part of the check's published state. So it is always kept, wakes the check, and holds back the checkpoint. A failed look-up is tried again after a block. It costs nothing.
+
+**Wrong guess.** We had blamed a request that came after the check last woke. But each session also moves the audit, which woke it.
+
+**Tests.** `TestAnotherWinnerIsNoticedThoughTheSessionBeginsBeforeTheCheck`, `TestAnotherWinnerIsNoticedThoughTheLedgerFailsAtFirst` and `TestNoCheckpointPassesHistoriesThatAreToBeCheckedAgain` failed before.
+
+The same run of CI showed a race in a test, which is mended: it replaced a mock's keys while its old connections still read them.

@@ -185,6 +185,7 @@ func (a *auditor) step(ctx context.Context, v view) {
 	case errors.Is(err, audit.ErrOtherStart) && a.cursor.Epoch > 0:
 		a.log.Warn("the last state that it checked is not the ledger's, as after a restore", "epoch", a.cursor.Epoch)
 		a.fallBack()
+		a.audited.Set(a.progress) // The check of histories must not take up the undone cursor again.
 		a.recheckHistories(a.cursor)
 	case unreachable(err), errors.Is(err, audit.ErrOtherStart), errors.Is(err, errKeeperAway) && a.maySkipTo(v):
 		a.log.Warn("cannot check all that it missed, so it takes a state on the ledger's word", "after", a.cursor.Epoch, "up_to", v.from, "error", err)

@@ -3,6 +3,8 @@ package provider
 import (
 	"context"
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,10 +12,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"connectrpc.com/connect"
+
+	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
+	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/validator/strategy"
+	"github.com/kestrel-bridge/kestrel/internal/vm/audit"
 	"github.com/kestrel-bridge/kestrel/internal/vm/history"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
@@ -95,6 +101,67 @@ func TestAWatcherChecksTheHistoriesThatARestoreHasPlayedAgain(t *testing.T) {
 
 // Bug 2424. The epoch has the same end after the restore, and is recorded before the watcher is back.
 func TestAWatcherNoticesThatAnEpochWhichItCheckedHasAnotherWinner(t *testing.T) {
+	expectAlarmForAnotherWinner(t, (*provider).keepCheckingHistories)
+}
+
+// Bug 2403.
+func TestAnotherWinnerIsNoticedThoughTheSessionBeginsBeforeTheCheck(t *testing.T) {
+	expectAlarmForAnotherWinner(t, func(p *provider, ctx context.Context, ledger *client.Client) {
+		time.Sleep(time.Second)
+		p.keepCheckingHistories(ctx, ledger)
+	})
+}
+
+// No later epoch wakes the check (bug 2403).
+func TestAnotherWinnerIsNoticedThoughTheLedgerFailsAtFirst(t *testing.T) {
+	expectAlarmForAnotherWinner(t, func(p *provider, ctx context.Context, ledger *client.Client) {
+		failing, err := client.Dial([]string{"a"}, client.WithHTTPClient(&http.Client{Transport: &failingAtFirst{ledger: ledger, until: time.Now().Add(10 * time.Second)}}))
+		if err != nil {
+			t.Error(err)
+			return
+		}
+		p.keepCheckingHistories(ctx, failing)
+	})
+}
+
+// failingAtFirst passes on look-ups of epochs only after some time.
+type failingAtFirst struct {
+	api.UnimplementedLedgerHandler
+	ledger *client.Client
+	until  time.Time
+}
+
+func (f *failingAtFirst) Epoch(ctx context.Context, r *api.EpochRequest) (*api.EpochResponse, error) {
+	if time.Now().Before(f.until) {
+		return nil, connect.NewError(connect.CodeNotFound, errors.New("no such epoch"))
+	}
+	return f.ledger.Epoch(ctx, r.Number)
+}
+
+func (f *failingAtFirst) RoundTrip(r *http.Request) (*http.Response, error) {
+	_, handler := api.NewLedgerHandler(f)
+	answer := httptest.NewRecorder()
+	handler.ServeHTTP(answer, r)
+	return answer.Result(), nil
+}
+
+// A kill would leave a checkpoint from which the replayed epochs cannot be hashed (bug 2403).
+func TestNoCheckpointPassesHistoriesThatAreToBeCheckedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := new(provider)
+		p.histories.Set(historyCheck{next: 6})
+		p.audited.Set(progress{cursor: audit.Cursor{Epoch: 4}})
+		p.recheckHistories(audit.Cursor{Epoch: 2})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if p.awaitHistories(ctx, 4) == nil {
+			t.Error("the checkpoint does not wait")
+		}
+	})
+}
+
+// expectAlarmForAnotherWinner runs a check of histories in a watcher that comes back after a restore.
+func expectAlarmForAnotherWinner(t *testing.T, check func(*provider, context.Context, *client.Client)) {
 	dir := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		defer time.Sleep(time.Minute)
@@ -115,10 +182,7 @@ func TestAWatcherNoticesThatAnEpochWhichItCheckedHasAnotherWinner(t *testing.T) 
 		restored.payPages(1, end)
 		restored.record = 1
 		restored.block(alice)
-		if alarm := restored.watch(dir, end, (*provider).keepCheckingHistories); alarm == nil {
-			known.Bug(t, 2403).Errorf("it has no alarm") // That shows only now and then.
-			return
-		} else if !errors.Is(alarm, errFalseHistory) {
+		if alarm := restored.watch(dir, end, check); !errors.Is(alarm, errFalseHistory) {
 			t.Fatalf("its alarm is: %v", alarm)
 		}
 		w.must(os.Remove(filepath.Join(dir, alarmFile)))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -20,7 +21,8 @@ import (
 
 // historyCheck is how far that has come.
 type historyCheck struct {
-	next    uint64 // This epoch is the next to be checked. It is 0 unless the check runs.
+	next    uint64        // This epoch is the next to be checked. It is 0 unless the check runs.
+	back    *audit.Cursor // Unless it is nil, the check has yet to go back to here.
 	alarm   error
 	winners trueWinners
 }
@@ -29,21 +31,23 @@ var errFalseHistory = errors.New("a false history has won")
 
 // awaitHistories returns once an epoch's history has been checked, or a restore has undone it.
 func (p *provider) awaitHistories(ctx context.Context, epoch uint64) error {
-	return p.histories.Await(ctx, func(c historyCheck) bool { return c.next == 0 || c.next > min(epoch, p.auditProgress().cursor.Epoch) })
+	return p.histories.Await(ctx, func(c historyCheck) bool {
+		return c.next == 0 || c.back == nil && c.next > min(epoch, p.auditProgress().cursor.Epoch)
+	})
 }
 
 // recheckHistories has the check go back to a state, if it has passed that. A restore may have had the later epochs played again.
 func (p *provider) recheckHistories(from audit.Cursor) {
-	for c, _ := p.histories.Get(); c.next > 0 && c.alarm == nil; {
-		if asked := p.recheck.Load(); asked != nil && asked.Epoch < from.Epoch || p.recheck.CompareAndSwap(asked, &from) {
-			return
+	p.histories.Update(func(c *historyCheck) {
+		if c.alarm == nil && (c.back == nil || from.Epoch <= c.back.Epoch) {
+			c.back = &from
 		}
-	}
+	})
 }
 
 // keepCheckingHistories returns when ctx ends, or it has found a false history.
 func (p *provider) keepCheckingHistories(ctx context.Context, ledger *client.Client) {
-	p.histories.Set(historyCheck{next: 1})
+	p.histories.Update(func(c *historyCheck) { c.next = 1 })
 	if p.audited.Await(ctx, func(a progress) bool { return a.mayWrite || a.session != nil }) != nil {
 		return
 	}
@@ -66,29 +70,41 @@ func (p *provider) keepCheckingHistories(ctx context.Context, ledger *client.Cli
 		return h.End(), err
 	}
 	for ctx.Err() == nil {
-		audited, changed := p.audited.Get()
-		if from := p.recheck.Swap(nil); from != nil {
-			if from.Epoch <= cursor.Epoch {
-				cursor = *from
+		p.histories.Update(func(c *historyCheck) {
+			if c.back != nil {
+				if c.back.Epoch <= cursor.Epoch {
+					cursor = *c.back
+				}
+				uncompared = cursor.Epoch
 			}
-			uncompared = cursor.Epoch
-		}
-		// If the ledger does not answer, this is tried again at the next epoch.
+			*c = historyCheck{next: cursor.Epoch + 1, winners: winners}
+		})
+		var retry <-chan time.Time
 		if uncompared > 0 {
-			if err := (past{p, ledger}).compareWinners(ctx, winners, uncompared); errors.Is(err, errFalseHistory) {
+			switch err := (past{p, ledger}).compareWinners(ctx, winners, uncompared); {
+			case err == nil:
+				uncompared = 0
+			case errors.Is(err, errFalseHistory):
 				p.histories.Set(historyCheck{next: cursor.Epoch + 1, alarm: err})
 				return
-			} else if err == nil {
-				uncompared = 0
+			default:
+				p.log.Debug("cannot compare the winners that it has checked, and will try again", "error", err)
+				retry = time.After(max(p.blockTime(), restartPause))
 			}
 		}
-		p.histories.Set(historyCheck{next: cursor.Epoch + 1, winners: winners})
+		asked, askedAgain := p.histories.Get()
+		if asked.back != nil {
+			continue
+		}
+		audited, changed := p.audited.Get()
 		if cursor.Epoch >= audited.cursor.Epoch {
 			if cursor.Epoch == audited.cursor.Epoch && cursor.Epoch > 0 && cursor.End.Root() == audited.cursor.End.Root() {
 				cursor = audited.cursor // One copy of the state is enough.
 			}
 			select {
 			case <-changed:
+			case <-askedAgain:
+			case <-retry:
 			case <-ctx.Done():
 			}
 			continue

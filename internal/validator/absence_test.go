@@ -14,7 +14,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/guest/guesttest"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/lab/sparring"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
@@ -123,10 +122,6 @@ func TestALieThatWinsDuringAPauseRaisesTheAlarmWhateverFollowsIt(t *testing.T) {
 				}
 				resume()
 				time.Sleep(time.Minute)
-				if alarm := p.Status().Alarm; !c.steals && strings.Contains(alarm, "a false history has won") && !strings.Contains(alarm, c.alarm) {
-					known.Bug(w, 2404).Errorf("it says: %s", alarm) // That shows only now and then.
-					return
-				}
 				w.expectAlarm(p, c.alarm, "after the pause")
 				w.must(p.Stop())
 				w.expectAlarm(w.start(o), c.alarm, "after a restart")

@@ -38,8 +38,17 @@ func (e evidence) alarm() error {
 	return audit.Lie{Epoch: e.epoch, Own: e.own, Confirmed: e.confirmed}
 }
 
+// stands reports whether the evidence raises the alarm, and keeps out any that is no graver.
+func (e evidence) stands() bool { return len(e.deniedBy) == 0 && !e.orphaned }
+
 // onlyHistory reports whether the false claim is not known to differ from the true one in its end.
 func (e evidence) onlyHistory() bool { return e.own == e.confirmed }
+
+// outranks reports whether the alarm should name e in place of other evidence. A false end comes before any false
+// history, and of those the oldest comes first, since only a restore to before that undoes them all.
+func (e evidence) outranks(other evidence) bool {
+	return other.onlyHistory() && (!e.onlyHistory() || e.epoch < other.epoch)
+}
 
 // lie names the false end that the evidence is about.
 func (e evidence) lie() chain.Hash { return nameLie(e.epoch, e.own, e.confirmed) }
@@ -97,13 +106,13 @@ func (e evidence) encode() []byte {
 // Nothing in it is changed in place.
 type evidenceList []evidence
 
-// mostEvidence bounds an evidenceList. A thief's word takes one place, however often he gives it.
+// mostEvidence bounds an evidenceList. A thief's word takes at most three places, however often he gives it.
 const mostEvidence = 8
 
-// standing returns the evidence that an operator must look into: the first false end that stands, or else the first false history.
+// standing returns the evidence that an operator must look into: the first false end that stands, or else the oldest false history.
 func (d evidenceList) standing() (worst evidence, stands bool) {
 	for _, e := range d {
-		if e.alarm() != nil && !e.orphaned && (!stands || worst.onlyHistory() && !e.onlyHistory()) {
+		if e.stands() && (!stands || e.outranks(worst)) {
 			worst, stands = e, true
 		}
 	}
@@ -111,11 +120,12 @@ func (d evidenceList) standing() (worst evidence, stands bool) {
 }
 
 func (d evidenceList) alarm() error {
-	if e, stands := d.standing(); stands {
-		return e.alarm()
-	}
-	if i := slices.IndexFunc(d, func(e evidence) bool { return e.orphaned }); i >= 0 {
+	worst, stands := d.standing()
+	if i := slices.IndexFunc(d, func(e evidence) bool { return e.orphaned && (!stands || e.outranks(worst)) }); i >= 0 {
 		return d[i].alarm()
+	}
+	if stands {
+		return worst.alarm()
 	}
 	return nil
 }
@@ -152,13 +162,23 @@ func (d evidenceList) after(news seat.News, a agenda) (kept evidenceList) {
 	return kept
 }
 
-// with adds evidence, unless as grave an alarm stands. It takes the place of any that is denied by all who gave it.
+// covers reports whether an alarm stands that is as grave as some evidence.
+func (d evidenceList) covers(found evidence) bool {
+	e, stands := d.standing()
+	return stands && !found.outranks(e)
+}
+
+// with adds evidence, unless that is covered. It takes the place of any that is denied by all who gave it, and of all that it
+// outranks but the first. That one stays, since the later word may be a thief's.
 func (d evidenceList) with(found evidence) evidenceList {
-	if e, stands := d.standing(); stands && (found.onlyHistory() || !e.onlyHistory()) {
+	if d.covers(found) {
 		return d
 	}
 	withdrawn := func(e evidence) bool { return len(joined(slices.Clone(e.deniedBy), e.raisedBy)) == len(e.deniedBy) }
 	d = slices.DeleteFunc(slices.Clone(d), withdrawn)
+	if after := slices.IndexFunc(d, evidence.stands) + 1; after > 0 && found.onlyHistory() {
+		d = d[:after+len(slices.DeleteFunc(d[after:], evidence.stands))]
+	}
 	return append(d[:min(len(d), mostEvidence-1)], found)
 }
 

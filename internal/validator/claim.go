@@ -191,14 +191,13 @@ func (f *follower) weighRulings(rulings []seat.Ruling) {
 		c := f.claims[beaten]
 		found := evidence{epoch: c.Inbox.Epoch, own: c.End, confirmed: r.Outcome.End, raisedBy: place.Roster{r.By}}
 		known := slices.IndexFunc(f.evidence, func(e evidence) bool { return e.lie() == found.lie() })
-		_, stands := f.evidence.lie()
 		cleared := c.defeat(r) == c.reported && !f.uncleared
 		switch {
 		case known >= 0:
 			d := slices.Clone(f.evidence)
 			d[known].raisedBy, d[known].deniedBy, d[known].orphaned = joined(slices.Clone(d[known].raisedBy), found.raisedBy), nil, false
 			f.keepEvidence(d)
-		case !stands && !cleared && (f.alarm == nil || !found.onlyHistory()):
+		case !cleared && !f.evidence.covers(found):
 			f.raise(found)
 		}
 	}
@@ -211,7 +210,7 @@ func (f *follower) noteReported(rulings []seat.Ruling) {
 		marked[i].reported = f.reportedOf(c, rulings)
 		overdue := f.overdueOf(c)
 		lost := f.agenda.beats(c.history) || slices.ContainsFunc(rulings, c.beatenBy) || overdue != nil && overdue.beaten
-		if lost && f.alarm != nil && f.recalled && f.alarmNote.Saved() {
+		if lost && f.evidence.covers(evidence{epoch: c.Inbox.Epoch}) && f.recalled && f.alarmNote.Saved() {
 			marked[i].history = seatwire.Winner{}
 		}
 	}

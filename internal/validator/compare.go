@@ -59,7 +59,8 @@ func (f *follower) compareHistories() {
 		}
 		delete(f.beaten, epoch)
 		end, _ := f.agenda.end(epoch) // It is known whenever the inputs are.
-		if beaten && said.start == own.start && said.inbox == own.inbox && f.alarm == nil && (!own.noted || end == own.end) {
+		covered := f.evidence.covers(evidence{epoch: epoch, own: own.end, confirmed: end})
+		if beaten && said.start == own.start && said.inbox == own.inbox && !covered && (!own.noted || end == own.end) {
 			f.raiseAlarm(epoch, own.end, end)
 		}
 	}

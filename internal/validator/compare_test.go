@@ -1,9 +1,12 @@
 package validator
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/access/seat"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
@@ -71,6 +74,44 @@ func TestNoClaimIsBeatenByOneOfOtherTerms(t *testing.T) {
 		r.Winner, r.Outcome.End = seatwire.WinnerOf(1, terms, chain.Span{2}), chain.StateRoot{2}
 		if a.Winners = []seatwire.Winner{r.Winner}; a.beats(own.history) != lie || own.beatenBy(r) != lie {
 			t.Errorf("that the terms are its own is %t; a head beats it: %t; a ruling does: %t", lie, a.beats(own.history), own.beatenBy(r))
+		}
+	}
+}
+
+// The rulings on overdue claims, and the annals for beaten ones, come in any order (bug 2404).
+func TestTheAlarmNamesTheFirstFalseHistoryWhicheverIsFoundFirst(t *testing.T) {
+	replica := place.Certificate{Place: 1}
+	byRuling := func(f *follower, epoch uint64) {
+		o := &overdueClaim{claim: claim{history: seatwire.Winner{Epoch: epoch, SpanPrefix: 1}}}
+		o.Inbox.Epoch = epoch
+		r := seat.Ruling{By: replica}
+		r.Outcome, r.Winner = o.Outcome, seatwire.Winner{Epoch: epoch, SpanPrefix: 2}
+		f.weighOverdue(o, []seat.Ruling{r})
+	}
+	for name, find := range map[string]func(*follower, uint64){
+		"by a ruling": byRuling,
+		"by a head": func(f *follower, epoch uint64) {
+			inbox := chain.Inbox{Epoch: epoch}
+			f.agenda.Confirmed, f.agenda.annals, f.agenda.Winners = epoch, []parts.Annal{{Inbox: inbox}}, []seatwire.Winner{{Epoch: epoch, SpanPrefix: 2}}
+			f.beaten[epoch] = beatenClaim{inputs: inputs{inbox: inbox}, claim: seatwire.Winner{Epoch: epoch, SpanPrefix: 1}}
+			f.compareHistories()
+		},
+		"with no seat": func(f *follower, epoch uint64) {
+			r := seat.Ruling{By: replica}
+			r.Outcome.Inbox.Epoch, r.Winner = epoch, seatwire.Winner{Epoch: epoch, SpanPrefix: 2}
+			f.claims = f.claims.with(r.Outcome, seatwire.Winner{Epoch: epoch, SpanPrefix: 1})
+			f.weighRulings([]seat.Ruling{r})
+		},
+	} {
+		f := newFollower(t.Context(), idle(t), nil)
+		f.news.Believed = place.Roster{replica}
+		byRuling(f, 2*mostEvidence)
+		for epoch := uint64(2*mostEvidence - 1); epoch > 0; epoch-- {
+			find(f, epoch)
+		}
+		find(f, 2*mostEvidence+1)
+		if !strings.Contains(fmt.Sprint(f.alarm), "has won epoch 1,") || len(f.evidence) > 2 {
+			t.Errorf("%s, it keeps %d pieces of evidence, and its alarm is: %v", name, len(f.evidence), f.alarm)
 		}
 	}
 }

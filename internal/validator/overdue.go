@@ -66,7 +66,8 @@ func (f *follower) weighOverdue(o *overdueClaim, rulings []seat.Ruling) {
 			signers = append(signers, r.By)
 		}
 	}
-	if o.asking, o.beaten = false, len(signers) > 0; o.beaten && f.alarm == nil {
-		f.raise(evidence{epoch: o.Inbox.Epoch, own: o.End, confirmed: o.End, raisedBy: joined(nil, signers)})
+	found := evidence{epoch: o.Inbox.Epoch, own: o.End, confirmed: o.End, raisedBy: joined(nil, signers)}
+	if o.asking, o.beaten = false, len(signers) > 0; o.beaten && !f.evidence.covers(found) {
+		f.raise(found)
 	}
 }

@@ -25,13 +25,17 @@ func (v *Latest[T]) Get() (T, <-chan struct{}) {
 }
 
 // Set replaces the value.
-func (v *Latest[T]) Set(value T) {
+func (v *Latest[T]) Set(value T) { v.Update(func(old *T) { *old = value }) }
+
+// Update is Set for a value that depends on the old one. The change must not wait, or use v.
+func (v *Latest[T]) Update(change func(*T)) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.replaced != nil {
 		close(v.replaced)
 	}
-	v.value, v.replaced = value, nil
+	v.replaced = nil
+	change(&v.value)
 }
 
 // Await waits until the value is good enough, or ctx ends.
