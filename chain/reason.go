@@ -94,7 +94,7 @@ var reasons = []reasonText{
 	ReferenceForgotten: {"reference_forgotten", "the ledger's memory does not reach another try of this payment, which may have been made"},
 	UnknownBlock:       {"unknown_block", "the move was signed after a block that this chain does not have, as before a restore"},
 	NotFree:            {"not_free", "the move was signed as free, and would cost a fee"},
-	NotEnabled:         {"not_enabled", "until this chain is amended to rules 1, it has no tags and no data in calls, and only a payment opens an account; a custom guest from before then gets data only once it is installed again, and one that takes data for a call gets none"},
+	NotEnabled:         {"not_enabled", "until this chain is amended to rules 1, it has no tags and no data in calls, and only a payment opens an account; a custom guest that was not approved for data gets it only once it is installed again with --call-data, and one that takes data for a call gets none"},
 
 	WrongSerial:  {"wrong_serial", "the amendment is not the next one; it has been announced already, or another has"},
 	NoQuorum:     {"no_quorum", "the amendment lacks a quorum of the council, or has a signature that is not a member's"},

@@ -53,7 +53,7 @@ type Terms struct {
 	Image []PieceAt `json:"image,omitempty"`
 	// KeepScratch says that the image is the next version of the application in force, and so goes on from its memory. See Clears.
 	KeepScratch bool `json:"keep_scratch,omitzero"`
-	// NoData says that the image was approved for rules 0, in which no call has data. Replicas then give its guest none.
+	// NoData says that the guest which came with these terms was not approved for data in its calls. Replicas then give it none.
 	NoData bool `json:"no_data,omitzero"`
 
 	// Council may amend these terms, if Quorum of its keys sign.

@@ -213,7 +213,7 @@ func TestAGuestThatTakesDataForACallFailsItsTrial(t *testing.T) { // bug 2101
 		t.Fatalf("%v\n%s", err, out)
 	}
 	elf, err := os.ReadFile(file)
-	if err := errors.Join(err, bare.TryGuestFor(chain.Reference(), elf)); err != nil {
+	if err := errors.Join(err, bare.TryGuestFor(chain.Reference(), elf, false)); err != nil {
 		t.Fatalf("with no data in calls: %v", err)
 	}
 	if _, err := found(t, chain.ReferenceContinuous(), elf, true); !errors.Is(err, bare.ErrObeysData) {

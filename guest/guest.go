@@ -25,6 +25,9 @@ var file string
 // ELF is the committed build of the guest.
 func ELF() []byte { return []byte(file) }
 
+// HeaderMark is the text that kestrel.h puts into a guest, before its source file's name. It states that the guest tells data from calls.
+const HeaderMark = "kestrel source:"
+
 // firstDigest is the SHA-256 of the build that chains ran before deposits had records.
 const firstDigest = "316535cb11faabda93e9781ccf3c885ae9fa0090a884668c17cefb207e818593"
 

@@ -16,6 +16,28 @@ Holding such terms back would have left out those that are in force already. `in
 A guest that tells data from calls, and misuses only other data than the trial's, still passes. `TestAGuestThatAnEarlierReleaseGaveDataIsTriedFirst` shows the fix.
 
 That trial froze a right guest, so [bug 2442](bug-2442-a-guess-froze-an-application.md) narrowed it.
-**Open:** a guest that is installed under `rules` 1 or more, and takes data for a call only with a seed or a state that the trial lacks, gets data. `TestNoGuestThatIsInstalledAgainTakesDataForACall` shows it.
 
 **Tests.** `TestAGuestFromBeforeCallsHadDataGetsNone` and `TestAGuestThatTakesDataForACallFailsItsTrial`. The script now exits 0.
+
+## A statement in place of the trial
+
+A tester then robbed a guest that took data for a call only with a seed that no trial has. No trial can rule that out, so whoever knows must now say.
+`kestrel.h` sorts the messages itself, and its mark in a guest states so. For any other guest, `init` and `propose` need `--call-data` or `--no-call-data`.
+The second sets `no_data` in the genesis or the terms, and the replicas then refuse all data. That needs no new edition.
+
+| option | verdict |
+|---|---|
+| Lay data out so that it cannot name a sender | Every stored application reads it where it is. |
+| Refuse data whose first word names another account | `kestrel call 3` names account 3. |
+| With no statement, give no data | A right application's next version would lock its users out, with only a warning. |
+| Know the header of 3fddd8af by its texts | Any guest may hold those. |
+| **With no statement, refuse to install it** | Chosen. On a trial it is installed, and gets data only if it is seen to use it, so that older scripts go on working. |
+
+**Cost.** For real money, a guest that is hand-written, or was built with the header of 3fddd8af, needs one more flag. No earlier release reads a genesis with `no_data`.
+
+**Tests.** `TestAGuestGetsNoDataUnlessSomeoneStatesThatItMay` and `TestARealChainTakesNoGuestUntilItIsStatedWhetherThatGetsData`. On real processes a thief took $500 before and nothing after, both through `init` and through `amend`.
+
+**Open** for a guest that an earlier release installed under `rules` 1 or more. Nobody was asked, so its terms are the same whether it is right or can be robbed, and only the replicas' trial guards it.
+Two guests can act alike on every message of any trial, and differ on one seed, for which the first checks the kind and the second does not. Refusing both locks up the first's money, and serving both lets the second be robbed.
+The council ends that by installing the guest again with either flag. `TestNoGuestThatAnEarlierReleaseInstalledTakesDataForACall` shows it.
+Following every path of the guest's code could tell most such pairs apart. That has not been tried.

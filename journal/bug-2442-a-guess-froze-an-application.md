@@ -17,10 +17,11 @@ A guest that came under `rules` 0 was not approved. It must also be seen to bran
 That first let a plain vault be robbed again, as the tester of this fix showed with `data-spends-holdings.py`. It ignored kinds, and wrote nothing in the trial, since the victim held nothing. So the trial is also made with funds in every blank word.
 That vault still passed, since it took its amount from the upper half of the argument. A third pass fills both halves. Another guest can be written to pass any such trial.
 
-**Cost.** An approved guest that takes data for a call only outside the trial gets data again, as it does in every release. It breaks the rules for guests in `docs/machine.md`, and `amend show` warns of it. `init` does not.
+**Cost.** An approved guest that takes data for a call only outside the trial gets data again, as it does in every release. It breaks the rules for guests in `docs/machine.md`, and `amend show` warns of it.
 A replica makes up to 4,864 runs of at most 4,096 steps, once for each guest.
 
 **Test.** `TestOnlyAForgeryTakesDataFromAGuestThatWasApprovedForIt`. The script exits 0.
 
 **Open** for a right guest that an earlier release kept from `rules` 0, and that rejects all of the trial's messages before it looks at their kind. It gets no data until it is installed again. `TestEveryRightGuestThatWasKeptFromRules0KeepsItsData` shows it.
 On every message of the trial it acts as a guest that can be robbed does, and a week's wait is better than a theft.
+Only a statement can tell them apart, and the stored terms hold none. The council makes one with [`--call-data`](bug-2101-data-forged-a-sender.md#a-statement-in-place-of-the-trial).

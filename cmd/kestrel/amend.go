@@ -103,6 +103,7 @@ type amendProposeCmd struct {
 	BuiltInGuest bool   `env:"-" xor:"guest" help:"Install this release's own guest."`
 	Scratch      string `env:"-" enum:",keep,clear" default:"" placeholder:"keep|clear" help:"Keep the application's state for its next version, or clear it for another application. After the built-in guest it is always cleared."`
 	timedGuestFlag
+	callDataFlag
 
 	Council []chain.Key `env:"-" placeholder:"ADDRESS" help:"The keys of a new council."`
 	Quorum  *int        `env:"-" placeholder:"N" help:"How many of the council must sign."`
@@ -146,6 +147,9 @@ func (c *amendProposeCmd) install(ctx context.Context, ledger *client.Client, p 
 	if c.Guest == nil && c.Scratch != "" {
 		return errors.New("--scratch needs --guest")
 	}
+	if c.Guest == nil && c.CallData != nil {
+		return errors.New("--call-data and --no-call-data need --guest")
+	}
 	if c.Guest == nil {
 		return nil
 	}
@@ -157,10 +161,11 @@ func (c *amendProposeCmd) install(ctx context.Context, ledger *client.Client, p 
 		keep, err = p.IsNextVersion(ctx, ledger)
 	}
 	if keep {
-		return p.KeepScratch()
+		err = p.KeepScratch()
+	} else {
+		p.ClearScratch()
 	}
-	p.ClearScratch()
-	return err
+	return cmp.Or(err, p.ApproveData(c.CallData))
 }
 
 func (c *amendProposeCmd) change(t *chain.Terms) (err error) {

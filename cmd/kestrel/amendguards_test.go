@@ -1,11 +1,13 @@
 package main
 
 import (
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/guest/guesttest"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/setup"
 	"github.com/kestrel-bridge/kestrel/internal/ui/council"
@@ -114,4 +116,48 @@ func TestARestoreBeginsThePendingNoticeAgain(t *testing.T) { // bug 2015
 	term.run("$kestrel recover --yes", "Amendment 1 is pending", "to $1.00")
 	term.run("test " + ends + " -gt $(cat ended)")
 	term.run(`$kestrel amend announce c.json; $kestrel status --json | jq -c '[.amendments.serial, .amendments.pending // ""]'`, `["2",""]`)
+}
+
+// robbable is the file of a guest that takes data for a call, but only with a seed that no trial has.
+func robbable(t *testing.T) string {
+	file := filepath.Join(t.TempDir(), "robbable.elf")
+	must(t, os.WriteFile(file, guesttest.FaultyWith(t, 1, "status = call(m);", "status = m->seed >> 32 == 0x12345678 ? call(m) : INVALID;"), 0o644))
+	return file
+}
+
+func TestAGuestGetsNoDataUnlessSomeoneStatesThatItMay(t *testing.T) { // bug 2101
+	file := robbable(t)
+	term, restart := unstarted(t, "--set block_time=50ms --guest "+file)
+	restart("true")
+	term.fail("$kestrel call 1 --key cluster/treasury.key", "not approved for data")
+	propose := "rm -f a.json; $kestrel amend propose a.json --scratch keep --guest "
+	const terms = "; jq -c '.terms | [.keep_scratch, .no_data]' a.json"
+	term.run(propose+file+terms, "can have no data", "[true,true]")
+	term.run(propose+file+" --call-data"+terms, "Sign only if", "[true,null]")
+	swap, err := filepath.Abs("../../examples/swap/swap.elf")
+	must(t, err)
+	term.run(propose+swap+terms, "[true,null]")
+	term.run("LC_ALL=C sed 's/kestrel source:/kestrel source /' "+swap+" >older.elf; "+propose+"older.elf"+terms, "[true,null]")
+}
+
+func TestARealChainTakesNoGuestUntilItIsStatedWhetherThatGetsData(t *testing.T) { // bug 2101
+	flags := " --timed-guest --guest " + robbable(t)
+	term, restart := unstarted(t, "--no-trial --without uplink --no-call-data"+flags)
+	term.run("jq .no_data cluster/genesis/genesis.json", "true")
+	term.fail("$kestrel init --dir other --replicas $KESTREL_REPLICAS --no-trial --without uplink"+flags, "--no-call-data")
+	restart("true")
+	term.run("$kestrel found")
+	term.fail("$kestrel amend propose a.json --scratch keep"+flags, "--no-call-data")
+	term.run("$kestrel amend propose a.json --scratch keep --call-data" + flags)
+	term.run("$kestrel amend propose b.json --set move_fee=2")
+}
+
+func TestAProposalFindsTheFirstGuestOnceItsStateIsGone(t *testing.T) { // bug 2523
+	swap, err := filepath.Abs("../../examples/swap/swap.elf")
+	must(t, err)
+	file, err := os.ReadFile(swap)
+	must(t, err)
+	term := startChainWith(t, func(p *setup.Plan) { p.Guest = file })
+	term.run("for n in 1 2 3; do kestrel withdraw 0.0$n --wait; done")
+	term.run("kestrel amend propose a.json --timeout 1m --guest "+swap, "Scratch is kept")
 }

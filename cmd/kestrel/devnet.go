@@ -103,6 +103,7 @@ func (c *devnetCmd) checkFlags(typed *kong.Context, devnet *cluster.Cluster) err
 	differs := map[string]bool{
 		"dir": false, "json": false, "name": plan.Name != g.Name, "guest": !bytes.Equal(plan.Guest, g.Guest),
 		"set": otherConstants, "constants": otherConstants, "scenario": otherConstants,
+		"call-data":  c.CallData != nil && *c.CallData != (g.Constants.Rules > 0 && !g.NoData),
 		"preset":     (c.Preset == chain.Continuous) != g.Constants.Continuous(),
 		"port":       !strings.HasSuffix(devnet.Replicas[0].API, fmt.Sprint(":", c.Port)),
 		"validators": c.Validators != len(devnet.Validators), "providers": c.Providers != len(devnet.Providers),

@@ -79,6 +79,12 @@ type timedGuestFlag struct {
 	TimedGuest bool `env:"-" help:"State that no call makes the guest too slow to defend, as docs/applications.md has you check. Without it, any chain but a trial needs constants that bound every guest."`
 }
 
+// callDataFlag states what no trial of a guest can show. It has no default: data lets anyone rob a guest that takes it for a call, and
+// another's users may need it to get their money out. Give it for a guest that is not built with kestrel.h. See journal/bug-2101-data-forged-a-sender.md.
+type callDataFlag struct {
+	CallData *bool `negatable:"" env:"-" help:"State that the guest takes only messages of kind 4 for calls, so that calls may have data, or that it is to get none. A guest that is built with kestrel.h needs neither."`
+}
+
 // presetFlag gives a command --preset. It is empty unless one was named.
 type presetFlag struct {
 	Preset chain.Preset `placeholder:"continuous|hourly" help:"How the chain settles: in seconds while the seats agree, or once in each epoch_blocks."`

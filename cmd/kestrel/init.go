@@ -246,6 +246,7 @@ type chainFlags struct {
 	OwnerFunds uint64            `type:"dollars" default:"100.00" help:"The dollars that each seat's owner holds on the ledger, for the fees and tips of replacing its playing key."`
 	Capital    uint64            `type:"dollars" default:"1000000.00" help:"The dollars that each provider holds on the ledger."`
 	guestFlag
+	callDataFlag
 
 	// These give a chain the users and liars that kestrel load and kestrel attack play. They are off by default because anyone can
 	// work out those keys, so use them only for tests. No gain was measured. There is a run with Seed, Accounts and Dishonest in
@@ -259,7 +260,7 @@ type chainFlags struct {
 // plan takes the name, the constants and the preset that hold unless the flags say otherwise.
 func (f chainFlags) plan(name string, constants chain.Constants, preset chain.Preset) (setup.Plan, error) {
 	p := setup.Plan{
-		Name: cmp.Or(f.Name, name), Constants: constants, Guest: f.elf(), Funds: f.Funds, OwnerFunds: f.OwnerFunds, Capital: f.Capital,
+		Name: cmp.Or(f.Name, name), Constants: constants, Guest: f.elf(), CallData: f.CallData, Funds: f.Funds, OwnerFunds: f.OwnerFunds, Capital: f.Capital,
 	}
 	if preset != "" && f.Preset != chain.Hourly {
 		p.Constants.Rules = chain.DefaultRules

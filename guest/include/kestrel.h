@@ -26,7 +26,8 @@ struct call {
 // on_call may debit only the caller, and credit only what calls have debited.
 static enum status on_call(const struct call *call);
 
-// On a trial, `kestrel amend` takes a guest with the same source file's name for the application's next version.
+// This states that the guest takes no data for a call, as kestrel_epoch sees to. So `kestrel init` and `kestrel amend` let its calls have data.
+// On a trial, `kestrel amend` also takes a guest with the same source file's name for the application's next version.
 static const char kestrel_source[] __attribute__((used)) = "kestrel source:" __BASE_FILE__;
 
 // The application's state, which is all zeros at first. Unlike a global variable it can outlast a new version, and `kestrel read` shows it.

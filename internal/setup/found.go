@@ -15,6 +15,7 @@ type Founding struct {
 	Guest     []byte
 	Authority chain.Key // from Layout.Certify
 	Trial     bool
+	NoData    bool
 
 	Users      []genesis.Account // they come first, so they keep their indexes
 	Validators []chain.Key       // each plays for a seat
@@ -27,7 +28,7 @@ type Founding struct {
 
 // Genesis loads the guest, and returns the finalized genesis.
 func (f Founding) Genesis() (*genesis.Genesis, error) {
-	g := &genesis.Genesis{Name: f.Name, Constants: f.Constants, Guest: f.Guest, Authority: f.Authority, Trial: f.Trial, Accounts: f.Users}
+	g := &genesis.Genesis{Name: f.Name, Constants: f.Constants, Guest: f.Guest, Authority: f.Authority, Trial: f.Trial, NoData: f.NoData, Accounts: f.Users}
 	add := func(a genesis.Account, stake uint64, playing chain.Key) {
 		if stake > 0 {
 			g.Seats = append(g.Seats, genesis.Seat{Account: chain.Account(len(g.Accounts)), Stake: stake, Playing: playing})

@@ -452,7 +452,8 @@ func TestEveryRightGuestThatWasKeptFromRules0KeepsItsData(t *testing.T) {
 	}
 }
 
-func TestNoGuestThatIsInstalledAgainTakesDataForACall(t *testing.T) {
+// No release before this one asked for a statement, so its terms are the same for a right guest and for this one.
+func TestNoGuestThatAnEarlierReleaseInstalledTakesDataForACall(t *testing.T) {
 	if bug := known.Bug(t, 2101); givenData(t, serving(t, "m->seed >> 32 == 0x12345678"), true).screenData() == chain.OK {
 		bug.Errorf("one that does so only for a seed that no trial has gets data")
 	}

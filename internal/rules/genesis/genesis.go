@@ -28,6 +28,8 @@ type Genesis struct {
 	Authority chain.Key `json:"authority"`
 	// Trial says that the chain is only for play money. It may lack safe timing and beacons, so the promises do not hold on it.
 	Trial bool `json:"trial,omitzero"`
+	// NoData says that the guest was not approved for data in its calls, though the edition has that.
+	NoData bool `json:"no_data,omitzero"`
 
 	// Finalize sets these.
 	GuestDigest    chain.Hash `json:"guest_digest"`
@@ -72,7 +74,7 @@ func (g *Genesis) ID() chain.ID { return sha256.Sum256(g.Manifest()) }
 
 // Terms are those of the first epoch. Their council is the authority alone, unless anyone can sign for that key.
 func (g *Genesis) Terms() *chain.Terms {
-	t := &chain.Terms{Constants: g.Constants, Guest: g.GuestDigest, Program: g.Program, Quorum: 1}
+	t := &chain.Terms{Constants: g.Constants, Guest: g.GuestDigest, Program: g.Program, NoData: g.NoData, Quorum: 1}
 	if !g.Authority.SmallOrder() {
 		t.Council = []chain.Key{g.Authority}
 	}

@@ -102,7 +102,19 @@ func (p *Proposal) Check() error {
 	if _, err := p.pieces(); err != nil {
 		return err
 	}
-	return bare.TryGuestFor(p.Terms.Constants, p.Guest)
+	return bare.TryGuestFor(p.Terms.Constants, p.Guest, p.Terms.NoData)
+}
+
+// ApproveData settles whether the guest that Install named gets data, given the proposer's word or nil.
+// It follows KeepScratch or ClearScratch. Withholding data may take a newer edition.
+func (p *Proposal) ApproveData(takesData *bool) error {
+	withheld, err := bare.WithholdsData(p.Terms.Constants, p.Guest, takesData, p.Genesis.Trial)
+	if withheld {
+		keeps := !p.Terms.Clears()
+		p.Terms = p.Terms.Upgraded()
+		p.Terms.KeepScratch, p.Terms.NoData = keeps, true
+	}
+	return err
 }
 
 // GuardKeptGuest skips editions 1 and 2 for a custom guest that is kept from rules 0, since those would give it data untried.
@@ -237,8 +249,8 @@ func (p *Proposal) Describe() string {
 		if p.CheckPace(false) != nil {
 			text.WriteString("Warning  These constants do not bound the guest, and a slow one lets a lie win. Sign only if it has been timed.\n")
 		}
-		if loaded, err := image.Genesis(p.Guest, nil); err == nil && p.Terms.Constants.Rules > 0 && !loaded.DataTrial().TellsDataFromCalls() {
-			text.WriteString("Warning  The guest was not seen to tell data from a call. Sign only if it checks each message's kind, or anyone can call in any account's name.\n")
+		if _, err := bare.WithholdsData(p.Terms.Constants, p.Guest, nil, false); errors.Is(err, bare.ErrDataUnstated) && !p.Terms.NoData {
+			text.WriteString("Warning  The guest gets data, and does not state that it can tell data from a call. Sign only if it checks each message's kind, or anyone can call in any account's name.\n")
 		}
 	}
 	if p.Replaces != nil {

@@ -7,14 +7,16 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"time"
 
+	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
 	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
 	"github.com/kestrel-bridge/kestrel/internal/vm/image"
-	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 	"github.com/kestrel-bridge/kestrel/internal/vm/terms"
 )
 
@@ -54,7 +56,7 @@ func (p *Proposal) IsNextVersion(ctx context.Context, ledger *client.Client) (bo
 	case !p.Genesis.Trial:
 		return false, ErrScratchUnstated
 	}
-	running, err := p.runningImage(ctx, partclient.Over(ledger.Parts()))
+	running, err := p.runningImage(ctx, ledger)
 	if err != nil {
 		return false, fmt.Errorf("fetching the guest in force: %w", err)
 	}
@@ -86,7 +88,7 @@ func mayUseScratch(file []byte) bool {
 
 // sourceName finds the name that kestrel.h puts into a guest. It is empty if there is none.
 func sourceName(image []byte) string {
-	_, rest, _ := bytes.Cut(image, []byte("kestrel source:"))
+	_, rest, _ := bytes.Cut(image, []byte(guest.HeaderMark))
 	name, _, _ := bytes.Cut(rest, []byte{0})
 	if len(name) == 0 {
 		return ""
@@ -94,12 +96,13 @@ func sourceName(image []byte) string {
 	return path.Base(string(name))
 }
 
-// runningImage fetches the memory with which the guest in force was loaded, less the stretches that are all zeros.
-func (p *Proposal) runningImage(ctx context.Context, from *partclient.Downloader) (image []byte, _ error) {
+// runningImage fetches the guest in force: the genesis's file, or the pieces that an amendment installed.
+func (p *Proposal) runningImage(ctx context.Context, ledger *client.Client) (image []byte, _ error) {
+	from := partclient.Over(ledger.Parts())
 	cache := terms.NewCache(p.Genesis.Terms(), from.Part)
 	for at := p.Terms.Follows; len(image) == 0; {
 		if at.Since == 0 {
-			return firstImage(ctx, from, p.Genesis.Start)
+			return p.firstGuest(ctx, ledger)
 		}
 		t, err := cache.Of(ctx, at, at.Since)
 		if err != nil {
@@ -115,28 +118,18 @@ func (p *Proposal) runningImage(ctx context.Context, from *partclient.Downloader
 	return image, nil
 }
 
-func firstImage(ctx context.Context, from *partclient.Downloader, start chain.StateRoot) (image []byte, _ error) {
-	data, err := from.Part(ctx, parts.IndexOf(start))
-	if err != nil {
-		return nil, err
-	}
-	index, err := parts.DecodeIndex(start, data)
-	if err != nil {
-		return nil, err
-	}
-	for _, e := range index.Entries {
-		if e.Place >= abi.Balances/parts.Span {
-			break
+// firstGuest asks each replica in turn for the genesis's file. The state into which that was loaded is gone once later ones are recorded.
+func (p *Proposal) firstGuest(ctx context.Context, ledger *client.Client) (file []byte, err error) {
+	for i := range ledger.Len() {
+		file, err = genesisdir.FetchGuest(p.Genesis, func(name string, offset uint64) ([]byte, error) {
+			ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+			defer cancel()
+			answer, err := ledger.Pin(i).Directory().GenesisFile(ctx, &api.GenesisFileRequest{Name: name, Offset: offset})
+			return answer.GetData(), err
+		})
+		if err == nil {
+			return file, nil
 		}
-		if data, err = from.Part(ctx, e.ID()); err == nil {
-			data, err = parts.Memory(data)
-		}
-		if err != nil {
-			return nil, err
-		}
-		var whole [parts.Span]byte
-		copy(whole[:], data)
-		image = append(image, whole[:]...)
 	}
-	return image, nil
+	return nil, fmt.Errorf("%w; try again, or %w", err, ErrScratchUnstated)
 }

@@ -25,6 +25,9 @@ func Changes(old, next *chain.Terms) (changes []string) {
 		default:
 			say("Scratch is kept, and the new guest takes it for its own state.")
 		}
+		if next.NoData {
+			say("Calls to that guest can have no data.")
+		}
 	}
 	if old.Quorum != next.Quorum || !slices.Equal(old.Council, next.Council) {
 		say("The council becomes any %d of %s.", next.Quorum, keys(next.Council))
