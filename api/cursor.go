@@ -61,31 +61,35 @@ func (s Stamp) Cursor(p Position) string {
 	return fmt.Sprintf("%d-%d-%d-%s%d", p.Height, p.Index, s.Time, strings.Repeat("0", int(s.Past)), s.Era)
 }
 
-// shortCursor is bare until the chain is restored. Programs know events by these, and read heights from them.
-func (s Stamp) shortCursor(p Position) string {
-	if s.Era == 0 {
-		return p.Cursor()
+// Place gives one of the page's events its two cursors. Programs know events by Cursor, so that is bare until the chain is restored.
+func (f *FeedResponse) Place(e *Event, p Position, block Stamp) {
+	e.Cursor, e.Resume = p.Cursor(), block.Cursor(p)
+	if block.Era > 0 {
+		e.Cursor = f.cursorAt(p, block)
 	}
-	return s.Cursor(p)
-}
-
-// Place gives an event its two cursors.
-func (e *Event) Place(p Position, block Stamp) {
-	e.Cursor, e.Resume = block.shortCursor(p), block.Cursor(p)
 }
 
 // EndAt gives a page that is read oldest first its two cursors, from one that names its history.
 func (f *FeedResponse) EndAt(resume string) {
 	f.Cursor, f.Resume = resume, resume
-	if p, block, err := ParseCursor(resume); err == nil {
-		f.Cursor = block.shortCursor(p)
+	if p, block, err := ParseCursor(resume); err == nil && block != (Stamp{}) {
+		f.Cursor = f.cursorAt(p, block)
 	}
+}
+
+// cursorAt is for programs that know nothing of Resume. They may read a height from it, so it has a
+// Stamp only after a restore. Under a custom guest it never has, since they then read its index too.
+func (f *FeedResponse) cursorAt(p Position, block Stamp) string {
+	if mark := f.markAt(p.Height); block.Era == 0 || f.CustomGuest && mark != (Mark{}) {
+		return mark.Cursor(p)
+	}
+	return block.Cursor(p)
 }
 
 // ErrBadCursor is the error for a text that no feed of the chain can have given.
 var ErrBadCursor = errors.New("cursor must come from this chain's feed, or be the height of one of its blocks")
 
-// ParseCursor reads HEIGHT, HEIGHT-INDEX or HEIGHT-INDEX-TIME-ERA. The first two are bare, and have the zero Stamp.
+// ParseCursor reads HEIGHT, HEIGHT-INDEX or HEIGHT-INDEX-TIME-ERA. The first two have the zero Stamp, and are bare unless they have a Mark.
 func ParseCursor(cursor string) (Position, Stamp, error) {
 	numbers := [4]uint64{1: EndOfBlock}
 	parts := strings.SplitN(cursor, "-", len(numbers))

@@ -4426,6 +4426,7 @@ type FeedResponse struct {
 	More bool `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
 	// Where to go on from. Store this, and not the last event's: it keeps up with the
 	// blocks while nothing touches the account, and so does not fall below the floor.
+	// Keep it as text: the zeros before its numbers show a restore.
 	Cursor string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// The first block that is listed. Those before it have been pruned.
 	Floor uint64 `protobuf:"varint,5,opt,name=floor,proto3" json:"floor,omitempty"`
@@ -4546,10 +4547,12 @@ func (x *FeedResponse) GetStretches() []*Stretch {
 
 // Stretch is the blocks from one height up to the next stretch.
 type Stretch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
-	Era           uint64                 `protobuf:"varint,2,opt,name=era,proto3" json:"era,omitempty"`
-	Past          Past                   `protobuf:"varint,3,opt,name=past,proto3,enum=kestrel.v1.Past" json:"past,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	First uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Era   uint64                 `protobuf:"varint,2,opt,name=era,proto3" json:"era,omitempty"`
+	Past  Past                   `protobuf:"varint,3,opt,name=past,proto3,enum=kestrel.v1.Past" json:"past,omitempty"`
+	// It is 1 at first, and rises after each restore, and each outage of a majority. Older replicas leave it out.
+	Run           uint64 `protobuf:"varint,4,opt,name=run,proto3" json:"run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4605,10 +4608,18 @@ func (x *Stretch) GetPast() Past {
 	return Past_PAST_UNBROKEN
 }
 
+func (x *Stretch) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
 // Event is something that touched an account. Only a restore takes one back, and the cursors from it on are then refused.
 type Event struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Its place in the feed. It never changes, and is the same at every replica and watcher.
+	// Its place in the feed, which is the same at every replica and watcher. Its first two numbers never change. Nor does
+	// its text, but once on a chain that has been restored, when that gets its first custom guest.
 	Cursor string    `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Kind   EventKind `protobuf:"varint,2,opt,name=kind,proto3,enum=kestrel.v1.EventKind" json:"kind,omitempty"`
 	At     *Moment   `protobuf:"bytes,3,opt,name=at,proto3" json:"at,omitempty"`
@@ -5814,11 +5825,12 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0folder_elsewhere\x18\b \x01(\bR\x0eolderElsewhere\x12\x16\n" +
 	"\x06resume\x18\t \x01(\tR\x06resume\x121\n" +
 	"\tstretches\x18\n" +
-	" \x03(\v2\x13.kestrel.v1.StretchR\tstretches\"W\n" +
+	" \x03(\v2\x13.kestrel.v1.StretchR\tstretches\"i\n" +
 	"\aStretch\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12$\n" +
-	"\x04past\x18\x03 \x01(\x0e2\x10.kestrel.v1.PastR\x04past\"\xcf\x02\n" +
+	"\x04past\x18\x03 \x01(\x0e2\x10.kestrel.v1.PastR\x04past\x12\x10\n" +
+	"\x03run\x18\x04 \x01(\x04R\x03run\"\xcf\x02\n" +
 	"\x05Event\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12)\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x15.kestrel.v1.EventKindR\x04kind\x12\"\n" +

@@ -99,3 +99,43 @@ Both then have the same disks, and both are asked for the cursor `200`. The firs
 
 **The guess is gone.** Where no replica has a record of a pruned restore, every bare cursor is refused, since a loud stop is better than a silent skip.
 The random test of the last section is now `TestHistoryPassesNoCursorOfAnotherHistorysBlocks`.
+
+## Zeros mark the run
+
+Two things were left by our own choice. A page's `cursor` was bare in era 0, so a restore with no flag could not show in it. After a restore it was long, which `3fddd8af` [misreads](bug-2464-older-commands-misread-long-cursors.md).
+Both need a cursor that says more than its position, and that an older reader takes for just that. Its Go and TypeScript agree on one such thing: leading zeros.
+
+| a page's `cursor` | is |
+|---|---|
+| in era 0 | `0200`, with one more zero after each outage of a majority, and one again after 64 |
+| after a restore, under a custom guest | up to 64 zeros before the height and 61 before the index, by the era and the run. So is an event's. |
+| after a restore, under the built-in guest | long, as before |
+
+A feed refuses a cursor whose zeros are not those of its block's run. One with none goes by the last section's rule, so nothing that `3fddd8af` gave out is refused after a power cut.
+Our earlier try marked the cursors *after* an outage, and so had to refuse bare ones. This marks those *before* it too.
+
+| also weighed | against it |
+|---|---|
+| The block's time in the zeros | It would catch most of the twins below, but every chain's cursors would have dozens of zeros. |
+| An index that overflows, which the older Go reads as the end of the block | Its TypeScript still throws, and it cannot name a place within a block. |
+| Refuse older clients under a custom guest | The amounts would not be wrong, but the programs would stop. |
+| Zeros in an event's `cursor` in era 0 | Programs know events by that text, and would credit them again after the upgrade. |
+
+**What it costs.** A shell reads `$((0200))` as octal, though no document called a page's cursor a number. A height that a user pads with zeros is refused once the chain has had an outage.
+Under a custom guest, a restored chain's cursors have 63 zeros on average, and the text of its events' cursors changes once if that guest comes after the restore.
+Zeros also say less than the stamp that they replace there. They miss twins, and an era that was lost whole and began a multiple of 3,904 s before the next. If the ledger knows an earlier era with the same zeros, it treats the cursor as bare.
+
+## What no replica can know
+
+**Twins.** Images that are put back twice begin two runs of one number, which give out the same zeros. Only a longer cursor tells those apart, as `resume` does.
+
+**A cursor with no zeros** is a typed height, an event's in era 0, or an earlier release's. [Two worlds](#a-power-cut-comes-first) have the same disks and the same request, and need opposite answers. So only a witness from outside could decide.
+
+| witness | why it does not close the bug |
+|---|---|
+| A client that shows a height beyond the head | It is refused then. To remember that would let any stranger turn a power cut into a restore, and stop the older programs. One that sleeps until the chain has regrown shows nothing. |
+| A validator | All but one may lie, so the same holds. It would need a replica's signature on a lost block, and blocks are not signed. |
+| A receipt of a lost block | It is signed, but exists only if a user asked for one, and bounds the loss only from below. |
+| A watcher, for its own feed | It could, if it saw the lost blocks and its own disk was not put back. That was not built: it needs a stored list of losses, and the ledger's feed and any other watcher would still pass the cursor. |
+
+If every machine is put back, the operator is the only witness, and `--restored` is how he says so.

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -71,7 +72,9 @@ func TestACursorOfUndoneBlocksIsRefusedForGood(t *testing.T) {
 			parted := lost.Events[0].At.Height - 1
 			c.awaitBlocks(20)
 			lost = c.payAndList(3, lost.Cursor)
-			undone := []string{lost.Cursor, lost.Events[0].Resume, lost.Events[0].Cursor}
+			plain, err := once(c.members[0]).Feed(c.ctx, &api.FeedRequest{Key: account(2).String()})
+			must(t, err)
+			undone := []string{plain.Cursor, lost.Cursor, lost.Events[0].Resume, lost.Events[0].Cursor}
 			if told { // TestAFeedRefusesAHeightThatAnUnflaggedRestoreLost has the other case.
 				undone = append(undone, fmt.Sprint(lost.Height))
 			}
@@ -81,7 +84,7 @@ func TestACursorOfUndoneBlocksIsRefusedForGood(t *testing.T) {
 			if page := c.payAndList(4, fmt.Sprint(kept.Height)); len(page.Events) != 1 || page.Events[0].Received != 4 {
 				t.Fatalf("after a bare height that stands comes %v", page)
 			}
-			c.blocks(c.dial(), lost.Height+5)
+			c.blocks(c.dial(), plain.Height+5)
 			if _, err := c.dial().History(c.ctx, fmt.Sprint(lost.Height)); !errors.Is(err, client.ErrUndone) {
 				t.Errorf("a height that is undone: %v", err)
 			}
@@ -122,11 +125,11 @@ func TestEveryCursorOutlastsAnOutageThatLosesNothing(t *testing.T) {
 			last := page.Events[len(page.Events)-1]
 			plain, err := once(c.members[0]).Feed(c.ctx, &api.FeedRequest{Key: account(2).String()})
 			must(t, err)
-			if plain.Cursor != fmt.Sprint(plain.Height) || last.Cursor != last.Position().Cursor() {
+			if strings.TrimLeft(plain.Cursor, "0") != fmt.Sprint(plain.Height) || last.Cursor != last.Position().Cursor() {
 				t.Errorf("before any restore, the cursors are %s and %s", plain.Cursor, last.Cursor)
 			}
 			c.restoreImages(c.images(), told)
-			for i, cursor := range []string{page.Cursor, last.Resume, last.Cursor, plain.Cursor} {
+			for i, cursor := range []string{page.Cursor, last.Resume, last.Cursor, plain.Cursor, fmt.Sprint(plain.Height)} {
 				if next := c.payAndList(2, cursor); len(next.Events) != i+1 {
 					t.Errorf("after %s come %d events of %d", cursor, len(next.Events), i+1)
 				}

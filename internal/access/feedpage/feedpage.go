@@ -29,7 +29,7 @@ func Tie(ctx context.Context, ledger *client.Client, page *api.FeedResponse, giv
 			}
 		}
 		stamp.Time = uint64(e.At.GetTime().AsTime().UnixMilli())
-		e.Place(e.Position(), stamp)
+		page.Place(e, e.Position(), stamp)
 	}
 	end := api.PositionOf(page.Cursor)
 	switch last := len(page.Events) - 1; {

@@ -64,10 +64,15 @@ func (q *Service) feed(ctx context.Context, request *api.FeedRequest) (*api.Feed
 		return nil, err
 	}
 	for _, e := range events[:min(len(events), limit)] {
-		described, err := q.describeEvent(now, blocks, *account, e)
+		stamp, err := blocks.stamp(e.Height)
 		if err != nil {
 			return nil, err
 		}
+		described, err := q.describeEvent(now, stamp, *account, e)
+		if err != nil {
+			return nil, err
+		}
+		answer.Place(described, api.Position(e.EventID), stamp)
 		answer.Events = append(answer.Events, described)
 	}
 	switch answer.More = len(events) > limit; {
@@ -93,12 +98,10 @@ func (q *Service) checkCursor(blocks timeline, account *ledger.Account, request 
 	if bare && (request.NewestFirst || position.Height+1 < blocks.floor) {
 		return nil
 	}
-	if !bare || !blocks.clearOfRestores(position.Height) {
-		if undone, err := blocks.check(position.Height, stamp); err != nil {
-			return err
-		} else if undone != nil {
-			return undone.Refusal()
-		}
+	if undone, err := blocks.checkForFeed(position.Height, stamp, api.MarkOf(request.Cursor)); err != nil {
+		return err
+	} else if undone != nil {
+		return undone.Refusal()
 	}
 	if bare && position.Index < api.FirstAdjustment {
 		return q.checkEvent(account, archive.EventID(position))
@@ -149,13 +152,8 @@ var eventKinds = map[chain.Kind]api.EventKind{
 }
 
 // describeEvent counts what moved on the ledger. What moved within Kestrel is counted with the verdict.
-func (q *Service) describeEvent(now forecast.View, blocks timeline, account ledger.Account, e archive.Event) (*api.Event, error) {
-	stamp, err := blocks.stamp(e.Height)
-	if err != nil {
-		return nil, err
-	}
+func (q *Service) describeEvent(now forecast.View, stamp api.Stamp, account ledger.Account, e archive.Event) (_ *api.Event, err error) {
 	described, m := &api.Event{At: &api.Moment{Height: e.Height, Time: timestamppb.New(time.UnixMilli(int64(stamp.Time)))}}, e.Move
-	described.Place(api.Position(e.EventID), stamp)
 	if e.Kind != archive.Returned {
 		described.Move, err = q.describeMove(now, m)
 		if err != nil {

@@ -28,7 +28,7 @@ func (q *Service) History(ctx context.Context, request *api.HistoryRequest) (*ap
 		return nil, err
 	}
 	answer, at := &api.HistoryResponse{Height: head.Height}, cmp.Or(request.At, head.Height)
-	answer.Undone, err = blocks.check(position.Height, stamp)
+	answer.Undone, err = blocks.checkForHistory(position.Height, stamp, api.MarkOf(request.Cursor))
 	switch {
 	case err != nil:
 		return nil, err

@@ -1,9 +1,10 @@
 package query
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -52,22 +53,63 @@ func TestHistoryPassesNoCursorOfAnotherHistorysBlocks(t *testing.T) {
 		for _, theirs := range all {
 			giver, shared := theirs.timeline(1), ours.shares(theirs)
 			for height := floor; height < uint64(len(theirs)); height++ {
-				var page api.FeedResponse
-				end, _ := giver.endOf(height)
-				page.EndAt(end)
-				for _, cursor := range []string{page.Cursor, page.Resume} {
-					_, stamp, _ := api.ParseCursor(cursor)
-					if stamp.Time == 0 && height <= blocks.head && ours[height].time < theirs[height].time {
-						continue // Our block is the older, so its own height must pass.
+				lost := height > shared
+				expect := func(what, cursor string, check checker, must, may bool) {
+					undone, err := ask(check, cursor)
+					if err != nil || undone == nil && must || undone != nil && !may || undone.GetHeight() > shared {
+						t.Fatalf("seed %d: %s gives %v, %v for the cursor %s of a history that shares %d", seed, what, undone, err, cursor, shared)
 					}
-					undone, err := blocks.check(height, stamp)
-					if err != nil || !undone.GetDoubtful() && (undone != nil) != (height > shared) || undone.GetHeight() > shared {
-						t.Fatalf("seed %d: the cursor %s of a history that shares %d gives %v, %v", seed, cursor, shared, undone, err)
+				}
+				expect("History", giver.pageTo(height, false).Resume, blocks.checkForHistory, lost, lost)
+				expect("Feed", giver.pageTo(height, false).Resume, blocks.checkForFeed, lost, lost)
+
+				// If our block is the older, it gave out the same text when no other history had that height. So that must pass.
+				oursIsOlder := height <= blocks.head && ours[height].time < theirs[height].time
+				doubtful := lost || ours.leavesInDoubt(height)
+				if !oursIsOlder {
+					expect("History", fmt.Sprint(height), blocks.checkForHistory, doubtful, doubtful)
+				}
+				for _, customGuest := range []bool{false, true} {
+					page := giver.pageTo(height, customGuest)
+					cursor, twins := page.Cursor, lost && height <= blocks.head && ours[height].term == theirs[height].term && page.Cursor != page.Resume
+					if !twins || !oursIsOlder {
+						expect("History", cursor, blocks.checkForHistory, lost, doubtful)
 					}
+					expect("Feed", cursor, blocks.checkForFeed, lost && !twins, lost) // TestAFeedRefusesAHeightThatAnUnflaggedRestoreLost has twins.
 				}
 			}
 		}
 	}
+}
+
+type checker func(uint64, api.Stamp, api.Mark) (*api.Undone, error)
+
+func ask(check checker, cursor string) (*api.Undone, error) {
+	at, stamp, err := api.ParseCursor(cursor)
+	if err != nil {
+		return nil, err
+	}
+	return check(at.Height, stamp, api.MarkOf(cursor))
+}
+
+// pageTo is an empty page of a feed that ends with a block.
+func (t timeline) pageTo(height uint64, customGuest bool) *api.FeedResponse {
+	page := &api.FeedResponse{Stretches: t.keptStretches(), CustomGuest: customGuest}
+	end, _ := t.endOf(height)
+	page.EndAt(end)
+	return page
+}
+
+// leavesInDoubt goes block by block to find whether another history can have had one of its heights before it did, or a later restore can have lost one that had.
+func (h history) leavesInDoubt(height uint64) bool {
+	var rival uint64
+	for i := uint64(2); i <= height; i++ {
+		if seconds := (h[i].time - h[i-1].time) / 1000; h[i].term != h[i-1].term {
+			rival = max(rival, i-1) + seconds + seconds/16 + 2
+		}
+	}
+	era := h[height].term / oneEra
+	return height <= rival || era > 0 && era < h[len(h)-1].term/oneEra
 }
 
 // Power cuts lose nothing, and the replicas are told of each restore (bug 2460).
@@ -96,21 +138,58 @@ func TestAFeedRefusesABareHeightOnlyAfterARestoreAndPassesNoLostOne(t *testing.T
 	}
 }
 
-// Images of block 50 were put back in second 300, and the lost history had reached block 200.
-func TestAFeedRefusesAHeightThatAnUnflaggedRestoreLost(t *testing.T) {
-	bug := known.Bug(t, 2020)
-	if (history{{}}).grown(50, 1, 1).grown(200, 300, oneOutage).timeline(1).clearOfRestores(200) {
-		bug.Errorf("it is accepted")
+// Images of block 50 were put back in second 300, and the lost history had reached block 200 (bug 2020).
+func TestAFeedRefusesAPagesCursorThatAnUnflaggedRestoreLost(t *testing.T) {
+	lost := history{{}}.grown(200, 1, 1)
+	ours := lost[:51].grown(200, 300, oneOutage).timeline(1)
+	for height, want := range map[uint64]bool{50: false, 51: true, 200: true} {
+		cursor := lost.timeline(1).pageTo(height, false).Cursor
+		if undone, err := ask(ours.checkForFeed, cursor); err != nil || (undone != nil) != want || undone.GetHeight() > 50 || undone.GetDoubtful() {
+			t.Errorf("the cursor %s gives %v, %v", cursor, undone, err)
+		}
 	}
 }
 
-// Release 3fddd8af takes all after the first dash for the index, or else 0, and matches a watcher's amounts to events by that.
+// The same images were put back in second 300, and again in second 600.
+func TestAFeedRefusesAHeightThatAnUnflaggedRestoreLost(t *testing.T) {
+	bug := known.Bug(t, 2020)
+	images := history{{}}.grown(50, 1, 1)
+	lost, ours := images.grown(200, 300, oneOutage).timeline(1), images.grown(200, 600, oneOutage).timeline(1)
+	for _, cursor := range []string{"200", lost.pageTo(200, false).Cursor} {
+		if undone, err := ask(ours.checkForFeed, cursor); err != nil {
+			t.Fatal(err)
+		} else if undone == nil {
+			bug.Errorf("%s is accepted", cursor)
+		}
+	}
+}
+
+// Release 3fddd8af reads only digits on each side of one dash, and matches a watcher's amounts to events by what it has read (bug 2464).
 func TestAnEarlierReleaseTellsApartTheEventsOfABlockAfterARestore(t *testing.T) {
-	bug := known.Bug(t, 2464)
-	var e api.Event
-	e.Place(api.Position{Height: 9, Index: 1}, api.Stamp{Time: 9000, Era: 7})
-	if _, index, _ := strings.Cut(e.Cursor, "-"); index != "1" {
-		bug.Errorf("it reads the index of %s as 0", e.Cursor)
+	lost := history{{}}.grown(200, 1, 1)
+	ours := lost[:6].grown(20, 300, 7*oneEra).timeline(1)
+	page, e := ours.pageTo(9, true), new(api.Event)
+	stamp, _ := ours.stamp(9)
+	page.Place(e, api.Position{Height: 9, Index: 1}, stamp)
+	for cursor, want := range map[string]string{e.Cursor: `^0*9-0*1$`, page.Cursor: `^0*9(-0*4294967295)?$`} {
+		if undone, err := ask(ours.checkForFeed, cursor); !regexp.MustCompile(want).MatchString(cursor) || undone != nil || err != nil {
+			t.Errorf("the cursor is %s, and gives %v, %v", cursor, undone, err)
+		}
+	}
+}
+
+func TestAMarkThatALostEraHadTooProvesNothing(t *testing.T) {
+	lost := history{{}}.grown(5, 1, 1).grown(100, 50, 7*oneEra)
+	ours := lost[:11].grown(100, 4000, (7+64*61)*oneEra).timeline(1)
+	cursor := lost.timeline(1).pageTo(60, true).Cursor
+	if undone, err := ask(ours.checkForFeed, cursor); cursor != ours.pageTo(60, true).Cursor || err != nil || !undone.GetDoubtful() {
+		t.Errorf("the cursor %s gives %v, %v", cursor, undone, err)
+	}
+}
+
+func TestZerosArePaddingOnAChainThatHasHadNoOutage(t *testing.T) {
+	if undone, err := ask(history{{}}.grown(20, 1, 1).timeline(1).checkForFeed, "00000012"); undone != nil || err != nil {
+		t.Errorf("it gives %v, %v", undone, err)
 	}
 }
 

@@ -32,7 +32,7 @@ func (t timeline) stamp(height uint64) (api.Stamp, error) {
 		return api.Stamp{}, nil
 	}
 	at, err := t.timeOf(height)
-	return api.StretchAt(t.stretches(), height).Stamp(at), err
+	return stretchFrom(height, t.runOf(height)).Stamp(at), err
 }
 
 func (t timeline) runOf(height uint64) consensus.Position {
@@ -51,21 +51,20 @@ func (t timeline) reaches() []uint64 {
 	return reaches
 }
 
-// stretches parts the blocks by what their stamps say beside the time.
+// stretches has, for each run, what the cursors of its blocks say beside the time.
 func (t timeline) stretches() (all []*api.Stretch) {
 	for _, r := range t.runs {
-		if next := stretchFrom(r.First, r.position()); len(all) == 0 || all[len(all)-1].Stamp(0) != next.Stamp(0) {
-			all = append(all, next)
-		}
+		all = append(all, stretchFrom(r.First, r.position()))
 	}
 	return all
 }
 
 func stretchFrom(first uint64, at consensus.Position) *api.Stretch {
+	s := &api.Stretch{First: first, Era: at.Era(), Run: 1 + at.Outages()}
 	if at.AfterOutage() {
-		return &api.Stretch{First: first, Era: at.Era(), Past: api.Past_PAST_OUTAGE}
+		s.Past = api.Past_PAST_OUTAGE
 	}
-	return &api.Stretch{First: first, Era: at.Era()}
+	return s
 }
 
 func (t timeline) keptStretches() []*api.Stretch {
@@ -92,17 +91,22 @@ func (t timeline) check(height uint64, theirs api.Stamp) (undone *api.Undone, er
 	case err != nil:
 	case shared < height && bare && t.asking:
 		err = connect.NewError(connect.CodeUnavailable, errors.New("the replica is asking its peers which heights a restore has left in doubt"))
-	case shared < height && shared < t.floor:
-		undone = &api.Undone{BackTo: "0", Doubtful: bare}
 	case shared < height:
-		undone = &api.Undone{Height: shared, Doubtful: bare}
-		undone.BackTo, err = t.endOf(shared)
+		undone, err = t.backTo(shared, bare)
 	case height > t.head && t.resuming:
 		err = connect.NewError(connect.CodeUnavailable, errors.New("the ledger has yet to make its first block after an outage, so it cannot place this cursor"))
 	case height > t.head:
 		err = badCursor()
 	}
 	return undone, err
+}
+
+func (t timeline) backTo(shared uint64, doubtful bool) (*api.Undone, error) {
+	if shared < t.floor {
+		shared = 0
+	}
+	cursor, err := t.endOf(shared)
+	return &api.Undone{BackTo: cursor, Height: shared, Doubtful: doubtful}, err
 }
 
 // sharedWith is a height up to which the history of a block is the timeline's.

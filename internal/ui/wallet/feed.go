@@ -68,7 +68,7 @@ func (w *Wallet) Feed(ctx context.Context, key chain.Key, cursor string, style F
 		}
 		if err == nil && resumed && !page.More {
 			if kept, err = w.keptBlocks(ctx, kept); err == nil && page.Height > shown+kept/2 {
-				err = emit(bookmark(cursor))
+				err = emit(bookmark(page))
 			}
 		}
 		more := err == nil && page.More
@@ -106,11 +106,10 @@ func (w *Wallet) keptBlocks(ctx context.Context, known uint64) (uint64, error) {
 }
 
 // bookmark is an event with no kind, move or money. A script goes on from its last line, so on a quiet account it would otherwise fall below the floor.
-func bookmark(cursor string) *api.Event {
-	at, block, _ := api.ParseCursor(cursor) // The ledger gave it.
-	e := &api.Event{At: &api.Moment{Height: at.Height, Time: timestamppb.New(time.UnixMilli(int64(block.Time)))}}
-	e.Place(at, block)
-	return e
+func bookmark(page *api.FeedResponse) *api.Event {
+	at, block, _ := api.ParseCursor(page.Cursor) // The ledger gave it.
+	page.EndAt(page.Cursor)
+	return &api.Event{Cursor: page.Cursor, Resume: page.Resume, At: &api.Moment{Height: at.Height, Time: timestamppb.New(time.UnixMilli(int64(block.Time)))}}
 }
 
 // feedPage moves the cursor past all that it has emitted, and returns the page, even if it then fails.
