@@ -54,6 +54,7 @@ const (
 	UnknownPiece
 	FeeRaised
 	EscrowShort
+	RepairDue
 )
 
 type reasonText struct{ name, meaning string }
@@ -105,6 +106,7 @@ var reasons = []reasonText{
 	FeeRaised: {"fee_raised", "the fee has risen since the move was signed; to pay the new fee, sign it again"},
 
 	EscrowShort: {"escrow_short", "the escrow has run short, so no deposit, transfer, withdrawal or call is taken until the operator has covered that or a repair of the guest is in force; send it again then"},
+	RepairDue:   {"repair_due", "a new guest comes with the next close, and until then the old one could pay this top-up to a thief; send it again once the open epoch is due, and if that is empty, send one withdrawal first"},
 }
 
 func (r Reason) text() reasonText {

@@ -18,3 +18,7 @@ A tester of the core also saw that a deposit in the open epoch hides a shortfall
 **The cost.** A head is a few dozen bytes longer while pages are owed. A watcher's start reads one block more for each that a shortfall has lasted, which was not timed.
 
 **The tests.** `TestNoAbsenceMakesItForgetThatTheEscrowIsShort` failed after a restart and after a wipe. `TestAStartCountsWhatHasBeenPaidOfAnEpoch` is the watcher's. The two tests named `TestCatchesUp…OwesExactlyTheEscrow` no longer excuse the uncounted epoch. The script now exits 0, and so does row W5 of `known.py`.
+
+**Below edition 4** the ledger [cannot keep that sum](bug-2402-a-snapshot-kept-old-replicas-out.md). Each replica holds those epochs' messages anyway, so the leader now sums their deposits for its heads, and no stored format changes.
+After a start it may not have read them all yet. Its heads then say so in a section that older readers skip, and validators endorse nothing meanwhile. `TestADepositHidesNoShortfallInAnOlderEdition` failed without either part.
+It replaces a marked test that asked the ledger for the sum. On real processes under `rules` 2, the epoch that made money was endorsed before, and not after.

@@ -30,3 +30,7 @@ One wait would then meet any number of lies, and their moves could fill any numb
 
 **The tests.** `TestASeatWithABondAndAFreshKeyCanClaim` and `TestAFreshKeysOneBondFollowsEpochsIntoWhichAThiefMovedAnother` failed before. Both cases also show on real processes before the fix, and not after.
 `TestASeatCanClaimAfterThreeTheftsInOneWait` failed with the first fix. `TestASeatCanClaimAfterFourTheftsInOneWait` shows what is open, and is marked.
+
+**Places that only the owner's key may use** would escape that argument, since a thief of that key has the seat anyway. We weighed that as a policy of the leader, and left it.
+The quota cannot grow, so they would be the two that a fourth playing key gets today. After three thefts a fresh key could then no longer claim, and the owner would have to put its own key on a machine that was robbed three times.
+An owner who will do that can do it now, by naming its own key in place of the fourth.

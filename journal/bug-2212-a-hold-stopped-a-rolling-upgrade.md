@@ -23,4 +23,6 @@ No hold can avoid that. They accept only blocks by which the first close after t
 `TestNoHoldStopsTheOldReplicasThatAMajorityNeeds` shows it.
 
 We thought that refusing all messages would help only until an old replica came to lead. A tester showed that to be wrong: two old replicas cannot elect a leader without an upgraded one's vote.
-So withholding that vote, and refusing messages, could keep ledger payments and games going, while new withdrawals wait. That has not been tried.
+So withholding that vote, and refusing messages, could keep ledger payments and games going, while new withdrawals wait.
+We have not built that, since it leaves the bug open. Refusing messages stops a close only if the open epoch is empty, and the page that proves a shortfall can come in the very block that closes one with messages.
+For that block the old rules leave three choices: a hold, which stops the old replicas; no block, which stops everyone; or the terms. Leaving the page out enacts them too.

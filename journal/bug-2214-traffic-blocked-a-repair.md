@@ -23,3 +23,8 @@ The harm was that the broken guest went on getting messages, so that a thief cou
 The broken guest thus gets just the messages that it would have got. It costs that withdrawals are refused meanwhile, where they would have been saved and left waiting. A leader that is elected between the top-up and the close [admitted them again](bug-2445-a-new-leader-forgot-a-repair.md).
 `TestNoMessageReachesAGuestWhoseRepairIsShutOut` shows it.
 That answer is now [`escrow_short`](bug-2444-busy-hid-a-shortfall.md). [Bug 2441](bug-2441-a-full-guard-stopped-a-repair.md) is another way to block the repair.
+
+**Why no leader can bring the repair sooner.** The rules close an epoch, and a leader can affect that only through ticks, records and which moves it admits.
+An hourly or draining epoch closes only after a record, and the rules take none of an unpaid epoch.
+In an older edition the leader could save the last close, but only by keeping the open epoch empty or stopping the game's clock for the whole notice. That refuses or delays withdrawals for a week, where they are now refused only from its end until the top-up.
+Nor would it pay anyone sooner, since no epoch of the new guest closes before the shortfall is covered.

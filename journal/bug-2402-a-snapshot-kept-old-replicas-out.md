@@ -8,6 +8,6 @@
 
 **Fix.** Only edition 4 keeps it. Leaving it out of the snapshot alone made a restored ledger differ from a running one, which a random test refused.
 
-**Cost.** Below edition 4, that part of bug 2001 is open again. `TestAnOlderEditionSumsUpUnrefundableDeposits` is marked, and the validator's `TestADepositThatCannotBeRefundedHidesNoShortfall` now plays edition 4.
+**Cost.** Below edition 4, that part of bug 2001 was open again, until heads took the sum from the messages. The validator's `TestADepositThatCannotBeRefundedHidesNoShortfall` now plays edition 4.
 
 **Test.** `TestOnlyALaterEditionsSnapshotSumsUpUnrefundableDeposits` failed before. The script exits 0.

@@ -19,5 +19,11 @@
 **For a cent.** The tester of this fix, with `shortfall.py cent`, paid the one cent that the oldest unpaid epoch lacked. Until the next page was proved there was no shortfall, and a withdrawal took the kept place.
 So the leader keeps it until the epoch that was open during the shortfall is recorded. A new leader takes a pending repair for a sign of one. While the escrow is not short, the answer is `busy`, and any notice stands still. `TestTheLastPlaceIsKeptWhileAnotherShortfallMayFollow` shows it.
 
-**Open** if the room went while the leader knew of no shortfall, or under an earlier release. The notice then waits until the shortfall is covered. `TestARepairsNoticeRunsThoughTheRoomWasGoneBeforeALeaderKeptAny` shows it.
-Keeping the place at all times would close most of that. It is not tried yet, since the pool would have to keep the withdrawals waiting that are now turned away.
+**Before the shortfall is known.** A thief knows of it a window before the ledger does, and could use up the room meanwhile. So under a custom guest the leader now keeps the place at all times.
+While the escrow is not short, a withdrawal that would take it waits in the pool, as if there were no room, and is no longer answered `busy`. Such a chain thus holds one withdrawal fewer.
+When it is full, a hold stops the notice where the rules did, so in a rolling upgrade that pause [can be put off](bug-2212-a-hold-stopped-a-rolling-upgrade.md).
+`TestAFloodBeforeAShortfallLeavesRoomForTheRepair` shows it. On real processes the notice stood at 20 of 20 blocks before, and ran out after.
+
+**Open** if the room went under an earlier release, or under the built-in guest before the shortfall was known. `TestARepairsNoticeRunsThoughTheRoomWasGoneBeforeALeaderKeptAny` shows it.
+No leader can mend that state. Every edition counts a notice only with room, only a record makes room, only a paid epoch is recorded, and a hold never shortens a notice.
+Under the built-in guest, which makes no money, we do not keep the place at all times. A full epoch would then need a hold, which stops older watchers, on chains that need none today.

@@ -7,6 +7,6 @@
 **Fix.** The ledger keeps no trace of a shortfall that is paid, so a new leader does not know. It refuses messages if a repair's notice has run out, and confirmed epochs that are not yet recorded hold up its close.
 Looking only for unpaid epochs would miss the blocks between the last payout and the record.
 
-**Cost.** If a leader is elected in that state with no shortfall, messages are answered `busy` until the close. They would have been saved, and left waiting for it.
+**Cost.** A leader that was elected in that state with no shortfall answered `busy` until the close. That was [bug 2522](bug-2522-a-new-leader-presumed-a-shortfall.md).
 
 **Test.** `TestNoMessageReachesAGuestWhoseRepairIsShutOut`. The script exits 0.

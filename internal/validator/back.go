@@ -39,7 +39,7 @@ func (h holdings) owed(a agenda, last uint64) (sum uint64, known bool) {
 			}
 		}
 	}
-	return sum, true
+	return sum, !a.DepositsUnknown
 }
 
 // omitted bounds what owed leaves out if a head does not list an unpaid epoch's pages, as an older leader's does not. That is at least one page, and at most all.

@@ -31,6 +31,8 @@ type Settlement struct {
 	Unbonded, OverQuota []uint64
 	// Deposited has the sum of the deposits in each pending epoch, and then in the open one. It is empty if all are 0.
 	Deposited []uint64
+	// DepositsUnknown says that those sums may be too low, since the leader has yet to read some messages.
+	DepositsUnknown bool
 	// Owed has the pages that the escrow has yet to pay of the epoch after Paid. No later epoch has had any paid.
 	Owed PageBits
 	// Shortfall is how much the escrow lacks for those of them that have been proved.

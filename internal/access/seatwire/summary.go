@@ -26,6 +26,7 @@ const (
 	sectionOwed       = 4
 	sectionDeposited  = 6
 	sectionWinners    = 7 // Section 5 had them without their terms.
+	sectionUnsummed   = 8
 )
 
 // OldestBase is the oldest epoch from whose end a validator may be recovering.
@@ -60,6 +61,9 @@ func (s Summary) Encode() []byte {
 	if winners := s.Settlement.Winners; len(winners) > 0 {
 		w.Section(sectionWinners, func(w *wire.Writer) { wire.WriteList(w, winners, Winner.Write) })
 	}
+	if s.Settlement.DepositsUnknown {
+		w.Section(sectionUnsummed, func(w *wire.Writer) { w.Bool(true) })
+	}
 	return w
 }
 
@@ -73,6 +77,7 @@ func SummaryOf(signed place.Statement) (Summary, error) {
 		sectionPrevious:   func(r *wire.Reader) { s.Settlement.Previous = Previous{r.U64(), r.B32()} },
 		sectionUnbonded:   func(r *wire.Reader) { s.Settlement.Unbonded, s.Settlement.OverQuota = readWords(r), readWords(r) },
 		sectionDeposited:  func(r *wire.Reader) { s.Settlement.Deposited = readWords(r) },
+		sectionUnsummed:   func(r *wire.Reader) { s.Settlement.DepositsUnknown = r.Bool() },
 		sectionOwed:       func(r *wire.Reader) { s.Settlement.Owed, s.Settlement.Shortfall = readWords(r), r.U64() },
 		sectionWinners:    func(r *wire.Reader) { s.Settlement.Winners = wire.ReadList(r, 24, ReadWinner) },
 	})

@@ -57,6 +57,12 @@ func (l *Ledger) settlement() seatwire.Settlement {
 		s.Pending = append(s.Pending, l.closedEpoch(number))
 	}
 	seatport.Announce(&s, r)
+	seatport.SumDeposits(&s, r, func(epoch uint64) (uint64, uint32) {
+		if l.past[epoch] == nil || epoch == l.withheld.Load() {
+			return 0, 0
+		}
+		return l.past[epoch].Deposited(epoch)
+	})
 	return s
 }
 

@@ -117,6 +117,7 @@ func (t *Teller) readOwnView() ownView {
 	v := seatport.View{Replica: uint8(t.Member.ID()), Term: raft.Term, Serving: raft.Leading || t.Reads.InTouch() == nil, Trial: t.Trial}
 	t.Applied.Look(func(l *ledger.Ledger) {
 		v.Height, v.Standing, v.Settlement = l.Height(), l.Standing(), seatport.SettlementOf(l)
+		seatport.SumDeposits(&v.Settlement, l, t.Applied.Inboxes.Deposited)
 		v.Recorded.Start, v.Recorded.Inbox = l.RecordedInputs()
 		v.OldestKept = t.Applied.OldestKeptEpoch(l)
 		seatport.Rule(t.Seats.Host, l, t.Applied.Era)

@@ -2,6 +2,7 @@ package leader
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -12,11 +13,20 @@ import (
 
 // Run builds blocks until ctx ends or the replica stops leading. No block waits for a round.
 func (l *Leader) Run(ctx context.Context) error {
+	var gate repairGate
+	var recalling sync.WaitGroup
+	defer recalling.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var wait repairWait
+	l.Applied.Look(func(rules *ledger.Ledger) { wait = repairWaitOf(rules) })
+	recalling.Go(func() { l.recall(ctx, &gate, wait) })
+
 	last := l.lastBlock()
 	term := l.Seats.BeginTerm(l.term, last.Height, last.List)
 	defer term.Resign()
 	var owed owedPauses
-	var gate repairGate
+	l.pool.Defer(gate.keepsPlaceFrom)
 	l.pool.TurnAway(func(rules *ledger.Ledger, e chain.Entry) chain.Reason {
 		if l.Room.Surplus(rules, e) {
 			return chain.Busy

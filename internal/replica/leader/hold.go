@@ -77,7 +77,7 @@ func refusalsBefore(l *ledger.Ledger, gate *repairGate, disks refusals) refusals
 	if l.Amended().NoticeLeft == 0 {
 		return refusals{}
 	}
-	disks.withdrawals = disks.withdrawals || gate.check(l, chain.Withdraw{}) == chain.Busy // The rules take the kept place for room.
+	disks.withdrawals = disks.withdrawals || l.Shortfall() == 0 && gate.keepsPlaceFrom(l, chain.Withdraw{}) // The rules take the kept place for room.
 	disks.largeCalls = !pool.RoomForCalls(l)
 	return disks
 }

@@ -26,7 +26,8 @@ const notice, councillor = 10, 1
 // held is a pipelined ledger of an old edition, whose blocks get the holds that a leader would give them.
 type held struct {
 	*ledger.Ledger
-	t *testing.T
+	t      *testing.T
+	blocks map[uint64]*chain.Block // that block has made
 }
 
 func newHeld(t *testing.T, first []byte) held {
@@ -38,11 +39,16 @@ func newHeld(t *testing.T, first []byte) held {
 }
 
 func newHeldOf(t *testing.T, c chain.Constants, first []byte) held {
+	return newHeldUnder(t, c, first, replicatest.Genesis(t, c).Program.Contract)
+}
+
+func newHeldUnder(t *testing.T, c chain.Constants, first []byte, contract uint32) held {
 	g := replicatest.Genesis(t, c)
+	g.Program.Contract = contract
 	g.Authority, g.Guest, g.GuestDigest = replicatest.Account(councillor), first, sha256.Sum256(first)
 	l, err := ledger.New(g, nil)
 	must(t, err)
-	return held{l, t}
+	return held{l, t, map[uint64]*chain.Block{}}
 }
 
 func (h held) block(m chain.Move) {
@@ -59,6 +65,7 @@ func (h held) block(m chain.Move) {
 	b, err := chain.DecodeBlock(d.BuildAndUndo(0).Encode())
 	must(h.t, err)
 	must(h.t, h.Apply(b))
+	h.blocks[b.Height] = b
 	must(h.t, h.Restore(h.Snapshot()))
 }
 
@@ -106,16 +113,19 @@ func TestNoOldEditionStartsAnApplicationOnTheBuiltInGuestsScratch(t *testing.T) 
 }
 
 // overdraw confirms an epoch that pays 5 cents more than the escrow holds.
-func (h held) overdraw() {
+func (h held) overdraw() { h.block(h.confirmPayout(h.Totals().Escrow + 5)) }
+
+// confirmPayout confirms a first epoch that pays an amount, and returns its page.
+func (h held) confirmPayout(amount uint64) chain.PayPage {
 	page := chain.PayPage{Epoch: 1, Page: new(chain.Page)}
-	copy(page.Page[:], chain.Record{Status: abi.Accepted, To: 2, Amount: h.Totals().Escrow + 5}.Append(nil, 1))
+	copy(page.Page[:], chain.Record{Status: abi.Accepted, To: 2, Amount: amount}.Append(nil, 1))
 	for h.block(chain.Withdraw{To: replicatest.Account(2), Amount: 1}); h.OpenEpoch() == 1; {
 		h.block(pay)
 	}
 	for h.block(overlay.BlankClaim(h.Constants(), 1, trace.SealWithPage(0, page.Page, &page.Path))); h.ConfirmedEpoch() == 0; {
 		h.block(pay)
 	}
-	h.block(page)
+	return page
 }
 
 func TestWhileTheEscrowIsShortOnlyTheGuestCanChange(t *testing.T) { // bug 2010
@@ -469,7 +479,7 @@ func TestTheLastPlaceIsKeptWhileAnotherShortfallMayFollow(t *testing.T) { // bug
 	h.announceNextVersion()
 	h.block(chain.Pay{To: chain.Escrow, Amount: 5})
 	for leader, g := range map[string]*repairGate{"the same": &gate, "a new": {}} {
-		if g.look(h.Ledger); g.check(h.Ledger, withdrawal) != chain.Busy {
+		if g.look(h.Ledger); !g.keepsPlaceFrom(h.Ledger, withdrawal) {
 			t.Errorf("%s leader gives out the last place", leader)
 		}
 		if !refusalsBefore(h.Ledger, g, refusals{}).withdrawals {

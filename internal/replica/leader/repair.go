@@ -1,7 +1,10 @@
 package leader
 
 import (
+	"sync/atomic"
+
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
 
@@ -15,11 +18,20 @@ type repairGate struct {
 	suspect uint64
 	// needsMessage says that a notice has run out, and that the open epoch cannot close since it is empty.
 	needsMessage bool
-	looked       bool
+	// due says that the next close enacts a repair.
+	due bool
+	// custom says that an application runs. It may have made money of which the ledger knows nothing yet.
+	custom bool
+	looked bool
+
+	// presumed says that the gate is shut only because the last leader's may have been.
+	presumed bool
+	// wasOpen is set once the stored blocks have shown that it was not. Any goroutine may set it.
+	wasOpen atomic.Bool
 }
 
 // look comes before each block. The gate stays shut once the shortfall is covered, since the close takes some blocks more.
-// A new leader cannot know whether one has just been covered, so it takes it that one has.
+// A new leader takes it that one has just been covered, until it has read that none has.
 func (g *repairGate) look(l *ledger.Ledger) {
 	open, _ := l.Epoch(l.OpenEpoch())
 	noticeIsOver := l.PendingTerms() != nil && l.Amended().NoticeLeft == 0
@@ -31,26 +43,52 @@ func (g *repairGate) look(l *ledger.Ledger) {
 		g.suspect = 0
 	}
 	if short && repairing && l.RepairAwaitsPayouts() {
-		g.shut = open.Number
-	} else if g.shut != open.Number || !noticeIsOver {
+		g.shut, g.presumed = open.Number, l.Shortfall() == 0
+	}
+	if g.shut != open.Number || !noticeIsOver || g.presumed && g.wasOpen.Load() {
 		g.shut = 0
 	}
-	g.needsMessage, g.looked = noticeIsOver && open.Messages == 0, true
+	g.needsMessage, g.due = noticeIsOver && open.Messages == 0, noticeIsOver && repairing
+	g.custom, g.looked = !guest.IsBuiltIn(l.Terms().Guest), true
 }
 
-// check also keeps the last room for a withdrawal, since no more is made until the shortfall
-// is covered. Without it a repair's notice would not run, and an empty epoch could not close.
+// check takes a top-up for a repair that is due only while the gate is sure to stay shut, so that no message to the broken guest can follow it.
 func (g *repairGate) check(l *ledger.Ledger, m chain.Move) chain.Reason {
-	switch m.(type) {
-	case chain.Deposit, chain.Transfer, chain.Withdraw, chain.Call:
-		short := l.Shortfall() > 0
-		keepsPlace := !g.needsMessage && (short || g.suspect > 0)
-		switch barred := g.shut > 0 || keepsPlace && l.WouldStopNotice(m); {
-		case barred && short:
-			return chain.EscrowShort
-		case barred:
-			return chain.Busy // Payouts are under way, and clients send the move again by themselves.
+	if isTopUp(m) && g.due && (g.shut == 0 || g.presumed) && l.TakesTopUps() {
+		// An empty epoch with no room gets its message only after a top-up.
+		if room, _ := l.Room(); room > 0 || !g.needsMessage {
+			return chain.RepairDue
 		}
 	}
+	if !isMessage(m) {
+		return chain.OK
+	}
+	switch short := l.Shortfall() > 0; {
+	case short && g.shut > 0 && m.Kind() == chain.KindDeposit && !l.TakesTopUps():
+		return chain.OK // Nothing else can cover the shortfall.
+	case short && (g.shut > 0 || g.keepsPlaceFrom(l, m)):
+		return chain.EscrowShort
+	case g.shut > 0:
+		return chain.Busy // Payouts are under way, and clients send the move again by themselves.
+	}
 	return chain.OK
+}
+
+// keepsPlaceFrom reports whether a move would take the last room for a withdrawal, while the escrow is short or may turn out to be.
+// No more is made until a shortfall is covered. Without it a repair's notice would not run, and an empty epoch could not close.
+func (g *repairGate) keepsPlaceFrom(l *ledger.Ledger, m chain.Move) bool {
+	return isMessage(m) && !g.needsMessage && (g.custom || g.suspect > 0 || l.Shortfall() > 0) && l.WouldStopNotice(m)
+}
+
+func isMessage(m chain.Move) bool {
+	switch m.(type) {
+	case chain.Deposit, chain.Transfer, chain.Withdraw, chain.Call:
+		return true
+	}
+	return false
+}
+
+func isTopUp(m chain.Move) bool {
+	pay, ok := m.(chain.Pay)
+	return ok && pay.To == chain.Escrow
 }

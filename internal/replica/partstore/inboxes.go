@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
@@ -28,6 +29,8 @@ type inbox struct {
 	compressed []compressed
 	// matched is the last inbox with which it was found to begin. Each head asks about hundreds.
 	matched atomic.Pointer[chain.Inbox]
+	// deposited is the sum of the deposits that Extend has added.
+	deposited uint64
 }
 
 type compressed = func(messages []byte) []byte
@@ -55,9 +58,16 @@ func (x *Inboxes) Extend(epoch uint64, first uint32, messages []chain.Message) {
 	if x.epochs[epoch] == nil {
 		x.epochs[epoch] = new(inbox)
 	}
-	x.epochs[epoch].extend(first, len(messages), func(i int) chain.Hash { return messages[i].Chunk() })
+	held := x.epochs[epoch]
+	held.extend(first, len(messages), func(i int) chain.Hash {
+		if messages[i].Kind == abi.Deposit {
+			held.deposited += messages[i].Amount
+		}
+		return messages[i].Chunk()
+	})
 }
 
+// extend asks once for each message that it adds, and for no other.
 func (b *inbox) extend(first uint32, count int, message func(i int) chain.Hash) {
 	for i := range count {
 		if first+uint32(i) == b.Len() {
@@ -94,6 +104,16 @@ func (x *Inboxes) Len(epoch uint64) uint32 {
 		return held.Len()
 	}
 	return 0
+}
+
+// Deposited is the sum of the deposits among an epoch's messages that are held, and how many messages those are.
+func (x *Inboxes) Deposited(epoch uint64) (sum uint64, messages uint32) {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	if held := x.epochs[epoch]; held != nil {
+		return held.deposited, held.Len()
+	}
+	return 0, 0
 }
 
 // Has reports whether an epoch begins with the given messages.

@@ -29,19 +29,26 @@ func Announce(s *seatwire.Settlement, l *ledger.Ledger) {
 			s.OverQuota = append(s.OverQuota, seatwire.OwnerPrefix(seat.Key))
 		}
 	}
-	s.Deposited = deposited(l)
 	s.Owed, s.Shortfall, s.Winners = seatwire.PageBitsOf(l.OwedPages()), l.Shortfall(), winners(l)
 }
 
-func deposited(l *ledger.Ledger) (sums []uint64) {
+// SumDeposits adds to a settlement the deposits of each unconfirmed epoch. Where a continuous chain's
+// ledger keeps no such sum, it comes from the messages that the replica holds, as partstore.Inboxes.Deposited gives it.
+func SumDeposits(s *seatwire.Settlement, l *ledger.Ledger, held func(epoch uint64) (sum uint64, messages uint32)) {
+	var sums []uint64
 	for number := l.ConfirmedEpoch() + 1; number <= l.OpenEpoch(); number++ {
 		e, _ := l.Epoch(number)
-		sums = append(sums, e.Deposited())
+		sum := e.Deposited()
+		if l.Constants().Continuous() && !l.SumsAllDeposits(number) {
+			var messages uint32
+			sum, messages = held(number)
+			s.DepositsUnknown = s.DepositsUnknown || messages != e.Messages
+		}
+		sums = append(sums, sum)
 	}
-	if slices.Max(sums) == 0 {
-		return nil
+	if slices.Max(sums) > 0 {
+		s.Deposited = sums
 	}
-	return sums
 }
 
 // winners leaves out the epochs that were confirmed within a window, since every seat that was awake has signed those.

@@ -43,6 +43,9 @@ func (l *Ledger) RoomForCalls() (places, steps uint64) {
 	return r.places, r.steps
 }
 
+// TakesTopUps reports whether a payment can go into the escrow. Where none can, only a deposit covers a shortfall. No rule reads it.
+func (l *Ledger) TakesTopUps() bool { return isTopUp(l, chain.Pay{To: chain.Escrow}) }
+
 // WouldStopNotice reports whether the block after a draft would have no room for a withdrawal, if the draft took
 // one more deposit, transfer, withdrawal or call. No rule reads it.
 func (l *Ledger) WouldStopNotice(m chain.Move) bool {

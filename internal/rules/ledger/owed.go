@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
@@ -20,8 +21,14 @@ func (l *Ledger) OwedPages() (owed []bool) {
 	return owed
 }
 
-// Deposited is the sum of an unconfirmed epoch's deposits. On an hourly chain it leaves out those that cannot be refunded.
+// Deposited is the sum of an unconfirmed epoch's deposits. Unless SumsAllDeposits, it leaves out those that cannot be refunded.
 func (e Epoch) Deposited() uint64 { return e.held + e.unrefundable }
+
+// SumsAllDeposits reports whether an epoch's Deposited is whole. No rule reads it.
+func (l *Ledger) SumsAllDeposits(epoch uint64) bool {
+	t := l.TermsOf(epoch)
+	return t.Program.Contract == abi.RefundContract || t.Constants.Continuous() && t.Constants.Rules >= chain.ProgressRules
+}
 
 func (l *Ledger) writeUnrefundable(w *wire.Writer) {
 	if slices.ContainsFunc(l.epochs, func(e Epoch) bool { return e.unrefundable > 0 }) {

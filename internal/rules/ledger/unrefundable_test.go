@@ -7,7 +7,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/guest/guesttest"
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 )
 
 // afterUnrefundableDeposit returns a snapshot, and the open epoch's sum of deposits once that has been read back.
@@ -33,12 +32,5 @@ func TestOnlyALaterEditionsSnapshotSumsUpUnrefundableDeposits(t *testing.T) {
 	}
 	if snapshot, sum := afterUnrefundableDeposit(t, chain.ProgressRules); !bytes.Contains(snapshot, section) || sum != 7 {
 		t.Errorf("edition 4 gives the sum %d, from %x", sum, snapshot[len(snapshot)-40:])
-	}
-}
-
-func TestAnOlderEditionSumsUpUnrefundableDeposits(t *testing.T) {
-	bug := known.Bug(t, 2001)
-	if _, sum := afterUnrefundableDeposit(t, chain.StreamRules); sum != 7 {
-		bug.Errorf("their sum is %d", sum)
 	}
 }
