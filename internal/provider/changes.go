@@ -140,7 +140,7 @@ func (e *executor) verdictOn(m chain.Message, t *tracer) byte {
 	if m.Kind == abi.Deposit {
 		return e.open.judgeDeposit(number, m, status, deltas[m.To], e.live.Ended())
 	}
-	return e.open.judgeOther(number, m, status, deltas, e.live.Ended())
+	return e.open.judgeOther(number, m, status, t)
 }
 
 // recordedStatus is that of a withdrawal's record, which is what the ledger goes by. One that will not pay it in full does not accept it.
@@ -153,8 +153,9 @@ func (e *executor) recordedStatus(m chain.Message) uint32 {
 }
 
 // judgeOther returns the verdict on a message that is no deposit, and notes if its sender has paid for nothing.
-func (e *epoch) judgeOther(number uint32, m chain.Message, status uint32, deltas map[chain.Account]delta, stopped bool) byte {
-	belied := status == abi.Accepted && m.Kind == abi.Transfer && m.From != m.To && m.Amount > 0 && deltas[m.To].gain == 0 && !spentOnFees(m, deltas)
+func (e *epoch) judgeOther(number uint32, m chain.Message, status uint32, t *tracer) byte {
+	deltas, stopped := t.deltas, t.live.Ended()
+	belied := status == abi.Accepted && m.Kind == abi.Transfer && m.From != m.To && m.Amount > 0 && deltas[m.To].gain == 0 && !t.spentOnFees(m)
 	if belied {
 		status = abi.Invalid
 	}
@@ -177,15 +178,6 @@ func (e *epoch) judgeOther(number uint32, m chain.Message, status uint32, deltas
 		return stoppedFirst
 	}
 	return byte(status)
-}
-
-// spentOnFees reports whether a transfer's sender paid its amount, and other accounts gained all that was paid.
-func spentOnFees(m chain.Message, deltas map[chain.Account]delta) bool {
-	var sum delta
-	for _, d := range deltas {
-		sum = sum.plus(d)
-	}
-	return deltas[m.From].loss >= m.Amount && sum == delta{}
 }
 
 // judgeDeposit returns a deposit's verdict, and notes if the money is neither credited nor refunded, or is both.
