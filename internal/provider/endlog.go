@@ -47,6 +47,22 @@ func (p *provider) endLog() endLog {
 	return endLog{files}
 }
 
+func (l endLog) sincePath() string { return l.path() + ".since" }
+
+// setSince notes the cursor from which a session began, once all of the log is known to be of that session's history.
+func (l endLog) setSince(cursor string) error {
+	return storage.Write(l.files.env.Disk(), l.sincePath(), []byte(cursor))
+}
+
+// since returns that cursor, or nothing if it cannot be read.
+func (l endLog) since() string {
+	cursor, err := storage.Read(l.files.env.Disk(), l.sincePath())
+	if err != nil {
+		return ""
+	}
+	return string(cursor)
+}
+
 func (l endLog) encode(r endRecord) []byte {
 	var w wire.Writer
 	w.B32(l.files.chain)

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"sort"
 
+	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
@@ -75,9 +76,21 @@ func (c *endCopier) place(ctx context.Context, v view) error {
 			return err
 		}
 	}
+	if err := log.setSince(v.ends.since); err != nil { // An older cursor only vouches for less.
+		c.log.Warn("cannot note the ledger's era, so a long absence may cost it the verdicts of pruned epochs", "error", err)
+	}
 	c.last = last
 	c.logged.Set(v.ends)
 	return nil
+}
+
+// unbroken reports whether the ledger can have lost no block between two of its heads' cursors. An era has only one run before its
+// first outage of a majority, and no disks can be put back without one. Unlike a block's hash, this outlasts pruning.
+func unbroken(earlier, later string) bool {
+	from, then, thenErr := api.ParseCursor(earlier)
+	to, now, err := api.ParseCursor(later)
+	stamped := thenErr == nil && err == nil && then.Time > 0 && now.Time > 0
+	return stamped && from.Height <= to.Height && then.Era == now.Era && then.Past == api.Past_PAST_UNBROKEN && now.Past == api.Past_PAST_UNBROKEN
 }
 
 // stands returns nil if the ledger has a record's block, and errRestored if it has lost that.
@@ -85,7 +98,11 @@ func (c *endCopier) stands(ctx context.Context, v view, r endRecord) error {
 	if r.height > v.height {
 		return errRestored
 	}
-	return c.checkBlock(ctx, c.ledger, r.height, r.hash.String())
+	err := c.checkBlock(ctx, c.ledger, r.height, r.hash.String())
+	if errors.Is(err, client.ErrPruned) && unbroken(c.endLog().since(), v.ends.since) {
+		return nil
+	}
+	return err
 }
 
 // lastStanding is endLog.lastBefore for the last record whose block the ledger is known to have.

@@ -3,6 +3,7 @@ package provider
 import (
 	"os"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -76,29 +77,56 @@ func TestAProviderGoesOnAfterARestoreFromBeforeBothItsSpares(t *testing.T) {
 	}
 }
 
+// Each case has the cursors from which three sessions begin. All that one has logged is pruned before the next (bug 2257).
 func TestAWatcherThatWasAwayForTheRetentionKeepsItsVerdicts(t *testing.T) {
-	bug, dir := known.Bug(t, 2257), t.TempDir()
-	var failures []error
+	for name, c := range map[string]struct {
+		cursors [3]string
+		kept    bool
+	}{
+		"nothing has happened":           {[3]string{"1-0-1-0", "2-0-2-0", "3-0-3-0"}, true},
+		"a restore came before":          {[3]string{"1-0-1-7", "2-0-2-7", "3-0-3-7"}, true},
+		"a restore came meanwhile":       {[3]string{"1-0-1-0", "2-0-2-7", "3-0-3-7"}, false},
+		"old disks may have come back":   {[3]string{"1-0-1-0", "2-0-2-00", "3-0-3-00"}, false},
+		"they may have done so twice":    {[3]string{"1-0-1-00", "2-0-2-00", "3-0-3-00"}, false},
+		"the replicas marked no outages": {[3]string{"", "2-0-2-0", "3-0-3-0"}, false},
+		"they mark none now":             {[3]string{"1-0-1-0", "", ""}, false},
+	} {
+		if err := askAfterAbsences(t, c.cursors[:]...); (err == nil) != c.kept {
+			t.Errorf("if %s, the error is %v", name, err)
+		}
+	}
+}
+
+func TestAWatcherKeepsItsVerdictsThoughThePowerFailedWhileItWasLongAway(t *testing.T) {
+	bug := known.Bug(t, 2257)
+	if err := askAfterAbsences(t, "1-0-1-0", "2-0-2-00"); err != nil {
+		bug.Errorf("it answers %v", err)
+	}
+}
+
+// askAfterAbsences starts a watcher at each of some cursors, and then asks for its first verdict.
+func askAfterAbsences(t *testing.T, cursors ...string) (err error) {
+	dir := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		defer time.Sleep(time.Minute)
-		for _, amounts := range [][]uint64{{1, 2}, {1, 2, 3, 4}} {
+		for i, cursor := range cursors {
 			w := newWorld(t)
-			state := w.recordTransfers(amounts...)
-			if len(amounts) > 2 {
+			state := w.recordTransfers(slices.Repeat([]uint64{1, 2}, i+1)...)
+			if i > 0 {
 				w.floor = w.ledger.Height()
 			}
 			p, stop := w.auditFrom(dir, forgetfulWorld{servedWorld{world: w}})
-			w.followFrom(p, state)
+			s := started(&session{provider: p, book: newBook(0), from: w.ledger.RecordedEpoch(), executor: w.executor(w.blocks[len(w.blocks)-1], state)})
+			s.ends.since = cursor
+			s.publish()
+			time.Sleep(time.Minute)
 			stop()
-			_, err := newWatcher(p).verdict(t.Context(), p.current(), &api.MessageID{Epoch: 1})
-			failures = append(failures, err)
+			if _, err = newWatcher(p).verdict(t.Context(), p.current(), &api.MessageID{Epoch: 1}); i == 0 {
+				w.must(err)
+			}
 		}
 	})
-	if failures[0] != nil {
-		t.Fatal(failures[0])
-	} else if failures[1] != nil {
-		bug.Errorf("it answers %v", failures[1])
-	}
+	return err
 }
 
 // followRestored runs a provider on a chain with an epoch for each amount, and returns the epoch that it takes on trust.

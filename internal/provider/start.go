@@ -15,19 +15,19 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
-// newestBlock is the block from which a session starts.
-func (p *provider) newestBlock(ctx context.Context) (*chain.Block, error) {
+// newestBlock is the block from which a session starts. It comes with the cursor of the ledger's head, from just before.
+func (p *provider) newestBlock(ctx context.Context) (_ *chain.Block, cursor string, _ error) {
 	status, err := p.ledger.Status(ctx)
 	if err != nil {
-		return nil, fmt.Errorf("asking how the ledger stands: %w", err)
+		return nil, "", fmt.Errorf("asking how the ledger stands: %w", err)
 	}
 	for b, err := range p.ledger.Follow(ctx, max(status.Height, 1), client.GameOnly()) {
 		if err == nil && b.Results != b.Outcome.Digest() {
 			err = fmt.Errorf("block %d does not match its header", b.Height)
 		}
-		return b, err
+		return b, status.Cursor, err
 	}
-	return nil, ctx.Err() // Follow yields a block or an error, so this is never reached.
+	return nil, "", ctx.Err() // Follow yields a block or an error, so this is never reached.
 }
 
 // catchUp downloads the state and the inboxes that a block names, and executes
