@@ -155,6 +155,7 @@ func progressOf(out *chain.Outcome) chain.Progress {
 func (e *executor) join(ctx context.Context, b *chain.Block, closed []unrecorded, open []chain.Hash) error {
 	progress := progressOf(&b.Outcome)
 	for _, u := range closed {
+		e.open.seenBy = idOf(b)
 		if err := e.execute(ctx, u.messages); err != nil {
 			return err
 		}
@@ -171,6 +172,7 @@ func (e *executor) join(ctx context.Context, b *chain.Block, closed []unrecorded
 		e.confirmed.unpaid = less(e.confirmed.unpaid, u.paidOut)
 		e.dropPaid(progress.Paid)
 	}
+	e.open.seenBy = idOf(b)
 	if err := e.execute(ctx, open); err != nil {
 		return err
 	}
@@ -216,6 +218,7 @@ func (e *executor) executeBlock(ctx context.Context, b *chain.Block) error {
 	for i, m := range out.Messages {
 		messages[i] = m.Chunk()
 	}
+	e.open.seenBy = idOf(b)
 	err := e.execute(ctx, messages)
 	e.open.place(b)
 	return err
@@ -283,6 +286,7 @@ func (e *executor) finish(ctx context.Context, b *chain.Block) error {
 	if b.Outcome.Closed == nil || e.alarm != nil {
 		return nil
 	}
+	e.open.seenBy = idOf(b)
 	if err := e.endEpoch(ctx, b.Height, b.Outcome.Closed.Inbox); err != nil {
 		return err
 	}

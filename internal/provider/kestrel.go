@@ -53,6 +53,7 @@ type epoch struct {
 	stopped       bool // The guest has ended before its inbox did.
 	mishandled    []mishandling
 	mishandledSum uint64
+	seenBy        blockID // All that has been executed of it lies at or before this block.
 	changes       []change
 	placed        int                     // So many of the changes have their blocks.
 	summed        map[chain.Account]delta // See mostChanges. Only the executor may use it, since it changes in place.

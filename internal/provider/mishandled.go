@@ -1,13 +1,18 @@
 package provider
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"slices"
+	"sort"
 	"strings"
 	"sync"
 
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 )
@@ -17,6 +22,7 @@ const (
 	// depositFile keeps up the alarm until an operator deletes it, since no later block shows that somebody is owed money.
 	depositFile = "mishandled-deposit"
 	// knownDepositsFile has every line that has been reported, and stays. An epoch that is executed again would otherwise bring back an alarm that was cleared.
+	// Each line ends with the block by which it had happened.
 	knownDepositsFile = "reported-deposits"
 )
 
@@ -83,6 +89,31 @@ func (r reports) with(line string) reports {
 	return slices.Concat(r, reports{line})
 }
 
+// has reports whether a line is there, at whatever block.
+func (r reports) has(line string) bool {
+	return slices.ContainsFunc(r, func(old string) bool {
+		rest, found := strings.CutPrefix(old, line)
+		return found && (rest == "" || rest[0] == '\t')
+	})
+}
+
+type blockID struct {
+	height uint64
+	hash   chain.Hash
+}
+
+func idOf(b *chain.Block) blockID { return blockID{b.Height, b.Hash()} }
+
+// blockOf returns the block with which a line ends. It is zero if an earlier release wrote the line.
+func blockOf(line string) (b blockID) {
+	_, place, _ := strings.Cut(line, "\t")
+	var hash string
+	if _, err := fmt.Sscanf(place, alarmPlace, &b.height, &hash); err != nil || b.hash.UnmarshalText([]byte(hash)) != nil {
+		return blockID{}
+	}
+	return b
+}
+
 // depositAlarms is what a watcher has reported of mishandled deposits. It is safe for concurrent use.
 type depositAlarms struct {
 	mu              sync.Mutex
@@ -106,13 +137,13 @@ func (a *depositAlarms) alarm() error {
 }
 
 // add needs the lock.
-func (a *depositAlarms) add(line string) {
+func (a *depositAlarms) add(line string, by blockID) {
 	if next := a.standing.with(line); len(next) <= max(len(a.standing), mostStanding) {
 		a.standing = next
 	} else {
 		a.standing = a.standing.with(moreEpochs)
 	}
-	if a.known = a.known.with(line); len(a.known) > mostKnown {
+	if a.known = a.known.with(fmt.Sprintf("%s\t"+alarmPlace, line, by.height, by.hash)); len(a.known) > mostKnown {
 		delete(a.logged, epochOf(a.known[0]))
 		a.known = a.known[1:]
 	}
@@ -129,6 +160,41 @@ func (p *provider) readDepositAlarms() {
 	}
 }
 
+// forgetUndoneReports comes before a session executes anything. After a restore the guest can lose
+// the same amount at the same place again, and that an operator cleared the first loss must not hide the second.
+func (p *provider) forgetUndoneReports(ctx context.Context, head uint64) {
+	a := &p.mishandled
+	a.mu.Lock()
+	known := a.known
+	a.mu.Unlock()
+	var blocks []blockID
+	for _, line := range known {
+		blocks = append(blocks, blockOf(line))
+	}
+	slices.SortFunc(blocks, func(a, b blockID) int { return cmp.Compare(a.height, b.height) })
+	// Each session has done this, so all are of one history. One that no replica vouches for counts as undone, which can only repeat an alarm.
+	undone := func(i int) bool {
+		b := blocks[i]
+		if b.height == 0 || b.height > head {
+			return b.height > head
+		}
+		err := p.checkBlock(ctx, p.ledger, b.height, b.hash.String())
+		return err != nil && !errors.Is(err, client.ErrPruned)
+	}
+	last := len(blocks) - 1
+	if last < 0 || !undone(last) {
+		return
+	}
+	first := blocks[sort.Search(last, undone)]
+	if ctx.Err() != nil {
+		return
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.known = slices.DeleteFunc(slices.Clone(a.known), func(line string) bool { return blockOf(line).height >= first.height })
+	clear(a.logged)
+}
+
 // noteMishandled raises the alarm for whatever it has yet to report, and does not wait for the disk. Any goroutine may call it.
 func (p *provider) noteMishandled(epochs ...epoch) {
 	a := &p.mishandled
@@ -143,13 +209,13 @@ func (p *provider) noteMishandled(epochs ...epoch) {
 			a.logged = map[string]int{}
 		}
 		logged := min(a.logged[epochOf(line)], len(e.mishandled))
-		if a.logged[epochOf(line)] = len(e.mishandled); slices.Contains(a.known, line) {
+		if a.logged[epochOf(line)] = len(e.mishandled); a.known.has(line) {
 			continue
 		}
 		for _, m := range e.mishandled[logged:] {
 			p.log.Error("ALARM: stop deposits", "epoch", e.number, "mishandled", m)
 		}
-		a.add(line)
+		a.add(line, e.seenBy)
 		if !a.queued {
 			a.queued = p.unwritten.Add(0, p.writeDepositAlarms)
 		}

@@ -78,6 +78,7 @@ func (p *provider) start(ctx context.Context) (*session, *chain.Block, error) {
 		for _, forget := range p.forgetters {
 			forget() // The last session may have ended with a restore.
 		}
+		p.forgetUndoneReports(ctx, b.Height)
 	}
 	if err == nil && p.buys() {
 		s.book.me, err = p.findAccount(ctx)
