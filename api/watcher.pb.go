@@ -97,6 +97,8 @@ type WatcherStatus struct {
 	// The newest epoch whose end state it has only the ledger's word for. `alarm` says nothing about
 	// that epoch or older ones. It is 0 once it has executed them all, as it does unless they are pruned.
 	TrustedEpoch uint64 `protobuf:"varint,31,opt,name=trusted_epoch,json=trustedEpoch,proto3" json:"trusted_epoch,omitempty"`
+	// It has yet to execute some of those epochs, and is trying to. They may raise its alarm, so an empty `alarm` does not show that all is well.
+	Checking bool `protobuf:"varint,32,opt,name=checking,proto3" json:"checking,omitempty"`
 	// The build that it runs, as `kestrel --version` prints it.
 	Version string `protobuf:"bytes,40,opt,name=version,proto3" json:"version,omitempty"`
 	// The chain was founded as a trial, and is only for play money.
@@ -252,6 +254,13 @@ func (x *WatcherStatus) GetTrustedEpoch() uint64 {
 		return x.TrustedEpoch
 	}
 	return 0
+}
+
+func (x *WatcherStatus) GetChecking() bool {
+	if x != nil {
+		return x.Checking
+	}
+	return false
 }
 
 func (x *WatcherStatus) GetVersion() string {
@@ -726,7 +735,7 @@ const file_watcher_proto_rawDesc = "" +
 	"\n" +
 	"\rwatcher.proto\x12\n" +
 	"kestrel.v1\x1a\fledger.proto\"\x16\n" +
-	"\x14WatcherStatusRequest\"\xb5\x04\n" +
+	"\x14WatcherStatusRequest\"\xd1\x04\n" +
 	"\rWatcherStatus\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12'\n" +
@@ -747,7 +756,8 @@ const file_watcher_proto_rawDesc = "" +
 	"\arebuild\x18\x10 \x01(\x01R\arebuild\x12)\n" +
 	"\x10recovered_height\x18\x11 \x01(\x04R\x0frecoveredHeight\x12'\n" +
 	"\x0freplayed_epochs\x18\x1e \x01(\rR\x0ereplayedEpochs\x12#\n" +
-	"\rtrusted_epoch\x18\x1f \x01(\x04R\ftrustedEpoch\x12\x18\n" +
+	"\rtrusted_epoch\x18\x1f \x01(\x04R\ftrustedEpoch\x12\x1a\n" +
+	"\bchecking\x18  \x01(\bR\bchecking\x12\x18\n" +
 	"\aversion\x18( \x01(\tR\aversion\x12\x14\n" +
 	"\x05trial\x18< \x01(\bR\x05trialJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10J\x04\b\x12\x10\x13\"b\n" +
 	"\x0eBalanceRequest\x12\x18\n" +

@@ -32,7 +32,7 @@ type Alarms struct {
 	// Threats has the watchers that see a false claim ahead of the true one. That is no alarm
 	// yet: it is usual early in a dispute, and any seat could otherwise stop all deposits.
 	Threats []Alarm `json:"threats"`
-	// Unheard has the watchers that gave no answer, or are behind or cut off from the ledger, and why. They may have an alarm too.
+	// Unheard has the watchers that gave no answer, are behind or cut off from the ledger, or are checking past epochs, and why. They may have an alarm too.
 	Unheard []Alarm `json:"unheard"`
 	// Unknown says that watchers were asked, and that all are unheard.
 	Unknown bool `json:"unknown,omitempty"`
@@ -63,6 +63,8 @@ func GatherAlarms(ctx context.Context, status *api.StatusResponse, watchers ...*
 			all.Raised = append(all.Raised, Alarm{w.Addr(), s.Alarm})
 		case !s.Ready:
 			all.Unheard = append(all.Unheard, Alarm{w.Addr(), "it is not ready: " + s.Why})
+		case s.Checking:
+			all.Unheard = append(all.Unheard, Alarm{w.Addr(), fmt.Sprintf("it is still checking the epochs up to %d", s.TrustedEpoch)})
 		}
 		if s := answers[i]; s.GetAlarm() == "" && !s.GetAgrees() && s.GetFalseClaims() > 0 {
 			text := fmt.Sprintf("a false claim about epoch %d is ahead, and can win in %d ticks unless an honest validator answers it", s.Epoch, s.TicksLeft)

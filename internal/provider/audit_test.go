@@ -270,6 +270,9 @@ func TestAReplayGoesOnFromWhereItWasAndKeepsNoWatcherUnready(t *testing.T) {
 			if v := s.current(); v.unready != nil || s.auditProgress().trustedEpoch(v) != trusted {
 				t.Errorf("it takes epoch %d on trust, and says %v", s.auditProgress().trustedEpoch(v), v.unready)
 			}
+			if status, _ := newWatcher(s.provider).Status(t.Context(), nil); status.Checking != (trusted > 0) { // Bug 2501.
+				t.Errorf("its status is %v", status)
+			}
 			time.Sleep(time.Minute)
 		}
 	})

@@ -148,7 +148,7 @@ func TestACheckGoesOnFromWhereItWasThoughMoreEpochsAreMissed(t *testing.T) {
 		ofTheFirst := func() int {
 			return len(slices.DeleteFunc(w.wanted(parts.OfInbox), func(id parts.ID) bool { return id.Epoch != 1 }))
 		}
-		before := ofTheFirst()
+		before, checking := ofTheFirst(), p.Status().Checking
 		deaf.Store(true)
 		w.passEpochs(2)
 		w.block()
@@ -157,6 +157,9 @@ func TestACheckGoesOnFromWhereItWasThoughMoreEpochsAreMissed(t *testing.T) {
 		close(released)
 		time.Sleep(2 * time.Minute)
 		w.expectTrusted(p, 0, "in the end")
+		if !checking || p.Status().Checking { // Bug 2501.
+			w.Errorf("that it said it was checking is %t, and it now says %v", checking, p.Status())
+		}
 		if after := ofTheFirst(); before == 0 || after != before {
 			w.Errorf("it had asked for %d parts of the first epoch, and has now asked for %d", before, after)
 		}

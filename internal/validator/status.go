@@ -214,6 +214,7 @@ func (v *Validator) status(o outlook) *api.WatcherStatus {
 		if _, ok := o.confirmed(a, a.recorded); ok {
 			status.TrustedEpoch = o.trusted(a.recorded)
 		}
+		status.Checking = status.TrustedEpoch > 0 && !o.checkedAll
 	}
 	if o.fresh(o.LeaderAt) {
 		status.MovesDue = o.Leader.Due

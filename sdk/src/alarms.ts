@@ -58,9 +58,10 @@ export async function gatherAlarms(
   answers.forEach((answer, i) => {
     const add = (list: Alarm[], text: string) => list.push({ source: sources[i]!, text: text.slice(0, MAX_TEXT) });
     if (answer.status === 'rejected') return add(all.unheard, String(answer.reason));
-    const { alarm, ready, why, agrees, falseClaims, epoch, ticksLeft } = answer.value;
+    const { alarm, ready, why, checking, trustedEpoch, agrees, falseClaims, epoch, ticksLeft } = answer.value;
     if (alarm) return add(all.raised, alarm);
     if (!ready) add(all.unheard, `it is not ready: ${why}`);
+    else if (checking) add(all.unheard, `it is still checking the epochs up to ${trustedEpoch}`);
     if (!agrees && falseClaims > 0)
       add(
         all.threats,

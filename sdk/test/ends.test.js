@@ -117,3 +117,10 @@ test('a watcher that is not ready does not count as having no alarm (bug 2007)',
   assert.deepEqual(await ask(2, 3), [1, 1, false]);
   assert.deepEqual(await ask(), [0, 0, false]);
 });
+
+test('nor does one that is still checking past epochs (bug 2501)', async () => {
+  for (const checking of [true, false]) {
+    const fetch = nodes({ Status: () => ({ ready: true, agrees: true, trustedEpoch: 9n, checking }) });
+    assert.equal((await gatherAlarms(undefined, { watchers: ['127.0.0.1:1'], fetch })).unknown, checking);
+  }
+});

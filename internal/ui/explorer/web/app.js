@@ -45,7 +45,7 @@ async function listen() {
 function alarms() {
   const own = [{ source: 'the ledger', text: overview?.status?.alarm }, { source: 'this watcher', text: overview?.watcher?.alarm }];
   const { raised = [], threats = [], unheard = [], asked = 0 } = heard ?? {};
-  return { raised: [...own.filter(alarm => alarm.text), ...raised], threats, unheard, asking: !heard, watched: asked > unheard.length || Boolean(overview?.watcher?.ready) };
+  return { raised: [...own.filter(alarm => alarm.text), ...raised], threats, unheard, asking: !heard, watched: asked > unheard.length || Boolean(overview?.watcher?.ready && !overview.watcher.checking) };
 }
 
 function notices(overview, failure) {
