@@ -13,3 +13,6 @@
 **The cost.** 88 bytes for each epoch, or for each 16 blocks if that is more, and at most one more sync in a block.
 
 **The tests.** `TestARestartKeepsTheVerdictsOfAPrunedEpochUnlessThatWasUndone` failed before, and bug 2270's still passes. On real processes, a pruned epoch's verdict now outlasts a kill, and then a restore.
+
+**An absence of the whole retention** left no block to compare. The log now stands if [the ledger can have lost none meanwhile](ends-of-pruned-epochs.md#a-log-of-ends), which `TestAWatcherThatWasAwayForTheRetentionKeepsItsVerdicts` tests.
+The first build failed on real processes, where a session can begin at the genesis, whose cursor has no stamp. `TestAWatcherKeepsItsVerdictsThoughThePowerFailedWhileItWasLongAway` is marked for the rest.

@@ -81,6 +81,28 @@ func TestNothingIsDepositedWhileNoWatcherCanSayWhetherAnAlarmStands(t *testing.T
 	term.exits(4, "kestrel deposit 2 --despite-alarm --watchers "+deaf, "Saved in block")
 }
 
+// trustingWatcher has only the ledger's word for some epochs, and has no verdicts.
+type trustingWatcher struct {
+	api.UnimplementedWatcherHandler
+	checking bool
+}
+
+func (w trustingWatcher) Status(context.Context, *api.WatcherStatusRequest) (*api.WatcherStatus, error) {
+	return &api.WatcherStatus{Ready: true, TrustedEpoch: 9, Checking: w.checking}, nil
+}
+
+func TestNothingIsDepositedOnTheWordOfAWatcherThatIsStillChecking(t *testing.T) { // bug 2501
+	term := startChain(t)
+	watcher := func(checking bool) string {
+		_, handler := api.NewWatcherHandler(trustingWatcher{checking: checking})
+		server := httptest.NewServer(handler)
+		t.Cleanup(server.Close)
+		return server.URL
+	}
+	term.exits(1, "kestrel deposit 1 --watchers "+watcher(true), "nothing was deposited", "still checking the epochs up to 9")
+	term.exits(4, "kestrel deposit 2 --watchers "+watcher(false), "Saved in block")
+}
+
 func TestARerunThatLearnsNothingKeepsAPayoutsResults(t *testing.T) { // bug 2040
 	term := startChainWith(t, func(p *setup.Plan) { p.Constants.MoveLifetime = 60 })
 	term.payroll(2)

@@ -89,7 +89,7 @@ func (c *endCopier) place(ctx context.Context, v view) error {
 func unbroken(earlier, later string) bool {
 	from, then, thenErr := api.ParseCursor(earlier)
 	to, now, err := api.ParseCursor(later)
-	stamped := thenErr == nil && err == nil && then.Time > 0 && now.Time > 0
+	stamped := thenErr == nil && err == nil && (then.Time > 0 || from.Height == 0) && now.Time > 0
 	return stamped && from.Height <= to.Height && then.Era == now.Era && then.Past == api.Past_PAST_UNBROKEN && now.Past == api.Past_PAST_UNBROKEN
 }
 

@@ -84,6 +84,7 @@ func TestAWatcherThatWasAwayForTheRetentionKeepsItsVerdicts(t *testing.T) {
 		kept    bool
 	}{
 		"nothing has happened":           {[3]string{"1-0-1-0", "2-0-2-0", "3-0-3-0"}, true},
+		"it began at the genesis":        {[3]string{"0", "2-0-2-0", "3-0-3-0"}, true},
 		"a restore came before":          {[3]string{"1-0-1-7", "2-0-2-7", "3-0-3-7"}, true},
 		"a restore came meanwhile":       {[3]string{"1-0-1-0", "2-0-2-7", "3-0-3-7"}, false},
 		"old disks may have come back":   {[3]string{"1-0-1-0", "2-0-2-00", "3-0-3-00"}, false},
