@@ -81,7 +81,7 @@ func TestNothingIsDepositedWhileNoWatcherCanSayWhetherAnAlarmStands(t *testing.T
 	term.exits(4, "kestrel deposit 2 --despite-alarm --watchers "+deaf, "Saved in block")
 }
 
-// trustingWatcher has only the ledger's word for some epochs, and has no verdicts.
+// trustingWatcher has only the ledger's word for some epochs.
 type trustingWatcher struct {
 	api.UnimplementedWatcherHandler
 	checking bool
@@ -89,6 +89,10 @@ type trustingWatcher struct {
 
 func (w trustingWatcher) Status(context.Context, *api.WatcherStatusRequest) (*api.WatcherStatus, error) {
 	return &api.WatcherStatus{Ready: true, TrustedEpoch: 9, Checking: w.checking}, nil
+}
+
+func (trustingWatcher) Verdict(context.Context, *api.MessageID) (*api.VerdictResponse, error) {
+	return api.NewVerdict(abi.Accepted, 1, false), nil
 }
 
 func TestNothingIsDepositedOnTheWordOfAWatcherThatIsStillChecking(t *testing.T) { // bug 2501
@@ -100,7 +104,7 @@ func TestNothingIsDepositedOnTheWordOfAWatcherThatIsStillChecking(t *testing.T) 
 		return server.URL
 	}
 	term.exits(1, "kestrel deposit 1 --watchers "+watcher(true), "nothing was deposited", "still checking the epochs up to 9")
-	term.exits(4, "kestrel deposit 2 --watchers "+watcher(false), "Saved in block")
+	term.run("kestrel deposit 2 --watchers "+watcher(false), "Saved in block")
 }
 
 func TestARerunThatLearnsNothingKeepsAPayoutsResults(t *testing.T) { // bug 2040

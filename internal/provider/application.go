@@ -56,7 +56,7 @@ func (w watcher) Read(ctx context.Context, r *api.ReadRequest) (*api.ReadRespons
 	if r.Length == 0 || r.Length > maxRead || r.Offset > scratchSize-r.Length {
 		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("ask for 1 to %d bytes, within the table's %d", maxRead, scratchSize))
 	}
-	v, newest, err := w.await(ctx, func(v view, head ledgerHead) bool { return v.height >= head.height })
+	v, newest, err := w.await(ctx, func(v view, head ledgerHead) bool { return v.height >= head.height && v.whole() })
 	switch {
 	case err != nil:
 		return nil, err

@@ -42,7 +42,7 @@ func (w watcher) judgedFeed(ctx context.Context, r *api.FeedRequest) (*api.FeedR
 		return nil, err
 	}
 	v, current, err := w.await(ctx, func(v view, _ ledgerHead) bool {
-		return v.height > feed.Height || v.height == feed.Height && (!v.traced || !v.closing)
+		return v.height > feed.Height || v.height == feed.Height && v.whole()
 	})
 	if err != nil {
 		return nil, err

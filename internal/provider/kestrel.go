@@ -122,6 +122,9 @@ func (k kestrel) executedEpoch(number uint64) (epoch, bool) {
 	return epoch{}, false
 }
 
+// whole reports whether the balances and the scratch show all that the block did. The built-in guest changes neither at an epoch's end.
+func (k kestrel) whole() bool { return !k.traced || !k.closing }
+
 // isPlain reports whether a guest is the built-in one.
 func isPlain(t *chain.Terms) bool { return guest.IsBuiltIn(t.Guest) }
 
