@@ -138,6 +138,49 @@ func TestEveryCursorOutlastsAnOutageThatLosesNothing(t *testing.T) {
 	})
 }
 
+// The chain was restored after block 100, and has pruned that. A backup lacked the record of it, so every bare height was then refused (bug 2203).
+func TestABackupKeepsTheRecordOfAPrunedRestore(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		now := time.Now()
+		ago := func(blocks uint64) int64 {
+			return now.Add(-time.Duration(blocks) * time.Duration(testConstants().BlockTime)).UnixMilli()
+		}
+		c := startAgedBy(t, func(height uint64) (uint64, int64) {
+			if height <= 100 {
+				return 1, ago(agedBlocks + 500 - height)
+			}
+			return 2 << 24, ago(agedBlocks - height)
+		}, applied.Forever, applied.Forever, applied.Forever)
+		c.awaitBlocks(10)
+		for _, m := range c.members {
+			m.cfg.Retention = brief
+			c.restart(m, m.disk)
+			c.awaitFloor(m, true)
+		}
+		backup := backUp(t, c.members[0])
+		c.awaitBlocks(20)
+		lost := c.status().Height
+		for _, m := range c.members {
+			m.stop()
+			m.disk = vfs.NewCrashableMem()
+		}
+		c.members[0].disk = backup
+		for _, m := range c.members {
+			c.start(m)
+		}
+		c.acceptLoss(c.members[0])
+		c.awaitBlocks(180)
+		for _, m := range c.members {
+			for cursor, refused := range map[string]bool{fmt.Sprint(lost): true, fmt.Sprint(c.status().Height): false} {
+				_, err := c.dial(m).Feed(c.ctx, &api.FeedRequest{Key: account(2).String(), Cursor: cursor})
+				if errors.Is(err, client.ErrUndone) != refused || !refused && err != nil {
+					t.Errorf("%s answers the cursor %s with %v", m.name, cursor, err)
+				}
+			}
+		}
+	})
+}
+
 // After block 100 the ledger was down for 2,000 blocks' time. At first one replica keeps the blocks that show it, and then none does (bugs 2020, 2030 and 2203).
 func TestTheHeightsThatAnOutageLeftInDoubtOutlastItsBlocks(t *testing.T) {
 	simulate(t, func(t *testing.T) {

@@ -164,6 +164,35 @@ func (q *Service) RecallRuns(disk vfs.FS, dir string) {
 	}
 }
 
+// BackUpRuns writes to a backup's draft what the backup and a replica know between them. Each directory is an archive's.
+func BackUpRuns(disk vfs.FS, backup, replica, draft string) error {
+	var runs []run
+	for _, dir := range []string{backup, replica} {
+		data, err := storage.Read(disk, disk.PathJoin(dir, runsFile))
+		if err == nil {
+			runs = joinRuns(runs, decodeRuns(data))
+		} else if !storage.IsDamage(err) {
+			return err
+		}
+	}
+	if len(runs) == 0 {
+		return nil
+	}
+	return storage.Write(disk, disk.PathJoin(draft, runsFile), encodeRuns(runs))
+}
+
+// joinRuns has an older record of a history make up for what a newer one has guessed.
+func joinRuns(older, newer []run) []run {
+	if len(newer) == 0 {
+		return older
+	}
+	i := slices.IndexFunc(older, func(r run) bool { return r.position().Outages() == newer[0].position().Outages() })
+	if i < 0 || older[i].First > newer[0].First {
+		return newer
+	}
+	return slices.Concat(older[:i+1], newer[1:])
+}
+
 // KeepRuns writes each run to a file long before its first block is pruned. It returns when ctx ends.
 func (q *Service) KeepRuns(ctx context.Context, peers peerport.Peers, log *slog.Logger) error {
 	written := encodeRuns([]run{{First: 1}})

@@ -204,6 +204,16 @@ func TestALostHeightIsNotCalledMalformedBeforeTheRestoredLedgersFirstBlock(t *te
 	}
 }
 
+func TestABackupLosesNoRecordToAReplicaThatHasGuessed(t *testing.T) {
+	all := history{{}}.grown(50, 1, 1).grown(50, 100, 2*oneEra).grown(50, 200, 2*oneEra+oneOutage).timeline(1).runs
+	guessed := []run{guess(run{First: 70, Term: 2 * oneEra}), all[2]}
+	for _, pair := range [][2][]run{{all[:2], guessed}, {guessed, all}, {all, nil}, {nil, all}} {
+		if joined := joinRuns(pair[0], pair[1]); !slices.Equal(joined, all) {
+			t.Errorf("%v and %v make %v", pair[0], pair[1], joined)
+		}
+	}
+}
+
 // afterUnrecordedRestore has kept blocks 1,000 to 2,000. It has no record of its restore, which came before them.
 func afterUnrecordedRestore(t *testing.T) timeline {
 	t.Helper()
