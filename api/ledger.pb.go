@@ -3169,7 +3169,10 @@ type LookupResponse struct {
 	// Those that were found. Each names its reference.
 	Moves []*Move `protobuf:"bytes,2,rep,name=moves,proto3" json:"moves,omitempty"`
 	// Those that have no account.
-	UnknownKeys   []string `protobuf:"bytes,3,rep,name=unknown_keys,json=unknownKeys,proto3" json:"unknown_keys,omitempty"`
+	UnknownKeys []string `protobuf:"bytes,3,rep,name=unknown_keys,json=unknownKeys,proto3" json:"unknown_keys,omitempty"`
+	// Earlier releases derived a replacement's reference from the id of the move that it replaced. If that
+	// move is old, and may have been pruned, this has the replacement's reference under its own. Look that up too.
+	Replaced      map[string]string `protobuf:"bytes,4,rep,name=replaced,proto3" json:"replaced,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3221,6 +3224,13 @@ func (x *LookupResponse) GetMoves() []*Move {
 func (x *LookupResponse) GetUnknownKeys() []string {
 	if x != nil {
 		return x.UnknownKeys
+	}
+	return nil
+}
+
+func (x *LookupResponse) GetReplaced() map[string]string {
+	if x != nil {
+		return x.Replaced
 	}
 	return nil
 }
@@ -4250,7 +4260,9 @@ type Undone struct {
 	// The height of that cursor.
 	Height uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
 	// The cursor names no history, as a bare height does not, and may be of either.
-	Doubtful      bool `protobuf:"varint,3,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
+	Doubtful bool `protobuf:"varint,3,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
+	// With doubtful, no history can have had that height before the ledger made this block. So an order that was signed there is in no earlier one.
+	NotBefore     uint64 `protobuf:"varint,4,opt,name=not_before,json=notBefore,proto3" json:"not_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4304,6 +4316,13 @@ func (x *Undone) GetDoubtful() bool {
 		return x.Doubtful
 	}
 	return false
+}
+
+func (x *Undone) GetNotBefore() uint64 {
+	if x != nil {
+		return x.NotBefore
+	}
+	return 0
 }
 
 // OlderElsewhere is a detail of Feed's "out_of_range", and means what FeedResponse's older_elsewhere does.
@@ -5710,11 +5729,15 @@ const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"references\x18\x02 \x03(\tR\n" +
 	"references\x12\x12\n" +
-	"\x04keys\x18\x03 \x03(\tR\x04keys\"s\n" +
+	"\x04keys\x18\x03 \x03(\tR\x04keys\"\xf6\x01\n" +
 	"\x0eLookupResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12&\n" +
 	"\x05moves\x18\x02 \x03(\v2\x10.kestrel.v1.MoveR\x05moves\x12!\n" +
-	"\funknown_keys\x18\x03 \x03(\tR\vunknownKeys\"\x82\x04\n" +
+	"\funknown_keys\x18\x03 \x03(\tR\vunknownKeys\x12D\n" +
+	"\breplaced\x18\x04 \x03(\v2(.kestrel.v1.LookupResponse.ReplacedEntryR\breplaced\x1a;\n" +
+	"\rReplacedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x82\x04\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x16\n" +
@@ -5803,11 +5826,13 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0fHistoryResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12*\n" +
 	"\x06undone\x18\x02 \x01(\v2\x12.kestrel.v1.UndoneR\x06undone\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\tR\x06cursor\"U\n" +
+	"\x06cursor\x18\x03 \x01(\tR\x06cursor\"t\n" +
 	"\x06Undone\x12\x17\n" +
 	"\aback_to\x18\x01 \x01(\tR\x06backTo\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1a\n" +
-	"\bdoubtful\x18\x03 \x01(\bR\bdoubtful\"\x10\n" +
+	"\bdoubtful\x18\x03 \x01(\bR\bdoubtful\x12\x1d\n" +
+	"\n" +
+	"not_before\x18\x04 \x01(\x04R\tnotBefore\"\x10\n" +
 	"\x0eOlderElsewhere\"p\n" +
 	"\vFeedRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -5955,7 +5980,7 @@ func file_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
 var file_ledger_proto_goTypes = []any{
 	(Stage)(0),                    // 0: kestrel.v1.Stage
 	(Past)(0),                     // 1: kestrel.v1.Past
@@ -6024,13 +6049,14 @@ var file_ledger_proto_goTypes = []any{
 	(*RatesRequest)(nil),          // 64: kestrel.v1.RatesRequest
 	(*RatesResponse)(nil),         // 65: kestrel.v1.RatesResponse
 	(*Moment)(nil),                // 66: kestrel.v1.Moment
-	nil,                           // 67: kestrel.v1.SignedReceipt.StatementEntry
-	(*timestamppb.Timestamp)(nil), // 68: google.protobuf.Timestamp
+	nil,                           // 67: kestrel.v1.LookupResponse.ReplacedEntry
+	nil,                           // 68: kestrel.v1.SignedReceipt.StatementEntry
+	(*timestamppb.Timestamp)(nil), // 69: google.protobuf.Timestamp
 }
 var file_ledger_proto_depIdxs = []int32{
 	7,  // 0: kestrel.v1.SubmitResponse.receipts:type_name -> kestrel.v1.Receipt
 	4,  // 1: kestrel.v1.SubmitBatchResponse.answers:type_name -> kestrel.v1.SubmitResponse
-	68, // 2: kestrel.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
+	69, // 2: kestrel.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
 	15, // 3: kestrel.v1.StatusResponse.constants:type_name -> kestrel.v1.Constants
 	14, // 4: kestrel.v1.StatusResponse.program:type_name -> kestrel.v1.Program
 	13, // 5: kestrel.v1.StatusResponse.forecast:type_name -> kestrel.v1.Forecast
@@ -6052,77 +6078,78 @@ var file_ledger_proto_depIdxs = []int32{
 	33, // 21: kestrel.v1.Game.tally:type_name -> kestrel.v1.Tally
 	39, // 22: kestrel.v1.MoveResponse.move:type_name -> kestrel.v1.Move
 	39, // 23: kestrel.v1.LookupResponse.moves:type_name -> kestrel.v1.Move
-	66, // 24: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
-	41, // 25: kestrel.v1.Move.message:type_name -> kestrel.v1.MessageID
-	46, // 26: kestrel.v1.Move.withdrawal:type_name -> kestrel.v1.Withdrawal
-	40, // 27: kestrel.v1.Move.refund:type_name -> kestrel.v1.Refund
-	66, // 28: kestrel.v1.Refund.at:type_name -> kestrel.v1.Moment
-	46, // 29: kestrel.v1.WithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
-	46, // 30: kestrel.v1.WithdrawalsResponse.withdrawals:type_name -> kestrel.v1.Withdrawal
-	0,  // 31: kestrel.v1.Withdrawal.stage:type_name -> kestrel.v1.Stage
-	66, // 32: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
-	66, // 33: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
-	66, // 34: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
-	66, // 35: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
-	66, // 36: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
-	66, // 37: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
-	48, // 38: kestrel.v1.Withdrawal.sale:type_name -> kestrel.v1.Sale
-	47, // 39: kestrel.v1.Withdrawal.payout:type_name -> kestrel.v1.Payout
-	41, // 40: kestrel.v1.Withdrawal.message:type_name -> kestrel.v1.MessageID
-	51, // 41: kestrel.v1.HistoryResponse.undone:type_name -> kestrel.v1.Undone
-	56, // 42: kestrel.v1.FeedResponse.events:type_name -> kestrel.v1.Event
-	55, // 43: kestrel.v1.FeedResponse.stretches:type_name -> kestrel.v1.Stretch
-	1,  // 44: kestrel.v1.Stretch.past:type_name -> kestrel.v1.Past
-	2,  // 45: kestrel.v1.Event.kind:type_name -> kestrel.v1.EventKind
-	66, // 46: kestrel.v1.Event.at:type_name -> kestrel.v1.Moment
-	39, // 47: kestrel.v1.Event.move:type_name -> kestrel.v1.Move
-	57, // 48: kestrel.v1.Event.verdict:type_name -> kestrel.v1.VerdictResponse
-	60, // 49: kestrel.v1.AttestResponse.receipt:type_name -> kestrel.v1.SignedReceipt
-	67, // 50: kestrel.v1.SignedReceipt.statement:type_name -> kestrel.v1.SignedReceipt.StatementEntry
-	61, // 51: kestrel.v1.SignedReceipt.signatures:type_name -> kestrel.v1.ReplicaSignature
-	62, // 52: kestrel.v1.SignedReceipt.roster:type_name -> kestrel.v1.Certificate
-	63, // 53: kestrel.v1.SignedReceipt.proof:type_name -> kestrel.v1.BalanceProof
-	62, // 54: kestrel.v1.ReplicaSignature.signer:type_name -> kestrel.v1.Certificate
-	68, // 55: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
-	3,  // 56: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
-	5,  // 57: kestrel.v1.Ledger.SubmitBatch:input_type -> kestrel.v1.SubmitBatchRequest
-	8,  // 58: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
-	10, // 59: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
-	16, // 60: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
-	21, // 61: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
-	25, // 62: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
-	27, // 63: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
-	30, // 64: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
-	35, // 65: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
-	37, // 66: kestrel.v1.Ledger.Lookup:input_type -> kestrel.v1.LookupRequest
-	42, // 67: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
-	44, // 68: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
-	53, // 69: kestrel.v1.Ledger.Feed:input_type -> kestrel.v1.FeedRequest
-	49, // 70: kestrel.v1.Ledger.History:input_type -> kestrel.v1.HistoryRequest
-	58, // 71: kestrel.v1.Ledger.Attest:input_type -> kestrel.v1.AttestRequest
-	64, // 72: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
-	4,  // 73: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
-	6,  // 74: kestrel.v1.Ledger.SubmitBatch:output_type -> kestrel.v1.SubmitBatchResponse
-	9,  // 75: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
-	11, // 76: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
-	17, // 77: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
-	22, // 78: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
-	26, // 79: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
-	28, // 80: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
-	31, // 81: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
-	36, // 82: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
-	38, // 83: kestrel.v1.Ledger.Lookup:output_type -> kestrel.v1.LookupResponse
-	43, // 84: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
-	45, // 85: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
-	54, // 86: kestrel.v1.Ledger.Feed:output_type -> kestrel.v1.FeedResponse
-	50, // 87: kestrel.v1.Ledger.History:output_type -> kestrel.v1.HistoryResponse
-	59, // 88: kestrel.v1.Ledger.Attest:output_type -> kestrel.v1.AttestResponse
-	65, // 89: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
-	73, // [73:90] is the sub-list for method output_type
-	56, // [56:73] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	67, // 24: kestrel.v1.LookupResponse.replaced:type_name -> kestrel.v1.LookupResponse.ReplacedEntry
+	66, // 25: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
+	41, // 26: kestrel.v1.Move.message:type_name -> kestrel.v1.MessageID
+	46, // 27: kestrel.v1.Move.withdrawal:type_name -> kestrel.v1.Withdrawal
+	40, // 28: kestrel.v1.Move.refund:type_name -> kestrel.v1.Refund
+	66, // 29: kestrel.v1.Refund.at:type_name -> kestrel.v1.Moment
+	46, // 30: kestrel.v1.WithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
+	46, // 31: kestrel.v1.WithdrawalsResponse.withdrawals:type_name -> kestrel.v1.Withdrawal
+	0,  // 32: kestrel.v1.Withdrawal.stage:type_name -> kestrel.v1.Stage
+	66, // 33: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
+	66, // 34: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
+	66, // 35: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
+	66, // 36: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
+	66, // 37: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
+	66, // 38: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
+	48, // 39: kestrel.v1.Withdrawal.sale:type_name -> kestrel.v1.Sale
+	47, // 40: kestrel.v1.Withdrawal.payout:type_name -> kestrel.v1.Payout
+	41, // 41: kestrel.v1.Withdrawal.message:type_name -> kestrel.v1.MessageID
+	51, // 42: kestrel.v1.HistoryResponse.undone:type_name -> kestrel.v1.Undone
+	56, // 43: kestrel.v1.FeedResponse.events:type_name -> kestrel.v1.Event
+	55, // 44: kestrel.v1.FeedResponse.stretches:type_name -> kestrel.v1.Stretch
+	1,  // 45: kestrel.v1.Stretch.past:type_name -> kestrel.v1.Past
+	2,  // 46: kestrel.v1.Event.kind:type_name -> kestrel.v1.EventKind
+	66, // 47: kestrel.v1.Event.at:type_name -> kestrel.v1.Moment
+	39, // 48: kestrel.v1.Event.move:type_name -> kestrel.v1.Move
+	57, // 49: kestrel.v1.Event.verdict:type_name -> kestrel.v1.VerdictResponse
+	60, // 50: kestrel.v1.AttestResponse.receipt:type_name -> kestrel.v1.SignedReceipt
+	68, // 51: kestrel.v1.SignedReceipt.statement:type_name -> kestrel.v1.SignedReceipt.StatementEntry
+	61, // 52: kestrel.v1.SignedReceipt.signatures:type_name -> kestrel.v1.ReplicaSignature
+	62, // 53: kestrel.v1.SignedReceipt.roster:type_name -> kestrel.v1.Certificate
+	63, // 54: kestrel.v1.SignedReceipt.proof:type_name -> kestrel.v1.BalanceProof
+	62, // 55: kestrel.v1.ReplicaSignature.signer:type_name -> kestrel.v1.Certificate
+	69, // 56: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
+	3,  // 57: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
+	5,  // 58: kestrel.v1.Ledger.SubmitBatch:input_type -> kestrel.v1.SubmitBatchRequest
+	8,  // 59: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
+	10, // 60: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
+	16, // 61: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
+	21, // 62: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
+	25, // 63: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
+	27, // 64: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
+	30, // 65: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
+	35, // 66: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
+	37, // 67: kestrel.v1.Ledger.Lookup:input_type -> kestrel.v1.LookupRequest
+	42, // 68: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
+	44, // 69: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
+	53, // 70: kestrel.v1.Ledger.Feed:input_type -> kestrel.v1.FeedRequest
+	49, // 71: kestrel.v1.Ledger.History:input_type -> kestrel.v1.HistoryRequest
+	58, // 72: kestrel.v1.Ledger.Attest:input_type -> kestrel.v1.AttestRequest
+	64, // 73: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
+	4,  // 74: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
+	6,  // 75: kestrel.v1.Ledger.SubmitBatch:output_type -> kestrel.v1.SubmitBatchResponse
+	9,  // 76: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
+	11, // 77: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
+	17, // 78: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
+	22, // 79: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
+	26, // 80: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
+	28, // 81: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
+	31, // 82: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
+	36, // 83: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
+	38, // 84: kestrel.v1.Ledger.Lookup:output_type -> kestrel.v1.LookupResponse
+	43, // 85: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
+	45, // 86: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
+	54, // 87: kestrel.v1.Ledger.Feed:output_type -> kestrel.v1.FeedResponse
+	50, // 88: kestrel.v1.Ledger.History:output_type -> kestrel.v1.HistoryResponse
+	59, // 89: kestrel.v1.Ledger.Attest:output_type -> kestrel.v1.AttestResponse
+	65, // 90: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
+	74, // [74:91] is the sub-list for method output_type
+	57, // [57:74] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -6145,7 +6172,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   65,
+			NumMessages:   66,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -17,6 +17,8 @@ type UndoneError struct {
 	BackTo   string
 	Height   uint64 // That of BackTo. Later blocks may stand too, and a feed then lists their events again.
 	Doubtful bool   // The cursor was bare, and may be of either history.
+
+	notBefore uint64 // See api.Undone.
 }
 
 func (e *UndoneError) schema() *api.Undone {
@@ -35,7 +37,7 @@ func explainUndone(err error) error {
 	if malformed != nil {
 		return err
 	}
-	return &UndoneError{BackTo: undone.BackTo, Height: back.Height, Doubtful: undone.Doubtful}
+	return &UndoneError{BackTo: undone.BackTo, Height: back.Height, Doubtful: undone.Doubtful, notBefore: undone.NotBefore}
 }
 
 // noteUndone is explainUndone for the ledger's own answer. The client then takes the restored ledger's answers, though they are lower.

@@ -54,7 +54,7 @@ func (m *Memory) Since(ctx context.Context, try Try) (since uint64, undone bool,
 	}
 	since, undone = try.Since, lost != nil
 	if undone {
-		since = min(since, lost.Height)
+		since = min(since, max(lost.Height, lost.notBefore))
 	}
 	s, lifetime := m.status, m.status.Constants.GetMoveLifetime()
 	recent := s.Height < since+min(lifetime, s.ReferenceBlocks) // The try's own order may still be sent.

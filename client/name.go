@@ -41,7 +41,7 @@ func triesFrom(sender chain.Key, first chain.ReferenceHash) []chain.ReferenceHas
 	return tries
 }
 
-// References lists those that are derived from a name alone. A move under any other is found only through the one that it replaced.
+// References lists those that are derived from a name alone. A move under any other is found only through the one that it replaced, or the ledger's note of that.
 func References(sender chain.Key, name string) []chain.ReferenceHash {
 	return paymentNamed(sender, name).references()
 }
@@ -54,7 +54,7 @@ type Payment struct {
 	tries     []chain.ReferenceHash // There are MaxTries of them.
 	spellings []chain.ReferenceHash // A first try may be under one of these too.
 	spent     int                   // The last try that was found is tries[spent-1].
-	namedAt   uint64                // the block of the newest move under one of those references
+	namedAt   uint64                // the block of the newest move under one of those references, or else of one that a note leads to
 }
 
 func (p *Payment) references() []chain.ReferenceHash {
@@ -80,7 +80,7 @@ func (p *Payment) Next() (chain.ReferenceHash, bool) {
 // take adds a move that was found under one of the payment's references.
 func (p *Payment) take(reference chain.ReferenceHash, m *api.Move) {
 	p.spent = max(p.spent, 1, slices.Index(p.tries, reference)+1)
-	if slices.Contains(p.references(), reference) {
+	if slices.Contains(p.references(), reference) || p.namedAt == 0 {
 		p.namedAt = max(p.namedAt, m.Saved.GetHeight())
 	}
 	if p.Move == nil || m.Saved.GetHeight() > p.Move.Saved.GetHeight() {
@@ -123,6 +123,12 @@ func (c *Client) findPayments(ctx context.Context, sender chain.Key, payments []
 			return nil, err
 		}
 		unknown = append(unknown, answer.UnknownKeys...)
+		for reference, payment := range asked {
+			var by chain.ReferenceHash
+			if text, ok := answer.Replaced[reference.String()]; ok && slices.Contains(payment.references(), reference) && by.UnmarshalText([]byte(text)) == nil {
+				queue = append(queue, search{payment, []chain.ReferenceHash{by}})
+			}
+		}
 		for _, m := range answer.Moves {
 			var reference chain.ReferenceHash
 			if reference.UnmarshalText([]byte(m.Reference)) != nil || asked[reference] == nil {

@@ -19,6 +19,7 @@ type remembering struct {
 	saved   *api.Move
 	reasons []chain.Reason
 	taken   []chain.Entry
+	notes   map[string]string
 }
 
 func (r *remembering) Status(context.Context, *api.StatusRequest) (*api.StatusResponse, error) {
@@ -33,7 +34,7 @@ func (r *remembering) Lookup(_ context.Context, request *api.LookupRequest) (*ap
 	if slices.Contains(request.References, r.saved.GetReference()) {
 		return &api.LookupResponse{Height: 9, Moves: []*api.Move{r.saved}}, nil
 	}
-	return &api.LookupResponse{Height: 9}, nil
+	return &api.LookupResponse{Height: 9, Replaced: r.notes}, nil
 }
 
 func (r *remembering) Submit(_ context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {

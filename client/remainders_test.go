@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 )
 
+// The ledger has no note of this one, as when the try was pruned before the upgrade.
 func TestAnEarlierReleasesReplacementIsFoundOnceItsFirstTryIsForgotten(t *testing.T) {
 	bug, me := known.Bug(t, 2029), chain.KeyOf(seller)
 	r := &remembering{bazaar: newBazaar(t), saved: &api.Move{Reference: chain.HashReference(me, "\x00replaces "+chain.MoveID{1}.String()).String()}}
@@ -18,6 +19,15 @@ func TestAnEarlierReleasesReplacementIsFoundOnceItsFirstTryIsForgotten(t *testin
 		t.Fatal(err)
 	} else if p.Move == nil {
 		bug.Errorf("the name looks new")
+	}
+}
+
+func TestANameFindsTheReplacementThatTheLedgerHasNoted(t *testing.T) { // bug 2029
+	me := chain.KeyOf(seller)
+	saved := &api.Move{Reference: chain.ReferenceHash{1}.String(), Saved: &api.Moment{Height: 7}}
+	r := &remembering{bazaar: newBazaar(t), saved: saved, notes: map[string]string{FirstReference(me, "rent").String(): saved.Reference}}
+	if p, err := r.dial().FindPayment(t.Context(), me, "rent"); err != nil || p.Move == nil || p.namedAt != 7 {
+		t.Errorf("it finds %+v, %v", p, err)
 	}
 }
 

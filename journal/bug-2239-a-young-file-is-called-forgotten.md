@@ -13,6 +13,12 @@ By our reading, that release's payout logs and stored TypeScript orders meet the
 
 **Fix.** The cause is the ledger's, so this is fixed just as far as [bug 2203](bug-2203-a-pruned-restore-refuses-old-cursors.md) is, and shares its marked test.
 
-**Open after long outages too,** as the tester of that fix found with `files.py`. With a retention of 40 s, the third power cut of 14 s had a file of 20 s called forgotten.
+**It showed after long outages too,** as the tester of that fix found with `files.py`. With a retention of 40 s, the third power cut of 14 s had a file of 20 s called forgotten.
 `History` doubts a height from just after an outage, and the try then counts from before it. [The disks cannot show](cursors.md#a-power-cut-comes-first) that nothing was lost, and to trust the height would pay twice after a restore with no flag.
-`TestAYoungHeightIsDatedWithinTheKeptBlocksAfterLongPowerCuts` is marked.
+
+**The fix of most of that.** The try counted from where a lost history may have *begun*, which goes back by each outage's length. But an order is in no block that was made before it was signed.
+So `History` also gives `not_before`, the ledger's last block before any history can have *reached* that height, and both clients count from there.
+`TestAYoungHeightIsDatedWithinTheKeptBlocksAfterLongPowerCuts` and `TestATryThatARestoreUndidCountsFromTheRestore` show it, and the random test of `History` checks that no try counts from a block younger than itself.
+
+**Open** while the ledger has been down for longer than its memory, and has yet to run for as long again. A lost history may then have had that height longer ago than the ledger remembers.
+`TestAYoungHeightIsDatedWithinTheKeptBlocksAfterAnOutageLongerThanThose` is marked.

@@ -44,7 +44,8 @@ export async function undoneTo(
   options: CallOptions,
 ): Promise<bigint | undefined> {
   try {
-    return (await ledger.history({ cursor: cursor || String(since > 0n ? since : 0n) }, options)).undone?.height;
+    const { undone } = await ledger.history({ cursor: cursor || String(since > 0n ? since : 0n) }, options);
+    return undone && (undone.notBefore > undone.height ? undone.notBefore : undone.height);
   } catch (error) {
     if (!(error instanceof Pruned)) throw error;
     return undefined;

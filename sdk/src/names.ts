@@ -39,8 +39,9 @@ export async function findPayments(
   const wanted = lists.flatMap((references, place) => references.map((reference) => ({ reference, place })));
   while (wanted.length > 0) {
     const asked = wanted.splice(0, MAX_BATCH);
-    const { moves } = await ledger.lookup({ sender, references: asked.map(({ reference }) => reference) }, options);
+    const { moves, replaced } = await ledger.lookup({ sender, references: asked.map(({ reference }) => reference) }, options);
     for (const { reference, place } of asked) {
+      if (replaced?.[reference] && lists[place]!.includes(reference)) wanted.push({ reference: replaced[reference], place });
       const move = moves.find((m) => m.reference === reference);
       if (!move) continue;
       if (move.saved!.height > (newest[place]?.saved!.height ?? 0n)) newest[place] = move;

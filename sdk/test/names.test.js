@@ -59,6 +59,13 @@ describe('a name (bugs 2029 and 2031)', () => {
       );
     });
   }
+  test('finds the replacement that the ledger has noted for a pruned try', async () => {
+    const move = { id: 'second', reference: hash('\0replaces first'), intent: intentOf(700), saved: { height: 2n } };
+    const Lookup = ({ references }) =>
+      references.includes(move.reference) ? { moves: [move] } : { replaced: { [hash('rent')]: move.reference } };
+    const [{ saved }] = await checkPayout(clientOf({ Lookup }), key.address, [{ reference: 'rent', ...withdraw(700) }]);
+    assert.equal(saved?.id, 'second');
+  });
   test('in two spellings is one row twice', async () => {
     const rows = ['ren\u00e9', 'rene\u0301'].map((reference) => ({ reference, ...withdraw(700) }));
     await assert.rejects(payout(ledgerWith([]), key, rows), /rows\[1\]/);

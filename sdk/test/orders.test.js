@@ -105,6 +105,13 @@ test('a row that the ledger may have forgotten is neither sent nor called refuse
   );
 });
 
+test('a row at a doubtful height counts from when any history can have had that (bug 2239)', async () => {
+  const History = ({ cursor }) => ({ height: 5000n, undone: { doubtful: true, notBefore: BigInt(cursor) - 100n } });
+  const { client } = sender({ Status: () => statusAt(5000n), History, Lookup: () => ({ height: 5000n }) });
+  const rows = [4150n, 4151n].map((since) => ({ since, ...withdraw, reference: `${since}` }));
+  assert.deepEqual(await checkPayout(client, key.address, rows), [{ forgotten: true }, {}]);
+});
+
 test('a payout opens a new account with one row, and tells of its results though it then fails (bug 2074)', async () => {
   const client = clientOf({ Lookup: ({ keys }) => ({ unknownKeys: keys }) });
   const [sizes, rows] = [[], ['a', 'b', 'c'].map((reference) => ({ reference, ...withdraw, maxAccountFee: 1_00n }))];

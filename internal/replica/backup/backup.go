@@ -1,7 +1,7 @@
 // Package backup copies a replica's data directory, while the replica runs.
 //
 // A backup is a data directory without a log or an index. It holds the genesis, a snapshot of its last
-// block, the states that the ledger kept at that block, all the blocks that it has ever been given, and the record of outages and restores.
+// block, the states that the ledger kept at that block, all the blocks that it has ever been given, and the records of outages and of replaced payments.
 // Once a key has been replaced, it also holds the roster. Once a block needs it, it holds an empty log that stops the first releases; see consensus.Fencer.
 // Nothing else is read from the replica, so no key or other secret of an operator can end up in it.
 //
@@ -32,6 +32,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/replica/datadir"
 	"github.com/kestrel-bridge/kestrel/internal/replica/partstore"
 	"github.com/kestrel-bridge/kestrel/internal/replica/query"
+	"github.com/kestrel-bridge/kestrel/internal/replica/replaced"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
@@ -135,7 +136,8 @@ func RunOn(ctx context.Context, disk vfs.FS, cfg Config) (Report, error) {
 
 	d, err := cfg.writeDraft(ctx, disk, g, zipped)
 	if err == nil {
-		err = query.BackUpRuns(disk, filepath.Join(cfg.To, datadir.Archive), filepath.Join(cfg.DataDir, datadir.Archive), filepath.Join(draft.Path(), datadir.Archive))
+		source, drafted := filepath.Join(cfg.DataDir, datadir.Archive), filepath.Join(draft.Path(), datadir.Archive)
+		err = errors.Join(query.BackUpRuns(disk, filepath.Join(cfg.To, datadir.Archive), source, drafted), replaced.BackUp(disk, source, drafted))
 	}
 	if err == nil && d.encoding > chain.FirstEncoding {
 		err = cfg.draftFence(disk, draft.Path())

@@ -24,7 +24,7 @@ func (q *Service) Lookup(ctx context.Context, request *api.LookupRequest) (*api.
 	if err := q.Reads.Read(ctx, func(l *ledger.Ledger) { now = q.forecast(l) }); err != nil {
 		return nil, err
 	}
-	answer := &api.LookupResponse{Height: now.Head.Height}
+	answer := &api.LookupResponse{Height: now.Head.Height, Replaced: map[string]string{}}
 	for i := range max(len(request.References), len(request.Keys)) {
 		var err error
 		if i%lookupsPerTurn == lookupsPerTurn-1 {
@@ -49,6 +49,11 @@ func (q *Service) lookUpMove(now forecast.View, request *api.MoveRequest, answer
 		return err
 	}
 	m, found, err := find(now.Head.Height)
+	sender, _ := ParseKey(request.Sender) // The finder has read both.
+	reference, _ := parseReference(request.Reference)
+	if by, ok := q.Replaced.Find(sender, reference); ok {
+		answer.Replaced[request.Reference] = by.String()
+	}
 	if !found || m.Height > now.Head.Height {
 		return err
 	}

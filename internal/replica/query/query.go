@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/replica/barrier"
 	"github.com/kestrel-bridge/kestrel/internal/replica/forecast"
 	"github.com/kestrel-bridge/kestrel/internal/replica/references"
+	"github.com/kestrel-bridge/kestrel/internal/replica/replaced"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
@@ -35,6 +36,7 @@ type Service struct {
 	Applied    *applied.Chain
 	Reads      *barrier.Reader
 	References *references.Index
+	Replaced   *replaced.Index
 	// Endorsers lists the seats that have signed the oldest pending epoch. Stall says why no tick can be made, or is nil.
 	Endorsers func() (epoch uint64, owners []chain.Key)
 	Stall     func() error

@@ -69,6 +69,14 @@ func TestHistoryPassesNoCursorOfAnotherHistorysBlocks(t *testing.T) {
 				if !oursIsOlder {
 					expect("History", fmt.Sprint(height), blocks.checkForHistory, doubtful, doubtful)
 				}
+				// Whatever the answer, a try at that height counts from a block that is no younger than the try.
+				since := height
+				if undone, _ := blocks.check(height, api.Stamp{}); undone != nil {
+					since = max(undone.Height, undone.NotBefore)
+				}
+				if ours[since].time > theirs[height].time {
+					t.Fatalf("seed %d: a try at height %d counts from block %d, which came after it", seed, height, since)
+				}
 				for _, customGuest := range []bool{false, true} {
 					page := giver.pageTo(height, customGuest)
 					cursor, twins := page.Cursor, lost && height <= blocks.head && ours[height].term == theirs[height].term && page.Cursor != page.Resume
@@ -248,13 +256,21 @@ func TestAHeightFromLongAfterAPrunedRestoreIsAccepted(t *testing.T) {
 	}
 }
 
-// The power was off for 300 s after block 400, and again after block 450. The last 200 blocks are kept.
+// The power was off for 300 s after block 400, and again after block 450. The last 200 blocks are kept (bug 2239).
 func TestAYoungHeightIsDatedWithinTheKeptBlocksAfterLongPowerCuts(t *testing.T) {
-	bug := known.Bug(t, 2239)
 	blocks := history{{}}.grown(400, 1, 1).grown(50, 700, oneOutage).grown(50, 1050, 2*oneOutage).timeline(300)
-	if undone, err := blocks.check(490, api.Stamp{}); err != nil {
+	if undone, err := blocks.check(490, api.Stamp{}); err != nil || undone.GetNotBefore() != 400 {
+		t.Errorf("it gives %v, %v", undone, err)
+	}
+}
+
+// The power was off for 300 s after block 400, and the last 200 blocks all came after that.
+func TestAYoungHeightIsDatedWithinTheKeptBlocksAfterAnOutageLongerThanThose(t *testing.T) {
+	bug := known.Bug(t, 2239)
+	blocks := history{{}}.grown(400, 1, 1).grown(250, 700, oneOutage).timeline(450)
+	if undone, err := blocks.check(640, api.Stamp{}); err != nil {
 		t.Fatal(err)
-	} else if undone != nil && undone.Height < blocks.floor {
-		bug.Errorf("a try at that height counts from block %d", undone.Height)
+	} else if undone != nil && undone.NotBefore < blocks.floor {
+		bug.Errorf("a try at that height counts from block %d", undone.NotBefore)
 	}
 }

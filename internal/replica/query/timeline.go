@@ -92,7 +92,9 @@ func (t timeline) check(height uint64, theirs api.Stamp) (undone *api.Undone, er
 	case shared < height && bare && t.asking:
 		err = connect.NewError(connect.CodeUnavailable, errors.New("the replica is asking its peers which heights a restore has left in doubt"))
 	case shared < height:
-		undone, err = t.backTo(shared, bare)
+		if undone, err = t.backTo(shared, bare); bare {
+			undone.NotBefore = t.notBefore(height)
+		}
 	case height > t.head && t.resuming:
 		err = connect.NewError(connect.CodeUnavailable, errors.New("the ledger has yet to make its first block after an outage, so it cannot place this cursor"))
 	case height > t.head:
@@ -161,6 +163,18 @@ func (t timeline) sharedWithAny(height uint64) uint64 {
 		shared = min(shared, first-1)
 	}
 	return shared
+}
+
+// notBefore is a block of ours that is no younger than any history's block at a height. Where those part does not matter.
+func (t timeline) notBefore(height uint64) uint64 {
+	for i, reach := range t.reaches() {
+		if r := t.runs[i]; height <= reach && r.Guessed {
+			return 0
+		} else if height <= reach {
+			return min(height, r.First-1)
+		}
+	}
+	return min(height, t.head)
 }
 
 // clearOfRestores reports whether the chain has a height, and no restore that the replicas were told of can have lost it.

@@ -99,7 +99,17 @@ func TestABareHeightThatNoLostHistoryCanHaveReachedIsGood(t *testing.T) {
 	}
 	for height, refused := range map[uint64]bool{0: false, 2: false, 3: true, 12: true, 15: false} {
 		undone, err := ours.timeline(1).check(height, api.Stamp{})
-		if err != nil || (undone != nil) != refused || refused && (undone.Height > 2 || !undone.Doubtful) {
+		if err != nil || (undone != nil) != refused || refused && (undone.Height > 2 || undone.NotBefore != 2 || !undone.Doubtful) {
+			t.Errorf("%d gives %v, %v", height, undone, err)
+		}
+	}
+}
+
+// While the ledger was down after block 100, another history had time for 12 blocks, and may have begun from any backup.
+func TestABareHeightIsSentBackNoFurtherThanALostHistoryCanHaveBegun(t *testing.T) {
+	blocks := history{{}}.grown(100, 1, 1).grown(50, 110, 2*oneEra).timeline(1)
+	for height, want := range map[uint64]uint64{101: 89, 112: 100} {
+		if undone, err := blocks.check(height, api.Stamp{}); err != nil || undone.GetHeight() != want {
 			t.Errorf("%d gives %v, %v", height, undone, err)
 		}
 	}
