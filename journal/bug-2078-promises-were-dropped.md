@@ -8,6 +8,6 @@
 
 Of the twelve contradictions, those about the founding's copy and the notice went with bugs 2004 and 1841. The README now says where a flood can help a lie, and how long an exodus waits. The schema's comments, `params` and the commands' help now agree with the protocol.
 
-**Not done.** The restored promises were not each tried again. That of 4 s is known to fail now and then, as part of bug 2080. "Lower calls wait at most 29 blocks" is not back, since bug 2062 changed that rule, and the figure has not been worked out again.
+**Not done.** The restored promises were not each tried again. That of 4 s is known to fail now and then, as part of bug 2080. "Lower calls wait at most 29 blocks" is back, but does not hold: that is [bug 2580](bug-2580-lower-calls-wait-38-blocks.md).
 
 **Test.** `TestTheReadmeListsExactlyTheBugsThatAreMarked` holds only the list of known issues.

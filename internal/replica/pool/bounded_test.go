@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/lab/instant"
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/ui/params"
@@ -104,5 +105,30 @@ func TestACallWaitsForItsOwnStepsAndNotForThoseOfALargerOne(t *testing.T) {
 				t.Errorf("continuous %t: beside a call of %d steps, %d blocks answered %q", c.Continuous(), steps, blocks, answers)
 			}
 		}
+	}
+}
+
+// Small calls take their quarter of the steps meanwhile, so the largest needs a third longer, and so does whatever waits behind it.
+func TestLowerCallsWaitBehindTheLargestForAtMost29Blocks(t *testing.T) {
+	bug, c := known.Bug(t, 2580), chain.Reference()
+	b := benchOf(t, c)
+	for name, e := range map[string]chain.Entry{
+		"largest": {Sender: key(1), Expiry: c.MoveLifetime, Tip: 200, Move: chain.Call{Allowance: uint32(c.BlockSteps)}},
+		"lower":   {Sender: key(2), Expiry: c.MoveLifetime, Tip: 1, Move: chain.Call{Allowance: uint32(c.ReleasedSteps(1))}},
+	} {
+		if reason := b.pool.Add(b.ledger, e, name); reason != chain.OK {
+			t.Fatal(reason)
+		}
+	}
+	blocks := 0
+	for saved := false; !saved; blocks++ {
+		if blocks == 38 {
+			t.Fatal("neither call is saved after 38 blocks")
+		}
+		b.add("small", 3, chain.Call{Allowance: uint32(c.ReleasedSteps(1) / 4)})
+		saved = slices.ContainsFunc(b.block(), func(name string) bool { return name == "largest" || name == "lower" })
+	}
+	if blocks > 29 {
+		bug.Errorf("the lower call waited behind it for %d blocks", blocks)
 	}
 }
