@@ -1,0 +1,50 @@
+package datadir
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
+	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
+)
+
+// The operator says at one start that the disk has been restored, and that start may end before the gate opens.
+// So an empty file holds that word until then. After that the log's term holds it, if it has begun an era.
+const restoredMark = "restored"
+
+// RecallRestored stores the operator's word if it is given, and reports whether it stands from this start or an earlier one.
+func RecallRestored(disk vfs.FS, dataDir string, said bool) (bool, error) {
+	path := filepath.Join(dataDir, restoredMark)
+	if said {
+		if err := storage.MakeDir(disk, dataDir); err != nil {
+			return false, err
+		}
+		return true, storage.Write(disk, path)
+	}
+	_, err := disk.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// ForgetRestoredOnceOpen deletes that word once the gate has opened.
+func ForgetRestoredOnceOpen(ctx context.Context, member *consensus.Member, disk vfs.FS, dataDir string, log *slog.Logger) error {
+	for view, changed := member.View(); !view.Open; view, changed = member.View() {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	path := filepath.Join(dataDir, restoredMark)
+	if err := errors.Join(disk.Remove(path), storage.SyncDir(disk, dataDir)); err != nil {
+		log.Warn("delete this file, or the next start counts as another restore", "file", path, "error", err)
+	}
+	return nil
+}
