@@ -15,5 +15,11 @@ It learns of replaced keys from its peers' handshakes, as a replica with a lost 
 
 **The tests** are `TestAWipedSeatGetsTheStateFromAReplicaWhoseDiskHangsAtItsStart`, which failed before, and `TestAReplicaWhoseDiskHangsAtItsStartDoesNotPassForAnEmptyOne`.
 
-**What is still open.** Since [bug 2480](bug-2480-the-relay-took-a-replaced-key.md), a relay that cannot dial a majority links to nobody. With no disk to read, it cannot tell one sound peer from the holder of a replaced key, since their handshakes are alike.
-`TestAReplicaWhoseDiskHangsAtItsStartRelaysThroughOnePeer` is marked for that.
+## Through one peer
+
+After [bug 2480](bug-2480-the-relay-took-a-replaced-key.md), a relay that could not dial a majority linked to nobody, since one sound peer's handshake is like that of a replaced key.
+But a sound peer can reach the others. So it now carries the relay's handshakes to them (`peerport/tunnel.go`), over several hops if need be. The relay still needs a majority, and each handshake is between its two ends, so the carrier is trusted with nothing.
+
+**Cost.** One more protocol on the peers' port, which carries at most 64 KB each way, and only to another peer's port. A peer of an earlier release refuses to carry, and the relay then waits as before.
+
+**Tests.** `TestAReplicaWhoseDiskHangsAtItsStartRelaysThroughOnePeer` has lost its mark, and `TestARelayAsksAMajorityAlongAChainOfPeers` is new. On real processes `tools/peerfaults/hung-start` failed before, and passes.

@@ -54,7 +54,10 @@ func (s streams) connected() bool { return s.control.Connected() && s.bulk.Conne
 func (m *Member) runNetwork() {
 	var dialling sync.WaitGroup
 	defer dialling.Wait()
-	protocols := peerport.Protocols{protocolLink: m.serveLink}
+	protocols := peerport.Protocols{
+		protocolLink:            m.serveLink,
+		peerport.ProtocolTunnel: func(_ place.Certificate, conn net.Conn) { m.transport.ServeTunnel(m.life, conn) },
+	}
 	if m.linksOnly {
 		m.learnRoster()
 	} else {
