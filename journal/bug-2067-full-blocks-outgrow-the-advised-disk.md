@@ -16,3 +16,6 @@ On real processes, with 330 MB to spare on each disk, one key had users refused 
 
 **What is still open.** Since [bug 2483](bug-2483-an-empty-disk-was-rationed.md) the ration keeps room for three days of the longest games, and not for thirty. Liars who go on for longer, on disks that users have filled, get withdrawals refused.
 [No rule avoids that](rationing-the-disks.md#when-it-begins) and keeps the steady rate. `TestTheAdvisedDiskHoldsFullBlocksBesideAllTheLongestGames` is marked for it.
+
+**Larger disks had the same fault,** since they kept the same 902 GB. Now users first get as much as a rationed retention with all the games needs, and what lies beyond that is kept, up to as much again.
+The advised disk behaves as before, and one of twice that size holds everything. Its users are rationed after about 4,300 GB in place of 7,200. `TestTwiceTheAdvisedDiskHoldsFullBlocksBesideAllTheLongestGames` failed before. No real disk of that size was tried.

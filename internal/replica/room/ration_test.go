@@ -57,6 +57,12 @@ func TestTheAdvisedDiskHoldsFullBlocksBesideAllTheLongestGames(t *testing.T) {
 	}
 }
 
+func TestTwiceTheAdvisedDiskHoldsFullBlocksBesideAllTheLongestGames(t *testing.T) { // bug 2067
+	for size, c := range advised {
+		synctest.Test(t, func(t *testing.T) { stuffBlocks(t, c, 2*size, abi.MaxAccounts, 1, t.Errorf) })
+	}
+}
+
 func TestADiskWithRoomIsNotRationed(t *testing.T) { // bug 2483
 	reference, devnet := chain.ReferenceContinuous(), chain.ReferenceContinuous()
 	devnet.BlockTime /= 8

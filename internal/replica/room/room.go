@@ -53,7 +53,7 @@ type Guard struct {
 	ForExodus  float64 // A withdrawal by every account takes so many.
 	Replicas   int
 	Needed     float64 // Games and rationed users can take so many bytes within the retention. It is 0 if that has no end.
-	ForRations float64 // Users are rationed once only so many are left. It is 0 if the retention has no end.
+	ForRations float64 // Users are rationed once only so many are left, or sooner on a large disk. It is 0 if the retention has no end.
 	Rations    archive.Rations
 	Height     func() uint64 // It gives this replica's last block, and is needed only if there are peers.
 	Log        *slog.Logger

@@ -10,8 +10,11 @@ func (g *Guard) spare(m *measure) float64 { return float64(m.AvailBytes) - g.res
 
 // tightBelow is the spare room below which a disk is tight. A disk that is too small to keep ForRations keeps half
 // of itself, so that it is not slow while it is nearly empty. But a few full blocks could use up less than the working room.
+//
+// A larger disk first gives users as much as Needed. It keeps what it has beyond that, until all the longest games fit.
 func (g *Guard) tightBelow(m *measure) float64 {
-	return min(g.ForRations, max(g.usable(m)/2, workingRoom))
+	forAllGames := min(g.Needed, g.usable(m)-g.Needed)
+	return max(forAllGames, min(g.ForRations, max(g.usable(m)/2, workingRoom)))
 }
 
 // ownTightness is short if users must be rationed for this disk to last.
