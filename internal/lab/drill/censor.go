@@ -41,6 +41,15 @@ func (c *censor) holds() bool {
 	return true
 }
 
+// holdsAfter is what holds will say after some more blocks, if each is a tick and a move waits throughout.
+func (c *censor) holdsAfter(blocks uint64) bool {
+	later := *c
+	for range blocks {
+		later.endBlock(true, true)
+	}
+	return later.holds()
+}
+
 // censors reports whether the next block is censored, given whether an honest move is waiting.
 func (c *censor) censors(waiting bool) bool {
 	return c.holds() && (waiting || c.Pattern != scenario.Targeted)

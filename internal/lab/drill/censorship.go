@@ -18,10 +18,14 @@ type censorship struct {
 	// These say that a tap has kept an honest answer from the ledger since the last
 	// tick: for a censor, and for the liars' head start.
 	withheld, outrun bool
+	// withheldFrom is the last block that an answer was kept from before the director had seen its parent.
+	withheldFrom uint64
 }
 
-// holds reports whether an honest answer that is given now is kept from the ledger.
-func (cs *censorship) holds() bool { return slices.ContainsFunc(cs.censors, (*censor).holds) }
+// holdsAfter reports whether an honest answer is kept from the ledger, if it follows so many blocks that the director has yet to see.
+func (cs *censorship) holdsAfter(unseen uint64) bool {
+	return slices.ContainsFunc(cs.censors, func(c *censor) bool { return c.holdsAfter(unseen) })
+}
 
 // endEpoch drops the censors of an epoch that has been paid.
 func (cs *censorship) endEpoch(epoch uint64) {
@@ -44,7 +48,7 @@ func (cs *censorship) impose(b *chain.Block, heldDown bool) {
 		cs.imposed = append(cs.imposed, b.Height)
 	}
 	if b.Tick {
-		cs.withheld, cs.outrun = false, false
+		cs.withheld, cs.outrun = b.Height < cs.withheldFrom, false
 	}
 }
 

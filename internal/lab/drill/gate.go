@@ -44,10 +44,14 @@ func (g gate) admits(ctx context.Context, q question) bool {
 		g.censorship.outrun = true
 		return false
 	}
-	if !g.censorship.holds() {
+	unseen := q.after - min(q.after, g.now.height)
+	if !g.censorship.holdsAfter(unseen) {
 		return true
 	}
 	g.claimSent(q)
+	if unseen > 0 {
+		g.censorship.withheldFrom = max(g.censorship.withheldFrom, q.after+1)
+	}
 	if !g.censorship.withheld {
 		g.censorship.withheld = true
 		g.censorship.stuff()
@@ -67,21 +71,20 @@ func (g gate) sent(q question) {
 // would fall one move late, and a game has only a few moves. So an answer waits
 // until the director has done what the block calls for.
 
-// awaitDirector gives up after a quarter of a block, so that a slow director costs the
-// validator no tick. While a censor holds there is nothing to lose, and it waits on.
+// awaitDirector gives up after a quarter of a block, so that a slow director costs the validator no tick.
 func (g gate) awaitDirector(ctx context.Context, q question) {
 	patience := time.After(time.Duration(g.Chain.BlockTime) / 4)
-	for late := false; ; {
+	for {
 		g.mu.Lock()
-		behind, holds, changed := g.behind(q), g.censorship.holds(), g.censorship.changed
+		behind, changed := g.behind(q), g.censorship.changed
 		g.mu.Unlock()
-		if !behind || late && !holds {
+		if !behind {
 			return
 		}
 		select {
 		case <-changed:
 		case <-patience:
-			late = true
+			return
 		case <-ctx.Done():
 			return
 		}
