@@ -15,3 +15,11 @@ In the second run the claim was in, and the clock gained a tick each second to t
 This is a way to get that message, and fits the slow epochs. It is no proof of what that run met.
 
 **What was changed.** No limit. The script's failure now says how long a replica ran, and how long it waited for a core.
+
+## Bug 2563
+
+A round's clock counts at most two sweeps for any gap between sweeps, which is 40 ms with blocks of 2 s. So replicas that get a core every 125 ms make 29 ticks in 60 blocks, and every 400 ms, 9. The clock never sticks.
+Whatever goes by seconds then fails: this script, a scenario's load, and the checker's `no_ticks` and `deadline` where the leader's measured wait does not cover the loss.
+
+It is open. To count the whole gap would make ticks of time in which the replica asked nothing and read nothing, and a lie gains each of those.
+`TestTicksKeepTheirRateWhileTheReplicasWaitForCores` is marked.

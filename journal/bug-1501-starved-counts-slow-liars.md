@@ -15,7 +15,13 @@ A game of 16 levels took 17 to 22 ticks from the last lie, so the limit holds on
 At most one tick passed between a liar's move and the next honest one. The best lie reached 1 tick of 37, and no promise broke.
 The liars are one process on the same cores, and no tick waits for a seat to tell a lie.
 
-**Not known.** Why the liars were silent for those ticks. They may have lacked a core, or been following the starved replica. The record of the 51 was not examined.
+**Why the liars fall silent.** They back a move only once they have read its block from the public port. An honest seat backs its whole claim, and is asked by the call, which needs no such read.
+When a stream of blocks falls silent the client opens another, which waits for the starved leader's barrier. We logged how late each block reached the liars, on real processes. After one such change of replica it was 2.8 s, and that run had four ticks in a row with no move.
+On two cores a run waited 52 ticks, with silences of four and six. In a simulated cluster, where nobody lacks a core, the liars take three ticks a level and the honest seat two, and the wait is 58.
+
+**Wrong guess.** We thought that they lagged only if they followed the starved replica, and built liars who follow all five. Those still had a block 2.2 s late, and the simulated wait was still 58. That was dropped.
+
+**Open.** `TestAGameEndsWithinItsWindowUnderAStarvedLeader` is marked. Liars who backed their whole claims would not need the blocks, but that is another attacker.
 
 **That limit was not changed.** The drill needs cores of its own, which `.ci/long` gives it.
 

@@ -15,6 +15,6 @@ It worked on real processes, but [let a thief have a lie agreed at once](bug-242
 The other has had old disks put back, thieves hold every key that those name, and a flood keeps out the beacons and the honest party.
 The replicas see the same in both: no probes, and every signature that they ask for. Paying in the first is a theft in the second. Counting blocks, or rounds in which every seat finished its turn, fails in the same way.
 
-**What is left to try.** Only the replicas' operators know that no disk is old. They could state that for one outage. That was not built. They can already end the wait by starting a beacon, or naming another.
+**What is left to try.** Only the replicas' operators know that no disk is old. They could state that for one outage. That [needs a new edition of the rules](bug-2560-a-power-cut-delays-payouts.md), and was not built. They can already end the wait by starting a beacon, or naming another.
 
 **The test.** `TestAgreementsResumeAfterAnOutageThoughNoBlockIsATick` shows it, and is marked.

@@ -785,3 +785,12 @@ The whole check on seed 2027 then failed because the theme `defended` adds seats
 | P25, P68 | `reference_forgotten` passes in place of `reference_taken`, only if the other move may be forgotten before the order expires. A new rule: an order that was told `reference_taken` is never saved. |
 | the providers | Where replicas prune they have a `trust_up_to`, and after an amendment they are restarted with its terms approved, so that they go on buying. New rules: they stop until then, and one still quotes in the last theme. |
 | P83 | **Weaker, with the promise** ([bug 2013](bug-2013-old-images-with-no-flag.md)). Its stretch of quick payouts begins a window after the last mending in which three replicas had started again. That counts three that were not down at the same instant. New rules: nothing is confirmed early for a window after all five lose their power, and an outage is blamed only after one. |
+
+## A lagging director, one core, and a second reading of `crash`
+
+| test | change or verdict |
+|---|---|
+| drills' censors ([bug 2561](bug-2561-a-late-director-censored-on.md)) | They take the blocks that they note, and no more, when the director lags. Budgets, patterns and limits are the same. Only their author has read this. |
+| `flooded-link.sh` | It refuses to run on one core. `.ci/long` gives it more. Only its author has read this. |
+| `crash` ([bug 1600](bug-1600-crash-had-too-few-games.md)), read by someone else | As strict. The change touches no scenario's file, and only holds the liars' splits until their claims are in. The floor of 500 moves in the recovery still decides whether the fault met its games. |
+| `starved`, with a leader that makes every block a tick | **Not shown to catch it.** On two cores it missed only `wait_ticks`, with 56, and the true program missed that too, with 52. `starved-three` broke `slow_move` with that edit. |

@@ -25,3 +25,8 @@ Alone on those cores, the same chain had no late block in 1,105, and its longest
 **Cause.** The replicas wait for a core. It is their share that matters, and not how busy the machine is. The old runs' records are lost, so this is shown only for ours.
 
 **What was changed.** P42 leaves out time in which the leader is starved, but the check still excuses none. It now prints, with each late block, how long the leader waited. A replica needs cores of its own, and the systemd units give it no priority.
+
+## Bug 2562
+
+This is open, since P42 as it was frozen has no such exception. A block is cut by the leader, after a majority has stored the one before. No rule can make processes do that while they do not run.
+A leader that is late by itself already hands over. `TestBlocksKeepTheirScheduleWhileTheReplicasWaitForCores` is marked: all five simulated replicas run for 10 ms in each 710, and blocks of 400 ms come seconds apart.

@@ -22,7 +22,7 @@ A process for each test also cut the replica's quick tests under the detector fr
 
 The host took 79 to 179 s from the first three of those six runs, and `1bacc1fe`'s second broke `slow_move`. The quiet runs suggest a tenth more processor time, which is within the range of the others.
 
-**The search** broke `no_ticks` in 3 seeds of 200 (1, 85 and 194), and no other rule. That is how [bug 670](bug-670-ticks-stop-beside-four-sound-replicas.md) shows, but these three were not traced to it.
+**The search** broke `no_ticks` in 3 seeds of 200 (1, 85 and 194), and no other rule. That is how [bug 670](bug-670-ticks-stop-beside-four-sound-replicas.md) shows, and [seed 85 was later traced to it](failures-on-crowded-cores.md).
 
 **A simulated clock stopped** in `TestWhenEveryReplicaHearsNoTwinOrLateLeaderCostsATick`, where the leader's disk hangs. The sync of the archive waited for a mutex that the hung append held, and synctest does not pass time during such a wait.
 That lock is now a channel (`wait.Lock`), and the test is unchanged. Other mutexes are held across a call to the disk, and could do the same.
