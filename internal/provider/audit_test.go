@@ -56,7 +56,8 @@ func (w *world) payPages(epoch uint64, end *machine.State) {
 }
 
 // watch runs a watcher for a minute, as one that has just started from the recorded state, and returns its alarm.
-func (w *world) watch(dir string, recorded *machine.State, more ...func(*provider, context.Context, *client.Client)) error {
+// It checks histories only if it is given a task for that.
+func (w *world) watch(dir string, recorded *machine.State, checks ...func(*provider, context.Context, *client.Client)) error {
 	ledger, err := client.Dial([]string{"a"}, client.WithHTTPClient(&http.Client{Transport: servedWorld{world: w}}))
 	w.must(err)
 	p := &provider{
@@ -70,10 +71,13 @@ func (w *world) watch(dir string, recorded *machine.State, more ...func(*provide
 		}
 		return w.start, nil
 	}
+	if len(checks) > 0 {
+		p.histories.Set(historyCheck{next: 1}) // So does open.
+	}
 	ctx, stop := context.WithCancel(w.Context())
 	var tasks sync.WaitGroup
 	tasks.Go(func() { p.keepAuditing(ctx, ledger) })
-	for _, task := range more {
+	for _, task := range checks {
 		tasks.Go(func() { task(p, ctx, ledger.Fork(0)) })
 	}
 	tasks.Go(func() { p.keepCheckpoint(ctx) })
