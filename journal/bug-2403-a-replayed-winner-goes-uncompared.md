@@ -14,4 +14,7 @@ A real session first calls the ledger, so it seldom wins that race. Two slips be
 
 **Tests.** `TestAnotherWinnerIsNoticedThoughTheSessionBeginsBeforeTheCheck`, `TestAnotherWinnerIsNoticedThoughTheLedgerFailsAtFirst` and `TestNoCheckpointPassesHistoriesThatAreToBeCheckedAgain` failed before.
 
+We then put random pauses around each use of `wait.Latest`, and 2 of 183 runs still got no alarm. The tests' watcher could write its checkpoint before the check had begun, which `open` prevents in a real one. With that mended, all of 976 passed.
+`TestAProviderGoesOnFromASpareAndKeepsTheVerdictsThatARestoreLeft` once failed on crowded cores. That is not traced: it passed 2,140 runs with those pauses, and over 1,000 without.
+
 The same run of CI showed a race in a test, which is mended: it replaced a mock's keys while its old connections still read them.
