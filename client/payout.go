@@ -5,6 +5,7 @@ import (
 	"crypto"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -136,6 +137,11 @@ func (r PayoutRow) unsaved(ctx context.Context, memory *Memory, newRecipient boo
 //
 // Unless onProgress is nil, it is told how many rows have their results, one call at a time.
 func (c *Client) Payout(ctx context.Context, signer crypto.Signer, rows []PayoutRow, onProgress func(done int)) ([]PayoutResult, error) {
+	return c.PayoutAtFee(ctx, signer, rows, math.MaxUint64, onProgress)
+}
+
+// PayoutAtFee is Payout for a caller who has agreed to a fee for each row. It fails with chain.FeeRaised if a move now costs more.
+func (c *Client) PayoutAtFee(ctx context.Context, signer crypto.Signer, rows []PayoutRow, moveFee uint64, onProgress func(done int)) ([]PayoutResult, error) {
 	results := make([]PayoutResult, len(rows))
 	sender, err := KeyOf(signer)
 	if err := errors.Join(err, checkRows(rows)); err != nil || len(rows) == 0 {
@@ -144,6 +150,8 @@ func (c *Client) Payout(ctx context.Context, signer crypto.Signer, rows []Payout
 	first, err := c.Prepare(ctx, sender, rows[0].order(sender).Move)
 	if err != nil {
 		return results, err
+	} else if first.MoveFee > moveFee {
+		return results, chain.FeeRaised
 	}
 	a, err := c.openAuction(ctx, first)
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 	"github.com/kestrel-bridge/kestrel/internal/ui/sheet"
@@ -89,10 +90,37 @@ func writeResults(w *wallet.Wallet, results []*wallet.RowResult, out *os.File) e
 	}
 	var text bytes.Buffer
 	reporting := w.ReportPayout(results, earlier, &text)
+	if err := replaceFile(out.Name(), info.Mode().Perm(), text.Bytes()); !errors.Is(err, errFixedInPlace) {
+		return errors.Join(reporting, err, out.Close())
+	}
 	if _, err := out.Write(text.Bytes()); err != nil {
 		return err
 	}
 	return errors.Join(reporting, out.Truncate(int64(text.Len())), out.Close())
+}
+
+var errFixedInPlace = errors.New("no other file can take its place")
+
+// replaceFile leaves the old text whole unless all the new is on the disk. It fails with errFixedInPlace for
+// a name like /dev/stdout, a file that is mounted, or a directory that takes no new file.
+func replaceFile(name string, mode os.FileMode, text []byte) error {
+	path, err := filepath.EvalSymlinks(name)
+	if err != nil || path != name && (strings.HasPrefix(name, "/dev/") || strings.HasPrefix(name, "/proc/")) {
+		return errFixedInPlace
+	}
+	draft, err := os.CreateTemp(filepath.Dir(path), ".results-")
+	if err == nil {
+		defer os.Remove(draft.Name())
+		_, err = draft.Write(text)
+		err = errors.Join(err, draft.Chmod(mode), draft.Sync(), draft.Close())
+	}
+	if err == nil {
+		err = os.Rename(draft.Name(), path)
+	}
+	if errors.Is(err, os.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EBUSY) {
+		return errFixedInPlace
+	}
+	return err
 }
 
 // openResults leaves an earlier run's results as they are, and never opens the rows or the key.

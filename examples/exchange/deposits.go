@@ -104,6 +104,11 @@ func (x *exchange) read(ctx context.Context, address chain.Key, s *statement, cu
 			return cursor, err
 		}
 		own := sync.OnceValue(x.sweepers)
+		if slices.ContainsFunc(feed.Events, func(e *api.Event) bool { return withinKestrel[e.Kind] && e.Credit(address, own()...) > 0 }) {
+			if err := x.checkAlarms(ctx); err != nil {
+				return cursor, err
+			}
+		}
 		for _, e := range feed.Events {
 			x.book(s, credit{e.Resume, customerOf(e), e.Credit(address, own()...)})
 			s.Swept = s.Swept || e.Sent > 0 || e.LedgerOut > 0
@@ -113,6 +118,19 @@ func (x *exchange) read(ctx context.Context, address chain.Key, s *statement, cu
 		}
 	}
 	return cursor, nil
+}
+
+var withinKestrel = map[api.EventKind]bool{
+	api.EventKind_EVENT_KIND_DEPOSIT: true, api.EventKind_EVENT_KIND_TRANSFER: true, api.EventKind_EVENT_KIND_ADJUSTMENT: true,
+}
+
+// checkAlarms comes between reading of money in Kestrel and crediting it. While an alarm stands, that may never be paid out.
+func (x *exchange) checkAlarms(ctx context.Context) error {
+	status, err := x.ledger.Status(ctx)
+	if err != nil {
+		return err
+	}
+	return client.GatherAlarms(ctx, status, x.watcher).Err()
 }
 
 // sweepers lists the addresses whose money has been credited already. What the paying account sends was debited first, so that is new money.
@@ -188,6 +206,11 @@ func (x *exchange) settle(ctx context.Context, customer string, address chain.Ke
 		inKestrel, err := x.watcher.NewestBalance(ctx, x.chain, chain.Account(onLedger.Account.Index))
 		if height := api.PositionOf(now).Height; err != nil || onLedger.Height != height || inKestrel.Unconfirmed.GetHeight() != height {
 			return err // If a block came between the answers, the next round tries again.
+		}
+		if inKestrel.Unconfirmed.Balance > 0 {
+			if err := x.checkAlarms(ctx); err != nil {
+				return err
+			}
 		}
 		held = onLedger.Account.Balance + inKestrel.Unconfirmed.Balance
 	}

@@ -10,7 +10,9 @@ import { build } from 'esbuild';
 const dom = 'export const h = (...parts) => parts, tag = h, meter = h, capital = String, clock = String, number = String;';
 const { outputFiles } = await build({
   stdin: {
-    contents: ['../src/index', './activity', './outbox', './preview', './store'].map((name) => `export * from '${name}.js';`).join(''),
+    contents: ['../src/index', './activity', './audit', './outbox', './preview', './store']
+      .map((name) => `export * from '${name}.js';`)
+      .join(''),
     resolveDir: fileURLToPath(new URL('../wallet', import.meta.url)),
   },
   bundle: true,
@@ -26,7 +28,7 @@ const { outputFiles } = await build({
   ],
 });
 const page = await import(`data:text/javascript,${encodeURIComponent(outputFiles[0].text)}`);
-const { activity, Key, Order, Outbox, preview, Refusal, Store, storedActivity, Unsold } = page;
+const { activity, Audit, Key, Order, Outbox, preview, Pruned, Refusal, Store, storedActivity, Unsold } = page;
 
 const key = Key.generate();
 const move = { kind: 'withdraw', to: key.address, amount: 25_00n };
@@ -89,6 +91,27 @@ test('draws an entry that an older page left unsold, with no price', () => {
       assert.match(drawn, refusal ? /The ledger refused it/ : /No provider bought it\. It did not answer/);
     }
   }
+});
+
+test('calls an order too old only once it is, whatever the replicas within reach keep (bug 2544)', async () => {
+  for (const state of ['sending', 'refused']) {
+    for (const height of [450n, 1399n, 1400n]) {
+      const [db, pruned] = [database({ ...fast, state }), () => Promise.reject(new Pruned({}))];
+      const status = async () => ({ height, constants: { moveLifetime: 100n }, referenceBlocks: 1000n });
+      new Outbox({ sell: pruned, ledger: { move: pruned, status } }, new Store(db), key.address, [key], () => {}).follow([db.entry]);
+      await settle();
+      assert.equal(db.entry.state, height === 1400n ? 'forgotten' : state);
+    }
+  }
+});
+
+test('asks again after a saved move if no replica within reach could tell (bug 2544)', async () => {
+  const revised = [];
+  const ledger = { history: async () => ({ cursor: 'c', height: 480n }), status: async () => ({ height: 480n, referenceBlocks: 400n }) };
+  const audit = new Audit({ ledger }, { revise: async (_, news) => revised.push(news.refusal) });
+  for (ledger.move of [() => Promise.reject(new Pruned({})), async () => ({})])
+    await audit.check([{ ...fast, state: 'saved', height: 470n }]);
+  assert.deepEqual(revised, ['undone']);
 });
 
 test('shows the going tip for a payment of all that the balance allows', () => {

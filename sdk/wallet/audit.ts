@@ -25,7 +25,7 @@ export class Audit {
     for (const entry of doubtful) {
       const news = dateOf(entry) > before ? await this.#lookUp(entry, height) : undefined;
       if (news) await this.store.revise(entry, news);
-      else this.#standing.add(outcomeOf(entry));
+      else if (news !== null) this.#standing.add(outcomeOf(entry));
     }
   }
 
@@ -43,10 +43,12 @@ export class Audit {
     return height - referenceBlocks;
   }
 
-  async #lookUp(entry: Entry, height: bigint): Promise<Partial<Entry> | undefined> {
+  /** Gives null if no replica within reach can tell. */
+  async #lookUp(entry: Entry, height: bigint): Promise<Partial<Entry> | undefined | null> {
     const saved = await findSaved(this.client, entry).catch(unlessPruned);
     if (saved) return saved.height === entry.height && saved.id === idOf(entry) ? undefined : saved;
-    if (saved === null || (entry.state === 'expired' && height >= entry.order.expiry)) return undefined;
+    if (saved === null) return null;
+    if (entry.state === 'expired' && height >= entry.order.expiry) return undefined;
     if (dateOf(entry) <= (await this.#oldestRemembered())) return undefined; // It was forgotten meanwhile.
     return { state: 'refused', refusal: 'undone', unsold: undefined, id: undefined, height: undefined };
   }

@@ -274,3 +274,11 @@ func TestAYoungHeightIsDatedWithinTheKeptBlocksAfterAnOutageLongerThanThose(t *t
 		bug.Errorf("a try at that height counts from block %d", undone.NotBefore)
 	}
 }
+
+// A replica of 3fddd8af takes only digits on each side of one dash.
+func TestAStoredResumeIsTakenAfterGoingBackToAnEarlierRelease(t *testing.T) {
+	bug := known.Bug(t, 2546)
+	if resume := (history{{}}).grown(20, 1, 1).timeline(1).pageTo(9, false).Resume; !regexp.MustCompile(`^\d+(-\d+)?$`).MatchString(resume) {
+		bug.Errorf("it refuses %s", resume)
+	}
+}

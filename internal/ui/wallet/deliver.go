@@ -31,6 +31,11 @@ func (w *Wallet) atTheGoingRate(ctx context.Context, j *job) (chain.Receipt, err
 
 // bid signs and sends a job whose terms are agreed.
 func (w *Wallet) bid(ctx context.Context, j *job) (chain.Receipt, error) {
+	if j.recheck != nil && (w.Confirm != nil || w.FeeFromKestrel) {
+		if err := j.recheck(); err != nil {
+			return chain.Receipt{}, j.stopped(err)
+		}
+	}
 	if err := w.commit(ctx, j); err != nil {
 		return chain.Receipt{}, j.stopped(err)
 	}

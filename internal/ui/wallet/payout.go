@@ -71,10 +71,14 @@ func (w *Wallet) Payout(ctx context.Context, rows []sheet.Row, untilFinal bool) 
 const runAgain = "Run the command again, here or anywhere. It pays no row twice"
 
 func (w *Wallet) payRows(ctx context.Context, all []*RowResult, untilFinal bool) error {
-	if err := w.preparePayout(ctx, all); err != nil {
+	status, err := w.checkChain(ctx)
+	if err == nil {
+		err = w.preparePayout(ctx, status, all)
+	}
+	if err != nil {
 		return sentNothing(err)
 	}
-	if err := w.sendRows(ctx, having(all, rowUnsent)); err != nil {
+	if err := w.sendRows(ctx, having(all, rowUnsent), status.Constants.GetMoveFee()); err != nil {
 		return fmt.Errorf("%w\n%s", err, runAgain)
 	}
 	var doubts error
@@ -159,11 +163,7 @@ func (w *Wallet) lookUpSaved(ctx context.Context, rows []*RowResult) error {
 }
 
 // preparePayout checks every row, shows the terms, and notes which rows are about to be sent.
-func (w *Wallet) preparePayout(ctx context.Context, all []*RowResult) error {
-	status, err := w.checkChain(ctx)
-	if err != nil {
-		return err
-	}
+func (w *Wallet) preparePayout(ctx context.Context, status *api.StatusResponse, all []*RowResult) error {
 	// The balances are read before the rows. Otherwise what another machine pays meanwhile would look like an overdraft.
 	account, err := w.account(ctx, w.Key())
 	if err != nil && account != nil { // The key has no account, so any earlier results are not of this key and chain.
@@ -279,14 +279,14 @@ func (r *RowResult) take(found client.PayoutResult, absent string) {
 }
 
 // sendRows gives up once no row has had a result for the wallet's timeout, unless the ledger says that moves are waiting for room.
-func (w *Wallet) sendRows(ctx context.Context, due []*RowResult) error {
+func (w *Wallet) sendRows(ctx context.Context, due []*RowResult, fee uint64) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	stall := time.NewTicker(w.Timeout)
 	defer stall.Stop()
 	go func() { cancel(w.awaitStall(ctx, stall.C)) }()
 	var shown time.Time
-	found, err := w.Ledger.Payout(ctx, w.Secret, asPayout(due), func(done int) {
+	found, err := w.Ledger.PayoutAtFee(ctx, w.Secret, asPayout(due), fee, func(done int) {
 		stall.Reset(w.Timeout)
 		if time.Since(shown) >= time.Second || done == len(due) {
 			shown = time.Now()

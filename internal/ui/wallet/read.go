@@ -2,6 +2,7 @@ package wallet
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -49,7 +50,7 @@ func (w *Wallet) Balance(ctx context.Context, key chain.Key) error {
 	if b.Unbonding > 0 {
 		text += fmt.Sprintf("Leaving  %s, which block %d will add to the ledger balance\n", phrase.Dollars(b.Unbonding), b.UnbondingDue)
 	}
-	inKestrel, err := w.inKestrel(ctx, a)
+	inKestrel, err := w.inKestrel(ctx, a, 0)
 	switch {
 	case len(w.Watchers) == 0:
 		return w.report(b, text+fmt.Sprintf("Kestrel  unknown: %v\n", err))
@@ -70,14 +71,30 @@ func (w *Wallet) Balance(ctx context.Context, key chain.Key) error {
 		phrase.Dollars(inKestrel.Balance), since, phrase.Dollars(newest.Balance), newest.Height))
 }
 
-func (w *Wallet) inKestrel(ctx context.Context, a *api.Account) (*api.BalanceResponse, error) {
+// inKestrel asks the watchers in turn until one has executed a height. If none has, it gives the newest of their answers.
+func (w *Wallet) inKestrel(ctx context.Context, a *api.Account, height uint64) (*api.BalanceResponse, error) {
 	status, err := ask(ctx, w, w.Ledger.Status)
 	if err != nil {
 		return nil, err
 	}
-	return askWatchers(ctx, w, func(ctx context.Context, watcher *client.Watcher) (*api.BalanceResponse, error) {
-		return watcher.NewestBalance(ctx, status.ChainID(), chain.Account(a.Index))
+	var newest *api.BalanceResponse
+	_, err = askWatchers(ctx, w, func(ctx context.Context, watcher *client.Watcher) (*api.BalanceResponse, error) {
+		answer, err := watcher.NewestBalance(ctx, status.ChainID(), chain.Account(a.Index))
+		if err != nil {
+			return nil, err
+		}
+		if newest.GetUnconfirmed() == nil || answer.Unconfirmed.GetHeight() > newest.Unconfirmed.Height {
+			newest = answer
+		}
+		if answer.Unconfirmed == nil || answer.Unconfirmed.Height < height {
+			return nil, errors.New("it is behind")
+		}
+		return answer, nil
 	})
+	if newest == nil {
+		return nil, err
+	}
+	return newest, nil
 }
 
 // Chain reports how the chain stands, with the alarms of the ledger, the watchers and some providers.

@@ -104,7 +104,7 @@ func (w *Wallet) balanceInKestrel(ctx context.Context, amount, height uint64) (n
 	brief := *w
 	brief.Timeout = min(w.Timeout, advicePatience)
 	for {
-		answer, err := brief.inKestrel(ctx, account.Account)
+		answer, err := brief.inKestrel(ctx, account.Account, 0)
 		if err != nil {
 			return newest
 		}
