@@ -19,6 +19,7 @@ By our reading, that release's payout logs and stored TypeScript orders meet the
 **The fix of most of that.** The try counted from where a lost history may have *begun*, which goes back by each outage's length. But an order is in no block that was made before it was signed.
 So `History` also gives `not_before`, the ledger's last block before any history can have *reached* that height, and both clients count from there.
 `TestAYoungHeightIsDatedWithinTheKeptBlocksAfterLongPowerCuts` and `TestATryThatARestoreUndidCountsFromTheRestore` show it, and the random test of `History` checks that no try counts from a block younger than itself.
+On real processes, a file of 5 s was called forgotten after three such power cuts, and is now paid.
 
 **Open** while the ledger has been down for longer than its memory, and has yet to run for as long again. A lost history may then have had that height longer ago than the ledger remembers.
 `TestAYoungHeightIsDatedWithinTheKeptBlocksAfterAnOutageLongerThanThose` is marked.

@@ -10,4 +10,4 @@
 
 **Elsewhere,** by reading. The libraries pass the error on, and the command calls only an order with no reference forgotten, and stores nothing. The example exchange takes a pruned move to stand after a restore. That needs a move older than the shortest retention, and was left.
 
-**Test.** Two in `sdk/test/wallet.test.js` failed before, and so did the script.
+**Test.** Two in `sdk/test/wallet.test.js` failed before, and so did the script, which now pays once.

@@ -794,3 +794,16 @@ The whole check on seed 2027 then failed because the theme `defended` adds seats
 | `flooded-link.sh` | It refuses to run on one core. `.ci/long` gives it more. Only its author has read this. |
 | `crash` ([bug 1600](bug-1600-crash-had-too-few-games.md)), read by someone else | As strict. The change touches no scenario's file, and only holds the liars' splits until their claims are in. The floor of 500 moves in the recovery still decides whether the fault met its games. |
 | `starved`, with a leader that makes every block a tick | **Not shown to catch it.** On two cores it missed only `wait_ticks`, with 56, and the true program missed that too, with 52. `starved-three` broke `slow_move` with that edit. |
+
+## Cursors with zeros, and the package's load
+
+Their author wrote the table, and nobody else has checked it yet.
+
+| test | change |
+|---|---|
+| `TestHistoryPassesNoCursorOfAnotherHistorysBlocks` | It had come to allow any doubt of a bare cursor. A height must now be doubted exactly where a count of its own says so. It also holds `Feed` to both cursors of a page, but for [twins](cursors.md#what-no-replica-can-know). The seeds are the same. |
+| `TestABareHeightThatNoLostHistoryCanHaveReachedIsGood` | It had come to allow any earlier block to go back to. It now asks for the exact `not_before`, and `TestABareHeightIsSentBackNoFurtherThanALostHistoryCanHaveBegun` for the exact block. |
+| `TestEveryCursorOutlastsAnOutageThatLosesNothing` | A page's cursor may have zeros before its height. The bare height is tried as well. |
+| `TestACursorOfUndoneBlocksIsRefusedForGood` | Stricter: a page's own `cursor` must be refused too, with or without a flag. |
+| the marked tests of bugs 2020, 2239 and 2464 | The first also tries twins. The others pass, and are unmarked. That of 2239 reads `not_before`, as the clients now do, and that of 2464 has a custom guest, as the bug did. |
+| `sdk/test/devnet.test.js` | 24 run at once again ([bug 2466](bug-2466-tests-shared-one-thread.md)). |

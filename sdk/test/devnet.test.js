@@ -150,8 +150,7 @@ describe('a devnet', { timeout: 300_000 }, () => {
   after(stop);
 
   // Each of these tests has one move on its way at a time. Fewer run at once than a block has slots, since a full block raises every tip.
-  // They also share one thread, and an order expires in 3 s. So only a few may sign and call at once (bug 2466).
-  describe('that is well', { concurrency: 4 }, () => {
+  describe('that is well', { concurrency: 24 }, () => {
     test('gives receipts that the command accepts', async () => {
       const { chain } = await client.ledger.status({});
       const verified = async (subject) => {
