@@ -95,7 +95,8 @@ func (o outlook) cannotClaim() error {
 	return o.unbonded()
 }
 
-var errUnbonded = errors.New("its seat is unbonded: its owner has resigned, or the stake is below the bond, so it can make no claim; to keep the seat, have its owner run kestrel bond")
+var errUnbonded = errors.New("its seat is unbonded: its owner has resigned, or the stake is below the bond, so it can make no claim; " +
+	"to keep the seat, have its owner run kestrel bond with the amount that the stake lacks, or kestrel bond 0.01 if it lacks nothing")
 
 // unbonded returns nil if the seat's stake covers the bond of the open epoch.
 func (o outlook) unbonded() error {

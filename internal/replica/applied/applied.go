@@ -44,6 +44,7 @@ type Chain struct {
 	log       *slog.Logger
 	Retention Retention
 	KeepFrom  uint64
+	OpenedAt  time.Time
 	// Fetch returns once the archive holds a range of blocks. It is set before consensus starts.
 	Fetch func(archive.Range) error
 	// OnApply, if set, is told of each block and of the time that it took.
@@ -101,7 +102,7 @@ func (a *Chain) BlockAge() time.Duration {
 // to its newest good snapshot, and through the good blocks that follow. If
 // damage leaves it short, consensus treats it like any replica with an old disk.
 func Open(ctx context.Context, l *ledger.Ledger, onDisk *archive.Archive, keep Retention, log *slog.Logger) (*Chain, error) {
-	a := &Chain{Archive: onDisk, Blocks: newBlockCache(onDisk), log: log, Retention: keep, Ledger: l}
+	a := &Chain{Archive: onDisk, Blocks: newBlockCache(onDisk), log: log, Retention: keep, Ledger: l, OpenedAt: time.Now()}
 	var err error
 	a.mark, err = onDisk.Restore(a.restore)
 	if err != nil {
@@ -264,12 +265,16 @@ func (a *Chain) SnapshotSoon() { a.replayCost.Store(alwaysWorthwhile) }
 
 // Snapshot is the ledger as it stands.
 func (a *Chain) Snapshot() archive.Marked {
-	a.advancing.Lock()
-	a.Lock()
-	mark, frozen := a.mark, a.Ledger.Freeze()
-	a.Unlock()
-	a.advancing.Unlock()
+	mark, frozen := a.freeze()
 	return archive.Marked{Mark: mark, Encoded: frozen.Snapshot()}
+}
+
+func (a *Chain) freeze() (archive.Mark, ledger.Frozen) {
+	a.advancing.Lock()
+	defer a.advancing.Unlock()
+	a.Lock()
+	defer a.Unlock()
+	return a.mark, a.Ledger.Freeze()
 }
 
 // Height is the last block applied.

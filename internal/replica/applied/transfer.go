@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/replica/peerport"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
@@ -27,8 +28,12 @@ const (
 	blocksPatience = 5 * time.Second
 )
 
-// Export implements consensus.StateMachine.
-func (a *Chain) Export() []byte { return a.Snapshot().Encode() }
+// Export implements consensus.StateMachine. It lets no replica skip a hold that it is too old to read.
+func (a *Chain) Export() []byte {
+	mark, frozen := a.freeze()
+	frozen.AfterHold = a.Archive.Encoding() >= chain.HoldsEncoding
+	return archive.Marked{Mark: mark, Encoded: frozen.Snapshot()}.Encode()
+}
 
 // Import implements consensus.StateMachine.
 func (a *Chain) Import(exported []byte) error {

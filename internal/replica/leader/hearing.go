@@ -35,7 +35,7 @@ func (l *Leader) Run(ctx context.Context) error {
 	})
 	// The last block kept the leader from its pool for this long. At first that leaves the followers a moment to send their waiting moves again.
 	away := l.BlockTime / 2
-	for due := l.firstDue(); ; {
+	for due, firstTick := l.schedule(); ; {
 		if err := l.gather(ctx, time.After(time.Until(cutAt(due, time.Now(), away, l.BlockTime)))); err != nil {
 			return err
 		}
@@ -49,6 +49,7 @@ func (l *Leader) Run(ctx context.Context) error {
 			cannotLeave = refusalsBefore(rules, &gate, cannotLeave)
 		})
 		lane, now, refused := term.Cut(), time.Now(), false
+		lane.Tick = lane.Tick && !now.Before(firstTick)
 		l.Metrics.DelaySeconds.Observe(max(now.Sub(due), 0).Seconds())
 		due = nextDue(due, now, l.BlockTime)
 		l.pool.EndWith(func(d *ledger.Draft) {

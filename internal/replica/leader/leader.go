@@ -70,15 +70,26 @@ func New(cfg Config, term uint64) *Leader {
 	return l
 }
 
-// firstDue is when the term's first block is due. One that is late counts as half a block late, so a
-// second soon takes what the first had no time for of an election's backlog.
-func (l *Leader) firstDue() time.Time {
+// schedule returns when the term's first block is due, and the earliest time for a tick. No wall clock can hasten the latter.
+func (l *Leader) schedule() (due, firstTick time.Time) {
 	head, _ := l.Applied.Head.Get()
-	left := l.BlockTime - time.Since(head.AppliedAt)
-	if left < 0 {
-		left = -l.BlockTime / 2
+	age := time.Since(head.AppliedAt)
+	l.Applied.Look(func(rules *ledger.Ledger) {
+		// Only its own time tells the age of a block from before this start.
+		if built := time.UnixMilli(rules.Head().Time); head.Height > 0 && built.Before(l.Applied.OpenedAt) {
+			age = max(age, time.Since(built))
+		}
+	})
+	return firstDue(time.Now(), age, l.BlockTime), head.AppliedAt.Add(l.BlockTime)
+}
+
+// firstDue is when a term's first block is due, given the age of the last. One that is late counts as half a block
+// late, so a second soon takes what the first had no time for of an election's backlog.
+func firstDue(now time.Time, age, blockTime time.Duration) time.Time {
+	if age > blockTime {
+		return now.Add(-blockTime / 2)
 	}
-	return time.Now().Add(left)
+	return now.Add(blockTime - age)
 }
 
 // nextDue is when the block after one is due, if that one was due at due and built at built.

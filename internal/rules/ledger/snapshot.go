@@ -38,6 +38,9 @@ func CheckSnapshotVersion(snapshot []byte) error {
 type Frozen struct {
 	ledger  Ledger
 	settled []Epoch // those before the ledger's own
+
+	// AfterHold has the snapshot stop any release that knows of no holds. It reads as the same state.
+	AfterHold bool
 }
 
 // Freeze is called between two blocks. It shares with the ledger all that will never
@@ -53,18 +56,20 @@ func (l *Ledger) Freeze() Frozen {
 	for _, g := range l.games {
 		c.games = append(c.games, &dispute{Game: g.Freeze(), claims: slices.Clone(g.claims)})
 	}
-	return Frozen{c, l.epochs[:settled]}
+	return Frozen{ledger: c, settled: l.epochs[:settled]}
 }
 
 // Snapshot encodes the ledger as it stood.
 func (f Frozen) Snapshot() []byte {
 	f.ledger.epochs = slices.Concat(f.settled, f.ledger.epochs)
-	return f.ledger.Snapshot()
+	return f.ledger.snapshot(f.AfterHold)
 }
 
 // Snapshot encodes all that does not follow from the genesis. Equal states
 // have equal snapshots.
-func (l *Ledger) Snapshot() []byte {
+func (l *Ledger) Snapshot() []byte { return l.snapshot(false) }
+
+func (l *Ledger) snapshot(afterHold bool) []byte {
 	var graph []byte
 	var claims []claimed
 	if len(l.games) > 0 {
@@ -95,7 +100,11 @@ func (l *Ledger) Snapshot() []byte {
 	tail.Section(absencesSection, l.writeAbsences)
 	tail.Section(annalsSection, l.writeAnnals)
 	tail.Section(feeRiseSection, l.writeFeeRise)
+	before := len(tail)
 	tail.Section(unbondingSection, l.writeLaterUnbonding)
+	if afterHold && len(tail) == before { // This section came with holds. A new one would also stop replicas that know of them.
+		tail.Section(unbondingSection, func(w *wire.Writer) { w.Len(0) })
+	}
 	tail.Section(ownersSection, l.writeOwners)
 	tail.Section(unrefundableSection, l.writeUnrefundable)
 	sales, references, deposits := 0, 0, l.depositsSize()
