@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 )
 
 func TestALeaderThatRestartsJustBeforeABlockLeavesNoGapOfFourSeconds(t *testing.T) { // bug 2602
@@ -34,4 +36,36 @@ func TestALeaderThatRestartsJustBeforeABlockLeavesNoGapOfFourSeconds(t *testing.
 			t.Error("the ticks do not resume")
 		}
 	})
+}
+
+func TestFollowersThatRestartInTurnCostNoTick(t *testing.T) {
+	for name, inTurn := range map[string]int{"always the same": 1, "all four": 4} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				fail := t.Errorf
+				if inTurn > 1 {
+					fail = known.Bug(t, 2600).Errorf
+				}
+				constants := testConstants()
+				constants.BlockTime, constants.EpochBlocks = chain.Duration(2*time.Second), 5
+				c := startCluster(t, 5, constants)
+				leader, followers := c.roles()
+				cl := c.dial(leader)
+				_, err := cl.Deliver(c.ctx, c.sign(1, chain.Withdraw{To: account(1), Amount: 1})) // Nobody plays the seat, so it stays unpaid.
+				must(t, err)
+				c.blocks(cl, 7)
+				for i := range 6 {
+					m := followers[i%inTurn]
+					m.stop()
+					c.start(m)
+					next := time.After(2 * time.Second)
+					c.awaitServing(m, true)
+					<-next
+				}
+				if lost := slices.DeleteFunc(c.blocks(cl, 13)[7:], func(b *chain.Block) bool { return b.Tick }); len(lost) > 0 {
+					fail("%d of 6 blocks are no tick", len(lost))
+				}
+			})
+		})
+	}
 }
