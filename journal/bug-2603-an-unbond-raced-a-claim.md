@@ -16,4 +16,4 @@ Always asking for the whole stake is simpler, but then no receipt or feed would 
 ## Bug 2604: the advice to a resigned seat failed
 
 The same tester found this, with `unbond.py undo`. `/readyz` said to run `kestrel bond`, which stakes a whole further bond, and was refused as `no_funds`. Any amount undoes a resignation once the stake covers the bond.
-It now says to stake what is lacking, or a cent.
+It now says to stake what is lacking, or a cent. `TestASeatWithNoBondIsUnreadyUntilItIsToppedUp` checks those words.

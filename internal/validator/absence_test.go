@@ -216,7 +216,7 @@ func TestASeatWithNoBondIsUnreadyUntilItIsToppedUp(t *testing.T) {
 				p := w.start(o)
 				loseBond(w)
 				p = w.afterEachAbsence(p, o, dir, func(p *sparring.Player, when string) {
-					if err := p.Ready(); err == nil || !strings.Contains(err.Error(), "kestrel bond") {
+					if err := p.Ready(); err == nil || !strings.Contains(err.Error(), "kestrel bond with the amount that the stake lacks, or kestrel bond 0.01") {
 						w.Errorf("%s, it says %v", when, err)
 					}
 					w.expectMetrics(p, "ready 0", "defending 0", "stake_short 1", "seatless 0")
