@@ -11,7 +11,7 @@ Always asking for the whole stake is simpler, but then no receipt or feed would 
 
 **Cost.** One more block, in that race.
 
-**Test.** `TestAnUnbondResignsIfTheSeatClaimsJustAfterItLooked` failed before.
+**Test.** `TestAnUnbondResignsIfTheSeatClaimsJustAfterItLooked` failed before. The script exits 0.
 
 ## Bug 2604: the advice to a resigned seat failed
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
 
 // justClaimed answers as the ledger does once the seat has claimed.
@@ -23,7 +24,9 @@ func (justClaimed) Submit(_ context.Context, r *api.SubmitRequest) (*api.SubmitR
 }
 
 func TestAnUnbondResignsIfTheSeatClaimsJustAfterItLooked(t *testing.T) { // bug 2603
-	term := startChain(t)
+	term := startChainWith(t, func(p *setup.Plan) {
+		p.Constants = chain.Continuous.Fill(p.Constants)
+	})
 	_, refuse := api.NewLedgerHandler(justClaimed{})
 	var refused atomic.Bool
 	through := " --replicas " + term.link("/Submit", func(w http.ResponseWriter, r *http.Request, replica http.Handler) {
@@ -42,6 +45,6 @@ func TestAnUnbondResignsIfTheSeatClaimsJustAfterItLooked(t *testing.T) { // bug 
 		if out := term.run("kestrel unbond"+name+through+"; kestrel balance", "Leaving"); strings.Contains(out, "Stake ") {
 			t.Errorf("it left some stake:\n%s", out)
 		}
-		term.run("kestrel unbond"+name, "already made this move")
 	}
+	term.run("kestrel unbond --reference leaving", "already made this move")
 }

@@ -49,7 +49,28 @@ func (w *Wallet) bid(ctx context.Context, j *job) (chain.Receipt, error) {
 	}
 	w.announce(j)
 	receipt, err := w.deliverPatiently(ctx, j)
+	if errors.Is(err, chain.Locked) && j.mayResignInstead() {
+		return w.resignInstead(ctx, j)
+	}
 	return receipt, w.explainFailure(j, receipt, err)
+}
+
+var resignation = chain.Unstake{Amount: chain.WholeStake}
+
+// mayResignInstead reports whether the job's order names the whole stake by its amount. With no reference, another would be a second move.
+func (j *job) mayResignInstead() bool {
+	return j.wholeStake() && j.order.Move != resignation && !j.order.Reference.IsZero() && j.status.Constants.Chain().MayResign()
+}
+
+// resignInstead is for a seat that has claimed since the command looked at it.
+func (w *Wallet) resignInstead(ctx context.Context, j *job) (chain.Receipt, error) {
+	j.move = resignation
+	if err := w.checkSeat(ctx, j); err != nil {
+		return chain.Receipt{}, j.stopped(err)
+	}
+	j.order.Move = resignation
+	w.note("The seat has just claimed. The order is signed again with the same reference, as %s.", j.order.ID())
+	return w.bid(ctx, j)
 }
 
 // announce comes before each copy is sent, and speaks before the first.
