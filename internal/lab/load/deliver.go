@@ -36,10 +36,11 @@ func (r *run) send(ctx context.Context, s *sending, due time.Time) {
 	defer close(s.answered)
 	defer await(s.earlier)
 	a := reply{dispatch: s.dispatch, due: due, late: time.Since(due)}
-	s.since = due
+	d := s.dispatch // A signer may be reading the original.
+	d.since = due
 	if s.earlier != nil && (s.role == overdraft || s.role == replay && s.original.fast) {
 		await(s.earlier)
-		s.since = time.Now()
+		d.since = time.Now()
 	}
 	if ctx.Err() != nil {
 		return
@@ -48,7 +49,7 @@ func (r *run) send(ctx context.Context, s *sending, due time.Time) {
 	if s.named {
 		deliver = r.payFromThreeMachines
 	}
-	a.receipt = deliver(ctx, s.dispatch, r.signed(s))
+	a.receipt = deliver(ctx, d, r.signed(s))
 	if ctx.Err() == nil {
 		select {
 		case r.answers <- a:
