@@ -80,7 +80,7 @@ func (f *FeedResponse) EndAt(resume string) {
 // cursorAt is for programs that know nothing of Resume. They may read a height from it, so it has a
 // Stamp only after a restore. Under a custom guest it never has, since they then read its index too.
 func (f *FeedResponse) cursorAt(p Position, block Stamp) string {
-	if mark := f.markAt(p.Height); block.Era == 0 || f.CustomGuest && mark != (Mark{}) {
+	if mark := f.markAt(p.Height, block.Time); block.Era == 0 || f.CustomGuest && mark != (Mark{}) {
 		return mark.Cursor(p)
 	}
 	return block.Cursor(p)

@@ -13,16 +13,38 @@ type Mark struct{ beforeHeight, beforeIndex int }
 // These have no common factor, so the first runs of two eras have one mark only if the eras differ by a multiple of their product.
 const heightMarks, indexMarks = 64, 61
 
-// Mark is that of the stretch's run. It is zero if the replica is too old to say which run that is.
-func (s *Stretch) Mark() Mark {
+// After an outage, a lost run can have the number of the one that replaces it. Their blocks' times then tell them apart, but once in so many.
+const timeMarks = 61
+
+// runMarks is how many runs in a row share no mark, whatever their times.
+const runMarks = 2
+
+// Mark is that of one of the stretch's blocks. It is zero if the replica is too old to say which run that is.
+func (s *Stretch) Mark(unixMillis uint64) Mark {
 	if s.Run == 0 {
 		return Mark{}
 	}
-	m := Mark{beforeHeight: 1 + int((s.Era+s.Run-1)%heightMarks)}
+	m := Mark{beforeHeight: 1 + int(s.Era%heightMarks)}
+	if s.Past != Past_PAST_UNBROKEN {
+		ofFirstRun := m.beforeHeight
+		if m.beforeHeight = 1 + int(s.Run%runMarks+runMarks*(unixMillis%timeMarks)); m.beforeHeight >= ofFirstRun {
+			m.beforeHeight++
+		}
+	}
 	if s.Era > 0 {
 		m.beforeIndex = 1 + int(s.Era%indexMarks)
 	}
 	return m
+}
+
+// MayHave reports whether a block of the stretch's run, made at any time, can have a mark.
+func (s *Stretch) MayHave(m Mark) bool {
+	for unixMillis := range uint64(timeMarks) {
+		if s.Mark(unixMillis) == m {
+			return true
+		}
+	}
+	return false
 }
 
 // Cursor names a position in the mark's run.
@@ -45,9 +67,9 @@ func MarkOf(cursor string) Mark {
 }
 
 // markAt is the mark of one of the page's blocks, or zero if the page does not say.
-func (f *FeedResponse) markAt(height uint64) Mark {
+func (f *FeedResponse) markAt(height, unixMillis uint64) Mark {
 	if height == 0 || len(f.Stretches) == 0 {
 		return Mark{}
 	}
-	return StretchAt(f.Stretches, height).Mark()
+	return StretchAt(f.Stretches, height).Mark(unixMillis)
 }

@@ -17,7 +17,7 @@ The example lists its credits with their cursors, takes back the lost ones, and 
 That broke feeds after a power cut, so they [accept a bare height again](cursors.md#a-power-cut-comes-first). A page's `cursor` now [has the zeros of its run](cursors.md#zeros-mark-the-run) instead (`TestAFeedRefusesAPagesCursorThatAnUnflaggedRestoreLost`).
 On real processes, the example exchange of `3fddd8af` slept through such a restore. It skipped $500 before, and now stops with `undone`. After a power cut it goes on.
 
-**Open** for cursors with no zeros, and for images that are put back twice: [no replica can know](cursors.md#what-no-replica-can-know). `TestAFeedRefusesAHeightThatAnUnflaggedRestoreLost` is marked.
+**Open** for cursors with no zeros, and for one in 61 of those from after an outage: [no replica can know](cursors.md#what-no-replica-can-know). `TestAFeedRefusesAHeightThatAnUnflaggedRestoreLost` is marked.
 
 **Tests.** `TestACursorOfUndoneBlocksIsRefusedForGood`, `TestEveryCursorOutlastsAnOutageThatLosesNothing`, `TestNoCursorLeadsPastWhereItsHistoryPartsFromTheLedgers` and `TestTheExampleExchangeComesThroughARestoreAndASweep`.
 On real processes, a chain of 3fddd8af was upgraded and then restored twice from one backup. Its old cursors worked until the restore, the lost one was refused after each, and the running exchange ended with the right credits and payouts.

@@ -107,8 +107,8 @@ Both need a cursor that says more than its position, and that an older reader ta
 
 | a page's `cursor` | is |
 |---|---|
-| in era 0 | `0200`, with one more zero after each outage of a majority, and one again after 64 |
-| after a restore, under a custom guest | up to 64 zeros before the height and 61 before the index, by the era and the run. So is an event's. |
+| in era 0 | `0200` until a majority is first down, and then with 2 to 123 zeros, by the run's number and the block's time |
+| after a restore, under a custom guest | likewise after an outage, and until then with up to 64 by the era. Up to 61 more stand before the index. So is an event's. |
 | after a restore, under the built-in guest | long, as before |
 
 A feed refuses a cursor whose zeros are not those of its block's run. One with none goes by the last section's rule, so nothing that `3fddd8af` gave out is refused after a power cut.
@@ -116,18 +116,21 @@ Our earlier try marked the cursors *after* an outage, and so had to refuse bare 
 
 | also weighed | against it |
 |---|---|
-| The block's time in the zeros | It would catch most of the twins below, but every chain's cursors would have dozens of zeros. |
+| Only the run's number, with one more zero for each outage | Built first. It missed all the twins below. |
+| The time of the run's first block | A replica that has guessed where the run began would refuse good cursors. |
 | An index that overflows, which the older Go reads as the end of the block | Its TypeScript still throws, and it cannot name a place within a block. |
 | Refuse older clients under a custom guest | The amounts would not be wrong, but the programs would stop. |
 | Zeros in an event's `cursor` in era 0 | Programs know events by that text, and would credit them again after the upgrade. |
 
 **What it costs.** A shell reads `$((0200))` as octal, though no document called a page's cursor a number. A height that a user pads with zeros is refused once the chain has had an outage.
-Under a custom guest, a restored chain's cursors have 63 zeros on average, and the text of its events' cursors changes once if that guest comes after the restore.
-Zeros also say less than the stamp that they replace there. They miss twins, and an era that was lost whole and began a multiple of 3,904 s before the next. If the ledger knows an earlier era with the same zeros, it treats the cursor as bare.
+From its first outage on, a chain's pages have cursors with 62 zeros on average, which a short column cannot hold. Under a custom guest, a restored chain's have as many or more, and the text of its events' cursors changes once if that guest comes after the restore.
+Zeros also say less than the stamp that they replace there. They miss some twins, and an era that was lost whole and began a multiple of 3,904 s before the next. If the ledger knows an earlier era with the same zeros, it treats the cursor as bare.
 
 ## What no replica can know
 
-**Twins.** Images that are put back twice begin two runs of one number, which give out the same zeros. Only a longer cursor tells those apart, as `resume` does.
+**Twins.** Each start from the same disks begins a run of the same number. We thought that this takes two restores. The fix's tester showed with `one-restore-skips.py` that one will do, if the replicas were stopped to take the images, or lost their power afterwards.
+So after an outage the zeros also hold the block's time, modulo 61 ms (`TestAFeedRefusesMostCursorsOfALostRunWithItsOwnNumber`, which failed before). One twin in 61 still passes, as does one lost run in 61 whose number differs by an even count. More zeros would only lower those odds. Only a stamp ends them, as in `resume`.
+A later run could at first have the zeros of its era's first, which the random test caught at seed 1268. With a modulus of 31, the script skipped its deposit in one run of two, whose times we did not record. With 61 it refused the cursor in all eight, whose times were 11 to 54 apart modulo 61.
 
 **A cursor with no zeros** is a typed height, an event's in era 0, or an earlier release's. [Two worlds](#a-power-cut-comes-first) have the same disks and the same request, and need opposite answers. So only a witness from outside could decide.
 

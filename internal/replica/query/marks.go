@@ -10,14 +10,17 @@ import (
 
 // checkForHistory is check for a cursor that may have a mark. It passes only what cannot be of another history.
 func (t timeline) checkForHistory(height uint64, stamp api.Stamp, mark api.Mark) (*api.Undone, error) {
+	ours, err := t.markAt(height)
 	switch {
-	case t.belies(mark, height):
+	case err != nil && mark != api.Mark{}:
+		return nil, err
+	case t.belies(mark, ours):
 		shared := min(t.sharedWithAny(height), t.beforeOutages(height, t.head)) // Their block may be older than ours, or younger.
 		if shared == height {
 			shared = 0 // No other history had the time, so a clock has gone back.
 		}
 		return t.backTo(shared, false)
-	case t.singlesOut(mark, height) && !t.runOf(height).AfterOutage(): // Images that are put back twice begin two runs of one number.
+	case mark == ours && t.singlesOut(mark, height) && !t.runOf(height).AfterOutage(): // A later run may share a mark with a lost one.
 		return nil, nil //nolint:nilnil // Nothing is undone.
 	}
 	return t.check(height, stamp)
@@ -25,29 +28,32 @@ func (t timeline) checkForHistory(height uint64, stamp api.Stamp, mark api.Mark)
 
 // checkForFeed also passes what only a restore with no flag can have lost, if that looks just like a power cut.
 func (t timeline) checkForFeed(height uint64, stamp api.Stamp, mark api.Mark) (*api.Undone, error) {
-	if stamp == (api.Stamp{}) && !t.belies(mark, height) && (t.singlesOut(mark, height) || t.clearOfRestores(height)) {
+	ours, err := t.markAt(height)
+	if err != nil && mark != (api.Mark{}) {
+		return nil, err
+	}
+	if stamp == (api.Stamp{}) && !t.belies(mark, ours) && (mark == ours && t.singlesOut(mark, height) || t.clearOfRestores(height)) {
 		return nil, nil //nolint:nilnil // Nothing is undone.
 	}
 	return t.checkForHistory(height, stamp, mark)
 }
 
-// markAt is zero unless the timeline knows the run of a height.
-func (t timeline) markAt(height uint64) api.Mark {
-	if height < t.runs[0].First || height > t.head {
-		return api.Mark{}
+// markAt is zero unless the timeline has a block.
+func (t timeline) markAt(height uint64) (api.Mark, error) {
+	if height < t.floor || height > t.head {
+		return api.Mark{}, nil
 	}
-	return stretchFrom(height, t.runOf(height)).Mark()
+	at, err := t.timeOf(height)
+	return stretchFrom(height, t.runOf(height)).Mark(at), err
 }
 
-// belies reports whether a height is of another run than its mark says. On a chain that has had only one, zeros are mere padding.
-func (t timeline) belies(mark api.Mark, height uint64) bool {
-	ours := t.markAt(height)
+// belies reports whether a block is of another run than a cursor says. On a chain that has had only one, zeros are mere padding.
+func (t timeline) belies(mark, ours api.Mark) bool {
 	return mark != api.Mark{} && ours != api.Mark{} && mark != ours && t.runOf(t.head).Outages() > 0
 }
 
-// singlesOut reports whether a mark is that of a height's run, and of none that the timeline knows in an earlier era.
+// singlesOut reports whether a block's mark is that of no run which the timeline knows in an earlier era.
 func (t timeline) singlesOut(mark api.Mark, height uint64) bool {
 	era := t.runOf(height).Era()
-	return mark != api.Mark{} && mark == t.markAt(height) &&
-		!slices.ContainsFunc(t.stretches(), func(s *api.Stretch) bool { return s.Era < era && s.Mark() == mark })
+	return mark != api.Mark{} && !slices.ContainsFunc(t.stretches(), func(s *api.Stretch) bool { return s.Era < era && s.MayHave(mark) })
 }

@@ -80,6 +80,7 @@ func TestHistoryPassesNoCursorOfAnotherHistorysBlocks(t *testing.T) {
 				for _, customGuest := range []bool{false, true} {
 					page := giver.pageTo(height, customGuest)
 					cursor, twins := page.Cursor, lost && height <= blocks.head && ours[height].term == theirs[height].term && page.Cursor != page.Resume
+					twins = twins && ours[height].time%61 == theirs[height].time%61
 					if !twins || !oursIsOlder {
 						expect("History", cursor, blocks.checkForHistory, lost, doubtful)
 					}
@@ -158,11 +159,22 @@ func TestAFeedRefusesAPagesCursorThatAnUnflaggedRestoreLost(t *testing.T) {
 	}
 }
 
-// The same images were put back in second 300, and again in second 600.
+// The replicas were stopped to take the images, so the lost blocks and the new ones are of runs with one number (bug 2020).
+func TestAFeedRefusesMostCursorsOfALostRunWithItsOwnNumber(t *testing.T) {
+	images := history{{}}.grown(50, 1, 1)
+	cursor := images.grown(200, 300, oneOutage).timeline(1).pageTo(200, false).Cursor
+	for second := uint64(606); second < 666; second++ {
+		if undone, err := ask(images.grown(200, second, oneOutage).timeline(1).checkForFeed, cursor); err != nil || undone == nil || undone.Height > 50 {
+			t.Errorf("after a restore in second %d, it gives %v, %v", second, undone, err)
+		}
+	}
+}
+
+// Here those runs began a multiple of 61 ms apart.
 func TestAFeedRefusesAHeightThatAnUnflaggedRestoreLost(t *testing.T) {
 	bug := known.Bug(t, 2020)
 	images := history{{}}.grown(50, 1, 1)
-	lost, ours := images.grown(200, 300, oneOutage).timeline(1), images.grown(200, 600, oneOutage).timeline(1)
+	lost, ours := images.grown(200, 300, oneOutage).timeline(1), images.grown(200, 605, oneOutage).timeline(1)
 	for _, cursor := range []string{"200", lost.pageTo(200, false).Cursor} {
 		if undone, err := ask(ours.checkForFeed, cursor); err != nil {
 			t.Fatal(err)
