@@ -29,6 +29,11 @@ type historyCheck struct {
 
 var errFalseHistory = errors.New("a false history has won")
 
+// owes reports whether the check has yet to pass an epoch.
+func (c historyCheck) owes(epoch uint64) bool {
+	return c.next > 0 && (c.next <= epoch || c.back != nil && c.back.Epoch < epoch)
+}
+
 // awaitHistories returns once an epoch's history has been checked, or a restore has undone it.
 func (p *provider) awaitHistories(ctx context.Context, epoch uint64) error {
 	return p.histories.Await(ctx, func(c historyCheck) bool {
@@ -52,6 +57,7 @@ func (p *provider) keepCheckingHistories(ctx context.Context, ledger *client.Cli
 		return
 	}
 	var cursor audit.Cursor
+	var ahead audit.Cursor // This is the session's start, until the cursor gets there.
 	var winners trueWinners
 	var uncompared uint64 // Unless it is 0, the winners up to this epoch have yet to be compared with the ledger's.
 	if stored := p.checkpointed.Swap(nil); stored != nil {
@@ -72,13 +78,16 @@ func (p *provider) keepCheckingHistories(ctx context.Context, ledger *client.Cli
 	for ctx.Err() == nil {
 		p.histories.Update(func(c *historyCheck) {
 			if c.back != nil {
-				if c.back.Epoch <= cursor.Epoch {
-					cursor = *c.back
+				if ahead = *c.back; ahead.Epoch <= cursor.Epoch {
+					cursor = ahead
 				}
 				uncompared = cursor.Epoch
 			}
 			*c = historyCheck{next: cursor.Epoch + 1, winners: winners}
 		})
+		if ahead.Epoch <= cursor.Epoch {
+			ahead = audit.Cursor{}
+		}
 		var retry <-chan time.Time
 		if uncompared > 0 {
 			switch err := (past{p, ledger}).compareWinners(ctx, winners, uncompared); {
@@ -110,14 +119,20 @@ func (p *provider) keepCheckingHistories(ctx context.Context, ledger *client.Cli
 			continue
 		}
 		v, _ := p.view.Get()
+		nextState := audited.cursor
+		if ahead.End != nil && ahead.Epoch < nextState.Epoch {
+			nextState = ahead
+		}
+		// It waits for a keeper as the auditor does, unless that has given up the next epoch, or the operator vouches for all.
+		excused := cursor.Epoch < audited.trusted || nextState.Epoch <= p.trustedUpTo
 		switch err := (past{p, ledger}).advanceBy(ctx, &cursor, v, check); {
 		case err == nil:
 		case errors.Is(err, errFalseHistory):
 			p.histories.Set(historyCheck{next: cursor.Epoch + 1, alarm: errors.Unwrap(err)})
 			return
-		case unreachable(err), errors.Is(err, audit.ErrOtherStart), errors.Is(err, errKeeperAway):
-			p.log.Warn("cannot check some epochs' histories", "after", cursor.Epoch, "up_to", audited.cursor.Epoch, "error", err)
-			cursor = audited.cursor
+		case unreachable(err), errors.Is(err, audit.ErrOtherStart), errors.Is(err, errKeeperAway) && excused:
+			p.log.Warn("cannot check some epochs' histories", "after", cursor.Epoch, "up_to", nextState.Epoch, "error", err)
+			cursor = nextState
 		default:
 			p.log.Debug("cannot check an epoch's history, and will try again", "epoch", cursor.Epoch+1, "error", err)
 			wait.For(ctx, max(p.blockTime(), restartPause))

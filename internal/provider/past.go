@@ -29,7 +29,7 @@ var (
 )
 
 // advance checks the epoch after a cursor, which has no end yet if it is at the genesis.
-// It fails with client.ErrPruned, which is final, only if every replica has said so.
+// It fails with client.ErrPruned, which is final, only if every replica has said so, or is known to keep no more than those that have.
 func (p past) advance(ctx context.Context, cursor *audit.Cursor, v view) error {
 	return p.advanceBy(ctx, cursor, v, past.execute)
 }
@@ -53,10 +53,33 @@ func (p past) advanceBy(ctx context.Context, cursor *audit.Cursor, v view, run e
 	if err == nil {
 		err = cursor.Advance(ctx, func(ctx context.Context, number uint64) (audit.Epoch, error) { return p.epochBy(ctx, number, run) })
 	}
-	if errors.Is(err, client.ErrUnheard) {
+	if errors.Is(err, client.ErrUnheard) && !p.noneKeepsMore(ctx) {
 		return errKeeperAway
 	}
 	return err
+}
+
+// noneKeepsMore reports whether the replicas know that none of them keeps more blocks than the others. Only their feeds say that:
+// other calls never fail with client.ErrOlderElsewhere. All are asked, since a keeper that has just come back knows of no better one.
+func (p past) noneKeepsMore(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(p.ledger.Len())*feedPatience)
+	defer cancel()
+	anyone, err := p.ledger.AccountAt(ctx, 0)
+	if err != nil || anyone.Account == nil {
+		return false
+	}
+	head, err := p.ledger.Status(ctx)
+	if err != nil || head.Cursor == "" {
+		return false
+	}
+	for i := range p.ledger.Len() {
+		page, err := p.ledger.Fork(i).Feed(ctx, &api.FeedRequest{Key: anyone.Account.Key, Cursor: head.Cursor, Limit: 1})
+		// A release that gives no resume does not say what its peers keep either.
+		if err != nil || page.Resume == "" || page.OlderElsewhere {
+			return false
+		}
+	}
+	return true
 }
 
 // unreachable reports whether an error of advance means that the cursor can never move again.

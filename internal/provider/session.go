@@ -26,6 +26,7 @@ type session struct {
 	trail        trail
 
 	from      uint64 // It took the state after this epoch on the ledger's word.
+	missed    uint64 // The epochs up to this one were confirmed before it began.
 	head      uint64
 	looked    time.Time // This is when look last returned.
 	why       error     // This is why a provider is not buying, as it was last logged.
@@ -90,7 +91,7 @@ func (p *provider) start(ctx context.Context) (*session, *chain.Block, error) {
 		return nil, nil, err
 	}
 	standing := b.Outcome.Standing
-	s.from = standing.RecordedEpoch()
+	s.from, s.missed = standing.RecordedEpoch(), s.executor.confirmed.number
 	s.followGame(b)
 	s.announcement.follow(&b.Outcome)
 	status, err := p.ledger.Status(ctx) // Blocks have come while it was catching up.
@@ -189,7 +190,7 @@ func (s *session) nearHead() bool { return s.executor.height+s.life/2 >= s.head 
 func (s *session) publish() {
 	k := s.executor.kestrel
 	s.trail = s.trail.to(k.height, k.hash)
-	v := view{heard: time.Now(), unready: cmp.Or(s.alarm, s.auditProgress().doubt(s.from)), kestrel: k, ends: s.ends, from: s.from, trail: s.trail, claims: s.claims, silence: s.silence, funds: s.book.funds, totals: s.book.totals}
+	v := view{heard: time.Now(), unready: cmp.Or(s.alarm, s.auditProgress().doubt(s.from)), kestrel: k, ends: s.ends, from: s.from, missed: s.missed, trail: s.trail, claims: s.claims, silence: s.silence, funds: s.book.funds, totals: s.book.totals}
 	if v.unready == nil && (!s.nearHead() || s.buys() && s.book.fundsAt == 0) {
 		v.unready = errCatchingUp
 	}

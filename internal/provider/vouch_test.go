@@ -1,0 +1,146 @@
+package provider
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/vm/audit"
+)
+
+func (w *world) statusOf(p *provider) *api.WatcherStatus {
+	status, err := watcher{provider: p}.Status(w.Context(), nil)
+	w.must(err)
+	return status
+}
+
+// The auditor has passed a false history, and the only replica that keeps its blocks then goes away (bug 2660).
+func TestNoHistoryIsSkippedWhileItsKeeperIsAway(t *testing.T) {
+	for trustUpTo, wantAlarm := range []bool{true, true, false} {
+		dir := t.TempDir()
+		synctest.Test(t, func(t *testing.T) {
+			defer time.Sleep(time.Minute) // The client's probes end.
+			w := newWorld(t)
+			state := w.recordEpoch(w.recordTrueHistory(w.start), false)
+			p, stop := w.auditFrom(dir, servedWorld{world: w})
+			w.followFrom(p, state)
+			stop()
+			p.trustedUpTo = uint64(trustUpTo)
+
+			pruner := *w
+			pruner.floor = w.ledger.Height()
+			replicas := twoReplicas{servedWorld{world: &pruner}, servedWorld{world: w}, time.Now().Add(2 * time.Minute)}
+			ledger, err := client.Dial([]string{"pruner", "keeper"}, client.WithHTTPClient(&http.Client{Transport: replicas}))
+			w.must(err)
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			go p.keepCheckingHistories(ctx, ledger)
+			time.Sleep(3 * time.Minute)
+			if checked, _ := p.histories.Get(); errors.Is(checked.alarm, errFalseHistory) != wantAlarm {
+				t.Errorf("with trust_up_to = %d the check is at epoch %d, and its alarm is: %v", trustUpTo, checked.next, checked.alarm)
+			}
+		})
+	}
+}
+
+// loneReplica answers as the pruner, and its peer is dead.
+type loneReplica struct {
+	servedWorld
+	olderElsewhere, earlierRelease bool
+}
+
+func (l loneReplica) Account(context.Context, *api.AccountRequest) (*api.AccountResponse, error) {
+	return &api.AccountResponse{Height: l.world.ledger.Height(), Account: &api.Account{Key: alice.String()}}, nil
+}
+
+func (l loneReplica) Status(ctx context.Context, r *api.StatusRequest) (*api.StatusResponse, error) {
+	status, err := l.servedWorld.Status(ctx, r)
+	status.Cursor = fmt.Sprint(status.Height)
+	return status, err
+}
+
+func (l loneReplica) Feed(_ context.Context, r *api.FeedRequest) (*api.FeedResponse, error) {
+	page := &api.FeedResponse{Height: l.world.ledger.Height(), Floor: l.world.floor, Cursor: r.Cursor, OlderElsewhere: l.olderElsewhere}
+	if !l.earlierRelease {
+		page.Resume = page.Cursor
+	}
+	return page, nil
+}
+
+func (l loneReplica) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Hostname() != "pruner" {
+		return nil, syscall.ECONNREFUSED
+	}
+	_, handler := api.NewLedgerHandler(l)
+	answer := httptest.NewRecorder()
+	handler.ServeHTTP(answer, r)
+	return answer.Result(), nil
+}
+
+// Bug 2661.
+func TestANewWatcherWaitsForADeadReplicaOnlyIfThatMayKeepMore(t *testing.T) {
+	for name, replica := range map[string]loneReplica{"none keeps more": {}, "one does": {olderElsewhere: true}, "it cannot say": {earlierRelease: true}} {
+		dir := t.TempDir()
+		synctest.Test(t, func(t *testing.T) {
+			defer time.Sleep(time.Minute)
+			w := newWorld(t)
+			state := w.recordEpoch(w.start, false)
+			w.floor, replica.world = w.ledger.Height(), w
+			p, stop := w.auditFrom(dir, replica)
+			defer stop()
+			w.followFrom(p, state)
+			if status := w.statusOf(p); status.TrustedEpoch != 1 || status.Checking != (replica.olderElsewhere || replica.earlierRelease) {
+				t.Errorf("if %s, its status is %v", name, status)
+			}
+		})
+	}
+}
+
+// The watcher starts from the first of two confirmed epochs (bug 2662).
+func TestAWatcherIsCheckingUntilItHasHashedTheEpochsThatItMissed(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute)
+		w := newWorld(t)
+		state := w.recordTrueHistory(w.start)
+		p, stop := w.auditFrom(dir, servedWorld{world: w})
+		defer stop()
+		w.followFrom(p, state)
+		p.view.Update(func(v *view) { v.missed = 2 })
+		for next, want := range map[uint64]bool{1: true, 2: true, 3: false} {
+			p.histories.Set(historyCheck{next: next})
+			if status := w.statusOf(p); status.TrustedEpoch != 0 || status.Checking != want {
+				t.Errorf("before it has hashed epoch %d, its status is %v", next, status)
+			}
+		}
+	})
+}
+
+// Epoch 1 is pruned. A false history has won epoch 2, which follows the recorded state (bug 2665).
+func TestANewWatcherOfAPrunedChainHashesTheEpochsAfterTheRecordedState(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute)
+		w := newWorld(t)
+		recorded := w.recordTrueHistory(w.start)
+		newest := w.recordEpoch(recorded, false)
+		second, _ := w.ledger.Epoch(2)
+		w.floor = second.OpenedAt
+		p, _ := providerOf(w)
+		p.recheckHistories(audit.Cursor{Epoch: 1, End: recorded})
+		p.audited.Set(progress{cursor: audit.Cursor{Epoch: 2, End: newest}, trusted: 1, mayWrite: true})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		p.keepCheckingHistories(ctx, p.ledger)
+		if checked, _ := p.histories.Get(); !errors.Is(checked.alarm, errFalseHistory) {
+			t.Errorf("the check is at epoch %d, and has no alarm", checked.next)
+		}
+	})
+}
