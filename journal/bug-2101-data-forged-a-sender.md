@@ -31,7 +31,7 @@ The second sets `no_data` in the genesis or the terms, and the replicas then ref
 | Refuse data whose first word names another account | `kestrel call 3` names account 3. |
 | With no statement, give no data | A right application's next version would lock its users out, with only a warning. |
 | Know the header of 3fddd8af by its texts | Any guest may hold those. |
-| **With no statement, refuse to install it** | Chosen. On a trial it is installed, and gets data only if it is seen to use it, so that older scripts go on working. |
+| **With no statement, refuse to install it** | Chosen. On a trial it is installed, and gets data only if it is seen to use it, so that older scripts go on working. [Bug 2621](bug-2621-a-guess-withheld-data.md) changed that. |
 
 **Cost.** For real money, a guest that is hand-written, or was built with the header of 3fddd8af, needs one more flag. No earlier release reads a genesis with `no_data`.
 

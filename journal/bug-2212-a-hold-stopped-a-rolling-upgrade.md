@@ -26,3 +26,4 @@ We thought that refusing all messages would help only until an old replica came 
 So withholding that vote, and refusing messages, could keep ledger payments and games going, while new withdrawals wait.
 We have not built that, since it leaves the bug open. Refusing messages stops a close only if the open epoch is empty, and the page that proves a shortfall can come in the very block that closes one with messages.
 For that block the old rules leave three choices: a hold, which stops the old replicas; no block, which stops everyone; or the terms. Leaving the page out enacts them too.
+A tester objected that leaving the page out is the same as its arriving one block later, which we accept anyway. So that block does not show that no fix exists.

@@ -25,3 +25,4 @@ A replica makes up to 4,864 runs of at most 4,096 steps, once for each guest.
 **Open** for a right guest that an earlier release kept from `rules` 0, and that rejects all of the trial's messages before it looks at their kind. It gets no data until it is installed again. `TestEveryRightGuestThatWasKeptFromRules0KeepsItsData` shows it.
 On every message of the trial it acts as a guest that can be robbed does, and a week's wait is better than a theft.
 Only a statement can tell them apart, and the stored terms hold none. The council makes one with [`--call-data`](bug-2101-data-forged-a-sender.md#a-statement-in-place-of-the-trial).
+A tester objected that this holds only for trials. Following every path of the guest's code could tell most such guests apart, and has not been tried.

@@ -15,3 +15,6 @@
 **What no watcher can know.** Once the replicas have pruned an epoch, and every disk with its alarm is gone, nothing is left that shows the loss. `trusted_epoch` says so, and a short escrow still raises its own alarm.
 
 **Tests.** `TestNothingIsDepositedOnTheWordOfAWatcherThatIsStillChecking` fails without the fix. `TestAReplayGoesOnFromWhereItWasAndKeepsNoWatcherUnready` and `TestACheckGoesOnFromWhereItWasThoughMoreEpochsAreMissed` now look at the field.
+
+**Open.** Such a watcher still counts as heard, though [not known is not "all is well"](bug-2007-not-known-was-all-is-well.md). `TestAWatcherThatCouldNotCheckPrunedEpochsVouchesForNoDeposit` is marked.
+Its operator could vouch for those epochs, as a provider's does with `trust_up_to`, and it could count as unheard until then. That has not been tried.

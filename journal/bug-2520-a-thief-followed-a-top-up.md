@@ -15,3 +15,8 @@
 **Cost.** Whoever pays may have to send one withdrawal first, or wait until the epoch is due. A top-up before the end of the notice is taken as before, and so is one for an empty epoch that has [no room left](bug-2441-a-full-guard-stopped-a-repair.md). A thief can follow either.
 
 **Test.** `TestNoMessageToABrokenGuestCanFollowATopUp`. On real processes the thief got the $499 before, and not after.
+
+**Open** for those two. A thief who sends before the notice ends also adds to the debt that a top-up must cover, as a tester showed with `thief-first.sh`. `TestNoMessageToABrokenGuestCanFollowAnEarlyTopUp` is marked.
+Users must be able to call and withdraw during a notice, and the leader cannot tell a thief's messages from theirs. Refusing top-ups for the whole notice would delay their payouts and save nothing, since what the thief withdraws meanwhile must be paid too.
+
+A client of 3fddd8af does not know `repair_due`, and says that the top-up may or may not be saved. It is not.

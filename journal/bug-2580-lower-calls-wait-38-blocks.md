@@ -6,5 +6,6 @@
 
 **Still open.** Every step that goes to a lower call delays the highest, so the figure of 29 needs all of them saved. But then a call that is voided at the last moment, again and again, stops all others for nothing, which is bugs 2062 and 2218. That is worse, so their fix stays.
 Saving the quarter for the second bidder only moves the trick down by one place. No withdrawal waits for any of this.
+A tester objected that the quarter could be shared only after a call that was saved for has been voided. That has not been tried.
 
 **Test.** `TestLowerCallsWaitBehindTheLargestForAtMost29Blocks` is marked. It fails outright beyond 38.

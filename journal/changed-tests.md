@@ -807,3 +807,11 @@ Their author wrote the table, and nobody else has checked it yet.
 | `TestACursorOfUndoneBlocksIsRefusedForGood` | Stricter: a page's own `cursor` must be refused too, with or without a flag. |
 | the marked tests of bugs 2020, 2239 and 2464 | The first also tries twins. The others pass, and are unmarked. That of 2239 reads `not_before`, as the clients now do, and that of 2464 has a custom guest, as the bug did. |
 | `sdk/test/devnet.test.js` | 24 run at once again ([bug 2466](bug-2466-tests-shared-one-thread.md)). |
+
+## Bugs 2621 and 2622
+
+| test | change |
+|---|---|
+| `TestAGuestGetsNoDataUnlessSomeoneStatesThatItMay` | Its guest got `no_data` by a guess. It must now be refused, and gets that with `--no-call-data`. The outside check gives `picky` that flag too. |
+| `TestWithdrawalsInAShortfallLeaveRoomForTheRepair` | Under contract 0 on an hourly chain, the one place that it required was too little for a deposit. It now requires exactly a deposit's room there, and one place under contract 1. |
+| `TestTheLastPlaceIsKeptWhileAnotherShortfallMayFollow` | It had come to ask only the gate. It now builds a block through a pool that is wired as the leader's is. |

@@ -6,7 +6,9 @@ import (
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
 
@@ -105,6 +107,18 @@ func TestNothingIsDepositedOnTheWordOfAWatcherThatIsStillChecking(t *testing.T) 
 	}
 	term.exits(1, "kestrel deposit 1 --watchers "+watcher(true), "nothing was deposited", "still checking the epochs up to 9")
 	term.run("kestrel deposit 2 --watchers "+watcher(false), "Saved in block")
+}
+
+func TestAWatcherThatCouldNotCheckPrunedEpochsVouchesForNoDeposit(t *testing.T) {
+	bug := known.Bug(t, 2501)
+	_, handler := api.NewWatcherHandler(trustingWatcher{})
+	server := httptest.NewServer(handler)
+	defer server.Close()
+	watcher := client.DialWatcher(server.URL)
+	defer watcher.Close()
+	if client.GatherAlarms(t.Context(), nil, watcher).Err() == nil {
+		bug.Errorf("a watcher that has only the ledger's word for nine epochs counts as all being well")
+	}
 }
 
 func TestARerunThatLearnsNothingKeepsAPayoutsResults(t *testing.T) { // bug 2040

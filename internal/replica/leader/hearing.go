@@ -26,13 +26,7 @@ func (l *Leader) Run(ctx context.Context) error {
 	term := l.Seats.BeginTerm(l.term, last.Height, last.List)
 	defer term.Resign()
 	var owed owedPauses
-	l.pool.Defer(gate.keepsPlaceFrom)
-	l.pool.TurnAway(func(rules *ledger.Ledger, e chain.Entry) chain.Reason {
-		if l.Room.Surplus(rules, e) {
-			return chain.Busy
-		}
-		return gate.check(rules, e.Move)
-	})
+	guardPool(l.pool, &gate, l.Room.Surplus)
 	// The last block kept the leader from its pool for this long. At first that leaves the followers a moment to send their waiting moves again.
 	away := l.BlockTime / 2
 	for due, firstTick := l.schedule(); ; {

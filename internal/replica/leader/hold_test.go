@@ -340,8 +340,16 @@ func TestANoticeStandsWhileThePoolKeepsTheLastStepsForWithdrawals(t *testing.T) 
 
 func TestWithdrawalsInAShortfallLeaveRoomForTheRepair(t *testing.T) { // bug 2441
 	withdrawal := chain.Withdraw{To: replicatest.Account(2), Amount: 1}
-	for _, c := range []chain.Constants{hourly(), chain.Continuous.Fill(hourly())} {
-		h := newHeldOf(t, c, guesttest.Minting())
+	for _, c := range []struct {
+		chain.Constants
+		contract uint32
+		kept     uint64
+	}{
+		{hourly(), abi.RefundContract, 1},
+		{hourly(), abi.FirstContract, 1 + hourly().BlockReserve()/abi.BasicAllowance}, // A deposit needs that much (bug 2622).
+		{chain.Continuous.Fill(hourly()), abi.FirstContract, 1},
+	} {
+		h := newHeldUnder(t, c.Constants, guesttest.Minting(), c.contract)
 		var gate repairGate
 		offer := func() chain.Reason {
 			gate.look(h.Ledger)
@@ -355,7 +363,7 @@ func TestWithdrawalsInAShortfallLeaveRoomForTheRepair(t *testing.T) { // bug 244
 		}
 		for h.overdraw(); offer() == chain.OK; {
 		}
-		if left, _ := h.Room(); left != 1 {
+		if left, _ := h.Room(); left != c.kept {
 			t.Fatalf("withdrawals are refused with room for %d", left)
 		}
 		h.announceNextVersion()
@@ -479,7 +487,7 @@ func TestTheLastPlaceIsKeptWhileAnotherShortfallMayFollow(t *testing.T) { // bug
 	h.announceNextVersion()
 	h.block(chain.Pay{To: chain.Escrow, Amount: 5})
 	for leader, g := range map[string]*repairGate{"the same": &gate, "a new": {}} {
-		if g.look(h.Ledger); !g.keepsPlaceFrom(h.Ledger, withdrawal) {
+		if h.offer(g, withdrawal) != chain.Busy {
 			t.Errorf("%s leader gives out the last place", leader)
 		}
 		if !refusalsBefore(h.Ledger, g, refusals{}).withdrawals {

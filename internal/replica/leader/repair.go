@@ -5,6 +5,8 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/replica/pool"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
 
@@ -28,6 +30,17 @@ type repairGate struct {
 	presumed bool
 	// wasOpen is set once the stored blocks have shown that it was not. Any goroutine may set it.
 	wasOpen atomic.Bool
+}
+
+// guardPool has a pool ask a gate about each move that it puts into a block. surplus picks those for which the disks have no room.
+func guardPool[T any](p *pool.Pool[T], g *repairGate, surplus func(*ledger.Ledger, chain.Entry) bool) {
+	p.Defer(g.keepsPlaceFrom)
+	p.TurnAway(func(l *ledger.Ledger, e chain.Entry) chain.Reason {
+		if surplus(l, e) {
+			return chain.Busy
+		}
+		return g.check(l, e.Move)
+	})
 }
 
 // look comes before each block. The gate stays shut once the shortfall is covered, since the close takes some blocks more.
@@ -64,8 +77,8 @@ func (g *repairGate) check(l *ledger.Ledger, m chain.Move) chain.Reason {
 		return chain.OK
 	}
 	switch short := l.Shortfall() > 0; {
-	case short && g.shut > 0 && m.Kind() == chain.KindDeposit && !l.TakesTopUps():
-		return chain.OK // Nothing else can cover the shortfall.
+	case isOnlyCover(l, m):
+		return chain.OK
 	case short && (g.shut > 0 || g.keepsPlaceFrom(l, m)):
 		return chain.EscrowShort
 	case g.shut > 0:
@@ -76,8 +89,31 @@ func (g *repairGate) check(l *ledger.Ledger, m chain.Move) chain.Reason {
 
 // keepsPlaceFrom reports whether a move would take the last room for a withdrawal, while the escrow is short or may turn out to be.
 // No more is made until a shortfall is covered. Without it a repair's notice would not run, and an empty epoch could not close.
+// The same goes for the room for a deposit, where nothing else can cover a shortfall.
 func (g *repairGate) keepsPlaceFrom(l *ledger.Ledger, m chain.Move) bool {
-	return isMessage(m) && !g.needsMessage && (g.custom || g.suspect > 0 || l.Shortfall() > 0) && l.WouldStopNotice(m)
+	return isMessage(m) && !g.needsMessage && (g.custom || g.suspect > 0 || l.Shortfall() > 0) &&
+		!isOnlyCover(l, m) && (l.WouldStopNotice(m) || leavesNoRoomToCover(l, m))
+}
+
+// isOnlyCover reports whether a deposit covers the whole shortfall of a chain that takes no top-up. Smaller ones could use up its room.
+func isOnlyCover(l *ledger.Ledger, m chain.Move) bool {
+	deposit, ok := m.(chain.Deposit)
+	return ok && !l.TakesTopUps() && l.Shortfall() > 0 && deposit.Amount >= l.Shortfall()
+}
+
+// leavesNoRoomToCover reports whether no deposit would fit after a message, even once the open epoch is overdue, on a
+// chain that takes no top-up. Such a chain is hourly, and its rules then keep one block's reserve from all but withdrawals.
+func leavesNoRoomToCover(l *ledger.Ledger, m chain.Move) bool {
+	if l.TakesTopUps() {
+		return false
+	}
+	c, steps := l.Constants(), uint64(abi.BasicAllowance)
+	if call, ok := m.(chain.Call); ok {
+		steps = uint64(call.Allowance)
+	}
+	open, _ := l.Epoch(l.OpenEpoch())
+	messages := uint64(open.Messages) + 1 + chain.DataMessages(m)
+	return l.UsedSteps()+steps+c.BlockReserve()+abi.BasicAllowance > c.EpochSteps() || messages+c.PlacesReserve()+1 > c.EpochMessages()
 }
 
 func isMessage(m chain.Move) bool {

@@ -91,8 +91,7 @@ func TestANewLeaderRefusesMessagesOnlyAfterAShortfall(t *testing.T) { // bug 252
 
 func TestAFloodBeforeAShortfallLeavesRoomForTheRepair(t *testing.T) { // bug 2441
 	h, gate, users := newHeldOf(t, hourly(), guesttest.Minting()), new(repairGate), pool.New[int]()
-	users.TurnAway(func(l *ledger.Ledger, e chain.Entry) chain.Reason { return gate.check(l, e.Move) })
-	users.Defer(gate.keepsPlaceFrom)
+	guardPool(users, gate, func(*ledger.Ledger, chain.Entry) bool { return false })
 	page := h.confirmPayout(h.Totals().Escrow + 5)
 	for range h.Constants().EpochBlocks {
 		h.block(pay)
@@ -121,5 +120,67 @@ func TestNoThiefStallsARepairThatClearsScratch(t *testing.T) {
 	h.announce(swap(t), func(t *chain.Terms) { t.Constants.Rules = chain.ProgressRules })
 	if h.block(pay); h.Amended().NoticeLeft == notice {
 		bug.Errorf("the notice stands still")
+	}
+}
+
+// offer gives a move to a pool behind a gate, and makes a block. A move that is left waiting counts as busy.
+func (h held) offer(g *repairGate, m chain.Move) chain.Reason {
+	users := pool.New[int]()
+	guardPool(users, g, func(*ledger.Ledger, chain.Entry) bool { return false })
+	if reason := users.Add(h.Ledger, chain.Entry{Sender: replicatest.Account(replicatest.Seated), Expiry: h.Height() + 2, Move: m}, 0); reason != chain.OK {
+		h.t.Fatalf("the pool refuses a %s: %v", m.Kind(), reason)
+	}
+	g.look(h.Ledger)
+	b, answers := users.Build(h.Ledger, 0, func(*ledger.Draft) {})
+	if must(h.t, h.Apply(b)); len(answers) == 0 {
+		return chain.Busy
+	}
+	return answers[0].Receipt.Reason
+}
+
+func TestNoFloodKeepsOutTheDepositThatCoversAShortfall(t *testing.T) { // bug 2622
+	for _, flood := range []chain.Move{chain.Deposit{To: replicatest.Account(2), Amount: 1}, chain.Withdraw{To: replicatest.Account(2), Amount: 1}, transfer} {
+		for _, when := range []string{"before the shortfall", "in the shortfall", "at the shut gate"} {
+			const lacking = 2000
+			h, gate := newHeldUnder(t, hourly(), guesttest.Minting(), abi.FirstContract), new(repairGate)
+			page := h.confirmPayout(h.Totals().Escrow + lacking)
+			for range h.Constants().EpochBlocks {
+				h.block(pay)
+			}
+			if h.block(transfer); when != "before the shortfall" {
+				h.block(page)
+			}
+			if when == "at the shut gate" {
+				h.awaitRepair()
+			}
+			for h.offer(gate, flood) == chain.OK {
+			}
+			if when == "before the shortfall" {
+				h.block(page)
+			}
+			if got := h.offer(gate, chain.Deposit{To: replicatest.Account(2), Amount: lacking}); got != chain.OK || h.Shortfall() > 0 {
+				t.Errorf("after a flood of %ss %s, the deposit is answered %v", flood.Kind(), when, got)
+			}
+		}
+	}
+}
+
+func TestNoMessageToABrokenGuestCanFollowAnEarlyTopUp(t *testing.T) {
+	bug, h, gate := known.Bug(t, 2520), newHeldUnder(t, hourly(), guesttest.Minting(), abi.RefundContract), new(repairGate)
+	h.overdraw()
+	h.announceNextVersion()
+	if h.offer(gate, topUp) == chain.OK && h.offer(gate, transfer) == chain.OK {
+		bug.Errorf("one follows a top-up that was made during the notice")
+	}
+}
+
+func TestADepositCoversAShortfallThoughItsRoomHasGone(t *testing.T) {
+	bug, h := known.Bug(t, 2622), newHeldUnder(t, hourly(), guesttest.Minting(), abi.FirstContract)
+	h.overdraw()
+	for left, _ := h.Room(); left > 1; left, _ = h.Room() {
+		h.block(chain.Withdraw{To: replicatest.Account(2), Amount: 1})
+	}
+	if got := h.offer(new(repairGate), deposit); got != chain.OK {
+		bug.Errorf("it is answered %v", got)
 	}
 }

@@ -30,7 +30,8 @@ var ErrDataUnstated = errors.New("this guest does not state that it tells a call
 	"build it with this release's kestrel.h, or add --no-call-data, or add --call-data if you have checked that it takes only messages of kind 4 for calls")
 
 // WithholdsData decides whether a guest is installed with no_data. Whoever installs it may state whether it takes data, and
-// kestrel.h states that it does. If neither has, a chain for real money is refused, and a trial gives data only to a guest that is seen to use it.
+// kestrel.h states that it does. If neither has, it is refused, but for play money where it is seen to tell data from calls, or to forge.
+// Data is never withheld on a guess, since users may need it to get their money out.
 func WithholdsData(c chain.Constants, file []byte, takesData *bool, trial bool) (bool, error) {
 	switch custom := !guest.IsBuiltIn(sha256.Sum256(file)); {
 	case takesData != nil && !custom:
@@ -51,8 +52,19 @@ func WithholdsData(c chain.Constants, file []byte, takesData *bool, trial bool) 
 		return false, ErrObeysData // The replicas would give it none.
 	case stated:
 		return false, nil
-	case trial:
-		return !loaded.DataTrial().UsesData(), nil
+	case !trial && !hasHeadersCode(file):
+		return false, ErrDataUnstated
 	}
-	return false, ErrDataUnstated
+	switch forges := loaded.DataTrial().Forges(); {
+	case forges && trial:
+		return true, nil
+	case forges, !loaded.DataTrial().TellsDataFromCalls():
+		return false, ErrDataUnstated
+	}
+	return false, nil
+}
+
+// hasHeadersCode knows a kestrel.h that has no mark, or whose mark a linker has dropped. Every version stores these two words in kestrel_call.
+func hasHeadersCode(file []byte) bool {
+	return bytes.Contains(file, []byte("allowanc")) && bytes.Contains(file, []byte("e is low"))
 }

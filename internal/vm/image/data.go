@@ -91,19 +91,6 @@ func (t DataTrial) TellsDataFromCalls() bool {
 	return false
 }
 
-// UsesData reports whether the guest is seen to treat a piece of data otherwise than a call, and to store something that depends on its bytes.
-func (t DataTrial) UsesData() bool {
-	run := func(kind uint32, word uint64) ([]uint32, map[trace.Word]uint64) {
-		piece := chain.Message{Kind: kind, Allowance: abi.BasicAllowance, From: chain.Account(word), Amount: word, Seed: word}
-		call := chain.Message{Kind: abi.Call, Allowance: 1 << 20}
-		return judge.Run(t.program, t.chunk, judge.Sparse{0: new(piece.Chunk()), 1: new(call.Chunk())}, trialSteps)
-	}
-	dataPath, one := run(dataKind, 1)
-	callPath, _ := run(abi.Call, 1)
-	_, two := run(dataKind, 2)
-	return !slices.Equal(dataPath, callPath) && !maps.Equal(one, two)
-}
-
 // debits allows for a guest that takes from the victim's account whoever is named.
 func (t DataTrial) debits(seed uint64) bool {
 	left := func(named chain.Account) uint64 {
