@@ -175,7 +175,7 @@ class Cluster:
         self.executors = self.watchers + self.providers
         sh(f'''{self.program} init {preset} --replicas {listed(self.replicas)} --validators {listed(self.validators[:1])} --watchers {listed(self.watchers)} \
             --providers {listed(self.providers[:2])} --seed {seed} {flags} '''
-           + '--guest guest.elf ' * bool(guest) + '--no-call-data ' * (guest == 'picky') + '--set rules=0 ' * (chain == 'amended') + ' '.join(f'--set {k}={v}' for k, v in (CONSTANTS | dict(c.split('=') for c in changes)).items()))
+           + '--guest guest.elf ' * bool(guest) + '--no-call-data ' * (guest == 'picky' and chain != 'upgraded') + '--set rules=0 ' * (chain == 'amended') + ' '.join(f'--set {k}={v}' for k, v in (CONSTANTS | dict(c.split('=') for c in changes)).items()))
         self.genesis = json.load(open('cluster/genesis/genesis.json'))
         # The second validator has the first's key, and the third provider the second's. Init can issue no certificate for those later.
         for twin, model in (self.validators[1], self.validators[0]), (self.providers[2], self.providers[1]):
