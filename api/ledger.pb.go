@@ -28,9 +28,9 @@ const (
 	Stage_STAGE_UNSPECIFIED Stage = 0
 	// It is in a committed block.
 	Stage_STAGE_SAVED Stage = 1
-	// Its epoch has one claim, which is waiting out the window.
+	// Its epoch has had a claim, and is not yet decided.
 	Stage_STAGE_CLAIMED Stage = 2
-	// Its epoch has rival claims.
+	// Its epoch has rival claims, and all before it are confirmed.
 	Stage_STAGE_DISPUTED Stage = 3
 	// Its epoch is decided, and its page is still to be paid.
 	Stage_STAGE_CONFIRMED Stage = 4

@@ -28,7 +28,8 @@ type View struct {
 	bestTotal uint64
 	ticks     uint64 // since the game's first claim
 
-	later     []contest // in the epochs after it
+	confirmed uint64    // This is the newest confirmed epoch.
+	later     []contest // in the epochs after the one in play
 	notBefore uint64    // An earlier epoch is expected to be confirmed in this block.
 	agreement agreement
 	// switchBounds has the SwitchBound of each unpaid epoch that changes the game, and so closes only once all before it are paid and recorded.
@@ -62,6 +63,7 @@ func Of(l *ledger.Ledger, seen Observed) View {
 	if l.ChangesGame(l.OpenEpoch()) {
 		f.earlier = new(l.Played())
 	}
+	f.confirmed = l.ConfirmedEpoch()
 	f.switchBounds = switchBoundsOf(l)
 	if most := f.constants.MostUnrecorded(); most > 0 && f.last.Number-l.RecordedEpoch() >= most {
 		f.recordAt = f.Open.OpenedAt
@@ -163,6 +165,8 @@ func (f View) awaitingPayout(e ledger.Epoch, page uint32) Outlook {
 	case f.claims == 0 && (next > e.ClosedAt+c.AbsenceBudget+c.CensorshipBudget || o.Expected > o.Latest):
 		o.Expected = 0
 		o.Why = fmt.Sprintf("No validator has claimed the result of epoch %d in the %d blocks since it closed, so none seems to be running.", e.Number, waited)
+	case f.claims == 0 && e.Claimed():
+		o.Why = fmt.Sprintf("The claims about epoch %d built on one that has lost, so it waits for another.", e.Number)
 	case f.claims == 0:
 		o.Why = fmt.Sprintf("Epoch %d has closed, and waits for a validator's claim.", e.Number)
 	case f.claims == 1 && f.agreement.likely:
@@ -186,13 +190,15 @@ func (f View) awaitingPayout(e ledger.Epoch, page uint32) Outlook {
 	return o
 }
 
+// stageOf never goes back. A later epoch has a game for each claim about the one before, and any of those
+// may be dropped. So rivals count only in the oldest pending epoch, whose one game is sure to decide it.
 func (f View) stageOf(e ledger.Epoch) api.Stage {
 	switch {
 	case e.ConfirmedAt > 0:
 		return api.Stage_STAGE_CONFIRMED
-	case e.ClosedAt == 0 || f.claims == 0:
+	case e.ClosedAt == 0 || f.claims == 0 && !e.Claimed():
 		return api.Stage_STAGE_SAVED
-	case f.claims == 1:
+	case f.claims <= 1 || e.Number > f.confirmed+1:
 		return api.Stage_STAGE_CLAIMED
 	}
 	return api.Stage_STAGE_DISPUTED

@@ -56,6 +56,9 @@ type Epoch struct {
 	repeaters []chain.Account // as losers, for each repeated move of a bond
 }
 
+// Claimed reports whether a pending epoch of a pipelined chain has had a claim, even one that has lost with its parent.
+func (e Epoch) Claimed() bool { return e.serials > 0 }
+
 // DueAt is the last block that the epoch is scheduled to run.
 func (e Epoch) DueAt(c chain.Constants) uint64 {
 	return e.OpenedAt + cmp.Or(c.CloseBlocks, c.EpochBlocks) - 1

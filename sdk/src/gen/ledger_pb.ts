@@ -2890,14 +2890,14 @@ export enum Stage {
   SAVED = 1,
 
   /**
-   * Its epoch has one claim, which is waiting out the window.
+   * Its epoch has had a claim, and is not yet decided.
    *
    * @generated from enum value: STAGE_CLAIMED = 2;
    */
   CLAIMED = 2,
 
   /**
-   * Its epoch has rival claims.
+   * Its epoch has rival claims, and all before it are confirmed.
    *
    * @generated from enum value: STAGE_DISPUTED = 3;
    */
