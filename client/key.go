@@ -29,6 +29,7 @@ func NewKey(path string) (ed25519.PrivateKey, error) {
 
 // WriteKey writes a key's seed in hexadecimal to a new file that only its
 // owner can read. It never overwrites a file, which might hold another key.
+// If the writing fails, it leaves no file.
 func WriteKey(path string, secret ed25519.PrivateKey) error {
 	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
@@ -36,7 +37,7 @@ func WriteKey(path string, secret ed25519.PrivateKey) error {
 	}
 	_, err = fmt.Fprintf(f, "%x\n", secret.Seed())
 	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
-		return fmt.Errorf("writing the key file: %w", err)
+		return fmt.Errorf("writing the key file: %w", errors.Join(err, os.Remove(path)))
 	}
 	dir, err := os.Open(filepath.Dir(path))
 	if err != nil {

@@ -41,6 +41,22 @@ func TestTwoChainsWithTheSameKeysHaveDifferentIDs(t *testing.T) {
 	}
 }
 
+func TestAFailedInitLeavesOnlyWhatWasThereBefore(t *testing.T) { // bug 2643
+	dir := t.TempDir()
+	layout := Layout{Replicas: []string{"10.0.0.1:7401"}, Validators: []string{"10.0.0.3:7601"}, WithoutUplink: true}
+	inTheWay := filepath.Join(dir, "owner1.key")
+	kept := must(client.NewKey(inTheWay))
+	if _, _, err := Init(dir, testPlan(), layout); err == nil || !kept.Equal(must(client.ReadKey(inTheWay))) {
+		t.Fatalf("a key was replaced: %v", err)
+	}
+	if err := os.Remove(inTheWay); err != nil {
+		t.Fatal(err)
+	}
+	if _, _, err := Init(dir, testPlan(), layout); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestEachNodesDirectoryStandsAlone(t *testing.T) {
 	dir, elsewhere := t.TempDir(), t.TempDir()
 	layout := Layout{Replicas: []string{"10.0.0.1:7401", "two.example:7401"}, Validators: []string{"10.0.0.3:7601"}, WithoutUplink: true}

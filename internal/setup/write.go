@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -90,6 +91,7 @@ func Write(dir string, g *genesis.Genesis, l Layout) error {
 		return fmt.Errorf("%s holds a cluster already; name another directory, or delete it with its keys", dir)
 	}
 	w := writer{Layout: l, dir: dir, genesis: g, daemons: l.Daemons()}
+	fresh := w.freshPaths()
 	w.note(genesisdir.Write(filepath.Join(dir, GenesisDir), g))
 	w.writeAuthority(GenesisDir)
 	for i, d := range w.daemons.Replicas {
@@ -112,9 +114,27 @@ func Write(dir string, g *genesis.Genesis, l Layout) error {
 	w.note(err)
 	w.writeFile(".", DaemonsFile, append(list, '\n'), 0o644)
 	if w.err != nil {
+		for _, path := range fresh { // No key is ever overwritten, so these would stop the next try.
+			w.err = errors.Join(w.err, os.RemoveAll(path))
+		}
 		return fmt.Errorf("writing the cluster in %s: %w", dir, w.err)
 	}
 	return nil
+}
+
+// freshPaths lists what Write makes, apart from whatever is there already.
+func (w *writer) freshPaths() (paths []string) {
+	names := append(slices.Collect(maps.Keys(w.Secrets)), GenesisDir, DaemonsFile, string(IssuedBy(AuthorityKey)))
+	for _, d := range slices.Concat(w.daemons.Replicas, w.daemons.Validators, w.daemons.Watchers, w.daemons.Providers) {
+		names = append(names, d.Name)
+	}
+	for _, name := range names {
+		path := filepath.Join(w.dir, name)
+		if _, err := os.Lstat(path); errors.Is(err, os.ErrNotExist) {
+			paths = append(paths, path)
+		}
+	}
+	return paths
 }
 
 // writer keeps its first error. After one it never writes DaemonsFile, so nothing takes the cluster for whole.
