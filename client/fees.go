@@ -55,8 +55,13 @@ func (c *Client) PlanRefill(ctx context.Context, sender chain.Key, move chain.Mo
 // CoverFees lets money in Kestrel pay for a move. If the ledger balance is short, it makes a Refill and waits until
 // that is paid. With nothing on the ledger, that takes the free withdrawal, and is chain.NoFunds while that is spent.
 // It is safe to call again, since it first waits for such a withdrawal that is under way.
+// It fails with chain.FeeRaised rather than make a refill at a fee that rose while it waited.
 func (c *Client) CoverFees(ctx context.Context, signer crypto.Signer, move chain.Move) error {
 	me, err := KeyOf(signer)
+	if err != nil {
+		return err
+	}
+	began, err := c.Status(ctx)
 	if err != nil {
 		return err
 	}
@@ -66,6 +71,11 @@ func (c *Client) CoverFees(ctx context.Context, signer crypto.Signer, move chain
 			return err
 		}
 		if r.UnderWay == (chain.MoveID{}) {
+			if now, err := c.Status(ctx); err != nil {
+				return err
+			} else if now.Constants.GetMoveFee() > began.Constants.GetMoveFee() {
+				return chain.FeeRaised
+			}
 			saved, err := c.Send(ctx, signer, chain.Withdraw{To: me, Amount: r.Amount})
 			if errors.Is(err, chain.NoFunds) && !refused { // Another call's refill may have come first.
 				refused = true

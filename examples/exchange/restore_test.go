@@ -50,7 +50,7 @@ func TestAPrunedCreditStandsAfterARestore(t *testing.T) { // bug 2202
 }
 
 func (restoredLedger) Status(context.Context, *api.StatusRequest) (*api.StatusResponse, error) {
-	return &api.StatusResponse{Height: 50, Chain: chain.ID{1}.String(), Head: chain.Hash{1}.String(), Constants: &api.Constants{MoveLifetime: 100}}, nil
+	return &api.StatusResponse{Height: 50, Chain: chain.ID{1}.String(), Head: chain.Hash{1}.String(), Constants: &api.Constants{MoveLifetime: 100, MoveFee: 1}}, nil
 }
 
 func (restoredLedger) Rates(context.Context, *api.RatesRequest) (*api.RatesResponse, error) {
@@ -73,6 +73,22 @@ func TestAnOpenOrderIsNotPaidOutOfAnUndoneDeposit(t *testing.T) {
 		}
 		if err := x.pay(t.Context(), "w", request{Customer: "bob"}); !errors.Is(err, want) {
 			t.Errorf("with %d cents credited: %v", credited, err)
+		}
+	}
+}
+
+// Only the ledger may say that an order has expired, so it must be asked (bug 2640).
+func TestAnExpiredOrderIsSentThoughItIsUncoveredAndTheFeeHasRisen(t *testing.T) {
+	for expiry, sent := range map[uint64]bool{50: true, 51: false} {
+		x := failingWith(t, nil)
+		secret := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+		x.signer, x.Debtor["w"], x.Debited["bob"] = secret, "bob", 5_00
+		x.Orders["w"] = client.Order{
+			Chain: chain.ID{1}, Sender: chain.KeyOf(secret), Expiry: expiry, Move: chain.Pay{To: x.Shared, Amount: 5_00},
+			Cursor: "3", Conditions: chain.Conditions{SeenHeight: 3, SeenHash: chain.Hash{3}},
+		}
+		if err := x.pay(t.Context(), "w", request{Customer: "bob"}); errors.Is(err, errUncovered) == sent {
+			t.Errorf("with an expiry of %d: %v", expiry, err)
 		}
 	}
 }

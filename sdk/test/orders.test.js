@@ -65,6 +65,12 @@ test('nothing is signed anew under a higher fee (bug 2011)', async () => {
   );
 });
 
+test('an expired order names the newest block, whatever the fee (bug 2640)', async () => {
+  const order = await sender({ Status: () => statusAt(7n) }).client.prepare(key.address, withdraw);
+  const seenAt = (height) => order.seeing(statusAt(height, order.moveFee + 1n)).conditions.seenHeight;
+  assert.deepEqual([order.expiry - 1n, order.expiry].map(seenAt), [7n, order.expiry]);
+});
+
 test('a payment may open an account that costs nothing (bug 2073)', () => {
   assert.equal(limitAccountFee({ ...withdraw, kind: 'pay' }, 0n).maxAccountFee, 1n);
 });

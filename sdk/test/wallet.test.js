@@ -5,12 +5,13 @@ import { test } from 'node:test';
 import { setImmediate as settle } from 'node:timers/promises';
 import { fileURLToPath } from 'node:url';
 
+import { Code, ConnectError } from '@connectrpc/connect';
 import { build } from 'esbuild';
 
 const dom = 'export const h = (...parts) => parts, tag = h, meter = h, capital = String, clock = String, number = String;';
 const { outputFiles } = await build({
   stdin: {
-    contents: ['../src/index', './activity', './audit', './outbox', './preview', './store']
+    contents: ['../src/index', './activity', './audit', './history', './outbox', './preview', './store']
       .map((name) => `export * from '${name}.js';`)
       .join(''),
     resolveDir: fileURLToPath(new URL('../wallet', import.meta.url)),
@@ -163,4 +164,18 @@ test('gives no sum for an unstake of the whole stake (bug 2423)', () => {
     return JSON.stringify(activity(key.address, { items }, { entries: [] })).match(/"b\.grow","(.*?)"/)[1];
   };
   assert.deepEqual([2n ** 64n - 1n, 25_00n].map(title), ['unstake of the whole stake', 'unstake of $25.00']);
+});
+
+test('leaves an older page that a restore has undone (bug 2644)', async () => {
+  const event = (id) => ({ move: { id, kind: 'pay' } });
+  const client = { feed: async ({ cursor }) => ({ events: [event(cursor ? 'lost' : 'newest')], more: true, cursor: '50-0' }) };
+  client.ledger = { withdrawals: async () => ({ withdrawals: [] }) };
+  const history = new page.History(client, key.address);
+  const shownAt = async (head) => (await history.refresh(head), history.page?.items[0].move.id);
+  await shownAt('a');
+  history.turn(true);
+  assert.equal(await shownAt('a'), 'lost');
+  const aboveTheHead = new ConnectError('no such cursor', Code.InvalidArgument);
+  client.feed = async ({ cursor }) => (cursor ? Promise.reject(aboveTheHead) : { events: [event('kept')] });
+  assert.deepEqual([await shownAt('b'), await shownAt('b')], [undefined, 'kept']);
 });

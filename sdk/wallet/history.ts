@@ -1,7 +1,9 @@
 // Reading the account's feed, a page at a time. Nothing of it is stored, so every browser shows the same.
 
+import { Code } from '@connectrpc/connect';
+
 import { placeOf } from '../src/feed.js';
-import { EventKind, type Client, type Event } from '../src/index.js';
+import { EventKind, UndoneError, type Client, type Event } from '../src/index.js';
 import { idOf, type Entry } from './store.js';
 
 /** How many events a page holds. */
@@ -52,7 +54,13 @@ export class History {
   async refresh(head: string, last?: Entry): Promise<boolean> {
     const cursor = this.#cursors.at(-1);
     if (this.page && `${head} ${cursor}` === this.#shown) return false;
-    const feed = await this.client.feed({ key: this.key, cursor, limit: PAGE_EVENTS, newestFirst: true });
+    const feed = await this.client.feed({ key: this.key, cursor, limit: PAGE_EVENTS, newestFirst: true }).catch((error) => {
+      if (!cursor || !(error instanceof UndoneError || error?.code === Code.InvalidArgument)) throw error;
+    });
+    if (!feed) {
+      this.showNewest(); // A restore has undone that page's cursor, or left it above the newest block.
+      return true;
+    }
     const items = new Map<string, Item>();
     // A crowd of other people's small payments must not push the account's own money out of sight, nor the result of its last move.
     if (feed.more && !cursor) for (const item of await this.#own(last)) items.set(item.move.id, item);

@@ -53,6 +53,9 @@ func (w *Wallet) bidFromKestrel(ctx context.Context, j *job) (chain.Receipt, err
 		}
 	}
 	for tries := 1; ; tries++ {
+		if err := w.catchUp(ctx, j); err != nil { // A refill has a fee too.
+			return chain.Receipt{}, j.stopped(err)
+		}
 		j.leavesFee = j.status.Constants.Chain().Rules >= chain.ProgressRules
 		if err := w.coverFees(ctx, j); err != nil {
 			return w.unlessSaved(ctx, j, j.stopped(err))

@@ -43,15 +43,22 @@ func (l *worsening) RoundTrip(r *http.Request) (*http.Response, error) {
 	return answer.Result(), nil
 }
 
-func TestWhatChangesDuringAQuestionStopsTheCommand(t *testing.T) { // bugs 2540 and 2541
-	for want, command := range map[error]func(context.Context, *Wallet) error{
-		chain.FeeRaised: func(ctx context.Context, w *Wallet) error {
+func TestWhatChangesDuringAQuestionStopsTheCommand(t *testing.T) { // bugs 2540, 2541 and 2642
+	for _, c := range []struct {
+		want    error
+		command func(context.Context, *Wallet) error
+	}{
+		{chain.FeeRaised, func(ctx context.Context, w *Wallet) error {
+			w.FeeFromKestrel = true
+			return w.Send(ctx, chain.Transfer{To: w.Key(), Amount: 7})
+		}},
+		{chain.FeeRaised, func(ctx context.Context, w *Wallet) error {
 			_, err := w.Payout(ctx, []sheet.Row{{Line: 2, PayoutRow: client.PayoutRow{Reference: "rent", To: w.Key(), Amount: 7}}}, false)
 			return err
-		},
-		client.ErrAlarm: func(ctx context.Context, w *Wallet) error {
+		}},
+		{client.ErrAlarm, func(ctx context.Context, w *Wallet) error {
 			return w.Deposit(ctx, chain.Deposit{To: w.Key(), Amount: 7}, nil)
-		},
+		}},
 	} {
 		dir := t.TempDir()
 		synctest.Test(t, func(t *testing.T) {
@@ -65,8 +72,8 @@ func TestWhatChangesDuringAQuestionStopsTheCommand(t *testing.T) { // bugs 2540 
 			}
 			w := Wallet{Ledger: ledger, Secret: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), OrdersDir: dir, Timeout: time.Minute, Out: io.Discard, Notes: io.Discard}
 			w.Confirm = func(context.Context, string) bool { return !l.asked.Swap(true) }
-			if err := command(ctx, &w); !errors.Is(err, want) {
-				t.Errorf("it ends with %v, and not with %v", err, want)
+			if err := c.command(ctx, &w); !errors.Is(err, c.want) {
+				t.Errorf("it ends with %v, and not with %v", err, c.want)
 			}
 		})
 	}
