@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -149,7 +150,14 @@ func (a *auditor) recall(ctx context.Context, stored storedCheckpoint) {
 		own, own.mayWrite, own.recalled = recalled, true, true
 		a.checkpointed.Store(&recalled.cursor)
 	} else if !errors.Is(err, fs.ErrNotExist) && ctx.Err() == nil {
-		a.log.Warn("has lost the last state that it checked, so it executes the chain from its genesis", "error", err)
+		a.log.Warn("has lost the last state that it checked, so it executes the chain from a spare, or from its genesis", "error", err)
+	}
+	if err != nil && ctx.Err() == nil {
+		// A spare that rests on a state for which nobody vouches is no better than a try from the genesis.
+		spare := a.spareBefore(math.MaxUint64)
+		if spare.cursor.Epoch > 0 && spare.trusted <= a.trustedUpTo && (spare.cursor.Epoch > own.cursor.Epoch || own.trusted > spare.trusted) {
+			own, own.mayWrite = spare, true
+		}
 	}
 	a.progress = own
 }

@@ -1,6 +1,7 @@
 package provider
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -143,16 +144,29 @@ func (p *provider) isDue(now, written audit.Cursor) bool {
 	return now != written && (passedARecord || written.End == nil || now.Epoch <= written.Epoch || now.Epoch >= written.Epoch+2*p.played().RecordEpochs)
 }
 
+// awaitUnwritten returns a state that is due, or after two windows any new one. A quiet chain may record
+// nothing for longer than the retention, and its next record then has all those blocks pruned at once.
+func (p *provider) awaitUnwritten(ctx context.Context, written progress) (now progress, _ error) {
+	patient, cancel := context.WithTimeout(ctx, 2*time.Duration(p.played().Window)*p.blockTime())
+	defer cancel()
+	wanted := func(next progress) bool {
+		now = next
+		overdue := patient.Err() != nil && now.cursor != written.cursor
+		return now.mayWrite && now.cursor.End != nil && (overdue || p.isDue(now.cursor, written.cursor) || now.storedTrust() != written.storedTrust())
+	}
+	err := p.audited.Await(patient, wanted)
+	if err != nil {
+		err = cmp.Or(ctx.Err(), p.audited.Await(ctx, wanted))
+	}
+	return now, err
+}
+
 // keepCheckpoint writes the states that the audit reaches, but only after the verdicts and the check of the histories up to there.
 // So whichever of those a crash loses, the next start works out again.
 func (p *provider) keepCheckpoint(ctx context.Context) {
 	var written progress
 	for warned := false; ctx.Err() == nil; {
-		var now progress
-		err := p.audited.Await(ctx, func(next progress) bool {
-			now = next
-			return now.mayWrite && now.cursor.End != nil && (p.isDue(now.cursor, written.cursor) || now.storedTrust() != written.storedTrust())
-		})
+		now, err := p.awaitUnwritten(ctx, written)
 		if err != nil || p.awaitHistories(ctx, now.cursor.Epoch) != nil {
 			return
 		}

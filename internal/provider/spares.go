@@ -11,7 +11,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
-// A restore may undo the checkpoint, and a pruned chain cannot be executed from its genesis. So two older checkpoints are kept, a quarter of
+// The checkpoint may be undone or lost, and a pruned chain cannot be executed from its genesis. So two older checkpoints are kept, a quarter of
 // the ledger's memory apart. Unless the backup is older than that, one of them lies before its end, and it has the blocks from there on.
 
 // spares are written in turn.
@@ -94,12 +94,18 @@ func (p *provider) readSpare(spare checkpointFile) (progress, error) {
 
 // fallBack takes up the newest spare that lies before the cursor, or else the genesis.
 func (a *auditor) fallBack() {
+	best := a.spareBefore(a.cursor.Epoch)
+	best.mayWrite = a.mayWrite
+	a.progress = best
+}
+
+// spareBefore returns the newest spare that lies before an epoch, or else the genesis.
+func (a *auditor) spareBefore(epoch uint64) progress {
 	best := progress{phase: replaying}
 	for _, spare := range a.checkpoint.spares() {
-		if found, err := a.readSpare(spare); err == nil && best.cursor.Epoch < found.cursor.Epoch && found.cursor.Epoch < a.cursor.Epoch {
+		if found, err := a.readSpare(spare); err == nil && best.cursor.Epoch < found.cursor.Epoch && found.cursor.Epoch < epoch {
 			best, best.phase = found, stranded
 		}
 	}
-	best.mayWrite = a.mayWrite
-	a.progress = best
+	return best
 }

@@ -2,6 +2,7 @@ package provider
 
 import (
 	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
@@ -147,4 +148,43 @@ func followRestored(t *testing.T, dir string, amounts []uint64) uint64 {
 		}
 	}
 	return trusted
+}
+
+// Bug 2646.
+func TestALostCheckpointCostsNoTrustWhileASpareIsSound(t *testing.T) {
+	for name, lose := range map[string]func(string) error{"missing": os.Remove, "cut short": func(path string) error { return os.Truncate(path, 9) }} {
+		dir := t.TempDir()
+		synctest.Test(t, func(t *testing.T) {
+			defer time.Sleep(time.Minute)
+			followRestored(t, dir, []uint64{1})
+			if err := lose(filepath.Join(dir, checkpointName)); err != nil {
+				t.Fatal(err)
+			}
+			if trusted := followRestored(t, dir, []uint64{1, 2, 3}); trusted > 0 {
+				t.Errorf("with the file %s it takes epoch %d on trust", name, trusted)
+			}
+		})
+	}
+}
+
+// The next record may have all its blocks pruned at once, however briefly the provider is then away (bug 2647).
+func TestAStateIsStoredThoughNoRecordFollowsIt(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute)
+		w := newWorld(t)
+		first := w.recordEpoch(w.start, false)
+		w.genesis.Constants.RecordEpochs = 40
+		p, stop := w.auditFrom(dir, servedWorld{world: w})
+		defer stop()
+		w.followFrom(p, first)
+		later := p.current()
+		later.confirmed.number = 2
+		p.view.Set(later)
+		time.Sleep(time.Duration(2*w.genesis.Constants.Window+1) * p.blockTime())
+		synctest.Wait()
+		if stored := p.readCheckpoint(t.Context()); stored.progress.cursor.Epoch != 2 {
+			t.Errorf("it has stored epoch %d: %v", stored.progress.cursor.Epoch, stored.err)
+		}
+	})
 }
