@@ -137,3 +137,23 @@ func TestFullDisksLetAnOwnerBePaidWhatItsSeatLacks(t *testing.T) { // bug 2006
 	}
 	payTenAtOnce(friend, owner, newBond, 0)
 }
+
+func TestAFreeWithdrawalMayFollowOneThatCannotBeSavedBesideIt(t *testing.T) { // bug 2645
+	a, owner := newAmending(t), replicatest.Account(2)
+	a.guard.ledger.Store(uint32(short))
+	offer := func(what string, reference byte, life uint64, want bool) {
+		t.Helper()
+		e := chain.Entry{Sender: owner, Expiry: a.Height() + life, Reference: chain.ReferenceHash{reference}, Move: chain.Withdraw{To: owner, Amount: 1}}
+		if err := a.guard.Check(a.Ledger, e); (err == nil) != want {
+			t.Errorf("%s gets the error %v", what, err)
+		}
+	}
+	offer("the first", 1, 1, true)
+	offer("another try of it", 1, 2, true)
+	offer("a late copy of the first", 1, 1, true)
+	a.block()
+	offer("a second, while that try lasts", 0, 5, false)
+	a.block()
+	offer("a second, once both have expired", 0, 5, true)
+	offer("a third", 0, 6, false)
+}

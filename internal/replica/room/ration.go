@@ -10,7 +10,7 @@ import (
 
 // Full blocks would fill any disk of a sensible size within the retention. So once a disk is tight (tight.go),
 // the leader rations users' moves by two token buckets: one for free withdrawals, and one for the rest.
-// Guard.ForRations holds a whole retention of those rations, and by then all that came before has been pruned.
+// Needs.ForRations holds a whole retention of those rations, and by then all that came before has been pruned.
 //
 // An account that has rested needs no token for its free withdrawal, but it still spends one. A rest is as long as
 // the bucket needs to serve every account, so the debt never passes one exodus. See journal/rationing-the-disks.md.
@@ -40,15 +40,15 @@ func (g *Guard) Ration(height, period, periodBlocks uint64) rates.Ration {
 	}
 	burst := float64(archive.RationBurst)
 	if m := g.own.Load(); m != nil && m.TotalBytes > 0 {
-		burst = min(burst, float64(m.TotalBytes)/20/g.Rations.Bytes) // A small disk gives a twentieth of itself to each bucket.
+		burst = min(burst, float64(m.TotalBytes)/20/g.needs().Rations.Bytes) // A small disk gives a twentieth of itself to each bucket.
 	}
 	tokens := func(fullAt, perBlock float64) int {
 		return int(max(burst, perBlock) - max(fullAt-float64(height), 0)*perBlock)
 	}
 	// A withdrawal may have come at the very end of its period, hence one more.
-	rest := 1 + uint64(math.Ceil(abi.MaxAccounts/g.Rations.Free/float64(periodBlocks)))
+	rest := 1 + uint64(math.Ceil(abi.MaxAccounts/g.needs().Rations.Free/float64(periodBlocks)))
 	return rates.Ration{
-		Free: tokens(g.buckets.FreeFullAt, g.Rations.Free), Paid: tokens(g.buckets.PaidFullAt, g.Rations.Paid), RestedSince: period - min(period, rest),
+		Free: tokens(g.buckets.FreeFullAt, g.needs().Rations.Free), Paid: tokens(g.buckets.PaidFullAt, g.needs().Rations.Paid), RestedSince: period - min(period, rest),
 	}
 }
 
@@ -61,8 +61,8 @@ func (g *Guard) Spend(height uint64, given, left rates.Ration) {
 	defer g.mu.Unlock()
 	g.buckets = buckets{
 		Height:     height,
-		FreeFullAt: max(g.buckets.FreeFullAt, float64(height)) + float64(given.Free-left.Free)/g.Rations.Free,
-		PaidFullAt: max(g.buckets.PaidFullAt, float64(height)) + float64(given.Paid-left.Paid)/g.Rations.Paid,
+		FreeFullAt: max(g.buckets.FreeFullAt, float64(height)) + float64(given.Free-left.Free)/g.needs().Rations.Free,
+		PaidFullAt: max(g.buckets.PaidFullAt, float64(height)) + float64(given.Paid-left.Paid)/g.needs().Rations.Paid,
 	}
 }
 

@@ -29,11 +29,13 @@ func formatted(size, held float64) *measure {
 }
 
 func guardOf(c chain.Constants) *Guard {
-	return &Guard{
-		Replicas: 1, Log: slog.New(slog.DiscardHandler), states: map[int]state{}, tight: map[int]state{}, Rations: archive.RationsOf(c),
+	g := &Guard{Replicas: 1, Log: slog.New(slog.DiscardHandler), states: map[int]state{}, tight: map[int]state{}}
+	g.SetNeeds(Needs{
+		Rations:  archive.RationsOf(c),
 		ForGames: archive.SettlingBytes(c), ForExodus: archive.ExodusBytes(),
 		Needed: applied.DefaultRetention.NeededBytes(c), ForRations: applied.DefaultRetention.RationBytes(c),
-	}
+	})
+	return g
 }
 
 func (g *Guard) see(m *measure) {
@@ -92,8 +94,8 @@ func TestADiskIsJudgedByWhatTheArchiveCanUseOfIt(t *testing.T) { // bug 2484
 	for size, c := range advised {
 		g := guardOf(c)
 		for _, held := range []float64{0, size / 2} {
-			if g.warnIfTooSmall(formatted(size, held)) || !g.warnIfTooSmall(formatted(1.04*g.Needed, held)) {
-				t.Errorf("with %.0f GB held, a disk of %.0f GB is too small, or one of barely %.0f is not", held/1e9, size/1e9, g.Needed/1e9)
+			if g.warnIfTooSmall(formatted(size, held)) || !g.warnIfTooSmall(formatted(1.04*g.needs().Needed, held)) {
+				t.Errorf("with %.0f GB held, a disk of %.0f GB is too small, or one of barely %.0f is not", held/1e9, size/1e9, g.needs().Needed/1e9)
 			}
 		}
 	}
@@ -130,7 +132,7 @@ func stuffBlocks(t *testing.T, c chain.Constants, size float64, accounts int, of
 		used, kept[height%span] = used+bytes-kept[height%span], bytes
 		most = max(most, used)
 	}
-	t.Logf("%+v, %d hostile accounts: at most %.0f GB were used, %.0f are asked for, and %.0f kept for rations", r, accounts, most/1e9, g.Needed/1e9, g.ForRations/1e9)
+	t.Logf("%+v, %d hostile accounts: at most %.0f GB were used, %.0f are asked for, and %.0f kept for rations", r, accounts, most/1e9, g.needs().Needed/1e9, g.needs().ForRations/1e9)
 }
 
 func TestWhatARestoreHasUndoneIsNotCountedAsSpent(t *testing.T) {
@@ -157,9 +159,10 @@ func TestAnExodusFitsTheBucketsAndANewLeaderDoesNotRefillThem(t *testing.T) {
 		run := func(peers peerport.Peers) *Guard {
 			g := &Guard{
 				Disk: diskOfSize{bytes: 1e12}, Held: func() uint64 { return 3e12 },
-				Replicas: 3, ForRations: 2e12, Rations: archive.RationsOf(chain.ReferenceContinuous()),
-				Height: func() uint64 { return height }, Log: slog.New(slog.DiscardHandler),
+				Replicas: 3,
+				Height:   func() uint64 { return height }, Log: slog.New(slog.DiscardHandler),
 			}
+			g.SetNeeds(Needs{ForRations: 2e12, Rations: archive.RationsOf(chain.ReferenceContinuous())})
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
 			if err := g.Run(ctx, peers); err != nil {

@@ -7,7 +7,6 @@
 package room
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -23,7 +22,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/replica/peerport"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/sys/scrape"
@@ -47,23 +45,19 @@ var ErrShort = errors.New("the replicas' disks are nearly full, so the ledger ca
 
 // Guard is one replica's view of all the disks. Its exported fields are set before its first use.
 type Guard struct {
-	Disk       vfs.FS
-	Dir        string
-	ForGames   float64 // The games and the payouts can take so many bytes once users have stopped.
-	ForExodus  float64 // A withdrawal by every account takes so many.
-	Replicas   int
-	Needed     float64 // Games and rationed users can take so many bytes within the retention. It is 0 if that has no end.
-	ForRations float64 // Users are rationed once only so many are left, or sooner on a large disk. It is 0 if the retention has no end.
-	Rations    archive.Rations
-	Height     func() uint64 // It gives this replica's last block, and is needed only if there are peers.
-	Log        *slog.Logger
+	Disk     vfs.FS
+	Dir      string
+	Replicas int
+	Height   func() uint64 // It gives this replica's last block, and is needed only if there are peers.
+	Log      *slog.Logger
 	// Compaction, if set, is how many bytes the index may write before it deletes any. That grows with the index.
 	Compaction func() uint64
 	// Held, if set, is how many bytes the archive takes now. It may be slow, and is asked once a minute.
 	Held func() uint64
 
-	own    atomic.Pointer[measure]
-	ledger atomic.Uint32 // the state that the majority can count on
+	inForce atomic.Pointer[Needs]
+	own     atomic.Pointer[measure]
+	ledger  atomic.Uint32 // the state that the majority can count on
 
 	mu     sync.Mutex
 	states map[int]state // of this replica at 0, and then of the peers
@@ -72,7 +66,7 @@ type Guard struct {
 	rationing bool
 	buckets   buckets
 	// free has the free move that each sender has been allowed in this stretch of blocks.
-	free    map[chain.Key]chain.MoveID
+	free    map[chain.Key]allowed
 	stretch uint64
 }
 
@@ -91,9 +85,9 @@ func (g *Guard) reserve(m *measure, s state) float64 {
 	size := float64(m.TotalBytes)
 	share := max(size/40, min(leastWorkingRoom, size/4))
 	if s == full {
-		return m.compaction + min(g.ForGames+workingRoom, share)
+		return m.compaction + min(g.needs().ForGames+workingRoom, share)
 	}
-	return m.compaction + min(g.ForGames+workingRoom+exoduses*g.ForExodus, share+size/40)
+	return m.compaction + min(g.needs().ForGames+workingRoom+exoduses*g.needs().ForExodus, share+size/40)
 }
 
 // Check returns ErrShort if there is no room for a move. There always is for those of a game or the council, and for those that
@@ -127,17 +121,29 @@ func completesBond(l *ledger.Ledger, owner chain.Key, amount uint64) bool {
 	return seated && (completes(l.Terms()) || completes(l.PendingTerms()))
 }
 
-// onlyOne reports whether a sender has had no other free move allowed lately. Each of many would seem free until one was saved, and the rest would then pay.
+// onlyOne reports whether a sender has lately been allowed no other free move that may yet be saved.
+// Each of many would seem free until one was saved, and the rest would then pay.
 func (g *Guard) onlyOne(l *ledger.Ledger, e chain.Entry) bool {
 	const stretchBlocks = 32
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if stretch := 1 + l.Height()/stretchBlocks; stretch != g.stretch {
-		g.stretch, g.free = stretch, map[chain.Key]chain.MoveID{}
+		g.stretch, g.free = stretch, map[chain.Key]allowed{}
 	}
-	id := e.ID(l.ID())
-	g.free[e.Sender] = cmp.Or(g.free[e.Sender], id)
-	return g.free[e.Sender] == id
+	id, last := e.ID(l.ID()), g.free[e.Sender]
+	same := id == last.id || !e.Reference.IsZero() && e.Reference == last.reference
+	if !same && last.expiry > l.Height() {
+		return false
+	}
+	g.free[e.Sender] = allowed{id, e.Reference, max(last.expiry, e.Expiry)}
+	return true
+}
+
+// allowed is a move with all its tries, of which the ledger saves at most one.
+type allowed struct {
+	id        chain.MoveID
+	reference chain.ReferenceHash
+	expiry    uint64 // No try can be saved after this block.
 }
 
 // Refusing reports whether any move is refused.
@@ -236,7 +242,7 @@ func (g *Guard) Mount(mux *http.ServeMux) {
 func (g *Guard) Scrape(s *scrape.Readings) {
 	s.Flag("disks_refusing", "1 while users' moves are refused, because the replicas' disks are nearly full.", g.Refusing())
 	s.Flag("disks_rationing", "1 while users' moves beyond a burst are rationed, so that the replicas' disks last the retention.", g.isRationing())
-	s.Gauge("disk_needed_bytes", "The room that disputes and rationed users can take within the retention, or 0 if that is forever.", g.Needed)
+	s.Gauge("disk_needed_bytes", "The room that disputes and rationed users can take within the retention, or 0 if that is forever.", g.needs().Needed)
 	if m := g.own.Load(); m != nil && m.TotalBytes > 0 {
 		s.Gauge("disk_free_bytes", "The room left on the disk that holds the blocks.", float64(m.AvailBytes))
 		s.Gauge("disk_size_bytes", "The size of that disk.", float64(m.TotalBytes))

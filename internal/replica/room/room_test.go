@@ -34,7 +34,8 @@ func TestAReplicaSaysOnceThatItsEmptyDiskIsTooSmall(t *testing.T) {
 			var said bytes.Buffer
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
-			g := Guard{Disk: diskOfSize{bytes: size}, Replicas: 1, Needed: applied.DefaultRetention.MostBytes(chain.Reference()), Log: slog.New(slog.NewTextHandler(&said, nil))}
+			g := Guard{Disk: diskOfSize{bytes: size}, Replicas: 1, Log: slog.New(slog.NewTextHandler(&said, nil))}
+			g.SetNeeds(Needs{Needed: applied.DefaultRetention.MostBytes(chain.Reference())})
 			if err := g.Run(ctx, peerport.Peers{}); err != nil || g.Refusing() {
 				t.Errorf("it ended with %v, and refusing is %t", err, g.Refusing())
 			}

@@ -13,8 +13,8 @@ func (g *Guard) spare(m *measure) float64 { return float64(m.AvailBytes) - g.res
 //
 // A larger disk first gives users as much as Needed. It keeps what it has beyond that, until all the longest games fit.
 func (g *Guard) tightBelow(m *measure) float64 {
-	forAllGames := min(g.Needed, g.usable(m)-g.Needed)
-	return max(forAllGames, min(g.ForRations, max(g.usable(m)/2, workingRoom)))
+	forAllGames := min(g.needs().Needed, g.usable(m)-g.needs().Needed)
+	return max(forAllGames, min(g.needs().ForRations, max(g.usable(m)/2, workingRoom)))
 }
 
 // ownTightness is short if users must be rationed for this disk to last.
@@ -23,7 +23,7 @@ func (g *Guard) ownTightness() state {
 	switch {
 	case s == silent:
 		return silent
-	case g.ForRations > 0 && !m.inMemory && g.spare(m) < g.tightBelow(m):
+	case g.needs().ForRations > 0 && !m.inMemory && g.spare(m) < g.tightBelow(m):
 		return short
 	}
 	return roomy
@@ -31,9 +31,9 @@ func (g *Guard) ownTightness() state {
 
 // warnIfTooSmall reports whether it did.
 func (g *Guard) warnIfTooSmall(m *measure) bool {
-	if m.TotalBytes == 0 || g.usable(m) >= g.Needed {
+	if m.TotalBytes == 0 || g.usable(m) >= g.needs().Needed {
 		return false
 	}
-	g.Log.Warn("disputes and users could fill this disk within the retention", "usable_gb", math.Floor(g.usable(m)/1e9), "needed_gb", math.Ceil(g.Needed/1e9))
+	g.Log.Warn("disputes and users could fill this disk within the retention", "usable_gb", math.Floor(g.usable(m)/1e9), "needed_gb", math.Ceil(g.needs().Needed/1e9))
 	return true
 }
