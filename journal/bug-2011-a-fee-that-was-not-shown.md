@@ -28,7 +28,7 @@ Row M7 signs by hand and names no block, so it still pays the new fee, and exits
 
 Naming a block avoids it, and this release's clients do. `TestAMoveThatNamesNoBlockPaysNoFeeThatRoseAfterItWasSigned` shows it.
 
-**Cost.** A snapshot has a new section for one lifetime after a rise, which an earlier release cannot read. A rise that only an earlier release's snapshot covers is not known.
+**Cost.** A snapshot has a new section for one lifetime after a rise, which an earlier release cannot read. A rise that only an earlier release's snapshot covers is [mostly worked out](bug-2649-an-old-snapshot-hid-a-rise.md).
 
 **Test.** `TestAMoveNeverPaysAFeeThatRoseAfterItsSignerLooked`.
 

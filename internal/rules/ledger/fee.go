@@ -31,6 +31,16 @@ func (d *Draft) noteFee() {
 	}
 }
 
+// recallFeeRise dates a rise that an earlier release's snapshot does not name, by the opening of its first epoch.
+func (l *Ledger) recallFeeRise() {
+	for i, next := range l.enacted[1:] {
+		first, kept := l.Epoch(next.Since)
+		if kept && next.terms.Constants.MoveFee > l.enacted[i].terms.Constants.MoveFee && l.Height() < first.OpenedAt+l.constants.MoveLifetime {
+			l.feeRaisedAt = first.OpenedAt - 1
+		}
+	}
+}
+
 func (a *amendments) writeFeeRise(w *wire.Writer) {
 	if a.feeRaisedAt > 0 {
 		w.U64(a.feeRaisedAt)

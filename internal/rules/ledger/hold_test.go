@@ -1,6 +1,8 @@
 package ledger_test
 
 import (
+	"bytes"
+	"encoding/binary"
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -74,6 +76,49 @@ func TestAMoveNeverPaysAFeeThatRoseAfterItsSignerLooked(t *testing.T) {
 	}
 	if w.last(chain.Expired, seeing(raised-1, pay)); w.balance(bob) != funds-101 {
 		t.Errorf("bob has paid %d", funds-w.balance(bob))
+	}
+}
+
+func TestARiseOfTheFeeIsKnownThoughAnEarlierReleaseWroteTheSnapshot(t *testing.T) { // bug 2649
+	c := small()
+	c.MoveLifetime = 30
+	for _, fee := range []uint64{100, 0} {
+		w := newWorld(t, c)
+		w.enact(func(t *chain.Terms) { t.Constants.MoveFee = fee })
+		section := binary.LittleEndian.AppendUint64([]byte{8, 0, 0, 0}, w.Height()) // It follows a byte that names it.
+		for age := range c.MoveLifetime + 3 {
+			whole := w.Snapshot()
+			older, found := bytes.CutSuffix(whole, section)
+			if found != (fee == 100 && age <= c.MoveLifetime) {
+				t.Fatalf("%d blocks after the fee became %d, that the snapshot names a rise is %t", age, fee, found)
+			} else if found {
+				older = older[:len(older)-1]
+			}
+			if loaded, err := w.Load(older); err != nil || !bytes.Equal(loaded.Snapshot(), whole) {
+				t.Fatalf("%d blocks after the fee became %d, it loads as another ledger: %v", age, fee, err)
+			}
+			w.last(chain.OK, w.entry(bob, chain.Pay{To: alice, Amount: 1}))
+		}
+	}
+}
+
+func TestARiseOfTheFeeIsKnownThoughAnEarlierReleaseRecordedPastIt(t *testing.T) {
+	c := batched()
+	c.MoveLifetime = 1000
+	w, bug := newWorld(t, c), known.Bug(t, 2650)
+	w.enact(func(t *chain.Terms) { t.Constants.MoveFee = 100 })
+	section := binary.LittleEndian.AppendUint64([]byte{8, 0, 0, 0}, w.Height())
+	for range 12 {
+		w.win()
+		w.closeOne()
+	}
+	older, found := bytes.CutSuffix(w.Snapshot(), section)
+	loaded, err := w.Load(older[:len(older)-1])
+	if !found || err != nil {
+		t.Fatal(found, err)
+	}
+	if !bytes.Equal(loaded.Snapshot(), w.Snapshot()) {
+		bug.Errorf("the rise is forgotten by block %d", w.Height())
 	}
 }
 

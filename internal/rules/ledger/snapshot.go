@@ -208,6 +208,7 @@ func (l *Ledger) Load(snapshot []byte) (*Ledger, error) {
 		return nil, fmt.Errorf("reading a ledger snapshot: %w", err)
 	}
 	next.constants = next.Terms().Constants
+	next.recallFeeRise()
 	next.sumBacklog()
 	next.regrow()
 	next.linkAll()
