@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -64,7 +65,7 @@ func GatherAlarms(ctx context.Context, status *api.StatusResponse, watchers ...*
 		case !s.Ready:
 			all.Unheard = append(all.Unheard, Alarm{w.Addr(), "it is not ready: " + s.Why})
 		case s.Checking:
-			all.Unheard = append(all.Unheard, Alarm{w.Addr(), fmt.Sprintf("it is still checking the epochs up to %d", s.TrustedEpoch)})
+			all.Unheard = append(all.Unheard, Alarm{w.Addr(), fmt.Sprintf("it is still checking the epochs up to %d", cmp.Or(s.TrustedEpoch, s.ConfirmedEpoch))})
 		}
 		if s := answers[i]; s.GetAlarm() == "" && !s.GetAgrees() && s.GetFalseClaims() > 0 {
 			text := fmt.Sprintf("a false claim about epoch %d is ahead, and can win in %d ticks unless an honest validator answers it", s.Epoch, s.TicksLeft)

@@ -7,6 +7,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/guest/guesttest"
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 )
 
 // transferring has a guest that makes transfers by some other code. Alice has account 0.
@@ -47,5 +48,36 @@ func TestATransferThatGoesBackToItsSenderIsNotCalledAccepted(t *testing.T) {
 		if e := w.executor(w.block(alice, chain.Transfer{To: bob, Amount: 7}), w.start); e.open.verdicts[0] != abi.Invalid || len(e.open.mishandled) == 0 {
 			t.Errorf("if %s, the verdict is %d, and the alarm: %v", name, e.open.verdicts[0], e.open.depositAlarm())
 		}
+	}
+}
+
+// Bob gets nothing of Alice's 7 cents (bugs 2663 and 2664).
+func TestAFeeIsToldFromATransferThatIsLostOrDiverted(t *testing.T) {
+	for name, c := range map[string]struct {
+		code  string
+		alarm bool
+	}{
+		"the fee is kept outside the balances": {"*from -= amount, *to += amount - 7;", false},
+		"a part of the fee is":                 {"*from -= amount, *to += amount - 7, balances[9] += 3;", false},
+		"the rest of the fee is hers":          {"*from -= amount, *to += amount - 7, balances[0] += 3;", false},
+		"the fee is $500":                      {"{ uint64_t fee = amount < 50000 ? amount : 50000; *from -= amount, *to += amount - fee, balances[9] += fee; }", false},
+		"larger transfers move nothing":        {"{ if (amount < 99) *from -= amount, *to += amount - 7, balances[9] += 7; }", false},
+		"an account holds it for Bob":          {"*from -= amount, balances[9] += amount, *(volatile uint64_t *)0x0f000000 = to - balances;", false},
+		"Bob has his money forwarded":          {"*from -= amount, *(to == balances + 1 ? balances + 9 : to) += amount;", false},
+		"only that amount is lost":             {"*from -= amount, *to += amount == 7 ? 0 : amount;", true},
+		"another gets every transfer":          {"*from -= amount, balances[9] += amount, (void)to;", true},
+	} {
+		w := transferring(t, c.code)
+		e := w.executor(w.block(alice, chain.Transfer{To: bob, Amount: 7}), w.start)
+		if (e.open.verdicts[0] != abi.Accepted) != c.alarm || (len(e.open.mishandled) > 0) != c.alarm {
+			t.Errorf("if %s, the verdict is %d, and the alarm: %v", name, e.open.verdicts[0], e.open.depositAlarm())
+		}
+	}
+}
+
+func TestAGuestThatDivertsOnlySomeTransfersRaisesTheAlarm(t *testing.T) {
+	w, bug := transferring(t, "*from -= amount, *(amount == 7 ? balances + 9 : to) += amount;"), known.Bug(t, 2666)
+	if e := w.executor(w.block(alice, chain.Transfer{To: bob, Amount: 7}), w.start); len(e.open.mishandled) == 0 {
+		bug.Errorf("it has no alarm")
 	}
 }

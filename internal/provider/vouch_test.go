@@ -13,6 +13,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/vm/audit"
 )
 
@@ -143,4 +144,24 @@ func TestANewWatcherOfAPrunedChainHashesTheEpochsAfterTheRecordedState(t *testin
 			t.Errorf("the check is at epoch %d, and has no alarm", checked.next)
 		}
 	})
+}
+
+// A lie has won epoch 2, whose blocks are kept. Its start is not, and epoch 1 is pruned.
+func TestANewWatcherOfAPrunedChainVouchesForNoKeptEpochThatWentWrong(t *testing.T) {
+	bug, dir := known.Bug(t, 2667), t.TempDir()
+	var status *api.WatcherStatus
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute)
+		w := newWorld(t)
+		state := w.recordEpoch(w.recordEpoch(w.start, false), true)
+		second, _ := w.ledger.Epoch(2)
+		w.floor = second.OpenedAt
+		p, stop := w.auditFrom(dir, servedWorld{world: w})
+		defer stop()
+		w.followFrom(p, state)
+		status = w.statusOf(p)
+	})
+	if status.Alarm == "" && !status.Checking {
+		bug.Errorf("it has no alarm, and is not checking")
+	}
 }

@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"iter"
 
@@ -125,6 +126,16 @@ func (l *Live) WhatIf(message merkle.Hash, account uint32, balance, steps uint64
 		},
 	})
 	return cpuMemory{other.cpu}, !l.Ended() && other.Run(steps) && !other.Ended()
+}
+
+// WhatIfDigest hashes all the memory that the last WhatIf touched.
+func (l *Live) WhatIfDigest() merkle.Hash {
+	h := sha256.New()
+	for _, id := range l.copied.used {
+		h.Write(binary.LittleEndian.AppendUint64(nil, id.Address()))
+		h.Write(l.copied.tiles[id][:])
+	}
+	return merkle.Hash(h.Sum(nil))
 }
 
 // cpuMemory is what a CPU would load.
