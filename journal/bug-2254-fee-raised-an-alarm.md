@@ -8,6 +8,6 @@
 
 **The fix.** It also believes the verdict if the sender paid the amount, and other accounts gained exactly what was paid.
 
-**The cost.** A guest that pays a whole transfer to a wrong account raises no alarm, since that looks like a fee. The feed's `received` has the true sum.
+**The cost.** A guest that pays a whole transfer to a wrong account raises no alarm, since that looks like a fee. The feed's `received` has the true sum. That became [bugs 2664 and 2666](bug-2663-a-fee-or-a-lost-transfer.md).
 
 **The test.** `TestATransferThatAFeeUsesUpRaisesNoAlarm` failed before. The script now exits 0.

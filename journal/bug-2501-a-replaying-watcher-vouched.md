@@ -10,7 +10,7 @@
 
 **Not chosen.** Counting any `trusted_epoch` as unheard. Every new watcher of a pruned chain has one for good, so deposits would never resume.
 
-**Cost.** If all of a user's watchers are checking, a deposit needs `--despite-alarm` until one is done. That can follow a restore, and can take hours. A new watcher of a pruned chain is also checking until every replica has answered it.
+**Cost.** If all of a user's watchers are checking, a deposit needs `--despite-alarm` until one is done. That can follow a restore, and can take hours. A new watcher of a pruned chain was also checking until every replica had answered it, which was [bug 2661](bug-2661-one-dead-replica-stopped-deposits.md).
 
 **What no watcher can know.** Once the replicas have pruned an epoch, and every disk with its alarm is gone, nothing is left that shows the loss. `trusted_epoch` says so, and a short escrow still raises its own alarm.
 
