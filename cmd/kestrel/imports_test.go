@@ -63,9 +63,9 @@ func TestEachFolderIsBuiltOnlyFromThoseBeforeIt(t *testing.T) {
 // replicaParts lists the packages of internal/replica, each of which may import only those after it.
 var replicaParts = strings.Fields(`
 	intake leader pool room
-	attest query forecast references
+	backup attest query forecast references replaced
 	supply heads uplink seatport hearing links echo
-	backup datadir keydir directory
+	datadir keydir directory
 	barrier applied archive partstore rates
 	consensus peerport`)
 
