@@ -6,6 +6,6 @@
 
 **Cause.** The new text was written over the old.
 
-**Fix.** It is written beside that, and renamed. The mode and a symbolic link are kept, but not another owner or a hard link. A file that cannot be replaced, such as a mounted one, is still written in place.
+**Fix.** It is written beside that, and renamed. The mode, the owner (bug 2680) and a symbolic link are kept, but not a hard link. A file that cannot be replaced, such as a mounted one, is still written in place.
 
 **Test.** `TestNewResultsTouchNoByteOfTheEarlierOnes` and the script failed before, and pass.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -90,7 +91,7 @@ func writeResults(w *wallet.Wallet, results []*wallet.RowResult, out *os.File) e
 	}
 	var text bytes.Buffer
 	reporting := w.ReportPayout(results, earlier, &text)
-	if err := replaceFile(out.Name(), info.Mode().Perm(), text.Bytes()); !errors.Is(err, errFixedInPlace) {
+	if err := replaceFile(out.Name(), info, text.Bytes()); !errors.Is(err, errFixedInPlace) {
 		return errors.Join(reporting, err, out.Close())
 	}
 	if _, err := out.Write(text.Bytes()); err != nil {
@@ -102,8 +103,8 @@ func writeResults(w *wallet.Wallet, results []*wallet.RowResult, out *os.File) e
 var errFixedInPlace = errors.New("no other file can take its place")
 
 // replaceFile leaves the old text whole unless all the new is on the disk. It fails with errFixedInPlace for
-// a name like /dev/stdout, a file that is mounted, or a directory that takes no new file.
-func replaceFile(name string, mode os.FileMode, text []byte) error {
+// a name like /dev/stdout, a file that is mounted or is another user's, or a directory that takes no new file.
+func replaceFile(name string, old os.FileInfo, text []byte) error {
 	path, err := filepath.EvalSymlinks(name)
 	if err != nil || path != name && (strings.HasPrefix(name, "/dev/") || strings.HasPrefix(name, "/proc/")) {
 		return errFixedInPlace
@@ -112,7 +113,11 @@ func replaceFile(name string, mode os.FileMode, text []byte) error {
 	if err == nil {
 		defer os.Remove(draft.Name())
 		_, err = draft.Write(text)
-		err = errors.Join(err, draft.Chmod(mode), draft.Sync(), draft.Close())
+		err = errors.Join(err, draft.Chmod(old.Mode().Perm()), draft.Sync())
+		if err == nil {
+			err = copyOwner(draft, old)
+		}
+		err = cmp.Or(draft.Close(), err)
 	}
 	if err == nil {
 		err = os.Rename(draft.Name(), path)
@@ -121,6 +126,20 @@ func replaceFile(name string, mode os.FileMode, text []byte) error {
 		return errFixedInPlace
 	}
 	return err
+}
+
+// copyOwner fails with errFixedInPlace if this user may not give the draft the old file's owner and group.
+func copyOwner(draft *os.File, old os.FileInfo) error {
+	info, err := draft.Stat()
+	if err != nil {
+		return err
+	}
+	has, _ := info.Sys().(*syscall.Stat_t)
+	want, _ := old.Sys().(*syscall.Stat_t)
+	if (has.Uid != want.Uid || has.Gid != want.Gid) && draft.Chown(int(want.Uid), int(want.Gid)) != nil {
+		return errFixedInPlace
+	}
+	return nil
 }
 
 // openResults leaves an earlier run's results as they are, and never opens the rows or the key.

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/internal/ui/wallet"
@@ -30,5 +31,21 @@ func TestNewResultsTouchNoByteOfTheEarlierOnes(t *testing.T) {
 	must(t, err)
 	if text, _ := os.ReadFile(file); !strings.Contains(string(text), "rent") || info.Mode() != 0o640 {
 		t.Errorf("the new one has the mode %v, and holds %q", info.Mode(), text)
+	}
+}
+
+// After one payout by root, the file's owner could write no more results (bug 2680).
+func TestNewResultsKeepTheOwnerOfTheEarlierOnes(t *testing.T) {
+	c := payoutCmd{Out: filepath.Join(t.TempDir(), "file")}
+	out, err := c.openResults()
+	must(t, err)
+	if err := out.Chown(1234, 5678); err != nil {
+		t.Skipf("only root can give a file away: %v", err)
+	}
+	must(t, writeResults(&wallet.Wallet{Out: io.Discard, Notes: io.Discard}, []*wallet.RowResult{{Row: 2, Reference: "rent", Result: "paid"}}, out))
+	info, err := os.Stat(c.Out)
+	must(t, err)
+	if owner := info.Sys().(*syscall.Stat_t); owner.Uid != 1234 || owner.Gid != 5678 {
+		t.Errorf("it now belongs to %d:%d", owner.Uid, owner.Gid)
 	}
 }
