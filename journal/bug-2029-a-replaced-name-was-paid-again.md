@@ -28,7 +28,7 @@ The first build asked the peers only every 16 blocks, and the test's rebuilt rep
 `TestEveryReplicaNotesAnEarlierReleasesReplacement` and `TestANameFindsTheReplacementThatTheLedgerHasNoted` fail without it. On real processes, another machine paid the older command's $70 again, and now finds it, at a rebuilt replica too.
 
 **Open** where there is no note: the try was pruned before the upgrade, it was replaced in the last 1,000 blocks of its retention, or someone has paid for 32,768 other pairs.
-Its tester found two more cases with `replaced-paid-again.py`. The command of `3fddd8af` reads no notes. And replicas whose retention is shortened prune at their start, before they have searched. To search first would hold up the remedy for a full disk, and was not built.
+Its tester found two more cases with `replaced-paid-again.py`. The command of `3fddd8af` reads no notes. And replicas whose retention is shortened pruned before they had searched. That is [fixed](bug-2681-pruning-came-before-the-search.md), unless their index is deleted too.
 A rebuilt replica also does not wait for the notes, so it could miss one for a block's time if that question fails and its blocks come. `TestAnEarlierReleasesReplacementIsFoundOnceItsFirstTryIsForgotten` is marked.
 
 **TypeScript.** `sdk/src/names.ts` holds the same rule for `sendOnce`, `recall`, `payout` and `checkPayout`. `sdk/test/names.test.js` runs the table through all four, and 10 of its 16 cases failed before.

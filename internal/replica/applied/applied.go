@@ -67,6 +67,9 @@ type Chain struct {
 	// Committed is the block that is being applied, or else the last that came by the log.
 	Committed wait.Latest[archive.Mark]
 
+	// pruneLimit is the first block that must stay, whatever the retention. See AllowPruningBefore.
+	pruneLimit atomic.Uint64
+
 	Inboxes    partstore.Inboxes
 	Head       wait.Latest[LastBlock]
 	below      atomic.Pointer[floorEpoch]
@@ -122,6 +125,7 @@ func Open(ctx context.Context, l *ledger.Ledger, onDisk *archive.Archive, keep R
 		return nil, fmt.Errorf("replaying the archive: %w", err)
 	}
 	a.Era, a.Outages = a.mark.Era(), a.mark.Outages()
+	a.AllowPruningBefore(onDisk.PrunedBefore())
 	a.Prune()
 	log.Info("read the disk", "floor", onDisk.Floor(), "height", l.Height(), "replayed", l.Height()-from)
 	a.saved.Store(new(a.mark.Position))

@@ -3,6 +3,7 @@ package applied_test
 import (
 	"errors"
 	"log/slog"
+	"math"
 	"path/filepath"
 	"reflect"
 	"runtime"
@@ -44,6 +45,7 @@ func newShortEpochs(t *testing.T, disk vfs.FS, dir string) shortEpochs {
 	must(t, err)
 	s, err := applied.Open(t.Context(), l, a, applied.Retention(shortRetention*time.Duration(c.BlockTime)), log)
 	must(t, err)
+	s.AllowPruningBefore(math.MaxUint64)
 	var sweeping sync.WaitGroup
 	sweeping.Go(func() { _ = a.Keep(t.Context(), nil) })
 	t.Cleanup(func() { sweeping.Wait(); must(t, a.Close()) })

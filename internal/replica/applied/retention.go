@@ -139,6 +139,10 @@ func epochAt(l Timeline, height uint64) ledger.Epoch {
 	return e
 }
 
+// AllowPruningBefore lets the retention drop the blocks before a height. Until it is called, a chain drops only what
+// it had dropped before it was opened, and what keep_from names. So the others can be read once more if the retention has been shortened.
+func (a *Chain) AllowPruningBefore(height uint64) { a.pruneLimit.Store(height) }
+
 // Prune tells the archive what it need no longer keep.
 func (a *Chain) Prune() {
 	var first, least uint64
@@ -147,10 +151,10 @@ func (a *Chain) Prune() {
 		first, least, forgets = a.firstKept(l), min(a.KeepFrom, FirstKept(l, shortest)), l.Constants().RecordEpochs > 0
 	})
 	if !forgets {
-		a.Archive.Prune(first)
+		a.Archive.Prune(max(min(first, a.pruneLimit.Load()), least))
 		return
 	}
-	a.Archive.Prune(max(a.withUnpaid(first), least))
+	a.Archive.Prune(max(min(a.withUnpaid(first), a.pruneLimit.Load()), least))
 	_, _ = a.epochBelow(a.Archive.Floor()) // This is for the heads. After an error the next block tries again.
 }
 

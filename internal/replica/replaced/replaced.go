@@ -2,7 +2,7 @@
 //
 // That release derived the replacement's reference from the id of the rejected move, which is pruned first. The name would then
 // look new, and be paid again. So shortly before a block leaves the retention, a replica notes each of its moves that has such
-// a replacement. Pruning never waits for that. A replica that has missed a block takes its peers' notes.
+// a replacement. Pruning waits for that only at a start. A replica that has missed a block takes its peers' notes.
 package replaced
 
 import (
@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"io"
 	"log/slog"
+	"math"
 	"net/http"
 	"slices"
 	"sync"
@@ -30,6 +31,8 @@ const (
 
 	// A block is searched so many blocks before it leaves the retention, or an eighth of that if it is less. A later replacement gets no note.
 	longestLead = 1000
+	// backlogBatch is how many blocks are searched at a start before they may be pruned.
+	backlogBatch = 1000
 	// peerPatience is short, since no block is searched meanwhile.
 	peerPatience = time.Second
 	// searchBytes is about what one search of the index reads.
@@ -96,6 +99,7 @@ func (x *Index) Run(ctx context.Context, peers peerport.Peers, log *slog.Logger)
 	unasked := slices.Clone(peers.IDs) // those that may have notes of a block which this replica has missed
 	span := x.applied.Retention.Span(x.constants)
 	age := span - min(span/8, longestLead)
+	x.searchBacklog(ctx, age)
 	for warned := false; ctx.Err() == nil; wait.For(ctx, time.Duration(x.constants.BlockTime)) {
 		if floor := x.applied.Archive.Floor(); next < floor {
 			next, unasked = floor, slices.Clone(peers.IDs)
@@ -113,6 +117,25 @@ func (x *Index) Run(ctx context.Context, peers peerport.Peers, log *slog.Logger)
 		warned = err != nil
 	}
 	return nil
+}
+
+// searchBacklog searches the blocks that have an age already, which are many if the retention has been
+// shortened. Pruning follows it batch by batch. No failure holds that up, since the disk may be full.
+func (x *Index) searchBacklog(ctx context.Context, age uint64) {
+	allowPruning := func(before uint64) {
+		_ = x.save() // Run tries again.
+		x.applied.AllowPruningBefore(before)
+	}
+	for next, head := x.applied.Archive.Floor(), x.applied.Height(); next+age <= head; next++ {
+		if next%backlogBatch == 0 {
+			allowPruning(next)
+		}
+		_ = x.search(ctx, next) // A peer may be able to read the block.
+		if ctx.Err() != nil {
+			return
+		}
+	}
+	allowPruning(math.MaxUint64)
 }
 
 func (x *Index) search(ctx context.Context, height uint64) error {
