@@ -103,6 +103,9 @@ func ParseCursor(cursor string) (Position, Stamp, error) {
 	if len(parts) == 3 || p.Index > EndOfBlock || p.Height == 0 && len(parts) > 1 {
 		return Position{}, Stamp{}, ErrBadCursor
 	}
+	if p.Index >= firstEnd {
+		p.Index = EndOfBlock
+	}
 	stamp := Stamp{Time: numbers[2], Era: numbers[3]}
 	if len(parts) == len(numbers) {
 		stamp.Past = Past(min(len(parts[3])-len(strconv.FormatUint(stamp.Era, 10)), int(Past_PAST_OUTAGE)))

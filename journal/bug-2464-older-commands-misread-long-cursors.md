@@ -19,3 +19,7 @@ That command and watcher make bare cursors of their own, for an adjustment or a 
 | Give bare ones once the lost heights have passed | It only shortens the bug. An event's cursor would also depend on the file of runs, which backups lack. |
 
 **Test.** `TestAnEarlierReleaseTellsApartTheEventsOfABlockAfterARestore` failed before, when it was marked.
+
+**Open.** Its tester showed with `cases.py oldts` that a restored chain still gives long cursors until its first custom guest. The older TypeScript client then throws at one that it has stored.
+No node can change that text. Zeros under every guest would prevent it, but would spread [bug 2682](bug-2682-zeros-said-less-than-a-stamp.md), which is silent, to every restored chain.
+`TestAnEarlierReleaseReadsARestoredChainsCursorFromBeforeItsCustomGuest` is marked.

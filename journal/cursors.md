@@ -107,8 +107,8 @@ Both need a cursor that says more than its position, and that an older reader ta
 
 | a page's `cursor` | is |
 |---|---|
-| in era 0 | `0200` until a majority is first down, and then with 2 to 123 zeros, by the run's number and the block's time |
-| after a restore, under a custom guest | likewise after an outage, and until then with up to 64 by the era. Up to 61 more stand before the index. So is an event's. |
+| in era 0 | `0200` until a majority is first down, and then with 21 to 142 zeros, by the run's number and the block's time |
+| after a restore, under a custom guest | likewise after an outage, and until then with up to 64 by the era. Up to 61 more stand before the index. So is an event's. After an outage, the index of a block's end [holds its time](bug-2682-zeros-said-less-than-a-stamp.md). |
 | after a restore, under the built-in guest | long, as before |
 
 A feed refuses a cursor whose zeros are not those of its block's run. One with none goes by the last section's rule, so nothing that `3fddd8af` gave out is refused after a power cut.
@@ -122,8 +122,8 @@ Our earlier try marked the cursors *after* an outage, and so had to refuse bare 
 | Refuse older clients under a custom guest | The amounts would not be wrong, but the programs would stop. |
 | Zeros in an event's `cursor` in era 0 | Programs know events by that text, and would credit them again after the upgrade. |
 
-**What it costs.** A shell reads `$((0200))` as octal, though no document called a page's cursor a number. A height that a user pads with zeros is refused once the chain has had an outage.
-From its first outage on, a chain's pages have cursors with 62 zeros on average, which a short column cannot hold. Under a custom guest, a restored chain's have as many or more, and the text of its events' cursors changes once if that guest comes after the restore.
+**What it costs.** A shell reads `$((0200))` as octal, though no document called a page's cursor a number. A height that a user pads with zeros [can be refused](bug-2683-padding-was-taken-for-a-mark.md) once the chain has had an outage.
+From its first outage on, a chain's pages have cursors with 81 zeros on average, which a short column cannot hold. Under a custom guest, a restored chain's have as many or more, and the text of its events' cursors changes once if that guest comes after the restore.
 Zeros also say less than the stamp that they replace there. They miss some twins, and an era that was lost whole and began a multiple of 3,904 s before the next. If the ledger knows an earlier era with the same zeros, it treats the cursor as bare.
 
 ## What no replica can know

@@ -74,11 +74,25 @@ export function agreedVerdict({ epoch }: MessageID, answers: VerdictResponse[]):
 /** The index in a cursor that comes after every event of its block. */
 export const END_OF_BLOCK = '4294967295';
 
+/** Any index from this one on means the same, and may hold the block's time. */
+const FIRST_END = 3n << 30n;
+
 /** Orders cursors. A height alone stands for the end of its block. */
 function position(cursor: string): bigint {
   const [, height, index = END_OF_BLOCK] = /^(\d+)(?:-(\d+)(?:-\d+-\d+)?)?$/.exec(cursor) ?? [];
   if (height === undefined) throw new NoVerdict("a watcher's feed has a malformed cursor");
-  return (BigInt(height) << 32n) + BigInt(index);
+  return (BigInt(height) << 32n) + BigInt(BigInt(index) < FIRST_END ? index : END_OF_BLOCK);
+}
+
+/** Writes an event's cursor as watchers of any release would agree on it, with no history. */
+const bare = (cursor: string) => `${position(cursor) >> 32n}-${BigInt.asUintN(32, position(cursor))}`;
+
+/** Gives the cursors of an adjustment, which each watcher has told. One of an earlier release has no resume, so it vouches for none. */
+function agreedCursors(copies: Event[]): { cursor: string; resume: string } {
+  const differ = (events: Event[]) => new Set(events.map((e) => `${e.cursor} ${e.resume}`)).size > 1;
+  if (differ(copies.filter((e) => e.resume))) throw new NoVerdict(DISAGREE);
+  const { cursor, resume } = copies[0]!;
+  return differ(copies) ? { cursor: bare(cursor), resume: '' } : { cursor, resume };
 }
 
 /**
@@ -106,7 +120,7 @@ export function addChanges(feed: FeedResponse, query: { cursor: string; newestFi
   if (more && query.cursor && order(end, query) <= 0) throw new Error("a watcher's feed does not go on");
   const within = (e: Event) => order(e, end) <= 0 && (!query.cursor || order(e, query) > 0);
   const told = pages.map((page) => page.events.filter((e) => within(e) && (isMessage(e) || e.kind === EventKind.ADJUSTMENT)));
-  const sums = told.map((events) => events.map((e) => [e.cursor, e.resume, e.kind, e.received, e.sent]).join(' '));
+  const sums = told.map((events) => events.map((e) => [bare(e.cursor), e.kind, e.received, e.sent]).join(' '));
   if (new Set(sums).size > 1) throw new NoVerdict(DISAGREE);
   const events = feed.events.filter(within).map((e) => {
     if (!isMessage(e)) return e;
@@ -116,8 +130,9 @@ export function addChanges(feed: FeedResponse, query: { cursor: string; newestFi
     const verdicts = theirs.map((other) => other.verdict!);
     return { ...e, verdict: e.verdict ?? agreedVerdict(e.move!.message!, verdicts), received: theirs[0]!.received, sent: theirs[0]!.sent };
   });
-  for (const { kind, cursor, resume, at, received, sent } of told[0]!) {
-    if (kind === EventKind.ADJUSTMENT) events.push(create(EventSchema, { kind, cursor, resume, at, received, sent }));
+  for (const [i, { kind, at, received, sent }] of told[0]!.entries()) {
+    if (kind !== EventKind.ADJUSTMENT) continue;
+    events.push(create(EventSchema, { kind, ...agreedCursors(told.map((list) => list[i]!)), at, received, sent }));
   }
   return { ...feed, events: events.sort(order), cursor: end.cursor, more };
 }

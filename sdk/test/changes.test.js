@@ -45,3 +45,17 @@ test('it reads a watcher’s full page, and not one without end (bug 765)', asyn
   assert.equal((await read('x'.repeat(1000))).events.length, 100);
   await assert.rejects(read('x'.repeat(11_000)), /too long/);
 });
+
+test('a watcher that is too old to give a resume is no liar, and vouches for none (bug 2684)', () => {
+  const newer = (resume) => page('9', spent, { ...gift, cursor: '04-02147483650', resume });
+  const honest = newer('4-2147483650-40-7');
+  const feed = addChanges(ledger, { cursor: '' }, [honest, page('9', spent, gift)]);
+  assert.deepEqual([sums(feed), feed.events[2].cursor, feed.events[2].resume], [[5n, -100n, 7n], gift.cursor, '']);
+  assert.equal(addChanges(ledger, { cursor: '' }, [honest, honest]).events[2].resume, '4-2147483650-40-7');
+  assert.throws(() => addChanges(ledger, { cursor: '' }, [honest, newer('8-0-80-7')]), /disagree/);
+});
+
+test('an index that holds a time is the end of its block', () => {
+  const feed = addChanges(ledger, { cursor: '9' }, [page('09-03221225562')]);
+  assert.deepEqual([feed.cursor, feed.more], ['9', false]);
+});

@@ -20,7 +20,7 @@ func (t timeline) checkForHistory(height uint64, stamp api.Stamp, mark api.Mark)
 			shared = 0 // No other history had the time, so a clock has gone back.
 		}
 		return t.backTo(shared, false)
-	case mark == ours && t.singlesOut(mark, height) && !t.runOf(height).AfterOutage(): // A later run may share a mark with a lost one.
+	case mark.Fits(ours) && t.singlesOut(mark, height) && !t.runOf(height).AfterOutage(): // A later run may share a mark with a lost one.
 		return nil, nil //nolint:nilnil // Nothing is undone.
 	}
 	return t.check(height, stamp)
@@ -32,7 +32,7 @@ func (t timeline) checkForFeed(height uint64, stamp api.Stamp, mark api.Mark) (*
 	if err != nil && mark != (api.Mark{}) {
 		return nil, err
 	}
-	if stamp == (api.Stamp{}) && !t.belies(mark, ours) && (mark == ours && t.singlesOut(mark, height) || t.clearOfRestores(height)) {
+	if stamp == (api.Stamp{}) && !t.belies(mark, ours) && (mark.Fits(ours) && t.singlesOut(mark, height) || t.clearOfRestores(height)) {
 		return nil, nil //nolint:nilnil // Nothing is undone.
 	}
 	return t.checkForHistory(height, stamp, mark)
@@ -49,7 +49,7 @@ func (t timeline) markAt(height uint64) (api.Mark, error) {
 
 // belies reports whether a block is of another run than a cursor says. On a chain that has had only one, zeros are mere padding.
 func (t timeline) belies(mark, ours api.Mark) bool {
-	return mark != api.Mark{} && ours != api.Mark{} && mark != ours && t.runOf(t.head).Outages() > 0
+	return mark != api.Mark{} && ours != api.Mark{} && !mark.Fits(ours) && t.runOf(t.head).Outages() > 0
 }
 
 // singlesOut reports whether a block's mark is that of no run which the timeline knows in an earlier era.

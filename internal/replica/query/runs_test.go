@@ -80,7 +80,7 @@ func TestHistoryPassesNoCursorOfAnotherHistorysBlocks(t *testing.T) {
 				for _, customGuest := range []bool{false, true} {
 					page := giver.pageTo(height, customGuest)
 					cursor, twins := page.Cursor, lost && height <= blocks.head && ours[height].term == theirs[height].term && page.Cursor != page.Resume
-					twins = twins && ours[height].time%61 == theirs[height].time%61
+					twins = twins && theirs[height].term < oneEra && ours[height].time%61 == theirs[height].time%61
 					if !twins || !oursIsOlder {
 						expect("History", cursor, blocks.checkForHistory, lost, doubtful)
 					}
