@@ -15,11 +15,7 @@ It learns of replaced keys from its peers' handshakes, as a replica with a lost 
 
 **The tests** are `TestAWipedSeatGetsTheStateFromAReplicaWhoseDiskHangsAtItsStart`, which failed before, and `TestAReplicaWhoseDiskHangsAtItsStartDoesNotPassForAnEmptyOne`.
 
-## Through one peer
+**What is still open.** Since [bug 2480](bug-2480-the-relay-took-a-replaced-key.md), a relay that cannot dial a majority links to nobody. With no disk to read, it cannot tell one sound peer from the holder of a replaced key, since their handshakes are alike.
+`TestAReplicaWhoseDiskHangsAtItsStartRelaysThroughOnePeer` is marked for that.
 
-After [bug 2480](bug-2480-the-relay-took-a-replaced-key.md), a relay that could not dial a majority linked to nobody, since one sound peer's handshake is like that of a replaced key.
-But a sound peer can reach the others. So it now carries the relay's handshakes to them (`peerport/tunnel.go`), over several hops if need be. The relay still needs a majority, and each handshake is between its two ends, so the carrier is trusted with nothing.
-
-**Cost.** One more protocol on the peers' port, which carries at most 64 KB each way, and only to another peer's port. A peer of an earlier release refuses to carry, and the relay then waits as before.
-
-**Tests.** `TestAReplicaWhoseDiskHangsAtItsStartRelaysThroughOnePeer` has lost its mark, and `TestARelayAsksAMajorityAlongAChainOfPeers` is new. On real processes `tools/peerfaults/hung-start` failed before, and passes.
+**What was tried.** In `a511fc4d` one peer carried the relay's handshakes to the others. We thought that this trusted the carrier with nothing, but it chose who answered ([bug 2701](bug-2701-a-carrier-chose-the-majority.md)), so that was undone.

@@ -54,10 +54,7 @@ func (s streams) connected() bool { return s.control.Connected() && s.bulk.Conne
 func (m *Member) runNetwork() {
 	var dialling sync.WaitGroup
 	defer dialling.Wait()
-	protocols := peerport.Protocols{
-		protocolLink:            m.serveLink,
-		peerport.ProtocolTunnel: func(_ place.Certificate, conn net.Conn) { m.transport.ServeTunnel(m.life, conn) },
-	}
+	protocols := peerport.Protocols{protocolLink: m.serveLink}
 	if m.linksOnly {
 		m.learnRoster()
 	} else {

@@ -43,14 +43,10 @@ func (t *Transport) call(ctx context.Context, to ID, protocol string) (_ net.Con
 	}
 	pacing.UseBBR(raw) // Blocks must keep their speed over a long link that loses packets.
 	address = raw.RemoteAddr().String()
-	return t.callOver(ctx, raw, to, k, protocol)
-}
-
-// callOver sends a preauth and shakes hands. If that fails, it closes the connection.
-func (t *Transport) callOver(ctx context.Context, raw net.Conn, to ID, k preauth, protocol string) (net.Conn, error) {
 	near := &peerConn{Conn: raw, transport: t, unsent: encodeFixed(k), awaited: func() error { return t.readReply(to, raw) }}
 	conn := tls.Client(near, t.tlsConfig(func(id ID) bool { return id == to }, protocol))
-	if err := t.shakeHands(ctx, near, conn); err != nil {
+	err = t.shakeHands(ctx, near, conn)
+	if err != nil {
 		return nil, err
 	}
 	return conn, nil
