@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"log/slog"
 	"testing"
 	"time"
 )
@@ -29,6 +30,30 @@ func TestARestoreBeginsOneEraThoughItsFirstStartIsCutShort(t *testing.T) { // bu
 		c.startAll()
 		if later := era(); restored == before || later != restored {
 			t.Errorf("the era is %d before the restore, %d after it, and %d after another power cut", before, restored, later)
+		}
+	})
+}
+
+func TestARestoredStartThatIsRefusedBesideARunningReplicaBeginsNoEra(t *testing.T) { // bug 2700
+	simulate(t, func(t *testing.T) {
+		c := startCluster(t, 3, testConstants())
+		c.awaitBlocks(3)
+		before, err := c.dial().Status(c.ctx)
+		must(t, err)
+		for _, m := range c.members {
+			second := m.cfg
+			second.Restored = true
+			if err := run(c.ctx, second, m.disk, slog.New(slog.DiscardHandler)); err == nil {
+				t.Fatal("a second start was not refused")
+			}
+		}
+		c.cutPower(c.members...)
+		c.startAll()
+		c.awaitBlocks(3)
+		after, err := c.dial().Status(c.ctx)
+		must(t, err)
+		if after.Era != before.Era {
+			t.Errorf("a power cut took the era from %d to %d", before.Era, after.Era)
 		}
 	})
 }

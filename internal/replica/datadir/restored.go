@@ -3,12 +3,15 @@ package datadir
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 )
@@ -21,10 +24,12 @@ const restoredMark = "restored"
 func RecallRestored(disk vfs.FS, dataDir string, said bool) (bool, error) {
 	path := filepath.Join(dataDir, restoredMark)
 	if said {
-		if err := storage.MakeDir(disk, dataDir); err != nil {
-			return false, err
+		// A replica that already runs here would never delete the file.
+		lock, err := archive.FilesIn(disk, filepath.Join(dataDir, Archive), chain.ID{}).Lock()
+		if err != nil {
+			return false, fmt.Errorf("locking %s: %w", dataDir, err)
 		}
-		return true, storage.Write(disk, path)
+		return true, errors.Join(storage.Write(disk, path), lock.Close())
 	}
 	_, err := disk.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
