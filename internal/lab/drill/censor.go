@@ -41,11 +41,11 @@ func (c *censor) holds() bool {
 	return true
 }
 
-// holdsAfter is what holds will say after some more blocks, if each is a tick and a move waits throughout.
-func (c *censor) holdsAfter(blocks uint64) bool {
+// mayHoldAfter reports whether holds can be true after some more blocks, whichever of them are ticks.
+func (c *censor) mayHoldAfter(blocks uint64) bool {
 	later := *c
-	for range blocks {
-		later.endBlock(true, true)
+	if blocks > 0 {
+		later.elapsed, later.run = c.elapsed+blocks, 0
 	}
 	return later.holds()
 }

@@ -18,13 +18,15 @@ type censorship struct {
 	// These say that a tap has kept an honest answer from the ledger since the last
 	// tick: for a censor, and for the liars' head start.
 	withheld, outrun bool
-	// withheldFrom is the last block that an answer was kept from before the director had seen its parent.
-	withheldFrom uint64
 }
 
-// holdsAfter reports whether an honest answer is kept from the ledger, if it follows so many blocks that the director has yet to see.
-func (cs *censorship) holdsAfter(unseen uint64) bool {
-	return slices.ContainsFunc(cs.censors, func(c *censor) bool { return c.holdsAfter(unseen) })
+// holds reports whether an honest answer that is given now is kept from the ledger.
+func (cs *censorship) holds() bool { return slices.ContainsFunc(cs.censors, (*censor).holds) }
+
+// mayHoldAfter reports whether holds can be true once the director has seen the block at a height.
+func (cs *censorship) mayHoldAfter(height uint64) bool {
+	unseen := height - min(height, cs.now.height)
+	return slices.ContainsFunc(cs.censors, func(c *censor) bool { return c.mayHoldAfter(unseen) })
 }
 
 // endEpoch drops the censors of an epoch that has been paid.
@@ -48,7 +50,7 @@ func (cs *censorship) impose(b *chain.Block, heldDown bool) {
 		cs.imposed = append(cs.imposed, b.Height)
 	}
 	if b.Tick {
-		cs.withheld, cs.outrun = b.Height < cs.withheldFrom, false
+		cs.withheld, cs.outrun = false, false
 	}
 }
 

@@ -44,14 +44,10 @@ func (g gate) admits(ctx context.Context, q question) bool {
 		g.censorship.outrun = true
 		return false
 	}
-	unseen := q.after - min(q.after, g.now.height)
-	if !g.censorship.holdsAfter(unseen) {
+	if !g.censorship.holds() {
 		return true
 	}
 	g.claimSent(q)
-	if unseen > 0 {
-		g.censorship.withheldFrom = max(g.censorship.withheldFrom, q.after+1)
-	}
 	if !g.censorship.withheld {
 		g.censorship.withheld = true
 		g.censorship.stuff()
@@ -71,20 +67,21 @@ func (g gate) sent(q question) {
 // would fall one move late, and a game has only a few moves. So an answer waits
 // until the director has done what the block calls for.
 
-// awaitDirector gives up after a quarter of a block, so that a slow director costs the validator no tick.
+// awaitDirector gives up after a quarter of a block, so that a slow director costs the
+// validator no tick. While a censor may hold it waits on, or the checker would excuse a block that was open.
 func (g gate) awaitDirector(ctx context.Context, q question) {
 	patience := time.After(time.Duration(g.Chain.BlockTime) / 4)
-	for {
+	for late := false; ; {
 		g.mu.Lock()
-		behind, changed := g.behind(q), g.censorship.changed
+		behind, holds, changed := g.behind(q), g.censorship.mayHoldAfter(q.after), g.censorship.changed
 		g.mu.Unlock()
-		if !behind {
+		if !behind || late && !holds {
 			return
 		}
 		select {
 		case <-changed:
 		case <-patience:
-			return
+			late = true
 		case <-ctx.Done():
 			return
 		}
