@@ -94,6 +94,18 @@ func (a *Archive) labelFor(b *chain.Block) error {
 	return nil
 }
 
+// recallHold raises the label if a stored block has a hold. A label that was lost has been written again without it.
+func (a *Archive) recallHold(stored Marked) {
+	if a.Encoding() >= chain.HoldsEncoding {
+		return
+	}
+	if b, err := chain.DecodeBlock(stored.Encoded); err == nil && b.Encoding() >= chain.HoldsEncoding {
+		if err := a.labelFor(b); err != nil {
+			a.log.Error("cannot mend the archive's label", "error", err)
+		}
+	}
+}
+
 // store writes a block, given in both its forms.
 func (a *Archive) store(b *chain.Block, r Marked) error {
 	if err := a.labelFor(b); err != nil {
