@@ -1489,6 +1489,8 @@ type ReplicaResponse struct {
 	CannotTick string `protobuf:"bytes,80,opt,name=cannot_tick,json=cannotTick,proto3" json:"cannot_tick,omitempty"`
 	// Whether no seat has a playing connection to it.
 	NoSeats bool `protobuf:"varint,81,opt,name=no_seats,json=noSeats,proto3" json:"no_seats,omitempty"`
+	// Whether it started so lately that a seat may have yet to call it. Until then its rounds count only if every seat is heard.
+	AwaitsSeats bool `protobuf:"varint,82,opt,name=awaits_seats,json=awaitsSeats,proto3" json:"awaits_seats,omitempty"`
 	// If it serves, and withdrawals wait with no telling when they will be paid, a sentence that says why.
 	Unpaid        string `protobuf:"bytes,89,opt,name=unpaid,proto3" json:"unpaid,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1647,6 +1649,13 @@ func (x *ReplicaResponse) GetCannotTick() string {
 func (x *ReplicaResponse) GetNoSeats() bool {
 	if x != nil {
 		return x.NoSeats
+	}
+	return false
+}
+
+func (x *ReplicaResponse) GetAwaitsSeats() bool {
+	if x != nil {
+		return x.AwaitsSeats
 	}
 	return false
 }
@@ -5586,7 +5595,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05rules\x18\x1a \x01(\x04R\x05rules\x12\x1f\n" +
 	"\vlapse_ticks\x18\x1b \x01(\x04R\n" +
 	"lapseTicks\"\x10\n" +
-	"\x0eReplicaRequest\"\x9f\x04\n" +
+	"\x0eReplicaRequest\"\xc2\x04\n" +
 	"\x0fReplicaResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x16\n" +
@@ -5608,7 +5617,8 @@ const file_ledger_proto_rawDesc = "" +
 	"knownRules\x12\x1f\n" +
 	"\vcannot_tick\x18P \x01(\tR\n" +
 	"cannotTick\x12\x19\n" +
-	"\bno_seats\x18Q \x01(\bR\anoSeats\x12\x16\n" +
+	"\bno_seats\x18Q \x01(\bR\anoSeats\x12!\n" +
+	"\fawaits_seats\x18R \x01(\bR\vawaitsSeats\x12\x16\n" +
 	"\x06unpaid\x18Y \x01(\tR\x06unpaid\"T\n" +
 	"\x06Holder\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x1e\n" +

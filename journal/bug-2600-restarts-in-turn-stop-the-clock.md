@@ -2,11 +2,11 @@
 
 **Open. Found by** the tester of the core, with `one-at-a-time-stops-the-clock.py restart`. The fix of [bug 2014](bug-2014-a-round-before-the-seats-can-call.md) made it.
 
-**How it showed.** One seat was silent, and every 2 s the next follower was killed and started. Of 63 blocks 3 were ticks, and a withdrawal missed its bound. At 3.3 s apart half were lost. At 4.5 s, or paced by `safe-to-stop`, none was.
+**How it showed.** One seat was silent, and every 2 s the next follower was killed and started. Of 63 blocks 3 were ticks, and a withdrawal missed its bound. At 3.3 s apart half were lost. At 4.5 s none was. Restarts that waited for `safe-to-stop` lost ticks too, until [bug 2703](bug-2703-safe-to-stop-agreed-too-soon.md) was fixed.
 
 **Cause.** For 6 s after its first head, a replica counts a round only if every seat was heard. So three were always down or waiting.
 
-**Why no rule of the replicas can fix it.** A seat is promised its turn if it has sound paths to any three replicas. Let those be the three that started last, all within 5 s.
+**Why not every block can be a tick.** A seat is promised its turn if it has sound paths to any three replicas. Let those be the three that started last, all within 5 s.
 A validator's call to a machine that is down can take 4 s to fail, and is repeated 1 s later. So it may run, and have reached none of the five. They then see just what they see if nobody plays that seat.
 A rule that ticks in the one case ticks in the other, and can do so in block after block. A late withdrawal can still be paid, and a stolen one cannot, so bug 2014's fix stays.
 
@@ -16,5 +16,7 @@ A rule that ticks in the one case ticks in the other, and can do so in block aft
 | Wait only for seats that the other replicas hear | The two that have run for longest may be the seat's two bad paths. |
 | Do not wait if the machine stayed up, since its kernel refused the calls at once | A guess. A firewall, a proxy or a new container drops them. |
 | Have validators begin a call every second, beside those that hang, and wait about 2 s | Not built. A silent seat does not tell its release, so this needs an edition that older validators cannot play. Quicker restarts would still stop the clock. |
+
+**A tester's objection.** That argument does not show that the clock must stop. If each replica's sound round since the last tick were kept, a majority of those would still meet any three sound paths. That is untried.
 
 **Test.** `TestFollowersThatRestartInTurnCostNoTick`, which is marked. Its control restarts one follower as often, and loses no tick.

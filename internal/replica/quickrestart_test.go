@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/lab/known"
+	"github.com/kestrel-bridge/kestrel/internal/ui/upkeep"
 )
 
 func TestALeaderThatRestartsJustBeforeABlockLeavesNoGapOfFourSeconds(t *testing.T) { // bug 2602
@@ -68,4 +69,29 @@ func TestFollowersThatRestartInTurnCostNoTick(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRestartsThatWaitUntilItIsSafeToStopCostNoTick(t *testing.T) { // bug 2703
+	simulate(t, func(t *testing.T) {
+		constants := testConstants()
+		constants.BlockTime, constants.EpochBlocks = chain.Duration(2*time.Second), 5
+		c := startCluster(t, 5, constants)
+		leader, followers := c.roles()
+		cl := c.dial(leader)
+		_, err := cl.Deliver(c.ctx, c.sign(1, chain.Withdraw{To: account(1), Amount: 1})) // Nobody plays the seat, so it stays unpaid.
+		must(t, err)
+		c.blocks(cl, 6)
+		for _, m := range followers {
+			advice, err := upkeep.Advise(c.ctx, c.dial(), upkeep.Stop{Replica: uint64(slices.Index(c.members, m) + 1)})
+			if err != nil || !advice.Safe {
+				t.Fatalf("%s: %+v, %v", m.name, advice, err)
+			}
+			m.stop()
+			c.start(m)
+			c.awaitServing(m, true)
+		}
+		if lost := slices.DeleteFunc(c.blocks(cl, 13)[7:], func(b *chain.Block) bool { return b.Tick }); len(lost) > 0 {
+			t.Errorf("%d of 6 blocks are no tick", len(lost))
+		}
+	})
 }

@@ -22,6 +22,7 @@ func (r *Replica) Replica(context.Context, *api.ReplicaRequest) (*api.ReplicaRes
 		Chain: r.chain.String(), BlockTimeMs: uint64(r.blockTime.Milliseconds()), Waiting: uint64(r.intake.Waiting()),
 	}
 	answer.Disk, answer.NoSeats = r.disk(), r.seats.Counts.Playing.Load() == 0
+	answer.AwaitsSeats = r.seats.AwaitsSeats()
 	status := r.member.Status()
 	for _, peer := range status.Peers {
 		if !peer.Connected {

@@ -51,6 +51,7 @@ func (l *loop) sweep(now time.Time) {
 	s := l.watchLink(now, gap)
 	s.Refused, s.Starting = l.refused != refused, !l.view.GateOpen
 	l.hearer.Swept(s, seats)
+	l.called.Store(!l.calledBy.IsZero() && !now.Before(l.calledBy))
 	l.unfit.Store(new(l.hearer.Unfit()))
 	l.Counts.BytesOut.Add(uint64(l.sentBytes))
 	l.Counts.SweepTime.Add(int64(time.Since(now)))
@@ -209,6 +210,9 @@ func (p *Port) Endorsers() (epoch uint64, owners []chain.Key) {
 		return 0, nil
 	}
 }
+
+// AwaitsSeats reports whether the port opened so lately that a seat which runs may have yet to call.
+func (p *Port) AwaitsSeats() bool { return !p.called.Load() }
 
 // Unfit says why this replica should hand over the lead, or is nil.
 func (p *Port) Unfit() error {

@@ -69,8 +69,10 @@ func Advise(ctx context.Context, ledger *client.Client, stop Stop) (Advice, erro
 	deadline := time.Now().Add(callPatience + patientBlocks*time.Duration(answers[0].BlockTimeMs)*time.Millisecond)
 	behind := func(a *api.ReplicaResponse) bool { return a.Id != stop.Replica && a.Serving && a.Height <= newest }
 	// A replica that has just restarted may serve a moment before all the others have dialled it again.
-	// Its probes need that moment too.
-	deaf := func(a *api.ReplicaResponse) bool { return a.Id != stop.Replica && a.Serving && a.CannotTick != "" }
+	// Its probes need that moment too, and the seats need up to three blocks.
+	deaf := func(a *api.ReplicaResponse) bool {
+		return a.Id != stop.Replica && a.Serving && (a.CannotTick != "" || a.AwaitsSeats)
+	}
 	unsettled := func() bool {
 		return slices.ContainsFunc(answers, behind) || slices.ContainsFunc(answers, deaf) || len(stop.brokenLinks(answers)) > 0
 	}
@@ -218,6 +220,8 @@ func conditionOf(number uint64, a, stopped *api.ReplicaResponse, newest uint64) 
 		c.Why = "can count towards no tick: " + a.CannotTick
 	case a.Disk.GetNearlyFull() && !stopped.GetDisk().GetNearlyFull(), a.Disk.GetFull() && !stopped.GetDisk().GetFull():
 		c.Why = "has a nearly full disk"
+	case a.AwaitsSeats:
+		c.Why = "has just started, and still waits for the validators to call"
 	default:
 		c.Sound, c.Why = true, "is sound"
 	}

@@ -35,6 +35,7 @@ func TestWhenAReplicaIsSafeToStop(t *testing.T) {
 		{"one lacks blocks", nil, func(a answers) answers { a[2].Disk = &api.Disk{Lost: true, BlocksLacking: 7}; return a }, false, "lacks 7 blocks"},
 		{"one lacks a state", nil, func(a answers) answers { a[2].Disk.Lost = true; return a }, false, "recorded state"},
 		{"one can make no tick", nil, func(a answers) answers { a[2].CannotTick = "no beacon answers"; return a }, false, "no beacon answers"},
+		{"one has just started", nil, func(a answers) answers { a[2].AwaitsSeats = true; return a }, false, "has just started"},
 		{"nothing is paid", nil, func(a answers) answers { a[2].Unpaid = "No validator runs."; return a }, true, "cannot be paid just now. No validator runs."},
 		{"nor can it", nil, func(a answers) answers { a[0].CannotTick, a[2].CannotTick = "no beacon", "no beacon"; return a }, true, "4 others"},
 		{"two are nearly full", nil, func(a answers) answers { a[3].Disk.NearlyFull, a[4].Disk.NearlyFull = true, true; return a }, false, "nearly full"},
