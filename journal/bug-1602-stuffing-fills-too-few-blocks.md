@@ -32,5 +32,6 @@ Each row is one run. Without the pause, the liars' next moves top up the block i
 We had failed to stop each earlier run of `worst`, so every run after the first row shared its cores with up to three of those. That may explain some of the differences, and these options deserve another try.
 
 **A second reader** saw only the first of those, and played a smaller `worst` twice on each build. The volleys filled 21 and 24 blocks against 8 and 10, and the wait was 124 and 134 s against 107. But in blocks it was 90 and 91 against 94 and 96, since steady liars slow more rounds. So `worst-steady` keeps the old attack.
+A tester saw that `storm` and `stuffing` had lost their steady liars too. `storm-steady` and `stuffing-steady` keep those, with every other limit the same. Neither has been played.
 
 **Test.** `scenarios/stuffing.toml`, which `.ci/long` plays.

@@ -17,4 +17,6 @@ The replicas see the same in both: no probes, and every signature that they ask 
 
 **What is left to try.** Only the replicas' operators know that no disk is old. They could state that for one outage. That [needs a new edition of the rules](bug-2560-a-power-cut-delays-payouts.md), and was not built. They can already end the wait by starting a beacon, or naming another.
 
+**A tester's objection.** The argument stands only if all state is in the image. Two ways need no edition, and both are untried: a counter outside the disks that is raised before each change of seats, or a timed wait at the gate for the authority's signature, which operators would opt into.
+
 **The test.** `TestAgreementsResumeAfterAnOutageThoughNoBlockIsATick` shows it, and is marked.

@@ -23,4 +23,6 @@ P83 wants an agreement in the first case, and the same agreement is a theft in t
 **What is left.** A new edition of the rules could let that signature end the wait. In editions 0 to 4 only ticks lower it. That would also end [bug 2204](bug-2204-an-outage-with-no-beacon.md)'s wait, but keeps P83 only from the moment that someone signs.
 Only the vouching was built. The other rows are reasoning.
 
+**A tester's objection.** The argument stands only if all state is in the image. Two ways need no edition, and both are untried: a counter outside the disks that is raised before each change of seats, or a timed wait at the gate for the authority's signature, which operators would opt into.
+
 **Test.** `TestAgreementsResumeAtOnceAfterAPowerCut` is marked. With a window of 16, the first agreement comes after 18 blocks.
