@@ -790,7 +790,8 @@ The whole check on seed 2027 then failed because the theme `defended` adds seats
 
 | test | change or verdict |
 |---|---|
-| drills' censors ([bug 2561](bug-2561-a-late-director-censored-on.md)) | They take the blocks that they note, and no more, when the director lags. Budgets, patterns and limits are the same. Only their author has read this. |
+| drills' censors ([bug 2702](bug-2702-a-censor-noted-an-open-block.md)) | They take every block that they note, and more if the director lags by over a round. So the 7 s cases of `TestACensorTakesJustTheBlocksThatItNotesHoweverLateTheDirectorIs` are marked for bug 2561, for extra blocks alone. Budgets, patterns and limits are the same. Only their author has read this. |
+| `TestARelayAsksAMajorityAlongAChainOfPeers`, and the script `hung-start` | They went with [the fix that they tested](bug-2701-a-carrier-chose-the-majority.md), and the test of bug 2178 has its mark again. |
 | `flooded-link.sh` | It refuses to run on one core. `.ci/long` gives it more. Only its author has read this. |
 | `crash` ([bug 1600](bug-1600-crash-had-too-few-games.md)), read by someone else | As strict. The change touches no scenario's file, and only holds the liars' splits until their claims are in. The floor of 500 moves in the recovery still decides whether the fault met its games. |
 | `starved`, with a leader that makes every block a tick | **Not shown to catch it.** On two cores it missed only `wait_ticks`, with 56, and the true program missed that too, with 52. `starved-three` broke `slow_move` with that edit. |
