@@ -11,6 +11,8 @@ import (
 	"strings"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 	"github.com/kestrel-bridge/kestrel/internal/ui/sheet"
 	"github.com/kestrel-bridge/kestrel/internal/ui/wallet"
@@ -103,7 +105,7 @@ func writeResults(w *wallet.Wallet, results []*wallet.RowResult, out *os.File) e
 var errFixedInPlace = errors.New("no other file can take its place")
 
 // replaceFile leaves the old text whole unless all the new is on the disk. It fails with errFixedInPlace for
-// a name like /dev/stdout, a file that is mounted or is another user's, or a directory that takes no new file.
+// a name like /dev/stdout, a file that is mounted, is another user's, or has a hard link or an ACL, or a directory that takes no new file.
 func replaceFile(name string, old os.FileInfo, text []byte) error {
 	path, err := filepath.EvalSymlinks(name)
 	if err != nil || path != name && (strings.HasPrefix(name, "/dev/") || strings.HasPrefix(name, "/proc/")) {
@@ -114,6 +116,9 @@ func replaceFile(name string, old os.FileInfo, text []byte) error {
 		defer os.Remove(draft.Name())
 		_, err = draft.Write(text)
 		err = errors.Join(err, draft.Chmod(old.Mode().Perm()), draft.Sync())
+		if stat, _ := old.Sys().(*syscall.Stat_t); err == nil && (stat.Nlink > 1 || hasACL(path) || hasACL(draft.Name())) {
+			err = errFixedInPlace // The draft has shown that the disk has room.
+		}
 		if err == nil {
 			err = copyOwner(draft, old)
 		}
@@ -126,6 +131,11 @@ func replaceFile(name string, old os.FileInfo, text []byte) error {
 		return errFixedInPlace
 	}
 	return err
+}
+
+func hasACL(path string) bool {
+	_, err := unix.Getxattr(path, "system.posix_acl_access", nil)
+	return err == nil
 }
 
 // copyOwner fails with errFixedInPlace if this user may not give the draft the old file's owner and group.

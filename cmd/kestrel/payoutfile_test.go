@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/kestrel-bridge/kestrel/internal/ui/wallet"
 )
 
@@ -31,6 +33,34 @@ func TestNewResultsTouchNoByteOfTheEarlierOnes(t *testing.T) {
 	must(t, err)
 	if text, _ := os.ReadFile(file); !strings.Contains(string(text), "rent") || info.Mode() != 0o640 {
 		t.Errorf("the new one has the mode %v, and holds %q", info.Mode(), text)
+	}
+}
+
+// Bug 2732.
+func TestResultsWithAHardLinkOrAnACLStayTheSameFile(t *testing.T) {
+	const acl = "\x02\x00\x00\x00" + // The owner and user 1234 may write, and the group may not.
+		"\x01\x00\x06\x00\xff\xff\xff\xff\x02\x00\x06\x00\xd2\x04\x00\x00\x04\x00\x00\x00\xff\xff\xff\xff" +
+		"\x10\x00\x06\x00\xff\xff\xff\xff\x20\x00\x00\x00\xff\xff\xff\xff"
+	for name, add := range map[string]func(string) error{
+		"link": func(path string) error { return os.Link(path, path+"2") },
+		"ACL":  func(path string) error { return unix.Setxattr(path, "system.posix_acl_access", []byte(acl), 0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := payoutCmd{Out: filepath.Join(t.TempDir(), "file")}
+			must(t, os.WriteFile(c.Out, []byte("earlier"), 0o600))
+			if err := add(c.Out); err != nil {
+				t.Skipf("this file system takes none: %v", err)
+			}
+			earlier, err := os.Open(c.Out)
+			must(t, err)
+			defer earlier.Close()
+			out, err := c.openResults()
+			must(t, err)
+			must(t, writeResults(&wallet.Wallet{Out: io.Discard, Notes: io.Discard}, []*wallet.RowResult{{Row: 2, Reference: "rent", Result: "paid"}}, out))
+			if text, _ := io.ReadAll(earlier); !strings.Contains(string(text), "rent") {
+				t.Errorf("the file that has it holds %q", text)
+			}
+		})
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/api"
@@ -53,15 +54,15 @@ func (p past) advanceBy(ctx context.Context, cursor *audit.Cursor, v view, run e
 	if err == nil {
 		err = cursor.Advance(ctx, func(ctx context.Context, number uint64) (audit.Epoch, error) { return p.epochBy(ctx, number, run) })
 	}
-	if errors.Is(err, client.ErrUnheard) && !p.noneKeepsMore(ctx) {
+	if errors.Is(err, client.ErrUnheard) && !p.noneKeepsMore(ctx, cursor) {
 		return errKeeperAway
 	}
 	return err
 }
 
-// noneKeepsMore reports whether the replicas know that none of them keeps more blocks than the others. Only their feeds say that:
+// noneKeepsMore reports whether the replicas know that none of them keeps more blocks than those that have pruned the epoch after a cursor. Only their feeds say that:
 // other calls never fail with client.ErrOlderElsewhere. All are asked, since a keeper that has just come back knows of no better one.
-func (p past) noneKeepsMore(ctx context.Context) bool {
+func (p past) noneKeepsMore(ctx context.Context, cursor *audit.Cursor) bool {
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(p.ledger.Len())*feedPatience)
 	defer cancel()
 	anyone, err := p.ledger.AccountAt(ctx, 0)
@@ -72,14 +73,24 @@ func (p past) noneKeepsMore(ctx context.Context) bool {
 	if err != nil || head.Cursor == "" {
 		return false
 	}
+	outdone, floor := 0, uint64(math.MaxUint64)
 	for i := range p.ledger.Len() {
 		page, err := p.ledger.Fork(i).Feed(ctx, &api.FeedRequest{Key: anyone.Account.Key, Cursor: head.Cursor, Limit: 1})
 		// A release that gives no resume does not say what its peers keep either.
-		if err != nil || page.Resume == "" || page.OlderElsewhere {
+		if err != nil || page.Resume == "" {
 			return false
 		}
+		floor = min(floor, page.Floor)
+		if page.OlderElsewhere {
+			outdone++
+		}
 	}
-	return true
+	if outdone == 0 || outdone == p.ledger.Len() || floor <= 1 {
+		return outdone == 0
+	}
+	// The one that keeps most has answered, so what counts is whether that one has pruned the epoch.
+	next, err := p.ledger.Epoch(ctx, cursor.Epoch+1)
+	return errors.Is(err, client.ErrPruned) || err == nil && next.Epoch != nil && next.Epoch.Opened < floor
 }
 
 // unreachable reports whether an error of advance means that the cursor can never move again.

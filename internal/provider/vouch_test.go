@@ -105,6 +105,44 @@ func TestANewWatcherWaitsForADeadReplicaOnlyIfThatMayKeepMore(t *testing.T) {
 	}
 }
 
+// namedReplicas answer by their hosts' names. The rest are dead.
+type namedReplicas map[string]loneReplica
+
+func (n namedReplicas) RoundTrip(r *http.Request) (*http.Response, error) {
+	replica, up := n[r.URL.Hostname()]
+	if !up {
+		return nil, syscall.ECONNREFUSED
+	}
+	r = r.Clone(r.Context())
+	r.URL.Host = "pruner"
+	return replica.RoundTrip(r)
+}
+
+// The pruner says that a peer keeps more, and means the keeper, which is up (bug 2731).
+func TestAWatcherWaitsForNoDeadReplicaOnceTheLongestKeeperHasPruned(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute)
+		w := newWorld(t)
+		w.recordEpoch(w.start, false)
+		w.floor = w.ledger.Height()
+		keeper := *w
+		replicas := namedReplicas{"pruner": {servedWorld: servedWorld{world: w}, olderElsewhere: true}, "keeper": {servedWorld: servedWorld{world: &keeper}}}
+		ledger, err := client.Dial([]string{"pruner", "keeper", "dead"}, client.WithHTTPClient(&http.Client{Transport: replicas}))
+		w.must(err)
+		p, _ := providerOf(w)
+		old := past{p, ledger}
+		for _, cursor := range []audit.Cursor{{}, {End: w.start}} {
+			keeper.floor = 2
+			if err := old.advance(t.Context(), &cursor, view{}); !errors.Is(err, client.ErrPruned) {
+				t.Errorf("it fails with: %v", err)
+			}
+			if keeper.floor = 1; old.noneKeepsMore(t.Context(), &cursor) {
+				t.Error("it gives up although a keeper of the first block has just come back")
+			}
+		}
+	})
+}
+
 // The watcher starts from the first of two confirmed epochs (bug 2662).
 func TestAWatcherIsCheckingUntilItHasHashedTheEpochsThatItMissed(t *testing.T) {
 	dir := t.TempDir()

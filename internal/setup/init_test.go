@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/pelletier/go-toml/v2"
@@ -54,6 +55,19 @@ func TestAFailedInitLeavesOnlyWhatWasThereBefore(t *testing.T) { // bug 2643
 	}
 	if _, _, err := Init(dir, testPlan(), layout); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestAnInitLeavesAloneADirectoryThatAnotherIsWriting(t *testing.T) { // bug 2730
+	dir := t.TempDir()
+	other := must(os.Open(dir))
+	defer other.Close()
+	if err := syscall.Flock(int(other.Fd()), syscall.LOCK_EX); err != nil {
+		t.Fatal(err)
+	}
+	_, _, err := Init(dir, testPlan(), Layout{Replicas: []string{"10.0.0.1:7401"}, Validators: []string{"10.0.0.3:7601"}, WithoutUplink: true})
+	if written := must(os.ReadDir(dir)); err == nil || len(written) > 0 {
+		t.Errorf("it wrote %v, and its error is: %v", written, err)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -87,6 +88,18 @@ func (l *Layout) Certify() (chain.Key, error) {
 
 // Write lays out a cluster in dir, which must not hold one already.
 func Write(dir string, g *genesis.Genesis, l Layout) error {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	lock, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	// Without the lock, a failure would delete what another has written meanwhile.
+	if errors.Is(syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK) {
+		return fmt.Errorf("another command is writing a cluster in %s; name another directory", dir)
+	}
 	if _, err := os.Stat(filepath.Join(dir, DaemonsFile)); err == nil {
 		return fmt.Errorf("%s holds a cluster already; name another directory, or delete it with its keys", dir)
 	}
