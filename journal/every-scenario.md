@@ -14,3 +14,14 @@ Each was played by `kestrel drill` on 8 to 14 cores, most of which other drills 
 **`gateways`** failed [one run in three](cost-of-a-withdrawal.md).
 
 **Not played on these commits:** alone, stakes, guard, exodus and exodus-small.
+
+## Under edition 4
+
+These 41 were played once at `e527ebdc`, two at a time on 8 cores. A third shared them for part of `ambush`, and the outside check four of them at its end.
+
+- **Passed:** agree-small, ambush, ambush-small, amend, amend-fees, amend-market, amend-scratch, attrition, bisection, chaos, crush, demo, demo-continuous, gateways, hoard, holdout, illegal, latecomers, lies, market, medley, ports, quiet, references, rekey, relay, roll, rot, rotation, smoke, stakes, starved, starved-three, streamed, tagged, throng and undercut.
+- **Failed:** upkeep ([bug 2582](bug-2582-upkeep-misses-its-growth.md)) and exodus-small ([bug 2583](bug-2583-a-small-exodus-was-saved-late.md)); and both controls, as they must.
+
+`holdout` had a p99 of 663.2 s. In `ambush` the longest wait was 1,022 s, or 509 blocks, and the best lie reached 190 ticks.
+
+**Not played on that commit:** agree, alone, bank-run, burst, cold, crash, crowd, dawdle, day, exodus, fast, flood, guard, hang, jam, mob, overload, rush, siege, siege-at-last, storm, storm-steady, stuffing, stuffing-steady, swamp, sybils, weekday, wiped, worst and worst-steady.

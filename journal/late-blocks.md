@@ -30,3 +30,8 @@ Alone on those cores, the same chain had no late block in 1,105, and its longest
 
 This is open, since P42 as it was frozen has no such exception. A block is cut by the leader, after a majority has stored the one before. No rule can make processes do that while they do not run.
 A leader that is late by itself already hands over. `TestBlocksKeepTheirScheduleWhileTheReplicasWaitForCores` is marked: all five simulated replicas run for 10 ms in each 710, and blocks of 400 ms come seconds apart.
+
+## Seed 30917
+
+The whole outside check at `e9dfbc53` broke P42 once: block 853 of the chain `amended`, of 785 that were tested there. Its leader had waited 0.77 s for a core. A drill and some compiling shared four of the 13 cores at the run's start. The other 15 chains and the four episodes passed, and both controls lost.
+The run before it, seed 20270109 at `f82f12c9`, had failed two chains by [bug 2401](bug-2401-one-outage-counted-twice.md).

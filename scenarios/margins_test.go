@@ -37,3 +37,7 @@ func TestAPrunedDiskLevelsOffByHalfWay(t *testing.T) {
 func TestASmallExodusIsSavedInTime(t *testing.T) {
 	playMarked(t, "exodus-small.toml", func() *known.Failure { return known.Bug(t, 2583) }, "save_p99_ms")
 }
+
+func TestStuffingFillsTheGameLane(t *testing.T) {
+	playMarked(t, "stuffing.toml", func() *known.Failure { return known.Bug(t, 1602) }, "full_blocks")
+}

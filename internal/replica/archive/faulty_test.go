@@ -35,6 +35,7 @@ func TestBlocksThatCannotBeReadBackStayLacking(t *testing.T) {
 		}
 		defer keep(t, a, h.peer(Range{}), h.peer(Range{}))()
 		time.Sleep(20 * time.Second)
+		synctest.Wait() // A round of mending is due at this very instant.
 		after, _ := a.blocks.size(0)
 		if lacking, copies := a.Health().Lacking, (after-before)/int64(len(h.record(1).Encoded)); lacking != segmentBlocks-1 || copies > 6 {
 			t.Errorf("it lacks %d blocks, and the file has grown by %d", lacking, copies)
