@@ -8,6 +8,6 @@
 
 **Fix.** A snapshot has all terms, and the block in which each unrecorded epoch opened. Loading works the rise out from those.
 
-**Cost.** None. [Bug 2650](bug-2650-a-record-hides-a-rise.md) is what is left.
+**Cost.** After an upgrade within one lifetime of a rise, the next snapshot can have section 8. `3fddd8af` exits on that, so going back fails, as a tester showed. [Bug 2650](bug-2650-a-record-hides-a-rise.md) is what is left.
 
 **Test.** `TestARiseOfTheFeeIsKnownThoughAnEarlierReleaseWroteTheSnapshot` failed before. On real processes the order is now refused as `fee_raised`.

@@ -64,7 +64,7 @@ func expectExactCensorship(t *testing.T, blocksPerTick uint64) {
 			synctest.Test(t, func(t *testing.T) {
 				kept, noted := censorWithLag(t, pattern, lag, blocksPerTick)
 				fail := t.Errorf
-				if lag > time.Second && !slices.ContainsFunc(noted, func(h uint64) bool { return !slices.Contains(kept, h) }) {
+				if lag > time.Second && len(kept) > 5 && !slices.ContainsFunc(noted, func(h uint64) bool { return !slices.Contains(kept, h) }) {
 					fail = bug.Errorf // It takes too many, and never too few.
 				}
 				if blocksPerTick == 1 && len(kept) != 5 || !slices.Equal(kept, noted) {

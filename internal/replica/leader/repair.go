@@ -77,7 +77,7 @@ func (g *repairGate) check(l *ledger.Ledger, m chain.Move) chain.Reason {
 		return chain.OK
 	}
 	switch short := l.Shortfall() > 0; {
-	case isOnlyCover(l, m):
+	case pool.IsOnlyCover(l, m):
 		return chain.OK
 	case short && (g.shut > 0 || g.keepsPlaceFrom(l, m)):
 		return chain.EscrowShort
@@ -92,13 +92,7 @@ func (g *repairGate) check(l *ledger.Ledger, m chain.Move) chain.Reason {
 // The same goes for the room for a deposit, where nothing else can cover a shortfall.
 func (g *repairGate) keepsPlaceFrom(l *ledger.Ledger, m chain.Move) bool {
 	return isMessage(m) && !g.needsMessage && (g.custom || g.suspect > 0 || l.Shortfall() > 0) &&
-		!isOnlyCover(l, m) && (l.WouldStopNotice(m) || leavesNoRoomToCover(l, m))
-}
-
-// isOnlyCover reports whether a deposit covers the whole shortfall of a chain that takes no top-up. Smaller ones could use up its room.
-func isOnlyCover(l *ledger.Ledger, m chain.Move) bool {
-	deposit, ok := m.(chain.Deposit)
-	return ok && !l.TakesTopUps() && l.Shortfall() > 0 && deposit.Amount >= l.Shortfall()
+		!pool.IsOnlyCover(l, m) && (l.WouldStopNotice(m) || leavesNoRoomToCover(l, m))
 }
 
 // leavesNoRoomToCover reports whether no deposit would fit after a message, even once the open epoch is overdue, on a

@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/lab/replicatest"
 	"github.com/kestrel-bridge/kestrel/internal/replica/pool"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/ui/params"
 )
 
 var topUp, deposit = chain.Pay{To: chain.Escrow, Amount: 5}, chain.Deposit{To: replicatest.Account(2), Amount: 5}
@@ -182,5 +183,26 @@ func TestADepositCoversAShortfallThoughItsRoomHasGone(t *testing.T) {
 	}
 	if got := h.offer(new(repairGate), deposit); got != chain.OK {
 		bug.Errorf("it is answered %v", got)
+	}
+}
+
+func TestTheOnlyCoverMayHaveTheStepsKeptForWithdrawals(t *testing.T) { // bug 2720
+	c := params.ForAnyGuest(hourly(), params.UsualHardware())
+	h, gate, users := newHeldUnder(t, c, guesttest.Minting(), abi.FirstContract), new(repairGate), pool.New[int]()
+	guardPool(users, gate, func(*ledger.Ledger, chain.Entry) bool { return false })
+	h.overdraw()
+	for range c.EpochBlocks {
+		h.block(pay)
+	}
+	for h.offer(gate, transfer) == chain.OK {
+	}
+	for i, m := range []chain.Move{transfer, chain.Deposit{To: deposit.To, Amount: 1}, deposit} {
+		if reason := users.Add(h.Ledger, chain.Entry{Sender: replicatest.Account(replicatest.Seated), Expiry: h.Height() + 2, Move: m}, i); reason != chain.OK {
+			t.Fatal(reason)
+		}
+	}
+	b, _ := users.Build(h.Ledger, 0, func(*ledger.Draft) {})
+	if must(t, h.Apply(b)); h.Shortfall() > 0 || len(b.Entries) != 1 {
+		t.Errorf("after a block of %d entries, the escrow lacks %d", len(b.Entries), h.Shortfall())
 	}
 }

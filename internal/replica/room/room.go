@@ -131,6 +131,9 @@ func (g *Guard) onlyOne(l *ledger.Ledger, e chain.Entry) bool {
 		g.stretch, g.free = stretch, map[chain.Key]allowed{}
 	}
 	id, last := e.ID(l.ID()), g.free[e.Sender]
+	if l.AppliedAt(last.id) > 0 {
+		last = allowed{}
+	}
 	same := id == last.id || !e.Reference.IsZero() && e.Reference == last.reference
 	if !same && last.expiry > l.Height() {
 		return false
