@@ -816,3 +816,9 @@ Their author wrote the table, and nobody else has checked it yet.
 | `TestAGuestGetsNoDataUnlessSomeoneStatesThatItMay` | Its guest got `no_data` by a guess. It must now be refused, and gets that with `--no-call-data`. The outside check gives `picky` that flag too. |
 | `TestWithdrawalsInAShortfallLeaveRoomForTheRepair` | Under contract 0 on an hourly chain, the one place that it required was too little for a deposit. It now requires exactly a deposit's room there, and one place under contract 1. |
 | `TestTheLastPlaceIsKeptWhileAnotherShortfallMayFollow` | It had come to ask only the gate. It now builds a block through a pool that is wired as the leader's is. |
+
+## The mark of bug 2561
+
+| test | change |
+|---|---|
+| `expectExactCensorship` | Stricter: at a lag of 7 s the mark also excused fewer than 5 censored blocks. It now excuses only more. |
