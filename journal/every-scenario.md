@@ -25,3 +25,5 @@ These 41 were played once at `e527ebdc`, two at a time on 8 cores. A third share
 `holdout` had a p99 of 663.2 s. In `ambush` the longest wait was 1,022 s, or 509 blocks, and the best lie reached 190 ticks.
 
 **Not played on that commit:** agree, alone, bank-run, burst, cold, crash, crowd, dawdle, day, exodus, fast, flood, guard, hang, jam, mob, overload, rush, siege, siege-at-last, storm, storm-steady, stuffing, stuffing-steady, swamp, sybils, weekday, wiped, worst and worst-steady.
+
+At `ca1cb702`, burst, stuffing and stuffing-steady passed, and exodus-small failed again. stuffing had 12 full blocks, and its steady twin 2.
