@@ -23,3 +23,20 @@ Both drills were played without their `[expect]` tables, and the checker passed 
 
 Only the flood's wait is worse in every run, by three blocks. Each commit brings its own liars, and the newer ones [save up their moves](bug-1602-stuffing-fills-too-few-blocks.md), so this does not say whether the product or the attack changed it.
 The leader's median in the flood is 6% higher, and the ranges overlap. The one replica of 869 MiB was not traced. In the second run of `3fddd8af` the cores waited 67 s for the host, and in no other more than 7 s.
+
+## Up to 48aea849
+
+`3fddd8af` and `48aea849` took three turns each at `exodus-small`. [Bug 2583](bug-2583-a-small-exodus-was-saved-late.md) has the method, and the profiled copies. Each cell has the three unprofiled runs in order. All missed the scenario's limit on saving.
+
+| | `3fddd8af` | `48aea849` |
+|---|---|---|
+| p99 to be saved, s | 40.8, 5.9, 9.7 | 24.1, 17.4, 18.5 |
+| five replicas, CPU s | 245, 174, 176 | 206, 196, 199 |
+| validator, CPU s | 10.3, 7.6, 8.1 | 8.4, 8.4, 8.7 |
+| watcher, CPU s | 2.6, 2.0, 2.1 | **5.4, 5.7, 5.7** |
+| the drill's load, µs for each withdrawal | 490, 247, 268 | 335, 288, 302 |
+| largest replica, MiB | 675, 641, 667 | 669, 667, 628 |
+| longest gap between blocks, ms | 2,298, 2,585, 2,582 | 2,193, 2,692, 2,630 |
+
+Only the watcher is worse in every run, and its median is 2.7 times the old one. It now reads, executes and hashes each confirmed epoch again, to find [a false history with the true end](bug-2002-a-won-lie-raised-no-alarm.md). That cause comes from reading the code, and was not timed by itself.
+The replicas' median is 13% higher, but so is the load's, and the ranges overlap. The scrubber's decoding ([bug 2704](bug-2704-a-mended-label-forgot-a-hold.md)), `internal/replica/replaced` and the pool's screening were not among the forty largest differences between the profiles. These chains are two minutes old, so that says nothing of scrubbing a large archive.
