@@ -7,6 +7,9 @@
    A liar may make a split first at any replica, and may lose his seat in any block. He may give each replica the true claim or
    another, and a block may refuse either.
 
+   With -DMOVING the replica that the seat cannot reach may be another in each call.
+   -DGATHER is a rule that was rejected: a tick's majority may have ended their rounds on different calls. See journal/bug-2600.
+
    Each WITHOUT_ name takes out one rule. It is off by default, since the model must hold. With -DCLAIM add -DLAST=3, or the search is very long. */
 
 #ifndef LAST
@@ -33,6 +36,13 @@ byte leader, era, call, heard, queue, reports[3];
 bit closed, out;
 /* The honest seat's answer has been flooded. For a claim, that is its answer to the open call. */
 bit flooded;
+/* The honest seat has no path to this replica. */
+byte deaf = 2;
+#ifdef GATHER
+/* For each replica, this is one more than the newest call of the term on which the leader has held all that it reported. */
+byte kept[3];
+#define KEPT(r) (kept[r] && kept[r] >= ticked)
+#endif
 hidden byte h;
 
 #define LISTED(block) (due <= block && made > block)
@@ -73,7 +83,7 @@ inline hold(r, newTerm, block) {
 #endif
 	term[r] = newTerm;
 	at[r] = block;
-	owed[r] = r < 2 && LISTED(block) && !SETTLED(r)
+	owed[r] = r != deaf && LISTED(block) && !SETTLED(r)
 }
 
 inline open(block) {
@@ -112,7 +122,15 @@ active [3] proctype replica() {
 #endif
 	:: d_step { HOLDS(_pid) && !owed[_pid] && !reports[_pid] -> reports[_pid] = 1 << NAMES(_pid) }
 	:: d_step { (_pid != leader || era == 0) -> pool[_pid] = 0; term[_pid] = 0; at[_pid] = 0; owed[_pid] = 0; paid[_pid] = 0 } /* It restarts. */
-	:: d_step { era < TERMS -> era++; leader = _pid; closed = 0; heard = 0; queue = 0; open(height) } /* It leads, perhaps after a restart. */
+#ifdef GATHER
+	:: d_step { out && REPORTED(_pid) -> kept[_pid] = call + 1 }
+#endif
+	:: d_step { era < TERMS -> /* It leads, perhaps after a restart. */
+#ifdef GATHER
+		kept[0] = 0; kept[1] = 0; kept[2] = 0;
+#endif
+		era++; leader = _pid; closed = 0; heard = 0; queue = 0; open(height)
+	}
 	od
 }
 
@@ -120,6 +138,9 @@ active proctype lead() {
 	do
 	:: d_step { era && !out && call <= height -> out = 1; sent[era] = sent[era] | 1 << call; hold(leader, era, call) }
 	:: d_step { out && REPORTED(0) + REPORTED(1) + REPORTED(2) >= 2 -> heard = call; closed = 1; h = (heard + 1 > height -> heard + 1 : height); open(h) }
+#ifdef MOVING
+	:: d_step { !out -> deaf = (deaf + 1) % 3 }
+#endif
 	/* It gives up a call whose rounds are void. Here it may do so at any time. */
 #ifdef WITHOUT_CLOSING
 	:: d_step { out && height > call -> heard = call; closed = 1; open(height) }
@@ -139,6 +160,8 @@ active proctype lead() {
 		if
 #ifdef WITHOUT_THE_NEWEST_ROUND
 		:: closed && heard + 2 >= ticked
+#elif defined(GATHER)
+		:: KEPT(0) + KEPT(1) + KEPT(2) >= 2
 #else
 		:: closed && heard + 1 >= ticked
 #endif

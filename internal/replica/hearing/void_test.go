@@ -107,3 +107,23 @@ func TestACallWaitsForASoundReplicaThatHasYetToHearIt(t *testing.T) { // bug 220
 		t.Errorf("no tick follows the calls %v", b.calledHeights())
 	}
 }
+
+// The followers restart in turn, so the seat has yet to dial three of them. A censor holds its paths to the leader and to the fourth.
+// He never holds more than two, and yet any two calls bring rounds from a majority.
+func TestRoundsOnDifferentCallsMakeNoMajority(t *testing.T) { // bug 2600
+	list := listOf(seals(1)...)
+	b := leading(t, list)
+	for turn := range 8 {
+		b.untilDone()
+		for id := 1; id <= 4; id++ {
+			b.TakeReport(holder(id), Report{Call: b.followed(), Void: true}, 0)
+		}
+		b.reportDone([]int{1 + turn%4})
+		if b.pass(20 * ms); b.block(list).Tick {
+			t.Errorf("block %d is a tick, and no replica has heard the seat", b.lead.next.Height)
+		}
+	}
+	if calls := b.calledHeights(); len(calls) != 9 {
+		t.Errorf("the calls are %v", calls)
+	}
+}
