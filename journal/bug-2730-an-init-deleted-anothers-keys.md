@@ -8,6 +8,6 @@
 
 **Fix.** `setup.Write` locks the directory before it looks at it, and a second is refused. Deleting only its own files would still let two mix their clusters.
 
-**Cost.** None. A file system that cannot lock a directory is written without the lock, so that `init` still works there.
+**Cost.** None. A file system that cannot lock a directory is written without the lock, so that `init` still works there. [Bug 2821](bug-2821-two-inits-without-a-lock.md) keeps a second out there too.
 
 **Test.** `TestAnInitLeavesAloneADirectoryThatAnotherIsWriting` failed before. In the tester's script all 80 races now have a winner, and none loses a key.

@@ -86,7 +86,7 @@ func (l *Layout) Certify() (chain.Key, error) {
 	return l.Keep(AuthorityKey, authority), nil
 }
 
-// Write lays out a cluster in dir, which must not hold one already.
+// Write lays out a cluster in dir, which must not hold any part of one already.
 func Write(dir string, g *genesis.Genesis, l Layout) error {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
@@ -96,7 +96,7 @@ func Write(dir string, g *genesis.Genesis, l Layout) error {
 		return err
 	}
 	defer lock.Close()
-	// Without the lock, a failure would delete what another has written meanwhile.
+	// The lock tells a command at work from what one has left. Where there are no locks, claim still keeps a second out.
 	if errors.Is(syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK) {
 		return fmt.Errorf("another command is writing a cluster in %s; name another directory", dir)
 	}
@@ -104,7 +104,10 @@ func Write(dir string, g *genesis.Genesis, l Layout) error {
 		return fmt.Errorf("%s holds a cluster already; name another directory, or delete it with its keys", dir)
 	}
 	w := writer{Layout: l, dir: dir, genesis: g, daemons: l.Daemons()}
-	fresh := w.freshPaths()
+	if err := w.claim(); err != nil {
+		return err
+	}
+	fresh := append(w.freshPaths(), filepath.Join(dir, GenesisDir)) // The claim is given up last.
 	w.note(genesisdir.Write(filepath.Join(dir, GenesisDir), g))
 	w.writeAuthority(GenesisDir)
 	for i, d := range w.daemons.Replicas {
@@ -135,9 +138,43 @@ func Write(dir string, g *genesis.Genesis, l Layout) error {
 	return nil
 }
 
+// claim fails if Write would replace anything. Otherwise it makes the genesis's directory, which only one command can do.
+// A daemon's own directory may be there already, with a mounted disk or a key that its operator has brought.
+func (w *writer) claim() error {
+	taken := func(name string) error {
+		return fmt.Errorf("%s exists, and may belong to another chain, so nothing was written; name another directory, or move that away", filepath.Join(w.dir, name))
+	}
+	names := slices.Sorted(maps.Keys(w.Secrets))
+	if w.Secrets[AuthorityKey] != nil {
+		names = append(names, string(IssuedBy(AuthorityKey)))
+	}
+	ofEach := []string{ConfigFile, GenesisDir}
+	if w.TLS != nil {
+		ofEach = append(ofEach, tlsCertFile, tlsKeyFile, CAFile)
+	}
+	if w.Credentials != nil {
+		ofEach = append(ofEach, filepath.Join(CredentialsDir, keydir.KeyFile), filepath.Join(CredentialsDir, keydir.CertificateFile))
+	}
+	for _, d := range slices.Concat(w.daemons.Replicas, w.daemons.Validators, w.daemons.Watchers, w.daemons.Providers) {
+		for _, name := range ofEach {
+			names = append(names, filepath.Join(d.Name, name))
+		}
+	}
+	for _, name := range names {
+		if _, err := os.Lstat(filepath.Join(w.dir, name)); err == nil {
+			return taken(name)
+		}
+	}
+	err := os.Mkdir(filepath.Join(w.dir, GenesisDir), 0o755)
+	if errors.Is(err, os.ErrExist) {
+		return taken(GenesisDir)
+	}
+	return err
+}
+
 // freshPaths lists what Write makes, apart from whatever is there already.
 func (w *writer) freshPaths() (paths []string) {
-	names := append(slices.Collect(maps.Keys(w.Secrets)), GenesisDir, DaemonsFile, string(IssuedBy(AuthorityKey)))
+	names := append(slices.Collect(maps.Keys(w.Secrets)), DaemonsFile, string(IssuedBy(AuthorityKey)))
 	for _, d := range slices.Concat(w.daemons.Replicas, w.daemons.Validators, w.daemons.Watchers, w.daemons.Providers) {
 		names = append(names, d.Name)
 	}
