@@ -8,6 +8,6 @@
 
 **Fix.** Results with a hard link or an ACL are written in place, once the draft has shown that the disk has room. So are those whose draft inherits an ACL.
 
-**Cost.** A crash can tear that write.
+**Cost.** A crash can tear that write. Since [bug 2822](bug-2822-results-with-an-acl-could-tear.md), an ACL is copied instead.
 
-**Test.** `TestResultsWithAHardLinkOrAnACLStayTheSameFile` failed before, in both cases. The tester's case passes.
+**Test.** `TestResultsWithAHardLinkStayTheSameFile` failed before. The tester's case passes.

@@ -105,7 +105,7 @@ func writeResults(w *wallet.Wallet, results []*wallet.RowResult, out *os.File) e
 var errFixedInPlace = errors.New("no other file can take its place")
 
 // replaceFile leaves the old text whole unless all the new is on the disk. It fails with errFixedInPlace for
-// a name like /dev/stdout, a file that is mounted, is another user's, or has a hard link or an ACL, or a directory that takes no new file.
+// a name like /dev/stdout, a file that is mounted, is another user's, or has a hard link, or a directory that takes no new file.
 func replaceFile(name string, old os.FileInfo, text []byte) error {
 	path, err := filepath.EvalSymlinks(name)
 	if err != nil || path != name && (strings.HasPrefix(name, "/dev/") || strings.HasPrefix(name, "/proc/")) {
@@ -115,8 +115,8 @@ func replaceFile(name string, old os.FileInfo, text []byte) error {
 	if err == nil {
 		defer os.Remove(draft.Name())
 		_, err = draft.Write(text)
-		err = errors.Join(err, draft.Chmod(old.Mode().Perm()), draft.Sync())
-		if stat, _ := old.Sys().(*syscall.Stat_t); err == nil && (stat.Nlink > 1 || hasACL(path) || hasACL(draft.Name())) {
+		err = cmp.Or(err, copyACL(draft, path), draft.Chmod(old.Mode().Perm()), draft.Sync())
+		if stat, _ := old.Sys().(*syscall.Stat_t); err == nil && stat.Nlink > 1 {
 			err = errFixedInPlace // The draft has shown that the disk has room.
 		}
 		if err == nil {
@@ -133,9 +133,21 @@ func replaceFile(name string, old os.FileInfo, text []byte) error {
 	return err
 }
 
-func hasACL(path string) bool {
-	_, err := unix.Getxattr(path, "system.posix_acl_access", nil)
-	return err == nil
+// copyACL gives the draft the ACL of the file at path. If that has none, it drops any that the draft has inherited.
+func copyACL(draft *os.File, path string) error {
+	const name = "system.posix_acl_access"
+	acl, fd := make([]byte, 64<<10), int(draft.Fd()) // No attribute is larger.
+	if size, err := unix.Getxattr(path, name, acl); err == nil {
+		err = unix.Fsetxattr(fd, name, acl[:size], 0)
+		if errors.Is(err, unix.EINVAL) { // It names a user whom this container does not know.
+			return errFixedInPlace
+		}
+		return err
+	}
+	if _, err := unix.Fgetxattr(fd, name, nil); err == nil {
+		return unix.Fremovexattr(fd, name)
+	}
+	return nil
 }
 
 // copyOwner fails with errFixedInPlace if this user may not give the draft the old file's owner and group.

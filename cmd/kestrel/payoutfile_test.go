@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/ui/wallet"
 )
 
@@ -36,31 +38,78 @@ func TestNewResultsTouchNoByteOfTheEarlierOnes(t *testing.T) {
 	}
 }
 
-// Bug 2732.
-func TestResultsWithAHardLinkOrAnACLStayTheSameFile(t *testing.T) {
+// writeRent writes the result of one row.
+func writeRent(t *testing.T, c payoutCmd, result, id string) {
+	t.Helper()
+	out, err := c.openResults()
+	must(t, err)
+	must(t, writeResults(&wallet.Wallet{Out: io.Discard, Notes: io.Discard}, []*wallet.RowResult{{Row: 2, Reference: "rent", Result: result, ID: id}}, out))
+}
+
+func TestResultsWithAHardLinkStayTheSameFile(t *testing.T) { // bug 2732
+	c := payoutCmd{Out: filepath.Join(t.TempDir(), "file")}
+	must(t, os.WriteFile(c.Out, []byte("earlier"), 0o600))
+	must(t, os.Link(c.Out, c.Out+"2"))
+	writeRent(t, c, "paid", "")
+	if text, _ := os.ReadFile(c.Out + "2"); !strings.Contains(string(text), "rent") {
+		t.Errorf("the link holds %q", text)
+	}
+}
+
+func TestNewResultsHaveTheACLOfTheEarlierOnesAndTouchNoByteOfThem(t *testing.T) { // bugs 2732 and 2822
 	const acl = "\x02\x00\x00\x00" + // The owner and user 1234 may write, and the group may not.
 		"\x01\x00\x06\x00\xff\xff\xff\xff\x02\x00\x06\x00\xd2\x04\x00\x00\x04\x00\x00\x00\xff\xff\xff\xff" +
 		"\x10\x00\x06\x00\xff\xff\xff\xff\x20\x00\x00\x00\xff\xff\xff\xff"
-	for name, add := range map[string]func(string) error{
-		"link": func(path string) error { return os.Link(path, path+"2") },
-		"ACL":  func(path string) error { return unix.Setxattr(path, "system.posix_acl_access", []byte(acl), 0) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := payoutCmd{Out: filepath.Join(t.TempDir(), "file")}
-			must(t, os.WriteFile(c.Out, []byte("earlier"), 0o600))
-			if err := add(c.Out); err != nil {
+	for kind, holder := range map[string]string{"access": "file", "default": "."} {
+		t.Run(kind, func(t *testing.T) {
+			dir := t.TempDir()
+			c := payoutCmd{Out: filepath.Join(dir, "file")}
+			must(t, os.WriteFile(c.Out, []byte("earlier"), 0o640))
+			if err := unix.Setxattr(filepath.Join(dir, holder), "system.posix_acl_"+kind, []byte(acl), 0); err != nil {
 				t.Skipf("this file system takes none: %v", err)
 			}
+			rights := func() string {
+				list := make([]byte, 100)
+				size, _ := unix.Getxattr(c.Out, "system.posix_acl_access", list)
+				info, err := os.Stat(c.Out)
+				must(t, err)
+				return fmt.Sprintf("%v %x", info.Mode(), list[:max(size, 0)])
+			}
+			before := rights()
 			earlier, err := os.Open(c.Out)
 			must(t, err)
 			defer earlier.Close()
-			out, err := c.openResults()
-			must(t, err)
-			must(t, writeResults(&wallet.Wallet{Out: io.Discard, Notes: io.Discard}, []*wallet.RowResult{{Row: 2, Reference: "rent", Result: "paid"}}, out))
-			if text, _ := io.ReadAll(earlier); !strings.Contains(string(text), "rent") {
-				t.Errorf("the file that has it holds %q", text)
+			writeRent(t, c, "paid", "")
+			if text, _ := io.ReadAll(earlier); string(text) != "earlier" {
+				t.Errorf("the earlier file now holds %q", text)
+			}
+			if text, _ := os.ReadFile(c.Out); !strings.Contains(string(text), "rent") || rights() != before {
+				t.Errorf("the new one holds %q, and has the rights %s in place of %s", text, rights(), before)
 			}
 		})
+	}
+}
+
+// tearResults leaves results with a hard link as a crash would, between the first byte that is written in place and the last.
+func tearResults(t *testing.T) payoutCmd {
+	c := payoutCmd{Out: filepath.Join(t.TempDir(), "file")}
+	writeRent(t, c, "saved", "its-id")
+	must(t, os.Link(c.Out, c.Out+"2"))
+	unwritable, err := os.Open(c.Out)
+	must(t, err)
+	defer unwritable.Close()
+	if writeResults(&wallet.Wallet{Out: io.Discard, Notes: io.Discard}, []*wallet.RowResult{{Row: 2, Reference: "rent", Result: "unknown"}}, unwritable) == nil {
+		t.Fatal("the run did not stop at its write")
+	}
+	must(t, os.Truncate(c.Out, 70))
+	return c
+}
+
+func TestTheNextRunMendsResultsThatACrashTore(t *testing.T) {
+	bug, c := known.Bug(t, 2823), tearResults(t)
+	writeRent(t, c, "unknown", "")
+	if text, _ := os.ReadFile(c.Out); !strings.Contains(string(text), "saved,its-id") {
+		bug.Errorf("they hold %q", text)
 	}
 }
 
