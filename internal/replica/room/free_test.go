@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
@@ -38,8 +37,8 @@ func TestASavedFreeMoveGivesUpItsPlace(t *testing.T) { // bug 2721
 	}
 }
 
-func TestAFreeMoveGivesUpItsPlaceThoughAnEarlierTryWasSaved(t *testing.T) {
-	bug, owner := known.Bug(t, 2722), chain.Key{1}
+func TestAFreeMoveGivesUpItsPlaceThoughAnEarlierTryWasSaved(t *testing.T) { // bug 2722
+	owner := chain.Key{1}
 	l, g := ledgerWith(t, owner), new(Guard)
 	first := chain.Entry{Sender: owner, Expiry: 20, Reference: chain.ReferenceHash{1}, Move: chain.Withdraw{To: owner, Amount: 1}}
 	second := first
@@ -52,6 +51,6 @@ func TestAFreeMoveGivesUpItsPlaceThoughAnEarlierTryWasSaved(t *testing.T) {
 		t.Fatal(reason, err)
 	}
 	if !g.onlyOne(l, chain.Entry{Sender: owner, Expiry: 20, Move: chain.Rekey{}}) {
-		bug.Errorf("the second try keeps out a rekey")
+		t.Error("the second try keeps out a rekey")
 	}
 }

@@ -131,7 +131,7 @@ func (g *Guard) onlyOne(l *ledger.Ledger, e chain.Entry) bool {
 		g.stretch, g.free = stretch, map[chain.Key]allowed{}
 	}
 	id, last := e.ID(l.ID()), g.free[e.Sender]
-	if l.AppliedAt(last.id) > 0 {
+	if l.AppliedAt(last.id) > 0 || l.RecentlyUsed(e.Sender, last.reference) {
 		last = allowed{}
 	}
 	same := id == last.id || !e.Reference.IsZero() && e.Reference == last.reference

@@ -28,6 +28,12 @@ func readReference(r *wire.Reader) reference {
 
 func (l *Ledger) referenceUsed(r reference) bool { return l.references.heightOf(r) > 0 }
 
+// RecentlyUsed reports whether one of the last MoveLifetime blocks has a move of the sender's under that reference.
+func (l *Ledger) RecentlyUsed(sender chain.Key, hash chain.ReferenceHash) bool {
+	account, found := l.Account(sender)
+	return found && l.referenceUsed(reference{account.Index, hash})
+}
+
 // RecentHash is the hash of a block, if that is among the newest few. The chain's id stands for block 0.
 func (l *Ledger) RecentHash(height uint64) (_ chain.Hash, recent bool) {
 	switch head := l.Height(); {
