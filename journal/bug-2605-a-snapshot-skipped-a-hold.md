@@ -12,6 +12,6 @@ A new section would be plainer, but would also keep out the builds that know of 
 
 **Cost.** Nine bytes. The old replica asks for the snapshot again and again, until it is stopped or upgraded.
 
-**What is left.** An emptied replica raises its label only when it fetches the hold's block. A snapshot that it sends before that has no mark.
+[Bug 2824](bug-2824-a-snapshot-lost-its-mark.md) was the rest.
 
 **Test.** `TestOnlyAnExportAfterAHoldHasASectionThatStopsEarlierReleases` failed before. The script exits 0.

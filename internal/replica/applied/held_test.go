@@ -27,6 +27,10 @@ func TestOnlyAnExportAfterAHoldHasASectionThatStopsEarlierReleases(t *testing.T)
 		target := replicatest.Open(t, empty, g)
 		must(t, replicatest.FetchFrom(t, target, replicatest.PeerOf(source)).Import(source.Export()))
 		replicatest.ExpectSame(t, target, source)
-		replicatest.ExpectSame(t, replicatest.Open(t, replicatest.Crash(empty), g), source)
+		restarted := replicatest.Open(t, replicatest.Crash(empty), g)
+		replicatest.ExpectSame(t, restarted, source)
+		if !bytes.Equal(target.Export(), source.Export()) || !bytes.Equal(restarted.Export(), source.Export()) { // bug 2824
+			t.Errorf("with format %d, a replica that took the export sends another", format)
+		}
 	}
 }

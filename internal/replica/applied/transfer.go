@@ -39,14 +39,20 @@ func (a *Chain) Export() []byte {
 func (a *Chain) Import(exported []byte) error {
 	snapshot, err := archive.DecodeMarked(exported)
 	var next *ledger.Ledger
+	var afterHold bool
 	if err == nil {
-		next, err = a.Ledger.Load(snapshot.Encoded)
+		next, afterHold, err = a.Ledger.LoadExport(snapshot.Encoded)
 	}
 	if err != nil {
 		return fmt.Errorf("reading the peer's snapshot: %w", err)
 	}
 	if snapshot.Height < a.Height() || snapshot.Height != next.Height() {
 		return fmt.Errorf("the peer's snapshot of block %d does not extend this replica's chain", snapshot.Height)
+	}
+	if afterHold { // This replica may be asked for a snapshot before it has the hold's block.
+		if err := a.Archive.NoteHold(); err != nil {
+			return err
+		}
 	}
 	// Within one era the snapshot extends all that this replica holds. Across an accepted loss it may not.
 	acrossLoss := snapshot.Era() != a.Saved().Era()

@@ -78,8 +78,12 @@ func (a *Archive) checkLabel() error {
 }
 
 // labelFor raises the label, durably, if a block needs that.
-func (a *Archive) labelFor(b *chain.Block) error {
-	needed := b.Encoding()
+func (a *Archive) labelFor(b *chain.Block) error { return a.raiseLabel(b.Encoding()) }
+
+// NoteHold raises the label, durably, for a hold whose block the archive may lack.
+func (a *Archive) NoteHold() error { return a.raiseLabel(chain.HoldsEncoding) }
+
+func (a *Archive) raiseLabel(needed chain.Encoding) error {
 	if needed <= a.Encoding() {
 		return nil
 	}

@@ -150,7 +150,15 @@ func (l *Ledger) Restore(snapshot []byte) error {
 
 // Load returns the ledger that a snapshot of the same chain holds. Of l it reads only
 // what came from the genesis, so it may run while l is in use, unless l is being replaced.
-func (l *Ledger) Load(snapshot []byte) (*Ledger, error) {
+func (l *Ledger) Load(snapshot []byte) (*Ledger, error) { return l.load(snapshot, new(bool)) }
+
+// LoadExport is Load for a peer's snapshot. It also reports whether that has the mark of [Frozen.AfterHold].
+func (l *Ledger) LoadExport(snapshot []byte) (next *Ledger, afterHold bool, err error) {
+	next, err = l.load(snapshot, &afterHold)
+	return next, afterHold, err
+}
+
+func (l *Ledger) load(snapshot []byte, afterHold *bool) (*Ledger, error) {
 	if err := CheckSnapshotVersion(snapshot); err != nil {
 		return nil, err
 	}
@@ -197,7 +205,13 @@ func (l *Ledger) Load(snapshot []byte) (*Ledger, error) {
 		referencesSection: next.readReferences, depositsSection: next.readDeposits, paceSection: next.readPace, gamesSection: next.readGames,
 		annalsSection:     next.readAnnals,
 		amendmentsSection: next.readAmendments, absencesSection: next.readAbsences,
-		feeRiseSection: next.readFeeRise, unbondingSection: next.readLaterUnbonding, ownersSection: next.readOwners,
+		feeRiseSection: next.readFeeRise, ownersSection: next.readOwners,
+		unbondingSection: func(r *wire.Reader) {
+			next.readLaterUnbonding(r)
+			var needed wire.Writer
+			next.writeLaterUnbonding(&needed)
+			*afterHold = len(needed) == 0 // The mark is this section with nothing in it.
+		},
 		unrefundableSection: next.readUnrefundable,
 	})
 	err := r.Done()
