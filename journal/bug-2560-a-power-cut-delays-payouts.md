@@ -23,6 +23,14 @@ P83 wants an agreement in the first case, and the same agreement is a theft in t
 **What is left.** A new edition of the rules could let that signature end the wait. In editions 0 to 4 only ticks lower it. That would also end [bug 2204](bug-2204-an-outage-with-no-beacon.md)'s wait, but keeps P83 only from the moment that someone signs.
 Only the vouching was built. The other rows are reasoning.
 
-**A tester's objection.** The argument stands only if all state is in the image. Two ways need no edition, and both are untried: a counter outside the disks that is raised before each change of seats, or a timed wait at the gate for the authority's signature, which operators would opt into.
+**A tester's objection.** The argument stands only if all state is in the image. Two ways need no edition: a counter outside the disks that is raised before each change of seats, or a timed wait at the gate for the authority's signature, which operators would opt into.
+[outage.pml](../proofs/outage.pml) models those and two more. None was built.
+
+| excuse for skipping the wait | in the model |
+|---|---|
+| Every seat attests to the history. | It fails, since only the stale list of seats is asked. |
+| Two replicas that ran on attest to it. | It fails, since the lost rekey need not have reached them. |
+| The outside counter agrees. | It holds only if the counter outlasts the old images, must answer, and holds up every change of seats. By reasoning, its outage would then block rekeys (P57), and older leaders would not raise it. |
+| The authority states it. | It holds only if the statement names these boots. That takes the offline key after each outage, so it does not keep P83. |
 
 **Test.** `TestAgreementsResumeAtOnceAfterAPowerCut` is marked. With a window of 16, the first agreement comes after 18 blocks.
