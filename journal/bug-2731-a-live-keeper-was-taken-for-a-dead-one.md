@@ -10,6 +10,6 @@
 
 **Not chosen.** Going by the answer with the lowest floor alone. A keeper that has just come back knows of no better one, and still has the blocks.
 
-**Cost.** One more call after such a try. A feed's floor lies a little above the archive's. So a keeper that comes back between the try and the question is passed over if the epoch begins between its two floors.
+**Cost.** One more call after such a try. A feed's floor lies a little above the archive's. So a keeper that comes back between the try and the question is passed over if the epoch begins between its two floors. That became [bug 2800](bug-2800-a-keeper-came-back-too-late.md).
 
 **Test.** `TestAWatcherWaitsForNoDeadReplicaOnceTheLongestKeeperHasPruned` failed before. In the tester's case all three deposits now exit 0.

@@ -47,17 +47,23 @@ func (p past) advanceBy(ctx context.Context, cursor *audit.Cursor, v view, run e
 		cancel()
 	}()
 	p.ledger.Forget() // The ledger may have been restored.
-	var err error
-	if cursor.End == nil {
-		cursor.End, err = p.first(ctx)
+	err := p.try(ctx, cursor, run)
+	if !errors.Is(err, client.ErrUnheard) {
+		return err
 	}
-	if err == nil {
-		err = cursor.Advance(ctx, func(ctx context.Context, number uint64) (audit.Epoch, error) { return p.epochBy(ctx, number, run) })
-	}
-	if errors.Is(err, client.ErrUnheard) && !p.noneKeepsMore(ctx, cursor) {
+	if !p.noneKeepsMore(ctx, cursor) {
 		return errKeeperAway
 	}
-	return err
+	return p.try(ctx, cursor, run) // A keeper may have come back meanwhile, and it has blocks below its feed's floor.
+}
+
+func (p past) try(ctx context.Context, cursor *audit.Cursor, run execution) (err error) {
+	if cursor.End == nil {
+		if cursor.End, err = p.first(ctx); err != nil {
+			return err
+		}
+	}
+	return cursor.Advance(ctx, func(ctx context.Context, number uint64) (audit.Epoch, error) { return p.epochBy(ctx, number, run) })
 }
 
 // noneKeepsMore reports whether the replicas know that none of them keeps more blocks than those that have pruned the epoch after a cursor. Only their feeds say that:

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -141,6 +142,59 @@ func TestAWatcherWaitsForNoDeadReplicaOnceTheLongestKeeperHasPruned(t *testing.T
 			}
 		}
 	})
+}
+
+// returningKeeper is away until a feed is asked for. Its feed's floor lies above the first block, which it still has.
+type returningKeeper struct {
+	pruner, keeper loneReplica
+	leavesAgain    bool
+	back           atomic.Bool
+}
+
+func (k *returningKeeper) RoundTrip(r *http.Request) (*http.Response, error) {
+	up := namedReplicas{"pruner": k.pruner}
+	if r.URL.Path == api.LedgerFeedProcedure {
+		k.back.Store(!k.leavesAgain)
+		up["keeper"] = loneReplica{servedWorld: k.pruner.servedWorld}
+	} else if k.back.Load() {
+		up["keeper"] = k.keeper
+	}
+	return up.RoundTrip(r)
+}
+
+// advanceAsAKeeperReturns tries to check the first epoch.
+func advanceAsAKeeperReturns(t *testing.T, leavesAgain bool) (result error) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute)
+		w := newWorld(t)
+		w.recordEpoch(w.start, false)
+		pruner := *w
+		pruner.floor = w.ledger.Height()
+		replicas := &returningKeeper{
+			pruner: loneReplica{servedWorld: servedWorld{world: &pruner}, olderElsewhere: true},
+			keeper: loneReplica{servedWorld: servedWorld{world: w}}, leavesAgain: leavesAgain,
+		}
+		ledger, err := client.Dial([]string{"pruner", "keeper"}, client.WithHTTPClient(&http.Client{Transport: replicas}))
+		w.must(err)
+		p, stop := w.auditFrom(dir, servedWorld{world: w})
+		defer stop()
+		result = past{p, ledger}.advance(t.Context(), &audit.Cursor{End: w.start}, view{})
+	})
+	return result
+}
+
+// Bug 2800.
+func TestAWatcherChecksAnEpochWhoseKeeperCameBackAfterTheFirstTry(t *testing.T) {
+	if err := advanceAsAKeeperReturns(t, false); err != nil {
+		t.Errorf("it fails with: %v", err)
+	}
+}
+
+func TestAWatcherWaitsForAKeeperThatAnsweredOnlyBetweenTwoTries(t *testing.T) {
+	if bug, err := known.Bug(t, 2801), advanceAsAKeeperReturns(t, true); unreachable(err) {
+		bug.Errorf("it gives the epoch up: %v", err)
+	}
 }
 
 // The watcher starts from the first of two confirmed epochs (bug 2662).

@@ -104,6 +104,7 @@ func RPCOptions(maxRequest int) connect.HandlerOption {
 	return connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(maxRequest),
 		connect.WithCompression("gzip", nil, nil),
+		connect.WithInterceptors(stopping{}),
 		connect.WithCodec(flatCodec{}),
 		connect.WithCodec(jsonCodec("json")),
 		connect.WithCodec(jsonCodec("json; charset=utf-8")),
