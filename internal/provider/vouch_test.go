@@ -257,3 +257,27 @@ func TestANewWatcherOfAPrunedChainVouchesForNoKeptEpochThatWentWrong(t *testing.
 		bug.Errorf("it has no alarm, and is not checking")
 	}
 }
+
+func TestAProviderBuysNothingUntilItHasHashedTheEpochsThatItMissed(t *testing.T) {
+	bug, dir := known.Bug(t, 2891), t.TempDir()
+	var refusal error
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute)
+		w := newWorld(t)
+		state := w.recordEpoch(w.start, false)
+		p, stop := w.auditFrom(dir, servedWorld{world: w})
+		defer stop()
+		p.histories.Set(historyCheck{next: 1})
+		s := started(&session{provider: p, book: newBook(0), from: 1, missed: 1, executor: w.executor(w.blocks[len(w.blocks)-1], state)})
+		s.publish()
+		time.Sleep(time.Minute)
+		s.publish()
+		if status := w.statusOf(p); !status.Checking || status.TrustedEpoch != 0 {
+			t.Fatalf("its status is %v", status)
+		}
+		refusal = p.current().whyNotBuying()
+	})
+	if refusal == nil {
+		bug.Errorf("it would buy")
+	}
+}
