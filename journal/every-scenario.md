@@ -27,3 +27,14 @@ These 41 were played once at `e527ebdc`, two at a time on 8 cores. A third share
 **Not played on that commit:** agree, alone, bank-run, burst, cold, crash, crowd, dawdle, day, exodus, fast, flood, guard, hang, jam, mob, overload, rush, siege, siege-at-last, storm, storm-steady, stuffing, stuffing-steady, swamp, sybils, weekday, wiped, worst and worst-steady.
 
 At `ca1cb702`, burst, stuffing and stuffing-steady passed, and exodus-small failed again. stuffing had 12 full blocks, and its steady twin 2.
+
+## At `48aea849`
+
+I played six at once on 16 cores, which was a mistake. Each drill keeps the last 8 for its validator, so all their replicas shared the other 8. In the failures, the leader waited for a core for 27 to 70% of the run ([bugs 2562](late-blocks.md) and [2563](a-slow-restore.md)).
+
+- **Passed:** agree, alone, cold, crash, crowd, day, flood, hang, siege, siege-at-last, swamp, weekday and wiped.
+- **Failed, and passed when played again with less sharing:** dawdle (701 blocks at first), fast, jam, overload (whose load had run out of files, and which broke its deadline), rush and sybils.
+- **Failed twice:** worst and storm. At first they missed many limits, with waits of 619 and 905 blocks, and 29 and 28 full ones. Then, four at once on 19 cores, each missed only its longest gap between blocks: 3,569 ms against 3,000, and 3,779 against 3,500. The leader still waited for a core for over a quarter of the run.
+- **Failed, and not played again:** bank-run, mob, storm-steady and worst-steady.
+
+A regression is not ruled out for those six. exodus and guard have no result.

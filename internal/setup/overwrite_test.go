@@ -81,3 +81,21 @@ func TestASecondInitIsRefusedThoughTheDirectoryIsNotLocked(t *testing.T) { // bu
 		t.Error("the genesis is the second's")
 	}
 }
+
+func TestAFailedInitLeavesNothingInADirectoryThatWasThereBefore(t *testing.T) { // bug 2826
+	dir := t.TempDir()
+	if err := os.Mkdir(filepath.Join(dir, "validator1"), 0o755); err != nil {
+		t.Fatal(err)
+	}
+	layout := Layout{Replicas: []string{"10.0.0.1:7401"}, Validators: []string{"10.0.0.3:7601"}, WithoutUplink: true}
+	failing := layout
+	failing.Route = func(_, _ Listing, addr string) (string, error) {
+		return addr, os.MkdirAll(filepath.Join(dir, DaemonsFile, "in-the-way"), 0o755) // So the last write fails.
+	}
+	if _, _, err := Init(dir, testPlan(), failing); err == nil {
+		t.Fatal("the first try succeeds")
+	}
+	if _, _, err := Init(dir, testPlan(), layout); err != nil {
+		t.Errorf("the retry fails: %v", err)
+	}
+}

@@ -144,6 +144,20 @@ func (w *writer) claim() error {
 	taken := func(name string) error {
 		return fmt.Errorf("%s exists, and may belong to another chain, so nothing was written; name another directory, or move that away", filepath.Join(w.dir, name))
 	}
+	for _, name := range w.ownNames() {
+		if _, err := os.Lstat(filepath.Join(w.dir, name)); err == nil {
+			return taken(name)
+		}
+	}
+	err := os.Mkdir(filepath.Join(w.dir, GenesisDir), 0o755)
+	if errors.Is(err, os.ErrExist) {
+		return taken(GenesisDir)
+	}
+	return err
+}
+
+// ownNames lists the keys, and what Write puts in each daemon's directory.
+func (w *writer) ownNames() []string {
 	names := slices.Sorted(maps.Keys(w.Secrets))
 	if w.Secrets[AuthorityKey] != nil {
 		names = append(names, string(IssuedBy(AuthorityKey)))
@@ -160,21 +174,12 @@ func (w *writer) claim() error {
 			names = append(names, filepath.Join(d.Name, name))
 		}
 	}
-	for _, name := range names {
-		if _, err := os.Lstat(filepath.Join(w.dir, name)); err == nil {
-			return taken(name)
-		}
-	}
-	err := os.Mkdir(filepath.Join(w.dir, GenesisDir), 0o755)
-	if errors.Is(err, os.ErrExist) {
-		return taken(GenesisDir)
-	}
-	return err
+	return names
 }
 
 // freshPaths lists what Write makes, apart from whatever is there already.
 func (w *writer) freshPaths() (paths []string) {
-	names := append(slices.Collect(maps.Keys(w.Secrets)), DaemonsFile, string(IssuedBy(AuthorityKey)))
+	names := append(w.ownNames(), DaemonsFile)
 	for _, d := range slices.Concat(w.daemons.Replicas, w.daemons.Validators, w.daemons.Watchers, w.daemons.Providers) {
 		names = append(names, d.Name)
 	}

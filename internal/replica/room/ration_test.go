@@ -191,3 +191,26 @@ func TestNoRationSlowsFreeWithdrawalsBelowTheirPromise(t *testing.T) { // bug 24
 		}
 	}
 }
+
+func TestARestartOfEveryReplicaDoesNotRefillTheBuckets(t *testing.T) {
+	bug := known.Bug(t, 2893)
+	synctest.Test(t, func(t *testing.T) {
+		const height = 100
+		disk := diskOfSize{bytes: 1e12}
+		start := func() *Guard {
+			g := &Guard{Disk: disk, Held: func() uint64 { return 3e12 }, Replicas: 1, Height: func() uint64 { return height }, Log: slog.New(slog.DiscardHandler)}
+			g.SetNeeds(Needs{ForRations: 2e12, Rations: archive.RationsOf(chain.ReferenceContinuous())})
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			if err := g.Run(ctx, peerport.Peers{}); err != nil {
+				t.Fatal(err)
+			}
+			return g
+		}
+		before := start()
+		before.Spend(height, before.Ration(height, 1, 1800), rates.Ration{})
+		if got, want := start().Ration(height+1, 1, 1800), before.Ration(height+1, 1, 1800); got != want {
+			bug.Errorf("it gives %+v, and not %+v", got, want)
+		}
+	})
+}
