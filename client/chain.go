@@ -20,7 +20,7 @@ var ErrOtherChain = errors.New("the chains differ")
 //
 // It protects the first call too, which a foreign node could otherwise answer. The gain was not measured. It is off by default
 // because only the caller knows the id, so use it whenever you do. It costs a header of 81 bytes. See
-// journal/bug-18-other-chain.md.
+// journal/bugs/bug-18-other-chain.md.
 func WithChain(id chain.ID) Option { return func(l *link) { l.chain = &ownChain{given: id} } }
 
 // WithChainOf is WithChain for the chain that a Client keeps to, from whenever it knows that.

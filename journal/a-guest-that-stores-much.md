@@ -32,4 +32,4 @@ So for any guest the gap is at most 2^24 leaves, or about two for each of those 
 - A guest needs no stores to be slow. One that chases pointers waits about 100 ns in every step, which is seven minutes for 2^32. Metering stores would not stop it.
 - Each pending epoch has its own allowance, so such a guest can need more than a validator's 4 GiB.
 
-That was [bug 1482](bug-1482-a-guest-that-outlasts-the-clocks.md), whose fix took the shorter histories after all.
+That was [bug 1482](bugs/bug-1482-a-guest-that-outlasts-the-clocks.md), whose fix took the shorter histories after all.

@@ -4,7 +4,7 @@ By someone who wrote none of the changes.
 
 ## The failure
 
-While [bug 2230](bug-2230-an-offline-page-renewed-a-withdrawal.md)'s fix allowed a gap of 25 blocks, bug 2231's test once ended with both withdrawals "not made". The bound then became 50, and the absence in bug 2230's test went from 45 blocks to 55.
+While [bug 2230](bugs/bug-2230-an-offline-page-renewed-a-withdrawal.md)'s fix allowed a gap of 25 blocks, bug 2231's test once ended with both withdrawals "not made". The bound then became 50, and the absence in bug 2230's test went from 45 blocks to 55.
 We played both in Chromium, with a page whose bound could be set, and which noted its longest gap.
 
 | test | bound | what we did | outcome |
@@ -23,4 +23,4 @@ We played both in Chromium, with a page whose bound could be set, and which note
 ## `N,007` became `N.00,007`
 
 `TestATagColumnIsNeverPassedOver` and `TestAPayoutSendsItsRowsTags` check that a tag column is read and sent, with its zeros, and that `7` is another tag. They still do, so they are as strict for bug 1122.
-Their old row is now refused on purpose ([bug 2023](bug-2023-a-payout-pays-part-of-an-amount.md)), since `1,007` may be one amount. No test said so of a tag that begins with zeros. `TestARowWithTwoReadingsIsNamed` now has that row.
+Their old row is now refused on purpose ([bug 2023](bugs/bug-2023-a-payout-pays-part-of-an-amount.md)), since `1,007` may be one amount. No test said so of a tag that begins with zeros. `TestARowWithTwoReadingsIsNamed` now has that row.

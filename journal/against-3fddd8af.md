@@ -21,12 +21,12 @@ Both drills were played without their `[expect]` tables, and the checker passed 
 | a provider's full epoch, s | 4.4, 4.6, 4.1 | 4.3, 4.5, 4.5 |
 | rebuilding a history, s | 9.0, 8.6, 8.6 | 7.7, 7.9, 8.6 |
 
-Only the flood's wait is worse in every run, by three blocks. Each commit brings its own liars, and the newer ones [save up their moves](bug-1602-stuffing-fills-too-few-blocks.md), so this does not say whether the product or the attack changed it.
+Only the flood's wait is worse in every run, by three blocks. Each commit brings its own liars, and the newer ones [save up their moves](bugs/bug-1602-stuffing-fills-too-few-blocks.md), so this does not say whether the product or the attack changed it.
 The leader's median in the flood is 6% higher, and the ranges overlap. The one replica of 869 MiB was not traced. In the second run of `3fddd8af` the cores waited 67 s for the host, and in no other more than 7 s.
 
 ## Up to 48aea849
 
-`3fddd8af` and `48aea849` took three turns each at `exodus-small`. [Bug 2583](bug-2583-a-small-exodus-was-saved-late.md) has the method, and the profiled copies. Each cell has the three unprofiled runs in order. All missed the scenario's limit on saving.
+`3fddd8af` and `48aea849` took three turns each at `exodus-small`. [Bug 2583](bugs/bug-2583-a-small-exodus-was-saved-late.md) has the method, and the profiled copies. Each cell has the three unprofiled runs in order. All missed the scenario's limit on saving.
 
 | | `3fddd8af` | `48aea849` |
 |---|---|---|
@@ -38,5 +38,5 @@ The leader's median in the flood is 6% higher, and the ranges overlap. The one r
 | largest replica, MiB | 675, 641, 667 | 669, 667, 628 |
 | longest gap between blocks, ms | 2,298, 2,585, 2,582 | 2,193, 2,692, 2,630 |
 
-Only the watcher is worse in every run, and its median is 2.7 times the old one. It now reads, executes and hashes each confirmed epoch again, to find [a false history with the true end](bug-2002-a-won-lie-raised-no-alarm.md). That cause comes from reading the code, and was not timed by itself.
-The replicas' median is 13% higher, but so is the load's, and the ranges overlap. The scrubber's decoding ([bug 2704](bug-2704-a-mended-label-forgot-a-hold.md)), `internal/replica/replaced` and the pool's screening were not among the forty largest differences between the profiles. These chains are two minutes old, so that says nothing of scrubbing a large archive.
+Only the watcher is worse in every run, and its median is 2.7 times the old one. It now reads, executes and hashes each confirmed epoch again, to find [a false history with the true end](bugs/bug-2002-a-won-lie-raised-no-alarm.md). That cause comes from reading the code, and was not timed by itself.
+The replicas' median is 13% higher, but so is the load's, and the ranges overlap. The scrubber's decoding ([bug 2704](bugs/bug-2704-a-mended-label-forgot-a-hold.md)), `internal/replica/replaced` and the pool's screening were not among the forty largest differences between the profiles. These chains are two minutes old, so that says nothing of scrubbing a large archive.

@@ -44,7 +44,7 @@ Each run executed 952 million steps, met 2,400 false claims with 2,400 proofs, p
 | `6287170` | 12659 | passed | 498; 254.1 | 109 | 22; 10.7 | 158.6; 591 | 284 | | 1,007 |
 | `16cc4f25` | 5472 | passed | 307; 153.6 | 110 | 11; 5.8 | 83.2; 473 | 445 | 1,134 | 902 |
 
-**The failure** was `slow_move` in block 206. Its record was not kept, and we infer that it is [bug 1860](bug-1860-a-late-return-with-over-a-lane.md).
+**The failure** was `slow_move` in block 206. Its record was not kept, and we infer that it is [bug 1860](bugs/bug-1860-a-late-return-with-over-a-lane.md).
 `6287170` reported the memory of only one replica in each run, 693 to 701 MiB, which need not be the largest. Today's smallest held 881 to 937.
 
 ## A light load, and committing

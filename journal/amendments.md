@@ -33,7 +33,7 @@ A wrong guess: a test had a liar install the running guest a second time, and ex
 
 ## Costs
 Every image that was ever in force stays in the snapshot, so that a watcher can audit from the genesis. At most that is 1 MiB a week. Today's guests have a few KB.
-The first epoch of new terms can wait for two records. Until [bug 1366](bug-1366-a-switch-stopped-withdrawals.md), each of those waited for a window.
+The first epoch of new terms can wait for two records. Until [bug 1366](bugs/bug-1366-a-switch-stopped-withdrawals.md), each of those waited for a window.
 
 ## Defenders on real processes
 `tools/repro/defenders.sh` plays them with a window of 60 and a `lapse_ticks` of 240. Two liars post true claims first, lie and sign nothing. Both honest validators are killed four times.

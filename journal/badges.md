@@ -30,5 +30,5 @@ where TCP waits a second. A first call now takes three round trips, and took fou
 
 A lane on a new connection from afar takes 1.67 s, with the knock in the SYN or without.
 
-**What is still open.** A path that drops UDP, or SYNs with data, adds a second to each call. So does a lost SYN, or a change of salt in mid-call, for that one call. That a flood could then keep the seat out was [bug 49](bug-49-a-flood-and-no-badge.md).
+**What is still open.** A path that drops UDP, or SYNs with data, adds a second to each call. So does a lost SYN, or a change of salt in mid-call, for that one call. That a flood could then keep the seat out was [bug 49](bugs/bug-49-a-flood-and-no-badge.md).
 Someone who overhears each badge and is nearer to the replica can fill the lobby first, which counts as censorship. [A later attack](stealing-rounds.md#a-second-attack-on-badges-and-detours) found two ways to lose hails.

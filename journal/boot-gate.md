@@ -2,7 +2,7 @@
 
 **Problem.** Raft is unsafe if a voter comes back with an old or empty disk, and a replica cannot tell that its disk is old. So after every start it
 waits behind a *gate*, and neither votes nor answers until it has a log that holds all that it may have promised. That log is its *goal*.
-There are two ways out. The *warm exit* needs a majority of the replicas to be running without it. Their leader commits a `Rejoin` entry for it, which is then the goal. A follower [can carry that exchange](bug-411-a-gate-that-needed-the-leaders-link.md). The
+There are two ways out. The *warm exit* needs a majority of the replicas to be running without it. Their leader commits a `Rejoin` entry for it, which is then the goal. A follower [can carry that exchange](bugs/bug-411-a-gate-that-needed-the-leaders-link.md). The
 *cold exit* needs a report from every other replica, and the goal is then the best log among them. A *nonce* ties each answer to one start.
 
 The gate was designed on a model with no snapshots, no reads and instant disks. Does it hold

@@ -116,7 +116,7 @@ A reader who did not write `3f2640a` found it **as strict**: it cancels and clos
 Both of its seats now play one round first. Its assertions are the same, and it fails if a miss is never reported, or always.
 A reader who did not write `31044b6` found it **as strict**: its assertions and limits are unchanged, it reads only heads that follow the added round, and it fails if a miss is reported never, always, only for a late turn, or for every turn that was not late.
 
-**The backup's tests follow the new command** ([bugs 12](bug-12-a-backup-that-never-paid-again.md) and [13](bug-13-a-backup-lost-its-blocks.md)). A second person compared them with the originals, and found them **as strict, or stricter.**
+**The backup's tests follow the new command** ([bugs 12](bugs/bug-12-a-backup-that-never-paid-again.md) and [13](bugs/bug-13-a-backup-lost-its-blocks.md)). A second person compared them with the originals, and found them **as strict, or stricter.**
 `backUp` in `retention_test.go` and `backup` in `tools/repro/lib.sh` copied files as rsync did, and now run `kestrel backup`. Their callers' assertions are the same.
 `backup-across-a-record.sh` slowed rsync to 50 kB/s. It now delays each write of a block to about the same speed, begins the epoch at the same moment, and also fails if the backup does, or if no record falls within it.
 `backup-of-a-refilled-replica.sh` now also fails if any backup does.
@@ -124,7 +124,7 @@ The slowed writes come after the state is copied, so that script no longer delet
 
 ## Two tests that asserted bugs 11 and 22
 
-A second person checked both. The first is **as strict**: it wants the same balance, and its overlap is now certain. But neither form had commands race to their ends, which hid [bug 109](bug-109-payments-asked-for-anew-were-lost.md).
+A second person checked both. The first is **as strict**: it wants the same balance, and its overlap is now certain. But neither form had commands race to their ends, which hid [bug 109](bugs/bug-109-payments-asked-for-anew-were-lost.md).
 The second is **stricter**: it wants the id in the sentence itself, and every other step is the same.
 
 - `TestACommandThatIsRunAgainMakesNoSecondMove` wanted two moves from two equal commands at once. The second now has `--anew`, and the first is held up so that they surely overlap. The balance that it wants, which counts both moves, is unchanged.
@@ -133,7 +133,7 @@ The second is **stricter**: it wants the id in the sentence itself, and every ot
 
 ## Tests that followed the ways to the leader
 
-These changed with [bugs 1](bug-01-knocks-kept-for-later.md), [2](bug-02-relays-shared-one-ticket.md) and [56](bug-56-heads-and-turns-on-trust.md). A second person has checked them, and gives the verdicts below the list.
+These changed with [bugs 1](bugs/bug-01-knocks-kept-for-later.md), [2](bugs/bug-02-relays-shared-one-ticket.md) and [56](bugs/bug-56-heads-and-turns-on-trust.md). A second person has checked them, and gives the verdicts below the list.
 
 - `TestAValidatorTakesASeatLateAndPlaysThroughAFollower`, `newPlayerFor` in the replica's tests, and the benchmark in `far_linux_test.go` gave a seat only some ports. They give the same ones, with `none` in the other places.
 - `TestDirectCallsCannotPushOutARelayedLineThatStandsBy` wanted four lines in all. It wants four direct lines and the relayed one, since ways no longer share their places.
@@ -145,35 +145,35 @@ These changed with [bugs 1](bug-01-knocks-kept-for-later.md), [2](bug-02-relays-
 The heads' assertions are the same, and the tap only picks another key. `newTarget` reserves its ports, which changes no load. The nine reproductions differ from their originals only in style and in their marks, and no older test was removed or skipped.
 One of the nine, `TestWhoeverHoldsFourPathsAndActsAtRandomTakesFewTicks`, **is off unless `SEEDS` is set,** where it ran five seeds. It says so, and two steady tests show its bug.
 
-`notice` in `seatwire/ways_test.go` then changed with [bug 125](bug-125-a-twin-was-always-too-soon.md), and a second person has [checked it](#a-last-reading). It fetched a ticket in the name of a new process, which now gets another.
+`notice` in `seatwire/ways_test.go` then changed with [bug 125](bugs/bug-125-a-twin-was-always-too-soon.md), and a second person has [checked it](#a-last-reading). It fetched a ticket in the name of a new process, which now gets another.
 It repeats the seat's own fields, as anyone on the path can, so the attacker still learns the seat's true ticket. No assertion changed.
 
-**The tests of verdict files name an end state** ([bug 8](bug-08-blind-after-a-restore.md)). A second person has checked them, and found them as strict.
+**The tests of verdict files name an end state** ([bug 8](bugs/bug-08-blind-after-a-restore.md)). A second person has checked them, and found them as strict.
 `keepverdicts_test.go` passes the zero root to `keepVerdicts` and `findVerdict`, which now take one, and `verdictfiles_test.go` names the fields of a literal. No assertion or limit changed.
 The same person compared the files that reproduce bugs 7, 19, 26 and 40, and `restore-with-validator-running.sh`, with their originals. They are the same, byte for byte.
 
-**The test that hangs each kind of call leaves out one new method** ([bug 57](bug-57-an-alarm-was-cleared.md)). A second person has checked it, and found it **as strict**.
+**The test that hangs each kind of call leaves out one new method** ([bug 57](bugs/bug-57-an-alarm-was-cleared.md)). A second person has checked it, and found it **as strict**.
 `kindsOfCall` wants a defence to use every method of `cache.Disk`. Only a lie that has won leads to the new `Replace`, so `TestItDefendsLaterEpochsWhileTheWriteOfItsAlarmHangs` hangs it instead. Every call that was hung before still is.
 The exception is only in the list of calls that must occur. Those that are hung are those that were seen, so a defence that came to call `Replace` would have it hung. With a wrong edit that made the loop wait for `Replace`, the new test failed, and a lie won.
 An old key's false alarm leads to `Replace` too, by the same code.
 
-**The same test now wants a read of a file with an extension** ([bug 140](bug-140-a-slow-start-lost-the-alarm.md)). A second person has [checked it](#a-last-reading).
+**The same test now wants a read of a file with an extension** ([bug 140](bugs/bug-140-a-slow-start-lost-the-alarm.md)). A second person has [checked it](#a-last-reading).
 Every start now reads the alarm, which alone would have met its demand for some `Read`. That read is hung too, and nothing was removed.
 
 ## Tests of jams
 
 A second person has checked the first four of these, and compared each reproduction with its original. Their findings follow the list.
 
-- The last assertion of `TestOnlyBytesThatAreNotAnswersJamARound` wanted one full sample to void a round, which is [bug 33](bug-33-short-bursts-stopped-every-tick.md). It now wants no tick in any sweep while the link stays full,
+- The last assertion of `TestOnlyBytesThatAreNotAnswersJamARound` wanted one full sample to void a round, which is [bug 33](bugs/bug-33-short-bursts-stopped-every-tick.md). It now wants no tick in any sweep while the link stays full,
   a whole round's time after that, and, as before, no tick from a round in which the link lost packets.
 - `tools/repro/full-firewall.sh` has a third mode, `shipped`, which loads the files in `deploy/` with their ports widened to the five replicas'. Its attacker and limits are the same.
 - `tools/repro/unwatched-links.sh` passed on a jam or any warning. A lone replica now always warns, so it wants a jam on every network but the container's.
 - `TestASeatWhoseKernelWillNotSendItsBadgeIsTold` asks `CheckBadges` where it asked `CheckBBR`, as its comment required, and also fails if that check cries wolf.
 
-The first was **weaker; mended**. It took the loss of packets as an input, so nothing required a burst that lost them unseen to make no tick. That was [bug 110](bug-110-lossy-bursts-became-ticks.md), whose test requires it.
+The first was **weaker; mended**. It took the loss of packets as an input, so nothing required a burst that lost them unseen to make no tick. That was [bug 110](bugs/bug-110-lossy-bursts-became-ticks.md), whose test requires it.
 The next three are as strict or stricter, and `tools/pulse/run` only gained a check for root and a way to name the program.
 
-The liars of `tools/repro/flooded-link.sh` could no longer reach a public port, since [that resets](bug-36-a-stranger-filled-the-outward-link.md) a caller who asks for small segments. They now accept large ones, and still send small ones.
+The liars of `tools/repro/flooded-link.sh` could no longer reach a public port, since [that resets](bugs/bug-36-a-stranger-filled-the-outward-link.md) a caller who asks for small segments. They now accept large ones, and still send small ones.
 With that change the lie still wins against the program from before the probes. A second person has [checked it](#a-last-reading).
 
 `TestAWatcherThatIsCutOffGivesNoAnswerAndWaitsInNoTurn` failed once on crowded cores, with an answer just after its replicas had been sent SIGSTOP. That signal takes effect only once a thread is given a core.
@@ -183,7 +183,7 @@ A second person found it **as strict**: the wait comes before the first question
 **The clients' reproductions** were compared with their originals by a second person. The Go and TypeScript tests are unchanged, but for additions and two calls of `needs.Time`.
 `tools/repro/lost-flow.sh` drops the flow to whichever replica the watcher uses, where it assumed the first. Its limit and timing are the same, and it still fails on the old program. It is **as strict**.
 
-**`TestHailsFromHostsThatDoNotExistHoldUpNoOther`** ([bug 46](bug-46-a-test-moved-the-main-thread.md)) is **stricter**, says a second person. It runs the same commands and assertions, and a failure to set up its network now fails it, where it was skipped.
+**`TestHailsFromHostsThatDoNotExistHoldUpNoOther`** ([bug 46](bugs/bug-46-a-test-moved-the-main-thread.md)) is **stricter**, says a second person. It runs the same commands and assertions, and a failure to set up its network now fails it, where it was skipped.
 
 ## Founding and the index (bugs 14 and 20)
 
@@ -193,7 +193,7 @@ No assertion, limit or seed changed. A second person read these and found them *
 - The simulated world in `internal/replica/consensus/world_test.go` keeps each replica's word apart from its disk, and spends it.
 - `testdata/kept-release.zip` was made afresh, since the index has a new version. An older index is built again from the blocks.
 
-`tools/repro/five-empty-disks.sh` has since gained a second half, for [bug 116](bug-116-a-spent-word-came-back.md). Its first half is unchanged. A second person has [checked it](#a-last-reading).
+`tools/repro/five-empty-disks.sh` has since gained a second half, for [bug 116](bugs/bug-116-a-spent-word-came-back.md). Its first half is unchanged. A second person has [checked it](#a-last-reading).
 
 ## The outside check follows the runbook
 
@@ -210,8 +210,8 @@ No assertion, limit or seed changed. A second person read these and found them *
 A second person compared the reproductions with their originals. They are **as strict**: only a mark of bug 37, a mark of a long test, the choice of ports and two flags' help differ. The old `scenarios/replication_test.go` was not compared.
 Two changes were made to `yield_test.go` after it failed, before it was committed.
 
-- A leader whose flushes take 3 s was dropped. That **hid [bug 137](bug-137-a-slow-log-gave-way-too-late.md)**. The case is back with the same limits, and the system is mended.
-- "Two are dead and one is slow" was allowed 10 elections for 2. That was **weaker**, and **hid [bug 176](bug-176-elections-that-could-not-help.md)**. The limit is 2 again, and the system is mended.
+- A leader whose flushes take 3 s was dropped. That **hid [bug 137](bugs/bug-137-a-slow-log-gave-way-too-late.md)**. The case is back with the same limits, and the system is mended.
+- "Two are dead and one is slow" was allowed 10 elections for 2. That was **weaker**, and **hid [bug 176](bugs/bug-176-elections-that-could-not-help.md)**. The limit is 2 again, and the system is mended.
 
 ## A leader's duties (bugs 3, 31, 130 and 131)
 
@@ -256,7 +256,7 @@ They saw no slip in the judge's two new lines, which only count, and give 0 for 
 
 ## A test that used up its neighbours' files (bug 148)
 
-`TestAStrangerWhoHoldsEveryStreamDoesNotBlindAWatcher` no longer runs beside the other tests of its package ([bug 148](bug-148-tests-ran-out-of-files.md)). Its calls, limits and assertions are the same.
+`TestAStrangerWhoHoldsEveryStreamDoesNotBlindAWatcher` no longer runs beside the other tests of its package ([bug 148](bugs/bug-148-tests-ran-out-of-files.md)). Its calls, limits and assertions are the same.
 A second person found it **as strict**, by reading alone. Its three new lines are the body of `startCluster` without `t.Parallel`. It no longer shares its cores with other tests, but no assertion rested on that.
 
 ## Tests that were given more room in CI (bug 47)
@@ -280,7 +280,7 @@ each is a lighter load after a failure, and not a fix. Every assertion is kept, 
 | the simulations side by side | as strict | Each name is matched whole, both where it is run and where it is skipped, and each line has `KESTREL_LONG`. |
 | 30 minutes for the package | no test's limit | Each cluster still has its two minutes. The package passed in 375 s. |
 
-The port that the replica's tests keep across restarts (`newPort`) now goes on accepting after an error ([bug 148](bug-148-tests-ran-out-of-files.md)). No limit or assertion changed.
+The port that the replica's tests keep across restarts (`newPort`) now goes on accepting after an error ([bug 148](bugs/bug-148-tests-ran-out-of-files.md)). No limit or assertion changed.
 A second person found it **as strict**, by reading alone: the loop ends when the listener closes, and hands over each connection as before.
 
 ## `TestFollowersThatTheSeatCannotReachDoNotLetALeaderTickWithoutIt` (bug 143)
@@ -322,7 +322,7 @@ A second person's verdicts follow the list.
 |---|---|---|
 | 25 of 30 beginnings | as strict | It wants more variety than before, and still that each question is asked once. |
 | 48 slow blocks for 45 | **weaker, and mended** | That test and `TestLiarsWhoRationEveryMoveForCopiesStayWithinTheBound` had gained three blocks. Both allow 45 again. |
-| `DrillBound` in the drills and checks | as strict, **but for `tools/probe`, which is mended** | It is the old sum. The probe still read the stated bound ([bug 230](bug-230-the-looser-bound-reached-two-checks.md)). |
+| `DrillBound` in the drills and checks | as strict, **but for `tools/probe`, which is mended** | It is the old sum. The probe still read the stated bound ([bug 230](bugs/bug-230-the-looser-bound-reached-two-checks.md)). |
 | the second simulation | **weaker, and mended** | Only it plays what the port calls, but it had 12 of the 40 seeds, and never checked that it showed anything. It now has all 40 and the first one's checks. It also wants some early tick (there are 30), and none before its round's end. |
 | `TestLiarsCannotOutlastThePromiseOfAChainWithMoreSeats` | **weaker:** unchanged, but its limit moved | It reads the stated bound, which is now true of that chain. Its 668 blocks would break the old 640. |
 
@@ -330,7 +330,7 @@ A second person's verdicts follow the list.
 
 ## `TestATunnelThatCannotCarryALaneIsHeldUp` (bug 65)
 
-It fed the rule of the accounts a tunnel with 100 KB a second, and wanted a report within a minute. That rule cannot know when a move is due, so [the fix](bug-65-a-relay-that-is-only-slowed.md) is in the round, and the test has moved there under the same name.
+It fed the rule of the accounts a tunnel with 100 KB a second, and wanted a report within a minute. That rule cannot know when a move is due, so [the fix](bugs/bug-65-a-relay-that-is-only-slowed.md) is in the round, and the test has moved there under the same name.
 It plays that rate and six others, with 24 kinds of delay, and wants the whole turn or a report within one round.
 A second person found it **stricter** about the rule, by reading: the old rate is among its cases, and one round is less than a minute. But its tunnel is a model, so it does not show that a report reaches the accounts.
 `TestATunnelThatItsLeaderFindsTooSlowCountsAtBothEnds` was added for that. Its path has since gained a time for the seat to think, which is zero in this test.
@@ -363,20 +363,20 @@ They also read every other change to an existing test, scenario or tool since `2
 
 | change | verdict | why |
 |---|---|---|
-| the drills' excuses for elections ([bug 54](bug-54-what-the-checker-excuses.md)) | stricter | Each case excuses what it did before, or less. |
+| the drills' excuses for elections ([bug 54](bugs/bug-54-what-the-checker-excuses.md)) | stricter | Each case excuses what it did before, or less. |
 | new modes of `deaf-leader` and `flooded-link.sh`, and of the program that delays links | as strict | Each is off unless it is named. The old modes have the same liars, rules and limits. |
 | the greedy model's seed | as strict | It became a constant, with the value that every caller gave it. |
 | `startMeddled`, the sparring ledger's withheld inbox, and more seeds for `FuzzParseMessage` | as strict | They only add, and do nothing in the older tests. |
-| `TestProbesLeaveRoomOnAFollowersThinLink` | unchanged, but **it shows little** | It passes for a reason beside the fix, as [bug 98](bug-98-a-thin-link-was-full-before-the-gate-opened.md) says. Newer tests hold the fix. |
+| `TestProbesLeaveRoomOnAFollowersThinLink` | unchanged, but **it shows little** | It passes for a reason beside the fix, as [bug 98](bugs/bug-98-a-thin-link-was-full-before-the-gate-opened.md) says. Newer tests hold the fix. |
 
-**One test is still weaker.** `TestLiarsCannotOutlastThePromiseOfAChainWithMoreSeats` failed at 767 blocks of 640, and passes at 668 only because its chain now states 890. A looser promise is not a fix, so that case belongs to what is open of [bug 43](bug-43-copies-outlast-the-promise.md).
+**One test is still weaker.** `TestLiarsCannotOutlastThePromiseOfAChainWithMoreSeats` failed at 767 blocks of 640, and passes at 668 only because its chain now states 890. A looser promise is not a fix, so that case belongs to what is open of [bug 43](bugs/bug-43-copies-outlast-the-promise.md).
 
 ## The rule on beacons
 
-- In `TestReplicasThatShareAnUplinkTickOnlyWhileSomethingBeyondItEchoes`, the case "only two do" wanted ticks with no beacon, and now wants the refusal ([bug 112](bug-112-one-uplink-before-most-replicas.md)). Its old assertion is kept in a new case that names the exception.
+- In `TestReplicasThatShareAnUplinkTickOnlyWhileSomethingBeyondItEchoes`, the case "only two do" wanted ticks with no beacon, and now wants the refusal ([bug 112](bugs/bug-112-one-uplink-before-most-replicas.md)). Its old assertion is kept in a new case that names the exception.
 - `flooded-link.sh` has five more settings, which are off unless named. It now starts each replica with a copy of the machine's boot id, and at its unchanged time limit it now ends, where it used to go on for ever. `no-ticks` has one more step.
 
-A second person has checked these three. The case "only two do" guarded a sound ledger against a halt, so to turn it round **was weaker on that side**, though stricter against theft. The halt became [bug 330](bug-330-a-sound-ledger-paid-nobody.md), and
+A second person has checked these three. The case "only two do" guarded a sound ledger against a halt, so to turn it round **was weaker on that side**, though stricter against theft. The halt became [bug 330](bugs/bug-330-a-sound-ledger-paid-nobody.md), and
 `tools/peerfaults/no-beacon` now demands that such a ledger pays. With its new settings off, `flooded-link.sh` builds the same network and flood, and gives the same verdicts. A run that reaches its limit fails. `no-ticks` lost no step, and no limit changed.
 
 ## With the third fix of bug 26
@@ -392,20 +392,20 @@ Someone else has [checked these](#a-review-of-the-changes-since-42e5bfa).
 
 Someone else has [checked these](#a-review-of-the-changes-since-42e5bfa).
 
-- The crowd of `tools/outside` moved into a process of its own ([bug 220](bug-220-the-checks-crowd-delays-its-own-bids.md)). Its threads, hosts, keys, tip, pauses and the rules' limits are the same. It learns the height up to 50 ms later, and starts once Python has.
+- The crowd of `tools/outside` moved into a process of its own ([bug 220](bugs/bug-220-the-checks-crowd-delays-its-own-bids.md)). Its threads, hosts, keys, tip, pauses and the rules' limits are the same. It learns the height up to 50 ms later, and starts once Python has.
   A new rule demands that it kept the going rate above its tip. The check's other changes only add themes, clients and rules. The new clients run in every theme, and the old themes draw the same faults from a seed.
 The next changes are for bugs 290 to 295, and [have been checked](#the-tests-of-bugs-290-to-295-checked). The rig's `refill` in `backup_test.go` now notes its floor, as a whole replica does. Without the note it is a replica that is still being refilled, which a backup now reports. No assertion changed.
 `tools/repro/founding-from-copies.sh` gained two cases, and the relay in consensus's `cluster_test.go` a fault that is off unless it is set.
 ## The control of the flood of calls
 
-Both of these follow from the fix of [bug 49](bug-49-a-flood-and-no-badge.md).
+Both of these follow from the fix of [bug 49](bugs/bug-49-a-flood-and-no-badge.md).
 
 | test | change | why |
 |---|---|---|
 | `TestAFloodOfCallsCannotKeepASeatOut` | Its control wanted a seat with no badge to be kept out in five calls of ten. It now wants the kernel to show 128 calls waiting in the common queue, five times. The flood, the three seats and their limits are unchanged. | The old control asserted bug 49 itself, with the very caller that bug 49's test wants let in. A seat whose badge failed might now pass by its copies. `TestASeatGetsInWhileStrangersAndOtherSeatsFillTheirQueues` still fails in that case, since there nothing is served. |
 | `TestEachBadgeReachesItsOwnLobby` | It opens a porch before the lobbies, and has it in use. | That is the port's new order of listeners. No assertion changed. |
 
-The stranger of `tools/repro/full-firewall.sh` now sends hails that are answered ([bug 272](bug-272-a-stranger-whose-hails-were-too-old.md)), and the script has a mode `late`. In the old modes the liar now starts just before the stranger, and not just after.
+The stranger of `tools/repro/full-firewall.sh` now sends hails that are answered ([bug 272](bugs/bug-272-a-stranger-whose-hails-were-too-old.md)), and the script has a mode `late`. In the old modes the liar now starts just before the stranger, and not just after.
 
 Someone who wrote none of the three has checked them.
 
@@ -418,14 +418,14 @@ Someone who wrote none of the three has checked them.
 In the flood, a call now counts only if it got in on the connection whose SYN showed its badge, so no copy can hide anything. The control also waits until five calls of ten with a false badge in their SYNs are dropped.
 It may try several tens, where the old one had one. With every badge sent to the common listener, the three seats got in 3, 6 and 7 times, and the test failed. So it did before this mending, with 6, 5 and 7. The mending only adds conditions.
 
-- A drill forgets which leaders were deposed in fewer cases ([bug 54](bug-54-what-the-checker-excuses.md)), so it excuses what it did before, or less.
+- A drill forgets which leaders were deposed in fewer cases ([bug 54](bugs/bug-54-what-the-checker-excuses.md)), so it excuses what it did before, or less.
 
 ## The trunks in `deaf-leader`
 
-Since [bug 175's fix](bug-175-liars-depose-a-starved-leader.md), a link that loses only new calls lets the validator through on a trunk, so no line of CI made a real leader hand over or a real follower take a detour.
+Since [bug 175's fix](bugs/bug-175-liars-depose-a-starved-leader.md), a link that loses only new calls lets the validator through on a trunk, so no line of CI made a real leader hand over or a real follower take a detour.
 CI's lines for `behind` and `unreached` now add `trunks`, which loses those connections too. All the old rules, the liar and the limits are kept, and `path` and `full` are played as before. Someone else has [checked that](#a-review-of-the-changes-since-42e5bfa).
 
-`.ci/race` runs the two tests of a starved leader before the other packages, and not beside them ([bug 320](bug-320-handshakes-that-were-begun-in-vain.md)). The tests themselves are unchanged. The same review covers that.
+`.ci/race` runs the two tests of a starved leader before the other packages, and not beside them ([bug 320](bugs/bug-320-handshakes-that-were-begun-in-vain.md)). The tests themselves are unchanged. The same review covers that.
 
 A second person has checked the tests of bugs 175, 212 and 213. They only lost their marks, and the greedy model's new field is off unless it is set.
 ## The tests of bugs 290 to 295, checked
@@ -448,7 +448,7 @@ Someone else has [checked these](#a-review-of-the-changes-since-42e5bfa). Each f
 | the other 19 of that group | Four run at a time, and not all. Their text is unchanged. | Beside a compiler, twelve let an order expire. A machine with twenty times more work than cores still fails them, since its blocks are 100 ms. |
 | "takes a tip within the limit while a crowd fills its blocks" | The crowd is still 200 queues of one cent with no tip, but 192 of them sign with Node's own Ed25519 and make one call for a payment. The user and the assertions are the same. | The crowd's thread could not fill a block, so no tip was ever needed. It passed once after 268 s. |
 | `TestAProviderThatIsFedFalseBlocksBuysNoOverdraftAndRecovers` | Its forger waits until it has forged a block before it names that block's hash. | It could name an empty hash, and the provider then saw through it before the test's overdraft. That cause was found by reading, after one failure. The forger is now only better at hiding. |
-- The error that the outside check plants for P20 is now an answer that is stale by one block, where it was one lowered by five, which might not be stale ([bug 311](bug-311-a-planted-error-that-was-none.md)).
+- The error that the outside check plants for P20 is now an answer that is stale by one block, where it was one lowered by five, which might not be stale ([bug 311](bugs/bug-311-a-planted-error-that-was-none.md)).
 
 ## A review of the changes since 42e5bfa
 
@@ -459,11 +459,11 @@ Someone who wrote none of them compared each change above that had no second che
 | the wiped watcher, `restore-with-watchers-running.sh past`, the outside check's crowd, the error planted for P20, bug 54's rule, the provider's forger, and the `trunks` of `deaf-leader` | Stricter. But `deaf-leader` goes on if it finds no idle trunk to lose. |
 | the old key's download, the example exchange, the sparring ledger's past and its ignoring of reserves, and `RESTART` and `NAT=astray` | As strict. The last two are not in CI. |
 | the drills' liars keep no spare relays | As strict, but no drill plays liars who do. |
-| `.ci/race` runs two tests alone | As strict as at `42e5bfa`, but load was taken away after failures. On overloaded cores bug 175's test still failed 8 runs of 28, which is [bug 47](bug-47-tests-on-crowded-cores.md). |
+| `.ci/race` runs two tests alone | As strict as at `42e5bfa`, but load was taken away after failures. On overloaded cores bug 175's test still failed 8 runs of 28, which is [bug 47](bugs/bug-47-tests-on-crowded-cores.md). |
 | the tests of the TypeScript package | **Weaker in load,** with the same assertions. Fewer run at once, and 200 calls of `Client.send` at a time became 8. Most of that has [since been mended](#the-load-of-the-typescript-tests). |
 | the control of the flood of calls | **Was weaker,** since it could try again until it passed. It now takes one sample of 40, as the reviewer proposed. |
 
-A second reviewer found that sample as strict as the first control, and [bug 155](bug-155-a-liar-chose-the-way-of-the-probes.md)'s test as strict as bug 333's, which it replaces. Its other test lacked a beacon, and now has one.
+A second reviewer found that sample as strict as the first control, and [bug 155](bugs/bug-155-a-liar-chose-the-way-of-the-probes.md)'s test as strict as bug 333's, which it replaces. Its other test lacked a beacon, and now has one.
 
 ## The load of the TypeScript tests
 
@@ -472,11 +472,11 @@ A log of every call, on one crowded core, showed three causes of the old failure
 
 | cause | what was done |
 |---|---|
-| A busy client took its replica for silent, and made all its calls again. | That was [bug 360](bug-360-a-busy-client-blamed-its-replica.md), and is fixed in the client. |
+| A busy client took its replica for silent, and made all its calls again. | That was [bug 360](bugs/bug-360-a-busy-client-blamed-its-replica.md), and is fixed in the client. |
 | Node loads and compiles much at first use, while the first orders' three seconds run. | For a while one payment and one quote came before the tests. That lightened them, and has been undone. |
 | Each of the user's calls waited for the crowd's 200, on one thread. With 2 s for a call, every order expired before it was sent. | The 200 have a thread and a client of their own. The 8 that share the user's client stay, and so do the 192 light payers, without whom a slow machine fills no block. |
 
-They are **not yet steady on an overloaded machine.** With the whole devnet on one core, four of the 21 outlasted their orders. On two cores, at a load average of about 200, all passed in three runs, and five failed in the fourth. That is [bug 47](bug-47-tests-on-crowded-cores.md).
+They are **not yet steady on an overloaded machine.** With the whole devnet on one core, four of the 21 outlasted their orders. On two cores, at a load average of about 200, all passed in three runs, and five failed in the fourth. That is [bug 47](bugs/bug-47-tests-on-crowded-cores.md).
 
 ## A review of CI's first stage, and of the test of a sweep
 
@@ -484,8 +484,8 @@ Someone who wrote neither change checked both.
 
 | change | verdict |
 |---|---|
-| CI's first stage leaves out five packages, and runs two apart (`3ae86bd6`) | **The same tests, under a lighter load.** Each test of those five still runs in a later stage, with the same seeds and more. Each name that the long runs skip has its own line in `.ci/attacks.txt`. But the timed tests have fewer neighbours than when they failed, which does not mend [bug 47](bug-47-tests-on-crowded-cores.md). Six lines there play an attack without its control, as they did before. **The change has been undone.** |
-| `TestASweepSparesWhatLiesBelowAForgoneGap`, for the check that [bug 400](bug-400-damage-passed-for-pruning.md) took from another test | Stricter. It fails if the sweep takes the floor for what is kept, in the index, in the files, or in both. The changed test passes all three. The old one's floor lay within the first file, so no file could have gone. |
+| CI's first stage leaves out five packages, and runs two apart (`3ae86bd6`) | **The same tests, under a lighter load.** Each test of those five still runs in a later stage, with the same seeds and more. Each name that the long runs skip has its own line in `.ci/attacks.txt`. But the timed tests have fewer neighbours than when they failed, which does not mend [bug 47](bugs/bug-47-tests-on-crowded-cores.md). Six lines there play an attack without its control, as they did before. **The change has been undone.** |
+| `TestASweepSparesWhatLiesBelowAForgoneGap`, for the check that [bug 400](bugs/bug-400-damage-passed-for-pruning.md) took from another test | Stricter. It fails if the sweep takes the floor for what is kept, in the index, in the files, or in both. The changed test passes all three. The old one's floor lay within the first file, so no file could have gone. |
 
 ## A review of the TypeScript tests, and of the abandoned hellos
 
@@ -496,7 +496,7 @@ Someone who wrote none of these checked them **by reading alone.** The TypeScrip
 | the 21 tests of a sound devnet | The same text, and all at once, but **weaker in one way.** The payment and the quote that now come first are tried again after any error. So these tests no longer meet a cold client or a devnet that has only just started. **That has been undone.** |
 | the tip in a crowd | Heavier for the ledger, with 400 payers for 200, and one client still makes 200 calls at a time. But **weaker in one way:** the user who must bid shares a client with 8 of them, where it was 200. The old case failed on a crowded core, and is no longer played. |
 | the rest of `sdk/test` | Stricter. Tests were only added, and four vectors now want a stored payment to keep its limit on an account's price. |
-| the flood's abandoned hellos ([bug 160](bug-160-a-flood-that-waited-for-its-victim.md)) | As strict in its assertions, and no lighter. It sends the same words from the same hosts in turn, at least as often, and holds each connection at least as long. Each connection has its own copy of the line, and all end with the flood. No bug was found. |
+| the flood's abandoned hellos ([bug 160](bugs/bug-160-a-flood-that-waited-for-its-victim.md)) | As strict in its assertions, and no lighter. It sends the same words from the same hosts in turn, at least as often, and holds each connection at least as long. Each connection has its own copy of the line, and all end with the flood. No bug was found. |
 
 Those hellos now meet the floor of 100 connections even in a starved flood, and one batch of idle requests meets the floor of 1,000 calls. So a pass shows that `burn` ran, and not that it ran at full strength.
 
@@ -511,7 +511,7 @@ Someone who wrote none of them compared each with what it replaced, by reading.
 | `tools/peerfaults/no-ticks` excused `timing` too | Weaker, and undone. |
 | the rest | As strict, or stricter. |
 
-A later reviewer found both changes of [bug 535](bug-535-tests-shared-an-authority.md) as strict as what they replaced. Another found that the longer time for a package in `tools/test` weakens no assertion, though a package that is merely slow now passes.
+A later reviewer found both changes of [bug 535](bugs/bug-535-tests-shared-an-authority.md) as strict as what they replaced. Another found that the longer time for a package in `tools/test` weakens no assertion, though a package that is merely slow now passes.
 
 ## Reviews of the changes since 58f413d
 
@@ -520,8 +520,8 @@ Each was made by someone who did not write the change.
 | change | verdict |
 |---|---|
 | `.ci/race` gives a package 30 minutes, and not 10 | No assertion is weaker, and a hang still fails. A package that is merely slow now passes. |
-| `upkeep` samples the disks ten times a second ([bug 537](bug-537-a-peak-between-two-samples.md)) | The old measure was wrong. The new one is as strict, except within a hundredth of the limit, where either may be the stricter. |
-| tests read the number of a loss from the gate ([bug 423](bug-423-a-forgotten-consent.md)) | One was weaker, and a new test makes up for it. The rest are as strict, or stricter. |
+| `upkeep` samples the disks ten times a second ([bug 537](bugs/bug-537-a-peak-between-two-samples.md)) | The old measure was wrong. The new one is as strict, except within a hundredth of the limit, where either may be the stricter. |
+| tests read the number of a loss from the gate ([bug 423](bugs/bug-423-a-forgotten-consent.md)) | One was weaker, and a new test makes up for it. The rest are as strict, or stricter. |
 | the loans' tests count bytes that were paid for, and not those that were sent | Accepted. The limits are the same. |
 | the test of bug 557 no longer checked which directory is advised | Weaker, and undone. |
 | the outside check's crowd, and its planted error for P16 | As strict. |
@@ -560,9 +560,9 @@ Someone else again read the reviewer's own changes, and the payout's test.
 | The planted error for P79 avoids a height of 0 | As strict. The rule leaves those lines out, so a change there was no error. If no line fits, the error counts as missed. |
 | A payment that was called expired is made only by a later run | Stricter than the skip that it replaced. It allows the blocks of the second before the command's answer was recorded. |
 | A command is in doubt only once the ledger may have forgotten | Stricter than before, for the four users that record when they began. The two workers with new keys, and a run that signs again, may still end in doubt unjudged. No payment of theirs may be made twice. |
-| `TestEachRowIsPaidOnceWhileReplicasAreKilled` | **No comparison was possible,** since only its last form was committed. That form is sound: it kills each of three replicas, and asks for equal results from both machines, 1,500 rows paid and the shop's exact balance. It allows $100 of tips, where [bug 790](bug-790-a-payout-outbid-itself.md) spent $1,330 and its fix at most $15. |
+| `TestEachRowIsPaidOnceWhileReplicasAreKilled` | **No comparison was possible,** since only its last form was committed. That form is sound: it kills each of three replicas, and asks for equal results from both machines, 1,500 rows paid and the shop's exact balance. It allows $100 of tips, where [bug 790](bugs/bug-790-a-payout-outbid-itself.md) spent $1,330 and its fix at most $15. |
 
-The replacement in the first row is this reader's own, and so is the change to a test in [bug 860](bug-860-repeats-were-worked-out-again.md). Nobody else has checked those.
+The replacement in the first row is this reader's own, and so is the change to a test in [bug 860](bugs/bug-860-repeats-were-worked-out-again.md). Nobody else has checked those.
 
 ## A second reading of the hearing's tests
 
@@ -578,7 +578,7 @@ Of the tests that went with the relays, only those named here were compared line
 | `TestLiarsCannot…` on the real ledger | **Weaker, and not mended.** Liars who cost no block cannot test a limit on blocks. These now show only that a whole game ends rightly. The greedy liars and `dawdle` carry the bound. |
 | `tick.pml` went | **Weaker, and not mended.** No model has the clock. Its simulation has controls that take rules out, but is not exhaustive. |
 | `deaf-leader` passed unchanged | **It had lost its faults, and is mended.** `trunks` cut idle connections and `slow` slowed new ones, and links are neither. They now find the links, and fail if they cannot. |
-| `TestFollowersOnThinLinks…` | **Weaker, and mended.** Its old links are back beside the new. It then failed, which is [bug 1141](bug-1140-short-bursts-kept-the-probes-down.md). |
+| `TestFollowersOnThinLinks…` | **Weaker, and mended.** Its old links are back beside the new. It then failed, which is [bug 1141](bugs/bug-1140-short-bursts-kept-the-probes-down.md). |
 | `full_blocks` became `game_moves` | Accepted. It was a lower limit that showed the load, and 31,800 is within 17 of all that the liars made. No upper limit changed. But these drills no longer press on the bound, and `dawdle` does. |
 | `starved` starves three | Harder, and needed, since no tick waits for one starved replica. |
 | Bug 701's test of a peer that waits for a processor | As strict. |
@@ -618,7 +618,7 @@ We read its diff in the seats' port, the seat, its wire, the leader, the probes 
 - A stream's roster begins afresh with each connection, and any failure to write a letter ends the connection.
 - A report that differs at all is flooded at once. A replica's last report of who is present stands for 4 s, so repeats 500 ms apart make nobody absent.
 
-The probes' backing off did not hold: [bug 1140](bug-1140-short-bursts-kept-the-probes-down.md).
+The probes' backing off did not hold: [bug 1140](bugs/bug-1140-short-bursts-kept-the-probes-down.md).
 
 ## The changes that followed crowded cores
 
@@ -662,21 +662,21 @@ Bug 1125's check is still an exact equality, and takes the price from the checke
 
 | change | verdict |
 |---|---|
-| Bug 1052's test names 32 epochs | As strict in memory, with the same 96 MiB for each. But epochs may now wait, and no test had a true chain meet the ceiling. That was [bug 1381](bug-1381-a-validator-waited-for-memory-that-could-not-come.md). |
+| Bug 1052's test names 32 epochs | As strict in memory, with the same 96 MiB for each. But epochs may now wait, and no test had a true chain meet the ceiling. That was [bug 1381](bugs/bug-1381-a-validator-waited-for-memory-that-could-not-come.md). |
 | The sums of `kestrel params` | As strict, since they are still exact. We redid 207 s and 202 s by hand. Both assume commits of 500 ms. With commits of a second, which full blocks can cause, the 202 would be 218. |
 | `anyheads` | As strict. It makes the same draws in the same order, and the agenda gets the same annals. |
 | `share_test.go` | The prices are still exact. The test that downloads and strangers cannot fill the link now leaves out the loan, and the loan's own test allows one overfull sweep. **That is laxer,** and accepted, since it queues 4 ms. |
-| `block_moves = 2048` in `ambush`, `ambush-small` and the search | As strict, since they play the chain that they did. But **no drill has a censor or a large dispute beside full blocks of the default size,** which is where [bug 1383](bug-1383-full-blocks-outlast-the-commit.md) lay. |
+| `block_moves = 2048` in `ambush`, `ambush-small` and the search | As strict, since they play the chain that they did. But **no drill has a censor or a large dispute beside full blocks of the default size,** which is where [bug 1383](bugs/bug-1383-full-blocks-outlast-the-commit.md) lay. |
 | `TestARefusalThatOutrunsItsBlockDoesNotHoldTheCall` | As strict. Only its call changed. |
 | `TestCallersThatWaitForABlockLeaveThePlacesToOthers` | As strict. It held the kept connections to exactly half of the places. It now holds a crowd's to none, and has a lone user keep one. |
 | `TestAValidatorHasNoOtherWayOutOfItsProcess` | As strict. The entropy coder reaches nothing. |
 
 `tools/peerfaults/thin-link` **failed once** meanwhile, at a load average of 150: the wiped replica's gate opened, and it then stood at one height for 35 s. To find whether that was new, we ran it by turns with `9d7437e7`.
-That was sound after 19, 17, 26 and 36 s, and this code after 30, 25 and 30. Both fill 79 to 88% of the link, with the same traffic, and the loan has no part in it. [Bug 1460](bug-1460-copies-of-an-append-filled-a-thin-link.md) has the likely cause.
+That was sound after 19, 17, 26 and 36 s, and this code after 30, 25 and 30. Both fill 79 to 88% of the link, with the same traffic, and the loan has no part in it. [Bug 1460](bugs/bug-1460-copies-of-an-append-filled-a-thin-link.md) has the likely cause.
 
 ## The lobbies
 
-The tests that [bug 1500](bug-1500-tests-filled-the-lobbies-too-soon.md) changed were read by someone else. They gain only waits in their setup, and keep every assertion, size and deadline.
+The tests that [bug 1500](bugs/bug-1500-tests-filled-the-lobbies-too-soon.md) changed were read by someone else. They gain only waits in their setup, and keep every assertion, size and deadline.
 
 ## A second reading of the scout's tests, and of streamed frames
 
@@ -707,7 +707,7 @@ A star marks a test that failed when a fault was planted. The others were read.
 | `TestAPageThatWasIndexedWithoutItsPayees…` | Rightly deleted, since such an index is now built again. No other test's name has gone since `9d7437e7`. |
 | the callers of `Withdrawals`, `Put` and `RunOn`; `TestAnOlderIndexIsBuiltAgain…`; the alerts' tests | As strict. Only calls and names changed, or a case was added. The table of ids changed no test. |
 | `TestALargeBlockWaitsForOneFlushOfTheLog`, and its new neighbour* (the directory is not flushed) | Stricter, since its mark is gone. |
-| `TestTheRunbookAsksForTheDiskThatTheConstantsNeed` | **Weaker, as the promise is.** The advised disk no longer holds 30 days of full blocks. The refusal of users stands in for that, and had [bug 1422](bug-1422-the-reserve-was-too-small-to-work-in.md). |
+| `TestTheRunbookAsksForTheDiskThatTheConstantsNeed` | **Weaker, as the promise is.** The advised disk no longer holds 30 days of full blocks. The refusal of users stands in for that, and had [bug 1422](bugs/bug-1422-the-reserve-was-too-small-to-work-in.md). |
 | `TestAReplicaSaysOnceThatItsEmptyDiskIsTooSmall` | As strict about the warning. It passes the old size, which no replica now uses. |
 | the two tests of a barrier | Stricter, since the barrier is real. |
 | the peers' listener; `TestReplicasComeBackWhileStrangersCall` | As strict. The 42 bytes match today's preauth, though nothing ties them to it. The listener's patience went from 0.8 to 2 s unlisted, and no assertion there is about time. |
@@ -735,7 +735,7 @@ Someone who did not make them read the fixes of bugs 1400 and 1402 to 1404. They
 
 | test | verdict |
 |---|---|
-| the outside check's use of `kestrel check` | **Weaker, and mended** as [bug 1521](bug-1521-an-incomplete-record-passed.md). Nobody else has checked the mending. |
+| the outside check's use of `kestrel check` | **Weaker, and mended** as [bug 1521](bugs/bug-1521-an-incomplete-record-passed.md). Nobody else has checked the mending. |
 | drills | As strict. Only `kestrel load` marks a record as incomplete, and `kestrel check` fails if any answer is unjudged. |
 | `rush`, `mob`, `burst`, `overload` | As strict. They set two turns, and their users try once. 1,024 callers may now wait to start, where 512 could, under the same limits on the p99. |
 | other floods of the public port | As strict. On a replica of 6 to 15 cores the flood gets more turns than it did, and so do the users. |
@@ -750,7 +750,7 @@ Someone who did not make them read these changes, and ran only the judge's case 
 
 | test | verdict |
 |---|---|
-| P76 of the outside check ([bug 1440](bug-1440-a-forecast-that-a-fault-overtakes.md)) | The old rule was wrong, since no forecast can know of a later fault. The new one closes the hole of the first attempt, but **was weaker in one case.** Ticks lost in one epoch's game excused the next epoch, even if that closed on time. A planted error of 40 blocks came out as 0. Its author mended that in `5104c8c7`, and it is now as strict. |
+| P76 of the outside check ([bug 1440](bugs/bug-1440-a-forecast-that-a-fault-overtakes.md)) | The old rule was wrong, since no forecast can know of a later fault. The new one closes the hole of the first attempt, but **was weaker in one case.** Ticks lost in one epoch's game excused the next epoch, even if that closed on time. A planted error of 40 blocks came out as 0. Its author mended that in `5104c8c7`, and it is now as strict. |
 | `TestMostForecastsAreNearThoughTheClockStopsLater` | As strict. Each forecast from before the stop must now be exact. |
 | the scripts that were edited for the linter | No workload, limit or check changed. A failed `mktemp` or `realpath` now ends a script that has `set -e`. `watch` still survives a replica that does not answer, and the two lists that gained quotes hold no spaces. |
 | the liars who gather their claims (bug 1600) | Their timing changes, only where a `games_500` fault could not otherwise meet 500 games. No file, seed or limit does. |
@@ -779,21 +779,21 @@ The whole check on seed 2027 then failed because the theme `defended` adds seats
 
 | test | change |
 |---|---|
-| mending ([bug 2090](bug-2090-the-outside-check-demanded-blocks-that-it-had-destroyed.md)) | It gives up a block whose every copy it has destroyed, and P78 then goes by that replica's `keep_from`. The faults, their seeds and the time limit are the same. The chain `eighth` has one more theme, at its end. |
-| P15 ([bug 2091](bug-2091-a-right-refusal-of-a-page-broke-p15.md)) | It goes by the epoch that the page names. So it passes `malformed` for a paid epoch with no withdrawal, and no longer for one that has some. |
+| mending ([bug 2090](bugs/bug-2090-the-outside-check-demanded-blocks-that-it-had-destroyed.md)) | It gives up a block whose every copy it has destroyed, and P78 then goes by that replica's `keep_from`. The faults, their seeds and the time limit are the same. The chain `eighth` has one more theme, at its end. |
+| P15 ([bug 2091](bugs/bug-2091-a-right-refusal-of-a-page-broke-p15.md)) | It goes by the epoch that the page names. So it passes `malformed` for a paid epoch with no withdrawal, and no longer for one that has some. |
 | P24, P33 | Readers go on from either cursor of a page, and past a gap from the status's cursor in place of a height. New rules: both name one place, and none is refused. |
 | P25, P68 | `reference_forgotten` passes in place of `reference_taken`, only if the other move may be forgotten before the order expires. A new rule: an order that was told `reference_taken` is never saved. |
 | the providers | Where replicas prune they have a `trust_up_to`, and after an amendment they are restarted with its terms approved, so that they go on buying. New rules: they stop until then, and one still quotes in the last theme. |
-| P83 | **Weaker, with the promise** ([bug 2013](bug-2013-old-images-with-no-flag.md)). Its stretch of quick payouts begins a window after the last mending in which three replicas had started again. That counts three that were not down at the same instant. New rules: nothing is confirmed early for a window after all five lose their power, and an outage is blamed only after one. |
+| P83 | **Weaker, with the promise** ([bug 2013](bugs/bug-2013-old-images-with-no-flag.md)). Its stretch of quick payouts begins a window after the last mending in which three replicas had started again. That counts three that were not down at the same instant. New rules: nothing is confirmed early for a window after all five lose their power, and an outage is blamed only after one. |
 
 ## A lagging director, one core, and a second reading of `crash`
 
 | test | change or verdict |
 |---|---|
-| drills' censors ([bug 2702](bug-2702-a-censor-noted-an-open-block.md)) | They take every block that they note, and more if the director lags by over a round. So the 7 s cases of `TestACensorTakesJustTheBlocksThatItNotesHoweverLateTheDirectorIs` are marked for bug 2561, for extra blocks alone. Budgets, patterns and limits are the same. Only their author has read this. |
-| `TestARelayAsksAMajorityAlongAChainOfPeers`, and the script `hung-start` | They went with [the fix that they tested](bug-2701-a-carrier-chose-the-majority.md), and the test of bug 2178 has its mark again. |
+| drills' censors ([bug 2702](bugs/bug-2702-a-censor-noted-an-open-block.md)) | They take every block that they note, and more if the director lags by over a round. So the 7 s cases of `TestACensorTakesJustTheBlocksThatItNotesHoweverLateTheDirectorIs` are marked for bug 2561, for extra blocks alone. Budgets, patterns and limits are the same. Only their author has read this. |
+| `TestARelayAsksAMajorityAlongAChainOfPeers`, and the script `hung-start` | They went with [the fix that they tested](bugs/bug-2701-a-carrier-chose-the-majority.md), and the test of bug 2178 has its mark again. |
 | `flooded-link.sh` | It refuses to run on one core. `.ci/long` gives it more. Only its author has read this. |
-| `crash` ([bug 1600](bug-1600-crash-had-too-few-games.md)), read by someone else | As strict. The change touches no scenario's file, and only holds the liars' splits until their claims are in. The floor of 500 moves in the recovery still decides whether the fault met its games. |
+| `crash` ([bug 1600](bugs/bug-1600-crash-had-too-few-games.md)), read by someone else | As strict. The change touches no scenario's file, and only holds the liars' splits until their claims are in. The floor of 500 moves in the recovery still decides whether the fault met its games. |
 | `starved`, with a leader that makes every block a tick | **Not shown to catch it.** On two cores it missed only `wait_ticks`, with 56, and the true program missed that too, with 52. `starved-three` broke `slow_move` with that edit. |
 
 ## Cursors with zeros, and the package's load
@@ -807,7 +807,7 @@ Their author wrote the table, and nobody else has checked it yet.
 | `TestEveryCursorOutlastsAnOutageThatLosesNothing` | A page's cursor may have zeros before its height. The bare height is tried as well. |
 | `TestACursorOfUndoneBlocksIsRefusedForGood` | Stricter: a page's own `cursor` must be refused too, with or without a flag. |
 | the marked tests of bugs 2020, 2239 and 2464 | The first also tries twins. The others pass, and are unmarked. That of 2239 reads `not_before`, as the clients now do, and that of 2464 has a custom guest, as the bug did. |
-| `sdk/test/devnet.test.js` | 24 run at once again ([bug 2466](bug-2466-tests-shared-one-thread.md)). |
+| `sdk/test/devnet.test.js` | 24 run at once again ([bug 2466](bugs/bug-2466-tests-shared-one-thread.md)). |
 
 ## Bugs 2621 and 2622
 

@@ -1,14 +1,14 @@
 # A named move signs what its sender relies on
 
-**The problem.** Four ways of paying twice, or more than was shown, were left after [references](references.md): bugs [726](bug-726-a-forger-dates-a-retry-far-ahead.md), [820](bug-820-a-shorter-memory-paid-a-retry.md),
-and the rest of [606](bug-606-results-unseen-and-fees-unshown.md) and [723](bug-723-a-replacement-outlived-what-it-replaced.md). They have one cause. The client decided from an answer that signing was safe, and the signature did not say so.
+**The problem.** Four ways of paying twice, or more than was shown, were left after [references](references.md): bugs [726](bugs/bug-726-a-forger-dates-a-retry-far-ahead.md), [820](bugs/bug-820-a-shorter-memory-paid-a-retry.md),
+and the rest of [606](bugs/bug-606-results-unseen-and-fees-unshown.md) and [723](bugs/bug-723-a-replacement-outlived-what-it-replaced.md). They have one cause. The client decided from an answer that signing was safe, and the signature did not say so.
 It stayed good though the answer was forged, or had since become false. Now the move carries what was relied on, and the ledger checks it. The rules are in [the API](../docs/api.md#conditions).
 
 ## The options
 
 | option | verdict |
 |---|---|
-| Sign the height from which the reference must be remembered, as bug 726 proposed | It guards only a try that comes after the first. A forger can date the *first* one ahead, and keep it, while the mend of [bug 722](bug-722-an-order-from-before-a-restore.md) orders another for today. |
+| Sign the height from which the reference must be remembered, as bug 726 proposed | It guards only a try that comes after the first. A forger can date the *first* one ahead, and keep it, while the mend of [bug 722](bugs/bug-722-an-order-from-before-a-restore.md) orders another for today. |
 | **Sign the distance to the farthest other try** | Built, as `retrySpan`. It is the same in both directions. The replica adds the lifetime, since the client knows that only from an answer too. Distances add up, so a store needs only the last try. |
 | Sign the block's height and time of the move that a replacement replaces | Written, and taken out. It closed bug 723 alone, and left a machine with no file open to the forger. A time can also be guessed. |
 | **Sign the hash of the newest block** | Built, as `seenHash`. Nobody can foresee a hash, so no machine can be made to sign for later, with or without a file. A restore also voids all that was signed after the blocks that it loses. Quotes have always done this. |

@@ -1,6 +1,6 @@
 # A cursor names its history
 
-**The problem.** A restore undoes blocks, and others take their heights. A cursor was a height, so it was good again once the chain had regrown ([bug 2020](bug-2020-a-height-was-taken-for-a-history.md)).
+**The problem.** A restore undoes blocks, and others take their heights. A cursor was a height, so it was good again once the chain had regrown ([bug 2020](bugs/bug-2020-a-height-was-taken-for-a-history.md)).
 A fix must refuse it for good, say where to go back to, and cope with the cursors that users have stored. After a restore from a backup, no replica knows anything of the lost blocks.
 
 ## What a cursor carries
@@ -86,7 +86,7 @@ Images that include memory pass no gate, and a clock that goes back across an ou
 
 ## A power cut comes first
 
-The last section's costs were worse than it says, and two of its choices are undone ([bug 2460](bug-2460-a-power-cut-broke-old-cursors.md), [bug 2461](bug-2461-a-guess-accepted-a-lost-cursor.md)).
+The last section's costs were worse than it says, and two of its choices are undone ([bug 2460](bugs/bug-2460-a-power-cut-broke-old-cursors.md), [bug 2461](bugs/bug-2461-a-guess-accepted-a-lost-cursor.md)).
 We had assumed that only people type heights, and that `3fddd8af` gives out cursors only in the first run. Its documents tell programs to store heights, and its replicas serve during an upgrade.
 
 **No rule serves both cases.** Take images at block 50. In one world the power then fails until second 300. In the other the chain grows to block 200, and the images are put back in second 300 with no flag.
@@ -102,13 +102,13 @@ The random test of the last section is now `TestHistoryPassesNoCursorOfAnotherHi
 
 ## Zeros mark the run
 
-Two things were left by our own choice. A page's `cursor` was bare in era 0, so a restore with no flag could not show in it. After a restore it was long, which `3fddd8af` [misreads](bug-2464-older-commands-misread-long-cursors.md).
+Two things were left by our own choice. A page's `cursor` was bare in era 0, so a restore with no flag could not show in it. After a restore it was long, which `3fddd8af` [misreads](bugs/bug-2464-older-commands-misread-long-cursors.md).
 Both need a cursor that says more than its position, and that an older reader takes for just that. Its Go and TypeScript agree on one such thing: leading zeros.
 
 | a page's `cursor` | is |
 |---|---|
 | in era 0 | `0200` until a majority is first down, and then with 21 to 142 zeros, by the run's number and the block's time |
-| after a restore, under a custom guest | likewise after an outage, and until then with up to 64 by the era. Up to 61 more stand before the index. So is an event's. After an outage, the index of a block's end [holds its time](bug-2682-zeros-said-less-than-a-stamp.md). |
+| after a restore, under a custom guest | likewise after an outage, and until then with up to 64 by the era. Up to 61 more stand before the index. So is an event's. After an outage, the index of a block's end [holds its time](bugs/bug-2682-zeros-said-less-than-a-stamp.md). |
 | after a restore, under the built-in guest | long, as before |
 
 A feed refuses a cursor whose zeros are not those of its block's run. One with none goes by the last section's rule, so nothing that `3fddd8af` gave out is refused after a power cut.
@@ -122,7 +122,7 @@ Our earlier try marked the cursors *after* an outage, and so had to refuse bare 
 | Refuse older clients under a custom guest | The amounts would not be wrong, but the programs would stop. |
 | Zeros in an event's `cursor` in era 0 | Programs know events by that text, and would credit them again after the upgrade. |
 
-**What it costs.** A shell reads `$((0200))` as octal, though no document called a page's cursor a number. A height that a user pads with zeros [can be refused](bug-2683-padding-was-taken-for-a-mark.md) once the chain has had an outage.
+**What it costs.** A shell reads `$((0200))` as octal, though no document called a page's cursor a number. A height that a user pads with zeros [can be refused](bugs/bug-2683-padding-was-taken-for-a-mark.md) once the chain has had an outage.
 From its first outage on, a chain's pages have cursors with 81 zeros on average, which a short column cannot hold. Under a custom guest, a restored chain's have as many or more, and the text of its events' cursors changes once if that guest comes after the restore.
 Zeros also say less than the stamp that they replace there. They miss some twins, and an era that was lost whole and began a multiple of 3,904 s before the next. If the ledger knows an earlier era with the same zeros, it treats the cursor as bare.
 

@@ -20,7 +20,7 @@ The last commit that has the relays is `bd401d03`. The last in which a validator
 - **`proofs/tick.pml`,** for `worklist.pml`. That has no time, so no model checks the clock any more. Only the simulation does.
 
 We also shrank the buffer for a first packet from two knocks to one. That cut short the packet that hands over a certificate, and `TestAKeyThatASeatRefusesIsShutOut` caught it.
-Deleting showed [bug 880](bug-880-a-late-firewall-went-unseen.md), since the port's tests had run only on the relays' loop.
+Deleting showed [bug 880](bugs/bug-880-a-late-firewall-went-unseen.md), since the port's tests had run only on the relays' loop.
 
 With `setsockopt` made to fail under `strace`, and narrow links in their settings, a real replica and a real validator each warned of BBR and of the link as they started.
 
@@ -48,11 +48,11 @@ The continuous bound no longer adds a thirtieth, which would have made it 720.
 | 240, 547 | their cases of `TestWhenEveryReplicaHearsOneSoundPathIsEnough`, and `TestAMoveIsInByTheSecondTickOfTheLargestGames` |
 | 670 | `TestFailuresThatHaveEndedStopNoTickWhenAThirdFollowerDies`, which now plays a whole dispute |
 | 75 | Before two replicas: `TestWhenEveryReplicaHearsTicksStopOnlyIfThreeLinksLosePackets`. Before three it costs time, which the README has as a limit: `TestNoRoundEndsWhileBurstsLosePackets`. |
-| 283 | Before two replicas: its case of `…OneSoundPathIsEnough`. Before three it stayed open, until [trains of probes](bug-283-a-fair-queue-passes-the-probes.md). |
+| 283 | Before two replicas: its case of `…OneSoundPathIsEnough`. Before three it stayed open, until [trains of probes](bugs/bug-283-a-fair-queue-passes-the-probes.md). |
 
 The search finished 22 of seeds 1 to 24 before we stopped it, among them seed 11, which had shown 670. None broke a rule. It used to meet that bug once in 75 runs, so this shows little.
 
-We did not build fuller probes for 283. To show a sound path they must carry 20 Mbit/s to each peer and beacon, twenty times today's, and today's already [fill a thin link](bug-701-the-links-fill-a-thin-link.md).
+We did not build fuller probes for 283. To show a sound path they must carry 20 Mbit/s to each peer and beacon, twenty times today's, and today's already [fill a thin link](bugs/bug-701-the-links-fill-a-thin-link.md).
 
 ## Tests that went
 

@@ -10,7 +10,7 @@ Nobody had shown that two releases can share a ledger.
 It has a second telling of the 19 rules. A test offers both it and the ledger the same random amendments, among moves of every kind, on chains that begin hourly or continuous.
 With 60 seeds, 209 amendments took effect: 55 with a guest, and 22 that ended an hourly chain. Its quick form plays 24 of the seeds.
 
-They differed in four places, and reading the code for those showed a fifth. One was the ledger's fault ([bug 1080](bug-1080-a-roll-could-follow-an-amendment.md)). In the others the protocol page was silent, and it now says:
+They differed in four places, and reading the code for those showed a fifth. One was the ledger's fault ([bug 1080](bugs/bug-1080-a-roll-could-follow-an-amendment.md)). In the others the protocol page was silent, and it now says:
 
 - The block that enacts terms already shows the progress that those call for.
 - A period counts its blocks from its own start, and not from the genesis.
@@ -33,7 +33,7 @@ A time cannot name the two epochs, since they last 0.4 s. So such a group is sen
 ## Rolling
 
 With one build on both sides, 16 restarts under load and during a dispute lost no order, and the longest gap between blocks was 2.6 s.
-A build that sends more than the present one reads could not join at all ([bug 1081](bug-1081-most-wires-could-not-grow.md)).
+A build that sends more than the present one reads could not join at all ([bug 1081](bugs/bug-1081-most-wires-could-not-grow.md)).
 
 | option for the other build | verdict |
 |---|---|

@@ -1,12 +1,12 @@
 # What a watcher keeps of a history that the ledger has pruned
 
-**The problem.** A watcher's files outlast the ledger's blocks, and a restore may have undone some of them while it was stopped. It lost verdicts that it had ([bug 2257](bug-2257-verdicts-of-pruned-epochs.md)), and a provider lost all that it had checked ([bug 2253](bug-2253-restore-stopped-providers.md)).
+**The problem.** A watcher's files outlast the ledger's blocks, and a restore may have undone some of them while it was stopped. It lost verdicts that it had ([bug 2257](bugs/bug-2257-verdicts-of-pruned-epochs.md)), and a provider lost all that it had checked ([bug 2253](bugs/bug-2253-restore-stopped-providers.md)).
 
 ## A log of ends
 
 | option | verdict |
 |---|---|
-| Store each end, and believe all once the checkpoint's state is the ledger's | Built, and undone. Two histories can reach one state ([bug 2270](bug-2270-an-undone-verdict-was-given.md)). |
+| Store each end, and believe all once the checkpoint's state is the ledger's | Built, and undone. Two histories can reach one state ([bug 2270](bugs/bug-2270-an-undone-verdict-was-given.md)). |
 | Store the closing block's hash with each epoch | That block is pruned with its epoch, so nothing can be compared. |
 | Store one hash, of the newest block | Any restore would cost every pruned verdict. |
 | **A log in which each record's block descends from the earlier ones** | Built. One kept block vouches for all before it. |

@@ -26,7 +26,7 @@ Each was played at `3fddd8af`, which has those bugs. `AT_COMMIT=3fddd8af tools/o
 | | a stopped clock is told | 132 of 132 | 2055 |
 
 Their other rules, such as that a kept order stays in its block, hold at `3fddd8af` too. Planted errors show that most of those can fail. None is planted for "one beacon is enough for ticks", or for the terms that follow a shortfall.
-The first run of `undone` on today's code found [bug 2380](bug-2380-a-lost-cursor-was-called-malformed.md).
+The first run of `undone` on today's code found [bug 2380](bugs/bug-2380-a-lost-cursor-was-called-malformed.md).
 
 ## Wrong guesses
 
@@ -36,8 +36,8 @@ The first run of `undone` on today's code found [bug 2380](bug-2380-a-lost-curso
 
 ## The other chains
 
-- **Holds.** The users who follow the stream note each hold, which must have a documented cause. The latest end of a notice moves by the holds. Under an application, the judge adds up the unrecorded steps to see whether a large call may have lacked room. It first let any pause pass there, which would have excused [bug 2440](bug-2440-a-sold-out-hour-kept-terms-out.md). Only a unit test has met a hold there.
-- **`fee_raised`** is allowed only for a sale or an order that a rise overtook. The TypeScript user would have tried such an order for ever, and now goes on. The lab's checker [did not know it either](bug-2381-the-checker-did-not-know-fee-raised.md).
+- **Holds.** The users who follow the stream note each hold, which must have a documented cause. The latest end of a notice moves by the holds. Under an application, the judge adds up the unrecorded steps to see whether a large call may have lacked room. It first let any pause pass there, which would have excused [bug 2440](bugs/bug-2440-a-sold-out-hour-kept-terms-out.md). Only a unit test has met a hold there.
+- **`fee_raised`** is allowed only for a sale or an order that a rise overtook. The TypeScript user would have tried such an order for ever, and now goes on. The lab's checker [did not know it either](bugs/bug-2381-the-checker-did-not-know-fee-raised.md).
 - **Edition 4.** The first epoch of new fees has no excuse under P82. The chain `repriced` plays that while seats hold out. The main judge cannot read `3fddd8af`, whose feeds have no `resume`, so that rule was shown to break at `24dc9ac1`.
 
 ## Trials that did not pass

@@ -4,10 +4,10 @@ Each was played by `kestrel drill` on 8 to 14 cores, most of which other drills 
 
 | commit | passed | failed |
 |---|---|---|
-| `b1a98e3a` | agree, weekday, holdout, siege, siege-at-last, worst, storm, dawdle, jam, wiped, hang, bank-run | crash ([bug 1600](bug-1600-crash-had-too-few-games.md)) |
+| `b1a98e3a` | agree, weekday, holdout, siege, siege-at-last, worst, storm, dawdle, jam, wiped, hang, bank-run | crash ([bug 1600](bugs/bug-1600-crash-had-too-few-games.md)) |
 | `f055818a` | ambush, flood, swamp, sybils, fast, lies, quiet, day | |
 | `2b905420`, with the fix of 1600 | crash | cold |
-| `fed55c72` | latecomers, relay, attrition, rotation, crowd, demo, overload, mob, burst, rush | stuffing ([bug 1602](bug-1602-stuffing-fills-too-few-blocks.md)); both controls, as they must |
+| `fed55c72` | latecomers, relay, attrition, rotation, crowd, demo, overload, mob, burst, rush | stuffing ([bug 1602](bugs/bug-1602-stuffing-fills-too-few-blocks.md)); both controls, as they must |
 
 **`cold`** recovered in 62 s, but its validator took 2,051 MiB of the 2,048 allowed. The collector's limit of 1,900 does not count the scout's mapping, so the default is now 1,750. The scenario has not been played since.
 
@@ -20,7 +20,7 @@ Each was played by `kestrel drill` on 8 to 14 cores, most of which other drills 
 These 41 were played once at `e527ebdc`, two at a time on 8 cores. A third shared them for part of `ambush`, and the outside check four of them at its end.
 
 - **Passed:** agree-small, ambush, ambush-small, amend, amend-fees, amend-market, amend-scratch, attrition, bisection, chaos, crush, demo, demo-continuous, gateways, hoard, holdout, illegal, latecomers, lies, market, medley, ports, quiet, references, rekey, relay, roll, rot, rotation, smoke, stakes, starved, starved-three, streamed, tagged, throng and undercut.
-- **Failed:** upkeep ([bug 2582](bug-2582-upkeep-misses-its-growth.md)) and exodus-small ([bug 2583](bug-2583-a-small-exodus-was-saved-late.md)); and both controls, as they must.
+- **Failed:** upkeep ([bug 2582](bugs/bug-2582-upkeep-misses-its-growth.md)) and exodus-small ([bug 2583](bugs/bug-2583-a-small-exodus-was-saved-late.md)); and both controls, as they must.
 
 `holdout` had a p99 of 663.2 s. In `ambush` the longest wait was 1,022 s, or 509 blocks, and the best lie reached 190 ticks.
 

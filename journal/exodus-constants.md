@@ -12,7 +12,7 @@
 | pages and the lane | 23,438 pages, in 16 blocks that are no ticks | 1,536 a block |
 | unpaid epochs | 6 | 32 |
 
-So one constant changed, and no rule. The wait is 30 ticks, 300 more, and those 16 blocks: 692 s. The next limit is the epoch's places, at 19,848 a second while a seat holds out. That is a burst: [the guard sustains 2,586](bug-1401-the-steady-rate-was-a-burst.md).
+So one constant changed, and no rule. The wait is 30 ticks, 300 more, and those 16 blocks: 692 s. The next limit is the epoch's places, at 19,848 a second while a seat holds out. That is a burst: [the guard sustains 2,586](bugs/bug-1401-the-steady-rate-was-a-burst.md).
 
 **Options.**
 

@@ -1,7 +1,7 @@
 # The first whole run after the merges
 
 Hearing, continuous settlement, amendments and receipts were built side by side. The first `.ci/run` of them all failed five jobs of fifteen, on a machine with a load average of 100 to 600.
-None of the five was a bug of the product. The second run showed [one](bug-1160-a-watcher-that-had-found-a-lie-said-it-was-checking.md).
+None of the five was a bug of the product. The second run showed [one](bugs/bug-1160-a-watcher-that-had-found-a-lie-said-it-was-checking.md).
 
 | job | cause | what was done |
 |---|---|---|

@@ -1,7 +1,7 @@
 # The ledger states it, and the pages only word it
 
-**The problem.** Five bugs had people told something false: [603](bug-603-a-stolen-withdrawal-was-called-paid.md), [604](bug-604-the-validator-was-blamed.md),
-[606](bug-606-results-unseen-and-fees-unshown.md), [615](bug-615-keys-and-dead-buttons.md) and [616](bug-616-the-explorer-misled.md). All were seen on real processes, by using the product.
+**The problem.** Five bugs had people told something false: [603](bugs/bug-603-a-stolen-withdrawal-was-called-paid.md), [604](bugs/bug-604-the-validator-was-blamed.md),
+[606](bugs/bug-606-results-unseen-and-fees-unshown.md), [615](bugs/bug-615-keys-and-dead-buttons.md) and [616](bugs/bug-616-the-explorer-misled.md). All were seen on real processes, by using the product.
 The worst had one cause. Each display inferred what it could not see: that a status of "accepted" means that the recipient was paid, that a late game means a late validator, and that a promise still holds.
 The wait was worked out three times, in `replica/forecast.go`, in the wallet's `usualWait` and in the explorer's `isOverdue`, and only the first knew of any delay.
 

@@ -6,7 +6,7 @@
 
 Every line of `tools/peerfaults` in `.ci/attacks.txt` but `far-seat`, which [passed before](links.md), and also `restarted-followers` in both forms and `excused-leader`. The four `TestWhoever…` lines.
 Of `tools/repro`: `stopped-ticks`, `flooded-link`, `full-firewall`, `jam-under-systemd`, `unwatched-links` and `lost-flow`. `deaf-leader` and `stale-followers` also paid, and their lies gained no tick.
-`thin-link` failed, for [bug 701](bug-701-the-links-fill-a-thin-link.md).
+`thin-link` failed, for [bug 701](bugs/bug-701-the-links-fill-a-thin-link.md).
 
 ## New scripts
 

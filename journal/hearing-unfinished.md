@@ -12,7 +12,7 @@ The design is in [hearing](hearing.md), the attacks on it in [stealing-hearing](
 
 ## Where to attack
 
-- [The trains of probes](bug-283-a-fair-queue-passes-the-probes.md#what-is-left), with a pulsed flood behind a fair queue.
+- [The trains of probes](bugs/bug-283-a-fair-queue-passes-the-probes.md#what-is-left), with a pulsed flood behind a fair queue.
 - The bound. [About thirty of the greedy liars' plans](changed-tests.md#the-bound) were tried, each in a single game. The liars on the real ledger are much weaker.
 - The cap on debt, and late claims.
 - A head's `Claimed`, `Rival` and `Ticks` come from the followed call, which can be a long round old.

@@ -44,7 +44,7 @@ And every replica needs a leader's link and processor.
 - **Calls can come close together,** since an idle one closes at once. A line that owes answers from two rounds ago is therefore asked nothing, and is reset only once it has had a round's time.
 - **The list has each seat's playing key.** A thief at a replica with an old head could otherwise fill the honest seat's slot.
 - **A backing names only claims and due nodes.** The list has no others. No validator or attack of ours backed any other.
-- **No peer's probes are rested** ([bug 680](bug-680-rested-peers-stopped-the-ticks.md)).
+- **No peer's probes are rested** ([bug 680](bugs/bug-680-rested-peers-stopped-the-ticks.md)).
 - **A flooded leader keeps the lead.** A flood follows it, and each election costs blocks.
 - The list is sent whole, and [the links](links.md) compress it against the last. We wrote no format for differences.
 
@@ -82,11 +82,11 @@ For 43, 212 and 240 the gain shows only in the simulations above, and for 75 in 
 
 | scenario | result |
 |---|---|
-| `smoke` | It failed once, for [bug 680](bug-680-rested-peers-stopped-the-ticks.md). It passed 16 other runs before that fix, and one after. |
+| `smoke` | It failed once, for [bug 680](bugs/bug-680-rested-peers-stopped-the-ticks.md). It passed 16 other runs before that fix, and one after. |
 | `bisection`, `chaos`, `ports` | They passed. |
 | `starved` | Every promise held, but it fails, since it requires that a starved leader makes some tick 900 ms late. The longest gap was 484 ms. It needs an heir that starves three replicas. |
 | `flood` | It passed. The wait was 306 blocks, for the relays' recorded 313. The best lie reached 140, for 117, but the wiped validator had half the cores. Each replica used 163 to 201 s of processor time, and at most 1,135 MiB. |
-| `dawdle`, which is new | The wait was 556 blocks, with flushes of 450 ms, and 39 were no ticks. It failed on the gap between two blocks: [bug 681](bug-681-five-seconds-between-blocks.md). Its liars are much weaker than the greedy ones, and its replicas are not distant. |
+| `dawdle`, which is new | The wait was 556 blocks, with flushes of 450 ms, and 39 were no ticks. It failed on the gap between two blocks: [bug 681](bugs/bug-681-five-seconds-between-blocks.md). Its liars are much weaker than the greedy ones, and its replicas are not distant. |
 
 The bound assumes that a block commits in 0.5 s. [On delayed, lossy links](links.md) a full one seemed to take 3 s. That is not the hearing's doing, but 640 is not shown for such links.
 

@@ -56,11 +56,11 @@ The index's version is now 9, so an older one is built again at the first start.
 
 ## What a second reader tried
 
-Bugs [1420](bug-1420-one-payment-failed-a-batch.md), [1421](bug-1421-a-stalled-index-hid-the-health.md) and [1422](bug-1422-the-reserve-was-too-small-to-work-in.md) came of it. These held:
+Bugs [1420](bugs/bug-1420-one-payment-failed-a-batch.md), [1421](bugs/bug-1421-a-stalled-index-hid-the-health.md) and [1422](bugs/bug-1422-the-reserve-was-too-small-to-work-in.md) came of it. These held:
 
 - The index agreed with a model through power cuts, pruning, refills and its own deletion, with 25 seeds. The test keeps two.
 - Directories and backups that `1bacc1fe` and `9d7437e7` wrote on real processes gave the same moves and feeds. A backup was then damaged, mended, cut short and restored.
 - Three replicas' file systems were shut down together nine times, without a flush. Eight of those fell within a load of 1,400 requests a second. The checker passed, and no log was found damaged.
 - A chain of `9d7437e7` with three switches of terms replayed from its genesis. Through two more, a validator that was wiped every 7 s won both first epochs against a liar.
 
-[Bug 1366's rule](bug-1366-a-switch-stopped-withdrawals.md) can take a state from a validator that is downloading it, but only while no game is open. A game can begin a block later, and the validator takes up to four to give up the old state. So such a wipe may cost about three blocks more than `kestrel params` derives. That was reasoned, and not measured.
+[Bug 1366's rule](bugs/bug-1366-a-switch-stopped-withdrawals.md) can take a state from a validator that is downloading it, but only while no game is open. A game can begin a block later, and the validator takes up to four to give up the old state. So such a wipe may cost about three blocks more than `kestrel params` derives. That was reasoned, and not measured.

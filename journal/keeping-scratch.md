@@ -1,6 +1,6 @@
 # Keeping or clearing scratch between two applications
 
-An application's next version needs its state. Another application must not get it, or [its users can steal](bug-2000-a-guest-inherited-planted-scratch.md). Nothing in two images proves which case it is.
+An application's next version needs its state. Another application must not get it, or [its users can steal](bugs/bug-2000-a-guest-inherited-planted-scratch.md). Nothing in two images proves which case it is.
 
 | when the proposer says nothing | verdict |
 |---|---|

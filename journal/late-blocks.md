@@ -34,4 +34,4 @@ A leader that is late by itself already hands over. `TestBlocksKeepTheirSchedule
 ## Seed 30917
 
 The whole outside check at `e9dfbc53` broke P42 once: block 853 of the chain `amended`, of 785 that were tested there. Its leader had waited 0.77 s for a core. A drill and some compiling shared four of the 13 cores at the run's start. The other 15 chains and the four episodes passed, and both controls lost.
-The run before it, seed 20270109 at `f82f12c9`, had failed two chains by [bug 2401](bug-2401-one-outage-counted-twice.md).
+The run before it, seed 20270109 at `f82f12c9`, had failed two chains by [bug 2401](bugs/bug-2401-one-outage-counted-twice.md).

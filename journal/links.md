@@ -1,7 +1,7 @@
 # Links between replicas, and a validator that plays at each
 
 **The problem.** For every replica to hear the seats, each needs the leader's heads and work lists, and the others' reports and moves. Raft's streams cannot carry them: they go one way, stop at a shut gate, and queue behind blocks.
-[Bug 571](bug-571-a-leader-that-can-call-no-peer.md) also showed that a replica may be called and yet be unable to call.
+[Bug 571](bugs/bug-571-a-leader-that-can-call-no-peer.md) also showed that a replica may be called and yet be unable to call.
 
 ## The links
 

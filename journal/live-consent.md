@@ -2,8 +2,8 @@
 
 **The problem.** While most replicas have no log, their gates cannot tell a first start from lost disks, or see how much is lost. A person must say. That permission used to be a file: a "word" to found the chain, and a
 number in the settings to accept a loss. Files get copied, so each was tied to more and more: a machine id, a host name, an inode, a boot, a stub, marks, a brand in each log, and records in `/var/tmp`.
-Founding, restoring and consent had 26 bugs, 9 of them in an earlier fix. Three stayed open: [423](bug-423-a-forgotten-consent.md) lost saved blocks, [441](bug-441-a-replaced-word-left-no-record.md) began a second
-history, and [525](bug-525-a-restore-forgot-the-roster.md) trusted a revoked key.
+Founding, restoring and consent had 26 bugs, 9 of them in an earlier fix. Three stayed open: [423](bugs/bug-423-a-forgotten-consent.md) lost saved blocks, [441](bugs/bug-441-a-replaced-word-left-no-record.md) began a second
+history, and [525](bugs/bug-525-a-restore-forgot-the-roster.md) trusted a revoked key.
 
 **The design.** `kestrel found` and `kestrel recover` ask every replica for a nonce that its process drew at its start, and for the end of its log. The authority signs the chain, the action, all the nonces, the best
 position and the newest roster. A gate keeps that in memory, and uses it only in a round whose reports have those very nonces and that best position. A disk cannot be changed without a restart, so a consent fits one loss.

@@ -14,4 +14,4 @@ The checker measured 117 ms of starvation meanwhile, and 200 would have excused 
 | paused for 200 or 300 ms | moves took 3 to 5 ticks |
 
 So a stall of about 200 ms would do it. The drill counts only the longest wait of any one thread, and an answer passes through several in turn, so it can count too little.
-That is a guess, because the record went with the test's directory. [A fault in the drill's censor](bug-2561-a-late-director-censored-on.md) was later found to give just this failure. The test and its limits are unchanged. `.ci/long` now keeps the record of a failed scenario test in `out/_artifacts`.
+That is a guess, because the record went with the test's directory. [A fault in the drill's censor](bugs/bug-2561-a-late-director-censored-on.md) was later found to give just this failure. The test and its limits are unchanged. `.ci/long` now keeps the record of a failed scenario test in `out/_artifacts`.

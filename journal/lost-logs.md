@@ -18,7 +18,7 @@ such rule, since it takes a majority that is already open.
   report that they have synced it. That costs nothing, since the cold exit needs all five anyway.
 - **Reports are not simultaneous.** A round can hear "lost" from three replicas that are about to pass, and an entry from the
   fourth. So a refusal is never final, and the next tick asks again.
-- **The operator's consent** is given with `--accept-loss-after N`, where N is a number that the gate prints. It was the end of the best log until [bug 423](bug-423-a-forgotten-consent.md). A plain switch would be left in
+- **The operator's consent** is given with `--accept-loss-after N`, where N is a number that the gate prints. It was the end of the best log until [bug 423](bugs/bug-423-a-forgotten-consent.md). A plain switch would be left in
   a unit file, and excuse the next loss too. One replica's flag counts for all, since with five lost logs three must pass.
 
 **A wrong guess.** At first each replica simply opened on a chain that had not begun. We saw that three could then commit while two were still behind

@@ -2,13 +2,13 @@
 
 People will write their own scenario files. So we wrote some from docs/scenarios.md, with mixtures that no file in scenarios/ has, and played each once on real processes. Most had blocks of 250 ms and a window of 40, on four crowded cores.
 
-Every failure was the drill's: bugs [1820](bug-1820-a-hostile-provider-kept-a-drill-going.md), [1821](bug-1821-a-higher-bond-unseated-a-drill.md), [1822](bug-1822-late-seats-never-joined.md) and [1823](bug-1823-a-drills-providers-approved-no-guest.md).
+Every failure was the drill's: bugs [1820](bugs/bug-1820-a-hostile-provider-kept-a-drill-going.md), [1821](bugs/bug-1821-a-higher-bond-unseated-a-drill.md), [1822](bugs/bug-1822-late-seats-never-joined.md) and [1823](bugs/bug-1823-a-drills-providers-approved-no-guest.md).
 `burst_s` was also ignored on a continuous chain, and is now refused there.
 By the code, `step_proof` did not fire there at the confirmation when late liars reached no proof. It now does, though the liars reached one in all three files that tried to show it.
 
 ## A large dispute beside full blocks
 
-The rule of [bug 1383](bug-1383-full-blocks-outlast-the-commit.md) had only been computed. `scenarios/crush.toml` plays it: 480 false claims over two epochs, while users send 5,500 withdrawals a second for 24 s, with 2 s blocks and a window of 40.
+The rule of [bug 1383](bugs/bug-1383-full-blocks-outlast-the-commit.md) had only been computed. `scenarios/crush.toml` plays it: 480 false claims over two epochs, while users send 5,500 withdrawals a second for 24 s, with 2 s blocks and a window of 40.
 
 | one run, on four shared cores | |
 |---|---|

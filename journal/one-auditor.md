@@ -3,7 +3,7 @@
 ## The problem
 
 A watcher starts from the recorded state on the ledger's word, and must then check the epochs that it missed. It had two loops for that, one from its checkpoint and one from the genesis, which shared eight atomics.
-When the first gave up, it overwrote the checkpoint with a trusted state, and left the gap to the second, which needs the first block ([bug 563](bug-563-a-long-outage-of-a-keeper-without-the-first-block.md)).
+When the first gave up, it overwrote the checkpoint with a trusted state, and left the gap to the second, which needs the first block ([bug 563](bugs/bug-563-a-long-outage-of-a-keeper-without-the-first-block.md)).
 The validator had a third loop. By their titles, 21 bugs came from alarms and these checks.
 
 ## The options
@@ -37,6 +37,6 @@ Clearing an alarm no longer deletes the checkpoint. The auditor finds the same l
 |---|---|
 | `TestAWatcherChecksTheEpochsThatItMissedOnceTheirKeeperIsBack` | Its marked case passes, and it has one more, with a lie. |
 | the watcher's `watch` and `startWatching` | They start one loop in place of two. |
-| `TestAWatcherIsReadyWithinTheAbsenceBudgetHoweverLongItWasAway` | Its heir is `TestAWatcherThatWasLongAwayIsReadyOnlyOnceItHasCheckedEveryEpoch`, with the same absences ([548](bug-548-a-catch-up-that-grows-with-the-absence.md)). |
-| `TestAnOldKeyThatHoldsEveryPathCannotRaiseAnAlarm` | Its heir is `TestAnAlarmThatAnOldKeyRaisesOnEveryPathEndsWithTheFirstOtherReplica`, with the same thief ([390](bug-390-a-lie-took-the-seat-and-the-alarm.md)). |
+| `TestAWatcherIsReadyWithinTheAbsenceBudgetHoweverLongItWasAway` | Its heir is `TestAWatcherThatWasLongAwayIsReadyOnlyOnceItHasCheckedEveryEpoch`, with the same absences ([548](bugs/bug-548-a-catch-up-that-grows-with-the-absence.md)). |
+| `TestAnOldKeyThatHoldsEveryPathCannotRaiseAnAlarm` | Its heir is `TestAnAlarmThatAnOldKeyRaisesOnEveryPathEndsWithTheFirstOtherReplica`, with the same thief ([390](bugs/bug-390-a-lie-took-the-seat-and-the-alarm.md)). |
 | `TestTheClaimFileOfAnEarlierReleaseIsRead` | It is deleted with the code that it covered. No release wrote that file with one record. |

@@ -1,7 +1,7 @@
 # One meaning of a name, and one rule for forgetting
 
 **The problem.** The command, `payout`, `SendOnce`, `Payout` and TypeScript each decided what a payment's name meant, and there were three formulas for "the ledger may have forgotten".
-That caused bugs [2029](bug-2029-a-replaced-name-was-paid-again.md), [2030](bug-2030-kept-files-did-not-stop-a-second-payment.md), [2031](bug-2031-two-unicode-forms-were-two-payments.md) and half of [2059](bug-2059-calls-and-payments-that-could-not-end.md).
+That caused bugs [2029](bugs/bug-2029-a-replaced-name-was-paid-again.md), [2030](bugs/bug-2030-kept-files-did-not-stop-a-second-payment.md), [2031](bugs/bug-2031-two-unicode-forms-were-two-payments.md) and half of [2059](bugs/bug-2059-calls-and-payments-that-could-not-end.md).
 The rules are now `client/name.go` and `client/memory.go`. The command calls them, and `client/testdata/names.json` is run through every payer.
 
 ## How a rejected payment is replaced

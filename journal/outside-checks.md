@@ -6,7 +6,7 @@
 
 It was run once, to its end, with the new seed 20270109, in 36 minutes on 13 cores, with 709 faults. **It failed.** Fourteen of the 16 chains and all four episodes passed, and both controls' lies won.
 
-`continuous` and `upgraded` each broke one rule, since no block came for 9 s after all five replicas had restarted. Both logs show [bug 2401](bug-2401-one-outage-counted-twice.md). Those chains were not played again after its fix, and edition 4 changed after this run.
+`continuous` and `upgraded` each broke one rule, since no block came for 9 s after all five replicas had restarted. Both logs show [bug 2401](bugs/bug-2401-one-outage-counted-twice.md). Those chains were not played again after its fix, and edition 4 changed after this run.
 
 ## The check of 1d12ac3a
 
@@ -14,17 +14,17 @@ It was run once, to its end, with the new seed 2027, in about half an hour on 16
 
 | chain | what broke | cause |
 |---|---|---|
-| `continuous` | P31, P59 | [Bug 2257](bug-2257-verdicts-of-pruned-epochs.md), which is open. |
-| `second` | P13, by the lab's checker | It took a first try's `duplicate` for a refusal. [Its rule was replaced](bug-2041-ok-twice.md). |
+| `continuous` | P31, P59 | [Bug 2257](bugs/bug-2257-verdicts-of-pruned-epochs.md), which is open. |
+| `second` | P13, by the lab's checker | It took a first try's `duplicate` for a refusal. [Its rule was replaced](bugs/bug-2041-ok-twice.md). |
 | `application` | No provider quoted in the last theme. | The check had [not approved the new seats](changed-tests.md). |
-| the continuous control | The lie won, but too late to be paid. | [Bug 2162](bug-2162-a-founding-was-taken-for-an-outage.md), since fixed. |
+| the continuous control | The lie won, but too late to be paid. | [Bug 2162](bugs/bug-2162-a-founding-was-taken-for-an-outage.md), since fixed. |
 
 Those four were played once more with that seed at `c9f5c685`, after a change for each, and passed. The change for bug 2257 was then undone, so `continuous` may fail again.
 
 ## The check of 1351a27e
 
 It was run once, to its end, with the new seed 1747, in 28 minutes on 16 cores. **No rule was broken, but the run failed on one planted error of 661.** Both controls' lies won.
-Whoever ran it had written none of the bridge, and of its tools only the fix of [bug 1700](bug-1700-liars-who-joined-lost-the-true-game.md).
+Whoever ran it had written none of the bridge, and of its tools only the fix of [bug 1700](bugs/bug-1700-liars-who-joined-lost-the-true-game.md).
 
 | chain | lies | faults | recorded calls | orders saved | found at the end | rules held | rules broken |
 |---|---|---|---|---|---|---|---|
@@ -46,7 +46,7 @@ Whoever ran it had written none of the bridge, and of its tools only the fix of 
 
 The error for P17 in `application` fell in the balance of a seat that had lapsed. The rule for P98 caught it, but P17's does not read that account. It is now planted only in those that it reads. **That was changed after it failed.**
 
-The longest gap between blocks with no fault was 0.47 s, of 0.8. The worst median error of `expected` was 8 blocks, of 25, by [the new rule](bug-1440-a-forecast-that-a-fault-overtakes.md). Both chains with filling disks met lies.
+The longest gap between blocks with no fault was 0.47 s, of 0.8. The worst median error of `expected` was 8 blocks, of 25, by [the new rule](bugs/bug-1440-a-forecast-that-a-fault-overtakes.md). Both chains with filling disks met lies.
 
 ### What was new
 
@@ -62,7 +62,7 @@ The theme `parked` failed four times before its rule had anything to judge. Copi
 
 It was run once, to its end, with the new seed 1331, in 26 minutes on 16 cores. **It failed on two rules and one planted error, and all three were the check's own faults.**
 No lie won, no saved order was seen to be lost, and nothing was paid twice. Both controls' lies won, and 553 of 554 planted errors were caught.
-Whoever ran it had written none of the bridge but the fix of [bug 1441](bug-1441-in-doubt-half-a-lifetime-early.md). Streamed frames were not yet the default, and bug 1460 was not yet fixed.
+Whoever ran it had written none of the bridge but the fix of [bug 1441](bugs/bug-1441-in-doubt-half-a-lifetime-early.md). Streamed frames were not yet the default, and bug 1460 was not yet fixed.
 
 | chain | themes | lies | faults | recorded calls | orders saved | rules held | rules broken |
 |---|---|---|---|---|---|---|---|
@@ -89,12 +89,12 @@ Whoever ran it had written none of the bridge but the fix of [bug 1441](bug-1441
 
 **All three were changed after they failed,** and someone else read each change.
 
-The longest gap between blocks with no fault was 0.65 s, of 0.8. The worst median error of `expected` was 8 blocks, of 25, by [the old rule, which is back](bug-1440-a-forecast-that-a-fault-overtakes.md). One block took 3,078 of the check's orders.
+The longest gap between blocks with no fault was 0.65 s, of 0.8. The worst median error of `expected` was 8 blocks, of 25, by [the old rule, which is back](bugs/bug-1440-a-forecast-that-a-fault-overtakes.md). One block took 3,078 of the check's orders.
 
 ### The two chains again
 
 They were played with the same seeds at `a61d01fb`, which has streamed frames, on four cores. `upgraded` had only its first two themes. They had 47 faults and 177,666 calls, and P103 held in both, as did every other promise.
-**But `large` failed a rule of the check itself:** in `filling` the liars made no claim in time, so no lie met the full disks there. That was later traced to [bug 1700](bug-1700-liars-who-joined-lost-the-true-game.md). In `upgraded`, 40 lies did. That chain had no line in which to plant the error for P71, since its restore was left out.
+**But `large` failed a rule of the check itself:** in `filling` the liars made no claim in time, so no lie met the full disks there. That was later traced to [bug 1700](bugs/bug-1700-liars-who-joined-lost-the-true-game.md). In `upgraded`, 40 lies did. That chain had no line in which to plant the error for P71, since its restore was left out.
 
 Two tries before that crashed on slips in the changed theme: a missing import, and a space in a path. Four other chains that began beside the first were stopped to free the cores, after the continuous control had failed as it must.
 The second try's cut records break many rules, of balances among them. The users had not yet looked up 626 settlements, and every balance below the first of those was exact. Nor had they looked up the two orders whose receipts were traced. With both chains on four cores, one block also took 0.83 s.
@@ -115,7 +115,7 @@ The wait of 700 blocks gained two exceptions in the README. The stated disk no l
 
 It was run once, to its end, with the new seed 1076, in 21 minutes on 16 cores. **It failed on two rules, both on the amended chain, and both rules were wrong.**
 No lie won, no saved order was seen to be lost, and nothing was paid twice. Both controls' lies won, and all 413 planted errors were caught.
-Whoever ran it had written none of the bridge but the fix of [bug 1060](bug-1060-a-starting-validator-denied-a-trial.md), and what lets `kestrel attack` play these chains. The fix of bug 1160 came after it.
+Whoever ran it had written none of the bridge but the fix of [bug 1060](bugs/bug-1060-a-starting-validator-denied-a-trial.md), and what lets `kestrel attack` play these chains. The fix of bug 1160 came after it.
 
 | chain | themes | lies | faults | recorded calls | orders saved | rules held | rules broken |
 |---|---|---|---|---|---|---|---|
@@ -147,8 +147,8 @@ Seed 1069 played five chains at once on ten cores, which kept them 97% busy. **I
 |---|---|---|
 | P42: 98 late blocks, with gaps of up to 2.5 s on the continuous chain | the four long chains | Put down to the cores. No later chain had one, nor did the next run. |
 | P83: in one stretch, waits of 2 to 6 blocks with a median of 4 | continuous | Likewise. |
-| P79: a validator denied that the chain was a trial | second | [Bug 1060](bug-1060-a-starting-validator-denied-a-trial.md), fixed. |
-| P67: `reference_blocks` was too low after a power cut | amended | [Bug 1061](bug-1061-a-start-shortens-the-stated-memory.md), open. |
+| P79: a validator denied that the chain was a trial | second | [Bug 1060](bugs/bug-1060-a-starting-validator-denied-a-trial.md), fixed. |
+| P67: `reference_blocks` was too low after a power cut | amended | [Bug 1061](bugs/bug-1061-a-start-shortens-the-stated-memory.md), open. |
 | P77 | amended | The wrong rule above. |
 | P76: `expected` was off by a median of 36 blocks, of 25 | eighth | The clock was stopped for about 65 blocks, and the validator then lost 27 ticks. Forecasts that those faults overtook were off by 38, and the others by 3. The rule is unchanged, so such a seed fails again. |
 
@@ -159,7 +159,7 @@ Trials before that run met forecasts that knew only one game, a new move that al
 ## The check of 2491ec4d
 
 It was run once, to its end, with the new seed 331. **It failed on one rule: a provider took 64 blocks to be ready again, and the limit is 50 (P59).**
-No lie won, no saved order was seen to be lost, nothing was paid twice, and no answer was false or stale. Whoever ran it had written none of the bridge but the fix of [bug 860](bug-860-repeats-were-worked-out-again.md), and `kestrel check --reference-blocks` with its rule.
+No lie won, no saved order was seen to be lost, nothing was paid twice, and no answer was false or stale. Whoever ran it had written none of the bridge but the fix of [bug 860](bugs/bug-860-repeats-were-worked-out-again.md), and `kestrel check --reference-blocks` with its rule.
 
 It played all 46 themes in 22 minutes, on ten cores that were 81 to 95% busy in the games. The control's lie won, and all 323 planted errors were caught.
 
@@ -177,7 +177,7 @@ It played all 46 themes in 22 minutes, on ten cores that were 81 to 95% busy in 
 
 **P59.** The provider's disk was rolled back to before epoch 1, so it had nine epochs to execute before it would buy. Most took about half a second each. But it waited about 12 s for each of epochs 2 and 4, and logged that the replicas which answered had pruned their blocks and that another might keep them.
 All five prune on that chain, and those blocks lay below every floor. Three replicas had been wiped, so at most the other two still had the file. The first wait overlapped the wipe of one replica, the restart of another and 30% loss at replica 2. In the second, replica 2's disk was full and replica 5's reads hung.
-It got both epochs in the end, and bought nothing meanwhile. So this is the wait of [bug 560](bug-560-a-watcher-gave-up-while-the-keeper-was-away.md), which may last 30 s, against a budget that is 20 s here. The rule excuses only faults on the provider itself, and is unchanged. It was not reproduced, and has no test of its own.
+It got both epochs in the end, and bought nothing meanwhile. So this is the wait of [bug 560](bugs/bug-560-a-watcher-gave-up-while-the-keeper-was-away.md), which may last 30 s, against a budget that is 20 s here. The rule excuses only faults on the provider itself, and is unchanged. It was not reproduced, and has no test of its own.
 
 - **P10 held** in five games. The two with 40 lies took 81 and 102 answers, of 221.
 - **P42 held.** The longest gap with no fault was 0.67 s, and the limit is 0.8. That fits the guess that crowded cores broke it before, and does not prove it.
@@ -218,8 +218,8 @@ Two things showed less than they were meant to:
 
 ## The check of 6ffb1cc7
 
-Someone who wrote none of the bridge ran it once, unchanged, with the new seed 307. **It failed. One chain halted, which was [bug 711](bug-711-a-copy-that-was-only-in-memory.md), and P10 and P42 were broken.**
-No lie won, no saved order was seen to be lost, and nothing was paid twice. Its records also showed [bug 710](bug-710-a-promise-while-no-epoch-could-close.md), for which it had no rule. Both bugs are fixed.
+Someone who wrote none of the bridge ran it once, unchanged, with the new seed 307. **It failed. One chain halted, which was [bug 711](bugs/bug-711-a-copy-that-was-only-in-memory.md), and P10 and P42 were broken.**
+No lie won, no saved order was seen to be lost, and nothing was paid twice. Its records also showed [bug 710](bugs/bug-710-a-promise-while-no-epoch-could-close.md), for which it had no rule. Both bugs are fixed.
 
 It had 8 cores of a busy machine, which were 95 to 98% busy while four chains ran. The tests of those two fixes were built and run on them too, at the lowest priority but for one, after the last late block.
 
@@ -239,14 +239,14 @@ The control's lie won, and all 102 planted errors were caught. The halted chain 
 |---|---|---|
 | P43, and with it P0, P1 and P3 | After a power cut with two emptied disks, a third log was damaged, and the gates stayed shut. | Bug 711. |
 | P42 | With no fault, 12 of 2,809 blocks in four chains were late. The longest gap was 1.44 s, and the limit is 0.8. | Probably the cores, but not proved. None was late in the three chains that ran on freer cores. |
-| P10 | Against 40 claims made at once, the validator answered 233 questions with a move, and the limit is 221. It lost 3 ticks. | Not traced. 147 came within two blocks in which 12 to 16 moves were due. That fits the protocol's repeat of a stalled turn on every way, since `moves_sent` counts each answer. The record cannot tell a repeat from a new move. The rule is unchanged. It was later traced to [bug 860](bug-860-repeats-were-worked-out-again.md). |
+| P10 | Against 40 claims made at once, the validator answered 233 questions with a move, and the limit is 221. It lost 3 ticks. | Not traced. 147 came within two blocks in which 12 to 16 moves were due. That fits the protocol's repeat of a stalled turn on every way, since `moves_sent` counts each answer. The record cannot tell a repeat from a new move. The rule is unchanged. It was later traced to [bug 860](bugs/bug-860-repeats-were-worked-out-again.md). |
 
 A withdrawal is called overdue once its epoch is due and the state before it has been awaited for 10 blocks, though its own promise holds. `ledger.proto` says so, but the API's page says only that the promise is missed.
 With these short epochs and busy cores that happened in most epochs. An epoch of an hour leaves the validators far longer.
 
 ## The check of fe19b35
 
-Someone who wrote none of the bridge ran it once, unchanged, with the new seed 223. **It failed, since P66 was broken.** That is [bug 579](bug-579-a-call-waits-for-two-questions.md), which has since been fixed.
+Someone who wrote none of the bridge ran it once, unchanged, with the new seed 223. **It failed, since P66 was broken.** That is [bug 579](bugs/bug-579-a-call-waits-for-two-questions.md), which has since been fixed.
 P1 to P64 held, and P65 has no rule. It played all 43 themes, with 326 faults and 799,541 calls. The control's lie won, as it must, and all 112 planted errors were caught.
 It had 16 cores, and the host withheld 3.2% of their time.
 
@@ -278,7 +278,7 @@ The same person then mended the two faults that the check of `63e7a33` found in 
 - The crowd now hears of new blocks while it starts its threads.
 - The error for P16 can now also turn a last lookup that was told "pruned" into "not found". An error that fits no line of a record counts as missed.
 
-Three themes are new, with the faults of bugs [472](bug-472-a-follower-that-reached-only-its-leader.md) and [477](bug-477-a-follower-that-nobody-told.md): `lone_follower`, `uncalled_follower` and `second_hand`. The seventh chain now plays them.
+Three themes are new, with the faults of bugs [472](bugs/bug-472-a-follower-that-reached-only-its-leader.md) and [477](bugs/bug-477-a-follower-that-nobody-told.md): `lone_follower`, `uncalled_follower` and `second_hand`. The seventh chain now plays them.
 They were played once with seed 212, followed by the mended `crowd`. All 101 rules held, all 16 errors were caught, and the truth lost at most 11 ticks. The host withheld 1.9% of the time.
 Before those bugs were fixed, the lie wins `lone_follower` (at `8d66d08`) and `uncalled_follower` (at `0d66cef`). `second_hand` was not played to its end on old code, so it has not been seen to fail.
 
@@ -310,7 +310,7 @@ The best lie had 10 ticks. The longest wait was 288 blocks, of the 290 promised.
 |---|---|---|
 | P4, P5, P58 | Six epochs were paid late by the clock, the worst after 162 s, where the limit is 116. Four had their states recorded after 293 to 338 blocks, where it is 290. | Probably the cores. Fewer than half of those games' blocks were ticks, and so it was in the control, which had no fault. The leaders' waits for a core were not measured. |
 | P42 | With no fault on the replicas, 145 of 4,466 blocks in the four whole chains were late. The longest gap was 1.72 s, and the limit is 0.8. | Probably the cores. The control had 11 late in 290. |
-| P59 | A provider whose disk had been rolled back was ready 72 blocks after its last fault, and the limit is 50. | It must first execute the epochs that it missed ([bug 205](bug-205-ready-on-a-state-that-was-not-checked.md)). There were six, and each took 4 to 9 s. The cores probably slowed that, but on any machine it grows with the absence, and the rule does not allow for it. That is [bug 548](bug-548-a-catch-up-that-grows-with-the-absence.md). |
+| P59 | A provider whose disk had been rolled back was ready 72 blocks after its last fault, and the limit is 50. | It must first execute the epochs that it missed ([bug 205](bugs/bug-205-ready-on-a-state-that-was-not-checked.md)). There were six, and each took 4 to 9 s. The cores probably slowed that, but on any machine it grows with the absence, and the rule does not allow for it. That is [bug 548](bugs/bug-548-a-catch-up-that-grows-with-the-absence.md). |
 | P64 | Just after a restore of all five, three queries at one replica failed after 6.1 to 6.6 s, and the limit is 6. | Probably the cores. The replica waits 4 s by design, and just then even calls that it refuses at once took up to 2.6 s. |
 | P0, P26 | The crowd did not keep the blocks full. One bid of 20, at a going rate of 0, took 17 blocks. | The check, whose crowd hears of no new block until it has started all its threads. From 20 blocks after it began, its orders were refused as expired, for 62 blocks. It came back with a tip of 5 just as that bid was sent, and P26 excepts bids that others raise. This has since been mended. |
 | The errors planted in the second record | The judge crashed after its report, so they gave no result. | The check. The error for P16 needs a last lookup that found its order. All five replicas pruned after a minute, and rightly answered "pruned" to all 4,288. This has since been mended. |
@@ -348,7 +348,7 @@ The best lie had 26 ticks. The longest wait in a theme was 148 blocks, of the 29
 
 ### Rules that were added afterwards
 
-The check had never read a feed newest first, nor a second page of withdrawals, and it took on trust the floor that a list names. Bug [161](bug-161-a-feed-that-ended-early.md) lay there, and bugs [400](bug-400-damage-passed-for-pruning.md) and [429](bug-429-a-refill-passed-for-pruning.md) raised a floor.
+The check had never read a feed newest first, nor a second page of withdrawals, and it took on trust the floor that a list names. Bug [161](bugs/bug-161-a-feed-that-ended-early.md) lay there, and bugs [400](bugs/bug-400-damage-passed-for-pruning.md) and [429](bugs/bug-429-a-refill-passed-for-pruning.md) raised a floor.
 It now has rules for all three, and two more planted errors. Those for floors, and for whether a list has more, hold in the seven records above. The others need new calls, so they were played in one chain with seed 133 and the themes `killed`, `crowd` and `calm`. All 109 rules held there, and all 16 errors were caught.
 
 ### What failed on the way
@@ -380,7 +380,7 @@ The constants and limits were those of `a70a977`.
 | seventh | 1 of 1 | 7 | 46,872 | 1,025 | 80 | 8 |
 
 The best lie had 6 ticks. In the control the lie won, and the judge said so.
-The new theme, `stale_followers`, has the faults of bugs [380](bug-380-a-seat-that-was-heard-and-had-no-parts.md) and [430](bug-430-a-follower-behind-its-gate-relayed-nobody.md). The truth lost 5 ticks in it.
+The new theme, `stale_followers`, has the faults of bugs [380](bugs/bug-380-a-seat-that-was-heard-and-had-no-parts.md) and [430](bugs/bug-430-a-follower-behind-its-gate-relayed-nobody.md). The truth lost 5 ticks in it.
 Its chain follows the control, and so added to the load on the long ones.
 
 | failed | what happened | cause |
@@ -424,16 +424,16 @@ Seven themes were new: `far_followers`, `slow_follower`, `swallowed`, `jam`, `se
 
 | failed | what happened | cause |
 |---|---|---|
-| P35 | One of 445 payments through links was made twice, despite its `--reference`. | A command was killed just as it stored its order, beside an equal one: [bug 310](bug-310-killed-between-an-order-and-its-minutes.md). |
-| P66 | With three followers 200 ms away, the watcher and all providers heard no block for two minutes. | The client gave a stream too little time to begin: [bug 312](bug-312-no-stream-began-among-distant-replicas.md). |
-| P1 | For an instant the validator's status gave one epoch's span for the next. The true claim won. | [Bug 313](bug-313-a-span-of-the-epoch-before.md). |
-| The error planted for P20 | The judge missed it in the third chain. It caught the other 83 of 84. | The changed answer was not stale: [bug 311](bug-311-a-planted-error-that-was-none.md), of the check. |
+| P35 | One of 445 payments through links was made twice, despite its `--reference`. | A command was killed just as it stored its order, beside an equal one: [bug 310](bugs/bug-310-killed-between-an-order-and-its-minutes.md). |
+| P66 | With three followers 200 ms away, the watcher and all providers heard no block for two minutes. | The client gave a stream too little time to begin: [bug 312](bugs/bug-312-no-stream-began-among-distant-replicas.md). |
+| P1 | For an instant the validator's status gave one epoch's span for the next. The true claim won. | [Bug 313](bugs/bug-313-a-span-of-the-epoch-before.md). |
+| The error planted for P20 | The judge missed it in the third chain. It caught the other 83 of 84. | The changed answer was not stale: [bug 311](bugs/bug-311-a-planted-error-that-was-none.md), of the check. |
 
 ### What failed on the way
 
 These were short runs of the new themes at `42e5bfa`, on four cores that other work kept up to 99% busy.
 
-- **`swallowed` with seed 1 broke P6 and P55.** The truth lost 50 ticks, and the limit is 40. That is [bug 9](bug-09-ticks-lost-beside-a-sound-path.md). With seed 31 it lost 11, so that pass does not close the bug.
+- **`swallowed` with seed 1 broke P6 and P55.** The truth lost 50 ticks, and the limit is 40. That is [bug 9](bugs/bug-09-ticks-lost-beside-a-sound-path.md). With seed 31 it lost 11, so that pass does not close the bug.
 - Three runs broke P42, and one of them P4. We blame the cores, and did not trace them.
 - A first draft of one rule for `/readyz` called it wrong whenever a replica with no fault was not ready, even if that was true. The rule now compares it with what the replica says of itself.
 
@@ -463,8 +463,8 @@ A validator that reached only two followers, whose calls the leader refused, los
 
 | failed | what happened | cause |
 |---|---|---|
-| P26, P57 | In crowded blocks, two of 18 bids at the going rate took six blocks, and a new playing key took four. The limit is two. | The check's own crowd held up its client: [bug 220](bug-220-the-checks-crowd-delays-its-own-bids.md). Played again, two bids were late, and both had left the client 1.6 s late. All 167 bids from another process were in time. |
-| The error planted for P6 | The judge missed it in the fourth chain. It caught the other 51 of 52. | It fell in a game that had no theme: [bug 204](bug-204-a-planted-error-that-no-rule-read.md). With that fix the same record passes. |
+| P26, P57 | In crowded blocks, two of 18 bids at the going rate took six blocks, and a new playing key took four. The limit is two. | The check's own crowd held up its client: [bug 220](bugs/bug-220-the-checks-crowd-delays-its-own-bids.md). Played again, two bids were late, and both had left the client 1.6 s late. All 167 bids from another process were in time. |
+| The error planted for P6 | The judge missed it in the fourth chain. It caught the other 51 of 52. | It fell in a game that had no theme: [bug 204](bugs/bug-204-a-planted-error-that-no-rule-read.md). With that fix the same record passes. |
 
 ### What was not checked
 
@@ -493,7 +493,7 @@ The best lie had 25 ticks. The longest wait was 159 blocks, of the 290 promised.
 
 | broken | what happened | cause |
 |---|---|---|
-| P43, P47 | A wiped replica behind a link of 2 Mbit/s and 100 ms each way had copied the state in 15 s, but its gate was still shut after 100 s. It opened within a second of the link's repair. | **The bridge:** [bug 98](bug-98-a-thin-link-was-full-before-the-gate-opened.md), which has since been fixed. The leader's own traffic crowds that link: when we played it again, the stream for heartbeats took nearly half. |
+| P43, P47 | A wiped replica behind a link of 2 Mbit/s and 100 ms each way had copied the state in 15 s, but its gate was still shut after 100 s. It opened within a second of the link's repair. | **The bridge:** [bug 98](bugs/bug-98-a-thin-link-was-full-before-the-gate-opened.md), which has since been fixed. The leader's own traffic crowds that link: when we played it again, the stream for heartbeats took nearly half. |
 | P41, P64, and P42 twice | Each chain made no block for 20 s, 33 queries took over 6 s, and two blocks were late just afterwards. | The machine froze. All three records, which separate processes write, have no line for 17 to 19 s from the same instant. |
 | P42 | Two headers were 17.4 s apart. | The machine's wall clock jumped, in all three chains. The clients got those blocks 0.3 s apart. |
 | P42 | Two blocks came after 0.83 and 1.12 s, and the limit is 0.8. | Not traced. The cores were over 93% busy. |

@@ -1,6 +1,6 @@
 # Which terms may be pending together
 
-Every amendment drained the pipeline, so [a new fee cost a second dispute](bug-2066-any-amendment-can-cost-two-disputes.md). We put each option into `proofs/settle` before changing the rules. Its bound is 10 ticks.
+Every amendment drained the pipeline, so [a new fee cost a second dispute](bugs/bug-2066-any-amendment-can-cost-two-disputes.md). We put each option into `proofs/settle` before changing the rules. Its bound is 10 ticks.
 
 | option | the model | verdict |
 |---|---|---|

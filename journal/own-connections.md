@@ -30,7 +30,7 @@ All need the same machines, for the same reasons. Each has a fresh chain, and ev
 
 ## The answers
 
-Runs 6 and 7 had four turns and [the fairer share of the link](bug-1402-a-crowd-was-turned-away-by-idle-machines.md). The later ones, on other machines, also had the longer queue, [the random stride](bug-1403-a-dead-replicas-share-fell-on-one.md) and [the early keepalive](bug-1404-a-lost-reset-cost-fifteen-seconds.md).
+Runs 6 and 7 had four turns and [the fairer share of the link](bugs/bug-1402-a-crowd-was-turned-away-by-idle-machines.md). The later ones, on other machines, also had the longer queue, [the random stride](bugs/bug-1403-a-dead-replicas-share-fell-on-one.md) and [the early keepalive](bugs/bug-1404-a-lost-reset-cost-fifteen-seconds.md).
 Those two changed the load's users as well as the clients. Every run had a fresh chain and default settings but for `shared`, and in each the leader was killed for good.
 
 | run | offered a second | save p99 of an epoch, s: before the kill | at it | after it | longest gap, s | |
@@ -47,8 +47,8 @@ Runs 6 and 8 differ in machines as well as code, so they do not say what the lat
 So the rate stays near the machines' limit, and neither change clearly moves it. **The waiting is still unfair.** Those who are turned away keep no place in any queue, so some wait ten times as long as the backlog explains.
 With 20,000 files a replica holds 10,000 callers. A gap of 3 s overflows that, and those who have been in for 3 s are put out though their moves are in the pool. We did not try more files, or longer pauses between tries, which would cost users their share of the draws in a flood.
 
-**Nothing was lost in a stopped run.** After run 8 we killed five loads 12 s into another 10,000 a second. The old checker reported `lost` and `wrong_read` for each. Once the missing blocks had been fetched, all 93,412 of the answers beyond their ends were right ([bug 1400](bug-1400-a-stopped-load-looked-like-a-loss.md)).
+**Nothing was lost in a stopped run.** After run 8 we killed five loads 12 s into another 10,000 a second. The old checker reported `lost` and `wrong_read` for each. Once the missing blocks had been fetched, all 93,412 of the answers beyond their ends were right ([bug 1400](bugs/bug-1400-a-stopped-load-looked-like-a-loss.md)).
 
-**The stall was the guard** ([bug 1401](bug-1401-the-steady-rate-was-a-burst.md)), as far as run 7 can speak for run 5. There the pool stayed full, orders expired and users kept calling, and a block took about 10 ms to build. Four of a further five loads ran out of files or ports.
+**The stall was the guard** ([bug 1401](bugs/bug-1401-the-steady-rate-was-a-burst.md)), as far as run 7 can speak for run 5. There the pool stayed full, orders expired and users kept calling, and a block took about 10 ms to build. Four of a further five loads ran out of files or ports.
 
 **The gap of 14.2 s was most likely our own restart.** The checker gives the longest gap since block 1, and all five replicas had been restarted before run 4. On `a449c5c1`, after 2.7 million withdrawals, restarting them with no pause left 10.8 s. The pool, the snapshots and the downloads were wrong guesses: run 7 had them all.

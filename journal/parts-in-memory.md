@@ -29,7 +29,7 @@ In the simulated cluster a seat gets 0.93 of its nominal share at a follower tha
 
 **What is left.**
 
-- A replica that is starting reads its log and its archive before it opens its ports, but [no longer its parts](bug-833-a-slow-disk-kept-the-ports-shut.md).
+- A replica that is starting reads its log and its archive before it opens its ports, but [no longer its parts](bugs/bug-833-a-slow-disk-kept-the-ports-shut.md).
 - A replica whose links are dropped in both directions, with every peer, gets no new state but from seats. Someone on all its paths can tell links from Raft by their handshake. The same was true of loans.
 - A follower that is behind no longer gives annals or the inboxes of older epochs. No defence waits for those.
 

@@ -6,10 +6,10 @@ Someone who wrote none of [references](references.md), [the command](payment-nam
 
 | guess | result |
 |---|---|
-| A restore leaves files that are newer than the ledger | Bugs [722](bug-722-an-order-from-before-a-restore.md) and [723](bug-723-a-replacement-outlived-what-it-replaced.md). |
+| A restore leaves files that are newer than the ledger | Bugs [722](bugs/bug-722-an-order-from-before-a-restore.md) and [723](bugs/bug-723-a-replacement-outlived-what-it-replaced.md). |
 | `status --reference` ignores the file's age | Bug 725, which is told with 723. |
-| `Follow` does not give up | [Bug 724](bug-724-follow-was-turned-away-for-ever.md). |
-| The bound on a renewed expiry trusts the answers that it guards against | [Bug 726](bug-726-a-forger-dates-a-retry-far-ahead.md), which is open. |
+| `Follow` does not give up | [Bug 724](bugs/bug-724-follow-was-turned-away-for-ever.md). |
+| The bound on a renewed expiry trusts the answers that it guards against | [Bug 726](bugs/bug-726-a-forger-dates-a-retry-far-ahead.md), which is open. |
 | A refunded deposit needs a watcher to be replaced | It had just been mended, with no test. `TestADepositThatTheLedgerRefundedIsReplacedWithoutAWatcher` is new. |
 | Rivals in different queues, kills, and lost indexes | It held. Each of 100 withdrawals, half of them named, was sent by four commands at once: fast and plain, beside the key and from new homes. Two were first given a kill within 0.3 s. Indexes were deleted 14 times, every fourth time on all replicas at once. Each was saved once, no command exited 1, and each unnamed one had just one exit 0. The indexes were tiny, so this says nothing of how long a rebuild stops payments. |
 

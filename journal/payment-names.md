@@ -15,7 +15,7 @@ A user then paid one `--reference` twice from two containers (bug 559), and had 
 | Demand a reference | no | no | every script, and every person at a terminal |
 | **Derive the reference from the move, and exit 3 on a repeat** | not within the retention | no | scripts that repeat an equal payment, and aloud |
 
-The first was built, and the second and third only argued. We took the last. [Bug 108](bug-108-a-caller-that-leaves-no-trace.md) shows that nothing can tell a retry from a second payment, so some script must lose. Here it loses by an error that says what to pass, and never by money.
+The first was built, and the second and third only argued. We took the last. [Bug 108](bugs/bug-108-a-caller-that-leaves-no-trace.md) shows that nothing can tell a retry from a second payment, so some script must lose. Here it loses by an error that says what to pass, and never by money.
 
 ## The rules
 
@@ -47,7 +47,7 @@ Our first model let a command replace a payment that it had just made itself. Th
 - **A copy of an unfinished order's file lets two commands exit 0.** No money moves twice. Only the file's inode could tell the copies apart, and not in a snapshot.
 - **Whoever takes over a file need not be its retry.** If a command is killed once its payment is saved and is never run again, the next equal command reports that payment and says so. Payments and exits 0 are still equal in number.
 - **A verdict that is not known is exit 0,** as before, unless this directory has been told that the move was rejected.
-- **A forger of answers** can get a signature that is dated beyond the retention from a machine with no file. We thought that with the file, the first expiry bounds all later ones. [It did not](bug-726-a-forger-dates-a-retry-far-ahead.md). [Conditions](conditions.md) have since closed both.
+- **A forger of answers** can get a signature that is dated beyond the retention from a machine with no file. We thought that with the file, the first expiry bounds all later ones. [It did not](bugs/bug-726-a-forger-dates-a-retry-far-ahead.md). [Conditions](conditions.md) have since closed both.
 
 ## What it gained and cost
 
@@ -62,7 +62,7 @@ Each command makes one more call, to look its reference up, and one for each pay
 We also had the old program pay, be killed and be rejected, and then reran each command with the new one: beside the key, from a copy of it, and after the directory had gone. None paid again.
 
 The outside check's `calm` theme, with seed 1, was judged three times on three cores. No run found a payment made twice or falsely reported.
-In the first, an abandoned chain shared the cores, which were 98% busy, and one block came late (P42). The second found [bug 630](bug-630-a-link-came-before-its-directory.md). The third, after its fix, passed all 100 rules.
+In the first, an abandoned chain shared the cores, which were 98% busy, and one block came late (P42). The second found [bug 630](bugs/bug-630-a-link-came-before-its-directory.md). The third, after its fix, passed all 100 rules.
 
 ## The tests that changed
 

@@ -27,14 +27,14 @@ Only the check before the first block is above the limit. Those runs tipped as d
 - **A batch must not get round the public port.** A stranger's call works only in its turns. A goroutine for each envelope would check 256 signatures outside them, and one after another would wait 256 blocks.
   So `daemon.Together` runs them as coroutines: they wait side by side, work one at a time in the call's turns, and take a place for each 16. The path of a single `Submit` is used unchanged.
 - **The tip.** The first version began at the going rate. Four runs in a row on an idle chain then tipped 0, 1, 2 and 3 cents a row, since each saw the rate that the last had made, and the fourth spent $1,500 on nothing.
-  A single order's rule, which doubles every three blocks, would be worse. Now the tip starts at nothing and rises only when no row gets in. On a crowded chain that loses three blocks. It also [only matches](bug-790-a-payout-outbid-itself.md) the best bid.
+  A single order's rule, which doubles every three blocks, would be worse. Now the tip starts at nothing and rises only when no row gets in. On a crowded chain that loses three blocks. It also [only matches](bugs/bug-790-a-payout-outbid-itself.md) the best bid.
 - **One bad row stops the command, but not the library.** A person can mend a file, and a changed row may mean that the columns have slipped. A program gets both calls.
 - **The balance is read before the rows.** In the other order, rows that a second machine saves between the two count twice, and look like an overdraft.
   The check matters because an overdraft is saved, and spends its reference.
 - **Which amounts to read.** One or two digits after the last mark are cents in any country. Exactly three are ambiguous, and are refused. An unquoted `1,234.50` has a cell too many, and is refused even if that cell is empty.
   We tried 61 rewritings of one sample. None was misread: 40 gave the expected result, one changed a reference on purpose, and 20 were refused with their cause. One of those is `1.2000E+04`, which may have been rounded.
 - **References that a spreadsheet rewrites.** `1.23457E+11` and `#REF!` are refused. `007` saved as `7` cannot be seen, and is a new payment. The count of rows that were saved before is the only warning.
-- **A file that is older than the ledger's memory.** Each run stores 16 bytes for each row that it sends [or finds saved](bug-841-a-row-that-was-only-seen.md), so that machine refuses the row later. Another machine pays it again, as for any reference.
+- **A file that is older than the ledger's memory.** Each run stores 16 bytes for each row that it sends [or finds saved](bugs/bug-841-a-row-that-was-only-seen.md), so that machine refuses the row later. Another machine pays it again, as for any reference.
 
 ## The feed as a stream, and withdrawing everything
 

@@ -26,7 +26,7 @@ The keys of a block that has rotted stay until the index is next rebuilt. They a
 
 A replica that keeps everything, and is emptied, may find that nobody has the old blocks. It must not count as a lost disk for ever, and it must not give up on a peer that is only down.
 It forgoes a block when all its peers have answered without it, and at least one has pruned it, which shows that the ledger does not need it. Forgoing a block deletes no other.
-It does not forgo one that it has lost to damage ([bug 400](bug-400-damage-passed-for-pruning.md)), and it remembers what it has settled for ([bug 401](bug-401-a-restart-forgot-what-was-forgone.md)).
+It does not forgo one that it has lost to damage ([bug 400](bugs/bug-400-damage-passed-for-pruning.md)), and it remembers what it has settled for ([bug 401](bugs/bug-401-a-restart-forgot-what-was-forgone.md)).
 
 ## Wrong guesses
 

@@ -1,6 +1,6 @@
 # Rationing the disks
 
-**The problem.** Full blocks fill 4,000 GB in about two days, and withdrawals were then refused for the rest of the 30 ([bug 2067](bug-2067-full-blocks-outgrow-the-advised-disk.md)). The longest games take 3,170 GB of that, so users can have about 700.
+**The problem.** Full blocks fill 4,000 GB in about two days, and withdrawals were then refused for the rest of the 30 ([bug 2067](bugs/bug-2067-full-blocks-outgrow-the-advised-disk.md)). The longest games take 3,170 GB of that, so users can have about 700.
 
 | option | verdict |
 |---|---|
@@ -31,7 +31,7 @@ A first try counted a full outbox of pages in every game, and asked for 4,054 GB
 
 ## When it begins
 
-At first it kept room for all of the longest games, which [slowed users on empty disks](bug-2483-an-empty-disk-was-rationed.md). A month of ordinary withdrawals at the rules' steady rate takes about 2,550 GB. These figures are worked out, for a formatted 4,000 GB:
+At first it kept room for all of the longest games, which [slowed users on empty disks](bugs/bug-2483-an-empty-disk-was-rationed.md). A month of ordinary withdrawals at the rules' steady rate takes about 2,550 GB. These figures are worked out, for a formatted 4,000 GB:
 
 | room kept | users' room before the ration | verdict |
 |---|---|---|

@@ -1,6 +1,6 @@
 # References: the ledger remembers a payment's name
 
-**The problem.** A payment was made once only if its sender kept its order on a disk. Two containers with one key and one `--reference` made two withdrawals, and both exited 0 ([bug 559](bug-559-two-homes-and-two-directories.md)).
+**The problem.** A payment was made once only if its sender kept its order on a disk. Two containers with one key and one `--reference` made two withdrawals, and both exited 0 ([bug 559](bugs/bug-559-two-homes-and-two-directories.md)).
 A trial exchange paid 5,000 rows exactly once by deriving each salt from the row's name. It then corrected one row by a cent, and paid that row again, since an id covers the amount.
 
 ## Where the name is kept

@@ -3,7 +3,7 @@
 ## The problem
 
 The ledger takes a deposit into the escrow before the guest has seen it. A user who wrote a swap in 70 lines of C left a null pointer in it. One call for a cent halted the guest,
-and a later deposit of $700 in that epoch stayed in the escrow, owed to nobody ([bug 600](bug-600-a-stopped-guest-kept-a-deposit.md)). The same cent would have done it again every hour.
+and a later deposit of $700 in that epoch stayed in the escrow, owed to nobody ([bug 600](bugs/bug-600-a-stopped-guest-kept-a-deposit.md)). The same cent would have done it again every hour.
 A withdrawal that the guest never reaches loses nothing, since nothing has moved yet. So only deposits need a way back, and a slip in that way makes money.
 
 ## The options

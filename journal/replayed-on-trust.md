@@ -1,6 +1,6 @@
 # Why a validator took an epoch that it had executed on the ledger's word
 
-In the failed runs of [bug 1503](bug-1503-a-test-let-the-inboxes-through.md), a simulated validator executed epochs 1 to 40, and yet logged that it took 39 on the ledger's word.
+In the failed runs of [bug 1503](bugs/bug-1503-a-test-let-the-inboxes-through.md), a simulated validator executed epochs 1 to 40, and yet logged that it took 39 on the ledger's word.
 
 **Reproduced** with the test as it was, and a line in the log for each machine that a run hands on. Every run that failed had handed on epochs 1 to 39.
 

@@ -1,6 +1,6 @@
 # A review of the refunds, the feeds and the auditor, by someone who wrote none of them
 
-It found bugs [760](bug-760-a-skipped-record-made-money.md), [761 to 764](bug-761-a-cent-hid-the-lost-deposits.md) and [765](bug-765-a-full-page-was-too-long.md). None is in the ledger's rules.
+It found bugs [760](bugs/bug-760-a-skipped-record-made-money.md), [761 to 764](bugs/bug-761-a-cent-hid-the-lost-deposits.md) and [765](bugs/bug-765-a-full-page-was-too-long.md). None is in the ledger's rules.
 
 ## The tests that changed
 
@@ -39,9 +39,9 @@ Each was read against its earlier form. The tables are in [refunds](refunds.md) 
 | change | finding |
 |---|---|
 | the alarm's words in `TestAWatcherKnowsWhatBecameOfEachDeposit` | It is as strict. "its record was changed" is in only one of the watcher's complaints, as the old words were, and the verdicts, the refunds and the shortfall are the same. It now reads the alarm as an operator gets it. |
-| `checkPlayers` | It is right, and stays. The lag that could have tripped it was [a slip of the ports](bug-830-a-vacated-seat-was-asked-for-a-move.md). |
+| `checkPlayers` | It is right, and stays. The lag that could have tripped it was [a slip of the ports](bugs/bug-830-a-vacated-seat-was-asked-for-a-move.md). |
 
 ## What it left
 
-- A guest that stops half-way through a deposit or a withdrawal loses that money, and [the verdict was false](bug-831-no-money-moved.md).
-- A watcher [gave out stale verdicts](bug-832-stale-verdicts-outlived-their-bug.md) that `1bacc1fe` had stored.
+- A guest that stops half-way through a deposit or a withdrawal loses that money, and [the verdict was false](bugs/bug-831-no-money-moved.md).
+- A watcher [gave out stale verdicts](bugs/bug-832-stale-verdicts-outlived-their-bug.md) that `1bacc1fe` had stored.

@@ -1,7 +1,7 @@
 # A second reader's check of the replica's changed tests
 
 Someone who wrote none of these changes compared each altered or deleted test with its form at `1bacc1fe`. The questions were whether its heir meets the same fault, and asserts the same outcome.
-The changes are [parts in memory](parts-in-memory.md), [live consent](live-consent.md), [declared trials](declared-trials.md), and bugs [460](bug-460-a-cut-file-passed-for-pruning.md) and [513](bug-513-room-that-the-blocks-do-not-show.md).
+The changes are [parts in memory](parts-in-memory.md), [live consent](live-consent.md), [declared trials](declared-trials.md), and bugs [460](bugs/bug-460-a-cut-file-passed-for-pruning.md) and [513](bugs/bug-513-room-that-the-blocks-do-not-show.md).
 
 ## Weaker, and mended
 
@@ -9,8 +9,8 @@ The changes are [parts in memory](parts-in-memory.md), [live consent](live-conse
 |---|---|---|
 | `TestAWipedSeatThatReachesOneReplicaGetsEveryPartWhateverItsDiskDoes` | The old tests left a replica on a bad disk without the recorded state. Here that stays in memory when its files are deleted. | `TestAWipedSeatGetsEveryPartFromAReplicaThatRestartsWithoutThemOnABadDisk` has the same four disks. It passed at once. |
 | `TestAnOperatorGivesUpABlockThatNoReplicaHasPruned` | The check that the floor holds after all have restarted. | It is back, with and without `keep_from`, and passes. |
-| `TestAFloodOfOneUplinkHelpsNoLieOnALedgerWithNoBeacon` (bug 112) | It calls the roll by hand, and its companion checks only `init`. Only scripts showed that a running replica applies the rule. | `TestLoopbackDoesNotExcuseARealChainFromNamingABeacon` runs real replicas, and found [bug 746](bug-746-loopback-waived-the-beacon.md). It reads `/readyz`; the ticks are still counted only by `tools/peerfaults/no-beacon`. |
-| `TestABidThatBeatNobodyDoesNotSetTheRate` | Nothing, but one bid is too few to reach the new rule. | A crowd of unpaid bids found [bug 744](bug-744-unpaid-bids-set-everybodys-tip.md). |
+| `TestAFloodOfOneUplinkHelpsNoLieOnALedgerWithNoBeacon` (bug 112) | It calls the roll by hand, and its companion checks only `init`. Only scripts showed that a running replica applies the rule. | `TestLoopbackDoesNotExcuseARealChainFromNamingABeacon` runs real replicas, and found [bug 746](bugs/bug-746-loopback-waived-the-beacon.md). It reads `/readyz`; the ticks are still counted only by `tools/peerfaults/no-beacon`. |
+| `TestABidThatBeatNobodyDoesNotSetTheRate` | Nothing, but one bid is too few to reach the new rule. | A crowd of unpaid bids found [bug 744](bugs/bug-744-unpaid-bids-set-everybodys-tip.md). |
 
 ## Weaker by design
 

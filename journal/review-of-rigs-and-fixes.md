@@ -1,6 +1,6 @@
 # A second reading of eleven changes to tests, and of four fixes
 
-The reader wrote none of them. The changes are named in [paying-once-reviewed](paying-once-reviewed.md), [review-of-replica-tests](review-of-replica-tests.md), [bug 746](bug-746-loopback-waived-the-beacon.md) and [simulated-clusters](simulated-clusters.md).
+The reader wrote none of them. The changes are named in [paying-once-reviewed](paying-once-reviewed.md), [review-of-replica-tests](review-of-replica-tests.md), [bug 746](bugs/bug-746-loopback-waived-the-beacon.md) and [simulated-clusters](simulated-clusters.md).
 They were read beside their earlier forms. None was run with a planted fault.
 
 | change | verdict |
@@ -23,5 +23,5 @@ They were read beside their earlier forms. None was run with a planted fault.
 |---|---|
 | 722 | **A forger could use it.** He has the first order dated far ahead, and keeps it. To the retry he gives the true height and a long memory, so it is ordered again. This was argued and not played. [Conditions](conditions.md) void his copy. |
 | 723 | Its two stated cases were real, and are closed. Going back through the files showed no other. |
-| 743 | **Broken:** [bug 821](bug-821-a-new-record-founded-the-chain-again.md). |
+| 743 | **Broken:** [bug 821](bugs/bug-821-a-new-record-founded-the-chain-again.md). |
 | 744 | It held. While a queue waits, unpaid bids still lift `slot` from nothing to one cent, as its test allows. `kestrel status` prints only `slot`, and not the two new rates. |

@@ -55,5 +55,5 @@ CPU time fell from 25 ns a step to 16 or 17, and from 28 to 31 to 18 to 22. With
 | `TestAValidatorHasNoOtherWayOutOfItsProcess` | It allows the library that reads CPUID, and the file that maps anonymous memory. |
 | the histories' tests | They fail on any logged error, and the random layouts vary when the guest is translated. |
 
-A translation that [crashes](bug-1481-a-crash-in-translated-code.md) is survived. One that looped would take the validator with it. `MemoryDenyWriteExecute=yes` is then the way out. The shipped units do not set it.
+A translation that [crashes](bugs/bug-1481-a-crash-in-translated-code.md) is survived. One that looped would take the validator with it. `MemoryDenyWriteExecute=yes` is then the way out. The shipped units do not set it.
 A guest that keeps jumping into the middle of blocks makes the scout slower than the interpreter. We did not time that.

@@ -1,6 +1,6 @@
 # Seed 331, played again
 
-That seed's second chain broke P59: a provider took 64 blocks to be ready, of 50 allowed. [Bug 900](bug-900-a-wait-for-each-missed-epoch.md) was fixed for it, but the seed was not replayed. `tools/outside/run 662 "" --half` plays that chain. We played it twice, on three cores.
+That seed's second chain broke P59: a provider took 64 blocks to be ready, of 50 allowed. [Bug 900](bugs/bug-900-a-wait-for-each-missed-epoch.md) was fixed for it, but the seed was not replayed. `tools/outside/run 662 "" --half` plays that chain. We played it twice, on three cores.
 
 Both times its last game drew the old faults. A provider was rolled back by nine epochs, while one replica was wiped, one restarted, and the leader lost packets and filled its disk.
 

@@ -1,6 +1,6 @@
 # Whole clusters on a simulated clock, and tests in tiers
 
-**The problem.** The quick tests took 1,777 processor seconds with compiling, and half an hour on two cores. CI took 44 minutes on 32, and a crowded machine failed it ([bug 47](bug-47-tests-on-crowded-cores.md)).
+**The problem.** The quick tests took 1,777 processor seconds with compiling, and half an hour on two cores. CI took 44 minutes on 32, and a crowded machine failed it ([bug 47](bugs/bug-47-tests-on-crowded-cores.md)).
 104 tests of the replica ran clusters on real sockets with 50 ms blocks. With twelve at once on one core, eight cases of one test reached their two minutes.
 
 ## The seam
@@ -47,7 +47,7 @@ Its faults are shorter than the drill's, and its load is lighter. A fault on sev
 | A provider vouches for any balance | within five seeds, as `bad_buy` |
 | Every block is a tick | **not found** before we stopped the run. Computing takes no simulated time, so we think that the validator was never late |
 
-About 75 runs on unplanted code failed twice. One is [bug 670](bug-670-ticks-stop-beside-four-sound-replicas.md). The other was seed 1, whose output we did not keep. It passed in eight other runs, and its cause is unknown.
+About 75 runs on unplanted code failed twice. One is [bug 670](bugs/bug-670-ticks-stop-beside-four-sound-replicas.md). The other was seed 1, whose output we did not keep. It passed in eight other runs, and its cause is unknown.
 
 It plays no slow or hung disk, flood or censor. A paused node's timers run on, and a killed validator closes its files in order.
 

@@ -27,4 +27,4 @@ Blocks were of 2 s and the window was 40 ticks. The disk was slow from the close
 stalled now and then, and was too seldom late to hand over. The test is right that such a disk should not lead, so we kept it and took the smaller number.
 
 **We did not time the whole commit,** though that would also catch a leader whose links are slow. When every disk is slow no heir can do better, and an election whose votes take longer to store
-than its timeout never ends. So a leader answers only for the time since the majority had the block. That left out a slow link at the leader, which was [a mistake](bug-29-a-leader-that-cannot-commit.md).
+than its timeout never ends. So a leader answers only for the time since the majority had the block. That left out a slow link at the leader, which was [a mistake](bugs/bug-29-a-leader-that-cannot-commit.md).

@@ -2,9 +2,9 @@
 
 Answers at the commit, batches of signatures, the table of applied ids, the index in runs and the newest fixes had been read, and not attacked on real processes. Someone who wrote none of them tried.
 
-- [1720](bug-1720-a-waiting-row-was-called-refused.md): a payout called rows refused while their first bids waited.
-- [1721](bug-1721-an-index-vouched-for-a-lost-payment.md): a payment that a restore had lost was called saved.
-- [1722](bug-1722-a-missing-block-fails-a-batch.md): one envelope fails its batch while no replica has some block.
+- [1720](bugs/bug-1720-a-waiting-row-was-called-refused.md): a payout called rows refused while their first bids waited.
+- [1721](bugs/bug-1721-an-index-vouched-for-a-lost-payment.md): a payment that a restore had lost was called saved.
+- [1722](bugs/bug-1722-a-missing-block-fails-a-batch.md): one envelope fails its batch while no replica has some block.
 
 ## Answers under faults
 

@@ -3,9 +3,9 @@
 [The rules](stealing-settlement.md) had been attacked alone. Someone who wrote none of the daemons then read the hearing, the seat's client and the validator in order to break them, and played small chains.
 Nothing was found in endorsements, dormancy or moving bonds. The holes were where one daemon relied on another, and each had been tested against a stand-in.
 
-- [1040](bug-1040-the-first-record-took-the-first-state.md) and [1041](bug-1041-a-validator-waited-for-a-state-that-had-gone.md): a record could strand a wiped validator for a whole window.
-- [1042](bug-1042-a-restore-that-the-leader-was-not-told-of.md): `--restored` counted only at the replica that led.
-- [1043](bug-1043-a-replica-behind-had-no-terms.md): a replica that was behind had no amended terms to give.
+- [1040](bugs/bug-1040-the-first-record-took-the-first-state.md) and [1041](bugs/bug-1041-a-validator-waited-for-a-state-that-had-gone.md): a record could strand a wiped validator for a whole window.
+- [1042](bugs/bug-1042-a-restore-that-the-leader-was-not-told-of.md): `--restored` counted only at the replica that led.
+- [1043](bugs/bug-1043-a-replica-behind-had-no-terms.md): a replica that was behind had no amended terms to give.
 
 ## On real processes
 
@@ -41,6 +41,6 @@ These were argued from the code.
 
 ## What was argued then, and shown later
 
-- [1050](bug-1050-a-record-cost-a-download.md): a record could still cost a wiped validator its download.
-- [1051](bug-1051-each-epoch-decoded-its-own-code.md) and [1052](bug-1052-a-thiefs-guest-fills-the-memory.md): the thief of a replaced replica key can name a guest that fills a validator's memory. The second is open.
-- [1053](bug-1053-a-replica-behind-had-no-announced-terms.md): a replica that was behind had no announced terms.
+- [1050](bugs/bug-1050-a-record-cost-a-download.md): a record could still cost a wiped validator its download.
+- [1051](bugs/bug-1051-each-epoch-decoded-its-own-code.md) and [1052](bugs/bug-1052-a-thiefs-guest-fills-the-memory.md): the thief of a replaced replica key can name a guest that fills a validator's memory. The second is open.
+- [1053](bugs/bug-1053-a-replica-behind-had-no-announced-terms.md): a replica that was behind had no announced terms.

@@ -4,11 +4,11 @@ Someone who wrote none of [the hearing](hearing.md) or [the links](links.md) rea
 
 | bug | what it did | shown on |
 |---|---|---|
-| [800](bug-800-copies-deposed-a-leader.md) | Liars' copies deposed a leader. | the package's simulation |
-| [801](bug-801-an-honest-move-behind-copies.md) | Liars' copies took a tick from a validator with one path. | the same |
-| [802](bug-801-an-honest-move-behind-copies.md) | So did their claims, on a chain with thousands of seats. | the same |
-| [803](bug-803-a-move-that-one-replica-kept.md) | A page was lost for a term. | the package |
-| [804](bug-804-blocks-without-bbr.md) | Blocks of under 1 MB took up to 8 s, and deposed six leaders. | real processes |
+| [800](bugs/bug-800-copies-deposed-a-leader.md) | Liars' copies deposed a leader. | the package's simulation |
+| [801](bugs/bug-801-an-honest-move-behind-copies.md) | Liars' copies took a tick from a validator with one path. | the same |
+| [802](bugs/bug-801-an-honest-move-behind-copies.md) | So did their claims, on a chain with thousands of seats. | the same |
+| [803](bugs/bug-803-a-move-that-one-replica-kept.md) | A page was lost for a term. | the package |
+| [804](bugs/bug-804-blocks-without-bbr.md) | Blocks of under 1 MB took up to 8 s, and deposed six leaders. | real processes |
 
 The first three have one cause. The arguments took a link between replicas for a fixed delay, and it is a queue that liars can fill. The last hid because the test machine's default is BBR.
 
@@ -59,7 +59,7 @@ A thief's calls and moves were spoilt at random 20,000 times, and ended no repli
 
 ## A test that had stopped testing
 
-After [bug 830](bug-830-a-vacated-seat-was-asked-for-a-move.md) only listed seats are asked. The list in `TestGreedyLiarsCannotOutlastThePromise` had none, so its liars made only pages, and it passed at 548 blocks.
+After [bug 830](bugs/bug-830-a-vacated-seat-was-asked-for-a-move.md) only listed seats are asked. The list in `TestGreedyLiarsCannotOutlastThePromise` had none, so its liars made only pages, and it passed at 548 blocks.
 It now lists them, and fails unless they make all their moves. It gives 629 again.
 
 ## What remains

@@ -60,7 +60,7 @@ owner's money; a stale tally makes a provider stop sooner, not later; and a verd
 
 ## What is still open
 
-The decoy has since been mended as [bug 58](bug-58-a-decoy-keeps-a-provider-quoting.md), and the feed as [bug 51](bug-51-strangers-at-a-watchers-feed.md).
+The decoy has since been mended as [bug 58](bugs/bug-58-a-decoy-keeps-a-provider-quoting.md), and the feed as [bug 51](bugs/bug-51-strangers-at-a-watchers-feed.md).
 
 The first two were later tried on the ledger's own rules, at the reference window. The third was only reasoned, and the fourth was seen on a devnet.
 

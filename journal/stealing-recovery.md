@@ -111,10 +111,10 @@ These did not work either. Each drill had eight epochs, and every promise held.
 
 ## What is still open
 
-The first has since been mended as [bug 38](bug-38-catching-up-on-a-slow-link.md), the third as [bug 29](bug-29-a-leader-that-cannot-commit.md), and the fourth as [bug 54](bug-54-what-the-checker-excuses.md).
+The first has since been mended as [bug 38](bugs/bug-38-catching-up-on-a-slow-link.md), the third as [bug 29](bugs/bug-29-a-leader-that-cannot-commit.md), and the fourth as [bug 54](bugs/bug-54-what-the-checker-excuses.md).
 
 - At 25 kB/s, with twenty blocks a second and logs that keep four entries, a wiped replica copied one state after another, and was still out after two minutes. So was it in one of two trials with no turns.
 - We did not time a full block of payouts on a real leader, or the heaviest blocks during a flood.
 - A leader whose links to its peers are slow keeps the lead. Ticks then go on, but may take two blocks each. (One with flushes of 0.7 s did too, until [the rule was replaced](slow-leader.md).)
 - The checker still excuses a leader on a slow disk, so only a scenario's own limits can catch such delay.
-- If a block ever did refuse a move that the lane took, the round would still count the question as taken, which could cost that move one tick. (That is now [mended](bug-52-a-refused-move-counted-as-answered.md).)
+- If a block ever did refuse a move that the lane took, the round would still count the question as taken, which could cost that move one tick. (That is now [mended](bugs/bug-52-a-refused-move-counted-as-answered.md).)

@@ -140,7 +140,7 @@ A notice is now taken as the leader's only in reply to a knock that was to be re
 
 ## What is still open
 
-Most of this has since been mended: the shared ticket as [bug 2](bug-02-relays-shared-one-ticket.md), short floods as [bug 5](bug-05-floods-that-no-counter-showed.md), a head's sender as [bug 56](bug-56-heads-and-turns-on-trust.md), and the last two as [bug 9](bug-09-ticks-lost-beside-a-sound-path.md).
+Most of this has since been mended: the shared ticket as [bug 2](bugs/bug-02-relays-shared-one-ticket.md), short floods as [bug 5](bugs/bug-05-floods-that-no-counter-showed.md), a head's sender as [bug 56](bugs/bug-56-heads-and-turns-on-trust.md), and the last two as [bug 9](bugs/bug-09-ticks-lost-beside-a-sound-path.md).
 
 - **Whoever holds the paths to the leader and to one follower can keep a seat from every relay,** as in the fifth attack, and so could steal. All followers share one ticket and one limit on calls. Giving each its own should end that, and was not tried.
 - Nothing watches the link for what a replica *sends*. Downloads and the public port could together take all of it, until [the downloads' share was cut](jam.md).

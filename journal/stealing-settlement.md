@@ -3,9 +3,9 @@
 Someone who had not written [its rules](continuous-settlement.md) read them in order to break them. No daemon plays them, so all of this is about the ledger and the simulator.
 No theft was found, and no way to make money or to burn the honest bond. Two stalls were, and one change to hourly chains.
 
-- [850](bug-850-high-bits-made-an-epoch-late.md): an hourly chain gave another reason for refusing an epoch with high bits.
-- [851](bug-851-epochs-outran-the-ticks.md): after a stretch with no ticks, closes stopped for up to two windows.
-- [852](bug-852-closes-outran-the-claims.md): some valid constants broke their own bound.
+- [850](bugs/bug-850-high-bits-made-an-epoch-late.md): an hourly chain gave another reason for refusing an epoch with high bits.
+- [851](bugs/bug-851-epochs-outran-the-ticks.md): after a stretch with no ticks, closes stopped for up to two windows.
+- [852](bugs/bug-852-closes-outran-the-claims.md): some valid constants broke their own bound.
 
 ## Have hourly chains changed?
 

@@ -50,7 +50,7 @@ That fix also let a caller who gave up on each call before it was late stay at a
 
 ## What is still open
 
-Such users have since been [let in by lot](bug-32-cheaper-hosts-kept-every-user-out.md), and the slow block was mended as [bug 48](bug-48-a-pool-that-expires-at-once.md).
+Such users have since been [let in by lot](bugs/bug-32-cheaper-hosts-kept-every-user-out.md), and the slow block was mended as [bug 48](bugs/bug-48-a-pool-that-expires-at-once.md).
 
 - **A user who is let in and then not served still falls behind.** Each connection that it gives up has cost a millisecond. Of those who came in a flood's first 10 s, up to 10 of 49 were not saved within 20 s, and
   at most 3 of the next 50. Longer pauses between tries would help, but would also lengthen every failover.

@@ -24,7 +24,7 @@ We first decided against any format. It saves 8 s of a budget of 240, and seemed
 
 A streamed frame's span does not follow from its halves, so its bisection carries 32 more bytes in a block.
 
-**On a chain of an earlier edition** no true history changes. At first a liar's frame with the mark folded as a stream there too, which was [bug 1480](bug-1480-a-mark-changed-old-rules.md). So the game does know whether its epoch has streams.
+**On a chain of an earlier edition** no true history changes. At first a liar's frame with the mark folded as a stream there too, which was [bug 1480](bugs/bug-1480-a-mark-changed-old-rules.md). So the game does know whether its epoch has streams.
 
 **The models** in `proofs/` assume only that a span has one opening, and that the judge accepts only the true leaf, so none changed. Tests flip every bit of a frame and every byte of seven witnesses.
 The checker has its own fold. Half of the liars keep the mark, nested ones forge streamed frames, and `scenarios/streamed.toml` crosses the switch with a wipe.
@@ -46,7 +46,7 @@ With AVX-512, on 8 cores of their own, `1bacc1fe` took 22.4, 21.5 and 21.0 s, an
 The ordinary epoch's hashing floor is now 4.0 s, so it takes 2.6 times that. Interpreting is 2 s, and the scout and the second memory 1 s.
 **The continuous chain misses half.** It keeps under five cores busy. We take that to be its confirmed epochs, which wait for the one scout, and each pending epoch's start and end. We did not profile it.
 
-New continuous chains have had edition 2 since someone else [attacked it](bug-1480-a-mark-changed-old-rules.md). Mutation tests ran on the new code of `trace`, `judge` and `chain`.
+New continuous chains have had edition 2 since someone else [attacked it](bugs/bug-1480-a-mark-changed-old-rules.md). Mutation tests ran on the new code of `trace`, `judge` and `chain`.
 `BenchmarkAContinuousChain` now uses the latest edition, and the validator's test world follows each epoch's format.
 
 **As the default,** they passed `streamed`, `amend` and the demo, on eight shared cores at a load over 200. There `ambush-small` **failed**: the leader waited for a core for half of the run, so the attacks and the wipe fell short of the scenario's least figures.

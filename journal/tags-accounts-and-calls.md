@@ -10,7 +10,7 @@ A forged "expired" makes a user order a second payment. Clients gathered receipt
 `SendOnce` in Go and the payouts ask for none, since their references make another try safe.
 
 The forger's test found a hole in the first version. A payment was saved, its retry under the same reference truly expired, and a majority signed that. A replica now refuses to sign it while another try is saved.
-[Bug 1020](bug-1020-receipts-refused-a-crowd.md) was the second mistake.
+[Bug 1020](bugs/bug-1020-receipts-refused-a-crowd.md) was the second mistake.
 
 ## Options, and no new kinds
 

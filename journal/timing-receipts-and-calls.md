@@ -16,7 +16,7 @@ The clients had 500 swaps at once, curl 200 that were signed beforehand, and the
 
 ## The worst gap
 
-At first, 500 proofs of balances took 27 s from Go. Each replica unpacked and hashed a whole part for each proof, and the one that gathers [rests for 20 times as long](bug-1123-balance-receipts-took-every-core.md).
+At first, 500 proofs of balances took 27 s from Go. Each replica unpacked and hashed a whole part for each proof, and the one that gathers [rests for 20 times as long](bugs/bug-1123-balance-receipts-took-every-core.md).
 
 | option | |
 |---|---|

@@ -1,6 +1,6 @@
 /* What could excuse the wait after an outage: the ledger must never skip it while old disks have undone a change of the seats.
 
-   The product always waits, so none of these excuses is built. See journal/bug-2560.
+   The product always waits, so none of these excuses is built. See journal/bugs/bug-2560.
    There are five replicas and one change, such as a rekey, which any majority may store. Then a majority fails, with or
    without having older disks put back. The adversary holds every key that the change took off the list.
 

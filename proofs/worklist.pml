@@ -8,7 +8,7 @@
    another, and a block may refuse either.
 
    With -DMOVING the replica that the seat cannot reach may be another in each call.
-   -DGATHER is a rule that was rejected: a tick's majority may have ended their rounds on different calls. See journal/bug-2600.
+   -DGATHER is a rule that was rejected: a tick's majority may have ended their rounds on different calls. See journal/bugs/bug-2600.
 
    Each WITHOUT_ name takes out one rule. It is off by default, since the model must hold. With -DCLAIM add -DLAST=3, or the search is very long. */
 

@@ -35,7 +35,7 @@ var (
 
 	// -ipv6 plays the flood from one network of IPv6, under which all 40 users were saved, the slowest in 17 s. It is off by default
 	// because the machine must first be set up as its help says. Turn it on after a change to how hosts are told apart. See
-	// journal/bug-32-cheaper-hosts-kept-every-user-out.md.
+	// journal/bugs/bug-32-cheaper-hosts-kept-every-user-out.md.
 	overIPv6 = flag.Bool("ipv6", false, "come from one network of IPv6; this needs: ip -6 route add local fd00::/8 dev lo, and net.ipv6.ip_nonlocal_bind=1")
 )
 

@@ -37,7 +37,7 @@ var (
 
 	// -full-window shows that the defence holds at full size: after 1,765 false heads the true claim came 2 blocks after the start,
 	// and won. It is off by default because the reference's window alone lasts ten minutes. Turn it on after a change to how a
-	// validator starts. See journal/bug-07-a-replaced-key-stalled-a-validator.md.
+	// validator starts. See journal/bugs/bug-07-a-replaced-key-stalled-a-validator.md.
 	fullWindow = flag.Bool("full-window", false, "play the holder of an old key at the reference's block time, window and budgets")
 )
 

@@ -21,7 +21,7 @@ import (
 
 // -holes makes the stranger's attack on the link harsher. What the holes add was not measured. It is off by default because it
 // needs root. tools/repro/least-packets.sh turns it on; run that after a change to how the port charges for packets. See
-// journal/bug-36-a-stranger-filled-the-outward-link.md.
+// journal/bugs/bug-36-a-stranger-filled-the-outward-link.md.
 var leaveHoles = flag.Bool("holes", false, "also send three bytes out of order, as root; see tools/repro/least-packets.sh")
 
 // download asks for the wallet's script again and again, in packets of at most so many bytes. With 0 the kernel decides.

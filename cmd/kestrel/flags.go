@@ -74,13 +74,13 @@ func (f guestFlag) elf() []byte {
 
 // timedGuestFlag lets a custom guest have a full history and continuous settlement, which is over 100 times the steps in an hour.
 // It is off by default because a slow guest can then let a lie win. Turn it on once you have timed the guest's
-// costliest calls. See journal/bug-1482-a-guest-that-outlasts-the-clocks.md.
+// costliest calls. See journal/bugs/bug-1482-a-guest-that-outlasts-the-clocks.md.
 type timedGuestFlag struct {
 	TimedGuest bool `env:"-" help:"State that no call makes the guest too slow to defend, as docs/applications.md has you check. Without it, any chain but a trial needs constants that bound every guest."`
 }
 
 // callDataFlag states what no trial of a guest can show. It has no default: data lets anyone rob a guest that takes it for a call, and
-// another's users may need it to get their money out. Give it for a guest that is not built with kestrel.h. See journal/bug-2101-data-forged-a-sender.md.
+// another's users may need it to get their money out. Give it for a guest that is not built with kestrel.h. See journal/bugs/bug-2101-data-forged-a-sender.md.
 type callDataFlag struct {
 	CallData *bool `negatable:"" env:"-" help:"State that the guest takes only messages of kind 4 for calls, so that calls may have data, or that it is to get none. A guest that is built with kestrel.h needs neither."`
 }

@@ -19,7 +19,7 @@ type gameCmd struct {
 	Watchers []string `placeholder:"ADDR" help:"Validators or watchers, each of which is asked how it is doing."`
 
 	// Chain keeps a replica of another chain from answering. The gain was not measured. It is empty by default because each chain has
-	// its own id. Set it whenever you know the id. See journal/bug-18-other-chain.md.
+	// its own id. Set it whenever you know the id. See journal/bugs/bug-18-other-chain.md.
 	Chain chain.ID `placeholder:"ID" help:"The chain's id. Without it, that of the first replica to answer."`
 
 	Timeout time.Duration `default:"30s" help:"How long to try for an answer."`

@@ -30,7 +30,7 @@ type initCmd struct {
 
 	// Beacons becomes each replica's setting of that name. In a flood of a shared uplink a liar took half the escrow, and with a
 	// beacon the lie gained no tick. There are none by default because the operator must supply the hosts. Name two for any ledger but
-	// a trial. See journal/bug-112-one-uplink-before-most-replicas.md.
+	// a trial. See journal/bugs/bug-112-one-uplink-before-most-replicas.md.
 	Beacons []string `env:"-" placeholder:"HOST:PORT" help:"Hosts at other sites that will run kestrel beacon. Any chain but a trial needs them, or --without uplink."`
 
 	// Without lets a chain for real money do without beacons. It is empty by default because a flood of a shared uplink can then let

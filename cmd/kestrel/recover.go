@@ -16,7 +16,7 @@ type recoverCmd struct {
 
 	// Yes is off by default so that the operator first sees what would be lost. See journal/live-consent.md.
 	Yes bool `short:"y" env:"-" help:"Accept the loss. Without it, the command only shows what is left."`
-	// WithoutState is off by default, since nothing is paid until someone supplies that state. See journal/bug-2175-recover-without-the-state.md.
+	// WithoutState is off by default, since nothing is paid until someone supplies that state. See journal/bugs/bug-2175-recover-without-the-state.md.
 	WithoutState bool `env:"-" help:"Go on though no replica has the recorded state, or the blocks since. Nothing is paid until a validator or a backup makes up for that."`
 }
 

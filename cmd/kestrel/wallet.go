@@ -30,7 +30,7 @@ type walletFlags struct {
 	Watchers []string `placeholder:"ADDR" help:"Watchers, which know Kestrel's balances and what it made of a move."`
 
 	// Chain keeps even a key's first command from being answered by another chain. The gain was not measured. It is empty by default
-	// because each chain has its own id. Set it whenever you know the id. See journal/bug-18-other-chain.md.
+	// because each chain has its own id. Set it whenever you know the id. See journal/bugs/bug-18-other-chain.md.
 	Chain chain.ID `placeholder:"ID" help:"The chain's id. Without it, a key keeps to the first chain that it is used on."`
 
 	Key     string        `type:"path" placeholder:"FILE" help:"Your key file."`
@@ -68,7 +68,7 @@ type signFlags struct {
 	Anew bool `env:"-" help:"Replace a payment that Kestrel rejected, up to three times for one --reference. If an equal one succeeded and this has no --reference, make another; do not retry such a command."`
 
 	// Force keeps a lying watcher from holding anyone's money. It is off by default because an overdraft spends the epoch's free
-	// withdrawal, and a lost seat may be taken. Turn it on when the warning is wrong. See journal/bug-614-small-slips-of-the-command.md.
+	// withdrawal, and a lost seat may be taken. Turn it on when the warning is wrong. See journal/bugs/bug-614-small-slips-of-the-command.md.
 	Force bool `env:"-" help:"Send it though a watcher calls it an overdraft, or it gives up your seat."`
 }
 

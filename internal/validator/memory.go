@@ -13,7 +13,7 @@ import (
 // awaitMemory holds up an execution while the heap takes over three quarters of the machine's memory. Each epoch can
 // change all of the guest's memory, and a thief's heads can name 32 that do. The games of the executed epochs go on,
 // and room comes as those are paid, or when true heads come.
-// See journal/bug-1052-a-thiefs-guest-fills-the-memory.md.
+// See journal/bugs/bug-1052-a-thiefs-guest-fills-the-memory.md.
 func (v *Validator) awaitMemory(ctx context.Context, r *run) {
 	full := func() bool {
 		heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}

@@ -12,7 +12,7 @@ The check from outside is apart.
 **No lie won, and no withdrawal was lost, late or paid twice, in any run that reached its payouts. Three runs of the 42 failed:**
 
 - `sybils` failed both. Its slowest bid took 2 blocks in one run and 3 in the other, where it allows 1. In each, 99 bids in 100 took one block. It had [passed once](../full-pool.md) at `a213a99`, where the validator needed
-  30% less processor time for the same work, so we suspect slower machines. [Two causes](../bug-48-a-pool-that-expires-at-once.md#sybils) have since been traced in new runs, and one run after mending them failed too, with 2 blocks. It passed once more after a third was mended.
+  30% less processor time for the same work, so we suspect slower machines. [Two causes](../bugs/bug-48-a-pool-that-expires-at-once.md#sybils) have since been traced in new runs, and one run after mending them failed too, with 2 blocks. It passed once more after a third was mended.
 - `overload` stopped after 47 s in one run, because its generator fell behind on its share of the eight cores. The other saved 1,992 a second, with a p99 of 2,363 ms.
 
 The first two runs of `cold` were lost because we gave them a disk of 8 GiB, which filled. They were run again on a larger one. `alone` passes under [a corrected rule](../checker.md#the-round-in-which-a-validator-comes-back) of the checker's.
@@ -135,7 +135,7 @@ Each user has a host and a TLS handshake of its own, and tries one replica once.
 
 **One replica holds about 2,000 a second, and five hold 10,000.** The five had a machine each, and saved 10,090 of 15,000 a second in one run at `8fefd7b`. The limit is a replica's 4,096 places, since each user keeps one until the next block.
 
-Enough fresh hosts shut some users out, though blocks kept their pace. With 9,000, about one in ten was not saved within 20 s ([journal](../stealing-turns.md)). With 62,500, an earlier commit's `mob` saved 37%. A swamped port now [lets newcomers in by lot](../bug-32-cheaper-hosts-kept-every-user-out.md).
+Enough fresh hosts shut some users out, though blocks kept their pace. With 9,000, about one in ten was not saved within 20 s ([journal](../stealing-turns.md)). With 62,500, an earlier commit's `mob` saved 37%. A swamped port now [lets newcomers in by lot](../bugs/bug-32-cheaper-hosts-kept-every-user-out.md).
 
 ## Day two
 
@@ -162,7 +162,7 @@ These are the scenarios that CI does not play. Each ran on eight cores of one ma
 | `ccd0d73`, `97206fd` and `142e789` | its own | `cold` (312 blocks, and recoveries of 130 s and 7.6 s), `alone`, `bank-run` |
 | `fe19b35` | its own | `wiped` (a recovery of 23 blocks, and a best lie of 124), `worst` (549 blocks, and 211), `jam` |
 
-- **`stuffing` failed,** and paid nobody. That was [bug 154](../bug-154-a-storm-of-calls-that-fed-itself.md). It passed with the fix.
+- **`stuffing` failed,** and paid nobody. That was [bug 154](../bugs/bug-154-a-storm-of-calls-that-fed-itself.md). It passed with the fix.
 - **`worst` failed on shared cores,** where other programs kept its leader waiting for 1,227 s of 2,290. It broke no promise, but missed five of its limits, with a wait of 854 blocks. It passed on cores of its own.
 - **`cold` failed at `95f5f97`.** It broke no promise, and paid 2,051,000 withdrawals. But its wiped validator took 214 s to recover, where the limit is 160, and its killed one 21 s, where the limit is 10.
   The host was withholding a quarter to a half of the machine's time, and the validator waited 168 s for a core. It passed at `ccd0d73`, while the host withheld about a twentieth.
@@ -171,7 +171,7 @@ These are the scenarios that CI does not play. Each ran on eight cores of one ma
 - **`worst` failed at `63e7a33`,** while the host withheld about half. It broke no promise, and the best lie reached 214 ticks. But the wait was 572 blocks against 560, the excess 62 against 50, and the longest gap 3,188 ms against 3,000.
   It passed at `fe19b35` too. `day` was stopped at `547d6c3`, after 11 of its 24 epochs.
 - First runs of `fast`, `hang` and `wiped` on those cores were stopped unfinished. By then the load of `fast` had not fitted its epoch.
-- `day` and `siege` have no finished run here. Only the last four rows have [bug 9's fix](../bug-09-ticks-lost-beside-a-sound-path.md), which changed the rounds.
+- `day` and `siege` have no finished run here. Only the last four rows have [bug 9's fix](../bugs/bug-09-ticks-lost-beside-a-sound-path.md), which changed the rounds.
 
 ## What later fixes cost
 
@@ -208,37 +208,37 @@ These are the larger costs of single fixes. Each figure is from its bug's entry 
 
 | bugs | cost |
 |---|---|
-| [5](../bug-05-floods-that-no-counter-showed.md) | The leader's probes take 4 Mbit/s each way. Loss for a twentieth of the time stops the game's clock. |
-| [15](../bug-15-blocks-lacking-unreported.md) | A replica's start reads 78 MB for 30 days of blocks. |
-| [26](../bug-26-a-false-state-without-an-alarm.md), [186](../bug-186-verdicts-died-with-a-watcher.md) | A replica holds up to 72 MiB more. A watcher writes its state in each epoch: 37 MB in 2.0 s, with every balance in use. A wiped validator or watcher spends one core, and one more state, on executing the chain again. |
-| [38](../bug-38-catching-up-on-a-slow-link.md) | During a copy, each peer's log can take 256 MiB and the size of the state beyond its usual 64. |
-| [43](../bug-43-copies-outlast-the-promise.md) | Quick chains state a far looser bound: 1,000 blocks, with blocks of 500 ms and 200 seats. The reference's is the same. |
-| [48](../bug-48-a-pool-that-expires-at-once.md) | A scrub takes 5 s more for each GB. |
-| [49](../bug-49-a-flood-and-no-badge.md), [340](../bug-340-copies-without-end.md) | A validator whose knock is lost opens up to 400 connections in 2 s. Replicas need SYN cookies. |
-| [50](../bug-50-full-blocks-fill-the-disk.md) | A replica needs a disk of 7,000 GB, and not 600. |
-| [58](../bug-58-a-decoy-keeps-a-provider-quoting.md) | Providers pause for about a dozen blocks at the end of a disputed game, and for longer if its validator was away. |
-| [98](../bug-98-a-thin-link-was-full-before-the-gate-opened.md) | There is no tick for 6 s if a follower that was spared becomes needed. |
-| [112](../bug-112-one-uplink-before-most-replicas.md) | A ledger needs two beacons, and 1 Mbit/s to each, or its operator's word that no three replicas share an uplink. |
-| [127](../bug-127-twins-share-a-badge.md) | A validator's first call takes one more round trip. Under a flood the slowest took 0.57 s, against 0.32. There is room for 584 seats, and not 818. |
-| [135](../bug-135-a-leader-excused-for-too-long.md), [177](../bug-177-a-block-late-after-fifteen-seconds.md) | In simulation, links that swing between 0.08 and 0.56 s cost 53 elections in 640 blocks, and not 35. With 5% of flushes at 1.9 s there were 4, and not none. |
-| [154](../bug-154-a-storm-of-calls-that-fed-itself.md) | A validator whose process is starved finds a silent link later, by as long as it was starved. |
-| [175](../bug-175-liars-depose-a-starved-leader.md) | A replica has eight more connections to its peers. |
-| [205](../bug-205-ready-on-a-state-that-was-not-checked.md) | A watcher that was away serves only once it has executed what it missed, at 10 to 100 ms for each small epoch. |
-| [215](../bug-215-a-collection-in-every-round.md) | A validator with a small heap holds up to 64 MiB more. |
-| [303](../bug-303-a-kill-in-the-last-instant.md) | Each command without a reference leaves a short process behind. |
-| [159](../bug-159-older-orders-in-the-same-place.md) | A payment whose order has gone is refused until its trace is deleted by hand. |
-| [380](../bug-380-a-seat-that-was-heard-and-had-no-parts.md) | A follower that is behind borrows parts. While 198 liars asked it for some, each lender used a third of a core. |
-| [390](../bug-390-a-lie-took-the-seat-and-the-alarm.md) | The seats' port has a new version. A validator syncs one more small file in each epoch. |
-| [400](../bug-400-damage-passed-for-pruning.md) | A replica that alone kept a damaged block counts as a lost disk until an operator supplies that block or gives it up. |
-| [403](../bug-403-lists-ended-at-the-shortest-floor.md) | A client that lists asks each replica for its floor every 10 s. A hung replica can add 1 s to a command. |
-| [411](../bug-411-a-gate-that-needed-the-leaders-link.md) | The peers' protocol has a new version, so all five replicas are upgraded at once. |
-| [426](../bug-426-rounds-shorter-than-the-round-trip.md) | A ledger on the Internet needs blocks of 2 s or more. |
-| [476](../bug-476-a-peer-that-could-not-read.md) | An emptied replica waits, as a lost disk, until a peer has mended or given up a damaged block that it would keep. |
-| [505](../bug-505-a-seat-refused-a-leader-in-silence.md) | The seats' port has a new version. A replica's new key takes effect once any seat has seen its certificate, so a replacement cannot be called off. |
-| [380](../bug-380-a-seat-that-was-heard-and-had-no-parts.md), second fix | A seat that borrows alone from distant lenders gets 60 to 70% of its former rate. Under 198 liars a borrower takes about twice the memory. |
-| [546](../bug-546-a-damaged-file-of-verdicts-stayed-so.md), [560](../bug-560-a-watcher-gave-up-while-the-keeper-was-away.md) | A watcher with a damaged file of verdicts executes the whole chain again. One that misses the replica which keeps most is ready 30 s later. |
-| [555](../bug-555-advice-to-name-another-directory.md) | Directories no longer keep one user's equal payments apart. |
-| [566](../bug-566-a-leader-that-could-not-read-an-inbox.md), [572](../bug-572-a-leader-that-read-an-inbox-slowly.md) | A leader that lacks a part for 16 blocks hands over. If every replica's disk refuses a part, the lead goes round until one is mended. |
+| [5](../bugs/bug-05-floods-that-no-counter-showed.md) | The leader's probes take 4 Mbit/s each way. Loss for a twentieth of the time stops the game's clock. |
+| [15](../bugs/bug-15-blocks-lacking-unreported.md) | A replica's start reads 78 MB for 30 days of blocks. |
+| [26](../bugs/bug-26-a-false-state-without-an-alarm.md), [186](../bugs/bug-186-verdicts-died-with-a-watcher.md) | A replica holds up to 72 MiB more. A watcher writes its state in each epoch: 37 MB in 2.0 s, with every balance in use. A wiped validator or watcher spends one core, and one more state, on executing the chain again. |
+| [38](../bugs/bug-38-catching-up-on-a-slow-link.md) | During a copy, each peer's log can take 256 MiB and the size of the state beyond its usual 64. |
+| [43](../bugs/bug-43-copies-outlast-the-promise.md) | Quick chains state a far looser bound: 1,000 blocks, with blocks of 500 ms and 200 seats. The reference's is the same. |
+| [48](../bugs/bug-48-a-pool-that-expires-at-once.md) | A scrub takes 5 s more for each GB. |
+| [49](../bugs/bug-49-a-flood-and-no-badge.md), [340](../bugs/bug-340-copies-without-end.md) | A validator whose knock is lost opens up to 400 connections in 2 s. Replicas need SYN cookies. |
+| [50](../bugs/bug-50-full-blocks-fill-the-disk.md) | A replica needs a disk of 7,000 GB, and not 600. |
+| [58](../bugs/bug-58-a-decoy-keeps-a-provider-quoting.md) | Providers pause for about a dozen blocks at the end of a disputed game, and for longer if its validator was away. |
+| [98](../bugs/bug-98-a-thin-link-was-full-before-the-gate-opened.md) | There is no tick for 6 s if a follower that was spared becomes needed. |
+| [112](../bugs/bug-112-one-uplink-before-most-replicas.md) | A ledger needs two beacons, and 1 Mbit/s to each, or its operator's word that no three replicas share an uplink. |
+| [127](../bugs/bug-127-twins-share-a-badge.md) | A validator's first call takes one more round trip. Under a flood the slowest took 0.57 s, against 0.32. There is room for 584 seats, and not 818. |
+| [135](../bugs/bug-135-a-leader-excused-for-too-long.md), [177](../bugs/bug-177-a-block-late-after-fifteen-seconds.md) | In simulation, links that swing between 0.08 and 0.56 s cost 53 elections in 640 blocks, and not 35. With 5% of flushes at 1.9 s there were 4, and not none. |
+| [154](../bugs/bug-154-a-storm-of-calls-that-fed-itself.md) | A validator whose process is starved finds a silent link later, by as long as it was starved. |
+| [175](../bugs/bug-175-liars-depose-a-starved-leader.md) | A replica has eight more connections to its peers. |
+| [205](../bugs/bug-205-ready-on-a-state-that-was-not-checked.md) | A watcher that was away serves only once it has executed what it missed, at 10 to 100 ms for each small epoch. |
+| [215](../bugs/bug-215-a-collection-in-every-round.md) | A validator with a small heap holds up to 64 MiB more. |
+| [303](../bugs/bug-303-a-kill-in-the-last-instant.md) | Each command without a reference leaves a short process behind. |
+| [159](../bugs/bug-159-older-orders-in-the-same-place.md) | A payment whose order has gone is refused until its trace is deleted by hand. |
+| [380](../bugs/bug-380-a-seat-that-was-heard-and-had-no-parts.md) | A follower that is behind borrows parts. While 198 liars asked it for some, each lender used a third of a core. |
+| [390](../bugs/bug-390-a-lie-took-the-seat-and-the-alarm.md) | The seats' port has a new version. A validator syncs one more small file in each epoch. |
+| [400](../bugs/bug-400-damage-passed-for-pruning.md) | A replica that alone kept a damaged block counts as a lost disk until an operator supplies that block or gives it up. |
+| [403](../bugs/bug-403-lists-ended-at-the-shortest-floor.md) | A client that lists asks each replica for its floor every 10 s. A hung replica can add 1 s to a command. |
+| [411](../bugs/bug-411-a-gate-that-needed-the-leaders-link.md) | The peers' protocol has a new version, so all five replicas are upgraded at once. |
+| [426](../bugs/bug-426-rounds-shorter-than-the-round-trip.md) | A ledger on the Internet needs blocks of 2 s or more. |
+| [476](../bugs/bug-476-a-peer-that-could-not-read.md) | An emptied replica waits, as a lost disk, until a peer has mended or given up a damaged block that it would keep. |
+| [505](../bugs/bug-505-a-seat-refused-a-leader-in-silence.md) | The seats' port has a new version. A replica's new key takes effect once any seat has seen its certificate, so a replacement cannot be called off. |
+| [380](../bugs/bug-380-a-seat-that-was-heard-and-had-no-parts.md), second fix | A seat that borrows alone from distant lenders gets 60 to 70% of its former rate. Under 198 liars a borrower takes about twice the memory. |
+| [546](../bugs/bug-546-a-damaged-file-of-verdicts-stayed-so.md), [560](../bugs/bug-560-a-watcher-gave-up-while-the-keeper-was-away.md) | A watcher with a damaged file of verdicts executes the whole chain again. One that misses the replica which keeps most is ready 30 s later. |
+| [555](../bugs/bug-555-advice-to-name-another-directory.md) | Directories no longer keep one user's equal payments apart. |
+| [566](../bugs/bug-566-a-leader-that-could-not-read-an-inbox.md), [572](../bugs/bug-572-a-leader-that-read-an-inbox-slowly.md) | A leader that lacks a part for 16 blocks hands over. If every replica's disk refuses a part, the lead goes round until one is mended. |
 
 ## At ten times the load
 

@@ -53,7 +53,7 @@ export interface ClientOptions {
    * The chain's id, which every call names. Without it, the client keeps to the first chain that it meets in a status or an order.
    *
    * It protects the first call too, which a foreign node could otherwise answer. The gain was not measured. It is off by default
-   * because only the caller knows the id, so give it whenever you do. See journal/bug-18-other-chain.md.
+   * because only the caller knows the id, so give it whenever you do. See journal/bugs/bug-18-other-chain.md.
    */
   chain?: string;
   /** Stands in for the global fetch. */

@@ -929,7 +929,7 @@ if __name__ == '__main__':
     parser.add_argument('run')
     # --doctor and --control show that the judge can fail. They are off by default, so that it judges a record as it is; the script
     # run turns on --control for the control, and --doctor for every other chain. No gain was measured. For the planted errors, see
-    # journal/bug-204-a-planted-error-that-no-rule-read.md and journal/bug-311-a-planted-error-that-was-none.md.
+    # journal/bugs/bug-204-a-planted-error-that-no-rule-read.md and journal/bugs/bug-311-a-planted-error-that-was-none.md.
     parser.add_argument('--doctor', action='store_true', help='also plant errors in the record, each of which must be caught')
     parser.add_argument('--control', action='store_true', help='the run had no honest validator, and must fail')
     args = parser.parse_args()

@@ -4,8 +4,8 @@
 #
 # A script's optional arguments choose a variant or a control, which its first lines describe. They are off so that the plain run
 # plays the fault itself; give "control" to see that the fault is what causes a failure. They have no gain to measure. The scripts
-# are named in their bugs' journal entries, such as journal/bug-28-strangers-at-the-peers-port.md and
-# journal/bug-29-a-leader-that-cannot-commit.md.
+# are named in their bugs' journal entries, such as journal/bugs/bug-28-strangers-at-the-peers-port.md and
+# journal/bugs/bug-29-a-leader-that-cannot-commit.md.
 # shellcheck shell=bash disable=SC2034 # The scripts that source this file read its variables.
 set -eu
 if [ -z "${INSIDE:-}" ]; then

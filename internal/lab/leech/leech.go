@@ -34,7 +34,7 @@ type Crowd struct {
 	Send func(seat, line int, m seatwire.Message)
 	// Unpadded makes this a control: the same moves are made in the same rounds, and no copy is sent.
 	// It is off by default because the copies are the attack. Turn it on to see how much of a wait they cause. No figure for the
-	// control is recorded; the attack is in journal/bug-43-copies-outlast-the-promise.md.
+	// control is recorded; the attack is in journal/bugs/bug-43-copies-outlast-the-promise.md.
 	Unpadded bool
 
 	constants chain.Constants

@@ -60,7 +60,7 @@ func checkRoll(v view, used usage, m chain.Roll) (effect, chain.Reason) {
 }
 
 // WaryTicks is for how many more ticks no agreement is taken, because the ledger may have been restored.
-// Nobody can end that wait sooner. See journal/bug-2420-a-thief-vouched.md.
+// Nobody can end that wait sooner. See journal/bugs/bug-2420-a-thief-vouched.md.
 func (l *Ledger) WaryTicks() uint64 { return l.wary }
 
 func (u usage) absent(a chain.Account) bool {
