@@ -26,7 +26,7 @@ const maxRecordEpochs = 1 << 12
 // MostUnrecorded is how many closed epochs may follow the recorded state. Records are a window apart, so it must outlast two windows.
 // Validate sees to that only where there is a pipeline.
 func (c Constants) MostUnrecorded() uint64 {
-	if c.Rules < ProgressRules || c.RecordEpochs == 0 || c.Pipelined() || !c.Continuous() {
+	if !c.Has(RoomForTwoWindows) || c.RecordEpochs == 0 || c.Pipelined() || !c.Continuous() {
 		return 2 * c.RecordEpochs
 	}
 	return 2 * max(c.RecordEpochs, ceilDiv(c.Window, c.CloseBlocks)+MaxUnpaid)

@@ -97,7 +97,7 @@ type Unstake struct{ Amount uint64 }
 const WholeStake uint64 = 1<<64 - 1
 
 // MayResign reports whether the rules take an Unstake of WholeStake.
-func (c Constants) MayResign() bool { return c.Continuous() && c.Rules >= ProgressRules }
+func (c Constants) MayResign() bool { return c.Continuous() && c.Has(Resignation) }
 
 // Rekey names the key that may play for the sender's seat, in place of the last.
 // Until its first Rekey, a seat is played with its owner's own key.

@@ -13,22 +13,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
-// KnownRules is the highest Constants.Rules that this release can play.
-const KnownRules = 4
-
-// StreamRules is the first edition with streamed frames; see Constants.Streamed.
-const StreamRules = 2
-
-// ClearingRules is the first edition in which a new guest starts on cleared memory; see Terms.Clears.
-// In it, too, only an unstake moves the date of money that is unbonding.
-const ClearingRules = 3
-
-// ProgressRules is the first edition without several waits that nobody needed, which the protocol marks "from edition 4".
-const ProgressRules = 4
-
-// DefaultRules is what new continuous chains get.
-const DefaultRules = ProgressRules
-
 // Limits on terms.
 const (
 	MaxCouncil   = 16
@@ -67,7 +51,7 @@ type Terms struct {
 
 // Clears reports whether the first epoch of these terms finds all memory above the balances zero.
 func (t *Terms) Clears() bool {
-	return len(t.Image) > 0 && t.Constants.Rules >= ClearingRules && !t.KeepScratch
+	return len(t.Image) > 0 && t.Constants.Has(ClearedMemory) && !t.KeepScratch
 }
 
 // Upgraded is the same terms, in an edition that can clear memory.
@@ -80,7 +64,7 @@ func (t *Terms) Upgraded() *Terms {
 // UpgradedByHold is Upgraded for terms with an image that are signed already, so that nobody approves their guest for the new edition.
 func (t *Terms) UpgradedByHold() *Terms {
 	next := t.Upgraded()
-	next.NoData = t.NoData || t.Constants.Rules == 0
+	next.NoData = t.NoData || !t.Constants.Has(CallData)
 	return next
 }
 
@@ -97,7 +81,7 @@ func (t *Terms) OnlyReplacesGuestOf(old *Terms) bool {
 func (t *Terms) Overlaps(old *Terms) bool {
 	c := t.Constants
 	c.MoveFee, c.AccountFee = old.Constants.MoveFee, old.Constants.AccountFee
-	return c.Rules >= ProgressRules && c.Pipelined() && c == old.Constants && len(t.Image) == 0
+	return c.Has(OverlappingFees) && c.Pipelined() && c == old.Constants && len(t.Image) == 0
 }
 
 // Enactment names terms, and the first epoch that had them. It is zero for those of the genesis.
@@ -236,7 +220,7 @@ func checkKeys(what string, keys []Key, most int) error {
 
 func (t *Terms) checkGuest(old *Terms) error {
 	switch p := t.Program; {
-	case (t.KeepScratch || t.NoData) && (len(t.Image) == 0 || t.Constants.Rules < ClearingRules):
+	case (t.KeepScratch || t.NoData) && (len(t.Image) == 0 || !t.Constants.Has(ClearedMemory)):
 		return fmt.Errorf("keep_scratch and no_data need an image, and rules of at least %d", ClearingRules)
 	case len(t.Image) == 0 && (p != old.Program || t.Guest != old.Guest):
 		return errors.New("a new guest needs an image")

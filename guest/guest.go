@@ -68,5 +68,5 @@ func InheritsOpenScratch(old, next *chain.Terms) bool {
 
 // ScratchIsUnstated reports whether next would start an application on another's scratch, in an edition whose terms cannot say that it is the next version.
 func ScratchIsUnstated(old, next *chain.Terms) bool {
-	return next.Constants.Rules < chain.ClearingRules && next.Guest != old.Guest && !IsBuiltIn(old.Guest) && !IsBuiltIn(next.Guest)
+	return !next.Constants.Has(chain.ClearedMemory) && next.Guest != old.Guest && !IsBuiltIn(old.Guest) && !IsBuiltIn(next.Guest)
 }

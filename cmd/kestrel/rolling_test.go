@@ -50,7 +50,7 @@ func TestNodesAreRolledToAReleaseWithLongerMessagesAndBackDuringADispute(t *test
 
 func TestAValidatorAndAWatcherThatAreTooOldSaySoAndWaitForTheirUpgrade(t *testing.T) {
 	needs.Time(t)
-	later := buildRelease(t, []format{{"../chain/terms.go", `KnownRules = `}})
+	later := buildRelease(t, []format{{"../chain/edition.go", `KnownRules = `}})
 	r := &rollout{terminal: startChainWith(t, func(p *setup.Plan) { p.Constants.UnbondBlocks = 100 })}
 	r.oneAtATime(later, "true")
 	r.run(fmt.Sprintf("%s amend propose a.json --set rules=%d; %[1]s amend sign a.json --key authority.key; %[1]s amend announce a.json --wait", later, chain.KnownRules+1))

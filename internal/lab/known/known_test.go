@@ -43,7 +43,7 @@ func TestAMarkedTestPassesOnlyIfItsBugShowsAndNothingElseFails(t *testing.T) {
 	}
 }
 
-func TestTheReadmeListsExactlyTheBugsThatAreMarked(t *testing.T) {
+func TestTheKnownIssuesAreExactlyTheBugsThatAreMarked(t *testing.T) {
 	marked, listed := map[string]bool{}, map[string]bool{}
 	mark, line := regexp.MustCompile(`known\.Bug\(\w+, (\d+)\)`), regexp.MustCompile(`(?m)^- \*\*Bug (\d+)\.\*\*`)
 	note := func(in map[string]bool, pattern *regexp.Regexp, path string) error {
@@ -65,12 +65,12 @@ func TestTheReadmeListsExactlyTheBugsThatAreMarked(t *testing.T) {
 		return nil
 	})
 	if err == nil {
-		err = note(listed, line, filepath.Join(root, "README.md"))
+		err = note(listed, line, filepath.Join(root, "docs/known-issues.md"))
 	}
 	if err != nil {
 		t.Fatal(err)
 	}
 	if !maps.Equal(marked, listed) {
-		t.Errorf("tests are marked for the bugs %v, and the README's known issues are %v", slices.Sorted(maps.Keys(marked)), slices.Sorted(maps.Keys(listed)))
+		t.Errorf("tests are marked for the bugs %v, and the known issues are %v", slices.Sorted(maps.Keys(marked)), slices.Sorted(maps.Keys(listed)))
 	}
 }

@@ -20,7 +20,7 @@ const (
 // It assumes that epochs are recorded, since nothing is pruned otherwise. The result is a float because no constants can make that overflow.
 func MostBytes(c chain.Constants, blocks uint64) float64 {
 	var extras chain.Extras
-	if c.Rules > 0 {
+	if c.Has(chain.MoveExtras) {
 		extras = longestExtras()
 	}
 	// The rest of a block is withdrawals without quotes.

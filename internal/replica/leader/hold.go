@@ -87,7 +87,7 @@ func holdFor(l *ledger.Ledger, blocksLost bool, refused refusals) (_ chain.HoldA
 	switch next := l.PendingTerms(); {
 	case next == nil:
 		return 0, false
-	case l.Amended().NoticeLeft == 0 && next.Constants.Rules < chain.ClearingRules && guest.InheritsOpenScratch(l.Terms(), next):
+	case l.Amended().NoticeLeft == 0 && !next.Constants.Has(chain.ClearedMemory) && guest.InheritsOpenScratch(l.Terms(), next):
 		// This waits for the last block, since replicas of an older release stop at a hold.
 		return chain.UpgradeTerms, true
 	case blocksLost:

@@ -97,7 +97,7 @@ func (l *Ledger) Guest() (file []byte, installed trace.Image) {
 // GuestWasApprovedForData reports whether the guest in force came with an edition in which calls have data.
 func (l *Ledger) GuestWasApprovedForData() bool {
 	first := l.enacted[l.installer()].terms
-	return first.Constants.Rules > 0 && !first.NoData
+	return first.Constants.Has(chain.CallData) && !first.NoData
 }
 
 // GuestPredatesData reports whether the guest in force was approved for rules 0, in which no call has data, and has never been given any.
@@ -106,9 +106,9 @@ func (l *Ledger) GuestPredatesData() bool {
 	i := l.installer()
 	first := l.enacted[i].terms
 	givesData := func(e enacted) bool {
-		return e.terms.Constants.Rules > 0 && e.terms.Constants.Rules < chain.ClearingRules
+		return e.terms.Constants.Has(chain.CallData) && !e.terms.Constants.Has(chain.ClearedMemory)
 	}
-	return first.NoData || first.Constants.Rules == 0 && !slices.ContainsFunc(l.enacted[i:], givesData)
+	return first.NoData || !first.Constants.Has(chain.CallData) && !slices.ContainsFunc(l.enacted[i:], givesData)
 }
 
 // PendingTerms are those that have been announced and are not yet in force, or nil.

@@ -45,7 +45,7 @@ func (s Seat) mayMove(c chain.Constants, again bool) bool {
 		return false
 	case !again:
 		return true
-	case c.Rules < chain.ProgressRules, s.Playing == s.Key && s.Inherited == 0 && s.Free >= c.Bond:
+	case !c.Has(chain.RepeatedBondMoves), s.Playing == s.Key && s.Inherited == 0 && s.Free >= c.Bond:
 		return false
 	}
 	return s.Repeats%c.RepeatsPerPlace() != 0 || s.HasPlace(c)

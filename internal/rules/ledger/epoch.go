@@ -119,7 +119,7 @@ func (l *Ledger) mayClose(height uint64) bool {
 		return l.RecordedEpoch() == closed
 	}
 	nonePending, spaced := l.ConfirmedEpoch() == closed, c.Pipelined() && l.sinceClose >= c.PipelineTicks
-	if c.Rules >= chain.ProgressRules && l.Shortfall() > 0 && l.guestIsDue() {
+	if c.Has(chain.RepairPassesLimits) && l.Shortfall() > 0 && l.guestIsDue() {
 		// Neither count falls in a shortfall. This passes each by one at most, since the next epoch drains.
 		return nonePending || spaced
 	}
@@ -131,7 +131,7 @@ func (l *Ledger) mayClose(height uint64) bool {
 // mostUnpaid keeps the last place for the close that enacts a repair, while the escrow is
 // short. Otherwise any traffic during its notice would use up all places, and keep the broken guest.
 func (l *Ledger) mostUnpaid() uint64 {
-	if l.constants.Rules >= chain.ClearingRules && l.Shortfall() > 0 && !l.noticeIsOver() {
+	if l.constants.Has(chain.PlaceForRepair) && l.Shortfall() > 0 && !l.noticeIsOver() {
 		return chain.MaxUnpaid - 1
 	}
 	return chain.MaxUnpaid

@@ -34,7 +34,7 @@ func checkHold(v view, used usage, m chain.Hold) (effect, chain.Reason) {
 // upgradable reports whether the pending terms install a guest by an edition that cannot clear memory.
 func (l *Ledger) upgradable() bool {
 	t := l.pending.terms
-	return len(t.Image) > 0 && t.Constants.Rules < chain.ClearingRules
+	return len(t.Image) > 0 && !t.Constants.Has(chain.ClearedMemory)
 }
 
 // RoomForCalls is how many messages and steps the open epoch and the guard leave for calls, released or not. No rule reads it.

@@ -16,7 +16,7 @@ func (s Seat) hasLostPlaces() bool { return s.Lost+s.Repeats > 0 }
 
 // HasPlace reports whether the seat's playing key may take one more place of the quota.
 func (s Seat) HasPlace(c chain.Constants) bool {
-	if c.Rules < chain.ProgressRules || s.Playing == s.Key {
+	if !c.Has(chain.KeyShares) || s.Playing == s.Key {
 		return s.places(c) < c.ClaimQuota
 	}
 	return s.places(c) < c.KeyQuota(s.Inherited)
@@ -24,7 +24,7 @@ func (s Seat) HasPlace(c chain.Constants) bool {
 
 // sharesBegin reports whether the next close brings the limit on each key. What was taken before that counts against none.
 func (l *Ledger) sharesBegin() bool {
-	return l.constants.Rules >= chain.ProgressRules && l.Played().Rules < chain.ProgressRules
+	return l.constants.Has(chain.KeyShares) && !l.Played().Has(chain.KeyShares)
 }
 
 func (d *Draft) losePlace(seat *Seat) {

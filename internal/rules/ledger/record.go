@@ -67,7 +67,7 @@ func (d *Draft) endRecord(tick bool) {
 	if d.recorded > was && c.RecordEpochs > 0 {
 		l.previous, l.keeping = was, l.longerWindow()
 		// No game of older terms is left, and record_epochs outlasts only the window in force.
-		if c.Rules >= chain.ClearingRules && d.recorded+1 == l.OpenEpoch() {
+		if c.Has(chain.KeepOneWindow) && d.recorded+1 == l.OpenEpoch() {
 			l.keeping = c.Window
 		}
 	}
@@ -87,7 +87,7 @@ func (d *Draft) endRecord(tick bool) {
 // Other nodes sign nothing, and get a window of blocks, which is what they get when every block is a tick.
 func (d *Draft) downloadsAreOver() bool {
 	l := d.l
-	if l.constants.Rules < chain.ProgressRules || l.keeping == 0 || d.used.agreed == nil || l.target == l.RecordedEpoch() {
+	if !l.constants.Has(chain.RecordsWithoutTicks) || l.keeping == 0 || d.used.agreed == nil || l.target == l.RecordedEpoch() {
 		return false
 	}
 	recordedAt := l.epoch(l.RecordedEpoch()).RecordedAt

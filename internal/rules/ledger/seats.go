@@ -75,7 +75,7 @@ func (d *Draft) putSeat(seat Seat) {
 func (d *Draft) vacate(seat Seat) {
 	rememberEntry(d, d.l.seats, seat.Account)
 	delete(d.l.seats, seat.Account)
-	if d.l.constants.Rules >= chain.ClearingRules {
+	if d.l.constants.Has(chain.SeparateUnbonding) {
 		d.unbondApart(seat.Account, seat.Free)
 	} else {
 		d.unbond(seat.Account, seat.Free)
@@ -159,7 +159,7 @@ func (d *Draft) unstake(t terms, whole bool) {
 	seat.Free -= t.staked
 	d.unbond(seat.Account, t.staked-min(t.staked, t.fee))
 	// What is left can back no claim. It goes now, since a quiet chain may not vacate the seat for a long time.
-	if d.l.constants.Rules >= chain.ClearingRules && d.l.leaving(seat) {
+	if d.l.constants.Has(chain.RemainderUnbonds) && d.l.leaving(seat) {
 		d.unbond(seat.Account, seat.Free)
 		seat.Free = 0
 	}
@@ -169,7 +169,7 @@ func (d *Draft) unstake(t terms, whole bool) {
 
 func (d *Draft) rekey(owner chain.Account, key chain.Key) {
 	seat := d.l.seats[owner]
-	if d.l.constants.Rules >= chain.ProgressRules && key != seat.Playing {
+	if d.l.constants.Has(chain.KeyShares) && key != seat.Playing {
 		seat.Inherited = seat.places(d.l.Played())
 	}
 	seat.Playing, seat.Rekeyed = key, d.l.period

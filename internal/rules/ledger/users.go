@@ -32,7 +32,7 @@ func termsOf(v view, e chain.Entry) (terms, chain.Reason) {
 	if !e.Reference.IsZero() && v.referenceUsed(reference{sender.Index, e.Reference}) {
 		return t, chain.ReferenceTaken // The replica finds out whether it was by the same payment.
 	}
-	if x := chain.ExtrasOf(e.Move); x != (chain.Extras{}) && v.Constants().Rules == 0 {
+	if x := chain.ExtrasOf(e.Move); x != (chain.Extras{}) && !v.Constants().Has(chain.MoveExtras) {
 		return t, chain.NotEnabled
 	}
 	switch m := e.Move.(type) {

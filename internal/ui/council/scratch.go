@@ -33,7 +33,7 @@ func (p *Proposal) KeepScratch() error {
 	if guest.ScratchIsUnstated(p.old(), p.Terms) {
 		p.Terms = p.Terms.Upgraded()
 	}
-	p.Terms.KeepScratch = p.Terms.Constants.Rules >= chain.ClearingRules // Older editions always keep it.
+	p.Terms.KeepScratch = p.Terms.Constants.Has(chain.ClearedMemory) // Older editions always keep it.
 	if guest.InheritsOpenScratch(p.old(), p.Terms) {
 		return ErrOpenScratch
 	}

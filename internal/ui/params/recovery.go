@@ -84,7 +84,7 @@ func WorstRecovery(c chain.Constants, h Hardware, stateBytes uint64) Recovery {
 	}
 	download := func(bytes float64) time.Duration { return time.Duration(bytes / r.Rate * float64(time.Second)) }
 	messages, each := float64(c.EpochMessages()), partclient.MostPerMessage
-	if c.Rules > 0 {
+	if c.Has(chain.MoveExtras) {
 		each = partclient.MostPerData
 	}
 	inbox := messages * (each + proofPerMessage)

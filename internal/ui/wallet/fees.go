@@ -22,7 +22,7 @@ func (w *Wallet) limitAccountFee(ctx context.Context, j *job) error {
 		limit = *w.MaxAccountFee
 	}
 	if to, _ := chain.Money(j.move); j.move.Kind() != chain.KindPay {
-		if to == (chain.Key{}) || to == w.Key() || j.status.Constants.Chain().Rules == 0 {
+		if to == (chain.Key{}) || to == w.Key() || !j.status.Constants.Chain().Has(chain.MoveExtras) {
 			return nil
 		}
 		if recipient, err := askOf(ctx, w, w.Ledger.Account, to); err != nil || recipient.Account != nil {
