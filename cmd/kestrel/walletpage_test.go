@@ -276,11 +276,16 @@ func (b browser) loadTreasury(term *terminal) {
 
 func (b browser) loadTreasuryHolding(term *terminal, pattern string) {
 	b.t.Helper()
+	b.chooseTreasuryKey(term)
+	b.see(term.run("kestrel key show $KESTREL_KEY"), `In Kestrel\s+\$`+pattern)
+}
+
+func (b browser) chooseTreasuryKey(term *terminal) {
+	b.t.Helper()
 	b.see("Choose its file")
 	b.do(chromedp.SetUploadFiles(chromedp.CSS("#key-file"), []string{filepath.Join(term.dir, setup.TreasuryKey)}))
 	b.see("anyone can take what is paid")
 	b.press("#use-anyway")
-	b.see(term.run("kestrel key show $KESTREL_KEY"), `In Kestrel\s+\$`+pattern)
 }
 
 func (b browser) press(selector string) {

@@ -7,6 +7,9 @@ const PREFIX = 'kes';
 const VERSION = 0;
 const LENGTH = 63;
 
+/** A payment to this address tops up the escrow. It is credited to nobody, and is never refunded. */
+export const ESCROW = 'kes1qym5ftr7zkgnmq3wr7jyl9muc7r2altq960rrxwd38qpgsm2nlszs3dp9ug';
+
 /** Writes a public key of 32 bytes as an address. */
 export function formatAddress(key: Uint8Array): string {
   if (key.length !== 32) throw new Error(`a public key has 32 bytes, not ${key.length}`);

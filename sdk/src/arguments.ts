@@ -28,6 +28,7 @@ export function checkRequest({ input, name }: DescMethod, request: object) {
   let size;
   try {
     if (typeof request !== 'object' || !request || Array.isArray(request)) throw new Error('it must be an object');
+    checkKeys('it', request, ['$typeName', '$unknown', ...input.members.map((member) => member.localName)]);
     for (const field of input.fields) checkField(field, request);
     size = toBinary(input, create(input, request as {})).length;
   } catch (cause) {
@@ -35,6 +36,21 @@ export function checkRequest({ input, name }: DescMethod, request: object) {
   }
   if (size > MAX_REQUEST)
     throw new ConnectError(`the request for ${name} has ${size} bytes, and the most is ${MAX_REQUEST}`, Code.InvalidArgument);
+}
+
+/** Throws for a key that is not known. It would otherwise be dropped, and the caller would rely on a reference or a tag that was never sent. */
+export function checkKeys(what: string, given: object, known: string[]) {
+  const unknown = Object.entries(given).find(([key, value]) => value !== undefined && !known.includes(key));
+  if (unknown)
+    throw new TypeError(`${what} has no place for ${JSON.stringify(unknown[0])}; it takes ${known.filter((k) => k[0] !== '$').join(', ')}`);
+}
+
+/** A program may give one object of these to all its calls. None of them says what a move is, so a call that ignores one loses nothing. */
+const SHARED_OPTIONS = ['signal', 'maxTip', 'least', 'onBid', 'onChange', 'onError', 'onProgress'];
+
+/** Throws for an unknown option, and for a reference unless the payment is going to have one. */
+export function checkOptions(options: object, named = false) {
+  checkKeys('the options object', options, named ? [...SHARED_OPTIONS, 'reference'] : SHARED_OPTIONS);
 }
 
 /** Throws unless each value is left out, or is a bigint without a sign. A limit such as NaN would otherwise be no limit. */

@@ -2,11 +2,11 @@ import { create } from '@bufbuild/protobuf';
 import type { Client as Rpc } from '@connectrpc/connect';
 import { bytesToHex } from '@noble/hashes/utils.js';
 
-import { checkBigints, checkRequest } from './arguments.js';
+import { checkBigints, checkOptions, checkRequest } from './arguments.js';
 import { submitInParts } from './batch.js';
 import { chooseTip, DEFAULT_MAX_TIP, goingRate, limitAccountFee, mostCost, rebidMs, type Market } from './bid.js';
 import { hashText } from './bytes.js';
-import { dial, Failover, naming, OtherChain, pause, Pruned, Restored, Undecided, type CallOptions } from './failover.js';
+import { dial, Failover, naming, OtherChain, pause, Pruned, Restored, Undecided, withoutPassword, type CallOptions } from './failover.js';
 import { Selling, WORTH_ANOTHER_TRY, type Known, type Terms } from './fast.js';
 import { addChanges, agreedVerdict, DISAGREE, END_OF_BLOCK, judge, NoVerdict, placeOf, shareFloor } from './feed.js';
 import { Ledger, ReceiptSchema, Stage } from './gen/ledger_pb.js';
@@ -157,7 +157,10 @@ export class Client {
     this.#addresses = replicas.length;
     this.#watchers = watchers.map((address) => dial(Watcher, address, fetch, MAX_STRANGERS_ANSWER));
     this.#feeds = watchers.map((address) => dial(Watcher, address, fetch, MAX_FEED_ANSWER));
-    this.#providers = providers.map((address) => ({ address, rpc: dial(Provider, address, fetch, MAX_STRANGERS_ANSWER) }));
+    this.#providers = providers.map((address) => ({
+      address: withoutPassword(address),
+      rpc: dial(Provider, address, fetch, MAX_STRANGERS_ANSWER),
+    }));
     this.#chain = chain === undefined ? undefined : hashText(chain);
     const queries = Ledger.methods
       .map((method) => method.localName)
@@ -221,6 +224,7 @@ export class Client {
 
   /** Makes a new order from an address, which lasts half a move's lifetime. It sends nothing. */
   async prepare(sender: string, move: Move, options: PrepareOptions = {}): Promise<Order> {
+    checkOptions(options, true);
     // A name that is given as undefined is a slip, and must not turn into a payment that has none.
     const references = 'reference' in options ? referencesOf(sender, options.reference!) : [];
     const status = await this.ledger.status({}, options);
@@ -241,6 +245,7 @@ export class Client {
    * cannot tell. After any other error, call it again.
    */
   async sendOnce(signer: Signer, reference: string, move: Move, options: SendOptions = {}): Promise<Saved> {
+    checkOptions(options);
     return this.#sendAndRenew(signer, move, { ...options, reference });
   }
 
@@ -260,6 +265,7 @@ export class Client {
 
   /** Is `sendOnce` for a fast withdrawal. That is the same payment as a plain one, so `sendOnce` may follow an Unsold. */
   async sellOnce(signer: Signer, reference: string, to: string, amount: bigint, options: SellOptions = {}): Promise<Sold> {
+    checkOptions(options);
     return this.sell(signer, await this.prepare(signer.address, { kind: 'withdraw', to, amount }, { ...options, reference }), options);
   }
 
@@ -308,6 +314,7 @@ export class Client {
    * the ledger refuses it. It is safe to call again at any time, and however often.
    */
   async sendOrder(signer: Signer, order: Order, options: SendOptions = {}): Promise<Saved> {
+    checkOptions(options, isNamed(order));
     checkBigints({ maxTip: options.maxTip });
     this.#keepTo(order);
     const status = await this.ledger.status({}, options);
@@ -360,6 +367,7 @@ export class Client {
    * `no_funds` while that is spent. It is safe to call again, since it first waits for such a withdrawal that is under way.
    */
   async coverFees(signer: Signer, move: Move, options: SendOptions = {}): Promise<void> {
+    checkOptions(options);
     const me = signer.address;
     for (let refused = false; ;) {
       const [last] = (await this.ledger.withdrawals({ key: me, limit: 1 }, options)).withdrawals;
@@ -481,6 +489,7 @@ export class Client {
    * itself. Like `sendOrder`, it is safe to call again at any time.
    */
   async sell(signer: Signer, order: Order, options: SellOptions = {}): Promise<Sold> {
+    checkOptions(options, isNamed(order));
     const { id, sender, move } = order;
     if (move.kind !== 'withdraw') throw new Error('only a withdrawal can be sold');
     this.#keepTo(order);

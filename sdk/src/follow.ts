@@ -2,6 +2,7 @@
 
 import { Code, ConnectError } from '@connectrpc/connect';
 
+import { checkKeys } from './arguments.js';
 import type { Client } from './client.js';
 import { GatewayError, OtherChain, pause, Pruned, type CallOptions } from './failover.js';
 import { NoVerdict } from './feed.js';
@@ -39,9 +40,11 @@ function endsFeed(error: unknown): boolean {
  */
 export async function* followFeed(
   client: Pick<Client, 'feed'>,
-  { key, cursor = '' }: { key: string; cursor?: string },
+  query: { key: string; cursor?: string },
   { signal, onError }: FollowOptions = {},
 ): AsyncGenerator<FeedResponse, never> {
+  checkKeys('the query', query, ['key', 'cursor']);
+  let { key, cursor = '' } = query;
   if (typeof key !== 'string' || typeof cursor !== 'string') throw new TypeError('the key and the cursor must be strings');
   for (;;) {
     const page: FeedResponse | void = await client.feed({ key, cursor }, { signal }).catch((error) => {

@@ -1,6 +1,6 @@
 // The TypeScript client of the Kestrel bridge. Start with Client, and see README.md.
 
-export { formatAddress, parseAddress } from './address.js';
+export { ESCROW, formatAddress, parseAddress } from './address.js';
 export { gatherAlarms, type Alarm, type Alarms, type AlarmSources } from './alarms.js';
 export { MAX_BATCH } from './batch.js';
 export { accountFeeLimit, chooseTip, DEFAULT_MAX_TIP, goingRate, limitAccountFee, type Market } from './bid.js';

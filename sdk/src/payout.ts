@@ -1,6 +1,6 @@
 // Paying many named withdrawals, each once. client/payout.go is the original.
 
-import { checkBigints } from './arguments.js';
+import { checkBigints, checkKeys, checkOptions } from './arguments.js';
 import { MAX_BATCH } from './batch.js';
 import { chooseTip, DEFAULT_MAX_TIP, goingRate, rebidMs } from './bid.js';
 import type { Client } from './client.js';
@@ -8,7 +8,7 @@ import { pause, Undecided, type CallOptions } from './failover.js';
 import type { Move as SavedMove, Receipt, StatusResponse } from './gen/ledger_pb.js';
 import { undoneTo } from './history.js';
 import type { Signer } from './key.js';
-import { Order, type Signed } from './move.js';
+import { Order, parseTag, type Signed } from './move.js';
 import { findPayments, referencesOf } from './names.js';
 
 const MOST_BATCHES = 32;
@@ -49,14 +49,18 @@ export interface PayoutOptions extends CallOptions {
 /** Gives what each row asks for, and the references of its name. It throws at the first row that no ledger would take. */
 function draft(chain: string, sender: string, rows: PayoutRow[]): { order: Order; references: string[] }[] {
   const seen = new Set<string>();
-  return rows.map(({ reference, to, amount, tag, maxAccountFee, since }, i) => {
+  return rows.map((row, i) => {
     try {
+      const { reference, kind = 'withdraw', to, amount, tag, maxAccountFee, since } = row as PayoutRow & { kind?: string };
+      checkKeys('a row', row, ['reference', 'kind', 'to', 'amount', 'tag', 'maxAccountFee', 'since', 'cursor']);
+      if (kind !== 'withdraw') throw new Error('a payout makes only withdrawals');
+      if (tag) parseTag(tag, sender);
       checkBigints({ since });
       if (typeof amount !== 'bigint' || amount <= 0n) throw new Error('the amount must be a bigint of cents, above zero');
       const references = referencesOf(sender, reference);
       if (seen.has(references[0]!)) throw new Error(`an earlier row has the reference ${JSON.stringify(reference)} too`);
       seen.add(references[0]!);
-      const move = { kind: 'withdraw', to, amount, tag, maxAccountFee } as const;
+      const move = { kind, to, amount, tag, maxAccountFee } as const;
       return { order: new Order({ chain, sender, expiry: 0n, salt: 0n, move }), references };
     } catch (cause) {
       throw new TypeError(`rows[${i}]: ${(cause as Error).message}`, { cause });
@@ -135,6 +139,7 @@ export async function checkPayout(client: Client, sender: string, rows: PayoutRo
  * balance: a row that this does not cover is saved, and then rejected. After an error, call it again.
  */
 export async function payout(client: Client, signer: Signer, rows: PayoutRow[], options: PayoutOptions = {}): Promise<PayoutResult[]> {
+  checkOptions(options);
   checkBigints({ maxTip: options.maxTip });
   const status = await client.ledger.status({}, options);
   const constants = status.constants!;

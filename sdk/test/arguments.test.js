@@ -3,9 +3,9 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 
-import { Key, Order, payout } from '@kestrel-bridge/client';
+import { Client, followFeed, Key, Order, payout } from '@kestrel-bridge/client';
 
-import { chain, clientOf } from './fake.js';
+import { chain, clientOf, failure, nodes } from './fake.js';
 
 const key = Key.generate();
 const move = { kind: 'withdraw', to: key.address, amount: 25_00n };
@@ -39,3 +39,44 @@ for (const [name, call] of Object.entries({ ...needed, ...optional })) {
       await assert.rejects(call(clientOf(methods, { watchers: ['127.0.0.1:2'] }), odd), TypeError, JSON.stringify(odd));
   });
 }
+
+const misplaced = {
+  'a reference in a move': (c) => c.send(key, { ...move, reference: 'a' }),
+  'a tag among the options of a sale': (c) => c.sellOnce(key, 'a', key.address, 1n, { tag: '7' }),
+  'a tag among the options of a payment': (c) => c.send(key, move, { tag: '7' }),
+  'a reference for an order that has none': (c) => c.sendOrder(key, order, { reference: 'a' }),
+  'a reference for a sale that has none': (c) => c.sell(key, order, { reference: 'a' }),
+  'a second reference': (c) => c.sendOnce(key, 'a', move, { reference: 'b' }),
+  'a resume in place of the cursor': (c) => c.feed({ key: key.address, resume: '5-0' }),
+  'a resume for following a feed': (c) => followFeed(c, { key: key.address, resume: '5-0' }).next(),
+  'a currency in a row': (c) => payout(c, key, [{ reference: 'a', to: key.address, amount: 1n, currency: 'JPY' }]),
+  'a transfer as a row': (c) => payout(c, key, [{ reference: 'a', ...move, kind: 'transfer' }]),
+};
+
+for (const [name, call] of Object.entries(misplaced)) {
+  test(`refuses ${name}, and does not drop it (bug 3016)`, { timeout: 20_000 }, () => assert.rejects(call(clientOf({})), TypeError));
+}
+
+test('reads an order that an earlier release stored with a stray key in its move', () => {
+  const stored = JSON.parse(JSON.stringify(order));
+  assert.deepEqual(Order.parse(JSON.stringify({ ...stored, move: { ...stored.move, customer: '7' } })), order);
+});
+
+test("signs no tag that is the sender's secret key, whoever holds that (bug 3014)", async () => {
+  const tagged = (tag) => new Order({ ...order, move: { ...move, tag } });
+  const [secret, remote] = [key.export().trim(), { address: key.address, sign: (message) => key.sign(message) }];
+  for (const tag of [secret, secret.toUpperCase()]) {
+    await assert.rejects(tagged(tag).sign(remote, 0n), /your secret key/);
+    await assert.rejects(payout(clientOf({}), key, [{ reference: 'a', ...move, tag }]), /rows\[0\].*your secret key/);
+  }
+  await tagged(Key.generate().export().trim()).sign(key, 0n);
+});
+
+test("sends a password in a node's URL as a header, and never shows it (bug 3023)", async () => {
+  const [asked, answer] = [[], nodes({ Account: () => ({ account: {} }), Quote: () => failure('unavailable', 503) })];
+  const fetch = (url, init) => (asked.push([url, new Headers(init.headers).get('Authorization')]), answer(url, init));
+  const address = 'http://payouts:p%40ss@127.0.0.1:1';
+  const unsold = await new Client({ replicas: [address], providers: [address], fetch }).quote(key.address, 1n).catch((error) => error);
+  assert.match(unsold.why.join(), /^http:\/\/127\.0\.0\.1:1 /);
+  for (const [url, login] of asked) assert.deepEqual([new URL(url).password, login], ['', `Basic ${btoa('payouts:p@ss')}`]);
+});

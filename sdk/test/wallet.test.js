@@ -42,8 +42,9 @@ function database(entry) {
     entry,
     transaction() {
       const request = { result: db.entry };
-      const transaction = { objectStore: () => ({ get: () => request, put: (changed) => (db.entry = changed) }) };
-      queueMicrotask(() => (request.onsuccess(), transaction.oncomplete()));
+      const index = () => ({ getAll: () => Object.assign(request, { result: [db.entry] }) });
+      const transaction = { objectStore: () => ({ get: () => request, put: (changed) => (db.entry = changed), index }) };
+      queueMicrotask(() => (request.onsuccess(), transaction.oncomplete?.()));
       return transaction;
     },
   };
@@ -86,7 +87,7 @@ test('draws an entry that an older page left unsold, with no price', () => {
         activity(key.address, undefined, {
           entries: [entry],
           maxTip: 0n,
-          standing: { status: { height: 1n }, constants: { moveFee: 1n }, rates: { slot: 0n, withdrawalSlot: 0n } },
+          standing: { status: { height: 1n }, unsaved: new Set(), constants: { moveFee: 1n }, rates: { slot: 0n, withdrawalSlot: 0n } },
         }),
       );
       assert.match(drawn, refusal ? /The ledger refused it/ : /No provider bought it\. It did not answer/);

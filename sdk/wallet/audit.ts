@@ -2,8 +2,8 @@
 //
 // Each is looked up once after the page has taken a cursor. It then stands for as long as that cursor does.
 
-import { Pruned, type Client } from '../src/index.js';
-import { findSaved } from './outbox.js';
+import type { Client } from '../src/index.js';
+import { findSaved, unlessPruned } from './outbox.js';
 import { idOf, outcomeOf, type Entry, type Store } from './store.js';
 
 export class Audit {
@@ -55,9 +55,3 @@ export class Audit {
 }
 
 const dateOf = (entry: Entry) => entry.height ?? entry.order.expiry;
-
-/** Gives null if the ledger cannot tell. */
-function unlessPruned(error: unknown): null {
-  if (error instanceof Pruned) return null;
-  throw error;
-}

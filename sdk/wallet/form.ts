@@ -6,7 +6,7 @@ import { SentAlready, type Request } from './outbox.js';
 import { element, on } from './page.js';
 import { depositBar, largestAmount, preview, type Facts } from './preview.js';
 import { review, type Proposal } from './review.js';
-import { mayRetry, sameMove, type Entry, type Payment } from './store.js';
+import { givesAccount, mayRetry, sameMove, type Entry, type Payment } from './store.js';
 import { duration, sentence } from './words.js';
 
 const KINDS = {
@@ -51,6 +51,8 @@ export class Form {
       this.#draw();
     });
     element('move').addEventListener('focusout', () => setTimeout(() => this.#draw()));
+    // Until it is stored, a move would be lost with the page, and leave no row in the history.
+    addEventListener('beforeunload', (event) => this.#signing && event.preventDefault());
     on('all', 'click', 'move-failure', () => this.#takeAll());
     on('move', 'submit', 'move-failure', () => this.#submit());
   }
@@ -82,10 +84,10 @@ export class Form {
   }
 
   async #takeAll() {
-    const [kind, { to }] = [this.#kind, this.#read()];
-    const recipientExists = to === undefined ? undefined : to === this.me || (await this.#lookUp(to));
-    if (!this.#facts || kind !== this.#kind || to !== this.#read().to) return;
-    this.#fields.amount.value = dollars(largestAmount(kind, this.#facts, recipientExists)).slice(1);
+    const [kind, { to }, typed] = [this.#kind, this.#read(), this.#fields.amount.value];
+    if (to !== undefined && to !== this.me) await this.#lookUp(to);
+    if (!this.#facts || kind !== this.#kind || to !== this.#read().to || typed !== this.#fields.amount.value) return;
+    this.#fields.amount.value = dollars(largestAmount(kind, this.#facts, this.#hasAccount(to))).slice(1);
     this.#fields.amount.dispatchEvent(new Event('input', { bubbles: true }));
   }
 
@@ -135,14 +137,14 @@ export class Form {
       amount: field(amount, /^\$?[\d,]*\.?$/.test(amount.value), (text) => {
         if (/^\$?\d[\d,]*,\d*$/.test(text))
           throw new Error('a comma can mean two things, so write 1000 for a thousand dollars, and 10.50 for cents');
-        return parseDollars(text.replace(/(?<=^\$?\d+)\.$/, ''));
+        return parseDollars(text.replace(/(?<=^\$?\d+)\.$/, '').replace(/(?<=^\$?)\.(?=\d\d?$)/, '0.'));
       }),
       to: field(to, to.value.length < this.me.length, (text) => {
         if (!text && KINDS[this.#kind].toSelf) return this.me;
         parseAddress(text);
         return text.toLowerCase();
       }),
-      tag: field(tag, false, (text) => text && parseTag(text)),
+      tag: field(tag, false, (text) => text && parseTag(text, this.me)),
     };
   }
 
@@ -163,10 +165,15 @@ export class Form {
     this.#draw();
   }
 
-  async #lookUp(address: string): Promise<boolean> {
+  async #lookUp(address: string) {
     const { account } = await this.client.ledger.account({ by: { case: 'key', value: address } });
     this.#recipient = { address, exists: Boolean(account) };
-    return Boolean(account);
+  }
+
+  /** Says whether an address has an account, or gets one by an earlier move from here. It is undefined until the ledger has said. */
+  #hasAccount(to?: string): boolean | undefined {
+    if (to === this.me || this.#facts?.entries.some((e) => e.order.move.to === to && givesAccount(e))) return true;
+    return this.#recipient?.address === to ? this.#recipient?.exists : undefined;
   }
 
   #draw() {
@@ -182,7 +189,7 @@ export class Form {
     const fast = kind === 'withdraw' && this.#fields.speed.value === 'fast';
     const { least, whyNot } = (amount && this.#quote?.amount === amount && this.#quote) || {};
     const arrives = fast ? least : amount;
-    const recipientExists = to === this.me || (this.#recipient?.address === to ? this.#recipient?.exists : undefined);
+    const recipientExists = this.#hasAccount(to);
     if (kind === 'withdraw') drawSpeeds(this.#facts, recipientExists, amount, least, whyNot);
     const move: Payment | undefined =
       amount !== undefined && to !== undefined && tag !== undefined && recipientExists !== undefined

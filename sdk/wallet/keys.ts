@@ -59,15 +59,15 @@ export function askForKey(store: Store, client: Client, known: { chain: string; 
   });
 }
 
+function download(key: Key) {
+  const href = URL.createObjectURL(new Blob([key.export()], { type: 'application/octet-stream' }));
+  h('a', { href, download: `${key.address.slice(0, 12)}.key` }).click();
+  setTimeout(() => URL.revokeObjectURL(href), 60_000);
+}
+
 /** A page is not told whether a download was saved, so a key counts as saved only once its file has been read back. */
 export function offerCopies(store: Store, key: Key) {
-  for (const id of ['back-up', 'download']) {
-    on(id, 'click', 'copy-failure', () => {
-      const href = URL.createObjectURL(new Blob([key.export()], { type: 'application/octet-stream' }));
-      h('a', { href, download: `${key.address.slice(0, 12)}.key` }).click();
-      setTimeout(() => URL.revokeObjectURL(href), 60_000);
-    });
-  }
+  for (const id of ['back-up', 'download', 'rescue-key']) on(id, 'click', 'copy-failure', () => download(key));
   on('check-copy', 'click', 'copy-failure', () => element('copy-file').click());
   on('copy-file', 'change', 'copy-failure', async () => {
     const copy = await keyIn(element('copy-file'));

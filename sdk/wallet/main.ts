@@ -120,12 +120,15 @@ class Wallet {
         setTimeout(() => (button.disabled = false), DOUBLE_CLICK_MS),
       );
     });
+    let resent = { serial: 0, at: 0 };
     on('activity', 'click', 'move-failure', ({ target }) => {
       const { resend, requote, turn, maxTip, free, accountFee } = (target as HTMLElement).dataset;
       if (turn) return this.#history.turn(turn === 'older');
       const entry = this.#entries.find((e) => String(e.serial) === (resend ?? requote));
       if (!entry) return;
       if (requote) return this.#form.fill(entry);
+      if (resent.serial === entry.serial && Date.now() < resent.at + DOUBLE_CLICK_MS) return;
+      resent = { serial: entry.serial, at: Date.now() };
       const move = { ...entry.order.move, ...(accountFee && { maxAccountFee: BigInt(accountFee) }) };
       return this.#outbox.retry(
         entry,
@@ -181,7 +184,10 @@ class Wallet {
 
   async #askStanding(status: StatusResponse): Promise<Standing> {
     const { ledger } = this.client;
-    const [rates, { account }] = await Promise.all([ledger.rates({}), ledger.account({ by: { case: 'key', value: this.key.address } })]);
+    const [rates, { account, height }] = await Promise.all([
+      ledger.rates({}),
+      ledger.account({ by: { case: 'key', value: this.key.address } }),
+    ]);
     const unmade = this.#entries.filter((e) => e.state === 'sending' || mayRetry(e));
     const recipients = new Set(unmade.map((e) => e.order.move.to)); // A restore can take an account away, so all are asked after.
     await Promise.all(
@@ -189,7 +195,8 @@ class Wallet {
         this.#recipients.set(to, Boolean((await ledger.account({ by: { case: 'key', value: to } })).account)),
       ),
     );
-    return { status, constants: status.constants!, rates, account };
+    const unsaved = await this.#outbox.lookUpUnanswered(this.nodes.chain);
+    return { status, constants: status.constants!, rates, account, accountHeight: height, unsaved };
   }
 
   async #askAlarms(status = this.#standing?.status): Promise<Alarms> {
@@ -209,9 +216,15 @@ class Wallet {
     const [account, head] = [this.#standing?.account, this.#standing?.status.head];
     if (!account || (this.#inKestrel?.unconfirmed && head === this.#balanceAsOf)) return;
     this.#balanceAsOf = head;
-    this.#inKestrel = await this.client.balance(account.index).catch(() => undefined);
+    this.#inKestrel = await this.#askBalance(account.index).catch(() => undefined);
     this.#watcherFailed = !this.#inKestrel;
     await this.#draw();
+  }
+
+  async #askBalance(index: number): Promise<BalanceResponse> {
+    const balance = await this.client.balance(index);
+    await this.#outbox.lookUpUnanswered(this.nodes.chain);
+    return balance;
   }
 
   async #askFeed() {
@@ -285,7 +298,7 @@ async function main() {
   const key = Key.import((await store.get('key'))!.secret);
   element('welcome').hidden = true;
   element('wallet').hidden = false;
-  await new Wallet(nodes, client, store, key).run();
+  await new Wallet(nodes, client, store, key).run().finally(() => (element('rescue').hidden = false));
 }
 
 main().catch((error) => {

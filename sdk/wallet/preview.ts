@@ -1,6 +1,6 @@
 // What a move would cost and do, and why it should not be signed. Nothing here calls the network or touches the page.
 
-import { accountFeeLimit, chooseTip, goingRate, formatDollars as dollars } from '../src/index.js';
+import { accountFeeLimit, chooseTip, ESCROW, goingRate, formatDollars as dollars } from '../src/index.js';
 import type { Account, BalanceResponse, Constants, RatesResponse, StatusResponse } from '../src/index.js';
 import { mayUseFreeWithdrawal, sameMove, THIS_TAB, type Entry, type Payment, type Terms } from './store.js';
 
@@ -10,6 +10,10 @@ export interface Standing {
   constants: Constants;
   rates: RatesResponse;
   account?: Account;
+  /** The block as of which the account was read. */
+  accountHeight: bigint;
+  /** The serials of the entries that no block up to then holds, by the ledger's word. */
+  unsaved: Set<number>;
 }
 
 /** All that the page knows. */
@@ -52,7 +56,7 @@ export function preview(move: Payment, known: Known, fast = false): Preview {
       tip: 0n,
       terms: { maxTip: known.maxTip },
       problem: problem(move, known, 0n, false),
-      warnings: warnings(move, known),
+      warnings: warnings(move, known, 0n),
       notes: [],
     };
   const { status, constants, rates, account } = known.standing;
@@ -80,7 +84,7 @@ export function preview(move: Payment, known: Known, fast = false): Preview {
     terms: { maxTip: tip > 0n ? known.maxTip : 0n, free, moveFee: free ? undefined : constants.moveFee },
     maxAccountFee,
     problem: problem(move, known, fee + tip, opens),
-    warnings: warnings(move, known),
+    warnings: warnings(move, known, fee + tip),
     notes: notes.filter(isText),
   };
 }
@@ -98,6 +102,8 @@ const fromKestrel = (move: Payment) => move.kind === 'withdraw' || move.kind ===
 function problem(move: Payment, known: Known, charges: bigint, opens: boolean): string | undefined {
   const [{ recipientExists }, { account, constants }, bar] = [known, known.standing, depositBar(move.kind, known)];
   if (bar) return bar;
+  if (move.to === ESCROW)
+    return 'That is the escrow’s address. Money that is sent there is credited to nobody, and never comes back. To put money into Kestrel, deposit it to yourself.';
   if (!account) return 'You have no account yet. It opens when somebody pays your address.';
   if (move.amount === 0n) return 'The amount must be at least $0.01.';
   if (!recipientExists && !opens)
@@ -111,7 +117,10 @@ function problem(move: Payment, known: Known, charges: bigint, opens: boolean): 
   return `With its fee, this ${lack}${fromKestrel(move) ? ' First withdraw that much to yourself.' : ''}`;
 }
 
-/** The account's own moves that a balance as of some block does not count. */
+/**
+ * The account's own moves that a balance as of some block does not count. The page looks up each move that is under way
+ * before it takes a new balance, so one that is still `sending` is in no block that the balance counts.
+ */
 const uncounted = (entries: Entry[], height?: bigint) =>
   entries.filter(
     (e) => e.order.sender === e.owner && (e.state === 'sending' || (e.state === 'saved' && e.height! > (height ?? e.height!))),
@@ -124,8 +133,8 @@ function leavingKestrel({ entries, inKestrel }: Facts): bigint {
 }
 
 /** The most that the moves under way may take from the ledger balance. */
-function leavingLedger({ entries, standing: { status, constants } }: Facts): bigint {
-  const charged = uncounted(entries, status.height).filter((e) => !e.free && e.least === undefined);
+function leavingLedger({ entries, standing: { accountHeight, constants } }: Facts): bigint {
+  const charged = uncounted(entries, accountHeight).filter((e) => !e.free && e.least === undefined);
   return sum(
     charged.map(
       ({ order: { move }, maxTip }) => (fromKestrel(move) ? 0n : move.amount) + constants.moveFee + (move.maxAccountFee ?? 0n) + maxTip,
@@ -149,12 +158,22 @@ export function largestAmount(kind: Payment['kind'], facts: Facts, recipientExis
   return left > 0n ? left : 0n;
 }
 
-function warnings(move: Payment, known: Known): string[] {
+/** For how long an equal move that this tab did not make draws a warning. */
+const RECENT_MS = 24 * 3_600_000;
+
+function warnings(move: Payment, known: Known, charges: bigint): string[] {
   const { inKestrel, entries } = known;
   const equal = entries.filter((e) => e.order.sender === e.owner && sameMove(e.order.move, move));
   const leaving = leavingKestrel(known);
   const held = inKestrel?.unconfirmed?.balance ?? inKestrel?.balance;
+  const [cost, balance] = [charges + (fromKestrel(move) ? 0n : move.amount), known.standing.account?.balance ?? 0n];
+  const spokenFor = leavingLedger(known);
+  const elsewhere = equal.filter((e) => e.state === 'saved' && e.tab !== THIS_TAB);
   return [
+    cost > 0n &&
+      cost + spokenFor > balance &&
+      `This takes ${dollars(cost)} from your ledger balance. That is ${dollars(balance)}, but up to ${dollars(spokenFor)} of it ` +
+        'is already being sent, so the ledger may refuse one of the moves.',
     fromKestrel(move) &&
       held !== undefined &&
       move.amount + leaving > held &&
@@ -162,8 +181,10 @@ function warnings(move: Payment, known: Known): string[] {
         `${leaving > 0n ? `, of which ${dollars(leaving)} is already being sent` : ''}, so Kestrel would reject it and no money would move.`,
     equal.some((e) => e.state === 'sending') &&
       'You have signed the same move already, and it could still be made. Signing another could pay twice.',
-    equal.some((e) => e.state === 'saved' && e.tab !== THIS_TAB && e.time > performance.timeOrigin) &&
-      'Another tab has made the same move since this one was opened. Signing another would pay twice.',
+    elsewhere.some((e) => e.time > performance.timeOrigin)
+      ? 'Another tab has made the same move since this one was opened. Signing another would pay twice.'
+      : elsewhere.some((e) => e.time > Date.now() - RECENT_MS) &&
+        'You have made the same move within the last day, as the history shows. Signing another would pay twice.',
     equal[0]?.state === 'saved' &&
       (equal[0].refusal || equal[0].unsold) &&
       'The last such move was said to have failed, but was made after all. Signing another would pay twice.',

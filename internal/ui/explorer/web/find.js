@@ -165,7 +165,9 @@ function account({ account, withdrawals: { withdrawals, more, floor }, verdicts,
 function event({ kind, at, move, received, sent, verdict, ledger_in: added, ledger_out: taken }, me) {
   const m = move ?? { id: me, sender: me }; // A stake's return and an adjustment have no move.
   const word = kind === 'EVENT_KIND_OTHER' ? m.kind : kind.replace('EVENT_KIND_', '').toLowerCase();
-  const moved = [received > 0 && `+${dollars(received)}`, sent > 0 && `−${dollars(sent)}`].filter(Boolean).join(' ');
+  // What a deposit to oneself has sent is in the ledger's change, further on.
+  const moved = word === 'deposit' && received > 0 ? `+${dollars(received)} in Kestrel`
+    : [received > 0 && `+${dollars(received)}`, sent > 0 && `−${dollars(sent)}`].filter(Boolean).join(' ');
   const [side, other] = m.sender !== me ? ['from', m.sender] : ['to', m.playing_key || m.to !== me && m.to];
   const settles = ['sale', 'payout', 'refund'].includes(word), needsVerdict = m.message && !settles;
   const fee = m.sender === me && !settles && BigInt(m.fee ?? 0) + BigInt(m.tip ?? 0), change = BigInt(added) - BigInt(taken);

@@ -134,7 +134,7 @@ function bisectionCard(game, { depth }, closeup) {
   return card(`Bisection ${depth + 1} of ${game.trace_bits}`,
     h('p.note', `${count(closeup.all, 'rival')} for ${stretch(closeup.start, closeup.height)}${hidden ? `, of which ${closeup.rivals.length} are shown` : ''}. ` +
       `The ledger takes each one’s halves from the ${count(move.parts, 'part')} that are published in its ${move.name}. ` +
-      'Equal halves merge into one node, which is answered once.'),
+      'A rival is what one or more claims say of these steps, so it has a letter of its own. Equal halves merge into one node, which is answered once.'),
     bisection(closeup));
 }
 
