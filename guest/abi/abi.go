@@ -20,6 +20,7 @@ package abi
 const (
 	FirstContract  = 0 // deposits have no records, and one that is not credited is lost
 	RefundContract = 1
+	KernelContract = 2 // It also runs applications; see kernel.go.
 )
 
 // A guest declares a contract with the instruction at its entry point, which does
