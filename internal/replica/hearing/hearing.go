@@ -75,7 +75,6 @@ type Hearer struct {
 	clock   clock
 	lead    *lead // It is nil unless this replica leads.
 
-	starting       bool // This is the last sweep's.
 	progress       progress
 	endorsements   Endorsements
 	endorsedInCall map[chain.Key]bool // These seats have had theirs flooded since the call.
@@ -101,14 +100,12 @@ type Sweep struct {
 	Jammed, Blind bool
 	Refused       bool // Some call was turned away.
 	Shut          bool // No seat can connect: a firewall has no room, or the replica has yet to learn who the seats are.
-	Starting      bool // The replica's gate is shut.
 	JustOpened    bool // The replica has admitted seats for less than Timing.Redial, so one that runs may have yet to call.
 }
 
 // Swept ends a sweep.
 func (h *Hearer) Swept(s Sweep, seats []*Seat) {
 	h.now += min(s.Gap, h.Timing.Patience/8)
-	h.starting = s.Starting
 	h.choose()
 	h.noteConnected(seats)
 	h.runRound(s, seats)

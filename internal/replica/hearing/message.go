@@ -45,7 +45,9 @@ type Report struct {
 	Restore Restore
 	Void    bool // It has had to hold its round on this call again, and is not done.
 
-	Release Release
+	// KnowsHolds is always sent, and never read. Without it, a leader of fb3032d8 would make no holds during
+	// a rolling upgrade. It can go once that release is no longer one that we upgrade from.
+	KnowsHolds bool
 }
 
 // Move is a right answer or an endorsement on its way between replicas.
@@ -112,8 +114,8 @@ func (p Report) Encode() []byte {
 	if p.Void {
 		w.Section(sectionVoid, func(w *wire.Writer) { w.Bool(true) })
 	}
-	if p.Release != oldRelease {
-		w.Section(sectionRelease, func(w *wire.Writer) { w.U8(uint8(p.Release)) })
+	if p.KnowsHolds {
+		w.Section(sectionRelease, func(w *wire.Writer) { w.U8(2) }) // That release reads 2 as "running".
 	}
 	return w
 }
@@ -121,7 +123,7 @@ func (p Report) Encode() []byte {
 // DecodeReport reads a report.
 func DecodeReport(data []byte) (Report, error) {
 	r := wire.NewReader(data)
-	p := Report{readCallID(r), r.Bool(), time.Duration(r.U64()), r.Bool(), r.Bytes(), nil, noRestore, false, oldRelease}
+	p := Report{readCallID(r), r.Bool(), time.Duration(r.U64()), r.Bool(), r.Bytes(), nil, noRestore, false, false}
 	if p.Held < 0 {
 		r.Fail()
 	}
@@ -131,7 +133,6 @@ func DecodeReport(data []byte) (Report, error) {
 		},
 		sectionRestore: func(r *wire.Reader) { p.Restore = Restore(r.U8()) },
 		sectionVoid:    func(r *wire.Reader) { p.Void = r.Bool() },
-		sectionRelease: func(r *wire.Reader) { p.Release = Release(r.U8()) },
 	})
 	return p, finish(r, "report")
 }

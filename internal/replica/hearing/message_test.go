@@ -17,7 +17,7 @@ func samples() (*Call, Report, Move) {
 	list.Seats, list.Payouts = list.Seats[:2], []worklist.Payout{{Epoch: 9, Pages: []uint32{3}}}
 	list.Endorse = chain.Endorsement{Chain: chain.ID{1}, Epoch: epoch, Terms: chain.Hash{2}, Start: inputs.Start, Inbox: inputs.Inbox}
 	call := callOf(1, 2, 3, list)
-	return call, Report{call.CallID, false, ms, true, Bitmap{5}, []Fingerprint{7, 8}, restoreUnsaid, true, newAndRunning}, Move{call.CallID, honest, moveAt(64, 0, 200)}
+	return call, Report{call.CallID, false, ms, true, Bitmap{5}, []Fingerprint{7, 8}, restoreUnsaid, true, false}, Move{call.CallID, honest, moveAt(64, 0, 200)}
 }
 
 func TestMessagesAreReadBackWhateverSectionsFollow(t *testing.T) {
@@ -83,7 +83,7 @@ func FuzzMessages(f *testing.F) {
 			return
 		}
 		bare := report
-		bare.Present, bare.Restore, bare.Void, bare.Release = nil, noRestore, false, oldRelease // A section that is skipped may come before them.
+		bare.Present, bare.Restore, bare.Void = nil, noRestore, false // A section that is skipped may come before them.
 		if !bytes.HasPrefix(callBytes, call.Encode()) || !bytes.HasPrefix(reportBytes, bare.Encode()) || !bytes.HasPrefix(moveBytes, move.Encode()) {
 			t.Fatal("a message has two encodings")
 		}
@@ -102,4 +102,11 @@ func FuzzMessages(f *testing.F) {
 			b.pass(100 * ms)
 		}
 	})
+}
+
+func TestAReportTellsALeaderOfTheLastReleaseThatItsReplicaKnowsHolds(t *testing.T) {
+	sent := Report{KnowsHolds: true}.Encode()
+	if _, err := DecodeReport(sent); err != nil || !bytes.HasSuffix(sent, []byte{4, 1, 0, 0, 0, 2}) {
+		t.Errorf("the report is %x, and reading it gives %v", sent, err)
+	}
 }

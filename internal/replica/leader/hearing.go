@@ -25,16 +25,11 @@ func (l *Leader) Run(ctx context.Context) error {
 	last := l.lastBlock()
 	term := l.Seats.BeginTerm(l.term, last.Height, last.List)
 	defer term.Resign()
-	var owed owedPauses
 	guardPool(l.pool, &gate, l.Room.Surplus)
 	// The last block kept the leader from its pool for this long. At first that leaves the followers a moment to send their waiting moves again.
 	away := l.BlockTime / 2
 	for due, firstTick := l.schedule(); ; {
 		if err := l.gather(ctx, time.After(time.Until(cutAt(due, time.Now(), away, l.BlockTime)))); err != nil {
-			return err
-		}
-		upgrade, err := l.awaitUpgrade(ctx, term.Upgrade)
-		if err != nil {
 			return err
 		}
 		cannotLeave := refusals{calls: l.Room.Refusing(), withdrawals: l.Room.RefusingWithdrawals()}
@@ -47,10 +42,10 @@ func (l *Leader) Run(ctx context.Context) error {
 		l.Metrics.DelaySeconds.Observe(max(now.Sub(due), 0).Seconds())
 		due = nextDue(due, now, l.BlockTime)
 		l.pool.EndWith(func(d *ledger.Draft) {
-			l.hold(d, &owed, upgrade, cannotLeave)
+			l.hold(d, cannotLeave)
 			l.agree(d, lane.Endorsements)
 		})
-		err = l.commitBlock(ctx, now, func(d *ledger.Draft) { refused = l.place(d, lane) })
+		err := l.commitBlock(ctx, now, func(d *ledger.Draft) { refused = l.place(d, lane) })
 		if err != nil {
 			return err
 		}

@@ -1,39 +1,21 @@
 package leader
 
 import (
-	"context"
-	"time"
-
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
-	"github.com/kestrel-bridge/kestrel/internal/replica/hearing"
 	"github.com/kestrel-bridge/kestrel/internal/replica/pool"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
 
-// awaitUpgrade says whether the ledger would go on after a hold in the next block. While terms are pending, it waits until that is known.
-func (l *Leader) awaitUpgrade(ctx context.Context, ask func() hearing.Upgrade) (hearing.Upgrade, error) {
-	var pending bool
-	l.Applied.Look(func(l *ledger.Ledger) { pending = l.PendingTerms() != nil })
-	for {
-		if u := ask(); u != hearing.UpgradeUnknown || !pending {
-			return u, nil
-		}
-		if err := l.gather(ctx, time.After(l.BlockTime/16)); err != nil {
-			return hearing.UpgradeUnknown, err
-		}
-	}
-}
-
 // hold delays the pending terms, if they must wait. It follows the block's moves, since one of those may show that the escrow is short.
 // The caller holds the ledger's lock.
-func (l *Leader) hold(d *ledger.Draft, owed *owedPauses, upgrade hearing.Upgrade, refused refusals) {
+func (l *Leader) hold(d *ledger.Draft, refused refusals) {
 	rules := l.Applied.Ledger
 	// Only a new era counts. If any outage did, each power cut would cost an amendment its whole notice.
 	newEra := consensus.Position{Term: l.term}.Era() != l.Applied.Era
 	action, due := holdFor(rules, newEra, refused)
-	if action, due = owed.schedule(rules.Amended(), upgrade, action, due); !due {
+	if !due {
 		return
 	}
 	if reason := d.Lead(chain.Hold{Height: rules.Height() + 1, Action: action}); reason != chain.OK {
@@ -41,28 +23,6 @@ func (l *Leader) hold(d *ledger.Draft, owed *owedPauses, upgrade hearing.Upgrade
 	} else if action != chain.PauseNotice {
 		l.Log.Warn("the notice of the pending amendment begins again", "amendment", rules.Amended().Serial, "now_clears_scratch", action == chain.UpgradeTerms)
 	}
-}
-
-// owedPauses are those that a term's leader has put off, since they would have stopped replicas that the ledger needed.
-type owedPauses struct{ serial, blocks uint64 }
-
-// schedule says which hold a block gets, given the one that is due. Until most replicas are upgraded there is none, as when one of the others leads.
-// While the old ones are only needed, a pause waits for the notice's last block. Stopping the ledger then is better than enacting the terms.
-func (o *owedPauses) schedule(a chain.Amended, upgrade hearing.Upgrade, action chain.HoldAction, due bool) (chain.HoldAction, bool) {
-	if o.serial != a.Serial || a.Pending == (chain.Hash{}) {
-		*o = owedPauses{serial: a.Serial}
-	}
-	if due && action != chain.PauseNotice {
-		return action, upgrade == hearing.OldAreNeeded || upgrade == hearing.MostKnowHolds
-	}
-	if due && a.PiecesLeft == 0 {
-		o.blocks++
-	}
-	if o.blocks == 0 || upgrade == hearing.MostAreOld || upgrade != hearing.MostKnowHolds && a.NoticeLeft > 0 {
-		return 0, false
-	}
-	o.blocks--
-	return chain.PauseNotice, true
 }
 
 // refusals are what keeps users from leaving in one block of a notice.
@@ -88,7 +48,6 @@ func holdFor(l *ledger.Ledger, blocksLost bool, refused refusals) (_ chain.HoldA
 	case next == nil:
 		return 0, false
 	case l.Amended().NoticeLeft == 0 && !next.Constants.Has(chain.ClearedMemory) && guest.InheritsOpenScratch(l.Terms(), next):
-		// This waits for the last block, since replicas of an older release stop at a hold.
 		return chain.UpgradeTerms, true
 	case blocksLost:
 		// A cancellation may be among them, and so may the withdrawals of those who objected.

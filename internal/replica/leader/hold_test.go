@@ -13,7 +13,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/lab/replicatest"
-	"github.com/kestrel-bridge/kestrel/internal/replica/hearing"
 	"github.com/kestrel-bridge/kestrel/internal/replica/pool"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
@@ -225,26 +224,6 @@ func TestNoOldEditionStartsAnApplicationOnAnothersScratch(t *testing.T) { // bug
 	}
 }
 
-func TestAPauseThatWouldStopTheLedgerIsMadeUpLater(t *testing.T) { // bug 2212
-	const needed, upgraded = hearing.OldAreNeeded, hearing.MostKnowHolds
-	var owed owedPauses
-	for i, b := range []struct {
-		serial, notice uint64
-		upgrade        hearing.Upgrade
-		due, want      bool
-	}{
-		{1, 9, needed, true, false}, {1, 8, hearing.MostAreOld, true, false}, {1, 7, needed, false, false},
-		{1, 6, upgraded, true, true}, {1, 6, upgraded, false, true}, {1, 6, upgraded, false, true}, {1, 6, upgraded, false, false},
-		{1, 2, needed, true, false}, {1, 1, needed, true, false}, {1, 0, needed, false, true}, // Nothing is enacted while a pause is owed.
-		{2, 9, upgraded, false, false},
-	} {
-		a := chain.Amended{Serial: b.serial, Pending: chain.Hash{1}, NoticeLeft: b.notice}
-		if _, got := owed.schedule(a, b.upgrade, chain.PauseNotice, b.due); got != b.want {
-			t.Errorf("block %d, %+v, has a pause: %v", i, b, got)
-		}
-	}
-}
-
 func TestNoMessageReachesAGuestWhoseRepairIsShutOut(t *testing.T) { // bug 2214
 	h := newHeld(t, guesttest.Minting())
 	var gate repairGate
@@ -267,13 +246,6 @@ func TestNoMessageReachesAGuestWhoseRepairIsShutOut(t *testing.T) { // bug 2214
 		if gate.look(h.Ledger); gate.check(h.Ledger, transfer) != want || gate.check(h.Ledger, pay) != chain.OK { // bug 2444
 			t.Errorf("with a shortfall of %d, a transfer gets %v, and a payment %v", h.Shortfall(), gate.check(h.Ledger, transfer), gate.check(h.Ledger, pay))
 		}
-	}
-}
-
-func TestNoHoldStopsTheOldReplicasThatAMajorityNeeds(t *testing.T) {
-	bug, lastBlock := known.Bug(t, 2212), chain.Amended{Serial: 1, Pending: chain.Hash{1}}
-	if _, held := new(owedPauses).schedule(lastBlock, hearing.OldAreNeeded, chain.PauseNotice, true); held {
-		bug.Errorf("the notice's last block has a hold")
 	}
 }
 
