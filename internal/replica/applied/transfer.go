@@ -28,10 +28,9 @@ const (
 	blocksPatience = 5 * time.Second
 )
 
-// Export implements consensus.StateMachine. It lets no replica skip a hold that it is too old to read.
+// Export implements consensus.StateMachine.
 func (a *Chain) Export() []byte {
 	mark, frozen := a.freeze()
-	frozen.AfterHold = a.Archive.Encoding() >= chain.HoldsEncoding
 	return archive.Marked{Mark: mark, Encoded: frozen.Snapshot()}.Encode()
 }
 
@@ -39,20 +38,14 @@ func (a *Chain) Export() []byte {
 func (a *Chain) Import(exported []byte) error {
 	snapshot, err := archive.DecodeMarked(exported)
 	var next *ledger.Ledger
-	var afterHold bool
 	if err == nil {
-		next, afterHold, err = a.Ledger.LoadExport(snapshot.Encoded)
+		next, err = a.Ledger.Load(snapshot.Encoded)
 	}
 	if err != nil {
 		return fmt.Errorf("reading the peer's snapshot: %w", err)
 	}
 	if snapshot.Height < a.Height() || snapshot.Height != next.Height() {
 		return fmt.Errorf("the peer's snapshot of block %d does not extend this replica's chain", snapshot.Height)
-	}
-	if afterHold { // This replica may be asked for a snapshot before it has the hold's block.
-		if err := a.Archive.NoteHold(); err != nil {
-			return err
-		}
 	}
 	// Within one era the snapshot extends all that this replica holds. Across an accepted loss it may not.
 	acrossLoss := snapshot.Era() != a.Saved().Era()

@@ -38,9 +38,6 @@ func CheckSnapshotVersion(snapshot []byte) error {
 type Frozen struct {
 	ledger  Ledger
 	settled []Epoch // those before the ledger's own
-
-	// AfterHold has the snapshot stop any release that knows of no holds. It reads as the same state.
-	AfterHold bool
 }
 
 // Freeze is called between two blocks. It shares with the ledger all that will never
@@ -62,14 +59,12 @@ func (l *Ledger) Freeze() Frozen {
 // Snapshot encodes the ledger as it stood.
 func (f Frozen) Snapshot() []byte {
 	f.ledger.epochs = slices.Concat(f.settled, f.ledger.epochs)
-	return f.ledger.snapshot(f.AfterHold)
+	return f.ledger.Snapshot()
 }
 
 // Snapshot encodes all that does not follow from the genesis. Equal states
 // have equal snapshots.
-func (l *Ledger) Snapshot() []byte { return l.snapshot(false) }
-
-func (l *Ledger) snapshot(afterHold bool) []byte {
+func (l *Ledger) Snapshot() []byte {
 	var graph []byte
 	var claims []claimed
 	if len(l.games) > 0 {
@@ -100,11 +95,7 @@ func (l *Ledger) snapshot(afterHold bool) []byte {
 	tail.Section(absencesSection, l.writeAbsences)
 	tail.Section(annalsSection, l.writeAnnals)
 	tail.Section(feeRiseSection, l.writeFeeRise)
-	before := len(tail)
 	tail.Section(unbondingSection, l.writeLaterUnbonding)
-	if afterHold && len(tail) == before { // This section came with holds. A new one would also stop replicas that know of them.
-		tail.Section(unbondingSection, func(w *wire.Writer) { w.Len(0) })
-	}
 	tail.Section(ownersSection, l.writeOwners)
 	tail.Section(unrefundableSection, l.writeUnrefundable)
 	sales, references, deposits := 0, 0, l.depositsSize()
@@ -150,15 +141,7 @@ func (l *Ledger) Restore(snapshot []byte) error {
 
 // Load returns the ledger that a snapshot of the same chain holds. Of l it reads only
 // what came from the genesis, so it may run while l is in use, unless l is being replaced.
-func (l *Ledger) Load(snapshot []byte) (*Ledger, error) { return l.load(snapshot, new(bool)) }
-
-// LoadExport is Load for a peer's snapshot. It also reports whether that has the mark of [Frozen.AfterHold].
-func (l *Ledger) LoadExport(snapshot []byte) (next *Ledger, afterHold bool, err error) {
-	next, err = l.load(snapshot, &afterHold)
-	return next, afterHold, err
-}
-
-func (l *Ledger) load(snapshot []byte, afterHold *bool) (*Ledger, error) {
+func (l *Ledger) Load(snapshot []byte) (*Ledger, error) {
 	if err := CheckSnapshotVersion(snapshot); err != nil {
 		return nil, err
 	}
@@ -206,12 +189,7 @@ func (l *Ledger) load(snapshot []byte, afterHold *bool) (*Ledger, error) {
 		annalsSection:     next.readAnnals,
 		amendmentsSection: next.readAmendments, absencesSection: next.readAbsences,
 		feeRiseSection: next.readFeeRise, ownersSection: next.readOwners,
-		unbondingSection: func(r *wire.Reader) {
-			next.readLaterUnbonding(r)
-			var needed wire.Writer
-			next.writeLaterUnbonding(&needed)
-			*afterHold = len(needed) == 0 // The mark is this section with nothing in it.
-		},
+		unbondingSection:    next.readLaterUnbonding,
 		unrefundableSection: next.readUnrefundable,
 	})
 	err := r.Done()
