@@ -2,7 +2,7 @@
 //
 // A backup is a data directory without a log or an index. It holds the genesis, a snapshot of its last
 // block, the states that the ledger kept at that block, all the blocks that it has ever been given, and the records of outages and of replaced payments.
-// Once a key has been replaced, it also holds the roster. Once a block needs it, it holds an empty log that stops the first releases; see consensus.Fencer.
+// Once a key has been replaced, it also holds the roster.
 // Nothing else is read from the replica, so no key or other secret of an operator can end up in it.
 //
 // A run writes all that is new to a draft (draft.go), and commits the draft in one step once that
@@ -139,9 +139,6 @@ func RunOn(ctx context.Context, disk vfs.FS, cfg Config) (Report, error) {
 		source, drafted := filepath.Join(cfg.DataDir, datadir.Archive), filepath.Join(draft.Path(), datadir.Archive)
 		err = errors.Join(query.BackUpRuns(disk, filepath.Join(cfg.To, datadir.Archive), source, drafted), replaced.BackUp(disk, source, drafted))
 	}
-	if err == nil && d.encoding > chain.FirstEncoding {
-		err = cfg.draftFence(disk, draft.Path())
-	}
 	if err != nil {
 		return Report{}, errors.Join(fmt.Errorf("the backup is unchanged: %w", err), draft.Discard())
 	}
@@ -256,10 +253,10 @@ func checkIsBackup(disk vfs.FS, dir string) error {
 		return fmt.Errorf("listing the backup: %w", err)
 	}
 	known := []string{datadir.Archive, datadir.States, datadir.SpareGenesis, datadir.Roster, storage.DraftDir, storage.CommittedDir, "lost+found"}
-	// A backup's own log has never been used, and is without files only while a commit moves them in.
+	// A backup of fb3032d8 has a log that has never been used. It is without files only while a commit moves them in.
 	log := filepath.Join(dir, datadir.Log)
 	files, _ := disk.List(log) // One that cannot be listed is refused.
-	if _, used := consensus.InspectLog(disk, log); !used && (len(files) > 0 || draftOf(disk, dir).Unfinished()) {
+	if !consensus.LogIsUsed(disk, log) && (len(files) > 0 || draftOf(disk, dir).Unfinished()) {
 		known = append(known, datadir.Log)
 	}
 	for _, name := range names {
@@ -307,13 +304,4 @@ func (c Config) draftRoster(disk vfs.FS, authority chain.Key, draft string) erro
 		return nil
 	}
 	return datadir.WriteRoster(disk, draft, roster)
-}
-
-// draftFence adds the log that stops the first releases, unless the backup has a good one.
-func (c Config) draftFence(disk vfs.FS, draft string) error {
-	held := filepath.Join(c.To, datadir.Log)
-	if fenced, used := consensus.InspectLog(disk, held); fenced || used {
-		return nil
-	}
-	return errors.Join(disk.RemoveAll(held), consensus.WriteFence(disk, filepath.Join(draft, datadir.Log)))
 }

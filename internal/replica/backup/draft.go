@@ -45,8 +45,6 @@ type backupDraft struct {
 	leftOut uint64
 	// everFirst is the oldest block that the backup has ever held.
 	everFirst uint64
-	// encoding is the highest among the backup's blocks that this run has read.
-	encoding chain.Encoding
 }
 
 // replayed is a ledger, with the mark of its last block.
@@ -281,7 +279,7 @@ func (d *backupDraft) mergeBlocks(ctx context.Context, tip replayed) error {
 			want = chain.Hash{}
 			continue
 		}
-		want, d.encoding = b.Parent, max(d.encoding, b.Encoding())
+		want = b.Parent
 		d.hold(height)
 	}
 	return ctx.Err()
