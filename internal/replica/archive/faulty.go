@@ -33,7 +33,7 @@ func (a *Archive) rewrite(b *chain.Block, r Marked) error {
 	if time.Now().Before(last.until) {
 		return last.why
 	}
-	if err := a.store(b, r); err != nil {
+	if err := a.blocks.write(r); err != nil {
 		return err
 	}
 	if _, err := a.blocks.read(r.Height); err != nil {

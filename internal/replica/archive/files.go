@@ -43,18 +43,8 @@ func (f Files) Chain() (chain.ID, error) {
 	return id, err
 }
 
-// PutLabel writes the label, durably, with the highest format among the archives that the blocks have come from.
-func (f Files) PutLabel(sources ...Files) error {
-	newest := chain.FirstEncoding
-	for _, source := range sources {
-		_, encoding, err := readLabel(source.fs, source.dir)
-		if err != nil && !storage.IsDamage(err) {
-			return err
-		}
-		newest = max(newest, encoding)
-	}
-	return writeLabel(f.fs, f.dir, f.blocks.chain, newest)
-}
+// PutLabel writes the label, durably.
+func (f Files) PutLabel() error { return writeLabel(f.fs, f.dir, f.blocks.chain) }
 
 // PutFloorOf copies another archive's note of how far it has pruned, if it has a good one. Without it, replicas
 // that are all restored with a longer retention would wait for ever for blocks that nobody has.

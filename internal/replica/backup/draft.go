@@ -81,7 +81,7 @@ func (d *backupDraft) write(ctx context.Context) error {
 	}
 	snapshot := archive.Marked{Mark: tip.mark, Encoded: tip.Snapshot()}
 	d.everFirst = min(d.report.First, cmp.Or(d.held.First(), d.report.First))
-	return errors.Join(d.draft.Sync(), d.draft.PutLabel(d.source, d.held), d.draft.PutFirst(d.everFirst),
+	return errors.Join(d.draft.Sync(), d.draft.PutLabel(), d.draft.PutFirst(d.everFirst),
 		d.draft.PutFloorOf(d.source, d.everFirst), d.draft.PutSnapshot(snapshot))
 }
 
