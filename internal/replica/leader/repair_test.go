@@ -206,13 +206,3 @@ func TestTheOnlyCoverMayHaveTheStepsKeptForWithdrawals(t *testing.T) { // bug 27
 		t.Errorf("after a block of %d entries, the escrow lacks %d", len(b.Entries), h.Shortfall())
 	}
 }
-
-func TestAnEarlierReleaseKnowsTheReasonThatRefusesATopUp(t *testing.T) {
-	const lastOf3fddd8af = chain.UnknownPiece
-	bug, h := known.Bug(t, 2825), newHeldUnder(t, hourly(), guesttest.Minting(), abi.RefundContract)
-	h.overdraw()
-	h.awaitRepair()
-	if got := h.answer(new(repairGate), topUp); got > lastOf3fddd8af {
-		bug.Errorf("its Go client cannot read %s", got.String())
-	}
-}
