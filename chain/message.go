@@ -2,6 +2,7 @@ package chain
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/kestrel-bridge/kestrel/guest/abi"
@@ -12,7 +13,7 @@ type Account uint32
 
 // Message is what the guest sees of a deposit, transfer, withdrawal or call.
 type Message struct {
-	Kind      uint32 // abi.Deposit and so on
+	Kind      uint32 // Ask Type and App, and do not compare this.
 	Allowance uint32
 	From, To  Account
 	Amount    uint64
@@ -56,8 +57,47 @@ func (c Call) Messages(from Account) (messages []Message) {
 	return append(messages, Message{Kind: abi.Call, Allowance: c.Allowance, From: from, To: from, Amount: c.Argument, Seed: c.Seed})
 }
 
-// IsData reports whether a message is a piece of a call's data. Its From and To are then no accounts, and its Amount is no money.
-func (m Message) IsData() bool { return uint8(m.Kind) == abi.Data }
+// Type is abi.Deposit, abi.Call or the like. The rest of Kind is the length of a piece, or the number of an application.
+func (m Message) Type() uint32 { return m.Kind % (1 << abi.KindBits) }
+
+// App is the number of the application that a call names. It is 0 for a call to a raw guest, and for any other message.
+func (m Message) App() uint32 {
+	if m.Type() != abi.Call {
+		return 0
+	}
+	return m.Kind >> abi.KindBits
+}
+
+// IsData reports whether a message is a piece of a call's data.
+func (m Message) IsData() bool { return m.Type() == abi.Data }
+
+// NamesAccounts reports whether From and To are accounts. In any other message they, and Amount, are bytes or counts that its sender chose.
+func (m Message) NamesAccounts() bool {
+	switch m.Type() {
+	case abi.Deposit, abi.Transfer, abi.Withdraw, abi.Call:
+		return true
+	}
+	return false
+}
+
+// Payer is the account in Kestrel from which MaxDebit is taken.
+func (m Message) Payer() Account {
+	if m.App() > 0 {
+		return m.To
+	}
+	return m.From
+}
+
+// MaxDebit is the most that a message can take from Payer. A call to an application has a limit, and one to a raw guest has none.
+func (m Message) MaxDebit() uint64 {
+	switch t := m.Type(); {
+	case t == abi.Transfer, t == abi.Withdraw, m.App() > 0:
+		return m.Amount
+	case t == abi.Call:
+		return math.MaxUint64
+	}
+	return 0
+}
 
 // Record is the guest's answer to one withdrawal or deposit.
 type Record struct {

@@ -31,7 +31,7 @@ var Escrow = Key([]byte("\x26\xe8\x95\x8f\xc2\xb2\x27\xb0\x45\xc3\xf4\x89\xf2\xe
 
 // Refundable reports whether a message is a deposit that goes back unless the guest accepts it.
 // The ledger says so by putting the epoch in its seed, as it does for a withdrawal.
-func (m Message) Refundable() bool { return m.Kind == abi.Deposit && m.Seed != 0 }
+func (m Message) Refundable() bool { return m.Type() == abi.Deposit && m.Seed != 0 }
 
 // Refund returns a deposit from the escrow to its sender's ledger balance.
 type Refund struct {

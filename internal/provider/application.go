@@ -79,7 +79,7 @@ func resultAccount(message uint32) chain.Account { return chain.Account(abi.MaxA
 
 // noteResult is called just after the guest has had a message.
 func (e *executor) noteResult(m chain.Message) {
-	if m.Kind != abi.Call || e.live.Ended() {
+	if m.Type() != abi.Call || e.live.Ended() {
 		return
 	}
 	var result [8 + abi.MaxResult]byte

@@ -45,10 +45,10 @@ const stoppedFirst = 0x90
 // plainDelta is what the built-in guest does to an account for a message with some verdict.
 func plainDelta(m chain.Message, verdict byte, account chain.Account) delta {
 	var in, out uint64
-	if verdict == abi.Accepted && m.To == account && (m.Kind == abi.Deposit || m.Kind == abi.Transfer) {
+	if verdict == abi.Accepted && m.To == account && (m.Type() == abi.Deposit || m.Type() == abi.Transfer) {
 		in = m.Amount
 	}
-	if verdict == abi.Accepted && m.From == account && (m.Kind == abi.Withdraw || m.Kind == abi.Transfer) {
+	if verdict == abi.Accepted && m.From == account && (m.Type() == abi.Withdraw || m.Type() == abi.Transfer) {
 		out = m.Amount
 	}
 	return between(out, in)
@@ -103,8 +103,8 @@ func (e *executor) executeEach(ctx context.Context, messages []chain.Hash) error
 			return err
 		}
 		m := chain.ParseMessage(chunk)
-		if m.IsData() {
-			m = chain.Message{} // It names no account.
+		if !m.NamesAccounts() {
+			m = chain.Message{}
 		}
 		if t.gaveResult {
 			e.noteResult(m)
@@ -127,17 +127,17 @@ func (e *executor) verdictOn(m chain.Message, t *tracer) byte {
 	switch {
 	case m.Refundable():
 		status = machine.DepositStatus(e.live, m.Seed, uint32(len(e.open.deposits)))
-	case m.Kind == abi.Withdraw:
+	case m.Type() == abi.Withdraw:
 		if recorded := e.recordedStatus(m); recorded != abi.Unanswered || e.live.Ended() || status == abi.Accepted {
 			status = recorded
 		}
-	case e.live.Ended() && m.Kind == abi.Transfer && deltas[m.To] == delta{gain: m.Amount}:
+	case e.live.Ended() && m.Type() == abi.Transfer && deltas[m.To] == delta{gain: m.Amount}:
 		status = abi.Accepted // It moved the money before it stopped.
 	case e.live.Ended():
 		status = abi.Unanswered // It may have stopped between a verdict and what that promises.
 	}
 	status = min(status, abi.Invalid)
-	if m.Kind == abi.Deposit {
+	if m.Type() == abi.Deposit {
 		return e.open.judgeDeposit(number, m, status, deltas[m.To], e.live.Ended())
 	}
 	return e.open.judgeOther(number, m, status, t)
@@ -155,16 +155,16 @@ func (e *executor) recordedStatus(m chain.Message) uint32 {
 // judgeOther returns the verdict on a message that is no deposit, and notes if its sender has paid for nothing.
 func (e *epoch) judgeOther(number uint32, m chain.Message, status uint32, t *tracer) byte {
 	deltas, stopped := t.deltas, t.live.Ended()
-	belied := status == abi.Accepted && m.Kind == abi.Transfer && m.From != m.To && m.Amount > 0 && deltas[m.To].gain == 0 && !t.spentOnFees(m)
+	belied := status == abi.Accepted && m.Type() == abi.Transfer && m.From != m.To && m.Amount > 0 && deltas[m.To].gain == 0 && !t.spentOnFees(m)
 	if belied {
 		status = abi.Invalid
 	}
 	// A guest need give no verdict, but a withdrawal with no record is not paid.
-	if status == abi.Accepted || status == abi.Unanswered && !stopped && m.Kind != abi.Withdraw {
+	if status == abi.Accepted || status == abi.Unanswered && !stopped && m.Type() != abi.Withdraw {
 		return byte(status)
 	}
 	// A guest that runs on may take a part of the amount as a fee.
-	if taken := deltas[m.From].loss; m.Kind != abi.Call && taken > 0 && (stopped || taken >= m.Amount) {
+	if taken := deltas[m.From].loss; m.Type() != abi.Call && taken > 0 && (stopped || taken >= m.Amount) {
 		e.mishandle(deposit{number, taken}, "was taken from its sender, and is not paid to its recipient")
 	} else if belied {
 		e.mishandle(deposit{number, m.Amount}, "was called accepted, but its recipient got nothing")
@@ -207,7 +207,7 @@ func (e *epoch) judgeDeposit(number uint32, m chain.Message, status uint32, reci
 
 // note keeps what a turn did to the balances, as far as its verdict does not say so.
 func (e *epoch) note(turn uint32, m chain.Message, verdict byte, deltas map[chain.Account]delta) {
-	named := func(a chain.Account) bool { return m.Kind != abi.End && (a == m.From || a == m.To) }
+	named := func(a chain.Account) bool { return m.Type() != abi.End && (a == m.From || a == m.To) }
 	accounts := slices.AppendSeq([]chain.Account{m.From, m.To}, maps.Keys(deltas))
 	slices.Sort(accounts)
 	for _, account := range slices.Compact(accounts) {

@@ -66,14 +66,14 @@ func (w *world) must(err error) {
 }
 
 func (w *world) block(sender chain.Key, moves ...chain.Move) *chain.Block {
-	d := w.ledger.Draft()
+	d := w.ledger.Draft(0)
 	d.Record(w.record)
 	for i, m := range moves {
 		if reason := d.Try(chain.Entry{Sender: sender, Expiry: w.ledger.Height() + 1, Salt: uint64(i), Move: m}); reason != chain.OK {
 			w.Fatal(reason)
 		}
 	}
-	b := d.BuildAndUndo(0)
+	b := d.BuildAndUndo()
 	w.must(w.ledger.Apply(b))
 	w.blocks = append(w.blocks, b)
 	return b

@@ -67,7 +67,7 @@ type deposit struct {
 }
 
 func (e *epoch) count(number uint32, m chain.Message) {
-	if m.Kind == abi.Withdraw {
+	if m.Type() == abi.Withdraw {
 		e.stamp, e.withdrawals = m.Seed, e.withdrawals+1
 	} else if m.Refundable() {
 		e.stamp, e.deposits = m.Seed, append(e.deposits, deposit{number, m.Amount})

@@ -95,11 +95,11 @@ func drain(t *testing.T, perBlock int) (cost uint64) {
 	for b.balance = capital; b.balance >= amount; {
 		q, _ := p.quote(b.funds, holding{0, math.MaxUint64, l.Height(), l.Head().Hash()}, amount)
 		q.Provider = bob
-		d := l.Draft()
+		d := l.Draft(0)
 		for salt := range uint64(perBlock) {
 			_ = d.Try(chain.Entry{Sender: alice, Expiry: l.Height() + 1, Salt: salt, Move: chain.Withdraw{To: alice, Amount: amount, Quotes: []chain.Quote{q}}}) // The floor refuses the rest.
 		}
-		block := d.BuildAndUndo(0)
+		block := d.BuildAndUndo()
 		if err := l.Apply(block); err != nil || l.Height() > 200 {
 			t.Fatalf("at block %d: %v", l.Height(), err)
 		}

@@ -129,7 +129,7 @@ func TestAPeersNewerSnapshotIsNotSaved(t *testing.T) {
 
 func TestANewerBlockIsNotApplied(t *testing.T) {
 	s := replicatest.Open(t, vfs.NewCrashableMem(), testGenesis(t, testConstants()))
-	data := applied.Proposal(s.Ledger.Draft().BuildAndUndo(1))
+	data := applied.Proposal(s.Ledger.Draft(1).BuildAndUndo())
 	data[0]++
 	if err := s.Apply(consensus.Position{Term: 1, Index: 2}, data); !errors.Is(err, wire.ErrVersion) || s.Height() != 0 {
 		t.Errorf("applying it gave %v, and the height %d", err, s.Height())

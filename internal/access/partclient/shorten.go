@@ -32,7 +32,7 @@ func Shorten(messages []byte) []byte {
 	return short
 }
 
-func isWithdrawal(m []byte) bool { return chain.ParseMessage(chain.Hash(m)).Kind == abi.Withdraw }
+func isWithdrawal(m []byte) bool { return chain.ParseMessage(chain.Hash(m)).Type() == abi.Withdraw }
 
 // lengthen appends the messages that Shorten was given, of which there were so many.
 func lengthen(to, short []byte, count int) ([]byte, error) {

@@ -41,7 +41,7 @@ func readOutbox(epoch uint64, end *machine.State, inbox []chain.Message) (o outb
 		if m.Refundable() {
 			o.deposits++
 		}
-		if m.Kind != abi.Withdraw {
+		if m.Type() != abi.Withdraw {
 			continue
 		}
 		number := len(o.withdrawals)

@@ -124,7 +124,7 @@ func (a *arena) fill(messages []merkle.Hash) ([]merkle.Hash, error) {
 }
 
 func moveOf(m chain.Message) chain.Move {
-	switch m.Kind {
+	switch m.Type() {
 	case abi.Withdraw:
 		return chain.Withdraw{To: keyOf(m.To), Amount: m.Amount}
 	case abi.Transfer:

@@ -31,8 +31,8 @@ func (b *bank) first(a chain.Account) uint64 {
 
 // handle does what docs/machine.md says of a message, and returns its status.
 func (b *bank) handle(m chain.Message) uint32 {
-	debits := m.Kind == abi.Transfer || m.Kind == abi.Withdraw
-	credits := m.Kind == abi.Transfer || m.Kind == abi.Deposit
+	debits := m.Type() == abi.Transfer || m.Type() == abi.Withdraw
+	credits := m.Type() == abi.Transfer || m.Type() == abi.Deposit
 	switch {
 	case m.IsData():
 		return abi.Invalid
@@ -81,7 +81,7 @@ func (c *checker) audit() settlements {
 		o, signed, openings := &b.Outcome, withdrawalsIn(b), c.openingsIn(b, &accounts)
 		for _, m := range o.Messages {
 			switch status := bank.handle(m); {
-			case m.Kind == abi.Withdraw:
+			case m.Type() == abi.Withdraw:
 				deserve := chain.Record{Status: status, To: m.To, Amount: m.Amount}
 				s := settlement{from: m.From, deserve: deserve, saved: b.Height}
 				if len(signed) > 0 {
@@ -89,7 +89,7 @@ func (c *checker) audit() settlements {
 					s.opening, openings = openings[0], openings[1:]
 				}
 				all[o.Epoch] = append(all[o.Epoch], s)
-			case m.Kind == abi.Deposit && status == abi.Accepted:
+			case m.Type() == abi.Deposit && status == abi.Accepted:
 				owed += m.Amount
 			}
 		}

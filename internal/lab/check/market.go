@@ -72,9 +72,9 @@ func (m *model) debits(a chain.Account, after uint64) (amounts []uint64) {
 		switch {
 		case s.height <= after:
 			return amounts
-		case s.Kind == abi.Call:
+		case s.Type() == abi.Call:
 			amounts = append(amounts, math.MaxUint64)
-		case s.Kind != abi.Deposit:
+		case s.Type() != abi.Deposit:
 			amounts = append(amounts, s.Amount)
 		}
 	}

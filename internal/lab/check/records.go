@@ -21,7 +21,7 @@ type burden struct{ bytes, steps uint64 }
 func (b burden) plus(more burden) burden { return burden{b.bytes + more.bytes, b.steps + more.steps} }
 
 func burdenOf(message chain.Message) burden {
-	if message.Kind == abi.Withdraw {
+	if message.Type() == abi.Withdraw {
 		return burden{16, uint64(message.Allowance)}
 	}
 	return burden{32, uint64(message.Allowance)}
@@ -41,7 +41,7 @@ func (m *model) guard(message chain.Message) *breach {
 		return nil
 	}
 	limit := burden{guardBytes, m.EpochSteps() / 4 * 3}
-	if earlier := uint64(m.open.withdrawals - m.outcome.FirstWithdrawal); message.Kind == abi.Withdraw && earlier < m.BlockReserve()/abi.BasicAllowance {
+	if earlier := uint64(m.open.withdrawals - m.outcome.FirstWithdrawal); message.Type() == abi.Withdraw && earlier < m.BlockReserve()/abi.BasicAllowance {
 		limit = burden{reserveBytes, m.EpochSteps()}
 	}
 	sum := m.open.plus(burdenOf(message))

@@ -128,7 +128,7 @@ func (w *twins) offer(entries []chain.Entry) *chain.Outcome {
 	if g := w.ledger.Game(); g != nil {
 		mirror, _ = g.AppendBinary(nil) // it cannot fail
 	}
-	d, m, playing := w.ledger.Draft(), w.model, w.model.oldest()
+	d, m, playing := w.ledger.Draft(0), w.model, w.model.oldest()
 	if epoch := w.random.Uint64N(m.confirmed + 3); w.random.IntN(4) == 0 {
 		if m.Continuous() {
 			epoch = pick(w, epoch, m.target, m.paid())
@@ -163,7 +163,7 @@ func (w *twins) offer(entries []chain.Entry) *chain.Outcome {
 		d.WithholdTick()
 	}
 	tick = tick && !m.used.fills(m.Constants)
-	b, want := d.BuildAndUndo(0), m.endBlock(tick)
+	b, want := d.BuildAndUndo(), m.endBlock(tick)
 	must(w.t, w.ledger.Apply(b))
 	m.headers = append(m.headers, b.Hash())
 	m.adoptOrder(playing, &b.Outcome, &want)
@@ -190,8 +190,8 @@ func (w *twins) compareLane(entries []chain.Entry) {
 		w.t.Fatal("the list has changed the ledger")
 	}
 	checker := worklist.Checker{Constants: w.ledger.Constants(), Judge: judge.Check}
-	d := w.ledger.Draft()
-	defer d.BuildAndUndo(0)
+	d := w.ledger.Draft(0)
+	defer d.BuildAndUndo()
 	for _, e := range entries {
 		if !e.Move.Kind().Game() {
 			continue

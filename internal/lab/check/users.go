@@ -261,7 +261,7 @@ func (m *model) call(from chain.Account, move chain.Call, tip uint64) *breach {
 // roomFor checks that a message fits beside the reserve for withdrawals.
 func (m *model) roomFor(message chain.Message) *breach {
 	reservedBlocks := m.scheduledClose() - min(m.height, m.scheduledClose())
-	if message.Kind != abi.Withdraw {
+	if message.Type() != abi.Withdraw {
 		reservedBlocks++
 	}
 	allowance, keptPlaces := uint64(message.Allowance), uint64(0)

@@ -42,7 +42,7 @@ func (r *run) askWatcher(options ...client.Option) error {
 				continue
 			}
 			i := rand.N(len(b.Outcome.Messages))
-			if m := b.Outcome.Messages[i]; m.Kind != abi.Call { // The checker has no model of a call.
+			if m := b.Outcome.Messages[i]; m.Type() != abi.Call { // The checker has no model of a call.
 				all = append(all, savedMessage{b.Outcome.Epoch, b.Outcome.FirstMessage + uint32(i), m.From})
 				saved.Set(all)
 			}

@@ -57,13 +57,13 @@ func Extend(t testing.TB, s *applied.Chain, blocks, moves int) {
 	sender, move := Account(1), chain.Transfer{To: Account(2), Amount: 1}
 	for range blocks {
 		height := s.Height() + 1
-		d := s.Ledger.Draft()
+		d := s.Ledger.Draft(int64(height))
 		for i := range moves {
 			if reason := d.Try(chain.Entry{Sender: sender, Expiry: height, Salt: uint64(i), Move: move}); reason != chain.OK {
 				t.Fatal(reason)
 			}
 		}
-		must(t, s.Apply(consensus.Position{Term: 1, Index: 2 * height}, applied.Proposal(d.BuildAndUndo(int64(height)))))
+		must(t, s.Apply(consensus.Position{Term: 1, Index: 2 * height}, applied.Proposal(d.BuildAndUndo())))
 	}
 }
 
@@ -91,10 +91,10 @@ func PlayUntil(t *testing.T, l *ledger.Ledger, stage chain.Stage, sender chain.K
 		if l.Height() == 1000 {
 			t.Fatalf("the ledger is still %s", l.Stage())
 		}
-		d := l.Draft()
+		d := l.Draft(0)
 		for len(moves) > 0 && d.Try(chain.Entry{Sender: sender, Expiry: l.Height() + 1, Salt: uint64(len(moves) - 1), Move: moves[0]}) == chain.OK {
 			moves = moves[1:]
 		}
-		must(t, l.Apply(d.BuildAndUndo(0)))
+		must(t, l.Apply(d.BuildAndUndo()))
 	}
 }

@@ -162,7 +162,7 @@ func (s *stretch) step() {
 	heard := !noTick && !s.strikes(unpaid, len(moves) > 0)
 	attacks := s.attacks(heard)
 
-	d := l.Draft()
+	d := l.Draft(0)
 	if noTick {
 		d.WithholdTick()
 	}
@@ -185,7 +185,7 @@ func (s *stretch) step() {
 		_ = d.Try(s.entry(userAccount, chain.Withdraw{To: keyOf(userAccount), Amount: withdrawal})) // A wait counts from the block that saves it.
 	}
 	s.agree(d, heard)
-	b := d.BuildAndUndo(0)
+	b := d.BuildAndUndo()
 	err := l.Apply(b)
 	s.require(err == nil, Agreement, "%v", err)
 	if b.Tick && unpaid {

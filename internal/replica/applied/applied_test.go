@@ -132,7 +132,7 @@ func TestAnotherChainIsRefused(t *testing.T) {
 func TestARestartDoesNotMakeTheLastBlockYoung(t *testing.T) {
 	disk, g := vfs.NewCrashableMem(), replicatest.Genesis(t, replicatest.Constants())
 	s := replicatest.Open(t, disk, g)
-	b := s.Ledger.Draft().BuildAndUndo(time.Now().Add(-time.Hour).UnixMilli())
+	b := s.Ledger.Draft(time.Now().Add(-time.Hour).UnixMilli()).BuildAndUndo()
 	must(t, s.Apply(consensus.Position{Term: 1, Index: 1}, applied.Proposal(b)))
 	must(t, s.Archive.Sync())
 	if age := s.BlockAge(); age >= time.Hour {
@@ -145,7 +145,7 @@ func TestARestartDoesNotMakeTheLastBlockYoung(t *testing.T) {
 
 func TestADivergedReplicaStops(t *testing.T) {
 	s := replicatest.Open(t, vfs.NewMem(), replicatest.Genesis(t, replicatest.Constants()))
-	b := s.Ledger.Draft().BuildAndUndo(0)
+	b := s.Ledger.Draft(0).BuildAndUndo()
 	b.Results[0]++
 	if s.Apply(consensus.Position{Term: 1, Index: 1}, applied.Proposal(b)) == nil || s.Archive.Height() != 0 {
 		t.Fatal("a block with the wrong results was applied")
@@ -290,9 +290,10 @@ func TestARestartRemembersThatTheClockStands(t *testing.T) { // bug 2055
 	s := replicatest.Open(t, disk, g)
 	replicatest.Extend(t, s, 3, 1)
 	for range 25 {
-		d, height := s.Ledger.Draft(), s.Height()+1
+		height := s.Height() + 1
+		d := s.Ledger.Draft(int64(height))
 		d.WithholdTick()
-		must(t, s.Apply(consensus.Position{Term: 1, Index: 2 * height}, applied.Proposal(d.BuildAndUndo(int64(height)))))
+		must(t, s.Apply(consensus.Position{Term: 1, Index: 2 * height}, applied.Proposal(d.BuildAndUndo())))
 	}
 	must(t, s.Sync())
 	restarted := replicatest.Open(t, replicatest.Crash(disk), g)

@@ -58,7 +58,8 @@ func (s shortEpochs) runTo(open uint64, each func()) {
 	claim := overlay.BlankClaim(l.Constants(), 0, end.Root())
 	page, path := end.Page(0)
 	for l.OpenEpoch() < open {
-		d, height := l.Draft(), l.Height()+1
+		height := l.Height() + 1
+		d := l.Draft(int64(height))
 		d.Record(l.TargetEpoch())
 		reasons := []chain.Reason{d.Try(chain.Entry{Sender: replicatest.Account(1), Expiry: height, Move: chain.Withdraw{To: replicatest.Account(1), Amount: 1}})}
 		if l.PaidEpoch() < l.ConfirmedEpoch() {
@@ -78,7 +79,7 @@ func (s shortEpochs) runTo(open uint64, each func()) {
 				s.t.Fatalf("block %d: %v", height, reasons)
 			}
 		}
-		must(s.t, s.Apply(consensus.Position{Term: 1, Index: height}, applied.Proposal(d.BuildAndUndo(int64(height)))))
+		must(s.t, s.Apply(consensus.Position{Term: 1, Index: height}, applied.Proposal(d.BuildAndUndo())))
 		if height%250 == 0 {
 			must(s.t, s.Archive.SaveSnapshot(s.Snapshot()))
 		}

@@ -66,7 +66,7 @@ func BenchmarkFullBlocks(b *testing.B) {
 		var slowest time.Duration
 		for l.Height() < until {
 			a.Lock()
-			d := l.Draft()
+			d := l.Draft(0)
 			for d.Room() > 0 {
 				last = chain.Entry{Sender: g.Accounts[zipf.Uint64()].Key, Expiry: l.Height() + 1, Salt: random.Uint64()}
 				last.Move = chain.Pay{To: g.Accounts[random.IntN(len(g.Accounts))].Key, Amount: 1}
@@ -75,7 +75,7 @@ func BenchmarkFullBlocks(b *testing.B) {
 					b.Fatal(reason)
 				}
 			}
-			block := d.BuildAndUndo(0)
+			block := d.BuildAndUndo()
 			a.Unlock()
 			start := time.Now()
 			check(a.Apply(consensus.Position{Term: 1, Index: block.Height}, applied.Proposal(block)))

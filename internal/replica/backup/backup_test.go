@@ -111,7 +111,7 @@ var rootsAfter = func() (roots [256]func() chain.StateRoot) {
 func (s *stores) grow(until uint64) {
 	l := s.Ledger
 	for height := l.Height() + 1; height <= until; height++ {
-		d := l.Draft()
+		d := l.Draft(int64(height) + s.fork)
 		d.Record(l.ConfirmedEpoch())
 		entries := []chain.Entry{{Sender: replicatest.Account(1), Move: chain.Transfer{To: replicatest.Account(2), Amount: 1}}}
 		if game := l.Game(); game != nil && len(game.Claims()) == 0 {
@@ -124,7 +124,7 @@ func (s *stores) grow(until uint64) {
 				s.t.Fatalf("block %d: %v", height, reason)
 			}
 		}
-		must(s.t, s.Apply(consensus.Position{Term: 1, Index: height}, applied.Proposal(d.BuildAndUndo(int64(height)+s.fork))))
+		must(s.t, s.Apply(consensus.Position{Term: 1, Index: height}, applied.Proposal(d.BuildAndUndo())))
 		if height%256 == 0 {
 			replicatest.SaveSnapshot(s.t, s.Chain, s.Chain)
 		}

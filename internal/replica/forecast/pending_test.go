@@ -23,11 +23,11 @@ func afterALie(t *testing.T) (*ledger.Ledger, func(sender int, move chain.Move))
 	l, err := ledger.New(g, nil)
 	must(t, err)
 	block := func(sender int, move chain.Move) {
-		d := l.Draft()
+		d := l.Draft(0)
 		if reason := d.Try(chain.Entry{Sender: replicatest.Account(sender), Expiry: l.Height() + 1, Move: move}); reason != chain.OK {
 			t.Fatal(reason)
 		}
-		must(t, l.Apply(d.BuildAndUndo(0)))
+		must(t, l.Apply(d.BuildAndUndo()))
 	}
 	closeEpoch := func() {
 		for open := l.OpenEpoch(); l.OpenEpoch() == open; {

@@ -43,7 +43,7 @@ func TestAForecastCountsTheWaitForARecord(t *testing.T) { // bug 2108
 
 // agreedBlock has a message, confirms any pending epoch, and records a state if it may.
 func agreedBlock(t *testing.T, l *ledger.Ledger, record uint64) {
-	d := l.Draft()
+	d := l.Draft(0)
 	d.Record(record)
 	entry := chain.Entry{Sender: replicatest.Account(replicatest.Seated), Expiry: l.Height() + 1, Move: chain.Transfer{To: replicatest.Account(0), Amount: 1}}
 	taken := d.Try(entry) == chain.OK
@@ -53,7 +53,7 @@ func agreedBlock(t *testing.T, l *ledger.Ledger, record uint64) {
 		signer := chain.Signer{Seat: replicatest.Seated, Signature: l.Endorsement(claim.Span).Sign(replicatest.Secret(replicatest.Seated))}
 		taken = taken && d.Try(entry) == chain.OK && d.Lead(chain.Agreement{Epoch: l.ConfirmedEpoch() + 1, Span: claim.Span, Signers: []chain.Signer{signer}}) == chain.OK
 	}
-	if must(t, l.Apply(d.BuildAndUndo(0))); !taken {
+	if must(t, l.Apply(d.BuildAndUndo())); !taken {
 		t.Fatalf("block %d refused a move", l.Height())
 	}
 }

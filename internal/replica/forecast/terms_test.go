@@ -58,13 +58,13 @@ func forecastsAcrossASwitch(t *testing.T, c, amended chain.Constants) (told []Ou
 			e := l.Endorsement(claim.Span)
 			moves, agreement = append(moves, claim), chain.Agreement{Epoch: e.Epoch, Span: e.Span, Signers: []chain.Signer{{Seat: replicatest.Seated, Signature: e.Sign(replicatest.Secret(replicatest.Seated))}}}
 		}
-		d := l.Draft()
+		d := l.Draft(0)
 		d.Record(l.TargetEpoch())
 		for _, m := range moves {
 			_ = d.Try(chain.Entry{Sender: replicatest.Account(replicatest.Seated), Expiry: l.Height() + 1, Move: m}) // The amendment is taken only once.
 		}
 		_ = d.Lead(agreement) // It is refused if there is no game.
-		must(t, l.Apply(d.BuildAndUndo(0)))
+		must(t, l.Apply(d.BuildAndUndo()))
 		switch first, opened := l.Epoch(l.Amended().InForce.Since); {
 		case first.ConfirmedAt > 0:
 			return told, first.OpenedAt, first.ConfirmedAt + 1

@@ -23,12 +23,12 @@ func TestASavedOrderIsADuplicateThoughItsReferenceWasUsedAgain(t *testing.T) {
 	s := replicatest.Open(t, vfs.NewMem(), g)
 	var orders []chain.Entry
 	for _, amount := range []uint64{1, 2, 2} {
-		height, d := s.Height()+1, s.Ledger.Draft()
+		height, d := s.Height()+1, s.Ledger.Draft(0)
 		e := chain.Entry{Sender: replicatest.Account(1), Expiry: height, Reference: chain.ReferenceHash{1}, Move: chain.Pay{To: replicatest.Account(2), Amount: amount}}
 		if reason := d.Try(e); reason != chain.OK {
 			t.Fatal(reason)
 		}
-		if err := s.Apply(consensus.Position{Term: 1, Index: 2 * height}, applied.Proposal(d.BuildAndUndo(0))); err != nil {
+		if err := s.Apply(consensus.Position{Term: 1, Index: 2 * height}, applied.Proposal(d.BuildAndUndo())); err != nil {
 			t.Fatal(err)
 		}
 		replicatest.Extend(t, s, 25, 0)

@@ -53,7 +53,7 @@ func newHeldUnder(t *testing.T, c chain.Constants, first []byte, contract uint32
 func (h held) block(m chain.Move) {
 	h.t.Helper()
 	refused := refusalsBefore(h.Ledger, new(repairGate), refusals{})
-	d := h.Draft()
+	d := h.Draft(0)
 	reason := d.Try(chain.Entry{Sender: replicatest.Account(replicatest.Seated), Expiry: h.Height() + 1, Move: m})
 	if action, due := holdFor(h.Ledger, false, refused); due && reason == chain.OK {
 		reason = d.Lead(chain.Hold{Height: h.Height() + 1, Action: action})
@@ -61,7 +61,7 @@ func (h held) block(m chain.Move) {
 	if reason != chain.OK {
 		h.t.Fatalf("a block with a %s: %v", m.Kind(), reason)
 	}
-	b, err := chain.DecodeBlock(d.BuildAndUndo(0).Encode())
+	b, err := chain.DecodeBlock(d.BuildAndUndo().Encode())
 	must(h.t, err)
 	must(h.t, h.Apply(b))
 	h.blocks[b.Height] = b
@@ -273,9 +273,9 @@ func hourly() chain.Constants {
 
 // buyAllSteps makes a block with the largest call that fits.
 func (h held) buyAllSteps() {
-	d := h.Draft()
+	d := h.Draft(0)
 	largest := d.LargestCall()
-	if d.BuildAndUndo(0); largest < abi.BasicAllowance {
+	if d.BuildAndUndo(); largest < abi.BasicAllowance {
 		h.block(pay)
 	} else {
 		h.block(chain.Call{Allowance: uint32(largest)})
@@ -357,13 +357,13 @@ func TestTheKeptPlaceClosesAnEmptyEpochForTheRepair(t *testing.T) { // bug 2441
 	var gate repairGate
 	flood := func() {
 		gate.look(h.Ledger)
-		d := h.Draft()
+		d := h.Draft(0)
 		for m := (chain.Withdraw{To: replicatest.Account(2), Amount: 1}); gate.check(h.Ledger, m) == chain.OK; m.Amount++ {
 			if d.Try(chain.Entry{Sender: replicatest.Account(replicatest.Seated), Expiry: h.Height() + 1, Move: m}) != chain.OK {
 				break
 			}
 		}
-		must(t, h.Apply(d.BuildAndUndo(0)))
+		must(t, h.Apply(d.BuildAndUndo()))
 	}
 	h.overdraw()
 	for range 10 * notice {

@@ -40,7 +40,7 @@ func TestBidsThatAreVoidWithinABlockKeepNobodyOut(t *testing.T) {
 			t.Parallel()
 			l, err := ledger.New(replicatest.Genesis(t, replicatest.Constants()), nil)
 			must(t, err)
-			must(t, l.Apply(l.Draft().BuildAndUndo(0)))
+			must(t, l.Apply(l.Draft(0).BuildAndUndo()))
 			early := chain.Entry{Sender: replicatest.Account(victim), Expiry: 9, Tip: 1, Move: move(l, provider, victim)}
 			late := early
 			late.Salt++
@@ -149,9 +149,9 @@ func TestABlockThatLeavesOutAMoveOfTheLaneIsNoTick(t *testing.T) {
 		if !want {
 			claim.Span[0]++
 		}
-		d := l.Draft()
+		d := l.Draft(0)
 		lead.place(d, hearing.Lane{Tick: true, Entries: []hearing.Entry{{Seat: replicatest.Account(replicatest.Seated), Playing: replicatest.Account(replicatest.Seated), Move: claim}}})
-		if b := d.BuildAndUndo(0); b.Tick != want {
+		if b := d.BuildAndUndo(); b.Tick != want {
 			t.Errorf("with %d of 1 moves, it is %t that the block is a tick", len(b.Entries), b.Tick)
 		}
 	}

@@ -52,7 +52,7 @@ func (w repairWait) followsCover(block func(height uint64) (*chain.Block, error)
 			return false, nil
 		case owed > b.Outcome.Escrow, slices.ContainsFunc(b.Entries, func(e chain.Entry) bool { return isTopUp(e.Move) }):
 			return true, nil // The first shows a cover by deposits.
-		case slices.ContainsFunc(b.Outcome.Messages, func(m chain.Message) bool { return m.Kind != abi.Deposit }):
+		case slices.ContainsFunc(b.Outcome.Messages, func(m chain.Message) bool { return m.Type() != abi.Deposit }):
 			return false, nil
 		}
 		for _, p := range b.Outcome.Payouts {

@@ -60,7 +60,7 @@ func (x *Inboxes) Extend(epoch uint64, first uint32, messages []chain.Message) {
 	}
 	held := x.epochs[epoch]
 	held.extend(first, len(messages), func(i int) chain.Hash {
-		if messages[i].Kind == abi.Deposit {
+		if messages[i].Type() == abi.Deposit {
 			held.deposited += messages[i].Amount
 		}
 		return messages[i].Chunk()

@@ -90,9 +90,9 @@ func TestAllThatExpireOrAreDrainedAreAnswered(t *testing.T) {
 func TestASenderWhoseBalanceFellBelowWhatItHasWaitingIsRefused(t *testing.T) {
 	m := newMarket(t, withSlots(2), 0)
 	m.bid("waits", 1, 0, chain.Pay{To: userKey(0), Amount: 6e5})
-	elsewhere := m.ledger.Draft()
+	elsewhere := m.ledger.Draft(0)
 	_ = elsewhere.Try(m.entry(1, 0, chain.Pay{To: userKey(0), Amount: 6e5}))
-	if err := m.ledger.Apply(elsewhere.BuildAndUndo(0)); err != nil {
+	if err := m.ledger.Apply(elsewhere.BuildAndUndo()); err != nil {
 		t.Fatal(err)
 	}
 	m.send(chain.NoFunds, "more", m.entry(1, 0, pay))
@@ -131,7 +131,7 @@ func TestAPageIsNotLostWithTheFirstCopyOfIt(t *testing.T) {
 		t.Fatal(reason)
 	}
 	b.add("lasting", 6, page)
-	if err := b.ledger.Apply(b.ledger.Draft().BuildAndUndo(0)); err != nil {
+	if err := b.ledger.Apply(b.ledger.Draft(0).BuildAndUndo()); err != nil {
 		t.Fatal(err)
 	}
 	b.expect("brief expired", "lasting busy")

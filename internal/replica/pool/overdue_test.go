@@ -50,7 +50,7 @@ func TestTransfersLeavePlacesForWithdrawalsWhileAnEpochCannotClose(t *testing.T)
 	m := heldOpen(t, c)
 	transfer := chain.Entry{Sender: userKey(1), Move: chain.Transfer{To: userKey(0), Amount: 1}}
 	for range c.EpochBlocks {
-		d := m.ledger.Draft()
+		d := m.ledger.Draft(0)
 		transfer.Expiry = m.ledger.Height() + 1
 		for d.Room() > int(c.ReservedWithdrawals) && d.Try(transfer) == chain.OK {
 			transfer.Salt++
@@ -61,7 +61,7 @@ func TestTransfersLeavePlacesForWithdrawalsWhileAnEpochCannotClose(t *testing.T)
 				t.Fatalf("withdrawal %d of block %d is answered %s", withdrawal.Salt, transfer.Expiry, reason.String())
 			}
 		}
-		if err := m.ledger.Apply(d.BuildAndUndo(0)); err != nil {
+		if err := m.ledger.Apply(d.BuildAndUndo()); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -97,7 +97,7 @@ func (p *Pool[T]) Defer(picks func(*ledger.Ledger, chain.Move) bool) { p.defers 
 // is, the caller must send those moves again.
 func (p *Pool[T]) Build(l *ledger.Ledger, timeMillis int64, seats func(*ledger.Draft)) (*chain.Block, []Answer[T]) {
 	p.added = 0
-	d := l.Draft()
+	d := l.Draft(timeMillis)
 	d.Record(p.held)
 	seats(d)
 	answers := p.pages.fill(d, l.Height()+1)
@@ -106,7 +106,7 @@ func (p *Pool[T]) Build(l *ledger.Ledger, timeMillis int64, seats func(*ledger.D
 	if p.last != nil {
 		p.last(d)
 	}
-	return d.BuildAndUndo(timeMillis), answers
+	return d.BuildAndUndo(), answers
 }
 
 // Rates are the going rates after the last Build.

@@ -105,8 +105,8 @@ func (p *plainLane) block() []string {
 			p.makeFree(m)
 		}
 	}
-	b := &plainBlock{plainLane: p, draft: p.ledger.Draft(), passed: map[*plainMove]bool{}, stopped: map[string]bool{}}
-	defer b.draft.BuildAndUndo(0)
+	b := &plainBlock{plainLane: p, draft: p.ledger.Draft(0), passed: map[*plainMove]bool{}, stopped: map[string]bool{}}
+	defer b.draft.BuildAndUndo()
 	half := int(c.BlockMoves+1) / 2
 	sure, most := min(half, int(c.BlockReserve()/abi.BasicAllowance+1)/2), int(c.BlockMoves)
 	if p.holds(func(m *plainMove) bool { return m.Tip > 0 }) {

@@ -161,7 +161,7 @@ func TestAMoveThatHasExpiredIsAnsweredWhateverCameBeforeItAndWhoeverBuiltItsLast
 	low := m.entry(1, 0, pay)
 	low.Expiry = 1
 	m.send(chain.OK, "low", low)
-	if err := m.ledger.Apply(m.ledger.Draft().BuildAndUndo(0)); err != nil {
+	if err := m.ledger.Apply(m.ledger.Draft(0).BuildAndUndo()); err != nil {
 		t.Fatal(err)
 	}
 	m.expect("high", "high", "low expired")

@@ -52,13 +52,13 @@ func (a *amending) block(moves ...chain.Move) (saved int) {
 			entries = append(entries, e)
 		}
 	}
-	d := a.Draft()
+	d := a.Draft(0)
 	for _, e := range entries {
 		if reason := d.Try(e); reason != chain.OK {
 			a.t.Fatal(reason)
 		}
 	}
-	if err := a.Apply(d.BuildAndUndo(0)); err != nil {
+	if err := a.Apply(d.BuildAndUndo()); err != nil {
 		a.t.Fatal(err)
 	}
 	return len(entries)

@@ -24,9 +24,9 @@ func TestASavedFreeMoveGivesUpItsPlace(t *testing.T) { // bug 2721
 	if !g.onlyOne(l, withdrawal) || g.onlyOne(l, rekey) {
 		t.Fatal("the withdrawal does not hold the place while it waits")
 	}
-	d := l.Draft()
+	d := l.Draft(0)
 	reason := d.Try(withdrawal)
-	if err := l.Apply(d.BuildAndUndo(0)); err != nil || reason != chain.OK {
+	if err := l.Apply(d.BuildAndUndo()); err != nil || reason != chain.OK {
 		t.Fatal(reason, err)
 	}
 	if !g.onlyOne(l, rekey) {
@@ -45,9 +45,9 @@ func TestAFreeMoveGivesUpItsPlaceThoughAnEarlierTryWasSaved(t *testing.T) { // b
 	if second.Expiry++; !g.onlyOne(l, first) || !g.onlyOne(l, second) {
 		t.Fatal("a try is refused")
 	}
-	d := l.Draft()
+	d := l.Draft(0)
 	reason := d.Try(first)
-	if err := l.Apply(d.BuildAndUndo(0)); err != nil || reason != chain.OK {
+	if err := l.Apply(d.BuildAndUndo()); err != nil || reason != chain.OK {
 		t.Fatal(reason, err)
 	}
 	if !g.onlyOne(l, chain.Entry{Sender: owner, Expiry: 20, Move: chain.Rekey{}}) {

@@ -39,14 +39,14 @@ func TestOldEpochsAreReadInTurn(t *testing.T) {
 func closeWithOneWithdrawal(t *testing.T, g *genesis.Genesis, term, amount uint64) (*applied.Chain, parts.ID) {
 	a := replicatest.Open(t, vfs.NewMem(), g)
 	for height := uint64(1); a.Ledger.OpenEpoch() == 1; height++ {
-		d := a.Ledger.Draft()
+		d := a.Ledger.Draft(int64(height))
 		if height == 1 {
 			withdrawal := chain.Entry{Sender: replicatest.Account(1), Expiry: height, Move: chain.Withdraw{To: replicatest.Account(1), Amount: amount}}
 			if reason := d.Try(withdrawal); reason != chain.OK {
 				t.Fatal(reason)
 			}
 		}
-		must(t, a.Apply(consensus.Position{Term: term, Index: height}, applied.Proposal(d.BuildAndUndo(int64(height)))))
+		must(t, a.Apply(consensus.Position{Term: term, Index: height}, applied.Proposal(d.BuildAndUndo())))
 	}
 	must(t, a.Sync())
 	return a, parts.InboxIDs(a.Ledger.Standing().Closed, 0)[0]

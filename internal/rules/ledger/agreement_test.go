@@ -142,9 +142,9 @@ func TestASeatIsExcusedOnlyAfterMoreThanDormantTicksAndOneBlockWakesIt(t *testin
 	if err := l.Restore(dormant); err != nil {
 		t.Fatal(err)
 	}
-	d := l.Draft()
+	d := l.Draft(0)
 	if d.Lead(chain.Roll{Height: l.Height() + 1, Absent: []chain.Account{liarSeat}}) != chain.OK || len(d.Awake()) != 1 ||
-		d.Lead(w.agree(truth, honestSeat).Move) != chain.OK || d.BuildAndUndo(0).Outcome.Confirmed == nil {
+		d.Lead(w.agree(truth, honestSeat).Move) != chain.OK || d.BuildAndUndo().Outcome.Confirmed == nil {
 		t.Fatal("the dormant seat is waited for")
 	}
 }
@@ -200,9 +200,9 @@ func TestOnlyTheLeaderCallsTheRollAndOnlyAtTheStartOfABlock(t *testing.T) {
 	truth := anyStory('t')
 	w.expect(chain.OK, honest, truth.claim(1))
 	for _, m := range []chain.Move{w.roll(honestSeat).Move, w.agree(truth, honestSeat, liarSeat).Move} {
-		d := w.Draft()
+		d := w.Draft(0)
 		tried := d.Try(w.entry(liar, m))
-		d.BuildAndUndo(0)
+		d.BuildAndUndo()
 		_, opened := chain.Open(chain.Envelope{Chain: w.ID(), Moves: []chain.Move{m}}.Sign(secretOf(1)).Encode(), w.ID())
 		if tried != chain.Malformed || opened != chain.Malformed || w.Screen(w.entry(liar, m)) != chain.Malformed {
 			t.Errorf("a %s that someone sends is answered %v and %v", m.Kind(), tried, opened)

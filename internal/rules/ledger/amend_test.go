@@ -183,7 +183,7 @@ func TestTheNoticeRunsOnlyWithTheWholeImageAndRoomToLeave(t *testing.T) {
 	w.expect(chain.OK, stranger, w.amendment(w.proposal(func(*chain.Terms) {}), authority))
 	left(0, 5)
 	w.Fill(0, uint32(w.Constants().EpochMessages()))
-	if b := w.Draft().BuildAndUndo(0); b.Outcome.Amended.NoticeLeft != 5 {
+	if b := w.Draft(0).BuildAndUndo(); b.Outcome.Amended.NoticeLeft != 5 {
 		t.Fatal("a block with a full inbox counted towards the notice")
 	}
 }

@@ -33,12 +33,12 @@ func BenchmarkTheLargestLedger(b *testing.B) {
 	c, random := g.Constants, rand.New(rand.NewPCG(1, 1))
 	var slowest time.Duration
 	block := func(move func() chain.Move) {
-		d := l.Draft()
+		d := l.Draft(0)
 		expiry := (l.Height()/c.MoveLifetime + 1) * c.MoveLifetime
 		for reason := chain.OK; reason == chain.OK; {
 			reason = d.Try(chain.Entry{Sender: numbered(random.IntN(len(g.Accounts))), Expiry: expiry, Salt: random.Uint64(), Move: move()})
 		}
-		built := d.BuildAndUndo(0)
+		built := d.BuildAndUndo()
 		start := time.Now()
 		if err := l.Apply(built); err != nil {
 			b.Fatal(err)

@@ -11,6 +11,7 @@ import (
 type Draft struct {
 	l       *Ledger
 	height  uint64
+	time    int64
 	before  counters
 	undo    []func()
 	entries []chain.Entry
@@ -22,10 +23,10 @@ type Draft struct {
 	unpaid   bool   // A closed epoch was unpaid when the block began.
 }
 
-// Draft starts the next block.
-func (l *Ledger) Draft() *Draft {
+// Draft starts the next block, at the leader's time in Unix milliseconds.
+func (l *Ledger) Draft(timeMillis int64) *Draft {
 	open := l.open()
-	d := &Draft{l: l, height: l.head.Height + 1, before: l.counters, recorded: l.RecordedEpoch()}
+	d := &Draft{l: l, height: l.head.Height + 1, time: timeMillis, before: l.counters, recorded: l.RecordedEpoch()}
 	d.outcome = chain.Outcome{Epoch: open.Number, FirstMessage: open.Messages, FirstWithdrawal: open.Withdrawals}
 	d.unpaid = l.PaidEpoch()+1 < open.Number
 	d.remember(open.Number)
@@ -82,15 +83,15 @@ func (d *Draft) Try(e chain.Entry) chain.Reason {
 func (d *Draft) WithholdTick() { d.noTick = true }
 
 // BuildAndUndo returns the block, and leaves the ledger as it was before the draft.
-func (d *Draft) BuildAndUndo(timeMillis int64) *chain.Block {
-	b := d.endBlock(timeMillis)
+func (d *Draft) BuildAndUndo() *chain.Block {
+	b := d.endBlock()
 	d.rollBack()
 	return b
 }
 
 // endBlock ends the block: the clock ticks, claims may win, seats may be vacated,
 // stipends are paid, unbonded money is returned, a state may be recorded, an epoch may close.
-func (d *Draft) endBlock(timeMillis int64) *chain.Block {
+func (d *Draft) endBlock() *chain.Block {
 	l, out := d.l, &d.outcome
 	tick := !d.noTick && !d.LaneFull()
 	d.endGames(tick)
@@ -119,7 +120,7 @@ func (d *Draft) endBlock(timeMillis int64) *chain.Block {
 		parent = l.head.Hash()
 	}
 	l.head = chain.Header{
-		Height: d.height, Time: timeMillis,
+		Height: d.height, Time: d.time,
 		Parent: parent, Body: chain.BodyDigest(d.entries), Results: out.Digest(), Recorded: d.recorded, Tick: tick,
 	}
 	l.recent.end(l.head)

@@ -42,8 +42,8 @@ func TestRoomIsWhatTheNextBlockCouldTake(t *testing.T) {
 	c.TraceBits = 15
 	w := newWorld(t, c)
 	fit := func(move chain.Move, most uint64) (n uint64) {
-		d := w.Draft()
-		defer d.BuildAndUndo(0)
+		d := w.Draft(0)
+		defer d.BuildAndUndo()
 		for n < most && d.Try(w.entry(bob, move)) == chain.OK {
 			n++
 		}

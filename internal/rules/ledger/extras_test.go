@@ -58,9 +58,9 @@ func TestACallsDataTakesSlotsFeesAndAllowance(t *testing.T) {
 	if _, got := w.try(w.entry(alice, pay), w.entry(alice, call)); got[1] != chain.Busy {
 		t.Errorf("with three slots left, it is answered %v", got[1])
 	}
-	d := w.Draft()
+	d := w.Draft(0)
 	got := []chain.Reason{d.Try(w.entry(bob, call)), d.Try(w.entry(alice, pay))}
-	b := d.BuildAndUndo(0)
+	b := d.BuildAndUndo()
 	if !slices.Equal(got, []chain.Reason{chain.OK, chain.Busy}) || b.Outcome.Charges[0].Fee != 4*c.MoveFee {
 		t.Fatalf("the answers are %v, and the charges %v", got, b.Outcome.Charges)
 	}

@@ -9,11 +9,11 @@ import (
 // offer makes a block of up to so many copies of a move, and counts those that were saved. It records no state.
 func (w *world) offer(m chain.Move, copies uint64) (saved uint64) {
 	w.t.Helper()
-	d := w.Draft()
+	d := w.Draft(0)
 	for saved < copies && d.Try(w.entry(alice, m)) == chain.OK {
 		saved++
 	}
-	if err := w.Apply(d.BuildAndUndo(0)); err != nil {
+	if err := w.Apply(d.BuildAndUndo()); err != nil {
 		w.t.Fatalf("%v", err)
 	}
 	return saved

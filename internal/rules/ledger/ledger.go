@@ -102,7 +102,7 @@ func (l *Ledger) Apply(b *chain.Block) error {
 
 // Execute is Apply for a block that came without its outcome. It returns the whole block.
 func (l *Ledger) Execute(h chain.Header, entries []chain.Entry) (*chain.Block, error) {
-	d := l.Draft()
+	d := l.Draft(h.Time)
 	d.Record(h.Recorded)
 	d.noTick = !h.Tick
 	d.Grow(len(entries))
@@ -112,7 +112,7 @@ func (l *Ledger) Execute(h chain.Header, entries []chain.Entry) (*chain.Block, e
 			return nil, fmt.Errorf("block %d, entry %d: %w", h.Height, i, explain(e.Move, reason))
 		}
 	}
-	ours := d.endBlock(h.Time)
+	ours := d.endBlock()
 	if ours.Header != h {
 		d.rollBack()
 		return nil, fmt.Errorf("diverged: block %d is %s, but applying it gives block %d, %s", h.Height, h.Hash(), ours.Height, ours.Hash())

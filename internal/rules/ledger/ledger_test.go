@@ -392,9 +392,9 @@ func TestPageNeverPaysMoreThanTheEscrow(t *testing.T) {
 
 func TestApplyRefusesABlockWithOtherResults(t *testing.T) {
 	w := newWorld(t, small())
-	d := w.Draft()
+	d := w.Draft(0)
 	_ = d.Try(w.entry(alice, chain.Pay{To: stranger, Amount: 1, MaxAccountFee: 100}))
-	b, before := d.BuildAndUndo(0), w.Snapshot()
+	b, before := d.BuildAndUndo(), w.Snapshot()
 	b.Results[0] ^= 1
 	if w.Apply(b) == nil || !bytes.Equal(before, w.Snapshot()) {
 		t.Fatal("a block with false results changed the ledger")
@@ -511,11 +511,11 @@ func FuzzMoves(f *testing.F) {
 			t.Fatal(err)
 		}
 		e.Sender = honest
-		d := w.Draft()
+		d := w.Draft(0)
 		for _, entry := range e.Entries() {
 			_ = d.Try(entry)
 		}
-		if err := w.Apply(d.BuildAndUndo(0)); err != nil || w.money() != money {
+		if err := w.Apply(d.BuildAndUndo()); err != nil || w.money() != money {
 			t.Fatalf("%v; the money went from %d to %d", err, money, w.money())
 		}
 	})

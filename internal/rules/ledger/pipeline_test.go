@@ -257,9 +257,9 @@ func BenchmarkTheLargestTree(b *testing.B) {
 	}
 	b.Run("a draft and its block", func(b *testing.B) {
 		for b.Loop() {
-			d := l.Draft()
+			d := l.Draft(0)
 			d.WithholdTick()
-			if err := l.Apply(d.BuildAndUndo(0)); err != nil {
+			if err := l.Apply(d.BuildAndUndo()); err != nil {
 				b.Fatal(err)
 			}
 		}

@@ -3,7 +3,6 @@ package ledger
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -38,21 +37,17 @@ func (r *recentBlocks) end(h chain.Header) {
 }
 
 // debit notes a message. The ledger cannot tell whether the guest will accept it, so it
-// counts in any case, and a call may spend anything. A sum that wrapped would hide
-// spending behind an overdraft.
+// counts in any case. A sum that wrapped would hide spending behind an overdraft.
 func (r *recentBlocks) debit(height uint64, m chain.Message) {
-	amount := m.Amount
-	switch {
-	case m.Kind == abi.Deposit, m.IsData():
+	amount := m.MaxDebit()
+	if amount == 0 {
 		return
-	case m.Kind == abi.Call:
-		amount = math.MaxUint64
 	}
 	block := &r.debits[height%chain.QuoteBlocks]
 	if *block == nil {
 		*block = map[chain.Account]uint64{}
 	}
-	(*block)[m.From] = saturatingAdd((*block)[m.From], amount)
+	(*block)[m.Payer()] = saturatingAdd((*block)[m.Payer()], amount)
 }
 
 // blockHash is the hash of one of the newest blocks.

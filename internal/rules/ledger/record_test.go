@@ -14,9 +14,9 @@ import (
 func (w *world) record(epoch uint64) *chain.Block {
 	w.t.Helper()
 	before := w.Snapshot()
-	d := w.Draft()
+	d := w.Draft(0)
 	d.Record(epoch)
-	b := d.BuildAndUndo(0)
+	b := d.BuildAndUndo()
 	if !bytes.Equal(before, w.Snapshot()) {
 		w.t.Fatalf("drafting a record changed the ledger")
 	}
@@ -74,12 +74,12 @@ func TestAnEpochClosesOnlyOnceTheLastIsPaidAndThenRecorded(t *testing.T) {
 	if w.record(1).Recorded != 0 {
 		t.Fatal("the state after an epoch that is not paid was recorded")
 	}
-	d := w.Draft()
+	d := w.Draft(0)
 	if d.Try(w.entry(alice, page)) != chain.OK {
 		t.Fatal("the page was refused")
 	}
 	d.Record(1)
-	if d.BuildAndUndo(0).Recorded != 0 {
+	if d.BuildAndUndo().Recorded != 0 {
 		t.Fatal("a state was recorded in the block that paid its epoch, which no replica would apply")
 	}
 
@@ -114,7 +114,7 @@ func TestApplyRefusesARecordThatTheRulesWouldNotMake(t *testing.T) {
 	w.until(confirmed)
 	refuses := func(epochs ...uint64) {
 		for _, epoch := range epochs {
-			b := w.Draft().BuildAndUndo(0)
+			b := w.Draft(0).BuildAndUndo()
 			b.Recorded = epoch
 			if w.Apply(b) == nil {
 				t.Fatalf("a block that records epoch %d was applied", epoch)

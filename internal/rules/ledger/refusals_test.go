@@ -70,10 +70,10 @@ func TestARefusedMoveIsNotRemembered(t *testing.T) {
 	c.LaneMoves, c.BlockMoves = 1, 2
 	w := newWorld(t, c)
 	ours, theirs := w.entry(pauper, chain.Withdraw{To: bob, Amount: 1}), chain.Withdraw{To: bob, Amount: 1}
-	d := w.Draft()
+	d := w.Draft(0)
 	got := []chain.Reason{d.Try(w.entry(alice, theirs)), d.Try(w.entry(alice, theirs)), d.Try(ours), d.Try(ours)}
 	account, _ := w.Account(pauper)
-	if d.BuildAndUndo(0); !slices.Equal(got[2:], []chain.Reason{chain.Busy, chain.Busy}) || account.Withdrew {
+	if d.BuildAndUndo(); !slices.Equal(got[2:], []chain.Reason{chain.Busy, chain.Busy}) || account.Withdrew {
 		t.Fatalf("the answers are %v; the free withdrawal is used: %v", got, account.Withdrew)
 	}
 }
@@ -137,7 +137,7 @@ func TestTheLastAccountIsDearAndNoneIsOpenedAfterIt(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	d := l.Draft()
+	d := l.Draft(0)
 	for i, c := range []struct {
 		to         chain.Key
 		most, fees uint64
@@ -163,9 +163,9 @@ func TestNewRefusesAGenesisThatCannotBePlayed(t *testing.T) {
 
 func TestApplyRefusesABlockWithARefusedMove(t *testing.T) {
 	w := newWorld(t, small())
-	d := w.Draft()
+	d := w.Draft(7)
 	_ = d.Try(w.entry(alice, chain.Pay{To: bob, Amount: 1}))
-	b, before := d.BuildAndUndo(7), w.Snapshot()
+	b, before := d.BuildAndUndo(), w.Snapshot()
 	bad := *b
 	bad.Entries = append(bad.Entries, w.entry(stranger, chain.Pay{To: bob, Amount: 1}))
 	if err := w.Apply(&bad); !errors.Is(err, chain.UnknownAccount) || !bytes.Equal(before, w.Snapshot()) {

@@ -126,7 +126,7 @@ func TestSumsThatAreDueTogetherComeBackInTheOrderOfTheirAccounts(t *testing.T) {
 	for a := range chain.Account(seats) {
 		want = append(want, chain.Return{Account: a, Amount: bond - 1})
 	}
-	b := c.Draft().BuildAndUndo(0)
+	b := c.Draft(0).BuildAndUndo()
 	if err := c.Apply(b); err != nil || !slices.Equal(b.Outcome.Returns, want) || c.AccountAt(seats-1).Balance != 1<<20+bond-1 {
 		t.Fatalf("the block returns %+v: %v", b.Outcome.Returns, err)
 	}

@@ -39,13 +39,13 @@ func newCrowd(t *testing.T, accounts, seats int) crowd {
 
 // block commits so many copies of a move, from each account in turn. They expire at once.
 func (c crowd) block(copies int, m chain.Move) {
-	d := c.Draft()
+	d := c.Draft(0)
 	for i := range copies {
 		if reason := d.Try(chain.Entry{Sender: member(i % c.Accounts()), Expiry: c.Height() + 1, Salt: uint64(i), Move: m}); reason != chain.OK {
 			c.Fatal(reason)
 		}
 	}
-	if err := c.Apply(d.BuildAndUndo(0)); err != nil {
+	if err := c.Apply(d.BuildAndUndo()); err != nil {
 		c.Fatal(err)
 	}
 }

@@ -72,7 +72,7 @@ func slowestWait(t *testing.T, c chain.Constants, first uint64) (longest uint64)
 		if !lost {
 			due = dueMoves(l)
 		}
-		d := l.Draft()
+		d := l.Draft(0)
 		for _, m := range due {
 			name := chain.NameOf(m)
 			if dueSince[name]++; dueSince[name] == c.TicksPerMove {
@@ -91,7 +91,7 @@ func slowestWait(t *testing.T, c chain.Constants, first uint64) (longest uint64)
 		if oldest := savedAt[l.PaidEpoch()+1]; oldest > 0 {
 			longest = max(longest, height+1-oldest)
 		}
-		if err := l.Apply(d.BuildAndUndo(0)); err != nil {
+		if err := l.Apply(d.BuildAndUndo()); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -35,7 +35,7 @@ func TestTheMarkOfAStreamMeansNothingUnderEarlierRules(t *testing.T) {
 	for rules := range uint64(chain.KnownRules + 1) {
 		for _, asStream := range []bool{false, true} {
 			d, lie := newDuel(t, 14, 7, rules), markedLie{asStream: asStream}
-			d.draft = d.Draft()
+			d.draft = d.Draft(0)
 			d.send(honest, strategy.Claim(d.c, 1, d.truth))
 			frames := strategy.Descend(d.mirror.Root(lie.Span(0, 14)), lie, 0, 7)
 			reasons := d.send(liar, strategy.Claim(d.c, 1, lie), strategy.Answer(d.c, frames, lie))

@@ -61,9 +61,9 @@ func TestEpochsCloseWithoutARecordUntilTwiceRecordEpochsAreUnrecorded(t *testing
 		}
 	}
 	w.expect(chain.OK, alice, chain.Transfer{To: bob, Amount: 1})
-	d := w.Draft()
+	d := w.Draft(0)
 	d.Record(6)
-	b := d.BuildAndUndo(0)
+	b := d.BuildAndUndo()
 	if b.Recorded != 0 || w.OpenEpoch() != 7 || b.Outcome.Closed != nil {
 		t.Fatalf("epoch %d is recorded, and epoch %d is open", b.Recorded, w.OpenEpoch())
 	}
@@ -139,7 +139,7 @@ func TestFromThreeQuartersOfTheStepsABlockAdmitsOnlyItsReservedWithdrawals(t *te
 
 // step makes a block without the world's checks. It leaves out the entries that are refused.
 func step(t testing.TB, l *ledger.Ledger, record bool, entries ...chain.Entry) {
-	d := l.Draft()
+	d := l.Draft(0)
 	if record {
 		d.Record(l.TargetEpoch())
 	}
@@ -150,7 +150,7 @@ func step(t testing.TB, l *ledger.Ledger, record bool, entries ...chain.Entry) {
 			_ = d.Try(e)
 		}
 	}
-	if err := l.Apply(d.BuildAndUndo(0)); err != nil {
+	if err := l.Apply(d.BuildAndUndo()); err != nil {
 		t.Fatal(err)
 	}
 }

@@ -204,7 +204,7 @@ func (d *duel) spoil(spans []chain.Span, start uint64, height int) [][]chain.Spa
 }
 
 func (d *duel) block() {
-	d.draft, d.sent = d.Draft(), nil
+	d.draft, d.sent = d.Draft(0), nil
 	// Moving first, the liars can fill the lane. Moving last, they answer at once.
 	attack := func() {
 		for i := range d.lies {
@@ -235,7 +235,7 @@ func (d *duel) block() {
 
 // commit builds the block, and checks that every copy of the game agrees on it.
 func (d *duel) commit() *chain.Block {
-	b, err := chain.DecodeBlock(d.draft.BuildAndUndo(0).Encode())
+	b, err := chain.DecodeBlock(d.draft.BuildAndUndo().Encode())
 	d.must(err)
 	for _, e := range b.Entries {
 		d.moves[e.Move.Kind()]++

@@ -33,9 +33,9 @@ func (w *world) compareList(entries []chain.Entry) {
 		}
 		takes := asked && worklist.Checker{Constants: w.Constants(), Judge: w.judge}.Valid(x, e.Move)
 
-		d := w.Draft()
+		d := w.Draft(0)
 		reason := d.Try(chain.Entry{Sender: e.Sender, Expiry: w.Height() + 1, Move: e.Move})
-		d.BuildAndUndo(0)
+		d.BuildAndUndo()
 		if takes != (reason == chain.OK) {
 			w.t.Fatalf("the ledger says %v to a %s, and the work list %v", reason, name.Kind, takes)
 		}
@@ -68,17 +68,17 @@ func TestTheLeaderMayWithholdATickButNotForceOne(t *testing.T) {
 	c := small()
 	w := disputing(t, c, 1)
 	w.expect(chain.OK, liar, anyStory('x').claim(1))
-	d := w.Draft()
+	d := w.Draft(0)
 	d.WithholdTick()
-	if b := d.BuildAndUndo(0); b.Tick || w.Apply(b) != nil || w.Game().Ticks() != 0 {
+	if b := d.BuildAndUndo(); b.Tick || w.Apply(b) != nil || w.Game().Ticks() != 0 {
 		t.Fatalf("a block whose tick was withheld says %v, and the clock is at %d", b.Tick, w.Game().Ticks())
 	}
 
 	c.LaneMoves = 1
 	w = disputing(t, c, 1)
-	d = w.Draft()
+	d = w.Draft(0)
 	_ = d.Try(w.entry(liar, anyStory('x').claim(1))) // The block shows what came of it.
-	b := d.BuildAndUndo(0)
+	b := d.BuildAndUndo()
 	if b.Tick {
 		t.Fatal("a full block is a tick")
 	}

@@ -115,7 +115,7 @@ func (w *world) try(entries ...chain.Entry) (*chain.Block, []chain.Reason) {
 	w.t.Helper()
 	before, frozen := w.Snapshot(), w.Freeze()
 	var reasons []chain.Reason
-	d := w.Draft()
+	d := w.Draft(0)
 	if !w.noRecords {
 		d.Record(w.TargetEpoch())
 	}
@@ -130,7 +130,7 @@ func (w *world) try(entries ...chain.Entry) (*chain.Block, []chain.Reason) {
 		}
 	}
 	room := d.Room()
-	b := d.BuildAndUndo(0)
+	b := d.BuildAndUndo()
 	slots := slices.DeleteFunc(slices.Clone(b.Entries), func(e chain.Entry) bool { return e.Move.Kind().Leaders() || e.Move.Kind().Amending() })
 	if room+len(slots) != int(w.Constants().BlockMoves) {
 		w.t.Fatalf("with %d moves, block %d had room for %d more", len(b.Entries), b.Height, room)

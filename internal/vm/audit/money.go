@@ -23,7 +23,7 @@ type Outbox struct {
 
 // Count takes the epoch's next message.
 func (o *Outbox) Count(m chain.Message) {
-	if m.Kind == abi.Withdraw {
+	if m.Type() == abi.Withdraw {
 		o.stamp, o.withdrawals = m.Seed, o.withdrawals+1
 	} else if m.Refundable() {
 		o.stamp, o.deposits = m.Seed, append(o.deposits, m.Amount)

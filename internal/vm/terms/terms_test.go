@@ -68,13 +68,13 @@ func (w *world) check(err error) {
 }
 
 func (w *world) block(entries ...chain.Entry) *chain.Block {
-	d := w.Draft()
+	d := w.Draft(0)
 	d.Record(w.TargetEpoch())
 	for _, e := range entries {
 		e.Expiry = w.Height() + 1
 		_ = d.Try(e) // Both sides may make the same move.
 	}
-	b, err := chain.DecodeBlock(d.BuildAndUndo(0).Encode())
+	b, err := chain.DecodeBlock(d.BuildAndUndo().Encode())
 	w.check(err)
 	w.check(errors.Join(b.Verify(), w.Apply(b), w.Restore(w.Snapshot())))
 	for _, m := range b.Outcome.Messages {
