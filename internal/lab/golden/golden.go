@@ -31,6 +31,7 @@ var Releases = []Release{
 	{"a70a977", "19bfef3c7e63af54ed8710b0eea2d44e58adb9bb0e6041810a42a5fd3915ca51"},
 	{"1bacc1fe", "3cf453d475f7ee7cc13fac09703a977fff1b43a56129f0b9fd5493b792e909aa"},
 	{"3fddd8af", "d4199707c427ac72262ce5af3563129c410dc0889d4b0aaaa1e93aa80a91a9a6"},
+	{"fb3032d8", "62eae54ba3f4c92183c38f8af4b678441724f1b8747d7ea6596beb2403cc9b99"},
 }
 
 // These are continuous chains. Each was killed in mid-dispute, with several epochs pending and a new guest in its notice.
@@ -85,15 +86,19 @@ func (r Release) Unpack(t testing.TB) Stored {
 	return s
 }
 
-func (r Release) unpack(s *Stored) error {
+func (r Release) open() (*zip.Reader, error) {
 	data, err := zips.ReadFile("testdata/" + r.Name + ".zip")
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if digest := fmt.Sprintf("%x", sha256.Sum256(data)); digest != r.digest {
-		return fmt.Errorf("the zip has changed, to %s; users cannot renew their data, so restore it and mend the code", digest)
+		return nil, fmt.Errorf("the zip has changed, to %s; users cannot renew their data, so restore it and mend the code", digest)
 	}
-	files, err := zip.NewReader(bytes.NewReader(data), int64(len(data)))
+	return zip.NewReader(bytes.NewReader(data), int64(len(data)))
+}
+
+func (r Release) unpack(s *Stored) error {
+	files, err := r.open()
 	if err != nil {
 		return err
 	}
