@@ -40,10 +40,11 @@ var (
 	Swap = Release{"3fddd8af-swap", "1efd3770cd692577e119ad0740b7b6cd8c63d2a5a02aea890291e1cba9f0eea4"}
 	// BuiltIn has been restored from a backup. A stranger has written into its scratch, and examples/swap is pending.
 	BuiltIn = Release{"3fddd8af-built-in", "b4ac0d7918550062967e9bf1f36542c3c4f98cf3ab26ad98400d998af01f69eb"}
-	// ThirdEdition is as BuiltIn, under edition 3 of the rules.
-	ThirdEdition = Release{"24dc9ac1-built-in", "a207673f0b7442acbea90694a6044bae8d8899974075b4c3513b663de770b01b"}
-	// FourthEdition is as BuiltIn, under edition 4.
-	FourthEdition = Release{"e527ebdc-built-in", "013d7176a50cd35a79119860a0b76c0a6f240b54dd44f30826c79c6576ab1243"}
+
+	// SwapOfEdition4 is as Swap, and has also lost blocks to an outage after which every disk was old.
+	SwapOfEdition4 = Release{"fb3032d8-swap", "81029b0b034b36feec3613382c87ef742e5ecb41f9bf026adfa5fcc00cd779c1"}
+	// BuiltInOfEdition4 is as BuiltIn, after such an outage too. Its restore held a notice, which the council then cancelled.
+	BuiltInOfEdition4 = Release{"fb3032d8-built-in", "3509b64a027028aef71ae5a1077eb7094258318251e136042702beee42e4af3f"}
 )
 
 // Stored is a copy of a release's files. Its directory holds
@@ -53,8 +54,18 @@ var (
 //	backup/        an earlier backup of replica 1
 //	user/, home/   a user's keys, orders and references; on a continuous chain, also a payout's log, receipts and cursors
 //	answers.jsonl  questions about settled matters, with that release's answers
+//
+// The continuous chains of fb3032d8 also have these. A cursor is from the API, and a resume from kestrel feed. All are of Payroll's feed.
+//
+//	user/early.{cursor,resume}              from before any loss
+//	user/unflagged.{cursor,resume,receipt}  from a payment of $9 that the outage lost
+//	user/lost.{cursor,resume,receipt}       from one that the restore lost, if there was a restore
+//	user/command.resume                     from after both, as replica.cursor and watcher.cursor are
+//	user/typescript.{order,receipt,cursor}  from the TypeScript client, which paid $13 to user/typescript.key. The cursor is of that account.
+//	exchange/books.json                     from examples/exchange, which credited $5 to alice, at user/shared.key
 type Stored struct {
-	Dir string
+	Release Release `json:"-"`
+	Dir     string
 
 	Chain    chain.Hash
 	Height   uint64    // of a block that was committed just before the kill
@@ -79,7 +90,7 @@ type Stored struct {
 // Unpack copies the release's files to a directory of the test's own.
 func (r Release) Unpack(t testing.TB) Stored {
 	t.Helper()
-	s := Stored{Dir: t.TempDir()}
+	s := Stored{Release: r, Dir: t.TempDir()}
 	if err := r.unpack(&s); err != nil {
 		t.Fatalf("unpacking %s: %v", r.Name, err)
 	}

@@ -85,8 +85,11 @@ func TestGoldenBlocksAndSnapshotsAreReproduced(t *testing.T) {
 }
 
 func TestGoldenContinuousBlocksAndSnapshotsAreReproduced(t *testing.T) {
-	forEach(t, []Release{Swap, BuiltIn, ThirdEdition, FourthEdition}, func(t *testing.T, s Stored) {
+	forEach(t, []Release{Swap, BuiltIn, SwapOfEdition4, BuiltInOfEdition4}, func(t *testing.T, s Stored) {
 		l, kinds, sales, _ := replay(t, s)
+		if held := s.Release == BuiltInOfEdition4; kinds[chain.KindHold] != held {
+			t.Errorf("the chain has a hold: %t", !held)
+		}
 		if !kinds[chain.KindAmend] || sales == 0 || l.Game() == nil {
 			t.Errorf("the chain has kinds %v and %d sales, and ends in a game: %t", kinds, sales, l.Game() != nil)
 		}
