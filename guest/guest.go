@@ -1,8 +1,8 @@
-// Package guest embeds Kestrel's own program, which runs inside the machine.
-// Its source is in program/, its contract with the bridge in abi/, and what
-// each message does in docs/machine.md.
+// Package guest embeds Kestrel's own programs, which run inside the machine: the kernel, whose source is in
+// kernel/, and the built-in guest, which runs no applications, and whose source is in program/.
+// Their contract with the bridge is in abi/, and what each message does in docs/machine.md.
 //
-// The build is committed because it is part of the genesis state: every
+// Each build is committed because it is part of the genesis state: every
 // validator must run the same bytes, whatever compiler it has.
 package guest
 
@@ -10,6 +10,7 @@ import (
 	"crypto/sha256"
 	_ "embed"
 	"encoding/hex"
+	"slices"
 	"sync"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -17,7 +18,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/vm/image"
 )
 
-//go:generate go run ./build kestrel.elf
+//go:generate go run ./build ./program kestrel.elf
 
 //go:embed kestrel.elf
 var file string
@@ -31,22 +32,28 @@ const HeaderMark = "kestrel source:"
 // firstDigest is the SHA-256 of the build that chains ran before deposits had records.
 const firstDigest = "316535cb11faabda93e9781ccf3c885ae9fa0090a884668c17cefb207e818593"
 
-var digest = sync.OnceValue(func() [sha256.Size]byte { return sha256.Sum256(ELF()) })
+var builtInNames = namesOf(ELF)
 
-// installed names this build when an amendment has installed it.
-var installed = sync.OnceValue(func() [sha256.Size]byte {
-	var t chain.Terms
-	if _, err := image.Install(&t, ELF()); err != nil {
-		panic(err)
-	}
-	return t.Guest
-})
-
-// IsBuiltIn reports whether the guest that some terms name is this build of the guest or an earlier
-// one. Those never stop early, and move money only as docs/machine.md says. List each build that is released, by both of its names.
-func IsBuiltIn(sum [sha256.Size]byte) bool {
-	return sum == digest() || hex.EncodeToString(sum[:]) == firstDigest || sum == installed()
+// namesOf gives the two names that terms have for a build: that at a genesis, and that when an amendment has installed it.
+func namesOf(build func() []byte) func() [][sha256.Size]byte {
+	return sync.OnceValue(func() [][sha256.Size]byte {
+		var t chain.Terms
+		if _, err := image.Install(&t, build()); err != nil {
+			panic(err)
+		}
+		return [][sha256.Size]byte{sha256.Sum256(build()), t.Guest}
+	})
 }
+
+// IsBuiltIn reports whether the guest that some terms name is this build of the built-in guest or an earlier
+// one, and so no kernel. Those never stop early, and their calls only scribble on scratch. List each build that is released, by both of its names.
+func IsBuiltIn(sum [sha256.Size]byte) bool {
+	return slices.Contains(builtInNames(), sum) || hex.EncodeToString(sum[:]) == firstDigest
+}
+
+// CallsMoveMoney reports whether a call to the guest that some terms name can change a balance. If so, a feed
+// must show what calls paid, and users may need a call to get their money out.
+func CallsMoveMoney(sum [sha256.Size]byte) bool { return !IsBuiltIn(sum) }
 
 // CostliestCall is the amount of a call that costs validators the most to
 // hash: it makes a scattered store every 1,072 steps. A larger amount does the

@@ -26,12 +26,14 @@ func TestTheCommittedBuildIsReproduced(t *testing.T) {
 	if version.Lang(runtime.Version()) != "go1.26" {
 		t.Skip("the committed build is that of Go 1.26")
 	}
-	file := filepath.Join(t.TempDir(), "kestrel.elf")
-	if out, err := exec.Command("go", "run", "./build", file).CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, out)
-	}
-	if built, err := os.ReadFile(file); err != nil || !bytes.Equal(built, guest.ELF()) {
-		t.Errorf("kestrel.elf is not the build of its source (%v); run go generate ./guest", err)
+	for source, committed := range map[string][]byte{"./program": guest.ELF(), "./kernel": guest.Kernel()} {
+		file := filepath.Join(t.TempDir(), "guest.elf")
+		if out, err := exec.Command("go", "run", "./build", source, file).CombinedOutput(); err != nil {
+			t.Fatalf("%v\n%s", err, out)
+		}
+		if built, err := os.ReadFile(file); err != nil || !bytes.Equal(built, committed) {
+			t.Errorf("the committed file is not the build of %s (%v); run go generate ./guest", source, err)
+		}
 	}
 }
 

@@ -48,7 +48,7 @@ const CallFuel = 768
 // them: those of each image, and each application's room. It must sell no more than HeapCells in all.
 const (
 	CellSize  = 32
-	HeapCells = (HeapEnd - Heap) / CellSize
+	HeapCells = (HeapEnd-Heap)/CellSize - 1 // The first cell stays zero.
 )
 
 // The kernel's tables. It leaves Scratch unused.

@@ -1,8 +1,8 @@
-// Build compiles package program and writes the guest's ELF file to the path
+// Build compiles a guest's package and writes its ELF file to the path
 // that it is given. `go generate ./guest` runs it.
 //
 // The Go linker always adds its runtime, 1.5 MB that the guest never runs. So
-// only the program's own functions are kept, which leaves about 1 KB of code
+// only the program's own functions are kept, which leaves a few KB of code
 // to audit and makes the result independent of changes to the runtime.
 package main
 
@@ -20,23 +20,20 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
-const (
-	program = "github.com/kestrel-bridge/kestrel/guest/program"
-	origin  = 0x1_0100 // where the code is loaded; just past the file's headers, so the file needs little padding
-)
+const origin = 0x1_0100 // where the code is loaded; just past the file's headers, so the file needs little padding
 
 func main() {
-	if len(os.Args) != 2 {
-		fmt.Fprintln(os.Stderr, "usage: build FILE.elf")
+	if len(os.Args) != 3 {
+		fmt.Fprintln(os.Stderr, "usage: build PACKAGE FILE.elf")
 		os.Exit(2)
 	}
-	if err := build(os.Args[1]); err != nil {
+	if err := build(os.Args[1], os.Args[2]); err != nil {
 		fmt.Fprintln(os.Stderr, "build:", err)
 		os.Exit(1)
 	}
 }
 
-func build(out string) error {
+func build(program, out string) error {
 	dir, err := os.MkdirTemp("", "kestrel-guest")
 	if err != nil {
 		return err

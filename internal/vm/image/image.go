@@ -46,8 +46,8 @@ func Genesis(file []byte, balances []uint64) (*Image, error) {
 		return nil, err
 	}
 	m.Program.Contract = m.declaredContract()
-	if m.Program.Contract > abi.RefundContract {
-		return nil, fmt.Errorf("%w: it declares contract %d, and this release knows those up to %d", ErrELF, m.Program.Contract, abi.RefundContract)
+	if m.Program.Contract > abi.KernelContract {
+		return nil, fmt.Errorf("%w: it declares contract %d, and this release knows those up to %d", ErrELF, m.Program.Contract, abi.KernelContract)
 	}
 	table := make([]byte, 0, 8*len(balances))
 	for _, balance := range balances {

@@ -1,0 +1,87 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/kestrel-bridge/kestrel/guest/appbuild"
+)
+
+type appNewCmd struct {
+	File string `arg:"" optional:"" default:"app.c" help:"The file to write; .c is added if it has no extension."`
+}
+
+func (c *appNewCmd) Run() error {
+	if filepath.Ext(c.File) == "" {
+		c.File += ".c"
+	}
+	file, err := os.OpenFile(c.File, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteString(appbuild.Template)
+	if err := errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	fmt.Printf("Wrote %s. Build it with: kestrel app build %s\n", c.File, c.File)
+	return nil
+}
+
+type appBuildCmd struct {
+	Sources []string `arg:"" name:"file" type:"existingfile" help:"C files. One of them includes kestrel.h, and defines on_call."`
+	Out     string   `short:"o" env:"-" placeholder:"FILE.app" help:"The image to write; by default the first file's name with .app."`
+	ELF     string   `name:"elf" env:"-" placeholder:"FILE.elf" help:"Also keep the linked program, in which addr2line finds the place of a fault."`
+	CC      string   `name:"cc" default:"riscv64-unknown-elf-gcc" help:"GCC for bare RISC-V."`
+	jsonFlag
+}
+
+func (c *appBuildCmd) Run(ctx context.Context) error {
+	if c.Out == "" {
+		c.Out = strings.TrimSuffix(c.Sources[0], filepath.Ext(c.Sources[0])) + ".app"
+	}
+	if err := c.checkOutputs(); err != nil {
+		return err
+	}
+	linked, err := appbuild.Compile(ctx, c.CC, c.Sources, os.Stderr)
+	if err != nil {
+		return err
+	}
+	image, err := appbuild.Convert(linked)
+	if err != nil {
+		return err
+	}
+	if c.ELF != "" {
+		if err := os.WriteFile(c.ELF, linked, 0o644); err != nil {
+			return err
+		}
+	}
+	file := image.File()
+	if err := os.WriteFile(c.Out, file, 0o644); err != nil {
+		return err
+	}
+	if c.JSON {
+		return printJSON(map[string]any{"file": c.Out, "bytes": len(file), "cells": image.Cells()})
+	}
+	fmt.Printf("Wrote %s: %d bytes, which take %d cells. Deploy it with: kestrel app deploy %s\n", c.Out, len(file), image.Cells(), c.Out)
+	return nil
+}
+
+// checkOutputs keeps a slip of the hand from overwriting a source.
+func (c *appBuildCmd) checkOutputs() error {
+	for _, name := range []string{c.Out, c.ELF} {
+		output, err := os.Stat(name)
+		if err != nil {
+			continue
+		}
+		for _, source := range c.Sources {
+			if input, err := os.Stat(source); err == nil && os.SameFile(input, output) {
+				return fmt.Errorf("%s is both a source and an output", name)
+			}
+		}
+	}
+	return nil
+}

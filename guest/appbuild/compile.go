@@ -1,0 +1,47 @@
+// Package appbuild turns C into an application's image. It compiles for RV64IM with the files
+// in include/, and converts the result. Nothing trusts it, since the kernel can safely run any image.
+package appbuild
+
+import (
+	"context"
+	"embed"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+)
+
+// Compiler is the usual name of GCC for bare RISC-V.
+const Compiler = "riscv64-unknown-elf-gcc"
+
+//go:embed include
+var include embed.FS
+
+// Compile builds C files into an ELF file that Convert takes. The compiler's warnings and errors go to diagnostics.
+// The file has debugging information, so addr2line can find the place of a fault in it.
+func Compile(ctx context.Context, compiler string, sources []string, diagnostics io.Writer) ([]byte, error) {
+	if _, err := exec.LookPath(compiler); err != nil {
+		return nil, fmt.Errorf("there is no C compiler for RISC-V; on Debian, install gcc-riscv64-unknown-elf: %w", err)
+	}
+	dir, err := os.MkdirTemp("", "kestrel-app")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(dir)
+	if err := os.CopyFS(dir, include); err != nil {
+		return nil, err
+	}
+	headers, linked := filepath.Join(dir, "include"), filepath.Join(dir, "app.elf")
+	cmd := exec.CommandContext(ctx, compiler, slices.Concat([]string{
+		"-march=rv64im", "-mabi=lp64", "-mno-relax", "-mstrict-align", "-O2", "-g", "-Wall",
+		"-ffreestanding", "-fbuiltin", "-nostdlib", "-ffunction-sections", "-fdata-sections", "-Wl,--gc-sections",
+		"-I", headers, "-T", filepath.Join(headers, "app.ld"), "-o", linked, "-x", "c",
+	}, sources, []string{filepath.Join(headers, "library.inc"), "-lgcc"})...)
+	cmd.Stdout, cmd.Stderr = diagnostics, diagnostics
+	if err := cmd.Run(); err != nil {
+		return nil, fmt.Errorf("the program does not compile: %s: %w", compiler, err)
+	}
+	return os.ReadFile(linked)
+}
