@@ -60,6 +60,7 @@ type tracer struct {
 	start  balances
 	since  map[chain.Account]uint64 // It has the balances that have been stored to since the start.
 	deltas map[chain.Account]delta  // It is of the last run.
+	fee    uint64                   // See Watching.GuestFee.
 	// These say whether the last run stored the newest message's verdict, and a result's length. Otherwise memory holds older ones.
 	gaveVerdict, gaveResult bool
 }
@@ -88,9 +89,20 @@ func (t *tracer) run(ctx context.Context) error {
 	return err
 }
 
+// spentOnFee reports whether the fee that the operator has declared explains a transfer whose recipient got nothing.
+// A fee makes no money, and its sender gains nothing by it.
+func (t *tracer) spentOnFee(m chain.Message) bool {
+	var sum delta
+	for _, d := range t.deltas {
+		sum = sum.plus(d)
+	}
+	return m.Amount <= t.fee && sum.gain == 0 && t.deltas[m.From].gain == 0
+}
+
 // executeEach is execute for a guest other than the built-in one.
 func (e *executor) executeEach(ctx context.Context, messages []chain.Hash) error {
 	t := newTracer(e.live, e.balances)
+	t.fee = e.guestFee
 	for _, chunk := range messages {
 		if e.live.Messages() == 0 {
 			if err := t.run(ctx); err != nil {
@@ -155,7 +167,7 @@ func (e *executor) recordedStatus(m chain.Message) uint32 {
 // judgeOther returns the verdict on a message that is no deposit, and notes if its sender has paid for nothing.
 func (e *epoch) judgeOther(number uint32, m chain.Message, status uint32, t *tracer) byte {
 	deltas, stopped := t.deltas, t.live.Ended()
-	belied := status == abi.Accepted && m.Type() == abi.Transfer && m.From != m.To && m.Amount > 0 && deltas[m.To].gain == 0 && !t.spentOnFees(m)
+	belied := status == abi.Accepted && m.Type() == abi.Transfer && m.From != m.To && m.Amount > 0 && deltas[m.To].gain == 0 && !t.spentOnFee(m)
 	if belied {
 		status = abi.Invalid
 	}

@@ -20,6 +20,10 @@ type Watching struct {
 
 	TrustedSeats []string `toml:"trusted_seats,omitempty" placeholder:"ADDRESS" help:"The owners of the seats that it trusts to be honest; by default, all. It warns when none of them is awake."`
 
+	// GuestFee spares a guest that takes fees a false alarm. It is 0 by default, since a fee and a theft make the same stores, and only
+	// someone who has read the guest can tell which it is. Set it on every watcher of such a guest. See journal/stated-guests.md.
+	GuestFee uint64 `toml:"-" type:"dollars" default:"0" help:"The most that a custom guest may keep of a transfer, as a fee or to pass on later. A larger transfer that gives its recipient nothing raises the alarm."`
+
 	// Env is the machine that it runs on. Only a test sets it.
 	Env env.Env `toml:"-" kong:"-"`
 

@@ -34,6 +34,7 @@ type executor struct {
 	kestrel
 	rulebook *terms.Cache
 	live     *machine.Live // It is executing the open epoch.
+	guestFee uint64        // See Watching.GuestFee.
 	// alarm is set once a false claim is confirmed. Nothing more is executed then.
 	alarm error
 	// onConfirmed, if it is set, is given each epoch that is confirmed with its true end.

@@ -189,6 +189,7 @@ func (p past) execute(ctx context.Context, start *machine.State, said *api.Epoch
 			e, err = newExecutor(ctx, p.rulebook(), b.Outcome.Amended.InForce, epoch{number: said.Number - 1, end: start})
 		}
 		if err == nil && len(b.Outcome.Messages) > 0 {
+			e.guestFee = p.guestFee
 			err = e.executeBlock(ctx, b)
 		}
 		return err

@@ -17,7 +17,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
-	"github.com/kestrel-bridge/kestrel/guest/guesttest"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
@@ -109,8 +108,10 @@ func TestWhatAnOperatorVouchesForOutlastsARestartWhileTheKeeperIsAway(t *testing
 
 // Bug 2254.
 func TestATransferThatAFeeUsesUpRaisesNoAlarm(t *testing.T) {
-	w := newWorldOf(t, guesttest.FaultyWith(t, abi.RefundContract, "*from -= amount, *to += amount;", "*from -= amount, *to += amount - 1, balances[7]++;"))
-	e := w.executor(w.block(alice, chain.Transfer{To: bob, Amount: 1}), w.start)
+	w := transferring(t, "*from -= amount, *to += amount - 1, balances[7]++;")
+	e := w.executor(w.block(alice, chain.Pay{To: bob, Amount: 1}), w.start)
+	e.guestFee = 1
+	w.must(w.feed(e, w.block(alice, chain.Transfer{To: bob, Amount: 1})))
 	if !bytes.Equal(e.open.verdicts, []byte{abi.Accepted}) || len(e.open.mishandled) > 0 {
 		t.Errorf("the verdict is %x, and the alarm is %v", e.open.verdicts, e.open.depositAlarm())
 	}

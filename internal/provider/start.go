@@ -56,6 +56,7 @@ func (p *provider) catchUp(ctx context.Context, b *chain.Block, keep func(epoch)
 	if err != nil {
 		return nil, err
 	}
+	e.guestFee = p.guestFee
 	var unplaced error
 	place := func(joined *epoch) bool {
 		if unplaced == nil {

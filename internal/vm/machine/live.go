@@ -1,7 +1,6 @@
 package machine
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"iter"
 
@@ -33,8 +32,6 @@ type Live struct {
 	scout  *Scout      // Its memory is always the same as the CPU's, unless it has gone wrong.
 	shares chan *share // These are free.
 	undo   []trace.Effect
-
-	copied *CPU // WhatIf uses it again.
 
 	// OnBalance, if it is set, is told of every store to an account's balance.
 	OnBalance func(account uint32)
@@ -105,53 +102,6 @@ func (l *Live) Run(steps uint64) (idle bool) {
 		}
 	}
 	return l.Ended()
-}
-
-// WhatIf runs one more message on a copy of a guest that waits for it, in which an account has another balance. It reports
-// whether the copy asked for the next within so many steps. It does not change l, and the memory is good until l is next used.
-func (l *Live) WhatIf(message merkle.Hash, account uint32, balance, steps uint64) (_ Memory, answered bool) {
-	if l.copied == nil {
-		l.copied = NewCPU(&l.cpu.code)
-	}
-	other := &Live{bits: l.bits, cpu: l.copied, inbox: l.inbox}
-	other.Append(message) // That lies beyond l's own messages.
-	at := abi.Balances + 8*uint64(account)
-	other.cpu.Reset(Start{
-		Registers: l.Registers(),
-		Message:   func(index uint32) merkle.Hash { return Message(other.inbox, index) },
-		Tile: func(id TileID, into *Tile) {
-			if l.Read(id.Address(), into[:]); id == TileOf(at) {
-				binary.LittleEndian.PutUint64(into[at%TileSize:], balance)
-			}
-		},
-	})
-	return cpuMemory{other.cpu}, !l.Ended() && other.Run(steps) && !other.Ended()
-}
-
-// WhatIfDigest hashes all the memory that the last WhatIf touched.
-func (l *Live) WhatIfDigest() merkle.Hash {
-	h := sha256.New()
-	for _, id := range l.copied.used {
-		h.Write(binary.LittleEndian.AppendUint64(nil, id.Address()))
-		h.Write(l.copied.tiles[id][:])
-	}
-	return merkle.Hash(h.Sum(nil))
-}
-
-// cpuMemory is what a CPU would load.
-type cpuMemory struct{ *CPU }
-
-func (c cpuMemory) Read(address uint64, buf []byte) {
-	for len(buf) > 0 && address < abi.MemoryEnd {
-		tile := c.tiles[TileOf(address)]
-		if tile == nil {
-			tile = new(Tile)
-			c.start.Tile(TileOf(address), tile)
-		}
-		n := copy(buf, tile[address%TileSize:])
-		buf, address = buf[n:], address+uint64(n)
-	}
-	clear(buf)
 }
 
 // report follows some interpreted steps.
