@@ -1,8 +1,6 @@
 package validator
 
 import (
-	"slices"
-
 	"github.com/kestrel-bridge/kestrel/internal/access/seat"
 	"github.com/kestrel-bridge/kestrel/internal/rules/worklist"
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
@@ -42,18 +40,6 @@ func (h holdings) owed(a agenda, last uint64) (sum uint64, known bool) {
 	return sum, !a.DepositsUnknown
 }
 
-// omitted bounds what owed leaves out if a head does not list an unpaid epoch's pages, as an older leader's does not. That is at least one page, and at most all.
-func (h holdings) omitted(a agenda) (least, most uint64) {
-	end := h.states[a.Paid+1]
-	if a.Paid >= a.Confirmed || len(a.Owed) > 0 || end == nil || len(end.dues) == 0 {
-		return 0, 0
-	}
-	for _, due := range end.dues {
-		most = audit.Add(most, due)
-	}
-	return slices.Min(end.dues), most
-}
-
 // weighEscrow works out how much more Kestrel owes than the escrow holds, and reports whether that is known to be nothing. It is
 // never above 0 unless the guest has made money, or a lie has been paid.
 func (f *follower) weighEscrow(truths []*truth) (covered bool) {
@@ -65,15 +51,13 @@ func (f *follower) weighEscrow(truths []*truth) (covered bool) {
 		return false
 	}
 	owed, known := f.owed(a, a.Confirmed+uint64(len(truths)))
-	short := func(more uint64) uint64 { return max(audit.Add(owed, more), a.Escrow) - a.Escrow }
-	least, most := f.omitted(a)
 	if known {
-		f.uncovered = min(max(last, short(least)), short(most))
+		f.uncovered = max(owed, a.Escrow) - a.Escrow
 	}
 	if f.uncovered = max(f.uncovered, a.Shortfall); f.uncovered > 0 && last == 0 {
 		f.log.Error("ALARM: Kestrel owes more than the escrow holds, so no epoch is endorsed", "by", phrase.Dollars(f.uncovered))
 	}
-	return known && f.uncovered == 0 && short(most) == 0
+	return known && f.uncovered == 0
 }
 
 // back publishes the holdings, and then backs every pending epoch that it has executed, since the first question can come at once.

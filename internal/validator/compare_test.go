@@ -34,36 +34,6 @@ func TestAnotherHistoryIsFalseOnlyIfItsInputsAreTheSame(t *testing.T) {
 	}
 }
 
-// An older leader's heads do not say which pages are owed (bug 2252).
-func TestAShortfallOutlastsHeadsThatListNoOwedPages(t *testing.T) {
-	f := newFollower(t.Context(), idle(t), nil)
-	f.constants = new(chain.Reference())
-	f.constants.CloseBlocks = 1
-	f.states[1], f.uncovered = &state{money: money{balances: 100, dues: []uint64{300}}}, 300
-	f.agenda.Confirmed, f.agenda.Escrow = 1, 100
-	if f.weighEscrow(nil) || f.uncovered != 300 {
-		t.Errorf("while the epoch is unpaid, it finds %d uncovered", f.uncovered)
-	}
-	if f.agenda.Paid = 1; !f.weighEscrow(nil) {
-		t.Errorf("once it is paid, it finds %d uncovered", f.uncovered)
-	}
-}
-
-// A process that has just started has no earlier figure to go by (bug 2252).
-func TestAnEscrowIsNotCalledCoveredWhileThatIsNotKnown(t *testing.T) {
-	for escrow, want := range map[uint64]struct {
-		covered   bool
-		uncovered uint64
-	}{100: {false, 50}, 150: {false, 0}, 449: {false, 0}, 450: {true, 0}} {
-		f := newFollower(t.Context(), idle(t), nil)
-		f.constants, f.states[1] = new(chain.ReferenceContinuous()), &state{money: money{balances: 100, dues: []uint64{300, 50}}}
-		f.agenda.Confirmed, f.agenda.Escrow = 1, escrow
-		if covered := f.weighEscrow(nil); covered != want.covered || f.uncovered != want.uncovered {
-			t.Errorf("with %d in the escrow, covered is %t, and it finds %d uncovered", escrow, covered, f.uncovered)
-		}
-	}
-}
-
 // A restore may have given an epoch the same start and inbox, and other terms (bug 2320).
 func TestNoClaimIsBeatenByOneOfOtherTerms(t *testing.T) {
 	amended := chain.Enactment{Terms: chain.Hash{1}, Since: 1}

@@ -26,7 +26,7 @@ import (
 // no chain reaches, is answered with the certificates that have replaced others. A replica that does not know of that sends none.
 const keysEpoch = math.MaxUint64
 
-// withSpan, added to an inquiry's epoch, asks for the winner's span too. An older replica has no ruling on such an epoch.
+// withSpan is added to the epoch of each inquiry, since a replica of fb3032d8 otherwise leaves out the winner. This release ignores it.
 const withSpan = 1 << 62
 
 // mostKeys keeps that reply shorter than half a hail.
@@ -53,17 +53,14 @@ func ReadOutcome(r *wire.Reader) Outcome {
 type Ruling struct {
 	Outcome Outcome
 	// Era is that of the replica's newest block. It changes whenever the ledger accepts a loss, after which the epoch may have been played again.
-	Era uint64
-	// Winner is zero if an older replica has not said.
+	Era    uint64
 	Winner Winner
 }
 
 func (r Ruling) write(w *wire.Writer) {
 	r.Outcome.Write(w)
 	w.U64(r.Era)
-	if r.Winner.Epoch != 0 {
-		r.Winner.Write(w)
-	}
+	r.Winner.Write(w)
 }
 
 // signed is what a replica signs.
@@ -87,7 +84,7 @@ type rulings struct {
 
 type signedRuling struct {
 	Ruling
-	signature, spanless []byte // Each is nil until someone has inquired. The second is of the ruling without its span.
+	signature []byte // It is nil until someone has inquired.
 }
 
 // mostRulings take 2 MB. They cover a year of hourly epochs, or nine hours of the shortest.
@@ -129,21 +126,16 @@ func (h *Host) answerInquiry(k knock) []byte {
 		from := k.ticket % n
 		slices.Concat(r.newKeys[from:], r.newKeys[:from])[:min(n, mostKeys)].Write(&w)
 	}
-	wantsSpan := epoch&withSpan != 0
 	if epoch &^= withSpan; epoch > r.last || r.last-epoch >= uint64(len(r.all)) {
 		return w
 	}
 	found := &r.all[len(r.all)-1-int(r.last-epoch)]
-	ruling, signature := found.Ruling, &found.signature
-	if !wantsSpan {
-		ruling.Winner, signature = Winner{}, &found.spanless
+	if found.signature == nil {
+		found.signature = ed25519.Sign(r.secret, found.signed(h.chain))
 	}
-	if *signature == nil {
-		*signature = ed25519.Sign(r.secret, ruling.signed(h.chain))
-	}
-	w.Raw(*signature)
+	w.Raw(found.signature)
 	h.certificate.Write(&w)
-	ruling.write(&w)
+	found.write(&w)
 	return w
 }
 
@@ -153,9 +145,6 @@ var ErrNoRuling = errors.New("the replica has no ruling on that epoch")
 // Inquire asks the replica at an address how an epoch was decided, and returns the answer and whose word it is. It needs no seat.
 func (c *Caller) Inquire(ctx context.Context, address string, epoch uint64) (Ruling, place.Certificate, error) {
 	body, err := c.inquire(ctx, address, epoch|withSpan)
-	if err == nil && len(body) <= ed25519.SignatureSize {
-		body, err = c.inquire(ctx, address, epoch)
-	}
 	if err != nil {
 		return Ruling{}, place.Certificate{}, fmt.Errorf("inquiring at %s: %w", address, err)
 	}
@@ -208,10 +197,7 @@ func (c *Caller) readRuling(body []byte, epoch uint64) (Ruling, place.Certificat
 		return Ruling{}, place.Certificate{}, ErrNoRuling
 	}
 	r := wire.NewReader(body[signatureEnd:])
-	holder, ruling := place.ReadCertificate(r), Ruling{Outcome: ReadOutcome(r), Era: r.U64()}
-	if rest := *r; rest.Done() != nil {
-		ruling.Winner = ReadWinner(r)
-	}
+	holder, ruling := place.ReadCertificate(r), Ruling{Outcome: ReadOutcome(r), Era: r.U64(), Winner: ReadWinner(r)}
 	vouched := r.Done() == nil && holder.Place != 0 && c.Learn(place.Roster{holder}).Holder(holder.Place) == holder
 	if !vouched || ruling.Outcome.Inbox.Epoch != epoch || !ed25519.Verify(holder.Key[:], ruling.signed(c.chain), body[1:signatureEnd]) {
 		return Ruling{}, place.Certificate{}, errors.New("no replica of this chain has signed that ruling on the epoch")

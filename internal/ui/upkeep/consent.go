@@ -79,10 +79,9 @@ func (l Logs) lackingFrom(first uint64) uint64 {
 	return 0
 }
 
-// holdsBlock is false for an earlier release, which does not say.
 func holdsBlock(r *api.InspectResponse, height uint64) bool {
 	lacks := func(b *api.BlockRange) bool { return b.First <= height && height <= b.Last }
-	return r.FirstKept > 0 && r.FirstKept <= height && height <= r.Height && !slices.ContainsFunc(r.LacksBlocks, lacks)
+	return r.FirstKept <= height && height <= r.Height && !slices.ContainsFunc(r.LacksBlocks, lacks)
 }
 
 // MostAreLevel reports whether a majority is as far as the best, and so can go on without copying its state.
