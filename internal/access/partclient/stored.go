@@ -6,7 +6,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
-// On a disk, memory is always a frame of Zstandard, which every release reads. A download may be packed
+// On a disk, memory is always a frame of Zstandard. A download may be packed
 // more tightly, since both its ends have one version of the wire. [Unpack] takes either form.
 
 // PackStored is a part of a state, or its index, as a file holds it.

@@ -53,9 +53,6 @@ func (b *Backup) add(id parts.ID) (packed []byte, err error) {
 	b.needed[id] = true
 	for _, copied := range []files{b.held, b.draft} {
 		packed, err = copied.readChecked(id)
-		if err == nil && !partclient.IsStored(id, packed) {
-			return packed, b.write(id, packed)
-		}
 		if !storage.IsDamage(err) {
 			return packed, err
 		}

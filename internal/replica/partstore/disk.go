@@ -49,7 +49,6 @@ func (s *Store) Load(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("listing the stored states: %w", err)
 	}
-	var outdated []parts.ID
 	for _, id := range ids {
 		if ctx.Err() != nil {
 			return ctx.Err()
@@ -63,13 +62,7 @@ func (s *Store) Load(ctx context.Context) error {
 			return fmt.Errorf("reading the stored states: %w", err)
 		case err != nil:
 			s.report(id, err)
-		case !partclient.IsStored(id, stored):
-			outdated = append(outdated, id)
 		}
-	}
-	// Release 3fddd8af stored memory in columns, which the one before it takes for damage.
-	if err := s.saveAll(ctx, outdated); err != nil {
-		s.log.Warn("cannot store some parts again in the form that earlier releases read", "error", err)
 	}
 	<-s.writing
 	return nil

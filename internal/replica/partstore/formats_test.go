@@ -18,7 +18,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
-// Release 1bacc1fe reads a file of version 2 as Zstandard, and takes anything else for damage. See bug 2170.
 func TestMemoryIsStoredAsZstandardAndServedInColumns(t *testing.T) {
 	var balances []byte
 	for random := rand.New(rand.NewPCG(1, 1)); len(balances) < parts.Span; {
@@ -51,12 +50,9 @@ func TestMemoryIsStoredAsZstandardAndServedInColumns(t *testing.T) {
 	must(t, storage.Write(disk, "/states"+name, []byte{2}, columns)) // as release 3fddd8af did
 	must(t, partstore.NewBackup(disk, "/states", "/backup", "/draft").Add(t.Context(), state.Root()))
 	check("/draft", "in a backup")
-	must(t, partstore.NewBackup(disk, "/none", "/states", "/further").Add(t.Context(), state.Root()))
-	check("/further", "in a backup that held it in columns")
 	s = partstoretest.Open(t, disk)
 	s.Keep(recorded(state))
 	if s.Scrub(t.Context()); !s.Whole() || s.Damaged() > 0 {
 		t.Errorf("it lacks %v, and has found damage %d times", s.Unsaved(), s.Damaged())
 	}
-	check("/states", "after a start on a file in columns")
 }
