@@ -126,7 +126,7 @@ func (c *amendProposeCmd) Run(ctx context.Context) error {
 		if next := p.Terms.Constants; next.Window < window && next.RecordEpochs > 0 {
 			p.Terms = p.Terms.Upgraded() // In older editions, closes could then stop for the old window.
 		}
-		if err := c.install(ctx, ledger, p); err != nil {
+		if err := c.install(p); err != nil {
 			return err
 		}
 		p.GuardKeptGuest()
@@ -140,7 +140,7 @@ func (c *amendProposeCmd) Run(ctx context.Context) error {
 	})
 }
 
-func (c *amendProposeCmd) install(ctx context.Context, ledger *client.Client, p *council.Proposal) (err error) {
+func (c *amendProposeCmd) install(p *council.Proposal) (err error) {
 	if c.BuiltInGuest {
 		c.Guest = guest.ELF()
 	}
@@ -156,14 +156,13 @@ func (c *amendProposeCmd) install(ctx context.Context, ledger *client.Client, p 
 	if err := p.Install(c.Guest); err != nil {
 		return fmt.Errorf("--guest: %w", err)
 	}
-	keep := c.Scratch == "keep"
-	if c.Scratch == "" {
-		keep, err = p.IsNextVersion(ctx, ledger)
-	}
-	if keep {
+	switch c.Scratch {
+	case "keep":
 		err = p.KeepScratch()
-	} else {
+	case "clear":
 		p.ClearScratch()
+	default:
+		err = p.ClearScratchUnasked()
 	}
 	return cmp.Or(err, p.ApproveData(c.CallData))
 }

@@ -35,7 +35,7 @@ func TestAnApplicationStartsOnNoScratchButItsOwn(t *testing.T) { // bug 2000
 	term.fail("kestrel amend propose b.json --guest counter1.elf --scratch keep", "lets anyone write")
 	term.fail("kestrel amend propose b.json --set move_fee=2 --scratch clear", "needs --guest")
 	term.run(enactAmendment+"enact --guest counter1.elf"+call, "Scratch is cleared", "to 3.", "Result: 1\n")
-	term.run(enactAmendment+"enact --set move_fee=2; enact --guest counter10.elf"+call, "Scratch is kept", "Result: 11\n")
+	term.run(enactAmendment+"enact --set move_fee=2; enact --guest counter10.elf --scratch keep"+call, "Scratch is kept", "Result: 11\n")
 	term.fail("kestrel amend propose b.json --guest other1.elf", "--scratch keep", "--scratch clear")
 	term.run(enactAmendment+"enact --guest other1.elf --scratch keep; enact --set move_fee=3"+call, "Result: 12\n")
 	term.run(enactAmendment+"enact --guest counter10.elf --scratch clear"+call, "Result: 10\n")
@@ -82,12 +82,12 @@ func TestAGuestThatIsKeptFromRules0SkipsTheEditionsThatGiveItData(t *testing.T) 
 	term.run("$kestrel amend propose a.json --set rules=1", "rules goes from 0 to 3")
 }
 
-func TestATrialClearsNoScratchForAnOlderBuildUnasked(t *testing.T) { // bug 2219
+func TestEvenATrialIsAskedWhatBecomesOfAnApplicationsScratch(t *testing.T) { // bug 2219
 	swap, err := filepath.Abs("../../examples/swap/swap.elf")
 	must(t, err)
 	term, restart := unstarted(t, "--guest "+swap)
 	restart("true")
-	term.fail("LC_ALL=C sed 's/kestrel source:/kestrel source /' "+swap+" >nameless.elf; $kestrel amend propose a.json --guest nameless.elf", "--scratch keep")
+	term.fail("$kestrel amend propose a.json --guest "+swap, "--scratch keep", "--scratch clear")
 }
 
 func TestAPowerCutLeavesThePendingNoticeAsItWas(t *testing.T) {
@@ -152,14 +152,4 @@ func TestARealChainTakesNoGuestUntilItIsStatedWhetherThatGetsData(t *testing.T) 
 	term.fail("$kestrel amend propose a.json --scratch keep"+flags, "--no-call-data")
 	term.run("$kestrel amend propose a.json --scratch keep --call-data" + flags)
 	term.run("$kestrel amend propose b.json --set move_fee=2")
-}
-
-func TestAProposalFindsTheFirstGuestOnceItsStateIsGone(t *testing.T) { // bug 2523
-	swap, err := filepath.Abs("../../examples/swap/swap.elf")
-	must(t, err)
-	file, err := os.ReadFile(swap)
-	must(t, err)
-	term := startChainWith(t, func(p *setup.Plan) { p.Guest = file })
-	term.run("for n in 1 2 3; do kestrel withdraw 0.0$n --wait; done")
-	term.run("kestrel amend propose a.json --timeout 1m --guest "+swap, "Scratch is kept")
 }

@@ -1,7 +1,6 @@
 package genesisdir
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -76,22 +75,6 @@ func Fetch(dir string, id chain.ID, accounts bool, piece func(name string, offse
 		return nil, err
 	}
 	return g, Check(dir)
-}
-
-// FetchGuest returns the guest's file whose pieces a stranger gives, and fails unless it is the one that a genesis names.
-func FetchGuest(g *genesis.Genesis, piece func(name string, offset uint64) ([]byte, error)) (file []byte, _ error) {
-	for digest := sha256.New(); chain.Hash(digest.Sum(nil)) != g.GuestDigest; {
-		data, err := piece(guestFile, uint64(len(file)))
-		if err != nil {
-			return nil, err
-		}
-		if len(data) == 0 || len(file) > MaxZipped {
-			return nil, mismatch(guestFile)
-		}
-		file = append(file, data...)
-		digest.Write(data)
-	}
-	return file, nil
 }
 
 func otherChain(found, wanted chain.ID) error {
