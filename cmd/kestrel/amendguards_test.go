@@ -128,12 +128,10 @@ func robbable(t *testing.T) string {
 func TestAGuestGetsNoDataUnlessSomeoneStatesThatItMay(t *testing.T) { // bug 2101
 	file := robbable(t)
 	term, restart := unstarted(t, "--set block_time=50ms --no-call-data --guest "+file)
-	term.fail("$kestrel init --dir other --replicas $KESTREL_REPLICAS --guest "+file, "--no-call-data")
 	restart("true")
 	term.fail("$kestrel call 1 --key cluster/treasury.key", "not approved for data")
 	propose := "rm -f a.json; $kestrel amend propose a.json --scratch keep --guest "
 	const terms = "; jq -c '.terms | [.keep_scratch, .no_data]' a.json"
-	term.fail(propose+file, "--no-call-data")
 	term.run(propose+file+" --no-call-data"+terms, "can have no data", "[true,true]")
 	term.run(propose+file+" --call-data"+terms, "Sign only if", "[true,null]")
 	swap, err := filepath.Abs("../../examples/swap/swap.elf")

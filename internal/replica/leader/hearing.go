@@ -26,6 +26,7 @@ func (l *Leader) Run(ctx context.Context) error {
 	term := l.Seats.BeginTerm(l.term, last.Height, last.List)
 	defer term.Resign()
 	guardPool(l.pool, &gate, l.Room.Surplus)
+	l.pool.WithholdData(l.WithholdsData)
 	// The last block kept the leader from its pool for this long. At first that leaves the followers a moment to send their waiting moves again.
 	away := l.BlockTime / 2
 	for due, firstTick := l.schedule(); ; {

@@ -3,6 +3,7 @@ package leader
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
+	"log/slog"
 	"os"
 	"testing"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/lab/replicatest"
 	"github.com/kestrel-bridge/kestrel/internal/replica/pool"
+	"github.com/kestrel-bridge/kestrel/internal/replica/storedguest"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 	"github.com/kestrel-bridge/kestrel/internal/ui/params"
@@ -189,8 +191,22 @@ func swap(t *testing.T) []byte {
 	return file
 }
 
-func (h held) screenData() chain.Reason {
-	return pool.Screen(h.Ledger, chain.Entry{Sender: replicatest.Account(2), Expiry: h.Height() + 1, Move: chain.Call{Allowance: 4000, Data: "data"}})
+func (h held) screenData() chain.Reason { return h.screenDataUnder(storedguest.Statements{}) }
+
+// screenDataUnder is the answer of a leader's pool to a call with data.
+func (h held) screenDataUnder(stated storedguest.Statements) chain.Reason {
+	users := pool.New[int]()
+	guardPool(users, new(repairGate), func(*ledger.Ledger, chain.Entry) bool { return false })
+	users.WithholdData((&storedguest.Gate{Statements: stated, Log: slog.New(slog.DiscardHandler)}).Withholds)
+	call := chain.Entry{Sender: replicatest.Account(replicatest.Seated), Expiry: h.Height() + 1, Move: chain.Call{Allowance: 4000, Data: "data"}}
+	if reason := users.Add(h.Ledger, call, 0); reason != chain.OK {
+		return reason
+	}
+	_, answers := users.Build(h.Ledger, 0, func(*ledger.Draft) {})
+	if len(answers) != 1 {
+		h.t.Fatalf("the answers are %+v", answers)
+	}
+	return answers[0].Receipt.Reason
 }
 
 func TestAGuestThatAnEarlierReleaseGaveDataIsTriedFirst(t *testing.T) { // bug 2101
@@ -436,9 +452,26 @@ func TestOnlyAForgeryTakesDataFromAGuestThatWasApprovedForIt(t *testing.T) { // 
 	}
 }
 
-func TestEveryRightGuestThatWasKeptFromRules0KeepsItsData(t *testing.T) {
-	if bug := known.Bug(t, 2442); givenData(t, serving(t, looksAtKindLast), false).screenData() != chain.OK {
-		bug.Errorf("it gets none until it is installed again")
+func TestTheOperatorsStatementOverrulesTheTrialOfAStoredGuest(t *testing.T) { // bugs 2101 and 2442
+	right := givenData(t, serving(t, looksAtKindLast), false)
+	if got := right.screenDataUnder(storedguest.Statements{CallData: []chain.Hash{right.Terms().Guest}}); got != chain.OK {
+		t.Errorf("a right guest that fails its trial is answered %s", got.String())
+	}
+	robbable := givenData(t, serving(t, "m->seed >> 32 == 0x12345678"), true)
+	if got := robbable.screenDataUnder(storedguest.Statements{NoCallData: []chain.Hash{robbable.Terms().Guest}}); got != chain.NotEnabled {
+		t.Errorf("a robbable guest that passes its trial is answered %s", got.String())
+	}
+}
+
+func TestAGuestOfEdition5GoesByItsTermsAlone(t *testing.T) {
+	for noData, want := range map[bool]chain.Reason{false: chain.OK, true: chain.NotEnabled} {
+		h := newHeld(t, guest.ELF())
+		if h.announce(guesttest.Faulty(t, 1), func(t *chain.Terms) { t.Constants.Rules, t.NoData = 5, noData }); !h.enacts() {
+			t.Fatal("the edition has not changed")
+		}
+		if got := h.screenData(); got != want {
+			t.Errorf("with no_data %t, a call with data is answered %s", noData, got.String())
+		}
 	}
 }
 

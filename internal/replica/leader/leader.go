@@ -28,6 +28,7 @@ type Config struct {
 	// HeldByMajority is the newest epoch whose state may be recorded, or 0.
 	HeldByMajority func() uint64
 	Room           *room.Guard
+	WithholdsData  func(*ledger.Ledger) bool // See package storedguest.
 	Metrics        Metrics
 	Log            *slog.Logger
 }

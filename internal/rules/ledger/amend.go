@@ -94,9 +94,12 @@ func (l *Ledger) Guest() (file []byte, installed trace.Image) {
 	return l.file, nil
 }
 
+// GuestCameWith returns the terms with which the guest in force was installed.
+func (l *Ledger) GuestCameWith() *chain.Terms { return l.enacted[l.installer()].terms }
+
 // GuestWasApprovedForData reports whether the guest in force came with an edition in which calls have data.
 func (l *Ledger) GuestWasApprovedForData() bool {
-	first := l.enacted[l.installer()].terms
+	first := l.GuestCameWith()
 	return first.Constants.Has(chain.CallData) && !first.NoData
 }
 

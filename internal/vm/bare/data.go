@@ -19,7 +19,7 @@ func TryGuestFor(c chain.Constants, file []byte, noData bool) error {
 		return err
 	}
 	loaded, err := image.Genesis(file, nil)
-	if err == nil && loaded.DataTrial().PaysThief() {
+	if err == nil && loaded.DataTrial().Forges() {
 		return ErrObeysData
 	}
 	return err
@@ -30,8 +30,8 @@ var ErrDataUnstated = errors.New("this guest does not state that it tells a call
 	"build it with this release's kestrel.h, or add --no-call-data, or add --call-data if you have checked that it takes only messages of kind 4 for calls")
 
 // WithholdsData decides whether a guest is installed with no_data. Whoever installs it may state whether it takes data, and
-// kestrel.h states that it does. If neither has, it is refused, but for play money where it is seen to tell data from calls, or to forge.
-// Data is never withheld on a guess, since users may need it to get their money out.
+// kestrel.h states that it does. A guest with neither statement is installed only for play money.
+// One that is seen to act for an account that data names gets none, whatever is stated.
 func WithholdsData(c chain.Constants, file []byte, takesData *bool, trial bool) (bool, error) {
 	switch custom := !guest.IsBuiltIn(sha256.Sum256(file)); {
 	case takesData != nil && !custom:
@@ -44,27 +44,16 @@ func WithholdsData(c chain.Constants, file []byte, takesData *bool, trial bool) 
 		return true, nil
 	}
 	loaded, err := image.Genesis(file, nil)
-	stated := takesData != nil || bytes.Contains(file, []byte(guest.HeaderMark))
-	switch {
-	case err != nil:
+	if err != nil {
 		return false, err
-	case stated && loaded.DataTrial().Forges():
-		return false, ErrObeysData // The replicas would give it none.
-	case stated:
-		return false, nil
-	case !trial && !hasHeadersCode(file):
+	}
+	stated := takesData != nil || bytes.Contains(file, []byte(guest.HeaderMark))
+	if !stated && !trial {
 		return false, ErrDataUnstated
 	}
-	switch forges := loaded.DataTrial().Forges(); {
-	case forges && trial:
-		return true, nil
-	case forges, !loaded.DataTrial().TellsDataFromCalls():
-		return false, ErrDataUnstated
+	forges := loaded.DataTrial().Forges()
+	if stated && forges {
+		return false, ErrObeysData
 	}
-	return false, nil
-}
-
-// hasHeadersCode knows a kestrel.h that has no mark, or whose mark a linker has dropped. Every version stores these two words in kestrel_call.
-func hasHeadersCode(file []byte) bool {
-	return bytes.Contains(file, []byte("allowanc")) && bytes.Contains(file, []byte("e is low"))
+	return forges, nil
 }

@@ -46,9 +46,6 @@ func (m *Image) DataTrial() DataTrial {
 	return DataTrial{program: m.Program, memory: memory, argument: 1_00}
 }
 
-// PaysThief reports whether data that looks like a payment makes the guest debit the account that it names.
-func (t DataTrial) PaysThief() bool { return t.debits(thief) }
-
 // Forges reports whether some piece of data is seen to act for the account that it names: it debits that
 // account, or writes to the places that a call of that account would, and another account's would not.
 // A guest spends no holdings that are not there, so it is also tried with funds in every word that starts blank.
