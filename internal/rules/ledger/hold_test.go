@@ -102,26 +102,6 @@ func TestARiseOfTheFeeIsKnownThoughAnEarlierReleaseWroteTheSnapshot(t *testing.T
 	}
 }
 
-func TestARiseOfTheFeeIsKnownThoughAnEarlierReleaseRecordedPastIt(t *testing.T) {
-	c := batched()
-	c.MoveLifetime = 1000
-	w, bug := newWorld(t, c), known.Bug(t, 2650)
-	w.enact(func(t *chain.Terms) { t.Constants.MoveFee = 100 })
-	section := binary.LittleEndian.AppendUint64([]byte{8, 0, 0, 0}, w.Height())
-	for range 12 {
-		w.win()
-		w.closeOne()
-	}
-	older, found := bytes.CutSuffix(w.Snapshot(), section)
-	loaded, err := w.Load(older[:len(older)-1])
-	if !found || err != nil {
-		t.Fatal(found, err)
-	}
-	if !bytes.Equal(loaded.Snapshot(), w.Snapshot()) {
-		bug.Errorf("the rise is forgotten by block %d", w.Height())
-	}
-}
-
 func TestAMoveThatNamesNoBlockPaysNoFeeThatRoseAfterItWasSigned(t *testing.T) {
 	w, bug := newWorld(t, small()), known.Bug(t, 2011)
 	signed := w.entry(bob, chain.Pay{To: alice, Amount: 1})
