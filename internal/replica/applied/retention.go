@@ -140,7 +140,7 @@ func epochAt(l Timeline, height uint64) ledger.Epoch {
 }
 
 // AllowPruningBefore lets the retention drop the blocks before a height. Until it is called, a chain drops only what
-// it had dropped before it was opened, and what keep_from names. So the others can be read once more if the retention has been shortened.
+// it had dropped before it was opened, and what keep_from names. So a migration can read the others first.
 func (a *Chain) AllowPruningBefore(height uint64) { a.pruneLimit.Store(height) }
 
 // Prune tells the archive what it need no longer keep.

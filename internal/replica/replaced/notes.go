@@ -50,15 +50,19 @@ func (all notes) prune(floor uint64) bool {
 	return len(all) < before
 }
 
-func (all notes) encode() (data []byte) {
+// encode adds one byte after the rows once every block has been searched. Release fb3032d8 never does.
+func (all notes) encode(searched bool) (data []byte) {
 	for of, by := range all {
 		data, _ = binary.Append(data, binary.LittleEndian, note{of, by}) // Only a type with no fixed size fails.
+	}
+	if searched {
+		data = append(data, 1)
 	}
 	return data
 }
 
-func decode(data []byte) []note {
-	rows := make([]note, len(data)/binary.Size(note{}))
+func decode(data []byte) (rows []note, searched bool) {
+	rows = make([]note, len(data)/binary.Size(note{}))
 	_, _ = binary.Decode(data, binary.LittleEndian, rows) // There are enough bytes.
-	return rows
+	return rows, len(data)%binary.Size(note{}) == 1
 }

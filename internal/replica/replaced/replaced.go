@@ -1,13 +1,14 @@
 // Package replaced keeps a payment's name tied to a replacement that release 3fddd8af made for it.
 //
 // That release derived the replacement's reference from the id of the rejected move, which is pruned first. The name would then
-// look new, and be paid again. So shortly before a block leaves the retention, a replica notes each of its moves that has such
-// a replacement. Pruning waits for that only at a start. A replica that has missed a block takes its peers' notes.
+// look new, and be paid again. So as a migration, a replica searches its blocks once, and notes each move that has such a
+// replacement. Pruning waits for that. The notes are stored data: backups copy them, and a replica with an empty disk takes its peers'.
 package replaced
 
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"io"
 	"log/slog"
 	"math"
@@ -29,10 +30,8 @@ const (
 	notesFile = "replaced.v1"
 	notesPath = "/replaced/1"
 
-	// A block is searched so many blocks before it leaves the retention, or an eighth of that if it is less. A later replacement gets no note.
-	longestLead = 1000
-	// backlogBatch is how many blocks are searched at a start before they may be pruned.
-	backlogBatch = 1000
+	// batchBlocks is how many blocks are searched before they may be pruned.
+	batchBlocks = 1000
 	// peerPatience is short, since no block is searched meanwhile.
 	peerPatience = time.Second
 	// searchBytes is about what one search of the index reads.
@@ -47,9 +46,10 @@ type Index struct {
 	write     func([]byte) error
 
 	// Only Run changes these, so it may read them without the lock.
-	mu      sync.Mutex
-	notes   notes
-	unsaved bool
+	mu       sync.Mutex
+	notes    notes
+	searched bool // The migration is over.
+	unsaved  bool
 }
 
 // Open reads the file in a directory. If that is lost, the peers make up for it.
@@ -57,7 +57,9 @@ func Open(disk vfs.FS, dir string, id chain.ID, constants chain.Constants, block
 	path := disk.PathJoin(dir, notesFile)
 	x := &Index{chain: id, constants: constants, applied: blocks, notes: notes{}, write: func(data []byte) error { return storage.Write(disk, path, data) }}
 	if data, err := storage.Read(disk, path); err == nil {
-		for _, n := range decode(data) {
+		var rows []note
+		rows, x.searched = decode(data)
+		for _, n := range rows {
 			x.notes[n.Of] = n.By
 		}
 	}
@@ -87,30 +89,38 @@ func (x *Index) Find(sender chain.Key, reference chain.ReferenceHash) (chain.Ref
 func (x *Index) Mount(mux *http.ServeMux) {
 	mux.HandleFunc("GET "+notesPath, func(w http.ResponseWriter, _ *http.Request) {
 		x.mu.Lock()
-		data := x.notes.encode()
+		data := x.notes.encode(x.searched)
 		x.mu.Unlock()
 		_, _ = w.Write(data) // The peer asks again.
 	})
 }
 
-// Run keeps the notes until ctx ends.
+// Run searches the blocks if that has never been done, and takes the notes of each peer that has searched its own. Then it ends.
 func (x *Index) Run(ctx context.Context, peers peerport.Peers, log *slog.Logger) error {
-	next := uint64(1)                  // the first block that has not been searched
-	unasked := slices.Clone(peers.IDs) // those that may have notes of a block which this replica has missed
-	span := x.applied.Retention.Span(x.constants)
-	age := span - min(span/8, longestLead)
-	x.searchBacklog(ctx, age)
+	unasked := slices.Clone(peers.IDs)
+	var unread []uint64
+	if !x.searched {
+		unread = x.searchAll(ctx)
+	}
+	if ctx.Err() == nil {
+		x.applied.AllowPruningBefore(math.MaxUint64)
+	}
 	for warned := false; ctx.Err() == nil; wait.For(ctx, time.Duration(x.constants.BlockTime)) {
-		if floor := x.applied.Archive.Floor(); next < floor {
-			next, unasked = floor, slices.Clone(peers.IDs)
-		}
-		// This comes first, so that a rebuilt replica has the notes before it has the blocks, without which it calls no name new.
+		// A rebuilt replica calls no name new until it has the blocks, so the notes should come first.
 		unasked = slices.DeleteFunc(unasked, func(peer peerport.ID) bool { return peers.Get(ctx, peer, notesPath, peerPatience, x.take) == nil })
-		// A block that cannot be searched yet is tried again, until it is pruned.
-		for next+age <= x.applied.Height() && x.search(ctx, next) == nil {
-			next++
+		// A block that could not be searched is tried again, until it is pruned.
+		for len(unread) > 0 && (unread[0] < x.applied.Archive.Floor() || x.search(ctx, unread[0]) == nil) {
+			unread = unread[1:]
+		}
+		if len(unread) == 0 && !x.searched {
+			x.mu.Lock()
+			x.searched, x.unsaved = true, true
+			x.mu.Unlock()
 		}
 		err := x.save()
+		if err == nil && x.searched && len(unasked) == 0 {
+			break
+		}
 		if err != nil && !warned {
 			log.Warn("cannot note a payment that an earlier release replaced, and will keep trying", "error", err)
 		}
@@ -119,23 +129,20 @@ func (x *Index) Run(ctx context.Context, peers peerport.Peers, log *slog.Logger)
 	return nil
 }
 
-// searchBacklog searches the blocks that have an age already, which are many if the retention has been
-// shortened. Pruning follows it batch by batch. No failure holds that up, since the disk may be full.
-func (x *Index) searchBacklog(ctx context.Context, age uint64) {
-	allowPruning := func(before uint64) {
-		_ = x.save() // Run tries again.
-		x.applied.AllowPruningBefore(before)
-	}
-	for next, head := x.applied.Archive.Floor(), x.applied.Height(); next+age <= head; next++ {
-		if next%backlogBatch == 0 {
-			allowPruning(next)
+// searchAll returns the blocks that it could not search. Pruning follows it batch by batch.
+// No failure holds that up, since the disk may be full, and a peer may be able to read the block.
+func (x *Index) searchAll(ctx context.Context) (unread []uint64) {
+	for next, head := x.applied.Archive.Floor(), x.applied.Height(); next <= head && ctx.Err() == nil; next++ {
+		if next%batchBlocks == 0 {
+			_ = x.save() // Run tries again.
+			x.applied.AllowPruningBefore(next)
 		}
-		_ = x.search(ctx, next) // A peer may be able to read the block.
-		if ctx.Err() != nil {
-			return
+		if x.search(ctx, next) != nil {
+			unread = append(unread, next)
 		}
 	}
-	allowPruning(math.MaxUint64)
+	_ = x.save() // Likewise.
+	return unread
 }
 
 func (x *Index) search(ctx context.Context, height uint64) error {
@@ -164,11 +171,17 @@ func (x *Index) search(ctx context.Context, height uint64) error {
 	return ctx.Err()
 }
 
-// take reads a peer's notes.
+var errSearching = errors.New("the peer has yet to search all its blocks")
+
+// take reads a peer's notes. It fails if more may follow.
 func (x *Index) take(from io.Reader) error {
-	data, err := io.ReadAll(io.LimitReader(from, int64(mostNotes*binary.Size(note{}))))
-	for _, n := range decode(data) {
+	data, err := io.ReadAll(io.LimitReader(from, int64(mostNotes*binary.Size(note{})+1)))
+	rows, searched := decode(data)
+	for _, n := range rows {
 		x.add(n)
+	}
+	if err == nil && !searched {
+		return errSearching
 	}
 	return err
 }
@@ -187,7 +200,7 @@ func (x *Index) save() error {
 	if !x.unsaved {
 		return nil
 	}
-	err := x.write(x.notes.encode())
+	err := x.write(x.notes.encode(x.searched))
 	x.unsaved = err != nil
 	return err
 }
