@@ -1,5 +1,7 @@
 # How a directory stops a release that cannot read it
 
+Overruled by [upgrades go one way](one-way-upgrades.md).
+
 **The problem.** Going back must work until a block holds something new, and must then stop cleanly ([bug 2070](bugs/bug-2070-going-back-did-not-stop.md)). Released programs cannot be changed, so the sign must be one that they already look for. The options were judged by reading each check of a version in both releases.
 
 | sign | 1bacc1fe | 3fddd8af |

@@ -1,5 +1,7 @@
 # Bug 2029: a replaced name was paid again
 
+Overruled by [a later decision](../one-way-upgrades.md).
+
 **Found by** the design review, and the tester who replayed the known issues.
 
 **How it showed.** A named withdrawal was rejected, and later replaced with `--anew`. Once the first try was forgotten, another machine paid the name again, though the replacement was within the ledger's memory.

@@ -1,5 +1,7 @@
 # Bug 2101: a call's data forged a sender
 
+Overruled by [a later decision](../stated-guests.md).
+
 **Found by** the tester of the core, with `data-forges-sender.sh`. A guest that was right under `rules` 0 took any other kind of message for a call. An amendment raised `rules`, and a user's data then spent the treasury's money.
 
 **Cause.** The edition alone decided whether calls have data, whatever the guest was written for.

@@ -1,5 +1,7 @@
 # Bug 2212: a hold stopped the ledger in a rolling upgrade
 
+Overruled by [a later decision](../one-way-upgrades.md).
+
 **Found by** the tester of edition 3, with `hold-stops-rolling-upgrade.sh`. One of two upgraded replicas came to lead, its first block had [a hold](../holds.md), and the other three exited. No release had this.
 
 **Cause.** The leader did not ask whether its peers could apply a hold.

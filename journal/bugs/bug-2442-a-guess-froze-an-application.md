@@ -1,5 +1,7 @@
 # Bug 2442: a guess about a guest froze its users' money
 
+Overruled by [a later decision](../stated-guests.md).
+
 **Found by** the tester of the fixes to amendments, with `trial-freezes-honest-guest.py`. A right guest looked at a message's allowance before its kind. After the upgrade a user's $500 needed a call with data, which was `not_enabled`. Installing the guest again changed nothing. No release had this.
 
 **Cause.** The fix of [bug 2101](bug-2101-data-forged-a-sender.md) refused data to any guest that executed the same instructions for data as for a call. So does one that rejects both before it looks at their kind.

@@ -1,5 +1,7 @@
 # Bug 2650: an earlier release's snapshot hides a rise that it has recorded past
 
+Overruled by [a later decision](../one-way-upgrades.md).
+
 **Found by** the developer of [bug 2649](bug-2649-an-old-snapshot-hid-a-rise.md). It is open, and was shown only in a test.
 
 **How it shows.** Within one `move_lifetime` of a rise of the fee, an earlier release records an epoch after the rise's first, takes a snapshot, and is upgraded.

@@ -1,5 +1,7 @@
 # Bugs 2663, 2664 and 2666: a fee, or a transfer that went astray
 
+Overruled by [a later decision](../stated-guests.md).
+
 **Found by** the tester of the watchers' fixes, on real processes. Its verdicts: [bug 2254](bug-2254-fee-raised-an-alarm.md) was fixed only for fees that go to an account, and its cost was a bug. The journal of bug 2272 implied that a guest which pays every transfer to one account is caught, but that held only if this account sent it.
 
 | bug | how it showed | cause |

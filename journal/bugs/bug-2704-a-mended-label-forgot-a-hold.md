@@ -1,5 +1,7 @@
 # Bug 2704: a mended label forgot a hold
 
+Overruled by [a later decision](../one-way-upgrades.md).
+
 **Found by** the tester of the ledger's fixes. It is open in part.
 
 **How it showed.** After a hold, `archive/label` was damaged while its replica was stopped. It was mended as format 8 for good, so 3fddd8af ran on that disk, and [bug 2605](bug-2605-a-snapshot-skipped-a-hold.md) came back.

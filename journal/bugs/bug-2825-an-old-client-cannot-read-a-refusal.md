@@ -1,5 +1,7 @@
 # Bug 2825: an old client cannot read a new refusal
 
+Overruled by [a later decision](../one-way-upgrades.md).
+
 **Found by** the developer of [bug 2520](bug-2520-a-thief-followed-a-top-up.md). It is open.
 
 **How it shows.** The command of 3fddd8af says that a top-up which was refused as `repair_due` may or may not be saved.
