@@ -123,6 +123,9 @@ func (c *amendProposeCmd) Run(ctx context.Context) error {
 		if err := c.change(p.Terms); err != nil {
 			return err
 		}
+		if err := p.CheckEdition(); err != nil {
+			return err
+		}
 		if next := p.Terms.Constants; next.Window < window && next.RecordEpochs > 0 {
 			p.Terms = p.Terms.Upgraded() // In older editions, closes could then stop for the old window.
 		}
@@ -130,6 +133,7 @@ func (c *amendProposeCmd) Run(ctx context.Context) error {
 			return err
 		}
 		p.GuardKeptGuest()
+		p.SkipOldEditions()
 		if p.Terms.Hash() == unchanged {
 			return errors.New("that changes nothing; kestrel amend propose --help lists what can change")
 		}

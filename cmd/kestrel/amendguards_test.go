@@ -1,12 +1,14 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/guesttest"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/setup"
@@ -77,7 +79,7 @@ func TestARealChainKeepsTimeForAValidatorToRecover(t *testing.T) { // bug 2005
 func TestAGuestThatIsKeptFromRules0SkipsTheEditionsThatGiveItData(t *testing.T) { // bug 2211
 	swap, err := filepath.Abs("../../examples/swap/swap.elf")
 	must(t, err)
-	term, restart := unstarted(t, "--preset hourly --guest "+swap)
+	term, restart := unstarted(t, "--preset hourly --set rules=0 --guest "+swap)
 	restart("true")
 	term.run("$kestrel amend propose a.json --set rules=1", "rules goes from 0 to 3")
 }
@@ -150,4 +152,10 @@ func TestARealChainTakesNoGuestUntilItIsStatedWhetherThatGetsData(t *testing.T) 
 	term.fail("$kestrel amend propose a.json --scratch keep"+flags, "--no-call-data")
 	term.run("$kestrel amend propose a.json --scratch keep --call-data" + flags)
 	term.run("$kestrel amend propose b.json --set move_fee=2")
+}
+
+func TestANewChainGetsTheDefaultEditionUnderEitherPreset(t *testing.T) {
+	term, _ := unstarted(t, "--preset hourly")
+	term.run("jq .constants.rules cluster/genesis/genesis.json", fmt.Sprint(chain.DefaultRules))
+	term.fail("$kestrel init --dir old --replicas $KESTREL_REPLICAS --no-trial --without uplink --set rules=1", "leave rules unset")
 }

@@ -120,6 +120,9 @@ func (c *initCmd) Run(context.Context) error {
 			return fmt.Errorf("no chain was founded: %w. For play money, add --trial", err)
 		}
 	}
+	if rules := plan.Constants.Rules; rules < chain.DefaultRules && c.Scenario == "" && !layout.IsTrial(c.Trial) {
+		return fmt.Errorf("no chain was founded: rules %d have faults that rules %d mend, so leave rules unset. For play money, add --trial", rules, chain.DefaultRules)
+	}
 	g, written, err := setup.Init(c.Dir, plan, layout)
 	if err != nil {
 		return err
@@ -262,7 +265,7 @@ func (f chainFlags) plan(name string, constants chain.Constants, preset chain.Pr
 	p := setup.Plan{
 		Name: cmp.Or(f.Name, name), Constants: constants, Guest: f.elf(), CallData: f.CallData, Funds: f.Funds, OwnerFunds: f.OwnerFunds, Capital: f.Capital,
 	}
-	if preset != "" && f.Preset != chain.Hourly {
+	if preset != "" {
 		p.Constants.Rules = chain.DefaultRules
 	}
 	users, attackers := f.Accounts, attack.Plan{Seed: f.Seed, Dishonest: f.Dishonest}

@@ -124,6 +124,21 @@ func (p *Proposal) GuardKeptGuest() {
 	}
 }
 
+// CheckEdition refuses to move a chain for real money to an edition whose faults a later one mends. The ledger knows nothing of this.
+func (p *Proposal) CheckEdition() error {
+	if rules := p.Terms.Constants.Rules; !p.Genesis.Trial && p.old().Constants.Rules < rules && rules < chain.DefaultRules {
+		return fmt.Errorf("rules %d have faults that rules %d mend; use --set rules=%[2]d", rules, chain.DefaultRules)
+	}
+	return nil
+}
+
+// SkipOldEditions is for a proposal whose other changes have raised the edition. For real money it goes on to the one that new chains get.
+func (p *Proposal) SkipOldEditions() {
+	if p.CheckEdition() != nil {
+		p.Terms.Constants.Rules = chain.DefaultRules
+	}
+}
+
 // CheckPace refuses terms that would let a guest outlast a validator, unless the proposer has timed it. That
 // takes a new guest, or new constants where the old ones were a bound. The ledger knows nothing of this.
 func (p *Proposal) CheckPace(timed bool) error {

@@ -39,3 +39,19 @@ func TestTheCouncilIsWarnedOfAGuestThatIgnoresKinds(t *testing.T) { // bug 2442
 		}
 	}
 }
+
+func TestRealMoneyIsAmendedToNoOldEdition(t *testing.T) {
+	for trial, want := range map[bool]uint64{false: chain.DefaultRules, true: chain.ClearingRules} {
+		g := replicatest.Genesis(t, chain.Reference())
+		g.Trial = trial
+		p := &Proposal{Genesis: g, Serial: 1, Terms: g.Terms()}
+		if err := p.CheckEdition(); err != nil {
+			t.Errorf("a proposal that keeps the edition: %v", err)
+		}
+		p.Terms = p.Terms.Upgraded()
+		refused := p.CheckEdition() != nil
+		if p.SkipOldEditions(); refused == trial || p.Terms.Constants.Rules != want {
+			t.Errorf("on a trial %t, edition 3 is refused %t, and becomes %d", trial, refused, p.Terms.Constants.Rules)
+		}
+	}
+}
