@@ -91,7 +91,7 @@ func (t *Teller) TellOnce() {
 // viewOf decides what the seats are told, and who is admitted.
 func (t *Teller) viewOf(own ownView, head Head) seatport.View {
 	v := own.View
-	v.Roster, v.GateOpen = t.Member.Roster(), own.gateOpen
+	v.Roster = t.Member.Roster()
 	// Behind the gate its own height shows nothing, since the disk may be from before an accepted loss.
 	if !own.Serving && (head.Height > own.Height || head.Live && !own.gateOpen) {
 		v.Seats = head.seats
