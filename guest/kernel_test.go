@@ -2,11 +2,16 @@ package guest_test
 
 import (
 	"bytes"
+	"reflect"
 	"slices"
 	"testing"
 
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/guest/samples"
+	"github.com/kestrel-bridge/kestrel/internal/lab/judgetest"
+	"github.com/kestrel-bridge/kestrel/internal/vm/apps"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
@@ -34,4 +39,55 @@ func TestASwapTradesBesideAnApplicationThatLoops(t *testing.T) {
 		t.Errorf("selling gives %d and %+v, and leaves %d", status, sold, machine.Balance(w, 3))
 	}
 	t.Logf("the first purchase took %d fuel; a sale took %d fuel and %d steps", bought.Fuel, sold.Fuel, w.Steps()-steps)
+}
+
+func TestTheJudgeAcceptsEveryLeafOfADeploymentAndOfFailedCalls(t *testing.T) {
+	state, program, err := machine.Genesis(guest.Kernel(), []uint64{1000, 1000})
+	if err != nil {
+		t.Fatal(err)
+	}
+	messages := slices.Concat(deployment(1, parse(t, samples.Swap()), 8), deployment(2, imageOf(nil), 0))
+	messages = append(messages, chain.Message{Kind: abi.Block, Allowance: abi.BasicAllowance, From: 2})
+	wanted := map[int]uint8{}
+	for _, c := range []struct {
+		call
+		want uint8
+	}{
+		{call{app: 1, fuel: 30_000, from: 1, limit: 500, words: []uint64{1, 500, 0}}, abi.Accepted},
+		{call{app: 1, fuel: 7000, from: 1, limit: 500, words: []uint64{1, 400, 0}}, abi.OutOfFuel},
+		{call{app: 1, fuel: 30_000, from: 1, limit: 1, words: []uint64{1, 400, 0}}, abi.OverLimit},
+		{call{app: 2, fuel: 1000}, abi.Fault},
+	} {
+		messages = append(messages, c.messages()...)
+		wanted[len(messages)-1] = c.want
+	}
+	var inbox []chain.Hash
+	for _, m := range messages {
+		inbox = append(inbox, m.Chunk())
+	}
+	epoch := judgetest.Run(t, state, program, 16, inbox)
+	epoch.ProveAll(t)
+	for number, want := range wanted {
+		if got := machine.Verdicts(epoch.End(), 0, uint32(len(inbox)))[number]; got != want {
+			t.Errorf("message %d has the status %d, and not %d", number, got, want)
+		}
+	}
+	t.Logf("it accepted %d leaves", epoch.HaltLeaf())
+}
+
+func TestATrialChangesNothingAndForetellsTheCall(t *testing.T) {
+	w := newWorld(t)
+	c := call{app: w.deploy(busy(), 100), fuel: 1 << 20, from: 1, limit: 100}
+	frozen, before := w.Freeze(nil), w.lasting()
+	trial, err := apps.Try(frozen, c.messages())
+	if err != nil || !bytes.Equal(before, w.lasting()) {
+		t.Fatalf("the trial failed, or changed the machine: %v", err)
+	}
+	status, outcome := w.call(c)
+	want := apps.Trial{Status: status, Outcome: outcome, Cells: 15, Balances: []apps.Move{
+		{Account: 1, Before: each, After: each - 100}, {Account: 2, Before: each, After: each + 30},
+	}}
+	if again, _ := apps.Try(frozen, c.messages()); !reflect.DeepEqual(trial, want) || !reflect.DeepEqual(again, want) {
+		t.Errorf("the trials give\n%+v and\n%+v, but the call\n%+v", trial, again, want)
+	}
 }

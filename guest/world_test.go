@@ -48,7 +48,7 @@ func (w *world) send(messages ...chain.Message) uint8 {
 	w.Helper()
 	for _, m := range messages {
 		w.Append(m.Chunk())
-		if idle := w.Run(uint64(m.Allowance) + 1); !idle || w.Ended() {
+		if idle := w.Run(uint64(max(m.Allowance, abi.BasicAllowance)) + 1); !idle || w.Ended() {
 			w.Fatalf("%+v outran its allowance, or halted the kernel, at %#x", m, w.Registers()[0])
 		}
 	}

@@ -16,7 +16,7 @@ const (
 
 	GrowFuel       = 256 // for each 32 bytes by which the stack grows
 	WalkFuel       = 128 // for reaching an account, or another cell of storage than the last
-	LevelFuel      = 32  // for each level of the tree above a new cell of storage
+	LevelFuel      = 48  // for each level of the tree above a new cell of storage
 	WriteFuel      = 256 // for changing a word that lasts, and for undoing that
 	ScatterFuel    = 384 // more, if the last such word was in another cell
 	EventFuel      = 512

@@ -23,7 +23,7 @@ import (
 const origin = 0x1_0100 // where the code is loaded; just past the file's headers, so the file needs little padding
 
 func main() {
-	if len(os.Args) != 3 {
+	if len(os.Args) != 3 || strings.HasPrefix(os.Args[1], "-") || strings.HasPrefix(os.Args[2], "-") {
 		fmt.Fprintln(os.Stderr, "usage: build PACKAGE FILE.elf")
 		os.Exit(2)
 	}

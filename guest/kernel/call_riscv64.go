@@ -27,10 +27,13 @@ func (c *context) call(m *message) (status uint8) {
 	r.Fuel, r.PC, r.Cause, r.Address, r.Events = abi.CallFuel, 0, 0, 0, 0
 	c.header, c.fuel = uint64(*entryOf(m)), int64(m.allowance)-abi.CallFuel
 	switch {
+	case c.fuel < 0:
+		// The allowance may be as low as abi.BasicAllowance, which pays for clearing no more than the data.
+		input().Length = 0
+		*at[dataArea](addressOf(&input().Data)) = dataArea{}
+		return abi.OutOfFuel
 	case c.header == 0 || m.from|m.to >= abi.MaxAccounts:
 		status = abi.Invalid
-	case c.fuel < 0:
-		status = abi.OutOfFuel
 	default:
 		c.begin(m)
 		enter()

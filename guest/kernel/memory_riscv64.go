@@ -55,6 +55,8 @@ type record struct {
 // inputArea is the end of an application's stack, which starts with its appabi.Input.
 type inputArea [(appabi.StackEnd - appabi.InputStart) / 8]uint64
 
+type dataArea [abi.MaxData / 8]uint64
+
 type cell [abi.CellSize / 8]uint64
 
 func at[T any](address uint64) *T { return (*T)(unsafe.Pointer(uintptr(address))) }

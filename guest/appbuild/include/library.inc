@@ -42,7 +42,7 @@ LIBRARY void *memmove(void *to, const void *from, size_t n)
 	return to;
 }
 
-LIBRARY void *memcpy(void *restrict to, const void *restrict from, size_t n) { return memmove(to, from, n); }
+void *memcpy(void *restrict to, const void *restrict from, size_t n) __attribute__((weak, alias("memmove")));
 
 LIBRARY int memcmp(const void *a, const void *b, size_t n)
 {

@@ -3,9 +3,11 @@ package apps
 
 import (
 	"encoding/binary"
+	"unsafe"
 
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/guest/appabi"
+	"github.com/kestrel-bridge/kestrel/internal/vm/audit"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
@@ -73,4 +75,20 @@ func LastOutcome(m machine.Memory) Outcome {
 	o := Outcome{Report: load[appabi.Report](m, abi.Report), Result: make([]byte, min(load[uint64](m, abi.Result), abi.MaxResult))}
 	m.Read(abi.Result+8, o.Result)
 	return o
+}
+
+// Holdings is the sum of the cents that all applications hold.
+func Holdings(m machine.Memory) (sum uint64) {
+	var word [8]byte
+	// The ledger gives the numbers out in order.
+	for number := uint64(1); number <= abi.MaxApplications; number++ {
+		m.Read(abi.Applications+4*number, word[:4])
+		header := binary.LittleEndian.Uint32(word[:])
+		if header == 0 {
+			break
+		}
+		m.Read(uint64(header)+uint64(unsafe.Offsetof(appabi.Application{}.Cents)), word[:])
+		sum = audit.Add(sum, binary.LittleEndian.Uint64(word[:]))
+	}
+	return sum
 }
