@@ -696,6 +696,9 @@ type StatusResponse struct {
 	// Set while the escrow is too short to pay a confirmed epoch. Do not deposit then. The
 	// ledger cannot tell that a lie has won, so ask the watchers for their alarms too.
 	Alarm string `protobuf:"bytes,50,opt,name=alarm,proto3" json:"alarm,omitempty"`
+	// The guest in force is one of Kestrel's own, which can neither make nor lose money. Under any other,
+	// deposit only while a watcher vouches.
+	TrustedGuest bool `protobuf:"varint,52,opt,name=trusted_guest,json=trustedGuest,proto3" json:"trusted_guest,omitempty"`
 	// For a withdrawal that the next block saves, and that is not sold.
 	Forecast *Forecast `protobuf:"bytes,51,opt,name=forecast,proto3" json:"forecast,omitempty"`
 	// The chain was founded as a trial, and is only for play money.
@@ -881,6 +884,13 @@ func (x *StatusResponse) GetAlarm() string {
 		return x.Alarm
 	}
 	return ""
+}
+
+func (x *StatusResponse) GetTrustedGuest() bool {
+	if x != nil {
+		return x.TrustedGuest
+	}
+	return false
 }
 
 func (x *StatusResponse) GetForecast() *Forecast {
@@ -5502,7 +5512,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\"\n" +
 	"\rblock_time_ms\x18\x03 \x01(\x04R\vblockTimeMs\x12\x12\n" +
 	"\x04rest\x18\x04 \x01(\rR\x04rest\"\x0f\n" +
-	"\rStatusRequest\"\xa1\x06\n" +
+	"\rStatusRequest\"\xc6\x06\n" +
 	"\x0eStatusResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\tR\x04head\x12.\n" +
@@ -5526,7 +5536,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\x10reference_blocks\x18' \x01(\x04R\x0freferenceBlocks\x12\x16\n" +
 	"\x06cursor\x18( \x01(\tR\x06cursor\x12\x10\n" +
 	"\x03era\x18) \x01(\x04R\x03era\x12\x14\n" +
-	"\x05alarm\x182 \x01(\tR\x05alarm\x120\n" +
+	"\x05alarm\x182 \x01(\tR\x05alarm\x12#\n" +
+	"\rtrusted_guest\x184 \x01(\bR\ftrustedGuest\x120\n" +
 	"\bforecast\x183 \x01(\v2\x14.kestrel.v1.ForecastR\bforecast\x12\x14\n" +
 	"\x05trial\x18< \x01(\bR\x05trial\x126\n" +
 	"\n" +

@@ -97,8 +97,14 @@ type WatcherStatus struct {
 	// The newest epoch whose end state it has only the ledger's word for. `alarm` says nothing about
 	// that epoch or older ones. It is 0 once it has executed them all, as it does unless they are pruned.
 	TrustedEpoch uint64 `protobuf:"varint,31,opt,name=trusted_epoch,json=trustedEpoch,proto3" json:"trusted_epoch,omitempty"`
-	// It has yet to execute some of those epochs, and is trying to. They may raise its alarm, so an empty `alarm` does not show that all is well.
+	// It has yet to check some epochs that it missed, and is trying to.
 	Checking bool `protobuf:"varint,32,opt,name=checking,proto3" json:"checking,omitempty"`
+	// It is current, has no alarm, and has checked every epoch since the genesis, or since one that its operator
+	// vouches for. Risk money only on this: neither `ready` nor an empty `alarm` shows that all is well.
+	// A validator never vouches, since it does not look at what the guest does with the money.
+	Vouches bool `protobuf:"varint,33,opt,name=vouches,proto3" json:"vouches,omitempty"`
+	// Unless it vouches, a sentence on why.
+	Doubt string `protobuf:"bytes,34,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	// The build that it runs, as `kestrel --version` prints it.
 	Version string `protobuf:"bytes,40,opt,name=version,proto3" json:"version,omitempty"`
 	// The chain was founded as a trial, and is only for play money.
@@ -261,6 +267,20 @@ func (x *WatcherStatus) GetChecking() bool {
 		return x.Checking
 	}
 	return false
+}
+
+func (x *WatcherStatus) GetVouches() bool {
+	if x != nil {
+		return x.Vouches
+	}
+	return false
+}
+
+func (x *WatcherStatus) GetDoubt() string {
+	if x != nil {
+		return x.Doubt
+	}
+	return ""
 }
 
 func (x *WatcherStatus) GetVersion() string {
@@ -735,7 +755,7 @@ const file_watcher_proto_rawDesc = "" +
 	"\n" +
 	"\rwatcher.proto\x12\n" +
 	"kestrel.v1\x1a\fledger.proto\"\x16\n" +
-	"\x14WatcherStatusRequest\"\xd1\x04\n" +
+	"\x14WatcherStatusRequest\"\x81\x05\n" +
 	"\rWatcherStatus\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12'\n" +
@@ -758,6 +778,8 @@ const file_watcher_proto_rawDesc = "" +
 	"\x0freplayed_epochs\x18\x1e \x01(\rR\x0ereplayedEpochs\x12#\n" +
 	"\rtrusted_epoch\x18\x1f \x01(\x04R\ftrustedEpoch\x12\x1a\n" +
 	"\bchecking\x18  \x01(\bR\bchecking\x12\x18\n" +
+	"\avouches\x18! \x01(\bR\avouches\x12\x14\n" +
+	"\x05doubt\x18\" \x01(\tR\x05doubt\x12\x18\n" +
 	"\aversion\x18( \x01(\tR\aversion\x12\x14\n" +
 	"\x05trial\x18< \x01(\bR\x05trialJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10J\x04\b\x12\x10\x13\"b\n" +
 	"\x0eBalanceRequest\x12\x18\n" +

@@ -15,8 +15,8 @@ import (
 // ErrAlarm says that money which is deposited now may be lost.
 var ErrAlarm = errors.New("an alarm stands")
 
-// ErrAlarmUnknown says that watchers were asked, and that none could tell whether an alarm stands.
-var ErrAlarmUnknown = errors.New("no watcher can say whether an alarm stands")
+// ErrAlarmUnknown says that a watcher's word is needed, and that none vouches for the chain.
+var ErrAlarmUnknown = errors.New("no watcher vouches for the chain")
 
 // alarmPatience is how long a watcher has to say whether it has an alarm.
 const alarmPatience = 4 * time.Second
@@ -33,15 +33,15 @@ type Alarms struct {
 	// Threats has the watchers that see a false claim ahead of the true one. That is no alarm
 	// yet: it is usual early in a dispute, and any seat could otherwise stop all deposits.
 	Threats []Alarm `json:"threats"`
-	// Unheard has the watchers that gave no answer, are behind or cut off from the ledger, or are checking past epochs, and why. They may have an alarm too.
+	// Unheard has the watchers that have no alarm and yet do not vouch, or that gave no answer, and why.
 	Unheard []Alarm `json:"unheard"`
-	// Unknown says that watchers were asked, and that all are unheard.
+	// Unknown says that no watcher vouches or has an alarm, though some were asked or the guest is not a trusted one.
 	Unknown bool `json:"unknown,omitempty"`
 }
 
 // GatherAlarms takes the ledger's alarm from its status, which may be nil, and asks
-// all the watchers for theirs at once. Providers and validators answer as watchers do, so
-// dial them with DialWatcher too. The ledger cannot tell that a lie has won; only they can.
+// all the watchers for theirs at once. Providers answer as watchers do, so dial them with DialWatcher too.
+// The ledger cannot tell that a lie has won, or that a guest has lost money; only they can.
 func GatherAlarms(ctx context.Context, status *api.StatusResponse, watchers ...*Watcher) Alarms {
 	ctx, cancel := context.WithTimeout(ctx, alarmPatience)
 	defer cancel()
@@ -62,26 +62,27 @@ func GatherAlarms(ctx context.Context, status *api.StatusResponse, watchers ...*
 			all.Unheard = append(all.Unheard, Alarm{w.Addr(), failures[i].Error()})
 		case s.Alarm != "":
 			all.Raised = append(all.Raised, Alarm{w.Addr(), s.Alarm})
-		case !s.Ready:
-			all.Unheard = append(all.Unheard, Alarm{w.Addr(), "it is not ready: " + s.Why})
-		case s.Checking:
-			all.Unheard = append(all.Unheard, Alarm{w.Addr(), fmt.Sprintf("it is still checking the epochs up to %d", cmp.Or(s.TrustedEpoch, s.ConfirmedEpoch))})
+		case !s.Vouches:
+			all.Unheard = append(all.Unheard, Alarm{w.Addr(), cmp.Or(s.Doubt, s.Why, "it gives no reason, so it may need an upgrade")})
 		}
 		if s := answers[i]; s.GetAlarm() == "" && !s.GetAgrees() && s.GetFalseClaims() > 0 {
 			text := fmt.Sprintf("a false claim about epoch %d is ahead, and can win in %d ticks unless an honest validator answers it", s.Epoch, s.TicksLeft)
 			all.Threats = append(all.Threats, Alarm{w.Addr(), text})
 		}
 	}
-	all.Unknown = len(watchers) > 0 && len(all.Unheard) == len(watchers)
+	all.Unknown = (len(watchers) > 0 || !status.GetTrustedGuest()) && len(all.Unheard) == len(watchers)
 	return all
 }
 
-// Err is an ErrAlarm that names each alarm that is raised, or else ErrAlarmUnknown if no watcher was heard. Deposit only if it is nil.
+// Err is an ErrAlarm that names each alarm that is raised, or else ErrAlarmUnknown if Unknown is set. Deposit only if it is nil.
 func (a Alarms) Err() error {
 	cause, list, line := ErrAlarm, a.Raised, "\n  %s says: %s"
 	if len(a.Raised) == 0 {
 		if !a.Unknown {
 			return nil
+		}
+		if len(a.Unheard) == 0 {
+			return fmt.Errorf("%w: none is named, and its guest is not one that is trusted with the money", ErrAlarmUnknown)
 		}
 		cause, list, line = ErrAlarmUnknown, a.Unheard, "\n  %s: %s"
 	}

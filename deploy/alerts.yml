@@ -420,6 +420,16 @@ groups:
             The announced terms need rules that this release lacks. Once they are in force it will give no balances and raise no alarms, and a
             provider will not buy. Upgrade it before the notice ends. Its log names the rules.
 
+      - alert: WatcherDoesNotVouch
+        expr: kestrel_watcher_vouches == 0 and kestrel_watcher_ready == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: Nobody deposits on the word of {{ $labels.instance }}. The doubt in its Status says why.
+          description: >-
+            It has an alarm, is still checking past epochs, or cannot check some and needs trust_up_to
+            (docs/runbook.md#when-a-watcher-vouches).
+
       - alert: WatcherNotReady
         expr: kestrel_watcher_ready == 0
         for: 5m

@@ -12,7 +12,7 @@ type depositCmd struct {
 	To     *chain.Key `placeholder:"ADDRESS" env:"-" help:"Whom to credit in Kestrel, if not yourself."`
 	// DespiteAlarm covers a shortfall on a chain without top-ups. It is off by default because the deposit may be lost, and is apart
 	// from --force so that no script passes it by habit. See journal/bugs/bug-761-a-cent-hid-the-lost-deposits.md.
-	DespiteAlarm bool `env:"-" help:"Deposit though an alarm stands, as to cover a shortfall, or though no watcher can say. The money may be lost."`
+	DespiteAlarm bool `env:"-" help:"Deposit though an alarm stands, as to cover a shortfall, or though no watcher vouches. The money may be lost."`
 	recipientFlags
 	alarmFlags
 	signFlags

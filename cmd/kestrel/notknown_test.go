@@ -6,9 +6,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/api"
-	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
 
@@ -81,44 +79,6 @@ func TestNothingIsDepositedWhileNoWatcherCanSayWhetherAnAlarmStands(t *testing.T
 	term.run("kestrel balance", "Ledger   $1,000,000.00")
 	term.run("kestrel deposit 1 --watchers $KESTREL_WATCHERS,"+deaf, "Unheard", "Saved in block")
 	term.exits(4, "kestrel deposit 2 --despite-alarm --watchers "+deaf, "Saved in block")
-}
-
-// trustingWatcher has only the ledger's word for some epochs.
-type trustingWatcher struct {
-	api.UnimplementedWatcherHandler
-	checking bool
-}
-
-func (w trustingWatcher) Status(context.Context, *api.WatcherStatusRequest) (*api.WatcherStatus, error) {
-	return &api.WatcherStatus{Ready: true, TrustedEpoch: 9, Checking: w.checking}, nil
-}
-
-func (trustingWatcher) Verdict(context.Context, *api.MessageID) (*api.VerdictResponse, error) {
-	return api.NewVerdict(abi.Accepted, 1, false), nil
-}
-
-func TestNothingIsDepositedOnTheWordOfAWatcherThatIsStillChecking(t *testing.T) { // bug 2501
-	term := startChain(t)
-	watcher := func(checking bool) string {
-		_, handler := api.NewWatcherHandler(trustingWatcher{checking: checking})
-		server := httptest.NewServer(handler)
-		t.Cleanup(server.Close)
-		return server.URL
-	}
-	term.exits(1, "kestrel deposit 1 --watchers "+watcher(true), "nothing was deposited", "still checking the epochs up to 9")
-	term.run("kestrel deposit 2 --watchers "+watcher(false), "Saved in block")
-}
-
-func TestAWatcherThatCouldNotCheckPrunedEpochsVouchesForNoDeposit(t *testing.T) {
-	bug := known.Bug(t, 2501)
-	_, handler := api.NewWatcherHandler(trustingWatcher{})
-	server := httptest.NewServer(handler)
-	defer server.Close()
-	watcher := client.DialWatcher(server.URL)
-	defer watcher.Close()
-	if client.GatherAlarms(t.Context(), nil, watcher).Err() == nil {
-		bug.Errorf("a watcher that has only the ledger's word for nine epochs counts as all being well")
-	}
 }
 
 func TestARerunThatLearnsNothingKeepsAPayoutsResults(t *testing.T) { // bug 2040

@@ -184,7 +184,7 @@ func TestTheWalletSendsNoDepositWhileNoWatcherIsHeard(t *testing.T) { // bug 200
 	b.cutOff("kestrel.v1.Watcher/Status")
 	b.see("An alarm may go unseen")
 	b.pressEnabled("#confirm")
-	b.see("Nothing was sent", "no watcher can say")
+	b.see("Nothing was sent", "no watcher vouches")
 	b.holds(deadButton)
 	b.reconnect()
 	b.sign("Deposit $7.00")

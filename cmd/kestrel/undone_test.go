@@ -25,7 +25,7 @@ import (
 func TestADepositThatTheLedgerRefundedIsReplacedWithoutAWatcher(t *testing.T) {
 	c := startFaulty(t, abi.RefundContract)
 	c.env = append(c.env, "KESTREL_KEY=user.key", "KESTREL_WATCHERS=")
-	named, unnamed := "kestrel deposit 100 --reference one", "kestrel deposit 10"
+	named, unnamed := "kestrel deposit 100 --reference one --despite-alarm", "kestrel deposit 10 --despite-alarm"
 	release := c.holdAnEpochOpen()
 	epoch := c.send(c.treasury, guesttest.Fault.Call(0, 0)).Message.Epoch
 	c.run(named + "; " + unnamed)

@@ -8,11 +8,10 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/guest/guesttest"
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 )
 
-func TestNothingIsDepositedOnAValidatorsWordAfterTheGuestHasLostMoney(t *testing.T) {
-	bug, c := known.Bug(t, 2890), startFaulty(t, abi.FirstContract)
+func TestNothingIsDepositedOnAValidatorsWordAfterTheGuestHasLostMoney(t *testing.T) { // bug 2890
+	c := startFaulty(t, abi.FirstContract)
 	c.send(c.treasury, guesttest.RejectDeposit.Call(0, 0))
 	lost := c.send(c.user, chain.Deposit{To: chain.KeyOf(c.user), Amount: 700_00})
 	c.awaitAlarm("$700.00")
@@ -23,7 +22,7 @@ func TestNothingIsDepositedOnAValidatorsWordAfterTheGuestHasLostMoney(t *testing
 	})
 	stdout, stderr, _ := c.try("kestrel deposit 1 --watchers " + validator.API)
 	if said := stdout + stderr; strings.Contains(said, "Saved in block") {
-		bug.Errorf("the deposit is saved")
+		t.Errorf("the deposit is saved")
 	} else if !strings.Contains(said, "nothing was deposited") {
 		t.Errorf("it says: %s", said)
 	}

@@ -18,7 +18,7 @@ type alarmedWatcher struct {
 }
 
 func (w alarmedWatcher) Status(context.Context, *api.WatcherStatusRequest) (*api.WatcherStatus, error) {
-	return &api.WatcherStatus{Ready: true, Alarm: w.alarm}, nil
+	return &api.WatcherStatus{Ready: true, Vouches: w.alarm == "", Alarm: w.alarm}, nil
 }
 
 func (alarmedWatcher) Feed(_ context.Context, r *api.FeedRequest) (*api.FeedResponse, error) {

@@ -124,7 +124,7 @@ var withinKestrel = map[api.EventKind]bool{
 	api.EventKind_EVENT_KIND_DEPOSIT: true, api.EventKind_EVENT_KIND_TRANSFER: true, api.EventKind_EVENT_KIND_ADJUSTMENT: true,
 }
 
-// checkAlarms comes between reading of money in Kestrel and crediting it. While an alarm stands, that may never be paid out.
+// checkAlarms comes between reading of money in Kestrel and crediting it. Unless the watcher vouches, that may never be paid out.
 func (x *exchange) checkAlarms(ctx context.Context) error {
 	status, err := x.ledger.Status(ctx)
 	if err != nil {

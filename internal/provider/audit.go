@@ -84,14 +84,6 @@ func (a progress) trustedEpoch(v view) uint64 {
 	return a.trusted
 }
 
-// unchecked keeps a provider from risking money on a state for which neither its own execution nor its operator vouches.
-func (p *provider) unchecked(v view) error {
-	if epoch := p.auditProgress().trustedEpoch(v); epoch > p.trustedUpTo {
-		return fmt.Errorf("it has not checked all epochs up to %d, and a lie may have won one; if a watcher that has checked them has no alarm, its operator may set trust_up_to = %[1]d", epoch)
-	}
-	return nil
-}
-
 // auditor is the goroutine that owns the progress.
 type auditor struct {
 	past

@@ -175,8 +175,10 @@ func (p *provider) keepCheckpoint(ctx context.Context) {
 			continue
 		}
 		checked, _ := p.histories.Get()
+		stored := now
+		stored.trusted = max(now.trusted, checked.skipped.upTo)
 		if err = p.checkpoint.writeWinners(checked.winners); err == nil {
-			err = p.checkpoint.write(now)
+			err = p.checkpoint.write(stored)
 		}
 		if err == nil {
 			written, warned = now, false

@@ -24,6 +24,11 @@ type Watching struct {
 	// someone who has read the guest can tell which it is. Set it on every watcher of such a guest. See journal/stated-guests.md.
 	GuestFee uint64 `toml:"-" type:"dollars" default:"0" help:"The most that a custom guest may keep of a transfer, as a fee or to pass on later. A larger transfer that gives its recipient nothing raises the alarm."`
 
+	// TrustUpTo lets a node that has lost its disk vouch before it has checked the old epochs again, or though they are
+	// pruned. It is 0 by default, since money may have been lost in one. Set it once another watcher has checked them.
+	// See journal/who-vouches.md.
+	TrustUpTo uint64 `toml:"trust_up_to,omitzero" placeholder:"EPOCH" help:"The newest epoch that it may take on the ledger's word, and still vouch or buy."`
+
 	// Env is the machine that it runs on. Only a test sets it.
 	Env env.Env `toml:"-" kong:"-"`
 
@@ -64,10 +69,6 @@ type Config struct {
 
 	ApprovedGuests    []string `toml:"approved_guests,omitempty" placeholder:"HASH" help:"The guests of amendments under which it buys, besides that of the genesis."`
 	ApprovedConstants []string `toml:"approved_constants,omitempty" placeholder:"NAME=VALUE" help:"The amended constants under which it buys, such as window=900. Fees and the edition of the rules need no approval."`
-
-	// TrustUpTo lets a provider that has lost its disk buy before it has executed the old epochs again, or though they are pruned. It is 0
-	// by default, since a lie may have won one. Set it once a watcher has checked them. See journal/what-a-provider-buys-on.md.
-	TrustUpTo uint64 `toml:"trust_up_to,omitzero" placeholder:"EPOCH" help:"The newest epoch whose end it may take on the ledger's word, and still buy."`
 
 	FlatFee   uint64 `toml:"-" type:"dollars" default:"0.05" help:"The part of its fee that is the same for every withdrawal."`
 	FeeBps    uint64 `toml:"-" default:"10" help:"The rest of its fee, in ten-thousandths of the amount, while it has all its capital."`

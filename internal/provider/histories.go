@@ -25,6 +25,26 @@ type historyCheck struct {
 	back    *audit.Cursor // Unless it is nil, the check has yet to go back to here.
 	alarm   error
 	winners trueWinners
+	skipped gap
+}
+
+// gap spans the epochs whose histories the check has given up. It is zero if there are none.
+type gap struct{ after, upTo uint64 }
+
+// with adds some later epochs.
+func (g gap) with(after, upTo uint64) gap {
+	if g != (gap{}) {
+		after = g.after
+	}
+	return gap{after, upTo}
+}
+
+// before is what is left of the gap once the check has gone back to the end of an epoch.
+func (g gap) before(epoch uint64) gap {
+	if epoch <= g.after {
+		return gap{}
+	}
+	return gap{g.after, min(g.upTo, epoch)}
 }
 
 var errFalseHistory = errors.New("a false history has won")
@@ -59,6 +79,7 @@ func (p *provider) keepCheckingHistories(ctx context.Context, ledger *client.Cli
 	var cursor audit.Cursor
 	var ahead audit.Cursor // This is the session's start, until the cursor gets there.
 	var winners trueWinners
+	var skipped gap
 	var uncompared uint64 // Unless it is 0, the winners up to this epoch have yet to be compared with the ledger's.
 	if stored := p.checkpointed.Swap(nil); stored != nil {
 		cursor, winners = *stored, p.checkpoint.readWinners()
@@ -79,11 +100,11 @@ func (p *provider) keepCheckingHistories(ctx context.Context, ledger *client.Cli
 		p.histories.Update(func(c *historyCheck) {
 			if c.back != nil {
 				if ahead = *c.back; ahead.Epoch <= cursor.Epoch {
-					cursor = ahead
+					cursor, skipped = ahead, skipped.before(ahead.Epoch)
 				}
 				uncompared = cursor.Epoch
 			}
-			*c = historyCheck{next: cursor.Epoch + 1, winners: winners}
+			*c = historyCheck{next: cursor.Epoch + 1, winners: winners, skipped: skipped}
 		})
 		if ahead.Epoch <= cursor.Epoch {
 			ahead = audit.Cursor{}
@@ -132,7 +153,7 @@ func (p *provider) keepCheckingHistories(ctx context.Context, ledger *client.Cli
 			return
 		case unreachable(err), errors.Is(err, audit.ErrOtherStart), errors.Is(err, errKeeperAway) && excused:
 			p.log.Warn("cannot check some epochs' histories", "after", cursor.Epoch, "up_to", nextState.Epoch, "error", err)
-			cursor = nextState
+			cursor, skipped = nextState, skipped.with(cursor.Epoch, nextState.Epoch)
 		default:
 			p.log.Debug("cannot check an epoch's history, and will try again", "epoch", cursor.Epoch+1, "error", err)
 			wait.For(ctx, max(p.blockTime(), restartPause))

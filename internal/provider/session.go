@@ -190,12 +190,14 @@ func (s *session) nearHead() bool { return s.executor.height+s.life/2 >= s.head 
 func (s *session) publish() {
 	k := s.executor.kestrel
 	s.trail = s.trail.to(k.height, k.hash)
-	v := view{heard: time.Now(), unready: cmp.Or(s.alarm, s.auditProgress().doubt(s.from)), kestrel: k, ends: s.ends, from: s.from, missed: s.missed, trail: s.trail, claims: s.claims, silence: s.silence, funds: s.book.funds, totals: s.book.totals}
+	v := view{heard: time.Now(), kestrel: k, ends: s.ends, from: s.from, missed: s.missed, trail: s.trail, claims: s.claims, silence: s.silence, funds: s.book.funds, totals: s.book.totals}
+	s.noteMishandled(k.epochs()...)
+	v.doubt = cmp.Or(s.whyNotVouching(v), s.claims.doubt(k.height, s.stallTicks()), s.silence.doubt(k, s.stallTicks()),
+		k.anyUnconfirmed(epoch.depositAlarm), s.unapproved(k.open.terms, s.announcement))
+	v.unready = cmp.Or(s.alarm, s.auditProgress().doubt(s.from))
 	if v.unready == nil && (!s.nearHead() || s.buys() && s.book.fundsAt == 0) {
 		v.unready = errCatchingUp
 	}
-	v.doubt = cmp.Or(k.shortfall(), s.claims.doubt(k.height, s.stallTicks()), s.silence.doubt(k, s.stallTicks()), k.open.stop(), k.anyUnconfirmed(epoch.depositAlarm), s.unapproved(k.open.terms, s.announcement), s.unchecked(v))
-	s.noteMishandled(k.epochs()...)
 	s.view.Set(v)
 	s.note(v)
 }

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
@@ -17,7 +19,7 @@ import (
 
 // newestBlock is the block from which a session starts. It comes with the cursor of the ledger's head, from just before.
 func (p *provider) newestBlock(ctx context.Context) (_ *chain.Block, cursor string, _ error) {
-	status, err := p.ledger.Status(ctx)
+	status, err := p.reachLedger(ctx)
 	if err != nil {
 		return nil, "", fmt.Errorf("asking how the ledger stands: %w", err)
 	}
@@ -28,6 +30,21 @@ func (p *provider) newestBlock(ctx context.Context) (_ *chain.Block, cursor stri
 		return b, status.Cursor, err
 	}
 	return nil, "", ctx.Err() // Follow yields a block or an error, so this is never reached.
+}
+
+// reachLedger asks how the ledger stands until it is answered. The client names its last failure only at a
+// deadline, so each try has one, and the operator is told why.
+func (p *provider) reachLedger(ctx context.Context) (*api.StatusResponse, error) {
+	for patience := p.longestSilence(); ; patience = min(2*patience, time.Minute) {
+		asking, cancel := context.WithTimeout(ctx, patience)
+		status, err := p.ledger.Status(asking)
+		cancel()
+		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+			return status, err
+		}
+		p.log.Warn("no replica answers, and it keeps trying", "error", err)
+		p.show(fmt.Errorf("it is waiting for the ledger: %w", err))
+	}
 }
 
 // catchUp downloads the state and the inboxes that a block names, and executes

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -207,10 +208,10 @@ func TestAWatcherIsCheckingUntilItHasHashedTheEpochsThatItMissed(t *testing.T) {
 		p, stop := w.auditFrom(dir, servedWorld{world: w})
 		defer stop()
 		w.followFrom(p, state)
-		p.view.Update(func(v *view) { v.missed = 2 })
+		p.view.Update(func(v *view) { v.missed, v.heard = 2, time.Now() })
 		for next, want := range map[uint64]bool{1: true, 2: true, 3: false} {
 			p.histories.Set(historyCheck{next: next})
-			if status := w.statusOf(p); status.TrustedEpoch != 0 || status.Checking != want {
+			if status := w.statusOf(p); status.TrustedEpoch != 0 || status.Checking != want || status.Vouches == want {
 				t.Errorf("before it has hashed epoch %d, its status is %v", next, status)
 			}
 		}
@@ -258,8 +259,9 @@ func TestANewWatcherOfAPrunedChainVouchesForNoKeptEpochThatWentWrong(t *testing.
 	}
 }
 
+// Bug 2891.
 func TestAProviderBuysNothingUntilItHasHashedTheEpochsThatItMissed(t *testing.T) {
-	bug, dir := known.Bug(t, 2891), t.TempDir()
+	dir := t.TempDir()
 	var refusal error
 	synctest.Test(t, func(t *testing.T) {
 		defer time.Sleep(time.Minute)
@@ -278,6 +280,24 @@ func TestAProviderBuysNothingUntilItHasHashedTheEpochsThatItMissed(t *testing.T)
 		refusal = p.current().whyNotBuying()
 	})
 	if refusal == nil {
-		bug.Errorf("it would buy")
+		t.Error("it would buy")
 	}
+}
+
+// Bug 3022.
+func TestAWatcherThatReachesNoReplicaSaysWhy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute)
+		w := newWorld(t)
+		p, _ := providerOf(w)
+		var err error
+		p.ledger, err = client.Dial([]string{"dead"}, client.WithHTTPClient(&http.Client{Transport: namedReplicas{}}))
+		w.must(err)
+		ctx, cancel := context.WithTimeout(t.Context(), 3*p.longestSilence())
+		defer cancel()
+		_ = p.followLedger(ctx) // It ends only with ctx.
+		if why := w.statusOf(p).Why; !strings.Contains(why, "connection refused") {
+			t.Errorf("it says: %s", why)
+		}
+	})
 }

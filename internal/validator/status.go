@@ -209,6 +209,7 @@ func (v *Validator) status(o outlook) *api.WatcherStatus {
 		Height: o.Newest.Height, Ready: true, Key: v.options.Seat.Seat().String(), Version: daemon.Version(), Trial: o.Newest.Trial,
 		Agrees: o.alarm == nil && !o.lieAhead() && !o.seatless(), TicksLeft: o.ticksLeft(),
 		MovesSent: v.movesSent.Load(), Rebuild: 1, RecoveredHeight: v.recoveredAt.Load(), ReplayedEpochs: o.mostReplayed,
+		Doubt: "it is a validator, and does not check what the guest does with the money; ask a watcher",
 	}
 	if a := o.agenda(); o.Newest.Serving {
 		status.ConfirmedEpoch, status.Epoch, status.TrustedEpoch = a.Confirmed, a.Confirmed+1, a.recorded

@@ -20,9 +20,9 @@ export interface Alarms {
   raised: Alarm[];
   /** The watchers that see a false claim ahead of the true one. That is no alarm yet, and is usual early in a dispute. */
   threats: Alarm[];
-  /** The watchers that gave no answer, or are not ready to give one, and why. They may have an alarm too. */
+  /** The watchers that have no alarm and yet do not vouch, or that gave no answer, and why. */
   unheard: Alarm[];
-  /** Watchers were named, and all are unheard. That is not "all is well", so deposit nothing. */
+  /** No watcher vouches or has an alarm, though some were named or the guest is not a trusted one. Deposit nothing. */
   unknown: boolean;
 }
 
@@ -36,10 +36,10 @@ export interface AlarmSources {
 
 /**
  * Takes the ledger's alarm from its status, if there is one, and asks all the watchers and providers for theirs at once.
- * The ledger cannot tell that a lie has won; only they can.
+ * The ledger cannot tell that a lie has won, or that a guest has lost money; only they can.
  */
 export async function gatherAlarms(
-  status: { alarm: string } | undefined,
+  status: { alarm: string; trustedGuest?: boolean } | undefined,
   { watchers = [], providers = [], chain, fetch }: AlarmSources,
   { signal }: CallOptions = {},
 ): Promise<Alarms> {
@@ -58,15 +58,14 @@ export async function gatherAlarms(
   answers.forEach((answer, i) => {
     const add = (list: Alarm[], text: string) => list.push({ source: sources[i]!, text: text.slice(0, MAX_TEXT) });
     if (answer.status === 'rejected') return add(all.unheard, String(answer.reason));
-    const { alarm, ready, why, checking, trustedEpoch, agrees, falseClaims, epoch, ticksLeft } = answer.value;
+    const { alarm, vouches, doubt, why, agrees, falseClaims, epoch, ticksLeft } = answer.value;
     if (alarm) return add(all.raised, alarm);
-    if (!ready) add(all.unheard, `it is not ready: ${why}`);
-    else if (checking) add(all.unheard, `it is still checking the epochs up to ${trustedEpoch}`);
+    if (!vouches) add(all.unheard, doubt || why || 'it gives no reason, so it may need an upgrade');
     if (!agrees && falseClaims > 0)
       add(
         all.threats,
         `a false claim about epoch ${epoch} is ahead, and can win in ${ticksLeft} ticks unless an honest validator answers it`,
       );
   });
-  return { ...all, unknown: sources.length > 0 && all.unheard.length === sources.length };
+  return { ...all, unknown: (sources.length > 0 || !status?.trustedGuest) && all.unheard.length === sources.length };
 }

@@ -104,12 +104,13 @@ describe('a large request (bug 2057)', { concurrency: true }, () => {
   });
 });
 
-test('a watcher that is not ready does not count as having no alarm (bug 2007)', async () => {
+test('only a watcher that vouches shows that all is well (bugs 2007, 2501 and 2890)', async () => {
   const fetch = nodes({
-    Status: (_, port) => ({ ready: port === 1, agrees: true, why: 'it is cut off', alarm: port === 3 ? 'a lie won' : '' }),
+    Status: (_, port) => ({ ready: true, vouches: port === 1, agrees: true, alarm: port === 3 ? 'a lie won' : '' }),
   });
   const ask = async (...ports) => {
-    const { raised, unheard, unknown } = await gatherAlarms(undefined, { watchers: ports.map((port) => `127.0.0.1:${port}`), fetch });
+    const watchers = ports.map((port) => `127.0.0.1:${port}`);
+    const { raised, unheard, unknown } = await gatherAlarms({ alarm: '', trustedGuest: true }, { watchers, fetch });
     return [raised.length, unheard.length, unknown];
   };
   assert.deepEqual(await ask(2), [0, 1, true]);
@@ -118,9 +119,7 @@ test('a watcher that is not ready does not count as having no alarm (bug 2007)',
   assert.deepEqual(await ask(), [0, 0, false]);
 });
 
-test('nor does one that is still checking past epochs (bug 2501)', async () => {
-  for (const checking of [true, false]) {
-    const fetch = nodes({ Status: () => ({ ready: true, agrees: true, trustedEpoch: 9n, checking }) });
-    assert.equal((await gatherAlarms(undefined, { watchers: ['127.0.0.1:1'], fetch })).unknown, checking);
-  }
+test('a guest that is not trusted with the money needs a watcher (bug 3000)', async () => {
+  assert.equal((await gatherAlarms({ alarm: '', trustedGuest: false }, {})).unknown, true);
+  assert.equal((await gatherAlarms(undefined, {})).unknown, true);
 });

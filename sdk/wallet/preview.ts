@@ -25,7 +25,7 @@ export interface Facts {
   recipients: Map<string, boolean>;
   maxTip: bigint;
   alarmed: boolean;
-  /** No watcher can say whether there is an alarm. */
+  /** A watcher's word is needed, and none vouches. */
   unwatched: boolean;
   /** The ledger has stopped answering. */
   silent: boolean;
@@ -92,7 +92,7 @@ export function preview(move: Payment, known: Known, fast = false): Preview {
 /** Says why no deposit is taken now, if the move is one. */
 export function depositBar(kind: Payment['kind'], { alarmed, unwatched }: Facts): string | undefined {
   if (kind !== 'deposit' || !(alarmed || unwatched)) return undefined;
-  const cause = alarmed ? 'an alarm stands' : 'no watcher can say whether all is well';
+  const cause = alarmed ? 'an alarm stands' : 'no watcher vouches for the chain';
   return `No deposit is taken while ${cause}, since the money could be lost. The top of this page says why.`;
 }
 

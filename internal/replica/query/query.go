@@ -14,6 +14,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
 	"github.com/kestrel-bridge/kestrel/internal/replica/barrier"
 	"github.com/kestrel-bridge/kestrel/internal/replica/forecast"
@@ -210,6 +211,7 @@ func parseReference(text string) (reference chain.ReferenceHash, err error) {
 func describeTerms(l *ledger.Ledger, status *api.StatusResponse) {
 	t, amended := l.Terms(), l.Amended()
 	status.Constants, status.DisputeBound = api.NewConstants(t.Constants), t.Constants.Bounds().DisputeBound
+	status.TrustedGuest = guest.KeepsMoney(t.Guest)
 	status.Program, status.Amendments = api.NewProgram(t.Program), api.NewAmendments(amended)
 	if next := l.PendingTerms(); next != nil {
 		status.Amendments.Notice, status.Amendments.Changes = phrase.Notice(amended, t.Constants.BlockTime), phrase.Changes(t, next)

@@ -105,6 +105,8 @@ func drawWatcher(addr string, s *api.WatcherStatus) string {
 		text = fmt.Sprintf("is not ready: %s (%d%% done).", s.Why, int(100*s.Rebuild))
 	case !s.Agrees:
 		text = "sees a false claim AHEAD of the true one."
+	case s.Key == "" && !s.Vouches:
+		text = fmt.Sprintf("is ready, but does not vouch: %s.", s.Doubt)
 	case s.Key == "":
 		text = "is ready, and sees no false claim ahead."
 	case s.Span == "":

@@ -13,18 +13,21 @@ import (
 
 const trialLine = "Trial    this chain is a trial; use it only for play money"
 
-// RefuseDuringAlarm fails while the ledger, a watcher or a provider has an alarm, or if watchers are named and none of them all can say.
-// With DespiteAlarm it only tells of that. While another is heard, one that is not only gets a note, so no single watcher can stop all deposits by silence.
+// RefuseDuringAlarm fails while the ledger, a watcher or a provider has an alarm. It also fails if none vouches, unless
+// the guest is a trusted one and no watcher is named. With DespiteAlarm it only tells of that.
+// While one vouches, another that does not only gets a note, so no single watcher can stop all deposits by silence.
 func (w *Wallet) RefuseDuringAlarm(ctx context.Context, providers ...*client.Watcher) error {
 	status, err := w.status(ctx)
 	if err != nil {
 		return err
 	}
 	alarms := w.alarms(ctx, status, providers)
-	alarms.Unknown = alarms.Unknown && len(w.Watchers) > 0 // Providers may be named only for their quotes.
+	if status.TrustedGuest && len(w.Watchers) == 0 {
+		alarms.Unknown = false // Providers may be named only for their quotes.
+	}
 	if err := alarms.Err(); err != nil && !w.DespiteAlarm {
 		if errors.Is(err, client.ErrAlarmUnknown) {
-			err = fmt.Errorf("%w\nName another watcher, or to take the risk, pass --despite-alarm", err)
+			err = fmt.Errorf("%w\nName one that does with --watchers, or to take the risk, pass --despite-alarm", err)
 		}
 		return fmt.Errorf("nothing was deposited, since the money could be lost while %w", err)
 	}
@@ -72,10 +75,10 @@ func describeAlarms(alarms client.Alarms) string {
 		fmt.Fprintf(&text, "Warning  %s says: %s\n", a.Source, a.Text)
 	}
 	for _, a := range alarms.Unheard {
-		fmt.Fprintf(&text, "Unheard  %s could not be asked for its alarm: %s\n", a.Source, a.Text)
+		fmt.Fprintf(&text, "Unheard  %s does not vouch for the chain: %s\n", a.Source, a.Text)
 	}
 	if alarms.Unknown && len(alarms.Raised) == 0 {
-		text.WriteString("         Whether an alarm stands is not known. Do not deposit until a watcher can say.\n")
+		text.WriteString("         Whether an alarm stands is not known. Do not deposit until a watcher vouches.\n")
 	}
 	return text.String()
 }

@@ -25,7 +25,7 @@ type worsening struct {
 }
 
 func (l *worsening) Status(context.Context, *api.StatusRequest) (*api.StatusResponse, error) {
-	s := &api.StatusResponse{Height: 900, Chain: chain.ID{1}.String(), Head: chain.Hash{1}.String(), ReferenceBlocks: 1000, Constants: api.NewConstants(chain.Reference())}
+	s := &api.StatusResponse{Height: 900, Chain: chain.ID{1}.String(), Head: chain.Hash{1}.String(), ReferenceBlocks: 1000, TrustedGuest: true, Constants: api.NewConstants(chain.Reference())}
 	if s.Constants.MoveFee = 0; l.asked.Load() {
 		s.Constants.MoveFee, s.Alarm = 1_00, "the escrow is short"
 	}

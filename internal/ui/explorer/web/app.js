@@ -41,11 +41,11 @@ async function listen() {
   setTimeout(listen, ALARMS_MS);
 }
 
-// alarms adds those that came with the overview. It is `watched` once some node that could see a lie has answered.
+// alarms adds those that came with the overview. It is `watched` once some node vouches.
 function alarms() {
   const own = [{ source: 'the ledger', text: overview?.status?.alarm }, { source: 'this watcher', text: overview?.watcher?.alarm }];
   const { raised = [], threats = [], unheard = [], asked = 0 } = heard ?? {};
-  return { raised: [...own.filter(alarm => alarm.text), ...raised], threats, unheard, asking: !heard, watched: asked > unheard.length || Boolean(overview?.watcher?.ready && !overview.watcher.checking) };
+  return { raised: [...own.filter(alarm => alarm.text), ...raised], threats, unheard, asking: !heard, watched: asked > unheard.length || Boolean(overview?.watcher?.vouches) };
 }
 
 function notices(overview, failure) {

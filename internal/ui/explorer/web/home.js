@@ -35,7 +35,7 @@ function summary({ status, epochs, watcher }, alarms) {
   }
   const usual = status.constants.close_blocks > 0 ? `A withdrawal that is made now should be paid in ${span(status.forecast.expected - status.height, status)}.`
     : `A withdrawal waits for its epoch to close, and is usually paid ${span(status.constants.window, status)} later.`;
-  return lead(alarms.asking ? 'Asking the watchers…' : alarms.watched ? 'All is calm.' : 'The ledger is calm, but no watcher has been heard.',
+  return lead(alarms.asking ? 'Asking the watchers…' : alarms.watched ? 'All is calm.' : 'The ledger is calm, but no watcher vouches for it.',
     `${usual} Under attack it is paid within ${promise}, as long as one honest validator is online. To see where yours is, search for its id or your account.`);
 }
 

@@ -14,7 +14,8 @@ export function showNotices({ status, alarms, trouble }) {
   show(document.querySelector('#alarms'),
     [...new Set(raised.map(alarm => alarm.text))].map(text => h('p.notice.bad', `Alarm: ${sentence(text)}`, h('span.note', `From ${sourcesOf(text)}.`))),
     raised.length === 0 && alarms?.threats.slice(0, 1).map(({ source, text }) => h('p.notice', sentence(text), h('span.note', `From ${source}.`))),
-    alarms?.unheard.length > 0 && h('p.note', `An alarm may go unseen, since there is no sure answer from ${alarms.unheard.map(alarm => alarm.source).join(', ')}.`),
+    alarms?.unheard.map(({ source, text }) => h('p.note', `An alarm may go unseen, since ${source} does not vouch for the chain: ${sentence(text)}`)),
+    alarms?.unknown && alarms.unheard.length === 0 && h('p.note', 'An alarm may go unseen, since this chain runs a program of its own, and this page has no watcher to ask.'),
     status?.amendments?.notice ? h('p.notice', h('b', status.amendments.notice), ` ${(status.amendments.changes ?? []).join(' ')} Withdrawals that are saved before then keep today's terms.`) : false,
     status?.trial && h('p.notice', 'This chain is a trial. Use it only for play money.'));
 }

@@ -1,0 +1,83 @@
+package main
+
+import (
+	"context"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/guest/guesttest"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
+)
+
+// statedWatcher gives one status, and calls every message accepted.
+type statedWatcher struct {
+	api.UnimplementedWatcherHandler
+	status *api.WatcherStatus
+}
+
+func (w statedWatcher) Status(context.Context, *api.WatcherStatusRequest) (*api.WatcherStatus, error) {
+	return w.status, nil
+}
+
+func (statedWatcher) Verdict(context.Context, *api.MessageID) (*api.VerdictResponse, error) {
+	return api.NewVerdict(abi.Accepted, 1, false), nil
+}
+
+func TestADepositGoesOnlyByAWatcherThatVouches(t *testing.T) { // bug 2501
+	term := startChain(t)
+	deposit := func(status *api.WatcherStatus) string {
+		_, handler := api.NewWatcherHandler(statedWatcher{status: status})
+		server := httptest.NewServer(handler)
+		t.Cleanup(server.Close)
+		return "kestrel deposit 1 --watchers " + server.URL
+	}
+	term.exits(1, deposit(&api.WatcherStatus{Ready: true}), "nothing was deposited", "may need an upgrade")
+	term.exits(1, deposit(&api.WatcherStatus{Ready: true, Doubt: "it is still checking"}), "nothing was deposited", "still checking")
+	term.run(deposit(&api.WatcherStatus{Vouches: true}), "Saved in block")
+	term.run("kestrel deposit 2 --watchers= --providers=", "Saved in block")
+}
+
+func TestUnderACustomGuestNothingIsDepositedUnlessAWatcherIsAsked(t *testing.T) { // bug 3000
+	c := startFaulty(t, abi.RefundContract)
+	c.exits(1, "kestrel deposit 1 --watchers= --providers=", "nothing was deposited", "none is named", "--despite-alarm")
+	c.run("kestrel balance", "$1,000,000.00, unconfirmed")
+	c.awaitStatus(c.chain.Watchers[0], (*api.WatcherStatus).GetVouches)
+	c.run("kestrel deposit 2", "Saved in block")
+	c.run("kestrel deposit 3 --watchers= --providers= --despite-alarm", "Saved in block")
+}
+
+// The page's only watcher is at first one that vouches, and then a validator, which has no alarm though money is lost.
+func TestTheWalletDepositsUnderACustomGuestOnlyWhileAWatcherVouches(t *testing.T) {
+	program := needs.Program(t, "chromium")
+	c := startFaulty(t, abi.FirstContract)
+	b, watcher := openBrowser(c.terminal, program), c.chain.Watchers[0]
+	b.visit(client.URL(watcher.API) + "/wallet")
+	b.loadTreasury(c.terminal)
+	b.fill("deposit", "5", "")
+	b.sign("Deposit $5.00")
+	b.see(`In Kestrel\s+\$1,000,005\.00`)
+
+	c.send(c.treasury, guesttest.RejectDeposit.Call(0, 0))
+	c.send(c.user, chain.Deposit{To: chain.KeyOf(c.user), Amount: 700_00})
+	b.fill("deposit", "6", "")
+	b.see("No deposit is taken while an alarm stands")
+
+	hasKey := false
+	for watchers, why := range map[string]string{"": "has no watcher to ask", `"` + client.URL(c.chain.Validators[0].API) + `"`: "It is a validator"} {
+		c.run("sed -i '/^wallet_watchers/d; /^wallet_providers/d' replica1/config.toml")
+		c.restart(c.chain.Replicas[0], "wallet_watchers = ["+watchers+`]\n`)
+		must(t, c.chain.AwaitReady(c.ctx, c.chain.Replicas[:1]))
+		b.visit(client.URL(c.chain.Replicas[0].API) + "/wallet")
+		if !hasKey { // The replica's pages have a storage of their own.
+			b.chooseTreasuryKey(c.terminal)
+		}
+		hasKey = true
+		b.fill("deposit", "6", "")
+		b.see("No deposit is taken while no watcher vouches", why)
+		b.holds(`document.querySelector('#sign').disabled`)
+	}
+}
