@@ -40,6 +40,8 @@ type PayoutResult struct {
 	Move *api.Move
 	// NamedAt is set with Move. The name finds that for as long as the ledger remembers this block, so keep it as the row's Since.
 	NamedAt uint64
+	// OddName is set, with the Reason chain.Malformed, if the ledger lacks the row and CheckName refuses its reference.
+	OddName error
 	// Opens is set by CheckPayout if the row would open its recipient's account.
 	Opens bool
 
@@ -77,7 +79,8 @@ func checkRows(rows []PayoutRow) error {
 
 const lookupsAtOnce = 4
 
-// CheckPayout says of each row whether it is saved, has been changed since it was, may have been forgotten, or names a recipient who has no account. It sends nothing.
+// CheckPayout says of each row whether it is saved, has been changed since it was, may have been forgotten, has an odd
+// name, or names a recipient who has no account or can have none. It sends nothing.
 func (c *Client) CheckPayout(ctx context.Context, sender chain.Key, rows []PayoutRow) ([]PayoutResult, error) {
 	if err := checkRows(rows); err != nil {
 		return nil, err
@@ -124,9 +127,19 @@ func (r PayoutRow) unsaved(ctx context.Context, memory *Memory, newRecipient boo
 			return result, err
 		}
 		result.since = &since
+	} else { // A row that was tried before may be on its way, so it keeps its name, however odd.
+		result.OddName = CheckName(r.Reference)
 	}
-	if result.Opens = newRecipient && r.MaxAccountFee > 0; newRecipient && !result.Opens {
+	switch {
+	case result.OddName != nil:
+		result.Reason = chain.Malformed
+	case !newRecipient:
+	case r.To.SmallOrder():
+		result.Reason = chain.UnsafeKey
+	case r.MaxAccountFee == 0:
 		result.Reason = chain.UnknownAccount
+	default:
+		result.Opens = true
 	}
 	return result, nil
 }
@@ -146,6 +159,11 @@ func (c *Client) PayoutAtFee(ctx context.Context, signer crypto.Signer, rows []P
 	sender, err := KeyOf(signer)
 	if err := errors.Join(err, checkRows(rows)); err != nil || len(rows) == 0 {
 		return results, err
+	}
+	for i, row := range rows {
+		if err := CheckTag(signer, row.Tag); err != nil {
+			return results, fmt.Errorf("rows[%d]: %w", i, err)
+		}
 	}
 	first, err := c.Prepare(ctx, sender, rows[0].order(sender).Move)
 	if err != nil {
@@ -207,8 +225,8 @@ func (p *payout) pay(ctx context.Context, rows []PayoutRow, results []PayoutResu
 	for i, f := range found {
 		opened := p.opening[rows[i].To]
 		switch {
-		case f.Move != nil || f.Forgotten():
-			results[i].Receipt = f.Receipt
+		case f.Move != nil || f.Forgotten() || f.OddName != nil:
+			results[i].Receipt, results[i].OddName = f.Receipt, f.OddName
 		case opened != nil && (f.Opens || f.Reason == chain.UnknownAccount):
 			later, awaited = append(later, i), append(awaited, opened)
 		case f.Opens:

@@ -14,7 +14,7 @@ import (
 // in turn, with nothing stored. All get the id and the height of one move, for as long as Status's ReferenceBlocks says.
 //
 // The error is chain.ReferenceTaken if the sender has used the name for another move. After chain.ReferenceForgotten the payment
-// may have been made, and the ledger cannot tell. After any other error, call it again.
+// may have been made, and the ledger cannot tell. ErrOddName is final too. After any other error, call it again.
 // A move that is saved keeps its name even if Kestrel then rejects it, unless the command's --anew replaces it.
 func (c *Client) SendOnce(ctx context.Context, signer crypto.Signer, reference string, move chain.Move) (chain.Receipt, error) {
 	sender, err := KeyOf(signer)
@@ -46,6 +46,9 @@ func (c *Client) PrepareOnce(ctx context.Context, sender chain.Key, reference st
 	case err != nil:
 		return Order{}, err
 	case p.Move == nil:
+		if err := CheckName(reference); err != nil {
+			return Order{}, err
+		}
 		o.Reference = p.tries[0]
 		return o, nil
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,7 +36,8 @@ func (c *generationsCmd) Run(ctx context.Context) error {
 		err = fmt.Errorf("%s holds no place; check that its replica runs, and reaches the others", c.Expect)
 	}
 	for _, k := range keys {
-		fmt.Fprintf(c.narration(), "replica %d: generation %d, key %s, known to %v\n", k.Replica, k.Generation, k.Key, k.KnownTo)
+		_, printing := fmt.Fprintf(c.narration(), "replica %d: generation %d, key %s, known to %v\n", k.Replica, k.Generation, k.Key, k.KnownTo)
+		err = cmp.Or(err, printing)
 	}
 	if c.JSON {
 		return errors.Join(printJSON(keys), err)

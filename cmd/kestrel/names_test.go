@@ -23,7 +23,7 @@ import (
 type nameCase struct {
 	Case, Name, Saves string
 	Is                int
-	Taken             bool
+	Taken, Odd        bool
 	Saved             []struct {
 		Name     string
 		Try      int
@@ -58,7 +58,7 @@ func (c nameCase) stage(term *terminal, keyFile string) (secret ed25519.PrivateK
 	return secret, ids
 }
 
-// A payer withdraws $7 under a name. It returns the id that it reports, or "taken".
+// A payer withdraws $7 under a name. It returns the id that it reports, or "taken", or "odd".
 type payer func(term *terminal, keyFile, name string) string
 
 func byCommand(script string) payer {
@@ -66,6 +66,8 @@ func byCommand(script string) payer {
 		out, complaint, _ := term.try(fmt.Sprintf("export KESTREL_KEY=%s; name='%s'; %s", keyFile, name, script))
 		if strings.Contains(complaint, "that of another move") {
 			return "taken"
+		} else if strings.Contains(complaint, client.ErrOddName.Error()) {
+			return "odd"
 		}
 		return anID.FindString(out + complaint)
 	}
@@ -74,6 +76,8 @@ func byCommand(script string) payer {
 func reported(t *testing.T, r chain.Receipt, err error) string {
 	if r.Reason == chain.ReferenceTaken || errors.Is(err, chain.ReferenceTaken) {
 		return "taken"
+	} else if errors.Is(err, client.ErrOddName) {
+		return "odd"
 	}
 	must(t, err)
 	return r.ID.String()
@@ -91,11 +95,11 @@ var payers = map[string]payer{
 	"Payout": func(term *terminal, keyFile, name string) string {
 		secret := term.secret(keyFile)
 		results, err := term.ledger().Payout(term.ctx, secret, []client.PayoutRow{{Reference: name, To: chain.KeyOf(secret), Amount: 700}}, nil)
-		return reported(term.t, results[0].Receipt, err)
+		return reported(term.t, results[0].Receipt, errors.Join(err, results[0].OddName))
 	},
 }
 
-func TestANameMeansTheSameToEveryPayer(t *testing.T) { // bugs 2029 and 2031
+func TestANameMeansTheSameToEveryPayer(t *testing.T) { // bugs 2029, 2031, 3013 and 3017
 	var table struct{ Cases []nameCase }
 	text, err := os.ReadFile("../../client/testdata/names.json")
 	must(t, errors.Join(err, json.Unmarshal(text, &table)))
@@ -103,8 +107,8 @@ func TestANameMeansTheSameToEveryPayer(t *testing.T) { // bugs 2029 and 2031
 		t.Run(name, func(t *testing.T) {
 			term := startChain(t)
 			for i, c := range table.Cases {
-				if name == "payout" && strings.ContainsRune(c.Name, '\u0301') {
-					continue // A file with such a name is refused before the ledger is asked.
+				if name == "payout" && strings.HasSuffix(c.Name, " ") {
+					continue // The cells of a file are trimmed.
 				}
 				keyFile := fmt.Sprintf("%d.key", i)
 				secret, ids := c.stage(term, keyFile)
@@ -113,6 +117,8 @@ func TestANameMeansTheSameToEveryPayer(t *testing.T) { // bugs 2029 and 2031
 					saved, err := term.ledger().FindReference(term.ctx, me, chain.HashReference(me, c.Saves))
 					must(t, err)
 					want = saved.GetMove().GetId()
+				} else if c.Odd {
+					want = "odd"
 				} else if !c.Taken {
 					want = ids[c.Is]
 				}

@@ -123,7 +123,7 @@ func TestACommandPaysOnceThoughTheTargetOfItsKeysLinkWasMadeAnew(t *testing.T) {
 	term.run(pay)
 	term.run(unpack)
 	term.run(pay)
-	term.run(pay + " --key memory/key")
+	term.run(strings.Replace(pay, "link.key", "memory/key", 1))
 	term.run("kestrel balance "+shop, "Ledger   $10.00")
 }
 

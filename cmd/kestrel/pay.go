@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/ui/wallet"
@@ -14,7 +15,7 @@ type payCmd struct {
 	signFlags
 }
 
-// payee is an address, or the word for the escrow's.
+// payee is an address, or the word for the escrow. Its address is refused, since whoever copies that expects to be credited.
 type payee chain.Key
 
 func (p *payee) UnmarshalText(text []byte) error {
@@ -23,7 +24,11 @@ func (p *payee) UnmarshalText(text []byte) error {
 		*p = payee(chain.Escrow)
 		return nil
 	}
-	return (*chain.Key)(p).UnmarshalText(text)
+	if err := (*chain.Key)(p).UnmarshalText(text); err != nil || chain.Key(*p) != chain.Escrow {
+		return err
+	}
+	return errors.New("that is the escrow's address, and money that is paid to it is credited to nobody; " +
+		"to move money into Kestrel, use kestrel deposit, and to top the escrow up for good, write the word escrow")
 }
 
 func (c *payCmd) Run(ctx context.Context, w *wallet.Wallet) error {

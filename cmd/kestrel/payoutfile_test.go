@@ -1,130 +1,101 @@
 package main
 
 import (
-	"fmt"
-	"io"
+	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
-	"syscall"
 	"testing"
 
-	"golang.org/x/sys/unix"
-
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
-	"github.com/kestrel-bridge/kestrel/internal/ui/wallet"
+	"github.com/kestrel-bridge/kestrel/chain"
 )
 
-// They were written over the earlier ones, so a full disk left neither (bug 2542).
-func TestNewResultsTouchNoByteOfTheEarlierOnes(t *testing.T) {
-	file, c := filepath.Join(t.TempDir(), "file"), payoutCmd{Out: filepath.Join(t.TempDir(), "link")}
-	must(t, os.WriteFile(file, []byte("earlier"), 0o600))
-	must(t, os.Chmod(file, 0o640))
-	must(t, os.Symlink(file, c.Out))
-	earlier, err := os.Open(file)
+// So they keep their owner, their ACL and their links (bugs 2680, 2732 and 2822).
+func TestNewResultsAreTheSameFileAsTheEarlierOnes(t *testing.T) {
+	file, link := filepath.Join(t.TempDir(), "file"), filepath.Join(t.TempDir(), "link")
+	must(t, os.WriteFile(file, []byte("earlier and longer"), 0o640))
+	must(t, os.Symlink(file, link))
+	before, err := os.Stat(file)
 	must(t, err)
-	defer earlier.Close()
-	out, err := c.openResults()
+	out, err := openReport(link)
 	must(t, err)
-	must(t, writeResults(&wallet.Wallet{Out: io.Discard, Notes: io.Discard}, []*wallet.RowResult{{Row: 2, Reference: "rent", Result: "paid"}}, out))
-
-	if text, _ := io.ReadAll(earlier); string(text) != "earlier" {
-		t.Errorf("the earlier file now holds %q", text)
-	}
-	info, err := os.Stat(file)
+	defer out.close()
+	must(t, out.write([]byte("later")))
+	after, err := os.Stat(file)
 	must(t, err)
-	if text, _ := os.ReadFile(file); !strings.Contains(string(text), "rent") || info.Mode() != 0o640 {
-		t.Errorf("the new one has the mode %v, and holds %q", info.Mode(), text)
+	if text, _ := os.ReadFile(file); string(text) != "later" || !os.SameFile(before, after) || after.Mode() != before.Mode() {
+		t.Errorf("it holds %q, and has the mode %v", text, after.Mode())
 	}
 }
 
-// writeRent writes the result of one row.
-func writeRent(t *testing.T, c payoutCmd, result, id string) {
-	t.Helper()
-	out, err := c.openResults()
-	must(t, err)
-	must(t, writeResults(&wallet.Wallet{Out: io.Discard, Notes: io.Discard}, []*wallet.RowResult{{Row: 2, Reference: "rent", Result: result, ID: id}}, out))
-}
-
-func TestResultsWithAHardLinkStayTheSameFile(t *testing.T) { // bug 2732
-	c := payoutCmd{Out: filepath.Join(t.TempDir(), "file")}
-	must(t, os.WriteFile(c.Out, []byte("earlier"), 0o600))
-	must(t, os.Link(c.Out, c.Out+"2"))
-	writeRent(t, c, "paid", "")
-	if text, _ := os.ReadFile(c.Out + "2"); !strings.Contains(string(text), "rent") {
-		t.Errorf("the link holds %q", text)
+func TestTheNextRunMendsResultsThatWereTornThoughTheLedgerIsDown(t *testing.T) { // bugs 2542 and 2823
+	term := startChain(t)
+	term.payroll(5)
+	term.run("kestrel payout rows.csv; kestrel payout rows.csv --wait; cp rows.results.csv whole; grep -c ,paid, whole", "5")
+	for _, harm := range []string{"truncate -s 300", "truncate -s 0", "rm"} {
+		term.exits(1, harm+" rows.results.csv; kestrel payout rows.csv --timeout 1s --replicas "+silentWatcher(t))
+		term.run("cmp whole rows.results.csv")
 	}
 }
 
-func TestNewResultsHaveTheACLOfTheEarlierOnesAndTouchNoByteOfThem(t *testing.T) { // bugs 2732 and 2822
-	const acl = "\x02\x00\x00\x00" + // The owner and user 1234 may write, and the group may not.
-		"\x01\x00\x06\x00\xff\xff\xff\xff\x02\x00\x06\x00\xd2\x04\x00\x00\x04\x00\x00\x00\xff\xff\xff\xff" +
-		"\x10\x00\x06\x00\xff\xff\xff\xff\x20\x00\x00\x00\xff\xff\xff\xff"
-	for kind, holder := range map[string]string{"access": "file", "default": "."} {
-		t.Run(kind, func(t *testing.T) {
-			dir := t.TempDir()
-			c := payoutCmd{Out: filepath.Join(dir, "file")}
-			must(t, os.WriteFile(c.Out, []byte("earlier"), 0o640))
-			if err := unix.Setxattr(filepath.Join(dir, holder), "system.posix_acl_"+kind, []byte(acl), 0); err != nil {
-				t.Skipf("this file system takes none: %v", err)
-			}
-			rights := func() string {
-				list := make([]byte, 100)
-				size, _ := unix.Getxattr(c.Out, "system.posix_acl_access", list)
-				info, err := os.Stat(c.Out)
-				must(t, err)
-				return fmt.Sprintf("%v %x", info.Mode(), list[:max(size, 0)])
-			}
-			before := rights()
-			earlier, err := os.Open(c.Out)
-			must(t, err)
-			defer earlier.Close()
-			writeRent(t, c, "paid", "")
-			if text, _ := io.ReadAll(earlier); string(text) != "earlier" {
-				t.Errorf("the earlier file now holds %q", text)
-			}
-			if text, _ := os.ReadFile(c.Out); !strings.Contains(string(text), "rent") || rights() != before {
-				t.Errorf("the new one holds %q, and has the rights %s in place of %s", text, rights(), before)
-			}
-		})
-	}
+func TestResultsThatAnEarlierReleaseWroteKeepTheirIDs(t *testing.T) {
+	term := startChainWith(t, withShortOrders)
+	term.payroll(2)
+	term.run("kestrel payout rows.csv --wait; cp rows.results.csv whole; rm -r treasury.key.orders/outcomes-*")
+	term.exits(1, "kestrel payout rows.csv --timeout 1s --replicas "+silentWatcher(t))
+	term.run("cmp whole rows.results.csv")
+	term.awaitBlocks(61)
+	forgetful := "kestrel payout rows.csv --replicas " + term.forgetful(60)
+	term.exits(3, forgetful)
+	term.exits(3, "rm rows.results.csv; "+forgetful)
+	term.run("cmp <(cut -d, -f6 whole) <(cut -d, -f6 rows.results.csv)")
 }
 
-// tearResults leaves results with a hard link as a crash would, between the first byte that is written in place and the last.
-func tearResults(t *testing.T) payoutCmd {
-	c := payoutCmd{Out: filepath.Join(t.TempDir(), "file")}
-	writeRent(t, c, "saved", "its-id")
-	must(t, os.Link(c.Out, c.Out+"2"))
-	unwritable, err := os.Open(c.Out)
-	must(t, err)
-	defer unwritable.Close()
-	if writeResults(&wallet.Wallet{Out: io.Discard, Notes: io.Discard}, []*wallet.RowResult{{Row: 2, Reference: "rent", Result: "unknown"}}, unwritable) == nil {
-		t.Fatal("the run did not stop at its write")
+func TestAFileThatOneKeyHasPaidIsNotPaidByAnother(t *testing.T) { // bug 3015
+	term := startChain(t)
+	shop := term.payroll(2)
+	term.user(50)
+	// The user's key sends the rows first, and they are lost on their way.
+	term.exits(1, "kestrel payout rows.csv --timeout 1s --replicas "+term.losing("/SubmitBatch"))
+	term.run("kestrel payout rows.csv --wait --key treasury.key; cp rows.results.csv whole")
+	for _, payout := range []string{"kestrel payout rows.csv", "kestrel payout rows.csv --orders-dir elsewhere"} {
+		term.exits(3, payout, "sent nothing", "by another key")
+		term.run("cmp whole rows.results.csv")
 	}
-	must(t, os.Truncate(c.Out, 70))
-	return c
+	term.holds(shop, 3)
+	term.run("rm rows.results.csv; kestrel payout rows.csv --wait")
+	term.holds(shop, 5)
 }
 
-func TestTheNextRunMendsResultsThatACrashTore(t *testing.T) {
-	bug, c := known.Bug(t, 2823), tearResults(t)
-	writeRent(t, c, "unknown", "")
-	if text, _ := os.ReadFile(c.Out); !strings.Contains(string(text), "saved,its-id") {
-		bug.Errorf("they hold %q", text)
+func TestResultsCanBeAddedToAStream(t *testing.T) { // bug 3018
+	term := startChain(t)
+	term.payroll(3)
+	term.run("kestrel payout rows.csv --wait")
+	for _, out := range []string{"/dev/stdout >>log", "- >>log", "/dev/fd/3 3>>log"} {
+		term.run("seq 300 >log; kestrel payout rows.csv --out " + out + "; seq 300 | cat - rows.results.csv | cmp - log")
 	}
+	term.run("kestrel payout rows.csv --out /dev/stdout >log; cmp log rows.results.csv")
 }
 
-// After one payout by root, the file's owner could write no more results (bug 2680).
-func TestNewResultsKeepTheOwnerOfTheEarlierOnes(t *testing.T) {
-	c := payoutCmd{Out: filepath.Join(t.TempDir(), "file")}
-	out, err := c.openResults()
-	must(t, err)
-	if err := out.Chown(1234, 5678); err != nil {
-		t.Skipf("only root can give a file away: %v", err)
+func TestAPayoutSendsNothingUnlessEveryRowCanBePaid(t *testing.T) { // bugs 3010, 3013, 3014 and 3021
+	term := startChain(t)
+	shop := term.payroll(1)
+	term.run("kestrel payout rows.csv --wait; kestrel feed --csv >statement.csv")
+	term.exits(1, "kestrel payout statement.csv", "nothing was sent", "no statement", "--ignore-column=")
+	for row, cause := range map[string]string{
+		"row-1\u200e," + shop + ",1.00,":          "U+200E",
+		"b," + chain.Escrow.String() + ",1.00,":   "nobody can own",
+		"b," + shop + ",1.00,$(cat treasury.key)": "your secret key",
+	} {
+		term.exits(1, `printf '%s\n' reference,to,amount,tag a,`+shop+`,1.00, "`+row+`" >more.csv
+			kestrel payout more.csv --max-account-fee 2 --wait`, "sent nothing", "row 3", cause)
+		term.exits(1, "grep -f treasury.key more.results.csv")
 	}
-	must(t, writeResults(&wallet.Wallet{Out: io.Discard, Notes: io.Discard}, []*wallet.RowResult{{Row: 2, Reference: "rent", Result: "paid"}}, out))
-	info, err := os.Stat(c.Out)
-	must(t, err)
-	if owner := info.Sys().(*syscall.Stat_t); owner.Uid != 1234 || owner.Gid != 5678 {
-		t.Errorf("it now belongs to %d:%d", owner.Uid, owner.Gid)
-	}
+	term.holds(shop, 2)
+}
+
+// losing is a replica's address at which one kind of call never arrives.
+func (term *terminal) losing(call string) string {
+	return term.link(call, func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		w.WriteHeader(http.StatusServiceUnavailable)
+	})
 }

@@ -69,6 +69,8 @@ func TestAFileOfResultsPaysNoRowAgain(t *testing.T) { // bug 1362
 	term := startChain(t)
 	shop, pay := term.shop()
 	term.run(pay + "; echo 'invoice 7; -10%," + shop + ",7' >rows.csv; kestrel payout rows.csv")
-	term.fail("kestrel payout rows.results.csv", "mark for text")
-	term.run(`tr -d "'" <rows.results.csv >mended.csv; kestrel payout mended.csv`, "Saved before: 1 row")
+	const ignoring = " --ignore-column row,result,id,height,why"
+	term.fail("kestrel payout rows.results.csv", "--ignore-column=result")
+	term.fail("kestrel payout rows.results.csv"+ignoring, "mark for text")
+	term.run(`tr -d "'" <rows.results.csv >mended.csv; kestrel payout mended.csv`+ignoring, "Saved before: 1 row")
 }

@@ -37,8 +37,7 @@ func TestAPayoutDoesNotReportAnotherKeysResults(t *testing.T) { // bug 2235
 	term.run("kestrel payout rows.csv --wait; kestrel key new other.key")
 	const other = "kestrel payout rows.csv --json --key other.key"
 	term.exits(1, other+" --replicas "+silentWatcher(t), `"result":"unknown"`)
-	term.exits(1, other, `"result":"unsent"`)
-	term.run("cat rows.results.csv", ",1.00,unsent,,")
+	term.exits(1, other, `"result":"forgotten"`, "left as they were")
 }
 
 func TestAMachineThatFoundAnEarlierReleasesReplacementDoesNotPayItAgain(t *testing.T) { // bug 2236
@@ -52,7 +51,10 @@ func TestAMachineThatFoundAnEarlierReleasesReplacementDoesNotPayItAgain(t *testi
 	must(t, err)
 	term.run("kestrel transfer " + address + " 100 --key treasury.key; printf 'reference,to,amount\nrent," + address + ",7.00\n' >rows.csv")
 	term.awaitBlocks(memory)
-	_, err = ledger.SendOnce(term.ctx, secret, "\x00replaces "+rejected.ID.String(), move)
+	o, err := ledger.Prepare(term.ctx, me, move)
+	must(t, err)
+	o.Reference = chain.HashReference(me, "\x00replaces "+rejected.ID.String())
+	_, err = ledger.SendOrder(term.ctx, secret, o)
 	must(t, err)
 	term.run("kestrel withdraw 7 --reference rent --orders-dir single", "already made this move")
 	term.run("kestrel payout rows.csv --orders-dir rows", "Saved before: 1 row")

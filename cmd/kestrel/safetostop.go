@@ -66,6 +66,6 @@ func (c *safeToStopCmd) conclude(advice upkeep.Advice) error {
 	if !advice.Safe {
 		return fmt.Errorf("replica %d is not safe to stop: %s", c.Replica, advice.Why)
 	}
-	fmt.Fprintf(c.narration(), "Replica %d is safe to stop: %s.\n", c.Replica, advice.Why)
-	return nil
+	_, err := fmt.Fprintf(c.narration(), "Replica %d is safe to stop: %s.\n", c.Replica, advice.Why)
+	return err
 }

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"encoding"
 	"errors"
+	"fmt"
 	"os"
 	"reflect"
 	"regexp"
@@ -71,4 +73,39 @@ func typedNumbers() kong.Option {
 		}
 		return err
 	})
+}
+
+// BeforeReset is kong's hook. The parser lets a flag's last value replace the others, so this refuses a flag that is
+// typed with two values, unless it collects them all.
+func (*commands) BeforeReset(typed *kong.Context) error {
+	first := map[*kong.Flag]string{}
+	for i, step := range typed.Path {
+		if step.Flag == nil || collects(step.Flag) {
+			continue
+		}
+		before := typed.Path[i-1].Remainder() // The first step is the program's name.
+		words := strings.Join(before[:max(0, len(before)-len(step.Remainder()))], "=")
+		if earlier, again := first[step.Flag]; again && earlier != words {
+			return fmt.Errorf("--%s is given twice, and takes one value; leave one out", step.Flag.Name)
+		}
+		first[step.Flag] = words
+	}
+	return nil
+}
+
+// collects reports whether each use of a flag adds to its value. The bytes of a file or a text are one value.
+func collects(flag *kong.Flag) bool {
+	kind := flag.Target.Type()
+	_, isText := reflect.TypeAssert[encoding.TextUnmarshaler](reflect.New(kind))
+	return flag.IsCumulative() && !isText && kind.Elem().Kind() != reflect.Uint8
+}
+
+// AfterApply is kong's hook. It refuses an empty address to listen on, which would be some port on every interface.
+func (*commands) AfterApply(typed *kong.Context) error {
+	for _, flag := range typed.Flags() {
+		if strings.HasSuffix(flag.Name, "listen") && flag.Default != "" && flag.Target.IsZero() {
+			return fmt.Errorf("--%s is empty; give a host and a port, such as %s", flag.Name, flag.Default)
+		}
+	}
+	return nil
 }

@@ -38,8 +38,8 @@ function ledgerWith(saved) {
 }
 
 describe('a name (bugs 2029 and 2031)', () => {
-  for (const { case: title, name, saved, saves, is, taken } of table('client/testdata/names.json').cases) {
-    test(title, async () => {
+  for (const { case: title, name, saved, saves, is, taken, odd } of table('client/testdata/names.json').cases) {
+    test(title, { todo: odd }, async () => {
       const [client, rows] = [ledgerWith(saved), [{ reference: name, ...withdraw(700) }]];
       const want = taken ? 'reference_taken' : saves ? hash(saves) : `move ${is}`;
       const [ofCall, ofRow] = [

@@ -9,7 +9,7 @@ declare -A port=([replica1]=7401 [validator1]=7601 [watcher1]=7901)
 
 kestrel init --trial --preset continuous --replicas $KESTREL_REPLICAS --validators 127.0.0.1:7601 --watchers 127.0.0.1:7901 --accounts 1000 \
   --set block_time=10ms --set close_blocks=1 --set record_epochs=512 >init.log || exit 2
-start replica1 --retention 1m; start validator1; start watcher1
+start replica1 --retention 60s; start validator1; start watcher1
 await "the nodes" 60 'ready 7601 && ready 7901' || exit 2
 kestrel load --genesis cluster/genesis --record record --accounts 1000 --amount dust --per-s 250 --for 2h >load.log 2>&1 &
 

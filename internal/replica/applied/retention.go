@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"regexp"
 	"sort"
 	"strconv"
 	"strings"
@@ -26,6 +27,8 @@ const (
 	shortest = Retention(1) // keeps only what the ledger needs
 )
 
+var bareMinutes = regexp.MustCompile(`^[^a-z]+m$`)
+
 // MarshalText writes what UnmarshalText reads.
 func (r Retention) MarshalText() ([]byte, error) {
 	switch {
@@ -37,8 +40,8 @@ func (r Retention) MarshalText() ([]byte, error) {
 	return []byte(time.Duration(r).String()), nil
 }
 
-// UnmarshalText reads "forever", a whole number of days such as "30d", or a duration such as "90m". It
-// refuses zero and a bare number, since whoever writes those may mean to keep everything, or mean days.
+// UnmarshalText reads "forever", a whole number of days such as "30d", or a duration such as "1h30m". It refuses
+// zero, a bare number and one such as "6m", since whoever writes those may mean to keep everything, or days, or months.
 func (r *Retention) UnmarshalText(text []byte) error {
 	number, inDays := strings.CutSuffix(string(text), "d")
 	days, daysErr := strconv.ParseUint(number, 10, 16)
@@ -48,6 +51,8 @@ func (r *Retention) UnmarshalText(text []byte) error {
 		*r = Forever
 	case inDays && daysErr == nil && days > 0:
 		*r = Retention(days) * day
+	case bareMinutes.Match(text):
+		return fmt.Errorf(`%q may be months or minutes; write days, as in "180d", or for minutes "%s0s"`, text, text)
 	case duration > 0:
 		*r = Retention(duration)
 	default:

@@ -4,6 +4,7 @@
 // A daemon's settings are the fields of one struct. The field DataDir is the flag
 // --data-dir, the variable KESTREL_DAEMON_DATA_DIR, and the key data_dir of the
 // file that --config names. A flag beats a variable, which beats the file.
+// An empty variable counts as none.
 package daemon
 
 import (
@@ -14,6 +15,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/alecthomas/kong"
@@ -84,6 +86,9 @@ func OwnVariables() kong.Option {
 			for _, flag := range command.Flags {
 				flag.Envs = []string{variableOf(keyOf(flag))}
 				flag.Tag.Envs = flag.Envs
+				if os.Getenv(flag.Envs[0]) == "" { // The parser would take an empty variable for a value.
+					_ = os.Unsetenv(flag.Envs[0]) // It fails only for a malformed name.
+				}
 			}
 		}
 		return nil
@@ -113,6 +118,8 @@ func readTOML(path string) (map[string]any, error) {
 func asFlag(flag *kong.Flag, value any, dir string) (string, error) {
 	text := fmt.Sprint(value)
 	switch value := value.(type) {
+	case float64:
+		text = strconv.FormatFloat(value, 'f', -1, 64) // A sum of dollars has no exponent.
 	case map[string]any:
 		return "", errors.New("is a table; write it as key = value")
 	case []any:

@@ -8,8 +8,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-
-	"github.com/kestrel-bridge/kestrel/chain"
 )
 
 // commentMark matches what people put before a row that is not to count. A name such as #1041 begins so too, so the row can be neither paid nor passed over.
@@ -54,33 +52,6 @@ func (l layout) tagsHaveCents(rows []record) bool {
 
 func (l layout) reads(at int) bool {
 	return slices.Contains(l.columns[:], at) || at == column(l.header.cells, tagColumn)
-}
-
-var (
-	// otherNameForTag matches what exchanges and banks call the text by which a recipient places money.
-	otherNameForTag = regexp.MustCompile(`\p{Ll}Tag|(?i)(^|\PL|dest\w*|deposit|payment|customer|address)tag($|[^e])|memo|message|remittance|verwendungszweck|sub.?account|(payment|extra|deposit|dest\w*).?id|^dt$`)
-	currencyColumn  = regexp.MustCompile(`(?i)currenc|ccy|währung|devise|moneda|moeda|valuta`)
-	// noOtherCurrency matches the dollar's names.
-	noOtherCurrency = regexp.MustCompile(`(?i)^(|usd|(us)?\$|(us )?dollars?|840)$`)
-	// moneyColumn matches a name such as "Amount in local currency".
-	moneyColumn = regexp.MustCompile(`(?i)\bin\b|rate`)
-)
-
-// checkUnread refuses a row if a column that is not read may change what its payment is.
-func (l layout) checkUnread(r record, tag chain.Tag) error {
-	for at, name := range l.header.cells {
-		cell := r.cell(at)
-		switch {
-		case currencyColumn.MatchString(name) && !moneyColumn.MatchString(name) && !noOtherCurrency.MatchString(cell):
-			return fmt.Errorf("its currency is %.80q, and only US dollars can be paid", cell)
-		case tag != "" || cell == "":
-		case otherNameForTag.MatchString(name):
-			return fmt.Errorf("it has no tag, and %.80q in the column %.80q would not be sent; name that column tag to send it, or note to leave it out", cell, name)
-		case blank(l.header.cells[at:]) && chain.Tag(cell).Validate() == nil:
-			return fmt.Errorf("it has no tag, and %.80q in column %d, which has no name, would not be sent; name that column tag to send it, or note to leave it out", cell, at+1)
-		}
-	}
-	return nil
 }
 
 // mayBeReversed reports whether rows with no header could as well be amount, address, reference. Bare digits are no rival to a column with cents.

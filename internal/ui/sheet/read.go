@@ -8,10 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"unicode"
 	"unicode/utf8"
-
-	"golang.org/x/text/unicode/norm"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
@@ -54,11 +51,13 @@ var errNoColumns = errors.New("no row names the columns reference, to and amount
 	"save the sheet as CSV in UTF-8, and begin it with the row reference,to,amount")
 
 // ReadPayouts reads every row of a file, or none. Whatever could be read in two ways is one of the Problems.
-func ReadPayouts(file []byte) ([]Row, error) {
+// So is a column that it does not know, unless that is among the ignored.
+func ReadPayouts(file []byte, ignored ...string) ([]Row, error) {
 	text := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(textfile.Decode(file)))
 	for _, separator := range ",;\t|" {
 		if l, records, found := findLayout(text, separator); found {
-			if err := cmp.Or(checkTitle(text, l.header.line), checkQuoted(append(records, l.header), separator)); err != nil {
+			err := cmp.Or(checkTitle(text, l.header.line), checkQuoted(append(records, l.header), separator), l.checkColumns(records, ignored))
+			if err != nil {
 				return nil, err
 			}
 			return l.readRows(records)
@@ -92,19 +91,10 @@ func checkQuoted(records []record, separator rune) error {
 	return nil
 }
 
-var columnNames = [...]string{"reference", "to", "amount"}
-
-// tagColumn may be left out, and its cells may be empty.
-const tagColumn = "tag"
-
-func column(header []string, name string) int {
-	return slices.IndexFunc(header, func(cell string) bool { return strings.EqualFold(cell, name) })
-}
-
-// layout says where a file keeps each of columnNames.
+// layout says where a file keeps each of requiredColumns.
 type layout struct {
 	header  record // It has no cells if the file has none.
-	columns [len(columnNames)]int
+	columns [len(requiredColumns)]int
 	width   int
 	// numbersFollow says that the column after the amounts has a number in each of several rows.
 	numbersFollow bool
@@ -115,7 +105,7 @@ func findLayout(text string, separator rune) (l layout, rest []record, found boo
 	records := split(text, separator)
 	for at, r := range records {
 		l = layout{header: r, width: len(r.cells)}
-		for i, name := range columnNames {
+		for i, name := range requiredColumns {
 			l.columns[i] = column(r.cells, name)
 		}
 		if !slices.Contains(l.columns[:], -1) {
@@ -132,11 +122,6 @@ func looksLikeAddress(cell string) bool { return strings.HasPrefix(strings.ToLow
 
 func (l layout) readRows(records []record) (rows []Row, _ error) {
 	var problems Problems
-	for _, name := range append(columnNames[:], tagColumn) {
-		if column(l.header.cells[column(l.header.cells, name)+1:], name) >= 0 {
-			problems = append(problems, Problem{l.header.line, fmt.Sprintf("two columns are named %q; rename one", name)})
-		}
-	}
 	payments := slices.DeleteFunc(slices.Clone(records), func(r record) bool { return !looksLikeAddress(r.cell(l.columns[1])) })
 	l.numbersFollow = len(payments) > 1 && !l.tagsHaveCents(payments) && every(payments, func(r record) bool { return mayBeAmount(r.cell(l.columns[2] + 1)) })
 	var total uint64
@@ -147,14 +132,15 @@ func (l layout) readRows(records []record) (rows []Row, _ error) {
 			continue
 		}
 		row, err := l.readRow(r)
+		name := client.Spellings(row.Reference)[0]
 		switch {
 		case err != nil && i == len(records)-1 && l.isTotal(r, total):
 			continue
 		case err != nil:
 		case r.unended && l.looksCut(r, whole):
 			err = errCutShort
-		case lineOf[row.Reference] != 0:
-			err = fmt.Errorf("the reference %q is also that of row %d; each payment needs its own", row.Reference, lineOf[row.Reference])
+		case lineOf[name] != 0:
+			err = fmt.Errorf("the reference %q is also that of row %d; each payment needs its own", row.Reference, lineOf[name])
 		case total+row.Amount < total:
 			err = errors.New("the total is more money than an account can hold")
 		}
@@ -163,7 +149,7 @@ func (l layout) readRows(records []record) (rows []Row, _ error) {
 			continue
 		}
 		rows, whole = append(rows, Row{r.line, row, r.unended && l.endsInPayment(r)}), append(whole, r)
-		lineOf[row.Reference], total = r.line, total+row.Amount
+		lineOf[name], total = r.line, total+row.Amount
 	}
 	if problems == nil && l.header.cells == nil && mayBeReversed(whole) {
 		problems = Problems{{whole[0].line, "the file has no header, and either its first column or its third may be the amounts; begin it with a row such as reference,to,amount"}}
@@ -213,22 +199,19 @@ func (l layout) readRow(r record) (row client.PayoutRow, err error) {
 		}
 	}
 	row.Amount, err = readAmount(r.cells[l.columns[2]])
-	return row, cmp.Or(l.checkSplit(r), err, l.checkUnread(r, row.Tag))
+	return row, cmp.Or(l.checkSplit(r), err, l.checkCurrency(r))
 }
 
 var mangled = regexp.MustCompile(`^(\d([.,]\d+)?[Ee]\+\d+|#+|#(REF!|VALUE!|NAME\?|DIV/0!|NUM!|N/A))$`)
 
 // checkReference refuses what a spreadsheet has made of some other text. A row with a changed reference would be paid again.
+// Its characters are left to client.CheckName, which is asked only once the ledger has said that the row is unpaid.
 func checkReference(text string) error {
 	switch {
 	case text == "":
 		return errors.New("its reference is empty; name the payment")
 	case strings.ContainsRune(text, utf8.RuneError):
 		return fmt.Errorf("the reference %.80q is not UTF-8; save the file as CSV UTF-8", text)
-	case strings.ContainsFunc(text, unicode.IsControl):
-		return fmt.Errorf("the reference %.80q has a line break or another control character in it", text)
-	case !norm.NFC.IsNormalString(text):
-		return fmt.Errorf("the reference %+.80q is not in Unicode's composed form (NFC), so it may look like one that was paid; type its accented letters again", text)
 	case mangled.MatchString(text):
 		return fmt.Errorf("the reference %q is what a spreadsheet shows in place of a value; make the column text, and enter it again", text)
 	case quotedComment.MatchString(text):

@@ -19,7 +19,10 @@ var (
 func Write(to io.Writer, cells ...string) error {
 	safe := make([]string, len(cells))
 	for i, cell := range cells {
-		safe[i] = formula.ReplaceAllString(cell, "$1'$2")
+		safe[i] = AsText(cell)
 	}
 	return csv.NewWriter(to).WriteAll([][]string{safe})
 }
+
+// AsText is a cell as Write writes it.
+func AsText(cell string) string { return formula.ReplaceAllString(cell, "$1'$2") }

@@ -38,7 +38,7 @@ func NewestKeys(ctx context.Context, ledger *client.Client, addrs []string) (key
 	}
 	for i, err := range failures {
 		if err != nil {
-			return keys, fmt.Errorf("%s does not answer, and may know of other keys: %w", addrs[i], err)
+			return keys, fmt.Errorf("%s does not answer, and may know of other keys: %w", client.Redacted(addrs[i]), err)
 		}
 	}
 	for _, k := range keys {

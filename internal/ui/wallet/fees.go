@@ -44,8 +44,12 @@ func (w *Wallet) bidFromKestrel(ctx context.Context, j *job) (chain.Receipt, err
 	if !w.PrintOnly {
 		turn := flock.New(filepath.Join(w.OrdersDir, feesLock))
 		defer turn.Close()
-		err := makeDir(w.OrdersDir)
+		mine, err := false, makeDir(w.OrdersDir)
 		if err == nil {
+			mine, err = turn.TryLock()
+		}
+		if err == nil && !mine {
+			w.note("Waiting for another command of this key, which pays its fee from Kestrel. That may take as long as a withdrawal.")
 			_, err = turn.TryLockContext(ctx, askAgainAfter)
 		}
 		if err != nil {

@@ -145,6 +145,10 @@ func (w *Wallet) findNamed(ctx context.Context, j *job) (*api.Move, error) {
 		return nil, w.resume(ctx, j)
 	case why != "":
 		return nil, w.replace(j, next, why)
+	case j.since == nil && len(files) == 0: // A payment that was tried before may be on its way, so it keeps its name.
+		if err := client.CheckName(w.Reference); err != nil {
+			return nil, fmt.Errorf("the reference %w", err)
+		}
 	}
 	j.start(next)
 	return nil, nil //nolint:nilnil // Nothing is saved.

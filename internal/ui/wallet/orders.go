@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -29,6 +30,7 @@ import (
 //	references/HASH/ID.json    an order with a --reference, for good
 //	ID.rejected                says that a watcher has called a move rejected
 //	payouts-CHAIN/             the rows that payouts have sent or found (payoutlog.go)
+//	outcomes-CHAIN/            what became of those rows (payoutrecord.go)
 //	fees.lock                  held by the command whose turn it is to pay a fee from Kestrel
 //
 // The ledger keeps a payment from being made twice. The files only let a retry exit 0, and outlast the ledger's memory.
@@ -40,6 +42,9 @@ const (
 	rejectedSuffix = ".rejected"
 	replacesMark   = "replaces-"
 )
+
+// orderName matches what every release has named an order. Other programs leave files of their own, as a Mac does "._NAME".
+var orderName = regexp.MustCompile(`^[^.].*\.json$`)
 
 // kept is an order's file.
 type kept struct {
@@ -146,7 +151,7 @@ func readOrdersIn(dir string) (orders []*kept, err error) {
 		return nil, err
 	}
 	for _, entry := range entries {
-		if filepath.Ext(entry.Name()) != orderSuffix {
+		if !orderName.MatchString(entry.Name()) {
 			continue
 		}
 		k, err := readOrder(filepath.Join(dir, entry.Name()))

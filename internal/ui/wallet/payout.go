@@ -48,10 +48,15 @@ type RowResult struct {
 	tried         *client.Try    // the first that this machine knows of, or nil
 	message       *api.MessageID // nil until the row is found saved
 	takenAt       uint64         // the block through which its name finds a move, or 0
+
+	recorded      outcome // what the record had before this run, or zero
+	reported      outcome // what the earlier report had, or zero
+	paidOtherwise bool    // That report calls it saved, and this key has no such payment.
 }
 
 // Payout withdraws to each row once. It sends nothing unless the ledger would take every row. The results are whole even after an error.
-func (w *Wallet) Payout(ctx context.Context, rows []sheet.Row, untilFinal bool) ([]*RowResult, error) {
+// The report is that of an earlier run, or empty.
+func (w *Wallet) Payout(ctx context.Context, rows []sheet.Row, report []byte, untilFinal bool) ([]*RowResult, error) {
 	all := make([]*RowResult, len(rows))
 	for i, row := range rows {
 		all[i] = &RowResult{Row: row.Line, Reference: row.Reference, To: row.To, Amount: row.Amount, Tag: row.Tag, Result: rowUnknown}
@@ -59,23 +64,39 @@ func (w *Wallet) Payout(ctx context.Context, rows []sheet.Row, untilFinal bool) 
 			all[i].maxAccountFee = *w.MaxAccountFee
 		}
 	}
-	err := w.payRows(ctx, all, untilFinal)
+	readReport(report, all)
+	status, err := w.checkChain(ctx)
+	id := w.ChainID
+	if err == nil {
+		id = status.ChainID()
+	}
+	rec, unreadable := w.readRecord(id, all)
+	if err = cmp.Or(err, unreadable, w.checkTags(all)); err != nil {
+		return all, sentNothing(err)
+	}
+	err = w.payRows(ctx, status, all, untilFinal)
 	if errors.Is(err, client.ErrRestored) { // Nothing that the ledger has said of a row can be relied on.
 		for _, r := range having(all, rowSaved, rowPaid, rowRejected, rowUnknown) {
 			r.take(client.PayoutResult{}, rowUnknown)
 		}
 	}
-	return all, err
+	return all, errors.Join(err, w.addToRecord(rec, all))
+}
+
+// checkTags also blanks a tag that is the secret key, since the report would show it.
+func (w *Wallet) checkTags(rows []*RowResult) error {
+	for _, r := range rows {
+		if err := client.CheckTag(w.Secret, r.Tag); err != nil {
+			r.Tag, r.Result, r.Why = "", rowRefused, err.Error()
+		}
+	}
+	return problemsOf(rows)
 }
 
 const runAgain = "Run the command again, here or anywhere. It pays no row twice"
 
-func (w *Wallet) payRows(ctx context.Context, all []*RowResult, untilFinal bool) error {
-	status, err := w.checkChain(ctx)
-	if err == nil {
-		err = w.preparePayout(ctx, status, all)
-	}
-	if err != nil {
+func (w *Wallet) payRows(ctx context.Context, status *api.StatusResponse, all []*RowResult, untilFinal bool) error {
+	if err := w.preparePayout(ctx, status, all); err != nil {
 		return sentNothing(err)
 	}
 	if err := w.sendRows(ctx, having(all, rowUnsent), status.Constants.GetMoveFee()); err != nil {
@@ -167,7 +188,7 @@ func (w *Wallet) preparePayout(ctx context.Context, status *api.StatusResponse, 
 	// The balances are read before the rows. Otherwise what another machine pays meanwhile would look like an overdraft.
 	account, err := w.account(ctx, w.Key())
 	if err != nil && account != nil { // The key has no account, so any earlier results are not of this key and chain.
-		return errors.Join(err, w.lookUpRows(ctx, all, rowUnsent))
+		return errors.Join(err, w.lookUpRows(ctx, all, rowUnsent), w.heedReport(ctx, all))
 	} else if err != nil {
 		return err
 	}
@@ -177,6 +198,9 @@ func (w *Wallet) preparePayout(ctx context.Context, status *api.StatusResponse, 
 	}
 	if err = w.lookUpRows(ctx, all, rowUnsent); err == nil {
 		err = w.dateRows(ctx, status, all)
+	}
+	if err == nil {
+		err = w.heedReport(ctx, all)
 	}
 	if err != nil {
 		for _, r := range having(all, rowUnsent) { // The ledger lacks these, but may have forgotten them.
@@ -271,6 +295,10 @@ func (r *RowResult) take(found client.PayoutResult, absent string) {
 		r.Why += "; put the row back as it was, and pay any difference in a new one"
 	case found.Forgotten():
 		r.Result, r.Why = rowForgotten, whyForgotten(r.asRow().Since)
+	case found.OddName != nil:
+		r.Result, r.Why = rowRefused, fmt.Sprintf("the reference %v; type it again", found.OddName)
+	case found.Reason == chain.UnsafeKey:
+		r.Result, r.Why = rowRefused, "nobody can own the recipient's address, so it can have no account"
 	case found.Reason == chain.UnknownAccount:
 		r.Result, r.Why = rowRefused, "the recipient has no account; kestrel pay opens one, and so does --max-account-fee"
 	case found.Refused():

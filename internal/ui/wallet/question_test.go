@@ -53,7 +53,7 @@ func TestWhatChangesDuringAQuestionStopsTheCommand(t *testing.T) { // bugs 2540,
 			return w.Send(ctx, chain.Transfer{To: w.Key(), Amount: 7})
 		}},
 		{chain.FeeRaised, func(ctx context.Context, w *Wallet) error {
-			_, err := w.Payout(ctx, []sheet.Row{{Line: 2, PayoutRow: client.PayoutRow{Reference: "rent", To: w.Key(), Amount: 7}}}, false)
+			_, err := w.Payout(ctx, []sheet.Row{{Line: 2, PayoutRow: client.PayoutRow{Reference: "rent", To: w.Key(), Amount: 7}}}, nil, false)
 			return err
 		}},
 		{client.ErrAlarm, func(ctx context.Context, w *Wallet) error {

@@ -7,11 +7,12 @@ import (
 	"io"
 	"strconv"
 
+	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/ui/sheet"
 	"github.com/kestrel-bridge/kestrel/receipt"
 )
 
-// These are the columns of a payout's file of results.
+// These are the columns of a payout's report, which is its file of results.
 const (
 	columnRow = iota
 	columnReference
@@ -25,77 +26,81 @@ const (
 	columns
 )
 
-func (r *RowResult) write(file io.Writer) error {
+func (r *RowResult) cells(o outcome) []string {
 	cells := [columns]string{
 		columnRow: strconv.Itoa(r.Row), columnReference: r.Reference, columnTo: r.To.String(), columnAmount: receipt.Dollars(r.Amount),
-		columnResult: r.Result, columnID: r.ID, columnWhy: r.Why, columnTag: string(r.Tag),
+		columnResult: o.Result, columnID: o.ID, columnWhy: o.Why, columnTag: string(r.Tag),
 	}
-	if r.Height > 0 {
-		cells[columnHeight] = strconv.FormatUint(r.Height, 10)
+	if o.Height > 0 {
+		cells[columnHeight] = strconv.FormatUint(o.Height, 10)
 	}
-	return sheet.Write(file, cells[:]...)
+	return cells[:]
 }
 
-// ReportPayout writes every row's result to a CSV file. It prints them too if JSON is wanted, and otherwise their totals.
-// The file keeps what only an earlier one knew. What is printed is this run's word alone.
-func (w *Wallet) ReportPayout(all []*RowResult, earlierFile []byte, file io.Writer) error {
-	earlier := readResults(earlierFile)
-	err := sheet.Write(file, "row", "reference", "to", "amount", "result", "id", "height", "why", "tag")
-	var printing error
+// Report is a CSV file of every row's result. It is nil if the earlier report must stay, since that alone shows who paid.
+func Report(all []*RowResult) []byte {
+	var file bytes.Buffer
+	_ = sheet.Write(&file, "row", "reference", "to", "amount", "result", "id", "height", "why", "tag") // A buffer takes it.
 	for _, r := range all {
-		if err == nil {
-			err = r.keeping(earlier).write(file)
+		if r.paidOtherwise {
+			return nil
 		}
-		if printing == nil {
-			printing = w.report(r, "")
-		}
+		_ = sheet.Write(&file, r.cells(r.known())...)
+	}
+	return file.Bytes()
+}
+
+// PrintPayout prints every row's result if JSON is wanted, and their totals. What it prints is this run's word alone.
+func (w *Wallet) PrintPayout(all []*RowResult) (err error) {
+	for i := 0; i < len(all) && err == nil; i++ {
+		err = w.report(all[i], "")
 	}
 	for _, result := range []string{rowPaid, rowSaved, rowRejected, rowRefused, rowForgotten, rowUnsent, rowUnknown} {
 		if some := having(all, result); len(some) > 0 {
 			w.note("%-8s %s", result, tally(some))
 		}
 	}
-	return errors.Join(err, printing)
+	return err
 }
 
-// keeping adds what an earlier file of results says of the same payment, if that was saved and this run has learnt nothing of it.
-//
-// If the run could not ask, the line stays as it was. A forgotten row may since have been lost by a restore, or
-// paid after a rejection. So it keeps its id and its height, and the earlier result is only mentioned.
-func (r *RowResult) keeping(earlier map[[4]string][]string) *RowResult {
-	if r.asked && r.Result != rowForgotten {
-		return r
+// known is this run's outcome, or the earlier one if this run could not ask. A forgotten row may since have been lost
+// by a restore, or paid after a rejection. So it keeps its id and its height, and the earlier result is only mentioned.
+func (r *RowResult) known() outcome {
+	now, earlier := r.outcome(), r.earlier()
+	switch {
+	case earlier.ID == "" || r.asked && r.Result != rowForgotten:
+		return now
+	case !r.asked || earlier.Result == rowForgotten:
+		return earlier
 	}
-	// Writing may mark a cell as text, so the row is compared as it would be written.
-	var line bytes.Buffer
-	_ = r.write(&line) // A buffer takes it.
-	kept := *r
-	for payment := range readResults(line.Bytes()) {
-		cells := earlier[payment]
-		if cells == nil || cells[columnID] == "" {
-			continue
-		}
-		kept.ID = cells[columnID]
-		kept.Height, _ = strconv.ParseUint(cells[columnHeight], 10, 64) // It is left out if it cannot be read.
-		if r.asked && cells[columnResult] != rowForgotten {
-			kept.Why += " (an earlier run found it " + cells[columnResult] + ", which can no longer be checked)"
-		} else {
-			kept.Result, kept.Why = cells[columnResult], cells[columnWhy]
-		}
-	}
-	return &kept
+	now.ID, now.Height = earlier.ID, earlier.Height
+	now.Why += " (an earlier run found it " + earlier.Result + ", which can no longer be checked)"
+	return now
 }
 
-// readResults lists the whole lines of a file of results, by the cells that say which payment each is.
-func readResults(file []byte) map[[4]string][]string {
-	lines, reader := map[[4]string][]string{}, csv.NewReader(bytes.NewReader(file))
+// readReport gives each row what the whole lines of an earlier report say of the same payment, if that was saved.
+func readReport(file []byte, rows []*RowResult) {
+	payment := func(cells []string) [4]string {
+		return [4]string{client.Spellings(cells[columnReference])[0], cells[columnTo], cells[columnAmount], cells[columnTag]}
+	}
+	byPayment := make(map[[4]string]*RowResult, len(rows))
+	for _, r := range rows {
+		cells := r.cells(outcome{})
+		cells[columnReference] = sheet.AsText(r.Reference)
+		byPayment[payment(cells)] = r
+	}
+	reader := csv.NewReader(bytes.NewReader(file))
 	reader.FieldsPerRecord = columns
 	for {
 		cells, err := reader.Read()
 		if errors.Is(err, io.EOF) {
-			return lines
-		} else if err == nil {
-			lines[[4]string{cells[columnReference], cells[columnTo], cells[columnAmount], cells[columnTag]}] = cells
+			return
+		} else if err != nil || cells[columnID] == "" {
+			continue
+		}
+		if r := byPayment[payment(cells)]; r != nil {
+			height, _ := strconv.ParseUint(cells[columnHeight], 10, 64) // It is left out if it cannot be read.
+			r.reported = outcome{cells[columnResult], cells[columnID], height, cells[columnWhy]}
 		}
 	}
 }

@@ -53,17 +53,15 @@ func TestARunThatCannotReadItsOrdersCallsNoPaidRowUnsent(t *testing.T) {
 		ledger, err := client.Dial([]string{"a"}, client.WithHTTPClient(&http.Client{Transport: noMemory{onePage{page: &api.FeedResponse{Height: 900}}}}))
 		check(err)
 		w := Wallet{Ledger: ledger, Secret: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), OrdersDir: dir, Timeout: time.Minute, Out: io.Discard, Notes: io.Discard}
-		var earlier, now strings.Builder
-		check(w.ReportPayout([]*RowResult{{Row: 2, Reference: "rent", To: w.Key(), Amount: 7, Result: rowPaid, ID: "its-id", Height: 5}}, nil, &earlier))
+		earlier := Report([]*RowResult{{Row: 2, Reference: "rent", To: w.Key(), Amount: 7, Result: rowPaid, ID: "its-id", Height: 5}})
 		check(os.MkdirAll(filepath.Join(dir, "payouts-"+chain.ID{1}.String(), "5-unreadable"), 0o700))
 
-		results, err := w.Payout(t.Context(), []sheet.Row{{Line: 2, PayoutRow: client.PayoutRow{Reference: "rent", To: w.Key(), Amount: 7}}}, false)
+		results, err := w.Payout(t.Context(), []sheet.Row{{Line: 2, PayoutRow: client.PayoutRow{Reference: "rent", To: w.Key(), Amount: 7}}}, earlier, false)
 		if err == nil || !strings.Contains(err.Error(), "5-unreadable") {
 			t.Fatalf("it ends with %v", err)
 		}
-		check(w.ReportPayout(results, []byte(earlier.String()), &now))
-		if !strings.Contains(now.String(), "its-id") {
-			t.Errorf("the row is paid, and the file says:\n%s", &now)
+		if now := string(Report(results)); !strings.Contains(now, "its-id") {
+			t.Errorf("the row is paid, and the file says:\n%s", now)
 		}
 	})
 }
