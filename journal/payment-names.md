@@ -1,5 +1,7 @@
 # A command names its payment, and stops guessing
 
+Who may exit 0 has since changed: see [exit-zero-means-its-own-payment](exit-zero-means-its-own-payment.md).
+
 This follows [paid-once](paid-once.md), whose rule still holds for one order. [References](references.md) has the ledger's side.
 
 **The problem.** A command that has succeeded cannot know whether its caller heard. So the next equal command is either a retry or a second payment, and we guessed which from what was left on the machine:

@@ -33,13 +33,14 @@
 #endif
 
 /* Reference 0 is derived from the move or the name. Reference r + 1 is derived from the payment that has r. From RANDOM on,
-   each command has one that it would draw at random. A command's salt is its number, which is also that of its file. */
+   each command has one that it would draw at random. A file's salt is the number of the command that wrote it.
+   A payment's salt shows both its file (saltOf) and the command that signed it (signerOf). */
 #define RANDOM (RUNS + 1)
 #define REFERENCES (RANDOM + RUNS)
 #define NONE 255
 
 /* The ledger. */
-byte saltOf[REFERENCES] = NONE;
+byte saltOf[REFERENCES] = NONE, signerOf[REFERENCES];
 bool rejected[REFERENCES];
 
 /* Each command's order on its way to the ledger. */
@@ -222,7 +223,7 @@ end:
 		step = looking
 	}
 
-	/* It deletes its file, syncs that, and only then exits 0. */
+	/* It deletes its file, syncs that, and only then exits. */
 	:: d_step {
 		step == deleting ->
 #ifndef WITHOUT_DELETION
@@ -241,9 +242,13 @@ end:
 		step == exiting ->
 		if
 		:: reference == NONE -> exitThree()
+#ifndef WITHOUT_OWN_SALT
+		:: reference != NONE && !NAMED && signerOf[reference] != me -> exitThree()
+#endif
 		:: else ->
 			assert(saltOf[reference] != NONE && !rejected[reference]); /* Exit 0 means that the payment is made. */
 			assert(NAMED || !reported[reference]); /* No two commands exit 0 for one unnamed payment. */
+			assert(NAMED || signerOf[reference] == me); /* And this command has made it, or named it. */
 			reported[reference] = !NAMED;
 			stop()
 		fi
@@ -263,7 +268,7 @@ end:
 		r = sent[i].reference;
 		if
 		:: r != NONE && saltOf[r] == NONE && !sent[i].spansTheRetention ->
-			saltOf[r] = sent[i].salt;
+			saltOf[r] = sent[i].salt; signerOf[r] = (NAMED -> 0 : i);
 			if :: rejected[r] = true :: paid++ fi;
 			assert(paid <= meant) /* No retry pays twice. */
 		:: else
@@ -286,7 +291,7 @@ end:
 	:: d_step {
 		RETENTION && !late && running == 0 ->
 		late = true;
-		for (i : 0 .. REFERENCES - 1) { saltOf[i] = NONE; rejected[i] = false; reported[i] = false };
+		for (i : 0 .. REFERENCES - 1) { saltOf[i] = NONE; signerOf[i] = 0; rejected[i] = false; reported[i] = false };
 		for (i : 0 .. RUNS - 1) {
 #ifndef WITHOUT_SEEN_BLOCK
 			sent[i].reference = NONE; sent[i].salt = 0;

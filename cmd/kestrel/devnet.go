@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/alecthomas/kong"
 
@@ -41,8 +43,10 @@ func (c *devnetCmd) Run(ctx context.Context, typed *kong.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, devnet.Stop()) }()
-	if err := devnet.Start(ctx, devnet.Daemons()); err != nil {
+	defer func() { err = cmp.Or(err, devnet.Stop()) }() // After a failed start, how the others stopped would only bury its cause.
+	if err := devnet.Start(ctx, devnet.Daemons()); errors.Is(err, syscall.EADDRINUSE) {
+		return fmt.Errorf("%w; stop whatever holds that port, or make a devnet with another --port and --dir", err)
+	} else if err != nil {
 		return err
 	}
 	if err := c.announce(devnet); err != nil {

@@ -13,7 +13,7 @@ func TestARetryThatNamesAnotherDirectoryDoesNotPayAgain(t *testing.T) { // bug 5
 	shop, pay := term.shop()
 	term.killOnceSaved(pay)
 	term.repeat(pay+" --orders-dir spare", "sent nothing")
-	term.run(pay, "already made this move")
+	term.repeat(pay, "already made this move")
 	pay += " --reference one"
 	term.killOnceSaved(pay)
 	term.run(pay+" --orders-dir spare", "already made this move")
@@ -53,7 +53,7 @@ func TestAnOrderInADirectoryThatWasNamedRefusesAPlainRetry(t *testing.T) { // bu
 	term.killOnceSaved(pay + " --orders-dir named")
 	term.repeat(pay)
 	term.repeat("mv named aside; " + pay)
-	term.run(pay+" --orders-dir aside", "already made this move")
+	term.repeat(pay+" --orders-dir aside", "already made this move")
 	term.holds(shop, 10)
 	term.another(pay)
 	term.holds(shop, 20)
@@ -77,8 +77,8 @@ func TestRetriesThatOverlapWithAnOrderEachLeaveNoneForTheNextPayment(t *testing.
 	older := term.startHeld(pay+" --orders-dir a", "/Move")
 	term.repeat(pay + " --orders-dir c")
 	newer := term.startHeld(pay+" --orders-dir b", "/Status")
-	older.finish("already made this move")
-	newer.finish("already made this move")
+	older.lose("already made this move")
+	newer.lose("already made this move")
 	term.repeat(pay + " --orders-dir c")
 	term.holds(shop, 20)
 	term.another(pay + " --orders-dir a")
@@ -94,7 +94,7 @@ func TestFailedOrdersInTwoDirectoriesAreEachReplacedOnce(t *testing.T) { // bug 
 	term.awaitBlocks(31)
 	term.run("cp -a a copy")
 	term.run(pay+" --anew --orders-dir a", "signed again with the same reference", "Saved in block")
-	term.run(pay+" --anew --orders-dir copy", "already made this move") // Its order has been replaced already.
+	term.repeat(pay+" --anew --orders-dir copy", "already made this move") // Its order has been replaced already.
 	term.run(pay+" --anew --orders-dir b", "makes another", "Saved in block")
 	term.holds(shop, 20)
 }

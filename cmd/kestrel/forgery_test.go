@@ -89,10 +89,10 @@ func TestAForgedExpiryDoesNotMakeACommandPayTwiceHoweverOftenItIsRun(t *testing.
 	thief := term.run("kestrel key new thief.key")
 	pay, forger := "kestrel pay "+thief+" 10", " --replicas "+term.forgeExpiry(40)
 	term.fail(pay+forger, "may or may not be saved", "no majority")
-	term.fail(pay+forger, "may or may not be saved", "no majority") // This run sends the order again.
+	term.fail(pay+forger, "may or may not be saved", "another try of that payment is saved") // This run has a salt of its own.
 	term.awaitBlocks(21)
 	term.fail(pay+forger, "may or may not be saved", "another try of that payment is saved") // This one signs it with a later expiry.
-	term.run(pay, "already made this move")
+	term.repeat(pay, "already made this move")
 	term.run("kestrel balance "+thief, "Ledger   $10.00")
 }
 
@@ -119,7 +119,7 @@ func TestAForgedChainIDDoesNotHideAnOrder(t *testing.T) {
 		lie.Store(true)
 		term.fail(pay+forger+" "+flag, "sent nothing", complaint, chain.ID{1}.String())
 	}
-	term.run(pay+forger, "already made this move")
+	term.repeat(pay+forger, "already made this move")
 	term.run("kestrel balance "+thief, "Ledger   $10.00")
 }
 
@@ -237,7 +237,7 @@ func TestOneWatchersLieIsNotReportedAgainstAnothersWord(t *testing.T) {
 	again := "kestrel transfer " + thief + " 9 --watchers " + liar.Listener.Addr().String()
 	term.fail(again, "rejected: overdraft")
 	term.fail(again, "sent nothing", "said to have been rejected", "--anew")
-	term.run("kestrel transfer "+thief+" 9 --anew", "already made this move", "Kestrel accepted it") // The honest watcher overrules it.
+	term.repeat("kestrel transfer "+thief+" 9 --anew", "already made this move", "Kestrel accepted it") // The honest watcher overrules it.
 	term.run("kestrel transfer "+thief+" 9 --anew", "makes another", "Kestrel accepted it")
 	term.run("kestrel balance "+thief, "$25.00, unconfirmed")
 }

@@ -102,22 +102,22 @@ func TestACommandThatIsRunAgainMakesNoSecondMove(t *testing.T) {
 	pay := "kestrel pay " + alice + " 10"
 
 	id := term.interrupt(pay+" --replicas "+term.lossyLink(true), "kestrel status $id")
-	term.run(pay, "already made this move, as "+id, "Saved in block")
+	term.repeat(pay, "already made this move, as "+id, "Saved in block")
 	term.run("kestrel balance "+alice, "Ledger   $10.00")
 
 	pay += " --after " + id
-	id = term.interrupt(pay+" --replicas "+term.lossyLink(false), "true")
+	term.interrupt(pay+" --replicas "+term.lossyLink(false), "true")
 	term.run("kestrel pay " + alice + " 0.50") // another move leaves it be
-	term.run(pay, "The same order is sent again", id, "Saved in block")
+	id = anID.FindString(term.run(pay, "It is sent again with the same reference", "Saved in block"))
 	term.run("kestrel balance "+alice, "Ledger   $20.50")
 
 	// A refused move could be replayed after a top-up, so it too is sent again.
-	refused, _, _ := term.try("kestrel deposit 25 --key alice.key")
+	term.fail("kestrel deposit 25 --key alice.key", "no_funds")
 	pay = "kestrel pay " + alice + " 10"
 	first := term.startHeld(pay+" --after "+id, "/Submit")
 	term.run(pay+" --anew", "This one makes another") // at once, and two moves, as is asked for
 	first.finish("Saved in block")
-	term.run("kestrel deposit 25 --key alice.key", "with id "+anID.FindString(refused), "Saved in block")
+	term.run("kestrel deposit 25 --key alice.key", "sent again with the same reference", "Saved in block")
 	term.run("kestrel balance "+alice, "Ledger   $15.49")
 	term.run("test -z $(find *.orders -name '*.json')")
 
@@ -132,7 +132,7 @@ func TestAnOrderThatHasExpiredIsSignedAgainAndPaidOnce(t *testing.T) {
 	id := term.killUnheard(pay)
 	term.awaitBlocks(31)
 	term.killOnceSaved(pay)
-	term.run(pay, "already made this move") // The file has the first expiry, and the salt of both.
+	term.repeat(pay, "already made this move") // The file has the first expiry, and the salt of both.
 	term.fail("kestrel status "+id, "no block up to")
 	term.holds(shop, 10)
 	term.noOrderIsLeft()

@@ -191,7 +191,7 @@ func TestABondIsStakedOnceThoughItsAmountChanges(t *testing.T) { // bug 2192
 	})
 	amended := " --replicas " + term.link("/Status", func(w http.ResponseWriter, r *http.Request, _ http.Handler) { dearer.ServeHTTP(w, r) })
 	term.killOnceSaved("kestrel bond")
-	term.run("kestrel bond"+amended, "already made this move")
+	term.repeat("kestrel bond"+amended, "already made this move")
 	term.repeat("kestrel bond" + amended)
 	term.run("kestrel bond --reference two; kestrel bond --reference two"+amended, "already made this move")
 	term.run("kestrel balance --json", `"stake":20000000`)

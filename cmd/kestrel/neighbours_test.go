@@ -74,7 +74,7 @@ func TestOlderOrdersInADirectoryThatWasNamedDoNotPayTwice(t *testing.T) { // bug
 	term.run("mv named newer; mv older named")
 	term.repeat(pay + "100")
 	term.run(pay+"10 --reference one", "already made this move")
-	term.run("rm -r named; mv newer named; "+pay+"100", "already made this move")
+	term.repeat("rm -r named; mv newer named; "+pay+"100", "already made this move")
 	term.another(pay + "100")
 	term.run("kestrel balance "+shop, "Ledger   $211.00")
 }
@@ -89,7 +89,7 @@ func TestAnOrderThatIsLeftInAnotherCopyOfTheOrdersIsNotPaidAgain(t *testing.T) {
 	term.killOnceSaved(pay + "one/key" + after)
 	term.repeat(pay + "two/key")
 	term.repeat(pay + "two/key" + after)
-	term.run(pay+"two/key --orders-dir one/key.orders"+after, "already made this move")
+	term.repeat(pay+"two/key --orders-dir one/key.orders"+after, "already made this move")
 	term.another(pay + "two/key")
 	term.run("kestrel balance "+shop, "Ledger   $300.00")
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/api"
@@ -65,7 +66,11 @@ func TestAScriptCanTellThatNoWatcherAnswered(t *testing.T) { // bug 2026
 	term.run(`printf 'reference,to,amount\na,%s,1.00\n' ` + me + " >rows.csv")
 	for _, command := range []string{"kestrel withdraw 1", "kestrel transfer " + me + " 1 --reference one", "kestrel call", "kestrel payout rows.csv"} {
 		term.exits(4, command+" --watchers "+silentWatcher(t), "no watcher says")
-		term.exits(0, command)
+		if strings.Contains(command, "--reference") || strings.Contains(command, "payout") {
+			term.exits(0, command)
+		} else {
+			term.repeat(command, "already made this move")
+		}
 	}
 	term.run("kestrel withdraw 2 --watchers=", "is not known")
 	term.run("until kestrel balance | grep -F '$6.00, unconfirmed'; do sleep 0.1; done")

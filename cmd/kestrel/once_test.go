@@ -61,7 +61,7 @@ func TestATransferThatALiarCalledRejectedIsReportedOnceAnHonestWatcherIsAsked(t 
 	transfer := "kestrel transfer " + shop + " 9"
 	term.run("kestrel pay " + shop + " 1")
 	term.fail(transfer+" --watchers "+stranger[api.MessageID](t, api.WatcherVerdictProcedure, api.NewVerdict(abi.Overdraft, 1, true), nil), "rejected")
-	term.run(transfer, "already made this move", "Kestrel accepted it")
+	term.repeat(transfer, "already made this move", "Kestrel accepted it")
 	term.run("kestrel balance "+shop, "$9.00, unconfirmed")
 }
 

@@ -55,13 +55,14 @@ func (h *held) finish(want ...string) {
 }
 
 // lose lets the calls through, and expects the command to exit 3.
-func (h *held) lose() {
+func (h *held) lose(want ...string) {
 	h.term.t.Helper()
 	h.release()
 	<-h.ended
 	if exitCode(h.err) != 3 {
 		h.term.t.Fatalf("the command that was held up should exit 3: %v\n%s", h.err, h.out)
 	}
+	h.term.expect("the command that was held up", h.out, want)
 }
 
 func exitCode(err error) int {

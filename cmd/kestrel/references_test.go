@@ -165,7 +165,7 @@ func TestOrdersOfEarlierReleasesAreHonoured(t *testing.T) {
 
 	for dollars, saved := range map[int]bool{1: true, 2: false} {
 		id := term.storeAsBefore("treasury.key.orders", "", chain.Pay{To: to, Amount: uint64(dollars) * 100}, saved)
-		term.run(pay(dollars), id, "Saved in block")
+		term.repeat(pay(dollars), id)
 		term.repeat(pay(dollars), id) // The ledger cannot find it by its move.
 	}
 	id := term.storeAsBefore("treasury.key.orders", "one", chain.Pay{To: to, Amount: 4_00}, true)
@@ -183,8 +183,7 @@ func TestOrdersOfEarlierReleasesAreHonoured(t *testing.T) {
 	term.holds(shop, 31)
 
 	term.awaitBlocks(101)
-	term.fail(pay(64), expired+" has expired unsaved", "sent nothing", "--anew")
-	term.run(pay(64)+" --anew", "This is a new payment", "Saved in block")
+	term.run(pay(64), expired+", which has expired unsaved", "Saved in block")
 	term.repeat(pay(64))
 	term.another(pay(1))
 	term.holds(shop, 96)

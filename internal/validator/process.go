@@ -38,8 +38,9 @@ func Open(c Config, log *slog.Logger) (*Validator, error) {
 
 // machineMemory is the bytes beyond which the kernel would kill this process, or 0 if that cannot be told.
 func machineMemory() uint64 {
-	bytes, _ := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
-	return bytes
+	allowed, _ := memlimit.FromCgroup()
+	installed, _ := memlimit.FromSystem()
+	return min(cmp.Or(allowed, installed), cmp.Or(installed, allowed)) // A cgroup may allow more than the machine has.
 }
 
 // leastGCPercent suits a large heap, which is long-lived and almost free of pointers.

@@ -1,5 +1,7 @@
 # Bug 2100: a payout pays an invoice's number, or another currency's sum
 
+The lists of columns' names have since gone: see [payout-lists-the-good-cases](../payout-lists-the-good-cases.md).
+
 **Found by** the tester of the clients and connectors, as a lead, and by whoever mended [bug 2025](bug-2025-a-payout-drops-tags.md).
 
 **How it showed.** With no header, `25.00,kes1...,1041` was read as $1,041 under the reference `25.00`. A row with `JPY` in a column `Currency` was read as that many dollars.

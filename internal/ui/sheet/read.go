@@ -192,8 +192,8 @@ func (l layout) readRow(r record) (row client.PayoutRow, err error) {
 		return row, fmt.Errorf("the recipient %.80q is %w", r.cells[l.columns[1]], err)
 	}
 	if at := column(l.header.cells, tagColumn); at >= 0 && at < len(r.cells) && r.cells[at] != "" {
-		if row.Tag = chain.Tag(r.cells[at]); mangled.MatchString(r.cells[at]) {
-			return row, fmt.Errorf("the tag %q is what a spreadsheet shows in place of a value; make the column text, and enter it again", row.Tag)
+		if row.Tag = chain.Tag(r.cells[at]); mangled.MatchString(r.cells[at]) || exported.MatchString(r.cells[at]) {
+			return row, fmt.Errorf("the tag %q is what a spreadsheet or an export writes in place of a value; make the column text, and enter it again", row.Tag)
 		} else if err := row.Tag.Validate(); err != nil {
 			return row, fmt.Errorf("%.80q cannot be sent: %w", row.Tag, err)
 		}
@@ -203,6 +203,9 @@ func (l layout) readRow(r record) (row client.PayoutRow, err error) {
 }
 
 var mangled = regexp.MustCompile(`^(\d([.,]\d+)?[Ee]\+\d+|#+|#(REF!|VALUE!|NAME\?|DIV/0!|NUM!|N/A))$`)
+
+// exported matches what programs write for an empty cell, or for a whole number in a column that has empty cells.
+var exported = regexp.MustCompile(`^(?i:null|nan|none|n/a|\d+\.0)$`)
 
 // checkReference refuses what a spreadsheet has made of some other text. A row with a changed reference would be paid again.
 // Its characters are left to client.CheckName, which is asked only once the ledger has said that the row is unpaid.

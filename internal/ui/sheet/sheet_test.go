@@ -89,7 +89,7 @@ func TestATagColumnIsNeverPassedOver(t *testing.T) { // bug 1122
 	if err != nil || len(rows) != 3 || rows[0].Tag != "007" || rows[1].Tag != "" || rows[2].Tag != "" {
 		t.Errorf("%v, %v", rows, err)
 	}
-	for _, text := range []string{"tag\na,@,1,two words", "tag\na,@,1,1.23457E+11", "tag,tag\na,@,1,x,y"} {
+	for _, text := range []string{"tag\na,@,1,two words", "tag\na,@,1,1.23457E+11", "tag\na,@,1,12345.0", "tag\na,@,1,NULL", "tag,tag\na,@,1,x,y"} {
 		if rows, err := read("reference,to,amount," + text); err == nil {
 			t.Errorf("%q is read as %v", text, rows)
 		}

@@ -112,7 +112,7 @@ func (w *Wallet) explainFailure(j *job, receipt chain.Receipt, err error) error 
 	case reason == chain.NoFunds && (j.move.Kind() == chain.KindTransfer || j.move.Kind() == chain.KindCall):
 		err = fmt.Errorf("%w; to pay the fee with money in Kestrel, add --fee-from-kestrel", err)
 	}
-	return errors.Join(fmt.Errorf("refused as %w\n%s. The same command sends that order again", err, j.pending()), w.report(receipt, ""))
+	return errors.Join(fmt.Errorf("refused as %w\n%s. The same command finishes that payment", err, j.pending()), w.report(receipt, ""))
 }
 
 func (w *Wallet) retryAdvice() string {

@@ -1,12 +1,15 @@
 package wallet
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
+	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 )
@@ -26,6 +29,83 @@ func (k *kept) finished() bool {
 
 func (k *kept) markFinished() error {
 	return errors.Join(os.WriteFile(k.path+finishedSuffix, nil, 0o600), syncDir(filepath.Dir(k.path)))
+}
+
+// importOlder settles the job's orders that have no reference and expire after a height, so that the decision to pay
+// meets none. It lists the payment that one of them made, and all that have followed it. If one may yet be saved, it
+// becomes the job's unsettled order. One that is proved to have expired counts for nothing.
+func (w *Wallet) importOlder(ctx context.Context, j *job, after uint64) ([]*api.Move, error) {
+	for _, k := range j.older {
+		reported := !w.named() && k.finished()
+		if k.Expiry <= after || reported && w.Anew {
+			continue
+		}
+		m, err := w.lookUp(ctx, k.Order)
+		pruned := errors.Is(err, client.ErrPruned)
+		switch {
+		case m != nil:
+			return w.importSaved(ctx, j, k, m)
+		case err != nil && !pruned:
+			return nil, err
+		case reported:
+			continue
+		case pruned && w.named():
+			return nil, w.errForgotten(k.Order)
+		case pruned:
+			if err := w.repeat(j, w.errForgotten(k.Order)); err != nil || !w.Anew {
+				return nil, err
+			}
+		case j.status.Height < k.Expiry:
+			j.unsettled = k
+			return nil, nil
+		default:
+			if _, err := ask(ctx, w, func(ctx context.Context) (any, error) { return nil, w.Ledger.ConfirmExpired(ctx, k.Order) }); err != nil {
+				return nil, err
+			}
+			w.note("An earlier release ordered this move as %s, which has expired unsaved at block %d.", k.ID(), k.Expiry)
+		}
+		if !w.named() {
+			if err := k.markFinished(); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return nil, nil
+}
+
+// importSaved is for an order that has made a payment. If no command has reported that, not even --anew makes another.
+func (w *Wallet) importSaved(ctx context.Context, j *job, k *kept, m *api.Move) ([]*api.Move, error) {
+	m.Intent, j.order = k.Intent().String(), k.Order
+	if !w.named() && !k.finished() {
+		why, err := w.failure(ctx, j, m)
+		if err == nil {
+			err = k.markFinished()
+		}
+		if err != nil {
+			return nil, err
+		} else if why == "" && w.Anew {
+			return nil, errRepeat(m)
+		}
+	}
+	later, err := w.payments(ctx, j, w.referenceAfter(j, m.Id))
+	return append([]*api.Move{m}, later...), err
+}
+
+// resumeOlder has the job send its unsettled order, if it has one. Any other order would be a second payment.
+func (w *Wallet) resumeOlder(j *job) error {
+	if j.unsettled == nil {
+		return nil
+	} else if !j.isFor(j.unsettled) {
+		return w.errReferenceTaken(j.unsettled.ID().String())
+	}
+	w.note("An earlier release ordered this move, and it is not in a block. The same order is sent again, so it cannot be made twice.")
+	j.order = j.unsettled.Order
+	return nil
+}
+
+// errOlderExpired stops a command that waited for too long to send its unsettled order. The next run asks for proof.
+func errOlderExpired(o client.Order) error {
+	return fmt.Errorf("order %s has just expired; run the command again", o.ID())
 }
 
 // addOlderOrders adds those that an earlier release made for this command in other directories. If one has gone, the error is a *RepeatError.

@@ -16,13 +16,13 @@ import (
 //
 //  1. A command asks the ledger for its reference, and sends an order only if no payment has that.
 //  2. With --reference, whoever finds the payment reports it.
-//  3. Without, only the command whose order has the payment's salt reports it. Any other exits 3.
-//  4. The order is in a file from before it is signed. A rerun takes over the file of a command that is dead.
-//  5. Without --reference, the file is deleted before exit 0. With it, the file stays.
+//  3. Without, each command signs with a salt of its own, and only the one that has the payment's exits 0. Any other exits 3.
+//  4. The order is in a file from before it is signed. A rerun takes over the file of a command that is dead, and so its reference.
+//  5. Without --reference, the file is deleted once its payment is reported. With it, the file stays.
 //  6. If the ledger has no payment, and a file is older than the ledger's memory (client.Memory), the command exits 3.
 //  7. An order signs the newest block, and how far it lies from the tries in the files. The ledger checks both, since answers may be forged or undone.
 
-// RepeatError stops a command whose payment has been made, or may have been. It has paid nothing.
+// RepeatError stops a command whose payment has been made, or may have been. It has made none of its own.
 type RepeatError struct {
 	Earlier string `json:"earlier"` // The id of that payment. It is empty for a row of a payout that the ledger has forgotten.
 
@@ -85,36 +85,37 @@ func (w *Wallet) namedPayment(ctx context.Context, j *job) (*client.Payment, err
 	}
 	for ; p.Move == nil && len(files) > 0; files = files[1:] {
 		k := files[0]
-		saved, err := w.payments(ctx, j, k.Order)
+		saved, err := w.payments(ctx, j, k.Reference)
 		if len(saved) > 0 {
 			p.Move, j.order = saved[len(saved)-1], k.Order
 		} else if err == nil {
 			err = w.date(ctx, j, k)
 		}
-		if k.forgotten || errors.Is(err, client.ErrPruned) && k.Reference.IsZero() {
+		if k.forgotten {
 			return nil, w.errForgotten(k.Order)
 		} else if err != nil {
 			return nil, err
 		}
-		if p.Move == nil && !k.Reference.IsZero() {
+		if p.Move == nil {
 			j.triedSince(k.since)
 		}
 	}
-	return p, nil
+	older, err := w.importOlder(ctx, j, p.Move.GetExpiry())
+	if len(older) > 0 {
+		p.Move = older[len(older)-1]
+	}
+	return p, err
 }
 
 func (w *Wallet) findNamed(ctx context.Context, j *job) (*api.Move, error) {
 	p, err := w.namedPayment(ctx, j)
-	if err != nil {
-		return nil, err
+	if err != nil || j.unsettled != nil {
+		return nil, cmp.Or(err, w.resumeOlder(j))
 	}
 	files, why := j.tries, ""
-	if len(files) > 0 && files[0].Reference.IsZero() && !j.isFor(files[0]) {
-		return nil, w.errReferenceTaken(files[0].ID().String())
-	}
 	if last := p.Move; last != nil {
 		move := w.asSaved(j, last)
-		if last.Reference != "" && last.Intent != intentOf(move) {
+		if last.Intent != intentOf(move) {
 			return nil, w.errReferenceTaken(last.Id)
 		}
 		if err := w.keepFound(j, last, move); err != nil {
@@ -142,7 +143,8 @@ func (w *Wallet) findNamed(ctx context.Context, j *job) (*api.Move, error) {
 		if err := w.date(ctx, j, files...); err != nil {
 			return nil, err
 		}
-		return nil, w.resume(ctx, j)
+		w.resume(j)
+		return nil, nil //nolint:nilnil // Nothing is saved.
 	case why != "":
 		return nil, w.replace(j, next, why)
 	case j.since == nil && len(files) == 0: // A payment that was tried before may be on its way, so it keeps its name.
@@ -154,7 +156,7 @@ func (w *Wallet) findNamed(ctx context.Context, j *job) (*api.Move, error) {
 	return nil, nil //nolint:nilnil // Nothing is saved.
 }
 
-// isNext reports whether a file's order would be a named payment's next move. Earlier releases gave that no reference, or
+// isNext reports whether a file's order would be a named payment's next move. Earlier releases gave that
 // the hash of the name as it was typed, or one that follows from the move that it replaces. Such an order may still be on its way.
 func (w *Wallet) isNext(j *job, k *kept, p *client.Payment) bool {
 	next, _ := p.Next()
@@ -162,9 +164,9 @@ func (w *Wallet) isNext(j *job, k *kept, p *client.Payment) bool {
 	case k.Reference == next:
 		return true
 	case p.Move == nil:
-		return k.Reference.IsZero() || slices.Contains(w.hashesOf(w.Reference), k.Reference)
+		return slices.Contains(w.hashesOf(w.Reference), k.Reference)
 	}
-	return k.Reference.IsZero() && k.Expiry > p.Move.Expiry || k.Reference == w.referenceAfter(j, p.Move.Id)
+	return k.Reference == w.referenceAfter(j, p.Move.Id)
 }
 
 // asSaved is the job's move. If its amount was left to the command, it has that of a saved one.
@@ -193,20 +195,18 @@ func (w *Wallet) findUnnamed(ctx context.Context, j *job) (*api.Move, error) {
 			return nil, err
 		}
 	}
-	saved, err := w.unnamedPayments(ctx, j, files)
-	pruned := errors.Is(err, client.ErrPruned) && j.order.Reference.IsZero()
-	if err == nil && len(saved) == 0 {
-		err = w.date(ctx, j, append(slices.Clone(files), j.file)...)
-	}
-	switch {
-	case err != nil && !pruned:
-		return nil, err
-	case len(saved) > 0:
+	saved, err := w.unnamedPayments(ctx, j)
+	if err != nil || j.unsettled != nil {
+		return nil, cmp.Or(err, w.resumeOlder(j))
+	} else if len(saved) > 0 {
 		return w.judge(ctx, j, saved)
-	case pruned || j.file != nil && j.file.forgotten:
-		forgotten := w.errForgotten(j.order)
-		j.start(cmp.Or(j.order.Reference, w.firstReference(j)))
-		return nil, w.repeat(j, forgotten)
+	}
+	if err := w.date(ctx, j, append(slices.Clone(files), j.file)...); err != nil {
+		return nil, err
+	}
+	if j.file != nil && j.file.forgotten {
+		j.start(j.file.Reference)
+		return nil, w.repeat(j, w.errForgotten(j.file.Order))
 	}
 	if at := slices.IndexFunc(files, func(k *kept) bool { return k.forgotten }); at >= 0 { // Another command owns it, or will.
 		return nil, w.repeat(j, w.errForgotten(files[at].Order))
@@ -214,7 +214,8 @@ func (w *Wallet) findUnnamed(ctx context.Context, j *job) (*api.Move, error) {
 	if due, err := w.stillDue(ctx, j); err != nil {
 		return nil, err
 	} else if due {
-		return nil, w.resume(ctx, j)
+		w.resume(j)
+		return nil, nil //nolint:nilnil // Nothing is saved.
 	}
 	if err := j.finishFile(); err != nil {
 		return nil, err
@@ -240,25 +241,18 @@ func (w *Wallet) stillDue(ctx context.Context, j *job) (bool, error) {
 	return why != "", err
 }
 
-// unnamedPayments chooses the job's order, and lists the payments from that on. An order that has no
-// reference was made by an earlier release. The ledger cannot find it by its move, so it stands in for the first reference.
-func (w *Wallet) unnamedPayments(ctx context.Context, j *job, files []*kept) ([]*api.Move, error) {
+// unnamedPayments chooses the job's order, and lists the payments from that on.
+func (w *Wallet) unnamedPayments(ctx context.Context, j *job) ([]*api.Move, error) {
 	if j.file != nil {
 		j.order = j.file.Order
-		return w.payments(ctx, j, j.order)
+		j.order.Salt = j.file.ownSalt
+		return w.payments(ctx, j, j.order.Reference)
 	}
-	for _, k := range files {
-		if !k.Reference.IsZero() || w.Anew {
-			continue
-		}
-		j.order = k.Order
-		saved, err := w.payments(ctx, j, j.order)
-		if len(saved) > 0 || !k.finished() || err != nil && !errors.Is(err, client.ErrPruned) {
-			return saved, err
-		}
+	if older, err := w.importOlder(ctx, j, 0); err != nil || len(older) > 0 {
+		return older, err
 	}
 	j.start(w.firstReference(j))
-	return w.payments(ctx, j, j.order)
+	return w.payments(ctx, j, j.order.Reference)
 }
 
 // judge is for a command with no --reference, when the ledger has payments that are equal to its own.
@@ -287,6 +281,9 @@ func (w *Wallet) judge(ctx context.Context, j *job, saved []*api.Move) (_ *api.M
 		j.failed = last.Reference
 		return nil, w.replace(j, next, why)
 	case j.file != nil && j.file.made(standing):
+		if standing.Salt != j.file.ownSalt && !j.wholeStake() { // An empty seat is what was asked for, whoever emptied it.
+			j.inherited = errRepeat(standing)
+		}
 		return standing, nil
 	case j.file != nil: // Another order has its reference, so it can never be saved. The next file may be the winner's.
 		if err := j.finishFile(); err != nil {
@@ -333,7 +330,7 @@ func (w *Wallet) repeat(j *job, stop *RepeatError) error {
 func (j *job) retrying(o client.Order) client.Order {
 	for _, k := range j.tries {
 		switch {
-		case k.Reference != o.Reference || o.Reference.IsZero():
+		case k.Reference != o.Reference:
 		case k.undone:
 			o = o.RetryingSince(k.since, j.status.Constants)
 		default:
@@ -367,38 +364,30 @@ func (w *Wallet) replace(j *job, next chain.ReferenceHash, why string) error {
 	return nil
 }
 
-// resume is for a job whose order is not saved. One that has a reference may be signed again when it has expired.
-func (w *Wallet) resume(ctx context.Context, j *job) error {
+// resume is for a job whose order is not saved. It may be signed again, since the ledger saves one move for its reference.
+func (w *Wallet) resume(j *job) {
 	switch {
 	case j.order.Expiry == 0:
 	case j.file != nil && j.file.undone, j.isAheadOfTheLedger(j.order):
 		w.note("An earlier run ordered this move, after a block that the ledger does not have, as after a restore. It is ordered again with the same reference, so it cannot be made twice.")
 		j.start(j.order.Reference)
 	case j.status.Height < j.order.Expiry:
-		w.note("An earlier run ordered this move, and it is not in a block. The same order is sent again, so it cannot be made twice.")
-	case j.order.Reference.IsZero():
-		ctx, cancel := context.WithTimeout(ctx, w.Timeout)
-		defer cancel()
-		if err := w.Ledger.ConfirmExpired(ctx, j.order); err != nil {
-			return err
-		}
-		return w.replace(j, w.firstReference(j), fmt.Sprintf("order %s has expired unsaved at block %d.", j.order.ID(), j.order.Expiry))
+		w.note("An earlier run ordered this move, and it is not in a block. It is sent again with the same reference, so it cannot be made twice.")
 	default:
 		w.note("An earlier run ordered this move, and that order is said to be past its last block. It is signed again with the same reference, so it cannot be made twice.")
 	}
-	return nil
 }
 
 // isAheadOfTheLedger reports whether an order's expiry is later than the ledger allows, and yet so soon that a reference which is saved now outlasts it.
 func (j *job) isAheadOfTheLedger(o client.Order) bool {
 	s := j.status
-	return !o.Reference.IsZero() && o.Expiry > s.Height+1+s.Constants.GetMoveLifetime() && o.Expiry+s.Constants.GetMoveLifetime()/2 <= s.Height+s.ReferenceBlocks
+	return o.Expiry > s.Height+1+s.Constants.GetMoveLifetime() && o.Expiry+s.Constants.GetMoveLifetime()/2 <= s.Height+s.ReferenceBlocks
 }
 
 // date places the files of payments that the ledger does not have in its history and its memory.
 func (w *Wallet) date(ctx context.Context, j *job, files ...*kept) (err error) {
 	for _, k := range files {
-		if k != nil && !k.Reference.IsZero() && err == nil {
+		if k != nil && err == nil {
 			k.age, err = w.ageOf(ctx, j, k.Try(j.status.Constants))
 		}
 	}

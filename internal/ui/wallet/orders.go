@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -33,7 +35,7 @@ import (
 //	outcomes-CHAIN/            what became of those rows (payoutrecord.go)
 //	fees.lock                  held by the command whose turn it is to pay a fee from Kestrel
 //
-// The ledger keeps a payment from being made twice. The files only let a retry exit 0, and outlast the ledger's memory.
+// The ledger keeps a payment from being made twice. The files only lead a retry to its payment, and outlast the ledger's memory.
 const (
 	chainFile      = "chain"
 	feesLock       = "fees.lock"
@@ -52,11 +54,17 @@ type kept struct {
 	age  // It is zero until the file has been dated.
 	path string
 	lock *flock.Flock // nil unless this command owns the file; the lock ends with its process
+
+	// ownSalt is what the command that owns the file signs with, if it has no --reference. One that has taken the file over
+	// draws the lower half afresh. So a payment's salt shows which file it came from, and also which command made it.
+	ownSalt uint64
 }
 
-// made reports whether a saved move is this order's. An order keeps its salt when it is signed again with a later expiry.
+const lowerHalf = math.MaxUint32
+
+// made reports whether a saved move was made by any command that has owned this file.
 func (k *kept) made(m *api.Move) bool {
-	return m.Id == k.ID().String() || m.Reference == k.Reference.String() && m.Salt == k.Salt
+	return m.Reference == k.Reference.String() && m.Salt&^lowerHalf == k.Salt&^lowerHalf
 }
 
 // replaces gives the reference of the failed payment in whose place an unnamed order was made.
@@ -76,9 +84,6 @@ func (k *kept) release() {
 
 // finish returns once no command can take the order over, even after a power cut.
 func (k *kept) finish() error {
-	if k.Reference.IsZero() {
-		return k.markFinished()
-	}
 	err := errors.Join(os.Remove(k.path), syncDir(filepath.Dir(k.path)))
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
@@ -97,8 +102,8 @@ func takeOver(orders []*kept) (*kept, error) {
 		if !locked {
 			continue
 		}
-		k.lock = lock
-		if !k.finished() { // Its command may have reported it since it was read.
+		k.lock, k.ownSalt = lock, k.Salt^(1+rand.Uint64N(lowerHalf))
+		if exists(k.path) { // Its command may have reported it since it was read.
 			return k, nil
 		}
 		k.release()
@@ -119,7 +124,8 @@ func (w *Wallet) referenceDirName(name string) string {
 	return fmt.Sprintf("%x", sha256.Sum256(append(key[:], name...)))
 }
 
-// readOrders lists the orders that equal commands have made, newest first. With a *RepeatError the list is whole, but an order has been lost.
+// readOrders lists the orders that equal commands have made, newest first. Those that have no reference
+// are left in the job, for importOlder. With a *RepeatError the list is whole, but an order has been lost.
 func (w *Wallet) readOrders(j *job) ([]*kept, error) {
 	dir, prefix := w.place(j)
 	orders, err := readOrdersIn(dir)
@@ -141,8 +147,15 @@ func (w *Wallet) readOrders(j *job) ([]*kept, error) {
 	})
 	orders, err = w.addOlderOrders(j, orders)
 	slices.SortStableFunc(orders, func(a, b *kept) int { return cmp.Compare(b.Expiry, a.Expiry) })
-	j.tries = orders
-	return orders, err
+	j.tries, j.older = nil, nil
+	for _, k := range orders {
+		if k.Reference.IsZero() {
+			j.older = append(j.older, k)
+		} else {
+			j.tries = append(j.tries, k)
+		}
+	}
+	return j.tries, err
 }
 
 func readOrdersIn(dir string) (orders []*kept, err error) {
@@ -190,7 +203,7 @@ func (w *Wallet) keep(j *job, o client.Order) (*kept, error) {
 	if j.failed != "" {
 		prefix += replacesMark + filepath.Base(j.failed) + "."
 	}
-	k := &kept{Order: o, path: filepath.Join(dir, prefix+o.ID().String()+orderSuffix)}
+	k := &kept{Order: o, ownSalt: o.Salt, path: filepath.Join(dir, prefix+o.ID().String()+orderSuffix)}
 	if k.lock, err = create(k.path, append(text, '\n')); err != nil {
 		return nil, errUnusable(fmt.Errorf("keeping the order: %w", err))
 	}

@@ -112,7 +112,7 @@ func (w *Wallet) dateRows(ctx context.Context, status *api.StatusResponse, rows 
 		} else if err != nil {
 			return errUnusable(err)
 		}
-		for _, k := range orders {
+		for _, k := range append(orders, j.older...) {
 			if !slices.Contains(client.References(w.Key(), r.Reference), k.Reference) {
 				r.orderedEarlier(k.ID().String())
 			} else if err := tried(r, k.Try(status.Constants)); err != nil {

@@ -23,6 +23,7 @@ type balance struct {
 	PlayingKey   string `json:"playing_key,omitempty"`
 	Unbonding    uint64 `json:"unbonding,omitempty"`
 	UnbondingDue uint64 `json:"unbonding_due,omitempty"`
+	Leaving      bool   `json:"leaving,omitempty"` // The seat has been given up, and is not yet vacated.
 
 	// If a watcher was named: the balance in Kestrel, and the epoch that it is from.
 	Kestrel *uint64 `json:"kestrel,omitempty"`
@@ -44,8 +45,8 @@ func (w *Wallet) Balance(ctx context.Context, key chain.Key) error {
 	if b.Stake > 0 {
 		text += fmt.Sprintf("Stake    %s, of which claims lock %s\nPlayer   %s\n", phrase.Dollars(b.Stake), phrase.Dollars(b.Locked), b.PlayingKey)
 	}
-	if a.Seat.GetResigned() {
-		text += "Seat     resigned, so it makes no more claims\n"
+	if b.Leaving = a.Seat != nil && (a.Seat.Resigned || b.Stake == 0); b.Leaving {
+		text += "Seat     resigned, so it makes no more claims; keep its validator running until this line has gone\n"
 	}
 	if b.Unbonding > 0 {
 		text += fmt.Sprintf("Leaving  %s, which block %d will add to the ledger balance\n", phrase.Dollars(b.Unbonding), b.UnbondingDue)

@@ -60,14 +60,14 @@ func (w *Wallet) lookUp(ctx context.Context, o client.Order) (*api.Move, error) 
 	return answer.Move, nil
 }
 
-// payments lists the move that lookUp finds for an order, and all that have followed it.
-func (w *Wallet) payments(ctx context.Context, j *job, o client.Order) (saved []*api.Move, err error) {
+// payments lists the move that was saved under a reference, and all that have followed it.
+func (w *Wallet) payments(ctx context.Context, j *job, reference chain.ReferenceHash) (saved []*api.Move, err error) {
 	for {
-		m, err := w.lookUp(ctx, o)
+		m, err := w.lookUp(ctx, client.Order{Reference: reference})
 		if m == nil {
 			return saved, err
 		}
-		saved, o = append(saved, m), client.Order{Reference: w.referenceAfter(j, m.Id)}
+		saved, reference = append(saved, m), w.referenceAfter(j, m.Id)
 	}
 }
 

@@ -124,19 +124,23 @@ func (w *Wallet) checkSeat(ctx context.Context, j *job) error {
 	_, amount := chain.Money(j.move)
 	bond := j.status.Constants.GetBond()
 	if amount == chain.WholeStake {
-		w.note("Warning: this gives up your seat. Claims lock %s of your stake, which begins unbonding once they are confirmed. Keep your validator running until then.", phrase.Dollars(seat.GetLocked()))
+		w.note("Warning: this gives up your seat. Claims lock %s of your stake, which begins unbonding once they are confirmed.\n%s",
+			phrase.Dollars(seat.GetLocked()), untilVacated)
 	}
 	if amount > seat.GetStake() || seat.GetStake()-amount >= bond {
 		return nil
 	}
-	warning := fmt.Sprintf("this gives up your seat, which needs a stake of %s. All of your %s will be unbonded, and your validator can play no more",
+	warning := fmt.Sprintf("this gives up your seat, which needs a stake of %s. All of your %s will be unbonded, less this move's fee",
 		phrase.Dollars(bond), phrase.Dollars(seat.GetStake()))
 	if amount < seat.GetStake() && w.Confirm == nil && !w.Force {
 		return fmt.Errorf("%s. If you mean that, leave the amount out, or pass --force", warning)
 	}
-	w.note("Warning: %s.", warning)
+	w.note("Warning: %s.\n%s", warning, untilVacated)
 	return nil
 }
+
+// untilVacated is for an owner who leaves. The seat lasts for a window more, and agreements need its signature meanwhile.
+const untilVacated = "Keep your validator running until kestrel balance shows no seat. If it stops sooner, everyone's withdrawals wait for it."
 
 var nouns = map[string]string{
 	"pay": "a payment", "withdraw": "a withdrawal", "unstake": "a return of stake", "pay_page": "the payout of a page", "prove": "a proof",
