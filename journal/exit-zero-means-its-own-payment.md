@@ -17,6 +17,7 @@ A rerun keeps the file's reference, and draws the lower half of its salt afresh.
 The upper half still says that the payment came from this file. Without that, a third run with `--anew` would take the second run's payment for a stranger's, and pay again.
 
 [pay.pml](../proofs/pay.pml) now asserts that whoever exits 0 with no name signed the payment. The old rule is `WITHOUT_OWN_SALT`, and fails that.
+We had not foreseen that four planted errors would then stop failing: with no lock, no deletion, no sync of it, or no match of the file's salt, the model still holds. One fact that a process knows about itself does the work of four about files. They stay in the code, to keep directories small and `--anew` from stopping for nothing, and their variants have left `proofs/check`.
 A copy of an unfinished order's file no longer lets two commands exit 0, so that limit has gone too. The price is that a rerun's order has a new id.
 
 ## Orders with no reference

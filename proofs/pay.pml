@@ -127,9 +127,7 @@ end:
 				stale = stale || file[i].old;
 #endif
 				if
-#ifndef WITHOUT_LOCK
 				:: file[i].locked && !NAMED
-#endif
 				:: last != NONE && !NAMED
 				:: NAMED && last != NONE && file[i].reference < file[last].reference
 				:: else -> last = i
@@ -191,11 +189,7 @@ end:
 #endif
 		:: standing != NONE && !NAMED ->
 			if
-#ifdef WITHOUT_SALT
-			:: mine != NONE -> reference = standing; step = deleting
-#else
 			:: mine != NONE && saltOf[standing] == mine && standing == reference -> step = deleting
-#endif
 			:: else ->
 				if
 				:: mine != NONE -> discard(); step = taking
@@ -226,16 +220,12 @@ end:
 	/* It deletes its file, syncs that, and only then exits. */
 	:: d_step {
 		step == deleting ->
-#ifndef WITHOUT_DELETION
 		file[mine].exists = false; file[mine].unsynced = true;
-#endif
 		step = syncing
 	}
 	:: d_step {
 		step == syncing ->
-#ifndef WITHOUT_SYNC
 		file[mine].unsynced = false;
-#endif
 		step = exiting
 	}
 	:: d_step {
