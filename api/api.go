@@ -27,7 +27,7 @@ func NewConstants(c chain.Constants) *Constants {
 		Bond: c.Bond, MoveFee: c.MoveFee, AccountFee: c.AccountFee,
 		UnbondBlocks: c.UnbondBlocks, MoveLifetime: c.MoveLifetime, SplitLevels: uint32(c.SplitLevels),
 		DormantTicks: c.DormantTicks, CloseBlocks: c.CloseBlocks, CarrySteps: c.CarrySteps, RecordEpochs: c.RecordEpochs, PipelineTicks: c.PipelineTicks,
-		Rules: c.Rules, LapseTicks: c.LapseTicks,
+		Rules: c.Rules, LapseTicks: c.LapseTicks, BlockFuel: c.BlockFuel,
 	}
 }
 
@@ -41,7 +41,7 @@ func (c *Constants) Chain() chain.Constants {
 		Bond: c.Bond, MoveFee: c.MoveFee, AccountFee: c.AccountFee,
 		UnbondBlocks: c.UnbondBlocks, MoveLifetime: c.MoveLifetime, SplitLevels: int(c.SplitLevels),
 		DormantTicks: c.DormantTicks, CloseBlocks: c.CloseBlocks, CarrySteps: c.CarrySteps, RecordEpochs: c.RecordEpochs, PipelineTicks: c.PipelineTicks,
-		Rules: c.Rules, LapseTicks: c.LapseTicks,
+		Rules: c.Rules, LapseTicks: c.LapseTicks, BlockFuel: c.BlockFuel,
 	}
 }
 
@@ -133,6 +133,14 @@ func Rejection(status uint32) (word, reason string) {
 		return "overdraft", "the account held less than the amount"
 	case abi.Overflow:
 		return "overflow", "the recipient would hold more than an account can"
+	case abi.OutOfFuel:
+		return "out_of_fuel", "the application needed more than the call's allowance"
+	case abi.Fault:
+		return "fault", "the application broke a rule of the kernel's"
+	case abi.NoRoom:
+		return "no_room", "the application's storage needed more cells than have been bought for it"
+	case abi.OverLimit:
+		return "over_limit", "the application asked for more money than the call's limit"
 	}
 	return "invalid", "it was not a valid request"
 }
@@ -187,7 +195,7 @@ func (v *VerdictResponse) GuestStatus() uint32 {
 	} else if v.GetLost() {
 		fate = StatusLost
 	}
-	for _, status := range []uint32{abi.Unanswered, abi.Overdraft, abi.Overflow} {
+	for _, status := range []uint32{abi.Unanswered, abi.Overdraft, abi.Overflow, abi.OutOfFuel, abi.Fault, abi.NoRoom, abi.OverLimit} {
 		if word, _ := Rejection(status); word == v.GetRejection() {
 			return fate + status
 		}

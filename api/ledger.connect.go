@@ -44,6 +44,8 @@ const (
 	LedgerReplicaProcedure = "/kestrel.v1.Ledger/Replica"
 	// LedgerAccountProcedure is the fully-qualified name of the Ledger's Account RPC.
 	LedgerAccountProcedure = "/kestrel.v1.Ledger/Account"
+	// LedgerApplicationProcedure is the fully-qualified name of the Ledger's Application RPC.
+	LedgerApplicationProcedure = "/kestrel.v1.Ledger/Application"
 	// LedgerSeatsProcedure is the fully-qualified name of the Ledger's Seats RPC.
 	LedgerSeatsProcedure = "/kestrel.v1.Ledger/Seats"
 	// LedgerEpochProcedure is the fully-qualified name of the Ledger's Epoch RPC.
@@ -86,6 +88,8 @@ type LedgerClient interface {
 	Replica(context.Context, *ReplicaRequest) (*ReplicaResponse, error)
 	// Account reads an account on the ledger. Only a watcher knows its balance in Kestrel.
 	Account(context.Context, *AccountRequest) (*AccountResponse, error)
+	// Application reads what the ledger knows of an application. Only a watcher knows its storage and its money.
+	Application(context.Context, *ApplicationRequest) (*ApplicationResponse, error)
 	// Seats lists the validators.
 	Seats(context.Context, *SeatsRequest) (*SeatsResponse, error)
 	// Epoch reads an epoch.
@@ -157,6 +161,12 @@ func NewLedgerClient(httpClient connect.HTTPClient, baseURL string, opts ...conn
 			httpClient,
 			baseURL+LedgerAccountProcedure,
 			connect.WithSchema(ledgerMethods.ByName("Account")),
+			connect.WithClientOptions(opts...),
+		),
+		application: connect.NewClient[ApplicationRequest, ApplicationResponse](
+			httpClient,
+			baseURL+LedgerApplicationProcedure,
+			connect.WithSchema(ledgerMethods.ByName("Application")),
 			connect.WithClientOptions(opts...),
 		),
 		seats: connect.NewClient[SeatsRequest, SeatsResponse](
@@ -236,6 +246,7 @@ type ledgerClient struct {
 	status      *connect.Client[StatusRequest, StatusResponse]
 	replica     *connect.Client[ReplicaRequest, ReplicaResponse]
 	account     *connect.Client[AccountRequest, AccountResponse]
+	application *connect.Client[ApplicationRequest, ApplicationResponse]
 	seats       *connect.Client[SeatsRequest, SeatsResponse]
 	epoch       *connect.Client[EpochRequest, EpochResponse]
 	game        *connect.Client[GameRequest, GameResponse]
@@ -293,6 +304,15 @@ func (c *ledgerClient) Replica(ctx context.Context, req *ReplicaRequest) (*Repli
 // Account calls kestrel.v1.Ledger.Account.
 func (c *ledgerClient) Account(ctx context.Context, req *AccountRequest) (*AccountResponse, error) {
 	response, err := c.account.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Application calls kestrel.v1.Ledger.Application.
+func (c *ledgerClient) Application(ctx context.Context, req *ApplicationRequest) (*ApplicationResponse, error) {
+	response, err := c.application.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -416,6 +436,8 @@ type LedgerHandler interface {
 	Replica(context.Context, *ReplicaRequest) (*ReplicaResponse, error)
 	// Account reads an account on the ledger. Only a watcher knows its balance in Kestrel.
 	Account(context.Context, *AccountRequest) (*AccountResponse, error)
+	// Application reads what the ledger knows of an application. Only a watcher knows its storage and its money.
+	Application(context.Context, *ApplicationRequest) (*ApplicationResponse, error)
 	// Seats lists the validators.
 	Seats(context.Context, *SeatsRequest) (*SeatsResponse, error)
 	// Epoch reads an epoch.
@@ -483,6 +505,12 @@ func NewLedgerHandler(svc LedgerHandler, opts ...connect.HandlerOption) (string,
 		LedgerAccountProcedure,
 		svc.Account,
 		connect.WithSchema(ledgerMethods.ByName("Account")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerApplicationHandler := connect.NewUnaryHandlerSimple(
+		LedgerApplicationProcedure,
+		svc.Application,
+		connect.WithSchema(ledgerMethods.ByName("Application")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerSeatsHandler := connect.NewUnaryHandlerSimple(
@@ -565,6 +593,8 @@ func NewLedgerHandler(svc LedgerHandler, opts ...connect.HandlerOption) (string,
 			ledgerReplicaHandler.ServeHTTP(w, r)
 		case LedgerAccountProcedure:
 			ledgerAccountHandler.ServeHTTP(w, r)
+		case LedgerApplicationProcedure:
+			ledgerApplicationHandler.ServeHTTP(w, r)
 		case LedgerSeatsProcedure:
 			ledgerSeatsHandler.ServeHTTP(w, r)
 		case LedgerEpochProcedure:
@@ -618,6 +648,10 @@ func (UnimplementedLedgerHandler) Replica(context.Context, *ReplicaRequest) (*Re
 
 func (UnimplementedLedgerHandler) Account(context.Context, *AccountRequest) (*AccountResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Ledger.Account is not implemented"))
+}
+
+func (UnimplementedLedgerHandler) Application(context.Context, *ApplicationRequest) (*ApplicationResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Ledger.Application is not implemented"))
 }
 
 func (UnimplementedLedgerHandler) Seats(context.Context, *SeatsRequest) (*SeatsResponse, error) {

@@ -704,7 +704,10 @@ type StatusResponse struct {
 	// The chain was founded as a trial, and is only for play money.
 	Trial bool `protobuf:"varint,60,opt,name=trial,proto3" json:"trial,omitempty"`
 	// Unset on a chain that has had no amendment.
-	Amendments    *Amendments `protobuf:"bytes,70,opt,name=amendments,proto3" json:"amendments,omitempty"`
+	Amendments *Amendments `protobuf:"bytes,70,opt,name=amendments,proto3" json:"amendments,omitempty"`
+	// Under the kernel: how many applications there are, and how many cells of its heap are sold, which sets the price of the next.
+	Applications  uint32 `protobuf:"varint,90,opt,name=applications,proto3" json:"applications,omitempty"`
+	CellsSold     uint64 `protobuf:"varint,91,opt,name=cells_sold,json=cellsSold,proto3" json:"cells_sold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -912,6 +915,20 @@ func (x *StatusResponse) GetAmendments() *Amendments {
 		return x.Amendments
 	}
 	return nil
+}
+
+func (x *StatusResponse) GetApplications() uint32 {
+	if x != nil {
+		return x.Applications
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetCellsSold() uint64 {
+	if x != nil {
+		return x.CellsSold
+	}
+	return 0
 }
 
 type Amendments struct {
@@ -1206,8 +1223,10 @@ type Constants struct {
 	RecordEpochs  uint64 `protobuf:"varint,24,opt,name=record_epochs,json=recordEpochs,proto3" json:"record_epochs,omitempty"`
 	PipelineTicks uint64 `protobuf:"varint,25,opt,name=pipeline_ticks,json=pipelineTicks,proto3" json:"pipeline_ticks,omitempty"`
 	// From 1 on, moves may have tags and data, and any of them may open its recipient's account.
-	Rules         uint64 `protobuf:"varint,26,opt,name=rules,proto3" json:"rules,omitempty"`
-	LapseTicks    uint64 `protobuf:"varint,27,opt,name=lapse_ticks,json=lapseTicks,proto3" json:"lapse_ticks,omitempty"`
+	Rules      uint64 `protobuf:"varint,26,opt,name=rules,proto3" json:"rules,omitempty"`
+	LapseTicks uint64 `protobuf:"varint,27,opt,name=lapse_ticks,json=lapseTicks,proto3" json:"lapse_ticks,omitempty"`
+	// It is 0 unless the guest is the kernel. Anyone may then deploy an application, and every call names one.
+	BlockFuel     uint64 `protobuf:"varint,90,opt,name=block_fuel,json=blockFuel,proto3" json:"block_fuel,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1427,6 +1446,13 @@ func (x *Constants) GetRules() uint64 {
 func (x *Constants) GetLapseTicks() uint64 {
 	if x != nil {
 		return x.LapseTicks
+	}
+	return 0
+}
+
+func (x *Constants) GetBlockFuel() uint64 {
+	if x != nil {
+		return x.BlockFuel
 	}
 	return 0
 }
@@ -2262,6 +2288,220 @@ func (x *Seat) GetResigned() bool {
 	return false
 }
 
+type ApplicationRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to By:
+	//
+	//	*ApplicationRequest_Id
+	//	*ApplicationRequest_Number
+	By            isApplicationRequest_By `protobuf_oneof:"by"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ApplicationRequest) Reset() {
+	*x = ApplicationRequest{}
+	mi := &file_ledger_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApplicationRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApplicationRequest) ProtoMessage() {}
+
+func (x *ApplicationRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApplicationRequest.ProtoReflect.Descriptor instead.
+func (*ApplicationRequest) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ApplicationRequest) GetBy() isApplicationRequest_By {
+	if x != nil {
+		return x.By
+	}
+	return nil
+}
+
+func (x *ApplicationRequest) GetId() string {
+	if x != nil {
+		if x, ok := x.By.(*ApplicationRequest_Id); ok {
+			return x.Id
+		}
+	}
+	return ""
+}
+
+func (x *ApplicationRequest) GetNumber() uint32 {
+	if x != nil {
+		if x, ok := x.By.(*ApplicationRequest_Number); ok {
+			return x.Number
+		}
+	}
+	return 0
+}
+
+type isApplicationRequest_By interface {
+	isApplicationRequest_By()
+}
+
+type ApplicationRequest_Id struct {
+	Id string `protobuf:"bytes,1,opt,name=id,proto3,oneof"`
+}
+
+type ApplicationRequest_Number struct {
+	// Applications count from 1, up to Status's applications. A restore can give a number to another, so store only ids.
+	Number uint32 `protobuf:"varint,2,opt,name=number,proto3,oneof"`
+}
+
+func (*ApplicationRequest_Id) isApplicationRequest_By() {}
+
+func (*ApplicationRequest_Number) isApplicationRequest_By() {}
+
+type ApplicationResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Application   *Application           `protobuf:"bytes,2,opt,name=application,proto3" json:"application,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ApplicationResponse) Reset() {
+	*x = ApplicationResponse{}
+	mi := &file_ledger_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApplicationResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApplicationResponse) ProtoMessage() {}
+
+func (x *ApplicationResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApplicationResponse.ProtoReflect.Descriptor instead.
+func (*ApplicationResponse) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ApplicationResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *ApplicationResponse) GetApplication() *Application {
+	if x != nil {
+		return x.Application
+	}
+	return nil
+}
+
+type Application struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It is also the id of the move that deployed it.
+	Id       string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Number   uint32 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Deployer string `protobuf:"bytes,3,opt,name=deployer,proto3" json:"deployer,omitempty"`
+	// The height of the block that deployed it.
+	Deployed uint64 `protobuf:"varint,4,opt,name=deployed,proto3" json:"deployed,omitempty"`
+	// How many cells of 32 bytes its storage may take, those that it has taken included.
+	Room          uint64 `protobuf:"varint,5,opt,name=room,proto3" json:"room,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Application) Reset() {
+	*x = Application{}
+	mi := &file_ledger_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Application) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Application) ProtoMessage() {}
+
+func (x *Application) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Application.ProtoReflect.Descriptor instead.
+func (*Application) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Application) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Application) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Application) GetDeployer() string {
+	if x != nil {
+		return x.Deployer
+	}
+	return ""
+}
+
+func (x *Application) GetDeployed() uint64 {
+	if x != nil {
+		return x.Deployed
+	}
+	return 0
+}
+
+func (x *Application) GetRoom() uint64 {
+	if x != nil {
+		return x.Room
+	}
+	return 0
+}
+
 type SeatsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2270,7 +2510,7 @@ type SeatsRequest struct {
 
 func (x *SeatsRequest) Reset() {
 	*x = SeatsRequest{}
-	mi := &file_ledger_proto_msgTypes[22]
+	mi := &file_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2282,7 +2522,7 @@ func (x *SeatsRequest) String() string {
 func (*SeatsRequest) ProtoMessage() {}
 
 func (x *SeatsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[22]
+	mi := &file_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2295,7 +2535,7 @@ func (x *SeatsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeatsRequest.ProtoReflect.Descriptor instead.
 func (*SeatsRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{22}
+	return file_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 type SeatsResponse struct {
@@ -2308,7 +2548,7 @@ type SeatsResponse struct {
 
 func (x *SeatsResponse) Reset() {
 	*x = SeatsResponse{}
-	mi := &file_ledger_proto_msgTypes[23]
+	mi := &file_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2320,7 +2560,7 @@ func (x *SeatsResponse) String() string {
 func (*SeatsResponse) ProtoMessage() {}
 
 func (x *SeatsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[23]
+	mi := &file_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2333,7 +2573,7 @@ func (x *SeatsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeatsResponse.ProtoReflect.Descriptor instead.
 func (*SeatsResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{23}
+	return file_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SeatsResponse) GetHeight() uint64 {
@@ -2360,7 +2600,7 @@ type EpochRequest struct {
 
 func (x *EpochRequest) Reset() {
 	*x = EpochRequest{}
-	mi := &file_ledger_proto_msgTypes[24]
+	mi := &file_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2372,7 +2612,7 @@ func (x *EpochRequest) String() string {
 func (*EpochRequest) ProtoMessage() {}
 
 func (x *EpochRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[24]
+	mi := &file_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2385,7 +2625,7 @@ func (x *EpochRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRequest.ProtoReflect.Descriptor instead.
 func (*EpochRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{24}
+	return file_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *EpochRequest) GetNumber() uint64 {
@@ -2405,7 +2645,7 @@ type EpochResponse struct {
 
 func (x *EpochResponse) Reset() {
 	*x = EpochResponse{}
-	mi := &file_ledger_proto_msgTypes[25]
+	mi := &file_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2417,7 +2657,7 @@ func (x *EpochResponse) String() string {
 func (*EpochResponse) ProtoMessage() {}
 
 func (x *EpochResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[25]
+	mi := &file_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2430,7 +2670,7 @@ func (x *EpochResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochResponse.ProtoReflect.Descriptor instead.
 func (*EpochResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{25}
+	return file_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *EpochResponse) GetHeight() uint64 {
@@ -2482,7 +2722,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_ledger_proto_msgTypes[26]
+	mi := &file_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2494,7 +2734,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[26]
+	mi := &file_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2507,7 +2747,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{26}
+	return file_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -2656,7 +2896,7 @@ type GameRequest struct {
 
 func (x *GameRequest) Reset() {
 	*x = GameRequest{}
-	mi := &file_ledger_proto_msgTypes[27]
+	mi := &file_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2668,7 +2908,7 @@ func (x *GameRequest) String() string {
 func (*GameRequest) ProtoMessage() {}
 
 func (x *GameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[27]
+	mi := &file_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2681,7 +2921,7 @@ func (x *GameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GameRequest.ProtoReflect.Descriptor instead.
 func (*GameRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{27}
+	return file_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GameRequest) GetEnd() string {
@@ -2711,7 +2951,7 @@ type GameResponse struct {
 
 func (x *GameResponse) Reset() {
 	*x = GameResponse{}
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2723,7 +2963,7 @@ func (x *GameResponse) String() string {
 func (*GameResponse) ProtoMessage() {}
 
 func (x *GameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2736,7 +2976,7 @@ func (x *GameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GameResponse.ProtoReflect.Descriptor instead.
 func (*GameResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{28}
+	return file_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GameResponse) GetHeight() uint64 {
@@ -2776,7 +3016,7 @@ type Game struct {
 
 func (x *Game) Reset() {
 	*x = Game{}
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2788,7 +3028,7 @@ func (x *Game) String() string {
 func (*Game) ProtoMessage() {}
 
 func (x *Game) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2801,7 +3041,7 @@ func (x *Game) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Game.ProtoReflect.Descriptor instead.
 func (*Game) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{29}
+	return file_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Game) GetEpoch() uint64 {
@@ -2861,7 +3101,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_ledger_proto_msgTypes[30]
+	mi := &file_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2873,7 +3113,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[30]
+	mi := &file_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2886,7 +3126,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{30}
+	return file_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Tally) GetClaimed() bool {
@@ -2932,7 +3172,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_ledger_proto_msgTypes[31]
+	mi := &file_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2944,7 +3184,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[31]
+	mi := &file_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2957,7 +3197,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{31}
+	return file_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Claim) GetSpan() string {
@@ -3011,7 +3251,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_ledger_proto_msgTypes[32]
+	mi := &file_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3023,7 +3263,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[32]
+	mi := &file_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3036,7 +3276,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{32}
+	return file_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *MoveRequest) GetId() string {
@@ -3079,7 +3319,7 @@ type MoveResponse struct {
 
 func (x *MoveResponse) Reset() {
 	*x = MoveResponse{}
-	mi := &file_ledger_proto_msgTypes[33]
+	mi := &file_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3091,7 +3331,7 @@ func (x *MoveResponse) String() string {
 func (*MoveResponse) ProtoMessage() {}
 
 func (x *MoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[33]
+	mi := &file_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3104,7 +3344,7 @@ func (x *MoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveResponse.ProtoReflect.Descriptor instead.
 func (*MoveResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{33}
+	return file_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *MoveResponse) GetHeight() uint64 {
@@ -3133,7 +3373,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_ledger_proto_msgTypes[34]
+	mi := &file_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3145,7 +3385,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[34]
+	mi := &file_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3158,7 +3398,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{34}
+	return file_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *LookupRequest) GetSender() string {
@@ -3198,7 +3438,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_ledger_proto_msgTypes[35]
+	mi := &file_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3210,7 +3450,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[35]
+	mi := &file_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3223,7 +3463,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{35}
+	return file_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *LookupResponse) GetHeight() uint64 {
@@ -3257,7 +3497,7 @@ func (x *LookupResponse) GetReplaced() map[string]string {
 type Move struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	// Such as "pay", "deposit", "transfer", "withdraw" or "pay_page".
+	// Such as "pay", "deposit", "transfer", "withdraw", "call", "deploy", "room" or "pay_page".
 	Kind   string `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
 	Sender string `protobuf:"bytes,3,opt,name=sender,proto3" json:"sender,omitempty"`
 	// If its kind has them.
@@ -3286,14 +3526,20 @@ type Move struct {
 	// Set once it has gone back.
 	Refund *Refund `protobuf:"bytes,31,opt,name=refund,proto3" json:"refund,omitempty"`
 	// What its sender wrote for its recipient, such as a customer's number.
-	Tag           string `protobuf:"bytes,40,opt,name=tag,proto3" json:"tag,omitempty"`
+	Tag string `protobuf:"bytes,40,opt,name=tag,proto3" json:"tag,omitempty"`
+	// Set if the move deployed an application, called one, or bought room for one: that application's id.
+	App string `protobuf:"bytes,90,opt,name=app,proto3" json:"app,omitempty"`
+	// The most that a call let the application take from its sender. Only a watcher's Feed says what it took.
+	Limit uint64 `protobuf:"varint,91,opt,name=limit,proto3" json:"limit,omitempty"`
+	// How many cells of the kernel's heap the move bought. The fee includes their price.
+	Cells         uint64 `protobuf:"varint,92,opt,name=cells,proto3" json:"cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_ledger_proto_msgTypes[36]
+	mi := &file_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3305,7 +3551,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[36]
+	mi := &file_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3318,7 +3564,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{36}
+	return file_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Move) GetId() string {
@@ -3447,6 +3693,27 @@ func (x *Move) GetTag() string {
 	return ""
 }
 
+func (x *Move) GetApp() string {
+	if x != nil {
+		return x.App
+	}
+	return ""
+}
+
+func (x *Move) GetLimit() uint64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *Move) GetCells() uint64 {
+	if x != nil {
+		return x.Cells
+	}
+	return 0
+}
+
 // Refund is the return of a deposit to its sender's ledger balance. The fee is not returned.
 type Refund struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3461,7 +3728,7 @@ type Refund struct {
 
 func (x *Refund) Reset() {
 	*x = Refund{}
-	mi := &file_ledger_proto_msgTypes[37]
+	mi := &file_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3473,7 +3740,7 @@ func (x *Refund) String() string {
 func (*Refund) ProtoMessage() {}
 
 func (x *Refund) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[37]
+	mi := &file_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3486,7 +3753,7 @@ func (x *Refund) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refund.ProtoReflect.Descriptor instead.
 func (*Refund) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{37}
+	return file_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Refund) GetAt() *Moment {
@@ -3522,7 +3789,7 @@ type MessageID struct {
 
 func (x *MessageID) Reset() {
 	*x = MessageID{}
-	mi := &file_ledger_proto_msgTypes[38]
+	mi := &file_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3534,7 +3801,7 @@ func (x *MessageID) String() string {
 func (*MessageID) ProtoMessage() {}
 
 func (x *MessageID) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[38]
+	mi := &file_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3547,7 +3814,7 @@ func (x *MessageID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageID.ProtoReflect.Descriptor instead.
 func (*MessageID) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{38}
+	return file_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *MessageID) GetChain() string {
@@ -3582,7 +3849,7 @@ type WithdrawalRequest struct {
 
 func (x *WithdrawalRequest) Reset() {
 	*x = WithdrawalRequest{}
-	mi := &file_ledger_proto_msgTypes[39]
+	mi := &file_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3594,7 +3861,7 @@ func (x *WithdrawalRequest) String() string {
 func (*WithdrawalRequest) ProtoMessage() {}
 
 func (x *WithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[39]
+	mi := &file_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3607,7 +3874,7 @@ func (x *WithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{39}
+	return file_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *WithdrawalRequest) GetId() string {
@@ -3634,7 +3901,7 @@ type WithdrawalResponse struct {
 
 func (x *WithdrawalResponse) Reset() {
 	*x = WithdrawalResponse{}
-	mi := &file_ledger_proto_msgTypes[40]
+	mi := &file_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3646,7 +3913,7 @@ func (x *WithdrawalResponse) String() string {
 func (*WithdrawalResponse) ProtoMessage() {}
 
 func (x *WithdrawalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[40]
+	mi := &file_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3659,7 +3926,7 @@ func (x *WithdrawalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalResponse.ProtoReflect.Descriptor instead.
 func (*WithdrawalResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{40}
+	return file_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *WithdrawalResponse) GetHeight() uint64 {
@@ -3689,7 +3956,7 @@ type WithdrawalsRequest struct {
 
 func (x *WithdrawalsRequest) Reset() {
 	*x = WithdrawalsRequest{}
-	mi := &file_ledger_proto_msgTypes[41]
+	mi := &file_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3701,7 +3968,7 @@ func (x *WithdrawalsRequest) String() string {
 func (*WithdrawalsRequest) ProtoMessage() {}
 
 func (x *WithdrawalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[41]
+	mi := &file_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3714,7 +3981,7 @@ func (x *WithdrawalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalsRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawalsRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{41}
+	return file_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *WithdrawalsRequest) GetKey() string {
@@ -3753,7 +4020,7 @@ type WithdrawalsResponse struct {
 
 func (x *WithdrawalsResponse) Reset() {
 	*x = WithdrawalsResponse{}
-	mi := &file_ledger_proto_msgTypes[42]
+	mi := &file_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3765,7 +4032,7 @@ func (x *WithdrawalsResponse) String() string {
 func (*WithdrawalsResponse) ProtoMessage() {}
 
 func (x *WithdrawalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[42]
+	mi := &file_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3778,7 +4045,7 @@ func (x *WithdrawalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalsResponse.ProtoReflect.Descriptor instead.
 func (*WithdrawalsResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{42}
+	return file_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *WithdrawalsResponse) GetHeight() uint64 {
@@ -3861,7 +4128,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_ledger_proto_msgTypes[43]
+	mi := &file_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3873,7 +4140,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[43]
+	mi := &file_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3886,7 +4153,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{43}
+	return file_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Withdrawal) GetId() string {
@@ -4047,7 +4314,7 @@ type Payout struct {
 
 func (x *Payout) Reset() {
 	*x = Payout{}
-	mi := &file_ledger_proto_msgTypes[44]
+	mi := &file_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4059,7 +4326,7 @@ func (x *Payout) String() string {
 func (*Payout) ProtoMessage() {}
 
 func (x *Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[44]
+	mi := &file_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4072,7 +4339,7 @@ func (x *Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payout.ProtoReflect.Descriptor instead.
 func (*Payout) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{44}
+	return file_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Payout) GetTo() string {
@@ -4104,7 +4371,7 @@ type Sale struct {
 
 func (x *Sale) Reset() {
 	*x = Sale{}
-	mi := &file_ledger_proto_msgTypes[45]
+	mi := &file_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4116,7 +4383,7 @@ func (x *Sale) String() string {
 func (*Sale) ProtoMessage() {}
 
 func (x *Sale) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[45]
+	mi := &file_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4129,7 +4396,7 @@ func (x *Sale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sale.ProtoReflect.Descriptor instead.
 func (*Sale) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{45}
+	return file_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Sale) GetBuyer() string {
@@ -4166,7 +4433,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_ledger_proto_msgTypes[46]
+	mi := &file_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4178,7 +4445,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[46]
+	mi := &file_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4191,7 +4458,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{46}
+	return file_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *HistoryRequest) GetCursor() string {
@@ -4221,7 +4488,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_ledger_proto_msgTypes[47]
+	mi := &file_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4233,7 +4500,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[47]
+	mi := &file_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4246,7 +4513,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{47}
+	return file_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *HistoryResponse) GetHeight() uint64 {
@@ -4288,7 +4555,7 @@ type Undone struct {
 
 func (x *Undone) Reset() {
 	*x = Undone{}
-	mi := &file_ledger_proto_msgTypes[48]
+	mi := &file_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4300,7 +4567,7 @@ func (x *Undone) String() string {
 func (*Undone) ProtoMessage() {}
 
 func (x *Undone) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[48]
+	mi := &file_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4313,7 +4580,7 @@ func (x *Undone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undone.ProtoReflect.Descriptor instead.
 func (*Undone) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{48}
+	return file_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Undone) GetBackTo() string {
@@ -4353,7 +4620,7 @@ type OlderElsewhere struct {
 
 func (x *OlderElsewhere) Reset() {
 	*x = OlderElsewhere{}
-	mi := &file_ledger_proto_msgTypes[49]
+	mi := &file_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4365,7 +4632,7 @@ func (x *OlderElsewhere) String() string {
 func (*OlderElsewhere) ProtoMessage() {}
 
 func (x *OlderElsewhere) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[49]
+	mi := &file_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4378,7 +4645,7 @@ func (x *OlderElsewhere) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OlderElsewhere.ProtoReflect.Descriptor instead.
 func (*OlderElsewhere) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{49}
+	return file_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 type FeedRequest struct {
@@ -4400,7 +4667,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_ledger_proto_msgTypes[50]
+	mi := &file_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4412,7 +4679,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[50]
+	mi := &file_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4425,7 +4692,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{50}
+	return file_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *FeedRequest) GetKey() string {
@@ -4485,7 +4752,7 @@ type FeedResponse struct {
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_ledger_proto_msgTypes[51]
+	mi := &file_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4497,7 +4764,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[51]
+	mi := &file_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4510,7 +4777,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{51}
+	return file_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *FeedResponse) GetHeight() uint64 {
@@ -4597,7 +4864,7 @@ type Stretch struct {
 
 func (x *Stretch) Reset() {
 	*x = Stretch{}
-	mi := &file_ledger_proto_msgTypes[52]
+	mi := &file_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4609,7 +4876,7 @@ func (x *Stretch) String() string {
 func (*Stretch) ProtoMessage() {}
 
 func (x *Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[52]
+	mi := &file_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4622,7 +4889,7 @@ func (x *Stretch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stretch.ProtoReflect.Descriptor instead.
 func (*Stretch) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{52}
+	return file_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Stretch) GetFirst() uint64 {
@@ -4684,7 +4951,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_ledger_proto_msgTypes[53]
+	mi := &file_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4696,7 +4963,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[53]
+	mi := &file_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4709,7 +4976,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{53}
+	return file_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Event) GetCursor() string {
@@ -4786,6 +5053,7 @@ type VerdictResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Accepted bool                   `protobuf:"varint,1,opt,name=accepted,proto3" json:"accepted,omitempty"`
 	// If it was not: "overdraft", "overflow", "invalid", or "unanswered" if Kestrel's program stopped first.
+	// A call to an application can also end in "out_of_fuel", "fault", "no_room" or "over_limit".
 	Rejection string `protobuf:"bytes,2,opt,name=rejection,proto3" json:"rejection,omitempty"`
 	// Until the message's epoch is confirmed, the verdict rests only on this
 	// watcher's own execution. An honest watcher's never changes.
@@ -4802,7 +5070,7 @@ type VerdictResponse struct {
 
 func (x *VerdictResponse) Reset() {
 	*x = VerdictResponse{}
-	mi := &file_ledger_proto_msgTypes[54]
+	mi := &file_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4814,7 +5082,7 @@ func (x *VerdictResponse) String() string {
 func (*VerdictResponse) ProtoMessage() {}
 
 func (x *VerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[54]
+	mi := &file_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4827,7 +5095,7 @@ func (x *VerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictResponse.ProtoReflect.Descriptor instead.
 func (*VerdictResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{54}
+	return file_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *VerdictResponse) GetAccepted() bool {
@@ -4888,7 +5156,7 @@ type AttestRequest struct {
 
 func (x *AttestRequest) Reset() {
 	*x = AttestRequest{}
-	mi := &file_ledger_proto_msgTypes[55]
+	mi := &file_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4900,7 +5168,7 @@ func (x *AttestRequest) String() string {
 func (*AttestRequest) ProtoMessage() {}
 
 func (x *AttestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[55]
+	mi := &file_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4913,7 +5181,7 @@ func (x *AttestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestRequest.ProtoReflect.Descriptor instead.
 func (*AttestRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{55}
+	return file_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *AttestRequest) GetAbout() isAttestRequest_About {
@@ -4994,7 +5262,7 @@ type AttestResponse struct {
 
 func (x *AttestResponse) Reset() {
 	*x = AttestResponse{}
-	mi := &file_ledger_proto_msgTypes[56]
+	mi := &file_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5006,7 +5274,7 @@ func (x *AttestResponse) String() string {
 func (*AttestResponse) ProtoMessage() {}
 
 func (x *AttestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[56]
+	mi := &file_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5019,7 +5287,7 @@ func (x *AttestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestResponse.ProtoReflect.Descriptor instead.
 func (*AttestResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{56}
+	return file_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *AttestResponse) GetHeight() uint64 {
@@ -5054,7 +5322,7 @@ type SignedReceipt struct {
 
 func (x *SignedReceipt) Reset() {
 	*x = SignedReceipt{}
-	mi := &file_ledger_proto_msgTypes[57]
+	mi := &file_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5066,7 +5334,7 @@ func (x *SignedReceipt) String() string {
 func (*SignedReceipt) ProtoMessage() {}
 
 func (x *SignedReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[57]
+	mi := &file_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5079,7 +5347,7 @@ func (x *SignedReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedReceipt.ProtoReflect.Descriptor instead.
 func (*SignedReceipt) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{57}
+	return file_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *SignedReceipt) GetStatement() map[string]string {
@@ -5127,7 +5395,7 @@ type ReplicaSignature struct {
 
 func (x *ReplicaSignature) Reset() {
 	*x = ReplicaSignature{}
-	mi := &file_ledger_proto_msgTypes[58]
+	mi := &file_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5139,7 +5407,7 @@ func (x *ReplicaSignature) String() string {
 func (*ReplicaSignature) ProtoMessage() {}
 
 func (x *ReplicaSignature) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[58]
+	mi := &file_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5152,7 +5420,7 @@ func (x *ReplicaSignature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaSignature.ProtoReflect.Descriptor instead.
 func (*ReplicaSignature) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{58}
+	return file_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ReplicaSignature) GetSigner() *Certificate {
@@ -5183,7 +5451,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_ledger_proto_msgTypes[59]
+	mi := &file_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5195,7 +5463,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[59]
+	mi := &file_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5208,7 +5476,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{59}
+	return file_ledger_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Certificate) GetReplicas() uint32 {
@@ -5257,7 +5525,7 @@ type BalanceProof struct {
 
 func (x *BalanceProof) Reset() {
 	*x = BalanceProof{}
-	mi := &file_ledger_proto_msgTypes[60]
+	mi := &file_ledger_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5269,7 +5537,7 @@ func (x *BalanceProof) String() string {
 func (*BalanceProof) ProtoMessage() {}
 
 func (x *BalanceProof) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[60]
+	mi := &file_ledger_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5282,7 +5550,7 @@ func (x *BalanceProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceProof.ProtoReflect.Descriptor instead.
 func (*BalanceProof) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{60}
+	return file_ledger_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *BalanceProof) GetChunk() string {
@@ -5307,7 +5575,7 @@ type RatesRequest struct {
 
 func (x *RatesRequest) Reset() {
 	*x = RatesRequest{}
-	mi := &file_ledger_proto_msgTypes[61]
+	mi := &file_ledger_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5319,7 +5587,7 @@ func (x *RatesRequest) String() string {
 func (*RatesRequest) ProtoMessage() {}
 
 func (x *RatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[61]
+	mi := &file_ledger_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5332,7 +5600,7 @@ func (x *RatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RatesRequest.ProtoReflect.Descriptor instead.
 func (*RatesRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{61}
+	return file_ledger_proto_rawDescGZIP(), []int{64}
 }
 
 // Tips, in cents, that outbid what recent blocks left waiting. The leader states
@@ -5344,7 +5612,7 @@ type RatesResponse struct {
 	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	// For any move but a call. It is 0 while blocks have room, and follows only bids that were paid.
 	Slot uint64 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
-	// For each unit of a call, which is 2^20 steps of its allowance. A call may
+	// For each unit of a call, which is 2^14 of its allowance under the kernel, and otherwise 2^20. A call may
 	// still have to wait until its steps are released.
 	CallUnit uint64 `protobuf:"varint,3,opt,name=call_unit,json=callUnit,proto3" json:"call_unit,omitempty"`
 	// A slot's rate if the next block were to leave bidders the least room that it can.
@@ -5359,7 +5627,7 @@ type RatesResponse struct {
 
 func (x *RatesResponse) Reset() {
 	*x = RatesResponse{}
-	mi := &file_ledger_proto_msgTypes[62]
+	mi := &file_ledger_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5371,7 +5639,7 @@ func (x *RatesResponse) String() string {
 func (*RatesResponse) ProtoMessage() {}
 
 func (x *RatesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[62]
+	mi := &file_ledger_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5384,7 +5652,7 @@ func (x *RatesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RatesResponse.ProtoReflect.Descriptor instead.
 func (*RatesResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{62}
+	return file_ledger_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *RatesResponse) GetHeight() uint64 {
@@ -5440,7 +5708,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_ledger_proto_msgTypes[63]
+	mi := &file_ledger_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5452,7 +5720,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[63]
+	mi := &file_ledger_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5465,7 +5733,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{63}
+	return file_ledger_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Moment) GetHeight() uint64 {
@@ -5512,7 +5780,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\"\n" +
 	"\rblock_time_ms\x18\x03 \x01(\x04R\vblockTimeMs\x12\x12\n" +
 	"\x04rest\x18\x04 \x01(\rR\x04rest\"\x0f\n" +
-	"\rStatusRequest\"\xc6\x06\n" +
+	"\rStatusRequest\"\x89\a\n" +
 	"\x0eStatusResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\tR\x04head\x12.\n" +
@@ -5542,7 +5810,10 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05trial\x18< \x01(\bR\x05trial\x126\n" +
 	"\n" +
 	"amendments\x18F \x01(\v2\x16.kestrel.v1.AmendmentsR\n" +
-	"amendments\"\xde\x01\n" +
+	"amendments\x12\"\n" +
+	"\fapplications\x18Z \x01(\rR\fapplications\x12\x1d\n" +
+	"\n" +
+	"cells_sold\x18[ \x01(\x04R\tcellsSold\"\xde\x01\n" +
 	"\n" +
 	"Amendments\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x14\n" +
@@ -5567,7 +5838,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05entry\x18\x01 \x01(\x04R\x05entry\x12\x1d\n" +
 	"\n" +
 	"data_start\x18\x02 \x01(\x04R\tdataStart\x12\x1a\n" +
-	"\bcontract\x18\x03 \x01(\rR\bcontract\"\x96\a\n" +
+	"\bcontract\x18\x03 \x01(\rR\bcontract\"\xb5\a\n" +
 	"\tConstants\x12\"\n" +
 	"\rblock_time_ns\x18\x01 \x01(\x04R\vblockTimeNs\x12\x1f\n" +
 	"\vblock_moves\x18\x02 \x01(\x04R\n" +
@@ -5605,7 +5876,9 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0epipeline_ticks\x18\x19 \x01(\x04R\rpipelineTicks\x12\x14\n" +
 	"\x05rules\x18\x1a \x01(\x04R\x05rules\x12\x1f\n" +
 	"\vlapse_ticks\x18\x1b \x01(\x04R\n" +
-	"lapseTicks\"\x10\n" +
+	"lapseTicks\x12\x1d\n" +
+	"\n" +
+	"block_fuel\x18Z \x01(\x04R\tblockFuel\"\x10\n" +
 	"\x0eReplicaRequest\"\xc2\x04\n" +
 	"\x0fReplicaResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x0e\n" +
@@ -5678,7 +5951,20 @@ const file_ledger_proto_rawDesc = "" +
 	"\vplaying_key\x18\x06 \x01(\tR\n" +
 	"playingKey\x12!\n" +
 	"\fsilent_ticks\x18\a \x01(\x04R\vsilentTicks\x12\x1a\n" +
-	"\bresigned\x18\b \x01(\bR\bresigned\"\x0e\n" +
+	"\bresigned\x18\b \x01(\bR\bresigned\"F\n" +
+	"\x12ApplicationRequest\x12\x10\n" +
+	"\x02id\x18\x01 \x01(\tH\x00R\x02id\x12\x18\n" +
+	"\x06number\x18\x02 \x01(\rH\x00R\x06numberB\x04\n" +
+	"\x02by\"h\n" +
+	"\x13ApplicationResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x129\n" +
+	"\vapplication\x18\x02 \x01(\v2\x17.kestrel.v1.ApplicationR\vapplication\"\x81\x01\n" +
+	"\vApplication\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\rR\x06number\x12\x1a\n" +
+	"\bdeployer\x18\x03 \x01(\tR\bdeployer\x12\x1a\n" +
+	"\bdeployed\x18\x04 \x01(\x04R\bdeployed\x12\x12\n" +
+	"\x04room\x18\x05 \x01(\x04R\x04room\"\x0e\n" +
 	"\fSeatsRequest\"O\n" +
 	"\rSeatsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12&\n" +
@@ -5758,7 +6044,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\breplaced\x18\x04 \x03(\v2(.kestrel.v1.LookupResponse.ReplacedEntryR\breplaced\x1a;\n" +
 	"\rReplacedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x82\x04\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc0\x04\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x16\n" +
@@ -5783,7 +6069,10 @@ const file_ledger_proto_rawDesc = "" +
 	"refundable\x18\x1e \x01(\bR\n" +
 	"refundable\x12*\n" +
 	"\x06refund\x18\x1f \x01(\v2\x12.kestrel.v1.RefundR\x06refund\x12\x10\n" +
-	"\x03tag\x18( \x01(\tR\x03tag\"\\\n" +
+	"\x03tag\x18( \x01(\tR\x03tag\x12\x10\n" +
+	"\x03app\x18Z \x01(\tR\x03app\x12\x14\n" +
+	"\x05limit\x18[ \x01(\x04R\x05limit\x12\x14\n" +
+	"\x05cells\x18\\ \x01(\x04R\x05cells\"\\\n" +
 	"\x06Refund\x12\"\n" +
 	"\x02at\x18\x01 \x01(\v2\x12.kestrel.v1.MomentR\x02at\x12\x1c\n" +
 	"\trejection\x18\x02 \x01(\tR\trejection\x12\x10\n" +
@@ -5967,14 +6256,15 @@ const file_ledger_proto_rawDesc = "" +
 	"\x11EVENT_KIND_RETURN\x10\b\x12\x15\n" +
 	"\x11EVENT_KIND_REFUND\x10\t\x12\x19\n" +
 	"\x15EVENT_KIND_ADJUSTMENT\x10\n" +
-	"2\xf3\b\n" +
+	"2\xc3\t\n" +
 	"\x06Ledger\x12?\n" +
 	"\x06Submit\x12\x19.kestrel.v1.SubmitRequest\x1a\x1a.kestrel.v1.SubmitResponse\x12N\n" +
 	"\vSubmitBatch\x12\x1e.kestrel.v1.SubmitBatchRequest\x1a\x1f.kestrel.v1.SubmitBatchResponse\x12A\n" +
 	"\x06Follow\x12\x19.kestrel.v1.FollowRequest\x1a\x1a.kestrel.v1.FollowResponse0\x01\x12?\n" +
 	"\x06Status\x12\x19.kestrel.v1.StatusRequest\x1a\x1a.kestrel.v1.StatusResponse\x12B\n" +
 	"\aReplica\x12\x1a.kestrel.v1.ReplicaRequest\x1a\x1b.kestrel.v1.ReplicaResponse\x12B\n" +
-	"\aAccount\x12\x1a.kestrel.v1.AccountRequest\x1a\x1b.kestrel.v1.AccountResponse\x12<\n" +
+	"\aAccount\x12\x1a.kestrel.v1.AccountRequest\x1a\x1b.kestrel.v1.AccountResponse\x12N\n" +
+	"\vApplication\x12\x1e.kestrel.v1.ApplicationRequest\x1a\x1f.kestrel.v1.ApplicationResponse\x12<\n" +
 	"\x05Seats\x12\x18.kestrel.v1.SeatsRequest\x1a\x19.kestrel.v1.SeatsResponse\x12<\n" +
 	"\x05Epoch\x12\x18.kestrel.v1.EpochRequest\x1a\x19.kestrel.v1.EpochResponse\x129\n" +
 	"\x04Game\x12\x17.kestrel.v1.GameRequest\x1a\x18.kestrel.v1.GameResponse\x129\n" +
@@ -6001,7 +6291,7 @@ func file_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
 var file_ledger_proto_goTypes = []any{
 	(Stage)(0),                    // 0: kestrel.v1.Stage
 	(Past)(0),                     // 1: kestrel.v1.Past
@@ -6028,56 +6318,59 @@ var file_ledger_proto_goTypes = []any{
 	(*AccountResponse)(nil),       // 22: kestrel.v1.AccountResponse
 	(*Account)(nil),               // 23: kestrel.v1.Account
 	(*Seat)(nil),                  // 24: kestrel.v1.Seat
-	(*SeatsRequest)(nil),          // 25: kestrel.v1.SeatsRequest
-	(*SeatsResponse)(nil),         // 26: kestrel.v1.SeatsResponse
-	(*EpochRequest)(nil),          // 27: kestrel.v1.EpochRequest
-	(*EpochResponse)(nil),         // 28: kestrel.v1.EpochResponse
-	(*Epoch)(nil),                 // 29: kestrel.v1.Epoch
-	(*GameRequest)(nil),           // 30: kestrel.v1.GameRequest
-	(*GameResponse)(nil),          // 31: kestrel.v1.GameResponse
-	(*Game)(nil),                  // 32: kestrel.v1.Game
-	(*Tally)(nil),                 // 33: kestrel.v1.Tally
-	(*Claim)(nil),                 // 34: kestrel.v1.Claim
-	(*MoveRequest)(nil),           // 35: kestrel.v1.MoveRequest
-	(*MoveResponse)(nil),          // 36: kestrel.v1.MoveResponse
-	(*LookupRequest)(nil),         // 37: kestrel.v1.LookupRequest
-	(*LookupResponse)(nil),        // 38: kestrel.v1.LookupResponse
-	(*Move)(nil),                  // 39: kestrel.v1.Move
-	(*Refund)(nil),                // 40: kestrel.v1.Refund
-	(*MessageID)(nil),             // 41: kestrel.v1.MessageID
-	(*WithdrawalRequest)(nil),     // 42: kestrel.v1.WithdrawalRequest
-	(*WithdrawalResponse)(nil),    // 43: kestrel.v1.WithdrawalResponse
-	(*WithdrawalsRequest)(nil),    // 44: kestrel.v1.WithdrawalsRequest
-	(*WithdrawalsResponse)(nil),   // 45: kestrel.v1.WithdrawalsResponse
-	(*Withdrawal)(nil),            // 46: kestrel.v1.Withdrawal
-	(*Payout)(nil),                // 47: kestrel.v1.Payout
-	(*Sale)(nil),                  // 48: kestrel.v1.Sale
-	(*HistoryRequest)(nil),        // 49: kestrel.v1.HistoryRequest
-	(*HistoryResponse)(nil),       // 50: kestrel.v1.HistoryResponse
-	(*Undone)(nil),                // 51: kestrel.v1.Undone
-	(*OlderElsewhere)(nil),        // 52: kestrel.v1.OlderElsewhere
-	(*FeedRequest)(nil),           // 53: kestrel.v1.FeedRequest
-	(*FeedResponse)(nil),          // 54: kestrel.v1.FeedResponse
-	(*Stretch)(nil),               // 55: kestrel.v1.Stretch
-	(*Event)(nil),                 // 56: kestrel.v1.Event
-	(*VerdictResponse)(nil),       // 57: kestrel.v1.VerdictResponse
-	(*AttestRequest)(nil),         // 58: kestrel.v1.AttestRequest
-	(*AttestResponse)(nil),        // 59: kestrel.v1.AttestResponse
-	(*SignedReceipt)(nil),         // 60: kestrel.v1.SignedReceipt
-	(*ReplicaSignature)(nil),      // 61: kestrel.v1.ReplicaSignature
-	(*Certificate)(nil),           // 62: kestrel.v1.Certificate
-	(*BalanceProof)(nil),          // 63: kestrel.v1.BalanceProof
-	(*RatesRequest)(nil),          // 64: kestrel.v1.RatesRequest
-	(*RatesResponse)(nil),         // 65: kestrel.v1.RatesResponse
-	(*Moment)(nil),                // 66: kestrel.v1.Moment
-	nil,                           // 67: kestrel.v1.LookupResponse.ReplacedEntry
-	nil,                           // 68: kestrel.v1.SignedReceipt.StatementEntry
-	(*timestamppb.Timestamp)(nil), // 69: google.protobuf.Timestamp
+	(*ApplicationRequest)(nil),    // 25: kestrel.v1.ApplicationRequest
+	(*ApplicationResponse)(nil),   // 26: kestrel.v1.ApplicationResponse
+	(*Application)(nil),           // 27: kestrel.v1.Application
+	(*SeatsRequest)(nil),          // 28: kestrel.v1.SeatsRequest
+	(*SeatsResponse)(nil),         // 29: kestrel.v1.SeatsResponse
+	(*EpochRequest)(nil),          // 30: kestrel.v1.EpochRequest
+	(*EpochResponse)(nil),         // 31: kestrel.v1.EpochResponse
+	(*Epoch)(nil),                 // 32: kestrel.v1.Epoch
+	(*GameRequest)(nil),           // 33: kestrel.v1.GameRequest
+	(*GameResponse)(nil),          // 34: kestrel.v1.GameResponse
+	(*Game)(nil),                  // 35: kestrel.v1.Game
+	(*Tally)(nil),                 // 36: kestrel.v1.Tally
+	(*Claim)(nil),                 // 37: kestrel.v1.Claim
+	(*MoveRequest)(nil),           // 38: kestrel.v1.MoveRequest
+	(*MoveResponse)(nil),          // 39: kestrel.v1.MoveResponse
+	(*LookupRequest)(nil),         // 40: kestrel.v1.LookupRequest
+	(*LookupResponse)(nil),        // 41: kestrel.v1.LookupResponse
+	(*Move)(nil),                  // 42: kestrel.v1.Move
+	(*Refund)(nil),                // 43: kestrel.v1.Refund
+	(*MessageID)(nil),             // 44: kestrel.v1.MessageID
+	(*WithdrawalRequest)(nil),     // 45: kestrel.v1.WithdrawalRequest
+	(*WithdrawalResponse)(nil),    // 46: kestrel.v1.WithdrawalResponse
+	(*WithdrawalsRequest)(nil),    // 47: kestrel.v1.WithdrawalsRequest
+	(*WithdrawalsResponse)(nil),   // 48: kestrel.v1.WithdrawalsResponse
+	(*Withdrawal)(nil),            // 49: kestrel.v1.Withdrawal
+	(*Payout)(nil),                // 50: kestrel.v1.Payout
+	(*Sale)(nil),                  // 51: kestrel.v1.Sale
+	(*HistoryRequest)(nil),        // 52: kestrel.v1.HistoryRequest
+	(*HistoryResponse)(nil),       // 53: kestrel.v1.HistoryResponse
+	(*Undone)(nil),                // 54: kestrel.v1.Undone
+	(*OlderElsewhere)(nil),        // 55: kestrel.v1.OlderElsewhere
+	(*FeedRequest)(nil),           // 56: kestrel.v1.FeedRequest
+	(*FeedResponse)(nil),          // 57: kestrel.v1.FeedResponse
+	(*Stretch)(nil),               // 58: kestrel.v1.Stretch
+	(*Event)(nil),                 // 59: kestrel.v1.Event
+	(*VerdictResponse)(nil),       // 60: kestrel.v1.VerdictResponse
+	(*AttestRequest)(nil),         // 61: kestrel.v1.AttestRequest
+	(*AttestResponse)(nil),        // 62: kestrel.v1.AttestResponse
+	(*SignedReceipt)(nil),         // 63: kestrel.v1.SignedReceipt
+	(*ReplicaSignature)(nil),      // 64: kestrel.v1.ReplicaSignature
+	(*Certificate)(nil),           // 65: kestrel.v1.Certificate
+	(*BalanceProof)(nil),          // 66: kestrel.v1.BalanceProof
+	(*RatesRequest)(nil),          // 67: kestrel.v1.RatesRequest
+	(*RatesResponse)(nil),         // 68: kestrel.v1.RatesResponse
+	(*Moment)(nil),                // 69: kestrel.v1.Moment
+	nil,                           // 70: kestrel.v1.LookupResponse.ReplacedEntry
+	nil,                           // 71: kestrel.v1.SignedReceipt.StatementEntry
+	(*timestamppb.Timestamp)(nil), // 72: google.protobuf.Timestamp
 }
 var file_ledger_proto_depIdxs = []int32{
 	7,  // 0: kestrel.v1.SubmitResponse.receipts:type_name -> kestrel.v1.Receipt
 	4,  // 1: kestrel.v1.SubmitBatchResponse.answers:type_name -> kestrel.v1.SubmitResponse
-	69, // 2: kestrel.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
+	72, // 2: kestrel.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
 	15, // 3: kestrel.v1.StatusResponse.constants:type_name -> kestrel.v1.Constants
 	14, // 4: kestrel.v1.StatusResponse.program:type_name -> kestrel.v1.Program
 	13, // 5: kestrel.v1.StatusResponse.forecast:type_name -> kestrel.v1.Forecast
@@ -6088,89 +6381,92 @@ var file_ledger_proto_depIdxs = []int32{
 	20, // 10: kestrel.v1.Disk.gaps:type_name -> kestrel.v1.Gap
 	23, // 11: kestrel.v1.AccountResponse.account:type_name -> kestrel.v1.Account
 	24, // 12: kestrel.v1.Account.seat:type_name -> kestrel.v1.Seat
-	24, // 13: kestrel.v1.SeatsResponse.seats:type_name -> kestrel.v1.Seat
-	29, // 14: kestrel.v1.EpochResponse.epoch:type_name -> kestrel.v1.Epoch
-	13, // 15: kestrel.v1.Epoch.forecast:type_name -> kestrel.v1.Forecast
-	15, // 16: kestrel.v1.Epoch.constants:type_name -> kestrel.v1.Constants
-	14, // 17: kestrel.v1.Epoch.program:type_name -> kestrel.v1.Program
-	32, // 18: kestrel.v1.GameResponse.game:type_name -> kestrel.v1.Game
-	32, // 19: kestrel.v1.GameResponse.later:type_name -> kestrel.v1.Game
-	34, // 20: kestrel.v1.Game.claims:type_name -> kestrel.v1.Claim
-	33, // 21: kestrel.v1.Game.tally:type_name -> kestrel.v1.Tally
-	39, // 22: kestrel.v1.MoveResponse.move:type_name -> kestrel.v1.Move
-	39, // 23: kestrel.v1.LookupResponse.moves:type_name -> kestrel.v1.Move
-	67, // 24: kestrel.v1.LookupResponse.replaced:type_name -> kestrel.v1.LookupResponse.ReplacedEntry
-	66, // 25: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
-	41, // 26: kestrel.v1.Move.message:type_name -> kestrel.v1.MessageID
-	46, // 27: kestrel.v1.Move.withdrawal:type_name -> kestrel.v1.Withdrawal
-	40, // 28: kestrel.v1.Move.refund:type_name -> kestrel.v1.Refund
-	66, // 29: kestrel.v1.Refund.at:type_name -> kestrel.v1.Moment
-	46, // 30: kestrel.v1.WithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
-	46, // 31: kestrel.v1.WithdrawalsResponse.withdrawals:type_name -> kestrel.v1.Withdrawal
-	0,  // 32: kestrel.v1.Withdrawal.stage:type_name -> kestrel.v1.Stage
-	66, // 33: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
-	66, // 34: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
-	66, // 35: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
-	66, // 36: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
-	66, // 37: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
-	66, // 38: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
-	48, // 39: kestrel.v1.Withdrawal.sale:type_name -> kestrel.v1.Sale
-	47, // 40: kestrel.v1.Withdrawal.payout:type_name -> kestrel.v1.Payout
-	41, // 41: kestrel.v1.Withdrawal.message:type_name -> kestrel.v1.MessageID
-	51, // 42: kestrel.v1.HistoryResponse.undone:type_name -> kestrel.v1.Undone
-	56, // 43: kestrel.v1.FeedResponse.events:type_name -> kestrel.v1.Event
-	55, // 44: kestrel.v1.FeedResponse.stretches:type_name -> kestrel.v1.Stretch
-	1,  // 45: kestrel.v1.Stretch.past:type_name -> kestrel.v1.Past
-	2,  // 46: kestrel.v1.Event.kind:type_name -> kestrel.v1.EventKind
-	66, // 47: kestrel.v1.Event.at:type_name -> kestrel.v1.Moment
-	39, // 48: kestrel.v1.Event.move:type_name -> kestrel.v1.Move
-	57, // 49: kestrel.v1.Event.verdict:type_name -> kestrel.v1.VerdictResponse
-	60, // 50: kestrel.v1.AttestResponse.receipt:type_name -> kestrel.v1.SignedReceipt
-	68, // 51: kestrel.v1.SignedReceipt.statement:type_name -> kestrel.v1.SignedReceipt.StatementEntry
-	61, // 52: kestrel.v1.SignedReceipt.signatures:type_name -> kestrel.v1.ReplicaSignature
-	62, // 53: kestrel.v1.SignedReceipt.roster:type_name -> kestrel.v1.Certificate
-	63, // 54: kestrel.v1.SignedReceipt.proof:type_name -> kestrel.v1.BalanceProof
-	62, // 55: kestrel.v1.ReplicaSignature.signer:type_name -> kestrel.v1.Certificate
-	69, // 56: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
-	3,  // 57: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
-	5,  // 58: kestrel.v1.Ledger.SubmitBatch:input_type -> kestrel.v1.SubmitBatchRequest
-	8,  // 59: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
-	10, // 60: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
-	16, // 61: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
-	21, // 62: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
-	25, // 63: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
-	27, // 64: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
-	30, // 65: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
-	35, // 66: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
-	37, // 67: kestrel.v1.Ledger.Lookup:input_type -> kestrel.v1.LookupRequest
-	42, // 68: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
-	44, // 69: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
-	53, // 70: kestrel.v1.Ledger.Feed:input_type -> kestrel.v1.FeedRequest
-	49, // 71: kestrel.v1.Ledger.History:input_type -> kestrel.v1.HistoryRequest
-	58, // 72: kestrel.v1.Ledger.Attest:input_type -> kestrel.v1.AttestRequest
-	64, // 73: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
-	4,  // 74: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
-	6,  // 75: kestrel.v1.Ledger.SubmitBatch:output_type -> kestrel.v1.SubmitBatchResponse
-	9,  // 76: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
-	11, // 77: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
-	17, // 78: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
-	22, // 79: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
-	26, // 80: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
-	28, // 81: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
-	31, // 82: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
-	36, // 83: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
-	38, // 84: kestrel.v1.Ledger.Lookup:output_type -> kestrel.v1.LookupResponse
-	43, // 85: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
-	45, // 86: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
-	54, // 87: kestrel.v1.Ledger.Feed:output_type -> kestrel.v1.FeedResponse
-	50, // 88: kestrel.v1.Ledger.History:output_type -> kestrel.v1.HistoryResponse
-	59, // 89: kestrel.v1.Ledger.Attest:output_type -> kestrel.v1.AttestResponse
-	65, // 90: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
-	74, // [74:91] is the sub-list for method output_type
-	57, // [57:74] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	27, // 13: kestrel.v1.ApplicationResponse.application:type_name -> kestrel.v1.Application
+	24, // 14: kestrel.v1.SeatsResponse.seats:type_name -> kestrel.v1.Seat
+	32, // 15: kestrel.v1.EpochResponse.epoch:type_name -> kestrel.v1.Epoch
+	13, // 16: kestrel.v1.Epoch.forecast:type_name -> kestrel.v1.Forecast
+	15, // 17: kestrel.v1.Epoch.constants:type_name -> kestrel.v1.Constants
+	14, // 18: kestrel.v1.Epoch.program:type_name -> kestrel.v1.Program
+	35, // 19: kestrel.v1.GameResponse.game:type_name -> kestrel.v1.Game
+	35, // 20: kestrel.v1.GameResponse.later:type_name -> kestrel.v1.Game
+	37, // 21: kestrel.v1.Game.claims:type_name -> kestrel.v1.Claim
+	36, // 22: kestrel.v1.Game.tally:type_name -> kestrel.v1.Tally
+	42, // 23: kestrel.v1.MoveResponse.move:type_name -> kestrel.v1.Move
+	42, // 24: kestrel.v1.LookupResponse.moves:type_name -> kestrel.v1.Move
+	70, // 25: kestrel.v1.LookupResponse.replaced:type_name -> kestrel.v1.LookupResponse.ReplacedEntry
+	69, // 26: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
+	44, // 27: kestrel.v1.Move.message:type_name -> kestrel.v1.MessageID
+	49, // 28: kestrel.v1.Move.withdrawal:type_name -> kestrel.v1.Withdrawal
+	43, // 29: kestrel.v1.Move.refund:type_name -> kestrel.v1.Refund
+	69, // 30: kestrel.v1.Refund.at:type_name -> kestrel.v1.Moment
+	49, // 31: kestrel.v1.WithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
+	49, // 32: kestrel.v1.WithdrawalsResponse.withdrawals:type_name -> kestrel.v1.Withdrawal
+	0,  // 33: kestrel.v1.Withdrawal.stage:type_name -> kestrel.v1.Stage
+	69, // 34: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
+	69, // 35: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
+	69, // 36: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
+	69, // 37: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
+	69, // 38: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
+	69, // 39: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
+	51, // 40: kestrel.v1.Withdrawal.sale:type_name -> kestrel.v1.Sale
+	50, // 41: kestrel.v1.Withdrawal.payout:type_name -> kestrel.v1.Payout
+	44, // 42: kestrel.v1.Withdrawal.message:type_name -> kestrel.v1.MessageID
+	54, // 43: kestrel.v1.HistoryResponse.undone:type_name -> kestrel.v1.Undone
+	59, // 44: kestrel.v1.FeedResponse.events:type_name -> kestrel.v1.Event
+	58, // 45: kestrel.v1.FeedResponse.stretches:type_name -> kestrel.v1.Stretch
+	1,  // 46: kestrel.v1.Stretch.past:type_name -> kestrel.v1.Past
+	2,  // 47: kestrel.v1.Event.kind:type_name -> kestrel.v1.EventKind
+	69, // 48: kestrel.v1.Event.at:type_name -> kestrel.v1.Moment
+	42, // 49: kestrel.v1.Event.move:type_name -> kestrel.v1.Move
+	60, // 50: kestrel.v1.Event.verdict:type_name -> kestrel.v1.VerdictResponse
+	63, // 51: kestrel.v1.AttestResponse.receipt:type_name -> kestrel.v1.SignedReceipt
+	71, // 52: kestrel.v1.SignedReceipt.statement:type_name -> kestrel.v1.SignedReceipt.StatementEntry
+	64, // 53: kestrel.v1.SignedReceipt.signatures:type_name -> kestrel.v1.ReplicaSignature
+	65, // 54: kestrel.v1.SignedReceipt.roster:type_name -> kestrel.v1.Certificate
+	66, // 55: kestrel.v1.SignedReceipt.proof:type_name -> kestrel.v1.BalanceProof
+	65, // 56: kestrel.v1.ReplicaSignature.signer:type_name -> kestrel.v1.Certificate
+	72, // 57: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
+	3,  // 58: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
+	5,  // 59: kestrel.v1.Ledger.SubmitBatch:input_type -> kestrel.v1.SubmitBatchRequest
+	8,  // 60: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
+	10, // 61: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
+	16, // 62: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
+	21, // 63: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
+	25, // 64: kestrel.v1.Ledger.Application:input_type -> kestrel.v1.ApplicationRequest
+	28, // 65: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
+	30, // 66: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
+	33, // 67: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
+	38, // 68: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
+	40, // 69: kestrel.v1.Ledger.Lookup:input_type -> kestrel.v1.LookupRequest
+	45, // 70: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
+	47, // 71: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
+	56, // 72: kestrel.v1.Ledger.Feed:input_type -> kestrel.v1.FeedRequest
+	52, // 73: kestrel.v1.Ledger.History:input_type -> kestrel.v1.HistoryRequest
+	61, // 74: kestrel.v1.Ledger.Attest:input_type -> kestrel.v1.AttestRequest
+	67, // 75: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
+	4,  // 76: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
+	6,  // 77: kestrel.v1.Ledger.SubmitBatch:output_type -> kestrel.v1.SubmitBatchResponse
+	9,  // 78: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
+	11, // 79: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
+	17, // 80: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
+	22, // 81: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
+	26, // 82: kestrel.v1.Ledger.Application:output_type -> kestrel.v1.ApplicationResponse
+	29, // 83: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
+	31, // 84: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
+	34, // 85: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
+	39, // 86: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
+	41, // 87: kestrel.v1.Ledger.Lookup:output_type -> kestrel.v1.LookupResponse
+	46, // 88: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
+	48, // 89: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
+	57, // 90: kestrel.v1.Ledger.Feed:output_type -> kestrel.v1.FeedResponse
+	53, // 91: kestrel.v1.Ledger.History:output_type -> kestrel.v1.HistoryResponse
+	62, // 92: kestrel.v1.Ledger.Attest:output_type -> kestrel.v1.AttestResponse
+	68, // 93: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
+	76, // [76:94] is the sub-list for method output_type
+	58, // [58:76] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -6182,7 +6478,11 @@ func file_ledger_proto_init() {
 		(*AccountRequest_Key)(nil),
 		(*AccountRequest_Index)(nil),
 	}
-	file_ledger_proto_msgTypes[55].OneofWrappers = []any{
+	file_ledger_proto_msgTypes[22].OneofWrappers = []any{
+		(*ApplicationRequest_Id)(nil),
+		(*ApplicationRequest_Number)(nil),
+	}
+	file_ledger_proto_msgTypes[58].OneofWrappers = []any{
 		(*AttestRequest_Id)(nil),
 		(*AttestRequest_Envelope)(nil),
 		(*AttestRequest_Account)(nil),
@@ -6193,7 +6493,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   66,
+			NumMessages:   69,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

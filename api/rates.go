@@ -7,6 +7,8 @@ func (r *RatesResponse) For(kind chain.Kind) uint64 {
 	switch kind {
 	case chain.KindCall:
 		return r.GetCallUnit()
+	case chain.KindDeploy, chain.KindRoom:
+		return max(r.GetSlot(), r.GetCallUnit())
 	case chain.KindWithdraw:
 		return max(r.GetSlot(), r.GetWithdrawalSlot())
 	case chain.KindTransfer, chain.KindDeposit:

@@ -19,7 +19,7 @@ type Block struct {
 // Header commits to a block and to all blocks before it.
 type Header struct {
 	Height  uint64 `json:"height"`
-	Time    int64  `json:"time"`    // the leader's clock in Unix milliseconds; no rule reads it
+	Time    int64  `json:"time"`    // the leader's clock in Unix milliseconds, which only applications are told
 	Parent  Hash   `json:"parent"`  // the last header's hash, or the chain's id
 	Body    Hash   `json:"body"`    // BodyDigest of the entries
 	Results Hash   `json:"results"` // the outcome's Digest
@@ -40,7 +40,7 @@ type Outcome struct {
 	Epoch           uint64    // whose inbox was open; epochs count from 1
 	FirstMessage    uint32    // how many messages it held before this block
 	FirstWithdrawal uint32    // and how many of those were withdrawals
-	Messages        []Message // one for each entry whose kind is a message, in order
+	Messages        []Message // those of each entry whose kind is a message, in order; see OwnMessage
 
 	Charges []Charge // one for each entry of the users' lane, in order
 	Sales   []Sale   // one for each entry that carries quotes, in order
@@ -73,7 +73,7 @@ type Outcome struct {
 // Charge is what a user's move cost. That depends on the ledger as the move found it,
 // so without this no reader of a block could tell how it changed a balance.
 type Charge struct {
-	// Fee has left circulation. It includes the tip, and the price of an account that was opened.
+	// Fee has left circulation. It includes the tip, and the price of an account that was opened or of cells that were bought.
 	Fee uint64
 	// Debit is all that left the ledger balance of the sender, or of the buyer if the move was sold.
 	Debit uint64

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 )
@@ -18,7 +19,9 @@ func ReferenceContinuous() Constants {
 }
 
 // StepRate is how many steps each block gives back to the bucket on which messages draw.
-func (c Constants) StepRate() uint64 { return ceilDiv(c.EpochSteps(), c.EpochBlocks) }
+func (c Constants) StepRate() uint64 {
+	return cmp.Or(c.BlockFuel, ceilDiv(c.EpochSteps(), c.EpochBlocks))
+}
 
 // maxRecordEpochs bounds the epochs over which each block passes.
 const maxRecordEpochs = 1 << 12

@@ -84,7 +84,7 @@ var firstEdition = [features]uint64{
 	RoomForTwoWindows:   4,
 	DepositSums:         4,
 
-	Applications: 5,
+	Applications: KernelRules,
 	Votes:        5,
 }
 

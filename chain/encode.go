@@ -18,6 +18,8 @@ func Size(m Move) int {
 		return 1 + 32 + 8 + 8
 	case Withdraw:
 		return 1 + 32 + 8 + 4 + quoteSize*len(m.Quotes)
+	case Deploy:
+		return 1 + 4 + len(m.Image) + roomSize
 	case Claim:
 		return 1 + 8 + 32 + 4 + 32*len(m.Spans) + 32 + 4 + 32*len(m.Path)
 	case Split:
@@ -39,11 +41,13 @@ func (k Kind) MaxSize() int {
 		return 1 + 4 + PieceSize
 	case KindWithdraw:
 		return MaxUserMoveSize
+	case KindDeploy:
+		return maxDeploySize
 	}
 	return MaxMoveSize
 }
 
-// MaxUserMoveSize is the length of the longest move of the users' lane, which is a quoted withdrawal.
+// MaxUserMoveSize is the length of the longest move that takes one slot of the users' lane, which is a quoted withdrawal.
 const MaxUserMoveSize = 1 + 32 + 8 + 4 + quoteSize*MaxQuotes
 
 // Fits reports whether m is within the size limit for its kind.
@@ -55,6 +59,10 @@ const NodeSize = 8 + 8 + 1 + 32 + 32
 const minMoveSize = 1 + 8
 
 func writeMove(m Move, w *wire.Writer) {
+	if call, ok := m.(Call); ok && !call.App.IsZero() {
+		call.writeAppCall(w)
+		return
+	}
 	w.U8(uint8(m.Kind()))
 	m.write(w)
 }
@@ -78,6 +86,12 @@ func readFields(r *wire.Reader, kind Kind) Move {
 		return Withdraw{To: r.B32(), Amount: r.U64(), Quotes: wire.ReadList(r, quoteSize, readQuote)}
 	case KindCall:
 		return Call{Allowance: r.U32(), Argument: r.U64(), Seed: r.U64()}
+	case appCallByte:
+		return readAppCall(r)
+	case KindDeploy:
+		return Deploy{string(r.Bytes()), readRoom(r)}
+	case KindRoom:
+		return BuyRoom{r.B32(), readRoom(r)}
 	case KindRekey:
 		return Rekey{r.B32()}
 	case KindClaim:

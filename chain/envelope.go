@@ -121,7 +121,8 @@ type Entry struct {
 
 // ID names the entry by its sender, its expiry, its salt, what it asks for and its reference. It
 // leaves out what the sender would pay to be served: the tip, the quotes for a fast
-// exit, and the limit on an account's price. The ledger applies an id once, so a sender
+// exit, the limits on the price of an account and of room, and the allowance and the room
+// of a call to an application. The ledger applies an id once, so a sender
 // that keeps the expiry and the salt may sign again with other prices at any time, and
 // cannot be made to pay twice.
 func (e Entry) ID(chain ID) MoveID {
@@ -144,7 +145,7 @@ func (e Entry) writeRequest(w *wire.Writer) {
 		w.B32(to)
 		w.U64(amount)
 	default:
-		writeMove(e.Move, w)
+		writeMove(withoutPrices(e.Move), w)
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 // Account is an account's index, on the ledger and in Kestrel alike.
 type Account uint32
 
-// Message is what the guest sees of a deposit, transfer, withdrawal or call.
+// Message is what the guest sees of a move, or of a part of one. Package abi says what the fields hold for each type.
 type Message struct {
 	Kind      uint32 // Ask Type and App, and do not compare this.
 	Allowance uint32
@@ -41,20 +41,35 @@ func ParseMessage(h Hash) Message {
 	}
 }
 
-// DataMessages is how many messages of data go before a move's own.
+// DataMessages is how many messages carry a call's data.
 func DataMessages(m Move) uint64 {
 	call, _ := m.(Call)
 	return ceilDiv(uint64(len(call.Data)), abi.DataSize)
 }
 
-// Messages is what the guest sees of a call: its data, and then the call itself with the rest of the allowance.
-func (c Call) Messages(from Account) (messages []Message) {
+// Messages is what a raw guest sees of a call: its data, and then the call itself with the rest of the allowance.
+func (c Call) Messages(from Account) []Message {
+	pieces := c.pieces()
+	allowance := c.Allowance - uint32(len(pieces))*abi.BasicAllowance
+	return append(pieces, Message{Kind: abi.Call, Allowance: allowance, From: from, To: from, Amount: c.Argument, Seed: c.Seed})
+}
+
+func (c Call) pieces() (messages []Message) {
 	for piece := range slices.Chunk([]byte(c.Data), abi.DataSize) {
 		chunk := Message{Kind: abi.Data | uint32(len(piece))<<abi.KindBits, Allowance: abi.BasicAllowance}.Chunk()
 		copy(chunk[abi.MessageSize-abi.DataSize:], piece)
-		messages, c.Allowance = append(messages, ParseMessage(chunk)), c.Allowance-abi.BasicAllowance
+		messages = append(messages, ParseMessage(chunk))
 	}
-	return append(messages, Message{Kind: abi.Call, Allowance: c.Allowance, From: from, To: from, Amount: c.Argument, Seed: c.Seed})
+	return messages
+}
+
+// OwnMessage is given a block's messages from the first of a move's on, and returns the index of the move's own,
+// which is its last. That one bears its verdict. The move's kind must be a message.
+func OwnMessage(messages []Message, move Move) int {
+	if messages[0].Type() == abi.Block {
+		return int(Slots(move))
+	}
+	return int(Slots(move)) - 1
 }
 
 // Type is abi.Deposit, abi.Call or the like. The rest of Kind is the length of a piece, or the number of an application.
@@ -70,6 +85,15 @@ func (m Message) App() uint32 {
 
 // IsData reports whether a message is a piece of a call's data.
 func (m Message) IsData() bool { return m.Type() == abi.Data }
+
+// Fuelled reports whether a message is part of a move whose kind is Fuelled.
+func (m Message) Fuelled() bool {
+	switch m.Type() {
+	case abi.Call, abi.Data, abi.Code, abi.Constants, abi.Deploy, abi.Room:
+		return true
+	}
+	return false
+}
 
 // NamesAccounts reports whether From and To are accounts. In any other message they, and Amount, are bytes or counts that its sender chose.
 func (m Message) NamesAccounts() bool {

@@ -7,6 +7,7 @@
 package chain
 
 import (
+	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
@@ -34,7 +35,8 @@ type Move interface {
 // Kind is the first byte of a move's encoding.
 type Kind uint8
 
-// The users' lane holds the kinds before KindClaim, and the game lane those from there to KindPayPage. The rest take no slot in a block.
+// The users' lane holds the kinds before KindClaim, deployments and purchases of room.
+// The game lane holds those from KindClaim to KindPayPage. The rest take no slot in a block.
 const (
 	KindPay Kind = iota + 1
 	KindStake
@@ -53,17 +55,19 @@ const (
 	KindAmend
 	KindPiece
 	KindHold
+	KindDeploy
+	KindRoom
 )
 
 var kindNames = [...]string{
 	"", "pay", "stake", "unstake", "deposit", "transfer", "withdraw", "call", "rekey", "claim", "split", "prove", "pay_page",
-	"roll", "agreement", "amend", "piece", "hold",
+	"roll", "agreement", "amend", "piece", "hold", "deploy", "room",
 }
 
 func (k Kind) String() string { return kindNames[k] }
 
 // Game reports whether moves of this kind serve the game, and so are no user's and have no charge.
-func (k Kind) Game() bool { return k >= KindClaim }
+func (k Kind) Game() bool { return k >= KindClaim && !k.Fuelled() }
 
 // Leaders reports whether only the leader makes entries of this kind. They take no slot, and no envelope may hold one.
 func (k Kind) Leaders() bool { return k == KindRoll || k == KindAgreement || k == KindHold }
@@ -72,7 +76,10 @@ func (k Kind) Leaders() bool { return k == KindRoll || k == KindAgreement || k =
 func (k Kind) Amending() bool { return k == KindAmend || k == KindPiece }
 
 // Message reports whether a move of this kind puts a message in the inbox.
-func (k Kind) Message() bool { return k >= KindDeposit && k <= KindCall }
+func (k Kind) Message() bool { return k >= KindDeposit && k <= KindWithdraw || k.Fuelled() }
+
+// Fuelled reports whether moves of this kind wait for the steps that blocks release for calls.
+func (k Kind) Fuelled() bool { return k == KindCall || k == KindDeploy || k == KindRoom }
 
 // Pay moves money on the ledger, and opens To's account if it has none.
 type Pay struct {
@@ -134,22 +141,54 @@ type Withdraw struct {
 // Call runs an application in Kestrel for at most Allowance steps.
 type Call struct {
 	Allowance uint32
-	Argument  uint64 // the message's amount
-	Seed      uint64
+	Argument  uint64
+	Seed      uint64 // Only a raw guest has one.
 	// Data is up to abi.MaxData bytes for the application. Each message that carries it takes a slot, a fee, and abi.BasicAllowance of the Allowance.
 	Data string
+
+	// The rest are zero unless the guest is the kernel, and then App must be set.
+	App   AppID
+	Limit uint64 // the most that the application may take from the caller's balance in Kestrel
+	Room  Room   // It is bought first, in one more such message, and stays bought if the call fails.
 }
 
-// UnitSteps is the allowance that a call gets for one fee.
+// UnitSteps is the allowance that a call to a raw guest gets for one fee.
 const UnitSteps = 1 << 20
 
-// Units is how much of the users' lane a move counts for, in fees and in bids: a
-// call has one for each UnitSteps of its allowance and for each message of data, and any other move has one.
-func Units(m Move) uint64 {
-	if call, ok := m.(Call); ok {
-		return max(1, ceilDiv(uint64(call.Allowance), UnitSteps)) + DataMessages(m)
+// Slots is how many of a block's places a user's move takes: one for each of its messages, or one if it has none.
+func Slots(move Move) uint64 {
+	switch m := move.(type) {
+	case Call:
+		return 1 + DataMessages(m) + min(m.Room.Cells, 1)
+	case Deploy:
+		return 1 + m.image().PieceCount()
 	}
 	return 1
+}
+
+// Steps is the sum of the allowances of a move's messages.
+func Steps(move Move) uint64 {
+	if call, ok := move.(Call); ok {
+		return uint64(call.Allowance)
+	}
+	if !move.Kind().Message() {
+		return 0
+	}
+	return Slots(move) * abi.BasicAllowance
+}
+
+// Units is how much of the users' lane a move counts for, in fees and in bids. It has one for each slot,
+// except that a call's own message has one for each UnitFuel of the allowance, or on a raw guest each UnitSteps.
+func Units(move Move) uint64 {
+	call, ok := move.(Call)
+	if !ok {
+		return Slots(move)
+	}
+	unit := uint64(UnitFuel)
+	if call.App.IsZero() {
+		unit = UnitSteps
+	}
+	return max(1, ceilDiv(uint64(call.Allowance), unit)) + Slots(call) - 1
 }
 
 // Money is the recipient and the amount that a move names. Either is zero if

@@ -51,6 +51,7 @@ func (c Constants) UsualLifetime() uint64 {
 func (p Preset) Fill(c Constants) Constants {
 	hourly := c
 	hourly.DormantTicks, hourly.CloseBlocks, hourly.CarrySteps, hourly.RecordEpochs, hourly.PipelineTicks, hourly.LapseTicks = 0, 0, 0, 0, 0, 0
+	hourly.BlockFuel = 0
 	if p != Continuous || hourly.Validate() != nil {
 		return c
 	}
@@ -61,7 +62,7 @@ func (p Preset) Fill(c Constants) Constants {
 	c.CarrySteps = cmp.Or(c.CarrySteps, 2*c.BlockSteps)
 	c.PipelineTicks = cmp.Or(c.PipelineTicks, max(ceilDiv(c.Window*ref.PipelineTicks, ref.Window), 2*c.TicksPerMove))
 	c.LapseTicks = cmp.Or(c.LapseTicks, max(c.UnbondBlocks, c.DormantTicks*(ref.LapseTicks/ref.DormantTicks)))
-	c.Rules = DefaultRules
+	c.Rules = max(c.Rules, DefaultRules)
 	least := ceilDiv(c.Window, c.CloseBlocks) + c.Bounds().PendingEpochs
 	c.RecordEpochs = cmp.Or(c.RecordEpochs, max(least, min(c.Window*ref.RecordEpochs/ref.Window, maxRecordEpochs)))
 	return c

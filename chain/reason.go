@@ -55,6 +55,10 @@ const (
 	FeeRaised
 	EscrowShort
 	RepairDue
+	NoKernel
+	UnknownApplication
+	HeapFull
+	RoomTooDear
 )
 
 type reasonText struct{ name, meaning string }
@@ -107,6 +111,11 @@ var reasons = []reasonText{
 
 	EscrowShort: {"escrow_short", "the escrow has run short, so no deposit, transfer, withdrawal or call is taken until the operator has covered that or a repair of the guest is in force; send it again then"},
 	RepairDue:   {"repair_due", "a new guest comes with the next close, and until then the old one could pay this top-up to a thief; send it again once the open epoch is due, and if that is empty, send one withdrawal first"},
+
+	NoKernel:           {"no_kernel", "this chain's guest is not the kernel, so it has no applications to deploy or to name"},
+	UnknownApplication: {"unknown_application", "the move names no application that is deployed on this chain, as every call to the kernel must"},
+	HeapFull:           {"heap_full", "the kernel has fewer cells left than the move would buy"},
+	RoomTooDear:        {"room_too_dear", "the cells cost more than the move allows; send it again with a higher limit"},
 }
 
 func (r Reason) text() reasonText {

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -150,6 +151,13 @@ func (c Constants) checkRules() error {
 
 // MayFollow says why t cannot take over from old, if it cannot.
 func (t *Terms) MayFollow(old *Terms) error {
+	return cmp.Or(t.checkSuccession(old), t.checkAgainst(old))
+}
+
+// Validate says why t could follow no terms at all.
+func (t *Terms) Validate() error { return t.checkAgainst(t) }
+
+func (t *Terms) checkAgainst(old *Terms) error {
 	if err := t.Constants.MayFollow(old.Constants); err != nil {
 		return err
 	}
@@ -167,7 +175,7 @@ func (t *Terms) MayFollow(old *Terms) error {
 	case t.Stipend > 0 && !t.Constants.Continuous():
 		return errors.New("only a continuous chain can pay a stipend, since no other notes who is absent")
 	}
-	return t.checkGuest(old)
+	return cmp.Or(t.checkGuest(old), t.CheckContract())
 }
 
 // MayFollow says why an amendment cannot put c in the place of old, if it cannot.
@@ -232,7 +240,7 @@ func (t *Terms) checkGuest(old *Terms) error {
 		return errors.New("the guest's hash is not that of its image")
 	case p.DataStart%4 != 0 || p.DataStart > abi.Balances || !p.IsCode(p.Entry):
 		return errors.New("the guest's entry must lie in its code, and its code below the balances")
-	case p.Contract > abi.RefundContract:
+	case p.Contract > abi.KernelContract:
 		return fmt.Errorf("the guest declares contract %d, which these rules do not have", p.Contract)
 	}
 	for i, piece := range t.Image {

@@ -135,6 +135,7 @@ func (c *Client) openAuction(ctx context.Context, o Order) (*auction, error) {
 	if !o.NoAccountFee {
 		o.Move = LimitAccountFee(o.Move, status.AccountPrice)
 	}
+	o.Move = LimitRoomFee(o.Move, status)
 	a := &auction{client: c, status: status, constants: status.Constants.Chain(), price: status.AccountPrice, order: o}
 	a.tip, _, err = a.currentTip(ctx)
 	return a, err
@@ -197,8 +198,8 @@ func WithAccountFeeLimit(move chain.Move, limit uint64) chain.Move {
 // all for a withdrawal that can no longer meet the rate, since it then joins the free queue.
 func (a *auction) awaitBetterTip(ctx context.Context) bool {
 	blocks := uint64(rebidBlocks)
-	if call, ok := a.order.Move.(chain.Call); ok {
-		blocks += uint64(call.Allowance) / max(a.constants.ReleasedSteps(1), 1) // No tip has its steps released sooner.
+	if a.order.Move.Kind().Fuelled() {
+		blocks += chain.Steps(a.order.Move) / max(a.constants.ReleasedSteps(1), 1) // No tip has its steps released sooner.
 	}
 	for wait.For(ctx, max(time.Duration(blocks)*time.Duration(a.constants.BlockTime), rebidTime)) {
 		tip, rate, err := a.currentTip(ctx)
@@ -248,6 +249,6 @@ func mostCost(c chain.Constants, move chain.Move) uint64 {
 	case chain.Pay, chain.Deposit, chain.Stake:
 		_, amount = chain.Money(move)
 	}
-	limit := AccountFeeLimit(move)
+	limit := max(AccountFeeLimit(move), chain.RoomOf(move).MaxFee) // No move has both.
 	return max(amount+c.MoveFee*chain.Units(move)+limit, amount, limit)
 }

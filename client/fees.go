@@ -40,7 +40,7 @@ func (c *Client) PlanRefill(ctx context.Context, sender chain.Key, move chain.Mo
 		}
 	}
 	account, err := c.Account(ctx, sender)
-	balance, cost, fee := account.GetAccount().GetBalance(), mostCost(status.Constants.Chain(), move), status.Constants.GetMoveFee()
+	balance, cost, fee := account.GetAccount().GetBalance(), mostCost(status.Constants.Chain(), LimitRoomFee(move, status)), status.Constants.GetMoveFee()
 	if err != nil || balance >= cost+fee {
 		return r, err
 	}

@@ -1,6 +1,68 @@
 package main
 
+import (
+	"context"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/ui/wallet"
+)
+
 type appCmd struct {
-	New   appNewCmd   `cmd:"" help:"Write the C source of a small application, to start from."`
-	Build appBuildCmd `cmd:"" help:"Compile C into an image that can be deployed."`
+	New    appNewCmd    `cmd:"" help:"Write the C source of a small application, to start from."`
+	Build  appBuildCmd  `cmd:"" help:"Compile C into an image that can be deployed."`
+	Deploy appDeployCmd `cmd:"" help:"Deploy an image on a chain whose guest is the kernel, and print the application's id."`
+	Room   appRoomCmd   `cmd:"" help:"Buy more storage for an application. Anyone may, and it is never given back."`
+	Show   appShowCmd   `cmd:"" help:"Say who deployed an application, and how much room it has."`
+}
+
+// roomFeeFlag gives a command that buys cells its limit on their price.
+type roomFeeFlag struct {
+	MaxRoomFee uint64 `type:"dollars" env:"-" placeholder:"DOLLARS" help:"The most to pay for cells. By default, a quarter more than they cost now."`
+}
+
+func (f roomFeeFlag) room(cells uint64) chain.Room {
+	return chain.Room{Cells: cells, MaxFee: f.MaxRoomFee}
+}
+
+type appDeployCmd struct {
+	Image []byte `arg:"" type:"filecontent" placeholder:"FILE.app" help:"What kestrel app build wrote."`
+	Cells uint64 `default:"256" env:"-" help:"Room for its storage, in cells of 32 bytes. It also pays for the cells of its image."`
+	roomFeeFlag
+	feeFlag
+	signFlags
+}
+
+func (c *appDeployCmd) Run(ctx context.Context, w *wallet.Wallet) error {
+	move := chain.Deploy{Image: string(c.Image), Room: c.room(c.Cells)}
+	if err := chain.CheckFields(move); err != nil {
+		return err
+	}
+	w.FeeFromKestrel = c.FeeFromKestrel
+	return w.Deploy(ctx, move)
+}
+
+type appRoomCmd struct {
+	App   chain.AppID `arg:"" help:"The application's id."`
+	Cells uint64      `arg:"" help:"How many more cells of 32 bytes it may use."`
+	roomFeeFlag
+	feeFlag
+	signFlags
+}
+
+func (c *appRoomCmd) Run(ctx context.Context, w *wallet.Wallet) error {
+	move := chain.BuyRoom{App: c.App, Room: c.room(c.Cells)}
+	if err := chain.CheckFields(move); err != nil {
+		return err
+	}
+	w.FeeFromKestrel = c.FeeFromKestrel
+	return w.Send(ctx, move)
+}
+
+type appShowCmd struct {
+	App chain.AppID `arg:"" help:"The application's id."`
+	walletFlags
+}
+
+func (c *appShowCmd) Run(ctx context.Context, w *wallet.Wallet) error {
+	return w.ShowApplication(ctx, c.App)
 }

@@ -6,8 +6,9 @@ import (
 	"encoding/hex"
 	"fmt"
 
+	"github.com/alecthomas/kong"
+
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/ui/wallet"
 )
 
@@ -16,18 +17,22 @@ type notationFlag struct {
 }
 
 type callCmd struct {
-	Words     []uint64 `arg:"" optional:"" help:"Numbers for the data, of 8 bytes each, little-endian. They follow --hex or --text."`
-	Hex       string   `xor:"data" env:"-" help:"The data, in hexadecimal."`
-	Text      string   `xor:"data" env:"-" help:"The data, as text."`
-	Allowance uint32   `default:"10000" help:"The most steps that it may take. Each 24 bytes of data use 128."`
-	Argument  uint64   `env:"-" help:"The message's amount."`
-	Seed      uint64   `env:"-" help:"The message's seed."`
+	Words     []uint64    `arg:"" optional:"" help:"Numbers for the data, of 8 bytes each, little-endian. They follow --hex or --text."`
+	Hex       string      `xor:"data" env:"-" help:"The data, in hexadecimal."`
+	Text      string      `xor:"data" env:"-" help:"The data, as text."`
+	App       chain.AppID `placeholder:"ID" help:"The application, as kestrel app deploy named it. Under the kernel every call needs one."`
+	Limit     uint64      `type:"dollars" env:"-" placeholder:"DOLLARS" help:"The most that the application may take from your balance in Kestrel. By default it may take nothing."`
+	Cells     uint64      `env:"-" help:"Buy the application so many more cells of storage first."`
+	Allowance uint32      `help:"The most fuel or steps that it may take. Each 24 bytes of data use 128. By default it is 32768 with --app, and otherwise 10000."`
+	Argument  uint64      `env:"-" help:"A number for the application."`
+	Seed      uint64      `env:"-" help:"Another, which only a raw guest gets."`
+	roomFeeFlag
 	notationFlag
 	feeFlag
 	signFlags
 }
 
-func (c *callCmd) Run(ctx context.Context, w *wallet.Wallet) error {
+func (c *callCmd) Run(ctx context.Context, typed *kong.Context, w *wallet.Wallet) error {
 	data, err := hex.AppendDecode([]byte(c.Text), []byte(c.Hex))
 	if err != nil {
 		return fmt.Errorf("--hex takes two hexadecimal digits for each byte: %w", err)
@@ -35,11 +40,17 @@ func (c *callCmd) Run(ctx context.Context, w *wallet.Wallet) error {
 	for _, word := range c.Words {
 		data = binary.LittleEndian.AppendUint64(data, word)
 	}
-	call := chain.Call{Allowance: c.Allowance, Argument: c.Argument, Seed: c.Seed, Data: string(data)}
-	if err := chain.ExtrasOf(call).Validate(); err != nil {
+	call := chain.Call{Allowance: c.Allowance, Argument: c.Argument, Seed: c.Seed, Data: string(data), App: c.App, Limit: c.Limit, Room: c.room(c.Cells)}
+	if !given(typed, "allowance") && c.Allowance == 0 {
+		call.Allowance = 2 * chain.UnitFuel
+		if c.App.IsZero() {
+			call.Allowance = 10_000
+		}
+	}
+	if err := chain.CheckFields(call); err != nil {
 		return err
 	}
-	if least := (1 + chain.DataMessages(call)) * abi.BasicAllowance; uint64(c.Allowance) < least {
+	if least := call.LeastAllowance(); uint64(call.Allowance) < least {
 		return fmt.Errorf("this call needs an --allowance of at least %d", least)
 	}
 	w.FeeFromKestrel = c.FeeFromKestrel

@@ -75,7 +75,7 @@ func (c *devnetCmd) open(typed *kong.Context) (*cluster.Cluster, error) {
 	if !given(typed, "dishonest") {
 		c.Dishonest = 10
 	}
-	plan, err := c.plan("devnet", cluster.DevnetConstants(), chain.DefaultPreset)
+	plan, err := c.planNew()
 	if err != nil {
 		return nil, err
 	}
@@ -93,13 +93,33 @@ func (c *devnetCmd) open(typed *kong.Context) (*cluster.Cluster, error) {
 	return cluster.Open(c.Dir)
 }
 
+// planNew gives a devnet the kernel, unless a flag names another guest, or constants that the kernel cannot have.
+func (c *devnetCmd) planNew() (setup.Plan, error) {
+	flags, byDefault := c.chainFlags, c.Kernel == nil && c.Guest == nil && c.Scenario == "" && c.Preset != chain.Hourly
+	var unsuited error
+	if byDefault || c.Kernel != nil && *c.Kernel {
+		flags.Kernel = new(true)
+		plan, err := flags.plan("devnet", cluster.KernelDevnetConstants(), chain.DefaultPreset)
+		if unsuited = err; err == nil || !byDefault {
+			return plan, err
+		}
+	}
+	plan, err := c.plan("devnet", cluster.DevnetConstants(), chain.DefaultPreset)
+	if err == nil && unsuited != nil {
+		fmt.Fprintf(os.Stderr, "This devnet has the built-in guest, and takes no applications, because its constants do not suit the kernel: %v.\n", unsuited)
+	}
+	return plan, err
+}
+
 // checkFlags refuses the flags that ask for another devnet than the one in the directory. The command that made it passes.
 func (c *devnetCmd) checkFlags(typed *kong.Context, devnet *cluster.Cluster) error {
 	g, err := genesisdir.ReadManifest(filepath.Join(c.Dir, setup.GenesisDir))
 	if err != nil {
 		return err
 	}
-	plan, err := c.plan(g.Name, g.Constants, "")
+	flags := c.chainFlags
+	flags.Kernel = nil // The stored constants say whether it has the kernel.
+	plan, err := flags.plan(g.Name, g.Constants, "")
 	otherConstants := plan.Constants != g.Constants
 	if err != nil && !otherConstants { // Other constants need not suit the stored ones that they would join.
 		return err
@@ -108,6 +128,7 @@ func (c *devnetCmd) checkFlags(typed *kong.Context, devnet *cluster.Cluster) err
 		"dir": false, "json": false, "name": plan.Name != g.Name, "guest": !bytes.Equal(plan.Guest, g.Guest),
 		"set": otherConstants, "constants": otherConstants, "scenario": otherConstants,
 		"call-data":  c.CallData != nil && *c.CallData != (g.Constants.Rules > 0 && !g.NoData),
+		"kernel":     c.Kernel != nil && *c.Kernel != g.Constants.Kernel(),
 		"preset":     (c.Preset == chain.Continuous) != g.Constants.Continuous(),
 		"port":       !strings.HasSuffix(devnet.Replicas[0].API, fmt.Sprint(":", c.Port)),
 		"validators": c.Validators != len(devnet.Validators), "providers": c.Providers != len(devnet.Providers),

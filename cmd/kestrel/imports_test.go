@@ -102,7 +102,7 @@ func TestTheRulesImportNoNetworkStorageOrInterpreter(t *testing.T) {
 	pure := strings.Fields(`
 		bytes cmp crypto/ed25519 crypto/sha256 encoding/binary encoding/hex encoding/json errors fmt hash/maphash
 		iter maps math math/bits slices strconv strings time
-		chain guest/abi internal/rules/game internal/rules/genesis internal/rules/ledger internal/rules/merkle internal/rules/trace internal/rules/wire
+		chain guest/abi guest/appfile internal/rules/game internal/rules/genesis internal/rules/ledger internal/rules/merkle internal/rules/trace internal/rules/wire
 		github.com/hdevalence/ed25519consensus filippo.io/edwards25519 github.com/btcsuite/btcd/btcutil/bech32`)
 	// These libraries may import a little more than the rules themselves.
 	also := map[string]string{

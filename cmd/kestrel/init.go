@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
@@ -251,6 +252,11 @@ type chainFlags struct {
 	guestFlag
 	callDataFlag
 
+	// Kernel lets anyone deploy an application that can hurt only its callers, with 200 swaps a second where a bounded guest has 2.
+	// It is off by default in init, because the kernel is new, and has not yet been attacked as the built-in guest has.
+	// Turn it on for any chain that is to have applications. See journal/kernel-on-the-ledger.md.
+	Kernel *bool `negatable:"" env:"-" help:"Have the kernel as the guest, with rules 5, so that anyone can deploy applications. It is a devnet's default, and not yet init's."`
+
 	// These give a chain the users and liars that kestrel load and kestrel attack play. They are off by default because anyone can
 	// work out those keys, so use them only for tests. No gain was measured. There is a run with Seed, Accounts and Dishonest in
 	// journal/old/scale.md.
@@ -284,11 +290,20 @@ func (f chainFlags) plan(name string, constants chain.Constants, preset chain.Pr
 	if preset != "" {
 		p.Constants.MoveLifetime = p.Constants.UsualLifetime()
 	}
+	if f.Kernel != nil && *f.Kernel {
+		if f.Guest != nil {
+			return p, errors.New("--kernel and --guest each name the guest; give one, and deploy applications on the kernel with kestrel app deploy")
+		}
+		p.Constants = p.Constants.WithKernel()
+	}
 	if err := f.override(&p.Constants); err != nil {
 		return p, err
 	}
 	if err := p.Constants.Validate(); err != nil {
 		return p, err
+	}
+	if p.Constants.Kernel() && f.Guest == nil {
+		p.Guest = guest.Kernel()
 	}
 	if users < 0 || users > abi.MaxAccounts || attackers.Dishonest < 0 {
 		return p, fmt.Errorf("there can be from 0 to %d accounts, and 0 or more dishonest validators", abi.MaxAccounts)

@@ -17,6 +17,7 @@ import (
 
 type paramsCmd struct {
 	presetFlag
+	Kernel    bool              `help:"Take the guest to be the kernel, which lowers block_steps to 2^24 and adds its heap to a validator's recovery."`
 	Constants constantFlags     `embed:"" group:"Constants"`
 	Economy   params.Economy    `embed:"" group:"Economic inputs"`
 	Hardware  params.Hardware   `embed:"" group:"Hardware"`
@@ -58,6 +59,7 @@ type constantFlags struct {
 	RecordEpochs  uint64 `help:"Epochs after which a state is recorded."`
 	PipelineTicks uint64 `help:"Ticks between closes, while epochs are pending."`
 	LapseTicks    uint64 `kong:"-"`
+	BlockFuel     uint64 `help:"With --kernel, the steps that each block gives back to calls. By default, as many as the history allows, up to 2^22."`
 	Rules         uint64 `kong:"-"`
 }
 
@@ -65,7 +67,10 @@ func (c *paramsCmd) constants() chain.Constants {
 	preset, typed := cmp.Or(c.Preset, chain.DefaultPreset), chain.Constants(c.Constants)
 	typed.BlockMoves = cmp.Or(typed.BlockMoves, preset.Base().BlockMoves)
 	typed.MoveLifetime = cmp.Or(typed.MoveLifetime, typed.UsualLifetime())
-	return preset.Fill(typed)
+	if typed = preset.Fill(typed); c.Kernel || typed.Kernel() {
+		return typed.WithKernel()
+	}
+	return typed
 }
 
 func (c *paramsCmd) Run(typed *kong.Context) error {

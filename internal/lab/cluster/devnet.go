@@ -17,6 +17,13 @@ func DevnetConstants() chain.Constants {
 	return c
 }
 
+// KernelDevnetConstants have a longer history, since two windows of calls must fit in one. It gives a devnet about 230 swaps a second.
+func KernelDevnetConstants() chain.Constants {
+	c := DevnetConstants()
+	c.TraceBits = 28
+	return c
+}
+
 // DevnetLayout puts five replicas on loopback from a port up, the validators
 // from 200 ports higher, the providers from 400 higher, and a watcher 500 higher.
 func DevnetLayout(port, validators, providers int) setup.Layout {

@@ -38,11 +38,14 @@ func (a *Chain) Preimage(hash chain.Hash) ([]byte, bool) {
 	return a.Ledger.Preimage(hash)
 }
 
-// HadCustomGuest reports whether any epoch so far has had a guest other than Kestrel's own.
+// HadCustomGuest reports whether a call of any epoch so far can have moved money. Under the kernel none can until an application is deployed.
 func (a *Chain) HadCustomGuest() bool {
 	a.RLock()
 	defer a.RUnlock()
-	for epoch := a.Ledger.OpenEpoch(); guest.IsBuiltIn(a.Ledger.TermsOf(epoch).Guest); epoch-- {
+	plain := func(t *chain.Terms) bool {
+		return !guest.CallsMoveMoney(t.Guest) || guest.IsKernel(t.Guest) && a.Ledger.Applications() == 0
+	}
+	for epoch := a.Ledger.OpenEpoch(); plain(a.Ledger.TermsOf(epoch)); epoch-- {
 		if epoch = a.Ledger.EnactmentOf(epoch).Since; epoch == 0 {
 			return false
 		}

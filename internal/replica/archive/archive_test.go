@@ -48,7 +48,7 @@ func newHistory() (h history) {
 		b := &chain.Block{Header: chain.Header{Height: height, Time: int64(1000 * height), Parent: parent}}
 		if epoch := height / busyEvery; height%busyEvery == 0 {
 			b.Entries = []chain.Entry{{Expiry: height, Move: chain.Withdraw{Amount: height, Quotes: make([]chain.Quote, 1)}}}
-			b.Outcome = chain.Outcome{Epoch: epoch, Messages: []chain.Message{{From: 1}}, Charges: make([]chain.Charge, 1)}
+			b.Outcome = chain.Outcome{Epoch: epoch, Messages: []chain.Message{{Kind: abi.Withdraw, From: 1}}, Charges: make([]chain.Charge, 1)}
 			b.Outcome.Payouts = []chain.Payout{{Epoch: epoch - 1, Record: chain.Record{Status: abi.Accepted, To: 2, Amount: height - busyEvery}, Payee: 4}}
 			b.Outcome.Sales = []chain.Sale{{Epoch: epoch, Buyer: 3, To: 2, Amount: height, Price: height - 1, Arrived: height - 2}}
 		}

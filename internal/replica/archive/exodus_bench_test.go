@@ -68,7 +68,7 @@ func (x *exodus) next() *chain.Block {
 		if i%10 == 1 {
 			binary.BigEndian.PutUint64(e.Reference[:], e.Salt)
 		}
-		b.Entries[i], b.Outcome.Messages[i] = e, chain.Message{From: from, To: to}
+		b.Entries[i], b.Outcome.Messages[i] = e, chain.Message{Kind: abi.Withdraw, From: from, To: to}
 		x.open = append(x.open, chain.Payout{Epoch: b.Outcome.Epoch, Number: uint32(len(x.open)), Record: chain.Record{Status: abi.Accepted, To: to, Amount: amount}, Payee: to})
 	}
 	x.head, x.unpaid = b.Header, x.unpaid[paid:]

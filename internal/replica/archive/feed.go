@@ -36,7 +36,7 @@ type Event struct {
 // indexEvents puts each event in the feeds that it touches, and returns the number of each entry's event. A move or
 // a sale names its move by its place. A payout names its withdrawal by its serial, since the block does not say where that is.
 //
-// A block names the accounts of a message, a sale or a payout by their indexes, and those of any other move only
+// A block names the accounts of most messages, a sale or a payout by their indexes, and those of any other move only
 // by their keys. The withdrawals that an account sent are also listed by themselves. So a feed lies under three prefixes.
 func indexEvents(b *chain.Block, put func(key, value []byte)) (ofEntries []uint64) {
 	var number uint64
@@ -68,9 +68,13 @@ func indexEvents(b *chain.Block, put func(key, value []byte)) (ofEntries []uint6
 		}
 		ofEntries[place] = number
 		describe(Moved, uint64(place))
+		var m chain.Message
 		if kind.Message() {
-			messages = messages[chain.DataMessages(e.Move):]
-			feed, m := byte(keyFeed), messages[0]
+			own := chain.OwnMessage(messages, e.Move)
+			m, messages = messages[own], messages[own+1:]
+		}
+		if m.NamesAccounts() {
+			feed := byte(keyFeed)
 			if kind == chain.KindWithdraw {
 				feed = keySent
 			}
@@ -78,7 +82,6 @@ func indexEvents(b *chain.Block, put func(key, value []byte)) (ofEntries []uint6
 			if m.To != m.From {
 				touch(keyFeed, m.To)
 			}
-			messages = messages[1:]
 		} else {
 			touchKey(e.Sender)
 			if to, _ := chain.Money(e.Move); to != (chain.Key{}) {

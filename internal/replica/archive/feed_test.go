@@ -19,7 +19,7 @@ func TestEventsOfEveryKindComeInOrderFromAnyPlaceInEitherDirection(t *testing.T)
 		b.Entries = append(b.Entries, chain.Entry{Sender: sender, Move: move})
 		b.Outcome.Charges = append(b.Outcome.Charges, chain.Charge{})
 		if to, _ := chain.Money(move); move.Kind().Message() {
-			b.Outcome.Messages = append(b.Outcome.Messages, chain.Message{From: chain.Account(sender[0]), To: chain.Account(to[0])})
+			b.Outcome.Messages = append(b.Outcome.Messages, chain.Message{Kind: abi.Withdraw, From: chain.Account(sender[0]), To: chain.Account(to[0])})
 		}
 	}
 	payout := func(number, status uint32, payee chain.Account) chain.Payout {

@@ -27,7 +27,7 @@ func mixedHistory(random *rand.Rand, blocks uint64, size func() int) (h history)
 			amount++
 			e := chain.Entry{Reference: chain.ReferenceHash{byte(amount), byte(amount >> 8), byte(amount >> 16)}, Move: chain.Pay{Amount: amount}}
 			if random.IntN(4) <= int(height%4) {
-				e.Move, b.Outcome.Messages = chain.Withdraw{Amount: amount}, append(b.Outcome.Messages, chain.Message{From: 1, To: 1})
+				e.Move, b.Outcome.Messages = chain.Withdraw{Amount: amount}, append(b.Outcome.Messages, chain.Message{Kind: abi.Withdraw, From: 1, To: 1})
 				due[height+40] = append(due[height+40], chain.Payout{Epoch: 1, Number: number, Record: chain.Record{Status: abi.Accepted, Amount: amount}, Payee: 2})
 				number++
 			}

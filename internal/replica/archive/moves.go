@@ -30,6 +30,12 @@ type Sale struct {
 	Price, Arrived uint64
 }
 
+// ToKernel is what a deployment, a call or a purchase of room asked of the kernel. It is zero for any other move.
+type ToKernel struct {
+	App          chain.AppID
+	Limit, Cells uint64
+}
+
 // Move is a saved move of any kind. A field that its kind lacks is zero.
 type Move struct {
 	ID     chain.MoveID
@@ -44,6 +50,7 @@ type Move struct {
 	Tag    chain.Tag
 	chain.Charge
 	Named
+	ToKernel
 
 	// Where the open inbox stood before the move: its epoch, the withdrawals
 	// that it held, and its messages. So a message has these as its numbers.
@@ -57,6 +64,7 @@ const (
 	hasSale
 	hasTag
 	hasReference
+	hasApplication
 )
 
 // write leaves out the height, which is in the key.
@@ -83,6 +91,11 @@ func (m *Move) write(w *wire.Writer) {
 		(*w)[parts] |= hasReference
 		m.Named.write(w)
 	}
+	if !m.App.IsZero() {
+		(*w)[parts] |= hasApplication
+		w.B32(m.App)
+		*w = appendNumbers(*w, m.Limit, m.Cells)
+	}
 }
 
 func readMove(r *wire.Reader, height uint64) Move {
@@ -104,6 +117,9 @@ func readMove(r *wire.Reader, height uint64) Move {
 	if parts&hasReference != 0 {
 		m.Named = readNamed(r)
 	}
+	if parts&hasApplication != 0 {
+		m.ToKernel = ToKernel{r.B32(), readNumber(r), readNumber(r)}
+	}
 	return m
 }
 
@@ -116,7 +132,9 @@ func indexMoves(chainID chain.ID, b *chain.Block, events []uint64, put func(key,
 	firstOfGroup := serial
 	for i, e := range b.Entries {
 		place := uint64(i)
-		messages += uint32(chain.DataMessages(e.Move))
+		if e.Move.Kind().Message() {
+			messages += uint32(chain.OwnMessage(out.Messages[messages:], e.Move))
+		}
 		m := Move{
 			ID: e.ID(chainID), Event: events[i], Kind: e.Move.Kind(), Sender: e.Sender, Tip: e.Tip, Tag: chain.ExtrasOf(e.Move).Tag,
 			Serial: serial, Message: out.FirstMessage + messages,
@@ -124,6 +142,10 @@ func indexMoves(chainID chain.ID, b *chain.Block, events []uint64, put func(key,
 		m.To, m.Amount = chain.Money(e.Move)
 		if rekey, ok := e.Move.(chain.Rekey); ok {
 			m.To = rekey.Key
+		}
+		call, _ := e.Move.(chain.Call)
+		if m.ToKernel = (ToKernel{chain.AppOf(e.Move), call.Limit, chain.CellsOf(e.Move)}); m.Kind == chain.KindDeploy {
+			m.App = chain.AppID(m.ID)
 		}
 		if !m.Kind.Game() {
 			m.Charge, charges = charges[0], charges[1:]

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
 )
 
 // BenchmarkReferences fills an archive on disk with full blocks of withdrawals, with references and without. It
@@ -37,7 +38,7 @@ func BenchmarkReferences(b *testing.B) {
 					if named {
 						e.Reference = chain.HashReference(e.Sender, fmt.Sprint(e.Salt))
 					}
-					block.Entries, block.Outcome.Messages = append(block.Entries, e), append(block.Outcome.Messages, chain.Message{From: from, To: from})
+					block.Entries, block.Outcome.Messages = append(block.Entries, e), append(block.Outcome.Messages, chain.Message{Kind: abi.Withdraw, From: from, To: from})
 				}
 				start := time.Now()
 				must(b, a.Append(block, Marked{Mark{Height: height}, block.Encode()}))

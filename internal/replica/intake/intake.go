@@ -90,7 +90,7 @@ func (in *Service) sendToLeader(ctx context.Context, some []*item) error {
 	}
 	got := &decisions{each: make([]atomic.Pointer[leader.Decision], len(some)), all: make(chan struct{})}
 	failed := in.Reads.Failed()
-	err := daemon.Park(ctx, len(some)*itemBytes, func() error {
+	err := daemon.Park(ctx, heldBy(some), func() error {
 		to, replaced := in.route.Get()
 		for next := 0; !to.cutOff; {
 			var arrivals chan<- *leader.Pending
@@ -129,6 +129,15 @@ func (in *Service) sendToLeader(ctx context.Context, some []*item) error {
 
 // itemBytes is about what an item holds while it waits, besides its envelope.
 const itemBytes = 1 << 10
+
+// heldBy adds the copy of each deployment's image that was decoded from its envelope.
+func heldBy(items []*item) (bytes int) {
+	for _, f := range items {
+		deployment, _ := f.Entries[0].Move.(chain.Deploy)
+		bytes += itemBytes + len(deployment.Image)
+	}
+	return bytes
+}
 
 var errUndecided = errors.New("an earlier copy of the move may still be waiting")
 

@@ -73,7 +73,7 @@ func (g *repairGate) check(l *ledger.Ledger, m chain.Move) chain.Reason {
 			return chain.RepairDue
 		}
 	}
-	if !isMessage(m) {
+	if !m.Kind().Message() {
 		return chain.OK
 	}
 	switch short := l.Shortfall() > 0; {
@@ -91,7 +91,7 @@ func (g *repairGate) check(l *ledger.Ledger, m chain.Move) chain.Reason {
 // No more is made until a shortfall is covered. Without it a repair's notice would not run, and an empty epoch could not close.
 // The same goes for the room for a deposit, where nothing else can cover a shortfall.
 func (g *repairGate) keepsPlaceFrom(l *ledger.Ledger, m chain.Move) bool {
-	return isMessage(m) && !g.needsMessage && (g.custom || g.suspect > 0 || l.Shortfall() > 0) &&
+	return m.Kind().Message() && !g.needsMessage && (g.custom || g.suspect > 0 || l.Shortfall() > 0) &&
 		!pool.IsOnlyCover(l, m) && (l.WouldStopNotice(m) || leavesNoRoomToCover(l, m))
 }
 
@@ -101,21 +101,10 @@ func leavesNoRoomToCover(l *ledger.Ledger, m chain.Move) bool {
 	if l.TakesTopUps() {
 		return false
 	}
-	c, steps := l.Constants(), uint64(abi.BasicAllowance)
-	if call, ok := m.(chain.Call); ok {
-		steps = uint64(call.Allowance)
-	}
+	c, steps := l.Constants(), chain.Steps(m)
 	open, _ := l.Epoch(l.OpenEpoch())
-	messages := uint64(open.Messages) + 1 + chain.DataMessages(m)
+	messages := uint64(open.Messages) + chain.Slots(m)
 	return l.UsedSteps()+steps+c.BlockReserve()+abi.BasicAllowance > c.EpochSteps() || messages+c.PlacesReserve()+1 > c.EpochMessages()
-}
-
-func isMessage(m chain.Move) bool {
-	switch m.(type) {
-	case chain.Deposit, chain.Transfer, chain.Withdraw, chain.Call:
-		return true
-	}
-	return false
 }
 
 func isTopUp(m chain.Move) bool {

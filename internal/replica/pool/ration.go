@@ -1,7 +1,6 @@
 package pool
 
 import (
-	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/replica/rates"
 )
 
@@ -29,6 +28,6 @@ func (u *userLane[T]) spendRation(m *userMove[T]) {
 	case &u.quoted:
 		u.ration.Paid -= 2
 	default:
-		u.ration.Paid -= 1 + int(chain.DataMessages(m.entry.Move))
+		u.ration.Paid -= m.slots
 	}
 }

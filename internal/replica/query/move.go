@@ -73,6 +73,9 @@ func (q *Service) describeMove(now forecast.View, m archive.Move) (*api.Move, er
 	if m.Kind.Message() {
 		described.Message = &api.MessageID{Chain: q.Chain.String(), Epoch: m.Epoch, Number: m.Message}
 	}
+	if !m.App.IsZero() {
+		described.App, described.Limit, described.Cells = m.App.String(), m.Limit, m.Cells
+	}
 	if m.Kind == chain.KindDeposit {
 		err = q.describeRefund(now.Head.Height, m, described)
 	}

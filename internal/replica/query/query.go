@@ -93,6 +93,7 @@ func (q *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 		answer.OpenEpoch, answer.ConfirmedEpoch, answer.Accounts = l.OpenEpoch(), l.ConfirmedEpoch(), uint32(l.Accounts())
 		answer.RecordedEpoch, answer.AccountPrice = l.RecordedEpoch(), l.Constants().AccountPrice(l.Accounts())
 		describeTerms(l, answer)
+		answer.Applications, answer.CellsSold = l.Applications(), l.CellsSold()
 		now := q.forecast(l)
 		answer.Alarm, answer.Forecast = now.Alarm(), now.OfNewWithdrawal().Describe()
 		totals := l.Totals()

@@ -120,6 +120,9 @@ func (g *Genesis) Validate() error {
 	if err := g.Constants.Validate(); err != nil {
 		return err
 	}
+	if err := g.Terms().CheckContract(); err != nil {
+		return err
+	}
 	if len(g.Accounts) > abi.MaxAccounts {
 		return fmt.Errorf("%d accounts, but the guest holds at most %d", len(g.Accounts), abi.MaxAccounts)
 	}

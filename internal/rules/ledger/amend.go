@@ -298,7 +298,7 @@ func readEnacted(r *wire.Reader) enacted {
 	since := r.U64()
 	t, err := chain.ParseTerms(r.Bytes())
 	if err == nil {
-		err = t.MayFollow(t)
+		err = t.Validate()
 	}
 	if err != nil {
 		r.FailWith(err)

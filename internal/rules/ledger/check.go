@@ -32,6 +32,10 @@ type view interface {
 	seatFor(chain.Key) bool
 	Unbonding(chain.Account) Unbonding
 
+	Application(chain.AppID) (Application, bool)
+	Applications() uint32
+	CellsSold() uint64
+
 	Epoch(number uint64) (Epoch, bool)
 	OpenEpoch() uint64
 	ConfirmedEpoch() uint64
@@ -72,6 +76,7 @@ type usage struct {
 	callSteps            uint64 // the allowances of the calls
 	withdrawals          uint64
 	sales                int
+	accountsTold         int  // what the block's last Block message said, or 0
 	amended              bool // It has an amendment or a piece.
 	held                 bool // It has a hold.
 

@@ -47,11 +47,11 @@ func (l *Ledger) RoomForCalls() (places, steps uint64) {
 func (l *Ledger) TakesTopUps() bool { return isTopUp(l, chain.Pay{To: chain.Escrow}) }
 
 // WouldStopNotice reports whether the block after a draft would have no room for a withdrawal, if the draft took
-// one more deposit, transfer, withdrawal or call. No rule reads it.
+// one more move that has messages. No rule reads it.
 func (l *Ledger) WouldStopNotice(m chain.Move) bool {
-	next := blockAfter{Ledger: l, messages: 1 + chain.DataMessages(m), steps: abi.BasicAllowance}
-	if call, ok := m.(chain.Call); ok {
-		next.steps = uint64(call.Allowance)
+	next := blockAfter{Ledger: l, messages: chain.Slots(m), steps: chain.Steps(m)}
+	if m.Kind() == chain.KindCall && l.constants.Kernel() { // A Block message may go before it.
+		next.messages, next.steps = next.messages+1, next.steps+abi.BasicAllowance
 	}
 	return !roomToWithdraw(next)
 }

@@ -39,6 +39,8 @@ type Ledger struct {
 	gameByID  map[uint64]*dispute
 	applied   appliedMoves
 
+	applications applications
+
 	references usedReferences
 	stamps     map[uint32][]uint32 // those on each page of the outbox when it was last paid; no list ever changes
 }
@@ -52,6 +54,7 @@ type counters struct {
 	inbox  inbox
 	pace
 	amendments
+	kernelCounters
 	constants chain.Constants // those of the open epoch
 	backlog   load            // of the closed epochs that are not recorded
 }

@@ -27,7 +27,7 @@ func (e Epoch) Deposited() uint64 { return e.held + e.unrefundable }
 // SumsAllDeposits reports whether an epoch's Deposited is whole. No rule reads it.
 func (l *Ledger) SumsAllDeposits(epoch uint64) bool {
 	t := l.TermsOf(epoch)
-	return t.Program.Contract == abi.RefundContract || t.Constants.Continuous() && t.Constants.Has(chain.DepositSums)
+	return t.Program.Contract >= abi.RefundContract || t.Constants.Continuous() && t.Constants.Has(chain.DepositSums)
 }
 
 func (l *Ledger) writeUnrefundable(w *wire.Writer) {

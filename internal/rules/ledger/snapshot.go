@@ -26,6 +26,7 @@ const (
 	unbondingSection    = 9
 	ownersSection       = 10
 	unrefundableSection = 11
+	applicationsSection = 12
 )
 
 // CheckSnapshotVersion returns wire.ErrVersion for a snapshot from a release with another format.
@@ -46,7 +47,7 @@ func (l *Ledger) Freeze() Frozen {
 	// An epoch never changes once it is recorded.
 	settled := len(l.epochs) - len(l.after(l.RecordedEpoch()))
 	c := *l
-	c.stamps = maps.Clone(l.stamps)
+	c.stamps, c.applications = maps.Clone(l.stamps), l.applications.freeze()
 	c.accounts, c.applied, c.references = l.accounts.freeze(), l.applied.freeze(), l.references.freeze()
 	c.epochs, c.seats, c.unbonding = slices.Clone(l.epochs[settled:]), maps.Clone(l.seats), maps.Clone(l.unbonding)
 	c.games, c.gameByID = nil, nil
@@ -98,6 +99,7 @@ func (l *Ledger) Snapshot() []byte {
 	tail.Section(unbondingSection, l.writeLaterUnbonding)
 	tail.Section(ownersSection, l.writeOwners)
 	tail.Section(unrefundableSection, l.writeUnrefundable)
+	tail.Section(applicationsSection, l.writeApplications)
 	sales, references, deposits := 0, 0, l.depositsSize()
 	if len(l.references.blocks) > 0 {
 		references = 1 + 4 + l.references.size(referenceSize)
@@ -190,7 +192,7 @@ func (l *Ledger) Load(snapshot []byte) (*Ledger, error) {
 		amendmentsSection: next.readAmendments, absencesSection: next.readAbsences,
 		feeRiseSection: next.readFeeRise, ownersSection: next.readOwners,
 		unbondingSection:    next.readLaterUnbonding,
-		unrefundableSection: next.readUnrefundable,
+		unrefundableSection: next.readUnrefundable, applicationsSection: next.readApplications,
 	})
 	err := r.Done()
 	if err == nil {

@@ -19,8 +19,14 @@ type terms struct {
 	staked  uint64          // pays before the balance does: an unstake's amount, or what a stake takes back from unbonding
 	free    bool            // it is the sender's free withdrawal or free rekey of this period
 	message *chain.Message  // for the inbox, if the move has one
-	data    []chain.Message // These go just before it.
+	before  []chain.Message // These go just before it, and each takes a slot and abi.BasicAllowance.
 	opens   bool            // The fee includes the price of the recipient's account.
+}
+
+// send gives a move its messages. The last is its own.
+func (t *terms) send(messages []chain.Message) {
+	last := len(messages) - 1
+	t.before, t.message = messages[:last], &messages[last]
 }
 
 // cost is what the move takes from its payer's ledger balance.
@@ -52,6 +58,8 @@ func termsOf(v view, e chain.Entry) (terms, chain.Reason) {
 		reason = checkWithdrawal(v, &t, m, e.Tip)
 	case chain.Call:
 		reason = checkCall(v, &t, m)
+	case chain.Deploy, chain.BuyRoom:
+		reason = checkKernelMove(v, &t, m)
 	}
 	if reason != chain.OK {
 		return t, reason
@@ -109,8 +117,8 @@ func checkUserMove(v view, used usage, e chain.Entry) (effect, chain.Reason) {
 	switch {
 	case reason != chain.OK:
 		return nil, reason
-	case used.moves+uint64(len(t.data)) >= v.Constants().BlockMoves,
-		t.message != nil && !fits(v, used, *t.message, uint64(len(t.data))),
+	case used.moves+uint64(len(t.before)) >= v.Constants().BlockMoves,
+		t.message != nil && !fits(v, used, *t.message, uint64(len(t.before))),
 		chain.Quoted(e.Move) && used.sales == chain.MaxBlockSales:
 		return nil, chain.Busy
 	}
@@ -120,7 +128,7 @@ func checkUserMove(v view, used usage, e chain.Entry) (effect, chain.Reason) {
 		d.setBalance(t.payer.Index, t.payer.Balance-t.cost())
 		l.totals.Fees += t.fee
 		d.outcome.Charges = append(d.outcome.Charges, chain.Charge{Fee: t.fee, Debit: t.cost()})
-		d.applyUserMove(t, move)
+		d.applyUserMove(t, move, id)
 		l.applied.add(id, d.height)
 		if !named.IsZero() {
 			l.references.add(reference{t.sender.Index, named}, d.height)
@@ -133,7 +141,7 @@ func checkUserMove(v view, used usage, e chain.Entry) (effect, chain.Reason) {
 }
 
 // applyUserMove does all that a move does, once its payer has been charged.
-func (d *Draft) applyUserMove(t terms, move chain.Move) {
+func (d *Draft) applyUserMove(t terms, move chain.Move, id chain.MoveID) {
 	if t.opens {
 		to, _ := chain.Money(move)
 		d.l.accounts.open(to, uint32(d.l.period-1))
@@ -153,7 +161,10 @@ func (d *Draft) applyUserMove(t terms, move chain.Move) {
 	case chain.Withdraw:
 		d.withdraw(t, m)
 	}
-	for _, m := range t.data {
+	if move.Kind().Fuelled() && d.l.constants.Kernel() {
+		d.applyKernelMove(t, move, id)
+	}
+	for _, m := range t.before {
 		d.used.moves++
 		d.admit(m)
 	}

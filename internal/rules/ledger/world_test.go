@@ -3,7 +3,6 @@ package ledger_test
 import (
 	"bytes"
 	"errors"
-	"slices"
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -76,6 +75,9 @@ func newWorld(t testingT, c chain.Constants) *world {
 		},
 		Seats: []genesis.Seat{{Account: 3, Stake: bond}, {Account: 4, Stake: 3 * bond}},
 	}
+	if c.Kernel() {
+		g.Program.Contract = abi.KernelContract
+	}
 	for i, seat := range g.Seats {
 		if c.Continuous() {
 			g.Seats[i].Playing = playing(seat.Account)
@@ -131,8 +133,13 @@ func (w *world) try(entries ...chain.Entry) (*chain.Block, []chain.Reason) {
 	}
 	room := d.Room()
 	b := d.BuildAndUndo()
-	slots := slices.DeleteFunc(slices.Clone(b.Entries), func(e chain.Entry) bool { return e.Move.Kind().Leaders() || e.Move.Kind().Amending() })
-	if room+len(slots) != int(w.Constants().BlockMoves) {
+	slots := 0
+	for _, e := range b.Entries {
+		if !e.Move.Kind().Leaders() && !e.Move.Kind().Amending() {
+			slots += int(chain.Slots(e.Move))
+		}
+	}
+	if room+slots != int(w.Constants().BlockMoves) {
 		w.t.Fatalf("with %d moves, block %d had room for %d more", len(b.Entries), b.Height, room)
 	}
 	w.compareList(entries)

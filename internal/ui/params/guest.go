@@ -45,8 +45,10 @@ func (h Hardware) With(replicas int) Hardware {
 	return h
 }
 
-// IsCustom reports whether a file is other than a built-in guest's.
-func IsCustom(file []byte) bool { return !guest.IsBuiltIn(sha256.Sum256(file)) }
+// IsCustom reports whether a file is neither a built-in guest's nor a kernel's, so that nothing is known of what it costs.
+func IsCustom(file []byte) bool { return isCustom(sha256.Sum256(file)) }
+
+func isCustom(sum chain.Hash) bool { return !guest.IsBuiltIn(sum) && !guest.IsKernel(sum) }
 
 // CheckAnyGuest returns nil if, whatever the guest does, a validator can lose its disk and then answer every lie within the absence budget.
 func CheckAnyGuest(c chain.Constants, h Hardware) error {

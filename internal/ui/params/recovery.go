@@ -71,7 +71,11 @@ func LargestState(c chain.Constants) uint64 {
 	if c.RecordEpochs > 0 {
 		deposits = min(deposits, chain.MaxUnrecordedBytes/4*3/abi.MessageSize)
 	}
-	return uint64(guest + partclient.MostPerBalance*abi.MaxAccounts + 8*abi.ScratchWords +
+	stored := 8.0 * abi.ScratchWords
+	if c.Kernel() { // Its heap takes the place of scratch.
+		stored = abi.HeapCells*abi.CellSize + 4*(abi.MaxApplications+1)
+	}
+	return uint64(guest + partclient.MostPerBalance*abi.MaxAccounts + stored +
 		partclient.MostPerRecord*(withdrawals+deposits) + partclient.MostPerVerdict*withdrawals)
 }
 

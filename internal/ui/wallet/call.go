@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 )
 
 // A Notation says how to show an application's bytes: as "hex", as "text", or as "words" of 64 bits.
@@ -93,11 +94,14 @@ func (w *Wallet) ReadState(ctx context.Context, offset, length uint32, as Notati
 // describeCall shows the numbers that are signed, since they may be sums of money.
 func describeCall(call chain.Call) string {
 	text := "a call"
+	if !call.App.IsZero() {
+		text += fmt.Sprintf(" to application %s, which may take up to %s of your balance in Kestrel,", call.App, phrase.Dollars(call.Limit))
+	}
 	if call.Argument != 0 {
 		text += fmt.Sprintf(" with the argument %d", call.Argument)
 	}
 	if call.Data != "" {
 		text += " whose data, as words, is " + Notation("words").show([]byte(call.Data))
 	}
-	return text
+	return strings.TrimSuffix(text, ",")
 }

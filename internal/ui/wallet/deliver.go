@@ -17,6 +17,9 @@ func (w *Wallet) atTheGoingRate(ctx context.Context, j *job) (chain.Receipt, err
 	if err := w.limitAccountFee(ctx, j); err != nil {
 		return chain.Receipt{}, j.stopped(err)
 	}
+	if err := limitRoomFee(j); err != nil {
+		return chain.Receipt{}, j.stopped(err)
+	}
 	if err := w.checkOverdraft(ctx, j); err != nil {
 		return w.unlessSaved(ctx, j, j.stopped(err))
 	}
@@ -109,7 +112,7 @@ func (w *Wallet) explainFailure(j *job, receipt chain.Receipt, err error) error 
 	case reason == chain.NoFunds && j.move.Kind() == chain.KindWithdraw:
 		err = fmt.Errorf("%w; an account has one free withdrawal in each %s, so try again in the next. "+
 			"With --fast it needs no ledger money. With --fee-from-kestrel it first withdraws the price of a new recipient's account", err, freePeriod(j.status.Constants))
-	case reason == chain.NoFunds && (j.move.Kind() == chain.KindTransfer || j.move.Kind() == chain.KindCall):
+	case reason == chain.NoFunds && (j.move.Kind() == chain.KindTransfer || j.move.Kind().Fuelled()):
 		err = fmt.Errorf("%w; to pay the fee with money in Kestrel, add --fee-from-kestrel", err)
 	}
 	return errors.Join(fmt.Errorf("refused as %w\n%s. The same command finishes that payment", err, j.pending()), w.report(receipt, ""))

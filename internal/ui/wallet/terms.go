@@ -62,7 +62,7 @@ func (w *Wallet) usualTerms(j *job) string {
 		fee += fmt.Sprintf(". If it opens an account, that now costs %s more, and it will pay at most %s",
 			phrase.Dollars(j.status.AccountPrice), phrase.Dollars(client.AccountFeeLimit(j.move)))
 	}
-	return fmt.Sprintf("%s.\nIf blocks are crowded it tips up to %s. Both come from %s.", fee, phrase.Dollars(w.Ledger.MaxTip()), source)
+	return fmt.Sprintf("%s.\nIf blocks are crowded it tips up to %s. Both come from %s.", fee+roomTerms(j), phrase.Dollars(w.Ledger.MaxTip()), source)
 }
 
 // freePeriod says how often a free withdrawal or rekey comes.
@@ -144,7 +144,7 @@ const untilVacated = "Keep your validator running until kestrel balance shows no
 
 var nouns = map[string]string{
 	"pay": "a payment", "withdraw": "a withdrawal", "unstake": "a return of stake", "pay_page": "the payout of a page", "prove": "a proof",
-	"rekey": "a change of playing key",
+	"rekey": "a change of playing key", "deploy": "a deployment", "room": "a purchase of room",
 }
 
 // describe writes, for example, "a transfer of $25.00 to kes1...".
@@ -158,6 +158,9 @@ func describe(m *api.Move) string {
 	if to := cmp.Or(m.To, m.PlayingKey); to != "" {
 		text += " to " + to
 	}
+	if m.App != "" {
+		text += map[string]string{"call": " to", "deploy": " of", "room": " for"}[m.Kind] + " application " + m.App
+	}
 	if m.Tag != "" {
 		text += fmt.Sprintf(" with the tag %q", m.Tag)
 	}
@@ -165,8 +168,13 @@ func describe(m *api.Move) string {
 }
 
 func describeMove(move chain.Move) string {
-	if call, ok := move.(chain.Call); ok {
-		return describeCall(call)
+	switch m := move.(type) {
+	case chain.Call:
+		return describeCall(m)
+	case chain.Deploy:
+		return fmt.Sprintf("a deployment of an image of %d bytes, with room for %d cells", len(m.Image), m.Storage())
+	case chain.BuyRoom:
+		return fmt.Sprintf("a purchase of %d cells for application %s", m.Room.Cells, m.App)
 	}
 	to, amount := chain.Money(move)
 	if rekey, ok := move.(chain.Rekey); ok {

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file ledger.proto.
  */
 export const file_ledger: GenFile = /*@__PURE__*/
-  fileDesc("CgxsZWRnZXIucHJvdG8SCmtlc3RyZWwudjEiIQoNU3VibWl0UmVxdWVzdBIQCghlbnZlbG9wZRgBIAEoDCJoCg5TdWJtaXRSZXNwb25zZRIPCgdyZWZ1c2FsGAEgASgJEiUKCHJlY2VpcHRzGAIgAygLMhMua2VzdHJlbC52MS5SZWNlaXB0Eg4KBmhlaWdodBgDIAEoBBIOCgZwcnVuZWQYBCABKAgiJwoSU3VibWl0QmF0Y2hSZXF1ZXN0EhEKCWVudmVsb3BlcxgBIAMoDCJCChNTdWJtaXRCYXRjaFJlc3BvbnNlEisKB2Fuc3dlcnMYASADKAsyGi5rZXN0cmVsLnYxLlN1Ym1pdFJlc3BvbnNlIkMKB1JlY2VpcHQSCgoCaWQYASABKAkSDgoGcmVhc29uGAIgASgJEg4KBmhlaWdodBgDIAEoBBIMCgRzYWx0GAQgASgEIjAKDUZvbGxvd1JlcXVlc3QSDAoEZnJvbRgBIAEoBBIRCglnYW1lX29ubHkYAiABKAgiUgoORm9sbG93UmVzcG9uc2USDQoFYmxvY2sYASABKAwSDAoEaGVhZBgCIAEoBBIVCg1ibG9ja190aW1lX21zGAMgASgEEgwKBHJlc3QYBCABKA0iDwoNU3RhdHVzUmVxdWVzdCLOBAoOU3RhdHVzUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEgwKBGhlYWQYAiABKAkSKAoEdGltZRgDIAEoCzIaLmdvb2dsZS5wcm90b2J1Zi5UaW1lc3RhbXASDQoFY2hhaW4YBCABKAkSDAoEbmFtZRgFIAEoCRIoCgljb25zdGFudHMYBiABKAsyFS5rZXN0cmVsLnYxLkNvbnN0YW50cxIVCg1kaXNwdXRlX2JvdW5kGAcgASgEEhIKCm9wZW5fZXBvY2gYCCABKAQSFwoPY29uZmlybWVkX2Vwb2NoGAkgASgEEhAKCGFjY291bnRzGAogASgNEg4KBmVzY3JvdxgLIAEoBBIMCgRmZWVzGAwgASgEEg0KBWJ1cm50GA0gASgEEhUKDXVucGFpZF9lcG9jaHMYDiADKAQSJAoHcHJvZ3JhbRgPIAEoCzITLmtlc3RyZWwudjEuUHJvZ3JhbRIWCg5yZWNvcmRlZF9lcG9jaBgQIAEoBBIVCg1hY2NvdW50X3ByaWNlGBQgASgEEhgKEHJlZmVyZW5jZV9ibG9ja3MYJyABKAQSDgoGY3Vyc29yGCggASgJEgsKA2VyYRgpIAEoBBINCgVhbGFybRgyIAEoCRIVCg10cnVzdGVkX2d1ZXN0GDQgASgIEiYKCGZvcmVjYXN0GDMgASgLMhQua2VzdHJlbC52MS5Gb3JlY2FzdBINCgV0cmlhbBg8IAEoCBIqCgphbWVuZG1lbnRzGEYgASgLMhYua2VzdHJlbC52MS5BbWVuZG1lbnRzIpYBCgpBbWVuZG1lbnRzEg4KBnNlcmlhbBgBIAEoBBINCgV0ZXJtcxgCIAEoCRINCgVzaW5jZRgDIAEoBBIPCgdwZW5kaW5nGAQgASgJEhMKC3BpZWNlc19sZWZ0GAUgASgNEhMKC25vdGljZV9sZWZ0GAYgASgEEg4KBm5vdGljZRgHIAEoCRIPCgdjaGFuZ2VzGAggAygJIo4BCghGb3JlY2FzdBIgCgVzdGFnZRgBIAEoDjIRLmtlc3RyZWwudjEuU3RhZ2USCwoDd2h5GAIgASgJEhAKCGV4cGVjdGVkGAMgASgEEg4KBmxhdGVzdBgEIAEoBBIPCgdvdmVyZHVlGAUgASgIEg8KB2RlbGF5ZWQYBiABKAgSDwoHYXdhaXRlZBgHIAMoCSI+CgdQcm9ncmFtEg0KBWVudHJ5GAEgASgEEhIKCmRhdGFfc3RhcnQYAiABKAQSEAoIY29udHJhY3QYAyABKA0iyQQKCUNvbnN0YW50cxIVCg1ibG9ja190aW1lX25zGAEgASgEEhMKC2Jsb2NrX21vdmVzGAIgASgEEhIKCmxhbmVfbW92ZXMYAyABKAQSEgoKbGFuZV9ieXRlcxgEIAEoBBIUCgxlcG9jaF9ibG9ja3MYBSABKAQSEgoKdHJhY2VfYml0cxgGIAEoDRITCgtibG9ja19zdGVwcxgHIAEoBBIcChRyZXNlcnZlZF93aXRoZHJhd2FscxgIIAEoBBINCgVzZWF0cxgJIAEoBBITCgtjbGFpbV9xdW90YRgKIAEoBBIOCgZ3aW5kb3cYCyABKAQSFgoOdGlja3NfcGVyX21vdmUYDCABKAQSGQoRY2Vuc29yc2hpcF9idWRnZXQYDSABKAQSFgoOYWJzZW5jZV9idWRnZXQYDiABKAQSDAoEYm9uZBgPIAEoBBIQCghtb3ZlX2ZlZRgQIAEoBBITCgthY2NvdW50X2ZlZRgRIAEoBBIVCg1tb3ZlX2xpZmV0aW1lGBIgASgEEhQKDHNwbGl0X2xldmVscxgTIAEoDRIVCg11bmJvbmRfYmxvY2tzGBQgASgEEhUKDWRvcm1hbnRfdGlja3MYFSABKAQSFAoMY2xvc2VfYmxvY2tzGBYgASgEEhMKC2NhcnJ5X3N0ZXBzGBcgASgEEhUKDXJlY29yZF9lcG9jaHMYGCABKAQSFgoOcGlwZWxpbmVfdGlja3MYGSABKAQSDQoFcnVsZXMYGiABKAQSEwoLbGFwc2VfdGlja3MYGyABKAQiEAoOUmVwbGljYVJlcXVlc3QikAMKD1JlcGxpY2FSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSCgoCaWQYAiABKAQSDgoGbGVhZGVyGAMgASgEEgwKBHRlcm0YBCABKAQSEAoIcmVwbGljYXMYBSABKA0SEQoJZ2F0ZV9vcGVuGAYgASgIEg8KB3NlcnZpbmcYByABKAgSCwoDd2h5GAggASgJEg0KBWNoYWluGAkgASgJEhUKDWJsb2NrX3RpbWVfbXMYCiABKAQSDwoHd2FpdGluZxgLIAEoBBIRCgl1bnJlYWNoZWQYDCADKAQSHgoEZGlzaxgUIAEoCzIQLmtlc3RyZWwudjEuRGlzaxIPCgd2ZXJzaW9uGCggASgJEiMKB2hvbGRlcnMYKSADKAsyEi5rZXN0cmVsLnYxLkhvbGRlchITCgtrbm93bl9ydWxlcxhGIAEoBBITCgtjYW5ub3RfdGljaxhQIAEoCRIQCghub19zZWF0cxhRIAEoCBIUCgxhd2FpdHNfc2VhdHMYUiABKAgSDgoGdW5wYWlkGFkgASgJIjoKBkhvbGRlchIPCgdyZXBsaWNhGAEgASgEEhIKCmdlbmVyYXRpb24YAiABKA0SCwoDa2V5GAMgASgJIs0BCgREaXNrEgwKBGxvc3QYASABKAgSFgoOYmxvY2tzX2xhY2tpbmcYAiABKAQSFgoOYmxvY2tzX2ZldGNoZWQYAyABKAQSFAoMZGFtYWdlX2ZvdW5kGAQgASgEEg4KBnNjcnVicxgFIAEoBBINCgVmbG9vchgGIAEoBBIdCgRnYXBzGAcgAygLMg8ua2VzdHJlbC52MS5HYXASEAoIcmVmdXNpbmcYCCABKAgSEwoLbmVhcmx5X2Z1bGwYCSABKAgSDAoEZnVsbBgKIAEoCCIiCgNHYXASDQoFZmlyc3QYASABKAQSDAoEbGFzdBgCIAEoBCI2Cg5BY2NvdW50UmVxdWVzdBINCgNrZXkYASABKAlIABIPCgVpbmRleBgCIAEoDUgAQgQKAmJ5IkcKD0FjY291bnRSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSJAoHYWNjb3VudBgCIAEoCzITLmtlc3RyZWwudjEuQWNjb3VudCKrAQoHQWNjb3VudBILCgNrZXkYASABKAkSDQoFaW5kZXgYAiABKA0SDwoHYmFsYW5jZRgDIAEoBBIeCgRzZWF0GAQgASgLMhAua2VzdHJlbC52MS5TZWF0EhcKD2ZyZWVfd2l0aGRyYXdhbBgFIAEoCBIQCghleHBvc3VyZRgGIAEoBBIRCgl1bmJvbmRpbmcYByABKAQSFQoNdW5ib25kaW5nX2R1ZRgIIAEoBCKOAQoEU2VhdBILCgNrZXkYASABKAkSDQoFaW5kZXgYAiABKA0SDQoFc3Rha2UYAyABKAQSDgoGbG9ja2VkGAQgASgEEg4KBmNsYWltcxgFIAEoBBITCgtwbGF5aW5nX2tleRgGIAEoCRIUCgxzaWxlbnRfdGlja3MYByABKAQSEAoIcmVzaWduZWQYCCABKAgiDgoMU2VhdHNSZXF1ZXN0IkAKDVNlYXRzUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEh8KBXNlYXRzGAIgAygLMhAua2VzdHJlbC52MS5TZWF0Ih4KDEVwb2NoUmVxdWVzdBIOCgZudW1iZXIYASABKAQiQQoNRXBvY2hSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSIAoFZXBvY2gYAiABKAsyES5rZXN0cmVsLnYxLkVwb2NoIowDCgVFcG9jaBIOCgZudW1iZXIYASABKAQSDgoGb3BlbmVkGAIgASgEEg4KBmNsb3NlZBgDIAEoBBIRCgljb25maXJtZWQYBCABKAQSEAoIbWVzc2FnZXMYBSABKA0SEwoLd2l0aGRyYXdhbHMYBiABKA0SDQoFc3RhcnQYByABKAkSDQoFaW5ib3gYCCABKAkSDAoEc3BhbhgJIAEoCRILCgNlbmQYCiABKAkSEAoIY2xhaW1hbnQYCyABKAkSFAoMdW5wYWlkX3BhZ2VzGAwgAygNEgwKBHBhaWQYDSABKAQSDgoGY2xhaW1zGA4gASgNEhAKCHJlY29yZGVkGA8gASgEEiYKCGZvcmVjYXN0GDIgASgLMhQua2VzdHJlbC52MS5Gb3JlY2FzdBIoCgljb25zdGFudHMYRiABKAsyFS5rZXN0cmVsLnYxLkNvbnN0YW50cxIkCgdwcm9ncmFtGEcgASgLMhMua2VzdHJlbC52MS5Qcm9ncmFtEhAKCGluc3RhbGxzGEggASgIIi4KC0dhbWVSZXF1ZXN0EgsKA2VuZBgBIAEoCRISCgpsYXRlcl9lbmRzGAIgAygJIl8KDEdhbWVSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSHgoEZ2FtZRgCIAEoCzIQLmtlc3RyZWwudjEuR2FtZRIfCgVsYXRlchgDIAMoCzIQLmtlc3RyZWwudjEuR2FtZSKMAQoER2FtZRINCgVlcG9jaBgBIAEoBBINCgV0aWNrcxgCIAEoBBISCgplbnRyeV9vcGVuGAMgASgIEiEKBmNsYWltcxgEIAMoCzIRLmtlc3RyZWwudjEuQ2xhaW0SDQoFbm9kZXMYBSABKAQSIAoFdGFsbHkYBiABKAsyES5rZXN0cmVsLnYxLlRhbGx5IkwKBVRhbGx5Eg8KB2NsYWltZWQYASABKAgSDQoFdG90YWwYAiABKAQSDgoGcml2YWxzGAMgASgNEhMKC3JpdmFsX3RvdGFsGAQgASgEIlQKBUNsYWltEgwKBHNwYW4YASABKAkSCwoDZW5kGAIgASgJEhAKCGNsYWltYW50GAMgASgJEg0KBXRvdGFsGAQgASgEEg8KB3JlZnV0ZWQYBSABKAgiTAoLTW92ZVJlcXVlc3QSCgoCaWQYASABKAkSDgoGZXhwaXJ5GAIgASgEEg4KBnNlbmRlchgDIAEoCRIRCglyZWZlcmVuY2UYBCABKAkiPgoMTW92ZVJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIeCgRtb3ZlGAIgASgLMhAua2VzdHJlbC52MS5Nb3ZlIkEKDUxvb2t1cFJlcXVlc3QSDgoGc2VuZGVyGAEgASgJEhIKCnJlZmVyZW5jZXMYAiADKAkSDAoEa2V5cxgDIAMoCSLEAQoOTG9va3VwUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEh8KBW1vdmVzGAIgAygLMhAua2VzdHJlbC52MS5Nb3ZlEhQKDHVua25vd25fa2V5cxgDIAMoCRI6CghyZXBsYWNlZBgEIAMoCzIoLmtlc3RyZWwudjEuTG9va3VwUmVzcG9uc2UuUmVwbGFjZWRFbnRyeRovCg1SZXBsYWNlZEVudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoCToCOAEi+AIKBE1vdmUSCgoCaWQYASABKAkSDAoEa2luZBgCIAEoCRIOCgZzZW5kZXIYAyABKAkSCgoCdG8YBCABKAkSDgoGYW1vdW50GAUgASgEEiEKBXNhdmVkGAYgASgLMhIua2VzdHJlbC52MS5Nb21lbnQSJgoHbWVzc2FnZRgHIAEoCzIVLmtlc3RyZWwudjEuTWVzc2FnZUlEEioKCndpdGhkcmF3YWwYCCABKAsyFi5rZXN0cmVsLnYxLldpdGhkcmF3YWwSCwoDZmVlGAkgASgEEgsKA3RpcBgKIAEoBBITCgtwbGF5aW5nX2tleRgLIAEoCRIRCglyZWZlcmVuY2UYJCABKAkSDgoGaW50ZW50GCUgASgJEgwKBHNhbHQYJiABKAQSDgoGZXhwaXJ5GCcgASgEEhIKCnJlZnVuZGFibGUYHiABKAgSIgoGcmVmdW5kGB8gASgLMhIua2VzdHJlbC52MS5SZWZ1bmQSCwoDdGFnGCggASgJIkgKBlJlZnVuZBIeCgJhdBgBIAEoCzISLmtlc3RyZWwudjEuTW9tZW50EhEKCXJlamVjdGlvbhgCIAEoCRILCgN3aHkYAyABKAkiOQoJTWVzc2FnZUlEEg0KBWNoYWluGAEgASgJEg0KBWVwb2NoGAIgASgEEg4KBm51bWJlchgDIAEoDSIvChFXaXRoZHJhd2FsUmVxdWVzdBIKCgJpZBgBIAEoCRIOCgZleHBpcnkYAiABKAQiUAoSV2l0aGRyYXdhbFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIqCgp3aXRoZHJhd2FsGAIgASgLMhYua2VzdHJlbC52MS5XaXRoZHJhd2FsIkAKEldpdGhkcmF3YWxzUmVxdWVzdBILCgNrZXkYASABKAkSDQoFbGltaXQYAiABKA0SDgoGYmVmb3JlGAMgASgJIogBChNXaXRoZHJhd2Fsc1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIrCgt3aXRoZHJhd2FscxgCIAMoCzIWLmtlc3RyZWwudjEuV2l0aGRyYXdhbBIMCgRtb3JlGAMgASgIEg0KBWZsb29yGAQgASgEEhcKD29sZGVyX2Vsc2V3aGVyZRgFIAEoCCKeBAoKV2l0aGRyYXdhbBIKCgJpZBgBIAEoCRIOCgZzZW5kZXIYAiABKAkSCgoCdG8YAyABKAkSDgoGYW1vdW50GAQgASgEEg0KBWVwb2NoGAUgASgEEg4KBm51bWJlchgGIAEoDRIMCgRwYWdlGAcgASgNEiAKBXN0YWdlGAggASgOMhEua2VzdHJlbC52MS5TdGFnZRIRCglyZWplY3Rpb24YCSABKAkSCwoDd2h5GAogASgJEiEKBXNhdmVkGAsgASgLMhIua2VzdHJlbC52MS5Nb21lbnQSIgoGY2xvc2VkGAwgASgLMhIua2VzdHJlbC52MS5Nb21lbnQSJQoJY29uZmlybWVkGA0gASgLMhIua2VzdHJlbC52MS5Nb21lbnQSIwoHc2V0dGxlZBgOIAEoCzISLmtlc3RyZWwudjEuTW9tZW50EiQKCGV4cGVjdGVkGA8gASgLMhIua2VzdHJlbC52MS5Nb21lbnQSIgoGbGF0ZXN0GBAgASgLMhIua2VzdHJlbC52MS5Nb21lbnQSDwoHb3ZlcmR1ZRgRIAEoCBIeCgRzYWxlGBQgASgLMhAua2VzdHJlbC52MS5TYWxlEg8KB2RlbGF5ZWQYMiABKAgSIgoGcGF5b3V0GDMgASgLMhIua2VzdHJlbC52MS5QYXlvdXQSJgoHbWVzc2FnZRg0IAEoCzIVLmtlc3RyZWwudjEuTWVzc2FnZUlEIiQKBlBheW91dBIKCgJ0bxgBIAEoCRIOCgZhbW91bnQYAiABKAQiNQoEU2FsZRINCgVidXllchgBIAEoCRINCgVwcmljZRgCIAEoBBIPCgdhcnJpdmVkGAMgASgEIiwKDkhpc3RvcnlSZXF1ZXN0Eg4KBmN1cnNvchgBIAEoCRIKCgJhdBgCIAEoBCJVCg9IaXN0b3J5UmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEiIKBnVuZG9uZRgCIAEoCzISLmtlc3RyZWwudjEuVW5kb25lEg4KBmN1cnNvchgDIAEoCSJPCgZVbmRvbmUSDwoHYmFja190bxgBIAEoCRIOCgZoZWlnaHQYAiABKAQSEAoIZG91YnRmdWwYAyABKAgSEgoKbm90X2JlZm9yZRgEIAEoBCIQCg5PbGRlckVsc2V3aGVyZSJPCgtGZWVkUmVxdWVzdBILCgNrZXkYASABKAkSDQoFbGltaXQYAiABKA0SDgoGY3Vyc29yGAMgASgJEhQKDG5ld2VzdF9maXJzdBgEIAEoCCLiAQoMRmVlZFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIhCgZldmVudHMYAiADKAsyES5rZXN0cmVsLnYxLkV2ZW50EgwKBG1vcmUYAyABKAgSDgoGY3Vyc29yGAQgASgJEg0KBWZsb29yGAUgASgEEhQKDGN1c3RvbV9ndWVzdBgGIAEoCBILCgNlcmEYByABKAQSFwoPb2xkZXJfZWxzZXdoZXJlGAggASgIEg4KBnJlc3VtZRgJIAEoCRImCglzdHJldGNoZXMYCiADKAsyEy5rZXN0cmVsLnYxLlN0cmV0Y2giUgoHU3RyZXRjaBINCgVmaXJzdBgBIAEoBBILCgNlcmEYAiABKAQSHgoEcGFzdBgDIAEoDjIQLmtlc3RyZWwudjEuUGFzdBILCgNydW4YBCABKAQigQIKBUV2ZW50Eg4KBmN1cnNvchgBIAEoCRIjCgRraW5kGAIgASgOMhUua2VzdHJlbC52MS5FdmVudEtpbmQSHgoCYXQYAyABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIeCgRtb3ZlGAQgASgLMhAua2VzdHJlbC52MS5Nb3ZlEhAKCHJlY2VpdmVkGAUgASgEEgwKBHNlbnQYBiABKAQSLAoHdmVyZGljdBgHIAEoCzIbLmtlc3RyZWwudjEuVmVyZGljdFJlc3BvbnNlEhEKCWxlZGdlcl9pbhgIIAEoBBISCgpsZWRnZXJfb3V0GAkgASgEEg4KBnJlc3VtZRgKIAEoCSJ2Cg9WZXJkaWN0UmVzcG9uc2USEAoIYWNjZXB0ZWQYASABKAgSEQoJcmVqZWN0aW9uGAIgASgJEhEKCWNvbmZpcm1lZBgDIAEoCBILCgN3aHkYBCABKAkSEAoIcmVmdW5kZWQYBSABKAgSDAoEbG9zdBgGIAEoCCJfCg1BdHRlc3RSZXF1ZXN0EgwKAmlkGAEgASgJSAASEgoIZW52ZWxvcGUYAiABKAxIABIRCgdhY2NvdW50GAMgASgJSAASEAoIbWFqb3JpdHkYBCABKAhCBwoFYWJvdXQiTAoOQXR0ZXN0UmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEioKB3JlY2VpcHQYAiABKAsyGS5rZXN0cmVsLnYxLlNpZ25lZFJlY2VpcHQilAIKDVNpZ25lZFJlY2VpcHQSOwoJc3RhdGVtZW50GAEgAygLMigua2VzdHJlbC52MS5TaWduZWRSZWNlaXB0LlN0YXRlbWVudEVudHJ5EjAKCnNpZ25hdHVyZXMYAiADKAsyHC5rZXN0cmVsLnYxLlJlcGxpY2FTaWduYXR1cmUSJwoGcm9zdGVyGAMgAygLMhcua2VzdHJlbC52MS5DZXJ0aWZpY2F0ZRInCgVwcm9vZhgEIAEoCzIYLmtlc3RyZWwudjEuQmFsYW5jZVByb29mEhAKCG1hbmlmZXN0GAUgASgJGjAKDlN0YXRlbWVudEVudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoCToCOAEiTgoQUmVwbGljYVNpZ25hdHVyZRInCgZzaWduZXIYASABKAsyFy5rZXN0cmVsLnYxLkNlcnRpZmljYXRlEhEKCXNpZ25hdHVyZRgCIAEoDCJkCgtDZXJ0aWZpY2F0ZRIQCghyZXBsaWNhcxgBIAEoDRIPCgdyZXBsaWNhGAIgASgNEhIKCmdlbmVyYXRpb24YAyABKA0SCwoDa2V5GAQgASgJEhEKCXNpZ25hdHVyZRgFIAEoDCIrCgxCYWxhbmNlUHJvb2YSDQoFY2h1bmsYASABKAkSDAoEcGF0aBgCIAMoCSIOCgxSYXRlc1JlcXVlc3QihQEKDVJhdGVzUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEgwKBHNsb3QYAiABKAQSEQoJY2FsbF91bml0GAMgASgEEhMKC3VyZ2VudF9zbG90GAQgASgEEhcKD3dpdGhkcmF3YWxfc2xvdBgFIAEoBBIVCg10cmFuc2Zlcl9zbG90GAYgASgEIkIKBk1vbWVudBIOCgZoZWlnaHQYASABKAQSKAoEdGltZRgCIAEoCzIaLmdvb2dsZS5wcm90b2J1Zi5UaW1lc3RhbXAqjwEKBVN0YWdlEhUKEVNUQUdFX1VOU1BFQ0lGSUVEEAASDwoLU1RBR0VfU0FWRUQQARIRCg1TVEFHRV9DTEFJTUVEEAISEgoOU1RBR0VfRElTUFVURUQQAxITCg9TVEFHRV9DT05GSVJNRUQQBBIOCgpTVEFHRV9QQUlEEAUSEgoOU1RBR0VfUkVKRUNURUQQBioqCgRQYXN0EhEKDVBBU1RfVU5CUk9LRU4QABIPCgtQQVNUX09VVEFHRRABKpYCCglFdmVudEtpbmQSGgoWRVZFTlRfS0lORF9VTlNQRUNJRklFRBAAEhYKEkVWRU5UX0tJTkRfUEFZTUVOVBABEhYKEkVWRU5UX0tJTkRfREVQT1NJVBACEhcKE0VWRU5UX0tJTkRfVFJBTlNGRVIQAxIZChVFVkVOVF9LSU5EX1dJVEhEUkFXQUwQBBITCg9FVkVOVF9LSU5EX1NBTEUQBRIVChFFVkVOVF9LSU5EX1BBWU9VVBAGEhQKEEVWRU5UX0tJTkRfT1RIRVIQBxIVChFFVkVOVF9LSU5EX1JFVFVSThAIEhUKEUVWRU5UX0tJTkRfUkVGVU5EEAkSGQoVRVZFTlRfS0lORF9BREpVU1RNRU5UEAoy8wgKBkxlZGdlchI/CgZTdWJtaXQSGS5rZXN0cmVsLnYxLlN1Ym1pdFJlcXVlc3QaGi5rZXN0cmVsLnYxLlN1Ym1pdFJlc3BvbnNlEk4KC1N1Ym1pdEJhdGNoEh4ua2VzdHJlbC52MS5TdWJtaXRCYXRjaFJlcXVlc3QaHy5rZXN0cmVsLnYxLlN1Ym1pdEJhdGNoUmVzcG9uc2USQQoGRm9sbG93Ehkua2VzdHJlbC52MS5Gb2xsb3dSZXF1ZXN0Ghoua2VzdHJlbC52MS5Gb2xsb3dSZXNwb25zZTABEj8KBlN0YXR1cxIZLmtlc3RyZWwudjEuU3RhdHVzUmVxdWVzdBoaLmtlc3RyZWwudjEuU3RhdHVzUmVzcG9uc2USQgoHUmVwbGljYRIaLmtlc3RyZWwudjEuUmVwbGljYVJlcXVlc3QaGy5rZXN0cmVsLnYxLlJlcGxpY2FSZXNwb25zZRJCCgdBY2NvdW50Ehoua2VzdHJlbC52MS5BY2NvdW50UmVxdWVzdBobLmtlc3RyZWwudjEuQWNjb3VudFJlc3BvbnNlEjwKBVNlYXRzEhgua2VzdHJlbC52MS5TZWF0c1JlcXVlc3QaGS5rZXN0cmVsLnYxLlNlYXRzUmVzcG9uc2USPAoFRXBvY2gSGC5rZXN0cmVsLnYxLkVwb2NoUmVxdWVzdBoZLmtlc3RyZWwudjEuRXBvY2hSZXNwb25zZRI5CgRHYW1lEhcua2VzdHJlbC52MS5HYW1lUmVxdWVzdBoYLmtlc3RyZWwudjEuR2FtZVJlc3BvbnNlEjkKBE1vdmUSFy5rZXN0cmVsLnYxLk1vdmVSZXF1ZXN0Ghgua2VzdHJlbC52MS5Nb3ZlUmVzcG9uc2USPwoGTG9va3VwEhkua2VzdHJlbC52MS5Mb29rdXBSZXF1ZXN0Ghoua2VzdHJlbC52MS5Mb29rdXBSZXNwb25zZRJLCgpXaXRoZHJhd2FsEh0ua2VzdHJlbC52MS5XaXRoZHJhd2FsUmVxdWVzdBoeLmtlc3RyZWwudjEuV2l0aGRyYXdhbFJlc3BvbnNlEk4KC1dpdGhkcmF3YWxzEh4ua2VzdHJlbC52MS5XaXRoZHJhd2Fsc1JlcXVlc3QaHy5rZXN0cmVsLnYxLldpdGhkcmF3YWxzUmVzcG9uc2USOQoERmVlZBIXLmtlc3RyZWwudjEuRmVlZFJlcXVlc3QaGC5rZXN0cmVsLnYxLkZlZWRSZXNwb25zZRJCCgdIaXN0b3J5Ehoua2VzdHJlbC52MS5IaXN0b3J5UmVxdWVzdBobLmtlc3RyZWwudjEuSGlzdG9yeVJlc3BvbnNlEj8KBkF0dGVzdBIZLmtlc3RyZWwudjEuQXR0ZXN0UmVxdWVzdBoaLmtlc3RyZWwudjEuQXR0ZXN0UmVzcG9uc2USPAoFUmF0ZXMSGC5rZXN0cmVsLnYxLlJhdGVzUmVxdWVzdBoZLmtlc3RyZWwudjEuUmF0ZXNSZXNwb25zZUInWiVnaXRodWIuY29tL2tlc3RyZWwtYnJpZGdlL2tlc3RyZWwvYXBpYgZwcm90bzM", [file_google_protobuf_timestamp]);
+  fileDesc("CgxsZWRnZXIucHJvdG8SCmtlc3RyZWwudjEiIQoNU3VibWl0UmVxdWVzdBIQCghlbnZlbG9wZRgBIAEoDCJoCg5TdWJtaXRSZXNwb25zZRIPCgdyZWZ1c2FsGAEgASgJEiUKCHJlY2VpcHRzGAIgAygLMhMua2VzdHJlbC52MS5SZWNlaXB0Eg4KBmhlaWdodBgDIAEoBBIOCgZwcnVuZWQYBCABKAgiJwoSU3VibWl0QmF0Y2hSZXF1ZXN0EhEKCWVudmVsb3BlcxgBIAMoDCJCChNTdWJtaXRCYXRjaFJlc3BvbnNlEisKB2Fuc3dlcnMYASADKAsyGi5rZXN0cmVsLnYxLlN1Ym1pdFJlc3BvbnNlIkMKB1JlY2VpcHQSCgoCaWQYASABKAkSDgoGcmVhc29uGAIgASgJEg4KBmhlaWdodBgDIAEoBBIMCgRzYWx0GAQgASgEIjAKDUZvbGxvd1JlcXVlc3QSDAoEZnJvbRgBIAEoBBIRCglnYW1lX29ubHkYAiABKAgiUgoORm9sbG93UmVzcG9uc2USDQoFYmxvY2sYASABKAwSDAoEaGVhZBgCIAEoBBIVCg1ibG9ja190aW1lX21zGAMgASgEEgwKBHJlc3QYBCABKA0iDwoNU3RhdHVzUmVxdWVzdCL4BAoOU3RhdHVzUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEgwKBGhlYWQYAiABKAkSKAoEdGltZRgDIAEoCzIaLmdvb2dsZS5wcm90b2J1Zi5UaW1lc3RhbXASDQoFY2hhaW4YBCABKAkSDAoEbmFtZRgFIAEoCRIoCgljb25zdGFudHMYBiABKAsyFS5rZXN0cmVsLnYxLkNvbnN0YW50cxIVCg1kaXNwdXRlX2JvdW5kGAcgASgEEhIKCm9wZW5fZXBvY2gYCCABKAQSFwoPY29uZmlybWVkX2Vwb2NoGAkgASgEEhAKCGFjY291bnRzGAogASgNEg4KBmVzY3JvdxgLIAEoBBIMCgRmZWVzGAwgASgEEg0KBWJ1cm50GA0gASgEEhUKDXVucGFpZF9lcG9jaHMYDiADKAQSJAoHcHJvZ3JhbRgPIAEoCzITLmtlc3RyZWwudjEuUHJvZ3JhbRIWCg5yZWNvcmRlZF9lcG9jaBgQIAEoBBIVCg1hY2NvdW50X3ByaWNlGBQgASgEEhgKEHJlZmVyZW5jZV9ibG9ja3MYJyABKAQSDgoGY3Vyc29yGCggASgJEgsKA2VyYRgpIAEoBBINCgVhbGFybRgyIAEoCRIVCg10cnVzdGVkX2d1ZXN0GDQgASgIEiYKCGZvcmVjYXN0GDMgASgLMhQua2VzdHJlbC52MS5Gb3JlY2FzdBINCgV0cmlhbBg8IAEoCBIqCgphbWVuZG1lbnRzGEYgASgLMhYua2VzdHJlbC52MS5BbWVuZG1lbnRzEhQKDGFwcGxpY2F0aW9ucxhaIAEoDRISCgpjZWxsc19zb2xkGFsgASgEIpYBCgpBbWVuZG1lbnRzEg4KBnNlcmlhbBgBIAEoBBINCgV0ZXJtcxgCIAEoCRINCgVzaW5jZRgDIAEoBBIPCgdwZW5kaW5nGAQgASgJEhMKC3BpZWNlc19sZWZ0GAUgASgNEhMKC25vdGljZV9sZWZ0GAYgASgEEg4KBm5vdGljZRgHIAEoCRIPCgdjaGFuZ2VzGAggAygJIo4BCghGb3JlY2FzdBIgCgVzdGFnZRgBIAEoDjIRLmtlc3RyZWwudjEuU3RhZ2USCwoDd2h5GAIgASgJEhAKCGV4cGVjdGVkGAMgASgEEg4KBmxhdGVzdBgEIAEoBBIPCgdvdmVyZHVlGAUgASgIEg8KB2RlbGF5ZWQYBiABKAgSDwoHYXdhaXRlZBgHIAMoCSI+CgdQcm9ncmFtEg0KBWVudHJ5GAEgASgEEhIKCmRhdGFfc3RhcnQYAiABKAQSEAoIY29udHJhY3QYAyABKA0i3QQKCUNvbnN0YW50cxIVCg1ibG9ja190aW1lX25zGAEgASgEEhMKC2Jsb2NrX21vdmVzGAIgASgEEhIKCmxhbmVfbW92ZXMYAyABKAQSEgoKbGFuZV9ieXRlcxgEIAEoBBIUCgxlcG9jaF9ibG9ja3MYBSABKAQSEgoKdHJhY2VfYml0cxgGIAEoDRITCgtibG9ja19zdGVwcxgHIAEoBBIcChRyZXNlcnZlZF93aXRoZHJhd2FscxgIIAEoBBINCgVzZWF0cxgJIAEoBBITCgtjbGFpbV9xdW90YRgKIAEoBBIOCgZ3aW5kb3cYCyABKAQSFgoOdGlja3NfcGVyX21vdmUYDCABKAQSGQoRY2Vuc29yc2hpcF9idWRnZXQYDSABKAQSFgoOYWJzZW5jZV9idWRnZXQYDiABKAQSDAoEYm9uZBgPIAEoBBIQCghtb3ZlX2ZlZRgQIAEoBBITCgthY2NvdW50X2ZlZRgRIAEoBBIVCg1tb3ZlX2xpZmV0aW1lGBIgASgEEhQKDHNwbGl0X2xldmVscxgTIAEoDRIVCg11bmJvbmRfYmxvY2tzGBQgASgEEhUKDWRvcm1hbnRfdGlja3MYFSABKAQSFAoMY2xvc2VfYmxvY2tzGBYgASgEEhMKC2NhcnJ5X3N0ZXBzGBcgASgEEhUKDXJlY29yZF9lcG9jaHMYGCABKAQSFgoOcGlwZWxpbmVfdGlja3MYGSABKAQSDQoFcnVsZXMYGiABKAQSEwoLbGFwc2VfdGlja3MYGyABKAQSEgoKYmxvY2tfZnVlbBhaIAEoBCIQCg5SZXBsaWNhUmVxdWVzdCKQAwoPUmVwbGljYVJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIKCgJpZBgCIAEoBBIOCgZsZWFkZXIYAyABKAQSDAoEdGVybRgEIAEoBBIQCghyZXBsaWNhcxgFIAEoDRIRCglnYXRlX29wZW4YBiABKAgSDwoHc2VydmluZxgHIAEoCBILCgN3aHkYCCABKAkSDQoFY2hhaW4YCSABKAkSFQoNYmxvY2tfdGltZV9tcxgKIAEoBBIPCgd3YWl0aW5nGAsgASgEEhEKCXVucmVhY2hlZBgMIAMoBBIeCgRkaXNrGBQgASgLMhAua2VzdHJlbC52MS5EaXNrEg8KB3ZlcnNpb24YKCABKAkSIwoHaG9sZGVycxgpIAMoCzISLmtlc3RyZWwudjEuSG9sZGVyEhMKC2tub3duX3J1bGVzGEYgASgEEhMKC2Nhbm5vdF90aWNrGFAgASgJEhAKCG5vX3NlYXRzGFEgASgIEhQKDGF3YWl0c19zZWF0cxhSIAEoCBIOCgZ1bnBhaWQYWSABKAkiOgoGSG9sZGVyEg8KB3JlcGxpY2EYASABKAQSEgoKZ2VuZXJhdGlvbhgCIAEoDRILCgNrZXkYAyABKAkizQEKBERpc2sSDAoEbG9zdBgBIAEoCBIWCg5ibG9ja3NfbGFja2luZxgCIAEoBBIWCg5ibG9ja3NfZmV0Y2hlZBgDIAEoBBIUCgxkYW1hZ2VfZm91bmQYBCABKAQSDgoGc2NydWJzGAUgASgEEg0KBWZsb29yGAYgASgEEh0KBGdhcHMYByADKAsyDy5rZXN0cmVsLnYxLkdhcBIQCghyZWZ1c2luZxgIIAEoCBITCgtuZWFybHlfZnVsbBgJIAEoCBIMCgRmdWxsGAogASgIIiIKA0dhcBINCgVmaXJzdBgBIAEoBBIMCgRsYXN0GAIgASgEIjYKDkFjY291bnRSZXF1ZXN0Eg0KA2tleRgBIAEoCUgAEg8KBWluZGV4GAIgASgNSABCBAoCYnkiRwoPQWNjb3VudFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIkCgdhY2NvdW50GAIgASgLMhMua2VzdHJlbC52MS5BY2NvdW50IqsBCgdBY2NvdW50EgsKA2tleRgBIAEoCRINCgVpbmRleBgCIAEoDRIPCgdiYWxhbmNlGAMgASgEEh4KBHNlYXQYBCABKAsyEC5rZXN0cmVsLnYxLlNlYXQSFwoPZnJlZV93aXRoZHJhd2FsGAUgASgIEhAKCGV4cG9zdXJlGAYgASgEEhEKCXVuYm9uZGluZxgHIAEoBBIVCg11bmJvbmRpbmdfZHVlGAggASgEIo4BCgRTZWF0EgsKA2tleRgBIAEoCRINCgVpbmRleBgCIAEoDRINCgVzdGFrZRgDIAEoBBIOCgZsb2NrZWQYBCABKAQSDgoGY2xhaW1zGAUgASgEEhMKC3BsYXlpbmdfa2V5GAYgASgJEhQKDHNpbGVudF90aWNrcxgHIAEoBBIQCghyZXNpZ25lZBgIIAEoCCI6ChJBcHBsaWNhdGlvblJlcXVlc3QSDAoCaWQYASABKAlIABIQCgZudW1iZXIYAiABKA1IAEIECgJieSJTChNBcHBsaWNhdGlvblJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIsCgthcHBsaWNhdGlvbhgCIAEoCzIXLmtlc3RyZWwudjEuQXBwbGljYXRpb24iWwoLQXBwbGljYXRpb24SCgoCaWQYASABKAkSDgoGbnVtYmVyGAIgASgNEhAKCGRlcGxveWVyGAMgASgJEhAKCGRlcGxveWVkGAQgASgEEgwKBHJvb20YBSABKAQiDgoMU2VhdHNSZXF1ZXN0IkAKDVNlYXRzUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEh8KBXNlYXRzGAIgAygLMhAua2VzdHJlbC52MS5TZWF0Ih4KDEVwb2NoUmVxdWVzdBIOCgZudW1iZXIYASABKAQiQQoNRXBvY2hSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSIAoFZXBvY2gYAiABKAsyES5rZXN0cmVsLnYxLkVwb2NoIowDCgVFcG9jaBIOCgZudW1iZXIYASABKAQSDgoGb3BlbmVkGAIgASgEEg4KBmNsb3NlZBgDIAEoBBIRCgljb25maXJtZWQYBCABKAQSEAoIbWVzc2FnZXMYBSABKA0SEwoLd2l0aGRyYXdhbHMYBiABKA0SDQoFc3RhcnQYByABKAkSDQoFaW5ib3gYCCABKAkSDAoEc3BhbhgJIAEoCRILCgNlbmQYCiABKAkSEAoIY2xhaW1hbnQYCyABKAkSFAoMdW5wYWlkX3BhZ2VzGAwgAygNEgwKBHBhaWQYDSABKAQSDgoGY2xhaW1zGA4gASgNEhAKCHJlY29yZGVkGA8gASgEEiYKCGZvcmVjYXN0GDIgASgLMhQua2VzdHJlbC52MS5Gb3JlY2FzdBIoCgljb25zdGFudHMYRiABKAsyFS5rZXN0cmVsLnYxLkNvbnN0YW50cxIkCgdwcm9ncmFtGEcgASgLMhMua2VzdHJlbC52MS5Qcm9ncmFtEhAKCGluc3RhbGxzGEggASgIIi4KC0dhbWVSZXF1ZXN0EgsKA2VuZBgBIAEoCRISCgpsYXRlcl9lbmRzGAIgAygJIl8KDEdhbWVSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSHgoEZ2FtZRgCIAEoCzIQLmtlc3RyZWwudjEuR2FtZRIfCgVsYXRlchgDIAMoCzIQLmtlc3RyZWwudjEuR2FtZSKMAQoER2FtZRINCgVlcG9jaBgBIAEoBBINCgV0aWNrcxgCIAEoBBISCgplbnRyeV9vcGVuGAMgASgIEiEKBmNsYWltcxgEIAMoCzIRLmtlc3RyZWwudjEuQ2xhaW0SDQoFbm9kZXMYBSABKAQSIAoFdGFsbHkYBiABKAsyES5rZXN0cmVsLnYxLlRhbGx5IkwKBVRhbGx5Eg8KB2NsYWltZWQYASABKAgSDQoFdG90YWwYAiABKAQSDgoGcml2YWxzGAMgASgNEhMKC3JpdmFsX3RvdGFsGAQgASgEIlQKBUNsYWltEgwKBHNwYW4YASABKAkSCwoDZW5kGAIgASgJEhAKCGNsYWltYW50GAMgASgJEg0KBXRvdGFsGAQgASgEEg8KB3JlZnV0ZWQYBSABKAgiTAoLTW92ZVJlcXVlc3QSCgoCaWQYASABKAkSDgoGZXhwaXJ5GAIgASgEEg4KBnNlbmRlchgDIAEoCRIRCglyZWZlcmVuY2UYBCABKAkiPgoMTW92ZVJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIeCgRtb3ZlGAIgASgLMhAua2VzdHJlbC52MS5Nb3ZlIkEKDUxvb2t1cFJlcXVlc3QSDgoGc2VuZGVyGAEgASgJEhIKCnJlZmVyZW5jZXMYAiADKAkSDAoEa2V5cxgDIAMoCSLEAQoOTG9va3VwUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEh8KBW1vdmVzGAIgAygLMhAua2VzdHJlbC52MS5Nb3ZlEhQKDHVua25vd25fa2V5cxgDIAMoCRI6CghyZXBsYWNlZBgEIAMoCzIoLmtlc3RyZWwudjEuTG9va3VwUmVzcG9uc2UuUmVwbGFjZWRFbnRyeRovCg1SZXBsYWNlZEVudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoCToCOAEiowMKBE1vdmUSCgoCaWQYASABKAkSDAoEa2luZBgCIAEoCRIOCgZzZW5kZXIYAyABKAkSCgoCdG8YBCABKAkSDgoGYW1vdW50GAUgASgEEiEKBXNhdmVkGAYgASgLMhIua2VzdHJlbC52MS5Nb21lbnQSJgoHbWVzc2FnZRgHIAEoCzIVLmtlc3RyZWwudjEuTWVzc2FnZUlEEioKCndpdGhkcmF3YWwYCCABKAsyFi5rZXN0cmVsLnYxLldpdGhkcmF3YWwSCwoDZmVlGAkgASgEEgsKA3RpcBgKIAEoBBITCgtwbGF5aW5nX2tleRgLIAEoCRIRCglyZWZlcmVuY2UYJCABKAkSDgoGaW50ZW50GCUgASgJEgwKBHNhbHQYJiABKAQSDgoGZXhwaXJ5GCcgASgEEhIKCnJlZnVuZGFibGUYHiABKAgSIgoGcmVmdW5kGB8gASgLMhIua2VzdHJlbC52MS5SZWZ1bmQSCwoDdGFnGCggASgJEgsKA2FwcBhaIAEoCRINCgVsaW1pdBhbIAEoBBINCgVjZWxscxhcIAEoBCJICgZSZWZ1bmQSHgoCYXQYASABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIRCglyZWplY3Rpb24YAiABKAkSCwoDd2h5GAMgASgJIjkKCU1lc3NhZ2VJRBINCgVjaGFpbhgBIAEoCRINCgVlcG9jaBgCIAEoBBIOCgZudW1iZXIYAyABKA0iLwoRV2l0aGRyYXdhbFJlcXVlc3QSCgoCaWQYASABKAkSDgoGZXhwaXJ5GAIgASgEIlAKEldpdGhkcmF3YWxSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSKgoKd2l0aGRyYXdhbBgCIAEoCzIWLmtlc3RyZWwudjEuV2l0aGRyYXdhbCJAChJXaXRoZHJhd2Fsc1JlcXVlc3QSCwoDa2V5GAEgASgJEg0KBWxpbWl0GAIgASgNEg4KBmJlZm9yZRgDIAEoCSKIAQoTV2l0aGRyYXdhbHNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSKwoLd2l0aGRyYXdhbHMYAiADKAsyFi5rZXN0cmVsLnYxLldpdGhkcmF3YWwSDAoEbW9yZRgDIAEoCBINCgVmbG9vchgEIAEoBBIXCg9vbGRlcl9lbHNld2hlcmUYBSABKAgingQKCldpdGhkcmF3YWwSCgoCaWQYASABKAkSDgoGc2VuZGVyGAIgASgJEgoKAnRvGAMgASgJEg4KBmFtb3VudBgEIAEoBBINCgVlcG9jaBgFIAEoBBIOCgZudW1iZXIYBiABKA0SDAoEcGFnZRgHIAEoDRIgCgVzdGFnZRgIIAEoDjIRLmtlc3RyZWwudjEuU3RhZ2USEQoJcmVqZWN0aW9uGAkgASgJEgsKA3doeRgKIAEoCRIhCgVzYXZlZBgLIAEoCzISLmtlc3RyZWwudjEuTW9tZW50EiIKBmNsb3NlZBgMIAEoCzISLmtlc3RyZWwudjEuTW9tZW50EiUKCWNvbmZpcm1lZBgNIAEoCzISLmtlc3RyZWwudjEuTW9tZW50EiMKB3NldHRsZWQYDiABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIkCghleHBlY3RlZBgPIAEoCzISLmtlc3RyZWwudjEuTW9tZW50EiIKBmxhdGVzdBgQIAEoCzISLmtlc3RyZWwudjEuTW9tZW50Eg8KB292ZXJkdWUYESABKAgSHgoEc2FsZRgUIAEoCzIQLmtlc3RyZWwudjEuU2FsZRIPCgdkZWxheWVkGDIgASgIEiIKBnBheW91dBgzIAEoCzISLmtlc3RyZWwudjEuUGF5b3V0EiYKB21lc3NhZ2UYNCABKAsyFS5rZXN0cmVsLnYxLk1lc3NhZ2VJRCIkCgZQYXlvdXQSCgoCdG8YASABKAkSDgoGYW1vdW50GAIgASgEIjUKBFNhbGUSDQoFYnV5ZXIYASABKAkSDQoFcHJpY2UYAiABKAQSDwoHYXJyaXZlZBgDIAEoBCIsCg5IaXN0b3J5UmVxdWVzdBIOCgZjdXJzb3IYASABKAkSCgoCYXQYAiABKAQiVQoPSGlzdG9yeVJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIiCgZ1bmRvbmUYAiABKAsyEi5rZXN0cmVsLnYxLlVuZG9uZRIOCgZjdXJzb3IYAyABKAkiTwoGVW5kb25lEg8KB2JhY2tfdG8YASABKAkSDgoGaGVpZ2h0GAIgASgEEhAKCGRvdWJ0ZnVsGAMgASgIEhIKCm5vdF9iZWZvcmUYBCABKAQiEAoOT2xkZXJFbHNld2hlcmUiTwoLRmVlZFJlcXVlc3QSCwoDa2V5GAEgASgJEg0KBWxpbWl0GAIgASgNEg4KBmN1cnNvchgDIAEoCRIUCgxuZXdlc3RfZmlyc3QYBCABKAgi4gEKDEZlZWRSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSIQoGZXZlbnRzGAIgAygLMhEua2VzdHJlbC52MS5FdmVudBIMCgRtb3JlGAMgASgIEg4KBmN1cnNvchgEIAEoCRINCgVmbG9vchgFIAEoBBIUCgxjdXN0b21fZ3Vlc3QYBiABKAgSCwoDZXJhGAcgASgEEhcKD29sZGVyX2Vsc2V3aGVyZRgIIAEoCBIOCgZyZXN1bWUYCSABKAkSJgoJc3RyZXRjaGVzGAogAygLMhMua2VzdHJlbC52MS5TdHJldGNoIlIKB1N0cmV0Y2gSDQoFZmlyc3QYASABKAQSCwoDZXJhGAIgASgEEh4KBHBhc3QYAyABKA4yEC5rZXN0cmVsLnYxLlBhc3QSCwoDcnVuGAQgASgEIoECCgVFdmVudBIOCgZjdXJzb3IYASABKAkSIwoEa2luZBgCIAEoDjIVLmtlc3RyZWwudjEuRXZlbnRLaW5kEh4KAmF0GAMgASgLMhIua2VzdHJlbC52MS5Nb21lbnQSHgoEbW92ZRgEIAEoCzIQLmtlc3RyZWwudjEuTW92ZRIQCghyZWNlaXZlZBgFIAEoBBIMCgRzZW50GAYgASgEEiwKB3ZlcmRpY3QYByABKAsyGy5rZXN0cmVsLnYxLlZlcmRpY3RSZXNwb25zZRIRCglsZWRnZXJfaW4YCCABKAQSEgoKbGVkZ2VyX291dBgJIAEoBBIOCgZyZXN1bWUYCiABKAkidgoPVmVyZGljdFJlc3BvbnNlEhAKCGFjY2VwdGVkGAEgASgIEhEKCXJlamVjdGlvbhgCIAEoCRIRCgljb25maXJtZWQYAyABKAgSCwoDd2h5GAQgASgJEhAKCHJlZnVuZGVkGAUgASgIEgwKBGxvc3QYBiABKAgiXwoNQXR0ZXN0UmVxdWVzdBIMCgJpZBgBIAEoCUgAEhIKCGVudmVsb3BlGAIgASgMSAASEQoHYWNjb3VudBgDIAEoCUgAEhAKCG1ham9yaXR5GAQgASgIQgcKBWFib3V0IkwKDkF0dGVzdFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIqCgdyZWNlaXB0GAIgASgLMhkua2VzdHJlbC52MS5TaWduZWRSZWNlaXB0IpQCCg1TaWduZWRSZWNlaXB0EjsKCXN0YXRlbWVudBgBIAMoCzIoLmtlc3RyZWwudjEuU2lnbmVkUmVjZWlwdC5TdGF0ZW1lbnRFbnRyeRIwCgpzaWduYXR1cmVzGAIgAygLMhwua2VzdHJlbC52MS5SZXBsaWNhU2lnbmF0dXJlEicKBnJvc3RlchgDIAMoCzIXLmtlc3RyZWwudjEuQ2VydGlmaWNhdGUSJwoFcHJvb2YYBCABKAsyGC5rZXN0cmVsLnYxLkJhbGFuY2VQcm9vZhIQCghtYW5pZmVzdBgFIAEoCRowCg5TdGF0ZW1lbnRFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAk6AjgBIk4KEFJlcGxpY2FTaWduYXR1cmUSJwoGc2lnbmVyGAEgASgLMhcua2VzdHJlbC52MS5DZXJ0aWZpY2F0ZRIRCglzaWduYXR1cmUYAiABKAwiZAoLQ2VydGlmaWNhdGUSEAoIcmVwbGljYXMYASABKA0SDwoHcmVwbGljYRgCIAEoDRISCgpnZW5lcmF0aW9uGAMgASgNEgsKA2tleRgEIAEoCRIRCglzaWduYXR1cmUYBSABKAwiKwoMQmFsYW5jZVByb29mEg0KBWNodW5rGAEgASgJEgwKBHBhdGgYAiADKAkiDgoMUmF0ZXNSZXF1ZXN0IoUBCg1SYXRlc1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIMCgRzbG90GAIgASgEEhEKCWNhbGxfdW5pdBgDIAEoBBITCgt1cmdlbnRfc2xvdBgEIAEoBBIXCg93aXRoZHJhd2FsX3Nsb3QYBSABKAQSFQoNdHJhbnNmZXJfc2xvdBgGIAEoBCJCCgZNb21lbnQSDgoGaGVpZ2h0GAEgASgEEigKBHRpbWUYAiABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wKo8BCgVTdGFnZRIVChFTVEFHRV9VTlNQRUNJRklFRBAAEg8KC1NUQUdFX1NBVkVEEAESEQoNU1RBR0VfQ0xBSU1FRBACEhIKDlNUQUdFX0RJU1BVVEVEEAMSEwoPU1RBR0VfQ09ORklSTUVEEAQSDgoKU1RBR0VfUEFJRBAFEhIKDlNUQUdFX1JFSkVDVEVEEAYqKgoEUGFzdBIRCg1QQVNUX1VOQlJPS0VOEAASDwoLUEFTVF9PVVRBR0UQASqWAgoJRXZlbnRLaW5kEhoKFkVWRU5UX0tJTkRfVU5TUEVDSUZJRUQQABIWChJFVkVOVF9LSU5EX1BBWU1FTlQQARIWChJFVkVOVF9LSU5EX0RFUE9TSVQQAhIXChNFVkVOVF9LSU5EX1RSQU5TRkVSEAMSGQoVRVZFTlRfS0lORF9XSVRIRFJBV0FMEAQSEwoPRVZFTlRfS0lORF9TQUxFEAUSFQoRRVZFTlRfS0lORF9QQVlPVVQQBhIUChBFVkVOVF9LSU5EX09USEVSEAcSFQoRRVZFTlRfS0lORF9SRVRVUk4QCBIVChFFVkVOVF9LSU5EX1JFRlVORBAJEhkKFUVWRU5UX0tJTkRfQURKVVNUTUVOVBAKMsMJCgZMZWRnZXISPwoGU3VibWl0Ehkua2VzdHJlbC52MS5TdWJtaXRSZXF1ZXN0Ghoua2VzdHJlbC52MS5TdWJtaXRSZXNwb25zZRJOCgtTdWJtaXRCYXRjaBIeLmtlc3RyZWwudjEuU3VibWl0QmF0Y2hSZXF1ZXN0Gh8ua2VzdHJlbC52MS5TdWJtaXRCYXRjaFJlc3BvbnNlEkEKBkZvbGxvdxIZLmtlc3RyZWwudjEuRm9sbG93UmVxdWVzdBoaLmtlc3RyZWwudjEuRm9sbG93UmVzcG9uc2UwARI/CgZTdGF0dXMSGS5rZXN0cmVsLnYxLlN0YXR1c1JlcXVlc3QaGi5rZXN0cmVsLnYxLlN0YXR1c1Jlc3BvbnNlEkIKB1JlcGxpY2ESGi5rZXN0cmVsLnYxLlJlcGxpY2FSZXF1ZXN0Ghsua2VzdHJlbC52MS5SZXBsaWNhUmVzcG9uc2USQgoHQWNjb3VudBIaLmtlc3RyZWwudjEuQWNjb3VudFJlcXVlc3QaGy5rZXN0cmVsLnYxLkFjY291bnRSZXNwb25zZRJOCgtBcHBsaWNhdGlvbhIeLmtlc3RyZWwudjEuQXBwbGljYXRpb25SZXF1ZXN0Gh8ua2VzdHJlbC52MS5BcHBsaWNhdGlvblJlc3BvbnNlEjwKBVNlYXRzEhgua2VzdHJlbC52MS5TZWF0c1JlcXVlc3QaGS5rZXN0cmVsLnYxLlNlYXRzUmVzcG9uc2USPAoFRXBvY2gSGC5rZXN0cmVsLnYxLkVwb2NoUmVxdWVzdBoZLmtlc3RyZWwudjEuRXBvY2hSZXNwb25zZRI5CgRHYW1lEhcua2VzdHJlbC52MS5HYW1lUmVxdWVzdBoYLmtlc3RyZWwudjEuR2FtZVJlc3BvbnNlEjkKBE1vdmUSFy5rZXN0cmVsLnYxLk1vdmVSZXF1ZXN0Ghgua2VzdHJlbC52MS5Nb3ZlUmVzcG9uc2USPwoGTG9va3VwEhkua2VzdHJlbC52MS5Mb29rdXBSZXF1ZXN0Ghoua2VzdHJlbC52MS5Mb29rdXBSZXNwb25zZRJLCgpXaXRoZHJhd2FsEh0ua2VzdHJlbC52MS5XaXRoZHJhd2FsUmVxdWVzdBoeLmtlc3RyZWwudjEuV2l0aGRyYXdhbFJlc3BvbnNlEk4KC1dpdGhkcmF3YWxzEh4ua2VzdHJlbC52MS5XaXRoZHJhd2Fsc1JlcXVlc3QaHy5rZXN0cmVsLnYxLldpdGhkcmF3YWxzUmVzcG9uc2USOQoERmVlZBIXLmtlc3RyZWwudjEuRmVlZFJlcXVlc3QaGC5rZXN0cmVsLnYxLkZlZWRSZXNwb25zZRJCCgdIaXN0b3J5Ehoua2VzdHJlbC52MS5IaXN0b3J5UmVxdWVzdBobLmtlc3RyZWwudjEuSGlzdG9yeVJlc3BvbnNlEj8KBkF0dGVzdBIZLmtlc3RyZWwudjEuQXR0ZXN0UmVxdWVzdBoaLmtlc3RyZWwudjEuQXR0ZXN0UmVzcG9uc2USPAoFUmF0ZXMSGC5rZXN0cmVsLnYxLlJhdGVzUmVxdWVzdBoZLmtlc3RyZWwudjEuUmF0ZXNSZXNwb25zZUInWiVnaXRodWIuY29tL2tlc3RyZWwtYnJpZGdlL2tlc3RyZWwvYXBpYgZwcm90bzM", [file_google_protobuf_timestamp]);
 
 /**
  * @generated from message kestrel.v1.SubmitRequest
@@ -390,6 +390,18 @@ export type StatusResponse = Message<"kestrel.v1.StatusResponse"> & {
    * @generated from field: kestrel.v1.Amendments amendments = 70;
    */
   amendments?: Amendments | undefined;
+
+  /**
+   * Under the kernel: how many applications there are, and how many cells of its heap are sold, which sets the price of the next.
+   *
+   * @generated from field: uint32 applications = 90;
+   */
+  applications: number;
+
+  /**
+   * @generated from field: uint64 cells_sold = 91;
+   */
+  cellsSold: bigint;
 };
 
 /**
@@ -689,6 +701,13 @@ export type Constants = Message<"kestrel.v1.Constants"> & {
    * @generated from field: uint64 lapse_ticks = 27;
    */
   lapseTicks: bigint;
+
+  /**
+   * It is 0 unless the guest is the kernel. Anyone may then deploy an application, and every call names one.
+   *
+   * @generated from field: uint64 block_fuel = 90;
+   */
+  blockFuel: bigint;
 };
 
 /**
@@ -1162,6 +1181,102 @@ export const SeatSchema: GenMessage<Seat> = /*@__PURE__*/
   messageDesc(file_ledger, 21);
 
 /**
+ * @generated from message kestrel.v1.ApplicationRequest
+ */
+export type ApplicationRequest = Message<"kestrel.v1.ApplicationRequest"> & {
+  /**
+   * @generated from oneof kestrel.v1.ApplicationRequest.by
+   */
+  by: {
+    /**
+     * @generated from field: string id = 1;
+     */
+    value: string;
+    case: "id";
+  } | {
+    /**
+     * Applications count from 1, up to Status's applications. A restore can give a number to another, so store only ids.
+     *
+     * @generated from field: uint32 number = 2;
+     */
+    value: number;
+    case: "number";
+  } | { case: undefined; value?: undefined };
+};
+
+/**
+ * Describes the message kestrel.v1.ApplicationRequest.
+ * Use `create(ApplicationRequestSchema)` to create a new message.
+ */
+export const ApplicationRequestSchema: GenMessage<ApplicationRequest> = /*@__PURE__*/
+  messageDesc(file_ledger, 22);
+
+/**
+ * @generated from message kestrel.v1.ApplicationResponse
+ */
+export type ApplicationResponse = Message<"kestrel.v1.ApplicationResponse"> & {
+  /**
+   * @generated from field: uint64 height = 1;
+   */
+  height: bigint;
+
+  /**
+   * @generated from field: kestrel.v1.Application application = 2;
+   */
+  application?: Application | undefined;
+};
+
+/**
+ * Describes the message kestrel.v1.ApplicationResponse.
+ * Use `create(ApplicationResponseSchema)` to create a new message.
+ */
+export const ApplicationResponseSchema: GenMessage<ApplicationResponse> = /*@__PURE__*/
+  messageDesc(file_ledger, 23);
+
+/**
+ * @generated from message kestrel.v1.Application
+ */
+export type Application = Message<"kestrel.v1.Application"> & {
+  /**
+   * It is also the id of the move that deployed it.
+   *
+   * @generated from field: string id = 1;
+   */
+  id: string;
+
+  /**
+   * @generated from field: uint32 number = 2;
+   */
+  number: number;
+
+  /**
+   * @generated from field: string deployer = 3;
+   */
+  deployer: string;
+
+  /**
+   * The height of the block that deployed it.
+   *
+   * @generated from field: uint64 deployed = 4;
+   */
+  deployed: bigint;
+
+  /**
+   * How many cells of 32 bytes its storage may take, those that it has taken included.
+   *
+   * @generated from field: uint64 room = 5;
+   */
+  room: bigint;
+};
+
+/**
+ * Describes the message kestrel.v1.Application.
+ * Use `create(ApplicationSchema)` to create a new message.
+ */
+export const ApplicationSchema: GenMessage<Application> = /*@__PURE__*/
+  messageDesc(file_ledger, 24);
+
+/**
  * @generated from message kestrel.v1.SeatsRequest
  */
 export type SeatsRequest = Message<"kestrel.v1.SeatsRequest"> & {
@@ -1172,7 +1287,7 @@ export type SeatsRequest = Message<"kestrel.v1.SeatsRequest"> & {
  * Use `create(SeatsRequestSchema)` to create a new message.
  */
 export const SeatsRequestSchema: GenMessage<SeatsRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 22);
+  messageDesc(file_ledger, 25);
 
 /**
  * @generated from message kestrel.v1.SeatsResponse
@@ -1194,7 +1309,7 @@ export type SeatsResponse = Message<"kestrel.v1.SeatsResponse"> & {
  * Use `create(SeatsResponseSchema)` to create a new message.
  */
 export const SeatsResponseSchema: GenMessage<SeatsResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 23);
+  messageDesc(file_ledger, 26);
 
 /**
  * @generated from message kestrel.v1.EpochRequest
@@ -1213,7 +1328,7 @@ export type EpochRequest = Message<"kestrel.v1.EpochRequest"> & {
  * Use `create(EpochRequestSchema)` to create a new message.
  */
 export const EpochRequestSchema: GenMessage<EpochRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 24);
+  messageDesc(file_ledger, 27);
 
 /**
  * @generated from message kestrel.v1.EpochResponse
@@ -1235,7 +1350,7 @@ export type EpochResponse = Message<"kestrel.v1.EpochResponse"> & {
  * Use `create(EpochResponseSchema)` to create a new message.
  */
 export const EpochResponseSchema: GenMessage<EpochResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 25);
+  messageDesc(file_ledger, 28);
 
 /**
  * @generated from message kestrel.v1.Epoch
@@ -1358,7 +1473,7 @@ export type Epoch = Message<"kestrel.v1.Epoch"> & {
  * Use `create(EpochSchema)` to create a new message.
  */
 export const EpochSchema: GenMessage<Epoch> = /*@__PURE__*/
-  messageDesc(file_ledger, 26);
+  messageDesc(file_ledger, 29);
 
 /**
  * @generated from message kestrel.v1.GameRequest
@@ -1385,7 +1500,7 @@ export type GameRequest = Message<"kestrel.v1.GameRequest"> & {
  * Use `create(GameRequestSchema)` to create a new message.
  */
 export const GameRequestSchema: GenMessage<GameRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 27);
+  messageDesc(file_ledger, 30);
 
 /**
  * @generated from message kestrel.v1.GameResponse
@@ -1416,7 +1531,7 @@ export type GameResponse = Message<"kestrel.v1.GameResponse"> & {
  * Use `create(GameResponseSchema)` to create a new message.
  */
 export const GameResponseSchema: GenMessage<GameResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 28);
+  messageDesc(file_ledger, 31);
 
 /**
  * @generated from message kestrel.v1.Game
@@ -1462,7 +1577,7 @@ export type Game = Message<"kestrel.v1.Game"> & {
  * Use `create(GameSchema)` to create a new message.
  */
 export const GameSchema: GenMessage<Game> = /*@__PURE__*/
-  messageDesc(file_ledger, 29);
+  messageDesc(file_ledger, 32);
 
 /**
  * Tally sets the best claim for an end state against all the others.
@@ -1500,7 +1615,7 @@ export type Tally = Message<"kestrel.v1.Tally"> & {
  * Use `create(TallySchema)` to create a new message.
  */
 export const TallySchema: GenMessage<Tally> = /*@__PURE__*/
-  messageDesc(file_ledger, 30);
+  messageDesc(file_ledger, 33);
 
 /**
  * @generated from message kestrel.v1.Claim
@@ -1541,7 +1656,7 @@ export type Claim = Message<"kestrel.v1.Claim"> & {
  * Use `create(ClaimSchema)` to create a new message.
  */
 export const ClaimSchema: GenMessage<Claim> = /*@__PURE__*/
-  messageDesc(file_ledger, 31);
+  messageDesc(file_ledger, 34);
 
 /**
  * @generated from message kestrel.v1.MoveRequest
@@ -1579,7 +1694,7 @@ export type MoveRequest = Message<"kestrel.v1.MoveRequest"> & {
  * Use `create(MoveRequestSchema)` to create a new message.
  */
 export const MoveRequestSchema: GenMessage<MoveRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 32);
+  messageDesc(file_ledger, 35);
 
 /**
  * @generated from message kestrel.v1.MoveResponse
@@ -1604,7 +1719,7 @@ export type MoveResponse = Message<"kestrel.v1.MoveResponse"> & {
  * Use `create(MoveResponseSchema)` to create a new message.
  */
 export const MoveResponseSchema: GenMessage<MoveResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 33);
+  messageDesc(file_ledger, 36);
 
 /**
  * @generated from message kestrel.v1.LookupRequest
@@ -1633,7 +1748,7 @@ export type LookupRequest = Message<"kestrel.v1.LookupRequest"> & {
  * Use `create(LookupRequestSchema)` to create a new message.
  */
 export const LookupRequestSchema: GenMessage<LookupRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 34);
+  messageDesc(file_ledger, 37);
 
 /**
  * @generated from message kestrel.v1.LookupResponse
@@ -1672,7 +1787,7 @@ export type LookupResponse = Message<"kestrel.v1.LookupResponse"> & {
  * Use `create(LookupResponseSchema)` to create a new message.
  */
 export const LookupResponseSchema: GenMessage<LookupResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 35);
+  messageDesc(file_ledger, 38);
 
 /**
  * @generated from message kestrel.v1.Move
@@ -1684,7 +1799,7 @@ export type Move = Message<"kestrel.v1.Move"> & {
   id: string;
 
   /**
-   * Such as "pay", "deposit", "transfer", "withdraw" or "pay_page".
+   * Such as "pay", "deposit", "transfer", "withdraw", "call", "deploy", "room" or "pay_page".
    *
    * @generated from field: string kind = 2;
    */
@@ -1790,6 +1905,27 @@ export type Move = Message<"kestrel.v1.Move"> & {
    * @generated from field: string tag = 40;
    */
   tag: string;
+
+  /**
+   * Set if the move deployed an application, called one, or bought room for one: that application's id.
+   *
+   * @generated from field: string app = 90;
+   */
+  app: string;
+
+  /**
+   * The most that a call let the application take from its sender. Only a watcher's Feed says what it took.
+   *
+   * @generated from field: uint64 limit = 91;
+   */
+  limit: bigint;
+
+  /**
+   * How many cells of the kernel's heap the move bought. The fee includes their price.
+   *
+   * @generated from field: uint64 cells = 92;
+   */
+  cells: bigint;
 };
 
 /**
@@ -1797,7 +1933,7 @@ export type Move = Message<"kestrel.v1.Move"> & {
  * Use `create(MoveSchema)` to create a new message.
  */
 export const MoveSchema: GenMessage<Move> = /*@__PURE__*/
-  messageDesc(file_ledger, 36);
+  messageDesc(file_ledger, 39);
 
 /**
  * Refund is the return of a deposit to its sender's ledger balance. The fee is not returned.
@@ -1830,7 +1966,7 @@ export type Refund = Message<"kestrel.v1.Refund"> & {
  * Use `create(RefundSchema)` to create a new message.
  */
 export const RefundSchema: GenMessage<Refund> = /*@__PURE__*/
-  messageDesc(file_ledger, 37);
+  messageDesc(file_ledger, 40);
 
 /**
  * MessageID names the number'th message of an epoch, counting from 0.
@@ -1859,7 +1995,7 @@ export type MessageID = Message<"kestrel.v1.MessageID"> & {
  * Use `create(MessageIDSchema)` to create a new message.
  */
 export const MessageIDSchema: GenMessage<MessageID> = /*@__PURE__*/
-  messageDesc(file_ledger, 38);
+  messageDesc(file_ledger, 41);
 
 /**
  * @generated from message kestrel.v1.WithdrawalRequest
@@ -1883,7 +2019,7 @@ export type WithdrawalRequest = Message<"kestrel.v1.WithdrawalRequest"> & {
  * Use `create(WithdrawalRequestSchema)` to create a new message.
  */
 export const WithdrawalRequestSchema: GenMessage<WithdrawalRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 39);
+  messageDesc(file_ledger, 42);
 
 /**
  * @generated from message kestrel.v1.WithdrawalResponse
@@ -1905,7 +2041,7 @@ export type WithdrawalResponse = Message<"kestrel.v1.WithdrawalResponse"> & {
  * Use `create(WithdrawalResponseSchema)` to create a new message.
  */
 export const WithdrawalResponseSchema: GenMessage<WithdrawalResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 40);
+  messageDesc(file_ledger, 43);
 
 /**
  * @generated from message kestrel.v1.WithdrawalsRequest
@@ -1936,7 +2072,7 @@ export type WithdrawalsRequest = Message<"kestrel.v1.WithdrawalsRequest"> & {
  * Use `create(WithdrawalsRequestSchema)` to create a new message.
  */
 export const WithdrawalsRequestSchema: GenMessage<WithdrawalsRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 41);
+  messageDesc(file_ledger, 44);
 
 /**
  * @generated from message kestrel.v1.WithdrawalsResponse
@@ -1977,7 +2113,7 @@ export type WithdrawalsResponse = Message<"kestrel.v1.WithdrawalsResponse"> & {
  * Use `create(WithdrawalsResponseSchema)` to create a new message.
  */
 export const WithdrawalsResponseSchema: GenMessage<WithdrawalsResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 42);
+  messageDesc(file_ledger, 45);
 
 /**
  * @generated from message kestrel.v1.Withdrawal
@@ -2120,7 +2256,7 @@ export type Withdrawal = Message<"kestrel.v1.Withdrawal"> & {
  * Use `create(WithdrawalSchema)` to create a new message.
  */
 export const WithdrawalSchema: GenMessage<Withdrawal> = /*@__PURE__*/
-  messageDesc(file_ledger, 43);
+  messageDesc(file_ledger, 46);
 
 /**
  * Payout is money that the escrow paid to an account on the ledger.
@@ -2144,7 +2280,7 @@ export type Payout = Message<"kestrel.v1.Payout"> & {
  * Use `create(PayoutSchema)` to create a new message.
  */
 export const PayoutSchema: GenMessage<Payout> = /*@__PURE__*/
-  messageDesc(file_ledger, 44);
+  messageDesc(file_ledger, 47);
 
 /**
  * Sale is the purchase of a withdrawal.
@@ -2178,7 +2314,7 @@ export type Sale = Message<"kestrel.v1.Sale"> & {
  * Use `create(SaleSchema)` to create a new message.
  */
 export const SaleSchema: GenMessage<Sale> = /*@__PURE__*/
-  messageDesc(file_ledger, 45);
+  messageDesc(file_ledger, 48);
 
 /**
  * @generated from message kestrel.v1.HistoryRequest
@@ -2205,7 +2341,7 @@ export type HistoryRequest = Message<"kestrel.v1.HistoryRequest"> & {
  * Use `create(HistoryRequestSchema)` to create a new message.
  */
 export const HistoryRequestSchema: GenMessage<HistoryRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 46);
+  messageDesc(file_ledger, 49);
 
 /**
  * @generated from message kestrel.v1.HistoryResponse
@@ -2236,7 +2372,7 @@ export type HistoryResponse = Message<"kestrel.v1.HistoryResponse"> & {
  * Use `create(HistoryResponseSchema)` to create a new message.
  */
 export const HistoryResponseSchema: GenMessage<HistoryResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 47);
+  messageDesc(file_ledger, 50);
 
 /**
  * Undone says that a cursor is of blocks that a restore has undone. It is also the detail of Feed's error.
@@ -2279,7 +2415,7 @@ export type Undone = Message<"kestrel.v1.Undone"> & {
  * Use `create(UndoneSchema)` to create a new message.
  */
 export const UndoneSchema: GenMessage<Undone> = /*@__PURE__*/
-  messageDesc(file_ledger, 48);
+  messageDesc(file_ledger, 51);
 
 /**
  * OlderElsewhere is a detail of Feed's "out_of_range", and means what FeedResponse's older_elsewhere does.
@@ -2294,7 +2430,7 @@ export type OlderElsewhere = Message<"kestrel.v1.OlderElsewhere"> & {
  * Use `create(OlderElsewhereSchema)` to create a new message.
  */
 export const OlderElsewhereSchema: GenMessage<OlderElsewhere> = /*@__PURE__*/
-  messageDesc(file_ledger, 49);
+  messageDesc(file_ledger, 52);
 
 /**
  * @generated from message kestrel.v1.FeedRequest
@@ -2335,7 +2471,7 @@ export type FeedRequest = Message<"kestrel.v1.FeedRequest"> & {
  * Use `create(FeedRequestSchema)` to create a new message.
  */
 export const FeedRequestSchema: GenMessage<FeedRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 50);
+  messageDesc(file_ledger, 53);
 
 /**
  * @generated from message kestrel.v1.FeedResponse
@@ -2416,7 +2552,7 @@ export type FeedResponse = Message<"kestrel.v1.FeedResponse"> & {
  * Use `create(FeedResponseSchema)` to create a new message.
  */
 export const FeedResponseSchema: GenMessage<FeedResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 51);
+  messageDesc(file_ledger, 54);
 
 /**
  * Stretch is the blocks from one height up to the next stretch.
@@ -2452,7 +2588,7 @@ export type Stretch = Message<"kestrel.v1.Stretch"> & {
  * Use `create(StretchSchema)` to create a new message.
  */
 export const StretchSchema: GenMessage<Stretch> = /*@__PURE__*/
-  messageDesc(file_ledger, 52);
+  messageDesc(file_ledger, 55);
 
 /**
  * Event is something that touched an account. Only a restore takes one back, and the cursors from it on are then refused.
@@ -2534,7 +2670,7 @@ export type Event = Message<"kestrel.v1.Event"> & {
  * Use `create(EventSchema)` to create a new message.
  */
 export const EventSchema: GenMessage<Event> = /*@__PURE__*/
-  messageDesc(file_ledger, 53);
+  messageDesc(file_ledger, 56);
 
 /**
  * @generated from message kestrel.v1.VerdictResponse
@@ -2547,6 +2683,7 @@ export type VerdictResponse = Message<"kestrel.v1.VerdictResponse"> & {
 
   /**
    * If it was not: "overdraft", "overflow", "invalid", or "unanswered" if Kestrel's program stopped first.
+   * A call to an application can also end in "out_of_fuel", "fault", "no_room" or "over_limit".
    *
    * @generated from field: string rejection = 2;
    */
@@ -2587,7 +2724,7 @@ export type VerdictResponse = Message<"kestrel.v1.VerdictResponse"> & {
  * Use `create(VerdictResponseSchema)` to create a new message.
  */
 export const VerdictResponseSchema: GenMessage<VerdictResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 54);
+  messageDesc(file_ledger, 57);
 
 /**
  * @generated from message kestrel.v1.AttestRequest
@@ -2635,7 +2772,7 @@ export type AttestRequest = Message<"kestrel.v1.AttestRequest"> & {
  * Use `create(AttestRequestSchema)` to create a new message.
  */
 export const AttestRequestSchema: GenMessage<AttestRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 55);
+  messageDesc(file_ledger, 58);
 
 /**
  * @generated from message kestrel.v1.AttestResponse
@@ -2660,7 +2797,7 @@ export type AttestResponse = Message<"kestrel.v1.AttestResponse"> & {
  * Use `create(AttestResponseSchema)` to create a new message.
  */
 export const AttestResponseSchema: GenMessage<AttestResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 56);
+  messageDesc(file_ledger, 59);
 
 /**
  * SignedReceipt can be checked with nothing but the chain's id. docs/receipts.md says how.
@@ -2707,7 +2844,7 @@ export type SignedReceipt = Message<"kestrel.v1.SignedReceipt"> & {
  * Use `create(SignedReceiptSchema)` to create a new message.
  */
 export const SignedReceiptSchema: GenMessage<SignedReceipt> = /*@__PURE__*/
-  messageDesc(file_ledger, 57);
+  messageDesc(file_ledger, 60);
 
 /**
  * @generated from message kestrel.v1.ReplicaSignature
@@ -2729,7 +2866,7 @@ export type ReplicaSignature = Message<"kestrel.v1.ReplicaSignature"> & {
  * Use `create(ReplicaSignatureSchema)` to create a new message.
  */
 export const ReplicaSignatureSchema: GenMessage<ReplicaSignature> = /*@__PURE__*/
-  messageDesc(file_ledger, 58);
+  messageDesc(file_ledger, 61);
 
 /**
  * Certificate is the authority's word that a key holds one of so many replicas' places.
@@ -2768,7 +2905,7 @@ export type Certificate = Message<"kestrel.v1.Certificate"> & {
  * Use `create(CertificateSchema)` to create a new message.
  */
 export const CertificateSchema: GenMessage<Certificate> = /*@__PURE__*/
-  messageDesc(file_ledger, 59);
+  messageDesc(file_ledger, 62);
 
 /**
  * BalanceProof is the 32 bytes of Kestrel's memory that hold a balance, and their 24 siblings up to the state's root.
@@ -2792,7 +2929,7 @@ export type BalanceProof = Message<"kestrel.v1.BalanceProof"> & {
  * Use `create(BalanceProofSchema)` to create a new message.
  */
 export const BalanceProofSchema: GenMessage<BalanceProof> = /*@__PURE__*/
-  messageDesc(file_ledger, 60);
+  messageDesc(file_ledger, 63);
 
 /**
  * @generated from message kestrel.v1.RatesRequest
@@ -2805,7 +2942,7 @@ export type RatesRequest = Message<"kestrel.v1.RatesRequest"> & {
  * Use `create(RatesRequestSchema)` to create a new message.
  */
 export const RatesRequestSchema: GenMessage<RatesRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 61);
+  messageDesc(file_ledger, 64);
 
 /**
  * Tips, in cents, that outbid what recent blocks left waiting. The leader states
@@ -2829,7 +2966,7 @@ export type RatesResponse = Message<"kestrel.v1.RatesResponse"> & {
   slot: bigint;
 
   /**
-   * For each unit of a call, which is 2^20 steps of its allowance. A call may
+   * For each unit of a call, which is 2^14 of its allowance under the kernel, and otherwise 2^20. A call may
    * still have to wait until its steps are released.
    *
    * @generated from field: uint64 call_unit = 3;
@@ -2862,7 +2999,7 @@ export type RatesResponse = Message<"kestrel.v1.RatesResponse"> & {
  * Use `create(RatesResponseSchema)` to create a new message.
  */
 export const RatesResponseSchema: GenMessage<RatesResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 62);
+  messageDesc(file_ledger, 65);
 
 /**
  * Moment is a block and its time, which for a block to come is an estimate.
@@ -2886,7 +3023,7 @@ export type Moment = Message<"kestrel.v1.Moment"> & {
  * Use `create(MomentSchema)` to create a new message.
  */
 export const MomentSchema: GenMessage<Moment> = /*@__PURE__*/
-  messageDesc(file_ledger, 63);
+  messageDesc(file_ledger, 66);
 
 /**
  * @generated from enum kestrel.v1.Stage
@@ -3130,6 +3267,16 @@ export const Ledger: GenService<{
     methodKind: "unary";
     input: typeof AccountRequestSchema;
     output: typeof AccountResponseSchema;
+  },
+  /**
+   * Application reads what the ledger knows of an application. Only a watcher knows its storage and its money.
+   *
+   * @generated from rpc kestrel.v1.Ledger.Application
+   */
+  application: {
+    methodKind: "unary";
+    input: typeof ApplicationRequestSchema;
+    output: typeof ApplicationResponseSchema;
   },
   /**
    * Seats lists the validators.
