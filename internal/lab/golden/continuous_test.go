@@ -18,15 +18,18 @@ func (r *running) cursor(name string) string {
 }
 
 // goOn has today's program finish a continuous chain's dispute and its notice, and use all that its user has stored.
-func goOn(t *testing.T, release Release) *running {
-	needs.Time(t)
-	t.Parallel()
-	r := open(t, release.Unpack(t), program(t))
+func goOn(t *testing.T, s Stored) *running {
+	r := open(t, s, program(t))
 	r.startAll()
 	must(t, r.AwaitReady(r.ctx, slices.Concat(r.Replicas, r.Validators, r.Watchers))) // The provider has not approved the application.
 	r.expectAnswers("replica", r.Replicas...)
 	r.expectAnswers("watcher", r.Watchers[0], r.Providers[0])
-	for _, name := range []string{"paid", "balance"} {
+	receipts := []string{"paid", "balance"}
+	if s.Release == SwapOfEdition4 || s.Release == BuiltInOfEdition4 {
+		receipts = append(receipts, "typescript")
+		r.expectTypeScriptPaidOnce()
+	}
+	for _, name := range receipts {
 		r.run("verify", "user/"+name+".receipt", "--chain", r.Chain.String())
 	}
 
@@ -39,7 +42,7 @@ func goOn(t *testing.T, release Release) *running {
 	r.run("payout", "user/rows.csv")
 
 	pending := "pending.json"
-	if release == Swap {
+	if s.Release == Swap {
 		pending = r.proposeAsNextVersion(pending)
 	}
 	r.run("amend", "announce", pending, "--wait")
@@ -57,6 +60,14 @@ func goOn(t *testing.T, release Release) *running {
 	r.moving = append(r.moving, "custom_guest")
 	r.expectBackupOpens()
 	return r
+}
+
+// expectTypeScriptPaidOnce repeats the payment of the TypeScript client, by its name.
+func (r *running) expectTypeScriptPaidOnce() {
+	var payee chain.Key
+	must(r.t, payee.UnmarshalText([]byte(r.run("key", "show", "user/typescript.key"))))
+	r.run("withdraw", "13", "--to", payee.String(), "--reference", "typescript", "--wait")
+	r.expectBalances(map[chain.Key]uint64{payee: 14_00})
 }
 
 // proposeAsNextVersion sees that a stored proposal between two applications is held back (bug 2216), and signs one that says what it meant.
@@ -81,7 +92,12 @@ func (r *running) proposeAsNextVersion(stored string) (file string) {
 }
 
 func TestGoldenApplicationKeepsItsStateAndItsCursors(t *testing.T) {
-	r := goOn(t, Swap)
+	needs.Time(t)
+	forEach(t, []Release{Swap, SwapOfEdition4}, expectStateAndCursors)
+}
+
+func expectStateAndCursors(t *testing.T, s Stored) {
+	r := goOn(t, s)
 	if word := r.run("read", "0"); word != r.Word {
 		t.Errorf("the pool held %s cents, and holds %s under the next version", r.Word, word)
 	}
@@ -97,7 +113,12 @@ func TestGoldenApplicationKeepsItsStateAndItsCursors(t *testing.T) {
 }
 
 func TestGoldenRestoredChainTakesItsPendingGuest(t *testing.T) { // bug 2000
-	r := goOn(t, BuiltIn)
+	needs.Time(t)
+	forEach(t, []Release{BuiltIn, BuiltInOfEdition4}, expectCleanScratch)
+}
+
+func expectCleanScratch(t *testing.T, s Stored) {
+	r := goOn(t, s)
 	if said, err := r.command("call", "2", "1", "0", "--key", "user/stranger.key"); err == nil || !strings.Contains(said+err.Error(), "too few tokens") {
 		t.Errorf("the stranger's sale of a token that he planted gives %v:\n%s", err, said)
 	}
