@@ -10,11 +10,8 @@ import (
 
 // Sentence says what has happened, and what to do.
 func (u *Undone) Sentence() string {
-	what := "the ledger has been restored, and has lost the block of this cursor"
-	if u.Doubtful {
-		what = "this cursor names no history, and may be of a block that was lost in a restore, or while most replicas were down (History gives the cursor of a height as it is now)"
-	}
-	return fmt.Sprintf("undone: %s; take back what came after block %d, and go on from the cursor %s", what, u.Height, u.BackTo)
+	return fmt.Sprintf("undone: the ledger has been restored, and has lost the block of this cursor; "+
+		"take back what came after block %d, and go on from the cursor %s", u.Height, u.BackTo)
 }
 
 // Refusal is the error with which Feed says so.
@@ -22,6 +19,22 @@ func (u *Undone) Refusal() error { return withDetail(connect.CodeInvalidArgument
 
 // UndoneIn is the inverse of Refusal. It is nil for any other error.
 func UndoneIn(err error) *Undone { return detailIn[*Undone](err) }
+
+// Refusal is the error with which Feed and History say that they cannot place a bare height. It says how to convert that.
+func (u *Unplaced) Refusal() error {
+	sentence := "cannot tell: a bare height names no history, and most replicas have been down since before that block. " +
+		"If older disks were restored then, it may be the height of a lost block. "
+	if u.Cursor != "" {
+		sentence += "If you know that none were, or took the height since, use the cursor " + u.Cursor + " in its place. Otherwise"
+	} else {
+		sentence += "This replica does not have that block, so"
+	}
+	sentence += fmt.Sprintf(" check what came after block %d, by reading on from the cursor %s", u.Height, u.BackTo)
+	return withDetail(connect.CodeInvalidArgument, sentence, u)
+}
+
+// UnplacedIn is the inverse of Refusal. It is nil for any other error.
+func UnplacedIn(err error) *Unplaced { return detailIn[*Unplaced](err) }
 
 // NewPruned is the error with which Feed says that a cursor lies below the floor.
 func NewPruned(sentence string, olderElsewhere bool) error {

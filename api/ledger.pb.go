@@ -88,54 +88,6 @@ func (Stage) EnumDescriptor() ([]byte, []int) {
 	return file_ledger_proto_rawDescGZIP(), []int{0}
 }
 
-// Past says what has happened between the start of a block's era and that block.
-type Past int32
-
-const (
-	Past_PAST_UNBROKEN Past = 0
-	// A majority of the replicas has been down. They cannot tell whether older disks were put back meanwhile.
-	Past_PAST_OUTAGE Past = 1
-)
-
-// Enum value maps for Past.
-var (
-	Past_name = map[int32]string{
-		0: "PAST_UNBROKEN",
-		1: "PAST_OUTAGE",
-	}
-	Past_value = map[string]int32{
-		"PAST_UNBROKEN": 0,
-		"PAST_OUTAGE":   1,
-	}
-)
-
-func (x Past) Enum() *Past {
-	p := new(Past)
-	*p = x
-	return p
-}
-
-func (x Past) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (Past) Descriptor() protoreflect.EnumDescriptor {
-	return file_ledger_proto_enumTypes[1].Descriptor()
-}
-
-func (Past) Type() protoreflect.EnumType {
-	return &file_ledger_proto_enumTypes[1]
-}
-
-func (x Past) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use Past.Descriptor instead.
-func (Past) EnumDescriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{1}
-}
-
 type EventKind int32
 
 const (
@@ -201,11 +153,11 @@ func (x EventKind) String() string {
 }
 
 func (EventKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_ledger_proto_enumTypes[2].Descriptor()
+	return file_ledger_proto_enumTypes[1].Descriptor()
 }
 
 func (EventKind) Type() protoreflect.EnumType {
-	return &file_ledger_proto_enumTypes[2]
+	return &file_ledger_proto_enumTypes[1]
 }
 
 func (x EventKind) Number() protoreflect.EnumNumber {
@@ -214,7 +166,7 @@ func (x EventKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use EventKind.Descriptor instead.
 func (EventKind) EnumDescriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{2}
+	return file_ledger_proto_rawDescGZIP(), []int{1}
 }
 
 type SubmitRequest struct {
@@ -4422,8 +4374,8 @@ func (x *Sale) GetArrived() uint64 {
 
 type HistoryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Any cursor, or a bare height, as in FeedRequest. Empty checks nothing. One that is pruned fails with "out_of_range".
-	// Unlike Feed, History also doubts a bare one from just after an outage of a majority.
+	// Any cursor, or a bare height, as in FeedRequest. Empty checks nothing. A cursor is answered for good, though its block
+	// is pruned. It fails with "out_of_range" only if the block was pruned by a release that kept no record of it.
 	Cursor string `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// The height whose cursor is wanted; 0 means the newest block.
 	At            uint64 `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
@@ -4545,10 +4497,8 @@ type Undone struct {
 	BackTo string `protobuf:"bytes,1,opt,name=back_to,json=backTo,proto3" json:"back_to,omitempty"`
 	// The height of that cursor.
 	Height uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
-	// The cursor names no history, as a bare height does not, and may be of either.
-	Doubtful bool `protobuf:"varint,3,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
-	// With doubtful, no history can have had that height before the ledger made this block. So an order that was signed there is in no earlier one.
-	NotBefore     uint64 `protobuf:"varint,4,opt,name=not_before,json=notBefore,proto3" json:"not_before,omitempty"`
+	// The cursor's history and the ledger's are the same up to this block. It is above height only if that block is pruned.
+	Shared        uint64 `protobuf:"varint,5,opt,name=shared,proto3" json:"shared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4597,18 +4547,76 @@ func (x *Undone) GetHeight() uint64 {
 	return 0
 }
 
-func (x *Undone) GetDoubtful() bool {
+func (x *Undone) GetShared() uint64 {
 	if x != nil {
-		return x.Doubtful
-	}
-	return false
-}
-
-func (x *Undone) GetNotBefore() uint64 {
-	if x != nil {
-		return x.NotBefore
+		return x.Shared
 	}
 	return 0
+}
+
+// Unplaced is the detail of the error for a bare height from after the first outage of a majority. Nothing is known to be
+// lost, but older disks may have been put back then, and a height does not say which history it is of.
+type Unplaced struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last block before that outage, up to which every history is the same. It is "0" if that is pruned, or not known.
+	BackTo string `protobuf:"bytes,1,opt,name=back_to,json=backTo,proto3" json:"back_to,omitempty"`
+	// The height of that block, even if it is pruned.
+	Height uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	// The cursor of the same place in the ledger as it is now. It is empty if the replica does not have that block.
+	Cursor        string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unplaced) Reset() {
+	*x = Unplaced{}
+	mi := &file_ledger_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unplaced) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unplaced) ProtoMessage() {}
+
+func (x *Unplaced) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unplaced.ProtoReflect.Descriptor instead.
+func (*Unplaced) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *Unplaced) GetBackTo() string {
+	if x != nil {
+		return x.BackTo
+	}
+	return ""
+}
+
+func (x *Unplaced) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *Unplaced) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
 }
 
 // OlderElsewhere is a detail of Feed's "out_of_range", and means what FeedResponse's older_elsewhere does.
@@ -4620,7 +4628,7 @@ type OlderElsewhere struct {
 
 func (x *OlderElsewhere) Reset() {
 	*x = OlderElsewhere{}
-	mi := &file_ledger_proto_msgTypes[52]
+	mi := &file_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4632,7 +4640,7 @@ func (x *OlderElsewhere) String() string {
 func (*OlderElsewhere) ProtoMessage() {}
 
 func (x *OlderElsewhere) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[52]
+	mi := &file_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4645,7 +4653,7 @@ func (x *OlderElsewhere) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OlderElsewhere.ProtoReflect.Descriptor instead.
 func (*OlderElsewhere) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{52}
+	return file_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 type FeedRequest struct {
@@ -4657,8 +4665,7 @@ type FeedRequest struct {
 	// which stands for the end of that block. Empty is the answer's floor, or with
 	// newest_first the newest block. A cursor below the floor fails with "out_of_range".
 	// One that a restore has undone fails for good, with "invalid_argument" and the detail Undone.
-	// Oldest first, so does a bare height that undone blocks may have reached, after a restore that the replicas were told of.
-	// History gives a height's cursor.
+	// Oldest first, a bare height from after the first outage of a majority fails with "invalid_argument" and the detail Unplaced.
 	Cursor        string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	NewestFirst   bool   `protobuf:"varint,4,opt,name=newest_first,json=newestFirst,proto3" json:"newest_first,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4667,7 +4674,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_ledger_proto_msgTypes[53]
+	mi := &file_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4679,7 +4686,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[53]
+	mi := &file_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4692,7 +4699,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{53}
+	return file_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *FeedRequest) GetKey() string {
@@ -4731,7 +4738,7 @@ type FeedResponse struct {
 	More bool `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
 	// Where to go on from. Store this, and not the last event's: it keeps up with the
 	// blocks while nothing touches the account, and so does not fall below the floor.
-	// Keep it as text: the zeros before its numbers show a restore.
+	// It is opaque text, which names its history.
 	Cursor string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// The first block that is listed. Those before it have been pruned.
 	Floor uint64 `protobuf:"varint,5,opt,name=floor,proto3" json:"floor,omitempty"`
@@ -4742,9 +4749,9 @@ type FeedResponse struct {
 	Era uint64 `protobuf:"varint,7,opt,name=era,proto3" json:"era,omitempty"`
 	// Another replica keeps older blocks, or has not said what it keeps. A list that reaches the floor may then be cut short.
 	OlderElsewhere bool `protobuf:"varint,8,opt,name=older_elsewhere,json=olderElsewhere,proto3" json:"older_elsewhere,omitempty"`
-	// Oldest first, the same place as cursor, and the better one to store: see Event's resume. The clients return it as the cursor.
+	// Oldest first, the same as cursor.
 	Resume string `protobuf:"bytes,9,opt,name=resume,proto3" json:"resume,omitempty"`
-	// What the cursors of the kept blocks say beside their times, oldest first. A watcher makes those of its adjustments from this.
+	// The eras of the kept blocks, oldest first. A watcher makes the cursors of its adjustments from this.
 	Stretches     []*Stretch `protobuf:"bytes,10,rep,name=stretches,proto3" json:"stretches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4752,7 +4759,7 @@ type FeedResponse struct {
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_ledger_proto_msgTypes[54]
+	mi := &file_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4764,7 +4771,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[54]
+	mi := &file_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4777,7 +4784,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{54}
+	return file_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *FeedResponse) GetHeight() uint64 {
@@ -4852,19 +4859,16 @@ func (x *FeedResponse) GetStretches() []*Stretch {
 
 // Stretch is the blocks from one height up to the next stretch.
 type Stretch struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	First uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
-	Era   uint64                 `protobuf:"varint,2,opt,name=era,proto3" json:"era,omitempty"`
-	Past  Past                   `protobuf:"varint,3,opt,name=past,proto3,enum=kestrel.v1.Past" json:"past,omitempty"`
-	// It is 1 at first, and rises after each restore, and each outage of a majority. Older replicas leave it out.
-	Run           uint64 `protobuf:"varint,4,opt,name=run,proto3" json:"run,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Era           uint64                 `protobuf:"varint,2,opt,name=era,proto3" json:"era,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Stretch) Reset() {
 	*x = Stretch{}
-	mi := &file_ledger_proto_msgTypes[55]
+	mi := &file_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4876,7 +4880,7 @@ func (x *Stretch) String() string {
 func (*Stretch) ProtoMessage() {}
 
 func (x *Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[55]
+	mi := &file_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4889,7 +4893,7 @@ func (x *Stretch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stretch.ProtoReflect.Descriptor instead.
 func (*Stretch) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{55}
+	return file_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Stretch) GetFirst() uint64 {
@@ -4906,25 +4910,11 @@ func (x *Stretch) GetEra() uint64 {
 	return 0
 }
 
-func (x *Stretch) GetPast() Past {
-	if x != nil {
-		return x.Past
-	}
-	return Past_PAST_UNBROKEN
-}
-
-func (x *Stretch) GetRun() uint64 {
-	if x != nil {
-		return x.Run
-	}
-	return 0
-}
-
 // Event is something that touched an account. Only a restore takes one back, and the cursors from it on are then refused.
 type Event struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Its place in the feed, which is the same at every replica and watcher. Its first two numbers never change. Nor does
-	// its text, but once on a chain that has been restored, when that gets its first custom guest.
+	// Its place in the feed and in one history, which is the same at every replica and watcher. Pass it back to go on after the event.
+	// Its first two numbers never change. Earlier releases gave only those, so compare them to know an event that you stored then.
 	Cursor string    `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Kind   EventKind `protobuf:"varint,2,opt,name=kind,proto3,enum=kestrel.v1.EventKind" json:"kind,omitempty"`
 	At     *Moment   `protobuf:"bytes,3,opt,name=at,proto3" json:"at,omitempty"`
@@ -4942,8 +4932,7 @@ type Event struct {
 	// These need no verdict. Over any stretch of blocks, they add up exactly to the change in that balance.
 	LedgerIn  uint64 `protobuf:"varint,8,opt,name=ledger_in,json=ledgerIn,proto3" json:"ledger_in,omitempty"`
 	LedgerOut uint64 `protobuf:"varint,9,opt,name=ledger_out,json=ledgerOut,proto3" json:"ledger_out,omitempty"`
-	// The cursor to store if you stop after this event. It always names its history, so it shows any restore.
-	// The event's own does that only after a restore that the replicas were told of.
+	// The same as cursor.
 	Resume        string `protobuf:"bytes,10,opt,name=resume,proto3" json:"resume,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4951,7 +4940,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_ledger_proto_msgTypes[56]
+	mi := &file_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4963,7 +4952,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[56]
+	mi := &file_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4976,7 +4965,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{56}
+	return file_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Event) GetCursor() string {
@@ -5070,7 +5059,7 @@ type VerdictResponse struct {
 
 func (x *VerdictResponse) Reset() {
 	*x = VerdictResponse{}
-	mi := &file_ledger_proto_msgTypes[57]
+	mi := &file_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5082,7 +5071,7 @@ func (x *VerdictResponse) String() string {
 func (*VerdictResponse) ProtoMessage() {}
 
 func (x *VerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[57]
+	mi := &file_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5095,7 +5084,7 @@ func (x *VerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictResponse.ProtoReflect.Descriptor instead.
 func (*VerdictResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{57}
+	return file_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *VerdictResponse) GetAccepted() bool {
@@ -5156,7 +5145,7 @@ type AttestRequest struct {
 
 func (x *AttestRequest) Reset() {
 	*x = AttestRequest{}
-	mi := &file_ledger_proto_msgTypes[58]
+	mi := &file_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5168,7 +5157,7 @@ func (x *AttestRequest) String() string {
 func (*AttestRequest) ProtoMessage() {}
 
 func (x *AttestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[58]
+	mi := &file_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5181,7 +5170,7 @@ func (x *AttestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestRequest.ProtoReflect.Descriptor instead.
 func (*AttestRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{58}
+	return file_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *AttestRequest) GetAbout() isAttestRequest_About {
@@ -5262,7 +5251,7 @@ type AttestResponse struct {
 
 func (x *AttestResponse) Reset() {
 	*x = AttestResponse{}
-	mi := &file_ledger_proto_msgTypes[59]
+	mi := &file_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5274,7 +5263,7 @@ func (x *AttestResponse) String() string {
 func (*AttestResponse) ProtoMessage() {}
 
 func (x *AttestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[59]
+	mi := &file_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5287,7 +5276,7 @@ func (x *AttestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestResponse.ProtoReflect.Descriptor instead.
 func (*AttestResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{59}
+	return file_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *AttestResponse) GetHeight() uint64 {
@@ -5322,7 +5311,7 @@ type SignedReceipt struct {
 
 func (x *SignedReceipt) Reset() {
 	*x = SignedReceipt{}
-	mi := &file_ledger_proto_msgTypes[60]
+	mi := &file_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5334,7 +5323,7 @@ func (x *SignedReceipt) String() string {
 func (*SignedReceipt) ProtoMessage() {}
 
 func (x *SignedReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[60]
+	mi := &file_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5347,7 +5336,7 @@ func (x *SignedReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedReceipt.ProtoReflect.Descriptor instead.
 func (*SignedReceipt) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{60}
+	return file_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *SignedReceipt) GetStatement() map[string]string {
@@ -5395,7 +5384,7 @@ type ReplicaSignature struct {
 
 func (x *ReplicaSignature) Reset() {
 	*x = ReplicaSignature{}
-	mi := &file_ledger_proto_msgTypes[61]
+	mi := &file_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5407,7 +5396,7 @@ func (x *ReplicaSignature) String() string {
 func (*ReplicaSignature) ProtoMessage() {}
 
 func (x *ReplicaSignature) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[61]
+	mi := &file_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5420,7 +5409,7 @@ func (x *ReplicaSignature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaSignature.ProtoReflect.Descriptor instead.
 func (*ReplicaSignature) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{61}
+	return file_ledger_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ReplicaSignature) GetSigner() *Certificate {
@@ -5451,7 +5440,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_ledger_proto_msgTypes[62]
+	mi := &file_ledger_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5463,7 +5452,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[62]
+	mi := &file_ledger_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5476,7 +5465,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{62}
+	return file_ledger_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Certificate) GetReplicas() uint32 {
@@ -5525,7 +5514,7 @@ type BalanceProof struct {
 
 func (x *BalanceProof) Reset() {
 	*x = BalanceProof{}
-	mi := &file_ledger_proto_msgTypes[63]
+	mi := &file_ledger_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5537,7 +5526,7 @@ func (x *BalanceProof) String() string {
 func (*BalanceProof) ProtoMessage() {}
 
 func (x *BalanceProof) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[63]
+	mi := &file_ledger_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5550,7 +5539,7 @@ func (x *BalanceProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceProof.ProtoReflect.Descriptor instead.
 func (*BalanceProof) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{63}
+	return file_ledger_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *BalanceProof) GetChunk() string {
@@ -5575,7 +5564,7 @@ type RatesRequest struct {
 
 func (x *RatesRequest) Reset() {
 	*x = RatesRequest{}
-	mi := &file_ledger_proto_msgTypes[64]
+	mi := &file_ledger_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5587,7 +5576,7 @@ func (x *RatesRequest) String() string {
 func (*RatesRequest) ProtoMessage() {}
 
 func (x *RatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[64]
+	mi := &file_ledger_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5600,7 +5589,7 @@ func (x *RatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RatesRequest.ProtoReflect.Descriptor instead.
 func (*RatesRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{64}
+	return file_ledger_proto_rawDescGZIP(), []int{65}
 }
 
 // Tips, in cents, that outbid what recent blocks left waiting. The leader states
@@ -5627,7 +5616,7 @@ type RatesResponse struct {
 
 func (x *RatesResponse) Reset() {
 	*x = RatesResponse{}
-	mi := &file_ledger_proto_msgTypes[65]
+	mi := &file_ledger_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5639,7 +5628,7 @@ func (x *RatesResponse) String() string {
 func (*RatesResponse) ProtoMessage() {}
 
 func (x *RatesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[65]
+	mi := &file_ledger_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5652,7 +5641,7 @@ func (x *RatesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RatesResponse.ProtoReflect.Descriptor instead.
 func (*RatesResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{65}
+	return file_ledger_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *RatesResponse) GetHeight() uint64 {
@@ -5708,7 +5697,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_ledger_proto_msgTypes[66]
+	mi := &file_ledger_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5720,7 +5709,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[66]
+	mi := &file_ledger_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5733,7 +5722,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{66}
+	return file_ledger_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Moment) GetHeight() uint64 {
@@ -6136,13 +6125,15 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0fHistoryResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12*\n" +
 	"\x06undone\x18\x02 \x01(\v2\x12.kestrel.v1.UndoneR\x06undone\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\tR\x06cursor\"t\n" +
+	"\x06cursor\x18\x03 \x01(\tR\x06cursor\"]\n" +
 	"\x06Undone\x12\x17\n" +
 	"\aback_to\x18\x01 \x01(\tR\x06backTo\x12\x16\n" +
-	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1a\n" +
-	"\bdoubtful\x18\x03 \x01(\bR\bdoubtful\x12\x1d\n" +
-	"\n" +
-	"not_before\x18\x04 \x01(\x04R\tnotBefore\"\x10\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x16\n" +
+	"\x06shared\x18\x05 \x01(\x04R\x06sharedJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"S\n" +
+	"\bUnplaced\x12\x17\n" +
+	"\aback_to\x18\x01 \x01(\tR\x06backTo\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x16\n" +
+	"\x06cursor\x18\x03 \x01(\tR\x06cursor\"\x10\n" +
 	"\x0eOlderElsewhere\"p\n" +
 	"\vFeedRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -6160,12 +6151,10 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0folder_elsewhere\x18\b \x01(\bR\x0eolderElsewhere\x12\x16\n" +
 	"\x06resume\x18\t \x01(\tR\x06resume\x121\n" +
 	"\tstretches\x18\n" +
-	" \x03(\v2\x13.kestrel.v1.StretchR\tstretches\"i\n" +
+	" \x03(\v2\x13.kestrel.v1.StretchR\tstretches\"=\n" +
 	"\aStretch\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
-	"\x03era\x18\x02 \x01(\x04R\x03era\x12$\n" +
-	"\x04past\x18\x03 \x01(\x0e2\x10.kestrel.v1.PastR\x04past\x12\x10\n" +
-	"\x03run\x18\x04 \x01(\x04R\x03run\"\xcf\x02\n" +
+	"\x03era\x18\x02 \x01(\x04R\x03eraJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xcf\x02\n" +
 	"\x05Event\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12)\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x15.kestrel.v1.EventKindR\x04kind\x12\"\n" +
@@ -6240,10 +6229,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0fSTAGE_CONFIRMED\x10\x04\x12\x0e\n" +
 	"\n" +
 	"STAGE_PAID\x10\x05\x12\x12\n" +
-	"\x0eSTAGE_REJECTED\x10\x06**\n" +
-	"\x04Past\x12\x11\n" +
-	"\rPAST_UNBROKEN\x10\x00\x12\x0f\n" +
-	"\vPAST_OUTAGE\x10\x01*\x96\x02\n" +
+	"\x0eSTAGE_REJECTED\x10\x06*\x96\x02\n" +
 	"\tEventKind\x12\x1a\n" +
 	"\x16EVENT_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12EVENT_KIND_PAYMENT\x10\x01\x12\x16\n" +
@@ -6290,64 +6276,64 @@ func file_ledger_proto_rawDescGZIP() []byte {
 	return file_ledger_proto_rawDescData
 }
 
-var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
+var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
 var file_ledger_proto_goTypes = []any{
 	(Stage)(0),                    // 0: kestrel.v1.Stage
-	(Past)(0),                     // 1: kestrel.v1.Past
-	(EventKind)(0),                // 2: kestrel.v1.EventKind
-	(*SubmitRequest)(nil),         // 3: kestrel.v1.SubmitRequest
-	(*SubmitResponse)(nil),        // 4: kestrel.v1.SubmitResponse
-	(*SubmitBatchRequest)(nil),    // 5: kestrel.v1.SubmitBatchRequest
-	(*SubmitBatchResponse)(nil),   // 6: kestrel.v1.SubmitBatchResponse
-	(*Receipt)(nil),               // 7: kestrel.v1.Receipt
-	(*FollowRequest)(nil),         // 8: kestrel.v1.FollowRequest
-	(*FollowResponse)(nil),        // 9: kestrel.v1.FollowResponse
-	(*StatusRequest)(nil),         // 10: kestrel.v1.StatusRequest
-	(*StatusResponse)(nil),        // 11: kestrel.v1.StatusResponse
-	(*Amendments)(nil),            // 12: kestrel.v1.Amendments
-	(*Forecast)(nil),              // 13: kestrel.v1.Forecast
-	(*Program)(nil),               // 14: kestrel.v1.Program
-	(*Constants)(nil),             // 15: kestrel.v1.Constants
-	(*ReplicaRequest)(nil),        // 16: kestrel.v1.ReplicaRequest
-	(*ReplicaResponse)(nil),       // 17: kestrel.v1.ReplicaResponse
-	(*Holder)(nil),                // 18: kestrel.v1.Holder
-	(*Disk)(nil),                  // 19: kestrel.v1.Disk
-	(*Gap)(nil),                   // 20: kestrel.v1.Gap
-	(*AccountRequest)(nil),        // 21: kestrel.v1.AccountRequest
-	(*AccountResponse)(nil),       // 22: kestrel.v1.AccountResponse
-	(*Account)(nil),               // 23: kestrel.v1.Account
-	(*Seat)(nil),                  // 24: kestrel.v1.Seat
-	(*ApplicationRequest)(nil),    // 25: kestrel.v1.ApplicationRequest
-	(*ApplicationResponse)(nil),   // 26: kestrel.v1.ApplicationResponse
-	(*Application)(nil),           // 27: kestrel.v1.Application
-	(*SeatsRequest)(nil),          // 28: kestrel.v1.SeatsRequest
-	(*SeatsResponse)(nil),         // 29: kestrel.v1.SeatsResponse
-	(*EpochRequest)(nil),          // 30: kestrel.v1.EpochRequest
-	(*EpochResponse)(nil),         // 31: kestrel.v1.EpochResponse
-	(*Epoch)(nil),                 // 32: kestrel.v1.Epoch
-	(*GameRequest)(nil),           // 33: kestrel.v1.GameRequest
-	(*GameResponse)(nil),          // 34: kestrel.v1.GameResponse
-	(*Game)(nil),                  // 35: kestrel.v1.Game
-	(*Tally)(nil),                 // 36: kestrel.v1.Tally
-	(*Claim)(nil),                 // 37: kestrel.v1.Claim
-	(*MoveRequest)(nil),           // 38: kestrel.v1.MoveRequest
-	(*MoveResponse)(nil),          // 39: kestrel.v1.MoveResponse
-	(*LookupRequest)(nil),         // 40: kestrel.v1.LookupRequest
-	(*LookupResponse)(nil),        // 41: kestrel.v1.LookupResponse
-	(*Move)(nil),                  // 42: kestrel.v1.Move
-	(*Refund)(nil),                // 43: kestrel.v1.Refund
-	(*MessageID)(nil),             // 44: kestrel.v1.MessageID
-	(*WithdrawalRequest)(nil),     // 45: kestrel.v1.WithdrawalRequest
-	(*WithdrawalResponse)(nil),    // 46: kestrel.v1.WithdrawalResponse
-	(*WithdrawalsRequest)(nil),    // 47: kestrel.v1.WithdrawalsRequest
-	(*WithdrawalsResponse)(nil),   // 48: kestrel.v1.WithdrawalsResponse
-	(*Withdrawal)(nil),            // 49: kestrel.v1.Withdrawal
-	(*Payout)(nil),                // 50: kestrel.v1.Payout
-	(*Sale)(nil),                  // 51: kestrel.v1.Sale
-	(*HistoryRequest)(nil),        // 52: kestrel.v1.HistoryRequest
-	(*HistoryResponse)(nil),       // 53: kestrel.v1.HistoryResponse
-	(*Undone)(nil),                // 54: kestrel.v1.Undone
+	(EventKind)(0),                // 1: kestrel.v1.EventKind
+	(*SubmitRequest)(nil),         // 2: kestrel.v1.SubmitRequest
+	(*SubmitResponse)(nil),        // 3: kestrel.v1.SubmitResponse
+	(*SubmitBatchRequest)(nil),    // 4: kestrel.v1.SubmitBatchRequest
+	(*SubmitBatchResponse)(nil),   // 5: kestrel.v1.SubmitBatchResponse
+	(*Receipt)(nil),               // 6: kestrel.v1.Receipt
+	(*FollowRequest)(nil),         // 7: kestrel.v1.FollowRequest
+	(*FollowResponse)(nil),        // 8: kestrel.v1.FollowResponse
+	(*StatusRequest)(nil),         // 9: kestrel.v1.StatusRequest
+	(*StatusResponse)(nil),        // 10: kestrel.v1.StatusResponse
+	(*Amendments)(nil),            // 11: kestrel.v1.Amendments
+	(*Forecast)(nil),              // 12: kestrel.v1.Forecast
+	(*Program)(nil),               // 13: kestrel.v1.Program
+	(*Constants)(nil),             // 14: kestrel.v1.Constants
+	(*ReplicaRequest)(nil),        // 15: kestrel.v1.ReplicaRequest
+	(*ReplicaResponse)(nil),       // 16: kestrel.v1.ReplicaResponse
+	(*Holder)(nil),                // 17: kestrel.v1.Holder
+	(*Disk)(nil),                  // 18: kestrel.v1.Disk
+	(*Gap)(nil),                   // 19: kestrel.v1.Gap
+	(*AccountRequest)(nil),        // 20: kestrel.v1.AccountRequest
+	(*AccountResponse)(nil),       // 21: kestrel.v1.AccountResponse
+	(*Account)(nil),               // 22: kestrel.v1.Account
+	(*Seat)(nil),                  // 23: kestrel.v1.Seat
+	(*ApplicationRequest)(nil),    // 24: kestrel.v1.ApplicationRequest
+	(*ApplicationResponse)(nil),   // 25: kestrel.v1.ApplicationResponse
+	(*Application)(nil),           // 26: kestrel.v1.Application
+	(*SeatsRequest)(nil),          // 27: kestrel.v1.SeatsRequest
+	(*SeatsResponse)(nil),         // 28: kestrel.v1.SeatsResponse
+	(*EpochRequest)(nil),          // 29: kestrel.v1.EpochRequest
+	(*EpochResponse)(nil),         // 30: kestrel.v1.EpochResponse
+	(*Epoch)(nil),                 // 31: kestrel.v1.Epoch
+	(*GameRequest)(nil),           // 32: kestrel.v1.GameRequest
+	(*GameResponse)(nil),          // 33: kestrel.v1.GameResponse
+	(*Game)(nil),                  // 34: kestrel.v1.Game
+	(*Tally)(nil),                 // 35: kestrel.v1.Tally
+	(*Claim)(nil),                 // 36: kestrel.v1.Claim
+	(*MoveRequest)(nil),           // 37: kestrel.v1.MoveRequest
+	(*MoveResponse)(nil),          // 38: kestrel.v1.MoveResponse
+	(*LookupRequest)(nil),         // 39: kestrel.v1.LookupRequest
+	(*LookupResponse)(nil),        // 40: kestrel.v1.LookupResponse
+	(*Move)(nil),                  // 41: kestrel.v1.Move
+	(*Refund)(nil),                // 42: kestrel.v1.Refund
+	(*MessageID)(nil),             // 43: kestrel.v1.MessageID
+	(*WithdrawalRequest)(nil),     // 44: kestrel.v1.WithdrawalRequest
+	(*WithdrawalResponse)(nil),    // 45: kestrel.v1.WithdrawalResponse
+	(*WithdrawalsRequest)(nil),    // 46: kestrel.v1.WithdrawalsRequest
+	(*WithdrawalsResponse)(nil),   // 47: kestrel.v1.WithdrawalsResponse
+	(*Withdrawal)(nil),            // 48: kestrel.v1.Withdrawal
+	(*Payout)(nil),                // 49: kestrel.v1.Payout
+	(*Sale)(nil),                  // 50: kestrel.v1.Sale
+	(*HistoryRequest)(nil),        // 51: kestrel.v1.HistoryRequest
+	(*HistoryResponse)(nil),       // 52: kestrel.v1.HistoryResponse
+	(*Undone)(nil),                // 53: kestrel.v1.Undone
+	(*Unplaced)(nil),              // 54: kestrel.v1.Unplaced
 	(*OlderElsewhere)(nil),        // 55: kestrel.v1.OlderElsewhere
 	(*FeedRequest)(nil),           // 56: kestrel.v1.FeedRequest
 	(*FeedResponse)(nil),          // 57: kestrel.v1.FeedResponse
@@ -6368,39 +6354,39 @@ var file_ledger_proto_goTypes = []any{
 	(*timestamppb.Timestamp)(nil), // 72: google.protobuf.Timestamp
 }
 var file_ledger_proto_depIdxs = []int32{
-	7,  // 0: kestrel.v1.SubmitResponse.receipts:type_name -> kestrel.v1.Receipt
-	4,  // 1: kestrel.v1.SubmitBatchResponse.answers:type_name -> kestrel.v1.SubmitResponse
+	6,  // 0: kestrel.v1.SubmitResponse.receipts:type_name -> kestrel.v1.Receipt
+	3,  // 1: kestrel.v1.SubmitBatchResponse.answers:type_name -> kestrel.v1.SubmitResponse
 	72, // 2: kestrel.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
-	15, // 3: kestrel.v1.StatusResponse.constants:type_name -> kestrel.v1.Constants
-	14, // 4: kestrel.v1.StatusResponse.program:type_name -> kestrel.v1.Program
-	13, // 5: kestrel.v1.StatusResponse.forecast:type_name -> kestrel.v1.Forecast
-	12, // 6: kestrel.v1.StatusResponse.amendments:type_name -> kestrel.v1.Amendments
+	14, // 3: kestrel.v1.StatusResponse.constants:type_name -> kestrel.v1.Constants
+	13, // 4: kestrel.v1.StatusResponse.program:type_name -> kestrel.v1.Program
+	12, // 5: kestrel.v1.StatusResponse.forecast:type_name -> kestrel.v1.Forecast
+	11, // 6: kestrel.v1.StatusResponse.amendments:type_name -> kestrel.v1.Amendments
 	0,  // 7: kestrel.v1.Forecast.stage:type_name -> kestrel.v1.Stage
-	19, // 8: kestrel.v1.ReplicaResponse.disk:type_name -> kestrel.v1.Disk
-	18, // 9: kestrel.v1.ReplicaResponse.holders:type_name -> kestrel.v1.Holder
-	20, // 10: kestrel.v1.Disk.gaps:type_name -> kestrel.v1.Gap
-	23, // 11: kestrel.v1.AccountResponse.account:type_name -> kestrel.v1.Account
-	24, // 12: kestrel.v1.Account.seat:type_name -> kestrel.v1.Seat
-	27, // 13: kestrel.v1.ApplicationResponse.application:type_name -> kestrel.v1.Application
-	24, // 14: kestrel.v1.SeatsResponse.seats:type_name -> kestrel.v1.Seat
-	32, // 15: kestrel.v1.EpochResponse.epoch:type_name -> kestrel.v1.Epoch
-	13, // 16: kestrel.v1.Epoch.forecast:type_name -> kestrel.v1.Forecast
-	15, // 17: kestrel.v1.Epoch.constants:type_name -> kestrel.v1.Constants
-	14, // 18: kestrel.v1.Epoch.program:type_name -> kestrel.v1.Program
-	35, // 19: kestrel.v1.GameResponse.game:type_name -> kestrel.v1.Game
-	35, // 20: kestrel.v1.GameResponse.later:type_name -> kestrel.v1.Game
-	37, // 21: kestrel.v1.Game.claims:type_name -> kestrel.v1.Claim
-	36, // 22: kestrel.v1.Game.tally:type_name -> kestrel.v1.Tally
-	42, // 23: kestrel.v1.MoveResponse.move:type_name -> kestrel.v1.Move
-	42, // 24: kestrel.v1.LookupResponse.moves:type_name -> kestrel.v1.Move
+	18, // 8: kestrel.v1.ReplicaResponse.disk:type_name -> kestrel.v1.Disk
+	17, // 9: kestrel.v1.ReplicaResponse.holders:type_name -> kestrel.v1.Holder
+	19, // 10: kestrel.v1.Disk.gaps:type_name -> kestrel.v1.Gap
+	22, // 11: kestrel.v1.AccountResponse.account:type_name -> kestrel.v1.Account
+	23, // 12: kestrel.v1.Account.seat:type_name -> kestrel.v1.Seat
+	26, // 13: kestrel.v1.ApplicationResponse.application:type_name -> kestrel.v1.Application
+	23, // 14: kestrel.v1.SeatsResponse.seats:type_name -> kestrel.v1.Seat
+	31, // 15: kestrel.v1.EpochResponse.epoch:type_name -> kestrel.v1.Epoch
+	12, // 16: kestrel.v1.Epoch.forecast:type_name -> kestrel.v1.Forecast
+	14, // 17: kestrel.v1.Epoch.constants:type_name -> kestrel.v1.Constants
+	13, // 18: kestrel.v1.Epoch.program:type_name -> kestrel.v1.Program
+	34, // 19: kestrel.v1.GameResponse.game:type_name -> kestrel.v1.Game
+	34, // 20: kestrel.v1.GameResponse.later:type_name -> kestrel.v1.Game
+	36, // 21: kestrel.v1.Game.claims:type_name -> kestrel.v1.Claim
+	35, // 22: kestrel.v1.Game.tally:type_name -> kestrel.v1.Tally
+	41, // 23: kestrel.v1.MoveResponse.move:type_name -> kestrel.v1.Move
+	41, // 24: kestrel.v1.LookupResponse.moves:type_name -> kestrel.v1.Move
 	70, // 25: kestrel.v1.LookupResponse.replaced:type_name -> kestrel.v1.LookupResponse.ReplacedEntry
 	69, // 26: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
-	44, // 27: kestrel.v1.Move.message:type_name -> kestrel.v1.MessageID
-	49, // 28: kestrel.v1.Move.withdrawal:type_name -> kestrel.v1.Withdrawal
-	43, // 29: kestrel.v1.Move.refund:type_name -> kestrel.v1.Refund
+	43, // 27: kestrel.v1.Move.message:type_name -> kestrel.v1.MessageID
+	48, // 28: kestrel.v1.Move.withdrawal:type_name -> kestrel.v1.Withdrawal
+	42, // 29: kestrel.v1.Move.refund:type_name -> kestrel.v1.Refund
 	69, // 30: kestrel.v1.Refund.at:type_name -> kestrel.v1.Moment
-	49, // 31: kestrel.v1.WithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
-	49, // 32: kestrel.v1.WithdrawalsResponse.withdrawals:type_name -> kestrel.v1.Withdrawal
+	48, // 31: kestrel.v1.WithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
+	48, // 32: kestrel.v1.WithdrawalsResponse.withdrawals:type_name -> kestrel.v1.Withdrawal
 	0,  // 33: kestrel.v1.Withdrawal.stage:type_name -> kestrel.v1.Stage
 	69, // 34: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
 	69, // 35: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
@@ -6408,65 +6394,64 @@ var file_ledger_proto_depIdxs = []int32{
 	69, // 37: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
 	69, // 38: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
 	69, // 39: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
-	51, // 40: kestrel.v1.Withdrawal.sale:type_name -> kestrel.v1.Sale
-	50, // 41: kestrel.v1.Withdrawal.payout:type_name -> kestrel.v1.Payout
-	44, // 42: kestrel.v1.Withdrawal.message:type_name -> kestrel.v1.MessageID
-	54, // 43: kestrel.v1.HistoryResponse.undone:type_name -> kestrel.v1.Undone
+	50, // 40: kestrel.v1.Withdrawal.sale:type_name -> kestrel.v1.Sale
+	49, // 41: kestrel.v1.Withdrawal.payout:type_name -> kestrel.v1.Payout
+	43, // 42: kestrel.v1.Withdrawal.message:type_name -> kestrel.v1.MessageID
+	53, // 43: kestrel.v1.HistoryResponse.undone:type_name -> kestrel.v1.Undone
 	59, // 44: kestrel.v1.FeedResponse.events:type_name -> kestrel.v1.Event
 	58, // 45: kestrel.v1.FeedResponse.stretches:type_name -> kestrel.v1.Stretch
-	1,  // 46: kestrel.v1.Stretch.past:type_name -> kestrel.v1.Past
-	2,  // 47: kestrel.v1.Event.kind:type_name -> kestrel.v1.EventKind
-	69, // 48: kestrel.v1.Event.at:type_name -> kestrel.v1.Moment
-	42, // 49: kestrel.v1.Event.move:type_name -> kestrel.v1.Move
-	60, // 50: kestrel.v1.Event.verdict:type_name -> kestrel.v1.VerdictResponse
-	63, // 51: kestrel.v1.AttestResponse.receipt:type_name -> kestrel.v1.SignedReceipt
-	71, // 52: kestrel.v1.SignedReceipt.statement:type_name -> kestrel.v1.SignedReceipt.StatementEntry
-	64, // 53: kestrel.v1.SignedReceipt.signatures:type_name -> kestrel.v1.ReplicaSignature
-	65, // 54: kestrel.v1.SignedReceipt.roster:type_name -> kestrel.v1.Certificate
-	66, // 55: kestrel.v1.SignedReceipt.proof:type_name -> kestrel.v1.BalanceProof
-	65, // 56: kestrel.v1.ReplicaSignature.signer:type_name -> kestrel.v1.Certificate
-	72, // 57: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
-	3,  // 58: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
-	5,  // 59: kestrel.v1.Ledger.SubmitBatch:input_type -> kestrel.v1.SubmitBatchRequest
-	8,  // 60: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
-	10, // 61: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
-	16, // 62: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
-	21, // 63: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
-	25, // 64: kestrel.v1.Ledger.Application:input_type -> kestrel.v1.ApplicationRequest
-	28, // 65: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
-	30, // 66: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
-	33, // 67: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
-	38, // 68: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
-	40, // 69: kestrel.v1.Ledger.Lookup:input_type -> kestrel.v1.LookupRequest
-	45, // 70: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
-	47, // 71: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
-	56, // 72: kestrel.v1.Ledger.Feed:input_type -> kestrel.v1.FeedRequest
-	52, // 73: kestrel.v1.Ledger.History:input_type -> kestrel.v1.HistoryRequest
-	61, // 74: kestrel.v1.Ledger.Attest:input_type -> kestrel.v1.AttestRequest
-	67, // 75: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
-	4,  // 76: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
-	6,  // 77: kestrel.v1.Ledger.SubmitBatch:output_type -> kestrel.v1.SubmitBatchResponse
-	9,  // 78: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
-	11, // 79: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
-	17, // 80: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
-	22, // 81: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
-	26, // 82: kestrel.v1.Ledger.Application:output_type -> kestrel.v1.ApplicationResponse
-	29, // 83: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
-	31, // 84: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
-	34, // 85: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
-	39, // 86: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
-	41, // 87: kestrel.v1.Ledger.Lookup:output_type -> kestrel.v1.LookupResponse
-	46, // 88: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
-	48, // 89: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
-	57, // 90: kestrel.v1.Ledger.Feed:output_type -> kestrel.v1.FeedResponse
-	53, // 91: kestrel.v1.Ledger.History:output_type -> kestrel.v1.HistoryResponse
-	62, // 92: kestrel.v1.Ledger.Attest:output_type -> kestrel.v1.AttestResponse
-	68, // 93: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
-	76, // [76:94] is the sub-list for method output_type
-	58, // [58:76] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	1,  // 46: kestrel.v1.Event.kind:type_name -> kestrel.v1.EventKind
+	69, // 47: kestrel.v1.Event.at:type_name -> kestrel.v1.Moment
+	41, // 48: kestrel.v1.Event.move:type_name -> kestrel.v1.Move
+	60, // 49: kestrel.v1.Event.verdict:type_name -> kestrel.v1.VerdictResponse
+	63, // 50: kestrel.v1.AttestResponse.receipt:type_name -> kestrel.v1.SignedReceipt
+	71, // 51: kestrel.v1.SignedReceipt.statement:type_name -> kestrel.v1.SignedReceipt.StatementEntry
+	64, // 52: kestrel.v1.SignedReceipt.signatures:type_name -> kestrel.v1.ReplicaSignature
+	65, // 53: kestrel.v1.SignedReceipt.roster:type_name -> kestrel.v1.Certificate
+	66, // 54: kestrel.v1.SignedReceipt.proof:type_name -> kestrel.v1.BalanceProof
+	65, // 55: kestrel.v1.ReplicaSignature.signer:type_name -> kestrel.v1.Certificate
+	72, // 56: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
+	2,  // 57: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
+	4,  // 58: kestrel.v1.Ledger.SubmitBatch:input_type -> kestrel.v1.SubmitBatchRequest
+	7,  // 59: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
+	9,  // 60: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
+	15, // 61: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
+	20, // 62: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
+	24, // 63: kestrel.v1.Ledger.Application:input_type -> kestrel.v1.ApplicationRequest
+	27, // 64: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
+	29, // 65: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
+	32, // 66: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
+	37, // 67: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
+	39, // 68: kestrel.v1.Ledger.Lookup:input_type -> kestrel.v1.LookupRequest
+	44, // 69: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
+	46, // 70: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
+	56, // 71: kestrel.v1.Ledger.Feed:input_type -> kestrel.v1.FeedRequest
+	51, // 72: kestrel.v1.Ledger.History:input_type -> kestrel.v1.HistoryRequest
+	61, // 73: kestrel.v1.Ledger.Attest:input_type -> kestrel.v1.AttestRequest
+	67, // 74: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
+	3,  // 75: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
+	5,  // 76: kestrel.v1.Ledger.SubmitBatch:output_type -> kestrel.v1.SubmitBatchResponse
+	8,  // 77: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
+	10, // 78: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
+	16, // 79: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
+	21, // 80: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
+	25, // 81: kestrel.v1.Ledger.Application:output_type -> kestrel.v1.ApplicationResponse
+	28, // 82: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
+	30, // 83: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
+	33, // 84: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
+	38, // 85: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
+	40, // 86: kestrel.v1.Ledger.Lookup:output_type -> kestrel.v1.LookupResponse
+	45, // 87: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
+	47, // 88: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
+	57, // 89: kestrel.v1.Ledger.Feed:output_type -> kestrel.v1.FeedResponse
+	52, // 90: kestrel.v1.Ledger.History:output_type -> kestrel.v1.HistoryResponse
+	62, // 91: kestrel.v1.Ledger.Attest:output_type -> kestrel.v1.AttestResponse
+	68, // 92: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
+	75, // [75:93] is the sub-list for method output_type
+	57, // [57:75] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -6482,7 +6467,7 @@ func file_ledger_proto_init() {
 		(*ApplicationRequest_Id)(nil),
 		(*ApplicationRequest_Number)(nil),
 	}
-	file_ledger_proto_msgTypes[58].OneofWrappers = []any{
+	file_ledger_proto_msgTypes[59].OneofWrappers = []any{
 		(*AttestRequest_Id)(nil),
 		(*AttestRequest_Envelope)(nil),
 		(*AttestRequest_Account)(nil),
@@ -6492,8 +6477,8 @@ func file_ledger_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   69,
+			NumEnums:      2,
+			NumMessages:   70,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

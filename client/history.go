@@ -14,15 +14,13 @@ var ErrUndone = errors.New("a restore has undone that block")
 
 // UndoneError says where to go back to. Take back what you had from later blocks, and go on from BackTo.
 type UndoneError struct {
-	BackTo   string
-	Height   uint64 // That of BackTo. Later blocks may stand too, and a feed then lists their events again.
-	Doubtful bool   // The cursor was bare, and may be of either history.
-
-	notBefore uint64 // See api.Undone.
+	BackTo string
+	Height uint64 // That of BackTo. Later blocks may stand too, and a feed then lists their events again.
+	Shared uint64 // The two histories are the same up to this block. It is above Height only if that block is pruned.
 }
 
 func (e *UndoneError) schema() *api.Undone {
-	return &api.Undone{BackTo: e.BackTo, Height: e.Height, Doubtful: e.Doubtful}
+	return &api.Undone{BackTo: e.BackTo, Height: e.Height, Shared: e.Shared}
 }
 
 func (e *UndoneError) Error() string { return e.schema().Sentence() }
@@ -37,7 +35,7 @@ func explainUndone(err error) error {
 	if malformed != nil {
 		return err
 	}
-	return &UndoneError{BackTo: undone.BackTo, Height: back.Height, Doubtful: undone.Doubtful, notBefore: undone.NotBefore}
+	return &UndoneError{BackTo: undone.BackTo, Height: back.Height, Shared: max(undone.Shared, back.Height)}
 }
 
 // noteUndone is explainUndone for the ledger's own answer. The client then takes the restored ledger's answers, though they are lower.
@@ -50,6 +48,7 @@ func (c *Client) noteUndone(err error) error {
 
 // History returns the cursor of the newest block. Keep one with whatever you store of the ledger, and pass it when you rely on that.
 // If a restore has undone its block, the error is an *UndoneError, and the newest cursor is returned even so. An empty cursor checks nothing.
+// For a bare height that may be of another history, api.UnplacedIn finds in the error how to convert it.
 func (c *Client) History(ctx context.Context, cursor string) (now string, _ error) {
 	return c.history(ctx, &api.HistoryRequest{Cursor: cursor})
 }

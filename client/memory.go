@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"strconv"
 	"sync"
 
@@ -35,53 +36,71 @@ type Memory struct {
 	status *api.StatusResponse
 
 	mu     sync.Mutex
-	undone map[string]*UndoneError // It has each cursor that has been asked about, with nil if that stands.
+	placed map[string]placing // It has each cursor that has been asked about.
 }
+
+// placing says whether a try is of the ledger's history. If it may not be, the two are the same only up to a height.
+type placing struct {
+	api.Standing
+	shared uint64
+}
+
+// ErrUnplaced comes with chain.ReferenceForgotten if a try may be young, but does not say which history it is of.
+var ErrUnplaced = errors.New("the earlier try has a height and no cursor, and most replicas have been down since before that height, so its age cannot be told")
 
 // Memory is the ledger's, as of a status.
 func (c *Client) Memory(status *api.StatusResponse) *Memory {
-	return &Memory{client: c, status: status, undone: map[string]*UndoneError{}}
+	return &Memory{client: c, status: status, placed: map[string]placing{}}
 }
 
 // Since is the first block of the ledger, as it is now, that may hold a try's payment. If a restore has undone the try, another
 // machine may have made the payment again in any block after the last that survived, and the try's own order is void.
+// A try that has no cursor may be of any history, so it counts from the first outage of a majority, if that came before it.
 //
 // The error is chain.ReferenceForgotten if the ledger may forget that block before an order that is prepared now has expired.
 func (m *Memory) Since(ctx context.Context, try Try) (since uint64, undone bool, _ error) {
-	lost, err := m.undoing(ctx, try)
+	p, err := m.place(ctx, try)
 	if err != nil {
 		return 0, false, err
 	}
-	since, undone = try.Since, lost != nil
-	if undone {
-		since = min(since, max(lost.Height, lost.notBefore))
+	since, undone = try.Since, p.Standing == api.Lost
+	if p.Standing != api.Stands {
+		since = min(since, p.shared)
 	}
 	s, lifetime := m.status, m.status.Constants.GetMoveLifetime()
 	recent := s.Height < since+min(lifetime, s.ReferenceBlocks) // The try's own order may still be sent.
 	if !recent && s.Height+1+lifetime/2 > since+s.ReferenceBlocks {
+		if p.Standing == api.Unknown {
+			return since, undone, fmt.Errorf("%w: %w", ErrUnplaced, chain.ReferenceForgotten)
+		}
 		return since, undone, chain.ReferenceForgotten
 	}
 	return since, undone, nil
 }
 
-// undoing is nil unless a restore has undone a try.
-func (m *Memory) undoing(ctx context.Context, try Try) (lost *UndoneError, _ error) {
+func (m *Memory) place(ctx context.Context, try Try) (placing, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	cursor := cmp.Or(try.Cursor, strconv.FormatUint(try.Since, 10))
-	lost, asked := m.undone[cursor]
-	if asked || m.status.Cursor == "" || m.status.Cursor == cursor { // A replica that gives no cursor takes none.
-		return lost, nil
+	if p, asked := m.placed[cursor]; asked {
+		return p, nil
+	}
+	p := placing{Standing: api.Stands}
+	if m.status.Cursor == "" || m.status.Cursor == cursor { // A status that has no cursor was not a replica's.
+		return p, nil
 	}
 	_, err := m.client.History(ctx, cursor)
-	switch {
-	case err == nil, errors.As(err, &lost):
-	case errors.Is(err, ErrPruned): // It is too old by its height alone.
-	case try.Cursor == "" && try.Since > m.status.Height: // The ledger has no such block, and cannot say where it lost it.
-		lost = new(UndoneError)
+	switch undone, unplaced := api.UndoneIn(err), api.UnplacedIn(err); {
+	case err == nil, errors.Is(err, ErrPruned): // One that is pruned is too old by its height alone.
+	case undone != nil:
+		p = placing{api.Lost, undone.Height}
+	case try.Cursor == "" && try.Since > m.status.Height: // The ledger has no such block, so it has lost it.
+		p = placing{api.Lost, unplaced.GetHeight()}
+	case unplaced != nil:
+		p = placing{api.Unknown, unplaced.Height}
 	default:
-		return nil, err
+		return p, err
 	}
-	m.undone[cursor] = lost
-	return lost, nil
+	m.placed[cursor] = p
+	return p, nil
 }

@@ -35,7 +35,7 @@ func (restoredLedger) History(_ context.Context, request *api.HistoryRequest) (*
 	case at.Height <= 800:
 		return &api.HistoryResponse{}, nil
 	case at.Height == 850:
-		return &api.HistoryResponse{Undone: &api.Undone{BackTo: "0", Doubtful: true, NotBefore: 800}}, nil
+		return nil, (&api.Unplaced{BackTo: "800", Height: 800}).Refusal()
 	case stamp == api.Stamp{}:
 		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("no such block"))
 	}
@@ -53,8 +53,9 @@ func TestATryThatARestoreUndidCountsFromTheRestore(t *testing.T) { // bugs 2030 
 		{client.Try{Since: 700, Cursor: "700-0-1-0"}, 900, 700, false, nil},
 		{client.Try{Since: 400, Cursor: "400-0-1-0"}, 900, 400, false, chain.ReferenceForgotten},
 		{lost, 900, 800, true, nil},
-		{client.Try{Since: 850}, 900, 800, true, nil}, // bug 2239
-		{client.Try{Since: 850}, 1200, 800, true, chain.ReferenceForgotten},
+		{client.Try{Since: 850}, 900, 800, false, nil}, // bug 2239
+		{client.Try{Since: 850}, 1200, 800, false, chain.ReferenceForgotten},
+		{client.Try{Since: 850}, 1200, 800, false, client.ErrUnplaced},
 		{lost, 4900, 800, true, chain.ReferenceForgotten},
 		{client.Try{Since: 5000}, 900, 0, true, chain.ReferenceForgotten},
 	} {

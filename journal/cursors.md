@@ -1,5 +1,7 @@
 # A cursor names its history
 
+[A later entry](naming-a-history.md) replaces these rules: the zeros and the reach are gone.
+
 **The problem.** A restore undoes blocks, and others take their heights. A cursor was a height, so it was good again once the chain had regrown ([bug 2020](bugs/bug-2020-a-height-was-taken-for-a-history.md)).
 A fix must refuse it for good, say where to go back to, and cope with the cursors that users have stored. After a restore from a backup, no replica knows anything of the lost blocks.
 

@@ -1,5 +1,7 @@
 # What a watcher keeps of a history that the ledger has pruned
 
+[A later entry](naming-a-history.md) replaces the way in which a pruned log is tied to the ledger.
+
 **The problem.** A watcher's files outlast the ledger's blocks, and a restore may have undone some of them while it was stopped. It lost verdicts that it had ([bug 2257](bugs/bug-2257-verdicts-of-pruned-epochs.md)), and a provider lost all that it had checked ([bug 2253](bugs/bug-2253-restore-stopped-providers.md)).
 
 ## A log of ends

@@ -44,6 +44,7 @@ var (
 	ErrTooFew      = errors.New("too few replicas have signed the receipt")
 	ErrReplaced    = errors.New("the receipt is signed by keys that have been replaced; ask for a new one")
 	ErrRestored    = errors.New("the ledger has been restored since this was signed, so it may no longer be true; ask for a new receipt")
+	ErrCannotTell  = errors.New("its signatures hold, but it cannot be told whether a restore has undone it")
 	ErrProof       = errors.New("the receipt's proof does not give its balance")
 )
 
@@ -111,7 +112,8 @@ func Verify(r *api.SignedReceipt, id chain.ID, newer ...*api.Certificate) error 
 }
 
 // VerifyAgainst is Verify for a caller who also has a recent receipt of the chain, about anything.
-// The keys that it knows to be replaced do not count, and a receipt of an earlier era is ErrRestored.
+// The keys that it knows to be replaced do not count. A receipt of an earlier era, or of a block that the recent one's
+// history lacks, is ErrRestored. If the two do not say enough to decide that, the error is ErrCannotTell.
 func VerifyAgainst(r *api.SignedReceipt, id chain.ID, recent *api.SignedReceipt) error {
 	if err := Verify(recent, id); err != nil {
 		return fmt.Errorf("the recent receipt does not hold: %w", err)
@@ -126,14 +128,11 @@ func VerifyAgainst(r *api.SignedReceipt, id chain.ID, recent *api.SignedReceipt)
 	if Era(r) < Era(recent) {
 		return ErrRestored
 	}
-	return nil
+	return checkHistory(r.Statement, recent.Statement)
 }
 
 // Era is that of a receipt that holds. It rises with each restore of the ledger.
-func Era(r *api.SignedReceipt) uint64 {
-	era, _ := strconv.ParseUint(r.GetStatement()["era"], 10, 64) // The replicas wrote it.
-	return era
-}
+func Era(r *api.SignedReceipt) uint64 { return number(r.GetStatement()["era"]) }
 
 func readCertificate(written *api.Certificate) (c roster.Certificate, ok bool) {
 	c = roster.Certificate{Replicas: uint8(written.GetReplicas()), Place: uint8(written.GetReplica()), Generation: written.GetGeneration()}

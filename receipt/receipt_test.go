@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"flag"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -79,7 +80,11 @@ func TestAVerifiersOwnRosterRefusesReplacedKeys(t *testing.T) {
 }
 
 func TestARecentReceiptRefusesAnEarlierEraAndReplacedKeys(t *testing.T) { // bug 2037
-	old, restored := signedBy(paid(), 1, 1, 2, 3), paid()
+	old, restored := paid(), paid()
+	for _, r := range []*api.SignedReceipt{old, restored} {
+		StateHistory(r.Statement, 5, 5000, api.Lineage{{First: 1, Last: 9, Began: 1000, Ended: 9000}})
+	}
+	signedBy(old, 1, 1, 2, 3)
 	restored.Statement["era"] = "2"
 	if err := VerifyAgainst(old, chainID, restored); !errors.Is(err, ErrTooFew) {
 		t.Errorf("against a receipt that nobody signed: %v", err)
@@ -91,6 +96,27 @@ func TestARecentReceiptRefusesAnEarlierEraAndReplacedKeys(t *testing.T) { // bug
 	}{{old, old, nil}, {restored, old, nil}, {old, restored, ErrRestored}, {old, signedBy(paid(), 2, 1, 2, 3), ErrReplaced}} {
 		if err := VerifyAgainst(c.r, chainID, c.recent); !errors.Is(err, c.want) {
 			t.Errorf("case %d gives %v, want %v", i, err, c.want)
+		}
+	}
+}
+
+// The receipt of a payment that old images had lost passed against a new one (bug 3002). The TypeScript package has the same cases.
+func TestARecentReceiptRefusesABlockThatItsHistoryLacks(t *testing.T) {
+	var cases []struct {
+		Name, Recent, Want string
+		Statement          map[string]string
+	}
+	text, err := os.ReadFile("../api/testdata/histories.json")
+	if err := errors.Join(err, json.Unmarshal(text, &cases)); err != nil || len(cases) == 0 {
+		t.Fatal(err)
+	}
+	for _, c := range cases {
+		r, recent := paid(), paid()
+		maps.Copy(r.Statement, c.Statement)
+		recent.Statement["history"] = c.Recent
+		want := map[string]error{"stands": nil, "lost": ErrRestored, "unknown": ErrCannotTell}[c.Want]
+		if err := VerifyAgainst(signedBy(r, 1, 1, 2, 3), chainID, signedBy(recent, 1, 1, 2, 3)); !errors.Is(err, want) {
+			t.Errorf("if %s, the error is %v, and not %v", c.Name, err, want)
 		}
 	}
 }

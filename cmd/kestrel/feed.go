@@ -10,7 +10,7 @@ import (
 
 type feedCmd struct {
 	Account *chain.Key `arg:"" optional:"" help:"Whose, if not your own."`
-	After   string     `placeholder:"CURSOR" env:"-" help:"List only those after this cursor, or after the block with this height. A script should pass the last event's resume."`
+	After   string     `placeholder:"CURSOR" env:"-" help:"List only those after this cursor, as the last line gave it. A block's height will do until most replicas are first down."`
 
 	// Follow and CSV change only how long the list goes on, and its form. They are off because the usual reader is a person who wants
 	// one look. Turn them on to credit deposits, or for a spreadsheet. See journal/payouts.md.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -78,7 +79,7 @@ func (f jsonFlag) show(signed *api.SignedReceipt) error {
 type verifyCmd struct {
 	File   string   `arg:"" type:"path" help:"What kestrel receipt wrote."`
 	Chain  chain.ID `required:"" placeholder:"ID" help:"The chain's id. Get it from someone you trust, and never from the receipt."`
-	Roster string   `type:"path" notempty:"" placeholder:"FILE" help:"Any recent receipt of that chain. The keys that it knows to be replaced do not count, nor does an earlier era."`
+	Roster string   `type:"path" notempty:"" placeholder:"FILE" help:"Any recent receipt of that chain. The keys that it knows to be replaced do not count, nor does a receipt that a restore may have undone. It exits 4 if that cannot be told."`
 	jsonFlag
 }
 
@@ -88,10 +89,22 @@ func (c *verifyCmd) Run() error {
 		return err
 	}
 	if err := c.verify(signed); err != nil {
-		return fmt.Errorf("%s: %w", c.File, err)
+		if err = fmt.Errorf("%s: %w", c.File, err); errors.Is(err, receipt.ErrCannotTell) {
+			return cannotTellError{err}
+		}
+		return err
+	}
+	if c.Roster == "" {
+		defer fmt.Fprintln(os.Stderr, "It was not checked whether a restore has undone this since, or its signers were replaced. For that, pass a new receipt as --roster.")
 	}
 	return c.show(signed)
 }
+
+// cannotTellError is for a receipt that is known neither to stand, nor to be undone.
+type cannotTellError struct{ error }
+
+// ExitCode tells a script that the answer is not known.
+func (cannotTellError) ExitCode() int { return 4 }
 
 func (c *verifyCmd) verify(signed *api.SignedReceipt) error {
 	if c.Roster == "" {

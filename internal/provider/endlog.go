@@ -47,16 +47,16 @@ func (p *provider) endLog() endLog {
 	return endLog{files}
 }
 
-func (l endLog) sincePath() string { return l.path() + ".since" }
+func (l endLog) cursorPath() string { return l.path() + ".since" }
 
-// setSince notes the cursor from which a session began, once all of the log is known to be of that session's history.
-func (l endLog) setSince(cursor string) error {
-	return storage.Write(l.files.env.Disk(), l.sincePath(), []byte(cursor))
+// setCursor names the log's history. Each record up to the cursor's height must be of that history.
+func (l endLog) setCursor(cursor string) error {
+	return storage.Write(l.files.env.Disk(), l.cursorPath(), []byte(cursor))
 }
 
-// since returns that cursor, or nothing if it cannot be read.
-func (l endLog) since() string {
-	cursor, err := storage.Read(l.files.env.Disk(), l.sincePath())
+// cursor returns what setCursor was given, or nothing if that cannot be read.
+func (l endLog) cursor() string {
+	cursor, err := storage.Read(l.files.env.Disk(), l.cursorPath())
 	if err != nil {
 		return ""
 	}

@@ -270,6 +270,7 @@ func (e *executor) dropPaid(paid uint64) {
 
 // reach notes that all of a block has been taken in.
 func (e *executor) reach(b *chain.Block) {
+	e.time = b.Time
 	e.height, e.hash, e.escrow, e.recorded = b.Height, b.Hash(), b.Outcome.Escrow, b.Outcome.Standing.RecordedEpoch()
 	e.dropPaid(progressOf(&b.Outcome).Paid)
 	if e.alarm != nil {

@@ -93,6 +93,8 @@ func (w watcher) fetchFeed(ctx context.Context, r *api.FeedRequest) (feed *api.F
 		return feed, nil
 	case api.UndoneIn(err) != nil:
 		return nil, api.UndoneIn(err).Refusal()
+	case api.UnplacedIn(err) != nil:
+		return nil, api.UnplacedIn(err).Refusal()
 	case errors.Is(err, client.ErrOlderElsewhere): // Whoever is told of a gap gives those events up for good.
 		return nil, connect.NewError(connect.CodeUnavailable, errors.New("the replicas that answer have pruned that far, and one that may keep more is away"))
 	case errors.Is(err, client.ErrPruned):

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"io/fs"
 	"sort"
+	"strconv"
+
+	"connectrpc.com/connect"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -61,36 +64,31 @@ func (c *endCopier) place(ctx context.Context, v view) error {
 		return err
 	}
 	if places > 0 && c.stands(ctx, v, last) != nil {
-		if last, places, err = c.lastStanding(ctx, v); err != nil {
+		all := places
+		if last, places, err = c.lastStanding(ctx, v, last); err != nil {
 			return err
 		}
-		// The auditor needs the undone ends, to tell whether it had passed through the session's start.
-		compared := func(a progress) bool {
-			now, _ := c.view.Get()
-			return a.phase != opening && !a.recalled && (a.session == nil || a.session == now.ends)
-		}
-		if err := c.audited.Await(ctx, compared); err != nil {
-			return err
-		}
-		if err := log.cut(places); err != nil {
-			return err
+		if places < all {
+			err = c.cut(ctx, places)
 		}
 	}
-	if err := log.setSince(v.ends.since); err != nil { // An older cursor only vouches for less.
-		c.log.Warn("cannot note the ledger's era, so a long absence may cost it the verdicts of pruned epochs", "error", err)
+	if err == nil {
+		c.last = last
+		c.logged.Set(v.ends)
 	}
-	c.last = last
-	c.logged.Set(v.ends)
-	return nil
+	return err
 }
 
-// unbroken reports whether the ledger can have lost no block between two of its heads' cursors. An era has only one run before its
-// first outage of a majority, and no disks can be put back without one. Unlike a block's hash, this outlasts pruning.
-func unbroken(earlier, later string) bool {
-	from, then, thenErr := api.ParseCursor(earlier)
-	to, now, err := api.ParseCursor(later)
-	stamped := thenErr == nil && err == nil && (then.Time > 0 || from.Height == 0) && now.Time > 0
-	return stamped && from.Height <= to.Height && then.Era == now.Era && then.Past == api.Past_PAST_UNBROKEN && now.Past == api.Past_PAST_UNBROKEN
+// cut waits for the auditor, which needs the undone ends to tell whether it had passed through the session's start.
+func (c *endCopier) cut(ctx context.Context, places int) error {
+	compared := func(a progress) bool {
+		now, _ := c.view.Get()
+		return a.phase != opening && !a.recalled && (a.session == nil || a.session == now.ends)
+	}
+	if err := c.audited.Await(ctx, compared); err != nil {
+		return err
+	}
+	return c.endLog().cut(places)
 }
 
 // stands returns nil if the ledger has a record's block, and errRestored if it has lost that.
@@ -98,15 +96,11 @@ func (c *endCopier) stands(ctx context.Context, v view, r endRecord) error {
 	if r.height > v.height {
 		return errRestored
 	}
-	err := c.checkBlock(ctx, c.ledger, r.height, r.hash.String())
-	if errors.Is(err, client.ErrPruned) && unbroken(c.endLog().since(), v.ends.since) {
-		return nil
-	}
-	return err
+	return c.checkBlock(ctx, c.ledger, r.height, r.hash.String())
 }
 
 // lastStanding is endLog.lastBefore for the last record whose block the ledger is known to have.
-func (c *endCopier) lastStanding(ctx context.Context, v view) (endRecord, int, error) {
+func (c *endCopier) lastStanding(ctx context.Context, v view, newest endRecord) (endRecord, int, error) {
 	var found error // This is of the last record that was not undone.
 	last, places, err := c.endLog().lastBefore(func(r endRecord) bool {
 		if found != nil && !errors.Is(found, client.ErrPruned) {
@@ -118,10 +112,54 @@ func (c *endCopier) lastStanding(ctx context.Context, v view) (endRecord, int, e
 		}
 		return errors.Is(err, errRestored)
 	})
-	if prunedByAll(found) {
-		return endRecord{}, 0, err
+	if err != nil || !errors.Is(found, client.ErrPruned) {
+		return last, places, errors.Join(err, found)
 	}
-	return last, places, errors.Join(err, found)
+	shared, err := c.sharedWithLedger(ctx, newest)
+	switch {
+	case err != nil:
+		return last, places, err
+	case shared >= last.height:
+		return last, places, nil
+	case !prunedByAll(found): // A replica that is away may yet show that more of them stand.
+		return last, places, found
+	}
+	return c.endLog().lastBefore(func(r endRecord) bool { return r.height > shared })
+}
+
+// sharedWithLedger is a height up to which the log is known to be of the ledger's history. Unlike a block's hash, that outlasts pruning.
+func (c *endCopier) sharedWithLedger(ctx context.Context, newest endRecord) (shared uint64, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, c.prunedPatience())
+	defer cancel()
+	// A log of an earlier release has records above its cursor, and for those there is only the height.
+	for _, cursor := range []string{c.endLog().cursor(), strconv.FormatUint(newest.height, 10)} {
+		_, err := c.ledger.History(ctx, cursor)
+		switch undone, unplaced := api.UndoneIn(err), api.UnplacedIn(err); {
+		case err == nil:
+			shared = max(shared, api.PositionOf(cursor).Height)
+		case undone != nil:
+			return undone.Shared, nil
+		case unplaced != nil:
+			shared = max(shared, unplaced.Height)
+		case !prunedByAll(err) && connect.CodeOf(err) != connect.CodeInvalidArgument:
+			return 0, err
+		}
+	}
+	return shared, nil
+}
+
+// name has the log name the history of a view, before any record of that view is added.
+func (c *endCopier) name(ctx context.Context, v view) error {
+	ctx, cancel := context.WithTimeout(ctx, c.prunedPatience())
+	defer cancel()
+	cursor, err := c.ledger.CursorAt(ctx, "", v.height)
+	if err != nil {
+		return err
+	}
+	if _, block, _ := api.ParseCursor(cursor); block.Time != uint64(v.time) {
+		return errRestored
+	}
+	return c.endLog().setCursor(cursor)
 }
 
 // extend adds the next of a view's confirmed epochs, or else the last one again.
@@ -140,6 +178,9 @@ func (c *endCopier) extend(ctx context.Context, v view) error {
 		default:
 			records = append(records, endRecord{epoch, end, v.height, v.hash})
 		}
+	}
+	if err := c.name(ctx, v); err != nil {
+		return err
 	}
 	err := c.endLog().add(records)
 	if err == nil {

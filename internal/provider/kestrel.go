@@ -16,6 +16,7 @@ import (
 type kestrel struct {
 	height  uint64
 	hash    chain.Hash
+	time    int64 // This is of that block, in Unix milliseconds.
 	inForce chain.Enactment
 
 	recorded  uint64

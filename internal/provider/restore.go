@@ -156,7 +156,6 @@ func (w watcher) blockAt(ctx context.Context, height uint64) (*chain.Block, erro
 
 // ends is what a session has lately learned of past epochs, by their numbers. It is safe for concurrent use.
 type ends struct {
-	since   string // This was the cursor of the ledger's head just before the session began.
 	roots   *lru.Cache[uint64, chain.StateRoot]
 	closes  *lru.Cache[uint64, uint64] // These are heights.
 	floors  *lru.Cache[uint64, uint64] // These are epochs, by the heights at which feeds have begun.
@@ -171,7 +170,7 @@ func newEnds() *ends {
 	floors, _ := lru.New[uint64, uint64](size)
 	inboxes, _ := lru.New[uint64, chain.Hash](size)
 	times, _ := lru.New[uint64, int64](size)
-	return &ends{"", roots, closes, floors, inboxes, times}
+	return &ends{roots, closes, floors, inboxes, times}
 }
 
 // noteInbox takes what the ledger has said of a closed epoch.

@@ -73,9 +73,8 @@ func (p *provider) followLedger(ctx context.Context) error {
 func (p *provider) start(ctx context.Context) (*session, *chain.Block, error) {
 	began := time.Now()
 	s := &session{provider: p, book: newBook(0), ends: newEnds(), why: errCatchingUp}
-	b, cursor, err := p.newestBlock(ctx)
+	b, err := p.newestBlock(ctx)
 	if err == nil {
-		s.ends.since = cursor
 		for _, forget := range p.forgetters {
 			forget() // The last session may have ended with a restore.
 		}

@@ -1,6 +1,9 @@
 package provider
 
 import (
+	"context"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -78,48 +81,71 @@ func TestAProviderGoesOnAfterARestoreFromBeforeBothItsSpares(t *testing.T) {
 	}
 }
 
-// Each case has the cursors from which three sessions begin. All that one has logged is pruned before the next (bug 2257).
+// rememberingWorld has pruned the blocks of a watcher's log, and answers for them as a replica's lineage would.
+type rememberingWorld struct {
+	forgetfulWorld
+	// These answer a cursor that names its history, and a bare height.
+	named, bare func() (*api.HistoryResponse, error)
+}
+
+func (s rememberingWorld) History(ctx context.Context, r *api.HistoryRequest) (*api.HistoryResponse, error) {
+	switch at, stamp, _ := api.ParseCursor(r.Cursor); {
+	case r.Cursor == "":
+		return s.forgetfulWorld.History(ctx, r)
+	case stamp == api.Stamp{} && at.Index == api.EndOfBlock:
+		return s.bare()
+	}
+	return s.named()
+}
+
+func (s rememberingWorld) RoundTrip(r *http.Request) (*http.Response, error) {
+	_, handler := api.NewLedgerHandler(s)
+	answer := httptest.NewRecorder()
+	handler.ServeHTTP(answer, r)
+	return answer.Result(), nil
+}
+
+// All that one session has logged is pruned before the next (bug 2257).
 func TestAWatcherThatWasAwayForTheRetentionKeepsItsVerdicts(t *testing.T) {
+	stands := func() (*api.HistoryResponse, error) { return new(api.HistoryResponse), nil }
+	unplaced := func() (*api.HistoryResponse, error) { return nil, (&api.Unplaced{BackTo: "0"}).Refusal() }
+	unknown := func() (*api.HistoryResponse, error) { return nil, api.NewPruned("pruned", false) }
+	undoneAbove := func(shared uint64) func() (*api.HistoryResponse, error) {
+		return func() (*api.HistoryResponse, error) {
+			return &api.HistoryResponse{Undone: &api.Undone{BackTo: "0", Shared: shared}}, nil
+		}
+	}
 	for name, c := range map[string]struct {
-		cursors [3]string
-		kept    bool
+		ledger rememberingWorld
+		kept   bool
 	}{
-		"nothing has happened":           {[3]string{"1-0-1-0", "2-0-2-0", "3-0-3-0"}, true},
-		"it began at the genesis":        {[3]string{"0", "2-0-2-0", "3-0-3-0"}, true},
-		"a restore came before":          {[3]string{"1-0-1-7", "2-0-2-7", "3-0-3-7"}, true},
-		"a restore came meanwhile":       {[3]string{"1-0-1-0", "2-0-2-7", "3-0-3-7"}, false},
-		"old disks may have come back":   {[3]string{"1-0-1-0", "2-0-2-00", "3-0-3-00"}, false},
-		"they may have done so twice":    {[3]string{"1-0-1-00", "2-0-2-00", "3-0-3-00"}, false},
-		"the replicas marked no outages": {[3]string{"", "2-0-2-0", "3-0-3-0"}, false},
-		"they mark none now":             {[3]string{"1-0-1-0", "", ""}, false},
+		"nothing has happened":                    {rememberingWorld{named: stands, bare: stands}, true},
+		"the power failed":                        {rememberingWorld{named: stands, bare: unplaced}, true},
+		"a restore lost only later blocks":        {rememberingWorld{named: undoneAbove(1 << 20), bare: unplaced}, true},
+		"a restore lost its blocks":               {rememberingWorld{named: undoneAbove(1), bare: stands}, false},
+		"only its height can be placed":           {rememberingWorld{named: unknown, bare: stands}, true},
+		"the replicas have no record of its time": {rememberingWorld{named: unknown, bare: unplaced}, false},
 	} {
-		if err := askAfterAbsences(t, c.cursors[:]...); (err == nil) != c.kept {
+		if err := askAfterAbsences(t, c.ledger); (err == nil) != c.kept {
 			t.Errorf("if %s, the error is %v", name, err)
 		}
 	}
 }
 
-func TestAWatcherKeepsItsVerdictsThoughThePowerFailedWhileItWasLongAway(t *testing.T) {
-	bug := known.Bug(t, 2257)
-	if err := askAfterAbsences(t, "1-0-1-0", "2-0-2-00"); err != nil {
-		bug.Errorf("it answers %v", err)
-	}
-}
-
-// askAfterAbsences starts a watcher at each of some cursors, and then asks for its first verdict.
-func askAfterAbsences(t *testing.T, cursors ...string) (err error) {
+// askAfterAbsences starts a watcher three times, and then asks for its first verdict.
+func askAfterAbsences(t *testing.T, ledger rememberingWorld) (err error) {
 	dir := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		defer time.Sleep(time.Minute)
-		for i, cursor := range cursors {
+		for i := range 3 {
 			w := newWorld(t)
 			state := w.recordTransfers(slices.Repeat([]uint64{1, 2}, i+1)...)
 			if i > 0 {
 				w.floor = w.ledger.Height()
 			}
-			p, stop := w.auditFrom(dir, forgetfulWorld{servedWorld{world: w}})
+			ledger.world = w
+			p, stop := w.auditFrom(dir, ledger)
 			s := started(&session{provider: p, book: newBook(0), from: w.ledger.RecordedEpoch(), executor: w.executor(w.blocks[len(w.blocks)-1], state)})
-			s.ends.since = cursor
 			s.publish()
 			time.Sleep(time.Minute)
 			stop()

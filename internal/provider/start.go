@@ -17,19 +17,19 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
-// newestBlock is the block from which a session starts. It comes with the cursor of the ledger's head, from just before.
-func (p *provider) newestBlock(ctx context.Context) (_ *chain.Block, cursor string, _ error) {
+// newestBlock is the block from which a session starts.
+func (p *provider) newestBlock(ctx context.Context) (*chain.Block, error) {
 	status, err := p.reachLedger(ctx)
 	if err != nil {
-		return nil, "", fmt.Errorf("asking how the ledger stands: %w", err)
+		return nil, fmt.Errorf("asking how the ledger stands: %w", err)
 	}
 	for b, err := range p.ledger.Follow(ctx, max(status.Height, 1), client.GameOnly()) {
 		if err == nil && b.Results != b.Outcome.Digest() {
 			err = fmt.Errorf("block %d does not match its header", b.Height)
 		}
-		return b, status.Cursor, err
+		return b, err
 	}
-	return nil, "", ctx.Err() // Follow yields a block or an error, so this is never reached.
+	return nil, ctx.Err() // Follow yields a block or an error, so this is never reached.
 }
 
 // reachLedger asks how the ledger stands until it is answered. The client names its last failure only at a

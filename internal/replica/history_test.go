@@ -3,7 +3,6 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -60,6 +59,20 @@ func (c *cluster) expectUndone(cursor string, least, most uint64) {
 	}
 }
 
+// expectUnplaced checks that no replica goes on from a bare height, and that each names the last block before the first outage.
+func (c *cluster) expectUnplaced(cursor string, least, most uint64) {
+	c.t.Helper()
+	for _, m := range c.members {
+		_, err := c.dial(m).Feed(c.ctx, &api.FeedRequest{Key: account(2).String(), Cursor: cursor})
+		unplaced := api.UnplacedIn(err)
+		if unplaced == nil || unplaced.Height < least || unplaced.Height > most {
+			c.t.Fatalf("%s answers the height %s with %v, and should name a block between %d and %d", m.name, cursor, err, least, most)
+		}
+		_, err = c.dial(m).Feed(c.ctx, &api.FeedRequest{Key: account(2).String(), Cursor: unplaced.Cursor})
+		must(c.t, err)
+	}
+}
+
 // A cursor was good again once the restored chain had its height, and the feed left out all that lay between (bug 2020).
 func TestACursorOfUndoneBlocksIsRefusedForGood(t *testing.T) {
 	for name, told := range map[string]bool{"the replicas are told": true, "they are not": false} {
@@ -75,9 +88,6 @@ func TestACursorOfUndoneBlocksIsRefusedForGood(t *testing.T) {
 			plain, err := once(c.members[0]).Feed(c.ctx, &api.FeedRequest{Key: account(2).String()})
 			must(t, err)
 			undone := []string{plain.Cursor, lost.Cursor, lost.Events[0].Resume, lost.Events[0].Cursor}
-			if told { // TestAFeedRefusesAHeightThatAnUnflaggedRestoreLost has the other case.
-				undone = append(undone, fmt.Sprint(lost.Height))
-			}
 
 			c.restoreImages(images, told)
 			c.expectUndone(lost.Cursor, kept.Height, parted)
@@ -85,9 +95,7 @@ func TestACursorOfUndoneBlocksIsRefusedForGood(t *testing.T) {
 				t.Fatalf("after a bare height that stands comes %v", page)
 			}
 			c.blocks(c.dial(), plain.Height+5)
-			if _, err := c.dial().History(c.ctx, fmt.Sprint(lost.Height)); !errors.Is(err, client.ErrUndone) {
-				t.Errorf("a height that is undone: %v", err)
-			}
+			c.expectUnplaced(fmt.Sprint(lost.Height), kept.Height, parted)
 			c.expectUndone(lost.Cursor, kept.Height, parted)
 			for _, cursor := range undone {
 				c.expectUndone(cursor, 0, parted)
@@ -116,7 +124,6 @@ func TestACursorOfUndoneBlocksIsRefusedForGood(t *testing.T) {
 	}
 }
 
-// Those of the blocks just after an outage were long, and bare ones were refused (bug 2460).
 func TestEveryCursorOutlastsAnOutageThatLosesNothing(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		c := startCluster(t, 5, testConstants())
@@ -125,11 +132,8 @@ func TestEveryCursorOutlastsAnOutageThatLosesNothing(t *testing.T) {
 			last := page.Events[len(page.Events)-1]
 			plain, err := once(c.members[0]).Feed(c.ctx, &api.FeedRequest{Key: account(2).String()})
 			must(t, err)
-			if strings.TrimLeft(plain.Cursor, "0") != fmt.Sprint(plain.Height) || last.Cursor != last.Position().Cursor() {
-				t.Errorf("before any restore, the cursors are %s and %s", plain.Cursor, last.Cursor)
-			}
 			c.restoreImages(c.images(), told)
-			for i, cursor := range []string{page.Cursor, last.Resume, last.Cursor, plain.Cursor, fmt.Sprint(plain.Height)} {
+			for i, cursor := range []string{page.Cursor, last.Resume, last.Cursor, plain.Cursor, plain.Resume} {
 				if next := c.payAndList(2, cursor); len(next.Events) != i+1 {
 					t.Errorf("after %s come %d events of %d", cursor, len(next.Events), i+1)
 				}
@@ -138,7 +142,7 @@ func TestEveryCursorOutlastsAnOutageThatLosesNothing(t *testing.T) {
 	})
 }
 
-// The chain was restored after block 100, and has pruned that. A backup lacked the record of it, so every bare height was then refused (bug 2203).
+// The chain was restored after block 100, and has pruned that. A backup must bring the record of it to every replica (bug 2203).
 func TestABackupKeepsTheRecordOfAPrunedRestore(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		now := time.Now()
@@ -159,7 +163,7 @@ func TestABackupKeepsTheRecordOfAPrunedRestore(t *testing.T) {
 		}
 		backup := backUp(t, c.members[0])
 		c.awaitBlocks(20)
-		lost := c.status().Height
+		lost := c.status().Cursor
 		for _, m := range c.members {
 			m.stop()
 			m.disk = vfs.NewCrashableMem()
@@ -171,8 +175,11 @@ func TestABackupKeepsTheRecordOfAPrunedRestore(t *testing.T) {
 		c.acceptLoss(c.members[0])
 		c.awaitBlocks(180)
 		for _, m := range c.members {
-			for cursor, refused := range map[string]bool{fmt.Sprint(lost): true, fmt.Sprint(c.status().Height): false} {
-				_, err := c.dial(m).Feed(c.ctx, &api.FeedRequest{Key: account(2).String(), Cursor: cursor})
+			for cursor, refused := range map[string]bool{
+				lost: true, c.status().Cursor: false,
+				fmt.Sprintf("90-0-%d-0", ago(agedBlocks+500-90)): false, fmt.Sprintf("110-0-%d-0", ago(agedBlocks+500-110)): true,
+			} {
+				_, err := c.dial(m).History(c.ctx, cursor)
 				if errors.Is(err, client.ErrUndone) != refused || !refused && err != nil {
 					t.Errorf("%s answers the cursor %s with %v", m.name, cursor, err)
 				}
@@ -182,7 +189,7 @@ func TestABackupKeepsTheRecordOfAPrunedRestore(t *testing.T) {
 }
 
 // After block 100 the ledger was down for 2,000 blocks' time. At first one replica keeps the blocks that show it, and then none does (bugs 2020, 2030 and 2203).
-func TestTheHeightsThatAnOutageLeftInDoubtOutlastItsBlocks(t *testing.T) {
+func TestAnOutageIsRememberedAfterItsBlocksArePrunedAndByAWipedReplica(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		c := startAgedBy(t, func(height uint64) (uint64, int64) {
 			if height <= 100 {
@@ -190,18 +197,20 @@ func TestTheHeightsThatAnOutageLeftInDoubtOutlastItsBlocks(t *testing.T) {
 			}
 			return 1 << 10, int64(height) + 2000*time.Duration(testConstants().BlockTime).Milliseconds()
 		}, brief, brief, applied.Forever)
-		for range 2 {
+		for range 3 {
 			c.awaitFloor(c.members[0], true)
 			c.awaitBlocks(10)
 			for _, m := range c.members {
-				for cursor, doubtful := range map[string]bool{"2200": true, "2400": false} {
-					if answer, err := once(m).History(c.ctx, &api.HistoryRequest{Cursor: cursor}); err != nil || answer.Undone.GetDoubtful() != doubtful {
+				for cursor, undone := range map[string]bool{"100-0-100-0": false, "101-0-101-0": true, "2200-0-2200-0": true} {
+					if answer, err := once(m).History(c.ctx, &api.HistoryRequest{Cursor: cursor}); err != nil || answer.Undone != nil != undone {
 						t.Errorf("%s answers the cursor %s with %v, %v", m.name, cursor, answer, err)
 					}
 				}
 				m.cfg.Retention = brief
 			}
+			c.expectUnplaced(fmt.Sprint(c.status().Height), 100, 100)
 			c.restoreImages(c.images(), false)
+			c.restart(c.members[1], vfs.NewCrashableMem())
 		}
 	})
 }

@@ -1,5 +1,7 @@
 # Bug 2020: after a restore, feeds skipped new deposits
 
+Closed by [naming the history](../naming-a-history.md).
+
 **Found by** the tester of the clients, the tester of the record, and the design review.
 
 **Seen.** The example exchange stood at block 254, and a restore went back to about 25. A deposit of $7,000 in the new block 29 was never credited. The exchange also kept a lost credit, and a lost payout as paid.

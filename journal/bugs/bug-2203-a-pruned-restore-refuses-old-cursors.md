@@ -1,5 +1,7 @@
 # Bug 2203: once a restore is pruned, every bare cursor is refused
 
+Closed by [naming the history](../naming-a-history.md).
+
 The tester of bug 2020's fix found it, with `upgrade-of-restored-pruned-chain.py`. On a chain that `3fddd8af` had restored long before, the upgrade alone stopped the example exchange. Nothing is lost, and the refusal is loud.
 
 **Cause.** How far the lost blocks reached is worked out from the last block before the restore. Once that is pruned, [any height may be a lost one](../cursors.md).

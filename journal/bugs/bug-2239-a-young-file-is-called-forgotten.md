@@ -1,5 +1,7 @@
 # Bug 2239: a young file of `3fddd8af` is called older than the ledger's memory
 
+Closed by [naming the history](../naming-a-history.md).
+
 **Found by** the tester of the commands' fixes. The fix of bug 2030 made it.
 
 **How it shows.** On a chain whose restore is older than its retention, an unsaved order of `3fddd8af` that is seconds old ends with exit 3 (`old-files-on-a-restored-chain.sh`). Nothing is paid twice, and `3fddd8af` can finish it.

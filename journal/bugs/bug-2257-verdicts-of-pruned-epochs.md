@@ -1,5 +1,7 @@
 # Bug 2257: a restarted watcher lost the verdicts of pruned epochs
 
+Closed by [naming the history](../naming-a-history.md).
+
 **Found by** the outside check.
 
 **How it showed.** A provider that had kept its disk answered `not_found` for a verdict that was in its files.

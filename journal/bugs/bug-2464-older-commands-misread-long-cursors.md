@@ -1,5 +1,7 @@
 # Bug 2464: after a restore, older commands misread cursors
 
+Closed by [naming the history](../naming-a-history.md).
+
 **Found by** a reading of `3fddd8af`, while fixing bug 2460. The first fix of bug 2020 made it.
 
 **How it shows.** Under a custom guest, that release's `kestrel feed` gives each of an account's messages in one block the amounts of the first. Its watchers can repeat or drop adjustments, and its TypeScript client throws.

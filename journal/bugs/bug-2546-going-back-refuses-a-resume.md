@@ -1,5 +1,7 @@
 # Bug 2546: after going back to `3fddd8af`, a stored `resume` is refused
 
+Closed by [naming the history](../naming-a-history.md).
+
 **Found by** the tester of the operator's tools, with `going-back-ends-feeds.py`.
 
 **How it showed.** Running feeds ended with `invalid_argument`. Nothing is skipped.

@@ -1,5 +1,7 @@
 # Bug 2682: zeros said less than the stamp that they replaced
 
+Closed by [naming the history](../naming-a-history.md).
+
 **Found by** the tester of the fixes to cursors, with `cases.py twin`. The fix of bug 2464 made it.
 
 **How it showed.** On a restored chain with a custom guest, images were put back with no flag, and a page's `cursor` skipped a deposit. Once the zeros held the block's time modulo 61 ms, that was left to chance.

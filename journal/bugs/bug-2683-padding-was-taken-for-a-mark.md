@@ -1,5 +1,7 @@
 # Bug 2683: padding was taken for a run's mark
 
+Closed by [naming the history](../naming-a-history.md).
+
 **Found by** the tester of the fixes to cursors, with `cases.py padded`. The fix of bug 2020 made it.
 
 **How it showed.** After a power cut that lost nothing, `feed --after 0000000026` said that the ledger was restored, and to take credits back.

@@ -74,25 +74,18 @@ export function agreedVerdict({ epoch }: MessageID, answers: VerdictResponse[]):
 /** The index in a cursor that comes after every event of its block. */
 export const END_OF_BLOCK = '4294967295';
 
-/** Any index from this one on means the same, and may hold the block's time. */
-const FIRST_END = 3n << 30n;
-
 /** Orders cursors. A height alone stands for the end of its block. */
 function position(cursor: string): bigint {
   const [, height, index = END_OF_BLOCK] = /^(\d+)(?:-(\d+)(?:-\d+-\d+)?)?$/.exec(cursor) ?? [];
   if (height === undefined) throw new NoVerdict("a watcher's feed has a malformed cursor");
-  return (BigInt(height) << 32n) + BigInt(BigInt(index) < FIRST_END ? index : END_OF_BLOCK);
+  return (BigInt(height) << 32n) + BigInt(index);
 }
 
-/** Writes an event's cursor as watchers of any release would agree on it, with no history. */
-const bare = (cursor: string) => `${position(cursor) >> 32n}-${BigInt.asUintN(32, position(cursor))}`;
-
-/** Gives the cursors of an adjustment, which each watcher has told. One of an earlier release has no resume, so it vouches for none. */
+/** Gives the cursor of an adjustment, which each watcher has told. */
 function agreedCursors(copies: Event[]): { cursor: string; resume: string } {
-  const differ = (events: Event[]) => new Set(events.map((e) => `${e.cursor} ${e.resume}`)).size > 1;
-  if (differ(copies.filter((e) => e.resume))) throw new NoVerdict(DISAGREE);
-  const { cursor, resume } = copies[0]!;
-  return differ(copies) ? { cursor: bare(cursor), resume: '' } : { cursor, resume };
+  const [cursor = '', ...others] = new Set(copies.map((e) => e.resume));
+  if (others.length > 0) throw new NoVerdict(DISAGREE);
+  return { cursor, resume: cursor };
 }
 
 /**
@@ -120,11 +113,11 @@ export function addChanges(feed: FeedResponse, query: { cursor: string; newestFi
   if (more && query.cursor && order(end, query) <= 0) throw new Error("a watcher's feed does not go on");
   const within = (e: Event) => order(e, end) <= 0 && (!query.cursor || order(e, query) > 0);
   const told = pages.map((page) => page.events.filter((e) => within(e) && (isMessage(e) || e.kind === EventKind.ADJUSTMENT)));
-  const sums = told.map((events) => events.map((e) => [bare(e.cursor), e.kind, e.received, e.sent]).join(' '));
+  const sums = told.map((events) => events.map((e) => [position(e.cursor), e.kind, e.received, e.sent]).join(' '));
   if (new Set(sums).size > 1) throw new NoVerdict(DISAGREE);
   const events = feed.events.filter(within).map((e) => {
     if (!isMessage(e)) return e;
-    const theirs = told.flatMap((list) => list.find((other) => other.cursor === e.cursor) ?? []);
+    const theirs = told.flatMap((list) => list.find((other) => order(other, e) === 0) ?? []);
     if (theirs.length < pages.length || theirs.some((other) => !other.verdict))
       throw new Error(`the watchers give no verdict at ${e.cursor}`);
     const verdicts = theirs.map((other) => other.verdict!);

@@ -7,7 +7,7 @@ import type { Client } from './client.js';
 import { GatewayError, OtherChain, pause, Pruned, type CallOptions } from './failover.js';
 import { NoVerdict } from './feed.js';
 import type { FeedResponse } from './gen/ledger_pb.js';
-import { UndoneError } from './history.js';
+import { UndoneError, UnplacedError } from './history.js';
 
 const PAUSE_MS = 500;
 
@@ -31,7 +31,7 @@ const LASTING_CODES = [
 function endsFeed(error: unknown): boolean {
   if (error instanceof Pruned) return !error.unheard;
   if (error instanceof ConnectError) return LASTING_CODES.includes(error.code) || error.cause instanceof GatewayError;
-  return [OtherChain, GatewayError, NoVerdict, UndoneError].some((kind) => error instanceof kind);
+  return [OtherChain, GatewayError, NoVerdict, UndoneError, UnplacedError].some((kind) => error instanceof kind);
 }
 
 /**

@@ -4,7 +4,7 @@ import { ConnectError } from '@connectrpc/connect';
 
 import type { Client } from './client.js';
 import { Pruned, type CallOptions } from './failover.js';
-import { UndoneSchema, type Undone } from './gen/ledger_pb.js';
+import { UndoneSchema, UnplacedSchema, type Undone, type Unplaced } from './gen/ledger_pb.js';
 
 /** A restore has undone the block of a cursor. Take back what you had from the events after `backTo`, and go on from that. */
 export class UndoneError extends Error {
@@ -12,19 +12,34 @@ export class UndoneError extends Error {
   readonly backTo: string;
   /** That of `backTo`. Later blocks may stand too, and a feed then lists their events again. */
   readonly height: bigint;
-  /** The cursor was a bare height, and may be of either history. */
-  readonly doubtful: boolean;
 
-  constructor(said: ConnectError, { backTo, height, doubtful }: Undone) {
+  constructor(said: ConnectError, { backTo, height }: Undone) {
     super(said.rawMessage, { cause: said });
-    [this.backTo, this.height, this.doubtful] = [backTo, height, doubtful];
+    [this.backTo, this.height] = [backTo, height];
   }
 }
 
-/** Makes an UndoneError of an answer that says so, and returns any other error as it is. */
+/** A bare height is from after an outage of a majority, so it may be of another history. Nothing is known to be lost. */
+export class UnplacedError extends Error {
+  override readonly name = 'UnplacedError';
+  /** The cursor of that place in the ledger as it is now, if the replica has the block. Use it if you know that nothing was lost. */
+  readonly cursor: string;
+  /** Otherwise check what came after this cursor. */
+  readonly backTo: string;
+  /** Every history is the same up to this block. */
+  readonly height: bigint;
+
+  constructor(said: ConnectError, { cursor, backTo, height }: Unplaced) {
+    super(said.rawMessage, { cause: said });
+    [this.cursor, this.backTo, this.height] = [cursor, backTo, height];
+  }
+}
+
+/** Makes an UndoneError or an UnplacedError of an answer that says so, and returns any other error as it is. */
 export function explainUndone(error: unknown): unknown {
-  const undone = error instanceof ConnectError && error.findDetails(UndoneSchema)[0];
-  return undone ? new UndoneError(error, undone) : error;
+  if (!(error instanceof ConnectError)) return error;
+  const [[undone], [unplaced]] = [error.findDetails(UndoneSchema), error.findDetails(UnplacedSchema)];
+  return undone ? new UndoneError(error, undone) : unplaced ? new UnplacedError(error, unplaced) : error;
 }
 
 /** Says whether the ledger has lost a block. A replica answers History only once it has every block that was committed before. */
@@ -35,7 +50,7 @@ export async function isRestoredBelow(replica: Pick<Client['ledger'], 'history'>
 
 /**
  * Gives the height to which the ledger went back, if a restore has undone the block at which a payment was tried. Another
- * machine may have made it at any height since. With no cursor it goes by the try's height, which may be of either history.
+ * machine may have made it at any height since. A try with no cursor may be of any history, so it counts from the first outage.
  */
 export async function undoneTo(
   ledger: Client['ledger'],
@@ -45,8 +60,10 @@ export async function undoneTo(
 ): Promise<bigint | undefined> {
   try {
     const { undone } = await ledger.history({ cursor: cursor || String(since > 0n ? since : 0n) }, options);
-    return undone && (undone.notBefore > undone.height ? undone.notBefore : undone.height);
+    return undone?.height;
   } catch (error) {
+    const explained = explainUndone(error);
+    if (explained instanceof UnplacedError) return explained.height;
     if (!(error instanceof Pruned)) throw error;
     return undefined;
   }

@@ -10,6 +10,7 @@ import { Failover, naming, type CallOptions } from './failover.js';
 import { SignedReceiptSchema } from './gen/ledger_pb.js';
 import type { AttestRequestSchema, Certificate, SignedReceipt } from './gen/ledger_pb.js';
 import { verify } from './key.js';
+import { standingOf } from './lineage.js';
 import type { Order } from './move.js';
 
 const BALANCES = 0x0200_0000;
@@ -19,7 +20,10 @@ const MEMORY_HEIGHT = 23;
 /** A receipt does not hold. */
 export class BadReceipt extends Error {
   override readonly name = 'BadReceipt';
-  constructor(readonly reason: 'malformed' | 'other-chain' | 'certificate' | 'signature' | 'too-few' | 'replaced' | 'proof' | 'restored') {
+  constructor(
+    readonly reason:
+      'malformed' | 'other-chain' | 'certificate' | 'signature' | 'too-few' | 'replaced' | 'proof' | 'restored' | 'cannot-tell',
+  ) {
     super(`the receipt is refused: ${reason}`);
   }
 }
@@ -113,11 +117,13 @@ const eraOf = ({ statement }: SignedReceipt) => BigInt(statement.era ?? 0);
 /**
  * Is `verifyReceipt` in the light of any recent receipt of the chain. The keys that this knows to be replaced do not
  * count. The reason is `restored` if the ledger has been restored in between, so that the statement may no longer be true.
+ * It is `cannot-tell` if the two do not say enough to decide that, as when the recent one is of an earlier release.
  */
 export function verifyReceiptAgainst(receipt: SignedReceipt, chain: string, recent: SignedReceipt): Record<string, string> {
   verifyReceipt(recent, chain);
   const statement = verifyReceipt(receipt, chain, [...recent.roster, ...recent.signatures.map((s) => s.signer!)]);
-  if (eraOf(receipt) < eraOf(recent)) throw new BadReceipt('restored');
+  const standing = eraOf(receipt) < eraOf(recent) ? 'lost' : standingOf(statement, recent.statement);
+  if (standing !== 'stands') throw new BadReceipt(standing === 'lost' ? 'restored' : 'cannot-tell');
   return statement;
 }
 

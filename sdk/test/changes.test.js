@@ -8,7 +8,7 @@ import { addChanges } from '../dist/feed.js';
 const payment = { cursor: '3-0', kind: EventKind.PAYMENT, move: {}, received: 5n, sent: 0n };
 const call = { cursor: '4-0', kind: EventKind.OTHER, move: { message: { epoch: 1n } }, received: 0n, sent: 0n };
 const spent = { ...call, sent: 100n, verdict: { accepted: true, confirmed: true } };
-const gift = { cursor: '4-2147483650', kind: EventKind.ADJUSTMENT, received: 7n, sent: 0n };
+const gift = { cursor: '4-2147483650-40-7', resume: '4-2147483650-40-7', kind: EventKind.ADJUSTMENT, received: 7n, sent: 0n };
 const page = (cursor, ...events) => ({ cursor, events, more: false });
 const ledger = page('9', payment, call);
 const sums = ({ events }) => events.map((e) => e.received - e.sent);
@@ -46,16 +46,8 @@ test('it reads a watcher’s full page, and not one without end (bug 765)', asyn
   await assert.rejects(read('x'.repeat(11_000)), /too long/);
 });
 
-test('a watcher that is too old to give a resume is no liar, and vouches for none (bug 2684)', () => {
-  const newer = (resume) => page('9', spent, { ...gift, cursor: '04-02147483650', resume });
-  const honest = newer('4-2147483650-40-7');
-  const feed = addChanges(ledger, { cursor: '' }, [honest, page('9', spent, gift)]);
-  assert.deepEqual([sums(feed), feed.events[2].cursor, feed.events[2].resume], [[5n, -100n, 7n], gift.cursor, '']);
-  assert.equal(addChanges(ledger, { cursor: '' }, [honest, honest]).events[2].resume, '4-2147483650-40-7');
-  assert.throws(() => addChanges(ledger, { cursor: '' }, [honest, newer('8-0-80-7')]), /disagree/);
-});
-
-test('an index that holds a time is the end of its block', () => {
-  const feed = addChanges(ledger, { cursor: '9' }, [page('09-03221225562')]);
-  assert.deepEqual([feed.cursor, feed.more], ['9', false]);
+test('the watchers must agree on the cursor of an adjustment', () => {
+  const honest = page('9', spent, gift);
+  assert.equal(addChanges(ledger, { cursor: '' }, [honest, honest]).events[2].cursor, gift.cursor);
+  assert.throws(() => addChanges(ledger, { cursor: '' }, [honest, page('9', spent, { ...gift, resume: '8-0-80-7' })]), /disagree/);
 });

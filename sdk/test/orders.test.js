@@ -3,7 +3,8 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 
-import { checkPayout, Key, limitAccountFee, Order, payout, Refusal, Stage } from '@kestrel-bridge/client';
+import { create, toBinary } from '@bufbuild/protobuf';
+import { checkPayout, Key, limitAccountFee, Order, payout, Refusal, Stage, UnplacedSchema } from '@kestrel-bridge/client';
 
 import { chain, clientOf, constants } from './fake.js';
 
@@ -111,11 +112,14 @@ test('a row that the ledger may have forgotten is neither sent nor called refuse
   );
 });
 
-test('a row at a doubtful height counts from when any history can have had that (bug 2239)', async () => {
-  const History = ({ cursor }) => ({ height: 5000n, undone: { doubtful: true, notBefore: BigInt(cursor) - 100n } });
-  const { client } = sender({ Status: () => statusAt(5000n), History, Lookup: () => ({ height: 5000n }) });
-  const rows = [4150n, 4151n].map((since) => ({ since, ...withdraw, reference: `${since}` }));
-  assert.deepEqual(await checkPayout(client, key.address, rows), [{ forgotten: true }, {}]);
+test('a row that has a height and no cursor counts from the first outage before it', async () => {
+  const check = (height) => {
+    const value = Buffer.from(toBinary(UnplacedSchema, create(UnplacedSchema, { height }))).toString('base64');
+    const History = () => Response.json({ code: 'invalid_argument', details: [{ type: 'kestrel.v1.Unplaced', value }] }, { status: 400 });
+    const { client } = sender({ Status: () => statusAt(5000n), History, Lookup: () => ({ height: 5000n }) });
+    return checkPayout(client, key.address, [{ since: 4900n, ...withdraw, reference: 'a' }]);
+  };
+  assert.deepEqual([await check(4050n), await check(4051n)], [[{ forgotten: true }], [{}]]);
 });
 
 test('a payout opens a new account with one row, and tells of its results though it then fails (bug 2074)', async () => {

@@ -2,11 +2,13 @@
 
 import assert from 'node:assert/strict';
 import { createHash } from 'node:crypto';
+import { readFileSync } from 'node:fs';
 import { test } from 'node:test';
 
 import { create, toBinary } from '@bufbuild/protobuf';
 import * as kestrel from '@kestrel-bridge/client';
 
+import { standingOf } from '../dist/lineage.js';
 import { chain, clientOf, constants, failure, patience } from './fake.js';
 
 const { EventKind, followFeed, Key, Order, parseAddress } = kestrel;
@@ -90,8 +92,22 @@ async function receiptOf(figures) {
   return { statement, manifest, roster: [], signatures: [{ signer, signature }] };
 }
 
+const paidAt = (height, history = '1-0-1000-0-0') => ({ fact: 'paid', block_height: `${height}`, block_time: `${height}000`, history });
+
+test('a receipt stands against a recent one just when the Go verifier says so', () => {
+  for (const { name, statement, recent, want } of JSON.parse(readFileSync(new URL('../../api/testdata/histories.json', import.meta.url))))
+    assert.equal(standingOf(statement, { history: recent }), want, name);
+});
+
+test('the receipt of a block that was lost with no flag is refused (bug 3002)', async () => {
+  const [lost, recent] = [await receiptOf(paidAt(70)), await receiptOf(paidAt(20, '1-50-1000-50000-0 51-0-300000-0-1'))];
+  assert.throws(() => kestrel.verifyReceiptAgainst(lost, id, recent), { reason: 'restored' });
+  const unnamed = await receiptOf({ fact: 'paid' });
+  assert.throws(() => kestrel.verifyReceiptAgainst(lost, id, unnamed), { reason: 'cannot-tell' });
+});
+
 test('a receipt from before a restore fails against a recent one', async () => {
-  const [lost, recent] = [await receiptOf({ fact: 'paid' }), await receiptOf({ fact: 'paid', era: '1' })];
+  const [lost, recent] = [await receiptOf(paidAt(70)), await receiptOf({ ...paidAt(20), era: '1' })];
   assert.throws(() => kestrel.verifyReceiptAgainst(lost, id, recent), { name: 'BadReceipt', reason: 'restored' });
   assert.equal(kestrel.verifyReceiptAgainst(recent, id, lost).fact, 'paid');
   assert.throws(() => kestrel.verifyReceiptAgainst(recent, id, { ...lost, signatures: [] }), { reason: 'too-few' });

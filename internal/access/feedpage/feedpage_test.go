@@ -42,17 +42,13 @@ func TestAdjustmentsAndAShortenedPageNameTheirHistory(t *testing.T) {
 		at := &api.Moment{Height: height, Time: timestamppb.New(time.Unix(int64(height), 0))}
 		return &api.Event{Kind: api.EventKind_EVENT_KIND_ADJUSTMENT, At: at, Cursor: api.Position{Height: height, Index: api.FirstAdjustment}.Cursor()}
 	}
-	page := &api.FeedResponse{Era: 2, Cursor: "15", Events: []*api.Event{adjustment(9), adjustment(10)}}
+	page := &api.FeedResponse{Stretches: []*api.Stretch{{First: 1}, {First: 10, Era: 2}}, Cursor: "15", Events: []*api.Event{adjustment(9), adjustment(10)}}
 	if err := Tie(t.Context(), ledger, page, "19-4294967295-19000-2", false); err != nil {
 		t.Fatal(err)
 	}
 	got := [...]string{page.Events[0].Cursor, page.Events[0].Resume, page.Events[1].Cursor, page.Cursor}
-	if got != [...]string{"9-2147483648", "9-2147483648-9000-0", "10-2147483648-10000-2", "15-4294967295-15000-2"} {
+	if got != [...]string{"9-2147483648-9000-0", "9-2147483648-9000-0", "10-2147483648-10000-2", "15-4294967295-15000-2"} {
 		t.Errorf("the cursors are %q", got)
-	}
-	page = &api.FeedResponse{Cursor: "10-2147483648", Events: []*api.Event{adjustment(9), adjustment(10)}, Stretches: []*api.Stretch{{First: 1}, {First: 10, Past: api.Past_PAST_OUTAGE}}}
-	if err := Tie(t.Context(), ledger, page, "", false); err != nil || page.Events[0].Cursor != "9-2147483648" || page.Events[1].Resume != "10-2147483648-10000-00" {
-		t.Errorf("across an outage the page becomes %v: %v", page, err)
 	}
 	if err := Tie(t.Context(), ledger, &api.FeedResponse{Cursor: "15"}, "99-4294967295-99000-0", false); !errors.Is(err, client.ErrUndone) {
 		t.Errorf("a page of the lost history gives %v", err)

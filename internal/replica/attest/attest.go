@@ -65,22 +65,29 @@ func (a *Service) attest(ctx context.Context, request *api.AttestRequest) (_ *ap
 		return nil, 0, err
 	}
 	signed, answer := new(api.SignedReceipt), new(api.AttestResponse)
+	var block uint64 // The fact holds in every history that has this block.
 	var err error
 	switch about := request.About.(type) {
 	case *api.AttestRequest_Id:
 		var found *api.MoveResponse
 		found, err = a.Queries.Move(ctx, &api.MoveRequest{Id: about.Id})
-		answer.Height, signed.Statement = found.GetHeight(), stateMove(found.GetMove())
+		answer.Height = found.GetHeight()
+		signed.Statement = stateMove(found.GetMove(), &block)
 	case *api.AttestRequest_Envelope:
-		answer.Height, signed.Statement, err = a.stateOrder(ctx, about.Envelope, request.Majority)
+		answer.Height, signed.Statement, err = a.stateOrder(ctx, about.Envelope, request.Majority, &block)
 	case *api.AttestRequest_Account:
-		answer.Height, err = a.stateBalance(ctx, about.Account, signed, &proving)
+		answer.Height, err = a.stateBalance(ctx, about.Account, signed, &proving, &block)
 	default:
 		err = connect.NewError(connect.CodeInvalidArgument, errors.New("give an id, an envelope or an account"))
 	}
 	if err != nil || signed.Statement == nil {
 		return answer, 0, err
 	}
+	stamp, history, err := a.Queries.NameBlock(block)
+	if err != nil {
+		return nil, 0, err
+	}
+	receipt.StateHistory(signed.Statement, block, stamp.Time, history)
 	if a.Applied.Look(func(*ledger.Ledger) { eraAfter = a.Applied.Era }); eraAfter != era {
 		return nil, 0, connect.NewError(connect.CodeUnavailable, errors.New("the ledger has just been restored; ask again"))
 	}
@@ -107,8 +114,8 @@ func describeCertificate(c place.Certificate) *api.Certificate {
 	return &api.Certificate{Replicas: uint32(c.Replicas), Replica: uint32(c.Place), Generation: c.Generation, Key: c.Key.String(), Signature: c.Signature[:]}
 }
 
-// stateMove says how far a saved move has come. It is nil if the move is.
-func stateMove(m *api.Move) statement {
+// stateMove says how far a saved move has come, and in which block it got there. It is nil if the move is.
+func stateMove(m *api.Move, block *uint64) statement {
 	if m == nil {
 		return nil
 	}
@@ -118,6 +125,7 @@ func stateMove(m *api.Move) statement {
 	}
 	at := func(name string, when *api.Moment) {
 		s[name+"_height"], s[name+"_time"] = decimal(when.Height), when.Time.AsTime().Format(time.RFC3339)
+		*block = when.Height
 	}
 	paid := func(to string, cents uint64, when *api.Moment) {
 		s["fact"], s["paid_to"], s["paid_dollars"] = receipt.Paid, to, receipt.Dollars(cents)
@@ -135,6 +143,7 @@ func stateMove(m *api.Move) statement {
 		}
 		if w.Stage == api.Stage_STAGE_REJECTED {
 			s["fact"], s["rejection"] = receipt.Rejected, w.Rejection
+			*block = max(*block, w.Settled.GetHeight())
 		}
 	case m.Refund != nil:
 		s["fact"], s["rejection"] = receipt.Rejected, m.Refund.Rejection
@@ -144,7 +153,7 @@ func stateMove(m *api.Move) statement {
 }
 
 // stateOrder works the id out itself. If it trusted a caller for an id's expiry, it would call any waiting move expired.
-func (a *Service) stateOrder(ctx context.Context, encoded []byte, gathering bool) (height uint64, _ statement, _ error) {
+func (a *Service) stateOrder(ctx context.Context, encoded []byte, gathering bool, block *uint64) (height uint64, _ statement, _ error) {
 	envelope, reason := chain.DecodeEnvelope(encoded)
 	if reason != chain.OK || envelope.Chain != a.Chain || envelope.Moves[0].Kind().Game() {
 		return 0, nil, connect.NewError(connect.CodeInvalidArgument, errors.New("the envelope must hold one user's move for this chain"))
@@ -153,7 +162,7 @@ func (a *Service) stateOrder(ctx context.Context, encoded []byte, gathering bool
 	id := e.ID(a.Chain).String()
 	found, err := a.Queries.Move(ctx, &api.MoveRequest{Id: id, Expiry: e.Expiry})
 	if err != nil || found.Move != nil || found.Height < e.Expiry {
-		return found.GetHeight(), stateMove(found.GetMove()), err
+		return found.GetHeight(), stateMove(found.GetMove(), block), err
 	}
 	if !e.Reference.IsZero() { // That this try has expired would be true, and would mislead.
 		other, saved, err := a.References.Find(e.Sender, e.Reference, found.Height)
@@ -168,6 +177,7 @@ func (a *Service) stateOrder(ctx context.Context, encoded []byte, gathering bool
 			return 0, nil, err
 		}
 	}
+	*block = e.Expiry
 	s := statement{"fact": receipt.Expired, "id": id, "kind": e.Move.Kind().String(), "sender": e.Sender.String(), "expiry": decimal(e.Expiry)}
 	s["tag"] = string(chain.ExtrasOf(e.Move).Tag)
 	to, amount := chain.Money(e.Move)
@@ -184,7 +194,7 @@ func (a *Service) stateOrder(ctx context.Context, encoded []byte, gathering bool
 }
 
 // stateBalance reads the newest recorded state, since a majority is sure to hold that.
-func (a *Service) stateBalance(ctx context.Context, address string, signed *api.SignedReceipt, proving *time.Duration) (height uint64, _ error) {
+func (a *Service) stateBalance(ctx context.Context, address string, signed *api.SignedReceipt, proving *time.Duration, block *uint64) (height uint64, _ error) {
 	key, err := query.ParseKey(address)
 	if err != nil {
 		return 0, err
@@ -210,6 +220,7 @@ func (a *Service) stateBalance(ctx context.Context, address string, signed *api.
 		}
 		epoch.End = g.Start
 	}
+	*block = epoch.RecordedAt
 	at, offset := receipt.BalanceAt(account.Index)
 	began := time.Now()
 	chunk, path, err := a.trees.proveChunk(epoch.End, at)

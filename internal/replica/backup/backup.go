@@ -30,8 +30,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/replica/datadir"
+	"github.com/kestrel-bridge/kestrel/internal/replica/lineage"
 	"github.com/kestrel-bridge/kestrel/internal/replica/partstore"
-	"github.com/kestrel-bridge/kestrel/internal/replica/query"
 	"github.com/kestrel-bridge/kestrel/internal/replica/replaced"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
@@ -137,7 +137,7 @@ func RunOn(ctx context.Context, disk vfs.FS, cfg Config) (Report, error) {
 	d, err := cfg.writeDraft(ctx, disk, g, zipped)
 	if err == nil {
 		source, drafted := filepath.Join(cfg.DataDir, datadir.Archive), filepath.Join(draft.Path(), datadir.Archive)
-		err = errors.Join(query.BackUpRuns(disk, filepath.Join(cfg.To, datadir.Archive), source, drafted), replaced.BackUp(disk, source, drafted))
+		err = errors.Join(lineage.BackUp(disk, filepath.Join(cfg.To, datadir.Archive), source, drafted), replaced.BackUp(disk, source, drafted))
 	}
 	if err != nil {
 		return Report{}, errors.Join(fmt.Errorf("the backup is unchanged: %w", err), draft.Discard())

@@ -57,9 +57,6 @@ func (r *Reader) Serving() (bool, <-chan struct{}) {
 	return !last.lost(), checked
 }
 
-// Term is the replica's term in the log. After a barrier it is at least that of the leader.
-func (r *Reader) Term() uint64 { return r.member.Status().Term }
-
 // HasPassed reports whether any barrier has passed since the start.
 func (r *Reader) HasPassed() bool {
 	number, _ := r.passed.Get()

@@ -39,7 +39,7 @@ func (q *Service) feed(ctx context.Context, request *api.FeedRequest) (*api.Feed
 	if err != nil {
 		return nil, err
 	}
-	if err := q.checkCursor(blocks, account, request); err != nil {
+	if err := checkCursor(blocks, request); err != nil {
 		return nil, err
 	}
 	query, err := feedQuery(request, floor, blocks.head)
@@ -50,7 +50,7 @@ func (q *Service) feed(ctx context.Context, request *api.FeedRequest) (*api.Feed
 		return nil, err
 	}
 	answer := &api.FeedResponse{
-		Height: blocks.head, Era: blocks.runOf(blocks.head).Era(), Stretches: blocks.keptStretches(), CustomGuest: q.Applied.HadCustomGuest(),
+		Height: blocks.head, Era: blocks.eraAt(blocks.head), Stretches: blocks.stretches(), CustomGuest: q.Applied.HadCustomGuest(),
 		Floor: floor, OlderElsewhere: account != nil && q.References.OlderElsewhere(),
 	}
 	end, err := blocks.endOf(blocks.head)
@@ -72,14 +72,14 @@ func (q *Service) feed(ctx context.Context, request *api.FeedRequest) (*api.Feed
 		if err != nil {
 			return nil, err
 		}
-		answer.Place(described, api.Position(e.EventID), stamp)
+		described.Place(api.Position(e.EventID), stamp)
 		answer.Events = append(answer.Events, described)
 	}
 	switch answer.More = len(events) > limit; {
 	case answer.More && request.NewestFirst:
 		answer.Cursor, answer.Resume = answer.Events[limit-1].Cursor, ""
 	case answer.More:
-		answer.EndAt(answer.Events[limit-1].Resume)
+		answer.EndAt(answer.Events[limit-1].Cursor)
 	case request.NewestFirst:
 		answer.Cursor, answer.Resume = fmt.Sprint(answer.Floor-1), ""
 	}
@@ -89,36 +89,19 @@ func (q *Service) feed(ctx context.Context, request *api.FeedRequest) (*api.Feed
 func badCursor() error { return connect.NewError(connect.CodeInvalidArgument, api.ErrBadCursor) }
 
 // checkCursor refuses one that may be of another history. Whoever reads back from a bare one skips nothing by it.
-func (q *Service) checkCursor(blocks timeline, account *ledger.Account, request *api.FeedRequest) error {
+func checkCursor(blocks timeline, request *api.FeedRequest) error {
 	position, stamp, err := api.ParseCursor(cmp.Or(request.Cursor, "0"))
 	if err != nil {
 		return badCursor()
 	}
-	bare := stamp == api.Stamp{}
-	if bare && (request.NewestFirst || position.Height+1 < blocks.floor) {
+	if stamp == (api.Stamp{}) && (request.NewestFirst || position.Height+1 < blocks.floor) {
 		return nil
 	}
-	if undone, err := blocks.checkForFeed(position.Height, stamp, api.MarkOf(request.Cursor)); err != nil {
-		return err
-	} else if undone != nil {
+	undone, err := blocks.check(position, stamp)
+	if undone != nil {
 		return undone.Refusal()
 	}
-	if bare && position.Index < api.FirstAdjustment {
-		return q.checkEvent(account, archive.EventID(position))
-	}
-	return nil
-}
-
-// checkEvent refuses the bare cursor of an event that the account does not have. That shows even a restore of which nothing is known.
-func (q *Service) checkEvent(account *ledger.Account, id archive.EventID) error {
-	if account != nil {
-		next := archive.EventID{Height: id.Height, Index: id.Index + 1}
-		found, err := q.Applied.Archive.Feed(archive.FeedQuery{Key: account.Key, Account: account.Index, From: id, Until: next, Limit: 1})
-		if err != nil || len(found) > 0 {
-			return err
-		}
-	}
-	return (&api.Undone{BackTo: "0", Doubtful: true}).Refusal()
+	return err
 }
 
 // feedQuery asks for the stretch of the blocks from floor to head that lies beyond a request's cursor.

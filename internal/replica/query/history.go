@@ -9,7 +9,6 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
 
@@ -28,7 +27,7 @@ func (q *Service) History(ctx context.Context, request *api.HistoryRequest) (*ap
 		return nil, err
 	}
 	answer, at := &api.HistoryResponse{Height: head.Height}, cmp.Or(request.At, head.Height)
-	answer.Undone, err = blocks.checkForHistory(position.Height, stamp, api.MarkOf(request.Cursor))
+	answer.Undone, err = blocks.check(position, stamp)
 	switch {
 	case err != nil:
 		return nil, err
@@ -41,21 +40,27 @@ func (q *Service) History(ctx context.Context, request *api.HistoryRequest) (*ap
 	return answer, err
 }
 
-// timeline is the kept blocks up to one that has been archived.
-func (q *Service) timeline(head chain.Header) (timeline, error) {
-	known, err := q.keptRuns()
+// NameBlock returns what a receipt says of a block, and the history that it is of.
+func (q *Service) NameBlock(height uint64) (api.Stamp, api.Lineage, error) {
+	blocks, err := q.timeline(q.head())
 	if err != nil {
-		return timeline{}, err
+		return api.Stamp{}, nil, err
 	}
-	t := q.blocksUpTo(head, known.runs)
-	t.resuming = consensus.Position{Term: q.Reads.Term()}.Outages() != t.runOf(t.head).Outages()
-	t.asking = t.runs[0].Guessed && !known.peersAsked
-	return t, nil
+	stamp, err := blocks.stamp(height)
+	return stamp, blocks.runs, err
 }
 
-func (q *Service) blocksUpTo(head chain.Header, runs []run) timeline {
+func (q *Service) head() (head chain.Header) {
+	q.Applied.Look(func(l *ledger.Ledger) { head = l.Head() })
+	return head
+}
+
+// timeline is the ledger's history up to a block that it has applied.
+func (q *Service) timeline(head chain.Header) (timeline, error) {
+	runs, err := q.Lineage.Through(head.Height)
 	return timeline{
 		floor: q.Applied.Archive.Floor(), head: head.Height, runs: runs, blockTime: q.BlockTime,
+		pruned: func() error { return q.Applied.Archive.Below(q.Applied.Archive.Floor()) },
 		timeOf: func(height uint64) (uint64, error) {
 			if height == head.Height {
 				return uint64(head.Time), nil
@@ -63,10 +68,5 @@ func (q *Service) blocksUpTo(head chain.Header, runs []run) timeline {
 			at, err := q.Applied.Archive.Time(height)
 			return uint64(at.UnixMilli()), err
 		},
-	}
-}
-
-// newestStamp is called with the ledger's lock held, so it reads no block.
-func (q *Service) newestStamp(head chain.Header) api.Stamp {
-	return stretchFrom(head.Height, consensus.StartOfRun(q.Applied.Outages)).Stamp(uint64(head.Time))
+	}, err
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/replica/applied"
 	"github.com/kestrel-bridge/kestrel/internal/replica/barrier"
 	"github.com/kestrel-bridge/kestrel/internal/replica/forecast"
+	"github.com/kestrel-bridge/kestrel/internal/replica/lineage"
 	"github.com/kestrel-bridge/kestrel/internal/replica/references"
 	"github.com/kestrel-bridge/kestrel/internal/replica/replaced"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
@@ -35,6 +36,7 @@ type Service struct {
 	BlockTime time.Duration
 
 	Applied    *applied.Chain
+	Lineage    *lineage.Keeper
 	Reads      *barrier.Reader
 	References *references.Index
 	Replaced   *replaced.Index
@@ -45,8 +47,6 @@ type Service struct {
 
 	streams   atomic.Int64
 	game      describedGames
-	runs      atomic.Pointer[knownRuns]
-	writeRuns func([]byte) error
 	endorsers atomic.Pointer[forecast.Endorsers]
 }
 
@@ -87,7 +87,7 @@ func (q *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 	err := q.Reads.Read(ctx, func(l *ledger.Ledger) {
 		answer.Height, answer.Era, answer.Cursor = l.Height(), q.Applied.Era, "0"
 		if answer.Height > 0 {
-			answer.Cursor = q.newestStamp(l.Head()).Cursor(api.Position{Height: answer.Height, Index: api.EndOfBlock})
+			answer.Cursor = api.Stamp{Time: uint64(l.Head().Time), Era: answer.Era}.Cursor(api.Position{Height: answer.Height, Index: api.EndOfBlock})
 			answer.Head, answer.Time = l.Head().Hash().String(), timestamppb.New(time.UnixMilli(l.Head().Time))
 		}
 		answer.OpenEpoch, answer.ConfirmedEpoch, answer.Accounts = l.OpenEpoch(), l.ConfirmedEpoch(), uint32(l.Accounts())

@@ -1,116 +1,121 @@
 package query
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/api"
-	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
-	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 )
 
-// A term rises to the next multiple of one of these after an outage of a majority, or after a restore.
-const oneOutage, oneEra = 1 << 10, 1 << 24
+var errPruned = errors.New("pruned")
 
-type block struct{ time, term uint64 }
+// history has the times of its blocks, from the genesis on. They come once a second, and any longer pause is an outage.
+type history []uint64
 
-// history is a chain's blocks, by their heights.
-type history []block
-
-func (h history) timeOf(height uint64) (uint64, error) { return h[height].time, nil }
-
-func (h history) positionOf(height uint64) (consensus.Position, error) {
-	return consensus.Position{Term: h[height].term}, nil
+func (h history) grown(blocks, from uint64) history {
+	h = slices.Clone(h)
+	for i := range blocks {
+		h = append(h, from+1000*i)
+	}
+	return h
 }
 
-// timeline is that of a replica which has had every block, and has pruned those below a floor.
 func (h history) timeline(floor uint64) timeline {
-	t := timeline{floor: 1, head: uint64(len(h) - 1), blockTime: time.Second, timeOf: h.timeOf}
-	t.runs, _ = t.completed(h.positionOf)
-	t.floor, t.timeOf = floor, func(height uint64) (uint64, error) {
-		if height < floor {
-			return 0, archive.Pruned{Floor: floor}
+	t := timeline{floor: floor, head: uint64(len(h) - 1), blockTime: time.Second, pruned: func() error { return errPruned }}
+	t.timeOf = func(height uint64) (uint64, error) { return h[floor:][height-floor], nil }
+	for height := uint64(1); height <= t.head; height++ {
+		if height == 1 || h[height] != h[height-1]+1000 {
+			t.runs = append(t.runs, api.Run{First: height, Began: h[height], Outages: uint64(len(t.runs))})
 		}
-		return h.timeOf(height)
+		t.runs[len(t.runs)-1].Last, t.runs[len(t.runs)-1].Ended = height, h[height]
 	}
-	t.runs, _ = t.completed(h.positionOf)
 	return t
 }
 
 func (h history) shares(other history) (height uint64) {
-	for int(height)+1 < min(len(h), len(other)) && h[height+1] == other[height+1] {
+	for int(height+1) < min(len(h), len(other)) && h[height+1] == other[height+1] {
 		height++
 	}
 	return height
 }
 
-// restores makes histories, each from a part of an earlier one. Only if the replicas are told may that be other than the last.
-func restores(random *rand.Rand, told bool) (all []history) {
-	now, next := block{time: 1}, history{{}}
-	for range 1 + random.IntN(5) {
-		for range 1 + random.IntN(40) {
-			now.time += 1000 * uint64(1+random.IntN(12)/11)
-			next = append(next, now)
-		}
-		all = append(all, next)
-		if told {
-			now.term, next = now.term+2*oneEra, all[random.IntN(len(all))]
-		}
-		now.time, next = now.time+random.Uint64N(5000), slices.Clone(next[:2+random.IntN(len(next)-1)])
+func (t timeline) ask(cursor string) (*api.Undone, error) {
+	at, stamp, err := api.ParseCursor(cursor)
+	if err != nil {
+		return nil, err
 	}
-	return all
+	return t.check(at, stamp)
 }
 
-func TestNoCursorLeadsPastWhereItsHistoryPartsFromTheLedgers(t *testing.T) {
+// Any history may go on from any block of any earlier one, also of one that had been lost (bugs 2020 and 2682).
+func TestJustTheCursorsOfLostBlocksAreUndoneAndNoneLeadsPastWhereItsHistoryParts(t *testing.T) {
 	for seed := range uint64(3000) {
-		random, told := rand.New(rand.NewPCG(seed, 0)), seed%2 == 0
-		all := restores(random, told)
-		ours, floor := all[len(all)-1], uint64(1)
-		if seed%3 == 0 {
-			floor += random.Uint64N(uint64(len(ours) - 1))
+		random := rand.New(rand.NewPCG(seed, 0))
+		all := []history{history{0}.grown(1+random.Uint64N(60), 1000)}
+		for range 4 {
+			newest, image := all[len(all)-1], all[random.IntN(len(all))]
+			all = append(all, image[:2+random.IntN(len(image)-1)].grown(1+random.Uint64N(60), slices.Max(newest)+2000+random.Uint64N(9000)))
 		}
-		blocks := ours.timeline(floor)
+		ours := all[len(all)-1]
+		blocks := ours.timeline(1 + seed%2*random.Uint64N(uint64(len(ours)-1)))
 		for _, theirs := range all {
-			shared := ours.shares(theirs)
-			for height := floor; height < uint64(len(theirs)); height++ {
-				undone, err := blocks.check(height, api.Stamp{Time: theirs[height].time, Era: theirs[height].term / oneEra})
-				exact := len(all) == 2 && shared >= floor && height > shared
-				if err != nil || (undone != nil) != (height > shared) || undone.GetHeight() > shared || exact && undone.Height != shared {
-					t.Fatalf("seed %d: block %d of a history that shares %d gives %v, %v", seed, height, shared, undone, err)
-				}
-				undone, err = blocks.check(height, api.Stamp{})
-				if told && height > shared && (undone == nil || err != nil) || len(all) == 1 && (undone != nil || err != nil) {
-					if blocks.runOf(height).Era() == 0 && height > shared {
-						continue // The ledger has gone back to a history that it had lost, which shows nothing of the other.
-					}
-					t.Fatalf("seed %d: the bare height %d of a history that shares %d gives %v, %v", seed, height, shared, undone, err)
+			for height, at := range theirs {
+				cursor := api.Stamp{Time: at}.Cursor(api.Position{Height: uint64(height), Index: api.EndOfBlock})
+				undone, err := blocks.ask(cursor)
+				if shared := ours.shares(theirs); err != nil || undone != nil != (uint64(height) > shared) || undone.GetShared() > shared {
+					t.Fatalf("seed %d: %s shares %d blocks, and is answered %v, %v", seed, cursor, shared, undone, err)
 				}
 			}
 		}
 	}
 }
 
-func TestABareHeightThatNoLostHistoryCanHaveReachedIsGood(t *testing.T) {
-	ours := history{{}, {time: 1000}, {time: 2000}}
-	for second := range uint64(20) {
-		ours = append(ours, block{12_000 + 1000*second, 2 * oneEra})
+func TestALostCursorGoesBackToJustBelowTheRestore(t *testing.T) {
+	undone, err := history{0}.grown(500, 1000).grown(100, 900_000).timeline(1).ask("600-0-600000-0")
+	if err != nil || undone.GetHeight() < 490 || undone.GetHeight() > 500 {
+		t.Errorf("%v, %v", undone, err)
 	}
-	for height, refused := range map[uint64]bool{0: false, 2: false, 3: true, 12: true, 15: false} {
-		undone, err := ours.timeline(1).check(height, api.Stamp{})
-		if err != nil || (undone != nil) != refused || refused && (undone.Height > 2 || undone.NotBefore != 2 || !undone.Doubtful) {
-			t.Errorf("%d gives %v, %v", height, undone, err)
+}
+
+// The runs are the same as if nothing had happened, but the block is another.
+func TestAKeptBlockShowsARestoreThatEndedNoRun(t *testing.T) {
+	if undone, err := (history{0}).grown(100, 1000).timeline(1).ask("60-0-59500-0"); err != nil || undone.GetBackTo() != "0" {
+		t.Errorf("%v, %v", undone, err)
+	}
+}
+
+// The same blocks may be those after a power cut, or after a restore with no flag (bugs 2020 and 2683).
+func TestAHeightFromAfterAnOutageIsNeitherTakenNorCalledUndone(t *testing.T) {
+	blocks := history{0}.grown(50, 1000).grown(500, 60_000).timeline(1)
+	for _, padding := range []string{"", "0", strings.Repeat("0", 25)} {
+		if undone, err := blocks.ask(padding + "50-" + padding + "3"); undone != nil || err != nil {
+			t.Errorf("a height from before it: %v, %v", undone, err)
+		}
+		undone, err := blocks.ask(padding + "51")
+		unplaced := api.UnplacedIn(err)
+		if undone != nil || unplaced.GetHeight() != 50 || !strings.Contains(err.Error(), unplaced.Cursor) {
+			t.Fatalf("a height from after it: %v, %v", undone, err)
+		}
+		if undone, err := blocks.ask(unplaced.Cursor); undone != nil || err != nil || api.PositionOf(unplaced.Cursor).Height != 51 {
+			t.Errorf("its conversion %s: %v, %v", unplaced.Cursor, undone, err)
 		}
 	}
 }
 
-// While the ledger was down after block 100, another history had time for 12 blocks, and may have begun from any backup.
-func TestABareHeightIsSentBackNoFurtherThanALostHistoryCanHaveBegun(t *testing.T) {
-	blocks := history{{}}.grown(100, 1, 1).grown(50, 110, 2*oneEra).timeline(1)
-	for height, want := range map[uint64]uint64{101: 89, 112: 100} {
-		if undone, err := blocks.check(height, api.Stamp{}); err != nil || undone.GetHeight() != want {
-			t.Errorf("%d gives %v, %v", height, undone, err)
-		}
+func TestAResumeOfAnEarlierReleaseIsTaken(t *testing.T) {
+	if undone, err := (history{0}).grown(50, 1000).grown(50, 60_000).timeline(1).ask("51-0-60000-00"); undone != nil || err != nil {
+		t.Errorf("%v, %v", undone, err)
+	}
+}
+
+func TestABlockThatWasPrunedBeforeTheRecordBeganIsNotPlaced(t *testing.T) {
+	blocks := history{0}.grown(50, 1000).grown(50, 60_000).timeline(51)
+	blocks.runs = blocks.runs[1:]
+	if undone, err := blocks.ask("20-0-20000-0"); undone != nil || !errors.Is(err, errPruned) {
+		t.Errorf("%v, %v", undone, err)
 	}
 }

@@ -110,7 +110,9 @@ func (w *Wallet) addChanges(ctx context.Context, request *api.FeedRequest, page 
 		}
 		if e.Unjudged() {
 			confirmed := !slices.ContainsFunc(pages, func(p *api.FeedResponse) bool {
-				return !slices.ContainsFunc(p.Events, func(theirs *api.Event) bool { return theirs.Cursor == e.Cursor && theirs.Verdict.GetConfirmed() })
+				return !slices.ContainsFunc(p.Events, func(theirs *api.Event) bool {
+					return theirs.Position() == e.Position() && theirs.Verdict.GetConfirmed()
+				})
 			})
 			e.Verdict = api.NewVerdict(agreed[i].status, e.Move.Message.Epoch, confirmed)
 		}

@@ -108,8 +108,7 @@ func (w *Wallet) keptBlocks(ctx context.Context, known uint64) (uint64, error) {
 // bookmark is an event with no kind, move or money. A script goes on from its last line, so on a quiet account it would otherwise fall below the floor.
 func bookmark(page *api.FeedResponse) *api.Event {
 	at, block, _ := api.ParseCursor(page.Cursor) // The ledger gave it.
-	page.EndAt(page.Cursor)
-	return &api.Event{Cursor: page.Cursor, Resume: page.Resume, At: &api.Moment{Height: at.Height, Time: timestamppb.New(time.UnixMilli(int64(block.Time)))}}
+	return &api.Event{Cursor: page.Cursor, Resume: page.Cursor, At: &api.Moment{Height: at.Height, Time: timestamppb.New(time.UnixMilli(int64(block.Time)))}}
 }
 
 // feedPage moves the cursor past all that it has emitted, and returns the page, even if it then fails.
@@ -209,5 +208,5 @@ func eventLine(e *api.Event, account chain.Key) string {
 	if reference := e.Move.GetReference(); reference != "" {
 		words = append(words, "reference "+reference)
 	}
-	return fmt.Sprintf("%-12s %s  %-64s  %-10s %s\n", e.Cursor, clock(e.At.GetTime().AsTime()), e.Move.GetId(), kindOf(e), strings.Join(words, " "))
+	return fmt.Sprintf("%-24s %s  %-64s  %-10s %s\n", e.Cursor, clock(e.At.GetTime().AsTime()), e.Move.GetId(), kindOf(e), strings.Join(words, " "))
 }

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file ledger.proto.
  */
 export const file_ledger: GenFile = /*@__PURE__*/
-  fileDesc("CgxsZWRnZXIucHJvdG8SCmtlc3RyZWwudjEiIQoNU3VibWl0UmVxdWVzdBIQCghlbnZlbG9wZRgBIAEoDCJoCg5TdWJtaXRSZXNwb25zZRIPCgdyZWZ1c2FsGAEgASgJEiUKCHJlY2VpcHRzGAIgAygLMhMua2VzdHJlbC52MS5SZWNlaXB0Eg4KBmhlaWdodBgDIAEoBBIOCgZwcnVuZWQYBCABKAgiJwoSU3VibWl0QmF0Y2hSZXF1ZXN0EhEKCWVudmVsb3BlcxgBIAMoDCJCChNTdWJtaXRCYXRjaFJlc3BvbnNlEisKB2Fuc3dlcnMYASADKAsyGi5rZXN0cmVsLnYxLlN1Ym1pdFJlc3BvbnNlIkMKB1JlY2VpcHQSCgoCaWQYASABKAkSDgoGcmVhc29uGAIgASgJEg4KBmhlaWdodBgDIAEoBBIMCgRzYWx0GAQgASgEIjAKDUZvbGxvd1JlcXVlc3QSDAoEZnJvbRgBIAEoBBIRCglnYW1lX29ubHkYAiABKAgiUgoORm9sbG93UmVzcG9uc2USDQoFYmxvY2sYASABKAwSDAoEaGVhZBgCIAEoBBIVCg1ibG9ja190aW1lX21zGAMgASgEEgwKBHJlc3QYBCABKA0iDwoNU3RhdHVzUmVxdWVzdCL4BAoOU3RhdHVzUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEgwKBGhlYWQYAiABKAkSKAoEdGltZRgDIAEoCzIaLmdvb2dsZS5wcm90b2J1Zi5UaW1lc3RhbXASDQoFY2hhaW4YBCABKAkSDAoEbmFtZRgFIAEoCRIoCgljb25zdGFudHMYBiABKAsyFS5rZXN0cmVsLnYxLkNvbnN0YW50cxIVCg1kaXNwdXRlX2JvdW5kGAcgASgEEhIKCm9wZW5fZXBvY2gYCCABKAQSFwoPY29uZmlybWVkX2Vwb2NoGAkgASgEEhAKCGFjY291bnRzGAogASgNEg4KBmVzY3JvdxgLIAEoBBIMCgRmZWVzGAwgASgEEg0KBWJ1cm50GA0gASgEEhUKDXVucGFpZF9lcG9jaHMYDiADKAQSJAoHcHJvZ3JhbRgPIAEoCzITLmtlc3RyZWwudjEuUHJvZ3JhbRIWCg5yZWNvcmRlZF9lcG9jaBgQIAEoBBIVCg1hY2NvdW50X3ByaWNlGBQgASgEEhgKEHJlZmVyZW5jZV9ibG9ja3MYJyABKAQSDgoGY3Vyc29yGCggASgJEgsKA2VyYRgpIAEoBBINCgVhbGFybRgyIAEoCRIVCg10cnVzdGVkX2d1ZXN0GDQgASgIEiYKCGZvcmVjYXN0GDMgASgLMhQua2VzdHJlbC52MS5Gb3JlY2FzdBINCgV0cmlhbBg8IAEoCBIqCgphbWVuZG1lbnRzGEYgASgLMhYua2VzdHJlbC52MS5BbWVuZG1lbnRzEhQKDGFwcGxpY2F0aW9ucxhaIAEoDRISCgpjZWxsc19zb2xkGFsgASgEIpYBCgpBbWVuZG1lbnRzEg4KBnNlcmlhbBgBIAEoBBINCgV0ZXJtcxgCIAEoCRINCgVzaW5jZRgDIAEoBBIPCgdwZW5kaW5nGAQgASgJEhMKC3BpZWNlc19sZWZ0GAUgASgNEhMKC25vdGljZV9sZWZ0GAYgASgEEg4KBm5vdGljZRgHIAEoCRIPCgdjaGFuZ2VzGAggAygJIo4BCghGb3JlY2FzdBIgCgVzdGFnZRgBIAEoDjIRLmtlc3RyZWwudjEuU3RhZ2USCwoDd2h5GAIgASgJEhAKCGV4cGVjdGVkGAMgASgEEg4KBmxhdGVzdBgEIAEoBBIPCgdvdmVyZHVlGAUgASgIEg8KB2RlbGF5ZWQYBiABKAgSDwoHYXdhaXRlZBgHIAMoCSI+CgdQcm9ncmFtEg0KBWVudHJ5GAEgASgEEhIKCmRhdGFfc3RhcnQYAiABKAQSEAoIY29udHJhY3QYAyABKA0i3QQKCUNvbnN0YW50cxIVCg1ibG9ja190aW1lX25zGAEgASgEEhMKC2Jsb2NrX21vdmVzGAIgASgEEhIKCmxhbmVfbW92ZXMYAyABKAQSEgoKbGFuZV9ieXRlcxgEIAEoBBIUCgxlcG9jaF9ibG9ja3MYBSABKAQSEgoKdHJhY2VfYml0cxgGIAEoDRITCgtibG9ja19zdGVwcxgHIAEoBBIcChRyZXNlcnZlZF93aXRoZHJhd2FscxgIIAEoBBINCgVzZWF0cxgJIAEoBBITCgtjbGFpbV9xdW90YRgKIAEoBBIOCgZ3aW5kb3cYCyABKAQSFgoOdGlja3NfcGVyX21vdmUYDCABKAQSGQoRY2Vuc29yc2hpcF9idWRnZXQYDSABKAQSFgoOYWJzZW5jZV9idWRnZXQYDiABKAQSDAoEYm9uZBgPIAEoBBIQCghtb3ZlX2ZlZRgQIAEoBBITCgthY2NvdW50X2ZlZRgRIAEoBBIVCg1tb3ZlX2xpZmV0aW1lGBIgASgEEhQKDHNwbGl0X2xldmVscxgTIAEoDRIVCg11bmJvbmRfYmxvY2tzGBQgASgEEhUKDWRvcm1hbnRfdGlja3MYFSABKAQSFAoMY2xvc2VfYmxvY2tzGBYgASgEEhMKC2NhcnJ5X3N0ZXBzGBcgASgEEhUKDXJlY29yZF9lcG9jaHMYGCABKAQSFgoOcGlwZWxpbmVfdGlja3MYGSABKAQSDQoFcnVsZXMYGiABKAQSEwoLbGFwc2VfdGlja3MYGyABKAQSEgoKYmxvY2tfZnVlbBhaIAEoBCIQCg5SZXBsaWNhUmVxdWVzdCKQAwoPUmVwbGljYVJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIKCgJpZBgCIAEoBBIOCgZsZWFkZXIYAyABKAQSDAoEdGVybRgEIAEoBBIQCghyZXBsaWNhcxgFIAEoDRIRCglnYXRlX29wZW4YBiABKAgSDwoHc2VydmluZxgHIAEoCBILCgN3aHkYCCABKAkSDQoFY2hhaW4YCSABKAkSFQoNYmxvY2tfdGltZV9tcxgKIAEoBBIPCgd3YWl0aW5nGAsgASgEEhEKCXVucmVhY2hlZBgMIAMoBBIeCgRkaXNrGBQgASgLMhAua2VzdHJlbC52MS5EaXNrEg8KB3ZlcnNpb24YKCABKAkSIwoHaG9sZGVycxgpIAMoCzISLmtlc3RyZWwudjEuSG9sZGVyEhMKC2tub3duX3J1bGVzGEYgASgEEhMKC2Nhbm5vdF90aWNrGFAgASgJEhAKCG5vX3NlYXRzGFEgASgIEhQKDGF3YWl0c19zZWF0cxhSIAEoCBIOCgZ1bnBhaWQYWSABKAkiOgoGSG9sZGVyEg8KB3JlcGxpY2EYASABKAQSEgoKZ2VuZXJhdGlvbhgCIAEoDRILCgNrZXkYAyABKAkizQEKBERpc2sSDAoEbG9zdBgBIAEoCBIWCg5ibG9ja3NfbGFja2luZxgCIAEoBBIWCg5ibG9ja3NfZmV0Y2hlZBgDIAEoBBIUCgxkYW1hZ2VfZm91bmQYBCABKAQSDgoGc2NydWJzGAUgASgEEg0KBWZsb29yGAYgASgEEh0KBGdhcHMYByADKAsyDy5rZXN0cmVsLnYxLkdhcBIQCghyZWZ1c2luZxgIIAEoCBITCgtuZWFybHlfZnVsbBgJIAEoCBIMCgRmdWxsGAogASgIIiIKA0dhcBINCgVmaXJzdBgBIAEoBBIMCgRsYXN0GAIgASgEIjYKDkFjY291bnRSZXF1ZXN0Eg0KA2tleRgBIAEoCUgAEg8KBWluZGV4GAIgASgNSABCBAoCYnkiRwoPQWNjb3VudFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIkCgdhY2NvdW50GAIgASgLMhMua2VzdHJlbC52MS5BY2NvdW50IqsBCgdBY2NvdW50EgsKA2tleRgBIAEoCRINCgVpbmRleBgCIAEoDRIPCgdiYWxhbmNlGAMgASgEEh4KBHNlYXQYBCABKAsyEC5rZXN0cmVsLnYxLlNlYXQSFwoPZnJlZV93aXRoZHJhd2FsGAUgASgIEhAKCGV4cG9zdXJlGAYgASgEEhEKCXVuYm9uZGluZxgHIAEoBBIVCg11bmJvbmRpbmdfZHVlGAggASgEIo4BCgRTZWF0EgsKA2tleRgBIAEoCRINCgVpbmRleBgCIAEoDRINCgVzdGFrZRgDIAEoBBIOCgZsb2NrZWQYBCABKAQSDgoGY2xhaW1zGAUgASgEEhMKC3BsYXlpbmdfa2V5GAYgASgJEhQKDHNpbGVudF90aWNrcxgHIAEoBBIQCghyZXNpZ25lZBgIIAEoCCI6ChJBcHBsaWNhdGlvblJlcXVlc3QSDAoCaWQYASABKAlIABIQCgZudW1iZXIYAiABKA1IAEIECgJieSJTChNBcHBsaWNhdGlvblJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIsCgthcHBsaWNhdGlvbhgCIAEoCzIXLmtlc3RyZWwudjEuQXBwbGljYXRpb24iWwoLQXBwbGljYXRpb24SCgoCaWQYASABKAkSDgoGbnVtYmVyGAIgASgNEhAKCGRlcGxveWVyGAMgASgJEhAKCGRlcGxveWVkGAQgASgEEgwKBHJvb20YBSABKAQiDgoMU2VhdHNSZXF1ZXN0IkAKDVNlYXRzUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEh8KBXNlYXRzGAIgAygLMhAua2VzdHJlbC52MS5TZWF0Ih4KDEVwb2NoUmVxdWVzdBIOCgZudW1iZXIYASABKAQiQQoNRXBvY2hSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSIAoFZXBvY2gYAiABKAsyES5rZXN0cmVsLnYxLkVwb2NoIowDCgVFcG9jaBIOCgZudW1iZXIYASABKAQSDgoGb3BlbmVkGAIgASgEEg4KBmNsb3NlZBgDIAEoBBIRCgljb25maXJtZWQYBCABKAQSEAoIbWVzc2FnZXMYBSABKA0SEwoLd2l0aGRyYXdhbHMYBiABKA0SDQoFc3RhcnQYByABKAkSDQoFaW5ib3gYCCABKAkSDAoEc3BhbhgJIAEoCRILCgNlbmQYCiABKAkSEAoIY2xhaW1hbnQYCyABKAkSFAoMdW5wYWlkX3BhZ2VzGAwgAygNEgwKBHBhaWQYDSABKAQSDgoGY2xhaW1zGA4gASgNEhAKCHJlY29yZGVkGA8gASgEEiYKCGZvcmVjYXN0GDIgASgLMhQua2VzdHJlbC52MS5Gb3JlY2FzdBIoCgljb25zdGFudHMYRiABKAsyFS5rZXN0cmVsLnYxLkNvbnN0YW50cxIkCgdwcm9ncmFtGEcgASgLMhMua2VzdHJlbC52MS5Qcm9ncmFtEhAKCGluc3RhbGxzGEggASgIIi4KC0dhbWVSZXF1ZXN0EgsKA2VuZBgBIAEoCRISCgpsYXRlcl9lbmRzGAIgAygJIl8KDEdhbWVSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSHgoEZ2FtZRgCIAEoCzIQLmtlc3RyZWwudjEuR2FtZRIfCgVsYXRlchgDIAMoCzIQLmtlc3RyZWwudjEuR2FtZSKMAQoER2FtZRINCgVlcG9jaBgBIAEoBBINCgV0aWNrcxgCIAEoBBISCgplbnRyeV9vcGVuGAMgASgIEiEKBmNsYWltcxgEIAMoCzIRLmtlc3RyZWwudjEuQ2xhaW0SDQoFbm9kZXMYBSABKAQSIAoFdGFsbHkYBiABKAsyES5rZXN0cmVsLnYxLlRhbGx5IkwKBVRhbGx5Eg8KB2NsYWltZWQYASABKAgSDQoFdG90YWwYAiABKAQSDgoGcml2YWxzGAMgASgNEhMKC3JpdmFsX3RvdGFsGAQgASgEIlQKBUNsYWltEgwKBHNwYW4YASABKAkSCwoDZW5kGAIgASgJEhAKCGNsYWltYW50GAMgASgJEg0KBXRvdGFsGAQgASgEEg8KB3JlZnV0ZWQYBSABKAgiTAoLTW92ZVJlcXVlc3QSCgoCaWQYASABKAkSDgoGZXhwaXJ5GAIgASgEEg4KBnNlbmRlchgDIAEoCRIRCglyZWZlcmVuY2UYBCABKAkiPgoMTW92ZVJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIeCgRtb3ZlGAIgASgLMhAua2VzdHJlbC52MS5Nb3ZlIkEKDUxvb2t1cFJlcXVlc3QSDgoGc2VuZGVyGAEgASgJEhIKCnJlZmVyZW5jZXMYAiADKAkSDAoEa2V5cxgDIAMoCSLEAQoOTG9va3VwUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEh8KBW1vdmVzGAIgAygLMhAua2VzdHJlbC52MS5Nb3ZlEhQKDHVua25vd25fa2V5cxgDIAMoCRI6CghyZXBsYWNlZBgEIAMoCzIoLmtlc3RyZWwudjEuTG9va3VwUmVzcG9uc2UuUmVwbGFjZWRFbnRyeRovCg1SZXBsYWNlZEVudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoCToCOAEiowMKBE1vdmUSCgoCaWQYASABKAkSDAoEa2luZBgCIAEoCRIOCgZzZW5kZXIYAyABKAkSCgoCdG8YBCABKAkSDgoGYW1vdW50GAUgASgEEiEKBXNhdmVkGAYgASgLMhIua2VzdHJlbC52MS5Nb21lbnQSJgoHbWVzc2FnZRgHIAEoCzIVLmtlc3RyZWwudjEuTWVzc2FnZUlEEioKCndpdGhkcmF3YWwYCCABKAsyFi5rZXN0cmVsLnYxLldpdGhkcmF3YWwSCwoDZmVlGAkgASgEEgsKA3RpcBgKIAEoBBITCgtwbGF5aW5nX2tleRgLIAEoCRIRCglyZWZlcmVuY2UYJCABKAkSDgoGaW50ZW50GCUgASgJEgwKBHNhbHQYJiABKAQSDgoGZXhwaXJ5GCcgASgEEhIKCnJlZnVuZGFibGUYHiABKAgSIgoGcmVmdW5kGB8gASgLMhIua2VzdHJlbC52MS5SZWZ1bmQSCwoDdGFnGCggASgJEgsKA2FwcBhaIAEoCRINCgVsaW1pdBhbIAEoBBINCgVjZWxscxhcIAEoBCJICgZSZWZ1bmQSHgoCYXQYASABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIRCglyZWplY3Rpb24YAiABKAkSCwoDd2h5GAMgASgJIjkKCU1lc3NhZ2VJRBINCgVjaGFpbhgBIAEoCRINCgVlcG9jaBgCIAEoBBIOCgZudW1iZXIYAyABKA0iLwoRV2l0aGRyYXdhbFJlcXVlc3QSCgoCaWQYASABKAkSDgoGZXhwaXJ5GAIgASgEIlAKEldpdGhkcmF3YWxSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSKgoKd2l0aGRyYXdhbBgCIAEoCzIWLmtlc3RyZWwudjEuV2l0aGRyYXdhbCJAChJXaXRoZHJhd2Fsc1JlcXVlc3QSCwoDa2V5GAEgASgJEg0KBWxpbWl0GAIgASgNEg4KBmJlZm9yZRgDIAEoCSKIAQoTV2l0aGRyYXdhbHNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSKwoLd2l0aGRyYXdhbHMYAiADKAsyFi5rZXN0cmVsLnYxLldpdGhkcmF3YWwSDAoEbW9yZRgDIAEoCBINCgVmbG9vchgEIAEoBBIXCg9vbGRlcl9lbHNld2hlcmUYBSABKAgingQKCldpdGhkcmF3YWwSCgoCaWQYASABKAkSDgoGc2VuZGVyGAIgASgJEgoKAnRvGAMgASgJEg4KBmFtb3VudBgEIAEoBBINCgVlcG9jaBgFIAEoBBIOCgZudW1iZXIYBiABKA0SDAoEcGFnZRgHIAEoDRIgCgVzdGFnZRgIIAEoDjIRLmtlc3RyZWwudjEuU3RhZ2USEQoJcmVqZWN0aW9uGAkgASgJEgsKA3doeRgKIAEoCRIhCgVzYXZlZBgLIAEoCzISLmtlc3RyZWwudjEuTW9tZW50EiIKBmNsb3NlZBgMIAEoCzISLmtlc3RyZWwudjEuTW9tZW50EiUKCWNvbmZpcm1lZBgNIAEoCzISLmtlc3RyZWwudjEuTW9tZW50EiMKB3NldHRsZWQYDiABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIkCghleHBlY3RlZBgPIAEoCzISLmtlc3RyZWwudjEuTW9tZW50EiIKBmxhdGVzdBgQIAEoCzISLmtlc3RyZWwudjEuTW9tZW50Eg8KB292ZXJkdWUYESABKAgSHgoEc2FsZRgUIAEoCzIQLmtlc3RyZWwudjEuU2FsZRIPCgdkZWxheWVkGDIgASgIEiIKBnBheW91dBgzIAEoCzISLmtlc3RyZWwudjEuUGF5b3V0EiYKB21lc3NhZ2UYNCABKAsyFS5rZXN0cmVsLnYxLk1lc3NhZ2VJRCIkCgZQYXlvdXQSCgoCdG8YASABKAkSDgoGYW1vdW50GAIgASgEIjUKBFNhbGUSDQoFYnV5ZXIYASABKAkSDQoFcHJpY2UYAiABKAQSDwoHYXJyaXZlZBgDIAEoBCIsCg5IaXN0b3J5UmVxdWVzdBIOCgZjdXJzb3IYASABKAkSCgoCYXQYAiABKAQiVQoPSGlzdG9yeVJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIiCgZ1bmRvbmUYAiABKAsyEi5rZXN0cmVsLnYxLlVuZG9uZRIOCgZjdXJzb3IYAyABKAkiTwoGVW5kb25lEg8KB2JhY2tfdG8YASABKAkSDgoGaGVpZ2h0GAIgASgEEhAKCGRvdWJ0ZnVsGAMgASgIEhIKCm5vdF9iZWZvcmUYBCABKAQiEAoOT2xkZXJFbHNld2hlcmUiTwoLRmVlZFJlcXVlc3QSCwoDa2V5GAEgASgJEg0KBWxpbWl0GAIgASgNEg4KBmN1cnNvchgDIAEoCRIUCgxuZXdlc3RfZmlyc3QYBCABKAgi4gEKDEZlZWRSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSIQoGZXZlbnRzGAIgAygLMhEua2VzdHJlbC52MS5FdmVudBIMCgRtb3JlGAMgASgIEg4KBmN1cnNvchgEIAEoCRINCgVmbG9vchgFIAEoBBIUCgxjdXN0b21fZ3Vlc3QYBiABKAgSCwoDZXJhGAcgASgEEhcKD29sZGVyX2Vsc2V3aGVyZRgIIAEoCBIOCgZyZXN1bWUYCSABKAkSJgoJc3RyZXRjaGVzGAogAygLMhMua2VzdHJlbC52MS5TdHJldGNoIlIKB1N0cmV0Y2gSDQoFZmlyc3QYASABKAQSCwoDZXJhGAIgASgEEh4KBHBhc3QYAyABKA4yEC5rZXN0cmVsLnYxLlBhc3QSCwoDcnVuGAQgASgEIoECCgVFdmVudBIOCgZjdXJzb3IYASABKAkSIwoEa2luZBgCIAEoDjIVLmtlc3RyZWwudjEuRXZlbnRLaW5kEh4KAmF0GAMgASgLMhIua2VzdHJlbC52MS5Nb21lbnQSHgoEbW92ZRgEIAEoCzIQLmtlc3RyZWwudjEuTW92ZRIQCghyZWNlaXZlZBgFIAEoBBIMCgRzZW50GAYgASgEEiwKB3ZlcmRpY3QYByABKAsyGy5rZXN0cmVsLnYxLlZlcmRpY3RSZXNwb25zZRIRCglsZWRnZXJfaW4YCCABKAQSEgoKbGVkZ2VyX291dBgJIAEoBBIOCgZyZXN1bWUYCiABKAkidgoPVmVyZGljdFJlc3BvbnNlEhAKCGFjY2VwdGVkGAEgASgIEhEKCXJlamVjdGlvbhgCIAEoCRIRCgljb25maXJtZWQYAyABKAgSCwoDd2h5GAQgASgJEhAKCHJlZnVuZGVkGAUgASgIEgwKBGxvc3QYBiABKAgiXwoNQXR0ZXN0UmVxdWVzdBIMCgJpZBgBIAEoCUgAEhIKCGVudmVsb3BlGAIgASgMSAASEQoHYWNjb3VudBgDIAEoCUgAEhAKCG1ham9yaXR5GAQgASgIQgcKBWFib3V0IkwKDkF0dGVzdFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIqCgdyZWNlaXB0GAIgASgLMhkua2VzdHJlbC52MS5TaWduZWRSZWNlaXB0IpQCCg1TaWduZWRSZWNlaXB0EjsKCXN0YXRlbWVudBgBIAMoCzIoLmtlc3RyZWwudjEuU2lnbmVkUmVjZWlwdC5TdGF0ZW1lbnRFbnRyeRIwCgpzaWduYXR1cmVzGAIgAygLMhwua2VzdHJlbC52MS5SZXBsaWNhU2lnbmF0dXJlEicKBnJvc3RlchgDIAMoCzIXLmtlc3RyZWwudjEuQ2VydGlmaWNhdGUSJwoFcHJvb2YYBCABKAsyGC5rZXN0cmVsLnYxLkJhbGFuY2VQcm9vZhIQCghtYW5pZmVzdBgFIAEoCRowCg5TdGF0ZW1lbnRFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAk6AjgBIk4KEFJlcGxpY2FTaWduYXR1cmUSJwoGc2lnbmVyGAEgASgLMhcua2VzdHJlbC52MS5DZXJ0aWZpY2F0ZRIRCglzaWduYXR1cmUYAiABKAwiZAoLQ2VydGlmaWNhdGUSEAoIcmVwbGljYXMYASABKA0SDwoHcmVwbGljYRgCIAEoDRISCgpnZW5lcmF0aW9uGAMgASgNEgsKA2tleRgEIAEoCRIRCglzaWduYXR1cmUYBSABKAwiKwoMQmFsYW5jZVByb29mEg0KBWNodW5rGAEgASgJEgwKBHBhdGgYAiADKAkiDgoMUmF0ZXNSZXF1ZXN0IoUBCg1SYXRlc1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIMCgRzbG90GAIgASgEEhEKCWNhbGxfdW5pdBgDIAEoBBITCgt1cmdlbnRfc2xvdBgEIAEoBBIXCg93aXRoZHJhd2FsX3Nsb3QYBSABKAQSFQoNdHJhbnNmZXJfc2xvdBgGIAEoBCJCCgZNb21lbnQSDgoGaGVpZ2h0GAEgASgEEigKBHRpbWUYAiABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wKo8BCgVTdGFnZRIVChFTVEFHRV9VTlNQRUNJRklFRBAAEg8KC1NUQUdFX1NBVkVEEAESEQoNU1RBR0VfQ0xBSU1FRBACEhIKDlNUQUdFX0RJU1BVVEVEEAMSEwoPU1RBR0VfQ09ORklSTUVEEAQSDgoKU1RBR0VfUEFJRBAFEhIKDlNUQUdFX1JFSkVDVEVEEAYqKgoEUGFzdBIRCg1QQVNUX1VOQlJPS0VOEAASDwoLUEFTVF9PVVRBR0UQASqWAgoJRXZlbnRLaW5kEhoKFkVWRU5UX0tJTkRfVU5TUEVDSUZJRUQQABIWChJFVkVOVF9LSU5EX1BBWU1FTlQQARIWChJFVkVOVF9LSU5EX0RFUE9TSVQQAhIXChNFVkVOVF9LSU5EX1RSQU5TRkVSEAMSGQoVRVZFTlRfS0lORF9XSVRIRFJBV0FMEAQSEwoPRVZFTlRfS0lORF9TQUxFEAUSFQoRRVZFTlRfS0lORF9QQVlPVVQQBhIUChBFVkVOVF9LSU5EX09USEVSEAcSFQoRRVZFTlRfS0lORF9SRVRVUk4QCBIVChFFVkVOVF9LSU5EX1JFRlVORBAJEhkKFUVWRU5UX0tJTkRfQURKVVNUTUVOVBAKMsMJCgZMZWRnZXISPwoGU3VibWl0Ehkua2VzdHJlbC52MS5TdWJtaXRSZXF1ZXN0Ghoua2VzdHJlbC52MS5TdWJtaXRSZXNwb25zZRJOCgtTdWJtaXRCYXRjaBIeLmtlc3RyZWwudjEuU3VibWl0QmF0Y2hSZXF1ZXN0Gh8ua2VzdHJlbC52MS5TdWJtaXRCYXRjaFJlc3BvbnNlEkEKBkZvbGxvdxIZLmtlc3RyZWwudjEuRm9sbG93UmVxdWVzdBoaLmtlc3RyZWwudjEuRm9sbG93UmVzcG9uc2UwARI/CgZTdGF0dXMSGS5rZXN0cmVsLnYxLlN0YXR1c1JlcXVlc3QaGi5rZXN0cmVsLnYxLlN0YXR1c1Jlc3BvbnNlEkIKB1JlcGxpY2ESGi5rZXN0cmVsLnYxLlJlcGxpY2FSZXF1ZXN0Ghsua2VzdHJlbC52MS5SZXBsaWNhUmVzcG9uc2USQgoHQWNjb3VudBIaLmtlc3RyZWwudjEuQWNjb3VudFJlcXVlc3QaGy5rZXN0cmVsLnYxLkFjY291bnRSZXNwb25zZRJOCgtBcHBsaWNhdGlvbhIeLmtlc3RyZWwudjEuQXBwbGljYXRpb25SZXF1ZXN0Gh8ua2VzdHJlbC52MS5BcHBsaWNhdGlvblJlc3BvbnNlEjwKBVNlYXRzEhgua2VzdHJlbC52MS5TZWF0c1JlcXVlc3QaGS5rZXN0cmVsLnYxLlNlYXRzUmVzcG9uc2USPAoFRXBvY2gSGC5rZXN0cmVsLnYxLkVwb2NoUmVxdWVzdBoZLmtlc3RyZWwudjEuRXBvY2hSZXNwb25zZRI5CgRHYW1lEhcua2VzdHJlbC52MS5HYW1lUmVxdWVzdBoYLmtlc3RyZWwudjEuR2FtZVJlc3BvbnNlEjkKBE1vdmUSFy5rZXN0cmVsLnYxLk1vdmVSZXF1ZXN0Ghgua2VzdHJlbC52MS5Nb3ZlUmVzcG9uc2USPwoGTG9va3VwEhkua2VzdHJlbC52MS5Mb29rdXBSZXF1ZXN0Ghoua2VzdHJlbC52MS5Mb29rdXBSZXNwb25zZRJLCgpXaXRoZHJhd2FsEh0ua2VzdHJlbC52MS5XaXRoZHJhd2FsUmVxdWVzdBoeLmtlc3RyZWwudjEuV2l0aGRyYXdhbFJlc3BvbnNlEk4KC1dpdGhkcmF3YWxzEh4ua2VzdHJlbC52MS5XaXRoZHJhd2Fsc1JlcXVlc3QaHy5rZXN0cmVsLnYxLldpdGhkcmF3YWxzUmVzcG9uc2USOQoERmVlZBIXLmtlc3RyZWwudjEuRmVlZFJlcXVlc3QaGC5rZXN0cmVsLnYxLkZlZWRSZXNwb25zZRJCCgdIaXN0b3J5Ehoua2VzdHJlbC52MS5IaXN0b3J5UmVxdWVzdBobLmtlc3RyZWwudjEuSGlzdG9yeVJlc3BvbnNlEj8KBkF0dGVzdBIZLmtlc3RyZWwudjEuQXR0ZXN0UmVxdWVzdBoaLmtlc3RyZWwudjEuQXR0ZXN0UmVzcG9uc2USPAoFUmF0ZXMSGC5rZXN0cmVsLnYxLlJhdGVzUmVxdWVzdBoZLmtlc3RyZWwudjEuUmF0ZXNSZXNwb25zZUInWiVnaXRodWIuY29tL2tlc3RyZWwtYnJpZGdlL2tlc3RyZWwvYXBpYgZwcm90bzM", [file_google_protobuf_timestamp]);
+  fileDesc("CgxsZWRnZXIucHJvdG8SCmtlc3RyZWwudjEiIQoNU3VibWl0UmVxdWVzdBIQCghlbnZlbG9wZRgBIAEoDCJoCg5TdWJtaXRSZXNwb25zZRIPCgdyZWZ1c2FsGAEgASgJEiUKCHJlY2VpcHRzGAIgAygLMhMua2VzdHJlbC52MS5SZWNlaXB0Eg4KBmhlaWdodBgDIAEoBBIOCgZwcnVuZWQYBCABKAgiJwoSU3VibWl0QmF0Y2hSZXF1ZXN0EhEKCWVudmVsb3BlcxgBIAMoDCJCChNTdWJtaXRCYXRjaFJlc3BvbnNlEisKB2Fuc3dlcnMYASADKAsyGi5rZXN0cmVsLnYxLlN1Ym1pdFJlc3BvbnNlIkMKB1JlY2VpcHQSCgoCaWQYASABKAkSDgoGcmVhc29uGAIgASgJEg4KBmhlaWdodBgDIAEoBBIMCgRzYWx0GAQgASgEIjAKDUZvbGxvd1JlcXVlc3QSDAoEZnJvbRgBIAEoBBIRCglnYW1lX29ubHkYAiABKAgiUgoORm9sbG93UmVzcG9uc2USDQoFYmxvY2sYASABKAwSDAoEaGVhZBgCIAEoBBIVCg1ibG9ja190aW1lX21zGAMgASgEEgwKBHJlc3QYBCABKA0iDwoNU3RhdHVzUmVxdWVzdCL4BAoOU3RhdHVzUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEgwKBGhlYWQYAiABKAkSKAoEdGltZRgDIAEoCzIaLmdvb2dsZS5wcm90b2J1Zi5UaW1lc3RhbXASDQoFY2hhaW4YBCABKAkSDAoEbmFtZRgFIAEoCRIoCgljb25zdGFudHMYBiABKAsyFS5rZXN0cmVsLnYxLkNvbnN0YW50cxIVCg1kaXNwdXRlX2JvdW5kGAcgASgEEhIKCm9wZW5fZXBvY2gYCCABKAQSFwoPY29uZmlybWVkX2Vwb2NoGAkgASgEEhAKCGFjY291bnRzGAogASgNEg4KBmVzY3JvdxgLIAEoBBIMCgRmZWVzGAwgASgEEg0KBWJ1cm50GA0gASgEEhUKDXVucGFpZF9lcG9jaHMYDiADKAQSJAoHcHJvZ3JhbRgPIAEoCzITLmtlc3RyZWwudjEuUHJvZ3JhbRIWCg5yZWNvcmRlZF9lcG9jaBgQIAEoBBIVCg1hY2NvdW50X3ByaWNlGBQgASgEEhgKEHJlZmVyZW5jZV9ibG9ja3MYJyABKAQSDgoGY3Vyc29yGCggASgJEgsKA2VyYRgpIAEoBBINCgVhbGFybRgyIAEoCRIVCg10cnVzdGVkX2d1ZXN0GDQgASgIEiYKCGZvcmVjYXN0GDMgASgLMhQua2VzdHJlbC52MS5Gb3JlY2FzdBINCgV0cmlhbBg8IAEoCBIqCgphbWVuZG1lbnRzGEYgASgLMhYua2VzdHJlbC52MS5BbWVuZG1lbnRzEhQKDGFwcGxpY2F0aW9ucxhaIAEoDRISCgpjZWxsc19zb2xkGFsgASgEIpYBCgpBbWVuZG1lbnRzEg4KBnNlcmlhbBgBIAEoBBINCgV0ZXJtcxgCIAEoCRINCgVzaW5jZRgDIAEoBBIPCgdwZW5kaW5nGAQgASgJEhMKC3BpZWNlc19sZWZ0GAUgASgNEhMKC25vdGljZV9sZWZ0GAYgASgEEg4KBm5vdGljZRgHIAEoCRIPCgdjaGFuZ2VzGAggAygJIo4BCghGb3JlY2FzdBIgCgVzdGFnZRgBIAEoDjIRLmtlc3RyZWwudjEuU3RhZ2USCwoDd2h5GAIgASgJEhAKCGV4cGVjdGVkGAMgASgEEg4KBmxhdGVzdBgEIAEoBBIPCgdvdmVyZHVlGAUgASgIEg8KB2RlbGF5ZWQYBiABKAgSDwoHYXdhaXRlZBgHIAMoCSI+CgdQcm9ncmFtEg0KBWVudHJ5GAEgASgEEhIKCmRhdGFfc3RhcnQYAiABKAQSEAoIY29udHJhY3QYAyABKA0i3QQKCUNvbnN0YW50cxIVCg1ibG9ja190aW1lX25zGAEgASgEEhMKC2Jsb2NrX21vdmVzGAIgASgEEhIKCmxhbmVfbW92ZXMYAyABKAQSEgoKbGFuZV9ieXRlcxgEIAEoBBIUCgxlcG9jaF9ibG9ja3MYBSABKAQSEgoKdHJhY2VfYml0cxgGIAEoDRITCgtibG9ja19zdGVwcxgHIAEoBBIcChRyZXNlcnZlZF93aXRoZHJhd2FscxgIIAEoBBINCgVzZWF0cxgJIAEoBBITCgtjbGFpbV9xdW90YRgKIAEoBBIOCgZ3aW5kb3cYCyABKAQSFgoOdGlja3NfcGVyX21vdmUYDCABKAQSGQoRY2Vuc29yc2hpcF9idWRnZXQYDSABKAQSFgoOYWJzZW5jZV9idWRnZXQYDiABKAQSDAoEYm9uZBgPIAEoBBIQCghtb3ZlX2ZlZRgQIAEoBBITCgthY2NvdW50X2ZlZRgRIAEoBBIVCg1tb3ZlX2xpZmV0aW1lGBIgASgEEhQKDHNwbGl0X2xldmVscxgTIAEoDRIVCg11bmJvbmRfYmxvY2tzGBQgASgEEhUKDWRvcm1hbnRfdGlja3MYFSABKAQSFAoMY2xvc2VfYmxvY2tzGBYgASgEEhMKC2NhcnJ5X3N0ZXBzGBcgASgEEhUKDXJlY29yZF9lcG9jaHMYGCABKAQSFgoOcGlwZWxpbmVfdGlja3MYGSABKAQSDQoFcnVsZXMYGiABKAQSEwoLbGFwc2VfdGlja3MYGyABKAQSEgoKYmxvY2tfZnVlbBhaIAEoBCIQCg5SZXBsaWNhUmVxdWVzdCKQAwoPUmVwbGljYVJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIKCgJpZBgCIAEoBBIOCgZsZWFkZXIYAyABKAQSDAoEdGVybRgEIAEoBBIQCghyZXBsaWNhcxgFIAEoDRIRCglnYXRlX29wZW4YBiABKAgSDwoHc2VydmluZxgHIAEoCBILCgN3aHkYCCABKAkSDQoFY2hhaW4YCSABKAkSFQoNYmxvY2tfdGltZV9tcxgKIAEoBBIPCgd3YWl0aW5nGAsgASgEEhEKCXVucmVhY2hlZBgMIAMoBBIeCgRkaXNrGBQgASgLMhAua2VzdHJlbC52MS5EaXNrEg8KB3ZlcnNpb24YKCABKAkSIwoHaG9sZGVycxgpIAMoCzISLmtlc3RyZWwudjEuSG9sZGVyEhMKC2tub3duX3J1bGVzGEYgASgEEhMKC2Nhbm5vdF90aWNrGFAgASgJEhAKCG5vX3NlYXRzGFEgASgIEhQKDGF3YWl0c19zZWF0cxhSIAEoCBIOCgZ1bnBhaWQYWSABKAkiOgoGSG9sZGVyEg8KB3JlcGxpY2EYASABKAQSEgoKZ2VuZXJhdGlvbhgCIAEoDRILCgNrZXkYAyABKAkizQEKBERpc2sSDAoEbG9zdBgBIAEoCBIWCg5ibG9ja3NfbGFja2luZxgCIAEoBBIWCg5ibG9ja3NfZmV0Y2hlZBgDIAEoBBIUCgxkYW1hZ2VfZm91bmQYBCABKAQSDgoGc2NydWJzGAUgASgEEg0KBWZsb29yGAYgASgEEh0KBGdhcHMYByADKAsyDy5rZXN0cmVsLnYxLkdhcBIQCghyZWZ1c2luZxgIIAEoCBITCgtuZWFybHlfZnVsbBgJIAEoCBIMCgRmdWxsGAogASgIIiIKA0dhcBINCgVmaXJzdBgBIAEoBBIMCgRsYXN0GAIgASgEIjYKDkFjY291bnRSZXF1ZXN0Eg0KA2tleRgBIAEoCUgAEg8KBWluZGV4GAIgASgNSABCBAoCYnkiRwoPQWNjb3VudFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIkCgdhY2NvdW50GAIgASgLMhMua2VzdHJlbC52MS5BY2NvdW50IqsBCgdBY2NvdW50EgsKA2tleRgBIAEoCRINCgVpbmRleBgCIAEoDRIPCgdiYWxhbmNlGAMgASgEEh4KBHNlYXQYBCABKAsyEC5rZXN0cmVsLnYxLlNlYXQSFwoPZnJlZV93aXRoZHJhd2FsGAUgASgIEhAKCGV4cG9zdXJlGAYgASgEEhEKCXVuYm9uZGluZxgHIAEoBBIVCg11bmJvbmRpbmdfZHVlGAggASgEIo4BCgRTZWF0EgsKA2tleRgBIAEoCRINCgVpbmRleBgCIAEoDRINCgVzdGFrZRgDIAEoBBIOCgZsb2NrZWQYBCABKAQSDgoGY2xhaW1zGAUgASgEEhMKC3BsYXlpbmdfa2V5GAYgASgJEhQKDHNpbGVudF90aWNrcxgHIAEoBBIQCghyZXNpZ25lZBgIIAEoCCI6ChJBcHBsaWNhdGlvblJlcXVlc3QSDAoCaWQYASABKAlIABIQCgZudW1iZXIYAiABKA1IAEIECgJieSJTChNBcHBsaWNhdGlvblJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIsCgthcHBsaWNhdGlvbhgCIAEoCzIXLmtlc3RyZWwudjEuQXBwbGljYXRpb24iWwoLQXBwbGljYXRpb24SCgoCaWQYASABKAkSDgoGbnVtYmVyGAIgASgNEhAKCGRlcGxveWVyGAMgASgJEhAKCGRlcGxveWVkGAQgASgEEgwKBHJvb20YBSABKAQiDgoMU2VhdHNSZXF1ZXN0IkAKDVNlYXRzUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEh8KBXNlYXRzGAIgAygLMhAua2VzdHJlbC52MS5TZWF0Ih4KDEVwb2NoUmVxdWVzdBIOCgZudW1iZXIYASABKAQiQQoNRXBvY2hSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSIAoFZXBvY2gYAiABKAsyES5rZXN0cmVsLnYxLkVwb2NoIowDCgVFcG9jaBIOCgZudW1iZXIYASABKAQSDgoGb3BlbmVkGAIgASgEEg4KBmNsb3NlZBgDIAEoBBIRCgljb25maXJtZWQYBCABKAQSEAoIbWVzc2FnZXMYBSABKA0SEwoLd2l0aGRyYXdhbHMYBiABKA0SDQoFc3RhcnQYByABKAkSDQoFaW5ib3gYCCABKAkSDAoEc3BhbhgJIAEoCRILCgNlbmQYCiABKAkSEAoIY2xhaW1hbnQYCyABKAkSFAoMdW5wYWlkX3BhZ2VzGAwgAygNEgwKBHBhaWQYDSABKAQSDgoGY2xhaW1zGA4gASgNEhAKCHJlY29yZGVkGA8gASgEEiYKCGZvcmVjYXN0GDIgASgLMhQua2VzdHJlbC52MS5Gb3JlY2FzdBIoCgljb25zdGFudHMYRiABKAsyFS5rZXN0cmVsLnYxLkNvbnN0YW50cxIkCgdwcm9ncmFtGEcgASgLMhMua2VzdHJlbC52MS5Qcm9ncmFtEhAKCGluc3RhbGxzGEggASgIIi4KC0dhbWVSZXF1ZXN0EgsKA2VuZBgBIAEoCRISCgpsYXRlcl9lbmRzGAIgAygJIl8KDEdhbWVSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSHgoEZ2FtZRgCIAEoCzIQLmtlc3RyZWwudjEuR2FtZRIfCgVsYXRlchgDIAMoCzIQLmtlc3RyZWwudjEuR2FtZSKMAQoER2FtZRINCgVlcG9jaBgBIAEoBBINCgV0aWNrcxgCIAEoBBISCgplbnRyeV9vcGVuGAMgASgIEiEKBmNsYWltcxgEIAMoCzIRLmtlc3RyZWwudjEuQ2xhaW0SDQoFbm9kZXMYBSABKAQSIAoFdGFsbHkYBiABKAsyES5rZXN0cmVsLnYxLlRhbGx5IkwKBVRhbGx5Eg8KB2NsYWltZWQYASABKAgSDQoFdG90YWwYAiABKAQSDgoGcml2YWxzGAMgASgNEhMKC3JpdmFsX3RvdGFsGAQgASgEIlQKBUNsYWltEgwKBHNwYW4YASABKAkSCwoDZW5kGAIgASgJEhAKCGNsYWltYW50GAMgASgJEg0KBXRvdGFsGAQgASgEEg8KB3JlZnV0ZWQYBSABKAgiTAoLTW92ZVJlcXVlc3QSCgoCaWQYASABKAkSDgoGZXhwaXJ5GAIgASgEEg4KBnNlbmRlchgDIAEoCRIRCglyZWZlcmVuY2UYBCABKAkiPgoMTW92ZVJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIeCgRtb3ZlGAIgASgLMhAua2VzdHJlbC52MS5Nb3ZlIkEKDUxvb2t1cFJlcXVlc3QSDgoGc2VuZGVyGAEgASgJEhIKCnJlZmVyZW5jZXMYAiADKAkSDAoEa2V5cxgDIAMoCSLEAQoOTG9va3VwUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEh8KBW1vdmVzGAIgAygLMhAua2VzdHJlbC52MS5Nb3ZlEhQKDHVua25vd25fa2V5cxgDIAMoCRI6CghyZXBsYWNlZBgEIAMoCzIoLmtlc3RyZWwudjEuTG9va3VwUmVzcG9uc2UuUmVwbGFjZWRFbnRyeRovCg1SZXBsYWNlZEVudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoCToCOAEiowMKBE1vdmUSCgoCaWQYASABKAkSDAoEa2luZBgCIAEoCRIOCgZzZW5kZXIYAyABKAkSCgoCdG8YBCABKAkSDgoGYW1vdW50GAUgASgEEiEKBXNhdmVkGAYgASgLMhIua2VzdHJlbC52MS5Nb21lbnQSJgoHbWVzc2FnZRgHIAEoCzIVLmtlc3RyZWwudjEuTWVzc2FnZUlEEioKCndpdGhkcmF3YWwYCCABKAsyFi5rZXN0cmVsLnYxLldpdGhkcmF3YWwSCwoDZmVlGAkgASgEEgsKA3RpcBgKIAEoBBITCgtwbGF5aW5nX2tleRgLIAEoCRIRCglyZWZlcmVuY2UYJCABKAkSDgoGaW50ZW50GCUgASgJEgwKBHNhbHQYJiABKAQSDgoGZXhwaXJ5GCcgASgEEhIKCnJlZnVuZGFibGUYHiABKAgSIgoGcmVmdW5kGB8gASgLMhIua2VzdHJlbC52MS5SZWZ1bmQSCwoDdGFnGCggASgJEgsKA2FwcBhaIAEoCRINCgVsaW1pdBhbIAEoBBINCgVjZWxscxhcIAEoBCJICgZSZWZ1bmQSHgoCYXQYASABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIRCglyZWplY3Rpb24YAiABKAkSCwoDd2h5GAMgASgJIjkKCU1lc3NhZ2VJRBINCgVjaGFpbhgBIAEoCRINCgVlcG9jaBgCIAEoBBIOCgZudW1iZXIYAyABKA0iLwoRV2l0aGRyYXdhbFJlcXVlc3QSCgoCaWQYASABKAkSDgoGZXhwaXJ5GAIgASgEIlAKEldpdGhkcmF3YWxSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSKgoKd2l0aGRyYXdhbBgCIAEoCzIWLmtlc3RyZWwudjEuV2l0aGRyYXdhbCJAChJXaXRoZHJhd2Fsc1JlcXVlc3QSCwoDa2V5GAEgASgJEg0KBWxpbWl0GAIgASgNEg4KBmJlZm9yZRgDIAEoCSKIAQoTV2l0aGRyYXdhbHNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSKwoLd2l0aGRyYXdhbHMYAiADKAsyFi5rZXN0cmVsLnYxLldpdGhkcmF3YWwSDAoEbW9yZRgDIAEoCBINCgVmbG9vchgEIAEoBBIXCg9vbGRlcl9lbHNld2hlcmUYBSABKAgingQKCldpdGhkcmF3YWwSCgoCaWQYASABKAkSDgoGc2VuZGVyGAIgASgJEgoKAnRvGAMgASgJEg4KBmFtb3VudBgEIAEoBBINCgVlcG9jaBgFIAEoBBIOCgZudW1iZXIYBiABKA0SDAoEcGFnZRgHIAEoDRIgCgVzdGFnZRgIIAEoDjIRLmtlc3RyZWwudjEuU3RhZ2USEQoJcmVqZWN0aW9uGAkgASgJEgsKA3doeRgKIAEoCRIhCgVzYXZlZBgLIAEoCzISLmtlc3RyZWwudjEuTW9tZW50EiIKBmNsb3NlZBgMIAEoCzISLmtlc3RyZWwudjEuTW9tZW50EiUKCWNvbmZpcm1lZBgNIAEoCzISLmtlc3RyZWwudjEuTW9tZW50EiMKB3NldHRsZWQYDiABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIkCghleHBlY3RlZBgPIAEoCzISLmtlc3RyZWwudjEuTW9tZW50EiIKBmxhdGVzdBgQIAEoCzISLmtlc3RyZWwudjEuTW9tZW50Eg8KB292ZXJkdWUYESABKAgSHgoEc2FsZRgUIAEoCzIQLmtlc3RyZWwudjEuU2FsZRIPCgdkZWxheWVkGDIgASgIEiIKBnBheW91dBgzIAEoCzISLmtlc3RyZWwudjEuUGF5b3V0EiYKB21lc3NhZ2UYNCABKAsyFS5rZXN0cmVsLnYxLk1lc3NhZ2VJRCIkCgZQYXlvdXQSCgoCdG8YASABKAkSDgoGYW1vdW50GAIgASgEIjUKBFNhbGUSDQoFYnV5ZXIYASABKAkSDQoFcHJpY2UYAiABKAQSDwoHYXJyaXZlZBgDIAEoBCIsCg5IaXN0b3J5UmVxdWVzdBIOCgZjdXJzb3IYASABKAkSCgoCYXQYAiABKAQiVQoPSGlzdG9yeVJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIiCgZ1bmRvbmUYAiABKAsyEi5rZXN0cmVsLnYxLlVuZG9uZRIOCgZjdXJzb3IYAyABKAkiRQoGVW5kb25lEg8KB2JhY2tfdG8YASABKAkSDgoGaGVpZ2h0GAIgASgEEg4KBnNoYXJlZBgFIAEoBEoECAMQBEoECAQQBSI7CghVbnBsYWNlZBIPCgdiYWNrX3RvGAEgASgJEg4KBmhlaWdodBgCIAEoBBIOCgZjdXJzb3IYAyABKAkiEAoOT2xkZXJFbHNld2hlcmUiTwoLRmVlZFJlcXVlc3QSCwoDa2V5GAEgASgJEg0KBWxpbWl0GAIgASgNEg4KBmN1cnNvchgDIAEoCRIUCgxuZXdlc3RfZmlyc3QYBCABKAgi4gEKDEZlZWRSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSIQoGZXZlbnRzGAIgAygLMhEua2VzdHJlbC52MS5FdmVudBIMCgRtb3JlGAMgASgIEg4KBmN1cnNvchgEIAEoCRINCgVmbG9vchgFIAEoBBIUCgxjdXN0b21fZ3Vlc3QYBiABKAgSCwoDZXJhGAcgASgEEhcKD29sZGVyX2Vsc2V3aGVyZRgIIAEoCBIOCgZyZXN1bWUYCSABKAkSJgoJc3RyZXRjaGVzGAogAygLMhMua2VzdHJlbC52MS5TdHJldGNoIjEKB1N0cmV0Y2gSDQoFZmlyc3QYASABKAQSCwoDZXJhGAIgASgESgQIAxAESgQIBBAFIoECCgVFdmVudBIOCgZjdXJzb3IYASABKAkSIwoEa2luZBgCIAEoDjIVLmtlc3RyZWwudjEuRXZlbnRLaW5kEh4KAmF0GAMgASgLMhIua2VzdHJlbC52MS5Nb21lbnQSHgoEbW92ZRgEIAEoCzIQLmtlc3RyZWwudjEuTW92ZRIQCghyZWNlaXZlZBgFIAEoBBIMCgRzZW50GAYgASgEEiwKB3ZlcmRpY3QYByABKAsyGy5rZXN0cmVsLnYxLlZlcmRpY3RSZXNwb25zZRIRCglsZWRnZXJfaW4YCCABKAQSEgoKbGVkZ2VyX291dBgJIAEoBBIOCgZyZXN1bWUYCiABKAkidgoPVmVyZGljdFJlc3BvbnNlEhAKCGFjY2VwdGVkGAEgASgIEhEKCXJlamVjdGlvbhgCIAEoCRIRCgljb25maXJtZWQYAyABKAgSCwoDd2h5GAQgASgJEhAKCHJlZnVuZGVkGAUgASgIEgwKBGxvc3QYBiABKAgiXwoNQXR0ZXN0UmVxdWVzdBIMCgJpZBgBIAEoCUgAEhIKCGVudmVsb3BlGAIgASgMSAASEQoHYWNjb3VudBgDIAEoCUgAEhAKCG1ham9yaXR5GAQgASgIQgcKBWFib3V0IkwKDkF0dGVzdFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIqCgdyZWNlaXB0GAIgASgLMhkua2VzdHJlbC52MS5TaWduZWRSZWNlaXB0IpQCCg1TaWduZWRSZWNlaXB0EjsKCXN0YXRlbWVudBgBIAMoCzIoLmtlc3RyZWwudjEuU2lnbmVkUmVjZWlwdC5TdGF0ZW1lbnRFbnRyeRIwCgpzaWduYXR1cmVzGAIgAygLMhwua2VzdHJlbC52MS5SZXBsaWNhU2lnbmF0dXJlEicKBnJvc3RlchgDIAMoCzIXLmtlc3RyZWwudjEuQ2VydGlmaWNhdGUSJwoFcHJvb2YYBCABKAsyGC5rZXN0cmVsLnYxLkJhbGFuY2VQcm9vZhIQCghtYW5pZmVzdBgFIAEoCRowCg5TdGF0ZW1lbnRFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAk6AjgBIk4KEFJlcGxpY2FTaWduYXR1cmUSJwoGc2lnbmVyGAEgASgLMhcua2VzdHJlbC52MS5DZXJ0aWZpY2F0ZRIRCglzaWduYXR1cmUYAiABKAwiZAoLQ2VydGlmaWNhdGUSEAoIcmVwbGljYXMYASABKA0SDwoHcmVwbGljYRgCIAEoDRISCgpnZW5lcmF0aW9uGAMgASgNEgsKA2tleRgEIAEoCRIRCglzaWduYXR1cmUYBSABKAwiKwoMQmFsYW5jZVByb29mEg0KBWNodW5rGAEgASgJEgwKBHBhdGgYAiADKAkiDgoMUmF0ZXNSZXF1ZXN0IoUBCg1SYXRlc1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIMCgRzbG90GAIgASgEEhEKCWNhbGxfdW5pdBgDIAEoBBITCgt1cmdlbnRfc2xvdBgEIAEoBBIXCg93aXRoZHJhd2FsX3Nsb3QYBSABKAQSFQoNdHJhbnNmZXJfc2xvdBgGIAEoBCJCCgZNb21lbnQSDgoGaGVpZ2h0GAEgASgEEigKBHRpbWUYAiABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wKo8BCgVTdGFnZRIVChFTVEFHRV9VTlNQRUNJRklFRBAAEg8KC1NUQUdFX1NBVkVEEAESEQoNU1RBR0VfQ0xBSU1FRBACEhIKDlNUQUdFX0RJU1BVVEVEEAMSEwoPU1RBR0VfQ09ORklSTUVEEAQSDgoKU1RBR0VfUEFJRBAFEhIKDlNUQUdFX1JFSkVDVEVEEAYqlgIKCUV2ZW50S2luZBIaChZFVkVOVF9LSU5EX1VOU1BFQ0lGSUVEEAASFgoSRVZFTlRfS0lORF9QQVlNRU5UEAESFgoSRVZFTlRfS0lORF9ERVBPU0lUEAISFwoTRVZFTlRfS0lORF9UUkFOU0ZFUhADEhkKFUVWRU5UX0tJTkRfV0lUSERSQVdBTBAEEhMKD0VWRU5UX0tJTkRfU0FMRRAFEhUKEUVWRU5UX0tJTkRfUEFZT1VUEAYSFAoQRVZFTlRfS0lORF9PVEhFUhAHEhUKEUVWRU5UX0tJTkRfUkVUVVJOEAgSFQoRRVZFTlRfS0lORF9SRUZVTkQQCRIZChVFVkVOVF9LSU5EX0FESlVTVE1FTlQQCjLDCQoGTGVkZ2VyEj8KBlN1Ym1pdBIZLmtlc3RyZWwudjEuU3VibWl0UmVxdWVzdBoaLmtlc3RyZWwudjEuU3VibWl0UmVzcG9uc2USTgoLU3VibWl0QmF0Y2gSHi5rZXN0cmVsLnYxLlN1Ym1pdEJhdGNoUmVxdWVzdBofLmtlc3RyZWwudjEuU3VibWl0QmF0Y2hSZXNwb25zZRJBCgZGb2xsb3cSGS5rZXN0cmVsLnYxLkZvbGxvd1JlcXVlc3QaGi5rZXN0cmVsLnYxLkZvbGxvd1Jlc3BvbnNlMAESPwoGU3RhdHVzEhkua2VzdHJlbC52MS5TdGF0dXNSZXF1ZXN0Ghoua2VzdHJlbC52MS5TdGF0dXNSZXNwb25zZRJCCgdSZXBsaWNhEhoua2VzdHJlbC52MS5SZXBsaWNhUmVxdWVzdBobLmtlc3RyZWwudjEuUmVwbGljYVJlc3BvbnNlEkIKB0FjY291bnQSGi5rZXN0cmVsLnYxLkFjY291bnRSZXF1ZXN0Ghsua2VzdHJlbC52MS5BY2NvdW50UmVzcG9uc2USTgoLQXBwbGljYXRpb24SHi5rZXN0cmVsLnYxLkFwcGxpY2F0aW9uUmVxdWVzdBofLmtlc3RyZWwudjEuQXBwbGljYXRpb25SZXNwb25zZRI8CgVTZWF0cxIYLmtlc3RyZWwudjEuU2VhdHNSZXF1ZXN0Ghkua2VzdHJlbC52MS5TZWF0c1Jlc3BvbnNlEjwKBUVwb2NoEhgua2VzdHJlbC52MS5FcG9jaFJlcXVlc3QaGS5rZXN0cmVsLnYxLkVwb2NoUmVzcG9uc2USOQoER2FtZRIXLmtlc3RyZWwudjEuR2FtZVJlcXVlc3QaGC5rZXN0cmVsLnYxLkdhbWVSZXNwb25zZRI5CgRNb3ZlEhcua2VzdHJlbC52MS5Nb3ZlUmVxdWVzdBoYLmtlc3RyZWwudjEuTW92ZVJlc3BvbnNlEj8KBkxvb2t1cBIZLmtlc3RyZWwudjEuTG9va3VwUmVxdWVzdBoaLmtlc3RyZWwudjEuTG9va3VwUmVzcG9uc2USSwoKV2l0aGRyYXdhbBIdLmtlc3RyZWwudjEuV2l0aGRyYXdhbFJlcXVlc3QaHi5rZXN0cmVsLnYxLldpdGhkcmF3YWxSZXNwb25zZRJOCgtXaXRoZHJhd2FscxIeLmtlc3RyZWwudjEuV2l0aGRyYXdhbHNSZXF1ZXN0Gh8ua2VzdHJlbC52MS5XaXRoZHJhd2Fsc1Jlc3BvbnNlEjkKBEZlZWQSFy5rZXN0cmVsLnYxLkZlZWRSZXF1ZXN0Ghgua2VzdHJlbC52MS5GZWVkUmVzcG9uc2USQgoHSGlzdG9yeRIaLmtlc3RyZWwudjEuSGlzdG9yeVJlcXVlc3QaGy5rZXN0cmVsLnYxLkhpc3RvcnlSZXNwb25zZRI/CgZBdHRlc3QSGS5rZXN0cmVsLnYxLkF0dGVzdFJlcXVlc3QaGi5rZXN0cmVsLnYxLkF0dGVzdFJlc3BvbnNlEjwKBVJhdGVzEhgua2VzdHJlbC52MS5SYXRlc1JlcXVlc3QaGS5rZXN0cmVsLnYxLlJhdGVzUmVzcG9uc2VCJ1olZ2l0aHViLmNvbS9rZXN0cmVsLWJyaWRnZS9rZXN0cmVsL2FwaWIGcHJvdG8z", [file_google_protobuf_timestamp]);
 
 /**
  * @generated from message kestrel.v1.SubmitRequest
@@ -2321,8 +2321,8 @@ export const SaleSchema: GenMessage<Sale> = /*@__PURE__*/
  */
 export type HistoryRequest = Message<"kestrel.v1.HistoryRequest"> & {
   /**
-   * Any cursor, or a bare height, as in FeedRequest. Empty checks nothing. One that is pruned fails with "out_of_range".
-   * Unlike Feed, History also doubts a bare one from just after an outage of a majority.
+   * Any cursor, or a bare height, as in FeedRequest. Empty checks nothing. A cursor is answered for good, though its block
+   * is pruned. It fails with "out_of_range" only if the block was pruned by a release that kept no record of it.
    *
    * @generated from field: string cursor = 1;
    */
@@ -2396,18 +2396,11 @@ export type Undone = Message<"kestrel.v1.Undone"> & {
   height: bigint;
 
   /**
-   * The cursor names no history, as a bare height does not, and may be of either.
+   * The cursor's history and the ledger's are the same up to this block. It is above height only if that block is pruned.
    *
-   * @generated from field: bool doubtful = 3;
+   * @generated from field: uint64 shared = 5;
    */
-  doubtful: boolean;
-
-  /**
-   * With doubtful, no history can have had that height before the ledger made this block. So an order that was signed there is in no earlier one.
-   *
-   * @generated from field: uint64 not_before = 4;
-   */
-  notBefore: bigint;
+  shared: bigint;
 };
 
 /**
@@ -2416,6 +2409,42 @@ export type Undone = Message<"kestrel.v1.Undone"> & {
  */
 export const UndoneSchema: GenMessage<Undone> = /*@__PURE__*/
   messageDesc(file_ledger, 51);
+
+/**
+ * Unplaced is the detail of the error for a bare height from after the first outage of a majority. Nothing is known to be
+ * lost, but older disks may have been put back then, and a height does not say which history it is of.
+ *
+ * @generated from message kestrel.v1.Unplaced
+ */
+export type Unplaced = Message<"kestrel.v1.Unplaced"> & {
+  /**
+   * The last block before that outage, up to which every history is the same. It is "0" if that is pruned, or not known.
+   *
+   * @generated from field: string back_to = 1;
+   */
+  backTo: string;
+
+  /**
+   * The height of that block, even if it is pruned.
+   *
+   * @generated from field: uint64 height = 2;
+   */
+  height: bigint;
+
+  /**
+   * The cursor of the same place in the ledger as it is now. It is empty if the replica does not have that block.
+   *
+   * @generated from field: string cursor = 3;
+   */
+  cursor: string;
+};
+
+/**
+ * Describes the message kestrel.v1.Unplaced.
+ * Use `create(UnplacedSchema)` to create a new message.
+ */
+export const UnplacedSchema: GenMessage<Unplaced> = /*@__PURE__*/
+  messageDesc(file_ledger, 52);
 
 /**
  * OlderElsewhere is a detail of Feed's "out_of_range", and means what FeedResponse's older_elsewhere does.
@@ -2430,7 +2459,7 @@ export type OlderElsewhere = Message<"kestrel.v1.OlderElsewhere"> & {
  * Use `create(OlderElsewhereSchema)` to create a new message.
  */
 export const OlderElsewhereSchema: GenMessage<OlderElsewhere> = /*@__PURE__*/
-  messageDesc(file_ledger, 52);
+  messageDesc(file_ledger, 53);
 
 /**
  * @generated from message kestrel.v1.FeedRequest
@@ -2453,8 +2482,7 @@ export type FeedRequest = Message<"kestrel.v1.FeedRequest"> & {
    * which stands for the end of that block. Empty is the answer's floor, or with
    * newest_first the newest block. A cursor below the floor fails with "out_of_range".
    * One that a restore has undone fails for good, with "invalid_argument" and the detail Undone.
-   * Oldest first, so does a bare height that undone blocks may have reached, after a restore that the replicas were told of.
-   * History gives a height's cursor.
+   * Oldest first, a bare height from after the first outage of a majority fails with "invalid_argument" and the detail Unplaced.
    *
    * @generated from field: string cursor = 3;
    */
@@ -2471,7 +2499,7 @@ export type FeedRequest = Message<"kestrel.v1.FeedRequest"> & {
  * Use `create(FeedRequestSchema)` to create a new message.
  */
 export const FeedRequestSchema: GenMessage<FeedRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 53);
+  messageDesc(file_ledger, 54);
 
 /**
  * @generated from message kestrel.v1.FeedResponse
@@ -2497,7 +2525,7 @@ export type FeedResponse = Message<"kestrel.v1.FeedResponse"> & {
   /**
    * Where to go on from. Store this, and not the last event's: it keeps up with the
    * blocks while nothing touches the account, and so does not fall below the floor.
-   * Keep it as text: the zeros before its numbers show a restore.
+   * It is opaque text, which names its history.
    *
    * @generated from field: string cursor = 4;
    */
@@ -2533,14 +2561,14 @@ export type FeedResponse = Message<"kestrel.v1.FeedResponse"> & {
   olderElsewhere: boolean;
 
   /**
-   * Oldest first, the same place as cursor, and the better one to store: see Event's resume. The clients return it as the cursor.
+   * Oldest first, the same as cursor.
    *
    * @generated from field: string resume = 9;
    */
   resume: string;
 
   /**
-   * What the cursors of the kept blocks say beside their times, oldest first. A watcher makes those of its adjustments from this.
+   * The eras of the kept blocks, oldest first. A watcher makes the cursors of its adjustments from this.
    *
    * @generated from field: repeated kestrel.v1.Stretch stretches = 10;
    */
@@ -2552,7 +2580,7 @@ export type FeedResponse = Message<"kestrel.v1.FeedResponse"> & {
  * Use `create(FeedResponseSchema)` to create a new message.
  */
 export const FeedResponseSchema: GenMessage<FeedResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 54);
+  messageDesc(file_ledger, 55);
 
 /**
  * Stretch is the blocks from one height up to the next stretch.
@@ -2569,18 +2597,6 @@ export type Stretch = Message<"kestrel.v1.Stretch"> & {
    * @generated from field: uint64 era = 2;
    */
   era: bigint;
-
-  /**
-   * @generated from field: kestrel.v1.Past past = 3;
-   */
-  past: Past;
-
-  /**
-   * It is 1 at first, and rises after each restore, and each outage of a majority. Older replicas leave it out.
-   *
-   * @generated from field: uint64 run = 4;
-   */
-  run: bigint;
 };
 
 /**
@@ -2588,7 +2604,7 @@ export type Stretch = Message<"kestrel.v1.Stretch"> & {
  * Use `create(StretchSchema)` to create a new message.
  */
 export const StretchSchema: GenMessage<Stretch> = /*@__PURE__*/
-  messageDesc(file_ledger, 55);
+  messageDesc(file_ledger, 56);
 
 /**
  * Event is something that touched an account. Only a restore takes one back, and the cursors from it on are then refused.
@@ -2597,8 +2613,8 @@ export const StretchSchema: GenMessage<Stretch> = /*@__PURE__*/
  */
 export type Event = Message<"kestrel.v1.Event"> & {
   /**
-   * Its place in the feed, which is the same at every replica and watcher. Its first two numbers never change. Nor does
-   * its text, but once on a chain that has been restored, when that gets its first custom guest.
+   * Its place in the feed and in one history, which is the same at every replica and watcher. Pass it back to go on after the event.
+   * Its first two numbers never change. Earlier releases gave only those, so compare them to know an event that you stored then.
    *
    * @generated from field: string cursor = 1;
    */
@@ -2657,8 +2673,7 @@ export type Event = Message<"kestrel.v1.Event"> & {
   ledgerOut: bigint;
 
   /**
-   * The cursor to store if you stop after this event. It always names its history, so it shows any restore.
-   * The event's own does that only after a restore that the replicas were told of.
+   * The same as cursor.
    *
    * @generated from field: string resume = 10;
    */
@@ -2670,7 +2685,7 @@ export type Event = Message<"kestrel.v1.Event"> & {
  * Use `create(EventSchema)` to create a new message.
  */
 export const EventSchema: GenMessage<Event> = /*@__PURE__*/
-  messageDesc(file_ledger, 56);
+  messageDesc(file_ledger, 57);
 
 /**
  * @generated from message kestrel.v1.VerdictResponse
@@ -2724,7 +2739,7 @@ export type VerdictResponse = Message<"kestrel.v1.VerdictResponse"> & {
  * Use `create(VerdictResponseSchema)` to create a new message.
  */
 export const VerdictResponseSchema: GenMessage<VerdictResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 57);
+  messageDesc(file_ledger, 58);
 
 /**
  * @generated from message kestrel.v1.AttestRequest
@@ -2772,7 +2787,7 @@ export type AttestRequest = Message<"kestrel.v1.AttestRequest"> & {
  * Use `create(AttestRequestSchema)` to create a new message.
  */
 export const AttestRequestSchema: GenMessage<AttestRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 58);
+  messageDesc(file_ledger, 59);
 
 /**
  * @generated from message kestrel.v1.AttestResponse
@@ -2797,7 +2812,7 @@ export type AttestResponse = Message<"kestrel.v1.AttestResponse"> & {
  * Use `create(AttestResponseSchema)` to create a new message.
  */
 export const AttestResponseSchema: GenMessage<AttestResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 59);
+  messageDesc(file_ledger, 60);
 
 /**
  * SignedReceipt can be checked with nothing but the chain's id. docs/receipts.md says how.
@@ -2844,7 +2859,7 @@ export type SignedReceipt = Message<"kestrel.v1.SignedReceipt"> & {
  * Use `create(SignedReceiptSchema)` to create a new message.
  */
 export const SignedReceiptSchema: GenMessage<SignedReceipt> = /*@__PURE__*/
-  messageDesc(file_ledger, 60);
+  messageDesc(file_ledger, 61);
 
 /**
  * @generated from message kestrel.v1.ReplicaSignature
@@ -2866,7 +2881,7 @@ export type ReplicaSignature = Message<"kestrel.v1.ReplicaSignature"> & {
  * Use `create(ReplicaSignatureSchema)` to create a new message.
  */
 export const ReplicaSignatureSchema: GenMessage<ReplicaSignature> = /*@__PURE__*/
-  messageDesc(file_ledger, 61);
+  messageDesc(file_ledger, 62);
 
 /**
  * Certificate is the authority's word that a key holds one of so many replicas' places.
@@ -2905,7 +2920,7 @@ export type Certificate = Message<"kestrel.v1.Certificate"> & {
  * Use `create(CertificateSchema)` to create a new message.
  */
 export const CertificateSchema: GenMessage<Certificate> = /*@__PURE__*/
-  messageDesc(file_ledger, 62);
+  messageDesc(file_ledger, 63);
 
 /**
  * BalanceProof is the 32 bytes of Kestrel's memory that hold a balance, and their 24 siblings up to the state's root.
@@ -2929,7 +2944,7 @@ export type BalanceProof = Message<"kestrel.v1.BalanceProof"> & {
  * Use `create(BalanceProofSchema)` to create a new message.
  */
 export const BalanceProofSchema: GenMessage<BalanceProof> = /*@__PURE__*/
-  messageDesc(file_ledger, 63);
+  messageDesc(file_ledger, 64);
 
 /**
  * @generated from message kestrel.v1.RatesRequest
@@ -2942,7 +2957,7 @@ export type RatesRequest = Message<"kestrel.v1.RatesRequest"> & {
  * Use `create(RatesRequestSchema)` to create a new message.
  */
 export const RatesRequestSchema: GenMessage<RatesRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 64);
+  messageDesc(file_ledger, 65);
 
 /**
  * Tips, in cents, that outbid what recent blocks left waiting. The leader states
@@ -2999,7 +3014,7 @@ export type RatesResponse = Message<"kestrel.v1.RatesResponse"> & {
  * Use `create(RatesResponseSchema)` to create a new message.
  */
 export const RatesResponseSchema: GenMessage<RatesResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 65);
+  messageDesc(file_ledger, 66);
 
 /**
  * Moment is a block and its time, which for a block to come is an estimate.
@@ -3023,7 +3038,7 @@ export type Moment = Message<"kestrel.v1.Moment"> & {
  * Use `create(MomentSchema)` to create a new message.
  */
 export const MomentSchema: GenMessage<Moment> = /*@__PURE__*/
-  messageDesc(file_ledger, 66);
+  messageDesc(file_ledger, 67);
 
 /**
  * @generated from enum kestrel.v1.Stage
@@ -3080,31 +3095,6 @@ export enum Stage {
  */
 export const StageSchema: GenEnum<Stage> = /*@__PURE__*/
   enumDesc(file_ledger, 0);
-
-/**
- * Past says what has happened between the start of a block's era and that block.
- *
- * @generated from enum kestrel.v1.Past
- */
-export enum Past {
-  /**
-   * @generated from enum value: PAST_UNBROKEN = 0;
-   */
-  UNBROKEN = 0,
-
-  /**
-   * A majority of the replicas has been down. They cannot tell whether older disks were put back meanwhile.
-   *
-   * @generated from enum value: PAST_OUTAGE = 1;
-   */
-  OUTAGE = 1,
-}
-
-/**
- * Describes the enum kestrel.v1.Past.
- */
-export const PastSchema: GenEnum<Past> = /*@__PURE__*/
-  enumDesc(file_ledger, 1);
 
 /**
  * @generated from enum kestrel.v1.EventKind
@@ -3185,7 +3175,7 @@ export enum EventKind {
  * Describes the enum kestrel.v1.EventKind.
  */
 export const EventKindSchema: GenEnum<EventKind> = /*@__PURE__*/
-  enumDesc(file_ledger, 2);
+  enumDesc(file_ledger, 1);
 
 /**
  * Ledger is served by every replica. A key is written as its address, which
