@@ -115,12 +115,12 @@ func TestANamedSaleIsFoundThoughNobodyWouldBuyItAgain(t *testing.T) {
 	}
 }
 
-func TestAStoredOrderKeepsItsReferenceInAFormatOfItsOwn(t *testing.T) {
+func TestAStoredOrderKeepsItsReference(t *testing.T) {
 	o := Order{Move: chain.Withdraw{Amount: 1}, Reference: chain.ReferenceHash{17}}
 	text, err := json.Marshal(o)
 	var read Order
 	var head struct{ Format int }
-	if err := errors.Join(err, json.Unmarshal(text, &read), json.Unmarshal(text, &head)); err != nil || read.ID() != o.ID() || read.Reference != o.Reference || head.Format != 3 {
+	if err := errors.Join(err, json.Unmarshal(text, &read), json.Unmarshal(text, &head)); err != nil || read.ID() != o.ID() || read.Reference != o.Reference || head.Format != 5 {
 		t.Errorf("%s is read as %+v, %v", text, read, err)
 	}
 }
