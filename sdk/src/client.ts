@@ -25,7 +25,7 @@ import { Watcher, type BalanceResponse, type ReadResponse } from './gen/watcher_
 import { explainUndone, isRestoredBelow, UndoneError, undoneTo } from './history.js';
 import type { Signer } from './key.js';
 import { Order, type Move, type Signed } from './move.js';
-import { findPayments, referencesOf, triesOf } from './names.js';
+import { findPayments, isPlainName, referencesOf, triesOf } from './names.js';
 import { gatherFrom, Unproven } from './receipt.js';
 
 /** Each address is a host:port or a URL, and any host but loopback needs TLS. The watchers are in order of preference. */
@@ -229,6 +229,8 @@ export class Client {
     const references = 'reference' in options ? referencesOf(sender, options.reference!) : [];
     const status = await this.ledger.status({}, options);
     const [made] = await findPayments(this.ledger, sender, [references], options);
+    if (references.length > 0 && !made && !isPlainName(options.reference!))
+      throw new RangeError("a new payment's name may have only letters, digits, punctuation, symbols and inner spaces");
     const order = Order.at(status, sender, move, made?.reference ?? references[0]);
     return made ? order.retrying({ expiry: made.expiry }) : order;
   }

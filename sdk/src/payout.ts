@@ -9,7 +9,7 @@ import type { Move as SavedMove, Receipt, StatusResponse } from './gen/ledger_pb
 import { undoneTo } from './history.js';
 import type { Signer } from './key.js';
 import { Order, parseTag, type Signed } from './move.js';
-import { findPayments, referencesOf } from './names.js';
+import { findPayments, isPlainName, referencesOf } from './names.js';
 
 const MOST_BATCHES = 32;
 const LOOKUPS_AT_ONCE = 4;
@@ -31,7 +31,7 @@ export interface PayoutRow {
 /** What has become of a row. It is empty if the row is still to be paid. */
 export interface PayoutResult {
   saved?: { id: string; height: bigint };
-  /** A name from chain/reason.go, such as `reference_taken` for a row that has been changed. */
+  /** A name from chain/reason.go, such as `reference_taken` for a row that has been changed, or `malformed` for an odd name. */
   refusal?: string;
   /** The ledger no longer knows whether the row was paid, so it is not sent. That is no refusal: go by your own records. */
   forgotten?: true;
@@ -118,6 +118,8 @@ async function lookUp(
       const move = moves[at];
       if (move?.intent === drafts[i]!.order.intent) found.results[i] = { saved: { id: move.id, height: move.saved!.height }, move };
       else if (move) found.results[i] = { refusal: 'reference_taken', move };
+      // A row that was tried before may be on its way, so it keeps its name, however odd.
+      else if (!rows[i]!.since && !isPlainName(rows[i]!.reference)) found.results[i] = { refusal: 'malformed' };
       else found.since[i] = await firstTry(rows[i]!, signal);
       if ((found.since[i] ?? remembered) < remembered) found.results[i] = { forgotten: true };
     }

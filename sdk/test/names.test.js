@@ -39,8 +39,14 @@ function ledgerWith(saved) {
 
 describe('a name (bugs 2029 and 2031)', () => {
   for (const { case: title, name, saved, saves, is, taken, odd } of table('client/testdata/names.json').cases) {
-    test(title, { todo: odd }, async () => {
+    test(title, async () => {
       const [client, rows] = [ledgerWith(saved), [{ reference: name, ...withdraw(700) }]];
+      if (odd) {
+        await assert.rejects(client.sendOnce(key, name, withdraw(700)), /a new payment's name may have only/);
+        for (const results of [payout(client, key, rows), checkPayout(client, key.address, rows)])
+          assert.deepEqual(await results, [{ refusal: 'malformed' }]);
+        return;
+      }
       const want = taken ? 'reference_taken' : saves ? hash(saves) : `move ${is}`;
       const [ofCall, ofRow] = [
         (call) =>
