@@ -16,6 +16,8 @@ We had listed that as a limit, since exits 0 and payments were still equal in nu
 A rerun keeps the file's reference, and draws the lower half of its salt afresh. The ledger saves one of the two orders, and the salt says which. If it is the rerun's own, that exits 0. Otherwise it follows the payment, gives its verdict, deletes the file and exits 3, as a rerun on any other machine always has.
 The upper half still says that the payment came from this file. Without that, a third run with `--anew` would take the second run's payment for a stranger's, and pay again.
 
+On real processes with blocks of 2 s, we killed a command while its order waited for a block, and ran an equal one at once. Release fb3032d8 exited 0 for the dead command's payment. This one exited 3, in both of two such runs.
+
 [pay.pml](../proofs/pay.pml) now asserts that whoever exits 0 with no name signed the payment. The old rule is `WITHOUT_OWN_SALT`, and fails that.
 We had not foreseen that four planted errors would then stop failing: with no lock, no deletion, no sync of it, or no match of the file's salt, the model still holds. One fact that a process knows about itself does the work of four about files. They stay in the code, to keep directories small and `--anew` from stopping for nothing, and their variants have left `proofs/check`.
 A copy of an unfinished order's file no longer lets two commands exit 0, so that limit has gone too. The price is that a rerun's order has a new id.

@@ -24,6 +24,8 @@
 The refusal shows each column with a value from it, such as `"Curr", with "JPY" in row 2`, and then the flags to paste. There is no flag for "all the rest", since a column that appears next month must stop the script again. A known column cannot be ignored.
 Three patterns of names went, and the rule about unnamed columns. The checks for a comma that splits an amount stay, since an ignored column can still take half of one.
 
+Of 65 variants of a file with all five columns and an ignored one, 49 were read as the clean one, 16 were refused with their cause, and none was misread. The ordinary forms among the refused are an amount with an exponent, and the extra column.
+
 **What it does not stop.** A user who pastes the flags for a statement pays it again. A title such as "Amounts in yen" above the header is passed over.
 
 ## The record

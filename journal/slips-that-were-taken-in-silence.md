@@ -20,4 +20,5 @@ For the retention we weighed a warning, and a refusal outside trials only. A sho
 
 `url.URL.Redacted` keeps the user's name, which is often the token, and cannot help with a URL that does not parse, whose error quotes it whole. So we cut at the last `@`.
 
-**A leaving validator.** `unbond` said that the validator "can play no more", and the runbook let it stop once nothing was locked. But the seat lasts for a window more, and agreements wait for it: withdrawals took up to 594 s, and not 7. The command and the runbook now say to keep it running until `kestrel balance` shows no seat. The rule itself is unchanged.
+**A leaving validator.** `unbond` said that the validator "can play no more", and the runbook let it stop once nothing was locked. But the seat outlasts its stake, and agreements wait for it: withdrawals took up to 594 s, and not 7. The command and the runbook now say to keep it running until `kestrel balance` shows no seat. We first wrote that this takes about a window. On a devnet with a window of 100 the seat was still there after some 700 blocks, since only ticks in which a payout is due count.
+So a leaver on a quiet chain must run for the whole week. The rule is unchanged, and a move that says "away" would be the real cure.

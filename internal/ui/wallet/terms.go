@@ -139,7 +139,7 @@ func (w *Wallet) checkSeat(ctx context.Context, j *job) error {
 	return nil
 }
 
-// untilVacated is for an owner who leaves. The seat lasts for a window more, and agreements need its signature meanwhile.
+// untilVacated is for an owner who leaves. The seat outlasts its stake, and agreements need its signature meanwhile.
 const untilVacated = "Keep your validator running until kestrel balance shows no seat. If it stops sooner, everyone's withdrawals wait for it."
 
 var nouns = map[string]string{
