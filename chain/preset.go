@@ -51,7 +51,7 @@ func (c Constants) UsualLifetime() uint64 {
 func (p Preset) Fill(c Constants) Constants {
 	hourly := c
 	hourly.DormantTicks, hourly.CloseBlocks, hourly.CarrySteps, hourly.RecordEpochs, hourly.PipelineTicks, hourly.LapseTicks = 0, 0, 0, 0, 0, 0
-	hourly.BlockFuel = 0
+	hourly.BlockFuel, hourly.VoteTicks = 0, 0
 	if p != Continuous || hourly.Validate() != nil {
 		return c
 	}

@@ -1,0 +1,124 @@
+// Command votes searches every state of a small model of docs/votes.md. An honest seat within its budget must never
+// be outvoted, a bad one must keep to its share of delay, and each planted error must break one of those.
+//
+// The bucket's arithmetic and its size are package chain's own. Each bucket is the smallest that Validate would allow.
+package main
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+// sizes are a model's constants, in ticks, and at most one planted error.
+type sizes struct {
+	budget, span   int8 // The honest seat may lose the first in any run of the second.
+	move           int8
+	grace, spacing int8
+	pending        int8 // the most epochs that are pending at once
+	idleTicksCount bool // The budget is over all ticks. Otherwise it is over the counted ones, and any idle tick may be lost.
+	without        string
+
+	bucket chain.WaitBucket
+}
+
+func (z sizes) period() int8 { return max(z.grace, z.spacing) }
+
+// sized derives the span and the bucket. The allowance is about 3/8 of the span, as at the reference constants.
+func (z sizes) sized() sizes {
+	allowance := chain.MostLate(uint64(z.budget), uint64(z.move), uint64(z.period()))
+	z.span = int8(allowance * 8 / 3)
+	if z.without == "allowing for closes in an outage" {
+		allowance = uint64(z.budget)
+	}
+	with := func(tokens uint64) chain.WaitBucket {
+		return chain.NewWaitBucket(tokens, allowance, uint64(z.span), uint64(z.grace), uint64(z.move))
+	}
+	z.bucket = with(with(0).SafeTokens())
+	return z
+}
+
+type variant struct {
+	who   string
+	check func(sizes) result
+	sizes
+}
+
+func usual() (all []variant) {
+	small := sizes{budget: 2, move: 2, grace: 4, spacing: 4, pending: 2}
+	plant := func(who string, check func(sizes) result, z sizes, errors ...string) {
+		for _, z.without = range append([]string{""}, errors...) {
+			all = append(all, variant{who, check, z})
+		}
+	}
+	plant("honest", checkHonest, small,
+		"allowing for closes in an outage", "dropping votes at a rekey", "filling at a restore", "the wait after a restore",
+		"waiting for a successor's bucket", "a newcomer's veto on closed epochs", "a resigned seat's veto",
+		"sparing ticks with rivals", "refilling in a dispute", "sparing the ticks after a dispute")
+	idle := sizes{budget: 4, move: 1, grace: 2, spacing: 6, pending: 1, idleTicksCount: true}
+	plant("honest", checkHonest, idle, "refilling when idle")
+	plant("hostile", hostile.check, small, "owing a vote on every pending epoch", "keeping the bucket at a rekey", "an empty bucket for unbonding money")
+	plant("dead", dead.check, small, "owing votes on confirmed epochs", "asking for a vote when idle", "serving the wait before a filling")
+	plant("mistaken", mistaken.check, small, "checking a vote's end")
+	return all
+}
+
+// sweep checks the formula at every small size that Validate allows.
+func sweep(mostBudget, pending int8) (all []variant) {
+	for move := int8(1); move <= 3; move++ {
+		for _, spacing := range []int8{2 * move, 2*move + 2} {
+			least := 2 * move
+			for _, grace := range []int8{least, spacing + 1} {
+				for budget := int8(1); budget <= mostBudget; budget++ {
+					all = append(all, variant{"honest", checkHonest, sizes{budget: budget, move: move, grace: grace, spacing: spacing, pending: pending}})
+				}
+			}
+		}
+	}
+	return all
+}
+
+func main() {
+	budget := flag.Int("sweep", 0, "check the formula at every small size, up to this budget")
+	pending := flag.Int("pending", 2, "the most epochs that are pending in a sweep, up to 4")
+	only := flag.Int("only", -1, "run only the search with this number, from 0")
+	flag.Parse()
+	variants := usual()
+	if *budget > 0 {
+		variants = sweep(int8(*budget), int8(min(*pending, mostPending)))
+	}
+	if *only >= 0 {
+		variants = variants[*only:][:1]
+	}
+	var wrong atomic.Bool
+	var searches errgroup.Group
+	searches.SetLimit(4)
+	for _, v := range variants {
+		searches.Go(func() error {
+			z := v.sized()
+			r, verdict := v.check(z), "ok   "
+			if (r.failure == "") != (z.without == "") {
+				verdict = "WRONG"
+				wrong.Store(true)
+				fmt.Print(r.steps)
+			}
+			if r.failure == "" {
+				r.failure = "holds"
+			}
+			if z.without != "" {
+				r.failure = "without " + z.without + ", " + r.failure
+			}
+			fmt.Printf("%s %-8s budget %d in %2d, move %d, grace %d, spacing %d: %9d states, %4.1f tokens of %2d: %s\n",
+				verdict, v.who, z.budget, z.span, z.move, z.grace, z.spacing, r.states, float64(r.most)/float64(z.bucket.Token), z.bucket.Cover, r.failure)
+			return nil
+		})
+	}
+	if _ = searches.Wait(); wrong.Load() { // No search returns an error.
+		os.Exit(1)
+	}
+}
