@@ -27,7 +27,7 @@ func NewConstants(c chain.Constants) *Constants {
 		Bond: c.Bond, MoveFee: c.MoveFee, AccountFee: c.AccountFee,
 		UnbondBlocks: c.UnbondBlocks, MoveLifetime: c.MoveLifetime, SplitLevels: uint32(c.SplitLevels),
 		DormantTicks: c.DormantTicks, CloseBlocks: c.CloseBlocks, CarrySteps: c.CarrySteps, RecordEpochs: c.RecordEpochs, PipelineTicks: c.PipelineTicks,
-		Rules: c.Rules, LapseTicks: c.LapseTicks, BlockFuel: c.BlockFuel,
+		Rules: c.Rules, LapseTicks: c.LapseTicks, BlockFuel: c.BlockFuel, VoteTicks: c.VoteTicks,
 	}
 }
 
@@ -41,7 +41,7 @@ func (c *Constants) Chain() chain.Constants {
 		Bond: c.Bond, MoveFee: c.MoveFee, AccountFee: c.AccountFee,
 		UnbondBlocks: c.UnbondBlocks, MoveLifetime: c.MoveLifetime, SplitLevels: int(c.SplitLevels),
 		DormantTicks: c.DormantTicks, CloseBlocks: c.CloseBlocks, CarrySteps: c.CarrySteps, RecordEpochs: c.RecordEpochs, PipelineTicks: c.PipelineTicks,
-		Rules: c.Rules, LapseTicks: c.LapseTicks, BlockFuel: c.BlockFuel,
+		Rules: c.Rules, LapseTicks: c.LapseTicks, BlockFuel: c.BlockFuel, VoteTicks: c.VoteTicks,
 	}
 }
 

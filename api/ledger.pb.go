@@ -1178,7 +1178,9 @@ type Constants struct {
 	Rules      uint64 `protobuf:"varint,26,opt,name=rules,proto3" json:"rules,omitempty"`
 	LapseTicks uint64 `protobuf:"varint,27,opt,name=lapse_ticks,json=lapseTicks,proto3" json:"lapse_ticks,omitempty"`
 	// It is 0 unless the guest is the kernel. Anyone may then deploy an application, and every call names one.
-	BlockFuel     uint64 `protobuf:"varint,90,opt,name=block_fuel,json=blockFuel,proto3" json:"block_fuel,omitempty"`
+	BlockFuel uint64 `protobuf:"varint,90,opt,name=block_fuel,json=blockFuel,proto3" json:"block_fuel,omitempty"`
+	// It is 0 unless the seats settle epochs by their votes. It is then the grace that each has for its vote.
+	VoteTicks     uint64 `protobuf:"varint,40,opt,name=vote_ticks,json=voteTicks,proto3" json:"vote_ticks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1405,6 +1407,13 @@ func (x *Constants) GetLapseTicks() uint64 {
 func (x *Constants) GetBlockFuel() uint64 {
 	if x != nil {
 		return x.BlockFuel
+	}
+	return 0
+}
+
+func (x *Constants) GetVoteTicks() uint64 {
+	if x != nil {
+		return x.VoteTicks
 	}
 	return 0
 }
@@ -2146,10 +2155,14 @@ type Seat struct {
 	// The key that may play for the seat. It can move no money out.
 	PlayingKey string `protobuf:"bytes,6,opt,name=playing_key,json=playingKey,proto3" json:"playing_key,omitempty"`
 	// On a continuous chain, the ticks in a row for which it has been listed as absent.
-	// Above dormant_ticks, no agreement waits for it.
+	// Above dormant_ticks, no agreement waits for it. With vote_ticks, those in a row for which it has been late with a vote.
 	SilentTicks uint64 `protobuf:"varint,7,opt,name=silent_ticks,json=silentTicks,proto3" json:"silent_ticks,omitempty"`
 	// Its owner has asked for the whole stake, so it makes no more claims.
-	Resigned      bool `protobuf:"varint,8,opt,name=resigned,proto3" json:"resigned,omitempty"`
+	Resigned bool `protobuf:"varint,8,opt,name=resigned,proto3" json:"resigned,omitempty"`
+	// With vote_ticks, the tokens that its bucket lacks. Each late tick takes one. At window - vote_ticks it has no veto.
+	SpentTokens uint64 `protobuf:"varint,40,opt,name=spent_tokens,json=spentTokens,proto3" json:"spent_tokens,omitempty"`
+	// With vote_ticks, the newest epoch on which it has a vote that counts.
+	VotedEpoch    uint64 `protobuf:"varint,41,opt,name=voted_epoch,json=votedEpoch,proto3" json:"voted_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2238,6 +2251,20 @@ func (x *Seat) GetResigned() bool {
 		return x.Resigned
 	}
 	return false
+}
+
+func (x *Seat) GetSpentTokens() uint64 {
+	if x != nil {
+		return x.SpentTokens
+	}
+	return 0
+}
+
+func (x *Seat) GetVotedEpoch() uint64 {
+	if x != nil {
+		return x.VotedEpoch
+	}
+	return 0
 }
 
 type ApplicationRequest struct {
@@ -5827,7 +5854,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05entry\x18\x01 \x01(\x04R\x05entry\x12\x1d\n" +
 	"\n" +
 	"data_start\x18\x02 \x01(\x04R\tdataStart\x12\x1a\n" +
-	"\bcontract\x18\x03 \x01(\rR\bcontract\"\xb5\a\n" +
+	"\bcontract\x18\x03 \x01(\rR\bcontract\"\xd4\a\n" +
 	"\tConstants\x12\"\n" +
 	"\rblock_time_ns\x18\x01 \x01(\x04R\vblockTimeNs\x12\x1f\n" +
 	"\vblock_moves\x18\x02 \x01(\x04R\n" +
@@ -5867,7 +5894,9 @@ const file_ledger_proto_rawDesc = "" +
 	"\vlapse_ticks\x18\x1b \x01(\x04R\n" +
 	"lapseTicks\x12\x1d\n" +
 	"\n" +
-	"block_fuel\x18Z \x01(\x04R\tblockFuel\"\x10\n" +
+	"block_fuel\x18Z \x01(\x04R\tblockFuel\x12\x1d\n" +
+	"\n" +
+	"vote_ticks\x18( \x01(\x04R\tvoteTicks\"\x10\n" +
 	"\x0eReplicaRequest\"\xc2\x04\n" +
 	"\x0fReplicaResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x0e\n" +
@@ -5930,7 +5959,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0ffree_withdrawal\x18\x05 \x01(\bR\x0efreeWithdrawal\x12\x1a\n" +
 	"\bexposure\x18\x06 \x01(\x04R\bexposure\x12\x1c\n" +
 	"\tunbonding\x18\a \x01(\x04R\tunbonding\x12#\n" +
-	"\runbonding_due\x18\b \x01(\x04R\funbondingDue\"\xd4\x01\n" +
+	"\runbonding_due\x18\b \x01(\x04R\funbondingDue\"\x98\x02\n" +
 	"\x04Seat\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x14\n" +
@@ -5940,7 +5969,10 @@ const file_ledger_proto_rawDesc = "" +
 	"\vplaying_key\x18\x06 \x01(\tR\n" +
 	"playingKey\x12!\n" +
 	"\fsilent_ticks\x18\a \x01(\x04R\vsilentTicks\x12\x1a\n" +
-	"\bresigned\x18\b \x01(\bR\bresigned\"F\n" +
+	"\bresigned\x18\b \x01(\bR\bresigned\x12!\n" +
+	"\fspent_tokens\x18( \x01(\x04R\vspentTokens\x12\x1f\n" +
+	"\vvoted_epoch\x18) \x01(\x04R\n" +
+	"votedEpoch\"F\n" +
 	"\x12ApplicationRequest\x12\x10\n" +
 	"\x02id\x18\x01 \x01(\tH\x00R\x02id\x12\x18\n" +
 	"\x06number\x18\x02 \x01(\rH\x00R\x06numberB\x04\n" +

@@ -111,6 +111,10 @@ func readFields(r *wire.Reader, kind Kind) Move {
 		return readRoll(r)
 	case KindAgreement:
 		return readAgreement(r)
+	case KindTally:
+		return readTally(r)
+	case KindSettlement:
+		return Settlement{r.U64(), r.B32()}
 	case KindAmend:
 		return readAmend(r)
 	case KindPiece:

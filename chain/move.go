@@ -57,11 +57,13 @@ const (
 	KindHold
 	KindDeploy
 	KindRoom
+	KindTally
+	KindSettlement
 )
 
 var kindNames = [...]string{
 	"", "pay", "stake", "unstake", "deposit", "transfer", "withdraw", "call", "rekey", "claim", "split", "prove", "pay_page",
-	"roll", "agreement", "amend", "piece", "hold", "deploy", "room",
+	"roll", "agreement", "amend", "piece", "hold", "deploy", "room", "tally", "settlement",
 }
 
 func (k Kind) String() string { return kindNames[k] }
@@ -70,7 +72,9 @@ func (k Kind) String() string { return kindNames[k] }
 func (k Kind) Game() bool { return k >= KindClaim && !k.Fuelled() }
 
 // Leaders reports whether only the leader makes entries of this kind. They take no slot, and no envelope may hold one.
-func (k Kind) Leaders() bool { return k == KindRoll || k == KindAgreement || k == KindHold }
+func (k Kind) Leaders() bool {
+	return k == KindRoll || k == KindAgreement || k == KindHold || k == KindTally || k == KindSettlement
+}
 
 // Amending reports whether moves of this kind announce terms, or supply their image. A block holds at most one.
 func (k Kind) Amending() bool { return k == KindAmend || k == KindPiece }

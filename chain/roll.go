@@ -59,7 +59,7 @@ type Agreement struct {
 	Signers []Signer // in the rising order of their seats
 }
 
-// Signer is one seat's signature of an Endorsement.
+// Signer is one seat's signature of an Endorsement or a Vote.
 type Signer struct {
 	Seat      Account
 	Signature Signature
@@ -84,15 +84,21 @@ func readRoll(r *wire.Reader) Roll { return Roll{r.U64(), r.Bool(), wire.ReadLis
 func (m Agreement) write(w *wire.Writer) {
 	w.U64(m.Epoch)
 	w.B32(m.Span)
-	wire.WriteList(w, m.Signers, func(s Signer, w *wire.Writer) { s.Seat.Write(w); w.Raw(s.Signature[:]) })
+	writeSigners(w, m.Signers)
 }
 
-func readAgreement(r *wire.Reader) Agreement {
-	return Agreement{r.U64(), r.B32(), wire.ReadList(r, signerSize, func(r *wire.Reader) Signer {
+func readAgreement(r *wire.Reader) Agreement { return Agreement{r.U64(), r.B32(), readSigners(r)} }
+
+func writeSigners(w *wire.Writer, signers []Signer) {
+	wire.WriteList(w, signers, func(s Signer, w *wire.Writer) { s.Seat.Write(w); w.Raw(s.Signature[:]) })
+}
+
+func readSigners(r *wire.Reader) []Signer {
+	return wire.ReadList(r, signerSize, func(r *wire.Reader) Signer {
 		s := Signer{Seat: ReadAccount(r)}
 		r.Raw(s.Signature[:])
 		return s
-	})}
+	})
 }
 
 // Write encodes an account's index in 4 bytes.

@@ -12,6 +12,9 @@ import (
 // attacked them. Turn them on, with a grace of 30, once both are done. See journal/votes.md.
 func (c Constants) Voting() bool { return c.VoteTicks > 0 && c.Has(Votes) }
 
+// ErrVotesNeedATrial is how the commands that found and amend a chain keep votes off for real money. No rule does.
+var ErrVotesNeedATrial = errors.New("votes are only for trials, so vote_ticks must be 0")
+
 // WaitBucket is the token bucket that limits how long users wait for one seat's votes. A token is one tick of waiting.
 // Levels are counted in units, and as what has been spent, so that 0 is a full bucket.
 type WaitBucket struct {

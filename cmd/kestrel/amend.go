@@ -123,7 +123,7 @@ func (c *amendProposeCmd) Run(ctx context.Context) error {
 		if err := c.change(p.Terms); err != nil {
 			return err
 		}
-		if err := p.CheckEdition(); err != nil {
+		if err := errors.Join(p.CheckEdition(), p.CheckVotes()); err != nil {
 			return err
 		}
 		if next := p.Terms.Constants; next.Window < window && next.RecordEpochs > 0 {

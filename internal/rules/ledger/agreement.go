@@ -13,7 +13,7 @@ import (
 // The leader adds two entries for this, which take no slot. The roll is its word, as a tick is.
 // The agreement is not, since the rules check its signatures.
 
-// Lead adds a roll, a hold or an agreement to the block, or says why not. Try takes none of them, so nobody can send one.
+// Lead adds one of the leader's own entries to the block, or says why not. Try takes none of them, so nobody can send one.
 func (d *Draft) Lead(m chain.Move) chain.Reason {
 	apply, reason := checkLeaders(d.l, d.used, m)
 	if reason == chain.OK {
@@ -24,10 +24,21 @@ func (d *Draft) Lead(m chain.Move) chain.Reason {
 }
 
 func checkLeaders(v view, used usage, move chain.Move) (effect, chain.Reason) {
-	if m, ok := move.(chain.Hold); ok && used.agreed == nil {
+	if v.Played().Voting() {
+		switch m := move.(type) {
+		case chain.Tally:
+			return checkTally(v, used, m)
+		case chain.Settlement:
+			return checkSettlement(v, m)
+		}
+	}
+	if used.agreed != nil || used.settled {
+		return nil, chain.Malformed
+	}
+	if m, ok := move.(chain.Hold); ok {
 		return checkHold(v, used, m)
 	}
-	if v.Constants().Continuous() && used.agreed == nil {
+	if v.Constants().Continuous() {
 		switch m := move.(type) {
 		case chain.Roll:
 			return checkRoll(v, used, m)
@@ -40,10 +51,10 @@ func checkLeaders(v view, used usage, move chain.Move) (effect, chain.Reason) {
 
 // checkRoll takes only seats that the last block left, so one that is taken in this block is awake.
 func checkRoll(v view, used usage, m chain.Roll) (effect, chain.Reason) {
-	if used.moves > 0 || used.amended || used.held || used.roll.Height > 0 || m.Height != v.Height()+1 {
+	if used.moves > 0 || used.amended || used.held || len(used.voters) > 0 || used.roll.Height > 0 || m.Height != v.Height()+1 {
 		return nil, chain.Malformed
 	}
-	if m.Restored == (len(m.Absent) > 0) {
+	if m.Restored == (len(m.Absent) > 0) || !m.Restored && v.Played().Voting() {
 		return nil, chain.Malformed
 	}
 	for i, a := range m.Absent {
@@ -55,6 +66,7 @@ func checkRoll(v view, used usage, m chain.Roll) (effect, chain.Reason) {
 		d.used.roll = m
 		if m.Restored {
 			d.l.wary = d.l.longerWindow() + 1 // This block's own tick is no part of the window.
+			d.fillBuckets()
 		}
 	}, chain.OK
 }
@@ -91,7 +103,7 @@ func (l *Ledger) Endorsement(span chain.Span) chain.Endorsement {
 // checkAgreement sees the seats and the keys of the block's end, since no entry may follow it.
 func checkAgreement(v view, used usage, m chain.Agreement) (effect, chain.Reason) {
 	switch oldest := v.ConfirmedEpoch() + 1; {
-	case len(m.Signers) == 0, !v.Played().Continuous():
+	case len(m.Signers) == 0, !v.Played().Continuous(), v.Played().Voting():
 		return nil, chain.Malformed
 	case m.Epoch < oldest:
 		return nil, chain.Late
@@ -131,11 +143,13 @@ func (d *Draft) ageSeats(heard uint64) {
 	l.wary -= min(l.wary, heard)
 	for _, was := range l.seats {
 		seat := was
-		seat.Silent, seat.Unbonded = 0, 0
+		seat.Unbonded = 0
+		if !l.Played().Voting() { // Otherwise chargeSeats has counted these.
+			seat.Silent, seat.Absent = 0, was.absence(d.used.absent(seat.Account), heard)
+		}
 		if d.used.absent(seat.Account) {
 			seat.Silent = was.Silent + heard
 		}
-		seat.Absent = was.absence(d.used.absent(seat.Account), heard)
 		if l.leaving(seat) {
 			seat.Unbonded = was.Unbonded + heard
 		} else if seat.Claims == 0 {

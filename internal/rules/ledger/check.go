@@ -56,6 +56,9 @@ type view interface {
 	oldestClaim(chain.Span) (claim int, ok bool)
 	Endorsement(chain.Span) chain.Endorsement
 	WaryTicks() uint64
+	InputsOf(epoch uint64) chain.Hash
+	standings() standings
+	Settlement() (_ chain.Settlement, due bool)
 
 	Amended() chain.Amended
 	councilSigned(chain.Amend) bool
@@ -83,6 +86,8 @@ type usage struct {
 	claimers []chain.Account // the seats that have claimed
 	roll     chain.Roll      // It is zero if the block has none.
 	agreed   *int            // the claim that the block's agreement is for; no entry may follow that
+	voters   []chain.Account // the seats that have voted
+	settled  bool            // It has a settlement, which only pages and settlements may follow.
 }
 
 // check returns the effect of adding a move to a block, or the reason to refuse it.
@@ -90,7 +95,7 @@ func check(v view, used usage, e chain.Entry) (effect, chain.Reason) {
 	if reason := screen(v, e); reason != chain.OK {
 		return nil, reason
 	}
-	if used.agreed != nil {
+	if used.agreed != nil || used.settled && e.Move.Kind() != chain.KindPayPage {
 		return nil, chain.Busy
 	}
 	if e.Move.Kind().Amending() {

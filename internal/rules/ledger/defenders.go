@@ -49,7 +49,7 @@ func (d *Draft) payStipends() {
 	l, t := d.l, d.l.Terms()
 	share := min(t.Stipend, l.totals.Fees/uint64(max(len(t.Defenders), 1)))
 	for _, owner := range t.Defenders {
-		if seat, ok := l.Seat(owner); ok && share > 0 && seat.Absent <= max(l.constants.DormantTicks, l.Played().Window) && !l.leaving(seat) && !seat.Resigned {
+		if seat, ok := l.Seat(owner); ok && share > 0 && seat.Absent <= max(l.constants.DormantTicks, l.Played().Window) && !l.leaving(seat) && !seat.Resigned && !l.runDry(seat) {
 			l.totals.Fees, seat.Free = l.totals.Fees-share, seat.Free+share
 			d.putSeat(seat)
 			d.outcome.Stipends = append(d.outcome.Stipends, chain.Stipend{Account: seat.Account, Amount: share})

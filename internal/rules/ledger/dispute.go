@@ -131,16 +131,23 @@ func (l *Ledger) judgeAgrees(m chain.Prove) bool {
 func (d *Draft) confirm(g *dispute, claim int) {
 	l, winner := d.l, g.claims[claim]
 	e := d.remember(chain.EpochOf(g.Epoch()))
-	e.ConfirmedAt, e.Claims, e.accounts = d.height, uint32(len(g.claims)), uint32(l.Accounts())
-	e.Span, e.End, e.Claimant = g.Claims()[claim].Span, winner.end, l.accounts.key(winner.by)
+	e.Claims, e.Span, e.End, e.Claimant = uint32(len(g.claims)), g.Claims()[claim].Span, winner.end, l.accounts.key(winner.by)
+	d.freeBond(claimAt{g.Epoch(), claim})
+	d.confirmEnd(e, uint64(winner.serial))
+}
+
+// confirmEnd makes the End of the oldest pending epoch the confirmed state. The next epoch's game is the one that builds on the claim with a serial.
+func (d *Draft) confirmEnd(e *Epoch, serial uint64) {
+	l := d.l
+	e.ConfirmedAt, e.accounts = d.height, uint32(l.Accounts())
 	e.serials, e.movers, e.unrefundable = 0, nil, 0
 	pages := chain.PagesOf(e.Withdrawals, e.Deposits)
 	e.PagesLeft, e.unpaid = uint32(len(pages)), pageSetOf(pages)
-	l.state, l.serial = e.End, uint64(winner.serial)
+	l.state, l.serial = e.End, serial
 	if e.Number+1 < l.OpenEpoch() {
 		d.remember(e.Number + 1).Start = e.End
 	}
-	d.freeBond(claimAt{g.Epoch(), claim})
+	d.advanceVotes(e)
 	d.conclude(e)
 	d.endPaid()
 	c := chain.Confirmation{Epoch: e.Number, Span: e.Span, End: e.End, Claimant: e.Claimant}

@@ -103,6 +103,7 @@ func (d *Draft) endBlock() *chain.Block {
 	if tick && d.unpaid {
 		heard = 1
 	}
+	d.chargeSeats(tick)
 	d.ageSeats(heard)
 	d.payStipends()
 	d.returnUnbonded()

@@ -152,6 +152,7 @@ func (d *Draft) close() {
 	if l.constants.DormantTicks != l.Played().DormantTicks {
 		d.wakeSeats()
 	}
+	d.resizeBuckets()
 	d.enact(e.Number + 1)
 	next := Epoch{Number: e.Number + 1, OpenedAt: d.height + 1, Contract: l.Terms().Program.Contract}
 	next.skipped = l.stampAfter(e.Stamp()) - next.Number

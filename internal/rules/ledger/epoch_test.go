@@ -154,13 +154,9 @@ func (w *world) tell(b *chain.Block) {
 		}
 	}
 	for _, entry := range b.Entries {
-		switch m := entry.Move.(type) {
-		case chain.Claim:
+		if m, ok := entry.Move.(chain.Claim); ok {
 			e := epoch(chain.EpochOf(m.Epoch))
 			e.claims, e.spans = append(e.claims, m.Epoch), append(e.spans, m.Span)
-		case chain.PayPage:
-			e := epoch(m.Epoch)
-			e.tellPage(m, &o)
 		}
 	}
 	for _, c := range o.Confirmations() {
@@ -168,11 +164,12 @@ func (w *world) tell(b *chain.Block) {
 		if c.Epoch > 1 && w.TermsOf(c.Epoch-1).Constants.Pipelined() {
 			game = chain.GameID(c.Epoch, epoch(c.Epoch-1).serial)
 		}
+		e.serial = uint32(len(e.claims)) // That is so if it was settled with no claim.
 		for serial, id := range e.claims {
 			if id == game {
 				e.Claims++
 			}
-			if id == game && e.spans[serial] == c.Span {
+			if id == game && (e.spans[serial] == c.Span || c.Settled()) {
 				e.serial = uint32(serial)
 			}
 		}
@@ -190,6 +187,11 @@ func (w *world) tell(b *chain.Block) {
 		}
 		for first := uint32(0); first < e.Deposits; first += abi.PageRecords {
 			e.unpaid = append(e.unpaid, (abi.FirstDepositRecord+first)/abi.PageRecords)
+		}
+	}
+	for _, entry := range b.Entries { // A page can follow its epoch's settlement in one block.
+		if m, ok := entry.Move.(chain.PayPage); ok {
+			epoch(m.Epoch).tellPage(m, &o)
 		}
 	}
 	for i := range w.epochs[:b.Recorded] {

@@ -53,6 +53,7 @@ type counters struct {
 	state  chain.StateRoot // the last confirmed end state
 	inbox  inbox
 	pace
+	voteClock
 	amendments
 	kernelCounters
 	constants chain.Constants // those of the open epoch

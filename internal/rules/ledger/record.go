@@ -87,7 +87,7 @@ func (d *Draft) endRecord(tick bool) {
 // Other nodes sign nothing, and get a window of blocks, which is what they get when every block is a tick.
 func (d *Draft) downloadsAreOver() bool {
 	l := d.l
-	if !l.constants.Has(chain.RecordsWithoutTicks) || l.keeping == 0 || d.used.agreed == nil || l.target == l.RecordedEpoch() {
+	if !l.constants.Has(chain.RecordsWithoutTicks) || l.keeping == 0 || d.used.agreed == nil && !d.used.settled || l.target == l.RecordedEpoch() {
 		return false
 	}
 	recordedAt := l.epoch(l.RecordedEpoch()).RecordedAt

@@ -28,9 +28,11 @@ type Seat struct {
 	Resigned  bool   // Its owner has asked for the whole stake, so it makes no more claims.
 
 	// These count ticks in which something was unpaid, and are 0 on an hourly chain.
-	Silent   uint64 // since the last block that did not list it as absent
+	Silent   uint64 // since the last block that did not list it as absent; with votes, since it was last not late
 	Unbonded uint64 // since it began leaving
-	Absent   uint64 // in which it was listed, since it was last known to be present
+	Absent   uint64 // in which it was listed, since it was last known to be present; with votes, in which its bucket was empty
+
+	Voter
 }
 
 // Leaving reports whether the seat holds no bond. It is then asked for no moves, but may still endorse.
@@ -146,7 +148,7 @@ func (d *Draft) stake(t terms) {
 	owner := t.sender
 	seat, seated := d.l.seats[owner.Index]
 	if !seated {
-		seat = Seat{Account: owner.Index, Key: owner.Key, Playing: owner.Key}
+		seat = Seat{Account: owner.Index, Key: owner.Key, Playing: owner.Key, Voter: d.l.newVoter(t.staked)}
 	}
 	seat.Free += t.amount
 	seat.Resigned = seat.Resigned && d.l.leaving(seat)
@@ -173,5 +175,6 @@ func (d *Draft) rekey(owner chain.Account, key chain.Key) {
 		seat.Inherited = seat.places(d.l.Played())
 	}
 	seat.Playing, seat.Rekeyed = key, d.l.period
+	seat.ends = "" // A thief may have given those votes.
 	d.putSeat(seat)
 }

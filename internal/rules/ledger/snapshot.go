@@ -100,6 +100,7 @@ func (l *Ledger) Snapshot() []byte {
 	tail.Section(ownersSection, l.writeOwners)
 	tail.Section(unrefundableSection, l.writeUnrefundable)
 	tail.Section(applicationsSection, l.writeApplications)
+	tail.Section(votesSection, l.writeVotes)
 	sales, references, deposits := 0, 0, l.depositsSize()
 	if len(l.references.blocks) > 0 {
 		references = 1 + 4 + l.references.size(referenceSize)
@@ -193,6 +194,7 @@ func (l *Ledger) Load(snapshot []byte) (*Ledger, error) {
 		feeRiseSection: next.readFeeRise, ownersSection: next.readOwners,
 		unbondingSection:    next.readLaterUnbonding,
 		unrefundableSection: next.readUnrefundable, applicationsSection: next.readApplications,
+		votesSection: next.readVotes,
 	})
 	err := r.Done()
 	if err == nil {

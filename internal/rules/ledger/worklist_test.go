@@ -36,6 +36,9 @@ func (w *world) compareList(entries []chain.Entry) {
 		d := w.Draft(0)
 		reason := d.Try(chain.Entry{Sender: e.Sender, Expiry: w.Height() + 1, Move: e.Move})
 		d.BuildAndUndo()
+		if name.Kind == chain.KindPayPage && name.Node.Epoch > w.PaidEpoch()+1 && w.Played().Voting() {
+			continue // It is listed, but a block takes it only after the earlier pages.
+		}
 		if takes != (reason == chain.OK) {
 			w.t.Fatalf("the ledger says %v to a %s, and the work list %v", reason, name.Kind, takes)
 		}

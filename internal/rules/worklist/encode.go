@@ -38,11 +38,12 @@ func (l *List) Write(w *wire.Writer) {
 	w.B32(e.Terms)
 	w.B32(e.Start)
 	w.B32(e.Inbox)
+	w.Section(sectionVotes, l.writeVotes)
 }
 
 // Read is the inverse of Write. It refuses a list with a pointer that does not lead back, or with a node outside its game.
 func Read(r *wire.Reader) *List {
-	return &List{
+	l := &List{
 		Games: wire.ReadList(r, gameSize, readGame),
 		Payouts: wire.ReadList(r, payoutSize, func(r *wire.Reader) Payout {
 			return Payout{r.U64(), r.B32(), wire.ReadList(r, 4, (*wire.Reader).U32)}
@@ -51,6 +52,8 @@ func Read(r *wire.Reader) *List {
 		Continuous: r.Bool(),
 		Endorse:    chain.Endorsement{Chain: r.B32(), Epoch: r.U64(), Terms: r.B32(), Start: r.B32(), Inbox: r.B32()},
 	}
+	r.SectionsOrSkip(wire.Sections{sectionVotes: l.readVotes})
+	return l
 }
 
 func (g Game) write(w *wire.Writer) {

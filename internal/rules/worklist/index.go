@@ -6,7 +6,7 @@ import (
 )
 
 // Slot numbers what a list asks for, in the same way at every replica: first a claim from each of its
-// seats, then the due nodes of each game, and last the pages.
+// seats, then a vote from each if the chain has votes, then the due nodes of each game, and last the pages.
 type Slot int32
 
 // None is no slot.
@@ -16,6 +16,7 @@ const None Slot = game.NoWork
 type Index struct {
 	*List
 	questions []question // There is one for each slot.
+	firstDue  Slot
 	firstPage Slot
 	slots     map[chain.Name]Slot // It leaves out the claims, which are named by their seats.
 	seats     map[chain.Key]Slot
@@ -45,6 +46,12 @@ func NewIndex(l *List) *Index {
 		x.seats[s.Owner] = Slot(i)
 		x.questions = append(x.questions, question{chain.Name{Kind: chain.KindClaim}, None, Slot(i)})
 	}
+	if l.Votes != nil {
+		for range l.Seats {
+			x.questions = append(x.questions, question{chain.Name{Kind: chain.KindTally}, None, x.Len()})
+		}
+	}
+	x.firstDue = x.Len()
 	for i := range l.Games {
 		x.addGame(&l.Games[i])
 	}
@@ -150,7 +157,7 @@ func (x *Index) Under(nodes []chain.Node) (due []Slot) {
 // LongestTurn is the most open questions that a seat can be asked if it backs one claim in each game, apart from those claims.
 func (x *Index) LongestTurn(open func(Slot) bool) (questions int) {
 	chains := make([]int, x.firstPage) // So many are open at and before each slot.
-	s := Slot(len(x.Seats))
+	s := x.firstDue
 	for i := range x.Games {
 		longest := 0
 		for range x.Games[i].Due {

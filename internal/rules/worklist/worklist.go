@@ -17,9 +17,10 @@ type List struct {
 
 	Games   []Game // They are in the order of their epochs.
 	Payouts []Payout
-	Seats   []Seat // They are listed only while there is a game.
-	// Endorse is what the seats sign, with a span, to confirm the oldest pending epoch. It is zero if there is none, or the chain is hourly.
+	Seats   []Seat // They are listed only while there is a game, or the chain has votes.
+	// Endorse is what the seats sign, with a span, to confirm the oldest pending epoch. It is zero if there is none, or the chain is hourly or has votes.
 	Endorse chain.Endorsement
+	Votes   *Votes // It is nil unless the chain has votes.
 }
 
 // Game is a dispute that is being played.
@@ -38,7 +39,7 @@ func (g *Game) Root(span chain.Span) chain.Node {
 	return chain.Node{Epoch: g.Epoch, Height: g.Inputs.Bits, Base: g.Inputs.Start.Base(), Span: span}
 }
 
-// Payout is the oldest epoch that is confirmed and not yet paid. Epochs are paid strictly in order.
+// Payout is an epoch that is confirmed and not yet paid. Epochs are paid strictly in order.
 type Payout struct {
 	Epoch uint64
 	End   chain.StateRoot
@@ -56,13 +57,16 @@ type Seat struct {
 func Of(l *ledger.Ledger) *List {
 	list := &List{Continuous: l.Constants().Continuous()}
 	slots := map[chain.Account]Slot{}
-	if l.Game() != nil {
+	voting := l.Played().Voting()
+	if l.Game() != nil || voting {
 		for i, s := range l.Seats() {
 			slots[s.Account] = Slot(i)
 			list.Seats = append(list.Seats, Seat{s.Key, s.Playing, s.CanBack(l.Played()), s.Leaving(l.Played()) && s.Leaving(l.Constants())})
 		}
 	}
-	if l.Game() != nil && l.Played().Continuous() {
+	if voting {
+		list.Votes = votesOf(l)
+	} else if l.Game() != nil && l.Played().Continuous() {
 		list.Endorse = l.Endorsement(chain.Span{})
 	}
 	for _, d := range l.Disputes() {
@@ -74,6 +78,9 @@ func Of(l *ledger.Ledger) *List {
 	}
 	if e, _ := l.Epoch(l.PaidEpoch() + 1); e.Stage() == chain.Paying {
 		list.Payouts = []Payout{{e.Number, e.End, l.UnpaidPages(e.Number)}}
+		if voting {
+			list.Payouts = append(list.Payouts, laterPayouts(l, list.Payouts[0])...)
+		}
 	}
 	return list
 }

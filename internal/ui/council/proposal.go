@@ -132,6 +132,14 @@ func (p *Proposal) CheckEdition() error {
 	return nil
 }
 
+// CheckVotes refuses to turn votes on for real money. The ledger knows nothing of this either.
+func (p *Proposal) CheckVotes() error {
+	if !p.Genesis.Trial && p.Terms.Constants.VoteTicks > 0 {
+		return chain.ErrVotesNeedATrial
+	}
+	return nil
+}
+
 // SkipOldEditions is for a proposal whose other changes have raised the edition. For real money it goes on to the one that new chains get.
 func (p *Proposal) SkipOldEditions() {
 	if p.CheckEdition() != nil {

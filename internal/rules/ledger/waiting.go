@@ -1,0 +1,126 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+)
+
+// Each seat has a bucket of waiting. It spends a token for each tick in which it owes an overdue vote, and gets a part
+// of one back for any other. An honest seat within its budgets never runs dry, and a broken one does within a window.
+
+const votesSection = 13
+
+// voteClock is what the ledger keeps to say who is late. It is zero unless the played terms have votes.
+type voteClock struct {
+	// closed has the newest closed epoch as each of the last VoteTicks ticks began, oldest first. No list ever changes.
+	closed []uint64
+	spared uint64 // So many more counted ticks are spared, since a game was contested.
+}
+
+// overdue is the newest epoch that closed at least so many ticks ago, or 0.
+func (c voteClock) overdue(grace uint64) uint64 {
+	if n := uint64(len(c.closed)); n >= grace {
+		return c.closed[n-grace]
+	}
+	return 0
+}
+
+// chargeSeats ends a block for the buckets. It comes before the block's close.
+func (d *Draft) chargeSeats(tick bool) {
+	l, b := d.l, d.l.Played().WaitBucket()
+	if !l.Played().Voting() {
+		return
+	}
+	counted, contested := tick && d.unpaid, l.Contested()
+	spared := contested || counted && l.spared > 0
+	if contested {
+		l.spared = b.ShortGrace
+	} else if spared {
+		l.spared--
+	}
+	if !tick {
+		return
+	}
+	l.closed = slices.Concat(l.closed[left(uint64(len(l.closed))+1, b.Grace):], []uint64{l.OpenEpoch() - 1})
+	s := l.standings()
+	for _, was := range l.seats {
+		seat, late := was, s.reach(was.Voter) < l.overdue(b.GraceAt(was.Spent))
+		seat.Spent = b.AfterTick(seat.Spent, late, counted, spared)
+		if !late {
+			seat.Silent = 0
+		} else if counted {
+			seat.Silent++
+		}
+		switch elector := seat.Elector(b); {
+		case !elector && counted:
+			seat.Absent++
+		case elector && !late:
+			seat.Absent = 0
+		}
+		if seat != was {
+			d.putSeat(seat)
+		}
+	}
+}
+
+// runDry reports whether a seat's bucket is empty.
+func (l *Ledger) runDry(s Seat) bool {
+	return l.Played().Voting() && !s.Elector(l.Played().WaitBucket())
+}
+
+// newVoter is a new seat's. Money that is unbonding can be staked again at once, so a full bucket for that would let one bond delay users for ever.
+func (l *Ledger) newVoter(unbonding uint64) Voter {
+	if unbonding > 0 {
+		return Voter{Spent: l.Played().WaitBucket().Capacity}
+	}
+	return Voter{}
+}
+
+// fillBuckets follows a restore, since the backup may be from a time when the honest seat was away.
+// A dead seat drains again during the wait. Whatever may come to cut that wait short must therefore leave the buckets as they were.
+func (d *Draft) fillBuckets() {
+	for _, seat := range d.l.seats {
+		if seat.Spent > 0 {
+			seat.Spent = 0
+			d.putSeat(seat)
+		}
+	}
+}
+
+// resizeBuckets comes as an epoch closes, and its terms become the played ones. If their buckets differ, no earlier epoch is pending, and all seats start afresh.
+func (d *Draft) resizeBuckets() {
+	l := d.l
+	if l.constants.WaitBucket() == l.Played().WaitBucket() {
+		return
+	}
+	l.voteClock = voteClock{}
+	for _, seat := range l.seats {
+		rememberEntry(d, l.seats, seat.Account)
+		seat.Voter, seat.Silent = Voter{}, 0
+		l.seats[seat.Account] = seat
+	}
+}
+
+func (l *Ledger) writeVotes(w *wire.Writer) {
+	if len(l.epochs) == 0 || !l.Played().Voting() {
+		return
+	}
+	wire.WriteList(w, l.closed, func(epoch uint64, w *wire.Writer) { w.U64(epoch) })
+	w.U64(l.spared)
+	for _, seat := range l.Seats() {
+		w.U64(seat.Voted)
+		w.U64(seat.Spent)
+		w.Bytes([]byte(seat.ends))
+	}
+}
+
+func (l *Ledger) readVotes(r *wire.Reader) {
+	l.voteClock = voteClock{wire.ReadList(r, 8, (*wire.Reader).U64), r.U64()}
+	for _, seat := range l.Seats() {
+		if seat.Voter = (Voter{r.U64(), r.U64(), ends(r.Bytes())}); len(seat.ends)%endSize != 0 {
+			r.Fail()
+		}
+		l.seats[seat.Account] = seat
+	}
+}
