@@ -182,14 +182,14 @@ func TestTheCheckedStateIsWrittenOnlyAtRecords(t *testing.T) {
 
 func TestDoubtsOnceEveryTrustedSeatMayHaveOverspentItsBudgets(t *testing.T) {
 	const stall = 222
-	seats := &api.SeatsResponse{Height: 1000, Seats: []*api.Seat{{Key: "liar"}, {Key: "dead", SilentTicks: 900}, {Key: "away", SilentTicks: 220}}}
+	seats := &api.SeatsResponse{Height: 1000, Seats: []*api.Seat{{Key: "liar"}, {Key: "dead", SilentTicks: 900}, {Key: "away", SilentTicks: 220}, {Key: "drained", SpentTokens: 270}}}
 	for _, c := range []struct {
 		trusted []string
 		height  uint64
 		doubts  bool
 	}{
 		{nil, 1003, false}, {[]string{"dead", "away"}, 1002, false}, {[]string{"dead", "away"}, 1003, true},
-		{[]string{"dead"}, 1000, true}, {[]string{"unseated"}, 1000, true},
+		{[]string{"dead"}, 1000, true}, {[]string{"unseated"}, 1000, true}, {[]string{"drained"}, 1000, true},
 	} {
 		if err := silenceOf(seats, c.trusted).doubt(kestrel{height: c.height}, stall); (err != nil) != c.doubts {
 			t.Errorf("%+v: %v", c, err)

@@ -22,7 +22,7 @@ func silenceOf(seats *api.SeatsResponse, trusted []string) silence {
 	s := silence{noTrustedSeat, seats.Height}
 	for _, seat := range seats.Seats {
 		if len(trusted) == 0 || slices.Contains(trusted, seat.Key) {
-			s.ticks = min(s.ticks, seat.SilentTicks)
+			s.ticks = min(s.ticks, max(seat.SilentTicks, seat.SpentTokens)) // Where seats vote, one that is back may have no veto yet.
 		}
 	}
 	return s

@@ -52,7 +52,7 @@ func (p past) compareWinners(ctx context.Context, known trueWinners, last uint64
 		} else if err != nil {
 			return fmt.Errorf("looking up epoch %d: %w", w.epoch, err)
 		}
-		if now := winnerOf(answer.Epoch); now.inputs == w.inputs && now != w {
+		if now := winnerOf(answer.Epoch); now.inputs == w.inputs && now != w && answer.Epoch.Span != "" { // A settled epoch has no winner.
 			if err := p.falseHistory(ctx, answer.Epoch); err != nil {
 				return err
 			}

@@ -29,13 +29,15 @@ type stream struct {
 	*duel
 	seats    []*seat.Client
 	endorses func(seat int) bool
+	votes    func(seat int) chain.Vote           // It is nil unless the chain has votes.
+	onBlock  func(*chain.Block)                  // It may be nil.
 	onClose  func(chain.Close, strategy.History) // It is called before the seats hear of the epoch, if it is set.
 	trusting bool                                // The guest is amended, so the stream's own histories are not the truth.
 
-	height   uint64
-	messages []chain.Hash
-	savedAt  map[uint64]uint64 // Each epoch's first withdrawal was saved in this block.
-	waits    []uint64          // Each paid epoch's first withdrawal waited for so many blocks.
+	height, confirmed uint64
+	messages          []chain.Hash
+	savedAt           map[uint64]uint64 // Each epoch's first withdrawal was saved in this block.
+	waits             []uint64          // Each paid epoch's first withdrawal waited for so many blocks.
 
 	mu     sync.Mutex
 	epochs []seat.Executed
@@ -121,7 +123,9 @@ func (s *stream) run(count int) (blocks []*chain.Block) {
 
 func (s *stream) follow(b *chain.Block) {
 	out := &b.Outcome
-	s.height = b.Height
+	if s.height = b.Height; s.onBlock != nil {
+		s.onBlock(b)
+	}
 	if len(s.messages) == 0 {
 		s.savedAt[out.Epoch] = b.Height
 	}
@@ -129,7 +133,8 @@ func (s *stream) follow(b *chain.Block) {
 		s.messages = append(s.messages, m.Chunk())
 	}
 	for _, won := range out.Confirmations() {
-		if won.Span != s.epochs[won.Epoch-1].Span && !s.trusting {
+		s.confirmed = won.Epoch
+		if lie := won.End != s.ends[won.Epoch-1].Root() || !won.Settled() && won.Span != s.epochs[won.Epoch-1].Span; lie && !s.trusting {
 			s.t.Fatalf("a lie has won epoch %d", won.Epoch)
 		}
 	}
@@ -146,7 +151,11 @@ func (s *stream) follow(b *chain.Block) {
 		for j := range epochs {
 			epochs[j].Endorse = s.endorses(i)
 		}
-		client.BackEpochs(epochs)
+		var vote chain.Vote
+		if s.votes != nil {
+			vote = s.votes(i)
+		}
+		client.BackAndVote(epochs, vote)
 	}
 }
 

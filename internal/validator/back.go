@@ -70,8 +70,8 @@ func (f *follower) back() {
 	for i, t := range truths {
 		backing[i] = seat.Executed{
 			Epoch: t.inbox.Epoch, Terms: t.terms, Start: t.start, Inbox: t.inbox.Root, Span: t.claim.Span,
-			Setup: worklist.SetupOf(t.judged), Endorse: covered,
+			Setup: worklist.SetupOf(t.judged), Endorse: covered && !f.agenda.Voting,
 		}
 	}
-	f.seat.BackEpochs(backing)
+	f.seat.BackAndVote(backing, f.vote(truths, covered))
 }

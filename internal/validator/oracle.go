@@ -38,9 +38,12 @@ func (v *Validator) answer(ctx context.Context, q seatwire.Question) seatwire.An
 	return chain.AppendMove(nil, move)
 }
 
-// page proves a page of a confirmed state, or returns nil.
+// page proves a page of a confirmed state, or returns nil. Where votes settle epochs, the leader also asks for those of a pending one.
 func (h holdings) page(a agenda, name chain.Name) chain.Move {
 	end, ok := h.confirmed(a, name.Node.Epoch)
+	if a.Voting && a.pending(name.Node.Epoch) {
+		ok = end != nil
+	}
 	if !ok || name.Page >= chain.OutboxPages {
 		return nil
 	}

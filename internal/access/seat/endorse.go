@@ -22,9 +22,18 @@ type Executed struct {
 
 // BackEpochs replaces what the seat backs by some consecutive epochs, oldest first. They must include the oldest pending one,
 // and may include confirmed ones. The client signs each that it may endorse, once the heads show that to be the oldest pending.
-func (c *Client) BackEpochs(epochs []Executed) {
+func (c *Client) BackEpochs(epochs []Executed) { c.BackAndVote(epochs, chain.Vote{}) }
+
+// BackAndVote is BackEpochs with a vote, or with none if that is zero. A vote can settle its epochs at once, so an honest seat
+// votes only on what it has executed itself, or the ledger has confirmed.
+func (c *Client) BackAndVote(epochs []Executed, vote chain.Vote) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if !vote.Valid() {
+		c.vote = seatwire.SignedVote{}
+	} else if last := c.vote; vote.First != last.First || vote.Start != last.Start || !slices.Equal(vote.Epochs, last.Epochs) {
+		c.vote = seatwire.SignedVote{Vote: vote, Signature: vote.Sign(c.config.Chain, c.config.Secret)}
+	}
 	c.executed = slices.Clone(epochs)
 	news, _ := c.news.Get()
 	c.backExecuted(news.Newest.Settlement.Confirmed)
@@ -48,7 +57,7 @@ func (c *Client) followConfirmations(confirmed uint64) {
 // backExecuted backs the executed epochs that follow a confirmed one. It is called with the lock held.
 func (c *Client) backExecuted(confirmed uint64) {
 	c.backedFrom = confirmed
-	var b seatwire.Backing
+	b := seatwire.Backing{Vote: c.vote}
 	for _, e := range c.executed {
 		if e.Epoch <= confirmed || len(b.Epochs) == seatwire.MaxNodes {
 			continue
@@ -59,7 +68,8 @@ func (c *Client) backExecuted(confirmed uint64) {
 			b.Endorsement = seatwire.Endorsement{Epoch: e.Epoch, Signature: statement.Sign(c.config.Secret)}
 		}
 	}
-	if last, _ := c.backing.Get(); len(last.Nodes) > 0 || last.Endorsement != b.Endorsement || !slices.Equal(last.Epochs, b.Epochs) {
+	last, _ := c.backing.Get()
+	if len(last.Nodes) > 0 || last.Endorsement != b.Endorsement || last.Vote.Signature != b.Vote.Signature || !slices.Equal(last.Epochs, b.Epochs) {
 		c.backing.Set(b)
 	}
 }

@@ -18,7 +18,7 @@ const (
 	// payloadPercent of what a full packet takes of a link is payload, which is all that the kernel's pacing counts.
 	payloadPercent = 94
 	// A connection that does not have the turn sends only backings and passes. It gets one part in so many of the share.
-	idleParts = 128
+	idleParts = 96
 )
 
 // CheckLink returns an error if a link is too narrow to give each replica a sound path.

@@ -15,14 +15,21 @@ type Endorsement struct {
 	Signature chain.Signature
 }
 
+// SignedVote is a vote with a playing key's signature. The zero SignedVote is none.
+type SignedVote struct {
+	chain.Vote
+	Signature chain.Signature
+}
+
 // These are the sections of a backing.
-const sectionEpochs, sectionEndorsement, sectionSetups = 1, 2, 3
+const sectionEpochs, sectionEndorsement, sectionSetups, sectionVote = 1, 2, 3, 4
 
 const (
 	executedSize = 3 * 32
 	setupRunSize = 1 + 8
 	// backingSectionsSize is what the sections take, apart from the epochs themselves.
-	backingSectionsSize = (1 + 4 + 8 + 4) + (1 + 4 + 8 + ed25519.SignatureSize) + (1 + 4 + 4 + MaxNodes*setupRunSize)
+	backingSectionsSize = (1 + 4 + 8 + 4) + (1 + 4 + 8 + ed25519.SignatureSize) + (1 + 4 + 4 + MaxNodes*setupRunSize) +
+		(1 + 4 + chain.MaxVoteSize + ed25519.SignatureSize)
 )
 
 // Backs reports whether b backs anything in the game of the oldest pending epoch.
@@ -92,6 +99,9 @@ func (b Backing) writeSections(w *wire.Writer) {
 			wire.WriteList(w, runs, func(run setupRun, w *wire.Writer) { w.U8(run.first); w.U64(run.setup) })
 		})
 	}
+	if v := b.Vote; v.Valid() {
+		w.Section(sectionVote, func(w *wire.Writer) { v.Write(w); w.Raw(v.Signature[:]) })
+	}
 }
 
 func (b *Backing) readSections(r *wire.Reader) {
@@ -113,5 +123,11 @@ func (b *Backing) readSections(r *wire.Reader) {
 			}
 		},
 		sectionSetups: b.readSetups,
+		sectionVote: func(r *wire.Reader) {
+			b.Vote.Vote = chain.ReadVote(r)
+			if r.Raw(b.Vote.Signature[:]); !b.Vote.Valid() {
+				r.Fail()
+			}
+		},
 	})
 }

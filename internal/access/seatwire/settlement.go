@@ -39,6 +39,11 @@ type Settlement struct {
 	Shortfall uint64
 	// Winners are the claims that have lately been confirmed by their windows, newest first.
 	Winners []Winner
+
+	// Voting says that the closed epochs are settled by votes. Drained then names, by OwnerPrefix, the owners whose
+	// buckets have no tokens to spare beyond what their budgets need.
+	Voting  bool
+	Drained []uint64
 }
 
 // PageBits has a bit for each page of an epoch, in the order of chain.PagesOf.

@@ -27,6 +27,7 @@ const (
 	sectionDeposited  = 6
 	sectionWinners    = 7 // Section 5 had them without their terms.
 	sectionUnsummed   = 8
+	sectionVoting     = 9
 )
 
 // OldestBase is the oldest epoch from whose end a validator may be recovering.
@@ -64,6 +65,9 @@ func (s Summary) Encode() []byte {
 	if s.Settlement.DepositsUnknown {
 		w.Section(sectionUnsummed, func(w *wire.Writer) { w.Bool(true) })
 	}
+	if s.Settlement.Voting {
+		w.Section(sectionVoting, func(w *wire.Writer) { writeWords(w, s.Settlement.Drained) })
+	}
 	return w
 }
 
@@ -78,6 +82,7 @@ func SummaryOf(signed place.Statement) (Summary, error) {
 		sectionUnbonded:   func(r *wire.Reader) { s.Settlement.Unbonded, s.Settlement.OverQuota = readWords(r), readWords(r) },
 		sectionDeposited:  func(r *wire.Reader) { s.Settlement.Deposited = readWords(r) },
 		sectionUnsummed:   func(r *wire.Reader) { s.Settlement.DepositsUnknown = r.Bool() },
+		sectionVoting:     func(r *wire.Reader) { s.Settlement.Voting, s.Settlement.Drained = true, readWords(r) },
 		sectionOwed:       func(r *wire.Reader) { s.Settlement.Owed, s.Settlement.Shortfall = readWords(r), r.U64() },
 		sectionWinners:    func(r *wire.Reader) { s.Settlement.Winners = wire.ReadList(r, 24, ReadWinner) },
 	})

@@ -107,11 +107,15 @@ func foreseeAgreement(l *ledger.Ledger, heard *Endorsers) (a agreement) {
 	holdout := false
 	for _, s := range l.Seats() {
 		absent := s.Silent > 0 || slices.Contains(heard.Absent, s.Account)
-		if !s.Dormant(c) && (absent || signed != nil && !slices.Contains(signed, s.Key)) {
+		if !c.Voting() && !s.Dormant(c) && (absent || signed != nil && !slices.Contains(signed, s.Key)) {
 			a.awaited, holdout = append(a.awaited, s.Key), holdout || !absent
 			a.dormantAt = max(a.dormantAt, l.Height()+c.DormantTicks+2-s.Silent)
 		}
 	}
+	if c.Voting() && late {
+		a.awaitVotes(l, oldest)
+	}
+	withheld = withheld && !c.Voting() // A seat that has held out for a window is waited for no more.
 	if l.Game() != nil {
 		if i := slices.IndexFunc(contestsOf(l), func(c contest) bool { return c.claims > 1 }); i >= 0 {
 			a.disputed = oldest.Number + uint64(i)
@@ -123,6 +127,17 @@ func foreseeAgreement(l *ledger.Ledger, heard *Endorsers) (a agreement) {
 	}
 	a.likely = !late && (!withheld || signed != nil && last.Claims == 1) && !a.wary && a.awaited == nil
 	return a
+}
+
+// awaitVotes names the electors that have yet to vote on an epoch, and says when the last of them will have run dry.
+func (a *agreement) awaitVotes(l *ledger.Ledger, e ledger.Epoch) {
+	bucket, reach := l.Played().WaitBucket(), l.Reaches()
+	for _, s := range l.Seats() {
+		if s.Elector(bucket) && reach(s.Voter) < e.Number {
+			a.awaited = append(a.awaited, s.Key)
+			a.dormantAt = max(a.dormantAt, max(l.Height(), e.ClosedAt+bucket.GraceAt(s.Spent))+bucket.Tokens(s.Spent)+1)
+		}
+	}
 }
 
 // sooner brings a confirmation forward to when the absent seats are dormant, but not before a height.

@@ -49,6 +49,7 @@ type lead struct {
 	ticked uint64 // No later block than this one has been a tick.
 
 	queue []*pooled // These are yet to be offered to a block. They are oldest first.
+	early earlyPages
 
 	present  Presence // Reports have named these since the last cut.
 	begun    bool     // A block of this term has been cut.
@@ -80,13 +81,17 @@ type Lane struct {
 	First        bool // It is the term's first block, so its leader may have missed some reports.
 	Restored     bool
 	Endorsements Endorsements
+
+	// These are for a chain with votes. Each of the Votes is a tally with one signer, whose Seat is not set.
+	Votes      []Entry
+	EarlyPages []chain.PayPage
 }
 
 // Entry is a move that a seat gave.
 type Entry struct {
 	Seat chain.Key
 	Move chain.Move
-	// Playing is set for a claim, which is to be dropped if the seat has had its key replaced since.
+	// Playing is set for a claim or a vote, which is to be dropped if the seat has had its key replaced since.
 	Playing chain.Key
 }
 
@@ -100,8 +105,13 @@ func (h *Hearer) Cut() Lane {
 	taken := h.laneHolds(l.queue, lane.Tick)
 	for _, m := range l.queue[:taken] {
 		m.placed = true
-		lane.Entries = append(lane.Entries, Entry{m.Seat, m.Move.Move, m.playing})
+		if e := (Entry{m.Seat, m.Move.Move, m.playing}); m.isVote() {
+			lane.Votes = append(lane.Votes, e)
+		} else {
+			lane.Entries = append(lane.Entries, e)
+		}
 	}
+	lane.EarlyPages = l.early.list()
 	l.queue, l.building, l.begun = slices.Delete(l.queue, 0, taken), true, true
 	return lane
 }
@@ -118,6 +128,9 @@ func (h *Hearer) laneHolds(queue []*pooled, spare bool) int {
 	for i, m := range queue {
 		if h.Constants.LaneFull(moves, bytes) {
 			return i
+		}
+		if m.isVote() { // It takes no room in the lane.
+			continue
 		}
 		if m.isClaim() {
 			name := chain.NameOf(m.Move.Move)
@@ -217,7 +230,7 @@ func (h *Hearer) requeue() {
 	l := h.lead
 	l.queue = slices.DeleteFunc(l.queue, func(m *pooled) bool {
 		_, listed := h.call.Find(chain.NameOf(m.Move.Move))
-		return !listed && !m.isClaim()
+		return !listed && !bySeat(m.Move.Move.Kind())
 	})
 	for _, m := range h.pool.moves {
 		if m.placed {

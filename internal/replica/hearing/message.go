@@ -50,7 +50,7 @@ type Report struct {
 	KnowsHolds bool
 }
 
-// Move is a right answer or an endorsement on its way between replicas.
+// Move is a right answer, a vote or an endorsement on its way between replicas.
 type Move struct {
 	Call CallID    // It was pooled under this call.
 	Seat chain.Key // This seat gave it.
@@ -61,7 +61,7 @@ type Move struct {
 func (m Move) Key() string {
 	var w wire.Writer
 	w.U64(m.Call.Term.Nonce)
-	if kind := m.Move.Kind(); kind == chain.KindClaim || kind == chain.KindAgreement {
+	if kind := m.Move.Kind(); bySeat(kind) || kind == chain.KindAgreement {
 		w.U8(uint8(kind))
 		w.U64(m.Call.Height)
 		w.B32(m.Seat)
@@ -149,11 +149,20 @@ func (m Move) Encode() []byte {
 func DecodeMove(data []byte) (Move, error) {
 	r := wire.NewReader(data)
 	m := Move{readCallID(r), r.B32(), chain.ReadMove(r)}
-	a, endorses := m.Move.(chain.Agreement)
-	if endorses && len(a.Signers) != 1 || m.Move != nil && (!m.Move.Kind().Game() || m.Move.Kind().Leaders() && !endorses) {
+	if m.Move != nil && !fromOneSeat(m.Move) {
 		r.Fail()
 	}
 	return m, finish(r, "move")
+}
+
+func fromOneSeat(move chain.Move) bool {
+	switch m := move.(type) {
+	case chain.Agreement:
+		return len(m.Signers) == 1
+	case chain.Tally:
+		return len(m.Signers) == 1
+	}
+	return move.Kind().Game() && !move.Kind().Leaders()
 }
 
 func finish(r *wire.Reader, what string) error {

@@ -21,25 +21,31 @@ const freeClaims = 200
 type pool struct {
 	moves   []*pooled // They are oldest first.
 	settled Bitmap    // These are their topics.
-	late    []*pooled // These claims have not been flooded yet.
+	late    []*pooled // These claims and votes have not been flooded yet.
 	claims  int       // It has taken so many since the call.
 }
 
 type pooled struct {
 	Move
-	source  uint8     // This peer brought it, or 0 for a seat.
-	playing chain.Key // For a claim, this was the seat's playing key at the call.
-	placed  bool      // This leader has offered it to a block.
-	calls   int       // So many later calls have listed it.
+	slot    worklist.Slot // It filled this slot of its call.
+	source  uint8         // This peer brought it, or 0 for a seat.
+	playing chain.Key     // For a claim or a vote, this was the seat's playing key at the call.
+	placed  bool          // This leader has offered it to a block.
+	calls   int           // So many later calls have listed it.
 }
 
 func (p *pooled) isClaim() bool { return p.Move.Move.Kind() == chain.KindClaim }
+
+func (p *pooled) isVote() bool { return p.Move.Move.Kind() == chain.KindTally }
+
+// bySeat reports whether moves of a kind are named by their seat and their call.
+func bySeat(kind chain.Kind) bool { return kind == chain.KindClaim || kind == chain.KindTally }
 
 // mostCalls is more calls than list a move on its way to a block. One that is listed for longer has been lost
 // at some other replica. The links carry a move only once, so it is dropped here too, and then asked for again.
 const mostCalls = 3
 
-// relist drops what a new call does not list, which includes every claim.
+// relist drops what a new call does not list, which includes every claim and every vote.
 func (p *pool) relist(x *worklist.Index) {
 	p.settled, p.late, p.claims = newBitmap(x.Len()), nil, 0
 	p.moves = slices.DeleteFunc(p.moves, func(m *pooled) bool {
@@ -76,11 +82,15 @@ func (h *Hearer) wanted(seat chain.Key, name chain.Name) (worklist.Slot, bool) {
 // TakeMove takes a move that a peer has flooded. One of another term is dropped, since its sender is about to drop it too.
 func (h *Hearer) TakeMove(m Move, source uint8) {
 	name := chain.NameOf(m.Move)
-	if h.call == nil || m.Call.Term != h.call.Term || name.Kind == chain.KindClaim && m.Call != h.call.CallID {
+	if h.call == nil || m.Call.Term != h.call.Term || bySeat(name.Kind) && m.Call != h.call.CallID {
 		return
 	}
 	if a, ok := m.Move.(chain.Agreement); ok {
 		h.endorse(m.Seat, a, source)
+		return
+	}
+	if tally, ok := m.Move.(chain.Tally); ok {
+		h.poolVote(m.Seat, tally, source)
 		return
 	}
 	h.noteArrival(name, source)
@@ -91,33 +101,42 @@ func (h *Hearer) TakeMove(m Move, source uint8) {
 
 // admit pools a right move in an open slot.
 func (h *Hearer) admit(slot worklist.Slot, seat chain.Key, move chain.Move, source uint8) {
-	m := &pooled{Move: Move{h.call.CallID, seat, move}, source: source}
+	m := &pooled{Move: Move{h.call.CallID, seat, move}, slot: slot, source: source}
 	h.pool.moves = append(h.pool.moves, m)
 	h.pool.settled.add(h.call.Topic(slot))
-	if size := chain.Size(move); m.isClaim() {
-		m.playing = h.call.Seats[slot].Playing
+	switch size := chain.Size(move); {
+	case m.isClaim():
+		m.playing = h.playingKey(seat)
 		if h.pool.claims++; h.pool.claims > freeClaims {
 			h.clock.pooled(floodTime(size), size)
 		}
-	} else {
+	case m.isVote():
+		m.playing = h.playingKey(seat)
+		h.clock.pooled(floodTime(size), size)
+	default:
 		h.clock.pooled(h.Timing.debt(h.weight(slot)), size)
 	}
 	h.enqueue(m)
-	if m.isClaim() && h.round.state == listening && h.clock.reading > h.Timing.Claims {
+	if bySeat(move.Kind()) && h.round.state == listening && h.clock.reading > h.Timing.Claims {
 		h.pool.late = append(h.pool.late, m)
 		return
 	}
 	h.Peers.Move(m.Move, source)
 }
 
+// playingKey is that of a seat which the call lists.
+func (h *Hearer) playingKey(owner chain.Key) chain.Key {
+	seat, _ := h.call.SeatOf(owner)
+	return h.call.Seats[seat].Playing
+}
+
 func (h *Hearer) weight(s worklist.Slot) int { return worklist.Weight(h.Constants, h.call.Name(s)) }
 
-// inTime is the pool without its late claims.
+// inTime is the pool without its late claims and votes.
 func (h *Hearer) inTime() Bitmap {
 	named := slices.Clone(h.pool.settled)
 	for _, m := range h.pool.late {
-		slot, _ := h.call.SeatOf(m.Seat)
-		named.remove(slot)
+		named.remove(m.slot)
 	}
 	return named
 }

@@ -35,6 +35,7 @@ type Seat struct {
 
 	namedUntil time.Duration // Reports name it as connected until then.
 	endorsedIn int           // An endorsement of one of its lines was last checked in this round.
+	votedIn    int           // The same goes for a vote.
 }
 
 // Line is one playing connection.
@@ -60,6 +61,7 @@ type asked struct {
 	term   Term
 	round  int
 	at     time.Duration
+	early  bool // See early.go.
 }
 
 // Connect adds a line at the back of the queue. If the seat had as many as it may, one of

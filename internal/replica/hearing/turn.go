@@ -46,6 +46,9 @@ type turn struct {
 	parts                  []parts.ID // These are yet to be asked for.
 	partCredit, partsOwing int        // Both count parts. One that the seat itself supplies earns credit, since a seat may lack some.
 
+	early      []uint32 // These pages are yet to be asked for; see early.go.
+	earlyOwing int
+
 	begun  bool // Some question has been asked.
 	late   bool // The clock was already running when it began.
 	passed bool
@@ -66,12 +69,14 @@ func (h *Hearer) BeginTurns(seats []*Seat) {
 	common := sync.OnceValue(h.commonTurn)
 	for _, s := range seats {
 		h.takeEndorsement(s)
+		h.takeVote(s)
 		if s.turn.round == h.round.number {
 			h.extend(s)
 		} else if line := h.lineFor(s, common); line != nil {
 			h.deal(s, line, common())
 		}
 	}
+	h.askEarly(seats)
 }
 
 // lineFor chooses the line for a seat's turn, or returns nil if the seat has none that is of use yet.
@@ -187,6 +192,7 @@ func (h *Hearer) Ask(l *Line) (ask seatwire.Ask) {
 	}
 	h.askMoves(t)
 	if t.finished() {
+		h.putEarly(t)
 		h.askParts(t)
 	}
 	for _, q := range l.asked[before:] {
@@ -199,7 +205,7 @@ func (h *Hearer) Ask(l *Line) (ask seatwire.Ask) {
 }
 
 func (h *Hearer) put(l *Line, q seatwire.Question, weight int) {
-	l.asked = append(l.asked, asked{q, weight, h.call.Term, h.round.number, h.now})
+	l.asked = append(l.asked, asked{q, weight, h.call.Term, h.round.number, h.now, false})
 	l.owed += seatwire.FramedSize(weight)
 }
 
@@ -239,7 +245,7 @@ func (h *Hearer) askParts(t *turn) {
 	if !h.call.Idle() || h.call.Continuous {
 		most = reach / parts.MaxSize
 	}
-	for len(t.parts) > 0 && t.partCredit > 0 && t.partsOwing < most {
+	for len(t.parts) > 0 && t.partCredit > 0 && t.partsOwing < most && t.earlyOwing == 0 {
 		i, last := h.Random.IntN(len(t.parts)), len(t.parts)-1
 		id := t.parts[i]
 		t.parts[i] = t.parts[last]
@@ -260,6 +266,11 @@ func (h *Hearer) Answer(l *Line, answer []byte) error {
 	l.asked, l.owed = l.asked[1:], l.owed-seatwire.FramedSize(q.weight)
 	if q.round != t.round {
 		t = new(turn) // Its turn is over, but the answer may still be of use.
+	}
+	if q.early {
+		t.earlyOwing--
+		h.takeEarly(q.Move, answer)
+		return nil
 	}
 	t.passed = t.passed || len(answer) == 0 && !h.moot(q.Move)
 	if q.ForPart() {

@@ -20,6 +20,8 @@ func (l *Leader) callRoll(d *ledger.Draft, lane hearing.Lane) {
 	now, roll := consensus.Position{Term: l.term}, chain.Roll{Height: rules.Height() + 1}
 	if lane.Restored || now.Era() != l.Applied.Era || now.Outages() != l.Applied.Outages {
 		roll.Restored = true
+	} else if rules.Played().Voting() {
+		return // The rules see for themselves who is late.
 	} else {
 		for _, s := range rules.Seats() {
 			if !lane.Present.Has(s.Key) && (!lane.First || s.Silent > 0) {
@@ -41,7 +43,7 @@ func (l *Leader) callRoll(d *ledger.Draft, lane hearing.Lane) {
 // agree ends a block with an agreement, if every seat that is awake has endorsed one claim.
 func (l *Leader) agree(d *ledger.Draft, endorsements hearing.Endorsements) {
 	rules := l.Applied.Ledger
-	if len(endorsements) == 0 || rules.Game() == nil || !rules.Played().Continuous() {
+	if len(endorsements) == 0 || rules.Game() == nil || !rules.Played().Continuous() || rules.Played().Voting() {
 		return
 	}
 	a, complete := agreementOf(d.Awake(), endorsements, rules.Endorsement)

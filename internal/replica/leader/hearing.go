@@ -1,7 +1,9 @@
 package leader
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -45,6 +47,7 @@ func (l *Leader) Run(ctx context.Context) error {
 		l.pool.EndWith(func(d *ledger.Draft) {
 			l.hold(d, cannotLeave)
 			l.agree(d, lane.Endorsements)
+			l.settle(d, lane.EarlyPages)
 		})
 		err := l.commitBlock(ctx, now, func(d *ledger.Draft) { refused = l.place(d, lane) })
 		if err != nil {
@@ -71,6 +74,10 @@ func (l *Leader) place(d *ledger.Draft, lane hearing.Lane) (refused bool) {
 	l.callRoll(d, lane)
 	// A pipelined chain takes one claim of a seat in a block. An honest seat has no second, since it is asked for that only once the first is in.
 	claimed := map[chain.Key]bool{}
+	voting := rules.Played().Voting()
+	if voting { // The call may list the pages of several epochs, which are paid in order.
+		slices.SortStableFunc(lane.Entries, func(a, b hearing.Entry) int { return cmp.Compare(pageEpoch(a.Move), pageEpoch(b.Move)) })
+	}
 	for _, e := range lane.Entries {
 		isClaim := e.Move.Kind() == chain.KindClaim
 		if seat, _ := rules.Seat(e.Seat); isClaim && (seat.Playing != e.Playing || claimed[e.Seat]) {
@@ -80,13 +87,20 @@ func (l *Leader) place(d *ledger.Draft, lane hearing.Lane) (refused bool) {
 		if isClaim && reason == chain.OK {
 			claimed[e.Seat] = rules.Played().Pipelined()
 		}
-		if reason != chain.OK && !e.Excuses(reason) {
+		awaitsEarlierPage := voting && reason == chain.Early && pageEpoch(e.Move) > rules.PaidEpoch()+1
+		if reason != chain.OK && !e.Excuses(reason) && !awaitsEarlierPage {
 			l.Log.Error("a block refuses a move that the work list took", "kind", e.Move.Kind(), "reason", reason)
 			refused = true
 		}
 	}
-	if !lane.Tick || refused {
+	if refused = l.tally(d, lane.Votes) || refused; !lane.Tick || refused {
 		d.WithholdTick()
 	}
 	return refused
+}
+
+// pageEpoch is 0 for any move but a page.
+func pageEpoch(m chain.Move) uint64 {
+	page, _ := m.(chain.PayPage)
+	return page.Epoch
 }

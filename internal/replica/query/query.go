@@ -150,10 +150,15 @@ func (q *Service) Seats(ctx context.Context, _ *api.SeatsRequest) (*api.SeatsRes
 
 func describeSeat(l *ledger.Ledger, s ledger.Seat) *api.Seat {
 	locked := s.Claims * l.Played().Bond
-	return &api.Seat{
+	seat := &api.Seat{
 		Key: s.Key.String(), PlayingKey: s.Playing.String(), Index: uint32(s.Account), Stake: s.Free + locked, Locked: locked, Claims: s.Claims,
 		SilentTicks: s.Silent, Resigned: s.Resigned,
 	}
+	if l.Played().Voting() {
+		bucket := l.Played().WaitBucket()
+		seat.SpentTokens, seat.VotedEpoch = bucket.Tokens(0)-bucket.Tokens(s.Spent), l.Reaches()(s.Voter)
+	}
+	return seat
 }
 
 // Epoch implements api.LedgerHandler.
@@ -195,7 +200,10 @@ func describeEpoch(l *ledger.Ledger, e ledger.Epoch) *api.Epoch {
 		epoch.Start, epoch.Inbox = e.Start.String(), e.Inbox.String()
 	}
 	if e.ConfirmedAt > 0 {
-		epoch.Span, epoch.End, epoch.Claimant = e.Span.String(), e.End.String(), e.Claimant.String()
+		epoch.End = e.End.String()
+	}
+	if e.ConfirmedAt > 0 && !e.Settled() {
+		epoch.Span, epoch.Claimant = e.Span.String(), e.Claimant.String()
 	}
 	describeTermsOf(l, epoch)
 	return epoch

@@ -17,7 +17,13 @@ func Announce(s *seatwire.Settlement, l *ledger.Ledger) {
 	if l.ConfirmedEpoch()+1 < l.OpenEpoch() {
 		oldest = played
 	}
+	s.Voting = played.Voting()
+	bucket := played.WaitBucket()
 	for _, seat := range l.Seats() {
+		// A vote that has been held back until now takes a few ticks more.
+		if s.Voting && bucket.Tokens(seat.Spent) < bucket.SafeTokens()+bucket.ShortGrace {
+			s.Drained = append(s.Drained, seatwire.OwnerPrefix(seat.Key))
+		}
 		stake := seat.Free + seat.Claims*played.Bond
 		if next != nil && stake < next.Constants.Bond {
 			s.Short = append(s.Short, seatwire.OwnerPrefix(seat.Key))
@@ -52,6 +58,7 @@ func SumDeposits(s *seatwire.Settlement, l *ledger.Ledger, held func(epoch uint6
 }
 
 // winners leaves out the epochs that were confirmed within a window, since every seat that was awake has signed those.
+// A settled epoch has no winner.
 func winners(l *ledger.Ledger) (found []seatwire.Winner) {
 	const lookBack = 8 * chain.MaxUnpaid
 	newest := l.ConfirmedEpoch()
@@ -60,7 +67,7 @@ func winners(l *ledger.Ledger) (found []seatwire.Winner) {
 		if !kept {
 			break
 		}
-		if e.ConfirmedAt-e.ClosedAt >= l.TermsOf(number).Constants.Window {
+		if !e.Settled() && e.ConfirmedAt-e.ClosedAt >= l.TermsOf(number).Constants.Window {
 			found = append(found, seatwire.WinnerOf(number, l.EnactmentOf(number), e.Span))
 		}
 	}

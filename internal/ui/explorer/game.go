@@ -153,6 +153,8 @@ func (m *mirror) tell(claims []Claim) (headline, story string) {
 		sooner = ", or sooner if every seat signs it"
 	}
 	switch {
+	case m.settled():
+		return fmt.Sprintf("Epoch %d is confirmed.", epoch), fmt.Sprintf("Every seat that is waited for voted for its result, so it was settled %s after it closed.", phrase.Count(m.height-m.closed, "block"))
 	case len(claims) == 0:
 		return fmt.Sprintf("Epoch %d waits for a claim.", epoch), "It has closed, and validators are working out its result."
 	case claims[0].Fate == Confirmed:

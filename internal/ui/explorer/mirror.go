@@ -142,8 +142,11 @@ func (b *branch) find(c chain.Confirmation) int {
 
 func (m *mirror) decided() bool {
 	_, won := m.winner()
-	return won && !m.early
+	return won && !m.early || m.settled()
 }
+
+// settled reports whether the seats' votes have confirmed the epoch. No claim has then won.
+func (m *mirror) settled() bool { return m.confirmed != nil && m.confirmed.Settled() }
 
 func (m *mirror) replaying() bool { return m.height < m.present && !m.decided() }
 
@@ -244,11 +247,11 @@ func (m *mirror) choose(confirmations []chain.Confirmation) {
 		switch c.Epoch {
 		case m.epoch - 1:
 			m.early, m.parents, m.start = false, nil, c.End
-			m.branches = slices.DeleteFunc(m.branches, func(g *branch) bool { return g.parent != c })
+			m.branches = slices.DeleteFunc(m.branches, func(g *branch) bool { return g.parent != c && (!c.Settled() || g.parent.End != c.End) })
 			m.branch = m.newBranch(m.epoch, m.start)
 		case m.epoch:
 			m.confirmed = &c
-			m.branches = slices.DeleteFunc(m.branches, func(g *branch) bool { return g.find(c) < 0 })
+			m.branches = slices.DeleteFunc(m.branches, func(g *branch) bool { return g.find(c) < 0 && !c.Settled() })
 		}
 	}
 	if len(m.branches) > 0 {

@@ -1,0 +1,114 @@
+package hearing
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+)
+
+// Once the leader holds every elector's vote for one end, its next block will settle that epoch. It then asks a few
+// of its own seats for the epoch's pages, so that the same block pays them.
+//
+// Nothing is promised of these early pages. They are not flooded or reported, and no clock waits for them,
+// since liars can give each replica other votes. If none comes, the next call lists them, and they are paid a block later.
+
+const (
+	earlyProvers = 3  // So many seats are asked for each page.
+	earlyShare   = 64 // One seat is asked for so many at most.
+)
+
+// earlyPages are those of one epoch. The zero value has none, and has asked for none.
+type earlyPages struct {
+	call   CallID // They were asked for under this call.
+	epoch  uint64
+	end    chain.StateRoot
+	proved map[uint32]chain.PayPage
+}
+
+// agreedEnd returns the end of the oldest pending epoch, if the call and the pool show that every elector has voted for it.
+func (h *Hearer) agreedEnd() (end chain.StateRoot, agreed bool) {
+	votes, pooled := h.call.Votes, map[chain.Key]chain.StateRoot{}
+	for _, m := range h.pool.moves {
+		if tally, ok := m.Move.Move.(chain.Tally); ok {
+			e, _ := tally.Vote.On(votes.Confirmed + 1)
+			pooled[m.Seat] = e.End
+		}
+	}
+	for i, voter := range votes.Voters {
+		own, fresh := pooled[h.call.Seats[i].Owner]
+		if !fresh {
+			own = voter.NextEnd
+		}
+		if !voter.Elector {
+			continue
+		}
+		if own == (chain.StateRoot{}) || agreed && own != end {
+			return end, false
+		}
+		end, agreed = own, true
+	}
+	return end, agreed
+}
+
+// askEarly shares the pages among some seats' turns, once in each call.
+func (h *Hearer) askEarly(seats []*Seat) {
+	l, votes := h.lead, h.call.Votes
+	if l == nil || votes == nil || len(votes.NextPages) == 0 || h.call.Term != l.next.Term || l.early.call == h.call.CallID {
+		return
+	}
+	end, agreed := h.agreedEnd()
+	if !agreed {
+		return
+	}
+	epoch := votes.Confirmed + 1
+	provers := slices.DeleteFunc(slices.Clone(seats), func(s *Seat) bool {
+		if s.turn.round != h.round.number || s.turn.line == nil {
+			return true
+		}
+		e, _ := s.turn.line.backing.Vote.On(epoch)
+		return e.End != end
+	})
+	if len(provers) == 0 {
+		return
+	}
+	l.early = earlyPages{h.call.CallID, epoch, end, map[uint32]chain.PayPage{}}
+	h.Random.Shuffle(len(provers), func(i, j int) { provers[i], provers[j] = provers[j], provers[i] })
+	shares := slices.Collect(slices.Chunk(votes.NextPages, earlyShare))
+	for i, s := range provers[:min(len(provers), earlyProvers*len(shares))] {
+		s.turn.early = shares[i%len(shares)]
+	}
+}
+
+// putEarly stays within the reach, since the next turn's first questions wait behind these.
+func (h *Hearer) putEarly(t *turn) {
+	for ; len(t.early) > 0 && t.line.owed+chain.MaxMoveSize <= reach; t.early = t.early[1:] {
+		name := chain.NameOf(chain.PayPage{Epoch: h.call.Votes.Confirmed + 1, Number: t.early[0]})
+		h.put(t.line, seatwire.Question{Move: name}, chain.MaxMoveSize)
+		t.line.asked[len(t.line.asked)-1].early = true
+		t.earlyOwing++
+	}
+}
+
+// takeEarly keeps a page that is right. A wrong one is no fault, since the seat may have heard of a restore since it voted.
+func (h *Hearer) takeEarly(name chain.Name, answer []byte) {
+	if h.lead == nil || name.Node.Epoch != h.lead.early.epoch {
+		return
+	}
+	r := wire.NewReader(answer)
+	page, ok := chain.ReadMove(r).(chain.PayPage)
+	if e := h.lead.early; ok && r.Done() == nil && chain.NameOf(page) == name && trace.SealWithPage(page.Number, page.Page, &page.Path) == e.end {
+		e.proved[page.Number] = page
+	}
+}
+
+// list returns the pages that have been proved, in order.
+func (e earlyPages) list() (pages []chain.PayPage) {
+	for _, number := range slices.Sorted(maps.Keys(e.proved)) {
+		pages = append(pages, e.proved[number])
+	}
+	return pages
+}

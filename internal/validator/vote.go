@@ -1,0 +1,44 @@
+package validator
+
+import (
+	"slices"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+)
+
+// vote returns what the validator votes for, which is nothing unless the chain has votes.
+//
+// It votes on the pending epochs that it has executed. While the escrow may be short it holds those votes back, which gives
+// people time to act. But that spends its bucket, and its veto matters most just then. So it does so only while it has tokens to spare.
+func (f *follower) vote(truths []*truth, covered bool) chain.Vote {
+	a, id := f.agenda, f.options.Seat.Chain
+	if !a.Voting {
+		return chain.Vote{}
+	}
+	if len(truths) == 0 || !covered && !slices.Contains(a.Drained, seatwire.OwnerPrefix(f.options.Seat.Seat())) {
+		return f.voteOnConfirmed()
+	}
+	v := chain.Vote{First: truths[0].inbox.Epoch, Start: truths[0].start}
+	for _, t := range truths {
+		v.Epochs = append(v.Epochs, chain.VotedEpoch{Inputs: chain.InputsDigest(t.terms.Name(id), t.inbox.Root), End: t.claim.End})
+	}
+	return v
+}
+
+// voteOnConfirmed is for the newest confirmed epoch whose end it holds. That settles nothing, but it shows how far the validator
+// has come. Without it a seat with an empty bucket could never get back, if the others always settled before it had voted.
+func (f *follower) voteOnConfirmed() chain.Vote {
+	a, newest := f.agenda, uint64(0)
+	for epoch := range f.states {
+		if _, held := f.confirmed(a, epoch); held {
+			newest = max(newest, epoch)
+		}
+	}
+	said, known := a.inputs(newest)
+	if newest == 0 || !known {
+		return chain.Vote{}
+	}
+	voted := chain.VotedEpoch{Inputs: chain.InputsDigest(said.terms.Name(f.options.Seat.Chain), said.inbox.Root), End: f.states[newest].Root()}
+	return chain.Vote{First: newest, Start: said.start, Epochs: []chain.VotedEpoch{voted}}
+}
