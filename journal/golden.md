@@ -1,5 +1,7 @@
 # Stored data: freeze it, and migrate nothing
 
+[Pinning the editions](pinning-the-editions.md) adds transcripts of the rules, and upgrades from a real release.
+
 **The problem.** Until `1bacc1fe` a change of format meant a new chain, and the one test of old data had a flag, `-renew`, that overwrote the data when it failed.
 The coming changes touch moves, outcomes, snapshots and the genesis at once. Users' chains must survive them.
 

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"regexp"
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -13,33 +15,14 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
 
-// grownWires are the edits of a release that adds a section to each message between nodes that has fields, and sends new kinds of message too.
-func grownWires() []edit {
-	const section = `"\xc8\x40\x00\x00\x00" + string(make([]byte, 64))`
-	const grown = `append(w, ` + section + `...)`
-	return []edit{
-		{"access/seatwire/message.go", `return (Tag(Head|Backing|Ask|Want)), w\n`, "return $1, " + grown + "\n"},
-		{"access/seatwire/summary.go", `return w\n`, "return " + grown + "\n"},
-		{"access/seatwire/summary.go", `return w, sha256`, "w = " + grown + "; $0"},
-		{"replica/seatport/player.go", `l.sealed, p.head = .*`, "$0; l.sealed = p.cipher.SealFrame(l.sealed, 200, []byte{1})"},
-		{"replica/hearing/message.go", `return (w|chain.AppendMove\(w, m.Move\))\n`, "return append($1, " + section + "...)\n"},
-		{"replica/links/wire.go", `s.unsent\[of\] = w\n`, "s.unsent[of] = " + grown + "\n"},
-		{"replica/intake/forward.go", `r.frames.Bytes\(w\)`, "r.frames.Bytes(" + grown + ")"},
-		{"replica/intake/forward.go", `, p.Encoded\)`, ", p.Encoded, []byte(" + section + "))"},
-		{"replica/peerport/stream/stream.go", `err = frame.Write\(w\)`, "$0; var none wire.Writer; place.Roster{}.Write(&none); _ = frame.Write(w, []byte{byte(len(none)), 0, 0, 0}, none, []byte{200})"},
-		{"replica/peerport/stream/stream.go", `w.Bytes\((roster)\)`, "w.Bytes(append($1, " + section + "...))"},
-		{"replica/consensus/message.go", `return (binary.Append\(.*)`, "b, err := $1; return append(b, " + section + "...), err"},
-		{"replica/consensus/message.go", `return (proto.MarshalOptions.*)`, `all, err := $1; return append(all, "\xc0\x0c\x01"...), err`},
-	}
-}
-
-func TestNodesAreRolledToAReleaseWithLongerMessagesAndBackDuringADispute(t *testing.T) {
+// The last release plays the drill, so its clients make the load, and its checker judges the blocks.
+func TestUpgradeOfEachNodeDuringADisputeKeepsEveryPromise(t *testing.T) {
 	needs.Time(t)
 	needs.RealClock(t)
-	later := buildEdited(t, grownWires())
+	last := needs.Release(t, needs.LastRelease)
 	present, err := os.Executable()
 	must(t, err)
-	cmd := exec.CommandContext(t.Context(), present, "drill", "../../scenarios/roll.toml", "--roll-to", later, "--out", t.TempDir(), "--json")
+	cmd := exec.CommandContext(t.Context(), last, "drill", "../../scenarios/roll.toml", "--roll-to", present, "--out", t.TempDir(), "--json")
 	cmd.Stderr = t.Output()
 	text, err := cmd.Output()
 	must(t, err)
@@ -48,11 +31,40 @@ func TestNodesAreRolledToAReleaseWithLongerMessagesAndBackDuringADispute(t *test
 	t.Logf("the longest gap between blocks was %d ms", report.BlockGapMaxMs)
 }
 
+// format is where the source gives a version: a file, and a pattern for all that comes just before the number.
+type format struct{ file, before string }
+
+// buildRelease builds this program with some of its versions raised by one. It stands for a release that is yet to come.
+func buildRelease(t *testing.T, formats []format) (program string) {
+	dir, replace := t.TempDir(), map[string]string{}
+	for i, f := range formats {
+		path, err := filepath.Abs(filepath.Join("../../internal", f.file))
+		must(t, err)
+		source, err := os.ReadFile(path)
+		must(t, err)
+		pattern := regexp.MustCompile(`(` + f.before + `)(\d+)`)
+		if !pattern.Match(source) {
+			t.Fatalf("%s has no version after %s", f.file, f.before)
+		}
+		replace[path] = filepath.Join(dir, fmt.Sprint(i, ".go"))
+		must(t, os.WriteFile(replace[path], pattern.ReplaceAll(source, []byte("$1 1 + $2")), 0o644))
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": replace})
+	must(t, err)
+	must(t, os.WriteFile(filepath.Join(dir, "overlay.json"), overlay, 0o644))
+	program = filepath.Join(dir, "kestrel")
+	if out, err := exec.Command("go", "build", "-overlay", filepath.Join(dir, "overlay.json"), "-o", program, ".").CombinedOutput(); err != nil {
+		t.Fatalf("building a release: %v\n%s", err, out)
+	}
+	return program
+}
+
 func TestAValidatorAndAWatcherThatAreTooOldSaySoAndWaitForTheirUpgrade(t *testing.T) {
 	needs.Time(t)
 	later := buildRelease(t, []format{{"../chain/edition.go", `KnownRules = `}})
 	r := &rollout{terminal: startChainWith(t, func(p *setup.Plan) { p.Constants.UnbondBlocks = 100 })}
-	r.oneAtATime(later, "true")
+	r.oneAtATime(later)
+	r.expectAllPaid()
 	r.run(fmt.Sprintf("%s amend propose a.json --set rules=%d; %[1]s amend sign a.json --key authority.key; %[1]s amend announce a.json --wait", later, chain.KnownRules+1))
 	old := append(r.chain.Validators[:1:1], r.chain.Watchers[0])
 	for _, d := range old {

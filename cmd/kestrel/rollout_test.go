@@ -1,76 +1,22 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
-	"strconv"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/lab/cluster"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
+	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
-
-// format is where the source gives a version: a file, and a pattern for all that comes just before the number.
-type format struct{ file, before string }
-
-var (
-	indexFormats = []format{{"replica/archive/index.go", `indexVersion += `}}
-	diskFormats  = []format{{"replica/archive/archive.go", `\tformat += `}, {"replica/consensus/store.go", `storeFormat += `}}
-	wireFormats  = []format{{"replica/consensus/network.go", `"kestrel-stream/`}, {"access/seatwire/knock.go", `\tversion += `}}
-)
-
-// buildRelease builds this program with some of its versions raised by one.
-func buildRelease(t *testing.T, formats ...[]format) (program string) {
-	var edits []edit
-	for _, f := range slices.Concat(formats...) {
-		source, err := os.ReadFile(filepath.Join("../../internal", f.file))
-		must(t, err)
-		found := regexp.MustCompile(f.before + `(\d+)`).FindSubmatch(source)
-		if found == nil {
-			t.Fatalf("%s has no version after %s", f.file, f.before)
-		}
-		version, err := strconv.Atoi(string(found[1]))
-		must(t, err)
-		edits = append(edits, edit{f.file, fmt.Sprintf("(%s)%d", f.before, version), fmt.Sprint("${1}", version+1)})
-	}
-	return buildEdited(t, edits)
-}
-
-// edit replaces each match of a pattern in a file of the source.
-type edit struct{ file, pattern, with string }
-
-// buildEdited builds this program as it would be after some edits.
-func buildEdited(t *testing.T, edits []edit) (program string) {
-	dir, replace := t.TempDir(), map[string]string{}
-	for i, e := range edits {
-		path, err := filepath.Abs(filepath.Join("../../internal", e.file))
-		must(t, err)
-		source, err := os.ReadFile(cmp.Or(replace[path], path))
-		must(t, err)
-		pattern := regexp.MustCompile(e.pattern)
-		if !pattern.Match(source) {
-			t.Fatalf("%s has no %s", e.file, e.pattern)
-		}
-		replace[path] = filepath.Join(dir, fmt.Sprint(i, ".go"))
-		must(t, os.WriteFile(replace[path], pattern.ReplaceAll(source, []byte(e.with)), 0o644))
-	}
-	overlay, err := json.Marshal(map[string]any{"Replace": replace})
-	must(t, err)
-	must(t, os.WriteFile(filepath.Join(dir, "overlay.json"), overlay, 0o644))
-	program = filepath.Join(dir, "kestrel")
-	if out, err := exec.Command("go", "build", "-overlay", filepath.Join(dir, "overlay.json"), "-o", program, ".").CombinedOutput(); err != nil {
-		t.Fatalf("building a release: %v\n%s", err, out)
-	}
-	return program
-}
 
 // rollout is an operator who follows "Rolling one out" in the runbook, while a user keeps withdrawing.
 type rollout struct {
@@ -92,21 +38,19 @@ func (r *rollout) expectAllPaid() {
 		for _, id := range r.saved {
 			r.run(fmt.Sprintf("kestrel status %s --wait --json --replicas %s", id, d.API), "STAGE_PAID")
 		}
-		r.run("kestrel status --replicas "+d.API, fmt.Sprintf("Escrow   $999,%d.00", 1000-len(r.saved)))
+		r.run("kestrel status --replicas "+d.API, fmt.Sprintf("Escrow   $999,%03d.00", 1000-len(r.saved)))
 	}
 }
 
-// oneAtATime gives each replica a program, and runs a script in its directory while it is stopped.
-func (r *rollout) oneAtATime(program, script string) {
+// oneAtATime gives each replica a program.
+func (r *rollout) oneAtATime(program string) {
 	for i, d := range r.chain.Replicas {
 		r.run(fmt.Sprint("kestrel safe-to-stop --wait ", i+1))
 		must(r.t, d.Stop())
 		r.withdraw()
-		r.run(fmt.Sprintf("cd %s; program=%s; %s", d.Name, program, script))
 		d.Program = program
 		must(r.t, r.chain.Start(r.ctx, []*cluster.Daemon{d}))
 	}
-	r.expectAllPaid()
 }
 
 // allAtOnce stops the replicas before the validators, and starts them after, so that no validator is ever absent.
@@ -131,29 +75,97 @@ func refuses(why string) string {
 	`
 }
 
-func TestReleasesThatChangeFormatsAreRolledOutAndBack(t *testing.T) {
-	needs.Time(t)
-	newIndex, newDisk, newWire := buildRelease(t, indexFormats), buildRelease(t, diskFormats), buildRelease(t, wireFormats)
-	r := &rollout{terminal: startChain(t)}
+// foundWith has a program found a chain of five replicas, and run every daemon. It is also the terminal's kestrel.
+func foundWith(t *testing.T, program string, preset chain.Preset) *rollout {
 	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Minute)
-	defer cancel()
-	r.ctx = ctx
-	present := r.chain.Replicas[0].Program
-	r.expectAllPaid()
+	t.Cleanup(cancel)
+	var ports cluster.Ports
+	t.Cleanup(ports.Release)
+	take := func(count int) string {
+		addrs, err := ports.Take(count)
+		must(t, err)
+		return strings.Join(addrs, ",")
+	}
+	dir := t.TempDir()
+	r := &rollout{terminal: &terminal{t: t, ctx: ctx, dir: dir, env: append(os.Environ(),
+		"PATH="+filepath.Dir(program)+string(os.PathListSeparator)+os.Getenv("PATH"), "XDG_STATE_HOME="+t.TempDir(), "KESTREL_KEY="+setup.TreasuryKey,
+		"KESTREL_REPLICAS="+take(5), "KESTREL_SEAT_PORTS="+take(5), "KESTREL_WATCHERS="+take(1), "KESTREL_PROVIDERS="+take(1),
+	)}}
+	r.run(fmt.Sprintf(`kestrel init --dir . --preset %s --funds 1000000 --peers %s --validators %s \
+		--replicas $KESTREL_REPLICAS --watchers $KESTREL_WATCHERS --providers $KESTREL_PROVIDERS \
+		--set block_time=100ms --set epoch_blocks=20 --set trace_bits=20 --set block_steps=200000 --set reserved_withdrawals=4 \
+		--set window=50 --set censorship_budget=5 --set absence_budget=30 --set unbond_blocks=50`, preset, take(5), take(1)))
+	var err error
+	r.chain, err = cluster.Open(dir)
+	must(t, err)
+	for _, d := range r.chain.Daemons() {
+		d.Program = program
+	}
+	t.Cleanup(func() { must(t, r.chain.Stop()) })
+	must(t, r.chain.Start(ctx, r.chain.Daemons()))
+	return r
+}
 
-	r.oneAtATime(newIndex, "true")
-	r.oneAtATime(present, refuses("index has format")+"rm -r data/archive/index")
+// keepWithdrawing has another user withdraw again and again, until the function that it returns is called.
+// The money is the treasury's, so expectAllPaid accounts for it.
+func (r *rollout) keepWithdrawing() (stop func()) {
+	to := r.run(`to=$(kestrel key new payee.key); kestrel pay $to 1 >/dev/null; echo $to`)
+	ctx, cancel := context.WithCancel(r.ctx)
+	var user sync.WaitGroup
+	var saved []string
+	user.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
+			id, said, err := r.try(fmt.Sprintf("kestrel withdraw 1 --to %s --reference load-%d --orders-dir load --json | jq -r .id", to, len(saved)))
+			if err != nil {
+				r.t.Errorf("a withdrawal failed during the upgrade: %v\n%s", err, said)
+				return
+			}
+			saved = append(saved, id)
+		}
+	})
+	r.t.Cleanup(func() { cancel(); user.Wait() })
+	return func() {
+		cancel()
+		user.Wait()
+		r.t.Logf("%d withdrawals were saved meanwhile", len(saved))
+		r.saved = append(r.saved, saved...)
+	}
+}
 
-	r.oneAtATime(newDisk, refuses("the archive has format")+"mv data old")
-	r.oneAtATime(present, refuses("the archive has format")+"rm -r data; mv old data")
+func TestUpgradeOfAChainThatTheLastReleaseFoundedLeadsToTheNewestEdition(t *testing.T) {
+	needs.Time(t)
+	needs.RealClock(t)
+	last := needs.Release(t, needs.LastRelease)
+	present, err := os.Executable()
+	must(t, err)
+	for _, preset := range []chain.Preset{chain.Continuous, chain.Hourly} {
+		t.Run(string(preset), func(t *testing.T) {
+			t.Parallel()
+			r := foundWith(t, last, preset)
+			r.expectAllPaid()
 
-	// The runbook forbids one at a time here, and this is why: the first replica never rejoins.
-	first := r.chain.Replicas[0]
-	must(t, first.Stop())
-	first.Program = newWire
-	must(t, first.Start())
-	r.run(fmt.Sprintf("until grep -q 'cannot reach a peer.*application protocol' %s; do sleep 0.1; done", first.Log))
-	r.fail("kestrel safe-to-stop 2", "not safe to stop")
-	r.allAtOnce(newWire)
-	r.allAtOnce(present)
+			stop := r.keepWithdrawing()
+			r.oneAtATime(present)
+			for _, d := range slices.Concat(r.chain.Validators, r.chain.Watchers, r.chain.Providers) {
+				must(t, d.Stop())
+				d.Program = present
+				must(t, r.chain.Start(r.ctx, []*cluster.Daemon{d}))
+			}
+			stop()
+
+			// From here on the commands are today's too, with the orders that the last release left.
+			must(t, os.Symlink(present, filepath.Join(r.dir, "kestrel")))
+			r.env = append(r.env, "PATH="+r.dir+string(os.PathListSeparator)+os.Getenv("PATH"))
+			r.run(`kestrel withdraw 1 --to $(kestrel key show payee.key) --reference load-0 --orders-dir load`) // It must pay nothing.
+			r.expectAllPaid()
+
+			r.run(fmt.Sprintf(`kestrel amend propose a.json --set rules=%d
+				kestrel amend sign a.json --key authority.key
+				kestrel amend announce a.json --wait`, chain.KnownRules))
+			r.withdraw() // This closes the last epoch of the old edition.
+			r.run(fmt.Sprintf(`until [ "$(kestrel status --json | jq -r .constants.rules)" = %d ]; do sleep 0.1; done`, chain.KnownRules))
+			r.expectAllPaid()
+			must(t, r.chain.AwaitReady(r.ctx, r.chain.Daemons()))
+		})
+	}
 }
