@@ -46,6 +46,8 @@ const (
 	WatcherResultProcedure = "/kestrel.v1.Watcher/Result"
 	// WatcherReadProcedure is the fully-qualified name of the Watcher's Read RPC.
 	WatcherReadProcedure = "/kestrel.v1.Watcher/Read"
+	// WatcherTryProcedure is the fully-qualified name of the Watcher's Try RPC.
+	WatcherTryProcedure = "/kestrel.v1.Watcher/Try"
 )
 
 // WatcherClient is a client for the kestrel.v1.Watcher service.
@@ -69,9 +71,13 @@ type WatcherClient interface {
 	Page(context.Context, *PageRequest) (*PageResponse, error)
 	// Result is what an application answered to a call, which the ledger's Move names. It fails as Verdict does.
 	Result(context.Context, *MessageID) (*ResultResponse, error)
-	// Read gives a stretch of an application's own state, which is the guest's scratch table. Like an unconfirmed balance,
+	// Read gives a stretch of an application's storage, or of a raw guest's scratch table. Like an unconfirmed balance,
 	// it counts all that was saved when the call began. It fails with "failed_precondition" if the guest is the built-in one.
 	Read(context.Context, *ReadRequest) (*ReadResponse, error)
+	// Try runs a call on a copy of the state that Read shows, and changes nothing. It needs no signature and costs no fee.
+	// With no limit it is a read-only call. The application may act otherwise later, so only the limit protects a caller.
+	// A provider fails with "unimplemented".
+	Try(context.Context, *TryRequest) (*TryResponse, error)
 }
 
 // NewWatcherClient constructs a client for the kestrel.v1.Watcher service. By default, it uses the
@@ -127,6 +133,12 @@ func NewWatcherClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(watcherMethods.ByName("Read")),
 			connect.WithClientOptions(opts...),
 		),
+		try: connect.NewClient[TryRequest, TryResponse](
+			httpClient,
+			baseURL+WatcherTryProcedure,
+			connect.WithSchema(watcherMethods.ByName("Try")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -139,6 +151,7 @@ type watcherClient struct {
 	page    *connect.Client[PageRequest, PageResponse]
 	result  *connect.Client[MessageID, ResultResponse]
 	read    *connect.Client[ReadRequest, ReadResponse]
+	try     *connect.Client[TryRequest, TryResponse]
 }
 
 // Status calls kestrel.v1.Watcher.Status.
@@ -204,6 +217,15 @@ func (c *watcherClient) Read(ctx context.Context, req *ReadRequest) (*ReadRespon
 	return nil, err
 }
 
+// Try calls kestrel.v1.Watcher.Try.
+func (c *watcherClient) Try(ctx context.Context, req *TryRequest) (*TryResponse, error) {
+	response, err := c.try.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // WatcherHandler is an implementation of the kestrel.v1.Watcher service.
 type WatcherHandler interface {
 	// Status says how the watcher is, and is answered at any time.
@@ -225,9 +247,13 @@ type WatcherHandler interface {
 	Page(context.Context, *PageRequest) (*PageResponse, error)
 	// Result is what an application answered to a call, which the ledger's Move names. It fails as Verdict does.
 	Result(context.Context, *MessageID) (*ResultResponse, error)
-	// Read gives a stretch of an application's own state, which is the guest's scratch table. Like an unconfirmed balance,
+	// Read gives a stretch of an application's storage, or of a raw guest's scratch table. Like an unconfirmed balance,
 	// it counts all that was saved when the call began. It fails with "failed_precondition" if the guest is the built-in one.
 	Read(context.Context, *ReadRequest) (*ReadResponse, error)
+	// Try runs a call on a copy of the state that Read shows, and changes nothing. It needs no signature and costs no fee.
+	// With no limit it is a read-only call. The application may act otherwise later, so only the limit protects a caller.
+	// A provider fails with "unimplemented".
+	Try(context.Context, *TryRequest) (*TryResponse, error)
 }
 
 // NewWatcherHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -279,6 +305,12 @@ func NewWatcherHandler(svc WatcherHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(watcherMethods.ByName("Read")),
 		connect.WithHandlerOptions(opts...),
 	)
+	watcherTryHandler := connect.NewUnaryHandlerSimple(
+		WatcherTryProcedure,
+		svc.Try,
+		connect.WithSchema(watcherMethods.ByName("Try")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/kestrel.v1.Watcher/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case WatcherStatusProcedure:
@@ -295,6 +327,8 @@ func NewWatcherHandler(svc WatcherHandler, opts ...connect.HandlerOption) (strin
 			watcherResultHandler.ServeHTTP(w, r)
 		case WatcherReadProcedure:
 			watcherReadHandler.ServeHTTP(w, r)
+		case WatcherTryProcedure:
+			watcherTryHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -330,4 +364,8 @@ func (UnimplementedWatcherHandler) Result(context.Context, *MessageID) (*ResultR
 
 func (UnimplementedWatcherHandler) Read(context.Context, *ReadRequest) (*ReadResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Watcher.Read is not implemented"))
+}
+
+func (UnimplementedWatcherHandler) Try(context.Context, *TryRequest) (*TryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Watcher.Try is not implemented"))
 }

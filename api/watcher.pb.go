@@ -585,7 +585,9 @@ type ResultResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Verdict *VerdictResponse       `protobuf:"bytes,1,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	// Up to 56 bytes. A call that was rejected may have them too, to say why.
-	Result        []byte `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	Result []byte `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	// Only the kernel gives one.
+	Report        *CallReport `protobuf:"bytes,3,opt,name=report,proto3" json:"report,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -634,21 +636,428 @@ func (x *ResultResponse) GetResult() []byte {
 	return nil
 }
 
+func (x *ResultResponse) GetReport() *CallReport {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
+// CallReport is what the kernel says of a call.
+type CallReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What the call used. If it ran out, that is a little more than it had.
+	Fuel uint64 `protobuf:"varint,1,opt,name=fuel,proto3" json:"fuel,omitempty"`
+	// The address of the instruction at which it ended, or 0 if it never began.
+	Pc uint32 `protobuf:"varint,2,opt,name=pc,proto3" json:"pc,omitempty"`
+	// If the application faulted, a phrase on how.
+	Fault string `protobuf:"bytes,3,opt,name=fault,proto3" json:"fault,omitempty"`
+	// At most four, and none unless the call was accepted. They are the application's own claims, and move no money.
+	Events        []*AppEvent `protobuf:"bytes,4,rep,name=events,proto3" json:"events,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallReport) Reset() {
+	*x = CallReport{}
+	mi := &file_watcher_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallReport) ProtoMessage() {}
+
+func (x *CallReport) ProtoReflect() protoreflect.Message {
+	mi := &file_watcher_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallReport.ProtoReflect.Descriptor instead.
+func (*CallReport) Descriptor() ([]byte, []int) {
+	return file_watcher_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CallReport) GetFuel() uint64 {
+	if x != nil {
+		return x.Fuel
+	}
+	return 0
+}
+
+func (x *CallReport) GetPc() uint32 {
+	if x != nil {
+		return x.Pc
+	}
+	return 0
+}
+
+func (x *CallReport) GetFault() string {
+	if x != nil {
+		return x.Fault
+	}
+	return ""
+}
+
+func (x *CallReport) GetEvents() []*AppEvent {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+type AppEvent struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The four that were given to emit.
+	Words         []uint64 `protobuf:"varint,1,rep,packed,name=words,proto3" json:"words,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AppEvent) Reset() {
+	*x = AppEvent{}
+	mi := &file_watcher_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AppEvent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AppEvent) ProtoMessage() {}
+
+func (x *AppEvent) ProtoReflect() protoreflect.Message {
+	mi := &file_watcher_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AppEvent.ProtoReflect.Descriptor instead.
+func (*AppEvent) Descriptor() ([]byte, []int) {
+	return file_watcher_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *AppEvent) GetWords() []uint64 {
+	if x != nil {
+		return x.Words
+	}
+	return nil
+}
+
+type TryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The chain's id.
+	Chain string `protobuf:"bytes,1,opt,name=chain,proto3" json:"chain,omitempty"`
+	// The application's id.
+	App string `protobuf:"bytes,2,opt,name=app,proto3" json:"app,omitempty"`
+	// The index of the caller's account.
+	From uint32 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
+	// The most cents that the application may take.
+	Limit    uint64 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	Argument uint64 `protobuf:"varint,5,opt,name=argument,proto3" json:"argument,omitempty"`
+	// Up to 240 bytes.
+	Data []byte `protobuf:"bytes,6,opt,name=data,proto3" json:"data,omitempty"`
+	// By default, the most that a call may have.
+	Allowance     uint32 `protobuf:"varint,7,opt,name=allowance,proto3" json:"allowance,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TryRequest) Reset() {
+	*x = TryRequest{}
+	mi := &file_watcher_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TryRequest) ProtoMessage() {}
+
+func (x *TryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_watcher_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TryRequest.ProtoReflect.Descriptor instead.
+func (*TryRequest) Descriptor() ([]byte, []int) {
+	return file_watcher_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *TryRequest) GetChain() string {
+	if x != nil {
+		return x.Chain
+	}
+	return ""
+}
+
+func (x *TryRequest) GetApp() string {
+	if x != nil {
+		return x.App
+	}
+	return ""
+}
+
+func (x *TryRequest) GetFrom() uint32 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *TryRequest) GetLimit() uint64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *TryRequest) GetArgument() uint64 {
+	if x != nil {
+		return x.Argument
+	}
+	return 0
+}
+
+func (x *TryRequest) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *TryRequest) GetAllowance() uint32 {
+	if x != nil {
+		return x.Allowance
+	}
+	return 0
+}
+
+type TryResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The copy is of the state after this block.
+	Height uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// As in a verdict, if the application had all the room that it wanted.
+	Accepted  bool        `protobuf:"varint,2,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	Rejection string      `protobuf:"bytes,3,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	Result    []byte      `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`
+	Report    *CallReport `protobuf:"bytes,5,opt,name=report,proto3" json:"report,omitempty"`
+	// The least with which the call would end in the same way, its data included. Buying room takes 128 more.
+	Allowance uint64 `protobuf:"varint,6,opt,name=allowance,proto3" json:"allowance,omitempty"`
+	// The cells of storage that it would take, and how many of those the application has no room for.
+	Cells      uint64 `protobuf:"varint,7,opt,name=cells,proto3" json:"cells,omitempty"`
+	CellsToBuy uint64 `protobuf:"varint,8,opt,name=cells_to_buy,json=cellsToBuy,proto3" json:"cells_to_buy,omitempty"`
+	// The balances that it would change, up to 100, and whether there are others.
+	Payments      []*Payment `protobuf:"bytes,9,rep,name=payments,proto3" json:"payments,omitempty"`
+	MorePayments  bool       `protobuf:"varint,10,opt,name=more_payments,json=morePayments,proto3" json:"more_payments,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TryResponse) Reset() {
+	*x = TryResponse{}
+	mi := &file_watcher_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TryResponse) ProtoMessage() {}
+
+func (x *TryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_watcher_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TryResponse.ProtoReflect.Descriptor instead.
+func (*TryResponse) Descriptor() ([]byte, []int) {
+	return file_watcher_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *TryResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *TryResponse) GetAccepted() bool {
+	if x != nil {
+		return x.Accepted
+	}
+	return false
+}
+
+func (x *TryResponse) GetRejection() string {
+	if x != nil {
+		return x.Rejection
+	}
+	return ""
+}
+
+func (x *TryResponse) GetResult() []byte {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+func (x *TryResponse) GetReport() *CallReport {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
+func (x *TryResponse) GetAllowance() uint64 {
+	if x != nil {
+		return x.Allowance
+	}
+	return 0
+}
+
+func (x *TryResponse) GetCells() uint64 {
+	if x != nil {
+		return x.Cells
+	}
+	return 0
+}
+
+func (x *TryResponse) GetCellsToBuy() uint64 {
+	if x != nil {
+		return x.CellsToBuy
+	}
+	return 0
+}
+
+func (x *TryResponse) GetPayments() []*Payment {
+	if x != nil {
+		return x.Payments
+	}
+	return nil
+}
+
+func (x *TryResponse) GetMorePayments() bool {
+	if x != nil {
+		return x.MorePayments
+	}
+	return false
+}
+
+type Payment struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account uint32                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	// In cents. One of them is 0.
+	Received      uint64 `protobuf:"varint,2,opt,name=received,proto3" json:"received,omitempty"`
+	Sent          uint64 `protobuf:"varint,3,opt,name=sent,proto3" json:"sent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Payment) Reset() {
+	*x = Payment{}
+	mi := &file_watcher_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Payment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Payment) ProtoMessage() {}
+
+func (x *Payment) ProtoReflect() protoreflect.Message {
+	mi := &file_watcher_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Payment.ProtoReflect.Descriptor instead.
+func (*Payment) Descriptor() ([]byte, []int) {
+	return file_watcher_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Payment) GetAccount() uint32 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *Payment) GetReceived() uint64 {
+	if x != nil {
+		return x.Received
+	}
+	return 0
+}
+
+func (x *Payment) GetSent() uint64 {
+	if x != nil {
+		return x.Sent
+	}
+	return 0
+}
+
 type ReadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The chain's id.
 	Chain string `protobuf:"bytes,1,opt,name=chain,proto3" json:"chain,omitempty"`
-	// In bytes, from the start of the table, which has 32 MiB.
+	// In bytes, from the start of scratch, which has 32 MiB. An application's global variables take the next 32 MiB.
 	Offset uint32 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	// From 1 to 4,096.
-	Length        uint32 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
+	Length uint32 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
+	// The application's id. It is needed under the kernel, and only there.
+	App           string `protobuf:"bytes,4,opt,name=app,proto3" json:"app,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_watcher_proto_msgTypes[8]
+	mi := &file_watcher_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +1069,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_watcher_proto_msgTypes[8]
+	mi := &file_watcher_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +1082,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_watcher_proto_rawDescGZIP(), []int{8}
+	return file_watcher_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadRequest) GetChain() string {
@@ -697,17 +1106,27 @@ func (x *ReadRequest) GetLength() uint32 {
 	return 0
 }
 
+func (x *ReadRequest) GetApp() string {
+	if x != nil {
+		return x.App
+	}
+	return ""
+}
+
 type ReadResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
-	Height        uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Data   []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	Height uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	// Under the kernel: the cents that the application holds, and how many more cells its storage may take.
+	Holds         uint64 `protobuf:"varint,3,opt,name=holds,proto3" json:"holds,omitempty"`
+	FreeCells     uint64 `protobuf:"varint,4,opt,name=free_cells,json=freeCells,proto3" json:"free_cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_watcher_proto_msgTypes[9]
+	mi := &file_watcher_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +1138,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_watcher_proto_msgTypes[9]
+	mi := &file_watcher_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +1151,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_watcher_proto_rawDescGZIP(), []int{9}
+	return file_watcher_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadResponse) GetData() []byte {
@@ -745,6 +1164,20 @@ func (x *ReadResponse) GetData() []byte {
 func (x *ReadResponse) GetHeight() uint64 {
 	if x != nil {
 		return x.Height
+	}
+	return 0
+}
+
+func (x *ReadResponse) GetHolds() uint64 {
+	if x != nil {
+		return x.Holds
+	}
+	return 0
+}
+
+func (x *ReadResponse) GetFreeCells() uint64 {
+	if x != nil {
+		return x.FreeCells
 	}
 	return 0
 }
@@ -798,17 +1231,56 @@ const file_watcher_proto_rawDesc = "" +
 	"\x06number\x18\x02 \x01(\rR\x06number\"6\n" +
 	"\fPageResponse\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\x12\x12\n" +
-	"\x04path\x18\x02 \x03(\tR\x04path\"_\n" +
+	"\x04path\x18\x02 \x03(\tR\x04path\"\x8f\x01\n" +
 	"\x0eResultResponse\x125\n" +
 	"\averdict\x18\x01 \x01(\v2\x1b.kestrel.v1.VerdictResponseR\averdict\x12\x16\n" +
-	"\x06result\x18\x02 \x01(\fR\x06result\"S\n" +
+	"\x06result\x18\x02 \x01(\fR\x06result\x12.\n" +
+	"\x06report\x18\x03 \x01(\v2\x16.kestrel.v1.CallReportR\x06report\"t\n" +
+	"\n" +
+	"CallReport\x12\x12\n" +
+	"\x04fuel\x18\x01 \x01(\x04R\x04fuel\x12\x0e\n" +
+	"\x02pc\x18\x02 \x01(\rR\x02pc\x12\x14\n" +
+	"\x05fault\x18\x03 \x01(\tR\x05fault\x12,\n" +
+	"\x06events\x18\x04 \x03(\v2\x14.kestrel.v1.AppEventR\x06events\" \n" +
+	"\bAppEvent\x12\x14\n" +
+	"\x05words\x18\x01 \x03(\x04R\x05words\"\xac\x01\n" +
+	"\n" +
+	"TryRequest\x12\x14\n" +
+	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x10\n" +
+	"\x03app\x18\x02 \x01(\tR\x03app\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\rR\x04from\x12\x14\n" +
+	"\x05limit\x18\x04 \x01(\x04R\x05limit\x12\x1a\n" +
+	"\bargument\x18\x05 \x01(\x04R\bargument\x12\x12\n" +
+	"\x04data\x18\x06 \x01(\fR\x04data\x12\x1c\n" +
+	"\tallowance\x18\a \x01(\rR\tallowance\"\xd3\x02\n" +
+	"\vTryResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
+	"\baccepted\x18\x02 \x01(\bR\baccepted\x12\x1c\n" +
+	"\trejection\x18\x03 \x01(\tR\trejection\x12\x16\n" +
+	"\x06result\x18\x04 \x01(\fR\x06result\x12.\n" +
+	"\x06report\x18\x05 \x01(\v2\x16.kestrel.v1.CallReportR\x06report\x12\x1c\n" +
+	"\tallowance\x18\x06 \x01(\x04R\tallowance\x12\x14\n" +
+	"\x05cells\x18\a \x01(\x04R\x05cells\x12 \n" +
+	"\fcells_to_buy\x18\b \x01(\x04R\n" +
+	"cellsToBuy\x12/\n" +
+	"\bpayments\x18\t \x03(\v2\x13.kestrel.v1.PaymentR\bpayments\x12#\n" +
+	"\rmore_payments\x18\n" +
+	" \x01(\bR\fmorePayments\"S\n" +
+	"\aPayment\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x1a\n" +
+	"\breceived\x18\x02 \x01(\x04R\breceived\x12\x12\n" +
+	"\x04sent\x18\x03 \x01(\x04R\x04sent\"e\n" +
 	"\vReadRequest\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x16\n" +
-	"\x06length\x18\x03 \x01(\rR\x06length\":\n" +
+	"\x06length\x18\x03 \x01(\rR\x06length\x12\x10\n" +
+	"\x03app\x18\x04 \x01(\tR\x03app\"o\n" +
 	"\fReadResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x16\n" +
-	"\x06height\x18\x02 \x01(\x04R\x06height2\xc1\x03\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x14\n" +
+	"\x05holds\x18\x03 \x01(\x04R\x05holds\x12\x1d\n" +
+	"\n" +
+	"free_cells\x18\x04 \x01(\x04R\tfreeCells2\xf9\x03\n" +
 	"\aWatcher\x12E\n" +
 	"\x06Status\x12 .kestrel.v1.WatcherStatusRequest\x1a\x19.kestrel.v1.WatcherStatus\x12B\n" +
 	"\aBalance\x12\x1a.kestrel.v1.BalanceRequest\x1a\x1b.kestrel.v1.BalanceResponse\x12=\n" +
@@ -816,7 +1288,8 @@ const file_watcher_proto_rawDesc = "" +
 	"\x04Feed\x12\x17.kestrel.v1.FeedRequest\x1a\x18.kestrel.v1.FeedResponse\x129\n" +
 	"\x04Page\x12\x17.kestrel.v1.PageRequest\x1a\x18.kestrel.v1.PageResponse\x12;\n" +
 	"\x06Result\x12\x15.kestrel.v1.MessageID\x1a\x1a.kestrel.v1.ResultResponse\x129\n" +
-	"\x04Read\x12\x17.kestrel.v1.ReadRequest\x1a\x18.kestrel.v1.ReadResponseB'Z%github.com/kestrel-bridge/kestrel/apib\x06proto3"
+	"\x04Read\x12\x17.kestrel.v1.ReadRequest\x1a\x18.kestrel.v1.ReadResponse\x126\n" +
+	"\x03Try\x12\x16.kestrel.v1.TryRequest\x1a\x17.kestrel.v1.TryResponseB'Z%github.com/kestrel-bridge/kestrel/apib\x06proto3"
 
 var (
 	file_watcher_proto_rawDescOnce sync.Once
@@ -830,7 +1303,7 @@ func file_watcher_proto_rawDescGZIP() []byte {
 	return file_watcher_proto_rawDescData
 }
 
-var file_watcher_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_watcher_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_watcher_proto_goTypes = []any{
 	(*WatcherStatusRequest)(nil), // 0: kestrel.v1.WatcherStatusRequest
 	(*WatcherStatus)(nil),        // 1: kestrel.v1.WatcherStatus
@@ -840,35 +1313,46 @@ var file_watcher_proto_goTypes = []any{
 	(*PageRequest)(nil),          // 5: kestrel.v1.PageRequest
 	(*PageResponse)(nil),         // 6: kestrel.v1.PageResponse
 	(*ResultResponse)(nil),       // 7: kestrel.v1.ResultResponse
-	(*ReadRequest)(nil),          // 8: kestrel.v1.ReadRequest
-	(*ReadResponse)(nil),         // 9: kestrel.v1.ReadResponse
-	(*VerdictResponse)(nil),      // 10: kestrel.v1.VerdictResponse
-	(*MessageID)(nil),            // 11: kestrel.v1.MessageID
-	(*FeedRequest)(nil),          // 12: kestrel.v1.FeedRequest
-	(*FeedResponse)(nil),         // 13: kestrel.v1.FeedResponse
+	(*CallReport)(nil),           // 8: kestrel.v1.CallReport
+	(*AppEvent)(nil),             // 9: kestrel.v1.AppEvent
+	(*TryRequest)(nil),           // 10: kestrel.v1.TryRequest
+	(*TryResponse)(nil),          // 11: kestrel.v1.TryResponse
+	(*Payment)(nil),              // 12: kestrel.v1.Payment
+	(*ReadRequest)(nil),          // 13: kestrel.v1.ReadRequest
+	(*ReadResponse)(nil),         // 14: kestrel.v1.ReadResponse
+	(*VerdictResponse)(nil),      // 15: kestrel.v1.VerdictResponse
+	(*MessageID)(nil),            // 16: kestrel.v1.MessageID
+	(*FeedRequest)(nil),          // 17: kestrel.v1.FeedRequest
+	(*FeedResponse)(nil),         // 18: kestrel.v1.FeedResponse
 }
 var file_watcher_proto_depIdxs = []int32{
 	4,  // 0: kestrel.v1.BalanceResponse.unconfirmed:type_name -> kestrel.v1.UnconfirmedBalance
-	10, // 1: kestrel.v1.ResultResponse.verdict:type_name -> kestrel.v1.VerdictResponse
-	0,  // 2: kestrel.v1.Watcher.Status:input_type -> kestrel.v1.WatcherStatusRequest
-	2,  // 3: kestrel.v1.Watcher.Balance:input_type -> kestrel.v1.BalanceRequest
-	11, // 4: kestrel.v1.Watcher.Verdict:input_type -> kestrel.v1.MessageID
-	12, // 5: kestrel.v1.Watcher.Feed:input_type -> kestrel.v1.FeedRequest
-	5,  // 6: kestrel.v1.Watcher.Page:input_type -> kestrel.v1.PageRequest
-	11, // 7: kestrel.v1.Watcher.Result:input_type -> kestrel.v1.MessageID
-	8,  // 8: kestrel.v1.Watcher.Read:input_type -> kestrel.v1.ReadRequest
-	1,  // 9: kestrel.v1.Watcher.Status:output_type -> kestrel.v1.WatcherStatus
-	3,  // 10: kestrel.v1.Watcher.Balance:output_type -> kestrel.v1.BalanceResponse
-	10, // 11: kestrel.v1.Watcher.Verdict:output_type -> kestrel.v1.VerdictResponse
-	13, // 12: kestrel.v1.Watcher.Feed:output_type -> kestrel.v1.FeedResponse
-	6,  // 13: kestrel.v1.Watcher.Page:output_type -> kestrel.v1.PageResponse
-	7,  // 14: kestrel.v1.Watcher.Result:output_type -> kestrel.v1.ResultResponse
-	9,  // 15: kestrel.v1.Watcher.Read:output_type -> kestrel.v1.ReadResponse
-	9,  // [9:16] is the sub-list for method output_type
-	2,  // [2:9] is the sub-list for method input_type
-	2,  // [2:2] is the sub-list for extension type_name
-	2,  // [2:2] is the sub-list for extension extendee
-	0,  // [0:2] is the sub-list for field type_name
+	15, // 1: kestrel.v1.ResultResponse.verdict:type_name -> kestrel.v1.VerdictResponse
+	8,  // 2: kestrel.v1.ResultResponse.report:type_name -> kestrel.v1.CallReport
+	9,  // 3: kestrel.v1.CallReport.events:type_name -> kestrel.v1.AppEvent
+	8,  // 4: kestrel.v1.TryResponse.report:type_name -> kestrel.v1.CallReport
+	12, // 5: kestrel.v1.TryResponse.payments:type_name -> kestrel.v1.Payment
+	0,  // 6: kestrel.v1.Watcher.Status:input_type -> kestrel.v1.WatcherStatusRequest
+	2,  // 7: kestrel.v1.Watcher.Balance:input_type -> kestrel.v1.BalanceRequest
+	16, // 8: kestrel.v1.Watcher.Verdict:input_type -> kestrel.v1.MessageID
+	17, // 9: kestrel.v1.Watcher.Feed:input_type -> kestrel.v1.FeedRequest
+	5,  // 10: kestrel.v1.Watcher.Page:input_type -> kestrel.v1.PageRequest
+	16, // 11: kestrel.v1.Watcher.Result:input_type -> kestrel.v1.MessageID
+	13, // 12: kestrel.v1.Watcher.Read:input_type -> kestrel.v1.ReadRequest
+	10, // 13: kestrel.v1.Watcher.Try:input_type -> kestrel.v1.TryRequest
+	1,  // 14: kestrel.v1.Watcher.Status:output_type -> kestrel.v1.WatcherStatus
+	3,  // 15: kestrel.v1.Watcher.Balance:output_type -> kestrel.v1.BalanceResponse
+	15, // 16: kestrel.v1.Watcher.Verdict:output_type -> kestrel.v1.VerdictResponse
+	18, // 17: kestrel.v1.Watcher.Feed:output_type -> kestrel.v1.FeedResponse
+	6,  // 18: kestrel.v1.Watcher.Page:output_type -> kestrel.v1.PageResponse
+	7,  // 19: kestrel.v1.Watcher.Result:output_type -> kestrel.v1.ResultResponse
+	14, // 20: kestrel.v1.Watcher.Read:output_type -> kestrel.v1.ReadResponse
+	11, // 21: kestrel.v1.Watcher.Try:output_type -> kestrel.v1.TryResponse
+	14, // [14:22] is the sub-list for method output_type
+	6,  // [6:14] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_watcher_proto_init() }
@@ -883,7 +1367,7 @@ func file_watcher_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_watcher_proto_rawDesc), len(file_watcher_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -251,3 +251,41 @@ func TestACallIsUndoneWhenItsLogOrTheHeapIsFull(t *testing.T) {
 		t.Errorf("a deployment took %d bytes of the heap", apps.StateOf(w).Used)
 	}
 }
+
+func TestAnApplicationReachesToTheEdgeOfEachRegionAndNoFurther(t *testing.T) {
+	const constants = abi.DataSize
+	w := newWorld(t)
+	statusOf := func(code []appabi.Instruction) uint8 {
+		image := imageOf(make([]byte, constants), code, system(appabi.SysExit, abi.Accepted, 0, 0))
+		status, _ := w.call(call{app: w.deploy(image, 8)})
+		return status
+	}
+	for _, region := range []struct {
+		start, end     int32
+		stores, result bool
+	}{
+		{appabi.Constants, appabi.Constants + constants, false, true},
+		{appabi.StackStart, appabi.StackEnd, true, true},
+		{appabi.Storage, appabi.Storage + appabi.StorageSize, true, false},
+	} {
+		for address, inside := range map[int32]bool{region.start - 8: false, region.start: true, region.end - 8: true, region.end: false} {
+			load := []appabi.Instruction{appbuild.Make(appabi.Load+3, 5, 0, 0, address)}
+			for what, c := range map[string]struct {
+				code    []appabi.Instruction
+				allowed bool
+			}{
+				"a load":        {load, inside},
+				"a store":       {[]appabi.Instruction{appbuild.Make(appabi.Store+3, 0, 0, sp, address)}, inside && region.stores},
+				"a result":      {append(load, system(appabi.SysExit, abi.Accepted, address, 8)...), inside && region.result},
+				"a long result": {append(load, system(appabi.SysExit, abi.Accepted, address, 9)...), address == region.start && region.result},
+			} {
+				if got := statusOf(c.code); got != map[bool]uint8{true: abi.Accepted, false: abi.Fault}[c.allowed] {
+					t.Errorf("%s at %#x has the status %d", what, address, got)
+				}
+			}
+		}
+	}
+	if got := statusOf(system(appabi.SysExit, abi.Accepted, appabi.InputStart-8, 8)); got != abi.Fault {
+		t.Errorf("a result from the stack that the call has not reached has the status %d", got)
+	}
+}

@@ -13,17 +13,23 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
-// The guide's shell blocks are run against a real devnet, and must print the blocks that follow them.
-func TestTheGuideGoesFromAnEmptyFileToVersionTwo(t *testing.T) {
+func TestTheGuideGoesFromAnEmptyFileToADeployedApplication(t *testing.T) {
+	followGuide(t, "applications.md")
+}
+
+func TestTheGuideGoesFromAnEmptyFileToVersionTwo(t *testing.T) { followGuide(t, "raw-guests.md") }
+
+// followGuide runs a page's shell blocks against a real devnet. They must print the blocks that follow them.
+func followGuide(t *testing.T, name string) {
 	needs.Time(t)
 	for _, program := range []string{"riscv64-unknown-elf-gcc", "curl", "jq"} {
 		needs.Program(t, program)
 	}
 	t.Parallel()
-	page, err := os.ReadFile("../../docs/applications.md")
+	page, err := os.ReadFile("../../docs/" + name)
 	must(t, err)
 	var script, want string
-	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```|```text\n(.*?)```|    (kestrel devnet [^\n]*)").FindAllStringSubmatch(string(page), -1) {
+	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```|```text\n(.*?)```|    (kestrel devnet[^\n]*)").FindAllStringSubmatch(string(page), -1) {
 		if script, want = script+block[1], want+block[2]; block[3] != "" {
 			script += fmt.Sprintf(inAnotherTerminal, block[3])
 		}

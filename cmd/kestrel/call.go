@@ -22,10 +22,11 @@ type callCmd struct {
 	Text      string      `xor:"data" env:"-" help:"The data, as text."`
 	App       chain.AppID `placeholder:"ID" help:"The application, as kestrel app deploy named it. Under the kernel every call needs one."`
 	Limit     uint64      `type:"dollars" env:"-" placeholder:"DOLLARS" help:"The most that the application may take from your balance in Kestrel. By default it may take nothing."`
-	Cells     uint64      `env:"-" help:"Buy the application so many more cells of storage first."`
-	Allowance uint32      `help:"The most fuel or steps that it may take. Each 24 bytes of data use 128. By default it is 32768 with --app, and otherwise 10000."`
+	Cells     uint64      `env:"-" help:"Buy the application so many more cells of storage first. By default, those that a watcher's dry run lacks, for up to $1."`
+	Allowance uint32      `help:"The most fuel or steps that it may take. Each 24 bytes of data use 128. By default it is what a watcher's dry run takes, with a margin, and for a raw guest 10000."`
 	Argument  uint64      `env:"-" help:"A number for the application."`
 	Seed      uint64      `env:"-" help:"Another, which only a raw guest gets."`
+	DryRun    bool        `env:"-" help:"Have a watcher try it on a copy, and send nothing. With no --limit, that is a read-only call."`
 	roomFeeFlag
 	notationFlag
 	feeFlag
@@ -41,29 +42,36 @@ func (c *callCmd) Run(ctx context.Context, typed *kong.Context, w *wallet.Wallet
 		data = binary.LittleEndian.AppendUint64(data, word)
 	}
 	call := chain.Call{Allowance: c.Allowance, Argument: c.Argument, Seed: c.Seed, Data: string(data), App: c.App, Limit: c.Limit, Room: c.room(c.Cells)}
-	if !given(typed, "allowance") && c.Allowance == 0 {
-		call.Allowance = 2 * chain.UnitFuel
-		if c.App.IsZero() {
-			call.Allowance = 10_000
-		}
+	estimate := wallet.Estimate{Allowance: !given(typed, "allowance") && c.Allowance == 0, Room: !given(typed, "cells")}
+	if estimate.Allowance && c.App.IsZero() {
+		call.Allowance = 10_000
 	}
 	if err := chain.CheckFields(call); err != nil {
 		return err
 	}
-	if least := call.LeastAllowance(); uint64(call.Allowance) < least {
+	if least := call.LeastAllowance(); uint64(call.Allowance) < least && !estimate.Allowance {
 		return fmt.Errorf("this call needs an --allowance of at least %d", least)
+	}
+	if c.DryRun {
+		return w.TryCall(ctx, call, c.As)
+	}
+	if !c.App.IsZero() {
+		if call, err = w.Estimated(ctx, call, estimate); err != nil {
+			return err
+		}
 	}
 	w.FeeFromKestrel = c.FeeFromKestrel
 	return w.Call(ctx, call, c.As)
 }
 
 type readCmd struct {
-	Offset uint32 `arg:"" help:"In bytes, from the start of the guest's scratch table."`
-	Length uint32 `arg:"" default:"8" help:"In bytes, up to 4096."`
+	Offset uint32      `arg:"" help:"In bytes, from the start of scratch."`
+	Length uint32      `arg:"" default:"8" help:"In bytes, up to 4096."`
+	App    chain.AppID `placeholder:"ID" help:"The application, as kestrel app deploy named it. It is needed under the kernel."`
 	notationFlag
 	walletFlags
 }
 
 func (c *readCmd) Run(ctx context.Context, w *wallet.Wallet) error {
-	return w.ReadState(ctx, c.Offset, c.Length, c.As)
+	return w.ReadState(ctx, c.App, c.Offset, c.Length, c.As)
 }

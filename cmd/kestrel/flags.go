@@ -76,7 +76,7 @@ func (f guestFlag) elf() []byte {
 // It is off by default because a slow guest can then let a lie win. Turn it on once you have timed the guest's
 // costliest calls. See journal/bugs/bug-1482-a-guest-that-outlasts-the-clocks.md.
 type timedGuestFlag struct {
-	TimedGuest bool `env:"-" help:"State that no call makes the guest too slow to defend, as docs/applications.md has you check. Without it, any chain but a trial needs constants that bound every guest."`
+	TimedGuest bool `env:"-" help:"State that no call makes the guest too slow to defend, as docs/raw-guests.md has you check. Without it, any chain but a trial needs constants that bound every guest."`
 }
 
 // callDataFlag states what no trial of a guest can show. It has no default: data lets anyone rob a guest that takes it for a call, and

@@ -1,6 +1,6 @@
 // All of a guest but its application. It handles deposits, transfers and withdrawals
 // as Kestrel does, and hands each call to on_call, which the including file defines.
-// docs/applications.md is the guide, and guest/abi/abi.go has the layouts and numbers.
+// docs/raw-guests.md is the guide, and guest/abi/abi.go has the layouts and numbers.
 
 #include <stdint.h>
 

@@ -25,10 +25,10 @@ const (
 // scratch is a copy of the guest's scratch table. Like balances it never changes, and a tile of zeros may be nil.
 type scratch []*machine.Tile
 
-// copyScratch is called whenever the guest has run. The built-in guest's table is noise, and is not copied.
+// copyScratch is called whenever the guest has run. The built-in guest's table is noise, and the kernel's is unused.
 func (e *executor) copyScratch() {
 	switch {
-	case !e.open.traced:
+	case !e.open.traced, e.open.hasKernel():
 		e.scratch = nil
 	case e.scratch == nil:
 		e.scratch = make(scratch, scratchSize/machine.TileSize)
@@ -53,15 +53,18 @@ func (w watcher) Read(ctx context.Context, r *api.ReadRequest) (*api.ReadRespons
 	if r.Chain != w.chain.String() {
 		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("watches chain %s; pass the ledger's chain as chain", w.chain))
 	}
-	if r.Length == 0 || r.Length > maxRead || r.Offset > scratchSize-r.Length {
-		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("ask for 1 to %d bytes, within the table's %d", maxRead, scratchSize))
+	if r.App != "" {
+		return w.readStorage(ctx, r)
 	}
-	v, newest, err := w.await(ctx, func(v view, head ledgerHead) bool { return v.height >= head.height && v.whole() })
+	if err := checkStretch(r, scratchSize); err != nil {
+		return nil, err
+	}
+	v, err := w.newestView(ctx)
 	switch {
 	case err != nil:
 		return nil, err
-	case !newest:
-		return nil, connect.NewError(connect.CodeUnavailable, errors.New("has yet to execute the newest block"))
+	case v.open.hasKernel():
+		return nil, connect.NewError(connect.CodeFailedPrecondition, errors.New("this chain runs the kernel, so name the application to read"))
 	case v.scratch == nil:
 		return nil, connect.NewError(connect.CodeFailedPrecondition, errors.New("this chain runs the built-in guest, which has no application"))
 	}
@@ -74,6 +77,22 @@ func (w watcher) Read(ctx context.Context, r *api.ReadRequest) (*api.ReadRespons
 	return answer, nil
 }
 
+func checkStretch(r *api.ReadRequest, size uint32) error {
+	if r.Length == 0 || r.Length > maxRead || r.Offset > size-r.Length {
+		return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("ask for 1 to %d bytes, within the table's %d", maxRead, size))
+	}
+	return nil
+}
+
+// newestView holds all that was saved when the call began.
+func (w watcher) newestView(ctx context.Context) (view, error) {
+	v, newest, err := w.await(ctx, func(v view, head ledgerHead) bool { return v.height >= head.height && v.whole() })
+	if err == nil && !newest {
+		err = connect.NewError(connect.CodeUnavailable, errors.New("has yet to execute the newest block"))
+	}
+	return v, err
+}
+
 // resultAccount is beyond every real account. A result's words are kept as its gains, and so are stored and mended with the epoch's changes.
 func resultAccount(message uint32) chain.Account { return chain.Account(abi.MaxAccounts + message) }
 
@@ -84,17 +103,19 @@ func (e *executor) noteResult(m chain.Message) {
 	}
 	var result [8 + abi.MaxResult]byte
 	e.live.Read(abi.Result, result[:])
-	turn, length := e.live.Messages(), min(binary.LittleEndian.Uint64(result[:]), abi.MaxResult)
-	if length == 0 {
+	if length := min(binary.LittleEndian.Uint64(result[:]), abi.MaxResult); length > 0 {
+		e.open.keepAnswer(e.live.Messages(), resultWords(result[8:][:length]))
+	}
+}
+
+// keepAnswer takes the words that outcome.go describes.
+func (e *epoch) keepAnswer(turn uint32, words []uint64) {
+	if len(e.changes) >= mostChanges/4 { // Results must not crowd out the changes that feeds need.
+		e.dropResults(turn)
 		return
 	}
-	words := 1 + (length+7)/8
-	if len(e.open.changes) >= mostChanges/4 { // Results must not crowd out the changes that feeds need.
-		e.open.dropResults(turn)
-		return
-	}
-	for word := range slices.Chunk(result[:8*words], 8) {
-		e.open.changes = append(e.open.changes, change{account: resultAccount(turn - 1), turn: turn, named: true, delta: delta{gain: binary.LittleEndian.Uint64(word)}})
+	for _, word := range words {
+		e.changes = append(e.changes, change{account: resultAccount(turn - 1), turn: turn, named: true, delta: delta{gain: word}})
 	}
 }
 
@@ -128,9 +149,10 @@ func (w watcher) Result(ctx context.Context, m *api.MessageID) (*api.ResultRespo
 		}
 		return &api.ResultResponse{Verdict: verdict}, err
 	}
-	var result []byte
-	for _, word := range words[1:] {
-		result = binary.LittleEndian.AppendUint64(result, word.gain)
+	row := make([]uint64, len(words))
+	for i, word := range words {
+		row[i] = word.gain
 	}
-	return &api.ResultResponse{Verdict: verdict, Result: result[:min(words[0].gain, uint64(len(result)))]}, nil
+	result, report := parseOutcome(row)
+	return &api.ResultResponse{Verdict: verdict, Result: result, Report: report}, nil
 }

@@ -70,6 +70,11 @@ func newTracer(live *machine.Live, start balances) *tracer {
 }
 
 func (t *tracer) run(ctx context.Context) error {
+	return t.watch(func() error { return t.live.CatchUp(ctx) })
+}
+
+// watch is run for a function that has the guest catch up.
+func (t *tracer) watch(catchUp func() error) error {
 	t.deltas = map[chain.Account]delta{}
 	t.live.OnBalance = func(account uint32) { t.deltas[chain.Account(account)] = delta{} }
 	t.gaveVerdict, t.gaveResult = false, false
@@ -77,7 +82,7 @@ func (t *tracer) run(ctx context.Context) error {
 	t.live.OnAnswer = func(address uint64) {
 		t.gaveVerdict, t.gaveResult = t.gaveVerdict || address == verdictWord, t.gaveResult || address == abi.Result
 	}
-	err := t.live.CatchUp(ctx)
+	err := catchUp()
 	for account := range t.deltas {
 		before, stored := t.since[account]
 		if !stored {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/vm/audit"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
@@ -49,7 +50,7 @@ func newExecutor(ctx context.Context, rulebook *terms.Cache, inForce chain.Enact
 		if err != nil {
 			return nil, fmt.Errorf("finding the terms of epoch %d: %w", inForce.Since, err)
 		}
-		e.traced, older, inForce = e.traced || !isPlain(t), inForce != chain.Enactment{}, t.Follows
+		e.traced, older, inForce = e.traced || tracedFromStart(t), inForce != chain.Enactment{}, t.Follows
 	}
 	return e, e.beginAfter(ctx, base)
 }
@@ -60,11 +61,14 @@ func (e *executor) beginAfter(ctx context.Context, last epoch) error {
 		return fmt.Errorf("finding the terms of epoch %d: %w", last.number+1, err)
 	}
 	e.open, e.closing = epoch{number: last.number + 1, terms: t.Terms, traced: !isPlain(t.Terms), continuous: t.Constants.Continuous()}, false
-	e.traced = e.traced || e.open.traced
+	e.traced = e.traced || tracedFromStart(t.Terms)
 	e.live, err = machine.NewLive(last.end.Installed(t.Install), t.Program, t.Constants.TraceBits)
 	if err == nil && len(t.Install) > 0 {
 		e.scratch = nil // An installation may clear tiles that the guest never touches.
 		e.copyScratch()
+	}
+	if err == nil {
+		e.copyApplications()
 	}
 	return err
 }
@@ -72,14 +76,20 @@ func (e *executor) beginAfter(ctx context.Context, last epoch) error {
 // execute runs the guest on the open epoch's next messages.
 func (e *executor) execute(ctx context.Context, messages []chain.Hash) error {
 	firstWithdrawal, refunds, run := e.open.withdrawals, e.open.refunds, e.executeAll
-	if e.open.traced {
+	if guest.IsKernel(e.open.terms.Guest) {
+		run = e.executeKernel
+	} else if e.open.traced {
 		run = e.executeEach
 	}
+	first, held := e.live.Messages(), e.held()
 	if err := run(ctx, messages); err != nil {
 		return err
 	}
 	e.copyScratch()
 	e.balances, e.open.stopped = e.balances.after(e.live), e.live.Ended()
+	if e.copyApplications(); e.open.hasKernel() {
+		e.checkSum(held, first, firstWithdrawal)
+	}
 	e.open.unpaid = add(e.open.unpaid, add(e.open.refunds-refunds, audit.Accepted(e.live, e.open.stamp, firstWithdrawal, e.open.withdrawals)))
 	return nil
 }
@@ -276,7 +286,7 @@ func (e *executor) reach(b *chain.Block) {
 	if e.alarm != nil {
 		return
 	}
-	e.owed = e.balances.sum()
+	e.owed = e.held()
 	for _, owing := range e.epochs() {
 		e.owed = add(e.owed, owing.unpaid)
 	}

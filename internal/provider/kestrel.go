@@ -19,17 +19,18 @@ type kestrel struct {
 	time    int64 // This is of that block, in Unix milliseconds.
 	inForce chain.Enactment
 
-	recorded  uint64
-	unpaid    []epoch // These come before the confirmed one, and have pages left.
-	confirmed epoch   // This is the newest such.
-	pending   []epoch // These are closed and not confirmed, oldest first.
-	open      epoch
-	balances  balances
-	scratch   scratch
-	traced    bool // Some epoch so far has had a guest other than the built-in one.
-	closing   bool // The block closed the open epoch, whose end has yet to be executed.
+	recorded     uint64
+	unpaid       []epoch // These come before the confirmed one, and have pages left.
+	confirmed    epoch   // This is the newest such.
+	pending      []epoch // These are closed and not confirmed, oldest first.
+	open         epoch
+	balances     balances
+	scratch      scratch
+	applications applications
+	traced       bool // Calls may have moved money, in some epoch so far.
+	closing      bool // The block closed the open epoch, whose end has yet to be executed.
 
-	// owed is the balances, and the withdrawals and refunds that are due and not yet paid.
+	// owed is the balances, what applications hold, and the withdrawals and refunds that are due and not yet paid.
 	owed, escrow uint64
 }
 

@@ -12,7 +12,7 @@ import (
 
 // Bug 1842. A guest that stores seldom can still fill all of its memory in time.
 func TestAValidatorRecoversInTimeFromAllThatATimedGuestMayKeep(t *testing.T) {
-	guide, err := os.ReadFile("../../../docs/applications.md")
+	guide, err := os.ReadFile("../../../docs/raw-guests.md")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
 	"strconv"
 	"strings"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -41,48 +44,58 @@ func (w *Wallet) Call(ctx context.Context, call chain.Call, as Notation) error {
 		if v.answer == nil {
 			return errors.Join(w.report(receipt, text), v.err())
 		}
-		result, err := w.resultOf(ctx, receipt.ID)
-		switch {
-		case err != nil:
+		answer, err := w.resultOf(ctx, receipt.ID)
+		if err != nil {
 			w.note("Its result is not known: %v.", err)
 			return errors.Join(w.reportWith(receipt, v, text), v.err())
-		case len(result) > 0 && v.answer.Accepted:
-			text += "Result: " + as.show(result) + "\n"
-		case len(result) > 0:
-			text += "The application says: " + Notation("text").show(result) + "\n"
+		}
+		text += describeOutcome(v.answer.Rejection, answer.Result, answer.Report, as)
+		var report json.RawMessage
+		if answer.Report != nil {
+			if report, err = encode(answer.Report); err != nil {
+				return err
+			}
 		}
 		return errors.Join(w.reportWith(struct {
 			chain.Receipt
-			Result []byte `json:"result"`
-		}{receipt, append([]byte{}, result...)}, v, text), v.err())
+			Result []byte          `json:"result"`
+			Report json.RawMessage `json:"report,omitempty"`
+		}{receipt, append([]byte{}, answer.Result...), report}, v, text), v.err())
 	})
 }
 
-func (w *Wallet) resultOf(ctx context.Context, id chain.MoveID) (result []byte, _ error) {
+func (w *Wallet) resultOf(ctx context.Context, id chain.MoveID) (agreed *api.ResultResponse, _ error) {
 	saved, err := askOf(ctx, w, w.Ledger.Move, id)
 	if err != nil {
 		return nil, err
 	}
+	agreed = &api.ResultResponse{}
 	for i, watcher := range w.Watchers {
 		answer, err := askOf(ctx, w, watcher.Result, saved.Move.GetMessage())
 		if err != nil {
 			return nil, fmt.Errorf("the watcher at %s: %w", watcher.Addr(), err)
 		}
-		if i > 0 && !bytes.Equal(answer.Result, result) {
+		if i > 0 && (!bytes.Equal(answer.Result, agreed.Result) || !proto.Equal(answer.Report, agreed.Report)) {
 			return nil, errors.New("the watchers disagree, so one of them lies")
 		}
-		result = answer.Result
+		agreed = answer
 	}
-	return result, nil
+	return agreed, nil
 }
 
-// ReadState reports a stretch of an application's own state, on one watcher's word.
-func (w *Wallet) ReadState(ctx context.Context, offset, length uint32, as Notation) error {
+// ReadState reports a stretch of an application's own state, on one watcher's word. The id is zero for a raw guest.
+func (w *Wallet) ReadState(ctx context.Context, app chain.AppID, offset, length uint32, as Notation) error {
 	status, err := w.status(ctx)
 	if err != nil {
 		return err
 	}
+	if app.IsZero() && status.Constants.Chain().Kernel() {
+		return errors.New("this chain's guest is the kernel, so name the application with --app")
+	}
 	answer, err := askWatchers(ctx, w, func(ctx context.Context, watcher *client.Watcher) (*api.ReadResponse, error) {
+		if !app.IsZero() {
+			return watcher.ReadApp(ctx, status.ChainID(), app, offset, length)
+		}
 		return watcher.Read(ctx, status.ChainID(), offset, length)
 	})
 	if err != nil {

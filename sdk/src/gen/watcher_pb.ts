@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file watcher.proto.
  */
 export const file_watcher: GenFile = /*@__PURE__*/
-  fileDesc("Cg13YXRjaGVyLnByb3RvEgprZXN0cmVsLnYxIhYKFFdhdGNoZXJTdGF0dXNSZXF1ZXN0Iq0DCg1XYXRjaGVyU3RhdHVzEg4KBmhlaWdodBgBIAEoBBINCgVlcG9jaBgCIAEoBBIXCg9jb25maXJtZWRfZXBvY2gYAyABKAQSDQoFcmVhZHkYBCABKAgSCwoDd2h5GAUgASgJEgsKA2tleRgGIAEoCRIMCgRzcGFuGAcgASgJEg4KBmFncmVlcxgIIAEoCBIUCgxmYWxzZV9jbGFpbXMYCSABKA0SEgoKdGlja3NfbGVmdBgKIAEoBBINCgVhbGFybRgLIAEoCRIRCgltb3Zlc19kdWUYDCABKA0SEgoKbW92ZXNfc2VudBgOIAEoBBIPCgdyZWJ1aWxkGBAgASgBEhgKEHJlY292ZXJlZF9oZWlnaHQYESABKAQSFwoPcmVwbGF5ZWRfZXBvY2hzGB4gASgNEhUKDXRydXN0ZWRfZXBvY2gYHyABKAQSEAoIY2hlY2tpbmcYICABKAgSDwoHdm91Y2hlcxghIAEoCBINCgVkb3VidBgiIAEoCRIPCgd2ZXJzaW9uGCggASgJEg0KBXRyaWFsGDwgASgISgQIDRAOSgQIDxAQSgQIEhATIkUKDkJhbGFuY2VSZXF1ZXN0Eg8KB2FjY291bnQYASABKA0SDQoFY2hhaW4YAiABKAkSEwoLdW5jb25maXJtZWQYAyABKAgiZgoPQmFsYW5jZVJlc3BvbnNlEg8KB2JhbGFuY2UYASABKAQSDQoFZXBvY2gYAiABKAQSMwoLdW5jb25maXJtZWQYAyABKAsyHi5rZXN0cmVsLnYxLlVuY29uZmlybWVkQmFsYW5jZSI1ChJVbmNvbmZpcm1lZEJhbGFuY2USDwoHYmFsYW5jZRgBIAEoBBIOCgZoZWlnaHQYAiABKAQiLAoLUGFnZVJlcXVlc3QSDQoFZXBvY2gYASABKAQSDgoGbnVtYmVyGAIgASgNIioKDFBhZ2VSZXNwb25zZRIMCgRwYWdlGAEgASgMEgwKBHBhdGgYAiADKAkiTgoOUmVzdWx0UmVzcG9uc2USLAoHdmVyZGljdBgBIAEoCzIbLmtlc3RyZWwudjEuVmVyZGljdFJlc3BvbnNlEg4KBnJlc3VsdBgCIAEoDCI8CgtSZWFkUmVxdWVzdBINCgVjaGFpbhgBIAEoCRIOCgZvZmZzZXQYAiABKA0SDgoGbGVuZ3RoGAMgASgNIiwKDFJlYWRSZXNwb25zZRIMCgRkYXRhGAEgASgMEg4KBmhlaWdodBgCIAEoBDLBAwoHV2F0Y2hlchJFCgZTdGF0dXMSIC5rZXN0cmVsLnYxLldhdGNoZXJTdGF0dXNSZXF1ZXN0Ghkua2VzdHJlbC52MS5XYXRjaGVyU3RhdHVzEkIKB0JhbGFuY2USGi5rZXN0cmVsLnYxLkJhbGFuY2VSZXF1ZXN0Ghsua2VzdHJlbC52MS5CYWxhbmNlUmVzcG9uc2USPQoHVmVyZGljdBIVLmtlc3RyZWwudjEuTWVzc2FnZUlEGhsua2VzdHJlbC52MS5WZXJkaWN0UmVzcG9uc2USOQoERmVlZBIXLmtlc3RyZWwudjEuRmVlZFJlcXVlc3QaGC5rZXN0cmVsLnYxLkZlZWRSZXNwb25zZRI5CgRQYWdlEhcua2VzdHJlbC52MS5QYWdlUmVxdWVzdBoYLmtlc3RyZWwudjEuUGFnZVJlc3BvbnNlEjsKBlJlc3VsdBIVLmtlc3RyZWwudjEuTWVzc2FnZUlEGhoua2VzdHJlbC52MS5SZXN1bHRSZXNwb25zZRI5CgRSZWFkEhcua2VzdHJlbC52MS5SZWFkUmVxdWVzdBoYLmtlc3RyZWwudjEuUmVhZFJlc3BvbnNlQidaJWdpdGh1Yi5jb20va2VzdHJlbC1icmlkZ2Uva2VzdHJlbC9hcGliBnByb3RvMw", [file_ledger]);
+  fileDesc("Cg13YXRjaGVyLnByb3RvEgprZXN0cmVsLnYxIhYKFFdhdGNoZXJTdGF0dXNSZXF1ZXN0Iq0DCg1XYXRjaGVyU3RhdHVzEg4KBmhlaWdodBgBIAEoBBINCgVlcG9jaBgCIAEoBBIXCg9jb25maXJtZWRfZXBvY2gYAyABKAQSDQoFcmVhZHkYBCABKAgSCwoDd2h5GAUgASgJEgsKA2tleRgGIAEoCRIMCgRzcGFuGAcgASgJEg4KBmFncmVlcxgIIAEoCBIUCgxmYWxzZV9jbGFpbXMYCSABKA0SEgoKdGlja3NfbGVmdBgKIAEoBBINCgVhbGFybRgLIAEoCRIRCgltb3Zlc19kdWUYDCABKA0SEgoKbW92ZXNfc2VudBgOIAEoBBIPCgdyZWJ1aWxkGBAgASgBEhgKEHJlY292ZXJlZF9oZWlnaHQYESABKAQSFwoPcmVwbGF5ZWRfZXBvY2hzGB4gASgNEhUKDXRydXN0ZWRfZXBvY2gYHyABKAQSEAoIY2hlY2tpbmcYICABKAgSDwoHdm91Y2hlcxghIAEoCBINCgVkb3VidBgiIAEoCRIPCgd2ZXJzaW9uGCggASgJEg0KBXRyaWFsGDwgASgISgQIDRAOSgQIDxAQSgQIEhATIkUKDkJhbGFuY2VSZXF1ZXN0Eg8KB2FjY291bnQYASABKA0SDQoFY2hhaW4YAiABKAkSEwoLdW5jb25maXJtZWQYAyABKAgiZgoPQmFsYW5jZVJlc3BvbnNlEg8KB2JhbGFuY2UYASABKAQSDQoFZXBvY2gYAiABKAQSMwoLdW5jb25maXJtZWQYAyABKAsyHi5rZXN0cmVsLnYxLlVuY29uZmlybWVkQmFsYW5jZSI1ChJVbmNvbmZpcm1lZEJhbGFuY2USDwoHYmFsYW5jZRgBIAEoBBIOCgZoZWlnaHQYAiABKAQiLAoLUGFnZVJlcXVlc3QSDQoFZXBvY2gYASABKAQSDgoGbnVtYmVyGAIgASgNIioKDFBhZ2VSZXNwb25zZRIMCgRwYWdlGAEgASgMEgwKBHBhdGgYAiADKAkidgoOUmVzdWx0UmVzcG9uc2USLAoHdmVyZGljdBgBIAEoCzIbLmtlc3RyZWwudjEuVmVyZGljdFJlc3BvbnNlEg4KBnJlc3VsdBgCIAEoDBImCgZyZXBvcnQYAyABKAsyFi5rZXN0cmVsLnYxLkNhbGxSZXBvcnQiWwoKQ2FsbFJlcG9ydBIMCgRmdWVsGAEgASgEEgoKAnBjGAIgASgNEg0KBWZhdWx0GAMgASgJEiQKBmV2ZW50cxgEIAMoCzIULmtlc3RyZWwudjEuQXBwRXZlbnQiGQoIQXBwRXZlbnQSDQoFd29yZHMYASADKAQieAoKVHJ5UmVxdWVzdBINCgVjaGFpbhgBIAEoCRILCgNhcHAYAiABKAkSDAoEZnJvbRgDIAEoDRINCgVsaW1pdBgEIAEoBBIQCghhcmd1bWVudBgFIAEoBBIMCgRkYXRhGAYgASgMEhEKCWFsbG93YW5jZRgHIAEoDSLwAQoLVHJ5UmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEhAKCGFjY2VwdGVkGAIgASgIEhEKCXJlamVjdGlvbhgDIAEoCRIOCgZyZXN1bHQYBCABKAwSJgoGcmVwb3J0GAUgASgLMhYua2VzdHJlbC52MS5DYWxsUmVwb3J0EhEKCWFsbG93YW5jZRgGIAEoBBINCgVjZWxscxgHIAEoBBIUCgxjZWxsc190b19idXkYCCABKAQSJQoIcGF5bWVudHMYCSADKAsyEy5rZXN0cmVsLnYxLlBheW1lbnQSFQoNbW9yZV9wYXltZW50cxgKIAEoCCI6CgdQYXltZW50Eg8KB2FjY291bnQYASABKA0SEAoIcmVjZWl2ZWQYAiABKAQSDAoEc2VudBgDIAEoBCJJCgtSZWFkUmVxdWVzdBINCgVjaGFpbhgBIAEoCRIOCgZvZmZzZXQYAiABKA0SDgoGbGVuZ3RoGAMgASgNEgsKA2FwcBgEIAEoCSJPCgxSZWFkUmVzcG9uc2USDAoEZGF0YRgBIAEoDBIOCgZoZWlnaHQYAiABKAQSDQoFaG9sZHMYAyABKAQSEgoKZnJlZV9jZWxscxgEIAEoBDL5AwoHV2F0Y2hlchJFCgZTdGF0dXMSIC5rZXN0cmVsLnYxLldhdGNoZXJTdGF0dXNSZXF1ZXN0Ghkua2VzdHJlbC52MS5XYXRjaGVyU3RhdHVzEkIKB0JhbGFuY2USGi5rZXN0cmVsLnYxLkJhbGFuY2VSZXF1ZXN0Ghsua2VzdHJlbC52MS5CYWxhbmNlUmVzcG9uc2USPQoHVmVyZGljdBIVLmtlc3RyZWwudjEuTWVzc2FnZUlEGhsua2VzdHJlbC52MS5WZXJkaWN0UmVzcG9uc2USOQoERmVlZBIXLmtlc3RyZWwudjEuRmVlZFJlcXVlc3QaGC5rZXN0cmVsLnYxLkZlZWRSZXNwb25zZRI5CgRQYWdlEhcua2VzdHJlbC52MS5QYWdlUmVxdWVzdBoYLmtlc3RyZWwudjEuUGFnZVJlc3BvbnNlEjsKBlJlc3VsdBIVLmtlc3RyZWwudjEuTWVzc2FnZUlEGhoua2VzdHJlbC52MS5SZXN1bHRSZXNwb25zZRI5CgRSZWFkEhcua2VzdHJlbC52MS5SZWFkUmVxdWVzdBoYLmtlc3RyZWwudjEuUmVhZFJlc3BvbnNlEjYKA1RyeRIWLmtlc3RyZWwudjEuVHJ5UmVxdWVzdBoXLmtlc3RyZWwudjEuVHJ5UmVzcG9uc2VCJ1olZ2l0aHViLmNvbS9rZXN0cmVsLWJyaWRnZS9rZXN0cmVsL2FwaWIGcHJvdG8z", [file_ledger]);
 
 /**
  * @generated from message kestrel.v1.WatcherStatusRequest
@@ -348,6 +348,13 @@ export type ResultResponse = Message<"kestrel.v1.ResultResponse"> & {
    * @generated from field: bytes result = 2;
    */
   result: Uint8Array;
+
+  /**
+   * Only the kernel gives one.
+   *
+   * @generated from field: kestrel.v1.CallReport report = 3;
+   */
+  report?: CallReport | undefined;
 };
 
 /**
@@ -356,6 +363,227 @@ export type ResultResponse = Message<"kestrel.v1.ResultResponse"> & {
  */
 export const ResultResponseSchema: GenMessage<ResultResponse> = /*@__PURE__*/
   messageDesc(file_watcher, 7);
+
+/**
+ * CallReport is what the kernel says of a call.
+ *
+ * @generated from message kestrel.v1.CallReport
+ */
+export type CallReport = Message<"kestrel.v1.CallReport"> & {
+  /**
+   * What the call used. If it ran out, that is a little more than it had.
+   *
+   * @generated from field: uint64 fuel = 1;
+   */
+  fuel: bigint;
+
+  /**
+   * The address of the instruction at which it ended, or 0 if it never began.
+   *
+   * @generated from field: uint32 pc = 2;
+   */
+  pc: number;
+
+  /**
+   * If the application faulted, a phrase on how.
+   *
+   * @generated from field: string fault = 3;
+   */
+  fault: string;
+
+  /**
+   * At most four, and none unless the call was accepted. They are the application's own claims, and move no money.
+   *
+   * @generated from field: repeated kestrel.v1.AppEvent events = 4;
+   */
+  events: AppEvent[];
+};
+
+/**
+ * Describes the message kestrel.v1.CallReport.
+ * Use `create(CallReportSchema)` to create a new message.
+ */
+export const CallReportSchema: GenMessage<CallReport> = /*@__PURE__*/
+  messageDesc(file_watcher, 8);
+
+/**
+ * @generated from message kestrel.v1.AppEvent
+ */
+export type AppEvent = Message<"kestrel.v1.AppEvent"> & {
+  /**
+   * The four that were given to emit.
+   *
+   * @generated from field: repeated uint64 words = 1;
+   */
+  words: bigint[];
+};
+
+/**
+ * Describes the message kestrel.v1.AppEvent.
+ * Use `create(AppEventSchema)` to create a new message.
+ */
+export const AppEventSchema: GenMessage<AppEvent> = /*@__PURE__*/
+  messageDesc(file_watcher, 9);
+
+/**
+ * @generated from message kestrel.v1.TryRequest
+ */
+export type TryRequest = Message<"kestrel.v1.TryRequest"> & {
+  /**
+   * The chain's id.
+   *
+   * @generated from field: string chain = 1;
+   */
+  chain: string;
+
+  /**
+   * The application's id.
+   *
+   * @generated from field: string app = 2;
+   */
+  app: string;
+
+  /**
+   * The index of the caller's account.
+   *
+   * @generated from field: uint32 from = 3;
+   */
+  from: number;
+
+  /**
+   * The most cents that the application may take.
+   *
+   * @generated from field: uint64 limit = 4;
+   */
+  limit: bigint;
+
+  /**
+   * @generated from field: uint64 argument = 5;
+   */
+  argument: bigint;
+
+  /**
+   * Up to 240 bytes.
+   *
+   * @generated from field: bytes data = 6;
+   */
+  data: Uint8Array;
+
+  /**
+   * By default, the most that a call may have.
+   *
+   * @generated from field: uint32 allowance = 7;
+   */
+  allowance: number;
+};
+
+/**
+ * Describes the message kestrel.v1.TryRequest.
+ * Use `create(TryRequestSchema)` to create a new message.
+ */
+export const TryRequestSchema: GenMessage<TryRequest> = /*@__PURE__*/
+  messageDesc(file_watcher, 10);
+
+/**
+ * @generated from message kestrel.v1.TryResponse
+ */
+export type TryResponse = Message<"kestrel.v1.TryResponse"> & {
+  /**
+   * The copy is of the state after this block.
+   *
+   * @generated from field: uint64 height = 1;
+   */
+  height: bigint;
+
+  /**
+   * As in a verdict, if the application had all the room that it wanted.
+   *
+   * @generated from field: bool accepted = 2;
+   */
+  accepted: boolean;
+
+  /**
+   * @generated from field: string rejection = 3;
+   */
+  rejection: string;
+
+  /**
+   * @generated from field: bytes result = 4;
+   */
+  result: Uint8Array;
+
+  /**
+   * @generated from field: kestrel.v1.CallReport report = 5;
+   */
+  report?: CallReport | undefined;
+
+  /**
+   * The least with which the call would end in the same way, its data included. Buying room takes 128 more.
+   *
+   * @generated from field: uint64 allowance = 6;
+   */
+  allowance: bigint;
+
+  /**
+   * The cells of storage that it would take, and how many of those the application has no room for.
+   *
+   * @generated from field: uint64 cells = 7;
+   */
+  cells: bigint;
+
+  /**
+   * @generated from field: uint64 cells_to_buy = 8;
+   */
+  cellsToBuy: bigint;
+
+  /**
+   * The balances that it would change, up to 100, and whether there are others.
+   *
+   * @generated from field: repeated kestrel.v1.Payment payments = 9;
+   */
+  payments: Payment[];
+
+  /**
+   * @generated from field: bool more_payments = 10;
+   */
+  morePayments: boolean;
+};
+
+/**
+ * Describes the message kestrel.v1.TryResponse.
+ * Use `create(TryResponseSchema)` to create a new message.
+ */
+export const TryResponseSchema: GenMessage<TryResponse> = /*@__PURE__*/
+  messageDesc(file_watcher, 11);
+
+/**
+ * @generated from message kestrel.v1.Payment
+ */
+export type Payment = Message<"kestrel.v1.Payment"> & {
+  /**
+   * @generated from field: uint32 account = 1;
+   */
+  account: number;
+
+  /**
+   * In cents. One of them is 0.
+   *
+   * @generated from field: uint64 received = 2;
+   */
+  received: bigint;
+
+  /**
+   * @generated from field: uint64 sent = 3;
+   */
+  sent: bigint;
+};
+
+/**
+ * Describes the message kestrel.v1.Payment.
+ * Use `create(PaymentSchema)` to create a new message.
+ */
+export const PaymentSchema: GenMessage<Payment> = /*@__PURE__*/
+  messageDesc(file_watcher, 12);
 
 /**
  * @generated from message kestrel.v1.ReadRequest
@@ -369,7 +597,7 @@ export type ReadRequest = Message<"kestrel.v1.ReadRequest"> & {
   chain: string;
 
   /**
-   * In bytes, from the start of the table, which has 32 MiB.
+   * In bytes, from the start of scratch, which has 32 MiB. An application's global variables take the next 32 MiB.
    *
    * @generated from field: uint32 offset = 2;
    */
@@ -381,6 +609,13 @@ export type ReadRequest = Message<"kestrel.v1.ReadRequest"> & {
    * @generated from field: uint32 length = 3;
    */
   length: number;
+
+  /**
+   * The application's id. It is needed under the kernel, and only there.
+   *
+   * @generated from field: string app = 4;
+   */
+  app: string;
 };
 
 /**
@@ -388,7 +623,7 @@ export type ReadRequest = Message<"kestrel.v1.ReadRequest"> & {
  * Use `create(ReadRequestSchema)` to create a new message.
  */
 export const ReadRequestSchema: GenMessage<ReadRequest> = /*@__PURE__*/
-  messageDesc(file_watcher, 8);
+  messageDesc(file_watcher, 13);
 
 /**
  * @generated from message kestrel.v1.ReadResponse
@@ -403,6 +638,18 @@ export type ReadResponse = Message<"kestrel.v1.ReadResponse"> & {
    * @generated from field: uint64 height = 2;
    */
   height: bigint;
+
+  /**
+   * Under the kernel: the cents that the application holds, and how many more cells its storage may take.
+   *
+   * @generated from field: uint64 holds = 3;
+   */
+  holds: bigint;
+
+  /**
+   * @generated from field: uint64 free_cells = 4;
+   */
+  freeCells: bigint;
 };
 
 /**
@@ -410,7 +657,7 @@ export type ReadResponse = Message<"kestrel.v1.ReadResponse"> & {
  * Use `create(ReadResponseSchema)` to create a new message.
  */
 export const ReadResponseSchema: GenMessage<ReadResponse> = /*@__PURE__*/
-  messageDesc(file_watcher, 9);
+  messageDesc(file_watcher, 14);
 
 /**
  * Watcher is served by every watcher and provider. It knows what the ledger does
@@ -488,7 +735,7 @@ export const Watcher: GenService<{
     output: typeof ResultResponseSchema;
   },
   /**
-   * Read gives a stretch of an application's own state, which is the guest's scratch table. Like an unconfirmed balance,
+   * Read gives a stretch of an application's storage, or of a raw guest's scratch table. Like an unconfirmed balance,
    * it counts all that was saved when the call began. It fails with "failed_precondition" if the guest is the built-in one.
    *
    * @generated from rpc kestrel.v1.Watcher.Read
@@ -497,6 +744,18 @@ export const Watcher: GenService<{
     methodKind: "unary";
     input: typeof ReadRequestSchema;
     output: typeof ReadResponseSchema;
+  },
+  /**
+   * Try runs a call on a copy of the state that Read shows, and changes nothing. It needs no signature and costs no fee.
+   * With no limit it is a read-only call. The application may act otherwise later, so only the limit protects a caller.
+   * A provider fails with "unimplemented".
+   *
+   * @generated from rpc kestrel.v1.Watcher.Try
+   */
+  try: {
+    methodKind: "unary";
+    input: typeof TryRequestSchema;
+    output: typeof TryResponseSchema;
   },
 }> = /*@__PURE__*/
   serviceDesc(file_watcher, 0);

@@ -19,7 +19,7 @@ func CheckGuest(c chain.Constants, h params.Hardware, file []byte, timed bool) e
 		return bare.TryPace(file, bare.LikelyCalls()...)
 	}
 	if err := params.CheckAnyGuest(c, h); err != nil {
-		return fmt.Errorf("%w: %w. If you have timed it as docs/applications.md says, add --timed-guest", params.ErrSlowGuest, err)
+		return fmt.Errorf("%w: %w. If you have timed it as docs/raw-guests.md says, add --timed-guest", params.ErrSlowGuest, err)
 	}
 	return nil
 }

@@ -1,0 +1,44 @@
+package client
+
+import (
+	"context"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+)
+
+// ReadApp is Read for one of the kernel's applications. The answer also says how much money and room that has.
+func (w *Watcher) ReadApp(ctx context.Context, id chain.ID, app chain.AppID, offset, length uint32) (*api.ReadResponse, error) {
+	return w.rpc.Read(ctx, &api.ReadRequest{Chain: id.String(), App: app.String(), Offset: offset, Length: length})
+}
+
+// Try runs a call on the watcher's copy of the newest state, and changes nothing. A call with no Allowance gets
+// the most that any may have, and its Room is ignored. Each text in the answer is one plain line, and safe to show.
+func (w *Watcher) Try(ctx context.Context, id chain.ID, from chain.Account, call chain.Call) (*api.TryResponse, error) {
+	answer, err := w.rpc.Try(ctx, &api.TryRequest{
+		Chain: id.String(), App: call.App.String(), From: uint32(from),
+		Limit: call.Limit, Argument: call.Argument, Data: []byte(call.Data), Allowance: call.Allowance,
+	})
+	if err != nil {
+		return nil, err
+	}
+	if tameTexts(answer); answer.Report != nil {
+		tameTexts(answer.Report)
+	}
+	return answer, nil
+}
+
+// UsualAllowance is for a call to an application of which no trial says more.
+const UsualAllowance = 2 * chain.UnitFuel
+
+// AllowanceAfter is an allowance for a call that has been tried, on a chain with some constants. Other calls may come
+// first, so it adds a quarter, and then all that the last fee buys. Only the fee depends on it, so it is safe to raise.
+func AllowanceAfter(trial *api.TryResponse, c chain.Constants) uint32 {
+	if outOfFuel, _ := api.Rejection(abi.OutOfFuel); trial.Rejection == outOfFuel {
+		return uint32(min(UsualAllowance, c.BlockSteps)) // No allowance is enough, so a high one would be wasted.
+	}
+	needed := min(trial.Allowance, c.BlockSteps) + abi.BasicAllowance
+	units := (needed + needed/4 + chain.UnitFuel - 1) / chain.UnitFuel
+	return uint32(min(units*chain.UnitFuel, c.BlockSteps))
+}

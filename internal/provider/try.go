@@ -1,0 +1,141 @@
+package provider
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/guest/appabi"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+	"github.com/kestrel-bridge/kestrel/internal/vm/apps"
+)
+
+// This file lets users read an application's storage under the kernel, and try a call without making it.
+
+// mostPayments bounds the balances that an answer lists.
+const mostPayments = 100
+
+// trying has room for one trial in the whole process, so strangers' trials can take only one core from the executor.
+var trying = make(chan struct{}, 1)
+
+// deployed is an application in a view that holds all that was saved when a request began.
+type deployed struct {
+	apps.App
+	view
+	id     chain.AppID
+	number uint32
+}
+
+// findApplication asks the ledger for an application's number, since the kernel knows no ids.
+func (w watcher) findApplication(ctx context.Context, id string) (d deployed, _ error) {
+	if err := d.id.UnmarshalText([]byte(id)); err != nil {
+		return d, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("app: %w", err))
+	}
+	said, err := askAside(ctx, func(ctx context.Context) (*api.ApplicationResponse, error) { return w.feeds.Application(ctx, d.id) })
+	if err != nil {
+		return d, errBusy()
+	} else if said.Application == nil {
+		return d, connect.NewError(connect.CodeNotFound, fmt.Errorf("no application %s is deployed on this chain, as of block %d", d.id, said.Height))
+	}
+	if d.view, err = w.newestView(ctx); err != nil {
+		return d, err
+	}
+	var found bool
+	if d.number = said.Application.Number; d.applications.memory != nil {
+		d.App, found = apps.Find(d.applications.memory, d.number)
+	}
+	if !found {
+		return d, connect.NewError(connect.CodeUnavailable, errors.New("has yet to execute the application's deployment"))
+	}
+	return d, nil
+}
+
+func askAside[T any](ctx context.Context, ask func(context.Context) (T, error)) (answer T, err error) {
+	err = daemon.Aside(ctx, func() error {
+		ctx, cancel := context.WithTimeout(ctx, feedPatience)
+		defer cancel()
+		answer, err = ask(ctx)
+		return err
+	})
+	return answer, err
+}
+
+// readStorage is Read for one of the kernel's applications.
+func (w watcher) readStorage(ctx context.Context, r *api.ReadRequest) (*api.ReadResponse, error) {
+	if err := checkStretch(r, appabi.StorageSize); err != nil {
+		return nil, err
+	}
+	d, err := w.findApplication(ctx, r.App)
+	if err != nil {
+		return nil, err
+	}
+	answer := &api.ReadResponse{Data: make([]byte, r.Length), Height: d.height, Holds: d.Cents, FreeCells: d.Room}
+	d.ReadStorage(uint64(r.Offset), answer.Data)
+	return answer, nil
+}
+
+// Try implements api.WatcherHandler.
+func (w watcher) Try(ctx context.Context, r *api.TryRequest) (*api.TryResponse, error) {
+	switch {
+	case w.buys():
+		return nil, connect.NewError(connect.CodeUnimplemented, errors.New("a provider tries no calls, since its quotes must not wait; ask a watcher"))
+	case r.Chain != w.chain.String():
+		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("watches chain %s; pass the ledger's chain as chain", w.chain))
+	case r.From >= abi.MaxAccounts || len(r.Data) > abi.MaxData:
+		return nil, connect.NewError(connect.CodeInvalidArgument,
+			fmt.Errorf("an account's index is less than %d, and a call has up to %d bytes of data", abi.MaxAccounts, abi.MaxData))
+	}
+	d, err := w.findApplication(ctx, r.App)
+	if err != nil {
+		return nil, err
+	}
+	call := chain.Call{App: d.id, Allowance: r.Allowance, Argument: r.Argument, Limit: r.Limit, Data: string(r.Data)}
+	most := d.open.terms.Constants.BlockSteps
+	if r.Allowance == 0 {
+		call.Allowance = uint32(most)
+	}
+	if least := call.LeastAllowance(); uint64(call.Allowance) < least || uint64(call.Allowance) > most {
+		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("this call's allowance must be from %d to %d", least, most))
+	}
+	status, err := askAside(ctx, w.feeds.Status)
+	if err != nil {
+		return nil, errBusy()
+	}
+	// The copy has all the room that it wants, so that the answer can say how much the call needs.
+	messages := append([]chain.Message{
+		chain.BlockMessage(d.height+1, int(status.Accounts), time.Now().UnixMilli()), chain.RoomMessage(d.number, abi.HeapCells),
+	}, call.AppMessages(chain.Account(r.From), d.number)...)
+	trial, err := askAside(ctx, func(ctx context.Context) (trial apps.Trial, err error) {
+		err = wait.Holding(ctx, trying, func() error {
+			trial, err = apps.Try(d.applications.memory, messages)
+			return err
+		})
+		return trial, err
+	})
+	if err != nil {
+		return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("cannot try the call just now: %w", err))
+	}
+	return tryResponse(d, call, trial), nil
+}
+
+func tryResponse(d deployed, call chain.Call, trial apps.Trial) *api.TryResponse {
+	answer := &api.TryResponse{
+		Height: d.height, Accepted: trial.Status == abi.Accepted, Result: trial.Result, Report: reportOf(trial.Outcome),
+		Allowance: call.LeastAllowance() - abi.CallFuel + trial.Fuel, Cells: trial.Cells, CellsToBuy: less(trial.Cells, d.Room),
+		MorePayments: len(trial.Balances) > mostPayments,
+	}
+	if !answer.Accepted {
+		answer.Rejection, _ = api.Rejection(uint32(trial.Status))
+	}
+	for _, b := range trial.Balances[:min(len(trial.Balances), mostPayments)] {
+		answer.Payments = append(answer.Payments, &api.Payment{Account: uint32(b.Account), Received: less(b.After, b.Before), Sent: less(b.Before, b.After)})
+	}
+	return answer
+}
