@@ -37,6 +37,7 @@ A run ends where the boot gate has marked an outage, where a block is over 10 s 
 - **A file is never trusted.** It may be of a lost history, or ahead of a backup's blocks. It counts only up to the last kept block that it has.
 - **The watcher's files keep their formats.** `ends.v1.since` now has the cursor of the newest record, and not that of the session's start. Both mean that the records up to its height are of its history.
 - **A receipt also names the start of its run.** So it is refused even if the clocks went back, unless that was with memory too.
+- **Two histories that differ do not say which is lost.** Our first build called the receipt lost, and an existing test that passes the two the other way round caught that. A higher era now settles it. Otherwise, if the receipt's last run began later, the answer is "cannot tell".
 
 ## A bare height
 

@@ -37,6 +37,9 @@ func historyOf(statement map[string]string) api.Lineage {
 // checkHistory returns nil if no restore had undone a statement's block by the time that a recent one was signed.
 func checkHistory(statement, recent map[string]string) error {
 	own, now := historyOf(statement), historyOf(recent)
+	if number(statement["era"]) > number(recent["era"]) {
+		return nil // It is the later of the two.
+	}
 	if len(now) == 0 {
 		return fmt.Errorf("%w, since the recent receipt names no history; get a new one", ErrCannotTell)
 	}
@@ -44,16 +47,7 @@ func checkHistory(statement, recent map[string]string) error {
 	if len(own) == 0 {
 		standing = standingOfUnnamed(statement, now)
 	} else {
-		block := api.BlockName{Height: number(statement["block_height"]), Stamp: api.Stamp{Time: number(statement["block_time"])}}
-		if run := own.RunAt(block.Height); run.First == 1 || run != own[0] {
-			block.Began = run.Began
-		}
-		standing = now.Has(block)
-		// The receipt may be the later of the two. Its history then goes on from the other's last run, which has ended since.
-		last := now[len(now)-1]
-		if own[len(own)-1].First > last.First && own.Has(api.BlockName{Height: last.First, Stamp: api.Stamp{Time: last.Began}}) == api.Stands {
-			standing = api.Stands
-		}
+		standing = standingOfNamed(statement, own, now)
 	}
 	switch standing {
 	case api.Stands:
@@ -62,8 +56,26 @@ func checkHistory(statement, recent map[string]string) error {
 		return ErrRestored
 	default:
 		return fmt.Errorf("%w: most replicas have been down since before its block, and the two receipts do not say "+
-			"which history that was of; ask for a new receipt of the same fact", ErrCannotTell)
+			"which history it is of; ask for both again", ErrCannotTell)
 	}
+}
+
+// standingOfNamed is for a statement that has its own history.
+func standingOfNamed(statement map[string]string, own, now api.Lineage) api.Standing {
+	// It may be the later of the two. Its history then goes on from the other's last run, which has ended since.
+	ownLast, last := own[len(own)-1], now[len(now)-1]
+	if ownLast.First > last.First && own.Has(api.BlockName{Height: last.First, Stamp: api.Stamp{Time: last.Began}}) == api.Stands {
+		return api.Stands
+	}
+	block := api.BlockName{Height: number(statement["block_height"]), Stamp: api.Stamp{Time: number(statement["block_time"])}}
+	if run := own.RunAt(block.Height); run.First == 1 || run != own[0] {
+		block.Began = run.Began
+	}
+	standing := now.Has(block)
+	if standing == api.Lost && ownLast.Began > last.Began {
+		return api.Unknown // By the clocks, it is the other whose history has been lost.
+	}
+	return standing
 }
 
 // standingOfUnnamed is for a statement of an earlier release. That has a block's height, and for a move its time to the second.

@@ -59,6 +59,7 @@ function standingOfUnnamed(statement: Statement, now: Run[]): Standing {
 /** Says whether a restore had undone a statement's block by the time that a recent one was signed. */
 export function standingOf(statement: Statement, recent: Statement): Standing {
   const [own, now] = [historyOf(statement), historyOf(recent)];
+  if (BigInt(statement.era ?? 0) > BigInt(recent.era ?? 0)) return 'stands'; // It is the later of the two.
   if (now.length === 0) return 'unknown';
   if (own.length === 0) return standingOfUnnamed(statement, now);
   // The receipt may be the later of the two. Its history then goes on from the other's last run, which has ended since.
@@ -66,5 +67,7 @@ export function standingOf(statement: Statement, recent: Statement): Standing {
   if (own.at(-1)!.first > last.first && has(own, { height: last.first, time: last.began }) === 'stands') return 'stands';
   const [height, time] = [Number(statement.block_height), Number(statement.block_time)];
   const run = runAt(own, height);
-  return has(now, { height, time, ...(hasItsStart(own, run) && { began: run.began }) });
+  const standing = has(now, { height, time, ...(hasItsStart(own, run) && { began: run.began }) });
+  // By the clocks, it may be the other whose history has been lost.
+  return standing === 'lost' && own.at(-1)!.began > last.began ? 'unknown' : standing;
 }

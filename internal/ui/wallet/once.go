@@ -43,6 +43,9 @@ func errRepeat(earlier *api.Move) *RepeatError {
 }
 
 func (w *Wallet) errForgotten(o client.Order) *RepeatError {
+	if o.Cursor == "" {
+		return w.errUnknown(o.ID().String(), "that may be older than the ledger's memory (its file does not say which history it is of)")
+	}
 	return w.errUnknown(o.ID().String(), "that is older than the ledger's memory")
 }
 
