@@ -65,6 +65,7 @@ func (f *follower) weighEscrow(truths []*truth) (covered bool) {
 func (f *follower) back() {
 	truths := f.lineage(f.agenda)
 	covered := f.weighEscrow(truths)
+	f.noteDrained()
 	f.publish()
 	backing := make([]seat.Executed, len(truths))
 	for i, t := range truths {

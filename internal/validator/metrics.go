@@ -27,6 +27,7 @@ func (v *Validator) scrape(s *scrape.Readings) {
 	s.Gauge("window_ticks", "The total that confirms a claim.", float64(window))
 	s.Gauge("silent_ticks", "On a continuous chain, the most ticks for which its seat may have been listed as absent.", float64(o.silentTicks(v.started)))
 	s.Gauge("uncovered_cents", "How much more Kestrel owes than the escrow holds. It endorses nothing while this is above 0.", float64(o.uncovered))
+	s.Flag("bucket_drained", "1 if the chain has votes, and its seat's bucket of waiting has nothing to spare beyond its budgets.", o.drained)
 	s.Flag("stake_short", "1 if its seat's stake is below the bond that is in force, or one that has been announced.", o.stakeShort())
 	s.Flag("too_old", "1 if the terms that are announced or in force need a later release.", o.tooOld != nil)
 	s.Gauge("moves_due", "Moves that were due when its last turn began.", float64(status.MovesDue))

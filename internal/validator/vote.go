@@ -7,6 +7,11 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 )
 
+// noteDrained follows each head.
+func (f *follower) noteDrained() {
+	f.drained = slices.Contains(f.agenda.Drained, seatwire.OwnerPrefix(f.options.Seat.Seat()))
+}
+
 // vote returns what the validator votes for, which is nothing unless the chain has votes.
 //
 // It votes on the pending epochs that it has executed. While the escrow may be short it holds those votes back, which gives
@@ -16,7 +21,7 @@ func (f *follower) vote(truths []*truth, covered bool) chain.Vote {
 	if !a.Voting {
 		return chain.Vote{}
 	}
-	if len(truths) == 0 || !covered && !slices.Contains(a.Drained, seatwire.OwnerPrefix(f.options.Seat.Seat())) {
+	if len(truths) == 0 || !covered && !f.drained {
 		return f.voteOnConfirmed()
 	}
 	v := chain.Vote{First: truths[0].inbox.Epoch, Start: truths[0].start}

@@ -39,6 +39,7 @@ type state struct {
 	pending int8
 	since   int8 // the ticks since the last close
 	spared  int8 // So many more counted ticks are spared, since there were rivals.
+	lieAge  int8 // the ticks for which a lone lie has stood; there is at most one under the truth
 	wary    bool // The wait after a restore is being served.
 
 	voted    int8 // The ledger has the seat's votes on so many pending epochs.
@@ -74,16 +75,22 @@ func (s *state) unclaimed() (i int8) {
 	return i
 }
 
-// counting is how many of so many true votes count. None does from a lone lie on.
-func (s *state) counting(votes int8) int8 {
-	if i := s.unclaimed(); i < s.pending && s.epochs[i].claims == loneLie && !s.contested() {
-		return min(votes, i)
+func (s *state) hasLoneLie() bool {
+	i := s.unclaimed()
+	return i < s.pending && s.epochs[i].claims == loneLie
+}
+
+// counting is how many of so many true votes count. None does from a lone lie on, once that has stood for the short grace.
+func (h *honest) counting(s *state, votes int8) int8 {
+	stood := uint64(s.lieAge) >= h.bucket.ShortGrace || h.without == "time to contest a lie"
+	if s.hasLoneLie() && stood && !s.contested() {
+		return min(votes, s.unclaimed())
 	}
 	return votes
 }
 
 func (h *honest) late(s *state, spent uint64) bool {
-	counting := s.counting(s.voted)
+	counting := h.counting(s, s.voted)
 	return counting == 0 && s.behind || counting < s.pending && uint64(s.epochs[counting].age) >= h.bucket.GraceAt(spent)
 }
 
@@ -93,6 +100,7 @@ func (h *honest) claimTruth(s *state, i int8) {
 		e.claims = loneTruth
 	case loneLie:
 		h.contest(s, i)
+		s.lieAge = 0
 	}
 }
 
@@ -117,7 +125,7 @@ func (h *honest) arrive(s *state) {
 		h.claimTruth(s, s.sent.claim-1)
 	}
 	if s.sent.votes >= 0 && !s.forged {
-		s.voted, s.behind = max(s.voted, s.counting(s.sent.votes)), false
+		s.voted, s.behind = max(s.voted, h.counting(s, s.sent.votes)), false
 		s.changing = s.changing && s.voted < s.pending
 	}
 	s.sent = message{}
@@ -259,6 +267,9 @@ func (h *honest) tick(s state, spent uint64, lost, heard bool) {
 	}
 	for i := range s.pending {
 		s.epochs[i].age = min(s.epochs[i].age+1, h.period())
+	}
+	if s.hasLoneLie() {
+		s.lieAge = min(s.lieAge+1, int8(h.bucket.ShortGrace))
 	}
 	contested := s.contested()
 	spared := contested || counted && s.spared > 0 && h.without != "sparing the ticks after a dispute"

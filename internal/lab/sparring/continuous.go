@@ -102,7 +102,26 @@ func (l *Ledger) agree(d *ledger.Draft) {
 	_ = d.Lead(m) // The rules refuse it unless all the other seats echo that one.
 }
 
-// Echo has some seats endorse whatever a connected one does, in place of those that did before.
+// settle tallies the connected seats' votes, and those that echo the first of them, and ends a block with each settlement that is due.
+func (l *Ledger) settle(d *ledger.Draft) {
+	for _, n := range l.lines {
+		signed := n.backing.Vote
+		for _, seat := range l.rules.Seats() {
+			signer := chain.Signer{Seat: seat.Account, Signature: signed.Signature}
+			if secret, echoes := l.echoes[seat.Key]; echoes {
+				signer.Signature = signed.Sign(l.rules.ID(), secret)
+			} else if seat.Key != n.seat {
+				continue
+			}
+			_ = d.Lead(chain.Tally{Vote: signed.Vote, Signers: []chain.Signer{signer}}) // The rules refuse any that adds nothing.
+		}
+	}
+	for m, due := l.rules.Settlement(); due && d.Lead(m) == chain.OK; {
+		m, due = l.rules.Settlement()
+	}
+}
+
+// Echo has some seats endorse or vote for whatever a connected one does, in place of those that did before.
 func (l *Ledger) Echo(secrets ...ed25519.PrivateKey) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

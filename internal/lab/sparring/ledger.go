@@ -66,7 +66,7 @@ func New(g *genesis.Genesis) (*Ledger, error) {
 		pooled: map[chain.Name]bool{}, parts: map[parts.ID][]byte{},
 		start: g.Start, past: map[uint64]*partstore.Inboxes{},
 	}
-	l.pool.EndWith(l.agree)
+	l.pool.EndWith(func(d *ledger.Draft) { l.agree(d); l.settle(d) })
 	return l, l.open(g)
 }
 

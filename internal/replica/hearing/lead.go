@@ -85,6 +85,8 @@ type Lane struct {
 	// These are for a chain with votes. Each of the Votes is a tally with one signer, whose Seat is not set.
 	Votes      []Entry
 	EarlyPages []chain.PayPage
+	// MaySettle says that a majority has reported in this term. Until then the leader may not have heard of a restore.
+	MaySettle bool
 }
 
 // Entry is a move that a seat gave.
@@ -111,7 +113,7 @@ func (h *Hearer) Cut() Lane {
 			lane.Entries = append(lane.Entries, e)
 		}
 	}
-	lane.EarlyPages = l.early.list()
+	lane.EarlyPages, lane.MaySettle = l.early.list(), l.answered
 	l.queue, l.building, l.begun = slices.Delete(l.queue, 0, taken), true, true
 	return lane
 }

@@ -3,7 +3,7 @@ package hearing
 import "time"
 
 // Only an operator knows that a majority's disks have been put back, and tells those replicas. Another may lead. So they
-// say it in their reports until a block has, and a leader makes no agreement before a majority has reported in its term.
+// say it in their reports until a block has, and a leader makes no agreement or settlement before a majority has reported in its term.
 
 // Restore is what a replica knows of that.
 type Restore uint8

@@ -47,7 +47,7 @@ func (l *Leader) Run(ctx context.Context) error {
 		l.pool.EndWith(func(d *ledger.Draft) {
 			l.hold(d, cannotLeave)
 			l.agree(d, lane.Endorsements)
-			l.settle(d, lane.EarlyPages)
+			l.settle(d, lane)
 		})
 		err := l.commitBlock(ctx, now, func(d *ledger.Draft) { refused = l.place(d, lane) })
 		if err != nil {

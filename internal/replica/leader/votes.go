@@ -13,7 +13,7 @@ import (
 // These are the leader's own entries in a block of a chain with votes. The caller holds the ledger's lock.
 
 // tally puts the seats' votes into a block, and reports whether it has refused one that the rules said they wanted.
-// It follows the claims, since a vote against a lone lie counts only once that has a rival.
+// It follows the claims, since a vote against an old lie counts only once that has a rival.
 //
 // A block takes one vote from each seat, so the vote that goes furthest is tried first.
 func (l *Leader) tally(d *ledger.Draft, votes []hearing.Entry) (refused bool) {
@@ -56,7 +56,10 @@ func groupVotes(votes []hearing.Entry) (groups [][]hearing.Entry) {
 }
 
 // settle ends a block with every settlement that is due, and then with the pages that seats have proved ahead of those.
-func (l *Leader) settle(d *ledger.Draft, early []chain.PayPage) {
+func (l *Leader) settle(d *ledger.Draft, lane hearing.Lane) {
+	if !lane.MaySettle {
+		return
+	}
 	rules := l.Applied.Ledger
 	for m, due := rules.Settlement(); due; m, due = rules.Settlement() {
 		if reason := d.Lead(m); reason != chain.OK {
@@ -64,7 +67,7 @@ func (l *Leader) settle(d *ledger.Draft, early []chain.PayPage) {
 			break
 		}
 	}
-	for _, page := range early {
+	for _, page := range lane.EarlyPages {
 		if !d.RoomInLane(page) {
 			return
 		}

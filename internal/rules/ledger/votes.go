@@ -57,7 +57,9 @@ func (l *Ledger) standings() standings {
 	if l.Contested() {
 		return s
 	}
-	for g := l.gameByID[l.rootID()]; g != nil && len(g.claims) > 0; g = l.gameByID[g.next(0)] {
+	// A liar can claim before the honest seat has had its turn. So a claim tells against a vote only once there has been time to contest it.
+	stood := l.Played().WaitBucket().ShortGrace
+	for g := l.gameByID[l.rootID()]; g != nil && len(g.claims) > 0 && g.Ticks() >= stood; g = l.gameByID[g.next(0)] {
 		s.claimed = s.claimed.with(g.claims[0].end)
 	}
 	return s

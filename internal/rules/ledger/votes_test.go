@@ -199,9 +199,26 @@ func TestASettlementNeedsEveryElectorsVoteForItsEnd(t *testing.T) {
 	w.last(chain.Early, w.votes(lie, liarSeat), settles(1, lie))
 	w.last(chain.Early, w.votes(truth, honestSeat), settles(1, lie))
 	w.last(chain.Early, settles(1, truth))
-	// The liar's vote counts until there is a claim against it, and may then be replaced.
-	w.last(chain.Early, w.entry(honest, truth.claim(1)), w.votes(truth, liarSeat), settles(1, lie))
+	// The liar's vote counts until a claim has stood against it for the short grace, and may then be replaced.
+	w.last(chain.OK, w.entry(honest, truth.claim(1)))
+	for range 2 {
+		w.last(chain.Duplicate, w.votes(truth, liarSeat))
+	}
+	w.last(chain.Early, w.votes(truth, liarSeat), settles(1, lie))
 	w.last(chain.OK, settles(1, truth))
+}
+
+func TestALieMakesNoSeatLateThatContestsItInTime(t *testing.T) {
+	w, truth := pending(t, voting(), 1), anyStory('t')
+	w.last(chain.OK, w.votes(truth, honestSeat))
+	for range grace {
+		w.try()
+	}
+	w.last(chain.OK, w.entry(liar, anyStory('x').claim(1)))
+	w.try()
+	w.wantTokens(honest, 21)
+	w.try()
+	w.wantTokens(honest, 20)
 }
 
 func TestASettlementNeverOverrulesAClaim(t *testing.T) {

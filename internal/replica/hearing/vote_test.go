@@ -1,0 +1,160 @@
+package hearing
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+	"github.com/kestrel-bridge/kestrel/internal/rules/worklist"
+)
+
+// trueEnd is a state whose first page is blank.
+var trueEnd = trace.SealWithPage(0, new(chain.Page), &(&chain.PayPage{}).Path)
+
+// votingList has two pending epochs, and no votes. The honest seat is the only elector.
+func votingList() *worklist.List {
+	list := pipeline(0, 0)
+	list.Endorse, list.Seats[0].Playing = chain.Endorsement{}, chain.KeyOf(playing)
+	list.Votes = &worklist.Votes{State: inputs.Start, Pending: []chain.Hash{{1}, {2}}, Voters: make([]worklist.Voter, len(list.Seats))}
+	list.Votes.Voters[0].Elector = true
+	return list
+}
+
+// votingFor backs the pending epochs, and votes on so many.
+func votingFor(epochs byte, changes ...func(*chain.Vote)) seatwire.Backing {
+	b, v := executed(1, 2), chain.Vote{First: 1, Start: inputs.Start}
+	for i := range epochs {
+		v.Epochs = append(v.Epochs, chain.VotedEpoch{Inputs: chain.Hash{i + 1}, End: trueEnd})
+	}
+	for _, change := range changes {
+		change(&v)
+	}
+	b.Vote = seatwire.SignedVote{Vote: v, Signature: v.Sign(chain.ID{}, playing)}
+	return b
+}
+
+func (b *table) voteFromPeer(call CallID, backing seatwire.Backing) {
+	b.TakeMove(Move{call, honest, chain.Tally{Vote: backing.Vote.Vote, Signers: []chain.Signer{{Signature: backing.Vote.Signature}}}}, 2)
+}
+
+// floodedVotes has the last epoch of each.
+func (b *table) floodedVotes() (epochs []uint64) {
+	for _, m := range sentOf[Move](b) {
+		read, err := DecodeMove(m.Encode())
+		b.must(err)
+		epochs = append(epochs, read.Move.(chain.Tally).Vote.Last())
+	}
+	return epochs
+}
+
+func TestAVoteIsPooledFloodedAndReportedOnceInEachCallUntilTheLedgerHasIt(t *testing.T) {
+	b, list := newTable(t), votingList()
+	b.called(1, list)
+	l := b.connectSigned(votingFor(1))
+	b.pass(20 * ms)
+	b.must(l.Back(votingFor(2)))
+	if b.untilDone(); !b.round.named.has(b.call.VoteOf(0)) || b.round.named.has(0) {
+		t.Errorf("it reports %x", b.round.named)
+	}
+	b.called(2, list)
+	b.untilDone()
+	list = votingList()
+	list.Votes.Voters[0].Reach = 2
+	b.called(3, list)
+	if b.untilDone(); !slices.Equal(b.floodedVotes(), []uint64{1, 2}) {
+		t.Errorf("it has flooded votes up to the epochs %v", b.floodedVotes())
+	}
+}
+
+func TestNoTickLeavesOutAVoteThatAMajorityHasReported(t *testing.T) {
+	b := leading(t, votingList())
+	b.reportDone(threePeers, b.call.VoteOf(0))
+	b.voteFromPeer(CallID{b.followed().Term, 9}, votingFor(2))
+	if b.pass(20 * ms); b.block(votingList()).Tick {
+		t.Fatal("a block is a tick without it")
+	}
+	b.voteFromPeer(b.followed(), votingFor(2))
+	b.pass(20 * ms)
+	if lane := b.block(votingList()); !lane.Tick || len(lane.Votes) != 1 || lane.Votes[0].Playing != chain.KeyOf(playing) || len(lane.Entries) > 0 {
+		t.Errorf("the lane is %+v", lane)
+	}
+}
+
+func TestALateVoteHoldsUpNoRound(t *testing.T) {
+	b := newTable(t)
+	b.called(1, votingList())
+	b.pass(b.Timing.Claims + 40*ms)
+	b.connectSigned(votingFor(2))
+	if b.untilDone(); b.round.named.has(b.call.VoteOf(0)) || len(b.floodedVotes()) != 1 {
+		t.Errorf("it reports %x, and has flooded %v", b.round.named, b.floodedVotes())
+	}
+}
+
+func TestATwinInAnotherHistoryCannotUseUpTheSlot(t *testing.T) {
+	for name, change := range map[string]func(*chain.Vote){
+		"another start":     func(v *chain.Vote) { v.Start[0]++ },
+		"another inbox":     func(v *chain.Vote) { v.Epochs[1].Inputs[0]++ },
+		"far in the future": func(v *chain.Vote) { v.First = 9 },
+	} {
+		b := newTable(t)
+		b.called(1, votingList())
+		stuck, _ := b.connectSigned(votingFor(2)).seat.Connect(1)
+		b.must(stuck.Back(votingFor(3, change)))
+		if b.pass(20 * ms); !slices.Equal(b.floodedVotes(), []uint64{2}) {
+			t.Errorf("%s: it has flooded %v", name, b.floodedVotes())
+		}
+	}
+}
+
+func TestOnlyAVoteByThePresentKeyIsTaken(t *testing.T) {
+	b, forged := newTable(t), votingFor(3)
+	forged.Vote.Signature[0]++
+	b.called(1, votingList())
+	twin, _ := b.connectSigned(votingFor(2)).seat.Connect(1)
+	b.must(twin.Back(forged))
+	b.voteFromPeer(b.followed(), forged)
+	if b.untilDone(); len(b.floodedVotes()) > 0 {
+		t.Fatal("it took a forged vote, or checked a second in one round")
+	}
+	b.called(2, votingList())
+	b.pass(20 * ms)
+	rekeyed := votingList()
+	rekeyed.Seats[0].Playing = liar(0)
+	b.called(3, rekeyed)
+	b.voteFromPeer(b.followed(), votingFor(2))
+	if b.pass(20 * ms); !slices.Equal(b.floodedVotes(), []uint64{2}) {
+		t.Errorf("it has flooded %v", b.floodedVotes())
+	}
+}
+
+func TestNothingIsSettledUntilAMajorityHasReportedInTheTerm(t *testing.T) {
+	b := leading(t, votingList())
+	first := b.block(votingList())
+	if b.closeRound(); first.MaySettle || !b.block(votingList()).MaySettle {
+		t.Errorf("the first block may settle: %v", first.MaySettle)
+	}
+}
+
+func TestTheLeaderAsksForPagesOnceEveryElectorHasVotedAndKeepsOnlyRightOnes(t *testing.T) {
+	list := votingList()
+	list.Votes.NextPages, list.Votes.Voters[1].Elector = []uint32{0, 1}, true
+	b := leading(t, list)
+	l := b.connectSigned(votingFor(2))
+	if asked := b.ask(l); len(asked) > 0 {
+		t.Fatalf("before the other elector has voted, it asks %v", asked)
+	}
+	voted := votingList()
+	voted.Votes.NextPages, voted.Votes.Voters[1] = []uint32{0, 1}, worklist.Voter{Reach: 1, Elector: true, NextEnd: trueEnd}
+	b.block(voted)
+	b.closeRound()
+	if asked := b.ask(l); len(asked) != 2 || !l.seat.turn.finished() {
+		t.Fatalf("it asks %v", asked)
+	}
+	b.answer(l)
+	b.answer(l) // The state has no such second page.
+	if pages := b.Cut().EarlyPages; len(pages) != 1 || pages[0].Number != 0 || len(b.ask(l)) > 0 {
+		t.Errorf("it has %d pages", len(pages))
+	}
+}
