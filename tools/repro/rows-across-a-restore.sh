@@ -7,7 +7,7 @@ for name in $replicas; do start $name --retention 1s; done
 start validator1
 await "the validator" 30 'ready 7601' && epoch && backup >backup.log 2>&1 || exit 2
 echo "rent,$(kestrel key show cluster/owner1.key),7" >rows.csv
-payout() { kestrel payout rows.csv --orders-dir "$1" 2>&1 | tee -a payout.log; }
+payout() { kestrel payout rows.csv --orders-dir "$1" --out "$1.csv" 2>&1 | tee -a payout.log; }
 await "later blocks" 150 '[ $(status height) -ge 800 ]' && payout first | grep -q '^saved' || exit 2
 lost=$(status height)
 

@@ -35,7 +35,7 @@ func goOn(t *testing.T, s Stored) *running {
 
 	// Each of these repeats a stored command, and must pay nothing.
 	named := r.Named.String()
-	r.run("withdraw", "60", "--to", r.Stopped.String())
+	r.rerunStopped()
 	r.run("withdraw", "70", "--to", named, "--reference", "row-17", "--tag", "customer-17")
 	r.run("withdraw", "3", "--to", named, "--reference", "cafe\u0301")
 	r.run("withdraw", "30000", "--to", named, "--reference", "replaced")

@@ -114,6 +114,15 @@ func (r *running) run(args ...string) string {
 	return strings.TrimSpace(out)
 }
 
+// rerunStopped repeats the command with no name that was stopped. It exits 3 if the stored order is what made the payment.
+func (r *running) rerunStopped() {
+	r.t.Helper()
+	out, err := r.command("withdraw", "60", "--to", r.Stopped.String())
+	if err != nil && !strings.Contains(out, "An equal move is saved already: a withdrawal of $60.00") {
+		r.t.Fatalf("the stopped withdrawal: %v\n%s", err, out)
+	}
+}
+
 // awaitWhole waits until a replica has read all of its disk twice, and fails if it took any of it for damage.
 func (r *running) awaitWhole(i int, excused uint64) (disk *api.Disk) {
 	r.t.Helper()
@@ -264,7 +273,7 @@ func TestGoldenClustersFinishTheirDisputes(t *testing.T) {
 		r.expectAnswers("watcher", r.Watchers[0], r.Providers[0])
 
 		// Each of these repeats a stored command, and must pay nothing.
-		r.run("withdraw", "60", "--to", s.Stopped.String())
+		r.rerunStopped()
 		want := map[chain.Key]uint64{s.Disputed: 41_00, s.Stopped: 61_00, s.Named: 1_00}
 		if s.References {
 			r.run("withdraw", "70", "--to", s.Named.String(), "--reference", "row-17")
