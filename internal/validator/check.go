@@ -75,7 +75,7 @@ func (f *follower) keepChecking() (owed bool) {
 	f.checking.Store(true)
 	f.tasks.Go(func() {
 		found, err := c.checkUpTo(ctx, before, wanted.trusted, older)
-		found.from.lie = cmp.Or(lie, found.from.lie)
+		found.from.lie, found.falseHistories = cmp.Or(lie, found.from.lie), c.falseHistories
 		f.checking.Store(false)
 		wait.Wake(f.returned)
 		f.deliver(ctx, func() error {
@@ -114,6 +114,7 @@ func (f *follower) endCheck() {
 
 // checked takes the result of a check.
 func (f *follower) checked(c check, found finding, err error) {
+	f.reportFalseHistories(found.falseHistories)
 	switch {
 	case errors.Is(err, errNoAnnal): // The next check begins from the newest head.
 	case err != nil:
@@ -152,8 +153,9 @@ func (f *follower) rebase(from uint64, change func(basis) basis) {
 
 // finding is the result of a check.
 type finding struct {
-	lie  *audit.Lie // It is nil if every epoch ended as the ledger says.
-	from basis      // This is that of the state from which the check began.
+	lie            *audit.Lie // It is nil if every epoch ended as the ledger says.
+	from           basis      // This is that of the state from which the check began.
+	falseHistories []falseHistory
 	// With no lie, it has reached this state after this epoch.
 	end  *state
 	upTo uint64
@@ -204,6 +206,8 @@ type checker struct {
 	*Validator
 	rulebook
 	agenda // It adds older annals to this.
+
+	falseHistories []falseHistory // It has found these.
 }
 
 // mostAnnals bounds what a thief's head can have it hold. With epochs of an hour it is over a century.
@@ -335,19 +339,15 @@ func (c *checker) execute(ctx context.Context, start *machine.State, annal parts
 	if err != nil {
 		return nil, err
 	}
+	if c.namesWinner(annal.Inbox.Epoch) {
+		return c.hash(ctx, start, annal, t)
+	}
 	live, err := machine.NewLive(start.Installed(t.Install), t.Program, t.Constants.TraceBits)
 	if err != nil {
 		return nil, err
 	}
-	if annal.Inbox.Messages > abi.MaxMessages {
-		return nil, errors.New("its inbox is too long")
-	}
-	for _, id := range parts.InboxIDs(annal.Inbox, 0) {
-		data, err := c.fetch(ctx, id)
-		if err != nil {
-			return nil, err
-		}
-		live.Append(parts.Messages(id, data)...)
+	if err := c.fetchInbox(ctx, annal, func(some []chain.Hash) { live.Append(some...) }); err != nil {
+		return nil, err
 	}
 	live.CloseInbox()
 	const slice = 1 << 20 // So many steps take a few milliseconds.
@@ -359,4 +359,19 @@ func (c *checker) execute(ctx context.Context, start *machine.State, annal parts
 			return live.End(), nil
 		}
 	}
+}
+
+// fetchInbox passes on a past epoch's messages.
+func (c *checker) fetchInbox(ctx context.Context, annal parts.Annal, take func([]chain.Hash)) error {
+	if annal.Inbox.Messages > abi.MaxMessages {
+		return errors.New("its inbox is too long")
+	}
+	for _, id := range parts.InboxIDs(annal.Inbox, 0) {
+		data, err := c.fetch(ctx, id)
+		if err != nil {
+			return err
+		}
+		take(parts.Messages(id, data))
+	}
+	return nil
 }

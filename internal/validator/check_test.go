@@ -28,7 +28,11 @@ func (w *world) recordEpochs(count int, lieIn uint64) {
 			w.state = w.state.Clone()
 			w.state.Write(abi.Balances, []byte{byte(lieIn), 0xff, 0xff, 0xff, 0xff, 0xff})
 		}
-		w.offer(firstLiar, overlay.BlankClaim(w.genesis.Constants, w.closed.Epoch, w.state.Root()))
+		if w.state.Root() == w.truth.End().Root() {
+			w.claimAsAStranger()
+		} else {
+			w.offer(firstLiar, overlay.BlankClaim(w.genesis.Constants, w.closed.Epoch, w.state.Root()))
+		}
 		w.decide()
 		w.payAsAStranger()
 		w.Supply(w.state)

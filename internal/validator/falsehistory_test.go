@@ -64,13 +64,37 @@ func TestARestartedValidatorReportsTheFalseHistoryThatBurntItsBond(t *testing.T)
 	}
 }
 
+// Bug 2002.
 func TestAValidatorReportsAFalseHistoryOfAnEpochThatItMissed(t *testing.T) {
+	for name, constants := range map[string]func(*chain.Constants){"hourly": func(*chain.Constants) {}, "continuous": continuous} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(w *world) {
+				w.confirmUnopposed(w.closeBusyEpoch())
+				o, dir := w.options()
+				p := w.start(o)
+				w.expectAlarm(p, "a false history has won epoch 1,", "after its start")
+				w.must(p.Stop())
+				w.must(os.Remove(filepath.Join(dir, "alarm")))
+				w.expectAlarm(w.start(o), "", "after the operator has cleared it")
+			}, constants)
+		})
+	}
+}
+
+func TestAValidatorReportsAMissedFalseHistoryThatNoHeadNamesAnyMore(t *testing.T) {
 	bug := known.Bug(t, 2002)
 	play(t, func(w *world) {
-		w.confirmUnopposed(w.closeBusyEpoch())
+		end := w.closeBusyEpoch()
+		w.confirmUnopposed(end)
+		w.state = end
+		w.Supply(end)
+		w.block()
+		w.passEpochs(chain.MaxUnpaid)
 		p := w.startAfresh()
-		if time.Sleep(time.Minute); p.Status().Alarm == "" {
+		if time.Sleep(time.Minute); p.Status().Vouches {
+			w.Errorf("it says %v", p.Status())
+		} else if p.Status().Alarm == "" {
 			bug.Errorf("it says %v", p.Status())
 		}
-	}, continuous)
+	})
 }

@@ -178,6 +178,9 @@ func (f *follower) executed(res result, from basis) {
 	if start := f.states[epoch-1]; start != nil && start.Root() == res.start {
 		from = start.basis // A check may have ended meanwhile.
 	}
+	if res.truth == nil && f.agenda.namesWinner(epoch) {
+		from.trusted = max(from.trusted, epoch) // Its history is left to the check.
+	}
 	end := newState(res.end)
 	end.inputs, end.basis, end.money, end.uncompared, end.claim = res.inputs, from, res.money, true, claim
 	f.states[epoch] = end

@@ -86,3 +86,15 @@ func TestNoRateOfStoresPutsCheckpointsFurtherApartThanACopyOfMemoryCosts(t *test
 		}
 	}
 }
+
+func TestAHistoryWithNoCheckpointsHasTheSameSpanInLessMemory(t *testing.T) {
+	e := scatterer(23, 7, 12)
+	of := func(o Options) *History { return whole(t, e, o, layoutOf(Options{Bits: e.Bits})) }
+	full, light := of(Options{}), of(Options{NoCheckpoints: true})
+	if light.Span(0, e.Bits) != full.Span(0, e.Bits) || light.End().Root() != full.End().Root() {
+		t.Error("its span or its end differs")
+	}
+	if t.Logf("%d bytes, against %d", light.result.size, full.result.size); light.result.size > full.result.size/10 {
+		t.Error("it saves too little")
+	}
+}

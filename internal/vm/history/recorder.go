@@ -130,5 +130,5 @@ func (r *recorder) checkpointDue(halted bool) bool {
 	last := halted || r.stretches == tl.stretches()
 	far := len(r.spans) >= tl.gapStretches || len(r.roots.entries) >= tl.gapRoots
 	affords := func(perStretch int) bool { return tl.size <= tl.baseBytes+perStretch*r.stretches }
-	return last || far && (affords(tl.bytesPerStretch) || len(r.spans) >= tl.sparseStretches && affords(tl.sparseBytesPerStretch))
+	return last || far && !tl.NoCheckpoints && (affords(tl.bytesPerStretch) || len(r.spans) >= tl.sparseStretches && affords(tl.sparseBytesPerStretch))
 }
