@@ -235,9 +235,16 @@ type KeptStatesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest recorded state, or the genesis as epoch 0, and then the state that
 	// has been confirmed since, if there is one.
-	States        []*KeptState `protobuf:"bytes,1,rep,name=states,proto3" json:"states,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	States []*KeptState `protobuf:"bytes,1,rep,name=states,proto3" json:"states,omitempty"`
+	// Older recorded states that it holds whole, oldest first. The chain can be executed from any of them. The first lies
+	// just before its oldest block, unless it began to keep states only later, or is short of room.
+	OldStates []*KeptState `protobuf:"bytes,2,rep,name=old_states,json=oldStates,proto3" json:"old_states,omitempty"`
+	// The first epoch whose blocks it keeps, or 0 if it cannot tell.
+	FirstEpoch uint64 `protobuf:"varint,3,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
+	// Another replica keeps older blocks, or has not said what it keeps.
+	OlderElsewhere bool `protobuf:"varint,4,opt,name=older_elsewhere,json=olderElsewhere,proto3" json:"older_elsewhere,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *KeptStatesResponse) Reset() {
@@ -275,6 +282,27 @@ func (x *KeptStatesResponse) GetStates() []*KeptState {
 		return x.States
 	}
 	return nil
+}
+
+func (x *KeptStatesResponse) GetOldStates() []*KeptState {
+	if x != nil {
+		return x.OldStates
+	}
+	return nil
+}
+
+func (x *KeptStatesResponse) GetFirstEpoch() uint64 {
+	if x != nil {
+		return x.FirstEpoch
+	}
+	return 0
+}
+
+func (x *KeptStatesResponse) GetOlderElsewhere() bool {
+	if x != nil {
+		return x.OlderElsewhere
+	}
+	return false
 }
 
 type KeptState struct {
@@ -362,9 +390,14 @@ const file_parts_proto_rawDesc = "" +
 	"\x05first\x18\x05 \x01(\rR\x05first\"&\n" +
 	"\fPartResponse\x12\x16\n" +
 	"\x06packed\x18\x01 \x01(\fR\x06packed\"\x13\n" +
-	"\x11KeptStatesRequest\"C\n" +
+	"\x11KeptStatesRequest\"\xc3\x01\n" +
 	"\x12KeptStatesResponse\x12-\n" +
-	"\x06states\x18\x01 \x03(\v2\x15.kestrel.v1.KeptStateR\x06states\"k\n" +
+	"\x06states\x18\x01 \x03(\v2\x15.kestrel.v1.KeptStateR\x06states\x124\n" +
+	"\n" +
+	"old_states\x18\x02 \x03(\v2\x15.kestrel.v1.KeptStateR\toldStates\x12\x1f\n" +
+	"\vfirst_epoch\x18\x03 \x01(\x04R\n" +
+	"firstEpoch\x12'\n" +
+	"\x0folder_elsewhere\x18\x04 \x01(\bR\x0eolderElsewhere\"k\n" +
 	"\tKeptState\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\tR\x04root\x12\x1a\n" +
@@ -404,15 +437,16 @@ var file_parts_proto_goTypes = []any{
 var file_parts_proto_depIdxs = []int32{
 	0, // 0: kestrel.v1.PartRequest.kind:type_name -> kestrel.v1.PartKind
 	5, // 1: kestrel.v1.KeptStatesResponse.states:type_name -> kestrel.v1.KeptState
-	1, // 2: kestrel.v1.Parts.Part:input_type -> kestrel.v1.PartRequest
-	3, // 3: kestrel.v1.Parts.KeptStates:input_type -> kestrel.v1.KeptStatesRequest
-	2, // 4: kestrel.v1.Parts.Part:output_type -> kestrel.v1.PartResponse
-	4, // 5: kestrel.v1.Parts.KeptStates:output_type -> kestrel.v1.KeptStatesResponse
-	4, // [4:6] is the sub-list for method output_type
-	2, // [2:4] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	5, // 2: kestrel.v1.KeptStatesResponse.old_states:type_name -> kestrel.v1.KeptState
+	1, // 3: kestrel.v1.Parts.Part:input_type -> kestrel.v1.PartRequest
+	3, // 4: kestrel.v1.Parts.KeptStates:input_type -> kestrel.v1.KeptStatesRequest
+	2, // 5: kestrel.v1.Parts.Part:output_type -> kestrel.v1.PartResponse
+	4, // 6: kestrel.v1.Parts.KeptStates:output_type -> kestrel.v1.KeptStatesResponse
+	5, // [5:7] is the sub-list for method output_type
+	3, // [3:5] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_parts_proto_init() }

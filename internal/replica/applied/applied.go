@@ -67,6 +67,8 @@ type Chain struct {
 	// Committed is the block that is being applied, or else the last that came by the log.
 	Committed wait.Latest[archive.Mark]
 
+	// HoldBack, if it is set, is given the first block of the retention, and may name an earlier one to keep from.
+	HoldBack func(first uint64) uint64
 	// pruneLimit is the first block that must stay, whatever the retention. See AllowPruningBefore.
 	pruneLimit atomic.Uint64
 

@@ -155,13 +155,18 @@ func (a *Chain) Prune() {
 	a.Look(func(l *ledger.Ledger) {
 		first, least, forgets = a.firstKept(l), min(a.KeepFrom, FirstKept(l, shortest)), l.Constants().RecordEpochs > 0
 	})
-	if !forgets {
-		a.Archive.Prune(max(min(first, a.pruneLimit.Load()), least))
-		return
+	if forgets {
+		first = a.withUnpaid(first)
 	}
-	a.Archive.Prune(max(min(a.withUnpaid(first), a.pruneLimit.Load()), least))
-	_, _ = a.epochBelow(a.Archive.Floor()) // This is for the heads. After an error the next block tries again.
+	if a.HoldBack != nil {
+		first = a.HoldBack(first)
+	}
+	a.Archive.Prune(max(min(first, a.pruneLimit.Load()), least))
+	_, _ = a.epochBelow(a.Archive.Floor()) // This is for FirstWholeEpoch. After an error the next block tries again.
 }
+
+// FirstWholeEpoch is the first epoch whose blocks were all kept after the last block. It waits for no disk.
+func (a *Chain) FirstWholeEpoch() uint64 { return cmp.Or(a.below.Load(), new(floorEpoch)).Number + 1 }
 
 // withUnpaid goes back from a block to the opening of the oldest epoch that was unpaid before it. It is 1 if the archive cannot tell just now.
 func (a *Chain) withUnpaid(height uint64) uint64 {
@@ -235,7 +240,7 @@ func (a *Chain) ListedFrom() (first uint64, _ error) {
 // OldestKeptEpoch is the first epoch whose blocks are all kept.
 func (a *Chain) OldestKeptEpoch(l Timeline) uint64 {
 	if l.Constants().RecordEpochs > 0 {
-		return cmp.Or(a.below.Load(), new(floorEpoch)).Number + 1
+		return a.FirstWholeEpoch()
 	}
 	first := a.firstKept(l)
 	e := epochAt(l, first)

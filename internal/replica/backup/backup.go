@@ -148,7 +148,7 @@ func RunOn(ctx context.Context, disk vfs.FS, cfg Config) (Report, error) {
 	if err := d.held.PutChecked(d.checked); err != nil {
 		return d.report, fmt.Errorf("noting what has been checked: %w", err)
 	}
-	if err := d.states.Prune(); err != nil {
+	if err := errors.Join(d.states.Prune(), d.oldStates.Prune()); err != nil {
 		return d.report, fmt.Errorf("deleting the backup's old states: %w", err)
 	}
 	if d.leftOut > 0 {
@@ -176,13 +176,16 @@ func (c Config) writeDraft(ctx context.Context, disk vfs.FS, g *genesis.Genesis,
 	if err := c.draftRoster(disk, g.Authority, dir); err != nil {
 		return nil, fmt.Errorf("copying the roster: %w", err)
 	}
+	statesIn := func(name string) *partstore.Backup {
+		return partstore.NewBackup(disk, filepath.Join(c.DataDir, name), filepath.Join(c.To, name), filepath.Join(dir, name))
+	}
 	for try := 1; ; try++ {
 		if err := disk.RemoveAll(filepath.Join(dir, datadir.Archive)); err != nil {
 			return nil, fmt.Errorf("emptying the draft: %w", err)
 		}
 		d := &backupDraft{
 			config: c, genesis: g, source: archiveIn(disk, c.DataDir, g.ID()), held: archiveIn(disk, c.To, g.ID()), draft: archiveIn(disk, dir, g.ID()),
-			states: partstore.NewBackup(disk, filepath.Join(c.DataDir, datadir.States), filepath.Join(c.To, datadir.States), filepath.Join(dir, datadir.States)),
+			states: statesIn(datadir.States), oldStates: statesIn(datadir.Floor),
 		}
 		err := d.write(ctx)
 		if errors.Is(err, errRot) { // Where there is some, there may be more.
@@ -252,7 +255,7 @@ func checkIsBackup(disk vfs.FS, dir string) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("listing the backup: %w", err)
 	}
-	known := []string{datadir.Archive, datadir.States, datadir.SpareGenesis, datadir.Roster, storage.DraftDir, storage.CommittedDir, "lost+found"}
+	known := []string{datadir.Archive, datadir.States, datadir.Floor, datadir.SpareGenesis, datadir.Roster, storage.DraftDir, storage.CommittedDir, "lost+found"}
 	// A backup of fb3032d8 has a log that has never been used. It is without files only while a commit moves them in.
 	log := filepath.Join(dir, datadir.Log)
 	files, _ := disk.List(log) // One that cannot be listed is refused.

@@ -29,7 +29,7 @@ import (
 type backupDraft struct {
 	genesis             *genesis.Genesis
 	source, held, draft archive.Files // the replica's, the backup's, and what is to be added to the backup
-	states              *partstore.Backup
+	states, oldStates   *partstore.Backup
 	config              Config
 
 	// offered and kept span the blocks of the replica and of the backup. The end of kept is
@@ -71,6 +71,9 @@ func (d *backupDraft) write(ctx context.Context) error {
 		case err != nil:
 			return err
 		}
+	}
+	if err := d.oldStates.AddOld(ctx, d.config.Verify); err != nil {
+		return fmt.Errorf("copying the old states: %w", err)
 	}
 	d.report = Report{Last: tip.Height(), Time: time.UnixMilli(tip.Head().Time), RecordedEpoch: tip.RecordedEpoch()}
 	if err := d.mergeBlocks(ctx, tip); err != nil {

@@ -15,6 +15,7 @@ const (
 	Archive      = "archive"
 	Log          = "log"
 	States       = "states"
+	Floor        = "floor" // It has the state at the floor, and those that will be.
 	SpareGenesis = "genesis.zip"
 	Roster       = "roster"
 )

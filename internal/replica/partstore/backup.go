@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -21,28 +22,42 @@ var ErrLacking = errors.New("a part of the state is missing or damaged")
 type Backup struct {
 	source, held, draft files
 	needed              map[parts.ID]bool
+	old                 []OldState // These have been added by AddOld.
 }
 
 // NewBackup names the directories of the replica's states, the backup's and the draft's.
 func NewBackup(disk vfs.FS, source, held, draft string) *Backup {
-	return &Backup{files{disk, source}, files{disk, held}, files{storage.Forgiving{FS: disk}, draft}, map[parts.ID]bool{}}
+	return &Backup{files{disk, source}, files{disk, held}, files{storage.Forgiving{FS: disk}, draft}, map[parts.ID]bool{}, nil}
 }
 
 // Add sees to it that the backup or the draft holds every part of a state, and checks each against its hash.
 func (b *Backup) Add(ctx context.Context, root trace.StateRoot) error {
-	packed, err := b.add(parts.IndexOf(root))
-	if err != nil {
+	return eachPart(ctx, root, b.add)
+}
+
+// AddOld adds the states of a directory that an Old keeps. Unless it is to verify, it does not read those that the backup has.
+// It passes over one that the replica lacks, since that may just have been deleted, and a restore needs none of them.
+func (b *Backup) AddOld(ctx context.Context, verify bool) error {
+	offered, err1 := b.source.oldStates()
+	held, err2 := b.held.oldStates()
+	if err := errors.Join(err1, err2); err != nil || len(offered) == 0 {
 		return err
 	}
-	index, err := parts.DecodeIndex(root, packed)
-	if err != nil {
-		return fmt.Errorf("reading the index of state %s: %w", root, err)
+	if err := storage.MakeDir(b.draft.fs, b.draft.dir); err != nil {
+		return err
 	}
-	for _, id := range index.IDs() {
-		if ctx.Err() != nil {
-			return ctx.Err()
+	for _, s := range offered {
+		isNew := !slices.Contains(held, s)
+		var err error
+		if isNew || verify || b.held.markParts(s.Root, b.needed) != nil {
+			err = b.Add(ctx, s.Root)
 		}
-		if _, err := b.add(id); err != nil {
+		if err == nil && isNew {
+			err = b.draft.writeName(s)
+		}
+		if err == nil {
+			b.old = append(b.old, s)
+		} else if !errors.Is(err, ErrLacking) {
 			return err
 		}
 	}
@@ -84,6 +99,15 @@ func (b *Backup) Prune() error {
 		return nil
 	}
 	if err := storage.MakeDir(b.held.fs, b.held.dir); err != nil {
+		return err
+	}
+	held, err := b.held.oldStates()
+	for _, s := range held {
+		if !slices.Contains(b.old, s) {
+			err = errors.Join(err, b.held.fs.Remove(b.held.pathOf(s)))
+		}
+	}
+	if err != nil {
 		return err
 	}
 	return b.held.removeAllBut(b.needed)

@@ -29,7 +29,7 @@ func (g *Guard) measureAll() (measure, error) {
 		compaction = float64(g.Compaction())
 	}
 	m, failures := g.measureDir(filepath.Join(datadir.Archive, "blocks"), compaction)
-	for dir, compaction := range map[string]float64{filepath.Join(datadir.Archive, "index"): compaction, datadir.Archive: 0, datadir.Log: 0, datadir.States: 0, ".": 0} {
+	for dir, compaction := range map[string]float64{filepath.Join(datadir.Archive, "index"): compaction, datadir.Archive: 0, datadir.Log: 0, datadir.States: 0, datadir.Floor: 0, ".": 0} {
 		other, err := g.measureDir(dir, compaction)
 		m.others, failures = max(m.others, g.stateOf(&other)), errors.Join(failures, err)
 	}

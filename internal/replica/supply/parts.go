@@ -53,6 +53,9 @@ func (s *Service) Part(_ context.Context, request *api.PartRequest) (*api.PartRe
 	}
 	packed, ok := s.ReadPart(id)
 	if !ok {
+		packed, ok = s.old.Get(id)
+	}
+	if !ok {
 		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("this replica lacks %s; ask another", id))
 	}
 	return &api.PartResponse{Packed: packed}, nil
@@ -60,7 +63,9 @@ func (s *Service) Part(_ context.Context, request *api.PartRequest) (*api.PartRe
 
 // KeptStates implements api.PartsHandler.
 func (s *Service) KeptStates(context.Context, *api.KeptStatesRequest) (*api.KeptStatesResponse, error) {
-	return &api.KeptStatesResponse{States: s.describe()}, nil
+	return &api.KeptStatesResponse{
+		States: s.describe(), OldStates: s.describeOld(), FirstEpoch: s.Applied.FirstWholeEpoch(), OlderElsewhere: s.OlderElsewhere(),
+	}, nil
 }
 
 // keepInboxes reads from the archive the messages that were not added as their

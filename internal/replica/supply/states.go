@@ -172,7 +172,7 @@ func (s *Service) learnFromPeers(ctx context.Context) bool {
 	heard := 0
 	for answer := range s.askPeers(ctx) {
 		var states []partstore.State
-		for _, h := range answer {
+		for _, h := range answer.States {
 			state := partstore.State{Epoch: h.Epoch, Recorded: h.Recorded}
 			if state.Root.UnmarshalText([]byte(h.Root)) == nil {
 				states = append(states, state)
@@ -209,8 +209,8 @@ func (s *Service) describe() (states []*api.KeptState) {
 }
 
 // askPeers yields the kept states of each peer that answers, as the answers come.
-func (s *Service) askPeers(ctx context.Context) iter.Seq[[]*api.KeptState] {
-	return func(yield func([]*api.KeptState) bool) {
+func (s *Service) askPeers(ctx context.Context) iter.Seq[*api.KeptStatesResponse] {
+	return func(yield func(*api.KeptStatesResponse) bool) {
 		ctx, cancel := context.WithTimeout(ctx, PeerPatience)
 		defer cancel()
 		answers := make(chan *api.KeptStatesResponse, len(s.peers))
@@ -221,7 +221,7 @@ func (s *Service) askPeers(ctx context.Context) iter.Seq[[]*api.KeptState] {
 			}()
 		}
 		for range s.peers {
-			if answer := <-answers; answer != nil && !yield(answer.States) {
+			if answer := <-answers; answer != nil && !yield(answer) {
 				return
 			}
 		}
@@ -249,7 +249,7 @@ func (s *Service) poll(ctx context.Context) {
 func (s *Service) askWhoHolds(ctx context.Context) (held uint64, answered bool) {
 	heard := [][]*api.KeptState{s.describe()}
 	for answer := range s.askPeers(ctx) {
-		heard = append(heard, answer)
+		heard = append(heard, answer.States)
 		if newestHeld(heard, s.Replicas) > 0 {
 			break
 		}

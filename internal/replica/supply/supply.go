@@ -7,6 +7,7 @@ package supply
 import (
 	"context"
 	"log/slog"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,6 +42,9 @@ type Config struct {
 	Heads      *heads.Tracker
 	Downloader *partclient.Downloader // from the peers
 	Log        *slog.Logger
+
+	ShortOfRoom    func() bool // It reports whether this replica's own disk is into its reserve.
+	OlderElsewhere func() bool // It reports whether some peer may keep older blocks.
 }
 
 // Service is used by calling Load, Join and Run in that order. After Join it is safe for concurrent use.
@@ -52,6 +56,7 @@ type Service struct {
 
 	store   *partstore.Store
 	loading *loadingStore // It is the same store.
+	old     *partstore.Old
 	uploads chan upload
 	held    atomic.Uint64 // see HeldByMajority
 
@@ -68,8 +73,11 @@ type Service struct {
 }
 
 // Load begins to read the stored states. Unless it fails, call Stop.
-func (s *Service) Load(ctx context.Context, disk vfs.FS, dir string, g *genesis.Genesis) (err error) {
-	s.loading, err = loadStates(ctx, disk, dir, s.Log)
+func (s *Service) Load(ctx context.Context, disk vfs.FS, dataDir string, g *genesis.Genesis) (err error) {
+	if s.old, err = partstore.OpenOld(disk, filepath.Join(dataDir, datadir.Floor)); err != nil {
+		s.Log.Warn("cannot list the old states, so it fetches them again", "error", err)
+	}
+	s.loading, err = loadStates(ctx, disk, filepath.Join(dataDir, datadir.States), s.Log)
 	if err != nil {
 		return err
 	}
@@ -97,7 +105,7 @@ func (s *Service) Join(member *consensus.Member, reads *barrier.Reader) {
 // Run fetches, stores and prunes parts until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
-	for _, task := range []func(context.Context) error{s.keepStates, s.keepInboxes, s.keepPast, s.keepWanting} {
+	for _, task := range []func(context.Context) error{s.keepStates, s.keepOldStates, s.keepInboxes, s.keepPast, s.keepWanting} {
 		tasks.Go(func() error { return task(ctx) })
 	}
 	for range uploadWriters {
