@@ -5,6 +5,7 @@ import (
 
 	"github.com/hdevalence/ed25519consensus"
 
+	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
@@ -109,6 +110,9 @@ type Sale struct {
 	Price   uint64 // which the buyer has paid
 	Arrived uint64 // which To has been paid: the price, less the move's fee and tip
 }
+
+// RepaidBy reports whether the guest's record is of the withdrawal that was sold, so that the escrow pays the buyer.
+func (s Sale) RepaidBy(r Record) bool { return r == Record{abi.Accepted, s.To, s.Amount} }
 
 // SaleSize is the length of a sale's encoding.
 const SaleSize = 8 + 4 + 4 + 4 + 8 + 8 + 8

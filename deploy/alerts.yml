@@ -444,13 +444,13 @@ groups:
     interval: 10s
     rules:
       - alert: ProviderLostMoney
-        expr: kestrel_provider_lost_cents_total > 0
+        expr: kestrel_provider_stopped_by_loss == 1 or kestrel_provider_lost_cents_total > 0
         labels: {severity: page}
         annotations:
-          summary: The escrow did not pay {{ $labels.instance }} for a withdrawal that it bought.
+          summary: The escrow did not pay {{ $labels.instance }} for a withdrawal that it bought, so it has stopped buying.
           description: >-
-            The escrow did not pay for something that it bought. Stop it. Either a lie has won, or the guest breaks its contract
-            (docs/machine.md#what-any-guest-must-promise).
+            Either a lie has won, or the guest breaks its contract. It buys again once you accept the loss
+            (docs/runbook.md#a-provider-has-lost-money).
 
       # A start executes up to two epochs, at up to half a minute each.
       - alert: ProviderNotBuying

@@ -173,6 +173,9 @@ tests:
       - {series: 'kestrel_provider_balance_cents{instance="dry"}', values: 100x20}
       - {series: 'kestrel_provider_exposure_cents{instance="dry"}', values: 9000x20}
       - {series: 'kestrel_provider_lost_cents_total{instance="dry"}', values: 0x20}
+      - {series: 'kestrel_provider_stopped_by_loss{instance="stopped"}', values: 1x20}
+      - {series: 'kestrel_watcher_ready{instance="new"}', values: 1x20}
+      - {series: 'kestrel_watcher_vouches{instance="new"}', values: 0x20}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 15m
@@ -180,6 +183,8 @@ tests:
           - {labels: '{alertname="LieWinning", instance="stopped"}', value: 1}
           - {labels: '{alertname="ProviderNotBuying", instance="stopped"}', value: 1}
           - {labels: '{alertname="ProviderRunningDry", instance="dry"}', value: 1}
+          - {labels: '{alertname="ProviderLostMoney", instance="stopped"}', value: 1}
+          - {labels: '{alertname="WatcherDoesNotVouch", instance="new"}', value: 1}
 
   - name: a validator that is ready but not defending pages, and one that takes 20 seconds to claim does not
     interval: 10s

@@ -2,6 +2,8 @@
 
 [A later entry](naming-a-history.md) replaces the way in which a pruned log is tied to the ledger.
 
+The spare checkpoints have given way to the replicas' old states: see [who vouches](who-vouches.md).
+
 **The problem.** A watcher's files outlast the ledger's blocks, and a restore may have undone some of them while it was stopped. It lost verdicts that it had ([bug 2257](bugs/bug-2257-verdicts-of-pruned-epochs.md)), and a provider lost all that it had checked ([bug 2253](bugs/bug-2253-restore-stopped-providers.md)).
 
 ## A log of ends

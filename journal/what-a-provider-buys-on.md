@@ -1,5 +1,7 @@
 # What a provider buys on
 
+A provider now buys only while it vouches, and stops after a loss: see [who vouches](who-vouches.md).
+
 **The problem.** A provider risked its money on epochs that nobody had checked (bug 2007), and under constants that would repay it in a year (bug 2011). It now stops for both, and its operator can vouch for either.
 
 | for unchecked epochs | |

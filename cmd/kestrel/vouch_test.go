@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"net/http/httptest"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/api"
@@ -11,6 +13,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/guest/guesttest"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
+	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
 
 // statedWatcher gives one status, and calls every message accepted.
@@ -80,4 +83,48 @@ func TestTheWalletDepositsUnderACustomGuestOnlyWhileAWatcherVouches(t *testing.T
 		b.see("No deposit is taken while no watcher vouches", why)
 		b.holds(`document.querySelector('#sign').disabled`)
 	}
+}
+
+// The guest rejects any withdrawal of $25, which raises no alarm (bug 3001).
+func TestAProviderThatHasLostMoneyBuysNothingUntilItsOperatorSaysSo(t *testing.T) {
+	const accept = "status = move(&balances[m->from], &gone, m->amount)"
+	elf := guesttest.FaultyWith(t, abi.RefundContract, accept, "status = m->amount == 2500 ? INVALID : move(&balances[m->from], &gone, m->amount)")
+	term := startChainWith(t, func(p *setup.Plan) { p.Guest, p.Capital = elf, capital })
+	c := faultyChain{terminal: term, ledger: term.ledger(), treasury: term.secret(setup.TreasuryKey)}
+	provider := term.chain.Providers[0]
+	term.chain.Validators[0].Kill() // So the epoch is still pending at the first restart.
+	term.run("kestrel withdraw 25 --fast --watchers= --providers "+provider.API, "has arrived")
+	term.awaitBook(provider, "stopped", func(b *api.BookResponse) bool { return strings.Contains(b.Why, "lost money in epoch 1;") })
+	term.run("curl -s "+provider.API+"/metrics", "kestrel_provider_stopped_by_loss 1")
+
+	stopped := func(when string) {
+		term.awaitBook(provider, "named its loss "+when, func(b *api.BookResponse) bool {
+			if b.Buying {
+				t.Fatalf("it buys %s", when)
+			}
+			return strings.Contains(b.Why, "accept_losses_up_to = 1,")
+		})
+	}
+	term.restart(provider, "")
+	stopped("after a restart")
+	must(t, term.chain.Validators[0].Start())
+
+	later := c.send(c.treasury, guesttest.Lock.Call(0, 0)).Message.Epoch
+	c.awaitRecord(int(later))
+	term.awaitFile(filepath.Join(provider.Data(), "checked-state.head"))
+	for _, wipe := range []string{"true", "rm -f provider1/data/checked-state", "rm -r provider1/data"} {
+		provider.Kill()
+		term.run(wipe)
+		must(t, provider.Start())
+		stopped("after a later record, and " + wipe)
+	}
+	term.restart(provider, `accept_losses_up_to = 1\n`)
+	term.awaitBook(provider, "bought again", (*api.BookResponse).GetBuying)
+
+	// No setting accepts a loss beforehand.
+	term.run("sed -i /^accept_losses_up_to/d provider1/config.toml")
+	term.restart(provider, `accept_losses_up_to = 1000\n`)
+	term.awaitBook(provider, "bought again", (*api.BookResponse).GetBuying)
+	term.run("kestrel withdraw 25 --fast --anew --watchers= --providers "+provider.API, "has arrived")
+	term.awaitBook(provider, "stopped again", func(b *api.BookResponse) bool { return strings.Contains(b.Why, "lost money") })
 }

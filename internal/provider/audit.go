@@ -1,11 +1,12 @@
 package provider
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
+	"slices"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -14,12 +15,12 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/vm/audit"
 )
 
-// A session begins from the recorded state, on the ledger's word, since the replicas keep no older one. That leaves a gap if the watcher
+// A session begins from the recorded state, on the ledger's word, so that it starts quickly. That leaves a gap if the watcher
 // was away: it has no verdicts for those epochs, and would not know if a lie had won one. The auditor closes the gap, beside the session.
 //
 // It has one cursor, which only execution advances: its own, or that of a session whose start it has reached. It gives that
-// up for the session's state only when no epoch can ever be executed from it, or its keeper stays away and the operator
-// vouches for that state. It then says which epoch it took on trust.
+// up only when no epoch can ever be executed from it, or its keeper stays away and the operator vouches for the session's
+// state. It then goes on from the oldest later state that the replicas keep, and says which epoch it took on trust.
 
 // phase is what the auditor is doing.
 type phase int
@@ -29,9 +30,9 @@ const (
 	opening phase = iota
 	// checking keeps a session unready until the cursor has reached its start, since that state may be a lie's.
 	checking
-	// replaying began at the genesis for lack of a checkpoint. That can take hours, and a watcher must recover by being started, so it serves meanwhile.
+	// replaying began at the genesis or at one of the replicas' old states. That can take hours, and a watcher must recover by being started, so it serves meanwhile.
 	replaying
-	// stranded has waited keeperPatience for the only replicas that may keep its epochs, or has gone back to a spare. It serves, and goes on.
+	// stranded has waited keeperPatience for the only replicas that may keep its epochs. It serves, and goes on.
 	stranded
 	// alarmed has found a lie, and does no more.
 	alarmed
@@ -55,6 +56,24 @@ type progress struct {
 	mayWrite bool
 	// recalled is set while the cursor is an earlier process's, and has yet to be compared with the ledger.
 	recalled bool
+	// earlier is set while it has lost the state that it had reached, and has yet to look for one on the way there.
+	earlier *reached
+}
+
+// reached is how far an audit had come, without the state itself.
+type reached struct {
+	epoch, trusted uint64
+	end            chain.StateRoot
+	session        *ends // Unless it is nil, the way there led through this session.
+	hashed         bool  // The histories up to there had been checked too.
+}
+
+// reached is zero in the middle of a gap, since the log of ends may then be ahead of what was executed.
+func (a progress) reached() reached {
+	if a.cursor.End == nil || !a.recalled && a.session == nil {
+		return reached{}
+	}
+	return reached{epoch: a.cursor.Epoch, trusted: a.trusted, end: a.cursor.End.Root(), session: a.session}
 }
 
 func (p *provider) auditProgress() progress {
@@ -119,12 +138,13 @@ func (p *provider) keepAuditing(ctx context.Context, ledger *client.Client) {
 
 // recall takes up the cursor of an earlier process, unless the disk took so long that the auditor has a better one.
 func (a *auditor) recall(ctx context.Context, stored storedCheckpoint) {
+	a.noteLoss(stored.head.lastLoss, false)
 	own := a.progress
 	own.mayWrite = true
 	if own.phase == opening {
 		own.phase = replaying
 	}
-	recalled, err := stored.progress, stored.err
+	recalled, err := stored.head.progress(), stored.err
 	if err == nil && own.trusted == 0 && own.cursor.Epoch > recalled.cursor.Epoch {
 		a.progress = own
 		return
@@ -142,14 +162,10 @@ func (a *auditor) recall(ctx context.Context, stored storedCheckpoint) {
 		own, own.mayWrite, own.recalled = recalled, true, true
 		a.checkpointed.Store(&recalled.cursor)
 	} else if !errors.Is(err, fs.ErrNotExist) && ctx.Err() == nil {
-		a.log.Warn("has lost the last state that it checked, so it executes the chain from a spare, or from its genesis", "error", err)
+		a.log.Warn("has lost the last state that it checked, so it executes the chain from an older one", "error", err)
 	}
-	if err != nil && ctx.Err() == nil {
-		// A spare that rests on a state for which nobody vouches is no better than a try from the genesis.
-		spare := a.spareBefore(math.MaxUint64)
-		if spare.cursor.Epoch > 0 && spare.trusted <= a.trustedUpTo && (spare.cursor.Epoch > own.cursor.Epoch || own.trusted > spare.trusted) {
-			own, own.mayWrite = spare, true
-		}
+	if err != nil && stored.head.epoch > 0 && (own.cursor.Epoch == 0 || own.trusted > stored.head.trusted) {
+		own = progress{phase: replaying, mayWrite: true, recalled: true, earlier: &stored.head.reached}
 	}
 	a.progress = own
 }
@@ -163,18 +179,24 @@ func (a *auditor) hasWork(v view) bool {
 func (a *auditor) step(ctx context.Context, v view) {
 	var err error
 	began := time.Now()
+	if a.earlier != nil {
+		if err := a.resume(ctx, v); err != nil {
+			a.pause(ctx, began, err)
+		}
+		return
+	}
 	if a.cursor.Epoch < v.from {
 		err = a.advance(ctx, &a.cursor, v)
 		if err == nil && (!v.open.continuous || a.cursor.Epoch == v.from) { // There may be thousands.
 			a.log.Info("checked an epoch that it had missed", "epoch", a.cursor.Epoch)
 		}
 	}
-	reached := err == nil && a.cursor.Epoch >= v.from
-	if reached {
+	arrived := err == nil && a.cursor.Epoch >= v.from
+	if arrived {
 		err = a.compare(ctx, v)
 	}
 	switch {
-	case err == nil && reached:
+	case err == nil && arrived:
 		a.join(v, a.trusted)
 	case err == nil:
 		a.recalled = false
@@ -184,32 +206,84 @@ func (a *auditor) step(ctx context.Context, v view) {
 		a.join(v, min(a.trusted, v.from))
 	case errors.Is(err, audit.ErrOtherStart) && a.cursor.Epoch > 0:
 		a.log.Warn("the last state that it checked is not the ledger's, as after a restore", "epoch", a.cursor.Epoch)
-		a.fallBack()
-		a.audited.Set(a.progress) // The check of histories must not take up the undone cursor again.
-		a.recheckHistories(a.cursor)
+		a.progress = progress{phase: replaying, mayWrite: a.mayWrite, recalled: true, earlier: new(a.reached())}
 	case unreachable(err), errors.Is(err, audit.ErrOtherStart), errors.Is(err, errKeeperAway) && a.maySkipTo(v):
-		a.log.Warn("cannot check all that it missed, so it takes a state on the ledger's word", "after", a.cursor.Epoch, "up_to", v.from, "error", err)
-		a.join(v, v.from)
+		if err := a.skipAhead(ctx, v, err); err != nil {
+			a.pause(ctx, began, err)
+		}
 	default:
 		a.pause(ctx, began, err)
 	}
 }
 
-// passedStartOf reports whether the cursor came by way of the state from which a view's session began, as it has after most restores.
-func (a *auditor) passedStartOf(v view) bool {
-	own, passed := a.passed(v.from)
-	start, known := v.ends.roots.Get(v.from)
-	return v.from <= a.cursor.Epoch && passed && known && own == start
+// resume goes on from the newest state on the way to the one that was lost, and so takes nothing more on trust.
+// If the replicas keep no such state, it begins at the genesis.
+func (a *auditor) resume(ctx context.Context, v view) error {
+	earlier := *a.earlier
+	if start, known := v.ends.roots.Get(v.from); known && a.passed(earlier, oldState{v.from, start}) {
+		a.hashedUpTo(earlier, v.from)
+		a.join(v, min(earlier.trusted, v.from))
+		return nil
+	}
+	states, err := a.oldStates(ctx)
+	if err != nil {
+		return err
+	}
+	states = slices.DeleteFunc(states, func(s oldState) bool { return s.epoch > v.from || !a.passed(earlier, s) })
+	slices.Reverse(states)
+	cursor, err := a.fetchFirstOf(ctx, states)
+	if err != nil && !errors.Is(err, errNoOldState) {
+		return err
+	}
+	a.hashedUpTo(earlier, cursor.Epoch)
+	a.progress = progress{phase: replaying, cursor: cursor, trusted: min(earlier.trusted, cursor.Epoch), mayWrite: a.mayWrite}
+	a.audited.Set(a.progress) // The check of histories must not take up an undone cursor again.
+	a.recheckHistories(cursor)
+	return nil
 }
 
-// passed returns the end of an epoch in the history that led to the cursor.
-func (a *auditor) passed(epoch uint64) (end chain.StateRoot, known bool) {
-	if a.session != nil && a.session.roots.Contains(epoch) {
-		return a.session.roots.Get(epoch)
+// hashedUpTo tells the check of histories that it need not go over an earlier process's epochs again.
+func (a *auditor) hashedUpTo(earlier reached, epoch uint64) {
+	if earlier.hashed {
+		a.hashedBefore.Store(epoch)
 	}
-	last, lastErr := a.endLog().endOf(a.cursor.Epoch)
-	end, err := a.endLog().endOf(epoch)
-	return end, (a.recalled || a.session != nil) && lastErr == nil && err == nil && last == a.cursor.End.Root()
+}
+
+// skipAhead takes on trust the oldest state after the cursor that the replicas keep, which may be the session's own.
+func (a *auditor) skipAhead(ctx context.Context, v view, why error) error {
+	cursor, err := a.oldestBetween(ctx, a.cursor.Epoch, v.from)
+	if err != nil && !errors.Is(err, errNoOldState) {
+		return err
+	}
+	a.log.Warn("cannot check all that it missed, so it takes a state on the ledger's word",
+		"after", a.cursor.Epoch, "up_to", cmp.Or(cursor.Epoch, v.from), "error", why)
+	if err != nil {
+		a.join(v, v.from)
+		return nil
+	}
+	a.recheckHistories(cursor)
+	a.progress = progress{phase: replaying, cursor: cursor, trusted: cursor.Epoch, mayWrite: a.mayWrite}
+	return nil
+}
+
+// passedStartOf reports whether the cursor came by way of the state from which a view's session began, as it has after most restores.
+func (a *auditor) passedStartOf(v view) bool {
+	start, known := v.ends.roots.Get(v.from)
+	return known && a.passed(a.reached(), oldState{v.from, start})
+}
+
+// passed reports whether an audit came by way of a state.
+func (p *provider) passed(r reached, s oldState) bool {
+	if r.epoch == 0 || s.epoch > r.epoch {
+		return false
+	}
+	if r.session != nil && r.session.roots.Contains(s.epoch) {
+		end, _ := r.session.roots.Get(s.epoch)
+		return end == s.root
+	}
+	last, lastErr := p.endLog().endOf(r.epoch)
+	end, err := p.endLog().endOf(s.epoch)
+	return lastErr == nil && err == nil && last == r.end && end == s.root
 }
 
 // maySkipTo reports whether it has waited long enough for epochs that its operator vouches for. The cursor

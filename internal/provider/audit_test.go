@@ -81,7 +81,6 @@ func (w *world) watch(dir string, recorded *machine.State, checks ...func(*provi
 		tasks.Go(func() { task(p, ctx, ledger.Fork(0)) })
 	}
 	tasks.Go(func() { p.keepCheckpoint(ctx) })
-	tasks.Go(func() { p.keepSpares(ctx, ledger.Fork(0)) })
 	tasks.Go(func() { p.keepEnds(ctx, ledger.Fork(0)) })
 	s := started(&session{provider: p, book: newBook(0), from: w.ledger.RecordedEpoch(), executor: w.executor(w.block(alice), recorded)})
 	for range 60 {
@@ -219,7 +218,7 @@ func (w *world) trustAll(dir string) error {
 	e, err := file.decode(data)
 	w.must(err)
 	e.trusted = 0
-	return file.write(e)
+	return file.write(e, 0)
 }
 
 func TestAWatcherSaysWhichEpochItTookOnTrustOnceThatIsPruned(t *testing.T) {
@@ -242,7 +241,7 @@ func FuzzACheckpoint(f *testing.F) {
 	file := checkpointFile{path: filepath.Join(f.TempDir(), checkpointName)}
 	state := new(machine.State)
 	state.Write(abi.Balances, []byte{1, 2, 3})
-	if err := file.write(progress{cursor: audit.Cursor{Epoch: 3, End: state}, trusted: 2}); err != nil {
+	if err := file.write(progress{cursor: audit.Cursor{Epoch: 3, End: state}, trusted: 2}, 0); err != nil {
 		f.Fatal(err)
 	}
 	good, err := storage.Read(vfs.Default, file.path)
@@ -263,7 +262,7 @@ func TestAReplayGoesOnFromWhereItWasAndKeepsNoWatcherUnready(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t)
 		first := w.recordEpoch(w.start, false)
-		w.must(checkpointFile{path: filepath.Join(dir, checkpointName)}.write(progress{phase: replaying, cursor: audit.Cursor{Epoch: 1, End: first}}))
+		w.must(checkpointFile{path: filepath.Join(dir, checkpointName)}.write(progress{phase: replaying, cursor: audit.Cursor{Epoch: 1, End: first}}, 0))
 		second, _ := w.ledger.Epoch(2)
 		w.floor = second.OpenedAt
 		s, stop := w.startWatching(dir, w.recordEpoch(w.recordEpoch(first, false), false), slowWorld{servedWorld{world: w}}, nil)

@@ -20,8 +20,10 @@ import (
 )
 
 // checkpointFile holds the last state that the audit has reached. A crash leaves the old file or the new.
+// A second file has a copy of its head, so that damage to the large one does not make the watcher forget what it had checked.
 //
-//	version (1) | chain (32) | epoch (8) | the epoch taken on trust (8) | root (32) | the index and then each part, packed, after its length (4) | digest (32)
+//	head: version (1) | chain (32) | epoch (8) | the epoch taken on trust (8) | root (32) | replaying (1) | the newest epoch with a loss (8)
+//	then: the index and then each part, packed, after its length (4) | digest (32)
 type checkpointFile struct {
 	env   env.Env
 	path  string
@@ -30,27 +32,29 @@ type checkpointFile struct {
 
 const (
 	checkpointName    = "checked-state"
-	checkpointVersion = 2
+	checkpointVersion = 3
 )
 
-// whileReplaying takes the place of the epoch taken on trust, so that a restart does not make a replay keep the watcher unready.
-const whileReplaying = math.MaxUint64
-
-func (a progress) storedTrust() uint64 {
-	if a.phase == replaying {
-		return whileReplaying
-	}
-	return a.trusted
+// checkpointHead is all of a checkpoint but the state.
+type checkpointHead struct {
+	reached
+	replaying bool   // It was serving on the ledger's word, so a restart does not make the rest of the replay keep it unready.
+	lastLoss  uint64 // See losses.
 }
 
-func (f checkpointFile) write(a progress) error {
+func (f checkpointFile) headPath() string { return f.path + ".head" }
+
+func (f checkpointFile) write(a progress, lastLoss uint64) error {
 	end := a.cursor.End
 	root, index := end.Root(), end.Index()
 	w := wire.Writer{checkpointVersion}
 	w.B32(f.chain)
 	w.U64(a.cursor.Epoch)
-	w.U64(a.storedTrust())
+	w.U64(a.trusted)
 	w.B32(root)
+	w.Bool(a.phase == replaying)
+	w.U64(lastLoss)
+	headSize := len(w)
 	add := func(id parts.ID, data []byte) {
 		packed := partclient.PackStored(id, data)
 		w.U32(uint32(len(packed)))
@@ -60,33 +64,57 @@ func (f checkpointFile) write(a progress) error {
 	for _, entry := range index.Entries {
 		add(entry.ID(), end.Part(entry.Place))
 	}
-	return storage.Write(f.env.Disk(), f.path, w)
+	if err := storage.Write(f.env.Disk(), f.path, w); err != nil {
+		return err
+	}
+	return storage.Write(f.env.Disk(), f.headPath(), w[:headSize])
 }
 
-// open takes what storage.Read gives of the file, and reads as far as its epochs.
-func (f checkpointFile) open(data []byte) (a progress, rest *wire.Reader, err error) {
-	if err := wire.CheckFirstByte(f.path, data, checkpointVersion); err != nil {
-		return a, nil, err
+// removeSpares deletes the two older checkpoints that release fb3032d8 kept.
+func (f checkpointFile) removeSpares() {
+	for _, suffix := range []string{".0", ".1"} {
+		_ = f.env.Disk().Remove(f.path + suffix) // One that stays only takes room.
 	}
-	r := wire.NewReader(data[1:])
+}
+
+// readHead takes what storage.Read gives of either file.
+func (f checkpointFile) readHead(data []byte) (h checkpointHead, rest *wire.Reader, err error) {
+	r := wire.NewReader(data)
+	version := r.U8()
+	if version != 2 {
+		if err := wire.CheckFirstByte(f.path, data, checkpointVersion); err != nil {
+			return h, nil, err
+		}
+	}
 	if r.B32() != f.chain {
-		return a, nil, errors.New("it is of another chain")
+		return h, nil, errors.New("it is of another chain")
 	}
-	a.phase, a.cursor.Epoch, a.trusted = checking, r.U64(), r.U64()
-	if a.trusted == whileReplaying {
-		a.phase, a.trusted = replaying, 0
+	h.epoch, h.trusted, h.end, h.hashed = r.U64(), r.U64(), r.B32(), true
+	if version == checkpointVersion {
+		h.replaying, h.lastLoss = r.Bool(), r.U64()
+	} else if h.trusted == math.MaxUint64 { // So version 2 marked a replay, which always began at the genesis.
+		h.replaying, h.trusted = true, 0
 	}
-	a.trusted = min(a.trusted, a.cursor.Epoch)
-	return a, r, nil
+	h.trusted = min(h.trusted, h.epoch)
+	return h, r, nil
+}
+
+// progress lacks the cursor's state.
+func (h checkpointHead) progress() progress {
+	a := progress{phase: checking, cursor: audit.Cursor{Epoch: h.epoch}, trusted: h.trusted}
+	if h.replaying {
+		a.phase = replaying
+	}
+	return a
 }
 
 // decode takes what storage.Read gives of the file.
 func (f checkpointFile) decode(data []byte) (progress, error) {
-	a, r, err := f.open(data)
+	head, r, err := f.readHead(data)
+	a, root := head.progress(), head.end
 	if err != nil {
 		return a, err
 	}
-	root := chain.StateRoot(r.B32())
 	next := func(id parts.ID) ([]byte, error) {
 		packed := make([]byte, min(int(r.U32()), len(data)))
 		r.Raw(packed)
@@ -117,11 +145,11 @@ func (f checkpointFile) decode(data []byte) (progress, error) {
 // readPatience is how long a start waits for a disk that hangs or refuses, before it serves on the ledger's word.
 const readPatience = 2 * time.Second
 
-// storedCheckpoint is the file's contents, and its progress as far as open reads that.
+// storedCheckpoint is the file's contents and its head. If the file is lost, the head is the copy, or else zero.
 type storedCheckpoint struct {
-	data     []byte
-	progress progress
-	err      error
+	data []byte
+	head checkpointHead
+	err  error
 }
 
 // readCheckpoint tries until the disk gives the file, or shows that it is lost.
@@ -132,7 +160,12 @@ func (p *provider) readCheckpoint(ctx context.Context) (s storedCheckpoint) {
 		s.data, s.err = storage.Read(p.env.Disk(), p.checkpoint.path)
 	}
 	if s.err == nil {
-		s.progress, _, s.err = p.checkpoint.open(s.data)
+		s.head, _, s.err = p.checkpoint.readHead(s.data)
+	}
+	if s.err != nil {
+		if copied, err := storage.Read(p.env.Disk(), p.checkpoint.headPath()); err == nil {
+			s.head, _, _ = p.checkpoint.readHead(copied) // It is zero after an error.
+		}
 	}
 	return s
 }
@@ -152,7 +185,8 @@ func (p *provider) awaitUnwritten(ctx context.Context, written progress) (now pr
 	wanted := func(next progress) bool {
 		now = next
 		overdue := patient.Err() != nil && now.cursor != written.cursor
-		return now.mayWrite && now.cursor.End != nil && (overdue || p.isDue(now.cursor, written.cursor) || now.storedTrust() != written.storedTrust())
+		otherTrust := now.trusted != written.trusted || (now.phase == replaying) != (written.phase == replaying)
+		return now.mayWrite && now.cursor.End != nil && (overdue || otherTrust || p.isDue(now.cursor, written.cursor))
 	}
 	err := p.audited.Await(patient, wanted)
 	if err != nil {
@@ -175,10 +209,14 @@ func (p *provider) keepCheckpoint(ctx context.Context) {
 			continue
 		}
 		checked, _ := p.histories.Get()
+		lost, _ := p.losses.Get()
 		stored := now
 		stored.trusted = max(now.trusted, checked.skipped.upTo)
 		if err = p.checkpoint.writeWinners(checked.winners); err == nil {
-			err = p.checkpoint.write(stored)
+			err = p.checkpoint.write(stored, lost.newest)
+		}
+		if err == nil && written.cursor.End == nil {
+			p.checkpoint.removeSpares()
 		}
 		if err == nil {
 			written, warned = now, false

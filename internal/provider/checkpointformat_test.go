@@ -23,7 +23,7 @@ func TestACheckpointHoldsMemoryInTheFormThatEveryReleaseReads(t *testing.T) {
 	}
 	state, file := new(machine.State), checkpointFile{path: filepath.Join(t.TempDir(), checkpointName)}
 	state.Write(abi.Balances, balances)
-	if err := file.write(progress{cursor: audit.Cursor{Epoch: 1, End: state}}); err != nil {
+	if err := file.write(progress{cursor: audit.Cursor{Epoch: 1, End: state}}, 0); err != nil {
 		t.Fatal(err)
 	}
 	part := state.Index().Entries[0]

@@ -70,6 +70,10 @@ type Config struct {
 	ApprovedGuests    []string `toml:"approved_guests,omitempty" placeholder:"HASH" help:"The guests of amendments under which it buys, besides that of the genesis."`
 	ApprovedConstants []string `toml:"approved_constants,omitempty" placeholder:"NAME=VALUE" help:"The amended constants under which it buys, such as window=900. Fees and the edition of the rules need no approval."`
 
+	// AcceptLossesUpTo lets a provider buy again after it has lost money. It is 0 by default, since whoever caused one loss
+	// can cause the next. Set it once the cause is mended. See journal/who-vouches.md.
+	AcceptLossesUpTo uint64 `toml:"accept_losses_up_to,omitzero" placeholder:"EPOCH" help:"The newest epoch in which it may have lost money, and still buy."`
+
 	FlatFee   uint64 `toml:"-" type:"dollars" default:"0.05" help:"The part of its fee that is the same for every withdrawal."`
 	FeeBps    uint64 `toml:"-" default:"10" help:"The rest of its fee, in ten-thousandths of the amount, while it has all its capital."`
 	DryFeeBps uint64 `toml:"-" default:"100" help:"What fee_bps rises to as its money runs out, if that is more."`

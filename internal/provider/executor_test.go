@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/vm/audit"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 	"github.com/kestrel-bridge/kestrel/internal/vm/terms"
@@ -30,10 +31,11 @@ type world struct {
 	genesis *genesis.Genesis
 	start   *machine.State
 	blocks  []*chain.Block
-	record  uint64 // The next blocks record this epoch.
-	floor   uint64 // A stand-in for a replica says that the blocks below this are pruned.
-	replays bool   // A watcher can make the first state.
-	trusted uint64 // The last watcher was left taking this epoch on trust.
+	record  uint64         // The next blocks record this epoch.
+	floor   uint64         // A stand-in for a replica says that the blocks below this are pruned.
+	replays bool           // A watcher can make the first state.
+	old     []audit.Cursor // A stand-in for a replica keeps these states.
+	trusted uint64         // The last watcher was left taking this epoch on trust.
 }
 
 func newWorld(t *testing.T) *world { return newWorldOf(t, guest.ELF()) }

@@ -85,6 +85,9 @@ func (p *provider) keepCheckingHistories(ctx context.Context, ledger *client.Cli
 		cursor, winners = *stored, p.checkpoint.readWinners()
 	}
 	check := func(p past, ctx context.Context, start *machine.State, said *api.Epoch) (*machine.State, error) {
+		if said.Span == "" { // Votes have settled it, and they confirm no history.
+			return p.execute(ctx, start, said)
+		}
 		h, err := p.historyOf(ctx, start, said)
 		switch {
 		case err != nil:
@@ -146,6 +149,10 @@ func (p *provider) keepCheckingHistories(ctx context.Context, ledger *client.Cli
 		}
 		// It waits for a keeper as the auditor does, unless that has given up the next epoch, or the operator vouches for all.
 		excused := cursor.Epoch < audited.trusted || nextState.Epoch <= p.trustedUpTo
+		if cursor.End == nil && nextState.Epoch <= p.hashedBefore.Load() {
+			cursor, winners = nextState, p.checkpoint.readWinners()
+			continue
+		}
 		switch err := (past{p, ledger}).advanceBy(ctx, &cursor, v, check); {
 		case err == nil:
 		case errors.Is(err, errFalseHistory):
@@ -181,7 +188,7 @@ func (p past) historyOf(ctx context.Context, start *machine.State, said *api.Epo
 		return nil, fmt.Errorf("finding its terms: %w", err)
 	}
 	c := t.Constants
-	h, err := history.New(start, t.Program, history.Options{Bits: c.TraceBits, Image: t.Install, Streamed: c.Streamed(), Cores: 1})
+	h, err := history.New(start, t.Program, history.Options{Bits: c.TraceBits, Image: t.Install, Streamed: c.Streamed(), Cores: 1, NoCheckpoints: true})
 	if err != nil {
 		return nil, err
 	}

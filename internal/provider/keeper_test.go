@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
@@ -116,12 +117,11 @@ func (w *world) auditFrom(dir string, replicas http.RoundTripper) (_ *provider, 
 		alarmPath: filepath.Join(dir, alarmFile), verdicts: verdictFiles{dir: filepath.Join(dir, verdictsDir)},
 		firstState: func() (*machine.State, error) { return w.start, nil },
 	}
-	p.checkpoint.path = filepath.Join(dir, checkpointName)
+	p.checkpoint.path, p.parts = filepath.Join(dir, checkpointName), partclient.Over(ledger.Parts())
 	ctx, cancel := context.WithCancel(w.Context())
 	var tasks sync.WaitGroup
 	tasks.Go(func() { p.keepAuditing(ctx, ledger.Fork(0)) })
 	tasks.Go(func() { p.keepCheckpoint(ctx) })
-	tasks.Go(func() { p.keepSpares(ctx, ledger.Fork(0)) })
 	tasks.Go(func() { p.keepEnds(ctx, ledger.Fork(0)) })
 	return p, func() { cancel(); tasks.Wait() }
 }

@@ -45,6 +45,7 @@ type epoch struct {
 	verdicts    []byte // There is one for each message, and it is 0 if the guest gave none.
 	withdrawals uint32
 	deposits    []deposit      // These are those that have records.
+	purchases   []chain.Sale   // These are what a provider has bought in it.
 	refunds     uint64         // This is the sum of those that are not accepted.
 	unpaid      uint64         // This is the sum of the accepted withdrawals and the refunds, less those paid.
 	end         *machine.State // It is nil while the epoch is open.

@@ -15,14 +15,15 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/vm/audit"
 )
 
-// A file of verdicts may be damaged or deleted long after its epoch was checked. The only older state that a watcher can
-// have is the first. So once a call finds such a file, it executes the chain from the genesis, and serves meanwhile.
+// A file of verdicts may be damaged or deleted long after its epoch was checked. A watcher keeps no older state.
+// So once a call finds such a file, it executes the chain from the genesis or the replicas' oldest state, and serves meanwhile.
 // It goes on past that file, since later ones may be lost too, and each would otherwise begin at the genesis again.
 
 // mending says which verdicts are to be worked out again. It is safe for concurrent use.
 type mending struct {
 	mu       sync.Mutex          // It is held for each change.
 	wanted   wait.Latest[uint64] // The epochs up to this one are to be executed. It is 0 if none is.
+	first    uint64              // No epoch before this one can be reached.
 	hopeless uint64              // Neither this epoch nor any later one can be reached. It is 0 until that has been found.
 }
 
@@ -30,7 +31,7 @@ type mending struct {
 func (m *mending) want(epoch, last uint64) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.hopeless > 0 && epoch >= m.hopeless {
+	if epoch < m.first || m.hopeless > 0 && epoch >= m.hopeless {
 		return false
 	}
 	if wanted, _ := m.wanted.Get(); last > wanted {
@@ -50,6 +51,12 @@ func (m *mending) reached(epoch uint64) (done bool) {
 	return true
 }
 
+func (m *mending) beginAt(epoch uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.first = epoch
+}
+
 func (m *mending) giveUp(from uint64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -62,10 +69,10 @@ func (p *provider) keepMending(ctx context.Context, ledger *client.Client) {
 	var cursor audit.Cursor
 	for ctx.Err() == nil && p.mending.wanted.Await(ctx, func(epoch uint64) bool { return epoch > 0 }) == nil {
 		if cursor.End == nil {
-			p.log.Warn("a file of verdicts is damaged or gone, so it executes the chain from its genesis to work them out again")
+			p.log.Warn("a file of verdicts is damaged or gone, so it executes the chain from its oldest state to work them out again")
 		}
 		v, _ := p.view.Get()
-		switch err := (past{p, ledger}).advance(ctx, &cursor, v); {
+		switch err := (past{p, ledger}).mendNext(ctx, &cursor, v); {
 		case err == nil && !p.mending.reached(cursor.Epoch):
 			continue
 		case err == nil, errors.Is(err, audit.ErrOtherStart):
@@ -82,6 +89,23 @@ func (p *provider) keepMending(ctx context.Context, ledger *client.Client) {
 		}
 		wait.For(ctx, max(p.blockTime(), restartPause))
 	}
+}
+
+// mendNext executes the epoch after a cursor. If it cannot, it moves the cursor to the replicas' next old state, if they have one.
+func (p past) mendNext(ctx context.Context, cursor *audit.Cursor, v view) error {
+	stuck := p.advance(ctx, cursor, v)
+	if !errors.Is(stuck, client.ErrPruned) && !errors.Is(stuck, errNoGenesis) {
+		return stuck
+	}
+	later, err := p.oldestBetween(ctx, cursor.Epoch, v.confirmed.number)
+	if errors.Is(err, errNoOldState) {
+		return stuck
+	}
+	if err == nil {
+		*cursor = later
+		p.mending.beginAt(later.Epoch + 1)
+	}
+	return err
 }
 
 // mend is called for a message whose verdict the disk has lost. It returns nil if that can never be had again, and otherwise the answer for now.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/api"
@@ -48,13 +47,13 @@ func (p past) advanceBy(ctx context.Context, cursor *audit.Cursor, v view, run e
 	}()
 	p.ledger.Forget() // The ledger may have been restored.
 	err := p.try(ctx, cursor, run)
-	if !errors.Is(err, client.ErrUnheard) {
+	switch {
+	case !errors.Is(err, client.ErrUnheard):
 		return err
-	}
-	if !p.noneKeepsMore(ctx, cursor) {
+	case p.mayBeKept(ctx, cursor.Epoch+1):
 		return errKeeperAway
 	}
-	return p.try(ctx, cursor, run) // A keeper may have come back meanwhile, and it has blocks below its feed's floor.
+	return fmt.Errorf("epoch %d: %w", cursor.Epoch+1, client.ErrPruned)
 }
 
 func (p past) try(ctx context.Context, cursor *audit.Cursor, run execution) (err error) {
@@ -64,39 +63,6 @@ func (p past) try(ctx context.Context, cursor *audit.Cursor, run execution) (err
 		}
 	}
 	return cursor.Advance(ctx, func(ctx context.Context, number uint64) (audit.Epoch, error) { return p.epochBy(ctx, number, run) })
-}
-
-// noneKeepsMore reports whether the replicas know that none of them keeps more blocks than those that have pruned the epoch after a cursor. Only their feeds say that:
-// other calls never fail with client.ErrOlderElsewhere. All are asked, since a keeper that has just come back knows of no better one.
-func (p past) noneKeepsMore(ctx context.Context, cursor *audit.Cursor) bool {
-	ctx, cancel := context.WithTimeout(ctx, time.Duration(p.ledger.Len())*feedPatience)
-	defer cancel()
-	anyone, err := p.ledger.AccountAt(ctx, 0)
-	if err != nil || anyone.Account == nil {
-		return false
-	}
-	head, err := p.ledger.Status(ctx)
-	if err != nil || head.Cursor == "" {
-		return false
-	}
-	outdone, floor := 0, uint64(math.MaxUint64)
-	for i := range p.ledger.Len() {
-		page, err := p.ledger.Fork(i).Feed(ctx, &api.FeedRequest{Key: anyone.Account.Key, Cursor: head.Cursor, Limit: 1})
-		// A release that gives no resume does not say what its peers keep either.
-		if err != nil || page.Resume == "" {
-			return false
-		}
-		floor = min(floor, page.Floor)
-		if page.OlderElsewhere {
-			outdone++
-		}
-	}
-	if outdone == 0 || outdone == p.ledger.Len() || floor <= 1 {
-		return outdone == 0
-	}
-	// The one that keeps most has answered, so what counts is whether that one has pruned the epoch.
-	next, err := p.ledger.Epoch(ctx, cursor.Epoch+1)
-	return errors.Is(err, client.ErrPruned) || err == nil && next.Epoch != nil && next.Epoch.Opened < floor
 }
 
 // unreachable reports whether an error of advance means that the cursor can never move again.
@@ -190,6 +156,7 @@ func (p past) execute(ctx context.Context, start *machine.State, said *api.Epoch
 		}
 		if err == nil && len(b.Outcome.Messages) > 0 {
 			e.guestFee = p.guestFee
+			p.addPurchases(&e.open, b)
 			err = e.executeBlock(ctx, b)
 		}
 		return err
@@ -201,7 +168,8 @@ func (p past) execute(ctx context.Context, start *machine.State, said *api.Epoch
 		return nil, err
 	}
 	closed := e.closed()
-	p.noteMishandled(closed) // This comes first, so that no checkpoint is written ahead of the alarm.
+	p.noteMishandled(closed) // These two come first, so that no checkpoint is written ahead of what they find.
+	p.checkRepaid(closed, false)
 	p.keepEpoch(closed)
 	if p.held.count() == unwrittenEpochs/4 {
 		p.unwritten.Flush(time.Minute) // Short epochs are executed faster than a sound disk takes them.

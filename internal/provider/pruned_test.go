@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -29,10 +28,7 @@ func (s forgetfulWorld) Epoch(ctx context.Context, r *api.EpochRequest) (*api.Ep
 }
 
 func (s forgetfulWorld) RoundTrip(r *http.Request) (*http.Response, error) {
-	_, handler := api.NewLedgerHandler(s)
-	answer := httptest.NewRecorder()
-	handler.ServeHTTP(answer, r)
-	return answer.Result(), nil
+	return serve(r, s, keptParts{world: s.world, olderElsewhere: true})
 }
 
 // Bug 2104.

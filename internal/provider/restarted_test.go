@@ -28,7 +28,7 @@ func TestARestoreCostsNoTrustThoughTheProviderRestarts(t *testing.T) {
 }
 
 // Epoch 1 is in the backup. While the provider is stopped, the restored chain goes on to states that it has never seen (bugs 2253 and 2257).
-func TestAProviderGoesOnFromASpareAndKeepsTheVerdictsThatARestoreLeft(t *testing.T) {
+func TestAProviderGoesOnFromAnOldStateAndKeepsTheVerdictsThatARestoreLeft(t *testing.T) {
 	dir := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		defer time.Sleep(time.Minute)
@@ -36,8 +36,8 @@ func TestAProviderGoesOnFromASpareAndKeepsTheVerdictsThatARestoreLeft(t *testing
 		for _, amounts := range [][]uint64{{1}, {1, 2}, {1, 5, 6}} {
 			w := newWorld(t)
 			state := w.recordTransfers(amounts...)
-			if second, _ := w.ledger.Epoch(2); len(amounts) == 3 {
-				w.floor = second.OpenedAt
+			if len(amounts) == 3 {
+				w.pruneUpTo(1, newWorld(t).recordTransfers(1))
 			}
 			var stop func()
 			p, stop = w.auditFrom(dir, forgetfulWorld{servedWorld{world: w}})

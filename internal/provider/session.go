@@ -81,7 +81,9 @@ func (p *provider) start(ctx context.Context) (*session, *chain.Block, error) {
 		p.forgetUndoneReports(ctx, b.Height)
 	}
 	if err == nil && p.buys() {
-		s.book.me, err = p.findAccount(ctx)
+		if s.book.me, err = p.findAccount(ctx); err == nil {
+			p.account.Store(new(s.book.me))
+		}
 	}
 	if err == nil {
 		s.executor, err = p.catchUp(ctx, b, s.keepConfirmed)
@@ -125,6 +127,7 @@ func (s *session) take(ctx context.Context, b *chain.Block) error {
 	}
 	if s.buys() {
 		s.book.follow(b.Height, &b.Outcome)
+		s.addPurchases(&s.executor.open, b)
 	}
 	s.followGame(b)
 	s.announcement.follow(&b.Outcome)
@@ -133,6 +136,9 @@ func (s *session) take(ctx context.Context, b *chain.Block) error {
 	}
 	if err := s.executor.finish(ctx, b); err != nil {
 		return err
+	}
+	if b.Outcome.Closed != nil {
+		s.checkRepaid(s.executor.closed(), true)
 	}
 	if b.Outcome.Closed != nil && s.executor.traced {
 		s.publish() // A feed waits for what the guest did at the epoch's end.
@@ -191,7 +197,7 @@ func (s *session) publish() {
 	s.trail = s.trail.to(k.height, k.hash)
 	v := view{heard: time.Now(), kestrel: k, ends: s.ends, from: s.from, missed: s.missed, trail: s.trail, claims: s.claims, silence: s.silence, funds: s.book.funds, totals: s.book.totals}
 	s.noteMishandled(k.epochs()...)
-	v.doubt = cmp.Or(s.whyNotVouching(v), s.claims.doubt(k.height, s.stallTicks()), s.silence.doubt(k, s.stallTicks()),
+	v.doubt = cmp.Or(s.whyNotVouching(v), s.whyStopped(), s.claims.doubt(k.height, s.stallTicks()), s.silence.doubt(k, s.stallTicks()),
 		k.anyUnconfirmed(epoch.depositAlarm), s.unapproved(k.open.terms, s.announcement))
 	v.unready = cmp.Or(s.alarm, s.auditProgress().doubt(s.from))
 	if v.unready == nil && (!s.nearHead() || s.buys() && s.book.fundsAt == 0) {

@@ -79,6 +79,9 @@ func (p *provider) catchUp(ctx context.Context, b *chain.Block, keep func(epoch)
 		if unplaced == nil {
 			unplaced = p.placeChanges(ctx, joined, b)
 		}
+		if unplaced == nil {
+			unplaced = p.findPurchases(ctx, joined, b)
+		}
 		return unplaced == nil
 	}
 	e.onConfirmed = func(confirmed epoch) {
@@ -184,21 +187,29 @@ func (p *provider) placeChanges(ctx context.Context, e *epoch, last *chain.Block
 		e.placed = len(e.changes)
 		return nil
 	}
-	answer, err := p.ledger.Epoch(ctx, e.number)
+	return p.readJoined(ctx, e.number, func(b *chain.Block) (done bool, _ error) {
+		if e.place(b); e.placed < len(e.changes) && b.Height >= last.Height {
+			return true, errRestored
+		}
+		return e.placed == len(e.changes), nil
+	})
+}
+
+// readJoined passes on the blocks from an epoch's first, until take is done with them.
+func (p *provider) readJoined(ctx context.Context, epoch uint64, take func(*chain.Block) (done bool, _ error)) error {
+	answer, err := p.ledger.Epoch(ctx, epoch)
 	if err != nil {
-		return fmt.Errorf("looking up epoch %d: %w", e.number, err)
+		return fmt.Errorf("looking up epoch %d: %w", epoch, err)
 	}
 	for b, err := range p.ledger.Follow(ctx, max(answer.Epoch.GetOpened(), 1), client.GameOnly()) {
 		if err != nil {
-			return fmt.Errorf("reading the blocks of epoch %d: %w", e.number, err)
+			return fmt.Errorf("reading the blocks of epoch %d: %w", epoch, err)
 		}
-		if e.place(b); e.placed == len(e.changes) {
-			break
-		} else if b.Height >= last.Height {
-			return errRestored
+		if done, err := take(b); done || err != nil {
+			return err
 		}
 	}
-	return nil
+	return ctx.Err() // Follow yields a block or an error, so this is never reached.
 }
 
 var errNewerRecord = errors.New("a newer state has been recorded, so the replicas may no longer keep what it was downloading")
@@ -215,17 +226,10 @@ func (p *provider) awaitNewerRecord(ctx context.Context, recorded uint64) error 
 
 // restore returns the recorded epoch, with its state.
 func (p *provider) restore(ctx context.Context, s chain.Standing, inForce chain.Enactment) (epoch, error) {
-	base, got := epoch{number: s.RecordedEpoch()}, map[parts.ID][]byte{}
-	index, err := p.parts.State(ctx, s.State, nil, got)
-	if err != nil {
-		return base, fmt.Errorf("downloading the state: %w", err)
-	}
-	base.end, err = machine.Assemble(index, func(id parts.ID) []byte { return got[id] })
-	if err != nil {
-		return base, fmt.Errorf("putting the state together: %w", err)
-	}
-	if base.number == 0 {
-		return base, nil
+	end, err := p.downloadState(ctx, s.State)
+	base := epoch{number: s.RecordedEpoch(), end: end}
+	if err != nil || base.number == 0 {
+		return base, err
 	}
 	answer, err := p.ledger.Epoch(ctx, base.number)
 	if err != nil {
@@ -242,6 +246,19 @@ func (p *provider) restore(ctx context.Context, s chain.Standing, inForce chain.
 		base.verdicts = machine.Verdicts(base.end, 0, min(answer.Epoch.GetMessages(), chain.MaxEpochMessages))
 	}
 	return base, nil
+}
+
+func (p *provider) downloadState(ctx context.Context, root chain.StateRoot) (*machine.State, error) {
+	got := map[parts.ID][]byte{}
+	index, err := p.parts.State(ctx, root, nil, got)
+	if err != nil {
+		return nil, fmt.Errorf("downloading the state: %w", err)
+	}
+	state, err := machine.Assemble(index, func(id parts.ID) []byte { return got[id] })
+	if err != nil {
+		return nil, fmt.Errorf("putting the state together: %w", err)
+	}
+	return state, nil
 }
 
 func (p *provider) downloadInbox(ctx context.Context, inbox chain.Inbox) (messages []chain.Hash, err error) {

@@ -52,9 +52,15 @@ func (s servedWorld) Epoch(_ context.Context, r *api.EpochRequest) (*api.EpochRe
 }
 
 func (s servedWorld) RoundTrip(r *http.Request) (*http.Response, error) {
-	_, handler := api.NewLedgerHandler(s)
-	answer := httptest.NewRecorder()
-	handler.ServeHTTP(answer, r)
+	return serve(r, s, keptParts{world: s.world, olderElsewhere: true})
+}
+
+// serve answers a request as a replica's public port would.
+func serve(r *http.Request, ledger api.LedgerHandler, parts api.PartsHandler) (*http.Response, error) {
+	mux, answer := http.NewServeMux(), httptest.NewRecorder()
+	mux.Handle(api.NewLedgerHandler(ledger))
+	mux.Handle(api.NewPartsHandler(parts))
+	mux.ServeHTTP(answer, r)
 	return answer.Result(), nil
 }
 

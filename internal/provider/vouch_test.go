@@ -3,9 +3,7 @@ package provider
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -15,7 +13,6 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/client"
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/vm/audit"
 )
 
@@ -60,32 +57,11 @@ type loneReplica struct {
 	olderElsewhere, earlierRelease bool
 }
 
-func (l loneReplica) Account(context.Context, *api.AccountRequest) (*api.AccountResponse, error) {
-	return &api.AccountResponse{Height: l.world.ledger.Height(), Account: &api.Account{Key: alice.String()}}, nil
-}
-
-func (l loneReplica) Status(ctx context.Context, r *api.StatusRequest) (*api.StatusResponse, error) {
-	status, err := l.servedWorld.Status(ctx, r)
-	status.Cursor = fmt.Sprint(status.Height)
-	return status, err
-}
-
-func (l loneReplica) Feed(_ context.Context, r *api.FeedRequest) (*api.FeedResponse, error) {
-	page := &api.FeedResponse{Height: l.world.ledger.Height(), Floor: l.world.floor, Cursor: r.Cursor, OlderElsewhere: l.olderElsewhere}
-	if !l.earlierRelease {
-		page.Resume = page.Cursor
-	}
-	return page, nil
-}
-
 func (l loneReplica) RoundTrip(r *http.Request) (*http.Response, error) {
 	if r.URL.Hostname() != "pruner" {
 		return nil, syscall.ECONNREFUSED
 	}
-	_, handler := api.NewLedgerHandler(l)
-	answer := httptest.NewRecorder()
-	handler.ServeHTTP(answer, r)
-	return answer.Result(), nil
+	return serve(r, l, keptParts{l.world, l.olderElsewhere, l.earlierRelease})
 }
 
 // Bug 2661.
@@ -138,14 +114,14 @@ func TestAWatcherWaitsForNoDeadReplicaOnceTheLongestKeeperHasPruned(t *testing.T
 			if err := old.advance(t.Context(), &cursor, view{}); !errors.Is(err, client.ErrPruned) {
 				t.Errorf("it fails with: %v", err)
 			}
-			if keeper.floor = 1; old.noneKeepsMore(t.Context(), &cursor) {
+			if keeper.floor = 1; !old.mayBeKept(t.Context(), 1) {
 				t.Error("it gives up although a keeper of the first block has just come back")
 			}
 		}
 	})
 }
 
-// returningKeeper is away until a feed is asked for. Its feed's floor lies above the first block, which it still has.
+// returningKeeper is away until it is asked what it keeps.
 type returningKeeper struct {
 	pruner, keeper loneReplica
 	leavesAgain    bool
@@ -154,16 +130,16 @@ type returningKeeper struct {
 
 func (k *returningKeeper) RoundTrip(r *http.Request) (*http.Response, error) {
 	up := namedReplicas{"pruner": k.pruner}
-	if r.URL.Path == api.LedgerFeedProcedure {
+	if r.URL.Path == api.PartsKeptStatesProcedure {
 		k.back.Store(!k.leavesAgain)
-		up["keeper"] = loneReplica{servedWorld: k.pruner.servedWorld}
+		up["keeper"] = k.keeper
 	} else if k.back.Load() {
 		up["keeper"] = k.keeper
 	}
 	return up.RoundTrip(r)
 }
 
-// advanceAsAKeeperReturns tries to check the first epoch.
+// advanceAsAKeeperReturns tries to check the first epoch, and once more if it is told to wait, as the auditor does.
 func advanceAsAKeeperReturns(t *testing.T, leavesAgain bool) (result error) {
 	dir := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
@@ -180,7 +156,11 @@ func advanceAsAKeeperReturns(t *testing.T, leavesAgain bool) (result error) {
 		w.must(err)
 		p, stop := w.auditFrom(dir, servedWorld{world: w})
 		defer stop()
-		result = past{p, ledger}.advance(t.Context(), &audit.Cursor{End: w.start}, view{})
+		for range 2 {
+			if result = (past{p, ledger}).advance(t.Context(), &audit.Cursor{End: w.start}, view{}); !errors.Is(result, errKeeperAway) {
+				return
+			}
+		}
 	})
 	return result
 }
@@ -192,9 +172,10 @@ func TestAWatcherChecksAnEpochWhoseKeeperCameBackAfterTheFirstTry(t *testing.T) 
 	}
 }
 
+// Bug 2801.
 func TestAWatcherWaitsForAKeeperThatAnsweredOnlyBetweenTwoTries(t *testing.T) {
-	if bug, err := known.Bug(t, 2801), advanceAsAKeeperReturns(t, true); unreachable(err) {
-		bug.Errorf("it gives the epoch up: %v", err)
+	if err := advanceAsAKeeperReturns(t, true); unreachable(err) {
+		t.Errorf("it gives the epoch up: %v", err)
 	}
 }
 
@@ -208,7 +189,7 @@ func TestAWatcherIsCheckingUntilItHasHashedTheEpochsThatItMissed(t *testing.T) {
 		p, stop := w.auditFrom(dir, servedWorld{world: w})
 		defer stop()
 		w.followFrom(p, state)
-		p.view.Update(func(v *view) { v.missed, v.heard = 2, time.Now() })
+		p.view.Update(func(v *view) { v.missed, v.heard, v.unready = 2, time.Now(), nil })
 		for next, want := range map[uint64]bool{1: true, 2: true, 3: false} {
 			p.histories.Set(historyCheck{next: next})
 			if status := w.statusOf(p); status.TrustedEpoch != 0 || status.Checking != want || status.Vouches == want {
@@ -237,26 +218,6 @@ func TestANewWatcherOfAPrunedChainHashesTheEpochsAfterTheRecordedState(t *testin
 			t.Errorf("the check is at epoch %d, and has no alarm", checked.next)
 		}
 	})
-}
-
-// A lie has won epoch 2, whose blocks are kept. Its start is not, and epoch 1 is pruned.
-func TestANewWatcherOfAPrunedChainVouchesForNoKeptEpochThatWentWrong(t *testing.T) {
-	bug, dir := known.Bug(t, 2667), t.TempDir()
-	var status *api.WatcherStatus
-	synctest.Test(t, func(t *testing.T) {
-		defer time.Sleep(time.Minute)
-		w := newWorld(t)
-		state := w.recordEpoch(w.recordEpoch(w.start, false), true)
-		second, _ := w.ledger.Epoch(2)
-		w.floor = second.OpenedAt
-		p, stop := w.auditFrom(dir, servedWorld{world: w})
-		defer stop()
-		w.followFrom(p, state)
-		status = w.statusOf(p)
-	})
-	if status.Alarm == "" && !status.Checking {
-		bug.Errorf("it has no alarm, and is not checking")
-	}
 }
 
 // Bug 2891.

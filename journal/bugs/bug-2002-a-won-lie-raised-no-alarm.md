@@ -1,5 +1,7 @@
 # Bug 2002: a lie won, and the returning validator raised no alarm
 
+What is left open below was taken up in [who vouches](../who-vouches.md).
+
 **Found by** the tester of the validator, with `missed-alarm.sh`.
 
 **How it showed.** The validator was paused beyond its budgets, with epochs pending. A thief won the first, and claimed the true end for the next, which overwrites the false payout. The validator came back ready, with no alarm.

@@ -1,5 +1,7 @@
 # Bug 2501: a watcher that had yet to check the chain vouched for it
 
+What is left open below was taken up in [who vouches](../who-vouches.md).
+
 **Found by** a developer, who followed a tester's lead on real processes.
 
 **How it showed.** A guest had lost a deposit, and the only watcher's disk was wiped. It came back ready, with no alarm, and `kestrel deposit` signed.

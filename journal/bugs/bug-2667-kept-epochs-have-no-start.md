@@ -1,5 +1,7 @@
 # Bug 2667: a new watcher of a pruned chain checks no kept epoch before the record
 
+What is left open below was taken up in [who vouches](../who-vouches.md).
+
 **Found by** the tester of the watchers' fixes, on real processes. It broke the argument of [bug 2501](bug-2501-a-replaying-watcher-vouched.md), that only a pruned epoch's loss stays hidden.
 
 **How it shows.** Block 1 is pruned, and a guest then loses a deposit. Once a later state is recorded, the watcher is wiped. It comes back with no alarm and is not `checking`, so `deposit` signs, though all replicas keep the loss's blocks. Only `trusted_epoch` tells.

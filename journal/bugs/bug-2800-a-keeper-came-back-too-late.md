@@ -1,5 +1,7 @@
 # Bugs 2800 and 2801: a watcher gave up an epoch that a returning replica kept
 
+What is left open below was taken up in [who vouches](../who-vouches.md).
+
 **Found by** the developer of [bug 2731](bug-2731-a-live-keeper-was-taken-for-a-dead-one.md), whose fix made it. It was shown only in a test, since the keeper must return between two calls.
 
 **How it showed.** A wiped watcher asked for an epoch while its only keeper was away. The keeper was back when the watcher asked what the replicas keep, and the watcher took the epoch on trust for good.

@@ -191,7 +191,7 @@ class Cluster:
         self.pruning = self.replicas[(2, 0, 5)[(seed - 1) % 3]:] * prunes  # three of them, all, or none
         for node in self.replicas:
             node.settings |= dict(retain_entries=32, retention=f'{RETENTION_S}s' if node in self.pruning else 'forever')
-        for node in self.providers * bool(self.pruning):  # A wiped one may find the epochs that it must check pruned.
+        for node in (self.providers + self.watchers) * bool(self.pruning):  # A wiped one may find the epochs that it must check pruned.
             node.settings['trust_up_to'] = 10**9
         os.environ.update(KESTREL_REPLICAS=listed(self.replicas), KESTREL_CA='ca.pem', KESTREL_CHAIN=self.genesis['chain'],
                           SSL_CERT_FILE=os.path.abspath('ca.pem'), NODE_EXTRA_CA_CERTS='ca.pem', XDG_STATE_HOME=os.path.abspath('state'))

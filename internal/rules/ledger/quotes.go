@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
@@ -137,7 +136,7 @@ func (l *Ledger) Exposure(a chain.Account) (sum uint64) {
 func (l *Ledger) payee(epoch uint64, number uint32, r chain.Record) chain.Account {
 	sales := l.epoch(epoch).sales
 	i, sold := slices.BinarySearchFunc(sales, number, func(s chain.Sale, number uint32) int { return cmp.Compare(s.Number, number) })
-	if sold && r.Status == abi.Accepted && r.To == sales[i].To && r.Amount == sales[i].Amount {
+	if sold && sales[i].RepaidBy(r) {
 		return sales[i].Buyer
 	}
 	return r.To

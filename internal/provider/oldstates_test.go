@@ -2,83 +2,117 @@ package provider
 
 import (
 	"context"
+	"errors"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"connectrpc.com/connect"
 	"github.com/kestrel-bridge/kestrel/api"
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
+	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
+	"github.com/kestrel-bridge/kestrel/internal/lab/partstoretest"
+	"github.com/kestrel-bridge/kestrel/internal/vm/audit"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
-// Each restore undoes the newer spare, which then took the place of the only good one (bug 2463).
-func TestASpareThatARestoreUndidIsTheNextToGo(t *testing.T) {
-	dir := t.TempDir()
-	synctest.Test(t, func(t *testing.T) {
-		defer time.Sleep(time.Minute)
-		for _, amounts := range [][]uint64{{1}, {1, 2}, {1, 5, 6}, {1, 7, 8, 9}} {
-			if trusted := followRestored(t, dir, amounts); trusted > 0 {
-				t.Errorf("after the transfers %v it takes epoch %d on trust", amounts, trusted)
+// keptParts stands in for a replica's service of parts.
+type keptParts struct {
+	world                      *world
+	olderElsewhere, cannotTell bool
+}
+
+func (k keptParts) KeptStates(context.Context, *api.KeptStatesRequest) (*api.KeptStatesResponse, error) {
+	answer := &api.KeptStatesResponse{OlderElsewhere: k.olderElsewhere}
+	if k.cannotTell {
+		return answer, nil
+	}
+	for answer.FirstEpoch = 1; answer.FirstEpoch <= k.world.ledger.OpenEpoch(); answer.FirstEpoch++ {
+		if e, _ := k.world.ledger.Epoch(answer.FirstEpoch); max(e.OpenedAt, 1) >= k.world.floor {
+			break
+		}
+	}
+	for _, s := range k.world.old {
+		answer.OldStates = append(answer.OldStates, &api.KeptState{Epoch: s.Epoch, Root: s.End.Root().String(), Recorded: true})
+	}
+	return answer, nil
+}
+
+func (k keptParts) Part(_ context.Context, r *api.PartRequest) (*api.PartResponse, error) {
+	id, err := r.ID()
+	for _, s := range k.world.old {
+		if _, data := partstoretest.Parts(s.End); err == nil && data[id] != nil {
+			return &api.PartResponse{Packed: partclient.Pack(id, data[id])}, nil
+		}
+	}
+	return nil, connect.NewError(connect.CodeNotFound, errors.New("lacking"))
+}
+
+// pruneUpTo has the stand-ins prune an epoch and all before it, and keep the state after it.
+func (w *world) pruneUpTo(epoch uint64, end *machine.State) {
+	next, _ := w.ledger.Epoch(epoch + 1)
+	w.floor, w.old = next.OpenedAt, []audit.Cursor{{Epoch: epoch, End: end}}
+}
+
+// Epoch 1 is pruned, and a lie may have won epoch 2, whose blocks are kept (bugs 2501 and 2667).
+func TestANewWatcherOfAPrunedChainChecksAllThatIsKeptAndVouchesForNoMore(t *testing.T) {
+	for _, c := range []struct {
+		lie       bool
+		trustUpTo uint64
+	}{{false, 0}, {false, 1}, {true, 0}, {true, 1}} {
+		dir := t.TempDir()
+		synctest.Test(t, func(t *testing.T) {
+			defer time.Sleep(time.Minute)
+			w := newWorld(t)
+			first := w.recordEpoch(w.start, false)
+			state := w.recordEpoch(w.recordEpoch(first, c.lie), false)
+			w.pruneUpTo(1, first)
+			for range 2 { // The second is a restart.
+				p, stop := w.auditFrom(dir, servedWorld{world: w})
+				p.trustedUpTo = c.trustUpTo
+				trusted := w.followFrom(p, state)
+				v, _ := p.view.Get()
+				v.unready = nil
+				doubt := p.whyNotVouching(v)
+				if errors.Is(doubt, errFalseConfirmed) != c.lie || (doubt == nil) != (!c.lie && c.trustUpTo == 1) || !c.lie && trusted != 1 {
+					t.Errorf("with %+v it takes epoch %d on trust, and its doubt is: %v", c, trusted, doubt)
+				}
+				if _, err := newWatcher(p).verdict(t.Context(), v, &api.MessageID{Epoch: 2}); err != nil && !c.lie {
+					t.Errorf("it has no verdict of epoch 2: %v", err)
+				}
+				stop()
 			}
-		}
-	})
-}
-
-// collectingDisk frees all garbage whenever a file is opened, and writes over what was as long as its name.
-type collectingDisk struct {
-	vfs.FS
-	filler []string
-}
-
-func (d *collectingDisk) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	runtime.GC()
-	for range 10_000 {
-		d.filler = append(d.filler, strings.Repeat("\x00", len(name)))
+		})
 	}
-	return d.FS.Open(name, options...)
 }
 
-// Bug 2465.
-func TestADamagedSpareIsReplacedThoughTheCollectorRunsMeanwhile(t *testing.T) {
+// Each restore undoes all but the first epoch (bugs 2253 and 2463).
+func TestARestoreCostsNoTrustThoughItGoesBackToTheFloor(t *testing.T) {
+	for _, histories := range [][][]uint64{{{1}, {1, 2}, {1, 5, 6}, {1, 7, 8, 9}}, {{1}, {1, 2}, {1, 2, 3}, {1, 7, 8, 9}}} {
+		dir := t.TempDir()
+		synctest.Test(t, func(t *testing.T) {
+			defer time.Sleep(time.Minute)
+			for _, amounts := range histories {
+				if trusted := followRestored(t, dir, amounts); trusted > 0 {
+					t.Errorf("after the transfers %v it takes epoch %d on trust", amounts, trusted)
+				}
+			}
+		})
+	}
+}
+
+func TestAStateAtTheFloorThatItNeverPassedIsTakenOnTrust(t *testing.T) {
 	dir := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		defer time.Sleep(time.Minute)
-		followRestored(t, dir, []uint64{1})
-		w := newWorld(t)
-		p, stop := w.auditFrom(dir, servedWorld{world: w})
-		stop()
-		spares := p.checkpoint.spares()
-		w.must(os.WriteFile(spares[1].path, nil, 0o600))
-		w.must(os.Chtimes(spares[1].path, time.Time{}, time.Now().AddDate(0, -6, 0)))
-		now, err := p.readSpare(spares[0])
-		w.must(err)
-		p.env.FS = &collectingDisk{FS: vfs.Default}
-		if err := p.renewSpare(t.Context(), p.ledger, now); err != nil || !p.isPassed(spares[1]) {
-			t.Errorf("it is not replaced: %q", err)
+		followRestored(t, dir, []uint64{1, 2})
+		if trusted := followRestored(t, dir, []uint64{3, 4, 5}); trusted != 1 {
+			t.Errorf("it takes epoch %d on trust", trusted)
 		}
 	})
-}
-
-func TestAProviderGoesOnAfterARestoreFromBeforeBothItsSpares(t *testing.T) {
-	bug, dir := known.Bug(t, 2253), t.TempDir()
-	var trusted uint64
-	synctest.Test(t, func(t *testing.T) {
-		defer time.Sleep(time.Minute)
-		for _, amounts := range [][]uint64{{1}, {1, 2}, {1, 2, 3}, {1, 7, 8, 9}} {
-			trusted = followRestored(t, dir, amounts)
-		}
-	})
-	if trusted > 0 {
-		bug.Errorf("it takes epoch %d on trust", trusted)
-	}
 }
 
 // rememberingWorld has pruned the blocks of a watcher's log, and answers for them as a replica's lineage would.
@@ -99,10 +133,7 @@ func (s rememberingWorld) History(ctx context.Context, r *api.HistoryRequest) (*
 }
 
 func (s rememberingWorld) RoundTrip(r *http.Request) (*http.Response, error) {
-	_, handler := api.NewLedgerHandler(s)
-	answer := httptest.NewRecorder()
-	handler.ServeHTTP(answer, r)
-	return answer.Result(), nil
+	return serve(r, s, keptParts{world: s.world, olderElsewhere: true})
 }
 
 // All that one session has logged is pruned before the next (bug 2257).
@@ -158,26 +189,21 @@ func askAfterAbsences(t *testing.T, ledger rememberingWorld) (err error) {
 }
 
 // followRestored runs a provider on a chain with an epoch for each amount, and returns the epoch that it takes on trust.
-// A chain of three or more has pruned the first. A spare is due at each start.
+// A chain of three or more has pruned the first.
 func followRestored(t *testing.T, dir string, amounts []uint64) uint64 {
 	w := newWorld(t)
 	state := w.recordTransfers(amounts...)
-	if second, _ := w.ledger.Epoch(2); len(amounts) >= 3 {
-		w.floor = second.OpenedAt
+	if len(amounts) >= 3 {
+		w.pruneUpTo(1, newWorld(t).recordTransfers(amounts[0]))
 	}
 	p, stop := w.auditFrom(dir, forgetfulWorld{servedWorld{world: w}})
 	trusted := w.followFrom(p, state)
 	stop()
-	for _, spare := range p.checkpoint.spares() {
-		if info, err := os.Stat(spare.path); err == nil && info.ModTime().After(time.Now()) { // The disk has the real clock.
-			w.must(os.Chtimes(spare.path, time.Time{}, time.Now().AddDate(-1, 0, 0)))
-		}
-	}
 	return trusted
 }
 
 // Bug 2646.
-func TestALostCheckpointCostsNoTrustWhileASpareIsSound(t *testing.T) {
+func TestALostCheckpointCostsNoTrustWhileTheCopyOfItsHeadIsSound(t *testing.T) {
 	for name, lose := range map[string]func(string) error{"missing": os.Remove, "cut short": func(path string) error { return os.Truncate(path, 9) }} {
 		dir := t.TempDir()
 		synctest.Test(t, func(t *testing.T) {
@@ -209,8 +235,8 @@ func TestAStateIsStoredThoughNoRecordFollowsIt(t *testing.T) {
 		p.view.Set(later)
 		time.Sleep(time.Duration(2*w.genesis.Constants.Window+1) * p.blockTime())
 		synctest.Wait()
-		if stored := p.readCheckpoint(t.Context()); stored.progress.cursor.Epoch != 2 {
-			t.Errorf("it has stored epoch %d: %v", stored.progress.cursor.Epoch, stored.err)
+		if stored := p.readCheckpoint(t.Context()); stored.head.epoch != 2 {
+			t.Errorf("it has stored epoch %d: %v", stored.head.epoch, stored.err)
 		}
 	})
 }
