@@ -54,18 +54,21 @@ func TestCGetsWhatItsHeaderPromises(t *testing.T) {
 			return answer(call->length + call->words[2] + call->words[3] + call->asset);`, []uint64{3, 3, 50, 77, 7, 1_800_000_000_000, 24 + 100}},
 		"128-bit division": {"", `return answer(((unsigned __int128)call->words[0] << 60) / call->words[1]);`, []uint64{quotient}},
 		"floating point":   {"", `return answer(call->words[2] * 1.5);`, []uint64{150}},
-		"the library": {"static char kept[200];", `char text[200]; uint64_t n = call->words[2];
+		"the library": {"#include <string.h>\nstatic char kept[200];", `char text[200]; uint64_t n = call->words[2];
 			memset(text, 'a', sizeof text), memset(text + 3, 'b', n), text[n + 20] = 0;
 			memcpy(kept, text, n + 21), memmove(kept + 1, kept, n), memmove(kept + 8, kept, n + 4), memmove(text, text + 5, n + 16);
 			answer(strlen(kept)), answer(kept[11]), answer(kept[12]), answer(strlen(text)), answer(memcmp(text, kept + 14, n - 3));
 			return answer(strcmp(kept, text) < 0);`, []uint64{120, 'a', 'b', 115, 0, 1}},
+		"a library of its own": {`void *memset(void *to, int c, unsigned long n) { for (char *p = to; n--;) *p++ = c; return to; }
+			static int strlen(char *s) { return *s; } static uint64_t pay, take, holdings;`,
+			`char text[500] = {0}; text[call->from] = 9; return answer(strlen(text + call->payer) + text[call->length] + pay++ + take + holdings);`, []uint64{10}},
 		"global variables": {`static uint64_t first = 40, zero; static const char *const names[] = {"x", "yy"}; static const char *name = "zzz";`,
 			`first++, zero += 2; answer(first), answer(zero), answer(strlen(names[call->from % 2])); return answer(strlen(name++));`, []uint64{42, 4, 2, 2}},
 		"a switch and a pointer to a function": {"static uint64_t twice(uint64_t n) { return 2 * n; } static uint64_t (*volatile f)(uint64_t) = twice;",
 			`switch (call->from) { case 0: answer(5); case 1: answer(9); break; case 2: answer(1); case 3: answer(f(21)); break;
 			case 4: answer(8); case 5: answer(3); case 6: answer(4); } return ACCEPTED;`, []uint64{42}},
 		"money": {"", `answer(debit(call->from, 30)), answer(debit(call->from, 30)), answer(debit(4, 1)), answer(credit(4, 100)), answer(credit(64, 1));
-			credit(4, 10); answer(holdings(DOLLARS)); return answer(balance_of(DOLLARS, 4));`,
+			credit(4, 10); answer(kestrel_holds()); return answer(kestrel_balance(4));`,
 			[]uint64{abi.Accepted, abi.OverLimit, abi.Invalid, abi.Overdraft, abi.Invalid, 40, each + 20}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -90,7 +93,7 @@ func TestAFailedCallSaysWhy(t *testing.T) {
 		case 2: return answer(*(volatile uint64_t *)call->words[0]);
 		case 3: return answer(*(volatile uint64_t *)(call->bytes + call->from));
 		case 4: return answer(deep((volatile char *)call->bytes));
-		case 5: for (int i = 0; i <= MAX_EVENTS; i++) emit(i, 0, 0, 0); return ACCEPTED;
+		case 5: for (int i = 0; i <= 4; i++) kestrel_emit(i, 0, 0, 0); return ACCEPTED;
 		case 6: ((void (*)(void))call->words[0])(); return ACCEPTED;
 		case 7: return (enum status)5;
 		}
@@ -119,6 +122,7 @@ func TestTheTemplateSellsTickets(t *testing.T) {
 
 func TestABuildThatFailsNamesItsCause(t *testing.T) {
 	for want, source := range map[string]string{
+		"save it as UTF-8": "\xff\xfe#\x00i\x00",
 		"undeclared":                         inCall("", "return balances[0];"),
 		"must include kestrel.h":             "int main(void) { return 0; }",
 		"_start, at 0x10000, has the unsupp": inCall("", `__asm__ volatile(".word 0xc0002573"); return ACCEPTED;`),

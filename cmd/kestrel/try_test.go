@@ -31,6 +31,7 @@ func TestACallTakesItsFuelAndItsRoomFromADryRun(t *testing.T) {
 
 	term.fail(`kestrel call --app `+loop+` --dry-run`, "would be rejected: out_of_fuel")
 	term.fail(`kestrel call --app `+loop, "out_of_fuel")
+	term.fail(`kestrel call --app $(printf %064d 1)`, "no application")
 	term.fail(`kestrel read 0`, "name the application with --app")
 	term.fail(`kestrel read --app $(printf %064d 1) 0`, "no application")
 }
@@ -40,7 +41,7 @@ func TestFeedsShowWhatAnApplicationPaysAndCallsShowItsEvents(t *testing.T) {
 	term := startKernel(t)
 	must(t, os.WriteFile(filepath.Join(term.dir, "tip.c"), []byte(`#include "kestrel.h"
 		static enum status on_call(const struct call *call) {
-			emit(call->words[0], call->limit, call->height > 0, call->time > 0);
+			kestrel_emit(call->words[0], call->limit, call->height > 0, call->time > 0);
 			return debit(call->from, call->limit) == ACCEPTED ? credit(call->words[0], call->limit) : OVERDRAFT;
 		}`), 0o600))
 	app := term.run(`kestrel app build tip.c >/dev/null && kestrel app deploy tip.app --json | jq -r .id`)

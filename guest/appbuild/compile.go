@@ -3,6 +3,7 @@
 package appbuild
 
 import (
+	"bytes"
 	"context"
 	"embed"
 	"fmt"
@@ -25,6 +26,13 @@ func Compile(ctx context.Context, compiler string, sources []string, diagnostics
 	if _, err := exec.LookPath(compiler); err != nil {
 		return nil, fmt.Errorf("there is no C compiler for RISC-V; on Debian, install gcc-riscv64-unknown-elf: %w", err)
 	}
+	for _, name := range sources {
+		if text, err := os.ReadFile(name); err != nil {
+			return nil, err
+		} else if bytes.ContainsRune(text, 0) { // The compiler would complain of every line.
+			return nil, fmt.Errorf("%s has zero bytes, so it is no C source, or is in UTF-16; save it as UTF-8", name)
+		}
+	}
 	dir, err := os.MkdirTemp("", "kestrel-app")
 	if err != nil {
 		return nil, err
@@ -36,6 +44,8 @@ func Compile(ctx context.Context, compiler string, sources []string, diagnostics
 	headers, linked := filepath.Join(dir, "include"), filepath.Join(dir, "app.elf")
 	cmd := exec.CommandContext(ctx, compiler, slices.Concat([]string{
 		"-march=rv64im", "-mabi=lp64", "-mno-relax", "-mstrict-align", "-O2", "-g", "-Wall",
+		// Without this, the loop in a memset would become a call to memset.
+		"-fno-tree-loop-distribute-patterns",
 		"-ffreestanding", "-fbuiltin", "-nostdlib", "-ffunction-sections", "-fdata-sections", "-Wl,--gc-sections",
 		"-I", headers, "-T", filepath.Join(headers, "app.ld"), "-o", linked, "-x", "c",
 	}, sources, []string{filepath.Join(headers, "library.inc"), "-lgcc"})...)

@@ -1,16 +1,16 @@
 // An application's interface to Kestrel's kernel. The including file defines on_call.
 // docs/applications.md is the guide, and package guest/appabi has the layouts and numbers.
+// Each name that a raw guest's header lacks begins with kestrel_, so that a source written for that one still compiles.
 
 #ifndef KESTREL_H
 #define KESTREL_H
 
 #include <stdint.h>
-#include <string.h>
 
 // A call that returns anything but ACCEPTED is undone whole.
-enum status { ACCEPTED = 1, OVERDRAFT, OVERFLOW, INVALID, OVER_LIMIT = 8 };
-enum { MAX_ACCOUNTS = 1 << 23, SCRATCH_WORDS = 1 << 22, MAX_DATA = 240, MAX_RESULT = 56, MAX_EVENTS = 4 };
-enum { DOLLARS = 0 }; // the only asset; it is counted in cents
+enum status { ACCEPTED = 1, OVERDRAFT, OVERFLOW, INVALID, KESTREL_OVER_LIMIT = 8 };
+enum { MAX_ACCOUNTS = 1 << 23, SCRATCH_WORDS = 1 << 22, MAX_DATA = 240, MAX_RESULT = 56 };
+enum { KESTREL_DOLLARS }; // the only asset
 
 struct call {
 	uint32_t from, allowance; // the caller's account, and the call's fuel
@@ -48,27 +48,24 @@ static inline uint64_t kestrel_system(enum kestrel_system_call number, uint64_t 
 	return a0;
 }
 
-// take moves money from the call's payer to the application, within the call's limit.
-static inline enum status take(uint32_t asset, uint32_t account, uint64_t amount)
+// debit moves money from the caller to the application, within the call's limit.
+static inline enum status debit(uint32_t account, uint64_t cents)
 {
-	return kestrel_system(KESTREL_TAKE, asset, account, amount);
+	return kestrel_system(KESTREL_TAKE, KESTREL_DOLLARS, account, cents);
 }
 
-// pay moves money that the application holds to any account that is open.
-static inline enum status pay(uint32_t asset, uint32_t account, uint64_t amount)
+// credit moves money that the application holds to any account that is open.
+static inline enum status credit(uint32_t account, uint64_t cents)
 {
-	return kestrel_system(KESTREL_PAY, asset, account, amount);
+	return kestrel_system(KESTREL_PAY, KESTREL_DOLLARS, account, cents);
 }
 
-static inline enum status debit(uint32_t account, uint64_t cents) { return take(DOLLARS, account, cents); }
-static inline enum status credit(uint32_t account, uint64_t cents) { return pay(DOLLARS, account, cents); }
+// kestrel_balance is the cents that an account has, and kestrel_holds those that the application has.
+static inline uint64_t kestrel_balance(uint32_t account) { return kestrel_system(KESTREL_BALANCE, KESTREL_DOLLARS, account, 0); }
+static inline uint64_t kestrel_holds(void) { return kestrel_system(KESTREL_HOLDS, KESTREL_DOLLARS, 0, 0); }
 
-// balance_of is what an account has, and holdings what the application has.
-static inline uint64_t balance_of(uint32_t asset, uint32_t account) { return kestrel_system(KESTREL_BALANCE, asset, account, 0); }
-static inline uint64_t holdings(uint32_t asset) { return kestrel_system(KESTREL_HOLDS, asset, 0, 0); }
-
-// emit records an event of four words. A call that emits more than MAX_EVENTS faults.
-static inline void emit(uint64_t a, uint64_t b, uint64_t c, uint64_t d)
+// kestrel_emit records an event of four words. A call that emits more than four events faults.
+static inline void kestrel_emit(uint64_t a, uint64_t b, uint64_t c, uint64_t d)
 {
 	register uint64_t a0 __asm__("a0") = a, a1 __asm__("a1") = b, a2 __asm__("a2") = c, a3 __asm__("a3") = d;
 	register uint64_t a7 __asm__("a7") = KESTREL_EMIT;

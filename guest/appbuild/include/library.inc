@@ -4,8 +4,7 @@
 #include <stdint.h>
 #include <string.h>
 
-// Without this option the compiler would turn these loops into calls to the very same functions.
-#define LIBRARY __attribute__((weak, optimize("no-tree-loop-distribute-patterns")))
+#define LIBRARY __attribute__((weak))
 
 typedef uint64_t __attribute__((may_alias)) word;
 

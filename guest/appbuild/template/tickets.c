@@ -5,18 +5,22 @@
 
 enum { PRICE = 200, MOST_AT_ONCE = 10 };
 
-// Global variables last from call to call. They take room only where they have been changed.
-static uint64_t sold;
-static uint16_t tickets[MAX_ACCOUNTS];
+// This lies in scratch, which lasts from call to call, and takes room only where it has been changed.
+// `kestrel read --app ID 0` shows how many are sold.
+struct shop {
+	uint64_t sold;
+	uint16_t tickets[MAX_ACCOUNTS];
+};
 
 static enum status on_call(const struct call *call)
 {
+	struct shop *shop = (void *)scratch;
 	if (call->length == 0)
-		return answer(tickets[call->from]);
+		return answer(shop->tickets[call->from]);
 	uint64_t wanted = call->words[0];
 	if (call->length != 8 || wanted > MOST_AT_ONCE)
 		return reject("ask for at most 10 tickets");
-	if (tickets[call->from] + wanted > UINT16_MAX)
+	if (shop->tickets[call->from] + wanted > UINT16_MAX)
 		return reject("you have too many tickets");
 
 	// This takes money only within the limit that the caller has signed.
@@ -24,7 +28,7 @@ static enum status on_call(const struct call *call)
 	if (status != ACCEPTED)
 		return status;
 
-	tickets[call->from] += wanted;
-	emit(call->from, wanted, call->time, 0);
-	return answer(sold += wanted);
+	shop->tickets[call->from] += wanted;
+	kestrel_emit(call->from, wanted, call->time, 0);
+	return answer(shop->sold += wanted);
 }

@@ -22,16 +22,20 @@ func (w *Wallet) Deploy(ctx context.Context, move chain.Deploy) error {
 
 // ShowApplication reports what the ledger knows of an application.
 func (w *Wallet) ShowApplication(ctx context.Context, id chain.AppID) error {
-	answer, err := askOf(ctx, w, w.Ledger.Application, id)
+	app, err := w.application(ctx, id)
 	if err != nil {
 		return err
 	}
-	app := answer.Application
-	if app == nil {
-		return fmt.Errorf("no application %s is deployed on this chain, as of block %d", id, answer.Height)
-	}
 	return w.report(app, fmt.Sprintf("Application %s is number %d.\n%s deployed it in block %d.\nIts storage has room for %d cells.\n",
 		app.Id, app.Number, app.Deployer, app.Deployed, app.Room))
+}
+
+func (w *Wallet) application(ctx context.Context, id chain.AppID) (*api.Application, error) {
+	answer, err := askOf(ctx, w, w.Ledger.Application, id)
+	if err == nil && answer.Application == nil {
+		err = fmt.Errorf("no application %s is deployed on this chain, as of block %d", id, answer.Height)
+	}
+	return answer.GetApplication(), err
 }
 
 // checkForKernel says what the ledger would, but with the numbers, before anything is signed.

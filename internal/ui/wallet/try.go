@@ -33,6 +33,11 @@ func (w *Wallet) Estimated(ctx context.Context, call chain.Call, e Estimate) (ch
 	if err != nil {
 		return call, sentNothing(err)
 	}
+	if status.Constants.Chain().Kernel() {
+		if _, err := w.application(ctx, call.App); err != nil {
+			return call, sentNothing(err)
+		}
+	}
 	trial, err := w.try(ctx, status, call)
 	if err != nil {
 		if e.Allowance {
