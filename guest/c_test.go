@@ -122,7 +122,7 @@ func TestTheTemplateSellsTickets(t *testing.T) {
 
 func TestABuildThatFailsNamesItsCause(t *testing.T) {
 	for want, source := range map[string]string{
-		"save it as UTF-8": "\xff\xfe#\x00i\x00",
+		"save it as UTF-8":                   "\xff\xfe#\x00i\x00",
 		"undeclared":                         inCall("", "return balances[0];"),
 		"must include kestrel.h":             "int main(void) { return 0; }",
 		"_start, at 0x10000, has the unsupp": inCall("", `__asm__ volatile(".word 0xc0002573"); return ACCEPTED;`),
