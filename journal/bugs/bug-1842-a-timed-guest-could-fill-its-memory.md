@@ -4,7 +4,7 @@
 The estimate of a recovery allows for full tables and 1 MiB more, but 91 MiB lie outside them. So a founder whose statement was true could have a state that no wiped validator downloads within its budget.
 The statement also said nothing of deposits, transfers and withdrawals, which the machine does not meter either.
 
-**Fix.** [The statement](../../docs/applications.md#for-real-money) now covers every message, and allows the guest 16 MiB of its own outside `scratch`. That adds 15 s to a recovery.
+**Fix.** [The statement](../../docs/raw-guests.md#for-real-money) now covers every message, and allows the guest 16 MiB of its own outside `scratch`. That adds 15 s to a recovery.
 Nothing enforces it, as nothing enforces the rest.
 
 **Test.** `TestAValidatorRecoversInTimeFromAllThatATimedGuestMayKeep` reads the limit from the guide, and puts it to the estimate. With the old guide it finds 332 s, of a budget of 240. No such recovery was played.

@@ -55,10 +55,10 @@ func holdFor(l *ledger.Ledger, blocksLost bool, refused refusals) (_ chain.HoldA
 	case l.Amended().NoticeLeft == 0 && guest.ScratchIsUnstated(l.Terms(), next):
 		// Keeping another's scratch is a theft, and clearing an application's own is a loss. Only the council knows which this is.
 		return chain.PauseNotice, true
-	case refused.withdrawals, refused.calls && !guest.IsBuiltIn(l.Terms().Guest):
+	case refused.withdrawals, refused.calls && guest.CallsMoveMoney(l.Terms().Guest):
 		// It takes a call to get money out of an application.
 		return chain.PauseNotice, true
-	case refused.largeCalls && !guest.IsBuiltIn(l.Terms().Guest) && (l.Shortfall() == 0 || !keepsHoldings(next)):
+	case refused.largeCalls && guest.CallsMoveMoney(l.Terms().Guest) && (l.Shortfall() == 0 || !keepsHoldings(next)):
 		// A thief can use up that room for as long as the escrow is short, so the application's next version must not wait for it.
 		return chain.PauseNotice, true
 	default:
@@ -67,4 +67,6 @@ func holdFor(l *ledger.Ledger, blocksLost bool, refused refusals) (_ chain.HoldA
 	}
 }
 
-func keepsHoldings(next *chain.Terms) bool { return next.KeepScratch && !guest.IsBuiltIn(next.Guest) }
+func keepsHoldings(next *chain.Terms) bool {
+	return next.KeepScratch && guest.CallsMoveMoney(next.Guest)
+}

@@ -62,7 +62,7 @@ func (g *repairGate) look(l *ledger.Ledger) {
 		g.shut = 0
 	}
 	g.needsMessage, g.due = noticeIsOver && open.Messages == 0, noticeIsOver && repairing
-	g.custom, g.looked = !guest.IsBuiltIn(l.Terms().Guest), true
+	g.custom, g.looked = guest.CallsMoveMoney(l.Terms().Guest), true
 }
 
 // check takes a top-up for a repair that is due only while the gate is sure to stay shut, so that no message to the broken guest can follow it.
