@@ -66,7 +66,7 @@ var replicaParts = strings.Fields(`
 	backup attest query forecast references replaced
 	supply heads uplink seatport hearing links echo
 	datadir keydir directory
-	barrier applied archive partstore rates
+	barrier lineage applied archive partstore rates
 	consensus peerport`)
 
 func TestEachPartOfAReplicaIsBuiltOnlyFromThoseAfterIt(t *testing.T) {
