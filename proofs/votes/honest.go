@@ -166,7 +166,7 @@ func (h *honest) successors(s state, spent uint64) {
 		h.add(t, spent)
 	}
 	h.playGames(s, try)
-	h.changeHands(s, spent, try)
+	h.changeHands(s, try)
 	try(h.send)
 	if s.sent.left > 0 {
 		try(h.arrive) // It may be quicker than is promised.
@@ -203,7 +203,7 @@ func (h *honest) playGames(s state, try func(func(*state))) {
 }
 
 // changeHands has the thefts of keys, the rekeys, the restores and the hand-overs.
-func (h *honest) changeHands(s state, spent uint64, try func(func(*state))) {
+func (h *honest) changeHands(s state, try func(func(*state))) {
 	if s.key == owner {
 		try(func(t *state) { t.key, t.sent = thief, message{} })
 	} else if s.pending > 0 {

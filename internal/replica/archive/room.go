@@ -65,6 +65,9 @@ func bytesWith(c chain.Constants, blocks uint64, bytes, games float64) float64 {
 		// Liars get their places back once an epoch is paid, and any block may hold an agreement, a roll, a claim and a page.
 		shortestEpoch = min(shortestEpoch, c.Window)
 		everySeat := chain.Size(chain.Agreement{Signers: make([]chain.Signer, c.Seats)}) + chain.Size(chain.Roll{Absent: make([]chain.Account, c.Seats)})
+		if c.Voting() { // Each seat may have a tally of its own, on every epoch that can be pending.
+			everySeat = int(c.Seats) * (chain.Entry{Move: chain.Tally{Signers: make([]chain.Signer, 1)}}.Size() + chain.MaxVoteSize)
+		}
 		empty += float64(everySeat + 2*chain.MaxMoveSize)
 	}
 	return kept * (empty + bytes + games*gameBytes(c)/float64(shortestEpoch))

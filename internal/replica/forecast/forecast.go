@@ -149,7 +149,7 @@ func (f View) termsOf(e ledger.Epoch) chain.Constants {
 // awaitingPayout is the outlook of a page of an epoch that has closed.
 func (f View) awaitingPayout(e ledger.Epoch, page uint32) Outlook {
 	c, next := f.termsOf(e), f.Head.Height+1
-	o := Outlook{Stage: f.stageOf(e), Expected: f.confirmation() + 1, Latest: e.ClosedAt + Promise(c)}
+	o := Outlook{Stage: f.stageOf(e), Expected: f.confirmation() + f.agreement.untilPages(), Latest: e.ClosedAt + Promise(c)}
 	waited := f.Head.Height - e.ClosedAt
 	switch {
 	case e.ConfirmedAt > 0 && next <= e.ConfirmedAt+usualPayoutBlocks:
@@ -165,6 +165,8 @@ func (f View) awaitingPayout(e ledger.Epoch, page uint32) Outlook {
 	case f.claims == 0 && (next > e.ClosedAt+c.AbsenceBudget+c.CensorshipBudget || o.Expected > o.Latest):
 		o.Expected = 0
 		o.Why = fmt.Sprintf("No validator has claimed the result of epoch %d in the %d blocks since it closed, so none seems to be running.", e.Number, waited)
+	case f.agreement.byVotes && f.agreement.likely && f.claims <= 1:
+		o.Why = fmt.Sprintf("Epoch %d has closed, and the seats are voting on its result.", e.Number)
 	case f.claims == 0 && e.Claimed():
 		o.Why = fmt.Sprintf("The claims about epoch %d built on one that has lost, so it waits for another.", e.Number)
 	case f.claims == 0:

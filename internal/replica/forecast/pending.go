@@ -83,6 +83,7 @@ type Endorsers struct {
 // agreement says whether epochs are likely to be confirmed early, and if not, who is in the way.
 type agreement struct {
 	likely, wary bool
+	byVotes      bool
 	awaited      []chain.Key
 	disputed     uint64 // the oldest pending epoch that has rival claims, or 0
 	dormantAt    uint64 // If only absent seats are in the way, this block excuses the last of them.
@@ -121,7 +122,7 @@ func foreseeAgreement(l *ledger.Ledger, heard *Endorsers) (a agreement) {
 			a.disputed = oldest.Number + uint64(i)
 		}
 	}
-	a.wary = l.WaryTicks() > 0
+	a.wary, a.byVotes = l.WaryTicks() > 0, c.Voting()
 	if holdout || a.wary || a.disputed > 0 {
 		a.dormantAt = 0
 	}
@@ -138,6 +139,14 @@ func (a *agreement) awaitVotes(l *ledger.Ledger, e ledger.Epoch) {
 			a.dormantAt = max(a.dormantAt, max(l.Height(), e.ClosedAt+bucket.GraceAt(s.Spent))+bucket.Tokens(s.Spent)+1)
 		}
 	}
+}
+
+// untilPages is the blocks from an epoch's confirmation to its pages. Votes usually have both in one block.
+func (a agreement) untilPages() uint64 {
+	if a.byVotes && a.likely {
+		return 0
+	}
+	return 1
 }
 
 // sooner brings a confirmation forward to when the absent seats are dormant, but not before a height.
@@ -186,7 +195,7 @@ func (f View) awaitingTurn(e ledger.Epoch, saved uint64) Outlook {
 	}
 	o := Outlook{
 		Stage: api.Stage_STAGE_SAVED, Why: fmt.Sprintf("It waits for epoch %d to close.", e.Number) + f.agreement.why(),
-		Expected: max(closes+confirming, f.about(f.last).confirmation()) + 1, Latest: saved + c.Bounds().RequestBound,
+		Expected: max(closes+confirming, f.about(f.last).confirmation()) + f.agreement.untilPages(), Latest: saved + c.Bounds().RequestBound,
 	}
 	o = f.withRecordAwaited(o, due)
 	if f.unpaid.Number > 0 {

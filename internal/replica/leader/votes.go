@@ -71,6 +71,6 @@ func (l *Leader) settle(d *ledger.Draft, lane hearing.Lane) {
 		if !d.RoomInLane(page) {
 			return
 		}
-		d.Try(chain.Entry{Expiry: rules.Height() + 1, Move: page}) // The next call lists any that is refused and still due.
+		_ = d.Try(chain.Entry{Expiry: rules.Height() + 1, Move: page}) // The next call lists any that is refused and still due.
 	}
 }

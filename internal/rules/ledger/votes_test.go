@@ -505,6 +505,9 @@ func TestAnAmendmentTurnsVotesOnAndOffAndOnlyNewBucketsAreFilled(t *testing.T) {
 	w.wantTokens(liar, 0)
 	drain()
 	amend(func(c *chain.Constants) { c.VoteTicks++ })
+	for range grace { // The clock has started afresh too, so nothing is overdue.
+		w.try()
+	}
 	w.wantTokens(liar, 20)
 	drain()
 	amend(func(c *chain.Constants) { c.VoteTicks = 0 })
@@ -523,5 +526,93 @@ func TestAnEmptyBucketEarnsNoStipend(t *testing.T) {
 	tipped.Tip = 100
 	if got := w.last(chain.OK, tipped).Outcome.Stipends; !slices.Equal(got, []chain.Stipend{{Account: honestSeat, Amount: 3}}) {
 		t.Fatalf("the stipends are %v", got)
+	}
+}
+
+func (w *world) reach(key chain.Key) uint64 { return w.Reaches()(w.voter(key).Voter) }
+
+func TestEveryVoteCountsInADisputeButNoneSettlesIt(t *testing.T) {
+	w, truth, lie := pending(t, voting(), 1), anyStory('t'), anyStory('x')
+	w.last(chain.OK, w.entry(liar, lie.claim(1)))
+	for range grace {
+		w.try()
+	}
+	w.last(chain.Duplicate, w.votes(truth, honestSeat))
+	w.last(chain.OK, w.entry(honest, truth.claim(1)), w.votes(truth, honestSeat))
+
+	w = pending(t, voting(), 1)
+	w.last(chain.Early, w.entry(honest, truth.claim(1)), w.entry(liar, lie.claim(1)), w.votes(truth, honestSeat, liarSeat), settles(1, truth))
+}
+
+func TestAVoteForAnotherEndIsLostWithAllThatFollowIt(t *testing.T) {
+	w, truth := pending(t, voting(), 2), anyStory('t')
+	w.last(chain.OK, w.tally(w.ballot(1, anyStory('x'), truth), liarSeat), w.votes(truth, honestSeat))
+	if w.win(); w.reach(liar) != 0 || w.reach(honest) != 2 || w.voter(liar).Silent == 0 || w.voter(honest).Silent > 0 {
+		t.Fatalf("the seats are %+v", w.Seats())
+	}
+	// A vote on the pending epoch alone does not take back the one on the confirmed epoch.
+	w.last(chain.OK, w.tally(w.ballot(1, truth), liarSeat))
+	w.last(chain.OK, w.votes(truth, liarSeat), w.entry(liar, chain.Rekey{Key: playing(liarSeat)}))
+	if w.reach(liar) != 1 {
+		t.Fatalf("after a rekey it has voted up to epoch %d", w.reach(liar))
+	}
+}
+
+// Epoch 2's only claim has lost with its parent. Serial 0 is that claim's, so the next game must not have it.
+func TestTheGameAfterAnUnclaimedSettlementHasAnUnusedSerial(t *testing.T) {
+	w, truth, lie := pending(t, voting(), 3), anyStory('t'), anyStory('x')
+	w.refute(truth, lie)
+	w.last(chain.OK, w.entry(liar, lie.claim(chain.GameID(2, 1))))
+	w.until(confirmed)
+	w.last(chain.OK, w.votes(truth, honestSeat, liarSeat), settles(2, truth))
+	if got := w.gameIDs(); !slices.Equal(got, []uint64{chain.GameID(3, 1)}) {
+		t.Fatalf("the games are %v", got)
+	}
+}
+
+func TestIdleTicksAfterADisputeAreNotSpared(t *testing.T) {
+	w := pending(t, voting(), 1)
+	for w.tokens(liar) > 2 {
+		w.try()
+	}
+	w.refute(anyStory('t'), anyStory('x'))
+	w.until(confirmed)
+	before := w.voter(liar).Spent
+	if w.try(); before == 0 || w.voter(liar).Spent != before {
+		t.Fatalf("it had spent %d, and now %d", before, w.voter(liar).Spent)
+	}
+}
+
+func TestARollComesBeforeTheTallies(t *testing.T) {
+	w := pending(t, voting(), 1)
+	w.last(chain.Malformed, w.votes(anyStory('t'), honestSeat), restored(w))
+}
+
+func TestRecordsFollowSettlementsThoughNoBlockIsATick(t *testing.T) {
+	w := pending(t, voting(), 1)
+	w.noTicks = true
+	for range 2*w.Constants().RecordEpochs + 5 {
+		w.step(true, honestSeat, liarSeat)
+	}
+	if w.RecordedEpoch() <= w.Constants().RecordEpochs {
+		t.Fatalf("%d epochs are paid, and %d recorded", w.PaidEpoch(), w.RecordedEpoch())
+	}
+}
+
+func TestLaterPagesAreListedOnlyWithinHalfALaneAndWhileTheEscrowIsWhole(t *testing.T) {
+	c := voting()
+	c.LaneMoves = 4
+	w := newWorld(t, c)
+	var stories []story
+	for epoch := range uint64(3) {
+		w.closeWith(chain.Withdraw{To: bob, Amount: 1})
+		truth, _ := outbox(epoch+1, accepted(1, 2*supply))
+		stories = append(stories, truth)
+	}
+	w.last(chain.OK, w.tally(w.ballot(1, stories...), honestSeat, liarSeat), settles(1, stories[0]), settles(2, stories[1]), settles(3, stories[2]))
+	whole := len(worklist.Of(w.Ledger).Payouts)
+	_, page := outbox(1, accepted(1, 2*supply))
+	if w.expect(chain.OK, honest, page); whole != 2 || len(worklist.Of(w.Ledger).Payouts) != 1 {
+		t.Fatalf("it lists %d epochs, and then %+v", whole, worklist.Of(w.Ledger).Payouts)
 	}
 }

@@ -194,3 +194,23 @@ func TestAGameOnAPendingEpochIsFollowedToItsAgreement(test *testing.T) { // bug 
 	equal(test, "fates", t.fates(), []Fate{Confirmed, Lost})
 	equal(test, "decided", t.describe().Decided, true)
 }
+
+func TestAGameOnASettledEpochGoesOnUntilItIsSettledToo(test *testing.T) {
+	t := newTable(test)
+	start, honest := t.start, chain.Key{1}
+	t.epoch, t.start = 2, chain.StateRoot{}
+	t.follows(&api.Epoch{Closed: 6})
+	block := func(outcome chain.Outcome, entries ...chain.Entry) {
+		must(test, t.follow(&chain.Block{Header: chain.Header{Height: t.height + 1, Tick: true}, Entries: entries, Outcome: outcome}))
+	}
+	block(chain.Outcome{Game: chain.GameChanges{Claims: []chain.Span{{1}}}}, chain.Entry{Sender: honest, Move: chain.Claim{Epoch: 1, Span: chain.Span{1}, End: start}})
+	g := game.New(chain.GameID(2, 0), start, testBits, 50)
+	claim := strategy.Moves(t.constants, g, t.truth)[0]
+	equal(test, "the move", g.Play(claim), chain.OK)
+	block(chain.Outcome{LaterGames: []chain.LaterGame{{ID: g.Epoch(), GameChanges: g.EndBlock(true)}}}, chain.Entry{Sender: honest, Move: claim})
+	block(chain.Outcome{Confirmed: &chain.Confirmation{Epoch: 1, End: start}})
+	t.says("Epoch 2 has one claim")
+	block(chain.Outcome{Confirmed: &chain.Confirmation{Epoch: 2}})
+	t.says("Epoch 2 is confirmed. Every seat that is waited for voted for its result")
+	equal(test, "decided", t.describe().Decided, true)
+}
