@@ -65,6 +65,14 @@ type guestFlag struct {
 	Guest []byte `type:"filecontent" placeholder:"FILE.elf" help:"The chain's program, in place of Kestrel's own; see examples/."`
 }
 
+// elfFor is elf, or the kernel if the constants are for that and no guest is named.
+func (f guestFlag) elfFor(c chain.Constants) []byte {
+	if f.Guest == nil && c.Kernel() {
+		return guest.Kernel()
+	}
+	return f.elf()
+}
+
 func (f guestFlag) elf() []byte {
 	if f.Guest == nil {
 		return guest.ELF()

@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
@@ -302,9 +301,7 @@ func (f chainFlags) plan(name string, constants chain.Constants, preset chain.Pr
 	if err := p.Constants.Validate(); err != nil {
 		return p, err
 	}
-	if p.Constants.Kernel() && f.Guest == nil {
-		p.Guest = guest.Kernel()
-	}
+	p.Guest = f.elfFor(p.Constants)
 	if users < 0 || users > abi.MaxAccounts || attackers.Dishonest < 0 {
 		return p, fmt.Errorf("there can be from 0 to %d accounts, and 0 or more dishonest validators", abi.MaxAccounts)
 	}

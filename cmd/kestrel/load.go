@@ -33,6 +33,7 @@ type loadCmd struct {
 	// It has no gain to measure. See journal/three-sites.md.
 	For       time.Duration `env:"-" placeholder:"TIME" help:"Send per-s requests a second for so long, whatever the epochs do."`
 	StepsPerS float64       `placeholder:"RATE" help:"With for, the steps a second that calls are to execute."`
+	CallsPerS float64       `placeholder:"RATE" help:"With for, more calls a second, each with call-fuel."`
 }
 
 func (c *loadCmd) Run(ctx context.Context) error {
@@ -42,7 +43,10 @@ func (c *loadCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if c.For > 0 {
-		c.Plan.Phases, c.Plan.PerS = []load.Phase{{For: chain.Duration(c.For), PerS: c.Plan.PerS, StepsPerS: c.StepsPerS}}, 0
+		c.Plan.Phases, c.Plan.PerS = []load.Phase{{For: chain.Duration(c.For), PerS: c.Plan.PerS, StepsPerS: c.StepsPerS, CallsPerS: c.CallsPerS}}, 0
+	}
+	if c.Plan.Images, err = load.ReadApps(c.Plan.Apps, "."); err != nil {
+		return err
 	}
 	l, err := load.New(c.Plan.InPhases(), g)
 	if err != nil {

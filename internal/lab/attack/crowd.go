@@ -12,6 +12,7 @@ import (
 // crowd decides what the sybils send, from the blocks and the refusals. It does no I/O.
 type crowd struct {
 	chain.Constants
+	chain    chain.ID
 	accounts []genesis.Account
 	tip      uint64
 	random   *rand.Rand
@@ -22,6 +23,7 @@ type crowd struct {
 	lostBefore     uint64   // moves sent before this height are not in the pool any more
 	cursor         int      // the next sybil to send a free withdrawal
 	parked         bool
+	app            chain.AppID // Under the kernel, their calls go to the first application that anyone deploys.
 	fullBlocks     uint64
 
 	landed  [queues]uint64 // in the last block
@@ -73,6 +75,9 @@ func (c *crowd) blockTime() time.Duration { return time.Duration(c.BlockTime) }
 func (c *crowd) follow(b *chain.Block) {
 	c.height, c.landed = b.Height, [queues]uint64{}
 	for _, e := range b.Entries {
+		if e.Move.Kind() == chain.KindDeploy && c.app.IsZero() {
+			c.app = chain.AppID(e.ID(c.chain))
+		}
 		from := int(uint32(e.Salt))
 		if from >= len(c.accounts) || c.accounts[from].Key != e.Sender {
 			continue
@@ -113,9 +118,11 @@ func (c *crowd) next() (batch []shot) {
 		to := c.accounts[c.random.IntN(len(c.accounts))].Key
 		batch = append(batch, c.aim(c.random.IntN(len(c.accounts)), bids, chain.Pay{To: to, Amount: 1}))
 	}
-	largest := chain.Call{Allowance: uint32(min(c.BlockSteps, c.EpochSteps()-c.BlockReserve(), math.MaxUint32))}
+	largest := chain.Call{App: c.app, Allowance: uint32(min(c.BlockSteps, c.EpochSteps()-c.BlockReserve(), math.MaxUint32))}
 	for range c.quota(calls, c.BlockMoves/2) {
-		largest.Seed = c.random.Uint64()
+		if seed := c.random.Uint64(); !c.Kernel() {
+			largest.Seed = seed
+		}
 		batch = append(batch, c.aim(c.random.IntN(len(c.accounts)), calls, largest))
 	}
 	batch = append(batch, c.overdrafts(c.quota(free, c.BlockMoves*7/4))...)

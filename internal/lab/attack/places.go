@@ -146,6 +146,16 @@ func (p *placer) aim(place Place, n uint64) uint64 {
 			const firstSteps = 8 // of the dozens that the guest spends on one
 			return t.StepOfMessage(t.withdrawals[p.random.IntN(len(t.withdrawals))]) + p.random.Uint64N(firstSteps)
 		}
+	case FailedCall:
+		if len(t.failed) > 0 {
+			const lastSteps = 64 // in which it is undone
+			i := t.failed[p.random.IntN(len(t.failed))]
+			first, end := t.StepOfMessage(i), t.StepOfMessage(i+1)
+			if n%2 == 1 {
+				first = max(first, end-min(end, lastSteps))
+			}
+			return first + p.random.Uint64N(max(end-first, 1))
+		}
 	case Spread:
 		return bits.Reverse64(n)>>(64-t.bits) ^ p.centre
 	case Costliest:

@@ -57,7 +57,7 @@ type Group struct {
 	At     chain.Duration `toml:"at_s" placeholder:"DURATION" help:"On a continuous chain, sign the truth for this long first."`
 	Epochs int            `toml:"epochs" placeholder:"N" help:"On a continuous chain, share the claims among so many epochs."`
 
-	LieAt   []Place  `toml:"lie_at" placeholder:"PLACE" help:"In turn: uniform, first, last, clustered, pow2, after_halt, withdrawal, spread, costliest, nested."`
+	LieAt   []Place  `toml:"lie_at" placeholder:"PLACE" help:"In turn: uniform, first, last, clustered, pow2, after_halt, withdrawal, spread, costliest, nested, failed_call."`
 	LieKind []Kind   `toml:"lie_kind" placeholder:"KIND" help:"In turn: steal, omit, redirect, history_only, outbox_only, wrong_length, wrong_input, garbage."`
 	Start   Start    `toml:"start" placeholder:"WHEN" help:"soonest, before_honest, after_honest, mid_window, last_block or all_at_last."`
 	Timing  Timing   `toml:"timing" placeholder:"WHEN" help:"at_once, last_moment, trickle or on_fault."`

@@ -72,6 +72,7 @@ func NewSybils(p Plan, g *genesis.Genesis, w *record.Writer) (*Sybils, error) {
 	}
 	s := &Sybils{seed: p.Seed, chain: g.ID(), record: w, parked: make(chan struct{})}
 	s.crowd = newCrowd(p, g.Constants, g.Accounts[first:first+p.Sybils])
+	s.crowd.chain = s.chain
 	s.markParked = sync.OnceFunc(func() { close(s.parked) })
 	return s, nil
 }

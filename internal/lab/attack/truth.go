@@ -30,6 +30,7 @@ type outbox struct {
 	end         *machine.State
 	withdrawals []int    // the index in the inbox of each
 	accepted    []uint32 // the numbers of those that are to be paid
+	failed      []int    // the index of each call to an application that was not accepted
 	deposits    uint32   // how many have records
 }
 
@@ -40,6 +41,9 @@ func readOutbox(epoch uint64, end *machine.State, inbox []chain.Message) (o outb
 	for i, m := range inbox {
 		if m.Refundable() {
 			o.deposits++
+		}
+		if m.App() > 0 && machine.Verdicts(end, uint32(i), uint32(i+1))[0] != abi.Accepted {
+			o.failed = append(o.failed, i)
 		}
 		if m.Type() != abi.Withdraw {
 			continue

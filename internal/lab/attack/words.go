@@ -19,6 +19,7 @@ const (
 	Spread                  // so that the paths share as little as they can
 	Costliest               // just before a checkpoint, each in a stretch of its own
 	Nested                  // the exception: all share an early step, and dispute one another after it
+	FailedCall              // a step of a call that the kernel undoes, and every other time one of its last
 )
 
 // Kind is what a lie says.
@@ -85,7 +86,7 @@ const (
 )
 
 var (
-	placeWords  = []string{"uniform", "first", "last", "clustered", "pow2", "after_halt", "withdrawal", "spread", "costliest", "nested"}
+	placeWords  = []string{"uniform", "first", "last", "clustered", "pow2", "after_halt", "withdrawal", "spread", "costliest", "nested", "failed_call"}
 	kindWords   = []string{"steal", "omit", "redirect", "history_only", "outbox_only", "wrong_length", "wrong_input", "garbage", "old_guest", "new_guest", "old_scratch"}
 	startWords  = []string{"soonest", "before_honest", "after_honest", "mid_window", "last_block", "all_at_last"}
 	timingWords = []string{"at_once", "last_moment", "trickle", "on_fault"}

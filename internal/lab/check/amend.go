@@ -81,7 +81,7 @@ func (m *model) amend(move chain.Amend) *breach {
 		return broke(IllegalMove, "it changes a constant as no amendment may")
 	case !keysMayFollow(old, next):
 		return broke(IllegalMove, "its council, quorum, defenders, seats or stipend are not allowed")
-	case !guestMayFollow(old, next):
+	case !guestMayFollow(old, next), !kernelMayFollow(old, next):
 		return broke(IllegalMove, "its guest is not allowed")
 	}
 	m.serial, m.announced, m.notice = move.Serial, next, m.UnbondBlocks
@@ -129,7 +129,7 @@ func guestMayFollow(old, next *terms) bool {
 			return false
 		}
 	}
-	return p.IsCode(p.Entry) && p.DataStart <= abi.Balances && p.Contract <= abi.RefundContract && next.Guest == chain.GuestHash(p, next.Image)
+	return p.IsCode(p.Entry) && p.DataStart <= abi.Balances && p.Contract <= abi.KernelContract && next.Guest == chain.GuestHash(p, next.Image)
 }
 
 func (m *model) piece(move chain.Piece) *breach {

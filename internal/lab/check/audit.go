@@ -11,9 +11,13 @@ import (
 type bank struct {
 	start   []uint64
 	changed map[chain.Account]uint64
+	calls   []callEffect // of every call to an application
+	called  int          // how many of those it has had
 }
 
-func newBank(start []uint64) *bank { return &bank{start, map[chain.Account]uint64{}} }
+func (c *checker) newBank() *bank {
+	return &bank{start: c.Genesis.Balances(), changed: map[chain.Account]uint64{}, calls: c.calls}
+}
 
 func (b *bank) balance(a chain.Account) uint64 {
 	if balance, ok := b.changed[a]; ok {
@@ -36,6 +40,8 @@ func (b *bank) handle(m chain.Message) uint32 {
 	switch {
 	case m.IsData():
 		return abi.Invalid
+	case m.App() > 0:
+		return b.call()
 	case debits && b.balance(m.From) < m.Amount:
 		return abi.Overdraft
 	case debits && credits && m.From == m.To:
@@ -50,6 +56,16 @@ func (b *bank) handle(m chain.Message) uint32 {
 		b.changed[m.To] = b.balance(m.To) + m.Amount
 	}
 	return abi.Accepted
+}
+
+// call applies the next call to an application.
+func (b *bank) call() uint32 {
+	effect := b.calls[b.called]
+	for a, change := range effect.moved {
+		b.changed[a] = b.balance(a) + change
+	}
+	b.called++
+	return effect.status
 }
 
 // settlement is one withdrawal: what it deserves, and what became of it.
@@ -69,9 +85,9 @@ type settlement struct {
 type settlements map[uint64][]settlement
 
 // audit matches every payout with its request. It also holds the escrow to
-// what Kestrel owes: its balances, and the withdrawals accepted but not paid.
+// what Kestrel owes: its balances, what applications hold, and the withdrawals accepted but not paid.
 func (c *checker) audit() settlements {
-	bank, all := newBank(c.Genesis.Balances()), settlements{}
+	bank, all := c.newBank(), settlements{}
 	var owed, gap, confirmed uint64
 	for _, balance := range bank.start {
 		owed += balance

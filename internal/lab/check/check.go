@@ -9,9 +9,10 @@
 //     outcome (model.go; game.go and spans.go for the graph and its timers;
 //     users.go and market.go for fees, admission and sales; tree.go,
 //     agreement.go and records.go for the rules of continuous settlement;
-//     amend.go for amendments);
+//     amend.go for amendments, and kernel.go for applications);
 //   - the audit keeps Kestrel's balances, and matches every payout with the
-//     request that it settles (audit.go, sales.go);
+//     request that it settles (audit.go, sales.go). What a call to an application
+//     moved, it takes from the machine, and holds to the kernel's promises (calls.go);
 //   - the machine re-executes each epoch, to find the true claim (truth.go);
 //   - the clients' submissions and reads must fit the blocks (clients.go,
 //     refusals.go, reads.go, watchers.go).
@@ -42,6 +43,7 @@ type checker struct {
 	terms     enactments
 	id        chain.ID
 	blocks    []*chain.Block // one unbroken chain, from height 1
+	calls     []callEffect
 	honest    map[chain.Key]bool
 	absent    heights             // no honest move was owed in these
 	returns   heights             // the honest side ended an absence in these
@@ -80,6 +82,10 @@ func Record(ctx context.Context, r *record.Record) (*Report, error) {
 	c.checkRolls()
 	served := c.checkReplicas()
 	epochs := c.splitEpochs()
+	var err error
+	if c.calls, err = c.watchCalls(ctx, epochs); err != nil {
+		return nil, err
+	}
 
 	var (
 		wg       sync.WaitGroup
@@ -98,7 +104,7 @@ func Record(ctx context.Context, r *record.Record) (*Report, error) {
 		return nil, truthErr
 	}
 
-	report := &Report{Blocks: c.height(), Served: served, Refused: traffic.refused, Continuity: played.Continuity}
+	report := &Report{Blocks: c.height(), Served: served, Refused: traffic.refused, Continuity: played.Continuity, Calls: c.measureCalls()}
 	games := report.sortGames(played.games, truths)
 	var lost []uint64
 	var paid uint64 // the block that paid the epoch before

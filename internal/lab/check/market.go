@@ -72,7 +72,7 @@ func (m *model) debits(a chain.Account, after uint64) (amounts []uint64) {
 		switch {
 		case s.height <= after:
 			return amounts
-		case s.Type() == abi.Call:
+		case s.Type() == abi.Call && s.App() == 0:
 			amounts = append(amounts, math.MaxUint64)
 		case s.Type() != abi.Deposit:
 			amounts = append(amounts, s.Amount)

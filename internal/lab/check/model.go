@@ -35,6 +35,8 @@ type model struct {
 	noticeAtStart     uint64
 	outcome           chain.Outcome
 
+	heap
+
 	terms          enactments
 	announced      *terms // It is nil unless some are pending.
 	serial, notice uint64
@@ -132,6 +134,7 @@ func newModel(g *genesis.Genesis, honest map[chain.Key]bool) *model {
 		last: &claim{Claim: chain.Claim{End: g.Start}, confirmed: true}, byID: map[uint64]*game{}, terms: enactments{{Terms: g.Terms()}},
 		accounts: make(map[chain.Key]chain.Account, len(g.Accounts)), seats: map[chain.Key]*seat{},
 		leaving: map[chain.Account]leaving{}, sales: map[withdrawalID]chain.Sale{}, sent: map[chain.Account][]sent{},
+		heap: heap{numbers: map[chain.AppID]uint32{}},
 		open: inbox{epoch: 1, opened: 1}, withdrawers: map[chain.Key]bool{}, period: 1, bucket: g.Constants.CarrySteps,
 	}
 	for i, a := range g.Accounts {
@@ -160,7 +163,7 @@ func (m *model) step(entries []chain.Entry, tick bool, refuse func(chain.Entry, 
 }
 
 func (m *model) beginBlock() {
-	m.height, m.callSteps, m.used = m.height+1, 0, room{}
+	m.height, m.callSteps, m.used, m.told = m.height+1, 0, room{}, 0
 	m.taken, m.amended, m.unpaidAtStart = 0, false, m.paid() < m.open.epoch-1
 	m.outcome = chain.Outcome{
 		Epoch: m.open.epoch, FirstMessage: uint32(len(m.open.chunks)), FirstWithdrawal: m.open.withdrawals,
@@ -189,7 +192,7 @@ func (m *model) take(e chain.Entry) (b *breach) {
 
 func (m *model) takeSlot(e chain.Entry) *breach {
 	u, inLane := &m.used, e.Move.Kind().Game()
-	u.moves += 1 + uint64(len(piecesOf(e.Move)))
+	u.moves += slotsOf(e.Move)
 	if inLane {
 		u.laneMoves, u.laneBytes = u.laneMoves+1, u.laneBytes+uint64(chain.Size(e.Move))
 	}
@@ -222,7 +225,7 @@ func (m *model) endBlock(tick bool) chain.Outcome {
 		m.closedAtRecord = m.open.epoch - 1
 	}
 	m.growTree()
-	m.bucket = min(m.bucket+roundUp(m.EpochSteps(), m.EpochBlocks), m.CarrySteps)
+	m.bucket = min(m.bucket+cmp.Or(m.BlockFuel, roundUp(m.EpochSteps(), m.EpochBlocks)), m.CarrySteps)
 	if m.CloseBlocks > 0 && m.height >= m.periodFrom+m.EpochBlocks || m.CloseBlocks == 0 && m.outcome.Closed != nil {
 		m.period, m.periodFrom = m.period+1, m.height
 		clear(m.withdrawers)
@@ -242,6 +245,7 @@ func (m *model) apply(e chain.Entry) *breach {
 		return broke(LateMove, "it expired at block %d", e.Expiry)
 	case e.Expiry > m.height+m.MoveLifetime:
 		return broke(IllegalMove, "its expiry, %d, is too far ahead", e.Expiry)
+	case e.Move.Kind() == chain.KindDeploy: // Its image has a limit of its own.
 	case chain.Size(e.Move) > largestProof, chain.Size(e.Move) > largestOther && e.Move.Kind() != chain.KindProve && !amends(e.Move.Kind()):
 		return broke(IllegalMove, "it takes %d bytes", chain.Size(e.Move))
 	case e.Tip > 0 && (e.Move.Kind().Game() || amends(e.Move.Kind())):

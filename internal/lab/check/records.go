@@ -35,6 +35,14 @@ func (m *model) unrecorded(through uint64) (sum burden) {
 	return sum
 }
 
+// load is what the guard counts: the open epoch, and unless that drains, the unrecorded ones before it.
+func (m *model) load() burden {
+	if m.RecordEpochs == 0 || m.terms.drained(m.open.epoch) {
+		return m.open.burden
+	}
+	return m.open.plus(m.unrecorded(m.open.epoch - 1))
+}
+
 // guard refuses a message that would leave too much unrecorded.
 func (m *model) guard(message chain.Message) *breach {
 	if m.RecordEpochs == 0 {
@@ -44,10 +52,7 @@ func (m *model) guard(message chain.Message) *breach {
 	if earlier := uint64(m.open.withdrawals - m.outcome.FirstWithdrawal); message.Type() == abi.Withdraw && earlier < m.BlockReserve()/abi.BasicAllowance {
 		limit = burden{reserveBytes, m.EpochSteps()}
 	}
-	sum := m.open.plus(burdenOf(message))
-	if !m.terms.drained(m.open.epoch) {
-		sum = sum.plus(m.unrecorded(m.open.epoch - 1))
-	}
+	sum := m.load().plus(burdenOf(message))
 	if sum.bytes > limit.bytes || sum.steps > limit.steps {
 		return broke(Overfull, "it brings the unrecorded load to %+v, past the guard's %+v", sum, limit)
 	}

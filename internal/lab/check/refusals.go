@@ -106,7 +106,7 @@ func (c *checker) mostCost(e chain.Entry) uint64 {
 	for _, t := range c.terms {
 		raise(&fee, t.Constants.MoveFee)
 	}
-	cost := saturatingSum(fee*chain.Units(e.Move), saturatingSum(e.Tip, chain.ExtrasOf(e.Move).MaxAccountFee))
+	cost := saturatingSum(fee*chain.Units(e.Move), saturatingSum(e.Tip, max(chain.ExtrasOf(e.Move).MaxAccountFee, chain.RoomOf(e.Move).MaxFee)))
 	switch m := e.Move.(type) {
 	case chain.Pay:
 		return saturatingSum(saturatingSum(cost, m.Amount), m.MaxAccountFee)

@@ -49,6 +49,7 @@ func (c *checker) replay(m *model) replayed {
 		if b.Tick && c.full(b) {
 			c.report(WrongOutcome, b.Height, "it is a tick, though its game lane is full")
 		}
+		m.time = b.Time
 		want := m.step(b.Entries, b.Tick, func(e chain.Entry, broken *breach) {
 			c.report(broken.rule, b.Height, "%s %s from %s was applied, but %s", e.Move.Kind(), e.ID(c.id), e.Sender, broken.why)
 		})

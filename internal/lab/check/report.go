@@ -22,6 +22,7 @@ type Report struct {
 	// counts of withdrawals, and their shares, are over all epochs. On a continuous chain so are those of steps and moves.
 	Figures
 	Continuity
+	Calls
 
 	// These are from the request to the escrow's payout, over all epochs.
 	RequestWaitP50S float64 `json:"request_wait_p50_s"`

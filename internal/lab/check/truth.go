@@ -23,7 +23,7 @@ type truth struct {
 // execute runs each closed epoch from the genesis on, trusting no claim. The
 // end state alone would be far cheaper, but a lie can have the right end.
 func (c *checker) execute(ctx context.Context, epochs []*epoch) ([]truth, error) {
-	bank := newBank(c.Genesis.Balances())
+	bank := c.newBank()
 	state, program, err := machine.Genesis(c.Genesis.Guest, bank.start)
 	if err != nil {
 		return nil, err

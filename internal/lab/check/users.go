@@ -43,7 +43,12 @@ func (m *model) userMove(e chain.Entry) (b *breach) {
 	case chain.Withdraw:
 		return m.withdraw(e.Sender, move, fee, e.Tip == 0 && !opened)
 	case chain.Call:
+		if m.BlockFuel > 0 || !move.App.IsZero() {
+			return m.toKernel(e, from)
+		}
 		return m.call(from, move, e.Tip)
+	case chain.Deploy, chain.BuyRoom:
+		return m.toKernel(e, from)
 	}
 	return broke(IllegalMove, "the checker does not know its kind")
 }
@@ -217,7 +222,7 @@ func (m *model) send(kind uint32, from chain.Account, recipient chain.Key, amoun
 	return b
 }
 
-func (m *model) refunds() bool { return m.program.Contract == abi.RefundContract }
+func (m *model) refunds() bool { return m.program.Contract >= abi.RefundContract }
 
 // withdraw charges nothing for a sender's first withdrawal of the period that has no tip and no quote, and opens no account.
 func (m *model) withdraw(sender chain.Key, move chain.Withdraw, fee uint64, plain bool) *breach {

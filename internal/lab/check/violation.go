@@ -19,6 +19,7 @@ const (
 	WrongSale      Rule = "wrong_sale"      // a sale is not on the terms of its withdrawal's quotes
 	BadBuy         Rule = "bad_buy"         // an honest provider bought a withdrawal that is not accepted
 	WrongBalance   Rule = "wrong_balance"   // the guest's balances are not the model's
+	WrongCall      Rule = "wrong_call"      // a call to an application did what the kernel promises that none can
 	WrongOutcome   Rule = "wrong_outcome"   // a block's entries do not lead to its outcome
 	Conservation   Rule = "conservation"    // money appeared or vanished
 	WrongAgreement Rule = "wrong_agreement" // an epoch was confirmed early without every awake seat's signature
@@ -48,7 +49,7 @@ const (
 // promise is the number, in the README's list, of the promise that r serves.
 func (r Rule) promise() int {
 	switch r {
-	case FalseClaim, TrueRefuted, WrongPayout, PaidEarly, WrongSale, BadBuy, WrongBalance, WrongOutcome, Conservation, WrongAgreement, WrongRoll:
+	case FalseClaim, TrueRefuted, WrongPayout, PaidEarly, WrongSale, BadBuy, WrongBalance, WrongCall, WrongOutcome, Conservation, WrongAgreement, WrongRoll:
 		return 1
 	case Deadline, SlowMove, NoTicks, WrongRefusal:
 		return 2

@@ -7,7 +7,10 @@ import (
 )
 
 // rejections are the words that api/watcher.proto gives the statuses.
-var rejections = map[uint32]string{abi.Overdraft: "overdraft", abi.Overflow: "overflow", abi.Invalid: "invalid"}
+var rejections = map[uint32]string{
+	abi.Overdraft: "overdraft", abi.Overflow: "overflow", abi.Invalid: "invalid",
+	abi.OutOfFuel: "out_of_fuel", abi.Fault: "fault", abi.NoRoom: "no_room", abi.OverLimit: "over_limit",
+}
 
 // checkWatchers holds each verdict and balance that a watcher gave to the checker's own
 // books, and counts them. It runs last, since an alarm is false only if nothing else is wrong.
@@ -23,7 +26,7 @@ func (c *checker) checkWatchers() (count int) {
 	if len(reads) == 0 {
 		return 0
 	}
-	newest, confirmed := newBank(c.Genesis.Balances()), newBank(c.Genesis.Balances())
+	newest, confirmed := c.newBank(), c.newBank()
 	messages, statuses := map[uint64][]chain.Message{}, map[uint64][]uint32{} // by epoch
 	var confirmedEpoch uint64
 	for _, b := range c.blocks {

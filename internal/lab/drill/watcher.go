@@ -42,7 +42,8 @@ func (r *run) askWatcher(options ...client.Option) error {
 				continue
 			}
 			i := rand.N(len(b.Outcome.Messages))
-			if m := b.Outcome.Messages[i]; m.Type() != abi.Call { // The checker has no model of a call.
+			// The checker has no model of a raw guest's call, or of the verdicts on what the kernel gets before a move's own message.
+			if m := b.Outcome.Messages[i]; r.Chain.Kernel() && m.NamesAccounts() || !r.Chain.Kernel() && m.Type() != abi.Call {
 				all = append(all, savedMessage{b.Outcome.Epoch, b.Outcome.FirstMessage + uint32(i), m.From})
 				saved.Set(all)
 			}

@@ -37,7 +37,7 @@ func (a *author) addExtras(script []epochScript) {
 					for i := range data {
 						data[i] = byte(random.Uint32())
 					}
-					if m.Data = string(data); uint64(m.Allowance) > (1+chain.DataMessages(m))*abi.BasicAllowance {
+					if m.Data = string(data); uint64(m.Allowance) > a.leastAllowance(m) {
 						x.Data = m.Data
 					}
 				}
@@ -47,4 +47,12 @@ func (a *author) addExtras(script []epochScript) {
 			}
 		}
 	}
+}
+
+// leastAllowance is for a call that does not yet name its application.
+func (a *author) leastAllowance(m chain.Call) uint64 {
+	if a.limits.Kernel() {
+		m.App = chain.AppID{1}
+	}
+	return m.LeastAllowance()
 }

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -49,10 +50,15 @@ func (p Plan) capacity(c chain.Constants) capacity {
 	return capacity{
 		Constants: c,
 		requests:  max(1, min(slots*9/10, uint64(seconds*requestsPerSecond))),
-		steps:     max(abi.BasicAllowance, min(c.BlockSteps/16*15, uint64(seconds*stepsPerSecond))),
+		steps:     max(abi.BasicAllowance, min(sustained(c), uint64(seconds*stepsPerSecond))),
 		landing:   landing,
 		phased:    len(p.Phases) > 0,
 	}
+}
+
+// sustained is how many steps each block can be relied on to give to calls.
+func sustained(c chain.Constants) uint64 {
+	return min(c.BlockSteps, cmp.Or(c.BlockFuel, c.BlockSteps)) / 16 * 15
 }
 
 func blocksIn(d time.Duration, c chain.Constants) uint64 {
@@ -73,7 +79,7 @@ func (c capacity) admits(epoch int) uint64 {
 	if epoch > 0 {
 		blocks = max(blocks, c.Window)
 	}
-	return (max(blocks, c.landing+1) - c.landing) * (c.BlockSteps / 16 * 15)
+	return (max(blocks, c.landing+1) - c.landing) * sustained(c.Constants)
 }
 
 // burstBlocks is how many blocks an epoch's burst is spread over.

@@ -14,6 +14,11 @@ type Phase struct {
 	For       chain.Duration `toml:"for_s"`
 	PerS      float64        `toml:"per_s"`       // withdrawals, the invalid ones included
 	StepsPerS float64        `toml:"steps_per_s"` // that calls execute
+	CallsPerS float64        `toml:"calls_per_s"` // more calls, each with the plan's CallFuel
+}
+
+func (p Phase) calls() int {
+	return int(math.Round(min(p.CallsPerS*time.Duration(p.For).Seconds(), math.MaxInt32)))
 }
 
 // InPhases gives a plan that has phases the counts that follow from them.

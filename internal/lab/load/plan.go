@@ -32,6 +32,8 @@ type Plan struct {
 	Parts int `placeholder:"N" help:"Share the users out among so many loads, which may run at once."`
 	// Sybils says that others will keep the free withdrawals' half of each block full.
 	Sybils bool `kong:"-"`
+	// Images are the applications that Apps names.
+	Images [][]byte `kong:"-"`
 	Config `embed:""`
 }
 
@@ -80,6 +82,12 @@ type Config struct {
 
 	Calls      Calls `toml:"calls" default:"ordinary" help:"Or costliest."`
 	SmallCalls []int `toml:"small_calls" placeholder:"N" help:"For each epoch, more calls that are as small and as random as can be. The trace's calls then come last."`
+
+	// These need a chain with the kernel.
+	Apps     []string `toml:"apps" name:"app" sep:"none" env:"-" placeholder:"FILE.app" help:"An application to deploy: swap, loop, or a file. The calls go to each in turn. The default is loop."`
+	AppCells uint64   `toml:"app_cells" placeholder:"N" help:"The room that each gets. By default it is enough for a word for each user, within half of the heap in all."`
+	CallFuel uint32   `toml:"call_fuel" placeholder:"N" help:"The allowance of each call that calls-per-s asks for. The default is 24000."`
+
 	// These land in an epoch that the run does not wait for.
 	Background int `toml:"background" help:"Withdrawals a block while the last epoch's game is fought."`
 }
@@ -168,6 +176,9 @@ func (p Plan) Validate() error {
 			limits = append(limits, limit{"load.withdrawals", float64(n), 0, chain.MaxEpochMessages})
 		}
 	}
+	for _, phase := range p.Phases {
+		limits = append(limits, limit{"load.phase", float64(phase.calls()), 0, maxPhase})
+	}
 	for _, n := range p.SmallCalls {
 		limits = append(limits, limit{"load.small_calls", float64(n), 0, chain.MaxEpochMessages})
 	}
@@ -226,7 +237,7 @@ type mix struct {
 	overdrafts, replays, badSignatures int
 	credits                            int // deposits and transfers
 	spends                             int // the transfers of cheats, which come with their overdrafts
-	smallCalls                         int
+	smallCalls, timedCalls             int
 	burst                              int // how many of the withdrawals come last
 	steps                              uint64
 }
@@ -243,6 +254,9 @@ func (p Plan) mix(epoch int) mix {
 	}
 	if len(p.TraceSteps) > 0 {
 		m.steps = p.TraceSteps[epoch]
+	}
+	if len(p.Phases) > 0 {
+		m.timedCalls = p.Phases[epoch].calls()
 	}
 	share := func(s float64) int { return int(math.Round(s * float64(m.withdrawals))) }
 	m.overdrafts = share(p.Overdraft)

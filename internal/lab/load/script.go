@@ -84,7 +84,9 @@ type purse struct {
 	incoming  uint64 // credited in this epoch, and not to be counted on yet
 	outgoing  uint64 // transferred in this epoch: gone from the balance, though perhaps not yet sent
 	lastDebit uint64
-	toCome    int // valid withdrawals that have no amount yet
+	unsure    uint64 // the limits of its calls to applications: not to be counted on, though it may still be there
+	fees      uint64 // that those calls cost on the ledger
+	toCome    int    // valid withdrawals that have no amount yet
 }
 
 func newAuthor(p Plan, g *genesis.Genesis) *author {
@@ -145,6 +147,7 @@ func (a *author) cast(m mix) epochScript {
 	for _, allowance := range a.limits.calls(m, reserved) {
 		calls = append(calls, a.newCall(allowance))
 	}
+	calls = interleave(calls, a.timedCalls(m.timedCalls))
 	steady := len(withdrawals) - m.burst
 	if a.limits.phased {
 		// A withdrawal leads, so that even the shortest first epoch has a payout to lie about.
@@ -242,6 +245,8 @@ func (a *author) price(requests []*request) {
 	for _, r := range requests {
 		if r.role == deposit || r.role == transfer {
 			touched = append(touched, a.priceCredit(r), a.purse(r.from))
+		} else if r.role == call && a.limits.Kernel() {
+			a.priceCall(r)
 		}
 	}
 	seen := 0
@@ -254,7 +259,7 @@ func (a *author) price(requests []*request) {
 			r.move, r.fast = chain.Withdraw{To: a.recipient(r.from), Amount: amount}, a.nextIsFast() && a.sellable(amount)
 			seen++
 		case overdraft:
-			most := p.balance + p.incoming + p.outgoing
+			most := p.balance + p.incoming + p.outgoing + p.unsure
 			tooMuch := []uint64{most + 1, math.MaxUint64, most + max(p.lastDebit, 1)}
 			if a.Amount == Random {
 				tooMuch = []uint64{max(most+1, a.random.Uint64())}

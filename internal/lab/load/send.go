@@ -71,6 +71,9 @@ func New(p Plan, g *genesis.Genesis) (*Load, error) {
 	if last := p.Accounts - 1; last >= len(g.Accounts) || g.Accounts[last].Key != chain.KeyOf(Secret(p.Seed, last)) {
 		return nil, fmt.Errorf("the genesis does not fund %d users of seed %d; use the seed and accounts that made it", p.Accounts, p.Seed)
 	}
+	if len(p.Images) > 0 && !g.Constants.Kernel() {
+		return nil, errors.New("the chain's guest is not the kernel, so it takes no applications")
+	}
 	l := &Load{
 		seed: p.Seed, tip: p.Tip, chain: g.ID(), blockTime: time.Duration(g.Constants.BlockTime),
 		director: newDirector(newAuthor(p, g)), faults: make(chan struct{}, 1), clock: new(pace.Clock),
@@ -171,6 +174,9 @@ func (l *Load) Run(ctx context.Context, addrs []string, dir string, options ...c
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	r.fail = cancel
+	if err := r.deploy(ctx); err != nil {
+		return err
+	}
 	if plan.Crowded() {
 		targets := l.crowdAt
 		if targets == nil {

@@ -94,6 +94,13 @@ func describeEntries(entries []chain.Entry, id chain.ID) []object {
 			d["key"] = m.Key
 		case chain.Call:
 			d["allowance"], d["argument"], d["seed"] = m.Allowance, m.Argument, m.Seed
+			if !m.App.IsZero() {
+				d["app"], d["limit"], d["cells"] = m.App, m.Limit, m.Room.Cells
+			}
+		case chain.Deploy:
+			d["image_bytes"], d["cells"] = len(m.Image), m.Room.Cells
+		case chain.BuyRoom:
+			d["app"], d["cells"] = m.App, m.Room.Cells
 		case chain.Claim:
 			d["epoch"], d["span"], d["spans"], d["end"] = m.Epoch, m.Span, m.Spans, m.End
 		case chain.Split:

@@ -60,6 +60,9 @@ func (s *Scenario) settleConstants(d *document) error {
 		derive("censorship_budget", &c.CensorshipBudget, censorship, "to fit the window")
 		derive("absence_budget", &c.AbsenceBudget, room(c.CensorshipBudget), "to fit the window")
 	}
+	if len(s.Images) > 0 {
+		fitKernel(c, derive)
+	}
 	fitContinuous(c, derive)
 	if err := checkConstants(d, *c); err != nil || c.Continuous() {
 		return err

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
+	"github.com/kestrel-bridge/kestrel/internal/lab/load"
 	"github.com/kestrel-bridge/kestrel/internal/lab/setting"
 )
 
@@ -104,4 +105,26 @@ func fitContinuous(c *chain.Constants, derive func(key string, constant *uint64,
 	derive("block_steps", &c.BlockSteps, min(c.BlockSteps, c.EpochSteps()/4), "to fit the trace")
 	derive("carry_steps", &c.CarrySteps, 2*c.BlockSteps, "twice block_steps")
 	derive("record_epochs", &c.RecordEpochs, max(c.RecordEpochs, c.Window/c.CloseBlocks+chain.MaxUnpaid), "to outlast the window")
+}
+
+// readApps takes the images that were given, or else those that the file names.
+func (s *Scenario) readApps(d *document, dir string, images [][]byte) (err error) {
+	if s.Images = images; images == nil {
+		s.Images, err = load.ReadApps(s.Load.Apps, dir)
+	}
+	switch {
+	case err != nil:
+		return d.errorf("load.apps", "%v", err)
+	case len(s.Images) > 0 && s.Preset != Continuous:
+		return d.errorf("preset", `must be "continuous", since applications need the kernel`)
+	}
+	return nil
+}
+
+// fitKernel gives a scenario that has applications the kernel's constants.
+func fitKernel(c *chain.Constants, derive func(key string, constant *uint64, value uint64, why string)) {
+	derive("rules", &c.Rules, c.WithKernel().Rules, "for the kernel")
+	derive("block_steps", &c.BlockSteps, c.WithKernel().BlockSteps, "for the kernel")
+	derive("carry_steps", &c.CarrySteps, c.WithKernel().CarrySteps, "for the kernel")
+	derive("block_fuel", &c.BlockFuel, c.WithKernel().BlockFuel, "for the kernel")
 }

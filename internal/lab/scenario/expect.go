@@ -98,6 +98,11 @@ type Limits struct {
 	FollowerCPUUS  *float64 `toml:"follower_cpu_us"`
 	WrittenGrowth  *float64 `toml:"written_growth"`
 
+	CallsAccepted     *float64 `toml:"calls_accepted"`
+	CallsFailed       *float64 `toml:"calls_failed"`
+	AcceptedCallsPerS *float64 `toml:"accepted_calls_per_s"`
+	FailedCallProofs  *float64 `toml:"failed_call_proofs"`
+
 	Amendments      *float64 `toml:"amendments"`
 	Stipends        *float64 `toml:"stipends"`
 	RolledNodes     *float64 `toml:"rolled_nodes"`

@@ -55,6 +55,9 @@ type Scenario struct {
 	Stuffing  Stuffing          `toml:"stuffing"`
 	Expect    Expect            `toml:"expect"`
 
+	// Images are the applications that Load.Apps names.
+	Images [][]byte
+
 	// Derived says which constants are neither stated nor the reference's, and why.
 	Derived []string
 	// OtherProgram is the build to which the nodes are rolled. It is not in the file. If it is empty, the drill uses its own.
@@ -167,7 +170,7 @@ type Stuffing struct {
 
 // LoadPlan is the users' part of the scenario.
 func (s *Scenario) LoadPlan() load.Plan {
-	return load.Plan{Seed: s.Seed, Accounts: s.Accounts, Epochs: s.Epochs, TraceSteps: s.TraceSteps, Sybils: s.Stuffing.Accounts > 0, Config: s.Load}.InPhases()
+	return load.Plan{Seed: s.Seed, Accounts: s.Accounts, Epochs: s.Epochs, TraceSteps: s.TraceSteps, Sybils: s.Stuffing.Accounts > 0, Images: s.Images, Config: s.Load}.InPhases()
 }
 
 // AttackPlan is the attackers' part of the scenario.
@@ -182,13 +185,17 @@ func (s *Scenario) AttackPlan() attack.Plan {
 	return attack.Plan{Seed: s.Seed, Dishonest: s.Validators.Dishonest, Groups: groups, StandIns: s.StandIns, Sybils: s.Stuffing.Accounts, Tip: s.Stuffing.Tip}
 }
 
-// ReadFile reads the scenario in a file.
-func ReadFile(path string) (*Scenario, error) {
+// ReadFile reads the scenario in a file. Any apps take the place of those that it names, as load.ReadApps reads them.
+func ReadFile(path string, apps ...string) (*Scenario, error) {
+	images, err := load.ReadApps(apps, ".")
+	if err != nil {
+		return nil, err
+	}
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	s, err := parseIn(text, filepath.Dir(path))
+	s, err := parseIn(text, filepath.Dir(path), images)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -196,9 +203,9 @@ func ReadFile(path string) (*Scenario, error) {
 }
 
 // Parse reads a scenario. A mistake in it is an *Error.
-func Parse(text []byte) (*Scenario, error) { return parseIn(text, ".") }
+func Parse(text []byte) (*Scenario, error) { return parseIn(text, ".", nil) }
 
-func parseIn(text []byte, dir string) (*Scenario, error) {
+func parseIn(text []byte, dir string, images [][]byte) (*Scenario, error) {
 	d, err := readDocument(text)
 	if err != nil {
 		return nil, err
@@ -211,6 +218,9 @@ func parseIn(text []byte, dir string) (*Scenario, error) {
 		return nil, err
 	}
 	s.fillIn(d)
+	if err := s.readApps(d, dir, images); err != nil {
+		return nil, err
+	}
 	for _, step := range []func(*document) error{
 		s.checkPreset, s.setClocks, s.checkMarket, s.checkLoad, s.checkAttacks, s.checkCensors, s.checkFaults, s.checkFloods, s.settleConstants,
 		func(d *document) error { return s.settleAmends(d, dir) },
