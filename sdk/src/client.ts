@@ -4,7 +4,7 @@ import { bytesToHex } from '@noble/hashes/utils.js';
 
 import { checkBigints, checkOptions, checkRequest } from './arguments.js';
 import { submitInParts } from './batch.js';
-import { chooseTip, DEFAULT_MAX_TIP, goingRate, limitAccountFee, mostCost, rebidMs, type Market } from './bid.js';
+import { chooseTip, DEFAULT_MAX_TIP, goingRate, limitFees, mostCost, rebidMs, type Market } from './bid.js';
 import { hashText } from './bytes.js';
 import { dial, Failover, naming, OtherChain, pause, Pruned, Restored, Undecided, withoutPassword, type CallOptions } from './failover.js';
 import { Selling, WORTH_ANOTHER_TRY, type Known, type Terms } from './fast.js';
@@ -320,7 +320,7 @@ export class Client {
     checkBigints({ maxTip: options.maxTip });
     this.#keepTo(order);
     const status = await this.ledger.status({}, options);
-    order = await this.#asOf(status, new Order({ ...order, move: limitAccountFee(order.move, status.accountPrice) }), options);
+    order = await this.#asOf(status, new Order({ ...order, move: limitFees(order.move, status) }), options);
     const bid = (signed: Signed, signal = options.signal) => {
       options.onBid?.(signed.tip);
       return this.deliver(signed, { signal });
@@ -375,7 +375,7 @@ export class Client {
       const [last] = (await this.ledger.withdrawals({ key: me, limit: 1 }, options)).withdrawals;
       const status = await this.ledger.status({}, options);
       const balance = (await this.ledger.account({ by: { case: 'key', value: me } }, options)).account?.balance ?? 0n;
-      const limited = limitAccountFee(move, status.accountPrice);
+      const limited = limitFees(move, status);
       const [cost, fee] = [
         mostCost(status.constants!, limited, await this.#accountFee(status, limited, options)),
         status.constants!.moveFee,

@@ -20,6 +20,7 @@ export { Unsold, type Terms } from './fast.js';
 export { creditOf, NoVerdict } from './feed.js';
 export { followFeed, type FollowOptions } from './follow.js';
 export { UndoneError, UnplacedError } from './history.js';
+export { roomPrice } from './kernel.js';
 export { Key, type Signer } from './key.js';
 export { hashReference, Order, parseTag, type Conditions, type Move, type OrderFields, type Signed } from './move.js';
 export { checkPayout, payout, type PayoutOptions, type PayoutResult, type PayoutRow } from './payout.js';

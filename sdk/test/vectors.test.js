@@ -14,6 +14,7 @@ import {
   Order,
   parseAddress,
   parseDollars,
+  roomPrice,
   verifyQuote,
 } from '@kestrel-bridge/client';
 
@@ -97,4 +98,20 @@ test('a key shows only its address', () => {
   const key = Key.generate();
   assert.equal(JSON.stringify(key), `{"address":"${key.address}"}`);
   assert.doesNotMatch(inspect(key, { showHidden: true }), /Uint8Array|seed/);
+});
+
+test('the price of cells, and moves that the kernel would misread', () => {
+  for (const { move, sold, price } of vectors('room')) assert.equal(roomPrice(move, sold), price);
+  const [order, app] = [Order.parse(JSON.stringify(vectors('reference')[0].order)), '7'.repeat(64)];
+  for (const move of [
+    { kind: 'call', app: undefined, allowance: 2000n, limit: 5n },
+    { kind: 'call', app, allowance: 2000n, seed: 1n },
+    { kind: 'call', app, allowance: 2000n, limit: 5 },
+    { kind: 'call', app },
+    { kind: 'call', allowance: 2000n, argument: 0n, seed: 0n, limit: 5n },
+    { kind: 'deploy', image: '7f454c4602010100' },
+    { kind: 'deploy', image: '4b41505001000000' },
+    { kind: 'room', app },
+  ])
+    assert.throws(() => new Order({ ...order, move }), undefined, inspect(move));
 });

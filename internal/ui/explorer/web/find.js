@@ -28,7 +28,7 @@ function unsaved(id, height) {
   ];
 }
 
-const NOUNS = { pay: 'payment', withdraw: 'withdrawal', pay_page: 'payout of a page', prove: 'proof', rekey: 'change of playing key' };
+const NOUNS = { pay: 'payment', withdraw: 'withdrawal', pay_page: 'payout of a page', prove: 'proof', rekey: 'change of playing key', deploy: 'deployment', room: 'purchase of room' };
 
 // An unstake of this amount asks for the whole stake, whatever that is.
 const WHOLE_STAKE = '18446744073709551615';
@@ -54,6 +54,9 @@ function move(m, verdict, watcher) {
       m.refund && ['Refunded', `${clock(m.refund.at.time)} · block ${number(m.refund.at.height)}`],
       ['From', findLink(m.sender)],
       m.to && ['To', findLink(m.to)],
+      m.app && ['Application', m.kind === 'deploy' ? h('span.hex', m.app) : findLink(m.app)],
+      m.app && m.kind === 'call' && ['The most that it could take', dollars(m.limit)],
+      m.cells > 0 && ['Cells bought', number(m.cells)],
       m.tag && ['Tag', m.tag],
       m.playing_key && ['New playing key', h('span.hex', m.playing_key)],
       m.reference && ['Its reference’s hash', h('span.hex', m.reference)],
@@ -168,7 +171,7 @@ function event({ kind, at, move, received, sent, verdict, ledger_in: added, ledg
   // What a deposit to oneself has sent is in the ledger's change, further on.
   const moved = word === 'deposit' && received > 0 ? `+${dollars(received)} in Kestrel`
     : [received > 0 && `+${dollars(received)}`, sent > 0 && `−${dollars(sent)}`].filter(Boolean).join(' ');
-  const [side, other] = m.sender !== me ? ['from', m.sender] : ['to', m.playing_key || m.to !== me && m.to];
+  const [side, other] = m.sender !== me ? ['from', m.sender] : m.app ? ['application', m.app] : ['to', m.playing_key || m.to !== me && m.to];
   const settles = ['sale', 'payout', 'refund'].includes(word), needsVerdict = m.message && !settles;
   const fee = m.sender === me && !settles && BigInt(m.fee ?? 0) + BigInt(m.tip ?? 0), change = BigInt(added) - BigInt(taken);
   return h('li', h('a.row', { href: `#/find/${m.id}` },

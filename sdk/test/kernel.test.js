@@ -1,0 +1,59 @@
+// This test runs the package against the processes of a real devnet with the kernel, which it builds and starts. It needs Go and Linux.
+
+import assert from 'node:assert/strict';
+import { execFile, spawn } from 'node:child_process';
+import { once } from 'node:events';
+import { mkdtempSync, readFileSync, rmSync } from 'node:fs';
+import { tmpdir } from 'node:os';
+import { join } from 'node:path';
+import { createInterface } from 'node:readline';
+import { test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
+import { promisify } from 'node:util';
+
+import { Client, Key } from '@kestrel-bridge/client';
+
+const root = new URL('..', import.meta.url);
+
+async function startDevnet(t) {
+  const dir = mkdtempSync(join(tmpdir(), 'kestrel-sdk-'));
+  await promisify(execFile)('go', ['build', '-o', join(dir, 'kestrel'), '../cmd/kestrel'], { cwd: root });
+  let devnet, nodes;
+  t.after(async () => {
+    if (devnet?.kill('SIGINT')) await once(devnet, 'exit');
+    rmSync(dir, { recursive: true });
+  });
+  // If a port is taken, the devnet ends at once, and others are tried.
+  for (let port = 22401; port < 22500 && !nodes; port += 10) {
+    const flags = ['--json', '--providers', 0, '--dir', join(dir, `${port}`), '--port', port];
+    devnet = spawn(join(dir, 'kestrel'), ['devnet', ...flags], { stdio: ['ignore', 'pipe', 'inherit'] });
+    const { value } = await createInterface(devnet.stdout)[Symbol.asyncIterator]().next();
+    nodes = value && JSON.parse(value);
+  }
+  return nodes;
+}
+
+test('deploys the swap once, buys it room, and calls it within a limit', { timeout: 300_000 }, async (t) => {
+  const { replicas, watchers, key: keyFile } = await startDevnet(t);
+  const [client, key] = [new Client({ replicas, watchers }), Key.import(readFileSync(keyFile, 'utf8'))];
+  const deployment = { kind: 'deploy', image: readFileSync(new URL('../guest/samples/swap.app', root), 'hex'), cells: 100n };
+  const { id: app } = await client.sendOnce(key, 'swap-1', deployment);
+  assert.equal((await client.sendOnce(key, 'swap-1', deployment)).id, app);
+  await client.send(key, { kind: 'room', app, cells: 10n });
+
+  const words = (...numbers) => Buffer.from(BigUint64Array.from(numbers).buffer).toString('hex');
+  const buy = { kind: 'call', app, allowance: 30_000n, data: words(1n, 10_00n, 0n) };
+  async function call(move) {
+    const saved = (await client.ledger.move({ id: (await client.send(key, move)).id })).move;
+    assert.deepEqual([saved.app, saved.limit], [app, move.limit]);
+    for (; ; await sleep(50)) {
+      const answer = await client.result(saved.message).catch(() => undefined);
+      if (answer) return answer;
+    }
+  }
+  assert.equal((await call({ ...buy, limit: 9_99n })).verdict.accepted, false);
+  assert.equal(Buffer.from((await call({ ...buy, limit: 10_00n, cells: 1n })).result).toString('hex'), words(999n));
+  assert.equal((await client.ledger.application({ by: { case: 'id', value: app } })).application.room, 111n);
+  await assert.rejects(client.send(key, { ...buy, app: '1'.repeat(64) }), { reason: 'unknown_application' });
+  await assert.rejects(client.send(key, { kind: 'room', app, cells: 10n, maxRoomFee: 9n }), { reason: 'room_too_dear' });
+});
