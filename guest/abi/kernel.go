@@ -38,7 +38,8 @@ const (
 // Limits on applications. They are numbered from 1.
 const (
 	MaxApplications = 1<<16 - 1
-	MaxImage        = 128 << 10 // bytes in an application's file, whose format is in package appfile
+	// MaxImage is the most bytes in an application's file, whose format is in package appfile. A deployment must fit one request of 96 KiB, even in JSON.
+	MaxImage = 64 << 10
 )
 
 // CallFuel is what the kernel charges for entering and leaving an application, so no call with less is accepted.

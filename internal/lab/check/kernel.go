@@ -12,7 +12,7 @@ import (
 
 const (
 	heapCells    = 48<<20/32 - 1
-	largestImage = 128 << 10
+	largestImage = 64 << 10
 	leastFuel    = 768
 )
 

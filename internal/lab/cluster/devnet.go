@@ -20,7 +20,7 @@ func DevnetConstants() chain.Constants {
 // KernelDevnetConstants have a longer history, since two windows of calls must fit in one. It gives a devnet about 230 swaps a second.
 func KernelDevnetConstants() chain.Constants {
 	c := DevnetConstants()
-	c.TraceBits = 28
+	c.TraceBits, c.BlockMoves = 28, 4096 // The largest image takes 2,732 slots.
 	return c
 }
 

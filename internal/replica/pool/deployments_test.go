@@ -30,7 +30,7 @@ func TestDeploymentsWaitInAShortQueueAndEvictNoCall(t *testing.T) {
 
 func TestALargeDeploymentGetsItsStepsBesideCallsThatWantThemAll(t *testing.T) {
 	c := chain.ReferenceContinuous().WithKernel()
-	c.BlockFuel, c.BlockSteps, c.CarrySteps = 1<<17, 1<<20, 1<<20
+	c.BlockFuel, c.BlockSteps, c.CarrySteps = 1<<16, 1<<19, 1<<19
 	m := newMarket(t, c, 0)
 	first := m.entry(1, 0, deployment(1))
 	m.send(chain.OK, "first", first)
@@ -40,7 +40,7 @@ func TestALargeDeploymentGetsItsStepsBesideCallsThatWantThemAll(t *testing.T) {
 	}
 	for block := range 9 { // Three quarters of the fuel of seven blocks is enough.
 		if block == 1 {
-			m.bid("large", 3, 5001, deployment(5000))
+			m.bid("large", 3, 2501, deployment(2500))
 		}
 		m.block()
 	}
