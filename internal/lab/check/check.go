@@ -75,6 +75,9 @@ func Record(ctx context.Context, r *record.Record) (*Report, error) {
 	}
 	c.linkBlocks()
 	c.terms = c.listTerms()
+	if slices.ContainsFunc(c.terms, func(t *terms) bool { return t.Constants.VoteTicks > 0 }) {
+		return nil, errors.New("the checker does not know votes, and this chain has vote_ticks")
+	}
 	c.absent, c.returns = c.listAbsences()
 	c.backlogs = c.listBacklogs(func(height uint64) uint64 { return c.playedAt(height).AbsenceBudget })
 	c.checkTicking()

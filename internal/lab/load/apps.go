@@ -60,7 +60,7 @@ func (a *author) timedCalls(n int) []*request {
 // otherwise a sale. Any other application makes of that what it will, so the call may cost its sender the limit, or nothing.
 func (a *author) priceCall(r *request) {
 	m := r.move.(chain.Call)
-	cost := (a.limits.MoveFee + a.Tip) * (uint64(m.Allowance)/chain.UnitFuel + 2)
+	cost := (a.limits.MoveFee + a.Tip) * (uint64(m.Allowance)/chain.UnitFuel + 3)
 	if a.purse(r.from).fees+cost > a.accounts[r.from].Ledger/2 {
 		r.from = a.user(0)
 	}
@@ -69,6 +69,9 @@ func (a *author) priceCall(r *request) {
 	words := []uint64{1, m.Limit, 0}
 	if a.random.IntN(4) == 0 && p.unsure > 0 {
 		words = []uint64{2, 2, 0}
+	}
+	if p.fees == 0 && m.Allowance == a.CallFuel {
+		m.Allowance = max(m.Allowance, usualFuel) // A user's first call may need new cells.
 	}
 	p.fees, p.balance, p.unsure = p.fees+cost, p.balance-m.Limit, p.unsure+m.Limit
 	if m.Allowance > abi.CallFuel {

@@ -86,7 +86,7 @@ type Config struct {
 	// These need a chain with the kernel.
 	Apps     []string `toml:"apps" name:"app" sep:"none" env:"-" placeholder:"FILE.app" help:"An application to deploy: swap, loop, or a file. The calls go to each in turn. The default is loop."`
 	AppCells uint64   `toml:"app_cells" placeholder:"N" help:"The room that each gets. By default it is enough for a word for each user, within half of the heap in all."`
-	CallFuel uint32   `toml:"call_fuel" placeholder:"N" help:"The allowance of each call that calls-per-s asks for. The default is 24000."`
+	CallFuel uint32   `toml:"call_fuel" placeholder:"N" help:"The allowance of each call that calls-per-s asks for. A user's first has at least 24000, which is also the default."`
 
 	// These land in an epoch that the run does not wait for.
 	Background int `toml:"background" help:"Withdrawals a block while the last epoch's game is fought."`

@@ -59,10 +59,10 @@ func checkKernelMove(v view, t *terms, move chain.Move) chain.Reason {
 	switch {
 	case !c.Kernel():
 		return chain.NoKernel
-	case chain.CheckFields(move) != nil, isCall && uint64(call.Allowance) < call.LeastAllowance():
-		return chain.Malformed
 	case !deployed && move.Kind() != chain.KindDeploy:
 		return chain.UnknownApplication
+	case chain.CheckFields(move) != nil, isCall && uint64(call.Allowance) < call.LeastAllowance():
+		return chain.Malformed
 	case chain.Steps(move) > c.BlockSteps, chain.Slots(move) > c.BlockMoves:
 		return chain.Oversized
 	}

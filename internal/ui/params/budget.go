@@ -25,9 +25,9 @@ func CheckBudget(g *genesis.Genesis, replicas int, terms ...*chain.Terms) error 
 		return nil
 	}
 	// The first epoch of the built-in guest still starts from all that a custom one has left. The kernel never follows a custom one.
-	custom := isCustom(g.GuestDigest)
+	custom := !guest.KeepsMoney(g.GuestDigest)
 	for _, t := range terms {
-		custom = custom || t != nil && (isCustom(t.Guest) || guest.IsBuiltIn(t.Guest) && t.Guest != g.GuestDigest && t.Follows.Since > 0)
+		custom = custom || t != nil && (!guest.KeepsMoney(t.Guest) || guest.IsBuiltIn(t.Guest) && t.Guest != g.GuestDigest && t.Follows.Since > 0)
 	}
 	for _, t := range terms {
 		if t == nil {

@@ -46,9 +46,7 @@ func (h Hardware) With(replicas int) Hardware {
 }
 
 // IsCustom reports whether a file is neither a built-in guest's nor a kernel's, so that nothing is known of what it costs.
-func IsCustom(file []byte) bool { return isCustom(sha256.Sum256(file)) }
-
-func isCustom(sum chain.Hash) bool { return !guest.IsBuiltIn(sum) && !guest.IsKernel(sum) }
+func IsCustom(file []byte) bool { return !guest.KeepsMoney(sha256.Sum256(file)) }
 
 // CheckAnyGuest returns nil if, whatever the guest does, a validator can lose its disk and then answer every lie within the absence budget.
 func CheckAnyGuest(c chain.Constants, h Hardware) error {

@@ -73,7 +73,8 @@ func LargestState(c chain.Constants) uint64 {
 	}
 	stored := 8.0 * abi.ScratchWords
 	if c.Kernel() { // Its heap takes the place of scratch.
-		stored = abi.HeapCells*abi.CellSize + 4*(abi.MaxApplications+1)
+		const workspace = 1 << 20 // the table of applications, and what the last call left in its stack and its undo log
+		stored = abi.HeapCells*abi.CellSize + workspace
 	}
 	return uint64(guest + partclient.MostPerBalance*abi.MaxAccounts + stored +
 		partclient.MostPerRecord*(withdrawals+deposits) + partclient.MostPerVerdict*withdrawals)
