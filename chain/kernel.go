@@ -30,9 +30,9 @@ func (c Constants) Kernel() bool { return c.BlockFuel > 0 }
 // Other messages may go on to three quarters of a history, so no application can take the steps that an exodus needs.
 func (c Constants) FuelSteps() uint64 { return c.EpochSteps() / 8 * 5 }
 
-// mostBlockFuel lets two windows of calls, a full bucket and one more call fit in FuelSteps. A state can take
+// MostBlockFuel lets two windows of calls, a full bucket and one more call fit in FuelSteps. A state can take
 // that long to be recorded, so callers alone cannot close the guard, and with it stop a notice.
-func (c Constants) mostBlockFuel() uint64 {
+func (c Constants) MostBlockFuel() uint64 {
 	return (c.FuelSteps() - min(c.FuelSteps(), c.CarrySteps+c.BlockSteps)) / max(2*c.Window, 1)
 }
 
@@ -42,7 +42,7 @@ func (c Constants) WithKernel() Constants {
 	c.Rules = max(c.Rules, KernelRules)
 	c.BlockSteps = min(c.BlockSteps, MaxBlockFuel, (c.EpochSteps()+abi.EpochOverhead)/16)
 	c.CarrySteps = min(c.CarrySteps, 2*c.BlockSteps)
-	c.BlockFuel = cmp.Or(c.BlockFuel, max(min(usualBlockFuel, c.mostBlockFuel()), 1))
+	c.BlockFuel = cmp.Or(c.BlockFuel, max(min(usualBlockFuel, c.MostBlockFuel()), 1))
 	return c
 }
 
@@ -55,11 +55,11 @@ func (c Constants) checkKernel() error {
 		return fmt.Errorf("block_fuel is for the kernel, which needs a continuous chain, and rules of at least %d", KernelRules)
 	case c.BlockSteps < UnitFuel || c.BlockSteps > MaxBlockFuel:
 		return fmt.Errorf("block_steps is %d; under the kernel, set it between %d and %d", c.BlockSteps, UnitFuel, MaxBlockFuel)
-	case c.mostBlockFuel() < abi.CallFuel:
+	case c.MostBlockFuel() < abi.CallFuel:
 		return errors.New("the history is too short for the kernel; raise trace_bits, or lower window, carry_steps or block_steps")
-	case c.BlockFuel < abi.CallFuel || c.BlockFuel > c.mostBlockFuel():
+	case c.BlockFuel < abi.CallFuel || c.BlockFuel > c.MostBlockFuel():
 		return fmt.Errorf("block_fuel is %d; set it between %d and %d, so that two windows of calls fit in five eighths of a history",
-			c.BlockFuel, abi.CallFuel, c.mostBlockFuel())
+			c.BlockFuel, abi.CallFuel, c.MostBlockFuel())
 	}
 	return nil
 }

@@ -44,6 +44,7 @@ func (a proposalArg) save(p *council.Proposal) error {
 type amendFlags struct {
 	proposalArg
 	Replicas []string      `required:"" placeholder:"ADDR" help:"The public ports of all the replicas."`
+	Watchers []string      `placeholder:"ADDR" help:"Watchers. Before a move to the kernel, one must say that the escrow covers every balance."`
 	Chain    chain.ID      `placeholder:"ID" help:"The chain's id. With it, replicas of any other chain are refused."`
 	Timeout  time.Duration `default:"5m" env:"-" help:"How long to wait for the replicas."`
 	caFlag
@@ -58,6 +59,15 @@ func (f amendFlags) withLedger(ctx context.Context, do func(context.Context, *cl
 	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
 	defer cancel()
 	return do(ctx, ledger)
+}
+
+// checkBalances asks the watchers whatever the proposal needs of them.
+func (f amendFlags) checkBalances(ctx context.Context, ledger *client.Client, p *council.Proposal) error {
+	trust, err := client.WithCAFile(f.CA)
+	if err != nil {
+		return err
+	}
+	return p.CheckBalances(ctx, ledger, dialEach(f.Watchers, client.DialWatcher, trust, client.WithChainOf(ledger)))
 }
 
 // propose writes the chain's next amendment, as change makes it.
@@ -100,7 +110,8 @@ type amendProposeCmd struct {
 	Replace   bool              `env:"-" help:"Drop the pending amendment, and announce this one in its place."`
 
 	Guest        []byte `env:"-" xor:"guest" type:"filecontent" placeholder:"FILE.elf" help:"A new guest."`
-	BuiltInGuest bool   `env:"-" xor:"guest" help:"Install this release's own guest."`
+	BuiltInGuest bool   `env:"-" xor:"guest" help:"Install the built-in guest, which has no applications."`
+	Kernel       bool   `env:"-" xor:"guest" help:"Install this release's kernel, on which anyone can deploy applications. It follows only the built-in guest or a kernel, and there is no way back."`
 	Scratch      string `env:"-" enum:",keep,clear" default:"" placeholder:"keep|clear" help:"Keep the application's state for its next version, or clear it for another application. After the built-in guest it is always cleared."`
 	timedGuestFlag
 	callDataFlag
@@ -140,7 +151,7 @@ func (c *amendProposeCmd) Run(ctx context.Context) error {
 		if err := p.Check(); err != nil {
 			return err
 		}
-		return cmp.Or(p.CheckPace(c.TimedGuest), p.CheckBudget())
+		return cmp.Or(p.CheckPace(c.TimedGuest), p.CheckBudget(), c.checkBalances(ctx, ledger, p))
 	})
 }
 
@@ -153,6 +164,9 @@ func (c *amendProposeCmd) install(p *council.Proposal) (err error) {
 	}
 	if c.Guest == nil && c.CallData != nil {
 		return errors.New("--call-data and --no-call-data need --guest")
+	}
+	if c.Kernel {
+		return p.InstallKernel()
 	}
 	if c.Guest == nil {
 		return nil
@@ -193,12 +207,21 @@ func (c *amendProposeCmd) change(t *chain.Terms) (err error) {
 			return errors.New("--stipend would pay nobody; add --defenders")
 		}
 	}
-	typed := chainFlags{Constants: c.Constants, Set: c.Set}
+	typed, hadKernel := chainFlags{Constants: c.Constants, Set: c.Set}, t.Constants.Kernel()
 	if err := typed.override(&t.Constants); err != nil {
 		return err
 	}
 	// The preset follows from what was typed, and does not change any of that, even a 0.
-	t.Constants = c.Preset.Fill(t.Constants)
+	preset, fuel := c.Preset, t.Constants.BlockFuel
+	if c.Kernel && !t.Constants.Continuous() {
+		preset = chain.Continuous
+	}
+	t.Constants = preset.Fill(t.Constants)
+	if c.Kernel && !hadKernel {
+		t.Constants = t.Constants.WithKernel()
+	} else if most := t.Constants.MostBlockFuel(); fuel > most && most > 0 { // A longer window leaves less for each block.
+		t.Constants.BlockFuel = most
+	}
 	return typed.override(&t.Constants)
 }
 
@@ -263,7 +286,7 @@ func (c *amendAnnounceCmd) Run(unlimited context.Context) error {
 		if short := p.ShortReplicas(ctx, ledger); len(short) > 0 {
 			return fmt.Errorf("nothing was sent, since a replica that lacks the new rules would stop. %s", strings.Join(short, " "))
 		}
-		if err := p.CheckBudget(); err != nil {
+		if err := cmp.Or(p.CheckBudget(), c.checkBalances(ctx, ledger, p)); err != nil {
 			return fmt.Errorf("nothing was sent, since %w", err)
 		}
 		if err := p.Announce(ctx, ledger); err != nil {

@@ -8,6 +8,8 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/guest/appfile"
 	"github.com/kestrel-bridge/kestrel/guest/samples"
 	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
@@ -55,6 +57,26 @@ func TestADeploymentAndItsRoomArePaidOnce(t *testing.T) {
 	term.run(`kestrel app show `+app, "is number 1", "room for 45 cells")
 	term.run(`kestrel feed | grep -c ' call '`, "1")
 	term.fail(`kestrel call 1 100 0`, "needs --app")
+}
+
+func TestTheLargestImageIsDeployedWithCurl(t *testing.T) {
+	term := startKernel(t)
+	must(t, os.WriteFile(filepath.Join(term.dir, "large.app"), appfile.Image{Code: make([]byte, abi.MaxImage-8)}.File(), 0o600))
+	term.run(`kestrel app deploy large.app --print | curl -sS --json @- ${KESTREL_REPLICAS%%,*}/kestrel.v1.Ledger/Submit | jq -r '.receipts[0].reason'`, "ok")
+	term.fail(`echo >>large.app; kestrel app deploy large.app`, "too large")
+}
+
+func TestAnAmendmentOfAKernelChainKeepsItsApplications(t *testing.T) {
+	term := startKernel(t)
+	app := term.run(`kestrel app deploy swap.app --json | jq -r .id`)
+	term.run(`kestrel call --app `+app+` --limit 10.00 1 1000 0`, "Result: 999")
+	term.fail(`kestrel amend propose a.json --built-in-guest`, "kernel")
+	term.fail(`kestrel amend propose a.json --set block_fuel=0`, "kernel")
+	term.run(`kestrel amend propose a.json --kernel --set window=110 --set dormant_ticks=110 --set record_epochs=200`, "block_fuel goes from", "keeps all")
+	term.run(`kestrel amend sign a.json --key authority.key; kestrel amend announce a.json --wait`)
+	term.run(`kestrel withdraw 1 --wait; kestrel status --json | jq -r .constants.window`, "110")
+	term.run(`kestrel call --app `+app+` 2 999 0`, "Result: 999")
+	term.run(`kestrel withdraw 2 --wait`)
 }
 
 func TestADevnetHasTheKernelUnlessItsFlagsAskForWhatTheKernelCannotDo(t *testing.T) {

@@ -151,7 +151,7 @@ func (p *Proposal) SkipOldEditions() {
 // takes a new guest, or new constants where the old ones were a bound. The ledger knows nothing of this.
 func (p *Proposal) CheckPace(timed bool) error {
 	h, kept := params.UsualHardware(), p.Terms.Guest == p.old().Guest
-	if p.Genesis.Trial || guest.IsBuiltIn(p.Terms.Guest) || kept && (timed || params.CheckAnyGuest(p.old().Constants, h) != nil) {
+	if p.Genesis.Trial || guest.KeepsMoney(p.Terms.Guest) || kept && (timed || params.CheckAnyGuest(p.old().Constants, h) != nil) {
 		return nil
 	}
 	return pace.CheckGuest(p.Terms.Constants, h.With(p.Replicas), p.Guest, timed)

@@ -17,6 +17,10 @@ func Changes(old, next *chain.Terms) (changes []string) {
 	if len(next.Image) > 0 {
 		say("The guest, which decides every balance in Kestrel, is replaced by %s.", next.Guest)
 		switch {
+		case next.Constants.Kernel() && old.Constants.Kernel():
+			say("It is a kernel, and keeps all that applications store and hold.")
+		case next.Constants.Kernel():
+			say("It is a kernel, so anyone can deploy applications, and a call must name one. The balances stay, and only a kernel can follow it.")
 		case guest.ScratchIsUnstated(old, next):
 			say("These terms are held back, since they do not say whether that guest may keep the application's scratch. " +
 				"The council must propose them again, with --replace and --scratch.")

@@ -33,7 +33,7 @@ var ErrDataUnstated = errors.New("this guest does not state that it tells a call
 // kestrel.h states that it does. A guest with neither statement is installed only for play money.
 // One that is seen to act for an account that data names gets none, whatever is stated.
 func WithholdsData(c chain.Constants, file []byte, takesData *bool, trial bool) (bool, error) {
-	switch custom := !guest.IsBuiltIn(sha256.Sum256(file)); {
+	switch custom := !guest.KeepsMoney(sha256.Sum256(file)); {
 	case takesData != nil && !custom:
 		return false, errors.New("--call-data and --no-call-data need a custom --guest")
 	case takesData != nil && *takesData && c.Rules == 0:
